@@ -1,0 +1,28 @@
+cmake_minimum_required(VERSION 3.25)
+project(Capsule VERSION 0.1.0 LANGUAGES C CXX)
+
+set(CMAKE_CXX_STANDARD 20)
+set(CMAKE_CXX_STANDARD_REQUIRED ON)
+set(CMAKE_CXX_EXTENSIONS OFF)
+set(CMAKE_POSITION_INDEPENDENT_CODE ON)
+set(CMAKE_EXPORT_COMPILE_COMMANDS ON)
+set(CMAKE_RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/bin)
+if(NOT CMAKE_BUILD_TYPE)
+  set(CMAKE_BUILD_TYPE Release CACHE STRING "Build type" FORCE)
+endif()
+
+option(CAPSULE_BUILD_TESTS "Build the tests and benchmarks" ON)
+set(CAPSULE_SANITIZERS "" CACHE STRING "Value for -fsanitize, such as address,undefined or thread")
+
+include(GNUInstallDirs)
+include(cmake/Dependencies.cmake)
+include(cmake/Targets.cmake)
+
+add_subdirectory(proto)
+capsule_add_subdirectories(src)
+if(CAPSULE_BUILD_TESTS)
+  enable_testing()
+  capsule_add_subdirectories(tests)
+  capsule_add_subdirectories(bench)
+  capsule_add_subdirectories(examples)
+endif()

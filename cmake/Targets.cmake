@@ -1,0 +1,61 @@
+# Compiler settings and the functions that every CMakeLists.txt declares its targets with.
+add_compile_options(-Wall -Wextra -g1 -fno-semantic-interposition)
+add_link_options(-fuse-ld=mold -Wl,--as-needed)
+if(CAPSULE_SANITIZERS)
+  add_compile_options(-O1 -fsanitize=${CAPSULE_SANITIZERS} -fno-sanitize-recover=all
+                      -fno-omit-frame-pointer)
+  add_link_options(-fsanitize=${CAPSULE_SANITIZERS})
+  set(CMAKE_CXX_FLAGS_RELEASE "-DNDEBUG")
+endif()
+include_directories(${PROJECT_SOURCE_DIR}/include ${PROJECT_SOURCE_DIR}/src)
+
+# Adds each directory directly below `parent` that has a CMakeLists.txt.
+function(capsule_add_subdirectories parent)
+  file(GLOB list_files CONFIGURE_DEPENDS ${PROJECT_SOURCE_DIR}/${parent}/*/CMakeLists.txt)
+  foreach(list_file IN LISTS list_files)
+    get_filename_component(directory ${list_file} DIRECTORY)
+    add_subdirectory(${directory})
+  endforeach()
+endfunction()
+
+# capsule_add_library(<name> SOURCES ... DEPENDS ...)
+function(capsule_add_library name)
+  cmake_parse_arguments(ARG "" "" "SOURCES;DEPENDS" ${ARGN})
+  add_library(${name} STATIC ${ARG_SOURCES})
+  target_link_libraries(${name} PUBLIC ${ARG_DEPENDS})
+endfunction()
+
+# capsule_add_executable(<name> SOURCES ... DEPENDS ...) builds bin/<name>.
+function(capsule_add_executable name)
+  cmake_parse_arguments(ARG "" "" "SOURCES;DEPENDS" ${ARGN})
+  add_executable(${name} ${ARG_SOURCES})
+  target_link_libraries(${name} PRIVATE ${ARG_DEPENDS})
+endfunction()
+
+# capsule_add_test(<name> SOURCES ... DEPENDS ... [LABEL unit|threads|cluster])
+#
+# `unit` (the default) also runs under ASan and UBSan. `threads` runs under those and TSan, and must
+# not link gRPC. `cluster` starts node processes and counts as two processors. The target
+# <label>_tests builds every test with that label.
+add_custom_target(unit_tests)
+add_custom_target(threads_tests)
+add_custom_target(cluster_tests)
+function(capsule_add_test name)
+  cmake_parse_arguments(ARG "" "LABEL" "SOURCES;DEPENDS" ${ARGN})
+  if(NOT ARG_LABEL)
+    set(ARG_LABEL unit)
+  endif()
+  set(processor_count 1)
+  if(ARG_LABEL STREQUAL cluster)
+    set(processor_count 2)
+  endif()
+  capsule_add_executable(${name} SOURCES ${ARG_SOURCES}
+                         DEPENDS ${ARG_DEPENDS} GTest::gmock GTest::gtest_main)
+  set_target_properties(${name} PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/test-bin)
+  target_include_directories(${name} PRIVATE ${PROJECT_SOURCE_DIR}/tests)
+  target_compile_definitions(${name} PRIVATE CAPSULE_SOURCE_DIRECTORY="${PROJECT_SOURCE_DIR}"
+                             CAPSULE_BINARY_DIRECTORY="${PROJECT_BINARY_DIR}/bin")
+  add_dependencies(${ARG_LABEL}_tests ${name})
+  gtest_discover_tests(${name} DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 60
+                       PROPERTIES LABELS ${ARG_LABEL} TIMEOUT 600 PROCESSORS ${processor_count})
+endfunction()

@@ -1,0 +1,29 @@
+// The fixed dimensions of a switch and the limits on an allocation.
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+
+namespace capsule {
+
+using Word = uint64_t;
+using AllocationId = uint64_t;
+using SwitchId = uint32_t;
+
+inline constexpr uint32_t kStageCount = 20;
+inline constexpr uint32_t kStageWords = 65536;
+inline constexpr uint32_t kBlockWords = 256;
+inline constexpr uint32_t kBlocksPerStage = kStageWords / kBlockWords;
+inline constexpr uint32_t kBlocksPerSwitch = kStageCount * kBlocksPerStage;
+
+// A capsule makes one access per stage, so each array needs a stage of its own.
+inline constexpr uint32_t kMaxArrays = kStageCount;
+inline constexpr uint32_t kMaxEndpoints = 64;
+inline constexpr uint32_t kMaxAllowedNetworks = 8;
+inline constexpr size_t kMaxNameBytes = 128;
+inline constexpr size_t kTokenBytes = 16;
+
+// The UDP payload that fits a 1500-byte MTU.
+inline constexpr size_t kMaxDatagramBytes = 1472;
+
+}  // namespace capsule

@@ -1,0 +1,23 @@
+# capsule_proto holds every message and does not link gRPC. capsule_grpc holds the service stubs.
+set(message_names types control node ledger etcd)
+set(service_names control etcd)
+
+foreach(name IN LISTS message_names)
+  list(APPEND proto_files ${CMAKE_CURRENT_SOURCE_DIR}/capsule/${name}.proto)
+  list(APPEND message_sources ${CMAKE_CURRENT_BINARY_DIR}/capsule/${name}.pb.cc)
+  list(APPEND headers ${CMAKE_CURRENT_BINARY_DIR}/capsule/${name}.pb.h)
+endforeach()
+foreach(name IN LISTS service_names)
+  list(APPEND service_sources ${CMAKE_CURRENT_BINARY_DIR}/capsule/${name}.grpc.pb.cc)
+  list(APPEND headers ${CMAKE_CURRENT_BINARY_DIR}/capsule/${name}.grpc.pb.h)
+endforeach()
+
+add_custom_command(
+  OUTPUT ${message_sources} ${service_sources} ${headers}
+  COMMAND protobuf::protoc -I ${CMAKE_CURRENT_SOURCE_DIR} --cpp_out=. --grpc_out=.
+          --plugin=protoc-gen-grpc=$<TARGET_FILE:gRPC::grpc_cpp_plugin> ${proto_files}
+  DEPENDS ${proto_files})
+
+capsule_add_library(capsule_proto SOURCES ${message_sources} DEPENDS protobuf::libprotobuf)
+target_include_directories(capsule_proto SYSTEM PUBLIC $<BUILD_INTERFACE:${CMAKE_CURRENT_BINARY_DIR}>)
+capsule_add_library(capsule_grpc SOURCES ${service_sources} DEPENDS capsule_proto gRPC::grpc++)

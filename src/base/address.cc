@@ -1,0 +1,61 @@
+#include "capsule/address.h"
+
+#include <arpa/inet.h>
+
+#include <charconv>
+#include <optional>
+
+#include "base/status.h"
+
+namespace capsule {
+namespace {
+
+std::optional<uint32_t> ParseIp(std::string_view text) {
+  in_addr parsed{};
+  if (text.find('\0') != std::string_view::npos ||
+      inet_pton(AF_INET, std::string(text).c_str(), &parsed) != 1) {
+    return std::nullopt;
+  }
+  return ntohl(parsed.s_addr);
+}
+
+// Parses the decimal number that follows text[separator].
+std::optional<uint16_t> ParseSuffix(std::string_view text, size_t separator) {
+  if (separator == std::string_view::npos) return std::nullopt;
+  uint16_t value = 0;
+  const auto [end, error] = std::from_chars(text.begin() + separator + 1, text.end(), value);
+  if (error != std::errc() || end != text.end()) return std::nullopt;
+  return value;
+}
+
+}  // namespace
+
+absl::StatusOr<Address> Address::Parse(std::string_view text) {
+  const size_t colon = text.find(':');
+  const std::optional<uint32_t> ip = ParseIp(text.substr(0, colon));
+  const std::optional<uint16_t> port = ParseSuffix(text, colon);
+  if (!ip || !port) {
+    return MakeInvalidArgument("address '{}' is not IPv4:port, such as 127.0.0.1:7000", text);
+  }
+  return Address{*ip, *port};
+}
+
+std::string Address::FormatIp() const {
+  return fmt::format("{}.{}.{}.{}", ip >> 24, (ip >> 16) & 0xff, (ip >> 8) & 0xff, ip & 0xff);
+}
+
+std::string Address::ToString() const { return fmt::format("{}:{}", FormatIp(), port); }
+
+absl::StatusOr<Network> Network::Parse(std::string_view text) {
+  const size_t slash = text.find('/');
+  const std::optional<uint32_t> ip = ParseIp(text.substr(0, slash));
+  const std::optional<uint16_t> length =
+      slash == std::string_view::npos ? 32 : ParseSuffix(text, slash);
+  if (!ip || !length || *length > 32) {
+    return MakeInvalidArgument("network '{}' is not an IPv4 CIDR block, such as 10.0.0.0/8", text);
+  }
+  const auto mask = static_cast<uint32_t>(~uint64_t{0} << (32 - *length));
+  return Network{*ip & mask, mask};
+}
+
+}  // namespace capsule
