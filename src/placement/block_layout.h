@@ -1,0 +1,58 @@
+// Block maps in the form that the planner works on.
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <span>
+#include <vector>
+
+#include "capsule/limits.h"
+
+namespace capsule::placement {
+
+// stage * kBlocksPerStage + index.
+using BlockId = uint32_t;
+
+// layout[i][j] holds rows [j * kBlockWords, (j + 1) * kBlockWords) of array i. Every block of array
+// i is in an earlier stage than every block of array i + 1.
+using BlockLayout = std::vector<std::vector<BlockId>>;
+
+// One count for each stage.
+using StageCounts = std::array<uint32_t, kStageCount>;
+
+constexpr uint32_t GetStage(BlockId block) { return block / kBlocksPerStage; }
+
+constexpr uint32_t CountBlocks(uint32_t row_count) {
+  return static_cast<uint32_t>((uint64_t{row_count} + kBlockWords - 1) / kBlockWords);
+}
+
+// The blocks of `before` that `after` does not use. They stay granted until the switch has zeroed
+// them.
+std::vector<BlockId> ListRetiredBlocks(const BlockLayout& before, const BlockLayout& after);
+
+// The free blocks of one switch.
+class FreeBlocks {
+ public:
+  // Every block is free.
+  FreeBlocks();
+
+  // Abort if `block` is already granted, or already free.
+  void Grant(BlockId block);
+  void Release(BlockId block);
+
+  // Grants and returns the lowest free block of `stage`, which must have one.
+  BlockId GrantFromStage(uint32_t stage);
+
+  const StageCounts& stage_counts() const { return stage_counts_; }
+  uint32_t total_count() const { return total_count_; }
+
+ private:
+  static constexpr uint32_t kMaskBits = 64;
+
+  // A set bit is a free block.
+  std::array<uint64_t, kBlocksPerSwitch / kMaskBits> masks_;
+  StageCounts stage_counts_;
+  uint32_t total_count_ = kBlocksPerSwitch;
+};
+
+}  // namespace capsule::placement

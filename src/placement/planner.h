@@ -1,0 +1,59 @@
+// Chooses switches and blocks. Every function is pure: the caller grants what a plan names.
+// Refusals are RESOURCE_EXHAUSTED, with the reason. Work is bounded by the switch count and a fixed
+// number of neighbor candidates.
+#pragma once
+
+#include <absl/status/statusor.h>
+
+#include <optional>
+#include <vector>
+
+#include "placement/cell_memory.h"
+
+namespace capsule::placement {
+
+struct Demand {
+  // For each array, at least 1. At most kMaxArrays entries.
+  std::vector<uint32_t> block_counts;
+  RackFilter racks;
+  double packets_per_s = 0;
+  // False when this request has already moved a neighbor.
+  bool may_move_neighbor = true;
+};
+
+// `layout` names free blocks of `destination`.
+struct Move {
+  AllocationId allocation_id = 0;
+  SwitchId source = 0;
+  SwitchId destination = 0;
+  BlockLayout layout;
+};
+
+struct Plan {
+  // For a resize, a switch other than the current one means that the requester moves.
+  SwitchId switch_id = 0;
+  // Each entry is a free block or, for a resize in place, the current layout's entry at that index.
+  // Empty when `neighbor_move` is set.
+  BlockLayout layout;
+  // The request fits on `switch_id` once this move has finished and its source blocks are free.
+  // The caller runs it, keeps other placements off that switch meanwhile, and plans again.
+  std::optional<Move> neighbor_move;
+};
+
+absl::StatusOr<Plan> PlanCreate(const CellMemory& memory, const Demand& demand);
+
+// Tries in order: adding blocks, relocating the requester's own blocks, moving the requester, and
+// moving one neighbor. A demand that grows no array always succeeds in place.
+absl::StatusOr<Plan> PlanResize(const CellMemory& memory, SwitchId switch_id,
+                                AllocationId allocation_id, const Demand& demand);
+
+// Moves a resident at its current size to `destination`, or to the best other switch in `racks`.
+absl::StatusOr<Move> PlanMove(const CellMemory& memory, SwitchId source, AllocationId allocation_id,
+                              const RackFilter& racks, std::optional<SwitchId> destination);
+
+// One move off the busiest switch, if that switch carries more than `min_packets_per_s`, is well
+// above the mean, and the move lowers the peak by a clear margin. Repeated plans never oscillate
+// while rates are steady.
+std::optional<Move> PlanRebalance(const CellMemory& memory, double min_packets_per_s);
+
+}  // namespace capsule::placement
