@@ -1,0 +1,167 @@
+// An allocation: what a tenant requests, what the allocator reports, and the handle that capsules
+// are addressed with.
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "capsule/address.h"
+#include "capsule/limits.h"
+
+namespace capsule {
+
+// What happens to the rows of a table when its row count changes.
+enum class TablePolicy : uint8_t {
+  // Indexed by the program. The common prefix is kept and new rows are zero.
+  kDirect,
+  // Linear hashing. A split copies the row and a merge takes the maximum of each word.
+  kSketch,
+  // Linear hashing. The first array holds the key hash of the row (0: empty) and rows follow it.
+  kKeyed,
+};
+
+// Arrays of equal row count. An allocation numbers its arrays from 0, across tables, in order.
+struct TableSpec {
+  std::string name{};
+  TablePolicy policy = TablePolicy::kDirect;
+  uint32_t row_count = 0;
+  uint32_t array_count = 1;
+
+  bool operator==(const TableSpec&) const = default;
+};
+
+struct AllocationSpec {
+  // Optional label.
+  std::string name{};
+  std::vector<TableSpec> tables{};
+  // Targets of the forward instruction, by index, as "IPv4:port". Empty string: unused index.
+  std::vector<std::string> endpoints{};
+  // Empty: any rack.
+  std::vector<uint32_t> allowed_racks{};
+  // A tenant's allocations with the same affinity group share a rack.
+  std::string affinity_group{};
+  // A tenant's allocations with the same anti-affinity group are in different racks.
+  std::string anti_affinity_group{};
+  // Placement hint, used until the rate has been measured.
+  uint32_t expected_packets_per_s = 0;
+  // The allocation is deleted after this long without a capsule or a change. 0: never.
+  uint32_t ttl_s = 0;
+};
+
+enum class AllocationState : uint8_t {
+  kInstalling,
+  kServing,
+  kResizing,
+  kMoving,
+  // The contents of every earlier epoch are gone, and the current epoch does not serve yet.
+  kLost,
+  kDeleted,
+};
+
+// Capsule counts since the switch started, or since the allocation arrived on the switch.
+struct CapsuleCounts {
+  uint64_t executed = 0;
+  uint64_t forwarded = 0;
+  uint64_t faulted = 0;
+  uint64_t throttled = 0;
+  uint64_t rejected = 0;
+  uint64_t malformed = 0;
+  uint64_t deferred = 0;
+};
+
+// The allocator's record of an allocation at one revision.
+struct AllocationInfo {
+  AllocationId id = 0;
+  std::string tenant{};
+  uint32_t tenant_id = 0;
+  AllocationSpec spec{};
+  AllocationState state = AllocationState::kServing;
+  // Starts at 1 and rises only when the contents are lost.
+  uint32_t epoch = 1;
+  // Rises with each resize and move.
+  uint32_t version = 0;
+  // Rises with every change to this record.
+  uint64_t revision = 0;
+  std::array<uint8_t, kTokenBytes> token{};
+  SwitchId switch_id = 0;
+  uint32_t rack = 0;
+  // Port 0 while the allocation has no switch.
+  Address switch_address{};
+  // Why the epoch last rose.
+  std::string loss_reason{};
+  // The block numbers of each array. Filled only when the request asked for layouts.
+  std::vector<std::vector<uint32_t>> array_blocks{};
+  SwitchId move_destination_switch_id = 0;
+  CapsuleCounts counters{};
+  double packets_per_s = 0;
+};
+
+enum class NoticeKind : uint8_t {
+  // The contents of every epoch before Notice::epoch are gone. This is final.
+  kLost,
+  // The switch does not answer probes for the allocation. The contents may be intact. A kLost or a
+  // kReachable notice follows when the outcome is known.
+  kUnreachable,
+  // The switch answers again, in the same epoch.
+  kReachable,
+  // The allocation was deleted, by any client or by its TTL.
+  kDeleted,
+};
+
+struct Notice {
+  NoticeKind kind = NoticeKind::kLost;
+  AllocationId allocation_id = 0;
+  // kLost: the new epoch. Otherwise the current one.
+  uint32_t epoch = 0;
+  std::string reason{};
+};
+
+namespace client {
+class AllocationTracker;
+struct Route;
+}  // namespace client
+
+// A shared handle. Copies refer to the same state, and every method is thread-safe.
+//
+// A handle from a Client follows resizes, moves and token rotations. It never follows a new epoch:
+// after a loss every capsule completes with Outcome::kLost until AdoptEpoch is called.
+class Allocation {
+ public:
+  // A null handle. Only assignment and the conversion to bool are valid.
+  Allocation() = default;
+  // A handle without a Client. It follows redirects from switches and calls to Update only.
+  explicit Allocation(const AllocationInfo& info);
+  explicit Allocation(std::shared_ptr<client::AllocationTracker> tracker);
+
+  explicit operator bool() const { return tracker_ != nullptr; }
+
+  AllocationId GetId() const;
+  // A copy of the latest record.
+  AllocationInfo GetInfo() const;
+  // The adopted epoch, which capsules carry. Lock-free.
+  uint32_t GetEpoch() const;
+  // Whether the adopted epoch is known to be lost. Lock-free.
+  bool IsLost() const;
+  // The kDeleted, kLost or kUnreachable notice that applies now, in that order of precedence.
+  std::optional<Notice> GetNotice() const;
+
+  // Accepts the empty contents of `epoch`, the value of Notice::epoch. If a later epoch is already
+  // known, the handle stays lost.
+  void AdoptEpoch(uint32_t epoch) const;
+  // Applies `info` unless the handle has seen a higher revision.
+  void Update(const AllocationInfo& info) const;
+
+ private:
+  friend class Channel;
+  friend class Endpoint;
+
+  std::shared_ptr<client::AllocationTracker> tracker_;
+  // Owned by tracker_. Saves one dependent load for each capsule.
+  client::Route* route_ = nullptr;
+};
+
+}  // namespace capsule

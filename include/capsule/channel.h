@@ -1,0 +1,149 @@
+// The data channel: sends capsules to switches and matches their replies.
+#pragma once
+
+#include <absl/status/statusor.h>
+
+#include <chrono>
+#include <cstdint>
+#include <memory>
+#include <optional>
+#include <span>
+#include <string_view>
+
+#include "capsule/address.h"
+#include "capsule/allocation.h"
+#include "capsule/limits.h"
+
+namespace capsule {
+
+class Program;
+
+enum class Outcome : uint8_t {
+  // Executed. The switch replied.
+  kReplied,
+  // Executed and forwarded. The endpoint replied.
+  kEndpointReplied,
+  // Executed up to an instruction that faulted. Its earlier writes remain.
+  kFaulted,
+  // Unknown: the capsule had Request::expect_reply == false and was sent.
+  kSent,
+  // Unknown: no reply arrived within ChannelOptions::timeout.
+  kTimeout,
+  // Unknown: every handle of the allocation was destroyed before the capsule completed.
+  kCancelled,
+  // The epoch of the capsule is lost, with any effect of the capsule. See Allocation::AdoptEpoch.
+  kLost,
+  // Not executed: the tenant exceeded its rate limit.
+  kThrottled,
+  // Not executed: the allocation was moving, paused or without a switch until the timeout.
+  kUnavailable,
+  // Not executed: the allocation is deleted, or the token or the source network is wrong.
+  kRejected,
+  // Not executed: the capsule is too large, or the program does not fit the allocation.
+  kInvalid,
+};
+
+// Returns a snake_case name, such as "endpoint_replied".
+std::string_view GetOutcomeName(Outcome outcome);
+
+struct Request {
+  // Copied by Submit.
+  std::span<const Word> arguments{};
+  // Opaque bytes that the switch passes to the endpoint of a forward. Copied by Submit.
+  std::string_view payload{};
+  // Returned in Completion::tag.
+  uint64_t tag = 0;
+  // Executing the capsule twice is harmless, so it is resent after each retry_interval.
+  bool idempotent = false;
+  // False for a capsule that ends in a drop, or in a forward that no endpoint answers.
+  bool expect_reply = true;
+};
+
+// The views are valid until the next Poll or Call on the channel. Submit does not invalidate them.
+struct Completion {
+  uint64_t tag = 0;
+  Outcome outcome = Outcome::kTimeout;
+  // How many times the capsule was sent, at most 255.
+  uint8_t attempt_count = 0;
+  uint32_t epoch = 0;
+  // The layout version that executed the capsule. 0 without a reply.
+  uint32_t version = 0;
+  std::span<const Word> results{};
+  // From the endpoint.
+  std::string_view payload{};
+
+  bool IsOk() const { return outcome <= Outcome::kEndpointReplied; }
+};
+
+// OK for a reply or kSent. Otherwise an error that says what happened and what to do.
+absl::Status ToStatus(const Completion& completion);
+
+struct ChannelOptions {
+  // A switch's batch is sent when it has this many capsules. 1: one datagram and send for each.
+  uint32_t max_batch = 64;
+  // Poll sends a partial batch once its first capsule has waited this long.
+  std::chrono::microseconds max_fill_delay{0};
+  // From Submit to completion, with all resends.
+  std::chrono::milliseconds timeout{1000};
+  // Between sends of an idempotent capsule without a reply.
+  std::chrono::milliseconds retry_interval{50};
+  // Submit refuses capsules beyond this many incomplete ones. Memory grows with actual use.
+  uint32_t max_pending = 65536;
+  // The default is any interface and any port.
+  Address local_address{};
+};
+
+struct ChannelCounters {
+  uint64_t submitted = 0;
+  // With resends.
+  uint64_t sent = 0;
+  // Batches passed to the kernel. sent / batches is the mean batch size.
+  uint64_t batches = 0;
+  uint64_t redirects = 0;
+  // Replies to a capsule that had already completed.
+  uint64_t duplicate_replies = 0;
+  uint64_t malformed_datagrams = 0;
+};
+
+// One UDP socket for any number of allocations and switches. Not thread-safe: use one channel for
+// each thread. No method allocates or locks in the steady state.
+//
+// Every submitted capsule completes exactly once. Answers that mean "not executed, send it again"
+// are handled internally. Capsules may execute and complete in any order.
+class Channel {
+ public:
+  using TimePoint = std::chrono::steady_clock::time_point;
+
+  static absl::StatusOr<std::unique_ptr<Channel>> Open(const ChannelOptions& options = {});
+  ~Channel();
+
+  // Queues a capsule and sends its batch if that is full. `program` must stay alive and at the same
+  // address until the capsule completes. Returns false, with no completion, at max_pending.
+  [[nodiscard]] bool Submit(const Allocation& allocation, const Program& program,
+                            const Request& request);
+  // Sends every partial batch.
+  void Flush();
+  // Sends what is due, receives replies and expires timeouts. Waits up to `timeout` for the first
+  // completion. The result is valid until the next Poll or Call.
+  std::span<const Completion> Poll(std::chrono::nanoseconds timeout = {});
+
+  // Sends one capsule and waits for it. Completions of other capsules are kept for the next Poll.
+  Completion Call(const Allocation& allocation, const Program& program, const Request& request);
+
+  // For an event loop: call Poll when the descriptor is readable and at the deadline.
+  int GetFileDescriptor() const;
+  // When Poll next has work without a reply. Absent when no capsule is pending.
+  std::optional<TimePoint> GetNextDeadline() const;
+  // Submitted capsules whose completion has not been returned.
+  size_t GetPendingCount() const;
+  const ChannelCounters& GetCounters() const;
+  Address GetLocalAddress() const;
+
+ private:
+  class Impl;
+  explicit Channel(std::unique_ptr<Impl> impl);
+
+  std::unique_ptr<Impl> impl_;
+};
+
+}  // namespace capsule

@@ -1,0 +1,165 @@
+// The control client. docs/client.md describes retries and notices.
+#pragma once
+
+#include <absl/status/status.h>
+#include <absl/status/statusor.h>
+
+#include <chrono>
+#include <functional>
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "capsule/allocation.h"
+#include "capsule/fleet_info.h"
+
+namespace capsule {
+
+struct ClientOptions {
+  // Reads the profile at `path`. Empty: $CAPSULE_PROFILE, else ./.capsule/profile.toml.
+  static absl::StatusOr<ClientOptions> FromProfile(const std::string& path = "");
+
+  std::vector<std::string> allocator_addresses{};
+  std::string ca_certificate_pem{};
+  std::string credential{};
+  // Limit for one call with all of its retries. A queue timeout is added to it.
+  std::chrono::milliseconds timeout{10'000};
+  // Probes of every open allocation detect a dead switch without an allocator. 0 disables them.
+  std::chrono::milliseconds probe_interval{200};
+  // Receives every notice, in order, on a library thread. It may call any method of the Client but
+  // must not destroy it. When null, notices are queued for Client::WaitForNotice.
+  std::function<void(const Notice&)> on_notice{};
+};
+
+struct CallOptions {
+  // For an operator credential: the tenant of a create, list, watch or cancel call. A create call
+  // without one uses the tenant "default", which is created on first use.
+  std::string tenant{};
+  // Empty: a random ID. Repeating a call with the same ID returns the first result.
+  std::string request_id{};
+  // How long a create or resize call may wait for memory. 0: refuse at once.
+  std::chrono::milliseconds queue_timeout{0};
+  // Fills AllocationInfo::array_blocks in get and list calls.
+  bool include_layout = false;
+};
+
+// The result of a change that is committed and that the switch serves.
+struct AllocationChange {
+  // The handle of the allocation, already updated. Always set by a create call; otherwise null
+  // unless this client has the allocation open.
+  Allocation allocation{};
+  AllocationInfo info{};
+  // Rows that a shrink of a keyed table dropped.
+  uint64_t evicted_row_count = 0;
+  std::vector<Word> evicted_key_hashes{};
+  bool moved = false;
+  uint32_t move_pause_us = 0;
+  uint32_t moved_neighbor_count = 0;
+};
+
+struct AllocationUpdate {
+  // Replaces the endpoints when present.
+  std::optional<std::vector<std::string>> endpoints{};
+  bool rotate_token = false;
+  // How long the token that rotation replaces stays valid.
+  std::chrono::milliseconds previous_token_ttl{5000};
+};
+
+// Reads or replaces the contents of an allocation at one point of its capsule order.
+struct MemoryAccess {
+  // The call fails with kDataLoss when this is not the current epoch.
+  uint32_t epoch = 0;
+  bool snapshot = false;
+  // Zeroes every word, after the snapshot and before the load.
+  bool clear = false;
+  // Empty, or one entry for each array with either no words (unchanged) or row_count words.
+  std::vector<std::vector<Word>> load{};
+};
+
+struct MemorySnapshot {
+  uint32_t epoch = 0;
+  uint32_t version = 0;
+  std::vector<TableSpec> tables{};
+  // Empty unless MemoryAccess::snapshot was set.
+  std::vector<std::vector<Word>> arrays{};
+};
+
+// Thread-safe. Every call is retried across the allocator replicas with one request ID until it has
+// a definite answer or ClientOptions::timeout expires. kUnavailable is then an unknown outcome.
+// kResourceExhausted is a refusal: its message gives the reason and nothing changed.
+class Client {
+ public:
+  // Runs exactly once, on the client's RPC thread. It must not block or make a synchronous call.
+  template <typename Result>
+  using Callback = std::function<void(absl::StatusOr<Result>)>;
+  using ChangeCallback = Callback<AllocationChange>;
+
+  // Validates `options`. Connections are made on demand.
+  static absl::StatusOr<std::unique_ptr<Client>> Connect(ClientOptions options);
+  // Completes pending calls with kCancelled. Handles stay usable but receive no more updates.
+  ~Client();
+
+  absl::StatusOr<Allocation> CreateAllocation(const AllocationSpec& spec,
+                                              const CallOptions& options = {});
+  // Returns the handle of an existing allocation. A new handle adopts the current epoch.
+  absl::StatusOr<Allocation> OpenAllocation(AllocationId id);
+  // The same without a call, for a record from ListAllocations.
+  Allocation OpenAllocation(const AllocationInfo& info);
+  // `row_counts` has one entry for each table.
+  absl::StatusOr<AllocationChange> ResizeAllocation(AllocationId id,
+                                                    const std::vector<uint32_t>& row_counts,
+                                                    const CallOptions& options = {});
+  // Without `switch_id` the allocator chooses the destination.
+  absl::StatusOr<AllocationChange> MoveAllocation(AllocationId id,
+                                                  std::optional<SwitchId> switch_id = {},
+                                                  const CallOptions& options = {});
+  absl::StatusOr<AllocationChange> UpdateAllocation(AllocationId id, const AllocationUpdate& update,
+                                                    const CallOptions& options = {});
+  absl::Status DeleteAllocation(AllocationId id, const CallOptions& options = {});
+  absl::StatusOr<MemorySnapshot> AccessMemory(AllocationId id, const MemoryAccess& access,
+                                              const CallOptions& options = {});
+
+  void CreateAllocationAsync(const AllocationSpec& spec, const CallOptions& options,
+                             ChangeCallback callback);
+  void ResizeAllocationAsync(AllocationId id, const std::vector<uint32_t>& row_counts,
+                             const CallOptions& options, ChangeCallback callback);
+  void MoveAllocationAsync(AllocationId id, std::optional<SwitchId> switch_id,
+                           const CallOptions& options, ChangeCallback callback);
+  void UpdateAllocationAsync(AllocationId id, const AllocationUpdate& update,
+                             const CallOptions& options, ChangeCallback callback);
+  void DeleteAllocationAsync(AllocationId id, const CallOptions& options, ChangeCallback callback);
+  void AccessMemoryAsync(AllocationId id, const MemoryAccess& access, const CallOptions& options,
+                         Callback<MemorySnapshot> callback);
+
+  // Removes the call `request_id` from the admission queue. That call fails with kCancelled.
+  absl::Status CancelRequest(const std::string& request_id, const CallOptions& options = {});
+  absl::StatusOr<AllocationInfo> GetAllocation(AllocationId id, const CallOptions& options = {});
+  absl::StatusOr<std::vector<AllocationInfo>> ListAllocations(const CallOptions& options = {});
+  // Calls `callback` on the RPC thread with the record of every visible allocation and then with
+  // each later revision, until the client is destroyed. Revisions may be skipped.
+  void WatchAllocations(std::function<void(const AllocationInfo&)> callback,
+                        const CallOptions& options = {});
+  // Takes the oldest queued notice, or returns nothing after `timeout`.
+  std::optional<Notice> WaitForNotice(std::chrono::milliseconds timeout);
+
+  // These need an operator credential.
+  absl::StatusOr<TenantCredential> PutTenant(const TenantInfo& tenant,
+                                             bool rotate_credential = false);
+  void PutTenantAsync(const TenantInfo& tenant, bool rotate_credential,
+                      Callback<TenantCredential> callback);
+  absl::Status DeleteTenant(const std::string& name);
+  absl::StatusOr<std::vector<TenantInfo>> ListTenants();
+  // Only `spec.id` is needed for a registered switch.
+  absl::StatusOr<SwitchInfo> ChangeSwitch(SwitchAction action, const SwitchRegistration& spec);
+  absl::StatusOr<FleetInfo> GetFleetStatus(bool include_events = false);
+  absl::StatusOr<VerifyReport> VerifyFleet();
+
+ private:
+  struct Impl;
+  explicit Client(std::unique_ptr<Impl> impl);
+
+  std::unique_ptr<Impl> impl_;
+};
+
+}  // namespace capsule

@@ -1,0 +1,78 @@
+// The server side of the forward instruction: an origin or a backend.
+#pragma once
+
+#include <absl/status/statusor.h>
+
+#include <chrono>
+#include <cstdint>
+#include <memory>
+#include <span>
+#include <string_view>
+
+#include "capsule/address.h"
+#include "capsule/allocation.h"
+#include "capsule/limits.h"
+
+namespace capsule {
+
+// Identifies a forwarded capsule. It may be copied and answered at any later time.
+struct ReplyTarget {
+  Address client{};
+  uint64_t request_id = 0;
+  AllocationId allocation_id = 0;
+  uint32_t epoch = 0;
+  uint32_t version = 0;
+};
+
+// The views are valid until the next Poll on the endpoint.
+struct Forward {
+  ReplyTarget target{};
+  // The value that was passed to Endpoint::Accept.
+  uint64_t tag = 0;
+  // The words that the program forwarded.
+  std::span<const Word> words{};
+  std::string_view payload{};
+};
+
+struct EndpointCounters {
+  uint64_t accepted = 0;
+  // Forwards of an allocation that was not accepted, of a lost epoch, or without its secret.
+  uint64_t rejected = 0;
+  uint64_t replies = 0;
+  uint64_t malformed_datagrams = 0;
+};
+
+// One UDP socket that receives forwards and answers the clients directly, in batches. Only Accept
+// and Remove are thread-safe.
+class Endpoint {
+ public:
+  // Port 0 selects a free port. Register GetAddress() in AllocationSpec::endpoints.
+  static absl::StatusOr<std::unique_ptr<Endpoint>> Open(Address local_address);
+  ~Endpoint();
+
+  // Delivers the forwards of `allocation`, and keeps its handle, until Remove. Forwards of other
+  // allocations and forged ones are dropped.
+  void Accept(const Allocation& allocation, uint64_t tag = 0);
+  void Remove(AllocationId id);
+
+  // Sends queued replies, then waits up to `timeout` for forwards.
+  std::span<const Forward> Poll(std::chrono::nanoseconds timeout = {});
+  // Queues a reply, which completes the capsule with Outcome::kEndpointReplied. Returns false when
+  // `results` and `payload` do not fit one datagram.
+  bool Reply(const ReplyTarget& target, std::span<const Word> results,
+             std::string_view payload = {});
+  // Sends queued replies.
+  void Flush();
+
+  Address GetAddress() const;
+  int GetFileDescriptor() const;
+  const EndpointCounters& GetCounters() const;
+
+ private:
+  class Impl;
+  explicit Endpoint(std::unique_ptr<Impl> impl);
+
+  std::unique_ptr<Impl> impl_;
+};
+
+}  // namespace capsule

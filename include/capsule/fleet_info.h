@@ -1,0 +1,93 @@
+// The records of the operator calls: tenants, switches and cells.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "capsule/allocation.h"
+
+namespace capsule {
+
+struct TenantInfo {
+  std::string name{};
+  // Assigned by the allocator.
+  uint32_t id = 0;
+  // Sum over the tenant's allocations, in requested words. 0: unlimited.
+  uint64_t quota_words = 0;
+  // Limit for each of the tenant's allocations. 0: the allocator's default.
+  uint32_t max_packets_per_s = 0;
+  // IPv4 CIDR blocks. Capsules are accepted from, and endpoints are registered in, these only.
+  std::vector<std::string> allowed_networks{};
+};
+
+struct TenantCredential {
+  TenantInfo tenant{};
+  std::string credential{};
+};
+
+struct SwitchRegistration {
+  SwitchId id = 0;
+  uint32_t cell = 0;
+  uint32_t rack = 0;
+  std::string data_address{};
+  std::string node_address{};
+};
+
+enum class SwitchAction : uint8_t {
+  // Registers the switch, or ends its drain.
+  kAdd = 1,
+  // Stops placements and starts moving every allocation away.
+  kDrain,
+  // Fails unless the switch holds no allocation.
+  kRemove,
+};
+
+enum class SwitchHealth : uint8_t { kJoining, kUp, kDown };
+
+struct SwitchInfo {
+  SwitchRegistration spec{};
+  SwitchHealth state = SwitchHealth::kJoining;
+  bool draining = false;
+  uint64_t incarnation = 0;
+  uint32_t allocation_count = 0;
+  uint64_t requested_words = 0;
+  // Granted blocks in each stage.
+  std::vector<uint32_t> used_blocks{};
+  double packets_per_s = 0;
+  CapsuleCounts counters{};
+};
+
+struct FleetEventInfo {
+  int64_t unix_time_ms = 0;
+  std::string kind{};
+  std::string description{};
+};
+
+struct CellInfo {
+  uint32_t cell = 0;
+  // Absent: no leader answered.
+  std::optional<uint32_t> leader_id{};
+  uint64_t term = 0;
+  uint64_t sequence = 0;
+  uint32_t queued_request_count = 0;
+  // Why the leader grants nothing. Empty in normal operation.
+  std::string halt_reason{};
+  std::vector<SwitchInfo> switches{};
+  std::vector<FleetEventInfo> recent_events{};
+};
+
+struct FleetInfo {
+  std::vector<CellInfo> cells{};
+};
+
+// The ledger compared with the bounds that the switches have installed.
+struct VerifyReport {
+  uint32_t switch_count = 0;
+  uint32_t allocation_count = 0;
+  uint64_t block_count = 0;
+  std::vector<std::string> problems{};
+};
+
+}  // namespace capsule
