@@ -1,0 +1,3 @@
+capsule_add_library(capsule_membership
+  SOURCES lease_holder.cc witness.cc
+  DEPENDS capsule_base capsule_proto)

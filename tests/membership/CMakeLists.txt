@@ -1,0 +1,1 @@
+capsule_add_test(lease_test SOURCES lease_test.cc DEPENDS capsule_membership)
