@@ -36,6 +36,8 @@ class FreeBlocks {
   // Every block is free.
   FreeBlocks();
 
+  bool IsFree(BlockId block) const;
+
   // Abort if `block` is already granted, or already free.
   void Grant(BlockId block);
   void Release(BlockId block);

@@ -28,6 +28,14 @@ struct Resident {
   // Where the planner may move it.
   RackFilter racks;
   double packets_per_s = 0;
+
+  template <typename Function>
+  void ForEachBlock(Function function) const {
+    for (const auto& blocks : layout) {
+      for (const BlockId block : blocks) function(block);
+    }
+    for (const BlockId block : retired_blocks) function(block);
+  }
 };
 
 struct SwitchMemory {
@@ -56,6 +64,8 @@ class CellMemory {
   const std::map<SwitchId, SwitchMemory>& switches() const { return switches_; }
 
  private:
+  Resident* FindResident(SwitchId switch_id, AllocationId allocation_id);
+
   std::map<SwitchId, SwitchMemory> switches_;
 };
 

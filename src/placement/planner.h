@@ -19,6 +19,10 @@ struct Demand {
   double packets_per_s = 0;
   // False when this request has already moved a neighbor.
   bool may_move_neighbor = true;
+  // Requests are spread over the switches that keep this many blocks free. When none would, they
+  // are packed tightly, which keeps large gaps for large requests. Only the comparison in
+  // bench/placement sets another value; see journal/placement.md.
+  uint32_t spread_min_free_blocks = kBlocksPerSwitch / 4;
 };
 
 // `layout` names free blocks of `destination`.

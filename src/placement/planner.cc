@@ -1,0 +1,266 @@
+#include "placement/planner.h"
+
+#include <algorithm>
+#include <numeric>
+#include <tuple>
+#include <utility>
+
+#include "base/status.h"
+#include "placement/stage_fit.h"
+
+namespace capsule::placement {
+namespace {
+
+// Bound the search for a neighbor to move.
+constexpr size_t kMaxSwitchesSearched = 16;
+constexpr size_t kMaxNeighborsTried = 64;
+
+// Rates below this do not influence placement.
+constexpr double kNegligiblePacketsPerS = 10'000;
+// A switch at twice the mean rate counts as this fraction of its memory fuller than one at the
+// mean.
+constexpr double kRateWeight = 0.25;
+
+// Rebalancing starts above this multiple of the mean rate, and must cut the peak to this fraction.
+constexpr double kRebalanceThreshold = 1.25;
+constexpr double kRebalanceMaxPeakRatio = 0.95;
+
+uint32_t SumBlocks(const Demand& demand) {
+  return std::accumulate(demand.block_counts.begin(), demand.block_counts.end(), 0U);
+}
+
+Demand GetCurrentDemand(const Resident& resident) {
+  Demand demand{.block_counts = {}, .racks = resident.racks};
+  demand.packets_per_s = resident.packets_per_s;
+  for (const auto& blocks : resident.layout) demand.block_counts.push_back(blocks.size());
+  return demand;
+}
+
+bool IsEligible(const SwitchMemory& candidate, const RackFilter& racks) {
+  return candidate.accepts_placements && racks.Accepts(candidate.rack);
+}
+
+bool CanReceive(const SwitchMemory& candidate, const Demand& demand) {
+  return IsEligible(candidate, demand.racks) &&
+         CanFit(candidate.free_blocks.stage_counts(), demand.block_counts, {});
+}
+
+double ComputeMeanRate(const CellMemory& memory) {
+  double total = 0;
+  double count = 0;
+  for (const auto& [id, candidate] : memory.switches()) {
+    total += candidate.packets_per_s;
+    count += candidate.accepts_placements ? 1 : 0;
+  }
+  return total / std::max(count, 1.0);
+}
+
+// The best switch, other than `excluded`, that has room for the whole of `demand`.
+std::optional<SwitchId> ChooseSwitch(const CellMemory& memory, const Demand& demand,
+                                     std::optional<SwitchId> excluded) {
+  const double rate_unit = std::max(ComputeMeanRate(memory), kNegligiblePacketsPerS);
+  // A busy request weighs the rate of a switch more than an idle one does.
+  const double rate_weight = kRateWeight * (1 + 4 * demand.packets_per_s / rate_unit);
+  const uint32_t block_count = SumBlocks(demand);
+  std::optional<std::tuple<bool, double, SwitchId>> best;
+  for (const auto& [id, candidate] : memory.switches()) {
+    if (id == excluded || !CanReceive(candidate, demand)) continue;
+    const uint32_t free_after = candidate.free_blocks.total_count() - block_count;
+    const bool packs = free_after < demand.spread_min_free_blocks;
+    const double free_share = static_cast<double>(free_after) / kBlocksPerSwitch;
+    const double load = candidate.packets_per_s / rate_unit;
+    // Packing ignores the rate of a switch until it is overloaded.
+    const double cost = packs ? free_share + rate_weight * std::max(0.0, load - kRebalanceThreshold)
+                              : rate_weight * load - free_share;
+    const std::tuple rank(packs, cost, id);
+    if (!best || rank < *best) best = rank;
+  }
+  if (!best) return std::nullopt;
+  return std::get<SwitchId>(*best);
+}
+
+// `demand` must fit on the switch.
+BlockLayout FitNewLayout(const CellMemory& memory, SwitchId switch_id, const Demand& demand) {
+  return FitLayout(memory.switches().at(switch_id).free_blocks, demand.block_counts, {}).value();
+}
+
+absl::Status DescribeRefusal(const CellMemory& memory, const Demand& demand,
+                             std::optional<SwitchId> excluded) {
+  constexpr auto kCode = absl::StatusCode::kResourceExhausted;
+  const uint64_t needed_words = uint64_t{SumBlocks(demand)} * kBlockWords;
+  if (!CanFit(FreeBlocks().stage_counts(), demand.block_counts, {})) {
+    return MakeError(kCode,
+                     "{} words in {} arrays do not fit an empty switch: it has {} stages of {} "
+                     "words, and arrays cannot share a stage",
+                     needed_words, demand.block_counts.size(), kStageCount, kStageWords);
+  }
+  std::optional<uint32_t> most_free;
+  for (const auto& [id, candidate] : memory.switches()) {
+    if (id == excluded || !IsEligible(candidate, demand.racks)) continue;
+    most_free = std::max(most_free.value_or(0), candidate.free_blocks.total_count());
+  }
+  const char* other = excluded ? "other " : "";
+  if (!most_free) {
+    return MakeError(kCode, "no {}switch that meets the rack constraints accepts {} words now",
+                     other, needed_words);
+  }
+  const uint64_t free_words = uint64_t{*most_free} * kBlockWords;
+  return MakeError(kCode, "no room for {} words in {} arrays: the emptiest {}switch has {} free{}",
+                   needed_words, demand.block_counts.size(), other, free_words,
+                   free_words < needed_words ? "" : ", but in too few stages");
+}
+
+// The allocation that a resize is for.
+struct Requester {
+  SwitchId switch_id = 0;
+  AllocationId allocation_id = 0;
+};
+
+// A resident whose departure makes room for the request. Ordered by the blocks to copy.
+struct Neighbor {
+  uint32_t copied_block_count = 0;
+  SwitchId switch_id = 0;
+  AllocationId allocation_id = 0;
+
+  auto operator<=>(const Neighbor&) const = default;
+};
+
+void ListNeighbors(const CellMemory& memory, SwitchId switch_id, const Demand& demand,
+                   std::optional<Requester> requester, std::vector<Neighbor>& neighbors) {
+  static const BlockLayout kNoLayout;
+  const SwitchMemory& host = memory.switches().at(switch_id);
+  const bool in_place = requester && requester->switch_id == switch_id;
+  const BlockLayout& current =
+      in_place ? host.residents.at(requester->allocation_id).layout : kNoLayout;
+  for (const auto& [id, resident] : host.residents) {
+    if (!resident.movable || (requester && id == requester->allocation_id)) continue;
+    StageCounts free_counts = host.free_blocks.stage_counts();
+    uint32_t copied_block_count = in_place ? 0 : SumBlocks(demand);
+    resident.ForEachBlock([&](BlockId block) {
+      ++free_counts[GetStage(block)];
+      ++copied_block_count;
+    });
+    if (CanFit(free_counts, demand.block_counts, current)) {
+      neighbors.push_back({copied_block_count, switch_id, id});
+    }
+  }
+}
+
+std::vector<SwitchId> ListEmptiestSwitches(const CellMemory& memory, const RackFilter& racks) {
+  std::vector<SwitchId> ids;
+  for (const auto& [id, candidate] : memory.switches()) {
+    if (IsEligible(candidate, racks)) ids.push_back(id);
+  }
+  std::ranges::stable_sort(ids, std::greater<>(), [&](SwitchId id) {
+    return memory.switches().at(id).free_blocks.total_count();
+  });
+  ids.resize(std::min(ids.size(), kMaxSwitchesSearched));
+  return ids;
+}
+
+std::optional<Plan> PlanNeighborMove(const CellMemory& memory, const Demand& demand,
+                                     std::optional<Requester> requester) {
+  std::vector<SwitchId> hosts = ListEmptiestSwitches(memory, demand.racks);
+  if (requester && std::ranges::count(hosts, requester->switch_id) == 0) {
+    hosts.push_back(requester->switch_id);
+  }
+  std::vector<Neighbor> neighbors;
+  for (const SwitchId host : hosts) ListNeighbors(memory, host, demand, requester, neighbors);
+  std::ranges::sort(neighbors);
+  neighbors.resize(std::min(neighbors.size(), kMaxNeighborsTried));
+  for (const auto& [copied_block_count, host, id] : neighbors) {
+    Demand displaced = GetCurrentDemand(memory.switches().at(host).residents.at(id));
+    displaced.spread_min_free_blocks = demand.spread_min_free_blocks;
+    if (const auto destination = ChooseSwitch(memory, displaced, host)) {
+      return Plan{
+          host, {}, Move{id, host, *destination, FitNewLayout(memory, *destination, displaced)}};
+    }
+  }
+  return std::nullopt;
+}
+
+absl::StatusOr<Plan> PlanOnAnySwitch(const CellMemory& memory, const Demand& demand,
+                                     std::optional<Requester> requester) {
+  std::optional<SwitchId> excluded;
+  if (requester) excluded = requester->switch_id;
+  if (const auto switch_id = ChooseSwitch(memory, demand, excluded)) {
+    return Plan{*switch_id, FitNewLayout(memory, *switch_id, demand), std::nullopt};
+  }
+  if (demand.may_move_neighbor) {
+    if (auto plan = PlanNeighborMove(memory, demand, requester)) return *std::move(plan);
+  }
+  return DescribeRefusal(memory, demand, excluded);
+}
+
+}  // namespace
+
+absl::StatusOr<Plan> PlanCreate(const CellMemory& memory, const Demand& demand) {
+  return PlanOnAnySwitch(memory, demand, std::nullopt);
+}
+
+absl::StatusOr<Plan> PlanResize(const CellMemory& memory, SwitchId switch_id,
+                                AllocationId allocation_id, const Demand& demand) {
+  const SwitchMemory& host = memory.switches().at(switch_id);
+  if (auto layout = FitLayout(host.free_blocks, demand.block_counts,
+                              host.residents.at(allocation_id).layout)) {
+    return Plan{switch_id, *std::move(layout), std::nullopt};
+  }
+  return PlanOnAnySwitch(memory, demand, Requester{switch_id, allocation_id});
+}
+
+absl::StatusOr<Move> PlanMove(const CellMemory& memory, SwitchId source, AllocationId allocation_id,
+                              const RackFilter& racks, std::optional<SwitchId> destination) {
+  Demand demand = GetCurrentDemand(memory.switches().at(source).residents.at(allocation_id));
+  demand.racks = racks;
+  if (destination) {
+    const auto target = memory.switches().find(*destination);
+    const char* problem = nullptr;
+    if (target == memory.switches().end() || !target->second.accepts_placements) {
+      problem = "does not accept allocations now";
+    } else if (*destination == source) {
+      problem = "already holds the allocation";
+    } else if (!racks.Accepts(target->second.rack)) {
+      problem = "is in a rack that the allocation's constraints exclude";
+    } else if (!CanReceive(target->second, demand)) {
+      problem = "has too little free memory for the allocation";
+    }
+    if (problem != nullptr) {
+      return MakeError(absl::StatusCode::kResourceExhausted, "switch {} {}", *destination, problem);
+    }
+  } else {
+    destination = ChooseSwitch(memory, demand, source);
+    if (!destination) return DescribeRefusal(memory, demand, source);
+  }
+  return Move{allocation_id, source, *destination, FitNewLayout(memory, *destination, demand)};
+}
+
+std::optional<Move> PlanRebalance(const CellMemory& memory, double min_packets_per_s) {
+  const auto busiest = std::ranges::max_element(
+      memory.switches(), {}, [](const auto& entry) { return entry.second.packets_per_s; });
+  if (busiest == memory.switches().end()) return std::nullopt;
+  const double peak = busiest->second.packets_per_s;
+  if (peak <= std::max(min_packets_per_s, kRebalanceThreshold * ComputeMeanRate(memory))) {
+    return std::nullopt;
+  }
+  // Each move lowers the larger rate of the two switches, so no sequence of moves repeats a state.
+  double best_peak = kRebalanceMaxPeakRatio * peak;
+  std::optional<Move> best;
+  for (const auto& [id, resident] : busiest->second.residents) {
+    if (!resident.movable || peak - resident.packets_per_s >= best_peak) continue;
+    const Demand demand = GetCurrentDemand(resident);
+    for (const auto& [destination, candidate] : memory.switches()) {
+      const double new_peak =
+          std::max(peak - resident.packets_per_s, candidate.packets_per_s + resident.packets_per_s);
+      if (new_peak >= best_peak || !CanReceive(candidate, demand)) continue;
+      best_peak = new_peak;
+      best = Move{id, busiest->first, destination, {}};
+    }
+  }
+  if (best) {
+    const Resident& resident = busiest->second.residents.at(best->allocation_id);
+    best->layout = FitNewLayout(memory, best->destination, GetCurrentDemand(resident));
+  }
+  return best;
+}
+
+}  // namespace capsule::placement
