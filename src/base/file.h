@@ -1,0 +1,102 @@
+// Whole-file reads and atomic writes.
+#pragma once
+
+#include <absl/status/statusor.h>
+#include <fcntl.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include <array>
+#include <cerrno>
+#include <filesystem>
+#include <string>
+#include <string_view>
+#include <utility>
+
+#include "base/status.h"
+
+namespace capsule {
+
+// Owns a file descriptor. A negative value means none.
+class FileDescriptor {
+ public:
+  explicit FileDescriptor(int value = -1) : value_(value) {}
+  FileDescriptor(FileDescriptor&& other) noexcept : value_(std::exchange(other.value_, -1)) {}
+  FileDescriptor& operator=(FileDescriptor&& other) noexcept {
+    std::swap(value_, other.value_);
+    return *this;
+  }
+  ~FileDescriptor() {
+    if (value_ >= 0) close(value_);
+  }
+
+  int get() const { return value_; }
+  bool is_open() const { return value_ >= 0; }
+
+ private:
+  int value_;
+};
+
+// The message is the formatted text followed by the description of errno.
+template <typename... Arguments>
+absl::Status MakeErrnoError(fmt::format_string<Arguments...> format, Arguments&&... arguments) {
+  const int error_number = errno;
+  return absl::ErrnoToStatus(error_number,
+                             fmt::format(format, std::forward<Arguments>(arguments)...));
+}
+
+// Reads until end of file. `name` is for error messages.
+inline absl::StatusOr<std::string> ReadToEnd(int descriptor, const std::string& name,
+                                             size_t max_bytes) {
+  std::string contents;
+  std::array<char, 16384> buffer;
+  while (contents.size() <= max_bytes) {
+    const ssize_t byte_count = TEMP_FAILURE_RETRY(read(descriptor, buffer.data(), buffer.size()));
+    if (byte_count < 0) return MakeErrnoError("cannot read {}", name);
+    if (byte_count == 0) return contents;
+    contents.append(buffer.data(), byte_count);
+  }
+  return MakeInvalidArgument("{} is larger than the limit of {} bytes", name, max_bytes);
+}
+
+inline absl::StatusOr<std::string> ReadFile(const std::filesystem::path& path,
+                                            size_t max_bytes = size_t{16} << 20) {
+  const FileDescriptor file(open(path.c_str(), O_RDONLY | O_CLOEXEC));
+  if (!file.is_open()) return MakeErrnoError("cannot open {}", path.string());
+  return ReadToEnd(file.get(), path.string(), max_bytes);
+}
+
+// After a crash `path` has either its old contents or `contents`. After success it is on disk.
+inline absl::Status WriteFileAtomically(const std::filesystem::path& path,
+                                        std::string_view contents, mode_t mode = 0600) {
+  std::string temporary_path = path.string() + ".XXXXXX";
+  const FileDescriptor file(mkostemp(temporary_path.data(), O_CLOEXEC));
+  if (!file.is_open()) return MakeErrnoError("cannot create {}", path.string());
+  ssize_t byte_count = 0;
+  while (!contents.empty() &&
+         (byte_count = write(file.get(), contents.data(), contents.size())) > 0) {
+    contents.remove_prefix(byte_count);
+  }
+  if (!contents.empty() || fchmod(file.get(), mode) != 0 || fsync(file.get()) != 0 ||
+      rename(temporary_path.c_str(), path.c_str()) != 0) {
+    absl::Status error = MakeErrnoError("cannot write {}", path.string());
+    unlink(temporary_path.c_str());
+    return error;
+  }
+  const std::filesystem::path parent = std::filesystem::absolute(path).parent_path();
+  const FileDescriptor directory(open(parent.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+  if (fsync(directory.get()) != 0) return MakeErrnoError("cannot sync {}", parent.string());
+  return absl::OkStatus();
+}
+
+// Creates `path` and its missing parents. `path` itself gets mode 0700 when it is new.
+inline absl::Status CreatePrivateDirectory(const std::filesystem::path& path) {
+  std::error_code error;
+  if (std::filesystem::create_directories(path, error)) {
+    std::filesystem::permissions(path, std::filesystem::perms::owner_all, error);
+  }
+  if (!error) return absl::OkStatus();
+  return absl::ErrnoToStatus(error.value(), "cannot create directory " + path.string());
+}
+
+}  // namespace capsule

@@ -1,0 +1,74 @@
+// Carries NodeMessage between nodes.
+//
+// Probe, Heartbeat, LeaseRequest and LeaseGrant travel as authenticated UDP datagrams that only the
+// addressed node accepts. Every other message travels over mutual TLS. Delivery is best effort: a
+// message is dropped when its connection fails or its queue is full, and a datagram can be
+// duplicated or replayed. TLS messages to one recipient arrive in order while a connection lasts.
+//
+// Configure, MemoryCommand, Inspect and replica_message are delivered only from a peer that holds
+// the allocator certificate. Report, MemoryResult, Inspection and replica_message are sent only to
+// such a peer. All nodes share the datagram key, so a Probe must not change its receiver's state.
+#pragma once
+
+#include <absl/status/statusor.h>
+
+#include <asio/io_context.hpp>
+#include <cstddef>
+#include <cstdint>
+#include <functional>
+#include <memory>
+
+#include "capsule/address.h"
+#include "capsule/node.pb.h"
+#include "security/secrets.h"
+
+namespace capsule {
+
+// The largest serialized NodeMessage.
+inline constexpr size_t kMaxMessageBytes = size_t{16} << 20;
+
+// The serialized bytes that may wait for one recipient.
+inline constexpr size_t kMaxQueuedBytes = size_t{64} << 20;
+
+struct BusCounters {
+  uint64_t sent = 0;
+  uint64_t received = 0;
+  // Outgoing: too large, queue full, or connection failed.
+  uint64_t dropped = 0;
+  // Incoming: failed authentication, malformed, or not allowed for the peer's role.
+  uint64_t rejected = 0;
+};
+
+class MessageBus {
+ public:
+  // Runs on the thread of the io_context, never inside Send(). `sender` is message.sender() parsed.
+  using Handler = std::function<void(Address sender, proto::NodeMessage message)>;
+
+  // Binds `address` for UDP and TCP. Fails while another process holds it. Exactly one thread may
+  // run `io_context`, which must outlive the bus. Destroy the bus on that thread, or while no
+  // thread runs `io_context`.
+  static absl::StatusOr<std::unique_ptr<MessageBus>> Create(asio::io_context& io_context,
+                                                            Address address,
+                                                            const NodeSecrets& secrets,
+                                                            Handler handler);
+  ~MessageBus();
+
+  // Sets message.sender() and sends without blocking. Thread-safe. On the thread of the io_context
+  // the write starts before Send() returns. `recipient` may be this node.
+  void Send(Address recipient, proto::NodeMessage message);
+
+  // Opens the TLS connection now, so that a later Send() does not wait for a handshake. Each
+  // direction has its own connection. Thread-safe.
+  void Connect(Address recipient);
+
+  // Thread-safe.
+  BusCounters GetCounters() const;
+
+ private:
+  class Impl;
+  explicit MessageBus(std::shared_ptr<Impl> impl);
+
+  std::shared_ptr<Impl> impl_;
+};
+
+}  // namespace capsule
