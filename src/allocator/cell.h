@@ -1,0 +1,53 @@
+// One cell on one allocator replica: follower or leader. It does no I/O, reads no clock and is
+// deterministic. The caller feeds it events, then takes and performs the effects:
+//
+//   cell.HandleRequest(now, handle, request);  // Any number of events.
+//   Perform(cell.TakeEffects(now));
+//
+// Changes made between two calls of TakeEffects share a store transaction. Not thread-safe. `now`
+// never decreases.
+#pragma once
+
+#include <memory>
+#include <optional>
+
+#include "allocator/cell_options.h"
+#include "allocator/effects.h"
+
+namespace capsule::allocator {
+
+class Cell {
+ public:
+  Cell(CellOptions options, TimePoint now);
+  ~Cell();
+  Cell(const Cell&) = delete;
+  Cell& operator=(const Cell&) = delete;
+
+  void Tick(TimePoint now);
+
+  // Each request gets exactly one Response: UNAVAILABLE if this replica is not the leader or stops
+  // being it. A queued request may take its whole queue timeout. A request may be repeated while it
+  // is in progress, and both copies get the same answer. Reads are linearizable.
+  void HandleRequest(TimePoint now, RequestHandle handle, proto::CellRequest request);
+
+  // Takes a Heartbeat, Report or Inspection. Any other message, or one from a switch of another
+  // cell, is ignored at the cost of one lookup, so the caller may offer each message to every cell.
+  void HandleNodeMessage(TimePoint now, const proto::NodeMessage& message);
+
+  void HandleCellMessage(TimePoint now, const proto::CellMessage& message);
+  void HandleStoreResult(TimePoint now, StoreResult result);
+
+  Effects TakeEffects(TimePoint now);
+
+  // The replica that held the cell when this one last read or wrote the store. A hint.
+  std::optional<uint32_t> GetLeaderId() const;
+  uint64_t GetTerm() const;
+  // True when this replica accepts requests.
+  bool IsLeader() const;
+
+ private:
+  struct State;
+  std::unique_ptr<State> state_;
+};
+
+}  // namespace capsule::allocator

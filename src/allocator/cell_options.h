@@ -1,0 +1,43 @@
+// The configuration of one cell on one replica.
+#pragma once
+
+#include <chrono>
+#include <cstdint>
+#include <functional>
+#include <vector>
+
+#include "base/timing.h"
+#include "capsule/address.h"
+#include "capsule/control.pb.h"
+#include "capsule/limits.h"
+
+namespace capsule::allocator {
+
+// The longest that the caller should leave between calls of Cell::Tick.
+inline constexpr Duration kTickInterval = std::chrono::milliseconds(10);
+
+// The cell that created an allocation. It owns the allocation or keeps a forwarding record.
+constexpr uint32_t GetCreatingCell(AllocationId allocation_id) {
+  return static_cast<uint32_t>(allocation_id >> 48);
+}
+
+struct CellOptions {
+  // Below 65536.
+  uint32_t cell = 0;
+  uint32_t replica_id = 0;
+  // This replica's position in the cell's order of preferred leaders, from 0. Use
+  // (replica index + cell) % replica count, which spreads the cells over the replicas.
+  uint32_t election_rank = 0;
+  // Registered by the first leader that the cell ever has.
+  std::vector<proto::SwitchSpec> initial_switches;
+  // Every address of every node in the fleet file. No endpoint may be one of them.
+  std::vector<Address> fleet_addresses;
+  // Tokens come from this, so outside a simulation it must be cryptographically secure.
+  std::function<uint64_t()> generate_random;
+  // The wall clock, in milliseconds since 1970. Used for events, token expiry and recovery.
+  std::function<int64_t()> get_unix_time_ms;
+  // A switch below this packet rate is never relieved by rebalancing. Infinity turns it off.
+  double rebalance_min_packets_per_s = 500'000;
+};
+
+}  // namespace capsule::allocator

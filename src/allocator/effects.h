@@ -1,0 +1,82 @@
+// What a Cell asks its caller to do. Effects may be performed in any order: a message or response
+// that depends on a write is emitted only after the store has confirmed that write.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "capsule/address.h"
+#include "capsule/ledger.pb.h"
+
+namespace capsule::allocator {
+
+// Chosen by the caller of Cell::HandleRequest, and unique among its unanswered requests.
+using RequestHandle = uint64_t;
+
+struct KeyValue {
+  std::string key;
+  std::string value;
+};
+
+// A linearizable read of `key`, or of every key that starts with it, at one store revision.
+struct StoreRead {
+  uint64_t call_id = 0;
+  std::string key;
+  // A prefix read loads a whole cell, up to tens of MiB, and needs a timeout of seconds.
+  bool is_prefix = false;
+};
+
+// One atomic transaction: if `compare_key` has `expected_value`, apply `puts` and `deletes`;
+// otherwise read `compare_key`. It has fewer than 128 operations on distinct keys, under 1 MiB.
+struct StoreWrite {
+  uint64_t call_id = 0;
+  std::string compare_key;
+  // Absent: the key must not exist.
+  std::optional<std::string> expected_value;
+  std::vector<KeyValue> puts;
+  std::vector<std::string> deletes;
+};
+
+// Every StoreRead and StoreWrite must get exactly one result.
+struct StoreResult {
+  enum class Outcome {
+    kOk,
+    // The comparison of a write failed.
+    kConflict,
+    // Timeout or any other error. A write may have been applied, or may be applied later. The Cell
+    // repeats the call at its next tick.
+    kUnknown,
+  };
+  uint64_t call_id = 0;
+  Outcome outcome = Outcome::kUnknown;
+  // A read: the keys found. A conflict: `compare_key`, if it exists.
+  std::vector<KeyValue> entries;
+};
+
+// A probe is a datagram and everything else goes over a stream. The caller sets `message.sender`.
+struct OutgoingMessage {
+  Address node_address;
+  proto::NodeMessage message;
+};
+
+struct Response {
+  RequestHandle handle = 0;
+  proto::CellResponse response;
+};
+
+struct Effects {
+  std::vector<StoreRead> store_reads;
+  std::vector<StoreWrite> store_writes;
+  std::vector<OutgoingMessage> node_messages;
+  // For Cell::HandleCellMessage on the replica that leads `to_cell`. May be dropped.
+  std::vector<proto::CellMessage> cell_messages;
+  std::vector<Response> responses;
+  // Committed changes, in order, for every replica's watchers.
+  std::vector<proto::ChangeBatch> change_batches;
+  // For the log: elections, failures, fencing, drains, halts.
+  std::vector<proto::FleetEvent> events;
+};
+
+}  // namespace capsule::allocator
