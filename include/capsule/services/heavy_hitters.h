@@ -1,0 +1,79 @@
+// Heavy hitters: a count-min sketch and a table of the keys with the highest counts. An estimate is
+// never below the key's count since the last reset, across resizes and moves. See docs/services.md.
+#pragma once
+
+#include <absl/status/statusor.h>
+
+#include <cstdint>
+#include <vector>
+
+#include "capsule/allocation.h"
+#include "capsule/channel.h"
+#include "capsule/client.h"
+
+namespace capsule::services {
+
+inline constexpr uint32_t kDefaultSketchDepth = 3;
+inline constexpr uint32_t kMaxSketchDepth = 8;
+
+// Both values include the capsule that returned them.
+struct KeyCount {
+  uint64_t estimate = 0;
+  // The exact sum of all weights since the last reset.
+  uint64_t total = 0;
+};
+
+struct HeavyHitter {
+  uint64_t key = 0;
+  uint64_t estimate = 0;
+
+  bool operator==(const HeavyHitter&) const = default;
+};
+
+// The counts at one point of the allocation's capsule order.
+class HeavyHitterReport {
+ public:
+  // For a snapshot from Client::AccessMemory or AccessMemoryAsync.
+  static absl::StatusOr<HeavyHitterReport> FromSnapshot(MemorySnapshot snapshot);
+
+  // At most `limit` keys, highest estimate first. Of the keys that share a row of the top-key
+  // table, only the one with the highest estimate is listed.
+  std::vector<HeavyHitter> GetTopKeys(size_t limit) const;
+  uint64_t GetEstimate(uint64_t key) const;
+  uint64_t GetTotal() const;
+
+ private:
+  explicit HeavyHitterReport(MemorySnapshot snapshot) : snapshot_(std::move(snapshot)) {}
+
+  MemorySnapshot snapshot_;
+};
+
+// Thread-safe and copyable. Submit and Parse methods do not allocate.
+class HeavyHitters {
+ public:
+  // The largest tables within `word_count` words, with at least one row each. `depth` is the number
+  // of counters for each key.
+  static absl::StatusOr<std::vector<TableSpec>> MakeTables(uint64_t word_count,
+                                                           uint32_t depth = kDefaultSketchDepth);
+  // Fails unless the tables of `allocation` came from MakeTables.
+  static absl::StatusOr<HeavyHitters> Open(const Allocation& allocation);
+
+  // Weight 0 reads the estimate. After a timeout the weight may or may not have been added.
+  absl::StatusOr<KeyCount> Add(Channel& channel, uint64_t key, uint32_t weight = 1) const;
+  // Returns false when the channel is full.
+  [[nodiscard]] bool SubmitAdd(Channel& channel, uint64_t key, uint32_t weight, uint64_t tag) const;
+  static absl::StatusOr<KeyCount> ParseReply(const Completion& completion);
+
+  // With `reset`, every capsule is counted either in this report or after it, never in both.
+  absl::StatusOr<HeavyHitterReport> Read(Client& client, bool reset = false) const;
+
+  const Allocation& GetAllocation() const { return allocation_; }
+
+ private:
+  HeavyHitters(Allocation allocation, const Program& program);
+
+  Allocation allocation_;
+  const Program* program_;
+};
+
+}  // namespace capsule::services

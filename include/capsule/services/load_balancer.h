@@ -1,0 +1,121 @@
+// A load balancer: forwards each packet to a weighted backend and pins its flow to that backend.
+// A backend is an index into AllocationSpec::endpoints. See docs/services.md.
+#pragma once
+
+#include <absl/status/statusor.h>
+
+#include <chrono>
+#include <cstdint>
+#include <memory>
+#include <optional>
+#include <string_view>
+#include <vector>
+
+#include "capsule/allocation.h"
+#include "capsule/channel.h"
+#include "capsule/endpoint.h"
+
+namespace capsule::services {
+
+// Weights are rounded to this many equal shares.
+inline constexpr uint32_t kPoolSlotCount = 1024;
+inline constexpr uint32_t kDefaultWayCount = 2;
+inline constexpr uint32_t kMaxWayCount = 3;
+
+// After kPinned or kNew, the flow's next packet has kPinned and the same backend unless the flow
+// was idle for the timeout, its backend was removed, a shrink evicted it or the epoch changed.
+enum class PinState : uint8_t {
+  // The flow already had this backend.
+  kPinned,
+  // This packet pinned the flow to a backend of the current pool.
+  kNew,
+  // The flow's rows are in use. The backend depends only on the flow and the current weights.
+  kUnpinned,
+};
+
+// Returns "pinned", "new" or "unpinned".
+std::string_view GetPinStateName(PinState state);
+
+// `payload` is valid as long as the Forward or Completion that it was parsed from.
+struct RoutedPacket {
+  uint64_t flow = 0;
+  uint32_t backend = 0;
+  PinState state = PinState::kUnpinned;
+  std::string_view payload{};
+};
+
+struct Pool {
+  // By backend. A backend with weight 0, or past the end, gets no new flows and keeps its old ones.
+  std::vector<uint32_t> weights{};
+  // Backends without weight whose flows are unpinned. Each costs one capsule for each row.
+  std::vector<uint32_t> removed_backends{};
+};
+
+struct LoadBalancerOptions {
+  // From 1 ms to 30 minutes.
+  std::chrono::milliseconds idle_timeout{30'000};
+};
+
+// Thread-safe and copyable. Submit and Parse methods do not allocate.
+class LoadBalancer {
+ public:
+  // The tables of the largest balancer within `word_count` words, with at least one row in each
+  // way. The pool takes kPoolSlotCount words and a flow takes 4.
+  static absl::StatusOr<std::vector<TableSpec>> MakeTables(uint64_t word_count,
+                                                           uint32_t way_count = kDefaultWayCount);
+  // Fails unless the tables of `allocation` came from MakeTables.
+  static absl::StatusOr<LoadBalancer> Open(const Allocation& allocation,
+                                           const LoadBalancerOptions& options = {});
+  // The value that stands for `flow` in AllocationChange::evicted_key_hashes.
+  static Word HashFlow(uint64_t flow);
+
+  // Runs a PoolUpdate on a channel of its own. Packets fault until the first pool of each epoch.
+  absl::Status SetPool(const Pool& pool) const;
+
+  // Returns the backend's reply, which is valid until the next Poll or Call on `channel`.
+  absl::StatusOr<RoutedPacket> Route(Channel& channel, uint64_t flow,
+                                     std::string_view payload = {}) const;
+  // Returns false when the channel is full. The packet is never resent after a timeout.
+  [[nodiscard]] bool SubmitPacket(Channel& channel, uint64_t flow, std::string_view payload,
+                                  uint64_t tag, bool expect_reply = true) const;
+  static absl::StatusOr<RoutedPacket> ParseReply(const Completion& completion);
+
+  // For a backend. Returns nothing for a forward of another program.
+  static std::optional<RoutedPacket> ParseForward(const Forward& forward);
+  // Returns the flow, backend and state of `packet` to the client, with `payload`.
+  static bool Reply(Endpoint& endpoint, const ReplyTarget& target, const RoutedPacket& packet,
+                    std::string_view payload = {});
+
+  const Allocation& GetAllocation() const { return allocation_; }
+  uint32_t GetWayCount() const { return way_count_; }
+
+ private:
+  LoadBalancer(Allocation allocation, const Program& program, uint32_t way_count);
+
+  Allocation allocation_;
+  const Program* program_;
+  uint32_t way_count_;
+};
+
+// One asynchronous change of the pool, of about kPoolSlotCount capsules. While it runs, a new flow
+// gets a backend of the old pool or of the new one. Of two overlapping updates the later one wins.
+// After a failure, repeat the update.
+class PoolUpdate {
+ public:
+  // Submits the first capsule. Every capsule of the update has `tag`.
+  static absl::StatusOr<std::unique_ptr<PoolUpdate>> Start(const LoadBalancer& balancer,
+                                                           const Pool& pool, Channel& channel,
+                                                           uint64_t tag);
+  ~PoolUpdate();
+
+  // Must receive every completion with the tag. Returns the result with the last of them.
+  std::optional<absl::Status> HandleCompletion(const Completion& completion, Channel& channel);
+
+ private:
+  class Impl;
+  explicit PoolUpdate(std::unique_ptr<Impl> impl);
+
+  std::unique_ptr<Impl> impl_;
+};
+
+}  // namespace capsule::services
