@@ -1,0 +1,143 @@
+// The datagram format, version 1. docs/wire-format.md describes it by the byte.
+//
+// A datagram is a DatagramHeader, records, then optional padding. Integers are little-endian, and
+// each record is padded with zeros to a multiple of 8 bytes.
+#pragma once
+
+#include <array>
+#include <bit>
+#include <cstddef>
+#include <cstdint>
+
+#include "capsule/address.h"
+#include "capsule/limits.h"
+#include "capsule/outcome.h"
+#include "isa/encoding.h"
+
+namespace capsule::wire {
+
+static_assert(std::endian::native == std::endian::little, "records are read in place");
+
+inline constexpr uint32_t kMagic = 0x53504143;  // "CAPS"
+inline constexpr uint8_t kVersion = 1;
+inline constexpr size_t kRecordAlignment = 8;
+inline constexpr uint32_t kMaxProgramsPerDatagram = 32;
+
+using Token = std::array<uint8_t, kTokenBytes>;
+
+enum class RecordType : uint8_t {
+  kProgram = isa::kProgramFormat,
+  kCapsule = 2,
+  kProbe = 3,
+  kReply = 4,
+  kForward = 5,
+};
+
+// In a request: answer with a per-stage trace. In a reply: the payload is an array of TraceStep.
+inline constexpr uint8_t kTraceFlag = 1;
+
+struct DatagramHeader {
+  uint32_t magic = kMagic;
+  uint8_t version = kVersion;
+  uint8_t reserved = 0;
+  // Of this header and the records, without the padding.
+  uint16_t size = 0;
+};
+
+// The allocation that a request addresses, and the sender's proof of access.
+struct Target {
+  AllocationId allocation_id = 0;
+  uint32_t tenant_id = 0;
+  uint32_t epoch = 0;
+  Token token = {};
+};
+
+// A capsule, followed by its arguments and payload, or a probe, which has neither.
+struct RequestHeader {
+  RecordType type = RecordType::kCapsule;
+  uint8_t flags = 0;
+  uint8_t argument_count = 0;
+  // Counts the program records that precede this one in the datagram, from 0.
+  uint8_t program_index = 0;
+  uint16_t payload_size = 0;
+  uint16_t reserved = 0;
+  uint64_t request_id = 0;
+  Target target;
+};
+
+// Followed by the results and the payload.
+struct ReplyHeader {
+  RecordType type = RecordType::kReply;
+  uint8_t flags = 0;
+  uint8_t result_count = 0;
+  ReplyStatus status = ReplyStatus::kOk;
+  uint16_t payload_size = 0;
+  // Where an executed program stopped.
+  uint16_t instruction_index = 0;
+  uint64_t request_id = 0;
+  // Both are 0 if the sender was not authenticated.
+  uint32_t epoch = 0;
+  uint32_t version = 0;
+};
+
+// Followed by the arguments as the client sent them, the results and the payload.
+struct ForwardHeader {
+  RecordType type = RecordType::kForward;
+  uint8_t flags = 0;
+  uint8_t argument_count = 0;
+  uint8_t result_count = 0;
+  uint16_t payload_size = 0;
+  uint16_t client_port = 0;
+  uint64_t request_id = 0;
+  uint32_t epoch = 0;
+  uint32_t version = 0;
+  AllocationId allocation_id = 0;
+  uint32_t tenant_id = 0;
+  uint32_t client_ip = 0;
+
+  Address client() const { return {client_ip, client_port}; }
+};
+
+inline constexpr size_t kMaxRecordBytes = kMaxDatagramBytes - sizeof(DatagramHeader);
+
+template <typename Header>
+constexpr size_t GetRecordBytes(size_t word_count, size_t payload_size) {
+  return sizeof(Header) + word_count * sizeof(Word) +
+         (payload_size + kRecordAlignment - 1) / kRecordAlignment * kRecordAlignment;
+}
+
+// The one result word of a kMoved reply.
+constexpr Word PackAddress(Address address) { return Word{address.ip} << 16 | address.port; }
+constexpr Address UnpackAddress(Word word) {
+  return {static_cast<uint32_t>(word >> 16), static_cast<uint16_t>(word)};
+}
+
+static_assert(kMaxDatagramBytes % kRecordAlignment == 0);
+static_assert(sizeof(DatagramHeader) == 8 && offsetof(DatagramHeader, version) == 4 &&
+              offsetof(DatagramHeader, size) == 6);
+static_assert(sizeof(Target) == 32 && offsetof(Target, tenant_id) == 8 &&
+              offsetof(Target, epoch) == 12 && offsetof(Target, token) == 16);
+static_assert(sizeof(RequestHeader) == 48 && offsetof(RequestHeader, flags) == 1 &&
+              offsetof(RequestHeader, argument_count) == 2 &&
+              offsetof(RequestHeader, program_index) == 3 &&
+              offsetof(RequestHeader, payload_size) == 4 &&
+              offsetof(RequestHeader, request_id) == 8 && offsetof(RequestHeader, target) == 16);
+static_assert(sizeof(ReplyHeader) == 24 && offsetof(ReplyHeader, flags) == 1 &&
+              offsetof(ReplyHeader, result_count) == 2 && offsetof(ReplyHeader, status) == 3 &&
+              offsetof(ReplyHeader, payload_size) == 4 &&
+              offsetof(ReplyHeader, instruction_index) == 6 &&
+              offsetof(ReplyHeader, request_id) == 8 && offsetof(ReplyHeader, epoch) == 16 &&
+              offsetof(ReplyHeader, version) == 20);
+static_assert(sizeof(ForwardHeader) == 40 && offsetof(ForwardHeader, argument_count) == 2 &&
+              offsetof(ForwardHeader, result_count) == 3 &&
+              offsetof(ForwardHeader, payload_size) == 4 &&
+              offsetof(ForwardHeader, client_port) == 6 &&
+              offsetof(ForwardHeader, request_id) == 8 && offsetof(ForwardHeader, epoch) == 16 &&
+              offsetof(ForwardHeader, version) == 20 &&
+              offsetof(ForwardHeader, allocation_id) == 24 &&
+              offsetof(ForwardHeader, tenant_id) == 32 && offsetof(ForwardHeader, client_ip) == 36);
+static_assert(sizeof(TraceStep) == 24 && offsetof(TraceStep, instruction_index) == 1 &&
+              offsetof(TraceStep, array) == 2 && offsetof(TraceStep, row) == 4 &&
+              offsetof(TraceStep, old_value) == 8 && offsetof(TraceStep, new_value) == 16);
+
+}  // namespace capsule::wire

@@ -1,0 +1,143 @@
+// Zero-copy parsing of one datagram. Views point into the datagram and share its lifetime.
+//
+//   RecordReader reader(datagram.bytes);
+//   while (const std::optional<ReplyView> reply = reader.ReadReply()) Handle(*reply);
+//   if (!reader.IsComplete()) ++malformed_count;
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <optional>
+#include <span>
+
+#include "wire/format.h"
+
+namespace capsule::wire {
+
+struct Datagram {
+  // The source of a received datagram, or the destination of one to send.
+  Address peer;
+  std::span<const std::byte> bytes;
+};
+
+// A capsule or a probe.
+struct RequestView {
+  const RequestHeader* header;
+  std::span<const Word> arguments;
+  std::span<const std::byte> payload;
+};
+
+struct ReplyView {
+  const ReplyHeader* header;
+  std::span<const Word> results;
+  std::span<const std::byte> payload;
+
+  // Empty unless the capsule was traced.
+  std::span<const TraceStep> GetTrace() const {
+    if ((header->flags & kTraceFlag) == 0) return {};
+    return {reinterpret_cast<const TraceStep*>(payload.data()), payload.size() / sizeof(TraceStep)};
+  }
+  // Requires the status kMoved.
+  Address GetMovedAddress() const { return UnpackAddress(results.empty() ? 0 : results[0]); }
+};
+
+struct ForwardView {
+  const ForwardHeader* header;
+  std::span<const Word> arguments;
+  std::span<const Word> results;
+  std::span<const std::byte> payload;
+};
+
+// Each Read method consumes the next record if it has that type and is well formed. Otherwise it
+// returns nothing and consumes nothing.
+class RecordReader {
+ public:
+  // A datagram that is not aligned to kRecordAlignment in memory counts as malformed.
+  explicit RecordReader(std::span<const std::byte> datagram) {
+    if (datagram.size() < sizeof(DatagramHeader) || datagram.size() > kMaxDatagramBytes ||
+        reinterpret_cast<uintptr_t>(datagram.data()) % kRecordAlignment != 0) {
+      return;
+    }
+    const auto& header = *reinterpret_cast<const DatagramHeader*>(datagram.data());
+    if (header.magic != kMagic || header.version != kVersion || header.size < sizeof(header) ||
+        header.size > datagram.size()) {
+      return;
+    }
+    next_ = datagram.data() + sizeof(header);
+    remaining_bytes_ = header.size - sizeof(header);
+  }
+
+  // True if the datagram header was valid and every record has been consumed.
+  bool IsComplete() const { return next_ != nullptr && remaining_bytes_ == 0; }
+
+  // Checks the framing only. isa::ValidateProgram checks the contents.
+  const isa::ProgramHeader* ReadProgram() {
+    const auto* header = Peek<isa::ProgramHeader>();
+    if (header == nullptr || header->format != isa::kProgramFormat) return nullptr;
+    return Consume(header->GetProgramBytes()) ? header : nullptr;
+  }
+
+  std::optional<RequestView> ReadRequest() {
+    const auto* header = Peek<RequestHeader>();
+    if (header == nullptr ||
+        (header->type != RecordType::kCapsule && header->type != RecordType::kProbe) ||
+        !Consume(GetRecordBytes<RequestHeader>(header->argument_count, header->payload_size))) {
+      return std::nullopt;
+    }
+    const std::span arguments = GetWordsAfter(header, header->argument_count);
+    return RequestView{header, arguments, GetBytesAfter(arguments, header->payload_size)};
+  }
+
+  std::optional<ReplyView> ReadReply() {
+    const auto* header = Peek<ReplyHeader>();
+    if (header == nullptr || header->type != RecordType::kReply ||
+        header->result_count > kMaxResultWords ||
+        !Consume(GetRecordBytes<ReplyHeader>(header->result_count, header->payload_size))) {
+      return std::nullopt;
+    }
+    const std::span results = GetWordsAfter(header, header->result_count);
+    return ReplyView{header, results, GetBytesAfter(results, header->payload_size)};
+  }
+
+  std::optional<ForwardView> ReadForward() {
+    const auto* header = Peek<ForwardHeader>();
+    if (header == nullptr || header->type != RecordType::kForward ||
+        header->argument_count > kMaxArgumentWords || header->result_count > kMaxResultWords) {
+      return std::nullopt;
+    }
+    const size_t word_count = header->argument_count + header->result_count;
+    if (!Consume(GetRecordBytes<ForwardHeader>(word_count, header->payload_size))) {
+      return std::nullopt;
+    }
+    const std::span words = GetWordsAfter(header, word_count);
+    return ForwardView{header, words.first(header->argument_count),
+                       words.last(header->result_count),
+                       GetBytesAfter(words, header->payload_size)};
+  }
+
+ private:
+  template <typename Header>
+  const Header* Peek() const {
+    return remaining_bytes_ < sizeof(Header) ? nullptr : reinterpret_cast<const Header*>(next_);
+  }
+
+  bool Consume(size_t size) {
+    if (size > remaining_bytes_) return false;
+    next_ += size;
+    remaining_bytes_ -= size;
+    return true;
+  }
+
+  template <typename Header>
+  static std::span<const Word> GetWordsAfter(const Header* header, size_t count) {
+    return {reinterpret_cast<const Word*>(header + 1), count};
+  }
+  static std::span<const std::byte> GetBytesAfter(std::span<const Word> words, size_t size) {
+    return {reinterpret_cast<const std::byte*>(words.data() + words.size()), size};
+  }
+
+  const std::byte* next_ = nullptr;
+  size_t remaining_bytes_ = 0;
+};
+
+}  // namespace capsule::wire

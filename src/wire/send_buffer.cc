@@ -1,0 +1,83 @@
+#include "wire/send_buffer.h"
+
+#include <algorithm>
+
+#include "base/check.h"
+
+namespace capsule::wire {
+
+size_t GetMaxPayloadBytes(const Program& program) {
+  const size_t request_bytes =
+      program.bytes().size() + GetRecordBytes<RequestHeader>(program.argument_count(), 0);
+  const size_t forward_bytes =
+      GetRecordBytes<ForwardHeader>(program.argument_count() + program.result_count(), 0);
+  return kMaxRecordBytes - std::max(request_bytes, forward_bytes);
+}
+
+SendBuffer::SendBuffer(Address destination, size_t max_datagram_count)
+    : destination_(destination), capacity_bytes_(max_datagram_count * kMaxDatagramBytes) {
+  CAPSULE_CHECK(max_datagram_count >= 1 && max_datagram_count <= kMaxDatagramsPerSend,
+                "max_datagram_count is {}", max_datagram_count);
+  storage_ = std::make_unique_for_overwrite<std::byte[]>(capacity_bytes_);
+}
+
+bool SendBuffer::AppendCapsule(const Target& target, uint64_t request_id, const Program& program,
+                               std::span<const Word> arguments, std::span<const std::byte> payload,
+                               uint8_t flags) {
+  const std::span<const std::byte> code = program.bytes();
+  const size_t capsule_bytes = GetRecordBytes<RequestHeader>(arguments.size(), payload.size());
+  uint32_t program_index = FindProgram(code);
+  const size_t required_bytes = capsule_bytes + (program_index < program_count_ ? 0 : code.size());
+  if (!HasRoom(required_bytes) || program_index == kMaxProgramsPerDatagram) {
+    if (!StartDatagram(code.size() + capsule_bytes)) return false;
+    program_index = 0;
+  }
+  if (program_index == program_count_) {
+    program_offsets_[program_count_++] = size_;
+    CopyBytes(code, Extend(code.size()));
+  }
+  const RequestHeader header{.flags = flags,
+                             .argument_count = static_cast<uint8_t>(arguments.size()),
+                             .program_index = static_cast<uint8_t>(program_index),
+                             .request_id = request_id,
+                             .target = target};
+  return AppendRecord(header, arguments, {}, payload) != nullptr;
+}
+
+bool SendBuffer::AppendProbe(const Target& target, uint64_t request_id) {
+  const RequestHeader header{
+      .type = RecordType::kProbe, .request_id = request_id, .target = target};
+  return AppendRecord(header, {}, {}, {}) != nullptr;
+}
+
+std::span<const std::byte> SendBuffer::GetDatagram(size_t index) const {
+  const std::span<const std::byte> rest = bytes().subspan(index * kMaxDatagramBytes);
+  return rest.first(std::min(rest.size(), kMaxDatagramBytes));
+}
+
+bool SendBuffer::StartDatagram(size_t record_bytes) {
+  CAPSULE_CHECK(record_bytes <= kMaxRecordBytes, "a record of {} bytes exceeds the limit of {}",
+                record_bytes, kMaxRecordBytes);
+  if (datagram_end_ == capacity_bytes_) return false;
+  std::memset(storage_.get() + size_, 0, datagram_end_ - size_);
+  datagram_offset_ = datagram_end_;
+  datagram_end_ += kMaxDatagramBytes;
+  new (storage_.get() + datagram_offset_) DatagramHeader();
+  size_ = datagram_offset_ + sizeof(DatagramHeader);
+  program_count_ = 0;
+  return true;
+}
+
+uint32_t SendBuffer::FindProgram(std::span<const std::byte> program) const {
+  for (uint32_t index = 0; index < program_count_; ++index) {
+    const std::byte* candidate = storage_.get() + program_offsets_[index];
+    // Equal headers imply equal sizes, so the second comparison stays inside the candidate.
+    if (std::memcmp(candidate, program.data(), sizeof(isa::ProgramHeader)) == 0 &&
+        std::memcmp(candidate, program.data(), program.size()) == 0) {
+      return index;
+    }
+  }
+  return program_count_;
+}
+
+}  // namespace capsule::wire

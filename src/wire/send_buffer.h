@@ -1,0 +1,129 @@
+// Packs records for one destination into consecutive datagrams that one GSO send can carry.
+#pragma once
+
+#include <array>
+#include <cstddef>
+#include <cstdint>
+#include <cstring>
+#include <memory>
+#include <span>
+
+#include "capsule/program.h"
+#include "wire/format.h"
+
+namespace capsule::wire {
+
+// The datagrams that fit in the 65,507-byte limit of one UDP send.
+inline constexpr size_t kMaxDatagramsPerSend = 44;
+
+// The largest payload that fits a datagram with `program`, as a request and when forwarded.
+size_t GetMaxPayloadBytes(const Program& program);
+
+// Every datagram but the last is padded to kMaxDatagramBytes. Each Append method returns false,
+// and changes nothing, if the buffer is full: send it, call Clear() and append again. A record
+// that exceeds kMaxRecordBytes is a programmer error. Not thread-safe.
+class SendBuffer {
+ public:
+  // Pages are touched only as they fill. Requires 1 <= max_datagram_count <= kMaxDatagramsPerSend.
+  explicit SendBuffer(Address destination = {}, size_t max_datagram_count = kMaxDatagramsPerSend);
+
+  // Copies the program too, unless the current datagram already holds it.
+  // Requires payload.size() <= GetMaxPayloadBytes(program) and at most kMaxArgumentWords arguments.
+  bool AppendCapsule(const Target& target, uint64_t request_id, const Program& program,
+                     std::span<const Word> arguments, std::span<const std::byte> payload = {},
+                     uint8_t flags = 0);
+  bool AppendProbe(const Target& target, uint64_t request_id);
+
+  // These set the counts and `payload_size` of the header.
+  bool AppendReply(const ReplyHeader& header, std::span<const Word> results,
+                   std::span<const std::byte> payload = {}) {
+    auto* record = AppendRecord(header, results, {}, payload);
+    if (record == nullptr) return false;
+    record->result_count = results.size();
+    return true;
+  }
+  bool AppendForward(const ForwardHeader& header, std::span<const Word> arguments,
+                     std::span<const Word> results, std::span<const std::byte> payload) {
+    auto* record = AppendRecord(header, arguments, results, payload);
+    if (record == nullptr) return false;
+    record->argument_count = arguments.size();
+    record->result_count = results.size();
+    return true;
+  }
+
+  void Clear() { size_ = datagram_offset_ = datagram_end_ = record_count_ = 0; }
+
+  Address destination() const { return destination_; }
+  void set_destination(Address destination) { destination_ = destination; }
+
+  bool empty() const { return size_ == 0; }
+  // Program records are not counted.
+  size_t record_count() const { return record_count_; }
+  size_t datagram_count() const { return datagram_end_ / kMaxDatagramBytes; }
+  // All the datagrams, back to back. Valid until the next Append or Clear.
+  std::span<const std::byte> bytes() const { return {storage_.get(), size_}; }
+  // Requires index < datagram_count().
+  std::span<const std::byte> GetDatagram(size_t index) const;
+
+ private:
+  // Pads the current datagram and starts one with room for `record_bytes`, unless it is the last.
+  bool StartDatagram(size_t record_bytes);
+  // Returns program_count_ if the current datagram does not hold `program`.
+  uint32_t FindProgram(std::span<const std::byte> program) const;
+
+  bool HasRoom(size_t record_bytes) const { return size_ + record_bytes <= datagram_end_; }
+
+  // Requires HasRoom(record_bytes).
+  std::byte* Extend(size_t record_bytes) {
+    std::byte* record = storage_.get() + size_;
+    size_ += record_bytes;
+    reinterpret_cast<DatagramHeader*>(storage_.get() + datagram_offset_)->size =
+        size_ - datagram_offset_;
+    return record;
+  }
+
+  static std::byte* CopyBytes(std::span<const std::byte> source, std::byte* destination) {
+    if (!source.empty()) std::memcpy(destination, source.data(), source.size());
+    return destination + source.size();
+  }
+
+  template <typename Header>
+  Header* AppendRecord(const Header& header, std::span<const Word> first_words,
+                       std::span<const Word> second_words, std::span<const std::byte> payload) {
+    const size_t record_bytes =
+        GetRecordBytes<Header>(first_words.size() + second_words.size(), payload.size());
+    if (!HasRoom(record_bytes) && !StartDatagram(record_bytes)) return nullptr;
+    std::byte* start = Extend(record_bytes);
+    // The padding after a payload must not reveal what the buffer held before.
+    if (!payload.empty()) std::memset(start + record_bytes - kRecordAlignment, 0, kRecordAlignment);
+    auto* record = new (start) Header(header);
+    record->payload_size = payload.size();
+    std::byte* next = CopyBytes(std::as_bytes(first_words), start + sizeof(Header));
+    CopyBytes(payload, CopyBytes(std::as_bytes(second_words), next));
+    ++record_count_;
+    return record;
+  }
+
+  Address destination_;
+  std::unique_ptr<std::byte[]> storage_;
+  uint32_t capacity_bytes_;
+  uint32_t size_ = 0;
+  // The offsets at which the current datagram starts and must end.
+  uint32_t datagram_offset_ = 0;
+  uint32_t datagram_end_ = 0;
+  uint32_t record_count_ = 0;
+  // The program records of the current datagram.
+  uint32_t program_count_ = 0;
+  std::array<uint16_t, kMaxProgramsPerDatagram> program_offsets_ = {};
+};
+
+// Where finished datagrams go: a socket, or a simulated network.
+class DatagramSink {
+ public:
+  virtual ~DatagramSink() = default;
+
+  // Delivery is best effort. Does not keep the buffers, and skips empty ones.
+  virtual void Send(std::span<const SendBuffer> buffers) = 0;
+};
+
+}  // namespace capsule::wire

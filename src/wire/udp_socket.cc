@@ -1,0 +1,197 @@
+#include "wire/udp_socket.h"
+
+#include <linux/sock_diag.h>
+#include <netinet/udp.h>
+#include <poll.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <array>
+#include <cerrno>
+#include <cstring>
+#include <system_error>
+
+#include "base/status.h"
+
+namespace capsule::wire {
+namespace {
+
+// The extra 17 cache lines keep the starts of the messages in different cache sets.
+constexpr size_t kMessageStrideBytes = 65536 + 17 * 64;
+// UDP_MAX_SEGMENTS in recent kernels.
+constexpr size_t kMaxDatagramsPerMessage = 128;
+constexpr size_t kMaxMessagesPerSend = 64;
+// Absorbs a scheduler stall of 100 ms at 300,000 capsules/s. The kernel caps it at
+// net.core.rmem_max and net.core.wmem_max.
+constexpr int kSocketBufferBytes = 16 << 20;
+
+void SetOption(int descriptor, int level, int name, int value) {
+  // Every option is an optimization, so a kernel that refuses one still works.
+  setsockopt(descriptor, level, name, &value, sizeof(value));
+}
+
+absl::Status MakeSocketError(const char* action, Address address) {
+  const int error = errno;
+  return MakeError(
+      error == EADDRINUSE ? absl::StatusCode::kAlreadyExists : absl::StatusCode::kUnavailable,
+      "cannot {} UDP socket {}: {}", action, address.ToString(),
+      std::generic_category().message(error));
+}
+
+size_t GetSegmentBytes(msghdr& header, size_t message_bytes) {
+  const cmsghdr* control = CMSG_FIRSTHDR(&header);
+  if (control == nullptr || control->cmsg_level != SOL_UDP || control->cmsg_type != UDP_GRO) {
+    return message_bytes;
+  }
+  int segment_bytes = 0;
+  std::memcpy(&segment_bytes, CMSG_DATA(control), sizeof(segment_bytes));
+  return segment_bytes > 0 ? segment_bytes : message_bytes;
+}
+
+// The kernel's view of one SendBuffer.
+struct OutgoingMessage {
+  const SendBuffer* buffer;
+  iovec data;
+  sockaddr_in destination;
+  alignas(cmsghdr) std::byte control[CMSG_SPACE(sizeof(uint16_t))];
+
+  msghdr Describe(const SendBuffer& source) {
+    buffer = &source;
+    data = {const_cast<std::byte*>(source.bytes().data()), source.bytes().size()};
+    destination = source.destination().ToSockaddr();
+    msghdr header{&destination, sizeof(destination), &data, 1, nullptr, 0, 0};
+    if (source.datagram_count() > 1) {
+      std::memset(control, 0, sizeof(control));
+      header.msg_control = control;
+      header.msg_controllen = sizeof(control);
+      cmsghdr* segmentation = CMSG_FIRSTHDR(&header);
+      segmentation->cmsg_len = CMSG_LEN(sizeof(uint16_t));
+      segmentation->cmsg_level = SOL_UDP;
+      segmentation->cmsg_type = UDP_SEGMENT;
+      const uint16_t segment_bytes = kMaxDatagramBytes;
+      std::memcpy(CMSG_DATA(segmentation), &segment_bytes, sizeof(segment_bytes));
+    }
+    return header;
+  }
+};
+
+}  // namespace
+
+ReceiveBuffer::ReceiveBuffer(size_t max_message_count)
+    : storage_(
+          std::make_unique_for_overwrite<std::byte[]>(max_message_count * kMessageStrideBytes)),
+      messages_(max_message_count),
+      headers_(max_message_count),
+      message_count_(max_message_count) {
+  datagrams_.reserve(max_message_count * kMaxDatagramsPerMessage);
+  for (size_t index = 0; index < max_message_count; ++index) {
+    Message& message = messages_[index];
+    message.data = {storage_.get() + index * kMessageStrideBytes, kMessageStrideBytes};
+    headers_[index].msg_hdr = {&message.source, 0, &message.data, 1, message.control, 0, 0};
+  }
+  Reset();
+}
+
+void ReceiveBuffer::Reset() {
+  for (mmsghdr& header : std::span(headers_).first(message_count_)) {
+    header.msg_hdr.msg_namelen = sizeof(Message::source);
+    header.msg_hdr.msg_controllen = sizeof(Message::control);
+  }
+  message_count_ = 0;
+  datagrams_.clear();
+}
+
+void ReceiveBuffer::Split(size_t message_count) {
+  message_count_ = message_count;
+  for (size_t index = 0; index < message_count; ++index) {
+    const Address source = Address::FromSockaddr(messages_[index].source);
+    std::span<const std::byte> rest(static_cast<std::byte*>(messages_[index].data.iov_base),
+                                    headers_[index].msg_len);
+    const size_t segment_bytes = GetSegmentBytes(headers_[index].msg_hdr, rest.size());
+    do {
+      const size_t size = std::min(segment_bytes, rest.size());
+      datagrams_.push_back({source, rest.first(size)});
+      rest = rest.subspan(size);
+    } while (!rest.empty());
+  }
+}
+
+absl::StatusOr<std::unique_ptr<UdpSocket>> UdpSocket::Bind(Address address) {
+  const int descriptor = socket(AF_INET, SOCK_DGRAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0);
+  if (descriptor < 0) return MakeSocketError("create", address);
+  std::unique_ptr<UdpSocket> result(new UdpSocket(descriptor));
+  SetOption(descriptor, SOL_SOCKET, SO_RCVBUF, kSocketBufferBytes);
+  SetOption(descriptor, SOL_SOCKET, SO_SNDBUF, kSocketBufferBytes);
+  SetOption(descriptor, SOL_UDP, UDP_GRO, 1);
+  sockaddr_in local = address.ToSockaddr();
+  socklen_t size = sizeof(local);
+  if (bind(descriptor, reinterpret_cast<sockaddr*>(&local), size) != 0 ||
+      getsockname(descriptor, reinterpret_cast<sockaddr*>(&local), &size) != 0) {
+    return MakeSocketError("bind", address);
+  }
+  result->local_address_ = Address::FromSockaddr(local);
+  return result;
+}
+
+UdpSocket::~UdpSocket() { close(descriptor_); }
+
+void UdpSocket::Send(std::span<const SendBuffer> buffers) {
+  std::array<OutgoingMessage, kMaxMessagesPerSend> messages;
+  std::array<mmsghdr, kMaxMessagesPerSend> headers;
+  while (!buffers.empty()) {
+    size_t count = 0;
+    for (; !buffers.empty() && count < kMaxMessagesPerSend; buffers = buffers.subspan(1)) {
+      if (buffers.front().empty()) continue;
+      headers[count] = {messages[count].Describe(buffers.front()), 0};
+      ++count;
+    }
+    for (size_t next = 0; next < count;) {
+      const int sent_count = sendmmsg(descriptor_, &headers[next], count - next, 0);
+      if (sent_count > 0) {
+        next += sent_count;
+        continue;
+      }
+      const SendBuffer& failed = *messages[next++].buffer;
+      if (errno == EAGAIN || failed.datagram_count() == 1) {
+        send_failure_count_ += failed.datagram_count();
+        continue;
+      }
+      // GSO is refused on a route with a smaller MTU or without checksum offload.
+      for (size_t index = 0; index < failed.datagram_count(); ++index) {
+        SendDatagram({failed.destination(), failed.GetDatagram(index)});
+      }
+    }
+  }
+}
+
+void UdpSocket::SendDatagram(const Datagram& datagram) {
+  const sockaddr_in destination = datagram.peer.ToSockaddr();
+  if (sendto(descriptor_, datagram.bytes.data(), datagram.bytes.size(), 0,
+             reinterpret_cast<const sockaddr*>(&destination), sizeof(destination)) < 0) {
+    ++send_failure_count_;
+  }
+}
+
+std::span<const Datagram> UdpSocket::Receive(ReceiveBuffer& buffer) {
+  buffer.Reset();
+  const int count =
+      recvmmsg(descriptor_, buffer.headers_.data(), buffer.headers_.size(), 0, nullptr);
+  if (count > 0) buffer.Split(count);
+  return buffer.datagrams_;
+}
+
+bool UdpSocket::WaitUntilReadable(Duration timeout) const {
+  const int64_t timeout_ns = std::max<int64_t>(std::chrono::nanoseconds(timeout).count(), 0);
+  const timespec limit{timeout_ns / std::nano::den, timeout_ns % std::nano::den};
+  pollfd request{descriptor_, POLLIN, 0};
+  return ppoll(&request, 1, &limit, nullptr) > 0;
+}
+
+uint64_t UdpSocket::GetReceiveDropCount() const {
+  std::array<uint32_t, SK_MEMINFO_VARS> statistics = {};
+  socklen_t size = sizeof(statistics);
+  getsockopt(descriptor_, SOL_SOCKET, SO_MEMINFO, statistics.data(), &size);
+  return statistics[SK_MEMINFO_DROPS];
+}
+
+}  // namespace capsule::wire

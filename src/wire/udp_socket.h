@@ -1,0 +1,88 @@
+// A batched UDP socket: sendmmsg with segmentation offload (GSO), recvmmsg with coalescing (GRO).
+#pragma once
+
+#include <absl/status/statusor.h>
+#include <sys/socket.h>
+
+#include <atomic>
+#include <cstddef>
+#include <memory>
+#include <span>
+#include <vector>
+
+#include "base/timing.h"
+#include "capsule/address.h"
+#include "wire/reader.h"
+#include "wire/send_buffer.h"
+
+namespace capsule::wire {
+
+// Storage for one receive call. One per thread is enough, however many sockets the thread reads.
+class ReceiveBuffer {
+ public:
+  // A message is what one send of the peer produced: up to 64 KiB. Pages are touched as they fill.
+  explicit ReceiveBuffer(size_t max_message_count = 32);
+
+  // True if the last receive filled every message, so more may be queued.
+  bool IsFull() const { return message_count_ == headers_.size(); }
+
+ private:
+  friend class UdpSocket;
+
+  struct Message {
+    iovec data;
+    sockaddr_in source;
+    alignas(cmsghdr) std::byte control[CMSG_SPACE(sizeof(int))];
+  };
+
+  // Restores the lengths that the last receive overwrote.
+  void Reset();
+  // Splits the first `message_count` messages into datagrams.
+  void Split(size_t message_count);
+
+  std::unique_ptr<std::byte[]> storage_;
+  std::vector<Message> messages_;
+  std::vector<mmsghdr> headers_;
+  size_t message_count_ = 0;
+  std::vector<Datagram> datagrams_;
+};
+
+// Thread-safe, given one ReceiveBuffer per thread. Only WaitUntilReadable blocks.
+class UdpSocket final : public DatagramSink {
+ public:
+  // Port 0 picks a free port, and IP 0 listens on every interface.
+  static absl::StatusOr<std::unique_ptr<UdpSocket>> Bind(Address address);
+
+  UdpSocket(const UdpSocket&) = delete;
+  UdpSocket& operator=(const UdpSocket&) = delete;
+  ~UdpSocket() override;
+
+  // Sends each buffer to its destination. Falls back to single datagrams on routes without GSO.
+  void Send(std::span<const SendBuffer> buffers) override;
+  void Send(const SendBuffer& buffer) { Send({&buffer, 1}); }
+  // Sends arbitrary bytes as one datagram.
+  void SendDatagram(const Datagram& datagram);
+
+  // Returns the queued datagrams, or none. They stay valid until `buffer` is used again.
+  std::span<const Datagram> Receive(ReceiveBuffer& buffer);
+
+  // Returns false if nothing arrived within `timeout`.
+  bool WaitUntilReadable(Duration timeout) const;
+
+  // For poll and epoll.
+  int descriptor() const { return descriptor_; }
+  Address local_address() const { return local_address_; }
+  // The datagrams that the kernel refused to send.
+  uint64_t send_failure_count() const { return send_failure_count_; }
+  // The messages that the kernel dropped because the receive queue was full.
+  uint64_t GetReceiveDropCount() const;
+
+ private:
+  explicit UdpSocket(int descriptor) : descriptor_(descriptor) {}
+
+  const int descriptor_;
+  Address local_address_;
+  std::atomic<uint64_t> send_failure_count_ = 0;
+};
+
+}  // namespace capsule::wire
