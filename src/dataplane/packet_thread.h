@@ -1,0 +1,59 @@
+// The thread that owns a switch's pipeline and data socket.
+//
+// It alternates between one batch of datagrams and one slice of a job, and sleeps when it has
+// neither. It takes no lock and allocates nothing. One control thread calls the methods below.
+#pragma once
+
+#include <absl/status/statusor.h>
+
+#include <memory>
+
+#include "base/timing.h"
+#include "capsule/address.h"
+#include "pipeline/job.h"
+
+namespace capsule::dataplane {
+
+class PacketThread {
+ public:
+  struct Options {
+    // The data address. Port 0 picks a free port.
+    Address address;
+  };
+
+  // Binds the socket and starts the thread, without a lease.
+  static absl::StatusOr<std::unique_ptr<PacketThread>> Start(const Options& options);
+
+  // Stops and joins the thread. Unfinished jobs are destroyed.
+  ~PacketThread();
+
+  // Never blocks or fails. Jobs get their first slice in the order submitted, and unfinished jobs
+  // then take turns. So a job that depends on one of several slices is submitted after that one
+  // has been taken back. Every slice finds the pipeline drained and flushed.
+  void SubmitJob(std::unique_ptr<pipeline::Job> job);
+  // Returns the next finished job, or null.
+  std::unique_ptr<pipeline::Job> TakeFinishedJob();
+  // An eventfd that becomes readable when a job finishes. Call TakeFinishedJob until it returns
+  // null, which also resets the descriptor.
+  int finished_job_descriptor() const;
+
+  // Capsules are executed, and their answers sent, only before `deadline`. It is compared with the
+  // clock after each receive and again before each send. TimePoint::max() needs no renewal.
+  void SetLeaseDeadline(TimePoint deadline);
+
+  // When the thread last completed a round of its loop. An idle thread completes one every
+  // kHeartbeatInterval.
+  TimePoint GetLastProgressTime() const;
+
+  Address local_address() const;
+  // The messages that the kernel dropped because the socket's receive queue was full.
+  uint64_t GetReceiveDropCount() const;
+
+ private:
+  class Loop;
+  explicit PacketThread(std::unique_ptr<Loop> loop);
+
+  std::unique_ptr<Loop> loop_;
+};
+
+}  // namespace capsule::dataplane

@@ -1,0 +1,65 @@
+// The match table: the current bounds and the traffic state of each allocation.
+#pragma once
+
+#include <cstdint>
+#include <span>
+#include <vector>
+
+#include "pipeline/bounds.h"
+#include "pipeline/counters.h"
+#include "pipeline/rate_limiter.h"
+
+namespace capsule::pipeline {
+
+// Every block may belong to another allocation, and moved allocations hold none.
+inline constexpr uint32_t kMaxAllocations = 2 * kBlocksPerSwitch;
+
+struct AllocationEntry {
+  Bounds bounds;
+  Counters counters;
+  RateLimiter rate_limiter;
+};
+
+// A hash table of fixed capacity, so that it never allocates or rehashes on the packet thread.
+class AllocationTable {
+ public:
+  AllocationTable();
+
+  // Returns null if absent. Pointers stay valid until the next Erase.
+  const AllocationEntry* Find(AllocationId allocation_id) const {
+    const uint16_t number = slots_[FindSlot(allocation_id)];
+    return number == 0 ? nullptr : &entries_[number - 1];
+  }
+  AllocationEntry* Find(AllocationId allocation_id) {
+    return const_cast<AllocationEntry*>(std::as_const(*this).Find(allocation_id));
+  }
+  // Requires room for a new entry, unless the allocation is present.
+  AllocationEntry& FindOrInsert(AllocationId allocation_id);
+  // Moves the last entry into the gap.
+  void Erase(AllocationId allocation_id);
+
+  std::span<const AllocationEntry> entries() const { return entries_; }
+
+ private:
+  static constexpr uint32_t kSlotBits = 15;
+  static constexpr uint32_t kSlotCount = 1 << kSlotBits;
+  static_assert(kSlotCount >= 2 * kMaxAllocations);
+
+  static uint32_t GetHomeSlot(AllocationId allocation_id) {
+    return allocation_id * 0x9e3779b97f4a7c15 >> (64 - kSlotBits);
+  }
+  // Returns the slot of the allocation, or the empty slot that ends its probe sequence.
+  uint32_t FindSlot(AllocationId allocation_id) const {
+    uint32_t slot = GetHomeSlot(allocation_id);
+    while (slots_[slot] != 0 && entries_[slots_[slot] - 1].bounds.allocation_id != allocation_id) {
+      slot = (slot + 1) % kSlotCount;
+    }
+    return slot;
+  }
+
+  std::vector<AllocationEntry> entries_;
+  // Linear probing: an entry's index plus one, or 0.
+  std::vector<uint16_t> slots_;
+};
+
+}  // namespace capsule::pipeline

@@ -1,0 +1,95 @@
+// The match-table entry of one allocation: who may use it, and which words it owns.
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <memory>
+#include <optional>
+#include <span>
+#include <vector>
+
+#include "capsule/address.h"
+#include "capsule/limits.h"
+#include "pipeline/memory.h"
+#include "wire/format.h"
+
+namespace capsule::pipeline {
+
+// The block maps of all the arrays of an allocation. Immutable. Built off the packet thread.
+class BlockTable {
+ public:
+  // `array_counts[t]` is the number of arrays of table t, and `block_maps[a][j]` holds rows
+  // [j * kBlockWords, (j + 1) * kBlockWords) of array a. Requires 1 to kMaxArrays arrays, valid
+  // block numbers, non-empty maps of equal length within a table, and every block of an array in
+  // an earlier stage than every block of the next.
+  BlockTable(std::span<const uint32_t> array_counts,
+             std::span<const std::vector<BlockNumber>> block_maps);
+
+  uint32_t table_count() const { return table_count_; }
+  uint32_t array_count() const { return array_count_; }
+
+  // These require array < array_count() and table < table_count().
+  uint32_t GetTable(uint32_t array) const { return table_of_array_[array]; }
+  uint32_t GetFirstArray(uint32_t table) const { return first_arrays_[table]; }
+  uint32_t GetEndArray(uint32_t table) const { return first_arrays_[table + 1]; }
+  // The rows that the table has blocks for: a multiple of kBlockWords.
+  uint32_t GetRowCapacity(uint32_t table) const { return row_capacities_[table]; }
+
+  // Returns the blocks that hold `row`, indexed by array. Valid for the arrays whose table has a
+  // capacity above `row`.
+  const BlockNumber* GetRowBlocks(uint32_t row) const {
+    return blocks_.data() + row / kBlockWords * array_count_;
+  }
+
+ private:
+  // Row-major, so that the blocks of one row share a cache line.
+  std::vector<BlockNumber> blocks_;
+  uint32_t array_count_;
+  uint32_t table_count_;
+  std::array<uint8_t, kMaxArrays> table_of_array_ = {};
+  std::array<uint8_t, kMaxArrays + 1> first_arrays_ = {};
+  std::array<uint32_t, kMaxArrays> row_capacities_ = {};
+};
+
+// Immutable once published. Built off the packet thread.
+struct Access {
+  wire::Token token = {};
+  // Also accepted, during a rotation.
+  std::optional<wire::Token> previous_token;
+  // The caller has checked that they lie in `allowed_networks`.
+  std::vector<Address> endpoints;
+  // Requests from any other source are dropped without an answer.
+  std::vector<Network> allowed_networks;
+  // 0: unlimited.
+  uint32_t max_packets_per_s = 0;
+};
+
+enum class ServingState : uint8_t {
+  kServing,
+  // Capsules are not executed and are answered with ReplyStatus::kBusy or kMoved.
+  kBusy,
+  kMoved,
+};
+
+// One version of the bounds. Copying it allocates nothing, so a job on the packet thread can copy
+// the current version, change a field and publish the result. The control thread should hold the
+// last reference to `blocks` and `access`, so that the packet thread frees nothing.
+struct Bounds {
+  AllocationId allocation_id = 0;
+  uint32_t tenant_id = 0;
+  uint32_t epoch = 0;
+  uint32_t version = 0;
+  ServingState state = ServingState::kServing;
+  // Whether capsules mark the words that they change in Memory's dirty masks.
+  bool track_writes = false;
+  // For kMoved: the data address of the destination.
+  Address moved_to = {};
+  // Never null.
+  std::shared_ptr<const Access> access = nullptr;
+  // May be null unless the state is kServing.
+  std::shared_ptr<const BlockTable> blocks = nullptr;
+  // By table: at least 1 and at most the capacity in `blocks`, if the state is kServing.
+  std::array<uint32_t, kMaxArrays> row_counts = {};
+};
+
+}  // namespace capsule::pipeline

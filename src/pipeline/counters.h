@@ -1,0 +1,23 @@
+// Traffic counters, with the meanings of proto::TrafficCounters.
+#pragma once
+
+#include <cstdint>
+
+namespace capsule::pipeline {
+
+// Each capsule counts once, as executed, throttled, rejected, malformed or deferred. Probes count
+// only when rejected. A datagram whose framing is broken counts once as malformed.
+struct Counters {
+  uint64_t executed = 0;
+  // Subsets of `executed`.
+  uint64_t forwarded = 0;
+  uint64_t faulted = 0;
+  uint64_t throttled = 0;
+  uint64_t rejected = 0;
+  uint64_t malformed = 0;
+  uint64_t deferred = 0;
+
+  bool operator==(const Counters&) const = default;
+};
+
+}  // namespace capsule::pipeline

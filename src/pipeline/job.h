@@ -1,0 +1,23 @@
+// Control work that runs on the packet thread, in slices between batches of capsules.
+#pragma once
+
+#include "pipeline/pipeline.h"
+
+namespace capsule::pipeline {
+
+class Job {
+ public:
+  enum class Progress { kUnfinished, kFinished };
+
+  virtual ~Job() = default;
+
+  // Does at most a few tens of microseconds of work, without allocating, locking or blocking. It
+  // is called until it returns kFinished.
+  //
+  // Capsules may be in flight. A slice that rewrites or copies an allocation's words, or that
+  // relies on a publication being in force, first calls pipeline.Drain(), or returns kUnfinished
+  // while pipeline.HasCapsulesInFlight() holds for the allocation.
+  virtual Progress RunSlice(Pipeline& pipeline) = 0;
+};
+
+}  // namespace capsule::pipeline

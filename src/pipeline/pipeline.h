@@ -1,0 +1,100 @@
+// The emulated switch: parser, match table, kStageCount stages and deparser. It does no I/O and
+// reads no clock. Datagrams come in through Submit and leave through a DatagramSink.
+//
+// Invariants:
+// 1. A capsule latches one version of its bounds at ingress and uses it in every stage.
+// 2. No capsule overtakes another, and each accesses stages in ascending order. So the results equal
+//    those of serial execution in arrival order.
+// 3. Nothing is allocated after construction.
+//
+// Not thread-safe: other threads act on it through a Job.
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <span>
+
+#include "base/timing.h"
+#include "pipeline/allocation_table.h"
+#include "pipeline/bounds.h"
+#include "pipeline/counters.h"
+#include "pipeline/interpreter.h"
+#include "pipeline/memory.h"
+#include "pipeline/rate_limiter.h"
+#include "wire/outbox.h"
+#include "wire/reader.h"
+
+namespace capsule::pipeline {
+
+struct PipelineOptions {
+  // Random, so that the nonces of different switches and incarnations do not collide.
+  uint64_t nonce_seed = 0;
+  // Submit completes the oldest capsule to stay within this number, 1 to Pipeline::kMaxInFlight.
+  // The rows of the younger ones are being prefetched meanwhile.
+  uint32_t max_in_flight = 8;
+};
+
+class Pipeline {
+ public:
+  static constexpr uint32_t kMaxInFlight = 32;
+
+  // `sink` must outlive the pipeline.
+  explicit Pipeline(wire::DatagramSink& sink, const PipelineOptions& options = {});
+
+  // Traffic.
+
+  // Sets the clocks for the capsules submitted next: `now` for rate limits, and `wall_time_us` for
+  // the `time` instruction, which ignores a step backwards.
+  void SetTime(TimePoint now, uint64_t wall_time_us);
+  // Without a lease, requests are answered with kNoLease. A new pipeline holds one.
+  void set_holds_lease(bool holds_lease) { holds_lease_ = holds_lease; }
+
+  // Admits the capsules of `datagram`, whose bytes must stay valid while any of them is in flight.
+  void Submit(const wire::Datagram& datagram);
+  // Advances by one clock: each capsule in flight passes one stage, if the capsule before it has
+  // passed that stage in an earlier step.
+  void Step();
+  // Completes every capsule in flight.
+  void Drain();
+  // Sends the replies and forwards of completed capsules to the sink.
+  void Flush() { outbox_.Flush(); }
+  // Submits `datagrams`, drains and flushes.
+  void Process(std::span<const wire::Datagram> datagrams);
+
+  // Control.
+
+  // Installs or replaces the bounds of `bounds.allocation_id` for capsules that arrive from now on.
+  // Its counters carry over. Requires fewer than kMaxAllocations others.
+  void Publish(const Bounds& bounds);
+  // Removes the allocation, if present. Capsules in flight still complete under their bounds.
+  void Remove(AllocationId allocation_id);
+  // Returns null if absent. The pointer is valid until the next Publish or Remove.
+  const Bounds* FindBounds(AllocationId allocation_id) const;
+  // True if a capsule of the allocation is in flight, under any version of its bounds.
+  bool HasCapsulesInFlight(AllocationId allocation_id) const;
+  uint32_t in_flight_count() const { return admitted_count_ - completed_count_; }
+
+  Memory& memory() { return memory_; }
+  const Memory& memory() const { return memory_; }
+
+  // Of the whole switch.
+  const Counters& counters() const { return counters_; }
+  // Returns null if absent. The pointer is valid until the next Publish or Remove.
+  const Counters* FindCounters(AllocationId allocation_id) const;
+  // Each has `bounds` and `counters`. Valid until the next Publish or Remove, which may reorder them.
+  std::span<const AllocationEntry> allocations() const { return allocations_.entries(); }
+
+ private:
+  struct InFlightCapsule;
+  struct ParsedProgram;
+
+  Memory memory_;
+  AllocationTable allocations_;
+  wire::Outbox outbox_;
+  Counters counters_;
+  bool holds_lease_ = true;
+  uint32_t admitted_count_ = 0;
+  uint32_t completed_count_ = 0;
+};
+
+}  // namespace capsule::pipeline

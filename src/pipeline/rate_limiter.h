@@ -1,0 +1,39 @@
+// A token bucket.
+#pragma once
+
+#include <algorithm>
+#include <chrono>
+#include <cstdint>
+
+#include "base/timing.h"
+
+namespace capsule::pipeline {
+
+// Starts full. Holds kBurstDuration of tokens, so that the backlog of a scheduler stall is not
+// throttled, and at least one.
+class RateLimiter {
+ public:
+  static constexpr std::chrono::nanoseconds kBurstDuration = std::chrono::milliseconds(100);
+
+  // Takes one token if there is one. Requires rate_per_s > 0.
+  bool TryAcquire(TimePoint now, uint32_t rate_per_s) {
+    if (now > refilled_at_) {
+      const int64_t elapsed_ns = std::min<Duration>(now - refilled_at_, kMaxRefill).count();
+      deficit_ = std::max<int64_t>(deficit_ - elapsed_ns * rate_per_s, 0);
+      refilled_at_ = now;
+    }
+    if (deficit_ > 0 && deficit_ + kTokenUnits > kBurstDuration.count() * rate_per_s) return false;
+    deficit_ += kTokenUnits;
+    return true;
+  }
+
+ private:
+  // One token, so that one nanosecond at one token per second refills one unit.
+  static constexpr int64_t kTokenUnits = std::nano::den;
+  static constexpr Duration kMaxRefill = std::chrono::seconds(1);
+
+  TimePoint refilled_at_ = {};
+  int64_t deficit_ = 0;
+};
+
+}  // namespace capsule::pipeline
