@@ -12,7 +12,8 @@ using SwitchId = uint32_t;
 
 inline constexpr uint32_t kStageCount = 20;
 inline constexpr uint32_t kStageWords = 65536;
-inline constexpr uint32_t kBlockWords = 256;
+// Rounding arrays up to larger blocks causes refusals at 95% full; see journal/placement.md.
+inline constexpr uint32_t kBlockWords = 128;
 inline constexpr uint32_t kBlocksPerStage = kStageWords / kBlockWords;
 inline constexpr uint32_t kBlocksPerSwitch = kStageCount * kBlocksPerStage;
 

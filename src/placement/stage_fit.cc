@@ -10,8 +10,8 @@ namespace {
 
 constexpr double kInfeasible = std::numeric_limits<double>::infinity();
 
-// Exceeds any difference in levelness, whose range is kStageCount * kBlocksPerStage^2.
-constexpr double kRelocationCost = 1e7;
+// Exceeds any difference in levelness.
+constexpr double kRelocationCost = 1.0 * kStageCount * kBlocksPerStage * kBlocksPerStage + 1;
 
 // The stages [begin, end).
 struct StageRange {

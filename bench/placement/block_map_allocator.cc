@@ -1,0 +1,84 @@
+#include <map>
+
+#include "base/check.h"
+#include "placement/allocators.h"
+#include "placement/planner.h"
+
+namespace capsule::placement {
+namespace {
+
+class BlockMapAllocator final : public Allocator {
+ public:
+  BlockMapAllocator(uint32_t switch_count, Demand settings) : settings_(std::move(settings)) {
+    for (SwitchId id = 0; id < switch_count; ++id) memory_.SetSwitch(id, 0, true);
+  }
+
+  Outcome SetSize(AllocationId id, const std::vector<uint32_t>& block_counts) override {
+    Demand demand = settings_;
+    demand.block_counts = block_counts;
+    Outcome outcome;
+    auto plan = PlanRequest(id, demand);
+    if (!plan.ok()) return outcome;
+    if (const auto move = plan->neighbor_move) {
+      outcome.moved_neighbor_count = 1;
+      outcome.copied_block_count = Install(move->allocation_id, move->destination, move->layout);
+      demand.may_move_neighbor = false;
+      plan = PlanRequest(id, demand);
+      CAPSULE_CHECK(plan.ok(), "allocation {} does not fit after its neighbor moved", id);
+    }
+    outcome.granted = true;
+    outcome.requester_moved = hosts_.contains(id) && hosts_.at(id) != plan->switch_id;
+    outcome.copied_block_count += Install(id, plan->switch_id, plan->layout);
+    return outcome;
+  }
+
+  void Remove(AllocationId id) override {
+    memory_.RemoveResident(hosts_.at(id), id);
+    hosts_.erase(id);
+  }
+
+ private:
+  absl::StatusOr<Plan> PlanRequest(AllocationId id, const Demand& demand) const {
+    return hosts_.contains(id) ? PlanResize(memory_, hosts_.at(id), id, demand)
+                               : PlanCreate(memory_, demand);
+  }
+
+  // Returns the number of blocks whose contents must be copied.
+  uint64_t Install(AllocationId id, SwitchId host, const BlockLayout& layout) {
+    uint64_t copied_block_count = 0;
+    if (hosts_.contains(id)) {
+      const BlockLayout& before = memory_.switches().at(hosts_.at(id)).residents.at(id).layout;
+      for (size_t array = 0; array < layout.size(); ++array) {
+        const size_t kept_count = std::min(before[array].size(), layout[array].size());
+        for (size_t index = 0; index < kept_count; ++index) {
+          const bool stays = hosts_.at(id) == host && before[array][index] == layout[array][index];
+          copied_block_count += stays ? 0 : 1;
+        }
+      }
+      Remove(id);
+    }
+    Resident resident;
+    resident.layout = layout;
+    resident.movable = true;
+    memory_.SetResident(host, id, std::move(resident));
+    hosts_[id] = host;
+    return copied_block_count;
+  }
+
+  const Demand settings_;
+  CellMemory memory_;
+  std::map<AllocationId, SwitchId> hosts_;
+};
+
+}  // namespace
+
+std::unique_ptr<Allocator> MakeBlockMapAllocator(uint32_t switch_count,
+                                                 uint32_t spread_min_free_blocks,
+                                                 bool may_move_neighbor) {
+  Demand settings;
+  settings.spread_min_free_blocks = spread_min_free_blocks;
+  settings.may_move_neighbor = may_move_neighbor;
+  return std::make_unique<BlockMapAllocator>(switch_count, settings);
+}
+
+}  // namespace capsule::placement

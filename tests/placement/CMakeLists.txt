@@ -1,0 +1,3 @@
+capsule_add_test(placement_test
+  SOURCES ageing_test.cc planner_test.cc stage_fit_test.cc
+  DEPENDS capsule_placement capsule_placement_comparison)
