@@ -23,7 +23,7 @@ struct ProcessOptions {
   std::vector<std::string> environment;
   // The child leads a new process group, and signals go to its descendants too.
   bool new_process_group = false;
-  // A descriptor of the network namespace to run in. Negative: that of the calling thread.
+  // A descriptor of the network namespace to run in. Negative: that of this process.
   int network_namespace = -1;
 };
 

@@ -69,4 +69,7 @@ class TomlReader {
 // `text` as a TOML string literal.
 std::string QuoteTomlString(std::string_view text);
 
+// `values` as a TOML array on one line.
+std::string FormatTomlStrings(std::vector<std::string> values);
+
 }  // namespace capsule
