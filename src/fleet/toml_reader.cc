@@ -201,7 +201,7 @@ std::string QuoteTomlString(std::string_view text) {
 
 std::string FormatTomlStrings(std::vector<std::string> values) {
   for (std::string& value : values) value = QuoteTomlString(value);
-  return "[" + absl::StrJoin(values, ", ") + "]";
+  return fmt::format("[{}]", absl::StrJoin(values, ", "));
 }
 
 }  // namespace capsule
