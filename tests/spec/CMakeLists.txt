@@ -1,0 +1,15 @@
+# One test for each Spin model, and one for each NO_* macro that removes a safeguard from it.
+file(GLOB model_files CONFIGURE_DEPENDS ${PROJECT_SOURCE_DIR}/spec/*.pml)
+foreach(model_file IN LISTS model_files)
+  set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS ${model_file})
+  get_filename_component(model ${model_file} NAME_WE)
+  add_test(NAME Spin.${model} COMMAND ${PROJECT_SOURCE_DIR}/spec/check ${model})
+  file(STRINGS ${model_file} macros REGEX "^#ifn?def NO_")
+  list(TRANSFORM macros REPLACE "^#ifn?def " "")
+  foreach(macro IN LISTS macros)
+    add_test(NAME Spin.${model}.FailsWith.${macro}
+             COMMAND ${PROJECT_SOURCE_DIR}/spec/check ${model} ${macro})
+  endforeach()
+endforeach()
+get_property(spin_tests DIRECTORY PROPERTY TESTS)
+set_tests_properties(${spin_tests} PROPERTIES LABELS spec TIMEOUT 600)
