@@ -7,6 +7,7 @@
 #include <memory>
 #include <optional>
 #include <string>
+#include <string_view>
 #include <vector>
 
 #include "capsule/address.h"
@@ -120,9 +121,16 @@ struct Notice {
   std::string reason{};
 };
 
+// Lowercase names, such as "keyed", "serving" and "lost".
+std::string_view GetPolicyName(TablePolicy policy);
+std::string_view GetStateName(AllocationState state);
+std::string_view GetNoticeKindName(NoticeKind kind);
+// 16 hexadecimal digits.
+std::string FormatAllocationId(AllocationId id);
+
 namespace client {
 class AllocationTracker;
-struct Route;
+class Route;
 }  // namespace client
 
 // A shared handle. Copies refer to the same state, and every method is thread-safe.

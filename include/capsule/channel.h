@@ -13,10 +13,10 @@
 #include "capsule/address.h"
 #include "capsule/allocation.h"
 #include "capsule/limits.h"
+#include "capsule/outcome.h"
+#include "capsule/program.h"
 
 namespace capsule {
-
-class Program;
 
 enum class Outcome : uint8_t {
   // Executed. The switch replied.
@@ -57,6 +57,8 @@ struct Request {
   bool idempotent = false;
   // False for a capsule that ends in a drop, or in a forward that no endpoint answers.
   bool expect_reply = true;
+  // The switch answers with Completion::trace, also after a forward or a drop.
+  bool trace = false;
 };
 
 // The views are valid until the next Poll or Call on the channel. Submit does not invalidate them.
@@ -65,12 +67,17 @@ struct Completion {
   Outcome outcome = Outcome::kTimeout;
   // How many times the capsule was sent, at most 255.
   uint8_t attempt_count = 0;
+  // The last answer of a switch, such as the kind of a fault. kOk if there was none.
+  ReplyStatus status = ReplyStatus::kOk;
+  // Where the program stopped.
+  uint8_t instruction_index = 0;
   uint32_t epoch = 0;
   // The layout version that executed the capsule. 0 without a reply.
   uint32_t version = 0;
   std::span<const Word> results{};
   // From the endpoint.
   std::string_view payload{};
+  std::span<const TraceStep> trace{};
 
   bool IsOk() const { return outcome <= Outcome::kEndpointReplied; }
 };
@@ -83,9 +90,9 @@ struct ChannelOptions {
   uint32_t max_batch = 64;
   // Poll sends a partial batch once its first capsule has waited this long.
   std::chrono::microseconds max_fill_delay{0};
-  // From Submit to completion, with all resends.
+  // How long a send waits for its reply. No resend starts later than this after the first send.
   std::chrono::milliseconds timeout{1000};
-  // Between sends of an idempotent capsule without a reply.
+  // Before the first resend of an idempotent capsule without a reply. It doubles twice.
   std::chrono::milliseconds retry_interval{50};
   // Submit refuses capsules beyond this many incomplete ones. Memory grows with actual use.
   uint32_t max_pending = 65536;
@@ -127,7 +134,8 @@ class Channel {
   // completion. The result is valid until the next Poll or Call.
   std::span<const Completion> Poll(std::chrono::nanoseconds timeout = {});
 
-  // Sends one capsule and waits for it. Completions of other capsules are kept for the next Poll.
+  // Sends one capsule, with every partial batch, and waits for it. Completions of other capsules
+  // are kept for the next Poll.
   Completion Call(const Allocation& allocation, const Program& program, const Request& request);
 
   // For an event loop: call Poll when the descriptor is readable and at the deadline.

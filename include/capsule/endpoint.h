@@ -29,7 +29,9 @@ struct Forward {
   ReplyTarget target{};
   // The value that was passed to Endpoint::Accept.
   uint64_t tag = 0;
-  // The words that the program forwarded.
+  // As the client sent them.
+  std::span<const Word> arguments{};
+  // The results that the program forwarded.
   std::span<const Word> words{};
   std::string_view payload{};
 };

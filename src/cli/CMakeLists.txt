@@ -1,0 +1,13 @@
+file(GLOB sources CONFIGURE_DEPENDS *.cc)
+capsule_add_executable(capsule
+  SOURCES ${sources}
+  DEPENDS CLI11::CLI11 nlohmann_json::nlohmann_json
+          # Cluster life cycle.
+
+          # Allocations and programs.
+          capsule_client
+          # Services.
+
+          # Load generation.
+)
+target_compile_definitions(capsule PRIVATE CAPSULE_VERSION="${PROJECT_VERSION}")

@@ -1,0 +1,101 @@
+#include "cli/context.h"
+
+#include <absl/strings/ascii.h>
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <cstdio>
+
+#include "base/status.h"
+
+namespace capsule::cli {
+
+void Context::AddGlobalOptions(CLI::App& app) {
+  app.fallthrough();
+  app.add_flag("--json", json_, "Print results and errors as JSON");
+  app.add_option("--profile", profile_path_,
+                 "Client profile (default: $CAPSULE_PROFILE, else ./.capsule/profile.toml)")
+      ->type_name("FILE");
+  app.add_option("--timeout", timeout_s_, "Timeout of one control call with its retries")
+      ->type_name("SECONDS")
+      ->check(CLI::Range(0.001, 86400.0).description(""))
+      ->capture_default_str();
+}
+
+void Context::SetAction(CLI::App& command, Action action) {
+  command.callback([this, action = std::move(action)] { action_ = action; });
+}
+
+int Context::RunAction() {
+  const absl::Status status =
+      action_ ? action_() : MakeInvalidArgument("a subcommand is required; run with --help");
+  if (status.ok()) return 0;
+  PrintError(status);
+  return 1;
+}
+
+absl::StatusOr<ClientOptions> Context::LoadClientOptions() const {
+  CAPSULE_ASSIGN_OR_RETURN(ClientOptions options, ClientOptions::FromProfile(profile_path_));
+  options.timeout =
+      std::chrono::ceil<std::chrono::milliseconds>(std::chrono::duration<double>(timeout_s_));
+  return options;
+}
+
+absl::StatusOr<std::unique_ptr<Client>> Context::Connect() const {
+  CAPSULE_ASSIGN_OR_RETURN(ClientOptions options, LoadClientOptions());
+  return Client::Connect(std::move(options));
+}
+
+void Context::PrintResult(const Json& object, std::string_view text) {
+  result_printed_ = true;
+  if (json_) {
+    fmt::print("{}\n", object.dump(-1, ' ', false, Json::error_handler_t::replace));
+  } else if (!text.empty()) {
+    fmt::print("{}{}", text, text.ends_with('\n') ? "" : "\n");
+  }
+  std::fflush(stdout);
+}
+
+void Context::PrintProgress(std::string_view text) const { fmt::print(stderr, "{}\n", text); }
+
+void Context::PrintError(const absl::Status& status) {
+  fmt::print(stderr, "error: {}\n", GetMessage(status));
+  if (json_ && !result_printed_) {
+    const std::string code = absl::AsciiStrToLower(absl::StatusCodeToString(status.code()));
+    PrintResult({{"error", {{"code", code}, {"message", GetMessage(status)}}}}, "");
+  }
+}
+
+std::string EscapeControlCharacters(std::string_view text) {
+  std::string escaped;
+  for (const char character : text) {
+    if (absl::ascii_iscntrl(character)) {
+      escaped += fmt::format("\\x{:02x}", static_cast<unsigned char>(character));
+    } else {
+      escaped += character;
+    }
+  }
+  return escaped;
+}
+
+std::string FormatColumns(const std::vector<std::vector<std::string>>& rows) {
+  std::vector<size_t> widths;
+  for (const auto& row : rows) {
+    widths.resize(std::max(widths.size(), row.size()));
+    for (size_t column = 0; column < row.size(); ++column) {
+      widths[column] = std::max(widths[column], EscapeControlCharacters(row[column]).size());
+    }
+  }
+  std::string text;
+  for (const auto& row : rows) {
+    std::string line;
+    for (size_t column = 0; column < row.size(); ++column) {
+      line += fmt::format("{:{}}", EscapeControlCharacters(row[column]), widths[column] + 2);
+    }
+    absl::StripTrailingAsciiWhitespace(&line);
+    text += line + '\n';
+  }
+  return text;
+}
+
+}  // namespace capsule::cli

@@ -1,0 +1,47 @@
+// The `capsule` command.
+#include "cli/commands.h"
+
+namespace capsule::cli {
+namespace {
+
+constexpr int kUsageExitCode = 2;
+
+void AddCommands([[maybe_unused]] CLI::App& app, [[maybe_unused]] Context& context) {
+  // Cluster life cycle.
+
+  // Allocations and programs.
+
+  // Operator calls.
+
+  // Services.
+
+  // Load generation.
+}
+
+int Run(int argc, char** argv) {
+  CLI::App app("Capsule: programmable switch memory for many tenants", "capsule");
+  app.set_version_flag("--version", CAPSULE_VERSION);
+  app.require_subcommand(0, 1);
+  Context context;
+  context.AddGlobalOptions(app);
+  AddCommands(app, context);
+  try {
+    app.parse(argc, argv);
+  } catch (const CLI::Success& request) {
+    return app.exit(request);
+  } catch (const CLI::ParseError& error) {
+    context.PrintError(
+        absl::InvalidArgumentError(std::string(error.what()) + "; run with --help for the usage"));
+    return kUsageExitCode;
+  }
+  if (app.get_subcommands().empty()) {
+    context.PrintProgress(app.help());
+    return kUsageExitCode;
+  }
+  return context.RunAction();
+}
+
+}  // namespace
+}  // namespace capsule::cli
+
+int main(int argc, char** argv) { return capsule::cli::Run(argc, argv); }

@@ -1,0 +1,9 @@
+# The data path does not link gRPC, so it can be tested under ThreadSanitizer.
+capsule_add_library(capsule_channel
+  SOURCES allocation.cc allocation_registry.cc allocation_tracker.cc channel.cc channel_receive.cc
+          completion.cc endpoint.cc prober.cc route.cc
+  DEPENDS capsule_base capsule_isa capsule_wire absl::node_hash_map)
+
+capsule_add_library(capsule_client
+  SOURCES client.cc operator_calls.cc proto_conversion.cc rpc_loop.cc watcher.cc
+  DEPENDS capsule_channel capsule_fleet capsule_grpc)

@@ -1,0 +1,51 @@
+#include "capsule/allocation.h"
+
+#include <fmt/core.h>
+
+#include <utility>
+
+#include "client/allocation_tracker.h"
+
+namespace capsule {
+
+std::string_view GetPolicyName(TablePolicy policy) {
+  constexpr std::array kNames = {"direct", "sketch", "keyed"};
+  return kNames.at(static_cast<size_t>(policy));
+}
+
+std::string_view GetStateName(AllocationState state) {
+  constexpr std::array kNames = {"installing", "serving", "resizing", "moving", "lost", "deleted"};
+  return kNames.at(static_cast<size_t>(state));
+}
+
+std::string_view GetNoticeKindName(NoticeKind kind) {
+  constexpr std::array kNames = {"lost", "unreachable", "reachable", "deleted"};
+  return kNames.at(static_cast<size_t>(kind));
+}
+
+std::string FormatAllocationId(AllocationId id) { return fmt::format("{:016x}", id); }
+
+Allocation::Allocation(const AllocationInfo& info)
+    : Allocation(client::AllocationTracker::Create(info, nullptr)) {}
+
+Allocation::Allocation(std::shared_ptr<client::AllocationTracker> tracker)
+    : tracker_(std::move(tracker)), route_(tracker_ ? tracker_->GetRoute() : nullptr) {}
+
+AllocationId Allocation::GetId() const { return tracker_->GetId(); }
+
+AllocationInfo Allocation::GetInfo() const { return tracker_->GetInfo(); }
+
+uint32_t Allocation::GetEpoch() const { return route_->Load().adopted_epoch; }
+
+bool Allocation::IsLost() const {
+  const client::RouteState state = route_->Load();
+  return state.adopted_epoch < state.latest_epoch;
+}
+
+std::optional<Notice> Allocation::GetNotice() const { return tracker_->GetNotice(); }
+
+void Allocation::AdoptEpoch(uint32_t epoch) const { tracker_->AdoptEpoch(epoch); }
+
+void Allocation::Update(const AllocationInfo& info) const { tracker_->Update(info); }
+
+}  // namespace capsule

@@ -1,0 +1,141 @@
+#include "client/allocation_tracker.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace capsule::client {
+
+std::shared_ptr<AllocationTracker> AllocationTracker::Create(const AllocationInfo& info,
+                                                             NoticeSink sink) {
+  auto tracker = std::make_shared<AllocationTracker>(info, std::move(sink));
+  // A channel with a pointer from the route's previous use can reach the tracker from here on.
+  const std::scoped_lock lock(tracker->mutex_);
+  tracker->route_ = Route::Acquire(tracker);
+  tracker->route_->Store(tracker->state_);
+  return tracker;
+}
+
+AllocationTracker::AllocationTracker(AllocationInfo info, NoticeSink sink)
+    : id_(info.id),
+      sink_(std::move(sink)),
+      info_(std::move(info)),
+      state_{.allocation_id = id_,
+             .token = info_.token,
+             .tenant_id = info_.tenant_id,
+             .adopted_epoch = info_.epoch,
+             .latest_epoch = info_.epoch,
+             .deleted = info_.state == AllocationState::kDeleted} {
+  state_.SetSwitchAddress(info_.switch_address);
+}
+
+AllocationTracker::~AllocationTracker() { route_->Release(); }
+
+AllocationInfo AllocationTracker::GetInfo() const {
+  const std::scoped_lock lock(mutex_);
+  return info_;
+}
+
+std::optional<Notice> AllocationTracker::GetNotice() const {
+  const std::scoped_lock lock(mutex_);
+  if (state_.deleted) return MakeNotice(NoticeKind::kDeleted);
+  if (state_.adopted_epoch < state_.latest_epoch) return MakeNotice(NoticeKind::kLost);
+  if (!unreachable_reason_.empty()) return MakeNotice(NoticeKind::kUnreachable);
+  return std::nullopt;
+}
+
+void AllocationTracker::AdoptEpoch(uint32_t epoch) {
+  const std::scoped_lock lock(mutex_);
+  state_.adopted_epoch = std::clamp(epoch, state_.adopted_epoch, state_.latest_epoch);
+  route_->Store(state_);
+}
+
+void AllocationTracker::Update(const AllocationInfo& info) {
+  const std::scoped_lock lock(mutex_);
+  if (state_.deleted || info.id != id_) return;
+  // Deletion is final, so it needs no revision.
+  if (info.state == AllocationState::kDeleted) {
+    SetDeleted();
+    return;
+  }
+  if (info.revision < info_.revision) return;
+  // During a move the record names the source, and a redirect may be ahead of it.
+  const bool keeps_redirect =
+      info.state == AllocationState::kMoving && info.switch_address == info_.switch_address;
+  if (!keeps_redirect) state_.SetSwitchAddress(info.switch_address);
+  state_.token = info.token;
+  info_ = info;
+  if (info.epoch > state_.latest_epoch) {
+    RaiseEpoch(info.epoch, info.loss_reason);
+  } else {
+    route_->Store(state_);
+  }
+}
+
+void AllocationTracker::MarkDeleted() {
+  const std::scoped_lock lock(mutex_);
+  if (!state_.deleted) SetDeleted();
+}
+
+void AllocationTracker::Redirect(Address source, Address destination) {
+  const std::scoped_lock lock(mutex_);
+  if (state_.GetSwitchAddress() != source) return;
+  state_.SetSwitchAddress(destination);
+  route_->Store(state_);
+}
+
+void AllocationTracker::RevertRedirect(Address source) {
+  const std::scoped_lock lock(mutex_);
+  if (state_.GetSwitchAddress() != source) return;
+  state_.SetSwitchAddress(info_.switch_address);
+  route_->Store(state_);
+}
+
+void AllocationTracker::ObserveEpoch(uint32_t epoch) {
+  const std::scoped_lock lock(mutex_);
+  if (state_.deleted || epoch <= state_.latest_epoch) return;
+  RaiseEpoch(epoch, "the switch holds a later epoch");
+}
+
+void AllocationTracker::MarkUnreachable(std::string reason) {
+  const std::scoped_lock lock(mutex_);
+  const bool is_lost = state_.adopted_epoch < state_.latest_epoch;
+  if (state_.deleted || is_lost || !unreachable_reason_.empty()) return;
+  unreachable_reason_ = std::move(reason);
+  EmitNotice(NoticeKind::kUnreachable);
+}
+
+void AllocationTracker::MarkReachable() {
+  const std::scoped_lock lock(mutex_);
+  if (unreachable_reason_.empty()) return;
+  unreachable_reason_.clear();
+  EmitNotice(NoticeKind::kReachable);
+}
+
+void AllocationTracker::RaiseEpoch(uint32_t epoch, std::string reason) {
+  state_.latest_epoch = epoch;
+  loss_reason_ = std::move(reason);
+  unreachable_reason_.clear();
+  route_->Store(state_);
+  EmitNotice(NoticeKind::kLost);
+}
+
+void AllocationTracker::SetDeleted() {
+  state_.deleted = 1;
+  info_.state = AllocationState::kDeleted;
+  unreachable_reason_.clear();
+  route_->Store(state_);
+  EmitNotice(NoticeKind::kDeleted);
+}
+
+Notice AllocationTracker::MakeNotice(NoticeKind kind) const {
+  Notice notice{.kind = kind, .allocation_id = id_, .epoch = state_.latest_epoch};
+  if (kind == NoticeKind::kLost) notice.reason = loss_reason_;
+  if (kind == NoticeKind::kUnreachable) notice.reason = unreachable_reason_;
+  return notice;
+}
+
+void AllocationTracker::EmitNotice(NoticeKind kind) const {
+  if (sink_) sink_(MakeNotice(kind));
+}
+
+}  // namespace capsule::client

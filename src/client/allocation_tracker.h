@@ -1,0 +1,69 @@
+// The shared state behind the handles of one allocation.
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <mutex>
+#include <optional>
+#include <string>
+
+#include "capsule/allocation.h"
+#include "client/route.h"
+
+namespace capsule::client {
+
+// Called with the tracker's lock held, so it must not call the tracker.
+using NoticeSink = std::function<void(Notice)>;
+
+// Merges what the allocator and the switches report, and publishes the result in a Route.
+// Thread-safe. The route shows a loss before its notice is emitted, so no channel delivers a reply
+// of an epoch that has been reported lost.
+class AllocationTracker {
+ public:
+  // Adopts info.epoch. `sink` may be null.
+  static std::shared_ptr<AllocationTracker> Create(const AllocationInfo& info, NoticeSink sink);
+  AllocationTracker(AllocationInfo info, NoticeSink sink);
+  ~AllocationTracker();
+
+  AllocationId GetId() const { return id_; }
+  Route* GetRoute() const { return route_; }
+  AllocationInfo GetInfo() const;
+  std::optional<Notice> GetNotice() const;
+  void AdoptEpoch(uint32_t epoch);
+
+  // From the allocator.
+  void Update(const AllocationInfo& info);
+  void MarkDeleted();
+
+  // The switch at `source` has handed the allocation to `destination`.
+  void Redirect(Address source, Address destination);
+  // The switch at `source` does not hold the allocation. Undoes a redirect to it.
+  void RevertRedirect(Address source);
+  // A switch holds `epoch`, which proves that every earlier epoch is lost.
+  void ObserveEpoch(uint32_t epoch);
+
+  // From the prober.
+  void MarkUnreachable(std::string reason);
+  void MarkReachable();
+
+ private:
+  // These need mutex_.
+  void RaiseEpoch(uint32_t epoch, std::string reason);
+  void SetDeleted();
+  Notice MakeNotice(NoticeKind kind) const;
+  void EmitNotice(NoticeKind kind) const;
+
+  const AllocationId id_;
+  const NoticeSink sink_;
+  Route* route_ = nullptr;
+
+  mutable std::mutex mutex_;
+  AllocationInfo info_;
+  // The last value stored in route_.
+  RouteState state_;
+  std::string loss_reason_;
+  // Empty while the allocation is reachable.
+  std::string unreachable_reason_;
+};
+
+}  // namespace capsule::client

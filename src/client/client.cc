@@ -1,0 +1,287 @@
+// Construction of a Client, and the calls on allocations.
+#include "capsule/client.h"
+
+#include <absl/strings/ascii.h>
+
+#include <algorithm>
+#include <limits>
+#include <random>
+
+#include "client/client_impl.h"
+#include "fleet/profile.h"
+
+namespace capsule {
+namespace {
+
+using client::ConvertResponse;
+using client::ResolveRequestId;
+using client::Stub;
+
+uint32_t ClampMilliseconds(std::chrono::milliseconds duration) {
+  return std::clamp<int64_t>(duration.count(), 0, std::numeric_limits<uint32_t>::max());
+}
+
+absl::Status ValidateOptions(const ClientOptions& options) {
+  if (options.allocator_addresses.empty()) {
+    return MakeInvalidArgument("allocator_addresses is empty; use ClientOptions::FromProfile");
+  }
+  for (const std::string& address : options.allocator_addresses) {
+    CAPSULE_RETURN_IF_ERROR(Address::Parse(address).status());
+  }
+  if (options.ca_certificate_pem.empty()) {
+    return MakeInvalidArgument("ca_certificate_pem is empty; use ClientOptions::FromProfile");
+  }
+  // gRPC aborts the process on an illegal header value.
+  if (options.credential.empty() || !std::ranges::all_of(options.credential, absl::ascii_isgraph)) {
+    return MakeInvalidArgument("credential must be non-empty printable ASCII without spaces");
+  }
+  if (options.timeout.count() <= 0 || options.probe_interval.count() < 0) {
+    return MakeInvalidArgument(
+        "timeout ({} ms) must be positive and probe_interval ({} ms) must "
+        "not be negative",
+        options.timeout.count(), options.probe_interval.count());
+  }
+  return absl::OkStatus();
+}
+
+template <typename RequestProto>
+RequestProto MakeRequest(AllocationId id, const CallOptions& options) {
+  RequestProto request;
+  request.set_request_id(ResolveRequestId(options));
+  request.set_allocation_id(id);
+  return request;
+}
+
+}  // namespace
+
+std::string client::ResolveRequestId(const CallOptions& options) {
+  if (!options.request_id.empty()) return options.request_id;
+  thread_local std::random_device random("getentropy");
+  return fmt::format("{:08x}{:08x}{:08x}{:08x}", random(), random(), random(), random());
+}
+
+absl::StatusOr<ClientOptions> ClientOptions::FromProfile(const std::string& path) {
+  CAPSULE_ASSIGN_OR_RETURN(Profile profile, LoadProfile(path));
+  return ClientOptions{.allocator_addresses = std::move(profile.allocator_addresses),
+                       .ca_certificate_pem = std::move(profile.ca_certificate_pem),
+                       .credential = std::move(profile.credential)};
+}
+
+Client::Impl::Impl(const ClientOptions& options)
+    : registry([queue = notices](Notice notice) { queue->Push(std::move(notice)); }),
+      loop(options),
+      watcher(loop, registry) {}
+
+void Client::Impl::Stop() {
+  prober.reset();
+  notices->Close();
+  // First, so that an on_notice callback that is blocked in a call returns.
+  loop.Stop();
+  if (notice_thread.joinable()) notice_thread.join();
+}
+
+Allocation Client::Impl::Open(const AllocationInfo& info) {
+  Allocation allocation(registry.Open(info));
+  loop.RunAfter({}, [this, id = info.id] { watcher.Track(id); });
+  return allocation;
+}
+
+template <typename RequestProto>
+void Client::Impl::CallChange(client::UnaryMethod<RequestProto, proto::ChangeResult> method,
+                              RequestProto request, const CallOptions& options,
+                              ChangeCallback callback) {
+  loop.Call<RequestProto, proto::ChangeResult>(
+      method, std::move(request),
+      std::chrono::milliseconds(ClampMilliseconds(options.queue_timeout)),
+      [this, callback = std::move(callback)](const absl::StatusOr<proto::ChangeResult>& result) {
+        absl::StatusOr<AllocationChange> change = ConvertResponse(result);
+        if (change.ok()) {
+          change->allocation = Allocation(registry.Find(change->info.id));
+          if (change->allocation) change->allocation.Update(change->info);
+        }
+        callback(std::move(change));
+      });
+}
+
+absl::StatusOr<std::unique_ptr<Client>> Client::Connect(ClientOptions options) {
+  CAPSULE_RETURN_IF_ERROR(ValidateOptions(options));
+  auto impl = std::make_unique<Impl>(options);
+  if (options.probe_interval.count() > 0) {
+    const auto refresh = [state = impl.get()](AllocationId id) {
+      state->loop.RunAfter({}, [state, id] { state->watcher.Refresh(id); });
+    };
+    CAPSULE_ASSIGN_OR_RETURN(
+        impl->prober, client::Prober::Start(impl->registry, options.probe_interval, refresh));
+  }
+  if (options.on_notice) {
+    impl->notice_thread =
+        std::thread([queue = impl->notices, on_notice = std::move(options.on_notice)] {
+          while (const std::optional<Notice> notice = queue->Pop()) on_notice(*notice);
+        });
+  }
+  return std::unique_ptr<Client>(new Client(std::move(impl)));
+}
+
+Client::Client(std::unique_ptr<Impl> impl) : impl_(std::move(impl)) {}
+
+// Callbacks that are still running use impl_, so they must end before it is destroyed.
+Client::~Client() { impl_->Stop(); }
+
+void Client::CreateAllocationAsync(const AllocationSpec& spec, const CallOptions& options,
+                                   ChangeCallback callback) {
+  proto::CreateAllocationRequest request;
+  request.set_request_id(ResolveRequestId(options));
+  request.set_tenant(options.tenant);
+  *request.mutable_spec() = client::ToProto(spec);
+  request.set_queue_timeout_ms(ClampMilliseconds(options.queue_timeout));
+  impl_->CallChange(
+      &Stub::AsyncCreateAllocation, std::move(request), options,
+      [this, callback = std::move(callback)](absl::StatusOr<AllocationChange> change) {
+        if (change.ok()) change->allocation = impl_->Open(change->info);
+        callback(std::move(change));
+      });
+}
+
+void Client::ResizeAllocationAsync(AllocationId id, const std::vector<uint32_t>& row_counts,
+                                   const CallOptions& options, ChangeCallback callback) {
+  auto request = MakeRequest<proto::ResizeAllocationRequest>(id, options);
+  request.mutable_row_counts()->Add(row_counts.begin(), row_counts.end());
+  request.set_queue_timeout_ms(ClampMilliseconds(options.queue_timeout));
+  impl_->CallChange(&Stub::AsyncResizeAllocation, std::move(request), options, std::move(callback));
+}
+
+void Client::MoveAllocationAsync(AllocationId id, std::optional<SwitchId> switch_id,
+                                 const CallOptions& options, ChangeCallback callback) {
+  auto request = MakeRequest<proto::MoveAllocationRequest>(id, options);
+  if (switch_id) request.set_switch_id(*switch_id);
+  impl_->CallChange(&Stub::AsyncMoveAllocation, std::move(request), options, std::move(callback));
+}
+
+void Client::UpdateAllocationAsync(AllocationId id, const AllocationUpdate& update,
+                                   const CallOptions& options, ChangeCallback callback) {
+  auto request = MakeRequest<proto::UpdateAllocationRequest>(id, options);
+  if (update.endpoints) {
+    request.mutable_endpoints()->mutable_addresses()->Add(update.endpoints->begin(),
+                                                          update.endpoints->end());
+  }
+  request.set_rotate_token(update.rotate_token);
+  request.set_previous_token_ttl_ms(ClampMilliseconds(update.previous_token_ttl));
+  impl_->CallChange(&Stub::AsyncUpdateAllocation, std::move(request), options, std::move(callback));
+}
+
+void Client::DeleteAllocationAsync(AllocationId id, const CallOptions& options,
+                                   ChangeCallback callback) {
+  impl_->CallChange(
+      &Stub::AsyncDeleteAllocation, MakeRequest<proto::DeleteAllocationRequest>(id, options),
+      options, [this, id, callback = std::move(callback)](absl::StatusOr<AllocationChange> change) {
+        if (const auto tracker = impl_->registry.Find(id); tracker && change.ok()) {
+          tracker->MarkDeleted();
+        }
+        callback(std::move(change));
+      });
+}
+
+void Client::AccessMemoryAsync(AllocationId id, const MemoryAccess& access,
+                               const CallOptions& options, Callback<MemorySnapshot> callback) {
+  auto request = MakeRequest<proto::AccessMemoryRequest>(id, options);
+  request.set_epoch(access.epoch);
+  request.set_snapshot(access.snapshot);
+  request.set_clear(access.clear);
+  for (const std::vector<Word>& words : access.load) {
+    request.add_load()->mutable_words()->Add(words.begin(), words.end());
+  }
+  impl_->loop.Call<proto::AccessMemoryRequest, proto::AccessMemoryResult>(
+      &Stub::AsyncAccessMemory, std::move(request), {},
+      [callback = std::move(callback)](const auto& result) { callback(ConvertResponse(result)); });
+}
+
+absl::StatusOr<Allocation> Client::CreateAllocation(const AllocationSpec& spec,
+                                                    const CallOptions& options) {
+  CAPSULE_ASSIGN_OR_RETURN(const AllocationChange change,
+                           impl_->Await<AllocationChange>([&](ChangeCallback callback) {
+                             CreateAllocationAsync(spec, options, std::move(callback));
+                           }));
+  return change.allocation;
+}
+
+absl::StatusOr<AllocationChange> Client::ResizeAllocation(AllocationId id,
+                                                          const std::vector<uint32_t>& row_counts,
+                                                          const CallOptions& options) {
+  return impl_->Await<AllocationChange>([&](ChangeCallback callback) {
+    ResizeAllocationAsync(id, row_counts, options, std::move(callback));
+  });
+}
+
+absl::StatusOr<AllocationChange> Client::MoveAllocation(AllocationId id,
+                                                        std::optional<SwitchId> switch_id,
+                                                        const CallOptions& options) {
+  return impl_->Await<AllocationChange>([&](ChangeCallback callback) {
+    MoveAllocationAsync(id, switch_id, options, std::move(callback));
+  });
+}
+
+absl::StatusOr<AllocationChange> Client::UpdateAllocation(AllocationId id,
+                                                          const AllocationUpdate& update,
+                                                          const CallOptions& options) {
+  return impl_->Await<AllocationChange>([&](ChangeCallback callback) {
+    UpdateAllocationAsync(id, update, options, std::move(callback));
+  });
+}
+
+absl::Status Client::DeleteAllocation(AllocationId id, const CallOptions& options) {
+  const auto start = [&](ChangeCallback callback) {
+    DeleteAllocationAsync(id, options, std::move(callback));
+  };
+  return impl_->Await<AllocationChange>(start).status();
+}
+
+absl::StatusOr<MemorySnapshot> Client::AccessMemory(AllocationId id, const MemoryAccess& access,
+                                                    const CallOptions& options) {
+  return impl_->Await<MemorySnapshot>([&](Callback<MemorySnapshot> callback) {
+    AccessMemoryAsync(id, access, options, std::move(callback));
+  });
+}
+
+absl::StatusOr<Allocation> Client::OpenAllocation(AllocationId id) {
+  CAPSULE_ASSIGN_OR_RETURN(const AllocationInfo info, GetAllocation(id));
+  return impl_->Open(info);
+}
+
+Allocation Client::OpenAllocation(const AllocationInfo& info) { return impl_->Open(info); }
+
+absl::Status Client::CancelRequest(const std::string& request_id, const CallOptions& options) {
+  proto::CancelRequestRequest request;
+  request.set_request_id(request_id);
+  request.set_tenant(options.tenant);
+  return impl_->Call(&Stub::AsyncCancelRequest, request).status();
+}
+
+absl::StatusOr<AllocationInfo> Client::GetAllocation(AllocationId id, const CallOptions& options) {
+  proto::GetAllocationRequest request;
+  request.set_allocation_id(id);
+  request.set_include_layout(options.include_layout);
+  return ConvertResponse(impl_->Call(&Stub::AsyncGetAllocation, request));
+}
+
+absl::StatusOr<std::vector<AllocationInfo>> Client::ListAllocations(const CallOptions& options) {
+  proto::ListAllocationsRequest request;
+  request.set_tenant(options.tenant);
+  request.set_include_layout(options.include_layout);
+  return ConvertResponse(impl_->Call(&Stub::AsyncListAllocations, request));
+}
+
+void Client::WatchAllocations(std::function<void(const AllocationInfo&)> callback,
+                              const CallOptions& options) {
+  auto subscriber = [tenant = options.tenant,
+                     callback = std::move(callback)](const AllocationInfo& info) {
+    if (tenant.empty() || info.tenant == tenant) callback(info);
+  };
+  impl_->loop.RunAfter(
+      {}, [this, subscriber = std::move(subscriber)] { impl_->watcher.Subscribe(subscriber); });
+}
+
+std::optional<Notice> Client::WaitForNotice(std::chrono::milliseconds timeout) {
+  return impl_->notices->Pop(std::chrono::milliseconds(ClampMilliseconds(timeout)));
+}
+
+}  // namespace capsule

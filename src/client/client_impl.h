@@ -1,0 +1,80 @@
+// The state of a Client, shared by its tenant calls and its operator calls.
+#pragma once
+
+#include <absl/status/statusor.h>
+
+#include <future>
+#include <memory>
+#include <string>
+#include <thread>
+
+#include "base/status.h"
+#include "capsule/client.h"
+#include "client/allocation_registry.h"
+#include "client/notice_queue.h"
+#include "client/prober.h"
+#include "client/proto_conversion.h"
+#include "client/rpc_loop.h"
+#include "client/watcher.h"
+
+namespace capsule {
+
+struct Client::Impl {
+  explicit Impl(const ClientOptions& options);
+  ~Impl() { Stop(); }
+
+  // Joins every thread.
+  void Stop();
+
+  // Calls start(callback) and blocks until the callback has run.
+  template <typename Result, typename Start>
+  absl::StatusOr<Result> Await(Start start) {
+    if (loop.IsLoopThread()) {
+      return absl::FailedPreconditionError(
+          "a synchronous call from a Client callback would deadlock; use the asynchronous call");
+    }
+    auto promise = std::make_shared<std::promise<absl::StatusOr<Result>>>();
+    auto future = promise->get_future();
+    start([promise](absl::StatusOr<Result> result) { promise->set_value(std::move(result)); });
+    return future.get();
+  }
+
+  // A synchronous call that returns the response message.
+  template <typename RequestProto, typename ResponseProto>
+  absl::StatusOr<ResponseProto> Call(client::UnaryMethod<RequestProto, ResponseProto> method,
+                                     const RequestProto& request) {
+    return Await<ResponseProto>([&](Callback<ResponseProto> callback) {
+      loop.Call(method, request, {}, std::move(callback));
+    });
+  }
+
+  // An asynchronous call that returns an AllocationChange and updates the open handle.
+  template <typename RequestProto>
+  void CallChange(client::UnaryMethod<RequestProto, proto::ChangeResult> method,
+                  RequestProto request, const CallOptions& options, ChangeCallback callback);
+
+  Allocation Open(const AllocationInfo& info);
+
+  // Shared with the trackers, which may outlive the client.
+  const std::shared_ptr<client::NoticeQueue> notices = std::make_shared<client::NoticeQueue>();
+  client::AllocationRegistry registry;
+  client::RpcLoop loop;
+  client::Watcher watcher;
+  std::unique_ptr<client::Prober> prober;
+  std::thread notice_thread;
+};
+
+namespace client {
+
+// options.request_id, or 128 random bits in hexadecimal.
+std::string ResolveRequestId(const CallOptions& options);
+
+template <typename ResponseProto>
+auto ConvertResponse(const absl::StatusOr<ResponseProto>& response)
+    -> absl::StatusOr<decltype(FromProto(*response))> {
+  if (!response.ok()) return response.status();
+  return FromProto(*response);
+}
+
+}  // namespace client
+}  // namespace capsule

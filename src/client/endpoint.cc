@@ -1,0 +1,138 @@
+#include "capsule/endpoint.h"
+
+#include <absl/container/flat_hash_map.h>
+
+#include <mutex>
+#include <vector>
+
+#include "base/check.h"
+#include "base/status.h"
+#include "client/route.h"
+#include "wire/outbox.h"
+#include "wire/udp_socket.h"
+
+namespace capsule {
+
+class Endpoint::Impl {
+ public:
+  explicit Impl(std::unique_ptr<wire::UdpSocket> socket) : socket_(std::move(socket)) {}
+
+  void Accept(const Allocation& allocation, uint64_t tag) {
+    const std::scoped_lock lock(mutex_);
+    senders_[allocation.GetId()] = {allocation, tag};
+  }
+
+  void Remove(AllocationId id) {
+    const std::scoped_lock lock(mutex_);
+    senders_.erase(id);
+  }
+
+  std::span<const Forward> Poll(Duration timeout) {
+    Flush();
+    forwards_.clear();
+    std::span<const wire::Datagram> datagrams = socket_->Receive(receive_buffer_);
+    if (datagrams.empty() && timeout > Duration::zero() && socket_->WaitUntilReadable(timeout)) {
+      datagrams = socket_->Receive(receive_buffer_);
+    }
+    if (datagrams.empty()) return {};
+    const std::scoped_lock lock(mutex_);
+    for (const wire::Datagram& datagram : datagrams) {
+      wire::RecordReader reader(datagram.bytes);
+      while (const auto forward = reader.ReadForward()) AddForward(*forward, datagram.peer);
+      if (!reader.IsComplete()) ++counters_.malformed_datagrams;
+    }
+    return forwards_;
+  }
+
+  bool Reply(const ReplyTarget& target, std::span<const Word> results, std::string_view payload) {
+    if (results.size() > kMaxResultWords ||
+        wire::GetRecordBytes<wire::ReplyHeader>(results.size(), payload.size()) >
+            wire::kMaxRecordBytes) {
+      return false;
+    }
+    outbox_.AddReply(
+        target.client,
+        {.request_id = target.request_id, .epoch = target.epoch, .version = target.version},
+        results, std::as_bytes(std::span(payload)));
+    ++counters_.replies;
+    return true;
+  }
+
+  void Flush() { outbox_.Flush(); }
+
+  const wire::UdpSocket& socket() const { return *socket_; }
+  const EndpointCounters& counters() const { return counters_; }
+
+ private:
+  struct Sender {
+    Allocation allocation;
+    uint64_t tag = 0;
+  };
+
+  static bool IsAuthentic(Sender& sender, const wire::ForwardHeader& header, Address source) {
+    const client::RouteState route = sender.allocation.route_->Load();
+    return source == route.GetSwitchAddress() && header.epoch >= route.latest_epoch;
+  }
+
+  void AddForward(const wire::ForwardView& forward, Address source) {
+    const wire::ForwardHeader& header = *forward.header;
+    const auto sender = senders_.find(header.allocation_id);
+    if (sender == senders_.end() || !IsAuthentic(sender->second, header, source)) {
+      ++counters_.rejected;
+      return;
+    }
+    ++counters_.accepted;
+    forwards_.push_back({.target = {header.client(), header.request_id, header.allocation_id,
+                                    header.epoch, header.version},
+                         .tag = sender->second.tag,
+                         .arguments = forward.arguments,
+                         .words = forward.results,
+                         .payload = {reinterpret_cast<const char*>(forward.payload.data()),
+                                     forward.payload.size()}});
+  }
+
+  const std::unique_ptr<wire::UdpSocket> socket_;
+  wire::ReceiveBuffer receive_buffer_;
+  wire::Outbox outbox_{*socket_};
+  std::vector<Forward> forwards_;
+  EndpointCounters counters_;
+
+  // Taken once for each batch of datagrams.
+  std::mutex mutex_;
+  absl::flat_hash_map<AllocationId, Sender> senders_;
+};
+
+absl::StatusOr<std::unique_ptr<Endpoint>> Endpoint::Open(Address local_address) {
+  CAPSULE_ASSIGN_OR_RETURN(auto socket, wire::UdpSocket::Bind(local_address));
+  return std::unique_ptr<Endpoint>(new Endpoint(std::make_unique<Impl>(std::move(socket))));
+}
+
+Endpoint::Endpoint(std::unique_ptr<Impl> impl) : impl_(std::move(impl)) {}
+
+Endpoint::~Endpoint() { impl_->Flush(); }
+
+void Endpoint::Accept(const Allocation& allocation, uint64_t tag) {
+  CAPSULE_CHECK(allocation, "the allocation handle is null");
+  impl_->Accept(allocation, tag);
+}
+
+void Endpoint::Remove(AllocationId id) { impl_->Remove(id); }
+
+std::span<const Forward> Endpoint::Poll(std::chrono::nanoseconds timeout) {
+  return impl_->Poll(timeout);
+}
+
+bool Endpoint::Reply(const ReplyTarget& target, std::span<const Word> results,
+                     std::string_view payload) {
+  return impl_->Reply(target, results, payload);
+}
+
+void Endpoint::Flush() { impl_->Flush(); }
+
+Address Endpoint::GetAddress() const { return impl_->socket().local_address(); }
+
+int Endpoint::GetFileDescriptor() const { return impl_->socket().descriptor(); }
+
+const EndpointCounters& Endpoint::GetCounters() const { return impl_->counters(); }
+
+}  // namespace capsule

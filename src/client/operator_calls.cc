@@ -1,0 +1,57 @@
+// The calls of a Client that need an operator credential.
+#include "client/client_impl.h"
+
+namespace capsule {
+
+using client::ConvertResponse;
+using client::ResolveRequestId;
+using client::Stub;
+
+void Client::PutTenantAsync(const TenantInfo& tenant, bool rotate_credential,
+                            Callback<TenantCredential> callback) {
+  proto::PutTenantRequest request;
+  request.set_request_id(ResolveRequestId({}));
+  *request.mutable_tenant() = client::ToProto(tenant);
+  request.set_rotate_credential(rotate_credential);
+  impl_->loop.Call<proto::PutTenantRequest, proto::TenantCredential>(
+      &Stub::AsyncPutTenant, std::move(request), {},
+      [callback = std::move(callback)](const auto& result) { callback(ConvertResponse(result)); });
+}
+
+absl::StatusOr<TenantCredential> Client::PutTenant(const TenantInfo& tenant,
+                                                   bool rotate_credential) {
+  return impl_->Await<TenantCredential>([&](Callback<TenantCredential> callback) {
+    PutTenantAsync(tenant, rotate_credential, std::move(callback));
+  });
+}
+
+absl::Status Client::DeleteTenant(const std::string& name) {
+  proto::DeleteTenantRequest request;
+  request.set_name(name);
+  return impl_->Call(&Stub::AsyncDeleteTenant, request).status();
+}
+
+absl::StatusOr<std::vector<TenantInfo>> Client::ListTenants() {
+  return ConvertResponse(impl_->Call(&Stub::AsyncListTenants, proto::Empty()));
+}
+
+absl::StatusOr<SwitchInfo> Client::ChangeSwitch(SwitchAction action,
+                                                const SwitchRegistration& spec) {
+  proto::ChangeSwitchRequest request;
+  request.set_request_id(ResolveRequestId({}));
+  request.set_action(static_cast<proto::ChangeSwitchRequest::Action>(action));
+  *request.mutable_spec() = client::ToProto(spec);
+  return ConvertResponse(impl_->Call(&Stub::AsyncChangeSwitch, request));
+}
+
+absl::StatusOr<FleetInfo> Client::GetFleetStatus(bool include_events) {
+  proto::GetFleetStatusRequest request;
+  request.set_include_events(include_events);
+  return ConvertResponse(impl_->Call(&Stub::AsyncGetFleetStatus, request));
+}
+
+absl::StatusOr<VerifyReport> Client::VerifyFleet() {
+  return ConvertResponse(impl_->Call(&Stub::AsyncVerifyFleet, proto::Empty()));
+}
+
+}  // namespace capsule

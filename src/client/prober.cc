@@ -1,0 +1,187 @@
+#include "client/prober.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <condition_variable>
+#include <mutex>
+#include <random>
+#include <vector>
+
+#include "base/status.h"
+#include "client/staged_send.h"
+
+namespace capsule::client {
+namespace {
+
+// An unreachable allocation is looked up in every this many rounds. The watch normally reports the
+// outcome first.
+constexpr uint32_t kRoundsPerRefresh = 5;
+// Bounds the replies that can be queued in the socket.
+constexpr size_t kMaxProbesPerSend = 512;
+// How long the thread reads replies before it checks for a stop request.
+constexpr Duration kMaxReceiveWait = std::chrono::milliseconds(5);
+
+}  // namespace
+
+class Prober::Impl {
+ public:
+  Impl(AllocationRegistry& registry, Duration interval, RefreshFunction refresh,
+       std::unique_ptr<wire::UdpSocket> socket)
+      : registry_(registry),
+        interval_(interval),
+        refresh_(std::move(refresh)),
+        socket_(std::move(socket)),
+        thread_([this](const std::stop_token& stop) { Run(stop); }) {}
+
+ private:
+  struct Probe {
+    std::weak_ptr<AllocationTracker> tracker;
+    RouteState route;
+    // Unanswered probes in a row, this one included until it is answered.
+    uint32_t miss_count = 0;
+    // The answer to this probe, if it was a refusal.
+    ReplyStatus refusal = ReplyStatus::kOk;
+  };
+
+  void Run(const std::stop_token& stop) {
+    std::mutex mutex;
+    std::condition_variable_any stop_signal;
+    std::unique_lock lock(mutex);
+    while (!stop.stop_requested()) {
+      const TimePoint round_end = Clock::now() + interval_;
+      PrepareRound();
+      SendProbes();
+      // Prompt handling of redirects and epochs. Later replies are read at the end of the round.
+      while (unanswered_count_ > 0 && Clock::now() < round_end &&
+             socket_->WaitUntilReadable(kMaxReceiveWait)) {
+        ReceiveReplies();
+      }
+      stop_signal.wait_until(lock, stop, round_end, [] { return false; });
+      ReceiveReplies();
+      ReportMisses();
+    }
+  }
+
+  void PrepareRound() {
+    absl::flat_hash_map<AllocationId, uint32_t> miss_counts;
+    for (const Probe& probe : probes_) {
+      if (probe.miss_count > 0) miss_counts[probe.route.allocation_id] = probe.miss_count;
+    }
+    probes_.clear();
+    for (const auto& tracker : registry_.List()) {
+      const RouteState route = tracker->GetRoute()->Load();
+      if (route.deleted || route.adopted_epoch < route.latest_epoch) continue;
+      const auto previous = miss_counts.find(route.allocation_id);
+      probes_.push_back({tracker, route, previous == miss_counts.end() ? 1 : previous->second + 1});
+    }
+    std::ranges::sort(probes_, {},
+                      [](const Probe& probe) { return probe.route.GetSwitchAddress(); });
+    first_request_id_ = random_();
+    unanswered_count_ = probes_.size();
+  }
+
+  void SendProbes() {
+    for (size_t first = 0; first < probes_.size(); first += kMaxProbesPerSend) {
+      ReceiveReplies();
+      StagedSend send(*socket_);
+      wire::SendBuffer* buffer = nullptr;
+      for (size_t i = first; i < std::min(probes_.size(), first + kMaxProbesPerSend); ++i) {
+        const RouteState& route = probes_[i].route;
+        if (route.switch_port == 0) continue;
+        const wire::Target target{route.allocation_id, route.tenant_id, route.adopted_epoch,
+                                  route.token};
+        while (buffer == nullptr || buffer->destination() != route.GetSwitchAddress() ||
+               !buffer->AppendProbe(target, first_request_id_ + i)) {
+          buffer = &send.OpenBuffer(route.GetSwitchAddress());
+        }
+      }
+    }
+  }
+
+  void ReceiveReplies() {
+    do {
+      for (const wire::Datagram& datagram : socket_->Receive(receive_buffer_)) {
+        wire::RecordReader reader(datagram.bytes);
+        while (const auto reply = reader.ReadReply()) HandleReply(*reply, datagram.peer);
+      }
+    } while (receive_buffer_.IsFull());
+  }
+
+  void HandleReply(const wire::ReplyView& reply, Address source) {
+    const uint64_t index = reply.header->request_id - first_request_id_;
+    if (index >= probes_.size() || source != probes_[index].route.GetSwitchAddress()) return;
+    Probe& probe = probes_[index];
+    const auto tracker = probe.tracker.lock();
+    unanswered_count_ -= unanswered_count_ > 0;
+    if (!tracker) return;
+    switch (const ReplyStatus status = reply.header->status) {
+      case ReplyStatus::kOk:
+      case ReplyStatus::kThrottled:
+        probe.miss_count = 0;
+        tracker->MarkReachable();
+        return;
+      // A busy or redirecting switch cannot vouch for the contents: its peer may have crashed.
+      case ReplyStatus::kMoved:
+        tracker->Redirect(source, reply.GetMovedAddress());
+        probe.refusal = status;
+        return;
+      case ReplyStatus::kBusy:
+      case ReplyStatus::kNoLease:
+        probe.refusal = status;
+        return;
+      default:
+        if (status == ReplyStatus::kWrongEpoch) tracker->ObserveEpoch(reply.header->epoch);
+        if (status == ReplyStatus::kUnknownAllocation) tracker->RevertRedirect(source);
+        probe.refusal = status;
+        if (probe.miss_count == 1) refresh_(tracker->GetId());
+    }
+  }
+
+  void ReportMisses() {
+    for (const Probe& probe : probes_) {
+      if (probe.miss_count < kProbeMissLimit) continue;
+      const auto tracker = probe.tracker.lock();
+      if (!tracker) continue;
+      tracker->MarkUnreachable(DescribeMiss(probe));
+      if ((probe.miss_count - kProbeMissLimit) % kRoundsPerRefresh == 0) refresh_(tracker->GetId());
+    }
+  }
+
+  static std::string DescribeMiss(const Probe& probe) {
+    if (probe.route.switch_port == 0) return "the allocation has no switch";
+    const std::string address = probe.route.GetSwitchAddress().ToString();
+    if (probe.refusal == ReplyStatus::kOk) {
+      return fmt::format("the switch at {} does not answer probes", address);
+    }
+    return fmt::format("the switch at {} answers probes with {}", address,
+                       GetReplyStatusName(probe.refusal));
+  }
+
+  AllocationRegistry& registry_;
+  const Duration interval_;
+  const RefreshFunction refresh_;
+  const std::unique_ptr<wire::UdpSocket> socket_;
+  wire::ReceiveBuffer receive_buffer_;
+  std::mt19937_64 random_{std::random_device()()};
+
+  // The current round, by switch address. Probe i has the request ID first_request_id_ + i.
+  std::vector<Probe> probes_;
+  uint64_t first_request_id_ = 0;
+  size_t unanswered_count_ = 0;
+  // Last, so that it is joined before the other members are destroyed.
+  std::jthread thread_;
+};
+
+absl::StatusOr<std::unique_ptr<Prober>> Prober::Start(AllocationRegistry& registry,
+                                                      Duration interval, RefreshFunction refresh) {
+  CAPSULE_ASSIGN_OR_RETURN(auto socket, wire::UdpSocket::Bind({}));
+  return std::unique_ptr<Prober>(new Prober(
+      std::make_unique<Impl>(registry, interval, std::move(refresh), std::move(socket))));
+}
+
+Prober::Prober(std::unique_ptr<Impl> impl) : impl_(std::move(impl)) {}
+
+Prober::~Prober() = default;
+
+}  // namespace capsule::client

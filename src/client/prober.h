@@ -1,0 +1,38 @@
+// Detects dead switches without the allocator.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+#include <absl/status/statusor.h>
+
+#include <functional>
+#include <memory>
+#include <thread>
+
+#include "base/timing.h"
+#include "client/allocation_registry.h"
+
+namespace capsule::client {
+
+// A thread that probes every open allocation once per interval, and marks it unreachable after
+// kProbeMissLimit unanswered probes in a row. Counting probes instead of time means that a client
+// that was itself suspended reports nothing.
+class Prober {
+ public:
+  static constexpr uint32_t kProbeMissLimit = 4;
+
+  // Runs on the prober's thread when a probe suggests that the client's record is out of date.
+  using RefreshFunction = std::function<void(AllocationId)>;
+
+  // `registry` must outlive the prober.
+  static absl::StatusOr<std::unique_ptr<Prober>> Start(AllocationRegistry& registry,
+                                                       Duration interval, RefreshFunction refresh);
+  ~Prober();
+
+ private:
+  class Impl;
+  explicit Prober(std::unique_ptr<Impl> impl);
+
+  std::unique_ptr<Impl> impl_;
+};
+
+}  // namespace capsule::client

@@ -1,0 +1,67 @@
+#include "client/route.h"
+
+#include <deque>
+
+#include "client/allocation_tracker.h"
+
+namespace capsule::client {
+namespace {
+
+// A released route keeps its state until this many others have been released, so capsules that
+// outlive their handle briefly still complete normally.
+constexpr size_t kQuarantinedRouteCount = 1024;
+
+struct RoutePool {
+  std::mutex mutex;
+  std::deque<Route> routes;
+  std::deque<Route*> released;
+};
+
+RoutePool& GetRoutePool() {
+  // Never destroyed: handles may have static storage duration.
+  static auto* const pool = new RoutePool;
+  return *pool;
+}
+
+}  // namespace
+
+Route* Route::Acquire(std::weak_ptr<AllocationTracker> tracker) {
+  RoutePool& pool = GetRoutePool();
+  const std::scoped_lock pool_lock(pool.mutex);
+  Route* route = nullptr;
+  if (pool.released.size() > kQuarantinedRouteCount) {
+    route = pool.released.front();
+    pool.released.pop_front();
+  } else {
+    route = &pool.routes.emplace_back();
+  }
+  const std::scoped_lock tracker_lock(route->tracker_mutex_);
+  route->tracker_ = std::move(tracker);
+  return route;
+}
+
+void Route::Release() {
+  RoutePool& pool = GetRoutePool();
+  const std::scoped_lock lock(pool.mutex, tracker_mutex_);
+  tracker_.reset();
+  pool.released.push_back(this);
+}
+
+void Route::Store(const RouteState& state) {
+  const auto words = std::bit_cast<Words>(state);
+  const uint64_t sequence = sequence_.load(std::memory_order_relaxed);
+  sequence_.store(sequence + 1, std::memory_order_relaxed);
+  for (size_t i = 0; i < kWordCount; ++i) words_[i].store(words[i], std::memory_order_release);
+  sequence_.store(sequence + 2, std::memory_order_release);
+}
+
+std::shared_ptr<AllocationTracker> Route::FindTracker(AllocationId allocation_id) {
+  std::shared_ptr<AllocationTracker> tracker;
+  {
+    const std::scoped_lock lock(tracker_mutex_);
+    tracker = tracker_.lock();
+  }
+  return tracker && tracker->GetId() == allocation_id ? tracker : nullptr;
+}
+
+}  // namespace capsule::client

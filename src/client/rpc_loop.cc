@@ -1,0 +1,182 @@
+#include "client/rpc_loop.h"
+
+#include <fmt/format.h>
+#include <grpcpp/alarm.h>
+
+#include <algorithm>
+#include <random>
+
+#include "base/status.h"
+#include "security/secrets.h"
+
+namespace capsule::client {
+namespace {
+
+using std::chrono::milliseconds;
+
+// A paused replica never answers, so each attempt has its own deadline. It doubles after each
+// expiry, because a move or a queued request can legitimately take long.
+constexpr Duration kFirstAttemptTimeout = milliseconds(500);
+constexpr Duration kMaxAttemptTimeout = milliseconds(4000);
+constexpr Duration kRetryDelayStep = milliseconds(10);
+constexpr Duration kMaxRetryDelay = milliseconds(100);
+// A snapshot of a whole switch is 10 MiB.
+constexpr int kMaxMessageBytes = 64 << 20;
+
+gpr_timespec MakeDeadline(Duration delay) {
+  if (delay <= Duration::zero()) return gpr_inf_past(GPR_CLOCK_MONOTONIC);
+  return gpr_time_add(gpr_now(GPR_CLOCK_MONOTONIC),
+                      gpr_time_from_nanos(std::chrono::nanoseconds(delay).count(), GPR_TIMESPAN));
+}
+
+std::unique_ptr<Stub> MakeStub(const std::string& address, const std::string& ca_certificate_pem) {
+  grpc::ChannelArguments arguments;
+  arguments.SetMaxReceiveMessageSize(kMaxMessageBytes);
+  arguments.SetInt(GRPC_ARG_INITIAL_RECONNECT_BACKOFF_MS, 100);
+  arguments.SetInt(GRPC_ARG_MAX_RECONNECT_BACKOFF_MS, 500);
+  // Despite its name, this is the connect timeout.
+  arguments.SetInt(GRPC_ARG_MIN_RECONNECT_BACKOFF_MS, 3000);
+  arguments.SetInt(GRPC_ARG_ENABLE_HTTP_PROXY, 0);
+  arguments.SetInt(GRPC_ARG_ENABLE_RETRIES, 0);
+  arguments.SetInt(GRPC_ARG_USE_LOCAL_SUBCHANNEL_POOL, 1);
+  arguments.SetSslTargetNameOverride(kAllocatorServerName);
+  const auto credentials = grpc::SslCredentials({ca_certificate_pem, "", ""});
+  return proto::Control::NewStub(grpc::CreateCustomChannel(address, credentials, arguments));
+}
+
+bool IsUnknownOutcome(grpc::StatusCode code) {
+  return code == grpc::StatusCode::UNAVAILABLE || code == grpc::StatusCode::DEADLINE_EXCEEDED;
+}
+
+absl::Status MakeStoppedError() {
+  return absl::CancelledError("the client was destroyed; the outcome of the call is unknown");
+}
+
+}  // namespace
+
+RpcLoop::RpcLoop(const ClientOptions& options)
+    : addresses_(options.allocator_addresses),
+      authorization_("Bearer " + options.credential),
+      timeout_(options.timeout),
+      current_replica_(std::random_device()() % addresses_.size()) {
+  for (const std::string& address : addresses_) {
+    stubs_.push_back(MakeStub(address, options.ca_certificate_pem));
+  }
+  thread_ = std::thread([this] { Run(); });
+  thread_id_ = thread_.get_id();
+}
+
+void RpcLoop::Stop() {
+  if (!thread_.joinable()) return;
+  grpc::Alarm alarm;
+  {
+    const std::scoped_lock lock(mutex_);
+    stopping_ = true;
+    alarm.Set(&queue_, MakeDeadline({}), nullptr);
+  }
+  thread_.join();
+}
+
+void RpcLoop::Run() {
+  void* tag = nullptr;
+  bool ok = false;
+  bool is_cancelled = false;
+  while (queue_.Next(&tag, &ok)) {
+    const std::unique_ptr<Operation> operation(static_cast<Operation*>(tag));
+    if (operation) {
+      {
+        const std::scoped_lock lock(mutex_);
+        operations_.erase(operation.get());
+      }
+      operation->on_completion(ok);
+    } else {
+      is_cancelled = true;
+    }
+    if (!is_cancelled) continue;
+    const std::scoped_lock lock(mutex_);
+    if (!operation) {
+      for (Operation* pending : operations_) pending->cancel();
+    }
+    if (operations_.empty()) queue_.Shutdown();
+  }
+}
+
+bool RpcLoop::RunAfter(Duration delay, std::function<void()> task) {
+  const std::scoped_lock lock(mutex_);
+  if (stopping_) return false;
+  auto alarm = std::make_shared<grpc::Alarm>();
+  auto* operation =
+      new Operation{[task = std::move(task)](bool) { task(); }, [alarm] { alarm->Cancel(); }};
+  operations_.insert(operation);
+  alarm->Set(&queue_, MakeDeadline(delay), operation);
+  return true;
+}
+
+void* RpcLoop::MakeTag(grpc::ClientContext& context, std::function<void(bool)> on_completion) {
+  const std::scoped_lock lock(mutex_);
+  if (stopping_) context.TryCancel();
+  auto* operation = new Operation{std::move(on_completion), [&context] { context.TryCancel(); }};
+  operations_.insert(operation);
+  return operation;
+}
+
+std::unique_ptr<grpc::ClientContext> RpcLoop::MakeContext() const {
+  auto context = std::make_unique<grpc::ClientContext>();
+  context->AddMetadata("authorization", authorization_);
+  return context;
+}
+
+Duration RpcLoop::ReportFailure(size_t replica, uint32_t failure_count) {
+  if (current_replica_ == replica) current_replica_ = (replica + 1) % stubs_.size();
+  const auto round_count = static_cast<int64_t>(failure_count / stubs_.size());
+  return std::min(kMaxRetryDelay, kRetryDelayStep * round_count);
+}
+
+void RpcLoop::StartCall(const std::shared_ptr<RetriedCall>& call, Duration extra_timeout) {
+  call->deadline = Clock::now() + timeout_ + extra_timeout;
+  call->attempt_timeout = kFirstAttemptTimeout;
+  ScheduleAttempt(call, {});
+}
+
+void RpcLoop::ScheduleAttempt(const std::shared_ptr<RetriedCall>& call, Duration delay) {
+  if (!RunAfter(delay, [this, call] { StartAttempt(call); })) call->finish(MakeStoppedError());
+}
+
+void RpcLoop::StartAttempt(const std::shared_ptr<RetriedCall>& call) {
+  const size_t replica = current_replica_;
+  // The previous attempt's reader lives in its context's arena, so `start` must replace the reader
+  // before that context is destroyed.
+  const auto previous_context = std::exchange(call->context, MakeContext());
+  call->context->set_deadline(
+      MakeDeadline(std::min(call->attempt_timeout, call->deadline - Clock::now())));
+  call->start(*stubs_[replica], *call, MakeTag(*call->context, [this, call, replica](bool) {
+    FinishAttempt(call, replica);
+  }));
+}
+
+void RpcLoop::FinishAttempt(const std::shared_ptr<RetriedCall>& call, size_t replica) {
+  const grpc::StatusCode code = call->status.error_code();
+  if (code == grpc::StatusCode::CANCELLED && stopping_) {
+    call->finish(MakeStoppedError());
+    return;
+  }
+  if (!IsUnknownOutcome(code)) {
+    call->finish({static_cast<absl::StatusCode>(code), call->status.error_message()});
+    return;
+  }
+  if (code == grpc::StatusCode::DEADLINE_EXCEEDED) {
+    call->attempt_timeout = std::min(kMaxAttemptTimeout, 2 * call->attempt_timeout);
+  }
+  const Duration delay = ReportFailure(replica, ++call->failure_count);
+  if (Clock::now() + delay + kRetryDelayStep < call->deadline) {
+    ScheduleAttempt(call, delay);
+    return;
+  }
+  call->finish(MakeError(
+      absl::StatusCode::kUnavailable,
+      "no allocator of {} gave an answer within the timeout, so the outcome is unknown; check the "
+      "cluster with `capsule status`, then repeat the call (last error: {})",
+      fmt::join(addresses_, ", "), call->status.error_message()));
+}
+
+}  // namespace capsule::client

@@ -1,0 +1,47 @@
+// Encodes records for several switches and sends them with one system call.
+#pragma once
+
+#include <span>
+#include <vector>
+
+#include "wire/udp_socket.h"
+
+namespace capsule::client {
+
+// The buffers belong to the thread, so an idle channel holds none. A thread has at most one
+// StagedSend at a time. The destructor sends what remains.
+class StagedSend {
+ public:
+  explicit StagedSend(wire::UdpSocket& socket) : socket_(socket), buffers_(GetThreadBuffers()) {}
+  StagedSend(const StagedSend&) = delete;
+  StagedSend& operator=(const StagedSend&) = delete;
+  ~StagedSend() { Send(); }
+
+  // Returns an empty buffer. Earlier ones must not be appended to afterwards.
+  wire::SendBuffer& OpenBuffer(Address destination) {
+    if (open_count_ == buffers_.size()) Send();
+    wire::SendBuffer& buffer = buffers_[open_count_++];
+    buffer.Clear();
+    buffer.set_destination(destination);
+    return buffer;
+  }
+
+ private:
+  static constexpr size_t kBufferCount = 16;
+
+  static std::span<wire::SendBuffer> GetThreadBuffers() {
+    thread_local std::vector<wire::SendBuffer> buffers(kBufferCount);
+    return buffers;
+  }
+
+  void Send() {
+    socket_.Send(buffers_.first(open_count_));
+    open_count_ = 0;
+  }
+
+  wire::UdpSocket& socket_;
+  const std::span<wire::SendBuffer> buffers_;
+  size_t open_count_ = 0;
+};
+
+}  // namespace capsule::client

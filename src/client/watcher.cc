@@ -1,0 +1,126 @@
+#include "client/watcher.h"
+
+#include <algorithm>
+
+#include "client/proto_conversion.h"
+
+namespace capsule::client {
+namespace {
+
+using std::chrono::milliseconds;
+
+// A replica sends at least an empty message every 250 ms.
+constexpr Duration kStreamSilenceTimeout = milliseconds(700);
+constexpr Duration kSilenceCheckInterval = milliseconds(100);
+// The first message holds every record, and can be slow on a loaded host.
+constexpr uint32_t kMaxSilenceTimeoutFactor = 4;
+// After an error that another replica would repeat, such as a revoked credential.
+constexpr Duration kPermanentErrorDelay = milliseconds(1000);
+
+}  // namespace
+
+void Watcher::Track(AllocationId id) {
+  Start();
+  const auto record = records_.find(id);
+  if (record == records_.end()) return;
+  if (const auto tracker = registry_.Find(id)) tracker->Update(record->second);
+}
+
+void Watcher::Subscribe(Subscriber subscriber) {
+  Start();
+  for (const auto& [id, info] : records_) subscriber(info);
+  subscribers_.push_back(std::move(subscriber));
+}
+
+void Watcher::Refresh(AllocationId id) {
+  if (!refreshing_ids_.insert(id).second) return;
+  proto::GetAllocationRequest request;
+  request.set_allocation_id(id);
+  loop_.Call<proto::GetAllocationRequest, proto::Allocation>(
+      &Stub::AsyncGetAllocation, request, {},
+      [this, id](const absl::StatusOr<proto::Allocation>& record) {
+        refreshing_ids_.erase(id);
+        if (record.ok()) ApplyRecord(FromProto(*record));
+        if (absl::IsNotFound(record.status())) ApplyDeletion(id);
+      });
+}
+
+void Watcher::Start() {
+  if (context_) return;
+  OpenStream();
+  CheckSilence();
+}
+
+void Watcher::OpenStream() {
+  if (loop_.IsStopping()) return;
+  reader_.reset();
+  context_ = loop_.MakeContext();
+  replica_ = loop_.GetCurrentReplica();
+  silence_deadline_ =
+      Clock::now() + kStreamSilenceTimeout * std::min(failure_count_ + 1, kMaxSilenceTimeoutFactor);
+  reader_ = loop_.GetStub(replica_).AsyncWatchAllocations(
+      context_.get(), {}, loop_.GetQueue(),
+      loop_.MakeTag(*context_, [this](bool ok) { ReadNext(ok); }));
+}
+
+void Watcher::ReadNext(bool ok) {
+  if (ok) {
+    reader_->Read(&message_, loop_.MakeTag(*context_, [this](bool has_message) {
+      if (has_message) {
+        ApplyList(message_);
+        failure_count_ = 0;
+        silence_deadline_ = Clock::now() + kStreamSilenceTimeout;
+      }
+      ReadNext(has_message);
+    }));
+    return;
+  }
+  reader_->Finish(&status_, loop_.MakeTag(*context_, [this](bool) {
+    const bool is_permanent = status_.error_code() == grpc::StatusCode::UNAUTHENTICATED ||
+                              status_.error_code() == grpc::StatusCode::PERMISSION_DENIED;
+    loop_.RunAfter(
+        is_permanent ? kPermanentErrorDelay : loop_.ReportFailure(replica_, ++failure_count_),
+        [this] { OpenStream(); });
+  }));
+}
+
+void Watcher::CheckSilence() {
+  if (loop_.IsStopping()) return;
+  if (Clock::now() > silence_deadline_) context_->TryCancel();
+  loop_.RunAfter(kSilenceCheckInterval, [this] { CheckSilence(); });
+}
+
+void Watcher::ApplyList(const proto::AllocationList& list) {
+  for (const proto::Allocation& record : list.allocations()) ApplyRecord(FromProto(record));
+  if (!list.complete()) return;
+  // An absent allocation is deleted, or newer than the list. Only its leader knows which.
+  absl::flat_hash_set<AllocationId> absent_ids;
+  for (const auto& [id, info] : records_) absent_ids.insert(id);
+  for (const auto& tracker : registry_.List()) {
+    if (!tracker->GetRoute()->Load().deleted) absent_ids.insert(tracker->GetId());
+  }
+  for (const proto::Allocation& record : list.allocations()) absent_ids.erase(record.id());
+  for (const AllocationId id : absent_ids) Refresh(id);
+}
+
+void Watcher::ApplyRecord(const AllocationInfo& info) {
+  if (info.state == AllocationState::kDeleted) {
+    ApplyDeletion(info.id);
+    return;
+  }
+  if (const auto tracker = registry_.Find(info.id)) tracker->Update(info);
+  const auto [record, is_new] = records_.try_emplace(info.id);
+  if (!is_new && info.revision <= record->second.revision) return;
+  record->second = info;
+  for (const Subscriber& subscriber : subscribers_) subscriber(info);
+}
+
+void Watcher::ApplyDeletion(AllocationId id) {
+  if (const auto tracker = registry_.Find(id)) tracker->MarkDeleted();
+  auto record = records_.extract(id);
+  if (!record) return;
+  record.mapped().state = AllocationState::kDeleted;
+  for (const Subscriber& subscriber : subscribers_) subscriber(record.mapped());
+}
+
+}  // namespace capsule::client

@@ -1,0 +1,56 @@
+// The one WatchAllocations stream of a client.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
+
+#include <functional>
+#include <memory>
+#include <vector>
+
+#include "client/allocation_registry.h"
+#include "client/rpc_loop.h"
+
+namespace capsule::client {
+
+// Keeps the open allocations current, and changes replica when the stream fails or is silent.
+// Every method runs on the loop thread. Must outlive RpcLoop::Stop.
+class Watcher {
+ public:
+  using Subscriber = std::function<void(const AllocationInfo&)>;
+
+  Watcher(RpcLoop& loop, AllocationRegistry& registry) : loop_(loop), registry_(registry) {}
+
+  // Starts the stream if needed, and applies what it delivered before `id` was opened.
+  void Track(AllocationId id);
+  void Subscribe(Subscriber subscriber);
+  // Reads one record from the leader. At most one such call is in flight for each allocation.
+  void Refresh(AllocationId id);
+
+ private:
+  void Start();
+  void OpenStream();
+  void ReadNext(bool ok);
+  void CheckSilence();
+  void ApplyList(const proto::AllocationList& list);
+  void ApplyRecord(const AllocationInfo& info);
+  void ApplyDeletion(AllocationId id);
+
+  RpcLoop& loop_;
+  AllocationRegistry& registry_;
+  std::vector<Subscriber> subscribers_;
+  // The latest record of every visible allocation.
+  absl::flat_hash_map<AllocationId, AllocationInfo> records_;
+  absl::flat_hash_set<AllocationId> refreshing_ids_;
+
+  // Null until Start.
+  std::unique_ptr<grpc::ClientContext> context_;
+  std::unique_ptr<grpc::ClientAsyncReader<proto::AllocationList>> reader_;
+  proto::AllocationList message_;
+  grpc::Status status_;
+  size_t replica_ = 0;
+  uint32_t failure_count_ = 0;
+  TimePoint silence_deadline_;
+};
+
+}  // namespace capsule::client
