@@ -1,0 +1,251 @@
+#include "isa/assembler.h"
+
+#include <algorithm>
+#include <bit>
+#include <map>
+#include <optional>
+
+#include "base/status.h"
+#include "isa/opcode_table.h"
+#include "isa/parser.h"
+#include "isa/symbol_table.h"
+#include "isa/validator.h"
+
+namespace capsule::isa {
+namespace {
+
+// An instruction whose frame indexes and jump target are not known yet.
+struct PendingInstruction {
+  uint32_t line = 0;
+  Opcode opcode = Opcode::kReply;
+  std::optional<Reference> destination = {};
+  std::vector<Reference> sources = {};
+  uint32_t array = 0;
+  uint32_t immediate = 0;
+  std::optional<std::string_view> label = {};
+  bool sends_all_results = false;
+};
+
+absl::Status AddLine(uint32_t line, const absl::Status& status) {
+  return status.ok() ? status : MakeInvalidArgument("line {}: {}", line, GetMessage(status));
+}
+
+bool IsOptionalOperand(char kind) {
+  return kind == kRepeatCountOperand || kind == kResultCountOperand;
+}
+
+std::string FormatUsage(const OpcodeInfo& info) {
+  static const std::map<char, const char*> kOperandNames = {{kDestinationOperand, "destination"},
+                                                            {kSourceOperand, "source"},
+                                                            {kArrayOperand, "array"},
+                                                            {kMemoryOperand, "array[index]"},
+                                                            {kLabelOperand, "label"},
+                                                            {kRepeatCountOperand, "[count]"},
+                                                            {kResultCountOperand, "[last result]"}};
+  std::string usage(info.mnemonic);
+  for (size_t index = 0; index < info.operands.size(); ++index) {
+    usage += fmt::format("{} {}", index == 0 ? "" : ",", kOperandNames.at(info.operands[index]));
+  }
+  return usage;
+}
+
+class Assembler {
+ public:
+  absl::Status AddStatement(const Statement& statement) {
+    if (statement.label) CAPSULE_RETURN_IF_ERROR(AddLabel(*statement.label));
+    if (statement.keyword.empty()) return absl::OkStatus();
+    return statement.keyword.starts_with('.') ? AddDirective(statement) : AddInstruction(statement);
+  }
+
+  absl::StatusOr<Assembly> Finish(uint32_t last_line) {
+    const bool has_final_label = std::ranges::any_of(
+        labels_, [&](const auto& label) { return label.second == instructions_.size(); });
+    if (instructions_.empty() || !EndsPath(instructions_.back().opcode) || has_final_label) {
+      CAPSULE_RETURN_IF_ERROR(AddLine(last_line, AddInstruction({last_line, {}, "reply", {}})));
+    }
+    Assembly assembly{{std::bit_cast<Word>(MakeHeader())},
+                      symbols_.GetSymbols(SymbolKind::kArgument),
+                      symbols_.GetSymbols(SymbolKind::kResult),
+                      symbols_.GetSymbols(SymbolKind::kLocal),
+                      symbols_.GetSymbols(SymbolKind::kArray)};
+    for (const PendingInstruction& pending : instructions_) {
+      const absl::StatusOr<Instruction> instruction = Encode(pending);
+      CAPSULE_RETURN_IF_ERROR(AddLine(pending.line, instruction.status()));
+      assembly.words.push_back(std::bit_cast<Word>(*instruction));
+    }
+    std::ranges::copy(symbols_.constants(), std::back_inserter(assembly.words));
+    const Validation validation = ValidateProgram(assembly.header());
+    if (validation.violation != Violation::kNone) {
+      return AddLine(instructions_[validation.instruction_index].line,
+                     MakeInvalidArgument("{}", DescribeViolation(validation.violation)));
+    }
+    return assembly;
+  }
+
+ private:
+  absl::Status AddLabel(std::string_view label) {
+    if (!IsIdentifier(label)) return MakeInvalidArgument("label {} is not a name", Quote(label));
+    if (!labels_.emplace(label, instructions_.size()).second) {
+      return MakeInvalidArgument("label {} is already defined", Quote(label));
+    }
+    return absl::OkStatus();
+  }
+
+  absl::Status AddDirective(const Statement& statement) {
+    static const std::map<std::string_view, SymbolKind> kDeclarations = {
+        {".array", SymbolKind::kArray},
+        {".argument", SymbolKind::kArgument},
+        {".result", SymbolKind::kResult},
+        {".local", SymbolKind::kLocal},
+        {".const", SymbolKind::kConstant}};
+    const auto found = kDeclarations.find(statement.keyword);
+    if (found == kDeclarations.end()) {
+      return MakeInvalidArgument(
+          "unknown directive {}; expected .array, .argument, .result, .local or .const",
+          Quote(statement.keyword));
+    }
+    if (statement.operands.empty()) return MakeInvalidArgument("{} needs a name", found->first);
+    for (std::string_view operand : statement.operands) {
+      if (found->second == SymbolKind::kConstant) {
+        const std::string_view name = TakeWord(operand);
+        if (operand.empty()) return MakeInvalidArgument("expected '.const NAME NUMBER'");
+        CAPSULE_RETURN_IF_ERROR(symbols_.DefineConstant(name, operand));
+      } else {
+        CAPSULE_RETURN_IF_ERROR(symbols_.Declare(found->second, operand));
+      }
+    }
+    return absl::OkStatus();
+  }
+
+  absl::Status AddInstruction(const Statement& statement) {
+    const auto* info = std::ranges::find(kOpcodeTable, statement.keyword, &OpcodeInfo::mnemonic);
+    if (info == kOpcodeTable.end()) {
+      return MakeInvalidArgument("unknown instruction {}", Quote(statement.keyword));
+    }
+    const size_t operand_count = statement.operands.size();
+    const bool omits_last =
+        operand_count + 1 == info->operands.size() && IsOptionalOperand(info->operands.back());
+    if (operand_count != info->operands.size() && !omits_last) {
+      return MakeInvalidArgument("operand count is {}; expected '{}'", operand_count,
+                                 FormatUsage(*info));
+    }
+    if (instructions_.size() == kMaxInstructions) {
+      return MakeInvalidArgument("the program exceeds the limit of {} instructions",
+                                 kMaxInstructions);
+    }
+    PendingInstruction pending{statement.line, static_cast<Opcode>(info - kOpcodeTable.begin())};
+    for (size_t index = 0; index < operand_count; ++index) {
+      CAPSULE_RETURN_IF_ERROR(
+          AddOperand(info->operands[index], statement.operands[index], pending));
+    }
+    pending.sends_all_results = omits_last && info->operands.back() == kResultCountOperand;
+    if (info->operands.ends_with(kRepeatCountOperand)) {
+      CAPSULE_RETURN_IF_ERROR(ResolveRepeatCount(omits_last, pending));
+    }
+    instructions_.push_back(std::move(pending));
+    return absl::OkStatus();
+  }
+
+  absl::Status AddOperand(char kind, std::string_view text, PendingInstruction& pending) {
+    if (kind == kDestinationOperand) {
+      CAPSULE_ASSIGN_OR_RETURN(pending.destination, symbols_.ResolveDestination(text));
+    } else if (kind == kSourceOperand) {
+      if (text == "_") return MakeInvalidArgument("'_' discards a value and cannot be read");
+      CAPSULE_ASSIGN_OR_RETURN(pending.sources.emplace_back(), symbols_.ResolveSource(text));
+    } else if (kind == kArrayOperand) {
+      CAPSULE_ASSIGN_OR_RETURN(const Reference array, symbols_.ResolveArray(text));
+      pending.array = array.index;
+    } else if (kind == kMemoryOperand) {
+      const std::optional<Subscripted> access = ParseSubscripted(text);
+      if (!access) return MakeInvalidArgument("expected array[index] but found {}", Quote(text));
+      CAPSULE_RETURN_IF_ERROR(AddOperand(kArrayOperand, access->name, pending));
+      return AddOperand(kSourceOperand, access->subscript, pending);
+    } else if (kind == kLabelOperand) {
+      pending.label = text;
+    } else {
+      CAPSULE_ASSIGN_OR_RETURN(pending.immediate, ResolveCount(kind, text));
+    }
+    return absl::OkStatus();
+  }
+
+  absl::StatusOr<uint32_t> ResolveCount(char kind, std::string_view text) {
+    const std::optional<Word> value = symbols_.FindValue(text);
+    const uint32_t limit = kind == kRepeatCountOperand ? kMaxArrays : kMaxResultWords;
+    if (value && *value <= limit) return *value;
+    if (value || kind == kRepeatCountOperand) {
+      return MakeInvalidArgument("count {} is not a number up to {}", Quote(text), limit);
+    }
+    CAPSULE_ASSIGN_OR_RETURN(const Reference last, symbols_.ResolveSource(text));
+    if (last.kind != SymbolKind::kResult) {
+      return MakeInvalidArgument("{} is not declared with .result", Quote(text));
+    }
+    return last.index + last.width;
+  }
+
+  absl::Status ResolveRepeatCount(bool is_omitted, PendingInstruction& pending) const {
+    const Reference& first = pending.destination ? *pending.destination : pending.sources.back();
+    if (is_omitted) pending.immediate = first.width;
+    const uint32_t count = pending.immediate;
+    if (pending.array + count > symbols_.GetElementCount(SymbolKind::kArray)) {
+      return MakeInvalidArgument("the access to {} arrays runs past the last declared array",
+                                 count);
+    }
+    if (count > 1 && first.index + count > symbols_.GetElementCount(first.kind)) {
+      return MakeInvalidArgument(
+          "the access to {0} arrays needs {0} consecutive arguments, results or locals", count);
+    }
+    return absl::OkStatus();
+  }
+
+  ProgramHeader MakeHeader() const {
+    ProgramHeader header;
+    header.instruction_count = instructions_.size();
+    header.constant_count = symbols_.constants().size();
+    header.register_count = symbols_.GetRegisterCount();
+    header.argument_count = symbols_.GetElementCount(SymbolKind::kArgument);
+    header.result_count = symbols_.GetElementCount(SymbolKind::kResult);
+    return header;
+  }
+
+  absl::StatusOr<Instruction> Encode(const PendingInstruction& pending) const {
+    Instruction instruction{.opcode = pending.opcode};
+    if (pending.destination) instruction.destination = symbols_.GetFrameIndex(*pending.destination);
+    std::ranges::transform(pending.sources, instruction.sources,
+                           [&](const Reference& source) { return symbols_.GetFrameIndex(source); });
+    instruction.array = pending.array;
+    instruction.immediate = pending.sends_all_results
+                                ? symbols_.GetElementCount(SymbolKind::kResult)
+                                : pending.immediate;
+    if (pending.label) {
+      const auto found = labels_.find(*pending.label);
+      if (found == labels_.end()) {
+        return MakeInvalidArgument("label {} is not defined", Quote(*pending.label));
+      }
+      instruction.immediate = found->second;
+    }
+    return instruction;
+  }
+
+  SymbolTable symbols_;
+  // The index of the instruction that follows each label.
+  std::map<std::string_view, size_t> labels_;
+  std::vector<PendingInstruction> instructions_;
+};
+
+}  // namespace
+
+absl::StatusOr<Assembly> Assemble(std::string_view source) {
+  if (source.size() > kMaxSourceBytes) {
+    return MakeInvalidArgument("line 1: the source has {} bytes, but the limit is {}",
+                               source.size(), kMaxSourceBytes);
+  }
+  Assembler assembler;
+  uint32_t line = 1;
+  for (const Statement& statement : ParseStatements(source)) {
+    line = statement.line;
+    CAPSULE_RETURN_IF_ERROR(AddLine(line, assembler.AddStatement(statement)));
+  }
+  return assembler.Finish(line);
+}
+
+}  // namespace capsule::isa

@@ -1,0 +1,88 @@
+#include "isa/parser.h"
+
+#include <absl/strings/ascii.h>
+#include <absl/strings/escaping.h>
+
+#include <algorithm>
+#include <charconv>
+
+namespace capsule::isa {
+namespace {
+
+constexpr std::string_view kWhitespace = " \t\r\v\f";
+
+std::string_view Trim(std::string_view text) {
+  text.remove_prefix(std::min(text.find_first_not_of(kWhitespace), text.size()));
+  return text.substr(0, text.find_last_not_of(kWhitespace) + 1);
+}
+
+// Returns the text before the first of `separators`, and leaves the text after it in `text`.
+std::string_view TakeUntil(std::string_view& text, std::string_view separators) {
+  const std::string_view head = text.substr(0, text.find_first_of(separators));
+  text.remove_prefix(std::min(head.size() + 1, text.size()));
+  return head;
+}
+
+Statement ParseLine(uint32_t line, std::string_view text) {
+  Statement statement;
+  statement.line = line;
+  if (text.find(':') != std::string_view::npos) statement.label = Trim(TakeUntil(text, ":"));
+  statement.keyword = TakeWord(text);
+  const bool has_trailing_comma = text.ends_with(',');
+  while (!text.empty()) statement.operands.push_back(Trim(TakeUntil(text, ",")));
+  if (has_trailing_comma) statement.operands.emplace_back();
+  return statement;
+}
+
+}  // namespace
+
+std::vector<Statement> ParseStatements(std::string_view source) {
+  constexpr std::string_view kByteOrderMark = "\xef\xbb\xbf";
+  if (source.starts_with(kByteOrderMark)) source.remove_prefix(kByteOrderMark.size());
+  std::vector<Statement> statements;
+  for (uint32_t line = 1; !source.empty(); ++line) {
+    std::string_view text = TakeUntil(source, "\n");
+    text = Trim(TakeUntil(text, ";#"));
+    if (!text.empty()) statements.push_back(ParseLine(line, text));
+  }
+  return statements;
+}
+
+std::optional<Subscripted> ParseSubscripted(std::string_view text) {
+  if (text.find('[') == std::string_view::npos || !text.ends_with(']')) return std::nullopt;
+  text.remove_suffix(1);
+  const std::string_view name = Trim(TakeUntil(text, "["));
+  return Subscripted{name, Trim(text)};
+}
+
+std::optional<Word> ParseNumber(std::string_view text) {
+  const bool is_negative = text.starts_with('-');
+  if (is_negative) text.remove_prefix(1);
+  const bool is_hexadecimal = text.starts_with("0x") || text.starts_with("0X");
+  if (is_hexadecimal) text.remove_prefix(2);
+  Word value = 0;
+  const auto [end, error] =
+      std::from_chars(text.begin(), text.end(), value, is_hexadecimal ? 16 : 10);
+  if (error != std::errc() || end != text.end()) return std::nullopt;
+  return is_negative ? -value : value;
+}
+
+bool IsIdentifier(std::string_view text) {
+  return !text.empty() && text.size() <= kMaxNameBytes && !absl::ascii_isdigit(text.front()) &&
+         std::ranges::all_of(text, [](char c) { return absl::ascii_isalnum(c) || c == '_'; });
+}
+
+std::string_view TakeWord(std::string_view& text) {
+  text = Trim(text);
+  const std::string_view word = TakeUntil(text, kWhitespace);
+  text = Trim(text);
+  return word;
+}
+
+std::string Quote(std::string_view text) {
+  constexpr size_t kMaxQuotedBytes = 48;
+  return "'" + absl::CHexEscape(std::string(text.substr(0, kMaxQuotedBytes))) +
+         (text.size() > kMaxQuotedBytes ? "...'" : "'");
+}
+
+}  // namespace capsule::isa
