@@ -1,6 +1,6 @@
 // The thread that owns a switch's pipeline and data socket.
 //
-// It alternates between one batch of datagrams and one slice of a job, and sleeps when it has
+// It alternates between one batch of datagrams and a few slices of jobs, and sleeps when it has
 // neither. It takes no lock and allocates nothing. One control thread calls the methods below.
 #pragma once
 

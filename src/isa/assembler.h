@@ -31,6 +31,9 @@ inline uint32_t CountElements(const std::vector<Symbol>& symbols) {
   return symbols.empty() ? 0 : symbols.back().first + symbols.back().count;
 }
 
+// Returns "name" or "name.2". Requires index < CountElements(symbols).
+std::string FormatElement(const std::vector<Symbol>& symbols, uint32_t index);
+
 // An error is InvalidArgument with the message "line N: cause".
 absl::StatusOr<Assembly> Assemble(std::string_view source);
 

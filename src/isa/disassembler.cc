@@ -9,14 +9,6 @@
 namespace capsule::isa {
 namespace {
 
-// Requires index < CountElements(symbols).
-std::string FormatElement(const std::vector<Symbol>& symbols, uint32_t index) {
-  auto symbol = symbols.begin();
-  while (index >= symbol->first + symbol->count) ++symbol;
-  return symbol->count == 1 ? symbol->name
-                            : fmt::format("{}.{}", symbol->name, index - symbol->first);
-}
-
 std::string FormatFrameIndex(const Assembly& assembly, uint32_t index) {
   for (const auto* symbols : {&assembly.arguments, &assembly.results, &assembly.locals}) {
     if (index < CountElements(*symbols)) return FormatElement(*symbols, index);
@@ -63,6 +55,13 @@ std::string FormatDirective(std::string_view directive, const std::vector<Symbol
 }
 
 }  // namespace
+
+std::string FormatElement(const std::vector<Symbol>& symbols, uint32_t index) {
+  auto symbol = symbols.begin();
+  while (index >= symbol->first + symbol->count) ++symbol;
+  return symbol->count == 1 ? symbol->name
+                            : fmt::format("{}.{}", symbol->name, index - symbol->first);
+}
 
 std::string DisassembleInstruction(const Assembly& assembly, uint32_t index) {
   CAPSULE_CHECK(index < assembly.header().instruction_count, "index {} of {} instructions", index,

@@ -2,6 +2,7 @@
 
 #include <absl/strings/ascii.h>
 #include <absl/strings/escaping.h>
+#include <fmt/core.h>
 
 #include <algorithm>
 #include <charconv>
@@ -81,8 +82,8 @@ std::string_view TakeWord(std::string_view& text) {
 
 std::string Quote(std::string_view text) {
   constexpr size_t kMaxQuotedBytes = 48;
-  return "'" + absl::CHexEscape(std::string(text.substr(0, kMaxQuotedBytes))) +
-         (text.size() > kMaxQuotedBytes ? "...'" : "'");
+  return fmt::format("'{}{}'", absl::CHexEscape(std::string(text.substr(0, kMaxQuotedBytes))),
+                     text.size() > kMaxQuotedBytes ? "..." : "");
 }
 
 }  // namespace capsule::isa

@@ -1,6 +1,7 @@
 // The match table: the current bounds and the traffic state of each allocation.
 #pragma once
 
+#include <bit>
 #include <cstdint>
 #include <span>
 #include <vector>
@@ -41,9 +42,9 @@ class AllocationTable {
   std::span<const AllocationEntry> entries() const { return entries_; }
 
  private:
-  static constexpr uint32_t kSlotBits = 15;
+  static constexpr uint32_t kSlotBits = std::bit_width(kMaxAllocations * 3 / 2);
   static constexpr uint32_t kSlotCount = 1 << kSlotBits;
-  static_assert(kSlotCount >= 2 * kMaxAllocations);
+  static_assert(kMaxAllocations <= UINT16_MAX);
 
   static uint32_t GetHomeSlot(AllocationId allocation_id) {
     return allocation_id * 0x9e3779b97f4a7c15 >> (64 - kSlotBits);

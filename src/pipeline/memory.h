@@ -20,10 +20,17 @@ using DirtyMask = std::array<uint64_t, kBlockWords / 64>;
 // Starts zeroed. Pages become resident on first use. Not thread-safe.
 class Memory {
  public:
+  // One row is at the same offset in up to 20 blocks. With a stride of a power of two they would
+  // share two cache sets, so a cache line separates the blocks.
+  static constexpr size_t kBlockStrideWords = kBlockWords + 8;
+
   Memory();
   Memory(const Memory&) = delete;
   Memory& operator=(const Memory&) = delete;
   ~Memory();
+
+  // Faults every page in now, as huge pages where possible, so that no capsule waits for one.
+  void MakeResident();
 
   // Every method requires block < kBlocksPerSwitch.
   std::span<Word, kBlockWords> GetBlock(BlockNumber block) {
@@ -43,10 +50,6 @@ class Memory {
   DirtyMask TakeDirtyMask(BlockNumber block) { return std::exchange(dirty_masks_[block], {}); }
 
  private:
-  // One row is at the same offset in up to 20 blocks. With a stride of a power of two they would
-  // share two cache sets, so a cache line separates the blocks.
-  static constexpr size_t kBlockStrideWords = kBlockWords + 8;
-
   void* mapping_;
   Word* words_;
   DirtyMask* dirty_masks_;

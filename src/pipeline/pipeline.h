@@ -3,18 +3,22 @@
 //
 // Invariants:
 // 1. A capsule latches one version of its bounds at ingress and uses it in every stage.
-// 2. No capsule overtakes another, and each accesses stages in ascending order. So the results equal
+// 2. No capsule overtakes another, and each accesses stages in ascending order. So the results
+// equal
 //    those of serial execution in arrival order.
 // 3. Nothing is allocated after construction.
 //
 // Not thread-safe: other threads act on it through a Job.
 #pragma once
 
+#include <array>
 #include <cstdint>
-#include <memory>
+#include <optional>
 #include <span>
+#include <vector>
 
 #include "base/timing.h"
+#include "isa/validator.h"
 #include "pipeline/allocation_table.h"
 #include "pipeline/bounds.h"
 #include "pipeline/counters.h"
@@ -37,6 +41,8 @@ struct PipelineOptions {
 class Pipeline {
  public:
   static constexpr uint32_t kMaxInFlight = 32;
+  // For all the senders that present no valid token, together.
+  static constexpr uint32_t kMaxUnauthenticatedRepliesPerS = 10000;
 
   // `sink` must outlive the pipeline.
   explicit Pipeline(wire::DatagramSink& sink, const PipelineOptions& options = {});
@@ -81,18 +87,67 @@ class Pipeline {
   const Counters& counters() const { return counters_; }
   // Returns null if absent. The pointer is valid until the next Publish or Remove.
   const Counters* FindCounters(AllocationId allocation_id) const;
-  // Each has `bounds` and `counters`. Valid until the next Publish or Remove, which may reorder them.
+  // Each has `bounds` and `counters`. Valid until the next Publish or Remove, which may reorder
+  // them.
   std::span<const AllocationEntry> allocations() const { return allocations_.entries(); }
 
  private:
-  struct InFlightCapsule;
-  struct ParsedProgram;
+  // A program record of the datagram being parsed.
+  struct ParsedProgram {
+    const isa::ProgramHeader* header;
+    // Computed when the first authenticated capsule uses the program.
+    std::optional<isa::Validation> validation;
+  };
 
+  struct InFlightCapsule {
+    Execution execution;
+    wire::RequestView request;
+    Address client;
+    // The stages that the capsule has passed.
+    uint32_t stage_count;
+    // Holds the latched bounds once the match table no longer does.
+    std::optional<Bounds> retired_bounds;
+    uint32_t trace_size;
+    std::array<TraceStep, kStageCount> trace;
+  };
+
+  // `program` is null if the request names none.
+  void HandleRequest(const wire::RequestView& request, ParsedProgram* program, Address client);
+  // Returns kOk if the authenticated request may proceed.
+  ReplyStatus CheckRequest(const wire::RequestView& request, ParsedProgram* program,
+                           AllocationEntry& entry) const;
+  void AnswerUnauthenticated(const wire::RequestHeader& header, ReplyStatus status, Address client);
+  void AnswerUnexecuted(const wire::RequestHeader& header, ReplyStatus status,
+                        AllocationEntry& entry, Address client);
+
+  void Admit(const wire::RequestView& request, const ParsedProgram& program, const Bounds& bounds,
+             Address client);
+  // Runs `capsule` until it has passed `stage_count` stages.
+  void Advance(InFlightCapsule& capsule, uint32_t stage_count);
+  void CompleteOldest();
+  void Emit(const InFlightCapsule& capsule);
+  // Adds one to `counter`, for the switch and for the allocation if it is still present.
+  void Count(AllocationEntry* entry, uint64_t Counters::* counter) {
+    ++(counters_.*counter);
+    if (entry != nullptr) ++(entry->counters.*counter);
+  }
+
+  // Gives each capsule in flight its own copy of its bounds, before the match table changes.
+  void LatchBounds();
+  InFlightCapsule& GetInFlight(uint32_t number) { return in_flight_[number % kMaxInFlight]; }
+
+  const uint32_t max_in_flight_;
   Memory memory_;
   AllocationTable allocations_;
   wire::Outbox outbox_;
+  Environment environment_;
   Counters counters_;
+  RateLimiter error_limiter_;
+  TimePoint now_ = {};
   bool holds_lease_ = true;
+  std::array<ParsedProgram, wire::kMaxProgramsPerDatagram> programs_ = {};
+  // A ring that holds the capsules numbered [completed_count_, admitted_count_).
+  std::vector<InFlightCapsule> in_flight_;
   uint32_t admitted_count_ = 0;
   uint32_t completed_count_ = 0;
 };

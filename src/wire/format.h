@@ -94,9 +94,16 @@ struct ForwardHeader {
   AllocationId allocation_id = 0;
   uint32_t tenant_id = 0;
   uint32_t client_ip = 0;
+  // DeriveForwardSecret of the allocation's token, and of its previous token or the same again.
+  std::array<uint64_t, 2> secrets = {};
 
   Address client() const { return {client_ip, client_port}; }
+  // True if the sender knows the token that `secret` was derived from.
+  bool HasSecret(uint64_t secret) const { return secrets[0] == secret || secrets[1] == secret; }
 };
+
+// Lets an endpoint tell a switch's forwards from forgeries. It does not reveal the token.
+uint64_t DeriveForwardSecret(const Token& token);
 
 inline constexpr size_t kMaxRecordBytes = kMaxDatagramBytes - sizeof(DatagramHeader);
 
@@ -128,7 +135,8 @@ static_assert(sizeof(ReplyHeader) == 24 && offsetof(ReplyHeader, flags) == 1 &&
               offsetof(ReplyHeader, instruction_index) == 6 &&
               offsetof(ReplyHeader, request_id) == 8 && offsetof(ReplyHeader, epoch) == 16 &&
               offsetof(ReplyHeader, version) == 20);
-static_assert(sizeof(ForwardHeader) == 40 && offsetof(ForwardHeader, argument_count) == 2 &&
+static_assert(sizeof(ForwardHeader) == 56 && offsetof(ForwardHeader, secrets) == 40 &&
+              offsetof(ForwardHeader, argument_count) == 2 &&
               offsetof(ForwardHeader, result_count) == 3 &&
               offsetof(ForwardHeader, payload_size) == 4 &&
               offsetof(ForwardHeader, client_port) == 6 &&

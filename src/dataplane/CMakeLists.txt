@@ -1,0 +1,1 @@
+capsule_add_library(capsule_dataplane SOURCES packet_thread.cc DEPENDS capsule_pipeline)

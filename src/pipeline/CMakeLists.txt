@@ -1,0 +1,3 @@
+capsule_add_library(capsule_pipeline
+  SOURCES allocation_table.cc bounds.cc ingress.cc interpreter.cc memory.cc pipeline.cc simulator.cc
+  DEPENDS capsule_wire)

@@ -1,0 +1,42 @@
+#include "pipeline/bounds.h"
+
+#include <algorithm>
+
+#include "base/check.h"
+
+namespace capsule::pipeline {
+
+BlockTable::BlockTable(std::span<const uint32_t> array_counts,
+                       std::span<const std::vector<BlockNumber>> block_maps)
+    : array_count_(block_maps.size()), table_count_(array_counts.size()) {
+  CAPSULE_CHECK(table_count_ >= 1 && table_count_ <= array_count_ && array_count_ <= kMaxArrays,
+                "{} tables and {} arrays", table_count_, array_count_);
+  for (uint32_t table = 0; table < table_count_; ++table) {
+    const uint32_t first = first_arrays_[table];
+    CAPSULE_CHECK(array_counts[table] >= 1 && array_counts[table] <= array_count_ - first,
+                  "table {} has {} arrays from array {}", table, array_counts[table], first);
+    first_arrays_[table + 1] = first + array_counts[table];
+    std::fill_n(&table_of_array_[first], array_counts[table], table);
+    row_capacities_[table] = block_maps[first].size() * kBlockWords;
+  }
+  CAPSULE_CHECK(first_arrays_[table_count_] == array_count_, "tables have {} of {} arrays",
+                first_arrays_[table_count_], array_count_);
+
+  blocks_.resize(std::ranges::max(row_capacities_) / kBlockWords * array_count_);
+  uint32_t first_free_stage = 0;
+  for (uint32_t array = 0; array < array_count_; ++array) {
+    const std::vector<BlockNumber>& map = block_maps[array];
+    CAPSULE_CHECK(!map.empty() && map.size() * kBlockWords == GetRowCapacity(GetTable(array)),
+                  "array {} has {} blocks", array, map.size());
+    const auto [lowest, highest] = std::ranges::minmax(map);
+    CAPSULE_CHECK(lowest / kBlocksPerStage >= first_free_stage && highest < kBlocksPerSwitch,
+                  "array {} has blocks {} to {}, and must start in stage {} or later", array,
+                  lowest, highest, first_free_stage);
+    first_free_stage = highest / kBlocksPerStage + 1;
+    for (size_t index = 0; index < map.size(); ++index) {
+      blocks_[index * array_count_ + array] = map[index];
+    }
+  }
+}
+
+}  // namespace capsule::pipeline

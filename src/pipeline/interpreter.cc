@@ -1,0 +1,304 @@
+// Each opcode has a handler that ends by calling the handler of the next instruction. The compiler
+// turns those calls into jumps, each with its own branch prediction. Where it does not, the depth
+// is at most isa::kMaxInstructions.
+#include "pipeline/interpreter.h"
+
+#include <algorithm>
+#include <bit>
+#include <functional>
+#include <limits>
+
+#include "capsule/program.h"
+
+namespace capsule::pipeline {
+namespace {
+
+using isa::Instruction;
+
+// `block_limit` is the first block of the first stage that is not open.
+using Handler = void (*)(const Instruction* instruction, Execution& execution, Memory& memory,
+                         uint32_t block_limit);
+extern const std::array<Handler, isa::kOpcodeCount> kHandlers;
+
+inline void Dispatch(const Instruction* instruction, Execution& execution, Memory& memory,
+                     uint32_t block_limit) {
+  kHandlers[static_cast<size_t>(instruction->opcode)](instruction, execution, memory, block_limit);
+}
+
+Word GetSource(const Instruction* instruction, const Execution& execution, size_t index) {
+  return execution.frame[instruction->sources[index]];
+}
+
+uint32_t GetRowCount(const Execution& execution, uint32_t array) {
+  return execution.bounds->row_counts[execution.bounds->blocks->GetTable(array)];
+}
+
+void Finish(const Instruction* instruction, Execution& execution, ReplyStatus status) {
+  execution.instruction = instruction;
+  execution.is_finished = true;
+  execution.status = status;
+}
+
+// Prefetches `row` in those of `arrays` that share a table with `array`.
+inline void PrefetchRow(Execution& execution, const Memory& memory, uint32_t array, uint32_t row,
+                        uint32_t arrays) {
+  const BlockTable& blocks = *execution.bounds->blocks;
+  const uint32_t table = blocks.GetTable(array);
+  arrays &= (1U << blocks.GetEndArray(table)) - (1U << blocks.GetFirstArray(table));
+  execution.unprefetched_arrays &= ~arrays;
+  const BlockNumber* row_blocks = blocks.GetRowBlocks(row);
+  for (; arrays != 0; arrays &= arrays - 1) {
+    __builtin_prefetch(&memory.GetBlock(row_blocks[std::countr_zero(arrays)])[row % kBlockWords]);
+  }
+}
+
+void Suspend(const Instruction* instruction, Execution& execution, uint32_t row,
+             uint32_t repeat_offset) {
+  execution.instruction = instruction;
+  execution.pending_row = row;
+  execution.repeat_offset = repeat_offset;
+}
+
+template <ReplyStatus kStatus>
+void ExecuteEnd(const Instruction* instruction, Execution& execution, Memory&, uint32_t) {
+  Finish(instruction, execution, kStatus);
+}
+
+void ExecuteForward(const Instruction* instruction, Execution& execution, Memory&, uint32_t) {
+  const bool is_registered =
+      GetSource(instruction, execution, 0) < execution.bounds->access->endpoints.size();
+  Finish(instruction, execution,
+         is_registered ? ReplyStatus::kForwarded : ReplyStatus::kEndpointOutOfRange);
+}
+
+void ExecuteJump(const Instruction* instruction, Execution& execution, Memory& memory,
+                 uint32_t block_limit) {
+  Dispatch(execution.program->instructions() + instruction->immediate, execution, memory,
+           block_limit);
+}
+
+template <typename Compare>
+void ExecuteBranch(const Instruction* instruction, Execution& execution, Memory& memory,
+                   uint32_t block_limit) {
+  if (Compare()(GetSource(instruction, execution, 0), GetSource(instruction, execution, 1))) {
+    return ExecuteJump(instruction, execution, memory, block_limit);
+  }
+  Dispatch(instruction + 1, execution, memory, block_limit);
+}
+
+// `kCompute` takes the instruction and the execution.
+template <auto kCompute>
+void ExecuteComputation(const Instruction* instruction, Execution& execution, Memory& memory,
+                        uint32_t block_limit) {
+  execution.frame[instruction->destination] = kCompute(instruction, execution);
+  Dispatch(instruction + 1, execution, memory, block_limit);
+}
+
+template <auto kOperation>
+Word ComputeBinary(const Instruction* instruction, const Execution& execution) {
+  return kOperation(GetSource(instruction, execution, 0), GetSource(instruction, execution, 1));
+}
+template <auto kOperation>
+constexpr Handler kBinary = ExecuteComputation<ComputeBinary<kOperation>>;
+
+Word ComputeMove(const Instruction* instruction, const Execution& execution) {
+  return GetSource(instruction, execution, 0);
+}
+Word ComputeSelect(const Instruction* instruction, const Execution& execution) {
+  return GetSource(instruction, execution, GetSource(instruction, execution, 0) != 0 ? 1 : 2);
+}
+Word ComputeRows(const Instruction* instruction, const Execution& execution) {
+  return GetRowCount(execution, instruction->array);
+}
+Word ComputeTime(const Instruction*, const Execution& execution) { return execution.wall_time_us; }
+Word ComputeNonce(const Instruction* instruction, const Execution& execution) {
+  return (execution.nonce_base + (instruction - execution.program->instructions())) | Word{1} << 63;
+}
+
+void ExecuteRow(const Instruction* instruction, Execution& execution, Memory& memory,
+                uint32_t block_limit) {
+  const uint32_t array = instruction->array;
+  const uint32_t row =
+      GetLinearHashRow(GetSource(instruction, execution, 0), GetRowCount(execution, array));
+  execution.frame[instruction->destination] = row;
+  PrefetchRow(execution, memory, array, row, execution.accessed_arrays);
+  Dispatch(instruction + 1, execution, memory, block_limit);
+}
+
+inline void Store(const Execution& execution, Memory& memory, BlockNumber block, uint32_t row,
+                  Word value) {
+  Word& word = memory.GetBlock(block)[row % kBlockWords];
+  if (execution.bounds->track_writes && word != value) [[unlikely]] {
+    memory.MarkDirty(block, row % kBlockWords);
+  }
+  word = value;
+}
+
+// `read` and `write`.
+template <bool kIsWrite>
+void ExecuteTransfer(const Instruction* instruction, Execution& execution, Memory& memory,
+                     uint32_t block_limit) {
+  const BlockTable& blocks = *execution.bounds->blocks;
+  const uint32_t count = instruction->immediate;
+  uint32_t offset = execution.repeat_offset;
+  // A read that resumes may already have overwritten its index register.
+  const Word row = offset == 0 ? GetSource(instruction, execution, 0) : execution.pending_row;
+  if (instruction->array + count > blocks.GetEndArray(blocks.GetTable(instruction->array)))
+      [[unlikely]] {
+    return Finish(instruction, execution, ReplyStatus::kRepeatOutOfRange);
+  }
+  if (row >= GetRowCount(execution, instruction->array)) [[unlikely]] {
+    return Finish(instruction, execution, ReplyStatus::kIndexOutOfRange);
+  }
+  const BlockNumber* row_blocks = blocks.GetRowBlocks(row) + instruction->array;
+  Word* registers = &execution.frame[kIsWrite ? instruction->sources[1] : instruction->destination];
+  for (; offset < count; ++offset) {
+    const BlockNumber block = row_blocks[offset];
+    if (block >= block_limit) return Suspend(instruction, execution, row, offset);
+    if constexpr (kIsWrite) {
+      Store(execution, memory, block, row, registers[offset]);
+    } else {
+      registers[offset] = memory.GetBlock(block)[row % kBlockWords];
+    }
+  }
+  execution.repeat_offset = 0;
+  Dispatch(instruction + 1, execution, memory, block_limit);
+}
+
+// `kUpdate` maps the old word and the three sources after the index to the new word.
+template <auto kUpdate, bool kReturnsNewValue = false>
+void ExecuteUpdate(const Instruction* instruction, Execution& execution, Memory& memory,
+                   uint32_t block_limit) {
+  const Word row = GetSource(instruction, execution, 0);
+  if (row >= GetRowCount(execution, instruction->array)) [[unlikely]] {
+    return Finish(instruction, execution, ReplyStatus::kIndexOutOfRange);
+  }
+  const BlockNumber block = execution.bounds->blocks->GetRowBlocks(row)[instruction->array];
+  if (block >= block_limit) return Suspend(instruction, execution, row, 0);
+  const Word old_value = memory.GetBlock(block)[row % kBlockWords];
+  const Word new_value =
+      kUpdate(old_value, GetSource(instruction, execution, 1), GetSource(instruction, execution, 2),
+              GetSource(instruction, execution, 3));
+  Store(execution, memory, block, row, new_value);
+  execution.frame[instruction->destination] = kReturnsNewValue ? new_value : old_value;
+  Dispatch(instruction + 1, execution, memory, block_limit);
+}
+
+template <auto kOperation>
+Word UpdateBinary(Word word, Word operand, Word, Word) {
+  return kOperation(word, operand);
+}
+template <typename Compare>
+Word UpdateIf(Word word, Word operand, Word replacement, Word) {
+  return Compare()(word, operand) ? replacement : word;
+}
+
+Word AddSaturating(Word a, Word b) { return a + b < a ? std::numeric_limits<Word>::max() : a + b; }
+Word SubtractSaturating(Word a, Word b) { return a < b ? 0 : a - b; }
+Word Divide(Word a, Word b) { return b == 0 ? 0 : a / b; }
+Word GetRemainder(Word a, Word b) { return b == 0 ? 0 : a % b; }
+Word GetMin(Word a, Word b) { return std::min(a, b); }
+Word GetMax(Word a, Word b) { return std::max(a, b); }
+Word GetSecond(Word, Word b) { return b; }
+Word ShiftLeft(Word a, Word b) { return a << (b % 64); }
+Word ShiftRight(Word a, Word b) { return a >> (b % 64); }
+Word Scale(Word a, Word b) { return static_cast<__uint128_t>(a) * b >> 64; }
+
+Word UpdateClaim(Word word, Word limit, Word replacement, Word mask) {
+  return word < limit || ((word ^ replacement) & mask) == 0 ? replacement : word;
+}
+Word UpdateMeter(Word word, Word limit, Word floor, Word cost) {
+  return word <= limit ? AddSaturating(std::max(word, floor), cost) : word;
+}
+
+// Indexed by Opcode.
+constexpr std::array<Handler, isa::kOpcodeCount> kHandlers = {
+    ExecuteEnd<ReplyStatus::kOk>,
+    ExecuteForward,
+    ExecuteEnd<ReplyStatus::kDropped>,
+    ExecuteJump,
+    ExecuteBranch<std::equal_to<>>,
+    ExecuteBranch<std::not_equal_to<>>,
+    ExecuteBranch<std::less<>>,
+    ExecuteBranch<std::less_equal<>>,
+    ExecuteBranch<std::greater<>>,
+    ExecuteBranch<std::greater_equal<>>,
+    ExecuteComputation<ComputeMove>,
+    kBinary<std::plus{}>,
+    kBinary<std::minus{}>,
+    kBinary<std::multiplies{}>,
+    kBinary<AddSaturating>,
+    kBinary<SubtractSaturating>,
+    kBinary<Divide>,
+    kBinary<GetRemainder>,
+    kBinary<std::bit_and{}>,
+    kBinary<std::bit_or{}>,
+    kBinary<std::bit_xor{}>,
+    kBinary<GetMin>,
+    kBinary<GetMax>,
+    kBinary<ShiftLeft>,
+    kBinary<ShiftRight>,
+    kBinary<std::equal_to{}>,
+    kBinary<std::not_equal_to{}>,
+    kBinary<std::less{}>,
+    kBinary<std::less_equal{}>,
+    kBinary<std::greater{}>,
+    kBinary<std::greater_equal{}>,
+    ExecuteComputation<ComputeSelect>,
+    kBinary<HashWords>,
+    kBinary<Scale>,
+    ExecuteComputation<ComputeRows>,
+    ExecuteRow,
+    ExecuteComputation<ComputeTime>,
+    ExecuteComputation<ComputeNonce>,
+    ExecuteTransfer</*kIsWrite=*/false>,
+    ExecuteTransfer</*kIsWrite=*/true>,
+    ExecuteUpdate<UpdateBinary<GetSecond>>,
+    ExecuteUpdate<UpdateBinary<AddSaturating>>,
+    ExecuteUpdate<UpdateBinary<SubtractSaturating>>,
+    ExecuteUpdate<UpdateBinary<AddSaturating>, /*kReturnsNewValue=*/true>,
+    ExecuteUpdate<UpdateBinary<GetMin>>,
+    ExecuteUpdate<UpdateBinary<GetMax>>,
+    ExecuteUpdate<UpdateBinary<std::bit_and{}>>,
+    ExecuteUpdate<UpdateBinary<std::bit_or{}>>,
+    ExecuteUpdate<UpdateBinary<std::bit_xor{}>>,
+    ExecuteUpdate<UpdateIf<std::equal_to<>>>,
+    ExecuteUpdate<UpdateIf<std::less<>>>,
+    ExecuteUpdate<UpdateIf<std::greater_equal<>>>,
+    ExecuteUpdate<UpdateClaim>,
+    ExecuteUpdate<UpdateMeter>,
+};
+
+}  // namespace
+
+void StartExecution(Execution& execution, Environment& environment, const Bounds& bounds,
+                    const isa::ProgramHeader& program, uint32_t accessed_arrays,
+                    std::span<const Word> arguments) {
+  execution.bounds = &bounds;
+  execution.program = &program;
+  execution.accessed_arrays = execution.unprefetched_arrays = accessed_arrays;
+  execution.repeat_offset = 0;
+  execution.is_finished = false;
+  execution.wall_time_us = environment.wall_time_us;
+  execution.nonce_base = environment.next_nonce;
+  environment.next_nonce += program.instruction_count;
+
+  // Validation confines the program to these words, so nothing of an earlier capsule is visible.
+  Word* constants = execution.frame.data() + program.register_count;
+  std::fill(std::ranges::copy(arguments, execution.frame.data()).out, constants, 0);
+  std::copy_n(program.constants(), program.constant_count, constants);
+
+  Dispatch(program.instructions(), execution, environment.memory, 0);
+  if (!execution.is_finished &&
+      (execution.unprefetched_arrays >> execution.instruction->array & 1) != 0) {
+    PrefetchRow(execution, environment.memory, execution.instruction->array, execution.pending_row,
+                execution.unprefetched_arrays);
+  }
+}
+
+void ResumeExecution(Execution& execution, Environment& environment, uint32_t stage_count) {
+  if (execution.is_finished) return;
+  Dispatch(execution.instruction, execution, environment.memory, stage_count * kBlocksPerStage);
+}
+
+}  // namespace capsule::pipeline
