@@ -1,0 +1,75 @@
+#include "allocator/ledger_format.h"
+
+#include <algorithm>
+
+#include "base/status.h"
+
+namespace capsule::allocator {
+namespace {
+
+constexpr std::string_view kHeadName = "head";
+constexpr std::string_view kCellName = "cell";
+constexpr std::string_view kSwitchPrefix = "switches/";
+constexpr std::string_view kAllocationPrefix = "allocations/";
+constexpr std::string_view kResultPrefix = "results/";
+
+// Null for a key that this format does not define.
+google::protobuf::MessageLite* AddRecord(LedgerSnapshot& snapshot, std::string_view name) {
+  if (name == kHeadName) return &snapshot.head;
+  if (name == kCellName) return &snapshot.cell;
+  if (name.starts_with(kSwitchPrefix)) return &snapshot.switches.emplace_back();
+  if (name.starts_with(kAllocationPrefix)) return &snapshot.allocations.emplace_back();
+  if (name.starts_with(kResultPrefix)) return &snapshot.result_pages.emplace_back();
+  return nullptr;
+}
+
+}  // namespace
+
+std::string GetCellPrefix(uint32_t cell) { return fmt::format("capsule/cells/{}/", cell); }
+
+std::string GetHeadKey(uint32_t cell) { return GetCellPrefix(cell).append(kHeadName); }
+
+std::string GetCellRecordKey(uint32_t cell) { return GetCellPrefix(cell).append(kCellName); }
+
+std::string GetSwitchKey(uint32_t cell, SwitchId switch_id) {
+  return fmt::format("{}{}{}", GetCellPrefix(cell), kSwitchPrefix, switch_id);
+}
+
+std::string GetAllocationKey(uint32_t cell, AllocationId allocation_id) {
+  return fmt::format("{}{}{:016x}", GetCellPrefix(cell), kAllocationPrefix, allocation_id);
+}
+
+std::string GetResultPageKey(uint32_t cell, uint64_t page_number) {
+  return fmt::format("{}{}{:016x}", GetCellPrefix(cell), kResultPrefix, page_number);
+}
+
+absl::StatusOr<proto::LedgerHead> ParseHead(std::string_view value) {
+  proto::LedgerHead head;
+  if (!head.ParseFromArray(value.data(), static_cast<int>(value.size()))) {
+    return absl::DataLossError("the head record is damaged; restore the store from a backup");
+  }
+  if (head.format_version() != kLedgerFormatVersion) {
+    return MakeError(absl::StatusCode::kFailedPrecondition,
+                     "the ledger has format version {} and this allocator reads version {}; "
+                     "upgrade the allocator",
+                     head.format_version(), kLedgerFormatVersion);
+  }
+  return head;
+}
+
+absl::StatusOr<LedgerSnapshot> ParseLedger(uint32_t cell, const std::vector<KeyValue>& entries) {
+  const std::string prefix = GetCellPrefix(cell);
+  LedgerSnapshot snapshot;
+  for (const auto& [key, value] : entries) {
+    if (!key.starts_with(prefix)) continue;
+    auto* record = AddRecord(snapshot, std::string_view(key).substr(prefix.size()));
+    if (record != nullptr && !record->ParseFromString(value)) {
+      return MakeError(absl::StatusCode::kDataLoss,
+                       "record {} is damaged; restore the store from a backup", key);
+    }
+  }
+  std::ranges::sort(snapshot.result_pages, {}, &proto::ResultPage::number);
+  return snapshot;
+}
+
+}  // namespace capsule::allocator

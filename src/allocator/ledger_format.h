@@ -1,0 +1,40 @@
+// The keys of a cell in the store, and the decoding of its records. ledger.proto has the values.
+#pragma once
+
+#include <absl/status/statusor.h>
+
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "allocator/effects.h"
+#include "capsule/limits.h"
+
+namespace capsule::allocator {
+
+inline constexpr uint32_t kLedgerFormatVersion = 1;
+
+std::string GetCellPrefix(uint32_t cell);
+std::string GetHeadKey(uint32_t cell);
+std::string GetCellRecordKey(uint32_t cell);
+std::string GetSwitchKey(uint32_t cell, SwitchId switch_id);
+std::string GetAllocationKey(uint32_t cell, AllocationId allocation_id);
+std::string GetResultPageKey(uint32_t cell, uint64_t page_number);
+
+// DATA_LOSS for a damaged value, FAILED_PRECONDITION for an unknown format version.
+absl::StatusOr<proto::LedgerHead> ParseHead(std::string_view value);
+
+// Every record of a cell at one store revision.
+struct LedgerSnapshot {
+  proto::LedgerHead head;
+  proto::CellRecord cell;
+  std::vector<proto::SwitchRecord> switches;
+  std::vector<proto::AllocationRecord> allocations;
+  // In ascending order.
+  std::vector<proto::ResultPage> result_pages;
+};
+
+// Decodes the result of a read of GetCellPrefix(cell).
+absl::StatusOr<LedgerSnapshot> ParseLedger(uint32_t cell, const std::vector<KeyValue>& entries);
+
+}  // namespace capsule::allocator
