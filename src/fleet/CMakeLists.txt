@@ -1,3 +1,9 @@
+# Configuration files and child processes. Does not link gRPC.
 capsule_add_library(capsule_fleet
   SOURCES child_process.cc fleet_file.cc profile.cc toml_reader.cc
   DEPENDS capsule_security tomlplusplus::tomlplusplus)
+
+capsule_add_library(capsule_launcher
+  SOURCES fault_target.cc local_cluster.cc local_fleet.cc node_process.cc partition_network.cc
+          private_network.cc state_directory.cc
+  DEPENDS capsule_client capsule_fleet)

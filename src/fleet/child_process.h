@@ -38,6 +38,8 @@ class ChildProcess {
   ChildProcess& operator=(const ChildProcess&) = delete;
 
   pid_t pid() const { return pid_; }
+  // The pid may then belong to another process.
+  bool has_been_reaped() const { return exit_code_.has_value(); }
 
   // Does nothing once the child has been reaped.
   void SendSignal(int signal_number);

@@ -4,13 +4,10 @@
 #pragma once
 
 #include <absl/status/statusor.h>
-#include <sys/types.h>
 
-#include <compare>
 #include <cstdint>
 #include <filesystem>
 #include <memory>
-#include <optional>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -18,18 +15,10 @@
 #include "base/timing.h"
 #include "capsule/client.h"
 #include "fleet/fleet_file.h"
+#include "fleet/node_process.h"
 #include "fleet/private_network.h"
 
 namespace capsule {
-
-struct NodeId {
-  NodeRole role = NodeRole::kSwitch;
-  uint32_t id = 0;
-
-  // "switch-7" or "allocator-1".
-  std::string ToString() const;
-  auto operator<=>(const NodeId&) const = default;
-};
 
 enum class FaultKind {
   // SIGKILL, with an allocator's etcd member. Recovery restarts the node.
@@ -50,7 +39,7 @@ absl::StatusOr<FaultKind> ParseFaultKind(std::string_view name);
 struct LocalClusterOptions {
   // Empty: a temporary directory that is deleted with the cluster. When the directory already has a
   // fleet, that fleet restarts with its ledger and the counts below are ignored.
-  std::filesystem::path state_directory;
+  std::filesystem::path state_directory{};
   // Switch and allocator IDs count from 1. A rack holds consecutive switches.
   uint32_t switch_count = 4;
   // 0: one for every four switches, but at least min(switch_count, 4).
@@ -61,26 +50,11 @@ struct LocalClusterOptions {
   // Allows FaultKind::kPartition. The process must have called EnterPrivateNetwork().
   bool partitionable = false;
   // Holds capsule-switch and capsule-allocator. Empty: the directory of this program.
-  std::filesystem::path binary_directory;
+  std::filesystem::path binary_directory{};
   // Appended to each command line.
-  std::vector<std::string> switch_arguments;
-  std::vector<std::string> allocator_arguments;
+  std::vector<std::string> switch_arguments{};
+  std::vector<std::string> allocator_arguments{};
   Duration ready_timeout = std::chrono::seconds(60);
-};
-
-struct NodeStatus {
-  NodeId node;
-  // 0 while the node has no process.
-  pid_t pid = 0;
-  // The etcd member of an allocator, or 0.
-  pid_t etcd_pid = 0;
-  bool paused = false;
-  bool partitioned = false;
-  // Set when the process ended without being told to. See ChildProcess::WaitForExit().
-  std::optional<int> unexpected_exit_code;
-  // User plus system time, summed over the node's processes so far. Excludes etcd.
-  double cpu_seconds = 0;
-  uint64_t resident_bytes = 0;
 };
 
 // Thread-safe. No node outlives this object or this process.

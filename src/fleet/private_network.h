@@ -11,6 +11,9 @@ namespace capsule {
 // use of gRPC. Clients must run in this process or its children. A second call does nothing.
 absl::Status EnterPrivateNetwork();
 
+// Whether the calling thread is in the namespace that EnterPrivateNetwork() created.
+bool IsInPrivateNetwork();
+
 // Moves this process, which must have one thread, to the private network of process `pid`.
 absl::Status JoinPrivateNetwork(pid_t pid);
 

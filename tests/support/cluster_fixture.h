@@ -40,4 +40,8 @@ class ClusterTest : public testing::Test {
   std::unique_ptr<Client> client_;
 };
 
+// Runs `capsule` with CAPSULE_PROFILE set. A timeout fails the test.
+CommandResult RunCliWithProfile(const std::filesystem::path& profile_path,
+                                const std::vector<std::string>& arguments);
+
 }  // namespace capsule

@@ -1,0 +1,100 @@
+// One node of a fleet file, run as a child process.
+#pragma once
+
+#include <absl/status/status.h>
+
+#include <compare>
+#include <filesystem>
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "fleet/child_process.h"
+#include "fleet/fleet_file.h"
+
+namespace capsule {
+
+struct NodeId {
+  NodeRole role = NodeRole::kSwitch;
+  uint32_t id = 0;
+
+  // "switch-7" or "allocator-1".
+  std::string ToString() const;
+  auto operator<=>(const NodeId&) const = default;
+};
+
+struct NodeStatus {
+  NodeId node;
+  // 0 while the node has no process.
+  pid_t pid = 0;
+  // The etcd member of an allocator, or 0.
+  pid_t etcd_pid = 0;
+  bool paused = false;
+  bool partitioned = false;
+  // Set when the process ended without being told to. See ChildProcess::WaitForExit().
+  std::optional<int> unexpected_exit_code{};
+  // User plus system time, summed over the node's processes so far. Excludes etcd.
+  double cpu_seconds = 0;
+  uint64_t resident_bytes = 0;
+};
+
+struct NodeLaunchOptions {
+  std::filesystem::path fleet_path;
+  // Receives logs/<node>.log and data/<allocator>/.
+  std::filesystem::path state_directory;
+  // Empty: the directory of this program.
+  std::filesystem::path binary_directory{};
+  std::vector<std::string> extra_arguments{};
+  int network_namespace = -1;
+};
+
+// Not thread-safe. Destruction kills the process.
+class NodeProcess {
+ public:
+  NodeProcess(NodeId node, NodeLaunchOptions options);
+
+  // Does nothing while the node has a process.
+  absl::Status Start();
+  // Sends SIGKILL without waiting, so that several nodes can end at the same moment.
+  void BeginKill();
+  // Returns when the node and its etcd member have ended.
+  void Kill();
+  // Sends SIGSTOP without waiting.
+  void BeginPause();
+  // Returns when the node and its etcd member have stopped.
+  void Pause();
+  void Resume();
+
+  bool IsAlive();
+  bool is_paused() const { return paused_; }
+  std::optional<int> GetUnexpectedExitCode();
+  // Leaves `partitioned` false.
+  NodeStatus GetStatus();
+
+  std::filesystem::path GetLogPath() const;
+  std::filesystem::path GetDataDirectory() const;
+
+ private:
+  pid_t FindEtcdPid();
+
+  NodeId node_;
+  NodeLaunchOptions options_;
+  // Null before Start() and after Kill().
+  std::unique_ptr<ChildProcess> process_;
+  bool paused_ = false;
+  pid_t etcd_pid_ = 0;
+  double earlier_cpu_seconds_ = 0;
+  double current_cpu_seconds_ = 0;
+};
+
+// Allocators, then switches.
+std::vector<NodeId> ListFleetNodes(const Fleet& fleet);
+
+// The message bus address of a node that is in `fleet`.
+Address GetNodeAddress(const Fleet& fleet, NodeId node);
+
+// The last `line_count` lines of a log file.
+std::string ReadLogTail(const std::filesystem::path& path, size_t line_count);
+
+}  // namespace capsule

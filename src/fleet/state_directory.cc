@@ -1,0 +1,56 @@
+#include "fleet/state_directory.h"
+
+#include <sys/file.h>
+
+#include "fleet/profile.h"
+
+namespace capsule {
+namespace {
+
+using Path = std::filesystem::path;
+
+constexpr char kLockFileName[] = "launcher.lock";
+
+}  // namespace
+
+absl::StatusOr<FileDescriptor> LockStateDirectory(const Path& directory) {
+  CAPSULE_RETURN_IF_ERROR(CreatePrivateDirectory(directory));
+  const Path path = directory / kLockFileName;
+  FileDescriptor lock(open(path.c_str(), O_RDWR | O_CREAT | O_CLOEXEC, 0600));
+  if (!lock.is_open()) return MakeErrnoError("cannot open {}", path.string());
+  if (flock(lock.get(), LOCK_EX | LOCK_NB) == 0) return lock;
+  return MakeError(absl::StatusCode::kAlreadyExists,
+                   "a cluster is already running in {}; stop it with `capsule down`",
+                   directory.string());
+}
+
+absl::Status PurgeStateDirectory(const Path& directory) {
+  if (access(directory.c_str(), F_OK) != 0) return absl::OkStatus();
+  if (access((directory / kLockFileName).c_str(), F_OK) != 0) {
+    return MakeError(absl::StatusCode::kFailedPrecondition,
+                     "{} has no {}, so it is not a state directory; nothing was deleted",
+                     directory.string(), kLockFileName);
+  }
+  CAPSULE_ASSIGN_OR_RETURN(const FileDescriptor lock, LockStateDirectory(directory));
+  for (const char* name : {kFleetFileName, kProfileFileName, "secrets", "data", "logs",
+                           "launcher.sock", kLockFileName}) {
+    CAPSULE_RETURN_IF_ERROR(RemoveRecursively(directory / name));
+  }
+  rmdir(directory.c_str());
+  return absl::OkStatus();
+}
+
+absl::Status RemoveRecursively(const Path& path) {
+  std::error_code error;
+  std::filesystem::remove_all(path, error);
+  return absl::ErrnoToStatus(error.value(), "cannot delete " + path.string());
+}
+
+absl::Status ReplaceDirectory(const Path& source, const Path& destination) {
+  CAPSULE_RETURN_IF_ERROR(RemoveRecursively(destination));
+  std::error_code error;
+  std::filesystem::copy(source, destination, std::filesystem::copy_options::recursive, error);
+  return absl::ErrnoToStatus(error.value(), "cannot copy " + source.string());
+}
+
+}  // namespace capsule
