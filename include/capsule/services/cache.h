@@ -82,9 +82,12 @@ class Cache {
  private:
   Cache(Allocation allocation, const CachePrograms& programs, const CacheOptions& options);
 
+  const Program& SelectReadProgram();
+  absl::Status Write(Channel& channel, std::string_view key, std::optional<std::string_view> value);
+
   Allocation allocation_;
   const CachePrograms* programs_;
-  uint64_t admission_threshold_;
+  double admission_probability_;
   // Random. With the sequence number it lets the origin drop duplicates of a write.
   uint64_t writer_id_;
   uint64_t write_sequence_ = 0;

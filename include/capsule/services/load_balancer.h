@@ -19,8 +19,6 @@ namespace capsule::services {
 
 // Weights are rounded to this many equal shares.
 inline constexpr uint32_t kPoolSlotCount = 1024;
-inline constexpr uint32_t kDefaultWayCount = 2;
-inline constexpr uint32_t kMaxWayCount = 3;
 
 // After kPinned or kNew, the flow's next packet has kPinned and the same backend unless the flow
 // was idle for the timeout, its backend was removed, a shrink evicted it or the epoch changed.
@@ -52,22 +50,21 @@ struct Pool {
 };
 
 struct LoadBalancerOptions {
-  // From 1 ms to 30 minutes.
+  // From 1 ms to 24 hours.
   std::chrono::milliseconds idle_timeout{30'000};
 };
 
 // Thread-safe and copyable. Submit and Parse methods do not allocate.
 class LoadBalancer {
  public:
-  // The tables of the largest balancer within `word_count` words, with at least one row in each
-  // way. The pool takes kPoolSlotCount words and a flow takes 4.
-  static absl::StatusOr<std::vector<TableSpec>> MakeTables(uint64_t word_count,
-                                                           uint32_t way_count = kDefaultWayCount);
+  // The tables of the largest balancer within `word_count` words, with at least one row in each of
+  // its two ways. The pool takes kPoolSlotCount words and a row takes 4.
+  static absl::StatusOr<std::vector<TableSpec>> MakeTables(uint64_t word_count);
   // Fails unless the tables of `allocation` came from MakeTables.
   static absl::StatusOr<LoadBalancer> Open(const Allocation& allocation,
                                            const LoadBalancerOptions& options = {});
-  // The value that stands for `flow` in AllocationChange::evicted_key_hashes.
-  static Word HashFlow(uint64_t flow);
+  // The low 32 bits of the entry for `flow` in AllocationChange::evicted_key_hashes.
+  static uint32_t HashFlow(uint64_t flow);
 
   // Runs a PoolUpdate on a channel of its own. Packets fault until the first pool of each epoch.
   absl::Status SetPool(const Pool& pool) const;
@@ -87,14 +84,12 @@ class LoadBalancer {
                     std::string_view payload = {});
 
   const Allocation& GetAllocation() const { return allocation_; }
-  uint32_t GetWayCount() const { return way_count_; }
 
  private:
-  LoadBalancer(Allocation allocation, const Program& program, uint32_t way_count);
+  LoadBalancer(Allocation allocation, const Program& program);
 
   Allocation allocation_;
   const Program* program_;
-  uint32_t way_count_;
 };
 
 // One asynchronous change of the pool, of about kPoolSlotCount capsules. While it runs, a new flow

@@ -1,0 +1,190 @@
+#include "services/cache_protocol.h"
+
+#include <fmt/core.h>
+
+#include <bit>
+#include <cstring>
+#include <map>
+#include <mutex>
+#include <string>
+
+#include "base/check.h"
+#include "services/tables.h"
+
+namespace capsule::services {
+namespace {
+
+// The low byte of a valid state is the value's length, or this for a key that does not exist.
+constexpr Word kAbsentLength = 0xff;
+constexpr int kTagShift = 8;
+// Set in the tag of a key whose hash would be 0 and is stored as 1.
+constexpr Word kZeroHashFlag = Word{0x80} << kTagShift;
+
+// Keys that differ only in their tail or length get different hashes.
+Word MakeSalt(Word tail, size_t length) {
+  return std::rotl(tail * kHashIncrement, 32) + (length + 1) * kHashIncrement;
+}
+
+// Keeps the lines of `source` that mention the key's tail only if the shape has one.
+const Program& AssembleForShape(const CacheShape& shape, const std::string& source) {
+  const std::string text = fmt::format(R"(
+    .array stored_hash
+    .array stored_tail
+    .array stored_state, stored_value[{}]
+    {})", shape.value_bytes / sizeof(Word), source);
+  std::string kept;
+  for (size_t start = 0; start < text.size();) {
+    const size_t end = std::min(text.find('\n', start), text.size() - 1) + 1;
+    const std::string_view line = std::string_view(text).substr(start, end - start);
+    if (shape.key_bytes > sizeof(Word) || line.find("tail") == std::string_view::npos) kept += line;
+    start = end;
+  }
+  return GetSharedProgram(kept);
+}
+
+// Without `admit` the row is only read. With it, another key's row is taken and leased.
+const Program& AssembleRead(const CacheShape& shape, bool admit, std::string_view on_miss) {
+  constexpr std::string_view kMatchKey = R"(
+      read  found, stored_hash[index]
+      jne   found, key_hash, miss
+      read  found_tail, stored_tail[index]
+      jne   found_tail, key_tail, miss)";
+  constexpr std::string_view kTakeRow = R"(
+      swap  found, stored_hash[index], key_hash
+      swap  found_tail, stored_tail[index], key_tail
+      jne   found, key_hash, lease
+      jne   found_tail, key_tail, lease)";
+  constexpr std::string_view kLeaseRow = R"(
+    lease:
+      nonce state
+      write stored_state[index], state)";
+  return AssembleForShape(
+      shape, fmt::format(R"(
+    .argument key_hash, key_tag
+    .argument key_tail
+    .result   state, value[{}]
+      row   index, stored_hash, key_hash
+      {}
+      read  state, stored_state[index]
+      sub   length, state, key_tag
+      jgt   length, 0xff, miss
+      read  value, stored_value[index]
+      reply
+      {}
+    miss:
+      {})",
+                         shape.value_bytes / sizeof(Word), admit ? kTakeRow : kMatchKey,
+                         admit ? kLeaseRow : "", on_miss));
+}
+
+constexpr std::string_view kInvalidationSource = R"(
+    .argument key_hash, key_tag
+    .argument key_tail
+    .result   lease
+      row   index, stored_hash, key_hash
+      read  found, stored_hash[index]
+      jne   found, key_hash, done
+      read  found_tail, stored_tail[index]
+      jne   found_tail, key_tail, done
+      nonce lease
+      write stored_state[index], lease
+    done:
+      reply)";
+
+// A lease is unique, so the row that holds it is the key's.
+constexpr std::string_view kFillSource = R"(
+    .argument key_hash, lease, state, value[{}]
+      row   index, stored_hash, key_hash
+      cas   found, stored_state[index], lease, state
+      jne   found, lease, done
+      write stored_value[index], value
+    done:
+      drop)";
+
+}  // namespace
+
+CacheKey CacheKey::Encode(std::string_view key) {
+  std::array<Word, 2> padded{};
+  key.copy(reinterpret_cast<char*>(padded.data()), kMaxCacheKeyBytes);
+  const Word hash = MixWord(padded[0] + MakeSalt(padded[1], key.size()));
+  const Word tag = (key.size() + 1) << kTagShift;
+  if (hash == 0) return {{1, tag | kZeroHashFlag, padded[1]}};
+  return {{hash, tag, padded[1]}};
+}
+
+std::optional<std::string_view> CacheKey::Decode(Bytes& buffer) const {
+  const size_t length = ((tag() & ~kZeroHashFlag) >> kTagShift) - 1;
+  if (length > kMaxCacheKeyBytes) return std::nullopt;
+  const Word mixed = (tag() & kZeroHashFlag) != 0 ? 0 : hash();
+  buffer = std::bit_cast<Bytes>(std::array{UnmixWord(mixed) - MakeSalt(tail(), length), tail()});
+  const std::string_view key(buffer.data(), length);
+  if (Encode(key) != *this) return std::nullopt;
+  return key;
+}
+
+const CachePrograms& CachePrograms::Get(const CacheShape& shape) {
+  static std::mutex mutex;
+  static auto& programs = *new std::map<std::pair<uint32_t, uint32_t>, CachePrograms>;
+  const std::scoped_lock lock(mutex);
+  const std::pair widths(shape.key_bytes, shape.value_bytes);
+  if (!programs.contains(widths)) programs.emplace(widths, CachePrograms(shape));
+  return programs.at(widths);
+}
+
+CachePrograms::CachePrograms(const CacheShape& shape)
+    : shape_(shape),
+      read_programs_{&AssembleRead(shape, false, "forward 0, state"),
+                     &AssembleRead(shape, true, "forward 0, state")},
+      lookup_programs_{&AssembleRead(shape, false, "reply state"),
+                       &AssembleRead(shape, true, "reply state")},
+      write_program_(&GetSharedProgram(
+          fmt::format(".argument words[{}]\nforward 0", static_cast<int>(kWriteWordCount)))),
+      invalidation_program_(&AssembleForShape(shape, std::string(kInvalidationSource))),
+      fill_program_(
+          &AssembleForShape(shape, fmt::format(kFillSource, shape.value_bytes / sizeof(Word)))) {}
+
+std::optional<CacheMiss> CachePrograms::ParseMiss(std::span<const Word> words) const {
+  CacheMiss miss;
+  if (words.size() != GetKeyArguments(miss.key).size() + 1) return std::nullopt;
+  std::ranges::copy(words.first(words.size() - 1), miss.key.words.begin());
+  miss.state = words.back();
+  return miss;
+}
+
+bool CachePrograms::SubmitLookup(Channel& channel, const Allocation& allocation,
+                                 const CacheKey& key, bool admit, uint64_t tag) const {
+  return channel.Submit(allocation, *lookup_programs_[admit ? 1 : 0],
+                        {.arguments = GetKeyArguments(key), .tag = tag, .idempotent = true});
+}
+
+bool CachePrograms::SubmitInvalidation(Channel& channel, const Allocation& allocation,
+                                       const CacheKey& key, uint64_t tag) const {
+  return channel.Submit(allocation, *invalidation_program_,
+                        {.arguments = GetKeyArguments(key), .tag = tag, .idempotent = true});
+}
+
+bool CachePrograms::SubmitFill(Channel& channel, const Allocation& allocation, const CacheKey& key,
+                               Word lease, std::optional<std::string_view> value,
+                               uint64_t tag) const {
+  constexpr size_t kHeaderWordCount = 3;
+  const std::string_view bytes = value.value_or("");
+  CAPSULE_CHECK(bytes.size() <= shape_.value_bytes, "a fill of {} bytes for value_bytes {}",
+                bytes.size(), shape_.value_bytes);
+  std::array<Word, kHeaderWordCount + kMaxCacheValueBytes / sizeof(Word)> arguments = {
+      key.hash(), lease, key.tag() + (value ? bytes.size() : kAbsentLength)};
+  bytes.copy(reinterpret_cast<char*>(&arguments[kHeaderWordCount]), bytes.size());
+  const size_t word_count = kHeaderWordCount + shape_.value_bytes / sizeof(Word);
+  return channel.Submit(
+      allocation, *fill_program_,
+      {.arguments = std::span(arguments).first(word_count), .tag = tag, .expect_reply = false});
+}
+
+std::optional<CacheRead> CachePrograms::ParseHit(std::span<const Word> results) {
+  if (results.size() < 2) return std::nullopt;
+  const size_t length = results[0] & 0xff;
+  if (length == kAbsentLength) return CacheRead{.hit = true};
+  if (length > results.size_bytes() - sizeof(Word)) return std::nullopt;
+  return CacheRead{std::string_view(reinterpret_cast<const char*>(&results[1]), length), true};
+}
+
+}  // namespace capsule::services

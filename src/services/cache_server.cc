@@ -1,0 +1,129 @@
+#include <absl/synchronization/mutex.h>
+#include <poll.h>
+
+#include <algorithm>
+#include <array>
+#include <thread>
+#include <vector>
+
+#include "base/status.h"
+#include "base/timing.h"
+#include "capsule/services/cache_origin.h"
+
+namespace capsule::services {
+namespace {
+
+constexpr uint64_t kTagsPerOrigin = CacheOrigin::kTagMask + 1;
+// The longest that the destructor waits for an idle thread.
+constexpr std::chrono::milliseconds kStopCheckInterval{50};
+// Below the default timeout of a client, which thus learns that its write was not applied.
+constexpr std::chrono::milliseconds kInvalidationTimeout{800};
+
+}  // namespace
+
+class CacheServer::Impl {
+ public:
+  Impl(std::unique_ptr<Endpoint> endpoint, std::unique_ptr<Channel> channel)
+      : endpoint_(std::move(endpoint)),
+        channel_(std::move(channel)),
+        address_(endpoint_->GetAddress()),
+        thread_([this](const std::stop_token& stop) {
+          while (!stop.stop_requested()) {
+            if (!HandleEvents()) WaitForEvents();
+          }
+        }) {}
+
+  absl::Status Serve(const Allocation& allocation, std::shared_ptr<CacheStore> store) {
+    if (store == nullptr) return MakeInvalidArgument("store is null");
+    const absl::MutexLock lock(&mutex_);
+    if (FindOrigin(allocation.GetId()) != nullptr) {
+      return MakeError(absl::StatusCode::kAlreadyExists, "allocation {} is already served",
+                       allocation.GetId());
+    }
+    const size_t index = caches_.size();
+    CAPSULE_ASSIGN_OR_RETURN(auto origin,
+                             CacheOrigin::Open(allocation, *store, index * kTagsPerOrigin));
+    caches_.push_back({allocation.GetId(), std::move(store), std::move(origin)});
+    endpoint_->Accept(allocation, index);
+    return absl::OkStatus();
+  }
+
+  CacheOriginCounters GetCounters(AllocationId id) {
+    const absl::MutexLock lock(&mutex_);
+    const CacheOrigin* origin = FindOrigin(id);
+    return origin == nullptr ? CacheOriginCounters{} : origin->GetCounters();
+  }
+
+  Address address() const { return address_; }
+
+ private:
+  struct ServedCache {
+    AllocationId id;
+    std::shared_ptr<CacheStore> store;
+    std::unique_ptr<CacheOrigin> origin;
+  };
+
+  const CacheOrigin* FindOrigin(AllocationId id) const {
+    const auto cache = std::ranges::find(caches_, id, &ServedCache::id);
+    return cache == caches_.end() ? nullptr : cache->origin.get();
+  }
+
+  // Returns false if there was nothing to do.
+  bool HandleEvents() {
+    const absl::MutexLock lock(&mutex_);
+    const std::span<const Forward> forwards = endpoint_->Poll();
+    for (const Forward& forward : forwards) {
+      caches_[forward.tag].origin->HandleForward(forward, *endpoint_, *channel_);
+    }
+    const std::span<const Completion> completions = channel_->Poll();
+    for (const Completion& completion : completions) {
+      caches_[completion.tag / kTagsPerOrigin].origin->HandleCompletion(completion, *endpoint_,
+                                                                        *channel_);
+    }
+    channel_->Flush();
+    endpoint_->Flush();
+    return !forwards.empty() || !completions.empty();
+  }
+
+  void WaitForEvents() const {
+    const TimePoint now = Clock::now();
+    const TimePoint deadline = std::clamp(channel_->GetNextDeadline().value_or(TimePoint::max()),
+                                          now, now + kStopCheckInterval);
+    std::array<pollfd, 2> descriptors = {
+        {{endpoint_->GetFileDescriptor(), POLLIN, 0}, {channel_->GetFileDescriptor(), POLLIN, 0}}};
+    const auto timeout = std::chrono::ceil<std::chrono::milliseconds>(deadline - now);
+    poll(descriptors.data(), descriptors.size(), static_cast<int>(timeout.count()));
+  }
+
+  const std::unique_ptr<Endpoint> endpoint_;
+  const std::unique_ptr<Channel> channel_;
+  const Address address_;
+  // Guards caches_ and its origins. Unlike std::mutex it does not starve a waiter under load.
+  absl::Mutex mutex_;
+  std::vector<ServedCache> caches_;
+  std::jthread thread_;
+};
+
+absl::StatusOr<std::unique_ptr<CacheServer>> CacheServer::Start(Address local_address) {
+  CAPSULE_ASSIGN_OR_RETURN(auto endpoint, Endpoint::Open(local_address));
+  CAPSULE_ASSIGN_OR_RETURN(
+      auto channel,
+      Channel::Open({.timeout = kInvalidationTimeout, .local_address = {local_address.ip, 0}}));
+  return std::unique_ptr<CacheServer>(
+      new CacheServer(std::make_unique<Impl>(std::move(endpoint), std::move(channel))));
+}
+
+CacheServer::CacheServer(std::unique_ptr<Impl> impl) : impl_(std::move(impl)) {}
+CacheServer::~CacheServer() = default;
+
+absl::Status CacheServer::Serve(const Allocation& allocation, std::shared_ptr<CacheStore> store) {
+  return impl_->Serve(allocation, std::move(store));
+}
+
+Address CacheServer::GetAddress() const { return impl_->address(); }
+
+CacheOriginCounters CacheServer::GetCounters(AllocationId id) const {
+  return impl_->GetCounters(id);
+}
+
+}  // namespace capsule::services

@@ -1,0 +1,29 @@
+// The memory of a load balancer, shared by its packet program and its pool updates.
+//
+// A backend is stored as its index plus one, so 0 means none. A deadline is the time of a flow's
+// last packet plus the idle timeout.
+//
+// pool        [generation | backend], by the top bits of the flow hash.
+// guards      The latest deadline of any flow that maps to the row, pinned there or not.
+// first_way   [flow hash, deadline, backend]. A row changes owner only while its guard has expired.
+//             No live flow that maps to the row is in the second way then, so no flow is in both.
+// second_way  [deadline in units of 2^20 us | low half of the flow hash, deadline, flow hash,
+//             backend]. The first word lets one `claim` refresh the row or take an expired one.
+#pragma once
+
+#include <string_view>
+
+#include "capsule/limits.h"
+
+namespace capsule::services {
+
+inline constexpr std::string_view kLoadBalancerDeclarations = R"(
+    .array pool, guard
+    .array first_flow, first_deadline, first_backend
+    .array second_claim, second_deadline, second_flow, second_backend
+)";
+
+// The generation of a pool word is above these bits.
+inline constexpr Word kPoolBackendMask = 0xff;
+
+}  // namespace capsule::services

@@ -1,0 +1,148 @@
+#include "services/tables.h"
+
+#include <algorithm>
+#include <map>
+#include <mutex>
+
+#include "base/check.h"
+#include "base/status.h"
+#include "capsule/services/heavy_hitters.h"
+#include "capsule/services/load_balancer.h"
+#include "capsule/services/sizing.h"
+
+namespace capsule::services {
+namespace {
+
+constexpr uint32_t kSketchRowsPerTopRow = 4;
+// One word of threshold and two of key.
+constexpr uint32_t kWordsPerTopRow = 3;
+constexpr uint32_t kWordsPerRowOfBothWays = 8;
+
+uint32_t CountWords(uint32_t byte_count) { return (byte_count + sizeof(Word) - 1) / sizeof(Word); }
+
+// Rows of `words_per_row` words within `word_count`, after `fixed_word_count`.
+absl::StatusOr<uint32_t> CountRows(uint64_t word_count, uint32_t fixed_word_count,
+                                   uint32_t words_per_row) {
+  constexpr uint64_t kMaxWordCount = uint64_t{kStageCount} * kStageWords;
+  if (word_count > kMaxWordCount) {
+    return MakeInvalidArgument("word_count is {}, but a switch has {} words", word_count,
+                               kMaxWordCount);
+  }
+  if (word_count < fixed_word_count + words_per_row) return 1;
+  return (word_count - fixed_word_count) / words_per_row;
+}
+
+bool MatchesExceptRowCounts(const std::vector<TableSpec>& tables,
+                            const absl::StatusOr<std::vector<TableSpec>>& expected) {
+  return expected.ok() && std::ranges::equal(tables, *expected, [](auto& left, auto& right) {
+           return left.name == right.name && left.policy == right.policy &&
+                  left.array_count == right.array_count;
+         });
+}
+
+absl::StatusOr<std::vector<TableSpec>> MakeResizedTables(const std::vector<TableSpec>& tables,
+                                                         uint64_t word_count) {
+  if (const auto shape = FindCacheShape(tables)) return Cache::MakeTables(word_count, *shape);
+  if (AreLoadBalancerTables(tables)) return LoadBalancer::MakeTables(word_count);
+  if (const auto depth = FindSketchDepth(tables)) {
+    return HeavyHitters::MakeTables(word_count, *depth);
+  }
+  return MakeInvalidArgument("the tables are not those of a cache, load balancer or heavy hitters");
+}
+
+}  // namespace
+
+absl::StatusOr<std::vector<TableSpec>> Cache::MakeTables(uint64_t word_count,
+                                                         const CacheShape& shape) {
+  if (shape.key_bytes < 1 || shape.key_bytes > kMaxCacheKeyBytes) {
+    return MakeInvalidArgument("key_bytes is {}, but must be from 1 to {}", shape.key_bytes,
+                               kMaxCacheKeyBytes);
+  }
+  if (shape.value_bytes < 1 || shape.value_bytes > kMaxCacheValueBytes) {
+    return MakeInvalidArgument("value_bytes is {}, but must be from 1 to {}", shape.value_bytes,
+                               kMaxCacheValueBytes);
+  }
+  const uint32_t key_word_count = CountWords(shape.key_bytes);
+  const uint32_t array_count = key_word_count + 1 + CountWords(shape.value_bytes);
+  CAPSULE_ASSIGN_OR_RETURN(const uint32_t row_count, CountRows(word_count, 0, array_count));
+  return std::vector<TableSpec>{{fmt::format("cache{}", key_word_count * sizeof(Word)),
+                                 TablePolicy::kKeyed, row_count, array_count}};
+}
+
+absl::StatusOr<std::vector<TableSpec>> LoadBalancer::MakeTables(uint64_t word_count) {
+  CAPSULE_ASSIGN_OR_RETURN(const uint32_t row_count,
+                           CountRows(word_count, kPoolSlotCount, kWordsPerRowOfBothWays));
+  return std::vector<TableSpec>{{"pool", TablePolicy::kDirect, kPoolSlotCount, 1},
+                                {"guards", TablePolicy::kSketch, row_count, 1},
+                                {"first_way", TablePolicy::kKeyed, row_count, 3},
+                                {"second_way", TablePolicy::kKeyed, row_count, 4}};
+}
+
+absl::StatusOr<std::vector<TableSpec>> HeavyHitters::MakeTables(uint64_t word_count,
+                                                                uint32_t depth) {
+  if (depth < 1 || depth > kMaxSketchDepth) {
+    return MakeInvalidArgument("depth is {}, but must be from 1 to {}", depth, kMaxSketchDepth);
+  }
+  CAPSULE_ASSIGN_OR_RETURN(
+      const uint32_t top_row_count,
+      CountRows(word_count, 1, kSketchRowsPerTopRow * depth + kWordsPerTopRow));
+  return std::vector<TableSpec>{
+      {"total", TablePolicy::kDirect, 1, 1},
+      {"sketch", TablePolicy::kSketch, top_row_count * kSketchRowsPerTopRow, depth},
+      {"thresholds", TablePolicy::kSketch, top_row_count, 1},
+      {"top", TablePolicy::kKeyed, top_row_count, 2}};
+}
+
+std::optional<CacheShape> FindCacheShape(const std::vector<TableSpec>& tables) {
+  if (tables.empty() || tables[0].array_count > kMaxArrays) return std::nullopt;
+  for (const uint32_t key_bytes : {8, 16}) {
+    const CacheShape shape = {key_bytes, (tables[0].array_count - 1) * 8 - key_bytes};
+    if (MatchesExceptRowCounts(tables, Cache::MakeTables(0, shape))) return shape;
+  }
+  return std::nullopt;
+}
+
+bool AreLoadBalancerTables(const std::vector<TableSpec>& tables) {
+  return MatchesExceptRowCounts(tables, LoadBalancer::MakeTables(0)) &&
+         tables[0].row_count >= kPoolSlotCount;
+}
+
+std::optional<uint32_t> FindSketchDepth(const std::vector<TableSpec>& tables) {
+  const uint32_t depth = tables.size() > 1 ? tables[1].array_count : 0;
+  if (!MatchesExceptRowCounts(tables, HeavyHitters::MakeTables(0, depth))) return std::nullopt;
+  return depth;
+}
+
+absl::StatusOr<std::vector<uint32_t>> GetRowCounts(const std::vector<TableSpec>& tables,
+                                                   uint64_t word_count) {
+  CAPSULE_ASSIGN_OR_RETURN(const auto resized_tables, MakeResizedTables(tables, word_count));
+  std::vector<uint32_t> row_counts;
+  row_counts.reserve(resized_tables.size());
+  for (const TableSpec& table : resized_tables) row_counts.push_back(table.row_count);
+  return row_counts;
+}
+
+absl::Status MakeWrongTablesError(const Allocation& allocation, std::string_view class_name) {
+  return MakeInvalidArgument("the tables of allocation {} did not come from {}::MakeTables",
+                             allocation.GetId(), class_name);
+}
+
+absl::Status MakeChannelFullError() {
+  return absl::ResourceExhaustedError("the channel has max_pending capsules; call Poll first");
+}
+
+const Program& GetSharedProgram(const std::string& source) {
+  static std::mutex mutex;
+  // Never destroyed: a channel on another thread may use a program during exit.
+  static auto& programs = *new std::map<std::string, Program>;
+  const std::scoped_lock lock(mutex);
+  auto entry = programs.find(source);
+  if (entry == programs.end()) {
+    absl::StatusOr<Program> program = Program::Assemble(source);
+    CAPSULE_CHECK(program.ok(), "{} in:\n{}", GetMessage(program.status()), source);
+    entry = programs.emplace(source, *std::move(program)).first;
+  }
+  return entry->second;
+}
+
+}  // namespace capsule::services

@@ -1,0 +1,33 @@
+// What the services share: the names and sizes of their tables, and their assembled programs.
+//
+// The tables describe the service and its parameters, so a client needs only the allocation.
+#pragma once
+
+#include <absl/status/statusor.h>
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "capsule/allocation.h"
+#include "capsule/program.h"
+#include "capsule/services/cache.h"
+
+namespace capsule::services {
+
+// Each returns the parameter that MakeTables was given, or nothing for other tables.
+std::optional<CacheShape> FindCacheShape(const std::vector<TableSpec>& tables);
+std::optional<uint32_t> FindSketchDepth(const std::vector<TableSpec>& tables);
+bool AreLoadBalancerTables(const std::vector<TableSpec>& tables);
+
+// The error of an Open call on an allocation with other tables.
+absl::Status MakeWrongTablesError(const Allocation& allocation, std::string_view class_name);
+
+// The error of a Submit call on a channel that has ChannelOptions::max_pending capsules.
+absl::Status MakeChannelFullError();
+
+// Assembles `source`, which must be valid. The result lives until the process ends, and equal
+// sources share it, so a datagram carries the program once for all allocations. Thread-safe.
+const Program& GetSharedProgram(const std::string& source);
+
+}  // namespace capsule::services
