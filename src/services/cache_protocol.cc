@@ -31,7 +31,8 @@ const Program& AssembleForShape(const CacheShape& shape, const std::string& sour
     .array stored_hash
     .array stored_tail
     .array stored_state, stored_value[{}]
-    {})", shape.value_bytes / sizeof(Word), source);
+    {})",
+                                       shape.value_bytes / sizeof(Word), source);
   std::string kept;
   for (size_t start = 0; start < text.size();) {
     const size_t end = std::min(text.find('\n', start), text.size() - 1) + 1;

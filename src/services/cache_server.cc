@@ -106,9 +106,8 @@ class CacheServer::Impl {
 
 absl::StatusOr<std::unique_ptr<CacheServer>> CacheServer::Start(Address local_address) {
   CAPSULE_ASSIGN_OR_RETURN(auto endpoint, Endpoint::Open(local_address));
-  CAPSULE_ASSIGN_OR_RETURN(
-      auto channel,
-      Channel::Open({.timeout = kInvalidationTimeout, .local_address = {local_address.ip, 0}}));
+  CAPSULE_ASSIGN_OR_RETURN(auto channel, Channel::Open({.timeout = kInvalidationTimeout,
+                                                        .local_address = {local_address.ip, 0}}));
   return std::unique_ptr<CacheServer>(
       new CacheServer(std::make_unique<Impl>(std::move(endpoint), std::move(channel))));
 }

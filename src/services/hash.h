@@ -1,5 +1,5 @@
-// The invertible hash that the services store in keyed tables. Because it is invertible, a row needs
-// no separate copy of the first eight bytes of its key.
+// The invertible hash that the services store in keyed tables. Because it is invertible, a row
+// needs no separate copy of the first eight bytes of its key.
 #pragma once
 
 #include "capsule/limits.h"
