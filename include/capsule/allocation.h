@@ -2,6 +2,8 @@
 // are addressed with.
 #pragma once
 
+#include <absl/status/statusor.h>
+
 #include <array>
 #include <cstdint>
 #include <memory>
@@ -125,6 +127,8 @@ struct Notice {
 std::string_view GetPolicyName(TablePolicy policy);
 std::string_view GetStateName(AllocationState state);
 std::string_view GetNoticeKindName(NoticeKind kind);
+// The inverse of GetPolicyName.
+absl::StatusOr<TablePolicy> ParsePolicy(std::string_view name);
 // 16 hexadecimal digits.
 std::string FormatAllocationId(AllocationId id);
 

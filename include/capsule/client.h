@@ -32,6 +32,9 @@ struct ClientOptions {
   std::function<void(const Notice&)> on_notice{};
 };
 
+// 128 random bits in hexadecimal, for CallOptions::request_id.
+std::string GenerateRequestId();
+
 struct CallOptions {
   // For an operator credential: the tenant of a create, list, watch or cancel call. A create call
   // without one uses the tenant "default", which is created on first use.
@@ -154,6 +157,9 @@ class Client {
   absl::StatusOr<SwitchInfo> ChangeSwitch(SwitchAction action, const SwitchRegistration& spec);
   absl::StatusOr<FleetInfo> GetFleetStatus(bool include_events = false);
   absl::StatusOr<VerifyReport> VerifyFleet();
+  // Resumes the cells that halted because their store is older than their switches, as after a
+  // restore from a backup. Their allocations get a new epoch. Returns those cells.
+  absl::StatusOr<std::vector<uint32_t>> RecoverFleet();
 
  private:
   struct Impl;

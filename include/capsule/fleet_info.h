@@ -42,6 +42,8 @@ enum class SwitchAction : uint8_t {
   kDrain,
   // Fails unless the switch holds no allocation.
   kRemove,
+  // Also removes a switch that is down and cannot be fenced. The operator must have powered it off.
+  kForceRemove,
 };
 
 enum class SwitchHealth : uint8_t { kJoining, kUp, kDown };

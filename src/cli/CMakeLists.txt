@@ -5,7 +5,7 @@ capsule_add_executable(capsule
           # Cluster life cycle.
 
           # Allocations and programs.
-          capsule_client
+          capsule_client capsule_pipeline
           # Services.
 
           # Load generation.

@@ -9,8 +9,14 @@ namespace capsule::cli {
 // Cluster life cycle.
 
 // Allocations and programs.
+void AddAllocCommands(CLI::App& app, Context& context);
+void AddAsmCommand(CLI::App& app, Context& context);
+void AddRunCommand(CLI::App& app, Context& context);
 
 // Operator calls.
+void AddTenantCommands(CLI::App& app, Context& context);
+void AddSwitchCommands(CLI::App& app, Context& context);
+void AddLedgerCommands(CLI::App& app, Context& context);
 
 // Services.
 

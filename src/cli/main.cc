@@ -6,12 +6,18 @@ namespace {
 
 constexpr int kUsageExitCode = 2;
 
-void AddCommands([[maybe_unused]] CLI::App& app, [[maybe_unused]] Context& context) {
+void AddCommands(CLI::App& app, Context& context) {
   // Cluster life cycle.
 
   // Allocations and programs.
+  AddAllocCommands(app, context);
+  AddAsmCommand(app, context);
+  AddRunCommand(app, context);
 
   // Operator calls.
+  AddTenantCommands(app, context);
+  AddSwitchCommands(app, context);
+  AddLedgerCommands(app, context);
 
   // Services.
 

@@ -4,6 +4,7 @@
 
 #include <utility>
 
+#include "base/status.h"
 #include "client/allocation_tracker.h"
 
 namespace capsule {
@@ -21,6 +22,14 @@ std::string_view GetStateName(AllocationState state) {
 std::string_view GetNoticeKindName(NoticeKind kind) {
   constexpr std::array kNames = {"lost", "unreachable", "reachable", "deleted"};
   return kNames.at(static_cast<size_t>(kind));
+}
+
+absl::StatusOr<TablePolicy> ParsePolicy(std::string_view name) {
+  for (const TablePolicy policy :
+       {TablePolicy::kDirect, TablePolicy::kSketch, TablePolicy::kKeyed}) {
+    if (name == GetPolicyName(policy)) return policy;
+  }
+  return MakeInvalidArgument("policy is \"{}\"; expected direct, sketch or keyed", name);
 }
 
 std::string FormatAllocationId(AllocationId id) { return fmt::format("{:016x}", id); }

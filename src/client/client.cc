@@ -14,7 +14,6 @@ namespace capsule {
 namespace {
 
 using client::ConvertResponse;
-using client::ResolveRequestId;
 using client::Stub;
 
 uint32_t ClampMilliseconds(std::chrono::milliseconds duration) {
@@ -44,6 +43,10 @@ absl::Status ValidateOptions(const ClientOptions& options) {
   return absl::OkStatus();
 }
 
+std::string ResolveRequestId(const CallOptions& options) {
+  return options.request_id.empty() ? GenerateRequestId() : options.request_id;
+}
+
 template <typename RequestProto>
 RequestProto MakeRequest(AllocationId id, const CallOptions& options) {
   RequestProto request;
@@ -54,8 +57,7 @@ RequestProto MakeRequest(AllocationId id, const CallOptions& options) {
 
 }  // namespace
 
-std::string client::ResolveRequestId(const CallOptions& options) {
-  if (!options.request_id.empty()) return options.request_id;
+std::string GenerateRequestId() {
   thread_local std::random_device random("getentropy");
   return fmt::format("{:08x}{:08x}{:08x}{:08x}", random(), random(), random(), random());
 }

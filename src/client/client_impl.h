@@ -66,9 +66,6 @@ struct Client::Impl {
 
 namespace client {
 
-// options.request_id, or 128 random bits in hexadecimal.
-std::string ResolveRequestId(const CallOptions& options);
-
 template <typename ResponseProto>
 auto ConvertResponse(const absl::StatusOr<ResponseProto>& response)
     -> absl::StatusOr<decltype(FromProto(*response))> {

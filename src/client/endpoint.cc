@@ -38,7 +38,7 @@ class Endpoint::Impl {
     const std::scoped_lock lock(mutex_);
     for (const wire::Datagram& datagram : datagrams) {
       wire::RecordReader reader(datagram.bytes);
-      while (const auto forward = reader.ReadForward()) AddForward(*forward, datagram.peer);
+      while (const auto forward = reader.ReadForward()) AddForward(*forward);
       if (!reader.IsComplete()) ++counters_.malformed_datagrams;
     }
     return forwards_;
@@ -67,17 +67,24 @@ class Endpoint::Impl {
   struct Sender {
     Allocation allocation;
     uint64_t tag = 0;
+    // `secret` is derived from `token`, and again after a rotation.
+    wire::Token token{};
+    uint64_t secret = wire::DeriveForwardSecret(token);
   };
 
-  static bool IsAuthentic(Sender& sender, const wire::ForwardHeader& header, Address source) {
+  static bool IsAuthentic(Sender& sender, const wire::ForwardHeader& header) {
     const client::RouteState route = sender.allocation.route_->Load();
-    return source == route.GetSwitchAddress() && header.epoch >= route.latest_epoch;
+    if (route.token != sender.token) [[unlikely]] {
+      sender.token = route.token;
+      sender.secret = wire::DeriveForwardSecret(route.token);
+    }
+    return header.HasSecret(sender.secret) && header.epoch >= route.latest_epoch;
   }
 
-  void AddForward(const wire::ForwardView& forward, Address source) {
+  void AddForward(const wire::ForwardView& forward) {
     const wire::ForwardHeader& header = *forward.header;
     const auto sender = senders_.find(header.allocation_id);
-    if (sender == senders_.end() || !IsAuthentic(sender->second, header, source)) {
+    if (sender == senders_.end() || !IsAuthentic(sender->second, header)) {
       ++counters_.rejected;
       return;
     }

@@ -4,13 +4,12 @@
 namespace capsule {
 
 using client::ConvertResponse;
-using client::ResolveRequestId;
 using client::Stub;
 
 void Client::PutTenantAsync(const TenantInfo& tenant, bool rotate_credential,
                             Callback<TenantCredential> callback) {
   proto::PutTenantRequest request;
-  request.set_request_id(ResolveRequestId({}));
+  request.set_request_id(GenerateRequestId());
   *request.mutable_tenant() = client::ToProto(tenant);
   request.set_rotate_credential(rotate_credential);
   impl_->loop.Call<proto::PutTenantRequest, proto::TenantCredential>(
@@ -38,7 +37,11 @@ absl::StatusOr<std::vector<TenantInfo>> Client::ListTenants() {
 absl::StatusOr<SwitchInfo> Client::ChangeSwitch(SwitchAction action,
                                                 const SwitchRegistration& spec) {
   proto::ChangeSwitchRequest request;
-  request.set_request_id(ResolveRequestId({}));
+  request.set_request_id(GenerateRequestId());
+  if (action == SwitchAction::kForceRemove) {
+    request.set_force(true);
+    action = SwitchAction::kRemove;
+  }
   request.set_action(static_cast<proto::ChangeSwitchRequest::Action>(action));
   *request.mutable_spec() = client::ToProto(spec);
   return ConvertResponse(impl_->Call(&Stub::AsyncChangeSwitch, request));
@@ -52,6 +55,12 @@ absl::StatusOr<FleetInfo> Client::GetFleetStatus(bool include_events) {
 
 absl::StatusOr<VerifyReport> Client::VerifyFleet() {
   return ConvertResponse(impl_->Call(&Stub::AsyncVerifyFleet, proto::Empty()));
+}
+
+absl::StatusOr<std::vector<uint32_t>> Client::RecoverFleet() {
+  CAPSULE_ASSIGN_OR_RETURN(const auto result,
+                           impl_->Call(&Stub::AsyncRecoverFleet, proto::Empty()));
+  return std::vector(result.recovered_cells().begin(), result.recovered_cells().end());
 }
 
 }  // namespace capsule

@@ -20,8 +20,8 @@ constexpr Duration kFirstAttemptTimeout = milliseconds(500);
 constexpr Duration kMaxAttemptTimeout = milliseconds(4000);
 constexpr Duration kRetryDelayStep = milliseconds(10);
 constexpr Duration kMaxRetryDelay = milliseconds(100);
-// A snapshot of a whole switch is 10 MiB.
-constexpr int kMaxMessageBytes = 64 << 20;
+// The list of a fleet's allocations has no fixed size.
+constexpr int kUnlimitedMessageBytes = -1;
 
 gpr_timespec MakeDeadline(Duration delay) {
   if (delay <= Duration::zero()) return gpr_inf_past(GPR_CLOCK_MONOTONIC);
@@ -31,7 +31,7 @@ gpr_timespec MakeDeadline(Duration delay) {
 
 std::unique_ptr<Stub> MakeStub(const std::string& address, const std::string& ca_certificate_pem) {
   grpc::ChannelArguments arguments;
-  arguments.SetMaxReceiveMessageSize(kMaxMessageBytes);
+  arguments.SetMaxReceiveMessageSize(kUnlimitedMessageBytes);
   arguments.SetInt(GRPC_ARG_INITIAL_RECONNECT_BACKOFF_MS, 100);
   arguments.SetInt(GRPC_ARG_MAX_RECONNECT_BACKOFF_MS, 500);
   // Despite its name, this is the connect timeout.

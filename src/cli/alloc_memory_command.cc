@@ -1,0 +1,125 @@
+// capsule alloc snapshot|load|clear.
+#include <algorithm>
+
+#include "base/file.h"
+#include "base/status.h"
+#include "cli/alloc_command.h"
+#include "cli/arguments.h"
+#include "cli/formatting.h"
+#include "cli/snapshot_file.h"
+
+namespace capsule::cli {
+namespace {
+
+struct MemoryOptions : AllocationArgument {
+  void AddTo(CLI::App& command) {
+    AllocationArgument::AddTo(command);
+    command.add_option("--epoch", epoch, "Fail unless this is the current epoch")
+        ->transform(MakeUnsignedTransform());
+  }
+
+  std::optional<uint32_t> epoch;
+  std::string path;
+  bool clear = false;
+};
+
+void PrintSummary(Context& context, AllocationId id, const MemorySnapshot& result,
+                  std::string_view verb, uint64_t word_count) {
+  context.PrintResult({{"id", FormatAllocationId(id)},
+                       {"epoch", result.epoch},
+                       {"version", result.version},
+                       {"word_count", word_count}},
+                      fmt::format("{} {} words of {} (epoch {}, version {})", verb, word_count,
+                                  FormatAllocationId(id), result.epoch, result.version));
+}
+
+absl::Status SaveSnapshot(Context& context, Client& client, const AllocationInfo& info,
+                          const MemoryOptions& options) {
+  if (options.clear && !options.path.empty()) {
+    // The snapshot will be the only copy, so an unwritable path must fail before the clear.
+    const std::string probe_path = options.path + ".probe-" + GenerateRequestId();
+    CAPSULE_RETURN_IF_ERROR(WriteFileAtomically(probe_path, ""));
+    unlink(probe_path.c_str());
+  }
+  CAPSULE_ASSIGN_OR_RETURN(
+      const MemorySnapshot snapshot,
+      client.AccessMemory(
+          info.id,
+          {.epoch = options.epoch.value_or(info.epoch), .snapshot = true, .clear = options.clear}));
+  if (options.path.empty()) {
+    fmt::print("{}", FormatSnapshot(snapshot));
+    return absl::OkStatus();
+  }
+  CAPSULE_RETURN_IF_ERROR(WriteFileAtomically(options.path, FormatSnapshot(snapshot)));
+  PrintSummary(context, info.id, snapshot, "saved", CountWords(snapshot.tables));
+  return absl::OkStatus();
+}
+
+absl::Status CheckShape(const std::vector<TableSpec>& saved,
+                        const std::vector<TableSpec>& current) {
+  if (saved.size() != current.size()) {
+    return MakeInvalidArgument("the file has {} tables but the allocation has {}", saved.size(),
+                               current.size());
+  }
+  for (size_t i = 0; i < saved.size(); ++i) {
+    TableSpec renamed = saved[i];
+    renamed.name = current[i].name;
+    if (renamed == current[i]) continue;
+    return MakeInvalidArgument(
+        "table {} is ({}) in the file but ({}) in the allocation; create or resize the allocation "
+        "to match the file",
+        i, EscapeControlCharacters(FormatTable(saved[i])),
+        EscapeControlCharacters(FormatTable(current[i])));
+  }
+  return absl::OkStatus();
+}
+
+absl::Status LoadFile(Context& context, Client& client, const AllocationInfo& info,
+                      const MemoryOptions& options) {
+  CAPSULE_ASSIGN_OR_RETURN(MemorySnapshot saved, LoadSnapshot(options.path));
+  CAPSULE_RETURN_IF_ERROR(CheckShape(saved.tables, info.spec.tables));
+  uint64_t word_count = 0;
+  for (const std::vector<Word>& words : saved.arrays) word_count += words.size();
+  CAPSULE_ASSIGN_OR_RETURN(
+      const MemorySnapshot result,
+      client.AccessMemory(info.id, {.epoch = options.epoch.value_or(info.epoch),
+                                    .clear = options.clear,
+                                    .load = std::move(saved.arrays)}));
+  PrintSummary(context, info.id, result, "loaded", word_count);
+  return absl::OkStatus();
+}
+
+absl::Status Clear(Context& context, Client& client, const AllocationInfo& info,
+                   const MemoryOptions& options) {
+  CAPSULE_ASSIGN_OR_RETURN(
+      const MemorySnapshot result,
+      client.AccessMemory(info.id, {.epoch = options.epoch.value_or(info.epoch), .clear = true}));
+  PrintSummary(context, info.id, result, "cleared", CountWords(info.spec.tables));
+  return absl::OkStatus();
+}
+
+}  // namespace
+
+void AddAllocMemoryCommands(CLI::App& alloc, Context& context) {
+  auto options = std::make_shared<MemoryOptions>();
+  const auto add_command = [&](const char* name, const char* description, auto action) {
+    CLI::App* command = alloc.add_subcommand(name, description);
+    options->AddTo(*command);
+    SetAllocationAction(*command, context, *options,
+                        [&context, options, action](Client& client, const AllocationInfo& info) {
+                          return action(context, client, info, *options);
+                        });
+    return command;
+  };
+  CLI::App* snapshot = add_command("snapshot", "Save a consistent copy as JSON", SaveSnapshot);
+  snapshot->add_option("-o,--output", options->path, "Default: standard output")->type_name("FILE");
+  snapshot->add_flag("--clear", options->clear, "Zero every word in the same atomic step");
+
+  CLI::App* load = add_command("load", "Replace the contents from a snapshot", LoadFile);
+  load->add_option("FILE", options->path, "Snapshot, or - for standard input")->required();
+  load->add_flag("--clear", options->clear, "Zero the arrays that are empty in the file");
+
+  add_command("clear", "Zero every word", Clear);
+}
+
+}  // namespace capsule::cli

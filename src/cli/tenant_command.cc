@@ -1,0 +1,141 @@
+// capsule tenant create|update|delete|list.
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "base/status.h"
+#include "cli/arguments.h"
+#include "cli/commands.h"
+#include "cli/formatting.h"
+#include "fleet/profile.h"
+
+namespace capsule::cli {
+namespace {
+
+struct TenantOptions {
+  std::string name;
+  std::optional<uint64_t> quota_words;
+  std::optional<uint32_t> max_packets_per_s;
+  std::vector<std::string> allowed_networks;
+  bool rotate_credential = false;
+  std::string output_profile_path;
+};
+
+std::string FormatTenants(const std::vector<TenantInfo>& tenants) {
+  const auto format_limit = [](uint64_t limit) {
+    return limit == 0 ? "unlimited" : std::to_string(limit);
+  };
+  std::vector<std::vector<std::string>> rows = {
+      {"NAME", "ID", "QUOTA WORDS", "MAX CAPSULES/S", "NETWORKS"}};
+  for (const TenantInfo& tenant : tenants) {
+    rows.push_back({tenant.name, std::to_string(tenant.id), format_limit(tenant.quota_words),
+                    format_limit(tenant.max_packets_per_s),
+                    fmt::to_string(fmt::join(tenant.allowed_networks, ","))});
+  }
+  return FormatColumns(rows);
+}
+
+// The record to change: the stored one for an update, and an empty one for a create.
+absl::StatusOr<TenantInfo> FindBaseRecord(Client& client, const std::string& name, bool is_new) {
+  CAPSULE_ASSIGN_OR_RETURN(const auto tenants, client.ListTenants());
+  const auto stored = std::ranges::find(tenants, name, &TenantInfo::name);
+  if (is_new && stored != tenants.end()) {
+    return MakeError(absl::StatusCode::kAlreadyExists,
+                     "tenant \"{}\" exists; change it with `capsule tenant update`", name);
+  }
+  if (!is_new && stored == tenants.end()) {
+    return MakeError(absl::StatusCode::kNotFound,
+                     "tenant \"{}\" does not exist; see `capsule tenant list`", name);
+  }
+  return is_new ? TenantInfo{.name = name} : *stored;
+}
+
+absl::Status PutTenant(Context& context, const TenantOptions& options, bool is_new) {
+  CAPSULE_ASSIGN_OR_RETURN(const ClientOptions client_options, context.LoadClientOptions());
+  CAPSULE_ASSIGN_OR_RETURN(const auto client, Client::Connect(client_options));
+  std::error_code ignored;
+  if (std::filesystem::equivalent(options.output_profile_path,
+                                  ResolveProfilePath(context.GetProfilePath()), ignored)) {
+    return MakeInvalidArgument("--output-profile is the operator's profile; choose another path");
+  }
+  CAPSULE_ASSIGN_OR_RETURN(TenantInfo tenant, FindBaseRecord(*client, options.name, is_new));
+  tenant.quota_words = options.quota_words.value_or(tenant.quota_words);
+  tenant.max_packets_per_s = options.max_packets_per_s.value_or(tenant.max_packets_per_s);
+  if (!options.allowed_networks.empty()) tenant.allowed_networks = options.allowed_networks;
+  CAPSULE_ASSIGN_OR_RETURN(const TenantCredential result,
+                           client->PutTenant(tenant, options.rotate_credential));
+
+  Json object = ToJson(result.tenant);
+  std::string text = FormatTenants({result.tenant});
+  if (!options.output_profile_path.empty()) {
+    const absl::Status saved = SaveProfile(
+        {client_options.allocator_addresses, client_options.ca_certificate_pem, result.credential},
+        options.output_profile_path);
+    if (!saved.ok()) {
+      return MakeError(saved.code(),
+                       "{}; the tenant is stored, so run `capsule tenant update --output-profile`",
+                       GetMessage(saved));
+    }
+    object["profile"] = options.output_profile_path;
+    text += "wrote the tenant's profile to " + options.output_profile_path;
+  } else if (is_new || options.rotate_credential) {
+    object["credential"] = result.credential;
+    text += "credential: " + result.credential;
+  }
+  context.PrintResult(object, text);
+  return absl::OkStatus();
+}
+
+void AddPutCommand(CLI::App& parent, Context& context, const char* name, const char* description,
+                   bool is_new) {
+  auto options = std::make_shared<TenantOptions>();
+  CLI::App& command = *parent.add_subcommand(name, description);
+  command.add_option("NAME", options->name, "Tenant name")->required();
+  command.add_option("--quota-words", options->quota_words, "Limit on all allocations; 0: none")
+      ->transform(MakeUnsignedTransform(UINT64_MAX));
+  command.add_option("--max-rate", options->max_packets_per_s, "Capsules/s for each allocation")
+      ->transform(MakeUnsignedTransform());
+  command.add_option("--network", options->allowed_networks, "Clients and endpoints; repeatable")
+      ->type_name("CIDR")
+      ->allow_extra_args(false);
+  command
+      .add_option("--output-profile", options->output_profile_path,
+                  "Write a profile with the tenant's credential")
+      ->type_name("FILE");
+  if (!is_new) {
+    command.add_flag("--rotate-credential", options->rotate_credential,
+                     "Invalidate every earlier credential");
+  }
+  context.SetAction(command,
+                    [&context, options, is_new] { return PutTenant(context, *options, is_new); });
+}
+
+}  // namespace
+
+void AddTenantCommands(CLI::App& app, Context& context) {
+  CLI::App& tenant = *app.add_subcommand("tenant", "Manage tenants and their credentials");
+  tenant.require_subcommand(1);
+  AddPutCommand(tenant, context, "create", "Create a tenant", /*is_new=*/true);
+  AddPutCommand(tenant, context, "update", "Change limits or the credential", /*is_new=*/false);
+
+  auto name = std::make_shared<std::string>();
+  CLI::App& remove = *tenant.add_subcommand("delete", "Delete a tenant that has no allocations");
+  remove.add_option("NAME", *name, "Tenant name")->required();
+  context.SetAction(remove, [&context, name]() -> absl::Status {
+    CAPSULE_ASSIGN_OR_RETURN(const auto client, context.Connect());
+    CAPSULE_RETURN_IF_ERROR(FindBaseRecord(*client, *name, /*is_new=*/false).status());
+    CAPSULE_RETURN_IF_ERROR(client->DeleteTenant(*name));
+    context.PrintResult({{"name", *name}, {"deleted", true}}, "deleted tenant " + *name);
+    return absl::OkStatus();
+  });
+
+  context.SetAction(*tenant.add_subcommand("list", "List tenants"), [&context]() -> absl::Status {
+    CAPSULE_ASSIGN_OR_RETURN(const auto client, context.Connect());
+    CAPSULE_ASSIGN_OR_RETURN(auto tenants, client->ListTenants());
+    std::ranges::sort(tenants, {}, &TenantInfo::name);
+    context.PrintResult({{"tenants", ToJson(tenants)}}, FormatTenants(tenants));
+    return absl::OkStatus();
+  });
+}
+
+}  // namespace capsule::cli
