@@ -1,0 +1,4 @@
+capsule_add_library(capsule_store
+  SOURCES cluster_admin.cc etcd_transport.cc raft_log.cc start_policy.cc store_client.cc
+          supervisor.cc
+  DEPENDS capsule_base capsule_fleet capsule_grpc capsule_security spdlog::spdlog)

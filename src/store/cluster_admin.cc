@@ -1,0 +1,105 @@
+#include "store/cluster_admin.h"
+
+#include <fmt/format.h>
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+namespace capsule::store {
+namespace {
+
+using etcdserverpb::Member;
+using ClusterStub = etcdserverpb::Cluster::Stub;
+using KvStub = etcdserverpb::KV::Stub;
+
+constexpr Duration kCallTimeout = std::chrono::seconds(1);
+// Outside the prefix that a backup copies.
+constexpr char kBarrierKey[] = "/capsule-barrier";
+
+etcdserverpb::MemberIdRequest MakeMemberIdRequest(const Member& member) {
+  etcdserverpb::MemberIdRequest request;
+  request.set_id(member.id());
+  return request;
+}
+
+}  // namespace
+
+ClusterAdmin::ClusterAdmin(std::unique_ptr<EtcdTransport> transport, size_t own_endpoint_index,
+                           std::string name, std::string peer_url)
+    : transport_(std::move(transport)),
+      own_endpoint_index_(own_endpoint_index),
+      name_(std::move(name)),
+      peer_url_(std::move(peer_url)) {}
+
+template <typename Stub, typename Request, typename Response>
+absl::StatusOr<Response> ClusterAdmin::CallPeers(EtcdMethod<Stub, Request, Response> method,
+                                                 const Request& request) {
+  absl::StatusOr<Response> response = absl::UnavailableError("the cluster has no other member");
+  for (size_t index = 0; index < transport_->endpoint_count() && !response.ok(); ++index) {
+    if (index != own_endpoint_index_) {
+      response = transport_->CallAndWait(index, method, request, kCallTimeout);
+    }
+  }
+  return response;
+}
+
+absl::StatusOr<etcdserverpb::MemberListResponse> ClusterAdmin::ListMembers() {
+  return CallPeers(&ClusterStub::PrepareAsyncMemberList, etcdserverpb::MemberListRequest());
+}
+
+bool ClusterAdmin::HasOwnPeerUrl(const Member& member) const {
+  return std::ranges::count(member.peer_urls(), peer_url_) > 0;
+}
+
+absl::Status ClusterAdmin::WriteBarrier() {
+  etcdserverpb::PutRequest request;
+  request.set_key(kBarrierKey);
+  request.set_value(name_);
+  return CallPeers(&KvStub::PrepareAsyncPut, request).status();
+}
+
+absl::StatusOr<std::string> ClusterAdmin::PrepareEmptyJoin() {
+  CAPSULE_ASSIGN_OR_RETURN(const auto list, ListMembers());
+  std::vector<std::string> entries = {fmt::format("{}={}", name_, peer_url_)};
+  bool is_expected = false;
+  for (const Member& member : list.members()) {
+    if (HasOwnPeerUrl(member) && member.client_urls().empty()) {
+      is_expected = true;
+    } else if (HasOwnPeerUrl(member) || member.name() == name_) {
+      spdlog::warn("store: removing etcd member {:x}, whose data is gone", member.id());
+      CAPSULE_RETURN_IF_ERROR(
+          CallPeers(&ClusterStub::PrepareAsyncMemberRemove, MakeMemberIdRequest(member)).status());
+    } else {
+      entries.push_back(fmt::format("{:x}={}", member.id(), member.peer_urls(0)));
+    }
+  }
+  if (!is_expected) {
+    etcdserverpb::MemberAddRequest request;
+    request.add_peer_urls(peer_url_);
+    request.set_is_learner(true);
+    CAPSULE_RETURN_IF_ERROR(CallPeers(&ClusterStub::PrepareAsyncMemberAdd, request).status());
+  }
+  return fmt::format("{}", fmt::join(entries, ","));
+}
+
+absl::Status ClusterAdmin::CompleteJoin() {
+  // A learner answers Status but refuses linearizable reads.
+  CAPSULE_ASSIGN_OR_RETURN(
+      const auto status,
+      transport_->CallAndWait(own_endpoint_index_,
+                              &etcdserverpb::Maintenance::Stub::PrepareAsyncStatus,
+                              etcdserverpb::StatusRequest(), kCallTimeout));
+  if (status.is_learner()) {
+    etcdserverpb::MemberIdRequest request;
+    request.set_id(status.header().member_id());
+    CAPSULE_RETURN_IF_ERROR(CallPeers(&ClusterStub::PrepareAsyncMemberPromote, request).status());
+    spdlog::info("store: the etcd member has caught up and now votes");
+  }
+  etcdserverpb::RangeRequest request;
+  request.set_key(kBarrierKey);
+  return transport_
+      ->CallAndWait(own_endpoint_index_, &KvStub::PrepareAsyncRange, request, kCallTimeout)
+      .status();
+}
+
+}  // namespace capsule::store

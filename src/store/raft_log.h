@@ -1,0 +1,33 @@
+// Reads the end of an etcd member's write-ahead log. etcd itself answers nothing before it has
+// voted.
+#pragma once
+
+#include <compare>
+#include <cstdint>
+#include <filesystem>
+#include <functional>
+#include <string>
+
+#include "base/status.h"
+
+namespace capsule::store {
+
+// Ordered as Raft orders logs. Zero: no log.
+struct LogPosition {
+  uint64_t term = 0;
+  uint64_t index = 0;
+
+  auto operator<=>(const LogPosition&) const = default;
+};
+
+using PutVisitor = std::function<void(const std::string& key, const std::string& value)>;
+
+bool HasRaftLog(const std::filesystem::path& member_directory);
+
+// Returns the position of the last entry, and calls `visit_put` for every put of every transaction
+// in the newest two segments, whether or not the transaction was committed or its guard held. A
+// torn record ends the log. The member may be running.
+absl::StatusOr<LogPosition> ScanRaftLog(const std::filesystem::path& member_directory,
+                                        const PutVisitor& visit_put);
+
+}  // namespace capsule::store

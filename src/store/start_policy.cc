@@ -1,0 +1,68 @@
+#include "store/start_policy.h"
+
+#include <algorithm>
+#include <tuple>
+
+namespace capsule::store {
+namespace {
+
+using Action = StartDecision::Action;
+
+// etcd writes the initial membership in term 1. The first leader has a later term.
+constexpr uint64_t kBootstrapTerm = 1;
+
+// Why `newest` may lack an acknowledged write that an absent member has. Empty if it cannot.
+std::string FindMissingEvidence(const MemberReport& newest, const Survey& survey) {
+  if (newest.position.term <= kBootstrapTerm) {
+    return "an empty store is created only when every allocator is up";
+  }
+  if (!survey.switch_sequences) return "too few switches remember the ledger's sequence";
+  for (const auto& [cell, switch_sequence] : *survey.switch_sequences) {
+    const auto found = newest.sequences.find(cell);
+    const uint64_t log_sequence = found == newest.sequences.end() ? 0 : found->second;
+    if (log_sequence < switch_sequence) {
+      return fmt::format("the switches of cell {} have seen sequence {} but the newest log has {}",
+                         cell, switch_sequence, log_sequence);
+    }
+  }
+  return "";
+}
+
+// The number of members without the newest log that run, or that start before `own_id` does.
+size_t CountPrecedingMembers(uint32_t own_id, LogPosition newest_position, const Survey& survey) {
+  const auto get_priority = [&](uint32_t id) {
+    const MemberReport& report = survey.members.at(id);
+    return std::tuple(report.is_running, !report.is_failing, report.position, id);
+  };
+  return std::ranges::count_if(survey.members, [&](const auto& member) {
+    return member.second.position < newest_position &&
+           get_priority(member.first) > get_priority(own_id);
+  });
+}
+
+}  // namespace
+
+StartDecision DecideStart(uint32_t own_id, size_t member_count, const Survey& survey) {
+  const auto& [newest_id, newest] =
+      *std::ranges::max_element(survey.members, {}, [](const auto& member) {
+        return std::pair(member.second.position, member.second.is_running);
+      });
+  if (survey.members.size() < member_count) {
+    if (const std::string missing = FindMissingEvidence(newest, survey); !missing.empty()) {
+      return {Action::kWait, fmt::format("{} of {} allocators answer, and {}",
+                                         survey.members.size(), member_count, missing)};
+    }
+  } else if (newest.position.term <= kBootstrapTerm) {
+    return {Action::kBootstrap, "no member has ever had a leader"};
+  }
+  if (survey.members.at(own_id).position == newest.position) {
+    return {Action::kJoin, "this member has the newest log"};
+  }
+  if (newest.is_running &&
+      CountPrecedingMembers(own_id, newest.position, survey) < member_count / 2) {
+    return {Action::kJoin, fmt::format("allocator {} runs with the newest log", newest_id)};
+  }
+  return {Action::kWait, fmt::format("allocator {} has a newer log and no quorum yet", newest_id)};
+}
+
+}  // namespace capsule::store
