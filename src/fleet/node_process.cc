@@ -77,11 +77,7 @@ NodeProcess::NodeProcess(NodeId node, NodeLaunchOptions options)
 absl::Status NodeProcess::Start() {
   if (IsAlive()) return absl::OkStatus();
   Kill();
-  Path directory = options_.binary_directory;
-  std::error_code error;
-  if (directory.empty()) {
-    directory = std::filesystem::read_symlink("/proc/self/exe", error).parent_path();
-  }
+  const Path directory = options_.binary_directory.empty() ? GetProgramDirectory() : options_.binary_directory;
   ProcessOptions options;
   options.arguments = {directory / fmt::format("capsule-{}", GetRoleName(node_.role)), "--fleet",
                        options_.fleet_path, "--id", std::to_string(node_.id)};
@@ -173,6 +169,11 @@ Path NodeProcess::GetLogPath() const {
 
 Path NodeProcess::GetDataDirectory() const {
   return options_.state_directory / "data" / node_.ToString();
+}
+
+Path GetProgramDirectory() {
+  std::error_code error;
+  return std::filesystem::read_symlink("/proc/self/exe", error).parent_path();
 }
 
 std::vector<NodeId> ListFleetNodes(const Fleet& fleet) {

@@ -88,6 +88,9 @@ class NodeProcess {
   double current_cpu_seconds_ = 0;
 };
 
+// The directory of the running program.
+std::filesystem::path GetProgramDirectory();
+
 // Allocators, then switches.
 std::vector<NodeId> ListFleetNodes(const Fleet& fleet);
 

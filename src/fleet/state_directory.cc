@@ -10,12 +10,19 @@ namespace {
 using Path = std::filesystem::path;
 
 constexpr char kLockFileName[] = "launcher.lock";
+constexpr const char* kEntryNames[] = {kFleetFileName, kProfileFileName, "secrets", "data", "logs", kLauncherSocketName};
 
 }  // namespace
 
 absl::StatusOr<FileDescriptor> LockStateDirectory(const Path& directory) {
   CAPSULE_RETURN_IF_ERROR(CreatePrivateDirectory(directory));
   const Path path = directory / kLockFileName;
+  for (const char* name : kEntryNames) {
+    if (IsStateDirectory(directory) || access((directory / name).c_str(), F_OK) != 0) continue;
+    return MakeError(absl::StatusCode::kFailedPrecondition,
+                     "{} was not created by the launcher; choose another --state-directory",
+                     (directory / name).string());
+  }
   FileDescriptor lock(open(path.c_str(), O_RDWR | O_CREAT | O_CLOEXEC, 0600));
   if (!lock.is_open()) return MakeErrnoError("cannot open {}", path.string());
   if (flock(lock.get(), LOCK_EX | LOCK_NB) == 0) return lock;
@@ -24,18 +31,15 @@ absl::StatusOr<FileDescriptor> LockStateDirectory(const Path& directory) {
                    directory.string());
 }
 
+bool IsStateDirectory(const Path& directory) {
+  return access((directory / kLockFileName).c_str(), F_OK) == 0;
+}
+
 absl::Status PurgeStateDirectory(const Path& directory) {
   if (access(directory.c_str(), F_OK) != 0) return absl::OkStatus();
-  if (access((directory / kLockFileName).c_str(), F_OK) != 0) {
-    return MakeError(absl::StatusCode::kFailedPrecondition,
-                     "{} has no {}, so it is not a state directory; nothing was deleted",
-                     directory.string(), kLockFileName);
-  }
   CAPSULE_ASSIGN_OR_RETURN(const FileDescriptor lock, LockStateDirectory(directory));
-  for (const char* name : {kFleetFileName, kProfileFileName, "secrets", "data", "logs",
-                           "launcher.sock", kLockFileName}) {
-    CAPSULE_RETURN_IF_ERROR(RemoveRecursively(directory / name));
-  }
+  for (const char* name : kEntryNames) CAPSULE_RETURN_IF_ERROR(RemoveRecursively(directory / name));
+  CAPSULE_RETURN_IF_ERROR(RemoveRecursively(directory / kLockFileName));
   rmdir(directory.c_str());
   return absl::OkStatus();
 }

@@ -1,0 +1,153 @@
+// capsule fleet: commands that work on a fleet file.
+#include <fmt/format.h>
+#include <ifaddrs.h>
+
+#include <set>
+
+#include "cli/commands.h"
+#include "cli/launcher.h"
+#include "cli/launcher_socket.h"
+#include "fleet/profile.h"
+#include "fleet/state_directory.h"
+
+namespace capsule::cli {
+namespace {
+
+using Path = std::filesystem::path;
+
+constexpr Duration kRestartInterval = std::chrono::milliseconds(500);
+
+void AddInitCommand(CLI::App& group, Context& context) {
+  auto fleet_path = std::make_shared<std::string>();
+  CLI::App* command = group.add_subcommand(
+      "init", "Check a fleet file, create its secrets, and write profile.toml beside it");
+  command->add_option("file", *fleet_path, "Fleet file")->required();
+  context.SetAction(*command, [&context, fleet_path]() -> absl::Status {
+    CAPSULE_ASSIGN_OR_RETURN(const Fleet fleet, LoadFleet(*fleet_path));
+    const Path profile = std::filesystem::absolute(*fleet_path).parent_path() / kProfileFileName;
+    CAPSULE_RETURN_IF_ERROR(InitializeFleet(fleet, profile).status());
+    context.PrintResult(
+        {{"switch_count", fleet.switches.size()},
+         {"allocator_count", fleet.allocators.size()},
+         {"secrets_directory", fleet.secrets_directory},
+         {"profile", profile}},
+        fmt::format("Initialized a fleet of {0} switches and {1} allocators\n"
+                    "Copy to each switch host:    the fleet file and {2}/switch\n"
+                    "Copy to each allocator host: the fleet file and {2}/allocator\n"
+                    "Operator profile:            {3}\n",
+                    fleet.switches.size(), fleet.allocators.size(),
+                    fleet.secrets_directory.string(), profile.string()));
+    return absl::OkStatus();
+  });
+}
+
+absl::StatusOr<std::set<std::string>> ListInterfaceIps() {
+  ifaddrs* interfaces = nullptr;
+  if (getifaddrs(&interfaces) != 0) return MakeErrnoError("cannot list this host's addresses");
+  std::set<std::string> ips;
+  for (const ifaddrs* entry = interfaces; entry != nullptr; entry = entry->ifa_next) {
+    if (entry->ifa_addr == nullptr || entry->ifa_addr->sa_family != AF_INET) continue;
+    ips.insert(Address::FromSockaddr(*reinterpret_cast<sockaddr_in*>(entry->ifa_addr)).FormatIp());
+  }
+  freeifaddrs(interfaces);
+  return ips;
+}
+
+struct RunArguments {
+  std::string fleet_path;
+  std::vector<std::string> hosts;
+  std::string state_directory = ".capsule-nodes";
+  std::vector<std::string> switch_arguments;
+  std::vector<std::string> allocator_arguments;
+};
+
+absl::StatusOr<std::vector<NodeId>> SelectHostNodes(const Fleet& fleet,
+                                                    const RunArguments& arguments) {
+  std::set<std::string> ips(arguments.hosts.begin(), arguments.hosts.end());
+  if (ips.empty()) {
+    CAPSULE_ASSIGN_OR_RETURN(ips, ListInterfaceIps());
+  }
+  std::vector<NodeId> nodes = ListFleetNodes(fleet);
+  std::erase_if(nodes,
+                [&](NodeId node) { return !ips.contains(GetNodeAddress(fleet, node).FormatIp()); });
+  if (!nodes.empty()) return nodes;
+  return MakeError(absl::StatusCode::kNotFound, "{} has no node on {}; choose one with --host",
+                   arguments.fleet_path, fmt::join(ips, ", "));
+}
+
+absl::Status RunHostNodes(Context& context, const RunArguments& arguments) {
+  CAPSULE_ASSIGN_OR_RETURN(const Fleet fleet, LoadFleet(arguments.fleet_path));
+  CAPSULE_ASSIGN_OR_RETURN(const std::vector<NodeId> nodes, SelectHostNodes(fleet, arguments));
+  const Path directory = std::filesystem::absolute(arguments.state_directory);
+  CAPSULE_ASSIGN_OR_RETURN(const FileDescriptor lock, LockStateDirectory(directory));
+  const FileDescriptor stop_signal = OpenStopSignalDescriptor();
+  std::vector<NodeProcess> processes;
+  Json names = Json::array();
+  for (const NodeId node : nodes) {
+    CAPSULE_RETURN_IF_ERROR(LoadNodeSecrets(fleet.secrets_directory, node.role).status());
+    const bool is_switch = node.role == NodeRole::kSwitch;
+    processes.emplace_back(
+        node, NodeLaunchOptions{arguments.fleet_path, directory, GetProgramDirectory(),
+                                is_switch ? arguments.switch_arguments
+                                          : arguments.allocator_arguments});
+    CAPSULE_RETURN_IF_ERROR(processes.back().Start());
+    names.push_back({{"name", node.ToString()}, {"pid", processes.back().GetStatus().pid}});
+  }
+  context.PrintResult({{"nodes", names}, {"state_directory", directory}},
+                      fmt::format("Started {} node(s) with logs in {}", nodes.size(),
+                                  (directory / "logs").string()));
+  while (!WaitUntilReadable(stop_signal, kRestartInterval)) {
+    for (size_t index = 0; index < nodes.size(); ++index) {
+      NodeProcess& process = processes[index];
+      if (const std::optional<int> exit_code = process.GetUnexpectedExitCode()) {
+        context.PrintProgress(fmt::format("{} exited with code {} and restarts; see {}",
+                                          nodes[index].ToString(), *exit_code,
+                                          process.GetLogPath().string()));
+      }
+      const absl::Status status = process.Start();
+      if (!status.ok()) context.PrintProgress("warning: " + GetMessage(status));
+    }
+  }
+  return absl::OkStatus();
+}
+
+void AddRunCommand(CLI::App& group, Context& context) {
+  auto arguments = std::make_shared<RunArguments>();
+  CLI::App* command = group.add_subcommand(
+      "run", "Run this host's nodes of a fleet file until interrupted, restarting any that exits");
+  command->add_option("file", arguments->fleet_path, "Fleet file")->required();
+  command->add_option("--host", arguments->hosts, "Run the nodes with this IP (default: own IPs)")
+      ->check(CLI::ValidIPV4.description(""))
+      ->allow_extra_args(false);
+  command->add_option("--state-directory", arguments->state_directory, "For logs and etcd data")
+      ->type_name("DIRECTORY")
+      ->capture_default_str();
+  AddNodeArgumentOptions(*command, arguments->switch_arguments, arguments->allocator_arguments);
+  context.SetAction(*command, [&context, arguments] { return RunHostNodes(context, *arguments); });
+}
+
+void AddAddSwitchCommand(CLI::App& group, Context& context) {
+  auto rack = std::make_shared<uint32_t>(0);
+  CLI::App* command = group.add_subcommand(
+      "add-switch", "Start and register one more switch in the cluster of `capsule up`");
+  command->add_option("--rack", *rack, "Rack of the new switch")->capture_default_str();
+  context.SetAction(*command, [&context, rack]() -> absl::Status {
+    CAPSULE_ASSIGN_OR_RETURN(
+        const Json added,
+        CallLauncher(GetStateDirectory(context), {{"command", "add_switch"}, {"rack", *rack}}));
+    context.PrintResult(added, fmt::format("Switch {} is up in rack {}", added["id"].dump(), *rack));
+    return absl::OkStatus();
+  });
+}
+
+}  // namespace
+
+void AddFleetCommands(CLI::App& app, Context& context) {
+  CLI::App* group = app.add_subcommand("fleet", "Set up and run the nodes of a fleet file");
+  group->require_subcommand(1);
+  AddInitCommand(*group, context);
+  AddRunCommand(*group, context);
+  AddAddSwitchCommand(*group, context);
+}
+
+}  // namespace capsule::cli
