@@ -3,6 +3,7 @@ capsule_add_executable(capsule
   SOURCES ${sources}
   DEPENDS CLI11::CLI11 nlohmann_json::nlohmann_json
           # Cluster life cycle.
+          capsule_launcher absl::time
 
           # Allocations and programs.
           capsule_client capsule_pipeline

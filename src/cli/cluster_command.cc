@@ -201,7 +201,8 @@ void AddClusterCommands(CLI::App& app, Context& context) {
   AddExecCommand(app, context);
   // Lets every client command reach a partitionable cluster. It runs before the command's action.
   app.final_callback([&app, &context] {
-    if (app.got_subcommand("up") || app.got_subcommand("down") || app.got_subcommand("fleet")) return;
+    if (app.got_subcommand("up") || app.got_subcommand("down") || app.got_subcommand("fleet"))
+      return;
     const absl::Status status = JoinLauncherNetwork(GetStateDirectory(context));
     if (!status.ok()) context.PrintProgress("warning: " + GetMessage(status));
   });

@@ -7,6 +7,9 @@
 namespace capsule::cli {
 
 // Cluster life cycle.
+void AddClusterCommands(CLI::App& app, Context& context);
+void AddStatusCommand(CLI::App& app, Context& context);
+void AddFleetCommands(CLI::App& app, Context& context);
 
 // Allocations and programs.
 void AddAllocCommands(CLI::App& app, Context& context);

@@ -87,9 +87,9 @@ absl::Status RunHostNodes(Context& context, const RunArguments& arguments) {
     CAPSULE_RETURN_IF_ERROR(LoadNodeSecrets(fleet.secrets_directory, node.role).status());
     const bool is_switch = node.role == NodeRole::kSwitch;
     processes.emplace_back(
-        node, NodeLaunchOptions{arguments.fleet_path, directory, GetProgramDirectory(),
-                                is_switch ? arguments.switch_arguments
-                                          : arguments.allocator_arguments});
+        node,
+        NodeLaunchOptions{arguments.fleet_path, directory, GetProgramDirectory(),
+                          is_switch ? arguments.switch_arguments : arguments.allocator_arguments});
     CAPSULE_RETURN_IF_ERROR(processes.back().Start());
     names.push_back({{"name", node.ToString()}, {"pid", processes.back().GetStatus().pid}});
   }
@@ -135,7 +135,8 @@ void AddAddSwitchCommand(CLI::App& group, Context& context) {
     CAPSULE_ASSIGN_OR_RETURN(
         const Json added,
         CallLauncher(GetStateDirectory(context), {{"command", "add_switch"}, {"rack", *rack}}));
-    context.PrintResult(added, fmt::format("Switch {} is up in rack {}", added["id"].dump(), *rack));
+    context.PrintResult(added,
+                        fmt::format("Switch {} is up in rack {}", added["id"].dump(), *rack));
     return absl::OkStatus();
   });
 }

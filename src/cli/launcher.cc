@@ -31,12 +31,9 @@ const char* GetStateName(const NodeStatus& status) {
 Json ListNodes(const LocalCluster& cluster) {
   Json nodes = Json::array();
   for (const NodeStatus& status : cluster.ListNodes()) {
-    Json node = {{"name", status.node.ToString()},
-                 {"state", GetStateName(status)},
-                 {"partitioned", status.partitioned},
-                 {"pid", status.pid},
-                 {"cpu_s", status.cpu_seconds},
-                 {"resident_bytes", status.resident_bytes},
+    Json node = {{"name", status.node.ToString()},        {"state", GetStateName(status)},
+                 {"partitioned", status.partitioned},     {"pid", status.pid},
+                 {"cpu_s", status.cpu_seconds},           {"resident_bytes", status.resident_bytes},
                  {"log", cluster.GetLogPath(status.node)}};
     if (status.etcd_pid != 0) node["etcd_pid"] = status.etcd_pid;
     if (status.unexpected_exit_code) node["exit_code"] = *status.unexpected_exit_code;
@@ -71,8 +68,9 @@ absl::Status RecoverNodes(LocalCluster& cluster, const std::string& kind_name,
 absl::StatusOr<Json> ChangeFault(LocalCluster& cluster, const Json& request, bool recover) {
   std::vector<NodeId> nodes;
   for (const Json& target : request.at("targets")) {
-    CAPSULE_ASSIGN_OR_RETURN(const std::vector<NodeId> matches,
-                             cluster.ResolveTarget(target.get<std::string>(), GenerateRandomUint64()));
+    CAPSULE_ASSIGN_OR_RETURN(
+        const std::vector<NodeId> matches,
+        cluster.ResolveTarget(target.get<std::string>(), GenerateRandomUint64()));
     nodes.insert(nodes.end(), matches.begin(), matches.end());
   }
   const std::string kind = request.value("kind", "");
@@ -194,9 +192,16 @@ absl::Status JoinLauncherNetwork(const Path& state_directory) {
   return IsPartitionable(fleet) ? JoinPrivateNetwork(*pid) : absl::OkStatus();
 }
 
-void AddNodeArgumentOptions(CLI::App& command, std::vector<std::string>& switch_arguments, std::vector<std::string>& allocator_arguments) {
-  command.add_option("--switch-argument", switch_arguments, "Passed to each capsule-switch; may be repeated")->allow_extra_args(false);
-  command.add_option("--allocator-argument", allocator_arguments, "Passed to each capsule-allocator; may be repeated")->allow_extra_args(false);
+void AddNodeArgumentOptions(CLI::App& command, std::vector<std::string>& switch_arguments,
+                            std::vector<std::string>& allocator_arguments) {
+  command
+      .add_option("--switch-argument", switch_arguments,
+                  "Passed to each capsule-switch; may be repeated")
+      ->allow_extra_args(false);
+  command
+      .add_option("--allocator-argument", allocator_arguments,
+                  "Passed to each capsule-allocator; may be repeated")
+      ->allow_extra_args(false);
 }
 
 Path GetStateDirectory(const Context& context) {

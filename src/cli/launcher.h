@@ -34,7 +34,8 @@ absl::Status StopLauncher(const std::filesystem::path& state_directory);
 absl::Status JoinLauncherNetwork(const std::filesystem::path& state_directory);
 
 // Adds --switch-argument and --allocator-argument.
-void AddNodeArgumentOptions(CLI::App& command, std::vector<std::string>& switch_arguments, std::vector<std::string>& allocator_arguments);
+void AddNodeArgumentOptions(CLI::App& command, std::vector<std::string>& switch_arguments,
+                            std::vector<std::string>& allocator_arguments);
 
 // The directory of the profile that the global options select.
 std::filesystem::path GetStateDirectory(const Context& context);

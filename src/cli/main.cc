@@ -8,6 +8,9 @@ constexpr int kUsageExitCode = 2;
 
 void AddCommands(CLI::App& app, Context& context) {
   // Cluster life cycle.
+  AddClusterCommands(app, context);
+  AddStatusCommand(app, context);
+  AddFleetCommands(app, context);
 
   // Allocations and programs.
   AddAllocCommands(app, context);

@@ -4,6 +4,7 @@
 #include "cli/commands.h"
 #include "cli/launcher.h"
 #include "cli/launcher_socket.h"
+#include "cli/switch_json.h"
 #include "fleet/state_directory.h"
 
 namespace capsule::cli {
@@ -33,8 +34,8 @@ Json ConvertCell(const CellInfo& cell) {
 }
 
 std::string FormatCells(const FleetInfo& fleet) {
-  Rows rows = {{"CELL", "LEADER", "TERM", "SWITCHES UP", "ALLOCATIONS", "MEMORY", "CAPSULES/S",
-                "QUEUED"}};
+  Rows rows = {
+      {"CELL", "LEADER", "TERM", "SWITCHES UP", "ALLOCATIONS", "MEMORY", "CAPSULES/S", "QUEUED"}};
   Rows problems;
   Rows events;
   for (const CellInfo& cell : fleet.cells) {

@@ -77,7 +77,8 @@ NodeProcess::NodeProcess(NodeId node, NodeLaunchOptions options)
 absl::Status NodeProcess::Start() {
   if (IsAlive()) return absl::OkStatus();
   Kill();
-  const Path directory = options_.binary_directory.empty() ? GetProgramDirectory() : options_.binary_directory;
+  const Path directory =
+      options_.binary_directory.empty() ? GetProgramDirectory() : options_.binary_directory;
   ProcessOptions options;
   options.arguments = {directory / fmt::format("capsule-{}", GetRoleName(node_.role)), "--fleet",
                        options_.fleet_path, "--id", std::to_string(node_.id)};

@@ -10,7 +10,8 @@ namespace {
 using Path = std::filesystem::path;
 
 constexpr char kLockFileName[] = "launcher.lock";
-constexpr const char* kEntryNames[] = {kFleetFileName, kProfileFileName, "secrets", "data", "logs", kLauncherSocketName};
+constexpr const char* kEntryNames[] = {kFleetFileName, kProfileFileName, "secrets",
+                                       "data",         "logs",           kLauncherSocketName};
 
 }  // namespace
 

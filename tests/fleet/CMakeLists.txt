@@ -1,0 +1,3 @@
+capsule_add_test(fleet_test
+  SOURCES child_process_test.cc fault_target_test.cc fleet_file_test.cc toml_reader_test.cc
+  DEPENDS capsule_launcher)

@@ -1,0 +1,1 @@
+capsule_add_test(secrets_test SOURCES secrets_test.cc DEPENDS capsule_security)
