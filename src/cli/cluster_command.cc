@@ -100,7 +100,7 @@ void AddDownCommand(CLI::App& app, Context& context) {
   auto state_directory = std::make_shared<std::string>();
   CLI::App* command = app.add_subcommand("down", "Stop the cluster on this machine");
   const CLI::Option* purge =
-      command->add_flag("--purge", "Also delete its ledger, secrets and logs");
+      command->add_flag("--purge")->description("Also delete its ledger, secrets and logs");
   AddStateDirectoryOption(*command, *state_directory);
   context.SetAction(*command, [&context, purge, state_directory]() -> absl::Status {
     const Path directory = ChooseStateDirectory(context, *state_directory);

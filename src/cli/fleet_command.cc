@@ -111,7 +111,7 @@ absl::Status RunHostNodes(Context& context, const RunArguments& arguments) {
   return absl::OkStatus();
 }
 
-void AddRunCommand(CLI::App& group, Context& context) {
+void AddFleetRunCommand(CLI::App& group, Context& context) {
   auto arguments = std::make_shared<RunArguments>();
   CLI::App* command = group.add_subcommand(
       "run", "Run this host's nodes of a fleet file until interrupted, restarting any that exits");
@@ -147,7 +147,7 @@ void AddFleetCommands(CLI::App& app, Context& context) {
   CLI::App* group = app.add_subcommand("fleet", "Set up and run the nodes of a fleet file");
   group->require_subcommand(1);
   AddInitCommand(*group, context);
-  AddRunCommand(*group, context);
+  AddFleetRunCommand(*group, context);
   AddAddSwitchCommand(*group, context);
 }
 

@@ -113,8 +113,9 @@ absl::Status PrintStatus(Context& context, bool include_events, bool show_proces
 
 void AddStatusCommand(CLI::App& app, Context& context) {
   CLI::App* command = app.add_subcommand("status", "Show cells, leaders and nodes with a problem");
-  const CLI::Option* events = command->add_flag("--events", "Also show recent events");
-  const CLI::Option* processes = command->add_flag("--processes", "Show every local process");
+  const CLI::Option* events = command->add_flag("--events")->description("Also show recent events");
+  const CLI::Option* processes =
+      command->add_flag("--processes")->description("Show every local process");
   context.SetAction(*command, [&context, events, processes] {
     return PrintStatus(context, !events->empty(), !processes->empty());
   });
