@@ -55,7 +55,7 @@ class CacheOrigin::Impl {
         tag_prefix_(tag_prefix) {}
 
   void HandleForward(const Forward& forward, Endpoint& endpoint, Channel& channel) {
-    const std::optional<CacheMiss> miss = programs_.ParseMiss(forward.words);
+    const std::optional<CacheMiss> miss = programs_.ParseMiss(forward);
     const bool valid = miss ? ServeMiss(*miss, forward.target, endpoint, channel)
                             : StartWrite(forward, endpoint, channel);
     if (!valid) ++counters_.malformed_forwards;
@@ -125,7 +125,7 @@ class CacheOrigin::Impl {
   }
 
   bool StartWrite(const Forward& forward, Endpoint& endpoint, Channel& channel) {
-    const std::span<const Word> words = forward.words;
+    const std::span<const Word> words = forward.arguments;
     if (words.size() != kWriteWordCount) return false;
     const CacheKey key = {{words[kWriteHash], words[kWriteTag], words[kWriteTail]}};
     CacheKey::Bytes buffer;

@@ -144,11 +144,13 @@ CachePrograms::CachePrograms(const CacheShape& shape)
       fill_program_(
           &AssembleForShape(shape, fmt::format(kFillSource, shape.value_bytes / sizeof(Word)))) {}
 
-std::optional<CacheMiss> CachePrograms::ParseMiss(std::span<const Word> words) const {
+std::optional<CacheMiss> CachePrograms::ParseMiss(const Forward& forward) const {
   CacheMiss miss;
-  if (words.size() != GetKeyArguments(miss.key).size() + 1) return std::nullopt;
-  std::ranges::copy(words.first(words.size() - 1), miss.key.words.begin());
-  miss.state = words.back();
+  if (forward.words.size() != 1 || forward.arguments.size() != GetKeyArguments(miss.key).size()) {
+    return std::nullopt;
+  }
+  std::ranges::copy(forward.arguments, miss.key.words.begin());
+  miss.state = forward.words[0];
   return miss;
 }
 

@@ -17,6 +17,7 @@
 #include <string_view>
 
 #include "capsule/channel.h"
+#include "capsule/endpoint.h"
 #include "capsule/services/cache.h"
 #include "services/hash.h"
 
@@ -43,7 +44,7 @@ struct CacheKey {
   std::array<Word, 3> words{};
 };
 
-// The words of a forwarded write. The value is the payload.
+// The arguments of a write. The value is the payload.
 enum WriteWord : uint8_t {
   kWriteHash,
   kWriteTag,
@@ -84,11 +85,11 @@ class CachePrograms {
   std::span<const Word> GetKeyArguments(const CacheKey& key) const {
     return std::span(key.words).first(1 + shape_.key_bytes / sizeof(Word));
   }
-  // A miss is forwarded as the key's arguments followed by the row's state.
+  // A miss is forwarded with the row's state as its only result.
   const Program& GetReadProgram(bool admit) const { return *read_programs_[admit ? 1 : 0]; }
   const Program& GetWriteProgram() const { return *write_program_; }
-  // Absent when `words` did not come from a read program.
-  std::optional<CacheMiss> ParseMiss(std::span<const Word> words) const;
+  // Absent when `forward` did not come from a read program.
+  std::optional<CacheMiss> ParseMiss(const Forward& forward) const;
 
   // A read for a client that is its own origin: a miss returns [state] instead of being forwarded.
   [[nodiscard]] bool SubmitLookup(Channel& channel, const Allocation& allocation,

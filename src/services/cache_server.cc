@@ -38,7 +38,7 @@ class CacheServer::Impl {
     const absl::MutexLock lock(&mutex_);
     if (FindOrigin(allocation.GetId()) != nullptr) {
       return MakeError(absl::StatusCode::kAlreadyExists, "allocation {} is already served",
-                       allocation.GetId());
+                       FormatAllocationId(allocation.GetId()));
     }
     const size_t index = caches_.size();
     CAPSULE_ASSIGN_OR_RETURN(auto origin,

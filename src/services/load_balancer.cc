@@ -13,7 +13,7 @@ namespace {
 
 constexpr std::chrono::milliseconds kMaxIdleTimeout = std::chrono::hours(24);
 
-// The words of a forward, which a backend returns unchanged.
+// The argument and the results of a forward, which a backend returns unchanged.
 enum RouteWord : uint8_t { kRouteFlowHash, kRouteBackend, kRouteState, kRouteWordCount };
 
 static_assert(static_cast<int>(PinState::kPinned) == 0 && static_cast<int>(PinState::kNew) == 1 &&
@@ -165,7 +165,9 @@ absl::StatusOr<RoutedPacket> LoadBalancer::ParseReply(const Completion& completi
 }
 
 std::optional<RoutedPacket> LoadBalancer::ParseForward(const Forward& forward) {
-  return ParseRouteWords(forward.words, forward.payload);
+  if (forward.arguments.size() != 1 || forward.words.size() != 2) return std::nullopt;
+  return ParseRouteWords(std::array{forward.arguments[0], forward.words[0], forward.words[1]},
+                         forward.payload);
 }
 
 bool LoadBalancer::Reply(Endpoint& endpoint, const ReplyTarget& target, const RoutedPacket& packet,

@@ -124,7 +124,7 @@ absl::StatusOr<std::vector<uint32_t>> GetRowCounts(const std::vector<TableSpec>&
 
 absl::Status MakeWrongTablesError(const Allocation& allocation, std::string_view class_name) {
   return MakeInvalidArgument("the tables of allocation {} did not come from {}::MakeTables",
-                             allocation.GetId(), class_name);
+                             FormatAllocationId(allocation.GetId()), class_name);
 }
 
 absl::Status MakeChannelFullError() {
