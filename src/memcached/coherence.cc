@@ -1,0 +1,29 @@
+#include "memcached/coherence.h"
+
+// A writer first blocks fills and then raises the generation. A reader loads the generation first
+// and then checks for blocks. So a fill that misses a block has a generation that is discarded.
+
+namespace capsule::memcached {
+
+void Coherence::BeginFlush() {
+  ++flush_count_;
+  DiscardCache();
+}
+
+void Coherence::SuspendFills(TimePoint deadline) {
+  TimePoint current = suspension_deadline_;
+  while (current < deadline && !suspension_deadline_.compare_exchange_weak(current, deadline)) {
+  }
+  DiscardCache();
+}
+
+std::optional<uint32_t> Coherence::GetFillGeneration(Word key_hash, TimePoint now) const {
+  const uint32_t generation = generation_;
+  if (write_counts_[key_hash % write_counts_.size()] != 0 || flush_count_ != 0 ||
+      now < suspension_deadline_.load()) {
+    return std::nullopt;
+  }
+  return generation;
+}
+
+}  // namespace capsule::memcached
