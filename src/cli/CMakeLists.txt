@@ -8,6 +8,7 @@ capsule_add_executable(capsule
           # Allocations and programs.
           capsule_client capsule_pipeline
           # Services.
+          capsule_memcached
 
           # Load generation.
 )

@@ -23,6 +23,7 @@ void AddCommands(CLI::App& app, Context& context) {
   AddLedgerCommands(app, context);
 
   // Services.
+  AddMemcachedCommand(app, context);
 
   // Load generation.
 }

@@ -57,7 +57,8 @@ void ItemCache::LookUp(std::span<Lookup> lookups) {
     if (!FitsSwitch(lookup.key)) continue;
     lookup.cache_key = CacheKey::Encode(lookup.key);
     const bool admit = services::SampleAdmission(shared_.admission_probability, random_state_);
-    if (!programs.SubmitLookup(*channel_, shared_.allocation, lookup.cache_key, admit, index)) break;
+    if (!programs.SubmitLookup(*channel_, shared_.allocation, lookup.cache_key, admit, index))
+      break;
   }
   const TimePoint start_time = Clock::now();
   AwaitCompletions([&](const Completion& completion) {
