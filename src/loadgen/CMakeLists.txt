@@ -1,0 +1,12 @@
+# Parsing, sampling, models and statistics: no sockets and no threads.
+capsule_add_library(capsule_loadgen_core
+  SOURCES bystander.cc ledger_check.cc models.cc notice_checker.cc run_state.cc samplers.cc
+          workload.cc
+  DEPENDS capsule_base capsule_fleet capsule_isa)
+
+capsule_add_library(capsule_loadgen
+  SOURCES balancer_driver.cc benchmark.cc cache_driver.cc churn.cc counter_drivers.cc
+          environment.cc faults.cc population.cc report.cc report_text.cc sizing.cc
+          socket_group.cc worker.cc
+  DEPENDS capsule_loadgen_core capsule_client capsule_launcher capsule_services
+          nlohmann_json::nlohmann_json)

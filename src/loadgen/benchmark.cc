@@ -1,0 +1,348 @@
+#include "loadgen/benchmark.h"
+
+#include <pthread.h>
+#include <sched.h>
+
+#include <future>
+#include <numeric>
+
+#include "base/status.h"
+#include "loadgen/churn.h"
+#include "loadgen/ledger_check.h"
+
+namespace capsule::loadgen {
+namespace {
+
+using std::chrono::milliseconds;
+using std::chrono::seconds;
+
+constexpr uint64_t kSizeStream = 0;
+constexpr uint64_t kFirstWorkerStream = 100;
+constexpr size_t kSetupThreadCount = 32;
+// P4's limit.
+constexpr double kMaxBystanderIncreaseUs = 1000;
+// Outlasts an allocator outage of ordinary length, so that few outcomes stay unknown.
+constexpr seconds kControlTimeout{30};
+
+// Enough threads to keep each under half load, from the measured costs of a capsule and a send.
+uint32_t ChooseWorkerCount(const RunState& state) {
+  constexpr double kCapsuleCostS = 0.4e-6;
+  constexpr double kBatchCostS = 20e-6;
+  const Workload& workload = state.workload;
+  const uint32_t socket_count = GetMinOverPhases(workload, &TrafficConfig::client_socket_count);
+  if (workload.generator.thread_count > 0) {
+    return std::min(workload.generator.thread_count, socket_count);
+  }
+  double load = 0;
+  for (const Phase& phase : workload.phases) {
+    const TrafficConfig& traffic = phase.traffic;
+    const double batch =
+        std::min<double>(traffic.max_batch, 1 + traffic.rate_per_switch * traffic.max_fill_us / 1e6);
+    load = std::max(load, state.GetTotalRate(phase) * (kCapsuleCostS + kBatchCostS / batch));
+  }
+  cpu_set_t cores;
+  const uint32_t core_count = sched_getaffinity(0, sizeof(cores), &cores) == 0
+                                  ? CPU_COUNT(&cores)
+                                  : std::thread::hardware_concurrency();
+  const uint32_t limit = std::min({socket_count, state.tenant_count, std::max(core_count / 2, 1U)});
+  return std::clamp<double>(std::ceil(2 * load), 1, limit);
+}
+
+void RunInParallel(size_t count, const std::function<void(size_t)>& function) {
+  std::atomic<size_t> next_index = 0;
+  std::vector<std::jthread> threads(std::min(count, kSetupThreadCount));
+  for (std::jthread& thread : threads) {
+    thread = std::jthread([&] {
+      for (size_t index = 0; (index = next_index++) < count;) function(index);
+    });
+  }
+}
+
+class Benchmark {
+ public:
+  Benchmark(const Workload& workload, const BenchmarkOptions& options, Environment environment)
+      : options_(options),
+        environment_(std::move(environment)),
+        state_(workload, environment_.share.switches.size(),
+               std::max(std::lround(workload.tenants.count * environment_.share_fraction), 1L)),
+        size_random_(workload.seed + options.environment.shard_index, kSizeStream),
+        sizer_(workload, state_.tenant_count, state_.switch_count, size_random_) {}
+
+  absl::StatusOr<Json> Run() {
+    CAPSULE_RETURN_IF_ERROR(OpenWorkers());
+    CAPSULE_RETURN_IF_ERROR(Connect());
+    absl::Status status = CreateTenants();
+    if (status.ok()) status = RunTraffic();
+    if (status.ok()) {
+      options_.on_progress("Verifying the fleet");
+      CheckFleet();
+      CheckMeasurements();
+    }
+    if (!environment_.cluster) DeleteTenants();
+    CAPSULE_RETURN_IF_ERROR(status);
+    return BuildReport(state_, measurements_);
+  }
+
+ private:
+  absl::Status OpenWorkers();
+  absl::Status Connect();
+  absl::Status CreateTenants();
+  absl::Status RunTraffic();
+  void MonitorTraffic();
+  void CollectWorkerStats();
+  void CheckFleet();
+  void CheckMeasurements();
+  void DeleteTenants();
+
+  const BenchmarkOptions& options_;
+  Environment environment_;
+  RunState state_;
+  Random size_random_;
+  TenantSizer sizer_;
+  Measurements measurements_;
+  NoticeChecker notices_;
+  // The flooding tenant's worker, if there is one, follows the first measurements_.thread_count.
+  std::vector<std::unique_ptr<Worker>> workers_;
+  std::unique_ptr<Population> population_;
+  // Last, so that its callbacks end first.
+  std::unique_ptr<Client> client_;
+};
+
+absl::Status Benchmark::OpenWorkers() {
+  const uint32_t count = measurements_.thread_count = ChooseWorkerCount(state_);
+  for (uint32_t index = 0; index < count + (state_.workload.flood.rate > 0 ? 1 : 0); ++index) {
+    SocketGroupOptions options = {.local_ip = environment_.share.local_ip, .client_socket_count = 1};
+    if (index < count) {
+      const IndexRange switches = GetSwitchRange(index, count, state_.switch_count);
+      options = {index, count, switches.end - switches.begin, options.local_ip};
+    }
+    CAPSULE_ASSIGN_OR_RETURN(auto sockets, SocketGroup::Open(state_.workload, options));
+    workers_.push_back(
+        std::make_unique<Worker>(state_, std::move(sockets), kFirstWorkerStream + index));
+  }
+  return absl::OkStatus();
+}
+
+absl::Status Benchmark::Connect() {
+  ClientOptions options = environment_.client_options;
+  options.timeout = std::max<milliseconds>(options.timeout, kControlTimeout);
+  // There is no notice before the population creates an allocation.
+  options.on_notice = [this](const Notice& notice) { population_->HandleNotice(notice); };
+  CAPSULE_ASSIGN_OR_RETURN(client_, Client::Connect(std::move(options)));
+  std::vector<Worker*> workers(measurements_.thread_count);
+  for (size_t index = 0; index < workers.size(); ++index) workers[index] = workers_[index].get();
+  population_ =
+      std::make_unique<Population>(state_, environment_.share, workers, *client_, notices_);
+  client_->WatchAllocations(
+      [this](const AllocationInfo& info) { population_->HandleAllocation(info); });
+  return absl::OkStatus();
+}
+
+absl::Status Benchmark::CreateTenants() {
+  options_.on_progress(fmt::format("Creating {} tenants", state_.tenant_count));
+  const TimePoint start = Clock::now();
+  // The tenants with the largest share of the memory or of the traffic are placed first.
+  std::vector<std::vector<TableSpec>> tables;
+  std::vector<double> weights;
+  double word_count = 0;
+  for (const TenantShape& shape : sizer_.GetInitialShapes()) {
+    tables.push_back(sizer_.MakeTables(shape));
+    word_count += CountWords(tables.back());
+    weights.push_back(GetZipfWeight(weights.size(), state_.workload.phases[0].traffic.tenant_zipf));
+  }
+  const double total_weight = std::reduce(weights.begin(), weights.end());
+  std::vector<uint32_t> ranks(tables.size());
+  std::iota(ranks.begin(), ranks.end(), 0);
+  std::ranges::sort(ranks, std::greater(), [&](uint32_t rank) {
+    return std::max(CountWords(tables[rank]) / word_count, weights[rank] / total_weight);
+  });
+
+  std::mutex mutex;
+  absl::Status error;
+  RunInParallel(ranks.size(), [&](size_t index) {
+    if (const std::lock_guard lock(mutex); measurements_.setup.failed > 0) return;
+    const uint32_t rank = ranks[index];
+    const absl::Status status =
+        population_->AddTenant(rank, sizer_.GetInitialShapes()[rank], tables[rank], std::nullopt);
+    const std::lock_guard lock(mutex);
+    CountChange(status, ChangeKind::kJoin, measurements_.setup, state_.warnings);
+    if (!status.ok() && (error.ok() || absl::IsResourceExhausted(error))) error = status;
+  });
+  if (measurements_.setup.failed > 0 || measurements_.setup.completed == 0) {
+    return MakeError(error.code(), "cannot create the tenants: {}", GetMessage(error));
+  }
+  if (state_.workload.flood.rate > 0) {
+    CAPSULE_RETURN_IF_ERROR(
+        population_->AddFloodingTenant(*workers_.back(), sizer_.MakeTables({.size = 0.01})));
+  }
+  measurements_.setup_s = std::chrono::duration<double>(Clock::now() - start).count();
+  return absl::OkStatus();
+}
+
+absl::Status Benchmark::RunTraffic() {
+  population_->SelectPhase(0);
+  measurements_.start_utilization = population_->GetUtilization();
+  measurements_.resources[0] = environment_.SampleResources();
+  using Seconds = std::chrono::duration<double>;
+  const double now_unix_s = Seconds(std::chrono::system_clock::now().time_since_epoch()).count();
+  measurements_.start_unix_s = std::max(options_.start_unix_s, now_unix_s + 0.05);
+  state_.SetStartTime(Clock::now() +
+                      duration_cast<Duration>(Seconds(measurements_.start_unix_s - now_unix_s)));
+  if (options_.start_unix_s > 0 && now_unix_s > options_.start_unix_s) {
+    state_.warnings.Add("the tenants were not ready at the time of --start-at");
+  }
+  std::vector<std::jthread> worker_threads;
+  for (const auto& worker : workers_) {
+    worker_threads.emplace_back([&worker](const std::stop_token& token) { worker->Run(token); });
+    pthread_setname_np(worker_threads.back().native_handle(), "generator");
+  }
+  Churn churn(state_, *population_, sizer_, environment_.share_fraction);
+  std::future<void> churn_end = std::async(std::launch::async, [&churn] { churn.Run(); });
+  std::future<absl::Status> fault_status = std::async(std::launch::async, [this] {
+    if (!environment_.cluster) return absl::OkStatus();
+    FaultInjector injector(state_, *environment_.cluster, notices_);
+    absl::Status status = injector.Run();
+    measurements_.faults = injector.GetRecords();
+    return status;
+  });
+  MonitorTraffic();
+  churn_end.get();
+  while (!std::ranges::all_of(workers_, &Worker::IsDrained)) {
+    std::this_thread::sleep_for(milliseconds(5));
+  }
+  worker_threads.clear();
+  measurements_.phase_churn = churn.GetPhaseStats();
+  CollectWorkerStats();
+  return fault_status.get();
+}
+
+void Benchmark::MonitorTraffic() {
+  const double duration_s = state_.workload.duration_s;
+  const std::jthread phase_thread([this] {
+    for (size_t index = 1; index < state_.workload.phases.size(); ++index) {
+      state_.SleepUntil(RunState::ToNanoseconds(state_.workload.phases[index].start_s));
+      population_->SelectPhase(index);
+    }
+  });
+  // An even number of steps of about a second, or longer ones in a long run.
+  const int step_count = 2 * std::clamp<int>(std::lround(duration_s / 2), 1, 60);
+  uint64_t previous_count = 0;
+  for (int step = 1; step <= step_count; ++step) {
+    const double time_s = duration_s * step / step_count;
+    state_.SleepUntil(RunState::ToNanoseconds(time_s));
+    uint64_t count = 0;
+    for (const auto& worker : workers_) count += worker->GetVerifiedCount();
+    if (2 * step % step_count == 0) {
+      measurements_.resources[2 * step / step_count] = environment_.SampleResources();
+    }
+    measurements_.end_utilization = population_->GetUtilization();
+    measurements_.mean_utilization += measurements_.end_utilization / step_count;
+    measurements_.end_tenant_count = population_->GetTenantCount();
+    options_.on_progress(fmt::format(
+        "{:6.1f} s of {}: {:.0f} verified/s, {} tenants, {} wrong answers", time_s, duration_s,
+        (count - std::exchange(previous_count, count)) * step_count / duration_s,
+        measurements_.end_tenant_count, state_.wrong_answers.GetCount()));
+  }
+}
+
+void Benchmark::CollectWorkerStats() {
+  measurements_.phase_traffic.resize(state_.workload.phases.size());
+  if (workers_.size() > measurements_.thread_count) measurements_.flood.emplace();
+  ChannelCounters counters;
+  for (size_t index = 0; index < workers_.size(); ++index) {
+    const bool is_flood = index == measurements_.thread_count;
+    const std::vector<TrafficStats>& stats = workers_[index]->GetPhaseStats();
+    for (size_t phase = 0; phase < stats.size(); ++phase) {
+      (is_flood ? *measurements_.flood : measurements_.phase_traffic[phase]).Add(stats[phase]);
+    }
+    if (is_flood) continue;
+    counters.sent += workers_[index]->GetSockets().SumCounters().sent;
+    counters.batches += workers_[index]->GetSockets().SumCounters().batches;
+  }
+  measurements_.mean_batch = counters.sent / std::max<double>(counters.batches, 1);
+  measurements_.bystanders = JudgeBystanders(population_->SummarizeBystanders());
+}
+
+void Benchmark::CheckFleet() {
+  const auto check = [this](const absl::Status& status, const char* what) {
+    if (!status.ok()) state_.violations.Add(fmt::format("{}: {}", what, GetMessage(status)));
+    return status.ok();
+  };
+  if (environment_.cluster) {
+    for (const NodeStatus& status : environment_.cluster->ListNodes()) {
+      if (!status.unexpected_exit_code) continue;
+      state_.violations.Add(fmt::format("{} exited with code {}; --state-directory keeps its log",
+                                        status.node.ToString(), *status.unexpected_exit_code));
+      return;
+    }
+    if (!check(environment_.cluster->WaitUntilReady(kControlTimeout), "the fleet did not recover")) {
+      return;
+    }
+  }
+  const absl::StatusOr<VerifyReport> report = client_->VerifyFleet();
+  if (check(report.status(), "cannot verify the fleet")) {
+    for (const std::string& problem : report->problems) state_.violations.Add("verify: " + problem);
+  }
+  const auto ledger = client_->ListAllocations({.include_layout = true});
+  if (!check(ledger.status(), "cannot list the allocations")) return;
+  for (const std::string& line : CheckLedger(population_->ListExpectedAllocations(), *ledger)) {
+    state_.violations.Add(line);
+  }
+}
+
+void Benchmark::CheckMeasurements() {
+  measurements_.notices = notices_.Judge(options_.has_external_faults);
+  for (const std::string& line : measurements_.notices.violations) state_.violations.Add(line);
+  TrafficStats total;
+  for (const TrafficStats& stats : measurements_.phase_traffic) total.Add(stats);
+  if (total.GetOfferedCount() > 0 && total[CapsuleResult::kVerified] == 0) {
+    state_.violations.Add("no capsule was answered");
+  }
+  if (options_.has_external_faults) return;
+  if (total[CapsuleResult::kRejected] > 0 && state_.workload.faults.empty()) {
+    state_.violations.Add(fmt::format("{} capsules of live allocations were rejected",
+                                      total[CapsuleResult::kRejected]));
+  }
+  const BystanderVerdict& bystanders = measurements_.bystanders;
+  if (bystanders.proven_p99_increase_us >= kMaxBystanderIncreaseUs) {
+    state_.violations.Add(fmt::format("P4: churn raised a bystander's p99 by at least {:.0f} us",
+                                      bystanders.proven_p99_increase_us));
+  }
+  if (bystanders.proven_loss_increase > 0) {
+    state_.violations.Add(fmt::format("P4: churn raised a bystander's loss ratio by at least {:.2g}",
+                                      bystanders.proven_loss_increase));
+  }
+}
+
+void Benchmark::DeleteTenants() {
+  options_.on_progress("Deleting the tenants");
+  std::vector<AllocationId> ids;
+  for (const auto& [id, tables] : population_->ListExpectedAllocations()) ids.push_back(id);
+  const std::vector<std::string> names = population_->ListTenantNames();
+  std::atomic<bool> has_failed = false;
+  const auto record = [&](const absl::Status& status) {
+    if (status.ok() || has_failed.exchange(true)) return;
+    state_.warnings.Add(fmt::format("tenants named {}* remain in the fleet: {}",
+                                    environment_.share.tenant_prefix, GetMessage(status)));
+  };
+  RunInParallel(ids.size(), [&](size_t index) {
+    if (!has_failed) record(client_->DeleteAllocation(ids[index]));
+  });
+  RunInParallel(names.size(), [&](size_t index) {
+    if (!has_failed) record(client_->DeleteTenant(names[index]));
+  });
+}
+
+}  // namespace
+
+absl::StatusOr<Json> RunBenchmark(const Workload& workload, const BenchmarkOptions& options) {
+  if (!options.environment.running_fleet) {
+    options.on_progress(fmt::format("Starting {} switches and {} allocators",
+                                    workload.fleet.switch_count, workload.fleet.allocator_count));
+  }
+  CAPSULE_ASSIGN_OR_RETURN(Environment environment,
+                           Environment::Prepare(workload, options.environment));
+  return Benchmark(workload, options, std::move(environment)).Run();
+}
+
+}  // namespace capsule::loadgen

@@ -1,0 +1,29 @@
+// Runs a workload from start to end. See docs/benchmark.md.
+#pragma once
+
+#include <absl/status/statusor.h>
+
+#include <functional>
+#include <string>
+
+#include "loadgen/environment.h"
+#include "loadgen/report.h"
+#include "loadgen/workload.h"
+
+namespace capsule::loadgen {
+
+struct BenchmarkOptions {
+  EnvironmentOptions environment;
+  // Someone else injects faults, so loss notices are expected.
+  bool has_external_faults = false;
+  // When the traffic starts, in seconds since 1970. 0: as soon as the tenants exist.
+  double start_unix_s = 0;
+  // Receives lines of progress.
+  std::function<void(const std::string&)> on_progress = [](const std::string&) {};
+};
+
+// Returns the report, also of a run that did not pass. An error means that the run could not be
+// carried out. With a partition fault, call it before the process starts a thread.
+absl::StatusOr<Json> RunBenchmark(const Workload& workload, const BenchmarkOptions& options);
+
+}  // namespace capsule::loadgen

@@ -1,0 +1,97 @@
+#include "loadgen/bystander.h"
+
+#include <algorithm>
+#include <cmath>
+
+namespace capsule::loadgen {
+namespace {
+
+constexpr double kFalseAlarmProbability = 0.01;
+// The median of fewer blocks is at the mercy of one scheduler stall.
+constexpr size_t kMinBlocksForMedian = 5;
+
+double GetLossRatio(uint64_t loss_count, const CompactHistogram& latencies) {
+  return loss_count == 0 ? 0 : loss_count / static_cast<double>(loss_count + latencies.GetCount());
+}
+
+double GetMedian(const std::vector<double>& sorted) {
+  return (sorted[(sorted.size() - 1) / 2] + sorted[sorted.size() / 2]) / 2;
+}
+
+// The sign test's bound: the true median is lower with at most `probability`. 0 if none exists.
+double GetMedianLowerBound(const std::vector<double>& sorted, double probability) {
+  double bound = 0;
+  double term = std::exp2(-static_cast<double>(sorted.size()));
+  double cumulative = term;
+  for (size_t index = 0; index < sorted.size() && cumulative <= probability; ++index) {
+    bound = sorted[index];
+    term *= static_cast<double>(sorted.size() - index) / static_cast<double>(index + 1);
+    cumulative += term;
+  }
+  return bound;
+}
+
+}  // namespace
+
+void BystanderSamples::Add(const BystanderSamples& other) {
+  for (size_t sample_set = 0; sample_set < latencies_.size(); ++sample_set) {
+    latencies_[sample_set].Add(other.latencies_[sample_set]);
+    loss_counts_[sample_set] += other.loss_counts_[sample_set];
+  }
+}
+
+BystanderSummary BystanderSamples::Summarize(std::string name) const {
+  BystanderSummary summary;
+  summary.name = std::move(name);
+  std::array<CompactHistogram, 2> pooled_latencies;
+  std::array<uint64_t, 2> pooled_loss_counts{};
+  for (size_t quiet = 0; quiet < latencies_.size(); quiet += 2) {
+    const size_t churn = quiet + 1;
+    if (std::min(latencies_[quiet].GetCount(), latencies_[churn].GetCount()) < kMinSamplesForP99) {
+      continue;
+    }
+    summary.p99_increases_us.push_back(latencies_[churn].GetQuantileUs(0.99) -
+                                       latencies_[quiet].GetQuantileUs(0.99));
+    summary.loss_increases.push_back(GetLossRatio(loss_counts_[churn], latencies_[churn]) -
+                                     GetLossRatio(loss_counts_[quiet], latencies_[quiet]));
+    for (const size_t sample_set : {quiet, churn}) {
+      pooled_latencies[sample_set % 2].Add(latencies_[sample_set]);
+      pooled_loss_counts[sample_set % 2] += loss_counts_[sample_set];
+    }
+  }
+  std::ranges::sort(summary.p99_increases_us);
+  std::ranges::sort(summary.loss_increases);
+  summary.pooled_p99_increase_us =
+      pooled_latencies[1].GetQuantileUs(0.99) - pooled_latencies[0].GetQuantileUs(0.99);
+  summary.pooled_loss_increase = GetLossRatio(pooled_loss_counts[1], pooled_latencies[1]) -
+                                 GetLossRatio(pooled_loss_counts[0], pooled_latencies[0]);
+  return summary;
+}
+
+BystanderVerdict JudgeBystanders(std::span<const BystanderSummary> summaries) {
+  const auto is_comparable = [](const BystanderSummary& summary) {
+    return summary.p99_increases_us.size() >= kMinBlocksForMedian;
+  };
+  BystanderVerdict verdict;
+  verdict.compared_count = std::ranges::count_if(summaries, is_comparable);
+  for (const BystanderSummary& summary : summaries) {
+    if (!is_comparable(summary)) continue;
+    const double increase_us = GetMedian(summary.p99_increases_us);
+    if (verdict.worst_name.empty() || increase_us > verdict.p99_increase_us) {
+      verdict.worst_name = summary.name;
+      verdict.p99_increase_us = increase_us;
+      verdict.pooled_p99_increase_us = summary.pooled_p99_increase_us;
+    }
+    verdict.noise_us = std::max(verdict.noise_us, -increase_us);
+    verdict.loss_increase = std::max(verdict.loss_increase, summary.pooled_loss_increase);
+    // Bonferroni correction over the summaries and their two tests.
+    const double probability = kFalseAlarmProbability / (2 * verdict.compared_count);
+    verdict.proven_p99_increase_us = std::max(
+        verdict.proven_p99_increase_us, GetMedianLowerBound(summary.p99_increases_us, probability));
+    verdict.proven_loss_increase = std::max(
+        verdict.proven_loss_increase, GetMedianLowerBound(summary.loss_increases, probability));
+  }
+  return verdict;
+}
+
+}  // namespace capsule::loadgen

@@ -1,0 +1,135 @@
+#include <algorithm>
+#include <cstring>
+
+#include "base/status.h"
+#include "capsule/services/cache.h"
+#include "capsule/services/cache_origin.h"
+#include "loadgen/driver.h"
+
+namespace capsule::loadgen {
+namespace {
+
+// Keeps the highest version written to each tracked key, and derives the value from it.
+class VersionStore : public services::CacheStore {
+ public:
+  VersionStore(const CacheModel& model, uint32_t tracked_key_count)
+      : model_(model), versions_(tracked_key_count), last_value_(model.MakeValue(0, 0)) {}
+
+  absl::StatusOr<std::optional<std::string_view>> Read(std::string_view key_bytes) override {
+    const std::optional<uint32_t> key = ParseKey(key_bytes);
+    if (!key) return std::nullopt;
+    last_value_ = model_.MakeValue(*key, *key < versions_.size() ? versions_[*key] : 0);
+    return last_value_.GetBytes();
+  }
+
+  absl::Status Write(std::string_view key_bytes, std::optional<std::string_view> value) override {
+    const std::optional<uint32_t> key = ParseKey(key_bytes);
+    const uint32_t version = value && value->size() >= 8 ? CacheValue::ReadVersion(*value) : 0;
+    if (!key || value != model_.MakeValue(*key, version).GetBytes()) {
+      received_corrupt_write_ = true;
+    } else if (*key < versions_.size()) {
+      versions_[*key] = std::max(versions_[*key], version);
+    }
+    return absl::OkStatus();
+  }
+
+  bool TakeCorruptWriteFlag() { return std::exchange(received_corrupt_write_, false); }
+  void PrefetchKey(uint32_t key) const {
+    if (key < versions_.size()) __builtin_prefetch(&versions_[key]);
+  }
+
+ private:
+  static std::optional<uint32_t> ParseKey(std::string_view key_bytes) {
+    uint32_t key = 0;
+    if (key_bytes.size() < sizeof(key)) return std::nullopt;
+    std::memcpy(&key, key_bytes.data(), sizeof(key));
+    return key;
+  }
+
+  // Only MakeValue is used.
+  const CacheModel& model_;
+  std::vector<uint32_t> versions_;
+  bool received_corrupt_write_ = false;
+  CacheValue last_value_;
+};
+
+class CacheDriver : public Driver {
+ public:
+  CacheDriver(const DriverOptions& options, services::Cache cache)
+      : key_byte_count_(options.workload.tenants.key_bytes),
+        cache_(std::move(cache)),
+        model_(options.salt, options.value_bytes, options.tracked_key_count),
+        store_(model_, options.tracked_key_count) {}
+
+  absl::Status OpenOrigin(const DriverOptions& options) {
+    CAPSULE_ASSIGN_OR_RETURN(
+        origin_, services::CacheOrigin::Open(options.allocation, store_, options.tag_prefix));
+    return absl::OkStatus();
+  }
+
+  void PrefetchKey(uint32_t key) const override {
+    __builtin_prefetch(model_.GetKeyState(key));
+    store_.PrefetchKey(key);
+  }
+
+  bool Submit(Channel& channel, Operation& operation, uint64_t tag,
+              const TrafficConfig& /*traffic*/) override {
+    const std::array<uint32_t, 4> words = {operation.key, 0x5f79656b, ~operation.key, 0x7478655f};
+    const std::string_view key(reinterpret_cast<const char*>(words.data()), key_byte_count_);
+    if (!operation.is_write) {
+      operation.version = model_.BeginRead(operation.key);
+      return cache_.SubmitRead(channel, key, tag).ok();
+    }
+    operation.version = model_.BeginWrite(operation.key);
+    const CacheValue value = model_.MakeValue(operation.key, operation.version);
+    return cache_.SubmitWrite(channel, key, value.GetBytes(), tag).ok();
+  }
+
+  Judgement Check(const Completion& completion, const Operation& operation,
+                  int64_t /*now_ns*/) override {
+    if (operation.is_write) return CheckWrite(completion, operation);
+    const absl::StatusOr<services::CacheRead> read = services::Cache::ParseRead(completion);
+    if (!read.ok()) return MakeJudgement("a read faulted or has a malformed reply");
+    return MakeJudgement(model_.CheckRead(operation.key, operation.version, read->value),
+                         read->hit ? Verdict::kCacheHit : Verdict::kCacheMiss);
+  }
+
+  void HandleForward(const Forward& forward, uint32_t /*socket_index*/, Endpoint& endpoint,
+                     Channel& channel) override {
+    origin_->HandleForward(forward, endpoint, channel);
+  }
+
+  void HandleOwnCompletion(const Completion& completion, Endpoint& endpoint,
+                           Channel& channel) override {
+    origin_->HandleCompletion(completion, endpoint, channel);
+  }
+
+ private:
+  Judgement CheckWrite(const Completion& completion, const Operation& operation) {
+    if (store_.TakeCorruptWriteFlag()) {
+      return MakeJudgement("the origin received a write that was never sent");
+    }
+    const absl::Status status = services::Cache::ParseWrite(completion);
+    if (absl::IsAborted(status)) return {Verdict::kDeclined};
+    if (!status.ok()) return MakeJudgement("a write faulted or has a malformed reply");
+    model_.AcknowledgeWrite(operation.key, operation.version);
+    return {Verdict::kCorrect};
+  }
+
+  uint32_t key_byte_count_;
+  services::Cache cache_;
+  CacheModel model_;
+  VersionStore store_;
+  std::unique_ptr<services::CacheOrigin> origin_;
+};
+
+}  // namespace
+
+DriverOrError OpenCacheDriver(const DriverOptions& options) {
+  CAPSULE_ASSIGN_OR_RETURN(services::Cache cache, services::Cache::Open(options.allocation));
+  auto driver = std::make_unique<CacheDriver>(options, std::move(cache));
+  CAPSULE_RETURN_IF_ERROR(driver->OpenOrigin(options));
+  return driver;
+}
+
+}  // namespace capsule::loadgen

@@ -1,0 +1,133 @@
+#include "loadgen/churn.h"
+
+#include <thread>
+
+#include "base/status.h"
+
+namespace capsule::loadgen {
+namespace {
+
+constexpr uint64_t kRandomStream = 1;
+// No change starts at the end of a churn window, so that few spill into the quiet one.
+constexpr int64_t kActiveWindowNs = kWindowNs * 9 / 10;
+// Enough threads to keep the schedule when each change takes this long.
+constexpr double kCoveredLatencyS = 0.15;
+
+}  // namespace
+
+void CountChange(const absl::Status& status, ChangeKind kind, ChangeCounts& counts,
+                 MessageLog& warnings) {
+  if (status.ok()) {
+    ++counts.completed;
+  } else if (absl::IsResourceExhausted(status)) {
+    ++counts.refused;
+  } else {
+    ++counts.failed;
+    warnings.Add(
+        fmt::format("a {} failed: {}", kChangeNames[static_cast<size_t>(kind)], GetMessage(status)));
+  }
+}
+
+Churn::Churn(RunState& state, Population& population, const TenantSizer& sizer, double rate_factor)
+    : state_(state),
+      population_(population),
+      sizer_(sizer),
+      rate_factor_(rate_factor),
+      random_(state.workload.seed, kRandomStream),
+      phase_stats_(state.workload.phases.size()) {}
+
+void Churn::Run() {
+  double max_rate = 0;
+  for (const Phase& phase : state_.workload.phases) max_rate = std::max(max_rate, phase.churn.rate);
+  std::vector<std::jthread> threads(std::clamp(max_rate * rate_factor_ * kCoveredLatencyS, 16., 512.));
+  for (std::jthread& thread : threads) {
+    thread = std::jthread([this] {
+      while (std::optional<ScheduledChange> change = TakeNextChange()) {
+        state_.SleepUntil(change->time_ns);
+        PerformChange(*change);
+      }
+    });
+  }
+}
+
+std::optional<Churn::ScheduledChange> Churn::TakeNextChange() {
+  const std::lock_guard lock(mutex_);
+  // A backlog from an allocator outage is dropped at the end of the run.
+  while (phase_index_ < phase_stats_.size() && state_.GetNowNs() < state_.GetEndNs()) {
+    const Phase& phase = state_.workload.phases[phase_index_];
+    const ChurnConfig& churn = phase.churn;
+    const double duty_cycle = churn.interleave ? kActiveWindowNs / (2.0 * kWindowNs) : 1;
+    schedule_ns_ += random_.DrawExponential() * 1e9 * duty_cycle / (churn.rate * rate_factor_);
+    if (!(schedule_ns_ < phase.end_s * 1e9)) {
+      schedule_ns_ = phase.end_s * 1e9;
+      ++phase_index_;
+      continue;
+    }
+    const auto time_ns = static_cast<int64_t>(schedule_ns_);
+    if (!churn.interleave || (IsChurnWindow(state_.workload.seed, time_ns / kWindowNs) &&
+                              time_ns % kWindowNs < kActiveWindowNs)) {
+      const auto kind = static_cast<ChangeKind>(WeightedSampler(churn.mix).DrawIndex(random_));
+      return ScheduledChange{time_ns, phase_index_, kind, Random(random_(), 0)};
+    }
+  }
+  return std::nullopt;
+}
+
+std::optional<absl::StatusOr<AllocationChange>> Churn::ResizeTenant(ScheduledChange& change) {
+  const ChurnConfig& churn = state_.workload.phases[change.phase_index].churn;
+  const double factor =
+      std::lerp(churn.min_resize_factor, churn.max_resize_factor, change.random.DrawFraction());
+  const bool is_growth = change.kind == ChangeKind::kGrow;
+  Tenant* tenant = population_.ReserveTenant(
+      churn.tenant_zipf, churn.rack, change.random, [is_growth](const Tenant& candidate) {
+        return is_growth ? candidate.shape.size < 1 : candidate.shape.size > 1.0 / kStageWords;
+      });
+  if (tenant == nullptr) return std::nullopt;
+  TenantShape shape = tenant->shape;
+  shape.size = std::clamp(is_growth ? shape.size * factor : shape.size / factor, 1e-6, 1.0);
+  return population_.ResizeTenant(*tenant, shape, sizer_.MakeTables(shape));
+}
+
+std::optional<absl::StatusOr<AllocationChange>> Churn::RequestChange(ScheduledChange& change) {
+  const auto to_change = [](const absl::Status& status) -> absl::StatusOr<AllocationChange> {
+    if (status.ok()) return AllocationChange{};
+    return status;
+  };
+  const ChurnConfig& churn = state_.workload.phases[change.phase_index].churn;
+  if (change.kind == ChangeKind::kGrow || change.kind == ChangeKind::kShrink) {
+    return ResizeTenant(change);
+  }
+  if (change.kind == ChangeKind::kJoin) {
+    const TenantShape shape = sizer_.DrawShape(change.random);
+    return to_change(population_.AddTenant(population_.TakeVacantRank(), shape,
+                                           sizer_.MakeTables(shape), churn.rack));
+  }
+  const bool is_move = change.kind == ChangeKind::kMove;
+  // A move needs another switch, and the load needs a tenant.
+  if (is_move ? state_.switch_count < 2 : !population_.HasUnreservedTenants(2)) return std::nullopt;
+  Tenant* tenant = population_.ReserveTenant(churn.tenant_zipf, churn.rack, change.random,
+                                             [](const Tenant&) { return true; });
+  if (tenant == nullptr) return std::nullopt;
+  return is_move ? population_.MoveTenant(*tenant) : to_change(population_.RemoveTenant(*tenant));
+}
+
+void Churn::PerformChange(ScheduledChange& change) {
+  const std::optional<absl::StatusOr<AllocationChange>> result = RequestChange(change);
+  if (!result) return;
+  const int64_t latency_ns = state_.GetNowNs() - change.time_ns;
+  const std::lock_guard lock(mutex_);
+  ChurnStats& stats = phase_stats_[change.phase_index];
+  CountChange(result->status(), change.kind, stats.counts[static_cast<size_t>(change.kind)],
+              state_.warnings);
+  if (!result->ok()) return;
+  const AllocationChange& outcome = **result;
+  if (change.kind == ChangeKind::kGrow || change.kind == ChangeKind::kShrink) {
+    const bool has_move = outcome.moved || outcome.moved_neighbor_count > 0;
+    (has_move ? stats.resize_with_move : stats.resize_in_place).Record(latency_ns);
+  }
+  if (outcome.moved) stats.move_pauses.Record(int64_t{outcome.move_pause_us} * 1000);
+  stats.max_moved_neighbor_count =
+      std::max(stats.max_moved_neighbor_count, outcome.moved_neighbor_count);
+}
+
+}  // namespace capsule::loadgen

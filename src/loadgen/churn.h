@@ -1,0 +1,55 @@
+// Makes tenants join, leave, resize and move on an open-loop schedule.
+#pragma once
+
+#include <mutex>
+#include <vector>
+
+#include "loadgen/population.h"
+#include "loadgen/run_state.h"
+#include "loadgen/sizing.h"
+
+namespace capsule::loadgen {
+
+// Counts the outcome of one request under `counts`, and logs a failure as a warning.
+void CountChange(const absl::Status& status, ChangeKind kind, ChangeCounts& counts,
+                 MessageLog& warnings);
+
+class Churn {
+ public:
+  // `rate_factor` scales the workload's rates. The references must outlive this object.
+  Churn(RunState& state, Population& population, const TenantSizer& sizer, double rate_factor);
+
+  // Returns when the last change that was scheduled before the end of the run has completed.
+  void Run();
+
+  // Requires that Run has returned.
+  const std::vector<ChurnStats>& GetPhaseStats() const { return phase_stats_; }
+
+ private:
+  struct ScheduledChange {
+    int64_t time_ns;
+    size_t phase_index;
+    ChangeKind kind;
+    // For every choice that the change makes.
+    Random random;
+  };
+
+  std::optional<ScheduledChange> TakeNextChange();
+  void PerformChange(ScheduledChange& change);
+  // Each returns nothing when no tenant is eligible.
+  std::optional<absl::StatusOr<AllocationChange>> ResizeTenant(ScheduledChange& change);
+  std::optional<absl::StatusOr<AllocationChange>> RequestChange(ScheduledChange& change);
+
+  RunState& state_;
+  Population& population_;
+  const TenantSizer& sizer_;
+  const double rate_factor_;
+
+  std::mutex mutex_;
+  Random random_;
+  double schedule_ns_ = 0;
+  size_t phase_index_ = 0;
+  std::vector<ChurnStats> phase_stats_;
+};
+
+}  // namespace capsule::loadgen

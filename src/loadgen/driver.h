@@ -1,0 +1,108 @@
+// A driver is one tenant's use of one service: its client, its servers and its model.
+#pragma once
+
+#include <absl/status/statusor.h>
+
+#include <functional>
+#include <memory>
+#include <vector>
+
+#include "capsule/channel.h"
+#include "capsule/client.h"
+#include "capsule/endpoint.h"
+#include "loadgen/models.h"
+#include "loadgen/samplers.h"
+#include "loadgen/workload.h"
+
+namespace capsule::loadgen {
+
+// Endpoint index i of every allocation is endpoint socket i % endpoint_socket_count of a worker.
+inline constexpr uint32_t kBackendCount = 8;
+
+// The fields of a request that belong to its driver.
+struct Operation {
+  // From the start of the run.
+  int64_t scheduled_ns = 0;
+  uint32_t key = 0;
+  bool is_write = false;
+  bool may_fault = false;
+  union {
+    uint32_t version;
+    SketchModel::Bounds bounds;
+    BalancerModel::Expectation expectation;
+  };
+};
+
+enum class Verdict : uint8_t {
+  kCorrect,
+  // Correct, and a cache read that the switch answered.
+  kCacheHit,
+  // Correct, and a cache read that the origin answered.
+  kCacheMiss,
+  // The service reported that it did not perform the operation.
+  kDeclined,
+  kWrong,
+};
+
+struct Judgement {
+  Verdict verdict;
+  // Set for kWrong.
+  const char* error = nullptr;
+};
+
+// Not thread-safe, but successive calls may come from different threads with different sockets.
+class Driver {
+ public:
+  virtual ~Driver() = default;
+
+  // Loads what Submit and Check will read for `key` into the CPU cache. Needs no lock.
+  virtual void PrefetchKey(uint32_t /*key*/) const {}
+  // Returns false when the channel is full.
+  virtual bool Submit(Channel& channel, Operation& operation, uint64_t tag,
+                      const TrafficConfig& traffic) = 0;
+  // For a completion of the current epoch with a reply or a fault.
+  virtual Judgement Check(const Completion& completion, const Operation& operation,
+                          int64_t now_ns) = 0;
+  // For a capsule of the current epoch that is known not to have executed.
+  virtual void HandleNotExecuted() {}
+
+  virtual void HandleForward(const Forward& /*forward*/, uint32_t /*socket_index*/,
+                             Endpoint& /*endpoint*/, Channel& /*channel*/) {}
+  // For the capsules that the driver sent by itself, whose tags have DriverOptions::tag_prefix.
+  virtual void HandleOwnCompletion(const Completion& /*completion*/, Endpoint& /*endpoint*/,
+                                   Channel& /*channel*/) {}
+
+  // The allocation has a new epoch, with empty contents.
+  virtual void HandleLoss() {}
+  virtual void BeginShrink() {}
+  // Returns the step that ends the shrink. This call does the slow part and needs no lock.
+  virtual std::function<void()> PrepareEndOfShrink(
+      const absl::StatusOr<AllocationChange>& /*change*/) {
+    return [] {};
+  }
+};
+
+struct DriverOptions {
+  const Workload& workload;
+  Allocation allocation;
+  uint32_t value_bytes;
+  uint32_t tracked_key_count;
+  // The low 16 bits are 0.
+  uint64_t tag_prefix;
+  // Differs between tenants.
+  uint64_t salt;
+};
+
+using DriverOrError = absl::StatusOr<std::unique_ptr<Driver>>;
+
+// Each may send capsules and wait for them.
+DriverOrError OpenCacheDriver(const DriverOptions& options);
+DriverOrError OpenBalancerDriver(const DriverOptions& options);
+DriverOrError OpenHeavyHitterDriver(const DriverOptions& options);
+DriverOrError OpenCustomDriver(const DriverOptions& options);
+
+inline Judgement MakeJudgement(const char* error, Verdict otherwise = Verdict::kCorrect) {
+  return {error != nullptr ? Verdict::kWrong : otherwise, error};
+}
+
+}  // namespace capsule::loadgen

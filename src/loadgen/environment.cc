@@ -1,0 +1,129 @@
+#include "loadgen/environment.h"
+
+#include <sys/resource.h>
+#include <sys/socket.h>
+
+#include <fstream>
+#include <random>
+#include <set>
+
+#include "base/file.h"
+#include "base/status.h"
+
+namespace capsule::loadgen {
+namespace {
+
+// All zero for a process that does not exist.
+ResourceUsage ReadResourceUsage(pid_t pid) {
+  clockid_t clock = 0;
+  timespec time = {};
+  if (pid == 0 || clock_getcpuclockid(pid, &clock) != 0) return {};
+  clock_gettime(clock, &time);
+  uint64_t total_pages = 0;
+  uint64_t resident_pages = 0;
+  std::ifstream(fmt::format("/proc/{}/statm", pid)) >> total_pages >> resident_pages;
+  return {time.tv_sec + time.tv_nsec / 1e9, resident_pages * sysconf(_SC_PAGESIZE)};
+}
+
+void RaiseOpenFileLimit() {
+  rlimit limit = {};
+  if (getrlimit(RLIMIT_NOFILE, &limit) != 0) return;
+  limit.rlim_cur = limit.rlim_max;
+  setrlimit(RLIMIT_NOFILE, &limit);
+}
+
+// The source address of the route to `destination`. Sends nothing.
+absl::StatusOr<uint32_t> FindLocalIp(const std::string& destination) {
+  CAPSULE_ASSIGN_OR_RETURN(const Address address, Address::Parse(destination));
+  const FileDescriptor probe(socket(AF_INET, SOCK_DGRAM | SOCK_CLOEXEC, 0));
+  sockaddr_in name = address.ToSockaddr();
+  socklen_t size = sizeof(name);
+  if (connect(probe.get(), reinterpret_cast<sockaddr*>(&name), size) != 0 ||
+      getsockname(probe.get(), reinterpret_cast<sockaddr*>(&name), &size) != 0) {
+    return MakeErrnoError("no route to the switch at {}", destination);
+  }
+  return Address::FromSockaddr(name).ip;
+}
+
+absl::StatusOr<std::unique_ptr<LocalCluster>> StartCluster(const Workload& workload,
+                                                           const EnvironmentOptions& options) {
+  LocalClusterOptions cluster;
+  cluster.state_directory = options.state_directory;
+  if (std::filesystem::exists(options.state_directory / "fleet.toml") &&
+      !options.state_directory.empty()) {
+    return MakeInvalidArgument("{} already holds a fleet: name a new directory",
+                               options.state_directory.string());
+  }
+  cluster.switch_count = workload.fleet.switch_count;
+  cluster.rack_count = workload.fleet.rack_count;
+  cluster.allocator_count = workload.fleet.allocator_count;
+  cluster.cell_count = workload.fleet.cell_count;
+  cluster.switch_arguments = workload.fleet.switch_arguments;
+  cluster.partitionable = std::ranges::count(workload.faults, "partition", &FaultConfig::kind) > 0;
+  cluster.ready_timeout += std::chrono::milliseconds(200) * cluster.switch_count;
+  if (cluster.partitionable) CAPSULE_RETURN_IF_ERROR(EnterPrivateNetwork());
+  return LocalCluster::Start(cluster);
+}
+
+absl::Status FindShare(const EnvironmentOptions& options, Environment& environment) {
+  CAPSULE_ASSIGN_OR_RETURN(const auto client, Client::Connect(environment.client_options));
+  CAPSULE_ASSIGN_OR_RETURN(const FleetInfo fleet, client->GetFleetStatus());
+  std::map<uint32_t, std::vector<SwitchRegistration>> racks;
+  size_t switch_count = 0;
+  for (const CellInfo& cell : fleet.cells) {
+    for (const SwitchInfo& info : cell.switches) racks[info.spec.rack].push_back(info.spec);
+    switch_count += cell.switches.size();
+  }
+  if (racks.size() < options.shard_count) {
+    return MakeInvalidArgument("{} shards need as many racks, but the fleet has {}",
+                               options.shard_count, racks.size());
+  }
+  FleetShare& share = environment.share;
+  uint32_t position = 0;
+  for (const auto& [rack, switches] : racks) {
+    if (position++ % options.shard_count != options.shard_index) continue;
+    share.switches.insert(share.switches.end(), switches.begin(), switches.end());
+    if (options.shard_count > 1) share.allowed_racks.push_back(rack);
+  }
+  environment.share_fraction = static_cast<double>(share.switches.size()) / switch_count;
+  share.tenant_prefix = fmt::format("bench-{:08x}-", std::random_device()());
+  CAPSULE_ASSIGN_OR_RETURN(share.local_ip, FindLocalIp(share.switches.front().data_address));
+  return absl::OkStatus();
+}
+
+}  // namespace
+
+absl::StatusOr<Environment> Environment::Prepare(const Workload& workload,
+                                                 const EnvironmentOptions& options) {
+  RaiseOpenFileLimit();
+  Environment environment;
+  if (!options.running_fleet) {
+    CAPSULE_ASSIGN_OR_RETURN(environment.cluster, StartCluster(workload, options));
+    environment.client_options = environment.cluster->GetClientOptions();
+  } else if (workload.faults.empty()) {
+    environment.client_options = *options.running_fleet;
+  } else {
+    return MakeInvalidArgument(
+        "faults cannot be injected into a running fleet: remove [[faults]], inject them yourself "
+        "and pass --external-faults");
+  }
+  CAPSULE_RETURN_IF_ERROR(FindShare(options, environment));
+  return environment;
+}
+
+ResourceSample Environment::SampleResources() const {
+  ResourceSample sample = {{"generator", ReadResourceUsage(getpid())}};
+  if (!cluster) return sample;
+  const auto add = [&sample](const char* kind, ResourceUsage usage) {
+    sample[kind].cpu_seconds += usage.cpu_seconds;
+    sample[kind].resident_bytes += usage.resident_bytes;
+  };
+  for (const NodeStatus& status : cluster->ListNodes()) {
+    add(status.node.role == NodeRole::kSwitch ? "switch" : "allocator",
+        {status.cpu_seconds, status.resident_bytes});
+    add("etcd", ReadResourceUsage(status.etcd_pid));
+  }
+  return sample;
+}
+
+}  // namespace capsule::loadgen

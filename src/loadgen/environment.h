@@ -1,0 +1,43 @@
+// The fleet that a run drives: a local cluster that it starts, or a share of a running fleet.
+#pragma once
+
+#include <absl/status/statusor.h>
+
+#include <filesystem>
+#include <memory>
+#include <optional>
+
+#include "capsule/client.h"
+#include "fleet/local_cluster.h"
+#include "loadgen/population.h"
+#include "loadgen/report.h"
+#include "loadgen/workload.h"
+
+namespace capsule::loadgen {
+
+struct EnvironmentOptions {
+  // Present: drive this fleet, and ignore the workload's [fleet] table.
+  std::optional<ClientOptions> running_fleet;
+  // Of a running fleet, drive the racks whose position modulo shard_count is shard_index.
+  uint32_t shard_index = 0;
+  uint32_t shard_count = 1;
+  // Empty: a temporary directory.
+  std::filesystem::path state_directory;
+};
+
+struct Environment {
+  // With a partition fault, call it before the process starts a thread.
+  static absl::StatusOr<Environment> Prepare(const Workload& workload,
+                                             const EnvironmentOptions& options);
+
+  ResourceSample SampleResources() const;
+
+  // Null for a running fleet.
+  std::unique_ptr<LocalCluster> cluster;
+  ClientOptions client_options;
+  FleetShare share;
+  // The share's part of the fleet's switches, and so of its tenants and churn.
+  double share_fraction = 1;
+};
+
+}  // namespace capsule::loadgen

@@ -1,0 +1,101 @@
+#include "loadgen/faults.h"
+
+#include <map>
+#include <set>
+
+#include "base/status.h"
+
+namespace capsule::loadgen {
+namespace {
+
+constexpr uint64_t kRandomStream = 2;
+// After the last fault ends, the fleet is recovering and not in a steady state.
+constexpr int64_t kRecoveryNs = 3'000'000'000;
+// Shows by how much a late notice missed its deadline.
+constexpr int64_t kLateNoticeMarginNs = 500'000'000;
+
+std::vector<SwitchId> ListSwitchIds(const std::vector<NodeId>& nodes) {
+  std::vector<SwitchId> switch_ids;
+  for (const NodeId& node : nodes) {
+    if (node.role == NodeRole::kSwitch) switch_ids.push_back(node.id);
+  }
+  return switch_ids;
+}
+
+}  // namespace
+
+FaultInjector::FaultInjector(RunState& state, LocalCluster& cluster, NoticeChecker& notices)
+    : state_(state),
+      cluster_(cluster),
+      notices_(notices),
+      fleet_(cluster.GetFleet()),
+      random_(state.workload.seed, kRandomStream) {
+  for (const FaultConfig& fault : state.workload.faults) records_.push_back({fault, {}});
+}
+
+absl::Status FaultInjector::Run() {
+  // Entries with equal times stay in the order of their insertion.
+  std::multimap<double, FaultRecord*> events;
+  for (FaultRecord& record : records_) {
+    events.emplace(record.config.at_s, &record);
+    const double end_s = record.config.at_s + record.config.duration_s.value_or(INFINITY);
+    events.emplace(std::min(end_s, state_.workload.duration_s), &record);
+  }
+  for (const auto& [time_s, record] : events) {
+    state_.SleepUntil(RunState::ToNanoseconds(time_s));
+    const absl::Status status = record->is_active ? EndFault(*record) : BeginFault(*record);
+    if (!status.ok()) {
+      return MakeError(status.code(), "cannot apply the fault {} of {} at {} s: {}",
+                       record->config.kind, record->config.target, time_s, GetMessage(status));
+    }
+  }
+  state_.SleepUntil(last_deadline_ns_);
+  return absl::OkStatus();
+}
+
+absl::Status FaultInjector::BeginFault(FaultRecord& record) {
+  CAPSULE_ASSIGN_OR_RETURN(const FaultKind kind, ParseFaultKind(record.config.kind));
+  CAPSULE_ASSIGN_OR_RETURN(record.nodes, cluster_.ResolveTarget(record.config.target, random_()));
+  record.is_active = true;
+  UpdateAvailability();
+  const int64_t now_ns = state_.GetNowNs();
+  if (const std::vector<SwitchId> switch_ids = ListSwitchIds(record.nodes); !switch_ids.empty()) {
+    notices_.BeginSwitchFault(switch_ids, kind == FaultKind::kKill || kind == FaultKind::kWipeDisk,
+                              now_ns);
+    last_deadline_ns_ = now_ns + kNoticeDeadlineNs + kLateNoticeMarginNs;
+  }
+  return cluster_.InjectFault(kind, record.nodes);
+}
+
+absl::Status FaultInjector::EndFault(FaultRecord& record) {
+  CAPSULE_ASSIGN_OR_RETURN(const FaultKind kind, ParseFaultKind(record.config.kind));
+  CAPSULE_RETURN_IF_ERROR(cluster_.RecoverFromFault(kind, record.nodes));
+  record.is_active = false;
+  notices_.EndSwitchFault(ListSwitchIds(record.nodes), state_.GetNowNs());
+  for (const FaultRecord& other : records_) {
+    if (other.is_active) notices_.BeginSwitchFault(ListSwitchIds(other.nodes), false, -1);
+  }
+  UpdateAvailability();
+  return absl::OkStatus();
+}
+
+void FaultInjector::UpdateAvailability() {
+  std::set<NodeId> faulty_nodes;
+  for (const FaultRecord& record : records_) {
+    if (record.is_active) faulty_nodes.insert(record.nodes.begin(), record.nodes.end());
+  }
+  const size_t faulty_allocator_count =
+      std::ranges::count(faulty_nodes, NodeRole::kAllocator, &NodeId::role);
+  // For each cell, the switches with a fault minus those without.
+  std::vector<int> balances(fleet_.cell_count);
+  for (const SwitchConfig& node : fleet_.switches) {
+    balances[node.cell] += faulty_nodes.contains({NodeRole::kSwitch, node.id}) ? 1 : -1;
+  }
+  const int64_t now_ns = state_.GetNowNs();
+  notices_.SetAllocatorAvailable(
+      2 * faulty_allocator_count < fleet_.allocators.size() && std::ranges::max(balances) <= 0,
+      now_ns);
+  state_.comparison_resume_ns = faulty_nodes.empty() ? now_ns + kRecoveryNs : INT64_MAX;
+}
+
+}  // namespace capsule::loadgen

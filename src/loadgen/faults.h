@@ -1,0 +1,46 @@
+// Injects the workload's faults into a local cluster.
+#pragma once
+
+#include <absl/status/status.h>
+
+#include <string>
+#include <vector>
+
+#include "fleet/local_cluster.h"
+#include "loadgen/notice_checker.h"
+#include "loadgen/run_state.h"
+#include "loadgen/samplers.h"
+
+namespace capsule::loadgen {
+
+struct FaultRecord {
+  FaultConfig config;
+  std::vector<NodeId> nodes;
+  bool is_active = false;
+};
+
+class FaultInjector {
+ public:
+  // The references must outlive this object.
+  FaultInjector(RunState& state, LocalCluster& cluster, NoticeChecker& notices);
+
+  // Returns at the end of the run or at the last notice deadline, with every fault ended.
+  absl::Status Run();
+
+  const std::vector<FaultRecord>& GetRecords() const { return records_; }
+
+ private:
+  absl::Status BeginFault(FaultRecord& record);
+  absl::Status EndFault(FaultRecord& record);
+  void UpdateAvailability();
+
+  RunState& state_;
+  LocalCluster& cluster_;
+  NoticeChecker& notices_;
+  const Fleet fleet_;
+  Random random_;
+  std::vector<FaultRecord> records_;
+  int64_t last_deadline_ns_ = 0;
+};
+
+}  // namespace capsule::loadgen

@@ -1,0 +1,82 @@
+#include "loadgen/models.h"
+
+#include <algorithm>
+#include <cstring>
+
+#include "loadgen/samplers.h"
+
+namespace capsule::loadgen {
+
+CacheValue::CacheValue(uint64_t tenant_salt, uint32_t key, uint32_t version, uint32_t byte_count)
+    : byte_count_(byte_count) {
+  const uint64_t hash = MixBits(tenant_salt + (uint64_t{key} << 32 | version));
+  for (size_t index = 0; index < words_.size(); ++index) words_[index] = hash * (2 * index + 1);
+  std::memcpy(words_.data(), &version, sizeof(version));
+}
+
+uint32_t CacheValue::ReadVersion(std::string_view value) {
+  uint32_t version = 0;
+  std::memcpy(&version, value.data(), sizeof(version));
+  return version;
+}
+
+void CacheModel::AcknowledgeWrite(uint32_t key, uint32_t version) {
+  if (key < keys_.size()) keys_[key].min_version = std::max(keys_[key].min_version, version);
+}
+
+const char* CacheModel::CheckRead(uint32_t key, uint32_t min_version,
+                                  std::optional<std::string_view> value) {
+  if (!value) return "a read found no value for a key that exists";
+  if (value->size() != value_bytes_) return "a read returned a value of the wrong length";
+  const uint32_t version = CacheValue::ReadVersion(*value);
+  if (version > (key < keys_.size() ? keys_[key].sent_version : 0) ||
+      *value != MakeValue(key, version).GetBytes()) {
+    return "a read returned a value that was never written to its key";
+  }
+  if (version < min_version) return "a read returned a value that had been overwritten";
+  AcknowledgeWrite(key, version);
+  return nullptr;
+}
+
+const char* CounterModel::CheckCount(uint64_t min_count, uint64_t count) {
+  if (count > max_count_) return "a count exceeds the number of capsules sent";
+  if (count < min_count) return "a count omits capsules that had been answered";
+  min_count_ = std::max({min_count_, count, ++acknowledged_count_});
+  return nullptr;
+}
+
+const char* SketchModel::CheckAdd(uint32_t key, Bounds bounds, uint64_t estimate, uint64_t total) {
+  if (const char* error = total_.CheckCount(bounds.min_total, total)) return error;
+  if (key < counts_.size()) ++counts_[key];
+  if (estimate < bounds.min_estimate) return "an estimate is below the count of its key";
+  return estimate > total ? "an estimate exceeds the total of all keys" : nullptr;
+}
+
+void BalancerModel::EndShrink(std::span<const uint32_t> evicted_flows) {
+  for (const uint32_t flow : evicted_flows) flows_[flow] = {};
+  ++shrink_sequence_;
+}
+
+bool BalancerModel::IsInPools(uint32_t backend, uint32_t oldest_pool_index) const {
+  return backend < 8 && std::any_of(pools_.rbegin(), pools_.rend() - oldest_pool_index,
+                                    [backend](uint8_t pool) { return pool >> backend & 1; });
+}
+
+const char* BalancerModel::CheckPacket(uint32_t flow, const Expectation& expectation,
+                                       uint32_t backend, Pin pin, uint32_t now_ms) {
+  if (!IsInPools(backend, pin == Pin::kExisting ? 0 : expectation.oldest_pool_index)) {
+    return "a packet reached a backend outside the pool";
+  }
+  if (expectation.shrink_sequence != shrink_sequence_ || shrink_sequence_ % 2 != 0) return nullptr;
+  if (now_ms < expectation.pinned_until_ms) {
+    if (backend != expectation.backend) return "a pinned flow changed its backend";
+    if (pin != Pin::kExisting) return "a pinned flow lost its row";
+  }
+  const uint32_t pinned_until_ms = expectation.sent_ms + min_idle_ms_;
+  if (pin != Pin::kNone && flow < flows_.size() && pinned_until_ms > flows_[flow].pinned_until_ms) {
+    flows_[flow] = {pinned_until_ms, static_cast<uint8_t>(backend)};
+  }
+  return nullptr;
+}
+
+}  // namespace capsule::loadgen

@@ -1,0 +1,177 @@
+// What each service may answer, derived only from what the generator sent and received. The models
+// use no code of the switch or of the services. None is thread-safe.
+//
+// A Begin method runs when a capsule is submitted and returns what is known at that time. A Check
+// method takes that value with the answer, and returns null or the description of the error.
+// Capsules in flight together may execute in any order.
+//
+// Only keys below `tracked_key_count`, the most frequent ones, have state of their own.
+#pragma once
+
+#include <algorithm>
+#include <array>
+#include <cstdint>
+#include <optional>
+#include <span>
+#include <string_view>
+#include <vector>
+
+namespace capsule::loadgen {
+
+// The value of one version of a key. It differs between tenants, keys and versions.
+class CacheValue {
+ public:
+  // `byte_count` is from 8 to 128.
+  CacheValue(uint64_t tenant_salt, uint32_t key, uint32_t version, uint32_t byte_count);
+
+  // `value` has at least 4 bytes.
+  static uint32_t ReadVersion(std::string_view value);
+
+  std::string_view GetBytes() const {
+    return {reinterpret_cast<const char*>(words_.data()), byte_count_};
+  }
+
+ private:
+  std::array<uint64_t, 16> words_;
+  uint32_t byte_count_;
+};
+
+// Each key is a register of increasing versions, from 0. An untracked key stays at version 0.
+class CacheModel {
+ public:
+  CacheModel(uint64_t tenant_salt, uint32_t value_bytes, uint32_t tracked_key_count)
+      : tenant_salt_(tenant_salt), value_bytes_(value_bytes), keys_(tracked_key_count) {}
+
+  CacheValue MakeValue(uint32_t key, uint32_t version) const {
+    return {tenant_salt_, key, version, value_bytes_};
+  }
+
+  // Returns the version to write.
+  uint32_t BeginWrite(uint32_t key) { return key < keys_.size() ? ++keys_[key].sent_version : 0; }
+  void AcknowledgeWrite(uint32_t key, uint32_t version);
+
+  // Returns the highest version that an acknowledged write or a completed read has shown.
+  uint32_t BeginRead(uint32_t key) const { return key < keys_.size() ? keys_[key].min_version : 0; }
+  const char* CheckRead(uint32_t key, uint32_t min_version, std::optional<std::string_view> value);
+
+  // Null for an untracked key.
+  const void* GetKeyState(uint32_t key) const { return key < keys_.size() ? &keys_[key] : nullptr; }
+
+ private:
+  struct KeyState {
+    uint32_t min_version = 0;
+    uint32_t sent_version = 0;
+  };
+
+  uint64_t tenant_salt_;
+  uint32_t value_bytes_;
+  std::vector<KeyState> keys_;
+};
+
+// A counter that each capsule increments exactly once and returns.
+class CounterModel {
+ public:
+  // Returns the lowest valid answer.
+  uint64_t BeginIncrement() {
+    ++max_count_;
+    return min_count_ + 1;
+  }
+  // For a capsule that is known not to have executed.
+  void CancelIncrement() { --max_count_; }
+  const char* CheckCount(uint64_t min_count, uint64_t count);
+
+ private:
+  uint64_t acknowledged_count_ = 0;
+  uint64_t min_count_ = 0;
+  uint64_t max_count_ = 0;
+};
+
+// A count-min sketch with an exact total.
+class SketchModel {
+ public:
+  struct Bounds {
+    uint64_t min_total;
+    uint64_t min_estimate;
+  };
+
+  explicit SketchModel(uint32_t tracked_key_count) : counts_(tracked_key_count) {}
+
+  Bounds BeginAdd(uint32_t key) {
+    return {total_.BeginIncrement(), (key < counts_.size() ? counts_[key] : 0) + 1};
+  }
+  void CancelAdd() { total_.CancelIncrement(); }
+  const char* CheckAdd(uint32_t key, Bounds bounds, uint64_t estimate, uint64_t total);
+  // For a new epoch.
+  void Reset() {
+    total_ = {};
+    std::ranges::fill(counts_, 0);
+  }
+
+  const void* GetKeyState(uint32_t key) const {
+    return key < counts_.size() ? &counts_[key] : nullptr;
+  }
+
+ private:
+  CounterModel total_;
+  std::vector<uint64_t> counts_;
+};
+
+// Flow affinity and pool membership, for up to 8 backends. A pool is a mask of backends.
+class BalancerModel {
+ public:
+  static constexpr uint8_t kNoBackend = 0xff;
+
+  enum class Pin : uint8_t { kExisting, kNew, kNone };
+
+  struct Expectation {
+    // The flow keeps `backend` at least until then.
+    uint32_t pinned_until_ms;
+    uint32_t sent_ms;
+    uint32_t oldest_pool_index;
+    uint16_t shrink_sequence;
+    uint8_t backend;
+  };
+
+  // A flow is expected to stay pinned for `min_idle_ms` after each packet.
+  BalancerModel(uint32_t tracked_key_count, uint32_t min_idle_ms)
+      : min_idle_ms_(min_idle_ms), flows_(tracked_key_count) {}
+
+  void BeginPoolChange(uint8_t pool) { pools_.push_back(pool); }
+  // The latest change is complete.
+  void EndPoolChange() { oldest_pool_index_ = pools_.size() - 1; }
+
+  // Affinity is not checked for packets that overlap a shrink. Afterwards it is checked for every
+  // flow that the shrink did not report.
+  void BeginShrink() { ++shrink_sequence_; }
+  void EndShrink(std::span<const uint32_t> evicted_flows);
+
+  Expectation BeginPacket(uint32_t flow, uint32_t now_ms) const {
+    const FlowState state = flow < flows_.size() ? flows_[flow] : FlowState{};
+    return {state.pinned_until_ms, now_ms, oldest_pool_index_, shrink_sequence_, state.backend};
+  }
+  const char* CheckPacket(uint32_t flow, const Expectation& expectation, uint32_t backend, Pin pin,
+                          uint32_t now_ms);
+  // For a new epoch.
+  void Reset() { std::ranges::fill(flows_, FlowState{}); }
+
+  const void* GetKeyState(uint32_t flow) const {
+    return flow < flows_.size() ? &flows_[flow] : nullptr;
+  }
+
+ private:
+  struct FlowState {
+    uint32_t pinned_until_ms = 0;
+    uint8_t backend = kNoBackend;
+  };
+
+  bool IsInPools(uint32_t backend, uint32_t oldest_pool_index) const;
+
+  uint32_t min_idle_ms_;
+  uint32_t oldest_pool_index_ = 0;
+  // Odd during a shrink.
+  uint16_t shrink_sequence_ = 0;
+  std::vector<uint8_t> pools_;
+  std::vector<FlowState> flows_;
+};
+
+}  // namespace capsule::loadgen

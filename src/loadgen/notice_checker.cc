@@ -1,0 +1,135 @@
+#include "loadgen/notice_checker.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+
+namespace capsule::loadgen {
+
+bool NoticeChecker::IsSwitchFaulty(SwitchId switch_id, int64_t now_ns) const {
+  // The allocator may act on a fault for as long after its end as it may take to report it.
+  const auto entry = fault_end_ns_.find(switch_id);
+  return entry != fault_end_ns_.end() && now_ns - kNoticeDeadlineNs < entry->second;
+}
+
+void NoticeChecker::RecordAllocation(const AllocationInfo& info, int64_t now_ns) {
+  const std::lock_guard lock(mutex_);
+  History& history = histories_[info.id];
+  if (info.revision < history.revision) return;
+  if (info.epoch == history.epoch && info.switch_id != history.switch_id) {
+    // The move had completed when its source crashed. The models check the contents.
+    for (Exposure& exposure : history.exposures) {
+      exposure.requires_notice &= exposure.epoch != info.epoch;
+    }
+  }
+  history.revision = info.revision;
+  history.state = info.state;
+  history.epoch = info.epoch;
+  history.switch_id = info.switch_id;
+  const bool is_moving = info.state == AllocationState::kMoving;
+  history.move_destination = is_moving ? info.move_destination_switch_id : 0;
+  const bool is_exposed =
+      IsSwitchFaulty(history.switch_id, now_ns) || IsSwitchFaulty(history.move_destination, now_ns);
+  if (is_exposed && (history.exposures.empty() || history.exposures.back().epoch != info.epoch)) {
+    history.exposures.push_back({-1, info.epoch, false});
+  }
+}
+
+void NoticeChecker::RecordLeave(AllocationId id, int64_t now_ns) {
+  const std::lock_guard lock(mutex_);
+  histories_[id].leave_ns = now_ns;
+}
+
+void NoticeChecker::RecordNotice(const Notice& notice, int64_t now_ns) {
+  const std::lock_guard lock(mutex_);
+  histories_[notice.allocation_id].notices.emplace_back(now_ns, notice);
+}
+
+void NoticeChecker::BeginSwitchFault(const std::vector<SwitchId>& switch_ids, bool is_crash,
+                                     int64_t now_ns) {
+  const std::lock_guard lock(mutex_);
+  for (auto& [id, history] : histories_) {
+    const bool is_resident = std::ranges::count(switch_ids, history.switch_id) > 0;
+    if (is_resident || std::ranges::count(switch_ids, history.move_destination) > 0) {
+      const bool has_contents = is_resident && history.state != AllocationState::kLost &&
+                                history.state != AllocationState::kInstalling;
+      history.exposures.push_back({now_ns, history.epoch, is_crash && has_contents});
+    }
+  }
+  for (const SwitchId switch_id : switch_ids) fault_end_ns_[switch_id] = INT64_MAX;
+}
+
+void NoticeChecker::EndSwitchFault(const std::vector<SwitchId>& switch_ids, int64_t now_ns) {
+  const std::lock_guard lock(mutex_);
+  for (const SwitchId switch_id : switch_ids) fault_end_ns_[switch_id] = now_ns;
+}
+
+void NoticeChecker::SetAllocatorAvailable(bool is_available, int64_t now_ns) {
+  const std::lock_guard lock(mutex_);
+  if (is_available != (outage_edges_ns_.size() % 2 == 0)) outage_edges_ns_.push_back(now_ns);
+}
+
+bool NoticeChecker::WasAllocatorUnavailable(int64_t begin_ns, int64_t end_ns) const {
+  const auto next_edge = std::ranges::upper_bound(outage_edges_ns_, begin_ns);
+  return (next_edge - outage_edges_ns_.begin()) % 2 != 0 ||
+         (next_edge != outage_edges_ns_.end() && *next_edge <= end_ns);
+}
+
+std::optional<int64_t> NoticeChecker::FindNoticeTime(const History& history,
+                                                     const Exposure& exposure) const {
+  // Replicas that have just restarted need a moment to form a quorum.
+  const bool accepts_unreachable = WasAllocatorUnavailable(exposure.start_ns - kNoticeDeadlineNs,
+                                                           exposure.start_ns + kNoticeDeadlineNs);
+  std::optional<int64_t> unreachable_ns;
+  for (const auto& [time_ns, notice] : history.notices) {
+    if (notice.kind == NoticeKind::kLost && notice.epoch > exposure.epoch) {
+      return unreachable_ns.value_or(time_ns);
+    }
+    if (notice.kind == NoticeKind::kReachable) unreachable_ns.reset();
+    if (notice.kind == NoticeKind::kUnreachable && accepts_unreachable && !unreachable_ns) {
+      unreachable_ns = time_ns;
+    }
+  }
+  return unreachable_ns;
+}
+
+void NoticeChecker::JudgeHistory(AllocationId id, const History& history, bool has_unknown_faults,
+                                 NoticeVerdict& verdict) const {
+  for (const auto& [time_ns, notice] : history.notices) {
+    if (notice.kind == NoticeKind::kDeleted && time_ns < history.leave_ns) {
+      verdict.violations.push_back(fmt::format("P2: allocation {:#x} disappeared", id));
+    }
+    if (notice.kind != NoticeKind::kLost) continue;
+    verdict.loss_times_ns.push_back(time_ns);
+    if (history.exposures.empty() && !has_unknown_faults) {
+      verdict.violations.push_back(
+          fmt::format("P3: allocation {:#x} was lost at {:.3f} s with no fault of its switch: {}",
+                      id, time_ns / 1e9, notice.reason));
+    }
+  }
+  for (const Exposure& exposure : history.exposures) {
+    const std::optional<int64_t> notice_ns = FindNoticeTime(history, exposure);
+    const int64_t delay_ns = std::min(notice_ns.value_or(INT64_MAX), history.leave_ns) -
+                             std::max<int64_t>(exposure.start_ns, 0);
+    // A fault that is not a crash may be survived, and a later one be the cause of the notice.
+    const bool is_cause = exposure.requires_notice ||
+                          (exposure.start_ns >= 0 && delay_ns <= kNoticeDeadlineNs);
+    if (notice_ns && is_cause) verdict.max_delay_ms = std::max(verdict.max_delay_ms, delay_ns / 1e6);
+    if (exposure.requires_notice && delay_ns > kNoticeDeadlineNs) {
+      verdict.violations.push_back(fmt::format(
+          "P5: allocation {:#x} got {} after its switch crashed at {:.3f} s", id,
+          notice_ns ? fmt::format("its notice {:.0f} ms", delay_ns / 1e6) : "no notice",
+          exposure.start_ns / 1e9));
+    }
+  }
+}
+
+NoticeVerdict NoticeChecker::Judge(bool has_unknown_faults) const {
+  const std::lock_guard lock(mutex_);
+  NoticeVerdict verdict;
+  for (const auto& [id, history] : histories_) JudgeHistory(id, history, has_unknown_faults, verdict);
+  std::ranges::sort(verdict.loss_times_ns);
+  return verdict;
+}
+
+}  // namespace capsule::loadgen

@@ -1,0 +1,77 @@
+// Checks loss notices against the injected faults: none without a fault, and one within 2 s of a
+// crash. Times are nanoseconds from the start of the run. Thread-safe.
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <mutex>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "capsule/allocation.h"
+
+namespace capsule::loadgen {
+
+inline constexpr int64_t kNoticeDeadlineNs = 2'000'000'000;
+
+struct NoticeVerdict {
+  // From a fault to the last of its notices.
+  double max_delay_ms = 0;
+  // When each kLost notice arrived, in order.
+  std::vector<int64_t> loss_times_ns;
+  std::vector<std::string> violations;
+};
+
+class NoticeChecker {
+ public:
+  // For each revision of an allocation.
+  void RecordAllocation(const AllocationInfo& info, int64_t now_ns);
+  // Call it before the allocation is deleted. It needs no notice afterwards.
+  void RecordLeave(AllocationId id, int64_t now_ns);
+  void RecordNotice(const Notice& notice, int64_t now_ns);
+
+  // Call it before the fault takes effect. `is_crash`: the switches lose their memory.
+  void BeginSwitchFault(const std::vector<SwitchId>& switch_ids, bool is_crash, int64_t now_ns);
+  void EndSwitchFault(const std::vector<SwitchId>& switch_ids, int64_t now_ns);
+  // Whether the allocator can declare a loss: it has a quorum and most switches are up. While it
+  // cannot, a kUnreachable notice meets the deadline.
+  void SetAllocatorAvailable(bool is_available, int64_t now_ns);
+
+  // Requires that the deadline of the last fault has passed. With `has_unknown_faults` a loss
+  // needs no recorded fault.
+  NoticeVerdict Judge(bool has_unknown_faults) const;
+
+ private:
+  // An allocation had state on a switch during a fault.
+  struct Exposure {
+    int64_t start_ns;
+    uint32_t epoch;
+    bool requires_notice;
+  };
+  struct History {
+    SwitchId switch_id = 0;
+    SwitchId move_destination = 0;
+    AllocationState state = AllocationState::kServing;
+    uint32_t epoch = 0;
+    uint64_t revision = 0;
+    int64_t leave_ns = INT64_MAX;
+    std::vector<Exposure> exposures;
+    std::vector<std::pair<int64_t, Notice>> notices;
+  };
+
+  bool IsSwitchFaulty(SwitchId switch_id, int64_t now_ns) const;
+  bool WasAllocatorUnavailable(int64_t begin_ns, int64_t end_ns) const;
+  std::optional<int64_t> FindNoticeTime(const History& history, const Exposure& exposure) const;
+  void JudgeHistory(AllocationId id, const History& history, bool has_unknown_faults,
+ NoticeVerdict& verdict) const;
+
+  mutable std::mutex mutex_;
+  std::map<AllocationId, History> histories_;
+  // When the latest fault of each switch ended. INT64_MAX while it lasts.
+  std::map<SwitchId, int64_t> fault_end_ns_;
+  // Alternating starts and ends.
+  std::vector<int64_t> outage_edges_ns_;
+};
+
+}  // namespace capsule::loadgen

@@ -1,0 +1,419 @@
+#include "loadgen/population.h"
+
+#include "base/status.h"
+
+namespace capsule::loadgen {
+namespace {
+
+// High enough that only the flooding tenant is ever throttled.
+constexpr uint32_t kRateLimit = 1'000'000'000;
+constexpr uint32_t kNoRank = UINT32_MAX;
+
+}  // namespace
+
+Population::Population(RunState& state, const FleetShare& share, std::span<Worker* const> workers,
+                       Client& client, NoticeChecker& notices)
+    : state_(state),
+      share_(share),
+      workers_(workers.begin(), workers.end()),
+      client_(client),
+      notices_(notices),
+      tenants_by_rank_(state.tenant_count),
+      homes_(workers.size()) {
+  for (uint32_t index = 0; index < share.switches.size(); ++index) {
+    switch_indexes_[share.switches[index].id] = index;
+  }
+  for (uint32_t rank = 0; rank < state.tenant_count; ++rank) {
+    initial_weight_ += GetZipfWeight(rank, state.workload.phases.front().traffic.tenant_zipf);
+  }
+}
+
+double Population::GetWeight(const Tenant& tenant) const {
+  const Phase& phase = state_.workload.phases[phase_index_.value_or(0)];
+  return GetZipfWeight(tenant.rank, phase.traffic.tenant_zipf);
+}
+
+double Population::GetExpectedRate(uint32_t rank) const {
+  const Phase& phase = state_.workload.phases.front();
+  return state_.GetTotalRate(phase) * GetZipfWeight(rank, phase.traffic.tenant_zipf) /
+         initial_weight_;
+}
+
+std::vector<std::string> Population::ListEndpoints(const Tenant& tenant) const {
+  const SocketGroup& sockets = workers_[tenant.worker_index]->GetSockets();
+  if (tenant.shape.service == ServiceKind::kCache) return sockets.ListEndpointAddresses(1);
+  if (tenant.shape.service != ServiceKind::kLoadBalancer) return {};
+  return sockets.ListEndpointAddresses(kBackendCount);
+}
+
+void Population::PublishRoster(uint32_t worker_index) {
+  if (!phase_index_) return;
+  auto roster = std::make_shared<Roster>();
+  std::vector<double> weights;
+  for (Tenant* tenant : homes_[worker_index].tenants) {
+    roster->entries.push_back({tenant, tenant->driver});
+    weights.push_back(GetWeight(*tenant));
+    roster->weight += weights.back();
+  }
+  if (!weights.empty()) roster->sampler = WeightedSampler(weights);
+  homes_[worker_index].weight = roster->weight;
+  double total_weight = 0;
+  for (const Home& home : homes_) total_weight += home.weight;
+  state_.total_weight = total_weight;
+  workers_[worker_index]->SetRoster(std::move(roster));
+}
+
+void Population::SelectPhase(size_t phase_index) {
+  const std::lock_guard lock(mutex_);
+  phase_index_ = phase_index;
+  for (uint32_t index = 0; index < homes_.size(); ++index) PublishRoster(index);
+}
+
+void Population::RemoveFromWorker(Tenant& tenant) {
+  std::erase(homes_[tenant.worker_index].tenants, &tenant);
+  PublishRoster(tenant.worker_index);
+}
+
+void Population::AddToWorker(Tenant& tenant) {
+  homes_[tenant.worker_index].tenants.push_back(&tenant);
+  PublishRoster(tenant.worker_index);
+}
+
+uint32_t Population::ChooseWorker(Tenant& tenant) {
+  const auto entry = switch_indexes_.find(tenant.switch_id);
+  if (entry == switch_indexes_.end()) return tenant.worker_index;
+  const IndexRange candidates = GetShare(entry->second, share_.switches.size(), homes_.size());
+  const auto home = std::ranges::min_element(homes_.begin() + candidates.begin,
+                                             homes_.begin() + candidates.end, {}, &Home::weight);
+  const uint32_t worker_index = home - homes_.begin();
+  home->weight += GetWeight(tenant);
+  const std::lock_guard tenant_lock(tenant.lock);
+  tenant.lane =
+      entry->second - GetSwitchRange(worker_index, homes_.size(), share_.switches.size()).begin;
+  return worker_index;
+}
+
+void Population::AcceptForwards(Tenant& tenant) {
+  for (const auto& endpoint : workers_[tenant.worker_index]->GetSockets().GetEndpoints()) {
+    endpoint->Accept(tenant.allocation, MakeForwardTag(tenant));
+  }
+}
+
+void Population::FollowMove(Tenant& tenant) {
+  RemoveFromWorker(tenant);
+  const uint32_t previous_index = std::exchange(tenant.worker_index, ChooseWorker(tenant));
+  AddToWorker(tenant);
+  std::vector<std::string> endpoints = ListEndpoints(tenant);
+  if (tenant.worker_index == previous_index || endpoints.empty()) return;
+  AcceptForwards(tenant);
+  // The previous endpoints keep working, so a failure costs only smaller batches.
+  client_.UpdateAllocationAsync(tenant.allocation_id, {.endpoints = std::move(endpoints)}, {},
+                                [](const absl::StatusOr<AllocationChange>&) {});
+}
+
+void Population::HandleAllocation(const AllocationInfo& info) {
+  if (!info.tenant.starts_with(share_.tenant_prefix)) return;
+  notices_.RecordAllocation(info, state_.GetNowNs());
+  const std::lock_guard lock(mutex_);
+  const auto entry = tenants_by_allocation_.find(info.id);
+  if (entry == tenants_by_allocation_.end()) return;
+  Tenant& tenant = *entry->second;
+  if (info.revision <= tenant.revision) return;
+  tenant.revision = info.revision;
+  if (std::exchange(tenant.switch_id, info.switch_id) != info.switch_id &&
+      tenant.rank != kNoRank && tenants_by_rank_[tenant.rank] == &tenant) {
+    FollowMove(tenant);
+  }
+}
+
+void Population::HandleNotice(const Notice& notice) {
+  notices_.RecordNotice(notice, state_.GetNowNs());
+  if (notice.kind != NoticeKind::kLost) return;
+  const std::lock_guard lock(mutex_);
+  const auto entry = tenants_by_allocation_.find(notice.allocation_id);
+  if (entry == tenants_by_allocation_.end()) return;
+  Tenant& tenant = *entry->second;
+  const std::lock_guard tenant_lock(tenant.lock);
+  if (notice.epoch <= tenant.epoch) return;
+  if (tenant.driver) tenant.driver->HandleLoss();
+  tenant.epoch = notice.epoch;
+  tenant.allocation.AdoptEpoch(notice.epoch);
+}
+
+absl::Status Population::RegisterTenantName(const std::string& name, uint32_t max_packets_per_s) {
+  {
+    const std::lock_guard lock(mutex_);
+    if (registered_names_.contains(name)) return absl::OkStatus();
+  }
+  const TenantInfo info = {.name = name,
+                           .max_packets_per_s = max_packets_per_s,
+                           .allowed_networks = {Address{share_.local_ip}.FormatIp()}};
+  CAPSULE_RETURN_IF_ERROR(client_.PutTenant(info).status());
+  const std::lock_guard lock(mutex_);
+  registered_names_.insert(name);
+  return absl::OkStatus();
+}
+
+absl::StatusOr<Tenant*> Population::CreateTenant(const std::string& name,
+                                                 uint32_t max_packets_per_s,
+                                                 const AllocationSpec& spec,
+                                                 const TenantShape& shape) {
+  CAPSULE_RETURN_IF_ERROR(RegisterTenantName(name, max_packets_per_s));
+  CAPSULE_ASSIGN_OR_RETURN(const Allocation allocation,
+                           client_.CreateAllocation(spec, {.tenant = name}));
+  notices_.RecordAllocation(allocation.GetInfo(), state_.GetNowNs());
+  const std::lock_guard lock(mutex_);
+  // Later revisions and notices find the tenant, because they need the mutex.
+  const AllocationInfo info = allocation.GetInfo();
+  allocation.AdoptEpoch(info.epoch);
+  Tenant& tenant = tenants_.emplace_back();
+  tenant.epoch = info.epoch;
+  tenant.allocation_id = info.id;
+  tenant.rank = kNoRank;
+  tenant.allocation = allocation;
+  tenant.shape = shape;
+  tenant.tables = spec.tables;
+  tenant.word_count = CountWords(spec.tables);
+  tenant.switch_id = info.switch_id;
+  tenant.revision = info.revision;
+  tenants_by_allocation_[info.id] = &tenant;
+  word_count_ += tenant.word_count;
+  return &tenant;
+}
+
+absl::Status Population::OpenDriver(Tenant& tenant) {
+  constexpr std::array kOpenFunctions = {OpenCacheDriver, OpenBalancerDriver, OpenHeavyHitterDriver,
+                                         OpenCustomDriver};
+  const uint32_t epoch = tenant.allocation.GetEpoch();
+  CAPSULE_ASSIGN_OR_RETURN(
+      std::shared_ptr<Driver> driver,
+      kOpenFunctions[static_cast<size_t>(tenant.shape.service)](
+          {state_.workload, tenant.allocation, tenant.shape.value_bytes, state_.tracked_key_count,
+           MakeTagPrefix(tenant), MixBits(MixBits(state_.workload.seed) + tenant.allocation_id)}));
+  const std::lock_guard tenant_lock(tenant.lock);
+  if (tenant.epoch != epoch) driver->HandleLoss();
+  tenant.driver = std::move(driver);
+  tenant.is_sending = true;
+  return absl::OkStatus();
+}
+
+absl::Status Population::AddTenant(uint32_t rank, const TenantShape& shape,
+                                   const std::vector<TableSpec>& tables,
+                                   std::optional<uint32_t> rack) {
+  const double rate = GetExpectedRate(rank);
+  const AllocationSpec spec = {.name = kServiceNames[static_cast<size_t>(shape.service)],
+                         .tables = tables,
+                         .allowed_racks = rack ? std::vector{*rack} : share_.allowed_racks,
+                         .expected_packets_per_s = static_cast<uint32_t>(std::min(rate, 1e9))};
+  const absl::StatusOr<Tenant*> created =
+      CreateTenant(share_.tenant_prefix + std::to_string(rank), kRateLimit, spec, shape);
+  if (!created.ok()) {
+    const std::lock_guard lock(mutex_);
+    vacant_ranks_.insert(rank);
+    return created.status();
+  }
+  Tenant& tenant = **created;
+  if (rate * state_.workload.duration_s >= 2 * kBlockCount * kMinSamplesForP99) {
+    tenant.samples = std::make_unique<BystanderSamples>();
+  }
+  absl::Status status = StartTenant(tenant, rank);
+  if (!status.ok()) RemoveTenant(tenant).IgnoreError();
+  return status;
+}
+
+absl::Status Population::StartTenant(Tenant& tenant, uint32_t rank) {
+  std::unique_lock lock(mutex_);
+  tenant.rank = rank;
+  const SwitchId switch_id = tenant.switch_id;
+  tenant.worker_index = ChooseWorker(tenant);
+  AcceptForwards(tenant);
+  lock.unlock();
+  // The worker, and so the endpoints, depend on where the allocator has placed the allocation.
+  if (const std::vector<std::string> endpoints = ListEndpoints(tenant); !endpoints.empty()) {
+    CAPSULE_RETURN_IF_ERROR(
+        client_.UpdateAllocation(tenant.allocation_id, {.endpoints = endpoints}).status());
+  }
+  CAPSULE_RETURN_IF_ERROR(OpenDriver(tenant));
+  lock.lock();
+  tenants_by_rank_[rank] = &tenant;
+  AddToWorker(tenant);
+  if (tenant.switch_id != switch_id) FollowMove(tenant);
+  return absl::OkStatus();
+}
+
+absl::Status Population::AddFloodingTenant(Worker& worker, const std::vector<TableSpec>& tables) {
+  const FloodConfig& flood = state_.workload.flood;
+  const AllocationSpec spec = {.name = "flood",
+                               .tables = tables,
+                               .allowed_racks = share_.allowed_racks,
+                               .expected_packets_per_s = flood.rate_limit};
+  CAPSULE_ASSIGN_OR_RETURN(Tenant* const tenant,
+                           CreateTenant(share_.tenant_prefix + "flood", flood.rate_limit, spec, {}));
+  CAPSULE_RETURN_IF_ERROR(OpenDriver(*tenant));
+  worker.SetRoster(std::make_shared<Roster>(Roster{.entries = {{tenant, tenant->driver}},
+                                                   .sampler = WeightedSampler(std::array{1.0}),
+                                                   .fixed_rate = flood.rate}));
+  return absl::OkStatus();
+}
+
+uint32_t Population::TakeVacantRank() {
+  const std::lock_guard lock(mutex_);
+  if (!vacant_ranks_.empty()) return vacant_ranks_.extract(vacant_ranks_.begin()).value();
+  tenants_by_rank_.push_back(nullptr);
+  return tenants_by_rank_.size() - 1;
+}
+
+Tenant* Population::ReserveTenant(double zipf_exponent, std::optional<uint32_t> rack,
+                                  Random& random,
+                                  const std::function<bool(const Tenant&)>& is_eligible) {
+  constexpr int kAttemptCount = 4000;
+  const std::lock_guard lock(mutex_);
+  const std::pair<size_t, double> parameters = {tenants_by_rank_.size(), zipf_exponent};
+  if (std::exchange(rank_sampler_parameters_, parameters) != parameters) {
+    rank_sampler_ = ZipfSampler(parameters.first, parameters.second);
+  }
+  // The second half of the attempts accepts any rack, and the last quarter ignores the skew.
+  for (int attempt = 0; attempt < kAttemptCount; ++attempt) {
+    Tenant* tenant = tenants_by_rank_[attempt < kAttemptCount * 3 / 4
+                                          ? rank_sampler_.DrawRank(random)
+                                          : random.DrawBelow(tenants_by_rank_.size())];
+    if (tenant == nullptr || tenant->is_reserved || !is_eligible(*tenant)) continue;
+    if (rack && attempt < kAttemptCount / 2) {
+      const auto entry = switch_indexes_.find(tenant->switch_id);
+      if (entry == switch_indexes_.end() || share_.switches[entry->second].rack != *rack) continue;
+    }
+    tenant->is_reserved = true;
+    const std::lock_guard tenant_lock(tenant->lock);
+    tenant->is_changing = true;
+    return tenant;
+  }
+  return nullptr;
+}
+
+void Population::EndReservation(Tenant& tenant) {
+  tenant.is_reserved = false;
+  const std::lock_guard tenant_lock(tenant.lock);
+  tenant.is_changing = false;
+}
+
+void Population::RetireSamples(Tenant& tenant) {
+  std::unique_ptr<BystanderSamples> samples;
+  {
+    const std::lock_guard tenant_lock(tenant.lock);
+    samples = std::move(tenant.samples);
+  }
+  if (!samples) return;
+  all_bystanders_.Add(*samples);
+  bystander_summaries_.push_back(samples->Summarize(
+      fmt::format("{} of rank {}", kServiceNames[static_cast<size_t>(tenant.shape.service)],
+                  tenant.rank)));
+}
+
+absl::Status Population::RemoveTenant(Tenant& tenant) {
+  std::unique_lock lock(mutex_);
+  tenants_by_rank_[tenant.rank] = nullptr;
+  vacant_ranks_.insert(tenant.rank);
+  RemoveFromWorker(tenant);
+  lock.unlock();
+
+  // Each capsule completes within its timeout, and workers run until the churn has ended.
+  std::shared_ptr<Driver> driver;
+  for (;; std::this_thread::sleep_for(std::chrono::milliseconds(1))) {
+    const std::lock_guard tenant_lock(tenant.lock);
+    tenant.is_sending = false;
+    if (tenant.pending_count > 0) continue;
+    driver = std::move(tenant.driver);
+    break;
+  }
+  for (const Worker* worker : workers_) {
+    for (const auto& endpoint : worker->GetSockets().GetEndpoints()) {
+      endpoint->Remove(tenant.allocation_id);
+    }
+  }
+  notices_.RecordLeave(tenant.allocation_id, state_.GetNowNs());
+  absl::Status status = client_.DeleteAllocation(tenant.allocation_id);
+
+  lock.lock();
+  tenants_by_allocation_.erase(tenant.allocation_id);
+  word_count_ -= tenant.word_count;
+  tenant.allocation = {};
+  tenant.tables = std::vector<TableSpec>();
+  RetireSamples(tenant);
+  return status;
+}
+
+absl::StatusOr<AllocationChange> Population::MoveTenant(Tenant& tenant) {
+  absl::StatusOr<AllocationChange> change = client_.MoveAllocation(tenant.allocation_id);
+  const std::lock_guard lock(mutex_);
+  EndReservation(tenant);
+  return change;
+}
+
+absl::StatusOr<AllocationChange> Population::ResizeTenant(Tenant& tenant, const TenantShape& shape,
+                                                          const std::vector<TableSpec>& tables) {
+  std::vector<uint32_t> row_counts(tables.size());
+  std::ranges::transform(tables, row_counts.begin(), &TableSpec::row_count);
+  // After an unknown outcome any size may be a shrink.
+  const bool is_shrink = shape.size < tenant.shape.size || tenant.tables.empty();
+  if (is_shrink) {
+    const std::lock_guard tenant_lock(tenant.lock);
+    tenant.driver->BeginShrink();
+  }
+  absl::StatusOr<AllocationChange> change =
+      client_.ResizeAllocation(tenant.allocation_id, row_counts);
+  if (is_shrink) {
+    const std::function<void()> end_shrink = tenant.driver->PrepareEndOfShrink(change);
+    const std::lock_guard tenant_lock(tenant.lock);
+    end_shrink();
+  }
+  const std::lock_guard lock(mutex_);
+  if (change.ok()) {
+    word_count_ += CountWords(tables) - tenant.word_count;
+    tenant.word_count = CountWords(tables);
+    tenant.shape.size = shape.size;
+    tenant.tables = tables;
+  } else if (!absl::IsResourceExhausted(change.status())) {
+    tenant.tables.clear();
+  }
+  EndReservation(tenant);
+  return change;
+}
+
+size_t Population::GetTenantCount() const {
+  const std::lock_guard lock(mutex_);
+  return tenants_by_allocation_.size();
+}
+
+bool Population::HasUnreservedTenants(size_t min_count) const {
+  const std::lock_guard lock(mutex_);
+  return std::ranges::any_of(tenants_by_rank_, [&](const Tenant* tenant) {
+    return tenant != nullptr && !tenant->is_reserved && --min_count == 0;
+  });
+}
+
+double Population::GetUtilization() const {
+  const std::lock_guard lock(mutex_);
+  return static_cast<double>(word_count_) / (kStageCount * kStageWords) / share_.switches.size();
+}
+
+std::map<AllocationId, std::vector<TableSpec>> Population::ListExpectedAllocations() const {
+  const std::lock_guard lock(mutex_);
+  std::map<AllocationId, std::vector<TableSpec>> allocations;
+  for (const auto& [id, tenant] : tenants_by_allocation_) allocations[id] = tenant->tables;
+  return allocations;
+}
+
+std::vector<std::string> Population::ListTenantNames() const {
+  const std::lock_guard lock(mutex_);
+  return {registered_names_.begin(), registered_names_.end()};
+}
+
+std::vector<BystanderSummary> Population::SummarizeBystanders() {
+  const std::lock_guard lock(mutex_);
+  for (Tenant& tenant : tenants_) RetireSamples(tenant);
+  for (const Worker* worker : workers_) all_bystanders_.Add(worker->GetBystanderSamples());
+  bystander_summaries_.push_back(all_bystanders_.Summarize("all tenants together"));
+  return std::move(bystander_summaries_);
+}
+
+}  // namespace capsule::loadgen

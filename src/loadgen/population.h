@@ -1,0 +1,126 @@
+// The tenants of a run: creates, changes and deletes their allocations, and keeps each tenant with
+// the worker of its switch so that batches stay full. Thread-safe.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <deque>
+#include <map>
+#include <mutex>
+#include <optional>
+#include <set>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "capsule/client.h"
+#include "loadgen/notice_checker.h"
+#include "loadgen/run_state.h"
+#include "loadgen/tenant.h"
+#include "loadgen/worker.h"
+
+namespace capsule::loadgen {
+
+// The part of a fleet that this process drives.
+struct FleetShare {
+  // In rack order.
+  std::vector<SwitchRegistration> switches;
+  // Empty: any rack.
+  std::vector<uint32_t> allowed_racks;
+  // The address at which switches reach this machine.
+  uint32_t local_ip = 0;
+  // Unique among the processes that drive the fleet.
+  std::string tenant_prefix;
+};
+
+class Population {
+ public:
+  // The arguments must outlive the population, and it must outlive the callbacks of `client`.
+  Population(RunState& state, const FleetShare& share, std::span<Worker* const> workers,
+             Client& client, NoticeChecker& notices);
+
+  // For the client's callbacks.
+  void HandleAllocation(const AllocationInfo& info);
+  void HandleNotice(const Notice& notice);
+
+  // Creates the tenant of traffic rank `rank`, which must be vacant.
+  absl::Status AddTenant(uint32_t rank, const TenantShape& shape,
+                         const std::vector<TableSpec>& tables, std::optional<uint32_t> rack);
+  // Creates a tenant that `worker` alone sends for, and that takes no part in churn.
+  absl::Status AddFloodingTenant(Worker& worker, const std::vector<TableSpec>& tables);
+  // Until this call, changes do not reach the workers.
+  void SelectPhase(size_t phase_index);
+
+  // The lowest rank that has no tenant and that no other caller has taken.
+  uint32_t TakeVacantRank();
+  // Picks a tenant that `is_eligible` and that no other caller has reserved, preferably in `rack`.
+  Tenant* ReserveTenant(double zipf_exponent, std::optional<uint32_t> rack, Random& random,
+                        const std::function<bool(const Tenant&)>& is_eligible);
+  // Each of these requires a reservation and ends it.
+  absl::Status RemoveTenant(Tenant& tenant);
+  absl::StatusOr<AllocationChange> MoveTenant(Tenant& tenant);
+  absl::StatusOr<AllocationChange> ResizeTenant(Tenant& tenant, const TenantShape& shape,
+                                                const std::vector<TableSpec>& tables);
+
+  size_t GetTenantCount() const;
+  bool HasUnreservedTenants(size_t min_count) const;
+  // Requested words over the words of the switches.
+  double GetUtilization() const;
+  // The tables of each allocation that must exist. They are empty when they are not known.
+  std::map<AllocationId, std::vector<TableSpec>> ListExpectedAllocations() const;
+  std::vector<std::string> ListTenantNames() const;
+  // One summary for each tenant with samples, and one for all. Requires that the workers stopped.
+  std::vector<BystanderSummary> SummarizeBystanders();
+
+ private:
+  struct Home {
+    std::vector<Tenant*> tenants;
+    double weight = 0;
+  };
+
+  double GetWeight(const Tenant& tenant) const;
+  double GetExpectedRate(uint32_t rank) const;
+  absl::Status RegisterTenantName(const std::string& name, uint32_t max_packets_per_s);
+  absl::StatusOr<Tenant*> CreateTenant(const std::string& name, uint32_t max_packets_per_s,
+                                       const AllocationSpec& spec, const TenantShape& shape);
+  absl::Status OpenDriver(Tenant& tenant);
+  std::vector<std::string> ListEndpoints(const Tenant& tenant) const;
+  absl::Status StartTenant(Tenant& tenant, uint32_t rank);
+
+  // These require mutex_.
+  // The least loaded worker of the tenant's switch. Sets the tenant's lane.
+  uint32_t ChooseWorker(Tenant& tenant);
+  void AcceptForwards(Tenant& tenant);
+  void FollowMove(Tenant& tenant);
+  void EndReservation(Tenant& tenant);
+  void AddToWorker(Tenant& tenant);
+  void RemoveFromWorker(Tenant& tenant);
+  void PublishRoster(uint32_t worker_index);
+  void RetireSamples(Tenant& tenant);
+
+  RunState& state_;
+  const FleetShare& share_;
+  std::vector<Worker*> workers_;
+  Client& client_;
+  NoticeChecker& notices_;
+  // Into share_.switches.
+  absl::flat_hash_map<SwitchId, uint32_t> switch_indexes_;
+  double initial_weight_ = 0;
+
+  mutable std::mutex mutex_;
+  std::optional<size_t> phase_index_;
+  std::deque<Tenant> tenants_;
+  absl::flat_hash_map<AllocationId, Tenant*> tenants_by_allocation_;
+  // Null for a rank without a sending tenant.
+  std::vector<Tenant*> tenants_by_rank_;
+  ZipfSampler rank_sampler_{1, 0};
+  std::pair<size_t, double> rank_sampler_parameters_;
+  std::set<uint32_t> vacant_ranks_;
+  std::set<std::string> registered_names_;
+  std::vector<Home> homes_;
+  uint64_t word_count_ = 0;
+  std::vector<BystanderSummary> bystander_summaries_;
+  BystanderSamples all_bystanders_;
+};
+
+}  // namespace capsule::loadgen

@@ -1,0 +1,57 @@
+// The result of a run, as JSON and as text. docs/benchmark.md describes every field.
+#pragma once
+
+#include <map>
+#include <nlohmann/json.hpp>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "loadgen/bystander.h"
+#include "loadgen/faults.h"
+#include "loadgen/notice_checker.h"
+#include "loadgen/run_state.h"
+
+namespace capsule::loadgen {
+
+using Json = nlohmann::ordered_json;
+
+// Summed over the processes of one kind.
+struct ResourceUsage {
+  double cpu_seconds = 0;
+  uint64_t resident_bytes = 0;
+};
+
+// By kind: "generator", and with a local cluster "switch", "allocator" and "etcd".
+using ResourceSample = std::map<std::string, ResourceUsage>;
+
+struct Measurements {
+  std::vector<TrafficStats> phase_traffic;
+  std::vector<ChurnStats> phase_churn;
+  std::optional<TrafficStats> flood;
+  ChangeCounts setup;
+  double setup_s = 0;
+  double start_unix_s = 0;
+  uint32_t thread_count = 0;
+  // Capsules in each send of a client socket, the services' own included.
+  double mean_batch = 0;
+  double start_utilization = 0;
+  double mean_utilization = 0;
+  double end_utilization = 0;
+  size_t end_tenant_count = 0;
+  // At the start of the traffic, halfway and at its end.
+  std::array<ResourceSample, 3> resources;
+  BystanderVerdict bystanders;
+  NoticeVerdict notices;
+  std::vector<FaultRecord> faults;
+};
+
+// "passed" is false after a wrong answer, a violation or an offered load under 99%.
+Json BuildReport(const RunState& state, const Measurements& measurements);
+
+// Why the run of `report` did not pass. Empty when it did.
+std::string DescribeFailure(const Json& report);
+
+std::string FormatReport(const Json& report);
+
+}  // namespace capsule::loadgen

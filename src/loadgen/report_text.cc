@@ -1,0 +1,92 @@
+#include <fmt/format.h>
+
+#include "loadgen/report.h"
+
+namespace capsule::loadgen {
+namespace {
+
+std::string FormatPhaseRow(const std::string& label, const Json& phase) {
+  const auto get = [&phase](const char* key) { return phase[key].get<double>(); };
+  return fmt::format("{:<8}{:>11.0f}{:>12.0f}{:>10.4f}{:>9.0f}{:>9.0f}{:>10.0f}{:>7.1f}{:>11.1f}{:>15.2f}\n",
+                     label, get("offered_per_s"), get("verified_per_s"), 100 * get("loss_ratio"),
+                     get("rtt_p50_us"), get("rtt_p99_us"), get("rtt_p999_us"),
+                     100 * get("cache_hit_ratio"), get("changes_per_s"), get("resize_p99_ms"));
+}
+
+// Omits the counts that are 0.
+std::string FormatCounts(const Json& counts) {
+  std::vector<std::string> parts;
+  for (const auto& [name, count] : counts.items()) {
+    if (count != 0) parts.push_back(fmt::format("{} {}", count.dump(), name));
+  }
+  return parts.empty() ? "none" : fmt::format("{}", fmt::join(parts, ", "));
+}
+
+std::string FormatDetails(const Json& report) {
+  std::string text;
+  const auto add_line = [&text](std::string_view label, const std::string& line) {
+    text += fmt::format("{:<14}{}\n", label, line);
+  };
+  const auto get = [&report](const char* key) { return report[key].get<double>(); };
+  add_line("capsules", FormatCounts(report["capsules"]));
+  add_line("batching", fmt::format("{} capsules in each send", get("mean_batch")));
+  if (!report["verified_per_switch_cpu_s"].is_null()) {
+    add_line("efficiency", fmt::format("{:.0f} verified for each CPU second of the switches",
+                                       get("verified_per_switch_cpu_s")));
+  }
+  if (report.contains("flood")) add_line("flood", FormatCounts(report["flood"]["capsules"]));
+  for (const auto& [kind, counts] : report["changes"].items()) add_line(kind, FormatCounts(counts));
+  add_line("p99 times", fmt::format("resize in place {} ms, with a move {} ms, move pause {} ms",
+                                    get("resize_in_place_p99_ms"), get("resize_with_move_p99_ms"),
+                                    get("move_pause_p99_ms")));
+  add_line("memory", fmt::format("{:.1f}% in use, {:.2f}% of requests refused",
+                                 100 * get("utilization"), 100 * get("refusal_ratio")));
+  const Json& bystanders = report["bystanders"];
+  add_line("bystanders",
+           bystanders["compared_count"] == 0
+               ? "not compared: that needs interleaved churn for a second without faults"
+               : fmt::format("worst p99 {:+} us ({}), noise {} us, extra loss {:.4f}%",
+                             get("bystander_p99_increase_us"), bystanders["worst"].get<std::string>(),
+                             bystanders["noise_us"].get<double>(),
+                             100 * bystanders["loss_increase"].get<double>()));
+  for (const Json& fault : report["faults"]) {
+    add_line("fault", fmt::format("{} s: {} {}", fault["at_s"].get<double>(),
+                                  fault["kind"].get<std::string>(),
+                                  fmt::join(fault["nodes"].get<std::vector<std::string>>(), " ")));
+  }
+  add_line("loss notices", fmt::format("{}, the slowest {} ms after its fault",
+                                       get("loss_notice_count"), get("loss_notice_max_ms")));
+  for (const auto& [kind, usage] : report["resources"].items()) {
+    add_line(kind, fmt::format("{:.2f} cores, resident {} MiB at the start and {} MiB at the end",
+                               usage["cpu_s"].get<double>() / get("duration_s"),
+                               usage["start_resident_mib"].get<double>(),
+                               usage["end_resident_mib"].get<double>()));
+  }
+  for (const Json& line : report["warnings"]) add_line("warning", line.get<std::string>());
+  for (const Json& line : report["wrong_answers"]) add_line("WRONG ANSWER", line.get<std::string>());
+  for (const Json& line : report["violations"]) add_line("VIOLATION", line.get<std::string>());
+  return text;
+}
+
+}  // namespace
+
+std::string FormatReport(const Json& report) {
+  std::string text = fmt::format("{}: {} switches, {} tenants, {} s\n\n", report["name"].dump(),
+                                 report["switch_count"].dump(), report["tenant_count"].dump(),
+                                 report["duration_s"].get<double>());
+  text +=
+      "phase     offered/s  verified/s    loss %   p50 us   p99 us  p99.9 us  hit %  changes/s"
+      "  resize p99 ms\n";
+  if (report["phases"].size() > 1) {
+    for (const Json& phase : report["phases"]) {
+      text += FormatPhaseRow(fmt::format("{} s", phase["at_s"].get<double>()), phase);
+    }
+  }
+  text += FormatPhaseRow("all", report) + "\n" + FormatDetails(report);
+  return text + fmt::format("\n{}: {} wrong answers, {} violations, {:.2f}% of the load offered",
+                            report["passed"] == true ? "PASSED" : "FAILED",
+                            report["wrong_answer_count"].dump(), report["violation_count"].dump(),
+                            100 * report["offered_ratio"].get<double>());
+}
+
+}  // namespace capsule::loadgen

@@ -1,0 +1,70 @@
+#include "loadgen/run_state.h"
+
+#include <fmt/core.h>
+
+#include <thread>
+
+namespace capsule::loadgen {
+
+void TrafficStats::Add(const TrafficStats& other) {
+  for (size_t index = 0; index < counts.size(); ++index) counts[index] += other.counts[index];
+  cache_hit_count += other.cache_hit_count;
+  cache_miss_count += other.cache_miss_count;
+  latencies.Add(other.latencies);
+}
+
+void ChurnStats::Add(const ChurnStats& other) {
+  for (size_t index = 0; index < counts.size(); ++index) {
+    counts[index].completed += other.counts[index].completed;
+    counts[index].refused += other.counts[index].refused;
+    counts[index].failed += other.counts[index].failed;
+  }
+  resize_in_place.Add(other.resize_in_place);
+  resize_with_move.Add(other.resize_with_move);
+  move_pauses.Add(other.move_pauses);
+  max_moved_neighbor_count = std::max(max_moved_neighbor_count, other.max_moved_neighbor_count);
+}
+
+void MessageLog::Add(const std::string& message) {
+  constexpr size_t kMaxDistinctMessages = 12;
+  const std::lock_guard lock(mutex_);
+  ++count_;
+  if (messages_.size() < kMaxDistinctMessages || messages_.contains(message)) ++messages_[message];
+}
+
+uint64_t MessageLog::GetCount() const {
+  const std::lock_guard lock(mutex_);
+  return count_;
+}
+
+std::vector<std::string> MessageLog::FormatLines() const {
+  const std::lock_guard lock(mutex_);
+  std::vector<std::string> lines;
+  uint64_t unlisted_count = count_;
+  for (const auto& [message, count] : messages_) {
+    lines.push_back(count == 1 ? message : fmt::format("{} ({} times)", message, count));
+    unlisted_count -= count;
+  }
+  if (unlisted_count > 0) lines.push_back(fmt::format("and {} more", unlisted_count));
+  return lines;
+}
+
+RunState::RunState(const Workload& workload, uint32_t switch_count, uint32_t tenant_count)
+    : workload(workload),
+      switch_count(switch_count),
+      tenant_count(tenant_count),
+      tracked_key_count(std::min(std::clamp((16U << 20) / tenant_count, 256U, 16384U),
+                                 GetMaxOverPhases(workload, &TrafficConfig::key_count))) {}
+
+void RunState::SleepUntil(int64_t time_ns) const {
+  std::this_thread::sleep_until(start_.load() + std::chrono::nanoseconds(time_ns));
+}
+
+size_t RunState::FindPhase(int64_t time_ns) const {
+  const auto later_phase = std::ranges::upper_bound(
+      workload.phases, std::max<int64_t>(time_ns, 0), {},
+      [](const Phase& phase) { return ToNanoseconds(phase.start_s); });
+  return later_phase - workload.phases.begin() - 1;
+}
+
+}  // namespace capsule::loadgen

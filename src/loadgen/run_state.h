@@ -1,0 +1,119 @@
+// What every thread of a run shares, and the figures that the threads produce.
+#pragma once
+
+#include <array>
+#include <atomic>
+#include <map>
+#include <mutex>
+#include <string>
+#include <vector>
+
+#include "base/timing.h"
+#include "loadgen/histogram.h"
+#include "loadgen/workload.h"
+
+namespace capsule::loadgen {
+
+// Each scheduled capsule is counted under exactly one of these.
+enum class CapsuleResult : uint8_t {
+  kVerified,
+  kWrong,
+  // The generator fell too far behind, or its channel was full.
+  kNotSent,
+  kTimeout,
+  kLostEpoch,
+  kThrottled,
+  kUnavailable,
+  kRejected,
+  kDeclined,
+};
+inline constexpr std::array kCapsuleResultNames = {"verified",    "wrong",      "not_sent",
+                                                   "timeout",     "lost_epoch", "throttled",
+                                                   "unavailable", "rejected",   "declined"};
+
+struct TrafficStats {
+  uint64_t& operator[](CapsuleResult result) { return counts[static_cast<size_t>(result)]; }
+  uint64_t operator[](CapsuleResult result) const { return counts[static_cast<size_t>(result)]; }
+  uint64_t GetScheduledCount() const { return std::reduce(counts.begin(), counts.end()); }
+  uint64_t GetOfferedCount() const { return GetScheduledCount() - (*this)[CapsuleResult::kNotSent]; }
+  void Add(const TrafficStats& other);
+
+  std::array<uint64_t, kCapsuleResultNames.size()> counts{};
+  uint64_t cache_hit_count = 0;
+  uint64_t cache_miss_count = 0;
+  // Of verified capsules, from the scheduled send time.
+  Histogram latencies;
+};
+
+struct ChangeCounts {
+  uint64_t completed = 0;
+  uint64_t refused = 0;
+  uint64_t failed = 0;
+};
+
+struct ChurnStats {
+  void Add(const ChurnStats& other);
+
+  // Indexed by ChangeKind.
+  std::array<ChangeCounts, kChangeNames.size()> counts{};
+  // From the scheduled time to the acknowledgement.
+  Histogram resize_in_place;
+  Histogram resize_with_move;
+  Histogram move_pauses;
+  uint32_t max_moved_neighbor_count = 0;
+};
+
+// Messages with the number of occurrences of each. Thread-safe.
+class MessageLog {
+ public:
+  // Keeps the first few distinct messages, and counts all.
+  void Add(const std::string& message);
+  uint64_t GetCount() const;
+  std::vector<std::string> FormatLines() const;
+
+ private:
+  mutable std::mutex mutex_;
+  uint64_t count_ = 0;
+  std::map<std::string, uint64_t> messages_;
+};
+
+// Times are nanoseconds from the start of the traffic.
+class RunState {
+ public:
+  RunState(const Workload& workload, uint32_t switch_count, uint32_t tenant_count);
+
+  void SetStartTime(TimePoint start) { start_ = start; }
+  int64_t GetNowNs() const { return ToRunTime(Clock::now()); }
+  int64_t ToRunTime(TimePoint time) const { return (time - start_.load()).count(); }
+  void SleepUntil(int64_t time_ns) const;
+  size_t FindPhase(int64_t time_ns) const;
+  int64_t GetEndNs() const { return ToNanoseconds(workload.duration_s); }
+  double GetTotalRate(const Phase& phase) const {
+    return phase.traffic.rate_per_switch * switch_count;
+  }
+
+  static int64_t ToNanoseconds(double seconds) { return static_cast<int64_t>(seconds * 1e9); }
+
+  const Workload& workload;
+  // The share of the fleet that this process drives.
+  const uint32_t switch_count;
+  const uint32_t tenant_count;
+  // A bound on the memory of the models. See models.h.
+  const uint32_t tracked_key_count;
+
+  // The sum of the weights of every roster.
+  std::atomic<double> total_weight = 0;
+  // Bystanders are not compared before this time, because of a fault.
+  std::atomic<int64_t> comparison_resume_ns = 0;
+
+  MessageLog wrong_answers;
+  // Broken promises other than wrong answers.
+  MessageLog violations;
+  // Failures that break no promise.
+  MessageLog warnings;
+
+ private:
+  std::atomic<TimePoint> start_ = Clock::now();
+};
+
+}  // namespace capsule::loadgen

@@ -1,0 +1,98 @@
+#include "loadgen/samplers.h"
+
+#include <algorithm>
+#include <numeric>
+#include <random>
+
+namespace capsule::loadgen {
+namespace {
+
+constexpr double kBurstRateFactor = 4;
+constexpr double kMeanBurstNs = 200'000;
+// Below this rate a burst almost never holds two capsules, and stepping over bursts is slow.
+constexpr double kMinBurstyRatePerS = 1;
+
+double DrawBurstLength(Random& random) { return kMeanBurstNs * (0.5 + random.DrawFraction()); }
+
+}  // namespace
+
+WeightedSampler::WeightedSampler(std::span<const double> weights) {
+  const double total = std::reduce(weights.begin(), weights.end());
+  std::vector<double> heights;
+  std::vector<uint32_t> short_columns;
+  std::vector<uint32_t> tall_columns;
+  for (uint32_t index = 0; index < weights.size(); ++index) {
+    columns_.push_back({UINT32_MAX, index});
+    heights.push_back(total > 0 ? weights[index] * weights.size() / total : 1);
+    (heights.back() < 1 ? short_columns : tall_columns).push_back(index);
+  }
+  while (!short_columns.empty() && !tall_columns.empty()) {
+    const uint32_t index = short_columns.back();
+    const uint32_t alias = tall_columns.back();
+    short_columns.pop_back();
+    columns_[index] = {static_cast<uint32_t>(heights[index] * UINT32_MAX), alias};
+    heights[alias] -= 1 - heights[index];
+    if (heights[alias] < 1) {
+      tall_columns.pop_back();
+      short_columns.push_back(alias);
+    }
+  }
+}
+
+ZipfSampler::ZipfSampler(uint32_t count, double exponent) {
+  std::vector<double> weights;
+  for (uint32_t rank = 0; rank < count;) {
+    const uint32_t width = std::clamp(rank / 128, 1U, count - rank);
+    first_ranks_.push_back(rank);
+    weights.push_back(width * GetZipfWeight(rank + (width - 1) / 2.0, exponent));
+    rank += width;
+  }
+  first_ranks_.push_back(count);
+  buckets_ = WeightedSampler(weights);
+}
+
+void ArrivalProcess::SetRate(ArrivalKind kind, double rate_per_s, double now_ns, Random& random) {
+  const bool is_bursty = kind == ArrivalKind::kBursty && rate_per_s >= kMinBurstyRatePerS;
+  kind_ = kind;
+  burst_end_ns_ = INFINITY;
+  if (rate_per_s <= 0) {
+    next_ns_ = INFINITY;
+    return;
+  }
+  gap_ns_ = 1e9 / rate_per_s / (is_bursty ? kBurstRateFactor : 1);
+  // Both first gaps are those of the stationary process, so frequent calls do not bias the rate.
+  next_ns_ = now_ns + gap_ns_ * (kind == ArrivalKind::kConstant ? random.DrawFraction()
+                                                                : random.DrawExponential());
+  if (!is_bursty) return;
+  const bool starts_in_burst = random.DrawFraction() < 1 / kBurstRateFactor;
+  burst_end_ns_ = now_ns + (starts_in_burst ? DrawBurstLength(random) * random.DrawFraction() : 0);
+  SkipSilences(random);
+}
+
+void ArrivalProcess::SkipSilences(Random& random) {
+  while (next_ns_ >= burst_end_ns_) {
+    const double silence_ns = (kBurstRateFactor - 1) * kMeanBurstNs * random.DrawExponential();
+    next_ns_ += silence_ns;
+    burst_end_ns_ += silence_ns + DrawBurstLength(random);
+  }
+}
+
+double DrawSize(SizeDistribution distribution, double shape, Random& random) {
+  constexpr double kMaxLogSize = 40;
+  double log_size = 0;
+  switch (distribution) {
+    case SizeDistribution::kLognormal:
+      log_size = shape * std::normal_distribution<double>()(random);
+      break;
+    case SizeDistribution::kPareto:
+      log_size = random.DrawExponential() / shape;
+      break;
+    case SizeDistribution::kUniform:
+      return random.DrawFraction();
+    case SizeDistribution::kBimodal:
+      return random.DrawFraction() < 0.1 ? shape : 1;
+  }
+  return std::exp(std::clamp(log_size, -kMaxLogSize, kMaxLogSize));
+}
+
+}  // namespace capsule::loadgen

@@ -1,0 +1,114 @@
+// Constant-time random samplers for the send path. None is thread-safe unless it is const.
+#pragma once
+
+#include <cmath>
+#include <cstdint>
+#include <span>
+#include <vector>
+
+#include "loadgen/workload.h"
+
+namespace capsule::loadgen {
+
+// The SplitMix64 finalizer, a bijection.
+constexpr uint64_t MixBits(uint64_t value) {
+  value = (value ^ (value >> 30)) * 0xbf58476d1ce4e5b9;
+  value = (value ^ (value >> 27)) * 0x94d049bb133111eb;
+  return value ^ (value >> 31);
+}
+
+// SplitMix64. Satisfies std::uniform_random_bit_generator.
+class Random {
+ public:
+  using result_type = uint64_t;
+
+  // Different values of `stream` give unrelated sequences for one `seed`.
+  Random(uint64_t seed, uint64_t stream) : state_(MixBits(MixBits(seed) + stream)) {}
+
+  static constexpr uint64_t min() { return 0; }
+  static constexpr uint64_t max() { return UINT64_MAX; }
+  uint64_t operator()() { return MixBits(state_ += 0x9e3779b97f4a7c15); }
+
+  // In [0, limit).
+  uint32_t DrawBelow(uint32_t limit) { return (((*this)() >> 32) * limit) >> 32; }
+  // In (0, 1).
+  double DrawFraction() { return (static_cast<double>((*this)() >> 12) + 0.5) * 0x1p-52; }
+  // With mean 1.
+  float DrawExponential() { return -std::log(static_cast<float>(DrawFraction())); }
+
+ private:
+  uint64_t state_;
+};
+
+// Walker's alias method.
+class WeightedSampler {
+ public:
+  WeightedSampler() = default;
+  // `weights` is not empty and has no negative entry. All zeros mean equal weights.
+  explicit WeightedSampler(std::span<const double> weights);
+
+  uint32_t DrawIndex(Random& random) const {
+    const uint64_t bits = random();
+    const uint32_t index = ((bits >> 32) * columns_.size()) >> 32;
+    const Column column = columns_[index];
+    return static_cast<uint32_t>(bits) < column.threshold ? index : column.alias;
+  }
+
+ private:
+  struct Column {
+    uint32_t threshold;
+    uint32_t alias;
+  };
+  std::vector<Column> columns_;
+};
+
+inline double GetZipfWeight(double rank, double exponent) { return std::pow(rank + 1, -exponent); }
+
+// Ranks in [0, count) with probability proportional to GetZipfWeight. The first 256 ranks are
+// exact. Later ones share a bucket with the ranks within 0.8% of them, so that the tables for a
+// million ranks fit the level 1 cache.
+class ZipfSampler {
+ public:
+  ZipfSampler(uint32_t count, double exponent);
+
+  uint32_t DrawRank(Random& random) const {
+    const uint32_t bucket = buckets_.DrawIndex(random);
+    const uint32_t first_rank = first_ranks_[bucket];
+    return first_rank + random.DrawBelow(first_ranks_[bucket + 1] - first_rank);
+  }
+
+ private:
+  WeightedSampler buckets_;
+  // One entry for each bucket, then `count`.
+  std::vector<uint32_t> first_ranks_;
+};
+
+// The scheduled send times of one stream of capsules, in nanoseconds from the start of the run.
+class ArrivalProcess {
+ public:
+  // Applies from `now_ns` on. GetNextTime() is infinite while the rate is 0.
+  void SetRate(ArrivalKind kind, double rate_per_s, double now_ns, Random& random);
+
+  double GetNextTime() const { return next_ns_; }
+
+  void Advance(Random& random) {
+    next_ns_ += kind_ == ArrivalKind::kConstant ? gap_ns_ : gap_ns_ * random.DrawExponential();
+    if (next_ns_ >= burst_end_ns_) [[unlikely]] {
+      SkipSilences(random);
+    }
+  }
+
+ private:
+  void SkipSilences(Random& random);
+
+  ArrivalKind kind_ = ArrivalKind::kPoisson;
+  // The mean, within a burst for kBursty.
+  double gap_ns_ = INFINITY;
+  double next_ns_ = INFINITY;
+  double burst_end_ns_ = INFINITY;
+};
+
+// A relative array size.
+double DrawSize(SizeDistribution distribution, double shape, Random& random);
+
+}  // namespace capsule::loadgen

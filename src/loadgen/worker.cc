@@ -1,0 +1,263 @@
+#include "loadgen/worker.h"
+
+#include <fmt/core.h>
+#include <sys/prctl.h>
+
+namespace capsule::loadgen {
+namespace {
+
+// Marks the capsules that a driver sends by itself. The tenant's address follows.
+constexpr uint64_t kOwnTagFlag = uint64_t{1} << 63;
+constexpr int kOwnTagShift = 16 - std::countr_zero(alignof(Tenant));
+
+// Requests are drawn in groups, so that their cache misses overlap.
+constexpr size_t kDrawGroupSize = 32;
+// Between two looks at the sockets, when the worker is behind the schedule.
+constexpr size_t kMaxGroupsPerRound = 16;
+// Capsules later than these, during the run and at its end, count as not sent.
+constexpr int64_t kMaxLagNs = 1'000'000'000;
+constexpr int64_t kMaxFinalLagNs = 100'000'000;
+constexpr int64_t kMaxWaitNs = 2'000'000;
+
+Tenant& ToTenant(uint64_t address) {
+  return *reinterpret_cast<Tenant*>(address);  // NOLINT(performance-no-int-to-ptr)
+}
+
+}  // namespace
+
+uint64_t MakeForwardTag(const Tenant& tenant) { return reinterpret_cast<uintptr_t>(&tenant); }
+
+uint64_t MakeTagPrefix(const Tenant& tenant) {
+  return kOwnTagFlag | MakeForwardTag(tenant) << kOwnTagShift;
+}
+
+Worker::Worker(RunState& state, std::unique_ptr<SocketGroup> sockets, uint64_t stream)
+    : state_(state),
+      sockets_(std::move(sockets)),
+      random_(state.workload.seed, stream),
+      phase_stats_(state.workload.phases.size()) {
+  EnterPhase(0);
+}
+
+void Worker::SetRoster(std::shared_ptr<const Roster> roster) {
+  const std::lock_guard lock(next_roster_mutex_);
+  next_roster_ = std::move(roster);
+  has_next_roster_ = true;
+}
+
+void Worker::Run(const std::stop_token& stop_token) {
+  // The default of 50 us would be added to every sleep.
+  prctl(PR_SET_TIMERSLACK, 1000);
+  state_.SleepUntil(0);
+  int64_t round_start_ns = 0;
+  bool is_behind = true;
+  while (!stop_token.stop_requested()) {
+    const auto readable_endpoints =
+        sockets_->WaitForEvents(is_behind ? Duration::zero() : SleepOrGetTimeout(round_start_ns));
+    round_start_ns = state_.GetNowNs();
+    for (const uint32_t socket_index : readable_endpoints) ServeEndpoint(socket_index);
+    is_behind = SendDueCapsules(state_.GetNowNs());
+    for (const auto& endpoint : sockets_->GetEndpoints()) endpoint->Flush();
+    for (Channel* channel : sockets_->CollectDueChannels(Clock::now())) {
+      const std::span<const Completion> completions = channel->Poll();
+      const int64_t now_ns = state_.GetNowNs();
+      for (const Completion& completion : completions) {
+        HandleCompletion(completion, *channel, now_ns);
+      }
+    }
+    // The origins acknowledge writes while they handle completions.
+    sockets_->GetEndpoints().front()->Flush();
+    published_verified_count_.store(verified_count_, std::memory_order_relaxed);
+    if (schedule_ns_ == state_.GetEndNs() && free_request_indexes_.size() == requests_.size()) {
+      is_drained_ = true;
+    }
+  }
+}
+
+Duration Worker::SleepOrGetTimeout(int64_t round_start_ns) const {
+  const int64_t now_ns = state_.GetNowNs();
+  int64_t wake_ns = std::min<double>(arrivals_.GetNextTime(), now_ns + kMaxWaitNs);
+  if (const TimePoint deadline = sockets_->GetNextDeadline(); deadline != TimePoint::max()) {
+    wake_ns = std::min(wake_ns, state_.ToRunTime(deadline));
+  }
+  const int64_t next_round_ns = round_start_ns + state_.workload.generator.poll_interval_us * 1000;
+  if (wake_ns > next_round_ns) return Duration(wake_ns - now_ns);
+  if (next_round_ns > now_ns) state_.SleepUntil(next_round_ns);
+  return Duration::zero();
+}
+
+void Worker::EnterPhase(size_t phase_index) {
+  phase_index_ = phase_index;
+  phase_ = &state_.workload.phases[phase_index];
+  phase_end_ns_ = RunState::ToNanoseconds(phase_->end_s);
+  const TrafficConfig& traffic = phase_->traffic;
+  key_ranks_ = ZipfSampler(traffic.key_count, traffic.key_zipf);
+  rotated_key_count_ = std::min(traffic.key_count, state_.tracked_key_count);
+  // Steps of the golden ratio keep successive sets of hot keys far apart.
+  key_offset_ = std::fmod(traffic.key_rotation * 0.381966, 1.0) * rotated_key_count_;
+  sockets_->SelectPhase(phase_index);
+  UpdateRate(true);
+}
+
+void Worker::UpdateRate(bool force) {
+  if (has_next_roster_) {
+    const std::lock_guard lock(next_roster_mutex_);
+    roster_ = std::move(next_roster_);
+    has_next_roster_ = false;
+  }
+  const double weight = roster_->weight;
+  const double share = weight > 0 ? weight / std::max(weight, state_.total_weight.load()) : 0;
+  double rate = roster_->fixed_rate.value_or(share * state_.GetTotalRate(*phase_));
+  if (schedule_ns_ == state_.GetEndNs()) rate = 0;
+  if (rate == rate_ && !force) return;
+  rate_ = rate;
+  arrivals_.SetRate(phase_->traffic.arrival, rate, schedule_ns_, random_);
+}
+
+void Worker::SkipCapsulesUntil(int64_t time_ns) {
+  phase_stats_[phase_index_][CapsuleResult::kNotSent] += rate_ * (time_ns - schedule_ns_) / 1e9;
+  schedule_ns_ = time_ns;
+  UpdateRate(true);
+}
+
+bool Worker::SendDueCapsules(int64_t now_ns) {
+  UpdateRate(false);
+  const int64_t limit_ns = std::min(now_ns, phase_end_ns_);
+  if (now_ns > state_.GetEndNs() + kMaxFinalLagNs) {
+    SkipCapsulesUntil(limit_ns);
+  } else if (now_ns - schedule_ns_ > kMaxLagNs) {
+    SkipCapsulesUntil(std::min(limit_ns, now_ns - kMaxLagNs * 9 / 10));
+  }
+  const bool is_compared = phase_->churn.rate > 0 && phase_->churn.interleave &&
+                           schedule_ns_ >= state_.comparison_resume_ns;
+  for (size_t group = 0; arrivals_.GetNextTime() < limit_ns; ++group) {
+    if (group == kMaxGroupsPerRound) return true;
+    std::array<uint32_t, kDrawGroupSize> indexes;
+    size_t count = 0;
+    while (count < indexes.size() && arrivals_.GetNextTime() < limit_ns) {
+      indexes[count++] = DrawRequest(is_compared);
+    }
+    for (const uint32_t index : std::span(indexes).first(count)) SubmitRequest(index);
+  }
+  schedule_ns_ = limit_ns;
+  if (limit_ns < phase_end_ns_ || phase_index_ + 1 == phase_stats_.size()) return false;
+  EnterPhase(phase_index_ + 1);
+  return true;
+}
+
+uint32_t Worker::DrawRequest(bool is_compared) {
+  if (free_request_indexes_.empty()) {
+    free_request_indexes_.push_back(requests_.size());
+    requests_.emplace_back();
+  }
+  const uint32_t index = free_request_indexes_.back();
+  free_request_indexes_.pop_back();
+  schedule_ns_ = static_cast<int64_t>(arrivals_.GetNextTime());
+  arrivals_.Advance(random_);
+
+  uint32_t key = key_ranks_.DrawRank(random_);
+  if (key_offset_ != 0 && key < rotated_key_count_) key = (key + key_offset_) % rotated_key_count_;
+  const Roster::Entry& entry = roster_->entries[roster_->sampler.DrawIndex(random_)];
+  entry.driver->PrefetchKey(key);
+
+  PendingRequest& request = requests_[index];
+  request.operation.scheduled_ns = schedule_ns_;
+  request.operation.key = key;
+  request.operation.is_write = random_.DrawFraction() < phase_->traffic.write_fraction;
+  request.tenant = entry.tenant;
+  request.phase_index = phase_index_;
+  request.sample_set = is_compared
+                           ? BystanderSamples::GetSampleSet(state_.workload.seed, schedule_ns_)
+                           : kNoSampleSet;
+  return index;
+}
+
+void Worker::SubmitRequest(uint32_t request_index) {
+  PendingRequest& request = requests_[request_index];
+  Tenant& tenant = *request.tenant;
+  const std::lock_guard lock(tenant.lock);
+  // A tenant that left after the roster was read has no load to offer.
+  if (tenant.is_sending) {
+    request.epoch = tenant.epoch;
+    if (tenant.is_changing) request.sample_set = kNoSampleSet;
+    if (tenant.driver->Submit(sockets_->GetChannel(tenant.lane, true), request.operation,
+                              request_index, phase_->traffic)) {
+      ++tenant.pending_count;
+      return;
+    }
+    ++phase_stats_[phase_index_][CapsuleResult::kNotSent];
+  }
+  free_request_indexes_.push_back(request_index);
+}
+
+void Worker::ServeEndpoint(uint32_t socket_index) {
+  Endpoint& endpoint = *sockets_->GetEndpoints()[socket_index];
+  for (const Forward& forward : endpoint.Poll()) {
+    Tenant& tenant = ToTenant(forward.tag);
+    const std::lock_guard lock(tenant.lock);
+    if (!tenant.driver) continue;
+    tenant.driver->HandleForward(forward, socket_index, endpoint,
+                                 sockets_->GetChannel(tenant.lane, false));
+  }
+}
+
+void Worker::HandleCompletion(const Completion& completion, Channel& channel, int64_t now_ns) {
+  if ((completion.tag & kOwnTagFlag) != 0) {
+    Tenant& tenant = ToTenant((completion.tag & ~kOwnTagFlag) >> 16 << (16 - kOwnTagShift));
+    const std::lock_guard lock(tenant.lock);
+    if (!tenant.driver) return;
+    tenant.driver->HandleOwnCompletion(completion, *sockets_->GetEndpoints().front(), channel);
+    return;
+  }
+  const PendingRequest& request = requests_[completion.tag];
+  free_request_indexes_.push_back(completion.tag);
+  Tenant& tenant = *request.tenant;
+  const std::lock_guard lock(tenant.lock);
+  --tenant.pending_count;
+  const CapsuleResult result = JudgeCompletion(completion, request, now_ns);
+  TrafficStats& stats = phase_stats_[request.phase_index];
+  ++stats[result];
+  const int64_t latency_ns = now_ns - request.operation.scheduled_ns;
+  if (result == CapsuleResult::kVerified) {
+    ++verified_count_;
+    stats.latencies.Record(latency_ns);
+  }
+  if (request.sample_set == kNoSampleSet || tenant.is_changing) return;
+  BystanderSamples& samples = tenant.samples ? *tenant.samples : samples_;
+  if (result == CapsuleResult::kVerified) {
+    samples.RecordAnswer(request.sample_set, latency_ns);
+  } else {
+    samples.RecordLoss(request.sample_set);
+  }
+}
+
+CapsuleResult Worker::JudgeCompletion(const Completion& completion, const PendingRequest& request,
+                                      int64_t now_ns) {
+  Tenant& tenant = *request.tenant;
+  if (completion.outcome == Outcome::kTimeout || !tenant.driver) return CapsuleResult::kTimeout;
+  if (completion.outcome == Outcome::kLost || request.epoch != tenant.epoch) {
+    return CapsuleResult::kLostEpoch;
+  }
+  if (completion.outcome > Outcome::kFaulted) {
+    if (completion.outcome >= Outcome::kThrottled) tenant.driver->HandleNotExecuted();
+    if (completion.outcome == Outcome::kThrottled) return CapsuleResult::kThrottled;
+    return completion.outcome == Outcome::kUnavailable ? CapsuleResult::kUnavailable
+                                                       : CapsuleResult::kRejected;
+  }
+  const Judgement judgement = completion.epoch == request.epoch
+                                  ? tenant.driver->Check(completion, request.operation, now_ns)
+                                  : MakeJudgement("another epoch answered");
+  if (judgement.verdict == Verdict::kWrong) [[unlikely]] {
+    state_.wrong_answers.Add(fmt::format("allocation {:#x}, epoch {}, version {}: {}",
+                                         tenant.allocation_id, request.epoch, completion.version,
+                                         judgement.error));
+    return CapsuleResult::kWrong;
+  }
+  TrafficStats& stats = phase_stats_[request.phase_index];
+  stats.cache_hit_count += judgement.verdict == Verdict::kCacheHit ? 1 : 0;
+  stats.cache_miss_count += judgement.verdict == Verdict::kCacheMiss ? 1 : 0;
+  return judgement.verdict == Verdict::kDeclined ? CapsuleResult::kDeclined
+                                                 : CapsuleResult::kVerified;
+}
+
+}  // namespace capsule::loadgen

@@ -1,0 +1,112 @@
+// One generator thread. It stands for the hosts of a few racks: it sends their tenants' capsules on
+// an open-loop schedule, serves their origins and backends, and checks every answer.
+#pragma once
+
+#include <atomic>
+#include <memory>
+#include <mutex>
+#include <optional>
+#include <vector>
+
+#include "loadgen/run_state.h"
+#include "loadgen/socket_group.h"
+#include "loadgen/tenant.h"
+
+namespace capsule::loadgen {
+
+// The tenants that a worker sends for. Immutable.
+struct Roster {
+  struct Entry {
+    Tenant* tenant;
+    std::shared_ptr<const Driver> driver;
+  };
+  std::vector<Entry> entries;
+  WeightedSampler sampler;
+  // The worker's share of the load is weight / RunState::total_weight.
+  double weight = 0;
+  // Replaces that share.
+  std::optional<double> fixed_rate;
+};
+
+// The value for DriverOptions::tag_prefix.
+uint64_t MakeTagPrefix(const Tenant& tenant);
+// The tag for Endpoint::Accept.
+uint64_t MakeForwardTag(const Tenant& tenant);
+
+class Worker {
+ public:
+  // `stream` selects the random sequence.
+  Worker(RunState& state, std::unique_ptr<SocketGroup> sockets, uint64_t stream);
+
+  // Thread-safe.
+  void SetRoster(std::shared_ptr<const Roster> roster);
+  const SocketGroup& GetSockets() const { return *sockets_; }
+  // Every capsule of this worker has been sent and has completed.
+  bool IsDrained() const { return is_drained_; }
+  uint64_t GetVerifiedCount() const { return published_verified_count_; }
+
+  // Sends until the end of the run, and serves its endpoints until `stop_token` is set.
+  void Run(const std::stop_token& stop_token);
+
+  // These require that Run has returned.
+  const std::vector<TrafficStats>& GetPhaseStats() const { return phase_stats_; }
+  // Of the tenants that have no samples of their own.
+  const BystanderSamples& GetBystanderSamples() const { return samples_; }
+
+ private:
+  static constexpr uint8_t kNoSampleSet = 0xff;
+
+  struct PendingRequest {
+    Operation operation;
+    Tenant* tenant;
+    uint32_t epoch;
+    uint16_t phase_index;
+    uint8_t sample_set;
+  };
+
+  void EnterPhase(size_t phase_index);
+  void UpdateRate(bool force);
+  // Returns whether it is still behind the schedule.
+  bool SendDueCapsules(int64_t now_ns);
+  void SkipCapsulesUntil(int64_t time_ns);
+  uint32_t DrawRequest(bool is_compared);
+  void SubmitRequest(uint32_t request_index);
+  Duration SleepOrGetTimeout(int64_t round_start_ns) const;
+  void ServeEndpoint(uint32_t socket_index);
+  void HandleCompletion(const Completion& completion, Channel& channel, int64_t now_ns);
+  CapsuleResult JudgeCompletion(const Completion& completion, const PendingRequest& request,
+                                int64_t now_ns);
+
+  RunState& state_;
+  std::unique_ptr<SocketGroup> sockets_;
+  Random random_;
+
+  size_t phase_index_ = 0;
+  const Phase* phase_ = nullptr;
+  int64_t phase_end_ns_ = 0;
+  ZipfSampler key_ranks_{1, 0};
+  // A rank below rotated_key_count_ is rotated by key_offset_ to give its key.
+  uint32_t rotated_key_count_ = 0;
+  uint32_t key_offset_ = 0;
+  ArrivalProcess arrivals_;
+  double rate_ = 0;
+  // Every arrival before this time has been taken from arrivals_.
+  int64_t schedule_ns_ = 0;
+  std::shared_ptr<const Roster> roster_ = std::make_shared<Roster>();
+
+  // A request's index is the tag of its capsule.
+  std::vector<PendingRequest> requests_;
+  std::vector<uint32_t> free_request_indexes_;
+
+  std::vector<TrafficStats> phase_stats_;
+  BystanderSamples samples_;
+  uint64_t verified_count_ = 0;
+
+  std::mutex next_roster_mutex_;
+  std::shared_ptr<const Roster> next_roster_;
+  std::atomic<bool> has_next_roster_ = false;
+  std::atomic<bool> is_drained_ = false;
+  std::atomic<uint64_t> published_verified_count_ = 0;
+};
+
+}  // namespace capsule::loadgen

@@ -1,0 +1,158 @@
+// The workload file of `capsule bench`. docs/benchmark.md describes every key.
+#pragma once
+
+#include <absl/status/statusor.h>
+
+#include <algorithm>
+#include <array>
+#include <cstdint>
+#include <filesystem>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "capsule/program.h"
+
+namespace capsule::loadgen {
+
+enum class ServiceKind : uint8_t { kCache, kLoadBalancer, kHeavyHitter, kCustom };
+inline constexpr std::array kServiceNames = {"cache", "load_balancer", "heavy_hitter", "custom"};
+
+enum class ChangeKind : uint8_t { kJoin, kLeave, kGrow, kShrink, kMove };
+inline constexpr std::array kChangeNames = {"join", "leave", "grow", "shrink", "move"};
+
+enum class SizeDistribution : uint8_t { kLognormal, kPareto, kUniform, kBimodal };
+enum class ArrivalKind : uint8_t { kPoisson, kConstant, kBursty };
+
+// What result 0 of a custom program must be.
+enum class CustomCheck : uint8_t {
+  kNone,
+  // Argument 0.
+  kEcho,
+  // The number of capsules that the allocation has executed, this one included.
+  kCount,
+};
+
+inline constexpr uint32_t kMaxBatch = 1024;
+
+struct FleetConfig {
+  uint32_t switch_count = 4;
+  uint32_t rack_count = 4;
+  uint32_t allocator_count = 3;
+  // 0: the launcher's default.
+  uint32_t cell_count = 0;
+  std::vector<std::string> switch_arguments;
+};
+
+struct TenantConfig {
+  uint32_t count = 0;
+  // Indexed by ServiceKind.
+  std::vector<double> mix = {0.5, 0.25, 0.25, 0};
+  double target_utilization = 0.7;
+  SizeDistribution size_distribution = SizeDistribution::kLognormal;
+  double size_shape = 1;
+  uint32_t key_bytes = 8;
+  // Each cache tenant draws one of these.
+  std::vector<uint32_t> value_bytes = {8, 16, 32, 64, 128};
+};
+
+struct CustomProgramConfig {
+  // Takes the key and, as an optional second argument, 1 for a write.
+  Program program;
+  CustomCheck check = CustomCheck::kNone;
+};
+
+// One more tenant, which sends above its rate limit. A zero rate disables it.
+struct FloodConfig {
+  double rate = 0;
+  uint32_t rate_limit = 100'000;
+};
+
+struct TrafficConfig {
+  double rate_per_switch = 10'000;
+  double tenant_zipf = 0.5;
+  double key_zipf = 0.99;
+  uint32_t key_count = 1'000'000;
+  double write_fraction = 0.05;
+  uint32_t client_socket_count = 12;
+  uint32_t max_batch = 64;
+  double max_fill_us = 250;
+  ArrivalKind arrival = ArrivalKind::kPoisson;
+  // Packets of one balancer between changes of its pool.
+  uint32_t pool_change_interval = 100'000;
+  // How many times the hot keys have been replaced.
+  uint32_t key_rotation = 0;
+};
+
+struct ChurnConfig {
+  double rate = 0;
+  // Indexed by ChangeKind.
+  std::vector<double> mix = {0.2, 0.2, 0.25, 0.3, 0.05};
+  double min_resize_factor = 1.1;
+  double max_resize_factor = 2;
+  double tenant_zipf = 0;
+  std::optional<uint32_t> rack;
+  // Confines the changes to half of the time, so that bystanders can be compared with the rest.
+  bool interleave = true;
+};
+
+struct Phase {
+  double start_s = 0;
+  double end_s = 0;
+  TrafficConfig traffic;
+  ChurnConfig churn;
+};
+
+struct FaultConfig {
+  double at_s = 0;
+  std::string kind;
+  std::string target;
+  // Absent: until the end of the run.
+  std::optional<double> duration_s;
+};
+
+struct GeneratorConfig {
+  // 0: chosen from the rate and the number of cores.
+  uint32_t thread_count = 0;
+  // For each thread. The origin and the backends share them.
+  uint32_t endpoint_socket_count = 2;
+  uint32_t timeout_ms = 1000;
+  // A busy thread looks at its sockets this often, instead of being woken by each datagram.
+  uint32_t poll_interval_us = 50;
+};
+
+struct Workload {
+  std::string name;
+  uint64_t seed = 1;
+  double duration_s = 10;
+  FleetConfig fleet;
+  TenantConfig tenants;
+  CustomProgramConfig custom;
+  FloodConfig flood;
+  GeneratorConfig generator;
+  // With the overrides applied. Not empty, and they cover [0, duration_s) in order.
+  std::vector<Phase> phases;
+  // In firing order.
+  std::vector<FaultConfig> faults;
+};
+
+absl::StatusOr<Workload> LoadWorkload(const std::filesystem::path& path);
+absl::StatusOr<Workload> ParseWorkload(std::string_view text, const std::string& source_name);
+
+// The largest or smallest value of a traffic key over the phases.
+template <typename Value>
+Value GetMaxOverPhases(const Workload& workload, Value TrafficConfig::* key) {
+  Value result = workload.phases.front().traffic.*key;
+  for (const Phase& phase : workload.phases) result = std::max(result, phase.traffic.*key);
+  return result;
+}
+
+template <typename Value>
+Value GetMinOverPhases(const Workload& workload, Value TrafficConfig::* key) {
+  Value result = workload.phases.front().traffic.*key;
+  for (const Phase& phase : workload.phases) result = std::min(result, phase.traffic.*key);
+  return result;
+}
+
+}  // namespace capsule::loadgen
