@@ -11,5 +11,6 @@ capsule_add_executable(capsule
           capsule_memcached
 
           # Load generation.
+          capsule_loadgen
 )
 target_compile_definitions(capsule PRIVATE CAPSULE_VERSION="${PROJECT_VERSION}")

@@ -25,5 +25,6 @@ void AddLedgerCommands(CLI::App& app, Context& context);
 void AddMemcachedCommand(CLI::App& app, Context& context);
 
 // Load generation.
+void AddBenchCommand(CLI::App& app, Context& context);
 
 }  // namespace capsule::cli

@@ -26,6 +26,7 @@ void AddCommands(CLI::App& app, Context& context) {
   AddMemcachedCommand(app, context);
 
   // Load generation.
+  AddBenchCommand(app, context);
 }
 
 int Run(int argc, char** argv) {

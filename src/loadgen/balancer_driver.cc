@@ -103,7 +103,7 @@ class BalancerDriver : public Driver {
         change.ok() && change->evicted_key_hashes.size() == change->evicted_row_count;
     absl::flat_hash_set<Word> hashes;
     if (are_evictions_known) {
-      hashes.insert(change->evicted_key_hashes.begin(), change->evicted_key_hashes.end());
+      for (const Word hash : change->evicted_key_hashes) hashes.insert(static_cast<uint32_t>(hash));
     }
     std::vector<uint32_t> flows;
     for (uint32_t flow = 0; flow < tracked_key_count_; ++flow) {

@@ -36,8 +36,8 @@ uint32_t ChooseWorkerCount(const RunState& state) {
   double load = 0;
   for (const Phase& phase : workload.phases) {
     const TrafficConfig& traffic = phase.traffic;
-    const double batch =
-        std::min<double>(traffic.max_batch, 1 + traffic.rate_per_switch * traffic.max_fill_us / 1e6);
+    const double batch = std::min<double>(traffic.max_batch,
+                                          1 + traffic.rate_per_switch * traffic.max_fill_us / 1e6);
     load = std::max(load, state.GetTotalRate(phase) * (kCapsuleCostS + kBatchCostS / batch));
   }
   cpu_set_t cores;
@@ -111,7 +111,8 @@ class Benchmark {
 absl::Status Benchmark::OpenWorkers() {
   const uint32_t count = measurements_.thread_count = ChooseWorkerCount(state_);
   for (uint32_t index = 0; index < count + (state_.workload.flood.rate > 0 ? 1 : 0); ++index) {
-    SocketGroupOptions options = {.local_ip = environment_.share.local_ip, .client_socket_count = 1};
+    SocketGroupOptions options = {.local_ip = environment_.share.local_ip,
+                                  .client_socket_count = 1};
     if (index < count) {
       const IndexRange switches = GetSwitchRange(index, count, state_.switch_count);
       options = {index, count, switches.end - switches.begin, options.local_ip};
@@ -275,7 +276,8 @@ void Benchmark::CheckFleet() {
                                         status.node.ToString(), *status.unexpected_exit_code));
       return;
     }
-    if (!check(environment_.cluster->WaitUntilReady(kControlTimeout), "the fleet did not recover")) {
+    if (!check(environment_.cluster->WaitUntilReady(kControlTimeout),
+               "the fleet did not recover")) {
       return;
     }
   }
@@ -309,8 +311,9 @@ void Benchmark::CheckMeasurements() {
                                       bystanders.proven_p99_increase_us));
   }
   if (bystanders.proven_loss_increase > 0) {
-    state_.violations.Add(fmt::format("P4: churn raised a bystander's loss ratio by at least {:.2g}",
-                                      bystanders.proven_loss_increase));
+    state_.violations.Add(
+        fmt::format("P4: churn raised a bystander's loss ratio by at least {:.2g}",
+                    bystanders.proven_loss_increase));
   }
 }
 

@@ -23,8 +23,8 @@ void CountChange(const absl::Status& status, ChangeKind kind, ChangeCounts& coun
     ++counts.refused;
   } else {
     ++counts.failed;
-    warnings.Add(
-        fmt::format("a {} failed: {}", kChangeNames[static_cast<size_t>(kind)], GetMessage(status)));
+    warnings.Add(fmt::format("a {} failed: {}", kChangeNames[static_cast<size_t>(kind)],
+                             GetMessage(status)));
   }
 }
 
@@ -39,7 +39,8 @@ Churn::Churn(RunState& state, Population& population, const TenantSizer& sizer, 
 void Churn::Run() {
   double max_rate = 0;
   for (const Phase& phase : state_.workload.phases) max_rate = std::max(max_rate, phase.churn.rate);
-  std::vector<std::jthread> threads(std::clamp(max_rate * rate_factor_ * kCoveredLatencyS, 16., 512.));
+  std::vector<std::jthread> threads(
+      std::clamp(max_rate * rate_factor_ * kCoveredLatencyS, 16., 512.));
   for (std::jthread& thread : threads) {
     thread = std::jthread([this] {
       while (std::optional<ScheduledChange> change = TakeNextChange()) {

@@ -47,7 +47,8 @@ class CustomDriver : public Driver {
   bool Submit(Channel& channel, Operation& operation, uint64_t tag,
               const TrafficConfig& /*traffic*/) override {
     const std::array<Word, 2> arguments = {operation.key, operation.is_write ? 1U : 0U};
-    const Request request = {.arguments = {arguments.data(), program_.argument_count()}, .tag = tag};
+    const Request request = {.arguments = {arguments.data(), program_.argument_count()},
+                             .tag = tag};
     if (!channel.Submit(allocation_, program_, request)) return false;
     operation.bounds.min_total = model_.BeginIncrement();
     return true;

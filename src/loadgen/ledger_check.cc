@@ -31,8 +31,9 @@ std::vector<std::string> CheckLedger(const std::map<AllocationId, std::vector<Ta
     const auto record = records.find(id);
     if (record == records.end()) {
       violations.push_back(fmt::format("P2: acknowledged allocation {:#x} is missing", id));
-    } else if (!tables.empty() && !std::ranges::equal(tables, record->second->spec.tables, {},
-                                                      &TableSpec::row_count, &TableSpec::row_count)) {
+    } else if (!tables.empty() &&
+               !std::ranges::equal(tables, record->second->spec.tables, {}, &TableSpec::row_count,
+                                   &TableSpec::row_count)) {
       violations.push_back(fmt::format("P2: allocation {:#x} lacks its acknowledged size", id));
     }
   }

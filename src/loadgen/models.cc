@@ -58,8 +58,9 @@ void BalancerModel::EndShrink(std::span<const uint32_t> evicted_flows) {
 }
 
 bool BalancerModel::IsInPools(uint32_t backend, uint32_t oldest_pool_index) const {
-  return backend < 8 && std::any_of(pools_.rbegin(), pools_.rend() - oldest_pool_index,
-                                    [backend](uint8_t pool) { return pool >> backend & 1; });
+  return backend < 8 && std::any_of(
+                            pools_.rbegin(), pools_.rend() - oldest_pool_index,
+                            [backend](uint8_t pool) { return pool >> backend & 1; });
 }
 
 const char* BalancerModel::CheckPacket(uint32_t flow, const Expectation& expectation,

@@ -112,14 +112,15 @@ void NoticeChecker::JudgeHistory(AllocationId id, const History& history, bool h
     const int64_t delay_ns = std::min(notice_ns.value_or(INT64_MAX), history.leave_ns) -
                              std::max<int64_t>(exposure.start_ns, 0);
     // A fault that is not a crash may be survived, and a later one be the cause of the notice.
-    const bool is_cause = exposure.requires_notice ||
-                          (exposure.start_ns >= 0 && delay_ns <= kNoticeDeadlineNs);
-    if (notice_ns && is_cause) verdict.max_delay_ms = std::max(verdict.max_delay_ms, delay_ns / 1e6);
+    const bool is_cause =
+        exposure.requires_notice || (exposure.start_ns >= 0 && delay_ns <= kNoticeDeadlineNs);
+    if (notice_ns && is_cause)
+      verdict.max_delay_ms = std::max(verdict.max_delay_ms, delay_ns / 1e6);
     if (exposure.requires_notice && delay_ns > kNoticeDeadlineNs) {
-      verdict.violations.push_back(fmt::format(
-          "P5: allocation {:#x} got {} after its switch crashed at {:.3f} s", id,
-          notice_ns ? fmt::format("its notice {:.0f} ms", delay_ns / 1e6) : "no notice",
-          exposure.start_ns / 1e9));
+      verdict.violations.push_back(
+          fmt::format("P5: allocation {:#x} got {} after its switch crashed at {:.3f} s", id,
+                      notice_ns ? fmt::format("its notice {:.0f} ms", delay_ns / 1e6) : "no notice",
+                      exposure.start_ns / 1e9));
     }
   }
 }
@@ -127,7 +128,8 @@ void NoticeChecker::JudgeHistory(AllocationId id, const History& history, bool h
 NoticeVerdict NoticeChecker::Judge(bool has_unknown_faults) const {
   const std::lock_guard lock(mutex_);
   NoticeVerdict verdict;
-  for (const auto& [id, history] : histories_) JudgeHistory(id, history, has_unknown_faults, verdict);
+  for (const auto& [id, history] : histories_)
+    JudgeHistory(id, history, has_unknown_faults, verdict);
   std::ranges::sort(verdict.loss_times_ns);
   return verdict;
 }

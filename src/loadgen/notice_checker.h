@@ -64,7 +64,7 @@ class NoticeChecker {
   bool WasAllocatorUnavailable(int64_t begin_ns, int64_t end_ns) const;
   std::optional<int64_t> FindNoticeTime(const History& history, const Exposure& exposure) const;
   void JudgeHistory(AllocationId id, const History& history, bool has_unknown_faults,
- NoticeVerdict& verdict) const;
+                    NoticeVerdict& verdict) const;
 
   mutable std::mutex mutex_;
   std::map<AllocationId, History> histories_;

@@ -120,8 +120,8 @@ void Population::HandleAllocation(const AllocationInfo& info) {
   Tenant& tenant = *entry->second;
   if (info.revision <= tenant.revision) return;
   tenant.revision = info.revision;
-  if (std::exchange(tenant.switch_id, info.switch_id) != info.switch_id &&
-      tenant.rank != kNoRank && tenants_by_rank_[tenant.rank] == &tenant) {
+  if (std::exchange(tenant.switch_id, info.switch_id) != info.switch_id && tenant.rank != kNoRank &&
+      tenants_by_rank_[tenant.rank] == &tenant) {
     FollowMove(tenant);
   }
 }
@@ -201,10 +201,11 @@ absl::Status Population::AddTenant(uint32_t rank, const TenantShape& shape,
                                    const std::vector<TableSpec>& tables,
                                    std::optional<uint32_t> rack) {
   const double rate = GetExpectedRate(rank);
-  const AllocationSpec spec = {.name = kServiceNames[static_cast<size_t>(shape.service)],
-                         .tables = tables,
-                         .allowed_racks = rack ? std::vector{*rack} : share_.allowed_racks,
-                         .expected_packets_per_s = static_cast<uint32_t>(std::min(rate, 1e9))};
+  const AllocationSpec spec = {
+      .name = kServiceNames[static_cast<size_t>(shape.service)],
+      .tables = tables,
+      .allowed_racks = rack ? std::vector{*rack} : share_.allowed_racks,
+      .expected_packets_per_s = static_cast<uint32_t>(std::min(rate, 1e9))};
   const absl::StatusOr<Tenant*> created =
       CreateTenant(share_.tenant_prefix + std::to_string(rank), kRateLimit, spec, shape);
   if (!created.ok()) {
@@ -247,8 +248,8 @@ absl::Status Population::AddFloodingTenant(Worker& worker, const std::vector<Tab
                                .tables = tables,
                                .allowed_racks = share_.allowed_racks,
                                .expected_packets_per_s = flood.rate_limit};
-  CAPSULE_ASSIGN_OR_RETURN(Tenant* const tenant,
-                           CreateTenant(share_.tenant_prefix + "flood", flood.rate_limit, spec, {}));
+  CAPSULE_ASSIGN_OR_RETURN(Tenant* const tenant, CreateTenant(share_.tenant_prefix + "flood",
+                                                              flood.rate_limit, spec, {}));
   CAPSULE_RETURN_IF_ERROR(OpenDriver(*tenant));
   worker.SetRoster(std::make_shared<Roster>(Roster{.entries = {{tenant, tenant->driver}},
                                                    .sampler = WeightedSampler(std::array{1.0}),
@@ -304,9 +305,8 @@ void Population::RetireSamples(Tenant& tenant) {
   }
   if (!samples) return;
   all_bystanders_.Add(*samples);
-  bystander_summaries_.push_back(samples->Summarize(
-      fmt::format("{} of rank {}", kServiceNames[static_cast<size_t>(tenant.shape.service)],
-                  tenant.rank)));
+  bystander_summaries_.push_back(samples->Summarize(fmt::format(
+      "{} of rank {}", kServiceNames[static_cast<size_t>(tenant.shape.service)], tenant.rank)));
 }
 
 absl::Status Population::RemoveTenant(Tenant& tenant) {

@@ -153,9 +153,9 @@ Json BuildReport(const RunState& state, const Measurements& measurements) {
   report.update(DescribeTraffic(traffic, workload.duration_s));
   const Json resources = DescribeResources(measurements.resources);
   report["verified_per_switch_cpu_s"] =
-      resources.contains("switch")
-          ? Json(std::round(Divide(traffic[CapsuleResult::kVerified], resources["switch"]["cpu_s"])))
-          : Json();
+      resources.contains("switch") ? Json(std::round(Divide(traffic[CapsuleResult::kVerified],
+                                                            resources["switch"]["cpu_s"])))
+                                   : Json();
   // With those of the flooding tenant.
   report["wrong_answer_count"] = state.wrong_answers.GetCount();
   report["violation_count"] = state.violations.GetCount();
@@ -170,7 +170,8 @@ Json BuildReport(const RunState& state, const Measurements& measurements) {
   report["loss_notice_groups"] = DescribeNoticeGroups(measurements.notices.loss_times_ns);
   report["start_unix_s"] = measurements.start_unix_s;
   report["faults"] = DescribeFaults(measurements.faults);
-  if (measurements.flood) report["flood"] = DescribeTraffic(*measurements.flood, workload.duration_s);
+  if (measurements.flood)
+    report["flood"] = DescribeTraffic(*measurements.flood, workload.duration_s);
   report["resources"] = resources;
   report["phases"] = std::move(phases);
   report["wrong_answers"] = state.wrong_answers.FormatLines();
@@ -189,10 +190,10 @@ std::string DescribeFailure(const Json& report) {
     reasons.push_back(fmt::format("{} violations", count));
   }
   if (const double ratio = report["offered_ratio"]; ratio < kMinOfferedRatio) {
-    reasons.push_back(fmt::format(
-        "the generator offered {:.1f}% of the load, under the required 99%: lower "
-        "rate_per_switch, raise client_sockets or use a machine with more cores",
-        ratio * 100));
+    reasons.push_back(
+        fmt::format("the generator offered {:.1f}% of the load, under the required 99%: lower "
+                    "rate_per_switch, raise client_sockets or use a machine with more cores",
+                    ratio * 100));
   }
   return fmt::format("{}", fmt::join(reasons, "; "));
 }

@@ -7,10 +7,11 @@ namespace {
 
 std::string FormatPhaseRow(const std::string& label, const Json& phase) {
   const auto get = [&phase](const char* key) { return phase[key].get<double>(); };
-  return fmt::format("{:<8}{:>11.0f}{:>12.0f}{:>10.4f}{:>9.0f}{:>9.0f}{:>10.0f}{:>7.1f}{:>11.1f}{:>15.2f}\n",
-                     label, get("offered_per_s"), get("verified_per_s"), 100 * get("loss_ratio"),
-                     get("rtt_p50_us"), get("rtt_p99_us"), get("rtt_p999_us"),
-                     100 * get("cache_hit_ratio"), get("changes_per_s"), get("resize_p99_ms"));
+  return fmt::format(
+      "{:<8}{:>11.0f}{:>12.0f}{:>10.4f}{:>9.0f}{:>9.0f}{:>10.0f}{:>7.1f}{:>11.1f}{:>15.2f}\n",
+      label, get("offered_per_s"), get("verified_per_s"), 100 * get("loss_ratio"),
+      get("rtt_p50_us"), get("rtt_p99_us"), get("rtt_p999_us"), 100 * get("cache_hit_ratio"),
+      get("changes_per_s"), get("resize_p99_ms"));
 }
 
 // Omits the counts that are 0.
@@ -42,13 +43,14 @@ std::string FormatDetails(const Json& report) {
   add_line("memory", fmt::format("{:.1f}% in use, {:.2f}% of requests refused",
                                  100 * get("utilization"), 100 * get("refusal_ratio")));
   const Json& bystanders = report["bystanders"];
-  add_line("bystanders",
-           bystanders["compared_count"] == 0
-               ? "not compared: that needs interleaved churn for a second without faults"
-               : fmt::format("worst p99 {:+} us ({}), noise {} us, extra loss {:.4f}%",
-                             get("bystander_p99_increase_us"), bystanders["worst"].get<std::string>(),
-                             bystanders["noise_us"].get<double>(),
-                             100 * bystanders["loss_increase"].get<double>()));
+  add_line(
+      "bystanders",
+      bystanders["compared_count"] == 0
+          ? "not compared: that needs interleaved churn for a second without faults"
+          : fmt::format("worst p99 {:+} us ({}), noise {} us, extra loss {:.4f}%",
+                        get("bystander_p99_increase_us"), bystanders["worst"].get<std::string>(),
+                        bystanders["noise_us"].get<double>(),
+                        100 * bystanders["loss_increase"].get<double>()));
   for (const Json& fault : report["faults"]) {
     add_line("fault", fmt::format("{} s: {} {}", fault["at_s"].get<double>(),
                                   fault["kind"].get<std::string>(),
@@ -63,7 +65,8 @@ std::string FormatDetails(const Json& report) {
                                usage["end_resident_mib"].get<double>()));
   }
   for (const Json& line : report["warnings"]) add_line("warning", line.get<std::string>());
-  for (const Json& line : report["wrong_answers"]) add_line("WRONG ANSWER", line.get<std::string>());
+  for (const Json& line : report["wrong_answers"])
+    add_line("WRONG ANSWER", line.get<std::string>());
   for (const Json& line : report["violations"]) add_line("VIOLATION", line.get<std::string>());
   return text;
 }

@@ -61,9 +61,9 @@ void RunState::SleepUntil(int64_t time_ns) const {
 }
 
 size_t RunState::FindPhase(int64_t time_ns) const {
-  const auto later_phase = std::ranges::upper_bound(
-      workload.phases, std::max<int64_t>(time_ns, 0), {},
-      [](const Phase& phase) { return ToNanoseconds(phase.start_s); });
+  const auto later_phase =
+      std::ranges::upper_bound(workload.phases, std::max<int64_t>(time_ns, 0), {},
+                               [](const Phase& phase) { return ToNanoseconds(phase.start_s); });
   return later_phase - workload.phases.begin() - 1;
 }
 

@@ -35,7 +35,9 @@ struct TrafficStats {
   uint64_t& operator[](CapsuleResult result) { return counts[static_cast<size_t>(result)]; }
   uint64_t operator[](CapsuleResult result) const { return counts[static_cast<size_t>(result)]; }
   uint64_t GetScheduledCount() const { return std::reduce(counts.begin(), counts.end()); }
-  uint64_t GetOfferedCount() const { return GetScheduledCount() - (*this)[CapsuleResult::kNotSent]; }
+  uint64_t GetOfferedCount() const {
+    return GetScheduledCount() - (*this)[CapsuleResult::kNotSent];
+  }
   void Add(const TrafficStats& other);
 
   std::array<uint64_t, kCapsuleResultNames.size()> counts{};

@@ -48,11 +48,12 @@ absl::Status SocketGroup::OpenClients(const Workload& workload, const SocketGrou
     while (clients_.size() < entry->second.end) {
       CAPSULE_ASSIGN_OR_RETURN(
           auto channel,
-          Channel::Open({.max_batch = traffic.max_batch,
-                         .max_fill_delay = std::chrono::microseconds(std::lround(traffic.max_fill_us)),
-                         .timeout = std::chrono::milliseconds(workload.generator.timeout_ms),
-                         .max_pending = kMaxPendingPerChannel,
-                         .local_address = {options.local_ip, 0}}));
+          Channel::Open(
+              {.max_batch = traffic.max_batch,
+               .max_fill_delay = std::chrono::microseconds(std::lround(traffic.max_fill_us)),
+               .timeout = std::chrono::milliseconds(workload.generator.timeout_ms),
+               .max_pending = kMaxPendingPerChannel,
+               .local_address = {options.local_ip, 0}}));
       CAPSULE_RETURN_IF_ERROR(
           WatchDescriptor(channel->GetFileDescriptor(), endpoints_.size() + clients_.size()));
       clients_.push_back(std::make_unique<Client>(Client{std::move(channel)}));

@@ -1,0 +1,69 @@
+// `capsule bench`.
+#include <absl/strings/numbers.h>
+#include <absl/strings/str_split.h>
+
+#include "base/status.h"
+#include "cli/commands.h"
+#include "loadgen/benchmark.h"
+
+namespace capsule::cli {
+namespace {
+
+struct BenchArguments {
+  std::string workload_path;
+  std::string shard;
+  loadgen::BenchmarkOptions options;
+};
+
+absl::Status ParseShard(const std::string& text, loadgen::EnvironmentOptions& options) {
+  const std::pair<std::string, std::string> parts = absl::StrSplit(text, absl::MaxSplits('/', 1));
+  if (absl::SimpleAtoi(parts.first, &options.shard_index) &&
+      absl::SimpleAtoi(parts.second, &options.shard_count) &&
+      options.shard_index < options.shard_count) {
+    return absl::OkStatus();
+  }
+  return MakeInvalidArgument("--shard is '{}', expected I/N with 0 <= I < N", text);
+}
+
+absl::Status RunBench(BenchArguments& arguments, Context& context) {
+  CAPSULE_ASSIGN_OR_RETURN(const loadgen::Workload workload,
+                           loadgen::LoadWorkload(arguments.workload_path));
+  loadgen::BenchmarkOptions& options = arguments.options;
+  if (!context.GetProfilePath().empty()) {
+    CAPSULE_ASSIGN_OR_RETURN(options.environment.running_fleet, context.LoadClientOptions());
+  } else if (!arguments.shard.empty()) {
+    return MakeInvalidArgument("--shard needs --profile, which names the running fleet");
+  }
+  if (!arguments.shard.empty()) {
+    CAPSULE_RETURN_IF_ERROR(ParseShard(arguments.shard, options.environment));
+  }
+  options.on_progress = [&context](const std::string& line) { context.PrintProgress(line); };
+  CAPSULE_ASSIGN_OR_RETURN(const Json report, loadgen::RunBenchmark(workload, options));
+  context.PrintResult(report, loadgen::FormatReport(report));
+  const std::string failure = loadgen::DescribeFailure(report);
+  return failure.empty() ? absl::OkStatus() : absl::AbortedError("the run failed: " + failure);
+}
+
+}  // namespace
+
+void AddBenchCommand(CLI::App& app, Context& context) {
+  auto arguments = std::make_shared<BenchArguments>();
+  CLI::App& command = *app.add_subcommand(
+      "bench",
+      "Start a cluster, run a workload on it and check every answer. With --profile, drive that "
+      "running fleet instead");
+  command.add_option("FILE", arguments->workload_path, "Workload file (TOML)")->required();
+  command.add_option("--state-directory", arguments->options.environment.state_directory,
+                     "Keep the cluster's files and logs in this new directory");
+  command.add_option("--shard", arguments->shard, "Drive part I of N of a running fleet's racks")
+      ->type_name("I/N");
+  command
+      .add_option("--start-at", arguments->options.start_unix_s,
+                  "Start the traffic at this time, in seconds since 1970")
+      ->check(CLI::Range(0.0, 4e9));
+  command.add_flag("--external-faults", arguments->options.has_external_faults,
+                   "Expect loss notices from faults that something else injects");
+  context.SetAction(command, [arguments, &context] { return RunBench(*arguments, context); });
+}
+
+}  // namespace capsule::cli

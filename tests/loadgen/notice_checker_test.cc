@@ -1,0 +1,77 @@
+#include "loadgen/notice_checker.h"
+
+#include <gmock/gmock.h>
+
+namespace capsule::loadgen {
+namespace {
+
+using testing::ElementsAre;
+using testing::HasSubstr;
+using testing::IsEmpty;
+
+constexpr int64_t kMs = 1'000'000;
+
+class NoticeCheckerTest : public testing::Test {
+ protected:
+  NoticeCheckerTest() { checker_.RecordAllocation({.id = 1, .revision = 1, .switch_id = 5}, 0); }
+  void Notify(NoticeKind kind, int64_t time_ms) {
+    checker_.RecordNotice({kind, 1, kind == NoticeKind::kLost ? 2U : 1U}, time_ms * kMs);
+  }
+  std::vector<std::string> ListViolations() const { return checker_.Judge(false).violations; }
+
+  NoticeChecker checker_;
+};
+
+TEST_F(NoticeCheckerTest, MeasuresTimelyNotice) {
+  checker_.BeginSwitchFault({5}, true, 1000 * kMs);
+  Notify(NoticeKind::kUnreachable, 1400);
+  Notify(NoticeKind::kLost, 1800);
+  EXPECT_THAT(ListViolations(), IsEmpty());
+  EXPECT_EQ(checker_.Judge(false).max_delay_ms, 800);
+}
+
+TEST_F(NoticeCheckerTest, RejectsMissingAndLateNotices) {
+  checker_.BeginSwitchFault({5}, true, 1000 * kMs);
+  Notify(NoticeKind::kUnreachable, 1400);
+  EXPECT_THAT(ListViolations(), ElementsAre(HasSubstr("no notice")));
+  Notify(NoticeKind::kLost, 3001);
+  EXPECT_THAT(ListViolations(), ElementsAre(HasSubstr("2001 ms")));
+}
+
+TEST_F(NoticeCheckerTest, RejectsLossWithoutFaultOfItsSwitch) {
+  checker_.BeginSwitchFault({6}, true, 1000 * kMs);
+  Notify(NoticeKind::kLost, 1800);
+  EXPECT_THAT(ListViolations(), ElementsAre(HasSubstr("P3")));
+  EXPECT_THAT(checker_.Judge(true).violations, IsEmpty());
+}
+
+TEST_F(NoticeCheckerTest, AcceptsUnreachableNoticeWithoutQuorum) {
+  checker_.SetAllocatorAvailable(false, 500 * kMs);
+  checker_.BeginSwitchFault({5}, true, 1000 * kMs);
+  Notify(NoticeKind::kUnreachable, 1400);
+  Notify(NoticeKind::kLost, 9000);
+  EXPECT_THAT(ListViolations(), IsEmpty());
+}
+
+TEST_F(NoticeCheckerTest, AcceptsPauseWithOrWithoutLoss) {
+  checker_.BeginSwitchFault({5}, false, 1000 * kMs);
+  EXPECT_THAT(ListViolations(), IsEmpty());
+  Notify(NoticeKind::kLost, 1800);
+  EXPECT_THAT(ListViolations(), IsEmpty());
+}
+
+TEST_F(NoticeCheckerTest, RequiresNoNoticeAfterLeaveOrCompletedMove) {
+  checker_.RecordAllocation({.id = 2, .revision = 1, .switch_id = 5}, 0);
+  checker_.BeginSwitchFault({5}, true, 1000 * kMs);
+  checker_.RecordLeave(1, 1500 * kMs);
+  checker_.RecordAllocation({.id = 2, .revision = 2, .switch_id = 6}, 1001 * kMs);
+  EXPECT_THAT(ListViolations(), IsEmpty());
+}
+
+TEST_F(NoticeCheckerTest, RejectsUnrequestedDeletion) {
+  Notify(NoticeKind::kDeleted, 100);
+  EXPECT_THAT(ListViolations(), ElementsAre(HasSubstr("P2")));
+}
+
+}  // namespace
+}  // namespace capsule::loadgen
