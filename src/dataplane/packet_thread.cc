@@ -171,6 +171,8 @@ void PacketThread::SetLeaseDeadline(TimePoint deadline) { loop_->lease_deadline_
 
 TimePoint PacketThread::GetLastProgressTime() const { return loop_->last_progress_time_; }
 
+pipeline::Memory& PacketThread::memory() { return loop_->pipeline_.memory(); }
+
 Address PacketThread::local_address() const { return loop_->socket_->local_address(); }
 
 uint64_t PacketThread::GetReceiveDropCount() const { return loop_->socket_->GetReceiveDropCount(); }

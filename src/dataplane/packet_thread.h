@@ -45,6 +45,9 @@ class PacketThread {
   // kHeartbeatInterval.
   TimePoint GetLastProgressTime() const;
 
+  // The control thread may use GetBlock on blocks that no capsule and no job can reach.
+  pipeline::Memory& memory();
+
   Address local_address() const;
   // The messages that the kernel dropped because the socket's receive queue was full.
   uint64_t GetReceiveDropCount() const;

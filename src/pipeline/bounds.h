@@ -56,7 +56,7 @@ struct Access {
   wire::Token token = {};
   // Also accepted, during a rotation.
   std::optional<wire::Token> previous_token;
-  // The caller has checked that they lie in `allowed_networks`.
+  // The caller has checked that they lie in `allowed_networks`. Address{} is an unused index.
   std::vector<Address> endpoints;
   // Requests from any other source are dropped without an answer.
   std::vector<Network> allowed_networks;

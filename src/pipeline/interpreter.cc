@@ -65,8 +65,9 @@ void ExecuteEnd(const Instruction* instruction, Execution& execution, Memory&, u
 }
 
 void ExecuteForward(const Instruction* instruction, Execution& execution, Memory&, uint32_t) {
-  const bool is_registered =
-      GetSource(instruction, execution, 0) < execution.bounds->access->endpoints.size();
+  const std::vector<Address>& endpoints = execution.bounds->access->endpoints;
+  const Word index = GetSource(instruction, execution, 0);
+  const bool is_registered = index < endpoints.size() && endpoints[index] != Address{};
   Finish(instruction, execution,
          is_registered ? ReplyStatus::kForwarded : ReplyStatus::kEndpointOutOfRange);
 }

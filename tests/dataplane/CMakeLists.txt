@@ -1,0 +1,3 @@
+capsule_add_test(packet_thread_test LABEL threads
+  SOURCES allocation_counter.cc packet_thread_test.cc
+  DEPENDS capsule_dataplane)

@@ -1,0 +1,198 @@
+#include "dataplane/packet_thread.h"
+
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+#include <poll.h>
+
+#include <atomic>
+#include <functional>
+#include <thread>
+
+#include "dataplane/allocation_counter.h"
+#include "pipeline/test_switch.h"
+#include "wire/udp_socket.h"
+
+namespace capsule::dataplane {
+namespace {
+
+using pipeline::Job;
+using pipeline::Pipeline;
+
+constexpr Address kLoopback = {0x7f000001, 0};
+constexpr auto kTimeout = std::chrono::seconds(20);
+
+// The function returns true when the job has finished.
+class FunctionJob final : public Job {
+ public:
+  explicit FunctionJob(std::function<bool(Pipeline&)> function) : function_(std::move(function)) {}
+  Progress RunSlice(Pipeline& pipeline) override {
+    return function_(pipeline) ? Progress::kFinished : Progress::kUnfinished;
+  }
+
+ private:
+  const std::function<bool(Pipeline&)> function_;
+};
+
+class PacketThreadTest : public testing::Test {
+ protected:
+  PacketThreadTest() {
+    pipeline::Access access = *bounds_.access;
+    access.endpoints = {client_->local_address()};
+    bounds_.access = std::make_shared<pipeline::Access>(access);
+    RunOnPacketThread([&](Pipeline& pipeline) { pipeline.Publish(bounds_); });
+  }
+
+  void SubmitJob(std::function<bool(Pipeline&)> function) {
+    thread_->SubmitJob(std::make_unique<FunctionJob>(std::move(function)));
+  }
+
+  void WaitForJobs(size_t count) {
+    while (count > 0) {
+      pollfd request{thread_->finished_job_descriptor(), POLLIN, 0};
+      ASSERT_EQ(poll(&request, 1, kTimeout / std::chrono::milliseconds(1)), 1);
+      while (thread_->TakeFinishedJob() != nullptr) --count;
+    }
+  }
+
+  void RunOnPacketThread(const std::function<void(Pipeline&)>& function) {
+    SubmitJob([&](Pipeline& pipeline) {
+      function(pipeline);
+      return true;
+    });
+    WaitForJobs(1);
+  }
+
+  void SendCapsules(const Program& program, size_t count) {
+    wire::SendBuffer batch(thread_->local_address());
+    for (size_t index = 0; index < count; ++index) batch.AppendCapsule(target_, index, program, {});
+    client_->Send(batch);
+  }
+
+  // Returns after `count` records, or fewer on a timeout.
+  pipeline::Output Receive(size_t count) {
+    pipeline::Output output;
+    while (output.replies.size() + output.forwards.size() < count &&
+           client_->WaitUntilReadable(kTimeout)) {
+      for (const wire::Datagram& datagram : client_->Receive(receive_buffer_)) {
+        output.Add({datagram.peer, pipeline::ToVector(datagram.bytes)});
+      }
+    }
+    return output;
+  }
+
+  pipeline::Reply Increment() {
+    SendCapsules(increment_, 1);
+    return Receive(1).replies.at(0);
+  }
+
+  const Program increment_ = pipeline::AssembleOrAbort(
+      ".array a, b\n.result x, y\nadd_fetch x, a[0], 1\nadd_fetch y, b[0], 1");
+  pipeline::Bounds bounds_ = pipeline::MakeBounds(1, 2, 10);
+  const wire::Target target_ = GetTarget(bounds_);
+  const std::unique_ptr<wire::UdpSocket> client_ = *wire::UdpSocket::Bind(kLoopback);
+  wire::ReceiveBuffer receive_buffer_;
+  std::unique_ptr<PacketThread> thread_ = *PacketThread::Start({.address = kLoopback});
+};
+
+TEST_F(PacketThreadTest, ServesOnlyUnderALeaseAndResumesIntact) {
+  EXPECT_EQ(Increment().header.status, ReplyStatus::kNoLease);
+  thread_->SetLeaseDeadline(TimePoint::max());
+  EXPECT_THAT(Increment().results, testing::ElementsAre(1, 1));
+  thread_->SetLeaseDeadline(Clock::now());
+  EXPECT_EQ(Increment().header.status, ReplyStatus::kNoLease);
+  thread_->SetLeaseDeadline(TimePoint::max());
+  EXPECT_THAT(Increment().results, testing::ElementsAre(2, 2));
+}
+
+TEST_F(PacketThreadTest, EachIncrementIsAppliedOnceWhileBlocksAreRelocated) {
+  thread_->SetLeaseDeadline(TimePoint::max());
+  const std::array layouts = {bounds_, pipeline::MakeBounds(1, 2, 10, 50)};
+  constexpr size_t kBatchSize = 64;
+  Word expected = 0;
+  for (size_t round = 0; round < 300; ++round) {
+    SendCapsules(increment_, kBatchSize);
+    SubmitJob(
+        [&source = layouts[round % 2], &destination = layouts[1 - round % 2]](Pipeline& pipeline) {
+          for (uint32_t array = 0; array < 2; ++array) {
+            std::ranges::swap_ranges(
+                pipeline.memory().GetBlock(source.blocks->GetRowBlocks(0)[array]),
+                pipeline.memory().GetBlock(destination.blocks->GetRowBlocks(0)[array]));
+          }
+          pipeline.Publish(destination);
+          return true;
+        });
+    for (const pipeline::Reply& reply : Receive(kBatchSize).replies) {
+      ++expected;
+      EXPECT_EQ(reply.results, std::vector<Word>(2, expected));
+    }
+  }
+  WaitForJobs(300);
+  EXPECT_EQ(expected, 300 * kBatchSize);
+}
+
+TEST_F(PacketThreadTest, UnfinishedJobStarvesNeitherTrafficNorOtherJobs) {
+  thread_->SetLeaseDeadline(TimePoint::max());
+  SubmitJob([](Pipeline&) { return false; });
+  std::vector<int> order;
+  order.reserve(5000);
+  for (int index = 0; index < 5000; ++index) {
+    SubmitJob([&order, index](Pipeline&) {
+      order.push_back(index);
+      return true;
+    });
+  }
+  EXPECT_EQ(Increment().header.status, ReplyStatus::kOk);
+  WaitForJobs(5000);
+  EXPECT_EQ(order.size(), 5000);
+  EXPECT_TRUE(std::ranges::is_sorted(order));
+}
+
+TEST_F(PacketThreadTest, ProgressStopsWhileTheThreadIsHungAndAdvancesWhileItIsIdle) {
+  std::atomic<bool> is_hung = false;
+  SubmitJob([&](Pipeline&) {
+    is_hung = true;
+    while (is_hung) std::this_thread::yield();
+    return true;
+  });
+  while (!is_hung) std::this_thread::yield();
+  const TimePoint hung_at = Clock::now();
+  std::this_thread::sleep_for(2 * kHeartbeatInterval);
+  EXPECT_LE(thread_->GetLastProgressTime(), hung_at);
+
+  is_hung = false;
+  WaitForJobs(1);
+  const TimePoint idle_at = Clock::now() + kHeartbeatInterval;
+  while (thread_->GetLastProgressTime() < idle_at && Clock::now() < idle_at + kTimeout) {
+    std::this_thread::sleep_for(std::chrono::milliseconds(10));
+  }
+  EXPECT_GE(thread_->GetLastProgressTime(), idle_at);
+}
+
+TEST_F(PacketThreadTest, AllocatesNothing) {
+  thread_->SetLeaseDeadline(TimePoint::max());
+  const pipeline::Bounds other = pipeline::MakeBounds(2, 20, 1000, 10);
+  size_t before = 0;
+  RunOnPacketThread([&](Pipeline& pipeline) {
+    before = GetThreadAllocationCount();
+    pipeline.Publish(other);
+  });
+  client_->SendDatagram({thread_->local_address(), {}});
+  SendCapsules(increment_, 500);
+  SendCapsules(pipeline::AssembleOrAbort("forward 0"), 500);
+  const pipeline::Output output = Receive(1000);
+  EXPECT_EQ(output.replies.size(), 500);
+  EXPECT_EQ(output.forwards.size(), 500);
+  size_t after = 0;
+  pipeline::Counters counters;
+  RunOnPacketThread([&](Pipeline& pipeline) {
+    pipeline.Remove(2);
+    counters = pipeline.counters();
+    after = GetThreadAllocationCount();
+  });
+  EXPECT_EQ(after, before);
+  EXPECT_GT(GetThreadAllocationCount(), 0);
+  EXPECT_EQ(counters, (pipeline::Counters{.executed = 1000, .forwarded = 500, .malformed = 1}));
+}
+
+}  // namespace
+}  // namespace capsule::dataplane

@@ -1,0 +1,109 @@
+// Input: one datagram, for a switch, a client and an endpoint. The sender holds the token of one
+// allocation and must neither read nor change a word outside it.
+#include <algorithm>
+
+#include "fuzz/fuzz_target.h"
+#include "fuzz/seed_programs.h"
+#include "pipeline/test_switch.h"
+
+namespace capsule::fuzz {
+namespace {
+
+constexpr uint32_t kArrayCount = 4;
+constexpr uint32_t kRowCount = 100;
+constexpr Word kCanary = 0xc0ffee00'decafbad;
+
+// The allocation owns the first kRowCount words of block 1 of its stages.
+pipeline::Bounds MakeBounds() { return pipeline::MakeBounds(1, kArrayCount, kRowCount, 1); }
+
+// Calls `function` on every word around the allocation.
+template <typename Function>
+void VisitForeignWords(pipeline::Memory& memory, Function function) {
+  for (uint32_t stage = 0; stage <= kArrayCount; ++stage) {
+    for (uint32_t index = 0; index < 3; ++index) {
+      const size_t own_count = stage < kArrayCount && index == 1 ? kRowCount : 0;
+      std::ranges::for_each(memory.GetBlock(stage * kBlocksPerStage + index).subspan(own_count),
+                            function);
+    }
+  }
+}
+
+pipeline::TestSwitch& GetSwitch() {
+  static pipeline::TestSwitch test_switch;
+  if (test_switch.pipeline().allocations().empty()) {
+    test_switch.pipeline().Publish(MakeBounds());
+    VisitForeignWords(test_switch.pipeline().memory(), [](Word& word) { word = kCanary; });
+  }
+  return test_switch;
+}
+
+void CheckSwitch(std::span<const std::byte> datagram) {
+  pipeline::TestSwitch& test_switch = GetSwitch();
+  const uint64_t executed_count = test_switch.pipeline().counters().executed;
+  test_switch.SubmitDatagram(datagram);
+  for (const pipeline::Reply& reply : test_switch.TakeOutput().replies) {
+    CAPSULE_CHECK(std::ranges::count(reply.results, kCanary) == 0, "a foreign word was read");
+  }
+  VisitForeignWords(test_switch.pipeline().memory(), [](Word word) {
+    CAPSULE_CHECK(word == kCanary, "a foreign word is {}", word);
+  });
+  if (test_switch.pipeline().counters().executed > executed_count) ++accepted_input_count;
+}
+
+void CheckReaders(std::span<const std::byte> datagram) {
+  wire::RecordReader reader(datagram);
+  while (true) {
+    std::span<const std::byte> payload;
+    if (const auto* header = reader.ReadProgram()) {
+      payload = {reinterpret_cast<const std::byte*>(header), header->GetProgramBytes()};
+      if (const auto program = Program::Decode(payload); program.ok()) {
+        pipeline::AssembleOrAbort(program->Disassemble());
+      }
+    } else if (const auto request = reader.ReadRequest()) {
+      payload = request->payload;
+    } else if (const auto reply = reader.ReadReply()) {
+      payload = reply->payload;
+    } else if (const auto forward = reader.ReadForward()) {
+      payload = forward->payload;
+    } else {
+      return;
+    }
+    CAPSULE_CHECK(payload.data() + payload.size() <= datagram.data() + datagram.size(),
+                  "a record overruns the datagram of {} bytes", datagram.size());
+  }
+}
+
+std::string ToString(const wire::SendBuffer& buffer) {
+  return {reinterpret_cast<const char*>(buffer.bytes().data()), buffer.bytes().size()};
+}
+
+}  // namespace
+
+size_t accepted_input_count = 0;
+
+std::vector<std::string> MakeSeeds() {
+  const wire::Target target = GetTarget(MakeBounds());
+  const std::vector<std::byte> payload(11);
+  wire::SendBuffer requests;
+  for (const char* source : kSeedPrograms) {
+    const Program program = pipeline::AssembleOrAbort(source);
+    const std::vector<Word> arguments(program.argument_count(), kRowCount - 1);
+    requests.AppendCapsule(target, 1, program, arguments, payload);
+    requests.AppendCapsule(target, 2, program, arguments, {}, wire::kTraceFlag);
+  }
+  requests.AppendProbe(target, 3);
+  wire::SendBuffer answers;
+  answers.AppendReply({}, {{1, 2}}, payload);
+  answers.AppendForward({}, {{1}}, {{2, 3}}, payload);
+  return {ToString(requests), ToString(answers)};
+}
+
+}  // namespace capsule::fuzz
+
+extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
+  const std::vector<std::byte> datagram =
+      capsule::pipeline::ToVector(std::as_bytes(std::span(data, size)));
+  capsule::fuzz::CheckSwitch(datagram);
+  capsule::fuzz::CheckReaders(datagram);
+  return 0;
+}

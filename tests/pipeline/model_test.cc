@@ -1,0 +1,97 @@
+// Compares the assembler, the validator and the pipeline with the reference model on random input.
+#include <gtest/gtest.h>
+#include <rapidcheck.h>
+#include <rapidcheck/gtest.h>
+
+#include "pipeline/generators.h"
+#include "pipeline/test_switch.h"
+
+namespace capsule::pipeline {
+namespace {
+
+using model::GenerateInteger;
+
+// By request ID. A capsule without an answer was dropped.
+std::vector<model::Outcome> GetOutcomes(const Output& output, size_t capsule_count) {
+  std::vector<model::Outcome> outcomes(capsule_count, {"dropped"});
+  for (const Reply& reply : output.replies) {
+    outcomes.at(reply.header.request_id) = {std::string(GetReplyStatusName(reply.header.status)),
+                                            reply.results};
+  }
+  for (const Forward& forward : output.forwards) {
+    outcomes.at(forward.header.request_id) = {"forwarded", forward.results,
+                                              forward.destination.port};
+  }
+  return outcomes;
+}
+
+void CheckMemory(TestSwitch& test_switch, std::span<const model::GeneratedAllocation> allocations) {
+  size_t nonzero_count = 0;
+  for (const auto& [expected, bounds] : allocations) {
+    for (uint32_t array = 0; array < expected.arrays.size(); ++array) {
+      std::vector<Word> words(expected.arrays[array].words.size());
+      for (uint32_t row = 0; row < words.size(); ++row) {
+        words[row] = test_switch.GetWord(bounds, array, row);
+        nonzero_count += words[row] != 0 ? 1 : 0;
+      }
+      RC_ASSERT(words == expected.arrays[array].words);
+    }
+  }
+  RC_ASSERT(test_switch.CountNonzeroWords() == nonzero_count);
+}
+
+RC_GTEST_PROP(ModelTest, EveryScheduleEqualsSerialExecution, ()) {
+  TestSwitch test_switch({.max_in_flight = 0U + GenerateInteger(1, Pipeline::kMaxInFlight)});
+  std::vector allocations = {model::GenerateAllocation(0), model::GenerateAllocation(1)};
+  for (const auto& allocation : allocations) test_switch.pipeline().Publish(allocation.bounds);
+
+  std::vector<model::Outcome> expected;
+  const int max_step_count = GenerateInteger(0, 4);
+  for (uint64_t time_us = 1; time_us <= 60; ++time_us) {
+    auto& [allocation, bounds] = allocations[GenerateInteger(0, 1)];
+    const model::Code code = model::GenerateCode(allocation.arrays.size(), false);
+    const std::string source = model::FormatSource(code, allocation.arrays.size());
+    std::vector<Word> arguments(model::kArgumentCount);
+    std::ranges::generate(arguments, model::GenerateWord);
+    RC_LOG() << "capsule " << expected.size() << "\n" << source;
+
+    expected.push_back(model::Execute(code, arguments, time_us, allocation));
+    test_switch.pipeline().SetTime({}, time_us);
+    test_switch.SubmitCapsule(GetTarget(bounds), AssembleOrAbort(source), arguments,
+                              GenerateInteger(0, 3) == 0 ? wire::kTraceFlag : 0);
+    for (int step = GenerateInteger(0, max_step_count); step > 0; --step) {
+      test_switch.pipeline().Step();
+    }
+  }
+
+  const std::vector<model::Outcome> actual = GetOutcomes(test_switch.TakeOutput(), expected.size());
+  for (size_t index = 0; index < expected.size(); ++index) {
+    RC_LOG() << "checking capsule " << index << "\n";
+    RC_ASSERT(actual[index].status == expected[index].status);
+    RC_ASSERT(actual[index].results == expected[index].results);
+    RC_ASSERT(actual[index].endpoint_index == expected[index].endpoint_index);
+  }
+  CheckMemory(test_switch, allocations);
+}
+
+RC_GTEST_PROP(ModelTest, ValidatorAgreesWithPathEnumeration, ()) {
+  for (int count = 0; count < 30; ++count) {
+    const int array_count = GenerateInteger(1, kMaxArrays);
+    const model::Code code = model::GenerateCode(array_count, true);
+    const std::string source = model::FormatSource(code, array_count);
+    RC_LOG() << source;
+    RC_ASSERT(Program::Assemble(source).ok() == model::IsLegal(code));
+  }
+}
+
+RC_GTEST_PROP(ModelTest, DisassemblyAssemblesToTheSameBytes, ()) {
+  const int array_count = GenerateInteger(1, kMaxArrays);
+  const Program program =
+      AssembleOrAbort(model::FormatSource(model::GenerateCode(array_count, false), array_count));
+  for (const Program& variant : {program, *Program::Decode(program.bytes())}) {
+    RC_ASSERT(std::ranges::equal(AssembleOrAbort(variant.Disassemble()).bytes(), program.bytes()));
+  }
+}
+
+}  // namespace
+}  // namespace capsule::pipeline

@@ -1,0 +1,124 @@
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include <map>
+
+#include "pipeline/test_switch.h"
+#include "wire/outbox.h"
+#include "wire/reader.h"
+
+namespace capsule::wire {
+namespace {
+
+using pipeline::AssembleOrAbort;
+using pipeline::ToVector;
+using testing::Each;
+using testing::ElementsAre;
+
+std::vector<Word> GetWords(const SendBuffer& buffer) {
+  const auto* words = reinterpret_cast<const Word*>(buffer.bytes().data());
+  return {words, words + buffer.bytes().size() / sizeof(Word)};
+}
+
+TEST(RecordTest, RequestHasTheDocumentedBytes) {
+  SendBuffer buffer;
+  const std::vector<std::byte> stale(200, std::byte{0xff});
+  buffer.AppendReply({}, {}, stale);
+  buffer.Clear();
+  buffer.AppendCapsule({0xa1, 0xb2, 0xc3, {0xd4}}, 0xe5, AssembleOrAbort(".argument a\ndrop"),
+                       {{0xf6}}, std::as_bytes(std::span("hi", 2)), kTraceFlag);
+  EXPECT_THAT(GetWords(buffer),
+              ElementsAre(0x0058'0001'5350'4143, 0x0000'0001'0100'0101, 2, 0x0000'0002'0001'0102,
+                          0xe5, 0xa1, 0x0000'00c3'0000'00b2, 0xd4, 0, 0xf6, 0x6968));
+}
+
+TEST(RecordTest, EveryDatagramOfABatchStandsAlone) {
+  std::vector<Program> programs;
+  programs.reserve(3);
+  for (int index = 0; index < 3; ++index) {
+    programs.push_back(AssembleOrAbort(fmt::format(".argument a\nforward {}", index)));
+  }
+  SendBuffer buffer;
+  uint64_t capsule_count = 0;
+  while (buffer.AppendCapsule({}, capsule_count, programs[capsule_count % 3], {{capsule_count}})) {
+    ++capsule_count;
+  }
+  ASSERT_EQ(buffer.datagram_count(), kMaxDatagramsPerSend);
+  EXPECT_EQ(buffer.record_count(), capsule_count);
+
+  uint64_t next_id = 0;
+  for (size_t index = 0; index < buffer.datagram_count(); ++index) {
+    RecordReader reader(buffer.GetDatagram(index));
+    std::vector<Word> constants;
+    while (!reader.IsComplete()) {
+      if (const auto* program = reader.ReadProgram()) constants.push_back(*program->constants());
+      const RequestView request = reader.ReadRequest().value();
+      ASSERT_THAT(ToVector(request.arguments), ElementsAre(next_id));
+      ASSERT_EQ(constants.at(request.header->program_index), next_id++ % 3);
+    }
+    EXPECT_EQ(constants.size(), 3);
+  }
+  EXPECT_EQ(next_id, capsule_count);
+}
+
+TEST(RecordTest, PaddingRevealsNothingOfEarlierContents) {
+  SendBuffer buffer;
+  const std::vector<std::byte> stale(1400, std::byte{0xff});
+  buffer.AppendReply({}, {}, stale);
+  buffer.Clear();
+  buffer.AppendReply({}, {});
+  buffer.AppendReply({}, std::vector<Word>(4), stale);
+  ASSERT_EQ(buffer.datagram_count(), 2);
+  EXPECT_THAT(ToVector(buffer.GetDatagram(0).subspan(32)), Each(std::byte{0}));
+}
+
+TEST(RecordTest, LargestProgramAndPayloadFit) {
+  std::string source = ".argument a[32]\n.result b[32]\n";
+  for (uint32_t index = 0; index < isa::kMaxInstructions; ++index) {
+    source += fmt::format("forward {}\n", index % isa::kMaxConstants);
+  }
+  const Program program = AssembleOrAbort(source);
+  SendBuffer buffer({}, 1);
+  EXPECT_TRUE(buffer.AppendCapsule({}, 0, program, std::vector<Word>(32),
+                                   std::vector<std::byte>(GetMaxPayloadBytes(program))));
+  EXPECT_EQ(buffer.bytes().size(), kMaxDatagramBytes);
+  EXPECT_FALSE(buffer.AppendProbe({}, 1));
+}
+
+TEST(RecordTest, ReaderRefusesDamagedHeaders) {
+  SendBuffer buffer;
+  buffer.AppendReply({}, {{1, 2}});
+  // The magic, the version, both bytes of the size, the type, the result count and the payload
+  // size.
+  for (const size_t offset : {0, 4, 6, 7, 8, 10, 12}) {
+    std::vector<std::byte> bytes = ToVector(buffer.bytes());
+    bytes[offset] ^= std::byte{0x20};
+    RecordReader reader(bytes);
+    EXPECT_FALSE(reader.ReadReply()) << offset;
+    EXPECT_FALSE(reader.IsComplete()) << offset;
+  }
+}
+
+TEST(OutboxTest, KeepsTheOrderOfEachDestinationWhenItOverflows) {
+  for (const uint16_t destination_count : {1, 5, 300}) {
+    pipeline::DatagramRecorder recorder;
+    Outbox outbox(recorder);
+    std::map<Address, std::vector<uint64_t>> expected;
+    for (uint64_t request_id = 0; request_id < 3000; ++request_id) {
+      const Address destination{1, static_cast<uint16_t>(request_id * 7 % destination_count)};
+      outbox.AddReply(destination, {.request_id = request_id}, std::vector<Word>(request_id % 33));
+      expected[destination].push_back(request_id);
+    }
+    outbox.Flush();
+    pipeline::Output output;
+    for (auto& datagram : recorder.TakeDatagrams()) output.Add(std::move(datagram));
+    std::map<Address, std::vector<uint64_t>> actual;
+    for (const auto& reply : output.replies) {
+      actual[reply.destination].push_back(reply.header.request_id);
+    }
+    EXPECT_EQ(actual, expected);
+  }
+}
+
+}  // namespace
+}  // namespace capsule::wire
