@@ -1,0 +1,145 @@
+// The cost of a Channel for each capsule, in the thread that submits and polls.
+//
+// An echo server runs in the same thread and is not timed, so no figure includes a wake-up. A
+// loopback send includes the delivery to the server's socket. See journal/client-channel.md.
+#include <benchmark/benchmark.h>
+#include <fmt/core.h>
+#include <malloc.h>
+#include <sys/resource.h>
+
+#include "base/check.h"
+#include "capsule/channel.h"
+#include "wire/outbox.h"
+#include "wire/udp_socket.h"
+
+namespace capsule {
+namespace {
+
+constexpr size_t kAllocationCount = 700;
+constexpr size_t kDistinctProgramCount = 4;
+constexpr size_t kCapsulesPerRound = 512;
+
+// About 250 bytes, like the programs of the services.
+Program MakeProgram(size_t variant) {
+  std::string source = ".argument key[3]\n.result out[4]\n.array a, b\n";
+  for (const char* array : {"a", "b"}) {
+    for (int i = 0; i < 12; ++i) source += fmt::format("add out.0, key.0, {}\n", variant);
+    source += fmt::format("read out.1, {}[0]\n", array);
+  }
+  return Program::Assemble(source).value();
+}
+
+class EchoServer {
+ public:
+  Address address() const { return socket_->local_address(); }
+
+  void Serve() {
+    do {
+      for (const wire::Datagram& datagram : socket_->Receive(buffer_)) Echo(datagram);
+    } while (buffer_.IsFull());
+    outbox_.Flush();
+  }
+
+  uint64_t received_bytes = 0;
+
+ private:
+  void Echo(const wire::Datagram& datagram) {
+    received_bytes += datagram.bytes.size();
+    for (wire::RecordReader reader(datagram.bytes); !reader.IsComplete();) {
+      if (reader.ReadProgram() != nullptr) continue;
+      const wire::RequestView request = reader.ReadRequest().value();
+      outbox_.AddReply(datagram.peer, {.request_id = request.header->request_id},
+                       request.arguments);
+    }
+  }
+
+  std::unique_ptr<wire::UdpSocket> socket_ = wire::UdpSocket::Bind({0x7f000001, 0}).value();
+  wire::ReceiveBuffer buffer_;
+  wire::Outbox outbox_{*socket_};
+};
+
+class Workload {
+ public:
+  // With more Program objects than a batch has groups, capsules are sent almost in submission
+  // order.
+  Workload(uint32_t max_batch, size_t channel_count, size_t program_object_count) {
+    rlimit limit{};
+    getrlimit(RLIMIT_NOFILE, &limit);
+    limit.rlim_cur = limit.rlim_max;
+    setrlimit(RLIMIT_NOFILE, &limit);
+    for (size_t i = 0; i < program_object_count; ++i) {
+      programs_.push_back(MakeProgram(i % kDistinctProgramCount));
+    }
+    for (AllocationId id = 1; id <= kAllocationCount; ++id) {
+      allocations_.emplace_back(AllocationInfo{.id = id, .switch_address = server.address()});
+    }
+    for (size_t i = 0; i < channel_count; ++i) {
+      channels_.push_back(Channel::Open({.max_batch = max_batch}).value());
+    }
+  }
+
+  // Returns the time spent in the channels.
+  Duration RunRound() {
+    const TimePoint start = Clock::now();
+    const size_t used_count = std::min(channels_.size(), kCapsulesPerRound);
+    first_channel_ = (first_channel_ + used_count) % channels_.size();
+    const auto used = std::span(channels_).subspan(first_channel_, used_count);
+    for (size_t i = 0; i < kCapsulesPerRound; ++i) {
+      const Word draw = HashWords(++sequence_, 0);
+      const bool is_accepted = used[i & (used_count - 1)]->Submit(
+          allocations_[draw % kAllocationCount], programs_[(draw >> 32) & (programs_.size() - 1)],
+          {.arguments = std::array<Word, 3>{draw, 0, 0}, .tag = draw});
+      CAPSULE_CHECK(is_accepted, "the channel is full");
+    }
+    for (const auto& channel : used) channel->Flush();
+    const TimePoint sent = Clock::now();
+    server.Serve();
+    const TimePoint served = Clock::now();
+    size_t verified_count = 0;
+    for (const auto& channel : used) {
+      for (const Completion& completion : channel->Poll()) {
+        verified_count += completion.IsOk() && completion.results[0] == completion.tag;
+      }
+    }
+    CAPSULE_CHECK(verified_count == kCapsulesPerRound, "{} correct replies", verified_count);
+    return (sent - start) + (Clock::now() - served);
+  }
+
+  EchoServer server;
+
+ private:
+  std::vector<Program> programs_;
+  std::vector<Allocation> allocations_;
+  std::vector<std::unique_ptr<Channel>> channels_;
+  size_t first_channel_ = 0;
+  Word sequence_ = 0;
+};
+
+// Every argument but max_batch is a power of two.
+void SubmitAndPoll(benchmark::State& state) {
+  Workload workload(state.range(0), state.range(1), state.range(2));
+  for ([[maybe_unused]] auto iteration : state) {
+    state.SetIterationTime(std::chrono::duration<double>(workload.RunRound()).count());
+  }
+  const auto capsule_count = static_cast<double>(state.iterations() * kCapsulesPerRound);
+  state.counters["time_per_capsule"] = {capsule_count,
+                                        benchmark::Counter::kIsRate | benchmark::Counter::kInvert};
+  state.counters["request_bytes"] = workload.server.received_bytes / capsule_count;
+}
+BENCHMARK(SubmitAndPoll)
+    ->ArgNames({"max_batch", "channels", "program_objects"})
+    ->ArgsProduct({{1, 8, 32, 64, 256}, {1}, {4}})
+    ->Args({64, 1, 1024})
+    ->Args({1, 4096, 4})
+    ->UseManualTime();
+
+void OpenChannel(benchmark::State& state) {
+  const size_t initial_bytes = mallinfo2().uordblks;
+  std::vector<std::unique_ptr<Channel>> channels;
+  for ([[maybe_unused]] auto iteration : state) channels.push_back(Channel::Open().value());
+  state.counters["heap_bytes"] = (mallinfo2().uordblks - initial_bytes) / channels.size();
+}
+BENCHMARK(OpenChannel)->Iterations(512);
+
+}  // namespace
+}  // namespace capsule

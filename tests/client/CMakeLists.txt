@@ -1,0 +1,9 @@
+capsule_add_test(channel_test
+  SOURCES channel_test.cc endpoint_test.cc prober_test.cc
+  DEPENDS capsule_channel
+  LABEL threads)
+
+capsule_add_test(client_cluster_test
+  SOURCES cluster_test.cc
+  DEPENDS capsule_test_support
+  LABEL cluster)

@@ -1,0 +1,79 @@
+#include "capsule/endpoint.h"
+
+#include "client/scripted_switch.h"
+
+namespace capsule {
+namespace {
+
+using namespace std::chrono_literals;
+
+class EndpointTest : public testing::Test {
+ protected:
+  void SetUp() override {
+    const Word argument = 5;
+    ASSERT_TRUE(
+        channel->Submit(allocation, program, {.arguments = {&argument, 1}, .payload = "ping"}));
+    request = source.ReceiveOne(*channel);
+    endpoint->Accept(allocation, 77);
+  }
+
+  bool IsDelivered(const wire::Token& token, const wire::Token& previous_token) {
+    source.Forward(request, endpoint->GetAddress(), token, previous_token);
+    return !endpoint->Poll(15s).empty();
+  }
+
+  ScriptedSwitch source;
+  AllocationInfo info = source.MakeInfo();
+  Allocation allocation{info};
+  const Program program = Program::Assemble(".argument key\nforward 0").value();
+  std::unique_ptr<Channel> channel = Channel::Open({.timeout = 60s}).value();
+  std::unique_ptr<Endpoint> endpoint = Endpoint::Open(kLoopback).value();
+  ReceivedRequest request;
+};
+
+TEST_F(EndpointTest, AnswersTheClientDirectly) {
+  source.Forward(request, endpoint->GetAddress(), info.token, info.token);
+  const auto forwards = endpoint->Poll(15s);
+  ASSERT_EQ(forwards.size(), 1);
+  EXPECT_EQ(forwards[0].tag, 77);
+  EXPECT_EQ(forwards[0].arguments[0], 5);
+  EXPECT_EQ(forwards[0].words[0], 99);
+  EXPECT_EQ(forwards[0].payload, "ping");
+  EXPECT_FALSE(endpoint->Reply(forwards[0].target, {}, std::string(1500, 'x')));
+  ASSERT_TRUE(endpoint->Reply(forwards[0].target, forwards[0].words, "pong"));
+  endpoint->Flush();
+
+  const Completion completion = AwaitCompletion(*channel);
+  EXPECT_EQ(completion.outcome, Outcome::kEndpointReplied);
+  EXPECT_EQ(completion.results[0], 99);
+  EXPECT_EQ(completion.payload, "pong");
+}
+
+TEST_F(EndpointTest, RejectsAForwardWithoutTheSecret) {
+  EXPECT_FALSE(IsDelivered({9}, {9}));
+  EXPECT_FALSE(IsDelivered({}, {}));
+  EXPECT_EQ(endpoint->GetCounters().rejected, 2);
+}
+
+TEST_F(EndpointTest, AcceptsForwardsThroughoutATokenRotation) {
+  const wire::Token previous_token = std::exchange(info.token, {9});
+  EXPECT_TRUE(IsDelivered(info.token, previous_token));
+  ++info.revision;
+  allocation.Update(info);
+  EXPECT_TRUE(IsDelivered(info.token, info.token));
+  EXPECT_FALSE(IsDelivered(previous_token, previous_token));
+}
+
+TEST_F(EndpointTest, RejectsALostEpoch) {
+  info.revision = info.epoch = 2;
+  allocation.Update(info);
+  EXPECT_FALSE(IsDelivered(info.token, info.token));
+}
+
+TEST_F(EndpointTest, RejectsARemovedAllocation) {
+  endpoint->Remove(info.id);
+  EXPECT_FALSE(IsDelivered(info.token, info.token));
+}
+
+}  // namespace
+}  // namespace capsule

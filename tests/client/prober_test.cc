@@ -1,0 +1,94 @@
+// Notices from the library's own probes, and concurrent use of a handle.
+#include "client/prober.h"
+
+#include <atomic>
+
+#include "client/notice_queue.h"
+#include "client/scripted_switch.h"
+
+namespace capsule::client {
+namespace {
+
+using namespace std::chrono_literals;
+
+class ProberTest : public testing::Test {
+ protected:
+  // Answers every probe of `target` with `status`, or not at all, until a notice is emitted.
+  Notice AwaitNotice(ScriptedSwitch& target, std::optional<ReplyStatus> status,
+                     uint32_t epoch = 0) {
+    std::optional<Notice> notice;
+    EXPECT_TRUE(WaitUntil([&] {
+      for (const ReceivedRequest& probe : target.Receive()) {
+        EXPECT_EQ(probe.header.type, wire::RecordType::kProbe);
+        if (status) target.Reply(probe, *status, {}, epoch);
+      }
+      return (notice = notices.Pop(0ms)).has_value();
+    }));
+    return notice.value_or(Notice());
+  }
+
+  ScriptedSwitch source;
+  NoticeQueue notices;
+  AllocationRegistry registry{[this](Notice notice) { notices.Push(std::move(notice)); }};
+  Allocation allocation{registry.Open(source.MakeInfo())};
+  std::atomic<uint32_t> refresh_count = 0;
+  std::unique_ptr<Prober> prober =
+      Prober::Start(registry, 100ms, [this](AllocationId) { ++refresh_count; }).value();
+};
+
+TEST_F(ProberTest, SilenceIsUnreachableAndNotLost) {
+  EXPECT_EQ(AwaitNotice(source, std::nullopt).kind, NoticeKind::kUnreachable);
+  EXPECT_EQ(allocation.GetNotice()->kind, NoticeKind::kUnreachable);
+  EXPECT_FALSE(allocation.IsLost());
+  EXPECT_EQ(AwaitNotice(source, ReplyStatus::kOk).kind, NoticeKind::kReachable);
+  EXPECT_FALSE(allocation.GetNotice());
+  EXPECT_GT(refresh_count, 0);
+}
+
+TEST_F(ProberTest, RestartedSwitchIsUnreachable) {
+  const Notice notice = AwaitNotice(source, ReplyStatus::kUnknownAllocation);
+  EXPECT_EQ(notice.kind, NoticeKind::kUnreachable);
+  EXPECT_TRUE(notice.reason.ends_with("unknown_allocation")) << notice.reason;
+}
+
+TEST_F(ProberTest, LaterEpochOnTheSwitchIsALossThatIsReportedOnce) {
+  const Notice notice = AwaitNotice(source, ReplyStatus::kWrongEpoch, 2);
+  EXPECT_EQ(notice.kind, NoticeKind::kLost);
+  EXPECT_EQ(notice.epoch, 2);
+  AllocationInfo successor = source.MakeInfo();
+  successor.revision = successor.epoch = 2;
+  allocation.Update(successor);
+  EXPECT_FALSE(notices.Pop(0ms));
+  EXPECT_EQ(allocation.GetEpoch(), 1);
+}
+
+TEST_F(ProberTest, IdleHandleFollowsARedirect) {
+  ScriptedSwitch destination;
+  EXPECT_TRUE(WaitUntil([&] {
+    for (const ReceivedRequest& probe : source.Receive()) source.Redirect(probe, destination);
+    return !destination.Receive().empty();
+  }));
+}
+
+TEST(RouteTest, ReadersNeverSeeAPartialUpdate) {
+  constexpr uint32_t kUpdateCount = 200000;
+  const auto tracker =
+      AllocationTracker::Create({.id = 1, .token = {1}, .switch_address = {1, 1}}, nullptr);
+  const std::jthread writer([&] {
+    for (uint32_t i = 2; i <= kUpdateCount; ++i) {
+      tracker->Update({.id = 1,
+                       .epoch = i,
+                       .revision = i,
+                       .token = {static_cast<uint8_t>(i)},
+                       .switch_address = {i, 1}});
+    }
+  });
+  for (RouteState state; state.latest_epoch < kUpdateCount;) {
+    state = tracker->GetRoute()->Load();
+    ASSERT_EQ(state.switch_ip, state.latest_epoch);
+    ASSERT_EQ(state.token[0], static_cast<uint8_t>(state.latest_epoch));
+  }
+}
+
+}  // namespace
+}  // namespace capsule::client

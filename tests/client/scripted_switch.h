@@ -1,0 +1,124 @@
+// A UDP socket that stands in for a switch and answers only as the test directs.
+#pragma once
+
+#include <gtest/gtest.h>
+
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "capsule/channel.h"
+#include "support/test_helpers.h"
+#include "wire/udp_socket.h"
+
+namespace capsule {
+
+inline constexpr Address kLoopback{0x7f000001, 0};
+
+struct ReceivedRequest {
+  Address client;
+  wire::RequestHeader header;
+  std::vector<Word> arguments;
+  std::string payload;
+};
+
+class ScriptedSwitch {
+ public:
+  Address address() const { return socket_->local_address(); }
+  size_t program_record_count() const { return program_record_count_; }
+  size_t datagram_count() const { return datagram_count_; }
+
+  // An allocation in epoch 1 on this switch.
+  AllocationInfo MakeInfo(AllocationId id = 7) const {
+    return {
+        .id = id, .tenant_id = 3, .revision = 1, .token = {1, 2, 3}, .switch_address = address()};
+  }
+
+  // Returns the requests that have arrived, without waiting.
+  std::vector<ReceivedRequest> Receive() {
+    std::vector<ReceivedRequest> requests;
+    do {
+      for (const wire::Datagram& datagram : socket_->Receive(buffer_)) Parse(datagram, requests);
+    } while (buffer_.IsFull());
+    return requests;
+  }
+
+  // Polls `channel`, which must complete nothing meanwhile, until one request arrives.
+  ReceivedRequest ReceiveOne(Channel& channel) {
+    std::vector<ReceivedRequest> requests;
+    EXPECT_TRUE(WaitUntil([&] {
+      EXPECT_TRUE(channel.Poll().empty());
+      requests = Receive();
+      return !requests.empty();
+    }));
+    EXPECT_EQ(requests.size(), 1);
+    return requests.empty() ? ReceivedRequest() : requests[0];
+  }
+
+  // `epoch` 0 stands for the epoch of the request.
+  void Reply(const ReceivedRequest& request, ReplyStatus status,
+             const std::vector<Word>& results = {}, uint32_t epoch = 0) {
+    wire::SendBuffer reply(request.client, 1);
+    reply.AppendReply({.status = status,
+                       .request_id = request.header.request_id,
+                       .epoch = epoch == 0 ? request.header.target.epoch : epoch,
+                       .version = 5},
+                      results);
+    socket_->Send(reply);
+  }
+
+  void Redirect(const ReceivedRequest& request, const ScriptedSwitch& destination) {
+    Reply(request, ReplyStatus::kMoved, {wire::PackAddress(destination.address())});
+  }
+
+  // Forwards `request` with the secrets of two tokens.
+  void Forward(const ReceivedRequest& request, Address endpoint, const wire::Token& token,
+               const wire::Token& previous_token) {
+    wire::SendBuffer forward(endpoint, 1);
+    forward.AppendForward(
+        {.client_port = request.client.port,
+         .request_id = request.header.request_id,
+         .epoch = request.header.target.epoch,
+         .allocation_id = request.header.target.allocation_id,
+         .client_ip = request.client.ip,
+         .secrets = {wire::DeriveForwardSecret(token), wire::DeriveForwardSecret(previous_token)}},
+        request.arguments, std::vector<Word>{99}, std::as_bytes(std::span(request.payload)));
+    socket_->Send(forward);
+  }
+
+  void SendBytes(Address destination, std::string_view bytes) {
+    socket_->SendDatagram({destination, std::as_bytes(std::span(bytes))});
+  }
+
+ private:
+  void Parse(const wire::Datagram& datagram, std::vector<ReceivedRequest>& requests) {
+    ++datagram_count_;
+    for (wire::RecordReader reader(datagram.bytes); !reader.IsComplete();) {
+      if (reader.ReadProgram() != nullptr) {
+        ++program_record_count_;
+        continue;
+      }
+      const auto request = reader.ReadRequest();
+      ASSERT_TRUE(request) << "malformed datagram";
+      requests.push_back(
+          {datagram.peer,
+           *request->header,
+           std::vector(request->arguments.begin(), request->arguments.end()),
+           {reinterpret_cast<const char*>(request->payload.data()), request->payload.size()}});
+    }
+  }
+
+  std::unique_ptr<wire::UdpSocket> socket_ = wire::UdpSocket::Bind(kLoopback).value();
+  wire::ReceiveBuffer buffer_;
+  size_t program_record_count_ = 0;
+  size_t datagram_count_ = 0;
+};
+
+// Waits for the only pending capsule of `channel`.
+inline Completion AwaitCompletion(Channel& channel) {
+  const auto completions = channel.Poll(std::chrono::seconds(15));
+  EXPECT_EQ(completions.size(), 1);
+  return completions.empty() ? Completion() : completions[0];
+}
+
+}  // namespace capsule
