@@ -2,9 +2,9 @@
 #include <absl/time/time.h>
 
 #include "cli/commands.h"
+#include "cli/formatting.h"
 #include "cli/launcher.h"
 #include "cli/launcher_socket.h"
-#include "cli/switch_json.h"
 #include "fleet/state_directory.h"
 
 namespace capsule::cli {
@@ -15,8 +15,6 @@ using Rows = std::vector<std::vector<std::string>>;
 constexpr double kSwitchWords = double{kStageCount} * kStageWords;
 
 Json ConvertCell(const CellInfo& cell) {
-  Json switches = Json::array();
-  for (const SwitchInfo& entry : cell.switches) switches.push_back(ToJson(entry));
   Json events = Json::array();
   for (const FleetEventInfo& event : cell.recent_events) {
     events.push_back({{"unix_time_ms", event.unix_time_ms},
@@ -29,7 +27,7 @@ Json ConvertCell(const CellInfo& cell) {
           {"sequence", cell.sequence},
           {"queued_request_count", cell.queued_request_count},
           {"halt_reason", cell.halt_reason},
-          {"switches", switches},
+          {"switches", ToJson(cell.switches)},
           {"events", events}};
 }
 
