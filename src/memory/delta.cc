@@ -1,0 +1,106 @@
+#include "memory/delta.h"
+
+#include <bit>
+
+#include "base/status.h"
+
+namespace capsule::memory {
+namespace {
+
+constexpr uint32_t kRecordRows = 64;
+constexpr size_t kRecordHeaderWords = 2;
+constexpr size_t kRecordsPerBlock = kBlockWords / kRecordRows;
+constexpr size_t kMaxBlockDeltaWords = kRecordsPerBlock * (kRecordHeaderWords + kRecordRows);
+
+// The most written words that the second pass seals with. It doubles every second pass, and exceeds
+// the memory of a switch after 24.
+constexpr uint64_t kInitialSealWords = 512;
+
+uint64_t MaskNonzeroWords(const Word* words) {
+  uint64_t mask = 0;
+  for (uint32_t index = 0; index < kRecordRows; ++index) {
+    mask |= uint64_t{words[index] != 0} << index;
+  }
+  return mask;
+}
+
+}  // namespace
+
+void CollectJob::Prepare(const pipeline::Bounds& bounds) {
+  bounds_ = bounds;
+  delta_size_ = 0;
+}
+
+bool CollectJob::Advance(pipeline::Pipeline& pipeline, SliceBudget& budget) {
+  if (finished_pass_count_ > 0 && IsBetweenPasses()) SealIfConverged(pipeline);
+  while (!budget.IsSpent()) {
+    CollectBlock(pipeline.memory(), budget);
+    cursor_.Advance(bounds_);
+    if (cursor_.IsAtEnd(bounds_)) {
+      cursor_ = {};
+      ++finished_pass_count_;
+      return true;
+    }
+    if (delta_size_ + kMaxBlockDeltaWords > buffer_.size()) return true;
+  }
+  return false;
+}
+
+void CollectJob::SealIfConverged(pipeline::Pipeline& pipeline) {
+  const uint64_t max_word_count = kInitialSealWords << (finished_pass_count_ - 1) / 2;
+  uint64_t word_count = 0;
+  for (BlockCursor cursor; !cursor.IsAtEnd(bounds_); cursor.Advance(bounds_)) {
+    for (const uint64_t mask : pipeline.memory().GetDirtyMask(cursor.GetBlock(bounds_))) {
+      if (mask != 0) word_count += std::popcount(mask);
+    }
+    if (word_count > max_word_count) return;
+  }
+  bounds_.state = pipeline::ServingState::kMoved;
+  bounds_.moved_to = destination_;
+  pipeline.Publish(bounds_);
+}
+
+void CollectJob::CollectBlock(pipeline::Memory& memory, SliceBudget& budget) {
+  const pipeline::BlockNumber block = cursor_.GetBlock(bounds_);
+  const pipeline::DirtyMask dirty_masks = memory.TakeDirtyMask(block);
+  const bool is_first_pass = finished_pass_count_ == 0;
+  Word* const begin = buffer_.data() + delta_size_;
+  Word* end = begin;
+  for (uint32_t record_index = 0; record_index < kRecordsPerBlock; ++record_index) {
+    const uint32_t offset = record_index * kRecordRows;
+    // The words past the last row are zero and never written.
+    const Word* words = memory.GetBlock(block).data() + offset;
+    uint64_t mask = is_first_pass ? MaskNonzeroWords(words) : dirty_masks[record_index];
+    if (mask == 0) continue;
+    *end++ = Word{cursor_.array} << 32 | (cursor_.first_row + offset);
+    *end++ = mask;
+    for (; mask != 0; mask &= mask - 1) *end++ = words[std::countr_zero(mask)];
+  }
+  delta_size_ += end - begin;
+  budget.Spend((is_first_pass ? kBlockWords : kRecordsPerBlock) + 2 * (end - begin));
+}
+
+absl::Status ApplyDelta(std::span<const Word> delta, const pipeline::BlockTable& blocks,
+                        const RowCounts& row_counts, pipeline::Memory& memory) {
+  while (!delta.empty()) {
+    if (delta.size() < kRecordHeaderWords ||
+        delta.size() < kRecordHeaderWords + std::popcount(delta[1])) {
+      return MakeInvalidArgument("the last record of a delta is cut off at {} words", delta.size());
+    }
+    const uint32_t array = delta[0] >> 32;
+    const auto first_row = static_cast<uint32_t>(delta[0]);
+    uint64_t mask = delta[1];
+    if (array >= blocks.array_count() || first_row % kRecordRows != 0 || mask == 0 ||
+        uint64_t{first_row} + std::bit_width(mask) > row_counts[blocks.GetTable(array)]) {
+      return MakeInvalidArgument("a delta record has array {}, first_row {} and mask {:#x}", array,
+                                 first_row, mask);
+    }
+    const std::span<Word> words = GetWordsFromRow(memory, blocks, array, first_row);
+    size_t record_size = kRecordHeaderWords;
+    for (; mask != 0; mask &= mask - 1) words[std::countr_zero(mask)] = delta[record_size++];
+    delta = delta.subspan(record_size);
+  }
+  return absl::OkStatus();
+}
+
+}  // namespace capsule::memory

@@ -1,0 +1,66 @@
+// Reads the changed words of an allocation that moves, and writes them at its destination.
+//
+// A delta is a sequence of records of 64-bit words:
+//
+//   array << 32 | first_row    first_row is a multiple of 64
+//   mask                       bit i: the record has row first_row + i
+//   values                     one for each set bit, in row order
+#pragma once
+
+#include <absl/status/status.h>
+
+#include <cstdint>
+#include <span>
+#include <vector>
+
+#include "capsule/address.h"
+#include "memory/block_cursor.h"
+#include "memory/layout.h"
+#include "memory/sliced_job.h"
+
+namespace capsule::memory {
+
+// Makes passes over an allocation whose bounds have track_writes set. The first pass reads every
+// word that is not zero, and each later one the words written since the pass before it read their
+// block. One object serves a whole move: each run fills one chunk, or ends at the end of a pass.
+//
+// A later pass begins by counting the written words. If they are few enough it seals the allocation
+// in the same slice, and is the last. The limit rises with each pass, so every move ends.
+class CollectJob final : public SlicedJob {
+ public:
+  static constexpr size_t kChunkWords = 16384;
+
+  // A sealed allocation redirects its clients to `destination`.
+  explicit CollectJob(Address destination) : destination_(destination), buffer_(kChunkWords) {}
+
+  // Call before each run, with the published bounds. Requires !IsComplete().
+  void Prepare(const pipeline::Bounds& bounds);
+
+  // These describe the state after the latest run.
+  std::span<const Word> GetDelta() const { return std::span(buffer_).first(delta_size_); }
+  const pipeline::Bounds& bounds() const { return bounds_; }
+  bool IsSealed() const { return bounds_.state == pipeline::ServingState::kMoved; }
+  bool IsBetweenPasses() const { return cursor_.array == 0 && cursor_.first_row == 0; }
+  // Every word has been read since its last write.
+  bool IsComplete() const { return IsSealed() && IsBetweenPasses(); }
+  uint32_t finished_pass_count() const { return finished_pass_count_; }
+
+ private:
+  bool Advance(pipeline::Pipeline& pipeline, SliceBudget& budget) override;
+  void SealIfConverged(pipeline::Pipeline& pipeline);
+  void CollectBlock(pipeline::Memory& memory, SliceBudget& budget);
+
+  const Address destination_;
+  pipeline::Bounds bounds_;
+  BlockCursor cursor_;
+  uint32_t finished_pass_count_ = 0;
+  std::vector<Word> buffer_;
+  size_t delta_size_ = 0;
+};
+
+// Writes `delta` to `blocks`, which no capsule may be using. Stops with an error at the first
+// record that is malformed or has a row outside `row_counts`, which must fit `blocks`.
+absl::Status ApplyDelta(std::span<const Word> delta, const pipeline::BlockTable& blocks,
+                        const RowCounts& row_counts, pipeline::Memory& memory);
+
+}  // namespace capsule::memory

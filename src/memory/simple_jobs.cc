@@ -1,0 +1,65 @@
+#include "memory/simple_jobs.h"
+
+#include <algorithm>
+#include <cstring>
+
+namespace capsule::memory {
+namespace {
+
+// A hash lookup and a copy with cold caches take about as long as this many sequential words.
+constexpr int64_t kSurveyEntryCost = 256;
+
+}  // namespace
+
+void ZeroWords(std::span<Word> words) {
+  static constexpr Word kZeroBlock[kBlockWords] = {};
+  if (std::memcmp(words.data(), kZeroBlock, words.size_bytes()) != 0) std::ranges::fill(words, 0);
+}
+
+bool ZeroList::Advance(pipeline::Memory& memory, SliceBudget& budget) {
+  for (; !ranges_.empty() && !budget.IsSpent(); ranges_.pop_back()) {
+    ZeroWords(memory.GetBlock(ranges_.back().block).subspan(ranges_.back().first_offset));
+    budget.Spend(kBlockWords);
+  }
+  return ranges_.empty();
+}
+
+bool PublishJob::Advance(pipeline::Pipeline& pipeline, SliceBudget& /*budget*/) {
+  pipeline.Publish(bounds_);
+  return true;
+}
+
+RemoveJob::RemoveJob(AllocationId allocation_id, std::span<const uint32_t> blocks,
+                     std::optional<pipeline::Bounds> redirect)
+    : allocation_id_(allocation_id), redirect_(std::move(redirect)) {
+  for (const uint32_t block : blocks) zero_list_.Add(block);
+}
+
+bool RemoveJob::Advance(pipeline::Pipeline& pipeline, SliceBudget& budget) {
+  if (!std::exchange(revoked_, true)) {
+    // Removing first resets the counters, which count from the allocation's arrival.
+    pipeline.Remove(allocation_id_);
+    if (redirect_) pipeline.Publish(*redirect_);
+  }
+  return zero_list_.Advance(pipeline.memory(), budget);
+}
+
+SurveyJob::SurveyJob(std::vector<AllocationId> allocation_ids)
+    : allocation_ids_(std::move(allocation_ids)) {
+  entries_.reserve(allocation_ids_.size());
+}
+
+bool SurveyJob::Advance(pipeline::Pipeline& pipeline, SliceBudget& budget) {
+  for (; next_index_ < allocation_ids_.size() && !budget.IsSpent(); ++next_index_) {
+    const AllocationId allocation_id = allocation_ids_[next_index_];
+    const pipeline::Bounds* bounds = pipeline.FindBounds(allocation_id);
+    if (bounds != nullptr && bounds->blocks != nullptr) {
+      entries_.push_back({*bounds, *pipeline.FindCounters(allocation_id)});
+    }
+    budget.Spend(kSurveyEntryCost);
+  }
+  switch_counters_ = pipeline.counters();
+  return next_index_ == allocation_ids_.size();
+}
+
+}  // namespace capsule::memory

@@ -1,0 +1,87 @@
+// Jobs that publish, remove and observe allocations.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <span>
+#include <utility>
+#include <vector>
+
+#include "memory/sliced_job.h"
+
+namespace capsule::memory {
+
+// Writes only if a word is not zero, so that an untouched page does not become resident. Requires
+// at most kBlockWords words.
+void ZeroWords(std::span<Word> words);
+
+// Blocks, and tails of blocks, to zero over several slices.
+class ZeroList {
+ public:
+  void Add(uint32_t block, uint32_t first_offset = 0) { ranges_.push_back({block, first_offset}); }
+
+  // Returns true when every range is zero.
+  bool Advance(pipeline::Memory& memory, SliceBudget& budget);
+
+ private:
+  struct Range {
+    uint32_t block;
+    uint32_t first_offset;
+  };
+
+  std::vector<Range> ranges_;
+};
+
+// When it finishes, no capsule holds earlier bounds.
+class PublishJob final : public SlicedJob {
+ public:
+  explicit PublishJob(pipeline::Bounds bounds) : bounds_(std::move(bounds)) {}
+
+  const pipeline::Bounds& bounds() const { return bounds_; }
+
+ private:
+  bool Advance(pipeline::Pipeline& pipeline, SliceBudget& budget) override;
+
+  pipeline::Bounds bounds_;
+};
+
+// Revokes an allocation's bounds, then zeroes `blocks`.
+class RemoveJob final : public SlicedJob {
+ public:
+  // `redirect`, if present, takes the place of the bounds and must name no blocks.
+  RemoveJob(AllocationId allocation_id, std::span<const uint32_t> blocks,
+            std::optional<pipeline::Bounds> redirect);
+
+ private:
+  bool Advance(pipeline::Pipeline& pipeline, SliceBudget& budget) override;
+
+  AllocationId allocation_id_;
+  std::optional<pipeline::Bounds> redirect_;
+  bool revoked_ = false;
+  ZeroList zero_list_;
+};
+
+// Copies the switch's counters, and the bounds and counters of those of `allocation_ids` that have
+// blocks. With no IDs it only shows that the packet thread makes progress.
+class SurveyJob final : public SlicedJob {
+ public:
+  struct Entry {
+    pipeline::Bounds bounds;
+    pipeline::Counters counters;
+  };
+
+  explicit SurveyJob(std::vector<AllocationId> allocation_ids = {});
+
+  const pipeline::Counters& switch_counters() const { return switch_counters_; }
+  const std::vector<Entry>& entries() const { return entries_; }
+
+ private:
+  bool Advance(pipeline::Pipeline& pipeline, SliceBudget& budget) override;
+
+  std::vector<AllocationId> allocation_ids_;
+  size_t next_index_ = 0;
+  pipeline::Counters switch_counters_;
+  std::vector<Entry> entries_;
+};
+
+}  // namespace capsule::memory

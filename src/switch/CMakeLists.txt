@@ -1,0 +1,13 @@
+# The control core, without I/O.
+capsule_add_library(capsule_switch
+  SOURCES allocation_driver.cc block_owners.cc conversions.cc effects.cc liveness.cc
+          memory_commands.cc move_destination.cc move_source.cc switch_core.cc
+  DEPENDS capsule_membership capsule_memory)
+
+capsule_add_library(capsule_switch_node
+  SOURCES switch_node.cc
+  DEPENDS capsule_switch capsule_dataplane capsule_net capsule_security spdlog::spdlog)
+
+capsule_add_executable(capsule-switch
+  SOURCES main.cc
+  DEPENDS capsule_switch_node capsule_fleet CLI11::CLI11)

@@ -1,0 +1,345 @@
+#include "switch/allocation_driver.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "base/status.h"
+#include "memory/layout.h"
+#include "memory/resize_job.h"
+#include "memory/simple_jobs.h"
+
+namespace capsule::control {
+namespace {
+
+using Placement = proto::Placement;
+using Status = proto::PlacementStatus;
+using pipeline::ServingState;
+
+// How long the source of a move goes on redirecting clients after its removal.
+constexpr Duration kRedirectDuration = std::chrono::seconds(5);
+
+// With one entry for each block, this fills the match table.
+constexpr uint32_t kMaxRedirects = pipeline::kMaxAllocations - kBlocksPerSwitch;
+
+template <typename... Arguments>
+absl::Status MakeRejection(fmt::format_string<Arguments...> format, Arguments&&... arguments) {
+  return MakeError(absl::StatusCode::kFailedPrecondition, format,
+                   std::forward<Arguments>(arguments)...);
+}
+
+}  // namespace
+
+AllocationDriver::AllocationDriver(SwitchContext& context, AllocationId allocation_id)
+    : context_(context), memory_commands_(context) {
+  status_.set_allocation_id(allocation_id);
+}
+
+template <typename JobType, typename Callback>
+void AllocationDriver::StartJob(std::unique_ptr<JobType> job, Callback on_finished) {
+  is_job_running_ = true;
+  context_.effects.AddJob(std::move(job), [this, on_finished](std::unique_ptr<JobType> finished) {
+    is_job_running_ = false;
+    on_finished(std::move(finished));
+  });
+}
+
+void AllocationDriver::SetPlacement(const Placement& placement) {
+  absl::StatusOr<ValidPlacement> desired = ValidatePlacement(placement);
+  if (desired.ok() && desired_.ok() &&
+      placement.access().SerializeAsString() == desired_->message.access().SerializeAsString()) {
+    // UpdateBounds compares the pointers.
+    desired->access = desired_->access;
+  }
+  if (is_installed_ && placement.epoch() > bounds_.epoch) Remove();
+  is_desired_ = true;
+  desired_ = std::move(desired);
+  status_.set_epoch(placement.epoch());
+  status_.set_version(desired_.ok() ? desired_->GetVersion() : placement.version());
+  status_.set_move_version(placement.move_version());
+  status_.set_phase(Status::PHASE_WORKING);
+}
+
+void AllocationDriver::Remove() {
+  is_desired_ = false;
+  status_.set_phase(Status::PHASE_REMOVING);
+  if (!is_installed_) return;
+  is_revoked_ = true;
+  destination_.reset();
+  context_.block_owners.Retire(status_.allocation_id(), memory::ListBlocks(layout_));
+}
+
+void AllocationDriver::HandleTransfer(const proto::Transfer& chunk) {
+  if (destination_) destination_->HandleTransfer(chunk);
+}
+
+void AllocationDriver::HandleTransferAck(const proto::TransferAck& ack) {
+  if (source_) source_->HandleAck(ack);
+}
+
+void AllocationDriver::HandleMemoryCommand(Address sender, proto::MemoryCommand command) {
+  memory_commands_.Enqueue(sender, std::move(command));
+}
+
+TimePoint AllocationDriver::Poll() {
+  if (!is_job_running_) {
+    const absl::StatusOr<Phase> phase = Reconcile();
+    status_.set_phase(phase.value_or(Status::PHASE_REJECTED));
+    status_.set_error(GetMessage(phase.status()));
+    const Duration pause = source_ ? source_->pause() : Duration::zero();
+    status_.set_move_pause_us(std::chrono::ceil<std::chrono::microseconds>(pause).count());
+  }
+  if (!is_job_running_) RunMemoryCommand();
+  if (source_) return source_->ResendIfDue();
+  return is_job_running_ ? TimePoint::max() : redirect_expiry_.value_or(TimePoint::max());
+}
+
+bool AllocationDriver::IsListed() const {
+  if (!is_desired_) return is_installed_;
+  return status_.phase() != Status::PHASE_SERVING ||
+         desired_->message.role() != Placement::ROLE_SERVE || desired_->message.report_result();
+}
+
+bool AllocationDriver::TakeStatusChange() {
+  const std::optional<Phase> phase = IsListed() ? std::optional(status_.phase()) : std::nullopt;
+  return std::exchange(listed_phase_, phase) != phase;
+}
+
+void AllocationDriver::CompleteDescription(Placement& placement) const {
+  auto& tables = *placement.mutable_layout()->mutable_tables();
+  for (int table = 0; table < std::min(tables.size(), layout_.tables_size()); ++table) {
+    tables[table].set_name(layout_.tables(table).name());
+    tables[table].set_policy(layout_.tables(table).policy());
+  }
+  if (!is_desired_ || !desired_.ok()) return;
+  placement.set_role(desired_->message.role());
+  placement.set_move_version(desired_->message.move_version());
+}
+
+absl::StatusOr<Status::Phase> AllocationDriver::Reconcile() {
+  status_.clear_evictions();
+  if (is_installed_ && !is_revoked_ && IsReplacedByDesired()) {
+    Remove();
+    is_desired_ = true;
+  }
+  if (is_revoked_ || !is_desired_ || (redirect_expiry_ && context_.now >= *redirect_expiry_)) {
+    return ReconcileRemoval();
+  }
+  CAPSULE_RETURN_IF_ERROR(desired_.status());
+  if (!is_installed_) return Install();
+  CAPSULE_RETURN_IF_ERROR(CheckTransition());
+
+  const Placement& desired = desired_->message;
+  const bool is_sending = desired.role() == Placement::ROLE_SEND;
+  if (source_ && (!is_sending || source_->move_version() != desired.move_version()))
+    source_.reset();
+  if (source_ && desired.cancel_move()) source_->Cancel();
+  if (destination_ && desired.cancel_move()) destination_->Cancel();
+  if (UpdateBounds()) return Status::PHASE_WORKING;
+
+  if (destination_) {
+    CAPSULE_RETURN_IF_ERROR(destination_->error());
+    if (destination_->state() == MoveDestination::State::kCancelled) return Status::PHASE_CANCELLED;
+    if (!destination_->HasContents()) return Status::PHASE_WORKING;
+    destination_->ConfirmActivation();
+  }
+  CAPSULE_ASSIGN_OR_RETURN(const Phase phase, ReconcileLayout());
+  return phase == Status::PHASE_SERVING && is_sending ? ReconcileSend() : phase;
+}
+
+// The allocator can skip the removal between two moves of an allocation to the same switch.
+bool AllocationDriver::IsReplacedByDesired() const {
+  if (!desired_.ok() || desired_->message.role() != Placement::ROLE_RECEIVE) return false;
+  const uint32_t move_version = desired_->message.move_version();
+  if (source_) return source_->IsSealed() && source_->move_version() < move_version;
+  return destination_ && !destination_->HasContents() &&
+         destination_->move_version() < move_version;
+}
+
+Status::Phase AllocationDriver::ReconcileRemoval() {
+  if (is_installed_) {
+    StartRemoval();
+  } else if (redirect_expiry_ && context_.now >= *redirect_expiry_) {
+    StartJob(std::make_unique<memory::RemoveJob>(status_.allocation_id(),
+                                                 std::span<const uint32_t>(), std::nullopt),
+             [this](auto /*job*/) {
+               redirect_expiry_.reset();
+               --context_.redirect_count;
+             });
+  }
+  return is_desired_ ? Status::PHASE_WORKING : Status::PHASE_REMOVING;
+}
+
+void AllocationDriver::StartRemoval() {
+  std::optional<pipeline::Bounds> redirect;
+  if (bounds_.state == ServingState::kMoved && context_.redirect_count < kMaxRedirects) {
+    redirect = bounds_;
+    redirect->blocks = nullptr;
+    redirect_expiry_ = context_.now + kRedirectDuration;
+    ++context_.redirect_count;
+  }
+  source_.reset();
+  const std::vector<uint32_t> blocks = memory::ListBlocks(layout_);
+  StartJob(std::make_unique<memory::RemoveJob>(status_.allocation_id(), blocks, redirect),
+           [this, blocks](auto /*job*/) {
+             context_.block_owners.Release(status_.allocation_id(), blocks);
+             is_installed_ = false;
+             is_revoked_ = false;
+             bounds_.blocks = nullptr;
+             evictions_.Clear();
+             memory_commands_.ResetHistory();
+           });
+}
+
+absl::StatusOr<Status::Phase> AllocationDriver::Install() {
+  const Placement& desired = desired_->message;
+  if (desired.role() == Placement::ROLE_SEND) {
+    return MakeRejection("the switch does not hold epoch {}, so it cannot send it",
+                         desired.epoch());
+  }
+  const absl::Status claim =
+      context_.block_owners.Claim(desired.allocation_id(), memory::ListBlocks(desired.layout()));
+  if (absl::IsUnavailable(claim)) return Status::PHASE_WORKING;
+  CAPSULE_RETURN_IF_ERROR(claim);
+
+  if (std::exchange(redirect_expiry_, std::nullopt)) --context_.redirect_count;
+  is_installed_ = true;
+  layout_ = desired.layout();
+  const bool is_receiving = desired.role() == Placement::ROLE_RECEIVE;
+  const pipeline::Bounds bounds = {
+      .allocation_id = desired.allocation_id(),
+      .tenant_id = desired.tenant_id(),
+      .epoch = desired.epoch(),
+      .version = desired_->GetVersion(),
+      .state = is_receiving ? ServingState::kBusy : ServingState::kServing,
+      .access = desired_->access,
+      .blocks = memory::MakeBlockTable(layout_, memory::GetBlockMaps(layout_)),
+      .row_counts = memory::GetRowCounts(layout_)};
+  StartPublication(bounds);
+  if (is_receiving) {
+    destination_ = std::make_unique<MoveDestination>(context_, *desired_, bounds.blocks);
+  }
+  return Status::PHASE_WORKING;
+}
+
+absl::Status AllocationDriver::CheckTransition() const {
+  const Placement& desired = desired_->message;
+  if (desired.tenant_id() != bounds_.tenant_id || desired.epoch() < bounds_.epoch ||
+      desired_->GetVersion() < bounds_.version) {
+    return MakeRejection("the switch holds tenant {}, epoch {}, version {}", bounds_.tenant_id,
+                         bounds_.epoch, bounds_.version);
+  }
+  if (desired_->GetVersion() == bounds_.version &&
+      !memory::AreLayoutsEqual(desired.layout(), layout_)) {
+    return MakeRejection("version {} is installed with another layout", bounds_.version);
+  }
+  if (desired.role() == Placement::ROLE_RECEIVE) {
+    if (destination_ && destination_->move_version() == desired.move_version()) {
+      return absl::OkStatus();
+    }
+    return MakeRejection("the switch holds version {}, which move {} would overwrite",
+                         bounds_.version, desired.move_version());
+  }
+  if (destination_ && !destination_->HasContents()) {
+    return MakeRejection("move {} never delivered the contents", destination_->move_version());
+  }
+  if (!source_) return absl::OkStatus();
+  const bool is_same_move =
+      desired.role() == Placement::ROLE_SEND && desired.move_version() == source_->move_version();
+  if (is_same_move ? desired.version() != bounds_.version
+                   : source_->phase() == Status::PHASE_HANDED_OVER) {
+    return MakeRejection("move {} has taken version {} away", source_->move_version(),
+                         bounds_.version);
+  }
+  return absl::OkStatus();
+}
+
+bool AllocationDriver::UpdateBounds() {
+  pipeline::Bounds bounds = bounds_;
+  bounds.access = desired_->access;
+  bounds.track_writes = source_ && source_->phase() != Status::PHASE_CANCELLED;
+  if (source_ && source_->IsSealed()) {
+    bounds.state = ServingState::kMoved;
+  } else if (destination_ && !destination_->HasContents()) {
+    bounds.state = ServingState::kBusy;
+  } else {
+    bounds.state = ServingState::kServing;
+    if (bounds_.state == ServingState::kBusy) {
+      bounds.row_counts = destination_->GetInitialRowCounts();
+      memory_commands_.ResetHistory(destination_->executed_request_ids());
+    }
+  }
+  if (bounds.access == bounds_.access && bounds.track_writes == bounds_.track_writes &&
+      bounds.state == bounds_.state) {
+    return false;
+  }
+  StartPublication(std::move(bounds));
+  return true;
+}
+
+void AllocationDriver::StartPublication(pipeline::Bounds bounds) {
+  // The callback keeps the replaced bounds alive, so that the packet thread frees nothing.
+  StartJob(std::make_unique<memory::PublishJob>(bounds), [replaced = bounds_](auto /*job*/) {});
+  bounds_ = std::move(bounds);
+}
+
+absl::StatusOr<Status::Phase> AllocationDriver::ReconcileLayout() {
+  if (bounds_.row_counts != memory::GetRowCounts(layout_)) {
+    // A move has arrived with fewer rows than the layout has.
+    StartResize(layout_, bounds_.version);
+    return Status::PHASE_WORKING;
+  }
+  const Placement& desired = desired_->message;
+  if (desired_->GetVersion() == bounds_.version) {
+    if (!desired.report_result()) evictions_ = {};
+    if (evictions_.row_count() > 0) *status_.mutable_evictions() = evictions_;
+    return Status::PHASE_SERVING;
+  }
+  CAPSULE_RETURN_IF_ERROR(memory::ValidateResize(layout_, desired.layout()));
+  const absl::Status claim = context_.block_owners.Claim(
+      desired.allocation_id(), memory::ListBlocks(desired.layout(), layout_));
+  if (absl::IsUnavailable(claim)) return Status::PHASE_WORKING;
+  CAPSULE_RETURN_IF_ERROR(claim);
+  StartResize(desired.layout(), desired_->GetVersion());
+  return Status::PHASE_WORKING;
+}
+
+void AllocationDriver::StartResize(const proto::Layout& layout, uint32_t version) {
+  const std::vector<uint32_t> retired_blocks = memory::ListBlocks(layout_, layout);
+  context_.block_owners.Retire(status_.allocation_id(), retired_blocks);
+  StartJob(std::make_unique<memory::ResizeJob>(bounds_, layout_, layout, version),
+           [this, retired_blocks](std::unique_ptr<memory::ResizeJob> job) {
+             context_.block_owners.Release(status_.allocation_id(), retired_blocks);
+             bounds_ = job->bounds();
+             evictions_ = job->GetEvictions();
+           });
+  layout_ = layout;
+}
+
+Status::Phase AllocationDriver::ReconcileSend() {
+  if (!source_) {
+    destination_.reset();
+    source_ =
+        std::make_unique<MoveSource>(context_, *desired_, memory_commands_.executed_request_ids());
+    if (UpdateBounds()) return Status::PHASE_WORKING;
+  }
+  if (std::unique_ptr<memory::CollectJob> job = source_->TakeJob(bounds_)) {
+    StartJob(std::move(job), [this](std::unique_ptr<memory::CollectJob> finished) {
+      bounds_ = finished->bounds();
+      source_->HandleFinishedJob(std::move(finished));
+    });
+  }
+  return source_->phase();
+}
+
+void AllocationDriver::RunMemoryCommand() {
+  if (!is_installed_ || bounds_.state != ServingState::kServing || bounds_.track_writes ||
+      bounds_.row_counts != memory::GetRowCounts(layout_)) {
+    memory_commands_.FailQueuedCommands("the allocation is moving, or is not on this switch");
+  } else if (std::unique_ptr<memory::AccessJob> job = memory_commands_.TakeJob(bounds_, layout_)) {
+    StartJob(std::move(job), [this](std::unique_ptr<memory::AccessJob> finished) {
+      memory_commands_.HandleFinishedJob(*finished);
+    });
+  }
+}
+
+}  // namespace capsule::control

@@ -1,0 +1,102 @@
+// Brings one allocation on one switch to the state that the allocator last asked for.
+#pragma once
+
+#include <absl/status/statusor.h>
+
+#include <cstdint>
+#include <memory>
+#include <optional>
+
+#include "switch/conversions.h"
+#include "switch/effects.h"
+#include "switch/memory_commands.h"
+#include "switch/move_destination.h"
+#include "switch/move_source.h"
+
+namespace capsule::control {
+
+// Level-triggered: whenever no job is outstanding, it compares the desired placement with the
+// installed one and starts the one job that comes next. So desired states can be repeated or
+// skipped. A desired state that would lose contents without a new epoch, or make a second copy
+// serve, is rejected and changes nothing.
+class AllocationDriver {
+ public:
+  AllocationDriver(SwitchContext& context, AllocationId allocation_id);
+  AllocationDriver(const AllocationDriver&) = delete;
+  AllocationDriver& operator=(const AllocationDriver&) = delete;
+
+  // Poll must follow each of these.
+  void SetPlacement(const proto::Placement& placement);
+  void Remove();
+  void HandleTransfer(const proto::Transfer& chunk);
+  void HandleTransferAck(const proto::TransferAck& ack);
+  void HandleMemoryCommand(Address sender, proto::MemoryCommand command);
+
+  // Starts whatever can start. Returns the time of the next timeout.
+  TimePoint Poll();
+
+  // These describe the state after the latest Poll.
+  const proto::PlacementStatus& status() const { return status_; }
+  // Whether status() belongs in a Report.
+  bool IsListed() const;
+  // Whether the phase, or IsListed(), has changed since the last call.
+  bool TakeStatusChange();
+  // Whether Poll must follow every event of the switch, and not only the calls above.
+  bool IsActive() const { return IsListed() || is_job_running_ || redirect_expiry_.has_value(); }
+  // Nothing of the allocation remains, and this object may be destroyed.
+  bool IsGone() const { return !is_desired_ && !IsActive(); }
+
+  // Adds what the bounds do not hold: table names and policies, and the role.
+  void CompleteDescription(proto::Placement& placement) const;
+
+ private:
+  using Phase = proto::PlacementStatus::Phase;
+
+  // These require that no job is outstanding, and return the phase to report.
+  absl::StatusOr<Phase> Reconcile();
+  Phase ReconcileRemoval();
+  absl::StatusOr<Phase> Install();
+  absl::Status CheckTransition() const;
+  absl::StatusOr<Phase> ReconcileLayout();
+  Phase ReconcileSend();
+
+  bool IsReplacedByDesired() const;
+  void StartRemoval();
+  // Starts a job, and returns true, unless the published access and state are the right ones.
+  bool UpdateBounds();
+  void StartPublication(pipeline::Bounds bounds);
+  void StartResize(const proto::Layout& layout, uint32_t version);
+  void RunMemoryCommand();
+
+  template <typename JobType, typename Callback>
+  void StartJob(std::unique_ptr<JobType> job, Callback on_finished);
+
+  SwitchContext& context_;
+
+  bool is_desired_ = false;
+  // Meaningful while is_desired_.
+  absl::StatusOr<ValidPlacement> desired_;
+  proto::PlacementStatus status_;
+  // At the last TakeStatusChange. Absent if the status was not listed.
+  std::optional<Phase> listed_phase_;
+
+  bool is_job_running_ = false;
+  // The allocation holds the blocks of layout_. Both change when a job starts.
+  bool is_installed_ = false;
+  proto::Layout layout_;
+  // The installed contents must go, whatever is desired by the time that no job is outstanding.
+  bool is_revoked_ = false;
+  // The published bounds, whenever no job is outstanding.
+  pipeline::Bounds bounds_;
+  // Of the resize to bounds_.version.
+  proto::Evictions evictions_;
+  // Present while the match table only redirects the allocation's clients.
+  std::optional<TimePoint> redirect_expiry_;
+
+  // At most one of the two. The destination outlives its move, to answer a source that resends.
+  std::unique_ptr<MoveSource> source_;
+  std::unique_ptr<MoveDestination> destination_;
+  MemoryCommands memory_commands_;
+};
+
+}  // namespace capsule::control

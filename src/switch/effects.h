@@ -1,0 +1,80 @@
+// What the switch's control core asks its host to do, and the state that its parts share.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <cstdint>
+#include <functional>
+#include <memory>
+#include <string>
+#include <utility>
+#include <vector>
+
+#include "base/timing.h"
+#include "capsule/address.h"
+#include "capsule/node.pb.h"
+#include "pipeline/job.h"
+#include "switch/block_owners.h"
+
+namespace capsule::control {
+
+struct OutgoingMessage {
+  Address recipient;
+  proto::NodeMessage message;
+};
+
+struct Effects {
+  // Give this to the packet thread before sending `messages`: a Report confirms a witness set, and
+  // with it that the deadline is no longer unbounded.
+  TimePoint lease_deadline = TimePoint::min();
+  // Run each on the packet thread, in any interleaving, then pass it to HandleFinishedJob.
+  std::vector<std::unique_ptr<pipeline::Job>> jobs;
+  std::vector<OutgoingMessage> messages;
+  // Poll again at this time if nothing happens before.
+  TimePoint next_poll_time = TimePoint::max();
+};
+
+// Collects jobs and messages until the host takes them.
+class EffectQueue {
+ public:
+  // Returns an empty message to fill in, valid until the next call.
+  proto::NodeMessage& AddMessage(Address recipient) {
+    return effects_.messages.emplace_back(OutgoingMessage{recipient, {}}).message;
+  }
+
+  // FinishJob calls `on_finished(std::unique_ptr<JobType>)` with the job.
+  template <typename JobType, typename Callback>
+  void AddJob(std::unique_ptr<JobType> job, Callback on_finished) {
+    callbacks_[job.get()] = [on_finished](std::unique_ptr<pipeline::Job> finished_job) {
+      on_finished(std::unique_ptr<JobType>(static_cast<JobType*>(finished_job.release())));
+    };
+    effects_.jobs.push_back(std::move(job));
+  }
+  void FinishJob(std::unique_ptr<pipeline::Job> job);
+
+  Effects TakeEffects() { return std::exchange(effects_, {}); }
+
+ private:
+  Effects effects_;
+  absl::flat_hash_map<const pipeline::Job*, std::function<void(std::unique_ptr<pipeline::Job>)>>
+      callbacks_;
+};
+
+struct SwitchContext {
+  const SwitchId switch_id;
+  const uint64_t incarnation;
+  // The control thread touches only blocks that no capsule and no job can reach.
+  pipeline::Memory& memory;
+
+  // Of the event being handled.
+  TimePoint now = {};
+  TimePoint lease_deadline = TimePoint::min();
+  EffectQueue effects = {};
+  BlockOwners block_owners = {};
+  // The match-table entries that only redirect the clients of an allocation that has left.
+  uint32_t redirect_count = 0;
+
+  bool HoldsLease() const { return now < lease_deadline; }
+};
+
+}  // namespace capsule::control

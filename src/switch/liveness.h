@@ -1,0 +1,40 @@
+// Heartbeats and both lease roles of one switch.
+#pragma once
+
+#include <map>
+
+#include "membership/lease_holder.h"
+#include "membership/witness.h"
+#include "switch/effects.h"
+
+namespace capsule::control {
+
+// Heartbeats and lease requests leave only after an empty job has passed through the packet thread,
+// so a switch whose packet thread hangs falls silent and loses its lease.
+class Liveness {
+ public:
+  explicit Liveness(SwitchContext& context);
+
+  void SetMembership(const proto::Membership& membership);
+  void HandleProbe(Address sender, const proto::Probe& probe);
+  void HandleLeaseRequest(Address sender, const proto::LeaseRequest& request);
+  void HandleLeaseGrant(const proto::LeaseGrant& grant);
+
+  // Sends what is due, and returns when to call again. `heartbeat` has every field but the probe.
+  TimePoint Poll(const proto::Heartbeat& heartbeat);
+
+ private:
+  void RequestLease();
+  TimePoint GetRenewalTime() const;
+
+  SwitchContext& context_;
+  LeaseHolder holder_;
+  Witness witness_;
+  // The latest of each sender.
+  std::map<Address, proto::Probe> unanswered_probes_;
+  TimePoint last_request_time_ = TimePoint::min();
+  bool is_progress_job_running_ = false;
+  bool has_progress_job_finished_ = false;
+};
+
+}  // namespace capsule::control

@@ -1,0 +1,61 @@
+// capsule-switch: one emulated switch of a fleet.
+#include <spdlog/sinks/stdout_color_sinks.h>
+#include <spdlog/spdlog.h>
+
+#include <CLI/CLI.hpp>
+#include <asio/signal_set.hpp>
+#include <csignal>
+#include <filesystem>
+
+#include "base/status.h"
+#include "fleet/fleet_file.h"
+#include "switch/switch_node.h"
+
+namespace capsule::control {
+namespace {
+
+absl::StatusOr<std::unique_ptr<SwitchNode>> StartNode(asio::io_context& io_context,
+                                                      const std::filesystem::path& fleet_path,
+                                                      SwitchNode::Options options) {
+  CAPSULE_ASSIGN_OR_RETURN(const Fleet fleet, LoadFleet(fleet_path));
+  CAPSULE_ASSIGN_OR_RETURN(const SwitchConfig config, fleet.FindSwitch(options.switch_id));
+  CAPSULE_ASSIGN_OR_RETURN(const NodeSecrets secrets,
+                           LoadNodeSecrets(fleet.secrets_directory, NodeRole::kSwitch));
+  options.node_address = config.node_address;
+  options.packet_thread.address = config.data_address;
+  return SwitchNode::Start(io_context, options, secrets);
+}
+
+absl::Status RunSwitch(const std::filesystem::path& fleet_path,
+                       const SwitchNode::Options& options) {
+  asio::io_context io_context(1);
+  asio::signal_set signals(io_context, SIGINT, SIGTERM);
+  signals.async_wait([&](const std::error_code& /*error*/, int signal_number) {
+    spdlog::info("stopping on signal {}", signal_number);
+    io_context.stop();
+  });
+  CAPSULE_ASSIGN_OR_RETURN(const auto node, StartNode(io_context, fleet_path, options));
+  spdlog::info("incarnation {:x} receives capsules at {}", node->incarnation(),
+               node->data_address().ToString());
+  io_context.run();
+  return absl::OkStatus();
+}
+
+}  // namespace
+}  // namespace capsule::control
+
+int main(int argc, char** argv) {
+  CLI::App app("Runs one switch of a Capsule fleet until SIGTERM or SIGINT.", "capsule-switch");
+  std::filesystem::path fleet_path;
+  capsule::control::SwitchNode::Options options;
+  app.add_option("--fleet", fleet_path, "The fleet file")->required();
+  app.add_option("--id", options.switch_id, "This switch's ID in the fleet file")->required();
+  CLI11_PARSE(app, argc, argv);
+
+  // A closed log pipe must not end the switch.
+  std::signal(SIGPIPE, SIG_IGN);
+  spdlog::set_default_logger(spdlog::stderr_color_mt(fmt::format("switch-{}", options.switch_id)));
+  const absl::Status status = capsule::control::RunSwitch(fleet_path, options);
+  if (!status.ok()) spdlog::error("{}", capsule::GetMessage(status));
+  return status.ok() ? 0 : 1;
+}

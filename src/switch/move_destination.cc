@@ -1,0 +1,83 @@
+#include "switch/move_destination.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "base/status.h"
+#include "memory/delta.h"
+
+namespace capsule::control {
+
+MoveDestination::MoveDestination(SwitchContext& context, const ValidPlacement& placement,
+                                 std::shared_ptr<const pipeline::BlockTable> blocks)
+    : context_(context),
+      source_(placement.peer_node_address),
+      tables_(placement.message.layout().tables()),
+      blocks_(std::move(blocks)) {
+  ack_.set_allocation_id(placement.message.allocation_id());
+  ack_.set_epoch(placement.message.epoch());
+  ack_.set_move_version(placement.message.move_version());
+  placement.message.cancel_move() ? Cancel() : SendAck();
+}
+
+memory::RowCounts MoveDestination::GetInitialRowCounts() const {
+  memory::RowCounts row_counts = source_row_counts_;
+  for (int table = 0; table < tables_.size(); ++table) {
+    if (tables_[table].policy() == proto::RESIZE_POLICY_DIRECT) {
+      row_counts[table] = tables_[table].row_count();
+    }
+  }
+  return row_counts;
+}
+
+void MoveDestination::HandleTransfer(const proto::Transfer& chunk) {
+  if (chunk.incarnation() != context_.incarnation || chunk.epoch() != ack_.epoch() ||
+      chunk.move_version() != ack_.move_version()) {
+    return;
+  }
+  if (state_ == State::kReceiving && chunk.chunk_index() == ack_.next_chunk_index()) {
+    error_ = ApplyChunk(chunk);
+    if (!error_.ok()) {
+      Cancel();
+    } else if (chunk.last()) {
+      state_ = State::kActivating;
+    } else {
+      ack_.set_next_chunk_index(chunk.chunk_index() + 1);
+    }
+  }
+  if (state_ == State::kReceiving || state_ == State::kActivated) SendAck();
+}
+
+void MoveDestination::Cancel() {
+  if (!HasContents()) state_ = State::kCancelled;
+}
+
+void MoveDestination::ConfirmActivation() {
+  if (state_ != State::kActivating) return;
+  state_ = State::kActivated;
+  ack_.set_next_chunk_index(ack_.next_chunk_index() + 1);
+  SendAck();
+}
+
+absl::Status MoveDestination::ApplyChunk(const proto::Transfer& chunk) {
+  if (chunk.chunk_index() == 0) {
+    const auto fits = [](uint32_t row_count, const proto::Table& table) {
+      return row_count > 0 && row_count <= table.row_count();
+    };
+    if (!std::ranges::equal(chunk.row_counts(), tables_, fits)) {
+      return MakeInvalidArgument("the source's {} row counts do not fit the {} tables here",
+                                 chunk.row_counts_size(), tables_.size());
+    }
+    std::ranges::copy(chunk.row_counts(), source_row_counts_.begin());
+    executed_request_ids_.assign(chunk.executed_request_ids().begin(),
+                                 chunk.executed_request_ids().end());
+  }
+  const std::span<const Word> delta(chunk.delta().data(), chunk.delta().size());
+  return memory::ApplyDelta(delta, *blocks_, source_row_counts_, context_.memory);
+}
+
+void MoveDestination::SendAck() {
+  *context_.effects.AddMessage(source_).mutable_transfer_ack() = ack_;
+}
+
+}  // namespace capsule::control

@@ -1,0 +1,115 @@
+#include "switch/move_source.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace capsule::control {
+namespace {
+
+using Status = proto::PlacementStatus;
+
+constexpr size_t kWindowChunks = 4;
+constexpr Duration kMinResendTimeout = std::chrono::milliseconds(20);
+constexpr Duration kMaxResendTimeout = std::chrono::milliseconds(320);
+
+}  // namespace
+
+MoveSource::MoveSource(SwitchContext& context, const ValidPlacement& placement,
+                       const std::vector<std::string>& executed_request_ids)
+    : context_(context),
+      destination_(placement.peer_node_address),
+      resend_timeout_(kMinResendTimeout) {
+  const proto::Placement& message = placement.message;
+  header_.set_allocation_id(message.allocation_id());
+  header_.set_epoch(message.epoch());
+  header_.set_move_version(message.move_version());
+  header_.set_incarnation(message.peer().incarnation());
+  if (message.cancel_move()) {
+    Cancel();
+    return;
+  }
+  job_ = std::make_unique<memory::CollectJob>(placement.peer_data_address);
+  proto::Transfer chunk = header_;
+  for (const proto::Table& table : message.layout().tables()) {
+    chunk.add_row_counts(table.row_count());
+  }
+  for (const std::string& request_id : executed_request_ids) {
+    chunk.add_executed_request_ids(request_id);
+  }
+  SendChunk(std::move(chunk));
+}
+
+void MoveSource::Cancel() {
+  if (IsSealed()) return;
+  phase_ = Status::PHASE_CANCELLED;
+  job_.reset();
+  unacknowledged_chunks_.clear();
+}
+
+std::unique_ptr<memory::CollectJob> MoveSource::TakeJob(const pipeline::Bounds& bounds) {
+  if (job_ == nullptr ||
+      unacknowledged_chunks_.size() >= (job_->IsBetweenPasses() ? 1 : kWindowChunks)) {
+    return nullptr;
+  }
+  if (!IsSealed()) job_submission_time_ = context_.now;
+  job_->Prepare(bounds);
+  return std::move(job_);
+}
+
+void MoveSource::HandleFinishedJob(std::unique_ptr<memory::CollectJob> job) {
+  if (job->IsSealed()) phase_ = Status::PHASE_SEALED;
+  const std::span<const Word> delta = job->GetDelta();
+  if (!delta.empty() || job->IsComplete()) {
+    proto::Transfer chunk = header_;
+    chunk.mutable_delta()->Add(delta.begin(), delta.end());
+    chunk.set_last(job->IsComplete());
+    SendChunk(std::move(chunk));
+  }
+  if (!job->IsComplete()) job_ = std::move(job);
+}
+
+void MoveSource::HandleAck(const proto::TransferAck& ack) {
+  if (ack.epoch() != header_.epoch() || ack.move_version() != header_.move_version() ||
+      unacknowledged_chunks_.empty()) {
+    return;
+  }
+  if (ack.next_chunk_index() == 0 && unacknowledged_chunks_.front().chunk_index() == 0) {
+    // The destination has just become ready, and has ignored chunk 0 if that came first.
+    ResendChunks();
+  }
+  while (!unacknowledged_chunks_.empty() &&
+         unacknowledged_chunks_.front().chunk_index() < ack.next_chunk_index()) {
+    if (unacknowledged_chunks_.front().last()) {
+      phase_ = Status::PHASE_HANDED_OVER;
+      pause_ = context_.now - job_submission_time_;
+    }
+    unacknowledged_chunks_.pop_front();
+    last_activity_time_ = context_.now;
+    resend_timeout_ = kMinResendTimeout;
+  }
+}
+
+TimePoint MoveSource::ResendIfDue() {
+  if (unacknowledged_chunks_.empty()) return TimePoint::max();
+  if (context_.now >= last_activity_time_ + resend_timeout_) {
+    resend_timeout_ = std::min(2 * resend_timeout_, kMaxResendTimeout);
+    ResendChunks();
+  }
+  return last_activity_time_ + resend_timeout_;
+}
+
+void MoveSource::SendChunk(proto::Transfer chunk) {
+  if (unacknowledged_chunks_.empty()) last_activity_time_ = context_.now;
+  chunk.set_chunk_index(next_chunk_index_++);
+  *context_.effects.AddMessage(destination_).mutable_transfer() = chunk;
+  unacknowledged_chunks_.push_back(std::move(chunk));
+}
+
+void MoveSource::ResendChunks() {
+  last_activity_time_ = context_.now;
+  for (const proto::Transfer& chunk : unacknowledged_chunks_) {
+    *context_.effects.AddMessage(destination_).mutable_transfer() = chunk;
+  }
+}
+
+}  // namespace capsule::control

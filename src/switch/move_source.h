@@ -1,0 +1,67 @@
+// The sending side of one move.
+#pragma once
+
+#include <cstdint>
+#include <deque>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "memory/delta.h"
+#include "switch/conversions.h"
+#include "switch/effects.h"
+
+namespace capsule::control {
+
+// Sends chunks with a go-back-N window. A pass, and so the seal, begins only when every earlier
+// chunk is acknowledged: both connections are then open, and the last delta queues behind nothing.
+class MoveSource {
+ public:
+  // `placement` has the role SEND. Sends chunk 0 unless the move is already cancelled.
+  MoveSource(SwitchContext& context, const ValidPlacement& placement,
+             const std::vector<std::string>& executed_request_ids);
+
+  uint32_t move_version() const { return header_.move_version(); }
+  // WORKING, SEALED, HANDED_OVER or CANCELLED.
+  proto::PlacementStatus::Phase phase() const { return phase_; }
+  bool IsSealed() const {
+    return phase_ == proto::PlacementStatus::PHASE_SEALED ||
+           phase_ == proto::PlacementStatus::PHASE_HANDED_OVER;
+  }
+  // From the submission of the job that sealed to the last acknowledgement. Zero until then.
+  Duration pause() const { return pause_; }
+
+  // Does nothing once sealed. Requires that no job is outstanding, because that job might seal.
+  void Cancel();
+
+  // Returns the job to run next, or null if there is nothing to collect now. `bounds` are the
+  // published bounds, with track_writes set.
+  std::unique_ptr<memory::CollectJob> TakeJob(const pipeline::Bounds& bounds);
+  void HandleFinishedJob(std::unique_ptr<memory::CollectJob> job);
+
+  void HandleAck(const proto::TransferAck& ack);
+
+  // Resends after a timeout. Returns when to call again.
+  TimePoint ResendIfDue();
+
+ private:
+  void SendChunk(proto::Transfer chunk);
+  void ResendChunks();
+
+  SwitchContext& context_;
+  const Address destination_;
+  // The fields that every chunk has.
+  proto::Transfer header_;
+  proto::PlacementStatus::Phase phase_ = proto::PlacementStatus::PHASE_WORKING;
+  // Null while it runs, and when nothing remains to collect.
+  std::unique_ptr<memory::CollectJob> job_;
+  std::deque<proto::Transfer> unacknowledged_chunks_;
+  uint32_t next_chunk_index_ = 0;
+  Duration resend_timeout_;
+  TimePoint last_activity_time_;
+  // Of the latest job that began unsealed.
+  TimePoint job_submission_time_;
+  Duration pause_ = {};
+};
+
+}  // namespace capsule::control

@@ -1,0 +1,208 @@
+#include "switch/switch_core.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "base/status.h"
+
+namespace capsule::control {
+namespace {
+
+constexpr Duration kTrafficInterval = std::chrono::seconds(1);
+
+}  // namespace
+
+SwitchCore::SwitchCore(SwitchId switch_id, uint64_t incarnation, pipeline::Memory& memory)
+    : context_{switch_id, incarnation, memory}, liveness_(context_) {}
+
+void SwitchCore::HandleMessage(TimePoint now, Address sender, proto::NodeMessage message) {
+  context_.now = now;
+  switch (message.body_case()) {
+    case proto::NodeMessage::kProbe:
+      return liveness_.HandleProbe(sender, message.probe());
+    case proto::NodeMessage::kLeaseRequest:
+      return liveness_.HandleLeaseRequest(sender, message.lease_request());
+    case proto::NodeMessage::kLeaseGrant:
+      return liveness_.HandleLeaseGrant(message.lease_grant());
+    case proto::NodeMessage::kConfigure:
+      return HandleConfigure(sender, message.configure());
+    case proto::NodeMessage::kTransfer:
+      if (AllocationDriver* driver = ActivateDriver(message.transfer().allocation_id())) {
+        driver->HandleTransfer(message.transfer());
+      }
+      return;
+    case proto::NodeMessage::kTransferAck:
+      if (AllocationDriver* driver = ActivateDriver(message.transfer_ack().allocation_id())) {
+        driver->HandleTransferAck(message.transfer_ack());
+      }
+      return;
+    case proto::NodeMessage::kMemoryCommand:
+      return HandleMemoryCommand(sender, std::move(*message.mutable_memory_command()));
+    case proto::NodeMessage::kInspect:
+      return HandleInspect(sender, message.inspect().call_id());
+    default:
+      return;
+  }
+}
+
+void SwitchCore::HandleFinishedJob(TimePoint now, std::unique_ptr<pipeline::Job> job) {
+  context_.now = now;
+  context_.effects.FinishJob(std::move(job));
+}
+
+Effects SwitchCore::Poll(TimePoint now) {
+  context_.now = now;
+  const TimePoint driver_time = PollDrivers();
+  const TimePoint traffic_time = PollTraffic();
+  if (leader_ && context_.HoldsLease() != reported_holds_lease_)
+    report_recipients_.insert(*leader_);
+  for (const Address recipient : std::exchange(report_recipients_, {})) AddReport(recipient);
+  const TimePoint liveness_time = liveness_.Poll(MakeHeartbeat());
+
+  Effects effects = context_.effects.TakeEffects();
+  effects.lease_deadline = context_.lease_deadline;
+  effects.next_poll_time = std::min({driver_time, traffic_time, liveness_time});
+  return effects;
+}
+
+void SwitchCore::HandleConfigure(Address sender, const proto::Configure& configure) {
+  report_recipients_.insert(sender);
+  if (configure.incarnation() != context_.incarnation || configure.term() < term_ ||
+      configure.sequence() < sequence_ ||
+      (!configure.complete() && configure.base_sequence() > sequence_)) {
+    return;
+  }
+  if (!leader_) next_traffic_time_ = context_.now + kTrafficInterval;
+  leader_ = sender;
+  term_ = configure.term();
+  sequence_ = configure.sequence();
+  if (configure.complete() || configure.has_membership()) {
+    liveness_.SetMembership(configure.membership());
+  }
+
+  std::set<AllocationId> removed_ids(configure.removed_allocation_ids().begin(),
+                                     configure.removed_allocation_ids().end());
+  if (configure.complete()) {
+    for (const auto& [allocation_id, driver] : drivers_) removed_ids.insert(allocation_id);
+  }
+  for (const proto::Placement& placement : configure.placements()) {
+    const AllocationId allocation_id = placement.allocation_id();
+    removed_ids.erase(allocation_id);
+    drivers_.try_emplace(allocation_id, context_, allocation_id);
+    ActivateDriver(allocation_id)->SetPlacement(placement);
+  }
+  for (const AllocationId allocation_id : removed_ids) {
+    if (AllocationDriver* driver = ActivateDriver(allocation_id)) driver->Remove();
+  }
+}
+
+void SwitchCore::HandleMemoryCommand(Address sender, proto::MemoryCommand command) {
+  AllocationDriver* driver = ActivateDriver(command.request().allocation_id());
+  if (driver == nullptr || command.incarnation() != context_.incarnation) {
+    SendMemoryError(context_, sender, command.call_id(),
+                    MakeError(absl::StatusCode::kUnavailable,
+                              "switch {} has restarted, or does not hold allocation {:x}",
+                              context_.switch_id, command.request().allocation_id()));
+    return;
+  }
+  driver->HandleMemoryCommand(sender, std::move(command));
+}
+
+void SwitchCore::HandleInspect(Address sender, uint64_t call_id) {
+  const auto send_inspection = [this, sender, call_id](std::unique_ptr<memory::SurveyJob> survey) {
+    proto::Inspection& inspection = *context_.effects.AddMessage(sender).mutable_inspection();
+    inspection.set_call_id(call_id);
+    inspection.set_incarnation(context_.incarnation);
+    inspection.set_sequence(sequence_);
+    for (const memory::SurveyJob::Entry& entry : survey->entries()) {
+      const auto driver = drivers_.find(entry.bounds.allocation_id);
+      if (driver == drivers_.end()) continue;
+      proto::Placement& placement = *inspection.add_placements();
+      placement = DescribeBounds(entry.bounds);
+      driver->second.CompleteDescription(placement);
+    }
+    const std::vector<uint32_t> used_blocks = context_.block_owners.ListUsedBlocks();
+    inspection.mutable_used_blocks()->Add(used_blocks.begin(), used_blocks.end());
+  };
+  context_.effects.AddJob(MakeSurveyJob(), send_inspection);
+}
+
+AllocationDriver* SwitchCore::ActivateDriver(AllocationId allocation_id) {
+  const auto found = drivers_.find(allocation_id);
+  if (found == drivers_.end()) return nullptr;
+  active_ids_.insert(allocation_id);
+  return &found->second;
+}
+
+TimePoint SwitchCore::PollDrivers() {
+  TimePoint next_poll_time = TimePoint::max();
+  for (auto id = active_ids_.begin(); id != active_ids_.end();) {
+    AllocationDriver& driver = drivers_.at(*id);
+    next_poll_time = std::min(next_poll_time, driver.Poll());
+    if (driver.TakeStatusChange()) report_recipients_.insert(*leader_);
+    if (driver.IsActive()) {
+      ++id;
+      continue;
+    }
+    if (driver.IsGone()) drivers_.erase(*id);
+    id = active_ids_.erase(id);
+  }
+  return next_poll_time;
+}
+
+TimePoint SwitchCore::PollTraffic() {
+  if (const std::unique_ptr<memory::SurveyJob> survey = std::move(traffic_survey_)) {
+    report_recipients_.erase(*leader_);
+    proto::Report& report = AddReport(*leader_);
+    *report.mutable_counters() = ConvertCounters(survey->switch_counters());
+    for (const memory::SurveyJob::Entry& entry : survey->entries()) {
+      proto::AllocationTraffic& traffic = *report.add_traffic();
+      traffic.set_allocation_id(entry.bounds.allocation_id);
+      *traffic.mutable_counters() = ConvertCounters(entry.counters);
+    }
+  }
+  if (context_.now >= next_traffic_time_) {
+    next_traffic_time_ = TimePoint::max();
+    context_.effects.AddJob(MakeSurveyJob(), [this](std::unique_ptr<memory::SurveyJob> survey) {
+      traffic_survey_ = std::move(survey);
+      next_traffic_time_ = context_.now + kTrafficInterval;
+    });
+  }
+  return next_traffic_time_;
+}
+
+std::unique_ptr<memory::SurveyJob> SwitchCore::MakeSurveyJob() const {
+  std::vector<AllocationId> allocation_ids;
+  allocation_ids.reserve(drivers_.size());
+  for (const auto& [allocation_id, driver] : drivers_) allocation_ids.push_back(allocation_id);
+  return std::make_unique<memory::SurveyJob>(std::move(allocation_ids));
+}
+
+proto::Report& SwitchCore::AddReport(Address recipient) {
+  proto::Report& report = *context_.effects.AddMessage(recipient).mutable_report();
+  report.set_switch_id(context_.switch_id);
+  report.set_incarnation(context_.incarnation);
+  report.set_term(term_);
+  report.set_sequence(sequence_);
+  report.set_report_number(++report_number_);
+  report.set_holds_lease(context_.HoldsLease());
+  if (recipient == leader_) reported_holds_lease_ = report.holds_lease();
+  for (const AllocationId allocation_id : active_ids_) {
+    const AllocationDriver& driver = drivers_.at(allocation_id);
+    if (driver.IsListed()) *report.add_statuses() = driver.status();
+  }
+  return report;
+}
+
+proto::Heartbeat SwitchCore::MakeHeartbeat() const {
+  proto::Heartbeat heartbeat;
+  heartbeat.set_switch_id(context_.switch_id);
+  heartbeat.set_incarnation(context_.incarnation);
+  heartbeat.set_term(term_);
+  heartbeat.set_sequence(sequence_);
+  heartbeat.set_report_number(report_number_);
+  heartbeat.set_holds_lease(context_.HoldsLease());
+  return heartbeat;
+}
+
+}  // namespace capsule::control

@@ -1,0 +1,71 @@
+// The control logic of one incarnation of a switch. It does no I/O, reads no clock, and depends on
+// no hash order, so a simulator can run it on one thread together with a pipeline:
+//
+//   core.HandleMessage(now, sender, message);    // or HandleFinishedJob(now, job)
+//   Effects effects = core.Poll(now);            // after any number of events, and at
+//   next_poll_time
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <memory>
+#include <optional>
+#include <set>
+#include <vector>
+
+#include "memory/simple_jobs.h"
+#include "switch/allocation_driver.h"
+#include "switch/effects.h"
+#include "switch/liveness.h"
+
+namespace capsule::control {
+
+// Not thread-safe. `now` must never decrease.
+class SwitchCore {
+ public:
+  // `memory` belongs to the pipeline that runs the jobs. It must be all zero, and outlive the core.
+  SwitchCore(SwitchId switch_id, uint64_t incarnation, pipeline::Memory& memory);
+  SwitchCore(const SwitchCore&) = delete;
+  SwitchCore& operator=(const SwitchCore&) = delete;
+
+  void HandleMessage(TimePoint now, Address sender, proto::NodeMessage message);
+  void HandleFinishedJob(TimePoint now, std::unique_ptr<pipeline::Job> job);
+
+  Effects Poll(TimePoint now);
+
+ private:
+  void HandleConfigure(Address sender, const proto::Configure& configure);
+  void HandleMemoryCommand(Address sender, proto::MemoryCommand command);
+  void HandleInspect(Address sender, uint64_t call_id);
+
+  // Returns the allocation's driver, marked for polling, or null if it has none.
+  AllocationDriver* ActivateDriver(AllocationId allocation_id);
+  TimePoint PollDrivers();
+  TimePoint PollTraffic();
+  std::unique_ptr<memory::SurveyJob> MakeSurveyJob() const;
+  proto::Report& AddReport(Address recipient);
+  proto::Heartbeat MakeHeartbeat() const;
+
+  SwitchContext context_;
+  Liveness liveness_;
+
+  // Of the newest accepted Configure.
+  uint64_t term_ = 0;
+  uint64_t sequence_ = 0;
+  std::optional<Address> leader_;
+
+  std::map<AllocationId, AllocationDriver> drivers_;
+  // The drivers to poll. The others serve and wait for nothing.
+  std::set<AllocationId> active_ids_;
+
+  // Who gets a Report at the next poll.
+  std::set<Address> report_recipients_;
+  uint64_t report_number_ = 0;
+  bool reported_holds_lease_ = false;
+  // TimePoint::max() while the counters are being read, and before the first Configure.
+  TimePoint next_traffic_time_ = TimePoint::max();
+  // Counters that wait for the next poll.
+  std::unique_ptr<memory::SurveyJob> traffic_survey_;
+};
+
+}  // namespace capsule::control

@@ -1,0 +1,99 @@
+#include "switch/switch_node.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <utility>
+
+#include "base/status.h"
+#include "security/crypto.h"
+
+namespace capsule::control {
+
+absl::StatusOr<std::unique_ptr<SwitchNode>> SwitchNode::Start(asio::io_context& io_context,
+                                                              const Options& options,
+                                                              const NodeSecrets& secrets) {
+  CAPSULE_ASSIGN_OR_RETURN(auto packet_thread,
+                           dataplane::PacketThread::Start(options.packet_thread));
+  std::unique_ptr<SwitchNode> node(
+      new SwitchNode(io_context, options.switch_id, std::move(packet_thread)));
+  const auto handle_message = [&node = *node](Address sender, proto::NodeMessage message) {
+    node.core_.HandleMessage(Clock::now(), sender, std::move(message));
+    node.PollCore();
+  };
+  CAPSULE_ASSIGN_OR_RETURN(
+      node->bus_, MessageBus::Create(io_context, options.node_address, secrets, handle_message));
+  node->WaitForFinishedJobs();
+  return node;
+}
+
+SwitchNode::SwitchNode(asio::io_context& io_context, SwitchId switch_id,
+                       std::unique_ptr<dataplane::PacketThread> packet_thread)
+    : incarnation_(GenerateRandomUint64()),
+      packet_thread_(std::move(packet_thread)),
+      core_(switch_id, incarnation_, packet_thread_->memory()),
+      finished_job_event_(io_context, packet_thread_->finished_job_descriptor()),
+      timer_(io_context) {}
+
+// The packet thread owns the descriptor.
+SwitchNode::~SwitchNode() { finished_job_event_.release(); }
+
+void SwitchNode::WaitForFinishedJobs() {
+  finished_job_event_.async_wait(
+      asio::posix::stream_descriptor::wait_read, [this](const std::error_code& error) {
+        if (error) return;
+        WaitForFinishedJobs();
+        while (std::unique_ptr<pipeline::Job> job = packet_thread_->TakeFinishedJob()) {
+          core_.HandleFinishedJob(Clock::now(), std::move(job));
+        }
+        PollCore();
+      });
+}
+
+void SwitchNode::PollCore() {
+  Effects effects = core_.Poll(Clock::now());
+  packet_thread_->SetLeaseDeadline(effects.lease_deadline);
+  for (std::unique_ptr<pipeline::Job>& job : effects.jobs)
+    packet_thread_->SubmitJob(std::move(job));
+  for (OutgoingMessage& outgoing : effects.messages) {
+    if (outgoing.message.has_report()) LogReport(outgoing.message.report());
+    bus_->Send(outgoing.recipient, std::move(outgoing.message));
+  }
+  ScheduleTimer(effects.next_poll_time);
+}
+
+// Never postpones the timer: an early poll costs less than a system call for each event.
+void SwitchNode::ScheduleTimer(TimePoint time) {
+  if (time >= timer_expiry_) return;
+  timer_expiry_ = time;
+  timer_.expires_at(time);
+  timer_.async_wait([this](const std::error_code& error) {
+    if (error) return;
+    timer_expiry_ = TimePoint::max();
+    PollCore();
+  });
+}
+
+void SwitchNode::LogReport(const proto::Report& report) {
+  if (report.term() != logged_report_.term()) {
+    spdlog::info("following term {} at sequence {}", report.term(), report.sequence());
+  }
+  if (report.holds_lease() != logged_report_.holds_lease()) {
+    spdlog::info(report.holds_lease() ? "lease acquired" : "lease expired; capsules are refused");
+  }
+  proto::Report logged;
+  logged.set_term(report.term());
+  logged.set_holds_lease(report.holds_lease());
+  for (const proto::PlacementStatus& status : report.statuses()) {
+    if (status.phase() != proto::PlacementStatus::PHASE_REJECTED) continue;
+    *logged.add_statuses() = status;
+    if (std::ranges::count(logged_report_.statuses(), status.allocation_id(),
+                           &proto::PlacementStatus::allocation_id) == 0) {
+      spdlog::error("rejected version {} of allocation {:x}: {}", status.version(),
+                    status.allocation_id(), status.error());
+    }
+  }
+  logged_report_ = std::move(logged);
+}
+
+}  // namespace capsule::control

@@ -1,0 +1,59 @@
+// A running switch: the control core between the message bus and the packet thread.
+#pragma once
+
+#include <absl/status/statusor.h>
+
+#include <asio/io_context.hpp>
+#include <asio/posix/stream_descriptor.hpp>
+#include <asio/steady_timer.hpp>
+#include <cstdint>
+#include <memory>
+
+#include "dataplane/packet_thread.h"
+#include "net/message_bus.h"
+#include "switch/switch_core.h"
+
+namespace capsule::control {
+
+// The one thread that runs the io_context is the control thread. Destroy the node only after that
+// thread has stopped running the io_context for good.
+class SwitchNode {
+ public:
+  struct Options {
+    SwitchId switch_id = 0;
+    Address node_address;
+    dataplane::PacketThread::Options packet_thread;
+  };
+
+  // Binds both addresses and starts the packet thread, as a new incarnation.
+  static absl::StatusOr<std::unique_ptr<SwitchNode>> Start(asio::io_context& io_context,
+                                                           const Options& options,
+                                                           const NodeSecrets& secrets);
+  ~SwitchNode();
+
+  uint64_t incarnation() const { return incarnation_; }
+  Address data_address() const { return packet_thread_->local_address(); }
+
+ private:
+  SwitchNode(asio::io_context& io_context, SwitchId switch_id,
+             std::unique_ptr<dataplane::PacketThread> packet_thread);
+
+  void WaitForFinishedJobs();
+  void PollCore();
+  void ScheduleTimer(TimePoint time);
+  void LogReport(const proto::Report& report);
+
+  const uint64_t incarnation_;
+  // Declared before the packet thread, so that it is destroyed after it: the node address must stay
+  // bound for as long as this incarnation can answer a capsule.
+  std::unique_ptr<MessageBus> bus_;
+  std::unique_ptr<dataplane::PacketThread> packet_thread_;
+  SwitchCore core_;
+  asio::posix::stream_descriptor finished_job_event_;
+  asio::steady_timer timer_;
+  TimePoint timer_expiry_ = TimePoint::max();
+  // The latest Report, reduced to what the log mentions.
+  proto::Report logged_report_;
+};
+
+}  // namespace capsule::control

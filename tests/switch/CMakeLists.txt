@@ -1,0 +1,13 @@
+capsule_add_library(capsule_switch_test_support
+  SOURCES placement_builder.cc simulated_fleet.cc
+  DEPENDS capsule_switch capsule_isa)
+target_include_directories(capsule_switch_test_support PUBLIC ${PROJECT_SOURCE_DIR}/tests)
+
+capsule_add_test(switch_test
+  SOURCES liveness_test.cc memory_command_test.cc policy_model_test.cc scenario_test.cc
+  DEPENDS capsule_switch_test_support)
+
+capsule_add_test(switch_node_test
+  SOURCES switch_node_test.cc
+  DEPENDS capsule_switch_test_support capsule_switch_node
+  LABEL threads)

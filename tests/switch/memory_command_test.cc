@@ -1,0 +1,192 @@
+#include <fmt/core.h>
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include <numeric>
+
+#include "switch/simulated_fleet.h"
+
+namespace capsule::control {
+namespace {
+
+using testing::Each;
+using testing::ElementsAre;
+
+constexpr uint32_t kRowCount = 1000;
+
+class MemoryCommandTest : public testing::Test {
+ protected:
+  void SetUp() override {
+    node_->Configure({{placement_}});
+    fleet_.RunUntilIdle();
+  }
+
+  proto::AccessMemoryRequest MakeRequest(const std::string& request_id, bool snapshot, bool clear) {
+    proto::AccessMemoryRequest request;
+    request.set_request_id(request_id);
+    request.set_allocation_id(placement_.allocation_id());
+    request.set_epoch(placement_.epoch());
+    request.set_snapshot(snapshot);
+    request.set_clear(clear);
+    return request;
+  }
+
+  void SendCommand(const proto::AccessMemoryRequest& request) {
+    proto::NodeMessage message;
+    message.mutable_memory_command()->set_incarnation(node_->peer().incarnation());
+    *message.mutable_memory_command()->mutable_request() = request;
+    node_->Deliver(kAllocatorAddress, message);
+  }
+
+  absl::StatusOr<proto::AccessMemoryResult> WaitForResult() {
+    fleet_.RunUntilIdle();
+    const std::vector<proto::NodeMessage> answers = node_->TakeAllocatorMessages();
+    if (answers.size() != 1) return absl::InternalError(fmt::format("{} answers", answers.size()));
+    const proto::MemoryResult& answer = answers[0].memory_result();
+    if (answer.status_code() == 0) return answer.result();
+    return absl::Status(static_cast<absl::StatusCode>(answer.status_code()),
+                        answer.status_message());
+  }
+
+  absl::StatusOr<proto::AccessMemoryResult> RunCommand(const proto::AccessMemoryRequest& request) {
+    SendCommand(request);
+    return WaitForResult();
+  }
+
+  // Adds 1 to the first word of the first array and to the last word of the second.
+  TestReply AddToCounters() { return node_->Execute(MakeTarget(placement_), program_, {}); }
+
+  void StartMove() {
+    SimulatedSwitch& destination = fleet_.GetSwitch(2);
+    move_ = MakeMove(placement_, node_->peer(), destination.peer(), placement_.layout(), 2);
+    node_->Configure({{move_.send}});
+    destination.Configure({{move_.receive}});
+  }
+
+  SimulatedFleet fleet_{2};
+  SimulatedSwitch* node_ = &fleet_.GetSwitch(1);
+  proto::Placement placement_ =
+      MakePlacement(1, MakeLayout({{{.row_count = kRowCount, .array_count = 2}}}));
+  MovePlacements move_;
+  const Program program_ = *Program::Assemble(R"(
+      .array data[2]
+      .result total[2]
+      add_fetch total.0, data.0[0], 1
+      add_fetch total.1, data.1[999], 1)");
+};
+
+TEST_F(MemoryCommandTest, SnapshotAndClearSplitTheCapsuleOrderAtOnePoint) {
+  Word executed_count = 0;
+  uint32_t busy_count = 0;
+  SendCommand(MakeRequest("reset", true, true));
+  do {
+    const ReplyStatus status = AddToCounters().status;
+    executed_count += status == ReplyStatus::kOk;
+    busy_count += status == ReplyStatus::kBusy;
+  } while (node_->RunSlice());
+  EXPECT_GT(busy_count, 1U);
+
+  const proto::AccessMemoryResult result = WaitForResult().value();
+  const Word snapshot_count = result.arrays(0).words(0);
+  EXPECT_EQ(snapshot_count, 1U);
+  EXPECT_EQ(result.arrays(1).words(kRowCount - 1), snapshot_count);
+  EXPECT_THAT(AddToCounters().results, Each(executed_count + 1 - snapshot_count));
+}
+
+TEST_F(MemoryCommandTest, LoadsTheGivenArraysAndKeepsTheOthers) {
+  AddToCounters();
+  proto::AccessMemoryRequest request = MakeRequest("load", false, false);
+  request.add_load();
+  auto& words = *request.add_load()->mutable_words();
+  words.Resize(kRowCount, 0);
+  std::iota(words.begin(), words.end(), 5);
+  ASSERT_TRUE(RunCommand(request).ok());
+
+  EXPECT_THAT(RunCommand(MakeRequest("", true, false))->arrays(1).words(),
+              testing::ElementsAreArray(words));
+  EXPECT_THAT(AddToCounters().results, ElementsAre(2, 5 + kRowCount));
+  EXPECT_EQ(node_->CountStrayWords({{placement_.layout()}}), 0U);
+}
+
+TEST_F(MemoryCommandTest, RefusesALoadOfTheWrongShapeBeforeClearing) {
+  AddToCounters();
+  proto::AccessMemoryRequest request = MakeRequest("load", false, true);
+  request.add_load()->add_words(1);
+  EXPECT_EQ(RunCommand(request).status(),
+            absl::InvalidArgumentError("load has 1 arrays, but the allocation has 2"));
+  request.add_load();
+  EXPECT_EQ(RunCommand(request).status(),
+            absl::InvalidArgumentError("load has 1 words for array 0, whose row count is 1000"));
+  EXPECT_THAT(AddToCounters().results, Each(2));
+}
+
+TEST_F(MemoryCommandTest, RepeatsTheFirstResultForARetry) {
+  AddToCounters();
+  ASSERT_TRUE(RunCommand(MakeRequest("reset", true, true)).ok());
+  AddToCounters();
+  AddToCounters();
+  EXPECT_EQ(RunCommand(MakeRequest("reset", true, true))->arrays(0).words(0), 1U);
+  EXPECT_THAT(AddToCounters().results, Each(3));
+}
+
+TEST_F(MemoryCommandTest, DoesNotClearAgainForARetryAfterAMove) {
+  ASSERT_TRUE(RunCommand(MakeRequest("clear", false, true)).ok());
+  ASSERT_TRUE(RunCommand(MakeRequest("reset", true, true)).ok());
+  AddToCounters();
+  StartMove();
+  EXPECT_TRUE(absl::IsUnavailable(RunCommand(MakeRequest("other", false, true)).status()));
+
+  node_ = &fleet_.GetSwitch(2);
+  node_->Configure({{move_.serve}});
+  EXPECT_TRUE(RunCommand(MakeRequest("clear", false, true)).ok());
+  EXPECT_TRUE(absl::IsFailedPrecondition(RunCommand(MakeRequest("reset", true, true)).status()));
+  EXPECT_THAT(AddToCounters().results, Each(2));
+}
+
+TEST_F(MemoryCommandTest, WaitsForAResize) {
+  AddToCounters();
+  node_->Configure(
+      {{MakePlacement(1, MakeLayout({{{.row_count = 3000, .array_count = 2}}}, 50), 2)}});
+  const proto::AccessMemoryResult result = RunCommand(MakeRequest("", true, false)).value();
+  EXPECT_EQ(result.version(), 2U);
+  EXPECT_EQ(result.arrays(1).words_size(), 3000);
+  EXPECT_EQ(result.arrays(1).words(kRowCount - 1), 1U);
+}
+
+TEST_F(MemoryCommandTest, ReportsDataLossOnlyForAnEarlierEpoch) {
+  proto::AccessMemoryRequest request = MakeRequest("", true, false);
+  request.set_epoch(2);
+  EXPECT_TRUE(absl::IsUnavailable(RunCommand(request).status()));
+  placement_.set_epoch(3);
+  node_->Configure({{placement_}});
+  EXPECT_TRUE(absl::IsDataLoss(RunCommand(request).status()));
+  request.set_allocation_id(2);
+  EXPECT_TRUE(absl::IsUnavailable(RunCommand(request).status()));
+}
+
+TEST_F(MemoryCommandTest, GivesNoSnapshotWithoutALease) {
+  proto::Configure configure = node_->MakeConfigure({{placement_}});
+  *configure.mutable_membership()->add_witnesses() = fleet_.GetSwitch(2).peer();
+  node_->Configure(configure);
+  node_->set_packet_thread_hangs(true);
+  SendCommand(MakeRequest("", true, false));
+  fleet_.RunFor(kLeaseDuration);
+  node_->set_packet_thread_hangs(false);
+  EXPECT_TRUE(absl::IsDeadlineExceeded(WaitForResult().status()));
+  EXPECT_TRUE(absl::IsUnavailable(RunCommand(MakeRequest("", true, false)).status()));
+}
+
+TEST_F(MemoryCommandTest, RefusesCommandsBeyondTheQueueLimit) {
+  for (size_t index = 0; index <= MemoryCommands::kMaxQueuedCommands; ++index) {
+    SendCommand(MakeRequest("", true, false));
+  }
+  const std::vector<proto::NodeMessage> answers = node_->TakeAllocatorMessages();
+  ASSERT_EQ(answers.size(), 1U);
+  EXPECT_EQ(answers[0].memory_result().status_code(),
+            static_cast<int>(absl::StatusCode::kUnavailable));
+  fleet_.RunUntilIdle();
+  EXPECT_EQ(node_->TakeAllocatorMessages().size(), MemoryCommands::kMaxQueuedCommands);
+}
+
+}  // namespace
+}  // namespace capsule::control

@@ -1,0 +1,197 @@
+#include "switch/simulated_fleet.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "base/check.h"
+#include "memory/sliced_job.h"
+#include "wire/reader.h"
+
+namespace capsule::control {
+
+SimulatedSwitch::SimulatedSwitch(SwitchId switch_id, const TimePoint& now, int64_t slice_words)
+    : now_(now), slice_words_(slice_words), core_(switch_id, 1000 + switch_id, pipeline_.memory()) {
+  peer_.set_switch_id(switch_id);
+  peer_.set_incarnation(1000 + switch_id);
+  peer_.set_node_address(node_address().ToString());
+  peer_.set_data_address(data_address().ToString());
+}
+
+proto::Configure SimulatedSwitch::MakeConfigure(std::span<const proto::Placement> placements) {
+  proto::Configure configure;
+  configure.set_incarnation(peer_.incarnation());
+  configure.set_term(1);
+  configure.set_sequence(++sequence_);
+  configure.set_complete(true);
+  configure.mutable_placements()->Add(placements.begin(), placements.end());
+  return configure;
+}
+
+void SimulatedSwitch::Configure(const proto::Configure& configure) {
+  proto::NodeMessage message;
+  *message.mutable_configure() = configure;
+  Deliver(kAllocatorAddress, std::move(message));
+}
+
+void SimulatedSwitch::Deliver(Address sender, proto::NodeMessage message) {
+  core_.HandleMessage(now_, sender, std::move(message));
+  Poll();
+}
+
+void SimulatedSwitch::Poll() {
+  Effects effects = core_.Poll(now_);
+  CAPSULE_CHECK(effects.next_poll_time > now_, "switch {} would spin", peer_.switch_id());
+  lease_deadline_ = effects.lease_deadline;
+  next_poll_time_ = effects.next_poll_time;
+  for (std::unique_ptr<pipeline::Job>& job : effects.jobs) {
+    dynamic_cast<memory::SlicedJob&>(*job).set_slice_words(slice_words_);
+    jobs_.push_back(std::move(job));
+  }
+  for (OutgoingMessage& outgoing : effects.messages) {
+    if (outgoing.recipient != kAllocatorAddress) {
+      peer_messages_.push_back(std::move(outgoing));
+    } else if (outgoing.message.has_report()) {
+      report_ = outgoing.message.report();
+    } else {
+      allocator_messages_.push_back(std::move(outgoing.message));
+    }
+  }
+}
+
+bool SimulatedSwitch::RunSlice() {
+  if (jobs_.empty() || packet_thread_hangs_) return false;
+  std::unique_ptr<pipeline::Job> job = std::move(jobs_.front());
+  jobs_.pop_front();
+  if (job->RunSlice(pipeline_) == pipeline::Job::Progress::kFinished) {
+    core_.HandleFinishedJob(now_, std::move(job));
+    Poll();
+  } else {
+    jobs_.push_back(std::move(job));
+  }
+  return true;
+}
+
+TestReply SimulatedSwitch::Execute(const wire::Target& target, const Program& program,
+                                   std::span<const Word> arguments) {
+  wire::SendBuffer request({}, 1);
+  request.AppendCapsule(target, 1, program, arguments);
+  pipeline_.SetTime(now_, 0);
+  pipeline_.set_holds_lease(now_ < lease_deadline_);
+  pipeline_.Process({{{Address{0x0a000201, 3}, request.bytes()}}});
+  for (const pipeline::RecordedDatagram& datagram : recorder_.TakeDatagrams()) {
+    if (const auto reply = wire::RecordReader(datagram.bytes).ReadReply()) {
+      return {reply->header->status,
+              reply->header->version,
+              {reply->results.begin(), reply->results.end()}};
+    }
+  }
+  return {};
+}
+
+std::optional<proto::PlacementStatus> SimulatedSwitch::FindStatus(
+    AllocationId allocation_id) const {
+  const auto found =
+      std::ranges::find(report_.statuses(), allocation_id, &proto::PlacementStatus::allocation_id);
+  if (found == report_.statuses().end()) return std::nullopt;
+  return *found;
+}
+
+std::vector<proto::NodeMessage> SimulatedSwitch::TakeAllocatorMessages() {
+  return std::exchange(allocator_messages_, {});
+}
+
+std::vector<OutgoingMessage> SimulatedSwitch::TakePeerMessages() {
+  return std::exchange(peer_messages_, {});
+}
+
+size_t SimulatedSwitch::CountStrayWords(std::span<const proto::Layout> layouts) {
+  std::vector<uint32_t> used_word_counts(kBlocksPerSwitch);
+  for (const proto::Layout& layout : layouts) {
+    auto array = layout.arrays().begin();
+    for (const proto::Table& table : layout.tables()) {
+      for (uint32_t column = 0; column < table.array_count(); ++column, ++array) {
+        for (uint32_t row = 0; row < table.row_count(); ++row) {
+          ++used_word_counts[array->blocks(row / kBlockWords)];
+        }
+      }
+    }
+  }
+  size_t stray_count = 0;
+  for (uint32_t block = 0; block < kBlocksPerSwitch; ++block) {
+    const std::span<const Word> words =
+        pipeline_.memory().GetBlock(block).subspan(used_word_counts[block]);
+    stray_count += words.size() - std::count(words.begin(), words.end(), 0);
+  }
+  return stray_count;
+}
+
+SimulatedFleet::SimulatedFleet(uint32_t switch_count, int64_t slice_words) {
+  for (SwitchId switch_id = 1; switch_id <= switch_count; ++switch_id) {
+    switches_.push_back(std::make_unique<SimulatedSwitch>(switch_id, now_, slice_words));
+  }
+}
+
+void SimulatedFleet::RunUntilIdle() {
+  while (true) {
+    for (const auto& node : switches_) {
+      while (node->RunSlice()) {
+      }
+    }
+    CollectPackets();
+    if (packets_.empty()) return;
+    for (const Packet& packet : std::exchange(packets_, {})) Deliver(packet);
+  }
+}
+
+void SimulatedFleet::RunFor(Duration duration) {
+  const TimePoint end = now_ + duration;
+  RunUntilIdle();
+  while (now_ < end) {
+    TimePoint next_time = end;
+    for (const auto& node : switches_) next_time = std::min(next_time, node->next_poll_time_);
+    AdvanceClock(next_time - now_);
+    RunUntilIdle();
+  }
+}
+
+void SimulatedFleet::RunRandomStep(std::mt19937_64& random) {
+  CollectPackets();
+  const uint32_t percentile = random() % 100;
+  if (percentile < 60) {
+    switches_[random() % switches_.size()]->RunSlice();
+  } else if (percentile < 85 && !packets_.empty()) {
+    const auto position = packets_.begin() + random() % packets_.size();
+    const bool is_lost = percentile < 63;
+    const bool is_duplicated = percentile >= 80;
+    if (!is_lost) Deliver(*position);
+    if (!is_duplicated) packets_.erase(position);
+  } else {
+    AdvanceClock(std::chrono::microseconds(random() % 4000));
+  }
+}
+
+void SimulatedFleet::CollectPackets() {
+  for (const auto& node : switches_) {
+    for (OutgoingMessage& outgoing : node->TakePeerMessages()) {
+      if (filter_ && !filter_(outgoing)) continue;
+      packets_.push_back({node->node_address(), std::move(outgoing)});
+    }
+  }
+}
+
+void SimulatedFleet::Deliver(const Packet& packet) {
+  for (const auto& node : switches_) {
+    if (node->node_address() == packet.outgoing.recipient) {
+      node->Deliver(packet.sender, packet.outgoing.message);
+    }
+  }
+}
+
+void SimulatedFleet::AdvanceClock(Duration duration) {
+  now_ += duration;
+  for (const auto& node : switches_) {
+    if (node->next_poll_time_ <= now_) node->Poll();
+  }
+}
+
+}  // namespace capsule::control

@@ -1,0 +1,185 @@
+// Two switches with real threads, sockets and TLS. The test is their allocator and their client.
+#include "switch/switch_node.h"
+
+#include <asio/executor_work_guard.hpp>
+#include <atomic>
+#include <map>
+#include <mutex>
+#include <thread>
+
+#include "security/crypto.h"
+#include "support/test_helpers.h"
+#include "switch/placement_builder.h"
+#include "wire/udp_socket.h"
+
+namespace capsule::control {
+namespace {
+
+using Status = proto::PlacementStatus;
+
+constexpr AllocationId kAllocationId = 1;
+constexpr uint32_t kKeyCount = 64;
+constexpr SwitchId kAllocatorIndex = 0;
+
+// Index 0 is the allocator and the others are switch IDs.
+Address GetNodeAddress(uint32_t index) {
+  // A random IP in 127.0.0.0/16, which local clusters do not use.
+  static const uint32_t kIp = (127U << 24) + 256 + GenerateRandomUint64() % 60000;
+  return {kIp, static_cast<uint16_t>(7500 + index)};
+}
+
+class SwitchNodeTest : public testing::Test {
+ protected:
+  void SetUp() override {
+    ASSERT_OK(InitializeSecrets(secrets_.path(), {}));
+    ASSERT_OK_AND_ASSIGN(
+        bus_, MessageBus::Create(io_contexts_[kAllocatorIndex], GetNodeAddress(0),
+                                 *LoadNodeSecrets(secrets_.path(), NodeRole::kAllocator),
+                                 [this](Address, const proto::NodeMessage& message) {
+                                   const std::lock_guard lock(mutex_);
+                                   reports_[message.report().switch_id()] = message.report();
+                                 }));
+    for (const SwitchId switch_id : {1, 2}) {
+      ASSERT_OK_AND_ASSIGN(nodes_[switch_id], StartSwitch(switch_id));
+    }
+    for (asio::io_context& io_context : io_contexts_) {
+      threads_.emplace_back([&io_context] {
+        const auto work_guard = asio::make_work_guard(io_context);
+        io_context.run();
+      });
+    }
+  }
+
+  void TearDown() override {
+    for (asio::io_context& io_context : io_contexts_) io_context.stop();
+    threads_.clear();
+  }
+
+  absl::StatusOr<std::unique_ptr<SwitchNode>> StartSwitch(SwitchId switch_id) {
+    SwitchNode::Options options;
+    options.switch_id = switch_id;
+    options.node_address = GetNodeAddress(switch_id);
+    options.packet_thread.address = {options.node_address.ip, 0};
+    return SwitchNode::Start(io_contexts_[switch_id], options,
+                             *LoadNodeSecrets(secrets_.path(), NodeRole::kSwitch));
+  }
+
+  proto::Peer GetPeer(SwitchId switch_id) {
+    proto::Peer peer;
+    peer.set_switch_id(switch_id);
+    peer.set_incarnation(nodes_[switch_id]->incarnation());
+    peer.set_node_address(GetNodeAddress(switch_id).ToString());
+    peer.set_data_address(nodes_[switch_id]->data_address().ToString());
+    return peer;
+  }
+
+  // Each switch is the other's witness.
+  void Configure(SwitchId switch_id, const std::vector<proto::Placement>& placements) {
+    proto::NodeMessage message;
+    proto::Configure& configure = *message.mutable_configure();
+    configure.set_incarnation(nodes_[switch_id]->incarnation());
+    configure.set_term(1);
+    configure.set_sequence(++sequences_[switch_id]);
+    configure.set_complete(true);
+    configure.mutable_placements()->Add(placements.begin(), placements.end());
+    *configure.mutable_membership()->add_witnesses() = GetPeer(3 - switch_id);
+    *configure.mutable_membership()->add_subjects() = GetPeer(3 - switch_id);
+    bus_->Send(GetNodeAddress(switch_id), message);
+  }
+
+  // Waits until the switch lists the allocation in `phase`, or without `phase` lists nothing.
+  [[nodiscard]] bool WaitForReport(SwitchId switch_id, std::optional<Status::Phase> phase = {}) {
+    return WaitUntil([&] {
+      const std::lock_guard lock(mutex_);
+      const proto::Report& report = reports_[switch_id];
+      return report.sequence() == sequences_[switch_id] && report.holds_lease() &&
+             phase == (report.statuses().empty() ? std::nullopt
+                                                 : std::optional(report.statuses(0).phase()));
+    });
+  }
+
+  const TemporaryDirectory secrets_;
+  asio::io_context io_contexts_[3];
+  std::mutex mutex_;
+  std::map<SwitchId, proto::Report> reports_;
+  std::map<SwitchId, uint64_t> sequences_;
+  std::unique_ptr<MessageBus> bus_;
+  std::map<SwitchId, std::unique_ptr<SwitchNode>> nodes_;
+  std::vector<std::jthread> threads_;
+};
+
+// Counts under each of kKeyCount keys of a keyed table, with one capsule outstanding, and checks
+// that each answer is one more than the last. Keys below kKeyCount never share a row.
+void RunClient(const std::stop_token& stop, Address address, const wire::Target& target,
+               std::atomic<uint64_t>& answer_count) {
+  const Program program = *Program::Assemble(R"(
+      .array tag, counter
+      .argument key
+      .result total
+      row index, tag, key
+      write tag[index], key
+      add_fetch total, counter[index], 1)");
+  const std::unique_ptr<wire::UdpSocket> socket = *wire::UdpSocket::Bind({address.ip, 0});
+  wire::ReceiveBuffer receive_buffer;
+  std::vector<Word> counts(kKeyCount);
+  while (!stop.stop_requested()) {
+    const uint32_t key_index = answer_count % kKeyCount;
+    const Word key = HashWords(key_index, 0) / kKeyCount * kKeyCount + key_index;
+    wire::SendBuffer request(address, 1);
+    request.AppendCapsule(target, answer_count, program, {{key}});
+    socket->Send(request);
+    ASSERT_TRUE(socket->WaitUntilReadable(std::chrono::seconds(15)));
+    const wire::ReplyView reply =
+        wire::RecordReader(socket->Receive(receive_buffer)[0].bytes).ReadReply().value();
+    if (reply.header->status == ReplyStatus::kMoved) {
+      address = reply.GetMovedAddress();
+    } else if (reply.header->status != ReplyStatus::kBusy) {
+      ASSERT_EQ(reply.header->status, ReplyStatus::kOk);
+      ASSERT_EQ(reply.results[0], ++counts[key_index]);
+      ++answer_count;
+    }
+  }
+}
+
+TEST_F(SwitchNodeTest, LosesNoWriteWhileAnAllocationIsResizedAndMoved) {
+  std::mt19937_64 random(1);
+  std::vector<TestTable> tables = {{proto::RESIZE_POLICY_KEYED, kKeyCount, 2}};
+  proto::Placement placement = MakePlacement(kAllocationId, MakeLayout(tables));
+  SwitchId home = 1;
+  Configure(1, {placement});
+  Configure(2, {});
+  ASSERT_TRUE(WaitForReport(1) && WaitForReport(2));
+  std::atomic<uint64_t> answer_count = 0;
+  const std::jthread client(RunClient, nodes_[home]->data_address(), MakeTarget(placement),
+                            std::ref(answer_count));
+
+  for (int round = 0; round < 20; ++round) {
+    tables[0].row_count = kKeyCount + random() % 20000;
+    *placement.mutable_layout() = MakeRandomLayout(tables, placement.layout(), {}, random);
+    placement.set_version(placement.version() + 1);
+    Configure(home, {placement});
+    ASSERT_TRUE(WaitForReport(home));
+
+    tables[0].row_count += random() % 20000;
+    const MovePlacements move =
+        MakeMove(placement, GetPeer(home), GetPeer(3 - home),
+                 MakeRandomLayout(tables, {}, {}, random), placement.version() + 1);
+    Configure(home, {move.send});
+    Configure(3 - home, {move.receive});
+    ASSERT_TRUE(WaitForReport(home, Status::PHASE_HANDED_OVER));
+    ASSERT_TRUE(WaitForReport(3 - home, Status::PHASE_SERVING));
+    Configure(home, {});
+    home = 3 - home;
+    placement = move.serve;
+    Configure(home, {placement});
+    const uint64_t expected_count = answer_count + kKeyCount;
+    ASSERT_TRUE(WaitUntil([&] { return answer_count > expected_count; }));
+  }
+}
+
+TEST_F(SwitchNodeTest, RefusesASecondIncarnationAtTheSameNodeAddress) {
+  EXPECT_FALSE(StartSwitch(1).ok());
+}
+
+}  // namespace
+}  // namespace capsule::control
