@@ -2,3 +2,9 @@ capsule_add_test(loadgen_core_test
   SOURCES bystander_test.cc ledger_check_test.cc models_test.cc notice_checker_test.cc
           samplers_test.cc workload_test.cc
   DEPENDS capsule_loadgen_core)
+
+capsule_add_test(bench_command_test
+  SOURCES bench_command_test.cc
+  DEPENDS capsule_services capsule_test_support nlohmann_json::nlohmann_json
+  LABEL cluster)
+add_dependencies(bench_command_test capsule)

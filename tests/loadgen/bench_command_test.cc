@@ -1,0 +1,165 @@
+// Runs `capsule bench` as a user does.
+#include <gmock/gmock.h>
+
+#include <future>
+#include <nlohmann/json.hpp>
+
+#include "base/file.h"
+#include "capsule/services/heavy_hitters.h"
+#include "support/cluster_fixture.h"
+
+namespace capsule {
+namespace {
+
+using testing::HasSubstr;
+
+struct BenchResult {
+  int exit_code = 0;
+  std::string output;
+  // Null when the command printed none.
+  nlohmann::json report;
+};
+
+BenchResult RunBench(const std::string& workload, std::vector<std::string> arguments = {}) {
+  const TemporaryDirectory directory;
+  const std::filesystem::path path = directory.path() / "workload.toml";
+  EXPECT_OK(WriteFileAtomically(path, "name = 'test'\n" + workload));
+  arguments.insert(arguments.begin(), {"bench", path, "--json"});
+  const CommandResult command = RunCliWithProfile("", arguments);
+  BenchResult result = {command.exit_code, command.output, {}};
+  // Progress lines on standard error surround the report.
+  if (const size_t start = command.output.find("{\"name\""); start != std::string::npos) {
+    result.report = nlohmann::json::parse(
+        command.output.substr(start, command.output.find('\n', start) - start));
+  }
+  return result;
+}
+
+TEST(BenchCommandTest, VerifiesEveryServiceUnderChurn) {
+  BenchResult result = RunBench(R"(
+    duration_s = 3
+    tenants = { count = 24, target_utilization = 0.3, key_bytes = 16 }
+    traffic = { rate_per_switch = 3000, key_count = 2000, pool_change_interval = 500 }
+    churn = { rate = 30, mix = { join = 1, leave = 1, grow = 1, shrink = 1, move = 1 } }
+    [[phases]]
+    at_s = 2
+    traffic = { rotate_hot_keys = true, max_batch = 1, client_sockets = 64, arrival = "bursty" }
+    churn = { rack = 1 }
+  )");
+  ASSERT_EQ(result.exit_code, 0) << result.output;
+  nlohmann::json& report = result.report;
+  for (const char* key :
+       {"offered_per_s", "verified_per_s", "verified_per_switch_cpu_s", "loss_ratio", "rtt_p99_us",
+        "wrong_answer_count", "violation_count", "resize_p99_ms", "move_pause_p99_ms",
+        "bystander_p99_increase_us", "loss_notice_max_ms", "refusal_ratio", "utilization"}) {
+    EXPECT_TRUE(report[key].is_number()) << key;
+  }
+  EXPECT_NEAR(report["offered_per_s"], 12'000, 600);
+  EXPECT_EQ(report["capsules"]["verified"], report["capsules"]["scheduled"]) << result.output;
+  EXPECT_GT(report["cache_hit_ratio"], 0.1);
+  EXPECT_NEAR(report["start_utilization"], 0.3, 0.01);
+  EXPECT_EQ(report["phases"].size(), 2);
+  for (const auto& [kind, counts] : report["changes"].items()) {
+    EXPECT_GT(counts["completed"], 0) << kind;
+    EXPECT_EQ(counts["failed"], 0) << result.output;
+  }
+}
+
+TEST(BenchCommandTest, TimesLossNoticesOfKilledSwitch) {
+  BenchResult result = RunBench(R"(
+    duration_s = 4
+    tenants = { count = 24, target_utilization = 0.3 }
+    traffic = { rate_per_switch = 2000 }
+    faults = [{ at_s = 1, kind = "kill", target = "switch:busiest", duration_s = 1.5 }]
+  )");
+  ASSERT_EQ(result.exit_code, 0) << result.output;
+  EXPECT_GT(result.report["loss_notice_count"], 0);
+  EXPECT_GT(result.report["loss_notice_max_ms"], 0);
+  EXPECT_GT(result.report["loss_ratio"], 0);
+}
+
+TEST(BenchCommandTest, FailsOnWrongAnswers) {
+  BenchResult result = RunBench(R"(
+    duration_s = 0.5
+    fleet = { switches = 1, allocators = 1 }
+    tenants = { count = 2, mix = { custom = 1 } }
+    [custom]
+    check = "count"
+    program = """
+      .array totals
+      .result total
+      add_fetch total, totals[0], 2
+    """
+  )");
+  EXPECT_EQ(result.exit_code, 1);
+  EXPECT_GT(result.report["wrong_answer_count"], 0) << result.output;
+  EXPECT_EQ(result.report["passed"], false);
+}
+
+TEST(BenchCommandTest, FailsWhenLoadIsNotOffered) {
+  BenchResult result = RunBench(R"(
+    duration_s = 0.3
+    fleet = { switches = 1, allocators = 1 }
+    traffic = { rate_per_switch = 1e9, client_sockets = 1 }
+  )");
+  EXPECT_EQ(result.exit_code, 1);
+  EXPECT_THAT(result.output, HasSubstr("under the required 99%"));
+  EXPECT_NEAR(result.report["capsules"]["scheduled"], 3e8, 3e6);
+  EXPECT_EQ(result.report["wrong_answer_count"], 0) << result.output;
+}
+
+TEST(BenchCommandTest, RejectsUnknownKey) {
+  const BenchResult result = RunBench("[traffic]\nrate = 1");
+  EXPECT_EQ(result.exit_code, 1);
+  EXPECT_THAT(result.output, HasSubstr("workload.toml:3"));
+}
+
+class RunningFleetTest : public ClusterTest {
+ protected:
+  std::future<BenchResult> StartBench(const std::string& workload, const std::string& shard) {
+    const std::string profile = cluster().state_directory() / "profile.toml";
+    return std::async(std::launch::async,
+                      [=] { return RunBench(workload, {"--profile", profile, "--shard", shard}); });
+  }
+};
+
+TEST_F(RunningFleetTest, SplitsLoadBetweenShardsAndCleansUp) {
+  const std::string workload = R"(
+    duration_s = 1
+    tenants = { count = 20, target_utilization = 0.2 }
+    traffic = { rate_per_switch = 2000, arrival = "constant" }
+  )";
+  std::array shards = {StartBench(workload, "0/2"), StartBench(workload, "1/2")};
+  for (std::future<BenchResult>& shard : shards) {
+    BenchResult result = shard.get();
+    ASSERT_EQ(result.exit_code, 0) << result.output;
+    EXPECT_EQ(result.report["tenant_count"], 10);
+    EXPECT_NEAR(result.report["verified_per_s"], 4000, 10);
+  }
+  ASSERT_OK_AND_ASSIGN(const std::vector<AllocationInfo> allocations, client().ListAllocations());
+  EXPECT_THAT(allocations, testing::IsEmpty());
+}
+
+TEST_F(RunningFleetTest, DetectsForeignWrites) {
+  std::future<BenchResult> bench = StartBench(R"(
+    duration_s = 3
+    tenants = { count = 1, mix = { heavy_hitter = 1 }, target_utilization = 0.01 }
+    traffic = { rate_per_switch = 100 }
+  )",
+                                              "0/1");
+  std::vector<AllocationInfo> allocations;
+  ASSERT_TRUE(WaitUntil([&] {
+    allocations = client().ListAllocations().value_or(allocations);
+    return !allocations.empty();
+  }));
+  ASSERT_OK_AND_ASSIGN(const services::HeavyHitters sketch,
+                       services::HeavyHitters::Open(client().OpenAllocation(allocations[0])));
+  ASSERT_OK_AND_ASSIGN(const auto channel, Channel::Open());
+  ASSERT_OK(sketch.Add(*channel, 1));
+  const BenchResult result = bench.get();
+  EXPECT_EQ(result.exit_code, 1);
+  EXPECT_THAT(result.output, HasSubstr("a count exceeds the number of capsules sent"));
+}
+
+}  // namespace
+}  // namespace capsule
