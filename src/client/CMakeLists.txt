@@ -2,7 +2,7 @@
 capsule_add_library(capsule_channel
   SOURCES allocation.cc allocation_registry.cc allocation_tracker.cc channel.cc channel_receive.cc
           completion.cc endpoint.cc prober.cc route.cc
-  DEPENDS capsule_base capsule_isa capsule_wire absl::node_hash_map)
+  DEPENDS capsule_base capsule_isa capsule_wire)
 
 capsule_add_library(capsule_client
   SOURCES client.cc operator_calls.cc proto_conversion.cc rpc_loop.cc watcher.cc

@@ -20,11 +20,11 @@ AllocationTracker::AllocationTracker(AllocationInfo info, NoticeSink sink)
       sink_(std::move(sink)),
       info_(std::move(info)),
       state_{.allocation_id = id_,
-             .token = info_.token,
              .tenant_id = info_.tenant_id,
              .adopted_epoch = info_.epoch,
              .latest_epoch = info_.epoch,
              .deleted = info_.state == AllocationState::kDeleted} {
+  state_.SetToken(info_.token);
   state_.SetSwitchAddress(info_.switch_address);
 }
 
@@ -62,7 +62,7 @@ void AllocationTracker::Update(const AllocationInfo& info) {
   const bool keeps_redirect =
       info.state == AllocationState::kMoving && info.switch_address == info_.switch_address;
   if (!keeps_redirect) state_.SetSwitchAddress(info.switch_address);
-  state_.token = info.token;
+  state_.SetToken(info.token);
   info_ = info;
   if (info.epoch > state_.latest_epoch) {
     RaiseEpoch(info.epoch, info.loss_reason);

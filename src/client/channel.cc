@@ -81,21 +81,26 @@ void Channel::Impl::Dispatch(CapsuleSlot& slot, const client::RouteState& route,
   } else if (route.switch_port == 0) [[unlikely]] {
     BackOff(slot);
   } else {
-    slot.target.token = route.token;
+    std::memcpy(slot.target.token.data(), &route.token_low, sizeof(Word));
+    std::memcpy(slot.target.token.data() + sizeof(Word), &route.token_high, sizeof(Word));
     slot.destination = route.GetSwitchAddress();
     slot.state = SlotState::kQueued;
-    AddToBatch(slot, is_urgent);
+    AddToBatch(slot, route.GetSwitchAddress(), is_urgent);
   }
 }
 
-void Channel::Impl::AddToBatch(CapsuleSlot& slot, bool is_urgent) {
+void Channel::Impl::AddToBatch(CapsuleSlot& slot, Address destination, bool is_urgent) {
   if (options_.max_batch == 1) {
     slot.next = nullptr;
     client::StagedSend send(*socket_);
     SendList(&slot, send, Clock::now());
     return;
   }
-  client::Batch& batch = batches_[wire::PackAddress(slot.destination)];
+  std::unique_ptr<client::Batch>& entry = batches_[wire::PackAddress(destination)];
+  if (!entry) [[unlikely]] {
+    entry = std::make_unique<client::Batch>();
+  }
+  client::Batch& batch = *entry;
   batch.Add(slot);
   if (batch.size() >= options_.max_batch) {
     client::StagedSend send(*socket_);
@@ -178,7 +183,7 @@ std::span<const Completion> Channel::Impl::Poll(Duration timeout) {
   delivered_.swap(completed_);
   pending_count_ -= delivered_.size();
   if (completions_.size() < delivered_.size()) completions_.resize(delivered_.size());
-  for (size_t i = 0; i < delivered_.size(); ++i) completions_[i] = MakeCompletion(*delivered_[i]);
+  for (size_t i = 0; i < delivered_.size(); ++i) FillCompletion(*delivered_[i], completions_[i]);
   return std::span(completions_).first(delivered_.size());
 }
 
@@ -195,7 +200,9 @@ Completion Channel::Impl::Call(client::Route& route, const Program& program,
   completed_.erase(std::find(completed_.rbegin(), completed_.rend(), &slot).base() - 1);
   delivered_.push_back(&slot);
   --pending_count_;
-  return MakeCompletion(slot);
+  Completion completion;
+  FillCompletion(slot, completion);
+  return completion;
 }
 
 void Channel::Impl::ReleaseDelivered() {

@@ -5,7 +5,7 @@
 // so a reply never finds its capsule in a batch.
 #pragma once
 
-#include <absl/container/node_hash_map.h>
+#include <absl/container/flat_hash_map.h>
 
 #include <memory>
 #include <vector>
@@ -50,7 +50,7 @@ class Channel::Impl {
 
   // Queues the capsule for the switch in `route`, or completes it if it cannot be sent.
   void Dispatch(CapsuleSlot& slot, const client::RouteState& route, bool is_urgent);
-  void AddToBatch(CapsuleSlot& slot, bool is_urgent);
+  void AddToBatch(CapsuleSlot& slot, Address destination, bool is_urgent);
   // Sends `first` and the slots linked to it, which share a destination.
   void SendList(CapsuleSlot* first, client::StagedSend& send, TimePoint now);
   void StartReplyTimer(CapsuleSlot& slot, TimePoint now);
@@ -65,7 +65,7 @@ class Channel::Impl {
   void BackOff(CapsuleSlot& slot, bool may_resend_at_once = false);
   // Completes a capsule that has no results.
   void Fail(CapsuleSlot& slot, Outcome outcome);
-  static Completion MakeCompletion(const CapsuleSlot& slot);
+  static void FillCompletion(const CapsuleSlot& slot, Completion& completion);
   void ReleaseDelivered();
 
   const ChannelOptions options_;
@@ -76,7 +76,7 @@ class Channel::Impl {
   client::TimerLists timers_;
 
   // By packed switch address. Unused when max_batch is 1.
-  absl::node_hash_map<uint64_t, client::Batch> batches_;
+  absl::flat_hash_map<uint64_t, std::unique_ptr<client::Batch>> batches_;
   // Includes every batch that is not empty.
   std::vector<client::Batch*> open_batches_;
   // No open batch has an earlier deadline.

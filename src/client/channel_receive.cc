@@ -144,23 +144,26 @@ void Channel::Impl::Fail(CapsuleSlot& slot, Outcome outcome) {
   completed_.push_back(&slot);
 }
 
-Completion Channel::Impl::MakeCompletion(const CapsuleSlot& slot) {
-  Completion completion{
-      .tag = slot.tag,
-      .outcome = slot.outcome,
-      .attempt_count = static_cast<uint8_t>(std::min<uint32_t>(slot.attempt_count, UINT8_MAX)),
-      .status = slot.status,
-      .instruction_index = static_cast<uint8_t>(slot.instruction_index),
-      .epoch = slot.target.epoch};
+void Channel::Impl::FillCompletion(const CapsuleSlot& slot, Completion& completion) {
+  completion.tag = slot.tag;
+  completion.outcome = slot.outcome;
+  completion.attempt_count = std::min<uint32_t>(slot.attempt_count, UINT8_MAX);
+  completion.status = slot.status;
+  completion.instruction_index = slot.instruction_index;
+  completion.epoch = slot.target.epoch;
+  completion.version = 0;
+  completion.results = {};
+  completion.payload = {};
+  completion.trace = {};
   // Checked as late as possible: a loss may have been reported since the reply was received.
   const client::RouteState route = slot.route->Load();
   if (route.allocation_id != slot.target.allocation_id) [[unlikely]] {
     completion.outcome = Outcome::kCancelled;
-    return completion;
+    return;
   }
   if (slot.target.epoch < route.latest_epoch) [[unlikely]] {
     completion.outcome = Outcome::kLost;
-    return completion;
+    return;
   }
   completion.version = slot.version;
   completion.results = slot.GetWords();
@@ -170,7 +173,6 @@ Completion Channel::Impl::MakeCompletion(const CapsuleSlot& slot) {
   } else if (slot.payload_size > 0) {
     completion.payload = {reinterpret_cast<const char*>(slot.payload.data()), slot.payload_size};
   }
-  return completion;
 }
 
 }  // namespace capsule

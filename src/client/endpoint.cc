@@ -74,9 +74,9 @@ class Endpoint::Impl {
 
   static bool IsAuthentic(Sender& sender, const wire::ForwardHeader& header) {
     const client::RouteState route = sender.allocation.route_->Load();
-    if (route.token != sender.token) [[unlikely]] {
-      sender.token = route.token;
-      sender.secret = wire::DeriveForwardSecret(route.token);
+    if (route.GetToken() != sender.token) [[unlikely]] {
+      sender.token = route.GetToken();
+      sender.secret = wire::DeriveForwardSecret(sender.token);
     }
     return header.HasSecret(sender.secret) && header.epoch >= route.latest_epoch;
   }

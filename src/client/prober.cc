@@ -90,7 +90,7 @@ class Prober::Impl {
         const RouteState& route = probes_[i].route;
         if (route.switch_port == 0) continue;
         const wire::Target target{route.allocation_id, route.tenant_id, route.adopted_epoch,
-                                  route.token};
+                                  route.GetToken()};
         while (buffer == nullptr || buffer->destination() != route.GetSwitchAddress() ||
                !buffer->AppendProbe(target, first_request_id_ + i)) {
           buffer = &send.OpenBuffer(route.GetSwitchAddress());

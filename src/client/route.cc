@@ -48,10 +48,14 @@ void Route::Release() {
 }
 
 void Route::Store(const RouteState& state) {
-  const auto words = std::bit_cast<Words>(state);
+  const auto store_fields = [&](auto... fields) {
+    (std::atomic_ref(state_.*fields).store(state.*fields, std::memory_order_release), ...);
+  };
   const uint64_t sequence = sequence_.load(std::memory_order_relaxed);
   sequence_.store(sequence + 1, std::memory_order_relaxed);
-  for (size_t i = 0; i < kWordCount; ++i) words_[i].store(words[i], std::memory_order_release);
+  store_fields(&RouteState::allocation_id, &RouteState::token_low, &RouteState::token_high,
+               &RouteState::tenant_id, &RouteState::adopted_epoch, &RouteState::latest_epoch,
+               &RouteState::switch_ip, &RouteState::switch_port, &RouteState::deleted);
   sequence_.store(sequence + 2, std::memory_order_release);
 }
 

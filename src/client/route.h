@@ -10,6 +10,7 @@
 
 #include "capsule/address.h"
 #include "capsule/limits.h"
+#include "wire/format.h"
 
 namespace capsule::client {
 
@@ -19,7 +20,8 @@ class AllocationTracker;
 struct RouteState {
   // 0 while the route is unused.
   AllocationId allocation_id = 0;
-  std::array<uint8_t, kTokenBytes> token{};
+  Word token_low = 0;
+  Word token_high = 0;
   uint32_t tenant_id = 0;
   // Capsules carry this epoch. It is lost when it is below latest_epoch.
   uint32_t adopted_epoch = 0;
@@ -29,6 +31,14 @@ struct RouteState {
   uint32_t switch_port = 0;
   uint32_t deleted = 0;
 
+  wire::Token GetToken() const {
+    return std::bit_cast<wire::Token>(std::array{token_low, token_high});
+  }
+  void SetToken(const wire::Token& token) {
+    const auto words = std::bit_cast<std::array<Word, 2>>(token);
+    token_low = words[0];
+    token_high = words[1];
+  }
   Address GetSwitchAddress() const { return {switch_ip, static_cast<uint16_t>(switch_port)}; }
   void SetSwitchAddress(Address address) {
     switch_ip = address.ip;
@@ -44,14 +54,17 @@ class alignas(64) Route {
   static Route* Acquire(std::weak_ptr<AllocationTracker> tracker);
   void Release();
 
+  // Reads field by field, so that the result stays in registers. A copy through an array of words
+  // stalls on store forwarding.
   RouteState Load() const {
     while (true) {
       const uint64_t sequence = sequence_.load(std::memory_order_acquire);
-      Words words;
-#pragma GCC unroll 8
-      for (size_t i = 0; i < kWordCount; ++i) words[i] = words_[i].load(std::memory_order_acquire);
+      const RouteState state{
+          Read(state_.allocation_id), Read(state_.token_low),     Read(state_.token_high),
+          Read(state_.tenant_id),     Read(state_.adopted_epoch), Read(state_.latest_epoch),
+          Read(state_.switch_ip),     Read(state_.switch_port),   Read(state_.deleted)};
       if (sequence % 2 == 0 && sequence_.load(std::memory_order_relaxed) == sequence) [[likely]] {
-        return std::bit_cast<RouteState>(words);
+        return state;
       }
     }
   }
@@ -62,12 +75,15 @@ class alignas(64) Route {
   std::shared_ptr<AllocationTracker> FindTracker(AllocationId allocation_id);
 
  private:
-  static constexpr size_t kWordCount = sizeof(RouteState) / sizeof(uint64_t);
-  using Words = std::array<uint64_t, kWordCount>;
+  template <typename Field>
+  static Field Read(Field& field) {
+    return std::atomic_ref(field).load(std::memory_order_acquire);
+  }
 
   // Odd during a store.
   std::atomic<uint64_t> sequence_ = 0;
-  std::array<std::atomic<uint64_t>, kWordCount> words_{};
+  // Accessed through std::atomic_ref only.
+  mutable RouteState state_;
   alignas(64) std::mutex tracker_mutex_;
   std::weak_ptr<AllocationTracker> tracker_;
 };

@@ -86,7 +86,7 @@ TEST(RouteTest, ReadersNeverSeeAPartialUpdate) {
   for (RouteState state; state.latest_epoch < kUpdateCount;) {
     state = tracker->GetRoute()->Load();
     ASSERT_EQ(state.switch_ip, state.latest_epoch);
-    ASSERT_EQ(state.token[0], static_cast<uint8_t>(state.latest_epoch));
+    ASSERT_EQ(state.GetToken()[0], static_cast<uint8_t>(state.latest_epoch));
   }
 }
 
