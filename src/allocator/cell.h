@@ -35,7 +35,11 @@ class Cell {
   void HandleNodeMessage(TimePoint now, const proto::NodeMessage& message);
 
   void HandleCellMessage(TimePoint now, const proto::CellMessage& message);
-  void HandleStoreResult(TimePoint now, StoreResult result);
+  void HandleStoreResult(TimePoint now, const StoreResult& result);
+
+  // If this replica leads, it steps down within one transaction and `replica_id` takes over at its
+  // next poll. If that replica is not running, an ordinary election follows.
+  void TransferLeadership(TimePoint now, uint32_t replica_id);
 
   Effects TakeEffects(TimePoint now);
 

@@ -16,9 +16,12 @@ namespace capsule::allocator {
 // The longest that the caller should leave between calls of Cell::Tick.
 inline constexpr Duration kTickInterval = std::chrono::milliseconds(10);
 
+// An allocation ID is the creating cell followed by a number of this many bits.
+inline constexpr int kAllocationNumberBits = 48;
+
 // The cell that created an allocation. It owns the allocation or keeps a forwarding record.
 constexpr uint32_t GetCreatingCell(AllocationId allocation_id) {
-  return static_cast<uint32_t>(allocation_id >> 48);
+  return static_cast<uint32_t>(allocation_id >> kAllocationNumberBits);
 }
 
 struct CellOptions {

@@ -1,0 +1,187 @@
+#include "allocator/administration.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "allocator/queries.h"
+#include "allocator/validation.h"
+#include "base/status.h"
+
+namespace capsule::allocator {
+namespace {
+
+using Request = proto::ChangeSwitchRequest;
+
+// Recovery assumes that a cell creates fewer than 2^16 allocations a second.
+constexpr int kAllocationsPerSecondBits = 16;
+
+bool SharesAddress(const proto::SwitchSpec& left, const proto::SwitchSpec& right) {
+  return left.node_address() == right.node_address() || left.data_address() == right.data_address();
+}
+
+bool HasWitness(const proto::SwitchRecord& record, SwitchId witness_id) {
+  return std::ranges::any_of(record.witness_sets(), [&](const proto::WitnessSet& set) {
+    return std::ranges::count(set.switch_ids(), witness_id) > 0;
+  });
+}
+
+}  // namespace
+
+Administration::Administration(Context& context, Ledger& ledger, CellState& state,
+                               RequestLog& requests, SwitchMonitor& monitor, Lifecycle& lifecycle)
+    : context_(context),
+      ledger_(ledger),
+      state_(state),
+      requests_(requests),
+      monitor_(monitor),
+      lifecycle_(lifecycle) {}
+
+void Administration::Bootstrap() {
+  if (state_.cell().bootstrapped()) return;
+  for (const proto::SwitchSpec& spec : context_.options.initial_switches) {
+    if (auto record = PrepareAddition(spec); record.ok()) {
+      state_.StoreSwitch(*std::move(record));
+    } else {
+      context_.AppendEvent("switch_invalid", GetMessage(record.status()));
+    }
+  }
+  proto::CellRecord cell = state_.cell();
+  cell.set_bootstrapped(true);
+  state_.StoreCell(std::move(cell));
+}
+
+void Administration::ChangeSwitch(const std::string& key, const Request& request) {
+  const SwitchId switch_id = request.spec().id();
+  const proto::SwitchRecord* current = state_.FindSwitch(switch_id);
+  absl::StatusOr<proto::SwitchRecord> record = MakeInvalidArgument("the request has no action");
+  if (request.action() == Request::ACTION_ADD) {
+    record = PrepareAddition(request.spec());
+  } else if (current == nullptr) {
+    record = MakeError(absl::StatusCode::kNotFound, "switch {} is not registered", switch_id);
+  } else if (request.action() == Request::ACTION_DRAIN) {
+    record = *current;
+    record->set_draining(true);
+  } else if (request.action() == Request::ACTION_REMOVE) {
+    record = *current;
+    if (auto status = CheckRemoval(*current, request.force()); !status.ok()) record = status;
+  }
+  if (!record.ok()) {
+    requests_.Fail(key, record.status());
+    return;
+  }
+
+  proto::CellResponse response;
+  *response.mutable_switch_status() = DescribeSwitch(state_, *record);
+  Mutation mutation;
+  requests_.Finish(key, std::move(response), mutation);
+  if (request.action() == Request::ACTION_REMOVE) {
+    context_.RecordEvent("switch_removed", "switch {} was removed", switch_id);
+    state_.EraseSwitch(switch_id, std::move(mutation));
+  } else {
+    context_.RecordEvent(record->draining() ? "switch_draining" : "switch_added", "switch {} {}",
+                         switch_id, record->draining() ? "is being drained" : "was added");
+    state_.StoreSwitch(*std::move(record), std::move(mutation));
+  }
+}
+
+void Administration::Recover(const std::string& key) {
+  const uint64_t unix_us = context_.options.get_unix_time_ms() * 1000;
+  const uint64_t unix_s = unix_us / 1'000'000;
+  const proto::LedgerHead& head = ledger_.head();
+  ledger_.RaiseHead(std::max({head.term(), monitor_.max_seen_term(), unix_s}) + 1,
+                    std::max({head.sequence(), monitor_.max_seen_sequence(), unix_us}) + 1);
+  // The steps take several transactions. A leader that finds only some of them stays halted.
+  proto::CellRecord cell = state_.cell();
+  cell.set_halt_reason("a recovery was interrupted; run it again");
+  cell.set_last_allocation_number(
+      std::max(cell.last_allocation_number(), unix_s << kAllocationsPerSecondBits));
+  state_.StoreCell(std::move(cell));
+
+  for (const auto& [switch_id, record] : state_.switches()) {
+    if (record.state() == proto::SWITCH_STATE_JOINING) continue;
+    // Its witnesses may have changed since the backup, so only its own confirmation fences it.
+    proto::SwitchRecord next = record;
+    next.clear_witness_sets();
+    monitor_.DeclareDown(std::move(next));
+  }
+  for (const auto& [id, current] : state_.allocations().records()) {
+    if (!IsVisible(*current)) continue;
+    Record record = *current;
+    record.set_revision(std::max(record.revision(), unix_us));
+    lifecycle_.DeclareLost(std::move(record), "the store was restored from a backup",
+                           static_cast<uint32_t>(unix_s));
+  }
+
+  context_.RecordEvent("recovery_started", "every allocation has a new epoch");
+  cell = state_.cell();
+  cell.clear_halt_reason();
+  cell.clear_min_offer_sequences();
+  cell.set_recovering(true);
+  Mutation mutation;
+  requests_.Finish(key, {}, mutation);
+  state_.StoreCell(std::move(cell), std::move(mutation));
+}
+
+void Administration::Tick() {
+  if (!state_.cell().recovering() || std::ranges::any_of(state_.switches(), [](const auto& entry) {
+        return entry.second.unfenced_generation() != 0;
+      })) {
+    return;
+  }
+  context_.RecordEvent("recovery_finished", "every switch has removed its earlier allocations");
+  proto::CellRecord cell = state_.cell();
+  cell.clear_recovering();
+  state_.StoreCell(std::move(cell));
+}
+
+absl::StatusOr<proto::SwitchRecord> Administration::PrepareAddition(
+    const proto::SwitchSpec& spec) const {
+  if (const proto::SwitchRecord* current = state_.FindSwitch(spec.id())) {
+    const bool has_addresses = !spec.node_address().empty() || !spec.data_address().empty();
+    if (has_addresses && spec.SerializeAsString() != current->spec().SerializeAsString()) {
+      return MakeError(absl::StatusCode::kAlreadyExists,
+                       "switch {} is registered with other addresses or another rack; remove it "
+                       "first",
+                       spec.id());
+    }
+    proto::SwitchRecord record = *current;
+    record.clear_draining();
+    return record;
+  }
+  CAPSULE_RETURN_IF_ERROR(ValidateSwitchSpec(spec, context_.options.cell));
+  for (const auto& [other_id, other] : state_.switches()) {
+    if (SharesAddress(spec, other.spec())) {
+      return MakeError(absl::StatusCode::kAlreadyExists, "switch {} has an address of switch {}",
+                       spec.id(), other_id);
+    }
+    // The removed process may still grant leases, and this one would confirm in its name.
+    const bool may_hold_lease =
+        other.state() == proto::SWITCH_STATE_UP || other.unfenced_generation() != 0;
+    if (may_hold_lease && HasWitness(other, spec.id())) {
+      return MakeError(absl::StatusCode::kUnavailable,
+                       "the removed switch {} is still a witness of switch {}; retry, or use a new "
+                       "ID",
+                       spec.id(), other_id);
+    }
+  }
+  proto::SwitchRecord record;
+  *record.mutable_spec() = spec;
+  return record;
+}
+
+absl::Status Administration::CheckRemoval(const proto::SwitchRecord& record, bool force) const {
+  const SwitchId switch_id = record.spec().id();
+  if (const size_t count = state_.memory().switches().at(switch_id).residents.size(); count > 0) {
+    return MakeError(absl::StatusCode::kFailedPrecondition,
+                     "switch {} holds {} allocations; drain it first", switch_id, count);
+  }
+  if (record.unfenced_generation() != 0 && !force) {
+    return MakeError(absl::StatusCode::kFailedPrecondition,
+                     "switch {} is down but may still answer capsules; wait until it is fenced, or "
+                     "power it off and force the removal",
+                     switch_id);
+  }
+  return absl::OkStatus();
+}
+
+}  // namespace capsule::allocator

@@ -1,0 +1,102 @@
+#include "allocator/allocation_index.h"
+
+namespace capsule::allocator {
+namespace {
+
+template <typename Element>
+void UpdateSet(std::set<Element>& set, const Element& element, bool is_added) {
+  if (is_added) {
+    set.insert(element);
+  } else {
+    set.erase(element);
+  }
+}
+
+void UpdateCounts(AllocationIndex::Usage& usage, uint64_t word_count, bool is_added) {
+  usage.allocation_count += is_added ? 1 : -1;
+  usage.word_count += is_added ? word_count : -word_count;
+}
+
+template <typename Key, typename Value>
+const Value& FindOrEmpty(const std::map<Key, Value>& map, const Key& key) {
+  static const Value kEmpty;
+  const auto entry = map.find(key);
+  return entry == map.end() ? kEmpty : entry->second;
+}
+
+}  // namespace
+
+std::vector<AllocationId> TakeNextIds(const AllocationIdSet& ids, AllocationId& cursor,
+                                      size_t max_count) {
+  std::vector<AllocationId> taken;
+  for (auto next = ids.upper_bound(cursor); taken.size() < std::min(max_count, ids.size());
+       ++next) {
+    if (next == ids.end()) next = ids.begin();
+    taken.push_back(cursor = *next);
+  }
+  return taken;
+}
+
+RecordPointer AllocationIndex::Replace(AllocationId id, RecordPointer record) {
+  RecordPointer previous = Find(id);
+  if (previous) UpdateIndexes(*previous, false);
+  if (record) {
+    UpdateIndexes(*record, true);
+    records_[id] = std::move(record);
+  } else {
+    records_.erase(id);
+  }
+  return previous;
+}
+
+RecordPointer AllocationIndex::Find(AllocationId id) const { return FindOrEmpty(records_, id); }
+
+const AllocationIndex::Usage& AllocationIndex::GetTenantUsage(uint32_t tenant_id) const {
+  return FindOrEmpty(tenants_, tenant_id);
+}
+
+const AllocationIndex::Usage& AllocationIndex::GetSwitchUsage(SwitchId switch_id) const {
+  return FindOrEmpty(switches_, switch_id);
+}
+
+const AllocationIdSet& AllocationIndex::GetGroup(uint32_t tenant_id, GroupKind kind,
+                                                 const std::string& name) const {
+  return FindOrEmpty(groups_, {tenant_id, kind, name});
+}
+
+void AllocationIndex::UpdateIndexes(const Record& record, bool is_added) {
+  const AllocationId id = record.id();
+  const uint32_t tenant_id = record.tenant().id();
+  Usage& tenant = tenants_[tenant_id];
+  UpdateSet(tenant.ids, id, is_added);
+  UpdateCounts(tenant, CountChargedWords(record), is_added);
+  if (tenant.ids.empty()) tenants_.erase(tenant_id);
+
+  const bool is_waiting = IsBusy(record) || record.has_move() || !record.revoked().empty();
+  for (const proto::Residency* residency : ListResidencies(record)) {
+    Usage& usage = switches_[residency->host().switch_id()];
+    UpdateSet(usage.ids, id, is_added);
+    if (is_waiting) UpdateSet(usage.waiting_ids, id, is_added);
+    if (residency == &record.primary()) {
+      UpdateCounts(usage, CountWords(record.spec().tables()), is_added);
+    }
+  }
+
+  const auto update_group = [&](GroupKind kind, const std::string& name) {
+    if (name.empty() || !IsVisible(record)) return;
+    const auto group = groups_.try_emplace({tenant_id, kind, name}).first;
+    UpdateSet(group->second, id, is_added);
+    if (group->second.empty()) groups_.erase(group);
+  };
+  update_group(GroupKind::kAffinity, record.spec().racks().affinity_group());
+  update_group(GroupKind::kAntiAffinity, record.spec().racks().anti_affinity_group());
+
+  if (record.has_move()) UpdateSet(moving_ids_, id, is_added);
+  if (AwaitsPlacement(record)) UpdateSet(unplaced_ids_, id, is_added);
+  if (record.has_forwarding_cell()) UpdateSet(forwarded_ids_, id, is_added);
+  if (IsVisible(record) && !record.previous_token().empty()) {
+    UpdateSet(token_expiries_, {record.previous_token_expiry_unix_ms(), id}, is_added);
+  }
+}
+
+}  // namespace capsule::allocator

@@ -1,0 +1,69 @@
+// The allocation records of a cell, with the indexes that keep every request and tick from scanning
+// them. Each iteration is in ID order.
+#pragma once
+
+#include <map>
+#include <set>
+#include <string>
+#include <tuple>
+#include <utility>
+
+#include "allocator/records.h"
+
+namespace capsule::allocator {
+
+using AllocationIdSet = std::set<AllocationId>;
+
+// Round robin: up to `max_count` distinct IDs that follow `cursor`, which advances to the last one.
+std::vector<AllocationId> TakeNextIds(const AllocationIdSet& ids, AllocationId& cursor,
+                                      size_t max_count);
+
+class AllocationIndex {
+ public:
+  struct Usage {
+    // For a switch: every record that names it, whatever the generation.
+    AllocationIdSet ids;
+    // Switch only: those of `ids` that wait for the switch.
+    AllocationIdSet waiting_ids;
+    // For a switch, these two cover the allocations that it is the primary of.
+    uint32_t allocation_count = 0;
+    uint64_t word_count = 0;
+  };
+  enum class GroupKind { kAffinity, kAntiAffinity };
+
+  // Adds or replaces the record, or erases it when `record` is null. Returns the previous one.
+  RecordPointer Replace(AllocationId id, RecordPointer record);
+
+  // Null for an unknown ID.
+  RecordPointer Find(AllocationId id) const;
+
+  const Usage& GetTenantUsage(uint32_t tenant_id) const;
+  const Usage& GetSwitchUsage(SwitchId switch_id) const;
+  const AllocationIdSet& GetGroup(uint32_t tenant_id, GroupKind kind,
+                                  const std::string& name) const;
+
+  const std::map<AllocationId, RecordPointer>& records() const { return records_; }
+  // Records with a move, of any ownership.
+  const AllocationIdSet& moving_ids() const { return moving_ids_; }
+  const AllocationIdSet& unplaced_ids() const { return unplaced_ids_; }
+  const AllocationIdSet& forwarded_ids() const { return forwarded_ids_; }
+  // By expiry of the previous token, in Unix milliseconds.
+  const std::set<std::pair<int64_t, AllocationId>>& token_expiries() const {
+    return token_expiries_;
+  }
+
+ private:
+  // Adds `record` to every index, or removes it.
+  void UpdateIndexes(const Record& record, bool is_added);
+
+  std::map<AllocationId, RecordPointer> records_;
+  std::map<uint32_t, Usage> tenants_;
+  std::map<SwitchId, Usage> switches_;
+  std::map<std::tuple<uint32_t, GroupKind, std::string>, AllocationIdSet> groups_;
+  AllocationIdSet moving_ids_;
+  AllocationIdSet unplaced_ids_;
+  AllocationIdSet forwarded_ids_;
+  std::set<std::pair<int64_t, AllocationId>> token_expiries_;
+};
+
+}  // namespace capsule::allocator

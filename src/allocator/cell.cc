@@ -1,0 +1,122 @@
+#include "allocator/cell.h"
+
+#include <utility>
+
+#include "allocator/election.h"
+#include "allocator/leader.h"
+#include "base/check.h"
+#include "base/status.h"
+
+namespace capsule::allocator {
+namespace {
+
+// A leader that hears few switches lets the other replicas try. The switches may really be down, so
+// it does this seldom.
+constexpr Duration kIsolationAbstention = std::chrono::milliseconds(700);
+constexpr Duration kMinIsolationInterval = std::chrono::seconds(30);
+
+}  // namespace
+
+struct Cell::State {
+  State(CellOptions options, TimePoint now) : context(std::move(options), now), election(context) {}
+
+  void StepDown(const Leader::Resignation& resignation) {
+    context.RecordEvent("leader_stepped_down", "allocator {} no longer leads cell {}: {}",
+                        context.options.replica_id, context.options.cell, resignation.reason);
+    election.Restart(resignation.abstention);
+    leader.reset();
+    while (!context.unanswered_handles.empty())
+      RespondNotLeader(*context.unanswered_handles.begin());
+  }
+
+  void RespondNotLeader(RequestHandle handle) {
+    context.Respond(handle,
+                    MakeResponse(MakeError(absl::StatusCode::kUnavailable,
+                                           "allocator {} does not lead cell {} now; retry",
+                                           context.options.replica_id, context.options.cell)));
+  }
+
+  Context context;
+  Election election;
+  // Null while this replica follows.
+  std::unique_ptr<Leader> leader;
+  TimePoint next_isolation_step_down;
+};
+
+Cell::Cell(CellOptions options, TimePoint now)
+    : state_(std::make_unique<State>(std::move(options), now)) {}
+
+Cell::~Cell() = default;
+
+void Cell::Tick(TimePoint now) {
+  state_->context.now = now;
+  if (Leader* leader = state_->leader.get()) {
+    leader->Tick();
+    if (leader->resignation()) {
+      state_->StepDown(*leader->resignation());
+    } else if (leader->IsIsolated() && now >= state_->next_isolation_step_down) {
+      state_->next_isolation_step_down = now + kMinIsolationInterval;
+      state_->StepDown({"most of its switches are silent", kIsolationAbstention});
+    }
+  }
+  if (!state_->leader) state_->election.Tick();
+}
+
+void Cell::HandleRequest(TimePoint now, RequestHandle handle, proto::CellRequest request) {
+  state_->context.now = now;
+  CAPSULE_CHECK(state_->context.unanswered_handles.insert(handle).second,
+                "request handle {} is already in use", handle);
+  if (IsLeader()) {
+    state_->leader->HandleRequest(handle, std::move(request));
+  } else {
+    state_->RespondNotLeader(handle);
+  }
+}
+
+void Cell::HandleNodeMessage(TimePoint now, const proto::NodeMessage& message) {
+  state_->context.now = now;
+  if (state_->leader) state_->leader->HandleNodeMessage(message);
+}
+
+void Cell::HandleCellMessage(TimePoint now, const proto::CellMessage& message) {
+  state_->context.now = now;
+  if (state_->leader) state_->leader->HandleCellMessage(message);
+}
+
+void Cell::HandleStoreResult(TimePoint now, const StoreResult& result) {
+  state_->context.now = now;
+  if (Leader* leader = state_->leader.get()) {
+    leader->HandleStoreResult(result);
+    if (leader->resignation()) state_->StepDown(*leader->resignation());
+  } else if (auto head = state_->election.HandleStoreResult(result)) {
+    state_->leader = std::make_unique<Leader>(state_->context, *std::move(head));
+  }
+}
+
+void Cell::TransferLeadership(TimePoint now, uint32_t replica_id) {
+  state_->context.now = now;
+  if (state_->leader) state_->leader->ledger().SetSuccessor(replica_id);
+}
+
+Effects Cell::TakeEffects(TimePoint now) {
+  state_->context.now = now;
+  if (state_->leader) state_->leader->Flush();
+  return std::exchange(state_->context.effects, {});
+}
+
+std::optional<uint32_t> Cell::GetLeaderId() const {
+  if (state_->leader) return state_->context.options.replica_id;
+  const auto& head = state_->election.head();
+  if (!head) return std::nullopt;
+  return head->has_successor_id() ? head->successor_id() : head->leader_id();
+}
+
+uint64_t Cell::GetTerm() const {
+  if (state_->leader) return state_->leader->ledger().head().term();
+  const auto& head = state_->election.head();
+  return head ? head->term() : 0;
+}
+
+bool Cell::IsLeader() const { return state_->leader && state_->leader->IsReady(); }
+
+}  // namespace capsule::allocator

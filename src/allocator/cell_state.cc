@@ -1,0 +1,309 @@
+#include "allocator/cell_state.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "base/check.h"
+
+namespace capsule::allocator {
+namespace {
+
+size_t CountResidencyBlocks(const proto::Residency& residency) {
+  size_t block_count = residency.retired_blocks_size();
+  for (const proto::BlockMap& array : residency.layout().arrays()) {
+    block_count += array.blocks_size();
+  }
+  return block_count;
+}
+
+// Where the planner may move an allocation by itself. A member of a group stays in its rack, which
+// keeps every constraint without looking at the other members.
+placement::RackFilter GetAutomaticMoveRacks(const Record& record, uint32_t current_rack) {
+  const proto::RackConstraints& racks = record.spec().racks();
+  if (!racks.affinity_group().empty() || !racks.anti_affinity_group().empty()) {
+    return {.allowed = {current_rack}, .excluded = {}};
+  }
+  return {.allowed = {racks.allowed_racks().begin(), racks.allowed_racks().end()}, .excluded = {}};
+}
+
+void CheckTransition(const Record& before, const Record& after) {
+  if (!IsOwned(before) || !IsOwned(after)) return;
+  CAPSULE_CHECK(after.revision() > before.revision() && after.epoch() >= before.epoch() &&
+                    after.version() >= before.version() &&
+                    after.tenant().id() == before.tenant().id(),
+                "allocation {:x} goes from revision {}, epoch {}, version {} to {}, {}, {}",
+                after.id(), before.revision(), before.epoch(), before.version(), after.revision(),
+                after.epoch(), after.version());
+}
+
+}  // namespace
+
+CellState::CellState(Context& context, Ledger& ledger, Publisher& publisher)
+    : context_(context), ledger_(ledger), publisher_(publisher) {}
+
+void CellState::Load(LedgerSnapshot& snapshot) {
+  cell_ = snapshot.cell;
+  for (proto::SwitchRecord& record : snapshot.switches) {
+    const SwitchId switch_id = record.spec().id();
+    publisher_.ApplySwitch(switch_id, &record);
+    switches_[switch_id] = std::move(record);
+    UpdateAdmission(switch_id);
+  }
+  for (Record& loaded : snapshot.allocations) {
+    const auto record = std::make_shared<const Record>(std::move(loaded));
+    CheckRecord(*record);
+    allocations_.Replace(record->id(), record);
+    if (IsOwned(*record)) ObservePolicy(record->tenant(), record->tenant_revision());
+    allocation_traffic_[record->id()].activity_time = context_.now;
+    GrantBlocks(*record);
+    publisher_.ApplyAllocation(nullptr, record.get());
+    Wake(record->id());
+  }
+  publisher_.FinishTransaction();
+}
+
+void CellState::StoreCell(proto::CellRecord record, Mutation mutation) {
+  cell_ = std::move(record);
+  mutation.writes.push_back({GetCellRecordKey(context_.options.cell), cell_.SerializeAsString()});
+  ledger_.Append(std::move(mutation));
+}
+
+void CellState::StoreSwitch(proto::SwitchRecord record, Mutation mutation) {
+  const SwitchId switch_id = record.spec().id();
+  ReplaceSwitch(switch_id, std::move(record), std::move(mutation));
+}
+
+void CellState::EraseSwitch(SwitchId switch_id, Mutation mutation) {
+  ReplaceSwitch(switch_id, std::nullopt, std::move(mutation));
+}
+
+void CellState::ReplaceSwitch(SwitchId switch_id, std::optional<proto::SwitchRecord> record,
+                              Mutation mutation) {
+  const proto::SwitchRecord* previous = FindSwitch(switch_id);
+  if (!record || previous == nullptr || previous->generation() != record->generation()) {
+    memory_.RemoveSwitch(switch_id);
+    switch_traffic_.erase(switch_id);
+    for (const AllocationId id : allocations_.GetSwitchUsage(switch_id).ids) Wake(id);
+  }
+  WakeWaiters(switch_id);
+  Mutation::Write& write = mutation.writes.emplace_back();
+  write.key = GetSwitchKey(context_.options.cell, switch_id);
+  if (record) {
+    write.value = record->SerializeAsString();
+    switches_[switch_id] = *record;
+    UpdateAdmission(switch_id);
+  } else {
+    switches_.erase(switch_id);
+    healthy_switch_ids_.erase(switch_id);
+  }
+  uncommitted_switch_ids_.insert(switch_id);
+  mutation.commit_callbacks.emplace_back([this, switch_id, record = std::move(record)] {
+    uncommitted_switch_ids_.erase(uncommitted_switch_ids_.find(switch_id));
+    publisher_.ApplySwitch(switch_id, record ? &*record : nullptr);
+    WakeWaiters(switch_id);
+  });
+  ledger_.Append(std::move(mutation));
+}
+
+void CellState::StoreRevision(Record record, Mutation mutation) {
+  CheckRecord(record);
+  const AllocationId id = record.id();
+  ReplaceAllocation(id, std::make_shared<const Record>(std::move(record)), std::move(mutation));
+}
+
+void CellState::StoreAllocation(Record record, Mutation mutation) {
+  record.set_revision(GetNextRevision(record));
+  StoreRevision(std::move(record), std::move(mutation));
+}
+
+void CellState::EraseAllocation(AllocationId id, Mutation mutation) {
+  ReplaceAllocation(id, nullptr, std::move(mutation));
+}
+
+void CellState::ReplaceAllocation(AllocationId id, const RecordPointer& record, Mutation mutation) {
+  const RecordPointer previous = allocations_.Replace(id, record);
+  if (previous && record) CheckTransition(*previous, *record);
+  const size_t released_count = previous ? ReleaseBlocks(*previous) : 0;
+  const size_t granted_count = record ? GrantBlocks(*record) : 0;
+  if (!record || released_count > granted_count) ++release_count_;
+
+  Mutation::Write& write = mutation.writes.emplace_back();
+  write.key = GetAllocationKey(context_.options.cell, id);
+  if (record) {
+    write.value = record->SerializeAsString();
+    allocation_traffic_[id].activity_time = context_.now;
+  } else {
+    allocation_traffic_.erase(id);
+    const uint32_t tenant_id = previous->tenant().id();
+    if (allocations_.GetTenantUsage(tenant_id).ids.empty()) policies_.erase(tenant_id);
+  }
+  Wake(id);
+  uncommitted_allocation_ids_.insert(id);
+  mutation.commit_callbacks.emplace_back([this, id, previous, record] {
+    uncommitted_allocation_ids_.erase(uncommitted_allocation_ids_.find(id));
+    publisher_.ApplyAllocation(previous.get(), record.get());
+    Wake(id);
+  });
+  ledger_.Append(std::move(mutation));
+}
+
+size_t CellState::ReleaseBlocks(const Record& record) {
+  size_t block_count = 0;
+  for (const proto::Residency* residency : ListResidencies(record)) {
+    if (!IsLive(*residency)) continue;
+    memory_.RemoveResident(residency->host().switch_id(), record.id());
+    block_count += CountResidencyBlocks(*residency);
+  }
+  return block_count;
+}
+
+size_t CellState::GrantBlocks(const Record& record) {
+  size_t block_count = 0;
+  for (const proto::Residency* residency : ListResidencies(record)) {
+    if (!IsLive(*residency)) continue;
+    // The rate counts where the allocation is heading.
+    const proto::Residency& target =
+        record.move().has_destination() ? record.move().destination() : record.primary();
+    const auto& retired = residency->retired_blocks();
+    memory_.SetResident(residency->host().switch_id(), record.id(),
+                        {.layout = GetBlocks(residency->layout()),
+                         .retired_blocks = {retired.begin(), retired.end()},
+                         .movable = residency == &record.primary() && !IsBusy(record),
+                         .racks = GetAutomaticMoveRacks(record, residency->rack()),
+                         .packets_per_s = residency == &target ? GetPacketRate(record) : 0});
+    block_count += CountResidencyBlocks(*residency);
+  }
+  return block_count;
+}
+
+const proto::SwitchRecord* CellState::FindSwitch(SwitchId switch_id) const {
+  const auto entry = switches_.find(switch_id);
+  return entry == switches_.end() ? nullptr : &entry->second;
+}
+
+bool CellState::IsLive(const proto::Residency& residency) const {
+  const proto::SwitchRecord* host = FindSwitch(residency.host().switch_id());
+  return host != nullptr && host->generation() == residency.generation();
+}
+
+bool CellState::IsFenced(const proto::Residency& residency) const {
+  const proto::SwitchRecord* host = FindSwitch(residency.host().switch_id());
+  return host == nullptr || host->unfenced_generation() != residency.generation();
+}
+
+SwitchSession* CellState::FindCommittedSession(SwitchId switch_id) {
+  return uncommitted_switch_ids_.contains(switch_id) ? nullptr : publisher_.FindSession(switch_id);
+}
+
+const proto::PlacementStatus* CellState::FindStatus(AllocationId id,
+                                                    const proto::Residency& residency) {
+  if (!IsCommitted(id) || !IsLive(residency)) return nullptr;
+  return publisher_.FindSession(residency.host().switch_id())->FindStatus(id);
+}
+
+bool CellState::AreRevocationsComplete(const Record& record) {
+  return std::ranges::all_of(record.revoked(), [&](const proto::Residency& residency) {
+    if (!IsLive(residency)) return !residency.may_serve() || IsFenced(residency);
+    const proto::PlacementStatus* status = FindStatus(record.id(), residency);
+    return status != nullptr && status->allocation_id() == 0;
+  });
+}
+
+AllocationId CellState::IssueAllocationId() {
+  cell_.set_last_allocation_number(cell_.last_allocation_number() + 1);
+  StoreCell(cell_);
+  return AllocationId{context_.options.cell} << kAllocationNumberBits |
+         cell_.last_allocation_number();
+}
+
+uint64_t CellState::IssueGeneration() {
+  cell_.set_last_generation(cell_.last_generation() + 1);
+  StoreCell(cell_);
+  return cell_.last_generation();
+}
+
+bool CellState::HoldsLease(SwitchId switch_id) {
+  const SwitchSession* session = publisher_.FindSession(switch_id);
+  return session != nullptr && session->holds_lease();
+}
+
+proto::Residency CellState::MakeResidency(SwitchId switch_id, uint32_t version,
+                                          proto::Layout layout) const {
+  const proto::SwitchRecord& host = switches_.at(switch_id);
+  proto::Residency residency;
+  *residency.mutable_host() = MakePeer(host);
+  residency.set_rack(host.spec().rack());
+  residency.set_generation(host.generation());
+  residency.set_version(version);
+  *residency.mutable_layout() = std::move(layout);
+  return residency;
+}
+
+void CellState::SetHealthy(SwitchId switch_id, bool is_healthy) {
+  if (is_healthy == healthy_switch_ids_.contains(switch_id)) return;
+  if (is_healthy) {
+    healthy_switch_ids_.insert(switch_id);
+  } else {
+    healthy_switch_ids_.erase(switch_id);
+  }
+  UpdateAdmission(switch_id);
+}
+
+void CellState::SetHold(SwitchId switch_id, std::optional<AllocationId> neighbor_id) {
+  if (neighbor_id) {
+    holds_[switch_id] = *neighbor_id;
+  } else {
+    holds_.erase(switch_id);
+  }
+  if (switches_.contains(switch_id)) UpdateAdmission(switch_id);
+}
+
+void CellState::UpdateAdmission(SwitchId switch_id) {
+  const proto::SwitchRecord& record = switches_.at(switch_id);
+  const bool accepts_placements = record.state() == proto::SWITCH_STATE_UP && !record.draining() &&
+                                  healthy_switch_ids_.contains(switch_id) &&
+                                  !holds_.contains(switch_id);
+  memory_.SetSwitch(switch_id, record.spec().rack(), accepts_placements);
+  if (accepts_placements) ++release_count_;
+}
+
+void CellState::ObservePolicy(const proto::Tenant& tenant, uint64_t revision) {
+  Policy& policy = policies_[tenant.id()];
+  if (revision >= policy.revision) policy = {tenant, revision};
+}
+
+void CellState::ApplyNewestPolicy(Record& record) const {
+  const auto policy = policies_.find(record.tenant().id());
+  if (policy == policies_.end() || policy->second.revision < record.tenant_revision()) return;
+  *record.mutable_tenant() = policy->second.tenant;
+  record.set_tenant_revision(policy->second.revision);
+}
+
+void CellState::RecordTraffic(const proto::Report& report) {
+  const SwitchId switch_id = report.switch_id();
+  const uint64_t generation = switches_.at(switch_id).generation();
+  switch_traffic_[switch_id].AddSample(context_.now, generation, report.counters());
+  for (const proto::AllocationTraffic& sample : report.traffic()) {
+    const RecordPointer record = allocations_.Find(sample.allocation_id());
+    if (!record || record->primary().generation() != generation) continue;
+    allocation_traffic_[record->id()].AddSample(context_.now, generation, sample.counters());
+    if (!record->has_move()) memory_.SetPacketRate(switch_id, record->id(), GetPacketRate(*record));
+  }
+}
+
+double CellState::GetPacketRate(const Record& record) const {
+  const double hint = record.spec().expected_packets_per_s();
+  const auto traffic = allocation_traffic_.find(record.id());
+  return traffic == allocation_traffic_.end() ? hint : traffic->second.packets_per_s.value_or(hint);
+}
+
+void CellState::WakeWaiters(SwitchId switch_id) {
+  for (const AllocationId id : allocations_.GetSwitchUsage(switch_id).waiting_ids) Wake(id);
+}
+
+std::optional<AllocationId> CellState::TakeWokenId() {
+  if (woken_ids_.empty()) return std::nullopt;
+  return woken_ids_.extract(woken_ids_.begin()).value();
+}
+
+}  // namespace capsule::allocator

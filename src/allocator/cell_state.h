@@ -1,0 +1,129 @@
+// The leader's working copy of the ledger. A Store call takes effect here at once, so that the next
+// decision sees it, and reaches the Publisher only after its commit. A deposed leader discards the
+// whole object, so nothing is ever rolled back.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <map>
+#include <optional>
+#include <set>
+
+#include "allocator/allocation_index.h"
+#include "allocator/ledger.h"
+#include "allocator/ledger_format.h"
+#include "allocator/publisher.h"
+#include "allocator/traffic.h"
+#include "placement/cell_memory.h"
+
+namespace capsule::allocator {
+
+class CellState {
+ public:
+  CellState(Context& context, Ledger& ledger, Publisher& publisher);
+
+  // Takes the switches and allocations out of `snapshot`.
+  void Load(LedgerSnapshot& snapshot);
+
+  // Each of these appends `mutation`, with its own write added, to the ledger.
+  void StoreCell(proto::CellRecord record, Mutation mutation = {});
+  void StoreSwitch(proto::SwitchRecord record, Mutation mutation = {});
+  void EraseSwitch(SwitchId switch_id, Mutation mutation = {});
+  // Stores the record with the revision that it has. Aborts if it breaks an invariant.
+  void StoreRevision(Record record, Mutation mutation = {});
+  // Stores the record with GetNextRevision(record).
+  void StoreAllocation(Record record, Mutation mutation = {});
+  void EraseAllocation(AllocationId id, Mutation mutation = {});
+
+  // Always even. The odd revisions are reserved for completions, which are announced before their
+  // commit: the number must not go to different contents if that commit never happens.
+  static uint64_t GetNextRevision(const Record& record) { return (record.revision() | 1) + 1; }
+
+  const proto::CellRecord& cell() const { return cell_; }
+  bool IsHalted() const { return !cell_.halt_reason().empty(); }
+  const std::map<SwitchId, proto::SwitchRecord>& switches() const { return switches_; }
+  const proto::SwitchRecord* FindSwitch(SwitchId switch_id) const;
+  const AllocationIndex& allocations() const { return allocations_; }
+  const placement::CellMemory& memory() const { return memory_; }
+
+  // The switch still has the contents of `residency`.
+  bool IsLive(const proto::Residency& residency) const;
+  // For a residency that is not live: it will never answer a capsule again.
+  bool IsFenced(const proto::Residency& residency) const;
+  bool IsCommitted(AllocationId id) const { return !uncommitted_allocation_ids_.contains(id); }
+  // The session of a switch whose record is committed. Otherwise null.
+  SwitchSession* FindCommittedSession(SwitchId switch_id);
+  // Null until the allocation's record is committed and the live `residency` has confirmed it.
+  const proto::PlacementStatus* FindStatus(AllocationId id, const proto::Residency& residency);
+  // Every revoked residency is zeroed or can no longer serve.
+  bool AreRevocationsComplete(const Record& record);
+
+  // These two commit the raised counter ahead of the record that uses it.
+  AllocationId IssueAllocationId();
+  uint64_t IssueGeneration();
+
+  // As of the switch's last heartbeat or report.
+  bool HoldsLease(SwitchId switch_id);
+
+  // A residency on the current generation of a switch.
+  proto::Residency MakeResidency(SwitchId switch_id, uint32_t version, proto::Layout layout) const;
+
+  // A switch gets new allocations only while it is healthy and not held.
+  void SetHealthy(SwitchId switch_id, bool is_healthy);
+  // Holds the switch for a request until `neighbor_id` has left it. Absent ends the hold.
+  void SetHold(SwitchId switch_id, std::optional<AllocationId> neighbor_id);
+  const std::map<SwitchId, AllocationId>& holds() const { return holds_; }
+  // Rises whenever a request that did not fit may fit now.
+  uint64_t release_count() const { return release_count_; }
+
+  // Remembers `tenant` if it is the newest policy seen, and copies the newest into `record`.
+  void ObservePolicy(const proto::Tenant& tenant, uint64_t revision);
+  void ApplyNewestPolicy(Record& record) const;
+
+  void RecordTraffic(const proto::Report& report);
+  const Traffic& GetAllocationTraffic(AllocationId id) { return allocation_traffic_[id]; }
+  const Traffic& GetSwitchTraffic(SwitchId switch_id) { return switch_traffic_[switch_id]; }
+  // Measured, or else the tenant's hint.
+  double GetPacketRate(const Record& record) const;
+
+  // The work list: allocations that may be able to take their next step.
+  void Wake(AllocationId id) { woken_ids_.insert(id); }
+  void WakeWaiters(SwitchId switch_id);
+  std::optional<AllocationId> TakeWokenId();
+
+ private:
+  struct Policy {
+    proto::Tenant tenant;
+    uint64_t revision = 0;
+  };
+
+  void ReplaceSwitch(SwitchId switch_id, std::optional<proto::SwitchRecord> record,
+                     Mutation mutation);
+  void ReplaceAllocation(AllocationId id, const RecordPointer& record, Mutation mutation);
+  // Return the number of blocks released or granted.
+  size_t ReleaseBlocks(const Record& record);
+  size_t GrantBlocks(const Record& record);
+  void UpdateAdmission(SwitchId switch_id);
+
+  Context& context_;
+  Ledger& ledger_;
+  Publisher& publisher_;
+  proto::CellRecord cell_;
+  std::map<SwitchId, proto::SwitchRecord> switches_;
+  AllocationIndex allocations_;
+  // The blocks of exactly the live residencies.
+  placement::CellMemory memory_;
+  // One element for each uncommitted mutation.
+  std::multiset<SwitchId> uncommitted_switch_ids_;
+  std::multiset<AllocationId> uncommitted_allocation_ids_;
+  std::set<SwitchId> healthy_switch_ids_;
+  std::map<SwitchId, AllocationId> holds_;
+  uint64_t release_count_ = 0;
+  AllocationIdSet woken_ids_;
+  // The hash maps are never iterated.
+  absl::flat_hash_map<uint32_t, Policy> policies_;
+  absl::flat_hash_map<AllocationId, Traffic> allocation_traffic_;
+  absl::flat_hash_map<SwitchId, Traffic> switch_traffic_;
+};
+
+}  // namespace capsule::allocator

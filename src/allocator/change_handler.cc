@@ -1,0 +1,279 @@
+#include "allocator/change_handler.h"
+
+#include <algorithm>
+
+#include "allocator/queries.h"
+#include "allocator/validation.h"
+#include "base/status.h"
+
+namespace capsule::allocator {
+namespace {
+
+using Request = proto::CellRequest;
+
+AttemptResult WaitFor(AllocationId blocker_id) {
+  AttemptResult result;
+  result.blocker_id = blocker_id;
+  return result;
+}
+
+AllocationId GetTargetId(const Request& request) {
+  if (request.has_resize()) return request.resize().allocation_id();
+  if (request.has_move()) return request.move().allocation_id();
+  if (request.has_update()) return request.update().allocation_id();
+  return request.remove().allocation_id();
+}
+
+bool IsGranted(const absl::StatusOr<placement::Plan>& plan) {
+  return plan.ok() && !plan->neighbor_move;
+}
+
+Tables TakeLargerRowCounts(Tables tables, const Tables& other) {
+  for (int index = 0; index < tables.size(); ++index) {
+    tables[index].set_row_count(std::max(tables[index].row_count(), other[index].row_count()));
+  }
+  return tables;
+}
+
+}  // namespace
+
+AttemptResult ChangeHandler::Attempt(PendingChange& change) {
+  const Request& request = change.request;
+  Record record;
+  if (!request.has_create()) {
+    CAPSULE_ASSIGN_OR_RETURN(const RecordPointer current,
+                             FindAllocation(state_, request, GetTargetId(request)));
+    if (!IsOwned(*current)) {
+      requests_.Abandon(change.identity.key, MakeForwardingResponse(*current));
+      return {};
+    }
+    if (IsBusy(*current)) return WaitFor(current->id());
+    record = *current;
+    state_.ApplyNewestPolicy(record);
+  }
+  proto::Operation& operation = *record.mutable_operation();
+  operation.set_request_key(change.identity.key);
+  operation.set_request_digest(change.identity.digest);
+  operation.mutable_result()->set_moved_neighbor_count(change.moved_neighbor_count);
+
+  if (request.has_create()) return Create(change, std::move(record));
+  if (request.has_resize()) return Resize(change, std::move(record));
+  if (request.has_move()) return Move(change, std::move(record));
+  if (request.has_update()) return Update(change, std::move(record));
+  BeginDeletion(record);
+  state_.StoreAllocation(std::move(record));
+  return {};
+}
+
+AttemptResult ChangeHandler::Create(PendingChange& change, Record record) {
+  const Request& request = change.request;
+  if (!request.has_tenant()) return MakeInvalidArgument("a create request must name a tenant");
+  CAPSULE_RETURN_IF_ERROR(ValidateSpec(request.create().spec()));
+  *record.mutable_spec() = request.create().spec();
+  *record.mutable_tenant() = request.tenant();
+  record.set_tenant_revision(request.tenant_revision());
+  state_.ApplyNewestPolicy(record);
+  CAPSULE_RETURN_IF_ERROR(CheckEndpoints(record));
+  CAPSULE_RETURN_IF_ERROR(CheckQuota(request, record.tenant(), CountWords(record.spec().tables())));
+  record.mutable_operation()->set_creates(true);
+  record.set_state(proto::ALLOCATION_STATE_INSTALLING);
+  record.set_epoch(1);
+  record.set_token(GenerateToken());
+  return Place(change, std::move(record));
+}
+
+AttemptResult ChangeHandler::Resize(PendingChange& change, Record record) {
+  const RowCounts& row_counts = change.request.resize().row_counts();
+  const Tables& current = record.spec().tables();
+  if (row_counts.size() != current.size()) {
+    return MakeInvalidArgument("row_counts has {} entries and allocation {:x} has {} tables",
+                               row_counts.size(), record.id(), current.size());
+  }
+  Tables tables = ReplaceRowCounts(current, row_counts);
+  CAPSULE_RETURN_IF_ERROR(ValidateTables(tables));
+  if (CountWords(tables) > CountWords(current)) {
+    CAPSULE_RETURN_IF_ERROR(
+        CheckQuota(change.request, record.tenant(), CountWords(tables) - CountWords(current)));
+  }
+  *record.mutable_operation()->mutable_row_counts() = row_counts;
+  if (record.has_primary()) {
+    return LeavesCell(change.request)
+               ? OfferToCell(change, std::move(record), tables)
+               : ResizeOnSwitch(change, std::move(record), std::move(tables));
+  }
+  const bool grows = HasMoreRows(tables, current);
+  if (grows && !AwaitsPlacement(record)) return WaitFor(record.id());
+  *record.mutable_spec()->mutable_tables() = std::move(tables);
+  return grows ? Place(change, std::move(record)) : FinishInLedger(std::move(record));
+}
+
+AttemptResult ChangeHandler::ResizeOnSwitch(PendingChange& change, Record record, Tables tables) {
+  const SwitchId switch_id = record.primary().host().switch_id();
+  const Tables& current = record.spec().tables();
+  // The blocks that a neighbor is vacating belong to the request that moved it.
+  const auto hold = state_.holds().find(switch_id);
+  if (hold != state_.holds().end() && HasMoreRows(tables, current)) return WaitFor(hold->second);
+
+  CAPSULE_ASSIGN_OR_RETURN(placement::Demand demand, MakeDemand(state_, record, tables));
+  demand.may_move_neighbor = change.moved_neighbor_count == 0;
+  auto plan = placement::PlanResize(state_.memory(), switch_id, record.id(), demand);
+  if (plan.ok() && plan->switch_id != switch_id && HasMoreRows(current, tables)) {
+    // A move cannot shrink a table. The shrink follows on the new switch.
+    tables = TakeLargerRowCounts(std::move(tables), current);
+    demand.block_counts = CountArrayBlocks(tables);
+    plan = placement::PlanResize(state_.memory(), switch_id, record.id(), demand);
+  }
+  if (!IsGranted(plan)) return HandleShortage(change, plan);
+  if (plan->switch_id == switch_id) {
+    BeginResizeInPlace(record, tables, plan->layout);
+    state_.StoreAllocation(std::move(record));
+  } else {
+    StartMove(state_, std::move(record), plan->switch_id, tables, plan->layout);
+  }
+  return {};
+}
+
+AttemptResult ChangeHandler::Move(const PendingChange& change, Record record) {
+  if (!record.has_primary()) {
+    return MakeError(absl::StatusCode::kFailedPrecondition,
+                     "allocation {:x} is lost and has no switch yet; move it once it serves",
+                     record.id());
+  }
+  if (LeavesCell(change.request)) {
+    const Tables tables = record.spec().tables();
+    return OfferToCell(change, std::move(record), tables);
+  }
+  std::optional<SwitchId> destination;
+  if (change.request.move().has_switch_id()) destination = change.request.move().switch_id();
+  if (destination == record.primary().host().switch_id()) return FinishInLedger(std::move(record));
+  if (destination && state_.FindSwitch(*destination) == nullptr) {
+    return MakeError(absl::StatusCode::kNotFound, "switch {} is not registered", *destination);
+  }
+  return PlanAndStartMove(state_, std::move(record), destination);
+}
+
+AttemptResult ChangeHandler::Update(const PendingChange& change, Record record) {
+  const proto::UpdateAllocationRequest& update = change.request.update();
+  if (update.has_endpoints()) {
+    *record.mutable_spec()->mutable_endpoints() = update.endpoints().addresses();
+    CAPSULE_RETURN_IF_ERROR(CheckEndpoints(record));
+  }
+  if (update.rotate_token()) {
+    record.set_previous_token(update.previous_token_ttl_ms() > 0 ? record.token() : "");
+    record.set_previous_token_expiry_unix_ms(context_.options.get_unix_time_ms() +
+                                             update.previous_token_ttl_ms());
+    record.set_token(GenerateToken());
+  }
+  // A switch that was declared down may accept the old token until it is fenced.
+  if (!record.has_primary() && !AwaitsPlacement(record)) return WaitFor(record.id());
+  if (!record.has_primary()) return FinishInLedger(std::move(record));
+  state_.StoreAllocation(std::move(record));
+  return {};
+}
+
+AttemptResult ChangeHandler::Place(PendingChange& change, Record record) {
+  if (state_.cell().recovering()) {
+    return absl::UnavailableError("the cell is recovering and waits for its switches; retry");
+  }
+  CAPSULE_ASSIGN_OR_RETURN(placement::Demand demand,
+                           MakeDemand(state_, record, record.spec().tables()));
+  demand.may_move_neighbor = change.moved_neighbor_count == 0;
+  const auto plan = placement::PlanCreate(state_.memory(), demand);
+  if (!IsGranted(plan)) return HandleShortage(change, plan);
+  if (record.id() == 0) record.set_id(state_.IssueAllocationId());
+  AssignPrimary(state_, record, *plan);
+  state_.StoreAllocation(std::move(record));
+  return {};
+}
+
+AttemptResult ChangeHandler::OfferToCell(const PendingChange& change, Record record,
+                                         const Tables& tables) {
+  const proto::RackConstraints& racks = record.spec().racks();
+  const char* obstacle = nullptr;
+  if (record.tenant().quota_words() > 0) {
+    obstacle = "its tenant has a quota, which one cell enforces";
+  } else if (!racks.affinity_group().empty() || !racks.anti_affinity_group().empty()) {
+    obstacle = "it is in a rack group, which one cell enforces";
+  } else if (HasMoreRows(record.spec().tables(), tables)) {
+    obstacle = "the same request shrinks a table; shrink it first";
+  }
+  if (obstacle != nullptr) {
+    return MakeError(absl::StatusCode::kResourceExhausted,
+                     "allocation {:x} cannot move to cell {}: {}", record.id(),
+                     change.request.destination_cell(), obstacle);
+  }
+  proto::MoveRecord& move = BeginMove(record);
+  move.set_peer_cell(change.request.destination_cell());
+  *move.mutable_tables() = tables;
+  if (change.request.move().has_switch_id()) {
+    move.set_requested_switch_id(change.request.move().switch_id());
+  }
+  state_.StoreAllocation(std::move(record));
+  return {};
+}
+
+AttemptResult ChangeHandler::HandleShortage(PendingChange& change,
+                                            const absl::StatusOr<placement::Plan>& plan) {
+  if (plan.ok()) {
+    const placement::Move& move = *plan->neighbor_move;
+    ++change.moved_neighbor_count;
+    StartPlannedMove(state_, move);
+    state_.SetHold(move.source, move.allocation_id);
+    return WaitFor(move.allocation_id);
+  }
+  // A switch that is held for another request may have room for this one too.
+  if (!state_.holds().empty() && !std::exchange(change.has_waited_for_hold, true)) {
+    return WaitFor(state_.holds().begin()->second);
+  }
+  AttemptResult result = plan.status();
+  result.is_out_of_memory = true;
+  return result;
+}
+
+AttemptResult ChangeHandler::FinishInLedger(Record record) {
+  record.set_revision(CellState::GetNextRevision(record));
+  Mutation mutation;
+  requests_.Finish(record.operation().request_key(), DescribeResult(record.operation(), record),
+                   mutation);
+  record.clear_operation();
+  state_.StoreRevision(std::move(record), std::move(mutation));
+  return {};
+}
+
+absl::Status ChangeHandler::CheckQuota(const Request& request, const proto::Tenant& tenant,
+                                       uint64_t added_words) const {
+  const uint64_t quota = tenant.quota_words();
+  const uint64_t used_words = state_.allocations().GetTenantUsage(tenant.id()).word_count +
+                              std::min(request.words_in_other_cells(), UINT64_MAX / 2);
+  if (quota == 0 || used_words + added_words <= quota) return absl::OkStatus();
+  return MakeError(absl::StatusCode::kResourceExhausted,
+                   "tenant '{}' has a quota of {} words, uses {} and asks for {} more; shrink or "
+                   "delete an allocation, or ask the operator for a larger quota",
+                   tenant.name(), quota, used_words, added_words);
+}
+
+absl::Status ChangeHandler::CheckEndpoints(const Record& record) const {
+  return ValidateEndpoints(record.spec().endpoints(), record.tenant(), [&](Address address) {
+    const std::string text = address.ToString();
+    return std::ranges::count(context_.options.fleet_addresses, address) > 0 ||
+           std::ranges::any_of(state_.switches(), [&](const auto& entry) {
+             const proto::SwitchSpec& spec = entry.second.spec();
+             return spec.data_address() == text || spec.node_address() == text;
+           });
+  });
+}
+
+bool ChangeHandler::LeavesCell(const Request& request) const {
+  return request.has_destination_cell() && request.destination_cell() != context_.options.cell;
+}
+
+std::string ChangeHandler::GenerateToken() const {
+  std::string token;
+  while (token.size() < kTokenBytes) {
+    const uint64_t word = context_.options.generate_random();
+    token.append(reinterpret_cast<const char*>(&word), sizeof(word));
+  }
+  return token;
+}
+
+}  // namespace capsule::allocator

@@ -1,0 +1,69 @@
+// Validates, plans and starts one client request that changes an allocation. An attempt either
+// takes effect or changes nothing of its own, so the scheduler can repeat it at any time.
+#pragma once
+
+#include <optional>
+#include <utility>
+
+#include "allocator/placer.h"
+#include "allocator/request_log.h"
+
+namespace capsule::allocator {
+
+// A create, resize, move, update or delete that has not started.
+struct PendingChange {
+  RequestIdentity identity;
+  proto::CellRequest request;
+  uint32_t moved_neighbor_count = 0;
+  bool has_waited_for_hold = false;
+};
+
+// By default: the request has started or has been answered.
+struct AttemptResult {
+  AttemptResult() = default;
+  // Implicit, so that the status macros can return it.
+  AttemptResult(absl::Status error) : status(std::move(error)) {}
+
+  // Not OK: the caller answers the request with it.
+  absl::Status status;
+  // `status` is a refusal that freed memory could turn into a grant.
+  bool is_out_of_memory = false;
+  // Attempt again once this allocation is idle.
+  std::optional<AllocationId> blocker_id;
+};
+
+class ChangeHandler {
+ public:
+  ChangeHandler(Context& context, CellState& state, RequestLog& requests)
+      : context_(context), state_(state), requests_(requests) {}
+
+  AttemptResult Attempt(PendingChange& change);
+
+ private:
+  // These take the idle record, with the operation of `change` already in it.
+  AttemptResult Create(PendingChange& change, Record record);
+  AttemptResult Resize(PendingChange& change, Record record);
+  AttemptResult ResizeOnSwitch(PendingChange& change, Record record, Tables tables);
+  AttemptResult Move(const PendingChange& change, Record record);
+  AttemptResult Update(const PendingChange& change, Record record);
+  // Finds a switch for a record that has none.
+  AttemptResult Place(PendingChange& change, Record record);
+  AttemptResult OfferToCell(const PendingChange& change, Record record, const Tables& tables);
+
+  // For a plan that is a refusal, or that needs a neighbor to move first.
+  AttemptResult HandleShortage(PendingChange& change, const absl::StatusOr<placement::Plan>& plan);
+  // For a change that involves no switch.
+  AttemptResult FinishInLedger(Record record);
+
+  absl::Status CheckQuota(const proto::CellRequest& request, const proto::Tenant& tenant,
+                          uint64_t added_words) const;
+  absl::Status CheckEndpoints(const Record& record) const;
+  bool LeavesCell(const proto::CellRequest& request) const;
+  std::string GenerateToken() const;
+
+  Context& context_;
+  CellState& state_;
+  RequestLog& requests_;
+};
+
+}  // namespace capsule::allocator

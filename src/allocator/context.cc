@@ -1,0 +1,51 @@
+#include "allocator/context.h"
+
+#include "base/check.h"
+#include "base/status.h"
+
+namespace capsule::allocator {
+namespace {
+
+constexpr size_t kMaxRecentEvents = 256;
+
+}  // namespace
+
+uint64_t Context::StartRead(std::string key, bool is_prefix) {
+  effects.store_reads.push_back({++last_call_id, std::move(key), is_prefix});
+  return last_call_id;
+}
+
+uint64_t Context::StartWrite(StoreWrite write) {
+  write.call_id = ++last_call_id;
+  effects.store_writes.push_back(std::move(write));
+  return last_call_id;
+}
+
+void Context::Send(std::string_view node_address, proto::NodeMessage message) {
+  const absl::StatusOr<Address> address = Address::Parse(node_address);
+  CAPSULE_CHECK(address.ok(), "a registered switch has the invalid address '{}'", node_address);
+  effects.node_messages.push_back({*address, std::move(message)});
+}
+
+void Context::Respond(RequestHandle handle, proto::CellResponse response) {
+  CAPSULE_CHECK(unanswered_handles.erase(handle) == 1, "request {} was answered twice", handle);
+  effects.responses.push_back({handle, std::move(response)});
+}
+
+void Context::AppendEvent(std::string_view kind, std::string description) {
+  proto::FleetEvent& event = effects.events.emplace_back();
+  event.set_unix_time_ms(options.get_unix_time_ms());
+  event.set_kind(std::string(kind));
+  event.set_description(std::move(description));
+  if (recent_events.size() == kMaxRecentEvents) recent_events.pop_front();
+  recent_events.push_back(event);
+}
+
+proto::CellResponse MakeResponse(const absl::Status& status) {
+  proto::CellResponse response;
+  response.set_status_code(status.raw_code());
+  response.set_status_message(GetMessage(status));
+  return response;
+}
+
+}  // namespace capsule::allocator

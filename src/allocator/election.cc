@@ -1,0 +1,110 @@
+#include "allocator/election.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "allocator/ledger_format.h"
+#include "base/status.h"
+
+namespace capsule::allocator {
+namespace {
+
+using std::chrono::milliseconds;
+
+constexpr Duration kPollInterval = milliseconds(60);
+// Four renewal intervals.
+constexpr Duration kElectionTimeout = milliseconds(400);
+constexpr Duration kDelayPerRank = milliseconds(25);
+// How long the preferred leader has to start before another replica takes a new cell.
+constexpr Duration kBootstrapTimeout = milliseconds(1000);
+
+}  // namespace
+
+Election::Election(Context& context)
+    : context_(context), nonce_(context.options.generate_random()) {}
+
+void Election::Tick() {
+  if (call_id_ != 0) return;
+  if (is_store_reachable_ && context_.now >= std::max(campaign_time_, abstention_end_)) {
+    StartCampaign();
+  } else if (context_.now >= poll_time_) {
+    poll_time_ = context_.now + kPollInterval;
+    call_id_ = context_.StartRead(GetHeadKey(context_.options.cell), false);
+  }
+}
+
+std::optional<proto::LedgerHead> Election::HandleStoreResult(const StoreResult& result) {
+  if (result.call_id != call_id_) return std::nullopt;
+  call_id_ = 0;
+  std::optional<proto::LedgerHead> proposed = std::exchange(proposed_head_, std::nullopt);
+  is_store_reachable_ = result.outcome != StoreResult::Outcome::kUnknown;
+  if (!is_store_reachable_) {
+    // If this was a campaign and it took effect, the next read finds this process's nonce.
+    poll_time_ = context_.now;
+    return std::nullopt;
+  }
+  if (proposed && result.outcome == StoreResult::Outcome::kOk) return proposed;
+  ObserveHead(result.entries);
+  return std::nullopt;
+}
+
+void Election::Restart(Duration abstention) {
+  head_.reset();
+  head_value_.reset();
+  is_store_reachable_ = false;
+  campaign_time_ = context_.now + kElectionTimeout;
+  abstention_end_ = context_.now + abstention;
+  poll_time_ = context_.now;
+}
+
+void Election::ObserveHead(const std::vector<KeyValue>& entries) {
+  std::optional<std::string> value;
+  if (!entries.empty()) value = entries.front().value;
+  const bool is_first_observation = !std::exchange(has_observed_head_, true);
+  if (!is_first_observation && value == head_value_) return;
+  head_value_ = std::move(value);
+  head_.reset();
+
+  const uint32_t rank = context_.options.election_rank;
+  campaign_time_ = context_.now + rank * kDelayPerRank;
+  if (!head_value_) {
+    if (rank > 0) campaign_time_ += kBootstrapTimeout;
+    return;
+  }
+  absl::StatusOr<proto::LedgerHead> head = ParseHead(*head_value_);
+  if (!head.ok()) {
+    if (std::exchange(abstention_end_, TimePoint::max()) != TimePoint::max()) {
+      context_.RecordEvent("ledger_unreadable", "{}", GetMessage(head.status()));
+    }
+    return;
+  }
+  if (abstention_end_ == TimePoint::max()) abstention_end_ = context_.now;
+  head_ = *std::move(head);
+  // No other replica is using a head that this process, or its predecessor, wrote.
+  const bool is_own_head = head_->leader_id() == context_.options.replica_id &&
+                           (is_first_observation || head_->nonce() == nonce_);
+  const bool is_successor =
+      head_->has_successor_id() && head_->successor_id() == context_.options.replica_id;
+  campaign_time_ = is_successor || (is_own_head && !head_->has_successor_id())
+                       ? context_.now
+                       : campaign_time_ + kElectionTimeout;
+}
+
+void Election::StartCampaign() {
+  proto::LedgerHead head = head_.value_or(proto::LedgerHead());
+  head.set_format_version(kLedgerFormatVersion);
+  head.set_term(head.term() + 1);
+  head.set_sequence(head.sequence() + 1);
+  head.set_renewal(head.renewal() + 1);
+  head.set_leader_id(context_.options.replica_id);
+  head.set_nonce(nonce_);
+  head.clear_successor_id();
+  StoreWrite write;
+  write.compare_key = GetHeadKey(context_.options.cell);
+  write.expected_value = head_value_;
+  write.puts.push_back({write.compare_key, head.SerializeAsString()});
+  call_id_ = context_.StartWrite(std::move(write));
+  proposed_head_ = std::move(head);
+}
+
+}  // namespace capsule::allocator

@@ -1,0 +1,49 @@
+// The follower's side of leader election. A follower polls the head key and replaces it, by
+// compare-and-swap, once it has stayed unchanged for the election timeout. Safety does not depend
+// on the timing: every write of the old leader compares the head, and fails from then on.
+#pragma once
+
+#include <optional>
+#include <string>
+
+#include "allocator/context.h"
+
+namespace capsule::allocator {
+
+class Election {
+ public:
+  explicit Election(Context& context);
+
+  // Called only while this replica does not lead.
+  void Tick();
+
+  // Returns the head that this replica wrote, when it has won. Ignores the results of other calls.
+  std::optional<proto::LedgerHead> HandleStoreResult(const StoreResult& result);
+
+  // Starts following again, and does not campaign for `abstention`.
+  void Restart(Duration abstention);
+
+  // As last read. Absent before the first read, and while the store has no valid head.
+  const std::optional<proto::LedgerHead>& head() const { return head_; }
+
+ private:
+  void ObserveHead(const std::vector<KeyValue>& entries);
+  void StartCampaign();
+
+  Context& context_;
+  const uint64_t nonce_;
+  std::optional<proto::LedgerHead> head_;
+  std::optional<std::string> head_value_;
+  bool has_observed_head_ = false;
+  // A campaign needs the last store call to have succeeded.
+  bool is_store_reachable_ = false;
+  TimePoint campaign_time_;
+  TimePoint abstention_end_;
+  TimePoint poll_time_;
+  // 0: no call in flight.
+  uint64_t call_id_ = 0;
+  // Set while the call in flight is a campaign.
+  std::optional<proto::LedgerHead> proposed_head_;
+};
+
+}  // namespace capsule::allocator

@@ -1,0 +1,145 @@
+#include "allocator/importer.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "allocator/placer.h"
+#include "base/status.h"
+
+namespace capsule::allocator {
+namespace {
+
+using Message = proto::CellMessage;
+
+// The part of `memory` that is on `switch_id`, which may be unknown.
+placement::CellMemory SelectSwitch(const placement::CellMemory& memory, SwitchId switch_id) {
+  placement::CellMemory selected;
+  if (const auto host = memory.switches().find(switch_id); host != memory.switches().end()) {
+    selected.SetSwitch(switch_id, host->second.rack, host->second.accepts_placements);
+    for (const auto& [id, resident] : host->second.residents) {
+      selected.SetResident(switch_id, id, resident);
+    }
+  }
+  return selected;
+}
+
+}  // namespace
+
+void Importer::Advance(const Record& record) {
+  const MessageKind kind = ObserveDestination(state_, record);
+  LastReport& last = last_reports_[record.id()];
+  if (kind == last.kind && context_.now - last.time < kCellResendInterval) return;
+  last = {kind, context_.now};
+  const proto::MoveRecord& move = record.move();
+  Message message = MakeCellMessage(kind, move.peer_cell(), record.id(), move.version());
+  *message.mutable_peer() = move.destination().host();
+  SendAfterCommit(context_, ledger_, std::move(message));
+}
+
+void Importer::HandleMessage(const Message& message) {
+  if (message.kind() == Message::KIND_OFFER) {
+    HandleOffer(message);
+    return;
+  }
+  const RecordPointer record = state_.allocations().Find(message.allocation_id());
+  if (record && record->ownership() == Record::OWNERSHIP_IMPORTING &&
+      record->move().version() == message.move_version()) {
+    if (message.kind() == Message::KIND_ABORT ||
+        (message.kind() == Message::KIND_COMMIT && message.has_record())) {
+      EndImport(*record, message);
+    } else if (message.kind() == Message::KIND_CANCEL && !record->move().cancel_at_destination()) {
+      Record next = *record;
+      next.mutable_move()->set_cancel_at_destination(true);
+      state_.StoreAllocation(std::move(next));
+    }
+  }
+  if (message.kind() == Message::KIND_COMMIT) ConfirmOwnership(message);
+}
+
+void Importer::HandleOffer(const Message& offer) {
+  const auto& min_sequences = state_.cell().min_offer_sequences();
+  const auto min_sequence = min_sequences.find(offer.from_cell());
+  if (min_sequence != min_sequences.end() && offer.sequence() < min_sequence->second) return;
+  // Only a settled forwarding record may be replaced. Otherwise the source cell offers again.
+  const RecordPointer previous = state_.allocations().Find(offer.allocation_id());
+  if (previous && (IsOwned(*previous) || previous->has_move() || !previous->revoked().empty())) {
+    return;
+  }
+  absl::StatusOr<proto::Residency> destination = PlanDestination(offer.record());
+  if (!destination.ok()) {
+    Message refusal = MakeReply(Message::KIND_REFUSED, offer);
+    refusal.set_reason(
+        fmt::format("cell {}: {}", context_.options.cell, GetMessage(destination.status())));
+    SendAfterCommit(context_, ledger_, std::move(refusal));
+    return;
+  }
+  Record record = offer.record();
+  record.set_ownership(Record::OWNERSHIP_IMPORTING);
+  record.clear_primary();
+  record.clear_operation();
+  *record.mutable_spec()->mutable_tables() = destination->layout().tables();
+  proto::MoveRecord& move = *record.mutable_move();
+  move.set_peer_cell(offer.from_cell());
+  *move.mutable_peer() = offer.record().primary().host();
+  *move.mutable_destination() = *std::move(destination);
+  if (previous && previous->has_forwarding_cell()) {
+    record.set_forwarding_cell(previous->forwarding_cell());
+  }
+  state_.StoreAllocation(std::move(record));
+}
+
+absl::StatusOr<proto::Residency> Importer::PlanDestination(const Record& offered) const {
+  if (state_.cell().recovering()) return absl::UnavailableError("a recovery is in progress");
+  const proto::MoveRecord& move = offered.move();
+  CAPSULE_ASSIGN_OR_RETURN(placement::Demand demand, MakeDemand(state_, offered, move.tables()));
+  demand.may_move_neighbor = false;
+  CAPSULE_ASSIGN_OR_RETURN(
+      const placement::Plan plan,
+      move.has_requested_switch_id()
+          ? placement::PlanCreate(SelectSwitch(state_.memory(), move.requested_switch_id()), demand)
+          : placement::PlanCreate(state_.memory(), demand));
+  return state_.MakeResidency(plan.switch_id, move.version(),
+                              MakeLayout(move.tables(), plan.layout));
+}
+
+void Importer::EndImport(Record record, const Message& message) {
+  last_reports_.erase(record.id());
+  // A delayed copy of the offer must not start the same move again.
+  proto::CellRecord cell = state_.cell();
+  uint64_t& min_sequence = (*cell.mutable_min_offer_sequences())[message.from_cell()];
+  min_sequence = std::max(min_sequence, message.sequence());
+  state_.StoreCell(std::move(cell));
+
+  if (message.kind() == Message::KIND_ABORT) {
+    RevokeDestination(record, false);
+    record.clear_move();
+    record.set_ownership(Record::OWNERSHIP_EXPORTED);
+    state_.StoreAllocation(std::move(record));
+    return;
+  }
+  Record owned = message.record();
+  owned.set_ownership(Record::OWNERSHIP_OWNED);
+  owned.set_state(proto::ALLOCATION_STATE_SERVING);
+  *owned.mutable_primary() = record.move().destination();
+  owned.clear_move();
+  owned.clear_revoked();
+  owned.clear_forwarding_cell();
+  // An empty operation keeps the allocation busy until the switch has seen the commit.
+  owned.mutable_operation()->Clear();
+  state_.ApplyNewestPolicy(owned);
+  context_.RecordEvent("allocation_imported", "allocation {:x} moved from cell {} to switch {}",
+                       owned.id(), message.from_cell(), owned.primary().host().switch_id());
+  state_.StoreAllocation(std::move(owned));
+}
+
+void Importer::ConfirmOwnership(const Message& message) {
+  const RecordPointer record = state_.allocations().Find(message.allocation_id());
+  const bool exists = record && (IsOwned(*record) || record->has_forwarding_cell());
+  Message reply = MakeReply(exists ? Message::KIND_OWNED : Message::KIND_DELETED, message);
+  if (exists && IsOwned(*record) && message.has_record()) {
+    *reply.mutable_allocation() = DescribeAllocation(*record);
+  }
+  SendAfterCommit(context_, ledger_, std::move(reply));
+}
+
+}  // namespace capsule::allocator

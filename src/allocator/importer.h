@@ -1,0 +1,42 @@
+// The destination cell's side of a move between cells. It grants blocks, relays what the
+// destination switch reports, and takes ownership when the source cell says so. It decides nothing
+// itself.
+#pragma once
+
+#include <map>
+
+#include "allocator/move_protocol.h"
+
+namespace capsule::allocator {
+
+class Importer {
+ public:
+  Importer(Context& context, Ledger& ledger, CellState& state)
+      : context_(context), ledger_(ledger), state_(state) {}
+
+  // Tells the source cell about the destination, on a change and periodically. `record` is current
+  // and is being imported.
+  void Advance(const Record& record);
+
+  // Takes a message from a source cell.
+  void HandleMessage(const proto::CellMessage& message);
+
+ private:
+  struct LastReport {
+    MessageKind kind = proto::CellMessage::KIND_UNSPECIFIED;
+    TimePoint time;
+  };
+
+  void HandleOffer(const proto::CellMessage& offer);
+  absl::StatusOr<proto::Residency> PlanDestination(const Record& offered) const;
+  // Ends an import, with a commit or an abort.
+  void EndImport(Record record, const proto::CellMessage& message);
+  void ConfirmOwnership(const proto::CellMessage& message);
+
+  Context& context_;
+  Ledger& ledger_;
+  CellState& state_;
+  std::map<AllocationId, LastReport> last_reports_;
+};
+
+}  // namespace capsule::allocator

@@ -1,0 +1,230 @@
+#include "allocator/leader.h"
+
+#include <utility>
+
+#include "allocator/queries.h"
+#include "base/status.h"
+
+namespace capsule::allocator {
+namespace {
+
+using Request = proto::CellRequest;
+
+// After this long without a commit, waiting clients are better off trying another replica.
+constexpr Duration kCommitTimeout = std::chrono::seconds(2);
+constexpr Duration kDamagedLedgerAbstention = std::chrono::seconds(5);
+
+bool RequiresOperator(const Request& request) {
+  return request.has_change_switch() || request.has_status() || request.has_verify() ||
+         request.has_apply_tenant() || request.has_recover();
+}
+
+}  // namespace
+
+Leader::Leader(Context& context, proto::LedgerHead head)
+    : context_(context),
+      ledger_(context, std::move(head)),
+      publisher_(context, ledger_),
+      state_(context, ledger_, publisher_),
+      requests_(context, ledger_),
+      monitor_(context, ledger_, publisher_, state_),
+      lifecycle_(context, state_, requests_),
+      moves_(context, ledger_, state_, requests_, lifecycle_),
+      importer_(context, ledger_, state_),
+      scheduler_(context, state_, requests_),
+      maintenance_(context, state_),
+      administration_(context, ledger_, state_, requests_, monitor_, lifecycle_),
+      verifier_(context, ledger_, state_) {
+  StartLoad();
+}
+
+void Leader::Tick() {
+  if (context_.now - ledger_.last_commit_time() >= kCommitTimeout) {
+    resignation_ = {"the store has confirmed no write for 2 s"};
+    return;
+  }
+  ledger_.Tick();
+  if (!is_loaded_) {
+    if (load_call_id_ == 0) StartLoad();
+    return;
+  }
+  monitor_.Tick();
+  scheduler_.Tick();
+  verifier_.Tick();
+  // Maintenance must not see an allocation whose switch has just been declared down.
+  RunWorkList();
+  if (!IsActive()) return;
+  administration_.Tick();
+  maintenance_.Tick();
+  moves_.Tick();
+  RunWorkList();
+}
+
+void Leader::HandleRequest(RequestHandle handle, Request request) {
+  if (auto response = Dispatch(handle, std::move(request))) {
+    ledger_.RespondAfterCommit(handle, *std::move(response));
+  }
+  RunWorkList();
+}
+
+void Leader::HandleNodeMessage(const proto::NodeMessage& message) {
+  if (!is_loaded_) return;
+  if (message.has_heartbeat()) {
+    monitor_.HandleHeartbeat(message.heartbeat());
+  } else if (message.has_inspection()) {
+    verifier_.HandleInspection(message.inspection());
+  } else if (const proto::Report& report = message.report(); message.has_report() &&
+                                                             monitor_.HandleReport(report) &&
+                                                             report.has_counters() && IsActive()) {
+    state_.RecordTraffic(report);
+    maintenance_.DeleteExpiredAllocations(report.switch_id());
+  }
+  RunWorkList();
+}
+
+void Leader::HandleCellMessage(const proto::CellMessage& message) {
+  if (!IsActive() || message.to_cell() != context_.options.cell) return;
+  if (message.kind() <= proto::CellMessage::KIND_ABORT) {
+    importer_.HandleMessage(message);
+  } else {
+    moves_.HandleMessage(message);
+  }
+  RunWorkList();
+}
+
+void Leader::HandleStoreResult(const StoreResult& result) {
+  if (result.call_id == load_call_id_) {
+    FinishLoad(result);
+  } else {
+    const Ledger::Progress progress = ledger_.HandleStoreResult(result);
+    if (progress == Ledger::Progress::kDeposed) {
+      resignation_ = {ledger_.head().has_successor_id() ? "the leadership was transferred"
+                                                        : "another replica has taken over"};
+    } else if (progress == Ledger::Progress::kCommitted && is_loaded_) {
+      publisher_.FinishTransaction();
+    }
+  }
+  if (!resignation_) RunWorkList();
+}
+
+void Leader::Flush() {
+  ledger_.Flush();
+  if (IsActive()) publisher_.Flush();
+}
+
+void Leader::StartLoad() {
+  load_call_id_ = context_.StartRead(GetCellPrefix(context_.options.cell), true);
+}
+
+void Leader::FinishLoad(const StoreResult& result) {
+  load_call_id_ = 0;
+  if (result.outcome != StoreResult::Outcome::kOk) return;
+  absl::StatusOr<LedgerSnapshot> snapshot = ParseLedger(context_.options.cell, result.entries);
+  if (!snapshot.ok()) {
+    resignation_ = {GetMessage(snapshot.status()), kDamagedLedgerAbstention};
+    return;
+  }
+  if (snapshot->head.term() != ledger_.head().term() ||
+      snapshot->head.nonce() != ledger_.head().nonce()) {
+    resignation_ = {"another replica has taken over"};
+    return;
+  }
+  context_.RecordEvent("leader_elected",
+                       "allocator {} leads cell {} in term {}, with {} allocations",
+                       context_.options.replica_id, context_.options.cell, ledger_.head().term(),
+                       snapshot->allocations.size());
+  requests_.Load(*snapshot);
+  state_.Load(*snapshot);
+  is_loaded_ = true;
+  administration_.Bootstrap();
+  monitor_.Tick();
+}
+
+void Leader::RunWorkList() {
+  is_ready_ = is_loaded_ && monitor_.HasSurveyed();
+  if (!IsActive()) return;
+  while (const std::optional<AllocationId> id = state_.TakeWokenId()) AdvanceAllocation(*id);
+  // Freed memory goes first to lost allocations, then to the queue, then to new requests.
+  if (std::exchange(seen_release_count_, state_.release_count()) != state_.release_count()) {
+    maintenance_.PlaceLostAllocations();
+  }
+  scheduler_.ServeQueue();
+}
+
+void Leader::AdvanceAllocation(AllocationId id) {
+  RecordPointer record = state_.allocations().Find(id);
+  if (record && record->ownership() == Record::OWNERSHIP_IMPORTING) {
+    importer_.Advance(*record);
+  } else if (record && record->has_move()) {
+    moves_.Advance(*record);
+  } else if (record) {
+    lifecycle_.Advance(*record);
+  }
+  record = state_.allocations().Find(id);
+  if (!record || !IsBusy(*record)) scheduler_.Resume(id);
+}
+
+std::optional<proto::CellResponse> Leader::Dispatch(RequestHandle handle, Request request) {
+  if (!request.is_operator() && (RequiresOperator(request) || !request.has_tenant())) {
+    return MakeResponse(absl::PermissionDeniedError("the request needs the operator credential"));
+  }
+  if (request.has_list()) {
+    proto::CellResponse response = ListAllocations(state_, request);
+    response.set_sequence(ledger_.head().sequence());
+    return response;
+  }
+  if (request.has_get()) return GetAllocation(state_, request);
+  if (request.has_status()) return DescribeCell(request.status().include_events());
+  if (request.has_cancel()) return MakeResponse(scheduler_.Cancel(request));
+  if (request.has_verify()) {
+    verifier_.Start(handle);
+    return std::nullopt;
+  }
+  if (request.has_tenant()) state_.ObservePolicy(request.tenant(), request.tenant_revision());
+  if (request.has_apply_tenant()) {
+    maintenance_.ApplyTenantPolicy(request.tenant().id());
+    proto::CellResponse response;
+    response.set_tenant_words(
+        state_.allocations().GetTenantUsage(request.tenant().id()).word_count);
+    return response;
+  }
+  const absl::StatusOr<RequestIdentity> identity = IdentifyRequest(request);
+  if (!identity.ok()) return MakeResponse(identity.status());
+  if (requests_.Begin(handle, *identity)) StartChange(*identity, std::move(request));
+  return std::nullopt;
+}
+
+void Leader::StartChange(const RequestIdentity& identity, Request request) {
+  if (request.has_recover()) {
+    administration_.Recover(identity.key);
+  } else if (state_.IsHalted()) {
+    requests_.Fail(identity.key,
+                   MakeError(absl::StatusCode::kFailedPrecondition, "cell {} is halted: {}",
+                             context_.options.cell, state_.cell().halt_reason()));
+  } else if (request.has_change_switch()) {
+    administration_.ChangeSwitch(identity.key, request.change_switch());
+  } else {
+    scheduler_.Submit(identity, std::move(request));
+  }
+}
+
+proto::CellResponse Leader::DescribeCell(bool include_events) {
+  proto::CellResponse response;
+  proto::CellStatus& status = *response.mutable_cell_status();
+  status.set_cell(context_.options.cell);
+  status.set_leader_id(context_.options.replica_id);
+  status.set_term(ledger_.head().term());
+  status.set_sequence(ledger_.head().sequence());
+  status.set_queued_request_count(scheduler_.queued_count());
+  status.set_halt_reason(state_.cell().halt_reason());
+  for (const auto& [switch_id, record] : state_.switches()) {
+    *status.add_switches() = DescribeSwitch(state_, record);
+  }
+  if (include_events) {
+    status.mutable_recent_events()->Add(context_.recent_events.begin(),
+                                        context_.recent_events.end());
+  }
+  return response;
+}
+
+}  // namespace capsule::allocator

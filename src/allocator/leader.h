@@ -1,0 +1,78 @@
+// One term of leadership: loads the ledger, then routes each event to the part that handles it.
+// Everything in it is discarded when the term ends.
+#pragma once
+
+#include <optional>
+#include <string>
+
+#include "allocator/administration.h"
+#include "allocator/importer.h"
+#include "allocator/maintenance.h"
+#include "allocator/move_coordinator.h"
+#include "allocator/scheduler.h"
+#include "allocator/verifier.h"
+
+namespace capsule::allocator {
+
+class Leader {
+ public:
+  struct Resignation {
+    std::string reason;
+    // How long this replica must not campaign.
+    Duration abstention{};
+  };
+
+  // `head` is what the winning campaign wrote.
+  Leader(Context& context, proto::LedgerHead head);
+
+  void Tick();
+  // Requires IsReady().
+  void HandleRequest(RequestHandle handle, proto::CellRequest request);
+  void HandleNodeMessage(const proto::NodeMessage& message);
+  void HandleCellMessage(const proto::CellMessage& message);
+  void HandleStoreResult(const StoreResult& result);
+
+  // Starts the next transaction and sends what the switches are owed.
+  void Flush();
+
+  // The ledger is loaded and the switches have been asked for their state.
+  bool IsReady() const { return is_ready_; }
+  bool IsIsolated() const { return monitor_.IsIsolated(); }
+  // When set, the term is over.
+  const std::optional<Resignation>& resignation() const { return resignation_; }
+  Ledger& ledger() { return ledger_; }
+
+ private:
+  void StartLoad();
+  void FinishLoad(const StoreResult& result);
+  bool IsActive() const { return is_ready_ && !state_.IsHalted(); }
+  // Advances every woken allocation, and starts the changes that this unblocks.
+  void RunWorkList();
+  void AdvanceAllocation(AllocationId id);
+  // Absent for a request that is answered later.
+  std::optional<proto::CellResponse> Dispatch(RequestHandle handle, proto::CellRequest request);
+  void StartChange(const RequestIdentity& identity, proto::CellRequest request);
+  proto::CellResponse DescribeCell(bool include_events);
+
+  Context& context_;
+  Ledger ledger_;
+  Publisher publisher_;
+  CellState state_;
+  RequestLog requests_;
+  SwitchMonitor monitor_;
+  Lifecycle lifecycle_;
+  MoveCoordinator moves_;
+  Importer importer_;
+  Scheduler scheduler_;
+  Maintenance maintenance_;
+  Administration administration_;
+  Verifier verifier_;
+  // 0: no read in flight.
+  uint64_t load_call_id_ = 0;
+  bool is_loaded_ = false;
+  bool is_ready_ = false;
+  uint64_t seen_release_count_ = 0;
+  std::optional<Resignation> resignation_;
+};
+
+}  // namespace capsule::allocator

@@ -1,0 +1,113 @@
+#include "allocator/ledger.h"
+
+#include <algorithm>
+#include <iterator>
+#include <map>
+#include <utility>
+
+#include "allocator/ledger_format.h"
+
+namespace capsule::allocator {
+namespace {
+
+constexpr Duration kRenewalInterval = std::chrono::milliseconds(100);
+// etcd allows 128 operations and 1.5 MiB. The head is one of them.
+constexpr size_t kMaxTransactionKeys = 120;
+constexpr size_t kMaxTransactionBytes = size_t{768} * 1024;
+
+}  // namespace
+
+Ledger::Ledger(Context& context, proto::LedgerHead head)
+    : context_(context),
+      head_(std::move(head)),
+      first_sequence_(head_.sequence()),
+      renewal_time_(context.now + kRenewalInterval),
+      last_commit_time_(context.now) {}
+
+void Ledger::Append(Mutation mutation) { mutations_.push_back(std::move(mutation)); }
+
+void Ledger::RunAfterCommit(std::function<void()> callback) {
+  mutations_.emplace_back().commit_callbacks.push_back(std::move(callback));
+}
+
+void Ledger::RespondAfterCommit(RequestHandle handle, proto::CellResponse response) {
+  RunAfterCommit([this, handle, response = std::move(response)]() mutable {
+    context_.Respond(handle, std::move(response));
+  });
+}
+
+void Ledger::Flush() {
+  const bool is_due = !mutations_.empty() || successor_id_ || context_.now >= renewal_time_;
+  if (transaction_ || !is_due) return;
+  renewal_time_ = context_.now + kRenewalInterval;
+  transaction_ = BuildTransaction();
+  transaction_->call_id = context_.StartWrite(transaction_->write);
+}
+
+void Ledger::Tick() {
+  if (transaction_ && transaction_->call_id == 0) {
+    transaction_->call_id = context_.StartWrite(transaction_->write);
+  }
+}
+
+Ledger::Progress Ledger::HandleStoreResult(const StoreResult& result) {
+  if (!transaction_ || result.call_id != transaction_->call_id) return Progress::kNone;
+  if (result.outcome == StoreResult::Outcome::kUnknown) {
+    transaction_->call_id = 0;
+    return Progress::kNone;
+  }
+  // A conflict with this transaction's own head means that an earlier attempt was applied.
+  if (result.outcome == StoreResult::Outcome::kConflict &&
+      (result.entries.empty() ||
+       result.entries.front().value != transaction_->head.SerializeAsString())) {
+    return Progress::kDeposed;
+  }
+  Transaction committed = *std::exchange(transaction_, std::nullopt);
+  if (committed.head.term() != head_.term()) first_sequence_ = committed.head.sequence();
+  head_ = std::move(committed.head);
+  last_commit_time_ = context_.now;
+  for (const auto& callback : committed.commit_callbacks) callback();
+  return head_.has_successor_id() ? Progress::kDeposed : Progress::kCommitted;
+}
+
+void Ledger::RaiseHead(uint64_t min_term, uint64_t min_sequence) {
+  min_term_ = min_term;
+  min_sequence_ = min_sequence;
+}
+
+Ledger::Transaction Ledger::BuildTransaction() {
+  Transaction transaction;
+  std::map<std::string, std::optional<std::string>> values;
+  size_t byte_count = 0;
+  while (!mutations_.empty() && byte_count < kMaxTransactionBytes &&
+         values.size() + mutations_.front().writes.size() <= kMaxTransactionKeys) {
+    Mutation& mutation = mutations_.front();
+    for (auto& [key, value] : mutation.writes) {
+      byte_count += value ? value->size() : 0;
+      values[std::move(key)] = std::move(value);
+    }
+    std::ranges::move(mutation.commit_callbacks, std::back_inserter(transaction.commit_callbacks));
+    mutations_.pop_front();
+  }
+
+  proto::LedgerHead& head = transaction.head = head_;
+  head.set_term(std::max(head.term(), min_term_));
+  head.set_sequence(std::max(head.sequence() + (values.empty() ? 0 : 1), min_sequence_));
+  head.set_renewal(head.renewal() + 1);
+  if (successor_id_) head.set_successor_id(*successor_id_);
+
+  StoreWrite& write = transaction.write;
+  write.compare_key = GetHeadKey(context_.options.cell);
+  write.expected_value = head_.SerializeAsString();
+  write.puts.push_back({write.compare_key, head.SerializeAsString()});
+  for (auto& [key, value] : values) {
+    if (value) {
+      write.puts.push_back({key, *std::move(value)});
+    } else {
+      write.deletes.push_back(key);
+    }
+  }
+  return transaction;
+}
+
+}  // namespace capsule::allocator

@@ -1,0 +1,86 @@
+// The leader's write path: an ordered queue of mutations, committed in groups.
+//
+// Invariants:
+// 1. At most one transaction is in flight, and it compares the head that the last one wrote.
+// 2. A transaction holds whole mutations, in order. The store always holds a prefix of them.
+// 3. A transaction with an unknown outcome is repeated unchanged until its outcome is known.
+#pragma once
+
+#include <deque>
+#include <functional>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "allocator/context.h"
+
+namespace capsule::allocator {
+
+// Changes that reach the store together or not at all.
+struct Mutation {
+  struct Write {
+    std::string key;
+    // Absent: delete the key.
+    std::optional<std::string> value;
+  };
+  std::vector<Write> writes;
+  // Run in order after the commit. Never run if the leader is deposed first.
+  std::vector<std::function<void()>> commit_callbacks;
+};
+
+class Ledger {
+ public:
+  enum class Progress { kNone, kCommitted, kDeposed };
+
+  // `head` is what the winning campaign wrote.
+  Ledger(Context& context, proto::LedgerHead head);
+
+  void Append(Mutation mutation);
+
+  // Runs `callback` once everything appended so far is committed and a transaction that started
+  // after this call has proved that this replica still leads.
+  void RunAfterCommit(std::function<void()> callback);
+  void RespondAfterCommit(RequestHandle handle, proto::CellResponse response);
+
+  // Starts a transaction if none is in flight and there is a mutation, or a renewal is due.
+  void Flush();
+  // Repeats a transaction whose outcome is unknown.
+  void Tick();
+  Progress HandleStoreResult(const StoreResult& result);
+
+  // The next transaction raises the term and the sequence to at least these values.
+  void RaiseHead(uint64_t min_term, uint64_t min_sequence);
+
+  // The next transaction names a successor, and its result is kDeposed.
+  void SetSuccessor(uint32_t replica_id) { successor_id_ = replica_id; }
+
+  // As committed.
+  const proto::LedgerHead& head() const { return head_; }
+  // The first sequence of the current term.
+  uint64_t first_sequence() const { return first_sequence_; }
+  TimePoint last_commit_time() const { return last_commit_time_; }
+
+ private:
+  struct Transaction {
+    StoreWrite write;
+    proto::LedgerHead head;
+    std::vector<std::function<void()>> commit_callbacks;
+    // 0: the last attempt has ended with an unknown outcome.
+    uint64_t call_id = 0;
+  };
+
+  Transaction BuildTransaction();
+
+  Context& context_;
+  proto::LedgerHead head_;
+  uint64_t first_sequence_;
+  uint64_t min_term_ = 0;
+  uint64_t min_sequence_ = 0;
+  std::optional<uint32_t> successor_id_;
+  std::deque<Mutation> mutations_;
+  std::optional<Transaction> transaction_;
+  TimePoint renewal_time_;
+  TimePoint last_commit_time_;
+};
+
+}  // namespace capsule::allocator

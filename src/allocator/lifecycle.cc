@@ -1,0 +1,133 @@
+#include "allocator/lifecycle.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "base/check.h"
+#include "base/status.h"
+#include "placement/planner.h"
+
+namespace capsule::allocator {
+
+void Lifecycle::Advance(const Record& record) {
+  if (record.has_primary()) {
+    AdvancePrimary(record);
+    return;
+  }
+  if (!state_.IsCommitted(record.id()) || !state_.AreRevocationsComplete(record)) return;
+  if (IsOwned(record) ? !IsVisible(record) : !record.has_forwarding_cell()) {
+    Mutation mutation;
+    requests_.FinishImmediately(record.operation().request_key(),
+                                DescribeResult(record.operation(), record), mutation);
+    state_.EraseAllocation(record.id(), std::move(mutation));
+  } else if (!record.revoked().empty()) {
+    Record next = record;
+    next.clear_revoked();
+    state_.StoreAllocation(std::move(next));
+  }
+}
+
+void Lifecycle::DeclareLost(Record record, std::string reason, uint32_t min_epoch) {
+  if (record.has_move()) {
+    FailOperation(record, MakeError(absl::StatusCode::kAborted,
+                                    "the allocation lost its contents while moving: {}", reason));
+  }
+  RevokePrimary(record, true);
+  RevokeDestination(record, true);
+  if (record.move().has_peer()) {
+    // The move stays until the other cell has proved that its switch does not serve.
+    record.mutable_move()->set_cancel_at_destination(true);
+  } else {
+    record.clear_move();
+  }
+  record.set_state(proto::ALLOCATION_STATE_LOST);
+  record.set_epoch(std::max(record.epoch() + 1, min_epoch));
+  record.set_loss_reason(std::move(reason));
+  record.set_revision(CellState::GetNextRevision(record));
+
+  Mutation mutation;
+  if (const proto::Operation& operation = record.operation(); !operation.creates()) {
+    if (!operation.row_counts().empty()) {
+      *record.mutable_spec()->mutable_tables() =
+          ReplaceRowCounts(record.spec().tables(), operation.row_counts());
+    }
+    requests_.Finish(operation.request_key(), DescribeResult(operation, record), mutation);
+    record.clear_operation();
+  }
+  state_.StoreRevision(std::move(record), std::move(mutation));
+}
+
+std::string Lifecycle::DescribeFailure(const proto::Residency& residency) const {
+  const SwitchId switch_id = residency.host().switch_id();
+  const proto::SwitchRecord* host = state_.FindSwitch(switch_id);
+  const bool has_restarted =
+      host != nullptr && host->incarnation() != residency.host().incarnation();
+  return fmt::format("switch {} {}", switch_id, has_restarted ? "restarted" : "stopped answering");
+}
+
+void Lifecycle::AdvancePrimary(const Record& record) {
+  const proto::Residency& primary = record.primary();
+  if (!state_.IsLive(primary)) {
+    DeclareLost(record, DescribeFailure(primary));
+    return;
+  }
+  const proto::PlacementStatus* status = state_.FindStatus(record.id(), primary);
+  if (!IsBusy(record) || status == nullptr) return;
+  if (status->phase() == proto::PlacementStatus::PHASE_REJECTED) {
+    HandleRejection(record, status->error());
+    return;
+  }
+  const bool starts_epoch = record.state() == proto::ALLOCATION_STATE_INSTALLING ||
+                            record.state() == proto::ALLOCATION_STATE_LOST;
+  if (status->phase() == proto::PlacementStatus::PHASE_SERVING &&
+      (!starts_epoch || state_.HoldsLease(primary.host().switch_id())) &&
+      state_.AreRevocationsComplete(record)) {
+    Complete(record, *status);
+  }
+}
+
+void Lifecycle::HandleRejection(Record record, const std::string& error) {
+  std::string reason = fmt::format("switch {} rejected allocation {:x}: {}",
+                                   record.primary().host().switch_id(), record.id(), error);
+  context_.AppendEvent("placement_rejected", reason);
+  if (record.operation().creates()) {
+    FailOperation(record, absl::InternalError(reason));
+    BeginDeletion(record);
+    state_.StoreAllocation(std::move(record));
+  } else {
+    DeclareLost(std::move(record), std::move(reason));
+  }
+}
+
+void Lifecycle::Complete(Record record, const proto::PlacementStatus& status) {
+  record.clear_revoked();
+  record.mutable_primary()->clear_retired_blocks();
+  proto::Operation operation = record.operation();
+
+  // A move cannot shrink a table, so a resize that moved may have a shrink left to do.
+  if (!operation.row_counts().empty()) {
+    const Tables target = ReplaceRowCounts(record.spec().tables(), operation.row_counts());
+    if (HasMoreRows(record.spec().tables(), target)) {
+      placement::Demand demand;
+      demand.block_counts = CountArrayBlocks(target);
+      const SwitchId switch_id = record.primary().host().switch_id();
+      const auto plan = placement::PlanResize(state_.memory(), switch_id, record.id(), demand);
+      CAPSULE_CHECK(plan.ok() && plan->switch_id == switch_id && !plan->neighbor_move,
+                    "allocation {:x} cannot shrink on switch {}", record.id(), switch_id);
+      BeginResizeInPlace(record, target, plan->layout);
+      state_.StoreAllocation(std::move(record));
+      return;
+    }
+  }
+
+  if (operation.evicts()) *operation.mutable_result()->mutable_evictions() = status.evictions();
+  record.clear_operation();
+  record.set_state(proto::ALLOCATION_STATE_SERVING);
+  // The change is committed and installed, so the client need not wait for a second transaction.
+  record.set_revision(record.revision() + 1);
+  Mutation mutation;
+  requests_.FinishImmediately(operation.request_key(), DescribeResult(operation, record), mutation);
+  state_.StoreRevision(std::move(record), std::move(mutation));
+}
+
+}  // namespace capsule::allocator

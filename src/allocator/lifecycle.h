@@ -1,0 +1,38 @@
+// Takes an allocation that is not moving to its next state: completes installs and resizes,
+// declares losses, and frees blocks. Every step follows from the record and the switches' reports
+// alone, so a new leader continues where the last one stopped.
+#pragma once
+
+#include <string>
+
+#include "allocator/cell_state.h"
+#include "allocator/request_log.h"
+
+namespace capsule::allocator {
+
+class Lifecycle {
+ public:
+  Lifecycle(Context& context, CellState& state, RequestLog& requests)
+      : context_(context), state_(state), requests_(requests) {}
+
+  // Takes at most one step. `record` is current and has no move.
+  void Advance(const Record& record);
+
+  // Commits the loss notice: a higher epoch, at least `min_epoch`, and no switch. Ends the
+  // operation in progress, except for a create, which continues in the new epoch.
+  void DeclareLost(Record record, std::string reason, uint32_t min_epoch = 0);
+
+  // Why the contents of `residency`, which is not live, are gone.
+  std::string DescribeFailure(const proto::Residency& residency) const;
+
+ private:
+  void AdvancePrimary(const Record& record);
+  void HandleRejection(Record record, const std::string& error);
+  void Complete(Record record, const proto::PlacementStatus& status);
+
+  Context& context_;
+  CellState& state_;
+  RequestLog& requests_;
+};
+
+}  // namespace capsule::allocator

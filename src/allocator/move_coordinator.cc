@@ -1,0 +1,240 @@
+#include "allocator/move_coordinator.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "base/status.h"
+
+namespace capsule::allocator {
+namespace {
+
+using Message = proto::CellMessage;
+using Status = proto::PlacementStatus;
+using std::chrono::milliseconds;
+
+constexpr Duration kOfferTimeout = milliseconds(2000);
+constexpr Duration kCopyTimeout = milliseconds(5000);
+// Neither switch serves during this one.
+constexpr Duration kSealTimeout = milliseconds(1000);
+// The source's report adds only the length of the pause to the result.
+constexpr Duration kSourceReportTimeout = milliseconds(20);
+constexpr Duration kForwardingCheckInterval = milliseconds(1000);
+constexpr size_t kForwardingRecordsPerCheck = 64;
+
+bool HasPhase(const Status* status, Status::Phase phase) {
+  return status != nullptr && status->phase() == phase;
+}
+
+}  // namespace
+
+MoveCoordinator::MoveCoordinator(Context& context, Ledger& ledger, CellState& state,
+                                 RequestLog& requests, Lifecycle& lifecycle)
+    : context_(context),
+      ledger_(ledger),
+      state_(state),
+      requests_(requests),
+      lifecycle_(lifecycle) {}
+
+void MoveCoordinator::Tick() {
+  const AllocationIdSet& moving_ids = state_.allocations().moving_ids();
+  std::erase_if(progress_, [&](const auto& entry) { return !moving_ids.contains(entry.first); });
+  for (const AllocationId id : moving_ids) state_.Wake(id);
+  if (context_.now >= forwarding_check_time_) CheckForwardingRecords();
+}
+
+void MoveCoordinator::Advance(const Record& record) {
+  Progress& progress = GetProgress(record);
+  const proto::MoveRecord& move = record.move();
+  if (!move.has_peer_cell()) {
+    AdvanceHandover(record, ObserveDestination(state_, record), progress);
+    return;
+  }
+  ResendToPeerCell(record, progress);
+  if (!IsOwned(record)) return;
+  if (!move.has_peer()) {
+    AdvanceOffer(record, progress);
+  } else if (record.has_primary()) {
+    AdvanceHandover(record, progress.remote_state, progress);
+  } else if (progress.remote_state == Message::KIND_CANCELLED ||
+             progress.remote_state == Message::KIND_FENCED) {
+    Record next = record;
+    next.clear_move();
+    state_.StoreAllocation(std::move(next));
+  }
+}
+
+void MoveCoordinator::HandleMessage(const Message& message) {
+  const RecordPointer record = state_.allocations().Find(message.allocation_id());
+  if (message.kind() == Message::KIND_OWNED || message.kind() == Message::KIND_DELETED) {
+    if (record && record->ownership() == Record::OWNERSHIP_EXPORTED &&
+        record->has_forwarding_cell() && record->version() == message.move_version()) {
+      HandleOwnershipReply(*record, message);
+    }
+    return;
+  }
+  if (!record || record->move().version() != message.move_version()) {
+    // The move is over. Had it been committed, the other cell would have confirmed that first, and
+    // it would ignore this answer.
+    SendAfterCommit(context_, ledger_, MakeReply(Message::KIND_ABORT, message));
+    return;
+  }
+  if (!IsOwned(*record)) return;
+  if (message.kind() == Message::KIND_REFUSED) {
+    // With a peer, another copy of the offer was accepted and the source may be sending.
+    if (!record->move().has_peer()) Resume(*record, absl::ResourceExhaustedError(message.reason()));
+    return;
+  }
+  Progress& progress = GetProgress(*record);
+  progress.remote_state = std::max(progress.remote_state, message.kind());
+  if (!record->move().has_peer()) {
+    progress.deadline = context_.now + kCopyTimeout;
+    Record next = *record;
+    *next.mutable_move()->mutable_peer() = message.peer();
+    state_.StoreAllocation(std::move(next));
+  }
+  state_.Wake(record->id());
+}
+
+MoveCoordinator::Progress& MoveCoordinator::GetProgress(const Record& record) {
+  const proto::MoveRecord& move = record.move();
+  Progress& progress = progress_[record.id()];
+  if (progress.move_version != move.version()) {
+    progress = {};
+    progress.move_version = move.version();
+    const bool is_offer = move.has_peer_cell() && !move.has_peer();
+    progress.deadline = context_.now + (is_offer ? kOfferTimeout : kCopyTimeout);
+  }
+  return progress;
+}
+
+void MoveCoordinator::ResendToPeerCell(const Record& record, Progress& progress) {
+  const proto::MoveRecord& move = record.move();
+  MessageKind kind = Message::KIND_OFFER;
+  if (!IsOwned(record)) {
+    kind = Message::KIND_COMMIT;
+  } else if (move.has_peer()) {
+    if (!move.cancel_at_destination()) return;
+    kind = Message::KIND_CANCEL;
+  }
+  if (context_.now < progress.resend_time) return;
+  progress.resend_time = context_.now + kCellResendInterval;
+  Message message = MakeCellMessage(kind, move.peer_cell(), record.id(), move.version());
+  if (kind != Message::KIND_CANCEL) *message.mutable_record() = record;
+  SendAfterCommit(context_, ledger_, std::move(message));
+}
+
+void MoveCoordinator::AdvanceOffer(const Record& record, const Progress& progress) {
+  // The source has not been told to send, so the other cell cannot be serving.
+  if (!state_.IsLive(record.primary())) {
+    lifecycle_.DeclareLost(record, lifecycle_.DescribeFailure(record.primary()));
+  } else if (context_.now >= progress.deadline) {
+    Resume(record, MakeError(absl::StatusCode::kAborted, "cell {} did not answer; nothing changed",
+                             record.move().peer_cell()));
+  }
+}
+
+void MoveCoordinator::AdvanceHandover(const Record& record, MessageKind destination,
+                                      Progress& progress) {
+  const bool is_source_live = state_.IsLive(record.primary());
+  const Status* source = state_.FindStatus(record.id(), record.primary());
+  if (destination == Message::KIND_ACTIVATED) {
+    if (!progress.activation_time) progress.activation_time = context_.now;
+    if (!is_source_live || HasPhase(source, Status::PHASE_HANDED_OVER) ||
+        context_.now - *progress.activation_time >= kSourceReportTimeout) {
+      progress.resend_time = context_.now;
+      Commit(record, source == nullptr ? 0 : source->move_pause_us());
+    }
+  } else if (destination == Message::KIND_RECEIVING) {
+    if (HasPhase(source, Status::PHASE_SEALED)) {
+      progress.deadline = std::min(progress.deadline, context_.now + kSealTimeout);
+    }
+    if (!record.move().cancel_at_destination() &&
+        (!is_source_live || context_.now >= progress.deadline)) {
+      Record next = record;
+      next.mutable_move()->set_cancel_at_destination(true);
+      state_.StoreAllocation(std::move(next));
+    }
+  } else if (!is_source_live) {
+    lifecycle_.DeclareLost(record, lifecycle_.DescribeFailure(record.primary()));
+  } else if (destination == Message::KIND_CANCELLED) {
+    Resume(record, absl::AbortedError("the copy to the destination timed out; nothing changed"));
+  } else {
+    HandleDestinationDown(record, source);
+  }
+}
+
+void MoveCoordinator::HandleDestinationDown(const Record& record, const Status* source) {
+  if (!record.move().cancel_at_source()) {
+    Record next = record;
+    next.mutable_move()->set_cancel_at_source(true);
+    state_.StoreAllocation(std::move(next));
+  } else if (HasPhase(source, Status::PHASE_CANCELLED)) {
+    Resume(record, absl::AbortedError("the destination switch failed; nothing changed"));
+  } else if (HasPhase(source, Status::PHASE_SEALED) || HasPhase(source, Status::PHASE_REJECTED) ||
+             HasPhase(source, Status::PHASE_HANDED_OVER)) {
+    lifecycle_.DeclareLost(record,
+                           fmt::format("switch {} failed while taking over the allocation",
+                                       DescribeAllocation(record).move_destination_switch_id()));
+  }
+}
+
+void MoveCoordinator::Commit(Record record, uint32_t pause_us) {
+  proto::ChangeResult& result = *record.mutable_operation()->mutable_result();
+  result.set_moved(true);
+  result.set_move_pause_us(pause_us);
+  RevokePrimary(record, false);
+  record.set_version(record.move().version());
+  if (record.move().has_peer_cell()) {
+    record.set_ownership(Record::OWNERSHIP_EXPORTED);
+    record.set_forwarding_cell(record.move().peer_cell());
+    *record.mutable_spec()->mutable_tables() = record.move().tables();
+  } else {
+    *record.mutable_primary() = record.move().destination();
+    *record.mutable_spec()->mutable_tables() = record.primary().layout().tables();
+    record.clear_move();
+  }
+  state_.StoreAllocation(std::move(record));
+}
+
+void MoveCoordinator::Resume(Record record, const absl::Status& status) {
+  context_.RecordEvent("move_aborted", "allocation {:x} stays on switch {}: {}", record.id(),
+                       record.primary().host().switch_id(), GetMessage(status));
+  RevokeDestination(record, false);
+  record.clear_move();
+  FailOperation(record, status);
+  state_.StoreAllocation(std::move(record));
+}
+
+void MoveCoordinator::HandleOwnershipReply(Record record, const Message& message) {
+  const bool is_deleted = message.kind() == Message::KIND_DELETED;
+  if (!record.has_move() && !is_deleted) return;
+  proto::CellResponse response = DescribeResult(record.operation(), record);
+  if (message.has_allocation()) {
+    *response.mutable_change()->mutable_allocation() = message.allocation();
+  }
+  Mutation mutation;
+  requests_.Finish(record.operation().request_key(), std::move(response), mutation);
+
+  Record forwarding;
+  forwarding.set_id(record.id());
+  forwarding.mutable_tenant()->set_id(record.tenant().id());
+  forwarding.set_ownership(Record::OWNERSHIP_EXPORTED);
+  forwarding.set_version(record.version());
+  forwarding.mutable_revoked()->Swap(record.mutable_revoked());
+  if (!is_deleted) forwarding.set_forwarding_cell(record.forwarding_cell());
+  state_.StoreAllocation(std::move(forwarding), std::move(mutation));
+}
+
+void MoveCoordinator::CheckForwardingRecords() {
+  forwarding_check_time_ = context_.now + kForwardingCheckInterval;
+  const AllocationIdSet& ids = state_.allocations().forwarded_ids();
+  for (const AllocationId id : TakeNextIds(ids, forwarding_cursor_, kForwardingRecordsPerCheck)) {
+    const RecordPointer record = state_.allocations().Find(id);
+    if (record->has_move()) continue;
+    SendAfterCommit(
+        context_, ledger_,
+        MakeCellMessage(Message::KIND_COMMIT, record->forwarding_cell(), id, record->version()));
+  }
+}
+
+}  // namespace capsule::allocator

@@ -1,0 +1,66 @@
+// Runs the moves of the allocations that this cell owns, to a switch here or in another cell. The
+// switches hand over by themselves, and the coordinator records how that ended:
+//
+//   destination   source                 outcome
+//   activated     any                    commit
+//   receiving     down, or timed out     cancel at the destination
+//   cancelled     live / down            resume at the source / loss
+//   down          live                   cancel at the source, then:
+//   down          never sealed           resume at the source
+//   down          sealed, or down        loss
+#pragma once
+
+#include <map>
+#include <optional>
+
+#include "allocator/lifecycle.h"
+#include "allocator/move_protocol.h"
+
+namespace capsule::allocator {
+
+class MoveCoordinator {
+ public:
+  MoveCoordinator(Context& context, Ledger& ledger, CellState& state, RequestLog& requests,
+                  Lifecycle& lifecycle);
+
+  // Wakes the moves in progress, and checks a few forwarding records for deleted allocations.
+  void Tick();
+
+  // Takes at most one step. `record` is current, has a move and is not being imported.
+  void Advance(const Record& record);
+
+  // Takes a message from a destination cell.
+  void HandleMessage(const proto::CellMessage& message);
+
+ private:
+  // In memory only. A new leader restarts the timers and hears from the other cell again.
+  struct Progress {
+    uint32_t move_version = 0;
+    TimePoint deadline;
+    std::optional<TimePoint> activation_time;
+    TimePoint resend_time;
+    // The most advanced state that the other cell has reported.
+    MessageKind remote_state = proto::CellMessage::KIND_RECEIVING;
+  };
+
+  Progress& GetProgress(const Record& record);
+  void ResendToPeerCell(const Record& record, Progress& progress);
+  void AdvanceOffer(const Record& record, const Progress& progress);
+  void AdvanceHandover(const Record& record, MessageKind destination, Progress& progress);
+  void HandleDestinationDown(const Record& record, const proto::PlacementStatus* source);
+  void Commit(Record record, uint32_t pause_us);
+  void Resume(Record record, const absl::Status& status);
+  void HandleOwnershipReply(Record record, const proto::CellMessage& message);
+  void CheckForwardingRecords();
+
+  Context& context_;
+  Ledger& ledger_;
+  CellState& state_;
+  RequestLog& requests_;
+  Lifecycle& lifecycle_;
+  std::map<AllocationId, Progress> progress_;
+  TimePoint forwarding_check_time_;
+  AllocationId forwarding_cursor_ = 0;
+};
+
+}  // namespace capsule::allocator

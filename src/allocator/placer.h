@@ -1,0 +1,31 @@
+// Between allocation records and the planner: builds its input and applies its output.
+#pragma once
+
+#include <absl/status/statusor.h>
+
+#include <optional>
+
+#include "allocator/cell_state.h"
+#include "placement/planner.h"
+
+namespace capsule::allocator {
+
+// What `record` needs in order to hold `tables`, with its rack constraints resolved against the
+// other members of its groups. UNAVAILABLE while its affinity group is changing rack.
+absl::StatusOr<placement::Demand> MakeDemand(const CellState& state, const Record& record,
+                                             const Tables& tables);
+
+// Gives a record without a switch the primary that `plan` names.
+void AssignPrimary(const CellState& state, Record& record, const placement::Plan& plan);
+
+// Starts a move of an idle record to `blocks` on `destination`, where it will hold `tables`.
+void StartMove(CellState& state, Record record, SwitchId destination, const Tables& tables,
+               const placement::BlockLayout& blocks);
+
+// Starts a move, at the current size, that the planner chose.
+void StartPlannedMove(CellState& state, const placement::Move& move);
+
+// Plans and starts a move of an idle record, at its current size, within this cell.
+absl::Status PlanAndStartMove(CellState& state, Record record, std::optional<SwitchId> destination);
+
+}  // namespace capsule::allocator

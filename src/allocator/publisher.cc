@@ -1,0 +1,116 @@
+#include "allocator/publisher.h"
+
+#include <set>
+#include <utility>
+
+namespace capsule::allocator {
+namespace {
+
+// The residencies that have a placement, by switch.
+std::map<SwitchId, const proto::Residency*> ListPlacedResidencies(const Record* record) {
+  std::map<SwitchId, const proto::Residency*> residencies;
+  if (record == nullptr) return residencies;
+  if (record->has_primary()) residencies[record->primary().host().switch_id()] = &record->primary();
+  if (const proto::MoveRecord& move = record->move(); move.has_destination()) {
+    residencies[move.destination().host().switch_id()] = &move.destination();
+  }
+  return residencies;
+}
+
+}  // namespace
+
+Publisher::Publisher(Context& context, const Ledger& ledger) : context_(context), ledger_(ledger) {}
+
+void Publisher::ApplySwitch(SwitchId switch_id, const proto::SwitchRecord* record) {
+  have_switches_changed_ = true;
+  if (record == nullptr) {
+    sessions_.erase(switch_id);
+    return;
+  }
+  SwitchSession& session = sessions_.try_emplace(switch_id, context_).first->second;
+  session.SetRecord(*record, ledger_.head().sequence());
+}
+
+void Publisher::ApplyAllocation(const Record* before, const Record* after) {
+  const uint64_t sequence = ledger_.head().sequence();
+  const auto placed = ListPlacedResidencies(after);
+  for (const auto& [switch_id, residency] : ListPlacedResidencies(before)) {
+    SwitchSession* session = FindSession(*residency);
+    if (session != nullptr && !placed.contains(switch_id)) {
+      session->SetPlacement(before->id(), std::nullopt, sequence);
+    }
+  }
+  for (const auto& [switch_id, residency] : placed) {
+    if (SwitchSession* session = FindSession(*residency)) {
+      session->SetPlacement(after->id(), MakePlacement(*after, *residency), sequence);
+    }
+  }
+  // The loaded records are not changes: a watcher lists again when the term rises.
+  const bool has_loaded = batch_.base_sequence() != 0;
+  if (has_loaded && after != nullptr && IsOwned(*after)) {
+    *batch_.add_allocations() = DescribeAllocation(*after);
+  }
+}
+
+void Publisher::FinishTransaction() {
+  if (std::exchange(have_switches_changed_, false)) UpdateMemberships();
+  const proto::LedgerHead& head = ledger_.head();
+  if (batch_.base_sequence() == 0) batch_.set_base_sequence(head.sequence());
+  batch_.set_cell(context_.options.cell);
+  batch_.set_term(head.term());
+  batch_.set_sequence(head.sequence());
+  context_.effects.change_batches.push_back(std::exchange(batch_, {}));
+  batch_.set_base_sequence(head.sequence());
+}
+
+void Publisher::Flush() {
+  for (auto& [switch_id, session] : sessions_) session.Flush(ledger_.head());
+}
+
+SwitchSession* Publisher::FindSession(SwitchId switch_id) {
+  const auto entry = sessions_.find(switch_id);
+  return entry == sessions_.end() ? nullptr : &entry->second;
+}
+
+SwitchSession* Publisher::FindSession(const proto::Residency& residency) {
+  SwitchSession* session = FindSession(residency.host().switch_id());
+  return session != nullptr && session->record().generation() == residency.generation() ? session
+                                                                                        : nullptr;
+}
+
+void Publisher::UpdateMemberships() {
+  std::map<SwitchId, proto::Membership> memberships;
+  for (const auto& [switch_id, session] : sessions_) {
+    const proto::SwitchRecord& subject = session.record();
+    if (subject.witness_sets().empty()) continue;
+    for (const SwitchId witness_id : subject.witness_sets().rbegin()->switch_ids()) {
+      // A removed witness stays in the list: without it, the majority would be a smaller one.
+      proto::Peer& peer = *memberships[switch_id].add_witnesses();
+      peer.set_switch_id(witness_id);
+      if (const SwitchSession* witness = FindSession(witness_id))
+        peer = MakePeer(witness->record());
+    }
+    if (subject.state() != proto::SWITCH_STATE_UP) continue;
+    std::set<SwitchId> witness_ids;
+    for (const proto::WitnessSet& set : subject.witness_sets()) {
+      witness_ids.insert(set.switch_ids().begin(), set.switch_ids().end());
+    }
+    for (const SwitchId witness_id : witness_ids) {
+      *memberships[witness_id].add_subjects() = MakePeer(subject);
+    }
+  }
+  for (auto& [switch_id, session] : sessions_) {
+    session.SetMembership(std::move(memberships[switch_id]), ledger_.head().sequence());
+  }
+}
+
+proto::Peer MakePeer(const proto::SwitchRecord& record) {
+  proto::Peer peer;
+  peer.set_switch_id(record.spec().id());
+  peer.set_incarnation(record.incarnation());
+  peer.set_node_address(record.spec().node_address());
+  peer.set_data_address(record.spec().data_address());
+  return peer;
+}
+
+}  // namespace capsule::allocator

@@ -1,0 +1,45 @@
+// Sends committed state to the switches and to watchers. Nothing else tells them anything, so they
+// never see a change that a failover could undo.
+#pragma once
+
+#include <map>
+#include <vector>
+
+#include "allocator/ledger.h"
+#include "allocator/records.h"
+#include "allocator/switch_session.h"
+
+namespace capsule::allocator {
+
+class Publisher {
+ public:
+  Publisher(Context& context, const Ledger& ledger);
+
+  // Called in commit order. A null record does not exist.
+  void ApplySwitch(SwitchId switch_id, const proto::SwitchRecord* record);
+  void ApplyAllocation(const Record* before, const Record* after);
+
+  // Ends a transaction, or the loading of the ledger: emits its ChangeBatch.
+  void FinishTransaction();
+
+  // Sends the Configure messages that are due.
+  void Flush();
+
+  // Null until the switch's registration is committed.
+  SwitchSession* FindSession(SwitchId switch_id);
+
+ private:
+  // Null when the switch of `residency` has lost its contents since.
+  SwitchSession* FindSession(const proto::Residency& residency);
+  void UpdateMemberships();
+
+  Context& context_;
+  const Ledger& ledger_;
+  std::map<SwitchId, SwitchSession> sessions_;
+  bool have_switches_changed_ = false;
+  proto::ChangeBatch batch_;
+};
+
+proto::Peer MakePeer(const proto::SwitchRecord& record);
+
+}  // namespace capsule::allocator

@@ -1,0 +1,96 @@
+#include "allocator/queries.h"
+
+#include "base/status.h"
+
+namespace capsule::allocator {
+namespace {
+
+proto::Allocation DescribeInFull(CellState& state, const Record& record, bool include_layout) {
+  proto::Allocation allocation = DescribeAllocation(record);
+  const Traffic& traffic = state.GetAllocationTraffic(record.id());
+  *allocation.mutable_counters() = traffic.counters;
+  allocation.set_packets_per_s(traffic.packets_per_s.value_or(0));
+  if (include_layout && record.has_primary()) {
+    *allocation.mutable_layout() = record.primary().layout();
+  }
+  return allocation;
+}
+
+}  // namespace
+
+absl::StatusOr<RecordPointer> FindAllocation(const CellState& state,
+                                             const proto::CellRequest& request, AllocationId id) {
+  RecordPointer record = state.allocations().Find(id);
+  if (record && (request.is_operator() || record->tenant().id() == request.tenant().id()) &&
+      (IsVisible(*record) || record->has_forwarding_cell() || record->has_move())) {
+    return record;
+  }
+  return MakeError(absl::StatusCode::kNotFound, "allocation {:x} does not exist", id);
+}
+
+proto::CellResponse MakeForwardingResponse(const Record& record) {
+  const uint32_t cell = record.has_move() ? record.move().peer_cell() : record.forwarding_cell();
+  proto::CellResponse response = MakeResponse(MakeError(
+      absl::StatusCode::kUnavailable, "allocation {:x} is in cell {}", record.id(), cell));
+  response.set_forwarding_cell(cell);
+  return response;
+}
+
+proto::CellResponse GetAllocation(CellState& state, const proto::CellRequest& request) {
+  const auto found = FindAllocation(state, request, request.get().allocation_id());
+  if (!found.ok()) return MakeResponse(found.status());
+  const Record& record = **found;
+  if (!IsOwned(record)) return MakeForwardingResponse(record);
+  proto::CellResponse response;
+  *response.mutable_allocation() = DescribeInFull(state, record, request.get().include_layout());
+  if (record.has_primary()) *response.mutable_peer() = record.primary().host();
+  return response;
+}
+
+proto::CellResponse ListAllocations(CellState& state, const proto::CellRequest& request) {
+  proto::CellResponse response;
+  proto::AllocationList& list = *response.mutable_allocations();
+  const auto add_record = [&](const Record& record) {
+    if (IsVisible(record)) {
+      *list.add_allocations() = DescribeInFull(state, record, request.list().include_layout());
+    } else if (record.has_forwarding_cell() || record.has_move()) {
+      response.add_forwarded_allocation_ids(record.id());
+    }
+  };
+  const AllocationIndex& index = state.allocations();
+  if (request.is_operator() && !request.has_tenant()) {
+    for (const auto& [id, record] : index.records()) add_record(*record);
+  } else {
+    const AllocationIndex::Usage& usage = index.GetTenantUsage(request.tenant().id());
+    for (const AllocationId id : usage.ids) add_record(*index.Find(id));
+    response.set_tenant_words(usage.word_count);
+  }
+  return response;
+}
+
+proto::SwitchStatus DescribeSwitch(CellState& state, const proto::SwitchRecord& record) {
+  const SwitchId switch_id = record.spec().id();
+  proto::SwitchStatus status;
+  *status.mutable_spec() = record.spec();
+  const bool awaits_lease =
+      record.state() == proto::SWITCH_STATE_UP && !state.HoldsLease(switch_id);
+  status.set_state(awaits_lease ? proto::SWITCH_STATE_JOINING : record.state());
+  status.set_draining(record.draining());
+  status.set_incarnation(record.incarnation());
+  const AllocationIndex::Usage& usage = state.allocations().GetSwitchUsage(switch_id);
+  status.set_allocation_count(usage.allocation_count);
+  status.set_requested_words(usage.word_count);
+  const auto memory = state.memory().switches().find(switch_id);
+  const placement::FreeBlocks free_blocks = memory == state.memory().switches().end()
+                                                ? placement::FreeBlocks()
+                                                : memory->second.free_blocks;
+  for (const uint32_t free_count : free_blocks.stage_counts()) {
+    status.add_used_blocks(kBlocksPerStage - free_count);
+  }
+  const Traffic& traffic = state.GetSwitchTraffic(switch_id);
+  status.set_packets_per_s(traffic.packets_per_s.value_or(0));
+  *status.mutable_counters() = traffic.counters;
+  return status;
+}
+
+}  // namespace capsule::allocator

@@ -1,0 +1,23 @@
+// Reads of the working state. The caller sends each answer only after that state is committed.
+#pragma once
+
+#include <absl/status/statusor.h>
+
+#include "allocator/cell_state.h"
+
+namespace capsule::allocator {
+
+// The record of an allocation that the caller may use: visible here, or owned by another cell.
+// NOT_FOUND otherwise, so that a tenant cannot tell another's allocation from none.
+absl::StatusOr<RecordPointer> FindAllocation(const CellState& state,
+                                             const proto::CellRequest& request, AllocationId id);
+
+// `record` came from FindAllocation and is not owned.
+proto::CellResponse MakeForwardingResponse(const Record& record);
+
+proto::CellResponse GetAllocation(CellState& state, const proto::CellRequest& request);
+proto::CellResponse ListAllocations(CellState& state, const proto::CellRequest& request);
+
+proto::SwitchStatus DescribeSwitch(CellState& state, const proto::SwitchRecord& record);
+
+}  // namespace capsule::allocator

@@ -1,0 +1,246 @@
+#include "allocator/records.h"
+
+#include <algorithm>
+#include <set>
+
+#include "allocator/validation.h"
+#include "base/check.h"
+#include "base/status.h"
+
+namespace capsule::allocator {
+namespace {
+
+void CheckLayout(const Record& record, const proto::Layout& layout) {
+  const std::vector<uint32_t> block_counts = CountArrayBlocks(layout.tables());
+  CAPSULE_CHECK(std::ssize(block_counts) == layout.arrays_size(),
+                "allocation {:x} has {} arrays and {} block maps", record.id(), block_counts.size(),
+                layout.arrays_size());
+  uint32_t min_stage = 0;
+  for (int index = 0; index < layout.arrays_size(); ++index) {
+    const auto& blocks = layout.arrays(index).blocks();
+    CAPSULE_CHECK(static_cast<uint32_t>(blocks.size()) == block_counts[index],
+                  "array {} of allocation {:x} needs {} blocks and has {}", index, record.id(),
+                  block_counts[index], blocks.size());
+    const auto [first, last] = std::minmax_element(blocks.begin(), blocks.end());
+    CAPSULE_CHECK(placement::GetStage(*first) >= min_stage && *last < kBlocksPerSwitch,
+                  "array {} of allocation {:x} has blocks {} to {}, out of stage order", index,
+                  record.id(), *first, *last);
+    min_stage = placement::GetStage(*last) + 1;
+  }
+}
+
+proto::Access MakeAccess(const Record& record) {
+  proto::Access access;
+  access.set_token(record.token());
+  access.set_previous_token(record.previous_token());
+  for (const std::string& endpoint : record.spec().endpoints()) {
+    // The operator may have narrowed the tenant's networks since the endpoint was registered.
+    access.add_endpoints(IsInAllowedNetworks(endpoint, record.tenant()) ? endpoint : "");
+  }
+  *access.mutable_allowed_networks() = record.tenant().allowed_networks();
+  access.set_max_packets_per_s(record.tenant().max_packets_per_s());
+  return access;
+}
+
+}  // namespace
+
+bool IsVisible(const Record& record) {
+  return IsOwned(record) && record.state() != proto::ALLOCATION_STATE_DELETED;
+}
+
+bool IsBusy(const Record& record) {
+  if (!IsOwned(record)) return false;
+  if (record.has_operation() || record.has_move()) return true;
+  return record.has_primary() ? record.state() != proto::ALLOCATION_STATE_SERVING
+                              : record.state() != proto::ALLOCATION_STATE_LOST;
+}
+
+bool AwaitsPlacement(const Record& record) {
+  return IsOwned(record) && record.state() == proto::ALLOCATION_STATE_LOST &&
+         !record.has_primary() && !record.has_move() && record.revoked().empty();
+}
+
+std::vector<const proto::Residency*> ListResidencies(const Record& record) {
+  std::vector<const proto::Residency*> residencies;
+  if (record.has_primary()) residencies.push_back(&record.primary());
+  if (record.move().has_destination()) residencies.push_back(&record.move().destination());
+  for (const proto::Residency& revoked : record.revoked()) residencies.push_back(&revoked);
+  return residencies;
+}
+
+void CheckRecord(const Record& record) {
+  std::set<SwitchId> switch_ids;
+  for (const proto::Residency* residency : ListResidencies(record)) {
+    CAPSULE_CHECK(switch_ids.insert(residency->host().switch_id()).second,
+                  "allocation {:x} is on switch {} twice", record.id(),
+                  residency->host().switch_id());
+    CheckLayout(record, residency->layout());
+  }
+  const bool has_unfenced_epoch =
+      std::ranges::any_of(record.revoked(), &proto::Residency::may_serve);
+  CAPSULE_CHECK(!record.has_primary() || !has_unfenced_epoch,
+                "epoch {} of allocation {:x} has a switch before the last epoch is fenced",
+                record.epoch(), record.id());
+}
+
+uint64_t CountWords(const Tables& tables) {
+  uint64_t word_count = 0;
+  for (const proto::Table& table : tables) {
+    word_count += uint64_t{table.row_count()} * table.array_count();
+  }
+  return word_count;
+}
+
+uint64_t CountChargedWords(const Record& record) {
+  if (!IsVisible(record) && record.ownership() != Record::OWNERSHIP_IMPORTING) return 0;
+  const uint64_t word_count = CountWords(record.spec().tables());
+  const RowCounts& target = record.operation().row_counts();
+  if (target.empty()) return word_count;
+  return std::max(word_count, CountWords(ReplaceRowCounts(record.spec().tables(), target)));
+}
+
+std::vector<uint32_t> CountArrayBlocks(const Tables& tables) {
+  std::vector<uint32_t> block_counts;
+  for (const proto::Table& table : tables) {
+    block_counts.insert(block_counts.end(), table.array_count(),
+                        placement::CountBlocks(table.row_count()));
+  }
+  return block_counts;
+}
+
+Tables ReplaceRowCounts(Tables tables, const RowCounts& row_counts) {
+  for (int index = 0; index < tables.size(); ++index)
+    tables[index].set_row_count(row_counts[index]);
+  return tables;
+}
+
+bool HasMoreRows(const Tables& tables, const Tables& other) {
+  return !std::ranges::equal(tables, other, std::less_equal<>(), &proto::Table::row_count,
+                             &proto::Table::row_count);
+}
+
+proto::Layout MakeLayout(const Tables& tables, const placement::BlockLayout& blocks) {
+  proto::Layout layout;
+  *layout.mutable_tables() = tables;
+  for (const auto& array : blocks) {
+    layout.add_arrays()->mutable_blocks()->Add(array.begin(), array.end());
+  }
+  return layout;
+}
+
+placement::BlockLayout GetBlocks(const proto::Layout& layout) {
+  placement::BlockLayout blocks;
+  for (const proto::BlockMap& array : layout.arrays()) {
+    blocks.emplace_back(array.blocks().begin(), array.blocks().end());
+  }
+  return blocks;
+}
+
+void BeginResizeInPlace(Record& record, const Tables& tables,
+                        const placement::BlockLayout& blocks) {
+  for (int index = 0; index < tables.size(); ++index) {
+    if (tables[index].policy() == proto::RESIZE_POLICY_KEYED &&
+        tables[index].row_count() < record.spec().tables(index).row_count()) {
+      record.mutable_operation()->set_evicts(true);
+    }
+  }
+  proto::Residency& primary = *record.mutable_primary();
+  const auto retired = placement::ListRetiredBlocks(GetBlocks(primary.layout()), blocks);
+  primary.mutable_retired_blocks()->Assign(retired.begin(), retired.end());
+  *primary.mutable_layout() = MakeLayout(tables, blocks);
+  *record.mutable_spec()->mutable_tables() = tables;
+  record.set_last_version(record.last_version() + 1);
+  record.set_version(record.last_version());
+  primary.set_version(record.version());
+  record.set_state(proto::ALLOCATION_STATE_RESIZING);
+}
+
+proto::MoveRecord& BeginMove(Record& record) {
+  record.set_state(proto::ALLOCATION_STATE_MOVING);
+  record.set_last_version(record.last_version() + 1);
+  record.mutable_move()->set_version(record.last_version());
+  return *record.mutable_move();
+}
+
+void BeginDeletion(Record& record) {
+  RevokePrimary(record, true);
+  record.set_state(proto::ALLOCATION_STATE_DELETED);
+}
+
+void FailOperation(Record& record, const absl::Status& status) {
+  proto::Operation& operation = *record.mutable_operation();
+  operation.set_status_code(status.raw_code());
+  operation.set_status_message(GetMessage(status));
+  operation.clear_row_counts();
+}
+
+void RevokePrimary(Record& record, bool may_serve) {
+  if (!record.has_primary()) return;
+  record.mutable_primary()->set_may_serve(may_serve);
+  record.add_revoked()->Swap(record.mutable_primary());
+  record.clear_primary();
+}
+
+void RevokeDestination(Record& record, bool may_serve) {
+  if (!record.move().has_destination()) return;
+  proto::MoveRecord& move = *record.mutable_move();
+  move.mutable_destination()->set_may_serve(may_serve);
+  record.add_revoked()->Swap(move.mutable_destination());
+  move.clear_destination();
+}
+
+proto::Allocation DescribeAllocation(const Record& record) {
+  proto::Allocation allocation;
+  allocation.set_id(record.id());
+  allocation.set_tenant(record.tenant().name());
+  allocation.set_tenant_id(record.tenant().id());
+  *allocation.mutable_spec() = record.spec();
+  allocation.set_state(record.state());
+  allocation.set_epoch(record.epoch());
+  allocation.set_version(record.version());
+  allocation.set_revision(record.revision());
+  allocation.set_token(record.token());
+  allocation.set_loss_reason(record.loss_reason());
+  if (!record.has_primary()) return allocation;
+  allocation.set_switch_id(record.primary().host().switch_id());
+  allocation.set_rack(record.primary().rack());
+  allocation.set_switch_address(record.primary().host().data_address());
+  const proto::MoveRecord& move = record.move();
+  allocation.set_move_destination_switch_id(
+      (move.has_destination() ? move.destination().host() : move.peer()).switch_id());
+  return allocation;
+}
+
+proto::CellResponse DescribeResult(const proto::Operation& operation, const Record& record) {
+  proto::CellResponse response;
+  response.set_status_code(operation.status_code());
+  response.set_status_message(operation.status_message());
+  if (operation.status_code() != 0) return response;
+  *response.mutable_change() = operation.result();
+  *response.mutable_change()->mutable_allocation() = DescribeAllocation(record);
+  return response;
+}
+
+proto::Placement MakePlacement(const Record& record, const proto::Residency& residency) {
+  proto::Placement placement;
+  placement.set_allocation_id(record.id());
+  placement.set_tenant_id(record.tenant().id());
+  placement.set_epoch(record.epoch());
+  placement.set_version(residency.version());
+  *placement.mutable_layout() = residency.layout();
+  *placement.mutable_access() = MakeAccess(record);
+  const proto::MoveRecord& move = record.move();
+  if (!move.has_destination() && !move.has_peer()) {
+    placement.set_report_result(record.operation().evicts());
+    return placement;
+  }
+  const bool is_source = &residency == &record.primary();
+  const proto::Residency& counterpart = is_source ? move.destination() : record.primary();
+  placement.set_role(is_source ? proto::Placement::ROLE_SEND : proto::Placement::ROLE_RECEIVE);
+  *placement.mutable_peer() = move.has_peer() ? move.peer() : counterpart.host();
+  placement.set_move_version(move.version());
+  placement.set_cancel_move(is_source ? move.cancel_at_source() : move.cancel_at_destination());
+  return placement;
+}
+
+}  // namespace capsule::allocator

@@ -1,0 +1,74 @@
+// Pure functions of allocation records.
+#pragma once
+
+#include <absl/status/status.h>
+
+#include <memory>
+#include <vector>
+
+#include "capsule/ledger.pb.h"
+#include "placement/block_layout.h"
+
+namespace capsule::allocator {
+
+using Record = proto::AllocationRecord;
+using RecordPointer = std::shared_ptr<const Record>;
+using Tables = google::protobuf::RepeatedPtrField<proto::Table>;
+using RowCounts = google::protobuf::RepeatedField<uint32_t>;
+
+inline bool IsOwned(const Record& record) { return record.ownership() == Record::OWNERSHIP_OWNED; }
+
+// Owned and not being deleted.
+bool IsVisible(const Record& record);
+
+// True while a change of the allocation is in progress, so that another must wait.
+bool IsBusy(const Record& record);
+
+// Lost, with every earlier epoch fenced, and without a switch.
+bool AwaitsPlacement(const Record& record);
+
+// The primary, the destination of a move and the revoked residencies. No two share a switch.
+std::vector<const proto::Residency*> ListResidencies(const Record& record);
+
+// Aborts unless the record is consistent in itself.
+void CheckRecord(const Record& record);
+
+uint64_t CountWords(const Tables& tables);
+// For the tenant's quota: a resize in progress counts at the larger of its two sizes.
+uint64_t CountChargedWords(const Record& record);
+// One count for each array.
+std::vector<uint32_t> CountArrayBlocks(const Tables& tables);
+
+// `row_counts` has one entry for each table.
+Tables ReplaceRowCounts(Tables tables, const RowCounts& row_counts);
+
+// Some table of `tables` has more rows than the same table of `other`.
+bool HasMoreRows(const Tables& tables, const Tables& other);
+
+proto::Layout MakeLayout(const Tables& tables, const placement::BlockLayout& blocks);
+placement::BlockLayout GetBlocks(const proto::Layout& layout);
+
+// Starts a resize of the primary on its own switch.
+void BeginResizeInPlace(Record& record, const Tables& tables, const placement::BlockLayout& blocks);
+// Starts a move with a new version. The caller sets the destination.
+proto::MoveRecord& BeginMove(Record& record);
+// Starts the deletion. The record is erased once its revocations are complete.
+void BeginDeletion(Record& record);
+// The operation will end with `status` once the record is idle again.
+void FailOperation(Record& record, const absl::Status& status);
+
+// Moves the primary to the revoked residencies.
+void RevokePrimary(Record& record, bool may_serve);
+// Moves the destination of the move, if it is in this cell, to the revoked residencies.
+void RevokeDestination(Record& record, bool may_serve);
+
+// What clients see, without the layout and traffic.
+proto::Allocation DescribeAllocation(const Record& record);
+
+// The answer to `operation`, which has left the allocation as `record`.
+proto::CellResponse DescribeResult(const proto::Operation& operation, const Record& record);
+
+// What the switch of `residency`, the primary or the destination of `record`, must do.
+proto::Placement MakePlacement(const Record& record, const proto::Residency& residency);
+
+}  // namespace capsule::allocator

@@ -1,0 +1,77 @@
+// Makes requests idempotent. A request's result is committed together with its last change, and a
+// request in progress is recorded in its allocation, so a retry finds one or the other after any
+// failover. Results are kept in a bounded number of pages, and the oldest page is dropped first.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <deque>
+#include <string>
+#include <vector>
+
+#include "allocator/ledger.h"
+#include "allocator/ledger_format.h"
+
+namespace capsule::allocator {
+
+struct RequestIdentity {
+  // Caller, attempt and request ID.
+  std::string key;
+  // Of the request's body. Detects the reuse of an ID for another request. 0 matches any body.
+  uint64_t digest = 0;
+};
+
+std::string MakeRequestKey(bool is_operator, const proto::CellRequest& request,
+                           const std::string& request_id);
+
+// INVALID_ARGUMENT unless `request` is a change with a valid request ID.
+absl::StatusOr<RequestIdentity> IdentifyRequest(const proto::CellRequest& request);
+
+class RequestLog {
+ public:
+  RequestLog(Context& context, Ledger& ledger) : context_(context), ledger_(ledger) {}
+
+  // Takes the result pages out of `snapshot`, and notes the operations in progress.
+  void Load(LedgerSnapshot& snapshot);
+
+  // Returns true if the request is new: the caller must run it and eventually call Finish or
+  // Abandon. Otherwise `handle` gets the result of the earlier copy.
+  bool Begin(RequestHandle handle, const RequestIdentity& identity);
+
+  // Adds the result to `mutation`, and answers once that is committed. Does nothing for an empty
+  // key. For an unknown key, this makes `response` the answer to any request that uses it later.
+  void Finish(const std::string& key, proto::CellResponse response, Mutation& mutation);
+
+  // Finishes a request that changed nothing. UNAVAILABLE abandons it instead.
+  void Fail(const std::string& key, const absl::Status& status);
+
+  // Like Finish, but answers at once. For a result that follows from committed state alone, which a
+  // later leader would reproduce.
+  void FinishImmediately(const std::string& key, const proto::CellResponse& response,
+                         Mutation& mutation);
+
+  // Answers without keeping a result, so that a retry runs again.
+  void Abandon(const std::string& key, const proto::CellResponse& response);
+
+  bool IsInProgress(const std::string& key) const { return in_progress_.contains(key); }
+  std::optional<proto::CellResponse> FindResult(const std::string& key) const;
+
+ private:
+  struct InProgress {
+    uint64_t digest = 0;
+    std::vector<RequestHandle> handles;
+  };
+
+  InProgress TakeInProgress(const std::string& key);
+  void AddResult(const std::string& key, uint64_t digest, proto::CellResponse response,
+                 Mutation& mutation);
+
+  Context& context_;
+  Ledger& ledger_;
+  std::deque<proto::ResultPage> pages_;
+  // The hash maps are never iterated. `results_` points into `pages_`.
+  absl::flat_hash_map<std::string, const proto::RequestResult*> results_;
+  absl::flat_hash_map<std::string, InProgress> in_progress_;
+};
+
+}  // namespace capsule::allocator

@@ -1,0 +1,146 @@
+#include "allocator/scheduler.h"
+
+#include <utility>
+
+#include "allocator/validation.h"
+#include "base/status.h"
+
+namespace capsule::allocator {
+namespace {
+
+constexpr size_t kMaxWaitersPerAllocation = 1024;
+constexpr size_t kMaxQueueAttemptsPerTick = 32;
+
+Duration GetQueueTimeout(const proto::CellRequest& request) {
+  return std::chrono::milliseconds(request.has_create() ? request.create().queue_timeout_ms()
+                                                        : request.resize().queue_timeout_ms());
+}
+
+}  // namespace
+
+Scheduler::Scheduler(Context& context, CellState& state, RequestLog& requests)
+    : context_(context), state_(state), requests_(requests), handler_(context, state, requests) {}
+
+void Scheduler::Submit(RequestIdentity identity, proto::CellRequest request) {
+  const std::string key = identity.key;
+  Entry& entry = entries_[key];
+  const RecordPointer resized = state_.allocations().Find(request.resize().allocation_id());
+  entry.tenant_id = (resized ? resized->tenant() : request.tenant()).id();
+  entry.queue_deadline = context_.now + GetQueueTimeout(request);
+  entry.change = {.identity = std::move(identity), .request = std::move(request)};
+  Attempt(key);
+}
+
+absl::Status Scheduler::Cancel(const proto::CellRequest& request) {
+  const std::string& request_id = request.cancel().request_id();
+  CAPSULE_RETURN_IF_ERROR(ValidateRequestId(request_id));
+  std::string key = MakeRequestKey(request.is_operator(), request, request_id);
+  // An operator may also cancel what the tenant sent itself.
+  if (const std::string tenant_key = MakeRequestKey(false, request, request_id);
+      requests_.IsInProgress(tenant_key) || requests_.FindResult(tenant_key)) {
+    key = tenant_key;
+  }
+  const absl::Status cancellation = absl::CancelledError("the request was cancelled");
+  const std::optional<proto::CellResponse> result = requests_.FindResult(key);
+  if (entries_.contains(key)) {
+    Remove(key, cancellation);
+  } else if (!result && !requests_.IsInProgress(key)) {
+    // The request may still be on its way.
+    requests_.Fail(key, cancellation);
+  } else if (!result || result->status_code() == 0) {
+    return MakeError(absl::StatusCode::kFailedPrecondition,
+                     "request '{}' has already been granted and cannot be cancelled", request_id);
+  } else if (result->status_code() != cancellation.raw_code()) {
+    return MakeError(absl::StatusCode::kResourceExhausted, "request '{}' has already failed: {}",
+                     request_id, result->status_message());
+  }
+  return absl::OkStatus();
+}
+
+void Scheduler::Resume(AllocationId id) {
+  for (const auto& [switch_id, neighbor_id] : state_.holds()) {
+    if (neighbor_id != id) continue;
+    state_.SetHold(SwitchId{switch_id}, std::nullopt);
+    break;
+  }
+  auto node = waiting_keys_.extract(id);
+  if (!node) return;
+  std::vector<std::string>& keys = node.mapped();
+  for (auto next = keys.begin(); next != keys.end(); ++next) {
+    if (const RecordPointer record = state_.allocations().Find(id); record && IsBusy(*record)) {
+      std::vector<std::string>& waiting = waiting_keys_[id];
+      waiting.insert(waiting.end(), std::move_iterator(next), std::move_iterator(keys.end()));
+      return;
+    }
+    if (entries_.contains(*next)) Attempt(*next);
+  }
+}
+
+void Scheduler::ServeQueue() {
+  if (std::exchange(served_release_count_, state_.release_count()) != state_.release_count()) {
+    queue_.StartRound();
+  }
+  while (attempts_since_tick_ < kMaxQueueAttemptsPerTick) {
+    const std::optional<std::string> key = queue_.TakeTurn();
+    if (!key) return;
+    ++attempts_since_tick_;
+    Attempt(*key);
+  }
+}
+
+void Scheduler::Tick() {
+  attempts_since_tick_ = 0;
+  while (!deadlines_.empty() && deadlines_.begin()->first <= context_.now) {
+    const std::string key = deadlines_.begin()->second;
+    Remove(key, MakeError(absl::StatusCode::kResourceExhausted, "the queue timeout expired: {}",
+                          entries_.at(key).shortage));
+  }
+}
+
+void Scheduler::Attempt(const std::string& key) {
+  Entry& entry = entries_.at(key);
+  const AttemptResult result = handler_.Attempt(entry.change);
+  if (result.blocker_id) {
+    std::vector<std::string>& keys = waiting_keys_[*result.blocker_id];
+    if (keys.size() >= kMaxWaitersPerAllocation) {
+      Remove(key, MakeError(absl::StatusCode::kResourceExhausted,
+                            "{} requests already wait for allocation {:x}; send fewer at once",
+                            keys.size(), *result.blocker_id));
+      return;
+    }
+    Dequeue(key, entry);
+    keys.push_back(key);
+  } else if (result.is_out_of_memory && context_.now < entry.queue_deadline) {
+    entry.shortage = GetMessage(result.status);
+    Enqueue(key, entry);
+  } else {
+    Remove(key, result.status);
+  }
+}
+
+void Scheduler::Enqueue(const std::string& key, Entry& entry) {
+  if (entry.is_queued) return;
+  if (!queue_.Push(entry.tenant_id, key)) {
+    Remove(key,
+           MakeError(absl::StatusCode::kResourceExhausted,
+                     "the admission queue is full ({} requests for a tenant, {} in all): {}",
+                     AdmissionQueue::kMaxTenantSize, AdmissionQueue::kMaxSize, entry.shortage));
+    return;
+  }
+  entry.is_queued = true;
+  deadlines_.emplace(entry.queue_deadline, key);
+}
+
+void Scheduler::Dequeue(const std::string& key, Entry& entry) {
+  if (!std::exchange(entry.is_queued, false)) return;
+  queue_.Remove(entry.tenant_id, key);
+  deadlines_.erase({entry.queue_deadline, key});
+}
+
+void Scheduler::Remove(const std::string& key, const absl::Status& status) {
+  Dequeue(key, entries_.at(key));
+  if (!status.ok()) requests_.Fail(key, status);
+  entries_.erase(key);
+}
+
+}  // namespace capsule::allocator

@@ -1,0 +1,67 @@
+// Holds the changes that cannot start yet: behind another change of the same allocation, behind the
+// move of a neighbor, or in the admission queue. They are in memory only, because they have changed
+// nothing: after a failover the front end sends them again.
+#pragma once
+
+#include <map>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "allocator/admission_queue.h"
+#include "allocator/change_handler.h"
+
+namespace capsule::allocator {
+
+class Scheduler {
+ public:
+  Scheduler(Context& context, CellState& state, RequestLog& requests);
+
+  // The request has begun in the RequestLog.
+  void Submit(RequestIdentity identity, proto::CellRequest request);
+
+  // `request` has a cancel body. The result holds once the ledger has committed.
+  absl::Status Cancel(const proto::CellRequest& request);
+
+  // The allocation is idle or gone: attempts the changes that waited for it.
+  void Resume(AllocationId id);
+
+  // Attempts a bounded number of queued requests, if memory has been freed since their last try.
+  void ServeQueue();
+
+  // Refuses the queued requests whose deadline has passed.
+  void Tick();
+
+  size_t queued_count() const { return queue_.size(); }
+
+ private:
+  struct Entry {
+    PendingChange change;
+    // The tenant that the queue charges.
+    uint32_t tenant_id = 0;
+    TimePoint queue_deadline;
+    bool is_queued = false;
+    // The last refusal.
+    std::string shortage;
+  };
+
+  void Attempt(const std::string& key);
+  void Enqueue(const std::string& key, Entry& entry);
+  void Dequeue(const std::string& key, Entry& entry);
+  // Forgets the entry. An error becomes the answer to its request.
+  void Remove(const std::string& key, const absl::Status& status);
+
+  Context& context_;
+  CellState& state_;
+  RequestLog& requests_;
+  ChangeHandler handler_;
+  std::map<std::string, Entry> entries_;
+  // May hold the keys of cancelled entries.
+  std::map<AllocationId, std::vector<std::string>> waiting_keys_;
+  AdmissionQueue queue_;
+  std::set<std::pair<TimePoint, std::string>> deadlines_;
+  uint64_t served_release_count_ = 0;
+  size_t attempts_since_tick_ = 0;
+};
+
+}  // namespace capsule::allocator

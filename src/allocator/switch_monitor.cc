@@ -1,0 +1,217 @@
+#include "allocator/switch_monitor.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace capsule::allocator {
+namespace {
+
+// A switch that has been silent this long gets no new allocations, and counts toward a majority of
+// silent switches.
+constexpr Duration kSuspicionTimeout = kSilenceTimeout / 2;
+constexpr Duration kIsolationTimeout = std::chrono::seconds(1);
+constexpr uint32_t kMaxLeaselessHeartbeats = 5;
+
+}  // namespace
+
+SwitchMonitor::SwitchMonitor(Context& context, const Ledger& ledger, Publisher& publisher,
+                             CellState& state)
+    : context_(context),
+      ledger_(ledger),
+      publisher_(publisher),
+      state_(state),
+      witnesses_(context, state) {}
+
+void SwitchMonitor::Tick() {
+  if (context_.now >= probe_time_) SendProbes();
+  if (state_.IsHalted() || !HasSurveyed()) return;
+  DetectFailures();
+  UpdateSwitches();
+}
+
+void SwitchMonitor::HandleHeartbeat(const proto::Heartbeat& heartbeat) {
+  const SwitchId switch_id = heartbeat.switch_id();
+  const proto::SwitchRecord* record = state_.FindSwitch(switch_id);
+  if (record == nullptr) return;
+  HaltIfAhead(switch_id, heartbeat.term(), heartbeat.sequence());
+  Contact& contact = GetContact(switch_id);
+  const uint64_t counter = heartbeat.probe().counter();
+  if (heartbeat.probe().term() != ledger_.head().term() || counter <= contact.probe_counter ||
+      counter > probe_counter_) {
+    return;
+  }
+  const bool is_new_incarnation = record->state() == proto::SWITCH_STATE_JOINING ||
+                                  heartbeat.incarnation() != record->incarnation();
+  if (is_new_incarnation && counter <= contact.incarnation_counter) return;
+  contact.has_answered = true;
+  contact.probe_counter = counter;
+  contact.time = context_.now;
+  contact.leaseless_heartbeat_count =
+      heartbeat.holds_lease() ? 0 : contact.leaseless_heartbeat_count + 1;
+  if (state_.IsHalted()) return;
+
+  if (SwitchSession* session = publisher_.FindSession(switch_id)) {
+    session->HandleHeartbeat(heartbeat);
+  }
+  state_.WakeWaiters(switch_id);
+  if (is_new_incarnation) {
+    contact.incarnation_counter = probe_counter_;
+    proto::SwitchRecord next = *record;
+    next.set_incarnation(heartbeat.incarnation());
+    next.set_generation(state_.IssueGeneration());
+    next.clear_unfenced_generation();
+    next.clear_witness_sets();
+    Admit(std::move(next), record->state() == proto::SWITCH_STATE_JOINING ? "joined" : "restarted");
+  }
+  state_.SetHealthy(switch_id, contact.leaseless_heartbeat_count <= kMaxLeaselessHeartbeats);
+}
+
+bool SwitchMonitor::HandleReport(const proto::Report& report) {
+  SwitchSession* session = publisher_.FindSession(report.switch_id());
+  const proto::SwitchRecord* record = state_.FindSwitch(report.switch_id());
+  if (session == nullptr || record == nullptr) return false;
+  HaltIfAhead(report.switch_id(), report.term(), report.sequence());
+  if (state_.IsHalted() || report.term() != ledger_.head().term() ||
+      !session->HandleReport(report)) {
+    return false;
+  }
+  state_.WakeWaiters(report.switch_id());
+  return session->record().generation() == record->generation();
+}
+
+void SwitchMonitor::DeclareDown(proto::SwitchRecord record) {
+  record.set_state(proto::SWITCH_STATE_DOWN);
+  if (record.unfenced_generation() == 0) record.set_unfenced_generation(record.generation());
+  record.set_generation(state_.IssueGeneration());
+  state_.StoreSwitch(std::move(record));
+}
+
+bool SwitchMonitor::HasSurveyed() {
+  has_surveyed_ = has_surveyed_ || probe_counter_ > 1 ||
+                  std::ranges::all_of(state_.switches(), [&](const auto& entry) {
+                    return entry.second.state() != proto::SWITCH_STATE_UP ||
+                           GetContact(entry.first).has_answered;
+                  });
+  return has_surveyed_;
+}
+
+bool SwitchMonitor::IsIsolated() const {
+  return isolation_time_ && context_.now - *isolation_time_ >= kIsolationTimeout;
+}
+
+SwitchMonitor::Contact& SwitchMonitor::GetContact(SwitchId switch_id) {
+  const Contact initial{.probe_counter = probe_counter_, .time = context_.now};
+  return contacts_.try_emplace(switch_id, initial).first->second;
+}
+
+bool SwitchMonitor::IsSilentFor(const Contact& contact, Duration duration) const {
+  return context_.now - contact.time >= duration &&
+         std::cmp_greater_equal(probe_counter_ - contact.probe_counter,
+                                duration / kHeartbeatInterval);
+}
+
+bool SwitchMonitor::IsResponsive(const Contact& contact) const {
+  return contact.has_answered && !IsSilentFor(contact, kSuspicionTimeout);
+}
+
+void SwitchMonitor::SendProbes() {
+  probe_time_ += kHeartbeatInterval;
+  if (probe_time_ <= context_.now + kHeartbeatInterval / 2) {
+    probe_time_ = context_.now + kHeartbeatInterval;
+  }
+  std::erase_if(contacts_, [&](const auto& entry) { return !state_.FindSwitch(entry.first); });
+  proto::NodeMessage message;
+  message.mutable_probe()->set_term(ledger_.head().term());
+  message.mutable_probe()->set_counter(probe_counter_ + 1);
+  for (const auto& [switch_id, record] : state_.switches()) {
+    GetContact(switch_id);
+    context_.Send(record.spec().node_address(), message);
+  }
+  ++probe_counter_;
+}
+
+void SwitchMonitor::DetectFailures() {
+  size_t up_count = 0;
+  size_t suspected_count = 0;
+  std::vector<SwitchId> silent_ids;
+  std::vector<WitnessCandidate> candidates;
+  for (const auto& [switch_id, record] : state_.switches()) {
+    if (record.state() != proto::SWITCH_STATE_UP) continue;
+    const Contact& contact = GetContact(switch_id);
+    ++up_count;
+    if (IsSilentFor(contact, kSuspicionTimeout)) {
+      ++suspected_count;
+      state_.SetHealthy(switch_id, false);
+    }
+    if (IsSilentFor(contact, kSilenceTimeout)) {
+      silent_ids.push_back(switch_id);
+    } else {
+      candidates.push_back({switch_id, record.spec().rack()});
+    }
+  }
+  witnesses_.SetCandidates(std::move(candidates));
+
+  if (2 * suspected_count > up_count) {
+    if (!isolation_time_) {
+      isolation_time_ = context_.now;
+      context_.RecordEvent("switches_silent", "{} of {} switches are silent; none is declared down",
+                           suspected_count, up_count);
+    }
+    // When a partition heals, the last switches to answer must not be taken for dead.
+    grace_end_ = context_.now + kSilenceTimeout;
+    return;
+  }
+  isolation_time_.reset();
+  if (context_.now < grace_end_) return;
+  for (const SwitchId switch_id : silent_ids) {
+    context_.RecordEvent("switch_down", "switch {} stopped answering; it held {} allocations",
+                         switch_id,
+                         state_.allocations().GetSwitchUsage(switch_id).allocation_count);
+    DeclareDown(*state_.FindSwitch(switch_id));
+  }
+}
+
+void SwitchMonitor::UpdateSwitches() {
+  for (const auto& [switch_id, record] : state_.switches()) {
+    const bool is_responsive = IsResponsive(GetContact(switch_id));
+    if (record.state() == proto::SWITCH_STATE_UP && is_responsive) {
+      witnesses_.UpdateWitnesses(record);
+    } else if (record.state() == proto::SWITCH_STATE_DOWN) {
+      witnesses_.AdvanceFence(record);
+      // It gets a lease again only after it has removed everything that it held.
+      const SwitchSession* session = state_.FindCommittedSession(switch_id);
+      if (is_responsive && session != nullptr && session->IsQuiescent()) Admit(record, "returned");
+    }
+  }
+}
+
+void SwitchMonitor::Admit(proto::SwitchRecord record, std::string_view cause) {
+  const SwitchId switch_id = record.spec().id();
+  context_.RecordEvent("switch_up", "switch {} {}", switch_id, cause);
+  GetContact(switch_id).leaseless_heartbeat_count = 0;
+  record.set_state(proto::SWITCH_STATE_UP);
+  witnesses_.AppendWitnessSet(record);
+  state_.StoreSwitch(std::move(record));
+}
+
+void SwitchMonitor::HaltIfAhead(SwitchId switch_id, uint64_t term, uint64_t sequence) {
+  max_seen_term_ = std::max(max_seen_term_, term);
+  max_seen_sequence_ = std::max(max_seen_sequence_, sequence);
+  const proto::LedgerHead& head = ledger_.head();
+  const uint64_t max_sequence =
+      term == head.term() ? head.sequence() : ledger_.first_sequence() - 1;
+  const bool is_ahead = term > head.term() || sequence > max_sequence;
+  if (!is_ahead || state_.IsHalted() || state_.cell().recovering()) return;
+  // If the explanation is a newer leader, this write fails and nothing is halted.
+  proto::CellRecord cell = state_.cell();
+  cell.set_halt_reason(fmt::format(
+      "switch {} is at term {}, sequence {}, ahead of the store at term {}, sequence {}; the store "
+      "has lost writes: bring back its newest data, or run a recovery",
+      switch_id, term, sequence, head.term(), head.sequence()));
+  Mutation mutation;
+  mutation.commit_callbacks.emplace_back(
+      [this, reason = cell.halt_reason()] { context_.AppendEvent("halted", reason); });
+  state_.StoreCell(std::move(cell), std::move(mutation));
+}
+
+}  // namespace capsule::allocator

@@ -1,0 +1,74 @@
+// Probes the switches of a cell and moves them between JOINING, UP and DOWN. It also halts the cell
+// when a switch knows of a ledger state that the store does not.
+#pragma once
+
+#include <map>
+#include <string_view>
+
+#include "allocator/cell_state.h"
+#include "allocator/witness_manager.h"
+
+namespace capsule::allocator {
+
+class SwitchMonitor {
+ public:
+  SwitchMonitor(Context& context, const Ledger& ledger, Publisher& publisher, CellState& state);
+
+  void Tick();
+  void HandleHeartbeat(const proto::Heartbeat& heartbeat);
+  // Returns false when the report is stale or from an unknown switch.
+  bool HandleReport(const proto::Report& report);
+
+  // Replaces the switch's generation, which loses its contents.
+  void DeclareDown(proto::SwitchRecord record);
+
+  // Every switch that is up has answered this leader, or has had time to. Until then the leader
+  // cannot know whether the store is behind.
+  bool HasSurveyed();
+
+  // Most switches have been silent for so long that another replica might do better.
+  bool IsIsolated() const;
+
+  // The highest values that any switch has reported.
+  uint64_t max_seen_term() const { return max_seen_term_; }
+  uint64_t max_seen_sequence() const { return max_seen_sequence_; }
+
+ private:
+  struct Contact {
+    bool has_answered = false;
+    // Of the newest answered probe. Before the first, of the start of monitoring.
+    uint64_t probe_counter = 0;
+    TimePoint time;
+    // An answer to a later probe than this proves that its incarnation is the newest.
+    uint64_t incarnation_counter = 0;
+    uint32_t leaseless_heartbeat_count = 0;
+  };
+
+  Contact& GetContact(SwitchId switch_id);
+  // Counts probes as well as time, so that a stall of the leader is not silence.
+  bool IsSilentFor(const Contact& contact, Duration duration) const;
+  bool IsResponsive(const Contact& contact) const;
+  void SendProbes();
+  void DetectFailures();
+  void UpdateSwitches();
+  void Admit(proto::SwitchRecord record, std::string_view cause);
+  void HaltIfAhead(SwitchId switch_id, uint64_t term, uint64_t sequence);
+
+  Context& context_;
+  const Ledger& ledger_;
+  Publisher& publisher_;
+  CellState& state_;
+  WitnessManager witnesses_;
+  std::map<SwitchId, Contact> contacts_;
+  uint64_t probe_counter_ = 0;
+  TimePoint probe_time_;
+  bool has_surveyed_ = false;
+  // Set while most switches are silent.
+  std::optional<TimePoint> isolation_time_;
+  // No switch is declared down before this.
+  TimePoint grace_end_;
+  uint64_t max_seen_term_ = 0;
+  uint64_t max_seen_sequence_ = 0;
+};
+
+}  // namespace capsule::allocator

@@ -1,0 +1,124 @@
+#include "allocator/switch_session.h"
+
+#include <utility>
+
+namespace capsule::allocator {
+namespace {
+
+constexpr Duration kMinResendInterval = std::chrono::milliseconds(50);
+
+}  // namespace
+
+void SwitchSession::SetRecord(proto::SwitchRecord record, uint64_t sequence) {
+  if (record.generation() != record_.generation()) {
+    progress_ = {};
+    progress_.start_sequence = progress_.last_change_sequence = sequence;
+  }
+  record_ = std::move(record);
+}
+
+void SwitchSession::SetMembership(proto::Membership membership, uint64_t sequence) {
+  if (membership.SerializeAsString() == membership_.SerializeAsString()) return;
+  membership_ = std::move(membership);
+  membership_sequence_ = progress_.last_change_sequence = sequence;
+}
+
+void SwitchSession::SetPlacement(AllocationId id, std::optional<proto::Placement> placement,
+                                 uint64_t sequence) {
+  if (placement) {
+    proto::Placement& current = progress_.placements[id];
+    if (current.SerializeAsString() == placement->SerializeAsString()) return;
+    current = *std::move(placement);
+  } else if (progress_.placements.erase(id) == 0) {
+    return;
+  }
+  progress_.unconfirmed_changes[id] = progress_.last_change_sequence = sequence;
+}
+
+void SwitchSession::HandleHeartbeat(const proto::Heartbeat& heartbeat) {
+  has_heartbeat_ = true;
+  if (heartbeat.incarnation() != record_.incarnation()) return;
+  progress_.holds_lease = heartbeat.holds_lease();
+  const bool is_behind = progress_.confirmed_sequence < progress_.last_change_sequence ||
+                         progress_.report_number < heartbeat.report_number();
+  if (is_behind && context_.now - send_time_ >= kMinResendInterval) is_resend_due_ = true;
+}
+
+bool SwitchSession::HandleReport(const proto::Report& report) {
+  if (report.incarnation() != record_.incarnation() ||
+      report.report_number() <= progress_.report_number ||
+      report.sequence() < progress_.start_sequence || progress_.sent_sequence == 0) {
+    return false;
+  }
+  progress_.report_number = report.report_number();
+  progress_.confirmed_sequence = report.sequence();
+  progress_.holds_lease = report.holds_lease();
+  std::erase_if(progress_.unconfirmed_changes,
+                [&](const auto& change) { return change.second <= report.sequence(); });
+  progress_.statuses.clear();
+  for (const proto::PlacementStatus& status : report.statuses()) {
+    progress_.statuses[status.allocation_id()] = status;
+  }
+  return true;
+}
+
+void SwitchSession::Flush(const proto::LedgerHead& head) {
+  const bool is_complete = progress_.confirmed_sequence == 0;
+  // Changes made while a complete Configure is in flight wait for its confirmation.
+  const bool has_unsent_changes = is_complete
+                                      ? progress_.sent_sequence == 0
+                                      : progress_.sent_sequence < progress_.last_change_sequence;
+  if (!has_heartbeat_ || record_.state() == proto::SWITCH_STATE_JOINING ||
+      !(has_unsent_changes || is_resend_due_)) {
+    return;
+  }
+  is_resend_due_ = false;
+  send_time_ = context_.now;
+  progress_.sent_sequence = head.sequence();
+
+  proto::NodeMessage message;
+  proto::Configure& configure = *message.mutable_configure();
+  configure.set_incarnation(record_.incarnation());
+  configure.set_term(head.term());
+  configure.set_sequence(head.sequence());
+  configure.set_complete(is_complete);
+  configure.set_base_sequence(progress_.confirmed_sequence);
+  if (!HasConfirmedMembership()) *configure.mutable_membership() = membership_;
+  if (is_complete) {
+    for (const auto& [id, placement] : progress_.placements)
+      *configure.add_placements() = placement;
+  } else {
+    for (const auto& [id, sequence] : progress_.unconfirmed_changes) {
+      if (const auto entry = progress_.placements.find(id); entry != progress_.placements.end()) {
+        *configure.add_placements() = entry->second;
+      } else {
+        configure.add_removed_allocation_ids(id);
+      }
+    }
+  }
+  context_.Send(record_.spec().node_address(), std::move(message));
+}
+
+const proto::PlacementStatus* SwitchSession::FindStatus(AllocationId id) const {
+  static const proto::PlacementStatus kUnlisted = [] {
+    proto::PlacementStatus status;
+    status.set_phase(proto::PlacementStatus::PHASE_SERVING);
+    return status;
+  }();
+  if (progress_.confirmed_sequence == 0 || progress_.unconfirmed_changes.contains(id)) {
+    return nullptr;
+  }
+  const auto status = progress_.statuses.find(id);
+  return status == progress_.statuses.end() ? &kUnlisted : &status->second;
+}
+
+bool SwitchSession::HasConfirmedMembership() const {
+  return progress_.confirmed_sequence != 0 && progress_.confirmed_sequence >= membership_sequence_;
+}
+
+bool SwitchSession::IsQuiescent() const {
+  return progress_.confirmed_sequence != 0 && progress_.unconfirmed_changes.empty() &&
+         progress_.statuses.empty();
+}
+
+}  // namespace capsule::allocator

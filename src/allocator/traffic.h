@@ -1,0 +1,26 @@
+// Packet rates and idle times, from the counters that switches report. In memory only: a new leader
+// starts again, which can only postpone an expiry.
+#pragma once
+
+#include <optional>
+
+#include "base/timing.h"
+#include "capsule/types.pb.h"
+
+namespace capsule::allocator {
+
+// The traffic of one switch or one allocation.
+struct Traffic {
+  proto::TrafficCounters counters;
+  // Smoothed. Absent before the second sample.
+  std::optional<double> packets_per_s;
+  // No earlier than the last capsule, or the last change of the allocation.
+  TimePoint activity_time;
+  // Of the last sample. Counters of different generations cannot be compared.
+  TimePoint sample_time;
+  uint64_t generation = 0;
+
+  void AddSample(TimePoint now, uint64_t sample_generation, const proto::TrafficCounters& sample);
+};
+
+}  // namespace capsule::allocator

@@ -1,0 +1,132 @@
+#include "allocator/validation.h"
+
+#include <algorithm>
+
+#include "base/status.h"
+
+namespace capsule::allocator {
+namespace {
+
+constexpr int kMaxAllowedRacks = 1024;
+// 224.0.0.0 and above: multicast, reserved and broadcast addresses.
+constexpr uint32_t kFirstMulticastIp = 0xE0000000;
+
+absl::Status ValidateName(std::string_view field, const std::string& name) {
+  if (name.size() <= kMaxNameBytes) return absl::OkStatus();
+  return MakeInvalidArgument("{} has {} bytes; the limit is {}", field, name.size(), kMaxNameBytes);
+}
+
+absl::Status ValidateTable(int index, const proto::Table& table) {
+  CAPSULE_RETURN_IF_ERROR(ValidateName(fmt::format("the name of table {}", index), table.name()));
+  if (!proto::ResizePolicy_IsValid(table.policy())) {
+    return MakeInvalidArgument("table {} has unknown resize policy {}; use direct, sketch or keyed",
+                               index, static_cast<int>(table.policy()));
+  }
+  if (table.row_count() == 0 || table.array_count() == 0) {
+    return MakeInvalidArgument(
+        "table {} has row_count {} and array_count {}; both must be at least 1", index,
+        table.row_count(), table.array_count());
+  }
+  return absl::OkStatus();
+}
+
+absl::StatusOr<Address> ParseUnicastAddress(std::string_view field, const std::string& text) {
+  CAPSULE_RETURN_IF_ERROR(ValidateName(field, text));
+  const absl::StatusOr<Address> address = Address::Parse(text);
+  if (!address.ok()) return MakeInvalidArgument("{}: {}", field, GetMessage(address.status()));
+  if (address->port == 0 || address->ip == 0 || address->ip >= kFirstMulticastIp) {
+    return MakeInvalidArgument("{} is {}; it must be a unicast address with a nonzero port", field,
+                               text);
+  }
+  return *address;
+}
+
+}  // namespace
+
+absl::Status ValidateRequestId(const std::string& request_id) {
+  if (request_id.empty()) {
+    return MakeInvalidArgument("request_id is empty; use a new unique ID for each change");
+  }
+  return ValidateName("request_id", request_id);
+}
+
+absl::Status ValidateSpec(const proto::AllocationSpec& spec) {
+  CAPSULE_RETURN_IF_ERROR(ValidateName("name", spec.name()));
+  CAPSULE_RETURN_IF_ERROR(ValidateName("affinity_group", spec.racks().affinity_group()));
+  CAPSULE_RETURN_IF_ERROR(ValidateName("anti_affinity_group", spec.racks().anti_affinity_group()));
+  if (spec.racks().allowed_racks_size() > kMaxAllowedRacks) {
+    return MakeInvalidArgument("allowed_racks has {} entries; the limit is {}",
+                               spec.racks().allowed_racks_size(), kMaxAllowedRacks);
+  }
+  return ValidateTables(spec.tables());
+}
+
+absl::Status ValidateTables(const Tables& tables) {
+  if (tables.empty()) return MakeInvalidArgument("an allocation needs at least one table");
+  uint64_t array_count = 0;
+  for (const proto::Table& table : tables) array_count += table.array_count();
+  if (array_count > kMaxArrays) {
+    return MakeInvalidArgument("the tables have {} arrays; the limit is {}, one for each stage",
+                               array_count, kMaxArrays);
+  }
+  uint64_t stage_count = 0;
+  for (int index = 0; index < tables.size(); ++index) {
+    const proto::Table& table = tables[index];
+    CAPSULE_RETURN_IF_ERROR(ValidateTable(index, table));
+    stage_count +=
+        (uint64_t{table.row_count()} + kStageWords - 1) / kStageWords * table.array_count();
+  }
+  if (stage_count > kStageCount) {
+    return MakeInvalidArgument(
+        "the arrays need {} stages of {} words and a switch has {}; use fewer rows or several "
+        "allocations",
+        stage_count, kStageWords, kStageCount);
+  }
+  return absl::OkStatus();
+}
+
+absl::Status ValidateEndpoints(const google::protobuf::RepeatedPtrField<std::string>& endpoints,
+                               const proto::Tenant& tenant,
+                               const std::function<bool(Address)>& is_fleet_address) {
+  if (endpoints.size() > static_cast<int>(kMaxEndpoints)) {
+    return MakeInvalidArgument("there are {} endpoints; the limit is {}", endpoints.size(),
+                               kMaxEndpoints);
+  }
+  for (int index = 0; index < endpoints.size(); ++index) {
+    const std::string& text = endpoints[index];
+    if (text.empty()) continue;
+    const std::string field = fmt::format("endpoint {}", index);
+    CAPSULE_ASSIGN_OR_RETURN(const Address address, ParseUnicastAddress(field, text));
+    if (!IsInAllowedNetworks(text, tenant)) {
+      return MakeInvalidArgument(
+          "{} ({}) is outside the allowed networks of tenant '{}'; ask the operator to add its "
+          "network",
+          field, text, tenant.name());
+    }
+    if (is_fleet_address(address)) {
+      return MakeInvalidArgument("{} ({}) is an address of a switch or an allocator", field, text);
+    }
+  }
+  return absl::OkStatus();
+}
+
+absl::Status ValidateSwitchSpec(const proto::SwitchSpec& spec, uint32_t cell) {
+  if (spec.id() == 0) return MakeInvalidArgument("the switch ID is 0; IDs count from 1");
+  if (spec.cell() != cell) {
+    return MakeInvalidArgument("switch {} is in cell {}, not cell {}", spec.id(), spec.cell(),
+                               cell);
+  }
+  CAPSULE_RETURN_IF_ERROR(ParseUnicastAddress("data_address", spec.data_address()).status());
+  return ParseUnicastAddress("node_address", spec.node_address()).status();
+}
+
+bool IsInAllowedNetworks(std::string_view endpoint, const proto::Tenant& tenant) {
+  if (endpoint.empty()) return false;
+  const absl::StatusOr<Address> address = Address::Parse(endpoint);
+  return address.ok() && std::ranges::any_of(tenant.allowed_networks(), [&](const auto& text) {
+           const absl::StatusOr<Network> network = Network::Parse(text);
+           return network.ok() && network->Contains(address->ip);
+         });
+}
+
+}  // namespace capsule::allocator

@@ -1,0 +1,105 @@
+#include "allocator/witness_manager.h"
+
+#include <algorithm>
+#include <set>
+#include <utility>
+
+namespace capsule::allocator {
+namespace {
+
+constexpr size_t kMaxWitnesses = 5;
+
+// The SplitMix64 finalizer. Every leader must compute the same value.
+uint64_t HashPair(SwitchId subject_id, SwitchId witness_id) {
+  uint64_t value = uint64_t{subject_id} << 32 | witness_id;
+  value = (value ^ value >> 30) * 0xbf58476d1ce4e5b9;
+  value = (value ^ value >> 27) * 0x94d049bb133111eb;
+  return value ^ value >> 31;
+}
+
+}  // namespace
+
+std::vector<SwitchId> ChooseWitnesses(WitnessCandidate subject,
+                                      const std::vector<WitnessCandidate>& candidates) {
+  std::vector<WitnessCandidate> remaining = candidates;
+  std::erase(remaining, subject);
+  std::map<uint32_t, size_t> rack_counts;
+  std::vector<SwitchId> witness_ids;
+  while (!remaining.empty() && witness_ids.size() < kMaxWitnesses) {
+    const auto best = std::ranges::min_element(remaining, {}, [&](const auto& candidate) {
+      return std::tuple(candidate.rack == subject.rack, rack_counts[candidate.rack],
+                        HashPair(subject.switch_id, candidate.switch_id));
+    });
+    witness_ids.push_back(best->switch_id);
+    ++rack_counts[best->rack];
+    remaining.erase(best);
+  }
+  std::ranges::sort(witness_ids);
+  return witness_ids;
+}
+
+void WitnessManager::SetCandidates(std::vector<WitnessCandidate> candidates) {
+  if (candidates == candidates_) return;
+  candidates_ = std::move(candidates);
+  best_sets_.clear();
+}
+
+void WitnessManager::AppendWitnessSet(proto::SwitchRecord& record) {
+  if (IsCurrentSetBest(record)) return;
+  const std::vector<SwitchId>& best = GetBestSet(record);
+  record.add_witness_sets()->mutable_switch_ids()->Assign(best.begin(), best.end());
+}
+
+void WitnessManager::UpdateWitnesses(const proto::SwitchRecord& record) {
+  const SwitchSession* session = state_.FindCommittedSession(record.spec().id());
+  if (session == nullptr || !session->HasConfirmedMembership()) return;
+  if (record.witness_sets_size() == 1 && IsCurrentSetBest(record)) return;
+  proto::SwitchRecord next = record;
+  next.mutable_witness_sets()->DeleteSubrange(0, std::max(0, next.witness_sets_size() - 1));
+  AppendWitnessSet(next);
+  state_.StoreSwitch(std::move(next));
+}
+
+void WitnessManager::AdvanceFence(const proto::SwitchRecord& record) {
+  const SwitchId switch_id = record.spec().id();
+  const SwitchSession* session = state_.FindCommittedSession(switch_id);
+  if (record.unfenced_generation() == 0 || session == nullptr) return;
+  Fence& fence = fences_[switch_id];
+  if (fence.generation != record.generation() && HaveWitnessesStopped(record)) {
+    fence = {record.generation(), context_.now + kFenceDelay};
+  }
+  const bool has_lease_expired =
+      fence.generation == record.generation() && context_.now >= fence.end_time;
+  if (!has_lease_expired && !session->IsQuiescent()) return;
+  context_.RecordEvent("switch_fenced", "switch {} {}", switch_id,
+                       has_lease_expired ? "has no lease left" : "has removed its allocations");
+  fences_.erase(switch_id);
+  proto::SwitchRecord next = record;
+  next.clear_unfenced_generation();
+  state_.StoreSwitch(std::move(next));
+}
+
+const std::vector<SwitchId>& WitnessManager::GetBestSet(const proto::SwitchRecord& record) {
+  const auto [entry, is_new] = best_sets_.try_emplace(record.spec().id());
+  if (is_new) entry->second = ChooseWitnesses({entry->first, record.spec().rack()}, candidates_);
+  return entry->second;
+}
+
+bool WitnessManager::IsCurrentSetBest(const proto::SwitchRecord& record) {
+  return !record.witness_sets().empty() &&
+         std::ranges::equal(record.witness_sets().rbegin()->switch_ids(), GetBestSet(record));
+}
+
+bool WitnessManager::HaveWitnessesStopped(const proto::SwitchRecord& record) {
+  // The switch's record is committed, so no committed membership lists it as a subject.
+  const auto has_stopped = [&](SwitchId witness_id) {
+    const SwitchSession* witness = state_.FindCommittedSession(witness_id);
+    return witness != nullptr && witness->HasConfirmedMembership();
+  };
+  return !record.witness_sets().empty() &&
+         std::ranges::all_of(record.witness_sets(), [&](const proto::WitnessSet& set) {
+           return std::ranges::count_if(set.switch_ids(), has_stopped) > set.switch_ids_size() / 2;
+         });
+}
+
+}  // namespace capsule::allocator

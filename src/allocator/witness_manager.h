@@ -1,0 +1,59 @@
+// Assigns lease witnesses, and decides when a switch that was declared down can no longer serve.
+// node.proto (Membership) states the rule.
+#pragma once
+
+#include <map>
+#include <vector>
+
+#include "allocator/cell_state.h"
+
+namespace capsule::allocator {
+
+struct WitnessCandidate {
+  SwitchId switch_id = 0;
+  uint32_t rack = 0;
+
+  bool operator==(const WitnessCandidate&) const = default;
+};
+
+// Up to five of `candidates`, in ID order: one from each of five other racks if possible.
+// Rendezvous hashing spreads the load, and a change of one candidate changes few sets.
+std::vector<SwitchId> ChooseWitnesses(WitnessCandidate subject,
+                                      const std::vector<WitnessCandidate>& candidates);
+
+class WitnessManager {
+ public:
+  WitnessManager(Context& context, CellState& state) : context_(context), state_(state) {}
+
+  // `candidates` are the switches that are up and not silent.
+  void SetCandidates(std::vector<WitnessCandidate> candidates);
+
+  // Appends the best witness set to `record`, unless that is its current one.
+  void AppendWitnessSet(proto::SwitchRecord& record);
+
+  // For a responsive switch that is up: drops the sets that it no longer uses, or gives it a better
+  // one.
+  void UpdateWitnesses(const proto::SwitchRecord& record);
+
+  // For a switch that is down: clears `unfenced_generation` once that is safe.
+  void AdvanceFence(const proto::SwitchRecord& record);
+
+ private:
+  struct Fence {
+    uint64_t generation = 0;
+    TimePoint end_time;
+  };
+
+  const std::vector<SwitchId>& GetBestSet(const proto::SwitchRecord& record);
+  bool IsCurrentSetBest(const proto::SwitchRecord& record);
+  bool HaveWitnessesStopped(const proto::SwitchRecord& record);
+
+  Context& context_;
+  CellState& state_;
+  std::vector<WitnessCandidate> candidates_;
+  // A cache of ChooseWitnesses for `candidates_`.
+  std::map<SwitchId, std::vector<SwitchId>> best_sets_;
+  std::map<SwitchId, Fence> fences_;
+};
+
+}  // namespace capsule::allocator
