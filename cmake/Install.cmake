@@ -1,0 +1,52 @@
+# Install rules, the CMake package and the Debian package (`cpack` in the build directory).
+include(CMakePackageConfigHelpers)
+
+# Tenants link one shared library, so gRPC, protobuf and the other internals stay out of their build.
+set(public_libraries capsule_base capsule_channel capsule_client capsule_isa capsule_pipeline
+                     capsule_services capsule_wire)
+add_library(capsule_shared SHARED)
+foreach(library IN LISTS public_libraries)
+  target_sources(capsule_shared PRIVATE $<TARGET_OBJECTS:${library}>)
+endforeach()
+target_link_libraries(capsule_shared PRIVATE ${public_libraries}
+                      PUBLIC absl::status absl::statusor Threads::Threads)
+target_link_options(capsule_shared PRIVATE LINKER:--exclude-libs,ALL)
+target_compile_features(capsule_shared PUBLIC cxx_std_20)
+set_target_properties(capsule_shared PROPERTIES
+  OUTPUT_NAME capsule
+  EXPORT_NAME capsule
+  LINKER_LANGUAGE CXX
+  VERSION ${PROJECT_VERSION}
+  SOVERSION ${PROJECT_VERSION_MAJOR}.${PROJECT_VERSION_MINOR})
+
+set(package_directory ${CMAKE_INSTALL_LIBDIR}/cmake/Capsule)
+install(TARGETS capsule capsule-allocator capsule-switch)
+install(TARGETS capsule_shared EXPORT CapsuleTargets INCLUDES DESTINATION ${CMAKE_INSTALL_INCLUDEDIR})
+install(DIRECTORY include/capsule TYPE INCLUDE)
+install(EXPORT CapsuleTargets NAMESPACE Capsule:: DESTINATION ${package_directory})
+write_basic_package_version_file(CapsuleConfigVersion.cmake COMPATIBILITY SameMinorVersion)
+install(FILES packaging/CapsuleConfig.cmake ${PROJECT_BINARY_DIR}/CapsuleConfigVersion.cmake
+        DESTINATION ${package_directory})
+install(DIRECTORY packaging/systemd/ DESTINATION lib/systemd/system)
+install(DIRECTORY docs/ DESTINATION ${CMAKE_INSTALL_DATADIR}/doc/capsule)
+install(FILES packaging/fleet.example.toml DESTINATION ${CMAKE_INSTALL_DATADIR}/capsule)
+install(DIRECTORY bench/workloads DESTINATION ${CMAKE_INSTALL_DATADIR}/capsule)
+
+set(CPACK_GENERATOR DEB)
+set(CPACK_PACKAGE_NAME capsule)
+set(CPACK_PACKAGE_CONTACT "Capsule maintainers")
+set(CPACK_PACKAGE_DESCRIPTION_SUMMARY "Programmable switch memory for many tenants")
+set(CPACK_PACKAGE_DESCRIPTION
+    "The switch, the replicated allocator, the capsule command and the C++ client library.")
+set(CPACK_STRIP_FILES ON)
+set(CPACK_DEBIAN_FILE_NAME DEB-DEFAULT)
+set(CPACK_DEBIAN_PACKAGE_SECTION net)
+set(CPACK_DEBIAN_PACKAGE_SHLIBDEPS ON)
+set(CPACK_DEBIAN_PACKAGE_DEPENDS adduser)
+# A host that runs only switches or clients needs none of these.
+set(CPACK_DEBIAN_PACKAGE_RECOMMENDS "etcd-server, etcd-client, iproute2, nftables")
+set(CPACK_DEBIAN_PACKAGE_SUGGESTS libabsl-dev)
+set(CPACK_DEBIAN_PACKAGE_CONTROL_EXTRA ${PROJECT_SOURCE_DIR}/packaging/debian/postinst
+    ${PROJECT_SOURCE_DIR}/packaging/debian/prerm ${PROJECT_SOURCE_DIR}/packaging/debian/triggers)
+set(CPACK_DEBIAN_PACKAGE_CONTROL_STRICT_PERMISSION ON)
+include(CPack)

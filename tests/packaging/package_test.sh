@@ -1,0 +1,34 @@
+#!/usr/bin/env bash
+# Builds the Debian package, unpacks it outside the checkout and uses nothing else from then on: the
+# systemd units, the example fleet file, `capsule up` and a project with find_package(Capsule).
+# Usage: package_test.sh BUILD_DIRECTORY
+set -euxo pipefail
+build_directory=$(realpath "$1")
+work_directory=$(mktemp -d)
+root=$work_directory/root
+cp -r "$(dirname "$0")/consumer" "$work_directory"
+cd "$work_directory"
+unset CAPSULE_PROFILE
+trap '"$root/usr/bin/capsule" down || true; rm -rf "$work_directory"' EXIT
+
+cpack --config "$build_directory/CPackConfig.cmake" -B "$work_directory"
+[[ $(dpkg-deb --field capsule_*.deb Depends) == *libgrpc* ]]
+dpkg-deb --raw-extract capsule_*.deb "$root"
+sh -n "$root/DEBIAN/postinst"
+sh -n "$root/DEBIAN/prerm"
+
+# verify requires the programs to exist, and only warns about a setting that it does not know.
+sed -i "s|=/usr/bin/|=$root/usr/bin/|" "$root"/usr/lib/systemd/system/*.service
+for role in switch allocator; do
+  warnings=$(SYSTEMD_UNIT_PATH="$root/usr/lib/systemd/system:" \
+    systemd-analyze verify --man=no "capsule-$role@1.service" 2>&1)
+  [[ $warnings != *capsule* ]]
+done
+
+cp "$root/usr/share/capsule/fleet.example.toml" fleet.toml
+[[ $("$root/usr/bin/capsule" fleet init fleet.toml) == *"12 switches"* ]]
+
+cmake -S consumer -B consumer/build -DCMAKE_PREFIX_PATH="$root/usr"
+cmake --build consumer/build
+"$root/usr/bin/capsule" up
+[[ $(consumer/build/consumer) == 42 ]]
