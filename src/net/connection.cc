@@ -48,6 +48,8 @@ absl::StatusOr<asio::ssl::context> CreateTlsContext(const TlsIdentity& identity)
     context.use_certificate(asio::buffer(identity.certificate), asio::ssl::context::pem);
     context.use_private_key(asio::buffer(identity.private_key), asio::ssl::context::pem);
     context.set_verify_mode(asio::ssl::verify_peer | asio::ssl::verify_fail_if_no_peer_cert);
+    // Both ends are nodes, so one group suffices. See journal/message-bus.md for the cost of P-384.
+    SSL_CTX_set1_groups_list(context.native_handle(), "X25519");
     SSL_CTX_set_num_tickets(context.native_handle(), 0);
     // The peer has the CA certificate, and parsing another copy slows its handshake.
     SSL_CTX_set_mode(context.native_handle(), SSL_MODE_NO_AUTO_CHAIN);
