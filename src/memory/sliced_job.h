@@ -23,7 +23,7 @@ class SliceBudget {
 };
 
 // See journal/memory-jobs.md for other sizes.
-inline constexpr int64_t kSliceWords = 16384;
+inline constexpr int64_t kSliceWords = 8192;
 
 // A job is built and destroyed on the control thread, and allocates nothing in between. At most one
 // job for an allocation is outstanding, so a job's copy of the bounds is the current one.
