@@ -12,7 +12,6 @@ using etcdserverpb::Member;
 using ClusterStub = etcdserverpb::Cluster::Stub;
 using KvStub = etcdserverpb::KV::Stub;
 
-constexpr Duration kCallTimeout = std::chrono::seconds(1);
 // Outside the prefix that a backup copies.
 constexpr char kBarrierKey[] = "/capsule-barrier";
 
@@ -33,11 +32,11 @@ ClusterAdmin::ClusterAdmin(std::unique_ptr<EtcdTransport> transport, size_t own_
 
 template <typename Stub, typename Request, typename Response>
 absl::StatusOr<Response> ClusterAdmin::CallPeers(EtcdMethod<Stub, Request, Response> method,
-                                                 const Request& request) {
+                                                 const Request& request, Duration timeout) {
   absl::StatusOr<Response> response = absl::UnavailableError("the cluster has no other member");
   for (size_t index = 0; index < transport_->endpoint_count() && !response.ok(); ++index) {
     if (index != own_endpoint_index_) {
-      response = transport_->CallAndWait(index, method, request, kCallTimeout);
+      response = transport_->CallAndWait(index, method, request, timeout);
     }
   }
   return response;
@@ -51,11 +50,11 @@ bool ClusterAdmin::HasOwnPeerUrl(const Member& member) const {
   return std::ranges::count(member.peer_urls(), peer_url_) > 0;
 }
 
-absl::Status ClusterAdmin::WriteBarrier() {
+absl::Status ClusterAdmin::WriteBarrier(Duration timeout_per_member) {
   etcdserverpb::PutRequest request;
   request.set_key(kBarrierKey);
   request.set_value(name_);
-  return CallPeers(&KvStub::PrepareAsyncPut, request).status();
+  return CallPeers(&KvStub::PrepareAsyncPut, request, timeout_per_member).status();
 }
 
 absl::StatusOr<std::string> ClusterAdmin::PrepareEmptyJoin() {

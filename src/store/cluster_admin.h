@@ -17,7 +17,7 @@ class ClusterAdmin {
 
   // Commits a write through the other members. When the own member is stopped, success proves that
   // a majority without it holds every earlier write.
-  absl::Status WriteBarrier();
+  absl::Status WriteBarrier(Duration timeout_per_member);
 
   // Makes the cluster expect the own member with an empty directory, and returns the value for
   // --initial-cluster. A member that has run before is removed and added again as a learner, which
@@ -29,10 +29,12 @@ class ClusterAdmin {
   absl::Status CompleteJoin();
 
  private:
+  static constexpr Duration kCallTimeout = std::chrono::seconds(2);
+
   // Tries each of the other members until one succeeds.
   template <typename Stub, typename Request, typename Response>
   absl::StatusOr<Response> CallPeers(EtcdMethod<Stub, Request, Response> method,
-                                     const Request& request);
+                                     const Request& request, Duration timeout = kCallTimeout);
   absl::StatusOr<etcdserverpb::MemberListResponse> ListMembers();
   bool HasOwnPeerUrl(const etcdserverpb::Member& member) const;
 

@@ -16,6 +16,8 @@ using std::chrono::milliseconds;
 using std::chrono::seconds;
 
 constexpr Duration kPollInterval = milliseconds(50);
+constexpr Duration kMinBarrierTimeout = milliseconds(100);
+constexpr Duration kMaxBarrierTimeout = seconds(1);
 constexpr Duration kRestartDelay = milliseconds(500);
 constexpr Duration kShutdownTimeout = seconds(2);
 // The switches are weaker evidence than the members, so absent members get this long to return.
@@ -139,7 +141,10 @@ absl::Status Supervisor::CheckFreeSpace() const {
 absl::StatusOr<Supervisor::StartPlan> Supervisor::PlanStart(Duration time_waited) {
   CAPSULE_RETURN_IF_ERROR(CheckFreeSpace());
   const bool is_trusted = std::exchange(options_.trust_data_directory, false);
-  if (admin_.WriteBarrier().ok()) return PlanStartWithQuorum();
+  // A member that has never had a quorum accepts connections but does not answer. The timeout
+  // starts short for that case, and grows for a slow disk.
+  const Duration timeout = std::clamp(time_waited / 4, kMinBarrierTimeout, kMaxBarrierTimeout);
+  if (admin_.WriteBarrier(timeout).ok()) return PlanStartWithQuorum();
   if (is_trusted) {
     spdlog::warn("store: starting the etcd member without evidence, as the operator asked");
     return StartPlan{false, FormatInitialCluster(options_.allocators)};

@@ -1,0 +1,3 @@
+capsule_add_test(start_policy_test SOURCES start_policy_test.cc DEPENDS capsule_store)
+capsule_add_test(store_client_test SOURCES store_client_test.cc
+                 DEPENDS capsule_launcher capsule_store LABEL cluster)

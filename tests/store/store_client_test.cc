@@ -1,0 +1,195 @@
+// The store client, the supervisor and the log reader against three real etcd members.
+#include "store/store_client.h"
+
+#include <gtest/gtest.h>
+
+#include <array>
+#include <asio/executor_work_guard.hpp>
+#include <set>
+
+#include "fleet/local_fleet.h"
+#include "fleet/profile.h"
+#include "store/supervisor.h"
+#include "support/test_helpers.h"
+
+namespace capsule::store {
+namespace {
+
+constexpr uint32_t kMemberCount = 3;
+
+class StoreClientTest : public testing::Test {
+ protected:
+  void SetUp() override {
+    ASSERT_OK_AND_ASSIGN(subnet_, ReserveRandomSubnet());
+    ASSERT_OK_AND_ASSIGN(fleet_, MakeLocalFleet({1, 1, kMemberCount, 1}, subnet_.first_ip));
+    fleet_.secrets_directory = directory_.path() / "secrets";
+    ASSERT_OK(InitializeFleet(fleet_, directory_.path() / kProfileFileName));
+    ASSERT_OK_AND_ASSIGN(secrets_, LoadAllocatorSecrets(fleet_.secrets_directory));
+    for (const AllocatorConfig& config : fleet_.allocators) {
+      endpoints_.push_back(config.etcd_client_address);
+      StartSupervisor(config.id);
+    }
+    ASSERT_OK_AND_ASSIGN(auto transport, EtcdTransport::Create(endpoints_, secrets_.etcd));
+    client_.emplace(io_context_, std::move(transport), 0);
+    ASSERT_TRUE(WaitUntil([&] { return Read("key").ok(); }));
+  }
+
+  std::filesystem::path GetDataDirectory(uint32_t id) const {
+    return directory_.path() / std::to_string(id);
+  }
+
+  void StartSupervisor(uint32_t id) {
+    SupervisorOptions options;
+    options.own_id = id;
+    options.allocators = fleet_.allocators;
+    options.tls = secrets_.etcd;
+    options.data_directory = GetDataDirectory(id);
+    options.record_sequence = [](const std::string&, const std::string&, CellSequences&) {};
+    // Every member reports an empty directory.
+    options.survey_fleet = [](bool) { return Survey{{{1, {}}, {2, {}}, {3, {}}}, {}}; };
+    ASSERT_OK(CreatePrivateDirectory(options.data_directory));
+    ASSERT_OK_AND_ASSIGN(supervisors_[id - 1], Supervisor::Start(options));
+  }
+
+  // Runs the event loop until `start` has called its callback.
+  template <typename Result, typename Start>
+  Result RunCall(Start start) {
+    std::optional<Result> result;
+    start([&result](Result value) { result = std::move(value); });
+    while (!result) io_context_.run_one();
+    return *std::move(result);
+  }
+
+  ReadResult Read(const std::string& key) {
+    return RunCall<ReadResult>([&](auto callback) { client_->Read(key, callback); });
+  }
+
+  CommitResult Commit(const Transaction& transaction) {
+    return RunCall<CommitResult>([&](auto callback) { client_->Commit(transaction, callback); });
+  }
+
+  // Repeats the transaction while its outcome is unknown.
+  void CommitOrFail(const Transaction& transaction) {
+    CommitResult result;
+    ASSERT_TRUE(WaitUntil(
+        [&] { return (result = Commit(transaction)).outcome != CommitOutcome::kUnknown; }));
+    if (result.outcome == CommitOutcome::kConflict) {
+      ASSERT_EQ(result.guard_value, transaction.puts.front().value);
+    }
+  }
+
+  TemporaryDirectory directory_;
+  SubnetReservation subnet_;
+  Fleet fleet_;
+  AllocatorSecrets secrets_;
+  std::vector<Address> endpoints_;
+  std::array<std::unique_ptr<Supervisor>, kMemberCount> supervisors_;
+  asio::io_context io_context_;
+  asio::executor_work_guard<asio::io_context::executor_type> work_{io_context_.get_executor()};
+  std::optional<StoreClient> client_;
+};
+
+TEST_F(StoreClientTest, AppliesATransactionOnlyUnderItsGuard) {
+  EXPECT_EQ(Read("head").value(), std::nullopt);
+  CommitOrFail({"head", std::nullopt, {{"head", "1"}, {"a", "x"}, {"b", "y"}}, {}});
+  for (const std::optional<std::string>& stale : {std::optional<std::string>(), {"0"}}) {
+    CommitResult result;
+    ASSERT_TRUE(WaitUntil([&] {
+      result = Commit({"head", stale, {{"head", "2"}, {"a", "wrong"}}, {"b"}});
+      return result.outcome != CommitOutcome::kUnknown;
+    }));
+    EXPECT_EQ(result.outcome, CommitOutcome::kConflict);
+    EXPECT_EQ(result.guard_value, "1");
+  }
+  CommitOrFail({"head", "1", {{"head", "2"}}, {"b"}});
+  EXPECT_EQ(Read("a").value(), "x");
+  EXPECT_EQ(Read("b").value(), std::nullopt);
+}
+
+TEST_F(StoreClientTest, ReadsAPrefixOfSeveralPages) {
+  constexpr int kBatchCount = 90;
+  constexpr int kBatchKeyCount = 100;
+  std::optional<std::string> head;
+  for (int batch = 0; batch < kBatchCount; ++batch) {
+    Transaction transaction{"p0", head, {{"p0", std::to_string(batch)}}, {}};
+    for (int index = 0; index < kBatchKeyCount; ++index) {
+      const int number = batch * kBatchKeyCount + index;
+      transaction.puts.push_back({fmt::format("p/{:05}", number), std::to_string(number)});
+    }
+    CommitOrFail(transaction);
+    head = std::to_string(batch);
+  }
+  ASSERT_OK_AND_ASSIGN(const KeyRange range, RunCall<absl::StatusOr<KeyRange>>([&](auto callback) {
+                         client_->ReadPrefix("p/", callback);
+                       }));
+  ASSERT_EQ(range.entries.size(), kBatchCount * kBatchKeyCount);
+  for (size_t index = 0; index < range.entries.size(); ++index) {
+    ASSERT_EQ(range.entries[index].value, std::to_string(index));
+  }
+}
+
+TEST_F(StoreClientTest, CompactsTheHistoryBeforeThePreviousCall) {
+  ASSERT_OK_AND_ASSIGN(const auto transport, EtcdTransport::Create(endpoints_, secrets_.etcd));
+  const auto read_revision = [&](int64_t revision) {
+    etcdserverpb::RangeRequest request;
+    request.set_key("head");
+    request.set_revision(revision);
+    return transport->CallAndWait(0, &etcdserverpb::KV::Stub::PrepareAsyncRange, request,
+                                  std::chrono::seconds(5));
+  };
+  CommitOrFail({"head", std::nullopt, {{"head", "1"}}, {}});
+  ASSERT_TRUE(WaitUntil([&] { return read_revision(0).ok(); }));
+  const int64_t old_revision = read_revision(0)->header().revision();
+  CommitOrFail({"head", "1", {{"head", "2"}}, {}});
+  client_->CompactHistory();
+  EXPECT_OK(read_revision(old_revision));
+  client_->CompactHistory();
+  EXPECT_TRUE(WaitUntil([&] { return absl::IsOutOfRange(read_revision(old_revision).status()); }));
+  EXPECT_EQ(Read("head").value(), "2");
+}
+
+TEST_F(StoreClientTest, FailsOverAndReportsAnUnknownOutcomeWithoutAQuorum) {
+  ASSERT_TRUE(WaitUntil([&] { return HasRaftLog(GetDataDirectory(3) / "etcd"); }));
+  supervisors_[0].reset();
+  CommitOrFail({"head", std::nullopt, {{"head", "1"}}, {}});
+  supervisors_[1].reset();
+  EXPECT_EQ(Commit({"head", "1", {{"head", "2"}}, {}}).outcome, CommitOutcome::kUnknown);
+  EXPECT_FALSE(Read("head").ok());
+}
+
+TEST_F(StoreClientTest, RefusesACertificateOfTheNodeAuthority) {
+  const std::filesystem::path directory = directory_.path();
+  ASSERT_OK_AND_ASSIGN(const auto node,
+                       LoadNodeSecrets(fleet_.secrets_directory, NodeRole::kSwitch));
+  const TlsFiles files{secrets_.etcd.ca_certificate, directory / "node.crt",
+                       directory / "node.key"};
+  ASSERT_OK(WriteFileAtomically(files.certificate, node.tls.certificate));
+  ASSERT_OK(WriteFileAtomically(files.private_key, node.tls.private_key));
+  ASSERT_OK_AND_ASSIGN(auto transport, EtcdTransport::Create(endpoints_, files));
+  client_.emplace(io_context_, std::move(transport), 0);
+  EXPECT_FALSE(Read("head").ok());
+}
+
+TEST_F(StoreClientTest, ScansTheLogUpToATornRecord) {
+  const std::filesystem::path member_directory = GetDataDirectory(1) / "etcd";
+  std::set<std::string> values;
+  const auto scan = [&] {
+    values.clear();
+    const auto visit = [&](const std::string&, const std::string& value) { values.insert(value); };
+    return ScanRaftLog(member_directory, visit).value();
+  };
+  CommitOrFail({"head", std::nullopt, {{"head", "first-value"}}, {}});
+  CommitOrFail({"head", "first-value", {{"head", "second-value"}}, {}});
+  ASSERT_TRUE(WaitUntil([&] { return scan().term >= 2 && values.contains("second-value"); }));
+  supervisors_[0].reset();
+  const LogPosition full_position = scan();
+
+  const auto segment = member_directory / "member/wal/0000000000000000-0000000000000000.wal";
+  ASSERT_OK_AND_ASSIGN(const std::string contents, ReadFile(segment, size_t{1} << 27));
+  std::filesystem::resize_file(segment, contents.find("second-value"));
+  EXPECT_LT(scan(), full_position);
+  EXPECT_EQ(values, std::set<std::string>{"first-value"});
+}
+
+}  // namespace
+}  // namespace capsule::store
