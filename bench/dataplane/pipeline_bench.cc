@@ -1,0 +1,162 @@
+// The cost of a capsule without sockets: each interpreter schedule, and the whole pipeline.
+//
+// The first argument is the number of switches that take turns on this core. With 1 the hot rows
+// stay in the caches. With 48 they come from DRAM, as when a machine hosts the whole fleet.
+#include <benchmark/benchmark.h>
+
+#include <deque>
+#include <functional>
+
+#include "dataplane/schedules.h"
+#include "isa/validator.h"
+
+namespace capsule::bench {
+namespace {
+
+constexpr Address kClient = {1, 1};
+constexpr Address kEndpoint = {1, 2};
+// Requests are drawn, untimed, this many batches at a time, and never reused.
+constexpr size_t kBatchesPerRound = 96;
+
+// Checks every answer, at the cost that a send's copy would have.
+class CheckingSink final : public wire::DatagramSink {
+ public:
+  void Send(std::span<const wire::SendBuffer> buffers) override {
+    for (const wire::SendBuffer& buffer : buffers) {
+      for (size_t index = 0; index < buffer.datagram_count(); ++index) {
+        wire::RecordReader reader(buffer.GetDatagram(index));
+        while (const auto reply = reader.ReadReply()) {
+          Check(reply->header->request_id, reply->header->status, reply->results);
+        }
+        while (const auto forward = reader.ReadForward()) {
+          Check(forward->header->request_id, ReplyStatus::kForwarded, forward->results);
+        }
+      }
+    }
+  }
+
+  std::span<const Request> requests;
+  size_t correct_count = 0;
+
+ private:
+  void Check(uint64_t request_id, ReplyStatus status, std::span<const Word> results) {
+    correct_count += IsCorrectAnswer(requests[request_id], status, results) ? 1 : 0;
+  }
+};
+
+class Fleet {
+ public:
+  Fleet(const benchmark::State& state, uint32_t max_in_flight)
+      : traffic_(static_cast<Mix>(state.range(1)), {kEndpoint}) {
+    for (int64_t index = 0; index < state.range(0); ++index) {
+      pipeline::Pipeline& pipeline =
+          pipelines_.emplace_back(sink, pipeline::PipelineOptions{0, max_in_flight});
+      pipeline.memory().MakeResident();
+      traffic_.Install(pipeline);
+    }
+  }
+
+  // `prepare` runs untimed for each batch. `run` returns the number of wrong answers.
+  void Measure(
+      benchmark::State& state, const std::function<void(size_t, std::span<const Request>)>& prepare,
+      const std::function<size_t(size_t, std::span<const Request>, pipeline::Pipeline&)>& run) {
+    std::vector<std::array<Request, kBatchSize>> batches(kBatchesPerRound);
+    size_t wrong_count = 0;
+    while (state.KeepRunningBatch(kBatchesPerRound * kBatchSize)) {
+      state.PauseTiming();
+      time_us_ += 20000;
+      for (size_t index = 0; index < kBatchesPerRound; ++index) {
+        for (Request& request : batches[index]) request = traffic_.DrawRequest(random_, 0);
+        prepare(index, batches[index]);
+      }
+      state.ResumeTiming();
+      for (size_t index = 0; index < kBatchesPerRound; ++index) {
+        wrong_count += run(index, batches[index], pipelines_[index % pipelines_.size()]);
+      }
+    }
+    if (wrong_count > 0) state.SkipWithError("wrong answers");
+  }
+
+  const Traffic& traffic() const { return traffic_; }
+  uint64_t time_us() const { return time_us_; }
+
+  CheckingSink sink;
+
+ private:
+  const Traffic traffic_;
+  std::deque<pipeline::Pipeline> pipelines_;
+  loadgen::Random random_{1, 1};
+  uint64_t time_us_ = uint64_t{1} << 30;
+};
+
+void MeasureSchedule(benchmark::State& state, const std::function<size_t(const Batch&)>& schedule) {
+  Fleet fleet(state, 1);
+  std::vector<uint32_t> accessed_arrays;
+  for (const Tenant& tenant : fleet.traffic().tenants()) {
+    const auto* header = reinterpret_cast<const isa::ProgramHeader*>(tenant.program.bytes().data());
+    accessed_arrays.push_back(isa::ValidateProgram(*header).accessed_arrays);
+  }
+  fleet.Measure(
+      state, [](size_t, auto) {},
+      [&](size_t, auto requests, pipeline::Pipeline& pipeline) {
+        pipeline::Environment environment{pipeline.memory(), 0, fleet.time_us()};
+        return schedule({requests, accessed_arrays, environment});
+      });
+}
+
+// From request datagrams to checked answers.
+void MeasurePipeline(benchmark::State& state, uint32_t max_in_flight) {
+  Fleet fleet(state, max_in_flight);
+  std::vector<wire::SendBuffer> buffers(kBatchesPerRound);
+  const auto prepare = [&](size_t index, std::span<const Request> requests) {
+    buffers[index].Clear();
+    for (const Request& request : requests) {
+      buffers[index].AppendCapsule(request.tenant->target, &request - requests.data(),
+                                   request.tenant->program, request.arguments);
+    }
+  };
+  fleet.Measure(state, prepare, [&](size_t index, auto requests, pipeline::Pipeline& pipeline) {
+    fleet.sink.requests = requests;
+    fleet.sink.correct_count = 0;
+    pipeline.SetTime(TimePoint(std::chrono::microseconds(fleet.time_us())), fleet.time_us());
+    for (size_t datagram = 0; datagram < buffers[index].datagram_count(); ++datagram) {
+      pipeline.Submit({kClient, buffers[index].GetDatagram(datagram)});
+    }
+    pipeline.Drain();
+    pipeline.Flush();
+    return kBatchSize - fleet.sink.correct_count;
+  });
+}
+
+template <typename... Arguments>
+void Register(const std::string& name, Arguments... arguments) {
+  benchmark::RegisterBenchmark(name.c_str(), arguments...)
+      ->ArgNames({"switches", "cache_only"})
+      ->Args({1, 0})
+      ->Args({48, 0})
+      ->Args({48, 1})
+      ->Iterations(400 * kBatchesPerRound * kBatchSize);
+}
+
+void RegisterAll() {
+  for (const uint32_t window : {1, 2, 4, 8, 16, 32}) {
+    Register(window == 1 ? "packet_major" : "interleaved/window:" + std::to_string(window),
+             MeasureSchedule,
+             [window](const Batch& batch) { return RunInterleaved(batch, window); });
+  }
+  Register("stage_major", MeasureSchedule, RunStageMajor);
+  if (IsVectorizedSupported()) Register("simd", MeasureSchedule, RunVectorized);
+  for (const uint32_t window : {1, 2, 4, 8, 16, 32}) {
+    Register("pipeline/window:" + std::to_string(window), MeasurePipeline, window);
+  }
+}
+
+}  // namespace
+}  // namespace capsule::bench
+
+int main(int argc, char** argv) {
+  benchmark::Initialize(&argc, argv);
+  if (benchmark::ReportUnrecognizedArguments(argc, argv)) return 2;
+  capsule::bench::RegisterAll();
+  benchmark::RunSpecifiedBenchmarks();
+}
