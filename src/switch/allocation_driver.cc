@@ -35,7 +35,7 @@ AllocationDriver::AllocationDriver(SwitchContext& context, AllocationId allocati
 }
 
 template <typename JobType, typename Callback>
-void AllocationDriver::StartJob(std::unique_ptr<JobType> job, Callback on_finished) {
+void AllocationDriver::StartJob(std::unique_ptr<JobType> job, const Callback& on_finished) {
   is_job_running_ = true;
   context_.effects.AddJob(std::move(job), [this, on_finished](std::unique_ptr<JobType> finished) {
     is_job_running_ = false;

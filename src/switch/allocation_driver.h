@@ -69,7 +69,7 @@ class AllocationDriver {
   void RunMemoryCommand();
 
   template <typename JobType, typename Callback>
-  void StartJob(std::unique_ptr<JobType> job, Callback on_finished);
+  void StartJob(std::unique_ptr<JobType> job, const Callback& on_finished);
 
   SwitchContext& context_;
 

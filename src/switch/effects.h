@@ -44,7 +44,7 @@ class EffectQueue {
 
   // FinishJob calls `on_finished(std::unique_ptr<JobType>)` with the job.
   template <typename JobType, typename Callback>
-  void AddJob(std::unique_ptr<JobType> job, Callback on_finished) {
+  void AddJob(std::unique_ptr<JobType> job, const Callback& on_finished) {
     callbacks_[job.get()] = [on_finished](std::unique_ptr<pipeline::Job> finished_job) {
       on_finished(std::unique_ptr<JobType>(static_cast<JobType*>(finished_job.release())));
     };

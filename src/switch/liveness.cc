@@ -1,5 +1,6 @@
 #include "switch/liveness.h"
 
+#include <algorithm>
 #include <utility>
 
 #include "memory/simple_jobs.h"
@@ -29,7 +30,7 @@ void Liveness::SetMembership(const proto::Membership& membership) {
 }
 
 void Liveness::HandleProbe(Address sender, const proto::Probe& probe) {
-  unanswered_probes_[sender] = probe;
+  unanswered_probes_[{sender, probe.term()}] = probe;
 }
 
 void Liveness::HandleLeaseRequest(Address sender, const proto::LeaseRequest& request) {
@@ -45,8 +46,8 @@ void Liveness::HandleLeaseGrant(const proto::LeaseGrant& grant) {
 
 TimePoint Liveness::Poll(const proto::Heartbeat& heartbeat) {
   if (std::exchange(has_progress_job_finished_, false)) {
-    for (const auto& [sender, probe] : std::exchange(unanswered_probes_, {})) {
-      proto::Heartbeat& answer = *context_.effects.AddMessage(sender).mutable_heartbeat();
+    for (const auto& [key, probe] : std::exchange(unanswered_probes_, {})) {
+      proto::Heartbeat& answer = *context_.effects.AddMessage(key.first).mutable_heartbeat();
       answer = heartbeat;
       *answer.mutable_probe() = probe;
     }

@@ -1,7 +1,9 @@
 // Heartbeats and both lease roles of one switch.
 #pragma once
 
+#include <cstdint>
 #include <map>
+#include <utility>
 
 #include "membership/lease_holder.h"
 #include "membership/witness.h"
@@ -30,8 +32,8 @@ class Liveness {
   SwitchContext& context_;
   LeaseHolder holder_;
   Witness witness_;
-  // The latest of each sender.
-  std::map<Address, proto::Probe> unanswered_probes_;
+  // The latest for each sender and term. A replica's store supervisor probes with term 0.
+  std::map<std::pair<Address, uint64_t>, proto::Probe> unanswered_probes_;
   TimePoint last_request_time_ = TimePoint::min();
   bool is_progress_job_running_ = false;
   bool has_progress_job_finished_ = false;
