@@ -1,0 +1,12 @@
+capsule_add_library(capsule_service_test_support
+  SOURCES cache_workload.cc count_workload.cc flow_workload.cc simulated_switch.cc
+  DEPENDS capsule_services capsule_memory GTest::gtest)
+target_include_directories(capsule_service_test_support PUBLIC ${PROJECT_SOURCE_DIR}/tests)
+
+capsule_add_test(services_test
+  SOURCES cache_test.cc heavy_hitters_test.cc load_balancer_test.cc
+  DEPENDS capsule_service_test_support)
+
+capsule_add_test(services_cluster_test LABEL cluster
+  SOURCES cluster_test.cc
+  DEPENDS capsule_service_test_support capsule_test_support)

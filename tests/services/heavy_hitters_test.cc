@@ -1,0 +1,73 @@
+#include <gmock/gmock.h>
+
+#include "services/count_workload.h"
+#include "services/simulated_switch.h"
+
+namespace capsule::services {
+namespace {
+
+class HeavyHittersTest : public testing::TestWithParam<uint32_t> {
+ protected:
+  HeavyHitterReport ReadReport() {
+    return HeavyHitterReport::FromSnapshot(switch_.TakeSnapshot()).value();
+  }
+
+  SimulatedSwitch switch_{HeavyHitters::MakeTables(20000, GetParam()).value()};
+  const std::unique_ptr<Channel> channel_ =
+      Channel::Open({.timeout = std::chrono::seconds(5)}).value();
+  const HeavyHitters counter_ = HeavyHitters::Open(switch_.allocation()).value();
+};
+
+INSTANTIATE_TEST_SUITE_P(Depths, HeavyHittersTest,
+                         testing::Values(1, kDefaultSketchDepth, kMaxSketchDepth));
+
+TEST_P(HeavyHittersTest, CountsFewKeysExactly) {
+  ASSERT_OK(counter_.Add(*channel_, 0, 5));
+  ASSERT_OK(counter_.Add(*channel_, UINT64_MAX, UINT32_MAX));
+  ASSERT_OK_AND_ASSIGN(const KeyCount count, counter_.Add(*channel_, 0));
+  EXPECT_EQ(count.estimate, 6);
+  EXPECT_EQ(count.total, uint64_t{UINT32_MAX} + 6);
+  EXPECT_EQ(counter_.Add(*channel_, 77, 0)->estimate, 0);
+  EXPECT_THAT(ReadReport().GetTopKeys(10),
+              testing::ElementsAre(HeavyHitter{UINT64_MAX, UINT32_MAX}, HeavyHitter{0, 6}));
+  EXPECT_EQ(ReadReport().GetTopKeys(1).size(), 1);
+}
+
+TEST_P(HeavyHittersTest, NeverUndercountsUnderNetworkFaultsAndResizes) {
+  switch_.SetFaults({.loss = 0.002, .duplication = 0.02, .delay = 0.05});
+  CountWorkload workload(switch_.allocation(), 5000);
+  std::mt19937_64 random(1);
+  for (int round = 0; round < 20; ++round) {
+    workload.WaitForProgress(2000);
+    switch_.Resize(100 + random() % 10000);
+  }
+  workload.Stop();
+  workload.CheckReports({ReadReport()}, /*allow_duplicates=*/true);
+}
+
+TEST(HeavyHitterReportTest, ListsTheMostFrequentKeysAcrossResizes) {
+  SimulatedSwitch simulated(HeavyHitters::MakeTables(30000).value());
+  CountWorkload workload(simulated.allocation(), 100000);
+  for (const uint64_t word_count : {60000, 20000, 40000}) {
+    workload.WaitForProgress(20000);
+    simulated.Resize(word_count);
+  }
+  workload.Stop();
+  ASSERT_OK_AND_ASSIGN(const auto report,
+                       HeavyHitterReport::FromSnapshot(simulated.TakeSnapshot()));
+  workload.CheckReports({report}, /*allow_duplicates=*/false);
+  std::vector<uint64_t> keys;
+  for (const HeavyHitter& hitter : report.GetTopKeys(10)) keys.push_back(hitter.key);
+  EXPECT_THAT(keys, testing::IsSupersetOf({0, 1, 2, 3, 4, 5}));
+}
+
+TEST(HeavyHitterReportTest, RefusesBadInput) {
+  EXPECT_FALSE(HeavyHitters::MakeTables(1000, 0).ok());
+  EXPECT_FALSE(HeavyHitters::MakeTables(1000, kMaxSketchDepth + 1).ok());
+  EXPECT_FALSE(HeavyHitters::Open(Allocation(AllocationInfo{})).ok());
+  EXPECT_FALSE(
+      HeavyHitterReport::FromSnapshot({.tables = HeavyHitters::MakeTables(1000).value()}).ok());
+}
+
+}  // namespace
+}  // namespace capsule::services

@@ -1,0 +1,210 @@
+#include <gmock/gmock.h>
+
+#include <algorithm>
+#include <map>
+#include <set>
+
+#include "services/flow_workload.h"
+#include "services/pool_assignment.h"
+#include "services/simulated_switch.h"
+
+namespace capsule::services {
+namespace {
+
+using std::chrono::seconds;
+
+constexpr seconds kIdleTimeout{10};
+
+constexpr uint64_t CountWords(uint32_t row_count) { return kPoolSlotCount + 8 * row_count; }
+
+TEST(PoolAssignmentTest, SharesAreExactAndChangesAreSmall) {
+  const auto before = AssignPoolSlots(std::vector<uint32_t>{1, 0, 3, 4});
+  EXPECT_EQ(std::ranges::count(before, 0), 128);
+  EXPECT_EQ(std::ranges::count(before, 2), 384);
+  EXPECT_EQ(std::ranges::count(before, 3), 512);
+  const auto after = AssignPoolSlots(std::vector<uint32_t>{1, 1, 3, 4});
+  size_t changed_count = 0;
+  for (uint32_t slot = 0; slot < kPoolSlotCount; ++slot) {
+    changed_count += before[slot] != after[slot] ? 1 : 0;
+  }
+  // The new backend's share is 114 slots.
+  EXPECT_LT(changed_count, 150);
+  const auto equal = AssignPoolSlots(std::vector<uint32_t>(kMaxEndpoints, UINT32_MAX));
+  EXPECT_EQ(std::ranges::count(equal, kMaxEndpoints - 1), kPoolSlotCount / kMaxEndpoints);
+}
+
+class LoadBalancerTest : public testing::Test {
+ protected:
+  using Route = std::pair<uint32_t, PinState>;
+
+  void SetUp() override { backends_.Accept(switch_.allocation()); }
+
+  Route RouteFlow(uint64_t flow) {
+    const RoutedPacket packet = balancer_.Route(*channel_, flow, "x").value();
+    EXPECT_EQ(packet.payload, std::to_string(packet.backend) + "x");
+    return {packet.backend, packet.state};
+  }
+
+  // Leaves one row in each way, and pins flows 1 and 2 to backend 0 in that order.
+  void FillBothWays() {
+    switch_.Resize(CountWords(1));
+    ASSERT_OK(balancer_.SetPool({{1}}));
+    ASSERT_EQ(RouteFlow(1), Route(0, PinState::kNew));
+    ASSERT_EQ(RouteFlow(2), Route(0, PinState::kNew));
+    ASSERT_OK(balancer_.SetPool({{0, 1}}));
+  }
+
+  EchoBackends backends_{4};
+  SimulatedSwitch switch_{LoadBalancer::MakeTables(CountWords(500)).value(),
+                          backends_.GetAddresses()};
+  const std::unique_ptr<Channel> channel_ = Channel::Open({.timeout = seconds(5)}).value();
+  const LoadBalancer balancer_ = LoadBalancer::Open(switch_.allocation(), {kIdleTimeout}).value();
+};
+
+TEST_F(LoadBalancerTest, NewFlowsFollowTheWeights) {
+  ASSERT_OK(balancer_.SetPool({{1, 0, 3}}));
+  std::array<int, 4> counts{};
+  for (uint64_t flow = 0; flow < 2000; ++flow) ++counts[RouteFlow(flow).first];
+  EXPECT_NEAR(counts[0], 500, 60);
+  EXPECT_EQ(counts[0] + counts[2], 2000);
+}
+
+TEST_F(LoadBalancerTest, DrainedBackendKeepsItsFlowsAndFullRowsAreReported) {
+  FillBothWays();
+  EXPECT_EQ(RouteFlow(3), Route(1, PinState::kUnpinned));
+  EXPECT_EQ(RouteFlow(1), Route(0, PinState::kPinned));
+  EXPECT_EQ(RouteFlow(2), Route(0, PinState::kPinned));
+}
+
+TEST_F(LoadBalancerTest, FlowsOfARemovedBackendArePinnedAgain) {
+  FillBothWays();
+  ASSERT_OK(balancer_.SetPool({.weights = {0, 1}, .removed_backends = {3, 0}}));
+  for (const uint64_t flow : {1, 2}) EXPECT_EQ(RouteFlow(flow), Route(1, PinState::kNew));
+  ASSERT_OK(balancer_.SetPool({{1}}));
+  for (const uint64_t flow : {1, 2}) EXPECT_EQ(RouteFlow(flow), Route(1, PinState::kPinned));
+}
+
+TEST_F(LoadBalancerTest, FlowExpiresJustAfterTheIdleTimeout) {
+  FillBothWays();
+  switch_.AdvanceTime(kIdleTimeout);
+  for (const uint64_t flow : {1, 2}) EXPECT_EQ(RouteFlow(flow), Route(0, PinState::kPinned));
+  switch_.AdvanceTime(kIdleTimeout);
+  EXPECT_EQ(RouteFlow(3), Route(1, PinState::kUnpinned));
+  switch_.AdvanceTime(std::chrono::microseconds(1));
+  for (const uint64_t flow : {1, 2}) EXPECT_EQ(RouteFlow(flow), Route(1, PinState::kNew));
+}
+
+TEST_F(LoadBalancerTest, FlowInTheSecondWayDoesNotTakeAnExpiredRowOfTheFirst) {
+  FillBothWays();
+  for (int step = 0; step < 5; ++step) {
+    switch_.AdvanceTime(seconds(6));
+    EXPECT_EQ(RouteFlow(2), Route(0, PinState::kPinned));
+  }
+}
+
+TEST_F(LoadBalancerTest, ExpiredRowsAreReused) {
+  FillBothWays();
+  for (int step = 0; step < 2; ++step) {
+    switch_.AdvanceTime(seconds(7));
+    EXPECT_EQ(RouteFlow(1), Route(0, PinState::kPinned));
+  }
+  EXPECT_EQ(RouteFlow(3), Route(1, PinState::kNew));
+  switch_.AdvanceTime(seconds(13));
+  for (const uint64_t flow : {4, 5}) EXPECT_EQ(RouteFlow(flow), Route(1, PinState::kNew));
+}
+
+TEST_F(LoadBalancerTest, RefusesBadInput) {
+  EXPECT_TRUE(absl::IsFailedPrecondition(balancer_.Route(*channel_, 1).status()));
+  EXPECT_TRUE(absl::IsInvalidArgument(balancer_.SetPool({{0, 0}})));
+  EXPECT_TRUE(absl::IsInvalidArgument(balancer_.SetPool({{1}, {0}})));
+  EXPECT_TRUE(absl::IsInvalidArgument(balancer_.SetPool({{1}, {kMaxEndpoints}})));
+  EXPECT_TRUE(absl::IsInvalidArgument(balancer_.SetPool({std::vector<uint32_t>(65, 1)})));
+  EXPECT_FALSE(LoadBalancer::Open(switch_.allocation(), {seconds(0)}).ok());
+  EXPECT_FALSE(LoadBalancer::Open(Allocation(AllocationInfo{})).ok());
+  switch_.LoseContents();
+  EXPECT_FALSE(balancer_.SetPool({{1}}).ok());
+}
+
+// Packets arrive between the slices of resizes, while time passes and flows expire. Growth evicts
+// nothing, so this model is exact.
+TEST_F(LoadBalancerTest, MatchesAModelOfExpiryDuringGrowth) {
+  struct Pin {
+    uint32_t backend;
+    seconds last_seen;
+  };
+  std::mt19937_64 random(1);
+  std::map<uint64_t, Pin> pins;
+  seconds now{0};
+  size_t kept_count = 0;
+  for (int step = 0; step < 12000; ++step) {
+    if (step % 1000 == 0) {
+      while (switch_.StepResize()) {
+      }
+      switch_.AdvanceTime(2 * kIdleTimeout);
+      now += 2 * kIdleTimeout;
+      switch_.Resize(CountWords(1 + random() % 30));
+    }
+    if (step % 1000 == 300) switch_.StartResize(CountWords(40 + random() % 200));
+    if (step % 40 == 0) switch_.StepResize();
+    if (step % 200 == 0) ASSERT_OK(balancer_.SetPool({{1, step % 3U, step % 7U, step % 11U}}));
+    if (step % 10 == 0) {
+      switch_.AdvanceTime(seconds(1));
+      now += seconds(1);
+    }
+    const uint64_t flow = DrawSkewedIndex(random, 150);
+    const auto [backend, state] = RouteFlow(flow);
+    const auto pin = pins.find(flow);
+    const bool is_live = pin != pins.end() && now - pin->second.last_seen <= kIdleTimeout;
+    ASSERT_EQ(state == PinState::kPinned, is_live) << "flow " << flow << " at step " << step;
+    ASSERT_EQ(backend, is_live ? pin->second.backend : backend);
+    kept_count += is_live ? 1 : 0;
+    if (state != PinState::kUnpinned) pins[flow] = {backend, now};
+  }
+  EXPECT_GT(kept_count, 5000);
+}
+
+TEST_F(LoadBalancerTest, FlowsKeepTheirBackendUnderNetworkFaultsResizesAndPoolChanges) {
+  ASSERT_OK(balancer_.SetPool({{1, 1, 1, 1}}));
+  switch_.SetFaults({.loss = 0.002, .duplication = 0.05, .delay = 0.05});
+  FlowWorkload workload(switch_.allocation(), 400);
+  std::mt19937_64 random(1);
+  for (uint32_t round = 0; round < 16; ++round) {
+    workload.WaitForProgress(2000);
+    workload.RunResize([&] { return switch_.Resize(CountWords(50 + random() % 700)); });
+    Pool pool = {{1, 2, 3, 4}};
+    pool.weights[round % 4] = 0;
+    if (round % 3 == 0) pool.removed_backends = {round % 4};
+    workload.SetPool(pool);
+  }
+  workload.WaitForProgress(2000);
+  workload.Stop();
+  EXPECT_GT(workload.kept_pin_count(), 10000);
+  // Nothing has expired, so no flow may have a row in both ways.
+  const MemorySnapshot snapshot = switch_.TakeSnapshot();
+  const std::set<Word> first_way(snapshot.arrays[2].begin(), snapshot.arrays[2].end());
+  for (const Word hash : snapshot.arrays[7]) EXPECT_TRUE(hash == 0 || !first_way.contains(hash));
+}
+
+TEST_F(LoadBalancerTest, RemovalDuringAShrinkMissesNoFlow) {
+  ASSERT_OK(balancer_.SetPool({{1}}));
+  for (uint64_t flow = 0; flow < 300; ++flow) RouteFlow(flow);
+  ASSERT_OK_AND_ASSIGN(const auto update,
+                       PoolUpdate::Start(balancer_, {{0, 1}, {0}}, *channel_, 0));
+  switch_.StartResize(CountWords(100));
+  std::optional<absl::Status> status;
+  for (uint32_t completion_count = 0; !status;) {
+    for (const Completion& completion : channel_->Poll(seconds(1))) {
+      // The scan has passed the rows that the rest merge into.
+      if (++completion_count == kPoolSlotCount + 150) {
+        while (switch_.StepResize()) {
+        }
+      }
+      status = update->HandleCompletion(completion, *channel_);
+    }
+  }
+  ASSERT_OK(status.value_or(absl::OkStatus()));
+  for (uint64_t flow = 0; flow < 300; ++flow) EXPECT_EQ(RouteFlow(flow).first, 1);
+}
+
+}  // namespace
+}  // namespace capsule::services
