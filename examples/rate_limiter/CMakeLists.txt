@@ -1,0 +1,1 @@
+capsule_add_executable(rate-limiter-example SOURCES rate_limiter.cc DEPENDS capsule_client)
