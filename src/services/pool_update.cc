@@ -16,6 +16,8 @@ constexpr uint32_t kMaxPendingCapsules = 128;
 constexpr uint32_t kMaxScanRestarts = 50;
 // Slot 0 is also the counter of generations. An update adds two units to it and then writes the
 // odd unit above, which exceeds the counter whatever backend the slot held.
+// Duplicates of that capsule raise the counter too, so it does not show that another update has
+// started. Slot 1 does: an update writes it, and awaits the reply, before any other slot.
 constexpr Word kGenerationUnit = kPoolBackendMask + 1;
 
 struct UpdatePrograms {
@@ -33,8 +35,8 @@ struct UpdatePrograms {
     .result   first_count, second_count, superseded
       rows first_count, first_flow
       rows second_count, second_claim
-      read counter, pool[0]
-      ge   superseded, counter, next_generation
+      read word, pool[1]
+      ge   superseded, word, next_generation
       jne  superseded, 0, done
       jge  index, first_count, second
       cas  _, first_backend[index], backend, 0
@@ -99,7 +101,9 @@ class PoolUpdate::Impl {
       status_.Update(absl::DataLossError("the epoch changed during the pool update; repeat it"));
     } else if (phase_ == Phase::kTakeGeneration) {
       generation_ = (completion.results[0] & ~kPoolBackendMask) | kGenerationUnit;
-    } else if (phase_ == Phase::kUnpinRows) {
+    } else if (phase_ == Phase::kWriteSlots) {
+      capsule_count_ = kPoolSlotCount;
+    } else {
       RecordScanReply(completion);
     }
   }
@@ -128,9 +132,9 @@ class PoolUpdate::Impl {
   // Returns false when the update is over.
   bool StartNextPass() {
     next_index_ = 0;
+    capsule_count_ = 1;
     if (phase_ == Phase::kTakeGeneration) {
       phase_ = Phase::kWriteSlots;
-      capsule_count_ = kPoolSlotCount;
       return true;
     }
     if (layout_changed_ && ++restart_count_ > kMaxScanRestarts) {
@@ -139,7 +143,6 @@ class PoolUpdate::Impl {
     }
     if (phase_ == Phase::kUnpinRows && !layout_changed_) removed_backends_.pop_back();
     phase_ = Phase::kUnpinRows;
-    capsule_count_ = 1;
     scan_layout_.reset();
     layout_changed_ = false;
     return !removed_backends_.empty();
@@ -155,8 +158,8 @@ class PoolUpdate::Impl {
       return submit(programs.take_generation, {2 * kGenerationUnit});
     }
     if (phase_ == Phase::kWriteSlots) {
-      return submit(programs.write_slot,
-                    {next_index_, generation_ + slot_backends_[next_index_] + 1});
+      const uint32_t slot = (next_index_ + 1) % kPoolSlotCount;
+      return submit(programs.write_slot, {slot, generation_ + slot_backends_[slot] + 1});
     }
     return submit(programs.unpin_row,
                   {next_index_, removed_backends_.back() + 1, generation_ + kGenerationUnit});
@@ -171,7 +174,7 @@ class PoolUpdate::Impl {
   absl::Status status_;
   Word generation_ = 0;
 
-  // The current pass sends the capsules [0, capsule_count_).
+  // The current pass sends the capsules [0, capsule_count_). Its first reply raises the count.
   Phase phase_ = Phase::kTakeGeneration;
   uint32_t capsule_count_ = 1;
   uint32_t next_index_ = 0;

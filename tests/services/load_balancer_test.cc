@@ -146,7 +146,9 @@ TEST_F(LoadBalancerTest, MatchesAModelOfExpiryDuringGrowth) {
     }
     if (step % 1000 == 300) switch_.StartResize(CountWords(40 + random() % 200));
     if (step % 40 == 0) switch_.StepResize();
-    if (step % 200 == 0) ASSERT_OK(balancer_.SetPool({{1, step % 3U, step % 7U, step % 11U}}));
+    if (step % 200 == 0) {
+      ASSERT_OK(balancer_.SetPool({{1, step % 3U, step % 7U, step % 11U}}));
+    }
     if (step % 10 == 0) {
       switch_.AdvanceTime(seconds(1));
       now += seconds(1);
@@ -191,18 +193,19 @@ TEST_F(LoadBalancerTest, RemovalDuringAShrinkMissesNoFlow) {
   ASSERT_OK_AND_ASSIGN(const auto update,
                        PoolUpdate::Start(balancer_, {{0, 1}, {0}}, *channel_, 0));
   switch_.StartResize(CountWords(100));
-  std::optional<absl::Status> status;
-  for (uint32_t completion_count = 0; !status;) {
+  bool finished = false;
+  for (uint32_t completion_count = 0; !finished;) {
     for (const Completion& completion : channel_->Poll(seconds(1))) {
       // The scan has passed the rows that the rest merge into.
       if (++completion_count == kPoolSlotCount + 150) {
         while (switch_.StepResize()) {
         }
       }
-      status = update->HandleCompletion(completion, *channel_);
+      const std::optional<absl::Status> status = update->HandleCompletion(completion, *channel_);
+      ASSERT_OK(status.value_or(absl::OkStatus()));
+      finished = status.has_value();
     }
   }
-  ASSERT_OK(status.value_or(absl::OkStatus()));
   for (uint64_t flow = 0; flow < 300; ++flow) EXPECT_EQ(RouteFlow(flow).first, 1);
 }
 

@@ -7,6 +7,7 @@
 
 #include "base/file.h"
 #include "fleet/child_process.h"
+#include "isa/opcode_table.h"
 #include "support/test_helpers.h"
 #include "wire/send_buffer.h"
 
@@ -124,12 +125,25 @@ TEST_F(DissectorTest, SplitsASegmentedSend) {
 }
 
 TEST_F(DissectorTest, NamesEveryOpcodeAndStatusAsTheLibraryDoes) {
-  const std::string values = RunTshark({"-G", "values"});
-  for (int status = 0; status < 256; ++status) {
-    const std::string_view name = GetReplyStatusName(static_cast<ReplyStatus>(status));
+  std::vector<std::string> expected_lines;
+  for (uint8_t value = 0; value < 64; ++value) {
+    buffer_.AppendReply({.status = ReplyStatus{value}}, {});
+    const std::string_view name = GetReplyStatusName(ReplyStatus{value});
     if (name == GetReplyStatusName(ReplyStatus{255})) continue;
-    EXPECT_NE(values.find(fmt::format("capsule.status\t{}\t{}\n", status, name)), values.npos);
+    expected_lines.push_back(fmt::format("Status: {} ({})", name, value));
   }
+  AddPacket(buffer_.bytes());
+  std::string datagram;
+  AppendBytes(datagram, DatagramHeader{.size = 8 * (2 + isa::kOpcodeCount)});
+  AppendBytes(datagram, isa::ProgramHeader{.instruction_count = isa::kOpcodeCount});
+  for (uint8_t value = 0; value < isa::kOpcodeCount; ++value) {
+    AppendBytes(datagram, isa::Instruction{.opcode = isa::Opcode{value}});
+    expected_lines.push_back(
+        fmt::format("opcode: {} ({})", isa::kOpcodeTable[value].mnemonic, value));
+  }
+  AddPacket(ToBytes(datagram));
+  const std::string output = RunTshark({"-V"});
+  for (const std::string& line : expected_lines) EXPECT_NE(output.find(line), output.npos) << line;
 }
 
 TEST_F(DissectorTest, ReportsDamagedDatagramsWithoutAnError) {

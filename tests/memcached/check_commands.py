@@ -1,0 +1,102 @@
+"""Sends the same random commands to the front end and to plain memcached, and compares replies.
+
+Usage: check_commands.py FRONT_END_PORT REFERENCE_PORT
+"""
+
+import random
+import socket
+import sys
+import threading
+
+from pymemcache.client.base import Client
+
+KEYS = [b"a", b"b", b"noreply", b"k" * 16, b"k" * 17, b"l" * 250, "clé".encode()]
+# The switch holds up to 108 bytes, and memcached 1 MiB.
+VALUE_SIZES = [0, 1, 2, 7, 8, 30, 107, 108, 109, 300]
+LARGE_VALUE_SIZES = [500_000, 1_500_000]
+END_OF_BATCH = b"get end-of-batch\r\nverbosity 0\r\n"
+
+
+def make_store_command(generator: random.Random, key: bytes, suffix: bytes) -> bytes:
+    name = generator.choice([b"set", b"set", b"add", b"replace", b"append", b"prepend", b"cas"])
+    sizes = LARGE_VALUE_SIZES if generator.random() < 0.005 else VALUE_SIZES
+    value = generator.randbytes(generator.choice(sizes))
+    if generator.random() < 0.4:
+        value = b"%d" % generator.randrange(1000)
+    flags = generator.choice([0, 5, 2**32 - 1])
+    exptime = generator.choice([0, 0, 0, 1000, -1])
+    # Both servers count the same cas values, so a small one sometimes matches.
+    cas = b" %d" % generator.randrange(50) if name == b"cas" else b""
+    fields = (name, key, flags, exptime, len(value), cas, suffix, value)
+    return b"%s %s %d %d %d%s%s\r\n%s\r\n" % fields
+
+
+def make_command(generator: random.Random) -> bytes:
+    key = generator.choice(KEYS)
+    keys = b" ".join(generator.choices(KEYS, k=generator.choice([1, 1, 1, 3, 9])))
+    suffix = b" noreply" if generator.random() < 0.2 else b""
+    draw = generator.random()
+    if draw < 0.7:
+        return generator.choice([b"get ", b"gets "]) + keys + b"\r\n"
+    if draw < 0.88:
+        return make_store_command(generator, key, suffix)
+    if draw > 0.997:
+        return b"flush_all" + suffix + b"\r\n"
+    lines = [
+        b"delete " + key + (suffix if key != b"noreply" else b""),
+        b"incr " + key + b" 7" + suffix,
+        b"decr " + key + b" 300" + suffix,
+        b"incr " + key + b" x",
+        b"touch " + key + generator.choice([b" 1000", b" -1"]) + suffix,
+        b"gats 1000 " + keys,
+        b"gat 0 " + keys,
+        b"unknown",
+    ]
+    if key == b"noreply":
+        lines.pop(0)
+    return generator.choice(lines) + b"\r\n"
+
+
+def exchange(connection: socket.socket, request: bytes) -> bytes:
+    sender = threading.Thread(target=connection.sendall, args=(request + END_OF_BATCH,))
+    sender.start()
+    reply = bytearray()
+    while not reply.endswith(b"VALUE end-of-batch 0 1\r\n.\r\nEND\r\nOK\r\n"):
+        chunk = connection.recv(1 << 20)
+        assert chunk, f"the connection was closed after {bytes(reply[-200:])!r}"
+        reply += chunk
+    sender.join()
+    return bytes(reply)
+
+
+def compare_replies(front_end_port: int, reference_port: int) -> None:
+    front_end = socket.create_connection(("127.0.0.1", front_end_port), timeout=20)
+    reference = socket.create_connection(("127.0.0.1", reference_port), timeout=20)
+    generator = random.Random(1)
+    for index in range(1500):
+        commands = [make_command(generator) for _ in range(generator.choice([1, 1, 1, 4, 40]))]
+        if index % 500 == 0:
+            commands.append(b"get" + b" a missing" * 400 + b"\r\n")
+        request = b"".join(commands) + b"set end-of-batch 0 0 1 noreply\r\n.\r\n"
+        actual, expected = exchange(front_end, request), exchange(reference, request)
+        assert actual == expected, f"{request[:900]!r}:\n{actual[:900]!r}\n{expected[:900]!r}"
+
+
+def check_pymemcache(port: int) -> None:
+    client = Client(("127.0.0.1", port), default_noreply=False, timeout=20)
+    assert client.set_many({"x": b"1", "y": b"2"}) == []
+    for _ in range(5):
+        value, cas = client.gets("x")
+    assert value == b"1"
+    assert client.cas("x", b"3", cas) is True
+    assert client.cas("x", b"4", cas) is False
+    assert client.incr("x", 2) == 5
+    assert client.get_many(["x", "y", "z"]) == {"x": b"5", "y": b"2"}
+    assert client.version().startswith(b"1.")
+    assert client.stats()[b"curr_items"] >= 2
+    assert client.stats("capsule")[b"switch_hits"] > 1000
+
+
+if __name__ == "__main__":
+    compare_replies(int(sys.argv[1]), int(sys.argv[2]))
+    check_pymemcache(int(sys.argv[1]))

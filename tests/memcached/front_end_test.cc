@@ -1,0 +1,161 @@
+// `capsule memcached` between real clients and a real memcached. The clients are in check_*.py.
+#include <gmock/gmock.h>
+
+#include <csignal>
+
+#include "capsule/services/sizing.h"
+#include "memcached/tcp_stream.h"
+#include "support/cluster_fixture.h"
+#include "support/server_process.h"
+
+namespace capsule::memcached {
+namespace {
+
+using std::chrono::seconds;
+using testing::HasSubstr;
+
+class FrontEndTest : public ClusterTest {
+ protected:
+  void SetUp() override {
+    ASSERT_NO_FATAL_FAILURE(ClusterTest::SetUp());
+    front_end_ = std::make_unique<ServerProcess>(
+        std::vector<std::string>{CAPSULE_BINARY_DIRECTORY "/capsule", "memcached", "--profile",
+                                 cluster().state_directory() / "profile.toml", "--listen",
+                                 "127.0.0.1:0", "--origin", origin_->GetAddress(),
+                                 "--admission-probability", "1", "--max-connections", "16"},
+        std::vector<std::string>{});
+    ASSERT_FALSE(HasFailure());
+  }
+
+  static std::vector<std::string> MakePythonCommand(const std::string& script,
+                                                    const std::vector<std::string>& arguments) {
+    std::vector<std::string> command = {"/usr/bin/python3",
+                                        CAPSULE_SOURCE_DIRECTORY "/tests/memcached/" + script};
+    command.insert(command.end(), arguments.begin(), arguments.end());
+    return command;
+  }
+
+  static void ExpectSuccess(const std::vector<std::string>& command) {
+    ASSERT_OK_AND_ASSIGN(const CommandResult result, RunCommand({command, {}, {}}));
+    EXPECT_EQ(result.exit_code, 0) << result.output;
+  }
+
+  void RunMemccapable() {
+    ExpectSuccess({"memccapable", "-a", "-t", "10", "-h", "127.0.0.1", "-p", front_end_->port()});
+  }
+
+  std::unique_ptr<TcpStream> Connect() {
+    return TcpStream::Connect(Address::Parse(front_end_->GetAddress()).value()).value();
+  }
+
+  static std::string Exchange(TcpStream& stream, const std::string& request) {
+    stream.output() = request;
+    stream.Flush().IgnoreError();
+    return std::string(stream.ReadLine().value_or("closed"));
+  }
+
+  uint64_t GetHitCount() {
+    const std::unique_ptr<TcpStream> stream = Connect();
+    std::string line = Exchange(*stream, "stats capsule\r\n");
+    while (!line.starts_with("STAT switch_hits ")) line = stream->ReadLine().value();
+    return std::stoull(line.substr(line.rfind(' ')));
+  }
+
+  void WaitForHits() {
+    const uint64_t target = GetHitCount() + 500;
+    ASSERT_TRUE(WaitUntil([&] { return GetHitCount() >= target; })) << front_end_->ReadLog();
+  }
+
+  AllocationInfo GetCache() { return client().ListAllocations().value().at(0); }
+
+  void Resize(uint64_t word_count) {
+    const AllocationInfo cache = GetCache();
+    ASSERT_OK(client().ResizeAllocation(
+        cache.id, services::GetRowCounts(cache.spec.tables, word_count).value()));
+  }
+
+  std::vector<NodeId> InjectSwitchFault(FaultKind kind) {
+    return InjectFault(kind, fmt::format("switch:{}", GetCache().switch_id));
+  }
+
+  void WaitForEpoch(uint32_t epoch) {
+    ASSERT_TRUE(WaitUntil([&] {
+      const AllocationInfo cache = GetCache();
+      return cache.epoch == epoch && cache.state == AllocationState::kServing;
+    }));
+  }
+
+  const std::unique_ptr<ServerProcess> origin_ = ServerProcess::StartMemcached();
+  std::unique_ptr<ServerProcess> front_end_;
+};
+
+TEST_F(FrontEndTest, PassesMemccapableAcrossAResizeAMoveAndACrash) {
+  RunMemccapable();
+  Resize(5000);
+  RunMemccapable();
+  ASSERT_OK(client().MoveAllocation(GetCache().id));
+  RunMemccapable();
+  InjectSwitchFault(FaultKind::kKill);
+  RunMemccapable();
+  WaitForEpoch(2);
+  RunMemccapable();
+}
+
+TEST_F(FrontEndTest, AnswersAsPlainMemcachedDoes) {
+  const std::unique_ptr<ServerProcess> reference = ServerProcess::StartMemcached();
+  ExpectSuccess(MakePythonCommand("check_commands.py", {front_end_->port(), reference->port()}));
+}
+
+TEST_F(FrontEndTest, ExpiresItemsAndHonorsADelayedFlush) {
+  ExpectSuccess(MakePythonCommand("check_expiry.py", {front_end_->port(), origin_->port()}));
+}
+
+TEST_F(FrontEndTest, NeverServesAStaleItemAcrossResizesMovesPausesAndACrash) {
+  ServerProcess checker(MakePythonCommand("check_coherence.py", {front_end_->port()}), {},
+                        R"(connected to port (\d+)\D)");
+  for (const uint64_t word_count : {400, 100000, 2000, 30000}) {
+    WaitForHits();
+    Resize(word_count);
+    WaitForHits();
+    ASSERT_OK(client().MoveAllocation(GetCache().id));
+  }
+  // Writes go on without the switch, which then resumes with the items that they replaced.
+  const std::vector<NodeId> paused = InjectSwitchFault(FaultKind::kPause);
+  std::this_thread::sleep_for(std::chrono::milliseconds(400));
+  ASSERT_OK(cluster().RecoverFromFault(FaultKind::kPause, paused));
+  WaitForHits();
+  const uint32_t epoch = GetCache().epoch;
+  InjectSwitchFault(FaultKind::kKill);
+  WaitForEpoch(epoch + 1);
+  WaitForHits();
+  checker.process().SendSignal(SIGTERM);
+  EXPECT_EQ(checker.process().WaitForExit(seconds(15)), 0) << checker.ReadLog();
+}
+
+TEST_F(FrontEndTest, ReportsAFailedOriginAndDeletesItsCacheOnExit) {
+  const std::unique_ptr<TcpStream> stream = Connect();
+  EXPECT_EQ(Exchange(*stream, "set k 0 0 1\r\nv\r\n"), "STORED");
+  origin_->process().Kill();
+  EXPECT_THAT(Exchange(*stream, "delete k\r\n"), HasSubstr("SERVER_ERROR"));
+  EXPECT_THAT(Exchange(*Connect(), ""), HasSubstr("SERVER_ERROR cannot connect"));
+  const CommandResult result = RunCli({"memcached", "--origin", origin_->GetAddress()});
+  EXPECT_THAT(result.output, HasSubstr("cannot connect to " + origin_->GetAddress()));
+  front_end_->process().SendSignal(SIGTERM);
+  EXPECT_EQ(front_end_->process().WaitForExit(seconds(15)), 0) << front_end_->ReadLog();
+  EXPECT_THAT(client().ListAllocations().value(), testing::IsEmpty());
+}
+
+TEST_F(FrontEndTest, LimitsConnectionsAndStopsWithOpenOnes) {
+  std::vector<std::unique_ptr<TcpStream>> streams;
+  for (int count = 0; count < 16; ++count) {
+    EXPECT_EQ(Exchange(*streams.emplace_back(Connect()), "get k\r\n"), "END");
+  }
+  EXPECT_EQ(Exchange(*Connect(), ""), "ERROR Too many open connections");
+  streams.pop_back();
+  EXPECT_TRUE(WaitUntil([&] { return Exchange(*Connect(), "get k\r\n") == "END"; }));
+  front_end_->process().SendSignal(SIGTERM);
+  EXPECT_EQ(front_end_->process().WaitForExit(seconds(15)), 0) << front_end_->ReadLog();
+}
+
+}  // namespace
+}  // namespace capsule::memcached

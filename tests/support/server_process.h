@@ -1,0 +1,59 @@
+// Servers that choose their own port. Header-only; link capsule_fleet.
+#pragma once
+
+#include <memory>
+#include <regex>
+#include <string>
+#include <vector>
+
+#include "base/file.h"
+#include "fleet/child_process.h"
+#include "support/test_helpers.h"
+
+namespace capsule {
+
+class ServerProcess {
+ public:
+  // Waits until the output has a match of `port_pattern`, whose first group is the port.
+  ServerProcess(const std::vector<std::string>& arguments,
+                const std::vector<std::string>& environment,
+                const std::string& port_pattern = R"(listening on [0-9.]+:(\d+)\D)") {
+    Start(arguments, environment, "log", port_pattern);
+  }
+
+  // An unmodified memcached on the loopback interface.
+  static std::unique_ptr<ServerProcess> StartMemcached(bool use_udp = false) {
+    std::unique_ptr<ServerProcess> server(new ServerProcess);
+    server->Start({"memcached", "-u", "root", "-l", "127.0.0.1", "-t", "2", "-p",
+                   use_udp ? "0" : "-1", "-U", use_udp ? "-1" : "0"},
+                  {"MEMCACHED_PORT_FILENAME=" + (server->directory_.path() / "ports").string()},
+                  "ports", R"(INET: (\d+)\D)");
+    return server;
+  }
+
+  const std::string& port() const { return port_; }
+  std::string GetAddress() const { return "127.0.0.1:" + port_; }
+  std::string ReadLog() const { return ReadFile(directory_.path() / "log").value_or(""); }
+  ChildProcess& process() { return *process_; }
+
+ private:
+  ServerProcess() = default;
+
+  void Start(const std::vector<std::string>& arguments, const std::vector<std::string>& environment,
+             const std::string& port_file_name, const std::string& port_pattern) {
+    process_ = ChildProcess::Start({arguments, directory_.path() / "log", environment}).value();
+    const bool is_ready = WaitUntil([&] {
+      const std::string text = ReadFile(directory_.path() / port_file_name).value_or("");
+      std::smatch match;
+      if (std::regex_search(text, match, std::regex(port_pattern))) port_ = match[1];
+      return !port_.empty();
+    });
+    EXPECT_TRUE(is_ready) << arguments[0] << " did not start: " << ReadLog();
+  }
+
+  TemporaryDirectory directory_;
+  std::unique_ptr<ChildProcess> process_;
+  std::string port_;
+};
+
+}  // namespace capsule
