@@ -1,0 +1,290 @@
+#include "replica/allocation_api.h"
+
+#include <absl/container/btree_map.h>
+
+namespace capsule::replica {
+namespace {
+
+using Attempts = std::vector<proto::CellRequest>;
+
+constexpr char kDefaultTenantName[] = "default";
+constexpr Duration kWatchHeartbeatInterval = std::chrono::milliseconds(250);
+
+// CellRequest.attempt is 0 for the first try in a cell. A growth that its own cell refuses tries
+// kResizeCellCount others. A request that every cell refuses may then wait in the first cell's
+// queue.
+constexpr uint32_t kQueueAttempt = 1;
+constexpr uint32_t kFirstResizeCellAttempt = 2;
+constexpr uint32_t kResizeCellCount = 2;
+
+void SetQueueTimeout(proto::CellRequest& request, uint32_t timeout_ms) {
+  if (request.has_create()) request.mutable_create()->set_queue_timeout_ms(timeout_ms);
+  if (request.has_resize()) request.mutable_resize()->set_queue_timeout_ms(timeout_ms);
+}
+
+// With several attempts, only an added last one may wait in a queue.
+void DeferQueueing(Attempts& attempts, uint32_t queue_timeout_ms) {
+  if (attempts.size() == 1 || queue_timeout_ms == 0) return;
+  proto::CellRequest queued = attempts.front();
+  queued.set_attempt(kQueueAttempt);
+  for (proto::CellRequest& attempt : attempts) SetQueueTimeout(attempt, 0);
+  attempts.push_back(std::move(queued));
+}
+
+// One cell enforces a group, so its allocations stay in the tenant's home cell.
+bool HasGroup(const proto::AllocationSpec& spec) {
+  return !spec.racks().affinity_group().empty() || !spec.racks().anti_affinity_group().empty();
+}
+
+}  // namespace
+
+Task<absl::Status> AllocationApi::SelectTenant(Caller& caller, std::string tenant_name) {
+  if (tenant_name.empty()) co_return absl::OkStatus();
+  if (caller.is_operator) {
+    CAPSULE_CO_ASSIGN_OR_RETURN(caller.tenant,
+                                co_await tenants_.Find(tenant_name, caller.deadline));
+  } else if (tenant_name != caller.tenant->tenant().name()) {
+    co_return MakeError(absl::StatusCode::kPermissionDenied,
+                        "the credential of tenant '{}' cannot act for another tenant",
+                        caller.tenant->tenant().name());
+  }
+  co_return absl::OkStatus();
+}
+
+Task<absl::Status> AllocationApi::SelectTenantOrDefault(Caller& caller, std::string tenant_name) {
+  if (!caller.is_operator || !(tenant_name.empty() || tenant_name == kDefaultTenantName)) {
+    co_return co_await SelectTenant(caller, tenant_name);
+  }
+  CAPSULE_CO_ASSIGN_OR_RETURN(caller.tenant,
+                              co_await tenants_.FindOrCreate(kDefaultTenantName, caller.deadline));
+  co_return absl::OkStatus();
+}
+
+Task<absl::Status> AllocationApi::SelectOwner(Caller& caller, AllocationId id) {
+  if (!caller.is_operator || router_.cell_count() == 1) co_return absl::OkStatus();
+  if (const proto::Allocation* mirrored = mirror_.Find(id)) {
+    co_return co_await SelectTenant(caller, mirrored->tenant());
+  }
+  proto::GetAllocationRequest request;
+  request.set_allocation_id(id);
+  const auto allocation = co_await Get(caller, request);
+  // The cell may still hold the result of an earlier copy of the call.
+  if (absl::IsNotFound(allocation.status())) co_return absl::OkStatus();
+  if (!allocation.ok()) co_return allocation.status();
+  co_return co_await SelectTenant(caller, allocation->tenant());
+}
+
+absl::StatusOr<proto::CellRequest> AllocationApi::MakeAllocationRequest(const Caller& caller,
+                                                                        AllocationId id) const {
+  proto::CellRequest request = MakeCellRequest(caller);
+  request.set_cell(allocator::GetCreatingCell(id));
+  if (request.cell() < router_.cell_count()) return request;
+  return MakeError(absl::StatusCode::kNotFound, "allocation {:016x} does not exist", id);
+}
+
+uint32_t AllocationApi::GetHomeCell(const Caller& caller) const {
+  return caller.tenant->home_cell() % router_.cell_count();
+}
+
+bool AllocationApi::IsConfinedToHomeCell(const Caller& caller) const {
+  return router_.cell_count() > 1 && caller.tenant && caller.tenant->tenant().quota_words() > 0;
+}
+
+// The tenant cannot grow in those cells, so the count is an upper bound from then on.
+ResultTask<uint64_t> AllocationApi::CountWordsOutsideHomeCell(const Caller& caller) {
+  if (!IsConfinedToHomeCell(caller) || !caller.tenant->may_span_cells()) co_return 0;
+  proto::CellRequest request = MakeCellRequest(caller);
+  request.mutable_list();
+  CAPSULE_CO_ASSIGN_OR_RETURN(const auto responses,
+                              co_await router_.CollectFromEveryCell(request, caller.deadline));
+  uint64_t word_count = 0;
+  for (uint32_t cell = 0; cell < responses.size(); ++cell) {
+    if (cell != GetHomeCell(caller)) word_count += responses[cell].tenant_words();
+  }
+  co_return word_count;
+}
+
+Task<absl::Status> AllocationApi::ApplyQuotaToResize(const Caller& caller,
+                                                     proto::CellRequest& request) {
+  CAPSULE_CO_ASSIGN_OR_RETURN(const uint64_t word_count,
+                              co_await CountWordsOutsideHomeCell(caller));
+  request.set_words_in_other_cells(word_count);
+  if (word_count == 0) co_return absl::OkStatus();
+  proto::GetAllocationRequest lookup;
+  lookup.set_allocation_id(request.resize().allocation_id());
+  const auto allocation = co_await Get(caller, lookup);
+  if (absl::IsNotFound(allocation.status())) co_return absl::OkStatus();
+  if (!allocation.ok()) co_return allocation.status();
+  const auto cell = co_await switches_.FindCell(allocation->switch_id(), caller.deadline);
+  // Outside the home cell the whole quota counts as used, so the allocation can only shrink.
+  if (!cell.ok() || *cell != GetHomeCell(caller)) {
+    request.set_words_in_other_cells(caller.tenant->tenant().quota_words());
+  }
+  co_return absl::OkStatus();
+}
+
+ResultTask<proto::ChangeResult> AllocationApi::SendChange(Attempts attempts, TimePoint deadline) {
+  absl::Status refusal;
+  for (proto::CellRequest& attempt : attempts) {
+    const bool is_create = attempt.has_create();
+    const bool is_queued = attempt.attempt() == kQueueAttempt;
+    auto response = co_await router_.Call(std::move(attempt), deadline);
+    if (response.ok()) co_return std::move(*response->mutable_change());
+    // A halted cell answers FAILED_PRECONDITION.
+    if (!absl::IsResourceExhausted(response.status()) &&
+        !(is_create && absl::IsFailedPrecondition(response.status()))) {
+      co_return response.status();
+    }
+    if (refusal.ok() || is_queued) refusal = response.status();
+  }
+  co_return refusal;
+}
+
+ResultTask<proto::ChangeResult> AllocationApi::Create(Caller caller,
+                                                      proto::CreateAllocationRequest request) {
+  CAPSULE_CO_RETURN_IF_ERROR(co_await SelectTenantOrDefault(caller, request.tenant()));
+  CAPSULE_CO_ASSIGN_OR_RETURN(const uint64_t word_count,
+                              co_await CountWordsOutsideHomeCell(caller));
+  const bool stays_home = IsConfinedToHomeCell(caller) || HasGroup(request.spec());
+  Attempts attempts(stays_home ? 1 : router_.cell_count(), MakeCellRequest(caller));
+  for (uint32_t index = 0; index < attempts.size(); ++index) {
+    attempts[index].set_cell((GetHomeCell(caller) + index) % router_.cell_count());
+    attempts[index].set_words_in_other_cells(word_count);
+    *attempts[index].mutable_create() = request;
+  }
+  DeferQueueing(attempts, request.queue_timeout_ms());
+  co_return co_await SendChange(std::move(attempts), caller.deadline);
+}
+
+ResultTask<proto::ChangeResult> AllocationApi::Resize(Caller caller,
+                                                      proto::ResizeAllocationRequest request) {
+  CAPSULE_CO_RETURN_IF_ERROR(co_await SelectOwner(caller, request.allocation_id()));
+  CAPSULE_CO_ASSIGN_OR_RETURN(auto first, MakeAllocationRequest(caller, request.allocation_id()));
+  *first.mutable_resize() = request;
+  CAPSULE_CO_RETURN_IF_ERROR(co_await ApplyQuotaToResize(caller, first));
+  const uint32_t other_cell_count =
+      IsConfinedToHomeCell(caller) ? 0 : std::min(kResizeCellCount, router_.cell_count() - 1);
+  Attempts attempts(1 + other_cell_count, first);
+  for (uint32_t index = 1; index < attempts.size(); ++index) {
+    attempts[index].set_attempt(kFirstResizeCellAttempt + index - 1);
+    attempts[index].set_destination_cell((first.cell() + index) % router_.cell_count());
+  }
+  DeferQueueing(attempts, request.queue_timeout_ms());
+  co_return co_await SendChange(std::move(attempts), caller.deadline);
+}
+
+ResultTask<proto::ChangeResult> AllocationApi::Move(Caller caller,
+                                                    proto::MoveAllocationRequest request) {
+  CAPSULE_CO_RETURN_IF_ERROR(co_await SelectOwner(caller, request.allocation_id()));
+  CAPSULE_CO_ASSIGN_OR_RETURN(auto attempt, MakeAllocationRequest(caller, request.allocation_id()));
+  if (request.has_switch_id() && router_.cell_count() > 1) {
+    CAPSULE_CO_ASSIGN_OR_RETURN(const uint32_t cell,
+                                co_await switches_.FindCell(request.switch_id(), caller.deadline));
+    if (IsConfinedToHomeCell(caller) && cell != GetHomeCell(caller)) {
+      co_return MakeError(absl::StatusCode::kFailedPrecondition,
+                          "switch {} is in cell {}, but a tenant with a quota is confined to its "
+                          "home cell {}",
+                          request.switch_id(), cell, GetHomeCell(caller));
+    }
+    attempt.set_destination_cell(cell);
+  }
+  *attempt.mutable_move() = std::move(request);
+  co_return co_await SendChange(Attempts(1, attempt), caller.deadline);
+}
+
+ResultTask<proto::ChangeResult> AllocationApi::Update(Caller caller,
+                                                      proto::UpdateAllocationRequest request) {
+  CAPSULE_CO_ASSIGN_OR_RETURN(auto attempt, MakeAllocationRequest(caller, request.allocation_id()));
+  *attempt.mutable_update() = std::move(request);
+  co_return co_await SendChange(Attempts(1, attempt), caller.deadline);
+}
+
+ResultTask<proto::ChangeResult> AllocationApi::Delete(Caller caller,
+                                                      proto::DeleteAllocationRequest request) {
+  CAPSULE_CO_ASSIGN_OR_RETURN(auto attempt, MakeAllocationRequest(caller, request.allocation_id()));
+  *attempt.mutable_remove() = std::move(request);
+  co_return co_await SendChange(Attempts(1, attempt), caller.deadline);
+}
+
+// The request does not say where it waits, so every attempt is cancelled in every cell.
+ResultTask<proto::Empty> AllocationApi::Cancel(Caller caller, proto::CancelRequestRequest request) {
+  CAPSULE_CO_RETURN_IF_ERROR(co_await SelectTenantOrDefault(caller, request.tenant()));
+  proto::CellRequest cancellation = MakeCellRequest(caller);
+  *cancellation.mutable_cancel() = std::move(request);
+  const uint32_t attempt_count =
+      router_.cell_count() == 1 ? 1 : kFirstResizeCellAttempt + kResizeCellCount;
+  for (uint32_t attempt = 0; attempt < attempt_count; ++attempt) {
+    cancellation.set_attempt(attempt);
+    const auto results = co_await router_.CallEveryCell(cancellation, caller.deadline);
+    for (const auto& result : results) {
+      if (!result.ok() && !absl::IsResourceExhausted(result.status())) co_return result.status();
+    }
+  }
+  co_return proto::Empty();
+}
+
+ResultTask<proto::Allocation> AllocationApi::Get(Caller caller,
+                                                 proto::GetAllocationRequest request) {
+  CAPSULE_CO_ASSIGN_OR_RETURN(auto lookup, MakeAllocationRequest(caller, request.allocation_id()));
+  *lookup.mutable_get() = std::move(request);
+  CAPSULE_CO_ASSIGN_OR_RETURN(auto response, co_await router_.Call(lookup, caller.deadline));
+  co_return std::move(*response.mutable_allocation());
+}
+
+ResultTask<proto::AllocationList> AllocationApi::List(Caller caller,
+                                                      proto::ListAllocationsRequest request) {
+  CAPSULE_CO_RETURN_IF_ERROR(co_await SelectTenant(caller, request.tenant()));
+  proto::CellRequest lookup = MakeCellRequest(caller);
+  *lookup.mutable_list() = std::move(request);
+  CAPSULE_CO_ASSIGN_OR_RETURN(auto responses,
+                              co_await router_.CollectFromEveryCell(lookup, caller.deadline));
+  // Both cells may list an allocation that is moving between them.
+  absl::btree_map<AllocationId, proto::Allocation*> newest;
+  for (proto::CellResponse& response : responses) {
+    for (proto::Allocation& allocation : *response.mutable_allocations()->mutable_allocations()) {
+      proto::Allocation*& entry = newest[allocation.id()];
+      if (entry == nullptr || entry->revision() < allocation.revision()) entry = &allocation;
+    }
+  }
+  // And neither may, because the cells are not listed at one instant.
+  std::deque<proto::Allocation> fetched;
+  for (const proto::CellResponse& response : responses) {
+    for (const AllocationId id : response.forwarded_allocation_ids()) {
+      if (newest.contains(id)) continue;
+      proto::GetAllocationRequest get;
+      get.set_allocation_id(id);
+      get.set_include_layout(lookup.list().include_layout());
+      auto allocation = co_await Get(caller, get);
+      if (absl::IsNotFound(allocation.status())) continue;
+      if (!allocation.ok()) co_return allocation.status();
+      newest[id] = &fetched.emplace_back(*std::move(allocation));
+    }
+  }
+  proto::AllocationList list;
+  for (const auto& [id, allocation] : newest) *list.add_allocations() = std::move(*allocation);
+  co_return list;
+}
+
+ResultTask<proto::AccessMemoryResult> AllocationApi::AccessMemory(
+    Caller caller, proto::AccessMemoryRequest request) {
+  CAPSULE_CO_ASSIGN_OR_RETURN(auto lookup, MakeAllocationRequest(caller, request.allocation_id()));
+  lookup.mutable_get()->set_allocation_id(request.allocation_id());
+  co_return co_await relay_.Access(std::move(lookup), std::move(request), caller.deadline);
+}
+
+Task<absl::Status> AllocationApi::Watch(
+    Caller caller, proto::ListAllocationsRequest request,
+    std::function<Task<absl::Status>(proto::AllocationList)> send_list) {
+  CAPSULE_CO_RETURN_IF_ERROR(co_await SelectTenant(caller, request.tenant()));
+  CAPSULE_CO_RETURN_IF_ERROR(co_await mirror_.Synchronize());
+  std::optional<uint32_t> tenant_id;
+  if (caller.tenant) tenant_id = caller.tenant->tenant().id();
+  AllocationMirror::Subscription subscription(mirror_, tenant_id);
+  while (true) {
+    CAPSULE_CO_RETURN_IF_ERROR(co_await send_list(subscription.TakeChanges()));
+    co_await subscription.WaitForChanges(kWatchHeartbeatInterval);
+    CAPSULE_CO_RETURN_IF_ERROR(mirror_.CheckFreshness());
+  }
+}
+
+}  // namespace capsule::replica

@@ -1,0 +1,65 @@
+// The calls of the control API that tenants may make. It chooses the cells that a call goes to.
+//
+// A call that tries several cells takes a path that depends only on its request, and moves on only
+// after a refusal, which the cell stores. So a repeated call ends where the first one did.
+#pragma once
+
+#include <functional>
+
+#include "replica/allocation_mirror.h"
+#include "replica/caller.h"
+#include "replica/memory_relay.h"
+#include "replica/switch_directory.h"
+
+namespace capsule::replica {
+
+// Event loop only. control.proto documents the calls.
+class AllocationApi {
+ public:
+  AllocationApi(CellRouter& router, TenantDirectory& tenants, SwitchDirectory& switches,
+                AllocationMirror& mirror, MemoryRelay& relay)
+      : router_(router), tenants_(tenants), switches_(switches), mirror_(mirror), relay_(relay) {}
+
+  ResultTask<proto::ChangeResult> Create(Caller caller, proto::CreateAllocationRequest request);
+  ResultTask<proto::ChangeResult> Resize(Caller caller, proto::ResizeAllocationRequest request);
+  ResultTask<proto::ChangeResult> Move(Caller caller, proto::MoveAllocationRequest request);
+  ResultTask<proto::ChangeResult> Update(Caller caller, proto::UpdateAllocationRequest request);
+  ResultTask<proto::ChangeResult> Delete(Caller caller, proto::DeleteAllocationRequest request);
+  ResultTask<proto::Empty> Cancel(Caller caller, proto::CancelRequestRequest request);
+  ResultTask<proto::Allocation> Get(Caller caller, proto::GetAllocationRequest request);
+  ResultTask<proto::AllocationList> List(Caller caller, proto::ListAllocationsRequest request);
+  ResultTask<proto::AccessMemoryResult> AccessMemory(Caller caller,
+                                                     proto::AccessMemoryRequest request);
+
+  // Passes lists to `send_list`, an empty one when nothing changes for a while, until that fails or
+  // this replica falls behind. Returns that error.
+  Task<absl::Status> Watch(Caller caller, proto::ListAllocationsRequest request,
+                           std::function<Task<absl::Status>(proto::AllocationList)> send_list);
+
+ private:
+  // Sets caller.tenant for an operator who names a tenant. A tenant may name only itself.
+  Task<absl::Status> SelectTenant(Caller& caller, std::string tenant_name);
+  Task<absl::Status> SelectTenantOrDefault(Caller& caller, std::string tenant_name);
+  // Sets caller.tenant for an operator, where the owner's quota affects the choice of cell.
+  Task<absl::Status> SelectOwner(Caller& caller, AllocationId id);
+
+  absl::StatusOr<proto::CellRequest> MakeAllocationRequest(const Caller& caller,
+                                                           AllocationId id) const;
+  uint32_t GetHomeCell(const Caller& caller) const;
+  // True when the caller's tenant has a quota that one cell must enforce for the whole fleet.
+  bool IsConfinedToHomeCell(const Caller& caller) const;
+  ResultTask<uint64_t> CountWordsOutsideHomeCell(const Caller& caller);
+  Task<absl::Status> ApplyQuotaToResize(const Caller& caller, proto::CellRequest& request);
+
+  // Sends each of `attempts` in turn until one is not refused for lack of memory.
+  ResultTask<proto::ChangeResult> SendChange(std::vector<proto::CellRequest> attempts,
+                                             TimePoint deadline);
+
+  CellRouter& router_;
+  TenantDirectory& tenants_;
+  SwitchDirectory& switches_;
+  AllocationMirror& mirror_;
+  MemoryRelay& relay_;
+};
+
+}  // namespace capsule::replica

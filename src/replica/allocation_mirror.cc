@@ -1,0 +1,225 @@
+#include "replica/allocation_mirror.h"
+
+#include <asio/redirect_error.hpp>
+#include <limits>
+
+namespace capsule::replica {
+namespace {
+
+using std::chrono::milliseconds;
+using std::chrono::seconds;
+
+constexpr Duration kMaxSilence = milliseconds(1200);
+constexpr Duration kRequestTimeout = seconds(2);
+constexpr Duration kTombstoneLifetime = seconds(10);
+constexpr size_t kMaxWaitingBatches = 4096;
+constexpr size_t kMaxPendingChanges = 16384;
+// Above any revision that a client can have from a response.
+constexpr uint64_t kFinalRevision = std::numeric_limits<uint64_t>::max();
+
+bool IsDeleted(const proto::Allocation& allocation) {
+  return allocation.state() == proto::ALLOCATION_STATE_DELETED;
+}
+
+template <typename Index, typename Value>
+void EraseFromIndex(Index& index, uint32_t topic, const Value& value) {
+  const auto found = index.find(topic);
+  if (found == index.end()) return;
+  found->second.erase(value);
+  if (found->second.empty()) index.erase(found);
+}
+
+}  // namespace
+
+AllocationMirror::Subscription::Subscription(AllocationMirror& mirror,
+                                             std::optional<uint32_t> tenant_id)
+    : mirror_(mirror), topic_(tenant_id.value_or(kAllTenants)), timer_(mirror.io_context_) {
+  mirror_.subscriptions_[topic_].insert(this);
+}
+
+AllocationMirror::Subscription::~Subscription() {
+  EraseFromIndex(mirror_.subscriptions_, topic_, this);
+}
+
+void AllocationMirror::Subscription::AddChange(
+    const std::shared_ptr<const proto::Allocation>& allocation) {
+  if (needs_complete_list_) return;
+  changes_[allocation->id()] = allocation;
+  if (changes_.size() > kMaxPendingChanges) {
+    changes_.clear();
+    needs_complete_list_ = true;
+  }
+  timer_.cancel();
+}
+
+Task<void> AllocationMirror::Subscription::WaitForChanges(Duration timeout) {
+  if (needs_complete_list_ || !changes_.empty()) co_return;
+  timer_.expires_after(timeout);
+  asio::error_code cancellation;
+  co_await timer_.async_wait(asio::redirect_error(asio::use_awaitable, cancellation));
+}
+
+proto::AllocationList AllocationMirror::Subscription::TakeChanges() {
+  proto::AllocationList list;
+  list.set_complete(std::exchange(needs_complete_list_, false));
+  const auto live_ids = mirror_.live_ids_.find(topic_);
+  if (list.complete() && live_ids != mirror_.live_ids_.end()) {
+    for (const AllocationId id : live_ids->second) *list.add_allocations() = *mirror_.Find(id);
+  }
+  for (const auto& [id, allocation] : changes_) *list.add_allocations() = *allocation;
+  changes_.clear();
+  return list;
+}
+
+AllocationMirror::AllocationMirror(asio::io_context& io_context, CellRouter& router)
+    : io_context_(io_context), router_(router), cells_(router.cell_count()) {
+  SpawnTask(io_context, RepeatForever(seconds(1), [this] { DropOldTombstones(); }));
+}
+
+const proto::Allocation* AllocationMirror::Find(AllocationId id) const {
+  const auto found = entries_.find(id);
+  return found == entries_.end() ? nullptr : found->second.allocation.get();
+}
+
+void AllocationMirror::ApplyChanges(const proto::ChangeBatch& batch) {
+  if (batch.cell() >= cells_.size()) return;
+  CellState& state = cells_[batch.cell()];
+  if (!state.is_listing && (state.sequence == 0 || batch.base_sequence() > state.sequence)) {
+    state.is_listing = true;
+    SpawnTask(io_context_, ListCell(batch.cell()));
+  }
+  if (state.is_listing) {
+    if (state.waiting_batches.size() == kMaxWaitingBatches) state.waiting_batches.pop_front();
+    state.waiting_batches.push_back(batch);
+    return;
+  }
+  if (batch.sequence() < state.sequence) return;
+  state.sequence = batch.sequence();
+  state.update_time = Clock::now();
+  for (const proto::Allocation& allocation : batch.allocations()) {
+    ApplyAllocation(batch.cell(), allocation);
+  }
+}
+
+void AllocationMirror::ApplyAllocation(uint32_t cell, proto::Allocation allocation) {
+  const AllocationId id = allocation.id();
+  Entry& entry = entries_[id];
+  if (entry.allocation && entry.allocation->revision() >= allocation.revision()) return;
+  entry = {std::make_shared<const proto::Allocation>(std::move(allocation)), cell};
+  const bool is_deleted = IsDeleted(*entry.allocation);
+  if (is_deleted) tombstones_.emplace_back(Clock::now() + kTombstoneLifetime, id);
+  for (const uint32_t topic : {kAllTenants, entry.allocation->tenant_id()}) {
+    if (is_deleted) {
+      EraseFromIndex(live_ids_, topic, id);
+    } else {
+      live_ids_[topic].insert(id);
+    }
+    const auto subscriptions = subscriptions_.find(topic);
+    if (subscriptions == subscriptions_.end()) continue;
+    for (Subscription* subscription : subscriptions->second) {
+      subscription->AddChange(entry.allocation);
+    }
+  }
+}
+
+Task<void> AllocationMirror::ListCell(uint32_t cell) {
+  proto::CellRequest request;
+  request.set_cell(cell);
+  request.set_is_operator(true);
+  request.mutable_list();
+  auto response = co_await router_.Call(std::move(request), Clock::now() + kRequestTimeout);
+  CellState& state = cells_[cell];
+  state.is_listing = false;
+  const std::deque<proto::ChangeBatch> batches = std::exchange(state.waiting_batches, {});
+  // After a failure the next batch starts another attempt.
+  if (!response.ok()) co_return;
+  ApplyList(cell, *std::move(response));
+  for (const proto::ChangeBatch& batch : batches) ApplyChanges(batch);
+}
+
+void AllocationMirror::ApplyList(uint32_t cell, proto::CellResponse response) {
+  cells_[cell].sequence = response.sequence();
+  cells_[cell].update_time = Clock::now();
+  absl::flat_hash_set<AllocationId> listed_ids;
+  for (proto::Allocation& allocation : *response.mutable_allocations()->mutable_allocations()) {
+    listed_ids.insert(allocation.id());
+    ApplyAllocation(cell, std::move(allocation));
+  }
+  for (const auto& [id, entry] : entries_) {
+    if (entry.cell == cell && !IsDeleted(*entry.allocation) && !listed_ids.contains(id)) {
+      SpawnTask(io_context_, ResolveMissingAllocation(id));
+    }
+  }
+}
+
+Task<void> AllocationMirror::ResolveMissingAllocation(AllocationId id) {
+  proto::CellRequest request;
+  request.set_cell(allocator::GetCreatingCell(id));
+  request.set_is_operator(true);
+  request.mutable_get()->set_allocation_id(id);
+  const auto response = co_await router_.Call(request, TimePoint::max());
+  // An allocation that has moved arrives with the changes of its new cell.
+  if (!absl::IsNotFound(response.status()) || Find(id) == nullptr) co_return;
+  proto::Allocation deleted = *Find(id);
+  deleted.set_state(proto::ALLOCATION_STATE_DELETED);
+  deleted.set_revision(kFinalRevision);
+  deleted.clear_switch_address();
+  ApplyAllocation(request.cell(), std::move(deleted));
+}
+
+void AllocationMirror::DropOldTombstones() {
+  for (; !tombstones_.empty() && tombstones_.front().first <= Clock::now();
+       tombstones_.pop_front()) {
+    const proto::Allocation* allocation = Find(tombstones_.front().second);
+    if (allocation != nullptr && IsDeleted(*allocation)) entries_.erase(tombstones_.front().second);
+  }
+}
+
+Task<absl::Status> AllocationMirror::Synchronize() {
+  const TimePoint call_time = Clock::now();
+  const Semaphore::Permit permit = co_await synchronization_lock_.Acquire();
+  if (synchronization_start_time_ < call_time) {
+    synchronization_start_time_ = Clock::now();
+    synchronization_status_ = co_await WaitForCurrentSequences();
+  }
+  co_return synchronization_status_;
+}
+
+Task<absl::Status> AllocationMirror::WaitForCurrentSequences() {
+  const TimePoint deadline = Clock::now() + kRequestTimeout;
+  // An allocation that moves between two cells can be missing from both of their first lists, so
+  // the sequences are read after those lists.
+  const bool was_listed =
+      std::ranges::all_of(cells_, [](const CellState& state) { return state.sequence > 0; });
+  // The list of a tenant that cannot exist is a cheap linearizable read of the sequence.
+  proto::CellRequest request;
+  request.mutable_tenant()->set_id(kAllTenants);
+  request.mutable_list();
+  for (int round = was_listed ? 1 : 0; round < 2; ++round) {
+    CAPSULE_CO_ASSIGN_OR_RETURN(const auto responses,
+                                co_await router_.CollectFromEveryCell(request, deadline));
+    for (uint32_t cell = 0; cell < cells_.size(); ++cell) {
+      while (cells_[cell].sequence < responses[cell].sequence()) {
+        if (Clock::now() >= deadline) {
+          co_return MakeError(absl::StatusCode::kUnavailable,
+                              "this replica is behind cell {}; watch on another", cell);
+        }
+        co_await SleepFor(milliseconds(2));
+      }
+    }
+  }
+  co_return absl::OkStatus();
+}
+
+absl::Status AllocationMirror::CheckFreshness() const {
+  const TimePoint oldest_allowed = Clock::now() - kMaxSilence;
+  for (uint32_t cell = 0; cell < cells_.size(); ++cell) {
+    if (cells_[cell].update_time < oldest_allowed) {
+      return MakeError(absl::StatusCode::kUnavailable,
+                       "this replica hears no leader of cell {}; watch on another", cell);
+    }
+  }
+  return absl::OkStatus();
+}
+
+}  // namespace capsule::replica

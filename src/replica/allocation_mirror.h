@@ -1,0 +1,104 @@
+// This replica's copy of every allocation, kept current from the leaders' change batches, and the
+// subscriptions that Watch streams read it through.
+//
+// A gap in a cell's batches is repaired by listing the cell again, so a subscriber may skip
+// revisions but always receives the final state of an allocation.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
+
+#include <deque>
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "replica/cell_router.h"
+
+namespace capsule::replica {
+
+// Event loop only.
+class AllocationMirror {
+ public:
+  // The changes that one watcher has not taken yet, the newest revision of each allocation only.
+  class Subscription {
+   public:
+    // Without `tenant_id` it covers every tenant.
+    Subscription(AllocationMirror& mirror, std::optional<uint32_t> tenant_id);
+    ~Subscription();
+    Subscription(const Subscription&) = delete;
+    Subscription& operator=(const Subscription&) = delete;
+
+    // Returns when there is a change to take, or after `timeout`.
+    Task<void> WaitForChanges(Duration timeout);
+    // The first list is complete. So is the next after the watcher has fallen too far behind.
+    proto::AllocationList TakeChanges();
+
+   private:
+    friend class AllocationMirror;
+    void AddChange(const std::shared_ptr<const proto::Allocation>& allocation);
+
+    AllocationMirror& mirror_;
+    const uint32_t topic_;
+    bool needs_complete_list_ = true;
+    absl::flat_hash_map<AllocationId, std::shared_ptr<const proto::Allocation>> changes_;
+    asio::steady_timer timer_;
+  };
+
+  AllocationMirror(asio::io_context& io_context, CellRouter& router);
+
+  void ApplyChanges(const proto::ChangeBatch& batch);
+
+  // Succeeds once the mirror has every change that was committed before the call.
+  Task<absl::Status> Synchronize();
+
+  // UNAVAILABLE when some cell's leader has not been heard for longer than a failover takes.
+  absl::Status CheckFreshness() const;
+
+  // Null when the mirror does not have the allocation. Valid until the next suspension.
+  const proto::Allocation* Find(AllocationId id) const;
+
+ private:
+  // Tenant IDs start at 1.
+  static constexpr uint32_t kAllTenants = 0;
+
+  struct Entry {
+    std::shared_ptr<const proto::Allocation> allocation;
+    // The cell that reported this revision.
+    uint32_t cell = 0;
+  };
+
+  struct CellState {
+    // The mirror has every change up to this one. 0 before the first list.
+    uint64_t sequence = 0;
+    TimePoint update_time;
+    bool is_listing = false;
+    // Received while listing.
+    std::deque<proto::ChangeBatch> waiting_batches;
+  };
+
+  void ApplyAllocation(uint32_t cell, proto::Allocation allocation);
+  void ApplyList(uint32_t cell, proto::CellResponse response);
+  Task<void> ListCell(uint32_t cell);
+  // For an allocation that a list of its cell lacks: it was deleted or has moved to another cell.
+  Task<void> ResolveMissingAllocation(AllocationId id);
+  Task<absl::Status> WaitForCurrentSequences();
+  void DropOldTombstones();
+
+  asio::io_context& io_context_;
+  CellRouter& router_;
+  std::vector<CellState> cells_;
+  // A deleted allocation stays for a while, so that a delayed batch cannot bring it back.
+  absl::flat_hash_map<AllocationId, Entry> entries_;
+  std::deque<std::pair<TimePoint, AllocationId>> tombstones_;
+  // Both are keyed by tenant ID or kAllTenants. No set is empty.
+  absl::flat_hash_map<uint32_t, absl::flat_hash_set<AllocationId>> live_ids_;
+  absl::flat_hash_map<uint32_t, absl::flat_hash_set<Subscription*>> subscriptions_;
+
+  // Concurrent calls of Synchronize() share one round of requests.
+  Semaphore synchronization_lock_{1};
+  TimePoint synchronization_start_time_;
+  absl::Status synchronization_status_;
+};
+
+}  // namespace capsule::replica

@@ -1,0 +1,34 @@
+// Backup files, and the initialization of a store with or without one.
+//
+// A file is the line "capsule-backup", a 32-byte BLAKE2b checksum and a serialized StoreBackup. It
+// holds every allocation's token.
+#pragma once
+
+#include <filesystem>
+#include <optional>
+#include <string>
+
+#include "capsule/store.pb.h"
+#include "replica/store_tasks.h"
+
+namespace capsule::replica {
+
+struct BackupFile {
+  std::string checksum;
+  proto::StoreBackup backup;
+};
+
+// Copies the store as of one revision. Returns the number of records.
+ResultTask<size_t> SaveBackup(store::StoreClient& store, std::filesystem::path path);
+
+// Marks every cell as halted. Fails when the file is damaged or of a newer version.
+absl::StatusOr<BackupFile> LoadBackup(const std::filesystem::path& path);
+
+// Returns when the store is ready for the cells, however long it has no quorum. An empty store is
+// filled from `file`, and replicas that have the same file share that work.
+// Fails when the store is of a newer version, has more than `cell_count` cells, or is in use and
+// not made from `file`.
+Task<absl::Status> InitializeStore(store::StoreClient& store, uint32_t cell_count,
+                                   std::optional<BackupFile> file);
+
+}  // namespace capsule::replica

@@ -1,0 +1,27 @@
+// An authenticated call of the control API.
+#pragma once
+
+#include "capsule/ledger.pb.h"
+#include "replica/tenant_directory.h"
+
+namespace capsule::replica {
+
+struct Caller {
+  bool is_operator = false;
+  // The caller's own record. For an operator, that of the tenant that the call concerns, or null.
+  TenantRecordPointer tenant;
+  TimePoint deadline;
+};
+
+// A request without a cell or a body, on behalf of `caller`.
+inline proto::CellRequest MakeCellRequest(const Caller& caller) {
+  proto::CellRequest request;
+  request.set_is_operator(caller.is_operator);
+  if (caller.tenant) {
+    *request.mutable_tenant() = caller.tenant->tenant();
+    request.set_tenant_revision(caller.tenant->revision());
+  }
+  return request;
+}
+
+}  // namespace capsule::replica

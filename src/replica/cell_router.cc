@@ -1,0 +1,140 @@
+#include "replica/cell_router.h"
+
+#include "security/crypto.h"
+
+namespace capsule::replica {
+namespace {
+
+using Result = absl::StatusOr<proto::CellResponse>;
+
+// The bus loses messages only when a connection breaks.
+constexpr Duration kResendInterval = std::chrono::milliseconds(300);
+// Cells may point at each other during a move. After this many hops a call starts again, a tick
+// later.
+constexpr uint32_t kMaxHopCount = 8;
+
+}  // namespace
+
+CellRouter::CellRouter(asio::io_context& io_context, CellHost& host, const ReplicaBus& bus,
+                       uint32_t cell_count)
+    : host_(host), bus_(bus), cell_count_(cell_count), last_call_id_(GenerateRandomUint64() / 2) {
+  SpawnTask(io_context,
+            RepeatForever(allocator::kTickInterval, [this] { ResendAndExpireCalls(); }));
+}
+
+ResultTask<proto::CellResponse> CellRouter::Call(proto::CellRequest request, TimePoint deadline) {
+  return AwaitCallback<Result>(
+      [this, request = std::move(request), deadline](auto callback) mutable {
+        StartCall(std::move(request), deadline, callback);
+      });
+}
+
+Task<std::vector<Result>> CellRouter::CallEveryCell(proto::CellRequest request,
+                                                    TimePoint deadline) {
+  return AwaitCallback<std::vector<Result>>(
+      [this, request = std::move(request), deadline](auto callback) mutable {
+        auto results = std::make_shared<std::vector<Result>>(cell_count_);
+        auto remaining_count = std::make_shared<uint32_t>(cell_count_);
+        for (uint32_t cell = 0; cell < cell_count_; ++cell) {
+          request.set_cell(cell);
+          StartCall(request, deadline, [results, remaining_count, cell, callback](Result result) {
+            (*results)[cell] = std::move(result);
+            if (--*remaining_count == 0) callback(std::move(*results));
+          });
+        }
+      });
+}
+
+ResultTask<std::vector<proto::CellResponse>> CellRouter::CollectFromEveryCell(
+    proto::CellRequest request, TimePoint deadline) {
+  std::vector<Result> results = co_await CallEveryCell(std::move(request), deadline);
+  std::vector<proto::CellResponse> responses;
+  for (Result& result : results) {
+    if (!result.ok()) co_return result.status();
+    responses.push_back(*std::move(result));
+  }
+  co_return responses;
+}
+
+void CellRouter::StartCall(proto::CellRequest request, TimePoint deadline,
+                           ResultCallback callback) {
+  PendingCall& call = calls_[++last_call_id_];
+  call.first_cell = request.cell();
+  call.request = std::move(request);
+  call.deadline = deadline;
+  call.callback = std::move(callback);
+  SendRequest(last_call_id_, call);
+}
+
+void CellRouter::SendRequest(uint64_t call_id, PendingCall& call) {
+  call.leader = host_.GetLeader(call.request.cell());
+  call.resend_time = TimePoint::max();
+  if (!call.leader.replica_id) return;
+  if (*call.leader.replica_id == bus_.own_id()) {
+    return host_.HandleRequest(call.request, [this, call_id](proto::CellResponse response) {
+      HandleResponse(call_id, std::move(response));
+    });
+  }
+  call.resend_time = Clock::now() + kResendInterval;
+  proto::ReplicaMessage message;
+  message.set_call_id(call_id);
+  *message.mutable_request() = call.request;
+  bus_.SendToReplica(*call.leader.replica_id, std::move(message));
+}
+
+void CellRouter::HandleResponse(uint64_t call_id, proto::CellResponse response) {
+  const auto found = calls_.find(call_id);
+  if (found == calls_.end()) return;
+  PendingCall& call = found->second;
+  const auto code = static_cast<absl::StatusCode>(response.status_code());
+  if (code != absl::StatusCode::kUnavailable) {
+    const ResultCallback callback = std::move(call.callback);
+    calls_.erase(found);
+    if (code == absl::StatusCode::kOk) return callback(std::move(response));
+    return callback(absl::Status(code, response.status_message()));
+  }
+  call.last_error = response.status_message();
+  call.resend_time = Clock::now();
+  if (!response.has_forwarding_cell() || response.forwarding_cell() >= cell_count_) return;
+  // A new ID, so that a late answer of the previous cell is not taken for one of the next.
+  auto node = calls_.extract(found);
+  node.key() = ++last_call_id_;
+  PendingCall& forwarded = calls_.insert(std::move(node)).position->second;
+  const bool starts_again = ++forwarded.hop_count % kMaxHopCount == 0;
+  forwarded.request.set_cell(starts_again ? forwarded.first_cell : response.forwarding_cell());
+  if (!starts_again) SendRequest(last_call_id_, forwarded);
+}
+
+void CellRouter::ResendAndExpireCalls() {
+  const TimePoint now = Clock::now();
+  for (auto iterator = calls_.begin(); iterator != calls_.end();) {
+    auto& [call_id, call] = *iterator;
+    if (now >= call.deadline) {
+      call.callback(MakeError(absl::StatusCode::kUnavailable,
+                              "cell {} did not answer in time ({}); check that a majority of the "
+                              "allocators is up, then repeat the call",
+                              call.request.cell(), call.last_error));
+      iterator = calls_.erase(iterator);
+      continue;
+    }
+    if (now >= call.resend_time || host_.GetLeader(call.request.cell()) != call.leader) {
+      SendRequest(call_id, call);
+    }
+    ++iterator;
+  }
+}
+
+void CellRouter::HandleRemoteRequest(proto::ReplicaMessage message) {
+  const std::pair origin(message.sender_id(), message.call_id());
+  if (!remote_requests_.insert(origin).second) return;
+  host_.HandleRequest(std::move(*message.mutable_request()),
+                      [this, origin](proto::CellResponse response) {
+                        remote_requests_.erase(origin);
+                        proto::ReplicaMessage reply;
+                        reply.set_call_id(origin.second);
+                        *reply.mutable_response() = std::move(response);
+                        bus_.SendToReplica(origin.first, std::move(reply));
+                      });
+}
+
+}  // namespace capsule::replica

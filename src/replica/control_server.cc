@@ -1,0 +1,352 @@
+#include "replica/control_server.h"
+
+#include <absl/container/flat_hash_map.h>
+#include <grpcpp/grpcpp.h>
+
+#include <thread>
+
+#include "capsule/control.grpc.pb.h"
+
+namespace capsule::replica {
+namespace {
+
+using Service = proto::Control::AsyncService;
+using CompletionCallback = std::function<void(bool)>;
+
+// For a call whose client set no deadline or a later one. A queue timeout is added to it.
+constexpr Duration kMaxCallDuration = std::chrono::seconds(30);
+// The whole memory of a switch is 10 MiB, and a MemoryCommand must fit a bus message.
+constexpr int kMaxRequestBytes = 15 << 20;
+constexpr size_t kMaxRequestIdBytes = 128;
+constexpr uint32_t kMaxCallsPerTenant = 4096;
+constexpr size_t kMaxErrorBytes = 2048;
+// Calls of one method that can be accepted in one turn of the event loop.
+constexpr int kAcceptorCount = 16;
+
+enum class Audit { kDenials, kAllCalls };
+
+template <typename Request, typename Writer>
+using AcceptFunction = void (Service::*)(grpc::ServerContext*, Request*, Writer*,
+                                         grpc::CompletionQueue*, grpc::ServerCompletionQueue*,
+                                         void*);
+
+// Calls `start(tag)` and resumes with the result of the gRPC operation that got the tag.
+template <typename Start>
+Task<bool> AwaitCompletion(Start start) {
+  return AwaitCallback<bool>(
+      [start = std::move(start)](auto callback) { start(new CompletionCallback(callback)); });
+}
+
+grpc::Status ToGrpcStatus(const absl::Status& status) {
+  // A client drops trailing metadata above 8 KiB, and escaping can triple the message.
+  return {static_cast<grpc::StatusCode>(status.code()),
+          GetMessage(status).substr(0, kMaxErrorBytes)};
+}
+
+template <typename Request>
+TimePoint ComputeDeadline(const grpc::ServerContext& context, const Request& request) {
+  Duration limit = kMaxCallDuration;
+  if constexpr (requires { request.queue_timeout_ms(); }) {
+    limit += std::chrono::milliseconds(request.queue_timeout_ms());
+  }
+  return Clock::now() +
+         std::min<Duration>(limit, context.deadline() - std::chrono::system_clock::now());
+}
+
+template <typename Request>
+absl::Status ValidateRequestId(const Request& request) {
+  if constexpr (requires { request.request_id(); }) {
+    if (request.request_id().empty() || request.request_id().size() > kMaxRequestIdBytes) {
+      return MakeInvalidArgument("request_id needs 1 to {} bytes, not {}; use a random string",
+                                 kMaxRequestIdBytes, request.request_id().size());
+    }
+  }
+  return absl::OkStatus();
+}
+
+template <typename Request, typename Writer>
+struct Call {
+  Task<bool> Accept(Service& service, AcceptFunction<Request, Writer> accept,
+                    grpc::ServerCompletionQueue* queue) {
+    return AwaitCompletion([this, &service, accept, queue](void* tag) {
+      (service.*accept)(&context, &request, &writer, queue, queue, tag);
+    });
+  }
+
+  template <typename Response>
+  Task<bool> Respond(const absl::StatusOr<Response>& response) {
+    return AwaitCompletion([this, &response](void* tag) {
+      if (response.ok()) return writer.Finish(*response, grpc::Status::OK, tag);
+      writer.FinishWithError(ToGrpcStatus(response.status()), tag);
+    });
+  }
+
+  template <typename Response>
+  Task<bool> WriteToStream(const Response& response) {
+    return AwaitCompletion([this, &response](void* tag) { writer.Write(response, tag); });
+  }
+
+  Task<bool> FinishStream(const absl::Status& status) {
+    return AwaitCompletion(
+        [this, &status](void* tag) { writer.Finish(ToGrpcStatus(status), tag); });
+  }
+
+  grpc::ServerContext context;
+  Request request;
+  Writer writer{&context};
+};
+
+using WatchCall =
+    Call<proto::ListAllocationsRequest, grpc::ServerAsyncWriter<proto::AllocationList>>;
+
+class ControlServer {
+ public:
+  explicit ControlServer(ControlServerParts parts) : parts_(parts) {}
+
+  absl::Status Start(Address address, const TlsIdentity& tls);
+
+ private:
+  // Counts a call toward its tenant's limit.
+  class CallSlot {
+   public:
+    CallSlot(ControlServer& server, const Caller& caller)
+        : counts_(server.call_counts_),
+          tenant_id_(caller.tenant ? caller.tenant->tenant().id() : 0) {
+      ++counts_[tenant_id_];
+    }
+    CallSlot(const CallSlot&) = delete;
+    CallSlot& operator=(const CallSlot&) = delete;
+    ~CallSlot() {
+      if (--counts_[tenant_id_] == 0) counts_.erase(tenant_id_);
+    }
+
+    absl::Status CheckLimit() const {
+      if (tenant_id_ == 0 || counts_[tenant_id_] <= kMaxCallsPerTenant) return absl::OkStatus();
+      return MakeError(absl::StatusCode::kUnavailable,
+                       "the tenant has {} calls in progress on this replica; repeat the call later",
+                       kMaxCallsPerTenant);
+    }
+
+   private:
+    absl::flat_hash_map<uint32_t, uint32_t>& counts_;
+    uint32_t tenant_id_;
+  };
+
+  void AddMethods();
+  void PollCompletions();
+  // Sets `identity` when the credential is of this fleet, even if it has been revoked.
+  ResultTask<Caller> Authenticate(const grpc::ServerContext& context, TimePoint deadline,
+                                  std::optional<Identity>& identity);
+  Task<void> ServeWatch(std::unique_ptr<WatchCall> call);
+  Task<absl::Status> HandleWatch(WatchCall& call, AuditRecord& record);
+  Task<absl::Status> SendWatchList(WatchCall& call, proto::AllocationList list);
+
+  template <typename Request, typename Writer, typename Serve>
+  Task<void> AcceptCalls(AcceptFunction<Request, Writer> accept, Serve serve) {
+    while (true) {
+      auto call = std::make_unique<Call<Request, Writer>>();
+      const bool is_accepted = co_await call->Accept(service_, accept, queue_.get());
+      if (is_accepted) SpawnTask(parts_.io_context, serve(std::move(call)));
+    }
+  }
+
+  template <typename Api, typename Request, typename Response>
+  struct UnaryMethod {
+    using Writer = grpc::ServerAsyncResponseWriter<Response>;
+    std::string_view name;
+    Api* api;
+    ResultTask<Response> (Api::*handler)(Caller, Request);
+    Audit audit;
+  };
+
+  template <typename Api, typename Request, typename Response>
+  void AddUnary(
+      std::string_view name,
+      std::type_identity_t<AcceptFunction<Request, grpc::ServerAsyncResponseWriter<Response>>>
+          accept,
+      Api& api, ResultTask<Response> (Api::*handler)(Caller, Request), Audit audit) {
+    const UnaryMethod<Api, Request, Response> method{name, &api, handler, audit};
+    const auto serve = [this, method](auto call) { return ServeUnary(method, std::move(call)); };
+    for (int index = 0; index < kAcceptorCount; ++index) {
+      SpawnTask(parts_.io_context, AcceptCalls(accept, serve));
+    }
+  }
+
+  template <typename Method, typename UnaryCall>
+  Task<void> ServeUnary(Method method, std::unique_ptr<UnaryCall> call) {
+    AuditRecord record;
+    const auto response = co_await HandleUnary(method, *call, record);
+    if constexpr (std::is_same_v<decltype(call->request), proto::CreateAllocationRequest>) {
+      if (response.ok()) record.created_allocation_id = response->allocation().id();
+    }
+    AppendAuditRecord(method.name, call->context, response.status(), record);
+    co_await call->Respond(response);
+  }
+
+  template <typename Api, typename Request, typename Response, typename UnaryCall>
+  ResultTask<Response> HandleUnary(const UnaryMethod<Api, Request, Response>& method,
+                                   UnaryCall& call, AuditRecord& record) {
+    const TimePoint deadline = ComputeDeadline(call.context, call.request);
+    CAPSULE_CO_ASSIGN_OR_RETURN(Caller caller,
+                                co_await Authenticate(call.context, deadline, record.identity));
+    if (std::is_same_v<Api, OperatorApi> && !caller.is_operator) {
+      co_return MakeError(absl::StatusCode::kPermissionDenied, "{} needs the operator's credential",
+                          method.name);
+    }
+    const CallSlot slot(*this, caller);
+    CAPSULE_CO_RETURN_IF_ERROR(slot.CheckLimit());
+    CAPSULE_CO_RETURN_IF_ERROR(ValidateRequestId(call.request));
+    // Cells store and digest requests, so fields that this version does not know must not reach
+    // them.
+    call.request.DiscardUnknownFields();
+    if (method.audit == Audit::kAllCalls) {
+      record.request_json = AuditLog::DescribeRequest(call.request);
+    }
+    co_return co_await (method.api->*method.handler)(std::move(caller), std::move(call.request));
+  }
+
+  void AppendAuditRecord(std::string_view method, const grpc::ServerContext& context,
+                         const absl::Status& status, AuditRecord& record) const {
+    if (record.request_json.empty() && !absl::IsUnauthenticated(status) &&
+        !absl::IsPermissionDenied(status)) {
+      return;
+    }
+    record.method = method;
+    record.peer = context.peer();
+    record.status = status;
+    parts_.audit_log.Append(record);
+  }
+
+  ControlServerParts parts_;
+  Service service_;
+  std::unique_ptr<grpc::ServerCompletionQueue> queue_;
+  std::unique_ptr<grpc::Server> server_;
+  // By tenant ID. The operator is 0.
+  absl::flat_hash_map<uint32_t, uint32_t> call_counts_;
+};
+
+absl::Status ControlServer::Start(Address address, const TlsIdentity& tls) {
+  grpc::SslServerCredentialsOptions tls_options;
+  tls_options.pem_key_cert_pairs.push_back({tls.private_key, tls.certificate});
+  grpc::ServerBuilder builder;
+  builder.AddListeningPort(address.ToString(), grpc::SslServerCredentials(tls_options));
+  builder.AddChannelArgument(GRPC_ARG_ALLOW_REUSEPORT, 0);
+  // Ends the Watch streams of a client whose host has vanished.
+  builder.AddChannelArgument(GRPC_ARG_KEEPALIVE_TIME_MS, 30'000);
+  builder.AddChannelArgument(GRPC_ARG_HTTP2_MIN_RECV_PING_INTERVAL_WITHOUT_DATA_MS, 500);
+  builder.AddChannelArgument(GRPC_ARG_KEEPALIVE_PERMIT_WITHOUT_CALLS, 1);
+  builder.SetMaxReceiveMessageSize(kMaxRequestBytes);
+  builder.RegisterService(&service_);
+  queue_ = builder.AddCompletionQueue();
+  server_ = builder.BuildAndStart();
+  if (!server_) {
+    return MakeError(
+        absl::StatusCode::kFailedPrecondition,
+        "cannot serve the control API on {}: the address is in use or not of this host",
+        address.ToString());
+  }
+  AddMethods();
+  std::thread([this] { PollCompletions(); }).detach();
+  return absl::OkStatus();
+}
+
+void ControlServer::AddMethods() {
+  AllocationApi& tenant = parts_.allocation_api;
+  OperatorApi& fleet = parts_.operator_api;
+#define CAPSULE_ADD_METHOD(name, api, handler, audit) \
+  AddUnary(#name, &Service::Request##name, api, handler, Audit::audit)
+  CAPSULE_ADD_METHOD(CreateAllocation, tenant, &AllocationApi::Create, kAllCalls);
+  CAPSULE_ADD_METHOD(ResizeAllocation, tenant, &AllocationApi::Resize, kAllCalls);
+  CAPSULE_ADD_METHOD(MoveAllocation, tenant, &AllocationApi::Move, kAllCalls);
+  CAPSULE_ADD_METHOD(UpdateAllocation, tenant, &AllocationApi::Update, kAllCalls);
+  CAPSULE_ADD_METHOD(DeleteAllocation, tenant, &AllocationApi::Delete, kAllCalls);
+  CAPSULE_ADD_METHOD(CancelRequest, tenant, &AllocationApi::Cancel, kAllCalls);
+  CAPSULE_ADD_METHOD(GetAllocation, tenant, &AllocationApi::Get, kDenials);
+  CAPSULE_ADD_METHOD(ListAllocations, tenant, &AllocationApi::List, kDenials);
+  CAPSULE_ADD_METHOD(AccessMemory, tenant, &AllocationApi::AccessMemory, kAllCalls);
+  CAPSULE_ADD_METHOD(PutTenant, fleet, &OperatorApi::PutTenant, kAllCalls);
+  CAPSULE_ADD_METHOD(DeleteTenant, fleet, &OperatorApi::DeleteTenant, kAllCalls);
+  CAPSULE_ADD_METHOD(ListTenants, fleet, &OperatorApi::ListTenants, kDenials);
+  CAPSULE_ADD_METHOD(ChangeSwitch, fleet, &OperatorApi::ChangeSwitch, kAllCalls);
+  CAPSULE_ADD_METHOD(GetFleetStatus, fleet, &OperatorApi::GetFleetStatus, kDenials);
+  CAPSULE_ADD_METHOD(VerifyFleet, fleet, &OperatorApi::VerifyFleet, kDenials);
+  CAPSULE_ADD_METHOD(RecoverFleet, fleet, &OperatorApi::RecoverFleet, kAllCalls);
+#undef CAPSULE_ADD_METHOD
+  const AcceptFunction<proto::ListAllocationsRequest,
+                       grpc::ServerAsyncWriter<proto::AllocationList>>
+      accept_watch = &Service::RequestWatchAllocations;
+  const auto serve_watch = [this](auto call) { return ServeWatch(std::move(call)); };
+  SpawnTask(parts_.io_context, AcceptCalls(accept_watch, serve_watch));
+}
+
+void ControlServer::PollCompletions() {
+  void* tag = nullptr;
+  bool ok = false;
+  while (queue_->Next(&tag, &ok)) {
+    const std::unique_ptr<CompletionCallback> callback(static_cast<CompletionCallback*>(tag));
+    (*callback)(ok);
+  }
+}
+
+ResultTask<Caller> ControlServer::Authenticate(const grpc::ServerContext& context,
+                                               TimePoint deadline,
+                                               std::optional<Identity>& identity) {
+  std::string_view authorization;
+  const auto& metadata = context.client_metadata();
+  if (const auto found = metadata.find("authorization"); found != metadata.end()) {
+    authorization = std::string_view(found->second.data(), found->second.size());
+  }
+  CAPSULE_CO_ASSIGN_OR_RETURN(identity, VerifyCredential(parts_.secrets, authorization));
+  Caller caller{identity->is_operator, nullptr, deadline};
+  if (caller.is_operator) co_return caller;
+  const auto tenant = co_await parts_.tenants.Find(identity->tenant_name, deadline);
+  if (absl::IsNotFound(tenant.status()) ||
+      (tenant.ok() && (*tenant)->credential_nonce() != identity->credential_nonce)) {
+    co_return absl::UnauthenticatedError(
+        "the credential has been revoked; ask the operator for a new one");
+  }
+  CAPSULE_CO_ASSIGN_OR_RETURN(caller.tenant, tenant);
+  co_return caller;
+}
+
+Task<void> ControlServer::ServeWatch(std::unique_ptr<WatchCall> call) {
+  AuditRecord record;
+  const absl::Status status = co_await HandleWatch(*call, record);
+  AppendAuditRecord("WatchAllocations", call->context, status, record);
+  co_await call->FinishStream(status);
+}
+
+Task<absl::Status> ControlServer::HandleWatch(WatchCall& call, AuditRecord& record) {
+  const TimePoint deadline = ComputeDeadline(call.context, call.request);
+  CAPSULE_CO_ASSIGN_OR_RETURN(const Caller caller,
+                              co_await Authenticate(call.context, deadline, record.identity));
+  const CallSlot slot(*this, caller);
+  CAPSULE_CO_RETURN_IF_ERROR(slot.CheckLimit());
+  const std::function<Task<absl::Status>(proto::AllocationList)> send_list =
+      [this, &call](proto::AllocationList list) { return SendWatchList(call, std::move(list)); };
+  co_return co_await parts_.allocation_api.Watch(caller, call.request, send_list);
+}
+
+Task<absl::Status> ControlServer::SendWatchList(WatchCall& call, proto::AllocationList list) {
+  // Lists carry tokens, so a revoked credential must end the stream.
+  if (!list.allocations().empty()) {
+    std::optional<Identity> identity;
+    const auto caller =
+        co_await Authenticate(call.context, ComputeDeadline(call.context, call.request), identity);
+    if (!caller.ok()) co_return caller.status();
+  }
+  const bool is_written = co_await call.WriteToStream(list);
+  co_return is_written ? absl::OkStatus() : absl::CancelledError("the client closed the stream");
+}
+
+}  // namespace
+
+absl::Status StartControlServer(Address address, const TlsIdentity& tls, ControlServerParts parts) {
+  auto server = std::make_unique<ControlServer>(parts);
+  CAPSULE_RETURN_IF_ERROR(server->Start(address, tls));
+  // Its coroutines and its polling thread use it until the process ends.
+  std::ignore = server.release();
+  return absl::OkStatus();
+}
+
+}  // namespace capsule::replica

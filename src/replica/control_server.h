@@ -1,0 +1,24 @@
+// The gRPC Control service. It authenticates each call, runs its handler as a coroutine on the
+// event loop, and writes the audit log. One more thread polls the completion queue.
+#pragma once
+
+#include "replica/allocation_api.h"
+#include "replica/audit_log.h"
+#include "replica/operator_api.h"
+
+namespace capsule::replica {
+
+// Everything here must outlive the server.
+struct ControlServerParts {
+  asio::io_context& io_context;
+  const AllocatorSecrets& secrets;
+  TenantDirectory& tenants;
+  AllocationApi& allocation_api;
+  OperatorApi& operator_api;
+  AuditLog& audit_log;
+};
+
+// Serves on `address` until the process ends. Fails when the address is in use.
+absl::Status StartControlServer(Address address, const TlsIdentity& tls, ControlServerParts parts);
+
+}  // namespace capsule::replica

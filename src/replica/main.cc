@@ -1,0 +1,77 @@
+// capsule-allocator: one replica of the allocator, or a backup of the fleet's store.
+#include <spdlog/sinks/stdout_sinks.h>
+#include <spdlog/spdlog.h>
+#include <sys/stat.h>
+
+#include <CLI/CLI.hpp>
+#include <csignal>
+#include <cstdlib>
+
+#include "replica/replica.h"
+
+namespace capsule::replica {
+namespace {
+
+// Ends the process without destructors. See Replica.
+[[noreturn]] void ExitWithStatus(const absl::Status& status) {
+  if (!status.ok()) fmt::print(stderr, "capsule-allocator: {}\n", GetMessage(status));
+  std::fflush(nullptr);
+  std::_Exit(status.ok() ? EXIT_SUCCESS : EXIT_FAILURE);
+}
+
+absl::Status BackUpStore(const Fleet& fleet, const std::filesystem::path& path) {
+  CAPSULE_ASSIGN_OR_RETURN(const auto secrets, LoadAllocatorSecrets(fleet.secrets_directory));
+  asio::io_context io_context;
+  CAPSULE_ASSIGN_OR_RETURN(const auto store, ConnectToStore(io_context, fleet, secrets, 0));
+  absl::StatusOr<size_t> record_count;
+  asio::co_spawn(io_context, SaveBackup(*store, path),
+                 [&](const std::exception_ptr&, absl::StatusOr<size_t> result) {
+                   record_count = std::move(result);
+                 });
+  io_context.run();
+  if (record_count.ok()) fmt::print("Saved {} records to {}\n", *record_count, path.string());
+  return record_count.status();
+}
+
+[[noreturn]] void RunReplica(ReplicaOptions options) {
+  Replica replica(std::move(options));
+  const absl::Status status = replica.Start();
+  ExitWithStatus(status.ok() ? replica.Run() : status);
+}
+
+int RunMain(int argument_count, char** arguments) {
+  CLI::App app("One replica of the Capsule allocator, with its etcd member.");
+  ReplicaOptions options;
+  std::string fleet_path;
+  std::string backup_path;
+  app.add_option("--fleet", fleet_path, "The fleet file")->required();
+  CLI::Option* id = app.add_option("--id", options.id, "This allocator's ID in the fleet file");
+  CLI::Option* data_directory = app.add_option("--data-directory", options.data_directory,
+                                               "Holds the etcd member and the audit log");
+  id->needs(data_directory);
+  app.add_option("--etcd-program", options.etcd_program, "The etcd server")->capture_default_str();
+  app.add_flag("--trust-data-directory", options.trust_data_directory,
+               "Start the etcd member without evidence that its data is current. Only for a "
+               "fleet that lost power and one allocator for good; old data loses writes");
+  app.add_option("--restore", options.restore_path, "Fill an empty store from this backup file");
+  app.add_option("--backup", backup_path, "Save the running fleet's store to this file and exit")
+      ->excludes(id);
+  CLI11_PARSE(app, argument_count, arguments);
+  if (backup_path.empty() && id->empty()) {
+    ExitWithStatus(absl::InvalidArgumentError("give --id and --data-directory, or --backup"));
+  }
+
+  umask(0077);
+  std::signal(SIGPIPE, SIG_IGN);
+  spdlog::set_default_logger(spdlog::stderr_logger_mt("allocator"));
+  absl::StatusOr<Fleet> fleet = LoadFleet(fleet_path);
+  if (!fleet.ok()) ExitWithStatus(fleet.status());
+  if (!backup_path.empty()) ExitWithStatus(BackUpStore(*fleet, backup_path));
+  options.fleet = *std::move(fleet);
+  RunReplica(std::move(options));
+}
+
+}  // namespace
+}  // namespace capsule::replica
+
+int main(int argc, char** argv) { return capsule::replica::RunMain(argc, argv); }

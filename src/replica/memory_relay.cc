@@ -1,0 +1,69 @@
+#include "replica/memory_relay.h"
+
+#include <asio/redirect_error.hpp>
+
+#include "security/crypto.h"
+
+namespace capsule::replica {
+namespace {
+
+constexpr Duration kCommandTimeout = std::chrono::seconds(1);
+constexpr Duration kRetryDelay = std::chrono::milliseconds(10);
+
+}  // namespace
+
+ResultTask<proto::AccessMemoryResult> MemoryRelay::Access(proto::CellRequest lookup,
+                                                          proto::AccessMemoryRequest request,
+                                                          TimePoint deadline) {
+  while (true) {
+    CAPSULE_CO_ASSIGN_OR_RETURN(const auto response, co_await router_.Call(lookup, deadline));
+    if (response.allocation().epoch() != request.epoch()) {
+      co_return MakeError(absl::StatusCode::kDataLoss,
+                          "the call is for epoch {} but the allocation is in epoch {}",
+                          request.epoch(), response.allocation().epoch());
+    }
+    absl::StatusOr<proto::AccessMemoryResult> result =
+        absl::UnavailableError("the allocation has no switch yet");
+    if (response.has_peer()) result = co_await SendCommand(response.peer(), request);
+    if (!absl::IsUnavailable(result.status()) || Clock::now() + kRetryDelay >= deadline) {
+      co_return result;
+    }
+    co_await SleepFor(kRetryDelay);
+  }
+}
+
+ResultTask<proto::AccessMemoryResult> MemoryRelay::SendCommand(
+    const proto::Peer& peer, const proto::AccessMemoryRequest& request) {
+  CAPSULE_CO_ASSIGN_OR_RETURN(const Address address, Address::Parse(peer.node_address()));
+  const Semaphore::Permit permit = co_await command_slots_.Acquire();
+  const uint64_t call_id = GenerateRandomUint64();
+  proto::NodeMessage message;
+  proto::MemoryCommand& command = *message.mutable_memory_command();
+  command.set_call_id(call_id);
+  command.set_incarnation(peer.incarnation());
+  *command.mutable_request() = request;
+  bus_.SendToNode(address, std::move(message));
+
+  const auto executor = co_await asio::this_coro::executor;
+  PendingCommand pending{asio::steady_timer(executor, kCommandTimeout), std::nullopt};
+  commands_[call_id] = &pending;
+  asio::error_code cancellation;
+  co_await pending.timer.async_wait(asio::redirect_error(asio::use_awaitable, cancellation));
+  commands_.erase(call_id);
+  if (!pending.result) {
+    co_return MakeError(absl::StatusCode::kUnavailable, "switch {} did not answer",
+                        peer.switch_id());
+  }
+  if (pending.result->status_code() == 0) co_return std::move(*pending.result->mutable_result());
+  co_return absl::Status(static_cast<absl::StatusCode>(pending.result->status_code()),
+                         pending.result->status_message());
+}
+
+void MemoryRelay::HandleResult(proto::MemoryResult result) {
+  const auto found = commands_.find(result.call_id());
+  if (found == commands_.end()) return;
+  found->second->result = std::move(result);
+  found->second->timer.cancel();
+}
+
+}  // namespace capsule::replica

@@ -1,0 +1,40 @@
+// Relays an authorized AccessMemory call to the switch that holds the allocation.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include "replica/cell_router.h"
+
+namespace capsule::replica {
+
+// Event loop only.
+class MemoryRelay {
+ public:
+  MemoryRelay(CellRouter& router, const ReplicaBus& bus) : router_(router), bus_(bus) {}
+
+  // `lookup` is the caller's `get` request for the allocation, which authorizes the access and
+  // names the switch. It is repeated until a switch gives a definite answer.
+  ResultTask<proto::AccessMemoryResult> Access(proto::CellRequest lookup,
+                                               proto::AccessMemoryRequest request,
+                                               TimePoint deadline);
+
+  void HandleResult(proto::MemoryResult result);
+
+ private:
+  struct PendingCommand {
+    asio::steady_timer timer;
+    std::optional<proto::MemoryResult> result;
+  };
+
+  // UNAVAILABLE when the switch asks for a repeat or does not answer.
+  ResultTask<proto::AccessMemoryResult> SendCommand(const proto::Peer& peer,
+                                                    const proto::AccessMemoryRequest& request);
+
+  CellRouter& router_;
+  const ReplicaBus& bus_;
+  absl::flat_hash_map<uint64_t, PendingCommand*> commands_;
+  // Each command or result can take 10 MiB of the bus's queue.
+  Semaphore command_slots_{4};
+};
+
+}  // namespace capsule::replica

@@ -1,0 +1,162 @@
+#include "replica/operator_api.h"
+
+#include "replica/credentials.h"
+#include "security/crypto.h"
+
+namespace capsule::replica {
+namespace {
+
+// Shorter than the deadline of a client's first attempt.
+constexpr Duration kStatusTimeout = std::chrono::milliseconds(400);
+
+}  // namespace
+
+ResultTask<proto::TenantCredential> OperatorApi::PutTenant(Caller caller,
+                                                           proto::PutTenantRequest request) {
+  CAPSULE_CO_ASSIGN_OR_RETURN(const proto::TenantRecord record,
+                              co_await tenants_.Put(std::move(request), caller.deadline));
+  if (record.revision() > 1) {
+    caller.tenant = std::make_shared<const proto::TenantRecord>(record);
+    proto::CellRequest apply = MakeCellRequest(caller);
+    apply.mutable_apply_tenant();
+    const auto responses = co_await router_.CollectFromEveryCell(apply, caller.deadline);
+    if (!responses.ok()) co_return responses.status();
+  }
+  proto::TenantCredential result;
+  *result.mutable_tenant() = record.tenant();
+  result.set_credential(
+      MakeTenantCredential(secrets_, record.tenant().name(), record.credential_nonce()));
+  co_return result;
+}
+
+ResultTask<std::vector<AllocationId>> OperatorApi::ListAllocationIds(const Caller& caller) {
+  proto::CellRequest request = MakeCellRequest(caller);
+  request.mutable_list();
+  CAPSULE_CO_ASSIGN_OR_RETURN(const auto responses,
+                              co_await router_.CollectFromEveryCell(request, caller.deadline));
+  std::vector<AllocationId> ids;
+  for (const proto::CellResponse& response : responses) {
+    for (const auto& allocation : response.allocations().allocations()) {
+      ids.push_back(allocation.id());
+    }
+  }
+  co_return ids;
+}
+
+ResultTask<proto::Empty> OperatorApi::DeleteTenant(Caller caller,
+                                                   proto::DeleteTenantRequest request) {
+  const auto tenant = co_await tenants_.Find(request.name(), caller.deadline);
+  if (absl::IsNotFound(tenant.status())) {
+    CAPSULE_CO_RETURN_IF_ERROR(co_await tenants_.Delete(request.name(), caller.deadline));
+    co_return proto::Empty();
+  }
+  CAPSULE_CO_ASSIGN_OR_RETURN(caller.tenant, tenant);
+  CAPSULE_CO_ASSIGN_OR_RETURN(auto ids, co_await ListAllocationIds(caller));
+  if (!ids.empty()) {
+    co_return MakeError(absl::StatusCode::kFailedPrecondition,
+                        "tenant '{}' holds {} allocations; delete them first", request.name(),
+                        ids.size());
+  }
+  CAPSULE_CO_RETURN_IF_ERROR(co_await tenants_.Delete(request.name(), caller.deadline));
+  // The tenant may have created some before its credential expired.
+  CAPSULE_CO_ASSIGN_OR_RETURN(ids, co_await ListAllocationIds(caller));
+  for (const AllocationId id : ids) {
+    proto::CellRequest removal = MakeCellRequest(caller);
+    removal.set_cell(allocator::GetCreatingCell(id));
+    removal.mutable_remove()->set_request_id(fmt::format("delete-tenant-{:016x}", id));
+    removal.mutable_remove()->set_allocation_id(id);
+    const auto response = co_await router_.Call(removal, caller.deadline);
+    if (!response.ok() && !absl::IsNotFound(response.status())) co_return response.status();
+  }
+  co_return proto::Empty();
+}
+
+ResultTask<proto::TenantList> OperatorApi::ListTenants(Caller /*caller*/,
+                                                       proto::Empty /*request*/) {
+  return tenants_.List();
+}
+
+ResultTask<uint32_t> OperatorApi::ChooseCellForSwitch(const proto::ChangeSwitchRequest& request,
+                                                      TimePoint deadline) {
+  const proto::SwitchSpec& spec = request.spec();
+  const bool is_registration =
+      request.action() == proto::ChangeSwitchRequest::ACTION_ADD && !spec.node_address().empty();
+  if (is_registration && spec.cell() >= router_.cell_count()) {
+    co_return MakeInvalidArgument("cell {} does not exist: the fleet file has cell_count {}",
+                                  spec.cell(), router_.cell_count());
+  }
+  if (router_.cell_count() == 1) co_return 0;
+  CAPSULE_CO_ASSIGN_OR_RETURN(const auto registered, co_await switches_.Refresh(deadline));
+  if (!is_registration) co_return co_await switches_.FindCell(spec.id(), deadline);
+  for (const proto::SwitchSpec& other : registered) {
+    if (other.cell() != spec.cell() &&
+        (other.id() == spec.id() || other.node_address() == spec.node_address() ||
+         other.data_address() == spec.data_address())) {
+      co_return MakeError(absl::StatusCode::kAlreadyExists,
+                          "switch {} of cell {} has that ID or address; remove it first",
+                          other.id(), other.cell());
+    }
+  }
+  co_return spec.cell();
+}
+
+ResultTask<proto::SwitchStatus> OperatorApi::ChangeSwitch(Caller caller,
+                                                          proto::ChangeSwitchRequest request) {
+  CAPSULE_CO_ASSIGN_OR_RETURN(const uint32_t cell,
+                              co_await ChooseCellForSwitch(request, caller.deadline));
+  proto::CellRequest change = MakeCellRequest(caller);
+  change.set_cell(cell);
+  *change.mutable_change_switch() = std::move(request);
+  CAPSULE_CO_ASSIGN_OR_RETURN(auto response, co_await router_.Call(change, caller.deadline));
+  co_return std::move(*response.mutable_switch_status());
+}
+
+ResultTask<proto::FleetStatus> OperatorApi::GetFleetStatus(Caller caller,
+                                                           proto::GetFleetStatusRequest request) {
+  proto::CellRequest lookup = MakeCellRequest(caller);
+  *lookup.mutable_status() = std::move(request);
+  auto responses = co_await router_.CallEveryCell(lookup, Clock::now() + kStatusTimeout);
+  proto::FleetStatus status;
+  for (uint32_t cell = 0; cell < responses.size(); ++cell) {
+    proto::CellStatus& cell_status = *status.add_cells();
+    if (responses[cell].ok()) cell_status = std::move(*responses[cell]->mutable_cell_status());
+    cell_status.set_cell(cell);
+  }
+  co_return status;
+}
+
+ResultTask<proto::VerifyResult> OperatorApi::VerifyFleet(Caller caller, proto::Empty /*request*/) {
+  proto::CellRequest request = MakeCellRequest(caller);
+  request.mutable_verify();
+  CAPSULE_CO_ASSIGN_OR_RETURN(const auto responses,
+                              co_await router_.CollectFromEveryCell(request, caller.deadline));
+  proto::VerifyResult total;
+  for (const proto::CellResponse& response : responses) {
+    const proto::VerifyResult& result = response.verify_result();
+    total.set_switch_count(total.switch_count() + result.switch_count());
+    total.set_allocation_count(total.allocation_count() + result.allocation_count());
+    total.set_block_count(total.block_count() + result.block_count());
+    total.mutable_problems()->MergeFrom(result.problems());
+  }
+  co_return total;
+}
+
+ResultTask<proto::RecoverResult> OperatorApi::RecoverFleet(Caller caller,
+                                                           proto::Empty /*request*/) {
+  proto::CellRequest request = MakeCellRequest(caller);
+  request.mutable_status();
+  CAPSULE_CO_ASSIGN_OR_RETURN(const auto statuses,
+                              co_await router_.CollectFromEveryCell(request, caller.deadline));
+  request.mutable_recover()->set_request_id(EncodeHex(GenerateRandomBytes(16)));
+  proto::RecoverResult result;
+  for (uint32_t cell = 0; cell < statuses.size(); ++cell) {
+    if (statuses[cell].cell_status().halt_reason().empty()) continue;
+    request.set_cell(cell);
+    const auto response = co_await router_.Call(request, caller.deadline);
+    if (!response.ok()) co_return response.status();
+    result.add_recovered_cells(cell);
+  }
+  co_return result;
+}
+
+}  // namespace capsule::replica

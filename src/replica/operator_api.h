@@ -1,0 +1,38 @@
+// The calls of the control API that need the operator's credential.
+#pragma once
+
+#include "replica/caller.h"
+#include "replica/switch_directory.h"
+
+namespace capsule::replica {
+
+// Event loop only. control.proto documents the calls.
+class OperatorApi {
+ public:
+  OperatorApi(CellRouter& router, TenantDirectory& tenants, SwitchDirectory& switches,
+              const AllocatorSecrets& secrets)
+      : router_(router), tenants_(tenants), switches_(switches), secrets_(secrets) {}
+
+  ResultTask<proto::TenantCredential> PutTenant(Caller caller, proto::PutTenantRequest request);
+  ResultTask<proto::Empty> DeleteTenant(Caller caller, proto::DeleteTenantRequest request);
+  ResultTask<proto::TenantList> ListTenants(Caller caller, proto::Empty request);
+  ResultTask<proto::SwitchStatus> ChangeSwitch(Caller caller, proto::ChangeSwitchRequest request);
+  // Never fails. A cell whose leader does not answer promptly has no leader_id.
+  ResultTask<proto::FleetStatus> GetFleetStatus(Caller caller,
+                                                proto::GetFleetStatusRequest request);
+  ResultTask<proto::VerifyResult> VerifyFleet(Caller caller, proto::Empty request);
+  ResultTask<proto::RecoverResult> RecoverFleet(Caller caller, proto::Empty request);
+
+ private:
+  // The allocations of caller.tenant.
+  ResultTask<std::vector<AllocationId>> ListAllocationIds(const Caller& caller);
+  ResultTask<uint32_t> ChooseCellForSwitch(const proto::ChangeSwitchRequest& request,
+                                           TimePoint deadline);
+
+  CellRouter& router_;
+  TenantDirectory& tenants_;
+  SwitchDirectory& switches_;
+  const AllocatorSecrets& secrets_;
+};
+
+}  // namespace capsule::replica

@@ -1,0 +1,176 @@
+#include "replica/replica.h"
+
+#include <spdlog/spdlog.h>
+#include <sys/file.h>
+
+#include <asio/signal_set.hpp>
+#include <asio/use_future.hpp>
+
+namespace capsule::replica {
+namespace {
+
+// The store keeps between one and two intervals of history.
+constexpr Duration kCompactionInterval = std::chrono::seconds(10);
+constexpr Duration kInProcessCallTimeout = std::chrono::seconds(2);
+
+Caller MakeOperatorCaller() { return {true, nullptr, Clock::now() + kInProcessCallTimeout}; }
+
+}  // namespace
+
+absl::StatusOr<std::unique_ptr<store::StoreClient>> ConnectToStore(asio::io_context& io_context,
+                                                                   const Fleet& fleet,
+                                                                   const AllocatorSecrets& secrets,
+                                                                   uint32_t own_id) {
+  std::vector<Address> endpoints;
+  size_t own_index = 0;
+  for (const AllocatorConfig& allocator : fleet.allocators) {
+    if (allocator.id == own_id) own_index = endpoints.size();
+    endpoints.push_back(allocator.etcd_client_address);
+  }
+  if (fleet.external_etcd) endpoints = fleet.external_etcd->endpoints;
+  CAPSULE_ASSIGN_OR_RETURN(
+      auto transport,
+      store::EtcdTransport::Create(endpoints,
+                                   fleet.external_etcd ? fleet.external_etcd->tls : secrets.etcd));
+  return std::make_unique<store::StoreClient>(io_context, std::move(transport),
+                                              own_index % endpoints.size());
+}
+
+absl::Status Replica::Start() {
+  const Fleet& fleet = options_.fleet;
+  CAPSULE_ASSIGN_OR_RETURN(const AllocatorConfig config, fleet.FindAllocator(options_.id));
+  CAPSULE_ASSIGN_OR_RETURN(const NodeSecrets node_secrets,
+                           LoadNodeSecrets(fleet.secrets_directory, NodeRole::kAllocator));
+  CAPSULE_ASSIGN_OR_RETURN(secrets_, LoadAllocatorSecrets(fleet.secrets_directory));
+  std::optional<BackupFile> backup;
+  if (!options_.restore_path.empty()) {
+    CAPSULE_ASSIGN_OR_RETURN(backup, LoadBackup(options_.restore_path));
+  }
+  CAPSULE_RETURN_IF_ERROR(LockDataDirectory());
+  spdlog::info("allocator starting: ID {}, control API {}", options_.id,
+               config.api_address.ToString());
+  CAPSULE_ASSIGN_OR_RETURN(audit_log_, AuditLog::Open(options_.data_directory / "audit.jsonl"));
+  CAPSULE_ASSIGN_OR_RETURN(message_bus_,
+                           MessageBus::Create(io_context_, config.node_address, node_secrets,
+                                              [this](Address, proto::NodeMessage message) {
+                                                HandleNodeMessage(std::move(message));
+                                              }));
+  CAPSULE_ASSIGN_OR_RETURN(store_, ConnectToStore(io_context_, fleet, secrets_, options_.id));
+  CreateComponents();
+  CAPSULE_RETURN_IF_ERROR(StartControlServer(
+      config.api_address, node_secrets.tls,
+      {io_context_, secrets_, *tenants_, *allocation_api_, *operator_api_, *audit_log_}));
+  if (!fleet.external_etcd) CAPSULE_RETURN_IF_ERROR(StartSupervisor());
+  SpawnTask(io_context_, StartCells(std::move(backup)));
+  return absl::OkStatus();
+}
+
+absl::Status Replica::LockDataDirectory() {
+  const std::filesystem::path& directory = options_.data_directory;
+  CAPSULE_RETURN_IF_ERROR(CreatePrivateDirectory(directory));
+  lock_file_ = FileDescriptor(open(directory.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+  if (!lock_file_.is_open()) return MakeErrnoError("cannot open {}", directory.string());
+  if (flock(lock_file_.get(), LOCK_EX | LOCK_NB) == 0) return absl::OkStatus();
+  return MakeError(absl::StatusCode::kFailedPrecondition,
+                   "another allocator uses {}; give each its own --data-directory",
+                   directory.string());
+}
+
+void Replica::CreateComponents() {
+  const Fleet& fleet = options_.fleet;
+  bus_.emplace(*message_bus_, fleet, options_.id);
+  survey_.emplace(fleet, *bus_);
+  host_.emplace(io_context_, fleet, *bus_, *store_,
+                [this](const proto::ChangeBatch& batch) { mirror_->ApplyChanges(batch); });
+  router_.emplace(io_context_, *host_, *bus_, fleet.cell_count);
+  mirror_.emplace(io_context_, *router_);
+  tenants_.emplace(io_context_, *store_, fleet);
+  switches_.emplace(fleet, *router_);
+  relay_.emplace(*router_, *bus_);
+  allocation_api_.emplace(*router_, *tenants_, *switches_, *mirror_, *relay_);
+  operator_api_.emplace(*router_, *tenants_, *switches_, secrets_);
+}
+
+absl::Status Replica::StartSupervisor() {
+  store::SupervisorOptions options;
+  options.own_id = options_.id;
+  options.allocators = options_.fleet.allocators;
+  options.tls = secrets_.etcd;
+  options.data_directory = options_.data_directory;
+  options.etcd_program = options_.etcd_program;
+  options.trust_data_directory = options_.trust_data_directory;
+  options.record_sequence = std::bind_front(&MemberSurvey::RecordSequence, &*survey_);
+  options.survey_fleet = [this](bool include_switches) { return survey_->Run(include_switches); };
+  CAPSULE_ASSIGN_OR_RETURN(supervisor_, store::Supervisor::Start(std::move(options)));
+  return absl::OkStatus();
+}
+
+Task<void> Replica::StartCells(std::optional<BackupFile> backup) {
+  exit_status_ = co_await InitializeStore(*store_, options_.fleet.cell_count, std::move(backup));
+  if (!exit_status_.ok()) {
+    io_context_.stop();
+    co_return;
+  }
+  spdlog::info("the store is ready; starting {} cells", options_.fleet.cell_count);
+  host_->Start();
+  SpawnTask(io_context_, RepeatForever(kCompactionInterval, [this] { store_->CompactHistory(); }));
+}
+
+absl::Status Replica::Run() {
+  asio::signal_set signals(io_context_, SIGINT, SIGTERM);
+  signals.async_wait([this](const asio::error_code&, int) { io_context_.stop(); });
+  io_context_.run();
+  audit_log_.reset();
+  if (supervisor_) supervisor_->Stop();
+  return exit_status_;
+}
+
+void Replica::HandleNodeMessage(proto::NodeMessage message) {
+  if (message.has_replica_message()) {
+    proto::ReplicaMessage body;
+    if (body.ParseFromString(message.replica_message())) HandleReplicaMessage(std::move(body));
+  } else if (message.has_memory_result()) {
+    relay_->HandleResult(std::move(*message.mutable_memory_result()));
+  } else if (message.has_heartbeat() && message.heartbeat().probe().term() == 0) {
+    survey_->HandleHeartbeat(message.heartbeat());
+  } else {
+    host_->HandleNodeMessage(message);
+  }
+}
+
+void Replica::HandleReplicaMessage(proto::ReplicaMessage message) {
+  switch (message.body_case()) {
+    case proto::ReplicaMessage::kRequest:
+      return router_->HandleRemoteRequest(std::move(message));
+    case proto::ReplicaMessage::kResponse:
+      return router_->HandleResponse(message.call_id(), std::move(*message.mutable_response()));
+    case proto::ReplicaMessage::kChanges:
+      return mirror_->ApplyChanges(message.changes());
+    case proto::ReplicaMessage::kCellMessage:
+      return host_->HandleCellMessage(message.cell_message());
+    case proto::ReplicaMessage::kMemberReportRequest:
+      if (supervisor_) {
+        survey_->HandleReportRequest(*supervisor_, message.sender_id(), message.call_id());
+      }
+      return;
+    case proto::ReplicaMessage::kMemberReport:
+      return survey_->HandleReport(message);
+    case proto::ReplicaMessage::BODY_NOT_SET:
+      return;
+  }
+}
+
+proto::FleetStatus Replica::GetFleetStatus(const proto::GetFleetStatusRequest& request) {
+  return *asio::co_spawn(io_context_, operator_api_->GetFleetStatus(MakeOperatorCaller(), request),
+                         asio::use_future)
+              .get();
+}
+
+absl::StatusOr<proto::AllocationList> Replica::ListAllocations(
+    const proto::ListAllocationsRequest& request) {
+  return asio::co_spawn(io_context_, allocation_api_->List(MakeOperatorCaller(), request),
+                        asio::use_future)
+      .get();
+}
+
+}  // namespace capsule::replica

@@ -1,0 +1,82 @@
+// One allocator replica: its etcd member, its copy of every cell and the control API.
+//
+// A replica is crash-only. It keeps nothing that needs an orderly shutdown, so the process ends
+// after Run() without destroying it.
+#pragma once
+
+#include <filesystem>
+#include <memory>
+#include <string>
+
+#include "base/file.h"
+#include "replica/backup.h"
+#include "replica/control_server.h"
+#include "replica/member_survey.h"
+
+namespace capsule::replica {
+
+struct ReplicaOptions {
+  Fleet fleet;
+  uint32_t id = 0;
+  std::filesystem::path data_directory;
+  std::string etcd_program = "etcd";
+  // See SupervisorOptions.
+  bool trust_data_directory = false;
+  // Empty: no restore.
+  std::filesystem::path restore_path;
+};
+
+// A client of the fleet's own or external etcd that starts with the member of allocator `own_id`.
+absl::StatusOr<std::unique_ptr<store::StoreClient>> ConnectToStore(asio::io_context& io_context,
+                                                                   const Fleet& fleet,
+                                                                   const AllocatorSecrets& secrets,
+                                                                   uint32_t own_id);
+
+class Replica {
+ public:
+  explicit Replica(ReplicaOptions options) : options_(std::move(options)) {}
+
+  // Loads the secrets, locks the data directory and binds the addresses.
+  absl::Status Start();
+
+  // Runs the event loop on this thread until SIGINT, SIGTERM or a fatal error. Then it stops the
+  // etcd member and completes the audit log.
+  absl::Status Run();
+
+  // The control API in process, as the operator. These block, so call them between Start() and the
+  // end of Run() on any thread but the event loop's. The allocations include their tokens.
+  proto::FleetStatus GetFleetStatus(const proto::GetFleetStatusRequest& request);
+  absl::StatusOr<proto::AllocationList> ListAllocations(
+      const proto::ListAllocationsRequest& request);
+
+ private:
+  absl::Status LockDataDirectory();
+  void CreateComponents();
+  absl::Status StartSupervisor();
+  Task<void> StartCells(std::optional<BackupFile> backup);
+  void HandleNodeMessage(proto::NodeMessage message);
+  void HandleReplicaMessage(proto::ReplicaMessage message);
+
+  const ReplicaOptions options_;
+  asio::io_context io_context_{1};
+  absl::Status exit_status_;
+  FileDescriptor lock_file_;
+  AllocatorSecrets secrets_;
+  std::unique_ptr<AuditLog> audit_log_;
+  std::unique_ptr<MessageBus> message_bus_;
+  std::unique_ptr<store::StoreClient> store_;
+  // Null with an external etcd.
+  std::unique_ptr<store::Supervisor> supervisor_;
+  std::optional<ReplicaBus> bus_;
+  std::optional<MemberSurvey> survey_;
+  std::optional<CellHost> host_;
+  std::optional<CellRouter> router_;
+  std::optional<AllocationMirror> mirror_;
+  std::optional<TenantDirectory> tenants_;
+  std::optional<SwitchDirectory> switches_;
+  std::optional<MemoryRelay> relay_;
+  std::optional<AllocationApi> allocation_api_;
+  std::optional<OperatorApi> operator_api_;
+};
+
+}  // namespace capsule::replica

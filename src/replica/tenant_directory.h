@@ -1,0 +1,70 @@
+// The tenant records in the store, with a cache that never hides an acknowledged change.
+//
+// Changing or deleting a tenant also replaces the value of one version key. Every replica polls
+// that key, empties its cache when it changes, and uses the cache only for a lease that starts
+// before the poll. A writer waits out the lease before it reports success. Creating a tenant does
+// not wait, because absence is not cached.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <memory>
+#include <optional>
+#include <string>
+
+#include "capsule/control.pb.h"
+#include "capsule/store.pb.h"
+#include "fleet/fleet_file.h"
+#include "replica/store_tasks.h"
+
+namespace capsule::replica {
+
+inline constexpr uint32_t kDefaultMaxPacketsPerSecond = 300'000;
+
+using TenantRecordPointer = std::shared_ptr<const proto::TenantRecord>;
+
+// Event loop only. Every call fails with UNAVAILABLE when the store does not answer by `deadline`.
+class TenantDirectory {
+ public:
+  TenantDirectory(asio::io_context& io_context, store::StoreClient& store, const Fleet& fleet);
+
+  // NOT_FOUND when there is no such tenant.
+  ResultTask<TenantRecordPointer> Find(std::string name, TimePoint deadline);
+  // Creates a missing tenant with the default limits.
+  ResultTask<TenantRecordPointer> FindOrCreate(std::string name, TimePoint deadline);
+  // Validates the request and fills in the defaults.
+  ResultTask<proto::TenantRecord> Put(proto::PutTenantRequest request, TimePoint deadline);
+  Task<absl::Status> Delete(std::string name, TimePoint deadline);
+  // In name order.
+  ResultTask<proto::TenantList> List();
+
+ private:
+  Task<void> PollVersion();
+  Task<store::ReadResult> ReadUntilDeadline(std::string key, TimePoint deadline);
+  ResultTask<uint32_t> TakeTenantId(TimePoint deadline);
+  // Returns nothing when the write conflicted or its outcome is unknown. A request without an ID
+  // leaves an existing tenant as it is.
+  ResultTask<std::optional<proto::TenantRecord>> TryPut(const proto::PutTenantRequest& request,
+                                                        TimePoint deadline);
+
+  store::StoreClient& store_;
+  const Fleet& fleet_;
+
+  absl::flat_hash_map<std::string, TenantRecordPointer> cache_;
+  // The version key at the last poll.
+  std::optional<std::string> version_;
+  // Rises when the cache is emptied. A read that began before that is not cached.
+  uint64_t cache_generation_ = 0;
+  TimePoint cache_expiry_;
+
+  // These keep thousands of concurrent calls from delaying the cells' own store calls.
+  Semaphore read_slots_{32};
+  Semaphore write_slots_{16};
+
+  Semaphore reservation_lock_{1};
+  // The IDs above last_used_id_, up to last_reserved_id_, belong to this process.
+  uint32_t last_used_id_ = 0;
+  uint32_t last_reserved_id_ = 0;
+};
+
+}  // namespace capsule::replica
