@@ -6,4 +6,4 @@ capsule_add_library(capsule_fleet
 capsule_add_library(capsule_launcher
   SOURCES fault_target.cc local_cluster.cc local_fleet.cc node_process.cc partition_network.cc
           private_network.cc state_directory.cc
-  DEPENDS capsule_client capsule_fleet)
+  DEPENDS capsule_client capsule_fleet capsule_store)

@@ -11,6 +11,7 @@
 #include "fleet/partition_network.h"
 #include "fleet/profile.h"
 #include "fleet/state_directory.h"
+#include "store/etcd_transport.h"
 
 namespace capsule {
 namespace {
@@ -19,6 +20,7 @@ using Path = std::filesystem::path;
 
 constexpr Duration kReadyPollInterval = std::chrono::milliseconds(25);
 constexpr auto kStatusTimeout = std::chrono::seconds(3);
+constexpr Duration kEtcdReadTimeout = std::chrono::milliseconds(500);
 constexpr size_t kLogTailLineCount = 5;
 
 Path GetSavedDiskPath(const NodeProcess& process) { return process.GetDataDirectory() += ".saved"; }
@@ -57,6 +59,33 @@ class LocalCluster::Impl {
     ClientOptions status_options = client_options_;
     status_options.timeout = kStatusTimeout;
     CAPSULE_ASSIGN_OR_RETURN(client_, Client::Connect(status_options));
+    return fleet_.external_etcd ? absl::OkStatus() : ConnectToEtcdMembers();
+  }
+
+  absl::Status ConnectToEtcdMembers() {
+    CAPSULE_ASSIGN_OR_RETURN(const auto secrets, LoadAllocatorSecrets(fleet_.secrets_directory));
+    std::vector<Address> endpoints(fleet_.allocators.size());
+    std::ranges::transform(fleet_.allocators, endpoints.begin(),
+                           &AllocatorConfig::etcd_client_address);
+    CAPSULE_ASSIGN_OR_RETURN(etcd_, store::EtcdTransport::Create(endpoints, secrets.etcd));
+    return absl::OkStatus();
+  }
+
+  // Only a member that has caught up and votes answers a linearizable read. Takes mutex_.
+  absl::Status CheckEtcdMembersServe() {
+    etcdserverpb::RangeRequest request;
+    request.set_key("absent");
+    for (size_t index = 0; etcd_ && index < etcd_->endpoint_count(); ++index) {
+      std::unique_lock lock(mutex_);
+      const NodeId node{NodeRole::kAllocator, fleet_.allocators[index].id};
+      if (HasFault(node)) continue;
+      lock.unlock();
+      const auto response = etcd_->CallAndWait(index, &etcdserverpb::KV::Stub::PrepareAsyncRange,
+                                               request, kEtcdReadTimeout);
+      if (response.ok()) continue;
+      return MakeError(absl::StatusCode::kUnavailable, "the etcd member of {} does not serve: {}",
+                       node.ToString(), GetMessage(response.status()));
+    }
     return absl::OkStatus();
   }
 
@@ -203,8 +232,9 @@ class LocalCluster::Impl {
   std::unique_ptr<PartitionNetwork> network_;
   ClientOptions client_options_;
   std::unique_ptr<Client> client_;
+  std::unique_ptr<store::EtcdTransport> etcd_;
 
-  // Guards the members below. Never held during a call to client_.
+  // Guards the members below. Never held during a call to client_ or etcd_.
   std::mutex mutex_;
   Fleet fleet_;
   std::map<NodeId, NodeProcess> processes_;
@@ -264,11 +294,13 @@ Path LocalCluster::GetLogPath(NodeId node) const {
 absl::Status LocalCluster::WaitUntilReady(Duration timeout) const {
   for (const TimePoint deadline = Clock::now() + timeout;;
        std::this_thread::sleep_for(kReadyPollInterval)) {
-    const absl::StatusOr<FleetInfo> info = impl_->client_->GetFleetStatus();
+    const absl::Status store_status = impl_->CheckEtcdMembersServe();
+    const absl::StatusOr<FleetInfo> info =
+        store_status.ok() ? impl_->client_->GetFleetStatus() : store_status;
     const std::lock_guard lock(impl_->mutex_);
     CAPSULE_RETURN_IF_ERROR(impl_->CheckNoNodeHasCrashed());
     const std::string missing_part =
-        info.ok() ? impl_->DescribeMissingPart(*info) : info.status().ToString();
+        info.ok() ? impl_->DescribeMissingPart(*info) : GetMessage(info.status());
     if (missing_part.empty()) return absl::OkStatus();
     if (Clock::now() < deadline) continue;
     return MakeError(absl::StatusCode::kDeadlineExceeded,

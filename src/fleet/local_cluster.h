@@ -72,7 +72,8 @@ class LocalCluster {
   std::vector<NodeStatus> ListNodes() const;
   std::filesystem::path GetLogPath(NodeId node) const;
 
-  // Waits until every cell has a leader and every switch without a fault is up.
+  // Waits until every cell has a leader and, of the nodes without a fault, every switch is up and
+  // every etcd member has caught up.
   absl::Status WaitUntilReady(Duration timeout) const;
 
   // Accepts switch:ID, switch:any, switch:busiest, switch:all, rack:N, allocator:ID,
