@@ -14,6 +14,8 @@ namespace {
 using nlohmann::json;
 using testing::HasSubstr;
 
+constexpr char kCliPath[] = CAPSULE_BINARY_DIRECTORY "/capsule";
+
 // A zombie counts as ended: reaping an orphan is up to init.
 bool HasEnded(pid_t pid) {
   const absl::StatusOr<std::string> text = ReadFile(fmt::format("/proc/{}/stat", pid));
@@ -130,7 +132,7 @@ TEST_F(ClusterCommandTest, TwoHostsRunAHandWrittenFleetFile) {
   std::vector<std::unique_ptr<ChildProcess>> runners;
   for (const std::string& host : hosts) {
     ProcessOptions options;
-    options.arguments = {CAPSULE_BINARY_DIRECTORY "/capsule",
+    options.arguments = {kCliPath,
                          "fleet",
                          "run",
                          fleet_path,
