@@ -11,7 +11,7 @@ namespace capsule::loadgen {
 namespace {
 
 // Enough for a rack that stops answering for a whole timeout.
-constexpr uint32_t kMaxPendingPerChannel = 1 << 21;
+constexpr uint32_t kMaxPendingPerChannel = 1 << 20;
 
 }  // namespace
 
