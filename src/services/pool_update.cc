@@ -100,7 +100,7 @@ class PoolUpdate::Impl {
     } else if (completion.epoch != epoch_) {
       status_.Update(absl::DataLossError("the epoch changed during the pool update; repeat it"));
     } else if (phase_ == Phase::kTakeGeneration) {
-      generation_ = (completion.results[0] & ~kPoolBackendMask) | kGenerationUnit;
+      generation_ = (completion.results[0] & ~kPoolBackendMask) + kGenerationUnit;
     } else if (phase_ == Phase::kWriteSlots) {
       capsule_count_ = kPoolSlotCount;
     } else {
