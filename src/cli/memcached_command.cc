@@ -105,8 +105,8 @@ void AddMemcachedCommand(CLI::App& app, Context& context) {
   command.add_option("--item-bytes", arguments->item_bytes, "Largest item that the switch holds")
       ->check(CLI::Range(0U, memcached::kMaxCachedDataBytes));
   command
-      .add_option("--admission-probability", arguments->options.admission_probability,
-                  "Fraction of misses that replace the cached key")
+      .add_option("--admission-probability", arguments->options.cache.admission_probability,
+                  "Fraction of keys that are cached on their first read")
       ->check(CLI::Range(0.0, 1.0));
   command.add_option("--max-age", arguments->max_age_s, "Seconds until an item is read again");
   command.add_option("--max-connections", arguments->options.max_connection_count, "Client limit")

@@ -48,17 +48,16 @@ absl::Status FrontEnd::CheckOrigin(Address address) {
 
 absl::StatusOr<std::unique_ptr<FrontEnd>> FrontEnd::Start(const Allocation& allocation,
                                                           const FrontEndOptions& options) {
-  CAPSULE_ASSIGN_OR_RETURN(const auto cache,
-                           services::Cache::Open(allocation, {options.admission_probability}));
+  CAPSULE_ASSIGN_OR_RETURN(const auto cache, services::Cache::Open(allocation, options.cache));
   if (options.max_age.count() < 1 || options.max_age > kMaxAgeLimit) {
     return MakeInvalidArgument("max_age is {} s, but must be from 1 s to {} hours",
                                options.max_age.count(), kMaxAgeLimit.count());
   }
   Address address = options.listen_address;
   CAPSULE_ASSIGN_OR_RETURN(FileDescriptor listener, Listen(address));
-  auto shared =
-      std::make_unique<SharedCache>(allocation, services::CachePrograms::Get(cache.GetShape()),
-                                    options.admission_probability, options.max_age);
+  std::unique_ptr<SharedCache> shared(
+      new SharedCache{allocation, services::CachePrograms::Get(cache.GetShape()), options.max_age,
+                      services::AdmissionPolicy(options.cache)});
   return std::unique_ptr<FrontEnd>(
       new FrontEnd(std::move(listener), address, std::move(shared), options));
 }

@@ -24,7 +24,7 @@ struct FrontEndOptions {
   Address listen_address{};
   // memcached 1.6 or later. Its items must change only through this front end.
   Address origin_address{};
-  double admission_probability = services::CacheOptions().admission_probability;
+  services::CacheOptions cache{};
   // An item is read again from the origin after this long, which also keeps it in the origin's LRU.
   std::chrono::seconds max_age{60};
   // Each connection has a thread and three descriptors.

@@ -56,7 +56,7 @@ void ItemCache::LookUp(std::span<Lookup> lookups) {
     Lookup& lookup = lookups[index];
     if (!FitsSwitch(lookup.key)) continue;
     lookup.cache_key = CacheKey::Encode(lookup.key);
-    const bool admit = services::SampleAdmission(shared_.admission_probability, random_state_);
+    const bool admit = shared_.admission_policy.ShouldAdmit(lookup.cache_key.hash(), random_state_);
     if (!programs.SubmitLookup(*channel_, shared_.allocation, lookup.cache_key, admit, index))
       break;
   }

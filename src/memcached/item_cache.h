@@ -12,6 +12,7 @@
 
 #include "capsule/channel.h"
 #include "memcached/coherence.h"
+#include "services/admission_policy.h"
 #include "services/cache_protocol.h"
 
 namespace capsule::memcached {
@@ -33,8 +34,8 @@ inline constexpr uint32_t kMaxCachedDataBytes = services::kMaxCacheValueBytes - 
 struct SharedCache {
   Allocation allocation;
   const services::CachePrograms& programs;
-  const double admission_probability;
   const std::chrono::seconds max_age;
+  services::AdmissionPolicy admission_policy;
   Coherence coherence{};
   std::atomic<uint64_t> hit_count = 0;
   std::atomic<uint64_t> miss_count = 0;

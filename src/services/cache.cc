@@ -3,11 +3,14 @@
 #include <absl/random/random.h>
 
 #include "base/status.h"
+#include "services/admission_policy.h"
 #include "services/cache_protocol.h"
 #include "services/tables.h"
 
 namespace capsule::services {
 namespace {
+
+constexpr uint32_t kMaxRepeatWindow = 1 << 24;
 
 // The words and the request of one capsule. It is not copyable because the request points into it.
 class CacheCapsule {
@@ -39,6 +42,7 @@ class CacheCapsule {
     return absl::OkStatus();
   }
 
+  Word GetKeyHash() const { return key_.hash(); }
   const Request& request() const { return request_; }
 
  private:
@@ -71,6 +75,10 @@ absl::StatusOr<Cache> Cache::Open(const Allocation& allocation, const CacheOptio
     return MakeInvalidArgument("admission_probability is {}, but must be from 0 to 1",
                                options.admission_probability);
   }
+  if (options.repeat_window > kMaxRepeatWindow) {
+    return MakeInvalidArgument("repeat_window is {}, but the limit is {}", options.repeat_window,
+                               kMaxRepeatWindow);
+  }
   const std::optional<CacheShape> shape = FindCacheShape(allocation.GetInfo().spec.tables);
   if (!shape) return MakeWrongTablesError(allocation, "Cache");
   return Cache(allocation, CachePrograms::Get(*shape), options);
@@ -79,22 +87,22 @@ absl::StatusOr<Cache> Cache::Open(const Allocation& allocation, const CacheOptio
 Cache::Cache(Allocation allocation, const CachePrograms& programs, const CacheOptions& options)
     : allocation_(std::move(allocation)),
       programs_(&programs),
-      admission_probability_(options.admission_probability),
+      admission_policy_(std::make_shared<AdmissionPolicy>(options)),
       writer_id_(absl::BitGen()()),
       random_state_(writer_id_) {}
 
 CacheShape Cache::GetShape() const { return programs_->GetShape(); }
 
-const Program& Cache::SelectReadProgram() {
-  return programs_->GetReadProgram(SampleAdmission(admission_probability_, random_state_));
+const Program& Cache::SelectReadProgram(Word key_hash) {
+  return programs_->GetReadProgram(admission_policy_->ShouldAdmit(key_hash, random_state_));
 }
 
 absl::StatusOr<std::optional<std::string>> Cache::Get(Channel& channel, std::string_view key) {
   CacheCapsule capsule;
   CAPSULE_RETURN_IF_ERROR(capsule.PrepareRead(*programs_, key, 0));
-  CAPSULE_ASSIGN_OR_RETURN(
-      const CacheRead read,
-      ParseRead(channel.Call(allocation_, SelectReadProgram(), capsule.request())));
+  const Program& program = SelectReadProgram(capsule.GetKeyHash());
+  CAPSULE_ASSIGN_OR_RETURN(const CacheRead read,
+                           ParseRead(channel.Call(allocation_, program, capsule.request())));
   return std::optional<std::string>(read.value);
 }
 
@@ -117,7 +125,8 @@ absl::Status Cache::Write(Channel& channel, std::string_view key,
 absl::Status Cache::SubmitRead(Channel& channel, std::string_view key, uint64_t tag) {
   CacheCapsule capsule;
   CAPSULE_RETURN_IF_ERROR(capsule.PrepareRead(*programs_, key, tag));
-  if (channel.Submit(allocation_, SelectReadProgram(), capsule.request())) return absl::OkStatus();
+  const Program& program = SelectReadProgram(capsule.GetKeyHash());
+  if (channel.Submit(allocation_, program, capsule.request())) return absl::OkStatus();
   return MakeChannelFullError();
 }
 

@@ -9,6 +9,7 @@
 #include <string>
 
 #include "base/check.h"
+#include "services/hash.h"
 #include "services/tables.h"
 
 namespace capsule::services {

@@ -19,7 +19,6 @@
 #include "capsule/channel.h"
 #include "capsule/endpoint.h"
 #include "capsule/services/cache.h"
-#include "services/hash.h"
 
 namespace capsule::services {
 
@@ -66,12 +65,6 @@ struct CacheMiss {
   // The state of the key's row, which may be a lease, or 0 when the key has no row.
   Word state = 0;
 };
-
-// Returns true with `probability`, and advances `random_state`.
-inline bool SampleAdmission(double probability, uint64_t& random_state) {
-  random_state += kHashIncrement;
-  return static_cast<double>(MixWord(random_state) >> 11) * 0x1p-53 < probability;
-}
 
 // The programs of one shape. Each Submit method returns false when the channel is full.
 class CachePrograms {

@@ -22,7 +22,7 @@ class FrontEndTest : public ClusterTest {
         std::vector<std::string>{CAPSULE_BINARY_DIRECTORY "/capsule", "memcached", "--profile",
                                  cluster().state_directory() / "profile.toml", "--listen",
                                  "127.0.0.1:0", "--origin", origin_->GetAddress(),
-                                 "--admission-probability", "1", "--max-connections", "16"},
+                                 "--max-connections", "16"},
         std::vector<std::string>{});
     ASSERT_FALSE(HasFailure());
   }

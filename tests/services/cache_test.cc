@@ -139,9 +139,17 @@ TEST_P(CacheTest, RefusesBadInput) {
 }
 
 TEST_P(CacheTest, ReadsWithoutAdmissionNeverFill) {
-  cache_ = Cache::Open(switch_.allocation(), {.admission_probability = 0}).value();
+  cache_ = Cache::Open(switch_.allocation(), {.repeat_window = 0}).value();
   for (int iteration = 0; iteration < 20; ++iteration) EXPECT_FALSE(Read("k", std::nullopt));
   EXPECT_EQ(GetCounters().fills, 0);
+}
+
+TEST_P(CacheTest, DefaultPolicyAdmitsAKeyOnItsSecondRead) {
+  cache_ = Cache::Open(switch_.allocation()).value();
+  EXPECT_FALSE(Read("k", std::nullopt));
+  EXPECT_EQ(GetCounters().fills, 0);
+  EXPECT_FALSE(Read("k", std::nullopt));
+  EXPECT_EQ(GetCounters().fills, 1);
 }
 
 TEST_P(CacheTest, FillWithAnInvalidatedLeaseHasNoEffect) {
@@ -161,7 +169,7 @@ TEST_P(CacheTest, GrowthKeepsEveryCachedKey) {
     ASSERT_OK(cache_.Put(*channel_, std::to_string(index), std::to_string(-index)));
     ReadUntilHit(std::to_string(index), std::to_string(-index));
   }
-  cache_ = Cache::Open(switch_.allocation(), {.admission_probability = 0}).value();
+  cache_ = Cache::Open(switch_.allocation(), {.repeat_window = 0}).value();
   const auto list_hits = [&] {
     std::vector<int> hits;
     for (int index = 0; index < 100; ++index) {

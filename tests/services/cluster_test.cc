@@ -55,7 +55,7 @@ TEST_F(ServicesClusterTest, CacheKeepsItsHitsAcrossGrowthAndMoves) {
   ASSERT_OK(server->Serve(allocation_, std::make_shared<MemoryStore>()));
   ASSERT_OK_AND_ASSIGN(const auto channel, Channel::Open({.timeout = std::chrono::seconds(5)}));
   const auto count_misses = [&](double admission_probability) {
-    Cache cache = Cache::Open(allocation_, {admission_probability}).value();
+    Cache cache = Cache::Open(allocation_, {admission_probability, 0}).value();
     const uint64_t read_count = server->GetCounters(allocation_.GetId()).reads;
     for (int key = 0; key < 500; ++key) EXPECT_OK(cache.Get(*channel, std::to_string(key)));
     return server->GetCounters(allocation_.GetId()).reads - read_count;

@@ -5,6 +5,7 @@
 #include <absl/status/statusor.h>
 
 #include <cstdint>
+#include <memory>
 #include <optional>
 #include <string>
 #include <string_view>
@@ -30,10 +31,15 @@ struct CacheShape {
   bool operator==(const CacheShape&) const = default;
 };
 
+// On a miss, a read that is admitted takes the row from its current key.
 struct CacheOptions {
-  // The fraction of reads that, on a miss, take the row from its current key. A lower value means
-  // fewer fills and a slower warm-up. See journal/cache-admission.md.
-  double admission_probability = 0.125;
+  // Also admits this fraction of all reads. It warms a cold cache sooner, but is off because it
+  // costs fills and lowers the final hit ratio. Raise it for a short-lived client, or when keys are
+  // rarely read twice by one client. See journal/cache-admission.md.
+  double admission_probability = 0;
+  // A read is admitted when its key is among about this many that were read last. One byte each, at
+  // most 2^24. 0 disables it.
+  uint32_t repeat_window = 4096;
 };
 
 // `value` is valid as long as the Completion that it was parsed from.
@@ -44,6 +50,7 @@ struct CacheRead {
   bool hit = false;
 };
 
+class AdmissionPolicy;
 class CachePrograms;
 
 // Not thread-safe: open one for each thread. Submit and Parse methods do not allocate. Endpoint 0
@@ -82,12 +89,12 @@ class Cache {
  private:
   Cache(Allocation allocation, const CachePrograms& programs, const CacheOptions& options);
 
-  const Program& SelectReadProgram();
+  const Program& SelectReadProgram(Word key_hash);
   absl::Status Write(Channel& channel, std::string_view key, std::optional<std::string_view> value);
 
   Allocation allocation_;
   const CachePrograms* programs_;
-  double admission_probability_;
+  std::shared_ptr<AdmissionPolicy> admission_policy_;
   // Random. With the sequence number it lets the origin drop duplicates of a write.
   uint64_t writer_id_;
   uint64_t write_sequence_ = 0;

@@ -1,0 +1,44 @@
+// Decides which reads take the row of another key on a miss. See journal/cache-admission.md.
+#pragma once
+
+#include <atomic>
+#include <cstdint>
+#include <vector>
+
+#include "capsule/services/cache.h"
+#include "services/hash.h"
+
+namespace capsule::services {
+
+// Admitting only keys that were read twice in a short time makes a key's share of its row grow with
+// the square of its frequency. Thread-safe.
+class AdmissionPolicy {
+ public:
+  explicit AdmissionPolicy(const CacheOptions& options)
+      : probability_(options.admission_probability), fingerprints_(options.repeat_window) {}
+
+  // Records the read. `random_state` belongs to the calling thread.
+  bool ShouldAdmit(Word key_hash, uint64_t& random_state) {
+    if (!fingerprints_.empty() && RecordKey(key_hash)) return true;
+    if (probability_ == 0) return false;
+    random_state += kHashIncrement;
+    return static_cast<double>(MixWord(random_state) >> 11) * 0x1p-53 < probability_;
+  }
+
+ private:
+  // Returns whether the key's slot held its fingerprint. False positives admit any key 1 in 256
+  // times, so every key that is read often enough is admitted.
+  bool RecordKey(Word key_hash) {
+    const auto fingerprint = static_cast<uint8_t>(key_hash >> 56);
+    const uint64_t fraction = static_cast<uint32_t>(key_hash >> 24);
+    std::atomic<uint8_t>& slot = fingerprints_[fraction * fingerprints_.size() >> 32];
+    if (slot.load(std::memory_order_relaxed) == fingerprint) return true;
+    slot.store(fingerprint, std::memory_order_relaxed);
+    return false;
+  }
+
+  const double probability_;
+  std::vector<std::atomic<uint8_t>> fingerprints_;
+};
+
+}  // namespace capsule::services
