@@ -20,6 +20,7 @@ include(cmake/Targets.cmake)
 
 add_subdirectory(proto)
 capsule_add_subdirectories(src)
+include(cmake/Install.cmake)
 if(CAPSULE_BUILD_TESTS)
   enable_testing()
   capsule_add_subdirectories(tests)
