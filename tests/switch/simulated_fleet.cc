@@ -164,7 +164,10 @@ void SimulatedFleet::RunRandomStep(std::mt19937_64& random) {
     const bool is_lost = percentile < 63;
     const bool is_duplicated = percentile >= 80;
     if (!is_lost) Deliver(*position);
+    delayed_packets_[random() % delayed_packets_.size()] = *position;
     if (!is_duplicated) packets_.erase(position);
+  } else if (percentile >= 85 && percentile < 90) {
+    Deliver(delayed_packets_[random() % delayed_packets_.size()]);
   } else {
     AdvanceClock(std::chrono::microseconds(random() % 4000));
   }

@@ -2,6 +2,7 @@
 // test plays the allocator and the clients.
 #pragma once
 
+#include <array>
 #include <cstdint>
 #include <deque>
 #include <functional>
@@ -115,6 +116,8 @@ class SimulatedFleet {
   TimePoint now_{std::chrono::hours(1)};
   std::vector<std::unique_ptr<SimulatedSwitch>> switches_;
   std::deque<Packet> packets_;
+  // Copies of earlier packets, also of earlier moves, which can arrive again.
+  std::array<Packet, 16> delayed_packets_ = {};
   Filter filter_;
 };
 
