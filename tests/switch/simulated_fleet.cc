@@ -9,10 +9,13 @@
 
 namespace capsule::control {
 
-SimulatedSwitch::SimulatedSwitch(SwitchId switch_id, const TimePoint& now, int64_t slice_words)
-    : now_(now), slice_words_(slice_words), core_(switch_id, 1000 + switch_id, pipeline_.memory()) {
+SimulatedSwitch::SimulatedSwitch(SwitchId switch_id, const TimePoint& now, int64_t slice_words,
+                                 uint64_t restart_count)
+    : now_(now),
+      slice_words_(slice_words),
+      core_(switch_id, 1000 * (restart_count + 1) + switch_id, pipeline_.memory()) {
   peer_.set_switch_id(switch_id);
-  peer_.set_incarnation(1000 + switch_id);
+  peer_.set_incarnation(1000 * (restart_count + 1) + switch_id);
   peer_.set_node_address(node_address().ToString());
   peer_.set_data_address(data_address().ToString());
 }

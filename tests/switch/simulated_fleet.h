@@ -31,7 +31,8 @@ struct TestReply {
 class SimulatedSwitch {
  public:
   // `now` must outlive the switch. Jobs run in slices of `slice_words`.
-  SimulatedSwitch(SwitchId switch_id, const TimePoint& now, int64_t slice_words);
+  SimulatedSwitch(SwitchId switch_id, const TimePoint& now, int64_t slice_words,
+                  uint64_t restart_count = 0);
 
   const proto::Peer& peer() const { return peer_; }
   Address node_address() const { return {0x0a000100 + peer_.switch_id(), 2}; }
