@@ -1,7 +1,9 @@
 // The cost of a capsule without sockets: each interpreter schedule, and the whole pipeline.
 //
-// The first argument is the number of switches that take turns on this core. With 1 the hot rows
-// stay in the caches. With 48 they come from DRAM, as when a machine hosts the whole fleet.
+// switches    The number that take turns on this core. With 1 the hot rows stay in the caches. With
+//             48 they come from DRAM, as when a machine hosts the whole fleet.
+// cache_only  Selects Mix::kCacheOnly.
+// grouped     Each batch is sorted by program, as the client library sends it.
 #include <benchmark/benchmark.h>
 
 #include <deque>
@@ -61,19 +63,30 @@ class Fleet {
       benchmark::State& state, const std::function<void(size_t, std::span<const Request>)>& prepare,
       const std::function<size_t(size_t, std::span<const Request>, pipeline::Pipeline&)>& run) {
     std::vector<std::array<Request, kBatchSize>> batches(kBatchesPerRound);
+    std::vector<Duration> round_times;
     size_t wrong_count = 0;
     while (state.KeepRunningBatch(kBatchesPerRound * kBatchSize)) {
       state.PauseTiming();
       time_us_ += 20000;
       for (size_t index = 0; index < kBatchesPerRound; ++index) {
         for (Request& request : batches[index]) request = traffic_.DrawRequest(random_, 0);
+        if (state.range(2) != 0) {
+          std::ranges::stable_sort(batches[index], {},
+                                   [](const Request& request) { return request.tenant->service; });
+        }
         prepare(index, batches[index]);
       }
       state.ResumeTiming();
+      const TimePoint start = Clock::now();
       for (size_t index = 0; index < kBatchesPerRound; ++index) {
         wrong_count += run(index, batches[index], pipelines_[index % pipelines_.size()]);
       }
+      round_times.push_back(Clock::now() - start);
     }
+    // The fastest rounds are those that other work on the machine disturbed least.
+    std::ranges::sort(round_times);
+    state.counters["p10_ns"] =
+        1.0 * round_times[round_times.size() / 10].count() / (kBatchesPerRound * kBatchSize);
     if (wrong_count > 0) state.SkipWithError("wrong answers");
   }
 
@@ -131,10 +144,11 @@ void MeasurePipeline(benchmark::State& state, uint32_t max_in_flight) {
 template <typename... Arguments>
 void Register(const std::string& name, Arguments... arguments) {
   benchmark::RegisterBenchmark(name.c_str(), arguments...)
-      ->ArgNames({"switches", "cache_only"})
-      ->Args({1, 0})
-      ->Args({48, 0})
-      ->Args({48, 1})
+      ->ArgNames({"switches", "cache_only", "grouped"})
+      ->Args({1, 0, 1})
+      ->Args({48, 0, 1})
+      ->Args({48, 0, 0})
+      ->Args({48, 1, 1})
       ->Iterations(400 * kBatchesPerRound * kBatchSize);
 }
 

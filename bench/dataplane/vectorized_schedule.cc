@@ -218,9 +218,11 @@ size_t RunVectorized(const Batch& batch) {
   size_t wrong_count = 0;
   for (const Request& request : batch.requests) {
     Group& group = groups.at(request.tenant->target.tenant_id);
-    const bool repeats_flow = request.tenant->service == Service::kLoadBalancer &&
-        std::any_of(group.requests.begin(), group.requests.begin() + group.size,
-                    [&](const Request* other) { return other->arguments[1] == request.arguments[1]; });
+    const bool repeats_flow =
+        request.tenant->service == Service::kLoadBalancer &&
+        std::any_of(
+            group.requests.begin(), group.requests.begin() + group.size,
+            [&](const Request* other) { return other->arguments[1] == request.arguments[1]; });
     if (group.size == kLaneCount || repeats_flow) {
       wrong_count += GroupInterpreter(group, batch).Run();
       group.size = 0;
