@@ -5,3 +5,8 @@ target_include_directories(capsule_bench_traffic PUBLIC ${PROJECT_SOURCE_DIR}/be
 capsule_add_executable(pipeline_bench
   SOURCES pipeline_bench.cc schedules.cc vectorized_schedule.cc
   DEPENDS capsule_bench_traffic benchmark::benchmark)
+
+pkg_check_modules(xdp REQUIRED IMPORTED_TARGET libxdp)
+capsule_add_executable(socket_bench
+  SOURCES load.cc memcached_load.cc servers.cc socket_bench.cc xdp_switch.cc
+  DEPENDS capsule_bench_traffic capsule_dataplane capsule_launcher CLI11::CLI11 PkgConfig::xdp)

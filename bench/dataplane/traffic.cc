@@ -134,7 +134,8 @@ class BlockPool {
   std::array<std::vector<pipeline::BlockNumber>, kStageCount> free_blocks_;
 };
 
-std::vector<Tenant> MakeTenants(Mix mix, const std::vector<Address>& endpoints) {
+std::vector<Tenant> MakeTenants(Mix mix, const std::vector<Address>& endpoints,
+                                uint32_t max_packets_per_s) {
   constexpr const char* kSources[] = {kCacheSource, kLoadBalancerSource, kHeavyHittersSource};
   BlockPool pool;
   std::vector<Tenant> tenants(mix == Mix::kMixed ? 15 : 1);
@@ -148,7 +149,7 @@ std::vector<Tenant> MakeTenants(Mix mix, const std::vector<Address>& endpoints) 
     access.token.fill(index + 1);
     access.endpoints = endpoints;
     access.allowed_networks = {Network{}};
-    access.max_packets_per_s = 1000000000;
+    access.max_packets_per_s = max_packets_per_s;
     tenant.target = {0x1000 + index, index, 1, access.token};
     tenant.bounds = {tenant.target.allocation_id, index, 1, 1};
     tenant.bounds.access = std::make_shared<pipeline::Access>(access);
@@ -179,8 +180,9 @@ void FillCache(pipeline::Pipeline& pipeline, const Tenant& tenant) {
 
 }  // namespace
 
-Traffic::Traffic(Mix mix, const std::vector<Address>& endpoints)
-    : tenants_(MakeTenants(mix, endpoints)), tenant_sampler_(tenants_.size(), 0.5) {}
+Traffic::Traffic(Mix mix, const std::vector<Address>& endpoints, uint32_t max_packets_per_s)
+    : tenants_(MakeTenants(mix, endpoints, max_packets_per_s)),
+      tenant_sampler_(tenants_.size(), 0.5) {}
 
 void Traffic::Install(pipeline::Pipeline& pipeline) const {
   for (const Tenant& tenant : tenants_) {
@@ -193,8 +195,8 @@ void Traffic::Install(pipeline::Pipeline& pipeline) const {
   }
 }
 
-Request Traffic::DrawRequest(loadgen::Random& random, uint32_t endpoint_index) const {
-  const Tenant& tenant = tenants_[tenant_sampler_.DrawRank(random)];
+Request Traffic::DrawRequest(loadgen::Random& random, uint32_t endpoint_index,
+                             const Tenant& tenant) const {
   const Word key = key_sampler_.DrawRank(random);
   // The balancer identifies a flow by the low half of its hash, so that half decides the top bits.
   Word digest = HashWords(key, tenant.target.tenant_id);

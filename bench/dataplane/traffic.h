@@ -41,12 +41,15 @@ struct Request {
 // Immutable, so threads may share it. Every Traffic with the same arguments is equal.
 class Traffic {
  public:
-  Traffic(Mix mix, const std::vector<Address>& endpoints);
+  Traffic(Mix mix, const std::vector<Address>& endpoints, uint32_t max_packets_per_s = UINT32_MAX);
 
   // Publishes the tenants, and fills each cache with its most popular keys.
   void Install(pipeline::Pipeline& pipeline) const;
 
-  Request DrawRequest(loadgen::Random& random, uint32_t endpoint_index) const;
+  Request DrawRequest(loadgen::Random& random, uint32_t endpoint_index) const {
+    return DrawRequest(random, endpoint_index, tenants_[tenant_sampler_.DrawRank(random)]);
+  }
+  Request DrawRequest(loadgen::Random& random, uint32_t endpoint_index, const Tenant& tenant) const;
 
   const std::vector<Tenant>& tenants() const { return tenants_; }
 

@@ -19,6 +19,7 @@ class PacketThread {
   struct Options {
     // The data address. Port 0 picks a free port.
     Address address;
+    uint32_t sender_thread_count = 0;
   };
 
   // Binds the socket and starts the thread, without a lease.

@@ -116,13 +116,14 @@ void ReceiveBuffer::Split(size_t message_count) {
   }
 }
 
-absl::StatusOr<std::unique_ptr<UdpSocket>> UdpSocket::Bind(Address address) {
+absl::StatusOr<std::unique_ptr<UdpSocket>> UdpSocket::Bind(Address address, PortSharing sharing) {
   const int descriptor = socket(AF_INET, SOCK_DGRAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0);
   if (descriptor < 0) return MakeSocketError("create", address);
   std::unique_ptr<UdpSocket> result(new UdpSocket(descriptor));
   SetOption(descriptor, SOL_SOCKET, SO_RCVBUF, kSocketBufferBytes);
   SetOption(descriptor, SOL_SOCKET, SO_SNDBUF, kSocketBufferBytes);
   SetOption(descriptor, SOL_UDP, UDP_GRO, 1);
+  if (sharing == PortSharing::kShared) SetOption(descriptor, SOL_SOCKET, SO_REUSEPORT, 1);
   sockaddr_in local = address.ToSockaddr();
   socklen_t size = sizeof(local);
   if (bind(descriptor, reinterpret_cast<sockaddr*>(&local), size) != 0 ||

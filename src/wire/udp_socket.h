@@ -47,11 +47,15 @@ class ReceiveBuffer {
   std::vector<Datagram> datagrams_;
 };
 
+// With kShared, sockets of one user may bind one port and the kernel spreads the senders over them.
+enum class PortSharing { kExclusive, kShared };
+
 // Thread-safe, given one ReceiveBuffer per thread. Only WaitUntilReadable blocks.
 class UdpSocket final : public DatagramSink {
  public:
   // Port 0 picks a free port, and IP 0 listens on every interface.
-  static absl::StatusOr<std::unique_ptr<UdpSocket>> Bind(Address address);
+  static absl::StatusOr<std::unique_ptr<UdpSocket>> Bind(
+      Address address, PortSharing sharing = PortSharing::kExclusive);
 
   UdpSocket(const UdpSocket&) = delete;
   UdpSocket& operator=(const UdpSocket&) = delete;

@@ -1,0 +1,152 @@
+#include "dataplane/servers.h"
+
+#include <netinet/udp.h>
+#include <poll.h>
+#include <unistd.h>
+
+#include <mutex>
+#include <thread>
+
+#include "base/check.h"
+#include "dataplane/packet_thread.h"
+
+namespace capsule::bench {
+namespace {
+
+constexpr Duration kStopCheckInterval = std::chrono::milliseconds(100);
+
+class InstallJob final : public pipeline::Job {
+ public:
+  explicit InstallJob(const Traffic& traffic) : traffic_(traffic) {}
+  Progress RunSlice(pipeline::Pipeline& pipeline) override {
+    traffic_.Install(pipeline);
+    return Progress::kFinished;
+  }
+
+ private:
+  const Traffic& traffic_;
+};
+
+class Switch final : public Server {
+ public:
+  Switch(const Traffic& traffic, uint32_t sender_thread_count)
+      : thread_(dataplane::PacketThread::Start({{kLoopbackIp, 0}, sender_thread_count}).value()) {
+    thread_->SetLeaseDeadline(TimePoint::max());
+    thread_->SubmitJob(std::make_unique<InstallJob>(traffic));
+    pollfd request{thread_->finished_job_descriptor(), POLLIN, 0};
+    poll(&request, 1, -1);
+  }
+  Address GetAddress() const override { return thread_->local_address(); }
+
+ private:
+  const std::unique_ptr<dataplane::PacketThread> thread_;
+};
+
+class EchoServer final : public Server {
+ public:
+  Address GetAddress() const override { return socket_->local_address(); }
+
+ private:
+  static constexpr size_t kMessageCount = 32;
+
+  struct Message {
+    std::array<std::byte, 65536> bytes;
+    iovec data;
+    sockaddr_in peer;
+    alignas(cmsghdr) std::byte control[CMSG_SPACE(sizeof(int))];
+  };
+
+  void Run(const std::stop_token& stop) {
+    std::vector<Message> messages(kMessageCount);
+    std::array<mmsghdr, kMessageCount> headers;
+    for (int count = kMessageCount; !stop.stop_requested();) {
+      for (int index = 0; index < count; ++index) {
+        auto& [bytes, data, peer, control] = messages[index];
+        data = {bytes.data(), bytes.size()};
+        headers[index].msg_hdr = {&peer, sizeof(peer), &data, 1, control, sizeof(control), 0};
+      }
+      if (count < static_cast<int>(kMessageCount)) socket_->WaitUntilReadable(kStopCheckInterval);
+      count = recvmmsg(socket_->descriptor(), headers.data(), kMessageCount, 0, nullptr);
+      for (int index = 0; index < count; ++index) {
+        messages[index].data.iov_len = headers[index].msg_len;
+        // The segment size that GRO reported is also a valid little-endian one for GSO.
+        if (cmsghdr* control = CMSG_FIRSTHDR(&headers[index].msg_hdr)) {
+          control->cmsg_type = UDP_SEGMENT;
+          control->cmsg_len = CMSG_LEN(sizeof(uint16_t));
+        }
+      }
+      if (count > 0) sendmmsg(socket_->descriptor(), headers.data(), count, 0);
+    }
+  }
+
+  const std::unique_ptr<wire::UdpSocket> socket_ = wire::UdpSocket::Bind({kLoopbackIp, 0}).value();
+  const std::jthread thread_{[this](const std::stop_token& stop) { Run(stop); }};
+};
+
+class SharedPortSwitch final : public Server, wire::DatagramSink {
+ public:
+  SharedPortSwitch(const Traffic& traffic, uint32_t thread_count) {
+    pipeline_.memory().MakeResident();
+    traffic.Install(pipeline_);
+    for (uint32_t index = 0; index < thread_count; ++index) {
+      std::shared_ptr socket = wire::UdpSocket::Bind(address_, wire::PortSharing::kShared).value();
+      address_ = socket->local_address();
+      threads_.emplace_back([this, socket](const std::stop_token& stop) { Run(*socket, stop); });
+    }
+  }
+  Address GetAddress() const override { return address_; }
+
+ private:
+  struct Output {
+    std::vector<wire::SendBuffer> buffers{2 * wire::Outbox::kMaxDestinations};
+    size_t count = 0;
+  };
+
+  void Run(wire::UdpSocket& socket, const std::stop_token& stop) {
+    wire::ReceiveBuffer buffer;
+    Output output;
+    while (!stop.stop_requested()) {
+      if (!buffer.IsFull()) socket.WaitUntilReadable(kStopCheckInterval);
+      const std::span<const wire::Datagram> datagrams = socket.Receive(buffer);
+      {
+        const std::scoped_lock lock(mutex_);
+        output_ = &output;
+        ProcessNow(pipeline_, datagrams);
+      }
+      socket.Send(std::span(output.buffers).first(std::exchange(output.count, 0)));
+    }
+  }
+
+  // Copies the output, so that the thread can send it after releasing the mutex.
+  void Send(std::span<const wire::SendBuffer> buffers) override {
+    for (const wire::SendBuffer& buffer : buffers)
+      output_->buffers.at(output_->count++).Assign(buffer);
+  }
+
+  Address address_{kLoopbackIp, 0};
+  std::mutex mutex_;
+  pipeline::Pipeline pipeline_{*this};
+  Output* output_ = nullptr;
+  std::vector<std::jthread> threads_;
+};
+
+}  // namespace
+
+std::unique_ptr<Server> StartSwitch(const Traffic& traffic, uint32_t sender_thread_count) {
+  return std::make_unique<Switch>(traffic, sender_thread_count);
+}
+
+std::unique_ptr<Server> StartEchoServer() { return std::make_unique<EchoServer>(); }
+
+std::unique_ptr<Server> StartSharedPortSwitch(const Traffic& traffic, uint32_t thread_count) {
+  return std::make_unique<SharedPortSwitch>(traffic, thread_count);
+}
+
+void ProcessNow(pipeline::Pipeline& pipeline, std::span<const wire::Datagram> datagrams) {
+  const TimePoint now = Clock::now();
+  constexpr uint64_t kFirstWallTimeUs = uint64_t{1} << 30;
+  pipeline.SetTime(now, kFirstWallTimeUs + now.time_since_epoch() / std::chrono::microseconds(1));
+  pipeline.Process(datagrams);
+}
+
+}  // namespace capsule::bench
