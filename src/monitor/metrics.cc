@@ -1,0 +1,126 @@
+#include "monitor/metrics.h"
+
+#include <fmt/core.h>
+#include <prometheus/metric_family.h>
+#include <prometheus/text_serializer.h>
+
+#include <map>
+#include <vector>
+
+#include "capsule/limits.h"
+
+namespace capsule::monitor {
+namespace {
+
+using Labels = std::vector<prometheus::ClientMetric::Label>;
+
+Labels AppendLabel(Labels labels, std::string name, std::string value) {
+  labels.push_back({std::move(name), std::move(value)});
+  return labels;
+}
+
+class Exposition {
+ public:
+  // A `name` that ends in "_total" is a counter, and any other a gauge.
+  void Add(const std::string& name, const char* help, Labels labels, double value) {
+    prometheus::MetricFamily& family = families_[name];
+    if (family.metric.empty()) {
+      family.name = "capsule_" + name;
+      family.help = help;
+      family.type = name.ends_with("_total") ? prometheus::MetricType::Counter
+                                             : prometheus::MetricType::Gauge;
+    }
+    prometheus::ClientMetric& metric = family.metric.emplace_back();
+    metric.label = std::move(labels);
+    metric.counter.value = value;
+    metric.gauge.value = value;
+  }
+
+  // One series for each field of TrafficCounters.
+  void AddTraffic(const std::string& name, const Labels& labels,
+                  const proto::TrafficCounters& counters) {
+    const auto* descriptor = proto::TrafficCounters::descriptor();
+    for (int index = 0; index < descriptor->field_count(); ++index) {
+      const auto* field = descriptor->field(index);
+      Add(name, "Capsules by outcome.", AppendLabel(labels, "outcome", field->name()),
+          proto::TrafficCounters::GetReflection()->GetUInt64(counters, field));
+    }
+  }
+
+  std::string Format() && {
+    std::vector<prometheus::MetricFamily> families;
+    families.reserve(families_.size());
+    for (auto& [name, family] : families_) families.push_back(std::move(family));
+    return prometheus::TextSerializer().Serialize(families);
+  }
+
+ private:
+  std::map<std::string, prometheus::MetricFamily> families_;
+};
+
+void AddSwitch(Exposition& exposition, const proto::SwitchStatus& status) {
+  const Labels labels = {{"switch", std::to_string(status.spec().id())},
+                         {"rack", std::to_string(status.spec().rack())},
+                         {"cell", std::to_string(status.spec().cell())}};
+  exposition.Add("switch_up", "1 while the switch serves.", labels,
+                 status.state() == proto::SWITCH_STATE_UP);
+  exposition.Add("switch_draining", "1 while the switch is draining.", labels, status.draining());
+  exposition.Add("switch_allocations", "Allocations on the switch.", labels,
+                 status.allocation_count());
+  exposition.Add("switch_capacity_words", "Memory of the switch.", labels,
+                 kStageCount * kStageWords);
+  exposition.Add("switch_requested_words", "Memory that tenants hold, before rounding to blocks.",
+                 labels, status.requested_words());
+  for (int stage = 0; stage < status.used_blocks_size(); ++stage) {
+    exposition.Add("stage_granted_words", "Memory of the stage in granted blocks.",
+                   AppendLabel(labels, "stage", std::to_string(stage)),
+                   status.used_blocks(stage) * kBlockWords);
+  }
+  exposition.AddTraffic("switch_capsules_total", labels, status.counters());
+}
+
+void AddCell(Exposition& exposition, const proto::CellStatus& cell) {
+  const Labels labels = {{"cell", std::to_string(cell.cell())}};
+  exposition.Add("cell_has_leader", "1 if the cell's leader answered this replica.", labels,
+                 cell.has_leader_id());
+  if (!cell.has_leader_id()) return;
+  exposition.Add("cell_halted", "1 while the leader grants nothing.", labels,
+                 !cell.halt_reason().empty());
+  exposition.Add("cell_terms_total", "Leader elections.", labels, cell.term());
+  exposition.Add("cell_commits_total", "Ledger commits.", labels, cell.sequence());
+  exposition.Add("cell_queued_requests", "Requests that wait for memory.", labels,
+                 cell.queued_request_count());
+  for (const proto::SwitchStatus& status : cell.switches()) AddSwitch(exposition, status);
+}
+
+// Counters restart when an allocation moves. A sum over a tenant would then fall without reaching
+// zero, which rate() misreads, so each allocation has its own series.
+void AddAllocation(Exposition& exposition, const proto::Allocation& allocation) {
+  const Labels labels = {{"tenant", allocation.tenant()},
+                         {"allocation", fmt::format("{:016x}", allocation.id())}};
+  double word_count = 0;
+  for (const proto::Table& table : allocation.spec().tables()) {
+    word_count += table.row_count() * table.array_count();
+  }
+  exposition.Add("allocation_words", "Memory of the allocation.", labels, word_count);
+  exposition.Add("allocation_lost", "1 while a lost allocation waits for its new epoch to serve.",
+                 labels, allocation.state() == proto::ALLOCATION_STATE_LOST);
+  exposition.Add("allocation_losses_total", "Times that the contents were lost.", labels,
+                 allocation.epoch() - 1);
+  exposition.AddTraffic("allocation_capsules_total", labels, allocation.counters());
+}
+
+}  // namespace
+
+std::string FormatMetrics(const FleetView& view) {
+  Exposition exposition;
+  exposition.Add("store_member_up", "0 while this replica's etcd member is held back or down.", {},
+                 view.is_store_member_serving);
+  for (const proto::CellStatus& cell : view.status.cells()) AddCell(exposition, cell);
+  for (const auto& allocation : view.allocations.allocations()) {
+    AddAllocation(exposition, allocation);
+  }
+  return std::move(exposition).Format();
+}
+
+}  // namespace capsule::monitor
