@@ -17,9 +17,7 @@ allocator::CellOptions MakeCellOptions(const Fleet& fleet, uint32_t own_id, uint
   allocator::CellOptions options;
   options.cell = cell;
   options.replica_id = own_id;
-  const auto own_index =
-      std::ranges::find(fleet.allocators, own_id, &AllocatorConfig::id) - fleet.allocators.begin();
-  options.election_rank = (own_index + cell) % fleet.allocators.size();
+  options.election_rank = GetElectionRank(fleet, own_id, cell);
   for (const AllocatorConfig& config : fleet.allocators) {
     options.fleet_addresses.insert(options.fleet_addresses.end(),
                                    {config.api_address, config.node_address, config.http_address,
@@ -43,11 +41,9 @@ allocator::CellOptions MakeCellOptions(const Fleet& fleet, uint32_t own_id, uint
 
 }  // namespace
 
-proto::CellResponse MakeErrorResponse(const absl::Status& status) {
-  proto::CellResponse response;
-  response.set_status_code(status.raw_code());
-  response.set_status_message(GetMessage(status));
-  return response;
+uint32_t GetElectionRank(const Fleet& fleet, uint32_t replica_id, uint32_t cell) {
+  const auto replica = std::ranges::find(fleet.allocators, replica_id, &AllocatorConfig::id);
+  return (replica - fleet.allocators.begin() + cell) % fleet.allocators.size();
 }
 
 CellHost::CellHost(asio::io_context& io_context, const Fleet& fleet, const ReplicaBus& bus,
@@ -78,11 +74,19 @@ LeaderHint CellHost::GetLeader(uint32_t cell) const {
   return {cells_[cell]->GetLeaderId(), cells_[cell]->GetTerm()};
 }
 
+void CellHost::TransferLeadership(uint32_t cell, uint32_t replica_id) {
+  cells_[cell]->TransferLeadership(Clock::now(), replica_id);
+  ScheduleEffects(cell);
+}
+
 void CellHost::HandleRequest(proto::CellRequest request, ResponseCallback callback) {
   const uint32_t cell = request.cell();
   if (cell >= cells_.size()) {
     asio::post(io_context_, [callback = std::move(callback)] {
-      callback(MakeErrorResponse(absl::UnavailableError("the replica is starting")));
+      proto::CellResponse response;
+      response.set_status_code(static_cast<int32_t>(absl::StatusCode::kUnavailable));
+      response.set_status_message("the replica is starting");
+      callback(std::move(response));
     });
     return;
   }
@@ -154,7 +158,7 @@ void CellHost::StartRead(uint32_t cell, const allocator::StoreRead& read) {
       allocator::StoreResult result{
           read.call_id, value.ok() ? Outcome::kOk : Outcome::kUnknown, {}};
       if (value.ok() && *value) result.entries.push_back({read.key, **std::move(value)});
-      DeliverStoreResult(cell, std::move(result));
+      DeliverStoreResult(cell, result);
     });
   }
   store_.ReadPrefix(read.key, [this, cell, read](absl::StatusOr<store::KeyRange> range) {
@@ -164,7 +168,7 @@ void CellHost::StartRead(uint32_t cell, const allocator::StoreRead& read) {
         result.entries.push_back({std::move(key), std::move(value)});
       }
     }
-    DeliverStoreResult(cell, std::move(result));
+    DeliverStoreResult(cell, result);
   });
 }
 
@@ -180,12 +184,13 @@ void CellHost::StartWrite(uint32_t cell, allocator::StoreWrite write) {
     if (commit.outcome == store::CommitOutcome::kCommitted) result.outcome = Outcome::kOk;
     if (commit.outcome == store::CommitOutcome::kConflict) result.outcome = Outcome::kConflict;
     if (commit.guard_value) result.entries.push_back({key, *std::move(commit.guard_value)});
-    DeliverStoreResult(cell, std::move(result));
+    DeliverStoreResult(cell, result);
   });
 }
 
-void CellHost::DeliverStoreResult(uint32_t cell, allocator::StoreResult result) {
-  cells_[cell]->HandleStoreResult(Clock::now(), std::move(result));
+void CellHost::DeliverStoreResult(uint32_t cell, const allocator::StoreResult& result) {
+  has_store_success_ |= result.outcome != Outcome::kUnknown;
+  cells_[cell]->HandleStoreResult(Clock::now(), result);
   ScheduleEffects(cell);
 }
 

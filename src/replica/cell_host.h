@@ -36,6 +36,10 @@ class CellHost {
 
   LeaderHint GetLeader(uint32_t cell) const;
 
+  // True when a store call of a cell has succeeded since the last call of this function.
+  bool TakeStoreSuccess() { return std::exchange(has_store_success_, false); }
+  void TransferLeadership(uint32_t cell, uint32_t replica_id);
+
   // `callback` runs exactly once.
   void HandleRequest(proto::CellRequest request, ResponseCallback callback);
   void HandleNodeMessage(const proto::NodeMessage& message);
@@ -48,7 +52,7 @@ class CellHost {
   void PerformEffects(uint32_t cell);
   void StartRead(uint32_t cell, const allocator::StoreRead& read);
   void StartWrite(uint32_t cell, allocator::StoreWrite write);
-  void DeliverStoreResult(uint32_t cell, allocator::StoreResult result);
+  void DeliverStoreResult(uint32_t cell, const allocator::StoreResult& result);
   void SendCellMessage(proto::CellMessage message);
 
   asio::io_context& io_context_;
@@ -60,8 +64,10 @@ class CellHost {
   std::vector<bool> effects_scheduled_;
   absl::flat_hash_map<allocator::RequestHandle, ResponseCallback> callbacks_;
   allocator::RequestHandle last_handle_ = 0;
+  bool has_store_success_ = false;
 };
 
-proto::CellResponse MakeErrorResponse(const absl::Status& status);
+// The position of a replica in a cell's order of preferred leaders, from 0.
+uint32_t GetElectionRank(const Fleet& fleet, uint32_t replica_id, uint32_t cell);
 
 }  // namespace capsule::replica

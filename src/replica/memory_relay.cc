@@ -25,7 +25,9 @@ ResultTask<proto::AccessMemoryResult> MemoryRelay::Access(proto::CellRequest loo
     absl::StatusOr<proto::AccessMemoryResult> result =
         absl::UnavailableError("the allocation has no switch yet");
     if (response.has_peer()) result = co_await SendCommand(response.peer(), request);
-    if (!absl::IsUnavailable(result.status()) || Clock::now() + kRetryDelay >= deadline) {
+    const bool is_unknown =
+        absl::IsUnavailable(result.status()) || absl::IsDeadlineExceeded(result.status());
+    if (!is_unknown || Clock::now() + kRetryDelay >= deadline) {
       co_return result;
     }
     co_await SleepFor(kRetryDelay);

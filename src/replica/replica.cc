@@ -82,6 +82,7 @@ void Replica::CreateComponents() {
   survey_.emplace(fleet, *bus_);
   host_.emplace(io_context_, fleet, *bus_, *store_,
                 [this](const proto::ChangeBatch& batch) { mirror_->ApplyChanges(batch); });
+  balancer_.emplace(io_context_, fleet, *bus_, *host_);
   router_.emplace(io_context_, *host_, *bus_, fleet.cell_count);
   mirror_.emplace(io_context_, *router_);
   tenants_.emplace(io_context_, *store_, fleet);
@@ -113,12 +114,20 @@ Task<void> Replica::StartCells(std::optional<BackupFile> backup) {
   }
   spdlog::info("the store is ready; starting {} cells", options_.fleet.cell_count);
   host_->Start();
+  tenants_->Start();
   SpawnTask(io_context_, RepeatForever(kCompactionInterval, [this] { store_->CompactHistory(); }));
 }
 
-absl::Status Replica::Run() {
+Task<void> Replica::StopOnSignal() {
   asio::signal_set signals(io_context_, SIGINT, SIGTERM);
-  signals.async_wait([this](const asio::error_code&, int) { io_context_.stop(); });
+  co_await signals.async_wait(asio::use_awaitable);
+  spdlog::info("allocator stopping");
+  co_await balancer_->HandOverCells();
+  io_context_.stop();
+}
+
+absl::Status Replica::Run() {
+  SpawnTask(io_context_, StopOnSignal());
   io_context_.run();
   audit_log_.reset();
   if (supervisor_) supervisor_->Stop();
@@ -155,6 +164,8 @@ void Replica::HandleReplicaMessage(proto::ReplicaMessage message) {
       return;
     case proto::ReplicaMessage::kMemberReport:
       return survey_->HandleReport(message);
+    case proto::ReplicaMessage::kReadyToLead:
+      return balancer_->HandleReadyMessage(message.sender_id());
     case proto::ReplicaMessage::BODY_NOT_SET:
       return;
   }

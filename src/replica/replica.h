@@ -11,6 +11,7 @@
 #include "base/file.h"
 #include "replica/backup.h"
 #include "replica/control_server.h"
+#include "replica/leader_balancer.h"
 #include "replica/member_survey.h"
 
 namespace capsule::replica {
@@ -39,8 +40,8 @@ class Replica {
   // Loads the secrets, locks the data directory and binds the addresses.
   absl::Status Start();
 
-  // Runs the event loop on this thread until SIGINT, SIGTERM or a fatal error. Then it stops the
-  // etcd member and completes the audit log.
+  // Runs the event loop on this thread until SIGINT, SIGTERM or a fatal error. After a signal it
+  // hands over its cells. Then it stops the etcd member and completes the audit log.
   absl::Status Run();
 
   // The control API in process, as the operator. These block, so call them between Start() and the
@@ -54,6 +55,7 @@ class Replica {
   void CreateComponents();
   absl::Status StartSupervisor();
   Task<void> StartCells(std::optional<BackupFile> backup);
+  Task<void> StopOnSignal();
   void HandleNodeMessage(proto::NodeMessage message);
   void HandleReplicaMessage(proto::ReplicaMessage message);
 
@@ -70,6 +72,7 @@ class Replica {
   std::optional<ReplicaBus> bus_;
   std::optional<MemberSurvey> survey_;
   std::optional<CellHost> host_;
+  std::optional<LeaderBalancer> balancer_;
   std::optional<CellRouter> router_;
   std::optional<AllocationMirror> mirror_;
   std::optional<TenantDirectory> tenants_;

@@ -47,6 +47,10 @@ absl::Status ValidateTenant(const proto::Tenant& tenant) {
   return absl::OkStatus();
 }
 
+absl::Status MakeStartingError() {
+  return absl::UnavailableError("the replica is waiting for the store to start; see its log");
+}
+
 absl::Status MakeNotFoundError(const std::string& name) {
   return MakeError(absl::StatusCode::kNotFound,
                    "tenant '{}' does not exist; an operator creates it with `capsule tenant`",
@@ -79,8 +83,11 @@ store::KeyValue MakeNewVersion() { return {kVersionKey, EncodeHex(GenerateRandom
 
 TenantDirectory::TenantDirectory(asio::io_context& io_context, store::StoreClient& store,
                                  const Fleet& fleet)
-    : store_(store), fleet_(fleet) {
-  SpawnTask(io_context, PollVersion());
+    : io_context_(io_context), store_(store), fleet_(fleet) {}
+
+void TenantDirectory::Start() {
+  is_started_ = true;
+  SpawnTask(io_context_, PollVersion());
 }
 
 Task<void> TenantDirectory::PollVersion() {
@@ -99,6 +106,7 @@ Task<void> TenantDirectory::PollVersion() {
 }
 
 Task<store::ReadResult> TenantDirectory::ReadUntilDeadline(std::string key, TimePoint deadline) {
+  if (!is_started_) co_return MakeStartingError();
   const Semaphore::Permit permit = co_await read_slots_.Acquire();
   store::ReadResult value = absl::DeadlineExceededError("the call's deadline has passed");
   while (!value.ok() && Clock::now() < deadline) value = co_await ReadKey(store_, key);
@@ -226,6 +234,7 @@ Task<absl::Status> TenantDirectory::Delete(std::string name, TimePoint deadline)
 }
 
 ResultTask<proto::TenantList> TenantDirectory::List() {
+  if (!is_started_) co_return MakeStartingError();
   const absl::StatusOr<store::KeyRange> range = co_await ReadPrefix(store_, kTenantKeyPrefix);
   if (!range.ok()) co_return MakeStoreUnavailableError(range.status());
   proto::TenantList list;

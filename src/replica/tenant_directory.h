@@ -28,6 +28,9 @@ class TenantDirectory {
  public:
   TenantDirectory(asio::io_context& io_context, store::StoreClient& store, const Fleet& fleet);
 
+  // Call it once the store is initialized. Until then a missing record proves nothing.
+  void Start();
+
   // NOT_FOUND when there is no such tenant.
   ResultTask<TenantRecordPointer> Find(std::string name, TimePoint deadline);
   // Creates a missing tenant with the default limits.
@@ -47,8 +50,10 @@ class TenantDirectory {
   ResultTask<std::optional<proto::TenantRecord>> TryPut(const proto::PutTenantRequest& request,
                                                         TimePoint deadline);
 
+  asio::io_context& io_context_;
   store::StoreClient& store_;
   const Fleet& fleet_;
+  bool is_started_ = false;
 
   absl::flat_hash_map<std::string, TenantRecordPointer> cache_;
   // The version key at the last poll.

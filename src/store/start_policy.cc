@@ -40,6 +40,18 @@ size_t CountPrecedingMembers(uint32_t own_id, LogPosition newest_position, const
   });
 }
 
+// etcd asks its peers for their members before it answers that question itself, so members that
+// start together wait for each other until a timeout. One starts ahead of the rest.
+StartDecision DecideBootstrap(uint32_t own_id, const Survey& survey) {
+  const auto first = std::ranges::find_if(survey.members, [own_id](const auto& member) {
+    return member.first == own_id || !member.second.is_failing;
+  });
+  if (first->first != own_id && !first->second.is_running) {
+    return {Action::kWait, fmt::format("allocator {} creates the store first", first->first)};
+  }
+  return {Action::kBootstrap, "no member has ever had a leader"};
+}
+
 }  // namespace
 
 StartDecision DecideStart(uint32_t own_id, size_t member_count, const Survey& survey) {
@@ -53,7 +65,7 @@ StartDecision DecideStart(uint32_t own_id, size_t member_count, const Survey& su
                                          survey.members.size(), member_count, missing)};
     }
   } else if (newest.position.term <= kBootstrapTerm) {
-    return {Action::kBootstrap, "no member has ever had a leader"};
+    return DecideBootstrap(own_id, survey);
   }
   if (survey.members.at(own_id).position == newest.position) {
     return {Action::kJoin, "this member has the newest log"};

@@ -25,8 +25,11 @@ constexpr Duration kSwitchEvidenceDelay = seconds(1);
 // A normal start waits briefly, which is not worth a warning.
 constexpr Duration kWaitWarningDelay = seconds(2);
 constexpr Duration kWaitWarningInterval = seconds(10);
-// etcd preallocates two log segments of 64 MB.
-constexpr uintmax_t kMinFreeBytes = uintmax_t{160} << 20;
+// Members that run and are a majority get this long to pass the barrier, the stronger evidence.
+constexpr Duration kQuorumDelay = seconds(5);
+// etcd preallocates the current log segment and the next.
+constexpr uintmax_t kSegmentBytes = uintmax_t{64} << 20;
+constexpr uintmax_t kDatabaseHeadroomBytes = uintmax_t{32} << 20;
 constexpr uintmax_t kMaxLogFileBytes = uintmax_t{16} << 20;
 // ChildProcess::WaitForExit() adds this to a signal's number.
 constexpr int kSignalExitCodeBase = 128;
@@ -132,10 +135,12 @@ void Supervisor::RunLoop() {
 absl::Status Supervisor::CheckFreeSpace() const {
   std::error_code error;
   const uintmax_t free_bytes = fs::space(options_.data_directory, error).available;
-  if (error || free_bytes >= kMinFreeBytes) return absl::OkStatus();
+  const uintmax_t needed_bytes =
+      (HasRaftLog(member_directory_) ? 1 : 2) * kSegmentBytes + kDatabaseHeadroomBytes;
+  if (error || free_bytes >= needed_bytes) return absl::OkStatus();
   return MakeError(absl::StatusCode::kResourceExhausted,
                    "the disk of {} has {} MiB free and etcd needs {} MiB; free some space",
-                   options_.data_directory.string(), free_bytes >> 20, kMinFreeBytes >> 20);
+                   options_.data_directory.string(), free_bytes >> 20, needed_bytes >> 20);
 }
 
 absl::StatusOr<Supervisor::StartPlan> Supervisor::PlanStart(Duration time_waited) {
@@ -172,6 +177,12 @@ absl::StatusOr<Supervisor::StartPlan> Supervisor::PlanStartWithoutQuorum(Duratio
   const StartDecision decision = DecideStart(own_config_.id, options_.allocators.size(), survey);
   if (decision.action == StartDecision::Action::kWait) {
     return absl::UnavailableError(decision.reason);
+  }
+  const size_t running_count = std::ranges::count_if(
+      survey.members, [](const auto& member) { return member.second.is_running; });
+  if (decision.action == StartDecision::Action::kJoin &&
+      running_count > options_.allocators.size() / 2 && time_waited < kQuorumDelay) {
+    return absl::UnavailableError("the other members run but have not committed a write yet");
   }
   spdlog::info("store: starting the etcd member: {}", decision.reason);
   return StartPlan{decision.action == StartDecision::Action::kBootstrap,

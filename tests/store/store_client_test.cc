@@ -45,8 +45,10 @@ class StoreClientTest : public testing::Test {
     options.tls = secrets_.etcd;
     options.data_directory = GetDataDirectory(id);
     options.record_sequence = [](const std::string&, const std::string&, CellSequences&) {};
-    // Every member reports an empty directory.
-    options.survey_fleet = [](bool) { return Survey{{{1, {}}, {2, {}}, {3, {}}}, {}}; };
+    // Every member reports an empty directory, and the first that it runs.
+    options.survey_fleet = [](bool) {
+      return Survey{{{1, {true, false, {}, {}}}, {2, {}}, {3, {}}}, {}};
+    };
     ASSERT_OK(CreatePrivateDirectory(options.data_directory));
     ASSERT_OK_AND_ASSIGN(supervisors_[id - 1], Supervisor::Start(options));
   }

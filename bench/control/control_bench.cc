@@ -1,0 +1,223 @@
+// Measures the control path alone on a local cluster: resize latency at a fixed rate, and how long
+// changes pause when the leader of cell 0 fails.
+#include <CLI/CLI.hpp>
+#include <algorithm>
+#include <csignal>
+#include <mutex>
+#include <random>
+#include <semaphore>
+#include <thread>
+
+#include "base/check.h"
+#include "fleet/local_cluster.h"
+#include "store/etcd_transport.h"
+
+namespace capsule {
+namespace {
+
+using std::chrono::milliseconds;
+using std::chrono::seconds;
+
+constexpr int kMaxSetupCalls = 256;
+constexpr uint32_t kMaxRowCount = 2000;
+
+struct Options {
+  LocalClusterOptions cluster;
+  uint32_t tenant_count = 700;
+  double changes_per_s = 400;
+  double duration_s = 10;
+  uint32_t fault_count = 0;
+  std::string fault_name = "kill";
+};
+
+double ToMilliseconds(Duration duration) {
+  return std::chrono::duration<double, std::milli>(duration).count();
+}
+
+void PrintDistribution(std::string_view name, std::vector<double> values) {
+  if (values.empty()) return;
+  std::ranges::sort(values);
+  const auto get_percentile = [&](size_t percent) { return values[values.size() * percent / 100]; };
+  fmt::print("{}: count {}, p50 {:.1f} ms, p90 {:.1f} ms, p99 {:.1f} ms, max {:.1f} ms\n", name,
+             values.size(), get_percentile(50), get_percentile(90), get_percentile(99),
+             values.back());
+}
+
+// Calls `start(index, done)` for each index, with a bounded number of calls in progress.
+template <typename Start>
+void RunCalls(std::string_view name, uint32_t count, Start start) {
+  const TimePoint start_time = Clock::now();
+  std::counting_semaphore<> slots(kMaxSetupCalls);
+  for (uint32_t index = 0; index < count; ++index) {
+    slots.acquire();
+    start(index, [&](const absl::Status& status) {
+      CAPSULE_CHECK(status.ok(), "{}: {}", name, status.ToString());
+      slots.release();
+    });
+  }
+  for (int slot = 0; slot < kMaxSetupCalls; ++slot) slots.acquire();
+  fmt::print("{}: {} in {:.0f} ms\n", name, count, ToMilliseconds(Clock::now() - start_time));
+}
+
+std::vector<AllocationId> CreateTenants(Client& client, uint32_t count) {
+  RunCalls("create tenants", count, [&](uint32_t index, auto done) {
+    client.PutTenantAsync({.name = std::to_string(index)}, false,
+                          [done](const auto& result) { done(result.status()); });
+  });
+  std::vector<AllocationId> ids(count);
+  RunCalls("create allocations", count, [&](uint32_t index, auto done) {
+    client.CreateAllocationAsync({.tables = {{"table", TablePolicy::kSketch, kMaxRowCount / 2, 4}}},
+                                 {.tenant = std::to_string(index)},
+                                 [&ids, index, done](const auto& result) {
+                                   if (result.ok()) ids[index] = result->info.id;
+                                   done(result.status());
+                                 });
+  });
+  return ids;
+}
+
+// Resizes random allocations in an open loop. Latency counts from the scheduled time.
+class ResizeLoad {
+ public:
+  ResizeLoad(Client& client, std::vector<AllocationId> ids, double changes_per_s)
+      : client_(client),
+        ids_(std::move(ids)),
+        interval_(static_cast<Duration::rep>(1e9 / changes_per_s)),
+        thread_([this](const std::stop_token& stop) { SendCalls(stop); }) {}
+
+  ~ResizeLoad() {
+    thread_.request_stop();
+    thread_.join();
+    while (pending_count_ > 0) std::this_thread::sleep_for(milliseconds(1));
+    fmt::print("failed calls: {}\n", failure_count_.load());
+  }
+
+  // Of the calls that completed since the last call of this function, in milliseconds.
+  std::vector<double> TakeLatencies() {
+    const std::lock_guard lock(mutex_);
+    return std::exchange(latencies_, {});
+  }
+
+ private:
+  void SendCalls(const std::stop_token& stop) {
+    std::mt19937 random(1);
+    for (TimePoint due = Clock::now(); !stop.stop_requested(); due += interval_) {
+      std::this_thread::sleep_until(due);
+      ++pending_count_;
+      const auto row_count = static_cast<uint32_t>(1 + random() % kMaxRowCount);
+      client_.ResizeAllocationAsync(
+          ids_[random() % ids_.size()], {row_count}, {}, [this, due](const auto& result) {
+            if (!result.ok() && failure_count_++ == 0) {
+              fmt::print("first failure: {}\n", result.status().ToString());
+            }
+            const std::lock_guard lock(mutex_);
+            latencies_.push_back(ToMilliseconds(Clock::now() - due));
+            --pending_count_;
+          });
+    }
+  }
+
+  Client& client_;
+  const std::vector<AllocationId> ids_;
+  const Duration interval_;
+  std::atomic<uint64_t> pending_count_ = 0;
+  std::atomic<uint64_t> failure_count_ = 0;
+  std::mutex mutex_;
+  std::vector<double> latencies_;
+  std::jthread thread_;
+};
+
+absl::StatusOr<etcdserverpb::StatusResponse> GetEtcdStatus(const Fleet& fleet, uint32_t id) {
+  const auto transport =
+      store::EtcdTransport::Create({fleet.FindAllocator(id)->etcd_client_address},
+                                   LoadAllocatorSecrets(fleet.secrets_directory)->etcd);
+  return (*transport)
+      ->CallAndWait(0, &etcdserverpb::Maintenance::Stub::PrepareAsyncStatus,
+                    etcdserverpb::StatusRequest(), seconds(5));
+}
+
+// Records the longest call around each fault, apart for faults that also hit the etcd leader.
+absl::Status MeasureFailovers(LocalCluster& cluster, ResizeLoad& load, const Options& options) {
+  const bool is_graceful = options.fault_name == "terminate";
+  CAPSULE_ASSIGN_OR_RETURN(const FaultKind kind,
+                           ParseFaultKind(is_graceful ? "kill" : options.fault_name));
+  std::map<std::string, std::vector<double>> pauses;
+  for (uint32_t index = 0; index < options.fault_count; ++index) {
+    CAPSULE_ASSIGN_OR_RETURN(const auto leader, cluster.ResolveTarget("allocator:leader"));
+    CAPSULE_ASSIGN_OR_RETURN(const auto etcd, GetEtcdStatus(cluster.GetFleet(), leader[0].id));
+    load.TakeLatencies();
+    if (is_graceful) {
+      kill(cluster.ListNodes().at(leader[0].id - 1).pid, SIGTERM);
+    } else {
+      CAPSULE_RETURN_IF_ERROR(cluster.InjectFault(kind, leader));
+    }
+    std::this_thread::sleep_for(milliseconds(2500));
+    const std::vector<double> latencies = load.TakeLatencies();
+    CAPSULE_CHECK(!latencies.empty(), "no call completed after fault {}", index);
+    const bool leads_etcd = etcd.leader() == etcd.header().member_id();
+    pauses[leads_etcd ? "failover with the etcd leader" : "failover with an etcd follower"]
+        .push_back(std::ranges::max(latencies));
+    if (is_graceful) CAPSULE_RETURN_IF_ERROR(cluster.InjectFault(kind, leader));
+    CAPSULE_RETURN_IF_ERROR(cluster.RecoverFromFault(kind, leader));
+    std::this_thread::sleep_for(milliseconds(cluster.GetFleet().cell_count > 1 ? 6000 : 1500));
+  }
+  for (const auto& [name, values] : pauses) PrintDistribution(name, values);
+  return absl::OkStatus();
+}
+
+absl::Status RunBenchmark(const Options& options) {
+  if (options.cluster.partitionable) CAPSULE_RETURN_IF_ERROR(EnterPrivateNetwork());
+  const TimePoint start_time = Clock::now();
+  CAPSULE_ASSIGN_OR_RETURN(const auto cluster, LocalCluster::Start(options.cluster));
+  fmt::print("cluster start: {:.0f} ms\n", ToMilliseconds(Clock::now() - start_time));
+  ClientOptions client_options = cluster->GetClientOptions();
+  client_options.probe_interval = {};
+  CAPSULE_ASSIGN_OR_RETURN(const auto client, Client::Connect(client_options));
+  {
+    ResizeLoad load(*client, CreateTenants(*client, options.tenant_count), options.changes_per_s);
+    const std::vector<NodeStatus> before = cluster->ListNodes();
+    std::this_thread::sleep_for(std::chrono::duration<double>(options.duration_s));
+    PrintDistribution("resize", load.TakeLatencies());
+    const std::vector<NodeStatus> after = cluster->ListNodes();
+    for (size_t index = 0; index < options.cluster.allocator_count; ++index) {
+      fmt::print("allocator {}: {:.2f} cores, {} MiB resident, store {} MiB\n", index + 1,
+                 (after[index].cpu_seconds - before[index].cpu_seconds) / options.duration_s,
+                 after[index].resident_bytes >> 20,
+                 GetEtcdStatus(cluster->GetFleet(), index + 1)
+                         .value_or(etcdserverpb::StatusResponse())
+                         .db_size() >>
+                     20);
+    }
+    CAPSULE_RETURN_IF_ERROR(MeasureFailovers(*cluster, load, options));
+  }
+  CAPSULE_ASSIGN_OR_RETURN(const VerifyReport report, client->VerifyFleet());
+  if (!report.problems.empty()) return absl::InternalError(report.problems.front());
+  fmt::print("verified {} allocations on {} switches\n", report.allocation_count,
+             report.switch_count);
+  return absl::OkStatus();
+}
+
+}  // namespace
+}  // namespace capsule
+
+int main(int argc, char** argv) {
+  capsule::Options options;
+  options.cluster.switch_count = 48;
+  CLI::App app("Measures resize latency and allocator failover on a local cluster.");
+  app.option_defaults()->always_capture_default();
+  app.add_option("--switches", options.cluster.switch_count);
+  app.add_option("--cells", options.cluster.cell_count, "0: one for every 64 switches");
+  app.add_option("--tenants", options.tenant_count)->check(CLI::PositiveNumber);
+  app.add_option("--rate", options.changes_per_s, "Resizes per second")->check(CLI::PositiveNumber);
+  app.add_option("--duration", options.duration_s, "Seconds without faults")
+      ->check(CLI::PositiveNumber);
+  app.add_option("--faults", options.fault_count, "How often the leader of cell 0 fails");
+  app.add_option("--fault", options.fault_name, "kill, pause, partition, wipe_disk or terminate");
+  app.add_option("--state-directory", options.cluster.state_directory, "Keeps the logs");
+  app.add_option("--allocator-argument", options.cluster.allocator_arguments);
+  CLI11_PARSE(app, argc, argv);
+  options.cluster.partitionable = options.fault_name == "partition";
+  const absl::Status status = capsule::RunBenchmark(options);
+  if (!status.ok()) fmt::print(stderr, "control_bench: {}\n", status.ToString());
+  return status.ok() ? 0 : 1;
+}

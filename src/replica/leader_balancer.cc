@@ -1,0 +1,74 @@
+#include "replica/leader_balancer.h"
+
+namespace capsule::replica {
+namespace {
+
+using std::chrono::milliseconds;
+
+constexpr Duration kReadyInterval = milliseconds(150);
+constexpr Duration kMaxReadyGap = milliseconds(400);
+// A replica that keeps crashing or losing the store does not get its cells back.
+constexpr Duration kMinStableTime = milliseconds(3000);
+constexpr Duration kHandOverTimeout = milliseconds(1000);
+
+}  // namespace
+
+LeaderBalancer::LeaderBalancer(asio::io_context& io_context, const Fleet& fleet,
+                               const ReplicaBus& bus, CellHost& host)
+    : fleet_(fleet), bus_(bus), host_(host) {
+  SpawnTask(io_context, RepeatForever(kReadyInterval, [this] { Tick(); }));
+}
+
+void LeaderBalancer::HandleReadyMessage(uint32_t sender_id) {
+  const TimePoint now = Clock::now();
+  ReadyPeriod& period = ready_periods_[sender_id];
+  if (now - std::exchange(period.last_message_time, now) > kMaxReadyGap) period.start_time = now;
+}
+
+std::optional<uint32_t> LeaderBalancer::ChooseSuccessor(uint32_t cell,
+                                                        Duration min_ready_time) const {
+  if (host_.GetLeader(cell).replica_id != bus_.own_id()) return std::nullopt;
+  const TimePoint now = Clock::now();
+  std::optional<uint32_t> best_id;
+  for (const auto& [id, period] : ready_periods_) {
+    if (now - period.last_message_time <= kMaxReadyGap &&
+        now - period.start_time >= min_ready_time &&
+        (!best_id || GetElectionRank(fleet_, id, cell) < GetElectionRank(fleet_, *best_id, cell))) {
+      best_id = id;
+    }
+  }
+  return best_id;
+}
+
+void LeaderBalancer::Tick() {
+  if (is_stopping_ || !host_.TakeStoreSuccess()) return;
+  proto::ReplicaMessage message;
+  message.mutable_ready_to_lead();
+  bus_.SendToOtherReplicas(std::move(message));
+  // A transfer pauses the cell's changes, and with one cell there is no load to spread.
+  if (fleet_.cell_count == 1) return;
+  for (uint32_t cell = 0; cell < fleet_.cell_count; ++cell) {
+    const std::optional<uint32_t> successor_id = ChooseSuccessor(cell, kMinStableTime);
+    if (successor_id && GetElectionRank(fleet_, *successor_id, cell) <
+                            GetElectionRank(fleet_, bus_.own_id(), cell)) {
+      // One cell at a time, so that loading it does not delay the successor's other cells for long.
+      return host_.TransferLeadership(cell, *successor_id);
+    }
+  }
+}
+
+Task<void> LeaderBalancer::HandOverCells() {
+  is_stopping_ = true;
+  const TimePoint deadline = Clock::now() + kHandOverTimeout;
+  for (bool leads_cell = true; leads_cell && Clock::now() < deadline;) {
+    leads_cell = false;
+    for (uint32_t cell = 0; cell < fleet_.cell_count; ++cell) {
+      const std::optional<uint32_t> successor_id = ChooseSuccessor(cell, Duration::zero());
+      if (successor_id) host_.TransferLeadership(cell, *successor_id);
+      leads_cell |= successor_id.has_value();
+    }
+    co_await SleepFor(allocator::kTickInterval);
+  }
+}
+
+}  // namespace capsule::replica

@@ -1,0 +1,42 @@
+// Moves cell leadership between replicas without an election: back to a cell's preferred replica
+// once that has been ready for a while, and away from a replica that is shutting down.
+#pragma once
+
+#include <map>
+#include <optional>
+
+#include "replica/cell_host.h"
+
+namespace capsule::replica {
+
+// Event loop only.
+class LeaderBalancer {
+ public:
+  LeaderBalancer(asio::io_context& io_context, const Fleet& fleet, const ReplicaBus& bus,
+                 CellHost& host);
+
+  void HandleReadyMessage(uint32_t sender_id);
+
+  // Returns when this replica leads no cell that another could lead, or after a timeout.
+  Task<void> HandOverCells();
+
+ private:
+  // An unbroken series of ready messages from one replica.
+  struct ReadyPeriod {
+    TimePoint start_time;
+    TimePoint last_message_time;
+  };
+
+  void Tick();
+  // For a cell that this replica leads: the best-ranked other replica that has been ready for at
+  // least `min_ready_time`.
+  std::optional<uint32_t> ChooseSuccessor(uint32_t cell, Duration min_ready_time) const;
+
+  const Fleet& fleet_;
+  const ReplicaBus& bus_;
+  CellHost& host_;
+  std::map<uint32_t, ReadyPeriod> ready_periods_;
+  bool is_stopping_ = false;
+};
+
+}  // namespace capsule::replica

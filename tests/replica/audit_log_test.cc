@@ -1,0 +1,66 @@
+#include "replica/audit_log.h"
+
+#include <absl/strings/str_split.h>
+#include <gtest/gtest.h>
+
+#include <nlohmann/json.hpp>
+
+#include "base/file.h"
+#include "capsule/control.pb.h"
+#include "support/test_helpers.h"
+
+namespace capsule::replica {
+namespace {
+
+std::vector<nlohmann::json> WriteAndParse(const std::vector<AuditRecord>& records) {
+  const TemporaryDirectory directory;
+  const std::filesystem::path path = directory.path() / "audit.jsonl";
+  {
+    const auto log = AuditLog::Open(path).value();
+    for (const AuditRecord& record : records) log->Append(record);
+  }
+  const std::vector<std::string> lines =
+      absl::StrSplit(ReadFile(path).value(), '\n', absl::SkipEmpty());
+  std::vector<nlohmann::json> objects;
+  objects.reserve(lines.size());
+  for (const std::string& line : lines) objects.push_back(nlohmann::json::parse(line));
+  return objects;
+}
+
+TEST(AuditLogTest, KeepsAUsersTextInsideOneLine) {
+  const std::string text = "a\n{\"role\":\"operator\"} {} %v";
+  proto::CreateAllocationRequest request;
+  request.mutable_spec()->set_name(text);
+  const auto lines =
+      WriteAndParse({{"CreateAllocation", "peer", Identity{false, text, 1},
+                      AuditLog::DescribeRequest(request), absl::NotFoundError(text + "\xff"), 0}});
+  ASSERT_EQ(lines.size(), 1);
+  EXPECT_EQ(lines[0]["role"], "tenant");
+  EXPECT_EQ(lines[0]["tenant"], text);
+  EXPECT_EQ(lines[0]["status"], "NOT_FOUND");
+  EXPECT_EQ(lines[0]["request"]["spec"]["name"], text);
+}
+
+TEST(AuditLogTest, OmitsMemoryContents) {
+  proto::AccessMemoryRequest request;
+  request.add_load()->add_words(123456789);
+  const std::string description = AuditLog::DescribeRequest(request);
+  EXPECT_EQ(nlohmann::json::parse(description)["load"], true);
+  EXPECT_EQ(description.find("123456789"), std::string::npos);
+}
+
+TEST(AuditLogTest, CountsTheDenialsThatItOmits) {
+  constexpr size_t kDenialCount = 1000;
+  std::vector<AuditRecord> records(
+      kDenialCount, {"GetAllocation", "peer", {}, "", absl::UnauthenticatedError("denied"), 0});
+  records.push_back({"PutTenant", "peer", Identity{true, "", 0}, "{}", absl::OkStatus(), 0});
+  const auto lines = WriteAndParse(records);
+  EXPECT_LT(lines.size(), kDenialCount);
+  EXPECT_EQ(lines.back()["method"], "PutTenant");
+  size_t accounted_count = lines.size();
+  for (const nlohmann::json& line : lines) accounted_count += line.value("omitted_denials", 0);
+  EXPECT_EQ(accounted_count, records.size());
+}
+
+}  // namespace
+}  // namespace capsule::replica

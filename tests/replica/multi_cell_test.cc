@@ -1,0 +1,157 @@
+// Routing between three cells of two switches each.
+#include <future>
+#include <set>
+
+#include "control_fixture.h"
+
+namespace capsule {
+namespace {
+
+using absl::StatusCode;
+
+constexpr uint32_t kCellCount = 3;
+constexpr uint32_t kSwitchesPerCell = 2;
+
+AllocationSpec MakeWholeSwitchSpec() { return MakeSpec(kStageWords, kStageCount); }
+uint32_t GetCell(SwitchId id) { return (id - 1) / kSwitchesPerCell; }
+
+class MultiCellTest : public ControlTest {
+ protected:
+  LocalClusterOptions GetClusterOptions() const override {
+    constexpr uint32_t kSwitchCount = kCellCount * kSwitchesPerCell;
+    return {.switch_count = kSwitchCount, .rack_count = kSwitchCount, .cell_count = kCellCount};
+  }
+
+  std::vector<AllocationId> FillSwitches(uint32_t switch_count) {
+    std::vector<AllocationId> ids(switch_count);
+    for (uint32_t index = 0; index < switch_count; ++index) {
+      const CallOptions options{.request_id = fmt::format("fill-{}", index)};
+      ids[index] = client().CreateAllocation(MakeWholeSwitchSpec(), options).value().GetId();
+    }
+    return ids;
+  }
+
+  uint32_t FindCell(AllocationId id) {
+    return GetCell(client().GetAllocation(id).value().switch_id);
+  }
+
+  bool AreLeadersSpread() {
+    std::set<std::optional<uint32_t>> leader_ids;
+    const FleetInfo fleet = client().GetFleetStatus().value();
+    for (const CellInfo& cell : fleet.cells) leader_ids.insert(cell.leader_id);
+    return leader_ids == std::set<std::optional<uint32_t>>{1, 2, 3};
+  }
+
+  // Starts a create call that waits for memory, and returns once it is in a queue.
+  std::future<absl::StatusOr<Allocation>> QueueCreate(const std::string& request_id) {
+    auto result = std::async(std::launch::async, [this, request_id] {
+      return client().CreateAllocation(
+          MakeWholeSwitchSpec(),
+          {.request_id = request_id, .queue_timeout = std::chrono::seconds(30)});
+    });
+    EXPECT_TRUE(WaitUntil([&] {
+      return std::ranges::count(client().GetFleetStatus().value().cells, 1U,
+                                &CellInfo::queued_request_count) == 1;
+    }));
+    return result;
+  }
+};
+
+TEST_F(MultiCellTest, FallsOverToOtherCellsAndRepeatsTheSamePath) {
+  const std::vector<AllocationId> ids = FillSwitches(kCellCount * kSwitchesPerCell);
+  EXPECT_THAT(client().CreateAllocation(MakeSpec(1)), HasCode(StatusCode::kResourceExhausted));
+  // The home cell has room again, yet a repeated call must not be granted there.
+  ASSERT_OK(client().DeleteAllocation(ids[0]));
+  InjectFault(FaultKind::kKill, "allocator:leader");
+  ASSERT_OK_AND_ASSIGN(const Allocation repeated,
+                       client().CreateAllocation(MakeWholeSwitchSpec(), {.request_id = "fill-5"}));
+  EXPECT_EQ(repeated.GetId(), ids[5]);
+  EXPECT_EQ(client().ListAllocations().value().size(), ids.size() - 1);
+}
+
+TEST_F(MultiCellTest, QueuesAfterEveryCellHasRefusedAndCancels) {
+  const std::vector<AllocationId> ids = FillSwitches(kCellCount * kSwitchesPerCell);
+  auto cancelled = QueueCreate("cancelled");
+  ASSERT_OK(client().CancelRequest("cancelled"));
+  EXPECT_THAT(cancelled.get(), HasCode(StatusCode::kCancelled));
+
+  auto granted = QueueCreate("granted");
+  ASSERT_OK(client().DeleteAllocation(ids[0]));
+  EXPECT_OK(granted.get());
+  EXPECT_THAT(client().CancelRequest("granted"), HasCode(StatusCode::kFailedPrecondition));
+}
+
+TEST_F(MultiCellTest, MovesThroughEveryCellWithTheContentsIntact) {
+  const AllocationId id = client().CreateAllocation(MakeSpec(3)).value().GetId();
+  const std::vector<std::vector<Word>> contents = {{7, 8, 9}};
+  ASSERT_OK(client().AccessMemory(id, {.epoch = 1, .load = contents}));
+  const uint32_t home_cell = FindCell(id);
+  for (uint32_t step = 1; step <= kCellCount; ++step) {
+    const SwitchId destination = (home_cell + step) % kCellCount * kSwitchesPerCell + 1;
+    ASSERT_OK_AND_ASSIGN(const AllocationChange change, client().MoveAllocation(id, destination));
+    EXPECT_EQ(change.info.switch_id, destination);
+    EXPECT_EQ(client().AccessMemory(id, {.epoch = 1, .snapshot = true}).value().arrays, contents);
+    EXPECT_EQ(client().ListAllocations().value().size(), 1);
+  }
+  EXPECT_THAT(client().MoveAllocation(id, 99), HasCode(StatusCode::kNotFound));
+  EXPECT_THAT(client().GetAllocation(id | (AllocationId{9} << 48)), HasCode(StatusCode::kNotFound));
+}
+
+TEST_F(MultiCellTest, GrowsIntoAnotherCellWhenItsOwnIsFull) {
+  FillSwitches(1);
+  const AllocationSpec half_switch = MakeSpec(kStageWords / 2, kStageCount);
+  const AllocationId id = client().CreateAllocation(half_switch).value().GetId();
+  ASSERT_OK(client().CreateAllocation(half_switch));
+  const uint32_t home_cell = FindCell(id);
+  ASSERT_OK_AND_ASSIGN(const AllocationChange change, client().ResizeAllocation(id, {kStageWords}));
+  EXPECT_NE(GetCell(change.info.switch_id), home_cell);
+  EXPECT_EQ(change.info.epoch, 1);
+}
+
+TEST_F(MultiCellTest, EnforcesAQuotaOverEveryCell) {
+  const auto tenant = Connect(CreateTenant({.name = "alpha"}));
+  const AllocationId home_id = tenant->CreateAllocation(MakeSpec(100)).value().GetId();
+  const AllocationId remote_id = tenant->CreateAllocation(MakeSpec(500)).value().GetId();
+  const SwitchId remote_switch = (FindCell(home_id) + 1) % kCellCount * kSwitchesPerCell + 1;
+  ASSERT_OK(tenant->MoveAllocation(remote_id, remote_switch));
+  ASSERT_OK(client().PutTenant({.name = "alpha", .quota_words = 1000}));
+
+  const auto is_refused = HasCode(StatusCode::kResourceExhausted);
+  EXPECT_THAT(tenant->CreateAllocation(MakeSpec(401)), is_refused);
+  EXPECT_THAT(client().ResizeAllocation(home_id, {501}), is_refused);
+  EXPECT_OK(tenant->ResizeAllocation(home_id, {500}));
+  EXPECT_THAT(tenant->ResizeAllocation(remote_id, {501}), is_refused);
+  EXPECT_OK(tenant->ResizeAllocation(remote_id, {400}));
+  EXPECT_OK(tenant->CreateAllocation(MakeSpec(100)));
+  EXPECT_THAT(tenant->CreateAllocation(MakeSpec(1)), is_refused);
+  EXPECT_THAT(tenant->MoveAllocation(home_id, remote_switch),
+              HasCode(StatusCode::kFailedPrecondition));
+}
+
+TEST_F(MultiCellTest, RoutesSwitchChangesAndRefusesAnIdOfAnotherCell) {
+  ASSERT_OK_AND_ASSIGN(const SwitchInfo drained,
+                       client().ChangeSwitch(SwitchAction::kDrain, {.id = 5}));
+  EXPECT_EQ(drained.spec.cell, 2);
+  SwitchRegistration duplicate = drained.spec;
+  duplicate.cell = 0;
+  EXPECT_THAT(client().ChangeSwitch(SwitchAction::kAdd, duplicate),
+              HasCode(StatusCode::kAlreadyExists));
+  duplicate.cell = kCellCount;
+  EXPECT_THAT(client().ChangeSwitch(SwitchAction::kAdd, duplicate),
+              HasCode(StatusCode::kInvalidArgument));
+}
+
+TEST_F(MultiCellTest, SurvivesARollingRestartWithoutErrorsAndSpreadsTheLeadersAgain) {
+  ChurnWorkload workload(cluster().GetClientOptions());
+  for (uint32_t id = 1; id <= 3; ++id) {
+    WaitForEveryMember();
+    InjectFaultInto(FaultKind::kKill, {id});
+    workload.WaitForChanges();
+    Restart({id});
+  }
+  EXPECT_TRUE(WaitUntil([&] { return AreLeadersSpread(); }, std::chrono::seconds(30)));
+  workload.StopAndVerify();
+}
+
+}  // namespace
+}  // namespace capsule

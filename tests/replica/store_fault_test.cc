@@ -1,0 +1,151 @@
+// Faults of allocators and their disks, under a workload whose acknowledged changes must survive.
+#include <csignal>
+
+#include "control_fixture.h"
+
+namespace capsule {
+namespace {
+
+constexpr std::string_view kHeldBack = "holding back the etcd member";
+constexpr std::string_view kServes = "the etcd member serves";
+
+class StoreFaultTest : public ControlTest {
+ protected:
+  void SetUp() override {
+    ControlTest::SetUp();
+    if (HasFatalFailure() || IsSkipped()) return;
+    WaitForEveryMember();
+    workload_.emplace(cluster().GetClientOptions());
+    workload_->WaitForChanges();
+  }
+
+  void TearDown() override {
+    if (workload_) {
+      workload_->WaitForChanges();
+      workload_->StopAndVerify();
+    }
+    ControlTest::TearDown();
+  }
+
+  // Acknowledges changes on allocators 1 and 2 only, applies `disk_fault` to 2 and kills 1. Then 2
+  // and 3 are a majority that lacks those changes, and they must wait for 1.
+  void CheckStaleMajorityIsHeldBack(FaultKind disk_fault) {
+    ASSERT_OK(cluster().SaveDisk(MakeAllocatorId(2)));
+    InjectFaultInto(FaultKind::kKill, {3});
+    workload_->WaitForChanges();
+    InjectFaultInto(disk_fault, {2});
+    InjectFaultInto(FaultKind::kKill, {1});
+    Restart({2, 3});
+    for (const uint32_t id : {2, 3}) {
+      ASSERT_TRUE(WaitForLog(id, "the switches of cell 0 have seen sequence"));
+      EXPECT_EQ(CountLogMatches(id, kServes), 1);
+    }
+    Restart({1});
+    WaitForEveryMember();
+  }
+
+  // A member that has rejoined must be able to form a majority with each of the others.
+  void CheckMemberVotes(uint32_t id) {
+    WaitForEveryMember();
+    InjectFaultInto(FaultKind::kKill, {id % 3 + 1});
+  }
+
+  std::optional<ChurnWorkload> workload_;
+};
+
+// Some of the three kills take the etcd leader along.
+TEST_F(StoreFaultTest, FailsOverWithinOneSecond) {
+  for (int round = 0; round < 3; ++round) {
+    const std::vector<NodeId> leader = InjectFault(FaultKind::kKill, "allocator:leader");
+    workload_->WaitForChanges();
+    Restart({leader.at(0).id});
+    WaitForEveryMember();
+  }
+  EXPECT_LT(workload_->GetMaxLatency() / std::chrono::milliseconds(1), 1000);
+}
+
+TEST_F(StoreFaultTest, ADeposedLeaderChangesNothingWhenItResumes) {
+  const std::vector<NodeId> leader = InjectFault(FaultKind::kPause, "allocator:leader");
+  workload_->WaitForChanges();
+  ASSERT_OK(cluster().RecoverFromFault(FaultKind::kPause, leader));
+}
+
+TEST_F(StoreFaultTest, RestartsAnEtcdMemberThatDiesAlone) {
+  ASSERT_EQ(kill(cluster().ListNodes().at(0).etcd_pid, SIGKILL), 0);
+  ASSERT_TRUE(WaitForLog(1, kServes, 2));
+  CheckMemberVotes(1);
+}
+
+TEST_F(StoreFaultTest, AMemberWithAnEmptyDirectoryCatchesUpAsALearner) {
+  InjectFaultInto(FaultKind::kWipeDisk, {2});
+  Restart({2});
+  ASSERT_TRUE(WaitForLog(2, "has caught up and now votes"));
+  CheckMemberVotes(2);
+}
+
+TEST_F(StoreFaultTest, AMemberWithAnOldDirectoryCatchesUp) {
+  for (const uint32_t id : {1, 2}) {
+    ASSERT_OK(cluster().SaveDisk(MakeAllocatorId(id)));
+    workload_->WaitForChanges();
+    InjectFaultInto(FaultKind::kRestoreDisk, {id});
+    Restart({id});
+    WaitForEveryMember();
+  }
+  CheckMemberVotes(2);
+}
+
+TEST_F(StoreFaultTest, AnEmptyDirectoryAndALaggingMemberWaitForTheCurrentOne) {
+  CheckStaleMajorityIsHeldBack(FaultKind::kWipeDisk);
+}
+
+TEST_F(StoreFaultTest, AnOldDirectoryAndALaggingMemberWaitForTheCurrentOne) {
+  CheckStaleMajorityIsHeldBack(FaultKind::kRestoreDisk);
+}
+
+TEST_F(StoreFaultTest, OneCurrentMemberRestoresTwoEmptyOnes) {
+  // While allocator 2 is down, every acknowledged write is on allocator 1.
+  InjectFaultInto(FaultKind::kWipeDisk, {2});
+  workload_->WaitForChanges();
+  InjectFaultInto(FaultKind::kWipeDisk, {3});
+  Restart({2, 3});
+  WaitForEveryMember();
+}
+
+TEST_F(StoreFaultTest, TwoCurrentMembersResumeWithoutTheThird) {
+  InjectFaultInto(FaultKind::kKill, {1, 2, 3});
+  Restart({2, 3});
+}
+
+TEST_F(StoreFaultTest, LosesNoAcknowledgedChangeWhenEveryNodeIsKilled) {
+  for (int round = 0; round < 2; ++round) {
+    ASSERT_OK(cluster().RecoverFromFault(FaultKind::kKill, InjectFault(FaultKind::kKill, "all")));
+    workload_->WaitForChanges();
+  }
+}
+
+// The switches have forgotten the sequence, so nothing shows that two directories are current.
+TEST_F(StoreFaultTest, WaitsForEveryAllocatorAfterEveryNodeIsKilled) {
+  std::vector<NodeId> nodes = InjectFault(FaultKind::kKill, "all");
+  std::erase(nodes, MakeAllocatorId(1));
+  ASSERT_OK(cluster().RecoverFromFault(FaultKind::kKill, nodes));
+  ASSERT_TRUE(WaitForLog(2, "too few switches remember"));
+  EXPECT_GE(CountLogMatches(2, kHeldBack), 1);
+  Restart({1});
+}
+
+class PartitionedStoreTest : public StoreFaultTest {
+ protected:
+  LocalClusterOptions GetClusterOptions() const override { return {.partitionable = true}; }
+};
+
+TEST_F(PartitionedStoreTest, TheMajorityCarriesOnWhileEachLeaderIsCutOff) {
+  for (int round = 0; round < 2; ++round) {
+    const std::vector<NodeId> leader = InjectFault(FaultKind::kPartition, "allocator:leader");
+    workload_->WaitForChanges();
+    ASSERT_OK(cluster().RecoverFromFault(FaultKind::kPartition, leader));
+    workload_->WaitForChanges();
+  }
+}
+
+}  // namespace
+}  // namespace capsule

@@ -1,0 +1,211 @@
+// The procedures of docs/store.md: backup, restore, replacement, a full disk and an external etcd.
+#include <sched.h>
+#include <sys/mount.h>
+
+#include <csignal>
+#include <deque>
+#include <fstream>
+
+#include "base/file.h"
+#include "control_fixture.h"
+#include "fleet/node_process.h"
+
+namespace capsule {
+namespace {
+
+namespace fs = std::filesystem;
+using absl::StatusCode;
+using testing::ElementsAre;
+using testing::HasSubstr;
+
+class StoreOperationsTest : public ControlTest {
+ protected:
+  fs::path GetFleetPath() { return cluster().state_directory() / "fleet.toml"; }
+
+  CommandResult RunAllocator(const std::vector<std::string>& arguments) {
+    ProcessOptions options;
+    options.arguments = {CAPSULE_BINARY_DIRECTORY "/capsule-allocator", "--fleet", GetFleetPath()};
+    options.arguments.insert(options.arguments.end(), arguments.begin(), arguments.end());
+    return RunCommand(options).value();
+  }
+
+  // Starts an allocator that the cluster has killed, with more arguments.
+  void StartAllocator(uint32_t id, const std::vector<std::string>& arguments) {
+    const NodeLaunchOptions options{GetFleetPath(), cluster().state_directory(),
+                                    CAPSULE_BINARY_DIRECTORY, arguments};
+    ASSERT_OK(processes_.emplace_back(MakeAllocatorId(id), options).Start());
+  }
+
+  void SaveFleet(const Fleet& fleet) {
+    ASSERT_OK(WriteFileAtomically(GetFleetPath(), FormatFleet(fleet, GetFleetPath())));
+  }
+
+  std::deque<NodeProcess> processes_;
+};
+
+TEST_F(StoreOperationsTest, RestoresABackupWithNewEpochsAndUnusedIds) {
+  const std::string credential = CreateTenant({.name = "alpha"});
+  const auto tenant = Connect(credential);
+  std::vector<AllocationId> saved_ids(300);
+  for (AllocationId& id : saved_ids) id = tenant->CreateAllocation(MakeSpec(10)).value().GetId();
+  const std::string path = cluster().state_directory() / "backup";
+  ASSERT_EQ(RunAllocator({"--backup", path}).exit_code, 0);
+  const AllocationId later_id = tenant->CreateAllocation(MakeSpec(10)).value().GetId();
+
+  InjectFaultInto(FaultKind::kWipeDisk, {1, 2, 3});
+  for (uint32_t id = 1; id <= 3; ++id) StartAllocator(id, {"--restore", path});
+  EXPECT_THAT(tenant->CreateAllocation(MakeSpec(10)), HasCode(StatusCode::kFailedPrecondition));
+  EXPECT_THAT(client().RecoverFleet().value(), ElementsAre(0));
+  EXPECT_THAT(client().RecoverFleet().value(), ElementsAre());
+
+  ASSERT_TRUE(WaitUntil([&] {
+    return std::ranges::count(tenant->ListAllocations().value(), AllocationState::kServing,
+                              &AllocationInfo::state) == std::ssize(saved_ids);
+  }));
+  EXPECT_GT(tenant->GetAllocation(saved_ids[0]).value().epoch, 1);
+  EXPECT_THAT(tenant->GetAllocation(later_id), HasCode(StatusCode::kNotFound));
+  EXPECT_GT(tenant->CreateAllocation(MakeSpec(10)).value().GetId(), later_id);
+  EXPECT_THAT(client().VerifyFleet().value().problems, ElementsAre());
+}
+
+TEST_F(StoreOperationsTest, RefusesADamagedBackupAndARestoreIntoAStoreInUse) {
+  const std::string path = cluster().state_directory() / "backup";
+  ASSERT_EQ(RunAllocator({"--backup", path}).exit_code, 0);
+  EXPECT_THAT(RunAllocator({"--id", "1", "--data-directory", GetDataDirectory(1)}).output,
+              HasSubstr("another allocator uses"));
+  WaitForEveryMember();
+  InjectFaultInto(FaultKind::kKill, {1});
+  const std::vector<std::string> restore = {
+      "--id", "1", "--data-directory", GetDataDirectory(1), "--restore", path};
+  EXPECT_THAT(RunAllocator(restore).output, HasSubstr("--restore needs an empty store"));
+  fs::resize_file(path, fs::file_size(path) - 1);
+  const CommandResult result = RunAllocator(restore);
+  EXPECT_EQ(result.exit_code, 1);
+  EXPECT_THAT(result.output, HasSubstr("is damaged"));
+}
+
+TEST_F(StoreOperationsTest, GrantsNothingWhenEveryDiskIsLostButTheSwitchesRun) {
+  for (int index = 0; index < 20; ++index) ASSERT_OK(client().CreateAllocation(MakeSpec(10)));
+  InjectFaultInto(FaultKind::kWipeDisk, {1, 2, 3});
+  Restart({1, 2, 3});
+  EXPECT_THAT(client().CreateAllocation(MakeSpec(10)), HasCode(StatusCode::kFailedPrecondition));
+}
+
+TEST_F(StoreOperationsTest, StartsOnTheOperatorsWordWhenAnAllocatorNeverReturns) {
+  const AllocationId id = client().CreateAllocation(MakeSpec(10)).value().GetId();
+  WaitForEveryMember();
+  std::vector<NodeId> switches = InjectFault(FaultKind::kKill, "all");
+  std::erase_if(switches, [](NodeId node) { return node.role == NodeRole::kAllocator; });
+  ASSERT_OK(cluster().RecoverFromFault(FaultKind::kKill, switches));
+  for (const uint32_t allocator_id : {2, 3})
+    StartAllocator(allocator_id, {"--trust-data-directory"});
+  EXPECT_OK(client().GetAllocation(id));
+}
+
+TEST_F(StoreOperationsTest, ReplacesAReplicaAtAnotherAddress) {
+  ChurnWorkload workload(cluster().GetClientOptions());
+  WaitForEveryMember();
+  InjectFaultInto(FaultKind::kWipeDisk, {3});
+  Fleet fleet = cluster().GetFleet();
+  const Address old_address = fleet.allocators[2].api_address;
+  fleet.allocators[2] = MakeAllocatorConfig(3, {old_address.ip, uint16_t(old_address.port + 100)});
+  SaveFleet(fleet);
+  Restart({3});
+  for (const uint32_t id : {1, 2}) {
+    WaitForEveryMember();
+    InjectFaultInto(FaultKind::kKill, {id});
+    workload.WaitForChanges();
+    Restart({id});
+  }
+  workload.StopAndVerify();
+}
+
+TEST_F(StoreOperationsTest, StopsItsEtcdMemberAndExitsOnSigterm) {
+  WaitForEveryMember();
+  InjectFaultInto(FaultKind::kKill, {1});
+  StartAllocator(1, {});
+  ASSERT_TRUE(WaitForLog(1, "the etcd member serves", 2));
+  const NodeStatus status = processes_[0].GetStatus();
+  ASSERT_EQ(kill(status.pid, SIGTERM), 0);
+  ASSERT_TRUE(WaitUntil([&] { return !processes_[0].IsAlive(); }));
+  EXPECT_EQ(processes_[0].GetUnexpectedExitCode(), 0);
+  EXPECT_NE(kill(status.etcd_pid, 0), 0);
+}
+
+TEST_F(StoreOperationsTest, WorksWithAnExternalEtcd) {
+  // To allocator 1, the member that allocator 2 runs is an external etcd.
+  const AllocationId id = client().CreateAllocation(MakeSpec(10)).value().GetId();
+  WaitForEveryMember();
+  InjectFaultInto(FaultKind::kWipeDisk, {1});
+  Fleet fleet = cluster().GetFleet();
+  fleet.external_etcd = {{fleet.allocators[1].etcd_client_address},
+                         LoadAllocatorSecrets(fleet.secrets_directory).value().etcd};
+  SaveFleet(fleet);
+  Restart({1});
+  const auto external_client = Connect("", 1);
+  ASSERT_OK(external_client->PutTenant({.name = "alpha"}));
+  EXPECT_OK(external_client->ResizeAllocation(id, {20}));
+  EXPECT_FALSE(fs::exists(GetDataDirectory(1) / "etcd"));
+}
+
+// Mounts a small file system that only this process and its children see.
+class SmallDisk {
+ public:
+  explicit SmallDisk(fs::path path) : path_(std::move(path)) {
+    is_mounted_ = mount("tmpfs", path_.c_str(), "tmpfs", 0, "size=256m,mode=0700") == 0;
+  }
+  ~SmallDisk() {
+    if (is_mounted_) umount2(path_.c_str(), MNT_DETACH);
+  }
+
+  bool is_mounted() const { return is_mounted_; }
+
+  void Fill() const {
+    std::ofstream file(path_ / "filler");
+    for (const std::string block(4096, 'x'); file << block << std::flush;) {
+    }
+  }
+  void Free() const { fs::remove(path_ / "filler"); }
+
+ private:
+  fs::path path_;
+  bool is_mounted_ = false;
+};
+
+// Runs before the first test, while the process has one thread.
+class PrivateMountEnvironment : public testing::Environment {
+ public:
+  void SetUp() override {
+    is_private = EnterPrivateNetwork().ok() && unshare(CLONE_NEWNS) == 0 &&
+                 mount(nullptr, "/", nullptr, MS_REC | MS_PRIVATE, nullptr) == 0;
+  }
+
+  bool is_private = false;
+};
+
+const auto* const kMounts = static_cast<PrivateMountEnvironment*>(
+    testing::AddGlobalTestEnvironment(new PrivateMountEnvironment));
+
+TEST_F(StoreOperationsTest, CarriesOnWhileOneDiskIsFullAndRejoinsAfterwards) {
+  if (!kMounts->is_private) GTEST_SKIP() << "the kernel refuses a private mount namespace";
+  WaitForEveryMember();
+  InjectFaultInto(FaultKind::kKill, {2});
+  const SmallDisk disk(GetDataDirectory(2));
+  ASSERT_TRUE(disk.is_mounted());
+  Restart({2});
+  WaitForEveryMember();
+
+  ChurnWorkload workload(cluster().GetClientOptions());
+  disk.Fill();
+  ASSERT_TRUE(WaitForLog(2, "free some space"));
+  workload.WaitForChanges();
+  EXPECT_OK(Connect("", 2)->PutTenant({.name = "alpha"}));
+  disk.Free();
+  ASSERT_TRUE(WaitForLog(2, "the etcd member serves", 3));
+  InjectFaultInto(FaultKind::kKill, {1});
+  workload.WaitForChanges();
+  workload.StopAndVerify();
+}
+
+}  // namespace
+}  // namespace capsule

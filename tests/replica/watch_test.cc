@@ -1,0 +1,126 @@
+// WatchAllocations, read through a plain gRPC stream.
+#include "control_fixture.h"
+
+namespace capsule {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+using testing::Pair;
+
+// Applies a stream's lists as a client must.
+class Watcher {
+ public:
+  Watcher(std::unique_ptr<proto::Control::Stub> stub, std::unique_ptr<grpc::ClientContext> context)
+      : stub_(std::move(stub)),
+        context_(std::move(context)),
+        reader_(stub_->WatchAllocations(context_.get(), {})) {}
+  ~Watcher() { context_->TryCancel(); }
+
+  // Returns false when the stream has ended.
+  bool ReadList() {
+    proto::AllocationList list;
+    if (!reader_->Read(&list)) return false;
+    if (list.complete()) row_counts_.clear();
+    for (const proto::Allocation& allocation : list.allocations()) {
+      row_counts_[allocation.id()] = allocation.spec().tables(0).row_count();
+      if (allocation.state() == proto::ALLOCATION_STATE_DELETED) row_counts_.erase(allocation.id());
+    }
+    return true;
+  }
+
+  [[nodiscard]] bool ReadUntil(const std::map<AllocationId, uint32_t>& expected) {
+    while (row_counts_ != expected) {
+      if (!ReadList()) return false;
+    }
+    return true;
+  }
+
+  grpc::StatusCode ReadToEnd() {
+    while (ReadList()) {
+    }
+    return reader_->Finish().error_code();
+  }
+
+  const std::map<AllocationId, uint32_t>& row_counts() const { return row_counts_; }
+
+ private:
+  std::unique_ptr<proto::Control::Stub> stub_;
+  std::unique_ptr<grpc::ClientContext> context_;
+  std::unique_ptr<grpc::ClientReader<proto::AllocationList>> reader_;
+  std::map<AllocationId, uint32_t> row_counts_;
+};
+
+class WatchTest : public ControlTest {
+ protected:
+  LocalClusterOptions GetClusterOptions() const override { return {.partitionable = true}; }
+
+  std::map<AllocationId, uint32_t> ListRowCounts() {
+    std::map<AllocationId, uint32_t> row_counts;
+    const std::vector<AllocationInfo> allocations = client().ListAllocations().value();
+    for (const AllocationInfo& info : allocations)
+      row_counts[info.id] = info.spec.tables[0].row_count;
+    return row_counts;
+  }
+
+  uint32_t FindFollower() { return cluster().ResolveTarget("allocator:follower").value()[0].id; }
+};
+
+TEST_F(WatchTest, StartsWithEveryAcknowledgedAllocationOfTheTenantOnly) {
+  const std::string credential = CreateTenant({.name = "alpha"});
+  ASSERT_OK(client().CreateAllocation(MakeSpec(7)));
+  for (uint32_t replica_id = 1; replica_id <= 3; ++replica_id) {
+    const AllocationId id =
+        client().CreateAllocation(MakeSpec(10), {.tenant = "alpha"}).value().GetId();
+    Watcher watcher(MakeStub(replica_id), MakeContext(credential));
+    ASSERT_TRUE(watcher.ReadList());
+    EXPECT_THAT(watcher.row_counts(), ElementsAre(Pair(id, 10)));
+    ASSERT_OK(client().CreateAllocation(MakeSpec(7)));
+    ASSERT_OK(client().ResizeAllocation(id, {20}));
+    EXPECT_TRUE(watcher.ReadUntil({{id, 20}}));
+    ASSERT_OK(client().DeleteAllocation(id));
+    EXPECT_TRUE(watcher.ReadUntil({}));
+  }
+}
+
+TEST_F(WatchTest, ReachesTheFinalStateAfterAFailoverWithoutReadingMeanwhile) {
+  Watcher watcher(MakeStub(FindFollower()), MakeContext());
+  ASSERT_TRUE(watcher.ReadList());
+  ChurnWorkload workload(cluster().GetClientOptions());
+  workload.WaitForChanges();
+  InjectFault(FaultKind::kKill, "allocator:leader");
+  workload.WaitForChanges();
+  workload.StopAndVerify();
+  EXPECT_TRUE(watcher.ReadUntil(ListRowCounts()));
+}
+
+TEST_F(WatchTest, EndsWhenCutOffAndRepairsTheGapAfterwards) {
+  const uint32_t follower = FindFollower();
+  const AllocationId deleted_id = client().CreateAllocation(MakeSpec(1)).value().GetId();
+  const AllocationId resized_id = client().CreateAllocation(MakeSpec(2)).value().GetId();
+  Watcher watcher(MakeStub(follower), MakeContext());
+  ASSERT_TRUE(watcher.ReadList());
+  InjectFaultInto(FaultKind::kPartition, {follower});
+  EXPECT_EQ(watcher.ReadToEnd(), grpc::StatusCode::UNAVAILABLE);
+
+  ASSERT_OK(client().DeleteAllocation(deleted_id));
+  ASSERT_OK(client().ResizeAllocation(resized_id, {3}));
+  // The restart discards the change batches that are queued for the follower.
+  const std::vector<NodeId> leader = InjectFault(FaultKind::kKill, "allocator:leader");
+  Restart({leader.at(0).id});
+  ASSERT_OK(cluster().RecoverFromFault(FaultKind::kPartition, {MakeAllocatorId(follower)}));
+  EXPECT_TRUE(WaitUntil(
+      [&] { return Watcher(MakeStub(follower), MakeContext()).ReadUntil({{resized_id, 3}}); }));
+}
+
+TEST_F(WatchTest, SendsNothingMoreToARevokedCredential) {
+  Watcher watcher(MakeStub(1), MakeContext(CreateTenant({.name = "alpha"})));
+  ASSERT_TRUE(watcher.ReadList());
+  ASSERT_OK(client().PutTenant({.name = "alpha"}, /*rotate_credential=*/true));
+  ASSERT_OK(client().CreateAllocation(MakeSpec(1), {.tenant = "alpha"}));
+  EXPECT_EQ(watcher.ReadToEnd(), grpc::StatusCode::UNAUTHENTICATED);
+  EXPECT_THAT(watcher.row_counts(), IsEmpty());
+}
+
+}  // namespace
+}  // namespace capsule
