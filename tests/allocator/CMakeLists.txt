@@ -1,0 +1,8 @@
+capsule_add_library(capsule_allocator_test_support
+  SOURCES memory_store.cc requests.cc test_fleet.cc
+  DEPENDS capsule_allocator capsule_switch_test_support)
+
+capsule_add_test(allocator_test
+  SOURCES admission_test.cc change_test.cc failover_test.cc failure_test.cc fleet_fixture.cc
+          move_test.cc operations_test.cc
+  DEPENDS capsule_allocator_test_support)

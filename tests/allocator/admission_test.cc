@@ -1,0 +1,185 @@
+// What happens when memory is short: moves, refusals, quotas, the queue and rack constraints.
+#include <set>
+
+#include "allocator/fleet_fixture.h"
+
+namespace capsule::allocator {
+namespace {
+
+// With kStageCount arrays, an allocation of this many rows takes one tenth of a switch.
+constexpr uint32_t kTenthRows = kBlocksPerStage / 10 * kBlockWords;
+
+proto::CellRequest MakeQueuedCreate(uint32_t row_count, uint32_t tenant_id, Duration timeout) {
+  proto::CellRequest request = MakeCreate(row_count, kStageCount, tenant_id);
+  request.mutable_create()->set_queue_timeout_ms(timeout / milliseconds(1));
+  return request;
+}
+
+TEST(AdmissionTest, ARefusedGrowthChangesNothingAndShrinkAndDeleteWorkWhenFull) {
+  RunningFleet fleet({.switches_per_cell = 1});
+  const proto::Allocation first = fleet.Create(kStageWords / 2, kStageCount);
+  const proto::Allocation second = fleet.Create(kStageWords / 2, kStageCount);
+  const proto::CellRequest refused = MakeCreate(1);
+  EXPECT_THAT(fleet.Run(refused), FailsWith(StatusCode::kResourceExhausted, "no room"));
+  EXPECT_THAT(fleet.Run(MakeResize(first, {kStageWords / 2 + 1})),
+              FailsWith(StatusCode::kResourceExhausted, ""));
+  EXPECT_EQ(fleet.Get(first).revision(), first.revision());
+
+  fleet.RunChange(MakeResize(first, {100}));
+  fleet.RunChange(MakeDelete(second));
+  EXPECT_THAT(fleet.Run(refused), FailsWith(StatusCode::kResourceExhausted, "no room"));
+  fleet.RunChange(MakeResize(first, {kStageWords}));
+  fleet.ExpectConsistent();
+}
+
+TEST(AdmissionTest, BlocksAreReusedOnlyAfterTheSwitchConfirmsTheirRevocation) {
+  RunningFleet fleet({.switches_per_cell = 1});
+  const proto::Allocation allocation = fleet.Create(kStageWords, kStageCount);
+  fleet.Increment(allocation);
+  fleet.node_message_filter = [](const auto& message) { return !message.has_report(); };
+  const auto deletion = fleet.Submit(MakeDelete(allocation));
+  fleet.RunFor(milliseconds(300));
+  EXPECT_FALSE(deletion->response);
+  EXPECT_THAT(fleet.Run(MakeCreate(1)), FailsWith(StatusCode::kResourceExhausted, "no room"));
+  fleet.node_message_filter = nullptr;
+  EXPECT_OK(GetStatus(fleet.Wait(deletion)));
+  EXPECT_EQ(fleet.Increment(fleet.Create(kStageWords, kStageCount)), 1);
+}
+
+TEST(AdmissionTest, AGrowthThatDoesNotFitMovesTheRequesterEvenIfAnotherTableShrinks) {
+  RunningFleet fleet({.switches_per_cell = 2});
+  proto::CellRequest create = MakeCreate(kTenthRows, kStageCount / 2);
+  *create.mutable_create()->mutable_spec()->add_tables() = create.create().spec().tables(0);
+  const proto::Allocation allocation = fleet.RunChange(create).allocation();
+  fleet.CreateInRack(allocation.rack(), 8 * kTenthRows, kStageCount);
+  fleet.Increment(allocation);
+
+  const proto::ChangeResult result = fleet.RunChange(MakeResize(allocation, {5 * kTenthRows, 7}));
+  EXPECT_TRUE(result.moved());
+  EXPECT_EQ(result.moved_neighbor_count(), 0);
+  EXPECT_EQ(result.allocation().spec().tables(0).row_count(), 5 * kTenthRows);
+  EXPECT_EQ(result.allocation().spec().tables(1).row_count(), 7);
+  EXPECT_EQ(fleet.Increment(result.allocation()), 2);
+  fleet.ExpectConsistent();
+}
+
+TEST(AdmissionTest, OneNeighborMovesAndItsBlocksGoToTheRequester) {
+  RunningFleet fleet({.switches_per_cell = 2});
+  const proto::Allocation requester = fleet.CreateInRack(0, 5 * kTenthRows, kStageCount);
+  const proto::Allocation competitor = fleet.CreateInRack(0, kTenthRows, kStageCount);
+  const proto::Allocation neighbor = fleet.CreateOn(1, 3 * kTenthRows, kStageCount);
+  fleet.CreateInRack(1, 6 * kTenthRows, kStageCount);
+  fleet.Increment(neighbor);
+
+  const auto growth = fleet.Submit(MakeResize(requester, {9 * kTenthRows}));
+  const auto competing = fleet.Submit(MakeResize(competitor, {2 * kTenthRows}));
+  const proto::ChangeResult result = fleet.Wait(growth).change();
+  EXPECT_EQ(result.moved_neighbor_count(), 1);
+  EXPECT_EQ(result.allocation().switch_id(), 1);
+  EXPECT_THAT(fleet.Wait(competing), FailsWith(StatusCode::kResourceExhausted, ""));
+  EXPECT_EQ(fleet.Increment(neighbor, 2), 2);
+  fleet.ExpectConsistent();
+}
+
+TEST(AdmissionTest, AQuotaCountsRequestsInProgressAndNeverBlocksAShrink) {
+  RunningFleet fleet;
+  const auto with_quota = [](proto::CellRequest request, uint64_t quota_words) {
+    request.mutable_tenant()->set_quota_words(quota_words);
+    return request;
+  };
+  const auto first = fleet.Submit(with_quota(MakeCreate(600), 1000));
+  const auto second = fleet.Submit(with_quota(MakeCreate(600), 1000));
+  const proto::Allocation allocation = fleet.Wait(first).change().allocation();
+  EXPECT_THAT(fleet.Wait(second),
+              FailsWith(StatusCode::kResourceExhausted, "quota of 1000 words, uses 600"));
+  fleet.RunChange(with_quota(MakeResize(allocation, {1000}), 1000));
+  EXPECT_THAT(fleet.Run(with_quota(MakeResize(allocation, {1001}), 1000)),
+              FailsWith(StatusCode::kResourceExhausted, "quota"));
+  fleet.RunChange(with_quota(MakeResize(allocation, {500}), 10));
+
+  proto::CellRequest spread = with_quota(MakeCreate(300), 1000);
+  spread.set_words_in_other_cells(201);
+  EXPECT_THAT(fleet.Run(spread), FailsWith(StatusCode::kResourceExhausted, "uses 701"));
+}
+
+TEST(AdmissionTest, TheQueueAlternatesBetweenTenants) {
+  RunningFleet fleet({.switches_per_cell = 1});
+  const proto::Allocation occupant = fleet.Create(kStageWords, kStageCount);
+  std::vector<std::shared_ptr<Call>> calls;
+  for (const uint32_t tenant_id : {2, 2, 2, 2, 3, 3}) {
+    calls.push_back(fleet.Submit(MakeQueuedCreate(kStageWords / 4, tenant_id, seconds(2))));
+  }
+  EXPECT_EQ(fleet.GetCellStatus().queued_request_count(), 6);
+  fleet.RunChange(MakeDelete(occupant));
+  for (const size_t index : {0, 1, 4, 5}) EXPECT_OK(GetStatus(fleet.Wait(calls[index])));
+  for (const size_t index : {2, 3}) {
+    EXPECT_THAT(fleet.Wait(calls[index]),
+                FailsWith(StatusCode::kResourceExhausted, "queue timeout expired: no room"));
+  }
+  EXPECT_EQ(fleet.GetCellStatus().queued_request_count(), 0);
+}
+
+TEST(AdmissionTest, ACancelledRequestNeverRunsEvenIfItArrivesLate) {
+  RunningFleet fleet({.switches_per_cell = 1});
+  const proto::CellRequest granted = MakeCreate(kStageWords, kStageCount);
+  const proto::Allocation occupant = fleet.RunChange(granted).allocation();
+  const proto::CellRequest queued = MakeQueuedCreate(1, 1, seconds(60));
+  const proto::CellRequest late = MakeQueuedCreate(1, 1, seconds(60));
+  const auto call = fleet.Submit(queued);
+  EXPECT_OK(GetStatus(fleet.Run(MakeCancel(queued))));
+  EXPECT_OK(GetStatus(fleet.Run(MakeCancel(late))));
+  EXPECT_THAT(fleet.Wait(call), FailsWith(StatusCode::kCancelled, ""));
+  EXPECT_THAT(fleet.Run(MakeCancel(granted)), FailsWith(StatusCode::kFailedPrecondition, ""));
+
+  fleet.RunChange(MakeDelete(occupant));
+  fleet.KillReplica(*fleet.FindLeader());
+  EXPECT_THAT(fleet.Run(queued), FailsWith(StatusCode::kCancelled, ""));
+  EXPECT_THAT(fleet.Run(late), FailsWith(StatusCode::kCancelled, ""));
+  EXPECT_EQ(fleet.List().allocations_size(), 0);
+}
+
+TEST(AdmissionTest, AQueuedGrowthDoesNotBlockTheDeletionOfItsAllocation) {
+  RunningFleet fleet({.switches_per_cell = 1});
+  const proto::Allocation allocation = fleet.Create(kTenthRows, kStageCount);
+  fleet.Create(9 * kTenthRows, kStageCount);
+  proto::CellRequest growth = MakeResize(allocation, {2 * kTenthRows});
+  growth.mutable_resize()->set_queue_timeout_ms(60'000);
+  const auto call = fleet.Submit(growth);
+  fleet.RunChange(MakeDelete(allocation));
+  EXPECT_THAT(fleet.Wait(call), FailsWith(StatusCode::kNotFound, ""));
+}
+
+TEST(AdmissionTest, AFullQueueRefusesAtOnce) {
+  RunningFleet fleet({.switches_per_cell = 1});
+  fleet.Create(kStageWords, kStageCount);
+  for (int index = 0; index < 256; ++index) fleet.Submit(MakeQueuedCreate(1, 2, seconds(60)));
+  EXPECT_THAT(fleet.Run(MakeQueuedCreate(1, 2, seconds(60))),
+              FailsWith(StatusCode::kResourceExhausted, "queue is full"));
+}
+
+TEST(AdmissionTest, AffinityGroupsShareARackAndAntiAffinityGroupsDoNot) {
+  RunningFleet fleet({.switches_per_cell = 6, .switches_per_rack = 2});
+  const auto create_member = [&](bool is_affine) {
+    proto::CellRequest request = MakeCreate(kTenthRows, kStageCount);
+    proto::RackConstraints& racks = *request.mutable_create()->mutable_spec()->mutable_racks();
+    *(is_affine ? racks.mutable_affinity_group() : racks.mutable_anti_affinity_group()) = "group";
+    return fleet.Run(request);
+  };
+  std::set<uint32_t> affine_racks;
+  std::set<uint32_t> spread_racks;
+  proto::Allocation member;
+  for (int index = 0; index < 3; ++index) {
+    affine_racks.insert(create_member(true).change().allocation().rack());
+    member = create_member(false).change().allocation();
+    spread_racks.insert(member.rack());
+  }
+  EXPECT_EQ(affine_racks.size(), 1);
+  EXPECT_EQ(spread_racks.size(), 3);
+  EXPECT_THAT(create_member(false), FailsWith(StatusCode::kResourceExhausted, "rack constraints"));
+  EXPECT_EQ(fleet.RunChange(MakeMove(member)).allocation().rack(), member.rack());
+  EXPECT_THAT(fleet.Run(MakeMove(member, member.rack() == 0 ? 6 : 1)),
+              FailsWith(StatusCode::kResourceExhausted, "constraints exclude"));
+}
+
+}  // namespace
+}  // namespace capsule::allocator

@@ -1,0 +1,215 @@
+// Create, resize, update and delete without faults.
+#include "allocator/fleet_fixture.h"
+#include "allocator/ledger_format.h"
+
+namespace capsule::allocator {
+namespace {
+
+using testing::ElementsAre;
+
+TEST(ChangeTest, AcknowledgedChangesAreInForceOnTheSwitch) {
+  RunningFleet fleet;
+  const proto::Allocation created = fleet.Create(1000, 3);
+  EXPECT_EQ(created.state(), proto::ALLOCATION_STATE_SERVING);
+  EXPECT_EQ(created.epoch(), 1);
+  EXPECT_EQ(fleet.Increment(created), 1);
+
+  const proto::ChangeResult grown = fleet.RunChange(MakeResize(created, {5000}));
+  EXPECT_FALSE(grown.moved());
+  EXPECT_EQ(grown.allocation().spec().tables(0).row_count(), 5000);
+  EXPECT_GT(grown.allocation().version(), created.version());
+  EXPECT_EQ(fleet.Increment(grown.allocation()), 2);
+  fleet.RunChange(MakeResize(created, {10}));
+  EXPECT_EQ(fleet.Increment(created), 3);
+  fleet.ExpectConsistent();
+
+  EXPECT_EQ(fleet.RunChange(MakeDelete(created)).allocation().state(),
+            proto::ALLOCATION_STATE_DELETED);
+  EXPECT_EQ(fleet.Increment(created), std::nullopt);
+  EXPECT_THAT(fleet.Run(MakeGet(created)), FailsWith(StatusCode::kNotFound, "does not exist"));
+  EXPECT_EQ(fleet.store.CountKeys(GetCellPrefix(0) + "allocations/"), 0);
+  EXPECT_NE(fleet.Create(1000).id(), created.id());
+}
+
+TEST(ChangeTest, InvalidSpecsAreRefusedWithTheLimit) {
+  RunningFleet fleet;
+  const auto expect_invalid = [&](const proto::CellRequest& request, const std::string& text) {
+    EXPECT_THAT(fleet.Run(request), FailsWith(StatusCode::kInvalidArgument, text));
+  };
+  expect_invalid(MakeCreate(0), "at least 1");
+  expect_invalid(MakeCreate(1, 21), "the limit is 20");
+  expect_invalid(MakeCreate(1, UINT32_MAX), "the limit is 20");
+  expect_invalid(MakeCreate(UINT32_MAX), "stages");
+  expect_invalid(MakeCreate(kStageWords + 1, 11), "need 22 stages");
+  proto::CellRequest request = MakeCreate(1);
+  request.mutable_create()->clear_spec();
+  expect_invalid(request, "at least one table");
+  request.mutable_create()->clear_request_id();
+  expect_invalid(request, "request_id is empty");
+  request = MakeCreate(1);
+  request.mutable_create()->mutable_spec()->set_name(std::string(kMaxNameBytes + 1, 'x'));
+  expect_invalid(request, "name has 129 bytes");
+  const proto::Allocation allocation = fleet.Create(100);
+  expect_invalid(MakeResize(allocation, {1, 2}), "has 1 tables");
+  expect_invalid(MakeResize(allocation, {0}), "at least 1");
+  EXPECT_EQ(fleet.List().allocations_size(), 1);
+}
+
+TEST(ChangeTest, EndpointsStayInsideTheTenantsNetworksAndOutsideTheFleet) {
+  RunningFleet fleet;
+  const proto::Allocation allocation = fleet.Create(100);
+  const auto set_endpoint = [&](const std::string& address) {
+    proto::CellRequest request = MakeUpdate(allocation);
+    request.mutable_update()->mutable_endpoints()->add_addresses("");
+    request.mutable_update()->mutable_endpoints()->add_addresses(address);
+    return fleet.Run(request);
+  };
+  EXPECT_OK(GetStatus(set_endpoint("10.1.2.3:80")));
+  const std::map<std::string, std::string> errors = {
+      {"192.0.2.1:80", "outside the allowed networks"},
+      {fleet.GetSwitch(2).spec.data_address(), "address of a switch"},
+      {"10.0.0.17:2", "or an allocator"},
+      {"239.0.0.1:80", "unicast"},
+      {"backend", "endpoint 1"}};
+  for (const auto& [address, text] : errors) {
+    EXPECT_THAT(set_endpoint(address), FailsWith(StatusCode::kInvalidArgument, text));
+  }
+  EXPECT_THAT(fleet.Get(allocation).spec().endpoints(), ElementsAre("", "10.1.2.3:80"));
+}
+
+TEST(ChangeTest, TenantsCannotSeeOrChangeEachOthersAllocations) {
+  RunningFleet fleet;
+  const proto::Allocation allocation = fleet.Create(100);
+  proto::Allocation foreign = allocation;
+  foreign.set_tenant_id(2);
+  for (const proto::CellRequest& request :
+       {MakeGet(foreign), MakeResize(foreign, {1}), MakeMove(foreign), MakeUpdate(foreign),
+        MakeDelete(foreign)}) {
+    EXPECT_THAT(fleet.Run(request), FailsWith(StatusCode::kNotFound, "does not exist"));
+  }
+  proto::CellRequest request = MakeGet(foreign);
+  request.mutable_list();
+  EXPECT_EQ(fleet.Run(request).allocations().allocations_size(), 0);
+  request.mutable_status();
+  EXPECT_THAT(fleet.Run(request), FailsWith(StatusCode::kPermissionDenied, "operator"));
+  EXPECT_EQ(fleet.Get(allocation).revision(), allocation.revision());
+}
+
+TEST(ChangeTest, ARotatedTokenIsValidOnlyForItsGracePeriod) {
+  RunningFleet fleet;
+  const proto::Allocation first = fleet.Create(100);
+  proto::CellRequest request = MakeUpdate(first);
+  request.mutable_update()->set_rotate_token(true);
+  request.mutable_update()->set_previous_token_ttl_ms(2000);
+  const proto::Allocation second = fleet.RunChange(request).allocation();
+  EXPECT_EQ(fleet.Increment(first), 1);
+  EXPECT_EQ(fleet.Increment(second), 2);
+  fleet.KillReplica(*fleet.FindLeader());
+  fleet.RunFor(milliseconds(2100));
+  EXPECT_EQ(fleet.Increment(first), std::nullopt);
+
+  request = MakeUpdate(first);
+  request.mutable_update()->set_rotate_token(true);
+  const proto::Allocation third = fleet.RunChange(request).allocation();
+  EXPECT_EQ(fleet.Increment(second), std::nullopt);
+  EXPECT_EQ(fleet.Increment(third), 3);
+}
+
+TEST(ChangeTest, ANewPolicyReachesExistingAllocationsAndAStaleOneDoesNotUndoIt) {
+  RunningFleet fleet;
+  const proto::Allocation allocation = fleet.Create(100);
+  proto::CellRequest request = MakeOperatorRequest();
+  *request.mutable_tenant() = MakeTenant(1);
+  request.mutable_tenant()->set_allowed_networks(0, "192.0.2.0/24");
+  request.set_tenant_revision(5);
+  request.mutable_apply_tenant();
+  EXPECT_EQ(fleet.Run(request).tenant_words(), 100);
+  fleet.RunFor(milliseconds(10));
+  EXPECT_EQ(fleet.Increment(allocation), std::nullopt);
+  fleet.RunChange(MakeResize(allocation, {200}));
+  EXPECT_EQ(fleet.Increment(allocation), std::nullopt);
+}
+
+TEST(ChangeTest, ConcurrentRequestsOnOneAllocationRunInArrivalOrder) {
+  RunningFleet fleet;
+  const proto::Allocation allocation = fleet.Create(100);
+  std::vector<std::shared_ptr<Call>> calls;
+  for (uint32_t index = 1; index <= 20; ++index) {
+    calls.push_back(fleet.Submit(index % 5 == 0 ? MakeMove(allocation)
+                                                : MakeResize(allocation, {index * 300})));
+  }
+  const auto deletion = fleet.Submit(MakeDelete(allocation));
+  const auto late_resize = fleet.Submit(MakeResize(allocation, {1}));
+  uint32_t expected_version = allocation.version();
+  for (const auto& call : calls) {
+    EXPECT_EQ(fleet.Wait(call).change().allocation().version(), ++expected_version);
+  }
+  EXPECT_OK(GetStatus(fleet.Wait(deletion)));
+  EXPECT_THAT(fleet.Wait(late_resize), FailsWith(StatusCode::kNotFound, ""));
+  fleet.ExpectConsistent();
+}
+
+TEST(ChangeTest, ARepeatedRequestIdReturnsTheFirstResult) {
+  RunningFleet fleet;
+  const proto::CellRequest create = MakeCreate(100);
+  const auto concurrent_copy = fleet.Submit(create);
+  const proto::CellResponse first = fleet.Run(create);
+  fleet.RunChange(MakeDelete(first.change().allocation()));
+  fleet.KillReplica(*fleet.FindLeader());
+  EXPECT_EQ(fleet.Run(create).SerializeAsString(), first.SerializeAsString());
+  EXPECT_EQ(fleet.Wait(concurrent_copy).SerializeAsString(), first.SerializeAsString());
+  EXPECT_EQ(fleet.List().allocations_size(), 0);
+
+  proto::CellRequest other = create;
+  other.mutable_create()->mutable_spec()->set_name("other");
+  EXPECT_THAT(fleet.Run(other), FailsWith(StatusCode::kInvalidArgument, "different request"));
+  *other.mutable_tenant() = MakeTenant(2);
+  EXPECT_EQ(fleet.RunChange(other).allocation().tenant_id(), 2);
+}
+
+TEST(ChangeTest, StoredResultsAreBounded) {
+  RunningFleet fleet;
+  proto::CellRequest create = MakeCreate(100);
+  for (uint32_t index = 0; index < kMaxEndpoints; ++index) {
+    create.mutable_create()->mutable_spec()->add_endpoints("10.100.100.100:10000");
+  }
+  const proto::Allocation allocation = fleet.RunChange(create).allocation();
+  for (int round = 0; round < 8; ++round) {
+    for (int index = 0; index < 1000; ++index) {
+      fleet.Submit(MakeMove(allocation, allocation.switch_id()));
+    }
+    fleet.Get(allocation);
+  }
+  fleet.RunFor(milliseconds(500));
+  EXPECT_EQ(fleet.store.CountKeys(GetCellPrefix(0) + "results/"), 2048);
+}
+
+TEST(ChangeTest, ConcurrentChangesShareTransactions) {
+  RunningFleet fleet;
+  const uint64_t initial_count = fleet.transaction_count;
+  std::vector<std::shared_ptr<Call>> calls(500);
+  for (auto& call : calls) call = fleet.Submit(MakeCreate(100));
+  for (const auto& call : calls) EXPECT_OK(GetStatus(fleet.Wait(call)));
+  EXPECT_LT(fleet.transaction_count - initial_count, 20);
+  fleet.ExpectConsistent();
+}
+
+TEST(ChangeTest, AShrinkOfAKeyedTableReportsItsEvictions) {
+  RunningFleet fleet;
+  proto::CellRequest create = MakeCreate(2, 2);
+  create.mutable_create()->mutable_spec()->mutable_tables(0)->set_policy(
+      proto::RESIZE_POLICY_KEYED);
+  const proto::Allocation allocation = fleet.RunChange(create).allocation();
+  wire::Target target{allocation.id(), allocation.tenant_id(), allocation.epoch()};
+  std::ranges::copy(allocation.token(), target.token.begin());
+  for (const char* source : {".array keys\nwrite keys[0], 2", ".array keys\nwrite keys[1], 3"}) {
+    fleet.GetSwitch(allocation.switch_id())
+        .process->Execute(target, *Program::Assemble(source), {});
+  }
+  const proto::Evictions evictions = fleet.RunChange(MakeResize(allocation, {1})).evictions();
+  EXPECT_EQ(evictions.row_count(), 1);
+  EXPECT_EQ(evictions.key_hashes_size(), 1);
+}
+
+}  // namespace
+}  // namespace capsule::allocator

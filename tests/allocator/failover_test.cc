@@ -1,0 +1,191 @@
+// Faults of the allocator replicas and of the store.
+#include <set>
+
+#include "allocator/fleet_fixture.h"
+#include "allocator/ledger_format.h"
+
+namespace capsule::allocator {
+namespace {
+
+using StoreAccess = TestFleet::StoreAccess;
+
+// More than any of the changes below takes.
+constexpr int kMaxStepCount = 12;
+
+void RestartAllReplicas(TestFleet& fleet) {
+  for (uint32_t replica_id = 1; replica_id <= TestFleet::kReplicaCount; ++replica_id) {
+    fleet.RestartReplica(replica_id);
+  }
+}
+
+TEST(FailoverTest, ANewLeaderServesWithinOneSecond) {
+  RunningFleet fleet;
+  const proto::Allocation allocation = fleet.Create(100);
+  fleet.KillReplica(*fleet.FindLeader());
+  const TimePoint kill_time = fleet.now();
+  fleet.RunChange(MakeResize(allocation, {200}));
+  EXPECT_LT(fleet.now() - kill_time, seconds(1));
+}
+
+TEST(FailoverTest, CellsStartOnDifferentReplicasAndLeadershipCanBeTransferred) {
+  RunningFleet fleet({.switches_per_cell = 1, .cell_count = 3});
+  EXPECT_EQ(std::set({fleet.FindLeader(0), fleet.FindLeader(1), fleet.FindLeader(2)}).size(), 3);
+  fleet.GetReplica(*fleet.FindLeader()).cells[0]->TransferLeadership(fleet.now(), 3);
+  EXPECT_TRUE(fleet.RunUntil([&] { return fleet.FindLeader() == 3; }, milliseconds(100)));
+}
+
+TEST(FailoverTest, EachChangeHappensOnceWheneverTheLeaderDies) {
+  for (int step_count = 0; step_count < kMaxStepCount; ++step_count) {
+    SCOPED_TRACE(step_count);
+    RunningFleet fleet;
+    const auto run_with_crash = [&](const proto::CellRequest& request) {
+      const auto call = fleet.Submit(request);
+      fleet.RunFor(step_count * kStepDuration);
+      const uint32_t leader_id = *fleet.FindLeader();
+      fleet.KillReplica(leader_id);
+      const proto::ChangeResult result = fleet.RunChange(request);
+      EXPECT_EQ(fleet.Wait(call).change().SerializeAsString(), result.SerializeAsString());
+      fleet.RestartReplica(leader_id);
+      return result.allocation();
+    };
+    const proto::Allocation created = run_with_crash(MakeCreate(1000));
+    EXPECT_EQ(fleet.Increment(created), 1);
+    EXPECT_EQ(run_with_crash(MakeResize(created, {10})).version(), created.version() + 1);
+    EXPECT_EQ(fleet.Increment(created), 2);
+    EXPECT_EQ(fleet.List().allocations_size(), 1);
+    run_with_crash(MakeDelete(created));
+    EXPECT_EQ(fleet.List().allocations_size(), 0);
+    fleet.ExpectConsistent();
+  }
+}
+
+TEST(FailoverTest, ADeposedLeaderChangesNothingAndAnswersNothing) {
+  RunningFleet fleet({.switches_per_cell = 1});
+  const uint32_t old_id = *fleet.FindLeader();
+  fleet.GetReplica(old_id).is_paused = true;
+  const proto::Allocation granted = fleet.Create(kStageWords, kStageCount);
+  ASSERT_TRUE(fleet.GetReplica(old_id).cells[0]->IsLeader());
+
+  // In its own view the switch is empty and the allocation does not exist.
+  fleet.GetReplica(old_id).is_paused = false;
+  const auto create = fleet.SubmitTo(old_id, MakeCreate(kStageWords, kStageCount, 2));
+  const auto get = fleet.SubmitTo(old_id, MakeGet(granted));
+  EXPECT_THAT(fleet.Wait(create), FailsWith(StatusCode::kUnavailable, "does not lead"));
+  EXPECT_THAT(fleet.Wait(get), FailsWith(StatusCode::kUnavailable, "does not lead"));
+  EXPECT_EQ(fleet.Increment(granted), 1);
+  EXPECT_EQ(fleet.GetCellStatus().halt_reason(), "");
+  fleet.ExpectConsistent();
+}
+
+TEST(FailoverTest, AnUnknownOutcomeIsSettledBeforeAnythingIsSentOrAcknowledged) {
+  for (const StoreAccess access : {StoreAccess::kLosesRequests, StoreAccess::kLosesResults}) {
+    RunningFleet fleet;
+    const uint32_t leader_id = *fleet.FindLeader();
+    int placement_count = 0;
+    fleet.node_message_filter = [&](const proto::NodeMessage& message) {
+      placement_count += message.configure().placements_size();
+      return true;
+    };
+    fleet.GetReplica(leader_id).store_access = access;
+    const auto call = fleet.SubmitTo(leader_id, MakeCreate(100));
+    fleet.RunFor(milliseconds(200));
+    EXPECT_FALSE(call->response);
+    EXPECT_EQ(placement_count, 0);
+    fleet.GetReplica(leader_id).store_access = StoreAccess::kNormal;
+    EXPECT_OK(GetStatus(fleet.Wait(call)));
+    EXPECT_EQ(fleet.List().allocations_size(), 1);
+  }
+}
+
+TEST(FailoverTest, ARetryFindsAWriteThatItsLeaderNeverSawConfirmed) {
+  RunningFleet fleet;
+  fleet.GetReplica(*fleet.FindLeader()).store_access = StoreAccess::kLosesResults;
+  const proto::Allocation allocation = fleet.Create(100);
+  EXPECT_EQ(allocation.id(), 1);
+  EXPECT_EQ(fleet.List().allocations_size(), 1);
+}
+
+TEST(FailoverTest, SwitchesKeepServingWithEveryAllocatorDown) {
+  RunningFleet fleet;
+  const proto::Allocation allocation = fleet.Create(100);
+  for (uint32_t replica_id = 1; replica_id <= 3; ++replica_id) fleet.KillReplica(replica_id);
+  for (Word expected = 1; expected <= 50; ++expected) {
+    fleet.RunFor(milliseconds(100));
+    ASSERT_EQ(fleet.Increment(allocation), expected);
+  }
+  RestartAllReplicas(fleet);
+  fleet.ExpectConsistent();
+  EXPECT_EQ(fleet.Get(allocation).epoch(), 1);
+}
+
+TEST(FailoverTest, AStalledOrIsolatedLeaderDeclaresNothingLost) {
+  RunningFleet fleet;
+  const proto::Allocation allocation = fleet.Create(100);
+  const uint32_t leader_id = *fleet.FindLeader();
+  for (uint32_t id = 1; id <= 3; ++id) fleet.GetReplica(id).is_paused = true;
+  fleet.RunFor(milliseconds(1500));
+  fleet.GetReplica(leader_id).is_paused = false;
+  fleet.RunFor(milliseconds(500));
+  for (uint32_t id = 1; id <= 3; ++id) fleet.GetReplica(id).is_paused = false;
+
+  fleet.GetReplica(*fleet.FindLeader()).is_isolated = true;
+  EXPECT_EQ(fleet.RunChange(MakeResize(allocation, {200})).allocation().epoch(), 1);
+  EXPECT_EQ(fleet.Increment(allocation), 1);
+}
+
+TEST(FailoverTest, ALedgerOfANewerFormatIsLeftAlone) {
+  TestFleet fleet({});
+  proto::LedgerHead head;
+  head.set_format_version(kLedgerFormatVersion + 1);
+  fleet.store.values[GetHeadKey(0)] = head.SerializeAsString();
+  fleet.RunFor(seconds(3));
+  EXPECT_EQ(fleet.transaction_count, 0);
+}
+
+TEST(FailoverTest, AnOldStoreHaltsTheCellAndRecoveryReusesNoIdOrEpoch) {
+  RunningFleet fleet;
+  const proto::Allocation kept = fleet.Create(100);
+  fleet.RunFor(milliseconds(10));
+  const MemoryStore backup = fleet.store;
+  fleet.RestartSwitch(kept.switch_id());
+  const proto::Allocation forgotten_epoch = fleet.WaitUntilServing(kept, 2);
+  const proto::Allocation forgotten = fleet.Create(100);
+  fleet.store = backup;
+  RestartAllReplicas(fleet);
+
+  EXPECT_THAT(fleet.Run(MakeCreate(100)), FailsWith(StatusCode::kFailedPrecondition, "ahead of"));
+  fleet.KillReplica(*fleet.FindLeader());
+  EXPECT_THAT(fleet.Run(MakeDelete(kept)), FailsWith(StatusCode::kFailedPrecondition, "halted"));
+  EXPECT_EQ(fleet.Increment(forgotten), 1);
+
+  // The new epoch waits for every switch, because any of them may hold the old one.
+  fleet.GetSwitch(forgotten_epoch.switch_id()).is_isolated = true;
+  EXPECT_OK(GetStatus(fleet.Run(MakeRecover())));
+  fleet.RunFor(seconds(4));
+  EXPECT_EQ(fleet.Get(kept).state(), proto::ALLOCATION_STATE_LOST);
+  fleet.GetSwitch(forgotten_epoch.switch_id()).is_isolated = false;
+  const proto::Allocation recovered = fleet.WaitUntilServing(kept);
+  EXPECT_GT(recovered.epoch(), forgotten_epoch.epoch());
+  EXPECT_GT(recovered.revision(), forgotten_epoch.revision());
+  EXPECT_GT(fleet.Create(100).id(), forgotten.id());
+  EXPECT_EQ(fleet.Increment(forgotten), std::nullopt);
+  fleet.WaitUntilSwitchesAreUp();
+  fleet.ExpectConsistent();
+}
+
+TEST(FailoverTest, AnEmptyStoreHaltsTheCellAndClearsNoSwitch) {
+  RunningFleet fleet;
+  const proto::Allocation allocation = fleet.Create(100);
+  fleet.store = {};
+  RestartAllReplicas(fleet);
+  fleet.RunFor(seconds(3));
+  EXPECT_THAT(fleet.GetCellStatus().halt_reason(), testing::HasSubstr("ahead of the store"));
+  EXPECT_EQ(fleet.Increment(allocation), 1);
+  EXPECT_OK(GetStatus(fleet.Run(MakeRecover())));
+  fleet.WaitUntilSwitchesAreUp();
+  EXPECT_GT(fleet.Create(100).id(), allocation.id());
+  fleet.ExpectConsistent();
+}
+
+}  // namespace
+}  // namespace capsule::allocator

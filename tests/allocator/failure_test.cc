@@ -1,0 +1,181 @@
+// Faults of switches: detection, loss notices, fencing and re-placement.
+#include <set>
+
+#include "allocator/fleet_fixture.h"
+#include "allocator/witness_manager.h"
+
+namespace capsule::allocator {
+namespace {
+
+bool WaitForNotice(TestFleet& fleet, const proto::Allocation& allocation, Duration timeout) {
+  return fleet.RunUntil(
+      [&] { return fleet.watched_allocations[allocation.id()].epoch() > allocation.epoch(); },
+      timeout);
+}
+
+TEST(FailureTest, ACrashIsAnnouncedWithinOneSecondAndANewEpochStartsEmpty) {
+  for (const bool restarts : {false, true}) {
+    RunningFleet fleet;
+    const proto::Allocation allocation = fleet.Create(100);
+    fleet.Increment(allocation);
+    fleet.KillSwitch(allocation.switch_id());
+    if (restarts) fleet.RestartSwitch(allocation.switch_id());
+    EXPECT_TRUE(WaitForNotice(fleet, allocation, seconds(1)));
+    const proto::Allocation replaced = fleet.WaitUntilServing(allocation, 2);
+    EXPECT_EQ(replaced.epoch(), 2);
+    EXPECT_THAT(replaced.loss_reason(), testing::HasSubstr(restarts ? "restarted" : "stopped"));
+    EXPECT_EQ(fleet.Increment(allocation, replaced.switch_id()), std::nullopt);
+    EXPECT_EQ(fleet.Increment(replaced), 1);
+    fleet.ExpectConsistent();
+  }
+}
+
+TEST(FailureTest, ARackThatDiesWithTheLeaderIsAnnouncedWithinTwoSeconds) {
+  RunningFleet fleet({.switches_per_cell = 12, .switches_per_rack = 4});
+  std::vector<proto::Allocation> allocations(400);
+  for (auto& allocation : allocations) allocation = fleet.Create(100);
+  for (SwitchId switch_id = 1; switch_id <= 4; ++switch_id) fleet.KillSwitch(switch_id);
+  fleet.KillReplica(*fleet.FindLeader());
+  fleet.RunFor(seconds(2));
+  for (const proto::Allocation& allocation : allocations) {
+    ASSERT_EQ(fleet.watched_allocations[allocation.id()].epoch(), allocation.rack() == 0 ? 2 : 1);
+  }
+  for (const proto::Allocation& allocation : allocations) {
+    ASSERT_EQ(fleet.Increment(fleet.WaitUntilServing(allocation)), 1);
+  }
+  fleet.ExpectConsistent();
+}
+
+TEST(FailureTest, AnIsolatedSwitchNeverAnswersOnceTheNextEpochServes) {
+  for (const uint32_t switch_count : {2, 3, 8}) {
+    SCOPED_TRACE(switch_count);
+    RunningFleet fleet({.switches_per_cell = switch_count});
+    const proto::Allocation old_epoch = fleet.Create(100);
+    proto::Allocation new_epoch = old_epoch;
+    new_epoch.set_epoch(2);
+    fleet.GetSwitch(old_epoch.switch_id()).is_isolated = true;
+    bool has_new_epoch_served = false;
+    for (int step = 0; step < 5000; ++step) {
+      if (step == 4000) fleet.GetSwitch(old_epoch.switch_id()).is_isolated = false;
+      fleet.Step();
+      for (SwitchId switch_id = 1; switch_id <= switch_count; ++switch_id) {
+        if (fleet.Increment(new_epoch, switch_id)) has_new_epoch_served = true;
+      }
+      ASSERT_FALSE(has_new_epoch_served && fleet.Increment(old_epoch)) << "step " << step;
+    }
+    EXPECT_TRUE(has_new_epoch_served);
+    fleet.WaitUntilSwitchesAreUp();
+    fleet.ExpectConsistent();
+  }
+}
+
+TEST(FailureTest, ASwitchThatOnlyTheAllocatorCannotReachIsFencedByItsWitnesses) {
+  RunningFleet fleet;
+  const proto::Allocation allocation = fleet.Create(100);
+  const std::string address = fleet.GetSwitch(allocation.switch_id()).spec.node_address();
+  const uint64_t incarnation =
+      fleet.GetSwitch(allocation.switch_id()).process->peer().incarnation();
+  fleet.node_message_filter = [&](const proto::NodeMessage& message) {
+    return message.configure().incarnation() != incarnation &&
+           (message.sender() != address || (!message.has_heartbeat() && !message.has_report()));
+  };
+  ASSERT_TRUE(WaitForNotice(fleet, allocation, seconds(1)));
+  EXPECT_EQ(fleet.Increment(allocation), 1);
+  ASSERT_TRUE(
+      fleet.RunUntil([&] { return fleet.watched_allocations[allocation.id()].switch_id() != 0; }));
+  EXPECT_EQ(fleet.Increment(allocation), std::nullopt);
+}
+
+TEST(FailureTest, AShortPauseCostsNoState) {
+  RunningFleet fleet;
+  const proto::Allocation allocation = fleet.Create(100);
+  for (Word expected = 1; expected <= 5; ++expected) {
+    fleet.GetSwitch(allocation.switch_id()).is_paused = true;
+    fleet.RunFor(milliseconds(500));
+    fleet.GetSwitch(allocation.switch_id()).is_paused = false;
+    fleet.RunFor(milliseconds(130));
+    EXPECT_EQ(fleet.Increment(allocation), expected);
+  }
+}
+
+TEST(FailureTest, NothingIsDestroyedWhileMostSwitchesAreSilentOrAsTheyReturn) {
+  RunningFleet fleet;
+  std::vector<proto::Allocation> allocations;
+  for (uint32_t rack = 0; rack < 6; ++rack) allocations.push_back(fleet.CreateInRack(rack, 100));
+  for (SwitchId id = 1; id <= 4; ++id) fleet.GetSwitch(id).is_isolated = true;
+  fleet.RunFor(seconds(8));
+  EXPECT_EQ(fleet.Increment(allocations[5]), 1);
+  for (SwitchId id = 1; id <= 4; ++id) {
+    fleet.GetSwitch(id).is_isolated = false;
+    fleet.RunFor(milliseconds(150));
+  }
+  fleet.RunFor(seconds(2));
+  for (const proto::Allocation& allocation : allocations) EXPECT_TRUE(fleet.Increment(allocation));
+}
+
+TEST(FailureTest, SurvivorsKeepServingAsTheirWitnessesDieOneAfterAnother) {
+  RunningFleet fleet;
+  const proto::Allocation allocation = fleet.CreateInRack(5, 100);
+  for (SwitchId switch_id = 1; switch_id <= 5; ++switch_id) {
+    fleet.KillSwitch(switch_id);
+    EXPECT_FALSE(fleet.RunUntil([&] { return !fleet.Increment(allocation); }, seconds(2)));
+  }
+}
+
+TEST(FailureTest, WithNoSpareMemoryTheNoticeStillGoesOutAndPlacementWaits) {
+  RunningFleet fleet({.switches_per_cell = 3});
+  std::vector<proto::Allocation> allocations(3);
+  for (auto& allocation : allocations) allocation = fleet.Create(kStageWords, kStageCount);
+  fleet.KillSwitch(allocations[0].switch_id());
+  EXPECT_TRUE(WaitForNotice(fleet, allocations[0], seconds(1)));
+  fleet.RunFor(seconds(3));
+  EXPECT_EQ(fleet.Get(allocations[0]).state(), proto::ALLOCATION_STATE_LOST);
+  EXPECT_THAT(fleet.Run(MakeMove(allocations[0])), FailsWith(StatusCode::kFailedPrecondition, ""));
+
+  fleet.RunChange(MakeResize(allocations[0], {1000}));
+  fleet.RunChange(MakeResize(allocations[1], {kStageWords / 2}));
+  EXPECT_EQ(fleet.WaitUntilServing(allocations[0], 2).switch_id(), allocations[1].switch_id());
+  fleet.ExpectConsistent();
+}
+
+TEST(FailureTest, EveryChangeEndsWheneverItsSwitchDies) {
+  for (int step_count = 0; step_count < 6; ++step_count) {
+    SCOPED_TRACE(step_count);
+    RunningFleet fleet;
+    const auto run_with_crash = [&](const proto::CellRequest& request, SwitchId switch_id) {
+      const auto call = fleet.Submit(request);
+      fleet.RunFor(step_count * kStepDuration);
+      fleet.KillSwitch(switch_id);
+      const proto::CellResponse response = fleet.Wait(call);
+      EXPECT_OK(GetStatus(response));
+      return response.change().allocation();
+    };
+    proto::Allocation allocation = run_with_crash(MakeCreate(100), 1);
+    EXPECT_EQ(allocation.state(), proto::ALLOCATION_STATE_SERVING);
+    allocation = fleet.WaitUntilServing(allocation, 2);
+    run_with_crash(MakeResize(allocation, {500}), allocation.switch_id());
+    allocation = fleet.WaitUntilServing(allocation, 3);
+    EXPECT_EQ(allocation.spec().tables(0).row_count(), 500);
+    run_with_crash(MakeDelete(allocation), allocation.switch_id());
+    fleet.RunFor(seconds(1));
+    EXPECT_EQ(fleet.List().allocations_size(), 0);
+    fleet.ExpectConsistent();
+  }
+}
+
+TEST(WitnessTest, WitnessesAreInOtherRacksAndEvenlyLoaded) {
+  std::vector<WitnessCandidate> candidates;
+  for (SwitchId id = 0; id < 48; ++id) candidates.push_back({id, id / 4});
+  std::map<SwitchId, int> subject_counts;
+  for (const WitnessCandidate subject : candidates) {
+    std::set<uint32_t> racks = {subject.rack};
+    for (const SwitchId witness_id : ChooseWitnesses(subject, candidates)) {
+      racks.insert(witness_id / 4);
+      EXPECT_LE(++subject_counts[witness_id], 15);
+    }
+    EXPECT_EQ(racks.size(), 6);
+  }
+}
+
+}  // namespace
+}  // namespace capsule::allocator

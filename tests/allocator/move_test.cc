@@ -1,0 +1,212 @@
+// Moves, within a cell and between cells, with a fault at every step.
+#include <tuple>
+
+#include "allocator/fleet_fixture.h"
+#include "allocator/ledger_format.h"
+
+namespace capsule::allocator {
+namespace {
+
+constexpr SwitchId kSourceId = 1;
+constexpr uint32_t kSwitchesPerCell = 5;
+const FleetShape kTwoCells = {.switches_per_cell = kSwitchesPerCell, .cell_count = 2};
+
+proto::CellRequest MakeMoveToCell(const proto::Allocation& allocation, SwitchId switch_id) {
+  proto::CellRequest request = MakeMove(allocation, switch_id);
+  request.set_destination_cell((switch_id - 1) / kSwitchesPerCell);
+  return request;
+}
+
+// A client that sends a capsule of every epoch to every switch. Within an epoch each sum must be
+// the last plus one, and no epoch may answer after a later one has.
+class CounterChecker {
+ public:
+  CounterChecker(RunningFleet& fleet, proto::Allocation allocation)
+      : fleet_(fleet), allocation_(std::move(allocation)) {}
+
+  void RunStep() {
+    fleet_.Step();
+    for (uint32_t epoch = 1; epoch <= newest_epoch_ + 2; ++epoch) {
+      allocation_.set_epoch(epoch);
+      for (SwitchId switch_id = 1; switch_id <= fleet_.switch_count(); ++switch_id) {
+        const std::optional<Word> sum = fleet_.Increment(allocation_, switch_id);
+        if (!sum) continue;
+        ASSERT_GE(epoch, newest_epoch_) << "switch " << switch_id;
+        if (epoch > newest_epoch_) last_sum_ = 0;
+        newest_epoch_ = epoch;
+        ASSERT_EQ(*sum, ++last_sum_) << "switch " << switch_id << ", epoch " << epoch;
+      }
+    }
+  }
+
+  void RunFor(Duration duration) {
+    const TimePoint end_time = fleet_.now() + duration;
+    while (fleet_.now() < end_time && !testing::Test::HasFatalFailure()) RunStep();
+  }
+
+ private:
+  RunningFleet& fleet_;
+  proto::Allocation allocation_;
+  uint32_t newest_epoch_ = 1;
+  Word last_sum_ = 0;
+};
+
+enum class Fault {
+  kKillSourceLeader,
+  kKillDestinationLeader,
+  kLoseTransfers,
+  // The faults from here on may lose the contents.
+  kRestartSource,
+  kRestartDestination,
+  kIsolateSource,
+  kIsolateDestination,
+  kIsolateBoth,
+  kIsolateDestinationAndKillLeader,
+  kEnd,
+};
+
+void InjectFault(TestFleet& fleet, Fault fault, SwitchId destination_id) {
+  const uint32_t destination_cell = fleet.GetSwitch(destination_id).spec.cell();
+  if (fault == Fault::kKillSourceLeader || fault == Fault::kIsolateDestinationAndKillLeader) {
+    fleet.KillReplica(*fleet.FindLeader(0));
+  }
+  if (fault == Fault::kKillDestinationLeader)
+    fleet.KillReplica(*fleet.FindLeader(destination_cell));
+  if (fault == Fault::kLoseTransfers) {
+    fleet.node_message_filter = [](const proto::NodeMessage& message) {
+      return !message.has_transfer() && !message.has_transfer_ack();
+    };
+  }
+  if (fault == Fault::kRestartSource) fleet.RestartSwitch(kSourceId);
+  if (fault == Fault::kRestartDestination) fleet.RestartSwitch(destination_id);
+  fleet.GetSwitch(kSourceId).is_isolated =
+      fault == Fault::kIsolateSource || fault == Fault::kIsolateBoth;
+  fleet.GetSwitch(destination_id).is_isolated = fault >= Fault::kIsolateDestination;
+}
+
+// The parameters are the destination switch and the fault.
+class MoveFaultTest : public testing::TestWithParam<std::tuple<SwitchId, int>> {};
+
+TEST_P(MoveFaultTest, ExactlyOneSideServesWheneverTheFaultStrikes) {
+  const SwitchId destination_id = std::get<0>(GetParam());
+  const auto fault = static_cast<Fault>(std::get<1>(GetParam()));
+  bool was_finished_before_fault = false;
+  for (int step_count = 0; !was_finished_before_fault && !HasFailure(); ++step_count) {
+    SCOPED_TRACE(step_count);
+    RunningFleet fleet(kTwoCells);
+    const proto::Allocation allocation = fleet.CreateOn(kSourceId, 20'000, 2);
+    CounterChecker checker(fleet, allocation);
+    const auto call = fleet.Submit(MakeMoveToCell(allocation, destination_id));
+    checker.RunFor(step_count * kStepDuration);
+    was_finished_before_fault = call->response.has_value();
+    InjectFault(fleet, fault, destination_id);
+    checker.RunFor(seconds(fault == Fault::kLoseTransfers ? 6 : 3));
+    fleet.GetSwitch(kSourceId).is_isolated = fleet.GetSwitch(destination_id).is_isolated = false;
+    checker.RunFor(milliseconds(500));
+
+    const absl::Status status = GetStatus(fleet.Wait(call));
+    const proto::Allocation result = fleet.WaitUntilServing(allocation);
+    if (fault < Fault::kLoseTransfers) {
+      EXPECT_OK(status);
+    }
+    if (fault < Fault::kRestartSource) {
+      EXPECT_EQ(result.epoch(), 1);
+    }
+    if (result.epoch() == 1) {
+      EXPECT_EQ(result.switch_id(), status.ok() ? destination_id : kSourceId) << status;
+    }
+    checker.RunStep();
+    EXPECT_TRUE(fleet.Increment(result));
+    fleet.ExpectConsistent();
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(AllFaults, MoveFaultTest,
+                         testing::Combine(testing::Values(2, kSwitchesPerCell + 2),
+                                          testing::Range(0, static_cast<int>(Fault::kEnd))));
+
+TEST(MoveTest, ADeadDestinationCostsNoStateBeforeTheSeal) {
+  RunningFleet fleet;
+  const proto::Allocation allocation = fleet.CreateOn(kSourceId, 100);
+  fleet.Increment(allocation);
+  fleet.KillSwitch(2);
+  EXPECT_THAT(fleet.Run(MakeMove(allocation, 2)), FailsWith(StatusCode::kAborted, "destination"));
+  EXPECT_EQ(fleet.Increment(allocation), 2);
+  EXPECT_THAT(fleet.Run(MakeMove(allocation, 99)), FailsWith(StatusCode::kNotFound, "switch 99"));
+}
+
+TEST(MoveTest, AnAllocationKeepsItsIdentityAcrossCellsAndLeavesNoRecordBehind) {
+  RunningFleet fleet({.switches_per_cell = kSwitchesPerCell, .cell_count = 3});
+  const proto::Allocation created = fleet.Create(100);
+  uint64_t revision = created.revision();
+  Word sum = 0;
+  for (const SwitchId switch_id : {6, 11, 1, 12, 7}) {
+    const proto::CellRequest request = MakeMoveToCell(created, switch_id);
+    const proto::Allocation moved = fleet.RunChange(request).allocation();
+    EXPECT_EQ(moved.switch_id(), switch_id);
+    EXPECT_GT(moved.revision(), std::exchange(revision, moved.revision()));
+    EXPECT_EQ(fleet.Increment(created, switch_id), ++sum);
+    EXPECT_EQ(fleet.RunChange(request).allocation().revision(), revision);
+  }
+  EXPECT_EQ(fleet.RunChange(MakeResize(created, {300})).allocation().switch_id(), 7);
+  proto::CellRequest list = MakeGet(created);
+  list.mutable_list();
+  EXPECT_THAT(fleet.Run(list).forwarded_allocation_ids(), testing::ElementsAre(created.id()));
+  fleet.ExpectConsistent();
+
+  fleet.RunChange(MakeDelete(created));
+  fleet.RunFor(seconds(4));
+  for (uint32_t cell = 0; cell < 3; ++cell) {
+    EXPECT_EQ(fleet.store.CountKeys(GetCellPrefix(cell) + "allocations/"), 0);
+  }
+}
+
+TEST(MoveTest, AGrowthCanFallOverToAnotherCellWhichMayRefuseIt) {
+  RunningFleet fleet({.switches_per_cell = 1, .cell_count = 2});
+  const proto::Allocation first = fleet.Create(kStageWords / 2, kStageCount);
+  const proto::Allocation second = fleet.Create(kStageWords / 2, kStageCount);
+  const auto grow_in_other_cell = [&](const proto::Allocation& allocation) {
+    proto::CellRequest request = MakeResize(allocation, {kStageWords});
+    request.set_destination_cell(1);
+    return fleet.Run(request);
+  };
+  fleet.Increment(first);
+  const proto::Allocation grown = grow_in_other_cell(first).change().allocation();
+  EXPECT_EQ(grown.spec().tables(0).row_count(), kStageWords);
+  EXPECT_EQ(fleet.Increment(grown, 2), 2);
+  EXPECT_THAT(grow_in_other_cell(second), FailsWith(StatusCode::kResourceExhausted, "cell 1"));
+  EXPECT_EQ(fleet.Get(second).spec().tables(0).row_count(), kStageWords / 2);
+  fleet.ExpectConsistent();
+}
+
+TEST(MoveTest, AnUnreachableCellAbortsTheMoveAndDelayedMessagesChangeNothing) {
+  RunningFleet fleet(kTwoCells);
+  const proto::Allocation allocation = fleet.CreateOn(kSourceId, 100);
+  std::vector<proto::CellMessage> history;
+  bool are_replies_lost = true;
+  fleet.cell_message_filter = [&](const proto::CellMessage& message) {
+    history.push_back(message);
+    return !are_replies_lost || message.to_cell() != 0;
+  };
+  EXPECT_THAT(fleet.Run(MakeMoveToCell(allocation, 6)),
+              FailsWith(StatusCode::kAborted, "cell 1 did not answer"));
+  are_replies_lost = false;
+  fleet.ExpectConsistent();
+  fleet.RunChange(MakeMoveToCell(allocation, 7));
+  fleet.RunChange(MakeMoveToCell(allocation, 2));
+  fleet.RunFor(milliseconds(100));
+
+  const uint64_t sequence_sum =
+      fleet.GetCellStatus(0).sequence() + fleet.GetCellStatus(1).sequence();
+  fleet.cell_message_filter = nullptr;
+  for (const proto::CellMessage& message : history) {
+    fleet.SendCellMessage(message);
+    fleet.RunFor(milliseconds(5));
+  }
+  EXPECT_EQ(fleet.GetCellStatus(0).sequence() + fleet.GetCellStatus(1).sequence(), sequence_sum);
+  EXPECT_EQ(fleet.Increment(allocation, 2), 1);
+  fleet.ExpectConsistent();
+}
+
+}  // namespace
+}  // namespace capsule::allocator

@@ -1,0 +1,151 @@
+// What operators do, and what the leader does by itself.
+#include "allocator/fleet_fixture.h"
+
+namespace capsule::allocator {
+namespace {
+
+using Change = proto::ChangeSwitchRequest;
+using testing::Contains;
+using testing::HasSubstr;
+using testing::Property;
+
+TEST(OperationsTest, ADrainMovesEverythingIntactAndSurvivesAFailover) {
+  RunningFleet fleet({.switches_per_cell = 3});
+  std::vector<proto::Allocation> allocations(60);
+  for (auto& allocation : allocations) fleet.Increment(allocation = fleet.Create(1000));
+  EXPECT_THAT(fleet.Run(MakeSwitchChange(Change::ACTION_REMOVE, 1)),
+              FailsWith(StatusCode::kFailedPrecondition, "drain it first"));
+  EXPECT_TRUE(fleet.Run(MakeSwitchChange(Change::ACTION_DRAIN, 1)).switch_status().draining());
+  fleet.RunFor(milliseconds(15));
+  fleet.KillReplica(*fleet.FindLeader());
+  fleet.RunFor(seconds(2));
+  EXPECT_NE(fleet.Create(1000).switch_id(), 1);
+  EXPECT_OK(GetStatus(fleet.Run(MakeSwitchChange(Change::ACTION_REMOVE, 1))));
+  fleet.KillSwitch(1);
+  fleet.RestartReplica(*fleet.FindLeader());
+  fleet.RunFor(seconds(3));
+  EXPECT_EQ(fleet.GetCellStatus().switches_size(), 2);
+  for (const auto& allocation : allocations) {
+    EXPECT_EQ(fleet.Increment(allocation, fleet.Get(allocation).switch_id()), 2);
+  }
+
+  fleet.RestartSwitch(1);
+  proto::CellRequest addition = MakeSwitchChange(Change::ACTION_ADD, 1);
+  *addition.mutable_change_switch()->mutable_spec() = fleet.GetSwitch(1).spec;
+  EXPECT_OK(GetStatus(fleet.Run(addition)));
+  fleet.WaitUntilSwitchesAreUp();
+  EXPECT_EQ(fleet.Create(1000).switch_id(), 1);
+  fleet.ExpectConsistent();
+}
+
+TEST(OperationsTest, ABlockedDrainSaysWhy) {
+  RunningFleet fleet;
+  fleet.CreateInRack(0, 100);
+  fleet.Run(MakeSwitchChange(Change::ACTION_DRAIN, 1));
+  fleet.RunFor(milliseconds(100));
+  EXPECT_THAT(fleet.GetCellStatus().recent_events(),
+              Contains(Property(&proto::FleetEvent::description, HasSubstr("rack constraints"))));
+  EXPECT_FALSE(fleet.Run(MakeSwitchChange(Change::ACTION_ADD, 1)).switch_status().draining());
+}
+
+TEST(OperationsTest, InvalidSwitchChangesAreRefused) {
+  RunningFleet fleet;
+  EXPECT_THAT(fleet.Run(MakeSwitchChange(Change::ACTION_DRAIN, 9)),
+              FailsWith(StatusCode::kNotFound, "switch 9"));
+  EXPECT_THAT(fleet.Run(MakeSwitchChange(Change::ACTION_ADD, 9)),
+              FailsWith(StatusCode::kInvalidArgument, "data_address"));
+  for (const SwitchId switch_id : {2, 9}) {
+    proto::CellRequest request = MakeSwitchChange(Change::ACTION_ADD, switch_id);
+    *request.mutable_change_switch()->mutable_spec() = fleet.GetSwitch(1).spec;
+    request.mutable_change_switch()->mutable_spec()->set_id(switch_id);
+    EXPECT_THAT(fleet.Run(request), FailsWith(StatusCode::kAlreadyExists, "address"));
+  }
+}
+
+TEST(OperationsTest, ASwitchThatCannotBeFencedIsRemovedOnlyByForce) {
+  RunningFleet fleet({.switches_per_cell = 4});
+  const proto::Allocation allocation = fleet.CreateOn(1, 100);
+  // Switch 3 never hears that it must stop granting leases, and switch 2 is dead.
+  const uint64_t incarnation = fleet.GetSwitch(3).process->peer().incarnation();
+  fleet.node_message_filter = [&](const proto::NodeMessage& message) {
+    return message.configure().incarnation() != incarnation;
+  };
+  fleet.KillSwitch(1);
+  fleet.KillSwitch(2);
+  fleet.RunFor(seconds(5));
+  EXPECT_EQ(fleet.Get(allocation).switch_id(), 0);
+  EXPECT_THAT(fleet.Run(MakeSwitchChange(Change::ACTION_REMOVE, 1)),
+              FailsWith(StatusCode::kFailedPrecondition, "force"));
+  fleet.node_message_filter = nullptr;
+  proto::CellRequest removal = MakeSwitchChange(Change::ACTION_REMOVE, 1);
+  removal.mutable_change_switch()->set_force(true);
+  EXPECT_OK(GetStatus(fleet.Run(removal)));
+  const TimePoint removal_time = fleet.now();
+  fleet.WaitUntilServing(allocation, 2);
+  EXPECT_LT(fleet.now() - removal_time, kLeaseDuration);
+}
+
+TEST(OperationsTest, OnlyAnIdleAllocationWithATtlExpires) {
+  RunningFleet fleet;
+  const proto::Allocation permanent = fleet.Create(100);
+  std::vector<proto::Allocation> expiring(2);
+  for (auto& allocation : expiring) {
+    proto::CellRequest request = MakeCreate(100);
+    request.mutable_create()->mutable_spec()->set_ttl_s(2);
+    allocation = fleet.RunChange(request).allocation();
+  }
+  for (int round = 0; round < 4; ++round) {
+    fleet.RunFor(milliseconds(1900));
+    EXPECT_TRUE(fleet.Increment(expiring[0]));
+  }
+  EXPECT_EQ(fleet.watched_allocations[expiring[1].id()].state(), proto::ALLOCATION_STATE_DELETED);
+  EXPECT_TRUE(fleet.Increment(permanent));
+  fleet.ExpectConsistent();
+}
+
+TEST(OperationsTest, SustainedLoadIsRebalancedOnceAndABurstIsNot) {
+  RunningFleet fleet({.switches_per_cell = 3, .rebalance_min_packets_per_s = 1500});
+  const std::vector<proto::Allocation> allocations = {fleet.CreateOn(1, 100),
+                                                      fleet.CreateOn(1, 100)};
+  const auto count_moves_under_load = [&](Duration duration, bool is_loaded) {
+    fleet.RunUntil(
+        [&] {
+          for (const auto& allocation : allocations) {
+            if (is_loaded) fleet.Increment(fleet.watched_allocations[allocation.id()]);
+          }
+          return false;
+        },
+        duration);
+    return std::ranges::count(fleet.GetCellStatus().recent_events(), "rebalance",
+                              &proto::FleetEvent::kind);
+  };
+  count_moves_under_load(seconds(3), false);
+  count_moves_under_load(seconds(2), true);
+  EXPECT_EQ(count_moves_under_load(seconds(8), false), 0);
+  EXPECT_EQ(count_moves_under_load(seconds(25), true), 1);
+  EXPECT_NE(fleet.Get(allocations[0]).switch_id(), fleet.Get(allocations[1]).switch_id());
+  EXPECT_NEAR(fleet.Get(allocations[0]).packets_per_s(), 1000, 20);
+}
+
+TEST(OperationsTest, VerifyFindsASwitchThatDiffersFromTheLedger) {
+  RunningFleet fleet;
+  const proto::Allocation allocation = fleet.Create(100);
+  const proto::CellStatus status = fleet.GetCellStatus();
+  control::SimulatedSwitch& node = *fleet.GetSwitch(allocation.switch_id()).process;
+  proto::Configure configure = node.MakeConfigure(
+      {{control::MakePlacement(77, control::MakeLayout({{{.row_count = 1000}}}, 100))}});
+  configure.set_term(status.term());
+  configure.set_sequence(status.sequence());
+  node.Configure(configure);
+  fleet.RunFor(milliseconds(10));
+
+  proto::CellRequest request = MakeOperatorRequest();
+  request.mutable_verify();
+  EXPECT_THAT(fleet.Run(request).verify_result().problems(),
+              testing::ElementsAre(HasSubstr("allocation 1 is not installed"),
+                                   HasSubstr("allocation 4d is not in the ledger"),
+                                   HasSubstr("used blocks")));
+}
+
+}  // namespace
+}  // namespace capsule::allocator

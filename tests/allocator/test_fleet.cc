@@ -1,0 +1,261 @@
+#include "allocator/test_fleet.h"
+
+#include <absl/status/status.h>
+
+#include <utility>
+
+#include "base/check.h"
+
+namespace capsule::allocator {
+namespace {
+
+constexpr uint32_t kReplicaBaseIp = 0x0a000010;
+// As SimulatedSwitch numbers them.
+constexpr uint32_t kSwitchBaseIp = 0x0a000100;
+constexpr int64_t kSliceWords = 4096;
+constexpr int64_t kUnixTimeOffsetMs = 1'800'000'000'000;
+
+Address GetReplicaAddress(uint32_t replica_id) { return {kReplicaBaseIp + replica_id, 2}; }
+
+}  // namespace
+
+TestFleet::TestFleet(FleetShape shape)
+    : shape_(shape),
+      replicas_(kReplicaCount),
+      switches_(shape.cell_count * shape.switches_per_cell) {
+  for (SwitchId switch_id = 1; switch_id <= switches_.size(); ++switch_id) {
+    RestartSwitch(switch_id);
+    Switch& node = GetSwitch(switch_id);
+    node.spec.set_id(switch_id);
+    node.spec.set_cell((switch_id - 1) / shape.switches_per_cell);
+    node.spec.set_rack((switch_id - 1) / shape.switches_per_rack);
+    node.spec.set_node_address(node.process->peer().node_address());
+    node.spec.set_data_address(node.process->peer().data_address());
+  }
+  for (uint32_t replica_id = 1; replica_id <= kReplicaCount; ++replica_id) {
+    RestartReplica(replica_id);
+  }
+}
+
+void TestFleet::Step() {
+  now_ += kStepDuration;
+  SendAttempts();
+  for (uint32_t replica_id = 1; replica_id <= kReplicaCount; ++replica_id) StepReplica(replica_id);
+  for (Switch& node : switches_) StepSwitch(node);
+  for (auto& [node, delivery] : std::exchange(in_transit_, {})) {
+    node->inbox.push_back(std::move(delivery));
+  }
+}
+
+void TestFleet::RunFor(Duration duration) {
+  RunUntil([] { return false; }, duration);
+}
+
+bool TestFleet::RunUntil(const std::function<bool()>& predicate, Duration timeout) {
+  for (const TimePoint deadline = now_ + timeout; !predicate(); Step()) {
+    if (now_ >= deadline) return false;
+  }
+  return true;
+}
+
+std::shared_ptr<Call> TestFleet::Submit(proto::CellRequest request) {
+  const uint32_t cell = request.cell();
+  auto call = std::make_shared<Call>(Call{std::move(request), std::nullopt});
+  attempts_[++last_handle_] = {.call = call, .cell = cell};
+  return call;
+}
+
+std::shared_ptr<Call> TestFleet::SubmitTo(uint32_t replica_id, proto::CellRequest request) {
+  std::shared_ptr<Call> call = Submit(std::move(request));
+  Attempt& attempt = attempts_.at(last_handle_);
+  attempt.replica_id = replica_id;
+  attempt.retries = false;
+  GetReplica(replica_id).cells.at(attempt.cell)->HandleRequest(now_, last_handle_, call->request);
+  return call;
+}
+
+std::optional<uint32_t> TestFleet::FindLeader(uint32_t cell) {
+  std::optional<uint32_t> leader_id;
+  uint64_t term = 0;
+  for (uint32_t replica_id = 1; replica_id <= kReplicaCount; ++replica_id) {
+    const Replica& replica = GetReplica(replica_id);
+    if (replica.cells.empty() || replica.is_paused) continue;
+    if (replica.cells[cell]->IsLeader() && replica.cells[cell]->GetTerm() > term) {
+      leader_id = replica_id;
+      term = replica.cells[cell]->GetTerm();
+    }
+  }
+  return leader_id;
+}
+
+void TestFleet::KillReplica(uint32_t replica_id) {
+  GetReplica(replica_id) = {};
+  for (auto& [handle, attempt] : attempts_) {
+    if (attempt.retries && attempt.replica_id == replica_id) attempt.replica_id = 0;
+  }
+}
+
+void TestFleet::RestartReplica(uint32_t replica_id) {
+  KillReplica(replica_id);
+  for (uint32_t cell = 0; cell < shape_.cell_count; ++cell) {
+    CellOptions options;
+    options.cell = cell;
+    options.replica_id = replica_id;
+    options.election_rank = (replica_id - 1 + cell) % kReplicaCount;
+    for (const Switch& node : switches_) {
+      if (node.spec.cell() == cell) options.initial_switches.push_back(node.spec);
+    }
+    options.fleet_addresses = {GetReplicaAddress(1)};
+    options.generate_random = [this] { return random_(); };
+    options.get_unix_time_ms = [this] {
+      return kUnixTimeOffsetMs + now_.time_since_epoch() / std::chrono::milliseconds(1);
+    };
+    options.rebalance_min_packets_per_s = shape_.rebalance_min_packets_per_s;
+    GetReplica(replica_id).cells.push_back(std::make_unique<Cell>(std::move(options), now_));
+  }
+}
+
+void TestFleet::KillSwitch(SwitchId switch_id) {
+  Switch& node = GetSwitch(switch_id);
+  static_cast<Node&>(node) = {};
+  node.process.reset();
+}
+
+void TestFleet::RestartSwitch(SwitchId switch_id) {
+  KillSwitch(switch_id);
+  Switch& node = GetSwitch(switch_id);
+  node.process = std::make_unique<control::SimulatedSwitch>(switch_id, now_, kSliceWords,
+                                                            node.restart_count++);
+}
+
+void TestFleet::SendCellMessage(const proto::CellMessage& message) {
+  const std::optional<uint32_t> leader_id = FindLeader(message.to_cell());
+  if (!leader_id) return;
+  Replica& leader = GetReplica(*leader_id);
+  in_transit_.emplace_back(&leader, [this, &leader, message] {
+    leader.cells[message.to_cell()]->HandleCellMessage(now_, message);
+  });
+}
+
+void TestFleet::SendAttempts() {
+  std::vector<RequestHandle> handles;
+  for (const auto& [handle, attempt] : attempts_) {
+    const std::optional<uint32_t> leader_id = FindLeader(attempt.cell);
+    if (attempt.retries && leader_id && *leader_id != attempt.replica_id) handles.push_back(handle);
+  }
+  for (const RequestHandle old_handle : handles) {
+    Attempt& attempt = attempts_[++last_handle_] = attempts_.extract(old_handle).mapped();
+    attempt.replica_id = *FindLeader(attempt.cell);
+    Replica& replica = GetReplica(attempt.replica_id);
+    replica.inbox.emplace_back([this, &replica, handle = last_handle_, attempt] {
+      replica.cells[attempt.cell]->HandleRequest(now_, handle, attempt.call->request);
+    });
+  }
+}
+
+void TestFleet::StepReplica(uint32_t replica_id) {
+  Replica& replica = GetReplica(replica_id);
+  if (replica.cells.empty()) replica.inbox.clear();
+  if (replica.is_paused) return;
+  const TimePoint start_time = Clock::now();
+  std::vector<Effects> effects;
+  // The tick comes first: after a pause, that is the order that could mistake it for silence.
+  if (now_.time_since_epoch() % kTickInterval == Duration::zero()) {
+    for (const auto& cell : replica.cells) cell->Tick(now_);
+  }
+  for (const auto& delivery : std::exchange(replica.inbox, {})) delivery();
+  effects.reserve(replica.cells.size());
+  for (const auto& cell : replica.cells) effects.push_back(cell->TakeEffects(now_));
+  replica.busy_time += Clock::now() - start_time;
+  for (uint32_t cell = 0; cell < effects.size(); ++cell) {
+    PerformEffects(replica_id, cell, std::move(effects[cell]));
+  }
+}
+
+void TestFleet::StepSwitch(Switch& node) {
+  if (!node.process) node.inbox.clear();
+  if (!node.process || node.is_paused) return;
+  for (const auto& delivery : std::exchange(node.inbox, {})) delivery();
+  node.process->Poll();
+  while (node.process->RunSlice()) {
+  }
+  for (control::OutgoingMessage& outgoing : node.process->TakePeerMessages()) {
+    SendNodeMessage(node, node.process->node_address(), outgoing.recipient,
+                    std::move(outgoing.message));
+  }
+}
+
+template <typename StoreCall>
+void TestFleet::CallStore(Replica& replica, uint32_t cell, const StoreCall& call) {
+  StoreResult result;
+  if (replica.store_access != StoreAccess::kLosesRequests) result = store.Apply(call);
+  if (replica.store_access != StoreAccess::kNormal) result = {};
+  result.call_id = call.call_id;
+  in_transit_.emplace_back(&replica, [this, &replica, cell, result = std::move(result)] {
+    replica.cells[cell]->HandleStoreResult(now_, result);
+  });
+}
+
+void TestFleet::PerformEffects(uint32_t replica_id, uint32_t cell, Effects effects) {
+  Replica& replica = GetReplica(replica_id);
+  for (const StoreRead& read : effects.store_reads) CallStore(replica, cell, read);
+  for (const StoreWrite& write : effects.store_writes) CallStore(replica, cell, write);
+  transaction_count += effects.store_writes.size();
+  for (OutgoingMessage& outgoing : effects.node_messages) {
+    SendNodeMessage(replica, GetReplicaAddress(replica_id), outgoing.node_address,
+                    std::move(outgoing.message));
+  }
+  for (const proto::CellMessage& message : effects.cell_messages) {
+    if (!cell_message_filter || cell_message_filter(message)) SendCellMessage(message);
+  }
+  for (const proto::ChangeBatch& batch : effects.change_batches) {
+    for (const proto::Allocation& allocation : batch.allocations()) Watch(allocation);
+  }
+  for (Response& response : effects.responses) HandleResponse(std::move(response));
+}
+
+void TestFleet::HandleResponse(Response response) {
+  const auto entry = attempts_.find(response.handle);
+  if (entry == attempts_.end()) return;
+  Attempt& attempt = entry->second;
+  const proto::CellResponse& answer = response.response;
+  if (attempt.retries && answer.status_code() == static_cast<int>(absl::StatusCode::kUnavailable)) {
+    attempt.cell =
+        answer.has_forwarding_cell() ? answer.forwarding_cell() : attempt.call->request.cell();
+    attempt.replica_id = 0;
+    return;
+  }
+  if (answer.has_change()) Watch(answer.change().allocation());
+  attempt.call->response = std::move(response.response);
+  attempts_.erase(entry);
+}
+
+void TestFleet::SendNodeMessage(const Node& sender, Address from, Address to,
+                                proto::NodeMessage message) {
+  message.set_sender(from.ToString());
+  if (sender.is_isolated || (node_message_filter && !node_message_filter(message))) return;
+  if (to.ip < kSwitchBaseIp) {
+    Replica& replica = GetReplica(to.ip - kReplicaBaseIp);
+    if (replica.is_isolated) return;
+    in_transit_.emplace_back(&replica, [this, &replica, message = std::move(message)] {
+      for (const auto& cell : replica.cells) cell->HandleNodeMessage(now_, message);
+    });
+  } else if (to.ip - kSwitchBaseIp <= switches_.size()) {
+    Switch& node = GetSwitch(to.ip - kSwitchBaseIp);
+    if (node.is_isolated) return;
+    in_transit_.emplace_back(&node, [&node, from, message = std::move(message)]() mutable {
+      node.process->Deliver(from, std::move(message));
+    });
+  }
+}
+
+void TestFleet::Watch(const proto::Allocation& allocation) {
+  proto::Allocation& known = watched_allocations[allocation.id()];
+  CAPSULE_CHECK(allocation.revision() != known.revision() ||
+                    allocation.SerializeAsString() == known.SerializeAsString(),
+                "one revision has two values: {} and {}", known.ShortDebugString(),
+                allocation.ShortDebugString());
+  if (allocation.revision() > known.revision()) known = allocation;
+}
+
+}  // namespace capsule::allocator

@@ -1,0 +1,129 @@
+// Allocator replicas, a store and switches on one thread and a simulated clock, for scripted
+// scenarios. The cells and the switches are the production cores. Each message and each store call
+// takes one step, so a test can inject a fault between any two.
+#pragma once
+
+#include <functional>
+#include <map>
+#include <memory>
+#include <optional>
+#include <random>
+#include <vector>
+
+#include "allocator/cell.h"
+#include "allocator/memory_store.h"
+#include "switch/simulated_fleet.h"
+
+namespace capsule::allocator {
+
+inline constexpr Duration kStepDuration = std::chrono::milliseconds(1);
+
+struct FleetShape {
+  // Switch IDs count from 1, cell by cell.
+  uint32_t switches_per_cell = 6;
+  uint32_t switches_per_rack = 1;
+  uint32_t cell_count = 1;
+  double rebalance_min_packets_per_s = CellOptions().rebalance_min_packets_per_s;
+};
+
+// A request, which the fleet sends to the current leader until it has a definite answer.
+struct Call {
+  proto::CellRequest request;
+  std::optional<proto::CellResponse> response;
+};
+
+class TestFleet {
+ public:
+  static constexpr uint32_t kReplicaCount = 3;
+
+  enum class StoreAccess { kNormal, kLosesRequests, kLosesResults };
+  struct Node {
+    // A paused node keeps its input for later.
+    bool is_paused = false;
+    // An isolated node exchanges no node messages.
+    bool is_isolated = false;
+    std::vector<std::function<void()>> inbox;
+  };
+  struct Replica : Node {
+    // Empty while the replica is dead.
+    std::vector<std::unique_ptr<Cell>> cells;
+    StoreAccess store_access = StoreAccess::kNormal;
+    // Real time spent in `cells`.
+    Duration busy_time{};
+  };
+  struct Switch : Node {
+    proto::SwitchSpec spec;
+    // Null while the switch is dead.
+    std::unique_ptr<control::SimulatedSwitch> process;
+    uint64_t restart_count = 0;
+  };
+
+  explicit TestFleet(FleetShape shape);
+
+  void Step();
+  void RunFor(Duration duration);
+  // Returns false after `timeout` of simulated time.
+  bool RunUntil(const std::function<bool()>& predicate,
+                Duration timeout = std::chrono::seconds(15));
+
+  std::shared_ptr<Call> Submit(proto::CellRequest request);
+  // Sends the request once, to one replica.
+  std::shared_ptr<Call> SubmitTo(uint32_t replica_id, proto::CellRequest request);
+
+  // Of the replicas that are running and believe that they lead, the one with the highest term.
+  std::optional<uint32_t> FindLeader(uint32_t cell = 0);
+
+  // Replica IDs count from 1.
+  Replica& GetReplica(uint32_t replica_id) { return replicas_.at(replica_id - 1); }
+  Switch& GetSwitch(SwitchId switch_id) { return switches_.at(switch_id - 1); }
+  void KillReplica(uint32_t replica_id);
+  void RestartReplica(uint32_t replica_id);
+  void KillSwitch(SwitchId switch_id);
+  void RestartSwitch(SwitchId switch_id);
+
+  const FleetShape& shape() const { return shape_; }
+  uint32_t switch_count() const { return switches_.size(); }
+  TimePoint now() const { return now_; }
+
+  MemoryStore store;
+  uint64_t transaction_count = 0;
+  // What a watcher has seen: the highest revision of each allocation.
+  std::map<AllocationId, proto::Allocation> watched_allocations;
+  // Return false to drop a message.
+  std::function<bool(const proto::NodeMessage&)> node_message_filter;
+  std::function<bool(const proto::CellMessage&)> cell_message_filter;
+
+  // Delivers a message to the leader of its cell in the next step.
+  void SendCellMessage(const proto::CellMessage& message);
+
+ private:
+  struct Attempt {
+    std::shared_ptr<Call> call;
+    uint32_t cell = 0;
+    // 0: not sent yet.
+    uint32_t replica_id = 0;
+    bool retries = true;
+  };
+
+  void SendAttempts();
+  void StepReplica(uint32_t replica_id);
+  void StepSwitch(Switch& node);
+  void PerformEffects(uint32_t replica_id, uint32_t cell, Effects effects);
+  template <typename StoreCall>
+  void CallStore(Replica& replica, uint32_t cell, const StoreCall& call);
+  void HandleResponse(Response response);
+  void SendNodeMessage(const Node& sender, Address from, Address to, proto::NodeMessage message);
+  void Watch(const proto::Allocation& allocation);
+
+  const FleetShape shape_;
+  TimePoint now_{std::chrono::hours(1)};
+  std::mt19937_64 random_{1};
+  std::vector<Replica> replicas_;
+  std::vector<Switch> switches_;
+  std::map<RequestHandle, Attempt> attempts_;
+  RequestHandle last_handle_ = 0;
+  // Delivered to an inbox at the end of the step.
+  std::vector<std::pair<Node*, std::function<void()>>> in_transit_;
+};
+
+}  // namespace capsule::allocator
