@@ -14,6 +14,8 @@ using Request = proto::ChangeSwitchRequest;
 
 // Recovery assumes that a cell creates fewer than 2^16 allocations a second.
 constexpr int kAllocationsPerSecondBits = 16;
+// Versions matter only within an epoch. The jump keeps them rising in all but extreme cases.
+constexpr uint32_t kRecoveryVersionJump = 1 << 20;
 
 bool SharesAddress(const proto::SwitchSpec& left, const proto::SwitchSpec& right) {
   return left.node_address() == right.node_address() || left.data_address() == right.data_address();
@@ -107,6 +109,7 @@ void Administration::Recover(const std::string& key) {
   for (const auto& [id, current] : state_.allocations().records()) {
     if (!IsVisible(*current)) continue;
     Record record = *current;
+    record.set_last_version(record.last_version() + kRecoveryVersionJump);
     record.set_revision(std::max(record.revision(), unix_us));
     lifecycle_.DeclareLost(std::move(record), "the store was restored from a backup",
                            static_cast<uint32_t>(unix_s));

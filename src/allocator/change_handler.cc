@@ -17,13 +17,6 @@ AttemptResult WaitFor(AllocationId blocker_id) {
   return result;
 }
 
-AllocationId GetTargetId(const Request& request) {
-  if (request.has_resize()) return request.resize().allocation_id();
-  if (request.has_move()) return request.move().allocation_id();
-  if (request.has_update()) return request.update().allocation_id();
-  return request.remove().allocation_id();
-}
-
 bool IsGranted(const absl::StatusOr<placement::Plan>& plan) {
   return plan.ok() && !plan->neighbor_move;
 }
@@ -42,7 +35,7 @@ AttemptResult ChangeHandler::Attempt(PendingChange& change) {
   Record record;
   if (!request.has_create()) {
     CAPSULE_ASSIGN_OR_RETURN(const RecordPointer current,
-                             FindAllocation(state_, request, GetTargetId(request)));
+                             FindAllocation(state_, request, change.identity.allocation_id));
     if (!IsOwned(*current)) {
       requests_.Abandon(change.identity.key, MakeForwardingResponse(*current));
       return {};

@@ -110,34 +110,51 @@ void Importer::EndImport(Record record, const Message& message) {
   min_sequence = std::max(min_sequence, message.sequence());
   state_.StoreCell(std::move(cell));
 
-  if (message.kind() == Message::KIND_ABORT) {
-    RevokeDestination(record, false);
-    record.clear_move();
-    record.set_ownership(Record::OWNERSHIP_EXPORTED);
-    state_.StoreAllocation(std::move(record));
+  if (message.kind() == Message::KIND_COMMIT) {
+    TakeOwnership(record.move().destination(), message);
     return;
   }
-  Record owned = message.record();
-  owned.set_ownership(Record::OWNERSHIP_OWNED);
-  owned.set_state(proto::ALLOCATION_STATE_SERVING);
-  *owned.mutable_primary() = record.move().destination();
-  owned.clear_move();
-  owned.clear_revoked();
-  owned.clear_forwarding_cell();
-  // An empty operation keeps the allocation busy until the switch has seen the commit.
-  owned.mutable_operation()->Clear();
-  state_.ApplyNewestPolicy(owned);
+  RevokeDestination(record, false);
+  record.clear_move();
+  record.set_ownership(Record::OWNERSHIP_EXPORTED);
+  state_.StoreAllocation(std::move(record));
+}
+
+void Importer::TakeOwnership(const proto::Residency& destination, const Message& commit) {
+  for (const proto::RequestResult& result : commit.results()) {
+    Mutation mutation;
+    requests_.ImportResult(result, mutation);
+    ledger_.Append(std::move(mutation));
+  }
+  Record record = commit.record();
+  record.set_ownership(Record::OWNERSHIP_OWNED);
+  record.set_state(proto::ALLOCATION_STATE_SERVING);
+  record.set_revision(CellState::GetNextRevision(record));
+  *record.mutable_primary() = destination;
+  record.clear_move();
+  record.clear_revoked();
+  record.clear_forwarding_cell();
+  state_.ApplyNewestPolicy(record);
   context_.RecordEvent("allocation_imported", "allocation {:x} moved from cell {} to switch {}",
-                       owned.id(), message.from_cell(), owned.primary().host().switch_id());
-  state_.StoreAllocation(std::move(owned));
+                       record.id(), commit.from_cell(), destination.host().switch_id());
+
+  proto::Operation& operation = *record.mutable_operation();
+  Mutation mutation;
+  requests_.ImportResult(
+      EncodeResult({operation.request_key(), operation.request_digest(), record.id()},
+                   DescribeResult(operation, record)),
+      mutation);
+  // An empty operation keeps the allocation busy until the switch has seen the commit.
+  operation.Clear();
+  state_.StoreRevision(std::move(record), std::move(mutation));
 }
 
 void Importer::ConfirmOwnership(const Message& message) {
   const RecordPointer record = state_.allocations().Find(message.allocation_id());
   const bool exists = record && (IsOwned(*record) || record->has_forwarding_cell());
   Message reply = MakeReply(exists ? Message::KIND_OWNED : Message::KIND_DELETED, message);
-  if (exists && IsOwned(*record) && message.has_record()) {
-    *reply.mutable_allocation() = DescribeAllocation(*record);
+  if (const auto* result = requests_.FindResult(message.record().operation().request_key())) {
+    *reply.add_results() = *result;
   }
   SendAfterCommit(context_, ledger_, std::move(reply));
 }

@@ -6,13 +6,14 @@
 #include <map>
 
 #include "allocator/move_protocol.h"
+#include "allocator/request_log.h"
 
 namespace capsule::allocator {
 
 class Importer {
  public:
-  Importer(Context& context, Ledger& ledger, CellState& state)
-      : context_(context), ledger_(ledger), state_(state) {}
+  Importer(Context& context, Ledger& ledger, CellState& state, RequestLog& requests)
+      : context_(context), ledger_(ledger), state_(state), requests_(requests) {}
 
   // Tells the source cell about the destination, on a change and periodically. `record` is current
   // and is being imported.
@@ -31,11 +32,13 @@ class Importer {
   absl::StatusOr<proto::Residency> PlanDestination(const Record& offered) const;
   // Ends an import, with a commit or an abort.
   void EndImport(Record record, const proto::CellMessage& message);
+  void TakeOwnership(const proto::Residency& destination, const proto::CellMessage& commit);
   void ConfirmOwnership(const proto::CellMessage& message);
 
   Context& context_;
   Ledger& ledger_;
   CellState& state_;
+  RequestLog& requests_;
   std::map<AllocationId, LastReport> last_reports_;
 };
 

@@ -30,7 +30,7 @@ Leader::Leader(Context& context, proto::LedgerHead head)
       monitor_(context, ledger_, publisher_, state_),
       lifecycle_(context, state_, requests_),
       moves_(context, ledger_, state_, requests_, lifecycle_),
-      importer_(context, ledger_, state_),
+      importer_(context, ledger_, state_, requests_),
       scheduler_(context, state_, requests_),
       maintenance_(context, state_),
       administration_(context, ledger_, state_, requests_, monitor_, lifecycle_),

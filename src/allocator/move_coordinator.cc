@@ -120,6 +120,7 @@ void MoveCoordinator::ResendToPeerCell(const Record& record, Progress& progress)
   progress.resend_time = context_.now + kCellResendInterval;
   Message message = MakeCellMessage(kind, move.peer_cell(), record.id(), move.version());
   if (kind != Message::KIND_CANCEL) *message.mutable_record() = record;
+  if (kind == Message::KIND_COMMIT) requests_.ExportResults(record.id(), message);
   SendAfterCommit(context_, ledger_, std::move(message));
 }
 
@@ -208,10 +209,9 @@ void MoveCoordinator::Resume(Record record, const absl::Status& status) {
 void MoveCoordinator::HandleOwnershipReply(Record record, const Message& message) {
   const bool is_deleted = message.kind() == Message::KIND_DELETED;
   if (!record.has_move() && !is_deleted) return;
-  proto::CellResponse response = DescribeResult(record.operation(), record);
-  if (message.has_allocation()) {
-    *response.mutable_change()->mutable_allocation() = message.allocation();
-  }
+  proto::CellResponse response = message.results().empty()
+                                     ? DescribeResult(record.operation(), record)
+                                     : DecodeResult(message.results(0));
   Mutation mutation;
   requests_.Finish(record.operation().request_key(), std::move(response), mutation);
 

@@ -6,6 +6,7 @@
 #include <absl/container/flat_hash_map.h>
 
 #include <deque>
+#include <list>
 #include <string>
 #include <vector>
 
@@ -19,6 +20,8 @@ struct RequestIdentity {
   std::string key;
   // Of the request's body. Detects the reuse of an ID for another request. 0 matches any body.
   uint64_t digest = 0;
+  // 0 when the request names none.
+  AllocationId allocation_id = 0;
 };
 
 std::string MakeRequestKey(bool is_operator, const proto::CellRequest& request,
@@ -26,6 +29,9 @@ std::string MakeRequestKey(bool is_operator, const proto::CellRequest& request,
 
 // INVALID_ARGUMENT unless `request` is a change with a valid request ID.
 absl::StatusOr<RequestIdentity> IdentifyRequest(const proto::CellRequest& request);
+
+proto::RequestResult EncodeResult(const RequestIdentity& identity, proto::CellResponse response);
+proto::CellResponse DecodeResult(const proto::RequestResult& result);
 
 class RequestLog {
  public:
@@ -53,24 +59,33 @@ class RequestLog {
   // Answers without keeping a result, so that a retry runs again.
   void Abandon(const std::string& key, const proto::CellResponse& response);
 
+  // The results of an allocation move with it to another cell, where a retry would otherwise run
+  // again.
+  void ExportResults(AllocationId id, proto::CellMessage& message) const;
+  // Adds the result to `mutation`, unless its key is known.
+  void ImportResult(proto::RequestResult result, Mutation& mutation);
+
   bool IsInProgress(const std::string& key) const { return in_progress_.contains(key); }
-  std::optional<proto::CellResponse> FindResult(const std::string& key) const;
+  const proto::RequestResult* FindResult(const std::string& key) const;
 
  private:
   struct InProgress {
-    uint64_t digest = 0;
+    RequestIdentity identity;
     std::vector<RequestHandle> handles;
   };
 
   InProgress TakeInProgress(const std::string& key);
-  void AddResult(const std::string& key, uint64_t digest, proto::CellResponse response,
-                 Mutation& mutation);
+  void AddResult(proto::RequestResult result, Mutation& mutation);
+  void IndexResult(const proto::RequestResult& result);
+  void DropOldestPage(Mutation& mutation);
 
   Context& context_;
   Ledger& ledger_;
   std::deque<proto::ResultPage> pages_;
-  // The hash maps are never iterated. `results_` points into `pages_`.
+  // The hash maps are never iterated. The results are in `pages_`.
   absl::flat_hash_map<std::string, const proto::RequestResult*> results_;
+  // Oldest first.
+  absl::flat_hash_map<AllocationId, std::list<const proto::RequestResult*>> allocation_results_;
   absl::flat_hash_map<std::string, InProgress> in_progress_;
 };
 

@@ -41,7 +41,9 @@ absl::Status Scheduler::Cancel(const proto::CellRequest& request) {
     key = tenant_key;
   }
   const absl::Status cancellation = absl::CancelledError("the request was cancelled");
-  const std::optional<proto::CellResponse> result = requests_.FindResult(key);
+  std::optional<proto::CellResponse> result;
+  if (const proto::RequestResult* stored = requests_.FindResult(key))
+    result = DecodeResult(*stored);
   if (entries_.contains(key)) {
     Remove(key, cancellation);
   } else if (!result && !requests_.IsInProgress(key)) {

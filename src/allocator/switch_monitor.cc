@@ -50,9 +50,8 @@ void SwitchMonitor::HandleHeartbeat(const proto::Heartbeat& heartbeat) {
       heartbeat.holds_lease() ? 0 : contact.leaseless_heartbeat_count + 1;
   if (state_.IsHalted()) return;
 
-  if (SwitchSession* session = publisher_.FindSession(switch_id)) {
-    session->HandleHeartbeat(heartbeat);
-  }
+  SwitchSession* session = publisher_.FindSession(switch_id);
+  if (session != nullptr) session->HandleHeartbeat(heartbeat);
   state_.WakeWaiters(switch_id);
   if (is_new_incarnation) {
     contact.incarnation_counter = probe_counter_;
@@ -63,7 +62,8 @@ void SwitchMonitor::HandleHeartbeat(const proto::Heartbeat& heartbeat) {
     next.clear_witness_sets();
     Admit(std::move(next), record->state() == proto::SWITCH_STATE_JOINING ? "joined" : "restarted");
   }
-  state_.SetHealthy(switch_id, contact.leaseless_heartbeat_count <= kMaxLeaselessHeartbeats);
+  state_.SetHealthy(switch_id, contact.leaseless_heartbeat_count <= kMaxLeaselessHeartbeats &&
+                                   (session == nullptr || !session->IsStalled()));
 }
 
 bool SwitchMonitor::HandleReport(const proto::Report& report) {

@@ -6,6 +6,7 @@ namespace capsule::allocator {
 namespace {
 
 constexpr Duration kMinResendInterval = std::chrono::milliseconds(50);
+constexpr uint32_t kMaxLaggingHeartbeats = 5;
 
 }  // namespace
 
@@ -41,6 +42,7 @@ void SwitchSession::HandleHeartbeat(const proto::Heartbeat& heartbeat) {
   progress_.holds_lease = heartbeat.holds_lease();
   const bool is_behind = progress_.confirmed_sequence < progress_.last_change_sequence ||
                          progress_.report_number < heartbeat.report_number();
+  if (is_behind) ++progress_.lagging_heartbeat_count;
   if (is_behind && context_.now - send_time_ >= kMinResendInterval) is_resend_due_ = true;
 }
 
@@ -49,6 +51,10 @@ bool SwitchSession::HandleReport(const proto::Report& report) {
       report.report_number() <= progress_.report_number ||
       report.sequence() < progress_.start_sequence || progress_.sent_sequence == 0) {
     return false;
+  }
+  if (report.sequence() > progress_.confirmed_sequence ||
+      report.sequence() >= progress_.last_change_sequence) {
+    progress_.lagging_heartbeat_count = 0;
   }
   progress_.report_number = report.report_number();
   progress_.confirmed_sequence = report.sequence();
@@ -114,6 +120,10 @@ const proto::PlacementStatus* SwitchSession::FindStatus(AllocationId id) const {
 
 bool SwitchSession::HasConfirmedMembership() const {
   return progress_.confirmed_sequence != 0 && progress_.confirmed_sequence >= membership_sequence_;
+}
+
+bool SwitchSession::IsStalled() const {
+  return progress_.lagging_heartbeat_count > kMaxLaggingHeartbeats;
 }
 
 bool SwitchSession::IsQuiescent() const {

@@ -36,6 +36,8 @@ class SwitchSession {
   const proto::PlacementStatus* FindStatus(AllocationId id) const;
 
   bool HasConfirmedMembership() const;
+  // The switch answers probes, but has confirmed nothing for a while. Its stream may be broken.
+  bool IsStalled() const;
   // The switch has confirmed every change and has no work in progress.
   bool IsQuiescent() const;
 
@@ -59,6 +61,8 @@ class SwitchSession {
     uint64_t confirmed_sequence = 0;
     uint64_t sent_sequence = 0;
     uint64_t report_number = 0;
+    // Heartbeats that found the switch behind, since it last made progress.
+    uint32_t lagging_heartbeat_count = 0;
     bool holds_lease = false;
   };
 

@@ -86,6 +86,20 @@ TEST(FailureTest, ASwitchThatOnlyTheAllocatorCannotReachIsFencedByItsWitnesses) 
   EXPECT_EQ(fleet.Increment(allocation), std::nullopt);
 }
 
+TEST(FailureTest, ASwitchThatConfirmsNothingKeepsItsStateAndGetsNoNewAllocations) {
+  RunningFleet fleet({.switches_per_cell = 2});
+  const proto::Allocation allocation = fleet.CreateOn(1, 100);
+  fleet.CreateOn(2, 10'000);
+  fleet.node_message_filter = [](const auto& message) { return message.report().switch_id() != 1; };
+  const auto resize = fleet.Submit(MakeResize(allocation, {200}));
+  fleet.RunFor(seconds(1));
+  EXPECT_EQ(fleet.Create(100).switch_id(), 2);
+  fleet.node_message_filter = nullptr;
+  EXPECT_EQ(fleet.Wait(resize).change().allocation().epoch(), 1);
+  fleet.RunFor(kHeartbeatInterval);
+  EXPECT_EQ(fleet.Create(100).switch_id(), 1);
+}
+
 TEST(FailureTest, AShortPauseCostsNoState) {
   RunningFleet fleet;
   const proto::Allocation allocation = fleet.Create(100);

@@ -10,6 +10,18 @@
 #include "allocator/test_fleet.h"
 #include "support/test_helpers.h"
 
+namespace capsule::proto {
+
+// For GoogleTest, whose own printer of messages makes GCC 12 warn.
+inline void PrintTo(const CellResponse& response, std::ostream* stream) {
+  *stream << response.ShortDebugString();
+}
+inline void PrintTo(const FleetEvent& event, std::ostream* stream) {
+  *stream << event.description();
+}
+
+}  // namespace capsule::proto
+
 namespace capsule::allocator {
 
 using absl::StatusCode;

@@ -140,13 +140,17 @@ TEST(MoveTest, AnAllocationKeepsItsIdentityAcrossCellsAndLeavesNoRecordBehind) {
   const proto::Allocation created = fleet.Create(100);
   uint64_t revision = created.revision();
   Word sum = 0;
+  std::map<uint64_t, proto::CellRequest> requests_by_revision;
   for (const SwitchId switch_id : {6, 11, 1, 12, 7}) {
     const proto::CellRequest request = MakeMoveToCell(created, switch_id);
     const proto::Allocation moved = fleet.RunChange(request).allocation();
     EXPECT_EQ(moved.switch_id(), switch_id);
     EXPECT_GT(moved.revision(), std::exchange(revision, moved.revision()));
     EXPECT_EQ(fleet.Increment(created, switch_id), ++sum);
-    EXPECT_EQ(fleet.RunChange(request).allocation().revision(), revision);
+    requests_by_revision[revision] = request;
+    for (const auto& [expected_revision, earlier_request] : requests_by_revision) {
+      EXPECT_EQ(fleet.RunChange(earlier_request).allocation().revision(), expected_revision);
+    }
   }
   EXPECT_EQ(fleet.RunChange(MakeResize(created, {300})).allocation().switch_id(), 7);
   proto::CellRequest list = MakeGet(created);
