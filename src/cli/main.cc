@@ -1,4 +1,7 @@
 // The `capsule` command.
+#include <fmt/format.h>
+
+#include "base/status.h"
 #include "cli/commands.h"
 
 namespace capsule::cli {
@@ -29,6 +32,21 @@ void AddCommands(CLI::App& app, Context& context) {
   AddBenchCommand(app, context);
 }
 
+absl::Status MakeUsageError(const CLI::App& app, const CLI::ParseError& error) {
+  const CLI::App* command = &app;
+  std::string path = app.get_name();
+  while (!command->get_subcommands().empty()) {
+    command = command->get_subcommands().front();
+    path += " " + command->get_name();
+  }
+  std::vector<std::string> names;
+  for (const CLI::App* subcommand : command->get_subcommands({}))
+    names.push_back(subcommand->get_name());
+  if (names.empty()) return MakeInvalidArgument("{}; see `{} --help`", error.what(), path);
+  return MakeInvalidArgument("{}; the subcommands of `{}` are {}", error.what(), path,
+                             fmt::join(names, ", "));
+}
+
 int Run(int argc, char** argv) {
   CLI::App app("Capsule: programmable switch memory for many tenants", "capsule");
   app.set_version_flag("--version", CAPSULE_VERSION);
@@ -41,8 +59,7 @@ int Run(int argc, char** argv) {
   } catch (const CLI::Success& request) {
     return app.exit(request);
   } catch (const CLI::ParseError& error) {
-    context.PrintError(
-        absl::InvalidArgumentError(std::string(error.what()) + "; run with --help for the usage"));
+    context.PrintError(MakeUsageError(app, error));
     return kUsageExitCode;
   }
   if (app.get_subcommands().empty()) {

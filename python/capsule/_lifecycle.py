@@ -1,0 +1,97 @@
+"""The classes that run threads. They are closed at exit, before the interpreter shuts down."""
+
+from __future__ import annotations
+
+import atexit
+import os
+import threading
+import traceback
+import weakref
+from collections.abc import Callable, MutableMapping
+from typing import Self
+
+from capsule import _native
+from capsule.errors import CapsuleError
+from capsule.records import Notice
+
+_open_objects: weakref.WeakSet[Client | CacheServer] = weakref.WeakSet()
+
+
+@atexit.register
+def _close_open_objects() -> None:
+    for open_object in list(_open_objects):
+        open_object.close()
+
+
+class Client(_native.Client):
+    """The control client. Thread-safe, and not usable after a fork."""
+
+    def __init__(
+        self,
+        profile: str | os.PathLike[str] = "",
+        *,
+        timeout: float = 10.0,
+        on_notice: Callable[[Notice], object] | None = None,
+    ) -> None:
+        """Reads `profile`: by default $CAPSULE_PROFILE, else ./.capsule/profile.toml.
+
+        `timeout` limits one call with its retries, in seconds. `on_notice` receives every notice
+        on a thread of the client; without it, notices are queued for `wait_for_notice`.
+        """
+        super().__init__(os.fspath(profile), timeout)
+        self._notice_thread: threading.Thread | None = None
+        _open_objects.add(self)
+        if on_notice is not None:
+            self._notice_thread = threading.Thread(
+                target=self._deliver_notices, args=(on_notice,), daemon=True
+            )
+            self._notice_thread.start()
+
+    def close(self) -> None:
+        """Stops the threads. Handles stay usable but receive no more updates or notices."""
+        super().close()
+        if self._notice_thread is not None and self._notice_thread != threading.current_thread():
+            self._notice_thread.join()
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self.close()
+
+    def _deliver_notices(self, on_notice: Callable[[Notice], object]) -> None:
+        while True:
+            try:
+                notice = self.wait_for_notice(60)
+            except CapsuleError:  # The client is closed.
+                return
+            try:
+                if notice is not None:
+                    on_notice(notice)
+            except Exception:  # A failing callback must not suppress later notices.
+                traceback.print_exc()
+
+
+class CacheServer(_native.CacheServer):
+    """The origin of any number of caches, on a thread of its own."""
+
+    def __init__(self, address: str = "127.0.0.1:0") -> None:
+        """Listens on `address`. Port 0 selects a free port."""
+        super().__init__(address)
+        _open_objects.add(self)
+
+    def serve(
+        self, allocation: _native.Allocation, store: MutableMapping[bytes, bytes] | None = None
+    ) -> None:
+        """Becomes the origin of `allocation`, whose endpoint 0 must be `address`.
+
+        The server's thread reads and writes `store`, which must not change in any other way. The
+        default is an empty store in C++, which does not need the global interpreter lock.
+        """
+        self._serve(allocation, store)
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self.close()

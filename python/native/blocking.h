@@ -1,0 +1,111 @@
+// Blocking calls from Python threads: releasing the GIL, locking, and reacting to Ctrl-C.
+#pragma once
+
+#include <algorithm>
+#include <functional>
+#include <memory>
+#include <mutex>
+
+#include "base/status.h"
+#include "base/timing.h"
+#include "capsule/channel.h"
+#include "native/conversion.h"
+
+namespace capsule::python {
+
+inline constexpr std::chrono::milliseconds kSignalCheckInterval{50};
+
+// Never blocks while it holds the GIL, so the owner of `mutex` may take the GIL.
+inline std::unique_lock<std::mutex> LockMutex(std::mutex& mutex) {
+  std::unique_lock lock(mutex, std::try_to_lock);
+  if (!lock.owns_lock()) {
+    const py::gil_scoped_release release;
+    lock.lock();
+  }
+  return lock;
+}
+
+template <typename Function>
+auto RunWithoutGil(Function function) {
+  const py::gil_scoped_release release;
+  return function();
+}
+
+// Calls wait(slice) with short timeouts until it returns true or `timeout_s` has passed, and runs
+// Python's signal handlers in between.
+template <typename Wait>
+void WaitInSlices(double timeout_s, Wait wait) {
+  const TimePoint deadline = Clock::now() + ConvertSeconds(timeout_s, "timeout");
+  while (!wait(std::clamp<Duration>(deadline - Clock::now(), {}, kSignalCheckInterval)) &&
+         Clock::now() < deadline) {
+    if (PyErr_CheckSignals() != 0) throw py::error_already_set();
+  }
+}
+
+// An object with threads, which Python may close while other threads are calling it.
+template <typename Object>
+class Closable {
+ public:
+  explicit Closable(std::shared_ptr<Object> object) : object_(std::move(object)) {}
+  ~Closable() { Close(); }
+
+  // Calls function(object) without the GIL.
+  template <typename Function>
+  auto Run(Function function) {
+    std::shared_ptr<Object> object = object_;
+    if (!object) throw StatusError{absl::FailedPreconditionError("the object is closed")};
+    const py::gil_scoped_release release;
+    // The last reference must be dropped without the GIL, which the object's threads may need.
+    const std::shared_ptr<Object> last_reference = std::move(object);
+    return function(*last_reference);
+  }
+
+  void Close() {
+    std::shared_ptr<Object> object = std::move(object_);
+    if (object) RunWithoutGil([&object] { object.reset(); });
+  }
+
+ private:
+  // Guarded by the GIL.
+  std::shared_ptr<Object> object_;
+};
+
+// For the result of Channel::Submit.
+inline absl::Status CheckAccepted(bool is_accepted) {
+  if (is_accepted) return absl::OkStatus();
+  return absl::ResourceExhaustedError("the channel has too many pending capsules; call poll");
+}
+
+// A channel for synchronous calls from any number of Python threads. It has no pending capsule
+// between calls.
+class BlockingChannel {
+ public:
+  // Submits capsule `index` with that index as its tag.
+  using SubmitFunction = std::function<absl::Status(Channel&, size_t index)>;
+  using CompleteFunction = std::function<absl::Status(const Completion&)>;
+
+  explicit BlockingChannel(const ChannelOptions& options)
+      : channel_(GetOrThrow(Channel::Open(options))), timeout_(options.timeout) {}
+  explicit BlockingChannel(double timeout_s)
+      : BlockingChannel({.timeout = ConvertToMilliseconds(timeout_s, "timeout")}) {}
+
+  // Calls function(channel) without the GIL.
+  template <typename Function>
+  auto Run(Function function) {
+    const py::gil_scoped_release release;
+    const std::scoped_lock lock(mutex_);
+    return function(*channel_);
+  }
+
+  // Runs `count` capsules with a bounded number in flight, and resends throttled ones. Both
+  // functions run without the GIL. After an error or a signal, it waits for the capsules in flight
+  // and throws.
+  void RunBatch(size_t count, const SubmitFunction& submit, const CompleteFunction& complete);
+
+ private:
+  std::mutex mutex_;
+  const std::unique_ptr<Channel> channel_;
+  const Duration timeout_;
+};
+
+}  // namespace capsule::python

@@ -1,0 +1,198 @@
+// Allocation and Client.
+#include "capsule/services/sizing.h"
+#include "native/bindings.h"
+
+namespace capsule::python {
+namespace {
+
+using namespace pybind11::literals;
+using Strings = std::vector<std::string>;
+
+py::object MakeInfo(const AllocationInfo& info) {
+  static RecordType type("AllocationInfo");
+  const bool has_switch = info.switch_address.port != 0;
+  return type.Make(info.id, info.spec.name, info.tenant, GetStateName(info.state), info.epoch,
+                   info.version, has_switch ? py::cast(info.switch_id) : py::none(),
+                   has_switch ? py::cast(info.switch_address.ToString()) : py::none(),
+                   MakeTables(info.spec.tables), info.spec.endpoints, info.packets_per_s);
+}
+
+py::object MakeNotice(const std::optional<Notice>& notice) {
+  static RecordType type("Notice");
+  if (!notice) return py::none();
+  return type.Make(GetNoticeKindName(notice->kind), notice->allocation_id, notice->epoch,
+                   notice->reason);
+}
+
+py::object RunChange(ClosableClient& self,
+                     const std::function<absl::StatusOr<AllocationChange>(Client&)>& call) {
+  static RecordType type("Change");
+  const AllocationChange change = GetOrThrow(self.Run(call));
+  return type.Make(MakeInfo(change.info), change.moved, change.move_pause_us,
+                   change.evicted_row_count, change.evicted_key_hashes);
+}
+
+std::unique_ptr<ClosableClient> Connect(const std::string& profile, double timeout) {
+  ClientOptions options = GetOrThrow(ClientOptions::FromProfile(profile));
+  options.timeout = ConvertToMilliseconds(timeout, "timeout");
+  return std::make_unique<ClosableClient>(GetOrThrow(Client::Connect(std::move(options))));
+}
+
+Allocation Create(ClosableClient& self, const py::iterable& tables, const std::string& name,
+                  const Strings& endpoints, const std::vector<uint32_t>& allowed_racks,
+                  const std::string& affinity_group, const std::string& anti_affinity_group,
+                  uint32_t expected_packets_per_s, uint32_t ttl_s, const std::string& tenant,
+                  double queue_timeout, const std::string& request_id) {
+  const AllocationSpec spec{name,
+                            ConvertTables(tables),
+                            endpoints,
+                            allowed_racks,
+                            affinity_group,
+                            anti_affinity_group,
+                            expected_packets_per_s,
+                            ttl_s};
+  const CallOptions options{tenant, request_id,
+                            ConvertToMilliseconds(queue_timeout, "queue_timeout")};
+  return GetOrThrow(
+      self.Run([&](Client& client) { return client.CreateAllocation(spec, options); }));
+}
+
+Allocation Open(ClosableClient& self, AllocationId id) {
+  return GetOrThrow(self.Run([id](Client& client) { return client.OpenAllocation(id); }));
+}
+
+py::list List(ClosableClient& self, const std::string& tenant) {
+  const auto call = [&](Client& client) { return client.ListAllocations({.tenant = tenant}); };
+  py::list list;
+  for (const AllocationInfo& info : GetOrThrow(self.Run(call))) list.append(MakeInfo(info));
+  return list;
+}
+
+py::object Resize(ClosableClient& self, const Allocation& allocation,
+                  const std::vector<uint32_t>& row_counts, double queue_timeout,
+                  const std::string& request_id) {
+  const CallOptions options{"", request_id, ConvertToMilliseconds(queue_timeout, "queue_timeout")};
+  return RunChange(self, [&](Client& client) {
+    return client.ResizeAllocation(allocation.GetId(), row_counts, options);
+  });
+}
+
+py::object Move(ClosableClient& self, const Allocation& allocation,
+                std::optional<SwitchId> switch_id) {
+  return RunChange(
+      self, [&](Client& client) { return client.MoveAllocation(allocation.GetId(), switch_id); });
+}
+
+py::object Update(ClosableClient& self, const Allocation& allocation,
+                  const AllocationUpdate& update) {
+  return RunChange(
+      self, [&](Client& client) { return client.UpdateAllocation(allocation.GetId(), update); });
+}
+
+py::object SetEndpoints(ClosableClient& self, const Allocation& allocation,
+                        const Strings& endpoints) {
+  return Update(self, allocation, {.endpoints = endpoints});
+}
+
+py::object RotateToken(ClosableClient& self, const Allocation& allocation, double ttl) {
+  return Update(self, allocation,
+                {.rotate_token = true,
+                 .previous_token_ttl = ConvertToMilliseconds(ttl, "previous_token_ttl")});
+}
+
+void Delete(ClosableClient& self, const Allocation& allocation) {
+  ThrowIfError(
+      self.Run([&](Client& client) { return client.DeleteAllocation(allocation.GetId()); }));
+}
+
+MemorySnapshot AccessMemory(ClosableClient& self, const Allocation& allocation,
+                            MemoryAccess access) {
+  access.epoch = allocation.GetEpoch();
+  return GetOrThrow(
+      self.Run([&](Client& client) { return client.AccessMemory(allocation.GetId(), access); }));
+}
+
+py::object TakeSnapshot(ClosableClient& self, const Allocation& allocation, bool clear) {
+  static RecordType type("Snapshot");
+  const MemorySnapshot snapshot =
+      AccessMemory(self, allocation, {.snapshot = true, .clear = clear});
+  py::list arrays;
+  for (const std::vector<Word>& words : snapshot.arrays) arrays.append(MakeArray(words));
+  return type.Make(snapshot.epoch, snapshot.version, MakeTables(snapshot.tables), arrays);
+}
+
+void LoadMemory(ClosableClient& self, const Allocation& allocation, const py::iterable& arrays) {
+  MemoryAccess access;
+  for (const py::handle array : arrays) access.load.push_back(ConvertWords(array));
+  AccessMemory(self, allocation, std::move(access));
+}
+
+void ClearMemory(ClosableClient& self, const Allocation& allocation) {
+  AccessMemory(self, allocation, {.clear = true});
+}
+
+py::object WaitForNotice(ClosableClient& self, double timeout) {
+  std::optional<Notice> notice;
+  WaitInSlices(timeout, [&](Duration slice) {
+    notice = self.Run([slice](Client& client) {
+      return client.WaitForNotice(std::chrono::ceil<std::chrono::milliseconds>(slice));
+    });
+    return notice.has_value();
+  });
+  return MakeNotice(notice);
+}
+
+void BindAllocation(py::module_& module) {
+  py::class_<Allocation>(module, "Allocation", "A handle that follows resizes and moves.")
+      .def_property_readonly("id", &Allocation::GetId)
+      .def_property_readonly("info",
+                             [](const Allocation& self) { return MakeInfo(self.GetInfo()); })
+      .def_property_readonly("epoch", &Allocation::GetEpoch, "The adopted epoch.")
+      .def_property_readonly(
+          "notice", [](const Allocation& self) { return MakeNotice(self.GetNotice()); },
+          "The deleted, lost or unreachable notice that applies now, or None.")
+      .def("adopt_epoch", &Allocation::AdoptEpoch, "epoch"_a,
+           "Continues after a loss with the empty contents of `Notice.epoch`.")
+      .def("__repr__", [](const Allocation& self) {
+        return fmt::format("<Allocation {} epoch {}>", FormatAllocationId(self.GetId()),
+                           self.GetEpoch());
+      });
+  module.def(
+      "get_row_counts",
+      [](const Allocation& allocation, uint64_t word_count) {
+        return GetOrThrow(services::GetRowCounts(allocation.GetInfo().spec.tables, word_count));
+      },
+      "allocation"_a, "word_count"_a,
+      "The row counts that resize a service to `word_count` words.");
+}
+
+}  // namespace
+
+void BindClient(py::module_& module) {
+  BindAllocation(module);
+  py::class_<ClosableClient>(module, "Client")
+      .def(py::init(&Connect), "profile"_a, "timeout"_a)
+      .def("close", &ClosableClient::Close)
+      .def("create_allocation", Create, "tables"_a, py::kw_only(), "name"_a = "",
+           "endpoints"_a = py::tuple(), "allowed_racks"_a = py::tuple(), "affinity_group"_a = "",
+           "anti_affinity_group"_a = "", "expected_packets_per_s"_a = 0, "ttl_s"_a = 0,
+           "tenant"_a = "", "queue_timeout"_a = 0.0, "request_id"_a = "",
+           "Returns once a switch serves the zeroed memory.")
+      .def("open_allocation", Open, "allocation_id"_a)
+      .def("list_allocations", List, "tenant"_a = "")
+      .def("resize_allocation", Resize, "allocation"_a, "row_counts"_a, py::kw_only(),
+           "queue_timeout"_a = 0.0, "request_id"_a = "", "Takes one row count for each table.")
+      .def("move_allocation", Move, "allocation"_a, "switch_id"_a = py::none())
+      .def("set_endpoints", SetEndpoints, "allocation"_a, "endpoints"_a)
+      .def("rotate_token", RotateToken, "allocation"_a, "previous_token_ttl"_a = 5.0)
+      .def("delete_allocation", Delete, "allocation"_a)
+      .def("take_snapshot", TakeSnapshot, "allocation"_a, py::kw_only(), "clear"_a = false,
+           "With `clear`, also zeroes the memory in the same atomic step.")
+      .def("load_memory", LoadMemory, "allocation"_a, "arrays"_a,
+           "Each entry has one word for each row, or none to keep the array.")
+      .def("clear_memory", ClearMemory, "allocation"_a)
+      .def("wait_for_notice", WaitForNotice, "timeout"_a,
+           "Takes the oldest queued notice, or returns None after `timeout` seconds.");
+}
+
+}  // namespace capsule::python

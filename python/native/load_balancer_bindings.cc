@@ -1,0 +1,95 @@
+// LoadBalancer.
+#include "capsule/services/load_balancer.h"
+#include "native/bindings.h"
+
+namespace capsule::python {
+namespace {
+
+using namespace pybind11::literals;
+using services::LoadBalancer;
+using services::RoutedPacket;
+
+py::object MakePacket(const RoutedPacket& packet, std::string_view payload) {
+  static RecordType type("RoutedPacket");
+  return type.Make(packet.flow, packet.backend, GetPinStateName(packet.state), py::bytes(payload));
+}
+
+RoutedPacket ParseForward(const OwnedForward& forward) {
+  if (const auto packet = LoadBalancer::ParseForward(forward.GetView())) return *packet;
+  throw StatusError{MakeInvalidArgument("the forward is not a packet of a load balancer")};
+}
+
+class PythonLoadBalancer {
+ public:
+  PythonLoadBalancer(const Allocation& allocation, double idle_timeout, double timeout)
+      : balancer_(GetOrThrow(
+            LoadBalancer::Open(allocation, {ConvertToMilliseconds(idle_timeout, "idle_timeout")}))),
+        channel_(timeout) {}
+
+  void SetPool(const std::vector<uint32_t>& weights, const std::vector<uint32_t>& removed) const {
+    ThrowIfError(RunWithoutGil([&] { return balancer_.SetPool({weights, removed}); }));
+  }
+
+  py::list RouteMany(const std::vector<std::pair<uint64_t, std::string>>& packets) {
+    std::vector<std::pair<RoutedPacket, std::string>> replies(packets.size());
+    channel_.RunBatch(
+        packets.size(),
+        [&](Channel& channel, size_t index) {
+          const auto& [flow, payload] = packets[index];
+          return CheckAccepted(balancer_.SubmitPacket(channel, flow, payload, index));
+        },
+        [&](const Completion& completion) -> absl::Status {
+          CAPSULE_ASSIGN_OR_RETURN(const RoutedPacket packet, LoadBalancer::ParseReply(completion));
+          replies[completion.tag] = {packet, std::string(packet.payload)};
+          return absl::OkStatus();
+        });
+    py::list list;
+    for (const auto& [packet, payload] : replies) list.append(MakePacket(packet, payload));
+    return list;
+  }
+
+ private:
+  const LoadBalancer balancer_;
+  BlockingChannel channel_;
+};
+
+void Reply(LockedEndpoint& locked, const OwnedForward& forward, std::string_view payload) {
+  locked.QueueReply([&](Endpoint& endpoint) {
+    return LoadBalancer::Reply(endpoint, forward.target, ParseForward(forward), payload);
+  });
+}
+
+}  // namespace
+
+void BindLoadBalancer(py::module_& module) {
+  using Self = PythonLoadBalancer;
+  py::class_<Self>(module, "LoadBalancer", "Pins each flow to a weighted backend.")
+      .def(py::init<const Allocation&, double, double>(), "allocation"_a, py::kw_only(),
+           "idle_timeout"_a = 30.0, "timeout"_a = 1.0)
+      .def_static(
+          "make_tables",
+          [](uint64_t word_count) {
+            return MakeTables(GetOrThrow(LoadBalancer::MakeTables(word_count)));
+          },
+          "word_count"_a)
+      .def("set_pool", &Self::SetPool, "weights"_a, "removed_backends"_a = py::tuple(),
+           "Takes one weight for each endpoint. Needed once in every epoch.")
+      .def(
+          "route",
+          [](Self& self, uint64_t flow, const std::string& payload) {
+            return py::object(self.RouteMany({{flow, payload}})[0]);
+          },
+          "flow"_a, "payload"_a = py::bytes(), "Returns the reply of the backend.")
+      .def("route_many", &Self::RouteMany, "packets"_a, "Takes (flow, payload) pairs.")
+      .def_static(
+          "parse_forward",
+          [](const OwnedForward& forward) {
+            const RoutedPacket packet = ParseForward(forward);
+            return MakePacket(packet, packet.payload);
+          },
+          "forward"_a, "For a backend: the packet that `forward` holds.")
+      .def_static("reply", Reply, "endpoint"_a, "forward"_a, "payload"_a = py::bytes(),
+                  "For a backend: queues the reply to `forward`.");
+}
+
+}  // namespace capsule::python

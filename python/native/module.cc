@@ -1,0 +1,14 @@
+#include "native/bindings.h"
+
+PYBIND11_MODULE(_native, module) {
+  namespace python = capsule::python;
+  module.attr("__version__") = CAPSULE_VERSION;
+  python::RegisterErrorTranslator();
+  python::BindPrograms(module);
+  python::BindClient(module);
+  python::BindChannel(module);
+  python::BindEndpoint(module);
+  python::BindCache(module);
+  python::BindLoadBalancer(module);
+  python::BindHeavyHitters(module);
+}

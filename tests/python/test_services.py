@@ -1,0 +1,104 @@
+"""The three services, on a cluster."""
+
+import collections
+import threading
+from collections.abc import Iterator
+
+import pytest
+from cli_runner import CliRunner, wait_until
+
+import capsule
+
+TIMEOUT_S = 10
+
+
+@pytest.fixture(scope="module")
+def client(cluster: CliRunner) -> Iterator[capsule.Client]:
+    with capsule.Client(cluster.profile_path) as connected:
+        yield connected
+
+
+def open_cache(
+    client: capsule.Client, server: capsule.CacheServer, store: dict[bytes, bytes] | None
+) -> tuple[capsule.Allocation, capsule.Cache]:
+    tables = capsule.Cache.make_tables(50_000)
+    allocation = client.create_allocation(tables, endpoints=[server.address])
+    server.serve(allocation, store)
+    return allocation, capsule.Cache(allocation, admission_probability=1, timeout=TIMEOUT_S)
+
+
+def test_cache_is_coherent_with_a_python_store(client: capsule.Client) -> None:
+    store = {b"key": b"old"}
+    with capsule.CacheServer() as server:
+        _, cache = open_cache(client, server, store)
+        wait_until(lambda: cache.get("key") == b"old" and cache.hit_count > 0)
+        cache.put("key", b"\xff\x00")
+        assert cache.get(b"key") == store[b"key"] == b"\xff\x00"
+        cache.delete("key")
+        assert cache.get("key") is None and not store
+        with pytest.raises(capsule.InvalidArgumentError):
+            cache.get("k" * 17)
+
+
+def test_cache_batches_survive_a_resize_and_a_move(client: capsule.Client) -> None:
+    items = {f"key{index}": f"value{index}".encode() for index in range(3000)}
+    with capsule.CacheServer() as server:
+        allocation, cache = open_cache(client, server, None)
+        cache.put_many(items)
+        for word_count in (200_000, 10_000):
+            assert cache.get_many([*items, "absent"]) == [*items.values(), None]
+            client.resize_allocation(allocation, capsule.get_row_counts(allocation, word_count))
+            client.move_allocation(allocation)
+        assert cache.get_many(list(items)) == list(items.values())
+        assert cache.hit_count > 0
+
+
+def test_load_balancer_keeps_flows_across_a_pool_change(client: capsule.Client) -> None:
+    backends = [capsule.Endpoint(), capsule.Endpoint()]
+    allocation = client.create_allocation(
+        capsule.LoadBalancer.make_tables(100_000), endpoints=[one.address for one in backends]
+    )
+    stop = threading.Event()
+
+    def serve(index: int) -> None:
+        while not stop.is_set():
+            for forward in backends[index].poll(0.05):
+                packet = capsule.LoadBalancer.parse_forward(forward)
+                capsule.LoadBalancer.reply(backends[index], forward, packet.payload + b"%d" % index)
+
+    threads = [threading.Thread(target=serve, args=(index,)) for index in range(2)]
+    for backend, thread in zip(backends, threads, strict=True):
+        backend.accept(allocation)
+        thread.start()
+    try:
+        balancer = capsule.LoadBalancer(allocation, timeout=TIMEOUT_S)
+        balancer.set_pool([1, 0])
+        assert balancer.route(1, "to ") == capsule.RoutedPacket(1, 0, "new", b"to 0")
+        balancer.set_pool([0, 1])
+        assert balancer.route_many([(1, "to "), (2, "to ")]) == [
+            capsule.RoutedPacket(1, 0, "pinned", b"to 0"),
+            capsule.RoutedPacket(2, 1, "new", b"to 1"),
+        ]
+    finally:
+        stop.set()
+        for thread in threads:
+            thread.join()
+
+
+def test_heavy_hitters_count_every_key_of_a_throttled_batch(
+    cluster: CliRunner, client: capsule.Client
+) -> None:
+    cluster.run("tenant create slow --max-rate 20000")
+    allocation = client.create_allocation(capsule.HeavyHitters.make_tables(50_000), tenant="slow")
+    hitters = capsule.HeavyHitters(allocation, timeout=TIMEOUT_S)
+    keys = [7 if index % 2 else index % 1000 for index in range(20_000)]
+    hitters.add_many(keys)
+    assert hitters.add(7, weight=5) >= 10_005
+
+    report = hitters.read(client, reset=True)
+    assert report.total == 20_005
+    assert report.get_top_keys(1)[0][0] == 7
+    assert all(report.get_estimate(key) >= n for key, n in collections.Counter(keys).items())
+    assert hitters.read(client).total == 0
+    with pytest.raises(capsule.InvalidArgumentError):
+        capsule.Cache(allocation)
