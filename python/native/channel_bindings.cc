@@ -8,9 +8,9 @@ using namespace pybind11::literals;
 
 py::object MakeReply(const Completion& completion) {
   static RecordType type("Reply");
-  return type.Make(completion.tag, GetOutcomeName(completion.outcome),
+  return type.Make(completion.tag, GetCachedName<GetOutcomeName>(completion.outcome),
                    MakeTuple(completion.results), py::bytes(completion.payload), completion.epoch,
-                   completion.version, GetReplyStatusName(completion.status),
+                   completion.version, GetCachedName<GetReplyStatusName>(completion.status),
                    MakeTrace(completion.trace));
 }
 

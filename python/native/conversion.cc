@@ -2,6 +2,8 @@
 
 #include <absl/strings/ascii.h>
 
+#include <cstring>
+
 #include "base/status.h"
 
 namespace capsule::python {
@@ -62,11 +64,18 @@ void RegisterErrorTranslator() {
   });
 }
 
-py::object RecordType::MakeFromTuple(const py::tuple& fields) {
+py::object RecordType::MakeFromObjects(std::span<py::object> fields) {
   if (!type_) type_ = py::object(py::module_::import("capsule.records").attr(name_)).release();
-  PyObject* record = PyTuple_Type.tp_new(reinterpret_cast<PyTypeObject*>(type_.ptr()),
-                                         py::make_tuple(fields).ptr(), nullptr);
+  auto* type = reinterpret_cast<PyTypeObject*>(type_.ptr());
+  PyObject* record = type->tp_alloc(type, fields.size());
   if (record == nullptr) throw py::error_already_set();
+  bool can_form_cycle = false;
+  for (size_t i = 0; i < fields.size(); ++i) {
+    can_form_cycle |= PyObject_GC_IsTracked(fields[i].ptr()) != 0;
+    PyTuple_SET_ITEM(record, i, fields[i].release().ptr());
+  }
+  // The garbage collector would traverse a large batch of replies many times while it is built.
+  if (!can_form_cycle) PyObject_GC_UnTrack(record);
   return py::reinterpret_steal<py::object>(record);
 }
 
@@ -79,6 +88,15 @@ std::chrono::microseconds ConvertSeconds(double seconds, std::string_view name) 
 }
 
 void AppendWords(py::handle source, std::vector<Word>& words) {
+  if (PyObject_CheckBuffer(source.ptr()) != 0) {
+    const py::buffer_info buffer = py::reinterpret_borrow<py::buffer>(source).request();
+    if (buffer.ndim == 1 && buffer.strides[0] == sizeof(Word) && buffer.size > 0 &&
+        (buffer.format == "Q" || buffer.format == "L")) {
+      words.resize(words.size() + buffer.size);
+      std::memcpy(&*(words.end() - buffer.size), buffer.ptr, buffer.size * sizeof(Word));
+      return;
+    }
+  }
   for (const py::handle value : py::iter(source)) words.push_back(ConvertWord(value));
 }
 
@@ -123,6 +141,7 @@ py::tuple MakeTuple(std::span<const Word> words) {
   for (size_t i = 0; i < words.size(); ++i) {
     PyTuple_SET_ITEM(tuple.ptr(), i, py::int_(words[i]).release().ptr());
   }
+  PyObject_GC_UnTrack(tuple.ptr());
   return tuple;
 }
 

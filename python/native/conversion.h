@@ -6,6 +6,7 @@
 #include <pybind11/pybind11.h>
 #include <pybind11/stl.h>
 
+#include <array>
 #include <chrono>
 #include <span>
 #include <string_view>
@@ -41,19 +42,37 @@ class RecordType {
  public:
   explicit RecordType(const char* name) : name_(name) {}
 
-  // Skips the class's __new__, which is written in Python.
+  // Takes one value for each field. Skips the class's __new__, which is written in Python.
   template <typename... Fields>
   py::object Make(Fields&&... fields) {
-    return MakeFromTuple(py::make_tuple(std::forward<Fields>(fields)...));
+    std::array objects = {ToObject(std::forward<Fields>(fields))...};
+    return MakeFromObjects(objects);
   }
 
  private:
-  py::object MakeFromTuple(const py::tuple& fields);
+  template <typename Field>
+  static py::object ToObject(Field&& field) {
+    if constexpr (std::is_base_of_v<py::object, std::remove_cvref_t<Field>>) {
+      return std::forward<Field>(field);
+    } else {
+      return py::cast(std::forward<Field>(field));
+    }
+  }
+  py::object MakeFromObjects(std::span<py::object> fields);
 
   const char* name_;
   // Imported on first use and never released.
   py::handle type_;
 };
+
+// Returns the name of an 8-bit enumerator as a string that is created once.
+template <auto kGetName, typename Enum>
+py::object GetCachedName(Enum value) {
+  static std::array<py::handle, UINT8_MAX + 1> names;
+  py::handle& name = names[static_cast<uint8_t>(value)];
+  if (!name) name = py::str(kGetName(value)).release();
+  return py::reinterpret_borrow<py::object>(name);
+}
 
 // Rejects values outside [0 s, 24 h]. `name` is for the error message. Does not need the GIL.
 std::chrono::microseconds ConvertSeconds(double seconds, std::string_view name);
@@ -61,7 +80,7 @@ inline std::chrono::milliseconds ConvertToMilliseconds(double seconds, std::stri
   return std::chrono::ceil<std::chrono::milliseconds>(ConvertSeconds(seconds, name));
 }
 
-// Appends the integers of an iterable.
+// Appends the integers of an iterable. A buffer of unsigned 64-bit integers is copied at once.
 void AppendWords(py::handle source, std::vector<Word>& words);
 std::vector<Word> ConvertWords(py::handle source);
 // Appends program.argument_count() words, from an iterable or from a mapping by argument name.

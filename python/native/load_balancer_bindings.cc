@@ -11,7 +11,8 @@ using services::RoutedPacket;
 
 py::object MakePacket(const RoutedPacket& packet, std::string_view payload) {
   static RecordType type("RoutedPacket");
-  return type.Make(packet.flow, packet.backend, GetPinStateName(packet.state), py::bytes(payload));
+  return type.Make(packet.flow, packet.backend,
+                   GetCachedName<services::GetPinStateName>(packet.state), py::bytes(payload));
 }
 
 RoutedPacket ParseForward(const OwnedForward& forward) {

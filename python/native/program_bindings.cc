@@ -44,7 +44,7 @@ py::object Simulate(Simulator& simulator, const Program& program, const py::obje
   std::vector<Word> words;
   AppendArguments(program, arguments, words);
   const SimulationResult result = GetOrThrow(simulator.Run(program, words));
-  return type.Make(GetReplyStatusName(result.status), MakeTuple(result.results),
+  return type.Make(GetCachedName<GetReplyStatusName>(result.status), MakeTuple(result.results),
                    result.endpoint_index, result.instruction_index, MakeTrace(result.trace));
 }
 
