@@ -7,8 +7,9 @@
 namespace capsule::allocator {
 namespace {
 
-constexpr Duration kInspectionTimeout = std::chrono::seconds(2);
-constexpr Duration kInspectionResendInterval = std::chrono::milliseconds(500);
+constexpr Duration kInspectionTimeout = std::chrono::seconds(1);
+constexpr uint32_t kMaxRetries = 2;
+constexpr size_t kMaxConcurrentInspections = 4;
 
 void FindOverlaps(SwitchId switch_id, const proto::Inspection& inspection,
                   proto::VerifyResult& result) {
@@ -31,50 +32,77 @@ void FindOverlaps(SwitchId switch_id, const proto::Inspection& inspection,
 }  // namespace
 
 void Verifier::Start(RequestHandle handle) {
-  Check& check = checks_.emplace_back();
-  check.handle = handle;
-  check.deadline = context_.now + kInspectionTimeout;
-  if (state_.IsHalted()) check.result.add_problems(state_.cell().halt_reason());
-  for (const auto& [switch_id, record] : state_.switches()) {
-    if (record.state() != proto::SWITCH_STATE_UP) continue;
-    check.unanswered.emplace(context_.options.generate_random(), MakeExpectation(record));
-  }
-  SendInspects(check);
+  waiting_handles_.push_back(handle);
+  Advance();
 }
 
 void Verifier::HandleInspection(const proto::Inspection& inspection) {
-  for (Check& check : checks_) {
-    const auto node = check.unanswered.extract(inspection.call_id());
-    if (!node) continue;
-    const Expectation& expectation = node.mapped();
-    const proto::SwitchRecord* record = state_.FindSwitch(expectation.switch_id);
-    if (record == nullptr || record->generation() != expectation.generation ||
-        record->incarnation() != inspection.incarnation()) {
-      check.result.add_problems(
-          fmt::format("switch {} failed during the check", expectation.switch_id));
-      return;
-    }
-    check.result.set_switch_count(check.result.switch_count() + 1);
-    FindOverlaps(expectation.switch_id, inspection, check.result);
-    CompareAllocations(expectation, inspection, check.result);
-    FindLeaks(expectation, inspection, check.result);
+  if (!check_) return;
+  const auto node = check_->inspections.extract(inspection.call_id());
+  if (!node) return;
+  const Expectation& expectation = node.mapped().expectation;
+  proto::VerifyResult& result = check_->result;
+  const proto::SwitchRecord* record = state_.FindSwitch(expectation.switch_id);
+  if (record == nullptr || record->generation() != expectation.generation ||
+      record->incarnation() != inspection.incarnation()) {
+    result.add_problems(fmt::format("switch {} failed during the check", expectation.switch_id));
+  } else {
+    result.set_switch_count(result.switch_count() + 1);
+    FindOverlaps(expectation.switch_id, inspection, result);
+    CompareAllocations(expectation, inspection, result);
+    FindLeaks(expectation, inspection, result);
   }
+  Advance();
 }
 
 void Verifier::Tick() {
-  std::erase_if(checks_, [&](Check& check) {
-    if (!check.unanswered.empty() && context_.now < check.deadline) {
-      if (context_.now >= check.resend_time) SendInspects(check);
-      return false;
+  while (check_) {
+    const auto expired = std::ranges::find_if(check_->inspections, [&](const auto& entry) {
+      return context_.now >= entry.second.deadline;
+    });
+    if (expired == check_->inspections.end()) break;
+    const PendingInspection pending = std::move(check_->inspections.extract(expired).mapped());
+    const SwitchId switch_id = pending.expectation.switch_id;
+    if (pending.retry_count < kMaxRetries) {
+      SendInspect(switch_id, pending.retry_count + 1);
+    } else {
+      check_->result.add_problems(fmt::format("switch {} did not answer", switch_id));
     }
-    for (const auto& [call_id, expectation] : check.unanswered) {
-      check.result.add_problems(fmt::format("switch {} did not answer", expectation.switch_id));
-    }
-    proto::CellResponse response;
-    *response.mutable_verify_result() = std::move(check.result);
-    ledger_.RespondAfterCommit(check.handle, std::move(response));
-    return true;
-  });
+  }
+  Advance();
+}
+
+void Verifier::Advance() {
+  if (!check_) {
+    if (waiting_handles_.empty()) return;
+    check_ = Check();
+    check_->handles = std::exchange(waiting_handles_, {});
+    if (state_.IsHalted()) check_->result.add_problems(state_.cell().halt_reason());
+    for (const auto& [id, record] : state_.switches()) check_->remaining_switch_ids.push_back(id);
+    std::ranges::reverse(check_->remaining_switch_ids);
+  }
+  std::vector<SwitchId>& remaining = check_->remaining_switch_ids;
+  for (; !remaining.empty() && check_->inspections.size() < kMaxConcurrentInspections;
+       remaining.pop_back()) {
+    SendInspect(remaining.back(), 0);
+  }
+  if (!check_->inspections.empty()) return;
+  proto::CellResponse response;
+  *response.mutable_verify_result() = std::move(check_->result);
+  for (const RequestHandle handle : check_->handles) ledger_.RespondAfterCommit(handle, response);
+  check_.reset();
+}
+
+void Verifier::SendInspect(SwitchId switch_id, uint32_t retry_count) {
+  const proto::SwitchRecord* record = state_.FindSwitch(switch_id);
+  if (record == nullptr || record->state() != proto::SWITCH_STATE_UP) return;
+  // Random, because every cell on this replica may be offered the answer.
+  const uint64_t call_id = context_.options.generate_random();
+  check_->inspections[call_id] = {MakeExpectation(*record), retry_count,
+                                  context_.now + kInspectionTimeout * (retry_count + 1)};
+  proto::NodeMessage message;
+  message.mutable_inspect()->set_call_id(call_id);
+  context_.Send(record->spec().node_address(), std::move(message));
 }
 
 Verifier::Expectation Verifier::MakeExpectation(const proto::SwitchRecord& record) {
@@ -93,17 +121,6 @@ Verifier::Expectation Verifier::MakeExpectation(const proto::SwitchRecord& recor
     expectation.quiescent_sequence = session->last_change_sequence();
   }
   return expectation;
-}
-
-void Verifier::SendInspects(Check& check) {
-  check.resend_time = context_.now + kInspectionResendInterval;
-  for (const auto& [call_id, expectation] : check.unanswered) {
-    const proto::SwitchRecord* record = state_.FindSwitch(expectation.switch_id);
-    if (record == nullptr) continue;
-    proto::NodeMessage message;
-    message.mutable_inspect()->set_call_id(call_id);
-    context_.Send(record->spec().node_address(), std::move(message));
-  }
 }
 
 void Verifier::CompareAllocations(const Expectation& expectation,

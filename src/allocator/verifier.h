@@ -1,9 +1,12 @@
 // Compares the ledger with the bounds that the switches enforce. It runs under churn: an allocation
 // that changes during the check is skipped, and so is the search for leaks on its switch.
+//
+// Inspections are large, and heartbeats share the leader's link with them. So one check runs at a
+// time, and it asks a few switches at a time.
 #pragma once
 
-#include <list>
 #include <map>
+#include <optional>
 #include <vector>
 
 #include "allocator/cell_state.h"
@@ -17,7 +20,7 @@ class Verifier {
 
   void Start(RequestHandle handle);
   void HandleInspection(const proto::Inspection& inspection);
-  // Resends, and ends the checks that are complete or out of time.
+  // Asks again, or gives up on, the switches that have not answered in time.
   void Tick();
 
  private:
@@ -29,17 +32,26 @@ class Verifier {
     // Set when nothing on the switch was changing.
     std::optional<uint64_t> quiescent_sequence;
   };
-  struct Check {
-    RequestHandle handle = 0;
+  struct PendingInspection {
+    Expectation expectation;
+    // 0 for the first.
+    uint32_t retry_count = 0;
     TimePoint deadline;
-    TimePoint resend_time;
+  };
+  struct Check {
+    std::vector<RequestHandle> handles;
+    // In descending order.
+    std::vector<SwitchId> remaining_switch_ids;
     // By call ID.
-    std::map<uint64_t, Expectation> unanswered;
+    std::map<uint64_t, PendingInspection> inspections;
     proto::VerifyResult result;
   };
 
+  // Starts a check, continues it or answers it, as far as is possible now.
+  void Advance();
+  // Does nothing unless the switch is up.
+  void SendInspect(SwitchId switch_id, uint32_t retry_count);
   Expectation MakeExpectation(const proto::SwitchRecord& record);
-  void SendInspects(Check& check);
   void CompareAllocations(const Expectation& expectation, const proto::Inspection& inspection,
                           proto::VerifyResult& result) const;
   void FindLeaks(const Expectation& expectation, const proto::Inspection& inspection,
@@ -48,7 +60,9 @@ class Verifier {
   Context& context_;
   Ledger& ledger_;
   CellState& state_;
-  std::list<Check> checks_;
+  std::optional<Check> check_;
+  // These share the next check.
+  std::vector<RequestHandle> waiting_handles_;
 };
 
 }  // namespace capsule::allocator

@@ -127,6 +127,23 @@ TEST(OperationsTest, SustainedLoadIsRebalancedOnceAndABurstIsNot) {
   EXPECT_NEAR(fleet.Get(allocations[0]).packets_per_s(), 1000, 20);
 }
 
+TEST(OperationsTest, ConcurrentVerificationsShareTheirInspections) {
+  RunningFleet fleet({.switches_per_cell = 12});
+  int inspect_count = 0;
+  fleet.node_message_filter = [&](const proto::NodeMessage& message) {
+    // The first one is lost.
+    return !message.has_inspect() || ++inspect_count > 1;
+  };
+  proto::CellRequest request = MakeOperatorRequest();
+  request.mutable_verify();
+  std::vector<std::shared_ptr<Call>> calls(20);
+  for (auto& call : calls) call = fleet.Submit(request);
+  fleet.Step();
+  EXPECT_EQ(inspect_count, 4);
+  for (const auto& call : calls) EXPECT_EQ(fleet.Wait(call).verify_result().switch_count(), 12);
+  EXPECT_EQ(inspect_count, 2 * 12 + 1);
+}
+
 TEST(OperationsTest, VerifyFindsASwitchThatDiffersFromTheLedger) {
   RunningFleet fleet;
   const proto::Allocation allocation = fleet.Create(100);
