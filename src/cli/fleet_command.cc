@@ -108,6 +108,7 @@ absl::Status RunHostNodes(Context& context, const RunArguments& arguments) {
       if (!status.ok()) context.PrintProgress("warning: " + GetMessage(status));
     }
   }
+  for (NodeProcess& process : processes) process.Terminate();
   return absl::OkStatus();
 }
 

@@ -97,6 +97,11 @@ absl::Status NodeProcess::Start() {
   return absl::OkStatus();
 }
 
+void NodeProcess::Terminate() {
+  if (IsAlive() && kill(process_->pid(), SIGTERM) == 0) process_->WaitForExit(kStopTimeout);
+  Kill();
+}
+
 void NodeProcess::BeginKill() {
   if (process_) process_->SendSignal(SIGKILL);
 }

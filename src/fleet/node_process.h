@@ -56,6 +56,9 @@ class NodeProcess {
 
   // Does nothing while the node has a process.
   absl::Status Start();
+  // Sends SIGTERM, which lets an allocator hand over etcd's leadership, and calls Kill() at the
+  // latest after a few seconds.
+  void Terminate();
   // Sends SIGKILL without waiting, so that several nodes can end at the same moment.
   void BeginKill();
   // Returns when the node and its etcd member have ended.
