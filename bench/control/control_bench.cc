@@ -136,6 +136,37 @@ absl::StatusOr<etcdserverpb::StatusResponse> GetEtcdStatus(const Fleet& fleet, u
                     etcdserverpb::StatusRequest(), seconds(5));
 }
 
+double GetCpuSeconds(pid_t pid) {
+  clockid_t clock = 0;
+  timespec time{};
+  if (clock_getcpuclockid(pid, &clock) == 0) clock_gettime(clock, &time);
+  return time.tv_sec + time.tv_nsec / 1e9;
+}
+
+void MeasureSteadyState(const LocalCluster& cluster, ResizeLoad& load, const Options& options) {
+  std::vector<NodeStatus> allocators = cluster.ListNodes();
+  allocators.resize(options.cluster.allocator_count);
+  std::map<pid_t, double> cores;
+  const auto add_cpu_seconds = [&](double sign) {
+    for (const NodeStatus& status : allocators) {
+      for (const pid_t pid : {status.pid, status.etcd_pid}) {
+        cores[pid] += sign * GetCpuSeconds(pid) / options.duration_s;
+      }
+    }
+  };
+  add_cpu_seconds(-1);
+  std::this_thread::sleep_for(std::chrono::duration<double>(options.duration_s));
+  add_cpu_seconds(1);
+  PrintDistribution("resize", load.TakeLatencies());
+  for (size_t index = 0; index < allocators.size(); ++index) {
+    const NodeStatus status = cluster.ListNodes()[index];
+    const auto etcd = GetEtcdStatus(cluster.GetFleet(), status.node.id);
+    fmt::print("{}: {:.2f} cores, {} MiB resident; etcd: {:.2f} cores, {} MiB stored\n",
+               status.node.ToString(), cores[status.pid], status.resident_bytes >> 20,
+               cores[status.etcd_pid], etcd.ok() ? etcd->db_size() >> 20 : 0);
+  }
+}
+
 // Records the longest call around each fault, apart for faults that also hit the etcd leader.
 absl::Status MeasureFailovers(LocalCluster& cluster, ResizeLoad& load, const Options& options) {
   const bool is_graceful = options.fault_name == "terminate";
@@ -175,19 +206,7 @@ absl::Status RunBenchmark(const Options& options) {
   CAPSULE_ASSIGN_OR_RETURN(const auto client, Client::Connect(client_options));
   {
     ResizeLoad load(*client, CreateTenants(*client, options.tenant_count), options.changes_per_s);
-    const std::vector<NodeStatus> before = cluster->ListNodes();
-    std::this_thread::sleep_for(std::chrono::duration<double>(options.duration_s));
-    PrintDistribution("resize", load.TakeLatencies());
-    const std::vector<NodeStatus> after = cluster->ListNodes();
-    for (size_t index = 0; index < options.cluster.allocator_count; ++index) {
-      fmt::print("allocator {}: {:.2f} cores, {} MiB resident, store {} MiB\n", index + 1,
-                 (after[index].cpu_seconds - before[index].cpu_seconds) / options.duration_s,
-                 after[index].resident_bytes >> 20,
-                 GetEtcdStatus(cluster->GetFleet(), index + 1)
-                         .value_or(etcdserverpb::StatusResponse())
-                         .db_size() >>
-                     20);
-    }
+    MeasureSteadyState(*cluster, load, options);
     CAPSULE_RETURN_IF_ERROR(MeasureFailovers(*cluster, load, options));
   }
   CAPSULE_ASSIGN_OR_RETURN(const VerifyReport report, client->VerifyFleet());

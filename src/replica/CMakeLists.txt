@@ -2,6 +2,7 @@ capsule_add_library(capsule_replica
   SOURCES allocation_api.cc allocation_mirror.cc audit_log.cc backup.cc cell_host.cc cell_router.cc
           control_server.cc credentials.cc leader_balancer.cc member_survey.cc memory_relay.cc
           operator_api.cc replica.cc switch_directory.cc tenant_directory.cc
-  DEPENDS capsule_allocator capsule_net capsule_store absl::time nlohmann_json::nlohmann_json)
+  DEPENDS capsule_allocator capsule_monitor capsule_net capsule_store absl::synchronization
+          absl::time nlohmann_json::nlohmann_json)
 
 capsule_add_executable(capsule-allocator SOURCES main.cc DEPENDS capsule_replica CLI11::CLI11)

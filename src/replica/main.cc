@@ -1,4 +1,5 @@
 // capsule-allocator: one replica of the allocator, or a backup of the fleet's store.
+#include <absl/synchronization/mutex.h>
 #include <spdlog/sinks/stdout_sinks.h>
 #include <spdlog/spdlog.h>
 #include <sys/stat.h>
@@ -33,6 +34,12 @@ absl::Status BackUpStore(const Fleet& fleet, const std::filesystem::path& path) 
   return record_count.status();
 }
 
+absl::Status PrintMonitorPassword(const Fleet& fleet) {
+  CAPSULE_ASSIGN_OR_RETURN(const auto secrets, LoadAllocatorSecrets(fleet.secrets_directory));
+  fmt::print("{}\n", monitor::DeriveMonitorPassword(secrets));
+  return absl::OkStatus();
+}
+
 [[noreturn]] void RunReplica(ReplicaOptions options) {
   Replica replica(std::move(options));
   const absl::Status status = replica.Start();
@@ -56,17 +63,24 @@ int RunMain(int argument_count, char** arguments) {
   app.add_option("--restore", options.restore_path, "Fill an empty store from this backup file");
   app.add_option("--backup", backup_path, "Save the running fleet's store to this file and exit")
       ->excludes(id);
+  bool print_password = false;
+  app.add_flag("--print-monitor-password", print_password,
+               "Print the password of the HTTP user 'monitor' and exit")
+      ->excludes(id);
   CLI11_PARSE(app, argument_count, arguments);
-  if (backup_path.empty() && id->empty()) {
+  if (backup_path.empty() && !print_password && id->empty()) {
     ExitWithStatus(absl::InvalidArgumentError("give --id and --data-directory, or --backup"));
   }
 
+  // Debian builds Abseil with its lock-order checker on, which slows every mutex in gRPC.
+  absl::SetMutexDeadlockDetectionMode(absl::OnDeadlockCycle::kIgnore);
   umask(0077);
   std::signal(SIGPIPE, SIG_IGN);
   spdlog::set_default_logger(spdlog::stderr_logger_mt("allocator"));
   absl::StatusOr<Fleet> fleet = LoadFleet(fleet_path);
   if (!fleet.ok()) ExitWithStatus(fleet.status());
   if (!backup_path.empty()) ExitWithStatus(BackUpStore(*fleet, backup_path));
+  if (print_password) ExitWithStatus(PrintMonitorPassword(*fleet));
   options.fleet = *std::move(fleet);
   RunReplica(std::move(options));
 }

@@ -61,6 +61,10 @@ absl::Status Replica::Start() {
       config.api_address, node_secrets.tls,
       {io_context_, secrets_, *tenants_, *allocation_api_, *operator_api_, *audit_log_}));
   if (!fleet.external_etcd) CAPSULE_RETURN_IF_ERROR(StartSupervisor());
+  CAPSULE_ASSIGN_OR_RETURN(
+      monitor_server_,
+      monitor::MonitorServer::Start(config.http_address, node_secrets.tls,
+                                    monitor::DeriveMonitorPassword(secrets_), MakeFleetSource()));
   SpawnTask(io_context_, StartCells(std::move(backup)));
   return absl::OkStatus();
 }
@@ -171,17 +175,22 @@ void Replica::HandleReplicaMessage(proto::ReplicaMessage message) {
   }
 }
 
-proto::FleetStatus Replica::GetFleetStatus(const proto::GetFleetStatusRequest& request) {
-  return *asio::co_spawn(io_context_, operator_api_->GetFleetStatus(MakeOperatorCaller(), request),
-                         asio::use_future)
-              .get();
-}
-
-absl::StatusOr<proto::AllocationList> Replica::ListAllocations(
-    const proto::ListAllocationsRequest& request) {
-  return asio::co_spawn(io_context_, allocation_api_->List(MakeOperatorCaller(), request),
-                        asio::use_future)
-      .get();
+monitor::FleetSource Replica::MakeFleetSource() {
+  const auto run_task = [this](auto task) {
+    return asio::co_spawn(io_context_, std::move(task), asio::use_future).get();
+  };
+  monitor::FleetSource source;
+  source.get_fleet_status = [this, run_task](const proto::GetFleetStatusRequest& request) {
+    return *run_task(operator_api_->GetFleetStatus(MakeOperatorCaller(), request));
+  };
+  source.list_allocations = [this, run_task](const proto::ListAllocationsRequest& request) {
+    return run_task(allocation_api_->List(MakeOperatorCaller(), request));
+  };
+  source.get_allocation = [this, run_task](const proto::GetAllocationRequest& request) {
+    return run_task(allocation_api_->Get(MakeOperatorCaller(), request));
+  };
+  source.is_store_member_serving = [this] { return !supervisor_ || supervisor_->is_serving(); };
+  return source;
 }
 
 }  // namespace capsule::replica

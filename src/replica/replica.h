@@ -9,6 +9,7 @@
 #include <string>
 
 #include "base/file.h"
+#include "monitor/monitor_server.h"
 #include "replica/backup.h"
 #include "replica/control_server.h"
 #include "replica/leader_balancer.h"
@@ -44,16 +45,12 @@ class Replica {
   // hands over its cells. Then it stops the etcd member and completes the audit log.
   absl::Status Run();
 
-  // The control API in process, as the operator. These block, so call them between Start() and the
-  // end of Run() on any thread but the event loop's. The allocations include their tokens.
-  proto::FleetStatus GetFleetStatus(const proto::GetFleetStatusRequest& request);
-  absl::StatusOr<proto::AllocationList> ListAllocations(
-      const proto::ListAllocationsRequest& request);
-
  private:
   absl::Status LockDataDirectory();
   void CreateComponents();
   absl::Status StartSupervisor();
+  // The control API in process, as the operator. Its functions block until the event loop answers.
+  monitor::FleetSource MakeFleetSource();
   Task<void> StartCells(std::optional<BackupFile> backup);
   Task<void> StopOnSignal();
   void HandleNodeMessage(proto::NodeMessage message);
@@ -69,6 +66,7 @@ class Replica {
   std::unique_ptr<store::StoreClient> store_;
   // Null with an external etcd.
   std::unique_ptr<store::Supervisor> supervisor_;
+  std::unique_ptr<monitor::MonitorServer> monitor_server_;
   std::optional<ReplicaBus> bus_;
   std::optional<MemberSurvey> survey_;
   std::optional<CellHost> host_;

@@ -242,23 +242,23 @@ void Supervisor::RunMember(const StartPlan& plan) {
   const auto process = ChildProcess::Start(process_options);
   if (!process.ok()) return spdlog::error("store: {}", GetMessage(process.status()));
   is_running_ = true;
-  bool has_served = false;
   std::optional<int> exit_code;
   while (!(exit_code = (*process)->WaitForExit({})) && SleepUnlessStopping(kPollInterval)) {
-    if (!has_served && admin_.CompleteJoin().ok()) {
+    if (!is_serving_ && admin_.CompleteJoin().ok()) {
       spdlog::info("store: the etcd member serves");
-      has_served = true;
+      is_serving_ = true;
       start_failed_ = false;
     }
   }
   if (exit_code) {
     spdlog::error("store: etcd exited with code {}; see {}", *exit_code,
                   process_options.log_path.string());
-    start_failed_ = !has_served && *exit_code < kSignalExitCodeBase;
+    start_failed_ = !is_serving_ && *exit_code < kSignalExitCodeBase;
   } else {
     (*process)->SendSignal(SIGTERM);
     (*process)->WaitForExit(kShutdownTimeout);
   }
+  is_serving_ = false;
   is_running_ = false;
 }
 

@@ -44,6 +44,9 @@ class Supervisor {
   // Stops the member for good. It first hands over the Raft leadership if it has it.
   void Stop();
 
+  // True from the member's first linearizable read until it ends. Thread-safe.
+  bool is_serving() const { return is_serving_; }
+
   // Thread-safe. Reads up to 128 MB of the member's log.
   absl::StatusOr<MemberReport> GetReport() const;
 
@@ -74,6 +77,7 @@ class Supervisor {
   const std::filesystem::path member_directory_;
   ClusterAdmin admin_;
   std::atomic<bool> is_running_ = false;
+  std::atomic<bool> is_serving_ = false;
   // The member last ended with an error of its own before it had served a read.
   std::atomic<bool> start_failed_ = false;
 
