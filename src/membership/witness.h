@@ -2,31 +2,39 @@
 #pragma once
 
 #include <cstdint>
+#include <map>
 #include <optional>
-#include <set>
 #include <utility>
+#include <vector>
 
+#include "base/timing.h"
 #include "capsule/limits.h"
 #include "capsule/node.pb.h"
 
 namespace capsule {
 
-// Grants leases to the incarnations that the allocator last named. It keeps no timers and nothing
-// durable: the allocator waits out old grants, and a restarted witness has no subjects.
+// Shorter than kSilenceTimeout, so that a leader has this evidence when its own timeout ends.
+inline constexpr Duration kSubjectSilenceTimeout = std::chrono::milliseconds(500);
+
+// Grants leases to the incarnations that the allocator last named. Granting needs no clock and
+// nothing durable: the allocator waits out old grants, and a restarted witness has no subjects.
 class Witness {
  public:
   explicit Witness(SwitchId switch_id) : switch_id_(switch_id) {}
 
   // Call this before confirming the Configure that `subjects` came from.
-  void SetSubjects(const google::protobuf::RepeatedPtrField<proto::Peer>& subjects);
+  void SetSubjects(TimePoint now, const google::protobuf::RepeatedPtrField<proto::Peer>& subjects);
 
   // Returns nothing unless the requesting incarnation is a subject.
-  std::optional<proto::LeaseGrant> HandleRequest(const proto::LeaseRequest& request) const;
+  std::optional<proto::LeaseGrant> HandleRequest(TimePoint now, const proto::LeaseRequest& request);
+
+  // The subjects without a request for kSubjectSilenceTimeout, in ascending order.
+  std::vector<SwitchId> ListSilentSubjects(TimePoint now) const;
 
  private:
   const SwitchId switch_id_;
-  // Pairs of switch ID and incarnation.
-  std::set<std::pair<SwitchId, uint64_t>> subjects_;
+  // By switch ID and incarnation: the latest request, or else when it became a subject.
+  std::map<std::pair<SwitchId, uint64_t>, TimePoint> contact_times_;
 };
 
 }  // namespace capsule

@@ -23,7 +23,7 @@ Liveness::Liveness(SwitchContext& context)
       witness_(context.switch_id) {}
 
 void Liveness::SetMembership(const proto::Membership& membership) {
-  witness_.SetSubjects(membership.subjects());
+  witness_.SetSubjects(context_.now, membership.subjects());
   holder_.SetWitnesses(context_.now, membership.witnesses());
   context_.lease_deadline = holder_.expiry();
   last_request_time_ = TimePoint::min();
@@ -34,7 +34,7 @@ void Liveness::HandleProbe(Address sender, const proto::Probe& probe) {
 }
 
 void Liveness::HandleLeaseRequest(Address sender, const proto::LeaseRequest& request) {
-  if (std::optional<proto::LeaseGrant> grant = witness_.HandleRequest(request)) {
+  if (std::optional<proto::LeaseGrant> grant = witness_.HandleRequest(context_.now, request)) {
     *context_.effects.AddMessage(sender).mutable_lease_grant() = *std::move(grant);
   }
 }
@@ -50,6 +50,9 @@ TimePoint Liveness::Poll(const proto::Heartbeat& heartbeat) {
       proto::Heartbeat& answer = *context_.effects.AddMessage(key.first).mutable_heartbeat();
       answer = heartbeat;
       *answer.mutable_probe() = probe;
+      for (const SwitchId subject_id : witness_.ListSilentSubjects(context_.now)) {
+        answer.add_silent_subject_ids(subject_id);
+      }
     }
     if (context_.now >= std::min(GetRenewalTime(), last_request_time_ + kMinRenewalInterval)) {
       RequestLease();

@@ -22,7 +22,8 @@ class Liveness {
   void HandleLeaseRequest(Address sender, const proto::LeaseRequest& request);
   void HandleLeaseGrant(const proto::LeaseGrant& grant);
 
-  // Sends what is due, and returns when to call again. `heartbeat` has every field but the probe.
+  // Sends what is due, and returns when to call again. `heartbeat` lacks only the probe and the
+  // silent subjects.
   TimePoint Poll(const proto::Heartbeat& heartbeat);
 
  private:

@@ -131,16 +131,29 @@ TEST_F(LeaseHolderTest, ResumesAfterALapse) {
 TEST(WitnessTest, GrantsOnlyToTheCurrentSubjects) {
   Witness witness(1);
   const proto::LeaseRequest request = LeaseHolder(kHolderId, kIncarnation).MakeRequest(kStart);
-  EXPECT_FALSE(witness.HandleRequest(request));
+  EXPECT_FALSE(witness.HandleRequest(kStart, request));
 
-  witness.SetSubjects(MakePeers({kHolderId}));
-  const std::optional<proto::LeaseGrant> grant = witness.HandleRequest(request);
+  witness.SetSubjects(kStart, MakePeers({kHolderId}));
+  const std::optional<proto::LeaseGrant> grant = witness.HandleRequest(kStart, request);
   ASSERT_TRUE(grant);
   EXPECT_EQ(grant->witness_id(), 1U);
   EXPECT_EQ(grant->request().sent_at_ns(), request.sent_at_ns());
 
-  witness.SetSubjects(MakePeers({kHolderId}, kIncarnation + 1));
-  EXPECT_FALSE(witness.HandleRequest(request));
+  witness.SetSubjects(kStart, MakePeers({kHolderId}, kIncarnation + 1));
+  EXPECT_FALSE(witness.HandleRequest(kStart, request));
+}
+
+TEST(WitnessTest, ListsSubjectsThatHaveStoppedRequesting) {
+  Witness witness(9);
+  witness.SetSubjects(kStart, MakePeers({1, 2}));
+  const TimePoint later = kStart + 300ms;
+  witness.HandleRequest(later, LeaseHolder(1, kIncarnation + 1).MakeRequest(later));
+  witness.HandleRequest(later, LeaseHolder(2, kIncarnation).MakeRequest(later));
+  witness.SetSubjects(later, MakePeers({1, 2, 3}));
+  EXPECT_TRUE(witness.ListSilentSubjects(kStart + kSubjectSilenceTimeout - 1ns).empty());
+  EXPECT_EQ(witness.ListSilentSubjects(kStart + kSubjectSilenceTimeout), std::vector<SwitchId>{1});
+  EXPECT_EQ(witness.ListSilentSubjects(later + kSubjectSilenceTimeout),
+            std::vector<SwitchId>({1, 2, 3}));
 }
 
 }  // namespace

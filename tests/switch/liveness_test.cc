@@ -104,6 +104,10 @@ TEST_F(LivenessTest, FallsSilentWhileThePacketThreadHangs) {
   EXPECT_TRUE(Ask(message).empty());
   fleet_.RunFor(kLeaseDuration);
   EXPECT_EQ(AddToCounter().status, ReplyStatus::kNoLease);
+  fleet_.GetSwitch(2).Deliver(kAllocatorAddress, message);
+  fleet_.RunUntilIdle();
+  EXPECT_THAT(fleet_.GetSwitch(2).TakeAllocatorMessages().at(0).heartbeat().silent_subject_ids(),
+              testing::ElementsAre(1));
 
   subject_.set_packet_thread_hangs(false);
   EXPECT_EQ(Ask(message).size(), 1U);
