@@ -181,12 +181,6 @@ void LoadResult::Add(const LoadResult& other) {
   cpu_s += other.cpu_s;
 }
 
-double GetCpuSeconds(clockid_t clock) {
-  timespec time{};
-  clock_gettime(clock, &time);
-  return time.tv_sec + time.tv_nsec * 1e-9;
-}
-
 UdpLoad::UdpLoad(const LoadOptions& options, uint32_t client_ip)
     : options_(options), sockets_(options.thread_count + (options.flood_per_s > 0 ? 1 : 0)) {
   for (auto& sockets : sockets_) {

@@ -1,12 +1,12 @@
 // Client threads that load one server over loopback, and what they measure.
 #pragma once
 
-#include <ctime>
 #include <memory>
 #include <string>
 #include <vector>
 
 #include "base/timing.h"
+#include "dataplane/cpu_time.h"
 #include "dataplane/traffic.h"
 #include "loadgen/histogram.h"
 #include "wire/udp_socket.h"
@@ -39,8 +39,6 @@ struct LoadResult {
 
   void Add(const LoadResult& other);
 };
-
-double GetCpuSeconds(clockid_t clock);
 
 // The sockets of the client threads. Each thread also has an endpoint that receives forwards.
 class UdpLoad {

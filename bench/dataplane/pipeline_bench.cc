@@ -9,6 +9,7 @@
 #include <deque>
 #include <functional>
 
+#include "dataplane/cpu_time.h"
 #include "dataplane/schedules.h"
 #include "isa/validator.h"
 
@@ -63,7 +64,7 @@ class Fleet {
       benchmark::State& state, const std::function<void(size_t, std::span<const Request>)>& prepare,
       const std::function<size_t(size_t, std::span<const Request>, pipeline::Pipeline&)>& run) {
     std::vector<std::array<Request, kBatchSize>> batches(kBatchesPerRound);
-    std::vector<Duration> round_times;
+    std::vector<double> round_times;
     size_t wrong_count = 0;
     while (state.KeepRunningBatch(kBatchesPerRound * kBatchSize)) {
       state.PauseTiming();
@@ -77,16 +78,16 @@ class Fleet {
         prepare(index, batches[index]);
       }
       state.ResumeTiming();
-      const TimePoint start = Clock::now();
+      const double start_s = GetCpuSeconds(CLOCK_THREAD_CPUTIME_ID);
       for (size_t index = 0; index < kBatchesPerRound; ++index) {
         wrong_count += run(index, batches[index], pipelines_[index % pipelines_.size()]);
       }
-      round_times.push_back(Clock::now() - start);
+      round_times.push_back(GetCpuSeconds(CLOCK_THREAD_CPUTIME_ID) - start_s);
     }
     // The fastest rounds are those that other work on the machine disturbed least.
     std::ranges::sort(round_times);
     state.counters["p10_ns"] =
-        1.0 * round_times[round_times.size() / 10].count() / (kBatchesPerRound * kBatchSize);
+        1e9 * round_times[round_times.size() / 10] / (kBatchesPerRound * kBatchSize);
     if (wrong_count > 0) state.SkipWithError("wrong answers");
   }
 
@@ -146,6 +147,7 @@ void Register(const std::string& name, Arguments... arguments) {
   benchmark::RegisterBenchmark(name.c_str(), arguments...)
       ->ArgNames({"switches", "cache_only", "grouped"})
       ->Args({1, 0, 1})
+      ->Args({8, 0, 1})
       ->Args({48, 0, 1})
       ->Args({48, 0, 0})
       ->Args({48, 1, 1})
