@@ -87,7 +87,7 @@ void Pipeline::HandleRequest(const wire::RequestView& request, ParsedProgram* pr
 }
 
 ReplyStatus Pipeline::CheckRequest(const wire::RequestView& request, ParsedProgram* program,
-                                   AllocationEntry& entry) const {
+                                   AllocationEntry& entry) {
   const Bounds& bounds = entry.bounds;
   if (!holds_lease_) return ReplyStatus::kNoLease;
   if (request.header->target.epoch != bounds.epoch) return ReplyStatus::kWrongEpoch;
@@ -102,7 +102,7 @@ ReplyStatus Pipeline::CheckRequest(const wire::RequestView& request, ParsedProgr
 
   if (program == nullptr) return ReplyStatus::kInvalidProgram;
   const isa::ProgramHeader& header = *program->header;
-  if (!program->validation) program->validation = isa::ValidateProgram(header);
+  if (!program->validation) program->validation = validation_cache_.Validate(header);
   const size_t forward_bytes = wire::GetRecordBytes<wire::ForwardHeader>(
       header.argument_count + header.result_count, request.payload.size());
   if (program->validation->violation != isa::Violation::kNone ||

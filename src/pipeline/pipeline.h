@@ -25,6 +25,7 @@
 #include "pipeline/interpreter.h"
 #include "pipeline/memory.h"
 #include "pipeline/rate_limiter.h"
+#include "pipeline/validation_cache.h"
 #include "wire/outbox.h"
 #include "wire/reader.h"
 
@@ -115,7 +116,7 @@ class Pipeline {
   void HandleRequest(const wire::RequestView& request, ParsedProgram* program, Address client);
   // Returns kOk if the authenticated request may proceed.
   ReplyStatus CheckRequest(const wire::RequestView& request, ParsedProgram* program,
-                           AllocationEntry& entry) const;
+                           AllocationEntry& entry);
   void AnswerUnauthenticated(const wire::RequestHeader& header, ReplyStatus status, Address client);
   void AnswerUnexecuted(const wire::RequestHeader& header, ReplyStatus status,
                         AllocationEntry& entry, Address client);
@@ -140,6 +141,7 @@ class Pipeline {
   Memory memory_;
   AllocationTable allocations_;
   wire::Outbox outbox_;
+  ValidationCache validation_cache_;
   Environment environment_;
   Counters counters_;
   RateLimiter error_limiter_;

@@ -123,6 +123,16 @@ TEST_F(IngressTest, InvalidProgramIsRefusedBeforeAnyWrite) {
   EXPECT_EQ(pipeline_.counters(), Counters{.malformed = 4});
 }
 
+TEST_F(IngressTest, ProgramThatDiffersFromAValidatedOneInAnyByteIsValidatedAgain) {
+  for (size_t offset = sizeof(Word); offset < 3 * sizeof(Word); ++offset) {
+    ASSERT_EQ(RunWrite(target_), ReplyStatus::kOk);
+    std::vector<std::byte> datagram = MakeWriteDatagram(target_);
+    datagram[kProgramOffset + offset] = std::byte{0xfe};
+    switch_.SubmitDatagram(datagram);
+    EXPECT_EQ(switch_.TakeOnlyReply().header.status, ReplyStatus::kInvalidProgram) << offset;
+  }
+}
+
 TEST_F(IngressTest, PayloadThatCannotBeForwardedIsRefused) {
   const Program program = AssembleOrAbort(".result words[32]\nforward 0");
   for (const size_t excess : {0, 1}) {
