@@ -8,6 +8,7 @@
 #include <functional>
 #include <limits>
 
+#include "base/words.h"
 #include "capsule/program.h"
 
 namespace capsule::pipeline {
@@ -285,9 +286,15 @@ void StartExecution(Execution& execution, Environment& environment, const Bounds
   environment.next_nonce += program.instruction_count;
 
   // Validation confines the program to these words, so nothing of an earlier capsule is visible.
-  Word* constants = execution.frame.data() + program.register_count;
-  std::fill(std::ranges::copy(arguments, execution.frame.data()).out, constants, 0);
-  std::copy_n(program.constants(), program.constant_count, constants);
+  Word* frame = execution.frame.data();
+  constexpr uint32_t kChunkWords = 8;
+  static_assert(isa::kMaxRegisters % kChunkWords == 0);
+  for (uint32_t index = 0; index < program.register_count; index += kChunkWords) {
+    std::fill_n(frame + index, kChunkWords, 0);
+    asm("" : "+r"(index));  // As in CopyWords.
+  }
+  CopyWords(arguments, frame);
+  CopyWords({program.constants(), program.constant_count}, frame + program.register_count);
 
   Dispatch(program.instructions(), execution, environment.memory, 0);
   if (!execution.is_finished &&

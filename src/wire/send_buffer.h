@@ -8,6 +8,7 @@
 #include <memory>
 #include <span>
 
+#include "base/words.h"
 #include "capsule/program.h"
 #include "wire/format.h"
 
@@ -100,8 +101,9 @@ class SendBuffer {
     if (!payload.empty()) std::memset(start + record_bytes - kRecordAlignment, 0, kRecordAlignment);
     auto* record = new (start) Header(header);
     record->payload_size = payload.size();
-    std::byte* next = CopyBytes(std::as_bytes(first_words), start + sizeof(Header));
-    CopyBytes(payload, CopyBytes(std::as_bytes(second_words), next));
+    Word* next =
+        CopyWords(second_words, CopyWords(first_words, reinterpret_cast<Word*>(record + 1)));
+    CopyBytes(payload, reinterpret_cast<std::byte*>(next));
     ++record_count_;
     return record;
   }
