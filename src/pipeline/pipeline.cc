@@ -2,6 +2,8 @@
 #include "pipeline/pipeline.h"
 
 #include <algorithm>
+#include <bit>
+#include <utility>
 
 #include "base/check.h"
 
@@ -28,9 +30,10 @@ void CheckBounds(const Bounds& bounds) {
 
 Pipeline::Pipeline(wire::DatagramSink& sink, const PipelineOptions& options)
     : max_in_flight_(options.max_in_flight),
+      ring_mask_(std::bit_ceil(max_in_flight_) - 1),
       outbox_(sink),
       environment_{memory_, options.nonce_seed},
-      in_flight_(kMaxInFlight) {
+      in_flight_(ring_mask_ + 1) {
   CAPSULE_CHECK(max_in_flight_ >= 1 && max_in_flight_ <= kMaxInFlight, "max_in_flight is {}",
                 max_in_flight_);
 }
@@ -92,7 +95,7 @@ const Counters* Pipeline::FindCounters(AllocationId allocation_id) const {
 
 bool Pipeline::HasCapsulesInFlight(AllocationId allocation_id) const {
   for (uint32_t number = completed_count_; number != admitted_count_; ++number) {
-    const Bounds& bounds = *in_flight_[number % kMaxInFlight].execution.bounds;
+    const Bounds& bounds = *in_flight_[number & ring_mask_].execution.bounds;
     if (bounds.allocation_id == allocation_id) return true;
   }
   return false;
@@ -101,8 +104,9 @@ bool Pipeline::HasCapsulesInFlight(AllocationId allocation_id) const {
 void Pipeline::LatchBounds() {
   for (uint32_t number = completed_count_; number != admitted_count_; ++number) {
     InFlightCapsule& capsule = GetInFlight(number);
-    if (capsule.retired_bounds) continue;
-    capsule.execution.bounds = &capsule.retired_bounds.emplace(*capsule.execution.bounds);
+    if (std::exchange(capsule.has_retired_bounds, true)) continue;
+    capsule.retired_bounds = *capsule.execution.bounds;
+    capsule.execution.bounds = &capsule.retired_bounds;
   }
 }
 
@@ -142,7 +146,7 @@ void Pipeline::CompleteOldest() {
   InFlightCapsule& capsule = GetInFlight(completed_count_++);
   Advance(capsule, kStageCount);
   Emit(capsule);
-  capsule.retired_bounds.reset();
+  if (std::exchange(capsule.has_retired_bounds, false)) capsule.retired_bounds = {};
 }
 
 void Pipeline::Emit(const InFlightCapsule& capsule) {

@@ -100,15 +100,17 @@ class Pipeline {
     std::optional<isa::Validation> validation;
   };
 
-  struct InFlightCapsule {
-    Execution execution;
+  // The fields that every capsule uses come first, so that they share cache lines.
+  struct alignas(64) InFlightCapsule {
     wire::RequestView request;
     Address client;
     // The stages that the capsule has passed.
-    uint32_t stage_count;
+    uint8_t stage_count;
+    uint8_t trace_size;
+    bool has_retired_bounds;
+    Execution execution;
     // Holds the latched bounds once the match table no longer does.
-    std::optional<Bounds> retired_bounds;
-    uint32_t trace_size;
+    Bounds retired_bounds;
     std::array<TraceStep, kStageCount> trace;
   };
 
@@ -135,9 +137,10 @@ class Pipeline {
 
   // Gives each capsule in flight its own copy of its bounds, before the match table changes.
   void LatchBounds();
-  InFlightCapsule& GetInFlight(uint32_t number) { return in_flight_[number % kMaxInFlight]; }
+  InFlightCapsule& GetInFlight(uint32_t number) { return in_flight_[number & ring_mask_]; }
 
   const uint32_t max_in_flight_;
+  const uint32_t ring_mask_;
   Memory memory_;
   AllocationTable allocations_;
   wire::Outbox outbox_;
