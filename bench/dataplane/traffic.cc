@@ -151,11 +151,12 @@ std::vector<Tenant> MakeTenants(Mix mix, const std::vector<Address>& endpoints,
     access.allowed_networks = {Network{}};
     access.max_packets_per_s = max_packets_per_s;
     tenant.target = {0x1000 + index, index, 1, access.token};
-    tenant.bounds = {tenant.target.allocation_id, index, 1, 1};
-    tenant.bounds.access = std::make_shared<pipeline::Access>(access);
+    pipeline::Bounds bounds{tenant.target.allocation_id, index, 1, 1};
+    bounds.access = std::make_shared<pipeline::Access>(access);
     const uint32_t row_count = mix == Mix::kMixed ? 3000 + index * 290 : kStageWords;
     pool.Allocate(GetTables(tenant.service, row_count),
-                  tenant.service == Service::kCache ? 0 : index - 1, tenant.bounds);
+                  tenant.service == Service::kCache ? 0 : index - 1, bounds);
+    tenant.bounds = pipeline::PublishedBounds(bounds);
   }
   return tenants;
 }

@@ -28,7 +28,7 @@ enum class Mix : uint8_t {
 struct Tenant {
   Service service = Service::kCache;
   Program program;
-  pipeline::Bounds bounds;
+  pipeline::PublishedBounds bounds;
   wire::Target target;
 };
 

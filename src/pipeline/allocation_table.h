@@ -6,8 +6,8 @@
 #include <span>
 #include <vector>
 
-#include "pipeline/bounds.h"
 #include "pipeline/counters.h"
+#include "pipeline/published_bounds.h"
 #include "pipeline/rate_limiter.h"
 
 namespace capsule::pipeline {
@@ -15,10 +15,10 @@ namespace capsule::pipeline {
 // Every block may belong to another allocation, and moved allocations hold none.
 inline constexpr uint32_t kMaxAllocations = 2 * kBlocksPerSwitch;
 
-struct AllocationEntry {
-  Bounds bounds;
+struct alignas(64) AllocationEntry {
   Counters counters;
   RateLimiter rate_limiter;
+  PublishedBounds bounds;
 };
 
 // A hash table of fixed capacity, so that it never allocates or rehashes on the packet thread.

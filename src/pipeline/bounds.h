@@ -90,8 +90,6 @@ struct Bounds {
   std::shared_ptr<const BlockTable> blocks = nullptr;
   // By table: at least 1 and at most the capacity in `blocks`, if the state is kServing.
   std::array<uint32_t, kMaxArrays> row_counts = {};
-  // Pipeline::Publish derives these from `access`.
-  std::array<uint64_t, 2> forward_secrets = {};
 };
 
 }  // namespace capsule::pipeline

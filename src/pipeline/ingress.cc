@@ -14,18 +14,18 @@ bool AreTokensEqual(const wire::Token& left, const wire::Token& right) {
   return ((left_words[0] ^ right_words[0]) | (left_words[1] ^ right_words[1])) == 0;
 }
 
-bool IsAuthentic(const wire::Target& target, const Bounds& bounds) {
-  const Access& access = *bounds.access;
-  return target.tenant_id == bounds.tenant_id &&
-         (AreTokensEqual(target.token, access.token) ||
-          (access.previous_token && AreTokensEqual(target.token, *access.previous_token)));
+bool IsAuthentic(const wire::Target& target, const PublishedBounds& bounds) {
+  if (target.tenant_id != bounds.tenant_id) return false;
+  if (AreTokensEqual(target.token, bounds.token)) [[likely]]
+    return true;
+  const std::optional<wire::Token>& previous_token = bounds.access->previous_token;
+  return previous_token && AreTokensEqual(target.token, *previous_token);
 }
 
-bool IsAllowedSource(Address client, const Access& access) {
-  for (const Network& network : access.allowed_networks) {
-    if (network.Contains(client.ip)) return true;
-  }
-  return false;
+bool IsAllowedSource(Address client, const PublishedBounds& bounds) {
+  return bounds.first_network.Contains(client.ip) ||
+         std::ranges::any_of(bounds.access->allowed_networks,
+                             [&](const Network& network) { return network.Contains(client.ip); });
 }
 
 // Returns the counter for a request that was not executed.
@@ -71,7 +71,7 @@ void Pipeline::HandleRequest(const wire::RequestView& request, ParsedProgram* pr
     ++counters_.rejected;
     return AnswerUnauthenticated(header, ReplyStatus::kUnknownAllocation, client);
   }
-  if (!IsAllowedSource(client, *entry->bounds.access)) [[unlikely]] {
+  if (!IsAllowedSource(client, entry->bounds)) [[unlikely]] {
     return Count(entry, &Counters::rejected);
   }
   if (!IsAuthentic(header.target, entry->bounds)) [[unlikely]] {
@@ -88,14 +88,14 @@ void Pipeline::HandleRequest(const wire::RequestView& request, ParsedProgram* pr
 
 ReplyStatus Pipeline::CheckRequest(const wire::RequestView& request, ParsedProgram* program,
                                    AllocationEntry& entry) {
-  const Bounds& bounds = entry.bounds;
+  const PublishedBounds& bounds = entry.bounds;
   if (!holds_lease_) return ReplyStatus::kNoLease;
   if (request.header->target.epoch != bounds.epoch) return ReplyStatus::kWrongEpoch;
   if (bounds.state != ServingState::kServing) {
     return bounds.state == ServingState::kBusy ? ReplyStatus::kBusy : ReplyStatus::kMoved;
   }
   if (request.header->type == wire::RecordType::kProbe) return ReplyStatus::kOk;
-  const uint32_t max_packets_per_s = bounds.access->max_packets_per_s;
+  const uint32_t max_packets_per_s = bounds.max_packets_per_s;
   if (max_packets_per_s != 0 && !entry.rate_limiter.TryAcquire(now_, max_packets_per_s)) {
     return ReplyStatus::kThrottled;
   }
@@ -110,7 +110,7 @@ ReplyStatus Pipeline::CheckRequest(const wire::RequestView& request, ParsedProgr
       (request.header->flags & ~wire::kTraceFlag) != 0) {
     return ReplyStatus::kInvalidProgram;
   }
-  if (program->validation->required_array_count > bounds.blocks->array_count()) {
+  if (program->validation->required_array_count > bounds.array_count) {
     return ReplyStatus::kUnknownArray;
   }
   return ReplyStatus::kOk;

@@ -31,7 +31,7 @@ Word GetSource(const Instruction* instruction, const Execution& execution, size_
 }
 
 uint32_t GetRowCount(const Execution& execution, uint32_t array) {
-  return execution.bounds->row_counts[execution.bounds->blocks->GetTable(array)];
+  return execution.bounds->arrays[array].row_count;
 }
 
 void Finish(const Instruction* instruction, Execution& execution, ReplyStatus status) {
@@ -40,14 +40,10 @@ void Finish(const Instruction* instruction, Execution& execution, ReplyStatus st
   execution.status = status;
 }
 
-// Prefetches `row` in those of `arrays` that share a table with `array`.
-inline void PrefetchRow(Execution& execution, const Memory& memory, uint32_t array, uint32_t row,
-                        uint32_t arrays) {
-  const BlockTable& blocks = *execution.bounds->blocks;
-  const uint32_t table = blocks.GetTable(array);
-  arrays &= (1U << blocks.GetEndArray(table)) - (1U << blocks.GetFirstArray(table));
+// Requires that `row` is in range for each of `arrays`.
+inline void PrefetchRow(Execution& execution, const Memory& memory, uint32_t row, uint32_t arrays) {
   execution.unprefetched_arrays &= ~arrays;
-  const BlockNumber* row_blocks = blocks.GetRowBlocks(row);
+  const BlockNumber* row_blocks = execution.bounds->GetRowBlocks(row);
   for (; arrays != 0; arrays &= arrays - 1) {
     __builtin_prefetch(&memory.GetBlock(row_blocks[std::countr_zero(arrays)])[row % kBlockWords]);
   }
@@ -123,7 +119,8 @@ void ExecuteRow(const Instruction* instruction, Execution& execution, Memory& me
   const uint32_t row =
       GetLinearHashRow(GetSource(instruction, execution, 0), GetRowCount(execution, array));
   execution.frame[instruction->destination] = row;
-  PrefetchRow(execution, memory, array, row, execution.accessed_arrays);
+  PrefetchRow(execution, memory, row,
+              execution.accessed_arrays & execution.bounds->arrays[array].lookup_arrays);
   Dispatch(instruction + 1, execution, memory, block_limit);
 }
 
@@ -140,19 +137,19 @@ inline void Store(const Execution& execution, Memory& memory, BlockNumber block,
 template <bool kIsWrite>
 void ExecuteTransfer(const Instruction* instruction, Execution& execution, Memory& memory,
                      uint32_t block_limit) {
-  const BlockTable& blocks = *execution.bounds->blocks;
+  const PublishedBounds& bounds = *execution.bounds;
   const uint32_t count = instruction->immediate;
   uint32_t offset = execution.repeat_offset;
   // A read that resumes may already have overwritten its index register.
   const Word row = offset == 0 ? GetSource(instruction, execution, 0) : execution.pending_row;
-  if (instruction->array + count > blocks.GetEndArray(blocks.GetTable(instruction->array)))
+  if (bounds.arrays[instruction->array].table_arrays >> (instruction->array + count - 1) == 0)
       [[unlikely]] {
     return Finish(instruction, execution, ReplyStatus::kRepeatOutOfRange);
   }
   if (row >= GetRowCount(execution, instruction->array)) [[unlikely]] {
     return Finish(instruction, execution, ReplyStatus::kIndexOutOfRange);
   }
-  const BlockNumber* row_blocks = blocks.GetRowBlocks(row) + instruction->array;
+  const BlockNumber* row_blocks = bounds.GetRowBlocks(row) + instruction->array;
   Word* registers = &execution.frame[kIsWrite ? instruction->sources[1] : instruction->destination];
   for (; offset < count; ++offset) {
     const BlockNumber block = row_blocks[offset];
@@ -175,7 +172,7 @@ void ExecuteUpdate(const Instruction* instruction, Execution& execution, Memory&
   if (row >= GetRowCount(execution, instruction->array)) [[unlikely]] {
     return Finish(instruction, execution, ReplyStatus::kIndexOutOfRange);
   }
-  const BlockNumber block = execution.bounds->blocks->GetRowBlocks(row)[instruction->array];
+  const BlockNumber block = execution.bounds->GetRowBlocks(row)[instruction->array];
   if (block >= block_limit) return Suspend(instruction, execution, row, 0);
   const Word old_value = memory.GetBlock(block)[row % kBlockWords];
   const Word new_value =
@@ -273,7 +270,7 @@ constexpr std::array<Handler, isa::kOpcodeCount> kHandlers = {
 
 }  // namespace
 
-void StartExecution(Execution& execution, Environment& environment, const Bounds& bounds,
+void StartExecution(Execution& execution, Environment& environment, const PublishedBounds& bounds,
                     const isa::ProgramHeader& program, uint32_t accessed_arrays,
                     std::span<const Word> arguments) {
   execution.bounds = &bounds;
@@ -297,11 +294,10 @@ void StartExecution(Execution& execution, Environment& environment, const Bounds
   CopyWords({program.constants(), program.constant_count}, frame + program.register_count);
 
   Dispatch(program.instructions(), execution, environment.memory, 0);
-  if (!execution.is_finished &&
-      (execution.unprefetched_arrays >> execution.instruction->array & 1) != 0) {
-    PrefetchRow(execution, environment.memory, execution.instruction->array, execution.pending_row,
-                execution.unprefetched_arrays);
-  }
+  if (execution.is_finished) return;
+  PrefetchRow(
+      execution, environment.memory, execution.pending_row,
+      execution.unprefetched_arrays & bounds.arrays[execution.instruction->array].lookup_arrays);
 }
 
 void ResumeExecution(Execution& execution, Environment& environment, uint32_t stage_count) {

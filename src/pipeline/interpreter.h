@@ -10,8 +10,8 @@
 
 #include "capsule/outcome.h"
 #include "isa/encoding.h"
-#include "pipeline/bounds.h"
 #include "pipeline/memory.h"
+#include "pipeline/published_bounds.h"
 
 namespace capsule::pipeline {
 
@@ -25,7 +25,7 @@ struct Environment {
 // The state of one capsule.
 struct Execution {
   // The latched version. Its owner may repoint it to an equal copy.
-  const Bounds* bounds;
+  const PublishedBounds* bounds;
   const isa::ProgramHeader* program;
   // Where the capsule is suspended, or where it stopped.
   const isa::Instruction* instruction;
@@ -47,7 +47,7 @@ struct Execution {
   // These require a suspended capsule.
   uint32_t GetPendingArray() const { return instruction->array + repeat_offset; }
   BlockNumber GetPendingBlock() const {
-    return bounds->blocks->GetRowBlocks(pending_row)[GetPendingArray()];
+    return bounds->GetRowBlocks(pending_row)[GetPendingArray()];
   }
   // Requires the status kOk or kForwarded.
   std::span<const Word> GetResults() const {
@@ -60,7 +60,7 @@ struct Execution {
 // Runs ingress: everything before the first memory access, which it prefetches. Requires a valid
 // `program` that names only arrays of `bounds`, its `accessed_arrays` from isa::Validation, and
 // exactly its number of arguments.
-void StartExecution(Execution& execution, Environment& environment, const Bounds& bounds,
+void StartExecution(Execution& execution, Environment& environment, const PublishedBounds& bounds,
                     const isa::ProgramHeader& program, uint32_t accessed_arrays,
                     std::span<const Word> arguments);
 

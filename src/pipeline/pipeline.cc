@@ -14,18 +14,6 @@ bool IsTraced(const wire::RequestView& request) {
   return (request.header->flags & wire::kTraceFlag) != 0;
 }
 
-void CheckBounds(const Bounds& bounds) {
-  CAPSULE_CHECK(bounds.access != nullptr, "allocation {:x} has no access", bounds.allocation_id);
-  if (bounds.state != ServingState::kServing) return;
-  CAPSULE_CHECK(bounds.blocks != nullptr, "allocation {:x} has no blocks", bounds.allocation_id);
-  for (uint32_t table = 0; table < bounds.blocks->table_count(); ++table) {
-    const uint32_t row_count = bounds.row_counts[table];
-    CAPSULE_CHECK(row_count >= 1 && row_count <= bounds.blocks->GetRowCapacity(table),
-                  "table {} of allocation {:x} has {} rows and blocks for {}", table,
-                  bounds.allocation_id, row_count, bounds.blocks->GetRowCapacity(table));
-  }
-}
-
 }  // namespace
 
 Pipeline::Pipeline(wire::DatagramSink& sink, const PipelineOptions& options)
@@ -68,14 +56,8 @@ void Pipeline::Process(std::span<const wire::Datagram> datagrams) {
 }
 
 void Pipeline::Publish(const Bounds& bounds) {
-  CheckBounds(bounds);
   LatchBounds();
-  Bounds& published = allocations_.FindOrInsert(bounds.allocation_id).bounds;
-  published = bounds;
-  const Access& access = *bounds.access;
-  published.forward_secrets = {
-      wire::DeriveForwardSecret(access.token),
-      wire::DeriveForwardSecret(access.previous_token.value_or(access.token))};
+  allocations_.FindOrInsert(bounds.allocation_id).bounds = PublishedBounds(bounds);
 }
 
 void Pipeline::Remove(AllocationId allocation_id) {
@@ -111,7 +93,7 @@ void Pipeline::LatchBounds() {
 }
 
 void Pipeline::Admit(const wire::RequestView& request, const ParsedProgram& program,
-                     const Bounds& bounds, Address client) {
+                     const PublishedBounds& bounds, Address client) {
   if (in_flight_count() == max_in_flight_) CompleteOldest();
   InFlightCapsule& capsule = GetInFlight(admitted_count_++);
   capsule.request = request;
@@ -151,7 +133,7 @@ void Pipeline::CompleteOldest() {
 
 void Pipeline::Emit(const InFlightCapsule& capsule) {
   const Execution& execution = capsule.execution;
-  const Bounds& bounds = *execution.bounds;
+  const PublishedBounds& bounds = *execution.bounds;
   const wire::RequestView& request = capsule.request;
   std::span<const Word> results;
   if (execution.status == ReplyStatus::kOk) {

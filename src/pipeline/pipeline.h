@@ -110,7 +110,7 @@ class Pipeline {
     bool has_retired_bounds;
     Execution execution;
     // Holds the latched bounds once the match table no longer does.
-    Bounds retired_bounds;
+    PublishedBounds retired_bounds;
     std::array<TraceStep, kStageCount> trace;
   };
 
@@ -123,8 +123,8 @@ class Pipeline {
   void AnswerUnexecuted(const wire::RequestHeader& header, ReplyStatus status,
                         AllocationEntry& entry, Address client);
 
-  void Admit(const wire::RequestView& request, const ParsedProgram& program, const Bounds& bounds,
-             Address client);
+  void Admit(const wire::RequestView& request, const ParsedProgram& program,
+             const PublishedBounds& bounds, Address client);
   // Runs `capsule` until it has passed `stage_count` stages.
   void Advance(InFlightCapsule& capsule, uint32_t stage_count);
   void CompleteOldest();

@@ -1,0 +1,42 @@
+#include "pipeline/published_bounds.h"
+
+#include <algorithm>
+
+#include "base/check.h"
+
+namespace capsule::pipeline {
+namespace {
+
+ArrayBounds MakeArrayBounds(const Bounds& bounds, uint32_t table) {
+  const BlockTable& blocks = *bounds.blocks;
+  const uint32_t row_count = bounds.row_counts[table];
+  CAPSULE_CHECK(row_count >= 1 && row_count <= blocks.GetRowCapacity(table),
+                "table {} of allocation {:x} has {} rows and blocks for {}", table,
+                bounds.allocation_id, row_count, blocks.GetRowCapacity(table));
+  const uint32_t table_arrays =
+      (1U << blocks.GetEndArray(table)) - (1U << blocks.GetFirstArray(table));
+  const bool is_wide = table == 0 && blocks.GetEndArray(table) >= 2 * kLookupStageCount;
+  return {row_count, table_arrays, is_wide && false ? (1U << kLookupStageCount) - 1 : table_arrays};
+}
+
+}  // namespace
+
+PublishedBounds::PublishedBounds(const Bounds& bounds) : Bounds(bounds) {
+  CAPSULE_CHECK(access != nullptr, "allocation {:x} has no access", allocation_id);
+  token = access->token;
+  if (!access->allowed_networks.empty()) first_network = access->allowed_networks.front();
+  max_packets_per_s = access->max_packets_per_s;
+  forward_secrets = {wire::DeriveForwardSecret(token),
+                     wire::DeriveForwardSecret(access->previous_token.value_or(token))};
+  if (state != ServingState::kServing) return;
+
+  CAPSULE_CHECK(blocks != nullptr, "allocation {:x} has no blocks", allocation_id);
+  array_count = blocks->array_count();
+  block_map = blocks->GetRowBlocks(0);
+  for (uint32_t table = 0; table < blocks->table_count(); ++table) {
+    std::fill(arrays.begin() + blocks->GetFirstArray(table),
+              arrays.begin() + blocks->GetEndArray(table), MakeArrayBounds(bounds, table));
+  }
+}
+
+}  // namespace capsule::pipeline

@@ -1,0 +1,44 @@
+// Bounds in the form that the packet path reads: flat, so that a capsule follows few pointers.
+#pragma once
+
+#include <array>
+#include <cstdint>
+
+#include "pipeline/bounds.h"
+
+namespace capsule::pipeline {
+
+// The first stages usually hold keys, and decide whether a capsule goes on to the rest of a wide
+// row. That rest is prefetched only after them, which spares a cache miss 16 of its 20 lines.
+inline constexpr uint32_t kLookupStageCount = 4;
+
+struct ArrayBounds {
+  uint32_t row_count = 0;
+  // Bit masks of arrays: those of the same table, and those of them that `row` prefetches.
+  uint32_t table_arrays = 0;
+  uint32_t lookup_arrays = 0;
+};
+
+// Everything beyond the base class is derived from it.
+struct PublishedBounds : Bounds {
+  PublishedBounds() = default;
+  // Aborts unless `bounds` meets the requirements on its fields.
+  explicit PublishedBounds(const Bounds& bounds);
+
+  // As BlockTable::GetRowBlocks.
+  const BlockNumber* GetRowBlocks(uint32_t row) const {
+    return block_map + row / kBlockWords * array_count;
+  }
+
+  wire::Token token = {};
+  // Contains no address if there are no allowed networks.
+  Network first_network = {1, 0};
+  uint32_t max_packets_per_s = 0;
+  std::array<uint64_t, 2> forward_secrets = {};
+  // These three are empty unless the state is kServing.
+  uint32_t array_count = 0;
+  const BlockNumber* block_map = nullptr;
+  std::array<ArrayBounds, kMaxArrays> arrays = {};
+};
+
+}  // namespace capsule::pipeline
