@@ -14,17 +14,15 @@ namespace {
 
 constexpr uint32_t kMaxPendingCapsules = 128;
 constexpr uint32_t kMaxScanRestarts = 50;
-// Slot 0 is also the counter of generations. An update adds two units to it and then writes the
-// odd unit above, which exceeds the counter whatever backend the slot held.
-// Duplicates of that capsule raise the counter too, so it does not show that another update has
-// started. Slot 1 does: an update writes it, and awaits the reply, before any other slot.
+// Duplicates of the first capsule raise the counter too, so it does not show that another update
+// has started. Slot 0 does: an update writes it, and awaits the reply, before any other slot.
 constexpr Word kGenerationUnit = kPoolBackendMask + 1;
 
 struct UpdatePrograms {
   const Program& take_generation = Assemble(R"(
-    .argument step
-    .result   counter
-      add_fetch counter, pool[0], step
+    .argument counter_row, step
+    .result   generation
+      add_fetch generation, pool[counter_row], step
       reply)");
   const Program& write_slot = Assemble(R"(
     .argument slot, word
@@ -35,7 +33,7 @@ struct UpdatePrograms {
     .result   first_count, second_count, superseded
       rows first_count, first_flow
       rows second_count, second_claim
-      read word, pool[1]
+      read word, pool[0]
       ge   superseded, word, next_generation
       jne  superseded, 0, done
       jge  index, first_count, second
@@ -100,7 +98,7 @@ class PoolUpdate::Impl {
     } else if (completion.epoch != epoch_) {
       status_.Update(absl::DataLossError("the epoch changed during the pool update; repeat it"));
     } else if (phase_ == Phase::kTakeGeneration) {
-      generation_ = (completion.results[0] & ~kPoolBackendMask) + kGenerationUnit;
+      generation_ = completion.results[0];
     } else if (phase_ == Phase::kWriteSlots) {
       capsule_count_ = kPoolSlotCount;
     } else {
@@ -155,11 +153,11 @@ class PoolUpdate::Impl {
                             {.arguments = arguments, .tag = tag_, .idempotent = true});
     };
     if (phase_ == Phase::kTakeGeneration) {
-      return submit(programs.take_generation, {2 * kGenerationUnit});
+      return submit(programs.take_generation, {kPoolSlotCount, kGenerationUnit});
     }
     if (phase_ == Phase::kWriteSlots) {
-      const uint32_t slot = (next_index_ + 1) % kPoolSlotCount;
-      return submit(programs.write_slot, {slot, generation_ + slot_backends_[slot] + 1});
+      return submit(programs.write_slot,
+                    {next_index_, generation_ + slot_backends_[next_index_] + 1});
     }
     return submit(programs.unpin_row,
                   {next_index_, removed_backends_.back() + 1, generation_ + kGenerationUnit});

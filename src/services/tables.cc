@@ -16,6 +16,8 @@ namespace {
 constexpr uint32_t kSketchRowsPerTopRow = 4;
 // One word of threshold and two of key.
 constexpr uint32_t kWordsPerTopRow = 3;
+// The last row counts pool updates.
+constexpr uint32_t kPoolRowCount = kPoolSlotCount + 1;
 constexpr uint32_t kWordsPerRowOfBothWays = 8;
 
 uint32_t CountWords(uint32_t byte_count) { return (byte_count + sizeof(Word) - 1) / sizeof(Word); }
@@ -71,8 +73,8 @@ absl::StatusOr<std::vector<TableSpec>> Cache::MakeTables(uint64_t word_count,
 
 absl::StatusOr<std::vector<TableSpec>> LoadBalancer::MakeTables(uint64_t word_count) {
   CAPSULE_ASSIGN_OR_RETURN(const uint32_t row_count,
-                           CountRows(word_count, kPoolSlotCount, kWordsPerRowOfBothWays));
-  return std::vector<TableSpec>{{"pool", TablePolicy::kDirect, kPoolSlotCount, 1},
+                           CountRows(word_count, kPoolRowCount, kWordsPerRowOfBothWays));
+  return std::vector<TableSpec>{{"pool", TablePolicy::kDirect, kPoolRowCount, 1},
                                 {"guards", TablePolicy::kSketch, row_count, 1},
                                 {"first_way", TablePolicy::kKeyed, row_count, 3},
                                 {"second_way", TablePolicy::kKeyed, row_count, 4}};
@@ -104,7 +106,7 @@ std::optional<CacheShape> FindCacheShape(const std::vector<TableSpec>& tables) {
 
 bool AreLoadBalancerTables(const std::vector<TableSpec>& tables) {
   return MatchesExceptRowCounts(tables, LoadBalancer::MakeTables(0)) &&
-         tables[0].row_count >= kPoolSlotCount;
+         tables[0].row_count >= kPoolRowCount;
 }
 
 std::optional<uint32_t> FindSketchDepth(const std::vector<TableSpec>& tables) {

@@ -5,6 +5,7 @@
 #include <set>
 
 #include "services/flow_workload.h"
+#include "services/load_balancer_layout.h"
 #include "services/pool_assignment.h"
 #include "services/simulated_switch.h"
 
@@ -15,7 +16,7 @@ using std::chrono::seconds;
 
 constexpr seconds kIdleTimeout{10};
 
-constexpr uint64_t CountWords(uint32_t row_count) { return kPoolSlotCount + 8 * row_count; }
+constexpr uint64_t CountWords(uint32_t row_count) { return kPoolSlotCount + 1 + 8 * row_count; }
 
 TEST(PoolAssignmentTest, SharesAreExactAndChangesAreSmall) {
   const auto before = AssignPoolSlots(std::vector<uint32_t>{1, 0, 3, 4});
@@ -67,6 +68,20 @@ TEST_F(LoadBalancerTest, NewFlowsFollowTheWeights) {
   for (uint64_t flow = 0; flow < 2000; ++flow) ++counts[RouteFlow(flow).first];
   EXPECT_NEAR(counts[0], 500, 60);
   EXPECT_EQ(counts[0] + counts[2], 2000);
+}
+
+TEST_F(LoadBalancerTest, EverySlotFollowsTheLastUpdateDespiteDuplicates) {
+  switch_.SetFaults({.duplication = 0.9, .delay = 0.2});
+  for (uint32_t round = 0; round < 24; ++round) {
+    const uint32_t backend = 3 - round % 4;
+    Pool pool = {{0, 0, 0, 0}, {(backend + 1) % 4}};
+    pool.weights[backend] = 1;
+    ASSERT_OK(balancer_.SetPool(pool));
+    const std::vector<Word> slots = switch_.TakeSnapshot().arrays[0];
+    for (uint32_t slot = 0; slot < kPoolSlotCount; ++slot) {
+      ASSERT_EQ(slots[slot] & kPoolBackendMask, backend + 1) << "slot " << slot;
+    }
+  }
 }
 
 TEST_F(LoadBalancerTest, DrainedBackendKeepsItsFlowsAndFullRowsAreReported) {
