@@ -7,19 +7,19 @@ namespace capsule::memcached {
 
 void Coherence::BeginFlush() {
   ++flush_count_;
-  DiscardCache();
+  ++generation_;
 }
 
 void Coherence::SuspendFills(TimePoint deadline) {
   TimePoint current = suspension_deadline_;
   while (current < deadline && !suspension_deadline_.compare_exchange_weak(current, deadline)) {
   }
-  DiscardCache();
+  ++generation_;
 }
 
 std::optional<uint32_t> Coherence::GetFillGeneration(Word key_hash, TimePoint now) const {
-  const uint32_t generation = generation_;
-  if (write_counts_[key_hash % write_counts_.size()] != 0 || flush_count_ != 0 ||
+  const uint32_t generation = GetGeneration(key_hash);
+  if (stripes_[key_hash % kStripeCount].write_count != 0 || flush_count_ != 0 ||
       now < suspension_deadline_.load()) {
     return std::nullopt;
   }

@@ -97,8 +97,9 @@ void ItemCache::LookUp(std::span<Lookup> lookups) {
 bool ItemCache::AcceptHit(std::string_view value, TimePoint now, Lookup& lookup) const {
   if (value.size() < sizeof(ItemHeader)) return false;
   std::memcpy(&lookup.header, value.data(), sizeof(ItemHeader));
-  lookup.hit = lookup.header.generation == shared_.coherence.GetGeneration() &&
-               ToSeconds(now) < lookup.header.deadline_s;
+  lookup.hit =
+      lookup.header.generation == shared_.coherence.GetGeneration(lookup.cache_key.hash()) &&
+      ToSeconds(now) < lookup.header.deadline_s;
   lookup.data_size = value.copy(lookup.data.data(), lookup.data.size(), sizeof(ItemHeader));
   return lookup.hit;
 }
@@ -128,19 +129,20 @@ void ItemCache::Flush() {
 
 void ItemCache::BeginWrites(std::span<const std::string_view> keys) {
   const bool available = IsSwitchAvailable();
-  bool invalidated = true;
   for (const std::string_view key : keys) {
     if (!FitsSwitch(key)) continue;
     const CacheKey cache_key = CacheKey::Encode(key);
     shared_.coherence.BeginWrite(cache_key.hash());
+    if (!available || !shared_.programs.SubmitInvalidation(*channel_, shared_.allocation, cache_key,
+                                                           written_hashes_.size())) {
+      shared_.coherence.DiscardItem(cache_key.hash());
+    }
     written_hashes_.push_back(cache_key.hash());
-    invalidated = invalidated && available &&
-                  shared_.programs.SubmitInvalidation(*channel_, shared_.allocation, cache_key, 0);
   }
   AwaitCompletions([&](const Completion& completion) {
-    if (completion.outcome != Outcome::kReplied) invalidated = false;
+    if (completion.outcome == Outcome::kReplied) return;
+    shared_.coherence.DiscardItem(written_hashes_[completion.tag]);
   });
-  if (!invalidated) shared_.coherence.DiscardCache();
 }
 
 void ItemCache::EndWrites() {

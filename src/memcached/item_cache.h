@@ -58,7 +58,7 @@ struct Lookup {
   Word lease = 0;
 };
 
-// Not thread-safe. When the switch does not answer, reads miss and writes discard the cache.
+// Not thread-safe. When the switch does not answer, reads miss and writes discard their items.
 class ItemCache {
  public:
   static absl::StatusOr<std::unique_ptr<ItemCache>> Open(SharedCache& shared);

@@ -187,10 +187,9 @@ absl::Status Session::ExecuteStats(const Command& command) {
   if (TakeToken(arguments) != "capsule") return Relay({&command, 1});
   fmt::format_to(std::back_inserter(client_.output()),
                  "STAT allocation {}\r\nSTAT epoch {}\r\nSTAT switch_hits {}\r\n"
-                 "STAT switch_misses {}\r\nSTAT switch_fills {}\r\nSTAT generation {}\r\nEND\r\n",
+                 "STAT switch_misses {}\r\nSTAT switch_fills {}\r\nEND\r\n",
                  FormatAllocationId(shared_.allocation.GetId()), shared_.allocation.GetEpoch(),
-                 shared_.hit_count.load(), shared_.miss_count.load(), shared_.fill_count.load(),
-                 shared_.coherence.GetGeneration());
+                 shared_.hit_count.load(), shared_.miss_count.load(), shared_.fill_count.load());
   return absl::OkStatus();
 }
 

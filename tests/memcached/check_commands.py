@@ -14,7 +14,6 @@ KEYS = [b"a", b"b", b"noreply", b"k" * 16, b"k" * 17, b"l" * 250, "clé".encode(
 # The switch holds up to 108 bytes, and memcached 1 MiB.
 VALUE_SIZES = [0, 1, 2, 7, 8, 30, 107, 108, 109, 300]
 LARGE_VALUE_SIZES = [500_000, 1_500_000]
-END_OF_BATCH = b"get end-of-batch\r\nverbosity 0\r\n"
 
 
 def make_store_command(generator: random.Random, key: bytes, suffix: bytes) -> bytes:
@@ -57,16 +56,39 @@ def make_command(generator: random.Random) -> bytes:
     return generator.choice(lines) + b"\r\n"
 
 
-def exchange(connection: socket.socket, request: bytes) -> bytes:
-    sender = threading.Thread(target=connection.sendall, args=(request + END_OF_BATCH,))
-    sender.start()
+def receive_until(connection: socket.socket, ending: bytes) -> bytes:
     reply = bytearray()
-    while not reply.endswith(b"VALUE end-of-batch 0 1\r\n.\r\nEND\r\nOK\r\n"):
+    while not reply.endswith(ending):
         chunk = connection.recv(1 << 20)
         assert chunk, f"the connection was closed after {bytes(reply[-200:])!r}"
         reply += chunk
+    return bytes(reply[: -len(ending)])
+
+
+def run_pipelined(connection: socket.socket, commands: list[bytes]) -> bytes:
+    request = b"".join(commands) + b"verbosity 0\r\nverbosity 0\r\nverbosity\r\n"
+    sender = threading.Thread(target=connection.sendall, args=(request,))
+    sender.start()
+    reply = receive_until(connection, b"OK\r\nOK\r\nERROR\r\n")
     sender.join()
-    return bytes(reply)
+    return reply
+
+
+def run_one_by_one(connection: socket.socket, commands: list[bytes]) -> bytes:
+    """Whether memcached pads the result of decr depends on replies that it has not sent yet."""
+    reply = b""
+    for command in commands:
+        connection.sendall(command + b"mn\r\n")
+        reply += receive_until(connection, b"MN\r\n")
+    return reply
+
+
+def describe_difference(commands: list[bytes], actual: bytes, expected: bytes) -> str:
+    pairs = enumerate(zip(actual, expected, strict=False))
+    offset = next((index for index, (left, right) in pairs if left != right), 0)
+    window = slice(max(offset - 100, 0), offset + 100)
+    lines = [command.split(b"\r\n")[0].replace(KEYS[5], b"LONG")[:60] for command in commands]
+    return f"{lines}\nactual: {actual[window]!r}\nexpected: {expected[window]!r}"
 
 
 def compare_replies(front_end_port: int, reference_port: int) -> None:
@@ -77,9 +99,8 @@ def compare_replies(front_end_port: int, reference_port: int) -> None:
         commands = [make_command(generator) for _ in range(generator.choice([1, 1, 1, 4, 40]))]
         if index % 500 == 0:
             commands.append(b"get" + b" a missing" * 400 + b"\r\n")
-        request = b"".join(commands) + b"set end-of-batch 0 0 1 noreply\r\n.\r\n"
-        actual, expected = exchange(front_end, request), exchange(reference, request)
-        assert actual == expected, f"{request[:900]!r}:\n{actual[:900]!r}\n{expected[:900]!r}"
+        actual, expected = run_pipelined(front_end, commands), run_one_by_one(reference, commands)
+        assert actual == expected, describe_difference(commands, actual, expected)
 
 
 def check_pymemcache(port: int) -> None:

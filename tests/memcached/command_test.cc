@@ -90,6 +90,9 @@ TEST(CoherenceTest, WritesFlushesAndSuspensionsPreventFills) {
   coherence.SuspendFills(now + std::chrono::seconds(1));
   EXPECT_EQ(coherence.GetFillGeneration(1, now + std::chrono::seconds(8)), std::nullopt);
   EXPECT_EQ(coherence.GetFillGeneration(1, now + std::chrono::seconds(9)), 3);
+  coherence.DiscardItem(1);
+  EXPECT_EQ(coherence.GetGeneration(1), 4);
+  EXPECT_EQ(coherence.GetGeneration(2), 3);
 }
 
 }  // namespace
