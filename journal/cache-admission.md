@@ -1,0 +1,73 @@
+# Cache admission
+
+## Problem
+
+A miss costs a forward and an origin reply, and an admitted miss also costs a fill, the largest capsule of
+the cache. With a million keys and ten thousand rows, about half of all reads miss. The first design
+admitted a random fraction of reads, and the question was which fraction.
+
+The switch cannot choose by frequency in one pass. A row's hash is its first word, so a read must decide
+whether to take the row before it sees any counter that the row keeps.
+
+## Measurement
+
+`build/bin/cache-admission-study` (bench/service_policies) runs the production `AdmissionPolicy` over a
+model: one key for each row, a million keys, one client, reads only, immediate fills. The results are
+counts, so other load on the machine does not affect them.
+
+Hit ratio in four consecutive intervals, and fills for each read in the last, at Zipf 0.99:
+
+| Rows | Policy | To 0.1 M reads | To 1 M | To 4 M | To 8 M | Fills |
+|---|---|---|---|---|---|---|
+| 1000 | random 1/1 | 0.339 | 0.344 | 0.343 | 0.344 | 0.6563 |
+| 1000 | random 1/8 | 0.333 | 0.344 | 0.344 | 0.343 | 0.0821 |
+| 1000 | random 1/64 | 0.286 | 0.339 | 0.344 | 0.343 | 0.0101 |
+| 1000 | repeat 256 | 0.384 | 0.425 | 0.428 | 0.429 | 0.0105 |
+| 1000 | repeat 1024 | 0.404 | 0.431 | 0.432 | 0.432 | 0.0283 |
+| 1000 | repeat 4096 | 0.410 | 0.425 | 0.425 | 0.425 | 0.0751 |
+| 1000 | repeat 16384 | 0.402 | 0.408 | 0.409 | 0.409 | 0.1664 |
+| 1000 | repeat 4096, random 1/8 | 0.389 | 0.398 | 0.397 | 0.398 | 0.1532 |
+| 10000 | random 1/1 | 0.499 | 0.517 | 0.517 | 0.516 | 0.4835 |
+| 10000 | random 1/8 | 0.433 | 0.511 | 0.517 | 0.516 | 0.0606 |
+| 10000 | random 1/64 | 0.309 | 0.460 | 0.510 | 0.515 | 0.0075 |
+| 10000 | repeat 256 | 0.409 | 0.500 | 0.542 | 0.557 | 0.0033 |
+| 10000 | repeat 1024 | 0.450 | 0.537 | 0.569 | 0.578 | 0.0077 |
+| 10000 | repeat 4096 | 0.482 | 0.564 | 0.583 | 0.586 | 0.0212 |
+| 10000 | repeat 16384 | 0.499 | 0.573 | 0.582 | 0.583 | 0.0563 |
+| 10000 | repeat 4096, random 1/8 | 0.489 | 0.547 | 0.550 | 0.550 | 0.0806 |
+| 60000 | random 1/1 | 0.581 | 0.664 | 0.670 | 0.670 | 0.3296 |
+| 60000 | random 1/8 | 0.457 | 0.609 | 0.661 | 0.669 | 0.0414 |
+| 60000 | random 1/64 | 0.314 | 0.491 | 0.588 | 0.631 | 0.0057 |
+| 60000 | repeat 256 | 0.414 | 0.515 | 0.574 | 0.607 | 0.0018 |
+| 60000 | repeat 1024 | 0.457 | 0.560 | 0.617 | 0.645 | 0.0028 |
+| 60000 | repeat 4096 | 0.496 | 0.605 | 0.656 | 0.679 | 0.0062 |
+| 60000 | repeat 16384 | 0.520 | 0.641 | 0.687 | 0.704 | 0.0177 |
+| 60000 | repeat 4096, random 1/8 | 0.514 | 0.635 | 0.676 | 0.684 | 0.0466 |
+
+With 10,000 rows and other skews:
+
+| Zipf | Policy | To 0.1 M reads | To 1 M | To 4 M | To 8 M | Fills |
+|---|---|---|---|---|---|---|
+| 0.7 | random 1/8 | 0.069 | 0.102 | 0.104 | 0.104 | 0.1119 |
+| 0.7 | repeat 4096 | 0.083 | 0.143 | 0.165 | 0.168 | 0.0149 |
+| 1.2 | random 1/8 | 0.759 | 0.829 | 0.838 | 0.840 | 0.0201 |
+| 1.2 | repeat 4096 | 0.797 | 0.849 | 0.862 | 0.865 | 0.0158 |
+
+## Findings
+
+The probability does not change the final hit ratio at all: 0.516 at 1, 1/8 and 1/64. A key holds its row
+for a share of the time that is proportional to its rate, whatever constant multiplies the rates. The
+probability only trades fills against warm-up time.
+
+"Repeat N" admits a key whose one-byte fingerprint is still in the client's table of N recent keys. The
+chance of that is itself proportional to the key's rate, so the share goes with the square of the rate. At
+10,000 rows it raises the hit ratio from 0.516 to 0.586 and cuts fills from 0.061 to 0.021.
+
+Adding random admission to it loses half of the gain (0.550), so the probability defaults to 0.
+
+## Choice
+
+Repeat 4096. It costs 4 KiB for each client and one byte access for each read. It is worse than random 1/8
+in two measured cases: 60,000 rows warm more slowly at Zipf 0.7 (0.170 against 0.198 up to 1 M reads), and
+1,000 rows at Zipf 1.2 need twice the fills. A client that reads too little to see a key twice admits only
+through false positives, 1 in 256; `admission_probability` remains for that case.
