@@ -68,7 +68,7 @@ def test_other_addresses_need_tls_and_the_password(cli):
         password = subprocess.check_output(command, text=True).strip()
         curl = (
             "exec -- curl --silent --noproxy * --output /dev/null --write-out %{http_code} "
-            "--cacert .capsule/secrets/allocator/ca.crt"
+            "--cacert .capsule/secrets/allocator/node-ca.pem"
         )
         assert cli.run(f"{curl} https://{address}/healthz")[0] == "200"
         assert cli.run(f"{curl} https://{address}/metrics")[0] == "401"
