@@ -99,7 +99,8 @@ class PacketThread::Loop final : public wire::DatagramSink {
   void RunJobs() {
     submitted_jobs_.MoveAllTo(running_jobs_);
     if (running_jobs_.empty()) return;
-    const TimePoint deadline = Clock::now() + kJobTimePerRound;
+    pipeline_.SetTime(Clock::now(), 0);
+    const TimePoint deadline = pipeline_.now() + kJobTimePerRound;
     bool has_finished_job = false;
     do {
       std::unique_ptr<JobNode> node = running_jobs_.PopFront();

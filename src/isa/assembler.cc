@@ -58,9 +58,12 @@ class Assembler {
   }
 
   absl::StatusOr<Assembly> Finish(uint32_t last_line) {
+    if (instructions_.empty()) {
+      return AddLine(last_line, MakeInvalidArgument("the source has no instruction"));
+    }
     const bool has_final_label = std::ranges::any_of(
         labels_, [&](const auto& label) { return label.second == instructions_.size(); });
-    if (instructions_.empty() || !EndsPath(instructions_.back().opcode) || has_final_label) {
+    if (!EndsPath(instructions_.back().opcode) || has_final_label) {
       CAPSULE_RETURN_IF_ERROR(AddLine(last_line, AddInstruction({last_line, {}, "reply", {}})));
     }
     Assembly assembly{{std::bit_cast<Word>(MakeHeader())},

@@ -42,7 +42,10 @@ std::vector<Statement> ParseStatements(std::string_view source) {
   if (source.starts_with(kByteOrderMark)) source.remove_prefix(kByteOrderMark.size());
   std::vector<Statement> statements;
   for (uint32_t line = 1; !source.empty(); ++line) {
-    std::string_view text = TakeUntil(source, "\n");
+    const size_t line_end = std::min(source.find_first_of("\r\n"), source.size());
+    const bool ends_with_crlf = source.substr(line_end).starts_with("\r\n");
+    std::string_view text = TakeUntil(source, "\r\n");
+    if (ends_with_crlf) source.remove_prefix(1);
     text = Trim(TakeUntil(text, ";#"));
     if (!text.empty()) statements.push_back(ParseLine(line, text));
   }

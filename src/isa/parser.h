@@ -24,7 +24,7 @@ struct Statement {
   std::vector<std::string_view> operands;
 };
 
-// Accepts CRLF line ends and a byte order mark.
+// Accepts LF, CRLF and CR line ends, and a byte order mark.
 std::vector<Statement> ParseStatements(std::string_view source);
 
 // "name[subscript]"

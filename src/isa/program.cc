@@ -26,7 +26,7 @@ std::optional<Symbol> FindSymbol(std::span<const Symbol> symbols, std::string_vi
 }
 
 Program::Program() {
-  static const Program kEmptyProgram = *Assemble("");
+  static const Program kEmptyProgram = *Assemble("reply");
   *this = kEmptyProgram;
 }
 

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <array>
+#include <atomic>
 #include <cstdint>
 #include <memory>
 #include <optional>
@@ -84,6 +85,9 @@ struct Bounds {
   bool track_writes = false;
   // For kMoved: the data address of the destination.
   Address moved_to = {};
+  // For kBusy, optional: capsules are executed once this is true. The destination of a move sets it
+  // on the control thread, so that the pause does not wait for a job.
+  std::shared_ptr<const std::atomic<bool>> activation = nullptr;
   // Never null.
   std::shared_ptr<const Access> access = nullptr;
   // May be null unless the state is kServing.

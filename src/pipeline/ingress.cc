@@ -91,8 +91,9 @@ ReplyStatus Pipeline::CheckRequest(const wire::RequestView& request, ParsedProgr
   const PublishedBounds& bounds = entry.bounds;
   if (!holds_lease_) return ReplyStatus::kNoLease;
   if (request.header->target.epoch != bounds.epoch) return ReplyStatus::kWrongEpoch;
-  if (bounds.state != ServingState::kServing) {
-    return bounds.state == ServingState::kBusy ? ReplyStatus::kBusy : ReplyStatus::kMoved;
+  if (bounds.state != ServingState::kServing) [[unlikely]] {
+    if (bounds.state == ServingState::kMoved) return ReplyStatus::kMoved;
+    if (bounds.activation == nullptr || !*bounds.activation) return ReplyStatus::kBusy;
   }
   if (request.header->type == wire::RecordType::kProbe) return ReplyStatus::kOk;
   const uint32_t max_packets_per_s = bounds.max_packets_per_s;

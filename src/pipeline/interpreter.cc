@@ -120,7 +120,7 @@ void ExecuteRow(const Instruction* instruction, Execution& execution, Memory& me
       GetLinearHashRow(GetSource(instruction, execution, 0), GetRowCount(execution, array));
   execution.frame[instruction->destination] = row;
   PrefetchRow(execution, memory, row,
-              execution.accessed_arrays & execution.bounds->arrays[array].lookup_arrays);
+              execution.accessed_arrays & execution.bounds->arrays[array].table_arrays);
   Dispatch(instruction + 1, execution, memory, block_limit);
 }
 
@@ -297,7 +297,7 @@ void StartExecution(Execution& execution, Environment& environment, const Publis
   if (execution.is_finished) return;
   PrefetchRow(
       execution, environment.memory, execution.pending_row,
-      execution.unprefetched_arrays & bounds.arrays[execution.instruction->array].lookup_arrays);
+      execution.unprefetched_arrays & bounds.arrays[execution.instruction->array].table_arrays);
 }
 
 void ResumeExecution(Execution& execution, Environment& environment, uint32_t stage_count) {

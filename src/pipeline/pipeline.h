@@ -53,6 +53,8 @@ class Pipeline {
   // Sets the clocks for the capsules submitted next: `now` for rate limits, and `wall_time_us` for
   // the `time` instruction, which ignores a step backwards.
   void SetTime(TimePoint now, uint64_t wall_time_us);
+  // Of the latest SetTime.
+  TimePoint now() const { return now_; }
   // Without a lease, requests are answered with kNoLease. A new pipeline holds one.
   void set_holds_lease(bool holds_lease) { holds_lease_ = holds_lease; }
 

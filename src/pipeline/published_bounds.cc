@@ -15,8 +15,7 @@ ArrayBounds MakeArrayBounds(const Bounds& bounds, uint32_t table) {
                 bounds.allocation_id, row_count, blocks.GetRowCapacity(table));
   const uint32_t table_arrays =
       (1U << blocks.GetEndArray(table)) - (1U << blocks.GetFirstArray(table));
-  const bool is_wide = table == 0 && blocks.GetEndArray(table) >= 2 * kLookupStageCount;
-  return {row_count, table_arrays, is_wide && false ? (1U << kLookupStageCount) - 1 : table_arrays};
+  return {row_count, table_arrays};
 }
 
 }  // namespace
@@ -28,7 +27,7 @@ PublishedBounds::PublishedBounds(const Bounds& bounds) : Bounds(bounds) {
   max_packets_per_s = access->max_packets_per_s;
   forward_secrets = {wire::DeriveForwardSecret(token),
                      wire::DeriveForwardSecret(access->previous_token.value_or(token))};
-  if (state != ServingState::kServing) return;
+  if (state != ServingState::kServing && activation == nullptr) return;
 
   CAPSULE_CHECK(blocks != nullptr, "allocation {:x} has no blocks", allocation_id);
   array_count = blocks->array_count();

@@ -8,15 +8,10 @@
 
 namespace capsule::pipeline {
 
-// The first stages usually hold keys, and decide whether a capsule goes on to the rest of a wide
-// row. That rest is prefetched only after them, which spares a cache miss 16 of its 20 lines.
-inline constexpr uint32_t kLookupStageCount = 4;
-
 struct ArrayBounds {
   uint32_t row_count = 0;
-  // Bit masks of arrays: those of the same table, and those of them that `row` prefetches.
+  // A bit mask of the arrays of the same table.
   uint32_t table_arrays = 0;
-  uint32_t lookup_arrays = 0;
 };
 
 // Everything beyond the base class is derived from it.
@@ -35,7 +30,7 @@ struct PublishedBounds : Bounds {
   Network first_network = {1, 0};
   uint32_t max_packets_per_s = 0;
   std::array<uint64_t, 2> forward_secrets = {};
-  // These three are empty unless the state is kServing.
+  // These three are empty unless capsules can execute.
   uint32_t array_count = 0;
   const BlockNumber* block_map = nullptr;
   std::array<ArrayBounds, kMaxArrays> arrays = {};

@@ -38,7 +38,7 @@ TEST(AssemblerTest, EncodesByTheByte) {
 
 TEST(AssemblerTest, ExposesNames) {
   const Program program =
-      *Program::Assemble(".array tag, value[4]\n.argument key[2], flag\n.result found\n");
+      *Program::Assemble(".array tag, value[4]\n.argument key[2], flag\n.result found\nreply");
   EXPECT_THAT(program.arguments(), ElementsAre(Symbol{"key", 0, 2}, Symbol{"flag", 2, 1}));
   EXPECT_EQ(FindSymbol(program.arrays(), "value"), (Symbol{"value", 1, 4}));
   EXPECT_EQ(FindSymbol(program.results(), "absent"), std::nullopt);
@@ -54,6 +54,9 @@ TEST(AssemblerTest, AcceptsCrlfByteOrderMarkAndComments) {
 TEST(AssemblerTest, ErrorsGiveLineAndCause) {
   const std::pair<std::string, std::string> cases[] = {
       {"\n\nmove a, 1", "line 3: unknown instruction 'move'"},
+      {"; one\r\r\n\rmove a, 1", "line 4: unknown instruction 'move'"},
+      {"", "line 1: the source has no instruction"},
+      {"; comment\n.array a", "line 2: the source has no instruction"},
       {".arrays a", "line 1: unknown directive '.arrays'"},
       {".array", "line 1: .array needs a name"},
       {".const A", "line 1: expected '.const NAME NUMBER'"},

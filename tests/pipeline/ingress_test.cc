@@ -161,8 +161,8 @@ TEST_F(IngressTest, MalformedDatagramsAreCountedAndUnanswered) {
 }
 
 TEST_F(IngressTest, RegistersOfEarlierCapsulesAreNotVisible) {
-  const Program fill = AssembleOrAbort(".argument secret[32]");
-  const Program peek = AssembleOrAbort(".argument own\n.result words[32]");
+  const Program fill = AssembleOrAbort(".argument secret[32]\nreply");
+  const Program peek = AssembleOrAbort(".argument own\n.result words[32]\nreply");
   for (uint32_t count = 0; count < Pipeline::kMaxInFlight; ++count) {
     switch_.RunCapsule(target_, fill, std::vector<Word>(32, 0x5ec2e7));
   }
@@ -218,6 +218,17 @@ TEST_F(IngressTest, StatesOtherThanServingExecuteNothing) {
   EXPECT_THAT(moved.results, ElementsAre(0x7f0000090063));
   EXPECT_EQ(switch_.CountNonzeroWords(), 0);
   EXPECT_EQ(pipeline_.counters(), Counters{.deferred = 2});
+}
+
+TEST_F(IngressTest, BusyAllocationServesOnceActivated) {
+  const auto activation = std::make_shared<std::atomic<bool>>(false);
+  bounds_.state = ServingState::kBusy;
+  bounds_.activation = activation;
+  pipeline_.Publish(bounds_);
+  EXPECT_EQ(RunWrite(target_), ReplyStatus::kBusy);
+  *activation = true;
+  EXPECT_EQ(RunWrite(target_), ReplyStatus::kOk);
+  EXPECT_EQ(switch_.GetWord(bounds_, 0, 0), 1);
 }
 
 TEST_F(IngressTest, ProbeReportsTheEpochOnlyUnderALease) {
