@@ -37,12 +37,12 @@ void Publisher::ApplyAllocation(const Record* before, const Record* after) {
   for (const auto& [switch_id, residency] : ListPlacedResidencies(before)) {
     SwitchSession* session = FindSession(*residency);
     if (session != nullptr && !placed.contains(switch_id)) {
-      session->SetPlacement(before->id(), std::nullopt, sequence);
+      session->RemovePlacement(before->id(), sequence);
     }
   }
   for (const auto& [switch_id, residency] : placed) {
     if (SwitchSession* session = FindSession(*residency)) {
-      session->SetPlacement(after->id(), MakePlacement(*after, *residency), sequence);
+      session->SetPlacement(MakePlacement(*after, *residency), sequence);
     }
   }
   // The loaded records are not changes: a watcher lists again when the term rises.

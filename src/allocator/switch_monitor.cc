@@ -9,6 +9,10 @@ namespace {
 // A switch that has been silent this long gets no new allocations, and counts toward a majority of
 // silent switches.
 constexpr Duration kSuspicionTimeout = kSilenceTimeout / 2;
+// Silence timeouts for a switch that no witness reports silent: when none of its witnesses answers
+// either, and when some still hear it.
+constexpr Duration kUnwitnessedTimeout = std::chrono::milliseconds(1500);
+constexpr Duration kUnreachableTimeout = std::chrono::seconds(5);
 constexpr Duration kIsolationTimeout = std::chrono::seconds(1);
 constexpr uint32_t kMaxLeaselessHeartbeats = 5;
 
@@ -48,6 +52,8 @@ void SwitchMonitor::HandleHeartbeat(const proto::Heartbeat& heartbeat) {
   contact.time = context_.now;
   contact.leaseless_heartbeat_count =
       heartbeat.holds_lease() ? 0 : contact.leaseless_heartbeat_count + 1;
+  contact.silent_subject_ids.assign(heartbeat.silent_subject_ids().begin(),
+                                    heartbeat.silent_subject_ids().end());
   if (state_.IsHalted()) return;
 
   SwitchSession* session = publisher_.FindSession(switch_id);
@@ -100,7 +106,9 @@ bool SwitchMonitor::IsIsolated() const {
 }
 
 SwitchMonitor::Contact& SwitchMonitor::GetContact(SwitchId switch_id) {
-  const Contact initial{.probe_counter = probe_counter_, .time = context_.now};
+  Contact initial;
+  initial.probe_counter = probe_counter_;
+  initial.time = context_.now;
   return contacts_.try_emplace(switch_id, initial).first->second;
 }
 
@@ -112,6 +120,26 @@ bool SwitchMonitor::IsSilentFor(const Contact& contact, Duration duration) const
 
 bool SwitchMonitor::IsResponsive(const Contact& contact) const {
   return contact.has_answered && !IsSilentFor(contact, kSuspicionTimeout);
+}
+
+Duration SwitchMonitor::GetSilenceTimeout(const proto::SwitchRecord& record) {
+  // The switch asks only one of its witness sets, and the leader cannot know which.
+  bool is_witnessed = true;
+  bool has_responsive_witnesses = true;
+  for (const proto::WitnessSet& set : record.witness_sets()) {
+    size_t responsive_count = 0;
+    size_t reporting_count = 0;
+    for (const SwitchId witness_id : set.switch_ids()) {
+      const Contact& witness = GetContact(witness_id);
+      if (!IsResponsive(witness)) continue;
+      ++responsive_count;
+      reporting_count += std::ranges::count(witness.silent_subject_ids, record.spec().id());
+    }
+    is_witnessed &= reporting_count > 0;
+    has_responsive_witnesses &= responsive_count > 0;
+  }
+  if (is_witnessed) return kSilenceTimeout;
+  return has_responsive_witnesses ? kUnreachableTimeout : kUnwitnessedTimeout;
 }
 
 void SwitchMonitor::SendProbes() {
@@ -158,16 +186,20 @@ void SwitchMonitor::DetectFailures() {
                            suspected_count, up_count);
     }
     // When a partition heals, the last switches to answer must not be taken for dead.
-    grace_end_ = context_.now + kSilenceTimeout;
+    last_isolated_time_ = context_.now;
     return;
   }
   isolation_time_.reset();
-  if (context_.now < grace_end_) return;
   for (const SwitchId switch_id : silent_ids) {
+    const proto::SwitchRecord& record = *state_.FindSwitch(switch_id);
+    const Duration timeout = GetSilenceTimeout(record);
+    if (!IsSilentFor(GetContact(switch_id), timeout) ||
+        context_.now - last_isolated_time_ < timeout)
+      continue;
     context_.RecordEvent("switch_down", "switch {} stopped answering; it held {} allocations",
                          switch_id,
                          state_.allocations().GetSwitchUsage(switch_id).allocation_count);
-    DeclareDown(*state_.FindSwitch(switch_id));
+    DeclareDown(record);
   }
 }
 

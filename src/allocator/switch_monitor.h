@@ -1,9 +1,13 @@
 // Probes the switches of a cell and moves them between JOINING, UP and DOWN. It also halts the cell
 // when a switch knows of a ledger state that the store does not.
+//
+// Declaring a switch down destroys its tenants' state, and the leader's own link may be the cause
+// of a silence. So the short timeout applies only when a witness reports the same silence.
 #pragma once
 
 #include <map>
 #include <string_view>
+#include <vector>
 
 #include "allocator/cell_state.h"
 #include "allocator/witness_manager.h"
@@ -42,12 +46,16 @@ class SwitchMonitor {
     // An answer to a later probe than this proves that its incarnation is the newest.
     uint64_t incarnation_counter = 0;
     uint32_t leaseless_heartbeat_count = 0;
+    // From the switch's last heartbeat: the subjects that it does not hear.
+    std::vector<SwitchId> silent_subject_ids;
   };
 
   Contact& GetContact(SwitchId switch_id);
   // Counts probes as well as time, so that a stall of the leader is not silence.
   bool IsSilentFor(const Contact& contact, Duration duration) const;
   bool IsResponsive(const Contact& contact) const;
+  // How long the switch must be silent to be declared down.
+  Duration GetSilenceTimeout(const proto::SwitchRecord& record);
   void SendProbes();
   void DetectFailures();
   void UpdateSwitches();
@@ -65,8 +73,8 @@ class SwitchMonitor {
   bool has_surveyed_ = false;
   // Set while most switches are silent.
   std::optional<TimePoint> isolation_time_;
-  // No switch is declared down before this.
-  TimePoint grace_end_;
+  // Silence counts from the last time that most switches were silent.
+  TimePoint last_isolated_time_;
   uint64_t max_seen_term_ = 0;
   uint64_t max_seen_sequence_ = 0;
 };

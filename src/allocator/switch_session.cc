@@ -24,15 +24,17 @@ void SwitchSession::SetMembership(proto::Membership membership, uint64_t sequenc
   membership_sequence_ = progress_.last_change_sequence = sequence;
 }
 
-void SwitchSession::SetPlacement(AllocationId id, std::optional<proto::Placement> placement,
-                                 uint64_t sequence) {
-  if (placement) {
-    proto::Placement& current = progress_.placements[id];
-    if (current.SerializeAsString() == placement->SerializeAsString()) return;
-    current = *std::move(placement);
-  } else if (progress_.placements.erase(id) == 0) {
-    return;
-  }
+void SwitchSession::SetPlacement(const proto::Placement& placement, uint64_t sequence) {
+  std::string bytes = placement.SerializeAsString();
+  std::string& current = progress_.placements[placement.allocation_id()];
+  if (bytes == current) return;
+  current = std::move(bytes);
+  progress_.unconfirmed_changes[placement.allocation_id()] = progress_.last_change_sequence =
+      sequence;
+}
+
+void SwitchSession::RemovePlacement(AllocationId id, uint64_t sequence) {
+  progress_.placements.erase(id);
   progress_.unconfirmed_changes[id] = progress_.last_change_sequence = sequence;
 }
 
@@ -91,12 +93,12 @@ void SwitchSession::Flush(const proto::LedgerHead& head) {
   configure.set_base_sequence(progress_.confirmed_sequence);
   if (!HasConfirmedMembership()) *configure.mutable_membership() = membership_;
   if (is_complete) {
-    for (const auto& [id, placement] : progress_.placements)
-      *configure.add_placements() = placement;
+    for (const auto& [id, bytes] : progress_.placements)
+      configure.add_placements()->ParseFromString(bytes);
   } else {
     for (const auto& [id, sequence] : progress_.unconfirmed_changes) {
       if (const auto entry = progress_.placements.find(id); entry != progress_.placements.end()) {
-        *configure.add_placements() = entry->second;
+        configure.add_placements()->ParseFromString(entry->second);
       } else {
         configure.add_removed_allocation_ids(id);
       }
@@ -124,6 +126,13 @@ bool SwitchSession::HasConfirmedMembership() const {
 
 bool SwitchSession::IsStalled() const {
   return progress_.lagging_heartbeat_count > kMaxLaggingHeartbeats;
+}
+
+std::vector<proto::Placement> SwitchSession::ListPlacements() const {
+  std::vector<proto::Placement> placements;
+  for (const auto& [id, bytes] : progress_.placements)
+    placements.emplace_back().ParseFromString(bytes);
+  return placements;
 }
 
 bool SwitchSession::IsQuiescent() const {

@@ -4,8 +4,8 @@
 #pragma once
 
 #include <map>
-#include <optional>
-#include <set>
+#include <string>
+#include <vector>
 
 #include "allocator/context.h"
 
@@ -15,13 +15,13 @@ class SwitchSession {
  public:
   explicit SwitchSession(Context& context) : context_(context) {}
 
-  // The next three take committed state. `sequence` is the transaction that made the change.
+  // The next four take committed state. `sequence` is the transaction that made the change.
 
   // A new generation or incarnation starts the session again, without placements.
   void SetRecord(proto::SwitchRecord record, uint64_t sequence);
   void SetMembership(proto::Membership membership, uint64_t sequence);
-  // Absent: the allocation is removed.
-  void SetPlacement(AllocationId id, std::optional<proto::Placement> placement, uint64_t sequence);
+  void SetPlacement(const proto::Placement& placement, uint64_t sequence);
+  void RemovePlacement(AllocationId id, uint64_t sequence);
 
   // `heartbeat` answers a probe of this term.
   void HandleHeartbeat(const proto::Heartbeat& heartbeat);
@@ -38,20 +38,21 @@ class SwitchSession {
   bool HasConfirmedMembership() const;
   // The switch answers probes, but has confirmed nothing for a while. Its stream may be broken.
   bool IsStalled() const;
+  std::vector<proto::Placement> ListPlacements() const;
+
   // The switch has confirmed every change and has no work in progress.
   bool IsQuiescent() const;
 
   const proto::SwitchRecord& record() const { return record_; }
-  const std::map<AllocationId, proto::Placement>& placements() const {
-    return progress_.placements;
-  }
+
   uint64_t last_change_sequence() const { return progress_.last_change_sequence; }
   bool holds_lease() const { return progress_.holds_lease; }
 
  private:
   // Everything that a new generation discards.
   struct Progress {
-    std::map<AllocationId, proto::Placement> placements;
+    // Serialized, which is compact and quick to compare.
+    std::map<AllocationId, std::string> placements;
     // The sequence of each change that the switch has not confirmed.
     std::map<AllocationId, uint64_t> unconfirmed_changes;
     std::map<AllocationId, proto::PlacementStatus> statuses;

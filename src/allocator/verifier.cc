@@ -161,16 +161,18 @@ void Verifier::FindLeaks(const Expectation& expectation, const proto::Inspection
   if (session == nullptr || expectation.quiescent_sequence != session->last_change_sequence()) {
     return;
   }
-  for (const proto::Placement& placement : inspection.placements()) {
-    if (session->placements().contains(placement.allocation_id())) continue;
-    result.add_problems(fmt::format("switch {}: allocation {:x} is not in the ledger",
-                                    expectation.switch_id, placement.allocation_id()));
-  }
+  AllocationIdSet placed_ids;
   std::set<placement::BlockId> granted;
-  for (const auto& [id, placement] : session->placements()) {
+  for (const proto::Placement& placement : session->ListPlacements()) {
+    placed_ids.insert(placement.allocation_id());
     for (const proto::BlockMap& array : placement.layout().arrays()) {
       granted.insert(array.blocks().begin(), array.blocks().end());
     }
+  }
+  for (const proto::Placement& placement : inspection.placements()) {
+    if (placed_ids.contains(placement.allocation_id())) continue;
+    result.add_problems(fmt::format("switch {}: allocation {:x} is not in the ledger",
+                                    expectation.switch_id, placement.allocation_id()));
   }
   const std::set<placement::BlockId> used(inspection.used_blocks().begin(),
                                           inspection.used_blocks().end());

@@ -79,7 +79,9 @@ TEST(FailureTest, ASwitchThatOnlyTheAllocatorCannotReachIsFencedByItsWitnesses) 
     return message.configure().incarnation() != incarnation &&
            (message.sender() != address || (!message.has_heartbeat() && !message.has_report()));
   };
-  ASSERT_TRUE(WaitForNotice(fleet, allocation, seconds(1)));
+  // Its witnesses hear it, so the fault may be the leader's.
+  EXPECT_FALSE(WaitForNotice(fleet, allocation, seconds(4)));
+  ASSERT_TRUE(WaitForNotice(fleet, allocation, seconds(2)));
   EXPECT_EQ(fleet.Increment(allocation), 1);
   ASSERT_TRUE(
       fleet.RunUntil([&] { return fleet.watched_allocations[allocation.id()].switch_id() != 0; }));
@@ -98,6 +100,21 @@ TEST(FailureTest, ASwitchThatConfirmsNothingKeepsItsStateAndGetsNoNewAllocations
   EXPECT_EQ(fleet.Wait(resize).change().allocation().epoch(), 1);
   fleet.RunFor(kHeartbeatInterval);
   EXPECT_EQ(fleet.Create(100).switch_id(), 1);
+}
+
+TEST(FailureTest, HeavyLossOnTheLeadersLinkCostsNoState) {
+  for (const uint32_t loss_percent : {50, 70, 80, 90}) {
+    RunningFleet fleet({.switches_per_cell = 24, .switches_per_rack = 4});
+    for (int index = 0; index < 24; ++index) fleet.Create(100);
+    std::mt19937 random(loss_percent);
+    fleet.node_message_filter = [&](const proto::NodeMessage& message) {
+      return !message.has_heartbeat() || random() % 100 >= loss_percent;
+    };
+    fleet.RunFor(seconds(20));
+    for (const auto& [id, allocation] : fleet.watched_allocations) {
+      ASSERT_EQ(allocation.epoch(), 1) << loss_percent << "% loss";
+    }
+  }
 }
 
 TEST(FailureTest, AShortPauseCostsNoState) {
