@@ -57,6 +57,7 @@ void CollectJob::SealIfConverged(pipeline::Pipeline& pipeline) {
   }
   bounds_.state = pipeline::ServingState::kMoved;
   bounds_.moved_to = destination_;
+  seal_time_ = pipeline.now();
   pipeline.Publish(bounds_);
 }
 

@@ -43,6 +43,8 @@ class CollectJob final : public SlicedJob {
   bool IsBetweenPasses() const { return cursor_.array == 0 && cursor_.first_row == 0; }
   // Every word has been read since its last write.
   bool IsComplete() const { return IsSealed() && IsBetweenPasses(); }
+  // The pipeline's time at the seal.
+  TimePoint seal_time() const { return seal_time_; }
   uint32_t finished_pass_count() const { return finished_pass_count_; }
 
  private:
@@ -54,6 +56,7 @@ class CollectJob final : public SlicedJob {
   pipeline::Bounds bounds_;
   BlockCursor cursor_;
   uint32_t finished_pass_count_ = 0;
+  TimePoint seal_time_;
   std::vector<Word> buffer_;
   size_t delta_size_ = 0;
 };

@@ -136,12 +136,7 @@ absl::StatusOr<Status::Phase> AllocationDriver::Reconcile() {
   if (destination_ && desired.cancel_move()) destination_->Cancel();
   if (UpdateBounds()) return Status::PHASE_WORKING;
 
-  if (destination_) {
-    CAPSULE_RETURN_IF_ERROR(destination_->error());
-    if (destination_->state() == MoveDestination::State::kCancelled) return Status::PHASE_CANCELLED;
-    if (!destination_->HasContents()) return Status::PHASE_WORKING;
-    destination_->ConfirmActivation();
-  }
+  if (bounds_.state == ServingState::kBusy) return ReconcileReceive();
   CAPSULE_ASSIGN_OR_RETURN(const Phase phase, ReconcileLayout());
   return phase == Status::PHASE_SERVING && is_sending ? ReconcileSend() : phase;
 }
@@ -204,20 +199,19 @@ absl::StatusOr<Status::Phase> AllocationDriver::Install() {
   if (std::exchange(redirect_expiry_, std::nullopt)) --context_.redirect_count;
   is_installed_ = true;
   layout_ = desired.layout();
-  const bool is_receiving = desired.role() == Placement::ROLE_RECEIVE;
-  const pipeline::Bounds bounds = {
+  pipeline::Bounds bounds = {
       .allocation_id = desired.allocation_id(),
       .tenant_id = desired.tenant_id(),
       .epoch = desired.epoch(),
       .version = desired_->GetVersion(),
-      .state = is_receiving ? ServingState::kBusy : ServingState::kServing,
       .access = desired_->access,
       .blocks = memory::MakeBlockTable(layout_, memory::GetBlockMaps(layout_)),
       .row_counts = memory::GetRowCounts(layout_)};
-  StartPublication(bounds);
-  if (is_receiving) {
+  if (desired.role() == Placement::ROLE_RECEIVE) {
     destination_ = std::make_unique<MoveDestination>(context_, *desired_, bounds.blocks);
+    destination_->PrepareBounds(bounds);
   }
+  StartPublication(std::move(bounds));
   return Status::PHASE_WORKING;
 }
 
@@ -257,19 +251,13 @@ bool AllocationDriver::UpdateBounds() {
   pipeline::Bounds bounds = bounds_;
   bounds.access = desired_->access;
   bounds.track_writes = source_ && source_->phase() != Status::PHASE_CANCELLED;
-  if (source_ && source_->IsSealed()) {
-    bounds.state = ServingState::kMoved;
-  } else if (destination_ && !destination_->HasContents()) {
-    bounds.state = ServingState::kBusy;
-  } else {
-    bounds.state = ServingState::kServing;
-    if (bounds_.state == ServingState::kBusy) {
-      bounds.row_counts = destination_->GetInitialRowCounts();
-      memory_commands_.ResetHistory(destination_->executed_request_ids());
-    }
+  bounds.state = source_ && source_->IsSealed() ? ServingState::kMoved : ServingState::kServing;
+  bounds.activation = nullptr;
+  if (destination_ && destination_->state() != MoveDestination::State::kActivated) {
+    destination_->PrepareBounds(bounds);
   }
   if (bounds.access == bounds_.access && bounds.track_writes == bounds_.track_writes &&
-      bounds.state == bounds_.state) {
+      bounds.state == bounds_.state && bounds.row_counts == bounds_.row_counts) {
     return false;
   }
   StartPublication(std::move(bounds));
@@ -313,6 +301,17 @@ void AllocationDriver::StartResize(const proto::Layout& layout, uint32_t version
              evictions_ = job->GetEvictions();
            });
   layout_ = layout;
+}
+
+absl::StatusOr<Status::Phase> AllocationDriver::ReconcileReceive() {
+  CAPSULE_RETURN_IF_ERROR(destination_->error());
+  if (destination_->state() == MoveDestination::State::kCancelled) return Status::PHASE_CANCELLED;
+  if (destination_->HasContents()) {
+    memory_commands_.ResetHistory(destination_->executed_request_ids());
+    destination_->Activate();
+    UpdateBounds();
+  }
+  return Status::PHASE_WORKING;
 }
 
 Status::Phase AllocationDriver::ReconcileSend() {

@@ -58,6 +58,7 @@ class AllocationDriver {
   absl::StatusOr<Phase> Install();
   absl::Status CheckTransition() const;
   absl::StatusOr<Phase> ReconcileLayout();
+  absl::StatusOr<Phase> ReconcileReceive();
   Phase ReconcileSend();
 
   bool IsReplacedByDesired() const;

@@ -20,14 +20,14 @@ MoveDestination::MoveDestination(SwitchContext& context, const ValidPlacement& p
   placement.message.cancel_move() ? Cancel() : SendAck();
 }
 
-memory::RowCounts MoveDestination::GetInitialRowCounts() const {
-  memory::RowCounts row_counts = source_row_counts_;
+void MoveDestination::PrepareBounds(pipeline::Bounds& bounds) const {
+  bounds.state = pipeline::ServingState::kBusy;
+  bounds.activation = activation_;
   for (int table = 0; table < tables_.size(); ++table) {
-    if (tables_[table].policy() == proto::RESIZE_POLICY_DIRECT) {
-      row_counts[table] = tables_[table].row_count();
+    if (tables_[table].policy() != proto::RESIZE_POLICY_DIRECT && source_row_counts_[table] != 0) {
+      bounds.row_counts[table] = source_row_counts_[table];
     }
   }
-  return row_counts;
 }
 
 void MoveDestination::HandleTransfer(const proto::Transfer& chunk) {
@@ -52,8 +52,8 @@ void MoveDestination::Cancel() {
   if (!HasContents()) state_ = State::kCancelled;
 }
 
-void MoveDestination::ConfirmActivation() {
-  if (state_ != State::kActivating) return;
+void MoveDestination::Activate() {
+  *activation_ = true;
   state_ = State::kActivated;
   ack_.set_next_chunk_index(ack_.next_chunk_index() + 1);
   SendAck();

@@ -3,6 +3,7 @@
 
 #include <absl/status/status.h>
 
+#include <atomic>
 #include <cstdint>
 #include <memory>
 #include <string>
@@ -23,7 +24,7 @@ class MoveDestination {
  public:
   enum class State : uint8_t {
     kReceiving,
-    // The contents are complete. The caller must publish serving bounds and call ConfirmActivation.
+    // The contents are complete. The caller must call Activate.
     kActivating,
     kActivated,
     kCancelled,
@@ -40,16 +41,18 @@ class MoveDestination {
   // Why the destination cancelled by itself: the source sent something invalid.
   const absl::Status& error() const { return error_; }
 
-  // These require HasContents(). A direct table starts with its full row count, and any other with
-  // that of the source.
-  memory::RowCounts GetInitialRowCounts() const;
+  // Makes `bounds` busy until Activate, with the row counts to start from, if those are known: a
+  // direct table's full count, and for any other that of the source.
+  void PrepareBounds(pipeline::Bounds& bounds) const;
+  // Requires HasContents().
   const std::vector<std::string>& executed_request_ids() const { return executed_request_ids_; }
 
   void HandleTransfer(const proto::Transfer& chunk);
   // Does nothing once the contents are complete.
   void Cancel();
-  // Does nothing unless the state is kActivating.
-  void ConfirmActivation();
+  // Starts serving and tells the source. Requires the state kActivating, and that bounds prepared
+  // in that state are the published ones.
+  void Activate();
 
  private:
   absl::Status ApplyChunk(const proto::Transfer& chunk);
@@ -59,6 +62,7 @@ class MoveDestination {
   const Address source_;
   const google::protobuf::RepeatedPtrField<proto::Table> tables_;
   const std::shared_ptr<const pipeline::BlockTable> blocks_;
+  const std::shared_ptr<std::atomic<bool>> activation_ = std::make_shared<std::atomic<bool>>();
   // Identifies the move and holds the next chunk index.
   proto::TransferAck ack_;
   State state_ = State::kReceiving;

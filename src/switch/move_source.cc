@@ -51,13 +51,15 @@ std::unique_ptr<memory::CollectJob> MoveSource::TakeJob(const pipeline::Bounds& 
       unacknowledged_chunks_.size() >= (job_->IsBetweenPasses() ? 1 : kWindowChunks)) {
     return nullptr;
   }
-  if (!IsSealed()) job_submission_time_ = context_.now;
   job_->Prepare(bounds);
   return std::move(job_);
 }
 
 void MoveSource::HandleFinishedJob(std::unique_ptr<memory::CollectJob> job) {
-  if (job->IsSealed()) phase_ = Status::PHASE_SEALED;
+  if (job->IsSealed()) {
+    phase_ = Status::PHASE_SEALED;
+    seal_time_ = job->seal_time();
+  }
   const std::span<const Word> delta = job->GetDelta();
   if (!delta.empty() || job->IsComplete()) {
     proto::Transfer chunk = header_;
@@ -81,7 +83,7 @@ void MoveSource::HandleAck(const proto::TransferAck& ack) {
          unacknowledged_chunks_.front().chunk_index() < ack.next_chunk_index()) {
     if (unacknowledged_chunks_.front().last()) {
       phase_ = Status::PHASE_HANDED_OVER;
-      pause_ = context_.now - job_submission_time_;
+      pause_ = context_.now - seal_time_;
     }
     unacknowledged_chunks_.pop_front();
     last_activity_time_ = context_.now;

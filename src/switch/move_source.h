@@ -28,7 +28,7 @@ class MoveSource {
     return phase_ == proto::PlacementStatus::PHASE_SEALED ||
            phase_ == proto::PlacementStatus::PHASE_HANDED_OVER;
   }
-  // From the submission of the job that sealed to the last acknowledgement. Zero until then.
+  // From the seal to the last acknowledgement. Zero until then.
   Duration pause() const { return pause_; }
 
   // Does nothing once sealed. Requires that no job is outstanding, because that job might seal.
@@ -59,8 +59,7 @@ class MoveSource {
   uint32_t next_chunk_index_ = 0;
   Duration resend_timeout_;
   TimePoint last_activity_time_;
-  // Of the latest job that began unsealed.
-  TimePoint job_submission_time_;
+  TimePoint seal_time_;
   Duration pause_ = {};
 };
 

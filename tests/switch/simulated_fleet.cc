@@ -65,6 +65,7 @@ bool SimulatedSwitch::RunSlice() {
   if (jobs_.empty() || packet_thread_hangs_) return false;
   std::unique_ptr<pipeline::Job> job = std::move(jobs_.front());
   jobs_.pop_front();
+  pipeline_.SetTime(now_, 0);
   if (job->RunSlice(pipeline_) == pipeline::Job::Progress::kFinished) {
     core_.HandleFinishedJob(now_, std::move(job));
     Poll();
