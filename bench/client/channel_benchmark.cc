@@ -137,7 +137,8 @@ void OpenChannel(benchmark::State& state) {
   const size_t initial_bytes = mallinfo2().uordblks;
   std::vector<std::unique_ptr<Channel>> channels;
   for ([[maybe_unused]] auto iteration : state) channels.push_back(Channel::Open().value());
-  state.counters["heap_bytes"] = (mallinfo2().uordblks - initial_bytes) / channels.size();
+  state.counters["heap_bytes"] =
+      static_cast<double>(mallinfo2().uordblks - initial_bytes) / channels.size();
 }
 BENCHMARK(OpenChannel)->Iterations(512);
 

@@ -30,6 +30,9 @@ struct ClientOptions {
   // Receives every notice, in order, on a library thread. It may call any method of the Client but
   // must not destroy it. When null, notices are queued for Client::WaitForNotice.
   std::function<void(const Notice&)> on_notice{};
+  // For progress output: runs on the RPC thread, once for each call that a replica could not serve
+  // and that is still being retried after one second.
+  std::function<void(const std::string& cause)> on_slow_call{};
 };
 
 // 128 random bits in hexadecimal, for CallOptions::request_id.

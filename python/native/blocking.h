@@ -26,7 +26,7 @@ inline std::unique_lock<std::mutex> LockMutex(std::mutex& mutex) {
 }
 
 template <typename Function>
-auto RunWithoutGil(Function function) {
+auto RunWithoutGil(const Function& function) {
   const py::gil_scoped_release release;
   return function();
 }
@@ -51,7 +51,7 @@ class Closable {
 
   // Calls function(object) without the GIL.
   template <typename Function>
-  auto Run(Function function) {
+  auto Run(const Function& function) {
     std::shared_ptr<Object> object = object_;
     if (!object) throw StatusError{absl::FailedPreconditionError("the object is closed")};
     const py::gil_scoped_release release;
@@ -91,7 +91,7 @@ class BlockingChannel {
 
   // Calls function(channel) without the GIL.
   template <typename Function>
-  auto Run(Function function) {
+  auto Run(const Function& function) {
     const py::gil_scoped_release release;
     const std::scoped_lock lock(mutex_);
     return function(*channel_);

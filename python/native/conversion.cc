@@ -49,10 +49,9 @@ void AppendNamedArguments(const Program& program, const py::dict& source,
 }  // namespace
 
 void RegisterErrorTranslator() {
-  // NOLINTNEXTLINE(performance-unnecessary-value-param): pybind11 fixes the signature.
   py::register_local_exception_translator([](std::exception_ptr exception) {
     try {
-      std::rethrow_exception(exception);
+      std::rethrow_exception(std::move(exception));
     } catch (const StatusError& error) {
       const py::object instance =
           py::module_::import("capsule.errors")

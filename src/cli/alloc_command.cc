@@ -51,8 +51,9 @@ std::string FormatStages(const std::vector<uint32_t>& blocks) {
 Rows DescribeAllocation(const AllocationInfo& info, const Json& object) {
   Rows rows;
   for (const auto& [key, value] : object.items()) {
-    if (value.is_structured() || value.is_null() || value == "") continue;
-    rows.push_back({key, value.is_string() ? value.get<std::string>() : value.dump()});
+    if (value.is_structured() || value.is_null()) continue;
+    const std::string text = value.is_string() ? value.get<std::string>() : value.dump();
+    if (!text.empty()) rows.push_back({key, text});
   }
   if (!info.spec.allowed_racks.empty()) {
     rows.push_back({"allowed_racks", fmt::to_string(fmt::join(info.spec.allowed_racks, ", "))});

@@ -43,6 +43,10 @@ absl::StatusOr<ClientOptions> Context::LoadClientOptions() const {
 
 absl::StatusOr<std::unique_ptr<Client>> Context::Connect() const {
   CAPSULE_ASSIGN_OR_RETURN(ClientOptions options, LoadClientOptions());
+  options.on_slow_call = [this](const std::string& cause) {
+    PrintProgress(
+        fmt::format("no allocator has answered ({}); retrying for up to {} s", cause, timeout_s_));
+  };
   return Client::Connect(std::move(options));
 }
 

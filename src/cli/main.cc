@@ -1,4 +1,5 @@
 // The `capsule` command.
+#include <absl/synchronization/mutex.h>
 #include <fmt/format.h>
 
 #include "base/status.h"
@@ -40,14 +41,17 @@ absl::Status MakeUsageError(const CLI::App& app, const CLI::ParseError& error) {
     path += " " + command->get_name();
   }
   std::vector<std::string> names;
-  for (const CLI::App* subcommand : command->get_subcommands({}))
+  for (const CLI::App* subcommand : command->get_subcommands({})) {
     names.push_back(subcommand->get_name());
+  }
   if (names.empty()) return MakeInvalidArgument("{}; see `{} --help`", error.what(), path);
   return MakeInvalidArgument("{}; the subcommands of `{}` are {}", error.what(), path,
                              fmt::join(names, ", "));
 }
 
 int Run(int argc, char** argv) {
+  // Debian's Abseil enables this check, which takes a global lock for every mutex in gRPC.
+  absl::SetMutexDeadlockDetectionMode(absl::OnDeadlockCycle::kIgnore);
   CLI::App app("Capsule: programmable switch memory for many tenants", "capsule");
   app.set_version_flag("--version", CAPSULE_VERSION);
   app.require_subcommand(0, 1);

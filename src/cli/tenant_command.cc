@@ -52,7 +52,7 @@ absl::StatusOr<TenantInfo> FindBaseRecord(Client& client, const std::string& nam
 
 absl::Status PutTenant(Context& context, const TenantOptions& options, bool is_new) {
   CAPSULE_ASSIGN_OR_RETURN(const ClientOptions client_options, context.LoadClientOptions());
-  CAPSULE_ASSIGN_OR_RETURN(const auto client, Client::Connect(client_options));
+  CAPSULE_ASSIGN_OR_RETURN(const auto client, context.Connect());
   std::error_code ignored;
   if (std::filesystem::equivalent(options.output_profile_path,
                                   ResolveProfilePath(context.GetProfilePath()), ignored)) {

@@ -96,10 +96,9 @@ void AllocationTracker::ObserveEpoch(uint32_t epoch) {
   RaiseEpoch(epoch, "the switch holds a later epoch");
 }
 
-void AllocationTracker::MarkUnreachable(std::string reason) {
+void AllocationTracker::MarkUnreachable(uint32_t epoch, std::string reason) {
   const std::scoped_lock lock(mutex_);
-  const bool is_lost = state_.adopted_epoch < state_.latest_epoch;
-  if (state_.deleted || is_lost || !unreachable_reason_.empty()) return;
+  if (state_.deleted || epoch < state_.latest_epoch || !unreachable_reason_.empty()) return;
   unreachable_reason_ = std::move(reason);
   EmitNotice(NoticeKind::kUnreachable);
 }

@@ -42,8 +42,8 @@ class AllocationTracker {
   // A switch holds `epoch`, which proves that every earlier epoch is lost.
   void ObserveEpoch(uint32_t epoch);
 
-  // From the prober.
-  void MarkUnreachable(std::string reason);
+  // From the prober. Does nothing when the probed `epoch` is lost.
+  void MarkUnreachable(uint32_t epoch, std::string reason);
   void MarkReachable();
 
  private:

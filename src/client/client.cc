@@ -27,8 +27,8 @@ absl::Status ValidateOptions(const ClientOptions& options) {
   for (const std::string& address : options.allocator_addresses) {
     CAPSULE_RETURN_IF_ERROR(Address::Parse(address).status());
   }
-  if (options.ca_certificate_pem.empty()) {
-    return MakeInvalidArgument("ca_certificate_pem is empty; use ClientOptions::FromProfile");
+  if (options.ca_certificate_pem.find("-----BEGIN CERTIFICATE-----") == std::string::npos) {
+    return MakeInvalidArgument("the CA certificate is not in PEM format; use the fleet's profile");
   }
   // gRPC aborts the process on an illegal header value.
   if (options.credential.empty() || !std::ranges::all_of(options.credential, absl::ascii_isgraph)) {

@@ -64,15 +64,17 @@ class Prober::Impl {
   }
 
   void PrepareRound() {
-    absl::flat_hash_map<AllocationId, uint32_t> miss_counts;
+    // By allocation and epoch: the misses of a lost epoch say nothing about its successor.
+    absl::flat_hash_map<std::pair<AllocationId, uint32_t>, uint32_t> miss_counts;
     for (const Probe& probe : probes_) {
-      if (probe.miss_count > 0) miss_counts[probe.route.allocation_id] = probe.miss_count;
+      if (probe.miss_count == 0) continue;
+      miss_counts[{probe.route.allocation_id, probe.route.adopted_epoch}] = probe.miss_count;
     }
     probes_.clear();
     for (const auto& tracker : registry_.List()) {
       const RouteState route = tracker->GetRoute()->Load();
       if (route.deleted || route.adopted_epoch < route.latest_epoch) continue;
-      const auto previous = miss_counts.find(route.allocation_id);
+      const auto previous = miss_counts.find({route.allocation_id, route.adopted_epoch});
       probes_.push_back({tracker, route, previous == miss_counts.end() ? 1 : previous->second + 1});
     }
     std::ranges::sort(probes_, {},
@@ -143,7 +145,7 @@ class Prober::Impl {
       if (probe.miss_count < kProbeMissLimit) continue;
       const auto tracker = probe.tracker.lock();
       if (!tracker) continue;
-      tracker->MarkUnreachable(DescribeMiss(probe));
+      tracker->MarkUnreachable(probe.route.adopted_epoch, DescribeMiss(probe));
       if ((probe.miss_count - kProbeMissLimit) % kRoundsPerRefresh == 0) refresh_(tracker->GetId());
     }
   }

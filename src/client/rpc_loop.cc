@@ -18,6 +18,7 @@ using std::chrono::milliseconds;
 // expiry, because a move or a queued request can legitimately take long.
 constexpr Duration kFirstAttemptTimeout = milliseconds(500);
 constexpr Duration kMaxAttemptTimeout = milliseconds(4000);
+constexpr Duration kSlowCallThreshold = milliseconds(1000);
 constexpr Duration kRetryDelayStep = milliseconds(10);
 constexpr Duration kMaxRetryDelay = milliseconds(100);
 // The list of a fleet's allocations has no fixed size.
@@ -52,12 +53,24 @@ absl::Status MakeStoppedError() {
   return absl::CancelledError("the client was destroyed; the outcome of the call is unknown");
 }
 
+absl::Status MakeTimeoutError(const std::vector<std::string>& addresses, const std::string& cause) {
+  const bool is_untrusted = cause.find("certificate verify failed") != std::string::npos;
+  return MakeError(absl::StatusCode::kUnavailable,
+                   "no allocator of {} answered within the timeout, so a change may or may not "
+                   "have been applied; {} (last error: {})",
+                   fmt::join(addresses, ", "),
+                   is_untrusted ? "the profile's CA is not this fleet's, so get a current profile"
+                                : "check the cluster with `capsule status`",
+                   cause);
+}
+
 }  // namespace
 
 RpcLoop::RpcLoop(const ClientOptions& options)
     : addresses_(options.allocator_addresses),
       authorization_("Bearer " + options.credential),
       timeout_(options.timeout),
+      on_slow_call_(options.on_slow_call),
       current_replica_(std::random_device()() % addresses_.size()) {
   for (const std::string& address : addresses_) {
     stubs_.push_back(MakeStub(address, options.ca_certificate_pem));
@@ -134,6 +147,7 @@ Duration RpcLoop::ReportFailure(size_t replica, uint32_t failure_count) {
 
 void RpcLoop::StartCall(const std::shared_ptr<RetriedCall>& call, Duration extra_timeout) {
   call->deadline = Clock::now() + timeout_ + extra_timeout;
+  call->slow_report_time = Clock::now() + kSlowCallThreshold;
   call->attempt_timeout = kFirstAttemptTimeout;
   ScheduleAttempt(call, {});
 }
@@ -166,17 +180,16 @@ void RpcLoop::FinishAttempt(const std::shared_ptr<RetriedCall>& call, size_t rep
   }
   if (code == grpc::StatusCode::DEADLINE_EXCEEDED) {
     call->attempt_timeout = std::min(kMaxAttemptTimeout, 2 * call->attempt_timeout);
+  } else if (on_slow_call_ && Clock::now() > call->slow_report_time) {
+    call->slow_report_time = TimePoint::max();
+    on_slow_call_(call->status.error_message());
   }
   const Duration delay = ReportFailure(replica, ++call->failure_count);
   if (Clock::now() + delay + kRetryDelayStep < call->deadline) {
     ScheduleAttempt(call, delay);
     return;
   }
-  call->finish(MakeError(
-      absl::StatusCode::kUnavailable,
-      "no allocator of {} gave an answer within the timeout, so the outcome is unknown; check the "
-      "cluster with `capsule status`, then repeat the call (last error: {})",
-      fmt::join(addresses_, ", "), call->status.error_message()));
+  call->finish(MakeTimeoutError(addresses_, call->status.error_message()));
 }
 
 }  // namespace capsule::client

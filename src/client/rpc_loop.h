@@ -83,6 +83,7 @@ class RpcLoop {
     std::unique_ptr<grpc::ClientContext> context;
     grpc::Status status;
     TimePoint deadline;
+    TimePoint slow_report_time;
     Duration attempt_timeout{};
     uint32_t failure_count = 0;
   };
@@ -96,6 +97,7 @@ class RpcLoop {
   const std::vector<std::string> addresses_;
   const std::string authorization_;
   const Duration timeout_;
+  const std::function<void(const std::string&)> on_slow_call_;
   std::vector<std::unique_ptr<Stub>> stubs_;
   size_t current_replica_;
   grpc::CompletionQueue queue_;

@@ -16,6 +16,8 @@ constexpr Duration kSilenceCheckInterval = milliseconds(100);
 constexpr uint32_t kMaxSilenceTimeoutFactor = 4;
 // After an error that another replica would repeat, such as a revoked credential.
 constexpr Duration kPermanentErrorDelay = milliseconds(1000);
+// When a whole fleet is unreachable, thousands of allocations ask for a refresh at once.
+constexpr uint32_t kMaxRefreshCallCount = 16;
 
 }  // namespace
 
@@ -34,15 +36,27 @@ void Watcher::Subscribe(Subscriber subscriber) {
 
 void Watcher::Refresh(AllocationId id) {
   if (!refreshing_ids_.insert(id).second) return;
-  proto::GetAllocationRequest request;
-  request.set_allocation_id(id);
-  loop_.Call<proto::GetAllocationRequest, proto::Allocation>(
-      &Stub::AsyncGetAllocation, request, {},
-      [this, id](const absl::StatusOr<proto::Allocation>& record) {
-        refreshing_ids_.erase(id);
-        if (record.ok()) ApplyRecord(FromProto(*record));
-        if (absl::IsNotFound(record.status())) ApplyDeletion(id);
-      });
+  refresh_queue_.push_back(id);
+  StartRefreshes();
+}
+
+void Watcher::StartRefreshes() {
+  while (!refresh_queue_.empty() && refresh_call_count_ < kMaxRefreshCallCount &&
+         !loop_.IsStopping()) {
+    const AllocationId id = refresh_queue_.front();
+    refresh_queue_.pop_front();
+    ++refresh_call_count_;
+    proto::GetAllocationRequest request;
+    request.set_allocation_id(id);
+    loop_.Call<proto::GetAllocationRequest, proto::Allocation>(
+        &Stub::AsyncGetAllocation, request, {},
+        [this, id](const absl::StatusOr<proto::Allocation>& record) {
+          --refresh_call_count_;
+          if (refreshing_ids_.erase(id) > 0 && record.ok()) ApplyRecord(FromProto(*record));
+          if (absl::IsNotFound(record.status())) ApplyDeletion(id);
+          StartRefreshes();
+        });
+  }
 }
 
 void Watcher::Start() {
@@ -117,6 +131,7 @@ void Watcher::ApplyRecord(const AllocationInfo& info) {
 
 void Watcher::ApplyDeletion(AllocationId id) {
   if (const auto tracker = registry_.Find(id)) tracker->MarkDeleted();
+  refreshing_ids_.erase(id);
   auto record = records_.extract(id);
   if (!record) return;
   record.mapped().state = AllocationState::kDeleted;

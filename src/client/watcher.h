@@ -4,6 +4,7 @@
 #include <absl/container/flat_hash_map.h>
 #include <absl/container/flat_hash_set.h>
 
+#include <deque>
 #include <functional>
 #include <memory>
 #include <vector>
@@ -24,11 +25,12 @@ class Watcher {
   // Starts the stream if needed, and applies what it delivered before `id` was opened.
   void Track(AllocationId id);
   void Subscribe(Subscriber subscriber);
-  // Reads one record from the leader. At most one such call is in flight for each allocation.
+  // Reads one record from the leader, unless such a read is already queued or in flight.
   void Refresh(AllocationId id);
 
  private:
   void Start();
+  void StartRefreshes();
   void OpenStream();
   void ReadNext(bool ok);
   void CheckSilence();
@@ -41,7 +43,10 @@ class Watcher {
   std::vector<Subscriber> subscribers_;
   // The latest record of every visible allocation.
   absl::flat_hash_map<AllocationId, AllocationInfo> records_;
+  // Queued or in flight, and not deleted since.
   absl::flat_hash_set<AllocationId> refreshing_ids_;
+  std::deque<AllocationId> refresh_queue_;
+  uint32_t refresh_call_count_ = 0;
 
   // Null until Start.
   std::unique_ptr<grpc::ClientContext> context_;

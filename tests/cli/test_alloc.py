@@ -106,3 +106,5 @@ def test_no_quorum_gives_the_request_id_to_repeat(own_cluster: CliRunner) -> Non
     own_cluster.run("fault kill allocator:1 allocator:2")
     error = own_cluster.run_failing("alloc create --timeout 0.5")
     assert error.startswith("unavailable") and "--request-id" in error
+    own_cluster.run("fault kill allocator:3")
+    assert "retrying for up to" in own_cluster.run("alloc list --timeout 2", exit_code=1)[1]

@@ -3,6 +3,11 @@ capsule_add_test(channel_test
   DEPENDS capsule_channel
   LABEL threads)
 
+# The sanitizers replace operator new themselves.
+if(NOT CAPSULE_SANITIZERS)
+  capsule_add_test(steady_state_test SOURCES steady_state_test.cc DEPENDS capsule_channel)
+endif()
+
 capsule_add_test(client_cluster_test
   SOURCES cluster_test.cc
   DEPENDS capsule_test_support
