@@ -89,7 +89,7 @@ TimePoint AllocationDriver::Poll() {
     status_.set_move_pause_us(std::chrono::ceil<std::chrono::microseconds>(pause).count());
   }
   if (!is_job_running_) RunMemoryCommand();
-  if (source_) return source_->ResendIfDue();
+  if (source_) return source_->QueryIfDue();
   return is_job_running_ ? TimePoint::max() : redirect_expiry_.value_or(TimePoint::max());
 }
 

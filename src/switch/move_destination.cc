@@ -17,7 +17,7 @@ MoveDestination::MoveDestination(SwitchContext& context, const ValidPlacement& p
   ack_.set_allocation_id(placement.message.allocation_id());
   ack_.set_epoch(placement.message.epoch());
   ack_.set_move_version(placement.message.move_version());
-  placement.message.cancel_move() ? Cancel() : SendAck();
+  placement.message.cancel_move() ? Cancel() : SendAck(/*chunks_missing=*/true);
 }
 
 void MoveDestination::PrepareBounds(pipeline::Bounds& bounds) const {
@@ -35,7 +35,8 @@ void MoveDestination::HandleTransfer(const proto::Transfer& chunk) {
       chunk.move_version() != ack_.move_version()) {
     return;
   }
-  if (state_ == State::kReceiving && chunk.chunk_index() == ack_.next_chunk_index()) {
+  if (state_ == State::kReceiving && !chunk.query() &&
+      chunk.chunk_index() == ack_.next_chunk_index()) {
     error_ = ApplyChunk(chunk);
     if (!error_.ok()) {
       Cancel();
@@ -45,7 +46,9 @@ void MoveDestination::HandleTransfer(const proto::Transfer& chunk) {
       ack_.set_next_chunk_index(chunk.chunk_index() + 1);
     }
   }
-  if (state_ == State::kReceiving || state_ == State::kActivated) SendAck();
+  if (state_ == State::kReceiving || state_ == State::kActivated) {
+    SendAck(chunk.query() && ack_.next_chunk_index() < chunk.chunk_index());
+  }
 }
 
 void MoveDestination::Cancel() {
@@ -56,7 +59,7 @@ void MoveDestination::Activate() {
   *activation_ = true;
   state_ = State::kActivated;
   ack_.set_next_chunk_index(ack_.next_chunk_index() + 1);
-  SendAck();
+  SendAck(/*chunks_missing=*/false);
 }
 
 absl::Status MoveDestination::ApplyChunk(const proto::Transfer& chunk) {
@@ -76,7 +79,8 @@ absl::Status MoveDestination::ApplyChunk(const proto::Transfer& chunk) {
   return memory::ApplyDelta(delta, *blocks_, source_row_counts_, context_.memory);
 }
 
-void MoveDestination::SendAck() {
+void MoveDestination::SendAck(bool chunks_missing) {
+  ack_.set_chunks_missing(chunks_missing);
   *context_.effects.AddMessage(source_).mutable_transfer_ack() = ack_;
 }
 

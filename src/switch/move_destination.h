@@ -56,7 +56,7 @@ class MoveDestination {
 
  private:
   absl::Status ApplyChunk(const proto::Transfer& chunk);
-  void SendAck();
+  void SendAck(bool chunks_missing);
 
   SwitchContext& context_;
   const Address source_;

@@ -9,8 +9,8 @@ namespace {
 using Status = proto::PlacementStatus;
 
 constexpr size_t kWindowChunks = 4;
-constexpr Duration kMinResendTimeout = std::chrono::milliseconds(20);
-constexpr Duration kMaxResendTimeout = std::chrono::milliseconds(320);
+constexpr Duration kMinQueryTimeout = std::chrono::milliseconds(20);
+constexpr Duration kMaxQueryTimeout = std::chrono::milliseconds(320);
 
 }  // namespace
 
@@ -18,7 +18,7 @@ MoveSource::MoveSource(SwitchContext& context, const ValidPlacement& placement,
                        const std::vector<std::string>& executed_request_ids)
     : context_(context),
       destination_(placement.peer_node_address),
-      resend_timeout_(kMinResendTimeout) {
+      query_timeout_(kMinQueryTimeout) {
   const proto::Placement& message = placement.message;
   header_.set_allocation_id(message.allocation_id());
   header_.set_epoch(message.epoch());
@@ -47,7 +47,7 @@ void MoveSource::Cancel() {
 }
 
 std::unique_ptr<memory::CollectJob> MoveSource::TakeJob(const pipeline::Bounds& bounds) {
-  if (job_ == nullptr ||
+  if (job_ == nullptr || job_->IsComplete() ||
       unacknowledged_chunks_.size() >= (job_->IsBetweenPasses() ? 1 : kWindowChunks)) {
     return nullptr;
   }
@@ -67,17 +67,14 @@ void MoveSource::HandleFinishedJob(std::unique_ptr<memory::CollectJob> job) {
     chunk.set_last(job->IsComplete());
     SendChunk(std::move(chunk));
   }
-  if (!job->IsComplete()) job_ = std::move(job);
+  // Also when complete: freeing its buffer now would delay the last chunk.
+  job_ = std::move(job);
 }
 
 void MoveSource::HandleAck(const proto::TransferAck& ack) {
   if (ack.epoch() != header_.epoch() || ack.move_version() != header_.move_version() ||
       unacknowledged_chunks_.empty()) {
     return;
-  }
-  if (ack.next_chunk_index() == 0 && unacknowledged_chunks_.front().chunk_index() == 0) {
-    // The destination has just become ready, and has ignored chunk 0 if that came first.
-    ResendChunks();
   }
   while (!unacknowledged_chunks_.empty() &&
          unacknowledged_chunks_.front().chunk_index() < ack.next_chunk_index()) {
@@ -87,17 +84,26 @@ void MoveSource::HandleAck(const proto::TransferAck& ack) {
     }
     unacknowledged_chunks_.pop_front();
     last_activity_time_ = context_.now;
-    resend_timeout_ = kMinResendTimeout;
+    query_timeout_ = kMinQueryTimeout;
+  }
+  if (!ack.chunks_missing()) return;
+  last_activity_time_ = context_.now;
+  for (const proto::Transfer& chunk : unacknowledged_chunks_) {
+    *context_.effects.AddMessage(destination_).mutable_transfer() = chunk;
   }
 }
 
-TimePoint MoveSource::ResendIfDue() {
+TimePoint MoveSource::QueryIfDue() {
   if (unacknowledged_chunks_.empty()) return TimePoint::max();
-  if (context_.now >= last_activity_time_ + resend_timeout_) {
-    resend_timeout_ = std::min(2 * resend_timeout_, kMaxResendTimeout);
-    ResendChunks();
+  if (context_.now >= last_activity_time_ + query_timeout_) {
+    query_timeout_ = std::min(2 * query_timeout_, kMaxQueryTimeout);
+    last_activity_time_ = context_.now;
+    proto::Transfer& query = *context_.effects.AddMessage(destination_).mutable_transfer();
+    query = header_;
+    query.set_chunk_index(next_chunk_index_);
+    query.set_query(true);
   }
-  return last_activity_time_ + resend_timeout_;
+  return last_activity_time_ + query_timeout_;
 }
 
 void MoveSource::SendChunk(proto::Transfer chunk) {
@@ -105,13 +111,6 @@ void MoveSource::SendChunk(proto::Transfer chunk) {
   chunk.set_chunk_index(next_chunk_index_++);
   *context_.effects.AddMessage(destination_).mutable_transfer() = chunk;
   unacknowledged_chunks_.push_back(std::move(chunk));
-}
-
-void MoveSource::ResendChunks() {
-  last_activity_time_ = context_.now;
-  for (const proto::Transfer& chunk : unacknowledged_chunks_) {
-    *context_.effects.AddMessage(destination_).mutable_transfer() = chunk;
-  }
 }
 
 }  // namespace capsule::control

@@ -41,23 +41,23 @@ class MoveSource {
 
   void HandleAck(const proto::TransferAck& ack);
 
-  // Resends after a timeout. Returns when to call again.
-  TimePoint ResendIfDue();
+  // After a timeout, asks the destination whether chunks are missing. Resending at once would put
+  // duplicates ahead of the last delta on a link that is only slow. Returns when to call again.
+  TimePoint QueryIfDue();
 
  private:
   void SendChunk(proto::Transfer chunk);
-  void ResendChunks();
 
   SwitchContext& context_;
   const Address destination_;
   // The fields that every chunk has.
   proto::Transfer header_;
   proto::PlacementStatus::Phase phase_ = proto::PlacementStatus::PHASE_WORKING;
-  // Null while it runs, and when nothing remains to collect.
+  // Null while it runs, and once cancelled.
   std::unique_ptr<memory::CollectJob> job_;
   std::deque<proto::Transfer> unacknowledged_chunks_;
   uint32_t next_chunk_index_ = 0;
-  Duration resend_timeout_;
+  Duration query_timeout_;
   TimePoint last_activity_time_;
   TimePoint seal_time_;
   Duration pause_ = {};

@@ -4,7 +4,7 @@ capsule_add_library(capsule_switch_test_support
 target_include_directories(capsule_switch_test_support PUBLIC ${PROJECT_SOURCE_DIR}/tests)
 
 capsule_add_test(switch_test
-  SOURCES liveness_test.cc memory_command_test.cc policy_model_test.cc scenario_test.cc
+  SOURCES liveness_test.cc memory_command_test.cc move_test.cc policy_model_test.cc scenario_test.cc
   DEPENDS capsule_switch_test_support)
 
 capsule_add_test(switch_node_test
