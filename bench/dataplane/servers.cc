@@ -9,6 +9,7 @@
 
 #include "base/check.h"
 #include "dataplane/packet_thread.h"
+#include "pipeline/datagram_recorder.h"
 
 namespace capsule::bench {
 namespace {
@@ -29,8 +30,8 @@ class InstallJob final : public pipeline::Job {
 
 class Switch final : public Server {
  public:
-  Switch(const Traffic& traffic, uint32_t sender_thread_count)
-      : thread_(dataplane::PacketThread::Start({{kLoopbackIp, 0}, sender_thread_count}).value()) {
+  Switch(const Traffic& traffic, uint32_t overflow_thread_count)
+      : thread_(dataplane::PacketThread::Start({{kLoopbackIp, 0}, overflow_thread_count}).value()) {
     thread_->SetLeaseDeadline(TimePoint::max());
     thread_->SubmitJob(std::make_unique<InstallJob>(traffic));
     pollfd request{thread_->finished_job_descriptor(), POLLIN, 0};
@@ -83,7 +84,7 @@ class EchoServer final : public Server {
   const std::jthread thread_{[this](const std::stop_token& stop) { Run(stop); }};
 };
 
-class SharedPortSwitch final : public Server, wire::DatagramSink {
+class SharedPortSwitch final : public Server {
  public:
   SharedPortSwitch(const Traffic& traffic, uint32_t thread_count) {
     pipeline_.memory().MakeResident();
@@ -97,43 +98,32 @@ class SharedPortSwitch final : public Server, wire::DatagramSink {
   Address GetAddress() const override { return address_; }
 
  private:
-  struct Output {
-    std::vector<wire::SendBuffer> buffers{2 * wire::Outbox::kMaxDestinations};
-    size_t count = 0;
-  };
-
   void Run(wire::UdpSocket& socket, const std::stop_token& stop) {
     wire::ReceiveBuffer buffer;
-    Output output;
+    wire::Outbox outbox(socket);
     while (!stop.stop_requested()) {
       if (!buffer.IsFull()) socket.WaitUntilReadable(kStopCheckInterval);
       const std::span<const wire::Datagram> datagrams = socket.Receive(buffer);
       {
         const std::scoped_lock lock(mutex_);
-        output_ = &output;
-        ProcessNow(pipeline_, datagrams);
+        SetCurrentTime(pipeline_);
+        pipeline_.ProcessInto(datagrams, outbox);
       }
-      socket.Send(std::span(output.buffers).first(std::exchange(output.count, 0)));
+      outbox.Flush();
     }
-  }
-
-  // Copies the output, so that the thread can send it after releasing the mutex.
-  void Send(std::span<const wire::SendBuffer> buffers) override {
-    for (const wire::SendBuffer& buffer : buffers)
-      output_->buffers.at(output_->count++).Assign(buffer);
   }
 
   Address address_{kLoopbackIp, 0};
   std::mutex mutex_;
-  pipeline::Pipeline pipeline_{*this};
-  Output* output_ = nullptr;
+  pipeline::DatagramRecorder unused_sink_;
+  pipeline::Pipeline pipeline_{unused_sink_};
   std::vector<std::jthread> threads_;
 };
 
 }  // namespace
 
-std::unique_ptr<Server> StartSwitch(const Traffic& traffic, uint32_t sender_thread_count) {
-  return std::make_unique<Switch>(traffic, sender_thread_count);
+std::unique_ptr<Server> StartSwitch(const Traffic& traffic, uint32_t overflow_thread_count) {
+  return std::make_unique<Switch>(traffic, overflow_thread_count);
 }
 
 std::unique_ptr<Server> StartEchoServer() { return std::make_unique<EchoServer>(); }
@@ -142,11 +132,10 @@ std::unique_ptr<Server> StartSharedPortSwitch(const Traffic& traffic, uint32_t t
   return std::make_unique<SharedPortSwitch>(traffic, thread_count);
 }
 
-void ProcessNow(pipeline::Pipeline& pipeline, std::span<const wire::Datagram> datagrams) {
+void SetCurrentTime(pipeline::Pipeline& pipeline) {
   const TimePoint now = Clock::now();
   constexpr uint64_t kFirstWallTimeUs = uint64_t{1} << 30;
   pipeline.SetTime(now, kFirstWallTimeUs + now.time_since_epoch() / std::chrono::microseconds(1));
-  pipeline.Process(datagrams);
 }
 
 }  // namespace capsule::bench

@@ -17,7 +17,7 @@ class Server {
 };
 
 // The production packet thread.
-std::unique_ptr<Server> StartSwitch(const Traffic& traffic, uint32_t sender_thread_count);
+std::unique_ptr<Server> StartSwitch(const Traffic& traffic, uint32_t overflow_thread_count);
 
 // The roofline: returns each message unread, with the same system calls as a switch.
 std::unique_ptr<Server> StartEchoServer();
@@ -38,7 +38,7 @@ struct MemcachedResult {
 // Starts memcached with one worker and reads 128-byte values, options.batch_size keys per get.
 MemcachedResult MeasureMemcached(const LoadOptions& options);
 
-// Sets the clocks of `pipeline` and processes `datagrams`.
-void ProcessNow(pipeline::Pipeline& pipeline, std::span<const wire::Datagram> datagrams);
+// Sets both clocks of `pipeline`.
+void SetCurrentTime(pipeline::Pipeline& pipeline);
 
 }  // namespace capsule::bench

@@ -16,7 +16,7 @@ constexpr uint32_t kRatedPacketsPerS = 300000;
 struct Options {
   std::string server = "switch";
   bool is_cache_only = false;
-  uint32_t server_thread_count = dataplane::PacketThread::Options().sender_thread_count;
+  uint32_t server_thread_count = dataplane::PacketThread::Options().overflow_thread_count;
   LoadOptions load;
 };
 
@@ -78,7 +78,7 @@ int main(int argc, char** argv) {
       ->check(CLI::IsMember({"switch", "echo", "shared-port", "xdp", "memcached"}));
   app.add_flag("--cache-only", options.is_cache_only, "One cache instead of 15 mixed tenants");
   app.add_option("--server-threads", options.server_thread_count,
-                 "Sender threads of switch, or threads of shared-port")
+                 "Overflow threads of switch, or threads of shared-port")
       ->check(CLI::Range(0, 16));
   app.add_option("--seconds", load.duration_s)->check(CLI::Range(0.01, 3600.0));
   app.add_option("--threads", load.thread_count, "Client threads")->check(CLI::Range(1, 63));

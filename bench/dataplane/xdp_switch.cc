@@ -108,7 +108,8 @@ class XdpSwitch final : public Server, wire::DatagramSink {
           {ntohl(header.ip.saddr), ntohs(header.udp.source)},
           std::span(frames_->bytes + frame.addr, frame.len).subspan(sizeof(header))};
     }
-    ProcessNow(pipeline_, std::span(datagrams).first(count));
+    SetCurrentTime(pipeline_);
+    pipeline_.Process(std::span(datagrams).first(count));
     for (uint32_t index = 0; index < count; ++index) {
       Refill(xsk_ring_cons__rx_desc(&receive_, first + index)->addr);
     }

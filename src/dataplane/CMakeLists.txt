@@ -1,1 +1,3 @@
-capsule_add_library(capsule_dataplane SOURCES packet_thread.cc DEPENDS capsule_pipeline)
+capsule_add_library(capsule_dataplane
+  SOURCES overflow_threads.cc packet_thread.cc shared_pipeline.cc
+  DEPENDS capsule_pipeline)

@@ -2,18 +2,14 @@
 
 #include <poll.h>
 #include <pthread.h>
-#include <sys/eventfd.h>
-#include <unistd.h>
 
 #include <atomic>
-#include <cerrno>
-#include <random>
-#include <thread>
 
-#include "base/check.h"
 #include "base/status.h"
+#include "dataplane/event_descriptor.h"
 #include "dataplane/job_queue.h"
-#include "wire/udp_socket.h"
+#include "dataplane/overflow_threads.h"
+#include "dataplane/shared_pipeline.h"
 
 namespace capsule::dataplane {
 namespace {
@@ -21,47 +17,16 @@ namespace {
 // A round starts no further slice after this long, which bounds the delay that jobs add to traffic.
 constexpr Duration kJobTimePerRound = std::chrono::microseconds(30);
 
-class EventDescriptor {
- public:
-  EventDescriptor() : descriptor_(eventfd(0, EFD_NONBLOCK | EFD_CLOEXEC)) {
-    CAPSULE_CHECK(descriptor_ >= 0, "cannot create an eventfd: errno {}", errno);
-  }
-  EventDescriptor(const EventDescriptor&) = delete;
-  EventDescriptor& operator=(const EventDescriptor&) = delete;
-  ~EventDescriptor() { close(descriptor_); }
-
-  void Signal() const { eventfd_write(descriptor_, 1); }
-  void Reset() const {
-    eventfd_t value = 0;
-    eventfd_read(descriptor_, &value);
-  }
-  int descriptor() const { return descriptor_; }
-
- private:
-  const int descriptor_;
-};
-
-uint64_t GetWallTimeUs() {
-  const auto since_epoch = std::chrono::system_clock::now().time_since_epoch();
-  return std::chrono::duration_cast<std::chrono::microseconds>(since_epoch).count();
-}
-
-uint64_t GenerateNonceSeed() {
-  std::random_device device;
-  return std::uniform_int_distribution<uint64_t>()(device);
-}
-
 }  // namespace
 
-class PacketThread::Loop final : public wire::DatagramSink {
+class PacketThread::Loop {
  public:
-  explicit Loop(std::unique_ptr<wire::UdpSocket> socket)
-      : socket_(std::move(socket)), pipeline_(*this, {.nonce_seed = GenerateNonceSeed()}) {
-    pipeline_.memory().MakeResident();
-    thread_ = std::thread([this] { Run(); });
-  }
+  Loop(std::unique_ptr<wire::UdpSocket> socket, uint32_t overflow_thread_count)
+      : shared_(std::move(socket)),
+        overflow_threads_(shared_, overflow_thread_count),
+        thread_([this] { Run(); }) {}
 
-  ~Loop() override {
+  ~Loop() {
     is_stopping_ = true;
     wakeup_.Signal();
     thread_.join();
@@ -73,38 +38,25 @@ class PacketThread::Loop final : public wire::DatagramSink {
   void Run() {
     pthread_setname_np(pthread_self(), "packet");
     while (!is_stopping_.load(std::memory_order_relaxed)) {
-      ProcessBatch();
+      processor_.ProcessBatch();
+      const wire::ReceiveBuffer& batch = processor_.receive_buffer();
+      if (batch.IsFullOfSingleDatagrams()) overflow_threads_.WakeOne();
       RunJobs();
-      if (!receive_buffer_.IsFull() && running_jobs_.empty()) WaitForWork();
+      last_progress_time_.store(Clock::now(), std::memory_order_relaxed);
+      if (!batch.IsFull() && running_jobs_.empty()) WaitForWork();
     }
-  }
-
-  void ProcessBatch() {
-    const std::span<const wire::Datagram> datagrams = socket_->Receive(receive_buffer_);
-    const TimePoint now = Clock::now();
-    last_progress_time_.store(now, std::memory_order_relaxed);
-    if (datagrams.empty()) return;
-    batch_holds_lease_ = now < lease_deadline_.load();
-    pipeline_.set_holds_lease(batch_holds_lease_);
-    pipeline_.SetTime(now, GetWallTimeUs());
-    pipeline_.Process(datagrams);
-  }
-
-  // The pipeline's output. If the lease ended during the batch, a successor may already serve.
-  void Send(std::span<const wire::SendBuffer> buffers) override {
-    if (batch_holds_lease_ && Clock::now() >= lease_deadline_.load()) return;
-    socket_->Send(buffers);
   }
 
   void RunJobs() {
     submitted_jobs_.MoveAllTo(running_jobs_);
     if (running_jobs_.empty()) return;
-    pipeline_.SetTime(Clock::now(), 0);
-    const TimePoint deadline = pipeline_.now() + kJobTimePerRound;
+    const std::scoped_lock lock(shared_.mutex);
+    shared_.pipeline.SetTime(Clock::now(), 0);
+    const TimePoint deadline = shared_.pipeline.now() + kJobTimePerRound;
     bool has_finished_job = false;
     do {
       std::unique_ptr<JobNode> node = running_jobs_.PopFront();
-      if (node->job->RunSlice(pipeline_) == pipeline::Job::Progress::kFinished) {
+      if (node->job->RunSlice(shared_.pipeline) == pipeline::Job::Progress::kFinished) {
         finished_jobs_.Push(std::move(node));
         has_finished_job = true;
       } else {
@@ -116,26 +68,25 @@ class PacketThread::Loop final : public wire::DatagramSink {
 
   void WaitForWork() {
     constexpr auto kTimeoutMs = kHeartbeatInterval / std::chrono::milliseconds(1);
-    pollfd requests[] = {{socket_->descriptor(), POLLIN, 0}, {wakeup_.descriptor(), POLLIN, 0}};
+    pollfd requests[] = {{shared_.socket->descriptor(), POLLIN, 0},
+                         {wakeup_.descriptor(), POLLIN, 0}};
     poll(requests, std::size(requests), kTimeoutMs);
     if (requests[1].revents != 0) wakeup_.Reset();
   }
 
   // Shared by both threads.
-  const std::unique_ptr<wire::UdpSocket> socket_;
+  SharedPipeline shared_;
   const EventDescriptor wakeup_;
   const EventDescriptor job_finished_;
   JobQueue submitted_jobs_;
   JobQueue finished_jobs_;
-  std::atomic<TimePoint> lease_deadline_ = TimePoint::min();
   std::atomic<TimePoint> last_progress_time_ = Clock::now();
   std::atomic<bool> is_stopping_ = false;
 
   // The packet thread's.
-  pipeline::Pipeline pipeline_;
-  wire::ReceiveBuffer receive_buffer_;
+  BatchProcessor processor_{shared_};
+  OverflowThreads overflow_threads_;
   JobList running_jobs_;
-  bool batch_holds_lease_ = false;
 
   // The control thread's.
   JobList returned_jobs_;
@@ -144,7 +95,8 @@ class PacketThread::Loop final : public wire::DatagramSink {
 
 absl::StatusOr<std::unique_ptr<PacketThread>> PacketThread::Start(const Options& options) {
   CAPSULE_ASSIGN_OR_RETURN(auto socket, wire::UdpSocket::Bind(options.address));
-  return std::unique_ptr<PacketThread>(new PacketThread(std::make_unique<Loop>(std::move(socket))));
+  return std::unique_ptr<PacketThread>(
+      new PacketThread(std::make_unique<Loop>(std::move(socket), options.overflow_thread_count)));
 }
 
 PacketThread::PacketThread(std::unique_ptr<Loop> loop) : loop_(std::move(loop)) {}
@@ -168,14 +120,18 @@ std::unique_ptr<pipeline::Job> PacketThread::TakeFinishedJob() {
 
 int PacketThread::finished_job_descriptor() const { return loop_->job_finished_.descriptor(); }
 
-void PacketThread::SetLeaseDeadline(TimePoint deadline) { loop_->lease_deadline_ = deadline; }
+void PacketThread::SetLeaseDeadline(TimePoint deadline) {
+  loop_->shared_.lease_deadline = deadline;
+}
 
 TimePoint PacketThread::GetLastProgressTime() const { return loop_->last_progress_time_; }
 
-pipeline::Memory& PacketThread::memory() { return loop_->pipeline_.memory(); }
+pipeline::Memory& PacketThread::memory() { return loop_->shared_.pipeline.memory(); }
 
-Address PacketThread::local_address() const { return loop_->socket_->local_address(); }
+Address PacketThread::local_address() const { return loop_->shared_.socket->local_address(); }
 
-uint64_t PacketThread::GetReceiveDropCount() const { return loop_->socket_->GetReceiveDropCount(); }
+uint64_t PacketThread::GetReceiveDropCount() const {
+  return loop_->shared_.socket->GetReceiveDropCount();
+}
 
 }  // namespace capsule::dataplane

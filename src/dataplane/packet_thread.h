@@ -1,12 +1,19 @@
 // The thread that owns a switch's pipeline and data socket.
 //
 // It alternates between one batch of datagrams and a few slices of jobs, and sleeps when it has
-// neither. It takes no lock and allocates nothing. One control thread calls the methods below.
+// neither. It allocates nothing and never waits for the control thread, which calls the methods
+// below.
+//
+// The kernel costs about 7 us per unbatched capsule, 40 times as much as the pipeline. So when such
+// traffic backs up, overflow threads wake and share the receiving and sending. They take turns in
+// the one pipeline under a mutex, which is otherwise uncontended. See journal/unbatched-traffic.md.
 #pragma once
 
 #include <absl/status/statusor.h>
 
+#include <algorithm>
 #include <memory>
+#include <thread>
 
 #include "base/timing.h"
 #include "capsule/address.h"
@@ -19,7 +26,8 @@ class PacketThread {
   struct Options {
     // The data address. Port 0 picks a free port.
     Address address;
-    uint32_t sender_thread_count = 0;
+    // The most that may run beside the packet thread. They use no CPU while traffic is batched.
+    uint32_t overflow_thread_count = std::min(5U, std::thread::hardware_concurrency() / 2);
   };
 
   // Binds the socket and starts the thread, without a lease.
@@ -30,7 +38,7 @@ class PacketThread {
 
   // Never blocks or fails. Jobs get their first slice in the order submitted, and unfinished jobs
   // then take turns. So a job that depends on one of several slices is submitted after that one
-  // has been taken back. Every slice finds the pipeline drained and flushed.
+  // has been taken back. Every slice finds the pipeline drained.
   void SubmitJob(std::unique_ptr<pipeline::Job> job);
   // Returns the next finished job, or null.
   std::unique_ptr<pipeline::Job> TakeFinishedJob();

@@ -121,7 +121,7 @@ void Pipeline::AnswerUnauthenticated(const wire::RequestHeader& header, ReplySta
                                      Address client) {
   static_assert(sizeof(wire::ReplyHeader) < sizeof(wire::RequestHeader), "no amplification");
   if (!error_limiter_.TryAcquire(now_, kMaxUnauthenticatedRepliesPerS)) return;
-  outbox_.AddReply(client, {.status = status, .request_id = header.request_id}, {});
+  outbox_->AddReply(client, {.status = status, .request_id = header.request_id}, {});
 }
 
 void Pipeline::AnswerUnexecuted(const wire::RequestHeader& header, ReplyStatus status,
@@ -138,7 +138,7 @@ void Pipeline::AnswerUnexecuted(const wire::RequestHeader& header, ReplyStatus s
     reply.version = entry.bounds.version;
   }
   const Word moved_to = wire::PackAddress(entry.bounds.moved_to);
-  outbox_.AddReply(client, reply, {&moved_to, status == ReplyStatus::kMoved ? 1U : 0U});
+  outbox_->AddReply(client, reply, {&moved_to, status == ReplyStatus::kMoved ? 1U : 0U});
 }
 
 }  // namespace capsule::pipeline

@@ -19,7 +19,7 @@ bool IsTraced(const wire::RequestView& request) {
 Pipeline::Pipeline(wire::DatagramSink& sink, const PipelineOptions& options)
     : max_in_flight_(options.max_in_flight),
       ring_mask_(std::bit_ceil(max_in_flight_) - 1),
-      outbox_(sink),
+      own_outbox_(sink),
       environment_{memory_, options.nonce_seed},
       in_flight_(ring_mask_ + 1) {
   CAPSULE_CHECK(max_in_flight_ >= 1 && max_in_flight_ <= kMaxInFlight, "max_in_flight is {}",
@@ -50,9 +50,15 @@ void Pipeline::Drain() {
 }
 
 void Pipeline::Process(std::span<const wire::Datagram> datagrams) {
+  ProcessInto(datagrams, own_outbox_);
+  Flush();
+}
+
+void Pipeline::ProcessInto(std::span<const wire::Datagram> datagrams, wire::Outbox& outbox) {
+  outbox_ = &outbox;
   for (const wire::Datagram& datagram : datagrams) Submit(datagram);
   Drain();
-  Flush();
+  outbox_ = &own_outbox_;
 }
 
 void Pipeline::Publish(const Bounds& bounds) {
@@ -141,30 +147,30 @@ void Pipeline::Emit(const InFlightCapsule& capsule) {
   } else if (execution.status == ReplyStatus::kForwarded) {
     results = execution.GetResults();
     Count(allocations_.Find(bounds.allocation_id), &Counters::forwarded);
-    outbox_.AddForward(execution.GetEndpoint(),
-                       {.client_port = capsule.client.port,
-                        .request_id = request.header->request_id,
-                        .epoch = bounds.epoch,
-                        .version = bounds.version,
-                        .allocation_id = bounds.allocation_id,
-                        .tenant_id = bounds.tenant_id,
-                        .client_ip = capsule.client.ip,
-                        .secrets = bounds.forward_secrets},
-                       request.arguments, results, request.payload);
+    outbox_->AddForward(execution.GetEndpoint(),
+                        {.client_port = capsule.client.port,
+                         .request_id = request.header->request_id,
+                         .epoch = bounds.epoch,
+                         .version = bounds.version,
+                         .allocation_id = bounds.allocation_id,
+                         .tenant_id = bounds.tenant_id,
+                         .client_ip = capsule.client.ip,
+                         .secrets = bounds.forward_secrets},
+                        request.arguments, results, request.payload);
     if (!IsTraced(request)) return;
   } else if (execution.status == ReplyStatus::kDropped) {
     if (!IsTraced(request)) return;
   } else {
     Count(allocations_.Find(bounds.allocation_id), &Counters::faulted);
   }
-  outbox_.AddReply(capsule.client,
-                   {.flags = request.header->flags,
-                    .status = execution.status,
-                    .instruction_index = static_cast<uint16_t>(execution.GetInstructionIndex()),
-                    .request_id = request.header->request_id,
-                    .epoch = bounds.epoch,
-                    .version = bounds.version},
-                   results, std::as_bytes(std::span(capsule.trace).first(capsule.trace_size)));
+  outbox_->AddReply(capsule.client,
+                    {.flags = request.header->flags,
+                     .status = execution.status,
+                     .instruction_index = static_cast<uint16_t>(execution.GetInstructionIndex()),
+                     .request_id = request.header->request_id,
+                     .epoch = bounds.epoch,
+                     .version = bounds.version},
+                    results, std::as_bytes(std::span(capsule.trace).first(capsule.trace_size)));
 }
 
 }  // namespace capsule::pipeline

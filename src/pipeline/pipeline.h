@@ -66,9 +66,11 @@ class Pipeline {
   // Completes every capsule in flight.
   void Drain();
   // Sends the replies and forwards of completed capsules to the sink.
-  void Flush() { outbox_.Flush(); }
+  void Flush() { own_outbox_.Flush(); }
   // Submits `datagrams`, drains and flushes.
   void Process(std::span<const wire::Datagram> datagrams);
+  // Submits `datagrams` and drains, with the output going to `outbox`, which the caller flushes.
+  void ProcessInto(std::span<const wire::Datagram> datagrams, wire::Outbox& outbox);
 
   // Control.
 
@@ -145,7 +147,8 @@ class Pipeline {
   const uint32_t ring_mask_;
   Memory memory_;
   AllocationTable allocations_;
-  wire::Outbox outbox_;
+  wire::Outbox own_outbox_;
+  wire::Outbox* outbox_ = &own_outbox_;
   ValidationCache validation_cache_;
   Environment environment_;
   Counters counters_;

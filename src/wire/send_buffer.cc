@@ -50,19 +50,6 @@ bool SendBuffer::AppendProbe(const Target& target, uint64_t request_id) {
   return AppendRecord(header, {}, {}, {}) != nullptr;
 }
 
-void SendBuffer::Assign(const SendBuffer& other) {
-  CAPSULE_CHECK(other.datagram_end_ <= capacity_bytes_,
-                "{} datagrams exceed the capacity of {} bytes", other.datagram_count(),
-                capacity_bytes_);
-  destination_ = other.destination_;
-  size_ = other.size_;
-  datagram_offset_ = other.datagram_offset_;
-  datagram_end_ = other.datagram_end_;
-  record_count_ = other.record_count_;
-  program_count_ = 0;
-  CopyBytes(other.bytes(), storage_.get());
-}
-
 std::span<const std::byte> SendBuffer::GetDatagram(size_t index) const {
   const std::span<const std::byte> rest = bytes().subspan(index * kMaxDatagramBytes);
   return rest.first(std::min(rest.size(), kMaxDatagramBytes));

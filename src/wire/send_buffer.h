@@ -52,8 +52,6 @@ class SendBuffer {
     return true;
   }
 
-  // Copies the destination and the records of `other`, which must fit.
-  void Assign(const SendBuffer& other);
   void Clear() { size_ = datagram_offset_ = datagram_end_ = record_count_ = 0; }
 
   Address destination() const { return destination_; }

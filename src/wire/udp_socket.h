@@ -25,6 +25,8 @@ class ReceiveBuffer {
 
   // True if the last receive filled every message, so more may be queued.
   bool IsFull() const { return message_count_ == headers_.size(); }
+  // True if it did so with messages of one datagram each.
+  bool IsFullOfSingleDatagrams() const { return IsFull() && datagrams_.size() == message_count_; }
 
  private:
   friend class UdpSocket;

@@ -6,9 +6,11 @@
 
 #include <atomic>
 #include <functional>
+#include <set>
 #include <thread>
 
 #include "dataplane/allocation_counter.h"
+#include "dataplane/shared_pipeline.h"
 #include "pipeline/test_switch.h"
 #include "wire/udp_socket.h"
 
@@ -91,7 +93,8 @@ class PacketThreadTest : public testing::Test {
   const wire::Target target_ = GetTarget(bounds_);
   const std::unique_ptr<wire::UdpSocket> client_ = *wire::UdpSocket::Bind(kLoopback);
   wire::ReceiveBuffer receive_buffer_;
-  std::unique_ptr<PacketThread> thread_ = *PacketThread::Start({.address = kLoopback});
+  std::unique_ptr<PacketThread> thread_ =
+      *PacketThread::Start({.address = kLoopback, .overflow_thread_count = 3});
 };
 
 TEST_F(PacketThreadTest, ServesOnlyUnderALeaseAndResumesIntact) {
@@ -128,6 +131,26 @@ TEST_F(PacketThreadTest, EachIncrementIsAppliedOnceWhileBlocksAreRelocated) {
   }
   WaitForJobs(300);
   EXPECT_EQ(expected, 300 * kBatchSize);
+}
+
+TEST_F(PacketThreadTest, BacklogOfUnbatchedCapsulesExecutesSeriallyOnSeveralThreads) {
+  thread_->SetLeaseDeadline(TimePoint::max());
+  // Fits the smallest default receive queue.
+  constexpr size_t kBacklog = 200;
+  constexpr size_t kRoundCount = 40;
+  std::set<Word> totals;
+  for (size_t round = 0; round < kRoundCount; ++round) {
+    // The job holds the pipeline while it sends, so the capsules queue up.
+    RunOnPacketThread([&](Pipeline&) {
+      for (size_t count = 0; count < kBacklog; ++count) SendCapsules(increment_, 1);
+    });
+    for (const pipeline::Reply& reply : Receive(kBacklog).replies) {
+      EXPECT_EQ(reply.results.at(0), reply.results.at(1));
+      totals.insert(reply.results[0]);
+    }
+  }
+  EXPECT_EQ(totals.size(), kRoundCount * kBacklog);
+  EXPECT_EQ(*totals.rbegin(), kRoundCount * kBacklog);
 }
 
 TEST_F(PacketThreadTest, UnfinishedJobStarvesNeitherTrafficNorOtherJobs) {
@@ -192,6 +215,24 @@ TEST_F(PacketThreadTest, AllocatesNothing) {
   EXPECT_EQ(after, before);
   EXPECT_GT(GetThreadAllocationCount(), 0);
   EXPECT_EQ(counters, (pipeline::Counters{.executed = 1000, .forwarded = 500, .malformed = 1}));
+}
+
+TEST(LeaseGateTest, DiscardsOutputWhoseLeaseEndedBeforeTheSend) {
+  pipeline::DatagramRecorder recorder;
+  std::atomic<TimePoint> deadline = TimePoint::max();
+  LeaseGate gate(deadline, recorder);
+  wire::SendBuffer output;
+  output.AppendReply({}, {});
+  const auto is_sent = [&] {
+    gate.Send({&output, 1});
+    return !recorder.TakeDatagrams().empty();
+  };
+  ASSERT_TRUE(gate.BeginBatch(Clock::now()));
+  EXPECT_TRUE(is_sent());
+  deadline = Clock::now();
+  EXPECT_FALSE(is_sent());
+  ASSERT_FALSE(gate.BeginBatch(Clock::now()));
+  EXPECT_TRUE(is_sent());
 }
 
 }  // namespace
