@@ -2,6 +2,7 @@
 
 #include <absl/status/status.h>
 
+#include <algorithm>
 #include <utility>
 
 #include "base/check.h"
@@ -39,11 +40,27 @@ TestFleet::TestFleet(FleetShape shape)
 
 void TestFleet::Step() {
   now_ += kStepDuration;
+  const auto advance_clock = [](Node& node) {
+    node.now += std::chrono::duration_cast<Duration>(kStepDuration * node.clock_rate);
+  };
+  std::ranges::for_each(replicas_, advance_clock);
+  std::ranges::for_each(switches_, advance_clock);
   SendAttempts();
   for (uint32_t replica_id = 1; replica_id <= kReplicaCount; ++replica_id) StepReplica(replica_id);
   for (Switch& node : switches_) StepSwitch(node);
-  for (auto& [node, delivery] : std::exchange(in_transit_, {})) {
-    node->inbox.push_back(std::move(delivery));
+  while (!in_transit_.empty() && in_transit_.begin()->first <= now_) {
+    in_transit_.extract(in_transit_.begin()).mapped()();
+  }
+}
+
+void TestFleet::Transmit(const Node* sender, Node& recipient,
+                         const std::function<void()>& delivery) {
+  const std::vector<Duration> delays = sender != nullptr && draw_link_delays
+                                           ? draw_link_delays(*sender, recipient)
+                                           : std::vector<Duration>(1);
+  for (const Duration delay : delays) {
+    in_transit_.emplace(now_ + delay,
+                        [&recipient, delivery] { recipient.inbox.push_back(delivery); });
   }
 }
 
@@ -70,7 +87,8 @@ std::shared_ptr<Call> TestFleet::SubmitTo(uint32_t replica_id, proto::CellReques
   Attempt& attempt = attempts_.at(last_handle_);
   attempt.replica_id = replica_id;
   attempt.retries = false;
-  GetReplica(replica_id).cells.at(attempt.cell)->HandleRequest(now_, last_handle_, call->request);
+  Replica& replica = GetReplica(replica_id);
+  replica.cells.at(attempt.cell)->HandleRequest(replica.now, last_handle_, call->request);
   return call;
 }
 
@@ -89,7 +107,10 @@ std::optional<uint32_t> TestFleet::FindLeader(uint32_t cell) {
 }
 
 void TestFleet::KillReplica(uint32_t replica_id) {
-  GetReplica(replica_id) = {};
+  Replica& replica = GetReplica(replica_id);
+  const uint64_t kill_count = replica.kill_count + 1;
+  replica = {};
+  replica.kill_count = kill_count;
   for (auto& [handle, attempt] : attempts_) {
     if (attempt.retries && attempt.replica_id == replica_id) attempt.replica_id = 0;
   }
@@ -111,7 +132,8 @@ void TestFleet::RestartReplica(uint32_t replica_id) {
       return kUnixTimeOffsetMs + now_.time_since_epoch() / std::chrono::milliseconds(1);
     };
     options.rebalance_min_packets_per_s = shape_.rebalance_min_packets_per_s;
-    GetReplica(replica_id).cells.push_back(std::make_unique<Cell>(std::move(options), now_));
+    Replica& replica = GetReplica(replica_id);
+    replica.cells.push_back(std::make_unique<Cell>(std::move(options), replica.now));
   }
 }
 
@@ -124,16 +146,16 @@ void TestFleet::KillSwitch(SwitchId switch_id) {
 void TestFleet::RestartSwitch(SwitchId switch_id) {
   KillSwitch(switch_id);
   Switch& node = GetSwitch(switch_id);
-  node.process = std::make_unique<control::SimulatedSwitch>(switch_id, now_, kSliceWords,
+  node.process = std::make_unique<control::SimulatedSwitch>(switch_id, node.now, kSliceWords,
                                                             node.restart_count++);
 }
 
-void TestFleet::SendCellMessage(const proto::CellMessage& message) {
+void TestFleet::SendCellMessage(const proto::CellMessage& message, const Node* sender) {
   const std::optional<uint32_t> leader_id = FindLeader(message.to_cell());
   if (!leader_id) return;
   Replica& leader = GetReplica(*leader_id);
-  in_transit_.emplace_back(&leader, [this, &leader, message] {
-    leader.cells[message.to_cell()]->HandleCellMessage(now_, message);
+  Transmit(sender, leader, [&leader, message] {
+    leader.cells[message.to_cell()]->HandleCellMessage(leader.now, message);
   });
 }
 
@@ -147,8 +169,8 @@ void TestFleet::SendAttempts() {
     Attempt& attempt = attempts_[++last_handle_] = attempts_.extract(old_handle).mapped();
     attempt.replica_id = *FindLeader(attempt.cell);
     Replica& replica = GetReplica(attempt.replica_id);
-    replica.inbox.emplace_back([this, &replica, handle = last_handle_, attempt] {
-      replica.cells[attempt.cell]->HandleRequest(now_, handle, attempt.call->request);
+    replica.inbox.emplace_back([&replica, handle = last_handle_, attempt] {
+      replica.cells[attempt.cell]->HandleRequest(replica.now, handle, attempt.call->request);
     });
   }
 }
@@ -161,11 +183,11 @@ void TestFleet::StepReplica(uint32_t replica_id) {
   std::vector<Effects> effects;
   // The tick comes first: after a pause, that is the order that could mistake it for silence.
   if (now_.time_since_epoch() % kTickInterval == Duration::zero()) {
-    for (const auto& cell : replica.cells) cell->Tick(now_);
+    for (const auto& cell : replica.cells) cell->Tick(replica.now);
   }
   for (const auto& delivery : std::exchange(replica.inbox, {})) delivery();
   effects.reserve(replica.cells.size());
-  for (const auto& cell : replica.cells) effects.push_back(cell->TakeEffects(now_));
+  for (const auto& cell : replica.cells) effects.push_back(cell->TakeEffects(replica.now));
   replica.busy_time += Clock::now() - start_time;
   for (uint32_t cell = 0; cell < effects.size(); ++cell) {
     PerformEffects(replica_id, cell, std::move(effects[cell]));
@@ -177,7 +199,7 @@ void TestFleet::StepSwitch(Switch& node) {
   if (!node.process || node.is_paused) return;
   for (const auto& delivery : std::exchange(node.inbox, {})) delivery();
   node.process->Poll();
-  while (node.process->RunSlice()) {
+  for (uint32_t count = 0; count < max_slices_per_step && node.process->RunSlice(); ++count) {
   }
   for (control::OutgoingMessage& outgoing : node.process->TakePeerMessages()) {
     SendNodeMessage(node, node.process->node_address(), outgoing.recipient,
@@ -187,13 +209,23 @@ void TestFleet::StepSwitch(Switch& node) {
 
 template <typename StoreCall>
 void TestFleet::CallStore(Replica& replica, uint32_t cell, const StoreCall& call) {
-  StoreResult result;
-  if (replica.store_access != StoreAccess::kLosesRequests) result = store.Apply(call);
-  if (replica.store_access != StoreAccess::kNormal) result = {};
-  result.call_id = call.call_id;
-  in_transit_.emplace_back(&replica, [this, &replica, cell, result = std::move(result)] {
-    replica.cells[cell]->HandleStoreResult(now_, result);
-  });
+  const auto send_result = [this, &replica, cell, call_id = call.call_id,
+                            kill_count = replica.kill_count](StoreResult result) {
+    result.call_id = call_id;
+    Transmit(nullptr, replica, [&replica, cell, kill_count, result = std::move(result)] {
+      if (replica.kill_count != kill_count) return;
+      replica.cells[cell]->HandleStoreResult(replica.now, result);
+    });
+  };
+  // A call whose outcome is unknown may still be applied after the replica has given up on it.
+  const bool is_answered = replica.store_access == StoreAccess::kNormal;
+  if (!is_answered) send_result({});
+  if (replica.store_access == StoreAccess::kLosesRequests) return;
+  in_transit_.emplace(now_ + (draw_store_delay ? draw_store_delay() : Duration::zero()),
+                      [this, call, is_answered, send_result] {
+                        StoreResult result = store.Apply(call);
+                        if (is_answered) send_result(std::move(result));
+                      });
 }
 
 void TestFleet::PerformEffects(uint32_t replica_id, uint32_t cell, Effects effects) {
@@ -206,7 +238,7 @@ void TestFleet::PerformEffects(uint32_t replica_id, uint32_t cell, Effects effec
                     std::move(outgoing.message));
   }
   for (const proto::CellMessage& message : effects.cell_messages) {
-    if (!cell_message_filter || cell_message_filter(message)) SendCellMessage(message);
+    if (!cell_message_filter || cell_message_filter(message)) SendCellMessage(message, &replica);
   }
   for (const proto::ChangeBatch& batch : effects.change_batches) {
     for (const proto::Allocation& allocation : batch.allocations()) Watch(allocation);
@@ -237,13 +269,13 @@ void TestFleet::SendNodeMessage(const Node& sender, Address from, Address to,
   if (to.ip < kSwitchBaseIp) {
     Replica& replica = GetReplica(to.ip - kReplicaBaseIp);
     if (replica.is_isolated) return;
-    in_transit_.emplace_back(&replica, [this, &replica, message = std::move(message)] {
-      for (const auto& cell : replica.cells) cell->HandleNodeMessage(now_, message);
+    Transmit(&sender, replica, [&replica, message = std::move(message)] {
+      for (const auto& cell : replica.cells) cell->HandleNodeMessage(replica.now, message);
     });
   } else if (to.ip - kSwitchBaseIp <= switches_.size()) {
     Switch& node = GetSwitch(to.ip - kSwitchBaseIp);
     if (node.is_isolated) return;
-    in_transit_.emplace_back(&node, [&node, from, message = std::move(message)]() mutable {
+    Transmit(&sender, node, [&node, from, message = std::move(message)]() mutable {
       node.process->Deliver(from, std::move(message));
     });
   }

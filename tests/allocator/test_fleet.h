@@ -1,6 +1,7 @@
 // Allocator replicas, a store and switches on one thread and a simulated clock, for scripted
-// scenarios. The cells and the switches are the production cores. Each message and each store call
-// takes one step, so a test can inject a fault between any two.
+// scenarios and the seeded simulator. The cells and the switches are the production cores. By
+// default each message and each store call takes one step, so a test can inject a fault between any
+// two.
 #pragma once
 
 #include <functional>
@@ -16,6 +17,7 @@
 
 namespace capsule::allocator {
 
+inline constexpr TimePoint kStartTime{std::chrono::hours(1)};
 inline constexpr Duration kStepDuration = std::chrono::milliseconds(1);
 
 struct FleetShape {
@@ -43,11 +45,16 @@ class TestFleet {
     // An isolated node exchanges no node messages.
     bool is_isolated = false;
     std::vector<std::function<void()>> inbox;
+    // The node's own clock, and its speed relative to the fleet's.
+    TimePoint now = kStartTime;
+    double clock_rate = 1;
   };
   struct Replica : Node {
     // Empty while the replica is dead.
     std::vector<std::unique_ptr<Cell>> cells;
     StoreAccess store_access = StoreAccess::kNormal;
+    // Store results reach only the process that made the call.
+    uint64_t kill_count = 0;
     // Real time spent in `cells`.
     Duration busy_time{};
   };
@@ -92,9 +99,15 @@ class TestFleet {
   // Return false to drop a message.
   std::function<bool(const proto::NodeMessage&)> node_message_filter;
   std::function<bool(const proto::CellMessage&)> cell_message_filter;
+  // The extra delay of each copy of a node or cell message. Empty: the message is lost.
+  std::function<std::vector<Duration>(const Node& sender, const Node& recipient)> draw_link_delays;
+  // The extra delay before the store applies a call.
+  std::function<Duration()> draw_store_delay;
+  // How many job slices a switch runs in one step.
+  uint32_t max_slices_per_step = UINT32_MAX;
 
   // Delivers a message to the leader of its cell in the next step.
-  void SendCellMessage(const proto::CellMessage& message);
+  void SendCellMessage(const proto::CellMessage& message, const Node* sender = nullptr);
 
  private:
   struct Attempt {
@@ -105,6 +118,7 @@ class TestFleet {
     bool retries = true;
   };
 
+  void Transmit(const Node* sender, Node& recipient, const std::function<void()>& delivery);
   void SendAttempts();
   void StepReplica(uint32_t replica_id);
   void StepSwitch(Switch& node);
@@ -116,14 +130,14 @@ class TestFleet {
   void Watch(const proto::Allocation& allocation);
 
   const FleetShape shape_;
-  TimePoint now_{std::chrono::hours(1)};
+  TimePoint now_ = kStartTime;
   std::mt19937_64 random_{1};
   std::vector<Replica> replicas_;
   std::vector<Switch> switches_;
   std::map<RequestHandle, Attempt> attempts_;
   RequestHandle last_handle_ = 0;
-  // Delivered to an inbox at the end of the step.
-  std::vector<std::pair<Node*, std::function<void()>>> in_transit_;
+  // By the step at whose end each runs, then in the order of insertion.
+  std::multimap<TimePoint, std::function<void()>> in_transit_;
 };
 
 }  // namespace capsule::allocator

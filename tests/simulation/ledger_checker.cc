@@ -1,0 +1,51 @@
+#include "simulation/ledger_checker.h"
+
+#include <bitset>
+
+#include "allocator/ledger_format.h"
+
+namespace capsule::simulation {
+namespace {
+
+size_t CheckCell(World& world, const allocator::LedgerSnapshot& ledger) {
+  std::map<SwitchId, uint64_t> generations;
+  for (const auto& record : ledger.switches) generations[record.spec().id()] = record.generation();
+  std::map<SwitchId, std::bitset<kBlocksPerSwitch>> granted;
+  size_t granted_count = 0;
+  const auto grant_blocks = [&](const proto::Residency& residency) {
+    const SwitchId switch_id = residency.host().switch_id();
+    if (switch_id == 0 || generations[switch_id] != residency.generation()) return;
+    const auto grant_block = [&](uint32_t block) {
+      if (granted[switch_id].test(block)) {
+        world.ReportViolation("P2: block {} of switch {} is granted twice", block, switch_id);
+      }
+      granted[switch_id].set(block);
+      ++granted_count;
+    };
+    for (const auto& array : residency.layout().arrays())
+      std::ranges::for_each(array.blocks(), grant_block);
+    std::ranges::for_each(residency.retired_blocks(), grant_block);
+  };
+  for (const proto::AllocationRecord& record : ledger.allocations) {
+    grant_blocks(record.primary());
+    grant_blocks(record.move().destination());
+    std::ranges::for_each(record.revoked(), grant_blocks);
+  }
+  return granted_count;
+}
+
+}  // namespace
+
+size_t CheckGrantedBlocks(World& world) {
+  size_t granted_count = 0;
+  for (uint32_t cell = 0; cell < world.fleet.shape().cell_count; ++cell) {
+    const auto entries =
+        world.fleet.store.Apply(allocator::StoreRead{0, allocator::GetCellPrefix(cell), true})
+            .entries;
+    if (!entries.empty())
+      granted_count += CheckCell(world, allocator::ParseLedger(cell, entries).value());
+  }
+  return granted_count;
+}
+
+}  // namespace capsule::simulation

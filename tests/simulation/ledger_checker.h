@@ -1,0 +1,11 @@
+// Checks P2 on the contents of the store.
+#pragma once
+
+#include "simulation/world.h"
+
+namespace capsule::simulation {
+
+// Reports a block that the ledger grants twice, and returns the number of granted blocks.
+size_t CheckGrantedBlocks(World& world);
+
+}  // namespace capsule::simulation

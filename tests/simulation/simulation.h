@@ -1,0 +1,23 @@
+// A deterministic simulation of a fleet under churn and faults. It runs the production allocator
+// cells, switch control cores, memory jobs and pipelines. The seed fixes the fleet's shape, the
+// faults and the workload. A closing phase without faults demands convergence and no leaked block.
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <vector>
+
+namespace capsule::simulation {
+
+struct SimulationResult {
+  // Empty when every promise held. The run stops at the first.
+  std::vector<std::string> violations;
+  std::vector<std::string> log;
+  uint64_t change_count = 0;
+  uint64_t answer_count = 0;
+  uint64_t loss_count = 0;
+};
+
+SimulationResult RunSimulation(uint64_t seed);
+
+}  // namespace capsule::simulation

@@ -1,0 +1,32 @@
+#include "simulation/simulation.h"
+
+#include <gmock/gmock.h>
+
+namespace capsule::simulation {
+namespace {
+
+// The parameter is the first of four seeds, which cover every fault profile.
+class SimulationTest : public testing::TestWithParam<int> {};
+
+TEST_P(SimulationTest, KeepsEveryPromise) {
+  uint64_t answer_count = 0;
+  for (int seed = GetParam(); seed < GetParam() + 4; ++seed) {
+    const SimulationResult result = RunSimulation(seed);
+    EXPECT_THAT(result.violations, testing::IsEmpty()) << "replay: simulate_fleet --log " << seed;
+    answer_count += result.answer_count;
+  }
+  EXPECT_GT(answer_count, 10'000);
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, SimulationTest, testing::Range(0, 48, 4));
+
+TEST(SimulationReplayTest, RepeatsARunExactly) {
+  const SimulationResult first = RunSimulation(2);
+  const SimulationResult second = RunSimulation(2);
+  EXPECT_GT(first.loss_count, 0);
+  EXPECT_EQ(first.log, second.log);
+  EXPECT_EQ(first.answer_count, second.answer_count);
+}
+
+}  // namespace
+}  // namespace capsule::simulation

@@ -1,0 +1,223 @@
+#include "simulation/workload.h"
+
+#include <absl/status/status.h>
+
+#include "allocator/requests.h"
+
+namespace capsule::simulation {
+namespace {
+
+constexpr size_t kMaxPendingCalls = 8;
+constexpr size_t kMaxAllocationsPerSwitch = 5;
+constexpr Duration kResponseTimeout = seconds(60);
+// Exceeds a harmless pause at each end of a move.
+constexpr Duration kMaxHarmlessSilence = milliseconds(900);
+
+// Applies `function` to the body of a change request.
+template <typename Request, typename Function>
+auto VisitChange(Request& request, Function function) {
+  if (request.has_resize()) return function(*request.mutable_resize());
+  if (request.has_move()) return function(*request.mutable_move());
+  return function(*request.mutable_remove());
+}
+
+AllocationId GetAllocationId(proto::CellRequest request) {
+  if (request.has_create() || request.has_change_switch()) return 0;
+  return VisitChange(request, [](const auto& body) { return body.allocation_id(); });
+}
+
+void SetRequestId(proto::CellRequest& request, const std::string& id) {
+  if (request.has_create()) return request.mutable_create()->set_request_id(id);
+  if (request.has_change_switch()) return request.mutable_change_switch()->set_request_id(id);
+  VisitChange(request, [&](auto& body) { body.set_request_id(id); });
+}
+
+}  // namespace
+
+Workload::Workload(World& world)
+    : world_(world),
+      memory_(world),
+      // The larger bound fills the switches, which causes re-lays, neighbor moves and refusals.
+      max_row_count_(world.random.DrawChance(0.5) ? 2000 : 120'000),
+      request_probability_(world.random.DrawBetween(5, 60) / 1000.0) {}
+
+void Workload::SubmitRandomRequest() {
+  Random& random = world_.random;
+  if (calls_.size() >= kMaxPendingCalls || !random.DrawChance(request_probability_)) return;
+  const uint32_t switch_count = world_.fleet.switch_count();
+  if (random.DrawChance(0.01)) {
+    using Change = proto::ChangeSwitchRequest;
+    const SwitchId switch_id = draining_switch_.value_or(random.DrawBetween(1, switch_count));
+    auto request = allocator::MakeSwitchChange(
+        draining_switch_ ? Change::ACTION_ADD : Change::ACTION_DRAIN, switch_id);
+    request.set_cell(world_.fleet.GetSwitch(switch_id).spec.cell());
+    draining_switch_ = draining_switch_ ? std::nullopt : std::optional(switch_id);
+    return Submit(std::move(request));
+  }
+  const bool has_room = live_ids_.size() < kMaxAllocationsPerSwitch * switch_count;
+  if (!live_ids_.empty() && !(has_room && random.DrawChance(0.3))) {
+    return Submit(DrawChange(tenants_.at(random.DrawElement(live_ids_)).acknowledged));
+  }
+  const uint32_t row_count = random.DrawBetween(1, max_row_count_);
+  const uint32_t array_count = random.DrawBetween(2, 8);
+  auto request = allocator::MakeCreate(row_count, array_count, random.DrawBetween(1, 5));
+  request.set_cell(random.DrawBetween(0, world_.fleet.shape().cell_count - 1));
+  if (random.DrawChance(0.2))
+    request.mutable_create()->set_queue_timeout_ms(random.DrawBetween(1, 2000));
+  Submit(std::move(request));
+}
+
+proto::CellRequest Workload::DrawChange(const proto::Allocation& allocation) {
+  Random& random = world_.random;
+  if (random.DrawChance(0.2)) return allocator::MakeDelete(allocation);
+  proto::CellRequest request;
+  if (random.DrawChance(0.5)) {
+    const uint32_t row_count = random.DrawBetween(1, max_row_count_);
+    memory_.NoteResize(allocation.id(), row_count, false);
+    request = allocator::MakeResize(allocation, {row_count});
+  } else {
+    request = allocator::MakeMove(allocation);
+  }
+  const uint32_t cell_count = world_.fleet.shape().cell_count;
+  if (cell_count > 1 && random.DrawChance(0.4))
+    request.set_destination_cell(random.DrawBetween(0, cell_count - 1));
+  return request;
+}
+
+void Workload::Submit(proto::CellRequest request) {
+  SetRequestId(request, std::to_string(++request_count_));
+  if (const AllocationId id = GetAllocationId(request)) ++tenants_.at(id).pending_count;
+  proto::CellRequest logged = request;
+  logged.clear_tenant();
+  world_.Log("request for {:x}: {}", GetAllocationId(request), logged.ShortDebugString());
+  calls_.push_back(world_.fleet.Submit(std::move(request)));
+}
+
+void Workload::Step() {
+  calls_.remove_if([&](const auto& call) {
+    if (call->response) HandleResponse(*call);
+    return call->response.has_value();
+  });
+  if (!tenants_.empty()) SendCapsule();
+}
+
+void Workload::HandleResponse(const allocator::Call& call) {
+  const proto::Allocation& result = call.response->change().allocation();
+  const AllocationId id = call.request.has_create() ? result.id() : GetAllocationId(call.request);
+  world_.Log("response for {:x}: code {} '{}', switch {}, epoch {}, version {}", id,
+             call.response->status_code(), call.response->status_message(), result.switch_id(),
+             result.epoch(), result.version());
+  if (id == 0) return;
+  if (call.request.has_create()) {
+    if (tenants_.contains(id))
+      world_.ReportViolation("P2: two requests created allocation {:x}", id);
+    live_ids_.push_back(id);
+  } else {
+    --tenants_.at(id).pending_count;
+  }
+  Tenant& tenant = tenants_[id];
+  if (call.request.has_resize()) memory_.NoteResize(id, call.request.resize().row_counts(0), true);
+  const auto code = static_cast<absl::StatusCode>(call.response->status_code());
+  if (code == absl::StatusCode::kNotFound && !tenant.is_deleted && tenant.pending_count == 0) {
+    world_.ReportViolation("P2: acknowledged allocation {:x} is not found", id);
+  }
+  if (code != absl::StatusCode::kOk) return;
+  ++change_count_;
+  if (call.request.has_remove()) {
+    tenant.is_deleted = true;
+    std::erase(live_ids_, id);
+    memory_.NoteDeletion(id);
+  } else if (result.revision() > tenant.acknowledged.revision()) {
+    tenant.acknowledged = result;
+  }
+}
+
+void Workload::SendCapsule() {
+  Random& random = world_.random;
+  const AllocationId id = live_ids_.empty() || random.DrawChance(0.1)
+                              ? random.DrawElement(tenants_).first
+                              : random.DrawElement(live_ids_);
+  const proto::Allocation& watched = world_.fleet.watched_allocations.at(id);
+  proto::Allocation target = tenants_.at(id).acknowledged;
+  target.set_epoch(watched.epoch());
+  const bool is_answered = memory_.SendCapsule(target);
+  if (world_.profile != FaultProfile::kHarmless) return;
+  if (watched.epoch() > 1) {
+    world_.ReportViolation("P3: allocation {:x} was lost without cause: {}", id,
+                           watched.loss_reason());
+  }
+  if (is_answered || tenants_.at(id).is_deleted || tenants_.at(id).pending_count > 0) {
+    silence_start_times_.erase(id);
+  } else if (const TimePoint start =
+                 silence_start_times_.emplace(id, world_.fleet.now()).first->second;
+             world_.fleet.now() - start > kMaxHarmlessSilence) {
+    world_.ReportViolation("P4: allocation {:x} stopped answering without a change or a crash", id);
+  }
+}
+
+bool Workload::WaitForResponses() {
+  const auto is_idle = [&] {
+    Step();
+    return calls_.empty();
+  };
+  if (world_.fleet.RunUntil(is_idle, kResponseTimeout)) return true;
+  world_.ReportViolation("liveness: no response to {}", calls_.front()->request.ShortDebugString());
+  return false;
+}
+
+proto::CellResponse Workload::RunQuery(const proto::CellRequest& request) {
+  const auto call = world_.fleet.Submit(request);
+  if (!world_.fleet.RunUntil([&] { return call->response.has_value(); }, kResponseTimeout)) {
+    world_.ReportViolation("liveness: no response to {}", request.ShortDebugString());
+  }
+  return call->response.value_or(proto::CellResponse());
+}
+
+void Workload::CheckAcknowledgedState() {
+  std::map<AllocationId, proto::Allocation> listed;
+  for (uint32_t cell = 0; cell < world_.fleet.shape().cell_count; ++cell) {
+    proto::CellRequest request = allocator::MakeOperatorRequest(cell);
+    request.mutable_list();
+    const proto::CellResponse list = RunQuery(request);
+    for (const auto& allocation : list.allocations().allocations()) {
+      if (!listed.emplace(allocation.id(), allocation).second) {
+        world_.ReportViolation("P2: two cells own allocation {:x}", allocation.id());
+      }
+    }
+    request.mutable_verify();
+    const proto::CellResponse verification = RunQuery(request);
+    for (const std::string& problem : verification.verify_result().problems()) {
+      world_.ReportViolation("P2: cell {}: {}", cell, problem);
+    }
+  }
+  if (listed.size() != live_ids_.size()) {
+    world_.ReportViolation("P2: {} allocations exist, expected {}", listed.size(),
+                           live_ids_.size());
+  }
+  for (const AllocationId id : live_ids_) {
+    proto::Allocation expected = tenants_.at(id).acknowledged;
+    const proto::Allocation& actual = listed[id];
+    if (actual.spec().SerializeAsString() != expected.spec().SerializeAsString()) {
+      world_.ReportViolation("P2: allocation {:x} is '{}', expected '{}'", id,
+                             actual.spec().ShortDebugString(), expected.spec().ShortDebugString());
+      continue;
+    }
+    // Only a run with large allocations or a drained switch can lack the memory for a new epoch.
+    if (actual.state() == proto::ALLOCATION_STATE_LOST &&
+        (max_row_count_ > 2000 || draining_switch_))
+      continue;
+    expected.set_epoch(actual.epoch());
+    bool is_answered = false;
+    for (int attempt = 0; attempt < 40; ++attempt) is_answered |= memory_.SendCapsule(expected);
+    if (!is_answered)
+      world_.ReportViolation("liveness: allocation {:x} does not serve, state {}", id,
+                             static_cast<int>(actual.state()));
+  }
+}
+
+void Workload::DeleteAllocations() {
+  for (const AllocationId id : live_ids_)
+    Submit(allocator::MakeDelete(tenants_.at(id).acknowledged));
+}
+
+}  // namespace capsule::simulation

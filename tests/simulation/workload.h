@@ -1,0 +1,58 @@
+// Tenants that create, resize, move and delete allocations and send capsules, and an operator who
+// drains switches. It remembers what was acknowledged.
+#pragma once
+
+#include <list>
+#include <map>
+
+#include "simulation/memory_checker.h"
+
+namespace capsule::simulation {
+
+class Workload {
+ public:
+  explicit Workload(World& world);
+
+  // Call these once for each step.
+  void SubmitRandomRequest();
+  void Step();
+
+  // Runs the fleet until every request has an answer. Returns false after a timeout.
+  bool WaitForResponses();
+  // With no fault and no request pending: the ledger holds exactly what was acknowledged (P2), and
+  // every allocation serves unless it waits for memory.
+  void CheckAcknowledgedState();
+  void DeleteAllocations();
+
+  uint64_t change_count() const { return change_count_; }
+  uint64_t answer_count() const { return memory_.answer_count(); }
+
+ private:
+  struct Tenant {
+    // From the acknowledged change with the highest revision.
+    proto::Allocation acknowledged;
+    uint32_t pending_count = 0;
+    bool is_deleted = false;
+  };
+
+  proto::CellRequest DrawChange(const proto::Allocation& allocation);
+  void Submit(proto::CellRequest request);
+  void HandleResponse(const allocator::Call& call);
+  void SendCapsule();
+  proto::CellResponse RunQuery(const proto::CellRequest& request);
+
+  World& world_;
+  MemoryChecker memory_;
+  const uint32_t max_row_count_;
+  const double request_probability_;
+  std::map<AllocationId, Tenant> tenants_;
+  std::vector<AllocationId> live_ids_;
+  std::list<std::shared_ptr<allocator::Call>> calls_;
+  std::optional<SwitchId> draining_switch_;
+  // When each allocation was first found unanswered, if it has not answered since.
+  std::map<AllocationId, TimePoint> silence_start_times_;
+  uint64_t request_count_ = 0;
+  uint64_t change_count_ = 0;
+};
+
+}  // namespace capsule::simulation
