@@ -2,6 +2,7 @@
 #pragma once
 
 #include <array>
+#include <bit>
 #include <cstdint>
 #include <cstring>
 #include <memory>
@@ -44,6 +45,13 @@ struct alignas(64) CapsuleSlot {
   std::span<const Word> GetWords() const { return {words.data(), word_count}; }
   std::span<const std::byte> GetPayload() const {
     return std::as_bytes(std::span(payload)).first(payload_size);
+  }
+
+  // The header and the first words.
+  void Prefetch() const {
+    for (size_t offset = 0; offset < 192; offset += 64) {
+      __builtin_prefetch(reinterpret_cast<const std::byte*>(this) + offset);
+    }
   }
 
   void SetContents(std::span<const Word> new_words, std::span<const std::byte> new_payload) {
@@ -94,44 +102,82 @@ struct alignas(64) CapsuleSlot {
 };
 
 // Grows to the peak number of slots in use. A slot never moves.
+//
+// Chunk k holds the slots [2^k - 1, 2^(k+1) - 1), so the address of a slot follows from its request
+// ID without a load that could miss the cache.
 class SlotPool {
  public:
+  SlotPool() = default;
+  SlotPool(const SlotPool&) = delete;
+  SlotPool& operator=(const SlotPool&) = delete;
+  ~SlotPool() {
+    for (uint32_t index = 0; index < slot_count_; ++index) std::destroy_at(GetSlot(index));
+    for (size_t chunk = 0; chunks_[chunk] != nullptr; ++chunk) {
+      std::allocator<CapsuleSlot>().deallocate(chunks_[chunk], size_t{1} << chunk);
+    }
+  }
+
   // Requires fewer than 2^kSlotIndexBits slots in use.
   CapsuleSlot& Acquire() {
-    if (free_head_ == nullptr) [[unlikely]] {
+    if (free_slots_.empty()) [[unlikely]] {
       Grow();
     }
-    CapsuleSlot& slot = *free_head_;
-    free_head_ = slot.next;
+    CapsuleSlot& slot = *free_slots_.back();
+    free_slots_.pop_back();
+    if (free_slots_.size() >= kPrefetchDistance) {
+      free_slots_[free_slots_.size() - kPrefetchDistance]->Prefetch();
+    }
     slot.base_request_id += kGenerationStep;
     return slot;
   }
 
-  void Release(CapsuleSlot& slot) {
-    slot.next = free_head_;
-    free_head_ = &slot;
+  void Release(std::span<CapsuleSlot* const> slots) {
+    free_slots_.insert(free_slots_.end(), slots.begin(), slots.end());
+  }
+
+  void Prefetch(uint64_t request_id) const {
+    if (const uint64_t index = request_id & kSlotIndexMask; index < slot_count_) {
+      GetSlot(index)->Prefetch();
+    }
   }
 
   // Returns null unless `request_id` belongs to some attempt of a slot's latest capsule.
   CapsuleSlot* Find(uint64_t request_id) const {
     const uint64_t index = request_id & kSlotIndexMask;
-    if (index >= slots_.size()) return nullptr;
-    CapsuleSlot* slot = slots_[index].get();
+    if (index >= slot_count_) return nullptr;
+    CapsuleSlot* slot = GetSlot(index);
     return slot->base_request_id == (request_id & ~kAttemptMask) ? slot : nullptr;
   }
 
  private:
-  [[gnu::noinline]] void Grow() {
-    // A random generation keeps replies to an earlier socket on the same port from matching.
-    thread_local std::random_device random("getentropy");
-    const uint64_t generation = uint64_t{random()} << 32 | random();
-    free_head_ = slots_.emplace_back(std::make_unique<CapsuleSlot>()).get();
-    free_head_->base_request_id = generation * kGenerationStep | (slots_.size() - 1);
+  static constexpr size_t kPrefetchDistance = 4;
+
+  CapsuleSlot* GetSlot(uint32_t index) const {
+    const int chunk = std::bit_width(index + 1) - 1;
+    return chunks_[chunk] + (index + 1 - (1U << chunk));
   }
 
-  std::vector<std::unique_ptr<CapsuleSlot>> slots_;
+  // Constructs one slot, so that the pages of a new chunk are touched only as they are needed.
+  [[gnu::noinline]] void Grow() {
+    const uint32_t index = slot_count_++;
+    if (std::has_single_bit(slot_count_)) {
+      chunks_[std::countr_zero(slot_count_)] = std::allocator<CapsuleSlot>().allocate(slot_count_);
+    }
+    if (index == 0) {
+      // A random generation keeps replies to an earlier socket on the same port from matching.
+      std::random_device random("getentropy");
+      first_generation_ = uint64_t{random()} << 32 | random();
+    }
+    CapsuleSlot* slot = new (GetSlot(index)) CapsuleSlot;
+    slot->base_request_id = HashWords(first_generation_, index) * kGenerationStep | index;
+    free_slots_.push_back(slot);
+  }
+
+  uint32_t slot_count_ = 0;
   // Last in, first out, which keeps the working set in cache.
-  CapsuleSlot* free_head_ = nullptr;
+  std::vector<CapsuleSlot*> free_slots_;
+  std::array<CapsuleSlot*, kSlotIndexBits + 2> chunks_{};
+  uint64_t first_generation_ = 0;
 };
 
 }  // namespace capsule::client

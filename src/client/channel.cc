@@ -206,7 +206,7 @@ Completion Channel::Impl::Call(client::Route& route, const Program& program,
 }
 
 void Channel::Impl::ReleaseDelivered() {
-  for (CapsuleSlot* slot : delivered_) slots_.Release(*slot);
+  slots_.Release(delivered_);
   delivered_.clear();
 }
 

@@ -27,7 +27,10 @@ void Channel::Impl::ReceiveReplies() {
   thread_local wire::ReceiveBuffer buffer;
   for (uint32_t call_count = 0; call_count < kMaxReceiveCallCount; ++call_count) {
     for (const wire::Datagram& datagram : socket_->Receive(buffer)) {
+      // A first pass overlaps the cache misses of the datagram's slots.
       wire::RecordReader reader(datagram.bytes);
+      while (const auto reply = reader.ReadReply()) slots_.Prefetch(reply->header->request_id);
+      reader = wire::RecordReader(datagram.bytes);
       while (const auto reply = reader.ReadReply()) HandleReply(*reply, datagram.peer);
       if (!reader.IsComplete()) ++counters_.malformed_datagrams;
     }

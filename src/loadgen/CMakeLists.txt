@@ -1,7 +1,7 @@
-# Parsing, sampling, models and statistics: no sockets and no threads.
+# The parts that need no fleet.
 capsule_add_library(capsule_loadgen_core
   SOURCES bystander.cc ledger_check.cc models.cc notice_checker.cc run_state.cc samplers.cc
-          workload.cc
+          switch_assignment.cc thread_plan.cc workload.cc
   DEPENDS capsule_base capsule_fleet capsule_isa)
 
 capsule_add_library(capsule_loadgen

@@ -41,7 +41,7 @@ class BalancerDriver : public Driver {
     has_pool_ = true;
   }
 
-  void PrefetchKey(uint32_t key) const override { __builtin_prefetch(model_.GetKeyState(key)); }
+  const void* PrefetchKey(uint32_t key) const override { return Prefetch(model_.GetKeyState(key)); }
 
   bool Submit(Channel& channel, Operation& operation, uint64_t tag,
               const TrafficConfig& traffic) override {

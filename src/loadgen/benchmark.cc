@@ -1,7 +1,6 @@
 #include "loadgen/benchmark.h"
 
 #include <pthread.h>
-#include <sched.h>
 
 #include <future>
 #include <numeric>
@@ -9,6 +8,7 @@
 #include "base/status.h"
 #include "loadgen/churn.h"
 #include "loadgen/ledger_check.h"
+#include "loadgen/thread_plan.h"
 
 namespace capsule::loadgen {
 namespace {
@@ -19,34 +19,14 @@ using std::chrono::seconds;
 constexpr uint64_t kSizeStream = 0;
 constexpr uint64_t kFirstWorkerStream = 100;
 constexpr size_t kSetupThreadCount = 32;
+// How far above the mean the load of the busiest worker may be, at the start and later.
+constexpr double kInitialImbalance = 0.02;
+constexpr double kMaxImbalance = 0.06;
+constexpr int64_t kRebalanceIntervalNs = 50'000'000;
 // P4's limit.
 constexpr double kMaxBystanderIncreaseUs = 1000;
 // Outlasts an allocator outage of ordinary length, so that few outcomes stay unknown.
 constexpr seconds kControlTimeout{30};
-
-// Enough threads to keep each under half load, from the measured costs of a capsule and a send.
-uint32_t ChooseWorkerCount(const RunState& state) {
-  constexpr double kCapsuleCostS = 0.4e-6;
-  constexpr double kBatchCostS = 20e-6;
-  const Workload& workload = state.workload;
-  const uint32_t socket_count = GetMinOverPhases(workload, &TrafficConfig::client_socket_count);
-  if (workload.generator.thread_count > 0) {
-    return std::min(workload.generator.thread_count, socket_count);
-  }
-  double load = 0;
-  for (const Phase& phase : workload.phases) {
-    const TrafficConfig& traffic = phase.traffic;
-    const double batch = std::min<double>(traffic.max_batch,
-                                          1 + traffic.rate_per_switch * traffic.max_fill_us / 1e6);
-    load = std::max(load, state.GetTotalRate(phase) * (kCapsuleCostS + kBatchCostS / batch));
-  }
-  cpu_set_t cores;
-  const uint32_t core_count = sched_getaffinity(0, sizeof(cores), &cores) == 0
-                                  ? CPU_COUNT(&cores)
-                                  : std::thread::hardware_concurrency();
-  const uint32_t limit = std::min({socket_count, state.tenant_count, std::max(core_count / 2, 1U)});
-  return std::clamp<double>(std::ceil(2 * load), 1, limit);
-}
 
 void RunInParallel(size_t count, const std::function<void(size_t)>& function) {
   std::atomic<size_t> next_index = 0;
@@ -65,7 +45,8 @@ class Benchmark {
         environment_(std::move(environment)),
         state_(workload, environment_.share.switches.size(),
                std::max(std::lround(workload.tenants.count * environment_.share_fraction), 1L)),
-        size_random_(workload.seed + options.environment.shard_index, kSizeStream),
+        threads_(PlanThreads(state_, ListAvailableCores())),
+        size_random_(workload.seed, kSizeStream),
         sizer_(workload, state_.tenant_count, state_.switch_count, size_random_) {}
 
   absl::StatusOr<Json> Run() {
@@ -88,6 +69,7 @@ class Benchmark {
   absl::Status Connect();
   absl::Status CreateTenants();
   absl::Status RunTraffic();
+  void MaintainRosters();
   void MonitorTraffic();
   void CollectWorkerStats();
   void CheckFleet();
@@ -97,11 +79,12 @@ class Benchmark {
   const BenchmarkOptions& options_;
   Environment environment_;
   RunState state_;
+  ThreadPlan threads_;
   Random size_random_;
   TenantSizer sizer_;
   Measurements measurements_;
   NoticeChecker notices_;
-  // The flooding tenant's worker, if there is one, follows the first measurements_.thread_count.
+  // The flooding tenant's worker, if there is one, follows the first threads_.worker_count.
   std::vector<std::unique_ptr<Worker>> workers_;
   std::unique_ptr<Population> population_;
   // Last, so that its callbacks end first.
@@ -109,13 +92,13 @@ class Benchmark {
 };
 
 absl::Status Benchmark::OpenWorkers() {
-  const uint32_t count = measurements_.thread_count = ChooseWorkerCount(state_);
+  const uint32_t count = threads_.worker_count;
+  const SwitchAssignment assignment(state_.switch_count, count);
   for (uint32_t index = 0; index < count + (state_.workload.flood.rate > 0 ? 1 : 0); ++index) {
     SocketGroupOptions options = {.local_ip = environment_.share.local_ip,
                                   .client_socket_count = 1};
     if (index < count) {
-      const IndexRange switches = GetSwitchRange(index, count, state_.switch_count);
-      options = {index, count, switches.end - switches.begin, options.local_ip};
+      options = {index, count, assignment.GetLaneCount(index), options.local_ip};
     }
     CAPSULE_ASSIGN_OR_RETURN(auto sockets, SocketGroup::Open(state_.workload, options));
     workers_.push_back(
@@ -130,7 +113,7 @@ absl::Status Benchmark::Connect() {
   // There is no notice before the population creates an allocation.
   options.on_notice = [this](const Notice& notice) { population_->HandleNotice(notice); };
   CAPSULE_ASSIGN_OR_RETURN(client_, Client::Connect(std::move(options)));
-  std::vector<Worker*> workers(measurements_.thread_count);
+  std::vector<Worker*> workers(threads_.worker_count);
   for (size_t index = 0; index < workers.size(); ++index) workers[index] = workers_[index].get();
   population_ =
       std::make_unique<Population>(state_, environment_.share, workers, *client_, notices_);
@@ -182,6 +165,10 @@ absl::Status Benchmark::CreateTenants() {
 
 absl::Status Benchmark::RunTraffic() {
   population_->SelectPhase(0);
+  while (population_->RebalanceWorkers(kInitialImbalance)) {
+    while (population_->HasPendingEndpointUpdates()) std::this_thread::sleep_for(milliseconds(1));
+  }
+  if (!threads_.dedicated_cores.empty()) environment_.Confine(threads_.shared_cores);
   measurements_.start_utilization = population_->GetUtilization();
   measurements_.resources[0] = environment_.SampleResources();
   using Seconds = std::chrono::duration<double>;
@@ -193,8 +180,11 @@ absl::Status Benchmark::RunTraffic() {
     state_.warnings.Add("the tenants were not ready at the time of --start-at");
   }
   std::vector<std::jthread> worker_threads;
-  for (const auto& worker : workers_) {
-    worker_threads.emplace_back([&worker](const std::stop_token& token) { worker->Run(token); });
+  for (size_t index = 0; index < workers_.size(); ++index) {
+    std::optional<int> core;
+    if (index < threads_.dedicated_cores.size()) core = threads_.dedicated_cores[index];
+    worker_threads.emplace_back(
+        [this, index, core](const std::stop_token& token) { workers_[index]->Run(token, core); });
     pthread_setname_np(worker_threads.back().native_handle(), "generator");
   }
   Churn churn(state_, *population_, sizer_, environment_.share_fraction);
@@ -217,14 +207,23 @@ absl::Status Benchmark::RunTraffic() {
   return fault_status.get();
 }
 
+void Benchmark::MaintainRosters() {
+  for (size_t index = 0; index < state_.workload.phases.size(); ++index) {
+    population_->SelectPhase(index);
+    const int64_t end_ns = RunState::ToNanoseconds(state_.workload.phases[index].end_s);
+    while (state_.GetNowNs() + kRebalanceIntervalNs < end_ns) {
+      state_.SleepUntil(state_.GetNowNs() + kRebalanceIntervalNs);
+      // A lightly loaded worker has room for any imbalance.
+      if (threads_.dedicated_cores.empty() || population_->HasPendingEndpointUpdates()) continue;
+      population_->RebalanceWorkers(kMaxImbalance);
+    }
+    state_.SleepUntil(end_ns);
+  }
+}
+
 void Benchmark::MonitorTraffic() {
   const double duration_s = state_.workload.duration_s;
-  const std::jthread phase_thread([this] {
-    for (size_t index = 1; index < state_.workload.phases.size(); ++index) {
-      state_.SleepUntil(RunState::ToNanoseconds(state_.workload.phases[index].start_s));
-      population_->SelectPhase(index);
-    }
-  });
+  const std::jthread roster_thread([this] { MaintainRosters(); });
   // An even number of steps of about a second, or longer ones in a long run.
   const int step_count = 2 * std::clamp<int>(std::lround(duration_s / 2), 1, 60);
   uint64_t previous_count = 0;
@@ -248,15 +247,16 @@ void Benchmark::MonitorTraffic() {
 
 void Benchmark::CollectWorkerStats() {
   measurements_.phase_traffic.resize(state_.workload.phases.size());
-  if (workers_.size() > measurements_.thread_count) measurements_.flood.emplace();
+  if (workers_.size() > threads_.worker_count) measurements_.flood.emplace();
   ChannelCounters counters;
   for (size_t index = 0; index < workers_.size(); ++index) {
-    const bool is_flood = index == measurements_.thread_count;
+    const bool is_flood = index == threads_.worker_count;
     const std::vector<TrafficStats>& stats = workers_[index]->GetPhaseStats();
     for (size_t phase = 0; phase < stats.size(); ++phase) {
       (is_flood ? *measurements_.flood : measurements_.phase_traffic[phase]).Add(stats[phase]);
     }
     if (is_flood) continue;
+    measurements_.thread_verified_counts.push_back(workers_[index]->GetVerifiedCount());
     counters.sent += workers_[index]->GetSockets().SumCounters().sent;
     counters.batches += workers_[index]->GetSockets().SumCounters().batches;
   }
@@ -345,7 +345,9 @@ absl::StatusOr<Json> RunBenchmark(const Workload& workload, const BenchmarkOptio
   }
   CAPSULE_ASSIGN_OR_RETURN(Environment environment,
                            Environment::Prepare(workload, options.environment));
-  return Benchmark(workload, options, std::move(environment)).Run();
+  Workload shard_workload = workload;
+  shard_workload.seed += uint64_t{options.environment.shard_index} << 32;
+  return Benchmark(shard_workload, options, std::move(environment)).Run();
 }
 
 }  // namespace capsule::loadgen

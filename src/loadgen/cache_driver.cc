@@ -1,4 +1,3 @@
-#include <algorithm>
 #include <cstring>
 
 #include "base/status.h"
@@ -12,13 +11,12 @@ namespace {
 // Keeps the highest version written to each tracked key, and derives the value from it.
 class VersionStore : public services::CacheStore {
  public:
-  VersionStore(const CacheModel& model, uint32_t tracked_key_count)
-      : model_(model), versions_(tracked_key_count), last_value_(model.MakeValue(0, 0)) {}
+  explicit VersionStore(CacheModel& model) : model_(model), last_value_(model.MakeValue(0, 0)) {}
 
   absl::StatusOr<std::optional<std::string_view>> Read(std::string_view key_bytes) override {
     const std::optional<uint32_t> key = ParseKey(key_bytes);
     if (!key) return std::nullopt;
-    last_value_ = model_.MakeValue(*key, *key < versions_.size() ? versions_[*key] : 0);
+    last_value_ = model_.MakeValue(*key, model_.GetStoredVersion(*key));
     return last_value_.GetBytes();
   }
 
@@ -27,16 +25,13 @@ class VersionStore : public services::CacheStore {
     const uint32_t version = value && value->size() >= 8 ? CacheValue::ReadVersion(*value) : 0;
     if (!key || value != model_.MakeValue(*key, version).GetBytes()) {
       received_corrupt_write_ = true;
-    } else if (*key < versions_.size()) {
-      versions_[*key] = std::max(versions_[*key], version);
+    } else {
+      model_.StoreVersion(*key, version);
     }
     return absl::OkStatus();
   }
 
   bool TakeCorruptWriteFlag() { return std::exchange(received_corrupt_write_, false); }
-  void PrefetchKey(uint32_t key) const {
-    if (key < versions_.size()) __builtin_prefetch(&versions_[key]);
-  }
 
  private:
   static std::optional<uint32_t> ParseKey(std::string_view key_bytes) {
@@ -46,9 +41,7 @@ class VersionStore : public services::CacheStore {
     return key;
   }
 
-  // Only MakeValue is used.
-  const CacheModel& model_;
-  std::vector<uint32_t> versions_;
+  CacheModel& model_;
   bool received_corrupt_write_ = false;
   CacheValue last_value_;
 };
@@ -59,7 +52,7 @@ class CacheDriver : public Driver {
       : key_byte_count_(options.workload.tenants.key_bytes),
         cache_(std::move(cache)),
         model_(options.salt, options.value_bytes, options.tracked_key_count),
-        store_(model_, options.tracked_key_count) {}
+        store_(model_) {}
 
   absl::Status OpenOrigin(const DriverOptions& options) {
     CAPSULE_ASSIGN_OR_RETURN(
@@ -67,15 +60,15 @@ class CacheDriver : public Driver {
     return absl::OkStatus();
   }
 
-  void PrefetchKey(uint32_t key) const override {
-    __builtin_prefetch(model_.GetKeyState(key));
-    store_.PrefetchKey(key);
+  const void* PrefetchKey(uint32_t key) const override {
+    cache_.PrefetchRead(FormatKey(MakeKeyWords(key)));
+    return Prefetch(model_.GetKeyState(key));
   }
 
   bool Submit(Channel& channel, Operation& operation, uint64_t tag,
               const TrafficConfig& /*traffic*/) override {
-    const std::array<uint32_t, 4> words = {operation.key, 0x5f79656b, ~operation.key, 0x7478655f};
-    const std::string_view key(reinterpret_cast<const char*>(words.data()), key_byte_count_);
+    const KeyWords words = MakeKeyWords(operation.key);
+    const std::string_view key = FormatKey(words);
     if (!operation.is_write) {
       operation.version = model_.BeginRead(operation.key);
       return cache_.SubmitRead(channel, key, tag).ok();
@@ -105,6 +98,15 @@ class CacheDriver : public Driver {
   }
 
  private:
+  using KeyWords = std::array<uint64_t, 2>;
+
+  static KeyWords MakeKeyWords(uint32_t key) {
+    return {uint64_t{0x5f79656b} << 32 | key, ~uint64_t{key}};
+  }
+  std::string_view FormatKey(const KeyWords& words) const {
+    return {reinterpret_cast<const char*>(words.data()), key_byte_count_};
+  }
+
   Judgement CheckWrite(const Completion& completion, const Operation& operation) {
     if (store_.TakeCorruptWriteFlag()) {
       return MakeJudgement("the origin received a write that was never sent");

@@ -14,7 +14,7 @@ class HeavyHitterDriver : public Driver {
   HeavyHitterDriver(HeavyHitters sketch, uint32_t tracked_key_count)
       : sketch_(std::move(sketch)), model_(tracked_key_count) {}
 
-  void PrefetchKey(uint32_t key) const override { __builtin_prefetch(model_.GetKeyState(key)); }
+  const void* PrefetchKey(uint32_t key) const override { return Prefetch(model_.GetKeyState(key)); }
 
   bool Submit(Channel& channel, Operation& operation, uint64_t tag,
               const TrafficConfig& /*traffic*/) override {

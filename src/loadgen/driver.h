@@ -55,8 +55,9 @@ class Driver {
  public:
   virtual ~Driver() = default;
 
-  // Loads what Submit and Check will read for `key` into the CPU cache. Needs no lock.
-  virtual void PrefetchKey(uint32_t /*key*/) const {}
+  // Loads what Submit and Check will read for `key` into the CPU cache. Returns the address of the
+  // key's model state. Needs no lock.
+  virtual const void* PrefetchKey(uint32_t /*key*/) const { return this; }
   // Returns false when the channel is full.
   virtual bool Submit(Channel& channel, Operation& operation, uint64_t tag,
                       const TrafficConfig& traffic) = 0;
@@ -100,6 +101,11 @@ DriverOrError OpenCacheDriver(const DriverOptions& options);
 DriverOrError OpenBalancerDriver(const DriverOptions& options);
 DriverOrError OpenHeavyHitterDriver(const DriverOptions& options);
 DriverOrError OpenCustomDriver(const DriverOptions& options);
+
+inline const void* Prefetch(const void* address) {
+  __builtin_prefetch(address);
+  return address;
+}
 
 inline Judgement MakeJudgement(const char* error, Verdict otherwise = Verdict::kCorrect) {
   return {error != nullptr ? Verdict::kWrong : otherwise, error};

@@ -9,6 +9,7 @@
 
 #include "base/file.h"
 #include "base/status.h"
+#include "loadgen/thread_plan.h"
 
 namespace capsule::loadgen {
 namespace {
@@ -109,6 +110,15 @@ absl::StatusOr<Environment> Environment::Prepare(const Workload& workload,
   }
   CAPSULE_RETURN_IF_ERROR(FindShare(options, environment));
   return environment;
+}
+
+void Environment::Confine(std::span<const int> cores) const {
+  ConfineProcess(getpid(), cores);
+  if (!cluster) return;
+  for (const NodeStatus& status : cluster->ListNodes()) {
+    ConfineProcess(status.pid, cores);
+    ConfineProcess(status.etcd_pid, cores);
+  }
 }
 
 ResourceSample Environment::SampleResources() const {

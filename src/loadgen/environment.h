@@ -31,6 +31,8 @@ struct Environment {
                                              const EnvironmentOptions& options);
 
   ResourceSample SampleResources() const;
+  // Restricts this process and the local cluster to `cores`.
+  void Confine(std::span<const int> cores) const;
 
   // Null for a running fleet.
   std::unique_ptr<LocalCluster> cluster;

@@ -18,6 +18,12 @@
 
 namespace capsule::loadgen {
 
+// Valid for an untracked key too: a prefetch of an unmapped address walks the page table each time.
+template <typename State>
+const void* GetPrefetchAddress(const std::vector<State>& states, uint32_t key) {
+  return &states[key < states.size() ? key : 0];
+}
+
 // The value of one version of a key. It differs between tenants, keys and versions.
 class CacheValue {
  public:
@@ -54,13 +60,21 @@ class CacheModel {
   uint32_t BeginRead(uint32_t key) const { return key < keys_.size() ? keys_[key].min_version : 0; }
   const char* CheckRead(uint32_t key, uint32_t min_version, std::optional<std::string_view> value);
 
-  // Null for an untracked key.
-  const void* GetKeyState(uint32_t key) const { return key < keys_.size() ? &keys_[key] : nullptr; }
+  // The origin's store, which no check reads. It is here to share the key's cache line.
+  uint32_t GetStoredVersion(uint32_t key) const {
+    return key < keys_.size() ? keys_[key].stored_version : 0;
+  }
+  void StoreVersion(uint32_t key, uint32_t version) {
+    if (key < keys_.size()) keys_[key].stored_version = std::max(GetStoredVersion(key), version);
+  }
+
+  const void* GetKeyState(uint32_t key) const { return GetPrefetchAddress(keys_, key); }
 
  private:
-  struct KeyState {
+  struct alignas(16) KeyState {
     uint32_t min_version = 0;
     uint32_t sent_version = 0;
+    uint32_t stored_version = 0;
   };
 
   uint64_t tenant_salt_;
@@ -107,9 +121,7 @@ class SketchModel {
     std::ranges::fill(counts_, 0);
   }
 
-  const void* GetKeyState(uint32_t key) const {
-    return key < counts_.size() ? &counts_[key] : nullptr;
-  }
+  const void* GetKeyState(uint32_t key) const { return GetPrefetchAddress(counts_, key); }
 
  private:
   CounterModel total_;
@@ -154,9 +166,7 @@ class BalancerModel {
   // For a new epoch.
   void Reset() { std::ranges::fill(flows_, FlowState{}); }
 
-  const void* GetKeyState(uint32_t flow) const {
-    return flow < flows_.size() ? &flows_[flow] : nullptr;
-  }
+  const void* GetKeyState(uint32_t flow) const { return GetPrefetchAddress(flows_, flow); }
 
  private:
   struct FlowState {

@@ -19,6 +19,7 @@ Population::Population(RunState& state, const FleetShare& share, std::span<Worke
       client_(client),
       notices_(notices),
       tenants_by_rank_(state.tenant_count),
+      assignment_(share.switches.size(), workers.size()),
       homes_(workers.size()) {
   for (uint32_t index = 0; index < share.switches.size(); ++index) {
     switch_indexes_[share.switches[index].id] = index;
@@ -82,14 +83,13 @@ void Population::AddToWorker(Tenant& tenant) {
 uint32_t Population::ChooseWorker(Tenant& tenant) {
   const auto entry = switch_indexes_.find(tenant.switch_id);
   if (entry == switch_indexes_.end()) return tenant.worker_index;
-  const IndexRange candidates = GetShare(entry->second, share_.switches.size(), homes_.size());
+  const auto [candidates, lane] = assignment_.GetSenders(entry->second);
   const auto home = std::ranges::min_element(homes_.begin() + candidates.begin,
                                              homes_.begin() + candidates.end, {}, &Home::weight);
   const uint32_t worker_index = home - homes_.begin();
   home->weight += GetWeight(tenant);
   const std::lock_guard tenant_lock(tenant.lock);
-  tenant.lane =
-      entry->second - GetSwitchRange(worker_index, homes_.size(), share_.switches.size()).begin;
+  tenant.lane = lane;
   return worker_index;
 }
 
@@ -107,8 +107,27 @@ void Population::FollowMove(Tenant& tenant) {
   if (tenant.worker_index == previous_index || endpoints.empty()) return;
   AcceptForwards(tenant);
   // The previous endpoints keep working, so a failure costs only smaller batches.
+  ++pending_update_count_;
   client_.UpdateAllocationAsync(tenant.allocation_id, {.endpoints = std::move(endpoints)}, {},
-                                [](const absl::StatusOr<AllocationChange>&) {});
+                                [this](const auto& /*change*/) { --pending_update_count_; });
+}
+
+bool Population::RebalanceWorkers(double tolerance) {
+  const std::lock_guard lock(mutex_);
+  std::vector<double> loads(share_.switches.size());
+  std::vector<std::vector<Tenant*>> residents(loads.size());
+  for (Tenant* tenant : tenants_by_rank_) {
+    const auto entry = switch_indexes_.find(tenant != nullptr ? tenant->switch_id : 0);
+    if (entry == switch_indexes_.end()) continue;
+    loads[entry->second] += GetWeight(*tenant);
+    residents[entry->second].push_back(tenant);
+  }
+  const auto exchange = assignment_.Rebalance(loads, tolerance);
+  if (!exchange) return false;
+  for (const uint32_t switch_index : {exchange->first, exchange->second}) {
+    for (Tenant* tenant : residents[switch_index]) FollowMove(*tenant);
+  }
+  return true;
 }
 
 void Population::HandleAllocation(const AllocationInfo& info) {

@@ -51,6 +51,10 @@ class Population {
   // Until this call, changes do not reach the workers.
   void SelectPhase(size_t phase_index);
 
+  // Evens out the load of the workers, by one exchange of switches. Returns whether it made one.
+  bool RebalanceWorkers(double tolerance);
+  bool HasPendingEndpointUpdates() const { return pending_update_count_ > 0; }
+
   // The lowest rank that has no tenant and that no other caller has taken.
   uint32_t TakeVacantRank();
   // Picks a tenant that `is_eligible` and that no other caller has reserved, preferably in `rack`.
@@ -106,6 +110,7 @@ class Population {
   // Into share_.switches.
   absl::flat_hash_map<SwitchId, uint32_t> switch_indexes_;
   double initial_weight_ = 0;
+  std::atomic<uint32_t> pending_update_count_ = 0;
 
   mutable std::mutex mutex_;
   std::optional<size_t> phase_index_;
@@ -113,6 +118,7 @@ class Population {
   absl::flat_hash_map<AllocationId, Tenant*> tenants_by_allocation_;
   // Null for a rank without a sending tenant.
   std::vector<Tenant*> tenants_by_rank_;
+  SwitchAssignment assignment_;
   ZipfSampler rank_sampler_{1, 0};
   std::pair<size_t, double> rank_sampler_parameters_;
   std::set<uint32_t> vacant_ranks_;

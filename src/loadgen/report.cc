@@ -148,7 +148,7 @@ Json BuildReport(const RunState& state, const Measurements& measurements) {
                  {"tenant_count", measurements.setup.completed},
                  {"end_tenant_count", measurements.end_tenant_count},
                  {"setup_s", RoundTo(measurements.setup_s, 100)},
-                 {"generator_thread_count", measurements.thread_count},
+                 {"verified_by_thread", measurements.thread_verified_counts},
                  {"mean_batch", RoundTo(measurements.mean_batch, 10)}};
   report.update(DescribeTraffic(traffic, workload.duration_s));
   const Json resources = DescribeResources(measurements.resources);

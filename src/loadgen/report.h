@@ -32,7 +32,7 @@ struct Measurements {
   ChangeCounts setup;
   double setup_s = 0;
   double start_unix_s = 0;
-  uint32_t thread_count = 0;
+  std::vector<uint64_t> thread_verified_counts;
   // Capsules in each send of a client socket, the services' own included.
   double mean_batch = 0;
   double start_utilization = 0;

@@ -12,33 +12,10 @@
 #include "base/timing.h"
 #include "capsule/channel.h"
 #include "capsule/endpoint.h"
+#include "loadgen/switch_assignment.h"
 #include "loadgen/workload.h"
 
 namespace capsule::loadgen {
-
-// [begin, end).
-struct IndexRange {
-  uint32_t begin;
-  uint32_t end;
-};
-
-// The items that part `index` of `part_count` uses. Parts share an item when there are too few.
-inline IndexRange GetShare(uint32_t index, uint32_t part_count, uint32_t item_count) {
-  const uint32_t begin = uint64_t{index} * item_count / part_count;
-  return {begin, std::max<uint32_t>(begin + 1, uint64_t{index + 1} * item_count / part_count)};
-}
-
-// The inverse of GetShare(switch_index, switch_count, worker_count).
-inline IndexRange GetSwitchRange(uint32_t worker_index, uint32_t worker_count,
-                                 uint32_t switch_count) {
-  const auto get_first = [&](uint32_t index) {
-    return (index * switch_count + worker_count - 1) / worker_count;
-  };
-  const uint32_t end = get_first(worker_index + 1);
-  return {switch_count < worker_count ? ((worker_index + 1) * switch_count - 1) / worker_count
-                                      : get_first(worker_index),
-          end};
-}
 
 struct SocketGroupOptions {
   uint32_t worker_index = 0;

@@ -3,6 +3,8 @@
 #include <fmt/core.h>
 #include <sys/prctl.h>
 
+#include "loadgen/thread_plan.h"
+
 namespace capsule::loadgen {
 namespace {
 
@@ -13,7 +15,8 @@ constexpr int kOwnTagShift = 16 - std::countr_zero(alignof(Tenant));
 // Requests are drawn in groups, so that their cache misses overlap.
 constexpr size_t kDrawGroupSize = 32;
 // Between two looks at the sockets, when the worker is behind the schedule.
-constexpr size_t kMaxGroupsPerRound = 16;
+constexpr size_t kMaxGroupsPerRound = 8;
+constexpr size_t kPrefetchDistance = 6;
 // Capsules later than these, during the run and at its end, count as not sent.
 constexpr int64_t kMaxLagNs = 1'000'000'000;
 constexpr int64_t kMaxFinalLagNs = 100'000'000;
@@ -45,26 +48,22 @@ void Worker::SetRoster(std::shared_ptr<const Roster> roster) {
   has_next_roster_ = true;
 }
 
-void Worker::Run(const std::stop_token& stop_token) {
+void Worker::Run(const std::stop_token& stop_token, std::optional<int> dedicated_core) {
   // The default of 50 us would be added to every sleep.
   prctl(PR_SET_TIMERSLACK, 1000);
+  if (dedicated_core) ConfineThread(0, {&*dedicated_core, 1});
   state_.SleepUntil(0);
   int64_t round_start_ns = 0;
   bool is_behind = true;
   while (!stop_token.stop_requested()) {
-    const auto readable_endpoints =
-        sockets_->WaitForEvents(is_behind ? Duration::zero() : SleepOrGetTimeout(round_start_ns));
+    const auto readable_endpoints = sockets_->WaitForEvents(
+        is_behind ? Duration::zero()
+                  : WaitForNextRound(round_start_ns, dedicated_core.has_value()));
     round_start_ns = state_.GetNowNs();
     for (const uint32_t socket_index : readable_endpoints) ServeEndpoint(socket_index);
     is_behind = SendDueCapsules(state_.GetNowNs());
     for (const auto& endpoint : sockets_->GetEndpoints()) endpoint->Flush();
-    for (Channel* channel : sockets_->CollectDueChannels(Clock::now())) {
-      const std::span<const Completion> completions = channel->Poll();
-      const int64_t now_ns = state_.GetNowNs();
-      for (const Completion& completion : completions) {
-        HandleCompletion(completion, *channel, now_ns);
-      }
-    }
+    for (Channel* channel : sockets_->CollectDueChannels(Clock::now())) PollChannel(*channel);
     // The origins acknowledge writes while they handle completions.
     sockets_->GetEndpoints().front()->Flush();
     published_verified_count_.store(verified_count_, std::memory_order_relaxed);
@@ -74,13 +73,17 @@ void Worker::Run(const std::stop_token& stop_token) {
   }
 }
 
-Duration Worker::SleepOrGetTimeout(int64_t round_start_ns) const {
-  const int64_t now_ns = state_.GetNowNs();
+Duration Worker::WaitForNextRound(int64_t round_start_ns, bool is_polling) const {
+  const int64_t next_round_ns = round_start_ns + state_.workload.generator.poll_interval_us * 1000;
+  int64_t now_ns = state_.GetNowNs();
+  if (is_polling) {
+    while (now_ns < next_round_ns) now_ns = state_.GetNowNs();
+    return Duration::zero();
+  }
   int64_t wake_ns = std::min<double>(arrivals_.GetNextTime(), now_ns + kMaxWaitNs);
   if (const TimePoint deadline = sockets_->GetNextDeadline(); deadline != TimePoint::max()) {
     wake_ns = std::min(wake_ns, state_.ToRunTime(deadline));
   }
-  const int64_t next_round_ns = round_start_ns + state_.workload.generator.poll_interval_us * 1000;
   if (wake_ns > next_round_ns) return Duration(wake_ns - now_ns);
   if (next_round_ns > now_ns) state_.SleepUntil(next_round_ns);
   return Duration::zero();
@@ -158,9 +161,10 @@ uint32_t Worker::DrawRequest(bool is_compared) {
   uint32_t key = key_ranks_.DrawRank(random_);
   if (key_offset_ != 0 && key < rotated_key_count_) key = (key + key_offset_) % rotated_key_count_;
   const Roster::Entry& entry = roster_->entries[roster_->sampler.DrawIndex(random_)];
-  entry.driver->PrefetchKey(key);
+  __builtin_prefetch(entry.tenant);
 
   PendingRequest& request = requests_[index];
+  request.key_state = entry.driver->PrefetchKey(key);
   request.operation.scheduled_ns = schedule_ns_;
   request.operation.key = key;
   request.operation.is_write = random_.DrawFraction() < phase_->traffic.write_fraction;
@@ -198,6 +202,25 @@ void Worker::ServeEndpoint(uint32_t socket_index) {
     if (!tenant.driver) continue;
     tenant.driver->HandleForward(forward, socket_index, endpoint,
                                  sockets_->GetChannel(tenant.lane, false));
+  }
+}
+
+void Worker::PollChannel(Channel& channel) {
+  const std::span<const Completion> completions = channel.Poll();
+  const int64_t now_ns = state_.GetNowNs();
+  const auto find_request = [&](size_t index) {
+    const bool exists = index < completions.size() && completions[index].tag < requests_.size();
+    return exists ? &requests_[completions[index].tag] : nullptr;
+  };
+  for (size_t index = 0; index < completions.size(); ++index) {
+    if (const PendingRequest* request = find_request(index + 2 * kPrefetchDistance)) {
+      __builtin_prefetch(request);
+    }
+    if (const PendingRequest* request = find_request(index + kPrefetchDistance)) {
+      __builtin_prefetch(request->key_state);
+      __builtin_prefetch(request->tenant);
+    }
+    HandleCompletion(completions[index], channel, now_ns);
   }
 }
 

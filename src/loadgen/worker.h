@@ -46,7 +46,8 @@ class Worker {
   uint64_t GetVerifiedCount() const { return published_verified_count_; }
 
   // Sends until the end of the run, and serves its endpoints until `stop_token` is set.
-  void Run(const std::stop_token& stop_token);
+  // With `dedicated_core` it stays on that core and polls instead of sleeping.
+  void Run(const std::stop_token& stop_token, std::optional<int> dedicated_core);
 
   // These require that Run has returned.
   const std::vector<TrafficStats>& GetPhaseStats() const { return phase_stats_; }
@@ -56,9 +57,11 @@ class Worker {
  private:
   static constexpr uint8_t kNoSampleSet = 0xff;
 
-  struct PendingRequest {
+  struct alignas(64) PendingRequest {
     Operation operation;
     Tenant* tenant;
+    // Only prefetched.
+    const void* key_state;
     uint32_t epoch;
     uint16_t phase_index;
     uint8_t sample_set;
@@ -71,8 +74,10 @@ class Worker {
   void SkipCapsulesUntil(int64_t time_ns);
   uint32_t DrawRequest(bool is_compared);
   void SubmitRequest(uint32_t request_index);
-  Duration SleepOrGetTimeout(int64_t round_start_ns) const;
+  // Returns how long the next round may wait for a datagram.
+  Duration WaitForNextRound(int64_t round_start_ns, bool is_polling) const;
   void ServeEndpoint(uint32_t socket_index);
+  void PollChannel(Channel& channel);
   void HandleCompletion(const Completion& completion, Channel& channel, int64_t now_ns);
   CapsuleResult JudgeCompletion(const Completion& completion, const PendingRequest& request,
                                 int64_t now_ns);

@@ -118,6 +118,8 @@ struct GeneratorConfig {
   // For each thread. The origin and the backends share them.
   uint32_t endpoint_socket_count = 2;
   uint32_t timeout_ms = 1000;
+  // Under a high load, each thread gets a core that nothing else of the run uses.
+  bool dedicate_cores = true;
   // A busy thread looks at its sockets this often, instead of being woken by each datagram.
   uint32_t poll_interval_us = 50;
 };

@@ -25,13 +25,21 @@ class AdmissionPolicy {
     return static_cast<double>(MixWord(random_state) >> 11) * 0x1p-53 < probability_;
   }
 
+  void Prefetch(Word key_hash) const {
+    if (!fingerprints_.empty()) __builtin_prefetch(&fingerprints_[GetSlotIndex(key_hash)]);
+  }
+
  private:
+  size_t GetSlotIndex(Word key_hash) const {
+    const uint64_t fraction = static_cast<uint32_t>(key_hash >> 24);
+    return fraction * fingerprints_.size() >> 32;
+  }
+
   // Returns whether the key's slot held its fingerprint. False positives admit any key 1 in 256
   // times, so every key that is read often enough is admitted.
   bool RecordKey(Word key_hash) {
     const auto fingerprint = static_cast<uint8_t>(key_hash >> 56);
-    const uint64_t fraction = static_cast<uint32_t>(key_hash >> 24);
-    std::atomic<uint8_t>& slot = fingerprints_[fraction * fingerprints_.size() >> 32];
+    std::atomic<uint8_t>& slot = fingerprints_[GetSlotIndex(key_hash)];
     if (slot.load(std::memory_order_relaxed) == fingerprint) return true;
     slot.store(fingerprint, std::memory_order_relaxed);
     return false;

@@ -122,6 +122,10 @@ absl::Status Cache::Write(Channel& channel, std::string_view key,
   return ParseWrite(channel.Call(allocation_, programs_->GetWriteProgram(), capsule.request()));
 }
 
+void Cache::PrefetchRead(std::string_view key) const {
+  if (key.size() <= kMaxCacheKeyBytes) admission_policy_->Prefetch(CacheKey::Encode(key).hash());
+}
+
 absl::Status Cache::SubmitRead(Channel& channel, std::string_view key, uint64_t tag) {
   CacheCapsule capsule;
   CAPSULE_RETURN_IF_ERROR(capsule.PrepareRead(*programs_, key, tag));

@@ -79,6 +79,9 @@ class Cache {
   absl::Status SubmitWrite(Channel& channel, std::string_view key,
                            std::optional<std::string_view> value, uint64_t tag);
 
+  // Optional, and thread-safe. Hides the CPU cache miss of a SubmitRead that follows shortly.
+  void PrefetchRead(std::string_view key) const;
+
   static absl::StatusOr<CacheRead> ParseRead(const Completion& completion);
   // kAborted: the origin did not apply the write. After any other error the outcome is unknown.
   static absl::Status ParseWrite(const Completion& completion);

@@ -1,0 +1,77 @@
+#include "loadgen/thread_plan.h"
+
+#include <fmt/core.h>
+#include <sched.h>
+
+#include <cmath>
+#include <filesystem>
+
+namespace capsule::loadgen {
+namespace {
+
+// A worker's measured CPU time, with the origins and backends.
+constexpr double kCapsuleCostS = 0.6e-6;
+constexpr double kBatchCostS = 20e-6;
+constexpr double kTargetLoadPerWorker = 0.6;
+// Below this a core that never idles is a waste.
+constexpr double kMinLoadForDedicatedCore = 0.3;
+
+// In cores.
+double EstimatePeakLoad(const RunState& state) {
+  double load = 0;
+  for (const Phase& phase : state.workload.phases) {
+    const TrafficConfig& traffic = phase.traffic;
+    const double batch = std::min<double>(traffic.max_batch,
+                                          1 + traffic.rate_per_switch * traffic.max_fill_us / 1e6);
+    load = std::max(load, state.GetTotalRate(phase) * (kCapsuleCostS + kBatchCostS / batch));
+  }
+  return load;
+}
+
+}  // namespace
+
+std::vector<int> ListAvailableCores() {
+  cpu_set_t set;
+  if (sched_getaffinity(0, sizeof(set), &set) != 0) return {0};
+  std::vector<int> cores;
+  for (int core = 0; core < CPU_SETSIZE; ++core) {
+    if (CPU_ISSET(core, &set)) cores.push_back(core);
+  }
+  return cores;
+}
+
+ThreadPlan PlanThreads(const RunState& state, std::vector<int> cores) {
+  const GeneratorConfig& config = state.workload.generator;
+  const double load = EstimatePeakLoad(state);
+  const uint32_t core_limit = std::max<uint32_t>(cores.size() / 2, 1);
+  const uint32_t automatic_count = std::clamp<double>(std::ceil(load / kTargetLoadPerWorker), 1,
+                                                      std::min(core_limit, state.tenant_count));
+  ThreadPlan plan;
+  plan.worker_count =
+      std::min(config.thread_count > 0 ? config.thread_count : automatic_count,
+               GetMinOverPhases(state.workload, &TrafficConfig::client_socket_count));
+  if (config.dedicate_cores && load >= kMinLoadForDedicatedCore * plan.worker_count &&
+      cores.size() >= plan.worker_count + 3) {
+    plan.dedicated_cores.assign(cores.end() - plan.worker_count, cores.end());
+    cores.resize(cores.size() - plan.worker_count);
+  }
+  plan.shared_cores = std::move(cores);
+  return plan;
+}
+
+void ConfineThread(pid_t thread_id, std::span<const int> cores) {
+  cpu_set_t set;
+  CPU_ZERO(&set);
+  for (const int core : cores) CPU_SET(core, &set);
+  sched_setaffinity(thread_id, sizeof(set), &set);
+}
+
+void ConfineProcess(pid_t pid, std::span<const int> cores) {
+  std::error_code error;
+  for (std::filesystem::directory_iterator entry(fmt::format("/proc/{}/task", pid), error), end;
+       !error && entry != end; entry.increment(error)) {
+    ConfineThread(std::stoi(entry->path().filename()), cores);
+  }
+}
+
+}  // namespace capsule::loadgen

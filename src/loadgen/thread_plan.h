@@ -1,0 +1,33 @@
+// How many generator threads a run has, and which cores they get.
+#pragma once
+
+#include <sys/types.h>
+
+#include <cstdint>
+#include <span>
+#include <vector>
+
+#include "loadgen/run_state.h"
+
+namespace capsule::loadgen {
+
+struct ThreadPlan {
+  // Without the thread of a flooding tenant.
+  uint32_t worker_count = 1;
+  // Empty, or a core for each worker that it uses alone and never lets go idle. Sleeping costs tens
+  // of microseconds in a virtual machine. See journal/whole-machine-throughput.md.
+  std::vector<int> dedicated_cores;
+  // For every other thread and process.
+  std::vector<int> shared_cores;
+};
+
+// The cores that this thread may run on.
+std::vector<int> ListAvailableCores();
+
+ThreadPlan PlanThreads(const RunState& state, std::vector<int> cores);
+
+// Both ignore failures, which cost only speed. New threads and children inherit the setting.
+void ConfineThread(pid_t thread_id, std::span<const int> cores);
+void ConfineProcess(pid_t pid, std::span<const int> cores);
+
+}  // namespace capsule::loadgen
