@@ -30,6 +30,19 @@ discard good state.
 - **Absence from a watch's first list is not a deletion.** The list may be older than a create that
   another replica acknowledged, so the client asks the cell's leader.
 
+## Measurement
+
+One idle Python client held 4,000 allocations on eight switches, on a 32-vCPU VM shared with builds
+(load 36). The time runs from the start of `capsule fault kill` to the first notice of the last allocation.
+
+| Allocators | Notices | Two switches, one after the other |
+|---|---|---|
+| All up | 500 and 572 `lost` | 789 and 832 ms |
+| All killed | 500 and 500 `unreachable` | 877 and 956 ms |
+
+Handles that were already lost and had not adopted their new epoch are not probed, and got no second
+notice. The client used 2.7% of a core while idle, and 6.9% with every allocator and four switches down.
+
 ## Forwards
 
 The first endpoint accepted a forward only from the address in the handle. After a move the new switch
