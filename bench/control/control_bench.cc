@@ -10,7 +10,7 @@
 
 #include "base/check.h"
 #include "fleet/local_cluster.h"
-#include "store/etcd_transport.h"
+#include "replica/etcd_probe.h"
 
 namespace capsule {
 namespace {
@@ -28,6 +28,7 @@ struct Options {
   double duration_s = 10;
   uint32_t fault_count = 0;
   std::string fault_name = "kill";
+  bool spares_etcd_leader = false;
 };
 
 double ToMilliseconds(Duration duration) {
@@ -127,15 +128,6 @@ class ResizeLoad {
   std::jthread thread_;
 };
 
-absl::StatusOr<etcdserverpb::StatusResponse> GetEtcdStatus(const Fleet& fleet, uint32_t id) {
-  const auto transport =
-      store::EtcdTransport::Create({fleet.FindAllocator(id)->etcd_client_address},
-                                   LoadAllocatorSecrets(fleet.secrets_directory)->etcd);
-  return (*transport)
-      ->CallAndWait(0, &etcdserverpb::Maintenance::Stub::PrepareAsyncStatus,
-                    etcdserverpb::StatusRequest(), seconds(5));
-}
-
 double GetCpuSeconds(pid_t pid) {
   clockid_t clock = 0;
   timespec time{};
@@ -167,32 +159,34 @@ void MeasureSteadyState(const LocalCluster& cluster, ResizeLoad& load, const Opt
   }
 }
 
-// Records the longest call around each fault, apart for faults that also hit the etcd leader.
+// Records the longest call around each fault.
 absl::Status MeasureFailovers(LocalCluster& cluster, ResizeLoad& load, const Options& options) {
   const bool is_graceful = options.fault_name == "terminate";
   CAPSULE_ASSIGN_OR_RETURN(const FaultKind kind,
                            ParseFaultKind(is_graceful ? "kill" : options.fault_name));
-  std::map<std::string, std::vector<double>> pauses;
+  std::vector<double> pauses;
   for (uint32_t index = 0; index < options.fault_count; ++index) {
     CAPSULE_ASSIGN_OR_RETURN(const auto leader, cluster.ResolveTarget("allocator:leader"));
-    CAPSULE_ASSIGN_OR_RETURN(const auto etcd, GetEtcdStatus(cluster.GetFleet(), leader[0].id));
+    const uint32_t other_id = leader[0].id % options.cluster.allocator_count + 1;
+    CAPSULE_RETURN_IF_ERROR(
+        MoveEtcdLeader(cluster.GetFleet(), options.spares_etcd_leader ? other_id : leader[0].id));
+    // The varying delay spreads the faults over the phases of the replicas' timers.
+    std::this_thread::sleep_for(milliseconds(300 + index * 37 % 100));
     load.TakeLatencies();
     if (is_graceful) {
       kill(cluster.ListNodes().at(leader[0].id - 1).pid, SIGTERM);
     } else {
       CAPSULE_RETURN_IF_ERROR(cluster.InjectFault(kind, leader));
     }
-    std::this_thread::sleep_for(milliseconds(2500));
+    std::this_thread::sleep_for(milliseconds(2000));
     const std::vector<double> latencies = load.TakeLatencies();
     CAPSULE_CHECK(!latencies.empty(), "no call completed after fault {}", index);
-    const bool leads_etcd = etcd.leader() == etcd.header().member_id();
-    pauses[leads_etcd ? "failover with the etcd leader" : "failover with an etcd follower"]
-        .push_back(std::ranges::max(latencies));
+    pauses.push_back(std::ranges::max(latencies));
     if (is_graceful) CAPSULE_RETURN_IF_ERROR(cluster.InjectFault(kind, leader));
     CAPSULE_RETURN_IF_ERROR(cluster.RecoverFromFault(kind, leader));
-    std::this_thread::sleep_for(milliseconds(cluster.GetFleet().cell_count > 1 ? 6000 : 1500));
+    std::this_thread::sleep_for(milliseconds(cluster.GetFleet().cell_count > 1 ? 6000 : 1000));
   }
-  for (const auto& [name, values] : pauses) PrintDistribution(name, values);
+  PrintDistribution("failover", pauses);
   return absl::OkStatus();
 }
 
@@ -232,6 +226,7 @@ int main(int argc, char** argv) {
       ->check(CLI::PositiveNumber);
   app.add_option("--faults", options.fault_count, "How often the leader of cell 0 fails");
   app.add_option("--fault", options.fault_name, "kill, pause, partition, wipe_disk or terminate");
+  app.add_flag("--spare-etcd-leader", options.spares_etcd_leader, "By default it fails too");
   app.add_option("--state-directory", options.cluster.state_directory, "Keeps the logs");
   app.add_option("--allocator-argument", options.cluster.allocator_arguments);
   CLI11_PARSE(app, argc, argv);

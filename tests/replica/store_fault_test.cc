@@ -2,6 +2,7 @@
 #include <csignal>
 
 #include "control_fixture.h"
+#include "etcd_probe.h"
 
 namespace capsule {
 namespace {
@@ -53,12 +54,14 @@ class StoreFaultTest : public ControlTest {
   std::optional<ChurnWorkload> workload_;
 };
 
-// Some of the three kills take the etcd leader along.
-TEST_F(StoreFaultTest, FailsOverWithinOneSecond) {
+TEST_F(StoreFaultTest, FailsOverWithinOneSecondWhenTheEtcdLeaderDiesToo) {
   for (int round = 0; round < 3; ++round) {
-    const std::vector<NodeId> leader = InjectFault(FaultKind::kKill, "allocator:leader");
+    const uint32_t leader_id = cluster().ResolveTarget("allocator:leader").value().at(0).id;
+    ASSERT_OK(MoveEtcdLeader(cluster().GetFleet(), leader_id));
     workload_->WaitForChanges();
-    Restart({leader.at(0).id});
+    InjectFaultInto(FaultKind::kKill, {leader_id});
+    workload_->WaitForChanges();
+    Restart({leader_id});
     WaitForEveryMember();
   }
   EXPECT_LT(workload_->GetMaxLatency() / std::chrono::milliseconds(1), 1000);

@@ -1,0 +1,41 @@
+// Direct calls to the etcd members of a local cluster, for tests and benchmarks.
+#pragma once
+
+#include "fleet/fleet_file.h"
+#include "store/etcd_transport.h"
+
+namespace capsule {
+
+template <typename Stub, typename Request, typename Response>
+absl::StatusOr<Response> CallEtcdMember(const Fleet& fleet, uint32_t allocator_id,
+                                        store::EtcdMethod<Stub, Request, Response> method,
+                                        const Request& request) {
+  CAPSULE_ASSIGN_OR_RETURN(const auto config, fleet.FindAllocator(allocator_id));
+  CAPSULE_ASSIGN_OR_RETURN(const auto secrets, LoadAllocatorSecrets(fleet.secrets_directory));
+  CAPSULE_ASSIGN_OR_RETURN(const auto transport, store::EtcdTransport::Create(
+                                                     {config.etcd_client_address}, secrets.etcd));
+  return transport->CallAndWait(0, method, request, std::chrono::seconds(5));
+}
+
+inline absl::StatusOr<etcdserverpb::StatusResponse> GetEtcdStatus(const Fleet& fleet,
+                                                                  uint32_t allocator_id) {
+  return CallEtcdMember(fleet, allocator_id, &etcdserverpb::Maintenance::Stub::PrepareAsyncStatus,
+                        etcdserverpb::StatusRequest());
+}
+
+// Makes the member of `allocator_id` the Raft leader.
+inline absl::Status MoveEtcdLeader(const Fleet& fleet, uint32_t allocator_id) {
+  CAPSULE_ASSIGN_OR_RETURN(const auto target, GetEtcdStatus(fleet, allocator_id));
+  etcdserverpb::MemberIdRequest request;
+  request.set_id(target.header().member_id());
+  absl::Status status;
+  for (const AllocatorConfig& config : fleet.allocators) {
+    status = CallEtcdMember(fleet, config.id,
+                            &etcdserverpb::Maintenance::Stub::PrepareAsyncMoveLeader, request)
+                 .status();
+    if (status.ok()) break;
+  }
+  return status;
+}
+
+}  // namespace capsule
