@@ -184,7 +184,9 @@ absl::Status MeasureFailovers(LocalCluster& cluster, ResizeLoad& load, const Opt
     pauses.push_back(std::ranges::max(latencies));
     if (is_graceful) CAPSULE_RETURN_IF_ERROR(cluster.InjectFault(kind, leader));
     CAPSULE_RETURN_IF_ERROR(cluster.RecoverFromFault(kind, leader));
-    std::this_thread::sleep_for(milliseconds(cluster.GetFleet().cell_count > 1 ? 6000 : 1000));
+    CAPSULE_RETURN_IF_ERROR(cluster.WaitUntilReady(seconds(30)));
+    // With several cells, the replica takes its share of them back.
+    std::this_thread::sleep_for(milliseconds(cluster.GetFleet().cell_count > 1 ? 6000 : 500));
   }
   PrintDistribution("failover", pauses);
   return absl::OkStatus();
@@ -198,6 +200,8 @@ absl::Status RunBenchmark(const Options& options) {
   ClientOptions client_options = cluster->GetClientOptions();
   client_options.probe_interval = {};
   CAPSULE_ASSIGN_OR_RETURN(const auto client, Client::Connect(client_options));
+  // Allocator 1 is the first leader of cell 0.
+  CAPSULE_RETURN_IF_ERROR(MoveEtcdLeader(cluster->GetFleet(), options.spares_etcd_leader ? 2 : 1));
   {
     ResizeLoad load(*client, CreateTenants(*client, options.tenant_count), options.changes_per_s);
     MeasureSteadyState(*cluster, load, options);

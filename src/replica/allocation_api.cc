@@ -281,7 +281,8 @@ Task<absl::Status> AllocationApi::Watch(
   if (caller.tenant) tenant_id = caller.tenant->tenant().id();
   AllocationMirror::Subscription subscription(mirror_, tenant_id);
   while (true) {
-    CAPSULE_CO_RETURN_IF_ERROR(co_await send_list(subscription.TakeChanges()));
+    CAPSULE_CO_ASSIGN_OR_RETURN(auto list, subscription.TakeChanges());
+    CAPSULE_CO_RETURN_IF_ERROR(co_await send_list(std::move(list)));
     co_await subscription.WaitForChanges(kWatchHeartbeatInterval);
     CAPSULE_CO_RETURN_IF_ERROR(mirror_.CheckFreshness());
   }

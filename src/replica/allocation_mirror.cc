@@ -13,7 +13,7 @@ constexpr Duration kMaxSilence = milliseconds(1200);
 constexpr Duration kRequestTimeout = seconds(2);
 constexpr Duration kTombstoneLifetime = seconds(10);
 constexpr size_t kMaxWaitingBatches = 4096;
-constexpr size_t kMaxPendingChanges = 16384;
+constexpr size_t kMaxPendingChanges = 8192;
 // Above any revision that a client can have from a response.
 constexpr uint64_t kFinalRevision = std::numeric_limits<uint64_t>::max();
 
@@ -43,23 +43,28 @@ AllocationMirror::Subscription::~Subscription() {
 
 void AllocationMirror::Subscription::AddChange(
     const std::shared_ptr<const proto::Allocation>& allocation) {
-  if (needs_complete_list_) return;
+  if (needs_complete_list_ || has_overflowed_) return;
   changes_[allocation->id()] = allocation;
   if (changes_.size() > kMaxPendingChanges) {
     changes_.clear();
-    needs_complete_list_ = true;
+    has_overflowed_ = true;
   }
   timer_.cancel();
 }
 
 Task<void> AllocationMirror::Subscription::WaitForChanges(Duration timeout) {
-  if (needs_complete_list_ || !changes_.empty()) co_return;
+  if (has_overflowed_ || !changes_.empty()) co_return;
   timer_.expires_after(timeout);
   asio::error_code cancellation;
   co_await timer_.async_wait(asio::redirect_error(asio::use_awaitable, cancellation));
 }
 
-proto::AllocationList AllocationMirror::Subscription::TakeChanges() {
+absl::StatusOr<proto::AllocationList> AllocationMirror::Subscription::TakeChanges() {
+  if (has_overflowed_) {
+    return MakeError(absl::StatusCode::kUnavailable,
+                     "the watcher is more than {} allocations behind; watch again",
+                     kMaxPendingChanges);
+  }
   proto::AllocationList list;
   list.set_complete(std::exchange(needs_complete_list_, false));
   const auto live_ids = mirror_.live_ids_.find(topic_);

@@ -31,8 +31,8 @@ class AllocationMirror {
 
     // Returns when there is a change to take, or after `timeout`.
     Task<void> WaitForChanges(Duration timeout);
-    // The first list is complete. So is the next after the watcher has fallen too far behind.
-    proto::AllocationList TakeChanges();
+    // The first list is complete. UNAVAILABLE once the watcher has fallen too far behind.
+    absl::StatusOr<proto::AllocationList> TakeChanges();
 
    private:
     friend class AllocationMirror;
@@ -41,6 +41,7 @@ class AllocationMirror {
     AllocationMirror& mirror_;
     const uint32_t topic_;
     bool needs_complete_list_ = true;
+    bool has_overflowed_ = false;
     absl::flat_hash_map<AllocationId, std::shared_ptr<const proto::Allocation>> changes_;
     asio::steady_timer timer_;
   };

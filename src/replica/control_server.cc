@@ -1,11 +1,11 @@
 #include "replica/control_server.h"
 
-#include <absl/container/flat_hash_map.h>
 #include <grpcpp/grpcpp.h>
 
 #include <thread>
 
 #include "capsule/control.grpc.pb.h"
+#include "replica/call_limiter.h"
 
 namespace capsule::replica {
 namespace {
@@ -18,7 +18,7 @@ constexpr Duration kMaxCallDuration = std::chrono::seconds(30);
 // The whole memory of a switch is 10 MiB, and a MemoryCommand must fit a bus message.
 constexpr int kMaxRequestBytes = 15 << 20;
 constexpr size_t kMaxRequestIdBytes = 128;
-constexpr uint32_t kMaxCallsPerTenant = 4096;
+constexpr Duration kLimiterPruneInterval = std::chrono::seconds(10);
 constexpr size_t kMaxErrorBytes = 2048;
 // Calls of one method that can be accepted in one turn of the event loop.
 constexpr int kAcceptorCount = 16;
@@ -106,37 +106,12 @@ class ControlServer {
   absl::Status Start(Address address, const TlsIdentity& tls);
 
  private:
-  // Counts a call toward its tenant's limit.
-  class CallSlot {
-   public:
-    CallSlot(ControlServer& server, const Caller& caller)
-        : counts_(server.call_counts_),
-          tenant_id_(caller.tenant ? caller.tenant->tenant().id() : 0) {
-      ++counts_[tenant_id_];
-    }
-    CallSlot(const CallSlot&) = delete;
-    CallSlot& operator=(const CallSlot&) = delete;
-    ~CallSlot() {
-      if (--counts_[tenant_id_] == 0) counts_.erase(tenant_id_);
-    }
-
-    absl::Status CheckLimit() const {
-      if (tenant_id_ == 0 || counts_[tenant_id_] <= kMaxCallsPerTenant) return absl::OkStatus();
-      return MakeError(absl::StatusCode::kUnavailable,
-                       "the tenant has {} calls in progress on this replica; repeat the call later",
-                       kMaxCallsPerTenant);
-    }
-
-   private:
-    absl::flat_hash_map<uint32_t, uint32_t>& counts_;
-    uint32_t tenant_id_;
-  };
-
   void AddMethods();
   void PollCompletions();
   // Sets `identity` when the credential is of this fleet, even if it has been revoked.
   ResultTask<Caller> Authenticate(const grpc::ServerContext& context, TimePoint deadline,
                                   std::optional<Identity>& identity);
+  ResultTask<CallLimiter::Admission> WaitForAdmission(const Caller& caller);
   Task<void> ServeWatch(std::unique_ptr<WatchCall> call);
   Task<absl::Status> HandleWatch(WatchCall& call, AuditRecord& record);
   Task<absl::Status> SendWatchList(WatchCall& call, proto::AllocationList list);
@@ -193,8 +168,7 @@ class ControlServer {
       co_return MakeError(absl::StatusCode::kPermissionDenied, "{} needs the operator's credential",
                           method.name);
     }
-    const CallSlot slot(*this, caller);
-    CAPSULE_CO_RETURN_IF_ERROR(slot.CheckLimit());
+    CAPSULE_CO_ASSIGN_OR_RETURN(const auto admission, co_await WaitForAdmission(caller));
     CAPSULE_CO_RETURN_IF_ERROR(ValidateRequestId(call.request));
     // Cells store and digest requests, so fields that this version does not know must not reach
     // them.
@@ -221,8 +195,7 @@ class ControlServer {
   Service service_;
   std::unique_ptr<grpc::ServerCompletionQueue> queue_;
   std::unique_ptr<grpc::Server> server_;
-  // By tenant ID. The operator is 0.
-  absl::flat_hash_map<uint32_t, uint32_t> call_counts_;
+  CallLimiter limiter_;
 };
 
 absl::Status ControlServer::Start(Address address, const TlsIdentity& tls) {
@@ -246,6 +219,8 @@ absl::Status ControlServer::Start(Address address, const TlsIdentity& tls) {
         address.ToString());
   }
   AddMethods();
+  SpawnTask(parts_.io_context,
+            RepeatForever(kLimiterPruneInterval, [this] { limiter_.Prune(Clock::now()); }));
   std::thread([this] { PollCompletions(); }).detach();
   return absl::OkStatus();
 }
@@ -309,6 +284,13 @@ ResultTask<Caller> ControlServer::Authenticate(const grpc::ServerContext& contex
   co_return caller;
 }
 
+ResultTask<CallLimiter::Admission> ControlServer::WaitForAdmission(const Caller& caller) {
+  if (caller.is_operator) co_return CallLimiter::Admission();
+  auto admission = limiter_.Admit(caller.tenant->tenant().id(), Clock::now());
+  if (admission.ok() && admission->delay > Duration::zero()) co_await SleepFor(admission->delay);
+  co_return admission;
+}
+
 Task<void> ControlServer::ServeWatch(std::unique_ptr<WatchCall> call) {
   AuditRecord record;
   const absl::Status status = co_await HandleWatch(*call, record);
@@ -320,8 +302,7 @@ Task<absl::Status> ControlServer::HandleWatch(WatchCall& call, AuditRecord& reco
   const TimePoint deadline = ComputeDeadline(call.context, call.request);
   CAPSULE_CO_ASSIGN_OR_RETURN(const Caller caller,
                               co_await Authenticate(call.context, deadline, record.identity));
-  const CallSlot slot(*this, caller);
-  CAPSULE_CO_RETURN_IF_ERROR(slot.CheckLimit());
+  CAPSULE_CO_ASSIGN_OR_RETURN(const auto admission, co_await WaitForAdmission(caller));
   const std::function<Task<absl::Status>(proto::AllocationList)> send_list =
       [this, &call](proto::AllocationList list) { return SendWatchList(call, std::move(list)); };
   co_return co_await parts_.allocation_api.Watch(caller, call.request, send_list);

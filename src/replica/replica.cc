@@ -11,6 +11,7 @@ namespace {
 
 // The store keeps between one and two intervals of history.
 constexpr Duration kCompactionInterval = std::chrono::seconds(10);
+constexpr Duration kStoreLeaderInterval = std::chrono::seconds(1);
 constexpr Duration kInProcessCallTimeout = std::chrono::seconds(2);
 
 Caller MakeOperatorCaller() { return {true, nullptr, Clock::now() + kInProcessCallTimeout}; }
@@ -119,6 +120,7 @@ Task<void> Replica::StartCells(std::optional<BackupFile> backup) {
   spdlog::info("the store is ready; starting {} cells", options_.fleet.cell_count);
   host_->Start();
   tenants_->Start();
+  SpawnTask(io_context_, RepeatForever(kStoreLeaderInterval, [this] { store_->LocateLeader(); }));
   SpawnTask(io_context_, RepeatForever(kCompactionInterval, [this] { store_->CompactHistory(); }));
 }
 

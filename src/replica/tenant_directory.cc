@@ -52,9 +52,9 @@ absl::Status MakeStartingError() {
 }
 
 absl::Status MakeNotFoundError(const std::string& name) {
-  return MakeError(absl::StatusCode::kNotFound,
-                   "tenant '{}' does not exist; an operator creates it with `capsule tenant`",
-                   name);
+  return MakeError(
+      absl::StatusCode::kNotFound,
+      "tenant '{}' does not exist; an operator creates it with `capsule tenant create`", name);
 }
 
 // For a new tenant, `record.tenant` has only the ID. Returns whether the record has changed in a

@@ -118,7 +118,8 @@ class StoreClient::HedgedCall : public std::enable_shared_from_this<HedgedCall<R
   void HandleResult(size_t endpoint_index, absl::StatusOr<Response> result) {
     if (!callback_) return;
     if (result.ok()) {
-      client_.preferred_endpoint_index_ = endpoint_index;
+      if (endpoint_index != first_endpoint_index_)
+        client_.preferred_endpoint_index_ = endpoint_index;
       client_.newest_revision_ = std::max(client_.newest_revision_, result->header().revision());
       return Finish(std::move(result));
     }
@@ -213,6 +214,17 @@ void StoreClient::Commit(const Transaction& transaction,
         callback({});
       })
       ->StartAttempt();
+}
+
+void StoreClient::LocateLeader() {
+  for (size_t index = 0; index < transport_->endpoint_count(); ++index) {
+    transport_->StartCall(
+        index, &etcdserverpb::Maintenance::Stub::PrepareAsyncStatus, etcdserverpb::StatusRequest(),
+        kSmallRequestPolicy.timeout, [this, index](const auto& status) {
+          if (!status.ok() || status->leader() != status->header().member_id()) return;
+          asio::post(io_context_, [this, index] { preferred_endpoint_index_ = index; });
+        });
+  }
 }
 
 void StoreClient::CompactHistory() {

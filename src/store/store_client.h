@@ -78,6 +78,9 @@ class StoreClient {
 
   void Commit(const Transaction& transaction, std::function<void(CommitResult)> callback);
 
+  // Directs later first attempts to the Raft leader, which saves forwarding them.
+  void LocateLeader();
+
   // Discards the history before the revision that was current at the previous call. A ReadPrefix
   // that spans two calls fails.
   void CompactHistory();

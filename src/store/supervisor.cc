@@ -243,11 +243,17 @@ void Supervisor::RunMember(const StartPlan& plan) {
   if (!process.ok()) return spdlog::error("store: {}", GetMessage(process.status()));
   is_running_ = true;
   std::optional<int> exit_code;
+  TimePoint next_warning = Clock::now() + kWaitWarningInterval;
   while (!(exit_code = (*process)->WaitForExit({})) && SleepUnlessStopping(kPollInterval)) {
-    if (!is_serving_ && admin_.CompleteJoin().ok()) {
+    if (is_serving_) continue;
+    if (const absl::Status status = admin_.CompleteJoin(); status.ok()) {
       spdlog::info("store: the etcd member serves");
       is_serving_ = true;
       start_failed_ = false;
+    } else if (Clock::now() >= next_warning) {
+      spdlog::warn("store: the etcd member has not joined yet ({}); see {}", GetMessage(status),
+                   process_options.log_path.string());
+      next_warning = Clock::now() + kWaitWarningInterval;
     }
   }
   if (exit_code) {

@@ -1,3 +1,4 @@
+capsule_add_test(call_limiter_test SOURCES call_limiter_test.cc DEPENDS capsule_base)
 capsule_add_test(credentials_test SOURCES credentials_test.cc DEPENDS capsule_replica)
 capsule_add_test(audit_log_test SOURCES audit_log_test.cc DEPENDS capsule_replica)
 

@@ -108,6 +108,9 @@ std::unique_ptr<proto::Control::Stub> ControlTest::MakeStub(uint32_t allocator_i
   arguments.SetSslTargetNameOverride(kAllocatorServerName);
   arguments.SetInt(GRPC_ARG_ENABLE_HTTP_PROXY, 0);
   arguments.SetInt(GRPC_ARG_USE_LOCAL_SUBCHANNEL_POOL, 1);
+  arguments.SetMaxReceiveMessageSize(-1);
+  // A stream that is not read stalls once its first window is full.
+  arguments.SetInt(GRPC_ARG_HTTP2_BDP_PROBE, 0);
   return proto::Control::NewStub(grpc::CreateCustomChannel(
       options.allocator_addresses.at(allocator_id - 1),
       grpc::SslCredentials({options.ca_certificate_pem, "", ""}), arguments));

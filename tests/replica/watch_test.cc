@@ -1,4 +1,6 @@
 // WatchAllocations, read through a plain gRPC stream.
+#include <latch>
+
 #include "control_fixture.h"
 
 namespace capsule {
@@ -111,6 +113,29 @@ TEST_F(WatchTest, EndsWhenCutOffAndRepairsTheGapAfterwards) {
   ASSERT_OK(cluster().RecoverFromFault(FaultKind::kPartition, {MakeAllocatorId(follower)}));
   EXPECT_TRUE(WaitUntil(
       [&] { return Watcher(MakeStub(follower), MakeContext()).ReadUntil({{resized_id, 3}}); }));
+}
+
+TEST_F(WatchTest, EndsTheStreamOfAWatcherThatFallsTooFarBehind) {
+  Watcher watcher(MakeStub(1), MakeContext());
+  ASSERT_TRUE(watcher.ReadList());
+  // The first allocations have long records, which fill the stream's flow control window.
+  AllocationSpec long_spec = MakeSpec(1);
+  long_spec.endpoints.assign(kMaxEndpoints, "127.100.100.100:10000");
+  constexpr int kBatchCallCount = 250;
+  for (int batch = 0; batch < 40; ++batch) {
+    std::latch done(kBatchCallCount);
+    for (int index = 0; index < kBatchCallCount; ++index) {
+      client().CreateAllocationAsync(batch < 4 ? long_spec : MakeSpec(1), {},
+                                     [&](const auto& result) {
+                                       EXPECT_OK(result);
+                                       done.count_down();
+                                     });
+    }
+    done.wait();
+  }
+  EXPECT_EQ(watcher.ReadToEnd(), grpc::StatusCode::UNAVAILABLE);
+  EXPECT_LT(watcher.row_counts().size(), 2000);
+  EXPECT_TRUE(Watcher(MakeStub(1), MakeContext()).ReadUntil(ListRowCounts()));
 }
 
 TEST_F(WatchTest, SendsNothingMoreToARevokedCredential) {

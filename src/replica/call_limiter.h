@@ -1,0 +1,60 @@
+// Keeps one tenant's control calls from crowding out those of the others. This file does no I/O.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <algorithm>
+#include <cstdint>
+#include <memory>
+
+#include "base/status.h"
+#include "base/timing.h"
+
+namespace capsule::replica {
+
+// The limits are for one tenant on one replica.
+inline constexpr uint32_t kMaxCallsInProgress = 4096;
+inline constexpr Duration kCallInterval = std::chrono::milliseconds(1);
+inline constexpr uint32_t kCallBurstCount = 1000;
+
+class CallLimiter {
+ public:
+  struct Admission {
+    // How long the call must wait before it runs.
+    Duration delay{};
+    // The call is in progress until this is destroyed.
+    std::shared_ptr<const void> slot;
+  };
+
+  // UNAVAILABLE when the tenant has kMaxCallsInProgress calls.
+  absl::StatusOr<Admission> Admit(uint32_t tenant_id, TimePoint now) {
+    TenantState& state = tenants_[tenant_id];
+    if (state.slot.use_count() > kMaxCallsInProgress) {
+      return MakeError(absl::StatusCode::kUnavailable,
+                       "the tenant has {} calls in progress on this replica; repeat the call later",
+                       kMaxCallsInProgress);
+    }
+    state.idle_time = std::max(state.idle_time, now) + kCallInterval;
+    const Duration delay = state.idle_time - now - kCallBurstCount * kCallInterval;
+    return Admission{std::max(delay, Duration::zero()), state.slot};
+  }
+
+  // Forgets the tenants that are idle.
+  void Prune(TimePoint now) {
+    absl::erase_if(tenants_, [now](const auto& entry) {
+      return entry.second.slot.use_count() == 1 && entry.second.idle_time <= now;
+    });
+  }
+
+ private:
+  struct TenantState {
+    // Each call in progress holds a copy.
+    std::shared_ptr<const void> slot = std::make_shared<char>();
+    // When the admitted calls would all have started, one every kCallInterval.
+    TimePoint idle_time;
+  };
+
+  absl::flat_hash_map<uint32_t, TenantState> tenants_;
+};
+
+}  // namespace capsule::replica
