@@ -95,12 +95,14 @@ void RunBenchmark(uint32_t allocation_count, uint32_t duration_s) {
   }
   std::ranges::sort(step_times);
 
-  fleet.KillReplica(leader_id);
+  // Not killed: freeing its memory would fragment the heap that the successor uses.
+  fleet.GetReplica(leader_id).is_paused = true;
+  for (uint32_t id = 1; id <= TestFleet::kReplicaCount; ++id) fleet.GetReplica(id).busy_time = {};
   CAPSULE_CHECK(fleet.RunUntil([&] { return fleet.FindLeader().has_value(); }), "no new leader");
   const uint32_t successor_id = *fleet.FindLeader();
   fmt::print(
       "{:6} allocations: {:.0f} us per change, p99.9 step {:.2f} ms, store {:.1f} MiB in {} keys, "
-      "successor's total time {:.0f} ms\n",
+      "takeover {:.0f} ms\n",
       allocation_count, 1000 * ToMilliseconds(total_time) / (step_times.size() * kChangesPerStep),
       ToMilliseconds(step_times[step_times.size() * 999 / 1000]),
       fleet.store.CountBytes() / 1048576.0, fleet.store.values.size(),

@@ -106,7 +106,7 @@ void Administration::Recover(const std::string& key) {
     next.clear_witness_sets();
     monitor_.DeclareDown(std::move(next));
   }
-  for (const auto& [id, current] : state_.allocations().records()) {
+  for (const RecordPointer& current : state_.allocations().ListRecords()) {
     if (!IsVisible(*current)) continue;
     Record record = *current;
     record.set_last_version(record.last_version() + kRecoveryVersionJump);

@@ -1,5 +1,7 @@
 #include "allocator/allocation_index.h"
 
+#include <algorithm>
+
 namespace capsule::allocator {
 namespace {
 
@@ -17,9 +19,9 @@ void UpdateCounts(AllocationIndex::Usage& usage, uint64_t word_count, bool is_ad
   usage.word_count += is_added ? word_count : -word_count;
 }
 
-template <typename Key, typename Value>
-const Value& FindOrEmpty(const std::map<Key, Value>& map, const Key& key) {
-  static const Value kEmpty;
+template <typename Map>
+const typename Map::mapped_type& FindOrEmpty(const Map& map, const typename Map::key_type& key) {
+  static const typename Map::mapped_type kEmpty;
   const auto entry = map.find(key);
   return entry == map.end() ? kEmpty : entry->second;
 }
@@ -51,6 +53,14 @@ RecordPointer AllocationIndex::Replace(AllocationId id, RecordPointer record) {
 
 RecordPointer AllocationIndex::Find(AllocationId id) const { return FindOrEmpty(records_, id); }
 
+std::vector<RecordPointer> AllocationIndex::ListRecords() const {
+  std::vector<RecordPointer> records;
+  records.reserve(records_.size());
+  for (const auto& [id, record] : records_) records.push_back(record);
+  std::ranges::sort(records, {}, &Record::id);
+  return records;
+}
+
 const AllocationIndex::Usage& AllocationIndex::GetTenantUsage(uint32_t tenant_id) const {
   return FindOrEmpty(tenants_, tenant_id);
 }
@@ -79,6 +89,7 @@ void AllocationIndex::UpdateIndexes(const Record& record, bool is_added) {
     if (is_waiting) UpdateSet(usage.waiting_ids, id, is_added);
     if (residency == &record.primary()) {
       UpdateCounts(usage, CountWords(record.spec().tables()), is_added);
+      if (record.spec().ttl_s() != 0) UpdateSet(usage.expiring_ids, id, is_added);
     }
   }
 

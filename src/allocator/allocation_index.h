@@ -2,11 +2,14 @@
 // them. Each iteration is in ID order.
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
+
 #include <map>
 #include <set>
 #include <string>
 #include <tuple>
 #include <utility>
+#include <vector>
 
 #include "allocator/records.h"
 
@@ -25,6 +28,8 @@ class AllocationIndex {
     AllocationIdSet ids;
     // Switch only: those of `ids` that wait for the switch.
     AllocationIdSet waiting_ids;
+    // Switch only: those with a TTL that it is the primary of.
+    AllocationIdSet expiring_ids;
     // For a switch, these two cover the allocations that it is the primary of.
     uint32_t allocation_count = 0;
     uint64_t word_count = 0;
@@ -42,7 +47,7 @@ class AllocationIndex {
   const AllocationIdSet& GetGroup(uint32_t tenant_id, GroupKind kind,
                                   const std::string& name) const;
 
-  const std::map<AllocationId, RecordPointer>& records() const { return records_; }
+  std::vector<RecordPointer> ListRecords() const;
   // Records with a move, of any ownership.
   const AllocationIdSet& moving_ids() const { return moving_ids_; }
   const AllocationIdSet& unplaced_ids() const { return unplaced_ids_; }
@@ -56,7 +61,7 @@ class AllocationIndex {
   // Adds `record` to every index, or removes it.
   void UpdateIndexes(const Record& record, bool is_added);
 
-  std::map<AllocationId, RecordPointer> records_;
+  absl::flat_hash_map<AllocationId, RecordPointer> records_;
   std::map<uint32_t, Usage> tenants_;
   std::map<SwitchId, Usage> switches_;
   std::map<std::tuple<uint32_t, GroupKind, std::string>, AllocationIdSet> groups_;

@@ -47,11 +47,11 @@ void Maintenance::PlaceLostAllocations() {
 }
 
 void Maintenance::DeleteExpiredAllocations(SwitchId switch_id) {
-  const AllocationIdSet ids = state_.allocations().GetSwitchUsage(switch_id).ids;
+  const AllocationIdSet ids = state_.allocations().GetSwitchUsage(switch_id).expiring_ids;
   for (const AllocationId id : ids) {
     const RecordPointer record = state_.allocations().Find(id);
     const uint32_t ttl_s = record->spec().ttl_s();
-    if (ttl_s == 0 || !IsMovable(*record, switch_id) ||
+    if (IsBusy(*record) ||
         context_.now - state_.GetAllocationTraffic(id).activity_time < seconds(ttl_s)) {
       continue;
     }

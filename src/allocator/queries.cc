@@ -59,7 +59,7 @@ proto::CellResponse ListAllocations(CellState& state, const proto::CellRequest& 
   };
   const AllocationIndex& index = state.allocations();
   if (request.is_operator() && !request.has_tenant()) {
-    for (const auto& [id, record] : index.records()) add_record(*record);
+    for (const RecordPointer& record : index.ListRecords()) add_record(*record);
   } else {
     const AllocationIndex::Usage& usage = index.GetTenantUsage(request.tenant().id());
     for (const AllocationId id : usage.ids) add_record(*index.Find(id));

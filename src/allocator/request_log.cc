@@ -23,14 +23,17 @@ uint64_t ComputeDigest(const std::string& bytes) {
 }
 
 template <typename Body>
-absl::StatusOr<RequestIdentity> IdentifyBody(const proto::CellRequest& request, Body body) {
-  CAPSULE_RETURN_IF_ERROR(ValidateRequestId(body.request_id()));
+absl::StatusOr<RequestIdentity> IdentifyBody(const proto::CellRequest& request,
+                                             const Body& original) {
+  CAPSULE_RETURN_IF_ERROR(ValidateRequestId(original.request_id()));
+  Body body = original;
   // A retry may ask for only the rest of its queue timeout.
   if constexpr (requires { body.clear_queue_timeout_ms(); }) body.clear_queue_timeout_ms();
+  const std::string key = MakeRequestKey(request.is_operator(), request, body.request_id());
+  body.clear_request_id();
   const std::string bytes =
       fmt::format("{}/{}", static_cast<int>(request.body_case()), body.SerializeAsString());
-  RequestIdentity identity{MakeRequestKey(request.is_operator(), request, body.request_id()),
-                           ComputeDigest(bytes)};
+  RequestIdentity identity{key, ComputeDigest(bytes)};
   if constexpr (requires { body.allocation_id(); }) identity.allocation_id = body.allocation_id();
   return identity;
 }

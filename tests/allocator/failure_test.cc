@@ -131,8 +131,8 @@ TEST(FailureTest, AShortPauseCostsNoState) {
 
 TEST(FailureTest, NothingIsDestroyedWhileMostSwitchesAreSilentOrAsTheyReturn) {
   RunningFleet fleet;
-  std::vector<proto::Allocation> allocations;
-  for (uint32_t rack = 0; rack < 6; ++rack) allocations.push_back(fleet.CreateInRack(rack, 100));
+  std::vector<proto::Allocation> allocations(6);
+  for (uint32_t rack = 0; rack < 6; ++rack) allocations[rack] = fleet.CreateInRack(rack, 100);
   for (SwitchId id = 1; id <= 4; ++id) fleet.GetSwitch(id).is_isolated = true;
   fleet.RunFor(seconds(8));
   EXPECT_EQ(fleet.Increment(allocations[5]), 1);
@@ -195,8 +195,8 @@ TEST(FailureTest, EveryChangeEndsWheneverItsSwitchDies) {
 }
 
 TEST(WitnessTest, WitnessesAreInOtherRacksAndEvenlyLoaded) {
-  std::vector<WitnessCandidate> candidates;
-  for (SwitchId id = 0; id < 48; ++id) candidates.push_back({id, id / 4});
+  std::vector<WitnessCandidate> candidates(48);
+  for (SwitchId id = 0; id < 48; ++id) candidates[id] = {id, id / 4};
   std::map<SwitchId, int> subject_counts;
   for (const WitnessCandidate subject : candidates) {
     std::set<uint32_t> racks = {subject.rack};
