@@ -18,6 +18,12 @@ constexpr Duration kDelayPerRank = milliseconds(25);
 // How long the preferred leader has to start before another replica takes a new cell.
 constexpr Duration kBootstrapTimeout = milliseconds(1000);
 
+// Loading a large cell on a busy machine can stall a new leader for longer than the timeout. The
+// timeout then doubles with each election, up to four times its length, so that one of them ends.
+Duration GetElectionTimeout(const proto::LedgerHead& head) {
+  return kElectionTimeout * (1 << (std::clamp(head.loading_term_count(), 1U, 3U) - 1));
+}
+
 }  // namespace
 
 Election::Election(Context& context)
@@ -87,7 +93,7 @@ void Election::ObserveHead(const std::vector<KeyValue>& entries) {
       head_->has_successor_id() && head_->successor_id() == context_.options.replica_id;
   campaign_time_ = is_successor || (is_own_head && !head_->has_successor_id())
                        ? context_.now
-                       : campaign_time_ + kElectionTimeout;
+                       : campaign_time_ + GetElectionTimeout(*head_);
 }
 
 void Election::StartCampaign() {
@@ -99,6 +105,7 @@ void Election::StartCampaign() {
   head.set_leader_id(context_.options.replica_id);
   head.set_nonce(nonce_);
   head.clear_successor_id();
+  head.set_loading_term_count(head.loading_term_count() + 1);
   StoreWrite write;
   write.compare_key = GetHeadKey(context_.options.cell);
   write.expected_value = head_value_;

@@ -44,7 +44,7 @@ void Leader::Tick() {
     return;
   }
   ledger_.Tick();
-  if (!is_loaded_) {
+  if (!ledger_.is_loaded()) {
     if (load_call_id_ == 0) StartLoad();
     return;
   }
@@ -68,7 +68,7 @@ void Leader::HandleRequest(RequestHandle handle, Request request) {
 }
 
 void Leader::HandleNodeMessage(const proto::NodeMessage& message) {
-  if (!is_loaded_) return;
+  if (!ledger_.is_loaded()) return;
   if (message.has_heartbeat()) {
     monitor_.HandleHeartbeat(message.heartbeat());
   } else if (message.has_inspection()) {
@@ -100,7 +100,7 @@ void Leader::HandleStoreResult(const StoreResult& result) {
     if (progress == Ledger::Progress::kDeposed) {
       resignation_ = {ledger_.head().has_successor_id() ? "the leadership was transferred"
                                                         : "another replica has taken over"};
-    } else if (progress == Ledger::Progress::kCommitted && is_loaded_) {
+    } else if (progress == Ledger::Progress::kCommitted && ledger_.is_loaded()) {
       publisher_.FinishTransaction();
     }
   }
@@ -135,13 +135,13 @@ void Leader::FinishLoad(const StoreResult& result) {
                        snapshot->allocations.size());
   requests_.Load(*snapshot);
   state_.Load(*snapshot);
-  is_loaded_ = true;
+  ledger_.SetLoaded();
   administration_.Bootstrap();
   monitor_.Tick();
 }
 
 void Leader::RunWorkList() {
-  is_ready_ = is_loaded_ && monitor_.HasSurveyed();
+  is_ready_ = ledger_.is_loaded() && monitor_.HasSurveyed();
   if (!IsActive()) return;
   while (const std::optional<AllocationId> id = state_.TakeWokenId()) AdvanceAllocation(*id);
   // Freed memory goes first to lost allocations, then to the queue, then to new requests.

@@ -69,7 +69,6 @@ class Leader {
   Verifier verifier_;
   // 0: no read in flight.
   uint64_t load_call_id_ = 0;
-  bool is_loaded_ = false;
   bool is_ready_ = false;
   uint64_t seen_release_count_ = 0;
   std::optional<Resignation> resignation_;

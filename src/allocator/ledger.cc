@@ -94,6 +94,7 @@ Ledger::Transaction Ledger::BuildTransaction() {
   head.set_term(std::max(head.term(), min_term_));
   head.set_sequence(std::max(head.sequence() + (values.empty() ? 0 : 1), min_sequence_));
   head.set_renewal(head.renewal() + 1);
+  if (is_loaded_) head.clear_loading_term_count();
   if (successor_id_) head.set_successor_id(*successor_id_);
 
   StoreWrite& write = transaction.write;

@@ -51,9 +51,13 @@ class Ledger {
   // The next transaction raises the term and the sequence to at least these values.
   void RaiseHead(uint64_t min_term, uint64_t min_sequence);
 
+  // Transactions from now on tell the followers that the ledger is loaded.
+  void SetLoaded() { is_loaded_ = true; }
+
   // The next transaction names a successor, and its result is kDeposed.
   void SetSuccessor(uint32_t replica_id) { successor_id_ = replica_id; }
 
+  bool is_loaded() const { return is_loaded_; }
   // As committed.
   const proto::LedgerHead& head() const { return head_; }
   // The first sequence of the current term.
@@ -76,6 +80,7 @@ class Ledger {
   uint64_t first_sequence_;
   uint64_t min_term_ = 0;
   uint64_t min_sequence_ = 0;
+  bool is_loaded_ = false;
   std::optional<uint32_t> successor_id_;
   std::deque<Mutation> mutations_;
   std::optional<Transaction> transaction_;

@@ -123,10 +123,16 @@ void Lifecycle::Complete(Record record, const proto::PlacementStatus& status) {
   if (operation.evicts()) *operation.mutable_result()->mutable_evictions() = status.evictions();
   record.clear_operation();
   record.set_state(proto::ALLOCATION_STATE_SERVING);
-  // The change is committed and installed, so the client need not wait for a second transaction.
   record.set_revision(record.revision() + 1);
   Mutation mutation;
-  requests_.FinishImmediately(operation.request_key(), DescribeResult(operation, record), mutation);
+  if (operation.creates()) {
+    // While the store has the create in progress, a later leader may fail it and delete the record.
+    requests_.Finish(operation.request_key(), DescribeResult(operation, record), mutation);
+  } else {
+    // The change is committed and installed, so the client need not wait for a second transaction.
+    requests_.FinishImmediately(operation.request_key(), DescribeResult(operation, record),
+                                mutation);
+  }
   state_.StoreRevision(std::move(record), std::move(mutation));
 }
 

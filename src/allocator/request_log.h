@@ -51,8 +51,8 @@ class RequestLog {
   // Finishes a request that changed nothing. UNAVAILABLE abandons it instead.
   void Fail(const std::string& key, const absl::Status& status);
 
-  // Like Finish, but answers at once. For a result that follows from committed state alone, which a
-  // later leader would reproduce.
+  // Like Finish, but answers at once. For a request whose success or failure follows from committed
+  // state alone, so that a later leader would reach the same outcome.
   void FinishImmediately(const std::string& key, const proto::CellResponse& response,
                          Mutation& mutation);
 

@@ -59,6 +59,45 @@ TEST(FailoverTest, EachChangeHappensOnceWheneverTheLeaderDies) {
   }
 }
 
+TEST(FailoverTest, ACreateAcknowledgedAsItsLeaderAndSwitchDieSurvivesWithNoSpareMemory) {
+  RunningFleet fleet({.switches_per_cell = 3});
+  fleet.CreateInRack(0, kStageWords, kStageCount);
+  fleet.CreateInRack(1, kStageWords, kStageCount);
+  const uint32_t leader_id = *fleet.FindLeader();
+  const auto call = fleet.Submit(MakeCreate(100));
+  MemoryStore store_before_step;
+  while (!call->response) {
+    store_before_step = fleet.store;
+    fleet.Step();
+  }
+  // The transaction that started together with the answer is lost.
+  fleet.store = store_before_step;
+  fleet.KillReplica(leader_id);
+  fleet.KillSwitch(3);
+  fleet.RunFor(seconds(5));
+  EXPECT_EQ(fleet.Get(call->response->change().allocation()).state(), proto::ALLOCATION_STATE_LOST);
+}
+
+TEST(FailoverTest, AnElectionEndsEvenIfLoadingTakesLongerThanTheElectionTimeout) {
+  TestFleet fleet({});
+  std::map<uint32_t, std::pair<uint64_t, TimePoint>> loads;
+  const auto has_committed_after_loading = [&] {
+    const proto::LedgerHead head =
+        ParseHead(fleet.store.values.contains(GetHeadKey(0)) ? fleet.store.values[GetHeadKey(0)]
+                                                             : "")
+            .value_or(proto::LedgerHead());
+    for (uint32_t id = 1; id <= TestFleet::kReplicaCount; ++id) {
+      // Each winner stalls for 1 s.
+      auto& [term, end_time] = loads[id];
+      if (head.leader_id() == id && head.term() != term)
+        loads[id] = {head.term(), fleet.now() + seconds(1)};
+      fleet.GetReplica(id).is_paused = fleet.now() < end_time;
+    }
+    return fleet.store.values.contains(GetCellRecordKey(0));
+  };
+  EXPECT_TRUE(fleet.RunUntil(has_committed_after_loading));
+}
+
 TEST(FailoverTest, ADeposedLeaderChangesNothingAndAnswersNothing) {
   RunningFleet fleet({.switches_per_cell = 1});
   const uint32_t old_id = *fleet.FindLeader();
