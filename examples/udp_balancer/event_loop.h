@@ -2,6 +2,7 @@
 #pragma once
 
 #include <capsule/address.h>
+#include <capsule/services/load_balancer.h>
 #include <unistd.h>
 
 #include <asio.hpp>
@@ -10,7 +11,7 @@
 namespace udp_balancer {
 
 // The largest datagram, in either direction, that fits a capsule of the load balancer.
-inline constexpr size_t kMaxPayloadBytes = 800;
+inline constexpr size_t kMaxPayloadBytes = capsule::services::kMaxPacketPayloadBytes;
 
 inline asio::ip::udp::endpoint ToAsio(capsule::Address address) {
   return {asio::ip::address_v4(address.ip), address.port};

@@ -67,7 +67,8 @@ def main() -> None:
         tasks += [executor.submit(checker.read_counters, index) for index in range(READER_COUNT)]
         print(f"connected to port {checker.port}", flush=True)
         while not checker.stop.wait(0.1):
-            pass
+            if any(task.done() for task in tasks):
+                checker.stop.set()
     for task in tasks:
         task.result()
 

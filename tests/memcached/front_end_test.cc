@@ -4,7 +4,9 @@
 #include <csignal>
 
 #include "capsule/services/sizing.h"
+#include "memcached/front_end.h"
 #include "memcached/tcp_stream.h"
+#include "services/simulated_switch.h"
 #include "support/cluster_fixture.h"
 #include "support/server_process.h"
 
@@ -13,6 +15,38 @@ namespace {
 
 using std::chrono::seconds;
 using testing::HasSubstr;
+
+// Returns the first line of the reply.
+std::string Exchange(TcpStream& stream, const std::string& request) {
+  stream.output() = request;
+  stream.Flush().IgnoreError();
+  return std::string(stream.ReadLine().value_or("closed"));
+}
+
+TEST(PartitionedSwitchTest, ItemIsNotServedAfterItsInvalidationWasLost) {
+  const std::unique_ptr<ServerProcess> origin = ServerProcess::StartMemcached();
+  services::SimulatedSwitch simulated(services::Cache::MakeTables(19).value());
+  ASSERT_OK_AND_ASSIGN(
+      const auto front_end,
+      FrontEnd::Start(simulated.allocation(), {Address::Parse("127.0.0.1:0").value(),
+                                               Address::Parse(origin->GetAddress()).value()}));
+  ASSERT_OK_AND_ASSIGN(const auto stream, TcpStream::Connect(front_end->address()));
+  // Waits for the switch to hold the item: its state word is then its tag plus a length.
+  const auto read_until_cached = [&](const std::string& expected) {
+    ASSERT_TRUE(WaitUntil([&] {
+      EXPECT_EQ(Exchange(*stream, "get k\r\n"), "VALUE k 0 3");
+      EXPECT_EQ(stream->ReadBytes(10).value(), expected + "\r\nEND\r\n");
+      const Word state = simulated.TakeSnapshot().arrays[2][0];
+      return state != 0 && !services::IsLease(state);
+    }));
+  };
+  ASSERT_EQ(Exchange(*stream, "set k 0 0 3\r\nold\r\n"), "STORED");
+  read_until_cached("old");
+  simulated.SetFaults({.loss = 1});
+  ASSERT_EQ(Exchange(*stream, "set k 0 0 3\r\nnew\r\n"), "STORED");
+  simulated.SetFaults({});
+  read_until_cached("new");
+}
 
 class FrontEndTest : public ClusterTest {
  protected:
@@ -48,12 +82,6 @@ class FrontEndTest : public ClusterTest {
     return TcpStream::Connect(Address::Parse(front_end_->GetAddress()).value()).value();
   }
 
-  static std::string Exchange(TcpStream& stream, const std::string& request) {
-    stream.output() = request;
-    stream.Flush().IgnoreError();
-    return std::string(stream.ReadLine().value_or("closed"));
-  }
-
   uint64_t GetHitCount() {
     const std::unique_ptr<TcpStream> stream = Connect();
     std::string line = Exchange(*stream, "stats capsule\r\n");
@@ -61,9 +89,12 @@ class FrontEndTest : public ClusterTest {
     return std::stoull(line.substr(line.rfind(' ')));
   }
 
-  void WaitForHits() {
+  // Returns early if `checker` has exited.
+  void WaitForHits(ServerProcess& checker) {
     const uint64_t target = GetHitCount() + 500;
-    ASSERT_TRUE(WaitUntil([&] { return GetHitCount() >= target; })) << front_end_->ReadLog();
+    ASSERT_TRUE(WaitUntil([&] {
+      return GetHitCount() >= target || checker.process().WaitForExit({}).has_value();
+    })) << front_end_->ReadLog();
   }
 
   AllocationInfo GetCache() { return client().ListAllocations().value().at(0); }
@@ -114,20 +145,20 @@ TEST_F(FrontEndTest, NeverServesAStaleItemAcrossResizesMovesPausesAndACrash) {
   ServerProcess checker(MakePythonCommand("check_coherence.py", {front_end_->port()}), {},
                         R"(connected to port (\d+)\D)");
   for (const uint64_t word_count : {400, 100000, 2000, 30000}) {
-    WaitForHits();
+    WaitForHits(checker);
     Resize(word_count);
-    WaitForHits();
+    WaitForHits(checker);
     ASSERT_OK(client().MoveAllocation(GetCache().id));
   }
-  // Writes go on without the switch, which then resumes with the items that they replaced.
+  // Long enough for invalidations to time out.
   const std::vector<NodeId> paused = InjectSwitchFault(FaultKind::kPause);
   std::this_thread::sleep_for(std::chrono::milliseconds(400));
   ASSERT_OK(cluster().RecoverFromFault(FaultKind::kPause, paused));
-  WaitForHits();
+  WaitForHits(checker);
   const uint32_t epoch = GetCache().epoch;
   InjectSwitchFault(FaultKind::kKill);
   WaitForEpoch(epoch + 1);
-  WaitForHits();
+  WaitForHits(checker);
   checker.process().SendSignal(SIGTERM);
   EXPECT_EQ(checker.process().WaitForExit(seconds(15)), 0) << checker.ReadLog();
 }

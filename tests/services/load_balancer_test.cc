@@ -128,6 +128,13 @@ TEST_F(LoadBalancerTest, ExpiredRowsAreReused) {
   for (const uint64_t flow : {4, 5}) EXPECT_EQ(RouteFlow(flow), Route(1, PinState::kNew));
 }
 
+TEST_F(LoadBalancerTest, CarriesTheLargestPayloadAndRefusesALargerOne) {
+  ASSERT_OK(balancer_.SetPool({{1}}));
+  const std::string payload(kMaxPacketPayloadBytes, 'p');
+  EXPECT_EQ(balancer_.Route(*channel_, 1, payload).value().payload, "0" + payload);
+  EXPECT_FALSE(balancer_.Route(*channel_, 1, payload + payload).ok());
+}
+
 TEST_F(LoadBalancerTest, RefusesBadInput) {
   EXPECT_TRUE(absl::IsFailedPrecondition(balancer_.Route(*channel_, 1).status()));
   EXPECT_TRUE(absl::IsInvalidArgument(balancer_.SetPool({{0, 0}})));

@@ -19,6 +19,8 @@ namespace capsule::services {
 
 // Weights are rounded to this many equal shares.
 inline constexpr uint32_t kPoolSlotCount = 1024;
+// A payload of this size fits a datagram together with the program.
+inline constexpr size_t kMaxPacketPayloadBytes = 800;
 
 // After kPinned or kNew, the flow's next packet has kPinned and the same backend unless the flow
 // was idle for the timeout, its backend was removed, a shrink evicted it or the epoch changed.
