@@ -1,8 +1,5 @@
 // `capsule memcached`.
-#include <sys/resource.h>
-
-#include <csignal>
-
+#include "base/process.h"
 #include "base/status.h"
 #include "capsule/program.h"
 #include "cli/commands.h"
@@ -56,16 +53,8 @@ absl::Status Serve(Client& client, const Allocation& allocation,
 }
 
 absl::Status RunMemcached(const MemcachedArguments& arguments, Context& context) {
-  // Before any thread starts, so that each inherits the mask.
-  sigset_t stop_signals;
-  sigemptyset(&stop_signals);
-  for (const int signal_number : {SIGINT, SIGTERM, SIGHUP}) sigaddset(&stop_signals, signal_number);
-  pthread_sigmask(SIG_BLOCK, &stop_signals, nullptr);
-  rlimit file_limit{};
-  getrlimit(RLIMIT_NOFILE, &file_limit);
-  file_limit.rlim_cur = file_limit.rlim_max;
-  setrlimit(RLIMIT_NOFILE, &file_limit);
-
+  const sigset_t stop_signals = BlockStopSignals();
+  RaiseOpenFileLimit();
   memcached::FrontEndOptions options = arguments.options;
   options.max_age = std::chrono::seconds(arguments.max_age_s);
   CAPSULE_ASSIGN_OR_RETURN(options.listen_address, Address::Parse(arguments.listen_address));

@@ -34,9 +34,8 @@ Command MakeCommand(CommandKind kind, Tokens& tokens, size_t min_count, size_t m
   if (noreply) --tokens.count;
   if (tokens.count < min_count || tokens.count > max_count) return MakeInvalid(kUnknownCommand);
   const std::string_view last = tokens.items[tokens.count - 1];
-  Command command = {.kind = kind,
-                     .line = {tokens.items[0].data(), last.data() + last.size()},
-                     .noreply = noreply};
+  Command command = {
+      .kind = kind, .line = {tokens.items[0].begin(), last.end()}, .noreply = noreply};
   if (kind == CommandKind::kWrite) command.keys = tokens.items[1];
   if (command.keys.size() > kMaxKeyBytes) return {.error = kBadFormat, .noreply = noreply};
   return command;

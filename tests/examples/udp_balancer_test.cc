@@ -61,14 +61,14 @@ TEST_F(UdpBalancerTest, ClientsKeepTheirServerAcrossAResizeAMoveAndACrash) {
   ASSERT_EQ(Exchange(*sockets_[0], light->GetAddress(), "set name 0 0 1\r\nL\r\n"), "STORED\r\n");
   ASSERT_EQ(Exchange(*sockets_[0], heavy->GetAddress(), "set name 0 0 1\r\nH\r\n"), "STORED\r\n");
   ServerProcess balancer(
-      {CAPSULE_BINARY_DIRECTORY "/udp-balancer-example", "--weights", "1,3", light->GetAddress(),
+      {(CAPSULE_BINARY_DIRECTORY "/udp-balancer-example"), "--weights", "1,3", light->GetAddress(),
        heavy->GetAddress()},
       {"CAPSULE_PROFILE=" + (cluster().state_directory() / "profile.toml").string()});
   ASSERT_FALSE(HasFailure());
 
   const std::string servers = ListServers(balancer.GetAddress());
   // Five standard deviations.
-  EXPECT_NEAR(std::ranges::count(servers, 'L'), kClientCount / 4, 31);
+  EXPECT_NEAR(std::ranges::count(servers, 'L'), kClientCount / 4.0, 31);
   const AllocationInfo info = client().ListAllocations().value().at(0);
   ASSERT_OK(
       client().ResizeAllocation(info.id, services::GetRowCounts(info.spec.tables, 9000).value()));

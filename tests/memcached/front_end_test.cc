@@ -53,7 +53,7 @@ class FrontEndTest : public ClusterTest {
   void SetUp() override {
     ASSERT_NO_FATAL_FAILURE(ClusterTest::SetUp());
     front_end_ = std::make_unique<ServerProcess>(
-        std::vector<std::string>{CAPSULE_BINARY_DIRECTORY "/capsule", "memcached", "--profile",
+        std::vector<std::string>{(CAPSULE_BINARY_DIRECTORY "/capsule"), "memcached", "--profile",
                                  cluster().state_directory() / "profile.toml", "--listen",
                                  "127.0.0.1:0", "--origin", origin_->GetAddress(),
                                  "--max-connections", "16"},

@@ -18,6 +18,8 @@ using testing::ElementsAre;
 using testing::HasSubstr;
 using testing::Not;
 
+constexpr const char* kScriptOption =
+    "lua_script:" CAPSULE_SOURCE_DIRECTORY "/tools/wireshark/capsule.lua";
 constexpr Target kTarget = {0x1000000000abc, 7, 3, {1, 2}};
 
 template <typename Value>
@@ -45,9 +47,7 @@ class DissectorTest : public testing::Test {
   std::string RunTshark(const std::vector<std::string>& options) {
     const std::string path = directory_.path() / "capture.pcap";
     EXPECT_OK(WriteFileAtomically(path, capture_));
-    std::vector<std::string> arguments = {
-        "tshark", "-n", "-X", "lua_script:" CAPSULE_SOURCE_DIRECTORY "/tools/wireshark/capsule.lua",
-        "-r",     path};
+    std::vector<std::string> arguments = {"tshark", "-n", "-X", kScriptOption, "-r", path};
     arguments.insert(arguments.end(), options.begin(), options.end());
     ProcessOptions process;
     process.arguments = arguments;
