@@ -8,10 +8,14 @@
 namespace capsule::control {
 namespace {
 
-// Probes normally trigger the renewals, which saves both threads a wake-up. The timer, a little
-// slower than the probes, takes over when no allocator is up.
-constexpr Duration kMinRenewalInterval = kHeartbeatInterval / 2;
-constexpr Duration kMaxRenewalInterval = kHeartbeatInterval * 6 / 5;
+// A probe triggers a renewal that is nearly due, which saves both threads a wake-up. The timer is a
+// little slower than the probes, and takes over when no allocator is up.
+constexpr Duration kRenewalAdvance = kHeartbeatInterval * 7 / 10;
+constexpr Duration kRenewalInterval = kHeartbeatInterval * 6 / 5;
+// A set this large rarely loses its quorum at once, so its lease needs less slack for the
+// replacement of dead witnesses, and is renewed at every second probe. See
+// journal/switch-liveness.md.
+constexpr size_t kRedundantWitnessCount = 5;
 // While the switch has no lease, and so answers no capsule.
 constexpr Duration kRetryInterval = kHeartbeatInterval / 4;
 
@@ -54,9 +58,7 @@ TimePoint Liveness::Poll(const proto::Heartbeat& heartbeat) {
         answer.add_silent_subject_ids(subject_id);
       }
     }
-    if (context_.now >= std::min(GetRenewalTime(), last_request_time_ + kMinRenewalInterval)) {
-      RequestLease();
-    }
+    if (context_.now + kRenewalAdvance >= GetRenewalTime()) RequestLease();
   }
   if (!is_progress_job_running_ &&
       (!unanswered_probes_.empty() || context_.now >= GetRenewalTime())) {
@@ -82,7 +84,10 @@ void Liveness::RequestLease() {
 
 TimePoint Liveness::GetRenewalTime() const {
   if (holder_.witnesses().empty()) return TimePoint::max();
-  return last_request_time_ + (context_.HoldsLease() ? kMaxRenewalInterval : kRetryInterval);
+  if (!context_.HoldsLease()) return last_request_time_ + kRetryInterval;
+  const bool skips_probe = holder_.witnesses().size() >= kRedundantWitnessCount &&
+                           holder_.expiry() >= last_request_time_ + kLeaseDuration;
+  return last_request_time_ + kRenewalInterval + (skips_probe ? kHeartbeatInterval : Duration{});
 }
 
 }  // namespace capsule::control

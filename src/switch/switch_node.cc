@@ -62,9 +62,9 @@ void SwitchNode::PollCore() {
   ScheduleTimer(effects.next_poll_time);
 }
 
-// Never postpones the timer: an early poll costs less than a system call for each event.
+// Leaves the timer alone while the core has no timeout, which lasts only until a job finishes.
 void SwitchNode::ScheduleTimer(TimePoint time) {
-  if (time >= timer_expiry_) return;
+  if (time == timer_expiry_ || time == TimePoint::max()) return;
   timer_expiry_ = time;
   timer_.expires_at(time);
   timer_.async_wait([this](const std::error_code& error) {

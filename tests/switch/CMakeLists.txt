@@ -11,3 +11,6 @@ capsule_add_test(switch_node_test
   SOURCES switch_node_test.cc
   DEPENDS capsule_switch_test_support capsule_switch_node
   LABEL threads)
+
+capsule_add_test(switch_program_test SOURCES program_test.cc DEPENDS capsule_fleet LABEL cluster)
+add_dependencies(switch_program_test capsule-switch)

@@ -13,7 +13,7 @@ using namespace std::chrono_literals;
 class LivenessTest : public testing::Test {
  protected:
   void SetUp() override {
-    for (const SwitchId witness_id : {2, 3, 4, 5}) ConfigureWitness(witness_id, true);
+    for (const SwitchId witness_id : {2, 3, 4, 5, 6}) ConfigureWitness(witness_id, true);
     ConfigureSubject({2, 3, 4});
     fleet_.RunUntilIdle();
   }
@@ -40,7 +40,7 @@ class LivenessTest : public testing::Test {
     return subject_.TakeAllocatorMessages();
   }
 
-  SimulatedFleet fleet_{5};
+  SimulatedFleet fleet_{6};
   SimulatedSwitch& subject_ = fleet_.GetSwitch(1);
   const proto::Placement placement_ =
       MakePlacement(1, MakeLayout({{{proto::RESIZE_POLICY_SKETCH, 300, 2}}}, 5));
@@ -81,6 +81,34 @@ TEST_F(LivenessTest, ServesThroughTheReplacementOfDeadWitnesses) {
     ASSERT_EQ(AddToCounter().status, ReplyStatus::kOk);
     fleet_.RunFor(10ms);
   }
+}
+
+TEST_F(LivenessTest, RenewsHalfAsOftenWithFiveWitnessesUnlessARenewalFails) {
+  const auto count_renewals_over_20_probes = [&] {
+    int renewal_count = 0;
+    fleet_.set_filter([&](const OutgoingMessage& outgoing) {
+      renewal_count += outgoing.recipient == fleet_.GetSwitch(2).node_address();
+      return true;
+    });
+    proto::NodeMessage message;
+    message.mutable_probe();
+    for (int probe_index = 0; probe_index < 20; ++probe_index) {
+      fleet_.RunFor(kHeartbeatInterval);
+      Ask(message);
+    }
+    fleet_.set_filter({});
+    return renewal_count;
+  };
+  EXPECT_EQ(count_renewals_over_20_probes(), 20);
+  ConfigureSubject({2, 3, 4, 5, 6});
+  fleet_.RunUntilIdle();
+  EXPECT_EQ(count_renewals_over_20_probes(), 10);
+
+  // The lease that remains outlasts the replacement of a dead quorum.
+  for (const SwitchId witness_id : {4, 5, 6}) ConfigureWitness(witness_id, false);
+  fleet_.RunFor(kSilenceTimeout + 2 * kHeartbeatInterval);
+  EXPECT_EQ(AddToCounter().status, ReplyStatus::kOk);
+  EXPECT_GT(count_renewals_over_20_probes(), 20);
 }
 
 TEST_F(LivenessTest, AnswersAProbeOfAnyTermWithItsOwnPosition) {
