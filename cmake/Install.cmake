@@ -29,7 +29,8 @@ install(FILES packaging/CapsuleConfig.cmake ${PROJECT_BINARY_DIR}/CapsuleConfigV
         DESTINATION ${package_directory})
 install(DIRECTORY packaging/systemd/ DESTINATION lib/systemd/system)
 install(DIRECTORY docs/ DESTINATION ${CMAKE_INSTALL_DATADIR}/doc/capsule)
-install(FILES packaging/fleet.example.toml DESTINATION ${CMAKE_INSTALL_DATADIR}/capsule)
+install(FILES packaging/fleet.example.toml packaging/prometheus/alerts.yml tools/wireshark/capsule.lua
+        DESTINATION ${CMAKE_INSTALL_DATADIR}/capsule)
 install(DIRECTORY bench/workloads DESTINATION ${CMAKE_INSTALL_DATADIR}/capsule)
 
 set(CPACK_GENERATOR DEB)

@@ -6,6 +6,7 @@
 #include "cli/commands.h"
 #include "cli/launcher.h"
 #include "cli/launcher_socket.h"
+#include "fleet/local_fleet.h"
 #include "fleet/profile.h"
 #include "fleet/state_directory.h"
 
@@ -82,6 +83,7 @@ void AddUpCommand(CLI::App& app, Context& context) {
     options.state_directory = ChooseStateDirectory(context, arguments->state_directory);
     if (const auto fleet = LoadFleet(options.state_directory / kFleetFileName); fleet.ok()) {
       CAPSULE_RETURN_IF_ERROR(CheckShapeMatches(*command, *fleet, options.state_directory));
+      options.partitionable |= IsPartitionable(*fleet);
     }
     context.PrintProgress("Starting the cluster in " + options.state_directory.string());
     if (arguments->foreground) {
@@ -134,16 +136,15 @@ absl::Status RunFault(Context& context, FaultArguments arguments) {
   Json request = {{"command", "recover"}, {"targets", arguments.targets}};
   if (arguments.targets.empty()) request["targets"] = {"all"};
   // An interrupt shortens the fault instead of leaving it in force.
-  const FileDescriptor stop_signal =
-      arguments.duration_s > 0 ? OpenStopSignalDescriptor() : FileDescriptor();
+  if (arguments.duration_s > 0) CatchStopSignals();
   if (!only_recover) request.update({{"command", "fault"}, {"kind", arguments.kind}});
   CAPSULE_ASSIGN_OR_RETURN(const Json nodes, CallLauncher(directory, request));
   std::string text = fmt::format("{}: {}", arguments.kind,
                                  absl::StrJoin(nodes.get<std::vector<std::string>>(), " "));
   if (arguments.duration_s > 0) {
     context.PrintProgress(fmt::format("{} for {} s", text, arguments.duration_s));
-    WaitUntilReadable(stop_signal, std::chrono::ceil<Duration>(
-                                       std::chrono::duration<double>(arguments.duration_s)));
+    WaitUntilReadable(CatchStopSignals(), std::chrono::ceil<Duration>(
+                                              std::chrono::duration<double>(arguments.duration_s)));
     request.update({{"command", "recover"}, {"targets", nodes}});
     CAPSULE_RETURN_IF_ERROR(CallLauncher(directory, request).status());
     text = "Recovered";

@@ -80,7 +80,7 @@ absl::Status RunHostNodes(Context& context, const RunArguments& arguments) {
   CAPSULE_ASSIGN_OR_RETURN(const std::vector<NodeId> nodes, SelectHostNodes(fleet, arguments));
   const Path directory = std::filesystem::absolute(arguments.state_directory);
   CAPSULE_ASSIGN_OR_RETURN(const FileDescriptor lock, LockStateDirectory(directory));
-  const FileDescriptor stop_signal = OpenStopSignalDescriptor();
+  const FileDescriptor& stop_signal = CatchStopSignals();
   std::vector<NodeProcess> processes;
   Json names = Json::array();
   for (const NodeId node : nodes) {

@@ -1,7 +1,8 @@
 #include "cli/launcher.h"
 
 #include <poll.h>
-#include <sys/signalfd.h>
+#include <sys/eventfd.h>
+#include <sys/prctl.h>
 #include <sys/socket.h>
 #include <sys/syscall.h>
 
@@ -107,6 +108,8 @@ Json SummarizeCluster(const LocalCluster& cluster) {
   const Fleet fleet = cluster.GetFleet();
   std::set<uint32_t> racks;
   for (const SwitchConfig& config : fleet.switches) racks.insert(config.rack);
+  // The monitor server uses TLS off loopback.
+  const std::string scheme = IsPartitionable(fleet) ? "https://" : "http://";
   return {{"state_directory", cluster.state_directory()},
           {"profile", cluster.state_directory() / kProfileFileName},
           {"launcher_pid", getpid()},
@@ -114,7 +117,7 @@ Json SummarizeCluster(const LocalCluster& cluster) {
           {"rack_count", racks.size()},
           {"cell_count", fleet.cell_count},
           {"allocator_count", fleet.allocators.size()},
-          {"dashboard", "http://" + fleet.allocators.front().http_address.ToString()}};
+          {"dashboard", scheme + fleet.allocators.front().http_address.ToString()}};
 }
 
 // Leaves the terminal and every descriptor of the caller but `kept_descriptor`, which becomes 3.
@@ -138,8 +141,8 @@ absl::Status Detach(const Path& state_directory, int kept_descriptor) {
 
 absl::Status RunLauncher(const LocalClusterOptions& options, const ReadyCallback& on_ready) {
   if (options.partitionable) CAPSULE_RETURN_IF_ERROR(EnterPrivateNetwork());
-  const FileDescriptor stop_signal = OpenStopSignalDescriptor();
   CAPSULE_ASSIGN_OR_RETURN(const auto cluster, LocalCluster::Start(options));
+  const FileDescriptor& stop_signal = CatchStopSignals();
   CAPSULE_ASSIGN_OR_RETURN(const FileDescriptor listener,
                            ListenOnLauncherSocket(cluster->state_directory()));
   if (!on_ready(SummarizeCluster(*cluster))) return absl::OkStatus();
@@ -158,9 +161,13 @@ absl::StatusOr<Json> StartDetachedLauncher(const LocalClusterOptions& options) {
   const pid_t pid = fork();
   if (pid == 0) {
     constexpr int kChildEnd = STDERR_FILENO + 1;
+    // Until the cluster is ready, an interrupt of `capsule up` ends the launcher too.
+    prctl(PR_SET_PDEATHSIG, SIGKILL);
     absl::Status status = Detach(options.state_directory, ends[1]);
-    // The send fails when `capsule up` was interrupted, and the cluster then stops.
-    const auto on_ready = [](const Json& summary) { return SendResponse(kChildEnd, summary); };
+    const auto on_ready = [](const Json& summary) {
+      prctl(PR_SET_PDEATHSIG, 0);
+      return SendResponse(kChildEnd, summary);
+    };
     if (status.ok()) status = RunLauncher(options, on_ready);
     if (!status.ok()) SendResponse(kChildEnd, status);
     _exit(status.ok() ? EXIT_SUCCESS : EXIT_FAILURE);
@@ -210,18 +217,18 @@ Path GetStateDirectory(const Context& context) {
       .parent_path();
 }
 
-FileDescriptor OpenStopSignalDescriptor() {
-  sigset_t signals;
-  sigemptyset(&signals);
-  for (const int signal_number : {SIGINT, SIGTERM, SIGHUP}) sigaddset(&signals, signal_number);
-  pthread_sigmask(SIG_BLOCK, &signals, nullptr);
-  return FileDescriptor(signalfd(-1, &signals, SFD_CLOEXEC));
+const FileDescriptor& CatchStopSignals() {
+  static const FileDescriptor kEvent(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK));
+  for (const int signal_number : {SIGINT, SIGTERM, SIGHUP}) {
+    std::signal(signal_number, [](int) { eventfd_write(kEvent.get(), 1); });
+  }
+  return kEvent;
 }
 
 bool WaitUntilReadable(const FileDescriptor& file, Duration timeout) {
   pollfd event{file.get(), POLLIN, 0};
   const auto timeout_ms = std::chrono::ceil<std::chrono::milliseconds>(timeout).count();
-  return poll(&event, 1, static_cast<int>(timeout_ms)) > 0;
+  return TEMP_FAILURE_RETRY(poll(&event, 1, static_cast<int>(timeout_ms))) > 0;
 }
 
 }  // namespace capsule::cli

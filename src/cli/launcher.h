@@ -40,8 +40,8 @@ void AddNodeArgumentOptions(CLI::App& command, std::vector<std::string>& switch_
 // The directory of the profile that the global options select.
 std::filesystem::path GetStateDirectory(const Context& context);
 
-// Blocks SIGINT, SIGTERM and SIGHUP, and returns a descriptor that is readable once one is pending.
-FileDescriptor OpenStopSignalDescriptor();
+// From now on SIGINT, SIGTERM and SIGHUP make the result readable instead of ending the process.
+const FileDescriptor& CatchStopSignals();
 
 // False when `timeout` passes first.
 bool WaitUntilReadable(const FileDescriptor& file, Duration timeout);

@@ -151,12 +151,13 @@ class LocalCluster::Impl {
   }
 
   // Empty when the cluster is ready.
-  std::string DescribeMissingPart(const FleetInfo& info) {
+  std::string DescribeMissingPart(const FleetInfo& info, bool accept_halted_cells) {
     if (info.cells.size() < fleet_.cell_count) return "a cell is not reported";
     for (const CellInfo& cell : info.cells) {
       if (!cell.leader_id || HasFault({NodeRole::kAllocator, *cell.leader_id})) {
         return fmt::format("cell {} has no leader", cell.cell);
       }
+      if (!cell.halt_reason.empty() && accept_halted_cells) continue;
       if (!cell.halt_reason.empty()) return fmt::format("cell {}: {}", cell.cell, cell.halt_reason);
       for (const SwitchInfo& entry : cell.switches) {
         const SwitchId id = entry.spec.id;
@@ -170,6 +171,25 @@ class LocalCluster::Impl {
     }
     if (unseen_switches_.empty()) return "";
     return fmt::format("switch {} is not registered", *unseen_switches_.begin());
+  }
+
+  absl::Status WaitUntilReady(Duration timeout, bool accept_halted_cells) {
+    for (const TimePoint deadline = Clock::now() + timeout;;
+         std::this_thread::sleep_for(kReadyPollInterval)) {
+      const absl::Status store_status = CheckEtcdMembersServe();
+      const absl::StatusOr<FleetInfo> info =
+          store_status.ok() ? client_->GetFleetStatus() : store_status;
+      const std::lock_guard lock(mutex_);
+      CAPSULE_RETURN_IF_ERROR(CheckNoNodeHasCrashed());
+      const std::string missing_part =
+          info.ok() ? DescribeMissingPart(*info, accept_halted_cells) : GetMessage(info.status());
+      if (missing_part.empty()) return absl::OkStatus();
+      if (Clock::now() < deadline) continue;
+      return MakeError(absl::StatusCode::kDeadlineExceeded,
+                       "the cluster is not ready after {} s ({}); see the files in {}",
+                       std::chrono::duration<double>(timeout).count(), missing_part,
+                       (options_.state_directory / "logs").string());
+    }
   }
 
   void Kill(const std::vector<NodeId>& nodes) {
@@ -260,7 +280,8 @@ absl::StatusOr<std::unique_ptr<LocalCluster>> LocalCluster::Start(
     const LocalClusterOptions& options) {
   std::unique_ptr<LocalCluster> cluster(new LocalCluster(std::make_unique<Impl>(options)));
   CAPSULE_RETURN_IF_ERROR(cluster->impl_->Start());
-  CAPSULE_RETURN_IF_ERROR(cluster->WaitUntilReady(options.ready_timeout));
+  CAPSULE_RETURN_IF_ERROR(
+      cluster->impl_->WaitUntilReady(options.ready_timeout, /*accept_halted_cells=*/true));
   return cluster;
 }
 
@@ -292,22 +313,7 @@ Path LocalCluster::GetLogPath(NodeId node) const {
 }
 
 absl::Status LocalCluster::WaitUntilReady(Duration timeout) const {
-  for (const TimePoint deadline = Clock::now() + timeout;;
-       std::this_thread::sleep_for(kReadyPollInterval)) {
-    const absl::Status store_status = impl_->CheckEtcdMembersServe();
-    const absl::StatusOr<FleetInfo> info =
-        store_status.ok() ? impl_->client_->GetFleetStatus() : store_status;
-    const std::lock_guard lock(impl_->mutex_);
-    CAPSULE_RETURN_IF_ERROR(impl_->CheckNoNodeHasCrashed());
-    const std::string missing_part =
-        info.ok() ? impl_->DescribeMissingPart(*info) : GetMessage(info.status());
-    if (missing_part.empty()) return absl::OkStatus();
-    if (Clock::now() < deadline) continue;
-    return MakeError(absl::StatusCode::kDeadlineExceeded,
-                     "the cluster is not ready after {} s ({}); see the files in {}",
-                     std::chrono::duration<double>(timeout).count(), missing_part,
-                     (state_directory() / "logs").string());
-  }
+  return impl_->WaitUntilReady(timeout, /*accept_halted_cells=*/false);
 }
 
 absl::StatusOr<std::vector<NodeId>> LocalCluster::ResolveTarget(std::string_view target,

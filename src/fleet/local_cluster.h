@@ -60,7 +60,7 @@ struct LocalClusterOptions {
 // Thread-safe. No node outlives this object or this process.
 class LocalCluster {
  public:
-  // Returns once WaitUntilReady() has succeeded.
+  // Waits like WaitUntilReady(), except for a halted cell, which only its operator can resume.
   static absl::StatusOr<std::unique_ptr<LocalCluster>> Start(const LocalClusterOptions& options);
   ~LocalCluster();
 

@@ -87,6 +87,24 @@ TEST_F(ClusterCommandTest, KillingTheLauncherLeavesNoOrphans) {
   RunForJson({"up"});
 }
 
+TEST_F(ClusterCommandTest, ARestoredClusterStartsHaltedAndCanBeRecovered) {
+  RunForJson({"up"});
+  RunForJson({"alloc", "create", "kept"});
+  const std::string backup_path = directory_.path() / "ledger.backup";
+  ProcessOptions backup;
+  backup.arguments = {std::string(kCliPath) + "-allocator", "--fleet",
+                      state_directory_ / "fleet.toml", "--backup", backup_path};
+  ASSERT_EQ(RunCommand(backup)->exit_code, 0);
+  RunForJson({"down"});
+  std::filesystem::remove_all(state_directory_ / "data");
+  RunForJson({"up", "--allocator-argument=--restore=" + backup_path});
+  EXPECT_THAT(Run({"status"}).output, HasSubstr("is halted"));
+  RunForJson({"recover"});
+  EXPECT_TRUE(WaitUntil(
+      [&] { return Run({"alloc", "list"}).output.find("serving") != std::string::npos; }));
+  RunForJson({"verify"});
+}
+
 TEST_F(ClusterCommandTest, FaultsShowInTheStatusUntilRecovery) {
   RunForJson({"up"});
   EXPECT_EQ(RunForJson({"fault", "kill", "rack:1"})["nodes"], json({"switch:2"}));
@@ -140,10 +158,18 @@ TEST_F(ClusterCommandTest, TwoHostsRunAHandWrittenFleetFile) {
                          host,
                          "--state-directory",
                          directory_.path() / host};
+    options.arguments.emplace_back("--json");
+    options.log_path = directory_.path() / (host + ".log");
     ASSERT_OK_AND_ASSIGN(runners.emplace_back(), ChildProcess::Start(options));
   }
   ASSERT_TRUE(WaitUntil([&] { return Run({"status"}).output.find("4/4") != std::string::npos; }));
   RunForJson({"alloc", "create", "--rack", "1"});
+
+  const std::string started = *ReadFile(directory_.path() / (hosts[1] + ".log"));
+  ASSERT_EQ(kill(json::parse(started)["nodes"][0]["pid"], SIGKILL), 0);
+  EXPECT_TRUE(WaitUntil([&] {
+    return Run({"status", "--events"}).output.find("switch 3 restarted") != std::string::npos;
+  }));
   for (const auto& runner : runners) {
     runner->SendSignal(SIGTERM);
     EXPECT_EQ(runner->WaitForExit(std::chrono::seconds(30)), 0);

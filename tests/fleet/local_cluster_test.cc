@@ -145,6 +145,25 @@ TEST_F(FaultTest, AddedSwitchServes) {
   EXPECT_EQ(Increment(), 2);
 }
 
+TEST_F(FaultTest, RollingRestartKeepsContents) {
+  uint64_t expected_count = 1;
+  for (const NodeId node : ListFleetNodes(cluster().GetFleet())) {
+    const std::string id = std::to_string(node.id);
+    const bool is_switch = node.role == NodeRole::kSwitch;
+    if (is_switch) {
+      ASSERT_EQ(RunCli({"switch", "drain", id}).exit_code, 0);
+    }
+    ASSERT_OK(cluster().InjectFault(FaultKind::kKill, {node}));
+    Recover(FaultKind::kKill, {node});
+    if (is_switch) {
+      ASSERT_EQ(RunCli({"switch", "add", id}).exit_code, 0);
+    }
+    EXPECT_EQ(Increment(), ++expected_count) << node.ToString();
+  }
+  EXPECT_EQ(allocation_.GetInfo().epoch, 1);
+  EXPECT_EQ(RunCli({"verify"}).exit_code, 0);
+}
+
 class PartitionTest : public FaultTest {
  protected:
   LocalClusterOptions GetClusterOptions() const override {
