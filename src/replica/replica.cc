@@ -121,7 +121,10 @@ Task<void> Replica::StartCells(std::optional<BackupFile> backup) {
   host_->Start();
   tenants_->Start();
   SpawnTask(io_context_, RepeatForever(kStoreLeaderInterval, [this] { store_->LocateLeader(); }));
-  SpawnTask(io_context_, RepeatForever(kCompactionInterval, [this] { store_->CompactHistory(); }));
+  SpawnTask(io_context_, RepeatForever(kCompactionInterval, [this] {
+              // Each compaction stalls etcd briefly, so only one replica asks for it.
+              if (host_->GetLeader(0).replica_id == options_.id) store_->CompactHistory();
+            }));
 }
 
 Task<void> Replica::StopOnSignal() {
