@@ -14,6 +14,10 @@ using std::chrono::milliseconds;
 constexpr Duration kPollInterval = milliseconds(60);
 // Four renewal intervals.
 constexpr Duration kElectionTimeout = milliseconds(400);
+// When the store is back after an outage, a live leader renews within this time. Waiting a whole
+// kElectionTimeout instead would add that to the store's own failover. See
+// journal/store-failover.md.
+constexpr Duration kRenewalGrace = milliseconds(150);
 constexpr Duration kDelayPerRank = milliseconds(25);
 // How long the preferred leader has to start before another replica takes a new cell.
 constexpr Duration kBootstrapTimeout = milliseconds(1000);
@@ -67,11 +71,19 @@ void Election::ObserveHead(const std::vector<KeyValue>& entries) {
   std::optional<std::string> value;
   if (!entries.empty()) value = entries.front().value;
   const bool is_first_observation = !std::exchange(has_observed_head_, true);
-  if (!is_first_observation && value == head_value_) return;
+  const Duration blind_time =
+      context_.now - std::exchange(observation_time_, context_.now) - kPollInterval;
+  const uint32_t rank = context_.options.election_rank;
+  if (!is_first_observation && value == head_value_) {
+    if (blind_time > kRenewalGrace) {
+      campaign_time_ =
+          std::max(campaign_time_, context_.now + rank * kDelayPerRank + kRenewalGrace);
+    }
+    return;
+  }
   head_value_ = std::move(value);
   head_.reset();
 
-  const uint32_t rank = context_.options.election_rank;
   campaign_time_ = context_.now + rank * kDelayPerRank;
   if (!head_value_) {
     if (rank > 0) campaign_time_ += kBootstrapTimeout;
@@ -91,9 +103,12 @@ void Election::ObserveHead(const std::vector<KeyValue>& entries) {
                            (is_first_observation || head_->nonce() == nonce_);
   const bool is_successor =
       head_->has_successor_id() && head_->successor_id() == context_.options.replica_id;
+  // The head may have changed at any time since the previous observation.
+  Duration timeout = GetElectionTimeout(*head_);
+  if (!is_first_observation) timeout = std::clamp(timeout - blind_time, kRenewalGrace, timeout);
   campaign_time_ = is_successor || (is_own_head && !head_->has_successor_id())
                        ? context_.now
-                       : campaign_time_ + GetElectionTimeout(*head_);
+                       : campaign_time_ + timeout;
 }
 
 void Election::StartCampaign() {

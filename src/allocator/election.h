@@ -37,6 +37,8 @@ class Election {
   bool has_observed_head_ = false;
   // A campaign needs the last store call to have succeeded.
   bool is_store_reachable_ = false;
+  // When the store last returned the head.
+  TimePoint observation_time_;
   TimePoint campaign_time_;
   TimePoint abstention_end_;
   TimePoint poll_time_;

@@ -1,6 +1,7 @@
 #include "allocator/leader.h"
 
 #include <utility>
+#include <vector>
 
 #include "allocator/queries.h"
 #include "base/status.h"
@@ -143,7 +144,16 @@ void Leader::FinishLoad(const StoreResult& result) {
 void Leader::RunWorkList() {
   is_ready_ = ledger_.is_loaded() && monitor_.HasSurveyed();
   if (!IsActive()) return;
-  while (const std::optional<AllocationId> id = state_.TakeWokenId()) AdvanceAllocation(*id);
+  // A switch failure wakes all its allocations. No request may run until each is marked lost.
+  std::vector<AllocationId> advanced_ids;
+  while (const std::optional<AllocationId> id = state_.TakeWokenId()) {
+    AdvanceAllocation(*id);
+    advanced_ids.push_back(*id);
+  }
+  for (const AllocationId id : advanced_ids) {
+    const RecordPointer record = state_.allocations().Find(id);
+    if (!record || !IsBusy(*record)) scheduler_.Resume(id);
+  }
   // Freed memory goes first to lost allocations, then to the queue, then to new requests.
   if (std::exchange(seen_release_count_, state_.release_count()) != state_.release_count()) {
     maintenance_.PlaceLostAllocations();
@@ -152,7 +162,7 @@ void Leader::RunWorkList() {
 }
 
 void Leader::AdvanceAllocation(AllocationId id) {
-  RecordPointer record = state_.allocations().Find(id);
+  const RecordPointer record = state_.allocations().Find(id);
   if (record && record->ownership() == Record::OWNERSHIP_IMPORTING) {
     importer_.Advance(*record);
   } else if (record && record->has_move()) {
@@ -160,8 +170,6 @@ void Leader::AdvanceAllocation(AllocationId id) {
   } else if (record) {
     lifecycle_.Advance(*record);
   }
-  record = state_.allocations().Find(id);
-  if (!record || !IsBusy(*record)) scheduler_.Resume(id);
 }
 
 std::optional<proto::CellResponse> Leader::Dispatch(RequestHandle handle, Request request) {

@@ -194,6 +194,24 @@ TEST(FailureTest, EveryChangeEndsWheneverItsSwitchDies) {
   }
 }
 
+TEST(FailureTest, AGrowthThatWaitsForANeighborEndsWhenTheirSwitchRestarts) {
+  RunningFleet fleet({.switches_per_cell = 2});
+  const proto::Allocation neighbor = fleet.CreateOn(1, kStageWords / 4, kStageCount);
+  const proto::Allocation requester = fleet.CreateInRack(0, kStageWords / 2, kStageCount);
+  // The neighbor's move stalls, and its destination fails first.
+  fleet.node_message_filter = [](const auto& message) { return !message.has_report(); };
+  const auto growth = fleet.Submit(MakeResize(requester, {kStageWords}));
+  fleet.RunFor(kTickInterval);
+  fleet.RestartSwitch(2);
+  fleet.RunFor(2 * kHeartbeatInterval);
+  fleet.RestartSwitch(1);
+  fleet.node_message_filter = nullptr;
+  fleet.Wait(growth);
+  fleet.WaitUntilServing(neighbor, 2);
+  fleet.WaitUntilServing(requester, 2);
+  fleet.ExpectConsistent();
+}
+
 TEST(WitnessTest, WitnessesAreInOtherRacksAndEvenlyLoaded) {
   std::vector<WitnessCandidate> candidates(48);
   for (SwitchId id = 0; id < 48; ++id) candidates[id] = {id, id / 4};
