@@ -67,7 +67,7 @@ Adding random admission to it loses half of the gain (0.550), so the probability
 
 ## Choice
 
-Repeat 4096. It costs 4 KiB for each client and one byte access for each read. It is worse than random 1/8
-in two measured cases: 60,000 rows warm more slowly at Zipf 0.7 (0.170 against 0.198 up to 1 M reads), and
+Repeat 4096. It costs 4 KiB for each client and one byte access for each read. It is not better than random 1/8
+everywhere. At worst, 60,000 rows warm more slowly at Zipf 0.7 (0.170 against 0.198 up to 1 M reads), and
 1,000 rows at Zipf 1.2 need twice the fills. A client that reads too little to see a key twice admits only
 through false positives, 1 in 256; `admission_probability` remains for that case.

@@ -35,7 +35,7 @@ collapse under overload, because no row is ever idle.
 ## Choice
 
 Guarded, then claimed. It has a half to a quarter of the unpinned packets of one claimed way at loads up
-to 0.1, where a table should run. The single way is better from about 0.3 up, and we had expected two ways
+to 0.1, where a table should run. The single way is better at loads 1 and 4, and we had expected two ways
 to win everywhere. A third way gains only at low load and costs two more accesses for each unpinned packet.
 
 The guards are a `sketch` table, because a split must copy a guard and a merge must keep the later one. They
