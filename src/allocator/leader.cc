@@ -176,6 +176,10 @@ std::optional<proto::CellResponse> Leader::Dispatch(RequestHandle handle, Reques
   if (!request.is_operator() && (RequiresOperator(request) || !request.has_tenant())) {
     return MakeResponse(absl::PermissionDeniedError("the request needs the operator credential"));
   }
+  if ((request.has_list() || request.has_get()) && !monitor_.HasCaughtUp()) {
+    return MakeResponse(
+        absl::UnavailableError("the new leader is waiting for its switches; retry"));
+  }
   if (request.has_list()) {
     proto::CellResponse response = ListAllocations(state_, request);
     response.set_sequence(ledger_.head().sequence());

@@ -14,6 +14,7 @@ constexpr Duration kRenewalInterval = std::chrono::milliseconds(100);
 // etcd allows 128 operations and 1.5 MiB. The head is one of them.
 constexpr size_t kMaxTransactionKeys = 120;
 constexpr size_t kMaxTransactionBytes = size_t{768} * 1024;
+constexpr size_t kMaxDeferredMutations = 32;
 
 }  // namespace
 
@@ -24,10 +25,15 @@ Ledger::Ledger(Context& context, proto::LedgerHead head)
       renewal_time_(context.now + kRenewalInterval),
       last_commit_time_(context.now) {}
 
-void Ledger::Append(Mutation mutation) { mutations_.push_back(std::move(mutation)); }
+void Ledger::Append(Mutation mutation) {
+  if (!mutation.is_deferrable) ++urgent_count_;
+  mutations_.push_back(std::move(mutation));
+}
 
 void Ledger::RunAfterCommit(std::function<void()> callback) {
-  mutations_.emplace_back().commit_callbacks.push_back(std::move(callback));
+  Mutation mutation;
+  mutation.commit_callbacks.push_back(std::move(callback));
+  Append(std::move(mutation));
 }
 
 void Ledger::RespondAfterCommit(RequestHandle handle, proto::CellResponse response) {
@@ -37,7 +43,8 @@ void Ledger::RespondAfterCommit(RequestHandle handle, proto::CellResponse respon
 }
 
 void Ledger::Flush() {
-  const bool is_due = !mutations_.empty() || successor_id_ || context_.now >= renewal_time_;
+  const bool is_due = urgent_count_ > 0 || mutations_.size() >= kMaxDeferredMutations ||
+                      successor_id_ || context_.now >= renewal_time_;
   if (transaction_ || !is_due) return;
   renewal_time_ = context_.now + kRenewalInterval;
   transaction_ = BuildTransaction();
@@ -87,6 +94,7 @@ Ledger::Transaction Ledger::BuildTransaction() {
       values[std::move(key)] = std::move(value);
     }
     std::ranges::move(mutation.commit_callbacks, std::back_inserter(transaction.commit_callbacks));
+    if (!mutation.is_deferrable) --urgent_count_;
     mutations_.pop_front();
   }
 

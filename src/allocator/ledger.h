@@ -26,6 +26,8 @@ struct Mutation {
   std::vector<Write> writes;
   // Run in order after the commit. Never run if the leader is deposed first.
   std::vector<std::function<void()>> commit_callbacks;
+  // Nobody waits for the commit, so it joins the next transaction and starts none.
+  bool is_deferrable = false;
 };
 
 class Ledger {
@@ -42,7 +44,7 @@ class Ledger {
   void RunAfterCommit(std::function<void()> callback);
   void RespondAfterCommit(RequestHandle handle, proto::CellResponse response);
 
-  // Starts a transaction if none is in flight and there is a mutation, or a renewal is due.
+  // Starts a transaction if none is in flight and a mutation or a renewal is due.
   void Flush();
   // Repeats a transaction whose outcome is unknown.
   void Tick();
@@ -83,6 +85,8 @@ class Ledger {
   bool is_loaded_ = false;
   std::optional<uint32_t> successor_id_;
   std::deque<Mutation> mutations_;
+  // Of `mutations_`, those that are not deferrable.
+  size_t urgent_count_ = 0;
   std::optional<Transaction> transaction_;
   TimePoint renewal_time_;
   TimePoint last_commit_time_;

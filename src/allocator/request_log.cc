@@ -146,6 +146,7 @@ void RequestLog::FinishImmediately(const std::string& key, const proto::CellResp
   const InProgress request = TakeInProgress(key);
   AddResult(EncodeResult(request.identity, response), mutation);
   for (const RequestHandle handle : request.handles) context_.Respond(handle, response);
+  mutation.is_deferrable = !request.handles.empty();
 }
 
 void RequestLog::Abandon(const std::string& key, const proto::CellResponse& response) {

@@ -51,7 +51,8 @@ class RequestLog {
   // Finishes a request that changed nothing. UNAVAILABLE abandons it instead.
   void Fail(const std::string& key, const absl::Status& status);
 
-  // Like Finish, but answers at once. For a request whose success or failure follows from committed
+  // Like Finish, but answers at once, so that `mutation` can be deferred.
+  // For a request whose success or failure follows from committed
   // state alone, so that a later leader would reach the same outcome.
   void FinishImmediately(const std::string& key, const proto::CellResponse& response,
                          Mutation& mutation);

@@ -15,6 +15,7 @@ constexpr Duration kUnwitnessedTimeout = std::chrono::milliseconds(1500);
 constexpr Duration kUnreachableTimeout = std::chrono::seconds(5);
 constexpr Duration kIsolationTimeout = std::chrono::seconds(1);
 constexpr uint32_t kMaxLeaselessHeartbeats = 5;
+constexpr uint64_t kMaxCatchUpProbes = 3;
 
 }  // namespace
 
@@ -99,6 +100,16 @@ bool SwitchMonitor::HasSurveyed() {
                            GetContact(entry.first).has_answered;
                   });
   return has_surveyed_;
+}
+
+bool SwitchMonitor::HasCaughtUp() {
+  has_caught_up_ = has_caught_up_ || probe_counter_ > kMaxCatchUpProbes ||
+                   std::ranges::all_of(state_.switches(), [&](const auto& entry) {
+                     const SwitchSession* session = publisher_.FindSession(entry.first);
+                     return entry.second.state() != proto::SWITCH_STATE_UP || session == nullptr ||
+                            session->HasConfirmedMembership();
+                   });
+  return has_caught_up_;
 }
 
 bool SwitchMonitor::IsIsolated() const {

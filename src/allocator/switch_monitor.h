@@ -30,6 +30,10 @@ class SwitchMonitor {
   // cannot know whether the store is behind.
   bool HasSurveyed();
 
+  // Every switch that is up has reported to this leader, or has had time to. Until then the ledger
+  // may lack completions that the last leader acknowledged.
+  bool HasCaughtUp();
+
   // Most switches have been silent for so long that another replica might do better.
   bool IsIsolated() const;
 
@@ -71,6 +75,7 @@ class SwitchMonitor {
   uint64_t probe_counter_ = 0;
   TimePoint probe_time_;
   bool has_surveyed_ = false;
+  bool has_caught_up_ = false;
   // Set while most switches are silent.
   std::optional<TimePoint> isolation_time_;
   // Silence counts from the last time that most switches were silent.

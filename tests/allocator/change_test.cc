@@ -194,6 +194,17 @@ TEST(ChangeTest, ConcurrentChangesShareTransactions) {
   fleet.ExpectConsistent();
 }
 
+TEST(ChangeTest, AResizeInPlaceCostsOneTransaction) {
+  RunningFleet fleet;
+  const proto::Allocation allocation = fleet.Create(100);
+  const uint64_t initial_count = fleet.transaction_count;
+  for (uint32_t index = 1; index <= 50; ++index) {
+    fleet.RunChange(MakeResize(allocation, {index * 100}));
+    fleet.RunFor(milliseconds(20));
+  }
+  EXPECT_LE(fleet.transaction_count - initial_count, 51);
+}
+
 TEST(ChangeTest, AShrinkOfAKeyedTableReportsItsEvictions) {
   RunningFleet fleet;
   proto::CellRequest create = MakeCreate(2, 2);

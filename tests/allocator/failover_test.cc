@@ -98,6 +98,14 @@ TEST(FailoverTest, AnElectionEndsEvenIfLoadingTakesLongerThanTheElectionTimeout)
   EXPECT_TRUE(fleet.RunUntil(has_committed_after_loading));
 }
 
+TEST(FailoverTest, ASuccessorShowsACompletionThatWasAcknowledgedButNotCommitted) {
+  RunningFleet fleet;
+  const proto::Allocation resized =
+      fleet.RunChange(MakeResize(fleet.Create(100), {200})).allocation();
+  fleet.KillReplica(*fleet.FindLeader());
+  EXPECT_EQ(fleet.Get(resized).revision(), resized.revision());
+}
+
 TEST(FailoverTest, ADeposedLeaderChangesNothingAndAnswersNothing) {
   RunningFleet fleet({.switches_per_cell = 1});
   const uint32_t old_id = *fleet.FindLeader();
