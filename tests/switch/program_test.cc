@@ -28,9 +28,9 @@ class SwitchProgramTest : public testing::Test {
   }
 
   ProcessOptions MakeOptions(const std::string& switch_id) const {
+    const std::string program = CAPSULE_BINARY_DIRECTORY "/capsule-switch";
     ProcessOptions options;
-    options.arguments = {CAPSULE_BINARY_DIRECTORY "/capsule-switch", "--fleet", fleet_path_, "--id",
-                         switch_id};
+    options.arguments = {program, "--fleet", fleet_path_, "--id", switch_id};
     options.log_path = directory_.path() / "switch.log";
     return options;
   }
