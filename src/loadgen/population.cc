@@ -49,17 +49,12 @@ std::vector<std::string> Population::ListEndpoints(const Tenant& tenant) const {
 
 void Population::PublishRoster(uint32_t worker_index) {
   if (!phase_index_) return;
-  auto roster = std::make_shared<Roster>();
-  std::vector<double> weights;
-  for (Tenant* tenant : homes_[worker_index].tenants) {
-    roster->entries.push_back({tenant, tenant->driver});
-    weights.push_back(GetWeight(*tenant));
-    roster->weight += weights.back();
-  }
-  if (!weights.empty()) roster->sampler = WeightedSampler(weights);
-  homes_[worker_index].weight = roster->weight;
+  Home& home = homes_[worker_index];
+  home.weight = std::reduce(home.weights.begin(), home.weights.end());
+  auto roster = std::make_shared<Roster>(
+      Roster{++home.version, home.entries, WeightedSampler(home.weights), home.weight, {}});
   double total_weight = 0;
-  for (const Home& home : homes_) total_weight += home.weight;
+  for (const Home& other : homes_) total_weight += other.weight;
   state_.total_weight = total_weight;
   workers_[worker_index]->SetRoster(std::move(roster));
 }
@@ -67,16 +62,27 @@ void Population::PublishRoster(uint32_t worker_index) {
 void Population::SelectPhase(size_t phase_index) {
   const std::lock_guard lock(mutex_);
   phase_index_ = phase_index;
-  for (uint32_t index = 0; index < homes_.size(); ++index) PublishRoster(index);
+  for (uint32_t index = 0; index < homes_.size(); ++index) {
+    Home& home = homes_[index];
+    std::ranges::transform(home.entries, home.weights.begin(), [this](const Roster::Entry& entry) {
+      return entry.tenant->weight = GetWeight(*entry.tenant);
+    });
+    PublishRoster(index);
+  }
 }
 
 void Population::RemoveFromWorker(Tenant& tenant) {
-  std::erase(homes_[tenant.worker_index].tenants, &tenant);
+  Home& home = homes_[tenant.worker_index];
+  const auto entry = std::ranges::find(home.entries, &tenant, &Roster::Entry::tenant);
+  home.weights.erase(home.weights.begin() + (entry - home.entries.begin()));
+  home.entries.erase(entry);
   PublishRoster(tenant.worker_index);
 }
 
 void Population::AddToWorker(Tenant& tenant) {
-  homes_[tenant.worker_index].tenants.push_back(&tenant);
+  tenant.weight = GetWeight(tenant);
+  homes_[tenant.worker_index].entries.push_back({&tenant, tenant.driver.get()});
+  homes_[tenant.worker_index].weights.push_back(tenant.weight);
   PublishRoster(tenant.worker_index);
 }
 
@@ -119,7 +125,7 @@ bool Population::RebalanceWorkers(double tolerance) {
   for (Tenant* tenant : tenants_by_rank_) {
     const auto entry = switch_indexes_.find(tenant != nullptr ? tenant->switch_id : 0);
     if (entry == switch_indexes_.end()) continue;
-    loads[entry->second] += GetWeight(*tenant);
+    loads[entry->second] += tenant->weight;
     residents[entry->second].push_back(tenant);
   }
   const auto exchange = assignment_.Rebalance(loads, tolerance);
@@ -205,14 +211,13 @@ absl::Status Population::OpenDriver(Tenant& tenant) {
                                          OpenCustomDriver};
   const uint32_t epoch = tenant.allocation.GetEpoch();
   CAPSULE_ASSIGN_OR_RETURN(
-      std::shared_ptr<Driver> driver,
+      std::unique_ptr<Driver> driver,
       kOpenFunctions[static_cast<size_t>(tenant.shape.service)](
           {state_.workload, tenant.allocation, tenant.shape.value_bytes, state_.tracked_key_count,
            MakeTagPrefix(tenant), MixBits(MixBits(state_.workload.seed) + tenant.allocation_id)}));
   const std::lock_guard tenant_lock(tenant.lock);
   if (tenant.epoch != epoch) driver->HandleLoss();
   tenant.driver = std::move(driver);
-  tenant.is_sending = true;
   return absl::OkStatus();
 }
 
@@ -270,7 +275,7 @@ absl::Status Population::AddFloodingTenant(Worker& worker, const std::vector<Tab
   CAPSULE_ASSIGN_OR_RETURN(Tenant* const tenant, CreateTenant(share_.tenant_prefix + "flood",
                                                               flood.rate_limit, spec, {}));
   CAPSULE_RETURN_IF_ERROR(OpenDriver(*tenant));
-  worker.SetRoster(std::make_shared<Roster>(Roster{.entries = {{tenant, tenant->driver}},
+  worker.SetRoster(std::make_shared<Roster>(Roster{.entries = {{tenant, tenant->driver.get()}},
                                                    .sampler = WeightedSampler(std::array{1.0}),
                                                    .fixed_rate = flood.rate}));
   return absl::OkStatus();
@@ -328,22 +333,32 @@ void Population::RetireSamples(Tenant& tenant) {
       "{} of rank {}", kServiceNames[static_cast<size_t>(tenant.shape.service)], tenant.rank)));
 }
 
-absl::Status Population::RemoveTenant(Tenant& tenant) {
+void Population::StopTenant(Tenant& tenant) {
+  constexpr std::chrono::milliseconds kPollInterval{1};
   std::unique_lock lock(mutex_);
-  tenants_by_rank_[tenant.rank] = nullptr;
+  if (std::exchange(tenants_by_rank_[tenant.rank], nullptr) != nullptr) RemoveFromWorker(tenant);
   vacant_ranks_.insert(tenant.rank);
-  RemoveFromWorker(tenant);
+  std::vector<uint64_t> versions(homes_.size());
+  std::ranges::transform(homes_, versions.begin(), &Home::version);
   lock.unlock();
 
-  // Each capsule completes within its timeout, and workers run until the churn has ended.
-  std::shared_ptr<Driver> driver;
-  for (;; std::this_thread::sleep_for(std::chrono::milliseconds(1))) {
+  // Workers run until the churn has ended, and each capsule completes within its timeout.
+  for (size_t index = 0; index < workers_.size(); ++index) {
+    while (workers_[index]->GetRosterVersion() < versions[index]) {
+      std::this_thread::sleep_for(kPollInterval);
+    }
+  }
+  std::unique_ptr<Driver> driver;
+  for (;; std::this_thread::sleep_for(kPollInterval)) {
     const std::lock_guard tenant_lock(tenant.lock);
-    tenant.is_sending = false;
     if (tenant.pending_count > 0) continue;
     driver = std::move(tenant.driver);
-    break;
+    return;
   }
+}
+
+absl::Status Population::RemoveTenant(Tenant& tenant) {
+  StopTenant(tenant);
   for (const Worker* worker : workers_) {
     for (const auto& endpoint : worker->GetSockets().GetEndpoints()) {
       endpoint->Remove(tenant.allocation_id);
@@ -352,7 +367,7 @@ absl::Status Population::RemoveTenant(Tenant& tenant) {
   notices_.RecordLeave(tenant.allocation_id, state_.GetNowNs());
   absl::Status status = client_.DeleteAllocation(tenant.allocation_id);
 
-  lock.lock();
+  const std::lock_guard lock(mutex_);
   tenants_by_allocation_.erase(tenant.allocation_id);
   word_count_ -= tenant.word_count;
   tenant.allocation = {};

@@ -78,7 +78,10 @@ class Population {
 
  private:
   struct Home {
-    std::vector<Tenant*> tenants;
+    uint64_t version = 0;
+    std::vector<Roster::Entry> entries;
+    // One for each entry.
+    std::vector<double> weights;
     double weight = 0;
   };
 
@@ -89,6 +92,8 @@ class Population {
                                        const AllocationSpec& spec, const TenantShape& shape);
   absl::Status OpenDriver(Tenant& tenant);
   std::vector<std::string> ListEndpoints(const Tenant& tenant) const;
+  // Takes the tenant off its roster, and waits until no worker uses it.
+  void StopTenant(Tenant& tenant);
   absl::Status StartTenant(Tenant& tenant, uint32_t rank);
 
   // These require mutex_.

@@ -21,6 +21,8 @@ WeightedSampler::WeightedSampler(std::span<const double> weights) {
   std::vector<double> heights;
   std::vector<uint32_t> short_columns;
   std::vector<uint32_t> tall_columns;
+  columns_.reserve(weights.size());
+  heights.reserve(weights.size());
   for (uint32_t index = 0; index < weights.size(); ++index) {
     columns_.push_back({UINT32_MAX, index});
     heights.push_back(total > 0 ? weights[index] * weights.size() / total : 1);

@@ -44,7 +44,7 @@ class Random {
 class WeightedSampler {
  public:
   WeightedSampler() = default;
-  // `weights` is not empty and has no negative entry. All zeros mean equal weights.
+  // No weight is negative, and all zeros mean equal weights. DrawIndex requires one weight.
   explicit WeightedSampler(std::span<const double> weights);
 
   uint32_t DrawIndex(Random& random) const {

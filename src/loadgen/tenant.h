@@ -30,7 +30,6 @@ struct alignas(64) Tenant {
   SpinLock lock;
 
   // Guarded by `lock`.
-  bool is_sending = false;
   // A change is in progress, so the tenant is not a bystander.
   bool is_changing = false;
   // The index of its switch among those of its worker.
@@ -39,7 +38,7 @@ struct alignas(64) Tenant {
   uint32_t epoch = 0;
   uint32_t pending_count = 0;
   // Null after the tenant has left.
-  std::shared_ptr<Driver> driver;
+  std::unique_ptr<Driver> driver;
   // Null when the tenant sends too little for a comparison of its own.
   std::unique_ptr<BystanderSamples> samples;
 
@@ -55,6 +54,7 @@ struct alignas(64) Tenant {
   uint64_t word_count = 0;
   SwitchId switch_id = 0;
   uint32_t worker_index = 0;
+  double weight = 0;
   uint64_t revision = 0;
   // A churn thread owns it.
   bool is_reserved = false;

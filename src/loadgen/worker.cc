@@ -106,6 +106,7 @@ void Worker::UpdateRate(bool force) {
   if (has_next_roster_) {
     const std::lock_guard lock(next_roster_mutex_);
     roster_ = std::move(next_roster_);
+    roster_version_ = roster_->version;
     has_next_roster_ = false;
   }
   const double weight = roster_->weight;
@@ -180,17 +181,14 @@ void Worker::SubmitRequest(uint32_t request_index) {
   PendingRequest& request = requests_[request_index];
   Tenant& tenant = *request.tenant;
   const std::lock_guard lock(tenant.lock);
-  // A tenant that left after the roster was read has no load to offer.
-  if (tenant.is_sending) {
-    request.epoch = tenant.epoch;
-    if (tenant.is_changing) request.sample_set = kNoSampleSet;
-    if (tenant.driver->Submit(sockets_->GetChannel(tenant.lane, true), request.operation,
-                              request_index, phase_->traffic)) {
-      ++tenant.pending_count;
-      return;
-    }
-    ++phase_stats_[phase_index_][CapsuleResult::kNotSent];
+  request.epoch = tenant.epoch;
+  if (tenant.is_changing) request.sample_set = kNoSampleSet;
+  if (tenant.driver->Submit(sockets_->GetChannel(tenant.lane, true), request.operation,
+                            request_index, phase_->traffic)) {
+    ++tenant.pending_count;
+    return;
   }
+  ++phase_stats_[phase_index_][CapsuleResult::kNotSent];
   free_request_indexes_.push_back(request_index);
 }
 
@@ -257,7 +255,7 @@ void Worker::HandleCompletion(const Completion& completion, Channel& channel, in
 CapsuleResult Worker::JudgeCompletion(const Completion& completion, const PendingRequest& request,
                                       int64_t now_ns) {
   Tenant& tenant = *request.tenant;
-  if (completion.outcome == Outcome::kTimeout || !tenant.driver) return CapsuleResult::kTimeout;
+  if (completion.outcome == Outcome::kTimeout) return CapsuleResult::kTimeout;
   if (completion.outcome == Outcome::kLost || request.epoch != tenant.epoch) {
     return CapsuleResult::kLostEpoch;
   }

@@ -18,8 +18,10 @@ namespace capsule::loadgen {
 struct Roster {
   struct Entry {
     Tenant* tenant;
-    std::shared_ptr<const Driver> driver;
+    const Driver* driver;
   };
+  // Increases with each roster of a worker.
+  uint64_t version = 0;
   std::vector<Entry> entries;
   WeightedSampler sampler;
   // The worker's share of the load is weight / RunState::total_weight.
@@ -40,6 +42,8 @@ class Worker {
 
   // Thread-safe.
   void SetRoster(std::shared_ptr<const Roster> roster);
+  // The worker no longer uses any roster of a lower version.
+  uint64_t GetRosterVersion() const { return roster_version_; }
   const SocketGroup& GetSockets() const { return *sockets_; }
   // Every capsule of this worker has been sent and has completed.
   bool IsDrained() const { return is_drained_; }
@@ -110,6 +114,7 @@ class Worker {
   std::mutex next_roster_mutex_;
   std::shared_ptr<const Roster> next_roster_;
   std::atomic<bool> has_next_roster_ = false;
+  std::atomic<uint64_t> roster_version_ = 0;
   std::atomic<bool> is_drained_ = false;
   std::atomic<uint64_t> published_verified_count_ = 0;
 };
