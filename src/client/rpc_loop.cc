@@ -14,10 +14,8 @@ namespace {
 
 using std::chrono::milliseconds;
 
-// A paused replica never answers, so each attempt has its own deadline. It doubles after each
-// expiry, because a move or a queued request can legitimately take long.
-constexpr Duration kFirstAttemptTimeout = milliseconds(500);
-constexpr Duration kMaxAttemptTimeout = milliseconds(4000);
+// A paused or partitioned replica never answers. After this long the next one gets the call too.
+constexpr Duration kHedgeDelay = milliseconds(400);
 constexpr Duration kSlowCallThreshold = milliseconds(1000);
 constexpr Duration kRetryDelayStep = milliseconds(10);
 constexpr Duration kMaxRetryDelay = milliseconds(100);
@@ -148,48 +146,60 @@ Duration RpcLoop::ReportFailure(size_t replica, uint32_t failure_count) {
 void RpcLoop::StartCall(const std::shared_ptr<RetriedCall>& call, Duration extra_timeout) {
   call->deadline = Clock::now() + timeout_ + extra_timeout;
   call->slow_report_time = Clock::now() + kSlowCallThreshold;
-  call->attempt_timeout = kFirstAttemptTimeout;
+  call->attempts.resize(stubs_.size());
   ScheduleAttempt(call, {});
 }
 
 void RpcLoop::ScheduleAttempt(const std::shared_ptr<RetriedCall>& call, Duration delay) {
-  if (!RunAfter(delay, [this, call] { StartAttempt(call); })) call->finish(MakeStoppedError());
+  const auto on_timer = [this, call, timer_number = ++call->timer_count] {
+    if (call->finish && call->timer_count == timer_number) StartAttempt(call);
+  };
+  if (!RunAfter(delay, on_timer)) FinishCall(*call, MakeStoppedError());
 }
 
 void RpcLoop::StartAttempt(const std::shared_ptr<RetriedCall>& call) {
-  const size_t replica = current_replica_;
-  // The previous attempt's reader lives in its context's arena, so `start` must replace the reader
-  // before that context is destroyed.
-  const auto previous_context = std::exchange(call->context, MakeContext());
-  call->context->set_deadline(
-      MakeDeadline(std::min(call->attempt_timeout, call->deadline - Clock::now())));
-  call->start(*stubs_[replica], *call, MakeTag(*call->context, [this, call, replica](bool) {
+  if (std::ranges::none_of(call->attempts, std::logical_not<>())) return;
+  size_t replica =
+      call->last_replica ? (*call->last_replica + 1) % stubs_.size() : current_replica_;
+  while (call->attempts[replica]) replica = (replica + 1) % stubs_.size();
+  const bool is_first = !std::exchange(call->last_replica, replica);
+  std::unique_ptr<grpc::ClientContext> context = MakeContext();
+  context->set_deadline(MakeDeadline(call->deadline - Clock::now()));
+  void* tag = MakeTag(*context, [this, call, replica, is_first](bool) {
+    const bool has_answered = !IsUnknownOutcome(call->attempts[replica]->status.error_code());
+    if (!is_first && has_answered && call->finish) current_replica_ = replica;
     FinishAttempt(call, replica);
-  }));
+  });
+  call->attempts[replica] = call->start(*stubs_[replica], std::move(context), tag);
+  ScheduleAttempt(call, kHedgeDelay);
 }
 
 void RpcLoop::FinishAttempt(const std::shared_ptr<RetriedCall>& call, size_t replica) {
-  const grpc::StatusCode code = call->status.error_code();
-  if (code == grpc::StatusCode::CANCELLED && stopping_) {
-    call->finish(MakeStoppedError());
-    return;
-  }
+  const std::unique_ptr<Attempt> attempt = std::move(call->attempts[replica]);
+  if (!call->finish) return;
+  const grpc::StatusCode code = attempt->status.error_code();
+  const std::string message = attempt->status.error_message();
+  if (code == grpc::StatusCode::CANCELLED && stopping_)
+    return FinishCall(*call, MakeStoppedError());
   if (!IsUnknownOutcome(code)) {
-    call->finish({static_cast<absl::StatusCode>(code), call->status.error_message()});
-    return;
+    return FinishCall(*call, {static_cast<absl::StatusCode>(code), message}, attempt.get());
   }
-  if (code == grpc::StatusCode::DEADLINE_EXCEEDED) {
-    call->attempt_timeout = std::min(kMaxAttemptTimeout, 2 * call->attempt_timeout);
-  } else if (on_slow_call_ && Clock::now() > call->slow_report_time) {
+  if (code == grpc::StatusCode::UNAVAILABLE && on_slow_call_ &&
+      Clock::now() > call->slow_report_time) {
     call->slow_report_time = TimePoint::max();
-    on_slow_call_(call->status.error_message());
+    on_slow_call_(message);
   }
   const Duration delay = ReportFailure(replica, ++call->failure_count);
-  if (Clock::now() + delay + kRetryDelayStep < call->deadline) {
-    ScheduleAttempt(call, delay);
-    return;
+  if (Clock::now() + delay + kRetryDelayStep < call->deadline) return ScheduleAttempt(call, delay);
+  FinishCall(*call, MakeTimeoutError(addresses_, message));
+}
+
+void RpcLoop::FinishCall(RetriedCall& call, const absl::Status& status, Attempt* attempt) {
+  for (const std::unique_ptr<Attempt>& other : call.attempts) {
+    if (other) other->context->TryCancel();
   }
-  call->finish(MakeTimeoutError(addresses_, call->status.error_message()));
+  call.start = nullptr;
+  std::exchange(call.finish, nullptr)(status, attempt);
 }
 
 }  // namespace capsule::client

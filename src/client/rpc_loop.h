@@ -9,6 +9,7 @@
 #include <functional>
 #include <memory>
 #include <mutex>
+#include <optional>
 #include <thread>
 #include <vector>
 
@@ -38,24 +39,29 @@ class RpcLoop {
   // Runs `task` after `delay`, or earlier at Stop. Returns false, and drops it, after Stop.
   bool RunAfter(Duration delay, std::function<void()> task);
 
-  // Repeats the call on successive replicas until one gives a definite answer, or until the
-  // client's timeout plus `extra_timeout` expires.
+  // Sends the call to one replica, and to the next after a failure or a silence, until one gives a
+  // definite answer or the client's timeout plus `extra_timeout` expires. A silent replica keeps
+  // its attempt, because it may only be waiting for a failover.
   template <typename RequestProto, typename ResponseProto>
   void Call(UnaryMethod<RequestProto, ResponseProto> method, RequestProto request,
             Duration extra_timeout, Client::Callback<ResponseProto> callback) {
-    struct Messages {
-      RequestProto request;
+    struct TypedAttempt : Attempt {
       ResponseProto response;
+      // Lives in the context's arena, so it must be destroyed first.
       std::unique_ptr<grpc::ClientAsyncResponseReader<ResponseProto>> reader;
     };
     auto call = std::make_shared<RetriedCall>();
-    auto messages = std::make_shared<Messages>(Messages{std::move(request), {}, {}});
-    call->start = [this, method, messages](Stub& stub, RetriedCall& state, void* tag) {
-      messages->reader = (stub.*method)(state.context.get(), messages->request, &queue_);
-      messages->reader->Finish(&messages->response, &state.status, tag);
+    call->start = [this, method, request = std::move(request)](
+                      Stub& stub, std::unique_ptr<grpc::ClientContext> context, void* tag) {
+      auto attempt = std::make_unique<TypedAttempt>();
+      attempt->context = std::move(context);
+      attempt->reader = (stub.*method)(attempt->context.get(), request, &queue_);
+      attempt->reader->Finish(&attempt->response, &attempt->status, tag);
+      return attempt;
     };
-    call->finish = [messages, callback = std::move(callback)](const absl::Status& status) {
-      callback(status.ok() ? absl::StatusOr<ResponseProto>(std::move(messages->response)) : status);
+    call->finish = [callback = std::move(callback)](const absl::Status& status, Attempt* attempt) {
+      if (!status.ok()) return callback(status);
+      callback(std::move(static_cast<TypedAttempt*>(attempt)->response));
     };
     StartCall(call, extra_timeout);
   }
@@ -77,15 +83,26 @@ class RpcLoop {
     std::function<void()> cancel;
   };
 
-  struct RetriedCall {
-    std::function<void(Stub&, RetriedCall&, void* tag)> start;
-    std::function<void(const absl::Status&)> finish;
+  struct Attempt {
+    virtual ~Attempt() = default;
+
     std::unique_ptr<grpc::ClientContext> context;
     grpc::Status status;
+  };
+
+  struct RetriedCall {
+    // Both are null once the call has finished. `finish` gets the attempt that answered, if any.
+    std::function<std::unique_ptr<Attempt>(Stub&, std::unique_ptr<grpc::ClientContext>, void* tag)>
+        start;
+    std::function<void(const absl::Status&, Attempt*)> finish;
+    // By replica. Null: no attempt is outstanding there.
+    std::vector<std::unique_ptr<Attempt>> attempts;
     TimePoint deadline;
     TimePoint slow_report_time;
-    Duration attempt_timeout{};
+    // Only the timer that was set last starts an attempt.
+    uint32_t timer_count = 0;
     uint32_t failure_count = 0;
+    std::optional<size_t> last_replica;
   };
 
   void Run();
@@ -93,6 +110,7 @@ class RpcLoop {
   void ScheduleAttempt(const std::shared_ptr<RetriedCall>& call, Duration delay);
   void StartAttempt(const std::shared_ptr<RetriedCall>& call);
   void FinishAttempt(const std::shared_ptr<RetriedCall>& call, size_t replica);
+  static void FinishCall(RetriedCall& call, const absl::Status& status, Attempt* attempt = nullptr);
 
   const std::vector<std::string> addresses_;
   const std::string authorization_;

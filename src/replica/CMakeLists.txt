@@ -6,3 +6,6 @@ capsule_add_library(capsule_replica
           absl::time nlohmann_json::nlohmann_json)
 
 capsule_add_executable(capsule-allocator SOURCES main.cc DEPENDS capsule_replica CLI11::CLI11)
+
+# Asio 1.22 does not detect Clang's coroutines.
+target_compile_definitions(capsule_replica PUBLIC ASIO_HAS_CO_AWAIT=1 ASIO_HAS_STD_COROUTINE=1)

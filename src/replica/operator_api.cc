@@ -6,8 +6,8 @@
 namespace capsule::replica {
 namespace {
 
-// Shorter than the deadline of a client's first attempt.
-constexpr Duration kStatusTimeout = std::chrono::milliseconds(400);
+// Longer than a client waits before it asks another replica too, which may have a full answer.
+constexpr Duration kStatusTimeout = std::chrono::milliseconds(600);
 
 }  // namespace
 
@@ -115,7 +115,9 @@ ResultTask<proto::FleetStatus> OperatorApi::GetFleetStatus(Caller caller,
                                                            proto::GetFleetStatusRequest request) {
   proto::CellRequest lookup = MakeCellRequest(caller);
   *lookup.mutable_status() = std::move(request);
-  auto responses = co_await router_.CallEveryCell(lookup, Clock::now() + kStatusTimeout);
+  const TimePoint now = Clock::now();
+  const TimePoint deadline = now + std::min(kStatusTimeout, (caller.deadline - now) * 3 / 4);
+  auto responses = co_await router_.CallEveryCell(lookup, deadline);
   proto::FleetStatus status;
   for (uint32_t cell = 0; cell < responses.size(); ++cell) {
     proto::CellStatus& cell_status = *status.add_cells();

@@ -16,6 +16,15 @@ constexpr Duration kInProcessCallTimeout = std::chrono::seconds(2);
 
 Caller MakeOperatorCaller() { return {true, nullptr, Clock::now() + kInProcessCallTimeout}; }
 
+Task<bool> StopSupervisor(store::Supervisor& supervisor) {
+  return AwaitCallback<bool>([&supervisor](auto callback) {
+    std::thread([&supervisor, callback] {
+      supervisor.Stop();
+      callback(true);
+    }).detach();
+  });
+}
+
 }  // namespace
 
 absl::StatusOr<std::unique_ptr<store::StoreClient>> ConnectToStore(asio::io_context& io_context,
@@ -132,6 +141,8 @@ Task<void> Replica::StopOnSignal() {
   co_await signals.async_wait(asio::use_awaitable);
   spdlog::info("allocator stopping");
   co_await balancer_->HandOverCells();
+  // The event loop goes on serving calls while etcd hands over its own leadership.
+  if (supervisor_) co_await StopSupervisor(*supervisor_);
   io_context_.stop();
 }
 

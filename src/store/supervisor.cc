@@ -201,8 +201,9 @@ std::vector<std::string> Supervisor::BuildArguments(const StartPlan& plan) const
       "--listen-peer-urls=" + peer_url,
       "--initial-advertise-peer-urls=" + peer_url,
       plan.is_bootstrap ? "--initial-cluster-state=new" : "--initial-cluster-state=existing",
-      "--heartbeat-interval=50",
-      "--election-timeout=300",
+      // An election takes 200 to 400 ms. See journal/store-failover.md.
+      "--heartbeat-interval=20",
+      "--election-timeout=200",
       "--pre-vote",
       // The default keeps 100,000 entries in memory.
       "--snapshot-count=5000",
