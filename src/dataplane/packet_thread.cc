@@ -21,9 +21,10 @@ constexpr Duration kJobTimePerRound = std::chrono::microseconds(30);
 
 class PacketThread::Loop {
  public:
-  Loop(std::unique_ptr<wire::UdpSocket> socket, uint32_t overflow_thread_count)
+  Loop(std::unique_ptr<wire::UdpSocket> socket, const Options& options)
       : shared_(std::move(socket)),
-        overflow_threads_(shared_, overflow_thread_count),
+        overflow_threads_(shared_, options.overflow_thread_count),
+        busy_poll_duration_(options.busy_poll_duration),
         thread_([this] { Run(); }) {}
 
   ~Loop() {
@@ -43,6 +44,9 @@ class PacketThread::Loop {
       if (batch.IsFullOfSingleDatagrams()) overflow_threads_.WakeOne();
       RunJobs();
       last_progress_time_.store(Clock::now(), std::memory_order_relaxed);
+      if (busy_poll_duration_ > Duration::zero() && !batch.IsEmpty()) {
+        busy_poll_deadline_ = Clock::now() + busy_poll_duration_;
+      }
       if (!batch.IsFull() && running_jobs_.empty()) WaitForWork();
     }
   }
@@ -67,6 +71,10 @@ class PacketThread::Loop {
   }
 
   void WaitForWork() {
+    if (Clock::now() < busy_poll_deadline_) {
+      std::this_thread::yield();
+      return;
+    }
     constexpr auto kTimeoutMs = kHeartbeatInterval / std::chrono::milliseconds(1);
     pollfd requests[] = {{shared_.socket->descriptor(), POLLIN, 0},
                          {wakeup_.descriptor(), POLLIN, 0}};
@@ -87,6 +95,8 @@ class PacketThread::Loop {
   BatchProcessor processor_{shared_};
   OverflowThreads overflow_threads_;
   JobList running_jobs_;
+  Duration busy_poll_duration_;
+  TimePoint busy_poll_deadline_;
 
   // The control thread's.
   JobList returned_jobs_;
@@ -96,7 +106,7 @@ class PacketThread::Loop {
 absl::StatusOr<std::unique_ptr<PacketThread>> PacketThread::Start(const Options& options) {
   CAPSULE_ASSIGN_OR_RETURN(auto socket, wire::UdpSocket::Bind(options.address));
   return std::unique_ptr<PacketThread>(
-      new PacketThread(std::make_unique<Loop>(std::move(socket), options.overflow_thread_count)));
+      new PacketThread(std::make_unique<Loop>(std::move(socket), options)));
 }
 
 PacketThread::PacketThread(std::unique_ptr<Loop> loop) : loop_(std::move(loop)) {}

@@ -28,6 +28,11 @@ class PacketThread {
     Address address;
     // The most that may run beside the packet thread. They use no CPU while traffic is batched.
     uint32_t overflow_thread_count = std::min(5U, std::thread::hardware_concurrency() / 2);
+    // After a batch the thread polls for this long, yielding its core, before it sleeps. In a
+    // virtual machine that saves about 12 us in each local sender and 50 us of latency. It is off
+    // because it fills the core at any steady rate. Turn it on for cores that only switches use.
+    // See journal/whole-machine-throughput.md.
+    Duration busy_poll_duration{0};
   };
 
   // Binds the socket and starts the thread, without a lease.

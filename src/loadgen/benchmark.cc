@@ -45,7 +45,7 @@ class Benchmark {
         environment_(std::move(environment)),
         state_(workload, environment_.share.switches.size(),
                std::max(std::lround(workload.tenants.count * environment_.share_fraction), 1L)),
-        threads_(PlanThreads(state_, ListAvailableCores())),
+        threads_(PlanThreads(workload, state_.switch_count, ListAvailableCores())),
         size_random_(workload.seed, kSizeStream),
         sizer_(workload, state_.tenant_count, state_.switch_count, size_random_) {}
 

@@ -1,6 +1,5 @@
 #include "loadgen/environment.h"
 
-#include <sys/resource.h>
 #include <sys/socket.h>
 
 #include <fstream>
@@ -8,6 +7,7 @@
 #include <set>
 
 #include "base/file.h"
+#include "base/process.h"
 #include "base/status.h"
 #include "loadgen/thread_plan.h"
 
@@ -24,13 +24,6 @@ ResourceUsage ReadResourceUsage(pid_t pid) {
   uint64_t resident_pages = 0;
   std::ifstream(fmt::format("/proc/{}/statm", pid)) >> total_pages >> resident_pages;
   return {time.tv_sec + time.tv_nsec / 1e9, resident_pages * sysconf(_SC_PAGESIZE)};
-}
-
-void RaiseOpenFileLimit() {
-  rlimit limit = {};
-  if (getrlimit(RLIMIT_NOFILE, &limit) != 0) return;
-  limit.rlim_cur = limit.rlim_max;
-  setrlimit(RLIMIT_NOFILE, &limit);
 }
 
 // The source address of the route to `destination`. Sends nothing.
@@ -60,6 +53,10 @@ absl::StatusOr<std::unique_ptr<LocalCluster>> StartCluster(const Workload& workl
   cluster.allocator_count = workload.fleet.allocator_count;
   cluster.cell_count = workload.fleet.cell_count;
   cluster.switch_arguments = workload.fleet.switch_arguments;
+  if (cluster.switch_arguments.empty() &&
+      PlanThreads(workload, cluster.switch_count, ListAvailableCores()).needs_polling_switches) {
+    cluster.switch_arguments = {"--busy-poll-us=500"};
+  }
   cluster.partitionable = std::ranges::count(workload.faults, "partition", &FaultConfig::kind) > 0;
   cluster.ready_timeout += std::chrono::milliseconds(200) * cluster.switch_count;
   if (cluster.partitionable) CAPSULE_RETURN_IF_ERROR(EnterPrivateNetwork());

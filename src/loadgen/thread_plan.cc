@@ -15,15 +15,17 @@ constexpr double kBatchCostS = 20e-6;
 constexpr double kTargetLoadPerWorker = 0.6;
 // Below this a core that never idles is a waste.
 constexpr double kMinLoadForDedicatedCore = 0.3;
+constexpr double kMinLoadForPolling = 0.65;
 
 // In cores.
-double EstimatePeakLoad(const RunState& state) {
+double EstimatePeakLoad(const Workload& workload, uint32_t switch_count) {
   double load = 0;
-  for (const Phase& phase : state.workload.phases) {
+  for (const Phase& phase : workload.phases) {
     const TrafficConfig& traffic = phase.traffic;
     const double batch = std::min<double>(traffic.max_batch,
                                           1 + traffic.rate_per_switch * traffic.max_fill_us / 1e6);
-    load = std::max(load, state.GetTotalRate(phase) * (kCapsuleCostS + kBatchCostS / batch));
+    load = std::max(load,
+                    traffic.rate_per_switch * switch_count * (kCapsuleCostS + kBatchCostS / batch));
   }
   return load;
 }
@@ -40,20 +42,21 @@ std::vector<int> ListAvailableCores() {
   return cores;
 }
 
-ThreadPlan PlanThreads(const RunState& state, std::vector<int> cores) {
-  const GeneratorConfig& config = state.workload.generator;
-  const double load = EstimatePeakLoad(state);
+ThreadPlan PlanThreads(const Workload& workload, uint32_t switch_count, std::vector<int> cores) {
+  const GeneratorConfig& config = workload.generator;
+  const double load = EstimatePeakLoad(workload, switch_count);
   const uint32_t core_limit = std::max<uint32_t>(cores.size() / 2, 1);
   const uint32_t automatic_count = std::clamp<double>(std::ceil(load / kTargetLoadPerWorker), 1,
-                                                      std::min(core_limit, state.tenant_count));
+                                                      std::min(core_limit, workload.tenants.count));
   ThreadPlan plan;
-  plan.worker_count =
-      std::min(config.thread_count > 0 ? config.thread_count : automatic_count,
-               GetMinOverPhases(state.workload, &TrafficConfig::client_socket_count));
+  plan.worker_count = std::min(config.thread_count > 0 ? config.thread_count : automatic_count,
+                               GetMinOverPhases(workload, &TrafficConfig::client_socket_count));
   if (config.dedicate_cores && load >= kMinLoadForDedicatedCore * plan.worker_count &&
       cores.size() >= plan.worker_count + 3) {
     plan.dedicated_cores.assign(cores.end() - plan.worker_count, cores.end());
     cores.resize(cores.size() - plan.worker_count);
+    plan.needs_polling_switches =
+        switch_count > 1 && load >= kMinLoadForPolling * plan.worker_count;
   }
   plan.shared_cores = std::move(cores);
   return plan;

@@ -7,7 +7,7 @@
 #include <span>
 #include <vector>
 
-#include "loadgen/run_state.h"
+#include "loadgen/workload.h"
 
 namespace capsule::loadgen {
 
@@ -17,6 +17,8 @@ struct ThreadPlan {
   // Empty, or a core for each worker that it uses alone and never lets go idle. Sleeping costs tens
   // of microseconds in a virtual machine. See journal/whole-machine-throughput.md.
   std::vector<int> dedicated_cores;
+  // The workers are too busy to pay for waking the switches of a local cluster.
+  bool needs_polling_switches = false;
   // For every other thread and process.
   std::vector<int> shared_cores;
 };
@@ -24,7 +26,7 @@ struct ThreadPlan {
 // The cores that this thread may run on.
 std::vector<int> ListAvailableCores();
 
-ThreadPlan PlanThreads(const RunState& state, std::vector<int> cores);
+ThreadPlan PlanThreads(const Workload& workload, uint32_t switch_count, std::vector<int> cores);
 
 // Both ignore failures, which cost only speed. New threads and children inherit the setting.
 void ConfineThread(pid_t thread_id, std::span<const int> cores);

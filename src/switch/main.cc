@@ -50,7 +50,13 @@ int main(int argc, char** argv) {
   capsule::control::SwitchNode::Options options;
   app.add_option("--fleet", fleet_path, "The fleet file")->required();
   app.add_option("--id", options.switch_id, "This switch's ID in the fleet file")->required();
+  uint32_t busy_poll_us = 0;
+  app.add_option("--busy-poll-us", busy_poll_us,
+                 "Poll for this long after each batch instead of sleeping. Lowers latency and "
+                 "raises CPU use")
+      ->check(CLI::Range(0, 50'000));
   CLI11_PARSE(app, argc, argv);
+  options.packet_thread.busy_poll_duration = std::chrono::microseconds(busy_poll_us);
 
   // A closed log pipe must not end the switch.
   std::signal(SIGPIPE, SIG_IGN);

@@ -23,6 +23,7 @@ class ReceiveBuffer {
   // A message is what one send of the peer produced: up to 64 KiB. Pages are touched as they fill.
   explicit ReceiveBuffer(size_t max_message_count = 32);
 
+  bool IsEmpty() const { return message_count_ == 0; }
   // True if the last receive filled every message, so more may be queued.
   bool IsFull() const { return message_count_ == headers_.size(); }
   // True if it did so with messages of one datagram each.
