@@ -1,5 +1,5 @@
 capsule_add_library(capsule_bench_traffic SOURCES traffic.cc
-                    DEPENDS capsule_pipeline capsule_loadgen_core)
+                    DEPENDS capsule_pipeline capsule_loadgen_core capsule_placement)
 target_include_directories(capsule_bench_traffic PUBLIC ${PROJECT_SOURCE_DIR}/bench)
 
 capsule_add_executable(pipeline_bench

@@ -2,7 +2,7 @@
 //
 // switches    The number that take turns on this core. With 1 the hot rows stay in the caches. With
 //             48 they come from DRAM, as when a machine hosts the whole fleet.
-// cache_only  Selects Mix::kCacheOnly.
+// mix         A Mix: 0 mixed, 1 cache only, 2 scattered.
 // grouped     Each batch is sorted by program, as the client library sends it.
 #include <benchmark/benchmark.h>
 
@@ -145,12 +145,12 @@ void MeasurePipeline(benchmark::State& state, uint32_t max_in_flight) {
 template <typename... Arguments>
 void Register(const std::string& name, Arguments... arguments) {
   benchmark::RegisterBenchmark(name.c_str(), arguments...)
-      ->ArgNames({"switches", "cache_only", "grouped"})
+      ->ArgNames({"switches", "mix", "grouped"})
       ->Args({1, 0, 1})
-      ->Args({8, 0, 1})
       ->Args({48, 0, 1})
       ->Args({48, 0, 0})
       ->Args({48, 1, 1})
+      ->Args({48, 2, 1})
       ->Iterations(400 * kBatchesPerRound * kBatchSize);
 }
 

@@ -1,7 +1,6 @@
 #include "dataplane/traffic.h"
 
-#include <algorithm>
-#include <numeric>
+#include "placement/stage_fit.h"
 
 namespace capsule::bench {
 namespace {
@@ -100,45 +99,36 @@ std::vector<Table> GetTables(Service service, uint32_t row_count) {
   return {{1, 1}, {row_count, 3}, {1024, 3}};
 }
 
-// Hands out the blocks of each stage in random order, as in a switch after much churn.
-class BlockPool {
- public:
-  BlockPool() {
-    loadgen::Random random(1, 0);
-    for (uint32_t stage = 0; stage < kStageCount; ++stage) {
-      auto& blocks = free_blocks_[stage];
-      blocks.resize(kBlocksPerStage);
-      std::iota(blocks.begin(), blocks.end(), stage * kBlocksPerStage);
-      std::ranges::shuffle(blocks, random);
+// Places `tables` as the allocator does. With `is_scattered`, the block indexes of each stage are
+// then permuted, which leaves no row aligned.
+void Allocate(const std::vector<Table>& tables, bool is_scattered,
+              placement::FreeBlocks& free_blocks, pipeline::Bounds& bounds) {
+  std::vector<uint32_t> array_counts;
+  std::vector<uint32_t> block_counts;
+  for (const auto& [row_count, array_count] : tables) {
+    bounds.row_counts[array_counts.size()] = row_count;
+    array_counts.push_back(array_count);
+    block_counts.insert(block_counts.end(), array_count, placement::CountBlocks(row_count));
+  }
+  const placement::BlockLayout layout = placement::FitLayout(free_blocks, block_counts, {}).value();
+  std::vector<std::vector<pipeline::BlockNumber>> block_maps(layout.size());
+  for (size_t array = 0; array < layout.size(); ++array) {
+    for (const placement::BlockId block : layout[array]) {
+      free_blocks.Grant(block);
+      const uint32_t stage = placement::GetStage(block);
+      const uint32_t scattered =
+          stage * kBlocksPerStage + (block * 197 + stage * 83) % kBlocksPerStage;
+      block_maps[array].push_back(is_scattered ? scattered : block);
     }
   }
-
-  // Places the arrays in consecutive stages from `stage`.
-  void Allocate(const std::vector<Table>& tables, uint32_t stage, pipeline::Bounds& bounds) {
-    std::vector<uint32_t> array_counts;
-    std::vector<std::vector<pipeline::BlockNumber>> block_maps;
-    for (const auto& [row_count, array_count] : tables) {
-      bounds.row_counts[array_counts.size()] = row_count;
-      array_counts.push_back(array_count);
-      for (uint32_t array = 0; array < array_count; ++array) {
-        auto& blocks = free_blocks_.at(stage++);
-        const size_t remaining = blocks.size() - (row_count + kBlockWords - 1) / kBlockWords;
-        block_maps.emplace_back(blocks.begin() + remaining, blocks.end());
-        blocks.resize(remaining);
-      }
-    }
-    bounds.blocks = std::make_shared<pipeline::BlockTable>(array_counts, block_maps);
-  }
-
- private:
-  std::array<std::vector<pipeline::BlockNumber>, kStageCount> free_blocks_;
-};
+  bounds.blocks = std::make_shared<pipeline::BlockTable>(array_counts, block_maps);
+}
 
 std::vector<Tenant> MakeTenants(Mix mix, const std::vector<Address>& endpoints,
                                 uint32_t max_packets_per_s) {
   constexpr const char* kSources[] = {kCacheSource, kLoadBalancerSource, kHeavyHittersSource};
-  BlockPool pool;
-  std::vector<Tenant> tenants(mix == Mix::kMixed ? 15 : 1);
+  placement::FreeBlocks free_blocks;
+  std::vector<Tenant> tenants(mix != Mix::kCacheOnly ? 15 : 1);
   for (uint32_t index = 0; index < tenants.size(); ++index) {
     Tenant& tenant = tenants[index];
     if (index % 2 == 1 || index == 14) {
@@ -153,9 +143,8 @@ std::vector<Tenant> MakeTenants(Mix mix, const std::vector<Address>& endpoints,
     tenant.target = {0x1000 + index, index, 1, access.token};
     pipeline::Bounds bounds{tenant.target.allocation_id, index, 1, 1};
     bounds.access = std::make_shared<pipeline::Access>(access);
-    const uint32_t row_count = mix == Mix::kMixed ? 3000 + index * 290 : kStageWords;
-    pool.Allocate(GetTables(tenant.service, row_count),
-                  tenant.service == Service::kCache ? 0 : index - 1, bounds);
+    const uint32_t row_count = mix != Mix::kCacheOnly ? 3000 + index * 290 : kStageWords;
+    Allocate(GetTables(tenant.service, row_count), mix == Mix::kScattered, free_blocks, bounds);
     tenant.bounds = pipeline::PublishedBounds(bounds);
   }
   return tenants;

@@ -23,6 +23,8 @@ enum class Mix : uint8_t {
   kMixed,
   // One cache of 65,536 rows with 16-byte keys and 128-byte values.
   kCacheOnly,
+  // kMixed in the worst layout: no two arrays of a row have the same block index.
+  kScattered,
 };
 
 struct Tenant {

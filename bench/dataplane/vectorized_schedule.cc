@@ -129,9 +129,12 @@ class GroupInterpreter {
     rows &= 2 * low_mask + 1;
     rows = rows < row_count ? rows : rows & low_mask;
     for (uint32_t lanes = active_; lanes != 0; lanes &= lanes - 1) {
+      const Word row = rows[std::countr_zero(lanes)];
+      const uint32_t arrays =
+          accessed_arrays_ & pipeline::GetRowShape(blocks.GetRowBlocks(row)).prefetch_arrays;
       for (array = blocks.GetFirstArray(table); array < blocks.GetEndArray(table); ++array) {
-        if ((accessed_arrays_ >> array & 1) == 0) continue;
-        __builtin_prefetch(&GetWord(array, rows[std::countr_zero(lanes)]));
+        if ((arrays >> array & 1) == 0) continue;
+        __builtin_prefetch(&GetWord(array, row));
       }
     }
   }
@@ -144,19 +147,19 @@ class GroupInterpreter {
   CAPSULE_AVX512 void Gather(const Instruction& instruction) {
     const pipeline::BlockTable& blocks = *tenant_.bounds.blocks;
     const Lanes rows = frame_[instruction.sources[0]];
-    const Lanes entries = rows / kBlockWords * blocks.array_count() + instruction.array;
+    const Lanes entries = rows / kBlockWords * blocks.GetRowStride() + instruction.array;
     for (uint32_t offset = 0; offset < instruction.immediate; ++offset) {
-      // Reads each 2-byte entry as the high half of the 4 bytes that end with it, except the first.
-      const Lanes indexes = entries + offset;
-      const Lanes starts = indexes == 0 ? indexes : indexes - 1;
-      const auto pairs = Lanes(_mm512_maskz_cvtepu32_epi64(
-          active_, _mm512_mask_i64gather_epi32(_mm256_setzero_si256(), active_, __m512i(starts),
-                                               blocks.GetRowBlocks(0), 2)));
-      const Lanes numbers = indexes == 0 ? pairs & 0xffff : pairs >> 16;
-      const Lanes words = numbers * pipeline::Memory::kBlockStrideWords + rows % kBlockWords;
+      // Reads each 2-byte entry as the high half of the 4 bytes that end with it.
+      const __m256i pairs =
+          _mm512_mask_i64gather_epi32(_mm256_setzero_si256(), active_, __m512i(entries + offset),
+                                      blocks.GetRowBlocks(0) - 1, 2);
+      const Lanes numbers = Lanes(_mm512_maskz_cvtepu32_epi64(active_, pairs)) >> 16;
+      const Lanes words =
+          (numbers % kBlocksPerStage * kBlockWords + rows % kBlockWords) * kStageCount +
+          numbers / kBlocksPerStage;
       Lanes& destination = frame_[instruction.destination + offset];
       destination = Lanes(_mm512_mask_i64gather_epi64(__m512i(destination), active_, __m512i(words),
-                                                      environment_.memory.GetBlock(0).data(), 8));
+                                                      &environment_.memory.GetWord(0, 0), 8));
     }
   }
 

@@ -67,7 +67,7 @@ std::vector<Scenario> ListScenarios() {
 // allocation from the core's own caches.
 void ResetMemory(pipeline::Memory& memory, const pipeline::Bounds& bounds) {
   for (BlockCursor cursor; !cursor.IsAtEnd(bounds); cursor.Advance(bounds)) {
-    const std::span<Word> words = cursor.GetWords(memory, bounds);
+    const pipeline::BlockWords words = cursor.GetWords(memory, bounds);
     for (uint32_t offset = 0; offset < words.size(); ++offset) {
       const uint32_t row = cursor.first_row + offset;
       const Word hash = HashWords(row, cursor.array);

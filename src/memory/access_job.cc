@@ -43,7 +43,7 @@ AccessJob::AccessJob(pipeline::Bounds bounds, const proto::Layout& layout,
 
 bool AccessJob::Advance(pipeline::Pipeline& pipeline, SliceBudget& budget) {
   for (; !cursor_.IsAtEnd(bounds_) && !budget.IsSpent(); cursor_.Advance(bounds_)) {
-    const std::span<Word> words = cursor_.GetWords(pipeline.memory(), bounds_);
+    const pipeline::BlockWords words = cursor_.GetWords(pipeline.memory(), bounds_);
     if (request_.snapshot()) {
       Word* snapshot = result_.mutable_arrays(cursor_.array)->mutable_words()->mutable_data();
       std::ranges::copy(words, snapshot + cursor_.first_row);

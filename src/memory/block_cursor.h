@@ -1,4 +1,5 @@
-// Visits the blocks of an allocation, array by array, across slices.
+// Visits the blocks of an allocation across slices: table by table, and within a table all the
+// blocks of the same rows together, because they share cache lines.
 #pragma once
 
 #include <algorithm>
@@ -24,13 +25,19 @@ struct BlockCursor {
     return bounds.blocks->GetRowBlocks(first_row)[array];
   }
   // Excludes the words past the last row.
-  std::span<Word> GetWords(pipeline::Memory& memory, const pipeline::Bounds& bounds) const {
+  pipeline::BlockWords GetWords(pipeline::Memory& memory, const pipeline::Bounds& bounds) const {
     return memory.GetBlock(GetBlock(bounds))
         .first(std::min(kBlockWords, GetRowCount(bounds) - first_row));
   }
   void Advance(const pipeline::Bounds& bounds) {
+    const uint32_t table = bounds.blocks->GetTable(array);
+    if (++array < bounds.blocks->GetEndArray(table)) return;
     first_row += kBlockWords;
-    if (first_row >= GetRowCount(bounds)) *this = {array + 1, 0};
+    if (first_row < bounds.row_counts[table]) {
+      array = bounds.blocks->GetFirstArray(table);
+    } else {
+      first_row = 0;
+    }
   }
   uint32_t GetRowCount(const pipeline::Bounds& bounds) const {
     return bounds.row_counts[bounds.blocks->GetTable(array)];

@@ -16,7 +16,7 @@ constexpr size_t kMaxBlockDeltaWords = kRecordsPerBlock * (kRecordHeaderWords + 
 // the memory of a switch after 24.
 constexpr uint64_t kInitialSealWords = 512;
 
-uint64_t MaskNonzeroWords(const Word* words) {
+uint64_t MaskNonzeroWords(pipeline::BlockWords words) {
   uint64_t mask = 0;
   for (uint32_t index = 0; index < kRecordRows; ++index) {
     mask |= uint64_t{words[index] != 0} << index;
@@ -70,7 +70,7 @@ void CollectJob::CollectBlock(pipeline::Memory& memory, SliceBudget& budget) {
   for (uint32_t record_index = 0; record_index < kRecordsPerBlock; ++record_index) {
     const uint32_t offset = record_index * kRecordRows;
     // The words past the last row are zero and never written.
-    const Word* words = memory.GetBlock(block).data() + offset;
+    const pipeline::BlockWords words = memory.GetBlock(block).subspan(offset);
     uint64_t mask = is_first_pass ? MaskNonzeroWords(words) : dirty_masks[record_index];
     if (mask == 0) continue;
     *end++ = Word{cursor_.array} << 32 | (cursor_.first_row + offset);
@@ -96,7 +96,7 @@ absl::Status ApplyDelta(std::span<const Word> delta, const pipeline::BlockTable&
       return MakeInvalidArgument("a delta record has array {}, first_row {} and mask {:#x}", array,
                                  first_row, mask);
     }
-    const std::span<Word> words = GetWordsFromRow(memory, blocks, array, first_row);
+    const pipeline::BlockWords words = GetWordsFromRow(memory, blocks, array, first_row);
     size_t record_size = kRecordHeaderWords;
     for (; mask != 0; mask &= mask - 1) words[std::countr_zero(mask)] = delta[record_size++];
     delta = delta.subspan(record_size);

@@ -68,11 +68,11 @@ uint32_t HashedTable::MergeRows(uint32_t row_count, uint32_t target_row_count, S
   return row_count;
 }
 
-std::span<Word> HashedTable::GetChildren(uint32_t array, RowRun run) const {
+pipeline::BlockWords HashedTable::GetChildren(uint32_t array, RowRun run) const {
   return GetWordsFromRow(memory_, blocks_, array, run.first_row).first(run.row_count);
 }
 
-std::span<Word> HashedTable::GetParents(uint32_t array, RowRun run) const {
+pipeline::BlockWords HashedTable::GetParents(uint32_t array, RowRun run) const {
   return GetChildren(array, {run.first_row - std::bit_floor(run.first_row), run.row_count});
 }
 
@@ -88,13 +88,13 @@ void HashedTable::SplitSketchRun(RowRun run) {
 
 void HashedTable::MergeSketchRun(RowRun run) {
   for (uint32_t array = first_array_; array < end_array_; ++array) {
-    const std::span<Word> parents = GetParents(array, run);
+    const pipeline::BlockWords parents = GetParents(array, run);
     std::ranges::transform(parents, GetChildren(array, run), parents.begin(), std::ranges::max);
   }
 }
 
 void HashedTable::SplitKeyedRun(RowRun run) {
-  const std::span<const Word> key_hashes = GetParents(first_array_, run);
+  const pipeline::BlockWords key_hashes = GetParents(first_array_, run);
   uint64_t moving_rows = 0;
   for (uint32_t index = 0; index < run.row_count; ++index) {
     const uint32_t child_row = run.first_row + index;
@@ -102,8 +102,8 @@ void HashedTable::SplitKeyedRun(RowRun run) {
                    << index;
   }
   for (uint32_t array = first_array_; array < end_array_; ++array) {
-    const std::span<Word> parents = GetParents(array, run);
-    const std::span<Word> children = GetChildren(array, run);
+    const pipeline::BlockWords parents = GetParents(array, run);
+    const pipeline::BlockWords children = GetChildren(array, run);
     for (uint64_t mask = moving_rows; mask != 0; mask &= mask - 1) {
       const int index = std::countr_zero(mask);
       children[index] = std::exchange(parents[index], 0);
@@ -112,8 +112,8 @@ void HashedTable::SplitKeyedRun(RowRun run) {
 }
 
 void HashedTable::MergeKeyedRun(RowRun run, EvictionList& evictions) {
-  const std::span<const Word> parent_hashes = GetParents(first_array_, run);
-  const std::span<const Word> child_hashes = GetChildren(first_array_, run);
+  const pipeline::BlockWords parent_hashes = GetParents(first_array_, run);
+  const pipeline::BlockWords child_hashes = GetChildren(first_array_, run);
   const bool has_priorities = first_array_ + 1 < end_array_;
   uint64_t moving_rows = 0;
   for (uint32_t index = 0; index < run.row_count; ++index) {
@@ -127,8 +127,8 @@ void HashedTable::MergeKeyedRun(RowRun run, EvictionList& evictions) {
     moving_rows |= uint64_t{child_stays} << index;
   }
   for (uint32_t array = first_array_; array < end_array_; ++array) {
-    const std::span<Word> parents = GetParents(array, run);
-    const std::span<const Word> children = GetChildren(array, run);
+    const pipeline::BlockWords parents = GetParents(array, run);
+    const pipeline::BlockWords children = GetChildren(array, run);
     for (uint64_t mask = moving_rows; mask != 0; mask &= mask - 1) {
       const int index = std::countr_zero(mask);
       parents[index] = children[index];

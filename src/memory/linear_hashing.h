@@ -53,8 +53,8 @@ class HashedTable {
     uint32_t row_count;
   };
 
-  std::span<Word> GetChildren(uint32_t array, RowRun run) const;
-  std::span<Word> GetParents(uint32_t array, RowRun run) const;
+  pipeline::BlockWords GetChildren(uint32_t array, RowRun run) const;
+  pipeline::BlockWords GetParents(uint32_t array, RowRun run) const;
   int64_t GetCost(RowRun run) const;
 
   void SplitSketchRun(RowRun run);

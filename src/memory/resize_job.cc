@@ -29,7 +29,7 @@ ResizeJob::ResizeJob(pipeline::Bounds bounds, const proto::Layout& before,
       relocation_steps_(PlanRelocation(before, after)),
       evictions_(CountDroppedKeyedRows(bounds_.row_counts, after)) {
   for (const proto::Table& table : after.tables()) policies_.push_back(table.policy());
-  for (const uint32_t block : ListBlocks(before, after)) zero_list_.Add(block);
+  zero_list_.AddBlocks(ListBlocks(before, after));
   for (uint32_t array = 0; array < new_blocks_->array_count(); ++array) {
     const uint32_t table = new_blocks_->GetTable(array);
     const uint32_t end_row = new_row_counts_[table];

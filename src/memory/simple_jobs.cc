@@ -1,7 +1,6 @@
 #include "memory/simple_jobs.h"
 
 #include <algorithm>
-#include <cstring>
 
 namespace capsule::memory {
 namespace {
@@ -11,9 +10,15 @@ constexpr int64_t kSurveyEntryCost = 256;
 
 }  // namespace
 
-void ZeroWords(std::span<Word> words) {
-  static constexpr Word kZeroBlock[kBlockWords] = {};
-  if (std::memcmp(words.data(), kZeroBlock, words.size_bytes()) != 0) std::ranges::fill(words, 0);
+void ZeroWords(pipeline::BlockWords words) {
+  for (Word& word : words) {
+    if (word != 0) word = 0;
+  }
+}
+
+void ZeroList::AddBlocks(std::span<const uint32_t> blocks) {
+  for (const uint32_t block : blocks) Add(block);
+  std::ranges::stable_sort(ranges_, {}, [](Range range) { return range.block % kBlocksPerStage; });
 }
 
 bool ZeroList::Advance(pipeline::Memory& memory, SliceBudget& budget) {
@@ -32,7 +37,7 @@ bool PublishJob::Advance(pipeline::Pipeline& pipeline, SliceBudget& /*budget*/) 
 RemoveJob::RemoveJob(AllocationId allocation_id, std::span<const uint32_t> blocks,
                      std::optional<pipeline::Bounds> redirect)
     : allocation_id_(allocation_id), redirect_(std::move(redirect)) {
-  for (const uint32_t block : blocks) zero_list_.Add(block);
+  zero_list_.AddBlocks(blocks);
 }
 
 bool RemoveJob::Advance(pipeline::Pipeline& pipeline, SliceBudget& budget) {

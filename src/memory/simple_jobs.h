@@ -11,14 +11,16 @@
 
 namespace capsule::memory {
 
-// Writes only if a word is not zero, so that an untouched page does not become resident. Requires
-// at most kBlockWords words.
-void ZeroWords(std::span<Word> words);
+// Writes only the words that are not zero, so that an untouched page does not become resident.
+void ZeroWords(pipeline::BlockWords words);
 
 // Blocks, and tails of blocks, to zero over several slices.
 class ZeroList {
  public:
   void Add(uint32_t block, uint32_t first_offset = 0) { ranges_.push_back({block, first_offset}); }
+
+  // Adds whole blocks, ordered so that those that share cache lines are zeroed together.
+  void AddBlocks(std::span<const uint32_t> blocks);
 
   // Returns true when every range is zero.
   bool Advance(pipeline::Memory& memory, SliceBudget& budget);

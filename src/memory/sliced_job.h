@@ -46,8 +46,9 @@ class SlicedJob : public pipeline::Job {
 };
 
 // The words of `array` from `row` to the end of that row's block.
-inline std::span<Word> GetWordsFromRow(pipeline::Memory& memory, const pipeline::BlockTable& blocks,
-                                       uint32_t array, uint32_t row) {
+inline pipeline::BlockWords GetWordsFromRow(pipeline::Memory& memory,
+                                            const pipeline::BlockTable& blocks, uint32_t array,
+                                            uint32_t row) {
   return memory.GetBlock(blocks.GetRowBlocks(row)[array]).subspan(row % kBlockWords);
 }
 

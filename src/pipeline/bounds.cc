@@ -22,7 +22,8 @@ BlockTable::BlockTable(std::span<const uint32_t> array_counts,
   CAPSULE_CHECK(first_arrays_[table_count_] == array_count_, "tables have {} of {} arrays",
                 first_arrays_[table_count_], array_count_);
 
-  blocks_.resize(std::ranges::max(row_capacities_) / kBlockWords * array_count_);
+  const uint32_t max_block_count = std::ranges::max(row_capacities_) / kBlockWords;
+  blocks_.resize(max_block_count * GetRowStride());
   uint32_t first_free_stage = 0;
   for (uint32_t array = 0; array < array_count_; ++array) {
     const std::vector<BlockNumber>& map = block_maps[array];
@@ -34,9 +35,38 @@ BlockTable::BlockTable(std::span<const uint32_t> array_counts,
                   lowest, highest, first_free_stage);
     first_free_stage = highest / kBlocksPerStage + 1;
     for (size_t index = 0; index < map.size(); ++index) {
-      blocks_[index * array_count_ + array] = map[index];
+      blocks_[GetRowOffset(index) + array] = map[index];
     }
   }
+  for (uint32_t index = 0; index < max_block_count; ++index) {
+    std::ranges::copy(
+        std::bit_cast<std::array<BlockNumber, kShapeSize>>(ComputeRowShape(index * kBlockWords)),
+        &blocks_[GetRowOffset(index) - kShapeSize]);
+  }
+}
+
+RowShape BlockTable::ComputeRowShape(uint32_t row) const {
+  constexpr uint32_t kWordsPerCacheLine = 8;
+  const BlockNumber* blocks = GetRowBlocks(row);
+  // True if the words of `array` and of the array before it are in one group of interleaved stages.
+  const auto continues_group = [&](uint32_t array) {
+    return array > 0 && array < array_count_ && GetTable(array) == GetTable(array - 1) &&
+           blocks[array] % kBlocksPerStage == blocks[array - 1] % kBlocksPerStage;
+  };
+  RowShape shape;
+  uint32_t prefetched_block = 0;
+  for (uint32_t array = 0; array < array_count_; ++array) {
+    if (continues_group(array) && blocks[array] == blocks[array - 1] + kBlocksPerStage) {
+      shape.adjacent_arrays |= 1U << array;
+    }
+    // Both ends of a group, and enough words between them that no cache line is skipped.
+    if (!continues_group(array) || !continues_group(array + 1) ||
+        blocks[array + 1] > prefetched_block + kWordsPerCacheLine * kBlocksPerStage) {
+      shape.prefetch_arrays |= 1U << array;
+      prefetched_block = blocks[array];
+    }
+  }
+  return shape;
 }
 
 }  // namespace capsule::pipeline

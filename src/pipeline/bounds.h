@@ -1,8 +1,10 @@
 // The match-table entry of one allocation: who may use it, and which words it owns.
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <atomic>
+#include <bit>
 #include <cstdint>
 #include <memory>
 #include <optional>
@@ -15,6 +17,21 @@
 #include "wire/format.h"
 
 namespace capsule::pipeline {
+
+// How the blocks of one row lie in Memory. Bit a of each mask stands for array a.
+struct RowShape {
+  // The word directly follows that of array a - 1.
+  uint32_t adjacent_arrays = 0;
+  // Prefetching these words brings in the whole row.
+  uint32_t prefetch_arrays = 0;
+};
+
+// Returns the shape that a BlockTable stores before `row_blocks`, a result of GetRowBlocks.
+inline RowShape GetRowShape(const BlockNumber* row_blocks) {
+  std::array<BlockNumber, sizeof(RowShape) / sizeof(BlockNumber)> stored;
+  std::copy(row_blocks - stored.size(), row_blocks, stored.begin());
+  return std::bit_cast<RowShape>(stored);
+}
 
 // The block maps of all the arrays of an allocation. Immutable. Built off the packet thread.
 class BlockTable {
@@ -39,11 +56,20 @@ class BlockTable {
   // Returns the blocks that hold `row`, indexed by array. Valid for the arrays whose table has a
   // capacity above `row`.
   const BlockNumber* GetRowBlocks(uint32_t row) const {
-    return blocks_.data() + row / kBlockWords * array_count_;
+    return blocks_.data() + GetRowOffset(row / kBlockWords);
   }
+  // The distance between the results of GetRowBlocks for consecutive blocks of rows.
+  uint32_t GetRowStride() const { return kShapeSize + array_count_; }
 
  private:
-  // Row-major, so that the blocks of one row share a cache line.
+  static constexpr uint32_t kShapeSize = sizeof(RowShape) / sizeof(BlockNumber);
+
+  size_t GetRowOffset(size_t block_index) const {
+    return kShapeSize + block_index * GetRowStride();
+  }
+  RowShape ComputeRowShape(uint32_t row) const;
+
+  // For each block of rows, its RowShape and then its block in each array: about one cache line.
   std::vector<BlockNumber> blocks_;
   uint32_t array_count_;
   uint32_t table_count_;

@@ -44,8 +44,10 @@ void Finish(const Instruction* instruction, Execution& execution, ReplyStatus st
 inline void PrefetchRow(Execution& execution, const Memory& memory, uint32_t row, uint32_t arrays) {
   execution.unprefetched_arrays &= ~arrays;
   const BlockNumber* row_blocks = execution.bounds->GetRowBlocks(row);
+  // The program may access only a part of a group, whose ends then count too.
+  arrays &= GetRowShape(row_blocks).prefetch_arrays | ~(arrays << 1 & arrays >> 1);
   for (; arrays != 0; arrays &= arrays - 1) {
-    __builtin_prefetch(&memory.GetBlock(row_blocks[std::countr_zero(arrays)])[row % kBlockWords]);
+    __builtin_prefetch(&memory.GetWord(row_blocks[std::countr_zero(arrays)], row % kBlockWords));
   }
 }
 
@@ -126,17 +128,17 @@ void ExecuteRow(const Instruction* instruction, Execution& execution, Memory& me
 
 inline void Store(const Execution& execution, Memory& memory, BlockNumber block, uint32_t row,
                   Word value) {
-  Word& word = memory.GetBlock(block)[row % kBlockWords];
+  Word& word = memory.GetWord(block, row % kBlockWords);
   if (execution.bounds->track_writes && word != value) [[unlikely]] {
     memory.MarkDirty(block, row % kBlockWords);
   }
   word = value;
 }
 
-// `read` and `write`.
+// `read` and `write`, one word at a time.
 template <bool kIsWrite>
-void ExecuteTransfer(const Instruction* instruction, Execution& execution, Memory& memory,
-                     uint32_t block_limit) {
+[[gnu::noinline]] void ExecuteTransfer(const Instruction* instruction, Execution& execution,
+                                       Memory& memory, uint32_t block_limit) {
   const PublishedBounds& bounds = *execution.bounds;
   const uint32_t count = instruction->immediate;
   uint32_t offset = execution.repeat_offset;
@@ -157,11 +159,38 @@ void ExecuteTransfer(const Instruction* instruction, Execution& execution, Memor
     if constexpr (kIsWrite) {
       Store(execution, memory, block, row, registers[offset]);
     } else {
-      registers[offset] = memory.GetBlock(block)[row % kBlockWords];
+      registers[offset] = memory.GetWord(block, row % kBlockWords);
     }
   }
   execution.repeat_offset = 0;
   Dispatch(instruction + 1, execution, memory, block_limit);
+}
+
+// `read` and `write` in the common case: adjacent words in open stages, and nothing to record.
+template <bool kIsWrite>
+void ExecuteAdjacentTransfer(const Instruction* instruction, Execution& execution, Memory& memory,
+                             uint32_t block_limit) {
+  const PublishedBounds& bounds = *execution.bounds;
+  const uint32_t array = instruction->array;
+  const uint32_t count = instruction->immediate;
+  const Word row = GetSource(instruction, execution, 0);
+  if (row < GetRowCount(execution, array) && execution.repeat_offset == 0 &&
+      !(kIsWrite && bounds.track_writes)) [[likely]] {
+    const BlockNumber* row_blocks = bounds.GetRowBlocks(row);
+    // Arrays of different tables are never adjacent, so this also confines the access to one table.
+    const uint32_t later_arrays = ((1U << count) - 2) << array;
+    if ((later_arrays & ~GetRowShape(row_blocks).adjacent_arrays) == 0 &&
+        row_blocks[array + count - 1] < block_limit) {
+      Word* words = &memory.GetWord(row_blocks[array], row % kBlockWords);
+      if constexpr (kIsWrite) {
+        CopyWords({&execution.frame[instruction->sources[1]], count}, words);
+      } else {
+        CopyWords({words, count}, &execution.frame[instruction->destination]);
+      }
+      return Dispatch(instruction + 1, execution, memory, block_limit);
+    }
+  }
+  ExecuteTransfer<kIsWrite>(instruction, execution, memory, block_limit);
 }
 
 // `kUpdate` maps the old word and the three sources after the index to the new word.
@@ -174,7 +203,7 @@ void ExecuteUpdate(const Instruction* instruction, Execution& execution, Memory&
   }
   const BlockNumber block = execution.bounds->GetRowBlocks(row)[instruction->array];
   if (block >= block_limit) return Suspend(instruction, execution, row, 0);
-  const Word old_value = memory.GetBlock(block)[row % kBlockWords];
+  const Word old_value = memory.GetWord(block, row % kBlockWords);
   const Word new_value =
       kUpdate(old_value, GetSource(instruction, execution, 1), GetSource(instruction, execution, 2),
               GetSource(instruction, execution, 3));
@@ -250,8 +279,8 @@ constexpr std::array<Handler, isa::kOpcodeCount> kHandlers = {
     ExecuteRow,
     ExecuteComputation<ComputeTime>,
     ExecuteComputation<ComputeNonce>,
-    ExecuteTransfer</*kIsWrite=*/false>,
-    ExecuteTransfer</*kIsWrite=*/true>,
+    ExecuteAdjacentTransfer</*kIsWrite=*/false>,
+    ExecuteAdjacentTransfer</*kIsWrite=*/true>,
     ExecuteUpdate<UpdateBinary<GetSecond>>,
     ExecuteUpdate<UpdateBinary<AddSaturating>>,
     ExecuteUpdate<UpdateBinary<SubtractSaturating>>,

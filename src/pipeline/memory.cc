@@ -12,7 +12,7 @@ namespace {
 
 constexpr size_t kHugePageBytes = size_t{2} << 20;
 constexpr size_t kPageBytes = 4096;
-constexpr size_t kWordCount = kBlocksPerSwitch * Memory::kBlockStrideWords;
+constexpr size_t kWordCount = kBlocksPerSwitch * kBlockWords;
 constexpr size_t kUsedBytes = kWordCount * sizeof(Word) + kBlocksPerSwitch * sizeof(DirtyMask);
 constexpr size_t kAlignedBytes =
     (kUsedBytes + kHugePageBytes - 1) / kHugePageBytes * kHugePageBytes;

@@ -1,13 +1,16 @@
 // The register arrays of all stages, addressed by block, and the record of which words changed.
+//
+// The stages are interleaved: word w of block index b lies side by side for all the stages. A row
+// whose arrays have the same block index therefore fills 3 cache lines instead of 20. Any other
+// layout is as correct, and slower. See journal/interpreter.md.
 #pragma once
 
 #include <array>
 #include <cstdint>
-#include <span>
 #include <utility>
-#include <vector>
 
 #include "capsule/limits.h"
+#include "pipeline/block_words.h"
 
 namespace capsule::pipeline {
 
@@ -20,10 +23,6 @@ using DirtyMask = std::array<uint64_t, kBlockWords / 64>;
 // Starts zeroed. Pages become resident on first use. Not thread-safe.
 class Memory {
  public:
-  // One row is at the same offset in up to 20 blocks. With a stride of a power of two they would
-  // share two cache sets, so a cache line separates the blocks.
-  static constexpr size_t kBlockStrideWords = kBlockWords + 8;
-
   Memory();
   Memory(const Memory&) = delete;
   Memory& operator=(const Memory&) = delete;
@@ -33,12 +32,11 @@ class Memory {
   void MakeResident();
 
   // Every method requires block < kBlocksPerSwitch.
-  std::span<Word, kBlockWords> GetBlock(BlockNumber block) {
-    return std::span<Word, kBlockWords>(words_ + block * kBlockStrideWords, kBlockWords);
+  Word& GetWord(BlockNumber block, uint32_t offset) const {
+    return words_[(block % kBlocksPerStage * kBlockWords + offset) * kStageCount +
+                  block / kBlocksPerStage];
   }
-  std::span<const Word, kBlockWords> GetBlock(BlockNumber block) const {
-    return std::span<const Word, kBlockWords>(words_ + block * kBlockStrideWords, kBlockWords);
-  }
+  BlockWords GetBlock(BlockNumber block) const { return {&GetWord(block, 0), kBlockWords}; }
 
   // Capsules mark the words that they change while Bounds::track_writes is set. Writing through
   // GetBlock marks nothing.

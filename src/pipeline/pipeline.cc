@@ -118,7 +118,7 @@ void Pipeline::Advance(InFlightCapsule& capsule, uint32_t stage_count) {
   }
   while (!execution.is_finished && execution.GetPendingBlock() / kBlocksPerStage < stage_count) {
     const BlockNumber block = execution.GetPendingBlock();
-    const Word& word = memory_.GetBlock(block)[execution.pending_row % kBlockWords];
+    const Word& word = memory_.GetWord(block, execution.pending_row % kBlockWords);
     TraceStep& step = capsule.trace[capsule.trace_size++];
     step = {.stage = static_cast<uint8_t>(block / kBlocksPerStage),
             .instruction_index = static_cast<uint8_t>(execution.GetInstructionIndex()),

@@ -31,6 +31,7 @@ PublishedBounds::PublishedBounds(const Bounds& bounds) : Bounds(bounds) {
 
   CAPSULE_CHECK(blocks != nullptr, "allocation {:x} has no blocks", allocation_id);
   array_count = blocks->array_count();
+  row_stride = blocks->GetRowStride();
   block_map = blocks->GetRowBlocks(0);
   for (uint32_t table = 0; table < blocks->table_count(); ++table) {
     std::fill(arrays.begin() + blocks->GetFirstArray(table),

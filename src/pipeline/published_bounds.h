@@ -22,7 +22,7 @@ struct PublishedBounds : Bounds {
 
   // As BlockTable::GetRowBlocks.
   const BlockNumber* GetRowBlocks(uint32_t row) const {
-    return block_map + row / kBlockWords * array_count;
+    return block_map + row / kBlockWords * row_stride;
   }
 
   wire::Token token = {};
@@ -30,8 +30,9 @@ struct PublishedBounds : Bounds {
   Network first_network = {1, 0};
   uint32_t max_packets_per_s = 0;
   std::array<uint64_t, 2> forward_secrets = {};
-  // These three are empty unless capsules can execute.
+  // The rest are empty unless capsules can execute.
   uint32_t array_count = 0;
+  uint32_t row_stride = 0;
   const BlockNumber* block_map = nullptr;
   std::array<ArrayBounds, kMaxArrays> arrays = {};
 };

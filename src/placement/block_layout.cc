@@ -1,5 +1,6 @@
 #include "placement/block_layout.h"
 
+#include <algorithm>
 #include <bit>
 #include <bitset>
 
@@ -45,13 +46,30 @@ void FreeBlocks::Release(BlockId block) {
   ++total_count_;
 }
 
-BlockId FreeBlocks::GrantFromStage(uint32_t stage) {
-  CAPSULE_CHECK(stage_counts_[stage] > 0, "stage {} has no free block", stage);
-  uint32_t mask_index = stage * kBlocksPerStage / kMaskBits;
-  while (masks_[mask_index] == 0) ++mask_index;
-  const BlockId block = mask_index * kMaskBits + std::countr_zero(masks_[mask_index]);
-  Grant(block);
-  return block;
+BlockId FreeBlocks::GrantFromStage(uint32_t stage, uint32_t array_count) {
+  constexpr uint32_t kMasksPerStage = kBlocksPerStage / kMaskBits;
+  // Wide tables fill the indexes from the bottom and narrow ones from the top, so that the narrow
+  // ones spoil few indexes that are free in every stage.
+  const bool is_wide = array_count >= kStageCount / 2;
+  const uint32_t max_run = std::min(array_count, kStageCount - stage);
+  uint32_t best_run = 0;
+  BlockId best_block = 0;
+  for (uint32_t step = 0; step < kMasksPerStage && best_run < max_run; ++step) {
+    const uint32_t mask_index =
+        stage * kMasksPerStage + (is_wide ? step : kMasksPerStage - 1 - step);
+    uint64_t candidates = ~uint64_t{0};
+    uint32_t run = 0;
+    for (; run < max_run && (candidates & masks_[mask_index + run * kMasksPerStage]) != 0; ++run) {
+      candidates &= masks_[mask_index + run * kMasksPerStage];
+    }
+    if (run <= best_run) continue;
+    best_run = run;
+    best_block = mask_index * kMaskBits +
+                 (is_wide ? std::countr_zero(candidates) : std::bit_width(candidates) - 1);
+  }
+  CAPSULE_CHECK(best_run > 0, "stage {} has no free block", stage);
+  Grant(best_block);
+  return best_block;
 }
 
 }  // namespace capsule::placement

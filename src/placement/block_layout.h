@@ -42,8 +42,10 @@ class FreeBlocks {
   void Grant(BlockId block);
   void Release(BlockId block);
 
-  // Grants and returns the lowest free block of `stage`, which must have one.
-  BlockId GrantFromStage(uint32_t stage);
+  // Grants and returns a block of `stage`, which must have one, for the first of `array_count`
+  // arrays whose rows are accessed together. A switch runs fastest when their blocks have the same
+  // index within their stages, so it prefers an index that is free in the following stages too.
+  BlockId GrantFromStage(uint32_t stage, uint32_t array_count);
 
   const StageCounts& stage_counts() const { return stage_counts_; }
   uint32_t total_count() const { return total_count_; }

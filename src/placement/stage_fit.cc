@@ -93,10 +93,24 @@ std::vector<StageRange> ChooseRanges(const StageCounts& free_counts,
   return ranges;
 }
 
-BlockId GrantFromEmptiestStage(FreeBlocks& free_blocks, StageRange range) {
+// Grants block `index` of `array`, in the emptiest stage of `range`. Consecutive arrays of equal
+// size are taken to be one table, and get the same block index where it is free.
+BlockId GrantBlock(FreeBlocks& free_blocks, StageRange range,
+                   std::span<const uint32_t> block_counts, const BlockLayout& layout, size_t array,
+                   size_t index) {
   const auto* counts = free_blocks.stage_counts().data();
-  return free_blocks.GrantFromStage(std::max_element(counts + range.begin, counts + range.end) -
-                                    counts);
+  const uint32_t stage = std::max_element(counts + range.begin, counts + range.end) - counts;
+  if (array > 0 && block_counts[array - 1] == block_counts[array]) {
+    const BlockId aligned = stage * kBlocksPerStage + layout[array - 1][index] % kBlocksPerStage;
+    if (free_blocks.IsFree(aligned)) {
+      free_blocks.Grant(aligned);
+      return aligned;
+    }
+  }
+  size_t end_array = array + 1;
+  while (end_array < block_counts.size() && block_counts[end_array] == block_counts[array])
+    ++end_array;
+  return free_blocks.GrantFromStage(stage, end_array - array);
 }
 
 }  // namespace
@@ -128,8 +142,9 @@ std::optional<BlockLayout> FitLayout(const FreeBlocks& free_blocks,
     for (size_t index = 0; index < block_counts[array]; ++index) {
       const bool keeps =
           index < survivors.size() && ranges[array].Contains(GetStage(survivors[index]));
-      layout[array].push_back(keeps ? survivors[index]
-                                    : GrantFromEmptiestStage(remaining, ranges[array]));
+      layout[array].push_back(
+          keeps ? survivors[index]
+                : GrantBlock(remaining, ranges[array], block_counts, layout, array, index));
     }
   }
   return layout;

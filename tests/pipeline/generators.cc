@@ -139,13 +139,15 @@ GeneratedAllocation GenerateAllocation(AllocationId allocation_id) {
   int spare_stage_count = kStageCount;
   for (uint32_t& count : array_counts) spare_stage_count -= count = GenerateInteger(1, 6);
   int stage = 0;
+  // Arrays of equal rotation in consecutive stages have adjacent words.
+  int rotation = 0;
   for (int table = 0; table < std::ssize(array_counts); ++table) {
     const uint32_t row_count = GenerateInteger(1, GenerateElement<int>({6, 4 * kBlockWords}));
     result.bounds.row_counts[table] = row_count;
     for (uint32_t array = 0; array < array_counts[table]; ++array) {
-      const int extra_stage_count = GenerateInteger(0, std::min(spare_stage_count, 2));
+      const int extra_stage_count = std::clamp(GenerateInteger(-3, 2), 0, spare_stage_count);
       auto& map = block_maps.emplace_back();
-      const int rotation = GenerateInteger(0, 3);
+      if (GenerateInteger(0, 3) == 0) rotation = GenerateInteger(0, 3);
       for (uint32_t index = 0; index * kBlockWords < row_count; ++index) {
         map.push_back((stage + GenerateInteger(0, extra_stage_count)) * kBlocksPerStage +
                       (index + rotation) % 4 * 2 + allocation_id);

@@ -61,7 +61,7 @@ TEST(StageFitTest, AgreesWithExhaustiveSearch) {
     FreeBlocks free_blocks;
     for (uint32_t stage = 0; stage < kStageCount; ++stage) {
       for (uint32_t count = kBlocksPerStage - random() % 12; count > 0; --count) {
-        free_blocks.GrantFromStage(stage);
+        free_blocks.GrantFromStage(stage, 1);
       }
     }
     BlockLayout current(1 + random() % 4);
@@ -93,6 +93,44 @@ TEST(StageFitTest, UsesEveryBlockOfAFragmentedSwitch) {
   for (BlockId block = 0; block < kBlocksPerSwitch; block += 2) free_blocks.Grant(block);
   EXPECT_TRUE(FitLayout(free_blocks, std::vector{kBlocksPerSwitch / 2}, {}));
   EXPECT_FALSE(FitLayout(free_blocks, std::vector{kBlocksPerSwitch / 2 + 1}, {}));
+}
+
+// Returns the share of the neighbouring blocks in `layouts` that have the same index in their
+// stages.
+double GetAlignedShare(std::span<const BlockLayout> layouts) {
+  double pair_count = 0;
+  double aligned_count = 0;
+  for (const BlockLayout& layout : layouts) {
+    for (size_t array = 1; array < layout.size(); ++array) {
+      for (size_t index = 0; index < layout[array].size(); ++index, ++pair_count) {
+        aligned_count +=
+            (layout[array][index] - layout[array - 1][index]) % kBlocksPerStage == 0 ? 1 : 0;
+      }
+    }
+  }
+  return aligned_count / pair_count;
+}
+
+TEST(StageFitTest, KeepsMostRowsAlignedUnderChurn) {
+  std::mt19937 random(1);
+  FreeBlocks free_blocks;
+  std::vector<BlockLayout> layouts(15);
+  double share_sum = 0;
+  constexpr int kRoundCount = 3000;
+  for (int round = 0; round < kRoundCount; ++round) {
+    // Half are caches. Together they fill about 75% of the switch.
+    const size_t tenant = random() % layouts.size();
+    const std::vector<uint32_t> block_counts(tenant % 2 == 0 ? 19 : 4, 1 + random() % 85);
+    BlockLayout& current = layouts[tenant];
+    current.resize(block_counts.size());
+    if (const auto layout = FitLayout(free_blocks, block_counts, current)) {
+      GrantNewBlocks(*layout, current, free_blocks);
+      for (const BlockId block : ListRetiredBlocks(current, *layout)) free_blocks.Release(block);
+      current = *layout;
+    }
+    share_sum += GetAlignedShare(layouts);
+  }
+  EXPECT_GT(share_sum / kRoundCount, 0.8);
 }
 
 TEST(StageFitTest, LevelsTheStages) {

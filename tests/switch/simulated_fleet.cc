@@ -122,7 +122,7 @@ size_t SimulatedSwitch::CountStrayWords(std::span<const proto::Layout> layouts) 
   }
   size_t stray_count = 0;
   for (uint32_t block = 0; block < kBlocksPerSwitch; ++block) {
-    const std::span<const Word> words =
+    const pipeline::BlockWords words =
         pipeline_.memory().GetBlock(block).subspan(used_word_counts[block]);
     stray_count += words.size() - std::count(words.begin(), words.end(), 0);
   }
