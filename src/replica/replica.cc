@@ -62,8 +62,8 @@ absl::Status Replica::Start() {
   CAPSULE_ASSIGN_OR_RETURN(audit_log_, AuditLog::Open(options_.data_directory / "audit.jsonl"));
   CAPSULE_ASSIGN_OR_RETURN(message_bus_,
                            MessageBus::Create(io_context_, config.node_address, node_secrets,
-                                              [this](Address, proto::NodeMessage message) {
-                                                HandleNodeMessage(std::move(message));
+                                              [this](Address sender, proto::NodeMessage message) {
+                                                HandleNodeMessage(sender, std::move(message));
                                               }));
   CAPSULE_ASSIGN_OR_RETURN(store_, ConnectToStore(io_context_, fleet, secrets_, options_.id));
   CreateComponents();
@@ -154,10 +154,12 @@ absl::Status Replica::Run() {
   return exit_status_;
 }
 
-void Replica::HandleNodeMessage(proto::NodeMessage message) {
+void Replica::HandleNodeMessage(Address sender, proto::NodeMessage message) {
   if (message.has_replica_message()) {
     proto::ReplicaMessage body;
-    if (body.ParseFromString(message.replica_message())) HandleReplicaMessage(std::move(body));
+    if (!body.ParseFromString(message.replica_message())) return;
+    bus_->RecordSender(body.sender_id(), sender);
+    HandleReplicaMessage(std::move(body));
   } else if (message.has_memory_result()) {
     relay_->HandleResult(std::move(*message.mutable_memory_result()));
   } else if (message.has_heartbeat() && message.heartbeat().probe().term() == 0) {

@@ -53,7 +53,7 @@ class Replica {
   monitor::FleetSource MakeFleetSource();
   Task<void> StartCells(std::optional<BackupFile> backup);
   Task<void> StopOnSignal();
-  void HandleNodeMessage(proto::NodeMessage message);
+  void HandleNodeMessage(Address sender, proto::NodeMessage message);
   void HandleReplicaMessage(proto::ReplicaMessage message);
 
   const ReplicaOptions options_;

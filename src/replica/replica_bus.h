@@ -3,6 +3,7 @@
 
 #include <cstdint>
 #include <map>
+#include <mutex>
 
 #include "capsule/ledger.pb.h"
 #include "fleet/fleet_file.h"
@@ -21,18 +22,28 @@ class ReplicaBus {
 
   uint32_t own_id() const { return own_id_; }
 
+  // A replica that was replaced at a new address may lead a cell before this one has the new fleet
+  // file.
+  void RecordSender(uint32_t replica_id, Address node_address) {
+    const std::lock_guard lock(mutex_);
+    const auto peer = peer_addresses_.find(replica_id);
+    if (peer != peer_addresses_.end()) peer->second = node_address;
+  }
+
   void SendToNode(Address node_address, proto::NodeMessage message) const {
     bus_.Send(node_address, std::move(message));
   }
 
   // Drops a message for this replica or for one that the fleet file does not list.
   void SendToReplica(uint32_t replica_id, proto::ReplicaMessage message) const {
+    const std::lock_guard lock(mutex_);
     const auto peer = peer_addresses_.find(replica_id);
     if (peer != peer_addresses_.end()) bus_.Send(peer->second, WrapMessage(message));
   }
 
   void SendToOtherReplicas(proto::ReplicaMessage message) const {
     const proto::NodeMessage wrapped = WrapMessage(message);
+    const std::lock_guard lock(mutex_);
     for (const auto& [id, address] : peer_addresses_) bus_.Send(address, wrapped);
   }
 
@@ -46,7 +57,8 @@ class ReplicaBus {
 
   MessageBus& bus_;
   uint32_t own_id_;
-  std::map<uint32_t, Address> peer_addresses_;
+  mutable std::mutex mutex_;
+  std::map<uint32_t, Address> peer_addresses_;  // Guarded by mutex_.
 };
 
 }  // namespace capsule::replica

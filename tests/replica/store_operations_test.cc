@@ -111,6 +111,7 @@ TEST_F(StoreOperationsTest, ReplacesAReplicaAtAnotherAddress) {
   fleet.allocators[2] = MakeAllocatorConfig(3, {old_address.ip, uint16_t(old_address.port + 100)});
   SaveFleet(fleet);
   Restart({3});
+  // The next leader may be allocator 3, whose new address is not in the fleet file that 2 has read.
   for (const uint32_t id : {1, 2}) {
     WaitForEveryMember();
     InjectFaultInto(FaultKind::kKill, {id});
