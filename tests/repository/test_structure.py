@@ -1,0 +1,47 @@
+"""Rules for the layout of the repository."""
+
+import re
+from pathlib import Path
+
+ROOT = Path(__file__).parents[2]
+SOURCE_DIRECTORIES = ["bench", "examples", "include", "python", "src", "tests"]
+MAX_LINE_COUNT = 450
+IO_FREE_DIRECTORIES = ["allocator", "isa", "membership", "memory", "pipeline", "placement"]
+
+
+def list_sources(directories):
+    paths = [path for name in directories for path in (ROOT / name).rglob("*")]
+    return [path for path in paths if path.suffix in {".cc", ".h", ".py"}]
+
+
+def test_source_files_are_short():
+    line_counts = {path: path.read_text().count("\n") for path in list_sources(SOURCE_DIRECTORIES)}
+    assert len(line_counts) > 100
+    assert {path: count for path, count in line_counts.items() if count > MAX_LINE_COUNT} == {}
+
+
+def test_cores_do_no_io():
+    pattern = re.compile(r"#include <(asio|grpc|sys/socket|fstream|thread|spdlog)|Clock::now")
+    paths = list_sources(f"src/{name}" for name in IO_FREE_DIRECTORIES)
+    assert [path for path in paths if pattern.search(path.read_text())] == []
+
+
+def test_public_headers_include_no_internal_header():
+    for path in list_sources(["include"]):
+        for name in re.findall(r'#include "(.*)"', path.read_text()):
+            assert (ROOT / "include" / name).exists(), f"{path} includes {name}"
+
+
+def list_anchors(path):
+    headings = re.findall(r"^#+ (.*)", path.read_text(), re.MULTILINE)
+    return [re.sub(r"[^\w -]", "", heading).lower().replace(" ", "-") for heading in headings]
+
+
+def test_links_resolve():
+    broken_links = []
+    for page in [*ROOT.glob("*.md"), *ROOT.glob("docs/*.md"), *ROOT.glob("journal/*.md")]:
+        for name, anchor in re.findall(r"\]\(([\w./-]*)(?:#([\w-]+))?\)", page.read_text()):
+            target = page.parent / name if name else page
+            if not target.exists() or (anchor and anchor not in list_anchors(target)):
+                broken_links.append(f"{page.name}: {name}#{anchor}")
+    assert broken_links == []
