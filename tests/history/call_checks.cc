@@ -1,0 +1,160 @@
+// The checks of control calls and of the allocator's listings. None of them has a time limit.
+#include <fmt/core.h>
+
+#include <algorithm>
+
+#include "history/check_context.h"
+
+namespace capsule::history {
+namespace {
+
+// One possible state of an allocation between two of its owner's calls.
+struct Contents {
+  std::vector<uint32_t> row_counts;
+  // The first `loaded_row_count` rows of the fill table hold `value` while `epoch` lasts.
+  uint32_t epoch = 0;
+  uint64_t value = 0;
+  uint32_t loaded_row_count = 0;
+
+  bool operator==(const Contents&) const = default;
+};
+
+bool MatchesSnapshot(const Contents& contents, const Call& snapshot) {
+  std::vector<WordRun> expected;
+  for (uint32_t index = 0; index < kFillArrayCount && contents.epoch == snapshot.epoch; ++index) {
+    const uint32_t array = kRegisterArrayCount + index;
+    expected.push_back({array, 0, contents.loaded_row_count, MakeWord(contents.value, array, 0)});
+  }
+  std::vector<WordRun> actual = snapshot.runs;
+  std::erase_if(actual, [](const WordRun& run) { return run.array < kRegisterArrayCount; });
+  return actual == expected && snapshot.result.epoch == snapshot.epoch;
+}
+
+// The states that can follow `contents`, given the response to `call`.
+std::vector<Contents> ApplyCall(const Contents& contents, const Call& call) {
+  Contents next = contents;
+  if (call.kind == CallKind::kResize) {
+    next.row_counts = call.row_counts;
+    next.loaded_row_count = std::min(next.loaded_row_count, call.row_counts.back());
+  } else if (call.kind == CallKind::kLoad) {
+    next = {contents.row_counts, call.epoch, call.value, contents.row_counts.back()};
+  }
+  if (!call.IsOk()) {
+    const bool is_refusal = call.status == "RESOURCE_EXHAUSTED" || call.status == "DATA_LOSS" ||
+                            call.status == "INVALID_ARGUMENT";
+    if (is_refusal || next == contents) return {contents};
+    return {contents, next};
+  }
+  if (!call.result.row_counts.empty() && call.result.row_counts != next.row_counts) return {};
+  if (call.kind == CallKind::kSnapshot && !MatchesSnapshot(next, call)) return {};
+  return {next};
+}
+
+void CheckCallSequence(CheckContext& context, const AllocationFacts& facts) {
+  std::vector<Contents> candidates = {{.row_counts = facts.calls.front()->row_counts}};
+  for (const Call* call : facts.calls) {
+    context.Count(call->IsOk() ? "acknowledged_calls" : "failed_calls");
+    if (call->kind == CallKind::kMove && call->IsOk()) context.Count("moves");
+    if (call->status == "NOT_FOUND") {
+      return context.AddViolation("durability", "the allocation is gone: " + FormatEvent(*call));
+    }
+    std::vector<Contents> successors;
+    for (const Contents& contents : candidates) {
+      for (const Contents& next : ApplyCall(contents, *call)) successors.push_back(next);
+    }
+    if (successors.empty()) {
+      const Contents& expected = candidates.front();
+      return context.AddViolation(
+          "contents", fmt::format("expected {} fill rows, {} with value {} in epoch {}: {}",
+                                  expected.row_counts.back(), expected.loaded_row_count,
+                                  expected.value, expected.epoch, FormatEvent(*call)));
+    }
+    candidates = std::move(successors);
+  }
+}
+
+void CheckRepeatedCalls(CheckContext& context) {
+  std::map<std::string, const Call*> first_calls;
+  for (const Call& call : context.history.calls) {
+    if (!call.is_repeat) first_calls[call.request_id] = &call;
+  }
+  for (const Call& call : context.history.calls) {
+    if (!call.is_repeat) continue;
+    context.Count("repeated_calls");
+    const Call& first = *first_calls.at(call.request_id);
+    if (call.status != first.status || call.result.allocation != first.result.allocation) {
+      context.AddViolation("idempotence", fmt::format("one request ID has two results: {} and {}",
+                                                      FormatEvent(first), FormatEvent(call)));
+    }
+  }
+}
+
+void CheckGrants(CheckContext& context, const Listing& listing) {
+  std::map<std::pair<uint32_t, uint32_t>, const Record*> owners;
+  for (const Record& record : listing.records) {
+    for (const uint32_t block : record.blocks) {
+      context.Count("granted_blocks");
+      const auto [owner, is_new] = owners.try_emplace({record.switch_id, block}, &record);
+      if (is_new) continue;
+      return context.AddViolation(
+          "grants", fmt::format("block {} is granted twice: {} and {}", block,
+                                FormatEvent(*owner->second), FormatEvent(record)));
+    }
+  }
+}
+
+// `record` is the entry of the allocation in `listing`, or null.
+void CheckListedAllocation(CheckContext& context, const Listing& listing,
+                           const AllocationFacts& facts, const Record* record) {
+  const Call* latest = nullptr;
+  for (const Call* call : facts.calls) {
+    const bool is_change = call->result.allocation != 0;
+    if (call->IsOk() && is_change && call->completed < listing.invoked) latest = call;
+  }
+  if (!latest) return;
+  const bool is_valid =
+      latest->kind == CallKind::kDelete ? !record
+      : record ? record->epoch >= latest->result.epoch && record->version >= latest->result.version
+               : facts.GetDeletionStart() <= listing.completed;
+  if (is_valid) return;
+  context.AddViolation(
+      "durability", fmt::format("replica {} listed {} in [{} us, {} us], after {}", listing.replica,
+                                record ? FormatEvent(*record) : "no record", listing.invoked,
+                                listing.completed, FormatEvent(*latest)));
+}
+
+}  // namespace
+
+void CheckCalls(CheckContext& context) {
+  for (const auto& [id, facts] : context.allocations) CheckCallSequence(context, facts);
+  CheckRepeatedCalls(context);
+  std::set<uint64_t> created_ids;
+  for (const Call& call : context.history.calls) {
+    if (call.status == "RESOURCE_EXHAUSTED") context.Count("refusals");
+    if (call.kind != CallKind::kCreate || !call.IsOk() || call.is_repeat) continue;
+    if (!created_ids.insert(call.result.allocation).second) {
+      context.AddViolation("grants", "an allocation ID was reused: " + FormatEvent(call));
+    }
+  }
+}
+
+void CheckListings(CheckContext& context) {
+  std::set<uint64_t> reported_ids;
+  for (const Listing& listing : context.history.listings) {
+    context.Count("listings");
+    CheckGrants(context, listing);
+    std::map<uint64_t, const Record*> listed;
+    for (const Record& record : listing.records) {
+      if (record.state != "deleted") listed[record.allocation] = &record;
+      if (!context.allocations.contains(record.allocation) &&
+          reported_ids.insert(record.allocation).second) {
+        context.AddViolation("idempotence", "no create returned " + FormatEvent(record));
+      }
+    }
+    for (const auto& [id, facts] : context.allocations) {
+      CheckListedAllocation(context, listing, facts, listed[id]);
+    }
+  }
+}
+
+}  // namespace capsule::history

@@ -1,0 +1,117 @@
+#include "history/checker.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+
+#include "history/check_context.h"
+
+namespace capsule::history {
+namespace {
+
+void IndexRecord(const Record& record, std::map<EpochKey, EpochFacts>& epochs) {
+  EpochFacts& facts = epochs[{record.allocation, record.epoch}];
+  facts.first_seen = std::min(facts.first_seen, record.time);
+  for (const uint32_t switch_id : {record.switch_id, record.destination_id}) {
+    if (switch_id != 0) facts.switch_ids.insert(switch_id);
+  }
+  if (record.state != "serving" && record.state != "resizing" && record.state != "moving") return;
+  facts.first_installed = std::min(facts.first_installed, record.time);
+  Micros& arrival = facts.arrival_times.try_emplace(record.switch_id, kNever).first->second;
+  arrival = std::min(arrival, record.time);
+  if (!facts.last_installed || record.revision > facts.last_installed->revision) {
+    facts.last_installed = &record;
+  }
+}
+
+// The length of the union of the stalls, within [start, end].
+Micros SumStalls(std::vector<Stall> stalls, Micros start, Micros end, bool include_disk) {
+  std::ranges::sort(stalls, {}, &Stall::started);
+  Micros total = 0;
+  for (const Stall& stall : stalls) {
+    if (stall.is_disk && !include_disk) continue;
+    total += std::max<Micros>(0, std::min(stall.ended, end) - std::max(stall.started, start));
+    start = std::max(start, stall.ended);
+  }
+  return total;
+}
+
+}  // namespace
+
+CheckContext::CheckContext(const History& checked_history) : history(checked_history) {
+  for (const Record& record : history.records) IndexRecord(record, epochs);
+  for (const Listing& listing : history.listings) {
+    for (const Record& record : listing.records) IndexRecord(record, epochs);
+  }
+  for (const Call& call : history.calls) {
+    if (call.is_repeat || call.kind == CallKind::kForeign) continue;
+    if (call.kind == CallKind::kCreate && !call.IsOk()) continue;
+    if (call.result.allocation != 0) IndexRecord(call.result, epochs);
+    AllocationFacts& facts =
+        allocations[call.kind == CallKind::kCreate ? call.result.allocation : call.allocation];
+    facts.calls.push_back(&call);
+    if (call.kind == CallKind::kDelete) facts.deletion = &call;
+  }
+  for (auto& [id, facts] : allocations) std::ranges::stable_sort(facts.calls, {}, &Call::invoked);
+  for (const Capsule& capsule : history.capsules) {
+    if (capsule.effect != Effect::kExecuted && capsule.effect != Effect::kFaulted) continue;
+    EpochFacts& facts = epochs[{capsule.allocation, capsule.reply_epoch}];
+    if (!facts.first_completed || capsule.completed < facts.first_completed->completed) {
+      facts.first_completed = &capsule;
+    }
+    if (!facts.last_invoked || capsule.invoked > facts.last_invoked->invoked) {
+      facts.last_invoked = &capsule;
+    }
+  }
+}
+
+void CheckContext::AddViolation(const std::string& check, std::string description) {
+  report.violations.push_back({check, std::move(description)});
+}
+
+void CheckContext::AddLateness(const std::string& check, std::string description, Micros start,
+                               Micros end, Micros excess, bool depends_on_disk) {
+  const Micros stalled = SumStalls(history.stalls, start, end, depends_on_disk);
+  description += fmt::format(" (the machine stalled for {} ms)", stalled / kMillisecond);
+  (stalled >= excess ? report.inconclusive : report.violations).push_back({check, description});
+}
+
+void CheckContext::RaiseMaximum(const std::string& statistic, int64_t value) {
+  report.statistics[statistic] = std::max(report.statistics[statistic], value);
+}
+
+std::set<uint32_t> CheckContext::GetFaultyNodes(bool is_switch, Micros start, Micros end) const {
+  std::set<uint32_t> node_ids;
+  for (const Fault& fault : history.faults) {
+    if (fault.is_switch == is_switch && fault.started <= end && fault.ready >= start) {
+      node_ids.insert(fault.node_id);
+    }
+  }
+  return node_ids;
+}
+
+Report CheckHistory(const History& history) {
+  CheckContext context(history);
+  CheckCapsuleResults(context);
+  CheckAccessControl(context);
+  CheckSupersededEpochs(context);
+  CheckCalls(context);
+  CheckListings(context);
+  if (history.header.has_faults) {
+    CheckLossCauses(context);
+    CheckNotices(context);
+    CheckAvailability(context);
+    CheckFailover(context);
+  }
+  for (const std::string& problem : history.summary.problems) {
+    context.AddViolation("convergence", problem);
+  }
+  for (const char* statistic : {"register_operations", "acknowledged_calls", "listings"}) {
+    if (context.report.statistics[statistic] == 0) {
+      context.AddViolation("coverage", fmt::format("the history has no {}", statistic));
+    }
+  }
+  return std::move(context.report);
+}
+
+}  // namespace capsule::history

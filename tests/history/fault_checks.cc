@@ -1,0 +1,217 @@
+// The checks that relate what clients saw to the times of the faults.
+#include <fmt/core.h>
+
+#include <algorithm>
+
+#include "history/check_context.h"
+
+namespace capsule::history {
+namespace {
+
+constexpr Micros kNoticeLimit = 2000 * kMillisecond;
+constexpr Micros kFailoverLimit = 1000 * kMillisecond;
+// The promise is for 200 ms. The rest is for the delay between the recorder's two signals.
+constexpr Micros kHarmlessPause = 500 * kMillisecond;
+// Three silent peers are a majority of a switch's five witnesses.
+constexpr size_t kWitnessMajority = 3;
+
+bool CanLoseState(const Fault& fault) {
+  return fault.is_switch &&
+         (fault.kind != "pause" || fault.recovered - fault.started > kHarmlessPause);
+}
+
+bool HasQuorum(const CheckContext& context, Micros start, Micros end) {
+  return 2 * context.GetFaultyNodes(false, start, end).size() <
+         context.history.header.allocator_count;
+}
+
+struct CellHealth {
+  size_t switch_count = 0;
+  size_t faulty_count = 0;
+};
+
+CellHealth GetCellHealth(const CheckContext& context, uint32_t switch_id, Micros start, Micros end) {
+  const std::map<uint32_t, uint32_t>& cells = context.history.header.switch_cells;
+  const std::set<uint32_t> faulty_ids = context.GetFaultyNodes(true, start, end);
+  CellHealth health;
+  for (const auto& [id, cell] : cells) {
+    if (cell != cells.at(switch_id)) continue;
+    ++health.switch_count;
+    health.faulty_count += faulty_ids.count(id);
+  }
+  return health;
+}
+
+// Whether the owner had a call in [start, end] that can move the allocation. A watch may skip the
+// record that names the destination.
+bool MayHaveMoved(const CheckContext& context, uint64_t allocation, Micros start, Micros end) {
+  const auto facts = context.allocations.find(allocation);
+  return facts != context.allocations.end() &&
+         std::ranges::any_of(facts->second.calls, [&](const Call* call) {
+           return (call->kind == CallKind::kMove || call->kind == CallKind::kResize) &&
+                  call->invoked <= end && call->completed >= start;
+         });
+}
+
+bool ExplainsLoss(const CheckContext& context, const Fault& fault, uint64_t allocation,
+                  const EpochFacts& lost, Micros loss_time) {
+  if (!CanLoseState(fault) || fault.started > loss_time) return false;
+  const Record* last = lost.last_installed;
+  if (!last) return true;
+  if (fault.ready < lost.first_seen) return false;
+  return fault.node_id == last->switch_id || fault.node_id == last->destination_id ||
+         MayHaveMoved(context, allocation, fault.started, std::min(fault.ready, loss_time));
+}
+
+// Whether `fault` destroyed or stopped the epoch `key`, which was serving until then.
+bool IsVictim(const CheckContext& context, const Fault& fault, EpochKey key,
+              const EpochFacts& facts) {
+  if (!facts.last_installed || facts.last_installed->switch_id != fault.node_id) return false;
+  if (facts.arrival_times.at(fault.node_id) > fault.started) return false;
+  if (facts.last_invoked && facts.last_invoked->invoked > fault.injected &&
+      (fault.kind == "kill" || facts.last_invoked->completed < fault.recovered) &&
+      facts.last_installed->state == "moving") {
+    return false;
+  }
+  const auto next = context.epochs.upper_bound(key);
+  if (next != context.epochs.end() && next->first.first == key.first &&
+      next->second.first_seen < fault.started) {
+    return false;
+  }
+  const auto allocation = context.allocations.find(key.first);
+  return allocation != context.allocations.end() &&
+         allocation->second.GetDeletionStart() > fault.started + kNoticeLimit;
+}
+
+// `notices` are those of one client for the allocation, in order. The first is "opened".
+void CheckClientNotices(CheckContext& context, const Fault& fault, EpochKey key,
+                        const std::vector<const ClientNotice*>& notices) {
+  if (notices.front()->time > fault.started || notices.front()->epoch > key.second) return;
+  // Without a quorum, or with most of the cell silent, nobody can tell a crash from a partition.
+  const Micros deadline = fault.started + kNoticeLimit;
+  const CellHealth health = GetCellHealth(context, fault.node_id, fault.started, deadline);
+  const bool requires_loss =
+      HasQuorum(context, fault.started, deadline) && 2 * health.faulty_count <= health.switch_count;
+  Micros notice_time = kNever;
+  for (const ClientNotice* notice : notices) {
+    if (notice->kind == "reachable" && notice->time < fault.injected) notice_time = kNever;
+    if ((notice->kind == "lost" && notice->epoch > key.second) ||
+        (notice->kind == "unreachable" && notice->epoch == key.second && !requires_loss)) {
+      notice_time = std::min(notice_time, notice->time);
+    }
+  }
+  const Micros delay = notice_time - fault.started;
+  context.Count("required_notices");
+  const std::string description = fmt::format(
+      "client {}, allocation {}, epoch {}: {} after {}", notices.front()->client, key.first,
+      key.second,
+      notice_time == kNever ? "no notice" : fmt::format("notified {} ms", delay / kMillisecond),
+      FormatEvent(fault));
+  if (notice_time == kNever) return context.AddViolation("notice", description);
+  context.RaiseMaximum(requires_loss ? "max_loss_notice_ms" : "max_unreachable_notice_ms",
+                       delay / kMillisecond);
+  if (delay > kNoticeLimit) {
+    context.AddLateness("notice", description, fault.started, notice_time, delay - kNoticeLimit,
+                        requires_loss);
+  }
+}
+
+// Whether no fault can explain that `capsule` got no answer.
+bool RequiresAnswer(const CheckContext& context, const Capsule& capsule) {
+  const auto epoch = context.epochs.find({capsule.allocation, capsule.epoch});
+  const auto allocation = context.allocations.find(capsule.allocation);
+  if (epoch == context.epochs.end() || allocation == context.allocations.end()) return false;
+  if (epoch->second.first_installed > capsule.invoked) return false;
+  if (allocation->second.GetDeletionStart() < capsule.completed) return false;
+  const auto next = std::next(epoch);
+  if (next != context.epochs.end() && next->first.first == capsule.allocation &&
+      next->second.first_seen < capsule.completed) {
+    return false;
+  }
+  const std::set<uint32_t> faulty_ids =
+      context.GetFaultyNodes(true, capsule.invoked, capsule.completed);
+  if (faulty_ids.empty()) return true;
+  return !MayHaveMoved(context, capsule.allocation, capsule.invoked, capsule.completed) &&
+         std::ranges::none_of(epoch->second.switch_ids, [&](uint32_t switch_id) {
+           const CellHealth health =
+               GetCellHealth(context, switch_id, capsule.invoked, capsule.completed);
+           return faulty_ids.contains(switch_id) ||
+                  health.faulty_count >= std::min(kWitnessMajority, health.switch_count / 2);
+         });
+}
+
+}  // namespace
+
+void CheckLossCauses(CheckContext& context) {
+  for (auto lost = context.epochs.begin(); lost != context.epochs.end(); ++lost) {
+    const auto next = std::next(lost);
+    const uint64_t allocation = lost->first.first;
+    if (next == context.epochs.end() || next->first.first != allocation) continue;
+    context.Count("lost_epochs");
+    const Micros loss_time = next->second.first_seen;
+    if (std::ranges::any_of(context.history.faults, [&](const Fault& fault) {
+          return ExplainsLoss(context, fault, allocation, lost->second, loss_time);
+        })) {
+      continue;
+    }
+    // A stall of the machine is a pause of the switch.
+    context.AddLateness("needless_loss",
+                        fmt::format("allocation {} lost epoch {} at {} us without a switch fault",
+                                    allocation, lost->first.second, loss_time),
+                        loss_time - kNoticeLimit, loss_time, kHarmlessPause, false);
+  }
+}
+
+void CheckNotices(CheckContext& context) {
+  std::map<uint64_t, std::map<uint32_t, std::vector<const ClientNotice*>>> notices;
+  for (const ClientNotice& notice : context.history.notices) {
+    notices[notice.allocation][notice.client].push_back(&notice);
+  }
+  for (const Fault& fault : context.history.faults) {
+    const bool is_crash = fault.kind == "kill" || (fault.kind != "partition" &&
+                                                   fault.recovered - fault.started > kNoticeLimit);
+    if (!fault.is_switch || !is_crash) continue;
+    for (const auto& [key, facts] : context.epochs) {
+      if (!IsVictim(context, fault, key, facts)) continue;
+      for (const auto& [client, client_notices] : notices[key.first]) {
+        CheckClientNotices(context, fault, key, client_notices);
+      }
+    }
+  }
+}
+
+void CheckAvailability(CheckContext& context) {
+  for (const Capsule& capsule : context.history.capsules) {
+    if (capsule.client == kRawClient || capsule.kind > CapsuleKind::kScan) continue;
+    if (capsule.effect == Effect::kExecuted && !HasQuorum(context, capsule.invoked, capsule.invoked)) {
+      context.Count("answers_without_quorum");
+    }
+    if (capsule.status != "timeout" && capsule.status != "unavailable") continue;
+    if (!RequiresAnswer(context, capsule)) continue;
+    context.AddLateness("availability", "a healthy switch did not answer " + FormatEvent(capsule),
+                        capsule.invoked, capsule.completed,
+                        (capsule.completed - capsule.invoked) / 2, false);
+  }
+}
+
+void CheckFailover(CheckContext& context) {
+  for (const Fault& fault : context.history.faults) {
+    if (fault.is_switch || !HasQuorum(context, fault.started, fault.injected + kFailoverLimit)) {
+      continue;
+    }
+    // A listing needs a commit in every cell.
+    Micros first_answer = kNever;
+    for (const Listing& listing : context.history.listings) {
+      if (listing.invoked > fault.injected) first_answer = std::min(first_answer, listing.completed);
+    }
+    const Micros delay = first_answer - fault.started;
+    context.RaiseMaximum("max_failover_ms", delay / kMillisecond);
+    if (delay <= kFailoverLimit) continue;
+    context.AddLateness(
+        "failover",
+        fmt::format("no replica answered for {} ms after {}", delay / kMillisecond, FormatEvent(fault)),
+        fault.started, first_answer, delay - kFailoverLimit, true);
+  }
+}
+
+}  // namespace capsule::history

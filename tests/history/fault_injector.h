@@ -1,0 +1,45 @@
+// Runs the episodes of a scenario on a local cluster and records the faults.
+#pragma once
+
+#include <condition_variable>
+#include <mutex>
+#include <optional>
+
+#include "fleet/local_cluster.h"
+#include "history/scenarios.h"
+
+namespace capsule::history {
+
+class FaultInjector {
+ public:
+  FaultInjector(Recording& recording, LocalCluster& cluster);
+
+  // Thread-safe. Takes every record of the watch stream.
+  void ObserveRecord(const AllocationInfo& info);
+  // Returns when the fleet is ready again. Always call it on the same thread, as ptrace requires.
+  absl::Status RunEpisode(const Episode& episode);
+
+ private:
+  struct ActiveStep {
+    FaultStep step;
+    std::vector<NodeId> nodes{};
+    // Of a hang.
+    std::vector<pid_t> thread_ids{};
+    Fault times{};
+  };
+
+  absl::StatusOr<std::vector<ActiveStep>> ResolveTargets(const Episode& episode);
+  absl::StatusOr<AllocationInfo> WaitForMove();
+  absl::Status Inject(ActiveStep& active);
+  absl::Status Recover(ActiveStep& active);
+
+  Recording& recording_;
+  LocalCluster& cluster_;
+  std::mt19937_64 random_;
+  std::mutex mutex_;
+  std::condition_variable move_started_;
+  // Guarded by mutex_.
+  std::optional<AllocationInfo> move_;
+};
+
+}  // namespace capsule::history

@@ -1,0 +1,45 @@
+// Sends datagrams that the client library would not: to switches that an allocation has left, for
+// lost epochs, and with revoked tokens or those of other allocations. The encoding follows
+// docs/wire-format.md and shares no code with src/wire.
+#pragma once
+
+#include <map>
+#include <mutex>
+#include <span>
+#include <stop_token>
+#include <unordered_map>
+#include <vector>
+
+#include "history/recording.h"
+
+namespace capsule::history {
+
+class RawClient {
+ public:
+  explicit RawClient(Recording& recording);
+  RawClient(const RawClient&) = delete;
+  RawClient& operator=(const RawClient&) = delete;
+  ~RawClient();
+
+  // Thread-safe. Remembers the epoch, switch address and token of a register allocation.
+  void AddRoute(const AllocationInfo& info);
+  // A request has no timeout, because a paused switch may answer much later.
+  void Run(const std::stop_token& stop);
+
+ private:
+  void SendCapsule();
+  void ReceiveReplies();
+  void RecordReplies(std::span<const std::byte> datagram);
+
+  Recording& recording_;
+  std::mt19937_64 random_;
+  int socket_;
+  std::unordered_map<uint64_t, Capsule> pending_;
+  std::mutex mutex_;
+  // Guarded by mutex_. Each allocation's latest distinct routes, oldest first.
+  std::map<AllocationId, std::vector<AllocationInfo>> routes_;
+  // Guarded by mutex_. The latest deleted allocations stay in routes_.
+  std::vector<AllocationId> deleted_ids_;
+};
+
+}  // namespace capsule::history

@@ -1,0 +1,175 @@
+#include "history/recorder.h"
+
+#include <deque>
+#include <thread>
+
+#include "base/status.h"
+#include "history/fault_injector.h"
+#include "history/library_client.h"
+#include "history/monitors.h"
+#include "history/raw_client.h"
+#include "history/tenant_driver.h"
+
+namespace capsule::history {
+namespace {
+
+// Traffic before the first episode, between episodes, and after the last one.
+constexpr Micros kEpisodeGap = 700 * kMillisecond;
+// Lets the last fault's notices arrive, and its leases expire.
+constexpr Micros kObservationTime = 2500 * kMillisecond;
+constexpr uint32_t kMaxFillerRowCount = 1 << 18;
+constexpr uint32_t kCacheCount = 3;
+
+class Recorder {
+ public:
+  Recorder(const RecorderOptions& options, Recording& recording, LocalCluster* cluster)
+      : options_(options), recording_(recording), cluster_(cluster), raw_client_(recording) {
+    if (cluster) injector_.emplace(recording, *cluster);
+  }
+
+  absl::Status Run() {
+    CAPSULE_ASSIGN_OR_RETURN(cache_server_, services::CacheServer::Start(options_.origin_address));
+    operator_client_->WatchAllocations([this](const AllocationInfo& info) {
+      if (!info.tenant.starts_with(recording_.tenant_prefix())) return;
+      recording_.Append(&History::records, recording_.MakeRecord(info));
+      raw_client_.AddRoute(info);
+      if (injector_) injector_->ObserveRecord(info);
+    });
+    CAPSULE_RETURN_IF_ERROR(CreateTenants());
+    std::vector<std::jthread> clients = StartClients();
+    std::vector<std::jthread> churn;
+    for (size_t index = 0; index < recording_.workload().tenant_count; ++index) {
+      churn.emplace_back([this, index](const std::stop_token& stop) { tenants_[index].Run(stop); });
+    }
+    absl::Status status = RunEpisodes();
+    if (IsUnimplemented(status)) return status;
+    if (!status.ok()) recording_.AddProblem(GetMessage(status));
+    // Lost allocations may need the filler's memory.
+    tenants_.back().DeleteAllocations();
+    StopThreads(churn);
+    for (TenantDriver& tenant : tenants_) tenant.TakeFinalSnapshots();
+    VerifyFleet();
+    StopThreads(clients);
+    return DeleteTenants();
+  }
+
+ private:
+  static void StopThreads(std::vector<std::jthread>& threads) {
+    for (std::jthread& thread : threads) thread.request_stop();
+    threads.clear();
+  }
+
+  std::string GetTenantName(size_t index) const {
+    return recording_.tenant_prefix() + std::to_string(index);
+  }
+
+  // The last tenant only fills memory.
+  absl::Status CreateTenants() {
+    const Workload& workload = recording_.workload();
+    for (uint32_t index = 0; index <= workload.tenant_count; ++index) {
+      CAPSULE_ASSIGN_OR_RETURN(const TenantCredential tenant,
+                               operator_client_->PutTenant({.name = GetTenantName(index)}));
+      TenantDriver& driver = tenants_.emplace_back(recording_, tenant.credential);
+      if (index == workload.tenant_count) break;
+      driver.CreateBystander(workload.max_row_count / 2, true);
+      driver.CreateBystander(kMinRowCount, true);
+      if (index < kCacheCount) driver.CreateCache(*cache_server_);
+    }
+    for (uint32_t row_count = kMaxFillerRowCount;
+         workload.fill_memory && row_count >= 4 * workload.max_row_count;) {
+      if (!tenants_.back().CreateBystander(row_count, false)) row_count /= 2;
+    }
+    return absl::OkStatus();
+  }
+
+  std::vector<std::jthread> StartClients() {
+    const Workload& workload = recording_.workload();
+    std::vector<std::jthread> threads;
+    for (uint32_t id = 1; id <= workload.client_count + 1; ++id) {
+      const bool is_idle = id > workload.client_count;
+      threads.emplace_back(RunLibraryClient, std::ref(recording_), id,
+                           is_idle ? 0 : workload.capsules_per_s / workload.client_count,
+                           recording_.MakeRandom());
+    }
+    threads.emplace_back([this](const std::stop_token& stop) { raw_client_.Run(stop); });
+    const size_t replica_count = recording_.operator_options().allocator_addresses.size();
+    for (uint32_t replica = 0; replica < replica_count; ++replica) {
+      threads.emplace_back(RecordListings, std::ref(recording_), replica);
+    }
+    threads.emplace_back(RecordSchedulerStalls, std::ref(recording_));
+    threads.emplace_back(RecordDiskStalls, std::ref(recording_),
+                         options_.scratch_directory / "fsync-probe");
+    return threads;
+  }
+
+  absl::Status RunEpisodes() {
+    Micros end_time = recording_.GetTime() + options_.min_duration;
+    for (const Episode& episode : injector_ ? options_.scenario.episodes : std::vector<Episode>{}) {
+      recording_.SleepUntil(recording_.GetTime() + kEpisodeGap);
+      end_time = std::max(end_time, recording_.GetTime() + kObservationTime +
+                                        episode.back().start_ms * kMillisecond);
+      CAPSULE_RETURN_IF_ERROR(injector_->RunEpisode(episode));
+    }
+    recording_.SleepUntil(std::max(end_time, recording_.GetTime() + kEpisodeGap));
+    return absl::OkStatus();
+  }
+
+  void VerifyFleet() {
+    const absl::StatusOr<VerifyReport> report = operator_client_->VerifyFleet();
+    if (!report.ok()) return recording_.AddProblem("verify: " + GetMessage(report.status()));
+    for (const std::string& problem : report->problems) recording_.AddProblem("verify: " + problem);
+    for (const NodeStatus& status : cluster_ ? cluster_->ListNodes() : std::vector<NodeStatus>{}) {
+      if (!status.unexpected_exit_code) continue;
+      recording_.AddProblem(fmt::format("{} exited with {}: {}", status.node.ToString(),
+                                        *status.unexpected_exit_code,
+                                        ReadLogTail(cluster_->GetLogPath(status.node), 3)));
+    }
+  }
+
+  absl::Status DeleteTenants() {
+    for (size_t index = 0; index < tenants_.size(); ++index) {
+      tenants_[index].DeleteAllocations();
+      const absl::Status status = operator_client_->DeleteTenant(GetTenantName(index));
+      if (!status.ok()) recording_.AddProblem("cannot delete a tenant: " + GetMessage(status));
+    }
+    return absl::OkStatus();
+  }
+
+  const RecorderOptions& options_;
+  Recording& recording_;
+  LocalCluster* cluster_;
+  RawClient raw_client_;
+  std::optional<FaultInjector> injector_;
+  std::unique_ptr<services::CacheServer> cache_server_;
+  std::deque<TenantDriver> tenants_;
+  // Last, because its watch callback uses the members above.
+  std::unique_ptr<Client> operator_client_ = ConnectClient(recording_.operator_options());
+};
+
+}  // namespace
+
+absl::StatusOr<History> RecordHistory(const RecorderOptions& options,
+                                      const ClientOptions& operator_options,
+                                      LocalCluster* cluster) {
+  Header header = {
+      .scenario = options.scenario.name,
+      .seed = options.seed,
+      .has_faults = cluster != nullptr,
+      .allocator_count = static_cast<uint32_t>(operator_options.allocator_addresses.size())};
+  Workload workload = options.scenario.workload;
+  CAPSULE_ASSIGN_OR_RETURN(const FleetInfo fleet, ConnectClient(operator_options)->GetFleetStatus());
+  for (const CellInfo& cell : fleet.cells) {
+    for (const SwitchInfo& info : cell.switches) {
+      header.switch_cells[info.spec.id] = cell.cell;
+      workload.switch_ids.push_back(info.spec.id);
+    }
+  }
+  if (workload.switch_ids.empty()) return absl::FailedPreconditionError("no switch is registered");
+  Recording recording(operator_options, workload, options.seed);
+  CAPSULE_RETURN_IF_ERROR(Recorder(options, recording, cluster).Run());
+  History history = recording.TakeHistory();
+  history.header = header;
+  return history;
+}
+
+}  // namespace capsule::history

@@ -1,0 +1,108 @@
+// The state that the recorder's threads share.
+#pragma once
+
+#include <atomic>
+#include <chrono>
+#include <map>
+#include <memory>
+#include <mutex>
+#include <random>
+#include <stop_token>
+#include <string>
+#include <vector>
+
+#include "capsule/client.h"
+#include "history/history.h"
+
+namespace capsule::history {
+
+inline constexpr uint32_t kMinRowCount = kRegisterCount * kRegisterRowStride;
+
+struct Workload {
+  uint32_t tenant_count = 6;
+  // Library clients that send capsules. One more client is idle.
+  uint32_t client_count = 3;
+  uint32_t capsules_per_s = 9000;
+  uint32_t raw_capsules_per_s = 2000;
+  // Over all tenants.
+  uint32_t calls_per_s = 100;
+  uint32_t max_row_count = 8192;
+  // Relative to about 20 for all other calls.
+  uint32_t move_weight = 4;
+  // Fills the fleet until creates are refused.
+  bool fill_memory = false;
+  // The explicit destinations of moves.
+  std::vector<SwitchId> switch_ids{};
+};
+
+struct LiveAllocation {
+  AllocationInfo info;
+  bool is_cache = false;
+};
+
+// Uniform in [0, count).
+inline uint32_t DrawIndex(std::mt19937_64& random, size_t count) { return random() % count; }
+
+// Thread-safe.
+class Recording {
+ public:
+  Recording(ClientOptions operator_options, const Workload& workload, uint64_t seed);
+
+  const ClientOptions& operator_options() const { return operator_options_; }
+  const Workload& workload() const { return workload_; }
+  // Starts the name of each tenant of this recording. Other tenants are ignored.
+  const std::string& tenant_prefix() const { return tenant_prefix_; }
+
+  Micros GetTime() const;
+  void SleepUntil(Micros time) const;
+  uint64_t TakeUniqueValue() { return ++last_value_; }
+  // Each call returns a generator with another sequence, derived from the seed.
+  std::mt19937_64 MakeRandom();
+
+  template <typename Event>
+  void Append(std::vector<Event> History::* list, Event event) {
+    const std::lock_guard lock(mutex_);
+    (history_.*list).push_back(std::move(event));
+  }
+  void AddProblem(std::string problem);
+  // Requires that every other thread has ended.
+  History TakeHistory() { return std::move(history_); }
+
+  // The allocations that clients send capsules to.
+  void AddAllocation(const LiveAllocation& allocation);
+  void RemoveAllocation(AllocationId id);
+  std::map<AllocationId, LiveAllocation> GetAllocations() const;
+
+  // Stamps the record with the current time.
+  Record MakeRecord(const AllocationInfo& info) const;
+
+ private:
+  const ClientOptions operator_options_;
+  const Workload workload_;
+  const std::string tenant_prefix_;
+  const std::chrono::steady_clock::time_point start_time_ = std::chrono::steady_clock::now();
+  std::atomic<uint64_t> last_value_ = 0;
+  mutable std::mutex mutex_;
+  std::mt19937_64 seeds_;
+  History history_;
+  std::map<AllocationId, LiveAllocation> allocations_;
+};
+
+// Spaces events evenly. After a stall it skips the backlog, which would overflow socket buffers.
+class Pacer {
+ public:
+  explicit Pacer(uint32_t events_per_s) : events_per_us_(events_per_s / 1e6) {}
+
+  uint32_t TakeDueCount(Micros now);
+
+ private:
+  double events_per_us_;
+  double credit_ = 0;
+  Micros last_time_ = 0;
+};
+
+// Aborts if `options` are invalid.
+std::unique_ptr<Client> ConnectClient(ClientOptions options);
+uint64_t HashToken(const AllocationInfo& info);
+
+}  // namespace capsule::history

@@ -1,0 +1,97 @@
+#include "history/scenarios.h"
+
+#include <algorithm>
+
+namespace capsule::history {
+namespace {
+
+constexpr uint32_t kRandomEpisodeCount = 3;
+
+// Long enough for the loss notice, for fencing, and for the next epoch to serve.
+FaultStep MakeLongFault(const char* kind, const char* target) { return {kind, target, 0, 3000}; }
+
+// Allocator 2 misses writes. Allocator 1 then loses them, and must not form a quorum with it.
+Episode MakeStaleMajorityEpisode(const char* disk_fault) {
+  return {{"pause", "allocator:2", 0, 1600},
+          {"kill", "allocator:3", 1400, 3500},
+          {disk_fault, "allocator:1", 1400, 1600}};
+}
+
+// Overlaps a switch fault, an allocator fault and sometimes a second switch fault.
+std::vector<Episode> MakeRandomEpisodes(uint64_t seed) {
+  std::mt19937_64 random(seed);
+  const auto draw = [&](std::initializer_list<const char*> choices) {
+    return choices.begin()[DrawIndex(random, choices.size())];
+  };
+  const auto draw_step = [&](const char* kind, const char* target) {
+    const uint32_t start_ms = DrawIndex(random, 1000);
+    return FaultStep{kind, target, start_ms, start_ms + DrawIndex(random, 2800)};
+  };
+  std::vector<Episode> episodes(kRandomEpisodeCount);
+  for (Episode& episode : episodes) {
+    const char* kind = draw({"kill", "pause", "partition", "hang"});
+    episode.push_back(draw_step(kind, draw({"switch:any", "rack:1", "move:destination"})));
+    kind = draw({"kill", "pause", "partition", "wipe_disk"});
+    episode.push_back(draw_step(kind, draw({"allocator:leader", "allocator:follower"})));
+    if (DrawIndex(random, 3) == 0) episode.push_back(draw_step("kill", "switch:any"));
+  }
+  return episodes;
+}
+
+std::vector<Scenario> MakeSingleCellScenarios() {
+  const FaultStep switch_kill = MakeLongFault("kill", "switch:any");
+  return {
+      {"no_fault", {}},
+      {"switch_kill", {{switch_kill}, {{"kill", "switch:any", 0, 0}}}},
+      {"rack_kill", {{MakeLongFault("kill", "rack:1")}}},
+      {"short_pause",
+       {{{"pause", "switch:any", 0, 200}},
+        {{"pause", "rack:2", 0, 200}},
+        {{"pause", "allocator:leader", 0, 200}},
+        {{"pause", "all", 0, 200}}}},
+      {"long_pause", {{MakeLongFault("pause", "switch:any")}}},
+      {"hung_packet_thread", {{MakeLongFault("hang", "switch:any")}}},
+      {"switch_partition", {{MakeLongFault("partition", "switch:any")}}},
+      {"leader_kill", {{MakeLongFault("kill", "allocator:leader"), switch_kill}}},
+      {"leader_pause", {{MakeLongFault("pause", "allocator:leader"), switch_kill}}},
+      {"leader_partition", {{MakeLongFault("partition", "allocator:leader"), switch_kill}}},
+      // The leader dies just before it would declare the switch down.
+      {"late_leader_kill", {{switch_kill, {"kill", "allocator:leader", 600, 3000}}}},
+      {"no_quorum",
+       {{MakeLongFault("kill", "allocator:1"), MakeLongFault("pause", "allocator:2"),
+         {"kill", "switch:2", 300, 3000}, {"kill", "switch:5", 300, 300}}}},
+      {"all_allocators_down", {{MakeLongFault("kill", "allocator:all")}}},
+      {"wiped_disk", {MakeStaleMajorityEpisode("wipe_disk")}},
+      {"old_disk", {{{"save_disk", "allocator:1"}}, MakeStaleMajorityEpisode("restore_disk")}},
+      {"cluster_kill", {{{"kill", "all", 0, 1500}}}},
+      {.name = "full_memory",
+       .episodes = {{switch_kill}},
+       .switch_count = 4,
+       .workload = {.fill_memory = true}},
+  };
+}
+
+}  // namespace
+
+bool Scenario::HasPartition() const {
+  return std::ranges::any_of(episodes, [](const Episode& episode) {
+    return std::ranges::count(episode, "partition", &FaultStep::kind) > 0;
+  });
+}
+
+std::vector<Scenario> MakeScenarios(uint64_t seed) {
+  const std::vector<Episode> move_episodes = {
+      {{"kill", "move:source", 0, 0}},
+      {{"kill", "move:destination", 0, 0}},
+      {{"pause", "move:destination", 0, 2500}},
+      {{"pause", "move:source", 0, 200}, {"kill", "allocator:leader", 0, 1200}}};
+  const Workload move_workload = {.max_row_count = 32768, .move_weight = 30};
+  std::vector<Scenario> scenarios = MakeSingleCellScenarios();
+  scenarios.push_back({.name = "move_faults", .episodes = move_episodes, .workload = move_workload});
+  scenarios.push_back({"random", MakeRandomEpisodes(seed)});
+  scenarios.push_back({"cells_move_faults", move_episodes, 12, 6, 2, move_workload});
+  scenarios.push_back({"cells_random", MakeRandomEpisodes(~seed), 12, 6, 2});
+  return scenarios;
+}
+
+}  // namespace capsule::history

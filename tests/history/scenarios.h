@@ -1,0 +1,39 @@
+// The fault scenarios, as data.
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "history/recording.h"
+
+namespace capsule::history {
+
+struct FaultStep {
+  // A kind of the launcher, "save_disk", or "hang", which stops only a switch's packet thread.
+  std::string kind;
+  // A target of the launcher, resolved when the episode starts, or "move:source" or
+  // "move:destination", with which the episode starts when a move does.
+  std::string target;
+  // From the start of the episode.
+  uint32_t start_ms = 0;
+  uint32_t end_ms = 0;
+};
+
+// The faults of an episode may overlap. The fleet becomes ready between episodes.
+using Episode = std::vector<FaultStep>;
+
+struct Scenario {
+  std::string name;
+  std::vector<Episode> episodes;
+  uint32_t switch_count = 8;
+  uint32_t rack_count = 4;
+  uint32_t cell_count = 1;
+  Workload workload{};
+
+  bool HasPartition() const;
+};
+
+// `seed` selects the episodes of the random scenarios.
+std::vector<Scenario> MakeScenarios(uint64_t seed);
+
+}  // namespace capsule::history
