@@ -9,3 +9,18 @@ capsule_add_executable(record_history
           recording.cc scenarios.cc tenant_driver.cc
   DEPENDS capsule_history_checker capsule_launcher capsule_services CLI11::CLI11)
 add_dependencies(record_history capsule-allocator capsule-switch check_history)
+
+capsule_add_test(history_checker_test
+  SOURCES checker_test.cc linearizability_test.cc
+  DEPENDS capsule_history_checker)
+
+# The scenarios that ctest runs. `run` without arguments runs all of scenarios.cc.
+foreach(scenario IN ITEMS
+        switch_kill rack_kill short_pause long_pause hung_packet_thread minority_partition
+        leader_kill leader_pause no_quorum all_allocators_down wiped_disk old_disk cluster_kill
+        full_memory move_faults cells_move_faults cells_random)
+  add_test(NAME History.${scenario}
+           COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/run --build ${PROJECT_BINARY_DIR} ${scenario})
+  set_tests_properties(History.${scenario} PROPERTIES
+                       LABELS history RUN_SERIAL TRUE SKIP_RETURN_CODE 77 TIMEOUT 600)
+endforeach()

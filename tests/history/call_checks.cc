@@ -96,9 +96,9 @@ void CheckGrants(CheckContext& context, const Listing& listing) {
       context.Count("granted_blocks");
       const auto [owner, is_new] = owners.try_emplace({record.switch_id, block}, &record);
       if (is_new) continue;
-      return context.AddViolation(
-          "grants", fmt::format("block {} is granted twice: {} and {}", block,
-                                FormatEvent(*owner->second), FormatEvent(record)));
+      return context.AddViolation("grants",
+                                  fmt::format("block {} is granted twice: {} and {}", block,
+                                              FormatEvent(*owner->second), FormatEvent(record)));
     }
   }
 }

@@ -187,9 +187,8 @@ void CheckAccessControl(CheckContext& context) {
     if (!revocation && capsule.kind != CapsuleKind::kForged) continue;
     context.Count("unauthorized_capsules");
     if (!HasRun(capsule)) continue;
-    context.AddViolation("access",
-                         "an unauthorized capsule was executed: " + FormatEvent(capsule) +
-                             (revocation ? " after " + FormatEvent(*revocation) : ""));
+    context.AddViolation("access", "an unauthorized capsule was executed: " + FormatEvent(capsule) +
+                                       (revocation ? " after " + FormatEvent(*revocation) : ""));
   }
   for (const Call& call : context.history.calls) {
     if (call.kind != CallKind::kForeign) continue;

@@ -20,8 +20,8 @@ struct EpochFacts {
   Micros first_installed = kNever;
   // Of the installed records, the one with the highest revision, or null.
   const Record* last_installed = nullptr;
-  // When a record first showed the epoch installed on each switch.
-  std::map<uint32_t, Micros> arrival_times;
+  // The records that show the epoch installed, by revision.
+  std::multimap<uint64_t, const Record*> installed_records;
   // Includes the destinations of moves.
   std::set<uint32_t> switch_ids;
   // Of the capsules that a switch executed.

@@ -17,8 +17,7 @@ void IndexRecord(const Record& record, std::map<EpochKey, EpochFacts>& epochs) {
   }
   if (record.state != "serving" && record.state != "resizing" && record.state != "moving") return;
   facts.first_installed = std::min(facts.first_installed, record.time);
-  Micros& arrival = facts.arrival_times.try_emplace(record.switch_id, kNever).first->second;
-  arrival = std::min(arrival, record.time);
+  facts.installed_records.emplace(record.revision, &record);
   if (!facts.last_installed || record.revision > facts.last_installed->revision) {
     facts.last_installed = &record;
   }

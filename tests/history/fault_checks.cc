@@ -30,7 +30,8 @@ struct CellHealth {
   size_t faulty_count = 0;
 };
 
-CellHealth GetCellHealth(const CheckContext& context, uint32_t switch_id, Micros start, Micros end) {
+CellHealth GetCellHealth(const CheckContext& context, uint32_t switch_id, Micros start,
+                         Micros end) {
   const std::map<uint32_t, uint32_t>& cells = context.history.header.switch_cells;
   const std::set<uint32_t> faulty_ids = context.GetFaultyNodes(true, start, end);
   CellHealth health;
@@ -63,11 +64,21 @@ bool ExplainsLoss(const CheckContext& context, const Fault& fault, uint64_t allo
          MayHaveMoved(context, allocation, fault.started, std::min(fault.ready, loss_time));
 }
 
+// When the epoch last arrived on its final switch. It may have been there before and moved away.
+Micros GetArrivalTime(const EpochFacts& facts) {
+  Micros arrival_time = kNever;
+  for (const auto& [revision, record] : facts.installed_records) {
+    const bool is_final = record->switch_id == facts.last_installed->switch_id;
+    arrival_time = is_final ? std::min(arrival_time, record->time) : kNever;
+  }
+  return arrival_time;
+}
+
 // Whether `fault` destroyed or stopped the epoch `key`, which was serving until then.
 bool IsVictim(const CheckContext& context, const Fault& fault, EpochKey key,
               const EpochFacts& facts) {
   if (!facts.last_installed || facts.last_installed->switch_id != fault.node_id) return false;
-  if (facts.arrival_times.at(fault.node_id) > fault.started) return false;
+  if (GetArrivalTime(facts) > fault.started) return false;
   if (facts.last_invoked && facts.last_invoked->invoked > fault.injected &&
       (fault.kind == "kill" || facts.last_invoked->completed < fault.recovered) &&
       facts.last_installed->state == "moving") {
@@ -114,6 +125,24 @@ void CheckClientNotices(CheckContext& context, const Fault& fault, EpochKey key,
     context.AddLateness("notice", description, fault.started, notice_time, delay - kNoticeLimit,
                         requires_loss);
   }
+}
+
+// Whatever caused a loss, each client hears of it once the allocator has shown it to anyone.
+void CheckLossDelivery(CheckContext& context, EpochKey key, Micros loss_time,
+                       const std::vector<const ClientNotice*>& notices) {
+  if (notices.front()->time > loss_time || notices.front()->epoch >= key.second) return;
+  const auto notice = std::ranges::find_if(notices, [&](const ClientNotice* candidate) {
+    return candidate->kind == "lost" && candidate->epoch >= key.second;
+  });
+  const Micros notice_time = std::min(notice == notices.end() ? kNever : (*notice)->time,
+                                      context.allocations.at(key.first).GetDeletionStart());
+  const Micros delay = notice_time - loss_time;
+  if (delay <= kNoticeLimit) return;
+  context.AddLateness(
+      "notice",
+      fmt::format("client {} had no notice of epoch {} of allocation {} in [{} us, {} us]",
+                  notices.front()->client, key.second, key.first, loss_time, notice_time),
+      loss_time, notice_time, delay - kNoticeLimit, false);
 }
 
 // Whether no fault can explain that `capsule` got no answer.
@@ -167,6 +196,12 @@ void CheckNotices(CheckContext& context) {
   for (const ClientNotice& notice : context.history.notices) {
     notices[notice.allocation][notice.client].push_back(&notice);
   }
+  for (const auto& [key, facts] : context.epochs) {
+    if (facts.first_seen == kNever || !context.allocations.contains(key.first)) continue;
+    for (const auto& [client, client_notices] : notices[key.first]) {
+      CheckLossDelivery(context, key, facts.first_seen, client_notices);
+    }
+  }
   for (const Fault& fault : context.history.faults) {
     const bool is_crash = fault.kind == "kill" || (fault.kind != "partition" &&
                                                    fault.recovered - fault.started > kNoticeLimit);
@@ -183,7 +218,8 @@ void CheckNotices(CheckContext& context) {
 void CheckAvailability(CheckContext& context) {
   for (const Capsule& capsule : context.history.capsules) {
     if (capsule.client == kRawClient || capsule.kind > CapsuleKind::kScan) continue;
-    if (capsule.effect == Effect::kExecuted && !HasQuorum(context, capsule.invoked, capsule.invoked)) {
+    if (capsule.effect == Effect::kExecuted &&
+        !HasQuorum(context, capsule.invoked, capsule.invoked)) {
       context.Count("answers_without_quorum");
     }
     if (capsule.status != "timeout" && capsule.status != "unavailable") continue;
@@ -202,15 +238,16 @@ void CheckFailover(CheckContext& context) {
     // A listing needs a commit in every cell.
     Micros first_answer = kNever;
     for (const Listing& listing : context.history.listings) {
-      if (listing.invoked > fault.injected) first_answer = std::min(first_answer, listing.completed);
+      if (listing.invoked > fault.injected)
+        first_answer = std::min(first_answer, listing.completed);
     }
     const Micros delay = first_answer - fault.started;
     context.RaiseMaximum("max_failover_ms", delay / kMillisecond);
     if (delay <= kFailoverLimit) continue;
-    context.AddLateness(
-        "failover",
-        fmt::format("no replica answered for {} ms after {}", delay / kMillisecond, FormatEvent(fault)),
-        fault.started, first_answer, delay - kFailoverLimit, true);
+    context.AddLateness("failover",
+                        fmt::format("no replica answered for {} ms after {}", delay / kMillisecond,
+                                    FormatEvent(fault)),
+                        fault.started, first_answer, delay - kFailoverLimit, true);
   }
 }
 

@@ -1,5 +1,6 @@
 #include "history/fault_injector.h"
 
+#include <absl/strings/str_split.h>
 #include <sys/ptrace.h>
 #include <sys/wait.h>
 
@@ -49,13 +50,28 @@ absl::StatusOr<AllocationInfo> FaultInjector::WaitForMove() {
   return absl::DeadlineExceededError("no move started");
 }
 
+absl::StatusOr<std::vector<NodeId>> FaultInjector::ResolveTarget(const std::string& target) {
+  const uint64_t random_value = random_();
+  const auto deadline = std::chrono::steady_clock::now() + kTimeout;
+  // While the disk stalls, no leader answers.
+  absl::StatusOr<std::vector<NodeId>> nodes = cluster_.ResolveTarget(target, random_value);
+  while (!nodes.ok() && std::chrono::steady_clock::now() < deadline) {
+    cluster_.WaitUntilReady(kTimeout).IgnoreError();
+    nodes = cluster_.ResolveTarget(target, random_value);
+  }
+  return nodes;
+}
+
 absl::StatusOr<std::vector<FaultInjector::ActiveStep>> FaultInjector::ResolveTargets(
     const Episode& episode) {
   std::vector<ActiveStep> steps;
   for (const FaultStep& step : episode) {
     steps.push_back({step});
     if (step.target.starts_with("move:")) continue;
-    CAPSULE_ASSIGN_OR_RETURN(steps.back().nodes, cluster_.ResolveTarget(step.target, random_()));
+    for (const absl::string_view target : absl::StrSplit(step.target, '+')) {
+      CAPSULE_ASSIGN_OR_RETURN(const std::vector<NodeId> nodes, ResolveTarget(std::string(target)));
+      steps.back().nodes.insert(steps.back().nodes.end(), nodes.begin(), nodes.end());
+    }
   }
   std::set<NodeId> used_nodes;
   for (ActiveStep& active : steps) {
@@ -115,8 +131,8 @@ absl::Status FaultInjector::RunEpisode(const Episode& episode) {
   const absl::Status readiness = cluster_.WaitUntilReady(kTimeout);
   for (const ActiveStep& active : steps) {
     for (const NodeId node : active.nodes) {
-      recording_.Append(&History::faults, {active.step.kind, node.role == NodeRole::kSwitch, node.id,
-                                           active.times.started, active.times.injected,
+      recording_.Append(&History::faults, {active.step.kind, node.role == NodeRole::kSwitch,
+                                           node.id, active.times.started, active.times.injected,
                                            active.times.recovered, recording_.GetTime()});
     }
   }

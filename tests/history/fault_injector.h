@@ -28,6 +28,7 @@ class FaultInjector {
     Fault times{};
   };
 
+  absl::StatusOr<std::vector<NodeId>> ResolveTarget(const std::string& target);
   absl::StatusOr<std::vector<ActiveStep>> ResolveTargets(const Episode& episode);
   absl::StatusOr<AllocationInfo> WaitForMove();
   absl::Status Inject(ActiveStep& active);

@@ -103,7 +103,8 @@ absl::StatusOr<History> ReadHistory(const std::filesystem::path& path) {
   for (size_t line_number = 1; file >> type && std::getline(file, text); ++line_number) {
     try {
       if (!AddEvent(type, nlohmann::json::parse(text), history)) {
-        return MakeInvalidArgument("{}:{}: unknown event type {}", path.string(), line_number, type);
+        return MakeInvalidArgument("{}:{}: unknown event type {}", path.string(), line_number,
+                                   type);
       }
     } catch (const nlohmann::json::exception& error) {
       return MakeInvalidArgument("{}:{}: {}", path.string(), line_number, error.what());

@@ -136,8 +136,9 @@ class LibraryClient {
                                : DrawIndex(random_, recording_.workload().max_row_count);
       capsule.value = choice < 6 ? tag : 0;
       const auto arguments = GetArguments(capsule);
-      is_submitted = channel_->Submit(handle.allocation, GetProgram(capsule.kind),
-                                      {.arguments = arguments, .tag = tag, .idempotent = choice == 7});
+      is_submitted =
+          channel_->Submit(handle.allocation, GetProgram(capsule.kind),
+                           {.arguments = arguments, .tag = tag, .idempotent = choice == 7});
     }
     if (is_submitted) pending_[tag] = std::move(capsule);
   }

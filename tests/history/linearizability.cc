@@ -64,12 +64,13 @@ std::optional<std::string> FindZoneConflict(std::vector<Zone> zones) {
         zones.begin(), earlier_end, zone.last_invoked->invoked, {}, get_completion);
     const Zone* other = latest[predecessor_end - zones.begin()];
     if (other != nullptr && get_completion(zone) < other->last_invoked->invoked) {
-      return FormatConflict("a value was observed after it had been overwritten:",
-                            {other->first_completed, zone.first_completed, other->last_invoked,
-                             zone.last_invoked});
+      return FormatConflict(
+          "a value was observed after it had been overwritten:",
+          {other->first_completed, zone.first_completed, other->last_invoked, zone.last_invoked});
     }
     const Zone* previous = latest.back();
-    const bool is_latest = !previous || zone.last_invoked->invoked > previous->last_invoked->invoked;
+    const bool is_latest =
+        !previous || zone.last_invoked->invoked > previous->last_invoked->invoked;
     latest.push_back(is_latest ? &zone : previous);
   }
   return std::nullopt;

@@ -120,15 +120,15 @@ void RawClient::SendCapsule() {
     route.token = routes.back().token;
   }
   const uint64_t request_id = recording_.TakeUniqueValue();
-  const Capsule& capsule = pending_[request_id] = {
-      .client = kRawClient,
-      .kind = kind,
-      .allocation = route.id,
-      .epoch = route.epoch,
-      .row = DrawIndex(random_, kRegisterCount) * kRegisterRowStride,
-      .value = kind == CapsuleKind::kRead ? 0 : request_id,
-      .token = HashToken(route),
-      .invoked = recording_.GetTime()};
+  const Capsule& capsule =
+      pending_[request_id] = {.client = kRawClient,
+                              .kind = kind,
+                              .allocation = route.id,
+                              .epoch = route.epoch,
+                              .row = DrawIndex(random_, kRegisterCount) * kRegisterRowStride,
+                              .value = kind == CapsuleKind::kRead ? 0 : request_id,
+                              .token = HashToken(route),
+                              .invoked = recording_.GetTime()};
   const std::vector<std::byte> datagram = EncodeDatagram(capsule, route, request_id);
   const sockaddr_in address = route.switch_address.ToSockaddr();
   sendto(socket_, datagram.data(), datagram.size(), 0, reinterpret_cast<const sockaddr*>(&address),

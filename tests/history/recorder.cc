@@ -157,7 +157,8 @@ absl::StatusOr<History> RecordHistory(const RecorderOptions& options,
       .has_faults = cluster != nullptr,
       .allocator_count = static_cast<uint32_t>(operator_options.allocator_addresses.size())};
   Workload workload = options.scenario.workload;
-  CAPSULE_ASSIGN_OR_RETURN(const FleetInfo fleet, ConnectClient(operator_options)->GetFleetStatus());
+  CAPSULE_ASSIGN_OR_RETURN(const FleetInfo fleet,
+                           ConnectClient(operator_options)->GetFleetStatus());
   for (const CellInfo& cell : fleet.cells) {
     for (const SwitchInfo& info : cell.switches) {
       header.switch_cells[info.spec.id] = cell.cell;

@@ -55,11 +55,14 @@ std::vector<Scenario> MakeSingleCellScenarios() {
       {"leader_kill", {{MakeLongFault("kill", "allocator:leader"), switch_kill}}},
       {"leader_pause", {{MakeLongFault("pause", "allocator:leader"), switch_kill}}},
       {"leader_partition", {{MakeLongFault("partition", "allocator:leader"), switch_kill}}},
+      {"minority_partition", {{{"partition", "allocator:leader+rack:1", 0, 4500}}}},
       // The leader dies just before it would declare the switch down.
       {"late_leader_kill", {{switch_kill, {"kill", "allocator:leader", 600, 3000}}}},
       {"no_quorum",
-       {{MakeLongFault("kill", "allocator:1"), MakeLongFault("pause", "allocator:2"),
-         {"kill", "switch:2", 300, 3000}, {"kill", "switch:5", 300, 300}}}},
+       {{MakeLongFault("kill", "allocator:1"),
+         MakeLongFault("pause", "allocator:2"),
+         {"kill", "switch:2", 300, 3000},
+         {"kill", "switch:5", 300, 300}}}},
       {"all_allocators_down", {{MakeLongFault("kill", "allocator:all")}}},
       {"wiped_disk", {MakeStaleMajorityEpisode("wipe_disk")}},
       {"old_disk", {{{"save_disk", "allocator:1"}}, MakeStaleMajorityEpisode("restore_disk")}},
@@ -87,7 +90,8 @@ std::vector<Scenario> MakeScenarios(uint64_t seed) {
       {{"pause", "move:source", 0, 200}, {"kill", "allocator:leader", 0, 1200}}};
   const Workload move_workload = {.max_row_count = 32768, .move_weight = 30};
   std::vector<Scenario> scenarios = MakeSingleCellScenarios();
-  scenarios.push_back({.name = "move_faults", .episodes = move_episodes, .workload = move_workload});
+  scenarios.push_back(
+      {.name = "move_faults", .episodes = move_episodes, .workload = move_workload});
   scenarios.push_back({"random", MakeRandomEpisodes(seed)});
   scenarios.push_back({"cells_move_faults", move_episodes, 12, 6, 2, move_workload});
   scenarios.push_back({"cells_random", MakeRandomEpisodes(~seed), 12, 6, 2});

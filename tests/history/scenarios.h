@@ -11,8 +11,8 @@ namespace capsule::history {
 struct FaultStep {
   // A kind of the launcher, "save_disk", or "hang", which stops only a switch's packet thread.
   std::string kind;
-  // A target of the launcher, resolved when the episode starts, or "move:source" or
-  // "move:destination", with which the episode starts when a move does.
+  // Targets of the launcher, joined by "+" and resolved when the episode starts, or "move:source"
+  // or "move:destination", with which the episode starts when a move does.
   std::string target;
   // From the start of the episode.
   uint32_t start_ms = 0;

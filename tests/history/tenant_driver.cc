@@ -67,8 +67,8 @@ Call TenantDriver::Invoke(Call call, const Attempt& attempt) {
   absl::Status status = attempt({.request_id = call.request_id}, call);
   while (IsUnavailable(status) && !is_read) {
     if (recording_.GetTime() > call.invoked + kRetryLimit) {
-      recording_.AddProblem(fmt::format("no definite answer to request {}: {}", call.request_id,
-                                        GetMessage(status)));
+      recording_.AddProblem(
+          fmt::format("no definite answer to request {}: {}", call.request_id, GetMessage(status)));
       break;
     }
     recording_.SleepUntil(recording_.GetTime() + kRetryInterval);
@@ -182,7 +182,8 @@ bool TenantDriver::TakeSnapshot(const Owned& owned) {
 void TenantDriver::Delete(size_t index) {
   const AllocationId id = allocations_[index].handle.GetId();
   // Only the asynchronous call returns the epoch in which the allocation was deleted.
-  Invoke({.kind = CallKind::kDelete, .allocation = id}, [&](const CallOptions& options, Call& call) {
+  Invoke({.kind = CallKind::kDelete, .allocation = id}, [&](const CallOptions& options,
+                                                            Call& call) {
     const auto promise = std::make_shared<std::promise<absl::StatusOr<AllocationChange>>>();
     client_->DeleteAllocationAsync(id, options, [promise](absl::StatusOr<AllocationChange> change) {
       promise->set_value(std::move(change));
@@ -199,17 +200,19 @@ void TenantDriver::AccessForeignAllocation() {
       std::next(allocations.begin(), DrawIndex(random_, allocations.size()))->second.info;
   if (info.tenant == allocations_.front().handle.GetInfo().tenant) return;
   const uint32_t choice = DrawIndex(random_, 3);
-  Invoke({.kind = CallKind::kForeign, .allocation = info.id}, [&](const CallOptions& options, Call&) {
-    if (choice == 0) return client_->GetAllocation(info.id).status();
-    if (choice == 1) return client_->DeleteAllocation(info.id, options);
-    return client_->AccessMemory(info.id, {.epoch = info.epoch, .snapshot = true}).status();
-  });
+  Invoke({.kind = CallKind::kForeign, .allocation = info.id},
+         [&](const CallOptions& options, Call&) {
+           if (choice == 0) return client_->GetAllocation(info.id).status();
+           if (choice == 1) return client_->DeleteAllocation(info.id, options);
+           return client_->AccessMemory(info.id, {.epoch = info.epoch, .snapshot = true}).status();
+         });
 }
 
 void TenantDriver::MakeRandomCall() {
   const size_t index = DrawIndex(random_, kMaxAllocationCount);
   if (index >= allocations_.size()) {
-    const Owned* created = Create(MakeRegisterSpec(DrawRowCount(), DrawRowCount()), Role::kRegisters);
+    const Owned* created =
+        Create(MakeRegisterSpec(DrawRowCount(), DrawRowCount()), Role::kRegisters);
     if (!created) return;
     recording_.AddAllocation({last_change_.info});
     TakeSnapshot(*created);

@@ -1,0 +1,316 @@
+// Each test alters a valid history and expects exactly the checks that cover the alteration.
+#include "history/checker.h"
+
+#include <gmock/gmock.h>
+
+#include <set>
+
+#include "base/temporary_directory.h"
+
+namespace capsule::history {
+namespace {
+
+using testing::ElementsAre;
+using testing::HasSubstr;
+using testing::IsEmpty;
+
+constexpr uint64_t kAllocation = 7;
+constexpr uint32_t kRowCount = 300;
+constexpr uint32_t kIdleClient = 2;
+
+std::vector<uint64_t> MakeRegister(uint64_t value, uint32_t row = 0) {
+  return {MakeWord(value, 0, row), MakeWord(value, 1, row), MakeWord(value, 2, row)};
+}
+
+// Epoch 1 is on switch 1, which is killed at 1 s. Epoch 2 is on switch 2.
+Record MakeRecord(Micros time_ms, uint32_t epoch) {
+  return {.time = time_ms * kMillisecond,
+          .allocation = kAllocation,
+          .revision = static_cast<uint64_t>(time_ms),
+          .epoch = epoch,
+          .version = 1,
+          .state = "serving",
+          .switch_id = epoch,
+          .row_counts = {kRowCount, kRowCount},
+          .blocks = {1, 2}};
+}
+
+class CheckerTest : public testing::Test {
+ protected:
+  CheckerTest() {
+    history.header = {.allocator_count = 3, .switch_cells = {{1, 0}, {2, 0}, {3, 0}, {4, 0}}};
+    AddCall(CallKind::kCreate, 0).row_counts = {kRowCount, kRowCount};
+    AddSwap(100, 1, 0);
+    AddSwap(200, 2, 1);
+    history.faults = {{"kill", true, 1, 1'000'000, 1'001'000, 4'000'000, 4'500'000}};
+    for (const uint32_t client : {1U, kIdleClient}) {
+      history.notices.push_back({50'000, client, kAllocation, "opened", 1});
+      history.notices.push_back({1'800'000, client, kAllocation, "lost", 2});
+    }
+    history.records = {MakeRecord(1800, 2)};
+    AddSwap(3000, 3, 0);
+    history.listings = {{1, 5'000'000, 5'001'000, {MakeRecord(5001, 2)}}};
+  }
+
+  // The operations last 1 ms and belong to the epoch of their time.
+  Capsule& AddSwap(Micros time_ms, uint64_t value, uint64_t previous_value, uint32_t row = 0) {
+    const uint32_t epoch = time_ms < 1000 ? 1 : 2;
+    return history.capsules.emplace_back(Capsule{.client = 1,
+                                                 .kind = CapsuleKind::kSwap,
+                                                 .allocation = kAllocation,
+                                                 .epoch = epoch,
+                                                 .row = row,
+                                                 .value = value,
+                                                 .invoked = time_ms * kMillisecond,
+                                                 .completed = (time_ms + 1) * kMillisecond,
+                                                 .effect = Effect::kExecuted,
+                                                 .reply_epoch = epoch,
+                                                 .version = 1,
+                                                 .words = MakeRegister(previous_value, row)});
+  }
+
+  Capsule& AddFailedSwap(Micros time_ms, uint64_t value, Effect effect) {
+    Capsule& capsule = AddSwap(time_ms, value, 0);
+    capsule.effect = effect;
+    return capsule;
+  }
+
+  Call& AddCall(CallKind kind, Micros time_ms) {
+    const uint32_t epoch = time_ms < 1000 ? 1 : 2;
+    return history.calls.emplace_back(Call{.kind = kind,
+                                           .request_id = std::to_string(time_ms),
+                                           .allocation = kAllocation,
+                                           .epoch = epoch,
+                                           .invoked = time_ms * kMillisecond,
+                                           .completed = (time_ms + 1) * kMillisecond,
+                                           .status = "OK",
+                                           .result = MakeRecord(time_ms + 1, epoch)});
+  }
+
+  Call& AddSnapshot(Micros time_ms, uint64_t register_value) {
+    Call& call = AddCall(CallKind::kSnapshot, time_ms);
+    for (uint32_t array = 0; array < kRegisterArrayCount; ++array) {
+      call.runs.push_back({array, 0, 1, MakeWord(register_value, array, 0)});
+    }
+    return call;
+  }
+
+  std::set<std::string> GetFailedChecks() const {
+    std::set<std::string> checks;
+    for (const Violation& violation : CheckHistory(history).violations) {
+      checks.insert(violation.check);
+    }
+    return checks;
+  }
+
+  History history;
+};
+
+TEST_F(CheckerTest, AcceptsTheValidHistory) {
+  AddSnapshot(300, 2);
+  EXPECT_THAT(GetFailedChecks(), IsEmpty());
+  EXPECT_EQ(CheckHistory(history).statistics.at("max_loss_notice_ms"), 800);
+}
+
+TEST_F(CheckerTest, RejectsAnEmptyHistory) {
+  history = {};
+  EXPECT_THAT(GetFailedChecks(), ElementsAre("coverage"));
+}
+
+TEST_F(CheckerTest, RejectsALostWrite) {
+  AddSwap(300, 4, 1);
+  EXPECT_THAT(GetFailedChecks(), ElementsAre("linearizability"));
+}
+
+TEST_F(CheckerTest, RejectsASecondExecution) {
+  AddSwap(300, 4, 4);
+  EXPECT_THAT(GetFailedChecks(), ElementsAre("linearizability"));
+}
+
+TEST_F(CheckerTest, AcceptsALateWriteOnlyIfItsOutcomeWasUnknown) {
+  AddSwap(300, 5, 4);
+  AddFailedSwap(60, 4, Effect::kUnknown);
+  EXPECT_THAT(GetFailedChecks(), IsEmpty());
+  history.capsules.back().effect = Effect::kNotExecuted;
+  EXPECT_THAT(GetFailedChecks(), ElementsAre("linearizability"));
+}
+
+TEST_F(CheckerTest, RejectsAStaleCacheValueInALaterEpoch) {
+  AddSwap(300, 4, 0).kind = CapsuleKind::kCachePut;
+  AddSwap(400, 5, 0).kind = CapsuleKind::kCachePut;
+  Capsule& get = AddSwap(3100, 0, 0);
+  get.kind = CapsuleKind::kCacheGet;
+  get.words = {5};
+  EXPECT_THAT(GetFailedChecks(), IsEmpty());
+  get.words = {4};
+  EXPECT_THAT(GetFailedChecks(), ElementsAre("cache"));
+}
+
+TEST_F(CheckerTest, RejectsArraysFromDifferentWrites) {
+  AddSwap(300, 4, 2).words[2] = MakeWord(1, 2, 0);
+  EXPECT_THAT(GetFailedChecks(), ElementsAre("atomicity"));
+}
+
+TEST_F(CheckerTest, RejectsAWordOfAnEarlierEpoch) {
+  AddSwap(3100, 4, 2);
+  EXPECT_THAT(GetFailedChecks(), ElementsAre("isolation"));
+}
+
+TEST_F(CheckerTest, RejectsALeftoverWordInASnapshot) {
+  AddSnapshot(300, 2).runs.push_back({1, 9, 128, MakeWord(99, 3, 0)});
+  EXPECT_THAT(GetFailedChecks(), ElementsAre("isolation"));
+}
+
+TEST_F(CheckerTest, RejectsAReadBeyondTheRowCount) {
+  Capsule& scan = AddSwap(300, 0, 0, kRowCount - 1);
+  scan.kind = CapsuleKind::kScan;
+  scan.words = {0, 0};
+  EXPECT_THAT(GetFailedChecks(), IsEmpty());
+  scan.row = kRowCount;
+  EXPECT_THAT(GetFailedChecks(), ElementsAre("isolation"));
+}
+
+TEST_F(CheckerTest, RejectsASnapshotWhoseRowsNeverCoexisted) {
+  AddSwap(250, 4, 0, kRegisterRowStride);
+  Call& snapshot = AddSnapshot(300, 1);
+  snapshot.invoked = 150 * kMillisecond;
+  for (uint32_t array = 0; array < kRegisterArrayCount; ++array) {
+    snapshot.runs.push_back({array, kRegisterRowStride, 1, MakeWord(4, array, kRegisterRowStride)});
+  }
+  EXPECT_THAT(GetFailedChecks(), ElementsAre("snapshot"));
+}
+
+TEST_F(CheckerTest, RejectsTheLossOfLoadedWords) {
+  AddCall(CallKind::kLoad, 300).value = 9;
+  AddSnapshot(400, 2);
+  EXPECT_THAT(GetFailedChecks(), ElementsAre("contents"));
+}
+
+TEST_F(CheckerTest, RejectsARefusedResizeThatTookEffect) {
+  Call& resize = AddCall(CallKind::kResize, 300);
+  resize.row_counts = {500, 500};
+  resize.status = "RESOURCE_EXHAUSTED";
+  AddSnapshot(400, 2).result.row_counts = {500, 500};
+  EXPECT_THAT(GetFailedChecks(), ElementsAre("contents"));
+}
+
+TEST_F(CheckerTest, RejectsAnAnswerFromASupersededEpoch) {
+  Capsule& capsule = AddSwap(3100, 4, 2);
+  capsule.epoch = capsule.reply_epoch = 1;
+  EXPECT_THAT(GetFailedChecks(), ElementsAre("fencing"));
+}
+
+TEST_F(CheckerTest, RejectsAnEpochAdoptedWithoutANotice) {
+  AddSwap(1500, 4, 0, kRegisterRowStride);
+  EXPECT_THAT(GetFailedChecks(), ElementsAre("adoption"));
+}
+
+TEST_F(CheckerTest, RejectsARevokedToken) {
+  AddCall(CallKind::kRotate, 300).value = 55;
+  Capsule& capsule = AddSwap(400, 4, 2);
+  capsule.client = kRawClient;
+  EXPECT_THAT(GetFailedChecks(), IsEmpty());
+  capsule.token = 55;
+  EXPECT_THAT(GetFailedChecks(), ElementsAre("access"));
+}
+
+TEST_F(CheckerTest, RejectsACallOfAnotherTenant) {
+  AddCall(CallKind::kForeign, 300);
+  EXPECT_THAT(GetFailedChecks(), ElementsAre("access"));
+}
+
+TEST_F(CheckerTest, RejectsAMissingAllocation) {
+  history.listings[0].records.clear();
+  EXPECT_THAT(GetFailedChecks(), ElementsAre("durability"));
+}
+
+TEST_F(CheckerTest, RejectsAListingOlderThanAnAcknowledgement) {
+  AddCall(CallKind::kMove, 300).result.version = 2;
+  EXPECT_THAT(GetFailedChecks(), ElementsAre("durability"));
+}
+
+TEST_F(CheckerTest, RejectsARepeatedCreateAndItsOverlappingBlocks) {
+  Record duplicate = MakeRecord(5001, 2);
+  duplicate.allocation = kAllocation + 1;
+  history.listings[0].records.push_back(duplicate);
+  EXPECT_THAT(GetFailedChecks(), ElementsAre("grants", "idempotence"));
+}
+
+TEST_F(CheckerTest, RejectsARepeatWithAnotherResult) {
+  Call& repeat = history.calls.emplace_back(history.calls.front());
+  repeat.is_repeat = true;
+  EXPECT_THAT(GetFailedChecks(), IsEmpty());
+  repeat.status = "RESOURCE_EXHAUSTED";
+  EXPECT_THAT(GetFailedChecks(), ElementsAre("idempotence"));
+}
+
+TEST_F(CheckerTest, RejectsALossAfterAShortPauseOrAnotherSwitchsFault) {
+  history.faults[0].node_id = 3;
+  EXPECT_THAT(GetFailedChecks(), ElementsAre("needless_loss"));
+  history.faults = {{"pause", true, 1, 1'000'000, 1'001'000, 1'201'000, 1'300'000}};
+  EXPECT_THAT(GetFailedChecks(), ElementsAre("needless_loss"));
+}
+
+TEST_F(CheckerTest, RejectsAnIdleClientWithoutANotice) {
+  history.notices.pop_back();
+  EXPECT_THAT(GetFailedChecks(), ElementsAre("notice"));
+}
+
+TEST_F(CheckerTest, RequiresNoNoticeForAnAllocationThatWasElsewhereAtTheCrash) {
+  history.faults.push_back({"kill", true, 1, 500'000, 501'000, 502'000, 600'000});
+  history.notices.back().time = 2'900'000;
+  EXPECT_THAT(GetFailedChecks(), ElementsAre("notice"));
+  history.records.push_back(MakeRecord(400, 1));
+  history.records.back().switch_id = 3;
+  history.records.push_back(MakeRecord(700, 1));
+  EXPECT_THAT(GetFailedChecks(), IsEmpty());
+}
+
+TEST_F(CheckerTest, ALateNoticeIsInconclusiveOnlyIfStallsCoverTheExcess) {
+  history.notices.back().time = 3'100'000;
+  history.stalls = {{false, 2'000'000, 2'090'000}, {true, 2'000'000, 2'090'000}};
+  EXPECT_THAT(GetFailedChecks(), ElementsAre("notice"));
+  history.stalls.push_back({false, 2'500'000, 2'520'000});
+  EXPECT_THAT(GetFailedChecks(), IsEmpty());
+  EXPECT_EQ(CheckHistory(history).inconclusive.size(), 1);
+}
+
+TEST_F(CheckerTest, AnUnreachableNoticeSufficesOnlyWithoutAQuorum) {
+  history.notices.back().time = 3'500'000;
+  history.notices.push_back({1'900'000, kIdleClient, kAllocation, "unreachable", 1});
+  EXPECT_THAT(GetFailedChecks(), ElementsAre("notice"));
+  for (const uint32_t id : {1, 2}) {
+    history.faults.push_back({"kill", false, id, 900'000, 901'000, 1'500'000, 1'700'000});
+  }
+  EXPECT_THAT(GetFailedChecks(), IsEmpty());
+}
+
+TEST_F(CheckerTest, RejectsATimeoutOnlyAtAHealthySwitch) {
+  AddFailedSwap(999, 4, Effect::kUnknown).status = "timeout";
+  EXPECT_THAT(GetFailedChecks(), IsEmpty());
+  AddFailedSwap(3100, 5, Effect::kUnknown).status = "timeout";
+  EXPECT_THAT(GetFailedChecks(), ElementsAre("availability"));
+}
+
+TEST_F(CheckerTest, RejectsASlowFailover) {
+  history.faults.push_back({"kill", false, 1, 4'100'000, 4'101'000, 6'000'000, 7'000'000});
+  EXPECT_THAT(GetFailedChecks(), IsEmpty());
+  history.faults.back().started = 3'900'000;
+  EXPECT_THAT(GetFailedChecks(), ElementsAre("failover"));
+}
+
+TEST_F(CheckerTest, ReadsAWrittenFileButNotATruncatedOne) {
+  const TemporaryDirectory directory;
+  const std::filesystem::path path = directory.path() / "history.txt";
+  history.summary.problems = {"switch-1 exited"};
+  ASSERT_TRUE(WriteHistory(history, path).ok());
+  const auto statistics = CheckHistory(history).statistics;
+  history = ReadHistory(path).value();
+  EXPECT_EQ(CheckHistory(history).statistics, statistics);
+  EXPECT_THAT(GetFailedChecks(), ElementsAre("convergence"));
+  std::filesystem::resize_file(path, std::filesystem::file_size(path) / 2);
+  EXPECT_THAT(ReadHistory(path).status().ToString(), HasSubstr("history.txt"));
+}
+
+}  // namespace
+}  // namespace capsule::history
