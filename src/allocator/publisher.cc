@@ -45,9 +45,11 @@ void Publisher::ApplyAllocation(const Record* before, const Record* after) {
       session->SetPlacement(MakePlacement(*after, *residency), sequence);
     }
   }
-  // The loaded records are not changes: a watcher lists again when the term rises.
-  const bool has_loaded = batch_.base_sequence() != 0;
-  if (has_loaded && after != nullptr && IsOwned(*after)) {
+  if (after == nullptr || !IsOwned(*after)) return;
+  // The last leader may have committed a loss or a deletion and never announced it. Watchers list
+  // again when the term rises, but they should not wait for that to learn of those.
+  const bool is_loading = batch_.base_sequence() == 0;
+  if (!is_loading || after->state() != proto::ALLOCATION_STATE_SERVING) {
     *batch_.add_allocations() = DescribeAllocation(*after);
   }
 }

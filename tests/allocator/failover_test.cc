@@ -106,6 +106,18 @@ TEST(FailoverTest, ASuccessorShowsACompletionThatWasAcknowledgedButNotCommitted)
   EXPECT_EQ(fleet.Get(resized).revision(), resized.revision());
 }
 
+TEST(FailoverTest, ASuccessorAnnouncesADeletionThatWasCommittedButNotAnnounced) {
+  RunningFleet fleet;
+  const proto::Allocation allocation = fleet.Create(100);
+  const uint32_t leader_id = *fleet.FindLeader();
+  fleet.Submit(MakeDelete(allocation));
+  fleet.Step();
+  fleet.KillReplica(leader_id);
+  ASSERT_EQ(fleet.watched_allocations[allocation.id()].state(), proto::ALLOCATION_STATE_SERVING);
+  fleet.RunFor(seconds(1));
+  EXPECT_EQ(fleet.watched_allocations[allocation.id()].state(), proto::ALLOCATION_STATE_DELETED);
+}
+
 TEST(FailoverTest, ADeposedLeaderChangesNothingAndAnswersNothing) {
   RunningFleet fleet({.switches_per_cell = 1});
   const uint32_t old_id = *fleet.FindLeader();
