@@ -24,7 +24,7 @@ CellRouter::CellRouter(asio::io_context& io_context, CellHost& host, const Repli
 
 ResultTask<proto::CellResponse> CellRouter::Call(proto::CellRequest request, TimePoint deadline) {
   return AwaitCallback<Result>(
-      [this, request = std::move(request), deadline](auto callback) mutable {
+      [this, request = std::move(request), deadline](const auto& callback) mutable {
         StartCall(std::move(request), deadline, callback);
       });
 }
@@ -32,7 +32,7 @@ ResultTask<proto::CellResponse> CellRouter::Call(proto::CellRequest request, Tim
 Task<std::vector<Result>> CellRouter::CallEveryCell(proto::CellRequest request,
                                                     TimePoint deadline) {
   return AwaitCallback<std::vector<Result>>(
-      [this, request = std::move(request), deadline](auto callback) mutable {
+      [this, request = std::move(request), deadline](const auto& callback) mutable {
         auto results = std::make_shared<std::vector<Result>>(cell_count_);
         auto remaining_count = std::make_shared<uint32_t>(cell_count_);
         for (uint32_t cell = 0; cell < cell_count_; ++cell) {

@@ -33,8 +33,9 @@ using AcceptFunction = void (Service::*)(grpc::ServerContext*, Request*, Writer*
 // Calls `start(tag)` and resumes with the result of the gRPC operation that got the tag.
 template <typename Start>
 Task<bool> AwaitCompletion(Start start) {
-  return AwaitCallback<bool>(
-      [start = std::move(start)](auto callback) { start(new CompletionCallback(callback)); });
+  return AwaitCallback<bool>([start = std::move(start)](const auto& callback) {
+    start(new CompletionCallback(callback));
+  });
 }
 
 grpc::Status ToGrpcStatus(const absl::Status& status) {

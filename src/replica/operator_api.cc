@@ -73,7 +73,7 @@ ResultTask<proto::Empty> OperatorApi::DeleteTenant(Caller caller,
 
 ResultTask<proto::TenantList> OperatorApi::ListTenants(Caller /*caller*/,
                                                        proto::Empty /*request*/) {
-  return tenants_.List();
+  co_return co_await tenants_.List();
 }
 
 ResultTask<uint32_t> OperatorApi::ChooseCellForSwitch(const proto::ChangeSwitchRequest& request,

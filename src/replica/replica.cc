@@ -17,7 +17,7 @@ constexpr Duration kInProcessCallTimeout = std::chrono::seconds(2);
 Caller MakeOperatorCaller() { return {true, nullptr, Clock::now() + kInProcessCallTimeout}; }
 
 Task<bool> StopSupervisor(store::Supervisor& supervisor) {
-  return AwaitCallback<bool>([&supervisor](auto callback) {
+  return AwaitCallback<bool>([&supervisor](const auto& callback) {
     std::thread([&supervisor, callback] {
       supervisor.Stop();
       callback(true);

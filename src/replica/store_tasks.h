@@ -10,12 +10,12 @@ namespace capsule::replica {
 
 inline Task<store::ReadResult> ReadKey(store::StoreClient& client, std::string key) {
   return AwaitCallback<store::ReadResult>(
-      [&client, key = std::move(key)](auto callback) { client.Read(key, callback); });
+      [&client, key = std::move(key)](const auto& callback) { client.Read(key, callback); });
 }
 
 inline ResultTask<store::KeyRange> ReadPrefix(store::StoreClient& client, std::string prefix) {
   return AwaitCallback<absl::StatusOr<store::KeyRange>>(
-      [&client, prefix = std::move(prefix)](auto callback) {
+      [&client, prefix = std::move(prefix)](const auto& callback) {
         client.ReadPrefix(prefix, callback);
       });
 }
@@ -24,7 +24,7 @@ inline ResultTask<store::KeyRange> ReadPrefix(store::StoreClient& client, std::s
 inline Task<store::CommitResult> Commit(store::StoreClient& client,
                                         const store::Transaction& transaction) {
   return AwaitCallback<store::CommitResult>(
-      [&client, &transaction](auto callback) { client.Commit(transaction, callback); });
+      [&client, &transaction](const auto& callback) { client.Commit(transaction, callback); });
 }
 
 // etcd's own status codes, such as OUT_OF_RANGE, would mislead a caller of the control API.

@@ -87,7 +87,7 @@ class Semaphore {
 
  private:
   Task<bool> WaitForRelease() {
-    return AwaitCallback<bool>([this](auto callback) { waiters_.emplace_back(callback); });
+    return AwaitCallback<bool>([this](const auto& callback) { waiters_.emplace_back(callback); });
   }
 
   void Release() {
