@@ -89,13 +89,16 @@ class Endpoint::Impl {
       return;
     }
     ++counters_.accepted;
-    forwards_.push_back({.target = {header.client(), header.request_id, header.allocation_id,
-                                    header.epoch, header.version},
-                         .tag = sender->second.tag,
-                         .arguments = forward.arguments,
-                         .words = forward.results,
-                         .payload = {reinterpret_cast<const char*>(forward.payload.data()),
-                                     forward.payload.size()}});
+    Forward& entry = forwards_.emplace_back();
+    entry.target.client = header.client();
+    entry.target.request_id = header.request_id;
+    entry.target.allocation_id = header.allocation_id;
+    entry.target.epoch = header.epoch;
+    entry.target.version = header.version;
+    entry.tag = sender->second.tag;
+    entry.arguments = forward.arguments;
+    entry.words = forward.results;
+    entry.payload = {reinterpret_cast<const char*>(forward.payload.data()), forward.payload.size()};
   }
 
   const std::unique_ptr<wire::UdpSocket> socket_;

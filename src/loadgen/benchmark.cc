@@ -50,6 +50,7 @@ class Benchmark {
         sizer_(workload, state_.tenant_count, state_.switch_count, size_random_) {}
 
   absl::StatusOr<Json> Run() {
+    measurements_.switch_arguments = environment_.switch_arguments;
     CAPSULE_RETURN_IF_ERROR(OpenWorkers());
     CAPSULE_RETURN_IF_ERROR(Connect());
     absl::Status status = CreateTenants();

@@ -39,8 +39,16 @@ absl::StatusOr<uint32_t> FindLocalIp(const std::string& destination) {
   return Address::FromSockaddr(name).ip;
 }
 
-absl::StatusOr<std::unique_ptr<LocalCluster>> StartCluster(const Workload& workload,
-                                                           const EnvironmentOptions& options) {
+std::vector<std::string> ChooseSwitchArguments(const Workload& workload) {
+  if (workload.fleet.switch_arguments) return *workload.fleet.switch_arguments;
+  const ThreadPlan plan = PlanThreads(workload, workload.fleet.switch_count, ListAvailableCores());
+  if (plan.needs_polling_switches) return {"--busy-poll-us=500"};
+  return {};
+}
+
+absl::StatusOr<std::unique_ptr<LocalCluster>> StartCluster(
+    const Workload& workload, const EnvironmentOptions& options,
+    const std::vector<std::string>& switch_arguments) {
   LocalClusterOptions cluster;
   cluster.state_directory = options.state_directory;
   if (std::filesystem::exists(options.state_directory / "fleet.toml") &&
@@ -52,11 +60,7 @@ absl::StatusOr<std::unique_ptr<LocalCluster>> StartCluster(const Workload& workl
   cluster.rack_count = workload.fleet.rack_count;
   cluster.allocator_count = workload.fleet.allocator_count;
   cluster.cell_count = workload.fleet.cell_count;
-  cluster.switch_arguments = workload.fleet.switch_arguments;
-  if (cluster.switch_arguments.empty() &&
-      PlanThreads(workload, cluster.switch_count, ListAvailableCores()).needs_polling_switches) {
-    cluster.switch_arguments = {"--busy-poll-us=500"};
-  }
+  cluster.switch_arguments = switch_arguments;
   cluster.partitionable = std::ranges::count(workload.faults, "partition", &FaultConfig::kind) > 0;
   cluster.ready_timeout += std::chrono::milliseconds(200) * cluster.switch_count;
   if (cluster.partitionable) CAPSULE_RETURN_IF_ERROR(EnterPrivateNetwork());
@@ -96,7 +100,9 @@ absl::StatusOr<Environment> Environment::Prepare(const Workload& workload,
   RaiseOpenFileLimit();
   Environment environment;
   if (!options.running_fleet) {
-    CAPSULE_ASSIGN_OR_RETURN(environment.cluster, StartCluster(workload, options));
+    environment.switch_arguments = ChooseSwitchArguments(workload);
+    CAPSULE_ASSIGN_OR_RETURN(environment.cluster,
+                             StartCluster(workload, options, environment.switch_arguments));
     environment.client_options = environment.cluster->GetClientOptions();
   } else if (workload.faults.empty()) {
     environment.client_options = *options.running_fleet;

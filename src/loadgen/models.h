@@ -21,7 +21,7 @@ namespace capsule::loadgen {
 // Valid for an untracked key too: a prefetch of an unmapped address walks the page table each time.
 template <typename State>
 const void* GetPrefetchAddress(const std::vector<State>& states, uint32_t key) {
-  return &states[key < states.size() ? key : 0];
+  return &states[std::min<size_t>(key, states.size() - 1)];
 }
 
 // The value of one version of a key. It differs between tenants, keys and versions.

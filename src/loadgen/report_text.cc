@@ -29,6 +29,9 @@ std::string FormatDetails(const Json& report) {
     text += fmt::format("{:<14}{}\n", label, line);
   };
   const auto get = [&report](const char* key) { return report[key].get<double>(); };
+  if (const std::vector<std::string> arguments = report["switch_arguments"]; !arguments.empty()) {
+    add_line("not default", fmt::format("the switches ran with {}", fmt::join(arguments, " ")));
+  }
   add_line("capsules", FormatCounts(report["capsules"]));
   add_line("batching", fmt::format("{} capsules in each send", get("mean_batch")));
   if (!report["verified_per_switch_cpu_s"].is_null()) {

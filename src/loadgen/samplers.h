@@ -51,7 +51,9 @@ class WeightedSampler {
     const uint64_t bits = random();
     const uint32_t index = ((bits >> 32) * columns_.size()) >> 32;
     const Column column = columns_[index];
-    return static_cast<uint32_t>(bits) < column.threshold ? index : column.alias;
+    // A mask, because a branch here is unpredictable.
+    const uint32_t mask = -static_cast<uint32_t>(static_cast<uint32_t>(bits) < column.threshold);
+    return (index & mask) | (column.alias & ~mask);
   }
 
  private:

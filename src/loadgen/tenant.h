@@ -4,6 +4,7 @@
 #include <atomic>
 #include <memory>
 #include <thread>
+#include <utility>
 
 #include "capsule/allocation.h"
 #include "loadgen/bystander.h"
@@ -23,6 +24,9 @@ class SpinLock {
  private:
   std::atomic<bool> is_locked_ = false;
 };
+
+// Of the flooding tenant, and of a tenant that has not started.
+inline constexpr uint32_t kNoRank = UINT32_MAX;
 
 // Lives until the end of the run, so that tags may hold its address. One worker sends for it at a
 // time, but for a moment after a move the previous worker still receives its answers.
@@ -44,7 +48,7 @@ struct alignas(64) Tenant {
 
   // Constant once the tenant has joined.
   AllocationId allocation_id = 0;
-  uint32_t rank = 0;
+  uint32_t rank = kNoRank;
 
   // Guarded by the mutex of the Population.
   Allocation allocation;
@@ -58,6 +62,23 @@ struct alignas(64) Tenant {
   uint64_t revision = 0;
   // A churn thread owns it.
   bool is_reserved = false;
+};
+
+// Holds the lock of at most one tenant, so that consecutive capsules of a tenant lock it once.
+class TenantLockHolder {
+ public:
+  void Acquire(Tenant& tenant) {
+    if (tenant_ == &tenant) return;
+    Release();
+    tenant.lock.lock();
+    tenant_ = &tenant;
+  }
+  void Release() {
+    if (tenant_ != nullptr) std::exchange(tenant_, nullptr)->lock.unlock();
+  }
+
+ private:
+  Tenant* tenant_ = nullptr;
 };
 
 }  // namespace capsule::loadgen

@@ -12,10 +12,7 @@ namespace {
 constexpr uint64_t kOwnTagFlag = uint64_t{1} << 63;
 constexpr int kOwnTagShift = 16 - std::countr_zero(alignof(Tenant));
 
-// Requests are drawn in groups, so that their cache misses overlap.
-constexpr size_t kDrawGroupSize = 32;
-// Between two looks at the sockets, when the worker is behind the schedule.
-constexpr size_t kMaxGroupsPerRound = 8;
+constexpr size_t kGroupSize = 32;
 constexpr size_t kPrefetchDistance = 6;
 // Capsules later than these, during the run and at its end, count as not sent.
 constexpr int64_t kMaxLagNs = 1'000'000'000;
@@ -126,7 +123,7 @@ void Worker::SkipCapsulesUntil(int64_t time_ns) {
 
 bool Worker::SendDueCapsules(int64_t now_ns) {
   UpdateRate(false);
-  const int64_t limit_ns = std::min(now_ns, phase_end_ns_);
+  int64_t limit_ns = std::min(now_ns, phase_end_ns_);
   if (now_ns > state_.GetEndNs() + kMaxFinalLagNs) {
     SkipCapsulesUntil(limit_ns);
   } else if (now_ns - schedule_ns_ > kMaxLagNs) {
@@ -134,53 +131,87 @@ bool Worker::SendDueCapsules(int64_t now_ns) {
   }
   const bool is_compared = phase_->churn.rate > 0 && phase_->churn.interleave &&
                            schedule_ns_ >= state_.comparison_resume_ns;
-  for (size_t group = 0; arrivals_.GetNextTime() < limit_ns; ++group) {
-    if (group == kMaxGroupsPerRound) return true;
-    std::array<uint32_t, kDrawGroupSize> indexes;
-    size_t count = 0;
-    while (count < indexes.size() && arrivals_.GetNextTime() < limit_ns) {
-      indexes[count++] = DrawRequest(is_compared);
+  const uint8_t sample_set =
+      is_compared ? BystanderSamples::GetSampleSet(state_.workload.seed, schedule_ns_)
+                  : kNoSampleSet;
+  // A round stays within one window of the comparison.
+  limit_ns = std::min(limit_ns, (schedule_ns_ / kWindowNs + 1) * kWindowNs);
+  const std::span<const Arrival> arrivals = DrawArrivals(limit_ns);
+  // The requests of a group are prepared together, so that their cache misses overlap.
+  for (size_t begin = 0; begin < arrivals.size(); begin += kGroupSize) {
+    std::array<uint32_t, kGroupSize> indexes;
+    const size_t count = std::min(kGroupSize, arrivals.size() - begin);
+    for (size_t offset = 0; offset < count; ++offset) {
+      indexes[offset] = PrepareRequest(arrivals[begin + offset], sample_set);
     }
     for (const uint32_t index : std::span(indexes).first(count)) SubmitRequest(index);
   }
+  lock_holder_.Release();
+  if (arrivals_.GetNextTime() < limit_ns) return true;
   schedule_ns_ = limit_ns;
   if (limit_ns < phase_end_ns_ || phase_index_ + 1 == phase_stats_.size()) return false;
   EnterPhase(phase_index_ + 1);
   return true;
 }
 
-uint32_t Worker::DrawRequest(bool is_compared) {
+// In the order of arrival the service of the next capsule is unpredictable, and every branch on it,
+// from here to the check of the answer, is mispredicted.
+std::span<const Worker::Arrival> Worker::DrawArrivals(int64_t limit_ns) {
+  constexpr size_t kBucketCount = 64;
+  const int shift = std::bit_width(roster_->entries.size() / kBucketCount);
+  std::array<uint16_t, kBucketCount> positions{};
+  // Local copies stay in registers.
+  Random random = random_;
+  ArrivalProcess process = arrivals_;
+  size_t count = 0;
+  for (; count < kMaxArrivalsPerRound && process.GetNextTime() < limit_ns; ++count) {
+    const uint32_t entry_index = roster_->sampler.DrawIndex(random);
+    drawn_arrivals_[count] = {static_cast<int64_t>(process.GetNextTime()), entry_index};
+    ++positions[entry_index >> shift];
+    process.Advance(random);
+  }
+  if (count == 0) return {};
+  random_ = random;
+  arrivals_ = process;
+  schedule_ns_ = drawn_arrivals_[count - 1].time_ns;
+  std::exclusive_scan(positions.begin(), positions.end(), positions.begin(), uint16_t{0});
+  for (const Arrival& arrival : std::span(drawn_arrivals_).first(count)) {
+    sorted_arrivals_[positions[arrival.entry_index >> shift]++] = arrival;
+  }
+  return std::span(sorted_arrivals_).first(count);
+}
+
+uint32_t Worker::PrepareRequest(const Arrival& arrival, uint8_t sample_set) {
   if (free_request_indexes_.empty()) {
     free_request_indexes_.push_back(requests_.size());
     requests_.emplace_back();
   }
   const uint32_t index = free_request_indexes_.back();
   free_request_indexes_.pop_back();
-  schedule_ns_ = static_cast<int64_t>(arrivals_.GetNextTime());
-  arrivals_.Advance(random_);
+  if (free_request_indexes_.size() >= kPrefetchDistance) {
+    __builtin_prefetch(&requests_[free_request_indexes_.end()[-kPrefetchDistance]]);
+  }
 
   uint32_t key = key_ranks_.DrawRank(random_);
   if (key_offset_ != 0 && key < rotated_key_count_) key = (key + key_offset_) % rotated_key_count_;
-  const Roster::Entry& entry = roster_->entries[roster_->sampler.DrawIndex(random_)];
+  const Roster::Entry& entry = roster_->entries[arrival.entry_index];
   __builtin_prefetch(entry.tenant);
 
   PendingRequest& request = requests_[index];
   request.key_state = entry.driver->PrefetchKey(key);
-  request.operation.scheduled_ns = schedule_ns_;
+  request.operation.scheduled_ns = arrival.time_ns;
   request.operation.key = key;
   request.operation.is_write = random_.DrawFraction() < phase_->traffic.write_fraction;
   request.tenant = entry.tenant;
   request.phase_index = phase_index_;
-  request.sample_set = is_compared
-                           ? BystanderSamples::GetSampleSet(state_.workload.seed, schedule_ns_)
-                           : kNoSampleSet;
+  request.sample_set = sample_set;
   return index;
 }
 
 void Worker::SubmitRequest(uint32_t request_index) {
   PendingRequest& request = requests_[request_index];
   Tenant& tenant = *request.tenant;
-  const std::lock_guard lock(tenant.lock);
+  lock_holder_.Acquire(tenant);
   request.epoch = tenant.epoch;
   if (tenant.is_changing) request.sample_set = kNoSampleSet;
   if (tenant.driver->Submit(sockets_->GetChannel(tenant.lane, true), request.operation,
@@ -196,11 +227,12 @@ void Worker::ServeEndpoint(uint32_t socket_index) {
   Endpoint& endpoint = *sockets_->GetEndpoints()[socket_index];
   for (const Forward& forward : endpoint.Poll()) {
     Tenant& tenant = ToTenant(forward.tag);
-    const std::lock_guard lock(tenant.lock);
+    lock_holder_.Acquire(tenant);
     if (!tenant.driver) continue;
     tenant.driver->HandleForward(forward, socket_index, endpoint,
                                  sockets_->GetChannel(tenant.lane, false));
   }
+  lock_holder_.Release();
 }
 
 void Worker::PollChannel(Channel& channel) {
@@ -220,12 +252,13 @@ void Worker::PollChannel(Channel& channel) {
     }
     HandleCompletion(completions[index], channel, now_ns);
   }
+  lock_holder_.Release();
 }
 
 void Worker::HandleCompletion(const Completion& completion, Channel& channel, int64_t now_ns) {
   if ((completion.tag & kOwnTagFlag) != 0) {
     Tenant& tenant = ToTenant((completion.tag & ~kOwnTagFlag) >> 16 << (16 - kOwnTagShift));
-    const std::lock_guard lock(tenant.lock);
+    lock_holder_.Acquire(tenant);
     if (!tenant.driver) return;
     tenant.driver->HandleOwnCompletion(completion, *sockets_->GetEndpoints().front(), channel);
     return;
@@ -233,7 +266,7 @@ void Worker::HandleCompletion(const Completion& completion, Channel& channel, in
   const PendingRequest& request = requests_[completion.tag];
   free_request_indexes_.push_back(completion.tag);
   Tenant& tenant = *request.tenant;
-  const std::lock_guard lock(tenant.lock);
+  lock_holder_.Acquire(tenant);
   --tenant.pending_count;
   const CapsuleResult result = JudgeCompletion(completion, request, now_ns);
   TrafficStats& stats = phase_stats_[request.phase_index];

@@ -19,9 +19,12 @@ struct Roster {
   struct Entry {
     Tenant* tenant;
     const Driver* driver;
+    // Equal for tenants that run the same programs.
+    uint32_t kind = 0;
   };
   // Increases with each roster of a worker.
   uint64_t version = 0;
+  // Sorted by kind.
   std::vector<Entry> entries;
   WeightedSampler sampler;
   // The worker's share of the load is weight / RunState::total_weight.
@@ -61,6 +64,14 @@ class Worker {
  private:
   static constexpr uint8_t kNoSampleSet = 0xff;
 
+  // Between two looks at the sockets, when the worker is behind the schedule.
+  static constexpr size_t kMaxArrivalsPerRound = 384;
+
+  struct Arrival {
+    int64_t time_ns;
+    uint32_t entry_index;
+  };
+
   struct alignas(64) PendingRequest {
     Operation operation;
     Tenant* tenant;
@@ -76,7 +87,9 @@ class Worker {
   // Returns whether it is still behind the schedule.
   bool SendDueCapsules(int64_t now_ns);
   void SkipCapsulesUntil(int64_t time_ns);
-  uint32_t DrawRequest(bool is_compared);
+  // Takes a round's arrivals before `limit_ns`, ordered by tenant.
+  std::span<const Arrival> DrawArrivals(int64_t limit_ns);
+  uint32_t PrepareRequest(const Arrival& arrival, uint8_t sample_set);
   void SubmitRequest(uint32_t request_index);
   // Returns how long the next round may wait for a datagram.
   Duration WaitForNextRound(int64_t round_start_ns, bool is_polling) const;
@@ -102,6 +115,10 @@ class Worker {
   // Every arrival before this time has been taken from arrivals_.
   int64_t schedule_ns_ = 0;
   std::shared_ptr<const Roster> roster_ = std::make_shared<Roster>();
+
+  std::array<Arrival, kMaxArrivalsPerRound> drawn_arrivals_;
+  std::array<Arrival, kMaxArrivalsPerRound> sorted_arrivals_;
+  TenantLockHolder lock_holder_;
 
   // A request's index is the tag of its capsule.
   std::vector<PendingRequest> requests_;

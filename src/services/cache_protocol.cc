@@ -107,7 +107,12 @@ constexpr std::string_view kFillSource = R"(
 
 CacheKey CacheKey::Encode(std::string_view key) {
   std::array<Word, 2> padded{};
-  key.copy(reinterpret_cast<char*>(padded.data()), kMaxCacheKeyBytes);
+  if (key.size() == sizeof(Word)) {
+    // One load, where a copy of variable length is a call and a stalled reload.
+    std::memcpy(padded.data(), key.data(), sizeof(Word));
+  } else {
+    key.copy(reinterpret_cast<char*>(padded.data()), kMaxCacheKeyBytes);
+  }
   const Word hash = MixWord(padded[0] + MakeSalt(padded[1], key.size()));
   const Word tag = (key.size() + 1) << kTagShift;
   if (hash == 0) return {{1, tag | kZeroHashFlag, padded[1]}};

@@ -36,12 +36,14 @@ bool SendBuffer::AppendCapsule(const Target& target, uint64_t request_id, const 
     program_offsets_[program_count_++] = size_;
     CopyBytes(code, Extend(code.size()));
   }
-  const RequestHeader header{.flags = flags,
-                             .argument_count = static_cast<uint8_t>(arguments.size()),
-                             .program_index = static_cast<uint8_t>(program_index),
-                             .request_id = request_id,
-                             .target = target};
-  return AppendRecord(header, arguments, {}, payload) != nullptr;
+  // Filled in place: copying a header that was just built on the stack stalls on store forwarding.
+  RequestHeader* header = AppendRecord(RequestHeader{}, arguments, {}, payload);
+  header->flags = flags;
+  header->argument_count = arguments.size();
+  header->program_index = program_index;
+  header->request_id = request_id;
+  header->target = target;
+  return true;
 }
 
 bool SendBuffer::AppendProbe(const Target& target, uint64_t request_id) {
@@ -69,7 +71,8 @@ bool SendBuffer::StartDatagram(size_t record_bytes) {
 }
 
 uint32_t SendBuffer::FindProgram(std::span<const std::byte> program) const {
-  for (uint32_t index = 0; index < program_count_; ++index) {
+  // Backward, because capsules of one program tend to follow each other.
+  for (uint32_t index = program_count_; index-- > 0;) {
     const std::byte* candidate = storage_.get() + program_offsets_[index];
     // Equal headers imply equal sizes, so the second comparison stays inside the candidate.
     if (std::memcmp(candidate, program.data(), sizeof(isa::ProgramHeader)) == 0 &&
