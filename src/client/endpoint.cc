@@ -29,7 +29,7 @@ class Endpoint::Impl {
 
   std::span<const Forward> Poll(Duration timeout) {
     Flush();
-    forwards_.clear();
+    forward_count_ = 0;
     std::span<const wire::Datagram> datagrams = socket_->Receive(receive_buffer_);
     if (datagrams.empty() && timeout > Duration::zero() && socket_->WaitUntilReadable(timeout)) {
       datagrams = socket_->Receive(receive_buffer_);
@@ -41,7 +41,7 @@ class Endpoint::Impl {
       while (const auto forward = reader.ReadForward()) AddForward(*forward);
       if (!reader.IsComplete()) ++counters_.malformed_datagrams;
     }
-    return forwards_;
+    return std::span(forwards_).first(forward_count_);
   }
 
   bool Reply(const ReplyTarget& target, std::span<const Word> results, std::string_view payload) {
@@ -89,7 +89,8 @@ class Endpoint::Impl {
       return;
     }
     ++counters_.accepted;
-    Forward& entry = forwards_.emplace_back();
+    if (forward_count_ == forwards_.size()) forwards_.emplace_back();
+    Forward& entry = forwards_[forward_count_++];
     entry.target.client = header.client();
     entry.target.request_id = header.request_id;
     entry.target.allocation_id = header.allocation_id;
@@ -104,7 +105,9 @@ class Endpoint::Impl {
   const std::unique_ptr<wire::UdpSocket> socket_;
   wire::ReceiveBuffer receive_buffer_;
   wire::Outbox outbox_{*socket_};
+  // Entries are reused, because zeroing a new one costs as much as filling it.
   std::vector<Forward> forwards_;
+  size_t forward_count_ = 0;
   EndpointCounters counters_;
 
   // Taken once for each batch of datagrams.

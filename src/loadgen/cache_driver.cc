@@ -16,7 +16,8 @@ class VersionStore : public services::CacheStore {
   absl::StatusOr<std::optional<std::string_view>> Read(std::string_view key_bytes) override {
     const std::optional<uint32_t> key = ParseKey(key_bytes);
     if (!key) return std::nullopt;
-    last_value_ = model_.MakeValue(*key, model_.GetStoredVersion(*key));
+    // In place, without a copy.
+    new (&last_value_) CacheValue(model_.MakeValue(*key, model_.GetStoredVersion(*key)));
     return last_value_.GetBytes();
   }
 
