@@ -1,13 +1,15 @@
 #include "net/connection.h"
 
 #include <netinet/tcp.h>
+#include <openssl/err.h>
+#include <openssl/x509v3.h>
 
 #include <array>
 #include <asio/post.hpp>
-#include <asio/write.hpp>
 #include <bit>
 #include <cstring>
 
+#include "base/check.h"
 #include "base/status.h"
 #include "net/message_bus.h"
 
@@ -27,11 +29,19 @@ constexpr Duration kHandshakeTimeout = std::chrono::seconds(3);
 constexpr int kKeepaliveIdleSeconds = 15;
 // Switches exchange frames only during a move, so they do not keep a connection to every peer.
 constexpr Duration kSwitchIdleTimeout = std::chrono::seconds(30);
-// One TLS record.
-constexpr size_t kReadBufferBytes = 16384;
+// What one connection may use of a turn of the event loop.
+constexpr size_t kMaxBytesPerTurn = size_t{256} << 10;
+constexpr Duration kMaxDeliveryTimePerTurn = std::chrono::milliseconds(2);
+constexpr size_t kScratchBytes = size_t{64} << 10;
 
 void SetSocketOption(tcp::socket& socket, int level, int name, int value) {
   setsockopt(socket.native_handle(), level, name, &value, sizeof(value));
+}
+
+// A small buffer is kept for the next message.
+void ClearBuffer(std::string& buffer) {
+  buffer.clear();
+  if (buffer.capacity() > kScratchBytes) buffer.shrink_to_fit();
 }
 
 NodeRole GetCertificateRole(X509* certificate) {
@@ -61,10 +71,15 @@ absl::StatusOr<asio::ssl::context> CreateTlsContext(const TlsIdentity& identity)
 
 Connection::Connection(tcp::socket socket, asio::ssl::context& tls_context, Address peer_address,
                        Listener& listener)
-    : stream_(std::move(socket), tls_context),
-      timer_(stream_.get_executor()),
+    : socket_(std::move(socket)),
+      session_(SSL_new(tls_context.native_handle()), SSL_free),
+      timer_(socket_.get_executor()),
       peer_address_(peer_address),
-      listener_(&listener) {}
+      listener_(&listener) {
+  SSL_set_bio(session_.get(), BIO_new(BIO_s_mem()), BIO_new(BIO_s_mem()));
+  SSL_clear_mode(session_.get(), SSL_MODE_ENABLE_PARTIAL_WRITE);
+  SSL_set_mode(session_.get(), SSL_MODE_RELEASE_BUFFERS);
+}
 
 template <typename Continuation>
 auto Connection::BindContinuation(Continuation continuation) {
@@ -76,111 +91,166 @@ auto Connection::BindContinuation(Continuation continuation) {
 }
 
 void Connection::Dial(uint32_t source_ip) {
-  tcp::socket& socket = stream_.next_layer();
-  auto on_connected = BindContinuation([this] { StartHandshake(asio::ssl::stream_base::client); });
+  SSL_set_connect_state(session_.get());
+  auto on_connected = BindContinuation([this] { StartHandshake(); });
   try {
-    socket.open(tcp::v4());
-    SetSocketOption(socket, IPPROTO_IP, IP_BIND_ADDRESS_NO_PORT, 1);
-    socket.bind(MakeEndpoint<tcp>({source_ip, 0}));
+    socket_.open(tcp::v4());
+    SetSocketOption(socket_, IPPROTO_IP, IP_BIND_ADDRESS_NO_PORT, 1);
+    socket_.bind(MakeEndpoint<tcp>({source_ip, 0}));
   } catch (const std::system_error& error) {
-    asio::post(socket.get_executor(), std::bind_front(on_connected, error.code()));
+    asio::post(socket_.get_executor(), std::bind_front(on_connected, error.code()));
     return;
   }
   SetTimeout(kConnectTimeout, "connect timed out");
-  socket.async_connect(MakeEndpoint<tcp>(peer_address_), on_connected);
+  socket_.async_connect(MakeEndpoint<tcp>(peer_address_), on_connected);
 }
 
 void Connection::Accept() {
   inbound_ = true;
-  StartHandshake(asio::ssl::stream_base::server);
+  SSL_set_accept_state(session_.get());
+  StartHandshake();
 }
 
-void Connection::StartHandshake(asio::ssl::stream_base::handshake_type type) {
-  tcp::socket& socket = stream_.next_layer();
-  SetSocketOption(socket, IPPROTO_TCP, TCP_NODELAY, 1);
-  SetSocketOption(socket, IPPROTO_TCP, TCP_USER_TIMEOUT, kUnacknowledgedTimeoutMs);
-  SetSocketOption(socket, SOL_SOCKET, SO_KEEPALIVE, 1);
-  SetSocketOption(socket, IPPROTO_TCP, TCP_KEEPIDLE, kKeepaliveIdleSeconds);
-  SetSocketOption(socket, IPPROTO_TCP, TCP_KEEPINTVL, 1);
+void Connection::StartHandshake() {
+  SetSocketOption(socket_, IPPROTO_TCP, TCP_NODELAY, 1);
+  SetSocketOption(socket_, IPPROTO_TCP, TCP_USER_TIMEOUT, kUnacknowledgedTimeoutMs);
+  SetSocketOption(socket_, SOL_SOCKET, SO_KEEPALIVE, 1);
+  SetSocketOption(socket_, IPPROTO_TCP, TCP_KEEPIDLE, kKeepaliveIdleSeconds);
+  SetSocketOption(socket_, IPPROTO_TCP, TCP_KEEPINTVL, 1);
   SetTimeout(kHandshakeTimeout, "TLS handshake timed out");
-  stream_.async_handshake(type, BindContinuation([this] { FinishHandshake(); }));
+  // The dialing end goes on reading after the handshake, to learn at once that the peer has closed.
+  if (inbound_ || AdvanceHandshake()) StartRead();
 }
 
-void Connection::FinishHandshake() {
-  SSL* session = stream_.native_handle();
-  peer_role_ = GetCertificateRole(SSL_get0_peer_certificate(session));
-  closes_when_idle_ = !inbound_ && peer_role_ == NodeRole::kSwitch &&
-                      GetCertificateRole(SSL_get_certificate(session)) == NodeRole::kSwitch;
-  timer_.expires_at(TimePoint::max());
-  if (closes_when_idle_) SetTimeout(kSwitchIdleTimeout, "idle");
-  // The dialing end reads too, to learn at once that the peer has closed.
-  read_buffer_.resize(inbound_ ? kReadBufferBytes : 1);
+bool Connection::AdvanceHandshake() {
+  SSL* session = session_.get();
+  ERR_clear_error();
+  const int result = SSL_do_handshake(session);
+  if (result == 1) {
+    peer_role_ = GetCertificateRole(SSL_get0_peer_certificate(session));
+    closes_when_idle_ = !inbound_ && peer_role_ == NodeRole::kSwitch &&
+                        GetCertificateRole(SSL_get_certificate(session)) == NodeRole::kSwitch;
+    timer_.expires_at(TimePoint::max());
+  } else if (SSL_get_error(session, result) != SSL_ERROR_WANT_READ) {
+    return FailWithTlsError();
+  }
   StartWrite();
-  StartRead();
+  return true;
+}
+
+bool Connection::Decrypt(std::string_view ciphertext) {
+  SSL* session = session_.get();
+  BIO_write(SSL_get_rbio(session), ciphertext.data(), static_cast<int>(ciphertext.size()));
+  if (!is_established() && !AdvanceHandshake()) return false;
+  if (!is_established()) return true;
+  std::array<char, SSL3_RT_MAX_PLAIN_LENGTH> record;
+  ERR_clear_error();
+  int result = 0;
+  while ((result = SSL_read(session, record.data(), record.size())) > 0) {
+    plaintext_input_.append(record.data(), result);
+  }
+  return SSL_get_error(session, result) == SSL_ERROR_WANT_READ || FailWithTlsError();
+}
+
+bool Connection::FailWithTlsError() {
+  const char* reason = ERR_reason_error_string(ERR_get_error());
+  ERR_clear_error();
+  Fail(reason != nullptr ? reason : "the peer closed the TLS session");
+  return false;
 }
 
 void Connection::StartRead() {
-  stream_.async_read_some(asio::buffer(read_buffer_) + buffered_bytes_,
-                          BindContinuation([this](size_t byte_count) {
-                            if (!inbound_) return Fail("the accepting end sent data");
-                            buffered_bytes_ += byte_count;
-                            DeliverFrames();
-                          }));
+  socket_.async_read_some(asio::buffer(read_buffer_),
+                          BindContinuation([this](size_t byte_count) { HandleRead(byte_count); }));
+}
+
+void Connection::HandleRead(size_t byte_count) {
+  if (!Decrypt({read_buffer_.data(), byte_count})) return;
+  // A full buffer means that more may be waiting. The next asynchronous read reports any error.
+  std::array<char, kScratchBytes> scratch;
+  for (size_t total = byte_count; byte_count == read_buffer_.size() && total < kMaxBytesPerTurn;) {
+    const ssize_t result =
+        recv(socket_.native_handle(), scratch.data(), scratch.size(), MSG_DONTWAIT);
+    if (result <= 0) break;
+    if (!Decrypt({scratch.data(), static_cast<size_t>(result)})) return;
+    total += result;
+  }
+  if (!inbound_ && !plaintext_input_.empty()) return Fail("the accepting end sent data");
+  DeliverFrames();
 }
 
 void Connection::DeliverFrames() {
-  std::string_view unread(read_buffer_.data(), buffered_bytes_);
-  size_t capacity = kReadBufferBytes;
-  while (unread.size() >= sizeof(FrameLength)) {
-    FrameLength length = 0;
+  const TimePoint deadline = Clock::now() + kMaxDeliveryTimePerTurn;
+  FrameLength length = 0;
+  while (plaintext_input_.size() - delivered_bytes_ >= sizeof(length)) {
+    const std::string_view unread = std::string_view(plaintext_input_).substr(delivered_bytes_);
     std::memcpy(&length, unread.data(), sizeof(length));
     if (length > kMaxMessageBytes) return Fail(fmt::format("frame of {} bytes", length));
-    if (unread.size() < sizeof(length) + length) {
-      capacity = std::max(capacity, sizeof(length) + length);
-      break;
-    }
+    if (unread.size() < sizeof(length) + length) break;
+    delivered_bytes_ += sizeof(length) + length;
     listener_->OnFrame(*peer_role_, unread.substr(sizeof(length), length));
     if (listener_ == nullptr) return;
-    unread.remove_prefix(sizeof(length) + length);
+    if (Clock::now() >= deadline) {
+      const auto resume = BindContinuation([this] { DeliverFrames(); });
+      return asio::post(socket_.get_executor(), std::bind_front(resume, std::error_code()));
+    }
   }
-  if (unread.size() != buffered_bytes_) {
-    std::memmove(read_buffer_.data(), unread.data(), unread.size());
-    buffered_bytes_ = unread.size();
-  }
-  read_buffer_.resize(capacity);
-  read_buffer_.shrink_to_fit();
+  plaintext_input_.erase(0, std::exchange(delivered_bytes_, 0));
+  if (plaintext_input_.empty()) ClearBuffer(plaintext_input_);
   StartRead();
 }
 
 void Connection::Send(std::string payload, bool for_allocators_only) {
-  if (queued_bytes_ + write_buffer_.size() + payload.size() > kMaxQueuedBytes) {
+  if (queued_bytes_ + plaintext_output_.size() + payload.size() > kMaxQueuedBytes) {
     return listener_->OnFramesDropped(1);
   }
   queued_bytes_ += payload.size();
   queue_.push_back({std::move(payload), for_allocators_only});
-  if (is_established() && write_buffer_.empty()) StartWrite();
+  if (is_established()) StartWrite();
+}
+
+void Connection::EncryptQueuedFrames() {
+  if (unencrypted_.empty()) {
+    plaintext_output_.reserve(queued_bytes_ + queue_.size() * sizeof(FrameLength));
+    for (const Frame& frame : queue_) {
+      if (frame.for_allocators_only && peer_role_ != NodeRole::kAllocator) {
+        listener_->OnFramesDropped(1);
+        continue;
+      }
+      const auto length = static_cast<FrameLength>(frame.payload.size());
+      plaintext_output_.append(reinterpret_cast<const char*>(&length), sizeof(length));
+      plaintext_output_.append(frame.payload);
+    }
+    queue_.clear();
+    queued_bytes_ = 0;
+    unencrypted_ = plaintext_output_;
+  }
+  if (unencrypted_.empty()) return;
+  // A session in a good state always accepts a write to a memory buffer.
+  const int byte_count = static_cast<int>(std::min(unencrypted_.size(), kMaxBytesPerTurn));
+  const int result = SSL_write(session_.get(), unencrypted_.data(), byte_count);
+  CAPSULE_CHECK(result > 0, "SSL_write of {} bytes returned {}", byte_count, result);
+  unencrypted_.remove_prefix(result);
+  if (unencrypted_.empty()) ClearBuffer(plaintext_output_);
 }
 
 void Connection::StartWrite() {
-  write_buffer_.reserve(queued_bytes_ + queue_.size() * sizeof(FrameLength));
-  for (const Frame& frame : queue_) {
-    if (frame.for_allocators_only && peer_role_ != NodeRole::kAllocator) {
-      listener_->OnFramesDropped(1);
-      continue;
-    }
-    const auto length = static_cast<FrameLength>(frame.payload.size());
-    write_buffer_.append(reinterpret_cast<const char*>(&length), sizeof(length));
-    write_buffer_.append(frame.payload);
+  if (is_writing_) return;
+  if (unsent_.empty()) {
+    if (is_established()) EncryptQueuedFrames();
+    BIO* output = SSL_get_wbio(session_.get());
+    if (BIO_ctrl_pending(output) == 0) return ClearBuffer(ciphertext_output_);
+    ciphertext_output_.resize(BIO_ctrl_pending(output));
+    BIO_read(output, ciphertext_output_.data(), static_cast<int>(ciphertext_output_.size()));
+    unsent_ = ciphertext_output_;
   }
-  queue_.clear();
-  queued_bytes_ = 0;
-  if (write_buffer_.empty()) return;
-  asio::async_write(stream_, asio::buffer(write_buffer_), BindContinuation([this](size_t) {
-                      write_buffer_.clear();
-                      write_buffer_.shrink_to_fit();
-                      if (closes_when_idle_) SetTimeout(kSwitchIdleTimeout, "idle");
-                      StartWrite();
-                    }));
+  is_writing_ = true;
+  socket_.async_write_some(asio::buffer(unsent_), BindContinuation([this](size_t byte_count) {
+                             is_writing_ = false;
+                             unsent_.remove_prefix(byte_count);
+                             if (closes_when_idle_) SetTimeout(kSwitchIdleTimeout, "idle");
+                             StartWrite();
+                           }));
 }
 
 void Connection::SetTimeout(Duration timeout, const char* reason) {
@@ -203,7 +273,7 @@ void Connection::Close() {
   listener_ = nullptr;
   timer_.cancel();
   std::error_code error;
-  error = stream_.next_layer().close(error);
+  error = socket_.close(error);
 }
 
 }  // namespace capsule::net

@@ -1,13 +1,16 @@
 // One mutual-TLS connection of the message bus. It carries frames in one direction, from the node
 // that dialed. A frame is a 32-bit little-endian length followed by that many bytes.
+//
+// OpenSSL works on memory buffers here. asio::ssl::stream moves one 16 KiB record in each turn of
+// the event loop, which starves a connection when the loop is busy (journal/message-bus.md).
 #pragma once
 
 #include <absl/status/statusor.h>
 
+#include <array>
 #include <asio/ip/tcp.hpp>
-#include <asio/ssl.hpp>
+#include <asio/ssl/context.hpp>
 #include <asio/steady_timer.hpp>
-#include <functional>
 #include <memory>
 #include <optional>
 #include <string>
@@ -67,15 +70,22 @@ class Connection : public std::enable_shared_from_this<Connection> {
   template <typename Continuation>
   auto BindContinuation(Continuation continuation);
 
-  void StartHandshake(asio::ssl::stream_base::handshake_type type);
-  void FinishHandshake();
+  void StartHandshake();
+  // Each of these three returns false when the connection has failed.
+  bool AdvanceHandshake();
+  bool Decrypt(std::string_view ciphertext);
+  bool FailWithTlsError();
   void StartRead();
+  void HandleRead(size_t byte_count);
   void DeliverFrames();
+  void EncryptQueuedFrames();
+  // Does nothing while a write is in progress or nothing waits.
   void StartWrite();
   void SetTimeout(Duration timeout, const char* reason);
   void Fail(std::string_view reason);
 
-  asio::ssl::stream<asio::ip::tcp::socket> stream_;
+  asio::ip::tcp::socket socket_;
+  std::unique_ptr<SSL, void (*)(SSL*)> session_;
   asio::steady_timer timer_;
   const Address peer_address_;
   // Null once closed.
@@ -84,12 +94,19 @@ class Connection : public std::enable_shared_from_this<Connection> {
   std::optional<NodeRole> peer_role_;
   bool closes_when_idle_ = false;
 
+  // Outgoing bytes pass from queue_ to plaintext_output_ to ciphertext_output_. Each view is
+  // the part of the preceding buffer that has not been passed on.
   std::vector<Frame> queue_;
   size_t queued_bytes_ = 0;
-  // Not empty exactly while a write is in progress.
-  std::string write_buffer_;
-  std::vector<char> read_buffer_;
-  size_t buffered_bytes_ = 0;
+  std::string plaintext_output_;
+  std::string_view unencrypted_;
+  std::string ciphertext_output_;
+  std::string_view unsent_;
+  bool is_writing_ = false;
+
+  std::array<char, 4096> read_buffer_;
+  std::string plaintext_input_;
+  size_t delivered_bytes_ = 0;
 };
 
 }  // namespace capsule::net

@@ -24,6 +24,7 @@ using net::MakeEndpoint;
 using proto::NodeMessage;
 
 constexpr int kDatagramBufferBytes = 4 << 20;
+constexpr size_t kMaxDatagramsPerTurn = 1024;
 // The oldest handshake is abandoned beyond this, which bounds what strangers can make a node hold.
 constexpr size_t kMaxInboundHandshakes = 1024;
 constexpr Duration kAcceptRetryDelay = std::chrono::milliseconds(50);
@@ -152,8 +153,19 @@ class MessageBus::Impl final : public std::enable_shared_from_this<Impl>,
         asio::buffer(datagram_buffer_),
         [this, self = shared_from_this()](const std::error_code& error, size_t byte_count) {
           if (!stopped_ && !error) ReceiveDatagram({datagram_buffer_.data(), byte_count});
+          ReceiveWaitingDatagrams();
           if (!stopped_) StartReceive();
         });
+  }
+
+  // One datagram in each turn of a busy event loop would not keep up with the heartbeats.
+  void ReceiveWaitingDatagrams() {
+    std::error_code error;
+    for (size_t count = 0; !stopped_ && count < kMaxDatagramsPerTurn; ++count) {
+      const size_t byte_count = datagram_socket_.receive(asio::buffer(datagram_buffer_), 0, error);
+      if (error) return;
+      ReceiveDatagram({datagram_buffer_.data(), byte_count});
+    }
   }
 
   void ReceiveDatagram(std::string_view datagram) {

@@ -1,6 +1,8 @@
 #include "net/message_bus.h"
 
 #include <asio/ip/udp.hpp>
+#include <asio/post.hpp>
+#include <asio/ssl/stream.hpp>
 #include <asio/write.hpp>
 #include <map>
 #include <thread>
@@ -138,6 +140,28 @@ TEST_F(MessageBusTest, CarriesTheLargestMessageAndDropsALargerOne) {
   EXPECT_TRUE(node.inbox[1].replica_message() == largest.replica_message());
   EXPECT_EQ(node.inbox[2].replica_message(), "last");
   EXPECT_EQ(node.bus->GetCounters().dropped, 1);
+}
+
+TEST_F(MessageBusTest, NeedsFewTurnsOfABusyEventLoop) {
+  constexpr size_t kProbeCount = 100;
+  Node& allocator = AddNode(NodeRole::kAllocator);
+  allocator.bus->Send(allocator.address, MakeReplicaMessage("connect"));
+  ASSERT_TRUE(RunUntilReceived(allocator, 1));
+  for (size_t index = 0; index < kProbeCount; ++index) {
+    allocator.bus->Send(allocator.address, MakeProbe(index));
+  }
+  allocator.bus->Send(allocator.address, MakeReplicaMessage(std::string(size_t{2} << 20, 'x')));
+  // Other work that takes its share of every turn.
+  size_t turn_count = 0;
+  std::function<void()> work = [&] {
+    if (allocator.inbox.size() == kProbeCount + 2 || ++turn_count == 1000)
+      return io_context_.stop();
+    std::this_thread::sleep_for(std::chrono::milliseconds(1));
+    asio::post(io_context_, work);
+  };
+  asio::post(io_context_, work);
+  io_context_.run();
+  EXPECT_LT(turn_count, kProbeCount / 2);
 }
 
 TEST_F(MessageBusTest, BoundsTheQueueOfAStalledRecipient) {
