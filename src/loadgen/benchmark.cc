@@ -282,11 +282,14 @@ void Benchmark::CheckFleet() {
       return;
     }
   }
-  const absl::StatusOr<VerifyReport> report = client_->VerifyFleet();
+  // The checks of the whole fleet are expensive, so one shard makes them.
+  const bool is_first_shard = options_.environment.shard_index == 0;
+  const absl::StatusOr<VerifyReport> report =
+      is_first_shard ? client_->VerifyFleet() : VerifyReport{};
   if (check(report.status(), "cannot verify the fleet")) {
     for (const std::string& problem : report->problems) state_.violations.Add("verify: " + problem);
   }
-  const auto ledger = client_->ListAllocations({.include_layout = true});
+  const auto ledger = client_->ListAllocations({.include_layout = is_first_shard});
   if (!check(ledger.status(), "cannot list the allocations")) return;
   for (const std::string& line : CheckLedger(population_->ListExpectedAllocations(), *ledger)) {
     state_.violations.Add(line);

@@ -1,0 +1,58 @@
+#include "loadgen/thread_plan.h"
+
+#include <gmock/gmock.h>
+
+#include <numeric>
+
+#include "loadgen/switch_assignment.h"
+#include "support/test_helpers.h"
+
+namespace capsule::loadgen {
+namespace {
+
+ThreadPlan PlanBundledWorkload(const std::string& name, int core_count) {
+  const absl::StatusOr<Workload> workload =
+      LoadWorkload(CAPSULE_SOURCE_DIRECTORY "/bench/workloads/" + name + ".toml");
+  EXPECT_OK(workload);
+  std::vector<int> cores(core_count);
+  std::iota(cores.begin(), cores.end(), 0);
+  return PlanThreads(*workload, workload->fleet.switch_count, cores);
+}
+
+TEST(ThreadPlanTest, GivesEachBusySocketItsOwnCore) {
+  const ThreadPlan plan = PlanBundledWorkload("tollgate", 32);
+  EXPECT_EQ(plan.worker_count, 12);
+  EXPECT_EQ(plan.dedicated_cores.size(), 12);
+  EXPECT_EQ(plan.shared_cores.size(), 20);
+  EXPECT_LT(plan.shared_cores.back(), plan.dedicated_cores.front());
+}
+
+TEST(ThreadPlanTest, ReservesNoCoreOfSmallMachine) {
+  for (const int core_count : {1, 2}) {
+    const ThreadPlan plan = PlanBundledWorkload("tollgate", core_count);
+    EXPECT_EQ(plan.worker_count, 1);
+    EXPECT_THAT(plan.dedicated_cores, testing::IsEmpty());
+    EXPECT_FALSE(plan.needs_polling_switches);
+  }
+}
+
+TEST(SwitchAssignmentTest, UsesEveryWorkerForFewSwitches) {
+  const SwitchAssignment assignment(2, 5);
+  EXPECT_EQ(assignment.GetSenders(0).workers.begin, 0);
+  EXPECT_EQ(assignment.GetSenders(0).workers.end, assignment.GetSenders(1).workers.begin);
+  EXPECT_EQ(assignment.GetSenders(1).workers.end, 5);
+  EXPECT_EQ(assignment.GetLaneCount(4), 1);
+}
+
+TEST(SwitchAssignmentTest, ExchangesSwitchesUntilLoadsAreEven) {
+  SwitchAssignment assignment(4, 2);
+  const std::vector<double> loads = {4, 3, 2, 1};
+  EXPECT_FALSE(assignment.Rebalance(loads, 0.5));
+  EXPECT_TRUE(assignment.Rebalance(loads, 0.05));
+  EXPECT_FALSE(assignment.Rebalance(loads, 0.05));
+  EXPECT_EQ(assignment.GetSenders(0).workers.begin, assignment.GetSenders(3).workers.begin);
+  EXPECT_NE(assignment.GetSenders(0).lane, assignment.GetSenders(3).lane);
+}
+
+}  // namespace
+}  // namespace capsule::loadgen
