@@ -39,6 +39,15 @@ With both fixes, five runs on the same hosts had no false loss and no step-down.
 were not measured there. In the scripted fleet the detector alone loses nothing in 20 s at 50, 70, 80 and
 90% heartbeat loss.
 
+## A failover in the middle of the timeout
+
+A successor started the 750 ms again. When the leader died 600 to 750 ms after a switch, real clusters
+under load gave the notice after 1,810 to 2,059 ms, against a promise of 2 s. The witnesses have been
+counting all along, so heartbeats now also list the subjects silent for the full timeout. A new leader
+that has not heard a switch for 200 ms declares it down if most of its witnesses say so. The count of
+silent switches uses the same 200 ms then; otherwise a leader on the small side of a partition would
+believe that side's witnesses before it noticed the partition.
+
 ## Choosing witnesses
 
 Taking the next switches in ID order would make the first switch of each rack the witness of twenty

@@ -10,7 +10,8 @@ proto::Allocation DescribeInFull(CellState& state, const Record& record, bool in
   const Traffic& traffic = state.GetAllocationTraffic(record.id());
   *allocation.mutable_counters() = traffic.counters;
   allocation.set_packets_per_s(traffic.packets_per_s.value_or(0));
-  if (include_layout && record.has_primary()) {
+  // The source of an undecided move may have failed, and its blocks may be another's already.
+  if (include_layout && record.has_primary() && state.IsLive(record.primary())) {
     *allocation.mutable_layout() = record.primary().layout();
   }
   return allocation;

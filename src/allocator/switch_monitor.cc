@@ -9,6 +9,8 @@ namespace {
 // A switch that has been silent this long gets no new allocations, and counts toward a majority of
 // silent switches.
 constexpr Duration kSuspicionTimeout = kSilenceTimeout / 2;
+// The same, for a switch that has never answered this leader.
+constexpr Duration kFirstAnswerTimeout = 2 * kHeartbeatInterval;
 // Silence timeouts for a switch that no witness reports silent: when none of its witnesses answers
 // either, and when some still hear it.
 constexpr Duration kUnwitnessedTimeout = std::chrono::milliseconds(1500);
@@ -53,8 +55,7 @@ void SwitchMonitor::HandleHeartbeat(const proto::Heartbeat& heartbeat) {
   contact.time = context_.now;
   contact.leaseless_heartbeat_count =
       heartbeat.holds_lease() ? 0 : contact.leaseless_heartbeat_count + 1;
-  contact.silent_subject_ids.assign(heartbeat.silent_subject_ids().begin(),
-                                    heartbeat.silent_subject_ids().end());
+  contact.heartbeat = heartbeat;
   if (state_.IsHalted()) return;
 
   SwitchSession* session = publisher_.FindSession(switch_id);
@@ -129,26 +130,36 @@ bool SwitchMonitor::IsSilentFor(const Contact& contact, Duration duration) const
                                 duration / kHeartbeatInterval);
 }
 
+bool SwitchMonitor::IsSuspected(const Contact& contact) const {
+  return IsSilentFor(contact, contact.has_answered ? kSuspicionTimeout : kFirstAnswerTimeout);
+}
+
 bool SwitchMonitor::IsResponsive(const Contact& contact) const {
-  return contact.has_answered && !IsSilentFor(contact, kSuspicionTimeout);
+  return contact.has_answered && !IsSuspected(contact);
 }
 
 Duration SwitchMonitor::GetSilenceTimeout(const proto::SwitchRecord& record) {
   // The switch asks only one of its witness sets, and the leader cannot know which.
+  const SwitchId switch_id = record.spec().id();
+  bool has_timed_out = !GetContact(switch_id).has_answered;
   bool is_witnessed = true;
   bool has_responsive_witnesses = true;
   for (const proto::WitnessSet& set : record.witness_sets()) {
     size_t responsive_count = 0;
     size_t reporting_count = 0;
+    int64_t timed_out_count = 0;
     for (const SwitchId witness_id : set.switch_ids()) {
       const Contact& witness = GetContact(witness_id);
       if (!IsResponsive(witness)) continue;
       ++responsive_count;
-      reporting_count += std::ranges::count(witness.silent_subject_ids, record.spec().id());
+      reporting_count += std::ranges::count(witness.heartbeat.silent_subject_ids(), switch_id);
+      timed_out_count += std::ranges::count(witness.heartbeat.timed_out_subject_ids(), switch_id);
     }
+    has_timed_out &= timed_out_count > set.switch_ids_size() / 2;
     is_witnessed &= reporting_count > 0;
     has_responsive_witnesses &= responsive_count > 0;
   }
+  if (has_timed_out) return kFirstAnswerTimeout;
   if (is_witnessed) return kSilenceTimeout;
   return has_responsive_witnesses ? kUnreachableTimeout : kUnwitnessedTimeout;
 }
@@ -171,41 +182,38 @@ void SwitchMonitor::SendProbes() {
 
 void SwitchMonitor::DetectFailures() {
   size_t up_count = 0;
-  size_t suspected_count = 0;
-  std::vector<SwitchId> silent_ids;
+  std::vector<SwitchId> suspected_ids;
   std::vector<WitnessCandidate> candidates;
   for (const auto& [switch_id, record] : state_.switches()) {
     if (record.state() != proto::SWITCH_STATE_UP) continue;
     const Contact& contact = GetContact(switch_id);
     ++up_count;
-    if (IsSilentFor(contact, kSuspicionTimeout)) {
-      ++suspected_count;
+    if (IsSuspected(contact)) {
+      suspected_ids.push_back(switch_id);
       state_.SetHealthy(switch_id, false);
     }
-    if (IsSilentFor(contact, kSilenceTimeout)) {
-      silent_ids.push_back(switch_id);
-    } else {
+    if (!IsSilentFor(contact, kSilenceTimeout)) {
       candidates.push_back({switch_id, record.spec().rack()});
     }
   }
   witnesses_.SetCandidates(std::move(candidates));
 
-  if (2 * suspected_count > up_count) {
+  if (2 * suspected_ids.size() > up_count) {
     if (!isolation_time_) {
       isolation_time_ = context_.now;
       context_.RecordEvent("switches_silent", "{} of {} switches are silent; none is declared down",
-                           suspected_count, up_count);
+                           suspected_ids.size(), up_count);
     }
     // When a partition heals, the last switches to answer must not be taken for dead.
     last_isolated_time_ = context_.now;
     return;
   }
   isolation_time_.reset();
-  for (const SwitchId switch_id : silent_ids) {
+  for (const SwitchId switch_id : suspected_ids) {
     const proto::SwitchRecord& record = *state_.FindSwitch(switch_id);
     const Duration timeout = GetSilenceTimeout(record);
     if (!IsSilentFor(GetContact(switch_id), timeout) ||
-        context_.now - last_isolated_time_ < timeout)
+        context_.now - last_isolated_time_ < std::max(timeout, kSilenceTimeout))
       continue;
     context_.RecordEvent("switch_down", "switch {} stopped answering; it held {} allocations",
                          switch_id,

@@ -7,7 +7,6 @@
 
 #include <map>
 #include <string_view>
-#include <vector>
 
 #include "allocator/cell_state.h"
 #include "allocator/witness_manager.h"
@@ -50,13 +49,14 @@ class SwitchMonitor {
     // An answer to a later probe than this proves that its incarnation is the newest.
     uint64_t incarnation_counter = 0;
     uint32_t leaseless_heartbeat_count = 0;
-    // From the switch's last heartbeat: the subjects that it does not hear.
-    std::vector<SwitchId> silent_subject_ids;
+    // The last one accepted.
+    proto::Heartbeat heartbeat;
   };
 
   Contact& GetContact(SwitchId switch_id);
   // Counts probes as well as time, so that a stall of the leader is not silence.
   bool IsSilentFor(const Contact& contact, Duration duration) const;
+  bool IsSuspected(const Contact& contact) const;
   bool IsResponsive(const Contact& contact) const;
   // How long the switch must be silent to be declared down.
   Duration GetSilenceTimeout(const proto::SwitchRecord& record);

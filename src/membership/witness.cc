@@ -23,10 +23,10 @@ std::optional<proto::LeaseGrant> Witness::HandleRequest(TimePoint now,
   return grant;
 }
 
-std::vector<SwitchId> Witness::ListSilentSubjects(TimePoint now) const {
+std::vector<SwitchId> Witness::ListSilentSubjects(TimePoint now, Duration timeout) const {
   std::vector<SwitchId> switch_ids;
   for (const auto& [key, contact_time] : contact_times_) {
-    if (now - contact_time >= kSubjectSilenceTimeout) switch_ids.push_back(key.first);
+    if (now - contact_time >= timeout) switch_ids.push_back(key.first);
   }
   return switch_ids;
 }

@@ -28,8 +28,9 @@ class Witness {
   // Returns nothing unless the requesting incarnation is a subject.
   std::optional<proto::LeaseGrant> HandleRequest(TimePoint now, const proto::LeaseRequest& request);
 
-  // The subjects without a request for kSubjectSilenceTimeout, in ascending order.
-  std::vector<SwitchId> ListSilentSubjects(TimePoint now) const;
+  // The subjects without a request for `timeout`, in ascending order.
+  std::vector<SwitchId> ListSilentSubjects(TimePoint now,
+                                           Duration timeout = kSubjectSilenceTimeout) const;
 
  private:
   const SwitchId switch_id_;

@@ -57,6 +57,9 @@ TimePoint Liveness::Poll(const proto::Heartbeat& heartbeat) {
       for (const SwitchId subject_id : witness_.ListSilentSubjects(context_.now)) {
         answer.add_silent_subject_ids(subject_id);
       }
+      for (const SwitchId subject_id : witness_.ListSilentSubjects(context_.now, kSilenceTimeout)) {
+        answer.add_timed_out_subject_ids(subject_id);
+      }
     }
     if (context_.now + kRenewalAdvance >= GetRenewalTime()) RequestLease();
   }

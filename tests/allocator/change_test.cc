@@ -1,6 +1,6 @@
 // Create, resize, update and delete without faults.
 #include "allocator/fleet_fixture.h"
-#include "allocator/ledger_format.h"
+#include "allocator/request_log.h"
 
 namespace capsule::allocator {
 namespace {
@@ -165,6 +165,17 @@ TEST(ChangeTest, ARepeatedRequestIdReturnsTheFirstResult) {
   EXPECT_THAT(fleet.Run(other), FailsWith(StatusCode::kInvalidArgument, "different request"));
   *other.mutable_tenant() = MakeTenant(2);
   EXPECT_EQ(fleet.RunChange(other).allocation().tenant_id(), 2);
+}
+
+// The store holds these values, so a change breaks retries across an upgrade.
+TEST(ChangeTest, RequestKeysAndDigestsAreStable) {
+  proto::CellRequest request = MakeCreate(100, 2, 7);
+  request.set_attempt(1);
+  request.mutable_create()->set_request_id("id");
+  request.mutable_create()->set_queue_timeout_ms(5);
+  ASSERT_OK_AND_ASSIGN(const RequestIdentity identity, IdentifyRequest(request));
+  EXPECT_EQ(identity.key, "7/1/id");
+  EXPECT_EQ(identity.digest, 0xdcca5e5e91d1c4d);
 }
 
 TEST(ChangeTest, StoredResultsAreBounded) {

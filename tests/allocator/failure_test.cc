@@ -46,6 +46,26 @@ TEST(FailureTest, ARackThatDiesWithTheLeaderIsAnnouncedWithinTwoSeconds) {
   fleet.ExpectConsistent();
 }
 
+TEST(FailureTest, ANewLeaderDoesNotStartTheSilenceTimeoutAgain) {
+  RunningFleet fleet;
+  const proto::Allocation allocation = fleet.Create(100);
+  fleet.KillSwitch(allocation.switch_id());
+  fleet.RunFor(milliseconds(600));
+  fleet.KillReplica(*fleet.FindLeader());
+  ASSERT_TRUE(fleet.RunUntil([&] { return fleet.FindLeader().has_value(); }));
+  EXPECT_TRUE(WaitForNotice(fleet, allocation, milliseconds(200)));
+}
+
+TEST(FailureTest, ANewLeaderOnTheSmallSideOfAPartitionDeclaresNothing) {
+  RunningFleet fleet({.switches_per_cell = 12});
+  for (int index = 0; index < 12; ++index) fleet.Create(100);
+  fleet.KillReplica(*fleet.FindLeader());
+  for (SwitchId switch_id = 1; switch_id <= 7; ++switch_id)
+    fleet.GetSwitch(switch_id).is_isolated = true;
+  fleet.RunFor(seconds(6));
+  for (const auto& [id, allocation] : fleet.watched_allocations) EXPECT_EQ(allocation.epoch(), 1);
+}
+
 TEST(FailureTest, AnIsolatedSwitchNeverAnswersOnceTheNextEpochServes) {
   for (const uint32_t switch_count : {2, 3, 8}) {
     SCOPED_TRACE(switch_count);

@@ -135,6 +135,19 @@ TEST(MoveTest, ADeadDestinationCostsNoStateBeforeTheSeal) {
   EXPECT_THAT(fleet.Run(MakeMove(allocation, 99)), FailsWith(StatusCode::kNotFound, "switch 99"));
 }
 
+TEST(MoveTest, AListShowsNoBlocksOnASourceThatHasRestarted) {
+  RunningFleet fleet;
+  const proto::Allocation allocation = fleet.CreateOn(kSourceId, 100);
+  // The move stays undecided.
+  fleet.node_message_filter = [](const auto& message) { return message.report().switch_id() != 2; };
+  fleet.Submit(MakeMove(allocation, 2));
+  fleet.RestartSwitch(kSourceId);
+  fleet.RunFor(milliseconds(300));
+  const proto::Allocation listed = fleet.List().allocations(0);
+  EXPECT_EQ(listed.state(), proto::ALLOCATION_STATE_MOVING);
+  EXPECT_FALSE(listed.has_layout());
+}
+
 TEST(MoveTest, AnAllocationKeepsItsIdentityAcrossCellsAndLeavesNoRecordBehind) {
   RunningFleet fleet({.switches_per_cell = kSwitchesPerCell, .cell_count = 3});
   const proto::Allocation created = fleet.Create(100);
