@@ -16,6 +16,8 @@ using std::chrono::milliseconds;
 
 // A paused or partitioned replica never answers. After this long the next one gets the call too.
 constexpr Duration kHedgeDelay = milliseconds(400);
+// A replica that answers other calls is only busy, and hedging would multiply its load.
+constexpr Duration kBusyHedgeDelay = milliseconds(4000);
 constexpr Duration kSlowCallThreshold = milliseconds(1000);
 constexpr Duration kRetryDelayStep = milliseconds(10);
 constexpr Duration kMaxRetryDelay = milliseconds(100);
@@ -69,7 +71,8 @@ RpcLoop::RpcLoop(const ClientOptions& options)
       authorization_("Bearer " + options.credential),
       timeout_(options.timeout),
       on_slow_call_(options.on_slow_call),
-      current_replica_(std::random_device()() % addresses_.size()) {
+      current_replica_(std::random_device()() % addresses_.size()),
+      success_times_(addresses_.size()) {
   for (const std::string& address : addresses_) {
     stubs_.push_back(MakeStub(address, options.ca_certificate_pem));
   }
@@ -157,7 +160,18 @@ void RpcLoop::ScheduleAttempt(const std::shared_ptr<RetriedCall>& call, Duration
   if (!RunAfter(delay, on_timer)) FinishCall(*call, MakeStoppedError());
 }
 
+Duration RpcLoop::GetRemainingHedgeDelay(const RetriedCall& call) const {
+  if (stopping_ || !call.last_replica || !call.attempts[*call.last_replica]) return {};
+  return std::min(success_times_[*call.last_replica] + kHedgeDelay,
+                  call.last_attempt_time + kBusyHedgeDelay) -
+         Clock::now();
+}
+
 void RpcLoop::StartAttempt(const std::shared_ptr<RetriedCall>& call) {
+  if (const Duration delay = GetRemainingHedgeDelay(*call); delay > Duration::zero()) {
+    return ScheduleAttempt(call, delay);
+  }
+  call->last_attempt_time = Clock::now();
   if (std::ranges::none_of(call->attempts, std::logical_not<>())) return;
   size_t replica =
       call->last_replica ? (*call->last_replica + 1) % stubs_.size() : current_replica_;
@@ -176,6 +190,7 @@ void RpcLoop::StartAttempt(const std::shared_ptr<RetriedCall>& call) {
 
 void RpcLoop::FinishAttempt(const std::shared_ptr<RetriedCall>& call, size_t replica) {
   const std::unique_ptr<Attempt> attempt = std::move(call->attempts[replica]);
+  if (attempt->status.ok() && call->needs_quorum) success_times_[replica] = Clock::now();
   if (!call->finish) return;
   const grpc::StatusCode code = attempt->status.error_code();
   const std::string message = attempt->status.error_message();

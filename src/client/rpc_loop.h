@@ -63,6 +63,7 @@ class RpcLoop {
       if (!status.ok()) return callback(status);
       callback(std::move(static_cast<TypedAttempt*>(attempt)->response));
     };
+    call->needs_quorum = !std::is_same_v<ResponseProto, proto::FleetStatus>;
     StartCall(call, extra_timeout);
   }
 
@@ -103,11 +104,16 @@ class RpcLoop {
     uint32_t timer_count = 0;
     uint32_t failure_count = 0;
     std::optional<size_t> last_replica;
+    TimePoint last_attempt_time;
+    // A replica answers a status call even when it is cut off from the others.
+    bool needs_quorum = true;
   };
 
   void Run();
   void StartCall(const std::shared_ptr<RetriedCall>& call, Duration extra_timeout);
   void ScheduleAttempt(const std::shared_ptr<RetriedCall>& call, Duration delay);
+  // How much longer the call should wait for its outstanding attempt before it starts another.
+  Duration GetRemainingHedgeDelay(const RetriedCall& call) const;
   void StartAttempt(const std::shared_ptr<RetriedCall>& call);
   void FinishAttempt(const std::shared_ptr<RetriedCall>& call, size_t replica);
   static void FinishCall(RetriedCall& call, const absl::Status& status, Attempt* attempt = nullptr);
@@ -118,6 +124,8 @@ class RpcLoop {
   const std::function<void(const std::string&)> on_slow_call_;
   std::vector<std::unique_ptr<Stub>> stubs_;
   size_t current_replica_;
+  // By replica: when it last completed a call that needs a quorum.
+  std::vector<TimePoint> success_times_;
   grpc::CompletionQueue queue_;
 
   std::mutex mutex_;

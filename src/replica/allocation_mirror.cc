@@ -89,6 +89,11 @@ const proto::Allocation* AllocationMirror::Find(AllocationId id) const {
 void AllocationMirror::ApplyChanges(const proto::ChangeBatch& batch) {
   if (batch.cell() >= cells_.size()) return;
   CellState& state = cells_[batch.cell()];
+  if (batch.sequence() < state.sequence) return;
+  // Also during a gap, so that a loss notice does not wait for the list.
+  for (const proto::Allocation& allocation : batch.allocations()) {
+    ApplyAllocation(batch.cell(), allocation);
+  }
   if (!state.is_listing && (state.sequence == 0 || batch.base_sequence() > state.sequence)) {
     state.is_listing = true;
     SpawnTask(io_context_, ListCell(batch.cell()));
@@ -98,12 +103,8 @@ void AllocationMirror::ApplyChanges(const proto::ChangeBatch& batch) {
     state.waiting_batches.push_back(batch);
     return;
   }
-  if (batch.sequence() < state.sequence) return;
   state.sequence = batch.sequence();
   state.update_time = Clock::now();
-  for (const proto::Allocation& allocation : batch.allocations()) {
-    ApplyAllocation(batch.cell(), allocation);
-  }
 }
 
 void AllocationMirror::ApplyAllocation(uint32_t cell, proto::Allocation allocation) {

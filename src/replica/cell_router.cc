@@ -1,5 +1,7 @@
 #include "replica/cell_router.h"
 
+#include <algorithm>
+
 #include "security/crypto.h"
 
 namespace capsule::replica {
@@ -8,7 +10,8 @@ namespace {
 using Result = absl::StatusOr<proto::CellResponse>;
 
 // The bus loses messages only when a connection breaks.
-constexpr Duration kResendInterval = std::chrono::milliseconds(300);
+constexpr Duration kMinResendInterval = std::chrono::milliseconds(300);
+constexpr Duration kMaxResendInterval = std::chrono::milliseconds(2400);
 // Cells may point at each other during a move. After this many hops a call starts again, a tick
 // later.
 constexpr uint32_t kMaxHopCount = 8;
@@ -75,7 +78,9 @@ void CellRouter::SendRequest(uint64_t call_id, PendingCall& call) {
       HandleResponse(call_id, std::move(response));
     });
   }
-  call.resend_time = Clock::now() + kResendInterval;
+  call.resend_interval =
+      std::clamp(2 * call.resend_interval, kMinResendInterval, kMaxResendInterval);
+  call.resend_time = Clock::now() + call.resend_interval;
   proto::ReplicaMessage message;
   message.set_call_id(call_id);
   *message.mutable_request() = call.request;
@@ -94,6 +99,7 @@ void CellRouter::HandleResponse(uint64_t call_id, proto::CellResponse response) 
     return callback(absl::Status(code, response.status_message()));
   }
   call.last_error = response.status_message();
+  call.resend_interval = {};
   call.resend_time = Clock::now();
   if (!response.has_forwarding_cell() || response.forwarding_cell() >= cell_count_) return;
   // A new ID, so that a late answer of the previous cell is not taken for one of the next.

@@ -45,6 +45,7 @@ class CellRouter {
     // Where the request last went.
     LeaderHint leader;
     TimePoint resend_time;
+    Duration resend_interval{};
     std::string last_error = "it has no leader";
     uint32_t first_cell = 0;
     uint32_t hop_count = 0;

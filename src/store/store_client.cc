@@ -30,6 +30,7 @@ constexpr HedgePolicy kPagePolicy = {milliseconds(250), milliseconds(5000)};
 constexpr Duration kRetryDelay = milliseconds(10);
 // A large transaction takes longer, and its duplicates cost more.
 constexpr size_t kBytesPerHedgeMillisecond = 4096;
+constexpr int kLatencySmoothing = 16;
 constexpr int64_t kPageKeyCount = 4000;
 
 std::optional<std::string> TakeOnlyValue(RangeResponse& response) {
@@ -84,7 +85,7 @@ class StoreClient::HedgedCall : public std::enable_shared_from_this<HedgedCall<R
       : client_(client),
         method_(method),
         request_(std::move(request)),
-        hedge_delay_(policy.hedge_delay),
+        hedge_delay_(std::max(policy.hedge_delay, 3 * client.smoothed_latency_)),
         deadline_(Clock::now() + policy.timeout),
         first_endpoint_index_(client.preferred_endpoint_index_),
         timer_(client.io_context_),
@@ -97,11 +98,13 @@ class StoreClient::HedgedCall : public std::enable_shared_from_this<HedgedCall<R
         (first_endpoint_index_ + attempt_count_++) % client_.transport_->endpoint_count();
     client_.transport_->StartCall(
         endpoint_index, method_, request_, remaining,
-        [self = this->shared_from_this(), endpoint_index](absl::StatusOr<Response> result) mutable {
+        [self = this->shared_from_this(), endpoint_index,
+         start_time = Clock::now()](absl::StatusOr<Response> result) mutable {
+          const Duration latency = Clock::now() - start_time;
           asio::io_context& io_context = self->client_.io_context_;
-          asio::post(io_context, [self = std::move(self), endpoint_index,
+          asio::post(io_context, [self = std::move(self), endpoint_index, latency,
                                   result = std::move(result)]() mutable {
-            self->HandleResult(endpoint_index, std::move(result));
+            self->HandleResult(endpoint_index, latency, std::move(result));
           });
         });
     ScheduleAttempt(std::min(hedge_delay_, remaining));
@@ -115,11 +118,12 @@ class StoreClient::HedgedCall : public std::enable_shared_from_this<HedgedCall<R
     });
   }
 
-  void HandleResult(size_t endpoint_index, absl::StatusOr<Response> result) {
+  void HandleResult(size_t endpoint_index, Duration latency, absl::StatusOr<Response> result) {
     if (!callback_) return;
     if (result.ok()) {
       if (endpoint_index != first_endpoint_index_)
         client_.preferred_endpoint_index_ = endpoint_index;
+      client_.smoothed_latency_ += (latency - client_.smoothed_latency_) / kLatencySmoothing;
       client_.newest_revision_ = std::max(client_.newest_revision_, result->header().revision());
       return Finish(std::move(result));
     }

@@ -95,6 +95,8 @@ class StoreClient {
   asio::io_context& io_context_;
   std::unique_ptr<EtcdTransport> transport_;
   size_t preferred_endpoint_index_;
+  // Of the attempts that answered a call. Hedging waits longer while etcd is merely slow.
+  Duration smoothed_latency_{};
   int64_t newest_revision_ = 0;
   int64_t next_compaction_revision_ = 0;
 };
