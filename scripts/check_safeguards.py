@@ -1,9 +1,7 @@
 #!/usr/bin/python3
-"""Shows that the checkers can fail: removes each safeguard in turn and expects a violation.
+"""Shows that the checkers can fail: removes each safeguard in turn and expects a violation."""
 
-Usage: scripts/check_safeguards.py [NAME...]   (default: all of tests/safeguards/mutations.toml)
-"""
-
+import argparse
 import re
 import shutil
 import subprocess
@@ -47,9 +45,27 @@ def find_violation(directory: Path, mutation: dict[str, Any]) -> str | None:
     return violation
 
 
+def select_history_check(mutation: dict[str, Any]) -> dict[str, Any]:
+    return mutation | {
+        "targets": ["record_history"],
+        "command": f"../tests/history/run {mutation['history']['scenario']}",
+        "expected": f"VIOLATION {mutation['history']['violated']}",
+    }
+
+
 def main() -> None:
     mutations = tomllib.loads((ROOT / "tests/safeguards/mutations.toml").read_text())
-    names = sys.argv[1:] or list(mutations)
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("names", nargs="*", help="default: all in tests/safeguards/mutations.toml")
+    parser.add_argument("--history", action="store_true", help="check on real processes")
+    arguments = parser.parse_args()
+    if arguments.history:
+        mutations = {
+            name: select_history_check(mutation)
+            for name, mutation in mutations.items()
+            if "history" in mutation
+        }
+    names = arguments.names or list(mutations)
     if unknown_names := set(names) - set(mutations):
         sys.exit(f"unknown mutations {sorted(unknown_names)}; choose from {list(mutations)}")
     missed_count = 0

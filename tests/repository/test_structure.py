@@ -1,6 +1,7 @@
 """Rules for the layout of the repository."""
 
 import re
+import tomllib
 from pathlib import Path
 
 ROOT = Path(__file__).parents[2]
@@ -45,3 +46,9 @@ def test_links_resolve():
             if not target.exists() or (anchor and anchor not in list_anchors(target)):
                 broken_links.append(f"{page.name}: {name}#{anchor}")
     assert broken_links == []
+
+
+def test_safeguard_mutations_match_the_source():
+    mutations = tomllib.loads((ROOT / "tests/safeguards/mutations.toml").read_text())
+    for name, mutation in mutations.items():
+        assert (ROOT / mutation["file"]).read_text().count(mutation["old"]) == 1, name

@@ -1,5 +1,7 @@
 #include "simulation/fault_injector.h"
 
+#include "simulation/ledger_checker.h"
+
 namespace capsule::simulation {
 namespace {
 
@@ -74,7 +76,10 @@ void FaultInjector::InjectFault() {
     next_fault_time_ += seconds(8);
     ExpectNotices(switch_id);
     CrashSwitch(switch_id, duration);
-    if (random.DrawChance(0.4)) InjectReplicaFault(leader_id, duration);
+    if (random.DrawChance(0.5)) {
+      scheduled_actions_.emplace(fleet.now() + random.DrawDuration(0, 1000),
+                                 [=, this] { InjectReplicaFault(leader_id, duration); });
+    }
     return;
   }
   const bool is_harmless = world_.profile == FaultProfile::kHarmless;
@@ -179,7 +184,7 @@ void FaultInjector::ExpectNotices(SwitchId switch_id) {
     scheduled_actions_.emplace(world_.fleet.now() + kNoticeTimeout, [this, before = allocation] {
       const proto::Allocation& after = world_.fleet.watched_allocations.at(before.id());
       if (after.epoch() == before.epoch() && after.switch_id() == before.switch_id() &&
-          after.state() != proto::ALLOCATION_STATE_DELETED) {
+          !IsDeleted(world_, before)) {
         world_.ReportViolation("P5: allocation {:x} has no loss notice 2 s after switch {} crashed",
                                before.id(), before.switch_id());
       }
