@@ -26,6 +26,7 @@ struct Options {
   uint32_t tenant_count = 700;
   double changes_per_s = 400;
   double duration_s = 10;
+  uint32_t observer_count = 0;
   uint32_t fault_count = 0;
   std::string fault_name = "kill";
   bool spares_etcd_leader = false;
@@ -128,6 +129,20 @@ class ResizeLoad {
   std::jthread thread_;
 };
 
+// Watches every allocation and lists them all, with layouts, once a second.
+void ObserveFleet(const std::stop_token& stop, const ClientOptions& options) {
+  const std::unique_ptr<Client> client = Client::Connect(options).value();
+  client->WatchAllocations([](const AllocationInfo&) {});
+  std::vector<double> latencies;
+  for (; !stop.stop_requested(); std::this_thread::sleep_for(seconds(1))) {
+    const TimePoint start_time = Clock::now();
+    const absl::Status status = client->ListAllocations({.include_layout = true}).status();
+    if (!status.ok()) fmt::print("list failed: {}\n", status.ToString());
+    latencies.push_back(ToMilliseconds(Clock::now() - start_time));
+  }
+  PrintDistribution("list", latencies);
+}
+
 double GetCpuSeconds(pid_t pid) {
   clockid_t clock = 0;
   timespec time{};
@@ -204,6 +219,8 @@ absl::Status RunBenchmark(const Options& options) {
   CAPSULE_RETURN_IF_ERROR(MoveEtcdLeader(cluster->GetFleet(), options.spares_etcd_leader ? 2 : 1));
   {
     ResizeLoad load(*client, CreateTenants(*client, options.tenant_count), options.changes_per_s);
+    std::vector<std::jthread> observers(options.observer_count);
+    for (std::jthread& observer : observers) observer = std::jthread(ObserveFleet, client_options);
     MeasureSteadyState(*cluster, load, options);
     CAPSULE_RETURN_IF_ERROR(MeasureFailovers(*cluster, load, options));
   }
@@ -228,6 +245,8 @@ int main(int argc, char** argv) {
   app.add_option("--rate", options.changes_per_s, "Resizes per second")->check(CLI::PositiveNumber);
   app.add_option("--duration", options.duration_s, "Seconds without faults")
       ->check(CLI::PositiveNumber);
+  app.add_option("--observers", options.observer_count,
+                 "Clients that watch and keep listing everything");
   app.add_option("--faults", options.fault_count, "How often the leader of cell 0 fails");
   app.add_option("--fault", options.fault_name, "kill, pause, partition, wipe_disk or terminate");
   app.add_flag("--spare-etcd-leader", options.spares_etcd_leader, "By default it fails too");

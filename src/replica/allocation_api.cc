@@ -1,6 +1,7 @@
 #include "replica/allocation_api.h"
 
 #include <absl/container/btree_map.h>
+#include <absl/container/btree_set.h>
 
 namespace capsule::replica {
 namespace {
@@ -9,6 +10,10 @@ using Attempts = std::vector<proto::CellRequest>;
 
 constexpr char kDefaultTenantName[] = "default";
 constexpr Duration kWatchHeartbeatInterval = std::chrono::milliseconds(250);
+// Changes that follow an update within this time share the next one.
+constexpr Duration kMinWatchUpdateInterval = std::chrono::milliseconds(10);
+// A list of every tenant is shared, so it does not use the deadline of any one caller.
+constexpr Duration kFleetListTimeout = std::chrono::seconds(10);
 
 // CellRequest.attempt is 0 for the first try in a cell. A growth that its own cell refuses tries
 // kResizeCellCount others. A request that every cell refuses may then wait in the first cell's
@@ -29,6 +34,20 @@ void DeferQueueing(Attempts& attempts, uint32_t queue_timeout_ms) {
   queued.set_attempt(kQueueAttempt);
   for (proto::CellRequest& attempt : attempts) SetQueueTimeout(attempt, 0);
   attempts.push_back(std::move(queued));
+}
+
+// Sorts by ID and keeps the highest revision of each allocation.
+proto::AllocationList MergeLists(const std::vector<proto::CellResponse>& responses) {
+  absl::btree_map<AllocationId, const proto::Allocation*> newest;
+  for (const proto::CellResponse& response : responses) {
+    for (const proto::Allocation& allocation : response.allocations().allocations()) {
+      const proto::Allocation*& entry = newest[allocation.id()];
+      if (entry == nullptr || entry->revision() < allocation.revision()) entry = &allocation;
+    }
+  }
+  proto::AllocationList list;
+  for (const auto& [id, allocation] : newest) *list.add_allocations() = *allocation;
+  return list;
 }
 
 // One cell enforces a group, so its allocations stay in the tenant's home cell.
@@ -231,38 +250,49 @@ ResultTask<proto::Allocation> AllocationApi::Get(Caller caller,
   co_return std::move(*response.mutable_allocation());
 }
 
+Task<AllocationApi::CellLists> AllocationApi::ListCells(Caller caller,
+                                                        proto::ListAllocationsRequest request) {
+  proto::CellRequest lookup = MakeCellRequest(caller);
+  *lookup.mutable_list() = request;
+  CAPSULE_CO_ASSIGN_OR_RETURN(auto responses,
+                              co_await router_.CollectFromEveryCell(lookup, caller.deadline));
+  // The cells are not listed at one instant, so an allocation that moves can be in neither list.
+  absl::btree_set<AllocationId> missing_ids;
+  for (const proto::CellResponse& response : responses) {
+    missing_ids.insert(response.forwarded_allocation_ids().begin(),
+                       response.forwarded_allocation_ids().end());
+  }
+  for (const proto::CellResponse& response : responses) {
+    for (const auto& allocation : response.allocations().allocations())
+      missing_ids.erase(allocation.id());
+  }
+  for (const AllocationId id : missing_ids) {
+    proto::GetAllocationRequest get;
+    get.set_allocation_id(id);
+    get.set_include_layout(request.include_layout());
+    auto allocation = co_await Get(caller, get);
+    if (absl::IsNotFound(allocation.status())) continue;
+    CAPSULE_CO_ASSIGN_OR_RETURN(*responses.front().mutable_allocations()->add_allocations(),
+                                std::move(allocation));
+  }
+  co_return responses;
+}
+
 ResultTask<proto::AllocationList> AllocationApi::List(Caller caller,
                                                       proto::ListAllocationsRequest request) {
   CAPSULE_CO_RETURN_IF_ERROR(co_await SelectTenant(caller, request.tenant()));
-  proto::CellRequest lookup = MakeCellRequest(caller);
-  *lookup.mutable_list() = std::move(request);
-  CAPSULE_CO_ASSIGN_OR_RETURN(auto responses,
-                              co_await router_.CollectFromEveryCell(lookup, caller.deadline));
-  // Both cells may list an allocation that is moving between them.
-  absl::btree_map<AllocationId, proto::Allocation*> newest;
-  for (proto::CellResponse& response : responses) {
-    for (proto::Allocation& allocation : *response.mutable_allocations()->mutable_allocations()) {
-      proto::Allocation*& entry = newest[allocation.id()];
-      if (entry == nullptr || entry->revision() < allocation.revision()) entry = &allocation;
-    }
+  if (caller.tenant) {
+    CAPSULE_CO_ASSIGN_OR_RETURN(const auto responses, co_await ListCells(caller, request));
+    co_return MergeLists(responses);
   }
-  // And neither may, because the cells are not listed at one instant.
-  std::deque<proto::Allocation> fetched;
-  for (const proto::CellResponse& response : responses) {
-    for (const AllocationId id : response.forwarded_allocation_ids()) {
-      if (newest.contains(id)) continue;
-      proto::GetAllocationRequest get;
-      get.set_allocation_id(id);
-      get.set_include_layout(lookup.list().include_layout());
-      auto allocation = co_await Get(caller, get);
-      if (absl::IsNotFound(allocation.status())) continue;
-      if (!allocation.ok()) co_return allocation.status();
-      newest[id] = &fetched.emplace_back(*std::move(allocation));
-    }
-  }
-  proto::AllocationList list;
-  for (const auto& [id, allocation] : newest) *list.add_allocations() = std::move(*allocation);
-  co_return list;
+  const std::function<Task<CellLists>()> read = [this, &caller, &request] {
+    caller.deadline = Clock::now() + kFleetListTimeout;
+    return ListCells(caller, request);
+  };
+  const auto lists = co_await fleet_lists_[request.include_layout()].Get(read);
+  if (!lists->ok()) co_return lists->status();
+  const auto merge = [&lists] { return MergeLists(**lists); };
+  co_return co_await RunOnPool(pool_, merge);
 }
 
 ResultTask<proto::AccessMemoryResult> AllocationApi::AccessMemory(
@@ -274,15 +304,17 @@ ResultTask<proto::AccessMemoryResult> AllocationApi::AccessMemory(
 
 Task<absl::Status> AllocationApi::Watch(
     Caller caller, proto::ListAllocationsRequest request,
-    std::function<Task<absl::Status>(proto::AllocationList)> send_list) {
+    std::function<Task<absl::Status>(WatchUpdate)> send_update) {
   CAPSULE_CO_RETURN_IF_ERROR(co_await SelectTenant(caller, request.tenant()));
   CAPSULE_CO_RETURN_IF_ERROR(co_await mirror_.Synchronize());
   std::optional<uint32_t> tenant_id;
   if (caller.tenant) tenant_id = caller.tenant->tenant().id();
   AllocationMirror::Subscription subscription(mirror_, tenant_id);
   while (true) {
-    CAPSULE_CO_ASSIGN_OR_RETURN(auto list, subscription.TakeChanges());
-    CAPSULE_CO_RETURN_IF_ERROR(co_await send_list(std::move(list)));
+    CAPSULE_CO_ASSIGN_OR_RETURN(auto update, subscription.TakeChanges());
+    const bool has_changes = !update.allocations.empty();
+    CAPSULE_CO_RETURN_IF_ERROR(co_await send_update(std::move(update)));
+    if (has_changes) co_await SleepFor(kMinWatchUpdateInterval);
     co_await subscription.WaitForChanges(kWatchHeartbeatInterval);
     CAPSULE_CO_RETURN_IF_ERROR(mirror_.CheckFreshness());
   }

@@ -4,6 +4,7 @@
 // after a refusal, which the cell stores. So a repeated call ends where the first one did.
 #pragma once
 
+#include <array>
 #include <functional>
 
 #include "replica/allocation_mirror.h"
@@ -17,8 +18,13 @@ namespace capsule::replica {
 class AllocationApi {
  public:
   AllocationApi(CellRouter& router, TenantDirectory& tenants, SwitchDirectory& switches,
-                AllocationMirror& mirror, MemoryRelay& relay)
-      : router_(router), tenants_(tenants), switches_(switches), mirror_(mirror), relay_(relay) {}
+                AllocationMirror& mirror, MemoryRelay& relay, asio::thread_pool& pool)
+      : router_(router),
+        tenants_(tenants),
+        switches_(switches),
+        mirror_(mirror),
+        relay_(relay),
+        pool_(pool) {}
 
   ResultTask<proto::ChangeResult> Create(Caller caller, proto::CreateAllocationRequest request);
   ResultTask<proto::ChangeResult> Resize(Caller caller, proto::ResizeAllocationRequest request);
@@ -31,12 +37,14 @@ class AllocationApi {
   ResultTask<proto::AccessMemoryResult> AccessMemory(Caller caller,
                                                      proto::AccessMemoryRequest request);
 
-  // Passes lists to `send_list`, an empty one when nothing changes for a while, until that fails or
-  // this replica falls behind. Returns that error.
+  // Passes updates to `send_update`, an empty one when nothing changes for a while, until that
+  // fails or this replica falls behind. Returns that error.
   Task<absl::Status> Watch(Caller caller, proto::ListAllocationsRequest request,
-                           std::function<Task<absl::Status>(proto::AllocationList)> send_list);
+                           std::function<Task<absl::Status>(WatchUpdate)> send_update);
 
  private:
+  using CellLists = absl::StatusOr<std::vector<proto::CellResponse>>;
+
   // Sets caller.tenant for an operator who names a tenant. A tenant may name only itself.
   Task<absl::Status> SelectTenant(Caller& caller, std::string tenant_name);
   Task<absl::Status> SelectTenantOrDefault(Caller& caller, std::string tenant_name);
@@ -51,6 +59,9 @@ class AllocationApi {
   ResultTask<uint64_t> CountWordsOutsideHomeCell(const Caller& caller);
   Task<absl::Status> ApplyQuotaToResize(const Caller& caller, proto::CellRequest& request);
 
+  // Lists the cells. An allocation may appear twice, and each appears at least once.
+  Task<CellLists> ListCells(Caller caller, proto::ListAllocationsRequest request);
+
   // Sends each of `attempts` in turn until one is not refused for lack of memory.
   ResultTask<proto::ChangeResult> SendChange(std::vector<proto::CellRequest> attempts,
                                              TimePoint deadline);
@@ -60,6 +71,9 @@ class AllocationApi {
   SwitchDirectory& switches_;
   AllocationMirror& mirror_;
   MemoryRelay& relay_;
+  asio::thread_pool& pool_;
+  // Of every tenant, without and with layouts.
+  std::array<SharedRead<CellLists>, 2> fleet_lists_;
 };
 
 }  // namespace capsule::replica

@@ -10,9 +10,10 @@ using std::chrono::milliseconds;
 using std::chrono::seconds;
 
 constexpr Duration kMaxSilence = milliseconds(1200);
-constexpr Duration kRequestTimeout = seconds(2);
+constexpr Duration kSynchronizationTimeout = seconds(2);
+// Long, because repeating a list adds to the load that made it slow.
+constexpr Duration kListTimeout = seconds(30);
 constexpr Duration kTombstoneLifetime = seconds(10);
-constexpr size_t kMaxWaitingBatches = 4096;
 constexpr size_t kMaxPendingChanges = 8192;
 // Above any revision that a client can have from a response.
 constexpr uint64_t kFinalRevision = std::numeric_limits<uint64_t>::max();
@@ -59,21 +60,23 @@ Task<void> AllocationMirror::Subscription::WaitForChanges(Duration timeout) {
   co_await timer_.async_wait(asio::redirect_error(asio::use_awaitable, cancellation));
 }
 
-absl::StatusOr<proto::AllocationList> AllocationMirror::Subscription::TakeChanges() {
+absl::StatusOr<WatchUpdate> AllocationMirror::Subscription::TakeChanges() {
   if (has_overflowed_) {
     return MakeError(absl::StatusCode::kUnavailable,
                      "the watcher is more than {} allocations behind; watch again",
                      kMaxPendingChanges);
   }
-  proto::AllocationList list;
-  list.set_complete(std::exchange(needs_complete_list_, false));
+  WatchUpdate update;
+  update.is_complete = std::exchange(needs_complete_list_, false);
   const auto live_ids = mirror_.live_ids_.find(topic_);
-  if (list.complete() && live_ids != mirror_.live_ids_.end()) {
-    for (const AllocationId id : live_ids->second) *list.add_allocations() = *mirror_.Find(id);
+  if (update.is_complete && live_ids != mirror_.live_ids_.end()) {
+    for (const AllocationId id : live_ids->second) {
+      update.allocations.push_back(mirror_.entries_.at(id).allocation);
+    }
   }
-  for (const auto& [id, allocation] : changes_) *list.add_allocations() = *allocation;
+  for (auto& [id, allocation] : changes_) update.allocations.push_back(std::move(allocation));
   changes_.clear();
-  return list;
+  return update;
 }
 
 AllocationMirror::AllocationMirror(asio::io_context& io_context, CellRouter& router)
@@ -89,22 +92,26 @@ const proto::Allocation* AllocationMirror::Find(AllocationId id) const {
 void AllocationMirror::ApplyChanges(const proto::ChangeBatch& batch) {
   if (batch.cell() >= cells_.size()) return;
   CellState& state = cells_[batch.cell()];
-  if (batch.sequence() < state.sequence) return;
+  if (batch.sequence() < std::max(state.sequence, state.series_sequence)) return;
   // Also during a gap, so that a loss notice does not wait for the list.
   for (const proto::Allocation& allocation : batch.allocations()) {
     ApplyAllocation(batch.cell(), allocation);
   }
-  if (!state.is_listing && (state.sequence == 0 || batch.base_sequence() > state.sequence)) {
-    state.is_listing = true;
-    SpawnTask(io_context_, ListCell(batch.cell()));
+  if (batch.base_sequence() > state.series_sequence) {
+    state.series_base_sequence = batch.base_sequence();
   }
-  if (state.is_listing) {
-    if (state.waiting_batches.size() == kMaxWaitingBatches) state.waiting_batches.pop_front();
-    state.waiting_batches.push_back(batch);
-    return;
+  state.series_sequence = batch.sequence();
+  AdvanceSequence(batch.cell());
+}
+
+void AllocationMirror::AdvanceSequence(uint32_t cell) {
+  CellState& state = cells_[cell];
+  if (state.sequence > 0 && state.series_base_sequence <= state.sequence) {
+    state.sequence = std::max(state.sequence, state.series_sequence);
+    state.update_time = Clock::now();
+  } else if (!std::exchange(state.is_listing, true)) {
+    SpawnTask(io_context_, ListCell(cell));
   }
-  state.sequence = batch.sequence();
-  state.update_time = Clock::now();
 }
 
 void AllocationMirror::ApplyAllocation(uint32_t cell, proto::Allocation allocation) {
@@ -133,19 +140,16 @@ Task<void> AllocationMirror::ListCell(uint32_t cell) {
   request.set_cell(cell);
   request.set_is_operator(true);
   request.mutable_list();
-  auto response = co_await router_.Call(std::move(request), Clock::now() + kRequestTimeout);
-  CellState& state = cells_[cell];
-  state.is_listing = false;
-  const std::deque<proto::ChangeBatch> batches = std::exchange(state.waiting_batches, {});
+  auto response = co_await router_.Call(std::move(request), Clock::now() + kListTimeout);
+  cells_[cell].is_listing = false;
   // After a failure the next batch starts another attempt.
   if (!response.ok()) co_return;
   ApplyList(cell, *std::move(response));
-  for (const proto::ChangeBatch& batch : batches) ApplyChanges(batch);
+  AdvanceSequence(cell);
 }
 
 void AllocationMirror::ApplyList(uint32_t cell, proto::CellResponse response) {
-  cells_[cell].sequence = response.sequence();
-  cells_[cell].update_time = Clock::now();
+  cells_[cell].sequence = std::max(cells_[cell].sequence, response.sequence());
   absl::flat_hash_set<AllocationId> listed_ids;
   for (proto::Allocation& allocation : *response.mutable_allocations()->mutable_allocations()) {
     listed_ids.insert(allocation.id());
@@ -182,17 +186,13 @@ void AllocationMirror::DropOldTombstones() {
 }
 
 Task<absl::Status> AllocationMirror::Synchronize() {
-  const TimePoint call_time = Clock::now();
-  const Semaphore::Permit permit = co_await synchronization_lock_.Acquire();
-  if (synchronization_start_time_ < call_time) {
-    synchronization_start_time_ = Clock::now();
-    synchronization_status_ = co_await WaitForCurrentSequences();
-  }
-  co_return synchronization_status_;
+  const std::function<Task<absl::Status>()> read = [this] { return WaitForCurrentSequences(); };
+  const auto status = co_await synchronization_.Get(read);
+  co_return *status;
 }
 
 Task<absl::Status> AllocationMirror::WaitForCurrentSequences() {
-  const TimePoint deadline = Clock::now() + kRequestTimeout;
+  const TimePoint deadline = Clock::now() + kSynchronizationTimeout;
   // An allocation that moves between two cells can be missing from both of their first lists, so
   // the sequences are read after those lists.
   const bool was_listed =

@@ -17,6 +17,12 @@
 
 namespace capsule::replica {
 
+// One message of a Watch stream. The records are immutable, so any thread may read them.
+struct WatchUpdate {
+  bool is_complete = false;
+  std::vector<std::shared_ptr<const proto::Allocation>> allocations;
+};
+
 // Event loop only.
 class AllocationMirror {
  public:
@@ -32,7 +38,7 @@ class AllocationMirror {
     // Returns when there is a change to take, or after `timeout`.
     Task<void> WaitForChanges(Duration timeout);
     // The first list is complete. UNAVAILABLE once the watcher has fallen too far behind.
-    absl::StatusOr<proto::AllocationList> TakeChanges();
+    absl::StatusOr<WatchUpdate> TakeChanges();
 
    private:
     friend class AllocationMirror;
@@ -74,11 +80,15 @@ class AllocationMirror {
     uint64_t sequence = 0;
     TimePoint update_time;
     bool is_listing = false;
-    // Received while listing.
-    std::deque<proto::ChangeBatch> waiting_batches;
+    // The latest unbroken series of batches, whose allocations have been applied, covers the
+    // changes after the first of these, up to the second.
+    uint64_t series_base_sequence = 0;
+    uint64_t series_sequence = 0;
   };
 
   void ApplyAllocation(uint32_t cell, proto::Allocation allocation);
+  // Advances `sequence` over the series of batches if they adjoin, and otherwise lists the cell.
+  void AdvanceSequence(uint32_t cell);
   void ApplyList(uint32_t cell, proto::CellResponse response);
   Task<void> ListCell(uint32_t cell);
   // For an allocation that a list of its cell lacks: it was deleted or has moved to another cell.
@@ -95,11 +105,7 @@ class AllocationMirror {
   // Both are keyed by tenant ID or kAllTenants. No set is empty.
   absl::flat_hash_map<uint32_t, absl::flat_hash_set<AllocationId>> live_ids_;
   absl::flat_hash_map<uint32_t, absl::flat_hash_set<Subscription*>> subscriptions_;
-
-  // Concurrent calls of Synchronize() share one round of requests.
-  Semaphore synchronization_lock_{1};
-  TimePoint synchronization_start_time_;
-  absl::Status synchronization_status_;
+  SharedRead<absl::Status> synchronization_;
 };
 
 }  // namespace capsule::replica

@@ -12,6 +12,8 @@ using Result = absl::StatusOr<proto::CellResponse>;
 // The bus loses messages only when a connection breaks.
 constexpr Duration kMinResendInterval = std::chrono::milliseconds(300);
 constexpr Duration kMaxResendInterval = std::chrono::milliseconds(2400);
+// An answer that was lost delays its call by this much.
+constexpr Duration kAnswerMemory = std::chrono::milliseconds(1000);
 // Cells may point at each other during a move. After this many hops a call starts again, a tick
 // later.
 constexpr uint32_t kMaxHopCount = 8;
@@ -113,6 +115,10 @@ void CellRouter::HandleResponse(uint64_t call_id, proto::CellResponse response) 
 
 void CellRouter::ResendAndExpireCalls() {
   const TimePoint now = Clock::now();
+  for (; !answer_expiries_.empty() && answer_expiries_.front().first <= now;
+       answer_expiries_.pop_front()) {
+    remote_requests_.erase(answer_expiries_.front().second);
+  }
   for (auto iterator = calls_.begin(); iterator != calls_.end();) {
     auto& [call_id, call] = *iterator;
     if (now >= call.deadline) {
@@ -131,16 +137,20 @@ void CellRouter::ResendAndExpireCalls() {
 }
 
 void CellRouter::HandleRemoteRequest(proto::ReplicaMessage message) {
-  const std::pair origin(message.sender_id(), message.call_id());
+  const RequestOrigin origin(message.sender_id(), message.call_id());
   if (!remote_requests_.insert(origin).second) return;
-  host_.HandleRequest(std::move(*message.mutable_request()),
-                      [this, origin](proto::CellResponse response) {
-                        remote_requests_.erase(origin);
-                        proto::ReplicaMessage reply;
-                        reply.set_call_id(origin.second);
-                        *reply.mutable_response() = std::move(response);
-                        bus_.SendToReplica(origin.first, std::move(reply));
-                      });
+  host_.HandleRequest(
+      std::move(*message.mutable_request()), [this, origin](proto::CellResponse response) {
+        if (response.status_code() == static_cast<int32_t>(absl::StatusCode::kUnavailable)) {
+          remote_requests_.erase(origin);
+        } else {
+          answer_expiries_.emplace_back(Clock::now() + kAnswerMemory, origin);
+        }
+        proto::ReplicaMessage reply;
+        reply.set_call_id(origin.second);
+        *reply.mutable_response() = std::move(response);
+        bus_.SendToReplica(origin.first, std::move(reply));
+      });
 }
 
 }  // namespace capsule::replica

@@ -4,6 +4,7 @@
 
 #include <absl/container/flat_hash_set.h>
 
+#include <deque>
 #include <map>
 #include <vector>
 
@@ -38,6 +39,8 @@ class CellRouter {
  private:
   using ResultCallback = std::function<void(absl::StatusOr<proto::CellResponse>)>;
 
+  using RequestOrigin = std::pair<uint32_t, uint64_t>;
+
   struct PendingCall {
     proto::CellRequest request;
     TimePoint deadline;
@@ -62,8 +65,10 @@ class CellRouter {
   uint64_t last_call_id_;
   // Ordered, so that a resend keeps the arrival order.
   std::map<uint64_t, PendingCall> calls_;
-  // The sender and call ID of each remote request that a local cell is working on.
-  absl::flat_hash_set<std::pair<uint32_t, uint64_t>> remote_requests_;
+  // The sender and call ID of each remote request that a local cell is working on, or has answered
+  // recently. Under load, copies that were sent before the answer arrive after it.
+  absl::flat_hash_set<RequestOrigin> remote_requests_;
+  std::deque<std::pair<TimePoint, RequestOrigin>> answer_expiries_;
 };
 
 }  // namespace capsule::replica

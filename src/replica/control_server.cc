@@ -30,11 +30,22 @@ using AcceptFunction = void (Service::*)(grpc::ServerContext*, Request*, Writer*
                                          grpc::CompletionQueue*, grpc::ServerCompletionQueue*,
                                          void*);
 
-// Calls `start(tag)` and resumes with the result of the gRPC operation that got the tag.
+// Serializing one of these can take longer than the event loop may stall.
+template <typename Response>
+constexpr bool kCanBeLarge = std::is_same_v<Response, proto::AllocationList> ||
+                             std::is_same_v<Response, proto::TenantList> ||
+                             std::is_same_v<Response, proto::AccessMemoryResult> ||
+                             std::is_same_v<Response, proto::FleetStatus>;
+constexpr size_t kMaxInlineUpdateCount = 64;
+
+// Calls `start(tag)`, on `pool` unless that is null, and resumes with the result of the gRPC
+// operation that got the tag.
 template <typename Start>
-Task<bool> AwaitCompletion(Start start) {
-  return AwaitCallback<bool>([start = std::move(start)](const auto& callback) {
-    start(new CompletionCallback(callback));
+Task<bool> AwaitCompletion(asio::thread_pool* pool, Start start) {
+  return AwaitCallback<bool>([pool, start = std::move(start)](const auto& callback) {
+    void* tag = new CompletionCallback(callback);
+    if (pool == nullptr) return start(tag);
+    asio::post(*pool, [start, tag] { start(tag); });
   });
 }
 
@@ -69,27 +80,36 @@ template <typename Request, typename Writer>
 struct Call {
   Task<bool> Accept(Service& service, AcceptFunction<Request, Writer> accept,
                     grpc::ServerCompletionQueue* queue) {
-    return AwaitCompletion([this, &service, accept, queue](void* tag) {
+    return AwaitCompletion(nullptr, [this, &service, accept, queue](void* tag) {
       (service.*accept)(&context, &request, &writer, queue, queue, tag);
     });
   }
 
   template <typename Response>
-  Task<bool> Respond(const absl::StatusOr<Response>& response) {
-    return AwaitCompletion([this, &response](void* tag) {
-      if (response.ok()) return writer.Finish(*response, grpc::Status::OK, tag);
-      writer.FinishWithError(ToGrpcStatus(response.status()), tag);
-    });
+  Task<bool> Respond(asio::thread_pool& pool, absl::StatusOr<Response>& response) {
+    const auto finish = [this, &response](void* tag) {
+      // Taken first: the coroutine may resume, and end, as soon as the operation has started.
+      const absl::StatusOr<Response> result = std::move(response);
+      if (result.ok()) return writer.Finish(*result, grpc::Status::OK, tag);
+      writer.FinishWithError(ToGrpcStatus(result.status()), tag);
+    };
+    return AwaitCompletion(kCanBeLarge<Response> ? &pool : nullptr, finish);
   }
 
-  template <typename Response>
-  Task<bool> WriteToStream(const Response& response) {
-    return AwaitCompletion([this, &response](void* tag) { writer.Write(response, tag); });
+  Task<bool> WriteUpdate(asio::thread_pool& pool, const WatchUpdate& update) {
+    const auto write = [this, &update](void* tag) {
+      proto::AllocationList list;
+      list.set_complete(update.is_complete);
+      for (const auto& allocation : update.allocations) *list.add_allocations() = *allocation;
+      writer.Write(list, tag);
+    };
+    return AwaitCompletion(update.allocations.size() > kMaxInlineUpdateCount ? &pool : nullptr,
+                           write);
   }
 
   Task<bool> FinishStream(const absl::Status& status) {
     return AwaitCompletion(
-        [this, &status](void* tag) { writer.Finish(ToGrpcStatus(status), tag); });
+        nullptr, [this, &status](void* tag) { writer.Finish(ToGrpcStatus(status), tag); });
   }
 
   grpc::ServerContext context;
@@ -115,7 +135,7 @@ class ControlServer {
   ResultTask<CallLimiter::Admission> WaitForAdmission(const Caller& caller);
   Task<void> ServeWatch(std::unique_ptr<WatchCall> call);
   Task<absl::Status> HandleWatch(WatchCall& call, AuditRecord& record);
-  Task<absl::Status> SendWatchList(WatchCall& call, proto::AllocationList list);
+  Task<absl::Status> SendWatchUpdate(WatchCall& call, WatchUpdate update);
 
   template <typename Request, typename Writer, typename Serve>
   Task<void> AcceptCalls(AcceptFunction<Request, Writer> accept, Serve serve) {
@@ -151,12 +171,12 @@ class ControlServer {
   template <typename Method, typename UnaryCall>
   Task<void> ServeUnary(Method method, std::unique_ptr<UnaryCall> call) {
     AuditRecord record;
-    const auto response = co_await HandleUnary(method, *call, record);
+    auto response = co_await HandleUnary(method, *call, record);
     if constexpr (std::is_same_v<decltype(call->request), proto::CreateAllocationRequest>) {
       if (response.ok()) record.created_allocation_id = response->allocation().id();
     }
     AppendAuditRecord(method.name, call->context, response.status(), record);
-    co_await call->Respond(response);
+    co_await call->Respond(parts_.pool, response);
   }
 
   template <typename Api, typename Request, typename Response, typename UnaryCall>
@@ -171,6 +191,8 @@ class ControlServer {
     }
     CAPSULE_CO_ASSIGN_OR_RETURN(const auto admission, co_await WaitForAdmission(caller));
     CAPSULE_CO_RETURN_IF_ERROR(ValidateRequestId(call.request));
+    if (Clock::now() >= deadline)
+      co_return absl::DeadlineExceededError("the replica is overloaded");
     // Cells store and digest requests, so fields that this version does not know must not reach
     // them.
     call.request.DiscardUnknownFields();
@@ -304,20 +326,20 @@ Task<absl::Status> ControlServer::HandleWatch(WatchCall& call, AuditRecord& reco
   CAPSULE_CO_ASSIGN_OR_RETURN(const Caller caller,
                               co_await Authenticate(call.context, deadline, record.identity));
   CAPSULE_CO_ASSIGN_OR_RETURN(const auto admission, co_await WaitForAdmission(caller));
-  const std::function<Task<absl::Status>(proto::AllocationList)> send_list =
-      [this, &call](proto::AllocationList list) { return SendWatchList(call, std::move(list)); };
-  co_return co_await parts_.allocation_api.Watch(caller, call.request, send_list);
+  const std::function<Task<absl::Status>(WatchUpdate)> send_update =
+      [this, &call](WatchUpdate update) { return SendWatchUpdate(call, std::move(update)); };
+  co_return co_await parts_.allocation_api.Watch(caller, call.request, send_update);
 }
 
-Task<absl::Status> ControlServer::SendWatchList(WatchCall& call, proto::AllocationList list) {
-  // Lists carry tokens, so a revoked credential must end the stream.
-  if (!list.allocations().empty()) {
+Task<absl::Status> ControlServer::SendWatchUpdate(WatchCall& call, WatchUpdate update) {
+  // Updates carry tokens, so a revoked credential must end the stream.
+  if (!update.allocations.empty()) {
     std::optional<Identity> identity;
     const auto caller =
         co_await Authenticate(call.context, ComputeDeadline(call.context, call.request), identity);
     if (!caller.ok()) co_return caller.status();
   }
-  const bool is_written = co_await call.WriteToStream(list);
+  const bool is_written = co_await call.WriteUpdate(parts_.pool, update);
   co_return is_written ? absl::OkStatus() : absl::CancelledError("the client closed the stream");
 }
 

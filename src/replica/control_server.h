@@ -11,6 +11,8 @@ namespace capsule::replica {
 // Everything here must outlive the server.
 struct ControlServerParts {
   asio::io_context& io_context;
+  // Serializes the large responses.
+  asio::thread_pool& pool;
   const AllocatorSecrets& secrets;
   TenantDirectory& tenants;
   AllocationApi& allocation_api;

@@ -16,15 +16,6 @@ constexpr Duration kInProcessCallTimeout = std::chrono::seconds(2);
 
 Caller MakeOperatorCaller() { return {true, nullptr, Clock::now() + kInProcessCallTimeout}; }
 
-Task<bool> StopSupervisor(store::Supervisor& supervisor) {
-  return AwaitCallback<bool>([&supervisor](const auto& callback) {
-    std::thread([&supervisor, callback] {
-      supervisor.Stop();
-      callback(true);
-    }).detach();
-  });
-}
-
 }  // namespace
 
 absl::StatusOr<std::unique_ptr<store::StoreClient>> ConnectToStore(asio::io_context& io_context,
@@ -69,7 +60,7 @@ absl::Status Replica::Start() {
   CreateComponents();
   CAPSULE_RETURN_IF_ERROR(StartControlServer(
       config.api_address, node_secrets.tls,
-      {io_context_, secrets_, *tenants_, *allocation_api_, *operator_api_, *audit_log_}));
+      {io_context_, pool_, secrets_, *tenants_, *allocation_api_, *operator_api_, *audit_log_}));
   if (!fleet.external_etcd) CAPSULE_RETURN_IF_ERROR(StartSupervisor());
   CAPSULE_ASSIGN_OR_RETURN(
       monitor_server_,
@@ -102,7 +93,7 @@ void Replica::CreateComponents() {
   tenants_.emplace(io_context_, *store_, fleet);
   switches_.emplace(fleet, *router_);
   relay_.emplace(*router_, *bus_);
-  allocation_api_.emplace(*router_, *tenants_, *switches_, *mirror_, *relay_);
+  allocation_api_.emplace(*router_, *tenants_, *switches_, *mirror_, *relay_, pool_);
   operator_api_.emplace(*router_, *tenants_, *switches_, secrets_);
 }
 
@@ -142,7 +133,11 @@ Task<void> Replica::StopOnSignal() {
   spdlog::info("allocator stopping");
   co_await balancer_->HandOverCells();
   // The event loop goes on serving calls while etcd hands over its own leadership.
-  if (supervisor_) co_await StopSupervisor(*supervisor_);
+  const auto stop_supervisor = [this] {
+    if (supervisor_) supervisor_->Stop();
+    return true;
+  };
+  co_await RunOnPool(pool_, stop_supervisor);
   io_context_.stop();
 }
 

@@ -58,6 +58,7 @@ class Replica {
 
   const ReplicaOptions options_;
   asio::io_context io_context_{1};
+  asio::thread_pool pool_{2};
   absl::Status exit_status_;
   FileDescriptor lock_file_;
   AllocatorSecrets secrets_;

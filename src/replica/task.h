@@ -9,11 +9,13 @@
 #include <utility>
 // clang-format on
 
+#include <algorithm>
 #include <asio/awaitable.hpp>
 #include <asio/co_spawn.hpp>
 #include <asio/io_context.hpp>
 #include <asio/post.hpp>
 #include <asio/steady_timer.hpp>
+#include <asio/thread_pool.hpp>
 #include <asio/use_awaitable.hpp>
 #include <deque>
 #include <functional>
@@ -44,6 +46,16 @@ Task<Value> AwaitCallback(Start start) {
         });
       },
       asio::use_awaitable);
+}
+
+// Calls `function` on `pool` and resumes with its result. For work that would stall the event loop.
+template <typename Function>
+Task<std::invoke_result_t<Function>> RunOnPool(asio::thread_pool& pool, Function function) {
+  return AwaitCallback<std::invoke_result_t<Function>>(
+      [&pool, function = std::move(function)](const auto& callback) mutable {
+        asio::post(pool,
+                   [function = std::move(function), callback]() mutable { callback(function()); });
+      });
 }
 
 // Starts `task` without waiting for it. An exception ends the event loop.
@@ -101,6 +113,43 @@ class Semaphore {
 
   size_t free_count_;
   std::deque<std::function<void(bool)>> waiters_;
+};
+
+// Runs an expensive read one at a time, and lets each caller share any run that started after its
+// own call did. The result is then as fresh as that of a run of its own.
+template <typename Value>
+class SharedRead {
+ public:
+  Task<std::shared_ptr<const Value>> Get(std::function<Task<Value>()> read) {
+    const bool is_first_caller = !next_run_;
+    if (is_first_caller) next_run_ = std::make_shared<Run>();
+    const std::shared_ptr<Run> run = next_run_;
+    const Semaphore::Permit run_permit = co_await run->lock.Acquire();
+    if (!is_first_caller) co_return run->result;
+    const Semaphore::Permit permit = co_await lock_.Acquire();
+    if (Clock::now() < next_start_time_) co_await SleepFor(next_start_time_ - Clock::now());
+    next_run_.reset();
+    const TimePoint start_time = Clock::now();
+    Value value = co_await read();
+    run->result = std::make_shared<const Value>(std::move(value));
+    next_start_time_ = Clock::now() + std::min(Clock::now() - start_time, kMaxIdleTime);
+    co_return run->result;
+  }
+
+ private:
+  // After a run, the next waits as long as that one took, up to this.
+  static constexpr Duration kMaxIdleTime = std::chrono::milliseconds(100);
+
+  struct Run {
+    // The first caller holds it until the result is there.
+    Semaphore lock{1};
+    std::shared_ptr<const Value> result;
+  };
+
+  Semaphore lock_{1};
+  // The run that has callers but has not started.
+  std::shared_ptr<Run> next_run_;
+  TimePoint next_start_time_;
 };
 
 }  // namespace capsule::replica
