@@ -27,7 +27,7 @@ enum class ReplyStatus : uint8_t {
   kBusy = 32,
   // The allocation is on another switch, whose address the reply holds.
   kMoved = 33,
-  // The allocation exceeded its packet rate.
+  // The tenant exceeded its packet rate on this switch.
   kThrottled = 34,
   // The switch holds no lease and serves nobody.
   kNoLease = 35,

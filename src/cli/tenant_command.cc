@@ -93,7 +93,7 @@ void AddPutCommand(CLI::App& parent, Context& context, const char* name, const c
   command.add_option("NAME", options->name, "Tenant name")->required();
   command.add_option("--quota-words", options->quota_words, "Limit on all allocations; 0: none")
       ->transform(MakeUnsignedTransform(UINT64_MAX));
-  command.add_option("--max-rate", options->max_packets_per_s, "Capsules/s for each allocation")
+  command.add_option("--max-rate", options->max_packets_per_s, "Capsules/s on each switch")
       ->transform(MakeUnsignedTransform());
   command.add_option("--network", options->allowed_networks, "Clients and endpoints; repeatable")
       ->type_name("CIDR")

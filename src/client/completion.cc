@@ -31,7 +31,7 @@ constexpr auto kOutcomeDescriptions = std::to_array<OutcomeDescription>({
      "empty "
      "memory"},
     {"throttled", Code::kResourceExhausted,
-     "the capsule was not executed because the allocation exceeded its packet rate; send it later"},
+     "the capsule was not executed because the tenant exceeded its packet rate; send it later"},
     {"unavailable", Code::kUnavailable,
      "the capsule was not executed because no switch served the allocation within the timeout; "
      "send it later"},

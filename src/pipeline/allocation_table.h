@@ -17,7 +17,8 @@ inline constexpr uint32_t kMaxAllocations = 2 * kBlocksPerSwitch;
 
 struct alignas(64) AllocationEntry {
   Counters counters;
-  RateLimiter rate_limiter;
+  // Shared by the allocations of the tenant.
+  RateLimiter* rate_limiter = nullptr;
   PublishedBounds bounds;
 };
 

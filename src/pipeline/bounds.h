@@ -87,7 +87,7 @@ struct Access {
   std::vector<Address> endpoints;
   // Requests from any other source are dropped without an answer.
   std::vector<Network> allowed_networks;
-  // 0: unlimited.
+  // For all the allocations of the tenant on this switch together. 0: unlimited.
   uint32_t max_packets_per_s = 0;
 };
 

@@ -97,7 +97,7 @@ ReplyStatus Pipeline::CheckRequest(const wire::RequestView& request, ParsedProgr
   }
   if (request.header->type == wire::RecordType::kProbe) return ReplyStatus::kOk;
   const uint32_t max_packets_per_s = bounds.max_packets_per_s;
-  if (max_packets_per_s != 0 && !entry.rate_limiter.TryAcquire(now_, max_packets_per_s)) {
+  if (max_packets_per_s != 0 && !entry.rate_limiter->TryAcquire(now_, max_packets_per_s)) {
     return ReplyStatus::kThrottled;
   }
 

@@ -63,10 +63,18 @@ void Pipeline::ProcessInto(std::span<const wire::Datagram> datagrams, wire::Outb
 
 void Pipeline::Publish(const Bounds& bounds) {
   LatchBounds();
-  allocations_.FindOrInsert(bounds.allocation_id).bounds = PublishedBounds(bounds);
+  AllocationEntry& entry = allocations_.FindOrInsert(bounds.allocation_id);
+  if (entry.rate_limiter == nullptr || entry.bounds.tenant_id != bounds.tenant_id) {
+    if (entry.rate_limiter != nullptr) tenant_limiters_.Release(entry.bounds.tenant_id);
+    entry.rate_limiter = &tenant_limiters_.Acquire(bounds.tenant_id);
+  }
+  entry.bounds = PublishedBounds(bounds);
 }
 
 void Pipeline::Remove(AllocationId allocation_id) {
+  const Bounds* bounds = FindBounds(allocation_id);
+  if (bounds == nullptr) return;
+  tenant_limiters_.Release(bounds->tenant_id);
   LatchBounds();
   allocations_.Erase(allocation_id);
 }

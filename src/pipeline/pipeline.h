@@ -25,6 +25,7 @@
 #include "pipeline/interpreter.h"
 #include "pipeline/memory.h"
 #include "pipeline/rate_limiter.h"
+#include "pipeline/tenant_limiters.h"
 #include "pipeline/validation_cache.h"
 #include "wire/outbox.h"
 #include "wire/reader.h"
@@ -147,6 +148,7 @@ class Pipeline {
   const uint32_t ring_mask_;
   Memory memory_;
   AllocationTable allocations_;
+  TenantLimiters tenant_limiters_{kMaxAllocations};
   wire::Outbox own_outbox_;
   wire::Outbox* outbox_ = &own_outbox_;
   ValidationCache validation_cache_;

@@ -197,7 +197,11 @@ TEST_F(PacketThreadTest, AllocatesNothing) {
   size_t before = 0;
   RunOnPacketThread([&](Pipeline& pipeline) {
     before = GetThreadAllocationCount();
-    pipeline.Publish(other);
+    pipeline::Bounds copy = other;
+    for (copy.tenant_id = 2; copy.tenant_id <= pipeline::kMaxAllocations; ++copy.tenant_id) {
+      copy.allocation_id = copy.tenant_id;
+      pipeline.Publish(copy);
+    }
   });
   client_->SendDatagram({thread_->local_address(), {}});
   SendCapsules(increment_, 500);

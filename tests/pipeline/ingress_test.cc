@@ -204,6 +204,19 @@ TEST_F(IngressTest, FloodIsThrottledExplicitlyAndSparesNeighbours) {
   EXPECT_EQ(*pipeline_.FindCounters(1), (Counters{.executed = 125, .throttled = 275}));
 }
 
+TEST_F(IngressTest, AllocationsOfOneTenantShareItsRate) {
+  ChangeAccess([](Access& access) { access.max_packets_per_s = 1000; });
+  Bounds second = bounds_;
+  second.allocation_id = 2;
+  pipeline_.Publish(second);
+  EXPECT_EQ(CountReplies(target_, 70, ReplyStatus::kOk), 70);
+  EXPECT_EQ(CountReplies(GetTarget(second), 70, ReplyStatus::kOk), 30);
+  // Replacing an allocation refills nothing.
+  pipeline_.Remove(1);
+  pipeline_.Publish(bounds_);
+  EXPECT_EQ(CountReplies(target_, 70, ReplyStatus::kOk), 0);
+}
+
 TEST_F(IngressTest, StatesOtherThanServingExecuteNothing) {
   bounds_.state = ServingState::kBusy;
   pipeline_.Publish(bounds_);
