@@ -32,12 +32,18 @@ size_t RunInterleaved(const Batch& batch, uint32_t window) {
     Execution& execution = executions[index & (window - 1)];
     if (index >= window) wrong_count += Complete(batch, index - window, execution);
     if (index < kBatchSize) Start(batch, index, execution);
+    if (index >= window / 3 && index - window / 3 < kBatchSize) {
+      pipeline::PrefetchRows(executions[(index - window / 3) & (window - 1)],
+                             batch.environment.memory);
+    }
   }
   return wrong_count;
 }
 
 size_t RunStageMajor(const Batch& batch) {
   for (size_t index = 0; index < kBatchSize; ++index) Start(batch, index, executions[index]);
+  for (Execution& execution : executions)
+    pipeline::PrefetchRows(execution, batch.environment.memory);
   for (uint32_t stage_count = 1; stage_count < kStageCount; ++stage_count) {
     for (Execution& execution : executions) {
       if (execution.is_finished || execution.GetPendingBlock() >= stage_count * kBlocksPerStage) {

@@ -16,7 +16,7 @@ struct TenantInfo {
   uint32_t id = 0;
   // Sum over the tenant's allocations, in requested words. 0: unlimited.
   uint64_t quota_words = 0;
-  // Limit for each of the tenant's allocations. 0: the allocator's default.
+  // On each switch, for all the tenant's allocations there. 0: the allocator's default.
   uint32_t max_packets_per_s = 0;
   // IPv4 CIDR blocks. Capsules are accepted from, and endpoints are registered in, these only.
   std::vector<std::string> allowed_networks{};

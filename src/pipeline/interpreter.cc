@@ -7,6 +7,7 @@
 #include <bit>
 #include <functional>
 #include <limits>
+#include <utility>
 
 #include "base/words.h"
 #include "capsule/program.h"
@@ -16,7 +17,8 @@ namespace {
 
 using isa::Instruction;
 
-// `block_limit` is the first block of the first stage that is not open.
+// `block_limit` is the first block of the first stage that is not open. It is 0 at ingress,
+// where a handler suspends without waiting for the block map.
 using Handler = void (*)(const Instruction* instruction, Execution& execution, Memory& memory,
                          uint32_t block_limit);
 extern const std::array<Handler, isa::kOpcodeCount> kHandlers;
@@ -41,14 +43,12 @@ void Finish(const Instruction* instruction, Execution& execution, ReplyStatus st
 }
 
 // Requires that `row` is in range for each of `arrays`.
-inline void PrefetchRow(Execution& execution, const Memory& memory, uint32_t row, uint32_t arrays) {
+inline void AddPrefetch(Execution& execution, uint32_t row, uint32_t arrays) {
   execution.unprefetched_arrays &= ~arrays;
+  execution.prefetches[execution.prefetch_count++] = {row, arrays};
   const BlockNumber* row_blocks = execution.bounds->GetRowBlocks(row);
-  // The program may access only a part of a group, whose ends then count too.
-  arrays &= GetRowShape(row_blocks).prefetch_arrays | ~(arrays << 1 & arrays >> 1);
-  for (; arrays != 0; arrays &= arrays - 1) {
-    __builtin_prefetch(&memory.GetWord(row_blocks[std::countr_zero(arrays)], row % kBlockWords));
-  }
+  __builtin_prefetch(reinterpret_cast<const std::byte*>(row_blocks) - sizeof(RowShape));
+  __builtin_prefetch(row_blocks + execution.bounds->array_count - 1);
 }
 
 void Suspend(const Instruction* instruction, Execution& execution, uint32_t row,
@@ -121,8 +121,10 @@ void ExecuteRow(const Instruction* instruction, Execution& execution, Memory& me
   const uint32_t row =
       GetLinearHashRow(GetSource(instruction, execution, 0), GetRowCount(execution, array));
   execution.frame[instruction->destination] = row;
-  PrefetchRow(execution, memory, row,
-              execution.accessed_arrays & execution.bounds->arrays[array].table_arrays);
+  if (block_limit == 0) {
+    AddPrefetch(execution, row,
+                execution.accessed_arrays & execution.bounds->arrays[array].table_arrays);
+  }
   Dispatch(instruction + 1, execution, memory, block_limit);
 }
 
@@ -151,6 +153,7 @@ template <bool kIsWrite>
   if (row >= GetRowCount(execution, instruction->array)) [[unlikely]] {
     return Finish(instruction, execution, ReplyStatus::kIndexOutOfRange);
   }
+  if (block_limit == 0) return Suspend(instruction, execution, row, offset);
   const BlockNumber* row_blocks = bounds.GetRowBlocks(row) + instruction->array;
   Word* registers = &execution.frame[kIsWrite ? instruction->sources[1] : instruction->destination];
   for (; offset < count; ++offset) {
@@ -174,7 +177,7 @@ void ExecuteAdjacentTransfer(const Instruction* instruction, Execution& executio
   const uint32_t array = instruction->array;
   const uint32_t count = instruction->immediate;
   const Word row = GetSource(instruction, execution, 0);
-  if (row < GetRowCount(execution, array) && execution.repeat_offset == 0 &&
+  if (block_limit != 0 && row < GetRowCount(execution, array) && execution.repeat_offset == 0 &&
       !(kIsWrite && bounds.track_writes)) [[likely]] {
     const BlockNumber* row_blocks = bounds.GetRowBlocks(row);
     // Arrays of different tables are never adjacent, so this also confines the access to one table.
@@ -201,6 +204,7 @@ void ExecuteUpdate(const Instruction* instruction, Execution& execution, Memory&
   if (row >= GetRowCount(execution, instruction->array)) [[unlikely]] {
     return Finish(instruction, execution, ReplyStatus::kIndexOutOfRange);
   }
+  if (block_limit == 0) return Suspend(instruction, execution, row, 0);
   const BlockNumber block = execution.bounds->GetRowBlocks(row)[instruction->array];
   if (block >= block_limit) return Suspend(instruction, execution, row, 0);
   const Word old_value = memory.GetWord(block, row % kBlockWords);
@@ -305,7 +309,7 @@ void StartExecution(Execution& execution, Environment& environment, const Publis
   execution.bounds = &bounds;
   execution.program = &program;
   execution.accessed_arrays = execution.unprefetched_arrays = accessed_arrays;
-  execution.repeat_offset = 0;
+  execution.repeat_offset = execution.prefetch_count = 0;
   execution.is_finished = false;
   execution.wall_time_us = environment.wall_time_us;
   execution.nonce_base = environment.next_nonce;
@@ -324,9 +328,22 @@ void StartExecution(Execution& execution, Environment& environment, const Publis
 
   Dispatch(program.instructions(), execution, environment.memory, 0);
   if (execution.is_finished) return;
-  PrefetchRow(
-      execution, environment.memory, execution.pending_row,
-      execution.unprefetched_arrays & bounds.arrays[execution.instruction->array].table_arrays);
+  const uint32_t arrays =
+      execution.unprefetched_arrays & bounds.arrays[execution.instruction->array].table_arrays;
+  if (arrays != 0) AddPrefetch(execution, execution.pending_row, arrays);
+}
+
+void PrefetchRows(Execution& execution, const Memory& memory) {
+  for (const auto [row, row_arrays] :
+       std::span(execution.prefetches).first(std::exchange(execution.prefetch_count, 0))) {
+    const BlockNumber* row_blocks = execution.bounds->GetRowBlocks(row);
+    // The program may access only a part of a group, whose ends then count too.
+    uint32_t arrays = row_arrays & (GetRowShape(row_blocks).prefetch_arrays |
+                                    ~(row_arrays << 1 & row_arrays >> 1));
+    for (; arrays != 0; arrays &= arrays - 1) {
+      __builtin_prefetch(&memory.GetWord(row_blocks[std::countr_zero(arrays)], row % kBlockWords));
+    }
+  }
 }
 
 void ResumeExecution(Execution& execution, Environment& environment, uint32_t stage_count) {

@@ -46,6 +46,9 @@ void Pipeline::Step() {
 }
 
 void Pipeline::Drain() {
+  for (uint32_t number = completed_count_; number != admitted_count_; ++number) {
+    PrefetchRows(GetInFlight(number).execution, memory_);
+  }
   while (in_flight_count() > 0) CompleteOldest();
 }
 
@@ -116,6 +119,9 @@ void Pipeline::Admit(const wire::RequestView& request, const ParsedProgram& prog
   capsule.trace_size = 0;
   StartExecution(capsule.execution, environment_, bounds, *program.header,
                  program.validation->accessed_arrays, request.arguments);
+  if (const uint32_t distance = max_in_flight_ / 3; in_flight_count() > distance) {
+    PrefetchRows(GetInFlight(admitted_count_ - 1 - distance).execution, memory_);
+  }
 }
 
 void Pipeline::Advance(InFlightCapsule& capsule, uint32_t stage_count) {
