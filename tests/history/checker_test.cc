@@ -292,6 +292,16 @@ TEST_F(CheckerTest, RejectsATimeoutOnlyAtAHealthySwitch) {
   EXPECT_THAT(GetFailedChecks(), ElementsAre("availability"));
 }
 
+TEST_F(CheckerTest, AcceptsARejectionOnlyForARevokedToken) {
+  Capsule& capsule = AddFailedSwap(400, 4, Effect::kNotExecuted);
+  capsule.status = "rejected";
+  capsule.token = 55;
+  AddCall(CallKind::kRotate, 300).value = 54;
+  EXPECT_THAT(GetFailedChecks(), ElementsAre("availability"));
+  AddCall(CallKind::kRotate, 350).value = 55;
+  EXPECT_THAT(GetFailedChecks(), IsEmpty());
+}
+
 TEST_F(CheckerTest, RejectsASlowFailover) {
   history.faults.push_back({"kill", false, 1, 4'100'000, 4'101'000, 6'000'000, 7'000'000});
   EXPECT_THAT(GetFailedChecks(), IsEmpty());

@@ -152,6 +152,13 @@ bool RequiresAnswer(const CheckContext& context, const Capsule& capsule) {
   if (epoch == context.epochs.end() || allocation == context.allocations.end()) return false;
   if (epoch->second.first_installed > capsule.invoked) return false;
   if (allocation->second.GetDeletionStart() < capsule.completed) return false;
+  // A switch need not answer a revoked token.
+  if (std::ranges::any_of(allocation->second.calls, [&](const Call* call) {
+        return call->kind == CallKind::kRotate && call->value == capsule.token &&
+               call->invoked < capsule.completed;
+      })) {
+    return false;
+  }
   const auto next = std::next(epoch);
   if (next != context.epochs.end() && next->first.first == capsule.allocation &&
       next->second.first_seen < capsule.completed) {
@@ -222,9 +229,12 @@ void CheckAvailability(CheckContext& context) {
         !HasQuorum(context, capsule.invoked, capsule.invoked)) {
       context.Count("answers_without_quorum");
     }
-    if (capsule.status != "timeout" && capsule.status != "unavailable") continue;
+    if (capsule.effect == Effect::kExecuted || capsule.effect == Effect::kFaulted ||
+        capsule.status == "lost") {
+      continue;
+    }
     if (!RequiresAnswer(context, capsule)) continue;
-    context.AddLateness("availability", "a healthy switch did not answer " + FormatEvent(capsule),
+    context.AddLateness("availability", "a healthy switch did not execute " + FormatEvent(capsule),
                         capsule.invoked, capsule.completed,
                         (capsule.completed - capsule.invoked) / 2, false);
   }

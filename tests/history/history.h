@@ -67,7 +67,7 @@ struct Capsule {
   uint32_t epoch = 0;
   uint32_t row = 0;
   uint64_t value = 0;
-  // A hash of the token. Raw client only.
+  // A hash of the token. For a library client, the token that its handle had up to 10 ms earlier.
   uint64_t token = 0;
   Micros invoked = 0;
   Micros completed = kNever;

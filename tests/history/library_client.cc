@@ -84,6 +84,7 @@ class LibraryClient {
   struct Handle {
     Allocation allocation;
     std::optional<Cache> cache;
+    uint64_t token_hash = 0;
   };
 
   void HandleNotice(const Notice& notice) {
@@ -100,11 +101,13 @@ class LibraryClient {
     for (const auto& [id, live] : recording_.GetAllocations()) {
       Handle& handle = handles_[id];
       live_handles_.push_back(&handle);
-      if (handle.allocation) continue;
-      recording_.Append(&History::notices,
-                        {recording_.GetTime(), client_id_, id, "opened", live.info.epoch});
-      handle.allocation = client_->OpenAllocation(live.info);
-      if (live.is_cache) handle.cache = Cache::Open(handle.allocation).value();
+      if (!handle.allocation) {
+        recording_.Append(&History::notices,
+                          {recording_.GetTime(), client_id_, id, "opened", live.info.epoch});
+        handle.allocation = client_->OpenAllocation(live.info);
+        if (live.is_cache) handle.cache = Cache::Open(handle.allocation).value();
+      }
+      handle.token_hash = HashToken(handle.allocation.GetInfo());
     }
     const std::lock_guard lock(mutex_);
     for (; !losses_.empty() && losses_.front().time + kAdoptionDelay < now; losses_.pop_front()) {
@@ -118,6 +121,7 @@ class LibraryClient {
     Capsule capsule = {.client = client_id_,
                        .allocation = handle.allocation.GetId(),
                        .epoch = handle.allocation.GetEpoch(),
+                       .token = handle.token_hash,
                        .invoked = recording_.GetTime()};
     bool is_submitted = false;
     if (handle.cache) {

@@ -11,8 +11,9 @@ constexpr uint32_t kRandomEpisodeCount = 3;
 FaultStep MakeLongFault(const char* kind, const char* target) { return {kind, target, 0, 3000}; }
 
 // Allocator 2 misses writes. Allocator 1 then loses them, and must not form a quorum with it.
+// A pause would not do: allocator 2 would find the writes in its socket buffers.
 Episode MakeStaleMajorityEpisode(const char* disk_fault) {
-  return {{"pause", "allocator:2", 0, 1600},
+  return {{"kill", "allocator:2", 0, 1600},
           {"kill", "allocator:3", 1400, 3500},
           {disk_fault, "allocator:1", 1400, 1600}};
 }
