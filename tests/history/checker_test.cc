@@ -72,6 +72,7 @@ class CheckerTest : public testing::Test {
   Capsule& AddFailedSwap(Micros time_ms, uint64_t value, Effect effect) {
     Capsule& capsule = AddSwap(time_ms, value, 0);
     capsule.effect = effect;
+    capsule.status = "lost";
     return capsule;
   }
 
