@@ -122,6 +122,7 @@ void MeasureSchedule(benchmark::State& state, const std::function<size_t(const B
 void MeasurePipeline(benchmark::State& state, uint32_t max_in_flight) {
   Fleet fleet(state, max_in_flight);
   std::vector<wire::SendBuffer> buffers(kBatchesPerRound);
+  std::vector<wire::Datagram> datagrams;
   const auto prepare = [&](size_t index, std::span<const Request> requests) {
     buffers[index].Clear();
     for (const Request& request : requests) {
@@ -133,11 +134,11 @@ void MeasurePipeline(benchmark::State& state, uint32_t max_in_flight) {
     fleet.sink.requests = requests;
     fleet.sink.correct_count = 0;
     pipeline.SetTime(TimePoint(std::chrono::microseconds(fleet.time_us())), fleet.time_us());
-    for (size_t datagram = 0; datagram < buffers[index].datagram_count(); ++datagram) {
-      pipeline.Submit({kClient, buffers[index].GetDatagram(datagram)});
+    datagrams.resize(buffers[index].datagram_count());
+    for (size_t number = 0; number < datagrams.size(); ++number) {
+      datagrams[number] = {kClient, buffers[index].GetDatagram(number)};
     }
-    pipeline.Drain();
-    pipeline.Flush();
+    pipeline.Process(datagrams);
     return kBatchSize - fleet.sink.correct_count;
   });
 }

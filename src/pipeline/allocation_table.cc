@@ -16,6 +16,20 @@ AllocationEntry& AllocationTable::FindOrInsert(AllocationId allocation_id) {
   return entries_[number - 1];
 }
 
+void AllocationTable::Prefetch() const {
+  constexpr size_t kMaxEntryCount = 32;
+  if (entries_.size() > kMaxEntryCount) return;
+  const std::span<const std::byte> bytes = std::as_bytes(entries());
+  for (size_t offset = 0; offset < bytes.size(); offset += alignof(AllocationEntry)) {
+    __builtin_prefetch(&bytes[offset]);
+  }
+  for (const AllocationEntry& entry : entries_) {
+    __builtin_prefetch(&slots_[GetHomeSlot(entry.bounds.allocation_id)]);
+    __builtin_prefetch(entry.rate_limiter);
+    __builtin_prefetch(entry.bounds.access->endpoints.data());
+  }
+}
+
 void AllocationTable::Erase(AllocationId allocation_id) {
   uint32_t gap = FindSlot(allocation_id);
   const uint16_t number = slots_[gap];

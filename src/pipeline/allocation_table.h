@@ -40,6 +40,9 @@ class AllocationTable {
   // Moves the last entry into the gap.
   void Erase(AllocationId allocation_id);
 
+  // Prefetches everything that a lookup and a capsule read, unless there are too many entries.
+  void Prefetch() const;
+
   std::span<const AllocationEntry> entries() const { return entries_; }
 
  private:

@@ -59,6 +59,7 @@ void Pipeline::Process(std::span<const wire::Datagram> datagrams) {
 
 void Pipeline::ProcessInto(std::span<const wire::Datagram> datagrams, wire::Outbox& outbox) {
   outbox_ = &outbox;
+  if (datagrams.size() > 1) allocations_.Prefetch();
   for (const wire::Datagram& datagram : datagrams) Submit(datagram);
   Drain();
   outbox_ = &own_outbox_;
