@@ -7,6 +7,7 @@
 namespace capsule::dataplane {
 namespace {
 
+constexpr size_t kMinDatagramsToWake = 32;
 // A thread that finds fewer datagrams leaves the socket to the others.
 constexpr size_t kMinDatagramsToStayAwake = 4;
 
@@ -26,7 +27,9 @@ OverflowThreads::~OverflowThreads() {
   sem_destroy(&wakeups_);
 }
 
-void OverflowThreads::WakeOne() {
+void OverflowThreads::WakeOneIfBacklogged(const wire::ReceiveBuffer& batch) {
+  if (batch.message_count() < kMinDatagramsToWake || batch.datagram_count() > batch.message_count())
+    return;
   uint32_t count = sleeping_count_.load();
   while (count > 0 && !sleeping_count_.compare_exchange_weak(count, count - 1)) {
   }
@@ -44,7 +47,7 @@ void OverflowThreads::Run(SharedPipeline& shared) {
     if (is_stopping_) return;
     if (!processor) processor.emplace(shared);
     while (processor->ProcessBatch() >= kMinDatagramsToStayAwake && !is_stopping_) {
-      if (processor->receive_buffer().IsFullOfSingleDatagrams()) WakeOne();
+      WakeOneIfBacklogged(processor->receive_buffer());
     }
   }
 }

@@ -12,7 +12,7 @@
 
 namespace capsule::dataplane {
 
-// A thread sleeps until WakeOne, then processes batches until the socket's queue is short.
+// A thread sleeps until it is woken, then processes batches until the socket's queue is short.
 class OverflowThreads {
  public:
   // `shared` must outlive this object.
@@ -20,8 +20,9 @@ class OverflowThreads {
   // Stops and joins the threads.
   ~OverflowThreads();
 
-  // Does nothing if every thread is awake. Thread-safe, and never blocks.
-  void WakeOne();
+  // Wakes a sleeping thread if `batch`, just received, shows a queue of unbatched datagrams.
+  // Thread-safe, and never blocks.
+  void WakeOneIfBacklogged(const wire::ReceiveBuffer& batch);
 
  private:
   void Run(SharedPipeline& shared);

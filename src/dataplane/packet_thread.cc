@@ -41,9 +41,8 @@ class PacketThread::Loop {
     while (!is_stopping_.load(std::memory_order_relaxed)) {
       processor_.ProcessBatch();
       const wire::ReceiveBuffer& batch = processor_.receive_buffer();
-      if (batch.IsFullOfSingleDatagrams()) overflow_threads_.WakeOne();
+      overflow_threads_.WakeOneIfBacklogged(batch);
       RunJobs();
-      last_progress_time_.store(Clock::now(), std::memory_order_relaxed);
       if (busy_poll_duration_ > Duration::zero() && !batch.IsEmpty()) {
         busy_poll_deadline_ = Clock::now() + busy_poll_duration_;
       }
@@ -75,10 +74,9 @@ class PacketThread::Loop {
       std::this_thread::yield();
       return;
     }
-    constexpr auto kTimeoutMs = kHeartbeatInterval / std::chrono::milliseconds(1);
     pollfd requests[] = {{shared_.socket->descriptor(), POLLIN, 0},
                          {wakeup_.descriptor(), POLLIN, 0}};
-    poll(requests, std::size(requests), kTimeoutMs);
+    poll(requests, std::size(requests), /*timeout=*/-1);
     if (requests[1].revents != 0) wakeup_.Reset();
   }
 
@@ -88,7 +86,6 @@ class PacketThread::Loop {
   const EventDescriptor job_finished_;
   JobQueue submitted_jobs_;
   JobQueue finished_jobs_;
-  std::atomic<TimePoint> last_progress_time_ = Clock::now();
   std::atomic<bool> is_stopping_ = false;
 
   // The packet thread's.
@@ -133,8 +130,6 @@ int PacketThread::finished_job_descriptor() const { return loop_->job_finished_.
 void PacketThread::SetLeaseDeadline(TimePoint deadline) {
   loop_->shared_.lease_deadline = deadline;
 }
-
-TimePoint PacketThread::GetLastProgressTime() const { return loop_->last_progress_time_; }
 
 pipeline::Memory& PacketThread::memory() { return loop_->shared_.pipeline.memory(); }
 

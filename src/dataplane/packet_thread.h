@@ -55,10 +55,6 @@ class PacketThread {
   // clock after each receive and again before each send. TimePoint::max() needs no renewal.
   void SetLeaseDeadline(TimePoint deadline);
 
-  // When the thread last completed a round of its loop. An idle thread completes one every
-  // kHeartbeatInterval.
-  TimePoint GetLastProgressTime() const;
-
   // The control thread may use GetBlock on blocks that no capsule and no job can reach.
   pipeline::Memory& memory();
 

@@ -26,8 +26,9 @@ class ReceiveBuffer {
   bool IsEmpty() const { return message_count_ == 0; }
   // True if the last receive filled every message, so more may be queued.
   bool IsFull() const { return message_count_ == headers_.size(); }
-  // True if it did so with messages of one datagram each.
-  bool IsFullOfSingleDatagrams() const { return IsFull() && datagrams_.size() == message_count_; }
+  // Of the last receive.
+  size_t message_count() const { return message_count_; }
+  size_t datagram_count() const { return datagrams_.size(); }
 
  private:
   friend class UdpSocket;

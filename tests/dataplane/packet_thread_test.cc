@@ -7,7 +7,6 @@
 #include <atomic>
 #include <functional>
 #include <set>
-#include <thread>
 
 #include "dataplane/allocation_counter.h"
 #include "dataplane/shared_pipeline.h"
@@ -168,27 +167,6 @@ TEST_F(PacketThreadTest, UnfinishedJobStarvesNeitherTrafficNorOtherJobs) {
   WaitForJobs(5000);
   EXPECT_EQ(order.size(), 5000);
   EXPECT_TRUE(std::ranges::is_sorted(order));
-}
-
-TEST_F(PacketThreadTest, ProgressStopsWhileTheThreadIsHungAndAdvancesWhileItIsIdle) {
-  std::atomic<bool> is_hung = false;
-  SubmitJob([&](Pipeline&) {
-    is_hung = true;
-    while (is_hung) std::this_thread::yield();
-    return true;
-  });
-  while (!is_hung) std::this_thread::yield();
-  const TimePoint hung_at = Clock::now();
-  std::this_thread::sleep_for(2 * kHeartbeatInterval);
-  EXPECT_LE(thread_->GetLastProgressTime(), hung_at);
-
-  is_hung = false;
-  WaitForJobs(1);
-  const TimePoint idle_at = Clock::now() + kHeartbeatInterval;
-  while (thread_->GetLastProgressTime() < idle_at && Clock::now() < idle_at + kTimeout) {
-    std::this_thread::sleep_for(std::chrono::milliseconds(10));
-  }
-  EXPECT_GE(thread_->GetLastProgressTime(), idle_at);
 }
 
 TEST_F(PacketThreadTest, AllocatesNothing) {
