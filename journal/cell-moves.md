@@ -33,6 +33,10 @@ creating cell and followed the forwarding records. That is wrong once the path c
 cell 2 back to cell 0, a retry stopped at cell 0 and never met its result. The first test of a round trip
 failed on it. The commit now carries the allocation's last 256 results.
 
+The same mistake had a second form, in one of 5,000 simulator seeds. A delete ran in another cell and its
+answer was lost. By the time of the retry the forwarding records had been removed, so the creating cell
+answered "does not exist". The message that removes a forwarding record now carries the results back.
+
 ## Quotas and rack groups
 
 Enforcing either across cells needs shares that the cells trade, or a lock outside them. Both would make

@@ -121,11 +121,7 @@ void Importer::EndImport(Record record, const Message& message) {
 }
 
 void Importer::TakeOwnership(const proto::Residency& destination, const Message& commit) {
-  for (const proto::RequestResult& result : commit.results()) {
-    Mutation mutation;
-    requests_.ImportResult(result, mutation);
-    ledger_.Append(std::move(mutation));
-  }
+  requests_.ImportResults(commit);
   Record record = commit.record();
   record.set_ownership(Record::OWNERSHIP_OWNED);
   record.set_state(proto::ALLOCATION_STATE_SERVING);
@@ -153,7 +149,11 @@ void Importer::ConfirmOwnership(const Message& message) {
   const RecordPointer record = state_.allocations().Find(message.allocation_id());
   const bool exists = record && (IsOwned(*record) || record->has_forwarding_cell());
   Message reply = MakeReply(exists ? Message::KIND_OWNED : Message::KIND_DELETED, message);
-  if (const auto* result = requests_.FindResult(message.record().operation().request_key())) {
+  if (!exists) {
+    // Without the forwarding record, a retry ends at the other cell.
+    requests_.ExportResults(message.allocation_id(), reply);
+  } else if (const auto* result =
+                 requests_.FindResult(message.record().operation().request_key())) {
     *reply.add_results() = *result;
   }
   SendAfterCommit(context_, ledger_, std::move(reply));

@@ -209,9 +209,12 @@ void MoveCoordinator::Resume(Record record, const absl::Status& status) {
 void MoveCoordinator::HandleOwnershipReply(Record record, const Message& message) {
   const bool is_deleted = message.kind() == Message::KIND_DELETED;
   if (!record.has_move() && !is_deleted) return;
-  proto::CellResponse response = message.results().empty()
+  requests_.ImportResults(message);
+  const auto result = std::ranges::find(message.results(), record.operation().request_key(),
+                                        &proto::RequestResult::request_key);
+  proto::CellResponse response = result == message.results().end()
                                      ? DescribeResult(record.operation(), record)
-                                     : DecodeResult(message.results(0));
+                                     : DecodeResult(*result);
   Mutation mutation;
   requests_.Finish(record.operation().request_key(), std::move(response), mutation);
 

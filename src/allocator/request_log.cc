@@ -164,6 +164,14 @@ void RequestLog::ExportResults(AllocationId id, proto::CellMessage& message) con
                 [&](const proto::RequestResult* result) { *message.add_results() = *result; });
 }
 
+void RequestLog::ImportResults(const proto::CellMessage& message) {
+  for (const proto::RequestResult& result : message.results()) {
+    Mutation mutation;
+    ImportResult(result, mutation);
+    ledger_.Append(std::move(mutation));
+  }
+}
+
 void RequestLog::ImportResult(proto::RequestResult result, Mutation& mutation) {
   const std::string& key = result.request_key();
   if (key.empty() || results_.contains(key) || IsInProgress(key)) return;

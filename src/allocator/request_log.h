@@ -63,6 +63,7 @@ class RequestLog {
   // The results of an allocation move with it to another cell, where a retry would otherwise run
   // again.
   void ExportResults(AllocationId id, proto::CellMessage& message) const;
+  void ImportResults(const proto::CellMessage& message);
   // Adds the result to `mutation`, unless its key is known.
   void ImportResult(proto::RequestResult result, Mutation& mutation);
 

@@ -171,8 +171,10 @@ TEST(MoveTest, AnAllocationKeepsItsIdentityAcrossCellsAndLeavesNoRecordBehind) {
   EXPECT_THAT(fleet.Run(list).forwarded_allocation_ids(), testing::ElementsAre(created.id()));
   fleet.ExpectConsistent();
 
-  fleet.RunChange(MakeDelete(created));
+  const proto::CellRequest deletion = MakeDelete(created);
+  fleet.RunChange(deletion);
   fleet.RunFor(seconds(4));
+  EXPECT_OK(GetStatus(fleet.Run(deletion)));
   for (uint32_t cell = 0; cell < 3; ++cell) {
     EXPECT_EQ(fleet.store.CountKeys(GetCellPrefix(cell) + "allocations/"), 0);
   }
