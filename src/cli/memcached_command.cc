@@ -44,6 +44,7 @@ absl::Status Serve(Client& client, const Allocation& allocation,
   constexpr timespec kNoticeInterval = {.tv_sec = 0, .tv_nsec = 50'000'000};
   TimePoint next_keep_alive = Clock::now();
   while (sigtimedwait(&stop_signals, nullptr, &kNoticeInterval) < 0) {
+    CAPSULE_RETURN_IF_ERROR(front_end->GetStatus());
     HandleNotices(client, allocation, context);
     if (Clock::now() < next_keep_alive) continue;
     channel->Call(allocation, empty_program, {});
@@ -100,6 +101,7 @@ void AddMemcachedCommand(CLI::App& app, Context& context) {
   command.add_option("--max-age", arguments->max_age_s, "Seconds until an item is read again");
   command.add_option("--max-connections", arguments->options.max_connection_count, "Client limit")
       ->check(CLI::PositiveNumber);
+  command.add_option("--threads", arguments->options.thread_count, "Worker thread count");
   context.SetAction(command, [arguments, &context] { return RunMemcached(*arguments, context); });
 }
 

@@ -5,6 +5,12 @@
 
 namespace capsule::memcached {
 
+void Coherence::BeginWrite(Word key_hash) {
+  Stripe& stripe = stripes_[key_hash % kStripeCount];
+  ++stripe.write_count;
+  ++stripe.generation;
+}
+
 void Coherence::BeginFlush() {
   ++flush_count_;
   ++generation_;

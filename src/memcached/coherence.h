@@ -1,4 +1,4 @@
-// What the connections of a front end share to keep the switch cache coherent with the origin.
+// What the workers of a front end share to keep the switch cache coherent with the origin.
 #pragma once
 
 #include <array>
@@ -12,16 +12,15 @@
 namespace capsule::memcached {
 
 // Every cached item records the generation of its key, and is served only while that is current. So
-// the front end can discard items without reaching the switch. Thread-safe.
+// a write discards an item without a capsule, and a lost, late or repeated fill is only a miss.
+// Thread-safe.
 class Coherence {
  public:
-  // Registers a write to the key with `key_hash`, which prevents fills of it until EndWrite.
-  void BeginWrite(Word key_hash) { ++stripes_[key_hash % kStripeCount].write_count; }
+  // Discards the item of the key with `key_hash`, and prevents fills of it until EndWrite.
+  void BeginWrite(Word key_hash);
   void EndWrite(Word key_hash) { --stripes_[key_hash % kStripeCount].write_count; }
-  // For a registered write whose invalidation was not acknowledged.
-  void DiscardItem(Word key_hash) { ++stripes_[key_hash % kStripeCount].generation; }
 
-  // The same for every key. BeginFlush also discards the cache.
+  // The same for every key.
   void BeginFlush();
   void EndFlush() { --flush_count_; }
 
@@ -41,7 +40,7 @@ class Coherence {
     std::atomic<uint32_t> write_count;
     std::atomic<uint32_t> generation;
   };
-  static constexpr size_t kStripeCount = 16384;
+  static constexpr size_t kStripeCount = size_t{1} << 17;
 
   std::atomic<uint32_t> generation_ = 0;
   std::atomic<uint32_t> flush_count_ = 0;

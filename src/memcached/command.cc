@@ -3,11 +3,15 @@
 #include <algorithm>
 #include <array>
 
+#include "base/status.h"
+
 namespace capsule::memcached {
 namespace {
 
 constexpr std::string_view kUnknownCommand = "ERROR";
 constexpr std::string_view kBadFormat = "CLIENT_ERROR bad command line format";
+// The origin closes its connection, which other clients share, at a longer line.
+constexpr size_t kMaxRelayedLineBytes = 1024;
 constexpr char kBinaryProtocolMagic = '\x80';
 
 // The first tokens of a line. No command but a read has more.
@@ -45,7 +49,8 @@ Command ParseRead(std::string_view line) {
   std::string_view keys = line;
   const std::string_view name = TakeToken(keys);
   const bool touches = name.starts_with("gat");
-  if (touches && !ParseInteger<int32_t>(TakeToken(keys))) {
+  const std::string_view exptime = touches ? TakeToken(keys) : "";
+  if (touches && (exptime.size() > kMaxKeyBytes || !ParseInteger<int32_t>(exptime))) {
     return MakeInvalid("CLIENT_ERROR invalid exptime argument");
   }
   size_t longest = 0;
@@ -56,7 +61,8 @@ Command ParseRead(std::string_view line) {
   if (longest > kMaxKeyBytes) return MakeInvalid(kBadFormat);
   return {.kind = touches ? CommandKind::kReadAndTouch : CommandKind::kRead,
           .line = line,
-          .keys = keys,
+          .keys = keys.substr(0, keys.find_last_not_of(' ') + 1),
+          .exptime = exptime,
           .with_cas = name.ends_with('s')};
 }
 
@@ -93,9 +99,11 @@ Command ParseFlush(Tokens tokens) {
 std::optional<Command> ParseLine(std::string_view line, std::string_view& rest) {
   // The origin ends a line at a NUL, so it would see another key than the cache does.
   if (line.find('\0') != std::string_view::npos) return MakeClose(kBadFormat);
-  Tokens tokens(line);
-  const std::string_view name = tokens.items[0];
+  std::string_view arguments = line;
+  const std::string_view name = TakeToken(arguments);
   if (IsOneOf(name, {"get", "gets", "gat", "gats"})) return ParseRead(line);
+  if (line.size() > kMaxRelayedLineBytes) return MakeClose("CLIENT_ERROR line too long");
+  Tokens tokens(line);
   if (IsOneOf(name, {"set", "add", "replace", "append", "prepend", "cas"})) {
     return ParseStore(tokens, rest);
   }
@@ -114,11 +122,9 @@ std::optional<Command> ParseLine(std::string_view line, std::string_view& rest) 
 
 }  // namespace
 
-std::string_view TakeToken(std::string_view& text) {
-  text.remove_prefix(std::min(text.find_first_not_of(' '), text.size()));
-  const std::string_view token = text.substr(0, text.find(' '));
-  text.remove_prefix(token.size());
-  return token;
+absl::Status MakeReplyError(std::string_view line) {
+  return MakeError(absl::StatusCode::kInternal, "unexpected reply from the origin: {}",
+                   line.substr(0, 80));
 }
 
 std::optional<Command> ParseCommand(std::string_view& input) {

@@ -1,6 +1,8 @@
 // The parser of the memcached text protocol. It does no I/O.
 #pragma once
 
+#include <absl/status/status.h>
+
 #include <charconv>
 #include <cstdint>
 #include <optional>
@@ -37,8 +39,10 @@ struct Command {
   std::string_view line{};
   // The data block with its CRLF.
   std::string_view data{};
-  // The keys that the command reads or changes, separated by spaces.
+  // The keys that the command reads or changes, separated by spaces. It ends with a key.
   std::string_view keys{};
+  // The first argument of gat and gats.
+  std::string_view exptime{};
   std::string_view error{};
   bool with_cas = false;
   bool noreply = false;
@@ -50,7 +54,17 @@ struct Command {
 std::optional<Command> ParseCommand(std::string_view& input);
 
 // Removes the first token from `text`. Empty when only spaces remain.
-std::string_view TakeToken(std::string_view& text);
+inline std::string_view TakeToken(std::string_view& text) {
+  const char* begin = text.begin();
+  while (begin != text.end() && *begin == ' ') ++begin;
+  const char* end = begin;
+  while (end != text.end() && *end != ' ') ++end;
+  text = {end, text.end()};
+  return {begin, end};
+}
+
+// For a `line` from the origin that the protocol does not allow.
+absl::Status MakeReplyError(std::string_view line);
 
 // Absent unless all of `token` is a decimal number that Integer can hold.
 template <typename Integer>

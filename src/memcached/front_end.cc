@@ -2,10 +2,10 @@
 
 #include <sys/socket.h>
 
-#include <future>
+#include <algorithm>
+#include <functional>
 
 #include "base/status.h"
-#include "memcached/session.h"
 
 namespace capsule::memcached {
 namespace {
@@ -14,6 +14,7 @@ constexpr std::chrono::seconds kOriginCheckTimeout{3};
 // After a failed accept, such as at the limit of open files.
 constexpr std::chrono::milliseconds kAcceptRetryDelay{10};
 constexpr std::chrono::hours kMaxAgeLimit{24};
+constexpr uint32_t kMaxThreadCount = 64;
 
 // Sets the port of `address`.
 absl::StatusOr<FileDescriptor> Listen(Address& address) {
@@ -35,12 +36,8 @@ absl::StatusOr<FileDescriptor> Listen(Address& address) {
 
 absl::Status FrontEnd::CheckOrigin(Address address) {
   CAPSULE_ASSIGN_OR_RETURN(const auto origin, TcpStream::Connect(address));
-  origin->output() = "mn\r\n";
-  CAPSULE_RETURN_IF_ERROR(origin->Flush());
-  auto reply = std::async(std::launch::async, [&] { return origin->ReadLine().value_or(""); });
-  reply.wait_for(kOriginCheckTimeout);
-  origin->Shutdown();
-  if (reply.get() == "MN") return absl::OkStatus();
+  origin->SetReceiveTimeout(kOriginCheckTimeout);
+  if (origin->Exchange("mn\r\n").value_or("") == "MN") return absl::OkStatus();
   return MakeError(absl::StatusCode::kFailedPrecondition,
                    "{} does not answer meta commands; the origin must be memcached 1.6 or later",
                    address.ToString());
@@ -53,79 +50,49 @@ absl::StatusOr<std::unique_ptr<FrontEnd>> FrontEnd::Start(const Allocation& allo
     return MakeInvalidArgument("max_age is {} s, but must be from 1 s to {} hours",
                                options.max_age.count(), kMaxAgeLimit.count());
   }
-  Address address = options.listen_address;
-  CAPSULE_ASSIGN_OR_RETURN(FileDescriptor listener, Listen(address));
-  std::unique_ptr<SharedCache> shared(
-      new SharedCache{allocation, services::CachePrograms::Get(cache.GetShape()), options.max_age,
-                      services::AdmissionPolicy(options.cache)});
-  return std::unique_ptr<FrontEnd>(
-      new FrontEnd(std::move(listener), address, std::move(shared), options));
+  if (options.thread_count < 1 || options.thread_count > kMaxThreadCount) {
+    return MakeInvalidArgument("thread_count is {}, but must be from 1 to {}", options.thread_count,
+                               kMaxThreadCount);
+  }
+  std::unique_ptr<FrontEnd> server(new FrontEnd);
+  server->address_ = options.listen_address;
+  CAPSULE_ASSIGN_OR_RETURN(server->listener_, Listen(server->address_));
+  server->shared_.reset(new SharedCache{allocation, services::CachePrograms::Get(cache.GetShape()),
+                                        options.cache, options.max_age});
+  CAPSULE_ASSIGN_OR_RETURN(server->lock_,
+                           OriginLock::Acquire(options.origin_address, server->address_.ToString(),
+                                               server->shared_->coherence));
+  while (server->workers_.size() < options.thread_count) {
+    CAPSULE_ASSIGN_OR_RETURN(
+        server->workers_.emplace_back(),
+        Worker::Start(options.origin_address, *server->shared_, *server->lock_));
+  }
+  server->accept_thread_ = std::jthread(std::bind_front(&FrontEnd::AcceptConnections, server.get()),
+                                        options.max_connection_count);
+  return server;
 }
-
-FrontEnd::FrontEnd(FileDescriptor listener, Address address, std::unique_ptr<SharedCache> shared,
-                   const FrontEndOptions& options)
-    : listener_(std::move(listener)),
-      address_(address),
-      shared_(std::move(shared)),
-      options_(options),
-      accept_thread_([this] { AcceptConnections(); }) {}
 
 FrontEnd::~FrontEnd() {
-  std::unique_lock lock(mutex_);
-  stopping_ = true;
+  accept_thread_.request_stop();
   shutdown(listener_.get(), SHUT_RDWR);
-  for (const Connection& connection : connections_) {
-    connection.client.Shutdown();
-    if (connection.origin != nullptr) connection.origin->Shutdown();
-  }
-  connection_finished_.wait(lock, [this] { return connections_.empty(); });
 }
 
-void FrontEnd::AcceptConnections() {
-  while (true) {
+void FrontEnd::AcceptConnections(const std::stop_token& stop, uint32_t max_connection_count) {
+  while (!stop.stop_requested()) {
     FileDescriptor socket(accept4(listener_.get(), nullptr, nullptr, SOCK_CLOEXEC));
-    if (!socket.is_open()) std::this_thread::sleep_for(kAcceptRetryDelay);
-    const std::scoped_lock lock(mutex_);
-    if (stopping_) return;
-    if (!socket.is_open()) continue;
-    if (connections_.size() >= options_.max_connection_count) {
-      TcpStream refused(std::move(socket));
-      refused.output() = "ERROR Too many open connections\r\n";
-      refused.Flush().IgnoreError();
+    if (!socket.is_open()) {
+      std::this_thread::sleep_for(kAcceptRetryDelay);
       continue;
     }
-    const auto connection = connections_.emplace(connections_.end(), std::move(socket));
-    connection->thread = std::jthread([this, connection] { ServeConnection(connection); });
+    uint32_t connection_count = 0;
+    for (const auto& worker : workers_) connection_count += worker->GetConnectionCount();
+    if (connection_count >= max_connection_count) {
+      RefuseConnection(std::move(socket), "ERROR Too many open connections");
+    } else {
+      const auto worker = std::ranges::min_element(workers_, {}, &Worker::GetConnectionCount);
+      (*worker)->AddConnection(std::move(socket));
+    }
   }
-}
-
-void FrontEnd::ServeConnection(ConnectionList::iterator connection) {
-  TcpStream& client = connection->client;
-  if (const absl::Status status = RunSession(*connection); !status.ok()) {
-    client.output() += fmt::format("SERVER_ERROR {}\r\n", GetMessage(status));
-  }
-  client.Flush().IgnoreError();
-  client.Shutdown();
-
-  ConnectionList previous;
-  const std::scoped_lock lock(mutex_);
-  previous.swap(finished_);
-  finished_.splice(finished_.end(), connections_, connection);
-  connection_finished_.notify_all();
-}
-
-absl::Status FrontEnd::RunSession(Connection& connection) {
-  CAPSULE_ASSIGN_OR_RETURN(const auto origin, TcpStream::Connect(options_.origin_address));
-  CAPSULE_ASSIGN_OR_RETURN(const auto cache, ItemCache::Open(*shared_));
-  const auto publish_origin = [&](TcpStream* stream) {
-    const std::scoped_lock lock(mutex_);
-    connection.origin = stream;
-    if (stopping_) origin->Shutdown();
-  };
-  publish_origin(origin.get());
-  absl::Status status = Session(connection.client, *origin, *cache, *shared_).Run();
-  publish_origin(nullptr);
-  return status;
 }
 
 }  // namespace capsule::memcached

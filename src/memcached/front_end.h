@@ -5,17 +5,16 @@
 #include <absl/status/statusor.h>
 
 #include <chrono>
-#include <condition_variable>
-#include <list>
 #include <memory>
-#include <mutex>
 #include <thread>
+#include <vector>
 
 #include "base/file.h"
 #include "capsule/address.h"
 #include "capsule/allocation.h"
 #include "memcached/item_cache.h"
-#include "memcached/tcp_stream.h"
+#include "memcached/origin_lock.h"
+#include "memcached/worker.h"
 
 namespace capsule::memcached {
 
@@ -27,8 +26,9 @@ struct FrontEndOptions {
   services::CacheOptions cache{};
   // An item is read again from the origin after this long, which also keeps it in the origin's LRU.
   std::chrono::seconds max_age{60};
-  // Each connection has a thread and three descriptors.
   uint32_t max_connection_count = 1024;
+  // Each has one connection to the origin.
+  uint32_t thread_count = 4;
 };
 
 // Thread-safe.
@@ -38,43 +38,27 @@ class FrontEnd {
   static absl::Status CheckOrigin(Address address);
 
   // `allocation` must be an empty cache that nothing else uses. The caller adopts its new epochs;
-  // until then every request goes to the origin.
+  // until then every request goes to the origin. Fails if the origin has another front end.
   static absl::StatusOr<std::unique_ptr<FrontEnd>> Start(const Allocation& allocation,
                                                          const FrontEndOptions& options);
   // Closes every connection.
   ~FrontEnd();
 
   Address address() const { return address_; }
+  // An error once another front end has taken the origin. Every request then fails.
+  absl::Status GetStatus() const { return lock_->GetStatus(); }
 
  private:
-  struct Connection {
-    explicit Connection(FileDescriptor socket) : client(std::move(socket)) {}
+  FrontEnd() = default;
 
-    TcpStream client;
-    // Guarded by mutex_. Set while the session runs.
-    TcpStream* origin = nullptr;
-    std::jthread thread;
-  };
-  using ConnectionList = std::list<Connection>;
+  void AcceptConnections(const std::stop_token& stop, uint32_t max_connection_count);
 
-  FrontEnd(FileDescriptor listener, Address address, std::unique_ptr<SharedCache> shared,
-           const FrontEndOptions& options);
-
-  void AcceptConnections();
-  void ServeConnection(ConnectionList::iterator connection);
-  absl::Status RunSession(Connection& connection);
-
-  const FileDescriptor listener_;
-  const Address address_;
-  const std::unique_ptr<SharedCache> shared_;
-  const FrontEndOptions options_;
-
-  std::mutex mutex_;
-  std::condition_variable connection_finished_;
-  bool stopping_ = false;
-  ConnectionList connections_;
-  // The connection that finished last. The next one to finish joins its thread.
-  ConnectionList finished_;
+  FileDescriptor listener_;
+  Address address_;
+  // Each of these uses the ones before it.
+  std::unique_ptr<SharedCache> shared_;
+  std::unique_ptr<OriginLock> lock_;
+  std::vector<std::unique_ptr<Worker>> workers_;
   std::jthread accept_thread_;
 };
 

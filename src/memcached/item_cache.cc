@@ -3,19 +3,21 @@
 #include <absl/random/random.h>
 
 #include <algorithm>
+#include <bit>
 #include <cstring>
 
-#include "base/status.h"
+#include "memcached/origin_lock.h"
+#include "memcached/session.h"
 
 namespace capsule::memcached {
 namespace {
 
-using services::CacheKey;
-
-constexpr uint64_t kFillTag = UINT64_MAX;
+// The tag of a lookup is its address.
+constexpr uint64_t kFillTag = 0;
 // Longer than a scheduler stall. It bounds the delay that a dead switch adds to a request.
 constexpr std::chrono::milliseconds kSwitchTimeout{150};
 constexpr std::chrono::milliseconds kSwitchRetryInterval{20};
+constexpr std::chrono::milliseconds kAllocationCheckInterval{10};
 // The origin's clock advances in whole seconds, and by two at once when its timer is late.
 constexpr int64_t kExpiryMarginS = 2;
 
@@ -23,92 +25,110 @@ int64_t ToSeconds(TimePoint time) {
   return std::chrono::floor<std::chrono::seconds>(time.time_since_epoch()).count();
 }
 
+uint16_t MakeFingerprint(Word key_hash, uint32_t generation) {
+  return (key_hash >> 40) + generation;
+}
+
 }  // namespace
 
-absl::StatusOr<std::unique_ptr<ItemCache>> ItemCache::Open(SharedCache& shared) {
-  CAPSULE_ASSIGN_OR_RETURN(auto channel, Channel::Open({.timeout = kSwitchTimeout,
-                                                        .retry_interval = kSwitchRetryInterval}));
-  return std::unique_ptr<ItemCache>(new ItemCache(shared, std::move(channel)));
+absl::StatusOr<std::unique_ptr<Channel>> ItemCache::OpenChannel() {
+  return Channel::Open({.timeout = kSwitchTimeout, .retry_interval = kSwitchRetryInterval});
 }
 
-ItemCache::ItemCache(SharedCache& shared, std::unique_ptr<Channel> channel)
-    : shared_(shared), channel_(std::move(channel)), random_state_(absl::BitGen()()) {}
+ItemCache::ItemCache(SharedCache& shared, const OriginLock& lock, std::unique_ptr<Channel> channel)
+    : shared_(shared),
+      lock_(lock),
+      channel_(std::move(channel)),
+      admission_policy_(shared.options),
+      random_state_(absl::BitGen()()) {}
 
-bool ItemCache::IsSwitchAvailable() const { return !shared_.allocation.GetNotice().has_value(); }
-
-bool ItemCache::FitsSwitch(std::string_view key) const {
-  return key.size() <= shared_.programs.GetShape().key_bytes;
+void ItemCache::Refresh() {
+  now_ = Clock::now();
+  if (now_ < next_allocation_check_) return;
+  next_allocation_check_ = now_ + kAllocationCheckInterval;
+  is_switch_available_ = !shared_.allocation.GetNotice().has_value();
+  row_count_ = std::clamp(shared_.allocation.GetInfo().spec.tables[0].row_count, 1U, kStageWords);
 }
 
-template <typename Handler>
-void ItemCache::AwaitCompletions(Handler handle) {
-  while (channel_->GetPendingCount() > 0) {
-    for (const Completion& completion : channel_->Poll(kSwitchTimeout)) {
-      if (completion.tag != kFillTag) handle(completion);
+std::optional<services::CacheKey> ItemCache::EncodeKey(std::string_view key) const {
+  if (key.size() > shared_.programs.GetShape().key_bytes) return std::nullopt;
+  return services::CacheKey::Encode(key);
+}
+
+std::atomic<uint16_t>& ItemCache::GetDirectoryEntry(Word key_hash) const {
+  return shared_.directory[GetLinearHashRow(key_hash, row_count_)];
+}
+
+bool ItemCache::StartLookup(Lookup& lookup) {
+  if (const auto key = EncodeKey(lookup.key); key && is_switch_available_) {
+    lookup.cache_key = *key;
+    const Word hash = key->hash();
+    lookup.is_admitted = admission_policy_.ShouldAdmit(hash, random_state_);
+    if (GetDirectoryEntry(hash).load(std::memory_order_relaxed) ==
+            MakeFingerprint(hash, shared_.coherence.GetGeneration(hash)) &&
+        shared_.programs.SubmitLookup(*channel_, shared_.allocation, *key,
+                                      std::bit_cast<uint64_t>(&lookup))) {
+      return true;
     }
   }
+  RecordMiss(lookup);
+  return false;
 }
 
-void ItemCache::LookUp(std::span<Lookup> lookups) {
-  const services::CachePrograms& programs = shared_.programs;
-  const bool available = IsSwitchAvailable();
-  for (size_t index = 0; available && index < lookups.size(); ++index) {
-    Lookup& lookup = lookups[index];
-    if (!FitsSwitch(lookup.key)) continue;
-    lookup.cache_key = CacheKey::Encode(lookup.key);
-    const bool admit = shared_.admission_policy.ShouldAdmit(lookup.cache_key.hash(), random_state_);
-    if (!programs.SubmitLookup(*channel_, shared_.allocation, lookup.cache_key, admit, index))
-      break;
-  }
-  const TimePoint start_time = Clock::now();
-  AwaitCompletions([&](const Completion& completion) {
-    if (completion.outcome != Outcome::kReplied) return;
-    Lookup& lookup = lookups[completion.tag];
-    const auto hit = services::CachePrograms::ParseHit(completion.results);
-    if (!hit) {
-      lookup.lease = completion.results[0];
-    } else if (!AcceptHit(hit->value.value_or(""), start_time, lookup)) {
-      // The reply is a lease, like that of a miss. Without one the key is just not filled.
-      std::ignore = programs.SubmitInvalidation(*channel_, shared_.allocation, lookup.cache_key,
-                                                completion.tag);
-    }
-  });
+void ItemCache::RecordMiss(Lookup& lookup) {
+  ++miss_count_;
+  if (!lookup.is_admitted) return;
+  const std::optional<uint32_t> generation =
+      shared_.coherence.GetFillGeneration(lookup.cache_key.hash(), now_);
+  lookup.is_admitted = generation.has_value();
+  // Fill adds the item's lifetime.
+  lookup.header = {.generation = generation.value_or(0),
+                   .deadline_s = static_cast<uint32_t>(ToSeconds(now_))};
+}
 
-  const TimePoint now = Clock::now();
-  size_t hit_count = 0;
-  for (Lookup& lookup : lookups) {
-    hit_count += lookup.hit ? 1 : 0;
-    const std::optional<uint32_t> generation =
-        services::IsLease(lookup.lease)
-            ? shared_.coherence.GetFillGeneration(lookup.cache_key.hash(), now)
-            : std::nullopt;
-    if (!generation) {
-      lookup.lease = 0;
+void ItemCache::Poll() {
+  const std::span<const Completion> completions = channel_->Poll();
+  // Later than the start of each of these reads, so an item that is valid now is a correct answer.
+  now_ = Clock::now();
+  const bool is_locked = lock_.IsHeld(now_);
+  for (const Completion& completion : completions) {
+    if (completion.tag == kFillTag) continue;
+    Lookup& lookup = *std::bit_cast<Lookup*>(completion.tag);
+    const bool has_reply = is_locked && completion.outcome == Outcome::kReplied;
+    if (const auto data = has_reply ? AcceptHit(completion, lookup) : std::nullopt) {
+      ++hit_count_;
+      lookup.session->CompleteLookup(lookup, *data);
       continue;
     }
-    // Fill adds the item's lifetime.
-    lookup.header = {.generation = *generation,
-                     .deadline_s = static_cast<uint32_t>(ToSeconds(now))};
+    if (has_reply) {
+      GetDirectoryEntry(lookup.cache_key.hash()).store(0, std::memory_order_relaxed);
+    } else {
+      // A switch that throttles or does not answer would not store the item either.
+      lookup.is_admitted = false;
+    }
+    RecordMiss(lookup);
+    lookup.session->ReadFromOrigin(lookup);
   }
-  shared_.hit_count += hit_count;
-  shared_.miss_count += lookups.size() - hit_count;
 }
 
-bool ItemCache::AcceptHit(std::string_view value, TimePoint now, Lookup& lookup) const {
-  if (value.size() < sizeof(ItemHeader)) return false;
+std::optional<std::string_view> ItemCache::AcceptHit(const Completion& completion,
+                                                     Lookup& lookup) const {
+  const auto hit = services::CachePrograms::ParseHit(completion.results);
+  const std::string_view value = hit ? hit->value.value_or("") : "";
+  if (value.size() < sizeof(ItemHeader)) return std::nullopt;
   std::memcpy(&lookup.header, value.data(), sizeof(ItemHeader));
-  lookup.hit =
-      lookup.header.generation == shared_.coherence.GetGeneration(lookup.cache_key.hash()) &&
-      ToSeconds(now) < lookup.header.deadline_s;
-  lookup.data_size = value.copy(lookup.data.data(), lookup.data.size(), sizeof(ItemHeader));
-  return lookup.hit;
+  if (lookup.header.generation != shared_.coherence.GetGeneration(lookup.cache_key.hash()) ||
+      ToSeconds(now_) >= lookup.header.deadline_s) {
+    return std::nullopt;
+  }
+  return value.substr(sizeof(ItemHeader));
 }
 
 void ItemCache::Fill(const Lookup& lookup, std::string_view data, int64_t ttl_s) {
   const int64_t max_age_s = shared_.max_age.count();
   const int64_t lifetime_s = ttl_s < 0 ? max_age_s : std::min(max_age_s, ttl_s - kExpiryMarginS);
   const size_t byte_count = sizeof(ItemHeader) + data.size();
-  if (lookup.lease == 0 || lifetime_s <= 0 ||
+  if (!lookup.is_admitted || lifetime_s <= 0 ||
       byte_count > shared_.programs.GetShape().value_bytes) {
     return;
   }
@@ -117,37 +137,20 @@ void ItemCache::Fill(const Lookup& lookup, std::string_view data, int64_t ttl_s)
   std::array<char, services::kMaxCacheValueBytes> value;
   std::memcpy(value.data(), &header, sizeof(header));
   data.copy(value.data() + sizeof(header), data.size());
-  if (shared_.programs.SubmitFill(*channel_, shared_.allocation, lookup.cache_key, lookup.lease,
-                                  std::string_view(value.data(), byte_count), kFillTag)) {
-    ++shared_.fill_count;
+  if (!shared_.programs.SubmitStore(*channel_, shared_.allocation, lookup.cache_key,
+                                    std::string_view(value.data(), byte_count), kFillTag)) {
+    return;
   }
+  const Word hash = lookup.cache_key.hash();
+  GetDirectoryEntry(hash).store(MakeFingerprint(hash, header.generation),
+                                std::memory_order_relaxed);
+  ++shared_.fill_count;
 }
 
 void ItemCache::Flush() {
-  if (channel_->GetPendingCount() > 0) channel_->Flush();
-}
-
-void ItemCache::BeginWrites(std::span<const std::string_view> keys) {
-  const bool available = IsSwitchAvailable();
-  for (const std::string_view key : keys) {
-    if (!FitsSwitch(key)) continue;
-    const CacheKey cache_key = CacheKey::Encode(key);
-    shared_.coherence.BeginWrite(cache_key.hash());
-    if (!available || !shared_.programs.SubmitInvalidation(*channel_, shared_.allocation, cache_key,
-                                                           written_hashes_.size())) {
-      shared_.coherence.DiscardItem(cache_key.hash());
-    }
-    written_hashes_.push_back(cache_key.hash());
-  }
-  AwaitCompletions([&](const Completion& completion) {
-    if (completion.outcome == Outcome::kReplied) return;
-    shared_.coherence.DiscardItem(written_hashes_[completion.tag]);
-  });
-}
-
-void ItemCache::EndWrites() {
-  for (const Word hash : written_hashes_) shared_.coherence.EndWrite(hash);
-  written_hashes_.clear();
+  channel_->Flush();
+  if (hit_count_ > 0) shared_.hit_count += std::exchange(hit_count_, 0);
+  if (miss_count_ > 0) shared_.miss_count += std::exchange(miss_count_, 0);
 }
 
 }  // namespace capsule::memcached

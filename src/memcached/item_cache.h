@@ -1,4 +1,4 @@
-// One connection's access to the memcached items in the switch cache.
+// One worker's access to the memcached items in the switch cache.
 #pragma once
 
 #include <absl/status/statusor.h>
@@ -6,9 +6,7 @@
 #include <atomic>
 #include <memory>
 #include <optional>
-#include <span>
 #include <string_view>
-#include <vector>
 
 #include "capsule/channel.h"
 #include "memcached/coherence.h"
@@ -16,6 +14,9 @@
 #include "services/cache_protocol.h"
 
 namespace capsule::memcached {
+
+class OriginLock;
+class Session;
 
 // Precedes the data of an item in its cached value.
 struct [[gnu::packed]] ItemHeader {
@@ -30,66 +31,82 @@ static_assert(sizeof(ItemHeader) == 20);
 
 inline constexpr uint32_t kMaxCachedDataBytes = services::kMaxCacheValueBytes - sizeof(ItemHeader);
 
-// What the connections of a front end share.
+// What the workers of a front end share.
 struct SharedCache {
   Allocation allocation;
   const services::CachePrograms& programs;
+  const services::CacheOptions options;
   const std::chrono::seconds max_age;
-  services::AdmissionPolicy admission_policy;
   Coherence coherence{};
+  // By row: a fingerprint of the key and generation that were last stored there. A read that does
+  // not match skips the switch. A wrong entry costs time, never a wrong answer.
+  std::array<std::atomic<uint16_t>, kStageWords> directory{};
   std::atomic<uint64_t> hit_count = 0;
   std::atomic<uint64_t> miss_count = 0;
   std::atomic<uint64_t> fill_count = 0;
 };
 
-// One key of a read. The caller sets `key`.
+// One key of a read command.
 struct Lookup {
-  std::string_view GetData() const { return {data.data(), data_size}; }
-
+  Session* session = nullptr;
   std::string_view key{};
-  // The switch had the item, or knew that it does not exist. `header` and `data` are valid.
-  bool hit = false;
+  bool with_cas = false;
+  // The command's last key.
+  bool is_last = false;
+  // The origin's answer is to be cached.
+  bool is_admitted = false;
   ItemHeader header{};
-  std::array<char, kMaxCachedDataBytes> data{};
-  uint8_t data_size = 0;
-
   services::CacheKey cache_key{};
-  // Not 0: Fill may store an item that the origin returns to a request sent after LookUp returned.
-  Word lease = 0;
+  // The item's data, in a buffer of the session.
+  uint32_t data_size = 0;
+  size_t data_offset = 0;
 };
 
-// Not thread-safe. When the switch does not answer, reads miss and writes discard their items.
+// Not thread-safe. When the switch does not answer, reads miss.
 class ItemCache {
  public:
-  static absl::StatusOr<std::unique_ptr<ItemCache>> Open(SharedCache& shared);
+  // `shared` and `lock` must outlive the cache.
+  ItemCache(SharedCache& shared, const OriginLock& lock, std::unique_ptr<Channel> channel);
+  static absl::StatusOr<std::unique_ptr<Channel>> OpenChannel();
 
-  void LookUp(std::span<Lookup> lookups);
-  // Caches an origin's answer, if it may be cached. `lookup.header` has its cas, flags and exists.
-  // `ttl_s` is negative for an item that never expires.
+  // Call after each wait, before any other method.
+  void Refresh();
+
+  // Returns false for a miss, which the caller reads from the origin. Otherwise Poll passes
+  // `lookup` to its session, and it must keep its address until then.
+  bool StartLookup(Lookup& lookup);
+  // Caches the origin's answer to a miss, if it may be cached. `lookup.header` has its cas, flags
+  // and exists. `ttl_s` is negative for an item that never expires.
   void Fill(const Lookup& lookup, std::string_view data, int64_t ttl_s);
-  // Sends the queued fills.
+
+  // Call when the descriptor of the channel is readable, and at its deadline.
+  void Poll();
+  // Sends the queued capsules.
   void Flush();
 
-  // After this the switch serves none of `keys` until EndWrites, so the origin may change them.
-  void BeginWrites(std::span<const std::string_view> keys);
-  void EndWrites();
+  // Absent for a key that is never cached.
+  std::optional<services::CacheKey> EncodeKey(std::string_view key) const;
+  const Channel& channel() const { return *channel_; }
 
  private:
-  ItemCache(SharedCache& shared, std::unique_ptr<Channel> channel);
-
-  bool IsSwitchAvailable() const;
-  bool FitsSwitch(std::string_view key) const;
-  // Returns false for an item that has expired or was discarded.
-  bool AcceptHit(std::string_view value, TimePoint now, Lookup& lookup) const;
-  // Waits for every capsule, and calls `handle` with each completion that is not a fill's.
-  template <typename Handler>
-  void AwaitCompletions(Handler handle);
+  std::atomic<uint16_t>& GetDirectoryEntry(Word key_hash) const;
+  // Returns the item's data, or nothing for an item that is missing, expired or discarded.
+  std::optional<std::string_view> AcceptHit(const Completion& completion, Lookup& lookup) const;
+  void RecordMiss(Lookup& lookup);
 
   SharedCache& shared_;
-  std::unique_ptr<Channel> channel_;
+  const OriginLock& lock_;
+  const std::unique_ptr<Channel> channel_;
+  services::AdmissionPolicy admission_policy_;
   uint64_t random_state_;
-  // The registered writes.
-  std::vector<Word> written_hashes_;
+
+  TimePoint now_;
+  TimePoint next_allocation_check_;
+  uint32_t row_count_ = 1;
+  bool is_switch_available_ = false;
+  // Not yet added to the counts of shared_.
+  uint64_t hit_count_ = 0;
+  uint64_t miss_count_ = 0;
 };
 
 }  // namespace capsule::memcached

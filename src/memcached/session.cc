@@ -10,223 +10,233 @@
 namespace capsule::memcached {
 namespace {
 
-// The requests of a batch of reads, and the replies to a batch of writes, fit the socket buffers.
-// Otherwise this thread and the origin could both block in a send.
+// Bounds the memory of a client that does not receive its replies, to this many items.
 constexpr size_t kMaxBatchSize = 128;
-constexpr size_t kFlushThresholdBytes = size_t{256} << 10;
+// No batch starts while this much output is unsent.
+constexpr size_t kMaxUnsentBytes = size_t{256} << 10;
 // memcached takes a larger time for a Unix time.
 constexpr int64_t kMaxRelativeTimeS = int64_t{30} * 24 * 3600;
-// Covers the origin's coarse clock, and commands that it still executes after a connection failed.
-constexpr std::chrono::seconds kSuspensionMargin{3};
+// A space and the digits of a 64-bit number.
+constexpr size_t kMaxFieldBytes = 21;
 
 void AppendLine(std::string& output, std::string_view line) { output.append(line).append("\r\n"); }
 
-void AppendValue(std::string& output, const Lookup& lookup, std::string_view data, bool with_cas) {
-  const auto append_number = [&](uint64_t number) {
-    const fmt::format_int text(number);
-    output.append(1, ' ').append(text.data(), text.size());
-  };
-  output.append("VALUE ").append(lookup.key);
-  append_number(lookup.header.flags);
-  append_number(data.size());
-  if (with_cas) append_number(lookup.header.cas);
-  AppendLine(output.append("\r\n"), data);
+char* WriteText(char* cursor, std::string_view text) {
+  return std::copy(text.begin(), text.end(), cursor);
 }
 
-absl::Status MakeReplyError(std::string_view line) {
-  return MakeError(absl::StatusCode::kInternal, "unexpected reply from the origin: {}",
-                   line.substr(0, 80));
-}
-
-// Parses a token such as "f5".
-template <typename Integer>
-std::optional<Integer> TakeMetaFlag(std::string_view& line, char flag) {
-  const std::string_view token = TakeToken(line);
-  return token.starts_with(flag) ? ParseInteger<Integer>(token.substr(1)) : std::nullopt;
+char* WriteField(char* cursor, uint64_t number) {
+  *cursor = ' ';
+  return std::to_chars(cursor + 1, cursor + kMaxFieldBytes, number).ptr;
 }
 
 }  // namespace
 
-absl::Status Session::Run() {
-  while (true) {
-    std::string_view input = client_.GetInput();
-    commands_.clear();
-    while (commands_.size() < kMaxBatchSize) {
-      std::string_view rest = input;
-      const std::optional<Command> command = ParseCommand(rest);
-      if (!command || (!commands_.empty() && command->kind != commands_[0].kind)) break;
-      commands_.push_back(*command);
-      input = rest;
-      if (command->kind != CommandKind::kRead && command->kind != CommandKind::kWrite) break;
-    }
-    if (commands_.empty()) {
-      if (!client_.Flush().ok() || !client_.Receive().ok()) return absl::OkStatus();
-      continue;
-    }
-    CAPSULE_RETURN_IF_ERROR(Execute(commands_));
-    if (commands_[0].kind == CommandKind::kClose) return absl::OkStatus();
-    client_.Consume(client_.GetInput().size() - input.size());
-    CAPSULE_RETURN_IF_ERROR(FlushIfLarge());
-  }
+void Session::HandleEvents(uint32_t events) {
+  client_.RecordEvents(events);
+  if (pending_count_ == 0) Schedule();
 }
 
-absl::Status Session::Execute(std::span<const Command> commands) {
-  const Command& first = commands[0];
-  switch (first.kind) {
+void Session::Schedule() {
+  if (!std::exchange(is_scheduled_, true)) context_.ready_sessions.push_back(this);
+}
+
+bool Session::Advance() {
+  is_scheduled_ = false;
+  FinishBatch();
+  for (bool has_received = false; !is_closing_;) {
+    if (client_.GetUnsentByteCount() >= kMaxUnsentBytes) {
+      Send();
+      if (client_.GetUnsentByteCount() >= kMaxUnsentBytes) return true;
+    } else if (StartBatch()) {
+      if (pending_count_ > 0) return true;
+    } else {
+      Send();
+      if (is_closing_) break;
+      if (!client_.is_readable()) return true;
+      // One receive for each turn, so that a fast client does not starve the others.
+      if (std::exchange(has_received, true)) {
+        Schedule();
+        return true;
+      }
+      is_closing_ = !client_.ReceiveWithoutWaiting().ok();
+    }
+  }
+  Send();
+  return client_.GetUnsentByteCount() > 0;
+}
+
+void Session::Send() {
+  if (!client_.SendWithoutWaiting().ok()) is_closing_ = true;
+}
+
+bool Session::StartBatch() {
+  if (!read_.keys.empty()) {
+    StartReads();
+    return true;
+  }
+  std::string_view input = client_.GetInput();
+  const std::optional<Command> command = ParseCommand(input);
+  if (!command) return false;
+  client_.Consume(client_.GetInput().size() - input.size());
+  switch (command->kind) {
     case CommandKind::kRead:
-      return ExecuteReads(commands);
-    case CommandKind::kWrite:
     case CommandKind::kReadAndTouch:
-      return ExecuteWrites(commands);
+      read_ = *command;
+      StartReads();
+      break;
+    case CommandKind::kWrite:
+      StartWrites(*command);
+      break;
     case CommandKind::kFlush:
-      return ExecuteFlush(first);
+      StartFlush(*command);
+      break;
     case CommandKind::kPassThrough:
-      return Relay(commands);
+      commands_ = {*command};
+      QueueCommands();
+      break;
     case CommandKind::kStats:
-      return ExecuteStats(first);
+      StartStats(*command);
+      break;
     case CommandKind::kInvalid:
     case CommandKind::kClose:
+      is_closing_ = command->kind == CommandKind::kClose;
+      if (!command->noreply && !command->error.empty()) {
+        AppendLine(client_.output(), command->error);
+      }
       break;
   }
-  if (!first.noreply && !first.error.empty()) AppendLine(client_.output(), first.error);
-  return absl::OkStatus();
+  return true;
 }
 
-absl::Status Session::ExecuteReads(std::span<const Command> commands) {
-  for (const Command& command : commands) {
-    std::string_view keys = command.keys;
-    for (std::string_view key = TakeToken(keys); !key.empty();) {
-      lookups_.push_back({.key = key});
-      key = TakeToken(keys);
-      key_requests_.push_back({.with_cas = command.with_cas, .last = key.empty()});
-      if (lookups_.size() == kMaxBatchSize) CAPSULE_RETURN_IF_ERROR(ResolveLookups());
+std::optional<Command> Session::TakeCommand(CommandKind kind) {
+  std::string_view input = client_.GetInput();
+  const std::optional<Command> command = ParseCommand(input);
+  if (!command || command->kind != kind) return std::nullopt;
+  client_.Consume(client_.GetInput().size() - input.size());
+  return command;
+}
+
+void Session::StartReads() {
+  const std::string_view exptime = read_.exptime;
+  while (!read_.keys.empty() && lookups_.size() < kMaxBatchSize) {
+    const std::string_view key = TakeToken(read_.keys);
+    lookups_.push_back(
+        {.session = this, .key = key, .with_cas = read_.with_cas, .is_last = read_.keys.empty()});
+    if (read_.keys.empty() && exptime.empty()) {
+      read_ = TakeCommand(CommandKind::kRead).value_or(Command{});
     }
   }
-  return lookups_.empty() ? absl::OkStatus() : ResolveLookups();
-}
-
-absl::Status Session::ResolveLookups() {
-  cache_.LookUp(lookups_);
-  for (const Lookup& lookup : lookups_) {
-    // Only a meta get returns the remaining lifetime.
-    if (!lookup.hit) origin_.output().append("mg ").append(lookup.key).append(" f c t v\r\n");
-  }
-  CAPSULE_RETURN_IF_ERROR(origin_.Flush());
-  for (size_t index = 0; index < lookups_.size(); ++index) {
-    Lookup& lookup = lookups_[index];
-    std::string_view data = lookup.GetData();
-    if (!lookup.hit) {
-      CAPSULE_ASSIGN_OR_RETURN(data, ReadItem(lookup));
-    }
-    if (lookup.header.exists != 0) {
-      AppendValue(client_.output(), lookup, data, key_requests_[index].with_cas);
-    }
-    if (key_requests_[index].last) AppendLine(client_.output(), "END");
-    CAPSULE_RETURN_IF_ERROR(FlushIfLarge());
-  }
-  cache_.Flush();
-  lookups_.clear();
-  key_requests_.clear();
-  return absl::OkStatus();
-}
-
-absl::StatusOr<std::string_view> Session::ReadItem(Lookup& lookup) {
-  CAPSULE_ASSIGN_OR_RETURN(const std::string_view line, origin_.ReadLine());
-  std::string_view fields = line;
-  const std::string_view code = TakeToken(fields);
-  if (code == "EN") {
-    lookup.header.exists = 0;
-    cache_.Fill(lookup, "", -1);
-    return std::string_view();
-  }
-  const auto byte_count = ParseInteger<uint32_t>(TakeToken(fields));
-  const auto flags = TakeMetaFlag<uint32_t>(fields, 'f');
-  const auto cas = TakeMetaFlag<uint64_t>(fields, 'c');
-  const auto ttl_s = TakeMetaFlag<int64_t>(fields, 't');
-  if (code != "VA" || !byte_count || !flags || !cas || !ttl_s) return MakeReplyError(line);
-  lookup.header.exists = 1;
-  lookup.header.flags = *flags;
-  lookup.header.cas = *cas;
-  CAPSULE_ASSIGN_OR_RETURN(std::string_view data, origin_.ReadBytes(size_t{*byte_count} + 2));
-  data.remove_suffix(2);
-  // The origin computes an unsigned difference, which wraps if the item expires during the call.
-  cache_.Fill(lookup, data, *ttl_s > INT32_MAX ? 0 : *ttl_s);
-  return data;
-}
-
-absl::Status Session::ExecuteWrites(std::span<const Command> commands) {
-  written_keys_.clear();
-  for (const Command& command : commands) {
-    std::string_view keys = command.keys;
-    for (auto key = TakeToken(keys); !key.empty(); key = TakeToken(keys)) {
-      written_keys_.push_back(key);
+  pending_count_ = lookups_.size();
+  for (Lookup& lookup : lookups_) {
+    if (!exptime.empty()) RegisterWrite(lookup.key);
+    if (!exptime.empty() || !context_.cache.StartLookup(lookup)) {
+      context_.origin.QueueRead(lookup, exptime);
     }
   }
-  cache_.BeginWrites(written_keys_);
-  absl::Status status = Relay(commands);
-  if (!status.ok()) shared_.coherence.SuspendFills(Clock::now() + kSuspensionMargin);
-  cache_.EndWrites();
-  return status;
 }
 
-absl::Status Session::ExecuteFlush(const Command& command) {
-  shared_.coherence.BeginFlush();
-  absl::Status status = Relay({&command, 1});
-  if (command.flush_time > 0 || !status.ok()) {
-    const int64_t start_s = command.flush_time > kMaxRelativeTimeS ? std::time(nullptr) : 0;
-    const std::chrono::seconds delay(std::max<int64_t>(command.flush_time - start_s, 0));
-    shared_.coherence.SuspendFills(Clock::now() + delay + kSuspensionMargin);
+void Session::StartWrites(const Command& first) {
+  for (std::optional<Command> command = first; command;) {
+    RegisterWrite(command->keys);
+    commands_.push_back(*command);
+    command = commands_.size() < kMaxBatchSize ? TakeCommand(CommandKind::kWrite) : std::nullopt;
   }
-  shared_.coherence.EndFlush();
-  return status;
+  QueueCommands();
 }
 
-absl::Status Session::ExecuteStats(const Command& command) {
+void Session::StartFlush(const Command& command) {
+  context_.shared.coherence.BeginFlush();
+  commands_ = {command, context_.lock.GetRestoreCommand()};
+  QueueCommands();
+}
+
+void Session::StartStats(const Command& command) {
   std::string_view arguments = command.line;
   TakeToken(arguments);
-  if (TakeToken(arguments) != "capsule") return Relay({&command, 1});
+  if (TakeToken(arguments) != "capsule") {
+    commands_ = {command};
+    QueueCommands();
+    return;
+  }
+  context_.cache.Flush();
+  const SharedCache& shared = context_.shared;
   fmt::format_to(std::back_inserter(client_.output()),
                  "STAT allocation {}\r\nSTAT epoch {}\r\nSTAT switch_hits {}\r\n"
                  "STAT switch_misses {}\r\nSTAT switch_fills {}\r\nEND\r\n",
-                 FormatAllocationId(shared_.allocation.GetId()), shared_.allocation.GetEpoch(),
-                 shared_.hit_count.load(), shared_.miss_count.load(), shared_.fill_count.load());
-  return absl::OkStatus();
+                 FormatAllocationId(shared.allocation.GetId()), shared.allocation.GetEpoch(),
+                 shared.hit_count.load(), shared.miss_count.load(), shared.fill_count.load());
 }
 
-absl::Status Session::Relay(std::span<const Command> commands) {
-  for (const Command& command : commands) {
-    AppendLine(origin_.output(), command.line);
-    origin_.output().append(command.data);
+void Session::RegisterWrite(std::string_view key) {
+  if (const auto cache_key = context_.cache.EncodeKey(key)) {
+    context_.shared.coherence.BeginWrite(written_hashes_.emplace_back(cache_key->hash()));
   }
-  // The reply to this no-op proves that the origin has executed every command before it.
-  AppendLine(origin_.output(), "mn");
-  CAPSULE_RETURN_IF_ERROR(origin_.Flush());
-  for (const Command& command : commands) {
-    CAPSULE_RETURN_IF_ERROR(RelayReply(command, &command == &commands.back()));
-  }
-  return absl::OkStatus();
 }
 
-absl::Status Session::RelayReply(const Command& command, bool is_last) {
-  while (true) {
-    CAPSULE_ASSIGN_OR_RETURN(const std::string_view line, origin_.ReadLine());
-    if (line == "MN") return is_last ? absl::OkStatus() : MakeReplyError(line);
-    if (!command.noreply) AppendLine(client_.output(), line);
-    if (!is_last) return absl::OkStatus();
-    if (std::string_view fields = line; TakeToken(fields) == "VALUE") {
-      TakeToken(fields);
-      TakeToken(fields);
-      const auto byte_count = ParseInteger<uint32_t>(TakeToken(fields));
-      if (!byte_count) return MakeReplyError(line);
-      CAPSULE_ASSIGN_OR_RETURN(const auto data, origin_.ReadBytes(size_t{*byte_count} + 2));
-      client_.output().append(data);
-      CAPSULE_RETURN_IF_ERROR(FlushIfLarge());
+void Session::QueueCommands() {
+  pending_count_ = 1;
+  relayed_line_count_ = 0;
+  context_.origin.QueueCommands(*this, commands_);
+}
+
+void Session::CompleteLookup(Lookup& lookup, std::string_view data) {
+  lookup.data_offset = item_data_.size();
+  lookup.data_size = data.size();
+  item_data_.append(data);
+  CompleteRequest();
+}
+
+// Only stats, which is alone in its batch, has more than one line.
+void Session::RelayLine(std::string_view line) {
+  const size_t index = std::min(relayed_line_count_++, commands_.size() - 1);
+  if (!commands_[index].noreply) AppendLine(client_.output(), line);
+}
+
+void Session::CompleteRequest() {
+  if (--pending_count_ == 0) Schedule();
+}
+
+void Session::FailRequest(const absl::Status& status) {
+  status_.Update(status);
+  CompleteRequest();
+}
+
+void Session::FinishBatch() {
+  Coherence& coherence = context_.shared.coherence;
+  for (const Word hash : written_hashes_) coherence.EndWrite(hash);
+  if (!commands_.empty() && commands_[0].kind == CommandKind::kFlush) {
+    if (const int64_t time_s = commands_[0].flush_time; time_s > 0) {
+      const int64_t start_s = time_s > kMaxRelativeTimeS ? std::time(nullptr) : 0;
+      const std::chrono::seconds delay(std::max<int64_t>(time_s - start_s, 0));
+      coherence.SuspendFills(Clock::now() + delay + kSuspensionMargin);
     }
+    coherence.EndFlush();
   }
+  if (status_.ok()) {
+    for (const Lookup& lookup : lookups_) AppendItem(lookup);
+  } else {
+    AppendLine(client_.output(), fmt::format("SERVER_ERROR {}", GetMessage(status_)));
+    status_ = absl::OkStatus();
+    is_closing_ = true;
+  }
+  written_hashes_.clear();
+  commands_.clear();
+  lookups_.clear();
+  ClearBuffer(item_data_);
 }
 
-absl::Status Session::FlushIfLarge() {
-  return client_.output().size() < kFlushThresholdBytes ? absl::OkStatus() : client_.Flush();
+void Session::AppendItem(const Lookup& lookup) {
+  std::string& output = client_.output();
+  if (lookup.header.exists != 0) {
+    std::array<char, sizeof("VALUE \r\n") + kMaxKeyBytes + 3 * kMaxFieldBytes> line;
+    char* cursor = WriteText(WriteText(line.data(), "VALUE "), lookup.key);
+    cursor = WriteField(WriteField(cursor, lookup.header.flags), lookup.data_size);
+    if (lookup.with_cas) cursor = WriteField(cursor, lookup.header.cas);
+    output.append(line.data(), WriteText(cursor, "\r\n") - line.data());
+    AppendLine(output, {item_data_.data() + lookup.data_offset, lookup.data_size});
+  }
+  if (lookup.is_last) output.append("END\r\n");
 }
 
 }  // namespace capsule::memcached

@@ -1,60 +1,83 @@
-// One client connection of the front end, with its own connection to the origin.
+// One client connection of the front end.
 #pragma once
 
 #include <absl/status/status.h>
 
-#include <span>
+#include <string>
 #include <string_view>
 #include <vector>
 
 #include "memcached/command.h"
 #include "memcached/item_cache.h"
+#include "memcached/origin_connection.h"
 #include "memcached/tcp_stream.h"
 
 namespace capsule::memcached {
 
-// Commands take effect in order. Adjacent reads share their round trips, and so do adjacent writes.
+// What the sessions of one worker share.
+struct SessionContext {
+  SharedCache& shared;
+  const OriginLock& lock;
+  ItemCache& cache;
+  OriginConnection& origin;
+  // The worker calls Advance on each of these.
+  std::vector<Session*> ready_sessions{};
+};
+
+// Executes one batch at a time: adjacent reads, adjacent writes, or one other command. So commands
+// take effect in order. No method blocks. Not thread-safe.
 class Session {
  public:
-  // Every argument must outlive the session.
-  Session(TcpStream& client, TcpStream& origin, ItemCache& cache, SharedCache& shared)
-      : client_(client), origin_(origin), cache_(cache), shared_(shared) {}
+  // `context` must outlive the session.
+  Session(FileDescriptor socket, SessionContext& context)
+      : client_(std::move(socket)), context_(context) {}
 
-  // Returns when the client quits or either connection fails.
-  absl::Status Run();
+  void HandleEvents(uint32_t events);
+  // Does everything that needs no waiting. Returns false when the session has ended and nothing
+  // refers to it any more.
+  bool Advance();
+
+  // The results of the requests of the current batch.
+  void ReadFromOrigin(Lookup& lookup) { context_.origin.QueueRead(lookup); }
+  void CompleteLookup(Lookup& lookup, std::string_view data);
+  void RelayLine(std::string_view line);
+  void CompleteRequest();
+  void FailRequest(const absl::Status& status);
 
  private:
-  // One key of a read command.
-  struct KeyRequest {
-    bool with_cas = false;
-    // The command's last key.
-    bool last = false;
-  };
+  void Schedule();
+  void Send();
 
-  // `commands` have one kind.
-  absl::Status Execute(std::span<const Command> commands);
-  absl::Status ExecuteReads(std::span<const Command> commands);
-  absl::Status ResolveLookups();
-  // Reads the origin's answer to a meta get, caches it and returns its data.
-  absl::StatusOr<std::string_view> ReadItem(Lookup& lookup);
-  absl::Status ExecuteWrites(std::span<const Command> commands);
-  absl::Status ExecuteFlush(const Command& command);
-  absl::Status ExecuteStats(const Command& command);
-  // Sends `commands` to the origin and relays their replies.
-  absl::Status Relay(std::span<const Command> commands);
-  // The reply to the last command of a batch may have any number of lines and data blocks.
-  absl::Status RelayReply(const Command& command, bool is_last);
-  absl::Status FlushIfLarge();
+  // Returns false when the input has no complete command.
+  bool StartBatch();
+  // Consumes the next command if it is complete and of `kind`.
+  std::optional<Command> TakeCommand(CommandKind kind);
+  void StartReads();
+  void StartWrites(const Command& first);
+  void StartFlush(const Command& command);
+  void StartStats(const Command& command);
+  void RegisterWrite(std::string_view key);
+  void QueueCommands();
+  void FinishBatch();
+  void AppendItem(const Lookup& lookup);
 
-  TcpStream& client_;
-  TcpStream& origin_;
-  ItemCache& cache_;
-  SharedCache& shared_;
-  // Reused between batches. key_requests_ is parallel to lookups_.
-  std::vector<Command> commands_;
+  // Receives only between batches, because commands and lookups point into its input.
+  TcpStream client_;
+  SessionContext& context_;
+  bool is_scheduled_ = false;
+  // No more commands are executed. The session ends once its output is sent.
+  bool is_closing_ = false;
+
+  // The read command whose remaining keys start the next batch.
+  Command read_;
+  // The current batch. The containers keep their capacity.
+  uint32_t pending_count_ = 0;
+  absl::Status status_;
   std::vector<Lookup> lookups_;
-  std::vector<KeyRequest> key_requests_;
-  std::vector<std::string_view> written_keys_;
+  std::string item_data_;
+  std::vector<Command> commands_;
+  size_t relayed_line_count_ = 0;
+  std::vector<Word> written_hashes_;
 };
 
 }  // namespace capsule::memcached

@@ -1,6 +1,7 @@
 #include "memcached/tcp_stream.h"
 
 #include <netinet/tcp.h>
+#include <sys/epoll.h>
 #include <sys/socket.h>
 
 #include <cstring>
@@ -23,7 +24,13 @@ void SetOption(const FileDescriptor& socket, int level, int name, int value) {
 
 }  // namespace
 
+void ClearBuffer(std::string& buffer) {
+  buffer.clear();
+  if (buffer.capacity() > kMaxIdleBufferBytes) buffer.shrink_to_fit();
+}
+
 TcpStream::TcpStream(FileDescriptor socket) : socket_(std::move(socket)) {
+  if (!socket_.is_open()) return;
   SetOption(socket_, IPPROTO_TCP, TCP_NODELAY, 1);
   SetOption(socket_, SOL_SOCKET, SO_KEEPALIVE, 1);
 }
@@ -39,7 +46,7 @@ absl::StatusOr<std::unique_ptr<TcpStream>> TcpStream::Connect(Address address) {
   return std::make_unique<TcpStream>(std::move(socket));
 }
 
-absl::Status TcpStream::Receive() {
+absl::Status TcpStream::Receive(int flags) {
   if (begin_ > 0) {
     std::memmove(input_.data(), input_.data() + begin_, end_ - begin_);
     end_ -= std::exchange(begin_, 0);
@@ -47,10 +54,16 @@ absl::Status TcpStream::Receive() {
   if (end_ == 0 && input_.size() > kMaxIdleBufferBytes) std::string().swap(input_);
   if (input_.size() - end_ < kMinReceiveBytes) input_.resize(2 * end_ + kMinReceiveBytes);
   const ssize_t byte_count =
-      TEMP_FAILURE_RETRY(recv(socket_.get(), input_.data() + end_, input_.size() - end_, 0));
+      TEMP_FAILURE_RETRY(recv(socket_.get(), input_.data() + end_, input_.size() - end_, flags));
+  if (byte_count < 0 && errno == EAGAIN && flags == MSG_DONTWAIT) {
+    is_readable_ = false;
+    return absl::OkStatus();
+  }
   if (byte_count < 0) return MakeErrnoError("cannot receive");
   if (byte_count == 0) return absl::UnavailableError("the connection was closed");
   end_ += byte_count;
+  // A short read has emptied the socket, which saves the call that would fail with EAGAIN.
+  is_readable_ = end_ == input_.size() || has_peer_closed_;
   return absl::OkStatus();
 }
 
@@ -74,18 +87,46 @@ absl::StatusOr<std::string_view> TcpStream::ReadBytes(size_t byte_count) {
   return bytes;
 }
 
-absl::Status TcpStream::Flush() {
-  for (std::string_view rest = output_; !rest.empty();) {
+absl::Status TcpStream::Send(int flags) {
+  absl::Status status;
+  while (status.ok() && GetUnsentByteCount() > 0) {
     const ssize_t byte_count =
-        TEMP_FAILURE_RETRY(send(socket_.get(), rest.data(), rest.size(), MSG_NOSIGNAL));
-    if (byte_count < 0) return MakeErrnoError("cannot send");
-    rest.remove_prefix(byte_count);
+        TEMP_FAILURE_RETRY(send(socket_.get(), output_.data() + sent_byte_count_,
+                                GetUnsentByteCount(), flags | MSG_NOSIGNAL));
+    if (byte_count >= 0) {
+      sent_byte_count_ += byte_count;
+    } else if (errno != EAGAIN) {
+      status = MakeErrnoError("cannot send");
+    } else {
+      if (sent_byte_count_ > output_.size() / 2) {
+        output_.erase(0, std::exchange(sent_byte_count_, 0));
+      }
+      return status;
+    }
   }
-  output_.clear();
-  if (output_.capacity() > kMaxIdleBufferBytes) output_.shrink_to_fit();
-  return absl::OkStatus();
+  sent_byte_count_ = 0;
+  ClearBuffer(output_);
+  return status;
 }
 
-void TcpStream::Shutdown() const { shutdown(socket_.get(), SHUT_RDWR); }
+absl::StatusOr<std::string_view> TcpStream::Exchange(std::string_view request) {
+  output_.append(request);
+  CAPSULE_RETURN_IF_ERROR(Flush());
+  return ReadLine();
+}
+
+void TcpStream::SetReceiveTimeout(std::chrono::seconds timeout) {
+  const timeval value = {.tv_sec = timeout.count(), .tv_usec = 0};
+  setsockopt(socket_.get(), SOL_SOCKET, SO_RCVTIMEO, &value, sizeof(value));
+}
+
+void TcpStream::RecordEvents(uint32_t events) {
+  has_peer_closed_ |= (events & (EPOLLRDHUP | EPOLLHUP | EPOLLERR)) != 0;
+  is_readable_ |= (events & EPOLLIN) != 0 || has_peer_closed_;
+}
+
+absl::Status TcpStream::ReceiveWithoutWaiting() { return Receive(MSG_DONTWAIT); }
+
+absl::Status TcpStream::SendWithoutWaiting() { return Send(MSG_DONTWAIT); }
 
 }  // namespace capsule::memcached

@@ -1,8 +1,9 @@
-// A blocking TCP connection with a read buffer and a write buffer.
+// A TCP connection with a read buffer and a write buffer.
 #pragma once
 
 #include <absl/status/statusor.h>
 
+#include <chrono>
 #include <memory>
 #include <string>
 #include <string_view>
@@ -12,7 +13,10 @@
 
 namespace capsule::memcached {
 
-// Only Shutdown is thread-safe. Views into the input are valid until the next call that receives.
+// Empties `buffer`, and releases its memory if a large item grew it.
+void ClearBuffer(std::string& buffer);
+
+// Not thread-safe. Views into the input are valid until the next call that receives.
 class TcpStream {
  public:
   explicit TcpStream(FileDescriptor socket);
@@ -22,26 +26,42 @@ class TcpStream {
   // The bytes that were received and not consumed.
   std::string_view GetInput() const { return {input_.data() + begin_, end_ - begin_}; }
   void Consume(size_t byte_count) { begin_ += byte_count; }
-  // Waits for at least one more byte. End of stream is kUnavailable.
-  absl::Status Receive();
   // Consumes one line and returns it without its CRLF.
   absl::StatusOr<std::string_view> ReadLine();
   absl::StatusOr<std::string_view> ReadBytes(size_t byte_count);
 
-  // Flush sends and clears it.
+  // Append to it. Flush sends all of it.
   std::string& output() { return output_; }
-  absl::Status Flush();
+  absl::Status Flush() { return Send(0); }
+  // Sends `request` and returns the next line.
+  absl::StatusOr<std::string_view> Exchange(std::string_view request);
+  void SetReceiveTimeout(std::chrono::seconds timeout);
 
-  // Fails every pending and later transfer.
-  void Shutdown() const;
+  // For an event loop with edge-triggered epoll `events`. End of stream is kUnavailable.
+  void RecordEvents(uint32_t events);
+  bool is_readable() const { return is_readable_; }
+  absl::Status ReceiveWithoutWaiting();
+  // A failure discards the output.
+  absl::Status SendWithoutWaiting();
+  size_t GetUnsentByteCount() const { return output_.size() - sent_byte_count_; }
+
+  const FileDescriptor& socket() const { return socket_; }
 
  private:
+  // `flags` are those of recv and send.
+  absl::Status Receive(int flags = 0);
+  absl::Status Send(int flags);
+
   FileDescriptor socket_;
   // [begin_, end_) is unconsumed.
   std::string input_;
   size_t begin_ = 0;
   size_t end_ = 0;
   std::string output_;
+  size_t sent_byte_count_ = 0;
+  bool is_readable_ = false;
+  // No further event follows the end of the stream.
+  bool has_peer_closed_ = false;
 };
 
 }  // namespace capsule::memcached

@@ -103,6 +103,15 @@ constexpr std::string_view kFillSource = R"(
     done:
       drop)";
 
+constexpr std::string_view kStoreSource = R"(
+    .argument key_hash, last_key_word, state, value[{}]
+      row   index, stored_hash, key_hash
+      write stored_hash[index], key_hash
+      write stored_tail[index], last_key_word
+      write stored_state[index], state
+      write stored_value[index], value
+      drop)";
+
 }  // namespace
 
 CacheKey CacheKey::Encode(std::string_view key) {
@@ -142,8 +151,9 @@ CachePrograms::CachePrograms(const CacheShape& shape)
     : shape_(shape),
       read_programs_{&AssembleRead(shape, false, "forward 0, state"),
                      &AssembleRead(shape, true, "forward 0, state")},
-      lookup_programs_{&AssembleRead(shape, false, "reply state"),
-                       &AssembleRead(shape, true, "reply state")},
+      lookup_program_(&AssembleRead(shape, false, "reply state")),
+      store_program_(
+          &AssembleForShape(shape, fmt::format(kStoreSource, shape.value_bytes / sizeof(Word)))),
       write_program_(&GetSharedProgram(
           fmt::format(".argument words[{}]\nforward 0", static_cast<int>(kWriteWordCount)))),
       invalidation_program_(&AssembleForShape(shape, std::string(kInvalidationSource))),
@@ -161,8 +171,8 @@ std::optional<CacheMiss> CachePrograms::ParseMiss(const Forward& forward) const 
 }
 
 bool CachePrograms::SubmitLookup(Channel& channel, const Allocation& allocation,
-                                 const CacheKey& key, bool admit, uint64_t tag) const {
-  return channel.Submit(allocation, *lookup_programs_[admit ? 1 : 0],
+                                 const CacheKey& key, uint64_t tag) const {
+  return channel.Submit(allocation, *lookup_program_,
                         {.arguments = GetKeyArguments(key), .tag = tag, .idempotent = true});
 }
 
@@ -175,16 +185,27 @@ bool CachePrograms::SubmitInvalidation(Channel& channel, const Allocation& alloc
 bool CachePrograms::SubmitFill(Channel& channel, const Allocation& allocation, const CacheKey& key,
                                Word lease, std::optional<std::string_view> value,
                                uint64_t tag) const {
+  return SubmitValue(channel, allocation, *fill_program_, key, lease, value, tag);
+}
+
+bool CachePrograms::SubmitStore(Channel& channel, const Allocation& allocation, const CacheKey& key,
+                                std::string_view value, uint64_t tag) const {
+  return SubmitValue(channel, allocation, *store_program_, key, key.tail(), value, tag);
+}
+
+bool CachePrograms::SubmitValue(Channel& channel, const Allocation& allocation,
+                                const Program& program, const CacheKey& key, Word second_word,
+                                std::optional<std::string_view> value, uint64_t tag) const {
   constexpr size_t kHeaderWordCount = 3;
   const std::string_view bytes = value.value_or("");
   CAPSULE_CHECK(bytes.size() <= shape_.value_bytes, "a fill of {} bytes for value_bytes {}",
                 bytes.size(), shape_.value_bytes);
   std::array<Word, kHeaderWordCount + kMaxCacheValueBytes / sizeof(Word)> arguments = {
-      key.hash(), lease, key.tag() + (value ? bytes.size() : kAbsentLength)};
+      key.hash(), second_word, key.tag() + (value ? bytes.size() : kAbsentLength)};
   bytes.copy(reinterpret_cast<char*>(&arguments[kHeaderWordCount]), bytes.size());
   const size_t word_count = kHeaderWordCount + shape_.value_bytes / sizeof(Word);
   return channel.Submit(
-      allocation, *fill_program_,
+      allocation, program,
       {.arguments = std::span(arguments).first(word_count), .tag = tag, .expect_reply = false});
 }
 

@@ -84,9 +84,13 @@ class CachePrograms {
   // Absent when `forward` did not come from a read program.
   std::optional<CacheMiss> ParseMiss(const Forward& forward) const;
 
-  // A read for a client that is its own origin: a miss returns [state] instead of being forwarded.
+  // For a client that is the only user of its cache and validates each value itself. A lookup that
+  // misses returns [state]. A store takes the key's row without a lease, and completes like a fill.
   [[nodiscard]] bool SubmitLookup(Channel& channel, const Allocation& allocation,
-                                  const CacheKey& key, bool admit, uint64_t tag) const;
+                                  const CacheKey& key, uint64_t tag) const;
+  [[nodiscard]] bool SubmitStore(Channel& channel, const Allocation& allocation,
+                                 const CacheKey& key, std::string_view value, uint64_t tag) const;
+
   // The reply is [state]: the new lease, or 0 when the key has no row.
   [[nodiscard]] bool SubmitInvalidation(Channel& channel, const Allocation& allocation,
                                         const CacheKey& key, uint64_t tag) const;
@@ -100,10 +104,16 @@ class CachePrograms {
  private:
   explicit CachePrograms(const CacheShape& shape);
 
+  // The arguments of `program` are the key's hash, `second_word`, the new state and the value.
+  bool SubmitValue(Channel& channel, const Allocation& allocation, const Program& program,
+                   const CacheKey& key, Word second_word, std::optional<std::string_view> value,
+                   uint64_t tag) const;
+
   CacheShape shape_;
   // Indexed by whether the read admits.
   std::array<const Program*, 2> read_programs_;
-  std::array<const Program*, 2> lookup_programs_;
+  const Program* lookup_program_;
+  const Program* store_program_;
   const Program* write_program_;
   const Program* invalidation_program_;
   const Program* fill_program_;

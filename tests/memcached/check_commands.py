@@ -14,6 +14,8 @@ KEYS = [b"a", b"b", b"noreply", b"k" * 16, b"k" * 17, b"l" * 250, "clé".encode(
 # The switch holds up to 108 bytes, and memcached 1 MiB.
 VALUE_SIZES = [0, 1, 2, 7, 8, 30, 107, 108, 109, 300]
 LARGE_VALUE_SIZES = [500_000, 1_500_000]
+# The front end creates its lock item at the start and after each flush, which takes a cas value.
+TAKE_CAS_VALUE = b"add lock 0 0 0 noreply\r\n\r\n"
 
 
 def make_store_command(generator: random.Random, key: bytes, suffix: bytes) -> bytes:
@@ -78,7 +80,8 @@ def run_one_by_one(connection: socket.socket, commands: list[bytes]) -> bytes:
     """Whether memcached pads the result of decr depends on replies that it has not sent yet."""
     reply = b""
     for command in commands:
-        connection.sendall(command + b"mn\r\n")
+        suffix = TAKE_CAS_VALUE if command.startswith(b"flush_all") else b""
+        connection.sendall(command + suffix + b"mn\r\n")
         reply += receive_until(connection, b"MN\r\n")
     return reply
 
@@ -94,6 +97,7 @@ def describe_difference(commands: list[bytes], actual: bytes, expected: bytes) -
 def compare_replies(front_end_port: int, reference_port: int) -> None:
     front_end = socket.create_connection(("127.0.0.1", front_end_port), timeout=20)
     reference = socket.create_connection(("127.0.0.1", reference_port), timeout=20)
+    reference.sendall(TAKE_CAS_VALUE)
     generator = random.Random(1)
     for index in range(1500):
         commands = [make_command(generator) for _ in range(generator.choice([1, 1, 1, 4, 40]))]

@@ -85,13 +85,13 @@ TEST(CoherenceTest, WritesFlushesAndSuspensionsPreventFills) {
   coherence.BeginFlush();
   EXPECT_EQ(coherence.GetFillGeneration(1, now), std::nullopt);
   coherence.EndFlush();
-  EXPECT_EQ(coherence.GetFillGeneration(1, now), 1);
+  EXPECT_EQ(coherence.GetFillGeneration(1, now), 3);
   coherence.SuspendFills(now + std::chrono::seconds(9));
   coherence.SuspendFills(now + std::chrono::seconds(1));
   EXPECT_EQ(coherence.GetFillGeneration(1, now + std::chrono::seconds(8)), std::nullopt);
-  EXPECT_EQ(coherence.GetFillGeneration(1, now + std::chrono::seconds(9)), 3);
-  coherence.DiscardItem(1);
-  EXPECT_EQ(coherence.GetGeneration(1), 4);
+  EXPECT_EQ(coherence.GetFillGeneration(1, now + std::chrono::seconds(9)), 5);
+  coherence.BeginWrite(1);
+  EXPECT_EQ(coherence.GetGeneration(1), 6);
   EXPECT_EQ(coherence.GetGeneration(2), 3);
 }
 

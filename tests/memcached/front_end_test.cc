@@ -1,5 +1,6 @@
 // `capsule memcached` between real clients and a real memcached. The clients are in check_*.py.
 #include <gmock/gmock.h>
+#include <sys/socket.h>
 
 #include <csignal>
 
@@ -18,9 +19,7 @@ using testing::HasSubstr;
 
 // Returns the first line of the reply.
 std::string Exchange(TcpStream& stream, const std::string& request) {
-  stream.output() = request;
-  stream.Flush().IgnoreError();
-  return std::string(stream.ReadLine().value_or("closed"));
+  return std::string(stream.Exchange(request).value_or("closed"));
 }
 
 TEST(PartitionedSwitchTest, ItemIsNotServedAfterItsInvalidationWasLost) {
@@ -46,19 +45,31 @@ TEST(PartitionedSwitchTest, ItemIsNotServedAfterItsInvalidationWasLost) {
   ASSERT_EQ(Exchange(*stream, "set k 0 0 3\r\nnew\r\n"), "STORED");
   simulated.SetFaults({});
   read_until_cached("new");
+
+  // The fills of the next value are lost, so lookups find the previous one in the switch.
+  simulated.SetFaults({.loss = 1});
+  ASSERT_EQ(Exchange(*stream, "set k 0 0 3\r\nend\r\n"), "STORED");
+  read_until_cached("end");
+  std::this_thread::sleep_for(std::chrono::milliseconds(50));
+  simulated.SetFaults({});
+  read_until_cached("end");
 }
 
 class FrontEndTest : public ClusterTest {
  protected:
   void SetUp() override {
     ASSERT_NO_FATAL_FAILURE(ClusterTest::SetUp());
-    front_end_ = std::make_unique<ServerProcess>(
+    front_end_ = StartFrontEnd();
+    ASSERT_FALSE(HasFailure());
+  }
+
+  std::unique_ptr<ServerProcess> StartFrontEnd() {
+    return std::make_unique<ServerProcess>(
         std::vector<std::string>{(CAPSULE_BINARY_DIRECTORY "/capsule"), "memcached", "--profile",
                                  cluster().state_directory() / "profile.toml", "--listen",
                                  "127.0.0.1:0", "--origin", origin_->GetAddress(),
                                  "--max-connections", "16"},
         std::vector<std::string>{});
-    ASSERT_FALSE(HasFailure());
   }
 
   static std::vector<std::string> MakePythonCommand(const std::string& script,
@@ -174,6 +185,61 @@ TEST_F(FrontEndTest, ReportsAFailedOriginAndDeletesItsCacheOnExit) {
   front_end_->process().SendSignal(SIGTERM);
   EXPECT_EQ(front_end_->process().WaitForExit(seconds(15)), 0) << front_end_->ReadLog();
   EXPECT_THAT(client().ListAllocations().value(), testing::IsEmpty());
+}
+
+TEST_F(FrontEndTest, RefusesASecondFrontEndUntilTheFirstIsKilled) {
+  EXPECT_EQ(Exchange(*Connect(), "flush_all\r\n"), "OK");
+  const CommandResult result =
+      RunCli({"memcached", "--listen", "127.0.0.1:0", "--origin", origin_->GetAddress()});
+  EXPECT_NE(result.exit_code, 0);
+  EXPECT_THAT(result.output, HasSubstr("already has the front end \"" + front_end_->GetAddress()));
+  EXPECT_EQ(Exchange(*Connect(), "set k 0 0 1\r\nv\r\n"), "STORED");
+  front_end_->process().Kill();
+  front_end_ = StartFrontEnd();
+  EXPECT_EQ(Exchange(*Connect(), "get k\r\n"), "VALUE k 0 1");
+}
+
+TEST_F(FrontEndTest, PausedFrontEndServesNothingAfterAnotherTookItsOrigin) {
+  const std::unique_ptr<TcpStream> stream = Connect();
+  ASSERT_EQ(Exchange(*stream, "set k 0 0 3\r\nold\r\n"), "STORED");
+  ASSERT_TRUE(WaitUntil([&] {
+    EXPECT_EQ(Exchange(*stream, "get k\r\n"), "VALUE k 0 3");
+    EXPECT_EQ(stream->ReadBytes(10).value(), "old\r\nEND\r\n");
+    return GetHitCount() > 0;
+  }));
+  front_end_->process().SendSignal(SIGSTOP);
+  const std::unique_ptr<ServerProcess> paused = std::exchange(front_end_, StartFrontEnd());
+  ASSERT_EQ(Exchange(*Connect(), "set k 0 0 3\r\nnew\r\n"), "STORED");
+  stream->output() = "get k\r\n";
+  ASSERT_OK(stream->Flush());
+  paused->process().SendSignal(SIGCONT);
+  EXPECT_THAT(Exchange(*stream, ""), testing::AnyOf("closed", HasSubstr("SERVER_ERROR")));
+  EXPECT_THAT(paused->process().WaitForExit(seconds(15)), testing::Optional(testing::Ne(0)));
+  EXPECT_THAT(paused->ReadLog(), HasSubstr("already has the front end"));
+}
+
+TEST_F(FrontEndTest, ClientThatStopsReceivingOrDisconnectsDelaysNoOther) {
+  const std::string value(500'000, 'v');
+  ASSERT_EQ(Exchange(*Connect(), "set large 0 0 500000\r\n" + value + "\r\n"), "STORED");
+  std::string requests;
+  for (int count = 0; count < 30; ++count) requests += "get large\r\ndelete k\r\n";
+  // Two for each worker.
+  std::vector<std::unique_ptr<TcpStream>> streams;
+  for (int count = 0; count < 8; ++count) {
+    streams.emplace_back(Connect())->output() = requests;
+    ASSERT_OK(streams.back()->Flush());
+    shutdown(streams.back()->socket().get(), SHUT_WR);
+  }
+  EXPECT_EQ(Exchange(*Connect(), "get k\r\n"), "END");
+  streams.resize(4);
+  EXPECT_EQ(Exchange(*Connect(), "get k\r\n"), "END");
+  const std::string reply = "VALUE large 0 500000\r\n" + value + "\r\nEND\r\nNOT_FOUND\r\n";
+  for (const auto& stream : streams) {
+    for (int count = 0; count < 30; ++count) {
+      ASSERT_TRUE(stream->ReadBytes(reply.size()).value_or("") == reply);
+    }
+    EXPECT_EQ(Exchange(*stream, ""), "closed");
+  }
 }
 
 TEST_F(FrontEndTest, LimitsConnectionsAndStopsWithOpenOnes) {

@@ -155,7 +155,9 @@ TEST_P(CacheTest, DefaultPolicyAdmitsAKeyOnItsSecondRead) {
 TEST_P(CacheTest, FillWithAnInvalidatedLeaseHasNoEffect) {
   const CachePrograms& programs = CachePrograms::Get(GetParam());
   const CacheKey key = CacheKey::Encode("k");
-  ASSERT_TRUE(programs.SubmitLookup(*channel_, switch_.allocation(), key, true, 0));
+  ASSERT_TRUE(programs.SubmitStore(*channel_, switch_.allocation(), key, "", 0));
+  ASSERT_EQ(channel_->Poll(std::chrono::seconds(5))[0].outcome, Outcome::kSent);
+  ASSERT_TRUE(programs.SubmitInvalidation(*channel_, switch_.allocation(), key, 0));
   const Word lease = channel_->Poll(std::chrono::seconds(5))[0].results[0];
   ASSERT_TRUE(IsLease(lease));
   ASSERT_OK(cache_.Put(*channel_, "k", std::string(200, 'n')));

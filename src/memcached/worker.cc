@@ -1,0 +1,126 @@
+#include "memcached/worker.h"
+
+#include <sys/eventfd.h>
+
+#include <algorithm>
+
+#include "base/status.h"
+
+namespace capsule::memcached {
+namespace {
+
+constexpr std::chrono::milliseconds kLockPollInterval{10};
+
+int GetTimeoutMs(TimePoint deadline) {
+  if (deadline == TimePoint::max()) return -1;
+  const Duration remaining = std::max(deadline - Clock::now(), Duration());
+  return static_cast<int>(std::chrono::ceil<std::chrono::milliseconds>(remaining).count());
+}
+
+}  // namespace
+
+void RefuseConnection(FileDescriptor socket, std::string_view error_line) {
+  TcpStream stream(std::move(socket));
+  stream.output().append(error_line).append("\r\n");
+  stream.SendWithoutWaiting().IgnoreError();
+}
+
+absl::StatusOr<std::unique_ptr<Worker>> Worker::Start(Address origin_address, SharedCache& shared,
+                                                      const OriginLock& lock) {
+  CAPSULE_ASSIGN_OR_RETURN(auto channel, ItemCache::OpenChannel());
+  std::unique_ptr<Worker> worker(new Worker(origin_address, shared, lock, std::move(channel)));
+  CAPSULE_RETURN_IF_ERROR(worker->poller_.AddReadable(worker->wakeup_.get(), &worker->wakeup_));
+  CAPSULE_RETURN_IF_ERROR(
+      worker->poller_.AddReadable(worker->cache_.channel().GetFileDescriptor(), &worker->cache_));
+  worker->thread_ = std::jthread(&Worker::Run, worker.get());
+  return worker;
+}
+
+Worker::Worker(Address origin_address, SharedCache& shared, const OriginLock& lock,
+               std::unique_ptr<Channel> channel)
+    : cache_(shared, lock, std::move(channel)),
+      origin_(origin_address, lock, shared.coherence, cache_, poller_),
+      context_{shared, lock, cache_, origin_},
+      wakeup_(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK)) {}
+
+Worker::~Worker() {
+  is_stopping_ = true;
+  eventfd_write(wakeup_.get(), 1);
+}
+
+void Worker::AddConnection(FileDescriptor socket) {
+  ++connection_count_;
+  const std::scoped_lock lock(mutex_);
+  new_sockets_.push_back(std::move(socket));
+  eventfd_write(wakeup_.get(), 1);
+}
+
+void Worker::Run() {
+  TimePoint deadline = TimePoint::max();
+  while (!is_stopping_) {
+    DispatchEvents(GetTimeoutMs(deadline));
+    AdvanceSessions();
+    cache_.Flush();
+    deadline = cache_.channel().GetNextDeadline().value_or(TimePoint::max());
+    if (!origin_.Flush()) deadline = std::min(deadline, Clock::now() + kLockPollInterval);
+    if (!context_.ready_sessions.empty()) deadline = TimePoint();
+  }
+}
+
+void Worker::DispatchEvents(int timeout_ms) {
+  const std::span<const epoll_event> events = poller_.Wait(timeout_ms);
+  cache_.Refresh();
+  bool has_capsule_work =
+      cache_.channel().GetNextDeadline().value_or(TimePoint::max()) <= Clock::now();
+  bool has_new_sockets = false;
+  for (const epoll_event& event : events) {
+    if (event.data.ptr == &cache_) {
+      has_capsule_work = true;
+    } else if (event.data.ptr == &wakeup_) {
+      has_new_sockets = true;
+    } else if (event.data.ptr == &origin_) {
+      origin_.HandleEvents(event.events);
+    } else {
+      static_cast<Session*>(event.data.ptr)->HandleEvents(event.events);
+    }
+  }
+  if (has_capsule_work) cache_.Poll();
+  if (has_new_sockets) StartSessions();
+}
+
+void Worker::StartSessions() {
+  eventfd_t wakeup_count = 0;
+  eventfd_read(wakeup_.get(), &wakeup_count);
+  std::vector<FileDescriptor> sockets;
+  {
+    const std::scoped_lock lock(mutex_);
+    sockets.swap(new_sockets_);
+  }
+  if (sockets.empty()) return;
+  const absl::Status status = origin_.EnsureConnected();
+  for (FileDescriptor& socket : sockets) {
+    if (status.ok()) {
+      const int descriptor = socket.get();
+      auto session = std::make_unique<Session>(std::move(socket), context_);
+      if (Session* owner = session.get(); poller_.AddStream(descriptor, owner).ok()) {
+        sessions_.emplace(owner, std::move(session));
+        continue;
+      }
+    } else {
+      RefuseConnection(std::move(socket), fmt::format("SERVER_ERROR {}", GetMessage(status)));
+    }
+    --connection_count_;
+  }
+}
+
+void Worker::AdvanceSessions() {
+  advancing_sessions_.swap(context_.ready_sessions);
+  for (Session* session : advancing_sessions_) {
+    if (session->Advance()) continue;
+    sessions_.erase(session);
+    --connection_count_;
+  }
+  advancing_sessions_.clear();
+}
+
+}  // namespace capsule::memcached

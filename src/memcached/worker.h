@@ -1,0 +1,60 @@
+// One thread of the front end: an event loop over client connections.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+#include <absl/status/statusor.h>
+
+#include <atomic>
+#include <memory>
+#include <mutex>
+#include <thread>
+#include <vector>
+
+#include "memcached/poller.h"
+#include "memcached/session.h"
+
+namespace capsule::memcached {
+
+// Each turn of the loop sends the capsules of all its sessions together, and so their requests to
+// the origin. See journal/memcached-front-end.md. Thread-safe.
+class Worker {
+ public:
+  // `shared` and `lock` must outlive the worker.
+  static absl::StatusOr<std::unique_ptr<Worker>> Start(Address origin_address, SharedCache& shared,
+                                                       const OriginLock& lock);
+  // Closes every connection.
+  ~Worker();
+
+  void AddConnection(FileDescriptor socket);
+  uint32_t GetConnectionCount() const { return connection_count_; }
+
+ private:
+  Worker(Address origin_address, SharedCache& shared, const OriginLock& lock,
+         std::unique_ptr<Channel> channel);
+
+  void Run();
+  void DispatchEvents(int timeout_ms);
+  void StartSessions();
+  void AdvanceSessions();
+
+  Poller poller_;
+  ItemCache cache_;
+  OriginConnection origin_;
+  SessionContext context_;
+  absl::flat_hash_map<Session*, std::unique_ptr<Session>> sessions_;
+  std::vector<Session*> advancing_sessions_;
+
+  // An eventfd that announces new_sockets_ and is_stopping_.
+  FileDescriptor wakeup_;
+  std::mutex mutex_;
+  // Guarded by mutex_.
+  std::vector<FileDescriptor> new_sockets_;
+  std::atomic<uint32_t> connection_count_ = 0;
+  std::atomic<bool> is_stopping_ = false;
+  std::jthread thread_;
+};
+
+// Sends `error_line` if the socket has room, and closes it.
+void RefuseConnection(FileDescriptor socket, std::string_view error_line);
+
+}  // namespace capsule::memcached
