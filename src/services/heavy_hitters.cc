@@ -23,7 +23,7 @@ Word GetCounterHash(Word key_hash, uint32_t counter) {
 
 // The threshold of a row is the highest estimate that it has seen. It precedes the row in the
 // pipeline, so a key knows whether it takes the row before it reaches the row.
-std::string MakeAddSource(uint32_t depth) {
+std::string MakeAddSource(uint32_t depth, bool updates_top_keys) {
   std::string rows = "row index0, counters.0, key_hash\n";
   std::string additions = "add_fetch estimate, counters.0[index0], weight\n";
   for (uint32_t counter = 1; counter < depth; ++counter) {
@@ -41,7 +41,7 @@ std::string MakeAddSource(uint32_t depth) {
       row       threshold_index, threshold, key_hash
       {}
       add_fetch total, sum[0], weight
-      {}
+      {}{}
       fetch_max highest, threshold[threshold_index], estimate
       jle       estimate, highest, done
       row       top_index, top_hash, key_hash
@@ -49,7 +49,7 @@ std::string MakeAddSource(uint32_t depth) {
       write     top_count[top_index], estimate
     done:
       reply)",
-                     depth, rows, additions);
+                     depth, rows, additions, updates_top_keys ? "" : "jump done");
 }
 
 bool HasEveryWord(const MemorySnapshot& snapshot) {
@@ -96,21 +96,25 @@ uint64_t HeavyHitterReport::GetTotal() const { return snapshot_.arrays[0][0]; }
 absl::StatusOr<HeavyHitters> HeavyHitters::Open(const Allocation& allocation) {
   const std::optional<uint32_t> depth = FindSketchDepth(allocation.GetInfo().spec.tables);
   if (!depth) return MakeWrongTablesError(allocation, "HeavyHitters");
-  return HeavyHitters(allocation, GetSharedProgram(MakeAddSource(*depth)));
+  return HeavyHitters(allocation, GetSharedProgram(MakeAddSource(*depth, true)),
+                      GetSharedProgram(MakeAddSource(*depth, false)));
 }
 
-HeavyHitters::HeavyHitters(Allocation allocation, const Program& program)
-    : allocation_(std::move(allocation)), program_(&program) {}
+HeavyHitters::HeavyHitters(Allocation allocation, const Program& add_program,
+                           const Program& read_program)
+    : allocation_(std::move(allocation)),
+      add_program_(&add_program),
+      read_program_(&read_program) {}
 
 absl::StatusOr<KeyCount> HeavyHitters::Add(Channel& channel, uint64_t key, uint32_t weight) const {
   const std::array<Word, 2> arguments = {HashKey(key), weight};
-  return ParseReply(
-      channel.Call(allocation_, *program_, {.arguments = arguments, .idempotent = weight == 0}));
+  return ParseReply(channel.Call(allocation_, GetProgram(weight),
+                                 {.arguments = arguments, .idempotent = weight == 0}));
 }
 
 bool HeavyHitters::SubmitAdd(Channel& channel, uint64_t key, uint32_t weight, uint64_t tag) const {
   const std::array<Word, 2> arguments = {HashKey(key), weight};
-  return channel.Submit(allocation_, *program_,
+  return channel.Submit(allocation_, GetProgram(weight),
                         {.arguments = arguments, .tag = tag, .idempotent = weight == 0});
 }
 

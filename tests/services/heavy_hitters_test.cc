@@ -33,6 +33,14 @@ TEST_P(HeavyHittersTest, CountsFewKeysExactly) {
   EXPECT_EQ(ReadReport().GetTopKeys(1).size(), 1);
 }
 
+TEST_P(HeavyHittersTest, ReadingAnEstimateDoesNotListItsKey) {
+  switch_.Resize(1);
+  for (uint64_t key = 0; key < 20; ++key) ASSERT_OK(counter_.Add(*channel_, key, key + 1));
+  const MemorySnapshot before = switch_.TakeSnapshot();
+  for (uint64_t key = 1000; key < 3000; ++key) ASSERT_OK(counter_.Add(*channel_, key, 0));
+  EXPECT_EQ(switch_.TakeSnapshot().arrays, before.arrays);
+}
+
 TEST_P(HeavyHittersTest, NeverUndercountsUnderNetworkFaultsAndResizes) {
   switch_.SetFaults({.loss = 0.002, .duplication = 0.02, .delay = 0.05});
   CountWorkload workload(switch_.allocation(), 5000);

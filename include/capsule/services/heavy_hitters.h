@@ -58,7 +58,7 @@ class HeavyHitters {
   // Fails unless the tables of `allocation` came from MakeTables.
   static absl::StatusOr<HeavyHitters> Open(const Allocation& allocation);
 
-  // Weight 0 reads the estimate. After a timeout the weight may or may not have been added.
+  // Weight 0 only reads the estimate. After a timeout the weight may or may not have been added.
   absl::StatusOr<KeyCount> Add(Channel& channel, uint64_t key, uint32_t weight = 1) const;
   // Returns false when the channel is full.
   [[nodiscard]] bool SubmitAdd(Channel& channel, uint64_t key, uint32_t weight, uint64_t tag) const;
@@ -70,10 +70,16 @@ class HeavyHitters {
   const Allocation& GetAllocation() const { return allocation_; }
 
  private:
-  HeavyHitters(Allocation allocation, const Program& program);
+  HeavyHitters(Allocation allocation, const Program& add_program, const Program& read_program);
+
+  const Program& GetProgram(uint32_t weight) const {
+    return weight == 0 ? *read_program_ : *add_program_;
+  }
 
   Allocation allocation_;
-  const Program* program_;
+  const Program* add_program_;
+  // Leaves the top keys alone.
+  const Program* read_program_;
 };
 
 }  // namespace capsule::services
