@@ -98,7 +98,7 @@ class Connection {
     while (stream_->is_readable()) {
       CAPSULE_CHECK(stream_->ReceiveWithoutWaiting().ok(), "the server closed the connection");
     }
-    if (stream_->GetInput().size() < expected_.size()) return std::nullopt;
+    if (expected_.empty() || stream_->GetInput().size() < expected_.size()) return std::nullopt;
     CheckReply();
     return Clock::now() - start_time_;
   }

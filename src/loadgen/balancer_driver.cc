@@ -107,7 +107,8 @@ class BalancerDriver : public Driver {
     }
     std::vector<uint32_t> flows;
     for (uint32_t flow = 0; flow < tracked_key_count_; ++flow) {
-      if (!are_evictions_known || hashes.contains(LoadBalancer::HashFlow(flow))) {
+      const auto [first_hash, second_hash] = LoadBalancer::GetFlowHashes(flow);
+      if (!are_evictions_known || hashes.contains(first_hash) || hashes.contains(second_hash)) {
         flows.push_back(flow);
       }
     }

@@ -87,11 +87,12 @@ absl::Status OriginLock::ExchangeRenewal() {
   const TimePoint start_time = Clock::now();
   CAPSULE_ASSIGN_OR_RETURN(const std::optional<std::string_view> data, ReadItem());
   if (data && *data != data_) {
-    return MakeError(absl::StatusCode::kAlreadyExists,
-                     "the origin {} already has the front end {:?}; two front ends would serve stale "
-                     "items, so stop that one or give each its own memcached",
-                     origin_address_.ToString(),
-                     data->substr(0, std::min(data->size() - 2, kMaxHolderNameBytes)));
+    return MakeError(
+        absl::StatusCode::kAlreadyExists,
+        "the origin {} already has the front end {:?}; two front ends would serve stale "
+        "items, so stop that one or give each its own memcached",
+        origin_address_.ToString(),
+        data->substr(0, std::min(data->size() - 2, kMaxHolderNameBytes)));
   }
   const std::string request = data ? fmt::format("touch {} {}\r\n", kLockKey, kItemTtl.count())
                                    : fmt::format("{}\r\n{}", add_line_, data_);

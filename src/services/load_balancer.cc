@@ -13,6 +13,9 @@ namespace {
 
 constexpr std::chrono::milliseconds kMaxIdleTimeout = std::chrono::hours(24);
 
+// The second way uses bits of the flow hash that select neither the first row nor the pool slot.
+constexpr int kSecondHashShift = 22;
+
 // The argument and the results of a forward, which a backend returns unchanged.
 enum RouteWord : uint8_t { kRouteFlowHash, kRouteBackend, kRouteState, kRouteWordCount };
 
@@ -56,17 +59,18 @@ constexpr std::string_view kRouteSource = R"(
       jump      assigned
 
     find_second:
-      row       index, second_claim, flow
+      shr       row_hash, flow, {second_shift}
+      row       index, second_claim, row_hash
       add       word, deadline, 0x100000     ; Rounds the deadline up.
       shl       word, word, 12
       and       word, word, 0xffffffff00000000
-      and       low_half, flow, LOW_HALF
-      or        word, word, low_half
+      and       row_hash, row_hash, LOW_HALF
+      or        word, word, row_hash
       shl       limit, now, 12
       claim     old, second_claim[index], limit, word, LOW_HALF
       jlt       old, limit, take_second
       and       old, old, LOW_HALF
-      jne       old, low_half, unpinned
+      jne       old, row_hash, unpinned
       fetch_max old, second_deadline[index], deadline
       jlt       old, now, assign_second
       read      owner, second_flow[index]
@@ -119,6 +123,7 @@ absl::StatusOr<LoadBalancer> LoadBalancer::Open(const Allocation& allocation,
   const std::string source = fmt::format(
       kRouteSource, fmt::arg("declarations", kLoadBalancerDeclarations),
       fmt::arg("slot_shift", 64 - std::countr_zero(kPoolSlotCount)),
+      fmt::arg("second_shift", kSecondHashShift),
       fmt::arg("idle_timeout_us", std::chrono::microseconds(options.idle_timeout).count()),
       fmt::arg("backend_mask", kPoolBackendMask));
   return LoadBalancer(allocation, GetSharedProgram(source));
@@ -127,7 +132,10 @@ absl::StatusOr<LoadBalancer> LoadBalancer::Open(const Allocation& allocation,
 LoadBalancer::LoadBalancer(Allocation allocation, const Program& program)
     : allocation_(std::move(allocation)), program_(&program) {}
 
-uint32_t LoadBalancer::HashFlow(uint64_t flow) { return static_cast<uint32_t>(HashKey(flow)); }
+std::array<uint32_t, 2> LoadBalancer::GetFlowHashes(uint64_t flow) {
+  const Word hash = HashKey(flow);
+  return {static_cast<uint32_t>(hash), static_cast<uint32_t>(hash >> kSecondHashShift)};
+}
 
 absl::Status LoadBalancer::SetPool(const Pool& pool) const {
   CAPSULE_ASSIGN_OR_RETURN(const auto channel, Channel::Open());

@@ -8,8 +8,9 @@
 // guards      The latest deadline of any flow that maps to the row, pinned there or not.
 // first_way   [flow hash, deadline, backend]. A row changes owner only while its guard has expired.
 //             No live flow that maps to the row is in the second way then, so no flow is in both.
-// second_way  [deadline in units of 2^20 us | low half of the flow hash, deadline, flow hash,
-//             backend]. The first word lets one `claim` refresh the row or take an expired one.
+// second_way  [deadline in units of 2^20 us | 32 other bits of the flow hash, deadline, flow hash,
+//             backend]. The first word lets one `claim` refresh the row or take an expired one. Its
+//             hash bits select the row, so flows that collide in the first way rarely do here.
 #pragma once
 
 #include <string_view>

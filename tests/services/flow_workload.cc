@@ -91,12 +91,13 @@ void FlowWorkload::CheckCompletion(const Completion& completion) {
 }
 
 bool FlowWorkload::IsExplained(const LostPin& lost) const {
-  const auto get_low_half = [](Word hash) { return static_cast<uint32_t>(hash); };
+  const auto is_flow_hash = [hashes = LoadBalancer::GetFlowHashes(lost.flow)](Word hash) {
+    return std::ranges::count(hashes, static_cast<uint32_t>(hash)) > 0;
+  };
   return std::ranges::any_of(changes_, [&](const Change& change) {
     return change.start_time <= lost.detection_time && lost.pin.send_time <= change.end_time &&
            (std::ranges::count(change.removed_backends, lost.pin.backend) > 0 ||
-            std::ranges::count(change.evicted_hashes, LoadBalancer::HashFlow(lost.flow),
-                               get_low_half) > 0);
+            std::ranges::any_of(change.evicted_hashes, is_flow_hash));
   });
 }
 

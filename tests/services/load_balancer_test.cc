@@ -70,6 +70,18 @@ TEST_F(LoadBalancerTest, NewFlowsFollowTheWeights) {
   EXPECT_EQ(counts[0] + counts[2], 2000);
 }
 
+// If both ways used the same index, 3.3% of these flows would find both rows taken, not 1.1%.
+TEST_F(LoadBalancerTest, FewFlowsAreUnpinnedAtOneFlowForFourRows) {
+  switch_.Resize(CountWords(8192));
+  ASSERT_OK(balancer_.SetPool({{1}}));
+  int unpinned_count = 0;
+  for (uint64_t flow = 0; flow < 4096; ++flow) {
+    unpinned_count += RouteFlow(flow).second == PinState::kUnpinned ? 1 : 0;
+  }
+  EXPECT_LT(unpinned_count, 4096 * 0.02);
+  RecordProperty("unpinned_count", unpinned_count);
+}
+
 TEST_F(LoadBalancerTest, EverySlotFollowsTheLastUpdateDespiteDuplicates) {
   switch_.SetFaults({.duplication = 0.9, .delay = 0.2});
   for (uint32_t round = 0; round < 24; ++round) {

@@ -4,6 +4,7 @@
 
 #include <absl/status/statusor.h>
 
+#include <array>
 #include <chrono>
 #include <cstdint>
 #include <memory>
@@ -65,8 +66,9 @@ class LoadBalancer {
   // Fails unless the tables of `allocation` came from MakeTables.
   static absl::StatusOr<LoadBalancer> Open(const Allocation& allocation,
                                            const LoadBalancerOptions& options = {});
-  // The low 32 bits of the entry for `flow` in AllocationChange::evicted_key_hashes.
-  static uint32_t HashFlow(uint64_t flow);
+  // The entry for `flow` in AllocationChange::evicted_key_hashes has one of these, by way, as its
+  // low 32 bits.
+  static std::array<uint32_t, 2> GetFlowHashes(uint64_t flow);
 
   // Runs a PoolUpdate on a channel of its own. Packets fault until the first pool of each epoch.
   absl::Status SetPool(const Pool& pool) const;
