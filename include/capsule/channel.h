@@ -124,6 +124,11 @@ class Channel {
   static absl::StatusOr<std::unique_ptr<Channel>> Open(const ChannelOptions& options = {});
   ~Channel();
 
+  // Returns a second channel with the same options on the same socket, for a thread of its own.
+  // Either channel may receive the other's replies and hands them over without a wake-up, so both
+  // are for threads that call Poll continually. A socket has at most two channels.
+  absl::StatusOr<std::unique_ptr<Channel>> OpenSibling();
+
   // Queues a capsule and sends its batch if that is full. `program` must stay alive and at the same
   // address until the capsule completes. Returns false, with no completion, at max_pending.
   [[nodiscard]] bool Submit(const Allocation& allocation, const Program& program,

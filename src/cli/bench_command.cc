@@ -38,9 +38,12 @@ absl::Status RunBench(BenchArguments& arguments, Context& context) {
     CAPSULE_RETURN_IF_ERROR(ParseShard(arguments.shard, options.environment));
   }
   options.on_progress = [&context](const std::string& line) { context.PrintProgress(line); };
-  CAPSULE_ASSIGN_OR_RETURN(const Json report, loadgen::RunBenchmark(workload, options));
-  context.PrintResult(report, loadgen::FormatReport(report));
-  const std::string failure = loadgen::DescribeFailure(report);
+  std::string failure;
+  options.on_report = [&](const Json& report) {
+    context.PrintResult(report, loadgen::FormatReport(report));
+    failure = loadgen::DescribeFailure(report);
+  };
+  CAPSULE_RETURN_IF_ERROR(loadgen::RunBenchmark(workload, options));
   return failure.empty() ? absl::OkStatus() : absl::AbortedError("the run failed: " + failure);
 }
 

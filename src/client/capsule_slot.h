@@ -29,18 +29,22 @@ enum class SlotState : uint8_t {
   kBackoff,
 };
 
-// A request ID is (generation, attempt, slot index), from the high bits to the low ones. The
-// generation rejects replies to earlier capsules of the slot. The attempt number rejects a
-// duplicate "not executed" answer, which would otherwise cause a second execution.
+// A request ID is (generation, attempt, channel index, slot index), from the high bits to the low
+// ones. The generation rejects replies to earlier capsules of the slot. The attempt number rejects
+// a duplicate "not executed" answer, which would otherwise cause a second execution.
 inline constexpr uint32_t kSlotIndexBits = 22;
 inline constexpr uint32_t kAttemptBits = 8;
+inline constexpr uint32_t kAttemptShift = kSlotIndexBits + 1;
 inline constexpr uint64_t kSlotIndexMask = (uint64_t{1} << kSlotIndexBits) - 1;
-inline constexpr uint64_t kAttemptMask = ((uint64_t{1} << kAttemptBits) - 1) << kSlotIndexBits;
-inline constexpr uint64_t kGenerationStep = uint64_t{1} << (kSlotIndexBits + kAttemptBits);
+inline constexpr uint64_t kAttemptMask = ((uint64_t{1} << kAttemptBits) - 1) << kAttemptShift;
+inline constexpr uint64_t kGenerationStep = uint64_t{1} << (kAttemptShift + kAttemptBits);
+
+// Which of the channels of a socket sent the capsule.
+inline uint32_t GetChannelIndex(uint64_t request_id) { return request_id >> kSlotIndexBits & 1; }
 
 struct alignas(64) CapsuleSlot {
   uint64_t GetRequestId() const {
-    return base_request_id | (uint64_t{attempt_count} << kSlotIndexBits & kAttemptMask);
+    return base_request_id | (uint64_t{attempt_count} << kAttemptShift & kAttemptMask);
   }
   std::span<const Word> GetWords() const { return {words.data(), word_count}; }
   std::span<const std::byte> GetPayload() const {
@@ -107,7 +111,7 @@ struct alignas(64) CapsuleSlot {
 // ID without a load that could miss the cache.
 class SlotPool {
  public:
-  SlotPool() = default;
+  explicit SlotPool(uint32_t channel_index) : channel_index_(channel_index) {}
   SlotPool(const SlotPool&) = delete;
   SlotPool& operator=(const SlotPool&) = delete;
   ~SlotPool() {
@@ -169,10 +173,12 @@ class SlotPool {
       first_generation_ = uint64_t{random()} << 32 | random();
     }
     CapsuleSlot* slot = new (GetSlot(index)) CapsuleSlot;
-    slot->base_request_id = HashWords(first_generation_, index) * kGenerationStep | index;
+    slot->base_request_id = HashWords(first_generation_, index) * kGenerationStep |
+                            channel_index_ << kSlotIndexBits | index;
     free_slots_.push_back(slot);
   }
 
+  const uint32_t channel_index_;
   uint32_t slot_count_ = 0;
   // Last in, first out, which keeps the working set in cache.
   std::vector<CapsuleSlot*> free_slots_;

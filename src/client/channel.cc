@@ -159,7 +159,13 @@ void Channel::Impl::StartReplyTimer(CapsuleSlot& slot, TimePoint now) {
   }
 }
 
+void Channel::Impl::WaitUntilReadable(Duration timeout) const {
+  constexpr Duration kInboxInterval = std::chrono::microseconds(200);
+  socket_->WaitUntilReadable(shared_->has_sibling ? std::min(timeout, kInboxInterval) : timeout);
+}
+
 Channel::TimePoint Channel::Impl::GetNextDeadline() const {
+  if (!shared_->inboxes[index_].IsEmpty()) return {};
   const CapsuleSlot* earliest = timers_.FindEarliest();
   return std::min(next_batch_deadline_, earliest ? earliest->timer_deadline : TimePoint::max());
 }
@@ -177,7 +183,7 @@ std::span<const Completion> Channel::Impl::Poll(Duration timeout) {
   TimePoint now = Clock::now();
   const TimePoint end = now + std::min<Duration>(timeout, kMaxDuration);
   for (Advance(now); completed_.empty() && now < end; Advance(now)) {
-    socket_->WaitUntilReadable(std::min(end, GetNextDeadline()) - now);
+    WaitUntilReadable(std::min(end, GetNextDeadline()) - now);
     now = Clock::now();
   }
   delivered_.swap(completed_);
@@ -194,7 +200,7 @@ Completion Channel::Impl::Call(client::Route& route, const Program& program,
   ReleaseDelivered();
   SendBatches(TimePoint::max());
   while (slot.state != SlotState::kIdle) {
-    socket_->WaitUntilReadable(GetNextDeadline() - Clock::now());
+    WaitUntilReadable(GetNextDeadline() - Clock::now());
     Advance(Clock::now());
   }
   completed_.erase(std::find(completed_.rbegin(), completed_.rend(), &slot).base() - 1);
@@ -213,7 +219,15 @@ void Channel::Impl::ReleaseDelivered() {
 absl::StatusOr<std::unique_ptr<Channel>> Channel::Open(const ChannelOptions& options) {
   CAPSULE_RETURN_IF_ERROR(ValidateOptions(options));
   CAPSULE_ASSIGN_OR_RETURN(auto socket, wire::UdpSocket::Bind(options.local_address));
-  return std::unique_ptr<Channel>(new Channel(std::make_unique<Impl>(options, std::move(socket))));
+  auto shared = std::make_shared<client::SharedSocket>(std::move(socket));
+  return std::unique_ptr<Channel>(
+      new Channel(std::make_unique<Impl>(options, std::move(shared), 0)));
+}
+
+absl::StatusOr<std::unique_ptr<Channel>> Channel::OpenSibling() {
+  std::unique_ptr<Impl> sibling = impl_->MakeSibling();
+  if (!sibling) return absl::FailedPreconditionError("the socket already has two channels");
+  return std::unique_ptr<Channel>(new Channel(std::move(sibling)));
 }
 
 Channel::Channel(std::unique_ptr<Impl> impl) : impl_(std::move(impl)) {}

@@ -13,6 +13,7 @@
 #include "capsule/channel.h"
 #include "client/batch.h"
 #include "client/capsule_slot.h"
+#include "client/shared_socket.h"
 #include "client/staged_send.h"
 #include "client/timer_lists.h"
 #include "wire/reader.h"
@@ -24,8 +25,18 @@ class Channel::Impl {
  public:
   using CapsuleSlot = client::CapsuleSlot;
 
-  Impl(const ChannelOptions& options, std::unique_ptr<wire::UdpSocket> socket)
-      : options_(options), socket_(std::move(socket)) {}
+  Impl(const ChannelOptions& options, std::shared_ptr<client::SharedSocket> shared, uint32_t index)
+      : options_(options),
+        shared_(std::move(shared)),
+        socket_(shared_->socket.get()),
+        index_(index),
+        slots_(index) {}
+
+  // Null when the socket already has two channels.
+  std::unique_ptr<Impl> MakeSibling() const {
+    return shared_->has_sibling.exchange(true) ? nullptr
+                                               : std::make_unique<Impl>(options_, shared_, 1);
+  }
 
   bool IsFull() const { return pending_count_ >= options_.max_pending; }
   CapsuleSlot& Submit(client::Route& route, const Program& program, const Request& request);
@@ -58,6 +69,10 @@ class Channel::Impl {
   // Does the sends, receives and timers that are due at `now`.
   void Advance(TimePoint now);
   void ReceiveReplies();
+  // Returns whether the datagram has replies for the sibling channel.
+  bool HandleDatagram(const wire::Datagram& datagram);
+  // Also ends in time to look at the inbox.
+  void WaitUntilReadable(Duration timeout) const;
   void HandleReply(const wire::ReplyView& reply, Address source);
   void HandleRefusal(CapsuleSlot& slot, const wire::ReplyView& reply);
   void RunTimers(TimePoint now);
@@ -69,7 +84,10 @@ class Channel::Impl {
   void ReleaseDelivered();
 
   const ChannelOptions options_;
-  const std::unique_ptr<wire::UdpSocket> socket_;
+  const std::shared_ptr<client::SharedSocket> shared_;
+  wire::UdpSocket* const socket_;
+  const uint32_t index_;
+  std::vector<client::Inbox::Entry> inbox_entries_;
   ChannelCounters counters_;
   size_t pending_count_ = 0;
   client::SlotPool slots_;

@@ -27,15 +27,36 @@ void Channel::Impl::ReceiveReplies() {
   thread_local wire::ReceiveBuffer buffer;
   for (uint32_t call_count = 0; call_count < kMaxReceiveCallCount; ++call_count) {
     for (const wire::Datagram& datagram : socket_->Receive(buffer)) {
-      // A first pass overlaps the cache misses of the datagram's slots.
-      wire::RecordReader reader(datagram.bytes);
-      while (const auto reply = reader.ReadReply()) slots_.Prefetch(reply->header->request_id);
-      reader = wire::RecordReader(datagram.bytes);
-      while (const auto reply = reader.ReadReply()) HandleReply(*reply, datagram.peer);
-      if (!reader.IsComplete()) ++counters_.malformed_datagrams;
+      if (HandleDatagram(datagram)) shared_->inboxes[1 - index_].Add(datagram);
     }
-    if (!buffer.IsFull()) return;
+    if (!buffer.IsFull()) break;
   }
+  if (client::Inbox& inbox = shared_->inboxes[index_]; !inbox.IsEmpty()) {
+    inbox.TakeAll(inbox_entries_);
+    for (const client::Inbox::Entry& entry : inbox_entries_) HandleDatagram(entry.GetDatagram());
+  }
+}
+
+bool Channel::Impl::HandleDatagram(const wire::Datagram& datagram) {
+  const bool has_sibling = shared_->has_sibling.load(std::memory_order_relaxed);
+  const auto is_own = [&](const wire::ReplyView& reply) {
+    return !has_sibling || client::GetChannelIndex(reply.header->request_id) == index_;
+  };
+  bool has_own_reply = false;
+  bool has_other_reply = false;
+  // A first pass overlaps the cache misses of the datagram's slots.
+  wire::RecordReader reader(datagram.bytes);
+  while (const auto reply = reader.ReadReply()) {
+    if (is_own(*reply)) slots_.Prefetch(reply->header->request_id);
+    (is_own(*reply) ? has_own_reply : has_other_reply) = true;
+  }
+  if (!reader.IsComplete()) ++counters_.malformed_datagrams;
+  if (!has_own_reply) return has_other_reply;
+  reader = wire::RecordReader(datagram.bytes);
+  while (const auto reply = reader.ReadReply()) {
+    if (is_own(*reply)) HandleReply(*reply, datagram.peer);
+  }
+  return has_other_reply;
 }
 
 void Channel::Impl::HandleReply(const wire::ReplyView& reply, Address source) {

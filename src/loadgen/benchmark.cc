@@ -49,7 +49,7 @@ class Benchmark {
         size_random_(workload.seed, kSizeStream),
         sizer_(workload, state_.tenant_count, state_.switch_count, size_random_) {}
 
-  absl::StatusOr<Json> Run() {
+  absl::Status Run() {
     measurements_.switch_arguments = environment_.switch_arguments;
     CAPSULE_RETURN_IF_ERROR(OpenWorkers());
     CAPSULE_RETURN_IF_ERROR(Connect());
@@ -59,10 +59,10 @@ class Benchmark {
       options_.on_progress("Verifying the fleet");
       CheckFleet();
       CheckMeasurements();
+      options_.on_report(BuildReport(state_, measurements_));
     }
     if (!environment_.cluster) DeleteTenants();
-    CAPSULE_RETURN_IF_ERROR(status);
-    return BuildReport(state_, measurements_);
+    return status;
   }
 
  private:
@@ -100,6 +100,11 @@ absl::Status Benchmark::OpenWorkers() {
                                   .client_socket_count = 1};
     if (index < count) {
       options = {index, count, assignment.GetLaneCount(index), options.local_ip};
+      const uint32_t socket_count = state_.workload.phases[0].traffic.client_socket_count;
+      if (index > 0 && GetShare(index, count, socket_count).begin ==
+                           GetShare(index - 1, count, socket_count).begin) {
+        options.sibling = &workers_.back()->GetSockets();
+      }
     }
     CAPSULE_ASSIGN_OR_RETURN(auto sockets, SocketGroup::Open(state_.workload, options));
     workers_.push_back(
@@ -329,8 +334,8 @@ void Benchmark::DeleteTenants() {
   std::atomic<bool> has_failed = false;
   const auto record = [&](const absl::Status& status) {
     if (status.ok() || has_failed.exchange(true)) return;
-    state_.warnings.Add(fmt::format("tenants named {}* remain in the fleet: {}",
-                                    environment_.share.tenant_prefix, GetMessage(status)));
+    options_.on_progress(fmt::format("Tenants named {}* remain in the fleet: {}",
+                                     environment_.share.tenant_prefix, GetMessage(status)));
   };
   RunInParallel(ids.size(), [&](size_t index) {
     if (!has_failed) record(client_->DeleteAllocation(ids[index]));
@@ -342,7 +347,7 @@ void Benchmark::DeleteTenants() {
 
 }  // namespace
 
-absl::StatusOr<Json> RunBenchmark(const Workload& workload, const BenchmarkOptions& options) {
+absl::Status RunBenchmark(const Workload& workload, const BenchmarkOptions& options) {
   if (!options.environment.running_fleet) {
     options.on_progress(fmt::format("Starting {} switches and {} allocators",
                                     workload.fleet.switch_count, workload.fleet.allocator_count));

@@ -18,12 +18,14 @@ struct BenchmarkOptions {
   bool has_external_faults = false;
   // When the traffic starts, in seconds since 1970. 0: as soon as the tenants exist.
   double start_unix_s = 0;
+  // Receives the report before the tenants of a running fleet are deleted, which can take long.
+  std::function<void(const Json&)> on_report = [](const Json&) {};
   // Receives lines of progress.
   std::function<void(const std::string&)> on_progress = [](const std::string&) {};
 };
 
-// Returns the report, also of a run that did not pass. An error means that the run could not be
-// carried out. With a partition fault, call it before the process starts a thread.
-absl::StatusOr<Json> RunBenchmark(const Workload& workload, const BenchmarkOptions& options);
+// A run that does not pass has a report too. An error means that the run could not be carried out.
+// With a partition fault, call it before the process starts a thread.
+absl::Status RunBenchmark(const Workload& workload, const BenchmarkOptions& options);
 
 }  // namespace capsule::loadgen

@@ -16,11 +16,13 @@
 #include <string_view>
 #include <vector>
 
+#include "loadgen/huge_page_resource.h"
+
 namespace capsule::loadgen {
 
 // Valid for an untracked key too: a prefetch of an unmapped address walks the page table each time.
 template <typename State>
-const void* GetPrefetchAddress(const std::vector<State>& states, uint32_t key) {
+const void* GetPrefetchAddress(const std::pmr::vector<State>& states, uint32_t key) {
   return &states[std::min<size_t>(key, states.size() - 1)];
 }
 
@@ -46,7 +48,9 @@ class CacheValue {
 class CacheModel {
  public:
   CacheModel(uint64_t tenant_salt, uint32_t value_bytes, uint32_t tracked_key_count)
-      : tenant_salt_(tenant_salt), value_bytes_(value_bytes), keys_(tracked_key_count) {}
+      : tenant_salt_(tenant_salt),
+        value_bytes_(value_bytes),
+        keys_(tracked_key_count, HugePageResource::Get()) {}
 
   CacheValue MakeValue(uint32_t key, uint32_t version) const {
     return {tenant_salt_, key, version, value_bytes_};
@@ -79,7 +83,7 @@ class CacheModel {
 
   uint64_t tenant_salt_;
   uint32_t value_bytes_;
-  std::vector<KeyState> keys_;
+  std::pmr::vector<KeyState> keys_;
 };
 
 // A counter that each capsule increments exactly once and returns.
@@ -108,7 +112,8 @@ class SketchModel {
     uint64_t min_estimate;
   };
 
-  explicit SketchModel(uint32_t tracked_key_count) : counts_(tracked_key_count) {}
+  explicit SketchModel(uint32_t tracked_key_count)
+      : counts_(tracked_key_count, HugePageResource::Get()) {}
 
   Bounds BeginAdd(uint32_t key) {
     return {total_.BeginIncrement(), (key < counts_.size() ? counts_[key] : 0) + 1};
@@ -125,7 +130,7 @@ class SketchModel {
 
  private:
   CounterModel total_;
-  std::vector<uint64_t> counts_;
+  std::pmr::vector<uint64_t> counts_;
 };
 
 // Flow affinity and pool membership, for up to 8 backends. A pool is a mask of backends.
@@ -146,7 +151,7 @@ class BalancerModel {
 
   // A flow is expected to stay pinned for `min_idle_ms` after each packet.
   BalancerModel(uint32_t tracked_key_count, uint32_t min_idle_ms)
-      : min_idle_ms_(min_idle_ms), flows_(tracked_key_count) {}
+      : min_idle_ms_(min_idle_ms), flows_(tracked_key_count, HugePageResource::Get()) {}
 
   void BeginPoolChange(uint8_t pool) { pools_.push_back(pool); }
   // The latest change is complete.
@@ -181,7 +186,7 @@ class BalancerModel {
   // Odd during a shrink.
   uint16_t shrink_sequence_ = 0;
   std::vector<uint8_t> pools_;
-  std::vector<FlowState> flows_;
+  std::pmr::vector<FlowState> flows_;
 };
 
 }  // namespace capsule::loadgen

@@ -46,14 +46,16 @@ absl::Status SocketGroup::OpenClients(const Workload& workload, const SocketGrou
         {{count, traffic.max_batch, traffic.max_fill_us}, IndexRange{begin, begin + count}});
     phases_.push_back({entry->second, traffic.max_batch});
     while (clients_.size() < entry->second.end) {
+      const ChannelOptions channel_options = {
+          .max_batch = traffic.max_batch,
+          .max_fill_delay = std::chrono::microseconds(std::lround(traffic.max_fill_us)),
+          .timeout = std::chrono::milliseconds(workload.generator.timeout_ms),
+          .max_pending = kMaxPendingPerChannel,
+          .local_address = {options.local_ip, 0}};
       CAPSULE_ASSIGN_OR_RETURN(
-          auto channel,
-          Channel::Open(
-              {.max_batch = traffic.max_batch,
-               .max_fill_delay = std::chrono::microseconds(std::lround(traffic.max_fill_us)),
-               .timeout = std::chrono::milliseconds(workload.generator.timeout_ms),
-               .max_pending = kMaxPendingPerChannel,
-               .local_address = {options.local_ip, 0}}));
+          auto channel, options.sibling != nullptr
+                            ? options.sibling->clients_[clients_.size()]->channel->OpenSibling()
+                            : Channel::Open(channel_options));
       CAPSULE_RETURN_IF_ERROR(
           WatchDescriptor(channel->GetFileDescriptor(), endpoints_.size() + clients_.size()));
       clients_.push_back(std::make_unique<Client>(Client{std::move(channel)}));
@@ -110,6 +112,8 @@ std::span<const uint32_t> SocketGroup::WaitForEvents(Duration timeout) {
     client.is_readable = true;
     if (!client.is_active) Activate(client);
   }
+  // Polling socket 0 sends the answers that are queued on it, so it goes first.
+  std::ranges::sort(readable_endpoints_);
   return readable_endpoints_;
 }
 

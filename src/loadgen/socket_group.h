@@ -17,6 +17,8 @@
 
 namespace capsule::loadgen {
 
+class SocketGroup;
+
 struct SocketGroupOptions {
   uint32_t worker_index = 0;
   uint32_t worker_count = 1;
@@ -26,6 +28,8 @@ struct SocketGroupOptions {
   uint32_t local_ip = 0;
   // Overrides the workload's count of client sockets, when not 0.
   uint32_t client_socket_count = 0;
+  // The group whose one client socket this one shares, when there are more workers than sockets.
+  const SocketGroup* sibling = nullptr;
 };
 
 // Only the worker's thread uses it, apart from the thread-safe methods of the endpoints.

@@ -30,6 +30,13 @@ double EstimatePeakLoad(const Workload& workload, uint32_t switch_count) {
   return load;
 }
 
+bool CanDedicateCores(const GeneratorConfig& config, double load, uint32_t worker_count,
+                      size_t core_count) {
+  constexpr size_t kMinSharedCoreCount = 3;
+  return config.dedicate_cores && load >= kMinLoadForDedicatedCore * worker_count &&
+         core_count >= worker_count + kMinSharedCoreCount;
+}
+
 }  // namespace
 
 std::vector<int> ListAvailableCores() {
@@ -49,10 +56,14 @@ ThreadPlan PlanThreads(const Workload& workload, uint32_t switch_count, std::vec
   const uint32_t automatic_count = std::clamp<double>(std::ceil(load / kTargetLoadPerWorker), 1,
                                                       std::min(core_limit, workload.tenants.count));
   ThreadPlan plan;
-  plan.worker_count = std::min(config.thread_count > 0 ? config.thread_count : automatic_count,
-                               GetMinOverPhases(workload, &TrafficConfig::client_socket_count));
-  if (config.dedicate_cores && load >= kMinLoadForDedicatedCore * plan.worker_count &&
-      cores.size() >= plan.worker_count + 3) {
+  plan.worker_count = config.thread_count > 0 ? config.thread_count : automatic_count;
+  const uint32_t socket_count = GetMinOverPhases(workload, &TrafficConfig::client_socket_count);
+  // Two workers may share a socket, if both poll it and every phase has the same sockets.
+  const bool may_share =
+      CanDedicateCores(config, load, std::min(plan.worker_count, 2 * socket_count), cores.size()) &&
+      socket_count == GetMaxOverPhases(workload, &TrafficConfig::client_socket_count);
+  plan.worker_count = std::min(plan.worker_count, (may_share ? 2 : 1) * socket_count);
+  if (CanDedicateCores(config, load, plan.worker_count, cores.size())) {
     plan.dedicated_cores.assign(cores.end() - plan.worker_count, cores.end());
     cores.resize(cores.size() - plan.worker_count);
     plan.needs_polling_switches =

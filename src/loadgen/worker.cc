@@ -58,8 +58,8 @@ void Worker::Run(const std::stop_token& stop_token, std::optional<int> dedicated
                   : WaitForNextRound(round_start_ns, dedicated_core.has_value()));
     round_start_ns = state_.GetNowNs();
     for (const uint32_t socket_index : readable_endpoints) ServeEndpoint(socket_index);
+    sockets_->GetEndpoints().front()->Flush();
     is_behind = SendDueCapsules(state_.GetNowNs());
-    for (const auto& endpoint : sockets_->GetEndpoints()) endpoint->Flush();
     for (Channel* channel : sockets_->CollectDueChannels(Clock::now())) PollChannel(*channel);
     // The origins acknowledge writes while they handle completions.
     sockets_->GetEndpoints().front()->Flush();
@@ -224,8 +224,9 @@ void Worker::SubmitRequest(uint32_t request_index) {
 }
 
 void Worker::ServeEndpoint(uint32_t socket_index) {
-  Endpoint& endpoint = *sockets_->GetEndpoints()[socket_index];
-  for (const Forward& forward : endpoint.Poll()) {
+  // Every answer leaves through one socket, so that a round has one send for each client.
+  Endpoint& endpoint = *sockets_->GetEndpoints().front();
+  for (const Forward& forward : sockets_->GetEndpoints()[socket_index]->Poll()) {
     Tenant& tenant = ToTenant(forward.tag);
     lock_holder_.Acquire(tenant);
     if (!tenant.driver) continue;

@@ -19,11 +19,11 @@ ThreadPlan PlanBundledWorkload(const std::string& name, int core_count) {
   return PlanThreads(*workload, workload->fleet.switch_count, cores);
 }
 
-TEST(ThreadPlanTest, GivesEachBusySocketItsOwnCore) {
+TEST(ThreadPlanTest, GivesEachBusyWorkerItsOwnCore) {
   const ThreadPlan plan = PlanBundledWorkload("tollgate", 32);
-  EXPECT_EQ(plan.worker_count, 12);
-  EXPECT_EQ(plan.dedicated_cores.size(), 12);
-  EXPECT_EQ(plan.shared_cores.size(), 20);
+  EXPECT_EQ(plan.worker_count, 16);
+  EXPECT_EQ(plan.dedicated_cores.size(), 16);
+  EXPECT_EQ(plan.shared_cores.size(), 16);
   EXPECT_LT(plan.shared_cores.back(), plan.dedicated_cores.front());
 }
 
