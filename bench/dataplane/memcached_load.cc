@@ -25,7 +25,7 @@ tcp::socket Connect(asio::io_context& context, const tcp::endpoint& endpoint) {
   for (int attempt = 0;; ++attempt) {
     tcp::socket socket(context);
     asio::error_code error;
-    socket.connect(endpoint, error);
+    error = socket.connect(endpoint, error);
     if (!error) {
       socket.set_option(tcp::no_delay(true));
       return socket;
