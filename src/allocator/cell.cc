@@ -98,6 +98,11 @@ void Cell::TransferLeadership(TimePoint now, uint32_t replica_id) {
   if (state_->leader) state_->leader->ledger().SetSuccessor(replica_id);
 }
 
+void Cell::PostponeElection(TimePoint now, uint32_t leader_id) {
+  state_->context.now = now;
+  if (!state_->leader) state_->election.Postpone(leader_id);
+}
+
 Effects Cell::TakeEffects(TimePoint now) {
   state_->context.now = now;
   if (state_->leader) state_->leader->Flush();

@@ -41,6 +41,10 @@ class Cell {
   // next poll. If that replica is not running, an ordinary election follows.
   void TransferLeadership(TimePoint now, uint32_t replica_id);
 
+  // `leader_id` has just said that it leads the cell, so a late renewal means a slow store, which a
+  // takeover would only add to. That leader steps down by itself if it cannot commit.
+  void PostponeElection(TimePoint now, uint32_t leader_id);
+
   Effects TakeEffects(TimePoint now);
 
   // The replica that held the cell when this one last read or wrote the store. A hint.

@@ -18,6 +18,8 @@ constexpr Duration kElectionTimeout = milliseconds(400);
 // kElectionTimeout instead would add that to the store's own failover. See
 // journal/store-failover.md.
 constexpr Duration kRenewalGrace = milliseconds(150);
+// Less than kElectionTimeout, so that it does not delay the takeover from a dead leader.
+constexpr Duration kPostponement = milliseconds(300);
 constexpr Duration kDelayPerRank = milliseconds(25);
 // How long the preferred leader has to start before another replica takes a new cell.
 constexpr Duration kBootstrapTimeout = milliseconds(1000);
@@ -65,6 +67,12 @@ void Election::Restart(Duration abstention) {
   campaign_time_ = context_.now + kElectionTimeout;
   abstention_end_ = context_.now + abstention;
   poll_time_ = context_.now;
+}
+
+void Election::Postpone(uint32_t leader_id) {
+  if (!head_ || head_->leader_id() != leader_id || head_->has_successor_id()) return;
+  campaign_time_ = std::max(campaign_time_, context_.now + kPostponement +
+                                                context_.options.election_rank * kDelayPerRank);
 }
 
 void Election::ObserveHead(const std::vector<KeyValue>& entries) {

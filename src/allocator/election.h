@@ -23,6 +23,9 @@ class Election {
   // Starts following again, and does not campaign for `abstention`.
   void Restart(Duration abstention);
 
+  // See Cell::PostponeElection.
+  void Postpone(uint32_t leader_id);
+
   // As last read. Absent before the first read, and while the store has no valid head.
   const std::optional<proto::LedgerHead>& head() const { return head_; }
 

@@ -14,6 +14,8 @@ constexpr Duration kWatchHeartbeatInterval = std::chrono::milliseconds(250);
 constexpr Duration kMinWatchUpdateInterval = std::chrono::milliseconds(10);
 // A list of every tenant is shared, so it does not use the deadline of any one caller.
 constexpr Duration kFleetListTimeout = std::chrono::seconds(10);
+// Leaves the leaders time for other work between two such lists.
+constexpr Duration kListPausePerAllocation = std::chrono::microseconds(15);
 
 // CellRequest.attempt is 0 for the first try in a cell. A growth that its own cell refuses tries
 // kResizeCellCount others. A request that every cell refuses may then wait in the first cell's
@@ -278,6 +280,16 @@ Task<AllocationApi::CellLists> AllocationApi::ListCells(Caller caller,
   co_return responses;
 }
 
+Task<AllocationApi::CellLists> AllocationApi::ListFleet(proto::ListAllocationsRequest request) {
+  const Caller caller{true, nullptr, Clock::now() + kFleetListTimeout};
+  CAPSULE_CO_ASSIGN_OR_RETURN(auto responses, co_await ListCells(caller, request));
+  int allocation_count = 0;
+  for (const auto& response : responses)
+    allocation_count += response.allocations().allocations().size();
+  fleet_lists_[request.include_layout()].DelayNextRun(allocation_count * kListPausePerAllocation);
+  co_return responses;
+}
+
 ResultTask<proto::AllocationList> AllocationApi::List(Caller caller,
                                                       proto::ListAllocationsRequest request) {
   CAPSULE_CO_RETURN_IF_ERROR(co_await SelectTenant(caller, request.tenant()));
@@ -285,10 +297,7 @@ ResultTask<proto::AllocationList> AllocationApi::List(Caller caller,
     CAPSULE_CO_ASSIGN_OR_RETURN(const auto responses, co_await ListCells(caller, request));
     co_return MergeLists(responses);
   }
-  const std::function<Task<CellLists>()> read = [this, &caller, &request] {
-    caller.deadline = Clock::now() + kFleetListTimeout;
-    return ListCells(caller, request);
-  };
+  const std::function<Task<CellLists>()> read = [this, &request] { return ListFleet(request); };
   const auto lists = co_await fleet_lists_[request.include_layout()].Get(read);
   if (!lists->ok()) co_return lists->status();
   const auto merge = [&lists] { return MergeLists(**lists); };

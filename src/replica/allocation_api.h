@@ -61,6 +61,7 @@ class AllocationApi {
 
   // Lists the cells. An allocation may appear twice, and each appears at least once.
   Task<CellLists> ListCells(Caller caller, proto::ListAllocationsRequest request);
+  Task<CellLists> ListFleet(proto::ListAllocationsRequest request);
 
   // Sends each of `attempts` in turn until one is not refused for lack of memory.
   ResultTask<proto::ChangeResult> SendChange(std::vector<proto::CellRequest> attempts,

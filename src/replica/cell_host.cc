@@ -74,6 +74,18 @@ LeaderHint CellHost::GetLeader(uint32_t cell) const {
   return {cells_[cell]->GetLeaderId(), cells_[cell]->GetTerm()};
 }
 
+std::vector<uint32_t> CellHost::ListLedCells() const {
+  std::vector<uint32_t> led_cells;
+  for (uint32_t cell = 0; cell < cells_.size(); ++cell) {
+    if (cells_[cell]->IsLeader()) led_cells.push_back(cell);
+  }
+  return led_cells;
+}
+
+void CellHost::PostponeElection(uint32_t cell, uint32_t leader_id) {
+  if (cell < cells_.size()) cells_[cell]->PostponeElection(Clock::now(), leader_id);
+}
+
 void CellHost::TransferLeadership(uint32_t cell, uint32_t replica_id) {
   cells_[cell]->TransferLeadership(Clock::now(), replica_id);
   ScheduleEffects(cell);

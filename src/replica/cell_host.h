@@ -38,6 +38,8 @@ class CellHost {
 
   // True when a store call of a cell has succeeded since the last call of this function.
   bool TakeStoreSuccess() { return std::exchange(has_store_success_, false); }
+  std::vector<uint32_t> ListLedCells() const;
+  void PostponeElection(uint32_t cell, uint32_t leader_id);
   void TransferLeadership(uint32_t cell, uint32_t replica_id);
 
   // `callback` runs exactly once.

@@ -5,7 +5,6 @@ namespace {
 
 using std::chrono::milliseconds;
 
-constexpr Duration kReadyInterval = milliseconds(150);
 constexpr Duration kMaxReadyGap = milliseconds(400);
 // A replica that keeps crashing or losing the store does not get its cells back.
 constexpr Duration kMinStableTime = milliseconds(3000);
@@ -16,10 +15,12 @@ constexpr Duration kHandOverTimeout = milliseconds(1000);
 LeaderBalancer::LeaderBalancer(asio::io_context& io_context, const Fleet& fleet,
                                const ReplicaBus& bus, CellHost& host)
     : fleet_(fleet), bus_(bus), host_(host) {
-  SpawnTask(io_context, RepeatForever(kReadyInterval, [this] { Tick(); }));
+  SpawnTask(io_context, RepeatForever(kHeartbeatInterval, [this] { Tick(); }));
 }
 
-void LeaderBalancer::HandleReadyMessage(uint32_t sender_id) {
+void LeaderBalancer::HandleHeartbeat(uint32_t sender_id, const proto::ReplicaHeartbeat& heartbeat) {
+  for (const uint32_t cell : heartbeat.led_cells()) host_.PostponeElection(cell, sender_id);
+  if (!heartbeat.is_ready_to_lead()) return;
   const TimePoint now = Clock::now();
   ReadyPeriod& period = ready_periods_[sender_id];
   if (now - std::exchange(period.last_message_time, now) > kMaxReadyGap) period.start_time = now;
@@ -41,12 +42,13 @@ std::optional<uint32_t> LeaderBalancer::ChooseSuccessor(uint32_t cell,
 }
 
 void LeaderBalancer::Tick() {
-  if (is_stopping_ || !host_.TakeStoreSuccess()) return;
+  const bool is_ready = host_.TakeStoreSuccess() && !is_stopping_;
   proto::ReplicaMessage message;
-  message.mutable_ready_to_lead();
+  message.mutable_heartbeat()->set_is_ready_to_lead(is_ready);
+  for (const uint32_t cell : host_.ListLedCells()) message.mutable_heartbeat()->add_led_cells(cell);
   bus_.SendToOtherReplicas(std::move(message));
   // A transfer pauses the cell's changes, and with one cell there is no load to spread.
-  if (fleet_.cell_count == 1) return;
+  if (!is_ready || fleet_.cell_count == 1) return;
   for (uint32_t cell = 0; cell < fleet_.cell_count; ++cell) {
     const std::optional<uint32_t> successor_id = ChooseSuccessor(cell, kMinStableTime);
     if (successor_id && GetElectionRank(fleet_, *successor_id, cell) <

@@ -1,4 +1,5 @@
-// Moves cell leadership between replicas without an election: back to a cell's preferred replica
+// Exchanges heartbeats with the other replicas, which keep a live leader in office while the store
+// is slow. Moves cell leadership without an election: back to a cell's preferred replica
 // once that has been ready for a while, and away from a replica that is shutting down.
 #pragma once
 
@@ -15,13 +16,13 @@ class LeaderBalancer {
   LeaderBalancer(asio::io_context& io_context, const Fleet& fleet, const ReplicaBus& bus,
                  CellHost& host);
 
-  void HandleReadyMessage(uint32_t sender_id);
+  void HandleHeartbeat(uint32_t sender_id, const proto::ReplicaHeartbeat& heartbeat);
 
   // Returns when this replica leads no cell that another could lead, or after a timeout.
   Task<void> HandOverCells();
 
  private:
-  // An unbroken series of ready messages from one replica.
+  // An unbroken series of ready heartbeats from one replica.
   struct ReadyPeriod {
     TimePoint start_time;
     TimePoint last_message_time;

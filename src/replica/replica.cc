@@ -181,8 +181,8 @@ void Replica::HandleReplicaMessage(proto::ReplicaMessage message) {
       return;
     case proto::ReplicaMessage::kMemberReport:
       return survey_->HandleReport(message);
-    case proto::ReplicaMessage::kReadyToLead:
-      return balancer_->HandleReadyMessage(message.sender_id());
+    case proto::ReplicaMessage::kHeartbeat:
+      return balancer_->HandleHeartbeat(message.sender_id(), message.heartbeat());
     case proto::ReplicaMessage::BODY_NOT_SET:
       return;
   }

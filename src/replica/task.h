@@ -9,7 +9,6 @@
 #include <utility>
 // clang-format on
 
-#include <algorithm>
 #include <asio/awaitable.hpp>
 #include <asio/co_spawn.hpp>
 #include <asio/io_context.hpp>
@@ -120,6 +119,8 @@ class Semaphore {
 template <typename Value>
 class SharedRead {
  public:
+  void DelayNextRun(Duration delay) { next_start_time_ = Clock::now() + delay; }
+
   Task<std::shared_ptr<const Value>> Get(std::function<Task<Value>()> read) {
     const bool is_first_caller = !next_run_;
     if (is_first_caller) next_run_ = std::make_shared<Run>();
@@ -129,17 +130,12 @@ class SharedRead {
     const Semaphore::Permit permit = co_await lock_.Acquire();
     if (Clock::now() < next_start_time_) co_await SleepFor(next_start_time_ - Clock::now());
     next_run_.reset();
-    const TimePoint start_time = Clock::now();
     Value value = co_await read();
     run->result = std::make_shared<const Value>(std::move(value));
-    next_start_time_ = Clock::now() + std::min(Clock::now() - start_time, kMaxIdleTime);
     co_return run->result;
   }
 
  private:
-  // After a run, the next waits as long as that one took, up to this.
-  static constexpr Duration kMaxIdleTime = std::chrono::milliseconds(100);
-
   struct Run {
     // The first caller holds it until the result is there.
     Semaphore lock{1};

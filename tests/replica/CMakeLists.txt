@@ -1,4 +1,5 @@
 capsule_add_test(call_limiter_test SOURCES call_limiter_test.cc DEPENDS capsule_base)
+capsule_add_test(postponement_test SOURCES postponement_test.cc DEPENDS capsule_allocator)
 capsule_add_test(task_test SOURCES task_test.cc DEPENDS capsule_replica)
 capsule_add_test(credentials_test SOURCES credentials_test.cc DEPENDS capsule_replica)
 capsule_add_test(audit_log_test SOURCES audit_log_test.cc DEPENDS capsule_replica)
