@@ -1,5 +1,6 @@
 // Allocation and Client.
 #include "capsule/services/sizing.h"
+#include "client/allocation_lookup.h"
 #include "native/bindings.h"
 
 namespace capsule::python {
@@ -59,6 +60,14 @@ Allocation Create(ClosableClient& self, const py::iterable& tables, const std::s
 
 Allocation Open(ClosableClient& self, AllocationId id) {
   return GetOrThrow(self.Run([id](Client& client) { return client.OpenAllocation(id); }));
+}
+
+Allocation Find(ClosableClient& self, const std::string& reference, const std::string& tenant) {
+  return GetOrThrow(self.Run([&](Client& client) -> absl::StatusOr<Allocation> {
+    CAPSULE_ASSIGN_OR_RETURN(const AllocationInfo info,
+                             client::FindAllocation(client, reference, {.tenant = tenant}));
+    return client.OpenAllocation(info);
+  }));
 }
 
 py::list List(ClosableClient& self, const std::string& tenant) {
@@ -179,6 +188,8 @@ void BindClient(py::module_& module) {
            "tenant"_a = "", "queue_timeout"_a = 0.0, "request_id"_a = "",
            "Returns once a switch serves the zeroed memory.")
       .def("open_allocation", Open, "allocation_id"_a)
+      .def("find_allocation", Find, "reference"_a, "tenant"_a = "",
+           "Opens an allocation by its name, or by its ID as the command line prints it.")
       .def("list_allocations", List, "tenant"_a = "")
       .def("resize_allocation", Resize, "allocation"_a, "row_counts"_a, py::kw_only(),
            "queue_timeout"_a = 0.0, "request_id"_a = "", "Takes one row count for each table.")

@@ -91,8 +91,9 @@ void AddCreateCommand(CLI::App& alloc, Context& context) {
   auto options = std::make_shared<Options>();
   AllocationSpec& spec = options->spec;
   CLI::App& command = *alloc.add_subcommand("create", "Allocate switch memory");
-  command.add_option("NAME,--name", spec.name,
-                     "Label that other commands accept in place of the ID");
+  command
+      .add_option("NAME,--name", spec.name, "Label that other commands accept in place of the ID")
+      ->check(MakeUtf8Validator());
   command.add_option("--tenant", options->call.tenant, "Owner (operator only; default: default)");
   options->tables.AddTo(command);
   command.add_option("--program", options->program_path, "Take --arrays from this program")

@@ -3,6 +3,8 @@
 
 #include <fmt/chrono.h>
 #include <fmt/format.h>
+#include <poll.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <map>
@@ -121,6 +123,12 @@ class WatchPrinter {
   std::mutex mutex_;
 };
 
+// True once the reader of a pipe has exited, as `grep -m 1` does after its match.
+bool IsOutputClosed() {
+  pollfd output{.fd = STDOUT_FILENO, .events = 0, .revents = 0};
+  return poll(&output, 1, 0) > 0;
+}
+
 struct WatchOptions {
   std::string reference;
   CallOptions call;
@@ -155,7 +163,8 @@ absl::Status Watch(Context& context, const WatchOptions& options) {
   };
   client->WatchAllocations(on_record, options.call);
   const TimePoint end = Clock::now() + options.duration;
-  while (options.duration.count() == 0 || Clock::now() < end) {
+  while ((options.duration.count() == 0 || Clock::now() < end) && !IsOutputClosed()) {
+    CAPSULE_RETURN_IF_ERROR(context.GetOutputStatus());
     const auto notice = client->WaitForNotice(std::chrono::milliseconds(50));
     if (notice && notice->kind != NoticeKind::kDeleted) printer.PrintNotice(*notice);
   }

@@ -1,5 +1,6 @@
 // capsule alloc snapshot|load|clear.
 #include <algorithm>
+#include <csignal>
 
 #include "base/file.h"
 #include "base/status.h"
@@ -33,25 +34,52 @@ void PrintSummary(Context& context, AllocationId id, const MemorySnapshot& resul
                                   FormatAllocationId(id), result.epoch, result.version));
 }
 
+// Fails when a regular file cannot be created at `path`.
+absl::Status CheckOutputPath(const std::string& path) {
+  std::error_code ignored;
+  if (std::filesystem::is_directory(path, ignored)) {
+    return MakeInvalidArgument("--output {} is a directory; name a file", path);
+  }
+  if (std::filesystem::is_other(path, ignored)) return absl::OkStatus();
+  const std::string probe_path = path + ".probe-" + GenerateRequestId();
+  if (const absl::Status status = WriteFileAtomically(probe_path, ""); !status.ok()) {
+    return MakeError(status.code(), "{}; nothing was cleared", GetMessage(status));
+  }
+  unlink(probe_path.c_str());
+  return absl::OkStatus();
+}
+
+// Keeps the only copy of cleared memory after `error` has prevented its output.
+absl::Status SaveRecoveryFile(const absl::Status& error, const std::string& text) {
+  std::error_code ignored;
+  const std::filesystem::path path = std::filesystem::temp_directory_path(ignored) /
+                                     ("capsule-snapshot-" + GenerateRequestId() + ".json");
+  const absl::Status status = WriteFileAtomically(path, text);
+  return MakeError(error.code(), "{}; the memory was cleared, and the snapshot is {}",
+                   GetMessage(error),
+                   status.ok() ? "in " + path.string() : "lost: " + GetMessage(status));
+}
+
 absl::Status SaveSnapshot(Context& context, Client& client, const AllocationInfo& info,
                           const MemoryOptions& options) {
-  if (options.clear && !options.path.empty()) {
-    // The snapshot will be the only copy, so an unwritable path must fail before the clear.
-    const std::string probe_path = options.path + ".probe-" + GenerateRequestId();
-    CAPSULE_RETURN_IF_ERROR(WriteFileAtomically(probe_path, ""));
-    unlink(probe_path.c_str());
+  const bool has_path = !options.path.empty() && options.path != "-";
+  if (options.clear) {
+    // The snapshot will be the only copy, so an unwritable path must fail before the clear, and a
+    // closed pipe must not end the process.
+    if (has_path) CAPSULE_RETURN_IF_ERROR(CheckOutputPath(options.path));
+    std::signal(SIGPIPE, SIG_IGN);
   }
   CAPSULE_ASSIGN_OR_RETURN(
       const MemorySnapshot snapshot,
       client.AccessMemory(
           info.id,
           {.epoch = options.epoch.value_or(info.epoch), .snapshot = true, .clear = options.clear}));
-  if (options.path.empty()) {
-    fmt::print("{}", FormatSnapshot(snapshot));
-    return absl::OkStatus();
-  }
-  CAPSULE_RETURN_IF_ERROR(WriteFileAtomically(options.path, FormatSnapshot(snapshot)));
-  PrintSummary(context, info.id, snapshot, "saved", CountWords(snapshot.tables));
+  const std::string text = FormatSnapshot(snapshot);
+  if (!has_path) context.WriteOutput(text);
+  const absl::Status status =
+      has_path ? WriteFileAtomically(options.path, text) : context.GetOutputStatus();
+  if (!status.ok()) return options.clear ? SaveRecoveryFile(status, text) : status;
+  if (has_path) PrintSummary(context, info.id, snapshot, "saved", CountWords(snapshot.tables));
   return absl::OkStatus();
 }
 

@@ -13,7 +13,6 @@ namespace {
 
 constexpr uint32_t kDefaultRowCount = 1024;
 constexpr size_t kMaxProgramFileBytes = 1 << 20;
-constexpr size_t kAllocationIdDigitCount = 16;
 constexpr double kMaxSeconds = 86400;
 
 std::optional<Word> ParseDigits(std::string_view text, int base) {
@@ -72,6 +71,18 @@ CLI::Validator MakeUnsignedTransform(uint64_t max_value) {
   return {transform, ""};
 }
 
+CLI::Validator MakeUtf8Validator() {
+  const auto check = [](const std::string& text) -> std::string {
+    const auto dump = [&](Json::error_handler_t handler) {
+      return Json(text).dump(-1, ' ', false, handler);
+    };
+    const bool is_valid =
+        dump(Json::error_handler_t::ignore) == dump(Json::error_handler_t::replace);
+    return is_valid ? "" : "the text is not UTF-8; check the encoding of the terminal or script";
+  };
+  return {check, ""};
+}
+
 CLI::Option* AddSecondsOption(CLI::App& command, const std::string& name,
                               std::chrono::milliseconds& value, const std::string& description) {
   const auto store = [&value, name](double seconds) {
@@ -98,27 +109,6 @@ absl::StatusOr<Program> LoadProgram(const std::string& path) {
                                         : Program::Assemble(contents);
   if (program.ok()) return program;
   return MakeInvalidArgument("{}: {}", path, GetMessage(program.status()));
-}
-
-absl::StatusOr<AllocationInfo> FindAllocation(Client& client, const std::string& reference,
-                                              const CallOptions& options) {
-  if (const auto id = ParseDigits(reference, 16);
-      id && reference.size() == kAllocationIdDigitCount) {
-    return client.GetAllocation(*id, options);
-  }
-  CAPSULE_ASSIGN_OR_RETURN(auto matches, client.ListAllocations({.tenant = options.tenant}));
-  std::erase_if(matches, [&](const AllocationInfo& info) { return info.spec.name != reference; });
-  if (matches.empty() || reference.empty()) {
-    return MakeError(absl::StatusCode::kNotFound,
-                     "no allocation has the ID or name \"{}\"; see `capsule alloc list`",
-                     reference);
-  }
-  if (matches.size() > 1) {
-    return MakeInvalidArgument(
-        "{} allocations have the name \"{}\"; pass --tenant, or an ID from `capsule alloc list`",
-        matches.size(), reference);
-  }
-  return options.include_layout ? client.GetAllocation(matches[0].id, options) : matches[0];
 }
 
 void TableOptions::AddTo(CLI::App& command) {

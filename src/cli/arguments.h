@@ -11,14 +11,20 @@
 
 #include "capsule/program.h"
 #include "cli/context.h"
+#include "client/allocation_lookup.h"
 
 namespace capsule::cli {
+
+using client::FindAllocation;
 
 // Decimal or 0x hexadecimal. `name` is for the error message.
 absl::StatusOr<Word> ParseWord(std::string_view text, std::string_view name);
 
 // A transform for unsigned options. CLI11 alone reads 010 as octal and wraps negative values.
 CLI::Validator MakeUnsignedTransform(uint64_t max_value = UINT32_MAX);
+
+// For names. The control API carries only UTF-8.
+CLI::Validator MakeUtf8Validator();
 
 // Adds an option in seconds, with fractions.
 CLI::Option* AddSecondsOption(CLI::App& command, const std::string& name,
@@ -29,10 +35,6 @@ absl::StatusOr<std::string> ReadInput(const std::string& path, size_t max_bytes)
 
 // Reads assembly source or the binary encoding.
 absl::StatusOr<Program> LoadProgram(const std::string& path);
-
-// `reference` is an allocation ID, or a name that only one visible allocation has.
-absl::StatusOr<AllocationInfo> FindAllocation(Client& client, const std::string& reference,
-                                              const CallOptions& options = {});
 
 // The options that describe tables: --rows, --arrays and --policy for one, or --table for each.
 class TableOptions {

@@ -38,9 +38,18 @@ absl::Status Assemble(Context& context, const AsmOptions& options) {
   const std::string_view bytes(reinterpret_cast<const char*>(program.bytes().data()),
                                program.bytes().size());
   const std::string source = program.Disassemble();
+  const std::string_view output = options.disassemble ? source : bytes;
+  if (options.output_path == "-") {
+    context.WriteOutput(output);
+    return absl::OkStatus();
+  }
+  std::error_code ignored;
+  if (std::filesystem::equivalent(options.path, options.output_path, ignored)) {
+    return MakeInvalidArgument("--output would replace the input {}; choose another path",
+                               options.path);
+  }
   if (!options.output_path.empty()) {
-    CAPSULE_RETURN_IF_ERROR(
-        WriteFileAtomically(options.output_path, options.disassemble ? source : bytes, 0644));
+    CAPSULE_RETURN_IF_ERROR(WriteFileAtomically(options.output_path, output, 0644));
   }
   const bool prints_source = options.disassemble && options.output_path.empty();
   context.PrintResult({{"size_bytes", bytes.size()},

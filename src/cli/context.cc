@@ -27,8 +27,9 @@ void Context::SetAction(CLI::App& command, Action action) {
 }
 
 int Context::RunAction() {
-  const absl::Status status =
+  absl::Status status =
       action_ ? action_() : MakeInvalidArgument("a subcommand is required; run with --help");
+  status.Update(GetOutputStatus());
   if (status.ok()) return 0;
   PrintError(status);
   return 1;
@@ -51,19 +52,33 @@ absl::StatusOr<std::unique_ptr<Client>> Context::Connect() const {
 }
 
 void Context::PrintResult(const Json& object, std::string_view text) {
-  result_printed_ = true;
   if (json_) {
-    fmt::print("{}\n", object.dump(-1, ' ', false, Json::error_handler_t::replace));
-  } else if (!text.empty()) {
-    fmt::print("{}{}", text, text.ends_with('\n') ? "" : "\n");
+    WriteOutput(object.dump(-1, ' ', false, Json::error_handler_t::replace) + '\n');
+  } else {
+    WriteOutput(fmt::format("{}{}", text, text.empty() || text.ends_with('\n') ? "" : "\n"));
   }
-  std::fflush(stdout);
 }
 
-void Context::PrintProgress(std::string_view text) const { fmt::print(stderr, "{}\n", text); }
+void Context::WriteOutput(std::string_view bytes) {
+  result_printed_ = true;
+  if (output_errno_ != 0) return;
+  if (std::fwrite(bytes.data(), 1, bytes.size(), stdout) != bytes.size() ||
+      std::fflush(stdout) != 0) {
+    output_errno_ = errno;
+  }
+}
+
+absl::Status Context::GetOutputStatus() const {
+  return absl::ErrnoToStatus(output_errno_, "cannot write standard output");
+}
+
+// fmt::print would throw when standard error is closed or its disk is full.
+void Context::PrintProgress(std::string_view text) const {
+  std::fputs(fmt::format("{}\n", text).c_str(), stderr);
+}
 
 void Context::PrintError(const absl::Status& status) {
-  fmt::print(stderr, "error: {}\n", GetMessage(status));
+  PrintProgress("error: " + GetMessage(status));
   if (json_ && !result_printed_) {
     const std::string code = absl::AsciiStrToLower(absl::StatusCodeToString(status.code()));
     PrintResult({{"error", {{"code", code}, {"message", GetMessage(status)}}}}, "");

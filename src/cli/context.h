@@ -4,6 +4,7 @@
 #include <absl/status/status.h>
 
 #include <CLI/CLI.hpp>
+#include <atomic>
 #include <functional>
 #include <nlohmann/json.hpp>
 #include <string>
@@ -36,6 +37,10 @@ class Context {
 
   // Prints `object` with --json and otherwise `text`, with a final newline.
   void PrintResult(const Json& object, std::string_view text);
+  // Writes `bytes` to standard output as they are, with or without --json.
+  void WriteOutput(std::string_view bytes);
+  // The first failure to write standard output. It fails the command. Thread-safe.
+  absl::Status GetOutputStatus() const;
   void PrintProgress(std::string_view text) const;
   // With --json, also prints {"error": {"code", "message"}} unless a result has been printed.
   void PrintError(const absl::Status& status);
@@ -43,6 +48,7 @@ class Context {
  private:
   bool json_ = false;
   bool result_printed_ = false;
+  std::atomic<int> output_errno_ = 0;
   std::string profile_path_;
   double timeout_s_ = 10;
   Action action_;

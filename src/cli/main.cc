@@ -45,8 +45,12 @@ absl::Status MakeUsageError(const CLI::App& app, const CLI::ParseError& error) {
     names.push_back(subcommand->get_name());
   }
   if (names.empty()) return MakeInvalidArgument("{}; see `{} --help`", error.what(), path);
-  return MakeInvalidArgument("{}; the subcommands of `{}` are {}", error.what(), path,
-                             fmt::join(names, ", "));
+  const std::vector<std::string> unparsed = app.remaining(/*recurse=*/true);
+  const bool is_unknown = !unparsed.empty() && !unparsed[0].starts_with('-');
+  return MakeInvalidArgument(
+      "{}; the subcommands of `{}` are {} (see --help)",
+      is_unknown ? fmt::format("unknown subcommand \"{}\"", unparsed[0]) : error.what(), path,
+      fmt::join(names, ", "));
 }
 
 int Run(int argc, char** argv) {

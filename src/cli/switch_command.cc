@@ -86,9 +86,15 @@ absl::Status ChangeSwitch(Context& context, SwitchAction action, const SwitchOpt
             config.node_address.ToString()};
   }
   CAPSULE_ASSIGN_OR_RETURN(const auto client, context.Connect());
-  CAPSULE_ASSIGN_OR_RETURN(
-      SwitchInfo info,
-      client->ChangeSwitch(options.force ? SwitchAction::kForceRemove : action, spec));
+  const absl::StatusOr<SwitchInfo> result =
+      client->ChangeSwitch(options.force ? SwitchAction::kForceRemove : action, spec);
+  if (action == SwitchAction::kAdd && spec.data_address.empty() &&
+      absl::IsInvalidArgument(result.status())) {
+    return MakeInvalidArgument(
+        "registering switch {} needs --fleet FILE, or --rack, --data-address and --node-address",
+        spec.id);
+  }
+  CAPSULE_ASSIGN_OR_RETURN(SwitchInfo info, result);
   if (action == SwitchAction::kRemove) {
     context.PrintResult({{"id", spec.id}, {"removed", true}},
                         fmt::format("removed switch {}", spec.id));

@@ -90,7 +90,7 @@ void AddPutCommand(CLI::App& parent, Context& context, const char* name, const c
                    bool is_new) {
   auto options = std::make_shared<TenantOptions>();
   CLI::App& command = *parent.add_subcommand(name, description);
-  command.add_option("NAME", options->name, "Tenant name")->required();
+  command.add_option("NAME", options->name, "Tenant name")->check(MakeUtf8Validator())->required();
   command.add_option("--quota-words", options->quota_words, "Limit on all allocations; 0: none")
       ->transform(MakeUnsignedTransform(UINT64_MAX));
   command.add_option("--max-rate", options->max_packets_per_s, "Capsules/s on each switch")

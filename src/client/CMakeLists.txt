@@ -5,5 +5,6 @@ capsule_add_library(capsule_channel
   DEPENDS capsule_base capsule_isa capsule_wire)
 
 capsule_add_library(capsule_client
-  SOURCES client.cc operator_calls.cc proto_conversion.cc rpc_loop.cc watcher.cc
+  SOURCES allocation_lookup.cc client.cc operator_calls.cc proto_conversion.cc rpc_loop.cc
+          watcher.cc
   DEPENDS capsule_channel capsule_fleet capsule_grpc)

@@ -28,8 +28,7 @@ constexpr auto kOutcomeDescriptions = std::to_array<OutcomeDescription>({
      "every handle of the allocation was destroyed before the capsule completed"},
     {"lost", Code::kDataLoss,
      "the contents of the allocation are lost; adopt the epoch in its notice to continue with "
-     "empty "
-     "memory"},
+     "empty memory"},
     {"throttled", Code::kResourceExhausted,
      "the capsule was not executed because the tenant exceeded its packet rate; send it later"},
     {"unavailable", Code::kUnavailable,

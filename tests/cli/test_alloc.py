@@ -1,9 +1,12 @@
 """capsule alloc and capsule run, on a cluster."""
 
 import json
+import os
 import signal
 import time
+from pathlib import Path
 
+import pytest
 from cli_runner import NOTICE_TIMEOUT_S, CliRunner, wait_until
 
 
@@ -47,6 +50,9 @@ def test_names_and_request_ids(cluster: CliRunner) -> None:
     cluster.run("alloc create twin")
     assert "2 allocations have the name" in cluster.run_failing("alloc delete twin")
     assert "capsule alloc list" in cluster.run_failing("alloc delete absent")
+    assert "16-digit ID" in cluster.run_failing(f"alloc delete {first['id'].lstrip('0')}")
+    hexadecimal = cluster.run_json("alloc create deadbeefdeadbeef")
+    assert cluster.run_json("alloc show deadbeefdeadbeef")["id"] == hexadecimal["id"]
 
 
 def test_snapshot_load_and_clear(cluster: CliRunner) -> None:
@@ -68,6 +74,38 @@ def test_snapshot_load_and_clear(cluster: CliRunner) -> None:
     assert "to match the file" in cluster.run_failing("alloc load saved saved.json")
     cluster.run("alloc clear saved")
     assert cluster.run_json("alloc snapshot saved")["arrays"] == [[0, 0, 0, 0]]
+
+
+def test_failed_output_of_a_clearing_snapshot_loses_nothing(
+    cluster: CliRunner, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    def read_recovery_file(errors: str) -> object:
+        return json.loads(Path(errors.split("the snapshot is in ")[1].strip()).read_text())[
+            "arrays"
+        ]
+
+    monkeypatch.setenv("TMPDIR", str(tmp_path))
+    cluster.run("alloc create only_copy --rows 2")
+    cluster.run("run count.asm -a only_copy 1 7")
+    assert "is a directory" in cluster.run_failing("alloc snapshot only_copy --clear -o .")
+    assert cluster.run_json("alloc snapshot only_copy -o -")["arrays"] == [[0, 7]]
+    errors = cluster.run_on_full_disk("alloc snapshot only_copy --clear")
+    assert read_recovery_file(errors) == [[0, 7]]
+
+    cluster.run("run count.asm -a only_copy 0 9")
+    reader, writer = os.pipe()
+    os.close(reader)
+    with cluster.start("alloc snapshot only_copy --clear", writer) as snapshot:
+        os.close(writer)
+        assert read_recovery_file(snapshot.communicate()[1]) == [[9, 0]]
+
+
+def test_watch_ends_when_its_reader_exits(cluster: CliRunner) -> None:
+    created = cluster.run_json("alloc create")
+    with cluster.start(f"alloc watch {created['id']}") as watch:
+        assert watch.stdout and created["id"] in watch.stdout.readline()
+        watch.stdout.close()
+        watch.wait(timeout=30)
 
 
 def test_queued_request_is_cancelled_or_granted(cli: CliRunner) -> None:

@@ -40,6 +40,7 @@ def test_drain_keeps_contents_and_allows_removal(own_cluster: CliRunner) -> None
 
     cli.run(f"switch remove {switch_id}")
     assert switch_id not in [info["id"] for info in cli.run_json("switch list")["switches"]]
+    assert "needs --fleet" in cli.run_failing(f"switch add {switch_id}")
     assert cli.run_json(f"switch add {switch_id} --fleet .capsule/fleet.toml")["id"] == switch_id
 
 

@@ -14,6 +14,15 @@ def test_binary_disassembles_to_an_equal_program(cli: CliRunner) -> None:
     assert cli.run_json("run count.bin 3 4")["words"] == [4]
 
 
+def test_output_may_be_standard_output(cli: CliRunner) -> None:
+    assert cli.run("asm -d count.asm -o -") == cli.run("asm -d count.asm")
+
+
+def test_failed_output_fails_the_command(cli: CliRunner) -> None:
+    cli.run_on_full_disk("asm count.asm")
+    cli.run_on_full_disk("run count.asm 1 1 -n 1000")
+
+
 def test_source_may_have_a_bom_and_crlf(cli: CliRunner) -> None:
     (cli.directory / "windows.asm").write_text(COUNTER_SOURCE, "utf-8-sig", newline="\r\n")
     assert cli.run_json("asm windows.asm") == cli.run_json("asm count.asm")
@@ -55,6 +64,9 @@ def test_fault_is_reported_with_its_instruction(cli: CliRunner) -> None:
         ("asm /dev/zero", 1, "larger than the limit"),
         ("alloc list", 1, "capsule up"),
         ("alloc crate", 2, "create"),
+        ("alloc crate", 2, 'unknown subcommand "crate"'),
+        ("alloc create caf\udce9", 2, "not UTF-8"),
+        ("asm count.asm -o ./count.asm", 1, "would replace the input"),
     ],
 )
 def test_bad_input_gets_a_specific_error(

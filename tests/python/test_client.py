@@ -41,6 +41,7 @@ def test_life_cycle(client: capsule.Client) -> None:
     assert client.take_snapshot(allocation).arrays == [array("Q", [1, 7, 3, 2**64 - 1, 0])]
     client.clear_memory(allocation)
     assert channel.call(client.open_allocation(allocation.id), COUNTER, [1, 1]).results == (1,)
+    assert client.find_allocation("hits").id == allocation.id
     assert allocation.id in [info.id for info in client.list_allocations()]
 
     client.delete_allocation(allocation)

@@ -35,14 +35,16 @@ class CliRunner:
         (directory / "count.asm").write_text(COUNTER_SOURCE)
 
     @contextlib.contextmanager
-    def start(self, arguments: str) -> Iterator[subprocess.Popen[str]]:
+    def start(
+        self, arguments: str, stdout: int = subprocess.PIPE
+    ) -> Iterator[subprocess.Popen[str]]:
         """Runs a command in the background, and terminates it at the end of the block."""
         with subprocess.Popen(
             [Path(os.environ["CAPSULE_BINARY_DIRECTORY"], "capsule"), *arguments.split()],
             cwd=self.directory,
             env={key: value for key, value in os.environ.items() if key != "CAPSULE_PROFILE"},
             stdin=subprocess.DEVNULL,
-            stdout=subprocess.PIPE,
+            stdout=stdout,
             stderr=subprocess.PIPE,
             text=True,
         ) as process:
@@ -57,6 +59,13 @@ class CliRunner:
             output, errors = process.communicate(timeout=120)
         assert process.returncode == exit_code, f"capsule {arguments}: {output}{errors}"
         return output, errors
+
+    def run_on_full_disk(self, arguments: str) -> str:
+        """Runs a command whose writes to standard output fail. Returns standard error."""
+        with open("/dev/full", "wb") as output, self.start(arguments, output.fileno()) as process:
+            errors = process.communicate(timeout=120)[1]
+        assert process.returncode == 1 and "cannot write standard output" in errors, errors
+        return errors
 
     def run_json(self, arguments: str) -> Any:
         return json.loads(self.run(f"{arguments} --json")[0])
