@@ -50,3 +50,9 @@ killed and restarted switch as up until it notices, so the launcher remembers th
 killed. And an allocator with a wiped disk answers calls long before its etcd member votes, so a test
 that killed a second allocator then would lose the quorum. The launcher therefore also makes a
 linearizable read at each member.
+
+## Start time
+
+`capsule up` on a shared 32-vCPU machine: 1.0, 1.8 and 2.7 s for 48 switches in three runs, and 11.4 s
+for 1,000 switches at a load average of 38. `capsule down` took 0.08 s for 4 switches and 0.7 s for
+1,000. The steps of one second passed inside etcd's bootstrap, not in the launcher.

@@ -20,7 +20,7 @@ gRPC so that ThreadSanitizer works on it.
 - Certificates name a role, not a node, so adding a switch needs no CA key. The cost is that one switch
   can pose as another. etcd accepts any certificate of its trusted CA, so it has a CA of its own.
 
-## Measurements
+## Latency
 
 `build/bin/message_bus_bench`: round trips on loopback between two threads that sleep in `epoll`, on a
 32-vCPU EPYC VM shared with builds (load average about 9). The answer is always small.
@@ -45,3 +45,27 @@ configuration lists P-384 first, which OpenSSL 3.0 runs at 1,269 key exchanges a
 for X25519 (`openssl speed`). The bus now names X25519 itself, which alone gave the last row. A host
 whose configuration already prefers X25519 gains nothing from this. A handshake still takes
 milliseconds, so `MessageBus::Connect` lets a move open its connections before it seals.
+
+## Throughput on a busy event loop
+
+The first version used `asio::ssl::stream` and one `async_receive` for each datagram. It looked fine on
+an idle loop. With 1,008 switches ([multi-host.md](multi-host.md)) leaders stepped down 199 times with
+"most of its switches are silent", although no switch had failed. Both calls move one unit, a datagram
+or a 16 KiB record, in each turn of the loop. A turn that serves hundreds of ready sockets takes many
+milliseconds, while an allocator gets 3,400 heartbeats a second.
+
+Now one turn drains up to 1,024 datagrams. OpenSSL works on memory buffers, so a connection moves up to
+256 KiB in a turn, and it yields after 2 ms of delivering messages.
+
+| | One unit in a turn | Batched |
+|---|---|---|
+| 1,008 switches: step-downs for silent switches | 199 | 0 |
+| Turns for 100 datagrams and 2 MiB (`NeedsFewTurnsOfABusyEventLoop`) | 130 | Under 50, the test's limit |
+| Round trip p50, 64 B | 45 us | 43 us |
+| 64 KiB | 361 us | 183 us |
+| 1 MiB | 4.8 ms | 2.6 ms |
+| 10 MiB | 41 ms | 22 ms |
+
+The round trips were measured back to back at a load average of 90. Small messages are faster than in
+the first table, probably because no processor was idle and had to wake up. The two runs of the first
+row differ in length and by a few unrelated commits.

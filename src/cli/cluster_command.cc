@@ -68,11 +68,14 @@ void AddUpCommand(CLI::App& app, Context& context) {
   auto arguments = std::make_shared<Arguments>();
   LocalClusterOptions& cluster = arguments->cluster;
   CLI::App* command = app.add_subcommand("up", "Start a cluster on this machine, or restart it");
+  const CLI::Validator is_positive = CLI::Range(1U, kMaxLocalSwitchCount).description("");
   command->add_option("--switches", cluster.switch_count, "Switch count")->capture_default_str();
-  command->add_option("--racks", cluster.rack_count, "Rack count (default: one per 4 switches)");
+  command->add_option("--racks", cluster.rack_count, "Rack count (default: one per 4 switches)")
+      ->check(is_positive);
   command->add_option("--allocators", cluster.allocator_count, "Allocator replica count")
       ->capture_default_str();
-  command->add_option("--cells", cluster.cell_count, "Cell count (default: one per 64 switches)");
+  command->add_option("--cells", cluster.cell_count, "Cell count (default: one per 64 switches)")
+      ->check(is_positive);
   command->add_flag("--partitionable", cluster.partitionable,
                     "Run in a private network, so that `capsule fault partition` works");
   command->add_flag("--foreground", arguments->foreground, "Stay attached until interrupted");

@@ -117,7 +117,9 @@ void AddFleetRunCommand(CLI::App& group, Context& context) {
   CLI::App* command = group.add_subcommand(
       "run", "Run this host's nodes of a fleet file until interrupted, restarting any that exits");
   command->add_option("file", arguments->fleet_path, "Fleet file")->required();
-  command->add_option("--host", arguments->hosts, "Run the nodes with this IP (default: own IPs)")
+  command
+      ->add_option("--host", arguments->hosts,
+                   "Run the nodes with this IP; may be repeated (default: own IPs)")
       ->check(CLI::ValidIPV4.description(""))
       ->allow_extra_args(false);
   command->add_option("--state-directory", arguments->state_directory, "For logs and etcd data")

@@ -2,7 +2,6 @@
 
 #include <absl/strings/numbers.h>
 #include <absl/strings/str_join.h>
-#include <sys/resource.h>
 
 #include <csignal>
 #include <deque>
@@ -11,6 +10,7 @@
 #include <thread>
 
 #include "base/file.h"
+#include "base/process.h"
 
 namespace capsule {
 namespace {
@@ -55,14 +55,6 @@ void WaitUntilStopped(pid_t pid) {
   }
 }
 
-// An allocator has two connections for each switch, and children inherit the limit.
-void RaiseDescriptorLimit() {
-  rlimit limit{};
-  if (getrlimit(RLIMIT_NOFILE, &limit) != 0) return;
-  limit.rlim_cur = limit.rlim_max;
-  setrlimit(RLIMIT_NOFILE, &limit);
-}
-
 const char* GetRoleName(NodeRole role) {
   return role == NodeRole::kAllocator ? "allocator" : "switch";
 }
@@ -92,7 +84,8 @@ absl::Status NodeProcess::Start() {
   options.new_process_group = true;
   options.network_namespace = options_.network_namespace;
   CAPSULE_RETURN_IF_ERROR(CreatePrivateDirectory(options.log_path.parent_path()));
-  RaiseDescriptorLimit();
+  // An allocator has two connections for each switch.
+  RaiseOpenFileLimit();
   CAPSULE_ASSIGN_OR_RETURN(process_, ChildProcess::Start(options));
   return absl::OkStatus();
 }

@@ -84,13 +84,6 @@ absl::StatusOr<TomlReader> TomlReader::Parse(std::string_view text,
 
 bool TomlReader::Has(std::string_view key) const { return table_->Find(key) != nullptr; }
 
-std::vector<std::string> TomlReader::ListKeys() const {
-  std::vector<std::string> keys;
-  if (table_->entries == nullptr) return keys;
-  for (const auto& [key, node] : *table_->entries) keys.emplace_back(key.str());
-  return keys;
-}
-
 void TomlReader::Require(std::string_view key) const {
   if (!Has(key)) Fail(key, "is required");
 }

@@ -25,7 +25,6 @@ class TomlReader {
   static absl::StatusOr<TomlReader> Parse(std::string_view text, const std::string& source_name);
 
   bool Has(std::string_view key) const;
-  std::vector<std::string> ListKeys() const;
   // Records an error unless `key` is present.
   void Require(std::string_view key) const;
 

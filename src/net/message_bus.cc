@@ -25,7 +25,8 @@ using proto::NodeMessage;
 
 constexpr int kDatagramBufferBytes = 4 << 20;
 constexpr size_t kMaxDatagramsPerTurn = 1024;
-// The oldest handshake is abandoned beyond this, which bounds what strangers can make a node hold.
+// The oldest handshake is abandoned beyond this, which bounds what unauthenticated peers can make a
+// node hold.
 constexpr size_t kMaxInboundHandshakes = 1024;
 constexpr Duration kAcceptRetryDelay = std::chrono::milliseconds(50);
 constexpr Duration kWarningInterval = std::chrono::seconds(5);

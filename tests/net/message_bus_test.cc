@@ -229,15 +229,15 @@ TEST_F(MessageBusTest, DoesNotSendAllocatorMessagesToASwitch) {
 TEST_F(MessageBusTest, RejectsANodeOfAnotherFleet) {
   const TemporaryDirectory other_secrets;
   ASSERT_OK(InitializeSecrets(other_secrets.path(), {}));
-  Node& stranger = AddNode(NodeRole::kAllocator, other_secrets.path());
+  Node& foreign_node = AddNode(NodeRole::kAllocator, other_secrets.path());
   Node& node = AddNode(NodeRole::kSwitch);
-  stranger.bus->Send(node.address, MakeProbe(1));
-  stranger.bus->Send(node.address, MakeTransfer());
-  node.bus->Send(stranger.address, MakeTransfer());
+  foreign_node.bus->Send(node.address, MakeProbe(1));
+  foreign_node.bus->Send(node.address, MakeTransfer());
+  node.bus->Send(foreign_node.address, MakeTransfer());
   ASSERT_TRUE(RunUntilRejected(node, 2));
   ASSERT_TRUE(RunUntilDropped(node, 1));
   EXPECT_TRUE(node.inbox.empty());
-  EXPECT_TRUE(stranger.inbox.empty());
+  EXPECT_TRUE(foreign_node.inbox.empty());
 }
 
 TEST_F(MessageBusTest, RejectsAClientWithoutACertificate) {
