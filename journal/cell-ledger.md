@@ -80,3 +80,10 @@ The work list advanced one allocation and at once resumed the requests that wait
 switch restart, a growth that waited for its neighbor ran before its own allocation was marked lost, and
 the planner crashed on a resident that no longer existed. The simulator found it. The list now advances
 every woken allocation before it resumes any request.
+
+## Committed is not yet true
+
+Watchers hear of a change when it commits, before the switch has it. That is harmless for a size and
+wrong for a token: in a fault run the leader was cut off between the two, every client adopted the new
+token, and a healthy switch rejected their capsules until the next leader took over. Clients now see the
+old token until the switch confirms the new one, and the old one's grace period starts then.

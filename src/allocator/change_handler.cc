@@ -153,8 +153,9 @@ AttemptResult ChangeHandler::Update(const PendingChange& change, Record record) 
   }
   if (update.rotate_token()) {
     record.set_previous_token(update.previous_token_ttl_ms() > 0 ? record.token() : "");
-    record.set_previous_token_expiry_unix_ms(context_.options.get_unix_time_ms() +
-                                             update.previous_token_ttl_ms());
+    record.clear_previous_token_expiry_unix_ms();
+    record.mutable_operation()->set_replaced_token(record.token());
+    record.mutable_operation()->set_previous_token_ttl_ms(update.previous_token_ttl_ms());
     record.set_token(GenerateToken());
   }
   // A switch that was declared down may accept the old token until it is fenced.
@@ -224,6 +225,7 @@ AttemptResult ChangeHandler::HandleShortage(PendingChange& change,
 }
 
 AttemptResult ChangeHandler::FinishInLedger(Record record) {
+  AnnounceToken(record, context_.options.get_unix_time_ms());
   record.set_revision(CellState::GetNextRevision(record));
   Mutation mutation;
   requests_.Finish(record.operation().request_key(), DescribeResult(record.operation(), record),

@@ -43,6 +43,7 @@ void Lifecycle::DeclareLost(Record record, std::string reason, uint32_t min_epoc
   record.set_state(proto::ALLOCATION_STATE_LOST);
   record.set_epoch(std::max(record.epoch() + 1, min_epoch));
   record.set_loss_reason(std::move(reason));
+  AnnounceToken(record, context_.options.get_unix_time_ms());
   record.set_revision(CellState::GetNextRevision(record));
 
   Mutation mutation;
@@ -121,6 +122,7 @@ void Lifecycle::Complete(Record record, const proto::PlacementStatus& status) {
   }
 
   if (operation.evicts()) *operation.mutable_result()->mutable_evictions() = status.evictions();
+  const bool has_new_token = AnnounceToken(record, context_.options.get_unix_time_ms());
   record.clear_operation();
   record.set_state(proto::ALLOCATION_STATE_SERVING);
   record.set_revision(record.revision() + 1);
@@ -132,6 +134,8 @@ void Lifecycle::Complete(Record record, const proto::PlacementStatus& status) {
     // The change is committed and installed, so the client need not wait for a second transaction.
     requests_.FinishImmediately(operation.request_key(), DescribeResult(operation, record),
                                 mutation);
+    // The tenant's other clients wait for the token.
+    if (has_new_token) mutation.is_deferrable = false;
   }
   state_.StoreRevision(std::move(record), std::move(mutation));
 }

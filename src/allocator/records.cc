@@ -167,6 +167,14 @@ void BeginDeletion(Record& record) {
   record.set_state(proto::ALLOCATION_STATE_DELETED);
 }
 
+bool AnnounceToken(Record& record, int64_t unix_time_ms) {
+  if (record.operation().replaced_token().empty()) return false;
+  record.mutable_operation()->clear_replaced_token();
+  record.set_previous_token_expiry_unix_ms(unix_time_ms +
+                                           record.operation().previous_token_ttl_ms());
+  return true;
+}
+
 void FailOperation(Record& record, const absl::Status& status) {
   proto::Operation& operation = *record.mutable_operation();
   operation.set_status_code(status.raw_code());
@@ -199,7 +207,8 @@ proto::Allocation DescribeAllocation(const Record& record) {
   allocation.set_epoch(record.epoch());
   allocation.set_version(record.version());
   allocation.set_revision(record.revision());
-  allocation.set_token(record.token());
+  const std::string& replaced_token = record.operation().replaced_token();
+  allocation.set_token(replaced_token.empty() ? record.token() : replaced_token);
   allocation.set_loss_reason(record.loss_reason());
   if (!record.has_primary()) return allocation;
   allocation.set_switch_id(record.primary().host().switch_id());

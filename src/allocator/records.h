@@ -54,6 +54,9 @@ void BeginResizeInPlace(Record& record, const Tables& tables, const placement::B
 proto::MoveRecord& BeginMove(Record& record);
 // Starts the deletion. The record is erased once its revocations are complete.
 void BeginDeletion(Record& record);
+// If the operation rotates the token: shows clients the new one, and starts the old one's grace
+// period. Returns false for any other operation.
+bool AnnounceToken(Record& record, int64_t unix_time_ms);
 // The operation will end with `status` once the record is idle again.
 void FailOperation(Record& record, const absl::Status& status);
 

@@ -115,6 +115,30 @@ TEST(ChangeTest, ARotatedTokenIsValidOnlyForItsGracePeriod) {
   EXPECT_EQ(fleet.Increment(third), 3);
 }
 
+TEST(ChangeTest, ClientsSeeARotatedTokenOnlyOnceTheSwitchAcceptsIt) {
+  RunningFleet fleet;
+  const proto::Allocation original = fleet.Create(100);
+  proto::CellRequest request = MakeUpdate(original);
+  request.mutable_update()->set_rotate_token(true);
+  request.mutable_update()->set_previous_token_ttl_ms(1000);
+  fleet.node_message_filter = [](const auto& message) { return !message.has_configure(); };
+  const auto call = fleet.Submit(request);
+  fleet.RunFor(seconds(2));
+  EXPECT_EQ(fleet.Increment(fleet.watched_allocations[original.id()]), 1);
+  EXPECT_EQ(fleet.Increment(fleet.Get(original)), 2);
+
+  // The grace period starts when the new token is announced.
+  fleet.node_message_filter = nullptr;
+  const proto::Allocation rotated = fleet.Wait(call).change().allocation();
+  fleet.RunFor(kTickInterval);
+  EXPECT_NE(rotated.token(), original.token());
+  EXPECT_EQ(fleet.watched_allocations[original.id()].token(), rotated.token());
+  fleet.RunFor(milliseconds(900));
+  EXPECT_EQ(fleet.Increment(original), 3);
+  fleet.RunFor(milliseconds(200));
+  EXPECT_EQ(fleet.Increment(original), std::nullopt);
+}
+
 TEST(ChangeTest, ANewPolicyReachesExistingAllocationsAndAStaleOneDoesNotUndoIt) {
   RunningFleet fleet;
   const proto::Allocation allocation = fleet.Create(100);
