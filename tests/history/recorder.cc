@@ -37,9 +37,10 @@ class Recorder {
     });
     CAPSULE_RETURN_IF_ERROR(CreateTenants());
     std::vector<std::jthread> clients = StartClients();
-    std::vector<std::jthread> churn;
-    for (size_t index = 0; index < recording_.workload().tenant_count; ++index) {
-      churn.emplace_back([this, index](const std::stop_token& stop) { tenants_[index].Run(stop); });
+    std::vector<std::jthread> churn(recording_.workload().tenant_count);
+    for (size_t index = 0; index < churn.size(); ++index) {
+      churn[index] =
+          std::jthread([this, index](const std::stop_token& stop) { tenants_[index].Run(stop); });
     }
     absl::Status status = RunEpisodes();
     if (IsUnimplemented(status)) return status;
