@@ -31,6 +31,11 @@ absl::StatusOr<pid_t> StopPacketThread(pid_t pid) {
   return MakeError(absl::StatusCode::kNotFound, "process {} has no packet thread", pid);
 }
 
+// A disk is saved while its allocator is paused.
+absl::StatusOr<FaultKind> GetLauncherFault(const std::string& kind) {
+  return kind == "save_disk" ? FaultKind::kPause : ParseFaultKind(kind);
+}
+
 }  // namespace
 
 FaultInjector::FaultInjector(Recording& recording, LocalCluster& cluster)
@@ -90,25 +95,24 @@ absl::StatusOr<std::vector<FaultInjector::ActiveStep>> FaultInjector::ResolveTar
 
 absl::Status FaultInjector::Inject(ActiveStep& active) {
   active.times.started = recording_.GetTime();
-  if (active.step.kind == "save_disk") {
-    CAPSULE_RETURN_IF_ERROR(cluster_.SaveDisk(active.nodes.front()));
-  } else if (active.step.kind == "hang") {
+  if (active.step.kind == "hang") {
     for (const NodeStatus& status : cluster_.ListNodes()) {
       if (std::ranges::count(active.nodes, status.node) == 0) continue;
       CAPSULE_ASSIGN_OR_RETURN(const pid_t thread_id, StopPacketThread(status.pid));
       active.thread_ids.push_back(thread_id);
     }
   } else {
-    CAPSULE_ASSIGN_OR_RETURN(const FaultKind kind, ParseFaultKind(active.step.kind));
+    CAPSULE_ASSIGN_OR_RETURN(const FaultKind kind, GetLauncherFault(active.step.kind));
     CAPSULE_RETURN_IF_ERROR(cluster_.InjectFault(kind, active.nodes));
   }
   active.times.injected = recording_.GetTime();
+  if (active.step.kind == "save_disk") return cluster_.SaveDisk(active.nodes.front());
   return absl::OkStatus();
 }
 
 absl::Status FaultInjector::Recover(ActiveStep& active) {
   for (const pid_t thread_id : active.thread_ids) ptrace(PTRACE_DETACH, thread_id, 0, 0);
-  if (const absl::StatusOr<FaultKind> kind = ParseFaultKind(active.step.kind); kind.ok()) {
+  if (const absl::StatusOr<FaultKind> kind = GetLauncherFault(active.step.kind); kind.ok()) {
     CAPSULE_RETURN_IF_ERROR(cluster_.RecoverFromFault(*kind, active.nodes));
   }
   active.times.recovered = recording_.GetTime();
