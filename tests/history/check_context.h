@@ -43,8 +43,9 @@ struct CheckContext {
 
   void AddViolation(const std::string& check, std::string description);
   // Reports a missed time limit. It is inconclusive if stalls in [start, end] sum to `excess`.
+  // Disk and allocator stalls count only with `depends_on_allocators`.
   void AddLateness(const std::string& check, std::string description, Micros start, Micros end,
-                   Micros excess, bool depends_on_disk);
+                   Micros excess, bool depends_on_allocators);
   void Count(const std::string& statistic) { ++report.statistics[statistic]; }
   void RaiseMaximum(const std::string& statistic, int64_t value);
 

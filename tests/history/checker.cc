@@ -24,11 +24,11 @@ void IndexRecord(const Record& record, std::map<EpochKey, EpochFacts>& epochs) {
 }
 
 // The length of the union of the stalls, within [start, end].
-Micros SumStalls(std::vector<Stall> stalls, Micros start, Micros end, bool include_disk) {
+Micros SumStalls(std::vector<Stall> stalls, Micros start, Micros end, bool depends_on_allocators) {
   std::ranges::sort(stalls, {}, &Stall::started);
   Micros total = 0;
   for (const Stall& stall : stalls) {
-    if (stall.is_disk && !include_disk) continue;
+    if (stall.kind != StallKind::kScheduler && !depends_on_allocators) continue;
     total += std::max<Micros>(0, std::min(stall.ended, end) - std::max(stall.started, start));
     start = std::max(start, stall.ended);
   }
@@ -69,8 +69,8 @@ void CheckContext::AddViolation(const std::string& check, std::string descriptio
 }
 
 void CheckContext::AddLateness(const std::string& check, std::string description, Micros start,
-                               Micros end, Micros excess, bool depends_on_disk) {
-  const Micros stalled = SumStalls(history.stalls, start, end, depends_on_disk);
+                               Micros end, Micros excess, bool depends_on_allocators) {
+  const Micros stalled = SumStalls(history.stalls, start, end, depends_on_allocators);
   description += fmt::format(" (the machine stalled for {} ms)", stalled / kMillisecond);
   (stalled >= excess ? report.inconclusive : report.violations).push_back({check, description});
 }

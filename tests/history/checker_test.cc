@@ -269,9 +269,10 @@ TEST_F(CheckerTest, RequiresNoNoticeForAnAllocationThatWasElsewhereAtTheCrash) {
 
 TEST_F(CheckerTest, ALateNoticeIsInconclusiveOnlyIfStallsCoverTheExcess) {
   history.notices.back().time = 3'100'000;
-  history.stalls = {{false, 2'000'000, 2'090'000}, {true, 2'000'000, 2'090'000}};
+  history.stalls = {{StallKind::kScheduler, 2'000'000, 2'090'000},
+                    {StallKind::kDisk, 2'000'000, 2'090'000}};
   EXPECT_THAT(GetFailedChecks(), ElementsAre("notice"));
-  history.stalls.push_back({false, 2'500'000, 2'520'000});
+  history.stalls.push_back({StallKind::kAllocator, 2'500'000, 2'520'000});
   EXPECT_THAT(GetFailedChecks(), IsEmpty());
   EXPECT_EQ(CheckHistory(history).inconclusive.size(), 1);
 }

@@ -26,6 +26,9 @@ NLOHMANN_JSON_SERIALIZE_ENUM(CallKind, {{CallKind::kCreate, "create"},
                                         {CallKind::kSnapshot, "snapshot"},
                                         {CallKind::kLoad, "load"},
                                         {CallKind::kForeign, "foreign"}})
+NLOHMANN_JSON_SERIALIZE_ENUM(StallKind, {{StallKind::kScheduler, "scheduler"},
+                                         {StallKind::kDisk, "disk"},
+                                         {StallKind::kAllocator, "allocator"}})
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Header, format, scenario, seed, has_faults, allocator_count,
                                    switch_cells)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Capsule, client, kind, allocation, epoch, row, value, token,
@@ -40,7 +43,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Listing, replica, invoked, completed, records
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ClientNotice, time, client, allocation, kind, epoch, reason)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Fault, kind, is_switch, node_id, started, injected, recovered,
                                    ready)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Stall, is_disk, started, ended)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Stall, kind, started, ended)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Summary, problems)
 
 template <typename Event>

@@ -175,9 +175,17 @@ struct Fault {
   Micros ready = kNever;
 };
 
-// An interval in which the machine did not schedule the recorder or did not complete its fsync.
+enum class StallKind : uint8_t {
+  // A sleeping thread of the recorder woke late.
+  kScheduler,
+  // An fsync of the recorder was slow.
+  kDisk,
+  // The event loop of an allocator was runnable and waited for a CPU.
+  kAllocator,
+};
+
 struct Stall {
-  bool is_disk = false;
+  StallKind kind = StallKind::kScheduler;
   Micros started = 0;
   Micros ended = 0;
 };

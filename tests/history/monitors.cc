@@ -3,6 +3,8 @@
 #include <fcntl.h>
 #include <unistd.h>
 
+#include <fstream>
+
 #include "base/check.h"
 
 namespace capsule::history {
@@ -13,9 +15,18 @@ constexpr uint32_t kListingsPerLayout = 5;
 constexpr Micros kSampleInterval = 10 * kMillisecond;
 constexpr Micros kMinStall = 20 * kMillisecond;
 
-void RecordIfStalled(Recording& recording, bool is_disk, Micros started) {
+void RecordIfStalled(Recording& recording, StallKind kind, Micros started) {
   const Micros now = recording.GetTime();
-  if (now - started >= kMinStall) recording.Append(&History::stalls, {is_disk, started, now});
+  if (now - started >= kMinStall) recording.Append(&History::stalls, {kind, started, now});
+}
+
+// The total time that the main thread of `pid` has waited for a CPU. Absent without that process.
+std::optional<Micros> ReadRunQueueWait(pid_t pid) {
+  std::ifstream file(fmt::format("/proc/{}/schedstat", pid));
+  int64_t run_ns = 0;
+  int64_t wait_ns = 0;
+  if (!(file >> run_ns >> wait_ns)) return std::nullopt;
+  return wait_ns / 1000;
 }
 
 }  // namespace
@@ -44,7 +55,7 @@ void RecordSchedulerStalls(const std::stop_token& stop, Recording& recording) {
   while (!stop.stop_requested()) {
     const Micros wake_time = recording.GetTime() + kSampleInterval;
     recording.SleepUntil(wake_time);
-    RecordIfStalled(recording, false, wake_time);
+    RecordIfStalled(recording, StallKind::kScheduler, wake_time);
   }
 }
 
@@ -56,10 +67,27 @@ void RecordDiskStalls(const std::stop_token& stop, Recording& recording,
   while (!stop.stop_requested()) {
     const Micros started = recording.GetTime();
     if (pwrite(file, &started, sizeof(started), 0) < 0 || fdatasync(file) != 0) break;
-    RecordIfStalled(recording, true, started);
+    RecordIfStalled(recording, StallKind::kDisk, started);
     recording.SleepUntil(recording.GetTime() + kSampleInterval);
   }
   close(file);
+}
+
+void RecordAllocatorStalls(const std::stop_token& stop, Recording& recording,
+                           const LocalCluster* cluster, uint32_t replica) {
+  // Shorter waits are normal on an idle machine.
+  constexpr Micros kMinWait = 2 * kMillisecond;
+  pid_t pid = 0;
+  std::optional<Micros> total_wait;
+  while (!stop.stop_requested()) {
+    if (!total_wait) pid = cluster->ListNodes().at(replica).pid;
+    const std::optional<Micros> previous_wait = std::exchange(total_wait, ReadRunQueueWait(pid));
+    const Micros now = recording.GetTime();
+    const Micros wait = previous_wait && total_wait ? *total_wait - *previous_wait : 0;
+    if (wait >= kMinWait)
+      recording.Append(&History::stalls, {StallKind::kAllocator, now - wait, now});
+    recording.SleepUntil(now + (total_wait ? kSampleInterval : kListingInterval));
+  }
 }
 
 }  // namespace capsule::history

@@ -4,6 +4,7 @@
 #include <filesystem>
 #include <stop_token>
 
+#include "fleet/local_cluster.h"
 #include "history/recording.h"
 
 namespace capsule::history {
@@ -17,5 +18,9 @@ void RecordSchedulerStalls(const std::stop_token& stop, Recording& recording);
 // Records each slow fsync of the scratch file `path`, which should be on etcd's file system.
 void RecordDiskStalls(const std::stop_token& stop, Recording& recording,
                       const std::filesystem::path& path);
+
+// Records the run-queue waits of the event loop of the allocator with index `replica`.
+void RecordAllocatorStalls(const std::stop_token& stop, Recording& recording,
+                           const LocalCluster* cluster, uint32_t replica);
 
 }  // namespace capsule::history

@@ -96,6 +96,8 @@ class Recorder {
     const size_t replica_count = recording_.operator_options().allocator_addresses.size();
     for (uint32_t replica = 0; replica < replica_count; ++replica) {
       threads.emplace_back(RecordListings, std::ref(recording_), replica);
+      if (cluster_)
+        threads.emplace_back(RecordAllocatorStalls, std::ref(recording_), cluster_, replica);
     }
     threads.emplace_back(RecordSchedulerStalls, std::ref(recording_));
     threads.emplace_back(RecordDiskStalls, std::ref(recording_),
