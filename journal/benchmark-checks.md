@@ -25,7 +25,7 @@ P4 is about the worst of 700 tenants on a machine that stalls for tens of millis
 statistic, the largest difference of two p99 values over the whole run, measures only which half of the
 run the stalls fell in: a stall of 100 ms is over 1% of the capsules of a 10 s run.
 
-Churn is therefore confined to one randomly chosen window of each pair, the pairs are dealt into 20
+Churn is therefore confined to one randomly chosen window of each pair, the pairs are assigned to 20
 blocks, and each block gives one difference. The report has the largest median, and beside it the
 largest median *decrease*, which churn cannot cause and which so shows the noise. The verdict uses a
 sign test with a Bonferroni correction. It needs no assumption about the distribution, where a t test
@@ -48,7 +48,7 @@ actually scheduled.
 ## The generator was the limit on churn
 
 With 6,000 tenants the run reached only 913-1,032 of 2,000 changes/s, which looked like the allocator's
-limit. `perf` showed the generator instead: each join and leave rebuilt a thread's roster under one
+limit. `perf` showed the generator instead: each join and leave rebuilt a thread's tenant set under one
 mutex, with a `pow` and a shared pointer copy, so two cache misses, for each tenant. With weights kept
 in an array and plain pointers, retired by version, the same run reached 1,536 changes/s (shared
 machine, load average 33).

@@ -2,6 +2,7 @@
 #include <absl/strings/numbers.h>
 #include <absl/strings/str_split.h>
 
+#include "base/process.h"
 #include "base/status.h"
 #include "cli/commands.h"
 #include "loadgen/benchmark.h"
@@ -38,6 +39,14 @@ absl::Status RunBench(BenchArguments& arguments, Context& context) {
     CAPSULE_RETURN_IF_ERROR(ParseShard(arguments.shard, options.environment));
   }
   options.on_progress = [&context](const std::string& line) { context.PrintProgress(line); };
+  // The signal stays pending, so every thread can see it.
+  const sigset_t stop_signals = BlockStopSignals();
+  options.is_cancelled = [stop_signals] {
+    sigset_t pending;
+    sigpending(&pending);
+    sigandset(&pending, &pending, &stop_signals);
+    return sigisemptyset(&pending) == 0;
+  };
   std::string failure;
   options.on_report = [&](const Json& report) {
     context.PrintResult(report, loadgen::FormatReport(report));

@@ -19,6 +19,7 @@ using std::chrono::seconds;
 constexpr uint64_t kSizeStream = 0;
 constexpr uint64_t kFirstWorkerStream = 100;
 constexpr size_t kSetupThreadCount = 32;
+constexpr size_t kProgressTenantCount = 2000;
 // How far above the mean the load of the busiest worker may be, at the start and later.
 constexpr double kInitialImbalance = 0.02;
 constexpr double kMaxImbalance = 0.06;
@@ -44,17 +45,18 @@ class Benchmark {
       : options_(options),
         environment_(std::move(environment)),
         state_(workload, environment_.share.switches.size(),
-               std::max(std::lround(workload.tenants.count * environment_.share_fraction), 1L)),
+               std::max(std::lround(workload.tenants.count * environment_.share_fraction), 1L),
+               options.is_cancelled),
         threads_(PlanThreads(workload, state_.switch_count, ListAvailableCores())),
         size_random_(workload.seed, kSizeStream),
         sizer_(workload, state_.tenant_count, state_.switch_count, size_random_) {}
 
   absl::Status Run() {
-    measurements_.switch_arguments = environment_.switch_arguments;
     CAPSULE_RETURN_IF_ERROR(OpenWorkers());
     CAPSULE_RETURN_IF_ERROR(Connect());
     absl::Status status = CreateTenants();
     if (status.ok()) status = RunTraffic();
+    if (state_.is_cancelled()) status = absl::CancelledError("the run was interrupted");
     if (status.ok()) {
       options_.on_progress("Verifying the fleet");
       CheckFleet();
@@ -70,7 +72,7 @@ class Benchmark {
   absl::Status Connect();
   absl::Status CreateTenants();
   absl::Status RunTraffic();
-  void MaintainRosters();
+  void MaintainTenantSets();
   void MonitorTraffic();
   void CollectWorkerStats();
   void CheckFleet();
@@ -135,10 +137,19 @@ absl::Status Benchmark::CreateTenants() {
   std::vector<std::vector<TableSpec>> tables;
   std::vector<double> weights;
   double word_count = 0;
+  uint64_t array_count = 0;
   for (const TenantShape& shape : sizer_.GetInitialShapes()) {
     tables.push_back(sizer_.MakeTables(shape));
     word_count += CountWords(tables.back());
+    for (const TableSpec& table : tables.back()) array_count += table.array_count;
     weights.push_back(GetZipfWeight(weights.size(), state_.workload.phases[0].traffic.tenant_zipf));
+  }
+  if (const uint64_t block_count = state_.switch_count * kBlocksPerSwitch;
+      array_count > block_count) {
+    return MakeInvalidArgument(
+        "{} tenants have {} arrays, but the switches have only {} blocks: lower tenants.count or "
+        "add switches",
+        tables.size(), array_count, block_count);
   }
   const double total_weight = std::reduce(weights.begin(), weights.end());
   std::vector<uint32_t> ranks(tables.size());
@@ -151,6 +162,10 @@ absl::Status Benchmark::CreateTenants() {
   absl::Status error;
   RunInParallel(ranks.size(), [&](size_t index) {
     if (const std::lock_guard lock(mutex); measurements_.setup.failed > 0) return;
+    if (state_.is_cancelled()) return;
+    if (index > 0 && index % kProgressTenantCount == 0) {
+      options_.on_progress(fmt::format("  {} requested", index));
+    }
     const uint32_t rank = ranks[index];
     const absl::Status status =
         population_->AddTenant(rank, sizer_.GetInitialShapes()[rank], tables[rank], std::nullopt);
@@ -204,7 +219,7 @@ absl::Status Benchmark::RunTraffic() {
   });
   MonitorTraffic();
   churn_end.get();
-  while (!std::ranges::all_of(workers_, &Worker::IsDrained)) {
+  while (!std::ranges::all_of(workers_, &Worker::IsDrained) && !state_.is_cancelled()) {
     std::this_thread::sleep_for(milliseconds(5));
   }
   worker_threads.clear();
@@ -213,11 +228,11 @@ absl::Status Benchmark::RunTraffic() {
   return fault_status.get();
 }
 
-void Benchmark::MaintainRosters() {
+void Benchmark::MaintainTenantSets() {
   for (size_t index = 0; index < state_.workload.phases.size(); ++index) {
     population_->SelectPhase(index);
     const int64_t end_ns = RunState::ToNanoseconds(state_.workload.phases[index].end_s);
-    while (state_.GetNowNs() + kRebalanceIntervalNs < end_ns) {
+    while (state_.GetNowNs() + kRebalanceIntervalNs < end_ns && !state_.is_cancelled()) {
       state_.SleepUntil(state_.GetNowNs() + kRebalanceIntervalNs);
       // A lightly loaded worker has room for any imbalance.
       if (threads_.dedicated_cores.empty() || population_->HasPendingEndpointUpdates()) continue;
@@ -229,13 +244,14 @@ void Benchmark::MaintainRosters() {
 
 void Benchmark::MonitorTraffic() {
   const double duration_s = state_.workload.duration_s;
-  const std::jthread roster_thread([this] { MaintainRosters(); });
+  const std::jthread tenant_set_thread([this] { MaintainTenantSets(); });
   // An even number of steps of about a second, or longer ones in a long run.
   const int step_count = 2 * std::clamp<int>(std::lround(duration_s / 2), 1, 60);
   uint64_t previous_count = 0;
   for (int step = 1; step <= step_count; ++step) {
     const double time_s = duration_s * step / step_count;
     state_.SleepUntil(RunState::ToNanoseconds(time_s));
+    if (state_.is_cancelled()) return;
     uint64_t count = 0;
     for (const auto& worker : workers_) count += worker->GetVerifiedCount();
     if (2 * step % step_count == 0) {

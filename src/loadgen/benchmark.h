@@ -20,6 +20,8 @@ struct BenchmarkOptions {
   double start_unix_s = 0;
   // Receives the report before the tenants of a running fleet are deleted, which can take long.
   std::function<void(const Json&)> on_report = [](const Json&) {};
+  // Polled from any thread. Once it is true, the run cleans up and ends with kCancelled.
+  std::function<bool()> is_cancelled = [] { return false; };
   // Receives lines of progress.
   std::function<void(const std::string&)> on_progress = [](const std::string&) {};
 };

@@ -7,7 +7,7 @@ namespace capsule::loadgen {
 namespace {
 
 constexpr double kFalseAlarmProbability = 0.01;
-// The median of fewer blocks is at the mercy of one scheduler stall.
+// The median of fewer blocks can be decided by one scheduler stall.
 constexpr size_t kMinBlocksForMedian = 5;
 
 double GetLossRatio(uint64_t loss_count, const CompactHistogram& latencies) {
@@ -45,16 +45,17 @@ BystanderSummary BystanderSamples::Summarize(std::string name) const {
   summary.name = std::move(name);
   std::array<CompactHistogram, 2> pooled_latencies;
   std::array<uint64_t, 2> pooled_loss_counts{};
-  for (size_t quiet = 0; quiet < latencies_.size(); quiet += 2) {
-    const size_t churn = quiet + 1;
-    if (std::min(latencies_[quiet].GetCount(), latencies_[churn].GetCount()) < kMinSamplesForP99) {
+  for (size_t baseline = 0; baseline < latencies_.size(); baseline += 2) {
+    const size_t churn = baseline + 1;
+    if (std::min(latencies_[baseline].GetCount(), latencies_[churn].GetCount()) <
+        kMinSamplesForP99) {
       continue;
     }
     summary.p99_increases_us.push_back(latencies_[churn].GetQuantileUs(0.99) -
-                                       latencies_[quiet].GetQuantileUs(0.99));
+                                       latencies_[baseline].GetQuantileUs(0.99));
     summary.loss_increases.push_back(GetLossRatio(loss_counts_[churn], latencies_[churn]) -
-                                     GetLossRatio(loss_counts_[quiet], latencies_[quiet]));
-    for (const size_t sample_set : {quiet, churn}) {
+                                     GetLossRatio(loss_counts_[baseline], latencies_[baseline]));
+    for (const size_t sample_set : {baseline, churn}) {
       pooled_latencies[sample_set % 2].Add(latencies_[sample_set]);
       pooled_loss_counts[sample_set % 2] += loss_counts_[sample_set];
     }

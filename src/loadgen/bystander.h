@@ -1,7 +1,7 @@
 // Compares tenants that are not being changed between windows with and without churn.
 //
 // Time is cut into pairs of windows. In each pair one window, chosen at random, has all of the
-// churn. The pairs are dealt round-robin into kBlockCount blocks, and each block gives one
+// churn. The pairs are assigned round-robin to kBlockCount blocks, and each block gives one
 // difference of p99 latencies. Without an effect of churn the differences are independent and
 // symmetric around 0, whatever the machine's noise, so the sign test applies.
 #pragma once
@@ -27,7 +27,7 @@ constexpr bool IsChurnWindow(uint64_t seed, uint64_t window) {
   return ((MixBits(MixBits(seed) + window / 2) ^ window) & 1) != 0;
 }
 
-// The differences, churn minus quiet, of one tenant or of all of them.
+// The differences, churn minus baseline, of one tenant or of all of them.
 struct BystanderSummary {
   std::string name;
   // One entry for each block with enough samples, sorted.

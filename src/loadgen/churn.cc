@@ -8,7 +8,7 @@ namespace capsule::loadgen {
 namespace {
 
 constexpr uint64_t kRandomStream = 1;
-// No change starts at the end of a churn window, so that few spill into the quiet one.
+// No change starts at the end of a churn window, so that few spill into the baseline one.
 constexpr int64_t kActiveWindowNs = kWindowNs * 9 / 10;
 // Enough threads to keep the schedule when each change takes this long.
 constexpr double kCoveredLatencyS = 0.15;
@@ -45,6 +45,7 @@ void Churn::Run() {
     thread = std::jthread([this] {
       while (std::optional<ScheduledChange> change = TakeNextChange()) {
         state_.SleepUntil(change->time_ns);
+        if (state_.is_cancelled()) return;
         PerformChange(*change);
       }
     });

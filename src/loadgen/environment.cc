@@ -39,16 +39,8 @@ absl::StatusOr<uint32_t> FindLocalIp(const std::string& destination) {
   return Address::FromSockaddr(name).ip;
 }
 
-std::vector<std::string> ChooseSwitchArguments(const Workload& workload) {
-  if (workload.fleet.switch_arguments) return *workload.fleet.switch_arguments;
-  const ThreadPlan plan = PlanThreads(workload, workload.fleet.switch_count, ListAvailableCores());
-  if (plan.needs_polling_switches) return {"--busy-poll-us=500"};
-  return {};
-}
-
-absl::StatusOr<std::unique_ptr<LocalCluster>> StartCluster(
-    const Workload& workload, const EnvironmentOptions& options,
-    const std::vector<std::string>& switch_arguments) {
+absl::StatusOr<std::unique_ptr<LocalCluster>> StartCluster(const Workload& workload,
+                                                           const EnvironmentOptions& options) {
   LocalClusterOptions cluster;
   cluster.state_directory = options.state_directory;
   if (std::filesystem::exists(options.state_directory / "fleet.toml") &&
@@ -60,7 +52,7 @@ absl::StatusOr<std::unique_ptr<LocalCluster>> StartCluster(
   cluster.rack_count = workload.fleet.rack_count;
   cluster.allocator_count = workload.fleet.allocator_count;
   cluster.cell_count = workload.fleet.cell_count;
-  cluster.switch_arguments = switch_arguments;
+  cluster.switch_arguments = workload.fleet.switch_arguments;
   cluster.partitionable = std::ranges::count(workload.faults, "partition", &FaultConfig::kind) > 0;
   cluster.ready_timeout += std::chrono::milliseconds(200) * cluster.switch_count;
   if (cluster.partitionable) CAPSULE_RETURN_IF_ERROR(EnterPrivateNetwork());
@@ -100,9 +92,7 @@ absl::StatusOr<Environment> Environment::Prepare(const Workload& workload,
   RaiseOpenFileLimit();
   Environment environment;
   if (!options.running_fleet) {
-    environment.switch_arguments = ChooseSwitchArguments(workload);
-    CAPSULE_ASSIGN_OR_RETURN(environment.cluster,
-                             StartCluster(workload, options, environment.switch_arguments));
+    CAPSULE_ASSIGN_OR_RETURN(environment.cluster, StartCluster(workload, options));
     environment.client_options = environment.cluster->GetClientOptions();
   } else if (workload.faults.empty()) {
     environment.client_options = *options.running_fleet;

@@ -36,8 +36,6 @@ struct Environment {
 
   // Null for a running fleet.
   std::unique_ptr<LocalCluster> cluster;
-  // What the cluster's switches were started with.
-  std::vector<std::string> switch_arguments;
   ClientOptions client_options;
   FleetShare share;
   // The share's part of the fleet's switches, and so of its tenants and churn.

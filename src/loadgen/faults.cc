@@ -43,6 +43,7 @@ absl::Status FaultInjector::Run() {
   }
   for (const auto& [time_s, record] : events) {
     state_.SleepUntil(RunState::ToNanoseconds(time_s));
+    if (state_.is_cancelled()) return absl::OkStatus();
     const absl::Status status = record->is_active ? EndFault(*record) : BeginFault(*record);
     if (!status.ok()) {
       return MakeError(status.code(), "cannot apply the fault {} of {} at {} s: {}",

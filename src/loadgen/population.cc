@@ -19,7 +19,7 @@ Population::Population(RunState& state, const FleetShare& share, std::span<Worke
       notices_(notices),
       tenants_by_rank_(state.tenant_count),
       assignment_(share.switches.size(), workers.size()),
-      homes_(workers.size()) {
+      worker_tenants_(workers.size()) {
   for (uint32_t index = 0; index < share.switches.size(); ++index) {
     switch_indexes_[share.switches[index].id] = index;
   }
@@ -162,9 +162,10 @@ absl::Status Population::AddFloodingTenant(Worker& worker, const std::vector<Tab
   CAPSULE_ASSIGN_OR_RETURN(Tenant* const tenant, CreateTenant(share_.tenant_prefix + "flood",
                                                               flood.rate_limit, spec, {}));
   CAPSULE_RETURN_IF_ERROR(OpenDriver(*tenant));
-  worker.SetRoster(std::make_shared<Roster>(Roster{.entries = {{tenant, tenant->driver.get()}},
-                                                   .sampler = WeightedSampler(std::array{1.0}),
-                                                   .fixed_rate = flood.rate}));
+  worker.SetTenantSet(
+      std::make_shared<TenantSet>(TenantSet{.entries = {{tenant, tenant->driver.get()}},
+                                            .sampler = WeightedSampler(std::array{1.0}),
+                                            .fixed_rate = flood.rate}));
   return absl::OkStatus();
 }
 
@@ -225,13 +226,13 @@ void Population::StopTenant(Tenant& tenant) {
   std::unique_lock lock(mutex_);
   if (std::exchange(tenants_by_rank_[tenant.rank], nullptr) != nullptr) RemoveFromWorker(tenant);
   vacant_ranks_.insert(tenant.rank);
-  std::vector<uint64_t> versions(homes_.size());
-  std::ranges::transform(homes_, versions.begin(), &Home::version);
+  std::vector<uint64_t> versions(worker_tenants_.size());
+  std::ranges::transform(worker_tenants_, versions.begin(), &WorkerTenants::version);
   lock.unlock();
 
   // Workers run until the churn has ended, and each capsule completes within its timeout.
   for (size_t index = 0; index < workers_.size(); ++index) {
-    while (workers_[index]->GetRosterVersion() < versions[index]) {
+    while (workers_[index]->GetTenantSetVersion() < versions[index]) {
       std::this_thread::sleep_for(kPollInterval);
     }
   }

@@ -77,9 +77,9 @@ class Population {
   std::vector<BystanderSummary> SummarizeBystanders();
 
  private:
-  struct Home {
+  struct WorkerTenants {
     uint64_t version = 0;
-    std::vector<Roster::Entry> entries;
+    std::vector<TenantSet::Entry> entries;
     // One for each entry.
     std::vector<double> weights;
     double weight = 0;
@@ -92,7 +92,7 @@ class Population {
                                        const AllocationSpec& spec, const TenantShape& shape);
   absl::Status OpenDriver(Tenant& tenant);
   std::vector<std::string> ListEndpoints(const Tenant& tenant) const;
-  // Takes the tenant off its roster, and waits until no worker uses it.
+  // Takes the tenant off its tenant set, and waits until no worker uses it.
   void StopTenant(Tenant& tenant);
   absl::Status StartTenant(Tenant& tenant, uint32_t rank);
 
@@ -104,7 +104,7 @@ class Population {
   void EndReservation(Tenant& tenant);
   void AddToWorker(Tenant& tenant);
   void RemoveFromWorker(Tenant& tenant);
-  void PublishRoster(uint32_t worker_index);
+  void PublishTenantSet(uint32_t worker_index);
   void RetireSamples(Tenant& tenant);
 
   RunState& state_;
@@ -128,7 +128,7 @@ class Population {
   std::pair<size_t, double> rank_sampler_parameters_;
   std::set<uint32_t> vacant_ranks_;
   std::set<std::string> registered_names_;
-  std::vector<Home> homes_;
+  std::vector<WorkerTenants> worker_tenants_;
   uint64_t word_count_ = 0;
   std::vector<BystanderSummary> bystander_summaries_;
   BystanderSamples all_bystanders_;

@@ -145,7 +145,7 @@ Json BuildReport(const RunState& state, const Measurements& measurements) {
                  {"seed", workload.seed},
                  {"duration_s", workload.duration_s},
                  {"switch_count", state.switch_count},
-                 {"switch_arguments", measurements.switch_arguments},
+                 {"switch_arguments", workload.fleet.switch_arguments},
                  {"tenant_count", measurements.setup.completed},
                  {"end_tenant_count", measurements.end_tenant_count},
                  {"setup_s", RoundTo(measurements.setup_s, 100)},

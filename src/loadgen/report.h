@@ -29,7 +29,6 @@ struct Measurements {
   std::vector<TrafficStats> phase_traffic;
   std::vector<ChurnStats> phase_churn;
   std::optional<TrafficStats> flood;
-  std::vector<std::string> switch_arguments;
   ChangeCounts setup;
   double setup_s = 0;
   double start_unix_s = 0;

@@ -49,22 +49,22 @@ std::vector<std::string> MessageLog::FormatLines() const {
   return lines;
 }
 
-RunState::RunState(const Workload& workload, uint32_t switch_count, uint32_t tenant_count)
+RunState::RunState(const Workload& workload, uint32_t switch_count, uint32_t tenant_count,
+                   std::function<bool()> is_cancelled)
     : workload(workload),
       switch_count(switch_count),
       tenant_count(tenant_count),
       tracked_key_count(std::min(std::clamp((16U << 20) / tenant_count, 256U, 16384U),
-                                 GetMaxOverPhases(workload, &TrafficConfig::key_count))) {}
+                                 GetMaxOverPhases(workload, &TrafficConfig::key_count))),
+      is_cancelled(std::move(is_cancelled)) {}
 
 void RunState::SleepUntil(int64_t time_ns) const {
+  constexpr Duration kCheckInterval = std::chrono::milliseconds(200);
+  while (time_ns - GetNowNs() > kCheckInterval.count()) {
+    if (is_cancelled()) return;
+    std::this_thread::sleep_for(kCheckInterval);
+  }
   std::this_thread::sleep_until(start_.load() + std::chrono::nanoseconds(time_ns));
-}
-
-size_t RunState::FindPhase(int64_t time_ns) const {
-  const auto later_phase =
-      std::ranges::upper_bound(workload.phases, std::max<int64_t>(time_ns, 0), {},
-                               [](const Phase& phase) { return ToNanoseconds(phase.start_s); });
-  return later_phase - workload.phases.begin() - 1;
 }
 
 }  // namespace capsule::loadgen

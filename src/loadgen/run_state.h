@@ -3,6 +3,7 @@
 
 #include <array>
 #include <atomic>
+#include <functional>
 #include <map>
 #include <mutex>
 #include <string>
@@ -82,13 +83,14 @@ class MessageLog {
 // Times are nanoseconds from the start of the traffic.
 class RunState {
  public:
-  RunState(const Workload& workload, uint32_t switch_count, uint32_t tenant_count);
+  RunState(const Workload& workload, uint32_t switch_count, uint32_t tenant_count,
+           std::function<bool()> is_cancelled);
 
   void SetStartTime(TimePoint start) { start_ = start; }
   int64_t GetNowNs() const { return ToRunTime(Clock::now()); }
   int64_t ToRunTime(TimePoint time) const { return (time - start_.load()).count(); }
+  // Returns early once the run is cancelled.
   void SleepUntil(int64_t time_ns) const;
-  size_t FindPhase(int64_t time_ns) const;
   int64_t GetEndNs() const { return ToNanoseconds(workload.duration_s); }
   double GetTotalRate(const Phase& phase) const {
     return phase.traffic.rate_per_switch * switch_count;
@@ -103,7 +105,10 @@ class RunState {
   // A bound on the memory of the models. See models.h.
   const uint32_t tracked_key_count;
 
-  // The sum of the weights of every roster.
+  // Thread-safe.
+  const std::function<bool()> is_cancelled;
+
+  // The sum of the weights of every tenant set.
   std::atomic<double> total_weight = 0;
   // Bystanders are not compared before this time, because of a fault.
   std::atomic<int64_t> comparison_resume_ns = 0;

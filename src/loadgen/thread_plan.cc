@@ -15,7 +15,6 @@ constexpr double kBatchCostS = 20e-6;
 constexpr double kTargetLoadPerWorker = 0.6;
 // Below this a core that never idles is a waste.
 constexpr double kMinLoadForDedicatedCore = 0.3;
-constexpr double kMinLoadForPolling = 0.65;
 
 // In cores.
 double EstimatePeakLoad(const Workload& workload, uint32_t switch_count) {
@@ -66,8 +65,6 @@ ThreadPlan PlanThreads(const Workload& workload, uint32_t switch_count, std::vec
   if (CanDedicateCores(config, load, plan.worker_count, cores.size())) {
     plan.dedicated_cores.assign(cores.end() - plan.worker_count, cores.end());
     cores.resize(cores.size() - plan.worker_count);
-    plan.needs_polling_switches =
-        switch_count > 1 && load >= kMinLoadForPolling * plan.worker_count;
   }
   plan.shared_cores = std::move(cores);
   return plan;

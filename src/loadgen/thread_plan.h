@@ -17,8 +17,6 @@ struct ThreadPlan {
   // Empty, or a core for each worker that it uses alone and never lets go idle. Sleeping costs tens
   // of microseconds in a virtual machine. See journal/whole-machine-throughput.md.
   std::vector<int> dedicated_cores;
-  // The workers are too busy to pay for waking the switches of a local cluster.
-  bool needs_polling_switches = false;
   // For every other thread and process.
   std::vector<int> shared_cores;
 };

@@ -39,10 +39,10 @@ Worker::Worker(RunState& state, std::unique_ptr<SocketGroup> sockets, uint64_t s
   EnterPhase(0);
 }
 
-void Worker::SetRoster(std::shared_ptr<const Roster> roster) {
-  const std::lock_guard lock(next_roster_mutex_);
-  next_roster_ = std::move(roster);
-  has_next_roster_ = true;
+void Worker::SetTenantSet(std::shared_ptr<const TenantSet> tenant_set) {
+  const std::lock_guard lock(next_tenant_set_mutex_);
+  next_tenant_set_ = std::move(tenant_set);
+  has_next_tenant_set_ = true;
 }
 
 void Worker::Run(const std::stop_token& stop_token, std::optional<int> dedicated_core) {
@@ -100,15 +100,15 @@ void Worker::EnterPhase(size_t phase_index) {
 }
 
 void Worker::UpdateRate(bool force) {
-  if (has_next_roster_) {
-    const std::lock_guard lock(next_roster_mutex_);
-    roster_ = std::move(next_roster_);
-    roster_version_ = roster_->version;
-    has_next_roster_ = false;
+  if (has_next_tenant_set_) {
+    const std::lock_guard lock(next_tenant_set_mutex_);
+    tenant_set_ = std::move(next_tenant_set_);
+    tenant_set_version_ = tenant_set_->version;
+    has_next_tenant_set_ = false;
   }
-  const double weight = roster_->weight;
+  const double weight = tenant_set_->weight;
   const double share = weight > 0 ? weight / std::max(weight, state_.total_weight.load()) : 0;
-  double rate = roster_->fixed_rate.value_or(share * state_.GetTotalRate(*phase_));
+  double rate = tenant_set_->fixed_rate.value_or(share * state_.GetTotalRate(*phase_));
   if (schedule_ns_ == state_.GetEndNs()) rate = 0;
   if (rate == rate_ && !force) return;
   rate_ = rate;
@@ -158,14 +158,14 @@ bool Worker::SendDueCapsules(int64_t now_ns) {
 // from here to the check of the answer, is mispredicted.
 std::span<const Worker::Arrival> Worker::DrawArrivals(int64_t limit_ns) {
   constexpr size_t kBucketCount = 64;
-  const int shift = std::bit_width(roster_->entries.size() / kBucketCount);
+  const int shift = std::bit_width(tenant_set_->entries.size() / kBucketCount);
   std::array<uint16_t, kBucketCount> positions{};
   // Local copies stay in registers.
   Random random = random_;
   ArrivalProcess process = arrivals_;
   size_t count = 0;
   for (; count < kMaxArrivalsPerRound && process.GetNextTime() < limit_ns; ++count) {
-    const uint32_t entry_index = roster_->sampler.DrawIndex(random);
+    const uint32_t entry_index = tenant_set_->sampler.DrawIndex(random);
     drawn_arrivals_[count] = {static_cast<int64_t>(process.GetNextTime()), entry_index};
     ++positions[entry_index >> shift];
     process.Advance(random);
@@ -194,7 +194,7 @@ uint32_t Worker::PrepareRequest(const Arrival& arrival, uint8_t sample_set) {
 
   uint32_t key = key_ranks_.DrawRank(random_);
   if (key_offset_ != 0 && key < rotated_key_count_) key = (key + key_offset_) % rotated_key_count_;
-  const Roster::Entry& entry = roster_->entries[arrival.entry_index];
+  const TenantSet::Entry& entry = tenant_set_->entries[arrival.entry_index];
   __builtin_prefetch(entry.tenant);
 
   PendingRequest& request = requests_[index];

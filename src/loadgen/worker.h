@@ -15,14 +15,14 @@
 namespace capsule::loadgen {
 
 // The tenants that a worker sends for. Immutable.
-struct Roster {
+struct TenantSet {
   struct Entry {
     Tenant* tenant;
     const Driver* driver;
     // Equal for tenants that run the same programs.
     uint32_t kind = 0;
   };
-  // Increases with each roster of a worker.
+  // Increases with each tenant set of a worker.
   uint64_t version = 0;
   // Sorted by kind.
   std::vector<Entry> entries;
@@ -44,9 +44,9 @@ class Worker {
   Worker(RunState& state, std::unique_ptr<SocketGroup> sockets, uint64_t stream);
 
   // Thread-safe.
-  void SetRoster(std::shared_ptr<const Roster> roster);
-  // The worker no longer uses any roster of a lower version.
-  uint64_t GetRosterVersion() const { return roster_version_; }
+  void SetTenantSet(std::shared_ptr<const TenantSet> tenant_set);
+  // The worker no longer uses any tenant set of a lower version.
+  uint64_t GetTenantSetVersion() const { return tenant_set_version_; }
   const SocketGroup& GetSockets() const { return *sockets_; }
   // Every capsule of this worker has been sent and has completed.
   bool IsDrained() const { return is_drained_; }
@@ -114,7 +114,7 @@ class Worker {
   double rate_ = 0;
   // Every arrival before this time has been taken from arrivals_.
   int64_t schedule_ns_ = 0;
-  std::shared_ptr<const Roster> roster_ = std::make_shared<Roster>();
+  std::shared_ptr<const TenantSet> tenant_set_ = std::make_shared<TenantSet>();
 
   std::array<Arrival, kMaxArrivalsPerRound> drawn_arrivals_;
   std::array<Arrival, kMaxArrivalsPerRound> sorted_arrivals_;
@@ -128,10 +128,10 @@ class Worker {
   BystanderSamples samples_;
   uint64_t verified_count_ = 0;
 
-  std::mutex next_roster_mutex_;
-  std::shared_ptr<const Roster> next_roster_;
-  std::atomic<bool> has_next_roster_ = false;
-  std::atomic<uint64_t> roster_version_ = 0;
+  std::mutex next_tenant_set_mutex_;
+  std::shared_ptr<const TenantSet> next_tenant_set_;
+  std::atomic<bool> has_next_tenant_set_ = false;
+  std::atomic<uint64_t> tenant_set_version_ = 0;
   std::atomic<bool> is_drained_ = false;
   std::atomic<uint64_t> published_verified_count_ = 0;
 };

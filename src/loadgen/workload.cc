@@ -51,7 +51,7 @@ FleetConfig ReadFleet(const TomlReader& table) {
   fleet.allocator_count =
       table.GetInteger("allocators", fleet.allocator_count, 1, kMaxAllocatorCount);
   fleet.cell_count = table.GetInteger("cells", fleet.cell_count, 1, fleet.rack_count);
-  if (table.Has("switch_arguments")) fleet.switch_arguments = table.GetStrings("switch_arguments");
+  fleet.switch_arguments = table.GetStrings("switch_arguments");
   return fleet;
 }
 

@@ -42,8 +42,7 @@ struct FleetConfig {
   uint32_t allocator_count = 3;
   // 0: the launcher's default.
   uint32_t cell_count = 0;
-  // Absent: none, or busy polling if the generator needs it to offer the load.
-  std::optional<std::vector<std::string>> switch_arguments;
+  std::vector<std::string> switch_arguments;
 };
 
 struct TenantConfig {

@@ -1,6 +1,7 @@
 // Runs `capsule bench` as a user does.
 #include <gmock/gmock.h>
 
+#include <csignal>
 #include <future>
 #include <nlohmann/json.hpp>
 
@@ -106,6 +107,33 @@ TEST(BenchCommandTest, FailsWhenLoadIsNotOffered) {
   EXPECT_THAT(result.output, HasSubstr("under the required 99%"));
   EXPECT_NEAR(result.report["capsules"]["scheduled"], 3e8, 3e6);
   EXPECT_EQ(result.report["wrong_answer_count"], 0) << result.output;
+}
+
+TEST(BenchCommandTest, RefusesMoreTenantsThanBlocks) {
+  const BenchResult result =
+      RunBench("fleet = { switches = 1, allocators = 1 }\ntenants = { count = 5000 }");
+  EXPECT_EQ(result.exit_code, 1);
+  EXPECT_THAT(result.output, HasSubstr("lower tenants.count"));
+}
+
+TEST(BenchCommandTest, CleansUpAfterInterrupt) {
+  const TemporaryDirectory files;
+  const TemporaryDirectory scratch;
+  ASSERT_OK(WriteFileAtomically(files.path() / "workload.toml",
+                                "name = 'long'\nduration_s = 100\nchurn = { rate = 10 }"));
+  ASSERT_OK_AND_ASSIGN(const auto bench,
+                       ChildProcess::Start({.arguments = {CAPSULE_BINARY_DIRECTORY "/capsule",
+                                                          "bench", files.path() / "workload.toml"},
+                                            .log_path = files.path() / "log",
+                                            .environment = {"TMPDIR=" + scratch.path().string()}}));
+  ASSERT_TRUE(WaitUntil(
+      [&] {
+        return ReadFile(files.path() / "log").value_or("").find("verified/s") != std::string::npos;
+      },
+      std::chrono::seconds(60)));
+  bench->SendSignal(SIGINT);
+  EXPECT_EQ(bench->WaitForExit(std::chrono::seconds(30)), 1);
+  EXPECT_TRUE(std::filesystem::is_empty(scratch.path()));
 }
 
 TEST(BenchCommandTest, RejectsUnknownKey) {

@@ -32,7 +32,6 @@ TEST(ThreadPlanTest, ReservesNoCoreOfSmallMachine) {
     const ThreadPlan plan = PlanBundledWorkload("tollgate", core_count);
     EXPECT_EQ(plan.worker_count, 1);
     EXPECT_THAT(plan.dedicated_cores, testing::IsEmpty());
-    EXPECT_FALSE(plan.needs_polling_switches);
   }
 }
 

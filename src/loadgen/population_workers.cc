@@ -12,56 +12,63 @@ std::vector<std::string> Population::ListEndpoints(const Tenant& tenant) const {
   return sockets.ListEndpointAddresses(kBackendCount);
 }
 
-void Population::PublishRoster(uint32_t worker_index) {
+void Population::PublishTenantSet(uint32_t worker_index) {
   if (!phase_index_) return;
-  Home& home = homes_[worker_index];
-  home.weight = std::reduce(home.weights.begin(), home.weights.end());
-  auto roster = std::make_shared<Roster>(
-      Roster{++home.version, home.entries, WeightedSampler(home.weights), home.weight, {}});
+  WorkerTenants& assigned = worker_tenants_[worker_index];
+  assigned.weight = std::reduce(assigned.weights.begin(), assigned.weights.end());
+  auto tenant_set = std::make_shared<TenantSet>(TenantSet{++assigned.version,
+                                                          assigned.entries,
+                                                          WeightedSampler(assigned.weights),
+                                                          assigned.weight,
+                                                          {}});
   double total_weight = 0;
-  for (const Home& other : homes_) total_weight += other.weight;
+  for (const WorkerTenants& other : worker_tenants_) total_weight += other.weight;
   state_.total_weight = total_weight;
-  workers_[worker_index]->SetRoster(std::move(roster));
+  workers_[worker_index]->SetTenantSet(std::move(tenant_set));
 }
 
 void Population::SelectPhase(size_t phase_index) {
   const std::lock_guard lock(mutex_);
   phase_index_ = phase_index;
-  for (uint32_t index = 0; index < homes_.size(); ++index) {
-    Home& home = homes_[index];
-    std::ranges::transform(home.entries, home.weights.begin(), [this](const Roster::Entry& entry) {
-      return entry.tenant->weight = GetWeight(*entry.tenant);
-    });
-    PublishRoster(index);
+  for (uint32_t index = 0; index < worker_tenants_.size(); ++index) {
+    WorkerTenants& assigned = worker_tenants_[index];
+    std::ranges::transform(assigned.entries, assigned.weights.begin(),
+                           [this](const TenantSet::Entry& entry) {
+                             return entry.tenant->weight = GetWeight(*entry.tenant);
+                           });
+    PublishTenantSet(index);
   }
 }
 
 void Population::RemoveFromWorker(Tenant& tenant) {
-  Home& home = homes_[tenant.worker_index];
-  const auto entry = std::ranges::find(home.entries, &tenant, &Roster::Entry::tenant);
-  home.weights.erase(home.weights.begin() + (entry - home.entries.begin()));
-  home.entries.erase(entry);
-  PublishRoster(tenant.worker_index);
+  WorkerTenants& assigned = worker_tenants_[tenant.worker_index];
+  const auto entry = std::ranges::find(assigned.entries, &tenant, &TenantSet::Entry::tenant);
+  assigned.weights.erase(assigned.weights.begin() + (entry - assigned.entries.begin()));
+  assigned.entries.erase(entry);
+  PublishTenantSet(tenant.worker_index);
 }
 
 void Population::AddToWorker(Tenant& tenant) {
   tenant.weight = GetWeight(tenant);
-  Home& home = homes_[tenant.worker_index];
+  WorkerTenants& assigned = worker_tenants_[tenant.worker_index];
   const uint32_t kind = static_cast<uint32_t>(tenant.shape.service) << 8 | tenant.shape.value_bytes;
-  const auto position = std::ranges::upper_bound(home.entries, kind, {}, &Roster::Entry::kind);
-  home.weights.insert(home.weights.begin() + (position - home.entries.begin()), tenant.weight);
-  home.entries.insert(position, {&tenant, tenant.driver.get(), kind});
-  PublishRoster(tenant.worker_index);
+  const auto position =
+      std::ranges::upper_bound(assigned.entries, kind, {}, &TenantSet::Entry::kind);
+  assigned.weights.insert(assigned.weights.begin() + (position - assigned.entries.begin()),
+                          tenant.weight);
+  assigned.entries.insert(position, {&tenant, tenant.driver.get(), kind});
+  PublishTenantSet(tenant.worker_index);
 }
 
 uint32_t Population::ChooseWorker(Tenant& tenant) {
   const auto entry = switch_indexes_.find(tenant.switch_id);
   if (entry == switch_indexes_.end()) return tenant.worker_index;
   const auto [candidates, lane] = assignment_.GetSenders(entry->second);
-  const auto home = std::ranges::min_element(homes_.begin() + candidates.begin,
-                                             homes_.begin() + candidates.end, {}, &Home::weight);
-  const uint32_t worker_index = home - homes_.begin();
-  home->weight += GetWeight(tenant);
+  const auto assigned = std::ranges::min_element(worker_tenants_.begin() + candidates.begin,
+                                                 worker_tenants_.begin() + candidates.end, {},
+                                                 &WorkerTenants::weight);
+  const uint32_t worker_index = assigned - worker_tenants_.begin();
+  assigned->weight += GetWeight(tenant);
   const std::lock_guard tenant_lock(tenant.lock);
   tenant.lane = lane;
   return worker_index;
