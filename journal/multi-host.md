@@ -33,7 +33,7 @@ Between two builds, under 480,000 capsules/s from 4 load hosts: the allocators 5
 every 2.5 s (drain, restart, add). All 69.6 M capsules got a correct answer and no tenant got a loss notice. A drain
 took 0.3 to 3.8 s, about 0.6 s at the median. 47 of 48 switches were upgraded. One drain stalled on an
 allocation that fitted on none of the 11 other switches that its rack constraint allowed, so that switch
-was not restarted. Two of 5,888 changes failed: the create in the table above, and one move that timed out
+was not restarted. Two of 5,889 changes failed: the create in the table above, and one move that timed out
 and changed nothing.
 
 A first attempt used 12 load hosts, which confines each tenant to 4 switches, and overlapping drains. It
