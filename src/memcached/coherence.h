@@ -33,6 +33,7 @@ class Coherence {
   uint32_t GetGeneration(Word key_hash) const {
     return generation_ + stripes_[key_hash % kStripeCount].generation;
   }
+  void Prefetch(Word key_hash) const { __builtin_prefetch(&stripes_[key_hash % kStripeCount]); }
 
  private:
   // Keys that share a stripe only cost each other fills.

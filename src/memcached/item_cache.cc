@@ -32,7 +32,7 @@ uint16_t MakeFingerprint(Word key_hash, uint32_t generation) {
 }  // namespace
 
 absl::StatusOr<std::unique_ptr<Channel>> ItemCache::OpenChannel() {
-  return Channel::Open({.timeout = kSwitchTimeout, .retry_interval = kSwitchRetryInterval});
+  return Channel::Open({.max_batch = 256, .timeout = kSwitchTimeout, .retry_interval = kSwitchRetryInterval});
 }
 
 ItemCache::ItemCache(SharedCache& shared, const OriginLock& lock, std::unique_ptr<Channel> channel)
@@ -59,14 +59,20 @@ std::atomic<uint16_t>& ItemCache::GetDirectoryEntry(Word key_hash) const {
   return shared_.directory[GetLinearHashRow(key_hash, row_count_)];
 }
 
+void ItemCache::PrepareLookup(Lookup& lookup) const {
+  const std::optional<services::CacheKey> key = EncodeKey(lookup.key);
+  if (!key || !is_switch_available_) return;
+  lookup.cache_key = *key;
+  shared_.coherence.Prefetch(key->hash());
+  __builtin_prefetch(&GetDirectoryEntry(key->hash()));
+}
+
 bool ItemCache::StartLookup(Lookup& lookup) {
-  if (const auto key = EncodeKey(lookup.key); key && is_switch_available_) {
-    lookup.cache_key = *key;
-    const Word hash = key->hash();
+  if (const Word hash = lookup.cache_key.hash(); hash != 0) {
     lookup.is_admitted = admission_policy_.ShouldAdmit(hash, random_state_);
     if (GetDirectoryEntry(hash).load(std::memory_order_relaxed) ==
             MakeFingerprint(hash, shared_.coherence.GetGeneration(hash)) &&
-        shared_.programs.SubmitLookup(*channel_, shared_.allocation, *key,
+        shared_.programs.SubmitLookup(*channel_, shared_.allocation, lookup.cache_key,
                                       std::bit_cast<uint64_t>(&lookup))) {
       return true;
     }

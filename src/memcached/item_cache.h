@@ -56,6 +56,7 @@ struct Lookup {
   // The origin's answer is to be cached.
   bool is_admitted = false;
   ItemHeader header{};
+  // Its hash is 0 when the key bypasses the switch.
   services::CacheKey cache_key{};
   // The item's data, in a buffer of the session.
   uint32_t data_size = 0;
@@ -72,6 +73,8 @@ class ItemCache {
   // Call after each wait, before any other method.
   void Refresh();
 
+  // Precedes StartLookup. Preparing a whole batch first overlaps its CPU cache misses.
+  void PrepareLookup(Lookup& lookup) const;
   // Returns false for a miss, which the caller reads from the origin. Otherwise Poll passes
   // `lookup` to its session, and it must keep its address until then.
   bool StartLookup(Lookup& lookup);

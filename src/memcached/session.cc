@@ -123,6 +123,7 @@ void Session::StartReads() {
     const std::string_view key = TakeToken(read_.keys);
     lookups_.push_back(
         {.session = this, .key = key, .with_cas = read_.with_cas, .is_last = read_.keys.empty()});
+    context_.cache.PrepareLookup(lookups_.back());
     if (read_.keys.empty() && exptime.empty()) {
       read_ = TakeCommand(CommandKind::kRead).value_or(Command{});
     }
