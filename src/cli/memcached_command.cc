@@ -35,6 +35,7 @@ absl::Status Serve(Client& client, const Allocation& allocation,
                    const memcached::FrontEndOptions& options, const sigset_t& stop_signals,
                    Context& context) {
   CAPSULE_ASSIGN_OR_RETURN(const auto channel, Channel::Open());
+  context.PrintProgress("Locking the origin, which takes 1 s, or 6 s after a killed front end");
   CAPSULE_ASSIGN_OR_RETURN(const auto front_end, memcached::FrontEnd::Start(allocation, options));
   const std::string address = front_end->address().ToString();
   const std::string id = FormatAllocationId(allocation.GetId());

@@ -38,6 +38,10 @@ Command MakeCommand(CommandKind kind, Tokens& tokens, size_t min_count, size_t m
   if (noreply) --tokens.count;
   if (tokens.count < min_count || tokens.count > max_count) return MakeInvalid(kUnknownCommand);
   const std::string_view last = tokens.items[tokens.count - 1];
+  // The origin would take this argument for the option, and not send the line that a batch expects.
+  if (last == "noreply" && tokens.count > (kind == CommandKind::kWrite ? 2 : 1)) {
+    return {.error = kBadFormat, .noreply = true};
+  }
   Command command = {
       .kind = kind, .line = {tokens.items[0].begin(), last.end()}, .noreply = noreply};
   if (kind == CommandKind::kWrite) command.keys = tokens.items[1];

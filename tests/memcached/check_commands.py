@@ -103,8 +103,27 @@ def compare_replies(front_end_port: int, reference_port: int) -> None:
         commands = [make_command(generator) for _ in range(generator.choice([1, 1, 1, 4, 40]))]
         if index % 500 == 0:
             commands.append(b"get" + b" a missing" * 400 + b"\r\n")
+        # A read directly after a write without a reply, in every batch.
+        commands += [b"set end-of-batch 0 0 4 noreply\r\n%04d\r\n" % index, b"get end-of-batch\r\n"]
         actual, expected = run_pipelined(front_end, commands), run_one_by_one(reference, commands)
         assert actual == expected, describe_difference(commands, actual, expected)
+
+
+def compare_rare_commands(front_end_port: int, reference_port: int) -> None:
+    commands = [
+        b"set rare 0 0 1\r\n7\r\n",
+        b"incr rare noreply\r\n",
+        b"touch rare noreply\r\n",
+        b"set other 0 0 1 noreply\r\n8\r\n",
+        b"incr other 1\r\n",
+        b"gat 100" + b" rare missing" * 70 + b"\r\n",
+        b"gat -1 rare\r\n",
+        b"get rare other \r\n",
+    ]
+    front_end = socket.create_connection(("127.0.0.1", front_end_port), timeout=20)
+    reference = socket.create_connection(("127.0.0.1", reference_port), timeout=20)
+    actual, expected = run_pipelined(front_end, commands), run_one_by_one(reference, commands)
+    assert actual == expected, describe_difference(commands, actual, expected)
 
 
 def check_pymemcache(port: int) -> None:
@@ -124,4 +143,5 @@ def check_pymemcache(port: int) -> None:
 
 if __name__ == "__main__":
     compare_replies(int(sys.argv[1]), int(sys.argv[2]))
+    compare_rare_commands(int(sys.argv[1]), int(sys.argv[2]))
     check_pymemcache(int(sys.argv[1]))

@@ -45,6 +45,9 @@ TEST(ParseCommandTest, ParsesACommandOnlyWhenItIsComplete) {
       {"set k 0 0 1\r\nxyz", kInvalid, "", "", "CLIENT_ERROR bad data chunk"},
       {"set k 0 0 4294967295\r\n", kClose, "", "", "SERVER_ERROR object too large for cache"},
       {"delete a\0b\r\n"s, kClose, "", "", bad_format},
+      {"incr k noreply\r\n", kInvalid, "", "", bad_format, true},
+      {"delete k noreply noreply\r\n", kInvalid, "", "", bad_format, true},
+      {"delete" + std::string(1024, ' ') + "k\r\n", kClose, "", "", "CLIENT_ERROR line too long"},
       {"quit\r\n", kClose},
   };
   for (const Case& expected : cases) {

@@ -127,7 +127,7 @@ class FrontEndTest : public ClusterTest {
     }));
   }
 
-  const std::unique_ptr<ServerProcess> origin_ = ServerProcess::StartMemcached();
+  std::unique_ptr<ServerProcess> origin_ = ServerProcess::StartMemcached();
   std::unique_ptr<ServerProcess> front_end_;
 };
 
@@ -143,8 +143,18 @@ TEST_F(FrontEndTest, PassesMemccapableAcrossAResizeAMoveAndACrash) {
   RunMemccapable();
 }
 
-TEST_F(FrontEndTest, AnswersAsPlainMemcachedDoes) {
-  const std::unique_ptr<ServerProcess> reference = ServerProcess::StartMemcached();
+class ReplyComparisonTest : public FrontEndTest {
+ protected:
+  ReplyComparisonTest() { origin_ = StartDeterministicMemcached(); }
+
+  // The references of the LRU maintainer thread to an item decide whether decr pads it with spaces.
+  static std::unique_ptr<ServerProcess> StartDeterministicMemcached() {
+    return ServerProcess::StartMemcached(/*use_udp=*/false, {"-o", "no_lru_maintainer"});
+  }
+};
+
+TEST_F(ReplyComparisonTest, AnswersAsPlainMemcachedDoes) {
+  const std::unique_ptr<ServerProcess> reference = StartDeterministicMemcached();
   ExpectSuccess(MakePythonCommand("check_commands.py", {front_end_->port(), reference->port()}));
 }
 

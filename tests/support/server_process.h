@@ -21,12 +21,23 @@ class ServerProcess {
     Start(arguments, environment, "log", port_pattern);
   }
 
-  // An unmodified memcached on the loopback interface. The LRU maintainer thread is off, because
-  // its references to an item decide whether decr pads the value with spaces.
-  static std::unique_ptr<ServerProcess> StartMemcached(bool use_udp = false) {
+  // An unmodified memcached on the loopback interface.
+  static std::unique_ptr<ServerProcess> StartMemcached(
+      bool use_udp = false, const std::vector<std::string>& options = {}) {
+    std::vector<std::string> arguments = {"memcached",
+                                          "-u",
+                                          "root",
+                                          "-l",
+                                          "127.0.0.1",
+                                          "-t",
+                                          "2",
+                                          "-p",
+                                          use_udp ? "0" : "-1",
+                                          "-U",
+                                          use_udp ? "-1" : "0"};
+    arguments.insert(arguments.end(), options.begin(), options.end());
     std::unique_ptr<ServerProcess> server(new ServerProcess);
-    server->Start({"memcached", "-u", "root", "-l", "127.0.0.1", "-o", "no_lru_maintainer", "-p",
-                   use_udp ? "0" : "-1", "-U", use_udp ? "-1" : "0"},
+    server->Start(arguments,
                   {"MEMCACHED_PORT_FILENAME=" + (server->directory_.path() / "ports").string()},
                   "ports", R"(INET: (\d+)\D)");
     return server;
