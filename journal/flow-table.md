@@ -42,6 +42,32 @@ The guards are a `sketch` table, because a split must copy a guard and a merge m
 are resized apart from their rows, so for a moment a guard may cover only part of a row's flows. The
 program compares the two row counts before a takeover.
 
+## Independent hashes
+
+Both ways had the same row count and the same hash, so flows that collided in the first collided in the
+second. The same model, unpinned packets only; none of these pins a live flow twice:
+
+| Ways | Load 0.05 | 0.1 | 0.25 | 0.5 | 1 | 4 |
+|---|---|---|---|---|---|---|
+| guarded, claimed, one hash | 0.84% | 3.02% | 13.7% | 32.4% | 57.2% | 88.8% |
+| **guarded, claimed** | 0.14% | 0.74% | 6.9% | 25.0% | 54.0% | 88.8% |
+| guarded 1/3, claimed 2/3 | 0.14% | 0.82% | 7.4% | 25.0% | 51.2% | 85.4% |
+| guarded 2/3, claimed 1/3 | 0.10% | 0.48% | 5.2% | 22.8% | 55.9% | 92.2% |
+| guarded x 2, claimed | 0.00% | 0.03% | 2.4% | 26.0% | 66.0% | 92.3% |
+| guarded x 3, claimed | 0.00% | 0.00% | 1.9% | 34.4% | 73.2% | 94.1% |
+| claimed x 2, migrating | 0.03% | 0.28% | 2.8% | 12.3% | 33.6% | 78.5% |
+| claimed x 4, migrating | 0.00% | 0.00% | 0.02% | 3.0% | 26.6% | 78.4% |
+
+The second row was adopted. It is no worse at any load and costs one shift, only for packets that reach the
+second way. With the real program, 4,096 flows in 16,384 rows and no expiry, unpinned flows fell from 135 to
+45. More guarded ways win below load 0.5 and lose above it, and each takes four more of the 20 stages.
+
+The migrating design is the best, and was only modelled. All claim words come first and the entries follow in
+reverse order, so a flow that takes an earlier row reads its backend from the later way before it writes it.
+But a row's claim and its entry are then in different tables, which a shrink merges at different times while
+packets arrive. They can keep different flows, and a flow would lose its backend without being reported. It
+needs tables that are resized together, which the switch does not offer.
+
 ## Removing a backend
 
 "Replace the backend if it is dead" is the same cycle again. So the pool's owner scans the rows and

@@ -1,8 +1,9 @@
 # The memcached front end against plain memcached
 
-Each connection has a thread, a channel and an origin connection, so a session is straight-line code and a
-slow client delays nobody else. Adjacent reads, or adjacent writes, share their round trips. An event loop
-that batches across connections would need fewer system calls at many connections; it was not built. With
+## First design: a thread for each connection
+
+Each connection had a thread, a channel and an origin connection, so a session was straight-line code and a
+slow client delayed nobody else. Adjacent reads, or adjacent writes, shared their round trips. With
 1,000 open connections the process had 150 MiB resident.
 
 `bench/memcached_load/compare`, memcached 1.6.18 with one worker, 32-byte values, Zipf 0.99, closed loop, 3 s
@@ -19,9 +20,73 @@ at load average 17 had ratios of 1.8 to 6.0.
 | 4 | 100,000 | 100 | 0 | 811,567 (356 us) | 326,633 (855 us) |
 | 4 | 1,000 | 100 | 0 | 1,309,600 (230 us) | 523,300 (538 us) |
 
-The front end is 2.5 to 3.4 times slower. A hit takes two round trips in place of one, and a miss three. The
-switch answered 87% of the keys over the whole run, which is the load that the origin was spared. A client
-that needs the switch's speed should use `services::Cache` directly.
+The front end was 2.5 to 3.4 times slower. A hit took two round trips in place of one, and a miss three. The
+switch answered 87% of the keys over the whole run, which is the load that the origin was spared.
+
+## Roofline
+
+On this virtual machine a busy memcached spends 11 to 15 us on a single `get` and 1 us on each key of a
+multi-get. So a request costs one receive and one send, and little else. A front end cannot avoid that pair.
+Its floor is memcached's own cost, reached when the exchanges with the switch and the origin are shared by
+many requests. With one request in flight nothing can be shared, and the floor is twice memcached's latency.
+The first design spent 100 us for each request at 256 connections: seven times the floor.
+
+## Second design: event loops
+
+Figures are CPU microseconds for each key, as front end + switch + origin. Old and new alternated in one run,
+median of three 1 s runs, at load averages of 45 to 160 on 32 cores. Differences under 10% are noise.
+
+| Change | Case that isolates it | Before | After |
+|---|---|---|---|
+| Four event loops, each with one channel and one pipelined origin connection | 256 connections, `get`; "after" has no directory and is from another run | 100 + 22 + 15 | 13.5 + 2.9 + 2.6 |
+| A write raises a generation and sends no capsule | 1 connection, `set` | 153 + 64 + 67, 3,300/s | 84 + 1 + 29, 6,100/s |
+| A directory lets known misses skip the switch | 1 connection, `get` | 112 + 46 + 46, 2,600/s | 83 + 30 + 28, 5,000/s |
+| | 32 connections, 100 keys | 0.90 + 0.34 + 0.65, 1.46 M/s | 0.66 + 0.24 + 0.60, 1.99 M/s |
+| | 256 connections, `get` | 13.5 + 2.9 + 2.6 | 13.4 + 2.5 + 2.4 |
+| Prefetch a batch's generations (the function was 12% of the profile) | 32 connections, 100 keys | 1.07 + 0.41 + 0.69 | 0.94 + 0.38 + 0.57 |
+| 256 capsules for each send instead of 64 | the same | 0.94 + 0.38 + 0.57 | 0.91 + 0.30 + 0.60 |
+
+In total, from the first design to the second in one run, in keys/s:
+
+| Case | memcached | First | Second |
+|---|---|---|---|
+| 1 connection, `get` | 19,400 | 5,300 | 6,200 |
+| 1 connection, 100 keys | 802,000 | 164,000 | 222,000 |
+| 256 connections, `get` | 89,000 | 23,800 | 86,000 |
+| 256 connections, `set` | 112,000 | 24,300 | 83,000 |
+| 32 connections, 32 pipelined `get` | 265,000 | 591,000 | 869,000 |
+| 32 connections, 100 keys | 2,700,000 | 1,180,000 | 1,977,000 |
+| 32 connections, 100 kB values | 86,000 | 29,800 | 44,000 |
+
+Generations began as the fallback for an invalidation that timed out. But the front end is the cache's only
+reader and checks the generation of every hit, so they are sufficient, and leases and invalidations went.
+
+Keys are not partitioned among the workers: that would pass most requests between threads, and a wake-up is
+the largest cost here. They share only the atomic generations and the directory. One worker had about the same
+cost for each request as four (18.9 and 18.0 us) and a third of the rate.
+
+With one connection, 93% of the front end's profile is in the kernel, 61% in the scheduler's wake-up and switch
+paths, and 3% in its own code. Not tried:
+
+- Spinning for the switch's reply would save one wake-up, and take a core from a shared machine.
+- Keeping values in the front end would remove the second hop, and the switch with it.
+- A miss is one meta get, because only that returns the lifetime. Misses that will not be cached could share
+  one `gets`, which is cheaper for the origin.
+
+The shared origin connection has two costs. A large item delays the other misses of its worker. And a reply
+cannot wait for its client, so a client that does not receive holds up to 128 items.
+
+## A second front end
+
+| Option | Why not |
+|---|---|
+| Make two coherent through the switch | A write would have to block the other's fills, and fail while the switch is down |
+| A lock in the allocator, by origin address | Misses other tenants, other clusters and a second address of one origin |
+| A lock item in the origin (chosen) | |
+
+The origin can drop the item at any time, by eviction, `flush_all` or a restart, so finding it absent proves
+nothing. Hence the 1 s lease, and the wait of one lease before a new holder serves. As with any lease, a write
+that a holder has already sent is not fenced.
 
 ## An unreliable reference
 
@@ -29,3 +94,7 @@ The test that compares replies with plain memcached byte for byte first failed o
 `23 ` and the other `23`. memcached pads in place only when nothing else references the item. Sending the
 reference one command at a time did not remove the difference; also turning off the LRU maintainer thread of
 both servers did.
+
+That change first turned the thread off for the origins of all tests, and dropped the `noreply` write and read
+that ended each batch. Both are restored. The lock item takes one cas value at the start and one after each
+flush, so the test takes one from the reference at the same points.

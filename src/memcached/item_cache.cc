@@ -32,7 +32,8 @@ uint16_t MakeFingerprint(Word key_hash, uint32_t generation) {
 }  // namespace
 
 absl::StatusOr<std::unique_ptr<Channel>> ItemCache::OpenChannel() {
-  return Channel::Open({.max_batch = 256, .timeout = kSwitchTimeout, .retry_interval = kSwitchRetryInterval});
+  return Channel::Open(
+      {.max_batch = 256, .timeout = kSwitchTimeout, .retry_interval = kSwitchRetryInterval});
 }
 
 ItemCache::ItemCache(SharedCache& shared, const OriginLock& lock, std::unique_ptr<Channel> channel)

@@ -25,7 +25,7 @@ absl::StatusOr<std::unique_ptr<OriginLock>> OriginLock::Acquire(Address origin_a
   std::unique_ptr<OriginLock> lock(new OriginLock(origin_address, holder_name, coherence));
   const TimePoint deadline = Clock::now() + kAcquireTimeout;
   while (true) {
-    const absl::Status status = lock->Renew();
+    absl::Status status = lock->Renew();
     if (lock->IsHeld(Clock::now())) break;
     if (!status.ok() && (!absl::IsAlreadyExists(status) || Clock::now() > deadline)) return status;
     std::this_thread::sleep_for(kRenewalInterval);

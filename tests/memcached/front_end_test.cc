@@ -22,7 +22,7 @@ std::string Exchange(TcpStream& stream, const std::string& request) {
   return std::string(stream.Exchange(request).value_or("closed"));
 }
 
-TEST(PartitionedSwitchTest, ItemIsNotServedAfterItsInvalidationWasLost) {
+TEST(PartitionedSwitchTest, ReplacedItemIsNotServedWhileTheSwitchStillHoldsIt) {
   const std::unique_ptr<ServerProcess> origin = ServerProcess::StartMemcached();
   services::SimulatedSwitch simulated(services::Cache::MakeTables(19).value());
   ASSERT_OK_AND_ASSIGN(
