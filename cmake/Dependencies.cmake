@@ -12,6 +12,9 @@ find_package(tomlplusplus REQUIRED)
 find_package(nlohmann_json REQUIRED)
 find_package(prometheus-cpp REQUIRED)
 find_path(ASIO_INCLUDE_DIRECTORY asio.hpp REQUIRED)
+# Asio 1.22 detects aligned_alloc only if a standard header precedes it, so source files would
+# disagree on whether a handler is freed with free or with operator delete.
+add_compile_definitions(ASIO_HAS_STD_ALIGNED_ALLOC=1)
 pkg_check_modules(httplib REQUIRED IMPORTED_TARGET cpp-httplib)
 pkg_check_modules(sodium REQUIRED IMPORTED_TARGET libsodium)
 

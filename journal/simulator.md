@@ -36,11 +36,13 @@ The first 64 seeds passed. The next 2,500 had 20 failures, with two causes in th
 Each occurs in 0.4% of seeds, so the 48 seeds of the test suite are a regression test, not a search.
 Run a few thousand after a protocol change.
 
-After the fixes, one of 3,000 seeds (1701) reported a missing loss notice, and the checker was wrong.
-The tenant had deleted the allocation 1 ms before the switch and the leader died. The deletion was
-committed but never broadcast. A real replica lists the cell again after an election and notices; the
-harness's watcher does not. The checker already exempted deleted allocations, and now reads that fact
-from the store.
+Later sweeps found two more. A retried delete got `NOT_FOUND` once the forwarding records of a moved
+allocation were gone. And in 1 of 3,000 seeds a tenant heard nothing after a crash: it had deleted the
+allocation 1 ms before the switch and the leader died, and the deletion was committed but never
+broadcast. The first reaction was to blame the checker, since a real replica lists the cell again after
+an election, and to exempt any allocation that was gone from the store. An independent review showed
+that this was weaker: it also exempts a record that vanishes without a request. The original check was
+restored, and a new leader announces such deletions. After all four fixes, 5,000 seeds passed.
 
 What it missed: the history check found notices just over 2 s when the leader dies about 0.6 s after a
 switch. The crash profile killed both at the same instant, which is not the worst case. It now draws

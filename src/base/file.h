@@ -66,18 +66,36 @@ inline absl::StatusOr<std::string> ReadFile(const std::filesystem::path& path,
   return ReadToEnd(file.get(), path.string(), max_bytes);
 }
 
+// On failure errno has the cause.
+inline bool WriteAll(int descriptor, std::string_view contents) {
+  while (!contents.empty()) {
+    const ssize_t byte_count =
+        TEMP_FAILURE_RETRY(write(descriptor, contents.data(), contents.size()));
+    if (byte_count <= 0) return false;
+    contents.remove_prefix(byte_count);
+  }
+  return true;
+}
+
 // After a crash `path` has either its old contents or `contents`. After success it is on disk.
-inline absl::Status WriteFileAtomically(const std::filesystem::path& path,
-                                        std::string_view contents, mode_t mode = 0600) {
+// A symbolic link is followed. A pipe or a device is written to, never replaced.
+inline absl::Status WriteFileAtomically(std::filesystem::path path, std::string_view contents,
+                                        mode_t mode = 0600) {
+  std::error_code ignored;
+  if (std::filesystem::is_other(path, ignored)) {
+    const FileDescriptor stream(open(path.c_str(), O_WRONLY | O_CLOEXEC));
+    if (stream.is_open() && WriteAll(stream.get(), contents)) return absl::OkStatus();
+    return MakeErrnoError("cannot write {}", path.string());
+  }
+  if (std::filesystem::is_symlink(path, ignored)) {
+    const std::filesystem::path target = std::filesystem::canonical(path, ignored);
+    if (target.empty()) return MakeInvalidArgument("{} is a broken symbolic link", path.string());
+    path = target;
+  }
   std::string temporary_path = path.string() + ".XXXXXX";
   const FileDescriptor file(mkostemp(temporary_path.data(), O_CLOEXEC));
   if (!file.is_open()) return MakeErrnoError("cannot create {}", path.string());
-  ssize_t byte_count = 0;
-  while (!contents.empty() &&
-         (byte_count = write(file.get(), contents.data(), contents.size())) > 0) {
-    contents.remove_prefix(byte_count);
-  }
-  if (!contents.empty() || fchmod(file.get(), mode) != 0 || fsync(file.get()) != 0 ||
+  if (!WriteAll(file.get(), contents) || fchmod(file.get(), mode) != 0 || fsync(file.get()) != 0 ||
       rename(temporary_path.c_str(), path.c_str()) != 0) {
     absl::Status error = MakeErrnoError("cannot write {}", path.string());
     unlink(temporary_path.c_str());

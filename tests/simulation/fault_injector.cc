@@ -1,7 +1,5 @@
 #include "simulation/fault_injector.h"
 
-#include "simulation/ledger_checker.h"
-
 namespace capsule::simulation {
 namespace {
 
@@ -184,7 +182,7 @@ void FaultInjector::ExpectNotices(SwitchId switch_id) {
     scheduled_actions_.emplace(world_.fleet.now() + kNoticeTimeout, [this, before = allocation] {
       const proto::Allocation& after = world_.fleet.watched_allocations.at(before.id());
       if (after.epoch() == before.epoch() && after.switch_id() == before.switch_id() &&
-          !IsDeleted(world_, before)) {
+          after.state() != proto::ALLOCATION_STATE_DELETED) {
         world_.ReportViolation("P5: allocation {:x} has no loss notice 2 s after switch {} crashed",
                                before.id(), before.switch_id());
       }

@@ -48,13 +48,4 @@ size_t CheckGrantedBlocks(World& world) {
   return granted_count;
 }
 
-bool IsDeleted(World& world, const proto::Allocation& allocation) {
-  const uint32_t cell = world.fleet.GetSwitch(allocation.switch_id()).spec.cell();
-  const auto& values = world.fleet.store.values;
-  const auto value = values.find(allocator::GetAllocationKey(cell, allocation.id()));
-  proto::AllocationRecord record;
-  return value == values.end() || (record.ParseFromString(value->second) &&
-                                   record.state() == proto::ALLOCATION_STATE_DELETED);
-}
-
 }  // namespace capsule::simulation
