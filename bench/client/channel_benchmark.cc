@@ -5,9 +5,9 @@
 #include <benchmark/benchmark.h>
 #include <fmt/core.h>
 #include <malloc.h>
-#include <sys/resource.h>
 
 #include "base/check.h"
+#include "base/process.h"
 #include "capsule/channel.h"
 #include "wire/outbox.h"
 #include "wire/udp_socket.h"
@@ -63,10 +63,7 @@ class Workload {
   // With more Program objects than a batch has groups, capsules are sent almost in submission
   // order.
   Workload(uint32_t max_batch, size_t channel_count, size_t program_object_count) {
-    rlimit limit{};
-    getrlimit(RLIMIT_NOFILE, &limit);
-    limit.rlim_cur = limit.rlim_max;
-    setrlimit(RLIMIT_NOFILE, &limit);
+    RaiseOpenFileLimit();
     for (size_t i = 0; i < program_object_count; ++i) {
       programs_.push_back(MakeProgram(i % kDistinctProgramCount));
     }

@@ -121,9 +121,10 @@ void AppendArguments(const Program& program, py::handle source, std::vector<Word
 std::vector<TableSpec> ConvertTables(const py::iterable& tables) {
   const py::object table_type = py::module_::import("capsule.records").attr("Table");
   const auto convert_count = [](py::handle table, const char* name) -> uint32_t {
-    const Word count = ConvertWord(table.attr(name));
-    if (count <= UINT32_MAX) return count;
-    throw StatusError{MakeInvalidArgument("{} is {}, above {}", name, count, UINT32_MAX)};
+    const py::object count = table.attr(name);
+    if (count >= py::int_(0) && count <= py::int_(UINT32_MAX)) return ConvertWord(count);
+    throw StatusError{MakeInvalidArgument("{} is {}; expected 1 to {}", name,
+                                          std::string(py::repr(count)), UINT32_MAX)};
   };
   std::vector<TableSpec> specs;
   for (const py::handle table : tables) {

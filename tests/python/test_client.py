@@ -35,6 +35,9 @@ def test_life_cycle(client: capsule.Client) -> None:
     with pytest.raises(capsule.FaultError, match="index_out_of_range"):
         channel.call(allocation, COUNTER, [4, 1])
 
+    with pytest.raises(capsule.InvalidArgumentError, match="row_count is -1"):
+        client.create_allocation([capsule.Table(-1)])
+
     client.resize_allocation(allocation, [5])
     assert client.move_allocation(allocation).moved
     client.rotate_token(allocation)
