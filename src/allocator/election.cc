@@ -14,10 +14,10 @@ using std::chrono::milliseconds;
 constexpr Duration kPollInterval = milliseconds(60);
 // Four renewal intervals.
 constexpr Duration kElectionTimeout = milliseconds(400);
-// When the store is back after an outage, a live leader renews within this time. Waiting a whole
-// kElectionTimeout instead would add that to the store's own failover. See
-// journal/store-failover.md.
-constexpr Duration kRenewalGrace = milliseconds(150);
+// When the store is back after an outage, a live leader renews, or postpones the election, within
+// this time. Waiting a whole kElectionTimeout instead would add that to the store's own failover.
+// See journal/store-failover.md.
+constexpr Duration kRenewalGrace = milliseconds(60);
 // Less than kElectionTimeout, so that it does not delay the takeover from a dead leader.
 constexpr Duration kPostponement = milliseconds(300);
 constexpr Duration kDelayPerRank = milliseconds(25);

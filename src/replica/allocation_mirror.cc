@@ -10,6 +10,7 @@ using std::chrono::milliseconds;
 using std::chrono::seconds;
 
 constexpr Duration kMaxSilence = milliseconds(1200);
+constexpr Duration kMaxGapTime = seconds(5);
 constexpr Duration kSynchronizationTimeout = seconds(2);
 // Long, because repeating a list adds to the load that made it slow.
 constexpr Duration kListTimeout = seconds(30);
@@ -97,9 +98,13 @@ void AllocationMirror::ApplyChanges(const proto::ChangeBatch& batch) {
   for (const proto::Allocation& allocation : batch.allocations()) {
     ApplyAllocation(batch.cell(), allocation);
   }
-  if (batch.base_sequence() > state.series_sequence) {
+  // An election takes one sequence number and changes no allocation.
+  const uint64_t election_count = batch.term() > state.term ? 1 : 0;
+  state.term = batch.term();
+  if (batch.base_sequence() > state.series_sequence + election_count) {
     state.series_base_sequence = batch.base_sequence();
   }
+  state.batch_time = Clock::now();
   state.series_sequence = batch.sequence();
   AdvanceSequence(batch.cell());
 }
@@ -108,7 +113,7 @@ void AllocationMirror::AdvanceSequence(uint32_t cell) {
   CellState& state = cells_[cell];
   if (state.sequence > 0 && state.series_base_sequence <= state.sequence) {
     state.sequence = std::max(state.sequence, state.series_sequence);
-    state.update_time = Clock::now();
+    state.complete_time = Clock::now();
   } else if (!std::exchange(state.is_listing, true)) {
     SpawnTask(io_context_, ListCell(cell));
   }
@@ -218,9 +223,10 @@ Task<absl::Status> AllocationMirror::WaitForCurrentSequences() {
 }
 
 absl::Status AllocationMirror::CheckFreshness() const {
-  const TimePoint oldest_allowed = Clock::now() - kMaxSilence;
+  const TimePoint now = Clock::now();
   for (uint32_t cell = 0; cell < cells_.size(); ++cell) {
-    if (cells_[cell].update_time < oldest_allowed) {
+    if (now - cells_[cell].batch_time > kMaxSilence ||
+        now - cells_[cell].complete_time > kMaxGapTime) {
       return MakeError(absl::StatusCode::kUnavailable,
                        "this replica hears no leader of cell {}; watch on another", cell);
     }

@@ -59,7 +59,8 @@ class AllocationMirror {
   // Succeeds once the mirror has every change that was committed before the call.
   Task<absl::Status> Synchronize();
 
-  // UNAVAILABLE when some cell's leader has not been heard for longer than a failover takes.
+  // UNAVAILABLE when some cell's leader has not been heard for longer than a failover takes, or a
+  // gap in its changes has stayed open for long.
   absl::Status CheckFreshness() const;
 
   // Null when the mirror does not have the allocation. Valid until the next suspension.
@@ -78,7 +79,11 @@ class AllocationMirror {
   struct CellState {
     // The mirror has every change up to this one. 0 before the first list.
     uint64_t sequence = 0;
-    TimePoint update_time;
+    // Of the latest batch.
+    uint64_t term = 0;
+    TimePoint batch_time;
+    // When the mirror last had no gap.
+    TimePoint complete_time;
     bool is_listing = false;
     // The latest unbroken series of batches, whose allocations have been applied, covers the
     // changes after the first of these, up to the second.

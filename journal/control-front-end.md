@@ -1,0 +1,57 @@
+# The control front end
+
+## Tenant records
+
+Every call needs its tenant's record, and a rotated credential must fail on every replica once the
+rotation returns. Compared by reasoning:
+
+| Option | Cost |
+|---|---|
+| Read the record for each call | One more etcd round trip, which is most of a change's latency (below) |
+| An etcd watch | Says nothing about how stale the cache is |
+| All records behind one head key | Creating 20,000 tenants is serial, or needs its own group commit |
+| **A cache under a 250 ms lease; a writer waits out the lease** | Changing a tenant takes 0.3 s. Calls and creations pay nothing |
+
+A deleted tenant leaves a record. Otherwise a delayed copy of its creating transaction, which compares
+"absent", would bring it back with its old credential.
+
+## Quotas and retries across cells
+
+A quota shared by cells needs either a transaction across cells or reservations that a crash can leak.
+Instead a tenant with a quota grows only in its home cell, where one leader counts exactly. The cost is
+that such a tenant cannot outgrow one cell.
+
+A create call that falls over to another cell must not be granted twice when it is repeated after the first
+cell has room again. Cells store refusals like any result, and the order of cells is fixed, so a repeat
+walks the same path. Each refusal costs a transaction.
+
+## Where the time goes
+
+One run with temporary timers, 8 switches and 40 resizes per second, on a shared 32-core VM at a load
+average of 33. Medians: 14.2 ms at the client, 10.3 ms in the front end, 10.0 ms in the cell, 6.9 ms for
+an etcd transaction, 0.17 ms to plan. A bare `fdatasync` took 0.56 ms, and moving the store to tmpfs
+changed the client's median by less than the noise (5.9 to 7.4 ms against 7.0 to 10.0 ms, in quieter runs). A
+profile of the replica was flat, with the kernel's wake-up paths on top.
+
+| Tried, at 400 resizes per second, two runs each | etcd cores, three members | Resize p50 |
+|---|---|---|
+| `GOMAXPROCS=32` | 1.60, 1.46 | 16.2, 18.2 ms |
+| **`GOMAXPROCS=4`** | 1.57, 1.40 | 16.1, 13.6 ms |
+| `GOMAXPROCS=2` | 1.36, 1.37 | 20.1, 14.1 ms |
+| `GOMAXPROCS=1` | 1.12, 1.03 | 15.5, 16.8 ms |
+| `GOMAXPROCS=1`, `GOGC=400` | 1.15, 1.15 | 12.5, 15.2 ms |
+
+One processor saves a quarter of the CPU time, but a large read would share it with the Raft heartbeats.
+Latency differences were within the noise, as was sending calls straight to the etcd leader.
+
+## Overload
+
+With 1,008 switches, 20,000 tenants and twelve load hosts that each watched and listed everything, the
+allocators collapsed: resize p99 was 24 s, and one event loop stayed busy for minutes after the clients had
+left. Three things fed on the delay, and all were changed together, so their separate gains are unknown.
+
+| Cause | Change |
+|---|---|
+| A forwarded call was resent every 300 ms, and each copy that arrived after the answer ran again | The interval doubles, and an answered call is remembered for 1 s |
+| Clients and the store client hedged against peers that were only slow | A client waits 4 s on a replica that answers other calls. The store's delay follows its latency |
+| Each full list and each watch's first list was built on the event loop, for each caller | Callers share a list, lists are paced by size and built on other threads, and watch updates are batched |
