@@ -18,6 +18,8 @@ using std::chrono::milliseconds;
 constexpr Duration kHedgeDelay = milliseconds(400);
 // A replica that answers other calls is only busy, and hedging would multiply its load.
 constexpr Duration kBusyHedgeDelay = milliseconds(4000);
+// With this many attempts outstanding on the current replica, calls go to the least busy one.
+constexpr uint32_t kMinSpreadAttemptCount = 16;
 constexpr Duration kSlowCallThreshold = milliseconds(1000);
 constexpr Duration kRetryDelayStep = milliseconds(10);
 constexpr Duration kMaxRetryDelay = milliseconds(100);
@@ -53,14 +55,15 @@ absl::Status MakeStoppedError() {
   return absl::CancelledError("the client was destroyed; the outcome of the call is unknown");
 }
 
-absl::Status MakeTimeoutError(const std::vector<std::string>& addresses, const std::string& cause) {
+absl::Status MakeTimeoutError(const std::vector<std::string>& addresses, bool is_change,
+                              const std::string& cause) {
   const bool is_untrusted = cause.find("certificate verify failed") != std::string::npos;
   return MakeError(absl::StatusCode::kUnavailable,
-                   "no allocator of {} answered within the timeout, so a change may or may not "
-                   "have been applied; {} (last error: {})",
+                   "no allocator of {} answered within the timeout{}; {} (last error: {})",
                    fmt::join(addresses, ", "),
+                   is_change ? ", so the change may or may not have been applied" : "",
                    is_untrusted ? "the profile's CA is not this fleet's, so get a current profile"
-                                : "check the cluster with `capsule status`",
+                                : "check that a majority of the allocators runs and is reachable",
                    cause);
 }
 
@@ -72,7 +75,8 @@ RpcLoop::RpcLoop(const ClientOptions& options)
       timeout_(options.timeout),
       on_slow_call_(options.on_slow_call),
       current_replica_(std::random_device()() % addresses_.size()),
-      success_times_(addresses_.size()) {
+      success_times_(addresses_.size()),
+      attempt_counts_(addresses_.size()) {
   for (const std::string& address : addresses_) {
     stubs_.push_back(MakeStub(address, options.ca_certificate_pem));
   }
@@ -167,6 +171,11 @@ Duration RpcLoop::GetRemainingHedgeDelay(const RetriedCall& call) const {
          Clock::now();
 }
 
+size_t RpcLoop::ChooseFirstReplica() const {
+  if (attempt_counts_[current_replica_] < kMinSpreadAttemptCount) return current_replica_;
+  return std::ranges::min_element(attempt_counts_) - attempt_counts_.begin();
+}
+
 void RpcLoop::StartAttempt(const std::shared_ptr<RetriedCall>& call) {
   if (const Duration delay = GetRemainingHedgeDelay(*call); delay > Duration::zero()) {
     return ScheduleAttempt(call, delay);
@@ -174,7 +183,7 @@ void RpcLoop::StartAttempt(const std::shared_ptr<RetriedCall>& call) {
   call->last_attempt_time = Clock::now();
   if (std::ranges::none_of(call->attempts, std::logical_not<>())) return;
   size_t replica =
-      call->last_replica ? (*call->last_replica + 1) % stubs_.size() : current_replica_;
+      call->last_replica ? (*call->last_replica + 1) % stubs_.size() : ChooseFirstReplica();
   while (call->attempts[replica]) replica = (replica + 1) % stubs_.size();
   const bool is_first = !std::exchange(call->last_replica, replica);
   std::unique_ptr<grpc::ClientContext> context = MakeContext();
@@ -184,12 +193,14 @@ void RpcLoop::StartAttempt(const std::shared_ptr<RetriedCall>& call) {
     if (!is_first && has_answered && call->finish) current_replica_ = replica;
     FinishAttempt(call, replica);
   });
+  ++attempt_counts_[replica];
   call->attempts[replica] = call->start(*stubs_[replica], std::move(context), tag);
   ScheduleAttempt(call, kHedgeDelay);
 }
 
 void RpcLoop::FinishAttempt(const std::shared_ptr<RetriedCall>& call, size_t replica) {
   const std::unique_ptr<Attempt> attempt = std::move(call->attempts[replica]);
+  --attempt_counts_[replica];
   if (attempt->status.ok() && call->needs_quorum) success_times_[replica] = Clock::now();
   if (!call->finish) return;
   const grpc::StatusCode code = attempt->status.error_code();
@@ -206,7 +217,7 @@ void RpcLoop::FinishAttempt(const std::shared_ptr<RetriedCall>& call, size_t rep
   }
   const Duration delay = ReportFailure(replica, ++call->failure_count);
   if (Clock::now() + delay + kRetryDelayStep < call->deadline) return ScheduleAttempt(call, delay);
-  FinishCall(*call, MakeTimeoutError(addresses_, message));
+  FinishCall(*call, MakeTimeoutError(addresses_, call->is_change, message));
 }
 
 void RpcLoop::FinishCall(RetriedCall& call, const absl::Status& status, Attempt* attempt) {

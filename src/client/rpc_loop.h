@@ -64,6 +64,7 @@ class RpcLoop {
       callback(std::move(static_cast<TypedAttempt*>(attempt)->response));
     };
     call->needs_quorum = !std::is_same_v<ResponseProto, proto::FleetStatus>;
+    call->is_change = requires(RequestProto message) { message.request_id(); };
     StartCall(call, extra_timeout);
   }
 
@@ -107,6 +108,7 @@ class RpcLoop {
     TimePoint last_attempt_time;
     // A replica answers a status call even when it is cut off from the others.
     bool needs_quorum = true;
+    bool is_change = false;
   };
 
   void Run();
@@ -114,6 +116,7 @@ class RpcLoop {
   void ScheduleAttempt(const std::shared_ptr<RetriedCall>& call, Duration delay);
   // How much longer the call should wait for its outstanding attempt before it starts another.
   Duration GetRemainingHedgeDelay(const RetriedCall& call) const;
+  size_t ChooseFirstReplica() const;
   void StartAttempt(const std::shared_ptr<RetriedCall>& call);
   void FinishAttempt(const std::shared_ptr<RetriedCall>& call, size_t replica);
   static void FinishCall(RetriedCall& call, const absl::Status& status, Attempt* attempt = nullptr);
@@ -126,6 +129,8 @@ class RpcLoop {
   size_t current_replica_;
   // By replica: when it last completed a call that needs a quorum.
   std::vector<TimePoint> success_times_;
+  // By replica: the outstanding attempts.
+  std::vector<uint32_t> attempt_counts_;
   grpc::CompletionQueue queue_;
 
   std::mutex mutex_;

@@ -2,9 +2,9 @@
 
 #include <absl/time/clock.h>
 #include <google/protobuf/util/json_util.h>
-#include <spdlog/async.h>
 #include <spdlog/sinks/rotating_file_sink.h>
 
+#include <asio/post.hpp>
 #include <nlohmann/json.hpp>
 
 #include "capsule/control.pb.h"
@@ -16,62 +16,12 @@ constexpr size_t kMaxFileBytes = size_t{64} << 20;
 constexpr size_t kRotatedFileCount = 4;
 constexpr size_t kMaxQueuedLines = 8192;
 constexpr uint32_t kMaxDenialsPerSecond = 100;
-constexpr size_t kMaxDescribedRequestBytes = 8192;
+constexpr size_t kMaxCopiedRequestBytes = 16384;
 constexpr size_t kMaxErrorBytes = 512;
 
-}  // namespace
-
-absl::StatusOr<std::unique_ptr<AuditLog>> AuditLog::Open(const std::filesystem::path& path) {
-  std::unique_ptr<AuditLog> log(new AuditLog());
-  spdlog::sink_ptr sink;
-  try {
-    sink = std::make_shared<spdlog::sinks::rotating_file_sink_mt>(path, kMaxFileBytes,
-                                                                  kRotatedFileCount);
-  } catch (const spdlog::spdlog_ex& error) {
-    return MakeError(absl::StatusCode::kFailedPrecondition, "cannot open the audit log: {}",
-                     error.what());
-  }
-  log->writer_ = std::make_shared<spdlog::details::thread_pool>(kMaxQueuedLines, 1);
-  log->logger_ = std::make_shared<spdlog::async_logger>(
-      "audit", std::move(sink), log->writer_, spdlog::async_overflow_policy::overrun_oldest);
-  log->logger_->set_pattern("%v");
-  log->logger_->flush_on(spdlog::level::info);
-  return log;
-}
-
-std::string AuditLog::DescribeRequest(const google::protobuf::Message& request) {
-  const auto* access = dynamic_cast<const proto::AccessMemoryRequest*>(&request);
-  if (access != nullptr) {
-    return nlohmann::ordered_json{{"request_id", access->request_id()},
-                                  {"allocation_id", std::to_string(access->allocation_id())},
-                                  {"snapshot", access->snapshot()},
-                                  {"clear", access->clear()},
-                                  {"load", !access->load().empty()}}
-        .dump();
-  }
-  google::protobuf::util::JsonPrintOptions options;
-  options.preserve_proto_field_names = true;
-  std::string json;
-  if (request.ByteSizeLong() > kMaxDescribedRequestBytes ||
-      !google::protobuf::util::MessageToJsonString(request, &json, options).ok()) {
-    return fmt::format(R"({{"omitted_bytes":{}}})", request.ByteSizeLong());
-  }
-  return json;
-}
-
-void AuditLog::Append(const AuditRecord& record) {
-  if (absl::IsUnauthenticated(record.status) || absl::IsPermissionDenied(record.status)) {
-    if (Clock::now() >= denial_window_end_) {
-      denial_window_end_ = Clock::now() + std::chrono::seconds(1);
-      denial_count_in_window_ = 0;
-    }
-    if (++denial_count_in_window_ > kMaxDenialsPerSecond) {
-      ++omitted_denial_count_;
-      return;
-    }
-  }
+std::string FormatLine(const AuditRecord& record, absl::Time time, uint64_t omitted_count) {
   nlohmann::ordered_json line = {
-      {"time", absl::FormatTime("%Y-%m-%dT%H:%M:%E3SZ", absl::Now(), absl::UTCTimeZone())},
+      {"time", absl::FormatTime("%Y-%m-%dT%H:%M:%E3SZ", time, absl::UTCTimeZone())},
       {"method", record.method},
       {"peer", record.peer},
       {"role", "unknown"},
@@ -84,12 +34,68 @@ void AuditLog::Append(const AuditRecord& record) {
   if (record.created_allocation_id != 0) {
     line["created_allocation_id"] = std::to_string(record.created_allocation_id);
   }
-  if (omitted_denial_count_ > 0) line["omitted_denials"] = std::exchange(omitted_denial_count_, 0);
+  if (omitted_count > 0) line["omitted_lines"] = omitted_count;
   std::string text = line.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace);
-  if (!record.request_json.empty()) {
-    text.insert(text.size() - 1, R"(,"request":)" + record.request_json);
+  google::protobuf::util::JsonPrintOptions options;
+  options.preserve_proto_field_names = true;
+  std::string request_json;
+  if (record.request &&
+      google::protobuf::util::MessageToJsonString(*record.request, &request_json, options).ok()) {
+    text.insert(text.size() - 1, R"(,"request":)" + request_json);
   }
-  logger_->info(text);
+  return text;
+}
+
+}  // namespace
+
+absl::StatusOr<std::unique_ptr<AuditLog>> AuditLog::Open(const std::filesystem::path& path) {
+  std::unique_ptr<AuditLog> log(new AuditLog());
+  try {
+    log->logger_.emplace("audit", std::make_shared<spdlog::sinks::rotating_file_sink_st>(
+                                      path, kMaxFileBytes, kRotatedFileCount));
+  } catch (const spdlog::spdlog_ex& error) {
+    return MakeError(absl::StatusCode::kFailedPrecondition, "cannot open the audit log: {}",
+                     error.what());
+  }
+  log->logger_->set_pattern("%v");
+  return log;
+}
+
+std::shared_ptr<const google::protobuf::Message> AuditLog::CopyRequest(
+    const google::protobuf::Message& request) {
+  if (const auto* access = dynamic_cast<const proto::AccessMemoryRequest*>(&request)) {
+    auto copy = std::make_shared<proto::AccessMemoryRequest>();
+    copy->set_request_id(access->request_id());
+    copy->set_allocation_id(access->allocation_id());
+    copy->set_epoch(access->epoch());
+    copy->set_snapshot(access->snapshot());
+    copy->set_clear(access->clear());
+    if (!access->load().empty()) copy->add_load();
+    return copy;
+  }
+  std::shared_ptr<google::protobuf::Message> copy(request.New());
+  if (request.ByteSizeLong() <= kMaxCopiedRequestBytes) copy->CopyFrom(request);
+  return copy;
+}
+
+void AuditLog::Append(AuditRecord record) {
+  const bool is_denial =
+      absl::IsUnauthenticated(record.status) || absl::IsPermissionDenied(record.status);
+  if (is_denial && Clock::now() >= denial_window_end_) {
+    denial_window_end_ = Clock::now() + std::chrono::seconds(1);
+    denial_count_in_window_ = 0;
+  }
+  if ((is_denial && ++denial_count_in_window_ > kMaxDenialsPerSecond) ||
+      queued_count_ >= kMaxQueuedLines) {
+    ++omitted_count_;
+    return;
+  }
+  ++queued_count_;
+  asio::post(writer_, [this, record = std::move(record), time = absl::Now(),
+                       omitted_count = std::exchange(omitted_count_, 0)] {
+    logger_->info(FormatLine(record, time, omitted_count));
+    if (--queued_count_ == 0) logger_->flush();
+  });
 }
 
 }  // namespace capsule::replica

@@ -2,9 +2,12 @@
 // each call that is denied. docs/security.md gives the fields.
 #pragma once
 
+#include <absl/time/time.h>
 #include <google/protobuf/message.h>
-#include <spdlog/async_logger.h>
+#include <spdlog/logger.h>
 
+#include <asio/thread_pool.hpp>
+#include <atomic>
 #include <filesystem>
 #include <memory>
 #include <optional>
@@ -22,33 +25,38 @@ struct AuditRecord {
   std::string peer;
   // Absent: the call had no credential of this fleet.
   std::optional<Identity> identity;
-  // The request as AuditLog::DescribeRequest() gives it. Empty for a denied call.
-  std::string request_json;
+  // The request as AuditLog::CopyRequest() gives it. Null for a denied call.
+  std::shared_ptr<const google::protobuf::Message> request;
   absl::Status status;
   // The allocation that the call created. 0: none.
   uint64_t created_allocation_id = 0;
 };
 
-// A thread of its own writes the file, so a slow or full disk loses lines and delays no call. Use
-// it from one thread. Destruction writes the remaining lines.
+// A thread of its own formats and writes the lines, so a slow or full disk loses lines and delays
+// no call. Use it from one thread. Destruction writes the remaining lines.
 class AuditLog {
  public:
   static absl::StatusOr<std::unique_ptr<AuditLog>> Open(const std::filesystem::path& path);
 
-  // A JSON object without memory contents, and without anything else when it would be very long.
-  static std::string DescribeRequest(const google::protobuf::Message& request);
+  ~AuditLog() { writer_.join(); }
 
-  void Append(const AuditRecord& record);
+  // A copy without memory contents, and without anything else when it would be very long.
+  static std::shared_ptr<const google::protobuf::Message> CopyRequest(
+      const google::protobuf::Message& request);
+
+  void Append(AuditRecord record);
 
  private:
   AuditLog() = default;
 
-  std::shared_ptr<spdlog::details::thread_pool> writer_;
-  std::shared_ptr<spdlog::async_logger> logger_;
+  std::optional<spdlog::logger> logger_;
+  std::atomic<size_t> queued_count_ = 0;
+  asio::thread_pool writer_{1};
   // Denials are rate limited, so that a flood of them cannot rotate the other lines away.
   TimePoint denial_window_end_;
   uint32_t denial_count_in_window_ = 0;
-  uint64_t omitted_denial_count_ = 0;
+  // Since the last line that was queued.
+  uint64_t omitted_count_ = 0;
 };
 
 }  // namespace capsule::replica

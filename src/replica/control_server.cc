@@ -30,22 +30,19 @@ using AcceptFunction = void (Service::*)(grpc::ServerContext*, Request*, Writer*
                                          grpc::CompletionQueue*, grpc::ServerCompletionQueue*,
                                          void*);
 
-// Serializing one of these can take longer than the event loop may stall.
-template <typename Response>
+template <typename Result, typename Response = typename Result::value_type>
 constexpr bool kCanBeLarge = std::is_same_v<Response, proto::AllocationList> ||
                              std::is_same_v<Response, proto::TenantList> ||
-                             std::is_same_v<Response, proto::AccessMemoryResult> ||
-                             std::is_same_v<Response, proto::FleetStatus>;
-constexpr size_t kMaxInlineUpdateCount = 64;
+                             std::is_same_v<Response, proto::AccessMemoryResult>;
+constexpr size_t kMaxSmallUpdateCount = 256;
 
-// Calls `start(tag)`, on `pool` unless that is null, and resumes with the result of the gRPC
-// operation that got the tag.
+// Calls `start(tag)` on `pool`, and resumes with the result of the gRPC operation that got the tag.
+// Starting an operation serializes, encrypts and sends, which would cost the event loop more than
+// the call's handler does.
 template <typename Start>
-Task<bool> AwaitCompletion(asio::thread_pool* pool, Start start) {
-  return AwaitCallback<bool>([pool, start = std::move(start)](const auto& callback) {
-    void* tag = new CompletionCallback(callback);
-    if (pool == nullptr) return start(tag);
-    asio::post(*pool, [start, tag] { start(tag); });
+Task<bool> AwaitCompletion(asio::thread_pool& pool, Start start) {
+  return AwaitCallback<bool>([&pool, start = std::move(start)](const auto& callback) {
+    asio::post(pool, [start, tag = new CompletionCallback(callback)] { start(tag); });
   });
 }
 
@@ -78,9 +75,9 @@ absl::Status ValidateRequestId(const Request& request) {
 
 template <typename Request, typename Writer>
 struct Call {
-  Task<bool> Accept(Service& service, AcceptFunction<Request, Writer> accept,
-                    grpc::ServerCompletionQueue* queue) {
-    return AwaitCompletion(nullptr, [this, &service, accept, queue](void* tag) {
+  Task<bool> Accept(asio::thread_pool& pool, Service& service,
+                    AcceptFunction<Request, Writer> accept, grpc::ServerCompletionQueue* queue) {
+    return AwaitCompletion(pool, [this, &service, accept, queue](void* tag) {
       (service.*accept)(&context, &request, &writer, queue, queue, tag);
     });
   }
@@ -93,7 +90,7 @@ struct Call {
       if (result.ok()) return writer.Finish(*result, grpc::Status::OK, tag);
       writer.FinishWithError(ToGrpcStatus(result.status()), tag);
     };
-    return AwaitCompletion(kCanBeLarge<Response> ? &pool : nullptr, finish);
+    return AwaitCompletion(pool, finish);
   }
 
   Task<bool> WriteUpdate(asio::thread_pool& pool, const WatchUpdate& update) {
@@ -103,13 +100,12 @@ struct Call {
       for (const auto& allocation : update.allocations) *list.add_allocations() = *allocation;
       writer.Write(list, tag);
     };
-    return AwaitCompletion(update.allocations.size() > kMaxInlineUpdateCount ? &pool : nullptr,
-                           write);
+    return AwaitCompletion(pool, write);
   }
 
-  Task<bool> FinishStream(const absl::Status& status) {
+  Task<bool> FinishStream(asio::thread_pool& pool, const absl::Status& status) {
     return AwaitCompletion(
-        nullptr, [this, &status](void* tag) { writer.Finish(ToGrpcStatus(status), tag); });
+        pool, [this, &status](void* tag) { writer.Finish(ToGrpcStatus(status), tag); });
   }
 
   grpc::ServerContext context;
@@ -141,7 +137,7 @@ class ControlServer {
   Task<void> AcceptCalls(AcceptFunction<Request, Writer> accept, Serve serve) {
     while (true) {
       auto call = std::make_unique<Call<Request, Writer>>();
-      const bool is_accepted = co_await call->Accept(service_, accept, queue_.get());
+      const bool is_accepted = co_await call->Accept(sender_, service_, accept, queue_.get());
       if (is_accepted) SpawnTask(parts_.io_context, serve(std::move(call)));
     }
   }
@@ -176,7 +172,7 @@ class ControlServer {
       if (response.ok()) record.created_allocation_id = response->allocation().id();
     }
     AppendAuditRecord(method.name, call->context, response.status(), record);
-    co_await call->Respond(parts_.pool, response);
+    co_await call->Respond(kCanBeLarge<decltype(response)> ? parts_.pool : sender_, response);
   }
 
   template <typename Api, typename Request, typename Response, typename UnaryCall>
@@ -197,24 +193,25 @@ class ControlServer {
     // them.
     call.request.DiscardUnknownFields();
     if (method.audit == Audit::kAllCalls) {
-      record.request_json = AuditLog::DescribeRequest(call.request);
+      record.request = AuditLog::CopyRequest(call.request);
     }
     co_return co_await (method.api->*method.handler)(std::move(caller), std::move(call.request));
   }
 
   void AppendAuditRecord(std::string_view method, const grpc::ServerContext& context,
                          const absl::Status& status, AuditRecord& record) const {
-    if (record.request_json.empty() && !absl::IsUnauthenticated(status) &&
-        !absl::IsPermissionDenied(status)) {
+    if (!record.request && !absl::IsUnauthenticated(status) && !absl::IsPermissionDenied(status)) {
       return;
     }
     record.method = method;
     record.peer = context.peer();
     record.status = status;
-    parts_.audit_log.Append(record);
+    parts_.audit_log.Append(std::move(record));
   }
 
   ControlServerParts parts_;
+  // Starts every gRPC operation but the large responses, which would delay the others.
+  asio::thread_pool sender_{2};
   Service service_;
   std::unique_ptr<grpc::ServerCompletionQueue> queue_;
   std::unique_ptr<grpc::Server> server_;
@@ -318,7 +315,7 @@ Task<void> ControlServer::ServeWatch(std::unique_ptr<WatchCall> call) {
   AuditRecord record;
   const absl::Status status = co_await HandleWatch(*call, record);
   AppendAuditRecord("WatchAllocations", call->context, status, record);
-  co_await call->FinishStream(status);
+  co_await call->FinishStream(sender_, status);
 }
 
 Task<absl::Status> ControlServer::HandleWatch(WatchCall& call, AuditRecord& record) {
@@ -339,7 +336,9 @@ Task<absl::Status> ControlServer::SendWatchUpdate(WatchCall& call, WatchUpdate u
         co_await Authenticate(call.context, ComputeDeadline(call.context, call.request), identity);
     if (!caller.ok()) co_return caller.status();
   }
-  const bool is_written = co_await call.WriteUpdate(parts_.pool, update);
+  asio::thread_pool& pool =
+      update.allocations.size() > kMaxSmallUpdateCount ? parts_.pool : sender_;
+  const bool is_written = co_await call.WriteUpdate(pool, update);
   co_return is_written ? absl::OkStatus() : absl::CancelledError("the client closed the stream");
 }
 

@@ -93,16 +93,27 @@ void TenantDirectory::Start() {
 Task<void> TenantDirectory::PollVersion() {
   while (true) {
     const TimePoint start_time = Clock::now();
-    const store::ReadResult version = co_await ReadKey(store_, kVersionKey);
-    if (version.ok()) {
-      if (std::exchange(version_, *version) != *version) {
-        cache_.clear();
-        ++cache_generation_;
-      }
-      cache_expiry_ = start_time + kCacheLease;
-    }
+    (co_await RefreshCache()).IgnoreError();
     co_await SleepFor(start_time + kPollInterval - Clock::now());
   }
+}
+
+Task<absl::Status> TenantDirectory::RefreshCache() {
+  const std::function<Task<absl::Status>()> read = [this] { return ReadVersion(); };
+  const auto status = co_await version_read_.Get(read);
+  co_return *status;
+}
+
+Task<absl::Status> TenantDirectory::ReadVersion() {
+  const TimePoint start_time = Clock::now();
+  const store::ReadResult version = co_await ReadKey(store_, kVersionKey);
+  if (!version.ok()) co_return MakeStoreUnavailableError(version.status());
+  if (std::exchange(version_, *version) != *version) {
+    cache_.clear();
+    ++cache_generation_;
+  }
+  cache_expiry_ = start_time + kCacheLease;
+  co_return absl::OkStatus();
 }
 
 Task<store::ReadResult> TenantDirectory::ReadUntilDeadline(std::string key, TimePoint deadline) {
@@ -115,10 +126,11 @@ Task<store::ReadResult> TenantDirectory::ReadUntilDeadline(std::string key, Time
 }
 
 ResultTask<TenantRecordPointer> TenantDirectory::Find(std::string name, TimePoint deadline) {
-  if (const auto cached = cache_.find(name);
-      cached != cache_.end() && Clock::now() < cache_expiry_) {
-    co_return cached->second;
+  // The lease lapses under load, when one shared read costs less than a read for each call.
+  if (Clock::now() >= cache_expiry_ && cache_.contains(name)) {
+    CAPSULE_CO_RETURN_IF_ERROR(co_await RefreshCache());
   }
+  if (const auto cached = cache_.find(name); cached != cache_.end()) co_return cached->second;
   CAPSULE_CO_RETURN_IF_ERROR(ValidateName(name));
   const uint64_t generation = cache_generation_;
   const std::string key = kTenantKeyPrefix + name;

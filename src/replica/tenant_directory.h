@@ -43,6 +43,9 @@ class TenantDirectory {
 
  private:
   Task<void> PollVersion();
+  // On success the cache has every change that was acknowledged before the call.
+  Task<absl::Status> RefreshCache();
+  Task<absl::Status> ReadVersion();
   Task<store::ReadResult> ReadUntilDeadline(std::string key, TimePoint deadline);
   ResultTask<uint32_t> TakeTenantId(TimePoint deadline);
   // Returns nothing when the write conflicted or its outcome is unknown. A request without an ID
@@ -61,6 +64,7 @@ class TenantDirectory {
   // Rises when the cache is emptied. A read that began before that is not cached.
   uint64_t cache_generation_ = 0;
   TimePoint cache_expiry_;
+  SharedRead<absl::Status> version_read_;
 
   // These keep thousands of concurrent calls from delaying the cells' own store calls.
   Semaphore read_slots_{32};

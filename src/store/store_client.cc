@@ -96,21 +96,28 @@ class StoreClient::HedgedCall : public std::enable_shared_from_this<HedgedCall<R
     if (remaining <= Duration::zero()) return Finish(last_error_);
     const size_t endpoint_index =
         (first_endpoint_index_ + attempt_count_++) % client_.transport_->endpoint_count();
-    client_.transport_->StartCall(
-        endpoint_index, method_, request_, remaining,
-        [self = this->shared_from_this(), endpoint_index,
-         start_time = Clock::now()](absl::StatusOr<Response> result) mutable {
-          const Duration latency = Clock::now() - start_time;
-          asio::io_context& io_context = self->client_.io_context_;
-          asio::post(io_context, [self = std::move(self), endpoint_index, latency,
-                                  result = std::move(result)]() mutable {
-            self->HandleResult(endpoint_index, latency, std::move(result));
-          });
-        });
+    asio::post(client_.sender_, [self = this->shared_from_this(), endpoint_index, remaining] {
+      SendAttempt(self, endpoint_index, remaining);
+    });
     ScheduleAttempt(std::min(hedge_delay_, remaining));
   }
 
  private:
+  // Runs on the sender's thread, so it uses only the constant members.
+  static void SendAttempt(const std::shared_ptr<HedgedCall>& self, size_t endpoint_index,
+                          Duration timeout) {
+    auto on_result = [self, endpoint_index,
+                      start_time = Clock::now()](absl::StatusOr<Response> result) {
+      asio::post(self->client_.io_context_,
+                 [self, endpoint_index, latency = Clock::now() - start_time,
+                  result = std::move(result)]() mutable {
+                   self->HandleResult(endpoint_index, latency, std::move(result));
+                 });
+    };
+    self->client_.transport_->StartCall(endpoint_index, self->method_, self->request_, timeout,
+                                        std::move(on_result));
+  }
+
   void ScheduleAttempt(Duration delay) {
     timer_.expires_after(delay);
     timer_.async_wait([self = this->shared_from_this()](const asio::error_code& error) {

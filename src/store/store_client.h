@@ -7,6 +7,7 @@
 #pragma once
 
 #include <asio/io_context.hpp>
+#include <asio/thread_pool.hpp>
 #include <cstdint>
 #include <functional>
 #include <memory>
@@ -99,6 +100,8 @@ class StoreClient {
   Duration smoothed_latency_{};
   int64_t newest_revision_ = 0;
   int64_t next_compaction_revision_ = 0;
+  // Starts the attempts, which serializes, encrypts and sends. Destroyed before `transport_`.
+  asio::thread_pool sender_{1};
 };
 
 }  // namespace capsule::store

@@ -33,7 +33,7 @@ TEST(AuditLogTest, KeepsAUsersTextInsideOneLine) {
   request.mutable_spec()->set_name(text);
   const auto lines =
       WriteAndParse({{"CreateAllocation", "peer", Identity{false, text, 1},
-                      AuditLog::DescribeRequest(request), absl::NotFoundError(text + "\xff"), 0}});
+                      AuditLog::CopyRequest(request), absl::NotFoundError(text + "\xff"), 0}});
   ASSERT_EQ(lines.size(), 1);
   EXPECT_EQ(lines[0]["role"], "tenant");
   EXPECT_EQ(lines[0]["tenant"], text);
@@ -44,21 +44,22 @@ TEST(AuditLogTest, KeepsAUsersTextInsideOneLine) {
 TEST(AuditLogTest, OmitsMemoryContents) {
   proto::AccessMemoryRequest request;
   request.add_load()->add_words(123456789);
-  const std::string description = AuditLog::DescribeRequest(request);
-  EXPECT_EQ(nlohmann::json::parse(description)["load"], true);
-  EXPECT_EQ(description.find("123456789"), std::string::npos);
+  const auto lines =
+      WriteAndParse({{"AccessMemory", "peer", {}, AuditLog::CopyRequest(request), {}, 0}});
+  EXPECT_EQ(lines.at(0)["request"].dump(), R"({"load":[{}]})");
 }
 
 TEST(AuditLogTest, CountsTheDenialsThatItOmits) {
   constexpr size_t kDenialCount = 1000;
   std::vector<AuditRecord> records(
-      kDenialCount, {"GetAllocation", "peer", {}, "", absl::UnauthenticatedError("denied"), 0});
-  records.push_back({"PutTenant", "peer", Identity{true, "", 0}, "{}", absl::OkStatus(), 0});
+      kDenialCount,
+      {"GetAllocation", "peer", {}, nullptr, absl::UnauthenticatedError("denied"), 0});
+  records.push_back({"PutTenant", "peer", Identity{true, "", 0}, nullptr, absl::OkStatus(), 0});
   const auto lines = WriteAndParse(records);
   EXPECT_LT(lines.size(), kDenialCount);
   EXPECT_EQ(lines.back()["method"], "PutTenant");
   size_t accounted_count = lines.size();
-  for (const nlohmann::json& line : lines) accounted_count += line.value("omitted_denials", 0);
+  for (const nlohmann::json& line : lines) accounted_count += line.value("omitted_lines", 0);
   EXPECT_EQ(accounted_count, records.size());
 }
 

@@ -162,12 +162,12 @@ TEST_F(ControlApiTest, LoadsAndSnapshotsTheWholeMemoryOfASwitch) {
 
 TEST_F(ControlApiTest, ReportsStatusAndChangesNothingWithoutAQuorum) {
   InjectFaultInto(FaultKind::kKill, {1, 2});
-  const auto survivor = Connect("", 3, std::chrono::seconds(2));
+  const auto minority_client = Connect("", 3, std::chrono::seconds(2));
   ASSERT_TRUE(WaitUntil([&] {
-    const absl::StatusOr<FleetInfo> fleet = survivor->GetFleetStatus();
+    const absl::StatusOr<FleetInfo> fleet = minority_client->GetFleetStatus();
     return fleet.ok() && fleet->cells.size() == 1 && !fleet->cells[0].leader_id;
   }));
-  EXPECT_THAT(survivor->CreateAllocation(MakeSpec(1)), HasCode(StatusCode::kUnavailable));
+  EXPECT_THAT(minority_client->CreateAllocation(MakeSpec(1)), HasCode(StatusCode::kUnavailable));
 }
 
 TEST_F(ControlApiTest, AuditsChangesAndDenialsWithoutSecrets) {
