@@ -89,9 +89,36 @@ void CheckRepeatedCalls(CheckContext& context) {
   }
 }
 
+// A listing is one snapshot for each cell, except for the allocations that changed cell during the
+// call, which are read later. The next listing checks their blocks.
+bool WasImportedDuring(const CheckContext& context, const Record& record, const Listing& listing) {
+  const std::map<uint32_t, uint32_t>& cells = context.history.header.switch_cells;
+  bool was_in_other_cell = false;
+  for (const auto& [revision, other] :
+       context.epochs.at({record.allocation, record.epoch}).installed_records) {
+    if (revision > record.revision) break;
+    if (cells.at(other->switch_id) != cells.at(record.switch_id)) {
+      was_in_other_cell = true;
+    } else if (other->time < listing.invoked) {
+      was_in_other_cell = false;
+    }
+  }
+  return was_in_other_cell;
+}
+
+// A create whose switch fails is visible until it is refused, but never as serving.
+bool IsPendingRefusal(const CheckContext& context, const Record& record, const Listing& listing) {
+  return record.state != "serving" &&
+         std::ranges::any_of(context.history.calls, [&](const Call& call) {
+           return call.kind == CallKind::kCreate && call.name == record.name && !call.IsOk() &&
+                  !call.is_repeat && call.completed >= listing.invoked;
+         });
+}
+
 void CheckGrants(CheckContext& context, const Listing& listing) {
   std::map<std::pair<uint32_t, uint32_t>, const Record*> owners;
   for (const Record& record : listing.records) {
+    if (record.blocks.empty() || WasImportedDuring(context, record, listing)) continue;
     for (const uint32_t block : record.blocks) {
       context.Count("granted_blocks");
       const auto [owner, is_new] = owners.try_emplace({record.switch_id, block}, &record);
@@ -147,6 +174,7 @@ void CheckListings(CheckContext& context) {
     for (const Record& record : listing.records) {
       if (record.state != "deleted") listed[record.allocation] = &record;
       if (!context.allocations.contains(record.allocation) &&
+          !IsPendingRefusal(context, record, listing) &&
           reported_ids.insert(record.allocation).second) {
         context.AddViolation("idempotence", "no create returned " + FormatEvent(record));
       }

@@ -237,6 +237,32 @@ TEST_F(CheckerTest, RejectsARepeatedCreateAndItsOverlappingBlocks) {
   EXPECT_THAT(GetFailedChecks(), ElementsAre("grants", "idempotence"));
 }
 
+TEST_F(CheckerTest, AcceptsOverlappingBlocksOnlyForAnImportDuringTheListing) {
+  history.header.switch_cells[4] = 1;
+  Call& create = AddCall(CallKind::kCreate, 4000);
+  create.row_counts = create.result.row_counts;
+  create.result.allocation = kAllocation + 1;
+  create.result.switch_id = 4;
+  Record imported = MakeRecord(5001, 2);
+  imported.allocation = kAllocation + 1;
+  history.listings[0].records.push_back(imported);
+  EXPECT_THAT(GetFailedChecks(), IsEmpty());
+  imported.time = 4'900'000;
+  history.records.push_back(imported);
+  EXPECT_THAT(GetFailedChecks(), ElementsAre("grants"));
+}
+
+TEST_F(CheckerTest, AcceptsTheRecordOfARefusedCreateOnlyUntilTheRefusal) {
+  Call& create = AddCall(CallKind::kCreate, 5000);
+  create.name = "refused";
+  create.status = "RESOURCE_EXHAUSTED";
+  history.listings[0].records.push_back(
+      {.allocation = kAllocation + 1, .name = "refused", .state = "installing"});
+  EXPECT_THAT(GetFailedChecks(), IsEmpty());
+  create.completed = 4'999'000;
+  EXPECT_THAT(GetFailedChecks(), ElementsAre("idempotence"));
+}
+
 TEST_F(CheckerTest, RejectsARepeatWithAnotherResult) {
   Call& repeat = history.calls.emplace_back(history.calls.front());
   repeat.is_repeat = true;
