@@ -39,6 +39,7 @@ class SocketGroup {
   static absl::StatusOr<std::unique_ptr<SocketGroup>> Open(const Workload& workload,
                                                            const SocketGroupOptions& options);
 
+  size_t GetLaneCount() const { return lanes_.size(); }
   void SelectPhase(size_t phase_index);
 
   // The channel for the next capsule to the switch of `lane`. A lane with several channels changes

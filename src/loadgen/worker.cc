@@ -35,6 +35,9 @@ Worker::Worker(RunState& state, std::unique_ptr<SocketGroup> sockets, uint64_t s
     : state_(state),
       sockets_(std::move(sockets)),
       random_(state.workload.seed, stream),
+      // A worker that is behind the schedule fills a batch for each of its switches in every round.
+      drawn_arrivals_(std::clamp<size_t>(96 * sockets_->GetLaneCount(), 384, 8192)),
+      sorted_arrivals_(drawn_arrivals_.size()),
       phase_stats_(state.workload.phases.size()) {
   EnterPhase(0);
 }
@@ -164,7 +167,7 @@ std::span<const Worker::Arrival> Worker::DrawArrivals(int64_t limit_ns) {
   Random random = random_;
   ArrivalProcess process = arrivals_;
   size_t count = 0;
-  for (; count < kMaxArrivalsPerRound && process.GetNextTime() < limit_ns; ++count) {
+  for (; count < drawn_arrivals_.size() && process.GetNextTime() < limit_ns; ++count) {
     const uint32_t entry_index = tenant_set_->sampler.DrawIndex(random);
     drawn_arrivals_[count] = {static_cast<int64_t>(process.GetNextTime()), entry_index};
     ++positions[entry_index >> shift];
@@ -224,9 +227,21 @@ void Worker::SubmitRequest(uint32_t request_index) {
 }
 
 void Worker::ServeEndpoint(uint32_t socket_index) {
+  // One poll reads up to 32 sends of the switches, so fewer forwards mean an empty socket.
+  constexpr size_t kMinForwardsOfFullPoll = 32;
+  size_t total_count = 0;
+  for (size_t count = kMinForwardsOfFullPoll;
+       count >= kMinForwardsOfFullPoll && total_count < drawn_arrivals_.size();
+       total_count += count) {
+    count = HandleForwards(socket_index);
+  }
+}
+
+size_t Worker::HandleForwards(uint32_t socket_index) {
   // Every answer leaves through one socket, so that a round has one send for each client.
   Endpoint& endpoint = *sockets_->GetEndpoints().front();
-  for (const Forward& forward : sockets_->GetEndpoints()[socket_index]->Poll()) {
+  const std::span<const Forward> forwards = sockets_->GetEndpoints()[socket_index]->Poll();
+  for (const Forward& forward : forwards) {
     Tenant& tenant = ToTenant(forward.tag);
     lock_holder_.Acquire(tenant);
     if (!tenant.driver) continue;
@@ -234,6 +249,7 @@ void Worker::ServeEndpoint(uint32_t socket_index) {
                                  sockets_->GetChannel(tenant.lane, false));
   }
   lock_holder_.Release();
+  return forwards.size();
 }
 
 void Worker::PollChannel(Channel& channel) {

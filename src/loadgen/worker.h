@@ -64,9 +64,6 @@ class Worker {
  private:
   static constexpr uint8_t kNoSampleSet = 0xff;
 
-  // Between two looks at the sockets, when the worker is behind the schedule.
-  static constexpr size_t kMaxArrivalsPerRound = 384;
-
   struct Arrival {
     int64_t time_ns;
     uint32_t entry_index;
@@ -94,6 +91,8 @@ class Worker {
   // Returns how long the next round may wait for a datagram.
   Duration WaitForNextRound(int64_t round_start_ns, bool is_polling) const;
   void ServeEndpoint(uint32_t socket_index);
+  // Returns how many forwards it handled.
+  size_t HandleForwards(uint32_t socket_index);
   void PollChannel(Channel& channel);
   void HandleCompletion(const Completion& completion, Channel& channel, int64_t now_ns);
   CapsuleResult JudgeCompletion(const Completion& completion, const PendingRequest& request,
@@ -116,8 +115,9 @@ class Worker {
   int64_t schedule_ns_ = 0;
   std::shared_ptr<const TenantSet> tenant_set_ = std::make_shared<TenantSet>();
 
-  std::array<Arrival, kMaxArrivalsPerRound> drawn_arrivals_;
-  std::array<Arrival, kMaxArrivalsPerRound> sorted_arrivals_;
+  // Their size is the most that one round sends.
+  std::vector<Arrival> drawn_arrivals_;
+  std::vector<Arrival> sorted_arrivals_;
   TenantLockHolder lock_holder_;
 
   // A request's index is the tag of its capsule.
