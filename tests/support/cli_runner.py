@@ -9,6 +9,8 @@ from collections.abc import Callable, Iterator
 from pathlib import Path
 from typing import Any
 
+import pytest
+
 COUNTER_SOURCE = """\
 .array counts
 .argument index, amount
@@ -81,6 +83,9 @@ class CliRunner:
     def start_cluster(self, options: str = "") -> Iterator[None]:
         with self.start(f"up --foreground --json {options}") as launcher:
             assert launcher.stdout and launcher.stderr
-            # The launcher prints its result once the cluster is ready.
-            assert launcher.stdout.readline() and launcher.poll() is None, launcher.stderr.read()
+            # The launcher prints its result once the cluster is ready, or has failed to start.
+            output = launcher.stdout.readline()
+            if "partitions need a network namespace" in output:
+                pytest.skip(output)
+            assert output and "error" not in json.loads(output), launcher.stderr.read()
             yield
