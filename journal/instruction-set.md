@@ -39,4 +39,5 @@ reason: a token bucket needs compare, maximum and add on one word.
   enumeration of all paths.
 - With the version latch disabled, 41 of the 42 cases that change bounds at a stage boundary failed.
 - libFuzzer with ASan and UBSan ran for 10 minutes each on datagrams (3.7 M inputs) and assembly text
-  (6.4 M inputs) and found nothing. That was before the changes in [interpreter.md](interpreter.md).
+  (6.4 M inputs) and found nothing. Three more minutes each, after the changes in
+  [interpreter.md](interpreter.md), found nothing either.

@@ -24,6 +24,9 @@ it from the core's own caches. Medians of 40, as total time / longest slice, in 
 Totals varied by a factor of two between runs. The first guess, 16,384 words, gave merge slices of 42
 and 49 us, more than a whole round. **8,192** keeps them near 15 us at no measurable cost in total time.
 
+The table predates the interleaving of stages, which made copying and zeroing up to six times slower and
+the longest slice 36 us. [interpreter.md](interpreter.md) has those figures.
+
 Timed inside running switches (`bench/memory/moves.toml`, load average 33), the 16,264 slices of a run
 took 10 us at p50, 54 us at p99 and 609 us at most. They were 0.24% of the packet threads' wall time.
 A resize took 0.36 ms at p50 and 1.3 ms at p99 from the switch's receipt of the placement to its

@@ -1,9 +1,9 @@
 // Loads one server through real sockets, checks every answer and prints one line of figures.
 #include <fmt/core.h>
-#include <sys/resource.h>
 
 #include <CLI/CLI.hpp>
 
+#include "base/process.h"
 #include "dataplane/packet_thread.h"
 #include "dataplane/servers.h"
 
@@ -49,10 +49,7 @@ int Measure(const Options& options) {
     const MemcachedResult result = MeasureMemcached(options.load);
     return Report(options, result.load, result.server_cpu_s);
   }
-  rlimit descriptors{};
-  getrlimit(RLIMIT_NOFILE, &descriptors);
-  descriptors.rlim_cur = descriptors.rlim_max;
-  setrlimit(RLIMIT_NOFILE, &descriptors);
+  RaiseOpenFileLimit();
 
   UdpLoad load(options.load, options.server == "xdp" ? CreateXdpNetwork() : kLoopbackIp);
   const Traffic traffic(options.is_cache_only ? Mix::kCacheOnly : Mix::kMixed, load.GetEndpoints(),

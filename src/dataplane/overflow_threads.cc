@@ -7,6 +7,7 @@
 namespace capsule::dataplane {
 namespace {
 
+// A full receive buffer. Waking at 8 cost a fifth more CPU; see journal/unbatched-traffic.md.
 constexpr size_t kMinDatagramsToWake = 32;
 // A thread that finds fewer datagrams leaves the socket to the others.
 constexpr size_t kMinDatagramsToStayAwake = 4;

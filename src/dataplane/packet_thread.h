@@ -4,7 +4,7 @@
 // neither. It allocates nothing and never waits for the control thread, which calls the methods
 // below.
 //
-// The kernel costs about 7 us per unbatched capsule, 40 times as much as the pipeline. So when such
+// The kernel costs about 7 us per unbatched capsule, far more than the pipeline. So when such
 // traffic backs up, overflow threads wake and share the receiving and sending. They take turns in
 // the one pipeline under a mutex, which is otherwise uncontended. See journal/unbatched-traffic.md.
 #pragma once

@@ -37,7 +37,7 @@ struct PipelineOptions {
   uint64_t nonce_seed = 0;
   // Submit completes the oldest capsule to stay within this number, 1 to Pipeline::kMaxInFlight.
   // The rows of the younger ones are being prefetched meanwhile.
-  uint32_t max_in_flight = 16;
+  uint32_t max_in_flight = 8;
 };
 
 class Pipeline {

@@ -24,14 +24,6 @@ class Outbox {
     while (!GetBuffer(destination).AppendReply(header, results, payload)) Flush();
   }
 
-  // Answers a forwarded capsule on behalf of the switch, directly to its client.
-  void AddReplyToClient(const ForwardHeader& forward, std::span<const Word> results,
-                        std::span<const std::byte> payload = {}) {
-    AddReply(forward.client(),
-             {.request_id = forward.request_id, .epoch = forward.epoch, .version = forward.version},
-             results, payload);
-  }
-
   void AddForward(Address destination, const ForwardHeader& header, std::span<const Word> arguments,
                   std::span<const Word> results, std::span<const std::byte> payload) {
     while (!GetBuffer(destination).AppendForward(header, arguments, results, payload)) Flush();

@@ -1,0 +1,47 @@
+# One capsule per datagram
+
+A switch must hold 300,000 unbatched capsules/s from thousands of sockets, and should hold 600,000. One
+thread does not: it answered 121,000 to 140,000 a second and lost the rest. A bare echo server does no
+better (155,000 to 162,000), so the cost is the kernel's, about 6 us for a receive and a send.
+
+All figures: `socket_bench --batch 1 --sockets 2048 --threads 12 --rate R`, open loop, 1 s runs on an
+otherwise idle 32-vCPU VM, three runs each. p99 varied widely between runs.
+
+| Design | Offered | Verified | Cores | p99, us | Lost |
+|---|---|---|---|---|---|
+| One thread | 300,000 | 121,000-140,000 | 1.1 | 77,000-82,000 | 53-60% |
+| AF_XDP over veth, one queue, copy mode | 300,000 | 193,000-219,000 | 1.0 | 28,000-29,000 | 27-36% |
+| | 600,000 | 196,000-243,000 | 1.0 | 25,000-31,000 | 60-67% |
+| 6 threads with `SO_REUSEPORT` | 300,000 | 300,000 | 4.3-4.4 | 295, 318, 476 | 0 |
+| | 600,000 | 600,000 | 5.0 | 592, 605, 2,920 | 0 |
+| **Overflow threads** | 300,000 | 300,000 | 2.7-3.0 | 649, 791, 1,153 | 0 |
+| | 600,000 | 593,000-600,000 | 4.7-5.1 | 385, 855, 22,159 | 0, 0, 1.1% |
+
+AF_XDP is the cheapest per core, by a factor of 1.5 to 2, but over veth its transmit still runs the
+clients' receive path in the switch's thread. It would need several queues and threads too, and it needs
+root, an interface of its own and no GSO.
+
+`SO_REUSEPORT` has the better tail at 300,000/s. But its threads always run: batched traffic, which is
+the normal case, would be spread over six threads that contend for the pipeline on machines that host
+dozens of switches. Overflow threads sleep until the packet thread receives a full buffer of single
+datagrams, and sleep again when they find fewer than 4. Both losers are in `bench/dataplane`.
+
+## The mutex
+
+The packet thread was meant to take no lock. Two designs keep that rule, and neither was built. Handing
+only the sends to other threads leaves one thread receiving everything. Handing whole batches to a
+dedicated pipeline thread needs either a spinning core or two wake-ups per batch, at about 12 us each.
+The mutex is uncontended unless overflow threads are awake, is held only while a batch executes, and is
+never taken by the control thread. The price is that two datagrams of one sender can be reordered while
+overflow threads run, which UDP allows anyway.
+
+## When to wake
+
+| Wake at / sleep below | 300,000/s: cores | p50, us | p99, us | 600,000/s: cores | p99, us |
+|---|---|---|---|---|---|
+| **32 / 4** | 2.9-3.2 | 224 | 668, 742, 783 | 4.7-4.9 | 899, 1,993, 3,868 |
+| 8 / 4 | 3.6-3.8 | 166 | 528, 754, 1,069 | 5.2-5.4 | 4,808, 5,146, 7,090 |
+| 8 / 1 | 3.6-3.9 | 131 | 432, 2,089, 4,511 | 5.3-5.7 | 254, 766, 1,456 |
+
+Waking earlier lowers the median and costs a fifth more CPU. No setting kept p99 under 1 ms in every run
+at 600,000/s, so the cheapest stays.
