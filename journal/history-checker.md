@@ -1,0 +1,72 @@
+# The history checker, and what it found
+
+## Problem
+
+The simulator has no sockets, threads, etcd or client library, and the load generator was written
+alongside the product. The promises also needed a check of real processes by an author who wrote none
+of them. `tests/history` was written from the design, the manuals and the public headers.
+
+All figures are from a shared 32-core VM whose load average was between 30 and 170.
+
+## Design
+
+| Choice | Alternative | Why |
+|---|---|---|
+| Swaps of unique values, with a zone test over chains of swaps | A general search, which is exponential in unknown outcomes | O(n log n), and a crash leaves hundreds of unknown outcomes. It agrees with exhaustive search on 30,000 random histories |
+| Each word encodes its write, array and row | Counters | A foreign, leftover, misplaced or torn word names its source. A counter cannot tell one lost write plus one repeated write from none |
+| A bulk-loaded table in every allocation | Registers only | Freed blocks would be almost all zero, and missing zeroing would rarely show |
+| A raw client without timeouts | The library only | The library leaves a lost epoch at once and withholds its replies, which hides a switch that still answers |
+| Missed time limits are compared with recorded stalls | Wider limits | The limits stay at 1 s and 2 s, and a run that the machine spoiled is inconclusive, not passed |
+
+## Defects in the product
+
+No run returned a wrong word, lost an acknowledged allocation, or got an answer from a superseded epoch.
+
+| Finding | Evidence | Fix | Afterwards |
+|---|---|---|---|
+| P5 was missed when the leader died about 600 ms after a switch. Its successor restarted the 750 ms silence timer | Notices after 2,011, 2,031 and 2,059 ms; 1,810 and 1,940 ms in other runs. Killing both at once took only 1,222 ms | A new leader uses the silence that witnesses have measured | 1,287 to 1,510 ms in five runs of `late_leader_kill` |
+| A rotated token reached clients before the switch. If the leader failed in between, a healthy switch rejected every capsule until the next election, or for as long as there was no quorum | 272 rejected capsules in `random`, seed 16 | Clients see the token once the switch has confirmed it | Not seen again. The window is milliseconds wide, so that is weak evidence |
+| A listing showed one block in two allocations. The source of a move had restarted, and its record kept the released blocks until the move was decided. Memory was not shared | Two runs | Such a record has no layout | Not seen again |
+| Failover after a pause or partition of the leader had almost no margin | 760 to 995 ms in most runs, and 1,069, 1,143 and 1,189 ms | A shorter etcd election and takeover delay, and list calls paced by size | See below |
+
+After the first of those failover changes, four runs still took 1,033 to 1,110 ms, with a load average
+above 100 and at most 42 ms of recorded stalls. Three of them, repeated at `nice -15` on a newer build,
+took 519 to 752 ms. So CPU starvation was the likely cause, and the stall probe had missed it: the
+kernel runs a thread that mostly sleeps almost at once. The recorder now also reads the run-queue wait
+of each allocator's event loop. After the remaining changes, 20 runs with a leader fault took 461 to
+864 ms at normal priority.
+
+The failover figure is an upper bound. It starts before the fault is injected, which takes about 70 ms
+for a partition, and ends with the first list call that was *invoked* after the fault.
+
+## Defects in the check
+
+| Symptom | Cause | Change |
+|---|---|---|
+| "No notice" | The allocation had left the crashed switch earlier and returned later | Use its last arrival |
+| `old_disk` passed with the store's start policy removed | The lagging allocator was paused, and caught up from its socket buffers | Kill it instead. The mutant now fails |
+| Timeouts at a healthy switch | The token had been revoked without a grace period, and answers to bad tokens are rate limited | Exempt revoked tokens, but count the rejection of a valid one. That exposed the rotation defect |
+| Failover of 1,476 ms | The pause for a disk copy was timed from its end | Time it from its start |
+| A block granted twice | A list over two cells read an allocation that changed cell 1.8 s later than the rest, as documented | Skip such a record in that one listing |
+| An allocation that no create returned | Its switch crashed during the install, and the create was later refused | Allow the record until the refusal |
+
+The histories of the rotation and double-grant defects still fail with the final checker.
+
+## Mutants
+
+Each ran once on real processes, and each was detected.
+
+| Removed | Scenario | Violations |
+|---|---|---|
+| Zeroing | `no_fault` | 146 `isolation`, 6 `contents`, 1 `cache` |
+| The lease check | `switch_partition`; `long_pause` | 66 `fencing`; 5 `fencing` |
+| The fence delay | `switch_partition` | 27 `fencing` |
+| The token check | `no_fault` | 1,551 `access`, 207 `linearizability` |
+| The seal of a move | `move_faults` | 149 `linearizability`, 26 `cache` |
+| Dirty tracking | `move_faults` | 110 `linearizability`, 4 `cache` |
+| Holding back an etcd member | `old_disk`; `wiped_disk` | 35,253 `durability`; 99,549 `durability` |
+
+## Not covered
+
+The load is tens of thousands of capsules a second, because every one is stored. Faults at peak rate and
+P4's latency are left to `capsule bench`, and the balancer and heavy hitters to their own models.
