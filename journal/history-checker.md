@@ -33,7 +33,7 @@ After the first of those failover changes, four runs still took 1,033 to 1,110 m
 above 100 and at most 42 ms of recorded stalls. Three of them, repeated at `nice -15` on a newer build,
 took 519 to 752 ms. So CPU starvation was the likely cause, and the stall probe had missed it: the
 kernel runs a thread that mostly sleeps almost at once. The recorder now also reads the run-queue wait
-of each allocator's event loop. After the remaining changes, 20 runs with a leader fault took 461 to
+of each allocator's event loop. After the remaining changes, 23 runs with a failover took 461 to
 864 ms at normal priority.
 
 The failover figure is an upper bound. It starts before the fault is injected, which takes about 70 ms
