@@ -126,6 +126,17 @@ absl::Status Clear(Context& context, Client& client, const AllocationInfo& info,
   return absl::OkStatus();
 }
 
+// The allocators hold a memory call until the allocation has a switch, which looks like their
+// failure.
+absl::Status ExplainTimeout(const absl::Status& status, const AllocationInfo& info) {
+  if (!absl::IsUnavailable(status) || info.state != AllocationState::kLost) return status;
+  return MakeError(
+      status.code(),
+      "allocation {} is lost and was not served within the timeout; it needs free "
+      "memory within its rack constraints, and its old switch fenced; see `capsule status`",
+      FormatAllocationId(info.id));
+}
+
 }  // namespace
 
 void AddAllocMemoryCommands(CLI::App& alloc, Context& context) {
@@ -135,7 +146,7 @@ void AddAllocMemoryCommands(CLI::App& alloc, Context& context) {
     options->AddTo(*command);
     SetAllocationAction(*command, context, *options,
                         [&context, options, action](Client& client, const AllocationInfo& info) {
-                          return action(context, client, info, *options);
+                          return ExplainTimeout(action(context, client, info, *options), info);
                         });
     return command;
   };

@@ -123,7 +123,7 @@ class Prober::Impl {
         probe.miss_count = 0;
         tracker->MarkReachable();
         return;
-      // A busy or redirecting switch cannot vouch for the contents: its peer may have crashed.
+      // A busy or redirecting switch does not confirm the contents: its peer may have crashed.
       case ReplyStatus::kMoved:
         tracker->Redirect(source, reply.GetMovedAddress());
         probe.refusal = status;

@@ -140,6 +140,13 @@ def test_watch_reports_a_loss(own_cluster: CliRunner) -> None:
     assert loss["unix_time_ms"] / 1000 - kill_time_s < NOTICE_TIMEOUT_S
 
 
+def test_memory_command_names_a_lost_allocation(own_cluster: CliRunner) -> None:
+    created = own_cluster.run_json("alloc create confined --rack 0")
+    own_cluster.run(f"fault kill switch:{created['switch_id']}")
+    wait_until(lambda: own_cluster.run_json("alloc show confined")["state"] == "lost")
+    assert "is lost" in own_cluster.run_failing("alloc snapshot confined --timeout 2")
+
+
 def test_no_quorum_gives_the_request_id_to_repeat(own_cluster: CliRunner) -> None:
     own_cluster.run("fault kill allocator:1 allocator:2")
     error = own_cluster.run_failing("alloc create --timeout 0.5")
