@@ -13,6 +13,9 @@ namespace {
 
 using Outcome = allocator::StoreResult::Outcome;
 
+constexpr Duration kAdmissionSlice = std::chrono::milliseconds(3);
+constexpr Duration kMaxLoadingWait = std::chrono::milliseconds(1000);
+
 allocator::CellOptions MakeCellOptions(const Fleet& fleet, uint32_t own_id, uint32_t cell) {
   allocator::CellOptions options;
   options.cell = cell;
@@ -54,7 +57,8 @@ CellHost::CellHost(asio::io_context& io_context, const Fleet& fleet, const Repli
       bus_(bus),
       store_(store),
       on_changes_(std::move(on_changes)),
-      effects_scheduled_(fleet.cell_count) {}
+      effects_scheduled_(fleet.cell_count),
+      waiting_requests_(fleet.cell_count) {}
 
 void CellHost::Start() {
   for (uint32_t cell = 0; cell < fleet_.cell_count; ++cell) {
@@ -102,9 +106,24 @@ void CellHost::HandleRequest(proto::CellRequest request, ResponseCallback callba
     });
     return;
   }
-  callbacks_[++last_handle_] = std::move(callback);
-  cells_[cell]->HandleRequest(Clock::now(), last_handle_, std::move(request));
+  std::deque<WaitingRequest>& waiting = waiting_requests_[cell];
+  // Behind a backlog, a status request would time out and report the cell as leaderless.
+  const auto position = request.has_status() ? waiting.begin() : waiting.end();
+  waiting.insert(position, {std::move(request), std::move(callback), Clock::now()});
   ScheduleEffects(cell);
+}
+
+void CellHost::AdmitRequests(uint32_t cell) {
+  allocator::Cell& core = *cells_[cell];
+  const bool is_loading = core.GetLeaderId() == bus_.own_id() && !core.IsLeader();
+  const TimePoint start_time = Clock::now();
+  for (auto& waiting = waiting_requests_[cell]; !waiting.empty(); waiting.pop_front()) {
+    const TimePoint now = Clock::now();
+    if (is_loading && now - waiting.front().arrival_time < kMaxLoadingWait) return;
+    if (now - start_time > kAdmissionSlice) return ScheduleEffects(cell);
+    callbacks_[++last_handle_] = std::move(waiting.front().callback);
+    core.HandleRequest(now, last_handle_, std::move(waiting.front().request));
+  }
 }
 
 void CellHost::HandleNodeMessage(const proto::NodeMessage& message) {
@@ -127,6 +146,7 @@ void CellHost::ScheduleEffects(uint32_t cell) {
   effects_scheduled_[cell] = true;
   asio::post(io_context_, [this, cell] {
     effects_scheduled_[cell] = false;
+    AdmitRequests(cell);
     PerformEffects(cell);
   });
 }

@@ -3,6 +3,7 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include <deque>
 #include <functional>
 #include <memory>
 #include <optional>
@@ -48,6 +49,15 @@ class CellHost {
   void HandleCellMessage(const proto::CellMessage& message);
 
  private:
+  struct WaitingRequest {
+    proto::CellRequest request;
+    ResponseCallback callback;
+    TimePoint arrival_time;
+  };
+
+  // Passes waiting requests to the cell for a bounded time, so that a backlog cannot delay
+  // renewals. They keep waiting while this replica has won the cell and is loading it.
+  void AdmitRequests(uint32_t cell);
   // Schedules one TakeEffects() after the events that are already queued on the event loop, so that
   // they share a transaction.
   void ScheduleEffects(uint32_t cell);
@@ -64,6 +74,7 @@ class CellHost {
   std::function<void(const proto::ChangeBatch&)> on_changes_;
   std::vector<std::unique_ptr<allocator::Cell>> cells_;
   std::vector<bool> effects_scheduled_;
+  std::vector<std::deque<WaitingRequest>> waiting_requests_;
   absl::flat_hash_map<allocator::RequestHandle, ResponseCallback> callbacks_;
   allocator::RequestHandle last_handle_ = 0;
   bool has_store_success_ = false;

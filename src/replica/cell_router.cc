@@ -12,6 +12,8 @@ using Result = absl::StatusOr<proto::CellResponse>;
 // The bus loses messages only when a connection breaks.
 constexpr Duration kMinResendInterval = std::chrono::milliseconds(300);
 constexpr Duration kMaxResendInterval = std::chrono::milliseconds(2400);
+// A change of leader ends the delay.
+constexpr Duration kMaxRetryDelay = std::chrono::milliseconds(70);
 // An answer that was lost delays its call by this much.
 constexpr Duration kAnswerMemory = std::chrono::milliseconds(1000);
 // Cells may point at each other during a move. After this many hops a call starts again, a tick
@@ -102,7 +104,8 @@ void CellRouter::HandleResponse(uint64_t call_id, proto::CellResponse response) 
   }
   call.last_error = response.status_message();
   call.resend_interval = {};
-  call.resend_time = Clock::now();
+  call.resend_time = Clock::now() + call.retry_delay;
+  call.retry_delay = std::min(2 * call.retry_delay + allocator::kTickInterval, kMaxRetryDelay);
   if (!response.has_forwarding_cell() || response.forwarding_cell() >= cell_count_) return;
   // A new ID, so that a late answer of the previous cell is not taken for one of the next.
   auto node = calls_.extract(found);

@@ -49,6 +49,8 @@ class CellRouter {
     LeaderHint leader;
     TimePoint resend_time;
     Duration resend_interval{};
+    // After UNAVAILABLE.
+    Duration retry_delay{};
     std::string last_error = "it has no leader";
     uint32_t first_cell = 0;
     uint32_t hop_count = 0;

@@ -51,8 +51,7 @@ void LeaderBalancer::Tick() {
   if (!is_ready || fleet_.cell_count == 1) return;
   for (uint32_t cell = 0; cell < fleet_.cell_count; ++cell) {
     const std::optional<uint32_t> successor_id = ChooseSuccessor(cell, kMinStableTime);
-    if (successor_id && GetElectionRank(fleet_, *successor_id, cell) <
-                            GetElectionRank(fleet_, bus_.own_id(), cell)) {
+    if (successor_id && GetElectionRank(fleet_, *successor_id, cell) == 0) {
       // One cell at a time, so that loading it does not delay the successor's other cells for long.
       return host_.TransferLeadership(cell, *successor_id);
     }
