@@ -21,6 +21,7 @@ and UBSan. The machine was shared and saturated.
 | `alloc watch \| head -1` did not end | SIGPIPE needs another write | Poll the descriptor |
 | The allocator aborted under ASan: `aligned_alloc` paired with `operator delete` | Asio's feature detection depends on the include order. With glibc both reach `free`, so no test noticed | Define the macro for every file |
 | `switch remove --force` was refused while most of a cell was dead | No switch is declared down then, and force required an empty switch | Force accepts any switch that does not answer |
+| The dashboard took 3.1 s to load the block map of a switch with about 750 allocations | One get call for each | One list call when the switch holds a large share of the fleet's allocations: 0.19 s |
 | The tutorial and the dashboard test failed | `jq`, the examples and `chromium-sandbox` were missing | Install or build them |
 
 Two alternatives were rejected. Loading the snapshot back after a failed write would overwrite the

@@ -27,6 +27,9 @@ using HandlerResponse = httplib::Server::HandlerResponse;
 constexpr size_t kThreadCount = 8;
 // Bounds the load that any number of viewers put on the cell leaders.
 constexpr Duration kViewLifetime = std::chrono::milliseconds(500);
+// One list of the whole fleet replaces the get calls for a switch's layouts when it has fewer than
+// this many allocations for each call that it saves.
+constexpr int64_t kListedAllocationsPerGet = 16;
 constexpr char kText[] = "text/plain; charset=utf-8";
 
 bool IsLoopback(uint32_t ip) { return ip >> 24 == 127; }
@@ -201,22 +204,38 @@ class HttpMonitorServer final : public MonitorServer {
         "application/json");
   }
 
+  // The allocations of a switch with their layouts, and possibly others.
+  absl::StatusOr<proto::AllocationList> FetchLayouts(SwitchId switch_id) {
+    const auto view = GetView();
+    const auto& allocations = view->allocations.allocations();
+    const auto count = std::ranges::count(allocations, switch_id, &proto::Allocation::switch_id);
+    if (count * kListedAllocationsPerGet > allocations.size()) {
+      proto::ListAllocationsRequest request;
+      request.set_include_layout(true);
+      return source_.list_allocations(request);
+    }
+    proto::AllocationList list;
+    for (const proto::Allocation& listed : allocations) {
+      if (listed.switch_id() != switch_id) continue;
+      proto::GetAllocationRequest request;
+      request.set_allocation_id(listed.id());
+      request.set_include_layout(true);
+      auto allocation = source_.get_allocation(request);
+      if (absl::IsNotFound(allocation.status())) continue;
+      CAPSULE_ASSIGN_OR_RETURN(*list.add_allocations(), std::move(allocation));
+    }
+    return list;
+  }
+
   void SendLayouts(const Request& request, Response& response) {
     const SwitchId id = std::stoul(request.matches[1]);
-    const auto view = GetView();
+    absl::StatusOr<proto::AllocationList> fetched = FetchLayouts(id);
+    if (!fetched.ok()) return SendText(response, 503, GetMessage(fetched.status()));
     proto::AllocationList list;
-    for (const proto::Allocation& listed : view->allocations.allocations()) {
-      if (listed.switch_id() != id) continue;
-      proto::GetAllocationRequest get;
-      get.set_allocation_id(listed.id());
-      get.set_include_layout(true);
-      auto allocation = source_.get_allocation(get);
-      if (!allocation.ok() && !absl::IsNotFound(allocation.status())) {
-        return SendText(response, 503, GetMessage(allocation.status()));
-      }
-      if (!allocation.ok() || allocation->switch_id() != id) continue;
-      allocation->clear_token();
-      *list.add_allocations() = *std::move(allocation);
+    for (proto::Allocation& allocation : *fetched->mutable_allocations()) {
+      if (allocation.switch_id() != id) continue;
+      allocation.clear_token();
+      *list.add_allocations() = std::move(allocation);
     }
     response.set_content(FormatJson(list), "application/json");
   }

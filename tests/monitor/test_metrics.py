@@ -43,6 +43,19 @@ def test_interface_is_read_only_and_hides_tokens(cluster):
     assert fetch_path(cluster, "/api/fleet", {"Host": "capsule.example"})[0] == 403
 
 
+def test_layouts_of_a_switch_with_few_or_most_allocations(own_cluster):
+    for rack, count in [(0, 1), (1, 20)]:
+        for _ in range(count):
+            own_cluster.run(f"alloc create --rack {rack}")
+
+    def get_layouts(switch_id):
+        return json.loads(fetch_path(own_cluster, f"/api/switches/{switch_id}")[1])["allocations"]
+
+    wait_until(lambda: [len(get_layouts(1)), len(get_layouts(2))] == [1, 20])
+    for allocation in get_layouts(1) + get_layouts(2):
+        assert allocation["layout"]["arrays"][0]["blocks"] and not allocation["token"]
+
+
 def test_health_follows_faults(own_cluster):
     def get_status_code(path):
         return fetch_path(own_cluster, path)[0]
