@@ -182,7 +182,8 @@ void LoadResult::Add(const LoadResult& other) {
 }
 
 UdpLoad::UdpLoad(const LoadOptions& options, uint32_t client_ip)
-    : options_(options), sockets_(options.thread_count + (options.flood_per_s > 0 ? 1 : 0)) {
+    : options_(options),
+      sockets_(options.thread_count + (options.flood_per_s > 0 ? options.flood_thread_count : 0)) {
   for (auto& sockets : sockets_) {
     sockets.resize(1 + std::max(options.socket_count / options.thread_count, 1U));
     for (auto& socket : sockets) socket = wire::UdpSocket::Bind({client_ip, 0}).value();
@@ -201,7 +202,10 @@ LoadResult UdpLoad::Run(const Traffic& traffic, Address server) {
   for (uint32_t index = 0; index < sockets_.size(); ++index) {
     ClientThread::Role role{index, options_.batch_size, options_.rate_per_s / options_.thread_count,
                             false};
-    if (index == options_.thread_count) role = {index, 64, options_.flood_per_s, true};
+    if (index >= options_.thread_count) {
+      role = {index, options_.flood_batch_size, options_.flood_per_s / options_.flood_thread_count,
+              true};
+    }
     threads.push_back(std::async(std::launch::async, [&, role] {
       return ClientThread(role, options_, traffic, server, sockets_[role.index]).Run();
     }));

@@ -25,6 +25,8 @@ struct LoadOptions {
   uint32_t window = 4;
   // The first tenant sends this many capsules a second more, which are not measured.
   double flood_per_s = 0;
+  uint32_t flood_batch_size = 64;
+  uint32_t flood_thread_count = 1;
 };
 
 struct LoadResult {

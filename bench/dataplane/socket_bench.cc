@@ -85,6 +85,10 @@ int main(int argc, char** argv) {
       ->check(CLI::NonNegativeNumber);
   app.add_option("--window", load.window, "Outstanding sends per thread in a closed loop")
       ->check(CLI::Range(1, 256));
+  app.add_option("--flood-batch", load.flood_batch_size, "Capsules per send of the flood")
+      ->check(CLI::Range(1, 500));
+  app.add_option("--flood-threads", load.flood_thread_count, "Senders of the flood")
+      ->check(CLI::Range(1, 16));
   app.add_option("--flood", load.flood_per_s, "Capsules per second from one limited tenant")
       ->check(CLI::NonNegativeNumber)
       ->excludes("--cache-only");
