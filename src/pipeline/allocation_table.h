@@ -8,7 +8,7 @@
 
 #include "pipeline/counters.h"
 #include "pipeline/published_bounds.h"
-#include "pipeline/rate_limiter.h"
+#include "pipeline/tenant_limiters.h"
 
 namespace capsule::pipeline {
 
@@ -18,7 +18,7 @@ inline constexpr uint32_t kMaxAllocations = 2 * kBlocksPerSwitch;
 struct alignas(64) AllocationEntry {
   Counters counters;
   // Shared by the allocations of the tenant.
-  RateLimiter* rate_limiter = nullptr;
+  TenantLimiter* rate_limiter = nullptr;
   PublishedBounds bounds;
 };
 

@@ -49,6 +49,7 @@ uint64_t Counters::* GetCounter(ReplyStatus status) {
 void Pipeline::Submit(const wire::Datagram& datagram) {
   wire::RecordReader reader(datagram.bytes);
   uint32_t program_count = 0;
+  answers_throttled_.reset();
   while (true) {
     if (const std::optional<wire::RequestView> request = reader.ReadRequest()) {
       const uint32_t index = request->header->program_index;
@@ -97,7 +98,7 @@ ReplyStatus Pipeline::CheckRequest(const wire::RequestView& request, ParsedProgr
   }
   if (request.header->type == wire::RecordType::kProbe) return ReplyStatus::kOk;
   const uint32_t max_packets_per_s = bounds.max_packets_per_s;
-  if (max_packets_per_s != 0 && !entry.rate_limiter->TryAcquire(now_, max_packets_per_s)) {
+  if (max_packets_per_s != 0 && !entry.rate_limiter->capsules.TryAcquire(now_, max_packets_per_s)) {
     return ReplyStatus::kThrottled;
   }
 
@@ -130,6 +131,12 @@ void Pipeline::AnswerUnexecuted(const wire::RequestHeader& header, ReplyStatus s
   if (header.type == wire::RecordType::kCapsule ||
       (status != ReplyStatus::kOk && counter == &Counters::rejected)) {
     Count(&entry, counter);
+  }
+  if (status == ReplyStatus::kThrottled) {
+    if (!answers_throttled_.has_value()) {
+      answers_throttled_ = entry.rate_limiter->refusals.TryAcquire(now_, kMaxRefusedDatagramsPerS);
+    }
+    if (!*answers_throttled_) return;
   }
   wire::ReplyHeader reply{.status = status, .request_id = header.request_id};
   // Without a lease the epoch may have been superseded, so the switch does not state one.

@@ -45,6 +45,9 @@ class Pipeline {
   static constexpr uint32_t kMaxInFlight = 32;
   // For all the senders that present no valid token, together.
   static constexpr uint32_t kMaxUnauthenticatedRepliesPerS = 10000;
+  // For each tenant. Sending costs more than receiving, so answering all of an unbatched flood
+  // would overflow the receive queue that its neighbors share; see journal/unbatched-traffic.md.
+  static constexpr uint32_t kMaxRefusedDatagramsPerS = 50'000;
 
   // `sink` must outlive the pipeline.
   explicit Pipeline(wire::DatagramSink& sink, const PipelineOptions& options = {});
@@ -155,6 +158,8 @@ class Pipeline {
   Environment environment_;
   Counters counters_;
   RateLimiter error_limiter_;
+  // Whether the throttled capsules of the current datagram are answered. Decided by the first.
+  std::optional<bool> answers_throttled_;
   TimePoint now_ = {};
   bool holds_lease_ = true;
   std::array<ParsedProgram, wire::kMaxProgramsPerDatagram> programs_ = {};

@@ -1,4 +1,4 @@
-// One RateLimiter for each tenant that has allocations on the switch.
+// The rate limiters of each tenant that has allocations on the switch.
 #pragma once
 
 #include <cstddef>
@@ -11,6 +11,12 @@
 
 namespace capsule::pipeline {
 
+struct TenantLimiter {
+  RateLimiter capsules;
+  // Counts the request datagrams whose throttled capsules are answered.
+  RateLimiter refusals;
+};
+
 // Allocates nothing after construction. Not thread-safe.
 class TenantLimiters {
  public:
@@ -19,7 +25,7 @@ class TenantLimiters {
         arena_(storage_.get(), max_tenant_count * kBytesPerTenant) {}
 
   // The limiter stays valid until Release has been called as often for the tenant.
-  RateLimiter& Acquire(uint32_t tenant_id) {
+  TenantLimiter& Acquire(uint32_t tenant_id) {
     Tenant& tenant = tenants_[tenant_id];
     ++tenant.reference_count;
     return tenant.limiter;
@@ -31,10 +37,10 @@ class TenantLimiters {
 
  private:
   // A tree node, and room for the pool's geometric growth. Pages are touched as they are used.
-  static constexpr size_t kBytesPerTenant = 256;
+  static constexpr size_t kBytesPerTenant = 320;
 
   struct Tenant {
-    RateLimiter limiter;
+    TenantLimiter limiter;
     uint32_t reference_count = 0;
   };
 

@@ -204,6 +204,21 @@ TEST_F(IngressTest, FloodIsThrottledExplicitlyAndSparesNeighbours) {
   EXPECT_EQ(*pipeline_.FindCounters(1), (Counters{.executed = 125, .throttled = 275}));
 }
 
+TEST_F(IngressTest, AnswersABoundedNumberOfThrottledDatagramsForEachTenant) {
+  ChangeAccess([](Access& access) { access.max_packets_per_s = 10; });
+  Bounds neighbor = MakeBounds(2, 2, kRowCount, 1);
+  neighbor.tenant_id = bounds_.tenant_id + 1;
+  neighbor.access = bounds_.access;
+  pipeline_.Publish(neighbor);
+  // A bucket holds 100 ms of its rate.
+  constexpr size_t kAnswerCount = Pipeline::kMaxRefusedDatagramsPerS / 10;
+  EXPECT_EQ(CountReplies(target_, 2 * kAnswerCount, ReplyStatus::kThrottled), kAnswerCount);
+  EXPECT_EQ(pipeline_.FindCounters(1)->throttled, 2 * kAnswerCount - 1);
+  EXPECT_EQ(CountReplies(GetTarget(neighbor), 3, ReplyStatus::kThrottled), 2);
+  pipeline_.SetTime(TimePoint(milliseconds(1)), 0);
+  EXPECT_EQ(CountReplies(target_, 1, ReplyStatus::kThrottled), 1);
+}
+
 TEST_F(IngressTest, AllocationsOfOneTenantShareItsRate) {
   ChangeAccess([](Access& access) { access.max_packets_per_s = 1000; });
   Bounds second = bounds_;
