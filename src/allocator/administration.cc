@@ -174,9 +174,15 @@ absl::StatusOr<proto::SwitchRecord> Administration::PrepareAddition(
 
 absl::Status Administration::CheckRemoval(const proto::SwitchRecord& record, bool force) const {
   const SwitchId switch_id = record.spec().id();
+  // While most of a cell is silent no switch is declared down, and a dead one cannot be drained.
+  const bool is_responsive = monitor_.IsResponsive(switch_id);
+  if (force && !is_responsive) return absl::OkStatus();
   if (const size_t count = state_.memory().switches().at(switch_id).residents.size(); count > 0) {
-    return MakeError(absl::StatusCode::kFailedPrecondition,
-                     "switch {} holds {} allocations; drain it first", switch_id, count);
+    return MakeError(absl::StatusCode::kFailedPrecondition, "switch {} holds {} allocations; {}",
+                     switch_id, count,
+                     is_responsive ? "drain it first"
+                                   : "it is silent, so restart it, or power it off and force the "
+                                     "removal");
   }
   if (record.unfenced_generation() != 0 && !force) {
     return MakeError(absl::StatusCode::kFailedPrecondition,

@@ -138,6 +138,11 @@ bool SwitchMonitor::IsResponsive(const Contact& contact) const {
   return contact.has_answered && !IsSuspected(contact);
 }
 
+bool SwitchMonitor::IsResponsive(SwitchId switch_id) const {
+  const auto contact = contacts_.find(switch_id);
+  return contact != contacts_.end() && IsResponsive(contact->second);
+}
+
 Duration SwitchMonitor::GetSilenceTimeout(const proto::SwitchRecord& record) {
   // The switch asks only one of its witness sets, and the leader cannot know which.
   const SwitchId switch_id = record.spec().id();

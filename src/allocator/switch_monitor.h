@@ -33,6 +33,9 @@ class SwitchMonitor {
   // may lack completions that the last leader acknowledged.
   bool HasCaughtUp();
 
+  // The switch has answered this leader recently.
+  bool IsResponsive(SwitchId switch_id) const;
+
   // Most switches have been silent for so long that another replica might do better.
   bool IsIsolated() const;
 

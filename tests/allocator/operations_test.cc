@@ -85,6 +85,25 @@ TEST(OperationsTest, ASwitchThatCannotBeFencedIsRemovedOnlyByForce) {
   EXPECT_LT(fleet.now() - removal_time, kLeaseDuration);
 }
 
+TEST(OperationsTest, ForceRemovesADeadSwitchWhileMostOfItsCellIsSilent) {
+  RunningFleet fleet({.switches_per_cell = 4});
+  std::vector<proto::Allocation> allocations;
+  for (SwitchId id = 1; id <= 4; ++id) allocations.push_back(fleet.CreateOn(id, 100));
+  const auto force_removal = [&](SwitchId id) {
+    proto::CellRequest removal = MakeSwitchChange(Change::ACTION_REMOVE, id);
+    removal.mutable_change_switch()->set_force(true);
+    return fleet.Run(removal);
+  };
+  for (SwitchId id = 1; id <= 3; ++id) fleet.KillSwitch(id);
+  fleet.RunFor(seconds(5));
+  EXPECT_THAT(fleet.Run(MakeSwitchChange(Change::ACTION_REMOVE, 1)),
+              FailsWith(StatusCode::kFailedPrecondition, "force"));
+  EXPECT_THAT(force_removal(4), FailsWith(StatusCode::kFailedPrecondition, "drain"));
+  for (SwitchId id = 1; id <= 3; ++id) EXPECT_OK(GetStatus(force_removal(id)));
+  for (size_t i = 0; i < 3; ++i) fleet.WaitUntilServing(allocations[i], 2);
+  EXPECT_EQ(fleet.Increment(allocations[3]), 1);
+}
+
 TEST(OperationsTest, OnlyAnIdleAllocationWithATtlExpires) {
   RunningFleet fleet;
   const proto::Allocation permanent = fleet.Create(100);
