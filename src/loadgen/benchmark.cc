@@ -189,7 +189,8 @@ absl::Status Benchmark::RunTraffic() {
   while (population_->RebalanceWorkers(kInitialImbalance)) {
     while (population_->HasPendingEndpointUpdates()) std::this_thread::sleep_for(milliseconds(1));
   }
-  if (!threads_.dedicated_cores.empty()) environment_.Confine(threads_.shared_cores);
+  if (!threads_.dedicated_cores.empty()) ConfineProcess(getpid(), threads_.control_cores);
+  environment_.ConfineNodes(threads_);
   measurements_.start_utilization = population_->GetUtilization();
   measurements_.resources[0] = environment_.SampleResources();
   using Seconds = std::chrono::duration<double>;
@@ -213,7 +214,7 @@ absl::Status Benchmark::RunTraffic() {
   std::future<absl::Status> fault_status = std::async(std::launch::async, [this] {
     if (!environment_.cluster) return absl::OkStatus();
     FaultInjector injector(state_, *environment_.cluster, notices_);
-    absl::Status status = injector.Run();
+    absl::Status status = injector.Run([this] { environment_.ConfineNodes(threads_); });
     measurements_.faults = injector.GetRecords();
     return status;
   });

@@ -9,7 +9,6 @@
 #include "base/file.h"
 #include "base/process.h"
 #include "base/status.h"
-#include "loadgen/thread_plan.h"
 
 namespace capsule::loadgen {
 namespace {
@@ -105,12 +104,12 @@ absl::StatusOr<Environment> Environment::Prepare(const Workload& workload,
   return environment;
 }
 
-void Environment::Confine(std::span<const int> cores) const {
-  ConfineProcess(getpid(), cores);
-  if (!cluster) return;
+void Environment::ConfineNodes(const ThreadPlan& plan) const {
+  if (!cluster || plan.dedicated_cores.empty()) return;
   for (const NodeStatus& status : cluster->ListNodes()) {
-    ConfineProcess(status.pid, cores);
-    ConfineProcess(status.etcd_pid, cores);
+    const bool is_switch = status.node.role == NodeRole::kSwitch;
+    ConfineProcess(status.pid, is_switch ? plan.switch_cores : plan.control_cores);
+    ConfineProcess(status.etcd_pid, plan.control_cores);
   }
 }
 

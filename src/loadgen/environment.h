@@ -11,6 +11,7 @@
 #include "fleet/local_cluster.h"
 #include "loadgen/population.h"
 #include "loadgen/report.h"
+#include "loadgen/thread_plan.h"
 #include "loadgen/workload.h"
 
 namespace capsule::loadgen {
@@ -31,8 +32,8 @@ struct Environment {
                                              const EnvironmentOptions& options);
 
   ResourceSample SampleResources() const;
-  // Restricts this process and the local cluster to `cores`.
-  void Confine(std::span<const int> cores) const;
+  // Restricts the processes of the local cluster to their cores, if `plan` has dedicated ones.
+  void ConfineNodes(const ThreadPlan& plan) const;
 
   // Null for a running fleet.
   std::unique_ptr<LocalCluster> cluster;

@@ -33,7 +33,7 @@ FaultInjector::FaultInjector(RunState& state, LocalCluster& cluster, NoticeCheck
   for (const FaultConfig& fault : state.workload.faults) records_.push_back({fault, {}});
 }
 
-absl::Status FaultInjector::Run() {
+absl::Status FaultInjector::Run(const std::function<void()>& on_recovery) {
   // Entries with equal times stay in the order of their insertion.
   std::multimap<double, FaultRecord*> events;
   for (FaultRecord& record : records_) {
@@ -49,6 +49,7 @@ absl::Status FaultInjector::Run() {
       return MakeError(status.code(), "cannot apply the fault {} of {} at {} s: {}",
                        record->config.kind, record->config.target, time_s, GetMessage(status));
     }
+    if (!record->is_active) on_recovery();
   }
   state_.SleepUntil(last_deadline_ns_);
   return absl::OkStatus();

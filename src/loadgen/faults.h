@@ -25,7 +25,8 @@ class FaultInjector {
   FaultInjector(RunState& state, LocalCluster& cluster, NoticeChecker& notices);
 
   // Returns at the end of the run or at the last notice deadline, with every fault ended.
-  absl::Status Run();
+  // Calls `on_recovery` after each fault, when its nodes have a process again.
+  absl::Status Run(const std::function<void()>& on_recovery);
 
   const std::vector<FaultRecord>& GetRecords() const { return records_; }
 

@@ -15,6 +15,9 @@ constexpr double kBatchCostS = 20e-6;
 constexpr double kTargetLoadPerWorker = 0.6;
 // Below this a core that never idles is a waste.
 constexpr double kMinLoadForDedicatedCore = 0.3;
+// These cores suffice for the control plane up to this many changes each second.
+constexpr size_t kControlCoreCount = 2;
+constexpr double kMaxLightChurnRate = 100;
 
 // In cores.
 double EstimatePeakLoad(const Workload& workload, uint32_t switch_count) {
@@ -66,7 +69,14 @@ ThreadPlan PlanThreads(const Workload& workload, uint32_t switch_count, std::vec
     plan.dedicated_cores.assign(cores.end() - plan.worker_count, cores.end());
     cores.resize(cores.size() - plan.worker_count);
   }
-  plan.shared_cores = std::move(cores);
+  plan.switch_cores = plan.control_cores = cores;
+  // A burst of control work delays every switch that shares its core.
+  const bool has_light_churn = std::ranges::all_of(
+      workload.phases, [](const Phase& phase) { return phase.churn.rate <= kMaxLightChurnRate; });
+  if (config.separate_control_cores && has_light_churn && cores.size() >= 6 * kControlCoreCount) {
+    plan.control_cores.resize(kControlCoreCount);
+    plan.switch_cores.assign(cores.begin() + kControlCoreCount, cores.end());
+  }
   return plan;
 }
 

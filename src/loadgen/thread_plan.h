@@ -17,8 +17,9 @@ struct ThreadPlan {
   // Empty, or a core for each worker that it uses alone and never lets go idle. Sleeping costs tens
   // of microseconds in a virtual machine. See journal/whole-machine-throughput.md.
   std::vector<int> dedicated_cores;
-  // For every other thread and process.
-  std::vector<int> shared_cores;
+  std::vector<int> switch_cores;
+  // For the allocators, etcd and the generator's other threads. May equal switch_cores.
+  std::vector<int> control_cores;
 };
 
 // The cores that this thread may run on.

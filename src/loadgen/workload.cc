@@ -230,6 +230,8 @@ absl::StatusOr<Workload> ReadWorkload(const TomlReader& root) {
       table.GetInteger("endpoint_sockets", generator.endpoint_socket_count, 1, 8);
   generator.timeout_ms = table.GetInteger("timeout_ms", generator.timeout_ms, 10, 10'000);
   generator.dedicate_cores = table.GetBool("dedicate_cores", generator.dedicate_cores);
+  generator.separate_control_cores =
+      table.GetBool("separate_control_cores", generator.separate_control_cores);
   generator.poll_interval_us =
       table.GetInteger("poll_interval_us", generator.poll_interval_us, 0, 10'000);
 

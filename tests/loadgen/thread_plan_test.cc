@@ -23,8 +23,9 @@ TEST(ThreadPlanTest, GivesEachBusyWorkerItsOwnCore) {
   const ThreadPlan plan = PlanBundledWorkload("tollgate", 32);
   EXPECT_EQ(plan.worker_count, 16);
   EXPECT_EQ(plan.dedicated_cores.size(), 16);
-  EXPECT_EQ(plan.shared_cores.size(), 16);
-  EXPECT_LT(plan.shared_cores.back(), plan.dedicated_cores.front());
+  EXPECT_EQ(plan.switch_cores.size(), 14);
+  EXPECT_THAT(plan.control_cores, testing::ElementsAre(0, 1));
+  EXPECT_LT(plan.switch_cores.back(), plan.dedicated_cores.front());
 }
 
 TEST(ThreadPlanTest, ReservesNoCoreOfSmallMachine) {
