@@ -38,3 +38,28 @@ and changed nothing.
 
 A first attempt used 12 load hosts, which confines each tenant to 4 switches, and overlapping drains. It
 lost nothing either, but 8 drains stalled.
+
+## Faults
+
+`docs/performance.md` has the last of three runs of the same faults. None had a wrong answer, and only
+switches with a fault lost their contents. When the leader was cut off together with a switch, the
+notice took 1.49 s in the first run and 0.99 s in the last, in which a new leader uses the silence that
+the witnesses have already measured.
+
+## Throughput
+
+The first sweep, on load hosts with 4 vCPUs and the default thread count, queued for hundreds of
+milliseconds at 4.8 M capsules/s, yet delivered 10.8 M/s when offered 14.4 M/s. So the limit was the
+generator, not the switches. With 8 vCPUs and 3 threads, p99 at 4.8 M/s was 12 ms.
+
+## 1,008 switches
+
+21 switch processes on each host, 16 cells, 20,000 tenants and 2,000 changes/s from 12 load hosts. Each
+load host watches all 20,000 tenants, which a real client would not. Resize p99 is the range over hosts.
+
+| Build | Resize p99 without faults | After one allocator is killed |
+|---|---|---|
+| First | 22 to 27 s, and the fleet did not recover | Not tried |
+| Batched message bus | No report: deleting the tenants outlasted the run's time limit | Not tried |
+| Also backoff and shared lists | 0.35 to 1.6 s (6 hosts read) | 29 to 39 s, or no resize completed |
+| Also gRPC sends and the audit log off the event loop | 0.36 to 2.2 s | 6 to 29 s |
