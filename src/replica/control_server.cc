@@ -20,8 +20,8 @@ constexpr int kMaxRequestBytes = 15 << 20;
 constexpr size_t kMaxRequestIdBytes = 128;
 constexpr Duration kLimiterPruneInterval = std::chrono::seconds(10);
 constexpr size_t kMaxErrorBytes = 2048;
-// Calls of one method that can be accepted in one turn of the event loop.
-constexpr int kAcceptorCount = 16;
+// Calls of one method that can be accepted in one turn of the event loop. A busy turn takes 10 ms.
+constexpr int kAcceptorCount = 128;
 
 enum class Audit { kDenials, kAllCalls };
 
