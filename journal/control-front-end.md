@@ -55,3 +55,20 @@ left. Three things fed on the delay, and all were changed together, so their sep
 | A forwarded call was resent every 300 ms, and each copy that arrived after the answer ran again | The interval doubles, and an answered call is remembered for 1 s |
 | Clients and the store client hedged against peers that were only slow | A client waits 4 s on a replica that answers other calls. The store's delay follows its latency |
 | Each full list and each watch's first list was built on the event loop, for each caller | Callers share a list, lists are paced by size and built on other threads, and watch updates are batched |
+
+The next run at that size no longer collapsed before a fault, but all three event loops were saturated.
+These changes followed, measured with `control_bench` on the shared VM at load averages of 20 to 50. Most
+are one run each, so only large differences mean anything.
+
+| Change | Workload | Before | After |
+|---|---|---|---|
+| gRPC sends, store sends and audit formatting on other threads; a busy client spreads its calls | 16 cells: 20,000 creates | 10.4 s | 5.6 s |
+| | Resize p50 and p99 at 2,000/s | 12 and 79 ms | 18 and 60 ms |
+| jemalloc; `malloc` and `free` were 26% of the loop | One cell offered 6,000/s: resizes completed in 2 s | 4,061 and 3,342 | 5,729 and 5,937 |
+| Calls wait while a new leader loads, then enter in 3 ms slices | 6,000 tenants: longest call around a kill, median | 1.38 and 1.46 s | 1.75 and 1.80 s, with jemalloc |
+| 128 calls accepted for each turn of the loop, not 16 | The same | 1.80 s | 1.39 s |
+
+Waiting and slicing were meant to shorten the backlog, since every pending call had been resent each 10 ms
+during a takeover. They did not: the limit on accepted calls then held the drain to little more than the
+arrival rate. They stay because a backlog can no longer delay a renewal. What remains is the cell's own cost
+for each resize on one thread, which leaves too little headroom at 2,000/s to clear 0.8 s of backlog quickly.
