@@ -52,6 +52,22 @@ for a partition, and ends with the first list call that was *invoked* after the 
 
 The histories of the rotation and double-grant defects still fail with the final checker.
 
+## Independent review of those changes
+
+A second reader compared each change with the promises. Each correction has a test with an altered history.
+
+| Change | Was the old check wrong? | Was the new one as strict? | Correction |
+|---|---|---|---|
+| Last arrival | Yes | No: an epoch that was on the switch at the crash, left and returned needed no notice | A notice is also required if listings show one version on that switch before and after the crash |
+| Revoked tokens | Yes | Stricter for rejections. Weaker for a client that never got the new token, a refused rotation, and a rotation up to 1 s after the capsule was lost | The rotation must be effective, start within 200 ms of the send, and be under 2 s old while there is a quorum |
+| Disk copy | Yes | Yes: the same start time and limit | None |
+| Allocators' CPU waits | No: the limits were missed | No: waits of any replica, also during timers, turned a violation into a skipped test | The waits are reported and excuse nothing |
+| Change of cell | Yes | No: every overlap with such a record was skipped | An overlap is a violation if the other owner is unchanged in a later listing, or within one record |
+| Refused create | Yes | No: it needed no switch fault, and allowed `moving` and `resizing` | It needs a switch fault during the call, and a record that is not installed |
+
+The five new or extended tests fail with the previous checker. Fourteen kept histories of earlier failed runs
+have the same verdicts with both checkers, and eleven scenarios with seed 900 pass with the stricter one.
+
 ## Mutants
 
 Each ran once on real processes, and each was detected.

@@ -90,7 +90,7 @@ void CheckRepeatedCalls(CheckContext& context) {
 }
 
 // A listing is one snapshot for each cell, except for the allocations that changed cell during the
-// call, which are read later. The next listing checks their blocks.
+// call, which are read later.
 bool WasImportedDuring(const CheckContext& context, const Record& record, const Listing& listing) {
   const std::map<uint32_t, uint32_t>& cells = context.history.header.switch_cells;
   bool was_in_other_cell = false;
@@ -106,26 +106,39 @@ bool WasImportedDuring(const CheckContext& context, const Record& record, const 
   return was_in_other_cell;
 }
 
-// A create whose switch fails is visible until it is refused, but never as serving.
+// Whether `previous` can have released a block to `next` between the two reads of `listing`.
+bool CanBeRegranted(const CheckContext& context, const Record& previous, const Record& next,
+                    const Listing& listing) {
+  return previous.allocation != next.allocation && WasImportedDuring(context, next, listing) &&
+         (previous.state != "serving" || !context.IsServingAfter(previous, listing.completed));
+}
+
+// A create whose switch fails is visible until it is refused, but never as installed.
 bool IsPendingRefusal(const CheckContext& context, const Record& record, const Listing& listing) {
-  return record.state != "serving" &&
-         std::ranges::any_of(context.history.calls, [&](const Call& call) {
-           return call.kind == CallKind::kCreate && call.name == record.name && !call.IsOk() &&
-                  !call.is_repeat && call.completed >= listing.invoked;
-         });
+  return !record.IsInstalled() && std::ranges::any_of(context.history.calls, [&](const Call& call) {
+    return call.kind == CallKind::kCreate && call.name == record.name && !call.IsOk() &&
+           !call.is_repeat && call.completed >= listing.invoked &&
+           (!context.history.header.has_faults ||
+            !context.GetFaultyNodes(true, call.invoked, call.completed).empty());
+  });
 }
 
 void CheckGrants(CheckContext& context, const Listing& listing) {
-  std::map<std::pair<uint32_t, uint32_t>, const Record*> owners;
+  std::map<std::pair<uint32_t, uint32_t>, std::vector<const Record*>> owners;
   for (const Record& record : listing.records) {
-    if (record.blocks.empty() || WasImportedDuring(context, record, listing)) continue;
     for (const uint32_t block : record.blocks) {
       context.Count("granted_blocks");
-      const auto [owner, is_new] = owners.try_emplace({record.switch_id, block}, &record);
-      if (is_new) continue;
-      return context.AddViolation("grants",
-                                  fmt::format("block {} is granted twice: {} and {}", block,
-                                              FormatEvent(*owner->second), FormatEvent(record)));
+      std::vector<const Record*>& block_owners = owners[{record.switch_id, block}];
+      for (const Record* owner : block_owners) {
+        if (CanBeRegranted(context, *owner, record, listing) ||
+            CanBeRegranted(context, record, *owner, listing)) {
+          continue;
+        }
+        return context.AddViolation("grants",
+                                    fmt::format("block {} is granted twice: {} and {}", block,
+                                                FormatEvent(*owner), FormatEvent(record)));
+      }
+      block_owners.push_back(&record);
     }
   }
 }

@@ -43,14 +43,16 @@ struct CheckContext {
 
   void AddViolation(const std::string& check, std::string description);
   // Reports a missed time limit. It is inconclusive if stalls in [start, end] sum to `excess`.
-  // Disk and allocator stalls count only with `depends_on_allocators`.
+  // Disk stalls count only with `depends_on_disk`. Allocator stalls are reported but never count.
   void AddLateness(const std::string& check, std::string description, Micros start, Micros end,
-                   Micros excess, bool depends_on_allocators);
+                   Micros excess, bool depends_on_disk);
   void Count(const std::string& statistic) { ++report.statistics[statistic]; }
   void RaiseMaximum(const std::string& statistic, int64_t value);
 
   // The nodes that were not known to be healthy at some time in [start, end].
   std::set<uint32_t> GetFaultyNodes(bool is_switch, Micros start, Micros end) const;
+  // Whether a list call invoked after `time` shows `record` serving, with its version and switch.
+  bool IsServingAfter(const Record& record, Micros time) const;
 
   const History& history;
   std::map<EpochKey, EpochFacts> epochs;

@@ -15,7 +15,7 @@ void IndexRecord(const Record& record, std::map<EpochKey, EpochFacts>& epochs) {
   for (const uint32_t switch_id : {record.switch_id, record.destination_id}) {
     if (switch_id != 0) facts.switch_ids.insert(switch_id);
   }
-  if (record.state != "serving" && record.state != "resizing" && record.state != "moving") return;
+  if (!record.IsInstalled()) return;
   facts.first_installed = std::min(facts.first_installed, record.time);
   facts.installed_records.emplace(record.revision, &record);
   if (!facts.last_installed || record.revision > facts.last_installed->revision) {
@@ -23,12 +23,13 @@ void IndexRecord(const Record& record, std::map<EpochKey, EpochFacts>& epochs) {
   }
 }
 
-// The length of the union of the stalls, within [start, end].
-Micros SumStalls(std::vector<Stall> stalls, Micros start, Micros end, bool depends_on_allocators) {
+// The length of the union of the stalls of `kinds`, within [start, end].
+Micros SumStalls(std::vector<Stall> stalls, Micros start, Micros end,
+                 const std::set<StallKind>& kinds) {
   std::ranges::sort(stalls, {}, &Stall::started);
   Micros total = 0;
   for (const Stall& stall : stalls) {
-    if (stall.kind != StallKind::kScheduler && !depends_on_allocators) continue;
+    if (!kinds.contains(stall.kind)) continue;
     total += std::max<Micros>(0, std::min(stall.ended, end) - std::max(stall.started, start));
     start = std::max(start, stall.ended);
   }
@@ -69,9 +70,14 @@ void CheckContext::AddViolation(const std::string& check, std::string descriptio
 }
 
 void CheckContext::AddLateness(const std::string& check, std::string description, Micros start,
-                               Micros end, Micros excess, bool depends_on_allocators) {
-  const Micros stalled = SumStalls(history.stalls, start, end, depends_on_allocators);
-  description += fmt::format(" (the machine stalled for {} ms)", stalled / kMillisecond);
+                               Micros end, Micros excess, bool depends_on_disk) {
+  std::set<StallKind> kinds = {StallKind::kScheduler};
+  if (depends_on_disk) kinds.insert(StallKind::kDisk);
+  const Micros stalled = SumStalls(history.stalls, start, end, kinds);
+  // A run-queue wait delays nothing while the allocator waits for a timer or is not the leader.
+  const Micros run_queue_wait = SumStalls(history.stalls, start, end, {StallKind::kAllocator});
+  description += fmt::format(" (the machine stalled for {} ms; allocators waited {} ms for a CPU)",
+                             stalled / kMillisecond, run_queue_wait / kMillisecond);
   (stalled >= excess ? report.inconclusive : report.violations).push_back({check, description});
 }
 
@@ -87,6 +93,17 @@ std::set<uint32_t> CheckContext::GetFaultyNodes(bool is_switch, Micros start, Mi
     }
   }
   return node_ids;
+}
+
+bool CheckContext::IsServingAfter(const Record& record, Micros time) const {
+  const auto is_unchanged = [&](const Record& later) {
+    return later.allocation == record.allocation && later.epoch == record.epoch &&
+           later.version == record.version && later.switch_id == record.switch_id &&
+           later.state == "serving";
+  };
+  return std::ranges::any_of(history.listings, [&](const Listing& listing) {
+    return listing.invoked > time && std::ranges::any_of(listing.records, is_unchanged);
+  });
 }
 
 Report CheckHistory(const History& history) {

@@ -247,6 +247,18 @@ TEST_F(CheckerTest, AcceptsOverlappingBlocksOnlyForAnImportDuringTheListing) {
   imported.allocation = kAllocation + 1;
   history.listings[0].records.push_back(imported);
   EXPECT_THAT(GetFailedChecks(), IsEmpty());
+
+  // The previous owner still has the blocks after the listing.
+  history.listings.push_back({1, 5'100'000, 5'101'000, {MakeRecord(5101, 2), imported}});
+  history.listings[1].records[1].blocks.clear();
+  EXPECT_THAT(GetFailedChecks(), ElementsAre("grants"));
+  history.listings[1].records[0].version = 2;
+  EXPECT_THAT(GetFailedChecks(), IsEmpty());
+
+  history.listings[0].records[1].blocks = {3, 3};
+  EXPECT_THAT(GetFailedChecks(), ElementsAre("grants"));
+  history.listings[0].records[1].blocks = imported.blocks;
+
   imported.time = 4'900'000;
   history.records.push_back(imported);
   EXPECT_THAT(GetFailedChecks(), ElementsAre("grants"));
@@ -258,7 +270,12 @@ TEST_F(CheckerTest, AcceptsTheRecordOfARefusedCreateOnlyUntilTheRefusal) {
   create.status = "RESOURCE_EXHAUSTED";
   history.listings[0].records.push_back(
       {.allocation = kAllocation + 1, .name = "refused", .state = "installing"});
+  EXPECT_THAT(GetFailedChecks(), ElementsAre("idempotence"));
+  history.faults.push_back({"kill", true, 3, 4'900'000, 4'901'000, 6'000'000, 6'100'000});
   EXPECT_THAT(GetFailedChecks(), IsEmpty());
+  history.listings[0].records.back().state = "moving";
+  EXPECT_THAT(GetFailedChecks(), ElementsAre("idempotence"));
+  history.listings[0].records.back().state = "installing";
   create.completed = 4'999'000;
   EXPECT_THAT(GetFailedChecks(), ElementsAre("idempotence"));
 }
@@ -293,12 +310,24 @@ TEST_F(CheckerTest, RequiresNoNoticeForAnAllocationThatWasElsewhereAtTheCrash) {
   EXPECT_THAT(GetFailedChecks(), IsEmpty());
 }
 
+TEST_F(CheckerTest, RequiresANoticeForAnEpochThatLeftTheCrashedSwitchAndReturned) {
+  history.faults.push_back({"kill", true, 1, 500'000, 501'000, 502'000, 600'000});
+  history.notices.back().time = 2'900'000;
+  history.listings.push_back({1, 510'000, 511'000, {MakeRecord(511, 1)}});
+  history.records.push_back(MakeRecord(600, 1));
+  history.records.back().switch_id = 3;
+  history.records.push_back(MakeRecord(700, 1));
+  EXPECT_THAT(GetFailedChecks(), ElementsAre("notice"));
+}
+
 TEST_F(CheckerTest, ALateNoticeIsInconclusiveOnlyIfStallsCoverTheExcess) {
   history.notices.back().time = 3'100'000;
   history.stalls = {{StallKind::kScheduler, 2'000'000, 2'090'000},
                     {StallKind::kDisk, 2'000'000, 2'090'000}};
   EXPECT_THAT(GetFailedChecks(), ElementsAre("notice"));
-  history.stalls.push_back({StallKind::kAllocator, 2'500'000, 2'520'000});
+  history.stalls.push_back({StallKind::kAllocator, 2'200'000, 2'400'000});
+  EXPECT_THAT(GetFailedChecks(), ElementsAre("notice"));
+  history.stalls.push_back({StallKind::kScheduler, 2'500'000, 2'520'000});
   EXPECT_THAT(GetFailedChecks(), IsEmpty());
   EXPECT_EQ(CheckHistory(history).inconclusive.size(), 1);
 }
@@ -328,6 +357,26 @@ TEST_F(CheckerTest, AcceptsARejectionOnlyForARevokedToken) {
   EXPECT_THAT(GetFailedChecks(), ElementsAre("availability"));
   AddCall(CallKind::kRotate, 350).value = 55;
   EXPECT_THAT(GetFailedChecks(), IsEmpty());
+}
+
+TEST_F(CheckerTest, AcceptsATimeoutOnlyForARecentAndEffectiveRevocation) {
+  Capsule& capsule = AddFailedSwap(6000, 4, Effect::kUnknown);
+  capsule.status = "timeout";
+  capsule.token = 55;
+  capsule.completed = 7'000'000;
+  const auto check_with_rotation = [&](Micros time_ms, const std::string& status) {
+    Call& rotation = AddCall(CallKind::kRotate, time_ms);
+    rotation.value = capsule.token;
+    rotation.status = status;
+    const std::set<std::string> checks = GetFailedChecks();
+    history.calls.pop_back();
+    return checks;
+  };
+  EXPECT_THAT(check_with_rotation(4100, "OK"), IsEmpty());
+  EXPECT_THAT(check_with_rotation(6100, "OK"), IsEmpty());
+  EXPECT_THAT(check_with_rotation(3900, "OK"), ElementsAre("availability"));
+  EXPECT_THAT(check_with_rotation(6300, "OK"), ElementsAre("availability"));
+  EXPECT_THAT(check_with_rotation(5900, "FAILED_PRECONDITION"), ElementsAre("availability"));
 }
 
 TEST_F(CheckerTest, RejectsASlowFailover) {

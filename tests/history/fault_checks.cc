@@ -12,6 +12,8 @@ constexpr Micros kNoticeLimit = 2000 * kMillisecond;
 constexpr Micros kFailoverLimit = 1000 * kMillisecond;
 // The promise is for 200 ms. The rest is for the delay between the recorder's two signals.
 constexpr Micros kHarmlessPause = 500 * kMillisecond;
+// How long a healthy switch may queue a capsule or answer it with "busy".
+constexpr Micros kMaxExecutionDelay = 200 * kMillisecond;
 // Three silent peers are a majority of a switch's five witnesses.
 constexpr size_t kWitnessMajority = 3;
 
@@ -74,14 +76,32 @@ Micros GetArrivalTime(const EpochFacts& facts) {
   return arrival_time;
 }
 
+// Whether the epoch was on the switch of `fault` from before the fault until its last record.
+bool EndedOnFaultySwitch(const Fault& fault, const EpochFacts& facts) {
+  if (!facts.last_installed || facts.last_installed->switch_id != fault.node_id) return false;
+  if (GetArrivalTime(facts) > fault.started) return false;
+  const bool answered_elsewhere =
+      facts.last_invoked && facts.last_invoked->invoked > fault.injected &&
+      (fault.kind == "kill" || facts.last_invoked->completed < fault.recovered);
+  return !answered_elsewhere || facts.last_installed->state != "moving";
+}
+
+// Whether one version of the epoch was on the switch of `fault` both before and after the fault.
+// Later moves do not cancel the notice that this requires.
+bool WasListedOnFaultySwitch(const CheckContext& context, const Fault& fault,
+                             const EpochFacts& facts) {
+  const Record* earlier = nullptr;
+  for (const auto& [revision, record] : facts.installed_records) {
+    if (record->time <= fault.started) earlier = record;
+  }
+  if (!earlier || earlier->switch_id != fault.node_id) return false;
+  return context.IsServingAfter(*earlier, fault.injected);
+}
+
 // Whether `fault` destroyed or stopped the epoch `key`, which was serving until then.
 bool IsVictim(const CheckContext& context, const Fault& fault, EpochKey key,
               const EpochFacts& facts) {
-  if (!facts.last_installed || facts.last_installed->switch_id != fault.node_id) return false;
-  if (GetArrivalTime(facts) > fault.started) return false;
-  if (facts.last_invoked && facts.last_invoked->invoked > fault.injected &&
-      (fault.kind == "kill" || facts.last_invoked->completed < fault.recovered) &&
-      facts.last_installed->state == "moving") {
+  if (!EndedOnFaultySwitch(fault, facts) && !WasListedOnFaultySwitch(context, fault, facts)) {
     return false;
   }
   const auto next = context.epochs.upper_bound(key);
@@ -145,6 +165,18 @@ void CheckLossDelivery(CheckContext& context, EpochKey key, Micros loss_time,
       loss_time, notice_time, delay - kNoticeLimit, false);
 }
 
+// Whether `call` revoked the token of `capsule` before the switch had to execute it, and so
+// recently that the client may not have the new token.
+bool IsRecentRevocation(const CheckContext& context, const Call& call, const Capsule& capsule) {
+  if (call.kind != CallKind::kRotate || call.value != capsule.token) return false;
+  if (!call.IsOk() && call.status != "UNAVAILABLE") return false;
+  if (call.invoked >= std::min(capsule.completed, capsule.invoked + kMaxExecutionDelay)) {
+    return false;
+  }
+  const Micros window_start = capsule.invoked - kNoticeLimit;
+  return call.completed >= window_start || !HasQuorum(context, window_start, capsule.invoked);
+}
+
 // Whether no fault can explain that `capsule` got no answer.
 bool RequiresAnswer(const CheckContext& context, const Capsule& capsule) {
   const auto epoch = context.epochs.find({capsule.allocation, capsule.epoch});
@@ -152,10 +184,8 @@ bool RequiresAnswer(const CheckContext& context, const Capsule& capsule) {
   if (epoch == context.epochs.end() || allocation == context.allocations.end()) return false;
   if (epoch->second.first_installed > capsule.invoked) return false;
   if (allocation->second.GetDeletionStart() < capsule.completed) return false;
-  // A switch need not answer a revoked token.
   if (std::ranges::any_of(allocation->second.calls, [&](const Call* call) {
-        return call->kind == CallKind::kRotate && call->value == capsule.token &&
-               call->invoked < capsule.completed;
+        return IsRecentRevocation(context, *call, capsule);
       })) {
     return false;
   }

@@ -93,6 +93,10 @@ struct Record {
   uint32_t destination_id = 0;
   std::vector<uint32_t> row_counts{};
   std::vector<uint32_t> blocks{};
+
+  bool IsInstalled() const {
+    return state == "serving" || state == "resizing" || state == "moving";
+  }
 };
 
 // `row_count` consecutive rows that hold first_word, first_word + 1, and so on.
