@@ -63,3 +63,14 @@ load host watches all 20,000 tenants, which a real client would not. Resize p99 
 | Batched message bus | No report: deleting the tenants outlasted the run's time limit | Not tried |
 | Also backoff and shared lists | 0.35 to 1.6 s (6 hosts read) | 29 to 39 s, or no resize completed |
 | Also gRPC sends and the audit log off the event loop | 0.36 to 2.2 s | 6 to 29 s |
+| Also jemalloc, and calls admitted in slices of 3 ms | 0.35 to 3.0 s | 11 to 15 s. The only run whose final `verify` passed |
+
+Each row is one run, on different hosts, and includes the other commits of its time. From the third row
+on, 21 switches were killed 10 s before the allocator, and the load generator was changed to skip
+deleting its tenants. No run that gave a report had a wrong answer, and none declared a healthy switch down.
+
+The target of 50 ms is missed. All three event loops stayed at 100% in every run, and a profile shows no
+single cause: before the last two rows, starting gRPC operations took 20%, `malloc` 11%, and the cells'
+ticks 7%. One load host alone did worse, about 400 changes/s, because all of its calls went to one
+replica. The client has since learned to spread them, which was not measured here. What remains to try is
+an event loop for each cell, or five allocators.
