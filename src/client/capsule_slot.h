@@ -10,6 +10,7 @@
 #include <span>
 #include <vector>
 
+#include "base/free_list.h"
 #include "base/timing.h"
 #include "capsule/channel.h"
 #include "capsule/program.h"
@@ -123,20 +124,16 @@ class SlotPool {
 
   // Requires fewer than 2^kSlotIndexBits slots in use.
   CapsuleSlot& Acquire() {
-    if (free_slots_.empty()) [[unlikely]] {
+    if (free_slots_.IsEmpty()) [[unlikely]] {
       Grow();
     }
-    CapsuleSlot& slot = *free_slots_.back();
-    free_slots_.pop_back();
-    if (free_slots_.size() >= kPrefetchDistance) {
-      free_slots_[free_slots_.size() - kPrefetchDistance]->Prefetch();
-    }
+    CapsuleSlot& slot = *free_slots_.Take([](const CapsuleSlot* later) { later->Prefetch(); });
     slot.base_request_id += kGenerationStep;
     return slot;
   }
 
   void Release(std::span<CapsuleSlot* const> slots) {
-    free_slots_.insert(free_slots_.end(), slots.begin(), slots.end());
+    for (CapsuleSlot* slot : slots) free_slots_.Add(slot, slot->base_request_id & kSlotIndexMask);
   }
 
   void Prefetch(uint64_t request_id) const {
@@ -154,8 +151,6 @@ class SlotPool {
   }
 
  private:
-  static constexpr size_t kPrefetchDistance = 4;
-
   CapsuleSlot* GetSlot(uint32_t index) const {
     const int chunk = std::bit_width(index + 1) - 1;
     return chunks_[chunk] + (index + 1 - (1U << chunk));
@@ -175,13 +170,12 @@ class SlotPool {
     CapsuleSlot* slot = new (GetSlot(index)) CapsuleSlot;
     slot->base_request_id = HashWords(first_generation_, index) * kGenerationStep |
                             channel_index_ << kSlotIndexBits | index;
-    free_slots_.push_back(slot);
+    free_slots_.Add(slot, index);
   }
 
   const uint32_t channel_index_;
   uint32_t slot_count_ = 0;
-  // Last in, first out, which keeps the working set in cache.
-  std::vector<CapsuleSlot*> free_slots_;
+  FreeList<CapsuleSlot*> free_slots_;
   std::array<CapsuleSlot*, kSlotIndexBits + 2> chunks_{};
   uint64_t first_generation_ = 0;
 };

@@ -185,15 +185,12 @@ std::span<const Worker::Arrival> Worker::DrawArrivals(int64_t limit_ns) {
 }
 
 uint32_t Worker::PrepareRequest(const Arrival& arrival, uint8_t sample_set) {
-  if (free_request_indexes_.empty()) {
-    free_request_indexes_.push_back(requests_.size());
+  if (free_request_indexes_.IsEmpty()) {
+    free_request_indexes_.Add(requests_.size(), requests_.size());
     requests_.emplace_back();
   }
-  const uint32_t index = free_request_indexes_.back();
-  free_request_indexes_.pop_back();
-  if (free_request_indexes_.size() >= kPrefetchDistance) {
-    __builtin_prefetch(&requests_[free_request_indexes_.end()[-kPrefetchDistance]]);
-  }
+  const uint32_t index =
+      free_request_indexes_.Take([this](uint32_t later) { __builtin_prefetch(&requests_[later]); });
 
   uint32_t key = key_ranks_.DrawRank(random_);
   if (key_offset_ != 0 && key < rotated_key_count_) key = (key + key_offset_) % rotated_key_count_;
@@ -223,7 +220,7 @@ void Worker::SubmitRequest(uint32_t request_index) {
     return;
   }
   ++phase_stats_[phase_index_][CapsuleResult::kNotSent];
-  free_request_indexes_.push_back(request_index);
+  free_request_indexes_.Add(request_index, request_index);
 }
 
 void Worker::ServeEndpoint(uint32_t socket_index) {
@@ -281,7 +278,7 @@ void Worker::HandleCompletion(const Completion& completion, Channel& channel, in
     return;
   }
   const PendingRequest& request = requests_[completion.tag];
-  free_request_indexes_.push_back(completion.tag);
+  free_request_indexes_.Add(completion.tag, completion.tag);
   Tenant& tenant = *request.tenant;
   lock_holder_.Acquire(tenant);
   --tenant.pending_count;

@@ -8,6 +8,7 @@
 #include <optional>
 #include <vector>
 
+#include "base/free_list.h"
 #include "loadgen/run_state.h"
 #include "loadgen/socket_group.h"
 #include "loadgen/tenant.h"
@@ -122,7 +123,7 @@ class Worker {
 
   // A request's index is the tag of its capsule.
   std::vector<PendingRequest> requests_;
-  std::vector<uint32_t> free_request_indexes_;
+  FreeList<uint32_t> free_request_indexes_;
 
   std::vector<TrafficStats> phase_stats_;
   BystanderSamples samples_;
