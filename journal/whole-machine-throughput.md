@@ -76,6 +76,16 @@ turned it on by itself. With enough generator threads it loses. The likely cause
 goes behind every other runnable thread, the allocators and etcd included, while one that wakes up can
 preempt them. It stays off, and is for switches with cores of their own.
 
+### Cores for the control plane
+
+The allocators and etcd get 2 cores that no switch uses. While the host withheld about 15% of the CPU time
+this won three times of three: 14.38-14.40 M/s with p99 14-115 ms, against 12.7-14.4 M/s with 132-961 ms. On
+a calmer host it made no measurable difference: p99 6.3, 14 and 68 ms against 4.9, 8.4 and 30 ms. It stays on
+for the first case, and `separate_control_cores = false` turns it off.
+
+The same code gave p99 2.3-4.0 ms on one instance of the machine and 4.9-30 ms on the next. With every vCPU
+busy, the host's other guests decide the tail.
+
 ## What did not help
 
 | Attempt | Result |
@@ -83,4 +93,5 @@ preempt them. It stays off, and is for switches with cores of their own.
 | Link-time optimization of the generator | 1.32-1.42 against 1.32-1.66 M/s a thread (shared) |
 | `glibc.malloc.hugetlb=1` | 12.2-12.5 against 11.9-12.6 M/s (idle) |
 | One endpoint socket instead of two | 13.6-13.7 against 12.7-13.2 M/s (idle). A gain, but one socket cannot show that a packet reached the right backend |
+| A scheduler slice of 100 or 500 us for the packet thread (`sched_setattr`), or rounds of 25 us | Within the spread of the unchanged runs, on a contended host |
 | 18 generator threads | p99 3.6-7.7 ms against 4.4-23 ms at 100 us rounds, but resize p50 17-21 ms against 10-12 ms |
