@@ -4,6 +4,8 @@ add_link_options(-fuse-ld=mold -Wl,--as-needed)
 if(CAPSULE_SANITIZERS)
   add_compile_options(-O1 -fsanitize=${CAPSULE_SANITIZERS} -fno-sanitize-recover=all
                       -fno-omit-frame-pointer)
+  # Instrumentation makes GCC 12 misreport std::optional, and it warns about each fence in Asio.
+  add_compile_options(-Wno-maybe-uninitialized -Wno-tsan)
   add_link_options(-fsanitize=${CAPSULE_SANITIZERS})
   set(CMAKE_CXX_FLAGS_RELEASE "-DNDEBUG")
 endif()
