@@ -45,3 +45,26 @@ overflow threads run, which UDP allows anyway.
 
 Waking earlier lowers the median and costs a fifth more CPU. No setting kept p99 under 1 ms in every run
 at 600,000/s, so the cheapest stays.
+
+## An unbatched flood
+
+Flood isolation was first measured with a flood at 64 capsules per send, where refusing is nearly free. The
+same 900,000 capsules/s, one to a datagram, cost six cores, and the neighbors' capsules waited in the same
+receive queue. Two thirds of the flood is throttled, and each refusal was a send, which costs more than the
+receive. The switch now answers the throttled capsules of at most 50,000 datagrams a second for each
+tenant. That is above the roughly 40,000 datagrams of the batched flood, which still gets every answer.
+
+`socket_bench --threads 1 --sockets 2 --rate 300000 --flood 900000 --flood-batch 1 --flood-threads 10`, old
+and new alternately on a shared machine. The figures are the neighbors'.
+
+| Load average | Build | p50, ms | p99, ms | Lost, % |
+|---|---|---|---|---|
+| 22 | Answer all | 9.0, 8.6, 8.5, 9.7 | 12, 13, 12, 16 | 5.0, 2.9, 2.6, 10.0 |
+| | Bounded | 0.5, 0.5, 0.6, 7.4 | 6.9, 9.1, 6.7, 23 | 0, 0, 0, 11.7 |
+| 12 | Answer all | 0.9, 3.1, 0.9, 0.6 | 5.0, 9.3, 9.3, 3.8 | 0, 0.41, 0.31, 0 |
+| | Bounded | 0.5, 0.5, 0.5, 0.5 | 3.9, 2.5, 0.9, 8.5 | 0, 0, 0, 0.07 |
+
+It removes the standing queue in most runs, but it does not reach a p99 of 1 ms, and the switch still needs
+six cores: the 300,000 capsules/s that the tenant is entitled to are expensive unbatched. One more run of the
+new build, under `perf`, lost 14%. Isolation that holds without spare cores needs a receive queue for each
+tenant, for example by steering on the tenant ID with a socket filter. That was not built.
