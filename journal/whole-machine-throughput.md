@@ -86,6 +86,14 @@ for the first case, and `separate_control_cores = false` turns it off.
 The same code gave p99 2.3-4.0 ms on one instance of the machine and 4.9-30 ms on the next. With every vCPU
 busy, the host's other guests decide the tail.
 
+### A backlog outlived its cause
+
+In `faults.toml` the tail stayed high long after the first kill. A dead switch leaves about 200,000
+capsules pending, and the pools of slots and requests were plain stacks, so afterwards the few hundred
+entries in use were probably scattered over all of those pages. `FreeList` hands out the lowest 2,048
+indexes first. In the phase 6 to 12 s after the kill, this alone took p99 from 150, 230 and 986 ms to 1.3,
+3.1 and 7.5 ms (idle, alternating runs).
+
 ## What did not help
 
 | Attempt | Result |
