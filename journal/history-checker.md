@@ -82,6 +82,16 @@ Each ran once on real processes, and each was detected.
 | Dirty tracking | `move_faults` | 110 `linearizability`, 4 `cache` |
 | Holding back an etcd member | `old_disk`; `wiped_disk` | 35,253 `durability`; 99,549 `durability` |
 
+## Repeated after the last fixes
+
+`tests/history/run --seeds N --load-factor 3`, run by the second reader with the stricter checker and unused
+seeds. Seeds 901 and 902 ran side by side, with a load average of 0.8 before and 8.3 after. No run was repeated.
+
+| Commit | Seed | Scenarios passed | Register operations | Lost epochs | Slowest `lost` notice | Slowest `unreachable` | Slowest failover |
+|---|---|---|---|---|---|---|---|
+| 2e09875 | 901 | 22 of 22 | 2,864,805 | 166 | 1,384 ms | 998 ms | 821 ms |
+| 2e09875 | 902 | 22 of 22 | 2,837,968 | 175 | 1,259 ms | 1,000 ms | 831 ms |
+
 ## Not covered
 
 The load is tens of thousands of capsules a second, because every one is stored. Faults at peak rate and
