@@ -52,3 +52,12 @@ limit. `perf` showed the generator instead: each join and leave rebuilt a thread
 mutex, with a `pow` and a shared pointer copy, so two cache misses, for each tenant. With weights kept
 in an array and plain pointers, retired by version, the same run reached 1,536 changes/s (shared
 machine, load average 33).
+
+## Two cores
+
+On 2 cores the command test with churn failed 16 of 30 runs: churn was proven to raise the bystanders' p99 by
+1.0 to 4.9 ms. The check was right. One change runs in three allocators and three etcd members at once, which
+occupies both cores while a switch waits. Under light traffic on 2 to 4 cores, the command now gives the control
+plane half of the cores and the switches and workers the other half, as it already did on large machines. The
+unchanged test then passed 30 of 30 runs. A local cluster from `capsule up` has no such separation, so the promise
+needs allocators on cores or hosts of their own.

@@ -189,7 +189,7 @@ absl::Status Benchmark::RunTraffic() {
   while (population_->RebalanceWorkers(kInitialImbalance)) {
     while (population_->HasPendingEndpointUpdates()) std::this_thread::sleep_for(milliseconds(1));
   }
-  if (!threads_.dedicated_cores.empty()) ConfineProcess(getpid(), threads_.control_cores);
+  if (threads_.ConfinesThreads()) ConfineProcess(getpid(), threads_.control_cores);
   environment_.ConfineNodes(threads_);
   measurements_.start_utilization = population_->GetUtilization();
   measurements_.resources[0] = environment_.SampleResources();
@@ -205,8 +205,10 @@ absl::Status Benchmark::RunTraffic() {
   for (size_t index = 0; index < workers_.size(); ++index) {
     std::optional<int> core;
     if (index < threads_.dedicated_cores.size()) core = threads_.dedicated_cores[index];
-    worker_threads.emplace_back(
-        [this, index, core](const std::stop_token& token) { workers_[index]->Run(token, core); });
+    worker_threads.emplace_back([this, index, core](const std::stop_token& token) {
+      if (threads_.dedicated_cores.empty()) ConfineThread(0, threads_.switch_cores);
+      workers_[index]->Run(token, core);
+    });
     pthread_setname_np(worker_threads.back().native_handle(), "generator");
   }
   Churn churn(state_, *population_, sizer_, environment_.share_fraction);

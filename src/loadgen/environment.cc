@@ -105,7 +105,7 @@ absl::StatusOr<Environment> Environment::Prepare(const Workload& workload,
 }
 
 void Environment::ConfineNodes(const ThreadPlan& plan) const {
-  if (!cluster || plan.dedicated_cores.empty()) return;
+  if (!cluster || !plan.ConfinesThreads()) return;
   for (const NodeStatus& status : cluster->ListNodes()) {
     const bool is_switch = status.node.role == NodeRole::kSwitch;
     ConfineProcess(status.pid, is_switch ? plan.switch_cores : plan.control_cores);

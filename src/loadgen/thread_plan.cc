@@ -18,6 +18,8 @@ constexpr double kMinLoadForDedicatedCore = 0.3;
 // These cores suffice for the control plane up to this many changes each second.
 constexpr size_t kControlCoreCount = 2;
 constexpr double kMaxLightChurnRate = 100;
+// On a few cores one change can occupy them all. This load fits one core, with its switches.
+constexpr double kMaxLoadForSmallMachineSplit = 0.3;
 
 // In cores.
 double EstimatePeakLoad(const Workload& workload, uint32_t switch_count) {
@@ -73,9 +75,15 @@ ThreadPlan PlanThreads(const Workload& workload, uint32_t switch_count, std::vec
   // A burst of control work delays every switch that shares its core.
   const bool has_light_churn = std::ranges::all_of(
       workload.phases, [](const Phase& phase) { return phase.churn.rate <= kMaxLightChurnRate; });
-  if (config.separate_control_cores && has_light_churn && cores.size() >= 6 * kControlCoreCount) {
-    plan.control_cores.resize(kControlCoreCount);
-    plan.switch_cores.assign(cores.begin() + kControlCoreCount, cores.end());
+  const size_t control_core_count = std::min(kControlCoreCount, cores.size() / 2);
+  const bool has_spare_cores = plan.dedicated_cores.empty()
+                                   ? control_core_count > 0 &&
+                                         cores.size() <= 2 * kControlCoreCount &&
+                                         load <= kMaxLoadForSmallMachineSplit
+                                   : cores.size() >= 6 * kControlCoreCount;
+  if (config.separate_control_cores && has_light_churn && has_spare_cores) {
+    plan.control_cores.resize(control_core_count);
+    plan.switch_cores.assign(cores.begin() + control_core_count, cores.end());
   }
   return plan;
 }

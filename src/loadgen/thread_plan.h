@@ -17,9 +17,12 @@ struct ThreadPlan {
   // Empty, or a core for each worker that it uses alone and never lets go idle. Sleeping costs tens
   // of microseconds in a virtual machine. See journal/whole-machine-throughput.md.
   std::vector<int> dedicated_cores;
+  // Also for the workers, when they have no dedicated cores.
   std::vector<int> switch_cores;
   // For the allocators, etcd and the generator's other threads. May equal switch_cores.
   std::vector<int> control_cores;
+
+  bool ConfinesThreads() const { return !dedicated_cores.empty() || switch_cores != control_cores; }
 };
 
 // The cores that this thread may run on.
