@@ -61,3 +61,7 @@ occupies both cores while a switch waits. Under light traffic on 2 to 4 cores, t
 plane half of the cores and the switches and workers the other half, as it already did on large machines. The
 unchanged test then passed 30 of 30 runs. A local cluster from `capsule up` has no such separation, so the promise
 needs allocators on cores or hosts of their own.
+
+`demo.toml` at 80,000 capsules/s was too heavy for that separation. It saturated 2 cores, with a p99 of 16 to
+99 ms, and broke the same promise in 2 of 16 runs. That limit remains. The demo now offers 16,000 capsules/s, and
+passed 24 of 24 runs on 2 cores.
