@@ -8,36 +8,12 @@
 #include <optional>
 #include <vector>
 
-#include "base/free_list.h"
+#include "loadgen/request_engine.h"
 #include "loadgen/run_state.h"
 #include "loadgen/socket_group.h"
 #include "loadgen/tenant.h"
 
 namespace capsule::loadgen {
-
-// The tenants that a worker sends for. Immutable.
-struct TenantSet {
-  struct Entry {
-    Tenant* tenant;
-    const Driver* driver;
-    // Equal for tenants that run the same programs.
-    uint32_t kind = 0;
-  };
-  // Increases with each tenant set of a worker.
-  uint64_t version = 0;
-  // Sorted by kind.
-  std::vector<Entry> entries;
-  WeightedSampler sampler;
-  // The worker's share of the load is weight / RunState::total_weight.
-  double weight = 0;
-  // Replaces that share.
-  std::optional<double> fixed_rate;
-};
-
-// The value for DriverOptions::tag_prefix.
-uint64_t MakeTagPrefix(const Tenant& tenant);
-// The tag for Endpoint::Accept.
-uint64_t MakeForwardTag(const Tenant& tenant);
 
 class Worker {
  public:
@@ -58,28 +34,11 @@ class Worker {
   void Run(const std::stop_token& stop_token, std::optional<int> dedicated_core);
 
   // These require that Run has returned.
-  const std::vector<TrafficStats>& GetPhaseStats() const { return phase_stats_; }
+  const std::vector<TrafficStats>& GetPhaseStats() const { return requests_.GetPhaseStats(); }
   // Of the tenants that have no samples of their own.
-  const BystanderSamples& GetBystanderSamples() const { return samples_; }
+  const BystanderSamples& GetBystanderSamples() const { return requests_.GetBystanderSamples(); }
 
  private:
-  static constexpr uint8_t kNoSampleSet = 0xff;
-
-  struct Arrival {
-    int64_t time_ns;
-    uint32_t entry_index;
-  };
-
-  struct alignas(64) PendingRequest {
-    Operation operation;
-    Tenant* tenant;
-    // Only prefetched.
-    const void* key_state;
-    uint32_t epoch;
-    uint16_t phase_index;
-    uint8_t sample_set;
-  };
-
   void EnterPhase(size_t phase_index);
   void UpdateRate(bool force);
   // Returns whether it is still behind the schedule.
@@ -87,17 +46,9 @@ class Worker {
   void SkipCapsulesUntil(int64_t time_ns);
   // Takes a round's arrivals before `limit_ns`, ordered by tenant.
   std::span<const Arrival> DrawArrivals(int64_t limit_ns);
-  uint32_t PrepareRequest(const Arrival& arrival, uint8_t sample_set);
-  void SubmitRequest(uint32_t request_index);
   // Returns how long the next round may wait for a datagram.
   Duration WaitForNextRound(int64_t round_start_ns, bool is_polling) const;
   void ServeEndpoint(uint32_t socket_index);
-  // Returns how many forwards it handled.
-  size_t HandleForwards(uint32_t socket_index);
-  void PollChannel(Channel& channel);
-  void HandleCompletion(const Completion& completion, Channel& channel, int64_t now_ns);
-  CapsuleResult JudgeCompletion(const Completion& completion, const PendingRequest& request,
-                                int64_t now_ns);
 
   RunState& state_;
   std::unique_ptr<SocketGroup> sockets_;
@@ -106,10 +57,6 @@ class Worker {
   size_t phase_index_ = 0;
   const Phase* phase_ = nullptr;
   int64_t phase_end_ns_ = 0;
-  ZipfSampler key_ranks_{1, 0};
-  // A rank below rotated_key_count_ is rotated by key_offset_ to give its key.
-  uint32_t rotated_key_count_ = 0;
-  uint32_t key_offset_ = 0;
   ArrivalProcess arrivals_;
   double rate_ = 0;
   // Every arrival before this time has been taken from arrivals_.
@@ -119,15 +66,7 @@ class Worker {
   // Their size is the most that one round sends.
   std::vector<Arrival> drawn_arrivals_;
   std::vector<Arrival> sorted_arrivals_;
-  TenantLockHolder lock_holder_;
-
-  // A request's index is the tag of its capsule.
-  std::vector<PendingRequest> requests_;
-  FreeList<uint32_t> free_request_indexes_;
-
-  std::vector<TrafficStats> phase_stats_;
-  BystanderSamples samples_;
-  uint64_t verified_count_ = 0;
+  RequestEngine requests_;
 
   std::mutex next_tenant_set_mutex_;
   std::shared_ptr<const TenantSet> next_tenant_set_;

@@ -1,0 +1,113 @@
+// A worker's work for each capsule: it submits requests, serves forwards and checks answers.
+#pragma once
+
+#include <optional>
+#include <span>
+#include <vector>
+
+#include "base/free_list.h"
+#include "loadgen/run_state.h"
+#include "loadgen/socket_group.h"
+#include "loadgen/tenant.h"
+
+namespace capsule::loadgen {
+
+// The tenants that a worker sends for. Immutable.
+struct TenantSet {
+  struct Entry {
+    Tenant* tenant;
+    const Driver* driver;
+    // Equal for tenants that run the same programs.
+    uint32_t kind = 0;
+  };
+  // Increases with each tenant set of a worker.
+  uint64_t version = 0;
+  // Sorted by kind.
+  std::vector<Entry> entries;
+  WeightedSampler sampler;
+  // The worker's share of the load is weight / RunState::total_weight.
+  double weight = 0;
+  // Replaces that share.
+  std::optional<double> fixed_rate;
+};
+
+// The value for DriverOptions::tag_prefix.
+uint64_t MakeTagPrefix(const Tenant& tenant);
+// The tag for Endpoint::Accept.
+uint64_t MakeForwardTag(const Tenant& tenant);
+
+inline constexpr uint8_t kNoSampleSet = 0xff;
+
+// One scheduled capsule.
+struct Arrival {
+  int64_t time_ns;
+  // In TenantSet::entries.
+  uint32_t entry_index;
+};
+
+// Not thread-safe.
+class RequestEngine {
+ public:
+  // `state` and `sockets` must outlive the engine. `stream` selects the random sequence.
+  RequestEngine(RunState& state, SocketGroup& sockets, uint64_t stream);
+
+  // Must precede the first request.
+  void SelectPhase(size_t phase_index);
+  // Draws a key for each arrival and submits it. Fastest when `arrivals` is ordered by tenant.
+  void SubmitArrivals(std::span<const Arrival> arrivals, const TenantSet& tenant_set,
+                      uint8_t sample_set);
+  // Counts scheduled capsules that will not be submitted.
+  void RecordSkipped(uint64_t count) {
+    phase_stats_[phase_index_][CapsuleResult::kNotSent] += count;
+  }
+  // Polls one endpoint once, and returns how many forwards it handled. The answers are queued on
+  // endpoint 0.
+  size_t HandleForwards(uint32_t socket_index);
+  // Polls `channel` once and checks its completions.
+  void PollChannel(Channel& channel);
+
+  bool HasPendingRequests() const { return free_request_indexes_.size() < requests_.size(); }
+  uint64_t GetVerifiedCount() const { return verified_count_; }
+  const std::vector<TrafficStats>& GetPhaseStats() const { return phase_stats_; }
+  // Of the tenants that have no samples of their own.
+  const BystanderSamples& GetBystanderSamples() const { return samples_; }
+
+ private:
+  struct alignas(64) PendingRequest {
+    Operation operation;
+    Tenant* tenant;
+    // Only prefetched.
+    const void* key_state;
+    uint32_t epoch;
+    uint16_t phase_index;
+    uint8_t sample_set;
+  };
+
+  uint32_t PrepareRequest(const Arrival& arrival, const TenantSet& tenant_set, uint8_t sample_set);
+  void SubmitRequest(uint32_t request_index);
+  void HandleCompletion(const Completion& completion, Channel& channel, int64_t now_ns);
+  CapsuleResult JudgeCompletion(const Completion& completion, const PendingRequest& request,
+                                int64_t now_ns);
+
+  RunState& state_;
+  SocketGroup* const sockets_;
+  Random random_;
+
+  size_t phase_index_ = 0;
+  const Phase* phase_ = nullptr;
+  ZipfSampler key_ranks_{1, 0};
+  // A rank below rotated_key_count_ is rotated by key_offset_ to give its key.
+  uint32_t rotated_key_count_ = 0;
+  uint32_t key_offset_ = 0;
+  TenantLockHolder lock_holder_;
+
+  // A request's index is the tag of its capsule.
+  std::vector<PendingRequest> requests_;
+  FreeList<uint32_t> free_request_indexes_;
+
+  std::vector<TrafficStats> phase_stats_;
+  BystanderSamples samples_;
+  uint64_t verified_count_ = 0;
+};
+
+}  // namespace capsule::loadgen
