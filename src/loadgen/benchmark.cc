@@ -7,6 +7,7 @@
 
 #include "base/status.h"
 #include "loadgen/churn.h"
+#include "loadgen/core_placement.h"
 #include "loadgen/ledger_check.h"
 #include "loadgen/thread_plan.h"
 
@@ -48,6 +49,7 @@ class Benchmark {
                std::max(std::lround(workload.tenants.count * environment_.share_fraction), 1L),
                options.is_cancelled),
         threads_(PlanThreads(workload, state_.switch_count, ListAvailableCores())),
+        placement_(environment_, threads_),
         size_random_(workload.seed, kSizeStream),
         sizer_(workload, state_.tenant_count, state_.switch_count, size_random_) {}
 
@@ -83,6 +85,7 @@ class Benchmark {
   Environment environment_;
   RunState state_;
   ThreadPlan threads_;
+  CorePlacement placement_;
   Random size_random_;
   TenantSizer sizer_;
   Measurements measurements_;
@@ -186,11 +189,14 @@ absl::Status Benchmark::CreateTenants() {
 
 absl::Status Benchmark::RunTraffic() {
   population_->SelectPhase(0);
-  while (population_->RebalanceWorkers(kInitialImbalance)) {
+  const std::vector<double> loads = population_->GetSwitchLoads();
+  while (placement_.Rebalance(loads, kInitialImbalance)) {
+  }
+  while (population_->RebalanceWorkers(loads, kInitialImbalance)) {
     while (population_->HasPendingEndpointUpdates()) std::this_thread::sleep_for(milliseconds(1));
   }
   if (threads_.ConfinesThreads()) ConfineProcess(getpid(), threads_.control_cores);
-  environment_.ConfineNodes(threads_);
+  placement_.ConfineNodes();
   measurements_.start_utilization = population_->GetUtilization();
   measurements_.resources[0] = environment_.SampleResources();
   using Seconds = std::chrono::duration<double>;
@@ -216,7 +222,7 @@ absl::Status Benchmark::RunTraffic() {
   std::future<absl::Status> fault_status = std::async(std::launch::async, [this] {
     if (!environment_.cluster) return absl::OkStatus();
     FaultInjector injector(state_, *environment_.cluster, notices_);
-    absl::Status status = injector.Run([this] { environment_.ConfineNodes(threads_); });
+    absl::Status status = injector.Run([this] { placement_.ConfineNodes(); });
     measurements_.faults = injector.GetRecords();
     return status;
   });
@@ -238,8 +244,11 @@ void Benchmark::MaintainTenantSets() {
     while (state_.GetNowNs() + kRebalanceIntervalNs < end_ns && !state_.is_cancelled()) {
       state_.SleepUntil(state_.GetNowNs() + kRebalanceIntervalNs);
       // A lightly loaded worker has room for any imbalance.
-      if (threads_.dedicated_cores.empty() || population_->HasPendingEndpointUpdates()) continue;
-      population_->RebalanceWorkers(kMaxImbalance);
+      if (threads_.dedicated_cores.empty()) continue;
+      const std::vector<double> loads = population_->GetSwitchLoads();
+      placement_.Rebalance(loads, kMaxImbalance);
+      if (population_->HasPendingEndpointUpdates()) continue;
+      population_->RebalanceWorkers(loads, kMaxImbalance);
     }
     state_.SleepUntil(end_ns);
   }

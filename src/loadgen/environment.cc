@@ -104,15 +104,6 @@ absl::StatusOr<Environment> Environment::Prepare(const Workload& workload,
   return environment;
 }
 
-void Environment::ConfineNodes(const ThreadPlan& plan) const {
-  if (!cluster || !plan.ConfinesThreads()) return;
-  for (const NodeStatus& status : cluster->ListNodes()) {
-    const bool is_switch = status.node.role == NodeRole::kSwitch;
-    ConfineProcess(status.pid, is_switch ? plan.switch_cores : plan.control_cores);
-    ConfineProcess(status.etcd_pid, plan.control_cores);
-  }
-}
-
 ResourceSample Environment::SampleResources() const {
   ResourceSample sample = {{"generator", ReadResourceUsage(getpid())}};
   if (!cluster) return sample;

@@ -11,7 +11,6 @@
 #include "fleet/local_cluster.h"
 #include "loadgen/population.h"
 #include "loadgen/report.h"
-#include "loadgen/thread_plan.h"
 #include "loadgen/workload.h"
 
 namespace capsule::loadgen {
@@ -32,8 +31,6 @@ struct Environment {
                                              const EnvironmentOptions& options);
 
   ResourceSample SampleResources() const;
-  // Restricts the processes of the local cluster to their cores, if `plan` has dedicated ones.
-  void ConfineNodes(const ThreadPlan& plan) const;
 
   // Null for a running fleet.
   std::unique_ptr<LocalCluster> cluster;

@@ -51,8 +51,10 @@ class Population {
   // Until this call, changes do not reach the workers.
   void SelectPhase(size_t phase_index);
 
+  // The traffic weight on each switch of the share.
+  std::vector<double> GetSwitchLoads() const;
   // Evens out the load of the workers, by one exchange of switches. Returns whether it made one.
-  bool RebalanceWorkers(double tolerance);
+  bool RebalanceWorkers(std::span<const double> switch_loads, double tolerance);
   bool HasPendingEndpointUpdates() const { return pending_update_count_ > 0; }
 
   // The lowest rank that has no tenant and that no other caller has taken.

@@ -93,20 +93,25 @@ void Population::FollowMove(Tenant& tenant) {
                                 [this](const auto& /*change*/) { --pending_update_count_; });
 }
 
-bool Population::RebalanceWorkers(double tolerance) {
+std::vector<double> Population::GetSwitchLoads() const {
   const std::lock_guard lock(mutex_);
   std::vector<double> loads(share_.switches.size());
-  std::vector<std::vector<Tenant*>> residents(loads.size());
-  for (Tenant* tenant : tenants_by_rank_) {
+  for (const Tenant* tenant : tenants_by_rank_) {
     const auto entry = switch_indexes_.find(tenant != nullptr ? tenant->switch_id : 0);
-    if (entry == switch_indexes_.end()) continue;
-    loads[entry->second] += tenant->weight;
-    residents[entry->second].push_back(tenant);
+    if (entry != switch_indexes_.end()) loads[entry->second] += tenant->weight;
   }
-  const auto exchange = assignment_.Rebalance(loads, tolerance);
+  return loads;
+}
+
+bool Population::RebalanceWorkers(std::span<const double> switch_loads, double tolerance) {
+  const std::lock_guard lock(mutex_);
+  const auto exchange = assignment_.Rebalance(switch_loads, tolerance);
   if (!exchange) return false;
-  for (const uint32_t switch_index : {exchange->first, exchange->second}) {
-    for (Tenant* tenant : residents[switch_index]) FollowMove(*tenant);
+  for (Tenant* tenant : tenants_by_rank_) {
+    if (tenant != nullptr && (tenant->switch_id == share_.switches[exchange->first].id ||
+                              tenant->switch_id == share_.switches[exchange->second].id)) {
+      FollowMove(*tenant);
+    }
   }
   return true;
 }

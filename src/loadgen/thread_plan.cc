@@ -5,40 +5,75 @@
 
 #include <cmath>
 #include <filesystem>
+#include <fstream>
 
 namespace capsule::loadgen {
 namespace {
 
-// A worker's measured CPU time, with the origins and backends.
-constexpr double kCapsuleCostS = 0.6e-6;
-constexpr double kBatchCostS = 20e-6;
+// Measured CPU time, in seconds.
+struct TrafficCost {
+  double per_capsule;
+  double per_batch;
+};
+// With the origins and backends.
+constexpr TrafficCost kWorkerCost = {0.6e-6, 20e-6};
+constexpr TrafficCost kSwitchCost = {0.3e-6, 32e-6};
+
 constexpr double kTargetLoadPerWorker = 0.6;
 // Below this a core that never idles is a waste.
 constexpr double kMinLoadForDedicatedCore = 0.3;
-// These cores suffice for the control plane up to this many changes each second.
-constexpr size_t kControlCoreCount = 2;
-constexpr double kMaxLightChurnRate = 100;
+constexpr size_t kMinCoreCountToDedicate = 4;
+constexpr size_t kBaseControlCoreCount = 2;
+constexpr double kChangesPerControlCore = 250;
+// Up to this part of the machine, the kernel finds an idle core for every thread that wakes.
+constexpr double kMaxLightLoadFraction = 0.25;
+constexpr size_t kMaxSmallMachineCoreCount = 4;
 // On a few cores one change can occupy them all. This load fits one core, with its switches.
 constexpr double kMaxLoadForSmallMachineSplit = 0.3;
 
 // In cores.
-double EstimatePeakLoad(const Workload& workload, uint32_t switch_count) {
+double EstimatePeakLoad(const Workload& workload, uint32_t switch_count, TrafficCost cost) {
   double load = 0;
   for (const Phase& phase : workload.phases) {
     const TrafficConfig& traffic = phase.traffic;
     const double batch = std::min<double>(traffic.max_batch,
                                           1 + traffic.rate_per_switch * traffic.max_fill_us / 1e6);
-    load = std::max(load,
-                    traffic.rate_per_switch * switch_count * (kCapsuleCostS + kBatchCostS / batch));
+    load = std::max(
+        load, traffic.rate_per_switch * switch_count * (cost.per_capsule + cost.per_batch / batch));
   }
   return load;
 }
 
+// A burst of control work delays every switch that shares its core, and busy switches starve the
+// allocators. 0: the control plane shares the switches' cores.
+size_t CountControlCores(const Workload& workload, double worker_load, double switch_load,
+                         size_t core_count) {
+  if (!workload.generator.separate_control_cores) return 0;
+  if (core_count <= kMaxSmallMachineCoreCount) {
+    return worker_load <= kMaxLoadForSmallMachineSplit ? core_count / 2 : 0;
+  }
+  if (worker_load + switch_load <= kMaxLightLoadFraction * core_count) return 0;
+  double churn_rate = 0;
+  for (const Phase& phase : workload.phases) churn_rate = std::max(churn_rate, phase.churn.rate);
+  return std::min<size_t>(kBaseControlCoreCount + std::lround(churn_rate / kChangesPerControlCore),
+                          core_count / 3);
+}
+
 bool CanDedicateCores(const GeneratorConfig& config, double load, uint32_t worker_count,
                       size_t core_count) {
-  constexpr size_t kMinSharedCoreCount = 3;
   return config.dedicate_cores && load >= kMinLoadForDedicatedCore * worker_count &&
-         core_count >= worker_count + kMinSharedCoreCount;
+         core_count >= std::max<size_t>(worker_count + 1, kMinCoreCountToDedicate);
+}
+
+// Empty for a process that does not exist.
+std::vector<pid_t> ListThreads(pid_t pid) {
+  std::vector<pid_t> thread_ids;
+  std::error_code error;
+  for (std::filesystem::directory_iterator entry(fmt::format("/proc/{}/task", pid), error), end;
+       !error && entry != end; entry.increment(error)) {
+    thread_ids.push_back(std::stoi(entry->path().filename()));
+  }
+  return thread_ids;
 }
 
 }  // namespace
@@ -55,11 +90,17 @@ std::vector<int> ListAvailableCores() {
 
 ThreadPlan PlanThreads(const Workload& workload, uint32_t switch_count, std::vector<int> cores) {
   const GeneratorConfig& config = workload.generator;
-  const double load = EstimatePeakLoad(workload, switch_count);
-  const uint32_t core_limit = std::max<uint32_t>(cores.size() / 2, 1);
+  const double load = EstimatePeakLoad(workload, switch_count, kWorkerCost);
+  const double switch_load = EstimatePeakLoad(workload, switch_count, kSwitchCost);
+  ThreadPlan plan;
+  const size_t control_core_count = CountControlCores(workload, load, switch_load, cores.size());
+  plan.control_cores.assign(cores.begin(), cores.begin() + control_core_count);
+  cores.erase(cores.begin(), cores.begin() + control_core_count);
+
+  const double worker_fraction = load > 0 ? load / (load + switch_load) : 0;
+  const uint32_t core_limit = std::max<uint32_t>(std::lround(cores.size() * worker_fraction), 1);
   const uint32_t automatic_count = std::clamp<double>(std::ceil(load / kTargetLoadPerWorker), 1,
                                                       std::min(core_limit, workload.tenants.count));
-  ThreadPlan plan;
   plan.worker_count = config.thread_count > 0 ? config.thread_count : automatic_count;
   const uint32_t socket_count = GetMinOverPhases(workload, &TrafficConfig::client_socket_count);
   // Two workers may share a socket, if both poll it and every phase has the same sockets.
@@ -71,20 +112,9 @@ ThreadPlan PlanThreads(const Workload& workload, uint32_t switch_count, std::vec
     plan.dedicated_cores.assign(cores.end() - plan.worker_count, cores.end());
     cores.resize(cores.size() - plan.worker_count);
   }
-  plan.switch_cores = plan.control_cores = cores;
-  // A burst of control work delays every switch that shares its core.
-  const bool has_light_churn = std::ranges::all_of(
-      workload.phases, [](const Phase& phase) { return phase.churn.rate <= kMaxLightChurnRate; });
-  const size_t control_core_count = std::min(kControlCoreCount, cores.size() / 2);
-  const bool has_spare_cores = plan.dedicated_cores.empty()
-                                   ? control_core_count > 0 &&
-                                         cores.size() <= 2 * kControlCoreCount &&
-                                         load <= kMaxLoadForSmallMachineSplit
-                                   : cores.size() >= 6 * kControlCoreCount;
-  if (config.separate_control_cores && has_light_churn && has_spare_cores) {
-    plan.control_cores.resize(control_core_count);
-    plan.switch_cores.assign(cores.begin() + control_core_count, cores.end());
-  }
+  plan.switch_cores = cores;
+  if (plan.control_cores.empty()) plan.control_cores = cores;
+  plan.pins_packet_threads = false;
   return plan;
 }
 
@@ -96,11 +126,16 @@ void ConfineThread(pid_t thread_id, std::span<const int> cores) {
 }
 
 void ConfineProcess(pid_t pid, std::span<const int> cores) {
-  std::error_code error;
-  for (std::filesystem::directory_iterator entry(fmt::format("/proc/{}/task", pid), error), end;
-       !error && entry != end; entry.increment(error)) {
-    ConfineThread(std::stoi(entry->path().filename()), cores);
+  for (const pid_t thread_id : ListThreads(pid)) ConfineThread(thread_id, cores);
+}
+
+pid_t FindThread(pid_t pid, std::string_view name) {
+  for (const pid_t thread_id : ListThreads(pid)) {
+    std::string thread_name;
+    std::getline(std::ifstream(fmt::format("/proc/{}/task/{}/comm", pid, thread_id)), thread_name);
+    if (thread_name == name) return thread_id;
   }
+  return 0;
 }
 
 }  // namespace capsule::loadgen

@@ -21,6 +21,8 @@ struct ThreadPlan {
   std::vector<int> switch_cores;
   // For the allocators, etcd and the generator's other threads. May equal switch_cores.
   std::vector<int> control_cores;
+  // Each switch's packet thread stays on one of the switch cores.
+  bool pins_packet_threads = false;
 
   bool ConfinesThreads() const { return !dedicated_cores.empty() || switch_cores != control_cores; }
 };
@@ -33,5 +35,8 @@ ThreadPlan PlanThreads(const Workload& workload, uint32_t switch_count, std::vec
 // Both ignore failures, which cost only speed. New threads and children inherit the setting.
 void ConfineThread(pid_t thread_id, std::span<const int> cores);
 void ConfineProcess(pid_t pid, std::span<const int> cores);
+
+// The ID of the first thread of process `pid` that has `name`, or 0.
+pid_t FindThread(pid_t pid, std::string_view name);
 
 }  // namespace capsule::loadgen

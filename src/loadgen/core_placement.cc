@@ -1,0 +1,42 @@
+#include "loadgen/core_placement.h"
+
+namespace capsule::loadgen {
+
+CorePlacement::CorePlacement(const Environment& environment, const ThreadPlan& plan)
+    : environment_(environment),
+      plan_(plan),
+      assignment_(environment.share.switches.size(), plan.switch_cores.size()),
+      packet_thread_ids_(environment.share.switches.size()) {}
+
+void CorePlacement::ConfineNodes() {
+  if (!environment_.cluster || !plan_.ConfinesThreads()) return;
+  const std::lock_guard lock(mutex_);
+  const std::vector<SwitchRegistration>& switches = environment_.share.switches;
+  for (const NodeStatus& status : environment_.cluster->ListNodes()) {
+    const bool is_switch = status.node.role == NodeRole::kSwitch;
+    ConfineProcess(status.pid, is_switch ? plan_.switch_cores : plan_.control_cores);
+    ConfineProcess(status.etcd_pid, plan_.control_cores);
+    if (!is_switch || !plan_.pins_packet_threads) continue;
+    const uint32_t index =
+        std::ranges::find(switches, status.node.id, &SwitchRegistration::id) - switches.begin();
+    packet_thread_ids_[index] = FindThread(status.pid, "packet");
+    PinPacketThread(index);
+  }
+}
+
+bool CorePlacement::Rebalance(std::span<const double> switch_loads, double tolerance) {
+  const std::lock_guard lock(mutex_);
+  const auto exchange = assignment_.Rebalance(switch_loads, tolerance);
+  if (!exchange) return false;
+  PinPacketThread(exchange->first);
+  PinPacketThread(exchange->second);
+  return true;
+}
+
+void CorePlacement::PinPacketThread(uint32_t switch_index) const {
+  if (packet_thread_ids_[switch_index] == 0) return;
+  const int core = plan_.switch_cores[assignment_.GetSenders(switch_index).workers.begin];
+  ConfineThread(packet_thread_ids_[switch_index], {&core, 1});
+}
+
+}  // namespace capsule::loadgen
