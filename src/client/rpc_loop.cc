@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <random>
 
+#include "base/control_metadata.h"
 #include "base/status.h"
 #include "security/secrets.h"
 
@@ -32,7 +33,8 @@ gpr_timespec MakeDeadline(Duration delay) {
                       gpr_time_from_nanos(std::chrono::nanoseconds(delay).count(), GPR_TIMESPAN));
 }
 
-std::unique_ptr<Stub> MakeStub(const std::string& address, const std::string& ca_certificate_pem) {
+std::shared_ptr<grpc::Channel> MakeChannel(const std::string& address,
+                                           const std::string& ca_certificate_pem) {
   grpc::ChannelArguments arguments;
   arguments.SetMaxReceiveMessageSize(kUnlimitedMessageBytes);
   arguments.SetInt(GRPC_ARG_INITIAL_RECONNECT_BACKOFF_MS, 100);
@@ -44,7 +46,7 @@ std::unique_ptr<Stub> MakeStub(const std::string& address, const std::string& ca
   arguments.SetInt(GRPC_ARG_USE_LOCAL_SUBCHANNEL_POOL, 1);
   arguments.SetSslTargetNameOverride(kAllocatorServerName);
   const auto credentials = grpc::SslCredentials({ca_certificate_pem, "", ""});
-  return proto::Control::NewStub(grpc::CreateCustomChannel(address, credentials, arguments));
+  return grpc::CreateCustomChannel(address, credentials, arguments);
 }
 
 bool IsUnknownOutcome(grpc::StatusCode code) {
@@ -75,12 +77,15 @@ RpcLoop::RpcLoop(const ClientOptions& options)
       timeout_(options.timeout),
       on_slow_call_(options.on_slow_call),
       current_replica_(std::random_device()() % addresses_.size()),
+      chooser_(addresses_.size()),
       success_times_(addresses_.size()),
       attempt_counts_(addresses_.size()) {
   for (const std::string& address : addresses_) {
-    stubs_.push_back(MakeStub(address, options.ca_certificate_pem));
+    channels_.push_back(MakeChannel(address, options.ca_certificate_pem));
+    stubs_.push_back(proto::Control::NewStub(channels_.back()));
   }
   thread_ = std::thread([this] { Run(); });
+  pthread_setname_np(thread_.native_handle(), "capsule-rpc");
   thread_id_ = thread_.get_id();
 }
 
@@ -164,6 +169,26 @@ void RpcLoop::ScheduleAttempt(const std::shared_ptr<RetriedCall>& call, Duration
   if (!RunAfter(delay, on_timer)) FinishCall(*call, MakeStoppedError());
 }
 
+void RpcLoop::ScheduleHedge(const std::shared_ptr<RetriedCall>& call) {
+  if (hedge_timers_.empty()) RunAfter(kHedgeDelay, [this] { RunHedgeTimers(); });
+  hedge_timers_.push_back({Clock::now() + kHedgeDelay, call, ++call->timer_count});
+}
+
+void RpcLoop::RunHedgeTimers() {
+  for (; !hedge_timers_.empty(); hedge_timers_.pop_front()) {
+    const HedgeTimer timer = hedge_timers_.front();
+    const std::shared_ptr<RetriedCall> call = timer.call.lock();
+    if (!call || !call->finish || call->timer_count != timer.timer_number) continue;
+    // After Stop the calls end when their attempts are cancelled.
+    if (const Duration delay = timer.due_time - Clock::now();
+        delay > Duration::zero() || stopping_) {
+      RunAfter(delay, [this] { RunHedgeTimers(); });
+      return;
+    }
+    StartAttempt(call);
+  }
+}
+
 Duration RpcLoop::GetRemainingHedgeDelay(const RetriedCall& call) const {
   if (stopping_ || !call.last_replica || !call.attempts[*call.last_replica]) return {};
   return std::min(success_times_[*call.last_replica] + kHedgeDelay,
@@ -171,7 +196,22 @@ Duration RpcLoop::GetRemainingHedgeDelay(const RetriedCall& call) const {
          Clock::now();
 }
 
-size_t RpcLoop::ChooseFirstReplica() const {
+void RpcLoop::RecordLeader(uint32_t cell, const Attempt& attempt) {
+  const auto& trailers = attempt.context->GetServerTrailingMetadata();
+  const auto trailer = trailers.find(kLeaderMetadataKey);
+  if (trailer == trailers.end()) return chooser_.RecordLeader(cell, attempt.replica);
+  const auto address = std::ranges::find(
+      addresses_, std::string_view(trailer->second.data(), trailer->second.size()));
+  if (address != addresses_.end()) chooser_.RecordLeader(cell, address - addresses_.begin());
+}
+
+size_t RpcLoop::ChooseFirstReplica(const RetriedCall& call) const {
+  const std::optional<size_t> leader =
+      call.prefers_leader ? chooser_.FindLeader(call.cell, Clock::now()) : std::nullopt;
+  // Forwarding is quicker than a handshake, which then runs in the background.
+  if (leader && channels_[*leader]->GetState(/*try_to_connect=*/true) == GRPC_CHANNEL_READY) {
+    return *leader;
+  }
   if (attempt_counts_[current_replica_] < kMinSpreadAttemptCount) return current_replica_;
   return std::ranges::min_element(attempt_counts_) - attempt_counts_.begin();
 }
@@ -183,19 +223,27 @@ void RpcLoop::StartAttempt(const std::shared_ptr<RetriedCall>& call) {
   call->last_attempt_time = Clock::now();
   if (std::ranges::none_of(call->attempts, std::logical_not<>())) return;
   size_t replica =
-      call->last_replica ? (*call->last_replica + 1) % stubs_.size() : ChooseFirstReplica();
+      call->last_replica ? (*call->last_replica + 1) % stubs_.size() : ChooseFirstReplica(*call);
   while (call->attempts[replica]) replica = (replica + 1) % stubs_.size();
   const bool is_first = !std::exchange(call->last_replica, replica);
+  if (is_first) call->first_replica = replica;
   std::unique_ptr<grpc::ClientContext> context = MakeContext();
   context->set_deadline(MakeDeadline(call->deadline - Clock::now()));
   void* tag = MakeTag(*context, [this, call, replica, is_first](bool) {
     const bool has_answered = !IsUnknownOutcome(call->attempts[replica]->status.error_code());
-    if (!is_first && has_answered && call->finish) current_replica_ = replica;
+    if (!is_first && has_answered && call->finish) {
+      current_replica_ = replica;
+      // A first replica that is still silent may be unreachable, though its connection is open.
+      if (call->attempts[call->first_replica] && call->first_replica != replica) {
+        chooser_.RecordFailure(call->first_replica, Clock::now());
+      }
+    }
     FinishAttempt(call, replica);
   });
   ++attempt_counts_[replica];
   call->attempts[replica] = call->start(*stubs_[replica], std::move(context), tag);
-  ScheduleAttempt(call, kHedgeDelay);
+  call->attempts[replica]->replica = replica;
+  ScheduleHedge(call);
 }
 
 void RpcLoop::FinishAttempt(const std::shared_ptr<RetriedCall>& call, size_t replica) {

@@ -6,6 +6,7 @@
 #include <grpcpp/grpcpp.h>
 
 #include <atomic>
+#include <deque>
 #include <functional>
 #include <memory>
 #include <mutex>
@@ -13,9 +14,11 @@
 #include <thread>
 #include <vector>
 
+#include "allocator/cell_options.h"
 #include "base/timing.h"
 #include "capsule/client.h"
 #include "capsule/control.grpc.pb.h"
+#include "client/replica_chooser.h"
 
 namespace capsule::client {
 
@@ -51,6 +54,10 @@ class RpcLoop {
       std::unique_ptr<grpc::ClientAsyncResponseReader<ResponseProto>> reader;
     };
     auto call = std::make_shared<RetriedCall>();
+    if constexpr (requires { request.allocation_id(); }) {
+      call->cell = allocator::GetCreatingCell(request.allocation_id());
+    }
+    call->prefers_leader = call->cell || std::is_same_v<ResponseProto, proto::ChangeResult>;
     call->start = [this, method, request = std::move(request)](
                       Stub& stub, std::unique_ptr<grpc::ClientContext> context, void* tag) {
       auto attempt = std::make_unique<TypedAttempt>();
@@ -59,9 +66,14 @@ class RpcLoop {
       attempt->reader->Finish(&attempt->response, &attempt->status, tag);
       return attempt;
     };
-    call->finish = [callback = std::move(callback)](const absl::Status& status, Attempt* attempt) {
+    call->finish = [this, callback = std::move(callback)](const absl::Status& status,
+                                                          Attempt* attempt) {
       if (!status.ok()) return callback(status);
-      callback(std::move(static_cast<TypedAttempt*>(attempt)->response));
+      ResponseProto& response = static_cast<TypedAttempt*>(attempt)->response;
+      if constexpr (std::is_same_v<ResponseProto, proto::ChangeResult>) {
+        RecordLeader(allocator::GetCreatingCell(response.allocation().id()), *attempt);
+      }
+      callback(std::move(response));
     };
     call->needs_quorum = !std::is_same_v<ResponseProto, proto::FleetStatus>;
     call->is_change = requires(RequestProto message) { message.request_id(); };
@@ -90,6 +102,7 @@ class RpcLoop {
 
     std::unique_ptr<grpc::ClientContext> context;
     grpc::Status status;
+    size_t replica = 0;
   };
 
   struct RetriedCall {
@@ -104,19 +117,33 @@ class RpcLoop {
     // Only the timer that was set last starts an attempt.
     uint32_t timer_count = 0;
     uint32_t failure_count = 0;
+    size_t first_replica = 0;
     std::optional<size_t> last_replica;
     TimePoint last_attempt_time;
     // A replica answers a status call even when it is cut off from the others.
     bool needs_quorum = true;
     bool is_change = false;
+    bool prefers_leader = false;
+    // Of the allocation that the call names.
+    std::optional<uint32_t> cell;
+  };
+
+  struct HedgeTimer {
+    TimePoint due_time;
+    std::weak_ptr<RetriedCall> call;
+    uint32_t timer_number = 0;
   };
 
   void Run();
   void StartCall(const std::shared_ptr<RetriedCall>& call, Duration extra_timeout);
   void ScheduleAttempt(const std::shared_ptr<RetriedCall>& call, Duration delay);
+  // Like ScheduleAttempt with the hedge delay, but all calls share one alarm.
+  void ScheduleHedge(const std::shared_ptr<RetriedCall>& call);
+  void RunHedgeTimers();
   // How much longer the call should wait for its outstanding attempt before it starts another.
   Duration GetRemainingHedgeDelay(const RetriedCall& call) const;
-  size_t ChooseFirstReplica() const;
+  size_t ChooseFirstReplica(const RetriedCall& call) const;
+  void RecordLeader(uint32_t cell, const Attempt& attempt);
   void StartAttempt(const std::shared_ptr<RetriedCall>& call);
   void FinishAttempt(const std::shared_ptr<RetriedCall>& call, size_t replica);
   static void FinishCall(RetriedCall& call, const absl::Status& status, Attempt* attempt = nullptr);
@@ -125,8 +152,12 @@ class RpcLoop {
   const std::string authorization_;
   const Duration timeout_;
   const std::function<void(const std::string&)> on_slow_call_;
+  std::vector<std::shared_ptr<grpc::Channel>> channels_;
   std::vector<std::unique_ptr<Stub>> stubs_;
   size_t current_replica_;
+  ReplicaChooser chooser_;
+  // By due time. An alarm is set while it is not empty.
+  std::deque<HedgeTimer> hedge_timers_;
   // By replica: when it last completed a call that needs a quorum.
   std::vector<TimePoint> success_times_;
   // By replica: the outstanding attempts.

@@ -1,14 +1,19 @@
+# The code that several threads use. It does not link gRPC, so its tests run under TSan.
+capsule_add_library(capsule_cell_host
+  SOURCES cell_host.cc cell_router.cc cell_runner.cc leader_balancer.cc
+  DEPENDS capsule_allocator capsule_fleet capsule_net absl::time)
+
 capsule_add_library(capsule_replica
-  SOURCES allocation_api.cc allocation_mirror.cc audit_log.cc backup.cc cell_host.cc cell_router.cc
-          control_server.cc credentials.cc leader_balancer.cc member_survey.cc memory_relay.cc
-          operator_api.cc replica.cc switch_directory.cc tenant_directory.cc
-  DEPENDS capsule_allocator capsule_monitor capsule_net capsule_store absl::synchronization
-          absl::time nlohmann_json::nlohmann_json)
+  SOURCES allocation_api.cc allocation_mirror.cc audit_log.cc backup.cc control_server.cc
+          credentials.cc etcd_cell_store.cc member_survey.cc memory_relay.cc operator_api.cc
+          replica.cc switch_directory.cc tenant_directory.cc
+  DEPENDS capsule_cell_host capsule_monitor capsule_store absl::synchronization
+          nlohmann_json::nlohmann_json)
 
 capsule_add_executable(capsule-allocator SOURCES main.cc DEPENDS capsule_replica CLI11::CLI11)
 
 # Asio 1.22 does not detect Clang's coroutines.
-target_compile_definitions(capsule_replica PUBLIC ASIO_HAS_CO_AWAIT=1 ASIO_HAS_STD_COROUTINE=1)
+target_compile_definitions(capsule_cell_host PUBLIC ASIO_HAS_CO_AWAIT=1 ASIO_HAS_STD_COROUTINE=1)
 
 # glibc's malloc took a quarter of a busy leader's event loop. See journal/control-front-end.md.
 if(NOT CAPSULE_SANITIZERS)

@@ -14,7 +14,7 @@
 
 namespace capsule::replica {
 
-// Event loop only. control.proto documents the calls.
+// Front-end thread only. control.proto documents the calls.
 class AllocationApi {
  public:
   AllocationApi(CellRouter& router, TenantDirectory& tenants, SwitchDirectory& switches,

@@ -90,13 +90,13 @@ const proto::Allocation* AllocationMirror::Find(AllocationId id) const {
   return found == entries_.end() ? nullptr : found->second.allocation.get();
 }
 
-void AllocationMirror::ApplyChanges(const proto::ChangeBatch& batch) {
+void AllocationMirror::ApplyChanges(proto::ChangeBatch batch) {
   if (batch.cell() >= cells_.size()) return;
   CellState& state = cells_[batch.cell()];
   if (batch.sequence() < std::max(state.sequence, state.series_sequence)) return;
   // Also during a gap, so that a loss notice does not wait for the list.
-  for (const proto::Allocation& allocation : batch.allocations()) {
-    ApplyAllocation(batch.cell(), allocation);
+  for (proto::Allocation& allocation : *batch.mutable_allocations()) {
+    ApplyAllocation(batch.cell(), std::move(allocation));
   }
   // An election takes one sequence number and changes no allocation.
   const uint64_t election_count = batch.term() > state.term ? 1 : 0;

@@ -23,7 +23,7 @@ struct WatchUpdate {
   std::vector<std::shared_ptr<const proto::Allocation>> allocations;
 };
 
-// Event loop only.
+// Front-end thread only.
 class AllocationMirror {
  public:
   // The changes that one watcher has not taken yet, the newest revision of each allocation only.
@@ -54,7 +54,7 @@ class AllocationMirror {
 
   AllocationMirror(asio::io_context& io_context, CellRouter& router);
 
-  void ApplyChanges(const proto::ChangeBatch& batch);
+  void ApplyChanges(proto::ChangeBatch batch);
 
   // Succeeds once the mirror has every change that was committed before the call.
   Task<absl::Status> Synchronize();

@@ -1,83 +1,62 @@
-// Runs this replica's copy of every cell: feeds it events and performs its effects.
+// This replica's copy of every cell, spread over threads, and the delivery of messages to and from
+// them.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
 
-#include <deque>
 #include <functional>
 #include <memory>
-#include <optional>
 #include <vector>
 
-#include "allocator/cell.h"
+#include "replica/cell_runner.h"
 #include "replica/replica_bus.h"
-#include "replica/task.h"
-#include "store/store_client.h"
 
 namespace capsule::replica {
 
-using ResponseCallback = std::function<void(proto::CellResponse)>;
-
-struct LeaderHint {
-  std::optional<uint32_t> replica_id;
-  uint64_t term = 0;
-
-  bool operator==(const LeaderHint&) const = default;
+// An event loop that runs cells, and their store.
+struct CellThread {
+  asio::io_context* io_context = nullptr;
+  CellStore* store = nullptr;
 };
 
-// Event loop only. No callback runs inside the call that caused it.
-class CellHost {
+// Thread-safe, except where noted. Destroy it after every event loop has stopped.
+class CellHost final : private CellRunner::Output {
  public:
-  // `on_changes` receives the changes that this replica commits as a leader.
-  CellHost(asio::io_context& io_context, const Fleet& fleet, const ReplicaBus& bus,
-           store::StoreClient& store, std::function<void(const proto::ChangeBatch&)> on_changes);
+  using ChangeCallback = std::function<void(proto::ChangeBatch)>;
 
-  // Creates the cells. Until then no cell has a known leader and messages are dropped.
+  // Cell i runs on threads[i % threads.size()], which may be the loop of the bus. `on_changes`
+  // receives, on the cell's thread, the changes that this replica commits as a leader.
+  CellHost(const Fleet& fleet, asio::io_context& bus_context, const ReplicaBus& bus,
+           const std::vector<CellThread>& threads, ChangeCallback on_changes);
+
   void Start();
 
-  LeaderHint GetLeader(uint32_t cell) const;
+  // Requires cell < the fleet's cell_count.
+  CellRunner& GetCell(uint32_t cell) const { return *cells_.at(cell); }
+  LeaderHint GetLeader(uint32_t cell) const { return GetCell(cell).GetLeader(); }
 
   // True when a store call of a cell has succeeded since the last call of this function.
-  bool TakeStoreSuccess() { return std::exchange(has_store_success_, false); }
+  bool TakeStoreSuccess();
   std::vector<uint32_t> ListLedCells() const;
-  void PostponeElection(uint32_t cell, uint32_t leader_id);
-  void TransferLeadership(uint32_t cell, uint32_t replica_id);
 
-  // `callback` runs exactly once.
-  void HandleRequest(proto::CellRequest request, ResponseCallback callback);
-  void HandleNodeMessage(const proto::NodeMessage& message);
-  void HandleCellMessage(const proto::CellMessage& message);
+  // Takes a ReplicaMessage with a request, and sends the response to its sender.
+  void HandleForwardedRequest(proto::ReplicaMessage message);
+  void HandleCellMessage(proto::CellMessage message);
+  // On the thread of the bus only. Takes a message from a switch.
+  void HandleNodeMessage(Address sender, proto::NodeMessage message);
 
  private:
-  struct WaitingRequest {
-    proto::CellRequest request;
-    ResponseCallback callback;
-    TimePoint arrival_time;
-  };
+  void SendToSwitches(uint32_t cell, std::vector<allocator::OutgoingMessage> messages) override;
+  void SendCellMessage(proto::CellMessage message) override;
+  void PublishChanges(proto::ChangeBatch batch) override;
 
-  // Passes waiting requests to the cell for a bounded time, so that a backlog cannot delay
-  // renewals. They keep waiting while this replica has won the cell and is loading it.
-  void AdmitRequests(uint32_t cell);
-  // Schedules one TakeEffects() after the events that are already queued on the event loop, so that
-  // they share a transaction.
-  void ScheduleEffects(uint32_t cell);
-  void PerformEffects(uint32_t cell);
-  void StartRead(uint32_t cell, const allocator::StoreRead& read);
-  void StartWrite(uint32_t cell, allocator::StoreWrite write);
-  void DeliverStoreResult(uint32_t cell, const allocator::StoreResult& result);
-  void SendCellMessage(proto::CellMessage message);
-
-  asio::io_context& io_context_;
-  const Fleet& fleet_;
+  asio::io_context& bus_context_;
   const ReplicaBus& bus_;
-  store::StoreClient& store_;
-  std::function<void(const proto::ChangeBatch&)> on_changes_;
-  std::vector<std::unique_ptr<allocator::Cell>> cells_;
-  std::vector<bool> effects_scheduled_;
-  std::vector<std::deque<WaitingRequest>> waiting_requests_;
-  absl::flat_hash_map<allocator::RequestHandle, ResponseCallback> callbacks_;
-  allocator::RequestHandle last_handle_ = 0;
-  bool has_store_success_ = false;
+  const ChangeCallback on_changes_;
+  std::vector<std::unique_ptr<CellRunner>> cells_;
+  // The cell that last sent to a node address. A cell needs no message from a switch that it has
+  // not probed. Thread of the bus only.
+  absl::flat_hash_map<Address, uint32_t> cells_by_address_;
 };
 
 // The position of a replica in a cell's order of preferred leaders, from 0.

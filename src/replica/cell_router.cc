@@ -14,19 +14,30 @@ constexpr Duration kMinResendInterval = std::chrono::milliseconds(300);
 constexpr Duration kMaxResendInterval = std::chrono::milliseconds(2400);
 // A change of leader ends the delay.
 constexpr Duration kMaxRetryDelay = std::chrono::milliseconds(70);
-// An answer that was lost delays its call by this much.
-constexpr Duration kAnswerMemory = std::chrono::milliseconds(1000);
 // Cells may point at each other during a move. After this many hops a call starts again, a tick
 // later.
 constexpr uint32_t kMaxHopCount = 8;
 
 }  // namespace
 
-CellRouter::CellRouter(asio::io_context& io_context, CellHost& host, const ReplicaBus& bus,
-                       uint32_t cell_count)
-    : host_(host), bus_(bus), cell_count_(cell_count), last_call_id_(GenerateRandomUint64() / 2) {
+CellRouter::CellRouter(asio::io_context& io_context, const Fleet& fleet, CellHost& host,
+                       const ReplicaBus& bus)
+    : io_context_(io_context),
+      fleet_(fleet),
+      host_(host),
+      bus_(bus),
+      cell_count_(fleet.cell_count),
+      last_call_id_(GenerateRandomUint64() / 2) {
   SpawnTask(io_context,
             RepeatForever(allocator::kTickInterval, [this] { ResendAndExpireCalls(); }));
+}
+
+std::optional<Address> CellRouter::FindRemoteLeader(uint32_t cell) const {
+  if (cell >= cell_count_) return std::nullopt;
+  const std::optional<uint32_t> leader_id = host_.GetLeader(cell).replica_id;
+  if (!leader_id || *leader_id == bus_.own_id()) return std::nullopt;
+  const absl::StatusOr<AllocatorConfig> leader = fleet_.FindAllocator(*leader_id);
+  return leader.ok() ? std::optional(leader->api_address) : std::nullopt;
 }
 
 ResultTask<proto::CellResponse> CellRouter::Call(proto::CellRequest request, TimePoint deadline) {
@@ -78,9 +89,10 @@ void CellRouter::SendRequest(uint64_t call_id, PendingCall& call) {
   call.resend_time = TimePoint::max();
   if (!call.leader.replica_id) return;
   if (*call.leader.replica_id == bus_.own_id()) {
-    return host_.HandleRequest(call.request, [this, call_id](proto::CellResponse response) {
-      HandleResponse(call_id, std::move(response));
-    });
+    return host_.GetCell(call.request.cell())
+        .HandleRequest(call.request, [this, call_id](proto::CellResponse response) {
+          HandleResponse(call_id, std::move(response));
+        });
   }
   call.resend_interval =
       std::clamp(2 * call.resend_interval, kMinResendInterval, kMaxResendInterval);
@@ -92,6 +104,12 @@ void CellRouter::SendRequest(uint64_t call_id, PendingCall& call) {
 }
 
 void CellRouter::HandleResponse(uint64_t call_id, proto::CellResponse response) {
+  asio::post(io_context_, [this, call_id, response = std::move(response)]() mutable {
+    ApplyResponse(call_id, std::move(response));
+  });
+}
+
+void CellRouter::ApplyResponse(uint64_t call_id, proto::CellResponse response) {
   const auto found = calls_.find(call_id);
   if (found == calls_.end()) return;
   PendingCall& call = found->second;
@@ -118,10 +136,6 @@ void CellRouter::HandleResponse(uint64_t call_id, proto::CellResponse response) 
 
 void CellRouter::ResendAndExpireCalls() {
   const TimePoint now = Clock::now();
-  for (; !answer_expiries_.empty() && answer_expiries_.front().first <= now;
-       answer_expiries_.pop_front()) {
-    remote_requests_.erase(answer_expiries_.front().second);
-  }
   for (auto iterator = calls_.begin(); iterator != calls_.end();) {
     auto& [call_id, call] = *iterator;
     if (now >= call.deadline) {
@@ -137,23 +151,6 @@ void CellRouter::ResendAndExpireCalls() {
     }
     ++iterator;
   }
-}
-
-void CellRouter::HandleRemoteRequest(proto::ReplicaMessage message) {
-  const RequestOrigin origin(message.sender_id(), message.call_id());
-  if (!remote_requests_.insert(origin).second) return;
-  host_.HandleRequest(
-      std::move(*message.mutable_request()), [this, origin](proto::CellResponse response) {
-        if (response.status_code() == static_cast<int32_t>(absl::StatusCode::kUnavailable)) {
-          remote_requests_.erase(origin);
-        } else {
-          answer_expiries_.emplace_back(Clock::now() + kAnswerMemory, origin);
-        }
-        proto::ReplicaMessage reply;
-        reply.set_call_id(origin.second);
-        *reply.mutable_response() = std::move(response);
-        bus_.SendToReplica(origin.first, std::move(reply));
-      });
 }
 
 }  // namespace capsule::replica

@@ -2,9 +2,6 @@
 // failovers until it has a definite answer.
 #pragma once
 
-#include <absl/container/flat_hash_set.h>
-
-#include <deque>
 #include <map>
 #include <vector>
 
@@ -12,13 +9,16 @@
 
 namespace capsule::replica {
 
-// Event loop only.
+// Front-end thread only, except where noted.
 class CellRouter {
  public:
-  CellRouter(asio::io_context& io_context, CellHost& host, const ReplicaBus& bus,
-             uint32_t cell_count);
+  CellRouter(asio::io_context& io_context, const Fleet& fleet, CellHost& host,
+             const ReplicaBus& bus);
 
   uint32_t cell_count() const { return cell_count_; }
+
+  // The API address of the replica that leads `cell`, if that is known and another replica.
+  std::optional<Address> FindRemoteLeader(uint32_t cell) const;
 
   // Follows an allocation that has moved to another cell. A response with an error code becomes
   // that error. UNAVAILABLE, an unknown outcome, comes only at `deadline`.
@@ -32,14 +32,11 @@ class CellRouter {
   ResultTask<std::vector<proto::CellResponse>> CollectFromEveryCell(proto::CellRequest request,
                                                                     TimePoint deadline);
 
-  // Take a ReplicaMessage with a request or a response.
-  void HandleRemoteRequest(proto::ReplicaMessage message);
+  // Thread-safe.
   void HandleResponse(uint64_t call_id, proto::CellResponse response);
 
  private:
   using ResultCallback = std::function<void(absl::StatusOr<proto::CellResponse>)>;
-
-  using RequestOrigin = std::pair<uint32_t, uint64_t>;
 
   struct PendingCall {
     proto::CellRequest request;
@@ -58,8 +55,11 @@ class CellRouter {
 
   void StartCall(proto::CellRequest request, TimePoint deadline, ResultCallback callback);
   void SendRequest(uint64_t call_id, PendingCall& call);
+  void ApplyResponse(uint64_t call_id, proto::CellResponse response);
   void ResendAndExpireCalls();
 
+  asio::io_context& io_context_;
+  const Fleet& fleet_;
   CellHost& host_;
   const ReplicaBus& bus_;
   const uint32_t cell_count_;
@@ -67,10 +67,6 @@ class CellRouter {
   uint64_t last_call_id_;
   // Ordered, so that a resend keeps the arrival order.
   std::map<uint64_t, PendingCall> calls_;
-  // The sender and call ID of each remote request that a local cell is working on, or has answered
-  // recently. Under load, copies that were sent before the answer arrive after it.
-  absl::flat_hash_set<RequestOrigin> remote_requests_;
-  std::deque<std::pair<TimePoint, RequestOrigin>> answer_expiries_;
 };
 
 }  // namespace capsule::replica

@@ -4,6 +4,7 @@
 
 #include <thread>
 
+#include "base/control_metadata.h"
 #include "capsule/control.grpc.pb.h"
 #include "replica/call_limiter.h"
 
@@ -20,8 +21,8 @@ constexpr int kMaxRequestBytes = 15 << 20;
 constexpr size_t kMaxRequestIdBytes = 128;
 constexpr Duration kLimiterPruneInterval = std::chrono::seconds(10);
 constexpr size_t kMaxErrorBytes = 2048;
-// Calls of one method that can be accepted in one turn of the event loop. A busy turn takes 10 ms.
-constexpr int kAcceptorCount = 128;
+// Calls of one method that can arrive together before the polling thread accepts more.
+constexpr int kAcceptorCount = 32;
 
 enum class Audit { kDenials, kAllCalls };
 
@@ -37,8 +38,6 @@ constexpr bool kCanBeLarge = std::is_same_v<Response, proto::AllocationList> ||
 constexpr size_t kMaxSmallUpdateCount = 256;
 
 // Calls `start(tag)` on `pool`, and resumes with the result of the gRPC operation that got the tag.
-// Starting an operation serializes, encrypts and sends, which would cost the event loop more than
-// the call's handler does.
 template <typename Start>
 Task<bool> AwaitCompletion(asio::thread_pool& pool, Start start) {
   return AwaitCallback<bool>([&pool, start = std::move(start)](const auto& callback) {
@@ -75,24 +74,6 @@ absl::Status ValidateRequestId(const Request& request) {
 
 template <typename Request, typename Writer>
 struct Call {
-  Task<bool> Accept(asio::thread_pool& pool, Service& service,
-                    AcceptFunction<Request, Writer> accept, grpc::ServerCompletionQueue* queue) {
-    return AwaitCompletion(pool, [this, &service, accept, queue](void* tag) {
-      (service.*accept)(&context, &request, &writer, queue, queue, tag);
-    });
-  }
-
-  template <typename Response>
-  Task<bool> Respond(asio::thread_pool& pool, absl::StatusOr<Response>& response) {
-    const auto finish = [this, &response](void* tag) {
-      // Taken first: the coroutine may resume, and end, as soon as the operation has started.
-      const absl::StatusOr<Response> result = std::move(response);
-      if (result.ok()) return writer.Finish(*result, grpc::Status::OK, tag);
-      writer.FinishWithError(ToGrpcStatus(result.status()), tag);
-    };
-    return AwaitCompletion(pool, finish);
-  }
-
   Task<bool> WriteUpdate(asio::thread_pool& pool, const WatchUpdate& update) {
     const auto write = [this, &update](void* tag) {
       proto::AllocationList list;
@@ -113,6 +94,15 @@ struct Call {
   Writer writer{&context};
 };
 
+// Serializes, encrypts and sends. The polling thread then destroys the call.
+template <typename UnaryCall, typename Response>
+void FinishUnaryCall(std::shared_ptr<UnaryCall> call, const absl::StatusOr<Response>& response) {
+  auto& writer = call->writer;
+  void* const tag = new CompletionCallback([call = std::move(call)](bool) {});
+  if (response.ok()) return writer.Finish(*response, grpc::Status::OK, tag);
+  writer.FinishWithError(ToGrpcStatus(response.status()), tag);
+}
+
 using WatchCall =
     Call<proto::ListAllocationsRequest, grpc::ServerAsyncWriter<proto::AllocationList>>;
 
@@ -129,17 +119,20 @@ class ControlServer {
   ResultTask<Caller> Authenticate(const grpc::ServerContext& context, TimePoint deadline,
                                   std::optional<Identity>& identity);
   ResultTask<CallLimiter::Admission> WaitForAdmission(const Caller& caller);
-  Task<void> ServeWatch(std::unique_ptr<WatchCall> call);
+  Task<void> ServeWatch(std::shared_ptr<WatchCall> call);
   Task<absl::Status> HandleWatch(WatchCall& call, AuditRecord& record);
   Task<absl::Status> SendWatchUpdate(WatchCall& call, WatchUpdate update);
 
+  // Runs on the polling thread after the first call, so a busy event loop never limits the rate.
   template <typename Request, typename Writer, typename Serve>
-  Task<void> AcceptCalls(AcceptFunction<Request, Writer> accept, Serve serve) {
-    while (true) {
-      auto call = std::make_unique<Call<Request, Writer>>();
-      const bool is_accepted = co_await call->Accept(sender_, service_, accept, queue_.get());
-      if (is_accepted) SpawnTask(parts_.io_context, serve(std::move(call)));
-    }
+  void AcceptCalls(AcceptFunction<Request, Writer> accept, Serve serve) {
+    const auto call = std::make_shared<Call<Request, Writer>>();
+    void* const tag = new CompletionCallback([this, accept, serve, call](bool is_accepted) {
+      if (is_accepted) SpawnTask(parts_.io_context, serve(call));
+      AcceptCalls(accept, serve);
+    });
+    (service_.*accept)(&call->context, &call->request, &call->writer, queue_.get(), queue_.get(),
+                       tag);
   }
 
   template <typename Api, typename Request, typename Response>
@@ -159,20 +152,27 @@ class ControlServer {
       Api& api, ResultTask<Response> (Api::*handler)(Caller, Request), Audit audit) {
     const UnaryMethod<Api, Request, Response> method{name, &api, handler, audit};
     const auto serve = [this, method](auto call) { return ServeUnary(method, std::move(call)); };
-    for (int index = 0; index < kAcceptorCount; ++index) {
-      SpawnTask(parts_.io_context, AcceptCalls(accept, serve));
-    }
+    for (int index = 0; index < kAcceptorCount; ++index) AcceptCalls(accept, serve);
   }
 
   template <typename Method, typename UnaryCall>
-  Task<void> ServeUnary(Method method, std::unique_ptr<UnaryCall> call) {
+  Task<void> ServeUnary(Method method, std::shared_ptr<UnaryCall> call) {
     AuditRecord record;
     auto response = co_await HandleUnary(method, *call, record);
     if constexpr (std::is_same_v<decltype(call->request), proto::CreateAllocationRequest>) {
       if (response.ok()) record.created_allocation_id = response->allocation().id();
     }
     AppendAuditRecord(method.name, call->context, response.status(), record);
-    co_await call->Respond(kCanBeLarge<decltype(response)> ? parts_.pool : sender_, response);
+    if constexpr (std::is_same_v<decltype(response), absl::StatusOr<proto::ChangeResult>>) {
+      if (response.ok()) AddLeaderMetadata(response->allocation().id(), call->context);
+    }
+    if constexpr (kCanBeLarge<decltype(response)>) {
+      asio::post(parts_.pool, [call = std::move(call), response = std::move(response)] {
+        FinishUnaryCall(call, response);
+      });
+    } else {
+      FinishUnaryCall(std::move(call), response);
+    }
   }
 
   template <typename Api, typename Request, typename Response, typename UnaryCall>
@@ -198,6 +198,12 @@ class ControlServer {
     co_return co_await (method.api->*method.handler)(std::move(caller), std::move(call.request));
   }
 
+  void AddLeaderMetadata(AllocationId id, grpc::ServerContext& context) const {
+    if (const auto address = parts_.router.FindRemoteLeader(allocator::GetCreatingCell(id))) {
+      context.AddTrailingMetadata(kLeaderMetadataKey, address->ToString());
+    }
+  }
+
   void AppendAuditRecord(std::string_view method, const grpc::ServerContext& context,
                          const absl::Status& status, AuditRecord& record) const {
     if (!record.request && !absl::IsUnauthenticated(status) && !absl::IsPermissionDenied(status)) {
@@ -210,7 +216,7 @@ class ControlServer {
   }
 
   ControlServerParts parts_;
-  // Starts every gRPC operation but the large responses, which would delay the others.
+  // Writes the small updates of watches, whose cost grows with the number of watchers.
   asio::thread_pool sender_{2};
   Service service_;
   std::unique_ptr<grpc::ServerCompletionQueue> queue_;
@@ -241,7 +247,10 @@ absl::Status ControlServer::Start(Address address, const TlsIdentity& tls) {
   AddMethods();
   SpawnTask(parts_.io_context,
             RepeatForever(kLimiterPruneInterval, [this] { limiter_.Prune(Clock::now()); }));
-  std::thread([this] { PollCompletions(); }).detach();
+  std::thread([this] {
+    pthread_setname_np(pthread_self(), "grpc-server");
+    PollCompletions();
+  }).detach();
   return absl::OkStatus();
 }
 
@@ -271,7 +280,7 @@ void ControlServer::AddMethods() {
                        grpc::ServerAsyncWriter<proto::AllocationList>>
       accept_watch = &Service::RequestWatchAllocations;
   const auto serve_watch = [this](auto call) { return ServeWatch(std::move(call)); };
-  SpawnTask(parts_.io_context, AcceptCalls(accept_watch, serve_watch));
+  AcceptCalls(accept_watch, serve_watch);
 }
 
 void ControlServer::PollCompletions() {
@@ -311,7 +320,7 @@ ResultTask<CallLimiter::Admission> ControlServer::WaitForAdmission(const Caller&
   co_return admission;
 }
 
-Task<void> ControlServer::ServeWatch(std::unique_ptr<WatchCall> call) {
+Task<void> ControlServer::ServeWatch(std::shared_ptr<WatchCall> call) {
   AuditRecord record;
   const absl::Status status = co_await HandleWatch(*call, record);
   AppendAuditRecord("WatchAllocations", call->context, status, record);

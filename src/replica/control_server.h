@@ -1,5 +1,5 @@
 // The gRPC Control service. It authenticates each call, runs its handler as a coroutine on the
-// event loop, and writes the audit log. One more thread polls the completion queue.
+// front-end thread, and writes the audit log. One more thread polls the completion queue.
 #pragma once
 
 #include "replica/allocation_api.h"
@@ -14,6 +14,7 @@ struct ControlServerParts {
   // Serializes the large responses.
   asio::thread_pool& pool;
   const AllocatorSecrets& secrets;
+  const CellRouter& router;
   TenantDirectory& tenants;
   AllocationApi& allocation_api;
   OperatorApi& operator_api;

@@ -19,7 +19,9 @@ LeaderBalancer::LeaderBalancer(asio::io_context& io_context, const Fleet& fleet,
 }
 
 void LeaderBalancer::HandleHeartbeat(uint32_t sender_id, const proto::ReplicaHeartbeat& heartbeat) {
-  for (const uint32_t cell : heartbeat.led_cells()) host_.PostponeElection(cell, sender_id);
+  for (const uint32_t cell : heartbeat.led_cells()) {
+    if (cell < fleet_.cell_count) host_.GetCell(cell).PostponeElection(sender_id);
+  }
   if (!heartbeat.is_ready_to_lead()) return;
   const TimePoint now = Clock::now();
   ReadyPeriod& period = ready_periods_[sender_id];
@@ -46,14 +48,14 @@ void LeaderBalancer::Tick() {
   proto::ReplicaMessage message;
   message.mutable_heartbeat()->set_is_ready_to_lead(is_ready);
   for (const uint32_t cell : host_.ListLedCells()) message.mutable_heartbeat()->add_led_cells(cell);
-  bus_.SendToOtherReplicas(std::move(message));
+  bus_.SendToOtherReplicas(message);
   // A transfer pauses the cell's changes, and with one cell there is no load to spread.
   if (!is_ready || fleet_.cell_count == 1) return;
   for (uint32_t cell = 0; cell < fleet_.cell_count; ++cell) {
     const std::optional<uint32_t> successor_id = ChooseSuccessor(cell, kMinStableTime);
     if (successor_id && GetElectionRank(fleet_, *successor_id, cell) == 0) {
       // One cell at a time, so that loading it does not delay the successor's other cells for long.
-      return host_.TransferLeadership(cell, *successor_id);
+      return host_.GetCell(cell).TransferLeadership(*successor_id);
     }
   }
 }
@@ -65,7 +67,7 @@ Task<void> LeaderBalancer::HandOverCells() {
     leads_cell = false;
     for (uint32_t cell = 0; cell < fleet_.cell_count; ++cell) {
       const std::optional<uint32_t> successor_id = ChooseSuccessor(cell, Duration::zero());
-      if (successor_id) host_.TransferLeadership(cell, *successor_id);
+      if (successor_id) host_.GetCell(cell).TransferLeadership(*successor_id);
       leads_cell |= successor_id.has_value();
     }
     co_await SleepFor(allocator::kTickInterval);

@@ -10,7 +10,7 @@
 
 namespace capsule::replica {
 
-// Event loop only.
+// Thread of the bus only, so that a busy front end delays no heartbeat.
 class LeaderBalancer {
  public:
   LeaderBalancer(asio::io_context& io_context, const Fleet& fleet, const ReplicaBus& bus,

@@ -7,7 +7,7 @@
 
 namespace capsule::replica {
 
-// Event loop only.
+// Front-end thread only.
 class MemoryRelay {
  public:
   MemoryRelay(CellRouter& router, const ReplicaBus& bus) : router_(router), bus_(bus) {}

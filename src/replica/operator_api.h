@@ -6,7 +6,7 @@
 
 namespace capsule::replica {
 
-// Event loop only. control.proto documents the calls.
+// Front-end thread only. control.proto documents the calls.
 class OperatorApi {
  public:
   OperatorApi(CellRouter& router, TenantDirectory& tenants, SwitchDirectory& switches,

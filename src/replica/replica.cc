@@ -12,6 +12,8 @@ namespace {
 // The store keeps between one and two intervals of history.
 constexpr Duration kCompactionInterval = std::chrono::seconds(10);
 constexpr Duration kStoreLeaderInterval = std::chrono::seconds(1);
+// Not a multiple of 3 or 5, so that the cells that one replica leads use every thread.
+constexpr uint32_t kMaxCellThreadCount = 8;
 constexpr Duration kInProcessCallTimeout = std::chrono::seconds(2);
 
 Caller MakeOperatorCaller() { return {true, nullptr, Clock::now() + kInProcessCallTimeout}; }
@@ -51,16 +53,16 @@ absl::Status Replica::Start() {
   spdlog::info("allocator starting: ID {}, control API {}", options_.id,
                config.api_address.ToString());
   CAPSULE_ASSIGN_OR_RETURN(audit_log_, AuditLog::Open(options_.data_directory / "audit.jsonl"));
-  CAPSULE_ASSIGN_OR_RETURN(message_bus_,
-                           MessageBus::Create(io_context_, config.node_address, node_secrets,
-                                              [this](Address sender, proto::NodeMessage message) {
-                                                HandleNodeMessage(sender, std::move(message));
-                                              }));
+  CAPSULE_ASSIGN_OR_RETURN(
+      message_bus_, MessageBus::Create(bus_loop_.io_context(), config.node_address, node_secrets,
+                                       [this](Address sender, proto::NodeMessage message) {
+                                         HandleNodeMessage(sender, std::move(message));
+                                       }));
   CAPSULE_ASSIGN_OR_RETURN(store_, ConnectToStore(io_context_, fleet, secrets_, options_.id));
-  CreateComponents();
-  CAPSULE_RETURN_IF_ERROR(StartControlServer(
-      config.api_address, node_secrets.tls,
-      {io_context_, pool_, secrets_, *tenants_, *allocation_api_, *operator_api_, *audit_log_}));
+  CAPSULE_RETURN_IF_ERROR(CreateComponents());
+  CAPSULE_RETURN_IF_ERROR(StartControlServer(config.api_address, node_secrets.tls,
+                                             {io_context_, pool_, secrets_, *router_, *tenants_,
+                                              *allocation_api_, *operator_api_, *audit_log_}));
   if (!fleet.external_etcd) CAPSULE_RETURN_IF_ERROR(StartSupervisor());
   CAPSULE_ASSIGN_OR_RETURN(
       monitor_server_,
@@ -81,20 +83,38 @@ absl::Status Replica::LockDataDirectory() {
                    directory.string());
 }
 
-void Replica::CreateComponents() {
+absl::StatusOr<std::vector<CellThread>> Replica::CreateCellThreads() {
+  const Fleet& fleet = options_.fleet;
+  std::vector<CellThread> threads;
+  for (uint32_t index = 0; index < std::min(fleet.cell_count, kMaxCellThreadCount); ++index) {
+    // A single cell shares the thread of the bus, which saves two wake-ups for each change.
+    EventLoop& loop = fleet.cell_count == 1
+                          ? bus_loop_
+                          : cell_loops_.emplace_back(fmt::format("cells-{}", index));
+    CAPSULE_ASSIGN_OR_RETURN(auto client,
+                             ConnectToStore(loop.io_context(), fleet, secrets_, options_.id));
+    threads.push_back(
+        {&loop.io_context(), &cell_stores_.emplace_back(loop.io_context(), std::move(client))});
+  }
+  return threads;
+}
+
+absl::Status Replica::CreateComponents() {
   const Fleet& fleet = options_.fleet;
   bus_.emplace(*message_bus_, fleet, options_.id);
   survey_.emplace(fleet, *bus_);
-  host_.emplace(io_context_, fleet, *bus_, *store_,
-                [this](const proto::ChangeBatch& batch) { mirror_->ApplyChanges(batch); });
-  balancer_.emplace(io_context_, fleet, *bus_, *host_);
-  router_.emplace(io_context_, *host_, *bus_, fleet.cell_count);
+  CAPSULE_ASSIGN_OR_RETURN(const auto cell_threads, CreateCellThreads());
+  host_.emplace(fleet, bus_loop_.io_context(), *bus_, cell_threads,
+                std::bind_front(&Replica::PostChanges, this));
+  balancer_.emplace(bus_loop_.io_context(), fleet, *bus_, *host_);
+  router_.emplace(io_context_, fleet, *host_, *bus_);
   mirror_.emplace(io_context_, *router_);
   tenants_.emplace(io_context_, *store_, fleet);
   switches_.emplace(fleet, *router_);
   relay_.emplace(*router_, *bus_);
   allocation_api_.emplace(*router_, *tenants_, *switches_, *mirror_, *relay_, pool_);
   operator_api_.emplace(*router_, *tenants_, *switches_, secrets_);
+  return absl::OkStatus();
 }
 
 absl::Status Replica::StartSupervisor() {
@@ -131,7 +151,7 @@ Task<void> Replica::StopOnSignal() {
   asio::signal_set signals(io_context_, SIGINT, SIGTERM);
   co_await signals.async_wait(asio::use_awaitable);
   spdlog::info("allocator stopping");
-  co_await balancer_->HandOverCells();
+  co_await asio::co_spawn(bus_loop_.io_context(), balancer_->HandOverCells(), asio::use_awaitable);
   // The event loop goes on serving calls while etcd hands over its own leadership.
   const auto stop_supervisor = [this] {
     if (supervisor_) supervisor_->Stop();
@@ -143,10 +163,20 @@ Task<void> Replica::StopOnSignal() {
 
 absl::Status Replica::Run() {
   SpawnTask(io_context_, StopOnSignal());
+  bus_loop_.Start();
+  for (EventLoop& loop : cell_loops_) loop.Start();
   io_context_.run();
+  for (EventLoop& loop : cell_loops_) loop.Stop();
+  bus_loop_.Stop();
   audit_log_.reset();
   if (supervisor_) supervisor_->Stop();
   return exit_status_;
+}
+
+void Replica::PostChanges(proto::ChangeBatch batch) {
+  asio::post(io_context_, [this, batch = std::move(batch)]() mutable {
+    mirror_->ApplyChanges(std::move(batch));
+  });
 }
 
 void Replica::HandleNodeMessage(Address sender, proto::NodeMessage message) {
@@ -156,24 +186,26 @@ void Replica::HandleNodeMessage(Address sender, proto::NodeMessage message) {
     bus_->RecordSender(body.sender_id(), sender);
     HandleReplicaMessage(std::move(body));
   } else if (message.has_memory_result()) {
-    relay_->HandleResult(std::move(*message.mutable_memory_result()));
+    asio::post(io_context_, [this, message = std::move(message)]() mutable {
+      relay_->HandleResult(std::move(*message.mutable_memory_result()));
+    });
   } else if (message.has_heartbeat() && message.heartbeat().probe().term() == 0) {
     survey_->HandleHeartbeat(message.heartbeat());
   } else {
-    host_->HandleNodeMessage(message);
+    host_->HandleNodeMessage(sender, std::move(message));
   }
 }
 
 void Replica::HandleReplicaMessage(proto::ReplicaMessage message) {
   switch (message.body_case()) {
     case proto::ReplicaMessage::kRequest:
-      return router_->HandleRemoteRequest(std::move(message));
+      return host_->HandleForwardedRequest(std::move(message));
     case proto::ReplicaMessage::kResponse:
       return router_->HandleResponse(message.call_id(), std::move(*message.mutable_response()));
     case proto::ReplicaMessage::kChanges:
-      return mirror_->ApplyChanges(message.changes());
+      return PostChanges(std::move(*message.mutable_changes()));
     case proto::ReplicaMessage::kCellMessage:
-      return host_->HandleCellMessage(message.cell_message());
+      return host_->HandleCellMessage(std::move(*message.mutable_cell_message()));
     case proto::ReplicaMessage::kMemberReportRequest:
       if (supervisor_) {
         survey_->HandleReportRequest(*supervisor_, message.sender_id(), message.call_id());

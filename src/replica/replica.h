@@ -1,9 +1,15 @@
 // One allocator replica: its etcd member, its copy of every cell and the control API.
 //
+// Three kinds of event loop share the work. They exchange messages and share no other state:
+// - the front end, on the main thread: gRPC handlers, tenants, routing, the mirror and watches;
+// - the bus: TLS and datagrams to switches and replicas, and the replicas' heartbeats;
+// - cell threads, each with some of the cells and a store client.
+//
 // A replica is crash-only. It keeps nothing that needs an orderly shutdown, so the process ends
 // after Run() without destroying it.
 #pragma once
 
+#include <deque>
 #include <filesystem>
 #include <memory>
 #include <string>
@@ -12,6 +18,8 @@
 #include "monitor/monitor_server.h"
 #include "replica/backup.h"
 #include "replica/control_server.h"
+#include "replica/etcd_cell_store.h"
+#include "replica/event_loop.h"
 #include "replica/leader_balancer.h"
 #include "replica/member_survey.h"
 
@@ -41,23 +49,31 @@ class Replica {
   // Loads the secrets, locks the data directory and binds the addresses.
   absl::Status Start();
 
-  // Runs the event loop on this thread until SIGINT, SIGTERM or a fatal error. After a signal it
+  // Runs the front end on this thread until SIGINT, SIGTERM or a fatal error. After a signal it
   // hands over its cells. Then it stops the etcd member and completes the audit log.
   absl::Status Run();
 
  private:
   absl::Status LockDataDirectory();
-  void CreateComponents();
+  absl::StatusOr<std::vector<CellThread>> CreateCellThreads();
+  absl::Status CreateComponents();
   absl::Status StartSupervisor();
   // The control API in process, as the operator. Its functions block until the event loop answers.
   monitor::FleetSource MakeFleetSource();
   Task<void> StartCells(std::optional<BackupFile> backup);
   Task<void> StopOnSignal();
+  // Thread-safe.
+  void PostChanges(proto::ChangeBatch batch);
+  // These two run on the thread of the bus.
   void HandleNodeMessage(Address sender, proto::NodeMessage message);
   void HandleReplicaMessage(proto::ReplicaMessage message);
 
   const ReplicaOptions options_;
+  // The front end's.
   asio::io_context io_context_{1};
+  EventLoop bus_loop_{"bus"};
+  std::deque<EventLoop> cell_loops_;
+  std::deque<EtcdCellStore> cell_stores_;
   asio::thread_pool pool_{2};
   absl::Status exit_status_;
   FileDescriptor lock_file_;

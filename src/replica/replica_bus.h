@@ -36,18 +36,23 @@ class ReplicaBus {
 
   // Drops a message for this replica or for one that the fleet file does not list.
   void SendToReplica(uint32_t replica_id, proto::ReplicaMessage message) const {
-    const std::lock_guard lock(mutex_);
-    const auto peer = peer_addresses_.find(replica_id);
-    if (peer != peer_addresses_.end()) bus_.Send(peer->second, WrapMessage(message));
+    for (const auto& [id, address] : CopyPeerAddresses()) {
+      if (id == replica_id) bus_.Send(address, WrapMessage(message));
+    }
   }
 
-  void SendToOtherReplicas(proto::ReplicaMessage message) const {
+  // Sets message.sender_id.
+  void SendToOtherReplicas(proto::ReplicaMessage& message) const {
     const proto::NodeMessage wrapped = WrapMessage(message);
-    const std::lock_guard lock(mutex_);
-    for (const auto& [id, address] : peer_addresses_) bus_.Send(address, wrapped);
+    for (const auto& [id, address] : CopyPeerAddresses()) bus_.Send(address, wrapped);
   }
 
  private:
+  std::map<uint32_t, Address> CopyPeerAddresses() const {
+    const std::lock_guard lock(mutex_);
+    return peer_addresses_;
+  }
+
   proto::NodeMessage WrapMessage(proto::ReplicaMessage& message) const {
     message.set_sender_id(own_id_);
     proto::NodeMessage wrapped;

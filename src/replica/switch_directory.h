@@ -7,7 +7,7 @@
 
 namespace capsule::replica {
 
-// Event loop only.
+// Front-end thread only.
 class SwitchDirectory {
  public:
   SwitchDirectory(const Fleet& fleet, CellRouter& router);

@@ -23,7 +23,8 @@ inline constexpr uint32_t kDefaultMaxPacketsPerSecond = 300'000;
 
 using TenantRecordPointer = std::shared_ptr<const proto::TenantRecord>;
 
-// Event loop only. Every call fails with UNAVAILABLE when the store does not answer by `deadline`.
+// Front-end thread only. Every call fails with UNAVAILABLE when the store does not answer by
+// `deadline`.
 class TenantDirectory {
  public:
   TenantDirectory(asio::io_context& io_context, store::StoreClient& store, const Fleet& fleet);

@@ -1,0 +1,47 @@
+// Chooses the allocator replica that a call goes to first. This file does no I/O.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <cstddef>
+#include <cstdint>
+#include <optional>
+#include <vector>
+
+#include "base/timing.h"
+
+namespace capsule::client {
+
+// Any replica answers any call, but the leader of the call's cell does so without forwarding it.
+// Replicas are indexes into the client's addresses.
+class ReplicaChooser {
+ public:
+  // A leader that this client cannot reach delays one burst of calls in this time.
+  static constexpr Duration kAvoidanceTime = std::chrono::seconds(30);
+
+  explicit ReplicaChooser(size_t replica_count) : avoidance_ends_(replica_count) {}
+
+  void RecordLeader(uint32_t cell, size_t replica) {
+    leaders_[cell] = replica;
+    last_cell_ = cell;
+  }
+
+  // Another replica answered a call that `replica` got first.
+  void RecordFailure(size_t replica, TimePoint now) {
+    avoidance_ends_[replica] = now + kAvoidanceTime;
+  }
+
+  // Without `cell`, as for a create, it assumes the cell of the last answer.
+  std::optional<size_t> FindLeader(std::optional<uint32_t> cell, TimePoint now) const {
+    const auto leader = leaders_.find(cell.value_or(last_cell_));
+    if (leader == leaders_.end() || now < avoidance_ends_[leader->second]) return std::nullopt;
+    return leader->second;
+  }
+
+ private:
+  absl::flat_hash_map<uint32_t, size_t> leaders_;
+  uint32_t last_cell_ = 0;
+  std::vector<TimePoint> avoidance_ends_;
+};
+
+}  // namespace capsule::client

@@ -1,0 +1,211 @@
+#include "replica/cell_runner.h"
+
+#include <spdlog/spdlog.h>
+
+#include "base/check.h"
+
+namespace capsule::replica {
+namespace {
+
+constexpr Duration kAdmissionSlice = std::chrono::milliseconds(3);
+constexpr Duration kMaxLoadingWait = std::chrono::milliseconds(1000);
+// An answer to a forwarded request that was lost delays its call by this much.
+constexpr Duration kAnswerMemory = std::chrono::milliseconds(1000);
+constexpr Duration kMaxStallTime = 2 * kHeartbeatInterval;
+// Bounds the memory that a stalled event loop costs. Heartbeats are datagrams and may be lost.
+constexpr size_t kMaxQueuedHeartbeats = 65536;
+
+constexpr auto kUnavailableCode = static_cast<int32_t>(absl::StatusCode::kUnavailable);
+
+}  // namespace
+
+CellRunner::CellRunner(asio::io_context& io_context, allocator::CellOptions options,
+                       CellStore& store, Output& output)
+    : io_context_(io_context),
+      cell_index_(options.cell),
+      replica_id_(options.replica_id),
+      store_(store),
+      output_(output),
+      options_(std::move(options)) {}
+
+template <typename Function>
+void CellRunner::PostEvent(Function handle_event) {
+  asio::post(io_context_, [this, handle_event = std::move(handle_event)]() mutable {
+    if (!cell_) return;
+    handle_event();
+    ScheduleEffects();
+  });
+}
+
+void CellRunner::Start() {
+  asio::post(io_context_, [this] {
+    cell_.emplace(std::move(options_), Clock::now());
+    SpawnTask(io_context_, RunTicks());
+  });
+}
+
+LeaderHint CellRunner::GetLeader() const {
+  const std::lock_guard lock(mutex_);
+  return leader_;
+}
+
+bool CellRunner::IsLeading() const {
+  const std::lock_guard lock(mutex_);
+  return leading_time_ && Clock::now() - *leading_time_ < kMaxStallTime;
+}
+
+bool CellRunner::TakeStoreSuccess() {
+  const std::lock_guard lock(mutex_);
+  return std::exchange(has_store_success_, false);
+}
+
+void CellRunner::PostponeElection(uint32_t leader_id) {
+  PostEvent([this, leader_id] { cell_->PostponeElection(Clock::now(), leader_id); });
+}
+
+void CellRunner::TransferLeadership(uint32_t replica_id) {
+  PostEvent([this, replica_id] { cell_->TransferLeadership(Clock::now(), replica_id); });
+}
+
+void CellRunner::HandleRequest(proto::CellRequest request, ResponseCallback callback) {
+  asio::post(io_context_,
+             [this, request = std::move(request), callback = std::move(callback)]() mutable {
+               EnqueueRequest(std::move(request), std::move(callback));
+             });
+}
+
+void CellRunner::HandleForwardedRequest(RequestOrigin origin, proto::CellRequest request,
+                                        ResponseCallback callback) {
+  auto respond = [this, origin, callback = std::move(callback)](proto::CellResponse response) {
+    if (response.status_code() == kUnavailableCode) {
+      origins_.erase(origin);
+    } else {
+      origin_expiries_.emplace_back(Clock::now() + kAnswerMemory, origin);
+    }
+    callback(std::move(response));
+  };
+  asio::post(io_context_,
+             [this, origin, request = std::move(request), respond = std::move(respond)]() mutable {
+               if (origins_.insert(origin).second) {
+                 EnqueueRequest(std::move(request), std::move(respond));
+               }
+             });
+}
+
+void CellRunner::HandleNodeMessage(proto::NodeMessage message) {
+  if (!message.has_heartbeat()) {
+    return PostEvent(
+        [this, message = std::move(message)] { cell_->HandleNodeMessage(Clock::now(), message); });
+  }
+  const std::lock_guard lock(mutex_);
+  if (heartbeats_.size() < kMaxQueuedHeartbeats) heartbeats_.push_back(std::move(message));
+}
+
+void CellRunner::HandleCellMessage(proto::CellMessage message) {
+  PostEvent(
+      [this, message = std::move(message)] { cell_->HandleCellMessage(Clock::now(), message); });
+}
+
+Task<void> CellRunner::RunTicks() {
+  asio::steady_timer timer(io_context_);
+  while (true) {
+    Tick();
+    // Every cell ticks at the same instants, so that they share wake-ups.
+    const TimePoint now = Clock::now();
+    timer.expires_at(now + allocator::kTickInterval -
+                     now.time_since_epoch() % allocator::kTickInterval);
+    co_await timer.async_wait(asio::use_awaitable);
+  }
+}
+
+void CellRunner::Tick() {
+  std::vector<proto::NodeMessage> heartbeats;
+  {
+    const std::lock_guard lock(mutex_);
+    heartbeats.swap(heartbeats_);
+  }
+  const TimePoint now = Clock::now();
+  for (const proto::NodeMessage& message : heartbeats) cell_->HandleNodeMessage(now, message);
+  cell_->Tick(now);
+  for (; !origin_expiries_.empty() && origin_expiries_.front().first <= now;
+       origin_expiries_.pop_front()) {
+    origins_.erase(origin_expiries_.front().second);
+  }
+  for (proto::ChangeBatch& batch : changes_.TakeBatches()) output_.PublishChanges(std::move(batch));
+  ScheduleEffects();
+}
+
+void CellRunner::EnqueueRequest(proto::CellRequest request, ResponseCallback callback) {
+  if (!cell_) {
+    proto::CellResponse response;
+    response.set_status_code(kUnavailableCode);
+    response.set_status_message("the replica is starting");
+    return callback(std::move(response));
+  }
+  // Behind a backlog, a status request would time out and report the cell as leaderless.
+  const auto position = request.has_status() ? waiting_requests_.begin() : waiting_requests_.end();
+  waiting_requests_.insert(position, {std::move(request), std::move(callback), Clock::now()});
+  ScheduleEffects();
+}
+
+void CellRunner::AdmitRequests() {
+  const bool is_loading = cell_->GetLeaderId() == replica_id_ && !cell_->IsLeader();
+  const TimePoint start_time = Clock::now();
+  for (; !waiting_requests_.empty(); waiting_requests_.pop_front()) {
+    WaitingRequest& waiting = waiting_requests_.front();
+    const TimePoint now = Clock::now();
+    if (is_loading && now - waiting.arrival_time < kMaxLoadingWait) return;
+    if (now - start_time > kAdmissionSlice) return ScheduleEffects();
+    callbacks_[++last_handle_] = std::move(waiting.callback);
+    cell_->HandleRequest(now, last_handle_, std::move(waiting.request));
+  }
+}
+
+void CellRunner::ScheduleEffects() {
+  if (std::exchange(are_effects_scheduled_, true)) return;
+  asio::post(io_context_, [this] {
+    are_effects_scheduled_ = false;
+    AdmitRequests();
+    PerformEffects();
+  });
+}
+
+void CellRunner::PerformEffects() {
+  allocator::Effects effects = cell_->TakeEffects(Clock::now());
+  PublishState();
+  if (!effects.node_messages.empty()) {
+    output_.SendToSwitches(cell_index_, std::move(effects.node_messages));
+  }
+  const auto on_result = [this](const allocator::StoreResult& result) {
+    HandleStoreResult(result);
+  };
+  for (auto& write : effects.store_writes) store_.StartWrite(std::move(write), on_result);
+  for (const auto& read : effects.store_reads) store_.StartRead(read, on_result);
+  for (auto& message : effects.cell_messages) output_.SendCellMessage(std::move(message));
+  for (auto& [handle, response] : effects.responses) {
+    auto node = callbacks_.extract(handle);
+    CAPSULE_CHECK(!node.empty(), "cell {} answered request {} twice", cell_index_, handle);
+    node.mapped()(std::move(response));
+  }
+  for (proto::ChangeBatch& batch : effects.change_batches) changes_.Add(std::move(batch));
+  for (const proto::FleetEvent& event : effects.events) {
+    spdlog::info("cell {}: {}: {}", cell_index_, event.kind(), event.description());
+  }
+}
+
+void CellRunner::PublishState() {
+  const std::lock_guard lock(mutex_);
+  leader_ = {cell_->GetLeaderId(), cell_->GetTerm()};
+  leading_time_ = cell_->IsLeader() ? std::optional(Clock::now()) : std::nullopt;
+}
+
+void CellRunner::HandleStoreResult(const allocator::StoreResult& result) {
+  if (result.outcome != allocator::StoreResult::Outcome::kUnknown) {
+    const std::lock_guard lock(mutex_);
+    has_store_success_ = true;
+  }
+  cell_->HandleStoreResult(Clock::now(), result);
+  ScheduleEffects();
+}
+
+}  // namespace capsule::replica

@@ -1,0 +1,22 @@
+// The store as the cells of one event loop use it.
+#pragma once
+
+#include <functional>
+
+#include "allocator/effects.h"
+
+namespace capsule::replica {
+
+// Called on the thread of its event loop. Each callback runs there exactly once, and never inside
+// the call that it belongs to.
+class CellStore {
+ public:
+  using Callback = std::function<void(const allocator::StoreResult&)>;
+
+  virtual ~CellStore() = default;
+
+  virtual void StartRead(const allocator::StoreRead& read, Callback callback) = 0;
+  virtual void StartWrite(allocator::StoreWrite write, Callback callback) = 0;
+};
+
+}  // namespace capsule::replica
