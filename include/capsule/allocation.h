@@ -13,6 +13,7 @@
 #include <vector>
 
 #include "capsule/address.h"
+#include "capsule/capsule_counts.h"
 #include "capsule/limits.h"
 
 namespace capsule {
@@ -63,17 +64,6 @@ enum class AllocationState : uint8_t {
   // The contents of every earlier epoch are gone, and the current epoch does not serve yet.
   kLost,
   kDeleted,
-};
-
-// Capsule counts since the switch started, or since the allocation arrived on the switch.
-struct CapsuleCounts {
-  uint64_t executed = 0;
-  uint64_t forwarded = 0;
-  uint64_t faulted = 0;
-  uint64_t throttled = 0;
-  uint64_t rejected = 0;
-  uint64_t malformed = 0;
-  uint64_t deferred = 0;
 };
 
 // The allocator's record of an allocation at one revision.

@@ -69,12 +69,12 @@ class SurveyJob final : public SlicedJob {
  public:
   struct Entry {
     pipeline::Bounds bounds;
-    pipeline::Counters counters;
+    CapsuleCounts counters;
   };
 
   explicit SurveyJob(std::vector<AllocationId> allocation_ids = {});
 
-  const pipeline::Counters& switch_counters() const { return switch_counters_; }
+  const CapsuleCounts& switch_counters() const { return switch_counters_; }
   const std::vector<Entry>& entries() const { return entries_; }
 
  private:
@@ -82,7 +82,7 @@ class SurveyJob final : public SlicedJob {
 
   std::vector<AllocationId> allocation_ids_;
   size_t next_index_ = 0;
-  pipeline::Counters switch_counters_;
+  CapsuleCounts switch_counters_;
   std::vector<Entry> entries_;
 };
 

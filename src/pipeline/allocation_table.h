@@ -6,7 +6,7 @@
 #include <span>
 #include <vector>
 
-#include "pipeline/counters.h"
+#include "capsule/capsule_counts.h"
 #include "pipeline/published_bounds.h"
 #include "pipeline/tenant_limiters.h"
 
@@ -16,7 +16,7 @@ namespace capsule::pipeline {
 inline constexpr uint32_t kMaxAllocations = 2 * kBlocksPerSwitch;
 
 struct alignas(64) AllocationEntry {
-  Counters counters;
+  CapsuleCounts counters;
   // Shared by the allocations of the tenant.
   TenantLimiter* rate_limiter = nullptr;
   PublishedBounds bounds;

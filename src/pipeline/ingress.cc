@@ -29,18 +29,18 @@ bool IsAllowedSource(Address client, const PublishedBounds& bounds) {
 }
 
 // Returns the counter for a request that was not executed.
-uint64_t Counters::* GetCounter(ReplyStatus status) {
+uint64_t CapsuleCounts::* GetCounter(ReplyStatus status) {
   switch (status) {
     case ReplyStatus::kBusy:
     case ReplyStatus::kMoved:
-      return &Counters::deferred;
+      return &CapsuleCounts::deferred;
     case ReplyStatus::kThrottled:
-      return &Counters::throttled;
+      return &CapsuleCounts::throttled;
     case ReplyStatus::kInvalidProgram:
     case ReplyStatus::kUnknownArray:
-      return &Counters::malformed;
+      return &CapsuleCounts::malformed;
     default:
-      return &Counters::rejected;
+      return &CapsuleCounts::rejected;
   }
 }
 
@@ -73,17 +73,17 @@ void Pipeline::HandleRequest(const wire::RequestView& request, ParsedProgram* pr
     return AnswerUnauthenticated(header, ReplyStatus::kUnknownAllocation, client);
   }
   if (!IsAllowedSource(client, entry->bounds)) [[unlikely]] {
-    return Count(entry, &Counters::rejected);
+    return Count(entry, &CapsuleCounts::rejected);
   }
   if (!IsAuthentic(header.target, entry->bounds)) [[unlikely]] {
-    Count(entry, &Counters::rejected);
+    Count(entry, &CapsuleCounts::rejected);
     return AnswerUnauthenticated(header, ReplyStatus::kAccessDenied, client);
   }
   const ReplyStatus status = CheckRequest(request, program, *entry);
   if (status != ReplyStatus::kOk || header.type == wire::RecordType::kProbe) [[unlikely]] {
     return AnswerUnexecuted(header, status, *entry, client);
   }
-  Count(entry, &Counters::executed);
+  Count(entry, &CapsuleCounts::executed);
   Admit(request, *program, entry->bounds, client);
 }
 
@@ -129,7 +129,7 @@ void Pipeline::AnswerUnexecuted(const wire::RequestHeader& header, ReplyStatus s
                                 AllocationEntry& entry, Address client) {
   const auto counter = GetCounter(status);
   if (header.type == wire::RecordType::kCapsule ||
-      (status != ReplyStatus::kOk && counter == &Counters::rejected)) {
+      (status != ReplyStatus::kOk && counter == &CapsuleCounts::rejected)) {
     Count(&entry, counter);
   }
   if (status == ReplyStatus::kThrottled) {

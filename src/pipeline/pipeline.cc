@@ -88,7 +88,7 @@ const Bounds* Pipeline::FindBounds(AllocationId allocation_id) const {
   return entry == nullptr ? nullptr : &entry->bounds;
 }
 
-const Counters* Pipeline::FindCounters(AllocationId allocation_id) const {
+const CapsuleCounts* Pipeline::FindCounters(AllocationId allocation_id) const {
   const AllocationEntry* entry = allocations_.Find(allocation_id);
   return entry == nullptr ? nullptr : &entry->counters;
 }
@@ -161,7 +161,7 @@ void Pipeline::Emit(const InFlightCapsule& capsule) {
     results = execution.GetResults();
   } else if (execution.status == ReplyStatus::kForwarded) {
     results = execution.GetResults();
-    Count(allocations_.Find(bounds.allocation_id), &Counters::forwarded);
+    Count(allocations_.Find(bounds.allocation_id), &CapsuleCounts::forwarded);
     outbox_->AddForward(execution.GetEndpoint(),
                         {.client_port = capsule.client.port,
                          .request_id = request.header->request_id,
@@ -176,7 +176,7 @@ void Pipeline::Emit(const InFlightCapsule& capsule) {
   } else if (execution.status == ReplyStatus::kDropped) {
     if (!IsTraced(request)) return;
   } else {
-    Count(allocations_.Find(bounds.allocation_id), &Counters::faulted);
+    Count(allocations_.Find(bounds.allocation_id), &CapsuleCounts::faulted);
   }
   outbox_->AddReply(capsule.client,
                     {.flags = request.header->flags,

@@ -18,10 +18,10 @@
 #include <vector>
 
 #include "base/timing.h"
+#include "capsule/capsule_counts.h"
 #include "isa/validator.h"
 #include "pipeline/allocation_table.h"
 #include "pipeline/bounds.h"
-#include "pipeline/counters.h"
 #include "pipeline/interpreter.h"
 #include "pipeline/memory.h"
 #include "pipeline/rate_limiter.h"
@@ -93,9 +93,9 @@ class Pipeline {
   const Memory& memory() const { return memory_; }
 
   // Of the whole switch.
-  const Counters& counters() const { return counters_; }
+  const CapsuleCounts& counters() const { return counters_; }
   // Returns null if absent. The pointer is valid until the next Publish or Remove.
-  const Counters* FindCounters(AllocationId allocation_id) const;
+  const CapsuleCounts* FindCounters(AllocationId allocation_id) const;
   // Each has `bounds` and `counters`. Valid until the next Publish or Remove, which may reorder
   // them.
   std::span<const AllocationEntry> allocations() const { return allocations_.entries(); }
@@ -138,7 +138,7 @@ class Pipeline {
   void CompleteOldest();
   void Emit(const InFlightCapsule& capsule);
   // Adds one to `counter`, for the switch and for the allocation if it is still present.
-  void Count(AllocationEntry* entry, uint64_t Counters::* counter) {
+  void Count(AllocationEntry* entry, uint64_t CapsuleCounts::* counter) {
     ++(counters_.*counter);
     if (entry != nullptr) ++(entry->counters.*counter);
   }
@@ -156,7 +156,7 @@ class Pipeline {
   wire::Outbox* outbox_ = &own_outbox_;
   ValidationCache validation_cache_;
   Environment environment_;
-  Counters counters_;
+  CapsuleCounts counters_;
   RateLimiter error_limiter_;
   // Whether the throttled capsules of the current datagram are answered. Decided by the first.
   std::optional<bool> answers_throttled_;

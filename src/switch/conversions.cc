@@ -89,7 +89,7 @@ proto::Placement DescribeBounds(const pipeline::Bounds& bounds) {
   return placement;
 }
 
-proto::TrafficCounters ConvertCounters(const pipeline::Counters& counters) {
+proto::TrafficCounters ConvertCounters(const CapsuleCounts& counters) {
   proto::TrafficCounters message;
   message.set_executed(counters.executed);
   message.set_forwarded(counters.forwarded);

@@ -5,9 +5,9 @@
 
 #include <memory>
 
+#include "capsule/capsule_counts.h"
 #include "capsule/node.pb.h"
 #include "pipeline/bounds.h"
-#include "pipeline/counters.h"
 
 namespace capsule::control {
 
@@ -31,6 +31,6 @@ absl::StatusOr<ValidPlacement> ValidatePlacement(const proto::Placement& placeme
 // The IDs, epoch, version, row counts and block maps of `bounds`, which must have blocks.
 proto::Placement DescribeBounds(const pipeline::Bounds& bounds);
 
-proto::TrafficCounters ConvertCounters(const pipeline::Counters& counters);
+proto::TrafficCounters ConvertCounters(const CapsuleCounts& counters);
 
 }  // namespace capsule::control

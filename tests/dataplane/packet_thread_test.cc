@@ -188,7 +188,7 @@ TEST_F(PacketThreadTest, AllocatesNothing) {
   EXPECT_EQ(output.replies.size(), 500);
   EXPECT_EQ(output.forwards.size(), 500);
   size_t after = 0;
-  pipeline::Counters counters;
+  CapsuleCounts counters;
   RunOnPacketThread([&](Pipeline& pipeline) {
     pipeline.Remove(2);
     counters = pipeline.counters();
@@ -196,7 +196,7 @@ TEST_F(PacketThreadTest, AllocatesNothing) {
   });
   EXPECT_EQ(after, before);
   EXPECT_GT(GetThreadAllocationCount(), 0);
-  EXPECT_EQ(counters, (pipeline::Counters{.executed = 1000, .forwarded = 500, .malformed = 1}));
+  EXPECT_EQ(counters, (CapsuleCounts{.executed = 1000, .forwarded = 500, .malformed = 1}));
 }
 
 TEST(LeaseGateTest, DiscardsOutputWhoseLeaseEndedBeforeTheSend) {

@@ -63,7 +63,7 @@ TEST_F(IngressTest, EveryTokenBitIsChecked) {
     EXPECT_EQ(reply.header.epoch, 0);
   }
   EXPECT_EQ(switch_.CountNonzeroWords(), 0);
-  EXPECT_EQ(*pipeline_.FindCounters(1), Counters{.rejected = kTokenBytes * 8});
+  EXPECT_EQ(*pipeline_.FindCounters(1), CapsuleCounts{.rejected = kTokenBytes * 8});
 }
 
 TEST_F(IngressTest, ForgedIdentifiersHaveNoEffect) {
@@ -77,7 +77,7 @@ TEST_F(IngressTest, ForgedIdentifiersHaveNoEffect) {
   EXPECT_EQ(reply.header.status, ReplyStatus::kWrongEpoch);
   EXPECT_EQ(reply.header.epoch, 7);
   EXPECT_EQ(switch_.CountNonzeroWords(), 0);
-  EXPECT_EQ(pipeline_.counters(), Counters{.rejected = 5});
+  EXPECT_EQ(pipeline_.counters(), CapsuleCounts{.rejected = 5});
 }
 
 TEST_F(IngressTest, PreviousTokenWorksUntilItIsWithdrawn) {
@@ -94,7 +94,7 @@ TEST_F(IngressTest, IndexBeyondTheRowCountFaults) {
   }
   EXPECT_EQ(switch_.CountNonzeroWords(), 0);
   EXPECT_EQ(RunWrite(target_, kRowCount - 1), ReplyStatus::kOk);
-  EXPECT_EQ(pipeline_.counters(), (Counters{.executed = 5, .faulted = 4}));
+  EXPECT_EQ(pipeline_.counters(), (CapsuleCounts{.executed = 5, .faulted = 4}));
 }
 
 TEST_F(IngressTest, ArrayBeyondTheAllocationIsRefusedBeforeAnyWrite) {
@@ -120,7 +120,7 @@ TEST_F(IngressTest, InvalidProgramIsRefusedBeforeAnyWrite) {
   EXPECT_EQ(switch_.RunCapsule(target_, write_, {0, 0}).header.status,
             ReplyStatus::kInvalidProgram);
   EXPECT_EQ(switch_.CountNonzeroWords(), 0);
-  EXPECT_EQ(pipeline_.counters(), Counters{.malformed = 4});
+  EXPECT_EQ(pipeline_.counters(), CapsuleCounts{.malformed = 4});
 }
 
 TEST_F(IngressTest, ProgramThatDiffersFromAValidatedOneInAnyByteIsValidatedAgain) {
@@ -157,7 +157,7 @@ TEST_F(IngressTest, MalformedDatagramsAreCountedAndUnanswered) {
   reply.AppendReply({}, std::vector<Word>(8));
   switch_.SubmitDatagram(reply.bytes());
   EXPECT_THAT(switch_.TakeOutput().datagrams, IsEmpty());
-  EXPECT_EQ(pipeline_.counters(), Counters{.malformed = datagram.size() + 1});
+  EXPECT_EQ(pipeline_.counters(), CapsuleCounts{.malformed = datagram.size() + 1});
 }
 
 TEST_F(IngressTest, RegistersOfEarlierCapsulesAreNotVisible) {
@@ -173,7 +173,7 @@ TEST_F(IngressTest, SourceOutsideTheAllowedNetworksGetsNoAnswer) {
   switch_.SubmitDatagram(MakeWriteDatagram(target_), {0x0a000001, 53});
   EXPECT_THAT(switch_.TakeOutput().datagrams, IsEmpty());
   EXPECT_EQ(switch_.CountNonzeroWords(), 0);
-  EXPECT_EQ(pipeline_.counters(), Counters{.rejected = 1});
+  EXPECT_EQ(pipeline_.counters(), CapsuleCounts{.rejected = 1});
 }
 
 TEST_F(IngressTest, UnauthenticatedSendersGetFewerBytesAtALimitedRate) {
@@ -201,7 +201,7 @@ TEST_F(IngressTest, FloodIsThrottledExplicitlyAndSparesNeighbours) {
   pipeline_.Publish(bounds_);
   pipeline_.SetTime(TimePoint(milliseconds(25)), 0);
   EXPECT_EQ(CountReplies(target_, 100, ReplyStatus::kOk), 25);
-  EXPECT_EQ(*pipeline_.FindCounters(1), (Counters{.executed = 125, .throttled = 275}));
+  EXPECT_EQ(*pipeline_.FindCounters(1), (CapsuleCounts{.executed = 125, .throttled = 275}));
 }
 
 TEST_F(IngressTest, AnswersABoundedNumberOfThrottledDatagramsForEachTenant) {
@@ -245,7 +245,7 @@ TEST_F(IngressTest, StatesOtherThanServingExecuteNothing) {
   EXPECT_EQ(moved.header.status, ReplyStatus::kMoved);
   EXPECT_THAT(moved.results, ElementsAre(0x7f0000090063));
   EXPECT_EQ(switch_.CountNonzeroWords(), 0);
-  EXPECT_EQ(pipeline_.counters(), Counters{.deferred = 2});
+  EXPECT_EQ(pipeline_.counters(), CapsuleCounts{.deferred = 2});
 }
 
 TEST_F(IngressTest, BusyAllocationServesOnceActivated) {
@@ -264,7 +264,7 @@ TEST_F(IngressTest, ProbeReportsTheEpochOnlyUnderALease) {
   const wire::ReplyHeader serving = switch_.TakeOnlyReply().header;
   EXPECT_EQ(std::tie(serving.status, serving.epoch, serving.version),
             std::tuple(ReplyStatus::kOk, 7U, 1U));
-  EXPECT_EQ(pipeline_.counters(), Counters{});
+  EXPECT_EQ(pipeline_.counters(), CapsuleCounts{});
 
   pipeline_.set_holds_lease(false);
   switch_.SubmitProbe(target_);
@@ -297,7 +297,7 @@ TEST_F(IngressTest, ForwardCarriesTheRequestWithoutItsToken) {
                                   std::as_bytes(std::span(target_.token).first(4)))
                   .size(),
               0);
-  EXPECT_EQ(pipeline_.counters(), (Counters{.executed = 1, .forwarded = 1}));
+  EXPECT_EQ(pipeline_.counters(), (CapsuleCounts{.executed = 1, .forwarded = 1}));
 }
 
 TEST_F(IngressTest, UnusedEndpointIndexFaults) {

@@ -1,13 +1,15 @@
-// Traffic counters, with the meanings of proto::TrafficCounters.
+// The traffic counters of a switch or an allocation.
 #pragma once
 
 #include <cstdint>
 
-namespace capsule::pipeline {
+namespace capsule {
 
+// Capsule counts since the switch started, or since the allocation arrived on the switch.
+//
 // Each capsule counts once, as executed, throttled, rejected, malformed or deferred. Probes count
 // only when rejected. A datagram whose framing is broken counts once as malformed.
-struct Counters {
+struct CapsuleCounts {
   uint64_t executed = 0;
   // Subsets of `executed`.
   uint64_t forwarded = 0;
@@ -17,7 +19,7 @@ struct Counters {
   uint64_t malformed = 0;
   uint64_t deferred = 0;
 
-  bool operator==(const Counters&) const = default;
+  bool operator==(const CapsuleCounts&) const = default;
 };
 
-}  // namespace capsule::pipeline
+}  // namespace capsule
