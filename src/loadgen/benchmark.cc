@@ -25,6 +25,7 @@ constexpr size_t kProgressTenantCount = 2000;
 constexpr double kInitialImbalance = 0.02;
 constexpr double kMaxImbalance = 0.06;
 constexpr int64_t kRebalanceIntervalNs = 50'000'000;
+constexpr const char* kBusyPollArgument = "--busy-poll-us=1000";
 // P4's limit.
 constexpr double kMaxBystanderIncreaseUs = 1000;
 // Outlasts an allocator outage of ordinary length, so that few outcomes stay unknown.
@@ -226,7 +227,10 @@ absl::Status Benchmark::RunTraffic() {
     measurements_.faults = injector.GetRecords();
     return status;
   });
+  const double stolen_s = ReadStolenCpuSeconds();
   MonitorTraffic();
+  measurements_.cpu_steal_ratio = (ReadStolenCpuSeconds() - stolen_s) /
+                                  (state_.workload.duration_s * sysconf(_SC_NPROCESSORS_ONLN));
   churn_end.get();
   while (!std::ranges::all_of(workers_, &Worker::IsDrained) && !state_.is_cancelled()) {
     std::this_thread::sleep_for(milliseconds(5));
@@ -376,14 +380,17 @@ void Benchmark::DeleteTenants() {
 }  // namespace
 
 absl::Status RunBenchmark(const Workload& workload, const BenchmarkOptions& options) {
+  Workload shard_workload = workload;
+  shard_workload.seed += uint64_t{options.environment.shard_index} << 32;
   if (!options.environment.running_fleet) {
+    if (PlanThreads(workload, workload.fleet.switch_count, ListAvailableCores()).polls_switches) {
+      shard_workload.fleet.switch_arguments = {kBusyPollArgument};
+    }
     options.on_progress(fmt::format("Starting {} switches and {} allocators",
                                     workload.fleet.switch_count, workload.fleet.allocator_count));
   }
   CAPSULE_ASSIGN_OR_RETURN(Environment environment,
-                           Environment::Prepare(workload, options.environment));
-  Workload shard_workload = workload;
-  shard_workload.seed += uint64_t{options.environment.shard_index} << 32;
+                           Environment::Prepare(shard_workload, options.environment));
   return Benchmark(shard_workload, options, std::move(environment)).Run();
 }
 

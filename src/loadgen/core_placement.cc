@@ -16,7 +16,7 @@ void CorePlacement::ConfineNodes() {
     const bool is_switch = status.node.role == NodeRole::kSwitch;
     ConfineProcess(status.pid, is_switch ? plan_.switch_cores : plan_.control_cores);
     ConfineProcess(status.etcd_pid, plan_.control_cores);
-    if (!is_switch || !plan_.pins_packet_threads) continue;
+    if (!is_switch || !plan_.polls_switches) continue;
     const uint32_t index =
         std::ranges::find(switches, status.node.id, &SwitchRegistration::id) - switches.begin();
     packet_thread_ids_[index] = FindThread(status.pid, "packet");

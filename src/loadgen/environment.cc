@@ -86,6 +86,17 @@ absl::Status FindShare(const EnvironmentOptions& options, Environment& environme
 
 }  // namespace
 
+double ReadStolenCpuSeconds() {
+  // The first line is "cpu" and the times user, nice, system, idle, iowait, irq, softirq and steal.
+  constexpr int kFieldsBeforeSteal = 8;
+  std::ifstream file("/proc/stat");
+  std::string field;
+  for (int index = 0; index < kFieldsBeforeSteal; ++index) file >> field;
+  double tick_count = 0;
+  file >> tick_count;
+  return tick_count / sysconf(_SC_CLK_TCK);
+}
+
 absl::StatusOr<Environment> Environment::Prepare(const Workload& workload,
                                                  const EnvironmentOptions& options) {
   RaiseOpenFileLimit();

@@ -25,6 +25,9 @@ struct EnvironmentOptions {
   std::filesystem::path state_directory;
 };
 
+// The time, summed over all cores since boot, for which a hypervisor ran other work instead.
+double ReadStolenCpuSeconds();
+
 struct Environment {
   // With a partition fault, call it before the process starts a thread.
   static absl::StatusOr<Environment> Prepare(const Workload& workload,

@@ -41,6 +41,8 @@ struct Measurements {
   size_t end_tenant_count = 0;
   // At the start of the traffic, halfway and at its end.
   std::array<ResourceSample, 3> resources;
+  // The part of the machine's CPU time that a hypervisor withheld during the traffic.
+  double cpu_steal_ratio = 0;
   BystanderVerdict bystanders;
   NoticeVerdict notices;
   std::vector<FaultRecord> faults;

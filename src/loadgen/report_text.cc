@@ -67,6 +67,10 @@ std::string FormatDetails(const Json& report) {
                                usage["start_resident_mib"].get<double>(),
                                usage["end_resident_mib"].get<double>()));
   }
+  if (get("cpu_steal_ratio") > 0) {
+    add_line("hypervisor",
+             fmt::format("withheld {:.2f}% of the CPU time", 100 * get("cpu_steal_ratio")));
+  }
   for (const Json& line : report["warnings"]) add_line("warning", line.get<std::string>());
   for (const Json& line : report["wrong_answers"])
     add_line("WRONG ANSWER", line.get<std::string>());

@@ -23,6 +23,8 @@ constexpr double kTargetLoadPerWorker = 0.6;
 // Below this a core that never idles is a waste.
 constexpr double kMinLoadForDedicatedCore = 0.3;
 constexpr size_t kMinCoreCountToDedicate = 4;
+// Each turn of a switch that has no capsule delays the others on its core.
+constexpr size_t kMaxPollingSwitchesPerCore = 6;
 constexpr size_t kBaseControlCoreCount = 2;
 constexpr double kChangesPerControlCore = 250;
 // Up to this part of the machine, the kernel finds an idle core for every thread that wakes.
@@ -114,7 +116,10 @@ ThreadPlan PlanThreads(const Workload& workload, uint32_t switch_count, std::vec
   }
   plan.switch_cores = cores;
   if (plan.control_cores.empty()) plan.control_cores = cores;
-  plan.pins_packet_threads = false;
+  plan.polls_switches = config.poll_switches && workload.fleet.switch_arguments.empty() &&
+                        !plan.dedicated_cores.empty() && control_core_count > 0 &&
+                        switch_count > cores.size() &&
+                        switch_count <= kMaxPollingSwitchesPerCore * cores.size();
   return plan;
 }
 

@@ -21,8 +21,8 @@ struct ThreadPlan {
   std::vector<int> switch_cores;
   // For the allocators, etcd and the generator's other threads. May equal switch_cores.
   std::vector<int> control_cores;
-  // Each switch's packet thread stays on one of the switch cores.
-  bool pins_packet_threads = false;
+  // Each packet thread stays on one of the switch cores, and polls in turn with the others there.
+  bool polls_switches = false;
 
   bool ConfinesThreads() const { return !dedicated_cores.empty() || switch_cores != control_cores; }
 };

@@ -120,8 +120,10 @@ struct GeneratorConfig {
   uint32_t timeout_ms = 1000;
   // Under a high load, each thread gets a core that nothing else of the run uses.
   bool dedicate_cores = true;
-  // With dedicated cores and light churn, the control plane shares no core with the switches.
+  // Under a high load, the control plane shares no core with the switches.
   bool separate_control_cores = true;
+  // Switches that share cores only with each other poll instead of sleeping.
+  bool poll_switches = true;
   // A busy thread looks at its sockets this often, instead of being woken by each datagram.
   uint32_t poll_interval_us = 50;
 };
