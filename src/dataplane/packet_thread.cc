@@ -60,6 +60,7 @@ class PacketThread::Loop {
     do {
       std::unique_ptr<JobNode> node = running_jobs_.PopFront();
       if (node->job->RunSlice(shared_.pipeline) == pipeline::Job::Progress::kFinished) {
+        if (const auto datagram = node->job->GetDatagram()) shared_.socket->SendDatagram(*datagram);
         finished_jobs_.Push(std::move(node));
         has_finished_job = true;
       } else {

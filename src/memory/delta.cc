@@ -26,9 +26,19 @@ uint64_t MaskNonzeroWords(pipeline::BlockWords words) {
 
 }  // namespace
 
-void CollectJob::Prepare(const pipeline::Bounds& bounds) {
+void CollectJob::EnableHandover(const CipherKey& key) {
+  if (!handover_) handover_.emplace(key);
+}
+
+void CollectJob::Prepare(const pipeline::Bounds& bounds, uint32_t chunk_index) {
   bounds_ = bounds;
   delta_size_ = 0;
+  chunk_index_ = chunk_index;
+}
+
+std::optional<wire::Datagram> CollectJob::GetDatagram() const {
+  if (!handover_ || handover_->GetBytes().empty()) return std::nullopt;
+  return wire::Datagram{destination_, handover_->GetBytes()};
 }
 
 bool CollectJob::Advance(pipeline::Pipeline& pipeline, SliceBudget& budget) {
@@ -39,6 +49,12 @@ bool CollectJob::Advance(pipeline::Pipeline& pipeline, SliceBudget& budget) {
     if (cursor_.IsAtEnd(bounds_)) {
       cursor_ = {};
       ++finished_pass_count_;
+      if (IsSealed() && handover_) {
+        handover_->Encode({.allocation_id = bounds_.allocation_id,
+                           .chunk_index = chunk_index_,
+                           .tenant_id = bounds_.tenant_id},
+                          GetDelta());
+      }
       return true;
     }
     if (delta_size_ + kMaxBlockDeltaWords > buffer_.size()) return true;
@@ -81,8 +97,8 @@ void CollectJob::CollectBlock(pipeline::Memory& memory, SliceBudget& budget) {
   budget.Spend((is_first_pass ? kBlockWords : kRecordsPerBlock) + 2 * (end - begin));
 }
 
-absl::Status ApplyDelta(std::span<const Word> delta, const pipeline::BlockTable& blocks,
-                        const RowCounts& row_counts, pipeline::Memory& memory) {
+absl::Status ValidateDelta(std::span<const Word> delta, const pipeline::BlockTable& blocks,
+                           const RowCounts& row_counts) {
   while (!delta.empty()) {
     if (delta.size() < kRecordHeaderWords ||
         delta.size() < kRecordHeaderWords + std::popcount(delta[1])) {
@@ -90,17 +106,33 @@ absl::Status ApplyDelta(std::span<const Word> delta, const pipeline::BlockTable&
     }
     const uint32_t array = delta[0] >> 32;
     const auto first_row = static_cast<uint32_t>(delta[0]);
-    uint64_t mask = delta[1];
+    const uint64_t mask = delta[1];
     if (array >= blocks.array_count() || first_row % kRecordRows != 0 || mask == 0 ||
         uint64_t{first_row} + std::bit_width(mask) > row_counts[blocks.GetTable(array)]) {
       return MakeInvalidArgument("a delta record has array {}, first_row {} and mask {:#x}", array,
                                  first_row, mask);
     }
-    const pipeline::BlockWords words = GetWordsFromRow(memory, blocks, array, first_row);
-    size_t record_size = kRecordHeaderWords;
-    for (; mask != 0; mask &= mask - 1) words[std::countr_zero(mask)] = delta[record_size++];
-    delta = delta.subspan(record_size);
+    delta = delta.subspan(kRecordHeaderWords + std::popcount(mask));
   }
+  return absl::OkStatus();
+}
+
+void WriteDelta(std::span<const Word> delta, const pipeline::BlockTable& blocks,
+                pipeline::Memory& memory) {
+  for (auto next = delta.begin(); next != delta.end();) {
+    const Word position = *next++;
+    const pipeline::BlockWords words =
+        GetWordsFromRow(memory, blocks, position >> 32, static_cast<uint32_t>(position));
+    for (uint64_t mask = *next++; mask != 0; mask &= mask - 1) {
+      words[std::countr_zero(mask)] = *next++;
+    }
+  }
+}
+
+absl::Status ApplyDelta(std::span<const Word> delta, const pipeline::BlockTable& blocks,
+                        const RowCounts& row_counts, pipeline::Memory& memory) {
+  CAPSULE_RETURN_IF_ERROR(ValidateDelta(delta, blocks, row_counts));
+  WriteDelta(delta, blocks, memory);
   return absl::OkStatus();
 }
 

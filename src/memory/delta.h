@@ -10,11 +10,13 @@
 #include <absl/status/status.h>
 
 #include <cstdint>
+#include <optional>
 #include <span>
 #include <vector>
 
 #include "capsule/address.h"
 #include "memory/block_cursor.h"
+#include "memory/handover.h"
 #include "memory/layout.h"
 #include "memory/sliced_job.h"
 
@@ -33,8 +35,14 @@ class CollectJob final : public SlicedJob {
   // A sealed allocation redirects its clients to `destination`.
   explicit CollectJob(Address destination) : destination_(destination), buffer_(kChunkWords) {}
 
-  // Call before each run, with the published bounds. Requires !IsComplete().
-  void Prepare(const pipeline::Bounds& bounds);
+  // Makes the run that completes the job send its delta to the destination as a datagram too. Only
+  // the first call has an effect.
+  void EnableHandover(const CipherKey& key);
+  // Call before each run, with the published bounds and the index of the chunk that the run fills.
+  // Requires !IsComplete().
+  void Prepare(const pipeline::Bounds& bounds, uint32_t chunk_index = 0);
+
+  std::optional<wire::Datagram> GetDatagram() const override;
 
   // These describe the state after the latest run.
   std::span<const Word> GetDelta() const { return std::span(buffer_).first(delta_size_); }
@@ -59,10 +67,17 @@ class CollectJob final : public SlicedJob {
   TimePoint seal_time_;
   std::vector<Word> buffer_;
   size_t delta_size_ = 0;
+  uint32_t chunk_index_ = 0;
+  std::optional<HandoverEncoder> handover_;
 };
 
-// Writes `delta` to `blocks`, which no capsule may be using. Stops with an error at the first
-// record that is malformed or has a row outside `row_counts`, which must fit `blocks`.
+// Fails if a record is malformed or has a row outside `row_counts`, which must fit `blocks`.
+absl::Status ValidateDelta(std::span<const Word> delta, const pipeline::BlockTable& blocks,
+                           const RowCounts& row_counts);
+// Writes a valid `delta` to `blocks`, which no capsule may be using.
+void WriteDelta(std::span<const Word> delta, const pipeline::BlockTable& blocks,
+                pipeline::Memory& memory);
+// Validates `delta`, and writes it if it is valid.
 absl::Status ApplyDelta(std::span<const Word> delta, const pipeline::BlockTable& blocks,
                         const RowCounts& row_counts, pipeline::Memory& memory);
 

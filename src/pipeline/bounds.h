@@ -13,6 +13,7 @@
 
 #include "capsule/address.h"
 #include "capsule/limits.h"
+#include "pipeline/handover.h"
 #include "pipeline/memory.h"
 #include "wire/format.h"
 
@@ -112,8 +113,10 @@ struct Bounds {
   // For kMoved: the data address of the destination.
   Address moved_to = {};
   // For kBusy, optional: capsules are executed once this is true. The destination of a move sets it
-  // on the control thread, so that the pause does not wait for a job.
+  // on either thread, so that the pause does not wait for a job.
   std::shared_ptr<const std::atomic<bool>> activation = nullptr;
+  // For kBusy, optional.
+  std::shared_ptr<HandoverReceiver> handover_receiver = nullptr;
   // Never null.
   std::shared_ptr<const Access> access = nullptr;
   // May be null unless the state is kServing.

@@ -61,7 +61,7 @@ void Pipeline::Submit(const wire::Datagram& datagram) {
     if (program == nullptr) break;
     programs_[program_count++] = {program, std::nullopt};
   }
-  if (!reader.IsComplete()) ++counters_.malformed;
+  if (!reader.IsComplete() && !DeliverHandover(*this, datagram.bytes)) ++counters_.malformed;
 }
 
 void Pipeline::HandleRequest(const wire::RequestView& request, ParsedProgram* program,

@@ -1,6 +1,8 @@
 // Control work that runs on the packet thread, in slices between batches of capsules.
 #pragma once
 
+#include <optional>
+
 #include "pipeline/pipeline.h"
 
 namespace capsule::pipeline {
@@ -18,6 +20,9 @@ class Job {
   // relies on a publication being in force, first calls pipeline.Drain(), or returns kUnfinished
   // while pipeline.HasCapsulesInFlight() holds for the allocation.
   virtual Progress RunSlice(Pipeline& pipeline) = 0;
+
+  // What the packet thread sends from the data socket as soon as the job has finished.
+  virtual std::optional<wire::Datagram> GetDatagram() const { return std::nullopt; }
 };
 
 }  // namespace capsule::pipeline

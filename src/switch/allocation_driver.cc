@@ -253,11 +253,13 @@ bool AllocationDriver::UpdateBounds() {
   bounds.track_writes = source_ && source_->phase() != Status::PHASE_CANCELLED;
   bounds.state = source_ && source_->IsSealed() ? ServingState::kMoved : ServingState::kServing;
   bounds.activation = nullptr;
+  bounds.handover_receiver = nullptr;
   if (destination_ && destination_->state() != MoveDestination::State::kActivated) {
     destination_->PrepareBounds(bounds);
   }
   if (bounds.access == bounds_.access && bounds.track_writes == bounds_.track_writes &&
-      bounds.state == bounds_.state && bounds.row_counts == bounds_.row_counts) {
+      bounds.state == bounds_.state && bounds.row_counts == bounds_.row_counts &&
+      bounds.handover_receiver == bounds_.handover_receiver) {
     return false;
   }
   StartPublication(std::move(bounds));

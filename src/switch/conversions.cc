@@ -89,6 +89,13 @@ proto::Placement DescribeBounds(const pipeline::Bounds& bounds) {
   return placement;
 }
 
+std::optional<CipherKey> ParseCipherKey(const std::string& bytes) {
+  CipherKey key;
+  if (bytes.size() != key.size()) return std::nullopt;
+  std::ranges::copy(bytes, key.begin());
+  return key;
+}
+
 proto::TrafficCounters ConvertCounters(const CapsuleCounts& counters) {
   proto::TrafficCounters message;
   message.set_executed(counters.executed);

@@ -4,10 +4,13 @@
 #include <absl/status/statusor.h>
 
 #include <memory>
+#include <optional>
+#include <string>
 
 #include "capsule/capsule_counts.h"
 #include "capsule/node.pb.h"
 #include "pipeline/bounds.h"
+#include "security/crypto.h"
 
 namespace capsule::control {
 
@@ -32,5 +35,8 @@ absl::StatusOr<ValidPlacement> ValidatePlacement(const proto::Placement& placeme
 proto::Placement DescribeBounds(const pipeline::Bounds& bounds);
 
 proto::TrafficCounters ConvertCounters(const CapsuleCounts& counters);
+
+// Returns nothing unless `bytes` has the size of a key.
+std::optional<CipherKey> ParseCipherKey(const std::string& bytes);
 
 }  // namespace capsule::control

@@ -65,6 +65,8 @@ struct SwitchContext {
   const uint64_t incarnation;
   // The control thread touches only blocks that no capsule and no job can reach.
   pipeline::Memory& memory;
+  // The keys of moves are derived from it.
+  const std::string secret;
 
   // Of the event being handled.
   TimePoint now = {};

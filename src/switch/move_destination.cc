@@ -7,6 +7,13 @@
 #include "memory/delta.h"
 
 namespace capsule::control {
+namespace {
+
+int64_t GetNanoseconds(TimePoint time) {
+  return std::chrono::nanoseconds(time.time_since_epoch()).count();
+}
+
+}  // namespace
 
 MoveDestination::MoveDestination(SwitchContext& context, const ValidPlacement& placement,
                                  std::shared_ptr<const pipeline::BlockTable> blocks)
@@ -17,12 +24,23 @@ MoveDestination::MoveDestination(SwitchContext& context, const ValidPlacement& p
   ack_.set_allocation_id(placement.message.allocation_id());
   ack_.set_epoch(placement.message.epoch());
   ack_.set_move_version(placement.message.move_version());
+  ack_.set_handover_key(ComputeMac(context_.secret, ack_.SerializeAsString()));
   placement.message.cancel_move() ? Cancel() : SendAck(/*chunks_missing=*/true);
+}
+
+MoveDestination::State MoveDestination::state() const {
+  return state_ == State::kReceiving && gate_ && gate_->HasAccepted() ? State::kActivating : state_;
+}
+
+bool MoveDestination::HasContents() const {
+  const State current_state = state();
+  return current_state == State::kActivating || current_state == State::kActivated;
 }
 
 void MoveDestination::PrepareBounds(pipeline::Bounds& bounds) const {
   bounds.state = pipeline::ServingState::kBusy;
   bounds.activation = activation_;
+  bounds.handover_receiver = gate_;
   for (int table = 0; table < tables_.size(); ++table) {
     if (tables_[table].policy() != proto::RESIZE_POLICY_DIRECT && source_row_counts_[table] != 0) {
       bounds.row_counts[table] = source_row_counts_[table];
@@ -35,31 +53,41 @@ void MoveDestination::HandleTransfer(const proto::Transfer& chunk) {
       chunk.move_version() != ack_.move_version()) {
     return;
   }
-  if (state_ == State::kReceiving && !chunk.query() &&
-      chunk.chunk_index() == ack_.next_chunk_index()) {
-    error_ = ApplyChunk(chunk);
-    if (!error_.ok()) {
-      Cancel();
-    } else if (chunk.last()) {
-      state_ = State::kActivating;
-    } else {
-      ack_.set_next_chunk_index(chunk.chunk_index() + 1);
-    }
+  if (!chunk.query() && chunk.chunk_index() == ack_.next_chunk_index() && CloseGate()) {
+    AcceptChunk(chunk);
   }
-  if (state_ == State::kReceiving || state_ == State::kActivated) {
+  if (state() == State::kReceiving || state_ == State::kActivated) {
     SendAck(chunk.query() && ack_.next_chunk_index() < chunk.chunk_index());
   }
 }
 
 void MoveDestination::Cancel() {
-  if (!HasContents()) state_ = State::kCancelled;
+  if (CloseGate()) state_ = State::kCancelled;
 }
 
 void MoveDestination::Activate() {
   *activation_ = true;
   state_ = State::kActivated;
+  const TimePoint time = gate_->HasAccepted() ? gate_->acceptance_time() : context_.now;
+  ack_.set_activated_at_ns(GetNanoseconds(time));
   ack_.set_next_chunk_index(ack_.next_chunk_index() + 1);
   SendAck(/*chunks_missing=*/false);
+}
+
+bool MoveDestination::CloseGate() {
+  return state_ == State::kReceiving && (gate_ == nullptr || gate_->Close());
+}
+
+void MoveDestination::AcceptChunk(const proto::Transfer& chunk) {
+  error_ = ApplyChunk(chunk);
+  if (!error_.ok()) {
+    state_ = State::kCancelled;
+  } else if (chunk.last()) {
+    state_ = State::kActivating;
+  } else {
+    ack_.set_next_chunk_index(chunk.chunk_index() + 1);
+    gate_->Open(ack_.next_chunk_index());
+  }
 }
 
 absl::Status MoveDestination::ApplyChunk(const proto::Transfer& chunk) {
@@ -74,6 +102,8 @@ absl::Status MoveDestination::ApplyChunk(const proto::Transfer& chunk) {
     std::ranges::copy(chunk.row_counts(), source_row_counts_.begin());
     executed_request_ids_.assign(chunk.executed_request_ids().begin(),
                                  chunk.executed_request_ids().end());
+    gate_ = std::make_shared<memory::HandoverGate>(ParseCipherKey(ack_.handover_key()).value(),
+                                                   blocks_, source_row_counts_, activation_);
   }
   const std::span<const Word> delta(chunk.delta().data(), chunk.delta().size());
   return memory::ApplyDelta(delta, *blocks_, source_row_counts_, context_.memory);
@@ -81,6 +111,7 @@ absl::Status MoveDestination::ApplyChunk(const proto::Transfer& chunk) {
 
 void MoveDestination::SendAck(bool chunks_missing) {
   ack_.set_chunks_missing(chunks_missing);
+  ack_.set_sent_at_ns(GetNanoseconds(context_.now));
   *context_.effects.AddMessage(source_).mutable_transfer_ack() = ack_;
 }
 

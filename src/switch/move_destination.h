@@ -9,6 +9,7 @@
 #include <string>
 #include <vector>
 
+#include "memory/handover.h"
 #include "memory/layout.h"
 #include "switch/conversions.h"
 #include "switch/effects.h"
@@ -17,9 +18,9 @@ namespace capsule::control {
 
 // Decides the outcome of the move: it either accepts the last chunk or is cancelled, never both.
 //
-// It writes chunks to the blocks on the control thread, so a move costs the destination's packet
-// thread nothing. No capsule reaches the blocks before activation, and the caller must destroy this
-// object before it submits a job that zeroes them.
+// It writes chunks to the blocks on the control thread. The last one usually arrives first as a
+// handover datagram, which the packet thread writes. No capsule reaches the blocks before
+// activation, and the caller must destroy this object before it submits a job that zeroes them.
 class MoveDestination {
  public:
   enum class State : uint8_t {
@@ -36,8 +37,9 @@ class MoveDestination {
                   std::shared_ptr<const pipeline::BlockTable> blocks);
 
   uint32_t move_version() const { return ack_.move_version(); }
-  State state() const { return state_; }
-  bool HasContents() const { return state_ == State::kActivating || state_ == State::kActivated; }
+  // The packet thread can change it from kReceiving to kActivating at any time.
+  State state() const;
+  bool HasContents() const;
   // Why the destination cancelled by itself: the source sent something invalid.
   const absl::Status& error() const { return error_; }
 
@@ -55,6 +57,9 @@ class MoveDestination {
   void Activate();
 
  private:
+  // Returns true if the state is kReceiving, and keeps the packet thread from changing it.
+  bool CloseGate();
+  void AcceptChunk(const proto::Transfer& chunk);
   absl::Status ApplyChunk(const proto::Transfer& chunk);
   void SendAck(bool chunks_missing);
 
@@ -63,6 +68,8 @@ class MoveDestination {
   const google::protobuf::RepeatedPtrField<proto::Table> tables_;
   const std::shared_ptr<const pipeline::BlockTable> blocks_;
   const std::shared_ptr<std::atomic<bool>> activation_ = std::make_shared<std::atomic<bool>>();
+  // Null until chunk 0 has arrived.
+  std::shared_ptr<memory::HandoverGate> gate_;
   // Identifies the move and holds the next chunk index.
   proto::TransferAck ack_;
   State state_ = State::kReceiving;

@@ -11,6 +11,8 @@ using Status = proto::PlacementStatus;
 constexpr size_t kWindowChunks = 4;
 constexpr Duration kMinQueryTimeout = std::chrono::milliseconds(20);
 constexpr Duration kMaxQueryTimeout = std::chrono::milliseconds(320);
+// The rates of two clocks that NTP disciplines differ by at most one part in this many.
+constexpr int kClockDriftDivisor = 1000;
 
 }  // namespace
 
@@ -51,7 +53,8 @@ std::unique_ptr<memory::CollectJob> MoveSource::TakeJob(const pipeline::Bounds& 
       unacknowledged_chunks_.size() >= (job_->IsBetweenPasses() ? 1 : kWindowChunks)) {
     return nullptr;
   }
-  job_->Prepare(bounds);
+  if (handover_key_) job_->EnableHandover(*handover_key_);
+  job_->Prepare(bounds, next_chunk_index_);
   return std::move(job_);
 }
 
@@ -76,12 +79,11 @@ void MoveSource::HandleAck(const proto::TransferAck& ack) {
       unacknowledged_chunks_.empty()) {
     return;
   }
+  handover_key_ = ParseCipherKey(ack.handover_key());
+  UpdateClockSample(ack);
   while (!unacknowledged_chunks_.empty() &&
          unacknowledged_chunks_.front().chunk_index() < ack.next_chunk_index()) {
-    if (unacknowledged_chunks_.front().last()) {
-      phase_ = Status::PHASE_HANDED_OVER;
-      pause_ = context_.now - seal_time_;
-    }
+    if (unacknowledged_chunks_.front().last()) FinishMove(ack);
     unacknowledged_chunks_.pop_front();
     last_activity_time_ = context_.now;
     query_timeout_ = kMinQueryTimeout;
@@ -104,6 +106,30 @@ TimePoint MoveSource::QueryIfDue() {
     query.set_query(true);
   }
   return last_activity_time_ + query_timeout_;
+}
+
+TimePoint MoveSource::ClockSample::ConvertTime(Duration time) const {
+  const Duration elapsed = time - remote_time;
+  return local_time + elapsed + std::chrono::abs(elapsed) / kClockDriftDivisor;
+}
+
+void MoveSource::UpdateClockSample(const proto::TransferAck& ack) {
+  const ClockSample sample{std::chrono::nanoseconds(ack.sent_at_ns()), context_.now};
+  const std::chrono::nanoseconds time(ack.has_activated_at_ns() ? ack.activated_at_ns()
+                                                                : ack.sent_at_ns());
+  if (!clock_sample_ || sample.ConvertTime(time) < clock_sample_->ConvertTime(time)) {
+    clock_sample_ = sample;
+  }
+}
+
+void MoveSource::FinishMove(const proto::TransferAck& ack) {
+  phase_ = Status::PHASE_HANDED_OVER;
+  TimePoint activation_time = context_.now;
+  if (clock_sample_ && ack.has_activated_at_ns()) {
+    const Duration remote_time = std::chrono::nanoseconds(ack.activated_at_ns());
+    activation_time = std::clamp(clock_sample_->ConvertTime(remote_time), seal_time_, context_.now);
+  }
+  pause_ = activation_time - seal_time_;
 }
 
 void MoveSource::SendChunk(proto::Transfer chunk) {

@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <deque>
 #include <memory>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -28,7 +29,8 @@ class MoveSource {
     return phase_ == proto::PlacementStatus::PHASE_SEALED ||
            phase_ == proto::PlacementStatus::PHASE_HANDED_OVER;
   }
-  // From the seal to the last acknowledgement. Zero until then.
+  // An upper bound of the time from the seal to the activation. Zero until the last chunk is
+  // acknowledged.
   Duration pause() const { return pause_; }
 
   // Does nothing once sealed. Requires that no job is outstanding, because that job might seal.
@@ -46,6 +48,17 @@ class MoveSource {
   TimePoint QueryIfDue();
 
  private:
+  // A time of the destination's clock, and a time of this switch's clock that is not earlier.
+  struct ClockSample {
+    Duration remote_time;
+    TimePoint local_time;
+
+    // Returns a local time that is not before the remote `time`.
+    TimePoint ConvertTime(Duration time) const;
+  };
+
+  void UpdateClockSample(const proto::TransferAck& ack);
+  void FinishMove(const proto::TransferAck& ack);
   void SendChunk(proto::Transfer chunk);
 
   SwitchContext& context_;
@@ -59,6 +72,9 @@ class MoveSource {
   uint32_t next_chunk_index_ = 0;
   Duration query_timeout_;
   TimePoint last_activity_time_;
+  std::optional<CipherKey> handover_key_;
+  // Of the acknowledgement that arrived fastest.
+  std::optional<ClockSample> clock_sample_;
   TimePoint seal_time_;
   Duration pause_ = {};
 };

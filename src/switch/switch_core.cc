@@ -12,8 +12,9 @@ constexpr Duration kTrafficInterval = std::chrono::seconds(1);
 
 }  // namespace
 
-SwitchCore::SwitchCore(SwitchId switch_id, uint64_t incarnation, pipeline::Memory& memory)
-    : context_{switch_id, incarnation, memory}, liveness_(context_) {}
+SwitchCore::SwitchCore(SwitchId switch_id, uint64_t incarnation, pipeline::Memory& memory,
+                       std::string secret)
+    : context_{switch_id, incarnation, memory, std::move(secret)}, liveness_(context_) {}
 
 void SwitchCore::HandleMessage(TimePoint now, Address sender, proto::NodeMessage message) {
   context_.now = now;

@@ -11,6 +11,7 @@
 #include <memory>
 #include <optional>
 #include <set>
+#include <string>
 #include <vector>
 
 #include "memory/simple_jobs.h"
@@ -24,7 +25,9 @@ namespace capsule::control {
 class SwitchCore {
  public:
   // `memory` belongs to the pipeline that runs the jobs. It must be all zero, and outlive the core.
-  SwitchCore(SwitchId switch_id, uint64_t incarnation, pipeline::Memory& memory);
+  // `secret` is kMacKeyBytes random bytes.
+  SwitchCore(SwitchId switch_id, uint64_t incarnation, pipeline::Memory& memory,
+             std::string secret);
   SwitchCore(const SwitchCore&) = delete;
   SwitchCore& operator=(const SwitchCore&) = delete;
 

@@ -22,10 +22,9 @@ class MoveTest : public testing::Test {
     for (const uint32_t block : memory::ListBlocks(placement.layout())) {
       std::ranges::fill(source_.pipeline().memory().GetBlock(block), 1);
     }
-    const MovePlacements move =
-        MakeMove(placement, source_.peer(), destination_.peer(), placement.layout(), 2);
-    source_.Configure({{move.send}});
-    destination_.Configure({{move.receive}});
+    move_ = MakeMove(placement, source_.peer(), destination_.peer(), placement.layout(), 2);
+    source_.Configure({{move_.send}});
+    destination_.Configure({{move_.receive}});
   }
 
   // Counts the transmissions of each chunk with words.
@@ -33,6 +32,27 @@ class MoveTest : public testing::Test {
     if (!chunk.delta().empty()) ++send_counts_[chunk.chunk_index()];
   }
 
+  // Runs the move up to the seal, and returns the handover datagram instead of delivering it. The
+  // last Transfer is lost, and so are the queries for it.
+  proto::NodeMessage InterceptHandover() {
+    fleet_.set_filter([this](const OutgoingMessage& outgoing) {
+      if (IsHandover(outgoing.message)) handover_ = outgoing.message;
+      // The first pass has read row 0, so the last delta has it again.
+      if (outgoing.message.transfer().chunk_index() == 1) AddToCounter(source_);
+      return !IsHandover(handover_) || outgoing.message.has_transfer_ack();
+    });
+    fleet_.RunUntilIdle();
+    return handover_;
+  }
+
+  TestReply AddToCounter(SimulatedSwitch& node) {
+    static const Program kProgram =
+        *Program::Assemble(".array counter\n.result total\nadd_fetch total, counter[0], 1");
+    return node.Execute(MakeTarget(move_.send), kProgram, {});
+  }
+
+  MovePlacements move_;
+  proto::NodeMessage handover_;
   SimulatedFleet fleet_{2};
   SimulatedSwitch& source_ = fleet_.GetSwitch(1);
   SimulatedSwitch& destination_ = fleet_.GetSwitch(2);
@@ -42,7 +62,7 @@ class MoveTest : public testing::Test {
 TEST_F(MoveTest, SendsNoChunkTwiceOverASlowLink) {
   std::vector<proto::NodeMessage> link;
   fleet_.set_filter([&](const OutgoingMessage& outgoing) {
-    if (!outgoing.message.has_transfer()) return true;
+    if (!outgoing.message.has_transfer() && !IsHandover(outgoing.message)) return true;
     CountChunk(outgoing.message.transfer());
     link.push_back(outgoing.message);
     return false;
@@ -71,6 +91,47 @@ TEST_F(MoveTest, ResendsALostChunkAfterOneShortTimeout) {
   EXPECT_EQ(source_.FindStatus(1)->phase(), Status::PHASE_HANDED_OVER);
   EXPECT_EQ(send_counts_[2], 1U);
   EXPECT_EQ(send_counts_[3], 2U);
+}
+
+TEST_F(MoveTest, AppliesTheHandoverDatagramOnceAndOnlyIfIntact) {
+  const proto::NodeMessage handover = InterceptHandover();
+  const size_t size = handover.replica_message().size();
+  ASSERT_GT(size, sizeof(pipeline::HandoverHeader) + kCipherTagBytes);
+  for (size_t index = 0; index < size; ++index) {
+    proto::NodeMessage damaged = handover;
+    (*damaged.mutable_replica_message())[index] ^= 1;
+    destination_.Deliver(source_.node_address(), damaged);
+    damaged.set_replica_message(handover.replica_message().substr(0, index));
+    destination_.Deliver(source_.node_address(), damaged);
+  }
+  EXPECT_EQ(destination_.pipeline().counters().malformed, 2 * size);
+  EXPECT_EQ(AddToCounter(destination_).status, ReplyStatus::kBusy);
+
+  for (const Word expected_total : {3, 4}) {
+    destination_.Deliver(source_.node_address(), handover);
+    EXPECT_EQ(AddToCounter(destination_).results, std::vector{expected_total});
+  }
+}
+
+TEST_F(MoveTest, RefusesTheHandoverDatagramAfterACancellation) {
+  const proto::NodeMessage handover = InterceptHandover();
+  move_.receive.set_cancel_move(true);
+  destination_.Configure({{move_.receive}});
+  destination_.Deliver(source_.node_address(), handover);
+  fleet_.RunUntilIdle();
+  EXPECT_EQ(destination_.FindStatus(1)->phase(), Status::PHASE_CANCELLED);
+  EXPECT_EQ(AddToCounter(destination_).status, ReplyStatus::kBusy);
+}
+
+TEST_F(MoveTest, ReportsThePauseUntilTheActivationAndNotUntilTheAcknowledgement) {
+  const proto::NodeMessage handover = InterceptHandover();
+  fleet_.RunFor(3ms);
+  destination_.Deliver(source_.node_address(), handover);
+  fleet_.RunFor(10ms);
+  destination_.Poll();
+  fleet_.RunUntilIdle();
+  // The allowance for clock drift over 3 ms is 3 us.
+  EXPECT_EQ(source_.FindStatus(1)->move_pause_us(), 3003U);
 }
 
 }  // namespace

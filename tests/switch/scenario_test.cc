@@ -8,7 +8,9 @@
 //                        Sends every placement; with `base`, a delta of those edited. Shows the
 //                        Report.
 //   run [MILLISECONDS]   Runs jobs and delivers messages.
-//   drop none|chunks|last_chunk|acks|last_ack
+//   drop none|chunks|last_chunk|handover|last_transfer|acks|last_ack
+//                        `last_chunk` drops both copies: the handover datagram and the last
+//                        Transfer.
 //   report SWITCH
 //   add SWITCH ID [row= epoch= token=]    Adds 1 to a row. Shows the sum and version, or the
 //   status.
@@ -114,7 +116,9 @@ class ScenarioRunner {
       const proto::NodeMessage& message = outgoing.message;
       has_sent_last_chunk_ |= message.transfer().last();
       return !(kind == "chunks" && message.has_transfer()) &&
-             !(kind == "last_chunk" && message.transfer().last()) &&
+             !(kind == "last_chunk" && (message.transfer().last() || IsHandover(message))) &&
+             !(kind == "handover" && IsHandover(message)) &&
+             !(kind == "last_transfer" && message.transfer().last()) &&
              !(kind == "acks" && message.has_transfer_ack()) &&
              !(kind == "last_ack" && message.has_transfer_ack() && has_sent_last_chunk_);
     });

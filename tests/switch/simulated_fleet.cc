@@ -13,7 +13,8 @@ SimulatedSwitch::SimulatedSwitch(SwitchId switch_id, const TimePoint& now, int64
                                  uint64_t restart_count)
     : now_(now),
       slice_words_(slice_words),
-      core_(switch_id, 1000 * (restart_count + 1) + switch_id, pipeline_.memory()) {
+      core_(switch_id, 1000 * (restart_count + 1) + switch_id, pipeline_.memory(),
+            std::string(kMacKeyBytes, static_cast<char>(switch_id + 16 * restart_count))) {
   peer_.set_switch_id(switch_id);
   peer_.set_incarnation(1000 * (restart_count + 1) + switch_id);
   peer_.set_node_address(node_address().ToString());
@@ -37,6 +38,12 @@ void SimulatedSwitch::Configure(const proto::Configure& configure) {
 }
 
 void SimulatedSwitch::Deliver(Address sender, proto::NodeMessage message) {
+  if (IsHandover(message)) {
+    if (packet_thread_hangs_) return;
+    pipeline_.SetTime(now_, 0);
+    pipeline_.Process({{{sender, std::as_bytes(std::span(message.replica_message()))}}});
+    return;
+  }
   core_.HandleMessage(now_, sender, std::move(message));
   Poll();
 }
@@ -67,6 +74,11 @@ bool SimulatedSwitch::RunSlice() {
   jobs_.pop_front();
   pipeline_.SetTime(now_, 0);
   if (job->RunSlice(pipeline_) == pipeline::Job::Progress::kFinished) {
+    if (const std::optional<wire::Datagram> datagram = job->GetDatagram()) {
+      OutgoingMessage& outgoing = peer_messages_.emplace_back();
+      outgoing.recipient = {datagram->peer.ip, node_address().port};
+      outgoing.message.set_replica_message(datagram->bytes.data(), datagram->bytes.size());
+    }
     core_.HandleFinishedJob(now_, std::move(job));
     Poll();
   } else {

@@ -21,6 +21,9 @@ namespace capsule::control {
 
 inline constexpr Address kAllocatorAddress = {0x0a000001, 1};
 
+// A handover datagram crosses the simulated network as a kind of message that switches never send.
+inline bool IsHandover(const proto::NodeMessage& message) { return message.has_replica_message(); }
+
 struct TestReply {
   // Also stands for no answer, because the switch limits the rate of this one.
   ReplyStatus status = ReplyStatus::kUnknownAllocation;
