@@ -1,7 +1,8 @@
 # The data path does not link gRPC, so it can be tested under ThreadSanitizer.
 capsule_add_library(capsule_channel
   SOURCES allocation.cc allocation_registry.cc allocation_tracker.cc channel.cc channel_receive.cc
-          completion.cc endpoint.cc prober.cc route.cc
+          channel_resend.cc channel_send.cc completion.cc endpoint.cc parked_capsules.cc prober.cc
+          route.cc
   DEPENDS capsule_base capsule_isa capsule_wire)
 
 capsule_add_library(capsule_client

@@ -1,56 +1,50 @@
 // The capsules that wait to be sent to one switch.
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <cstdint>
+#include <span>
+#include <utility>
+#include <vector>
 
 #include "base/timing.h"
 #include "client/capsule_slot.h"
 
 namespace capsule::client {
 
-// A datagram repeats every program that its capsules use, so a batch is kept grouped by program.
-// The program of the next capsule is unpredictable, so Add does not branch on it once it has a
-// group. See journal/client-channel.md.
+// A datagram repeats every program that its capsules use, so a batch is sent grouped by program.
+// The program of the next capsule is unpredictable, so nothing here branches on it.
 class Batch {
  public:
-  Batch() {
-    for (Group& group : groups_) group.end = &group.head;
-  }
-  Batch(const Batch&) = delete;
-  Batch& operator=(const Batch&) = delete;
-
-  void Add(CapsuleSlot& slot) {
-    uint32_t index = kOverflowGroup;
-#pragma GCC unroll 16
-    for (uint32_t i = 0; i < kOverflowGroup; ++i) index = programs_[i] == slot.program ? i : index;
-    if (index == kOverflowGroup && program_count_ < kOverflowGroup) [[unlikely]] {
-      index = program_count_++;
-      programs_[index] = slot.program;
-    }
-    *groups_[index].end = &slot;
-    groups_[index].end = &slot.next;
-    ++size_;
+  void Add(uint32_t slot_index, const Program* program) {
+    const uint64_t hash = reinterpret_cast<uintptr_t>(program) * 0x9e3779b97f4a7c15;
+    entries_.push_back(hash >> (64 - kBucketBits) << kSlotIndexBits | slot_index);
   }
 
-  // Empties the batch and returns its slots, linked by CapsuleSlot::next.
-  CapsuleSlot* TakeAll() {
-    // The programs in use may have changed, so an overflow reassigns the groups.
-    if (const Group& overflow = groups_[kOverflowGroup]; overflow.end != &overflow.head) {
-      programs_ = {};
-      program_count_ = 0;
+  // Empties the batch and returns its slot indexes, which point into `storage`. A counting sort
+  // keeps the capsules of one program in submission order.
+  std::span<const uint32_t> TakeAll(std::vector<uint32_t>& storage) {
+    storage.resize(std::max(storage.size(), entries_.size()));
+    std::array<uint32_t, 1 << kBucketBits> positions{};
+    std::array<uint8_t, (1 << kBucketBits) + 1> buckets;
+    size_t bucket_count = 0;
+    for (const uint32_t entry : entries_) {
+      buckets[bucket_count] = entry >> kSlotIndexBits;
+      bucket_count += positions[entry >> kSlotIndexBits]++ == 0 ? 1 : 0;
     }
-    CapsuleSlot* first = nullptr;
-    for (auto group = groups_.rbegin(); group != groups_.rend(); ++group) {
-      *group->end = first;
-      first = group->head;
-      group->end = &group->head;
+    uint32_t count = 0;
+    for (const uint8_t bucket : std::span(buckets).first(bucket_count)) {
+      count += std::exchange(positions[bucket], count);
     }
-    size_ = 0;
-    return first;
+    for (const uint32_t entry : entries_) {
+      storage[positions[entry >> kSlotIndexBits]++] = entry & kSlotIndexMask;
+    }
+    entries_.clear();
+    return std::span(storage).first(count);
   }
 
-  uint32_t size() const { return size_; }
+  size_t size() const { return entries_.size(); }
 
   // When the batch is sent even if it is not full. Meaningless while it is empty.
   TimePoint deadline;
@@ -58,20 +52,11 @@ class Batch {
   bool is_listed = false;
 
  private:
-  // Holds, in submission order, the capsules of programs that have no group of their own.
-  static constexpr uint32_t kOverflowGroup = 12;
+  // Programs that share a bucket stay interleaved, which costs only bytes.
+  static constexpr uint32_t kBucketBits = 8;
 
-  struct Group {
-    CapsuleSlot* head = nullptr;
-    // The link that receives the next slot.
-    CapsuleSlot** end = nullptr;
-  };
-
-  uint32_t size_ = 0;
-  uint32_t program_count_ = 0;
-  // Compared, never dereferenced: a program may have been destroyed since an earlier batch.
-  std::array<const Program*, kOverflowGroup> programs_{};
-  std::array<Group, kOverflowGroup + 1> groups_;
+  // The bucket of the program, then the slot index.
+  std::vector<uint32_t> entries_;
 };
 
 }  // namespace capsule::client

@@ -1,7 +1,8 @@
-// The public methods of a Channel and its send path.
+// The public methods of a Channel.
 #include "capsule/channel.h"
 
 #include <algorithm>
+#include <random>
 
 #include "base/check.h"
 #include "base/status.h"
@@ -10,11 +11,8 @@
 namespace capsule {
 namespace {
 
-using client::CapsuleSlot;
-using client::SlotState;
-
-// Delivered slots are in use too, so the pool may hold twice this many.
-constexpr uint32_t kMaxPendingLimit = 1U << (client::kSlotIndexBits - 2);
+constexpr uint32_t kMaxPendingLimit = 1U << 20;
+static_assert(kMaxPendingLimit < client::kSlotIndexMask);
 // Keeps deadline arithmetic from overflowing.
 constexpr std::chrono::hours kMaxDuration{24};
 
@@ -37,137 +35,36 @@ absl::Status ValidateOptions(const ChannelOptions& options) {
   return absl::OkStatus();
 }
 
-bool FitsDatagram(const Program& program, const Request& request) {
-  return request.arguments.size() <= kMaxArgumentWords &&
-         (request.payload.empty() || request.payload.size() <= wire::GetMaxPayloadBytes(program));
-}
-
 }  // namespace
 
-CapsuleSlot& Channel::Impl::Submit(client::Route& route, const Program& program,
-                                   const Request& request) {
-  const client::RouteState state = route.Load();
-  CapsuleSlot& slot = slots_.Acquire();
-  ++pending_count_;
-  ++counters_.submitted;
-  slot.attempt_count = slot.unanswered_count = slot.backoff_count = 0;
-  slot.wire_flags = request.trace ? wire::kTraceFlag : 0;
-  slot.status = ReplyStatus::kOk;
-  slot.idempotent = request.idempotent;
-  slot.expect_reply = request.expect_reply;
-  slot.target.allocation_id = state.allocation_id;
-  slot.target.tenant_id = state.tenant_id;
-  slot.target.epoch = state.adopted_epoch;
-  slot.route = &route;
-  slot.program = &program;
-  slot.tag = request.tag;
-  slot.resend_deadline = TimePoint::max();
-  if (FitsDatagram(program, request)) [[likely]] {
-    slot.SetContents(request.arguments, std::as_bytes(std::span(request.payload)));
-    Dispatch(slot, state, /*is_urgent=*/false);
-  } else {
-    Fail(slot, Outcome::kInvalid);
-  }
-  return slot;
-}
+Channel::Impl::Impl(const ChannelOptions& options, std::shared_ptr<client::SharedSocket> shared,
+                    uint32_t index)
+    : options_(options),
+      shared_(std::move(shared)),
+      socket_(shared_->socket.get()),
+      index_(index),
+      request_id_mask_(uint64_t{std::random_device("getentropy")()} << client::kGenerationShift |
+                       index << client::kSlotIndexBits) {}
 
-void Channel::Impl::Dispatch(CapsuleSlot& slot, const client::RouteState& route, bool is_urgent) {
-  if (route.allocation_id != slot.target.allocation_id) [[unlikely]] {
-    Fail(slot, Outcome::kCancelled);
-  } else if (slot.target.epoch < route.latest_epoch) [[unlikely]] {
-    Fail(slot, Outcome::kLost);
-  } else if (route.deleted) [[unlikely]] {
-    Fail(slot, Outcome::kRejected);
-  } else if (route.switch_port == 0) [[unlikely]] {
-    BackOff(slot);
-  } else {
-    std::memcpy(slot.target.token.data(), &route.token_low, sizeof(Word));
-    std::memcpy(slot.target.token.data() + sizeof(Word), &route.token_high, sizeof(Word));
-    slot.destination = route.GetSwitchAddress();
-    slot.state = SlotState::kQueued;
-    AddToBatch(slot, route.GetSwitchAddress(), is_urgent);
-  }
-}
-
-void Channel::Impl::AddToBatch(CapsuleSlot& slot, Address destination, bool is_urgent) {
-  if (options_.max_batch == 1) {
-    slot.next = nullptr;
-    client::StagedSend send(*socket_);
-    SendList(&slot, send, Clock::now());
-    return;
-  }
-  std::unique_ptr<client::Batch>& entry = batches_[wire::PackAddress(destination)];
-  if (!entry) [[unlikely]] {
-    entry = std::make_unique<client::Batch>();
-  }
-  client::Batch& batch = *entry;
-  batch.Add(slot);
-  if (batch.size() >= options_.max_batch) {
-    client::StagedSend send(*socket_);
-    SendList(batch.TakeAll(), send, Clock::now());
-  } else if (batch.size() == 1 || is_urgent) {
-    const bool is_due = is_urgent || options_.max_fill_delay.count() == 0;
-    batch.deadline = is_due ? TimePoint() : Clock::now() + options_.max_fill_delay;
-    next_batch_deadline_ = std::min(next_batch_deadline_, batch.deadline);
-    if (!std::exchange(batch.is_listed, true)) open_batches_.push_back(&batch);
-  }
-}
-
-void Channel::Impl::SendBatches(TimePoint limit) {
-  if (open_batches_.empty() || next_batch_deadline_ > limit) return;
-  const TimePoint now = Clock::now();
-  client::StagedSend send(*socket_);
-  next_batch_deadline_ = TimePoint::max();
-  std::erase_if(open_batches_, [&](client::Batch* batch) {
-    if (batch->size() > 0 && batch->deadline <= limit) SendList(batch->TakeAll(), send, now);
-    batch->is_listed = batch->size() > 0;
-    if (batch->is_listed) next_batch_deadline_ = std::min(next_batch_deadline_, batch->deadline);
-    return !batch->is_listed;
-  });
-}
-
-void Channel::Impl::SendList(CapsuleSlot* first, client::StagedSend& send, TimePoint now) {
-  wire::SendBuffer* buffer = &send.OpenBuffer(first->destination);
-  ++counters_.batches;
-  for (CapsuleSlot* next = first; next != nullptr;) {
-    CapsuleSlot& slot = *std::exchange(next, next->next);
-    ++slot.attempt_count;
-    while (!buffer->AppendCapsule(slot.target, slot.GetRequestId(), *slot.program, slot.GetWords(),
-                                  slot.GetPayload(), slot.wire_flags)) {
-      buffer = &send.OpenBuffer(slot.destination);
-      ++counters_.batches;
-    }
-    ++counters_.sent;
-    if (slot.expect_reply) {
-      StartReplyTimer(slot, now);
-    } else {
-      Fail(slot, Outcome::kSent);
-    }
-  }
-}
-
-void Channel::Impl::StartReplyTimer(CapsuleSlot& slot, TimePoint now) {
-  slot.state = SlotState::kSent;
-  const TimePoint timeout_deadline = now + options_.timeout;
-  slot.resend_deadline = std::min(slot.resend_deadline, timeout_deadline);
-  if (slot.idempotent && options_.retry_interval < options_.timeout) {
-    const uint32_t doubling_count = std::min<uint32_t>(slot.unanswered_count, kRetryTimerCount - 1);
-    timers_.Add(slot, kFirstRetryTimer + doubling_count,
-                now + options_.retry_interval * (1 << doubling_count));
-  } else {
-    timers_.Add(slot, kTimeoutTimer, timeout_deadline);
-  }
+std::unique_ptr<Channel::Impl> Channel::Impl::MakeSibling() const {
+  uint32_t index = shared_->channel_count;
+  do {
+    if (index == client::kMaxChannelsPerSocket) return nullptr;
+  } while (!shared_->channel_count.compare_exchange_weak(index, index + 1));
+  return std::make_unique<Impl>(options_, shared_, index);
 }
 
 void Channel::Impl::WaitUntilReadable(Duration timeout) const {
   constexpr Duration kInboxInterval = std::chrono::microseconds(200);
-  socket_->WaitUntilReadable(shared_->has_sibling ? std::min(timeout, kInboxInterval) : timeout);
+  socket_->WaitUntilReadable(shared_->channel_count > 1 ? std::min(timeout, kInboxInterval)
+                                                        : timeout);
 }
 
 Channel::TimePoint Channel::Impl::GetNextDeadline() const {
   if (!shared_->inboxes[index_].IsEmpty()) return {};
-  const CapsuleSlot* earliest = timers_.FindEarliest();
-  return std::min(next_batch_deadline_, earliest ? earliest->timer_deadline : TimePoint::max());
+  const client::TimerGroup* earliest = timers_.FindEarliest();
+  return std::min({next_batch_deadline_, parked_.GetNextDeadline(),
+                   earliest ? earliest->deadline : TimePoint::max()});
 }
 
 void Channel::Impl::Advance(TimePoint now) {
@@ -179,41 +76,59 @@ void Channel::Impl::Advance(TimePoint now) {
 }
 
 std::span<const Completion> Channel::Impl::Poll(Duration timeout) {
-  ReleaseDelivered();
+  arena_.Truncate(std::exchange(retained_arena_end_, {}));
   TimePoint now = Clock::now();
   const TimePoint end = now + std::min<Duration>(timeout, kMaxDuration);
-  for (Advance(now); completed_.empty() && now < end; Advance(now)) {
+  for (Advance(now); completed_slots_.empty() && now < end; Advance(now)) {
     WaitUntilReadable(std::min(end, GetNextDeadline()) - now);
     now = Clock::now();
   }
-  delivered_.swap(completed_);
-  pending_count_ -= delivered_.size();
-  if (completions_.size() < delivered_.size()) completions_.resize(delivered_.size());
-  for (size_t i = 0; i < delivered_.size(); ++i) FillCompletion(*delivered_[i], completions_[i]);
-  return std::span(completions_).first(delivered_.size());
+  const size_t count = completed_slots_.size();
+  for (size_t index = 0; index < count; ++index) {
+    Deliver(completed_slots_[index], completions_[index]);
+  }
+  completed_slots_.clear();
+  delivered_completions_.swap(completions_);
+  return std::span(delivered_completions_).first(count);
 }
 
 Completion Channel::Impl::Call(client::Route& route, const Program& program,
                                const Request& request) {
-  // In this order, because `request` may point into a delivered completion.
-  CapsuleSlot& slot = Submit(route, program, request);
-  ReleaseDelivered();
+  const size_t earlier_count = completed_slots_.size();
+  const uint32_t slot_index = Submit(route, program, request);
+  arena_.Truncate(retained_arena_end_);
   SendBatches(TimePoint::max());
-  while (slot.state != SlotState::kIdle) {
-    WaitUntilReadable(GetNextDeadline() - Clock::now());
-    Advance(Clock::now());
+  size_t position = earlier_count;
+  while (position == completed_slots_.size() || completed_slots_[position] != slot_index) {
+    if (position < completed_slots_.size()) {
+      ++position;
+    } else {
+      WaitUntilReadable(GetNextDeadline() - Clock::now());
+      Advance(Clock::now());
+    }
   }
-  completed_.erase(std::find(completed_.rbegin(), completed_.rend(), &slot).base() - 1);
-  delivered_.push_back(&slot);
-  --pending_count_;
-  Completion completion;
-  FillCompletion(slot, completion);
+  Completion completion = completions_[position];
+  Deliver(slot_index, completion);
+  std::shift_left(completions_.begin() + position, completions_.begin() + completed_slots_.size(),
+                  1);
+  completed_slots_.erase(completed_slots_.begin() + position);
+  if (completed_slots_.size() > earlier_count) retained_arena_end_ = arena_.end();
   return completion;
 }
 
-void Channel::Impl::ReleaseDelivered() {
-  slots_.Release(delivered_);
-  delivered_.clear();
+inline void Channel::Impl::Deliver(uint32_t slot_index, Completion& completion) {
+  const CapsuleSlot& slot = slots_[slot_index];
+  // Checked as late as possible: a loss may have been reported since the reply was received.
+  if (!slot.route->IsCurrent(slot.route_generation, slot.epoch)) [[unlikely]] {
+    const bool is_reused = slot.route->Load().generation != slot.route_generation;
+    completion.outcome = is_reused ? Outcome::kCancelled : Outcome::kLost;
+    completion.version = 0;
+    completion.results = {};
+    completion.payload = {};
+    completion.trace = {};
+  }
+  if (slot.progress.has_extension) extensions_.Release(slot.arguments[0]);
+  slots_.Release(slot_index);
 }
 
 absl::StatusOr<std::unique_ptr<Channel>> Channel::Open(const ChannelOptions& options) {
@@ -226,7 +141,10 @@ absl::StatusOr<std::unique_ptr<Channel>> Channel::Open(const ChannelOptions& opt
 
 absl::StatusOr<std::unique_ptr<Channel>> Channel::OpenSibling() {
   std::unique_ptr<Impl> sibling = impl_->MakeSibling();
-  if (!sibling) return absl::FailedPreconditionError("the socket already has two channels");
+  if (!sibling) {
+    return MakeError(absl::StatusCode::kFailedPrecondition, "the socket already has {} channels",
+                     client::kMaxChannelsPerSocket);
+  }
   return std::unique_ptr<Channel>(new Channel(std::move(sibling)));
 }
 

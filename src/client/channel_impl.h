@@ -1,6 +1,7 @@
-// The state of a Channel. channel.cc sends, and channel_receive.cc handles replies and timers.
+// The state of a Channel. channel_send.cc submits and sends, channel_receive.cc handles replies,
+// and channel_resend.cc handles refusals and timers.
 //
-// A slot goes queued, sent, then either completed or through the backoff state to queued again.
+// A capsule is in a batch, then in a timer group, and then completed or, after a refusal, parked.
 // Invariant: a capsule is queued for a resend only between RunTimers and the send that follows it,
 // so a reply never finds its capsule in a batch.
 #pragma once
@@ -10,9 +11,12 @@
 #include <memory>
 #include <vector>
 
+#include "base/indexed_pool.h"
 #include "capsule/channel.h"
-#include "client/batch.h"
 #include "client/capsule_slot.h"
+#include "client/destination.h"
+#include "client/parked_capsules.h"
+#include "client/reply_arena.h"
 #include "client/shared_socket.h"
 #include "client/staged_send.h"
 #include "client/timer_lists.h"
@@ -25,21 +29,14 @@ class Channel::Impl {
  public:
   using CapsuleSlot = client::CapsuleSlot;
 
-  Impl(const ChannelOptions& options, std::shared_ptr<client::SharedSocket> shared, uint32_t index)
-      : options_(options),
-        shared_(std::move(shared)),
-        socket_(shared_->socket.get()),
-        index_(index),
-        slots_(index) {}
+  Impl(const ChannelOptions& options, std::shared_ptr<client::SharedSocket> shared, uint32_t index);
 
-  // Null when the socket already has two channels.
-  std::unique_ptr<Impl> MakeSibling() const {
-    return shared_->has_sibling.exchange(true) ? nullptr
-                                               : std::make_unique<Impl>(options_, shared_, 1);
-  }
+  // Null when the socket already has kMaxChannelsPerSocket channels.
+  std::unique_ptr<Impl> MakeSibling() const;
 
-  bool IsFull() const { return pending_count_ >= options_.max_pending; }
-  CapsuleSlot& Submit(client::Route& route, const Program& program, const Request& request);
+  bool IsFull() const { return slots_.used_count() >= options_.max_pending; }
+  // Returns the index of the slot.
+  uint32_t Submit(client::Route& route, const Program& program, const Request& request);
   // Sends each batch whose deadline is not after `limit`.
   void SendBatches(TimePoint limit);
   std::span<const Completion> Poll(Duration timeout);
@@ -47,64 +44,98 @@ class Channel::Impl {
   // TimePoint::max() when there is none.
   TimePoint GetNextDeadline() const;
 
-  bool HasCompletions() const { return !completed_.empty(); }
-  size_t pending_count() const { return pending_count_; }
+  bool HasCompletions() const { return !completed_slots_.empty(); }
+  size_t pending_count() const { return slots_.used_count(); }
   const ChannelCounters& counters() const { return counters_; }
   const wire::UdpSocket& socket() const { return *socket_; }
 
  private:
-  // The timer lists: one for the timeout, then one for each duration of the two backoffs.
-  static constexpr uint32_t kTimeoutTimer = 0;
-  static constexpr uint32_t kFirstRetryTimer = 1;
-  static constexpr uint32_t kRetryTimerCount = 3;
-  static constexpr uint32_t kFirstBackoffTimer = kFirstRetryTimer + kRetryTimerCount;
-
-  // Queues the capsule for the switch in `route`, or completes it if it cannot be sent.
-  void Dispatch(CapsuleSlot& slot, const client::RouteState& route, bool is_urgent);
-  void AddToBatch(CapsuleSlot& slot, Address destination, bool is_urgent);
-  // Sends `first` and the slots linked to it, which share a destination.
-  void SendList(CapsuleSlot* first, client::StagedSend& send, TimePoint now);
-  void StartReplyTimer(CapsuleSlot& slot, TimePoint now);
+  // Returns false if the arguments and the payload do not fit a datagram.
+  bool ExtendSlot(CapsuleSlot& slot, const Request& request);
+  // Queues the capsule for the switch in `route`, or completes or parks it if it cannot be sent.
+  void Dispatch(uint32_t slot_index, const client::RouteState& route, bool is_urgent);
+  void AddToBatch(uint32_t slot_index, const Program& program, Address address, bool is_urgent);
+  client::Destination& AddDestination(Address address);
+  // Sends the batch if it is full, and otherwise sets its deadline.
+  void ScheduleBatch(client::Destination& destination, bool is_urgent);
+  void SendBatch(client::Destination& destination, client::StagedSend& send, TimePoint now);
+  void StartReplyTimer(uint32_t slot_index, CapsuleSlot& slot, client::SendRecord send,
+                       TimePoint now) {
+    // List 0 is for the timeout, and the others for the retry intervals.
+    const bool may_resend = slot.progress.idempotent && options_.retry_interval < options_.timeout;
+    const uint32_t list_index =
+        std::min<uint32_t>(slot.progress.unanswered_count + 1, client::TimerLists::kListCount - 1) *
+        may_resend;
+    slot.timer_group =
+        timers_.Add(slot_index, list_index, now + timer_durations_[list_index], send);
+  }
 
   // Does the sends, receives and timers that are due at `now`.
   void Advance(TimePoint now);
-  void ReceiveReplies();
-  // Returns whether the datagram has replies for the sibling channel.
-  bool HandleDatagram(const wire::Datagram& datagram);
   // Also ends in time to look at the inbox.
   void WaitUntilReadable(Duration timeout) const;
+  void ReceiveReplies();
+  // Prefetches the slots of `datagram`, and returns a bit for each channel that it has replies for.
+  uint32_t ScanDatagram(const wire::Datagram& datagram);
+  // Requires a datagram with at least one reply.
+  void HandleDatagram(const wire::Datagram& datagram);
   void HandleReply(const wire::ReplyView& reply, Address source);
-  void HandleRefusal(CapsuleSlot& slot, const wire::ReplyView& reply);
-  void RunTimers(TimePoint now);
-  // Schedules a resend of a capsule that was not executed, or completes it after its deadline.
-  void BackOff(CapsuleSlot& slot, bool may_resend_at_once = false);
+  // The caller sets the outcome and the fields that come from the reply.
+  Completion& AddCompletion(uint32_t slot_index, const CapsuleSlot& slot);
   // Completes a capsule that has no results.
-  void Fail(CapsuleSlot& slot, Outcome outcome);
-  static void FillCompletion(const CapsuleSlot& slot, Completion& completion);
-  void ReleaseDelivered();
+  void Fail(uint32_t slot_index, Outcome outcome);
+  // Frees the slot of `completion`, which the caller is about to get.
+  void Deliver(uint32_t slot_index, Completion& completion);
+
+  // `source` has refused the latest attempt. `moved_address` is for the status kMoved.
+  void HandleRefusal(uint32_t slot_index, const wire::ReplyHeader& header, Address moved_address,
+                     Address source);
+  // Schedules a resend of a capsule that was not executed.
+  void Park(uint32_t slot_index, bool may_resend_at_once = false, bool is_first_denial = false);
+  void RunTimers(TimePoint now);
+  // These return the number of capsules that they handled.
+  size_t ExpireGroup(client::TimerGroup& group, TimePoint now);
+  size_t ResendParked(TimePoint now);
+  void HandleMissingReply(uint32_t slot_index, client::SendRecord send, TimePoint now);
 
   const ChannelOptions options_;
+  const std::array<Duration, client::TimerLists::kListCount> timer_durations_ = {
+      options_.timeout, options_.retry_interval, 2 * options_.retry_interval,
+      4 * options_.retry_interval};
   const std::shared_ptr<client::SharedSocket> shared_;
   wire::UdpSocket* const socket_;
   const uint32_t index_;
-  std::vector<client::Inbox::Entry> inbox_entries_;
+  // XORed into each request ID. It holds the channel index, and a random generation that keeps
+  // replies to an earlier socket on the same port from matching.
+  const uint64_t request_id_mask_;
   ChannelCounters counters_;
-  size_t pending_count_ = 0;
-  client::SlotPool slots_;
-  client::TimerLists timers_;
 
-  // By packed switch address. Unused when max_batch is 1.
-  absl::flat_hash_map<uint64_t, std::unique_ptr<client::Batch>> batches_;
-  // Includes every batch that is not empty.
-  std::vector<client::Batch*> open_batches_;
+  // By packed switch address.
+  absl::flat_hash_map<uint64_t, std::unique_ptr<client::Destination>> destinations_;
+  // Includes every destination whose batch is not empty.
+  std::vector<client::Destination*> open_destinations_;
   // No open batch has an earlier deadline.
   TimePoint next_batch_deadline_ = TimePoint::max();
 
-  // Not yet returned to the caller.
-  std::vector<CapsuleSlot*> completed_;
-  // Returned by the last Poll or Call, whose views point into them.
-  std::vector<CapsuleSlot*> delivered_;
+  // Not yet returned to the caller. Each has the entry of completions_ at the same index.
+  std::vector<uint32_t> completed_slots_;
   std::vector<Completion> completions_;
+  // Returned by the last Poll.
+  std::vector<Completion> delivered_completions_;
+  client::ReplyArena arena_;
+  // The completions that a Call has left for the next Poll point below this position.
+  client::ReplyArena::Position retained_arena_end_;
+
+  IndexedPool<CapsuleSlot> slots_;
+  client::TimerLists timers_;
+  IndexedPool<client::SlotExtension> extensions_;
+  client::ParkedCapsules parked_;
+
+  // Scratch space.
+  std::vector<uint32_t> sorted_slots_;
+  std::vector<wire::Datagram> own_datagrams_;
+  std::vector<client::ParkedCapsules::Entry> due_entries_;
+  std::vector<client::Inbox::Entry> inbox_entries_;
 };
 
 }  // namespace capsule

@@ -1,201 +1,135 @@
-// The receive path of a Channel: replies, resends and timeouts.
+// The receive path of a Channel: datagrams, replies and completions.
 #include <algorithm>
-#include <array>
+#include <bit>
 
-#include "client/allocation_tracker.h"
 #include "client/channel_impl.h"
 
 namespace capsule {
 namespace {
 
-using client::CapsuleSlot;
-using client::SlotState;
-
-// The delays before successive resends of a capsule that was not executed. A move pauses an
-// allocation for a few hundred microseconds. The last delay repeats.
-constexpr std::array kBackoffDelaysUs = {0, 50, 100, 100, 200, 400, 800, 2000, 5000, 20000};
-// A denied capsule is resent for about 100 ms, in case the watch is bringing a rotated token.
-constexpr uint32_t kMaxDeniedBackoffCount = 14;
 // Bounds one Poll when the socket is flooded.
 constexpr uint32_t kMaxReceiveCallCount = 256;
 
-void IncrementSaturating(uint8_t& count) { count += count < UINT8_MAX; }
-
 }  // namespace
+
+inline Completion& Channel::Impl::AddCompletion(uint32_t slot_index, const CapsuleSlot& slot) {
+  // Entries are reused, because zeroing a new one costs as much as filling it.
+  const size_t position = completed_slots_.size();
+  if (position == completions_.size()) completions_.emplace_back();
+  completed_slots_.push_back(slot_index);
+  Completion& completion = completions_[position];
+  completion.tag = slot.tag;
+  completion.attempt_count = std::min<uint32_t>(slot.progress.attempt_count, UINT8_MAX);
+  completion.epoch = slot.epoch;
+  return completion;
+}
+
+void Channel::Impl::Fail(uint32_t slot_index, Outcome outcome) {
+  const CapsuleSlot& slot = slots_[slot_index];
+  // "Not executed" would be false if an earlier attempt, which got no answer, was executed.
+  const bool is_unknown = slot.progress.unanswered_count > 0 && outcome >= Outcome::kThrottled;
+  Completion& completion = AddCompletion(slot_index, slot);
+  completion.outcome = is_unknown ? Outcome::kTimeout : outcome;
+  completion.status = slot.progress.status;
+  completion.instruction_index = 0;
+  completion.version = 0;
+  completion.results = {};
+  completion.payload = {};
+  completion.trace = {};
+}
+
+[[gnu::always_inline]] inline void Channel::Impl::HandleReply(const wire::ReplyView& reply,
+                                                              Address source) {
+  const wire::ReplyHeader& header = *reply.header;
+  const uint32_t slot_index = header.request_id & client::kSlotIndexMask;
+  CapsuleSlot* slot = slot_index < slots_.size() ? &slots_[slot_index] : nullptr;
+  const uint64_t id_difference =
+      slot != nullptr ? header.request_id ^ request_id_mask_ ^ slot->GetRequestId(slot_index) : 0;
+  if (slot == nullptr || (id_difference & ~client::kAttemptMask) != 0 ||
+      slot->timer_group == CapsuleSlot::kNotWaiting) [[unlikely]] {
+    ++counters_.duplicate_replies;
+    return;
+  }
+  client::TimerGroup* group =
+      slot->timer_group == CapsuleSlot::kParked ? nullptr : &timers_.GetGroup(slot->timer_group);
+  const bool is_from_switch = source == (group != nullptr ? group->send.destination->address
+                                                          : slot->route->Load().GetSwitchAddress());
+  // Only the switch that got the latest attempt can say that it was not executed.
+  if (!WasExecuted(header.status) && (group == nullptr || id_difference != 0 || !is_from_switch))
+      [[unlikely]] {
+    ++counters_.duplicate_replies;
+    return;
+  }
+  slot->timer_group = CapsuleSlot::kNotWaiting;
+  if (group != nullptr) [[likely]] {
+    if (id_difference == 0) group->send.destination->resend_limiter.RecordAnswer(group->send.time);
+    timers_.Remove(*group);
+  }
+  if (!WasExecuted(header.status)) [[unlikely]] {
+    HandleRefusal(slot_index, header, reply.GetMovedAddress(), source);
+    return;
+  }
+  if (!parked_.IsEmpty()) [[unlikely]] {
+    parked_.Release(*slot->route);
+  }
+  Completion& completion = AddCompletion(slot_index, *slot);
+  completion.outcome = header.status >= ReplyStatus::kIndexOutOfRange ? Outcome::kFaulted
+                       : is_from_switch                               ? Outcome::kReplied
+                                                                      : Outcome::kEndpointReplied;
+  completion.status = header.status;
+  completion.instruction_index = header.instruction_index;
+  completion.version = header.version;
+  completion.results = reply.results;
+  completion.payload = {reinterpret_cast<const char*>(reply.payload.data()),
+                        (header.flags & wire::kTraceFlag) != 0 ? 0 : reply.payload.size()};
+  completion.trace = reply.GetTrace();
+}
+
+uint32_t Channel::Impl::ScanDatagram(const wire::Datagram& datagram) {
+  uint32_t channel_mask = 0;
+  wire::RecordReader reader(datagram.bytes);
+  while (const auto reply = reader.ReadReply()) {
+    const uint32_t channel_index = client::GetChannelIndex(reply->header->request_id);
+    const uint32_t slot_index = reply->header->request_id & client::kSlotIndexMask;
+    channel_mask |= 1U << channel_index;
+    if (channel_index == index_ && slot_index < slots_.size())
+      __builtin_prefetch(&slots_[slot_index]);
+  }
+  const uint32_t valid_mask = (1U << shared_->channel_count.load(std::memory_order_relaxed)) - 1;
+  if (!reader.IsComplete() || (channel_mask & ~valid_mask) != 0) ++counters_.malformed_datagrams;
+  return channel_mask & valid_mask;
+}
+
+void Channel::Impl::HandleDatagram(const wire::Datagram& datagram) {
+  const client::ReplyArena::Position arena_end = arena_.end();
+  const size_t earlier_count = completed_slots_.size();
+  // One copy of the datagram costs less than a copy of variable length for each reply.
+  wire::RecordReader reader(arena_.Add(datagram.bytes));
+  while (const auto reply = reader.ReadReply()) {
+    if (client::GetChannelIndex(reply->header->request_id) == index_)
+      HandleReply(*reply, datagram.peer);
+  }
+  if (completed_slots_.size() == earlier_count) arena_.Truncate(arena_end);
+}
 
 void Channel::Impl::ReceiveReplies() {
   thread_local wire::ReceiveBuffer buffer;
   for (uint32_t call_count = 0; call_count < kMaxReceiveCallCount; ++call_count) {
     for (const wire::Datagram& datagram : socket_->Receive(buffer)) {
-      if (HandleDatagram(datagram)) shared_->inboxes[1 - index_].Add(datagram);
+      const uint32_t channel_mask = ScanDatagram(datagram);
+      for (uint32_t mask = channel_mask & ~(1U << index_); mask != 0; mask &= mask - 1) {
+        shared_->inboxes[std::countr_zero(mask)].Add(datagram);
+      }
+      if ((channel_mask >> index_ & 1) != 0) own_datagrams_.push_back(datagram);
     }
+    for (const wire::Datagram& datagram : own_datagrams_) HandleDatagram(datagram);
+    own_datagrams_.clear();
     if (!buffer.IsFull()) break;
   }
   if (client::Inbox& inbox = shared_->inboxes[index_]; !inbox.IsEmpty()) {
     inbox.TakeAll(inbox_entries_);
+    for (const client::Inbox::Entry& entry : inbox_entries_) ScanDatagram(entry.GetDatagram());
     for (const client::Inbox::Entry& entry : inbox_entries_) HandleDatagram(entry.GetDatagram());
-  }
-}
-
-bool Channel::Impl::HandleDatagram(const wire::Datagram& datagram) {
-  const bool has_sibling = shared_->has_sibling.load(std::memory_order_relaxed);
-  const auto is_own = [&](const wire::ReplyView& reply) {
-    return !has_sibling || client::GetChannelIndex(reply.header->request_id) == index_;
-  };
-  bool has_own_reply = false;
-  bool has_other_reply = false;
-  // A first pass overlaps the cache misses of the datagram's slots.
-  wire::RecordReader reader(datagram.bytes);
-  while (const auto reply = reader.ReadReply()) {
-    if (is_own(*reply)) slots_.Prefetch(reply->header->request_id);
-    (is_own(*reply) ? has_own_reply : has_other_reply) = true;
-  }
-  if (!reader.IsComplete()) ++counters_.malformed_datagrams;
-  if (!has_own_reply) return has_other_reply;
-  reader = wire::RecordReader(datagram.bytes);
-  while (const auto reply = reader.ReadReply()) {
-    if (is_own(*reply)) HandleReply(*reply, datagram.peer);
-  }
-  return has_other_reply;
-}
-
-void Channel::Impl::HandleReply(const wire::ReplyView& reply, Address source) {
-  const wire::ReplyHeader& header = *reply.header;
-  CapsuleSlot* slot = slots_.Find(header.request_id);
-  if (slot == nullptr || slot->state < SlotState::kSent) [[unlikely]] {
-    ++counters_.duplicate_replies;
-    return;
-  }
-  if (!WasExecuted(header.status)) [[unlikely]] {
-    // Only the switch that got the latest attempt can say that it was not executed.
-    if (slot->state == SlotState::kSent && header.request_id == slot->GetRequestId() &&
-        source == slot->destination) {
-      HandleRefusal(*slot, reply);
-    } else {
-      ++counters_.duplicate_replies;
-    }
-    return;
-  }
-  timers_.Remove(*slot);
-  slot->state = SlotState::kIdle;
-  slot->status = header.status;
-  slot->version = header.version;
-  slot->instruction_index = header.instruction_index;
-  if (header.status >= ReplyStatus::kIndexOutOfRange) {
-    slot->outcome = Outcome::kFaulted;
-  } else {
-    slot->outcome = source == slot->destination ? Outcome::kReplied : Outcome::kEndpointReplied;
-  }
-  slot->wire_flags = header.flags;
-  slot->SetContents(reply.results, reply.payload);
-  completed_.push_back(slot);
-}
-
-void Channel::Impl::HandleRefusal(CapsuleSlot& slot, const wire::ReplyView& reply) {
-  timers_.Remove(slot);
-  slot.status = reply.header->status;
-  const auto update_tracker = [&slot](auto update) {
-    // Only the first of a batch of refusals takes the tracker's lock.
-    const client::RouteState route = slot.route->Load();
-    if (route.GetSwitchAddress() != slot.destination) return;
-    if (const auto tracker = slot.route->FindTracker(slot.target.allocation_id)) update(*tracker);
-  };
-  switch (slot.status) {
-    case ReplyStatus::kMoved:
-      ++counters_.redirects;
-      update_tracker(
-          [&](auto& tracker) { tracker.Redirect(slot.destination, reply.GetMovedAddress()); });
-      return BackOff(slot, /*may_resend_at_once=*/true);
-    case ReplyStatus::kUnknownAllocation:
-      update_tracker([&](auto& tracker) { tracker.RevertRedirect(slot.destination); });
-      return BackOff(slot);
-    case ReplyStatus::kWrongEpoch:
-      update_tracker([&](auto& tracker) { tracker.ObserveEpoch(reply.header->epoch); });
-      return BackOff(slot, /*may_resend_at_once=*/true);
-    case ReplyStatus::kBusy:
-    case ReplyStatus::kNoLease:
-      return BackOff(slot);
-    case ReplyStatus::kAccessDenied:
-      return slot.backoff_count < kMaxDeniedBackoffCount ? BackOff(slot)
-                                                         : Fail(slot, Outcome::kRejected);
-    case ReplyStatus::kThrottled:
-      return Fail(slot, Outcome::kThrottled);
-    default:
-      return Fail(slot, Outcome::kInvalid);
-  }
-}
-
-void Channel::Impl::BackOff(CapsuleSlot& slot, bool may_resend_at_once) {
-  static_assert(kFirstBackoffTimer + kBackoffDelaysUs.size() <= client::TimerLists::kListCount);
-  const TimePoint now = Clock::now();
-  slot.resend_deadline = std::min(slot.resend_deadline, now + options_.timeout);
-  if (now >= slot.resend_deadline) {
-    Fail(slot,
-         slot.status == ReplyStatus::kAccessDenied ? Outcome::kRejected : Outcome::kUnavailable);
-    return;
-  }
-  const size_t level = std::clamp<size_t>(slot.backoff_count, may_resend_at_once ? 0 : 1,
-                                          kBackoffDelaysUs.size() - 1);
-  IncrementSaturating(slot.backoff_count);
-  slot.state = SlotState::kBackoff;
-  // A deadline in the past makes the current Poll send it.
-  timers_.Add(slot, kFirstBackoffTimer + level,
-              level == 0 ? TimePoint() : now + std::chrono::microseconds(kBackoffDelaysUs[level]));
-}
-
-void Channel::Impl::RunTimers(TimePoint now) {
-  for (CapsuleSlot* slot = timers_.FindEarliest(); slot != nullptr && slot->timer_deadline <= now;
-       slot = timers_.FindEarliest()) {
-    timers_.Remove(*slot);
-    if (slot->state == SlotState::kSent) {
-      IncrementSaturating(slot->unanswered_count);
-      if (!slot->idempotent || now >= slot->resend_deadline) {
-        Fail(*slot, Outcome::kTimeout);
-        continue;
-      }
-    }
-    Dispatch(*slot, slot->route->Load(), /*is_urgent=*/true);
-  }
-}
-
-void Channel::Impl::Fail(CapsuleSlot& slot, Outcome outcome) {
-  // "Not executed" would be false if an earlier attempt, which got no answer, was executed.
-  const bool is_unknown = slot.unanswered_count > 0 && outcome >= Outcome::kThrottled;
-  slot.outcome = is_unknown ? Outcome::kTimeout : outcome;
-  slot.state = SlotState::kIdle;
-  slot.version = slot.instruction_index = 0;
-  slot.SetContents({}, {});
-  completed_.push_back(&slot);
-}
-
-void Channel::Impl::FillCompletion(const CapsuleSlot& slot, Completion& completion) {
-  completion.tag = slot.tag;
-  completion.outcome = slot.outcome;
-  completion.attempt_count = std::min<uint32_t>(slot.attempt_count, UINT8_MAX);
-  completion.status = slot.status;
-  completion.instruction_index = slot.instruction_index;
-  completion.epoch = slot.target.epoch;
-  completion.version = 0;
-  completion.results = {};
-  completion.payload = {};
-  completion.trace = {};
-  // Checked as late as possible: a loss may have been reported since the reply was received.
-  const client::RouteState route = slot.route->Load();
-  if (route.allocation_id != slot.target.allocation_id) [[unlikely]] {
-    completion.outcome = Outcome::kCancelled;
-    return;
-  }
-  if (slot.target.epoch < route.latest_epoch) [[unlikely]] {
-    completion.outcome = Outcome::kLost;
-    return;
-  }
-  completion.version = slot.version;
-  completion.results = slot.GetWords();
-  if ((slot.wire_flags & wire::kTraceFlag) != 0) [[unlikely]] {
-    completion.trace = {reinterpret_cast<const TraceStep*>(slot.payload.data()),
-                        slot.payload_size / sizeof(TraceStep)};
-  } else if (slot.payload_size > 0) {
-    completion.payload = {reinterpret_cast<const char*>(slot.payload.data()), slot.payload_size};
   }
 }
 

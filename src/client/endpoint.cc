@@ -67,18 +67,22 @@ class Endpoint::Impl {
   struct Sender {
     Allocation allocation;
     uint64_t tag = 0;
-    // `secret` is derived from `token`, and again after a rotation.
-    wire::Token token{};
-    uint64_t secret = wire::DeriveForwardSecret(token);
+    // The fields below are from the route as of this sequence number. A route in use is past 0.
+    uint64_t route_sequence = 0;
+    uint64_t secret = 0;
+    uint32_t latest_epoch = 0;
   };
 
   static bool IsAuthentic(Sender& sender, const wire::ForwardHeader& header) {
-    const client::RouteState route = sender.allocation.route_->Load();
-    if (route.GetToken() != sender.token) [[unlikely]] {
-      sender.token = route.GetToken();
-      sender.secret = wire::DeriveForwardSecret(sender.token);
+    const client::Route& route = *sender.allocation.route_;
+    if (const uint64_t sequence = route.GetSequence(); sequence != sender.route_sequence)
+        [[unlikely]] {
+      const client::RouteState state = route.Load();
+      sender.route_sequence = sequence;
+      sender.secret = wire::DeriveForwardSecret(state.GetToken());
+      sender.latest_epoch = state.latest_epoch;
     }
-    return header.HasSecret(sender.secret) && header.epoch >= route.latest_epoch;
+    return header.HasSecret(sender.secret) && header.epoch >= sender.latest_epoch;
   }
 
   void AddForward(const wire::ForwardView& forward) {

@@ -53,6 +53,9 @@ void Route::Store(const RouteState& state) {
   };
   const uint64_t sequence = sequence_.load(std::memory_order_relaxed);
   sequence_.store(sequence + 1, std::memory_order_relaxed);
+  if (state.allocation_id != Read(state_.allocation_id)) {
+    std::atomic_ref(state_.generation).fetch_add(1, std::memory_order_release);
+  }
   store_fields(&RouteState::allocation_id, &RouteState::token_low, &RouteState::token_high,
                &RouteState::tenant_id, &RouteState::adopted_epoch, &RouteState::latest_epoch,
                &RouteState::switch_ip, &RouteState::switch_port, &RouteState::deleted);

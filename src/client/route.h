@@ -30,6 +30,8 @@ struct RouteState {
   // 0 while the allocation has no switch.
   uint32_t switch_port = 0;
   uint32_t deleted = 0;
+  // Set by the route. Changes with allocation_id.
+  uint32_t generation = 0;
 
   wire::Token GetToken() const {
     return std::bit_cast<wire::Token>(std::array{token_low, token_high});
@@ -40,6 +42,10 @@ struct RouteState {
     token_high = words[1];
   }
   Address GetSwitchAddress() const { return {switch_ip, static_cast<uint16_t>(switch_port)}; }
+  // Whether a capsule of `epoch` can be sent now.
+  bool IsUsable(uint32_t epoch) const {
+    return epoch >= latest_epoch && deleted == 0 && switch_port != 0;
+  }
   void SetSwitchAddress(Address address) {
     switch_ip = address.ip;
     switch_port = address.port;
@@ -47,7 +53,7 @@ struct RouteState {
 };
 
 // A sequence lock around a RouteState. Routes are reused but never freed, so a pending capsule
-// holds a plain pointer instead of a reference count, and compares allocation_id to detect reuse.
+// holds a plain pointer instead of a reference count, and compares the generation to detect reuse.
 class alignas(64) Route {
  public:
   // Returns an unused route, owned by `tracker` until Release.
@@ -59,15 +65,23 @@ class alignas(64) Route {
   RouteState Load() const {
     while (true) {
       const uint64_t sequence = sequence_.load(std::memory_order_acquire);
-      const RouteState state{
-          Read(state_.allocation_id), Read(state_.token_low),     Read(state_.token_high),
-          Read(state_.tenant_id),     Read(state_.adopted_epoch), Read(state_.latest_epoch),
-          Read(state_.switch_ip),     Read(state_.switch_port),   Read(state_.deleted)};
+      const RouteState state{Read(state_.allocation_id), Read(state_.token_low),
+                             Read(state_.token_high),    Read(state_.tenant_id),
+                             Read(state_.adopted_epoch), Read(state_.latest_epoch),
+                             Read(state_.switch_ip),     Read(state_.switch_port),
+                             Read(state_.deleted),       Read(state_.generation)};
       if (sequence % 2 == 0 && sequence_.load(std::memory_order_relaxed) == sequence) [[likely]] {
         return state;
       }
     }
   }
+  // Cheaper than Load. If false, Load shows another generation or a later epoch.
+  bool IsCurrent(uint32_t generation, uint32_t epoch) const {
+    // In this order, because Store writes the generation first.
+    return epoch >= Read(state_.latest_epoch) && generation == Read(state_.generation);
+  }
+  // Changes with each store.
+  uint64_t GetSequence() const { return sequence_.load(std::memory_order_acquire); }
   // The caller serializes stores.
   void Store(const RouteState& state);
 

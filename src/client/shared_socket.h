@@ -1,4 +1,4 @@
-// The socket of a channel, or of two channels on different threads.
+// The socket of a channel, or of several channels on different threads.
 #pragma once
 
 #include <array>
@@ -8,11 +8,12 @@
 #include <mutex>
 #include <vector>
 
+#include "client/capsule_slot.h"
 #include "wire/udp_socket.h"
 
 namespace capsule::client {
 
-// Datagrams that one channel received for the other. Thread-safe.
+// Datagrams that other channels received for one channel. Thread-safe.
 class alignas(64) Inbox {
  public:
   struct Entry {
@@ -59,9 +60,9 @@ struct SharedSocket {
   explicit SharedSocket(std::unique_ptr<wire::UdpSocket> socket) : socket(std::move(socket)) {}
 
   const std::unique_ptr<wire::UdpSocket> socket;
-  std::atomic<bool> has_sibling = false;
+  std::atomic<uint32_t> channel_count = 1;
   // By the channel's index, which its request IDs carry.
-  std::array<Inbox, 2> inboxes;
+  std::array<Inbox, kMaxChannelsPerSocket> inboxes;
 };
 
 }  // namespace capsule::client

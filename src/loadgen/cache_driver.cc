@@ -11,20 +11,23 @@ namespace {
 // Keeps the highest version written to each tracked key, and derives the value from it.
 class VersionStore : public services::CacheStore {
  public:
-  explicit VersionStore(CacheModel& model) : model_(model), last_value_(model.MakeValue(0, 0)) {}
+  explicit VersionStore(CacheModel& model) : model_(model) {}
 
   absl::StatusOr<std::optional<std::string_view>> Read(std::string_view key_bytes) override {
     const std::optional<uint32_t> key = ParseKey(key_bytes);
     if (!key) return std::nullopt;
-    // In place, without a copy.
-    new (&last_value_) CacheValue(model_.MakeValue(*key, model_.GetStoredVersion(*key)));
-    return last_value_.GetBytes();
+    // One buffer for all tenants of a thread stays in the CPU cache. The origin uses the value
+    // before it returns to the thread's other tenants.
+    alignas(CacheValue) thread_local std::array<std::byte, sizeof(CacheValue)> buffer;
+    const auto* value =
+        new (buffer.data()) CacheValue(model_.MakeValue(*key, model_.GetStoredVersion(*key)));
+    return value->GetBytes();
   }
 
   absl::Status Write(std::string_view key_bytes, std::optional<std::string_view> value) override {
     const std::optional<uint32_t> key = ParseKey(key_bytes);
     const uint32_t version = value && value->size() >= 8 ? CacheValue::ReadVersion(*value) : 0;
-    if (!key || value != model_.MakeValue(*key, version).GetBytes()) {
+    if (!key || !value || !model_.IsValue(*value, *key, version)) {
       received_corrupt_write_ = true;
     } else {
       model_.StoreVersion(*key, version);
@@ -44,7 +47,6 @@ class VersionStore : public services::CacheStore {
 
   CacheModel& model_;
   bool received_corrupt_write_ = false;
-  CacheValue last_value_;
 };
 
 class CacheDriver : public Driver {

@@ -104,6 +104,8 @@ DriverOrError OpenCustomDriver(const DriverOptions& options);
 
 inline const void* Prefetch(const void* address) {
   __builtin_prefetch(address);
+  // GCC deletes calls to a function that does nothing but prefetch.
+  asm volatile("");
   return address;
 }
 

@@ -1,24 +1,8 @@
 #include "loadgen/models.h"
 
 #include <algorithm>
-#include <cstring>
-
-#include "loadgen/samplers.h"
 
 namespace capsule::loadgen {
-
-CacheValue::CacheValue(uint64_t tenant_salt, uint32_t key, uint32_t version, uint32_t byte_count)
-    : byte_count_(byte_count) {
-  const uint64_t hash = MixBits(tenant_salt + (uint64_t{key} << 32 | version));
-  for (size_t index = 0; index < words_.size(); ++index) words_[index] = hash * (2 * index + 1);
-  std::memcpy(words_.data(), &version, sizeof(version));
-}
-
-uint32_t CacheValue::ReadVersion(std::string_view value) {
-  uint32_t version = 0;
-  std::memcpy(&version, value.data(), sizeof(version));
-  return version;
-}
 
 void CacheModel::AcknowledgeWrite(uint32_t key, uint32_t version) {
   if (key < keys_.size()) keys_[key].min_version = std::max(keys_[key].min_version, version);
@@ -30,7 +14,7 @@ const char* CacheModel::CheckRead(uint32_t key, uint32_t min_version,
   if (value->size() != value_bytes_) return "a read returned a value of the wrong length";
   const uint32_t version = CacheValue::ReadVersion(*value);
   if (version > (key < keys_.size() ? keys_[key].sent_version : 0) ||
-      *value != MakeValue(key, version).GetBytes()) {
+      !IsValue(*value, key, version)) {
     return "a read returned a value that was never written to its key";
   }
   if (version < min_version) return "a read returned a value that had been overwritten";
@@ -52,15 +36,20 @@ const char* SketchModel::CheckAdd(uint32_t key, Bounds bounds, uint64_t estimate
   return estimate > total ? "an estimate exceeds the total of all keys" : nullptr;
 }
 
+void BalancerModel::BeginPoolChange(uint8_t pool) {
+  ++pool_count_;
+  for (uint32_t backend = 0; backend < pool_ends_.size(); ++backend) {
+    if ((pool >> backend & 1) != 0) pool_ends_[backend] = pool_count_;
+  }
+}
+
 void BalancerModel::EndShrink(std::span<const uint32_t> evicted_flows) {
   for (const uint32_t flow : evicted_flows) flows_[flow] = {};
   ++shrink_sequence_;
 }
 
 bool BalancerModel::IsInPools(uint32_t backend, uint32_t oldest_pool_index) const {
-  return backend < 8 && std::any_of(
-                            pools_.rbegin(), pools_.rend() - oldest_pool_index,
-                            [backend](uint8_t pool) { return pool >> backend & 1; });
+  return backend < pool_ends_.size() && pool_ends_[backend] > oldest_pool_index;
 }
 
 const char* BalancerModel::CheckPacket(uint32_t flow, const Expectation& expectation,

@@ -11,12 +11,14 @@
 #include <algorithm>
 #include <array>
 #include <cstdint>
+#include <cstring>
 #include <optional>
 #include <span>
 #include <string_view>
 #include <vector>
 
 #include "loadgen/huge_page_resource.h"
+#include "loadgen/samplers.h"
 
 namespace capsule::loadgen {
 
@@ -30,16 +32,47 @@ const void* GetPrefetchAddress(const std::pmr::vector<State>& states, uint32_t k
 class CacheValue {
  public:
   // `byte_count` is from 8 to 128.
-  CacheValue(uint64_t tenant_salt, uint32_t key, uint32_t version, uint32_t byte_count);
+  CacheValue(uint64_t tenant_salt, uint32_t key, uint32_t version, uint32_t byte_count)
+      : byte_count_(byte_count) {
+    const uint64_t hash = GetHash(tenant_salt, key, version);
+    for (size_t index = 0; index < words_.size(); ++index) words_[index] = hash * (2 * index + 1);
+    words_[0] = GetFirstWord(hash, version);
+  }
 
-  // `value` has at least 4 bytes.
-  static uint32_t ReadVersion(std::string_view value);
+  // Whether `value`, of 8 to 128 bytes, is the CacheValue of these parameters and its length.
+  static bool IsValue(std::string_view value, uint64_t tenant_salt, uint32_t key,
+                      uint32_t version) {
+    if (value.size() % sizeof(uint64_t) != 0) {
+      return value == CacheValue(tenant_salt, key, version, value.size()).GetBytes();
+    }
+    const uint64_t hash = GetHash(tenant_salt, key, version);
+    uint64_t difference = ReadWord(value, 0) ^ GetFirstWord(hash, version);
+    for (size_t index = 1; index < value.size() / sizeof(uint64_t); ++index) {
+      difference |= ReadWord(value, index) ^ hash * (2 * index + 1);
+    }
+    return difference == 0;
+  }
+
+  // `value` has at least 8 bytes.
+  static uint32_t ReadVersion(std::string_view value) { return ReadWord(value, 0); }
 
   std::string_view GetBytes() const {
     return {reinterpret_cast<const char*>(words_.data()), byte_count_};
   }
 
  private:
+  static uint64_t GetHash(uint64_t tenant_salt, uint32_t key, uint32_t version) {
+    return MixBits(tenant_salt + (uint64_t{key} << 32 | version));
+  }
+  static uint64_t GetFirstWord(uint64_t hash, uint32_t version) {
+    return hash >> 32 << 32 | version;
+  }
+  static uint64_t ReadWord(std::string_view value, size_t index) {
+    uint64_t word = 0;
+    std::memcpy(&word, value.data() + index * sizeof(word), sizeof(word));
+    return word;
+  }
+
   std::array<uint64_t, 16> words_;
   uint32_t byte_count_;
 };
@@ -54,6 +87,10 @@ class CacheModel {
 
   CacheValue MakeValue(uint32_t key, uint32_t version) const {
     return {tenant_salt_, key, version, value_bytes_};
+  }
+
+  bool IsValue(std::string_view value, uint32_t key, uint32_t version) const {
+    return value.size() == value_bytes_ && CacheValue::IsValue(value, tenant_salt_, key, version);
   }
 
   // Returns the version to write.
@@ -153,9 +190,9 @@ class BalancerModel {
   BalancerModel(uint32_t tracked_key_count, uint32_t min_idle_ms)
       : min_idle_ms_(min_idle_ms), flows_(tracked_key_count, HugePageResource::Get()) {}
 
-  void BeginPoolChange(uint8_t pool) { pools_.push_back(pool); }
+  void BeginPoolChange(uint8_t pool);
   // The latest change is complete.
-  void EndPoolChange() { oldest_pool_index_ = pools_.size() - 1; }
+  void EndPoolChange() { oldest_pool_index_ = pool_count_ - 1; }
 
   // Affinity is not checked for packets that overlap a shrink. Afterwards it is checked for every
   // flow that the shrink did not report.
@@ -185,8 +222,10 @@ class BalancerModel {
   uint32_t oldest_pool_index_ = 0;
   // Odd during a shrink.
   uint16_t shrink_sequence_ = 0;
-  std::vector<uint8_t> pools_;
+  uint32_t pool_count_ = 0;
   std::pmr::vector<FlowState> flows_;
+  // For each backend, 1 plus the index of the last pool that has it, or 0.
+  std::array<uint32_t, 8> pool_ends_{};
 };
 
 }  // namespace capsule::loadgen

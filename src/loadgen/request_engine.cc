@@ -9,11 +9,18 @@ namespace {
 constexpr uint64_t kOwnTagFlag = uint64_t{1} << 63;
 constexpr int kOwnTagShift = 16 - std::countr_zero(alignof(Tenant));
 
-constexpr size_t kGroupSize = 32;
-constexpr size_t kPrefetchDistance = 6;
+// Requests are handled in groups of this size, step by step, so that their cache misses overlap.
+constexpr size_t kGroupSize = 64;
 
 Tenant& ToTenant(uint64_t address) {
   return *reinterpret_cast<Tenant*>(address);  // NOLINT(performance-no-int-to-ptr)
+}
+
+[[gnu::noinline]] void ReportWrongAnswer(RunState& state, const Tenant& tenant,
+                                         const Completion& completion, const char* error) {
+  state.wrong_answers.Add(fmt::format("allocation {:#x}, epoch {}, version {}: {}",
+                                      tenant.allocation_id, tenant.epoch, completion.version,
+                                      error));
 }
 
 }  // namespace
@@ -42,29 +49,25 @@ void RequestEngine::SelectPhase(size_t phase_index) {
 
 void RequestEngine::SubmitArrivals(std::span<const Arrival> arrivals, const TenantSet& tenant_set,
                                    uint8_t sample_set) {
-  // The requests of a group are prepared together, so that their cache misses overlap.
   for (size_t begin = 0; begin < arrivals.size(); begin += kGroupSize) {
-    std::array<uint32_t, kGroupSize> indexes;
     const size_t count = std::min(kGroupSize, arrivals.size() - begin);
+    std::array<uint32_t, kGroupSize> ranks;
+    key_ranks_.DrawRanks(random_, std::span(ranks).first(count));
+    std::array<uint32_t, kGroupSize> indexes;
     for (size_t offset = 0; offset < count; ++offset) {
-      indexes[offset] = PrepareRequest(arrivals[begin + offset], tenant_set, sample_set);
+      indexes[offset] =
+          PrepareRequest(arrivals[begin + offset], tenant_set, ranks[offset], sample_set);
     }
     for (const uint32_t index : std::span(indexes).first(count)) SubmitRequest(index);
   }
   lock_holder_.Release();
 }
 
-uint32_t RequestEngine::PrepareRequest(const Arrival& arrival, const TenantSet& tenant_set,
-                                       uint8_t sample_set) {
-  if (free_request_indexes_.IsEmpty()) {
-    free_request_indexes_.Add(requests_.size(), requests_.size());
-    requests_.emplace_back();
-  }
-  const uint32_t index =
-      free_request_indexes_.Take([this](uint32_t later) { __builtin_prefetch(&requests_[later]); });
-
-  uint32_t key = key_ranks_.DrawRank(random_);
-  if (key_offset_ != 0 && key < rotated_key_count_) key = (key + key_offset_) % rotated_key_count_;
+inline uint32_t RequestEngine::PrepareRequest(const Arrival& arrival, const TenantSet& tenant_set,
+                                              uint32_t rank, uint8_t sample_set) {
+  const uint32_t index = requests_.Acquire();
+  const bool is_rotated = key_offset_ != 0 && rank < rotated_key_count_;
+  const uint32_t key = is_rotated ? (rank + key_offset_) % rotated_key_count_ : rank;
   const TenantSet::Entry& entry = tenant_set.entries[arrival.entry_index];
   __builtin_prefetch(entry.tenant);
 
@@ -79,10 +82,10 @@ uint32_t RequestEngine::PrepareRequest(const Arrival& arrival, const TenantSet& 
   return index;
 }
 
-void RequestEngine::SubmitRequest(uint32_t request_index) {
+inline void RequestEngine::SubmitRequest(uint32_t request_index) {
   PendingRequest& request = requests_[request_index];
   Tenant& tenant = *request.tenant;
-  lock_holder_.Acquire(tenant);
+  lock_holder_.Acquire(tenant.lock);
   request.epoch = tenant.epoch;
   if (tenant.is_changing) request.sample_set = kNoSampleSet;
   if (tenant.driver->Submit(sockets_->GetChannel(tenant.lane, true), request.operation,
@@ -91,7 +94,7 @@ void RequestEngine::SubmitRequest(uint32_t request_index) {
     return;
   }
   ++phase_stats_[phase_index_][CapsuleResult::kNotSent];
-  free_request_indexes_.Add(request_index, request_index);
+  requests_.Release(request_index);
 }
 
 size_t RequestEngine::HandleForwards(uint32_t socket_index) {
@@ -100,7 +103,7 @@ size_t RequestEngine::HandleForwards(uint32_t socket_index) {
   const std::span<const Forward> forwards = sockets_->GetEndpoints()[socket_index]->Poll();
   for (const Forward& forward : forwards) {
     Tenant& tenant = ToTenant(forward.tag);
-    lock_holder_.Acquire(tenant);
+    lock_holder_.Acquire(tenant.lock);
     if (!tenant.driver) continue;
     tenant.driver->HandleForward(forward, socket_index, endpoint,
                                  sockets_->GetChannel(tenant.lane, false));
@@ -109,39 +112,44 @@ size_t RequestEngine::HandleForwards(uint32_t socket_index) {
   return forwards.size();
 }
 
+void RequestEngine::PrefetchRequests(std::span<const Completion> completions) const {
+  std::array<const PendingRequest*, kGroupSize> requests;
+  size_t count = 0;
+  for (const Completion& completion : completions) {
+    if ((completion.tag & kOwnTagFlag) != 0) continue;
+    requests[count] = &requests_[completion.tag];
+    Prefetch(requests[count++]);
+  }
+  for (const PendingRequest* request : std::span(requests).first(count)) {
+    Prefetch(request->key_state);
+    Prefetch(request->tenant);
+  }
+}
+
 void RequestEngine::PollChannel(Channel& channel) {
   const std::span<const Completion> completions = channel.Poll();
   const int64_t now_ns = state_.GetNowNs();
-  const auto find_request = [&](size_t index) {
-    const bool exists = index < completions.size() && completions[index].tag < requests_.size();
-    return exists ? &requests_[completions[index].tag] : nullptr;
-  };
-  for (size_t index = 0; index < completions.size(); ++index) {
-    if (const PendingRequest* request = find_request(index + 2 * kPrefetchDistance)) {
-      __builtin_prefetch(request);
-    }
-    if (const PendingRequest* request = find_request(index + kPrefetchDistance)) {
-      __builtin_prefetch(request->key_state);
-      __builtin_prefetch(request->tenant);
-    }
-    HandleCompletion(completions[index], channel, now_ns);
+  for (size_t begin = 0; begin < completions.size(); begin += kGroupSize) {
+    const auto group = completions.subspan(begin, std::min(kGroupSize, completions.size() - begin));
+    PrefetchRequests(group);
+    for (const Completion& completion : group) HandleCompletion(completion, channel, now_ns);
   }
   lock_holder_.Release();
 }
 
-void RequestEngine::HandleCompletion(const Completion& completion, Channel& channel,
-                                     int64_t now_ns) {
+inline void RequestEngine::HandleCompletion(const Completion& completion, Channel& channel,
+                                            int64_t now_ns) {
   if ((completion.tag & kOwnTagFlag) != 0) {
     Tenant& tenant = ToTenant((completion.tag & ~kOwnTagFlag) >> 16 << (16 - kOwnTagShift));
-    lock_holder_.Acquire(tenant);
+    lock_holder_.Acquire(tenant.lock);
     if (!tenant.driver) return;
     tenant.driver->HandleOwnCompletion(completion, *sockets_->GetEndpoints().front(), channel);
     return;
   }
   const PendingRequest& request = requests_[completion.tag];
-  free_request_indexes_.Add(completion.tag, completion.tag);
+  requests_.Release(completion.tag);
   Tenant& tenant = *request.tenant;
-  lock_holder_.Acquire(tenant);
+  lock_holder_.Acquire(tenant.lock);
   --tenant.pending_count;
   const CapsuleResult result = JudgeCompletion(completion, request, now_ns);
   TrafficStats& stats = phase_stats_[request.phase_index];
@@ -160,8 +168,8 @@ void RequestEngine::HandleCompletion(const Completion& completion, Channel& chan
   }
 }
 
-CapsuleResult RequestEngine::JudgeCompletion(const Completion& completion,
-                                             const PendingRequest& request, int64_t now_ns) {
+inline CapsuleResult RequestEngine::JudgeCompletion(const Completion& completion,
+                                                    const PendingRequest& request, int64_t now_ns) {
   Tenant& tenant = *request.tenant;
   if (completion.outcome == Outcome::kTimeout) return CapsuleResult::kTimeout;
   if (completion.outcome == Outcome::kLost || request.epoch != tenant.epoch) {
@@ -177,9 +185,7 @@ CapsuleResult RequestEngine::JudgeCompletion(const Completion& completion,
                                   ? tenant.driver->Check(completion, request.operation, now_ns)
                                   : MakeJudgement("another epoch answered");
   if (judgement.verdict == Verdict::kWrong) [[unlikely]] {
-    state_.wrong_answers.Add(fmt::format("allocation {:#x}, epoch {}, version {}: {}",
-                                         tenant.allocation_id, request.epoch, completion.version,
-                                         judgement.error));
+    ReportWrongAnswer(state_, tenant, completion, judgement.error);
     return CapsuleResult::kWrong;
   }
   TrafficStats& stats = phase_stats_[request.phase_index];

@@ -5,7 +5,7 @@
 #include <span>
 #include <vector>
 
-#include "base/free_list.h"
+#include "base/indexed_pool.h"
 #include "loadgen/run_state.h"
 #include "loadgen/socket_group.h"
 #include "loadgen/tenant.h"
@@ -66,7 +66,7 @@ class RequestEngine {
   // Polls `channel` once and checks its completions.
   void PollChannel(Channel& channel);
 
-  bool HasPendingRequests() const { return free_request_indexes_.size() < requests_.size(); }
+  bool HasPendingRequests() const { return requests_.used_count() > 0; }
   uint64_t GetVerifiedCount() const { return verified_count_; }
   const std::vector<TrafficStats>& GetPhaseStats() const { return phase_stats_; }
   // Of the tenants that have no samples of their own.
@@ -83,8 +83,11 @@ class RequestEngine {
     uint8_t sample_set;
   };
 
-  uint32_t PrepareRequest(const Arrival& arrival, const TenantSet& tenant_set, uint8_t sample_set);
+  uint32_t PrepareRequest(const Arrival& arrival, const TenantSet& tenant_set, uint32_t rank,
+                          uint8_t sample_set);
   void SubmitRequest(uint32_t request_index);
+  // Loads what HandleCompletion will read into the CPU cache.
+  void PrefetchRequests(std::span<const Completion> completions) const;
   void HandleCompletion(const Completion& completion, Channel& channel, int64_t now_ns);
   CapsuleResult JudgeCompletion(const Completion& completion, const PendingRequest& request,
                                 int64_t now_ns);
@@ -99,11 +102,10 @@ class RequestEngine {
   // A rank below rotated_key_count_ is rotated by key_offset_ to give its key.
   uint32_t rotated_key_count_ = 0;
   uint32_t key_offset_ = 0;
-  TenantLockHolder lock_holder_;
+  LockHolder lock_holder_;
 
   // A request's index is the tag of its capsule.
-  std::vector<PendingRequest> requests_;
-  FreeList<uint32_t> free_request_indexes_;
+  IndexedPool<PendingRequest> requests_;
 
   std::vector<TrafficStats> phase_stats_;
   BystanderSamples samples_;

@@ -78,6 +78,12 @@ class ZipfSampler {
     const uint32_t first_rank = first_ranks_[bucket];
     return first_rank + random.DrawBelow(first_ranks_[bucket + 1] - first_rank);
   }
+  // Faster than single draws between other work, because the loads from the tables overlap.
+  void DrawRanks(Random& random, std::span<uint32_t> ranks) const {
+    Random local_random = random;
+    for (uint32_t& rank : ranks) rank = DrawRank(local_random);
+    random = local_random;
+  }
 
  private:
   WeightedSampler buckets_;

@@ -1,29 +1,15 @@
 // The generator's record of one tenant, which has one allocation.
 #pragma once
 
-#include <atomic>
 #include <memory>
-#include <thread>
-#include <utility>
 
 #include "capsule/allocation.h"
+#include "loadgen/biased_lock.h"
 #include "loadgen/bystander.h"
 #include "loadgen/driver.h"
 #include "loadgen/sizing.h"
 
 namespace capsule::loadgen {
-
-// For locks that are taken for each capsule and almost never contended.
-class SpinLock {
- public:
-  void lock() {
-    while (is_locked_.exchange(true, std::memory_order_acquire)) std::this_thread::yield();
-  }
-  void unlock() { is_locked_.store(false, std::memory_order_release); }
-
- private:
-  std::atomic<bool> is_locked_ = false;
-};
 
 // Of the flooding tenant, and of a tenant that has not started.
 inline constexpr uint32_t kNoRank = UINT32_MAX;
@@ -31,7 +17,7 @@ inline constexpr uint32_t kNoRank = UINT32_MAX;
 // Lives until the end of the run, so that tags may hold its address. One worker sends for it at a
 // time, but for a moment after a move the previous worker still receives its answers.
 struct alignas(64) Tenant {
-  SpinLock lock;
+  BiasedLock lock;
 
   // Guarded by `lock`.
   // A change is in progress, so the tenant is not a bystander.
@@ -62,23 +48,6 @@ struct alignas(64) Tenant {
   uint64_t revision = 0;
   // A churn thread owns it.
   bool is_reserved = false;
-};
-
-// Holds the lock of at most one tenant, so that consecutive capsules of a tenant lock it once.
-class TenantLockHolder {
- public:
-  void Acquire(Tenant& tenant) {
-    if (tenant_ == &tenant) return;
-    Release();
-    tenant.lock.lock();
-    tenant_ = &tenant;
-  }
-  void Release() {
-    if (tenant_ != nullptr) std::exchange(tenant_, nullptr)->lock.unlock();
-  }
-
- private:
-  Tenant* tenant_ = nullptr;
 };
 
 }  // namespace capsule::loadgen

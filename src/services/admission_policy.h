@@ -19,10 +19,11 @@ class AdmissionPolicy {
 
   // Records the read. `random_state` belongs to the calling thread.
   bool ShouldAdmit(Word key_hash, uint64_t& random_state) {
-    if (!fingerprints_.empty() && RecordKey(key_hash)) return true;
-    if (probability_ == 0) return false;
+    // Unpredictable, so the default options do not branch on it.
+    const bool is_repeated = !fingerprints_.empty() && RecordKey(key_hash);
+    if (probability_ == 0) return is_repeated;
     random_state += kHashIncrement;
-    return static_cast<double>(MixWord(random_state) >> 11) * 0x1p-53 < probability_;
+    return is_repeated || static_cast<double>(MixWord(random_state) >> 11) * 0x1p-53 < probability_;
   }
 
   void Prefetch(Word key_hash) const {
@@ -40,9 +41,9 @@ class AdmissionPolicy {
   bool RecordKey(Word key_hash) {
     const auto fingerprint = static_cast<uint8_t>(key_hash >> 56);
     std::atomic<uint8_t>& slot = fingerprints_[GetSlotIndex(key_hash)];
-    if (slot.load(std::memory_order_relaxed) == fingerprint) return true;
+    const bool is_repeated = slot.load(std::memory_order_relaxed) == fingerprint;
     slot.store(fingerprint, std::memory_order_relaxed);
-    return false;
+    return is_repeated;
   }
 
   const double probability_;

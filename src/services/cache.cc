@@ -12,6 +12,11 @@ namespace {
 
 constexpr uint32_t kMaxRepeatWindow = 1 << 24;
 
+[[gnu::cold, gnu::noinline]] absl::Status MakeKeySizeError(size_t key_size, uint32_t key_bytes) {
+  return MakeInvalidArgument("the key has {} bytes, but the cache has key_bytes {}", key_size,
+                             key_bytes);
+}
+
 // The words and the request of one capsule. It is not copyable because the request points into it.
 class CacheCapsule {
  public:
@@ -21,8 +26,7 @@ class CacheCapsule {
 
   absl::Status PrepareRead(const CachePrograms& programs, std::string_view key, uint64_t tag) {
     if (key.size() > programs.GetShape().key_bytes) [[unlikely]] {
-      return MakeInvalidArgument("the key has {} bytes, but the cache has key_bytes {}", key.size(),
-                                 programs.GetShape().key_bytes);
+      return MakeKeySizeError(key.size(), programs.GetShape().key_bytes);
     }
     key_ = CacheKey::Encode(key);
     request_ = {.arguments = programs.GetKeyArguments(key_), .tag = tag, .idempotent = true};
@@ -51,21 +55,27 @@ class CacheCapsule {
   Request request_;
 };
 
-absl::StatusOr<OriginCode> ParseOriginReply(const Completion& completion) {
+bool IsOriginReply(const Completion& completion) {
+  return completion.outcome == Outcome::kEndpointReplied && completion.results.size() == 1 &&
+         completion.results[0] <= kOriginFailed;
+}
+
+// kOriginFailed for anything but a reply of the origin.
+OriginCode GetOriginCode(const Completion& completion) {
+  return IsOriginReply(completion) ? static_cast<OriginCode>(completion.results[0]) : kOriginFailed;
+}
+
+// Requires the code kOriginAborted or kOriginFailed.
+[[gnu::cold]] absl::Status MakeOriginError(const Completion& completion) {
   if (!completion.IsOk()) return ToStatus(completion);
-  if (completion.outcome != Outcome::kEndpointReplied || completion.results.size() != 1 ||
-      completion.results[0] > kOriginFailed) {
+  if (!IsOriginReply(completion)) {
     return absl::InternalError("the reply is not that of a cache or its origin");
   }
-  const auto code = static_cast<OriginCode>(completion.results[0]);
-  if (code == kOriginAborted) {
+  if (GetOriginCode(completion) == kOriginAborted) {
     return MakeError(absl::StatusCode::kAborted, "the write was not applied: {}",
                      completion.payload);
   }
-  if (code == kOriginFailed) {
-    return MakeError(absl::StatusCode::kUnknown, "the origin failed: {}", completion.payload);
-  }
-  return code;
+  return MakeError(absl::StatusCode::kUnknown, "the origin failed: {}", completion.payload);
 }
 
 }  // namespace
@@ -126,7 +136,8 @@ void Cache::PrefetchRead(std::string_view key) const {
   if (key.size() <= kMaxCacheKeyBytes) admission_policy_->Prefetch(CacheKey::Encode(key).hash());
 }
 
-absl::Status Cache::SubmitRead(Channel& channel, std::string_view key, uint64_t tag) {
+[[gnu::flatten]] absl::Status Cache::SubmitRead(Channel& channel, std::string_view key,
+                                                uint64_t tag) {
   CacheCapsule capsule;
   CAPSULE_RETURN_IF_ERROR(capsule.PrepareRead(*programs_, key, tag));
   const Program& program = SelectReadProgram(capsule.GetKeyHash());
@@ -146,15 +157,25 @@ absl::Status Cache::SubmitWrite(Channel& channel, std::string_view key,
 }
 
 absl::StatusOr<CacheRead> Cache::ParseRead(const Completion& completion) {
-  if (completion.outcome == Outcome::kReplied) {
-    if (const auto hit = CachePrograms::ParseHit(completion.results)) return *hit;
+  // Filled in place: copying a CacheRead that was just built stalls on store forwarding.
+  absl::StatusOr<CacheRead> read(absl::in_place);
+  const std::optional<CacheRead> hit = completion.outcome == Outcome::kReplied
+                                           ? CachePrograms::ParseHit(completion.results)
+                                           : std::nullopt;
+  if (hit) {
+    if (hit->value) read->value.emplace(hit->value->data(), hit->value->size());
+    read->hit = true;
+  } else if (const OriginCode code = GetOriginCode(completion); code == kOriginOk) {
+    read->value.emplace(completion.payload);
+  } else if (code != kOriginAbsent) {
+    read = MakeOriginError(completion);
   }
-  CAPSULE_ASSIGN_OR_RETURN(const OriginCode code, ParseOriginReply(completion));
-  return code == kOriginAbsent ? CacheRead{} : CacheRead{.value = completion.payload};
+  return read;
 }
 
 absl::Status Cache::ParseWrite(const Completion& completion) {
-  return ParseOriginReply(completion).status();
+  return GetOriginCode(completion) <= kOriginAbsent ? absl::OkStatus()
+                                                    : MakeOriginError(completion);
 }
 
 }  // namespace capsule::services

@@ -15,6 +15,7 @@ namespace {
 
 // The low bits of an invalidation's tag are the index of its write.
 constexpr uint64_t kFillIndex = CacheOrigin::kTagMask;
+constexpr uint32_t kNoIndex = UINT32_MAX;
 constexpr size_t kMaxErrorBytes = 256;
 
 void SendReply(Endpoint& endpoint, const ReplyTarget& target, OriginCode code,
@@ -46,13 +47,13 @@ absl::Status MemoryStore::Write(std::string_view key, std::optional<std::string_
 }
 
 // Follows the two rules of cache_protocol.h.
-class CacheOrigin::Impl {
+class alignas(64) CacheOrigin::Impl {
  public:
   Impl(Allocation allocation, const CacheShape& shape, CacheStore& store, uint64_t tag_prefix)
-      : allocation_(std::move(allocation)),
-        programs_(CachePrograms::Get(shape)),
+      : programs_(CachePrograms::Get(shape)),
         store_(store),
-        tag_prefix_(tag_prefix) {}
+        tag_prefix_(tag_prefix),
+        allocation_(std::move(allocation)) {}
 
   void HandleForward(const Forward& forward, Endpoint& endpoint, Channel& channel) {
     const std::optional<CacheMiss> miss = programs_.ParseMiss(forward);
@@ -65,11 +66,12 @@ class CacheOrigin::Impl {
     const uint64_t index = completion.tag & kTagMask;
     if (index == kFillIndex) return;
     CAPSULE_CHECK(index < writes_.size(), "tag {:#x} is not the origin's", completion.tag);
-    const PendingWrite& write = writes_[index];
+    PendingWrite& write = writes_[index];
+    PrefetchWrite(write);
     const auto count = write_counts_.find(write.key.hash());
     CAPSULE_CHECK(count != write_counts_.end(), "tag {:#x} completed twice", completion.tag);
     if (--count->second == 0) write_counts_.erase(count);
-    free_indexes_.push_back(index);
+    write.next_free_index = std::exchange(first_free_index_, index);
 
     if (completion.outcome != Outcome::kReplied || completion.results.size() != 1) {
       AbortWrite(endpoint, write.target, ToStatus(completion));
@@ -99,7 +101,15 @@ class CacheOrigin::Impl {
     std::string key_text;
     std::string value;
     bool has_value = false;
+    uint32_t next_free_index = kNoIndex;
   };
+
+  // Writes are rare, so their state is not in the CPU cache. This overlaps the misses.
+  [[gnu::always_inline]] void PrefetchWrite(const PendingWrite& write) const {
+    __builtin_prefetch(&write.target);
+    __builtin_prefetch(&write.key_text);
+    __builtin_prefetch(&write.next_free_index);
+  }
 
   bool ServeMiss(const CacheMiss& miss, const ReplyTarget& target, Endpoint& endpoint,
                  Channel& channel) {
@@ -128,6 +138,8 @@ class CacheOrigin::Impl {
     const std::span<const Word> words = forward.arguments;
     if (words.size() != kWriteWordCount) return false;
     const CacheKey key = {{words[kWriteHash], words[kWriteTag], words[kWriteTail]}};
+    if (first_free_index_ != kNoIndex) PrefetchWrite(writes_[first_free_index_]);
+    write_counts_.prefetch(key.hash());
     CacheKey::Bytes buffer;
     const std::optional<std::string_view> key_text = key.Decode(buffer);
     if (!key_text || key_text->size() > programs_.GetShape().key_bytes) return false;
@@ -135,19 +147,18 @@ class CacheOrigin::Impl {
       ++counters_.duplicate_writes;
       return true;
     }
-    if (free_indexes_.empty() && writes_.size() < kFillIndex) {
-      free_indexes_.push_back(writes_.size());
+    if (first_free_index_ == kNoIndex && writes_.size() < kFillIndex) {
+      first_free_index_ = writes_.size();
       writes_.emplace_back();
     }
-    if (free_indexes_.empty() ||
-        !programs_.SubmitInvalidation(channel, allocation_, key,
-                                      tag_prefix_ | free_indexes_.back())) {
+    if (first_free_index_ == kNoIndex ||
+        !programs_.SubmitInvalidation(channel, allocation_, key, tag_prefix_ | first_free_index_)) {
       AbortWrite(endpoint, forward.target,
                  absl::ResourceExhaustedError("the origin has too many pending capsules"));
       return true;
     }
-    PendingWrite& write = writes_[free_indexes_.back()];
-    free_indexes_.pop_back();
+    PendingWrite& write = writes_[first_free_index_];
+    first_free_index_ = write.next_free_index;
     write.target = forward.target;
     write.key = key;
     write.key_text = *key_text;
@@ -163,7 +174,7 @@ class CacheOrigin::Impl {
   }
 
   bool CanFill(const CacheKey& key, Word state) const {
-    return IsLease(state) && !write_counts_.contains(key.hash());
+    return IsLease(state) && (write_counts_.empty() || !write_counts_.contains(key.hash()));
   }
 
   void Fill(Channel& channel, const CacheKey& key, Word lease,
@@ -174,17 +185,18 @@ class CacheOrigin::Impl {
     }
   }
 
-  const Allocation allocation_;
+  // A miss uses the members up to write_counts_.
   const CachePrograms& programs_;
   CacheStore& store_;
+  CacheOriginCounters counters_;
   const uint64_t tag_prefix_;
+  const Allocation allocation_;
   // The pending writes of each key hash.
   absl::flat_hash_map<Word, uint32_t> write_counts_;
   // Entries are reused, with the capacity of their strings.
   std::vector<PendingWrite> writes_;
-  std::vector<uint32_t> free_indexes_;
+  uint32_t first_free_index_ = kNoIndex;
   DuplicateFilter duplicate_filter_;
-  CacheOriginCounters counters_;
 };
 
 absl::StatusOr<std::unique_ptr<CacheOrigin>> CacheOrigin::Open(const Allocation& allocation,

@@ -2,29 +2,15 @@
 
 #include <fmt/core.h>
 
-#include <bit>
-#include <cstring>
 #include <map>
 #include <mutex>
 #include <string>
 
 #include "base/check.h"
-#include "services/hash.h"
 #include "services/tables.h"
 
 namespace capsule::services {
 namespace {
-
-// The low byte of a valid state is the value's length, or this for a key that does not exist.
-constexpr Word kAbsentLength = 0xff;
-constexpr int kTagShift = 8;
-// Set in the tag of a key whose hash would be 0 and is stored as 1.
-constexpr Word kZeroHashFlag = Word{0x80} << kTagShift;
-
-// Keys that differ only in their tail or length get different hashes.
-Word MakeSalt(Word tail, size_t length) {
-  return std::rotl(tail * kHashIncrement, 32) + (length + 1) * kHashIncrement;
-}
 
 // Keeps the lines of `source` that mention the key's tail only if the shape has one.
 const Program& AssembleForShape(const CacheShape& shape, const std::string& source) {
@@ -114,30 +100,6 @@ constexpr std::string_view kStoreSource = R"(
 
 }  // namespace
 
-CacheKey CacheKey::Encode(std::string_view key) {
-  std::array<Word, 2> padded{};
-  if (key.size() == sizeof(Word)) {
-    // One load, where a copy of variable length is a call and a stalled reload.
-    std::memcpy(padded.data(), key.data(), sizeof(Word));
-  } else {
-    key.copy(reinterpret_cast<char*>(padded.data()), kMaxCacheKeyBytes);
-  }
-  const Word hash = MixWord(padded[0] + MakeSalt(padded[1], key.size()));
-  const Word tag = (key.size() + 1) << kTagShift;
-  if (hash == 0) return {{1, tag | kZeroHashFlag, padded[1]}};
-  return {{hash, tag, padded[1]}};
-}
-
-std::optional<std::string_view> CacheKey::Decode(Bytes& buffer) const {
-  const size_t length = ((tag() & ~kZeroHashFlag) >> kTagShift) - 1;
-  if (length > kMaxCacheKeyBytes) return std::nullopt;
-  const Word mixed = (tag() & kZeroHashFlag) != 0 ? 0 : hash();
-  buffer = std::bit_cast<Bytes>(std::array{UnmixWord(mixed) - MakeSalt(tail(), length), tail()});
-  const std::string_view key(buffer.data(), length);
-  if (Encode(key) != *this) return std::nullopt;
-  return key;
-}
-
 const CachePrograms& CachePrograms::Get(const CacheShape& shape) {
   static std::mutex mutex;
   static auto& programs = *new std::map<std::pair<uint32_t, uint32_t>, CachePrograms>;
@@ -159,16 +121,6 @@ CachePrograms::CachePrograms(const CacheShape& shape)
       invalidation_program_(&AssembleForShape(shape, std::string(kInvalidationSource))),
       fill_program_(
           &AssembleForShape(shape, fmt::format(kFillSource, shape.value_bytes / sizeof(Word)))) {}
-
-std::optional<CacheMiss> CachePrograms::ParseMiss(const Forward& forward) const {
-  CacheMiss miss;
-  if (forward.words.size() != 1 || forward.arguments.size() != GetKeyArguments(miss.key).size()) {
-    return std::nullopt;
-  }
-  std::ranges::copy(forward.arguments, miss.key.words.begin());
-  miss.state = forward.words[0];
-  return miss;
-}
 
 bool CachePrograms::SubmitLookup(Channel& channel, const Allocation& allocation,
                                  const CacheKey& key, uint64_t tag) const {
@@ -207,14 +159,6 @@ bool CachePrograms::SubmitValue(Channel& channel, const Allocation& allocation,
   return channel.Submit(
       allocation, program,
       {.arguments = std::span(arguments).first(word_count), .tag = tag, .expect_reply = false});
-}
-
-std::optional<CacheRead> CachePrograms::ParseHit(std::span<const Word> results) {
-  if (results.size() < 2) return std::nullopt;
-  const size_t length = results[0] & 0xff;
-  if (length == kAbsentLength) return CacheRead{.hit = true};
-  if (length > results.size_bytes() - sizeof(Word)) return std::nullopt;
-  return CacheRead{std::string_view(reinterpret_cast<const char*>(&results[1]), length), true};
 }
 
 }  // namespace capsule::services

@@ -16,10 +16,18 @@ class DuplicateFilter {
   // At least this many of the most recent writers are remembered.
   static constexpr size_t kWriterCount = 16384;
 
+  DuplicateFilter() = default;
+  DuplicateFilter(const DuplicateFilter&) = delete;
+  DuplicateFilter& operator=(const DuplicateFilter&) = delete;
+
   // False for a sequence number that was seen, or that is kWindowSize or more behind the writer's
   // highest.
   bool Accept(uint64_t writer_id, uint64_t sequence) {
-    Window& window = GetWindow(writer_id);
+    if (last_window_ == nullptr || last_writer_id_ != writer_id) {
+      last_writer_id_ = writer_id;
+      last_window_ = &GetWindow(writer_id);
+    }
+    Window& window = *last_window_;
     if (sequence > window.highest) {
       if (sequence - window.highest >= kWindowSize) {
         window.seen.reset();
@@ -49,6 +57,9 @@ class DuplicateFilter {
     return recent_[writer_id] = window;
   }
 
+  // Saves the cache misses of a lookup. Points into recent_.
+  Window* last_window_ = nullptr;
+  uint64_t last_writer_id_ = 0;
   absl::flat_hash_map<uint64_t, Window> recent_;
   absl::flat_hash_map<uint64_t, Window> older_;
 };

@@ -32,6 +32,8 @@ constexpr std::string_view kRouteSource = R"(
     .const    LOW_HALF 0xffffffff
       row       guard_index, guard, flow
       row       index, first_flow, flow
+      shr       row_hash, flow, {second_shift} ; Rows known before the first access are prefetched.
+      row       second_index, second_claim, row_hash
       shr       slot, flow, {slot_shift}
       time      now
       add       deadline, now, {idle_timeout_us}
@@ -59,31 +61,29 @@ constexpr std::string_view kRouteSource = R"(
       jump      assigned
 
     find_second:
-      shr       row_hash, flow, {second_shift}
-      row       index, second_claim, row_hash
       add       word, deadline, 0x100000     ; Rounds the deadline up.
       shl       word, word, 12
       and       word, word, 0xffffffff00000000
       and       row_hash, row_hash, LOW_HALF
       or        word, word, row_hash
       shl       limit, now, 12
-      claim     old, second_claim[index], limit, word, LOW_HALF
+      claim     old, second_claim[second_index], limit, word, LOW_HALF
       jlt       old, limit, take_second
       and       old, old, LOW_HALF
       jne       old, row_hash, unpinned
-      fetch_max old, second_deadline[index], deadline
+      fetch_max old, second_deadline[second_index], deadline
       jlt       old, now, assign_second
-      read      owner, second_flow[index]
+      read      owner, second_flow[second_index]
       jne       owner, flow, unpinned
-      cas       backend, second_backend[index], 0, choice
+      cas       backend, second_backend[second_index], 0, choice
       jeq       backend, 0, assigned
       sub       backend, backend, 1
       forward   backend
     take_second:
-      write     second_deadline[index], deadline
+      write     second_deadline[second_index], deadline
     assign_second:
-      write     second_flow[index], flow
-      write     second_backend[index], choice
+      write     second_flow[second_index], flow
+      write     second_backend[second_index], choice
 
     assigned:
       mov       state, NEW

@@ -24,26 +24,30 @@ SendBuffer::SendBuffer(Address destination, size_t max_datagram_count)
 bool SendBuffer::AppendCapsule(const Target& target, uint64_t request_id, const Program& program,
                                std::span<const Word> arguments, std::span<const std::byte> payload,
                                uint8_t flags) {
+  RequestHeader* header = AppendRequest(program, arguments, payload);
+  if (header == nullptr) return false;
+  header->flags = flags;
+  header->request_id = request_id;
+  header->target = target;
+  return true;
+}
+
+RequestHeader* SendBuffer::AppendRequest(const Program& program, std::span<const Word> arguments,
+                                         std::span<const std::byte> payload) {
   const std::span<const std::byte> code = program.bytes();
   const size_t capsule_bytes = GetRecordBytes<RequestHeader>(arguments.size(), payload.size());
   uint32_t program_index = FindProgram(code);
   const size_t required_bytes = capsule_bytes + (program_index < program_count_ ? 0 : code.size());
   if (!HasRoom(required_bytes) || program_index == kMaxProgramsPerDatagram) {
-    if (!StartDatagram(code.size() + capsule_bytes)) return false;
+    if (!StartDatagram(code.size() + capsule_bytes)) return nullptr;
     program_index = 0;
   }
   if (program_index == program_count_) {
     program_offsets_[program_count_++] = size_;
     CopyBytes(code, Extend(code.size()));
   }
-  // Filled in place: copying a header that was just built on the stack stalls on store forwarding.
-  RequestHeader* header = AppendRecord(RequestHeader{}, arguments, {}, payload);
-  header->flags = flags;
-  header->argument_count = arguments.size();
-  header->program_index = program_index;
-  header->request_id = request_id;
-  header->target = target;
-  return true;
+  last_program_index_ = program_index;
+  return AppendRequestOfSameProgram(arguments, payload);
 }
 
 bool SendBuffer::AppendProbe(const Target& target, uint64_t request_id) {

@@ -33,6 +33,22 @@ class SendBuffer {
   bool AppendCapsule(const Target& target, uint64_t request_id, const Program& program,
                      std::span<const Word> arguments, std::span<const std::byte> payload = {},
                      uint8_t flags = 0);
+  // The same, but the caller sets the flags, the request ID and the target. Null if it is full.
+  RequestHeader* AppendRequest(const Program& program, std::span<const Word> arguments,
+                               std::span<const std::byte> payload);
+  // A faster AppendRequest. Requires that the last record is a capsule, and uses its program.
+  // Null if the current datagram is full.
+  RequestHeader* AppendRequestOfSameProgram(std::span<const Word> arguments,
+                                            std::span<const std::byte> payload) {
+    const size_t record_bytes = GetRecordBytes<RequestHeader>(arguments.size(), payload.size());
+    if (!HasRoom(record_bytes)) return nullptr;
+    // Filled in place: copying a header from the stack stalls on store forwarding.
+    RequestHeader* header = payload.empty() ? AppendRequestHeader(record_bytes, arguments)
+                                            : AppendRecord(RequestHeader{}, arguments, {}, payload);
+    header->argument_count = arguments.size();
+    header->program_index = last_program_index_;
+    return header;
+  }
   bool AppendProbe(const Target& target, uint64_t request_id);
 
   // These set the counts and `payload_size` of the header.
@@ -83,6 +99,13 @@ class SendBuffer {
     return record;
   }
 
+  RequestHeader* AppendRequestHeader(size_t record_bytes, std::span<const Word> arguments) {
+    auto* header = new (Extend(record_bytes)) RequestHeader;
+    CopyWords(arguments, reinterpret_cast<Word*>(header + 1));
+    ++record_count_;
+    return header;
+  }
+
   static std::byte* CopyBytes(std::span<const std::byte> source, std::byte* destination) {
     if (!source.empty()) std::memcpy(destination, source.data(), source.size());
     return destination + source.size();
@@ -116,6 +139,7 @@ class SendBuffer {
   uint32_t record_count_ = 0;
   // The program records of the current datagram.
   uint32_t program_count_ = 0;
+  uint32_t last_program_index_ = 0;
   std::array<uint16_t, kMaxProgramsPerDatagram> program_offsets_ = {};
 };
 

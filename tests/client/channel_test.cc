@@ -65,6 +65,7 @@ TEST_F(ChannelTest, LateReplyDoesNotCompleteTheNextCapsuleOfItsSlot) {
 TEST_F(ChannelTest, SiblingsShareOneSocketAndGetTheirOwnReplies) {
   const std::unique_ptr<Channel> sibling = channel->OpenSibling().value();
   EXPECT_EQ(sibling->GetLocalAddress(), channel->GetLocalAddress());
+  for (int count = 2; count < 8; ++count) ASSERT_TRUE(sibling->OpenSibling().ok());
   EXPECT_TRUE(absl::IsFailedPrecondition(sibling->OpenSibling().status()));
   const ReceivedRequest own_request = SubmitAndReceive(1);
   const Word argument = 2;

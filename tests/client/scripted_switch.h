@@ -86,6 +86,8 @@ class ScriptedSwitch {
     socket_->Send(forward);
   }
 
+  void Send(const wire::SendBuffer& buffer) { socket_->Send(buffer); }
+
   void SendBytes(Address destination, std::string_view bytes) {
     socket_->SendDatagram({destination, std::as_bytes(std::span(bytes))});
   }

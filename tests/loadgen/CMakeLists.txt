@@ -8,3 +8,5 @@ capsule_add_test(bench_command_test
   DEPENDS capsule_services capsule_test_support nlohmann_json::nlohmann_json
   LABEL cluster)
 add_dependencies(bench_command_test capsule)
+
+capsule_add_test(biased_lock_test SOURCES biased_lock_test.cc LABEL threads)

@@ -1,0 +1,172 @@
+// The send path of a Channel: slots, batches and encoding.
+#include <algorithm>
+#include <cstring>
+
+#include "base/words.h"
+#include "client/channel_impl.h"
+
+namespace capsule {
+namespace {
+
+void SetTarget(const client::RouteState& route, uint32_t epoch, wire::Target& target) {
+  target.allocation_id = route.allocation_id;
+  target.tenant_id = route.tenant_id;
+  target.epoch = epoch;
+  std::memcpy(target.token.data(), &route.token_low, sizeof(Word));
+  std::memcpy(target.token.data() + sizeof(Word), &route.token_high, sizeof(Word));
+}
+
+}  // namespace
+
+inline void Channel::Impl::AddToBatch(uint32_t slot_index, const Program& program, Address address,
+                                      bool is_urgent) {
+  const auto found = destinations_.find(wire::PackAddress(address));
+  client::Destination& destination =
+      found != destinations_.end() ? *found->second : AddDestination(address);
+  destination.batch.Add(slot_index, &program);
+  const size_t size = destination.batch.size();
+  if (size == 1 || size >= options_.max_batch || is_urgent) [[unlikely]] {
+    ScheduleBatch(destination, is_urgent);
+  }
+}
+
+uint32_t Channel::Impl::Submit(client::Route& route, const Program& program,
+                               const Request& request) {
+  const client::RouteState state = route.Load();
+  const uint32_t slot_index = slots_.Acquire();
+  CapsuleSlot& slot = slots_[slot_index];
+  slot.generation = ++counters_.submitted;
+  slot.epoch = state.adopted_epoch;
+  slot.route_generation = state.generation;
+  slot.progress = {.argument_count = static_cast<uint16_t>(request.arguments.size()),
+                   .idempotent = request.idempotent,
+                   .expect_reply = request.expect_reply,
+                   .trace = request.trace};
+  slot.tag = request.tag;
+  slot.route = &route;
+  slot.program = &program;
+  if (request.arguments.size() <= slot.arguments.size() && request.payload.empty()) {
+    // Word by word: a wider load of what the caller has just stored stalls on store forwarding.
+    if (!request.arguments.empty()) {
+      slot.arguments[0] = request.arguments.front();
+      slot.arguments[1] = request.arguments.back();
+    }
+  } else if (!ExtendSlot(slot, request)) {
+    Fail(slot_index, Outcome::kInvalid);
+    return slot_index;
+  }
+  if (state.IsUsable(slot.epoch)) [[likely]] {
+    AddToBatch(slot_index, program, state.GetSwitchAddress(), /*is_urgent=*/false);
+  } else {
+    Dispatch(slot_index, route.Load(), /*is_urgent=*/false);
+  }
+  return slot_index;
+}
+
+bool Channel::Impl::ExtendSlot(CapsuleSlot& slot, const Request& request) {
+  if (request.arguments.size() > kMaxArgumentWords ||
+      (!request.payload.empty() &&
+       request.payload.size() > wire::GetMaxPayloadBytes(*slot.program))) {
+    return false;
+  }
+  slot.progress.has_extension = true;
+  slot.arguments[0] = extensions_.Acquire();
+  client::SlotExtension& extension = extensions_[slot.arguments[0]];
+  CopyWords(request.arguments, extension.arguments.data());
+  extension.payload.clear();
+  if (!request.payload.empty()) extension.payload.append(request.payload);
+  return true;
+}
+
+void Channel::Impl::Dispatch(uint32_t slot_index, const client::RouteState& route, bool is_urgent) {
+  const CapsuleSlot& slot = slots_[slot_index];
+  if (route.generation != slot.route_generation) {
+    Fail(slot_index, Outcome::kCancelled);
+  } else if (route.IsUsable(slot.epoch)) {
+    AddToBatch(slot_index, *slot.program, route.GetSwitchAddress(), is_urgent);
+  } else if (slot.epoch < route.latest_epoch) {
+    Fail(slot_index, Outcome::kLost);
+  } else if (route.deleted) {
+    Fail(slot_index, Outcome::kRejected);
+  } else {
+    Park(slot_index);
+  }
+}
+
+client::Destination& Channel::Impl::AddDestination(Address address) {
+  auto& destination = destinations_[wire::PackAddress(address)];
+  destination = std::make_unique<client::Destination>(address);
+  return *destination;
+}
+
+void Channel::Impl::ScheduleBatch(client::Destination& destination, bool is_urgent) {
+  client::Batch& batch = destination.batch;
+  if (batch.size() >= options_.max_batch) {
+    client::StagedSend send(*socket_);
+    SendBatch(destination, send, Clock::now());
+    return;
+  }
+  const bool is_due = is_urgent || options_.max_fill_delay.count() == 0;
+  batch.deadline = is_due ? TimePoint() : Clock::now() + options_.max_fill_delay;
+  next_batch_deadline_ = std::min(next_batch_deadline_, batch.deadline);
+  if (!std::exchange(batch.is_listed, true)) open_destinations_.push_back(&destination);
+}
+
+void Channel::Impl::SendBatches(TimePoint limit) {
+  if (open_destinations_.empty() || next_batch_deadline_ > limit) return;
+  const TimePoint now = Clock::now();
+  client::StagedSend send(*socket_);
+  next_batch_deadline_ = TimePoint::max();
+  std::erase_if(open_destinations_, [&](client::Destination* destination) {
+    client::Batch& batch = destination->batch;
+    if (batch.size() > 0 && batch.deadline <= limit) SendBatch(*destination, send, now);
+    batch.is_listed = batch.size() > 0;
+    if (batch.is_listed) next_batch_deadline_ = std::min(next_batch_deadline_, batch.deadline);
+    return !batch.is_listed;
+  });
+}
+
+void Channel::Impl::SendBatch(client::Destination& destination, client::StagedSend& send,
+                              TimePoint now) {
+  wire::SendBuffer* buffer = &send.OpenBuffer(destination.address);
+  ++counters_.batches;
+  const Program* previous_program = nullptr;
+  const std::span<const uint32_t> slot_indexes = destination.batch.TakeAll(sorted_slots_);
+  for (const uint32_t slot_index : slot_indexes) __builtin_prefetch(&slots_[slot_index]);
+  for (const uint32_t slot_index : slot_indexes) {
+    CapsuleSlot& slot = slots_[slot_index];
+    const client::RouteState route = slot.route->Load();
+    if (route.generation != slot.route_generation) [[unlikely]] {
+      Fail(slot_index, Outcome::kCancelled);
+      continue;
+    }
+    std::span<const Word> arguments(slot.arguments.data(), slot.progress.argument_count);
+    std::span<const std::byte> payload;
+    if (slot.progress.has_extension) {
+      const client::SlotExtension& extension = extensions_[slot.arguments[0]];
+      arguments = {extension.arguments.data(), arguments.size()};
+      payload = std::as_bytes(std::span(extension.payload));
+    }
+    wire::RequestHeader* header = std::exchange(previous_program, slot.program) == slot.program
+                                      ? buffer->AppendRequestOfSameProgram(arguments, payload)
+                                      : nullptr;
+    if (header == nullptr) header = buffer->AppendRequest(*slot.program, arguments, payload);
+    if (header == nullptr) [[unlikely]] {
+      buffer = &send.OpenBuffer(destination.address);
+      ++counters_.batches;
+      header = buffer->AppendRequest(*slot.program, arguments, payload);
+    }
+    slot.RecordAttempt(now);
+    header->flags = slot.progress.trace ? wire::kTraceFlag : 0;
+    header->request_id = slot.GetRequestId(slot_index) ^ request_id_mask_;
+    SetTarget(route, slot.epoch, header->target);
+    ++counters_.sent;
+    if (slot.progress.expect_reply) {
+      StartReplyTimer(slot_index, slot, {&destination, now}, now);
+    } else {
+      Fail(slot_index, Outcome::kSent);
+    }
+  }
+}
+
+}  // namespace capsule
