@@ -48,6 +48,8 @@ struct CallOptions {
   std::chrono::milliseconds queue_timeout{0};
   // Fills AllocationInfo::array_blocks in get and list calls.
   bool include_layout = false;
+  // Limits a list or watch call to the tenants whose name starts with it.
+  std::string tenant_prefix{};
 };
 
 // The result of a change that is committed and that the switch serves.
@@ -155,6 +157,7 @@ class Client {
   void PutTenantAsync(const TenantInfo& tenant, bool rotate_credential,
                       Callback<TenantCredential> callback);
   absl::Status DeleteTenant(const std::string& name);
+  void DeleteTenantAsync(const std::string& name, std::function<void(absl::Status)> callback);
   absl::StatusOr<std::vector<TenantInfo>> ListTenants();
   // Only `spec.id` is needed for a registered switch.
   absl::StatusOr<SwitchInfo> ChangeSwitch(SwitchAction action, const SwitchRegistration& spec);

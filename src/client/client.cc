@@ -84,7 +84,7 @@ void Client::Impl::Stop() {
 
 Allocation Client::Impl::Open(const AllocationInfo& info) {
   Allocation allocation(registry.Open(info));
-  loop.RunAfter({}, [this, id = info.id] { watcher.Track(id); });
+  loop.RunAfter({}, [this, id = info.id, tenant = info.tenant] { watcher.Track(id, tenant); });
   return allocation;
 }
 
@@ -268,18 +268,24 @@ absl::StatusOr<AllocationInfo> Client::GetAllocation(AllocationId id, const Call
 absl::StatusOr<std::vector<AllocationInfo>> Client::ListAllocations(const CallOptions& options) {
   proto::ListAllocationsRequest request;
   request.set_tenant(options.tenant);
+  request.set_tenant_prefix(options.tenant_prefix);
   request.set_include_layout(options.include_layout);
   return ConvertResponse(impl_->Call(&Stub::AsyncListAllocations, request));
 }
 
 void Client::WatchAllocations(std::function<void(const AllocationInfo&)> callback,
                               const CallOptions& options) {
-  auto subscriber = [tenant = options.tenant,
-                     callback = std::move(callback)](const AllocationInfo& info) {
-    if (tenant.empty() || info.tenant == tenant) callback(info);
+  auto subscriber = [options, callback = std::move(callback)](const AllocationInfo& info) {
+    if ((options.tenant.empty() || info.tenant == options.tenant) &&
+        info.tenant.starts_with(options.tenant_prefix)) {
+      callback(info);
+    }
   };
-  impl_->loop.RunAfter(
-      {}, [this, subscriber = std::move(subscriber)] { impl_->watcher.Subscribe(subscriber); });
+  impl_->loop.RunAfter({},
+                       [this, subscriber = std::move(subscriber),
+                        prefix = options.tenant.empty() ? options.tenant_prefix : options.tenant] {
+                         impl_->watcher.Subscribe(prefix, subscriber);
+                       });
 }
 
 std::optional<Notice> Client::WaitForNotice(std::chrono::milliseconds timeout) {

@@ -24,10 +24,22 @@ absl::StatusOr<TenantCredential> Client::PutTenant(const TenantInfo& tenant,
   });
 }
 
-absl::Status Client::DeleteTenant(const std::string& name) {
+void Client::DeleteTenantAsync(const std::string& name,
+                               std::function<void(absl::Status)> callback) {
   proto::DeleteTenantRequest request;
   request.set_name(name);
-  return impl_->Call(&Stub::AsyncDeleteTenant, request).status();
+  impl_->loop.Call<proto::DeleteTenantRequest, proto::Empty>(
+      &Stub::AsyncDeleteTenant, std::move(request), {},
+      [callback = std::move(callback)](const auto& result) { callback(result.status()); });
+}
+
+absl::Status Client::DeleteTenant(const std::string& name) {
+  const auto start = [&](const Callback<bool>& callback) {
+    DeleteTenantAsync(name, [callback](const absl::Status& status) {
+      status.ok() ? callback(true) : callback(status);
+    });
+  };
+  return impl_->Await<bool>(start).status();
 }
 
 absl::StatusOr<std::vector<TenantInfo>> Client::ListTenants() {

@@ -21,15 +21,15 @@ constexpr uint32_t kMaxRefreshCallCount = 16;
 
 }  // namespace
 
-void Watcher::Track(AllocationId id) {
-  Start();
+void Watcher::Track(AllocationId id, const std::string& tenant) {
+  CoverTenants(tenant);
   const auto record = records_.find(id);
   if (record == records_.end()) return;
   if (const auto tracker = registry_.Find(id)) tracker->Update(record->second);
 }
 
-void Watcher::Subscribe(Subscriber subscriber) {
-  Start();
+void Watcher::Subscribe(const std::string& tenant_prefix, Subscriber subscriber) {
+  CoverTenants(tenant_prefix);
   for (const auto& [id, info] : records_) subscriber(info);
   subscribers_.push_back(std::move(subscriber));
 }
@@ -59,21 +59,31 @@ void Watcher::StartRefreshes() {
   }
 }
 
-void Watcher::Start() {
-  if (context_) return;
-  OpenStream();
-  CheckSilence();
+void Watcher::CoverTenants(const std::string& tenant_prefix) {
+  if (!context_) {
+    tenant_prefix_ = tenant_prefix;
+    OpenStream();
+    CheckSilence();
+  } else if (!tenant_prefix.starts_with(tenant_prefix_)) {
+    tenant_prefix_.erase(std::ranges::mismatch(tenant_prefix_, tenant_prefix).in1,
+                         tenant_prefix_.end());
+    is_widening_ = true;
+    context_->TryCancel();
+  }
 }
 
 void Watcher::OpenStream() {
   if (loop_.IsStopping()) return;
   reader_.reset();
+  is_widening_ = false;
+  proto::ListAllocationsRequest request;
+  request.set_tenant_prefix(tenant_prefix_);
   context_ = loop_.MakeContext();
   replica_ = loop_.GetCurrentReplica();
   silence_deadline_ =
       Clock::now() + kStreamSilenceTimeout * std::min(failure_count_ + 1, kMaxSilenceTimeoutFactor);
   reader_ = loop_.GetStub(replica_).AsyncWatchAllocations(
-      context_.get(), {}, loop_.GetQueue(),
+      context_.get(), request, loop_.GetQueue(),
       loop_.MakeTag(*context_, [this](bool ok) { ReadNext(ok); }));
 }
 
@@ -90,6 +100,7 @@ void Watcher::ReadNext(bool ok) {
     return;
   }
   reader_->Finish(&status_, loop_.MakeTag(*context_, [this](bool) {
+    if (is_widening_) return OpenStream();
     const bool is_permanent = status_.error_code() == grpc::StatusCode::UNAUTHENTICATED ||
                               status_.error_code() == grpc::StatusCode::PERMISSION_DENIED;
     loop_.RunAfter(

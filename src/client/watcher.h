@@ -15,6 +15,7 @@
 namespace capsule::client {
 
 // Keeps the open allocations current, and changes replica when the stream fails or is silent.
+// The stream covers the longest prefix that the names of the tenants in use share.
 // Every method runs on the loop thread. Must outlive RpcLoop::Stop.
 class Watcher {
  public:
@@ -23,13 +24,15 @@ class Watcher {
   Watcher(RpcLoop& loop, AllocationRegistry& registry) : loop_(loop), registry_(registry) {}
 
   // Starts the stream if needed, and applies what it delivered before `id` was opened.
-  void Track(AllocationId id);
-  void Subscribe(Subscriber subscriber);
+  void Track(AllocationId id, const std::string& tenant);
+  // `subscriber` may get the records of other tenants too.
+  void Subscribe(const std::string& tenant_prefix, Subscriber subscriber);
   // Reads one record from the leader, unless such a read is already queued or in flight.
   void Refresh(AllocationId id);
 
  private:
-  void Start();
+  // Starts the stream, or replaces it with a wider one, if needed.
+  void CoverTenants(const std::string& tenant_prefix);
   void StartRefreshes();
   void OpenStream();
   void ReadNext(bool ok);
@@ -48,7 +51,10 @@ class Watcher {
   std::deque<AllocationId> refresh_queue_;
   uint32_t refresh_call_count_ = 0;
 
-  // Null until Start.
+  std::string tenant_prefix_;
+  // The stream was cancelled to be replaced with a wider one.
+  bool is_widening_ = false;
+  // Null until the first stream.
   std::unique_ptr<grpc::ClientContext> context_;
   std::unique_ptr<grpc::ClientAsyncReader<proto::AllocationList>> reader_;
   proto::AllocationList message_;

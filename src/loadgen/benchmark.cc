@@ -130,7 +130,8 @@ absl::Status Benchmark::Connect() {
   population_ =
       std::make_unique<Population>(state_, environment_.share, workers, *client_, notices_);
   client_->WatchAllocations(
-      [this](const AllocationInfo& info) { population_->HandleAllocation(info); });
+      [this](const AllocationInfo& info) { population_->HandleAllocation(info); },
+      {.tenant_prefix = environment_.share.tenant_prefix});
   return absl::OkStatus();
 }
 
@@ -326,7 +327,9 @@ void Benchmark::CheckFleet() {
   if (check(report.status(), "cannot verify the fleet")) {
     for (const std::string& problem : report->problems) state_.violations.Add("verify: " + problem);
   }
-  const auto ledger = client_->ListAllocations({.include_layout = is_first_shard});
+  const auto ledger = client_->ListAllocations(
+      {.include_layout = is_first_shard,
+       .tenant_prefix = is_first_shard ? "" : environment_.share.tenant_prefix});
   if (!check(ledger.status(), "cannot list the allocations")) return;
   for (const std::string& line : CheckLedger(population_->ListExpectedAllocations(), *ledger)) {
     state_.violations.Add(line);
@@ -360,21 +363,10 @@ void Benchmark::CheckMeasurements() {
 
 void Benchmark::DeleteTenants() {
   options_.on_progress("Deleting the tenants");
-  std::vector<AllocationId> ids;
-  for (const auto& [id, tables] : population_->ListExpectedAllocations()) ids.push_back(id);
-  const std::vector<std::string> names = population_->ListTenantNames();
-  std::atomic<bool> has_failed = false;
-  const auto record = [&](const absl::Status& status) {
-    if (status.ok() || has_failed.exchange(true)) return;
+  if (const absl::Status status = population_->DeleteTenants(); !status.ok()) {
     options_.on_progress(fmt::format("Tenants named {}* remain in the fleet: {}",
                                      environment_.share.tenant_prefix, GetMessage(status)));
-  };
-  RunInParallel(ids.size(), [&](size_t index) {
-    if (!has_failed) record(client_->DeleteAllocation(ids[index]));
-  });
-  RunInParallel(names.size(), [&](size_t index) {
-    if (!has_failed) record(client_->DeleteTenant(names[index]));
-  });
+  }
 }
 
 }  // namespace

@@ -1,5 +1,7 @@
 #include "loadgen/population.h"
 
+#include <condition_variable>
+
 #include "base/status.h"
 
 namespace capsule::loadgen {
@@ -7,6 +9,35 @@ namespace {
 
 // High enough that only the flooding tenant is ever throttled.
 constexpr uint32_t kRateLimit = 1'000'000'000;
+
+// A tenant's deletion waits 0.3 s for the replicas' caches, so many must be in progress.
+constexpr size_t kMaxConcurrentDeletions = 512;
+
+// Calls `start(item, on_status)` for each item until a call fails, and waits for those it started.
+template <typename Range, typename Start>
+absl::Status CallForEach(const Range& items, Start start) {
+  std::mutex mutex;
+  std::condition_variable condition;
+  size_t pending_count = 0;
+  absl::Status first_error;
+  const auto on_status = [&](const absl::Status& status) {
+    const std::lock_guard lock(mutex);
+    first_error.Update(status);
+    --pending_count;
+    condition.notify_one();
+  };
+  std::unique_lock lock(mutex);
+  for (const auto& item : items) {
+    condition.wait(lock, [&] { return pending_count < kMaxConcurrentDeletions; });
+    if (!first_error.ok()) break;
+    ++pending_count;
+    lock.unlock();
+    start(item, on_status);
+    lock.lock();
+  }
+  condition.wait(lock, [&] { return pending_count == 0; });
+  return first_error;
+}
 
 }  // namespace
 
@@ -325,9 +356,18 @@ std::map<AllocationId, std::vector<TableSpec>> Population::ListExpectedAllocatio
   return allocations;
 }
 
-std::vector<std::string> Population::ListTenantNames() const {
-  const std::lock_guard lock(mutex_);
-  return {registered_names_.begin(), registered_names_.end()};
+absl::Status Population::DeleteTenants() {
+  CAPSULE_RETURN_IF_ERROR(
+      CallForEach(ListExpectedAllocations(), [this](const auto& entry, const auto& on_status) {
+        client_.DeleteAllocationAsync(
+            entry.first, {}, [on_status](const auto& change) { on_status(change.status()); });
+      }));
+  std::unique_lock lock(mutex_);
+  const std::set<std::string> names = registered_names_;
+  lock.unlock();
+  return CallForEach(names, [this](const std::string& name, const auto& on_status) {
+    client_.DeleteTenantAsync(name, on_status);
+  });
 }
 
 std::vector<BystanderSummary> Population::SummarizeBystanders() {

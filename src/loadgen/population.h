@@ -74,7 +74,8 @@ class Population {
   double GetUtilization() const;
   // The tables of each allocation that must exist. They are empty when they are not known.
   std::map<AllocationId, std::vector<TableSpec>> ListExpectedAllocations() const;
-  std::vector<std::string> ListTenantNames() const;
+  // Deletes every allocation and tenant from the fleet. Stops at the first error.
+  absl::Status DeleteTenants();
   // One summary for each tenant with samples, and one for all. Requires that the workers stopped.
   std::vector<BystanderSummary> SummarizeBystanders();
 

@@ -39,10 +39,12 @@ void DeferQueueing(Attempts& attempts, uint32_t queue_timeout_ms) {
 }
 
 // Sorts by ID and keeps the highest revision of each allocation.
-proto::AllocationList MergeLists(const std::vector<proto::CellResponse>& responses) {
+proto::AllocationList MergeLists(const std::vector<proto::CellResponse>& responses,
+                                 const std::string& tenant_prefix) {
   absl::btree_map<AllocationId, const proto::Allocation*> newest;
   for (const proto::CellResponse& response : responses) {
     for (const proto::Allocation& allocation : response.allocations().allocations()) {
+      if (!allocation.tenant().starts_with(tenant_prefix)) continue;
       const proto::Allocation*& entry = newest[allocation.id()];
       if (entry == nullptr || entry->revision() < allocation.revision()) entry = &allocation;
     }
@@ -295,12 +297,12 @@ ResultTask<proto::AllocationList> AllocationApi::List(Caller caller,
   CAPSULE_CO_RETURN_IF_ERROR(co_await SelectTenant(caller, request.tenant()));
   if (caller.tenant) {
     CAPSULE_CO_ASSIGN_OR_RETURN(const auto responses, co_await ListCells(caller, request));
-    co_return MergeLists(responses);
+    co_return MergeLists(responses, request.tenant_prefix());
   }
   const std::function<Task<CellLists>()> read = [this, &request] { return ListFleet(request); };
   const auto lists = co_await fleet_lists_[request.include_layout()].Get(read);
   if (!lists->ok()) co_return lists->status();
-  const auto merge = [&lists] { return MergeLists(**lists); };
+  const auto merge = [&lists, &request] { return MergeLists(**lists, request.tenant_prefix()); };
   co_return co_await RunOnPool(pool_, merge);
 }
 
@@ -318,7 +320,7 @@ Task<absl::Status> AllocationApi::Watch(
   CAPSULE_CO_RETURN_IF_ERROR(co_await mirror_.Synchronize());
   std::optional<uint32_t> tenant_id;
   if (caller.tenant) tenant_id = caller.tenant->tenant().id();
-  AllocationMirror::Subscription subscription(mirror_, tenant_id);
+  AllocationMirror::Subscription subscription(mirror_, tenant_id, request.tenant_prefix());
   while (true) {
     CAPSULE_CO_ASSIGN_OR_RETURN(auto update, subscription.TakeChanges());
     const bool has_changes = !update.allocations.empty();

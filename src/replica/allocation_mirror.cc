@@ -34,8 +34,12 @@ void EraseFromIndex(Index& index, uint32_t topic, const Value& value) {
 }  // namespace
 
 AllocationMirror::Subscription::Subscription(AllocationMirror& mirror,
-                                             std::optional<uint32_t> tenant_id)
-    : mirror_(mirror), topic_(tenant_id.value_or(kAllTenants)), timer_(mirror.io_context_) {
+                                             std::optional<uint32_t> tenant_id,
+                                             std::string tenant_prefix)
+    : mirror_(mirror),
+      topic_(tenant_id.value_or(kAllTenants)),
+      tenant_prefix_(std::move(tenant_prefix)),
+      timer_(mirror.io_context_) {
   mirror_.subscriptions_[topic_].insert(this);
 }
 
@@ -45,7 +49,9 @@ AllocationMirror::Subscription::~Subscription() {
 
 void AllocationMirror::Subscription::AddChange(
     const std::shared_ptr<const proto::Allocation>& allocation) {
-  if (needs_complete_list_ || has_overflowed_) return;
+  if (needs_first_list_ || has_overflowed_ || !allocation->tenant().starts_with(tenant_prefix_)) {
+    return;
+  }
   changes_[allocation->id()] = allocation;
   if (changes_.size() > kMaxPendingChanges) {
     changes_.clear();
@@ -68,12 +74,15 @@ absl::StatusOr<WatchUpdate> AllocationMirror::Subscription::TakeChanges() {
                      kMaxPendingChanges);
   }
   WatchUpdate update;
-  update.is_complete = std::exchange(needs_complete_list_, false);
-  const auto live_ids = mirror_.live_ids_.find(topic_);
-  if (update.is_complete && live_ids != mirror_.live_ids_.end()) {
-    for (const AllocationId id : live_ids->second) {
-      update.allocations.push_back(mirror_.entries_.at(id).allocation);
+  if (std::exchange(needs_first_list_, false)) {
+    update.is_complete = has_complete_list_ = mirror_.CheckNoCellIsHalted().ok();
+    for (const AllocationId id : mirror_.ListAllocationIds(topic_)) {
+      const auto& allocation = mirror_.entries_.at(id).allocation;
+      if (allocation->tenant().starts_with(tenant_prefix_))
+        update.allocations.push_back(allocation);
     }
+  } else if (!has_complete_list_ && mirror_.CheckNoCellIsHalted().ok()) {
+    return absl::UnavailableError("a halted cell has resumed; watch again for a complete list");
   }
   for (auto& [id, allocation] : changes_) update.allocations.push_back(std::move(allocation));
   changes_.clear();
@@ -88,6 +97,17 @@ AllocationMirror::AllocationMirror(asio::io_context& io_context, CellRouter& rou
 const proto::Allocation* AllocationMirror::Find(AllocationId id) const {
   const auto found = entries_.find(id);
   return found == entries_.end() ? nullptr : found->second.allocation.get();
+}
+
+std::vector<AllocationId> AllocationMirror::ListAllocationIds(uint32_t tenant_id) const {
+  const auto ids = live_ids_.find(tenant_id);
+  if (ids == live_ids_.end()) return {};
+  return {ids->second.begin(), ids->second.end()};
+}
+
+absl::Status AllocationMirror::CheckNoCellIsHalted() const {
+  for (const CellState& state : cells_) CAPSULE_RETURN_IF_ERROR(state.halt_status);
+  return absl::OkStatus();
 }
 
 void AllocationMirror::ApplyChanges(proto::ChangeBatch batch) {
@@ -111,7 +131,8 @@ void AllocationMirror::ApplyChanges(proto::ChangeBatch batch) {
 
 void AllocationMirror::AdvanceSequence(uint32_t cell) {
   CellState& state = cells_[cell];
-  if (state.sequence > 0 && state.series_base_sequence <= state.sequence) {
+  if (state.sequence > 0 && state.halt_status.ok() &&
+      state.series_base_sequence <= state.sequence) {
     state.sequence = std::max(state.sequence, state.series_sequence);
     state.complete_time = Clock::now();
   } else if (!std::exchange(state.is_listing, true)) {
@@ -147,8 +168,10 @@ Task<void> AllocationMirror::ListCell(uint32_t cell) {
   request.mutable_list();
   auto response = co_await router_.Call(std::move(request), Clock::now() + kListTimeout);
   cells_[cell].is_listing = false;
+  if (absl::IsFailedPrecondition(response.status())) cells_[cell].halt_status = response.status();
   // After a failure the next batch starts another attempt.
   if (!response.ok()) co_return;
+  cells_[cell].halt_status = absl::OkStatus();
   ApplyList(cell, *std::move(response));
   AdvanceSequence(cell);
 }
@@ -207,17 +230,28 @@ Task<absl::Status> AllocationMirror::WaitForCurrentSequences() {
   request.mutable_tenant()->set_id(kAllTenants);
   request.mutable_list();
   for (int round = was_listed ? 1 : 0; round < 2; ++round) {
-    CAPSULE_CO_ASSIGN_OR_RETURN(const auto responses,
-                                co_await router_.CollectFromEveryCell(request, deadline));
+    const auto responses = co_await router_.CallEveryCell(request, deadline);
     for (uint32_t cell = 0; cell < cells_.size(); ++cell) {
-      while (cells_[cell].sequence < responses[cell].sequence()) {
-        if (Clock::now() >= deadline) {
-          co_return MakeError(absl::StatusCode::kUnavailable,
-                              "this replica is behind cell {}; watch on another", cell);
-        }
-        co_await SleepFor(milliseconds(2));
+      if (absl::IsFailedPrecondition(responses[cell].status())) {
+        cells_[cell].halt_status = responses[cell].status();
+        continue;
       }
+      CAPSULE_CO_RETURN_IF_ERROR(responses[cell].status());
+      CAPSULE_CO_RETURN_IF_ERROR(
+          co_await WaitForSequence(cell, responses[cell]->sequence(), deadline));
     }
+  }
+  co_return absl::OkStatus();
+}
+
+Task<absl::Status> AllocationMirror::WaitForSequence(uint32_t cell, uint64_t sequence,
+                                                     TimePoint deadline) {
+  while (cells_[cell].sequence < sequence) {
+    if (Clock::now() >= deadline) {
+      co_return MakeError(absl::StatusCode::kUnavailable,
+                          "this replica is behind cell {}; call another", cell);
+    }
+    co_await SleepFor(milliseconds(2));
   }
   co_return absl::OkStatus();
 }
@@ -225,6 +259,7 @@ Task<absl::Status> AllocationMirror::WaitForCurrentSequences() {
 absl::Status AllocationMirror::CheckFreshness() const {
   const TimePoint now = Clock::now();
   for (uint32_t cell = 0; cell < cells_.size(); ++cell) {
+    if (!cells_[cell].halt_status.ok()) continue;
     if (now - cells_[cell].batch_time > kMaxSilence ||
         now - cells_[cell].complete_time > kMaxGapTime) {
       return MakeError(absl::StatusCode::kUnavailable,

@@ -29,15 +29,17 @@ class AllocationMirror {
   // The changes that one watcher has not taken yet, the newest revision of each allocation only.
   class Subscription {
    public:
-    // Without `tenant_id` it covers every tenant.
-    Subscription(AllocationMirror& mirror, std::optional<uint32_t> tenant_id);
+    // Without `tenant_id` it covers every tenant whose name starts with `tenant_prefix`.
+    Subscription(AllocationMirror& mirror, std::optional<uint32_t> tenant_id,
+                 std::string tenant_prefix);
     ~Subscription();
     Subscription(const Subscription&) = delete;
     Subscription& operator=(const Subscription&) = delete;
 
     // Returns when there is a change to take, or after `timeout`.
     Task<void> WaitForChanges(Duration timeout);
-    // The first list is complete. UNAVAILABLE once the watcher has fallen too far behind.
+    // The first list is complete, unless a cell is halted. UNAVAILABLE once the watcher has fallen
+    // too far behind, or can get the complete list that it lacks.
     absl::StatusOr<WatchUpdate> TakeChanges();
 
    private:
@@ -46,7 +48,9 @@ class AllocationMirror {
 
     AllocationMirror& mirror_;
     const uint32_t topic_;
-    bool needs_complete_list_ = true;
+    const std::string tenant_prefix_;
+    bool needs_first_list_ = true;
+    bool has_complete_list_ = false;
     bool has_overflowed_ = false;
     absl::flat_hash_map<AllocationId, std::shared_ptr<const proto::Allocation>> changes_;
     asio::steady_timer timer_;
@@ -56,12 +60,18 @@ class AllocationMirror {
 
   void ApplyChanges(proto::ChangeBatch batch);
 
-  // Succeeds once the mirror has every change that was committed before the call.
+  // Succeeds once the mirror has every change that was committed before the call, except for
+  // halted cells, whose contents are unknown.
   Task<absl::Status> Synchronize();
 
   // UNAVAILABLE when some cell's leader has not been heard for longer than a failover takes, or a
   // gap in its changes has stayed open for long.
   absl::Status CheckFreshness() const;
+
+  // FAILED_PRECONDITION when the last read of some cell found it halted.
+  absl::Status CheckNoCellIsHalted() const;
+
+  std::vector<AllocationId> ListAllocationIds(uint32_t tenant_id) const;
 
   // Null when the mirror does not have the allocation. Valid until the next suspension.
   const proto::Allocation* Find(AllocationId id) const;
@@ -85,6 +95,8 @@ class AllocationMirror {
     // When the mirror last had no gap.
     TimePoint complete_time;
     bool is_listing = false;
+    // Not OK while the cell is halted. The mirror then keeps what it has.
+    absl::Status halt_status;
     // The latest unbroken series of batches, whose allocations have been applied, covers the
     // changes after the first of these, up to the second.
     uint64_t series_base_sequence = 0;
@@ -99,6 +111,7 @@ class AllocationMirror {
   // For an allocation that a list of its cell lacks: it was deleted or has moved to another cell.
   Task<void> ResolveMissingAllocation(AllocationId id);
   Task<absl::Status> WaitForCurrentSequences();
+  Task<absl::Status> WaitForSequence(uint32_t cell, uint64_t sequence, TimePoint deadline);
   void DropOldTombstones();
 
   asio::io_context& io_context_;

@@ -6,6 +6,7 @@
 
 #include <asio/post.hpp>
 #include <nlohmann/json.hpp>
+#include <thread>
 
 #include "capsule/control.pb.h"
 
@@ -15,6 +16,8 @@ namespace {
 constexpr size_t kMaxFileBytes = size_t{64} << 20;
 constexpr size_t kRotatedFileCount = 4;
 constexpr size_t kMaxQueuedLines = 8192;
+// Lines that are formatted and written together cost a fraction of the time.
+constexpr Duration kWriteDelay = std::chrono::milliseconds(20);
 constexpr uint32_t kMaxDenialsPerSecond = 100;
 constexpr size_t kMaxCopiedRequestBytes = 16384;
 constexpr size_t kMaxErrorBytes = 512;
@@ -58,6 +61,7 @@ absl::StatusOr<std::unique_ptr<AuditLog>> AuditLog::Open(const std::filesystem::
                      error.what());
   }
   log->logger_->set_pattern("%v");
+  asio::post(log->writer_, [] { pthread_setname_np(pthread_self(), "audit"); });
   return log;
 }
 
@@ -85,17 +89,27 @@ void AuditLog::Append(AuditRecord record) {
     denial_window_end_ = Clock::now() + std::chrono::seconds(1);
     denial_count_in_window_ = 0;
   }
+  const std::lock_guard lock(mutex_);
   if ((is_denial && ++denial_count_in_window_ > kMaxDenialsPerSecond) ||
-      queued_count_ >= kMaxQueuedLines) {
+      queued_lines_.size() >= kMaxQueuedLines) {
     ++omitted_count_;
     return;
   }
-  ++queued_count_;
-  asio::post(writer_, [this, record = std::move(record), time = absl::Now(),
-                       omitted_count = std::exchange(omitted_count_, 0)] {
+  if (queued_lines_.empty()) asio::post(writer_, [this] { WriteQueuedLines(); });
+  queued_lines_.push_back({std::move(record), absl::Now(), std::exchange(omitted_count_, 0)});
+}
+
+void AuditLog::WriteQueuedLines() {
+  std::this_thread::sleep_for(kWriteDelay);
+  std::vector<QueuedLine> lines;
+  {
+    const std::lock_guard lock(mutex_);
+    lines.swap(queued_lines_);
+  }
+  for (const auto& [record, time, omitted_count] : lines) {
     logger_->info(FormatLine(record, time, omitted_count));
-    if (--queued_count_ == 0) logger_->flush();
-  });
+  }
+  logger_->flush();
 }
 
 }  // namespace capsule::replica

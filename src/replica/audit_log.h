@@ -7,12 +7,13 @@
 #include <spdlog/logger.h>
 
 #include <asio/thread_pool.hpp>
-#include <atomic>
 #include <filesystem>
 #include <memory>
+#include <mutex>
 #include <optional>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "base/status.h"
 #include "base/timing.h"
@@ -47,10 +48,19 @@ class AuditLog {
   void Append(AuditRecord record);
 
  private:
+  struct QueuedLine {
+    AuditRecord record;
+    absl::Time time;
+    uint64_t omitted_count = 0;
+  };
+
   AuditLog() = default;
+  void WriteQueuedLines();
 
   std::optional<spdlog::logger> logger_;
-  std::atomic<size_t> queued_count_ = 0;
+  std::mutex mutex_;
+  // Guarded by mutex_. A WriteQueuedLines() is due while it is not empty.
+  std::vector<QueuedLine> queued_lines_;
   asio::thread_pool writer_{1};
   // Denials are rate limited, so that a flood of them cannot rotate the other lines away.
   TimePoint denial_window_end_;

@@ -29,18 +29,11 @@ ResultTask<proto::TenantCredential> OperatorApi::PutTenant(Caller caller,
   co_return result;
 }
 
+// From the mirror, so that concurrent calls share one read of each cell.
 ResultTask<std::vector<AllocationId>> OperatorApi::ListAllocationIds(const Caller& caller) {
-  proto::CellRequest request = MakeCellRequest(caller);
-  request.mutable_list();
-  CAPSULE_CO_ASSIGN_OR_RETURN(const auto responses,
-                              co_await router_.CollectFromEveryCell(request, caller.deadline));
-  std::vector<AllocationId> ids;
-  for (const proto::CellResponse& response : responses) {
-    for (const auto& allocation : response.allocations().allocations()) {
-      ids.push_back(allocation.id());
-    }
-  }
-  co_return ids;
+  CAPSULE_CO_RETURN_IF_ERROR(co_await mirror_.Synchronize());
+  CAPSULE_CO_RETURN_IF_ERROR(mirror_.CheckNoCellIsHalted());
+  co_return mirror_.ListAllocationIds(caller.tenant->tenant().id());
 }
 
 ResultTask<proto::Empty> OperatorApi::DeleteTenant(Caller caller,
@@ -58,7 +51,9 @@ ResultTask<proto::Empty> OperatorApi::DeleteTenant(Caller caller,
                         ids.size());
   }
   CAPSULE_CO_RETURN_IF_ERROR(co_await tenants_.Delete(request.name(), caller.deadline));
-  // The tenant may have created some before its credential expired.
+  // The tenant may have created some before its credential expired. The first read waits for
+  // those that are not committed yet.
+  CAPSULE_CO_RETURN_IF_ERROR(co_await mirror_.Synchronize());
   CAPSULE_CO_ASSIGN_OR_RETURN(ids, co_await ListAllocationIds(caller));
   for (const AllocationId id : ids) {
     proto::CellRequest removal = MakeCellRequest(caller);

@@ -1,6 +1,7 @@
 // The calls of the control API that need the operator's credential.
 #pragma once
 
+#include "replica/allocation_mirror.h"
 #include "replica/caller.h"
 #include "replica/switch_directory.h"
 
@@ -10,8 +11,12 @@ namespace capsule::replica {
 class OperatorApi {
  public:
   OperatorApi(CellRouter& router, TenantDirectory& tenants, SwitchDirectory& switches,
-              const AllocatorSecrets& secrets)
-      : router_(router), tenants_(tenants), switches_(switches), secrets_(secrets) {}
+              AllocationMirror& mirror, const AllocatorSecrets& secrets)
+      : router_(router),
+        tenants_(tenants),
+        switches_(switches),
+        mirror_(mirror),
+        secrets_(secrets) {}
 
   ResultTask<proto::TenantCredential> PutTenant(Caller caller, proto::PutTenantRequest request);
   ResultTask<proto::Empty> DeleteTenant(Caller caller, proto::DeleteTenantRequest request);
@@ -32,6 +37,7 @@ class OperatorApi {
   CellRouter& router_;
   TenantDirectory& tenants_;
   SwitchDirectory& switches_;
+  AllocationMirror& mirror_;
   const AllocatorSecrets& secrets_;
 };
 

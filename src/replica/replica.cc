@@ -113,7 +113,7 @@ absl::Status Replica::CreateComponents() {
   switches_.emplace(fleet, *router_);
   relay_.emplace(*router_, *bus_);
   allocation_api_.emplace(*router_, *tenants_, *switches_, *mirror_, *relay_, pool_);
-  operator_api_.emplace(*router_, *tenants_, *switches_, secrets_);
+  operator_api_.emplace(*router_, *tenants_, *switches_, *mirror_, secrets_);
   return absl::OkStatus();
 }
 

@@ -12,3 +12,5 @@ capsule_add_test(client_cluster_test
   SOURCES cluster_test.cc
   DEPENDS capsule_test_support
   LABEL cluster)
+
+capsule_add_test(replica_chooser_test SOURCES replica_chooser_test.cc DEPENDS capsule_base)

@@ -57,6 +57,27 @@ class MultiCellTest : public ControlTest {
   }
 };
 
+TEST_F(MultiCellTest, AReplicaThatForwardsAChangeNamesTheLeader) {
+  ASSERT_TRUE(WaitUntil([this] { return AreLeadersSpread(); }));
+  const AllocationId id = client().CreateAllocation(MakeSpec(1)).value().GetId();
+  const uint32_t leader_id =
+      client().GetFleetStatus().value().cells.at(FindCell(id)).leader_id.value_or(0);
+  const Address leader_address = cluster().GetFleet().FindAllocator(leader_id).value().api_address;
+  for (uint32_t replica_id = 1; replica_id <= 3; ++replica_id) {
+    proto::ResizeAllocationRequest request;
+    request.set_request_id(GenerateRequestId());
+    request.set_allocation_id(id);
+    request.add_row_counts(1 + replica_id);
+    const auto context = MakeContext();
+    proto::ChangeResult result;
+    ASSERT_TRUE(MakeStub(replica_id)->ResizeAllocation(context.get(), request, &result).ok());
+    const auto& trailers = context->GetServerTrailingMetadata();
+    ASSERT_EQ(trailers.count("capsule-leader"), replica_id == leader_id ? 0 : 1);
+    if (replica_id == leader_id) continue;
+    EXPECT_EQ(trailers.find("capsule-leader")->second, leader_address.ToString());
+  }
+}
+
 TEST_F(MultiCellTest, FallsOverToOtherCellsAndRepeatsTheSamePath) {
   const std::vector<AllocationId> ids = FillSwitches(kCellCount * kSwitchesPerCell);
   EXPECT_THAT(client().CreateAllocation(MakeSpec(1)), HasCode(StatusCode::kResourceExhausted));

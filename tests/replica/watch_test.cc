@@ -13,10 +13,11 @@ using testing::Pair;
 // Applies a stream's lists as a client must.
 class Watcher {
  public:
-  Watcher(std::unique_ptr<proto::Control::Stub> stub, std::unique_ptr<grpc::ClientContext> context)
+  Watcher(std::unique_ptr<proto::Control::Stub> stub, std::unique_ptr<grpc::ClientContext> context,
+          const proto::ListAllocationsRequest& request = {})
       : stub_(std::move(stub)),
         context_(std::move(context)),
-        reader_(stub_->WatchAllocations(context_.get(), {})) {}
+        reader_(stub_->WatchAllocations(context_.get(), request)) {}
   ~Watcher() { context_->TryCancel(); }
 
   // Returns false when the stream has ended.
@@ -82,6 +83,41 @@ TEST_F(WatchTest, StartsWithEveryAcknowledgedAllocationOfTheTenantOnly) {
     EXPECT_TRUE(watcher.ReadUntil({{id, 20}}));
     ASSERT_OK(client().DeleteAllocation(id));
     EXPECT_TRUE(watcher.ReadUntil({}));
+  }
+}
+
+TEST_F(WatchTest, CoversOnlyTheTenantsWithThePrefix) {
+  const auto create = [this](const std::string& tenant, uint32_t row_count) {
+    CreateTenant({.name = tenant});
+    return client().CreateAllocation(MakeSpec(row_count), {.tenant = tenant}).value().GetId();
+  };
+  const AllocationId first_id = create("east-1", 1);
+  create("west-1", 2);
+  proto::ListAllocationsRequest request;
+  request.set_tenant_prefix("east-");
+  Watcher watcher(MakeStub(1), MakeContext(), request);
+  ASSERT_TRUE(watcher.ReadList());
+  EXPECT_THAT(watcher.row_counts(), ElementsAre(Pair(first_id, 1)));
+  create("west-2", 3);
+  const AllocationId second_id = create("east-2", 4);
+  EXPECT_TRUE(watcher.ReadUntil({{first_id, 1}, {second_id, 4}}));
+  EXPECT_EQ(client().ListAllocations({.tenant_prefix = "west-"}).value().size(), 2);
+}
+
+TEST_F(WatchTest, AClientWidensItsWatchToEveryAllocationThatItOpens) {
+  ClientOptions options = cluster().GetClientOptions();
+  options.probe_interval = {};
+  const auto opener = Client::Connect(options).value();
+  std::vector<Allocation> allocations;
+  for (const std::string tenant : {"east-1", "east-2", "west"}) {
+    CreateTenant({.name = tenant});
+    allocations.push_back(opener->CreateAllocation(MakeSpec(1), {.tenant = tenant}).value());
+    const uint32_t row_count = 10 + allocations.size();
+    for (const Allocation& allocation : allocations) {
+      ASSERT_OK(client().ResizeAllocation(allocation.GetId(), {row_count}));
+      EXPECT_TRUE(
+          WaitUntil([&] { return allocation.GetInfo().spec.tables[0].row_count == row_count; }));
+    }
   }
 }
 

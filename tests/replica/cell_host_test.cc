@@ -1,0 +1,201 @@
+// The threads of three replicas in one process, with real message buses and a store in memory.
+#include "replica/cell_host.h"
+
+#include <asio/use_future.hpp>
+#include <atomic>
+#include <deque>
+#include <random>
+
+#include "replica/cell_router.h"
+#include "replica/event_loop.h"
+#include "replica/leader_balancer.h"
+#include "support/test_helpers.h"
+
+namespace capsule::replica {
+namespace {
+
+using Outcome = allocator::StoreResult::Outcome;
+
+constexpr uint32_t kReplicaCount = 3;
+constexpr uint32_t kCellCount = 4;
+constexpr uint32_t kCellThreadCount = 2;
+constexpr Duration kCallTimeout = std::chrono::seconds(15);
+
+struct Database {
+  std::mutex mutex;
+  std::map<std::string, std::string> values;
+};
+
+class MemoryCellStore final : public CellStore {
+ public:
+  MemoryCellStore(asio::io_context& io_context, Database& database)
+      : io_context_(io_context), database_(database) {}
+
+  void StartRead(const allocator::StoreRead& read, Callback callback) override {
+    const std::lock_guard lock(database_.mutex);
+    allocator::StoreResult result{read.call_id, Outcome::kOk, {}};
+    for (const auto& [key, value] : database_.values) {
+      if (read.is_prefix ? key.starts_with(read.key) : key == read.key) {
+        result.entries.push_back({key, value});
+      }
+    }
+    asio::post(io_context_, std::bind_front(std::move(callback), std::move(result)));
+  }
+
+  void StartWrite(allocator::StoreWrite write, Callback callback) override {
+    const std::lock_guard lock(database_.mutex);
+    allocator::StoreResult result{write.call_id, Outcome::kOk, {}};
+    const auto guard = database_.values.find(write.compare_key);
+    const bool exists = guard != database_.values.end();
+    if (exists ? write.expected_value == guard->second : !write.expected_value) {
+      for (const auto& [key, value] : write.puts) database_.values[key] = value;
+      for (const std::string& key : write.deletes) database_.values.erase(key);
+    } else {
+      result.outcome = Outcome::kConflict;
+      if (exists) result.entries.push_back({guard->first, guard->second});
+    }
+    asio::post(io_context_, std::bind_front(std::move(callback), std::move(result)));
+  }
+
+ private:
+  asio::io_context& io_context_;
+  Database& database_;
+};
+
+// Wired as Replica is, without the control API.
+struct TestReplica {
+  TestReplica(const Fleet& fleet, uint32_t id, Database& database) {
+    message_bus =
+        MessageBus::Create(bus_loop.io_context(), fleet.FindAllocator(id)->node_address,
+                           LoadNodeSecrets(fleet.secrets_directory, NodeRole::kAllocator).value(),
+                           std::bind_front(&TestReplica::HandleMessage, this))
+            .value();
+    bus.emplace(*message_bus, fleet, id);
+    std::vector<CellThread> threads;
+    for (uint32_t index = 0; index < kCellThreadCount; ++index) {
+      asio::io_context& io_context = cell_loops.emplace_back("cells").io_context();
+      threads.push_back({&io_context, &stores.emplace_back(io_context, database)});
+    }
+    host.emplace(fleet, bus_loop.io_context(), *bus, threads,
+                 [](const proto::ChangeBatch& /*batch*/) {});
+    balancer.emplace(bus_loop.io_context(), fleet, *bus, *host);
+    router.emplace(front_loop.io_context(), fleet, *host, *bus);
+    host->Start();
+    front_loop.Start();
+    bus_loop.Start();
+    for (EventLoop& loop : cell_loops) loop.Start();
+  }
+
+  ~TestReplica() { Stop(); }
+
+  void Stop() {
+    front_loop.Stop();
+    bus_loop.Stop();
+    for (EventLoop& loop : cell_loops) loop.Stop();
+  }
+
+  void HandleMessage(Address /*sender*/, const proto::NodeMessage& message) {
+    proto::ReplicaMessage body;
+    ASSERT_TRUE(body.ParseFromString(message.replica_message()));
+    if (body.has_request()) return host->HandleForwardedRequest(body);
+    if (body.has_response()) router->HandleResponse(body.call_id(), body.response());
+    if (body.has_heartbeat()) balancer->HandleHeartbeat(body.sender_id(), body.heartbeat());
+    if (body.has_changes()) ++received_batch_count;
+  }
+
+  // The replica that answers for `cell`.
+  uint32_t CallLeader(uint32_t cell) {
+    proto::CellRequest request;
+    request.set_cell(cell);
+    request.set_is_operator(true);
+    request.mutable_status();
+    const auto response =
+        asio::co_spawn(front_loop.io_context(), router->Call(request, Clock::now() + kCallTimeout),
+                       asio::use_future)
+            .get();
+    EXPECT_OK(response);
+    if (!response.ok()) return 0;
+    EXPECT_EQ(response->cell_status().cell(), cell);
+    return response->cell_status().leader_id();
+  }
+
+  EventLoop front_loop{"front"};
+  EventLoop bus_loop{"bus"};
+  std::deque<EventLoop> cell_loops;
+  std::deque<MemoryCellStore> stores;
+  std::unique_ptr<MessageBus> message_bus;
+  std::optional<ReplicaBus> bus;
+  std::optional<CellHost> host;
+  std::optional<LeaderBalancer> balancer;
+  std::optional<CellRouter> router;
+  std::atomic<uint32_t> received_batch_count = 0;
+};
+
+class CellHostTest : public testing::Test {
+ protected:
+  void SetUp() override {
+    ASSERT_OK(InitializeSecrets(secrets_.path(), {}));
+    fleet_.secrets_directory = secrets_.path();
+    fleet_.cell_count = kCellCount;
+    // In 127.0.0.0/16, which local clusters do not use.
+    const uint32_t network = (127U << 24) + 256 + std::random_device()() % 16000 * 4;
+    for (uint32_t id = 1; id <= kReplicaCount; ++id) {
+      fleet_.allocators.push_back(MakeAllocatorConfig(id, {network + id, kDefaultAllocatorPort}));
+    }
+    for (uint32_t id = 1; id <= kReplicaCount; ++id) replicas_.emplace_back(fleet_, id, database_);
+  }
+
+  TestReplica& GetReplica(uint32_t id) { return replicas_.at(id - 1); }
+
+  TemporaryDirectory secrets_;
+  Fleet fleet_;
+  Database database_;
+  std::deque<TestReplica> replicas_;
+};
+
+TEST_F(CellHostTest, AnswersConcurrentCallsWhileAReplicaHandsOverItsCells) {
+  const uint32_t leader_id = GetReplica(1).CallLeader(0);
+  TestReplica& leader = GetReplica(leader_id);
+  std::vector<std::jthread> callers;
+  for (TestReplica& replica : replicas_) {
+    callers.emplace_back([&replica](const std::stop_token& stop) {
+      for (uint32_t count = 0; !stop.stop_requested(); ++count) {
+        ASSERT_NE(replica.CallLeader(count % kCellCount), 0);
+      }
+    });
+  }
+  ASSERT_TRUE(WaitUntil([&] {
+    asio::co_spawn(leader.bus_loop.io_context(), leader.balancer->HandOverCells(), asio::use_future)
+        .get();
+    return leader.host->ListLedCells().empty() && leader.CallLeader(0) != leader_id;
+  }));
+  EXPECT_TRUE(WaitUntil([&] { return leader.received_batch_count > 0; }));
+}
+
+TEST_F(CellHostTest, AnotherReplicaTakesOverFromAStalledCellThread) {
+  const uint32_t leader_id = GetReplica(1).CallLeader(0);
+  TestReplica& leader = GetReplica(leader_id);
+  TestReplica& follower = GetReplica(leader_id % kReplicaCount + 1);
+  // The leader's bus goes on sending heartbeats.
+  leader.cell_loops[0].Stop();
+  EXPECT_NE(follower.CallLeader(0), leader_id);
+}
+
+TEST_F(CellHostTest, RunsAForwardedRequestOnceHoweverOftenItIsSent) {
+  CellRunner& cell = GetReplica(GetReplica(1).CallLeader(0)).host->GetCell(0);
+  proto::CellRequest request;
+  request.set_is_operator(true);
+  request.mutable_status();
+  const auto answer_count = std::make_shared<std::atomic<int>>();
+  const auto count_answer = [answer_count](const proto::CellResponse&) { ++*answer_count; };
+  cell.HandleForwardedRequest({9, 1}, request, count_answer);
+  cell.HandleForwardedRequest({9, 1}, request, count_answer);
+  cell.HandleForwardedRequest({9, 2}, request, count_answer);
+  ASSERT_TRUE(WaitUntil([&] { return *answer_count >= 2; }));
+  // A later request is answered after any earlier one.
+  GetReplica(1).CallLeader(0);
+  EXPECT_EQ(*answer_count, 2);
+}
+
+}  // namespace
+}  // namespace capsule::replica
