@@ -93,12 +93,16 @@ void CellRunner::HandleForwardedRequest(RequestOrigin origin, proto::CellRequest
 }
 
 void CellRunner::HandleNodeMessage(proto::NodeMessage message) {
-  if (!message.has_heartbeat()) {
-    return PostEvent(
-        [this, message = std::move(message)] { cell_->HandleNodeMessage(Clock::now(), message); });
+  if (message.has_heartbeat()) {
+    const std::lock_guard lock(mutex_);
+    // A new leader holds its requests until it has the heartbeats.
+    if (leading_time_) {
+      if (heartbeats_.size() < kMaxQueuedHeartbeats) heartbeats_.push_back(std::move(message));
+      return;
+    }
   }
-  const std::lock_guard lock(mutex_);
-  if (heartbeats_.size() < kMaxQueuedHeartbeats) heartbeats_.push_back(std::move(message));
+  PostEvent(
+      [this, message = std::move(message)] { cell_->HandleNodeMessage(Clock::now(), message); });
 }
 
 void CellRunner::HandleCellMessage(proto::CellMessage message) {

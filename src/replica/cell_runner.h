@@ -67,7 +67,7 @@ class CellRunner {
   // answered.
   void HandleForwardedRequest(RequestOrigin origin, proto::CellRequest request,
                               ResponseCallback callback);
-  // A heartbeat waits for the next tick, so that it costs no wake-up.
+  // While the cell leads, a heartbeat waits for the next tick, so that it costs no wake-up.
   void HandleNodeMessage(proto::NodeMessage message);
   void HandleCellMessage(proto::CellMessage message);
 
