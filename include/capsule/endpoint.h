@@ -24,7 +24,7 @@ struct ReplyTarget {
   uint32_t version = 0;
 };
 
-// The views are valid until the next Poll on the endpoint.
+// The views are valid until the next Poll or Receive on the endpoint.
 struct Forward {
   ReplyTarget target{};
   // The value that was passed to Endpoint::Accept.
@@ -59,6 +59,10 @@ class Endpoint {
 
   // Sends queued replies, then waits up to `timeout` for forwards.
   std::span<const Forward> Poll(std::chrono::nanoseconds timeout = {});
+  // Poll without the send and the wait, for an event loop that calls Flush once in each turn.
+  std::span<const Forward> Receive();
+  // Whether the last Poll or Receive stopped at its limit, so that more forwards may be queued.
+  bool MayHaveMoreForwards() const;
   // Queues a reply, which completes the capsule with Outcome::kEndpointReplied. Returns false when
   // `results` and `payload` do not fit one datagram.
   bool Reply(const ReplyTarget& target, std::span<const Word> results,

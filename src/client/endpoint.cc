@@ -27,8 +27,7 @@ class Endpoint::Impl {
     senders_.erase(id);
   }
 
-  std::span<const Forward> Poll(Duration timeout) {
-    Flush();
+  std::span<const Forward> Receive(Duration timeout) {
     forward_count_ = 0;
     std::span<const wire::Datagram> datagrams = socket_->Receive(receive_buffer_);
     if (datagrams.empty() && timeout > Duration::zero() && socket_->WaitUntilReadable(timeout)) {
@@ -60,6 +59,7 @@ class Endpoint::Impl {
 
   void Flush() { outbox_.Flush(); }
 
+  bool MayHaveMoreForwards() const { return receive_buffer_.IsFull(); }
   const wire::UdpSocket& socket() const { return *socket_; }
   const EndpointCounters& counters() const { return counters_; }
 
@@ -136,8 +136,13 @@ void Endpoint::Accept(const Allocation& allocation, uint64_t tag) {
 void Endpoint::Remove(AllocationId id) { impl_->Remove(id); }
 
 std::span<const Forward> Endpoint::Poll(std::chrono::nanoseconds timeout) {
-  return impl_->Poll(timeout);
+  impl_->Flush();
+  return impl_->Receive(timeout);
 }
+
+std::span<const Forward> Endpoint::Receive() { return impl_->Receive({}); }
+
+bool Endpoint::MayHaveMoreForwards() const { return impl_->MayHaveMoreForwards(); }
 
 bool Endpoint::Reply(const ReplyTarget& target, std::span<const Word> results,
                      std::string_view payload) {

@@ -98,9 +98,8 @@ inline void RequestEngine::SubmitRequest(uint32_t request_index) {
 }
 
 size_t RequestEngine::HandleForwards(uint32_t socket_index) {
-  // Every answer leaves through one socket, so that a round has one send for each client.
   Endpoint& endpoint = *sockets_->GetEndpoints().front();
-  const std::span<const Forward> forwards = sockets_->GetEndpoints()[socket_index]->Poll();
+  const std::span<const Forward> forwards = sockets_->GetEndpoints()[socket_index]->Receive();
   for (const Forward& forward : forwards) {
     Tenant& tenant = ToTenant(forward.tag);
     lock_holder_.Acquire(tenant.lock);

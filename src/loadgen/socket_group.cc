@@ -3,6 +3,7 @@
 #include <poll.h>
 
 #include <map>
+#include <numeric>
 #include <tuple>
 
 #include "base/status.h"
@@ -12,6 +13,7 @@ namespace {
 
 // Enough for a rack that stops answering for a whole timeout.
 constexpr uint32_t kMaxPendingPerChannel = 1 << 20;
+constexpr size_t kMaxPolledSocketCount = 4;
 
 }  // namespace
 
@@ -85,6 +87,11 @@ void SocketGroup::Activate(Client& client) {
   active_clients_.push_back(&client);
 }
 
+void SocketGroup::MarkReadable(Client& client) {
+  client.is_readable = true;
+  if (!client.is_active) Activate(client);
+}
+
 std::vector<std::string> SocketGroup::ListEndpointAddresses(uint32_t count) const {
   std::vector<std::string> addresses(count);
   for (uint32_t index = 0; index < count; ++index) {
@@ -93,7 +100,26 @@ std::vector<std::string> SocketGroup::ListEndpointAddresses(uint32_t count) cons
   return addresses;
 }
 
+void SocketGroup::FlushAnswers() {
+  if (!HasQueuedAnswers()) return;
+  sent_answer_count_ = endpoints_.front()->GetCounters().replies;
+  endpoints_.front()->Flush();
+  // The answers are almost always for this worker's own clients.
+  if (clients_.size() == 1) MarkReadable(*clients_.front());
+}
+
+void SocketGroup::PreferPolling() {
+  if (endpoints_.size() + clients_.size() > kMaxPolledSocketCount) return;
+  epoll_ = FileDescriptor();
+  readable_endpoints_.resize(endpoints_.size());
+  std::iota(readable_endpoints_.begin(), readable_endpoints_.end(), 0);
+}
+
 std::span<const uint32_t> SocketGroup::WaitForEvents(Duration timeout) {
+  if (!epoll_.is_open()) {
+    for (const auto& client : clients_) MarkReadable(*client);
+    return readable_endpoints_;
+  }
   if (timeout > Duration::zero()) {
     // epoll_wait has only millisecond resolution, and epoll_pwait2 needs Linux 5.11.
     pollfd descriptor = {epoll_.get(), POLLIN, 0};
@@ -108,12 +134,8 @@ std::span<const uint32_t> SocketGroup::WaitForEvents(Duration timeout) {
       readable_endpoints_.push_back(index);
       continue;
     }
-    Client& client = *clients_[index - endpoints_.size()];
-    client.is_readable = true;
-    if (!client.is_active) Activate(client);
+    MarkReadable(*clients_[index - endpoints_.size()]);
   }
-  // Polling socket 0 sends the answers that are queued on it, so it goes first.
-  std::ranges::sort(readable_endpoints_);
   return readable_endpoints_;
 }
 

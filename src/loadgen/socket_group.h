@@ -59,6 +59,15 @@ class SocketGroup {
   // For AllocationSpec::endpoints.
   std::vector<std::string> ListEndpointAddresses(uint32_t count) const;
 
+  // Every answer leaves through endpoint 0, so that a round has one send for each client.
+  bool HasQueuedAnswers() const {
+    return endpoints_.front()->GetCounters().replies > sent_answer_count_;
+  }
+  void FlushAnswers();
+
+  // For a worker that never waits. With few sockets, it then reads each of them in every round,
+  // which costs less than epoll costs the worker and the senders.
+  void PreferPolling();
   // Waits up to `timeout` for a readable socket. Returns the indexes of the readable endpoints.
   std::span<const uint32_t> WaitForEvents(Duration timeout);
   // The channels that the last wait found readable, and those with a deadline up to `now`.
@@ -88,13 +97,16 @@ class SocketGroup {
   absl::Status OpenClients(const Workload& workload, const SocketGroupOptions& options);
   absl::Status WatchDescriptor(int descriptor, uint32_t index);
   void Activate(Client& client);
+  void MarkReadable(Client& client);
 
+  // Closed when every socket counts as readable.
   FileDescriptor epoll_;
   std::vector<std::unique_ptr<Endpoint>> endpoints_;
   std::vector<std::unique_ptr<Client>> clients_;
   std::vector<PhaseSockets> phases_;
   std::vector<Lane> lanes_;
   uint32_t max_batch_ = 1;
+  uint64_t sent_answer_count_ = 0;
   std::vector<Client*> active_clients_;
   std::vector<epoll_event> events_;
   std::vector<uint32_t> readable_endpoints_;

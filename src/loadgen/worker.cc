@@ -35,6 +35,7 @@ void Worker::Run(const std::stop_token& stop_token, std::optional<int> dedicated
   // The default of 50 us would be added to every sleep.
   prctl(PR_SET_TIMERSLACK, 1000);
   if (dedicated_core) ConfineThread(0, {&*dedicated_core, 1});
+  if (dedicated_core) sockets_->PreferPolling();
   state_.SleepUntil(0);
   int64_t round_start_ns = 0;
   bool is_behind = true;
@@ -44,12 +45,11 @@ void Worker::Run(const std::stop_token& stop_token, std::optional<int> dedicated
                   : WaitForNextRound(round_start_ns, dedicated_core.has_value()));
     round_start_ns = state_.GetNowNs();
     for (const uint32_t socket_index : readable_endpoints) ServeEndpoint(socket_index);
-    sockets_->GetEndpoints().front()->Flush();
+    // Also the acknowledgements of writes, which the last round's completions have queued.
+    sockets_->FlushAnswers();
     is_behind = SendDueCapsules(state_.GetNowNs());
     for (Channel* channel : sockets_->CollectDueChannels(Clock::now()))
       requests_.PollChannel(*channel);
-    // The origins acknowledge writes while they handle completions.
-    sockets_->GetEndpoints().front()->Flush();
     published_verified_count_.store(requests_.GetVerifiedCount(), std::memory_order_relaxed);
     if (schedule_ns_ == state_.GetEndNs() && !requests_.HasPendingRequests()) {
       is_drained_ = true;
@@ -68,7 +68,7 @@ Duration Worker::WaitForNextRound(int64_t round_start_ns, bool is_polling) const
   if (const TimePoint deadline = sockets_->GetNextDeadline(); deadline != TimePoint::max()) {
     wake_ns = std::min(wake_ns, state_.ToRunTime(deadline));
   }
-  if (wake_ns > next_round_ns) return Duration(wake_ns - now_ns);
+  if (wake_ns > next_round_ns && !sockets_->HasQueuedAnswers()) return Duration(wake_ns - now_ns);
   if (next_round_ns > now_ns) state_.SleepUntil(next_round_ns);
   return Duration::zero();
 }
@@ -155,14 +155,12 @@ std::span<const Arrival> Worker::DrawArrivals(int64_t limit_ns) {
 }
 
 void Worker::ServeEndpoint(uint32_t socket_index) {
-  // One poll reads up to 32 sends of the switches, so fewer forwards mean an empty socket.
-  constexpr size_t kMinForwardsOfFullPoll = 32;
-  size_t total_count = 0;
-  for (size_t count = kMinForwardsOfFullPoll;
-       count >= kMinForwardsOfFullPoll && total_count < drawn_arrivals_.size();
-       total_count += count) {
-    count = requests_.HandleForwards(socket_index);
-  }
+  const Endpoint& endpoint = *sockets_->GetEndpoints()[socket_index];
+  size_t forward_count = 0;
+  do {
+    // A receive of nothing but rejected datagrams counts too.
+    forward_count += std::max<size_t>(requests_.HandleForwards(socket_index), 1);
+  } while (endpoint.MayHaveMoreForwards() && forward_count < drawn_arrivals_.size());
 }
 
 }  // namespace capsule::loadgen
