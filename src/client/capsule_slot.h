@@ -86,6 +86,13 @@ struct alignas(64) CapsuleSlot {
            (uint64_t{progress.attempt_count} << kAttemptShift & kAttemptMask) | index;
   }
 
+  // Whether `request_id`, which names this slot, is of some attempt of a capsule that awaits a
+  // reply.
+  bool IsAwaiting(uint64_t request_id) const {
+    return timer_group != kNotWaiting &&
+           ((request_id >> kGenerationShift ^ generation) << kGenerationShift) == 0;
+  }
+
   void RecordAttempt(TimePoint now) {
     if (!progress.has_start_time) start_time = CompactTime(now);
     constexpr uint32_t kOverflowBit = 1 << kAttemptBits;

@@ -62,9 +62,8 @@ void Channel::Impl::WaitUntilReadable(Duration timeout) const {
 
 Channel::TimePoint Channel::Impl::GetNextDeadline() const {
   if (!shared_->inboxes[index_].IsEmpty()) return {};
-  const client::TimerGroup* earliest = timers_.FindEarliest();
   return std::min({next_batch_deadline_, parked_.GetNextDeadline(),
-                   earliest ? earliest->deadline : TimePoint::max()});
+                   timers_.GetDeadline(timers_.FindEarliest())});
 }
 
 void Channel::Impl::Advance(TimePoint now) {
@@ -79,28 +78,27 @@ std::span<const Completion> Channel::Impl::Poll(Duration timeout) {
   arena_.Truncate(std::exchange(retained_arena_end_, {}));
   TimePoint now = Clock::now();
   const TimePoint end = now + std::min<Duration>(timeout, kMaxDuration);
-  for (Advance(now); completed_slots_.empty() && now < end; Advance(now)) {
+  for (Advance(now); completed_count_ == 0 && now < end; Advance(now)) {
     WaitUntilReadable(std::min(end, GetNextDeadline()) - now);
     now = Clock::now();
   }
-  const size_t count = completed_slots_.size();
+  const size_t count = std::exchange(completed_count_, 0);
   for (size_t index = 0; index < count; ++index) {
     Deliver(completed_slots_[index], completions_[index]);
   }
-  completed_slots_.clear();
   delivered_completions_.swap(completions_);
   return std::span(delivered_completions_).first(count);
 }
 
 Completion Channel::Impl::Call(client::Route& route, const Program& program,
                                const Request& request) {
-  const size_t earlier_count = completed_slots_.size();
+  const size_t earlier_count = completed_count_;
   const uint32_t slot_index = Submit(route, program, request);
   arena_.Truncate(retained_arena_end_);
   SendBatches(TimePoint::max());
   size_t position = earlier_count;
-  while (position == completed_slots_.size() || completed_slots_[position] != slot_index) {
-    if (position < completed_slots_.size()) {
+  while (position == completed_count_ || completed_slots_[position] != slot_index) {
+    if (position < completed_count_) {
       ++position;
     } else {
       WaitUntilReadable(GetNextDeadline() - Clock::now());
@@ -109,10 +107,11 @@ Completion Channel::Impl::Call(client::Route& route, const Program& program,
   }
   Completion completion = completions_[position];
   Deliver(slot_index, completion);
-  std::shift_left(completions_.begin() + position, completions_.begin() + completed_slots_.size(),
+  std::shift_left(completions_.begin() + position, completions_.begin() + completed_count_, 1);
+  std::shift_left(completed_slots_.begin() + position, completed_slots_.begin() + completed_count_,
                   1);
-  completed_slots_.erase(completed_slots_.begin() + position);
-  if (completed_slots_.size() > earlier_count) retained_arena_end_ = arena_.end();
+  --completed_count_;
+  if (completed_count_ > earlier_count) retained_arena_end_ = arena_.end();
   return completion;
 }
 
@@ -151,13 +150,6 @@ absl::StatusOr<std::unique_ptr<Channel>> Channel::OpenSibling() {
 Channel::Channel(std::unique_ptr<Impl> impl) : impl_(std::move(impl)) {}
 
 Channel::~Channel() = default;
-
-bool Channel::Submit(const Allocation& allocation, const Program& program, const Request& request) {
-  CAPSULE_CHECK(allocation, "the allocation handle is null");
-  if (impl_->IsFull()) return false;
-  impl_->Submit(*allocation.route_, program, request);
-  return true;
-}
 
 void Channel::Flush() { impl_->SendBatches(TimePoint::max()); }
 

@@ -6,8 +6,6 @@
 // so a reply never finds its capsule in a batch.
 #pragma once
 
-#include <absl/container/flat_hash_map.h>
-
 #include <memory>
 #include <vector>
 
@@ -44,7 +42,7 @@ class Channel::Impl {
   // TimePoint::max() when there is none.
   TimePoint GetNextDeadline() const;
 
-  bool HasCompletions() const { return !completed_slots_.empty(); }
+  bool HasCompletions() const { return completed_count_ > 0; }
   size_t pending_count() const { return slots_.used_count(); }
   const ChannelCounters& counters() const { return counters_; }
   const wire::UdpSocket& socket() const { return *socket_; }
@@ -52,22 +50,18 @@ class Channel::Impl {
  private:
   // Returns false if the arguments and the payload do not fit a datagram.
   bool ExtendSlot(CapsuleSlot& slot, const Request& request);
-  // Queues the capsule for the switch in `route`, or completes or parks it if it cannot be sent.
-  void Dispatch(uint32_t slot_index, const client::RouteState& route, bool is_urgent);
-  void AddToBatch(uint32_t slot_index, const Program& program, Address address, bool is_urgent);
-  client::Destination& AddDestination(Address address);
+  // Queues the capsule for its switch, or completes or parks it if it cannot be sent.
+  void Dispatch(uint32_t slot_index, bool is_urgent);
+  void AddToBatch(uint32_t slot_index, const Program& program, Word packed_address, bool is_urgent);
   // Sends the batch if it is full, and otherwise sets its deadline.
   void ScheduleBatch(client::Destination& destination, bool is_urgent);
   void SendBatch(client::Destination& destination, client::StagedSend& send, TimePoint now);
-  void StartReplyTimer(uint32_t slot_index, CapsuleSlot& slot, client::SendRecord send,
-                       TimePoint now) {
+  // Requires TimerLists::BeginSend.
+  void StartReplyTimer(uint32_t slot_index, CapsuleSlot& slot) {
     // List 0 is for the timeout, and the others for the retry intervals.
-    const bool may_resend = slot.progress.idempotent && options_.retry_interval < options_.timeout;
     const uint32_t list_index =
-        std::min<uint32_t>(slot.progress.unanswered_count + 1, client::TimerLists::kListCount - 1) *
-        may_resend;
-    slot.timer_group =
-        timers_.Add(slot_index, list_index, now + timer_durations_[list_index], send);
+        std::min<uint32_t>(slot.progress.unanswered_count + 1, last_retry_list_);
+    slot.timer_group = timers_.Add(slot_index, list_index * slot.progress.idempotent);
   }
 
   // Does the sends, receives and timers that are due at `now`.
@@ -79,8 +73,13 @@ class Channel::Impl {
   uint32_t ScanDatagram(const wire::Datagram& datagram);
   // Requires a datagram with at least one reply.
   void HandleDatagram(const wire::Datagram& datagram);
-  void HandleReply(const wire::ReplyView& reply, Address source);
-  // The caller sets the outcome and the fields that come from the reply.
+  void HandleReply(const wire::ReplyView& reply, Word source);
+  // Returns whether the reply completes the capsule. `source` is a packed address.
+  bool HandleUnusualReply(uint32_t slot_index, const wire::ReplyHeader& header,
+                          Address moved_address, Word source);
+  void ReserveCompletions(size_t added_count);
+  // Requires ReserveCompletions. The caller sets the outcome and the fields that come from the
+  // reply.
   Completion& AddCompletion(uint32_t slot_index, const CapsuleSlot& slot);
   // Completes a capsule that has no results.
   void Fail(uint32_t slot_index, Outcome outcome);
@@ -94,14 +93,15 @@ class Channel::Impl {
   void Park(uint32_t slot_index, bool may_resend_at_once = false, bool is_first_denial = false);
   void RunTimers(TimePoint now);
   // These return the number of capsules that they handled.
-  size_t ExpireGroup(client::TimerGroup& group, TimePoint now);
+  size_t ExpireGroup(uint32_t group_index, TimePoint now);
   size_t ResendParked(TimePoint now);
-  void HandleMissingReply(uint32_t slot_index, client::SendRecord send, TimePoint now);
+  // Completes the capsule or restarts its timer, unless it returns true for a resend.
+  bool HandleMissingReply(uint32_t slot_index, client::SendRecord send, TimePoint now);
 
   const ChannelOptions options_;
-  const std::array<Duration, client::TimerLists::kListCount> timer_durations_ = {
-      options_.timeout, options_.retry_interval, 2 * options_.retry_interval,
-      4 * options_.retry_interval};
+  // 0 when the timeout leaves no time for a resend.
+  const uint32_t last_retry_list_ =
+      options_.retry_interval < options_.timeout ? client::TimerLists::kListCount - 1 : 0;
   const std::shared_ptr<client::SharedSocket> shared_;
   wire::UdpSocket* const socket_;
   const uint32_t index_;
@@ -110,14 +110,15 @@ class Channel::Impl {
   const uint64_t request_id_mask_;
   ChannelCounters counters_;
 
-  // By packed switch address.
-  absl::flat_hash_map<uint64_t, std::unique_ptr<client::Destination>> destinations_;
+  client::DestinationTable destinations_;
   // Includes every destination whose batch is not empty.
   std::vector<client::Destination*> open_destinations_;
   // No open batch has an earlier deadline.
   TimePoint next_batch_deadline_ = TimePoint::max();
 
-  // Not yet returned to the caller. Each has the entry of completions_ at the same index.
+  // The first completed_count_ entries of both have not been returned to the caller. Entries are
+  // reused, because zeroing a new one costs as much as filling it.
+  size_t completed_count_ = 0;
   std::vector<uint32_t> completed_slots_;
   std::vector<Completion> completions_;
   // Returned by the last Poll.
@@ -127,7 +128,8 @@ class Channel::Impl {
   client::ReplyArena::Position retained_arena_end_;
 
   IndexedPool<CapsuleSlot> slots_;
-  client::TimerLists timers_;
+  client::TimerLists timers_{{options_.timeout, options_.retry_interval,
+                              2 * options_.retry_interval, 4 * options_.retry_interval}};
   IndexedPool<client::SlotExtension> extensions_;
   client::ParkedCapsules parked_;
 

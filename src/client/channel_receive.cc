@@ -12,12 +12,15 @@ constexpr uint32_t kMaxReceiveCallCount = 256;
 
 }  // namespace
 
+inline void Channel::Impl::ReserveCompletions(size_t added_count) {
+  const size_t count = completed_count_ + added_count;
+  if (completions_.size() < count) completions_.resize(count);
+  if (completed_slots_.size() < count) completed_slots_.resize(count);
+}
+
 inline Completion& Channel::Impl::AddCompletion(uint32_t slot_index, const CapsuleSlot& slot) {
-  // Entries are reused, because zeroing a new one costs as much as filling it.
-  const size_t position = completed_slots_.size();
-  if (position == completions_.size()) completions_.emplace_back();
-  completed_slots_.push_back(slot_index);
-  Completion& completion = completions_[position];
+  completed_slots_[completed_count_] = slot_index;
+  Completion& completion = completions_[completed_count_++];
   completion.tag = slot.tag;
   completion.attempt_count = std::min<uint32_t>(slot.progress.attempt_count, UINT8_MAX);
   completion.epoch = slot.epoch;
@@ -28,6 +31,7 @@ void Channel::Impl::Fail(uint32_t slot_index, Outcome outcome) {
   const CapsuleSlot& slot = slots_[slot_index];
   // "Not executed" would be false if an earlier attempt, which got no answer, was executed.
   const bool is_unknown = slot.progress.unanswered_count > 0 && outcome >= Outcome::kThrottled;
+  ReserveCompletions(1);
   Completion& completion = AddCompletion(slot_index, slot);
   completion.outcome = is_unknown ? Outcome::kTimeout : outcome;
   completion.status = slot.progress.status;
@@ -39,50 +43,47 @@ void Channel::Impl::Fail(uint32_t slot_index, Outcome outcome) {
 }
 
 [[gnu::always_inline]] inline void Channel::Impl::HandleReply(const wire::ReplyView& reply,
-                                                              Address source) {
-  const wire::ReplyHeader& header = *reply.header;
+                                                              Word source) {
+  // A copy, which the stores below cannot alias.
+  const wire::ReplyHeader header = *reply.header;
   const uint32_t slot_index = header.request_id & client::kSlotIndexMask;
-  CapsuleSlot* slot = slot_index < slots_.size() ? &slots_[slot_index] : nullptr;
-  const uint64_t id_difference =
-      slot != nullptr ? header.request_id ^ request_id_mask_ ^ slot->GetRequestId(slot_index) : 0;
-  if (slot == nullptr || (id_difference & ~client::kAttemptMask) != 0 ||
-      slot->timer_group == CapsuleSlot::kNotWaiting) [[unlikely]] {
+  if (slot_index >= slots_.size() ||
+      !slots_[slot_index].IsAwaiting(header.request_id ^ request_id_mask_)) [[unlikely]] {
     ++counters_.duplicate_replies;
     return;
   }
-  client::TimerGroup* group =
-      slot->timer_group == CapsuleSlot::kParked ? nullptr : &timers_.GetGroup(slot->timer_group);
-  const bool is_from_switch = source == (group != nullptr ? group->send.destination->address
-                                                          : slot->route->Load().GetSwitchAddress());
-  // Only the switch that got the latest attempt can say that it was not executed.
-  if (!WasExecuted(header.status) && (group == nullptr || id_difference != 0 || !is_from_switch))
-      [[unlikely]] {
-    ++counters_.duplicate_replies;
-    return;
+  CapsuleSlot& slot = slots_[slot_index];
+  Word switch_address = 0;
+  if (slot.timer_group != CapsuleSlot::kParked) [[likely]] {
+    switch_address = timers_.GetGroup(slot.timer_group).send.destination->packed_address;
+  } else {
+    switch_address = slot.route->GetUsableAddress();
   }
-  slot->timer_group = CapsuleSlot::kNotWaiting;
-  if (group != nullptr) [[likely]] {
-    if (id_difference == 0) group->send.destination->resend_limiter.RecordAnswer(group->send.time);
-    timers_.Remove(*group);
-  }
-  if (!WasExecuted(header.status)) [[unlikely]] {
-    HandleRefusal(slot_index, header, reply.GetMovedAddress(), source);
+  if (WasExecuted(header.status) && slot.progress.attempt_count == 1 &&
+      slot.timer_group != CapsuleSlot::kParked) [[likely]] {
+    const client::SendRecord send = timers_.GetGroup(slot.timer_group).send;
+    send.destination->resend_limiter.RecordAnswer(send.time);
+    timers_.Remove(std::exchange(slot.timer_group, CapsuleSlot::kNotWaiting));
+  } else if (!HandleUnusualReply(slot_index, *reply.header, reply.GetMovedAddress(), source)) {
     return;
   }
   if (!parked_.IsEmpty()) [[unlikely]] {
-    parked_.Release(*slot->route);
+    parked_.Release(*slot.route);
   }
-  Completion& completion = AddCompletion(slot_index, *slot);
+  Completion& completion = AddCompletion(slot_index, slot);
   completion.outcome = header.status >= ReplyStatus::kIndexOutOfRange ? Outcome::kFaulted
-                       : is_from_switch                               ? Outcome::kReplied
+                       : source == switch_address                     ? Outcome::kReplied
                                                                       : Outcome::kEndpointReplied;
   completion.status = header.status;
   completion.instruction_index = header.instruction_index;
   completion.version = header.version;
   completion.results = reply.results;
-  completion.payload = {reinterpret_cast<const char*>(reply.payload.data()),
-                        (header.flags & wire::kTraceFlag) != 0 ? 0 : reply.payload.size()};
-  completion.trace = reply.GetTrace();
+  completion.payload = {reinterpret_cast<const char*>(reply.payload.data()), reply.payload.size()};
+  completion.trace = {};
+  if ((header.flags & wire::kTraceFlag) != 0) [[unlikely]] {
+    completion.payload = {};
+    completion.trace = reply.GetTrace();
+  }
 }
 
 uint32_t Channel::Impl::ScanDatagram(const wire::Datagram& datagram) {
@@ -102,14 +103,15 @@ uint32_t Channel::Impl::ScanDatagram(const wire::Datagram& datagram) {
 
 void Channel::Impl::HandleDatagram(const wire::Datagram& datagram) {
   const client::ReplyArena::Position arena_end = arena_.end();
-  const size_t earlier_count = completed_slots_.size();
+  const size_t earlier_count = completed_count_;
+  const Word source = wire::PackAddress(datagram.peer);
+  ReserveCompletions(datagram.bytes.size() / sizeof(wire::ReplyHeader));
   // One copy of the datagram costs less than a copy of variable length for each reply.
   wire::RecordReader reader(arena_.Add(datagram.bytes));
   while (const auto reply = reader.ReadReply()) {
-    if (client::GetChannelIndex(reply->header->request_id) == index_)
-      HandleReply(*reply, datagram.peer);
+    if (client::GetChannelIndex(reply->header->request_id) == index_) HandleReply(*reply, source);
   }
-  if (completed_slots_.size() == earlier_count) arena_.Truncate(arena_end);
+  if (completed_count_ == earlier_count) arena_.Truncate(arena_end);
 }
 
 void Channel::Impl::ReceiveReplies() {

@@ -14,6 +14,30 @@ constexpr size_t kMaxTimerCapsulesPerPoll = 512;
 
 }  // namespace
 
+bool Channel::Impl::HandleUnusualReply(uint32_t slot_index, const wire::ReplyHeader& header,
+                                       Address moved_address, Word source) {
+  CapsuleSlot& slot = slots_[slot_index];
+  const bool is_parked = slot.timer_group == CapsuleSlot::kParked;
+  const bool is_latest_attempt =
+      (header.request_id ^ request_id_mask_) == slot.GetRequestId(slot_index);
+  const client::SendRecord send =
+      is_parked ? client::SendRecord() : timers_.GetGroup(slot.timer_group).send;
+  // Only the switch that got the latest attempt can say that it was not executed.
+  if (!WasExecuted(header.status) &&
+      (is_parked || !is_latest_attempt || source != send.destination->packed_address)) {
+    ++counters_.duplicate_replies;
+    return false;
+  }
+  if (!is_parked) {
+    if (is_latest_attempt) send.destination->resend_limiter.RecordAnswer(send.time);
+    timers_.Remove(slot.timer_group);
+  }
+  slot.timer_group = CapsuleSlot::kNotWaiting;
+  if (WasExecuted(header.status)) return true;
+  HandleRefusal(slot_index, header, moved_address, wire::UnpackAddress(source));
+  return false;
+}
+
 void Channel::Impl::HandleRefusal(uint32_t slot_index, const wire::ReplyHeader& header,
                                   Address moved_address, Address source) {
   CapsuleSlot& slot = slots_[slot_index];
@@ -66,47 +90,55 @@ void Channel::Impl::Park(uint32_t slot_index, bool may_resend_at_once, bool is_f
 
 void Channel::Impl::RunTimers(TimePoint now) {
   for (size_t count = 0; count < kMaxTimerCapsulesPerPoll;) {
-    client::TimerGroup* group = timers_.FindEarliest();
-    const TimePoint group_deadline = group != nullptr ? group->deadline : TimePoint::max();
+    const uint32_t group_index = timers_.FindEarliest();
+    const TimePoint group_deadline = timers_.GetDeadline(group_index);
     const TimePoint parked_deadline = parked_.GetNextDeadline();
     if (std::min(group_deadline, parked_deadline) > now) return;
-    count += group_deadline < parked_deadline ? ExpireGroup(*group, now) : ResendParked(now);
+    count += group_deadline < parked_deadline ? ExpireGroup(group_index, now) : ResendParked(now);
   }
 }
 
-size_t Channel::Impl::ExpireGroup(client::TimerGroup& group, TimePoint now) {
+size_t Channel::Impl::ExpireGroup(uint32_t group_index, TimePoint now) {
+  const client::TimerGroup& group = timers_.GetGroup(group_index);
   // A copy, because the group is freed with its last slot, and may be reused by a resend.
   client::TimerGroup expired = group;
   for (const uint32_t slot_index : group.GetSlotIndexes()) __builtin_prefetch(&slots_[slot_index]);
   expired.size = 0;
   for (const uint32_t slot_index : group.GetSlotIndexes()) {
     CapsuleSlot& slot = slots_[slot_index];
-    if (slot.timer_group != group.index) continue;
+    if (slot.timer_group != group_index) continue;
     slot.timer_group = CapsuleSlot::kNotWaiting;
     expired.slot_indexes[expired.size++] = slot_index;
-    timers_.Remove(group);
+    timers_.Remove(group_index);
   }
+  // In two steps, because a resend may begin a send of its own.
+  timers_.BeginSend(expired.send, Clock::now());
+  size_t resend_count = 0;
   for (const uint32_t slot_index : expired.GetSlotIndexes()) {
-    HandleMissingReply(slot_index, expired.send, now);
+    if (HandleMissingReply(slot_index, expired.send, now))
+      expired.slot_indexes[resend_count++] = slot_index;
+  }
+  for (const uint32_t slot_index : std::span(expired.slot_indexes).first(resend_count)) {
+    Dispatch(slot_index, /*is_urgent=*/true);
   }
   return expired.size;
 }
 
-void Channel::Impl::HandleMissingReply(uint32_t slot_index, client::SendRecord send,
+bool Channel::Impl::HandleMissingReply(uint32_t slot_index, client::SendRecord send,
                                        TimePoint now) {
   CapsuleSlot& slot = slots_[slot_index];
   slot.progress.unanswered_count += slot.progress.unanswered_count < CapsuleSlot::kMaxSmallCount;
   if (!slot.progress.idempotent || now >= slot.start_time.Expand(now) + options_.timeout) {
     Fail(slot_index, Outcome::kTimeout);
-    return;
+    return false;
   }
-  const client::RouteState route = slot.route->Load();
-  if (route.IsUsable(slot.epoch) && route.GetSwitchAddress() == send.destination->address &&
-      !send.destination->resend_limiter.AdmitResend(send.time, now, options_.retry_interval)) {
-    StartReplyTimer(slot_index, slot, send, now);
-  } else {
-    Dispatch(slot_index, route, /*is_urgent=*/true);
+  if (!slot.route->IsCurrent(slot.route_generation, slot.epoch) ||
+      slot.route->GetUsableAddress() != send.destination->packed_address ||
+      send.destination->resend_limiter.AdmitResend(send.time, now, options_.retry_interval)) {
+    return true;
   }
+  StartReplyTimer(slot_index, slot);
+  return false;
 }
 
 size_t Channel::Impl::ResendParked(TimePoint now) {
@@ -119,7 +151,7 @@ size_t Channel::Impl::ResendParked(TimePoint now) {
     }
     slot.timer_group = CapsuleSlot::kNotWaiting;
     if (now < entry.deadline) {
-      Dispatch(entry.slot_index, slot.route->Load(), /*is_urgent=*/true);
+      Dispatch(entry.slot_index, /*is_urgent=*/true);
     } else {
       const bool is_denied = slot.progress.status == ReplyStatus::kAccessDenied;
       Fail(entry.slot_index, is_denied ? Outcome::kRejected : Outcome::kUnavailable);

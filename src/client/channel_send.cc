@@ -2,27 +2,26 @@
 #include <algorithm>
 #include <cstring>
 
+#include "base/check.h"
 #include "base/words.h"
 #include "client/channel_impl.h"
 
 namespace capsule {
 namespace {
 
-void SetTarget(const client::RouteState& route, uint32_t epoch, wire::Target& target) {
-  target.allocation_id = route.allocation_id;
-  target.tenant_id = route.tenant_id;
+void SetTarget(const client::Credentials& credentials, uint32_t epoch, wire::Target& target) {
+  target.allocation_id = credentials.allocation_id;
+  target.tenant_id = credentials.tenant_id;
   target.epoch = epoch;
-  std::memcpy(target.token.data(), &route.token_low, sizeof(Word));
-  std::memcpy(target.token.data() + sizeof(Word), &route.token_high, sizeof(Word));
+  std::memcpy(target.token.data(), &credentials.token_low, sizeof(Word));
+  std::memcpy(target.token.data() + sizeof(Word), &credentials.token_high, sizeof(Word));
 }
 
 }  // namespace
 
-inline void Channel::Impl::AddToBatch(uint32_t slot_index, const Program& program, Address address,
-                                      bool is_urgent) {
-  const auto found = destinations_.find(wire::PackAddress(address));
-  client::Destination& destination =
-      found != destinations_.end() ? *found->second : AddDestination(address);
+inline void Channel::Impl::AddToBatch(uint32_t slot_index, const Program& program,
+                                      Word packed_address, bool is_urgent) {
+  client::Destination& destination = destinations_.GetDestination(packed_address);
   destination.batch.Add(slot_index, &program);
   const size_t size = destination.batch.size();
   if (size == 1 || size >= options_.max_batch || is_urgent) [[unlikely]] {
@@ -32,12 +31,11 @@ inline void Channel::Impl::AddToBatch(uint32_t slot_index, const Program& progra
 
 uint32_t Channel::Impl::Submit(client::Route& route, const Program& program,
                                const Request& request) {
-  const client::RouteState state = route.Load();
   const uint32_t slot_index = slots_.Acquire();
   CapsuleSlot& slot = slots_[slot_index];
   slot.generation = ++counters_.submitted;
-  slot.epoch = state.adopted_epoch;
-  slot.route_generation = state.generation;
+  slot.epoch = route.GetAdoptedEpoch();
+  slot.route_generation = route.GetGeneration();
   slot.progress = {.argument_count = static_cast<uint16_t>(request.arguments.size()),
                    .idempotent = request.idempotent,
                    .expect_reply = request.expect_reply,
@@ -55,15 +53,22 @@ uint32_t Channel::Impl::Submit(client::Route& route, const Program& program,
     Fail(slot_index, Outcome::kInvalid);
     return slot_index;
   }
-  if (state.IsUsable(slot.epoch)) [[likely]] {
-    AddToBatch(slot_index, program, state.GetSwitchAddress(), /*is_urgent=*/false);
+  if (const Word address = route.GetUsableAddress(); address != 0) [[likely]] {
+    AddToBatch(slot_index, program, address, /*is_urgent=*/false);
   } else {
-    Dispatch(slot_index, route.Load(), /*is_urgent=*/false);
+    Dispatch(slot_index, /*is_urgent=*/false);
   }
   return slot_index;
 }
 
-bool Channel::Impl::ExtendSlot(CapsuleSlot& slot, const Request& request) {
+bool Channel::Submit(const Allocation& allocation, const Program& program, const Request& request) {
+  CAPSULE_CHECK(allocation, "the allocation handle is null");
+  if (impl_->IsFull()) return false;
+  impl_->Submit(*allocation.route_, program, request);
+  return true;
+}
+
+[[gnu::noinline]] bool Channel::Impl::ExtendSlot(CapsuleSlot& slot, const Request& request) {
   if (request.arguments.size() > kMaxArgumentWords ||
       (!request.payload.empty() &&
        request.payload.size() > wire::GetMaxPayloadBytes(*slot.program))) {
@@ -78,12 +83,13 @@ bool Channel::Impl::ExtendSlot(CapsuleSlot& slot, const Request& request) {
   return true;
 }
 
-void Channel::Impl::Dispatch(uint32_t slot_index, const client::RouteState& route, bool is_urgent) {
+[[gnu::noinline]] void Channel::Impl::Dispatch(uint32_t slot_index, bool is_urgent) {
   const CapsuleSlot& slot = slots_[slot_index];
+  const client::RouteState route = slot.route->Load();
   if (route.generation != slot.route_generation) {
     Fail(slot_index, Outcome::kCancelled);
   } else if (route.IsUsable(slot.epoch)) {
-    AddToBatch(slot_index, *slot.program, route.GetSwitchAddress(), is_urgent);
+    AddToBatch(slot_index, *slot.program, wire::PackAddress(route.GetSwitchAddress()), is_urgent);
   } else if (slot.epoch < route.latest_epoch) {
     Fail(slot_index, Outcome::kLost);
   } else if (route.deleted) {
@@ -93,13 +99,8 @@ void Channel::Impl::Dispatch(uint32_t slot_index, const client::RouteState& rout
   }
 }
 
-client::Destination& Channel::Impl::AddDestination(Address address) {
-  auto& destination = destinations_[wire::PackAddress(address)];
-  destination = std::make_unique<client::Destination>(address);
-  return *destination;
-}
-
-void Channel::Impl::ScheduleBatch(client::Destination& destination, bool is_urgent) {
+[[gnu::noinline]] void Channel::Impl::ScheduleBatch(client::Destination& destination,
+                                                    bool is_urgent) {
   client::Batch& batch = destination.batch;
   if (batch.size() >= options_.max_batch) {
     client::StagedSend send(*socket_);
@@ -128,15 +129,17 @@ void Channel::Impl::SendBatches(TimePoint limit) {
 
 void Channel::Impl::SendBatch(client::Destination& destination, client::StagedSend& send,
                               TimePoint now) {
-  wire::SendBuffer* buffer = &send.OpenBuffer(destination.address);
+  const Address address = wire::UnpackAddress(destination.packed_address);
+  timers_.BeginSend({&destination, now}, now);
+  wire::SendBuffer* buffer = &send.OpenBuffer(address);
   ++counters_.batches;
   const Program* previous_program = nullptr;
   const std::span<const uint32_t> slot_indexes = destination.batch.TakeAll(sorted_slots_);
   for (const uint32_t slot_index : slot_indexes) __builtin_prefetch(&slots_[slot_index]);
   for (const uint32_t slot_index : slot_indexes) {
     CapsuleSlot& slot = slots_[slot_index];
-    const client::RouteState route = slot.route->Load();
-    if (route.generation != slot.route_generation) [[unlikely]] {
+    const client::Credentials credentials = slot.route->LoadCredentials();
+    if (credentials.generation != slot.route_generation) [[unlikely]] {
       Fail(slot_index, Outcome::kCancelled);
       continue;
     }
@@ -152,17 +155,17 @@ void Channel::Impl::SendBatch(client::Destination& destination, client::StagedSe
                                       : nullptr;
     if (header == nullptr) header = buffer->AppendRequest(*slot.program, arguments, payload);
     if (header == nullptr) [[unlikely]] {
-      buffer = &send.OpenBuffer(destination.address);
+      buffer = &send.OpenBuffer(address);
       ++counters_.batches;
       header = buffer->AppendRequest(*slot.program, arguments, payload);
     }
     slot.RecordAttempt(now);
     header->flags = slot.progress.trace ? wire::kTraceFlag : 0;
     header->request_id = slot.GetRequestId(slot_index) ^ request_id_mask_;
-    SetTarget(route, slot.epoch, header->target);
+    SetTarget(credentials, slot.epoch, header->target);
     ++counters_.sent;
     if (slot.progress.expect_reply) {
-      StartReplyTimer(slot_index, slot, {&destination, now}, now);
+      StartReplyTimer(slot_index, slot);
     } else {
       Fail(slot_index, Outcome::kSent);
     }

@@ -1,10 +1,12 @@
 // What a channel keeps for each switch that it has sent to.
 #pragma once
 
+#include <absl/container/node_hash_map.h>
+
 #include <algorithm>
+#include <array>
 
 #include "base/timing.h"
-#include "capsule/address.h"
 #include "client/batch.h"
 
 namespace capsule::client {
@@ -37,12 +39,36 @@ class ResendLimiter {
   uint64_t resend_count_ = 0;
 };
 
-struct alignas(64) Destination {
-  explicit Destination(Address address) : address(address) {}
+struct Destination {
+  explicit Destination(Word packed_address) : packed_address(packed_address) {}
 
   Batch batch;
-  const Address address;
+  const Word packed_address;
   ResendLimiter resend_limiter;
+};
+
+// Entries never move.
+class DestinationTable {
+ public:
+  // Adds the entry if it is missing.
+  Destination& GetDestination(Word packed_address) {
+    Destination*& cached = cache_[packed_address * 0x9e3779b97f4a7c15 >> (64 - kCacheBits)];
+    if (cached == nullptr || cached->packed_address != packed_address) [[unlikely]] {
+      cached = FindOrAdd(packed_address);
+    }
+    return *cached;
+  }
+
+ private:
+  static constexpr int kCacheBits = 7;
+
+  [[gnu::noinline]] Destination* FindOrAdd(Word packed_address) {
+    return &entries_.try_emplace(packed_address, packed_address).first->second;
+  }
+
+  // Direct-mapped. It takes a fifth of the instructions of a lookup in entries_.
+  std::array<Destination*, 1 << kCacheBits> cache_{};
+  absl::node_hash_map<Word, Destination> entries_;
 };
 
 }  // namespace capsule::client

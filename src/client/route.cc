@@ -47,6 +47,18 @@ void Route::Release() {
   pool.released.push_back(this);
 }
 
+RouteState Route::Load() const {
+  while (true) {
+    const uint64_t sequence = sequence_.load(std::memory_order_acquire);
+    const RouteState state{Read(state_.allocation_id), Read(state_.token_low),
+                           Read(state_.token_high),    Read(state_.tenant_id),
+                           Read(state_.generation),    Read(state_.adopted_epoch),
+                           Read(state_.latest_epoch),  Read(state_.switch_ip),
+                           Read(state_.switch_port),   Read(state_.deleted)};
+    if (IsUnchanged(sequence)) return state;
+  }
+}
+
 void Route::Store(const RouteState& state) {
   const auto store_fields = [&](auto... fields) {
     (std::atomic_ref(state_.*fields).store(state.*fields, std::memory_order_release), ...);
@@ -56,6 +68,9 @@ void Route::Store(const RouteState& state) {
   if (state.allocation_id != Read(state_.allocation_id)) {
     std::atomic_ref(state_.generation).fetch_add(1, std::memory_order_release);
   }
+  usable_address_.store(
+      state.IsUsable(state.adopted_epoch) ? wire::PackAddress(state.GetSwitchAddress()) : 0,
+      std::memory_order_release);
   store_fields(&RouteState::allocation_id, &RouteState::token_low, &RouteState::token_high,
                &RouteState::tenant_id, &RouteState::adopted_epoch, &RouteState::latest_epoch,
                &RouteState::switch_ip, &RouteState::switch_port, &RouteState::deleted);

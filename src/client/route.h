@@ -23,6 +23,8 @@ struct RouteState {
   Word token_low = 0;
   Word token_high = 0;
   uint32_t tenant_id = 0;
+  // Set by the route. Changes with allocation_id.
+  uint32_t generation = 0;
   // Capsules carry this epoch. It is lost when it is below latest_epoch.
   uint32_t adopted_epoch = 0;
   uint32_t latest_epoch = 0;
@@ -30,8 +32,6 @@ struct RouteState {
   // 0 while the allocation has no switch.
   uint32_t switch_port = 0;
   uint32_t deleted = 0;
-  // Set by the route. Changes with allocation_id.
-  uint32_t generation = 0;
 
   wire::Token GetToken() const {
     return std::bit_cast<wire::Token>(std::array{token_low, token_high});
@@ -52,6 +52,15 @@ struct RouteState {
   }
 };
 
+// The part of a RouteState that a request carries.
+struct Credentials {
+  AllocationId allocation_id;
+  Word token_low;
+  Word token_high;
+  uint32_t tenant_id;
+  uint32_t generation;
+};
+
 // A sequence lock around a RouteState. Routes are reused but never freed, so a pending capsule
 // holds a plain pointer instead of a reference count, and compares the generation to detect reuse.
 class alignas(64) Route {
@@ -60,21 +69,29 @@ class alignas(64) Route {
   static Route* Acquire(std::weak_ptr<AllocationTracker> tracker);
   void Release();
 
-  // Reads field by field, so that the result stays in registers. A copy through an array of words
-  // stalls on store forwarding.
-  RouteState Load() const {
-    while (true) {
-      const uint64_t sequence = sequence_.load(std::memory_order_acquire);
-      const RouteState state{Read(state_.allocation_id), Read(state_.token_low),
-                             Read(state_.token_high),    Read(state_.tenant_id),
-                             Read(state_.adopted_epoch), Read(state_.latest_epoch),
-                             Read(state_.switch_ip),     Read(state_.switch_port),
-                             Read(state_.deleted),       Read(state_.generation)};
-      if (sequence % 2 == 0 && sequence_.load(std::memory_order_relaxed) == sequence) [[likely]] {
-        return state;
-      }
+  RouteState Load() const;
+
+  // What a new capsule needs, without the sequence lock. The switch checks the epoch, so a mix of
+  // two states is as harmless as an outdated one. The caller must hold a handle of the allocation.
+  uint32_t GetGeneration() const { return Read(state_.generation); }
+  uint32_t GetAdoptedEpoch() const { return Read(state_.adopted_epoch); }
+  // The packed address of the switch. 0 if no capsule of the adopted epoch can be sent now.
+  Word GetUsableAddress() const { return usable_address_.load(std::memory_order_acquire); }
+
+  // Reads field by field, so that the result stays in registers.
+  Credentials LoadCredentials() const {
+    const uint64_t sequence = sequence_.load(std::memory_order_acquire);
+    const Credentials credentials{Read(state_.allocation_id), Read(state_.token_low),
+                                  Read(state_.token_high), Read(state_.tenant_id),
+                                  Read(state_.generation)};
+    if (IsUnchanged(sequence)) [[likely]] {
+      return credentials;
     }
+    const RouteState state = Load();
+    return {state.allocation_id, state.token_low, state.token_high, state.tenant_id,
+            state.generation};
   }
+
   // Cheaper than Load. If false, Load shows another generation or a later epoch.
   bool IsCurrent(uint32_t generation, uint32_t epoch) const {
     // In this order, because Store writes the generation first.
@@ -94,11 +111,16 @@ class alignas(64) Route {
     return std::atomic_ref(field).load(std::memory_order_acquire);
   }
 
+  bool IsUnchanged(uint64_t sequence) const {
+    return sequence_.load(std::memory_order_relaxed) == (sequence & ~uint64_t{1});
+  }
+
   // Odd during a store.
   std::atomic<uint64_t> sequence_ = 0;
-  // Accessed through std::atomic_ref only.
+  std::atomic<Word> usable_address_ = 0;
+  // Accessed through std::atomic_ref only. What each capsule reads is in the first cache line.
   mutable RouteState state_;
-  alignas(64) std::mutex tracker_mutex_;
+  std::mutex tracker_mutex_;
   std::weak_ptr<AllocationTracker> tracker_;
 };
 

@@ -15,24 +15,23 @@ namespace capsule::client {
 struct SendRecord {
   Destination* destination = nullptr;
   TimePoint time;
-
-  bool operator==(const SendRecord&) const = default;
 };
+
+inline constexpr uint32_t kNoTimerGroup = UINT32_MAX;
 
 struct alignas(64) TimerGroup {
   // Includes the slots that have been removed since, which may even be in use again.
   std::span<const uint32_t> GetSlotIndexes() const { return std::span(slot_indexes).first(size); }
 
-  TimerGroup* next = nullptr;
-  TimerGroup* previous = nullptr;
   TimePoint deadline;
   SendRecord send;
-  // In the pool of groups.
-  uint32_t index = 0;
+  // Indexes of groups, or kNoTimerGroup.
+  uint32_t next = kNoTimerGroup;
+  uint32_t previous = kNoTimerGroup;
   uint32_t list_index = 0;
   uint32_t size = 0;
   uint32_t waiting_count = 0;
-  std::array<uint32_t, 50> slot_indexes;
+  std::array<uint32_t, 53> slot_indexes;
 };
 
 // Every timer of one list has the same duration, so appending keeps each list in deadline order.
@@ -40,67 +39,86 @@ class TimerLists {
  public:
   static constexpr uint32_t kListCount = 4;
 
-  // Returns the index of the group. `deadline` must not precede any other deadline in the list.
-  uint32_t Add(uint32_t slot_index, uint32_t list_index, TimePoint deadline, SendRecord send) {
-    TimerGroup* group = lists_[list_index].tail;
-    if (group == nullptr || group->deadline != deadline || group->send != send ||
-        group->size == group->slot_indexes.size()) [[unlikely]] {
-      group = &AppendGroup(list_index, deadline, send);
-    }
-    group->slot_indexes[group->size++] = slot_index;
-    ++group->waiting_count;
-    return group->index;
+  explicit TimerLists(const std::array<Duration, kListCount>& durations) : durations_(durations) {}
+
+  // The timers that are added next belong to `send` and start at `now`, which must not decrease.
+  void BeginSend(SendRecord send, TimePoint now) {
+    send_ = send;
+    now_ = now;
+    open_groups_.fill(kNoTimerGroup);
   }
 
-  // The reference is valid until the last slot of the group is removed.
-  TimerGroup& GetGroup(uint32_t group_index) const { return groups_[group_index]; }
+  // Returns the index of the group. Requires that no slot was removed since BeginSend.
+  uint32_t Add(uint32_t slot_index, uint32_t list_index) {
+    if (open_groups_[list_index] == kNoTimerGroup) [[unlikely]] {
+      AppendGroup(list_index);
+    }
+    const uint32_t group_index = open_groups_[list_index];
+    TimerGroup& group = groups_[group_index];
+    ++group.waiting_count;
+    group.slot_indexes[group.size++] = slot_index;
+    if (group.size == group.slot_indexes.size()) [[unlikely]] {
+      open_groups_[list_index] = kNoTimerGroup;
+    }
+    return group_index;
+  }
 
-  // Takes one slot out of `group`.
-  void Remove(TimerGroup& group) {
+  // The reference is valid until the next Add.
+  const TimerGroup& GetGroup(uint32_t group_index) const { return groups_[group_index]; }
+
+  // Takes one slot out of a group.
+  void Remove(uint32_t group_index) {
+    TimerGroup& group = groups_[group_index];
     if (--group.waiting_count > 0) [[likely]] {
       return;
     }
     List& list = lists_[group.list_index];
-    (group.previous != nullptr ? group.previous->next : list.head) = group.next;
-    (group.next != nullptr ? group.next->previous : list.tail) = group.previous;
-    groups_.Release(group.index);
+    (group.previous != kNoTimerGroup ? groups_[group.previous].next : list.head) = group.next;
+    (group.next != kNoTimerGroup ? groups_[group.next].previous : list.tail) = group.previous;
+    groups_.Release(group_index);
   }
 
-  // Returns null when there is no timer.
-  TimerGroup* FindEarliest() const {
-    TimerGroup* earliest = nullptr;
+  // Returns kNoTimerGroup when there is no timer.
+  uint32_t FindEarliest() const {
+    uint32_t earliest = kNoTimerGroup;
     for (const List& list : lists_) {
-      if (list.head != nullptr && (!earliest || list.head->deadline < earliest->deadline)) {
-        earliest = list.head;
-      }
+      if (GetDeadline(list.head) < GetDeadline(earliest)) earliest = list.head;
     }
     return earliest;
   }
 
- private:
-  struct List {
-    TimerGroup* head = nullptr;
-    TimerGroup* tail = nullptr;
-  };
-
-  TimerGroup& AppendGroup(uint32_t list_index, TimePoint deadline, SendRecord send) {
-    const uint32_t index = groups_.Acquire();
-    TimerGroup& group = groups_[index];
-    List& list = lists_[list_index];
-    group.next = nullptr;
-    group.previous = list.tail;
-    group.deadline = deadline;
-    group.send = send;
-    group.index = index;
-    group.list_index = list_index;
-    group.size = 0;
-    (list.tail != nullptr ? list.tail->next : list.head) = &group;
-    list.tail = &group;
-    return group;
+  // TimePoint::max() for kNoTimerGroup.
+  TimePoint GetDeadline(uint32_t group_index) const {
+    return group_index == kNoTimerGroup ? TimePoint::max() : groups_[group_index].deadline;
   }
 
+ private:
+  struct List {
+    uint32_t head = kNoTimerGroup;
+    uint32_t tail = kNoTimerGroup;
+  };
+
+  [[gnu::noinline]] void AppendGroup(uint32_t list_index) {
+    const uint32_t group_index = groups_.Acquire();
+    TimerGroup& group = groups_[group_index];
+    List& list = lists_[list_index];
+    group.deadline = now_ + durations_[list_index];
+    group.send = send_;
+    group.next = kNoTimerGroup;
+    group.previous = list.tail;
+    group.list_index = list_index;
+    group.size = 0;
+    (list.tail != kNoTimerGroup ? groups_[list.tail].next : list.head) = group_index;
+    list.tail = open_groups_[list_index] = group_index;
+  }
+
+  const std::array<Duration, kListCount> durations_;
   std::array<List, kListCount> lists_{};
   IndexedPool<TimerGroup> groups_;
+  // Since BeginSend.
+  SendRecord send_;
+  TimePoint now_;
+  std::array<uint32_t, kListCount> open_groups_{};
 };
 
 }  // namespace capsule::client
