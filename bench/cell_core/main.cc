@@ -1,11 +1,12 @@
-// The cost of the allocator core alone. One cell of 48 simulated switches takes 2,000 changes per
-// simulated second, and the program reports the real time spent in the leader, the size of the
-// store, and the time that a new leader needs to load it.
+// The cost of the allocator core alone: the real time that the leader of 48 simulated switches
+// spends on steady churn, on a backlog, when idle, on reads, on a takeover and on refusals.
 #include <fmt/core.h>
 
 #include <CLI/CLI.hpp>
 #include <algorithm>
 #include <deque>
+#include <functional>
+#include <numeric>
 #include <random>
 #include <vector>
 
@@ -16,11 +17,13 @@
 namespace capsule::allocator {
 namespace {
 
+// 2,000 changes per simulated second.
 constexpr uint32_t kChangesPerStep = 2;
+constexpr uint32_t kBacklogSize = 500;
 constexpr uint32_t kSwitchCount = 48;
 
-double ToMilliseconds(Duration duration) {
-  return std::chrono::duration<double, std::milli>(duration).count();
+double ToMicroseconds(Duration duration) {
+  return std::chrono::duration<double, std::micro>(duration).count();
 }
 
 // Joins, leaves, resizes and moves that keep the allocation count steady, at about half full.
@@ -32,8 +35,10 @@ class Churn {
         mean_words_(kSwitchCount * kStageCount * kStageWords / 2 /
                     std::max(allocation_count, 3000U)) {}
 
-  void RunStep() {
-    for (uint32_t index = 0; index < kChangesPerStep; ++index) {
+  bool IsIdle() const { return calls_.empty(); }
+
+  void RunStep(uint32_t change_count) {
+    for (uint32_t index = 0; index < change_count; ++index) {
       calls_.push_back(fleet_.Submit(MakeChange()));
     }
     fleet_.Step();
@@ -78,35 +83,106 @@ class Churn {
   uint32_t tenant_count_ = 0;
 };
 
+// Calls `run_step` until it returns false. Returns the leader's time in each call, ascending.
+std::vector<Duration> TimeSteps(TestFleet& fleet, const std::function<bool(size_t)>& run_step) {
+  Duration& busy_time = fleet.GetReplica(*fleet.FindLeader()).busy_time;
+  std::vector<Duration> step_times;
+  for (bool has_next = true; has_next; step_times.push_back(busy_time)) {
+    busy_time = {};
+    has_next = run_step(step_times.size() + 1);
+  }
+  std::ranges::sort(step_times);
+  return step_times;
+}
+
+double SumMicroseconds(const std::vector<Duration>& times) {
+  return ToMicroseconds(std::reduce(times.begin(), times.end()));
+}
+
+std::vector<Duration> TimeCall(TestFleet& fleet, const std::shared_ptr<Call>& call) {
+  return TimeSteps(fleet, [&](size_t /*step_count*/) {
+    fleet.Step();
+    return !call->response;
+  });
+}
+
+void MeasureChanges(TestFleet& fleet, Churn& churn, uint32_t duration_s) {
+  fleet.written_byte_count = fleet.broadcast_byte_count = 0;
+  const std::vector<Duration> times = TimeSteps(fleet, [&](size_t step_count) {
+    churn.RunStep(kChangesPerStep);
+    return step_count * kStepDuration < std::chrono::seconds(duration_s);
+  });
+  const size_t change_count = times.size() * kChangesPerStep;
+  fmt::print(
+      "  steady    {:.1f} us, {} B written and {} B broadcast per change; p99.9 step {:.0f} us\n",
+      SumMicroseconds(times) / change_count, fleet.written_byte_count / change_count,
+      fleet.broadcast_byte_count / change_count, ToMicroseconds(times[times.size() * 999 / 1000]));
+
+  constexpr uint32_t kBacklogCount = 40;
+  uint32_t started_count = 0;
+  const std::vector<Duration> backlog_times = TimeSteps(fleet, [&](size_t /*step_count*/) {
+    started_count += churn.IsIdle() ? 1 : 0;
+    churn.RunStep(churn.IsIdle() ? kBacklogSize : 0);
+    return started_count < kBacklogCount || !churn.IsIdle();
+  });
+  fmt::print("  backlog   {:.1f} us per change, {} at once\n",
+             SumMicroseconds(backlog_times) / (kBacklogCount * kBacklogSize), kBacklogSize);
+}
+
+void MeasureIdleTimeAndReads(TestFleet& fleet) {
+  constexpr uint32_t kIdleDurationS = 5;
+  const std::vector<Duration> times = TimeSteps(fleet, [&](size_t step_count) {
+    fleet.Step();
+    return step_count * kStepDuration < std::chrono::seconds(kIdleDurationS);
+  });
+  fmt::print("  idle      {:.0f} us per second\n", SumMicroseconds(times) / kIdleDurationS);
+  proto::CellRequest request = MakeOperatorRequest();
+  request.mutable_list();
+  const std::vector<Duration> list_times = TimeCall(fleet, fleet.Submit(request));
+  request.mutable_verify();
+  const std::vector<Duration> verify_times = TimeCall(fleet, fleet.Submit(request));
+  fmt::print("  list      {:.0f} us, longest step {:.0f} us\n", SumMicroseconds(list_times),
+             ToMicroseconds(list_times.back()));
+  fmt::print("  verify    {:.0f} us, longest step {:.0f} us\n", SumMicroseconds(verify_times),
+             ToMicroseconds(verify_times.back()));
+}
+
+void MeasureTakeover(TestFleet& fleet) {
+  // Not killed: freeing its memory would fragment the heap that the successor uses.
+  fleet.GetReplica(*fleet.FindLeader()).is_paused = true;
+  for (uint32_t id = 1; id <= TestFleet::kReplicaCount; ++id) fleet.GetReplica(id).busy_time = {};
+  CAPSULE_CHECK(fleet.RunUntil([&] { return fleet.FindLeader().has_value(); }), "no new leader");
+  fmt::print("  takeover  {:.0f} us, for {:.1f} MiB in {} keys\n",
+             ToMicroseconds(fleet.GetReplica(*fleet.FindLeader()).busy_time),
+             fleet.store.CountBytes() / 1048576.0, fleet.store.values.size());
+}
+
+// Fills the cell with creates, and times the first that are refused.
+void MeasureRefusals(TestFleet& fleet) {
+  constexpr size_t kRefusalCount = 100;
+  double total_us = 0;
+  for (size_t refusal_count = 0; refusal_count < kRefusalCount;) {
+    const std::shared_ptr<Call> call = fleet.Submit(MakeCreate(2000, kStageCount));
+    const double call_us = SumMicroseconds(TimeCall(fleet, call));
+    if (call->response->status_code() == 0) continue;
+    ++refusal_count;
+    total_us += call_us;
+  }
+  fmt::print("  refusal   {:.0f} us, in a full cell\n", total_us / kRefusalCount);
+}
+
 void RunBenchmark(uint32_t allocation_count, uint32_t duration_s) {
   TestFleet fleet({.switches_per_cell = kSwitchCount, .switches_per_rack = 4});
   fleet.RunFor(std::chrono::seconds(1));
   Churn churn(fleet, allocation_count);
-  for (uint32_t step = 0; step < allocation_count / kChangesPerStep; ++step) churn.RunStep();
-
-  const uint32_t leader_id = *fleet.FindLeader();
-  Duration& busy_time = fleet.GetReplica(leader_id).busy_time;
-  std::vector<Duration> step_times(duration_s * (std::chrono::seconds(1) / kStepDuration));
-  Duration total_time{};
-  for (Duration& step_time : step_times) {
-    busy_time = {};
-    churn.RunStep();
-    total_time += step_time = busy_time;
+  for (uint32_t step = 0; step < allocation_count / kChangesPerStep; ++step) {
+    churn.RunStep(kChangesPerStep);
   }
-  std::ranges::sort(step_times);
-
-  // Not killed: freeing its memory would fragment the heap that the successor uses.
-  fleet.GetReplica(leader_id).is_paused = true;
-  for (uint32_t id = 1; id <= TestFleet::kReplicaCount; ++id) fleet.GetReplica(id).busy_time = {};
-  CAPSULE_CHECK(fleet.RunUntil([&] { return fleet.FindLeader().has_value(); }), "no new leader");
-  const uint32_t successor_id = *fleet.FindLeader();
-  fmt::print(
-      "{:6} allocations: {:.0f} us per change, p99.9 step {:.2f} ms, store {:.1f} MiB in {} keys, "
-      "takeover {:.0f} ms\n",
-      allocation_count, 1000 * ToMilliseconds(total_time) / (step_times.size() * kChangesPerStep),
-      ToMilliseconds(step_times[step_times.size() * 999 / 1000]),
-      fleet.store.CountBytes() / 1048576.0, fleet.store.values.size(),
-      ToMilliseconds(fleet.GetReplica(successor_id).busy_time));
+  fmt::print("{} allocations\n", allocation_count);
+  MeasureChanges(fleet, churn, duration_s);
+  MeasureIdleTimeAndReads(fleet);
+  MeasureTakeover(fleet);
+  MeasureRefusals(fleet);
 }
 
 }  // namespace

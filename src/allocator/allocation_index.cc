@@ -5,8 +5,8 @@
 namespace capsule::allocator {
 namespace {
 
-template <typename Element>
-void UpdateSet(std::set<Element>& set, const Element& element, bool is_added) {
+template <typename Set>
+void UpdateSet(Set& set, const typename Set::value_type& element, bool is_added) {
   if (is_added) {
     set.insert(element);
   } else {
@@ -26,6 +26,13 @@ const typename Map::mapped_type& FindOrEmpty(const Map& map, const typename Map:
   return entry == map.end() ? kEmpty : entry->second;
 }
 
+bool HaveSameTenantAndSwitches(const Record& left, const Record& right) {
+  const auto get_switch_id = [](const auto* residency) { return residency->host().switch_id(); };
+  return left.tenant().id() == right.tenant().id() &&
+         std::ranges::equal(ListResidencies(left), ListResidencies(right), {}, get_switch_id,
+                            get_switch_id);
+}
+
 }  // namespace
 
 std::vector<AllocationId> TakeNextIds(const AllocationIdSet& ids, AllocationId& cursor,
@@ -40,11 +47,12 @@ std::vector<AllocationId> TakeNextIds(const AllocationIdSet& ids, AllocationId& 
 }
 
 RecordPointer AllocationIndex::Replace(AllocationId id, RecordPointer record) {
-  RecordPointer previous = Find(id);
-  if (previous) UpdateIndexes(*previous, false);
-  if (record) {
-    UpdateIndexes(*record, true);
-    records_[id] = std::move(record);
+  RecordPointer& current = records_[id];
+  RecordPointer previous = std::exchange(current, std::move(record));
+  const bool keeps_ids = previous && current && HaveSameTenantAndSwitches(*previous, *current);
+  if (previous) UpdateIndexes(*previous, false, keeps_ids);
+  if (current) {
+    UpdateIndexes(*current, true, keeps_ids);
   } else {
     records_.erase(id);
   }
@@ -54,10 +62,13 @@ RecordPointer AllocationIndex::Replace(AllocationId id, RecordPointer record) {
 RecordPointer AllocationIndex::Find(AllocationId id) const { return FindOrEmpty(records_, id); }
 
 std::vector<RecordPointer> AllocationIndex::ListRecords() const {
+  std::vector<std::pair<AllocationId, const RecordPointer*>> entries;
+  entries.reserve(records_.size());
+  for (const auto& [id, record] : records_) entries.emplace_back(id, &record);
+  std::ranges::sort(entries);
   std::vector<RecordPointer> records;
-  records.reserve(records_.size());
-  for (const auto& [id, record] : records_) records.push_back(record);
-  std::ranges::sort(records, {}, &Record::id);
+  records.reserve(entries.size());
+  for (const auto& [id, record] : entries) records.push_back(*record);
   return records;
 }
 
@@ -66,7 +77,9 @@ const AllocationIndex::Usage& AllocationIndex::GetTenantUsage(uint32_t tenant_id
 }
 
 const AllocationIndex::Usage& AllocationIndex::GetSwitchUsage(SwitchId switch_id) const {
-  return FindOrEmpty(switches_, switch_id);
+  static const Usage kEmpty;
+  const Usage* usage = switches_.Find(switch_id);
+  return usage == nullptr ? kEmpty : *usage;
 }
 
 const AllocationIdSet& AllocationIndex::GetGroup(uint32_t tenant_id, GroupKind kind,
@@ -74,18 +87,18 @@ const AllocationIdSet& AllocationIndex::GetGroup(uint32_t tenant_id, GroupKind k
   return FindOrEmpty(groups_, {tenant_id, kind, name});
 }
 
-void AllocationIndex::UpdateIndexes(const Record& record, bool is_added) {
+void AllocationIndex::UpdateIndexes(const Record& record, bool is_added, bool keeps_ids) {
   const AllocationId id = record.id();
   const uint32_t tenant_id = record.tenant().id();
   Usage& tenant = tenants_[tenant_id];
-  UpdateSet(tenant.ids, id, is_added);
+  if (!keeps_ids) UpdateSet(tenant.ids, id, is_added);
   UpdateCounts(tenant, CountChargedWords(record), is_added);
   if (tenant.ids.empty()) tenants_.erase(tenant_id);
 
-  const bool is_waiting = IsBusy(record) || record.has_move() || !record.revoked().empty();
+  const bool is_waiting = !IsSettled(record);
   for (const proto::Residency* residency : ListResidencies(record)) {
-    Usage& usage = switches_[residency->host().switch_id()];
-    UpdateSet(usage.ids, id, is_added);
+    Usage& usage = switches_.FindOrInsert(residency->host().switch_id());
+    if (!keeps_ids) UpdateSet(usage.ids, id, is_added);
     if (is_waiting) UpdateSet(usage.waiting_ids, id, is_added);
     if (residency == &record.primary()) {
       UpdateCounts(usage, CountWords(record.spec().tables()), is_added);

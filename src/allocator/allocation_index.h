@@ -2,6 +2,7 @@
 // them. Each iteration is in ID order.
 #pragma once
 
+#include <absl/container/btree_set.h>
 #include <absl/container/flat_hash_map.h>
 
 #include <map>
@@ -12,10 +13,11 @@
 #include <vector>
 
 #include "allocator/records.h"
+#include "placement/switch_table.h"
 
 namespace capsule::allocator {
 
-using AllocationIdSet = std::set<AllocationId>;
+using AllocationIdSet = absl::btree_set<AllocationId>;
 
 // Round robin: up to `max_count` distinct IDs that follow `cursor`, which advances to the last one.
 std::vector<AllocationId> TakeNextIds(const AllocationIdSet& ids, AllocationId& cursor,
@@ -42,6 +44,7 @@ class AllocationIndex {
   // Null for an unknown ID.
   RecordPointer Find(AllocationId id) const;
 
+  // The next Replace invalidates these references.
   const Usage& GetTenantUsage(uint32_t tenant_id) const;
   const Usage& GetSwitchUsage(SwitchId switch_id) const;
   const AllocationIdSet& GetGroup(uint32_t tenant_id, GroupKind kind,
@@ -58,12 +61,13 @@ class AllocationIndex {
   }
 
  private:
-  // Adds `record` to every index, or removes it.
-  void UpdateIndexes(const Record& record, bool is_added);
+  // Adds `record` to every index, or removes it. With `keeps_ids`, the `ids` of its tenant and
+  // switches are left alone.
+  void UpdateIndexes(const Record& record, bool is_added, bool keeps_ids);
 
   absl::flat_hash_map<AllocationId, RecordPointer> records_;
-  std::map<uint32_t, Usage> tenants_;
-  std::map<SwitchId, Usage> switches_;
+  absl::flat_hash_map<uint32_t, Usage> tenants_;
+  placement::SwitchTable<Usage> switches_;
   std::map<std::tuple<uint32_t, GroupKind, std::string>, AllocationIdSet> groups_;
   AllocationIdSet moving_ids_;
   AllocationIdSet unplaced_ids_;

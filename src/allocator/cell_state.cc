@@ -8,13 +8,8 @@
 namespace capsule::allocator {
 namespace {
 
-size_t CountResidencyBlocks(const proto::Residency& residency) {
-  size_t block_count = residency.retired_blocks_size();
-  for (const proto::BlockMap& array : residency.layout().arrays()) {
-    block_count += array.blocks_size();
-  }
-  return block_count;
-}
+// A write of the cell record reserves this many allocation IDs.
+constexpr uint64_t kAllocationNumberBatchSize = 256;
 
 // Where the planner may move an allocation by itself. A member of a group stays in its rack, which
 // keeps every constraint without looking at the other members.
@@ -46,23 +41,25 @@ void CellState::Load(LedgerSnapshot& snapshot) {
   for (proto::SwitchRecord& record : snapshot.switches) {
     const SwitchId switch_id = record.spec().id();
     publisher_.ApplySwitch(switch_id, &record);
-    switches_[switch_id] = std::move(record);
+    switches_.FindOrInsert(switch_id) = std::move(record);
     UpdateAdmission(switch_id);
   }
+  allocation_traffic_.reserve(snapshot.allocations.size());
   for (Record& loaded : snapshot.allocations) {
     const auto record = std::make_shared<const Record>(std::move(loaded));
     CheckRecord(*record);
     allocations_.Replace(record->id(), record);
     if (IsOwned(*record)) ObservePolicy(record->tenant(), record->tenant_revision());
-    allocation_traffic_[record->id()].activity_time = context_.now;
+    RecordChange(*record);
     GrantBlocks(*record);
     publisher_.ApplyAllocation(nullptr, record.get());
-    Wake(record->id());
+    if (!IsSettled(*record) || !IsLive(record->primary())) Wake(record->id());
   }
   publisher_.FinishTransaction();
 }
 
 void CellState::StoreCell(proto::CellRecord record, Mutation mutation) {
+  if (record.last_allocation_number() != cell_.last_allocation_number()) reserved_number_count_ = 0;
   cell_ = std::move(record);
   mutation.writes.push_back({GetCellRecordKey(context_.options.cell), cell_.SerializeAsString()});
   ledger_.Append(std::move(mutation));
@@ -86,14 +83,15 @@ void CellState::ReplaceSwitch(SwitchId switch_id, std::optional<proto::SwitchRec
     for (const AllocationId id : allocations_.GetSwitchUsage(switch_id).ids) Wake(id);
   }
   WakeWaiters(switch_id);
+  ++switch_change_count_;
   Mutation::Write& write = mutation.writes.emplace_back();
   write.key = GetSwitchKey(context_.options.cell, switch_id);
   if (record) {
     write.value = record->SerializeAsString();
-    switches_[switch_id] = *record;
+    switches_.FindOrInsert(switch_id) = *record;
     UpdateAdmission(switch_id);
   } else {
-    switches_.erase(switch_id);
+    switches_.Erase(switch_id);
     healthy_switch_ids_.erase(switch_id);
   }
   uncommitted_switch_ids_.insert(switch_id);
@@ -131,7 +129,7 @@ void CellState::ReplaceAllocation(AllocationId id, const RecordPointer& record, 
   write.key = GetAllocationKey(context_.options.cell, id);
   if (record) {
     write.value = record->SerializeAsString();
-    allocation_traffic_[id].activity_time = context_.now;
+    RecordChange(*record);
   } else {
     allocation_traffic_.erase(id);
     const uint32_t tenant_id = previous->tenant().id();
@@ -147,12 +145,18 @@ void CellState::ReplaceAllocation(AllocationId id, const RecordPointer& record, 
   ledger_.Append(std::move(mutation));
 }
 
+void CellState::RecordChange(const Record& record) {
+  AllocationTraffic& entry = allocation_traffic_[record.id()];
+  entry.primary_generation = record.primary().generation();
+  entry.is_moving = record.has_move();
+  entry.traffic.activity_time = context_.now;
+}
+
 size_t CellState::ReleaseBlocks(const Record& record) {
   size_t block_count = 0;
   for (const proto::Residency* residency : ListResidencies(record)) {
     if (!IsLive(*residency)) continue;
-    memory_.RemoveResident(residency->host().switch_id(), record.id());
-    block_count += CountResidencyBlocks(*residency);
+    block_count += memory_.RemoveResident(residency->host().switch_id(), record.id());
   }
   return block_count;
 }
@@ -165,20 +169,16 @@ size_t CellState::GrantBlocks(const Record& record) {
     const proto::Residency& target =
         record.move().has_destination() ? record.move().destination() : record.primary();
     const auto& retired = residency->retired_blocks();
-    memory_.SetResident(residency->host().switch_id(), record.id(),
-                        {.layout = GetBlocks(residency->layout()),
-                         .retired_blocks = {retired.begin(), retired.end()},
-                         .movable = residency == &record.primary() && !IsBusy(record),
-                         .racks = GetAutomaticMoveRacks(record, residency->rack()),
-                         .packets_per_s = residency == &target ? GetPacketRate(record) : 0});
-    block_count += CountResidencyBlocks(*residency);
+    placement::Resident resident{.layout = DecodeBlocks(residency->layout()),
+                                 .retired_blocks = {retired.begin(), retired.end()},
+                                 .movable = residency == &record.primary() && !IsBusy(record),
+                                 .may_leave_cell = FindCellConfinement(record) == nullptr,
+                                 .racks = GetAutomaticMoveRacks(record, residency->rack()),
+                                 .packets_per_s = residency == &target ? GetPacketRate(record) : 0};
+    block_count += resident.CountBlocks();
+    memory_.SetResident(residency->host().switch_id(), record.id(), std::move(resident));
   }
   return block_count;
-}
-
-const proto::SwitchRecord* CellState::FindSwitch(SwitchId switch_id) const {
-  const auto entry = switches_.find(switch_id);
-  return entry == switches_.end() ? nullptr : &entry->second;
 }
 
 bool CellState::IsLive(const proto::Residency& residency) const {
@@ -210,10 +210,14 @@ bool CellState::AreRevocationsComplete(const Record& record) {
 }
 
 AllocationId CellState::IssueAllocationId() {
-  cell_.set_last_allocation_number(cell_.last_allocation_number() + 1);
-  StoreCell(cell_);
+  if (reserved_number_count_ == 0) {
+    proto::CellRecord cell = cell_;
+    cell.set_last_allocation_number(cell.last_allocation_number() + kAllocationNumberBatchSize);
+    StoreCell(std::move(cell));
+    reserved_number_count_ = kAllocationNumberBatchSize;
+  }
   return AllocationId{context_.options.cell} << kAllocationNumberBits |
-         cell_.last_allocation_number();
+         (cell_.last_allocation_number() - --reserved_number_count_);
 }
 
 uint64_t CellState::IssueGeneration() {
@@ -228,14 +232,14 @@ bool CellState::HoldsLease(SwitchId switch_id) {
 }
 
 proto::Residency CellState::MakeResidency(SwitchId switch_id, uint32_t version,
-                                          proto::Layout layout) const {
+                                          std::string layout) const {
   const proto::SwitchRecord& host = switches_.at(switch_id);
   proto::Residency residency;
   *residency.mutable_host() = MakePeer(host);
   residency.set_rack(host.spec().rack());
   residency.set_generation(host.generation());
   residency.set_version(version);
-  *residency.mutable_layout() = std::move(layout);
+  residency.set_layout(std::move(layout));
   return residency;
 }
 
@@ -255,7 +259,7 @@ void CellState::SetHold(SwitchId switch_id, std::optional<AllocationId> neighbor
   } else {
     holds_.erase(switch_id);
   }
-  if (switches_.contains(switch_id)) UpdateAdmission(switch_id);
+  if (FindSwitch(switch_id) != nullptr) UpdateAdmission(switch_id);
 }
 
 void CellState::UpdateAdmission(SwitchId switch_id) {
@@ -268,13 +272,13 @@ void CellState::UpdateAdmission(SwitchId switch_id) {
 }
 
 void CellState::ObservePolicy(const proto::Tenant& tenant, uint64_t revision) {
-  Policy& policy = policies_[tenant.id()];
-  if (revision >= policy.revision) policy = {tenant, revision};
+  const auto [policy, is_new] = policies_.try_emplace(tenant.id());
+  if (is_new || revision > policy->second.revision) policy->second = {tenant, revision};
 }
 
 void CellState::ApplyNewestPolicy(Record& record) const {
   const auto policy = policies_.find(record.tenant().id());
-  if (policy == policies_.end() || policy->second.revision < record.tenant_revision()) return;
+  if (policy == policies_.end() || policy->second.revision <= record.tenant_revision()) return;
   *record.mutable_tenant() = policy->second.tenant;
   record.set_tenant_revision(policy->second.revision);
 }
@@ -283,18 +287,29 @@ void CellState::RecordTraffic(const proto::Report& report) {
   const SwitchId switch_id = report.switch_id();
   const uint64_t generation = switches_.at(switch_id).generation();
   switch_traffic_[switch_id].AddSample(context_.now, generation, report.counters());
+  for (const auto& sample : report.traffic()) allocation_traffic_.prefetch(sample.allocation_id());
   for (const proto::AllocationTraffic& sample : report.traffic()) {
-    const RecordPointer record = allocations_.Find(sample.allocation_id());
-    if (!record || record->primary().generation() != generation) continue;
-    allocation_traffic_[record->id()].AddSample(context_.now, generation, sample.counters());
-    if (!record->has_move()) memory_.SetPacketRate(switch_id, record->id(), GetPacketRate(*record));
+    const auto entry = allocation_traffic_.find(sample.allocation_id());
+    if (entry == allocation_traffic_.end()) continue;
+    auto& [primary_generation, is_moving, traffic] = entry->second;
+    if (primary_generation != generation) continue;
+    const std::optional<double> previous_rate = traffic.packets_per_s;
+    traffic.AddSample(context_.now, generation, sample.counters());
+    if (!is_moving && traffic.packets_per_s != previous_rate) {
+      memory_.SetPacketRate(switch_id, entry->first, traffic.packets_per_s.value_or(0));
+    }
   }
 }
 
+const Traffic& CellState::GetAllocationTraffic(AllocationId id) const {
+  static const Traffic kNoTraffic;
+  const auto entry = allocation_traffic_.find(id);
+  return entry == allocation_traffic_.end() ? kNoTraffic : entry->second.traffic;
+}
+
 double CellState::GetPacketRate(const Record& record) const {
-  const double hint = record.spec().expected_packets_per_s();
-  const auto traffic = allocation_traffic_.find(record.id());
-  return traffic == allocation_traffic_.end() ? hint : traffic->second.packets_per_s.value_or(hint);
+  return GetAllocationTraffic(record.id())
+      .packets_per_s.value_or(record.spec().expected_packets_per_s());
 }
 
 void CellState::WakeWaiters(SwitchId switch_id) {
@@ -303,7 +318,9 @@ void CellState::WakeWaiters(SwitchId switch_id) {
 
 std::optional<AllocationId> CellState::TakeWokenId() {
   if (woken_ids_.empty()) return std::nullopt;
-  return woken_ids_.extract(woken_ids_.begin()).value();
+  const AllocationId id = *woken_ids_.begin();
+  woken_ids_.erase(woken_ids_.begin());
+  return id;
 }
 
 }  // namespace capsule::allocator

@@ -4,6 +4,7 @@
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
 
 #include <map>
 #include <optional>
@@ -41,8 +42,12 @@ class CellState {
 
   const proto::CellRecord& cell() const { return cell_; }
   bool IsHalted() const { return !cell_.halt_reason().empty(); }
-  const std::map<SwitchId, proto::SwitchRecord>& switches() const { return switches_; }
-  const proto::SwitchRecord* FindSwitch(SwitchId switch_id) const;
+  const placement::SwitchTable<proto::SwitchRecord>& switches() const { return switches_; }
+  // Rises with each change of `switches`.
+  uint64_t switch_change_count() const { return switch_change_count_; }
+  const proto::SwitchRecord* FindSwitch(SwitchId switch_id) const {
+    return switches_.Find(switch_id);
+  }
   const AllocationIndex& allocations() const { return allocations_; }
   const placement::CellMemory& memory() const { return memory_; }
 
@@ -58,6 +63,12 @@ class CellState {
   // Every revoked residency is zeroed or can no longer serve.
   bool AreRevocationsComplete(const Record& record);
 
+  // The operation is a create whose client cannot have been told that the allocation exists.
+  bool IsUnansweredCreate(const proto::Operation& operation) const {
+    return operation.creates() || operation.creating_term() == GetTerm();
+  }
+  uint64_t GetTerm() const { return ledger_.head().term(); }
+
   // These two commit the raised counter ahead of the record that uses it.
   AllocationId IssueAllocationId();
   uint64_t IssueGeneration();
@@ -66,7 +77,7 @@ class CellState {
   bool HoldsLease(SwitchId switch_id);
 
   // A residency on the current generation of a switch.
-  proto::Residency MakeResidency(SwitchId switch_id, uint32_t version, proto::Layout layout) const;
+  proto::Residency MakeResidency(SwitchId switch_id, uint32_t version, std::string layout) const;
 
   // A switch gets new allocations only while it is healthy and not held.
   void SetHealthy(SwitchId switch_id, bool is_healthy);
@@ -81,7 +92,7 @@ class CellState {
   void ApplyNewestPolicy(Record& record) const;
 
   void RecordTraffic(const proto::Report& report);
-  const Traffic& GetAllocationTraffic(AllocationId id) { return allocation_traffic_[id]; }
+  const Traffic& GetAllocationTraffic(AllocationId id) const;
   const Traffic& GetSwitchTraffic(SwitchId switch_id) { return switch_traffic_[switch_id]; }
   // Measured, or else the tenant's hint.
   double GetPacketRate(const Record& record) const;
@@ -97,9 +108,17 @@ class CellState {
     uint64_t revision = 0;
   };
 
+  struct AllocationTraffic {
+    // From the record, so that a report need not read it.
+    uint64_t primary_generation = 0;
+    bool is_moving = false;
+    Traffic traffic;
+  };
+
   void ReplaceSwitch(SwitchId switch_id, std::optional<proto::SwitchRecord> record,
                      Mutation mutation);
   void ReplaceAllocation(AllocationId id, const RecordPointer& record, Mutation mutation);
+  void RecordChange(const Record& record);
   // Return the number of blocks released or granted.
   size_t ReleaseBlocks(const Record& record);
   size_t GrantBlocks(const Record& record);
@@ -109,20 +128,23 @@ class CellState {
   Ledger& ledger_;
   Publisher& publisher_;
   proto::CellRecord cell_;
-  std::map<SwitchId, proto::SwitchRecord> switches_;
+  // The allocation numbers up to `cell_.last_allocation_number()` that are not issued yet.
+  uint64_t reserved_number_count_ = 0;
+  placement::SwitchTable<proto::SwitchRecord> switches_;
+  uint64_t switch_change_count_ = 0;
   AllocationIndex allocations_;
   // The blocks of exactly the live residencies.
   placement::CellMemory memory_;
   // One element for each uncommitted mutation.
   std::multiset<SwitchId> uncommitted_switch_ids_;
-  std::multiset<AllocationId> uncommitted_allocation_ids_;
-  std::set<SwitchId> healthy_switch_ids_;
+  absl::btree_multiset<AllocationId> uncommitted_allocation_ids_;
+  absl::flat_hash_set<SwitchId> healthy_switch_ids_;
   std::map<SwitchId, AllocationId> holds_;
   uint64_t release_count_ = 0;
   AllocationIdSet woken_ids_;
   // The hash maps are never iterated.
   absl::flat_hash_map<uint32_t, Policy> policies_;
-  absl::flat_hash_map<AllocationId, Traffic> allocation_traffic_;
+  absl::flat_hash_map<AllocationId, AllocationTraffic> allocation_traffic_;
   absl::flat_hash_map<SwitchId, Traffic> switch_traffic_;
 };
 

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "allocator/lifecycle.h"
 #include "allocator/queries.h"
 #include "allocator/validation.h"
 #include "base/status.h"
@@ -47,7 +48,9 @@ AttemptResult ChangeHandler::Attempt(PendingChange& change) {
   proto::Operation& operation = *record.mutable_operation();
   operation.set_request_key(change.identity.key);
   operation.set_request_digest(change.identity.digest);
-  operation.mutable_result()->set_moved_neighbor_count(change.moved_neighbor_count);
+  if (change.moved_neighbor_count > 0) {
+    operation.mutable_result()->set_moved_neighbor_count(change.moved_neighbor_count);
+  }
 
   if (request.has_create()) return Create(change, std::move(record));
   if (request.has_resize()) return Resize(change, std::move(record));
@@ -68,7 +71,7 @@ AttemptResult ChangeHandler::Create(PendingChange& change, Record record) {
   state_.ApplyNewestPolicy(record);
   CAPSULE_RETURN_IF_ERROR(CheckEndpoints(record));
   CAPSULE_RETURN_IF_ERROR(CheckQuota(request, record.tenant(), CountWords(record.spec().tables())));
-  record.mutable_operation()->set_creates(true);
+  record.mutable_operation()->set_creating_term(state_.GetTerm());
   record.set_state(proto::ALLOCATION_STATE_INSTALLING);
   record.set_epoch(1);
   record.set_token(GenerateToken());
@@ -182,13 +185,8 @@ AttemptResult ChangeHandler::Place(PendingChange& change, Record record) {
 
 AttemptResult ChangeHandler::OfferToCell(const PendingChange& change, Record record,
                                          const Tables& tables) {
-  const proto::RackConstraints& racks = record.spec().racks();
-  const char* obstacle = nullptr;
-  if (record.tenant().quota_words() > 0) {
-    obstacle = "its tenant has a quota, which one cell enforces";
-  } else if (!racks.affinity_group().empty() || !racks.anti_affinity_group().empty()) {
-    obstacle = "it is in a rack group, which one cell enforces";
-  } else if (HasMoreRows(record.spec().tables(), tables)) {
+  const char* obstacle = FindCellConfinement(record);
+  if (obstacle == nullptr && HasMoreRows(record.spec().tables(), tables)) {
     obstacle = "the same request shrinks a table; shrink it first";
   }
   if (obstacle != nullptr) {
@@ -225,13 +223,7 @@ AttemptResult ChangeHandler::HandleShortage(PendingChange& change,
 }
 
 AttemptResult ChangeHandler::FinishInLedger(Record record) {
-  AnnounceToken(record, context_.options.get_unix_time_ms());
-  record.set_revision(CellState::GetNextRevision(record));
-  Mutation mutation;
-  requests_.Finish(record.operation().request_key(), DescribeResult(record.operation(), record),
-                   mutation);
-  record.clear_operation();
-  state_.StoreRevision(std::move(record), std::move(mutation));
+  allocator::FinishInLedger(context_, state_, requests_, std::move(record));
   return {};
 }
 

@@ -1,11 +1,11 @@
 // What every part of a Cell shares: its options, the current time and the pending effects.
 #pragma once
 
+#include <absl/container/btree_set.h>
 #include <absl/status/status.h>
 #include <fmt/core.h>
 
 #include <deque>
-#include <set>
 #include <string>
 #include <string_view>
 #include <utility>
@@ -24,7 +24,7 @@ struct Context {
   TimePoint now;
   Effects effects;
   uint64_t last_call_id = 0;
-  std::set<RequestHandle> unanswered_handles;
+  absl::btree_set<RequestHandle> unanswered_handles;
   // Oldest first, bounded.
   std::deque<proto::FleetEvent> recent_events;
 

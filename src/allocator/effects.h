@@ -56,6 +56,7 @@ struct StoreResult {
 };
 
 // A probe is a datagram and everything else goes over a stream. The caller sets `message.sender`.
+// The placements of a Configure are already serialized: they appear once the message is parsed.
 struct OutgoingMessage {
   Address node_address;
   proto::NodeMessage message;

@@ -11,18 +11,6 @@ namespace {
 
 using Message = proto::CellMessage;
 
-// The part of `memory` that is on `switch_id`, which may be unknown.
-placement::CellMemory SelectSwitch(const placement::CellMemory& memory, SwitchId switch_id) {
-  placement::CellMemory selected;
-  if (const auto host = memory.switches().find(switch_id); host != memory.switches().end()) {
-    selected.SetSwitch(switch_id, host->second.rack, host->second.accepts_placements);
-    for (const auto& [id, resident] : host->second.residents) {
-      selected.SetResident(switch_id, id, resident);
-    }
-  }
-  return selected;
-}
-
 }  // namespace
 
 void Importer::Advance(const Record& record) {
@@ -77,7 +65,7 @@ void Importer::HandleOffer(const Message& offer) {
   record.set_ownership(Record::OWNERSHIP_IMPORTING);
   record.clear_primary();
   record.clear_operation();
-  *record.mutable_spec()->mutable_tables() = destination->layout().tables();
+  *record.mutable_spec()->mutable_tables() = offer.record().move().tables();
   proto::MoveRecord& move = *record.mutable_move();
   move.set_peer_cell(offer.from_cell());
   *move.mutable_peer() = offer.record().primary().host();
@@ -93,13 +81,11 @@ absl::StatusOr<proto::Residency> Importer::PlanDestination(const Record& offered
   const proto::MoveRecord& move = offered.move();
   CAPSULE_ASSIGN_OR_RETURN(placement::Demand demand, MakeDemand(state_, offered, move.tables()));
   demand.may_move_neighbor = false;
-  CAPSULE_ASSIGN_OR_RETURN(
-      const placement::Plan plan,
-      move.has_requested_switch_id()
-          ? placement::PlanCreate(SelectSwitch(state_.memory(), move.requested_switch_id()), demand)
-          : placement::PlanCreate(state_.memory(), demand));
+  if (move.has_requested_switch_id()) demand.switch_id = move.requested_switch_id();
+  CAPSULE_ASSIGN_OR_RETURN(const placement::Plan plan,
+                           placement::PlanCreate(state_.memory(), demand));
   return state_.MakeResidency(plan.switch_id, move.version(),
-                              MakeLayout(move.tables(), plan.layout));
+                              EncodeLayout(move.tables(), plan.layout));
 }
 
 void Importer::EndImport(Record record, const Message& message) {
@@ -130,6 +116,8 @@ void Importer::TakeOwnership(const proto::Residency& destination, const Message&
   record.clear_move();
   record.clear_revoked();
   record.clear_forwarding_cell();
+  record.set_results_complete_since_unix_ms(
+      std::max(record.results_complete_since_unix_ms(), commit.results_complete_since_unix_ms()));
   state_.ApplyNewestPolicy(record);
   context_.RecordEvent("allocation_imported", "allocation {:x} moved from cell {} to switch {}",
                        record.id(), commit.from_cell(), destination.host().switch_id());
@@ -152,8 +140,7 @@ void Importer::ConfirmOwnership(const Message& message) {
   if (!exists) {
     // Without the forwarding record, a retry ends at the other cell.
     requests_.ExportResults(message.allocation_id(), reply);
-  } else if (const auto* result =
-                 requests_.FindResult(message.record().operation().request_key())) {
+  } else if (const auto result = requests_.FindResult(message.record().operation().request_key())) {
     *reply.add_results() = *result;
   }
   SendAfterCommit(context_, ledger_, std::move(reply));

@@ -33,7 +33,7 @@ Leader::Leader(Context& context, proto::LedgerHead head)
       moves_(context, ledger_, state_, requests_, lifecycle_),
       importer_(context, ledger_, state_, requests_),
       scheduler_(context, state_, requests_),
-      maintenance_(context, state_),
+      maintenance_(context, state_, requests_),
       administration_(context, ledger_, state_, requests_, monitor_, lifecycle_),
       verifier_(context, ledger_, state_) {
   StartLoad();
@@ -51,6 +51,7 @@ void Leader::Tick() {
   }
   monitor_.Tick();
   scheduler_.Tick();
+  requests_.Tick();
   verifier_.Tick();
   // Maintenance must not see an allocation whose switch has just been declared down.
   RunWorkList();
@@ -130,11 +131,14 @@ void Leader::FinishLoad(const StoreResult& result) {
     resignation_ = {"another replica has taken over"};
     return;
   }
+  if (const absl::Status status = requests_.Load(*snapshot); !status.ok()) {
+    resignation_ = {GetMessage(status), kDamagedLedgerAbstention};
+    return;
+  }
   context_.RecordEvent("leader_elected",
                        "allocator {} leads cell {} in term {}, with {} allocations",
                        context_.options.replica_id, context_.options.cell, ledger_.head().term(),
                        snapshot->allocations.size());
-  requests_.Load(*snapshot);
   state_.Load(*snapshot);
   ledger_.SetLoaded();
   administration_.Bootstrap();
@@ -145,7 +149,7 @@ void Leader::RunWorkList() {
   is_ready_ = ledger_.is_loaded() && monitor_.HasSurveyed();
   if (!IsActive()) return;
   // A switch failure wakes all its allocations. No request may run until each is marked lost.
-  std::vector<AllocationId> advanced_ids;
+  absl::InlinedVector<AllocationId, 16> advanced_ids;
   while (const std::optional<AllocationId> id = state_.TakeWokenId()) {
     AdvanceAllocation(*id);
     advanced_ids.push_back(*id);
@@ -176,6 +180,10 @@ std::optional<proto::CellResponse> Leader::Dispatch(RequestHandle handle, Reques
   if (!request.is_operator() && (RequiresOperator(request) || !request.has_tenant())) {
     return MakeResponse(absl::PermissionDeniedError("the request needs the operator credential"));
   }
+  // The ledger of a halted cell lacks acknowledged changes.
+  if ((request.has_list() || request.has_get()) && state_.IsHalted()) {
+    return MakeResponse(DescribeHalt());
+  }
   if ((request.has_list() || request.has_get()) && !monitor_.HasCaughtUp()) {
     return MakeResponse(
         absl::UnavailableError("the new leader is waiting for its switches; retry"));
@@ -200,24 +208,30 @@ std::optional<proto::CellResponse> Leader::Dispatch(RequestHandle handle, Reques
         state_.allocations().GetTenantUsage(request.tenant().id()).word_count);
     return response;
   }
-  const absl::StatusOr<RequestIdentity> identity = IdentifyRequest(request);
+  absl::StatusOr<RequestIdentity> identity = IdentifyRequest(request);
   if (!identity.ok()) return MakeResponse(identity.status());
-  if (requests_.Begin(handle, *identity)) StartChange(*identity, std::move(request));
+  if (requests_.Begin(handle, *identity,
+                      state_.allocations().Find(identity->allocation_id).get())) {
+    StartChange(*std::move(identity), std::move(request));
+  }
   return std::nullopt;
 }
 
-void Leader::StartChange(const RequestIdentity& identity, Request request) {
+void Leader::StartChange(RequestIdentity identity, Request request) {
   if (request.has_recover()) {
     administration_.Recover(identity.key);
   } else if (state_.IsHalted()) {
-    requests_.Fail(identity.key,
-                   MakeError(absl::StatusCode::kFailedPrecondition, "cell {} is halted: {}",
-                             context_.options.cell, state_.cell().halt_reason()));
+    requests_.Fail(identity.key, DescribeHalt());
   } else if (request.has_change_switch()) {
     administration_.ChangeSwitch(identity.key, request.change_switch());
   } else {
-    scheduler_.Submit(identity, std::move(request));
+    scheduler_.Submit(std::move(identity), std::move(request));
   }
+}
+
+absl::Status Leader::DescribeHalt() const {
+  return MakeError(absl::StatusCode::kFailedPrecondition, "cell {} is halted: {}",
+                   context_.options.cell, state_.cell().halt_reason());
 }
 
 proto::CellResponse Leader::DescribeCell(bool include_events) {

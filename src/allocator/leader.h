@@ -51,7 +51,8 @@ class Leader {
   void AdvanceAllocation(AllocationId id);
   // Absent for a request that is answered later.
   std::optional<proto::CellResponse> Dispatch(RequestHandle handle, proto::CellRequest request);
-  void StartChange(const RequestIdentity& identity, proto::CellRequest request);
+  void StartChange(RequestIdentity identity, proto::CellRequest request);
+  absl::Status DescribeHalt() const;
   proto::CellResponse DescribeCell(bool include_events);
 
   Context& context_;

@@ -1,7 +1,5 @@
 #include "allocator/ledger_format.h"
 
-#include <algorithm>
-
 #include "base/status.h"
 
 namespace capsule::allocator {
@@ -13,13 +11,12 @@ constexpr std::string_view kSwitchPrefix = "switches/";
 constexpr std::string_view kAllocationPrefix = "allocations/";
 constexpr std::string_view kResultPrefix = "results/";
 
-// Null for a key that this format does not define.
+// Null for a result page, and for a key that this format does not define.
 google::protobuf::MessageLite* AddRecord(LedgerSnapshot& snapshot, std::string_view name) {
   if (name == kHeadName) return &snapshot.head;
   if (name == kCellName) return &snapshot.cell;
   if (name.starts_with(kSwitchPrefix)) return &snapshot.switches.emplace_back();
   if (name.starts_with(kAllocationPrefix)) return &snapshot.allocations.emplace_back();
-  if (name.starts_with(kResultPrefix)) return &snapshot.result_pages.emplace_back();
   return nullptr;
 }
 
@@ -62,13 +59,14 @@ absl::StatusOr<LedgerSnapshot> ParseLedger(uint32_t cell, const std::vector<KeyV
   LedgerSnapshot snapshot;
   for (const auto& [key, value] : entries) {
     if (!key.starts_with(prefix)) continue;
-    auto* record = AddRecord(snapshot, std::string_view(key).substr(prefix.size()));
+    const std::string_view name = std::string_view(key).substr(prefix.size());
+    if (name.starts_with(kResultPrefix)) snapshot.result_pages.push_back(value);
+    auto* record = AddRecord(snapshot, name);
     if (record != nullptr && !record->ParseFromString(value)) {
       return MakeError(absl::StatusCode::kDataLoss,
                        "record {} is damaged; restore the store from a backup", key);
     }
   }
-  std::ranges::sort(snapshot.result_pages, {}, &proto::ResultPage::number);
   return snapshot;
 }
 

@@ -30,11 +30,11 @@ struct LedgerSnapshot {
   proto::CellRecord cell;
   std::vector<proto::SwitchRecord> switches;
   std::vector<proto::AllocationRecord> allocations;
-  // In ascending order.
-  std::vector<proto::ResultPage> result_pages;
+  // Serialized ResultPage messages, in ascending order.
+  std::vector<std::string> result_pages;
 };
 
-// Decodes the result of a read of GetCellPrefix(cell).
+// Decodes the result of a read of GetCellPrefix(cell), which is in key order.
 absl::StatusOr<LedgerSnapshot> ParseLedger(uint32_t cell, const std::vector<KeyValue>& entries);
 
 }  // namespace capsule::allocator

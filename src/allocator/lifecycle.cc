@@ -9,6 +9,16 @@
 
 namespace capsule::allocator {
 
+void FinishInLedger(const Context& context, CellState& state, RequestLog& requests, Record record) {
+  AnnounceToken(record, context.options.get_unix_time_ms());
+  record.set_revision(CellState::GetNextRevision(record));
+  Mutation mutation;
+  requests.Finish(record.operation().request_key(), DescribeResult(record.operation(), record),
+                  mutation);
+  record.clear_operation();
+  state.StoreRevision(std::move(record), std::move(mutation));
+}
+
 void Lifecycle::Advance(const Record& record) {
   if (record.has_primary()) {
     AdvancePrimary(record);
@@ -47,7 +57,7 @@ void Lifecycle::DeclareLost(Record record, std::string reason, uint32_t min_epoc
   record.set_revision(CellState::GetNextRevision(record));
 
   Mutation mutation;
-  if (const proto::Operation& operation = record.operation(); !operation.creates()) {
+  if (const proto::Operation& operation = record.operation(); !IsCreate(operation)) {
     if (!operation.row_counts().empty()) {
       *record.mutable_spec()->mutable_tables() =
           ReplaceRowCounts(record.spec().tables(), operation.row_counts());
@@ -91,7 +101,7 @@ void Lifecycle::HandleRejection(Record record, const std::string& error) {
   std::string reason = fmt::format("switch {} rejected allocation {:x}: {}",
                                    record.primary().host().switch_id(), record.id(), error);
   context_.AppendEvent("placement_rejected", reason);
-  if (record.operation().creates()) {
+  if (state_.IsUnansweredCreate(record.operation())) {
     FailOperation(record, absl::InternalError(reason));
     BeginDeletion(record);
     state_.StoreAllocation(std::move(record));
@@ -103,7 +113,7 @@ void Lifecycle::HandleRejection(Record record, const std::string& error) {
 void Lifecycle::Complete(Record record, const proto::PlacementStatus& status) {
   record.clear_revoked();
   record.mutable_primary()->clear_retired_blocks();
-  proto::Operation operation = record.operation();
+  proto::Operation& operation = *record.mutable_operation();
 
   // A move cannot shrink a table, so a resize that moved may have a shrink left to do.
   if (!operation.row_counts().empty()) {
@@ -123,20 +133,21 @@ void Lifecycle::Complete(Record record, const proto::PlacementStatus& status) {
 
   if (operation.evicts()) *operation.mutable_result()->mutable_evictions() = status.evictions();
   const bool has_new_token = AnnounceToken(record, context_.options.get_unix_time_ms());
-  record.clear_operation();
   record.set_state(proto::ALLOCATION_STATE_SERVING);
   record.set_revision(record.revision() + 1);
   Mutation mutation;
   if (operation.creates()) {
-    // While the store has the create in progress, a later leader may fail it and delete the record.
+    // While the store has this create in progress, a later leader may fail it and delete the
+    // record.
     requests_.Finish(operation.request_key(), DescribeResult(operation, record), mutation);
   } else {
     // The change is committed and installed, so the client need not wait for a second transaction.
     requests_.FinishImmediately(operation.request_key(), DescribeResult(operation, record),
                                 mutation);
-    // The tenant's other clients wait for the token.
-    if (has_new_token) mutation.is_deferrable = false;
+    // The tenant's other clients wait for the allocation, or for its token.
+    if (has_new_token || IsCreate(operation)) mutation.is_deferrable = false;
   }
+  record.clear_operation();
   state_.StoreRevision(std::move(record), std::move(mutation));
 }
 

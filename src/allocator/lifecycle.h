@@ -10,6 +10,9 @@
 
 namespace capsule::allocator {
 
+// Stores `record` without its operation, which succeeds and involves no switch.
+void FinishInLedger(const Context& context, CellState& state, RequestLog& requests, Record record);
+
 class Lifecycle {
  public:
   Lifecycle(Context& context, CellState& state, RequestLog& requests)

@@ -2,6 +2,7 @@
 
 #include <utility>
 
+#include "allocator/lifecycle.h"
 #include "allocator/placer.h"
 #include "base/status.h"
 
@@ -81,10 +82,14 @@ void Maintenance::PlaceLostAllocation(Record record) {
   demand->may_move_neighbor = false;
   if (const auto plan = placement::PlanCreate(state_.memory(), *demand); plan.ok()) {
     AssignPrimary(state_, record, *plan);
-  } else if (record.operation().creates()) {
+  } else if (state_.IsUnansweredCreate(record.operation())) {
     // Its client has never been told that it exists.
     FailOperation(record, plan.status());
     BeginDeletion(record);
+  } else if (record.has_operation()) {
+    // An earlier leader may have answered this create, so it succeeds with a lost allocation.
+    FinishInLedger(context_, state_, requests_, std::move(record));
+    return;
   } else {
     return;
   }
@@ -92,10 +97,11 @@ void Maintenance::PlaceLostAllocation(Record record) {
 }
 
 void Maintenance::DrainSwitch(SwitchId switch_id) {
-  const AllocationIndex::Usage& usage = state_.allocations().GetSwitchUsage(switch_id);
+  const auto get_usage = [&]() -> auto& { return state_.allocations().GetSwitchUsage(switch_id); };
   Drain& drain = drains_[switch_id];
-  for (const AllocationId id : TakeNextIds(usage.ids, drain.cursor, kMaxConcurrentDrainMoves)) {
-    if (usage.waiting_ids.size() >= kMaxConcurrentDrainMoves) return;
+  for (const AllocationId id :
+       TakeNextIds(get_usage().ids, drain.cursor, kMaxConcurrentDrainMoves)) {
+    if (get_usage().waiting_ids.size() >= kMaxConcurrentDrainMoves) return;
     const RecordPointer record = state_.allocations().Find(id);
     if (!IsMovable(*record, switch_id)) continue;
     const absl::Status status = PlanAndStartMove(state_, *record, std::nullopt);

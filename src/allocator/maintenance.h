@@ -5,12 +5,14 @@
 #include <map>
 
 #include "allocator/cell_state.h"
+#include "allocator/request_log.h"
 
 namespace capsule::allocator {
 
 class Maintenance {
  public:
-  Maintenance(Context& context, CellState& state) : context_(context), state_(state) {}
+  Maintenance(Context& context, CellState& state, RequestLog& requests)
+      : context_(context), state_(state), requests_(requests) {}
 
   void Tick();
 
@@ -36,6 +38,7 @@ class Maintenance {
 
   Context& context_;
   CellState& state_;
+  RequestLog& requests_;
   AllocationId placement_cursor_ = 0;
   size_t placements_since_tick_ = 0;
   std::map<SwitchId, Drain> drains_;

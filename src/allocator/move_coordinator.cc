@@ -191,7 +191,7 @@ void MoveCoordinator::Commit(Record record, uint32_t pause_us) {
     *record.mutable_spec()->mutable_tables() = record.move().tables();
   } else {
     *record.mutable_primary() = record.move().destination();
-    *record.mutable_spec()->mutable_tables() = record.primary().layout().tables();
+    *record.mutable_spec()->mutable_tables() = DecodeLayout(record.primary().layout()).tables();
     record.clear_move();
   }
   state_.StoreAllocation(std::move(record));

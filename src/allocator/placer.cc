@@ -64,15 +64,15 @@ absl::StatusOr<placement::Demand> MakeDemand(const CellState& state, const Recor
 void AssignPrimary(const CellState& state, Record& record, const placement::Plan& plan) {
   record.set_last_version(record.last_version() + 1);
   record.set_version(record.last_version());
-  *record.mutable_primary() = state.MakeResidency(plan.switch_id, record.version(),
-                                                  MakeLayout(record.spec().tables(), plan.layout));
+  *record.mutable_primary() = state.MakeResidency(
+      plan.switch_id, record.version(), EncodeLayout(record.spec().tables(), plan.layout));
 }
 
 void StartMove(CellState& state, Record record, SwitchId destination, const Tables& tables,
                const placement::BlockLayout& blocks) {
   proto::MoveRecord& move = BeginMove(record);
   *move.mutable_destination() =
-      state.MakeResidency(destination, move.version(), MakeLayout(tables, blocks));
+      state.MakeResidency(destination, move.version(), EncodeLayout(tables, blocks));
   state.StoreAllocation(std::move(record));
 }
 

@@ -1,21 +1,22 @@
 #include "allocator/publisher.h"
 
+#include <algorithm>
+#include <map>
 #include <set>
 #include <utility>
 
 namespace capsule::allocator {
 namespace {
 
-// The residencies that have a placement, by switch.
-std::map<SwitchId, const proto::Residency*> ListPlacedResidencies(const Record* record) {
-  std::map<SwitchId, const proto::Residency*> residencies;
+Residencies ListPlacedResidencies(const Record* record) {
+  Residencies residencies;
   if (record == nullptr) return residencies;
-  if (record->has_primary()) residencies[record->primary().host().switch_id()] = &record->primary();
-  if (const proto::MoveRecord& move = record->move(); move.has_destination()) {
-    residencies[move.destination().host().switch_id()] = &move.destination();
-  }
+  if (record->has_primary()) residencies.push_back(&record->primary());
+  if (record->move().has_destination()) residencies.push_back(&record->move().destination());
   return residencies;
 }
+
+SwitchId GetSwitchId(const proto::Residency* residency) { return residency->host().switch_id(); }
 
 }  // namespace
 
@@ -24,25 +25,26 @@ Publisher::Publisher(Context& context, const Ledger& ledger) : context_(context)
 void Publisher::ApplySwitch(SwitchId switch_id, const proto::SwitchRecord* record) {
   have_switches_changed_ = true;
   if (record == nullptr) {
-    sessions_.erase(switch_id);
+    sessions_.Erase(switch_id);
     return;
   }
-  SwitchSession& session = sessions_.try_emplace(switch_id, context_).first->second;
+  SwitchSession& session = sessions_.FindOrInsert(switch_id, context_, due_switch_ids_);
   session.SetRecord(*record, ledger_.head().sequence());
 }
 
 void Publisher::ApplyAllocation(const Record* before, const Record* after) {
   const uint64_t sequence = ledger_.head().sequence();
   const auto placed = ListPlacedResidencies(after);
-  for (const auto& [switch_id, residency] : ListPlacedResidencies(before)) {
+  for (const proto::Residency* residency : ListPlacedResidencies(before)) {
     SwitchSession* session = FindSession(*residency);
-    if (session != nullptr && !placed.contains(switch_id)) {
+    if (session != nullptr &&
+        std::ranges::count(placed, GetSwitchId(residency), GetSwitchId) == 0) {
       session->RemovePlacement(before->id(), sequence);
     }
   }
-  for (const auto& [switch_id, residency] : placed) {
+  for (const proto::Residency* residency : placed) {
     if (SwitchSession* session = FindSession(*residency)) {
-      session->SetPlacement(MakePlacement(*after, *residency), sequence);
+      session->SetPlacement(after->id(), EncodePlacement(*after, *residency), sequence);
     }
   }
   if (after == nullptr || !IsOwned(*after)) return;
@@ -66,13 +68,14 @@ void Publisher::FinishTransaction() {
 }
 
 void Publisher::Flush() {
-  for (auto& [switch_id, session] : sessions_) session.Flush(ledger_.head());
+  std::ranges::sort(due_switch_ids_);
+  for (const SwitchId switch_id : due_switch_ids_) {
+    if (SwitchSession* session = FindSession(switch_id)) session->Flush(ledger_.head());
+  }
+  due_switch_ids_.clear();
 }
 
-SwitchSession* Publisher::FindSession(SwitchId switch_id) {
-  const auto entry = sessions_.find(switch_id);
-  return entry == sessions_.end() ? nullptr : &entry->second;
-}
+SwitchSession* Publisher::FindSession(SwitchId switch_id) { return sessions_.Find(switch_id); }
 
 SwitchSession* Publisher::FindSession(const proto::Residency& residency) {
   SwitchSession* session = FindSession(residency.host().switch_id());

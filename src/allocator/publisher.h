@@ -2,12 +2,12 @@
 // never see a change that a failover could undo.
 #pragma once
 
-#include <map>
 #include <vector>
 
 #include "allocator/ledger.h"
 #include "allocator/records.h"
 #include "allocator/switch_session.h"
+#include "placement/switch_table.h"
 
 namespace capsule::allocator {
 
@@ -35,7 +35,9 @@ class Publisher {
 
   Context& context_;
   const Ledger& ledger_;
-  std::map<SwitchId, SwitchSession> sessions_;
+  placement::SwitchTable<SwitchSession> sessions_;
+  // The sessions that have a Configure to send.
+  std::vector<SwitchId> due_switch_ids_;
   bool have_switches_changed_ = false;
   proto::ChangeBatch batch_;
 };

@@ -12,7 +12,7 @@ proto::Allocation DescribeInFull(CellState& state, const Record& record, bool in
   allocation.set_packets_per_s(traffic.packets_per_s.value_or(0));
   // The source of an undecided move may have failed, and its blocks may be another's already.
   if (include_layout && record.has_primary() && state.IsLive(record.primary())) {
-    *allocation.mutable_layout() = record.primary().layout();
+    *allocation.mutable_layout() = DecodeLayout(record.primary().layout());
   }
   return allocation;
 }
@@ -81,10 +81,9 @@ proto::SwitchStatus DescribeSwitch(CellState& state, const proto::SwitchRecord& 
   const AllocationIndex::Usage& usage = state.allocations().GetSwitchUsage(switch_id);
   status.set_allocation_count(usage.allocation_count);
   status.set_requested_words(usage.word_count);
-  const auto memory = state.memory().switches().find(switch_id);
-  const placement::FreeBlocks free_blocks = memory == state.memory().switches().end()
-                                                ? placement::FreeBlocks()
-                                                : memory->second.free_blocks;
+  const placement::SwitchMemory* memory = state.memory().switches().Find(switch_id);
+  const placement::FreeBlocks& free_blocks =
+      memory == nullptr ? placement::FreeBlocks() : memory->free_blocks;
   for (const uint32_t free_count : free_blocks.stage_counts()) {
     status.add_used_blocks(kBlocksPerStage - free_count);
   }

@@ -1,33 +1,14 @@
 #include "allocator/records.h"
 
 #include <algorithm>
-#include <set>
 
+#include "allocator/encoded_fields.h"
 #include "allocator/validation.h"
 #include "base/check.h"
 #include "base/status.h"
 
 namespace capsule::allocator {
 namespace {
-
-void CheckLayout(const Record& record, const proto::Layout& layout) {
-  const std::vector<uint32_t> block_counts = CountArrayBlocks(layout.tables());
-  CAPSULE_CHECK(std::ssize(block_counts) == layout.arrays_size(),
-                "allocation {:x} has {} arrays and {} block maps", record.id(), block_counts.size(),
-                layout.arrays_size());
-  uint32_t min_stage = 0;
-  for (int index = 0; index < layout.arrays_size(); ++index) {
-    const auto& blocks = layout.arrays(index).blocks();
-    CAPSULE_CHECK(static_cast<uint32_t>(blocks.size()) == block_counts[index],
-                  "array {} of allocation {:x} needs {} blocks and has {}", index, record.id(),
-                  block_counts[index], blocks.size());
-    const auto [first, last] = std::minmax_element(blocks.begin(), blocks.end());
-    CAPSULE_CHECK(placement::GetStage(*first) >= min_stage && *last < kBlocksPerSwitch,
-                  "array {} of allocation {:x} has blocks {} to {}, out of stage order", index,
-                  record.id(), *first, *last);
-    min_stage = placement::GetStage(*last) + 1;
-  }
-}
 
 proto::Access MakeAccess(const Record& record) {
   proto::Access access;
@@ -55,13 +36,20 @@ bool IsBusy(const Record& record) {
                               : record.state() != proto::ALLOCATION_STATE_LOST;
 }
 
+const char* FindCellConfinement(const Record& record) {
+  if (record.tenant().quota_words() > 0) return "its tenant has a quota, which one cell enforces";
+  const proto::RackConstraints& racks = record.spec().racks();
+  if (racks.affinity_group().empty() && racks.anti_affinity_group().empty()) return nullptr;
+  return "it is in a rack group, which one cell enforces";
+}
+
 bool AwaitsPlacement(const Record& record) {
   return IsOwned(record) && record.state() == proto::ALLOCATION_STATE_LOST &&
          !record.has_primary() && !record.has_move() && record.revoked().empty();
 }
 
-std::vector<const proto::Residency*> ListResidencies(const Record& record) {
-  std::vector<const proto::Residency*> residencies;
+Residencies ListResidencies(const Record& record) {
+  Residencies residencies;
   if (record.has_primary()) residencies.push_back(&record.primary());
   if (record.move().has_destination()) residencies.push_back(&record.move().destination());
   for (const proto::Residency& revoked : record.revoked()) residencies.push_back(&revoked);
@@ -69,12 +57,11 @@ std::vector<const proto::Residency*> ListResidencies(const Record& record) {
 }
 
 void CheckRecord(const Record& record) {
-  std::set<SwitchId> switch_ids;
-  for (const proto::Residency* residency : ListResidencies(record)) {
-    CAPSULE_CHECK(switch_ids.insert(residency->host().switch_id()).second,
-                  "allocation {:x} is on switch {} twice", record.id(),
-                  residency->host().switch_id());
-    CheckLayout(record, residency->layout());
+  const Residencies residencies = ListResidencies(record);
+  const auto get_switch_id = [](const auto* residency) { return residency->host().switch_id(); };
+  for (const proto::Residency* residency : residencies) {
+    CAPSULE_CHECK(std::ranges::count(residencies, get_switch_id(residency), get_switch_id) == 1,
+                  "allocation {:x} is on switch {} twice", record.id(), get_switch_id(residency));
   }
   const bool has_unfenced_epoch =
       std::ranges::any_of(record.revoked(), &proto::Residency::may_serve);
@@ -95,8 +82,11 @@ uint64_t CountChargedWords(const Record& record) {
   if (!IsVisible(record) && record.ownership() != Record::OWNERSHIP_IMPORTING) return 0;
   const uint64_t word_count = CountWords(record.spec().tables());
   const RowCounts& target = record.operation().row_counts();
-  if (target.empty()) return word_count;
-  return std::max(word_count, CountWords(ReplaceRowCounts(record.spec().tables(), target)));
+  uint64_t target_word_count = 0;
+  for (int index = 0; index < target.size(); ++index) {
+    target_word_count += uint64_t{target[index]} * record.spec().tables(index).array_count();
+  }
+  return std::max(word_count, target_word_count);
 }
 
 std::vector<uint32_t> CountArrayBlocks(const Tables& tables) {
@@ -119,23 +109,6 @@ bool HasMoreRows(const Tables& tables, const Tables& other) {
                              &proto::Table::row_count);
 }
 
-proto::Layout MakeLayout(const Tables& tables, const placement::BlockLayout& blocks) {
-  proto::Layout layout;
-  *layout.mutable_tables() = tables;
-  for (const auto& array : blocks) {
-    layout.add_arrays()->mutable_blocks()->Add(array.begin(), array.end());
-  }
-  return layout;
-}
-
-placement::BlockLayout GetBlocks(const proto::Layout& layout) {
-  placement::BlockLayout blocks;
-  for (const proto::BlockMap& array : layout.arrays()) {
-    blocks.emplace_back(array.blocks().begin(), array.blocks().end());
-  }
-  return blocks;
-}
-
 void BeginResizeInPlace(Record& record, const Tables& tables,
                         const placement::BlockLayout& blocks) {
   for (int index = 0; index < tables.size(); ++index) {
@@ -145,9 +118,9 @@ void BeginResizeInPlace(Record& record, const Tables& tables,
     }
   }
   proto::Residency& primary = *record.mutable_primary();
-  const auto retired = placement::ListRetiredBlocks(GetBlocks(primary.layout()), blocks);
+  const auto retired = placement::ListRetiredBlocks(DecodeBlocks(primary.layout()), blocks);
   primary.mutable_retired_blocks()->Assign(retired.begin(), retired.end());
-  *primary.mutable_layout() = MakeLayout(tables, blocks);
+  primary.set_layout(EncodeLayout(tables, blocks));
   *record.mutable_spec()->mutable_tables() = tables;
   record.set_last_version(record.last_version() + 1);
   record.set_version(record.last_version());
@@ -230,26 +203,30 @@ proto::CellResponse DescribeResult(const proto::Operation& operation, const Reco
   return response;
 }
 
-proto::Placement MakePlacement(const Record& record, const proto::Residency& residency) {
+std::string EncodePlacement(const Record& record, const proto::Residency& residency) {
   proto::Placement placement;
   placement.set_allocation_id(record.id());
   placement.set_tenant_id(record.tenant().id());
   placement.set_epoch(record.epoch());
   placement.set_version(residency.version());
-  *placement.mutable_layout() = residency.layout();
   *placement.mutable_access() = MakeAccess(record);
   const proto::MoveRecord& move = record.move();
-  if (!move.has_destination() && !move.has_peer()) {
+  if (move.has_destination() || move.has_peer()) {
+    const bool is_source = &residency == &record.primary();
+    const proto::Residency& counterpart = is_source ? move.destination() : record.primary();
+    placement.set_role(is_source ? proto::Placement::ROLE_SEND : proto::Placement::ROLE_RECEIVE);
+    *placement.mutable_peer() = move.has_peer() ? move.peer() : counterpart.host();
+    placement.set_move_version(move.version());
+    placement.set_cancel_move(is_source ? move.cancel_at_source() : move.cancel_at_destination());
+  } else {
     placement.set_report_result(record.operation().evicts());
-    return placement;
   }
-  const bool is_source = &residency == &record.primary();
-  const proto::Residency& counterpart = is_source ? move.destination() : record.primary();
-  placement.set_role(is_source ? proto::Placement::ROLE_SEND : proto::Placement::ROLE_RECEIVE);
-  *placement.mutable_peer() = move.has_peer() ? move.peer() : counterpart.host();
-  placement.set_move_version(move.version());
-  placement.set_cancel_move(is_source ? move.cancel_at_source() : move.cancel_at_destination());
-  return placement;
+  constexpr size_t kMaxFieldHeaderBytes = 4;
+  std::string bytes;
+  bytes.reserve(placement.ByteSizeLong() + kMaxFieldHeaderBytes + residency.layout().size());
+  placement.AppendToString(&bytes);
+  AppendBytesField(proto::Placement::kLayoutFieldNumber, residency.layout(), bytes);
+  return bytes;
 }
 
 }  // namespace capsule::allocator

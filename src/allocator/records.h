@@ -1,11 +1,13 @@
 // Pure functions of allocation records.
 #pragma once
 
+#include <absl/container/inlined_vector.h>
 #include <absl/status/status.h>
 
 #include <memory>
 #include <vector>
 
+#include "allocator/encoded_layout.h"
 #include "capsule/ledger.pb.h"
 #include "placement/block_layout.h"
 
@@ -13,7 +15,7 @@ namespace capsule::allocator {
 
 using Record = proto::AllocationRecord;
 using RecordPointer = std::shared_ptr<const Record>;
-using Tables = google::protobuf::RepeatedPtrField<proto::Table>;
+using Residencies = absl::InlinedVector<const proto::Residency*, 4>;
 using RowCounts = google::protobuf::RepeatedField<uint32_t>;
 
 inline bool IsOwned(const Record& record) { return record.ownership() == Record::OWNERSHIP_OWNED; }
@@ -24,13 +26,25 @@ bool IsVisible(const Record& record);
 // True while a change of the allocation is in progress, so that another must wait.
 bool IsBusy(const Record& record);
 
+// Nothing about the record waits for a switch or another cell.
+inline bool IsSettled(const Record& record) {
+  return !IsBusy(record) && !record.has_move() && record.revoked().empty();
+}
+
+inline bool IsCreate(const proto::Operation& operation) {
+  return operation.creates() || operation.creating_term() != 0;
+}
+
+// What keeps the allocation in its cell. Null if nothing does.
+const char* FindCellConfinement(const Record& record);
+
 // Lost, with every earlier epoch fenced, and without a switch.
 bool AwaitsPlacement(const Record& record);
 
 // The primary, the destination of a move and the revoked residencies. No two share a switch.
-std::vector<const proto::Residency*> ListResidencies(const Record& record);
+Residencies ListResidencies(const Record& record);
 
-// Aborts unless the record is consistent in itself.
+// Aborts unless the record is consistent in itself. DecodeBlocks checks its layouts.
 void CheckRecord(const Record& record);
 
 uint64_t CountWords(const Tables& tables);
@@ -44,9 +58,6 @@ Tables ReplaceRowCounts(Tables tables, const RowCounts& row_counts);
 
 // Some table of `tables` has more rows than the same table of `other`.
 bool HasMoreRows(const Tables& tables, const Tables& other);
-
-proto::Layout MakeLayout(const Tables& tables, const placement::BlockLayout& blocks);
-placement::BlockLayout GetBlocks(const proto::Layout& layout);
 
 // Starts a resize of the primary on its own switch.
 void BeginResizeInPlace(Record& record, const Tables& tables, const placement::BlockLayout& blocks);
@@ -71,7 +82,8 @@ proto::Allocation DescribeAllocation(const Record& record);
 // The answer to `operation`, which has left the allocation as `record`.
 proto::CellResponse DescribeResult(const proto::Operation& operation, const Record& record);
 
-// What the switch of `residency`, the primary or the destination of `record`, must do.
-proto::Placement MakePlacement(const Record& record, const proto::Residency& residency);
+// What the switch of `residency`, the primary or the destination of `record`, must do. A serialized
+// proto::Placement.
+std::string EncodePlacement(const Record& record, const proto::Residency& residency);
 
 }  // namespace capsule::allocator

@@ -1,6 +1,9 @@
 #include "allocator/request_log.h"
 
+#include <absl/strings/str_cat.h>
+
 #include <algorithm>
+#include <ranges>
 #include <utility>
 
 #include "allocator/validation.h"
@@ -9,10 +12,8 @@
 namespace capsule::allocator {
 namespace {
 
-// A page is rewritten for each result, and a new leader reads every page. Together these keep 8
-// MiB, which is about 40,000 results.
-constexpr size_t kFullPageBytes = 4096;
-constexpr size_t kMaxPageCount = 2048;
+// The wall clocks of two allocators may differ by this much.
+constexpr int64_t kMaxClockSkewMs = 1000;
 constexpr size_t kMaxExportedResults = 256;
 
 // FNV-1a. The value is stored, so it must not depend on the build or the process.
@@ -29,11 +30,12 @@ absl::StatusOr<RequestIdentity> IdentifyBody(const proto::CellRequest& request,
   Body body = original;
   // A retry may ask for only the rest of its queue timeout.
   if constexpr (requires { body.clear_queue_timeout_ms(); }) body.clear_queue_timeout_ms();
-  const std::string key = MakeRequestKey(request.is_operator(), request, body.request_id());
+  RequestIdentity identity{MakeRequestKey(request.is_operator(), request, body.request_id())};
   body.clear_request_id();
-  const std::string bytes =
-      fmt::format("{}/{}", static_cast<int>(request.body_case()), body.SerializeAsString());
-  RequestIdentity identity{key, ComputeDigest(bytes)};
+  std::string bytes = absl::StrCat(request.body_case(), "/");
+  body.AppendToString(&bytes);
+  identity.digest = ComputeDigest(bytes);
+  identity.first_attempt_unix_ms = request.first_attempt_unix_ms();
   if constexpr (requires { body.allocation_id(); }) identity.allocation_id = body.allocation_id();
   return identity;
 }
@@ -43,7 +45,7 @@ absl::StatusOr<RequestIdentity> IdentifyBody(const proto::CellRequest& request,
 std::string MakeRequestKey(bool is_operator, const proto::CellRequest& request,
                            const std::string& request_id) {
   const std::string caller = is_operator ? "" : std::to_string(request.tenant().id());
-  return fmt::format("{}/{}/{}", caller, request.attempt(), request_id);
+  return absl::StrCat(caller, "/", request.attempt(), "/", request_id);
 }
 
 absl::StatusOr<RequestIdentity> IdentifyRequest(const proto::CellRequest& request) {
@@ -67,15 +69,19 @@ absl::StatusOr<RequestIdentity> IdentifyRequest(const proto::CellRequest& reques
   }
 }
 
-proto::RequestResult EncodeResult(const RequestIdentity& identity, proto::CellResponse response) {
-  if (response.change().has_evictions()) {
-    response.mutable_change()->mutable_evictions()->clear_key_hashes();
-  }
+proto::RequestResult EncodeResult(const RequestIdentity& identity,
+                                  const proto::CellResponse& response) {
   proto::RequestResult result;
   result.set_request_key(identity.key);
   result.set_request_digest(identity.digest);
   result.set_allocation_id(identity.allocation_id);
-  result.set_response(response.SerializeAsString());
+  if (response.change().evictions().key_hashes().empty()) {
+    response.SerializeToString(result.mutable_response());
+  } else {
+    proto::CellResponse shortened = response;
+    shortened.mutable_change()->mutable_evictions()->clear_key_hashes();
+    shortened.SerializeToString(result.mutable_response());
+  }
   return result;
 }
 
@@ -85,35 +91,38 @@ proto::CellResponse DecodeResult(const proto::RequestResult& result) {
   return MakeResponse(absl::DataLossError("the stored result of the request is damaged"));
 }
 
-void RequestLog::Load(LedgerSnapshot& snapshot) {
-  for (proto::ResultPage& page : snapshot.result_pages) {
-    for (const proto::RequestResult& result : pages_.emplace_back(std::move(page)).results()) {
-      IndexResult(result);
-    }
-  }
+absl::Status RequestLog::Load(LedgerSnapshot& snapshot) {
   for (const proto::AllocationRecord& record : snapshot.allocations) {
     const proto::Operation& operation = record.operation();
     if (operation.request_key().empty()) continue;
     in_progress_[operation.request_key()].identity = {operation.request_key(),
                                                       operation.request_digest(), record.id()};
   }
+  return results_.Load(std::move(snapshot.result_pages));
 }
 
-bool RequestLog::Begin(RequestHandle handle, const RequestIdentity& identity) {
-  const auto result = results_.find(identity.key);
+bool RequestLog::Begin(RequestHandle handle, const RequestIdentity& identity,
+                       const proto::AllocationRecord* record) {
+  const std::optional<proto::RequestResult> result = results_.Find(identity.key);
   const auto running = in_progress_.find(identity.key);
-  if (result == results_.end() && running == in_progress_.end()) {
-    in_progress_[identity.key] = {identity, {handle}};
-    return true;
+  if (!result && running == in_progress_.end()) {
+    if (!MayHaveDroppedResult(identity, record)) {
+      in_progress_[identity.key] = {identity, {handle}};
+      return true;
+    }
+    ledger_.RespondAfterCommit(
+        handle, MakeResponse(absl::UnknownError(
+                    "the request was first sent before the oldest stored result, so it may have "
+                    "run; check the allocation, then repeat the call with a new request_id")));
+    return false;
   }
-  const uint64_t digest =
-      result != results_.end() ? result->second->request_digest() : running->second.identity.digest;
+  const uint64_t digest = result ? result->request_digest() : running->second.identity.digest;
   if (digest != 0 && digest != identity.digest) {
     ledger_.RespondAfterCommit(
         handle, MakeResponse(MakeInvalidArgument(
                     "request_id was already used for a different request; use a new ID")));
-  } else if (result != results_.end()) {
-    ledger_.RespondAfterCommit(handle, DecodeResult(*result->second));
+  } else if (result) {
+    ledger_.RespondAfterCommit(handle, DecodeResult(*result));
   } else {
     running->second.handles.push_back(handle);
   }
@@ -123,7 +132,7 @@ bool RequestLog::Begin(RequestHandle handle, const RequestIdentity& identity) {
 void RequestLog::Finish(const std::string& key, proto::CellResponse response, Mutation& mutation) {
   if (key.empty()) return;
   InProgress request = TakeInProgress(key);
-  AddResult(EncodeResult(request.identity, response), mutation);
+  results_.Add(EncodeResult(request.identity, response), mutation);
   mutation.commit_callbacks.emplace_back(
       [this, handles = std::move(request.handles), response = std::move(response)] {
         for (const RequestHandle handle : handles) context_.Respond(handle, response);
@@ -140,13 +149,17 @@ void RequestLog::Fail(const std::string& key, const absl::Status& status) {
   ledger_.Append(std::move(mutation));
 }
 
-void RequestLog::FinishImmediately(const std::string& key, const proto::CellResponse& response,
+void RequestLog::FinishImmediately(const std::string& key, proto::CellResponse response,
                                    Mutation& mutation) {
   if (key.empty()) return;
   const InProgress request = TakeInProgress(key);
-  AddResult(EncodeResult(request.identity, response), mutation);
-  for (const RequestHandle handle : request.handles) context_.Respond(handle, response);
-  mutation.is_deferrable = !request.handles.empty();
+  results_.Add(EncodeResult(request.identity, response), mutation);
+  if (request.handles.empty()) return;
+  mutation.is_deferrable = true;
+  for (size_t index = 0; index + 1 < request.handles.size(); ++index) {
+    context_.Respond(request.handles[index], response);
+  }
+  context_.Respond(request.handles.back(), std::move(response));
 }
 
 void RequestLog::Abandon(const std::string& key, const proto::CellResponse& response) {
@@ -156,12 +169,11 @@ void RequestLog::Abandon(const std::string& key, const proto::CellResponse& resp
 }
 
 void RequestLog::ExportResults(AllocationId id, proto::CellMessage& message) const {
-  const auto entry = allocation_results_.find(id);
-  if (entry == allocation_results_.end()) return;
-  const auto& results = entry->second;
-  std::for_each(std::prev(results.end(), std::min(results.size(), kMaxExportedResults)),
-                results.end(),
-                [&](const proto::RequestResult* result) { *message.add_results() = *result; });
+  std::vector<proto::RequestResult> results = results_.ListResults(id, kMaxExportedResults);
+  message.set_results_complete_since_unix_ms(results.size() == kMaxExportedResults
+                                                 ? context_.options.get_unix_time_ms()
+                                                 : results_.GetCompleteSinceUnixMs());
+  for (auto& result : std::views::reverse(results)) *message.add_results() = std::move(result);
 }
 
 void RequestLog::ImportResults(const proto::CellMessage& message) {
@@ -172,15 +184,10 @@ void RequestLog::ImportResults(const proto::CellMessage& message) {
   }
 }
 
-void RequestLog::ImportResult(proto::RequestResult result, Mutation& mutation) {
+void RequestLog::ImportResult(const proto::RequestResult& result, Mutation& mutation) {
   const std::string& key = result.request_key();
-  if (key.empty() || results_.contains(key) || IsInProgress(key)) return;
-  AddResult(std::move(result), mutation);
-}
-
-const proto::RequestResult* RequestLog::FindResult(const std::string& key) const {
-  const auto result = results_.find(key);
-  return result == results_.end() ? nullptr : result->second;
+  if (key.empty() || results_.Contains(key) || IsInProgress(key)) return;
+  results_.Add(result, mutation);
 }
 
 RequestLog::InProgress RequestLog::TakeInProgress(const std::string& key) {
@@ -188,34 +195,15 @@ RequestLog::InProgress RequestLog::TakeInProgress(const std::string& key) {
   return node ? std::move(node.mapped()) : InProgress{{.key = key}, {}};
 }
 
-void RequestLog::AddResult(proto::RequestResult result, Mutation& mutation) {
-  if (pages_.empty() || pages_.back().ByteSizeLong() >= kFullPageBytes) {
-    const uint64_t number = pages_.empty() ? 0 : pages_.back().number() + 1;
-    pages_.emplace_back().set_number(number);
-  }
-  if (pages_.size() > kMaxPageCount) DropOldestPage(mutation);
-  proto::ResultPage& page = pages_.back();
-  IndexResult(*page.add_results() = std::move(result));
-  mutation.writes.push_back(
-      {GetResultPageKey(context_.options.cell, page.number()), page.SerializeAsString()});
-}
-
-void RequestLog::IndexResult(const proto::RequestResult& result) {
-  results_[result.request_key()] = &result;
-  if (result.allocation_id() != 0) allocation_results_[result.allocation_id()].push_back(&result);
-}
-
-void RequestLog::DropOldestPage(Mutation& mutation) {
-  for (const proto::RequestResult& result : pages_.front().results()) {
-    results_.erase(result.request_key());
-    const auto entry = allocation_results_.find(result.allocation_id());
-    if (entry == allocation_results_.end()) continue;
-    entry->second.pop_front();
-    if (entry->second.empty()) allocation_results_.erase(entry);
-  }
-  mutation.writes.push_back(
-      {GetResultPageKey(context_.options.cell, pages_.front().number()), std::nullopt});
-  pages_.pop_front();
+bool RequestLog::MayHaveDroppedResult(const RequestIdentity& identity,
+                                      const proto::AllocationRecord* record) const {
+  const int64_t complete_since_unix_ms =
+      std::max(results_.GetCompleteSinceUnixMs(),
+               record == nullptr ? 0 : record->results_complete_since_unix_ms());
+  // A time in the future came from a wrong clock, and would refuse every request until then.
+  return identity.first_attempt_unix_ms != 0 &&
+         identity.first_attempt_unix_ms < complete_since_unix_ms + kMaxClockSkewMs &&
+         complete_since_unix_ms < context_.options.get_unix_time_ms() + kMaxClockSkewMs;
 }
 
 }  // namespace capsule::allocator

@@ -1,17 +1,17 @@
 // Makes requests idempotent. A request's result is committed together with its last change, and a
 // request in progress is recorded in its allocation, so a retry finds one or the other after any
-// failover. Results are kept in a bounded number of pages, and the oldest page is dropped first.
+// failover. A retry whose result may have been dropped is refused.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/inlined_vector.h>
 
-#include <deque>
-#include <list>
+#include <optional>
 #include <string>
-#include <vector>
 
 #include "allocator/ledger.h"
 #include "allocator/ledger_format.h"
+#include "allocator/result_store.h"
 
 namespace capsule::allocator {
 
@@ -22,6 +22,8 @@ struct RequestIdentity {
   uint64_t digest = 0;
   // 0 when the request names none.
   AllocationId allocation_id = 0;
+  // See CellRequest.
+  int64_t first_attempt_unix_ms = 0;
 };
 
 std::string MakeRequestKey(bool is_operator, const proto::CellRequest& request,
@@ -30,19 +32,25 @@ std::string MakeRequestKey(bool is_operator, const proto::CellRequest& request,
 // INVALID_ARGUMENT unless `request` is a change with a valid request ID.
 absl::StatusOr<RequestIdentity> IdentifyRequest(const proto::CellRequest& request);
 
-proto::RequestResult EncodeResult(const RequestIdentity& identity, proto::CellResponse response);
+proto::RequestResult EncodeResult(const RequestIdentity& identity,
+                                  const proto::CellResponse& response);
 proto::CellResponse DecodeResult(const proto::RequestResult& result);
 
 class RequestLog {
  public:
-  RequestLog(Context& context, Ledger& ledger) : context_(context), ledger_(ledger) {}
+  RequestLog(Context& context, Ledger& ledger)
+      : context_(context), ledger_(ledger), results_(context, ledger) {}
 
   // Takes the result pages out of `snapshot`, and notes the operations in progress.
-  void Load(LedgerSnapshot& snapshot);
+  absl::Status Load(LedgerSnapshot& snapshot);
+
+  void Tick() { results_.Tick(); }
 
   // Returns true if the request is new: the caller must run it and eventually call Finish or
-  // Abandon. Otherwise `handle` gets the result of the earlier copy.
-  bool Begin(RequestHandle handle, const RequestIdentity& identity);
+  // Abandon. Otherwise `handle` gets the result of the earlier copy, or an error. `record` is
+  // that of the allocation that the request names, or null.
+  bool Begin(RequestHandle handle, const RequestIdentity& identity,
+             const proto::AllocationRecord* record);
 
   // Adds the result to `mutation`, and answers once that is committed. Does nothing for an empty
   // key. For an unknown key, this makes `response` the answer to any request that uses it later.
@@ -54,8 +62,7 @@ class RequestLog {
   // Like Finish, but answers at once, so that `mutation` can be deferred.
   // For a request whose success or failure follows from committed
   // state alone, so that a later leader would reach the same outcome.
-  void FinishImmediately(const std::string& key, const proto::CellResponse& response,
-                         Mutation& mutation);
+  void FinishImmediately(const std::string& key, proto::CellResponse response, Mutation& mutation);
 
   // Answers without keeping a result, so that a retry runs again.
   void Abandon(const std::string& key, const proto::CellResponse& response);
@@ -65,29 +72,27 @@ class RequestLog {
   void ExportResults(AllocationId id, proto::CellMessage& message) const;
   void ImportResults(const proto::CellMessage& message);
   // Adds the result to `mutation`, unless its key is known.
-  void ImportResult(proto::RequestResult result, Mutation& mutation);
+  void ImportResult(const proto::RequestResult& result, Mutation& mutation);
 
   bool IsInProgress(const std::string& key) const { return in_progress_.contains(key); }
-  const proto::RequestResult* FindResult(const std::string& key) const;
+  std::optional<proto::RequestResult> FindResult(const std::string& key) const {
+    return results_.Find(key);
+  }
 
  private:
   struct InProgress {
     RequestIdentity identity;
-    std::vector<RequestHandle> handles;
+    absl::InlinedVector<RequestHandle, 2> handles;
   };
 
   InProgress TakeInProgress(const std::string& key);
-  void AddResult(proto::RequestResult result, Mutation& mutation);
-  void IndexResult(const proto::RequestResult& result);
-  void DropOldestPage(Mutation& mutation);
+  bool MayHaveDroppedResult(const RequestIdentity& identity,
+                            const proto::AllocationRecord* record) const;
 
   Context& context_;
   Ledger& ledger_;
-  std::deque<proto::ResultPage> pages_;
-  // The hash maps are never iterated. The results are in `pages_`.
-  absl::flat_hash_map<std::string, const proto::RequestResult*> results_;
-  // Oldest first.
-  absl::flat_hash_map<AllocationId, std::list<const proto::RequestResult*>> allocation_results_;
+  ResultStore results_;
+  // Never iterated.
   absl::flat_hash_map<std::string, InProgress> in_progress_;
 };
 

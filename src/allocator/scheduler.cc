@@ -24,7 +24,7 @@ Scheduler::Scheduler(Context& context, CellState& state, RequestLog& requests)
 void Scheduler::Submit(RequestIdentity identity, proto::CellRequest request) {
   const std::string key = identity.key;
   Entry& entry = entries_[key];
-  const RecordPointer resized = state_.allocations().Find(request.resize().allocation_id());
+  const RecordPointer resized = state_.allocations().Find(identity.allocation_id);
   entry.tenant_id = (resized ? resized->tenant() : request.tenant()).id();
   entry.queue_deadline = context_.now + GetQueueTimeout(request);
   entry.change = {.identity = std::move(identity), .request = std::move(request)};
@@ -42,8 +42,7 @@ absl::Status Scheduler::Cancel(const proto::CellRequest& request) {
   }
   const absl::Status cancellation = absl::CancelledError("the request was cancelled");
   std::optional<proto::CellResponse> result;
-  if (const proto::RequestResult* stored = requests_.FindResult(key))
-    result = DecodeResult(*stored);
+  if (const auto stored = requests_.FindResult(key)) result = DecodeResult(*stored);
   if (entries_.contains(key)) {
     Remove(key, cancellation);
   } else if (!result && !requests_.IsInProgress(key)) {

@@ -3,7 +3,9 @@
 // nothing: after a failover the front end sends them again.
 #pragma once
 
-#include <map>
+#include <absl/container/flat_hash_map.h>
+#include <absl/container/node_hash_map.h>
+
 #include <set>
 #include <string>
 #include <vector>
@@ -55,9 +57,10 @@ class Scheduler {
   CellState& state_;
   RequestLog& requests_;
   ChangeHandler handler_;
-  std::map<std::string, Entry> entries_;
+  // The hash maps are never iterated.
+  absl::node_hash_map<std::string, Entry> entries_;
   // May hold the keys of cancelled entries.
-  std::map<AllocationId, std::vector<std::string>> waiting_keys_;
+  absl::flat_hash_map<AllocationId, std::vector<std::string>> waiting_keys_;
   AdmissionQueue queue_;
   std::set<std::pair<TimePoint, std::string>> deadlines_;
   uint64_t served_release_count_ = 0;

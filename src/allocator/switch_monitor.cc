@@ -31,9 +31,12 @@ SwitchMonitor::SwitchMonitor(Context& context, const Ledger& ledger, Publisher& 
 
 void SwitchMonitor::Tick() {
   if (context_.now >= probe_time_) SendProbes();
-  if (state_.IsHalted() || !HasSurveyed()) return;
+  if (state_.IsHalted() || !HasSurveyed() || steady_change_count_ == state_.switch_change_count()) {
+    return;
+  }
+  steady_change_count_ = state_.switch_change_count();
   DetectFailures();
-  UpdateSwitches();
+  if (!UpdateSwitches()) steady_change_count_.reset();
 }
 
 void SwitchMonitor::HandleHeartbeat(const proto::Heartbeat& heartbeat) {
@@ -57,6 +60,7 @@ void SwitchMonitor::HandleHeartbeat(const proto::Heartbeat& heartbeat) {
       heartbeat.holds_lease() ? 0 : contact.leaseless_heartbeat_count + 1;
   contact.heartbeat = heartbeat;
   if (state_.IsHalted()) return;
+  if (record->state() != proto::SWITCH_STATE_UP) steady_change_count_.reset();
 
   SwitchSession* session = publisher_.FindSession(switch_id);
   if (session != nullptr) session->HandleHeartbeat(heartbeat);
@@ -174,7 +178,7 @@ void SwitchMonitor::SendProbes() {
   if (probe_time_ <= context_.now + kHeartbeatInterval / 2) {
     probe_time_ = context_.now + kHeartbeatInterval;
   }
-  std::erase_if(contacts_, [&](const auto& entry) { return !state_.FindSwitch(entry.first); });
+  absl::erase_if(contacts_, [&](const auto& entry) { return !state_.FindSwitch(entry.first); });
   proto::NodeMessage message;
   message.mutable_probe()->set_term(ledger_.head().term());
   message.mutable_probe()->set_counter(probe_counter_ + 1);
@@ -183,6 +187,7 @@ void SwitchMonitor::SendProbes() {
     context_.Send(record.spec().node_address(), message);
   }
   ++probe_counter_;
+  steady_change_count_.reset();
 }
 
 void SwitchMonitor::DetectFailures() {
@@ -227,18 +232,24 @@ void SwitchMonitor::DetectFailures() {
   }
 }
 
-void SwitchMonitor::UpdateSwitches() {
+bool SwitchMonitor::UpdateSwitches() {
+  bool is_steady = true;
   for (const auto& [switch_id, record] : state_.switches()) {
-    const bool is_responsive = IsResponsive(GetContact(switch_id));
-    if (record.state() == proto::SWITCH_STATE_UP && is_responsive) {
-      witnesses_.UpdateWitnesses(record);
+    const Contact& contact = GetContact(switch_id);
+    const bool is_responsive = IsResponsive(contact);
+    if (record.state() == proto::SWITCH_STATE_UP) {
+      // With one unanswered probe, a switch cannot become suspected before the next.
+      is_steady &= is_responsive && witnesses_.UpdateWitnesses(record) &&
+                   probe_counter_ - contact.probe_counter <= 1;
     } else if (record.state() == proto::SWITCH_STATE_DOWN) {
+      is_steady &= !is_responsive && record.unfenced_generation() == 0;
       witnesses_.AdvanceFence(record);
       // It gets a lease again only after it has removed everything that it held.
       const SwitchSession* session = state_.FindCommittedSession(switch_id);
       if (is_responsive && session != nullptr && session->IsQuiescent()) Admit(record, "returned");
     }
   }
+  return is_steady;
 }
 
 void SwitchMonitor::Admit(proto::SwitchRecord record, std::string_view cause) {

@@ -5,7 +5,9 @@
 // of a silence. So the short timeout applies only when a witness reports the same silence.
 #pragma once
 
-#include <map>
+#include <absl/container/node_hash_map.h>
+
+#include <optional>
 #include <string_view>
 
 #include "allocator/cell_state.h"
@@ -65,7 +67,8 @@ class SwitchMonitor {
   Duration GetSilenceTimeout(const proto::SwitchRecord& record);
   void SendProbes();
   void DetectFailures();
-  void UpdateSwitches();
+  // Returns true if nothing can fall due before the next probe.
+  bool UpdateSwitches();
   void Admit(proto::SwitchRecord record, std::string_view cause);
   void HaltIfAhead(SwitchId switch_id, uint64_t term, uint64_t sequence);
 
@@ -74,7 +77,9 @@ class SwitchMonitor {
   Publisher& publisher_;
   CellState& state_;
   WitnessManager witnesses_;
-  std::map<SwitchId, Contact> contacts_;
+  absl::node_hash_map<SwitchId, Contact> contacts_;
+  // While this is the state's switch_change_count, ticks between two probes have nothing to do.
+  std::optional<uint64_t> steady_change_count_;
   uint64_t probe_counter_ = 0;
   TimePoint probe_time_;
   bool has_surveyed_ = false;

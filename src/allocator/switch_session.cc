@@ -1,5 +1,6 @@
 #include "allocator/switch_session.h"
 
+#include <algorithm>
 #include <utility>
 
 namespace capsule::allocator {
@@ -16,36 +17,41 @@ void SwitchSession::SetRecord(proto::SwitchRecord record, uint64_t sequence) {
     progress_.start_sequence = progress_.last_change_sequence = sequence;
   }
   record_ = std::move(record);
+  ScheduleFlush();
 }
 
 void SwitchSession::SetMembership(proto::Membership membership, uint64_t sequence) {
   if (membership.SerializeAsString() == membership_.SerializeAsString()) return;
   membership_ = std::move(membership);
   membership_sequence_ = progress_.last_change_sequence = sequence;
+  ScheduleFlush();
 }
 
-void SwitchSession::SetPlacement(const proto::Placement& placement, uint64_t sequence) {
-  std::string bytes = placement.SerializeAsString();
-  std::string& current = progress_.placements[placement.allocation_id()];
-  if (bytes == current) return;
-  current = std::move(bytes);
-  progress_.unconfirmed_changes[placement.allocation_id()] = progress_.last_change_sequence =
-      sequence;
+void SwitchSession::SetPlacement(AllocationId id, std::string placement, uint64_t sequence) {
+  std::string& current = progress_.placements[id];
+  if (placement == current) return;
+  current = std::move(placement);
+  progress_.unconfirmed_changes[id] = progress_.last_change_sequence = sequence;
+  ScheduleFlush();
 }
 
 void SwitchSession::RemovePlacement(AllocationId id, uint64_t sequence) {
   progress_.placements.erase(id);
   progress_.unconfirmed_changes[id] = progress_.last_change_sequence = sequence;
+  ScheduleFlush();
 }
 
 void SwitchSession::HandleHeartbeat(const proto::Heartbeat& heartbeat) {
-  has_heartbeat_ = true;
+  if (!std::exchange(has_heartbeat_, true)) ScheduleFlush();
   if (heartbeat.incarnation() != record_.incarnation()) return;
   progress_.holds_lease = heartbeat.holds_lease();
   const bool is_behind = progress_.confirmed_sequence < progress_.last_change_sequence ||
                          progress_.report_number < heartbeat.report_number();
   if (is_behind) ++progress_.lagging_heartbeat_count;
-  if (is_behind && context_.now - send_time_ >= kMinResendInterval) is_resend_due_ = true;
+  if (is_behind && context_->now - send_time_ >= kMinResendInterval) {
+    is_resend_due_ = true;
+    ScheduleFlush();
+  }
 }
 
 bool SwitchSession::HandleReport(const proto::Report& report) {
@@ -61,27 +67,22 @@ bool SwitchSession::HandleReport(const proto::Report& report) {
   progress_.report_number = report.report_number();
   progress_.confirmed_sequence = report.sequence();
   progress_.holds_lease = report.holds_lease();
-  std::erase_if(progress_.unconfirmed_changes,
-                [&](const auto& change) { return change.second <= report.sequence(); });
+  absl::erase_if(progress_.unconfirmed_changes,
+                 [&](const auto& change) { return change.second <= report.sequence(); });
   progress_.statuses.clear();
   for (const proto::PlacementStatus& status : report.statuses()) {
     progress_.statuses[status.allocation_id()] = status;
   }
+  ScheduleFlush();
   return true;
 }
 
 void SwitchSession::Flush(const proto::LedgerHead& head) {
+  is_flush_scheduled_ = false;
+  if (!IsSendDue()) return;
   const bool is_complete = progress_.confirmed_sequence == 0;
-  // Changes made while a complete Configure is in flight wait for its confirmation.
-  const bool has_unsent_changes = is_complete
-                                      ? progress_.sent_sequence == 0
-                                      : progress_.sent_sequence < progress_.last_change_sequence;
-  if (!has_heartbeat_ || record_.state() == proto::SWITCH_STATE_JOINING ||
-      !(has_unsent_changes || is_resend_due_)) {
-    return;
-  }
   is_resend_due_ = false;
-  send_time_ = context_.now;
+  send_time_ = context_->now;
   progress_.sent_sequence = head.sequence();
 
   proto::NodeMessage message;
@@ -92,19 +93,24 @@ void SwitchSession::Flush(const proto::LedgerHead& head) {
   configure.set_complete(is_complete);
   configure.set_base_sequence(progress_.confirmed_sequence);
   if (!HasConfirmedMembership()) *configure.mutable_membership() = membership_;
+  // An unknown field is serialized as it is, so the receiver finds it among `placements`.
+  const auto add_placement = [&](const std::string& placement) {
+    configure.GetReflection()
+        ->MutableUnknownFields(&configure)
+        ->AddLengthDelimited(proto::Configure::kPlacementsFieldNumber, placement);
+  };
   if (is_complete) {
-    for (const auto& [id, bytes] : progress_.placements)
-      configure.add_placements()->ParseFromString(bytes);
+    for (const AllocationId id : ListPlacedIds()) add_placement(progress_.placements.at(id));
   } else {
     for (const auto& [id, sequence] : progress_.unconfirmed_changes) {
       if (const auto entry = progress_.placements.find(id); entry != progress_.placements.end()) {
-        configure.add_placements()->ParseFromString(entry->second);
+        add_placement(entry->second);
       } else {
         configure.add_removed_allocation_ids(id);
       }
     }
   }
-  context_.Send(record_.spec().node_address(), std::move(message));
+  context_->Send(record_.spec().node_address(), std::move(message));
 }
 
 const proto::PlacementStatus* SwitchSession::FindStatus(AllocationId id) const {
@@ -130,14 +136,38 @@ bool SwitchSession::IsStalled() const {
 
 std::vector<proto::Placement> SwitchSession::ListPlacements() const {
   std::vector<proto::Placement> placements;
-  for (const auto& [id, bytes] : progress_.placements)
-    placements.emplace_back().ParseFromString(bytes);
+  for (const AllocationId id : ListPlacedIds()) {
+    placements.emplace_back().ParseFromString(progress_.placements.at(id));
+  }
   return placements;
 }
 
 bool SwitchSession::IsQuiescent() const {
   return progress_.confirmed_sequence != 0 && progress_.unconfirmed_changes.empty() &&
          progress_.statuses.empty();
+}
+
+bool SwitchSession::IsSendDue() const {
+  // Changes made while a complete Configure is in flight wait for its confirmation.
+  const bool has_unsent_changes = progress_.confirmed_sequence == 0
+                                      ? progress_.sent_sequence == 0
+                                      : progress_.sent_sequence < progress_.last_change_sequence;
+  return has_heartbeat_ && record_.state() != proto::SWITCH_STATE_JOINING &&
+         (has_unsent_changes || is_resend_due_);
+}
+
+void SwitchSession::ScheduleFlush() {
+  if (IsSendDue() && !std::exchange(is_flush_scheduled_, true)) {
+    due_switch_ids_->push_back(record_.spec().id());
+  }
+}
+
+std::vector<AllocationId> SwitchSession::ListPlacedIds() const {
+  std::vector<AllocationId> ids;
+  ids.reserve(progress_.placements.size());
+  for (const auto& [id, placement] : progress_.placements) ids.push_back(id);
+  std::ranges::sort(ids);
+  return ids;
 }
 
 }  // namespace capsule::allocator

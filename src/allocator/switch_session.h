@@ -3,7 +3,9 @@
 // resends.
 #pragma once
 
-#include <map>
+#include <absl/container/btree_map.h>
+#include <absl/container/flat_hash_map.h>
+
 #include <string>
 #include <vector>
 
@@ -13,14 +15,17 @@ namespace capsule::allocator {
 
 class SwitchSession {
  public:
-  explicit SwitchSession(Context& context) : context_(context) {}
+  // The session appends its switch to `due_switch_ids` when it needs a call of Flush.
+  SwitchSession(Context& context, std::vector<SwitchId>& due_switch_ids)
+      : context_(&context), due_switch_ids_(&due_switch_ids) {}
 
   // The next four take committed state. `sequence` is the transaction that made the change.
 
   // A new generation or incarnation starts the session again, without placements.
   void SetRecord(proto::SwitchRecord record, uint64_t sequence);
   void SetMembership(proto::Membership membership, uint64_t sequence);
-  void SetPlacement(const proto::Placement& placement, uint64_t sequence);
+  // `placement` is a serialized proto::Placement.
+  void SetPlacement(AllocationId id, std::string placement, uint64_t sequence);
   void RemovePlacement(AllocationId id, uint64_t sequence);
 
   // `heartbeat` answers a probe of this term.
@@ -51,11 +56,11 @@ class SwitchSession {
  private:
   // Everything that a new generation discards.
   struct Progress {
-    // Serialized, which is compact and quick to compare.
-    std::map<AllocationId, std::string> placements;
+    // Serialized, as they are sent.
+    absl::flat_hash_map<AllocationId, std::string> placements;
     // The sequence of each change that the switch has not confirmed.
-    std::map<AllocationId, uint64_t> unconfirmed_changes;
-    std::map<AllocationId, proto::PlacementStatus> statuses;
+    absl::btree_map<AllocationId, uint64_t> unconfirmed_changes;
+    absl::flat_hash_map<AllocationId, proto::PlacementStatus> statuses;
     uint64_t start_sequence = 0;
     uint64_t last_change_sequence = 0;
     // 0 until the switch has confirmed a complete Configure.
@@ -67,7 +72,13 @@ class SwitchSession {
     bool holds_lease = false;
   };
 
-  Context& context_;
+  bool IsSendDue() const;
+  void ScheduleFlush();
+  // In ascending order.
+  std::vector<AllocationId> ListPlacedIds() const;
+
+  Context* context_;
+  std::vector<SwitchId>* due_switch_ids_;
   proto::SwitchRecord record_;
   proto::Membership membership_;
   uint64_t membership_sequence_ = 0;
@@ -75,6 +86,7 @@ class SwitchSession {
   // Nothing is sent before a heartbeat has shown that the switch is not ahead of the store.
   bool has_heartbeat_ = false;
   bool is_resend_due_ = false;
+  bool is_flush_scheduled_ = false;
   TimePoint send_time_;
 };
 

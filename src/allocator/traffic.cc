@@ -9,6 +9,8 @@ namespace {
 constexpr double kSmoothingS = 2;
 // Reports that were delayed and arrive together would give absurd rates.
 constexpr double kMinSampleIntervalS = 0.5;
+// A rate that decays below this becomes 0, and then no longer changes.
+constexpr double kIdlePacketsPerS = 0.01;
 
 uint64_t CountCapsules(const proto::TrafficCounters& counters) {
   return counters.executed() + counters.faulted() + counters.throttled() + counters.deferred();
@@ -26,6 +28,7 @@ void Traffic::AddSample(TimePoint now, uint64_t sample_generation,
     const double rate = static_cast<double>(sample.executed() - counters.executed()) / interval_s;
     const double previous = packets_per_s.value_or(rate);
     packets_per_s = previous + (rate - previous) * std::min(1.0, interval_s / kSmoothingS);
+    if (rate == 0 && *packets_per_s < kIdlePacketsPerS) packets_per_s = 0;
   }
   counters = sample;
   sample_time = now;

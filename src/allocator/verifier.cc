@@ -1,7 +1,8 @@
 #include "allocator/verifier.h"
 
+#include <absl/container/flat_hash_set.h>
+
 #include <algorithm>
-#include <set>
 #include <utility>
 
 namespace capsule::allocator {
@@ -13,7 +14,7 @@ constexpr size_t kMaxConcurrentInspections = 4;
 
 void FindOverlaps(SwitchId switch_id, const proto::Inspection& inspection,
                   proto::VerifyResult& result) {
-  std::map<placement::BlockId, AllocationId> owners;
+  absl::flat_hash_map<placement::BlockId, AllocationId> owners(inspection.used_blocks_size());
   for (const proto::Placement& placement : inspection.placements()) {
     for (const proto::BlockMap& array : placement.layout().arrays()) {
       for (const placement::BlockId block : array.blocks()) {
@@ -27,6 +28,14 @@ void FindOverlaps(SwitchId switch_id, const proto::Inspection& inspection,
     }
   }
   result.set_block_count(result.block_count() + owners.size());
+}
+
+bool HaveEqualBlocks(const proto::Layout& layout, const placement::BlockLayout& blocks) {
+  bool is_equal = std::cmp_equal(layout.arrays_size(), blocks.size());
+  for (int array = 0; is_equal && array < layout.arrays_size(); ++array) {
+    is_equal = std::ranges::equal(layout.arrays(array).blocks(), blocks[array]);
+  }
+  return is_equal;
 }
 
 }  // namespace
@@ -144,7 +153,7 @@ void Verifier::CompareAllocations(const Expectation& expectation,
     } else if (placement->tenant_id() != record->tenant().id()) {
       problem = fmt::format("belongs to tenant {}; the ledger has {}", placement->tenant_id(),
                             record->tenant().id());
-    } else if (GetBlocks(placement->layout()) != GetBlocks(record->primary().layout()) ||
+    } else if (!HaveEqualBlocks(placement->layout(), DecodeBlocks(record->primary().layout())) ||
                CountWords(placement->layout().tables()) != CountWords(record->spec().tables())) {
       problem = "has other bounds than the ledger";
     } else {
@@ -162,7 +171,7 @@ void Verifier::FindLeaks(const Expectation& expectation, const proto::Inspection
     return;
   }
   AllocationIdSet placed_ids;
-  std::set<placement::BlockId> granted;
+  absl::flat_hash_set<placement::BlockId> granted(inspection.used_blocks_size());
   for (const proto::Placement& placement : session->ListPlacements()) {
     placed_ids.insert(placement.allocation_id());
     for (const proto::BlockMap& array : placement.layout().arrays()) {
@@ -174,8 +183,8 @@ void Verifier::FindLeaks(const Expectation& expectation, const proto::Inspection
     result.add_problems(fmt::format("switch {}: allocation {:x} is not in the ledger",
                                     expectation.switch_id, placement.allocation_id()));
   }
-  const std::set<placement::BlockId> used(inspection.used_blocks().begin(),
-                                          inspection.used_blocks().end());
+  const absl::flat_hash_set<placement::BlockId> used(inspection.used_blocks().begin(),
+                                                     inspection.used_blocks().end());
   if (used != granted) {
     result.add_problems(fmt::format("switch {}: its {} used blocks are not the ledger's {}",
                                     expectation.switch_id, used.size(), granted.size()));

@@ -41,7 +41,7 @@ std::vector<SwitchId> ChooseWitnesses(WitnessCandidate subject,
 void WitnessManager::SetCandidates(std::vector<WitnessCandidate> candidates) {
   if (candidates == candidates_) return;
   candidates_ = std::move(candidates);
-  best_sets_.clear();
+  best_sets_ = {};
 }
 
 void WitnessManager::AppendWitnessSet(proto::SwitchRecord& record) {
@@ -50,14 +50,15 @@ void WitnessManager::AppendWitnessSet(proto::SwitchRecord& record) {
   record.add_witness_sets()->mutable_switch_ids()->Assign(best.begin(), best.end());
 }
 
-void WitnessManager::UpdateWitnesses(const proto::SwitchRecord& record) {
+bool WitnessManager::UpdateWitnesses(const proto::SwitchRecord& record) {
+  if (record.witness_sets_size() == 1 && IsCurrentSetBest(record)) return true;
   const SwitchSession* session = state_.FindCommittedSession(record.spec().id());
-  if (session == nullptr || !session->HasConfirmedMembership()) return;
-  if (record.witness_sets_size() == 1 && IsCurrentSetBest(record)) return;
+  if (session == nullptr || !session->HasConfirmedMembership()) return false;
   proto::SwitchRecord next = record;
   next.mutable_witness_sets()->DeleteSubrange(0, std::max(0, next.witness_sets_size() - 1));
   AppendWitnessSet(next);
   state_.StoreSwitch(std::move(next));
+  return false;
 }
 
 void WitnessManager::AdvanceFence(const proto::SwitchRecord& record) {
@@ -80,9 +81,10 @@ void WitnessManager::AdvanceFence(const proto::SwitchRecord& record) {
 }
 
 const std::vector<SwitchId>& WitnessManager::GetBestSet(const proto::SwitchRecord& record) {
-  const auto [entry, is_new] = best_sets_.try_emplace(record.spec().id());
-  if (is_new) entry->second = ChooseWitnesses({entry->first, record.spec().rack()}, candidates_);
-  return entry->second;
+  const SwitchId switch_id = record.spec().id();
+  if (const std::vector<SwitchId>* best = best_sets_.Find(switch_id)) return *best;
+  return best_sets_.FindOrInsert(switch_id,
+                                 ChooseWitnesses({switch_id, record.spec().rack()}, candidates_));
 }
 
 bool WitnessManager::IsCurrentSetBest(const proto::SwitchRecord& record) {

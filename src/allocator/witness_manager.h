@@ -32,8 +32,8 @@ class WitnessManager {
   void AppendWitnessSet(proto::SwitchRecord& record);
 
   // For a responsive switch that is up: drops the sets that it no longer uses, or gives it a better
-  // one.
-  void UpdateWitnesses(const proto::SwitchRecord& record);
+  // one. Returns true if it has only the best set.
+  bool UpdateWitnesses(const proto::SwitchRecord& record);
 
   // For a switch that is down: clears `unfenced_generation` once that is safe.
   void AdvanceFence(const proto::SwitchRecord& record);
@@ -52,7 +52,7 @@ class WitnessManager {
   CellState& state_;
   std::vector<WitnessCandidate> candidates_;
   // A cache of ChooseWitnesses for `candidates_`.
-  std::map<SwitchId, std::vector<SwitchId>> best_sets_;
+  placement::SwitchTable<std::vector<SwitchId>> best_sets_;
   std::map<SwitchId, Fence> fences_;
 };
 

@@ -8,16 +8,18 @@
 
 namespace capsule::placement {
 
+void BlockLayout::EndArray() {
+  CAPSULE_CHECK(array_count_ < kMaxArrays && blocks_.size() <= kBlocksPerSwitch,
+                "a layout has {} arrays and {} blocks", array_count_ + 1, blocks_.size());
+  offsets_[++array_count_] = blocks_.size();
+}
+
 std::vector<BlockId> ListRetiredBlocks(const BlockLayout& before, const BlockLayout& after) {
   std::bitset<kBlocksPerSwitch> in_use;
-  for (const auto& blocks : after) {
-    for (const BlockId block : blocks) in_use.set(block);
-  }
+  for (const BlockId block : after.blocks()) in_use.set(block);
   std::vector<BlockId> retired;
-  for (const auto& blocks : before) {
-    for (const BlockId block : blocks) {
-      if (!in_use.test(block)) retired.push_back(block);
-    }
+  for (const BlockId block : before.blocks()) {
+    if (!in_use.test(block)) retired.push_back(block);
   }
   return retired;
 }

@@ -15,7 +15,29 @@ using BlockId = uint32_t;
 
 // layout[i][j] holds rows [j * kBlockWords, (j + 1) * kBlockWords) of array i. Every block of array
 // i is in an earlier stage than every block of array i + 1.
-using BlockLayout = std::vector<std::vector<BlockId>>;
+class BlockLayout {
+ public:
+  // The number of arrays.
+  size_t size() const { return array_count_; }
+  bool empty() const { return array_count_ == 0; }
+  // Empty for an array beyond the last.
+  std::span<const BlockId> operator[](size_t array) const {
+    if (array >= array_count_) return {};
+    return blocks().subspan(offsets_[array], offsets_[array + 1] - offsets_[array]);
+  }
+  // The blocks of every array, in order.
+  std::span<const BlockId> blocks() const { return blocks_; }
+
+  // A layout is built by appending the blocks of each array and then ending that array.
+  void ReserveBlocks(size_t block_count) { blocks_.reserve(block_count); }
+  void AppendBlock(BlockId block) { blocks_.push_back(block); }
+  void EndArray();
+
+ private:
+  std::vector<BlockId> blocks_;
+  std::array<uint16_t, kMaxArrays + 1> offsets_{};
+  uint16_t array_count_ = 0;
+};
 
 // One count for each stage.
 using StageCounts = std::array<uint32_t, kStageCount>;
@@ -53,10 +75,10 @@ class FreeBlocks {
  private:
   static constexpr uint32_t kMaskBits = 64;
 
+  uint32_t total_count_ = kBlocksPerSwitch;
+  StageCounts stage_counts_;
   // A set bit is a free block.
   std::array<uint64_t, kBlocksPerSwitch / kMaskBits> masks_;
-  StageCounts stage_counts_;
-  uint32_t total_count_ = kBlocksPerSwitch;
 };
 
 }  // namespace capsule::placement

@@ -32,16 +32,20 @@ uint32_t SumBlocks(const Demand& demand) {
 Demand GetCurrentDemand(const Resident& resident) {
   Demand demand{.block_counts = {}, .racks = resident.racks};
   demand.packets_per_s = resident.packets_per_s;
-  for (const auto& blocks : resident.layout) demand.block_counts.push_back(blocks.size());
+  demand.block_counts.reserve(resident.layout.size());
+  for (size_t array = 0; array < resident.layout.size(); ++array) {
+    demand.block_counts.push_back(resident.layout[array].size());
+  }
   return demand;
 }
 
-bool IsEligible(const SwitchMemory& candidate, const RackFilter& racks) {
-  return candidate.accepts_placements && racks.Accepts(candidate.rack);
+bool IsEligible(SwitchId id, const SwitchMemory& candidate, const Demand& demand) {
+  return candidate.accepts_placements && demand.racks.Accepts(candidate.rack) &&
+         demand.switch_id.value_or(id) == id;
 }
 
-bool CanReceive(const SwitchMemory& candidate, const Demand& demand) {
-  return IsEligible(candidate, demand.racks) &&
+bool CanReceive(SwitchId id, const SwitchMemory& candidate, const Demand& demand) {
+  return IsEligible(id, candidate, demand) &&
          CanFit(candidate.free_blocks.stage_counts(), demand.block_counts, {});
 }
 
@@ -64,7 +68,7 @@ std::optional<SwitchId> ChooseSwitch(const CellMemory& memory, const Demand& dem
   const uint32_t block_count = SumBlocks(demand);
   std::optional<std::tuple<bool, double, SwitchId>> best;
   for (const auto& [id, candidate] : memory.switches()) {
-    if (id == excluded || !CanReceive(candidate, demand)) continue;
+    if (id == excluded || candidate.free_blocks.total_count() < block_count) continue;
     const uint32_t free_after = candidate.free_blocks.total_count() - block_count;
     const bool packs = free_after < demand.spread_min_free_blocks;
     const double free_share = static_cast<double>(free_after) / kBlocksPerSwitch;
@@ -73,7 +77,7 @@ std::optional<SwitchId> ChooseSwitch(const CellMemory& memory, const Demand& dem
     const double cost = packs ? free_share + rate_weight * std::max(0.0, load - kRebalanceThreshold)
                               : rate_weight * load - free_share;
     const std::tuple rank(packs, cost, id);
-    if (!best || rank < *best) best = rank;
+    if ((!best || rank < *best) && CanReceive(id, candidate, demand)) best = rank;
   }
   if (!best) return std::nullopt;
   return std::get<SwitchId>(*best);
@@ -96,7 +100,7 @@ absl::Status DescribeRefusal(const CellMemory& memory, const Demand& demand,
   }
   std::optional<uint32_t> most_free;
   for (const auto& [id, candidate] : memory.switches()) {
-    if (id == excluded || !IsEligible(candidate, demand.racks)) continue;
+    if (id == excluded || !IsEligible(id, candidate, demand)) continue;
     most_free = std::max(most_free.value_or(0), candidate.free_blocks.total_count());
   }
   const char* other = excluded ? "other " : "";
@@ -125,6 +129,16 @@ struct Neighbor {
   auto operator<=>(const Neighbor&) const = default;
 };
 
+// The most free blocks on a switch, other than `excluded`, that accepts placements.
+uint32_t FindMaxFreeCount(const CellMemory& memory, SwitchId excluded) {
+  uint32_t max_count = 0;
+  for (const auto& [id, candidate] : memory.switches()) {
+    if (id == excluded || !candidate.accepts_placements) continue;
+    max_count = std::max(max_count, candidate.free_blocks.total_count());
+  }
+  return max_count;
+}
+
 void ListNeighbors(const CellMemory& memory, SwitchId switch_id, const Demand& demand,
                    std::optional<Requester> requester, std::vector<Neighbor>& neighbors) {
   static const BlockLayout kNoLayout;
@@ -132,24 +146,28 @@ void ListNeighbors(const CellMemory& memory, SwitchId switch_id, const Demand& d
   const bool in_place = requester && requester->switch_id == switch_id;
   const BlockLayout& current =
       in_place ? host.residents.at(requester->allocation_id).layout : kNoLayout;
+  const uint32_t block_count = SumBlocks(demand);
+  const size_t available_count = host.free_blocks.total_count() + current.blocks().size();
+  const uint32_t max_neighbor_count = FindMaxFreeCount(memory, switch_id);
+  if (available_count + max_neighbor_count < block_count) return;
   for (const auto& [id, resident] : host.residents) {
-    if (!resident.movable || (requester && id == requester->allocation_id)) continue;
+    const uint32_t neighbor_count = resident.CountBlocks();
+    if (!resident.movable || (requester && id == requester->allocation_id) ||
+        neighbor_count > max_neighbor_count || available_count + neighbor_count < block_count) {
+      continue;
+    }
     StageCounts free_counts = host.free_blocks.stage_counts();
-    uint32_t copied_block_count = in_place ? 0 : SumBlocks(demand);
-    resident.ForEachBlock([&](BlockId block) {
-      ++free_counts[GetStage(block)];
-      ++copied_block_count;
-    });
+    resident.ForEachBlock([&](BlockId block) { ++free_counts[GetStage(block)]; });
     if (CanFit(free_counts, demand.block_counts, current)) {
-      neighbors.push_back({copied_block_count, switch_id, id});
+      neighbors.push_back({neighbor_count + (in_place ? 0 : block_count), switch_id, id});
     }
   }
 }
 
-std::vector<SwitchId> ListEmptiestSwitches(const CellMemory& memory, const RackFilter& racks) {
+std::vector<SwitchId> ListEmptiestSwitches(const CellMemory& memory, const Demand& demand) {
   std::vector<SwitchId> ids;
   for (const auto& [id, candidate] : memory.switches()) {
-    if (IsEligible(candidate, racks)) ids.push_back(id);
+    if (IsEligible(id, candidate, demand)) ids.push_back(id);
   }
   std::ranges::stable_sort(ids, std::greater<>(), [&](SwitchId id) {
     return memory.switches().at(id).free_blocks.total_count();
@@ -160,7 +178,7 @@ std::vector<SwitchId> ListEmptiestSwitches(const CellMemory& memory, const RackF
 
 std::optional<Plan> PlanNeighborMove(const CellMemory& memory, const Demand& demand,
                                      std::optional<Requester> requester) {
-  std::vector<SwitchId> hosts = ListEmptiestSwitches(memory, demand.racks);
+  std::vector<SwitchId> hosts = ListEmptiestSwitches(memory, demand);
   if (requester && std::ranges::count(hosts, requester->switch_id) == 0) {
     hosts.push_back(requester->switch_id);
   }
@@ -192,6 +210,61 @@ absl::StatusOr<Plan> PlanOnAnySwitch(const CellMemory& memory, const Demand& dem
   return DescribeRefusal(memory, demand, excluded);
 }
 
+struct EvictionSeries {
+  uint32_t copied_block_count = 0;
+  Eviction first;
+};
+
+// Takes residents off `switch_id` until `demand` fits there, in `scratch`, which starts as the
+// cell's memory without residents. Each is the smallest that ends the shortage, or else the
+// largest.
+std::optional<EvictionSeries> SimulateEvictions(const SwitchMemory& host, SwitchId switch_id,
+                                                const Demand& demand, bool may_export,
+                                                CellMemory scratch) {
+  const uint32_t max_free_count = FindMaxFreeCount(scratch, switch_id);
+  std::vector<std::pair<uint32_t, AllocationId>> candidates;
+  for (const auto& [id, resident] : host.residents) {
+    const uint32_t block_count = resident.CountBlocks();
+    if (resident.movable &&
+        (block_count <= max_free_count || (may_export && resident.may_leave_cell))) {
+      candidates.emplace_back(block_count, id);
+    }
+  }
+  std::ranges::sort(candidates);
+  StageCounts free_counts = host.free_blocks.stage_counts();
+  const auto add_blocks = [&](StageCounts counts, AllocationId id) {
+    host.residents.at(id).ForEachBlock([&](BlockId block) { ++counts[GetStage(block)]; });
+    return counts;
+  };
+  const uint32_t needed_count = SumBlocks(demand);
+  std::optional<EvictionSeries> series;
+  for (size_t attempt = 0; attempt < kMaxNeighborsTried && !candidates.empty(); ++attempt) {
+    const uint32_t free_count = std::reduce(free_counts.begin(), free_counts.end());
+    const auto next = std::find_if(candidates.begin(), candidates.end() - 1, [&](auto candidate) {
+      return free_count + candidate.first >= needed_count &&
+             CanFit(add_blocks(free_counts, candidate.second), demand.block_counts, {});
+    });
+    const auto [block_count, id] = *next;
+    candidates.erase(next);
+    const Resident& resident = host.residents.at(id);
+    const Demand displaced = GetCurrentDemand(resident);
+    std::optional<Move> move;
+    if (const auto destination = ChooseSwitch(scratch, displaced, switch_id)) {
+      move = Move{id, switch_id, *destination, FitNewLayout(scratch, *destination, displaced)};
+      Resident moved = resident;
+      moved.layout = move->layout;
+      scratch.SetResident(*destination, id, std::move(moved));
+    } else if (!may_export || !resident.may_leave_cell) {
+      continue;
+    }
+    if (!series) series = {0, {switch_id, id, std::move(move)}};
+    series->copied_block_count += block_count;
+    free_counts = add_blocks(free_counts, id);
+    if (CanFit(free_counts, demand.block_counts, {})) return series;
+  }
+  return std::nullopt;
+}
+
 }  // namespace
 
 absl::StatusOr<Plan> PlanCreate(const CellMemory& memory, const Demand& demand) {
@@ -213,15 +286,15 @@ absl::StatusOr<Move> PlanMove(const CellMemory& memory, SwitchId source, Allocat
   Demand demand = GetCurrentDemand(memory.switches().at(source).residents.at(allocation_id));
   demand.racks = racks;
   if (destination) {
-    const auto target = memory.switches().find(*destination);
+    const SwitchMemory* target = memory.switches().Find(*destination);
     const char* problem = nullptr;
-    if (target == memory.switches().end() || !target->second.accepts_placements) {
+    if (target == nullptr || !target->accepts_placements) {
       problem = "does not accept allocations now";
     } else if (*destination == source) {
       problem = "already holds the allocation";
-    } else if (!racks.Accepts(target->second.rack)) {
+    } else if (!racks.Accepts(target->rack)) {
       problem = "is in a rack that the allocation's constraints exclude";
-    } else if (!CanReceive(target->second, demand)) {
+    } else if (!CanReceive(*destination, *target, demand)) {
       problem = "has too little free memory for the allocation";
     }
     if (problem != nullptr) {
@@ -232,6 +305,24 @@ absl::StatusOr<Move> PlanMove(const CellMemory& memory, SwitchId source, Allocat
     if (!destination) return DescribeRefusal(memory, demand, source);
   }
   return Move{allocation_id, source, *destination, FitNewLayout(memory, *destination, demand)};
+}
+
+std::optional<Eviction> PlanEviction(const CellMemory& memory, const Demand& demand,
+                                     bool may_export) {
+  const CellMemory scratch = memory.CopyWithoutResidents();
+  std::optional<EvictionSeries> best;
+  for (const SwitchId id : ListEmptiestSwitches(memory, demand)) {
+    const SwitchMemory& host = memory.switches().at(id);
+    // The switches that follow lack even more blocks.
+    if (best && host.free_blocks.total_count() + best->copied_block_count <= SumBlocks(demand))
+      break;
+    auto series = SimulateEvictions(host, id, demand, may_export, scratch);
+    if (series && (!best || series->copied_block_count < best->copied_block_count)) {
+      best = std::move(series);
+    }
+  }
+  if (!best) return std::nullopt;
+  return std::move(best->first);
 }
 
 std::optional<Move> PlanRebalance(const CellMemory& memory, double min_packets_per_s) {
@@ -246,12 +337,14 @@ std::optional<Move> PlanRebalance(const CellMemory& memory, double min_packets_p
   double best_peak = kRebalanceMaxPeakRatio * peak;
   std::optional<Move> best;
   for (const auto& [id, resident] : busiest->second.residents) {
-    if (!resident.movable || peak - resident.packets_per_s >= best_peak) continue;
+    if (!resident.movable || peak - resident.packets_per_s > best_peak) continue;
     const Demand demand = GetCurrentDemand(resident);
     for (const auto& [destination, candidate] : memory.switches()) {
       const double new_peak =
           std::max(peak - resident.packets_per_s, candidate.packets_per_s + resident.packets_per_s);
-      if (new_peak >= best_peak || !CanReceive(candidate, demand)) continue;
+      const bool is_better =
+          new_peak < best_peak || (best && new_peak == best_peak && id < best->allocation_id);
+      if (!is_better || !CanReceive(destination, candidate, demand)) continue;
       best_peak = new_peak;
       best = Move{id, busiest->first, destination, {}};
     }

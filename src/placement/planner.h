@@ -16,6 +16,8 @@ struct Demand {
   // For each array, at least 1. At most kMaxArrays entries.
   std::vector<uint32_t> block_counts;
   RackFilter racks;
+  // Present: no other switch will do.
+  std::optional<SwitchId> switch_id = std::nullopt;
   double packets_per_s = 0;
   // False when this request has already moved a neighbor.
   bool may_move_neighbor = true;
@@ -54,6 +56,22 @@ absl::StatusOr<Plan> PlanResize(const CellMemory& memory, SwitchId switch_id,
 // Moves a resident at its current size to `destination`, or to the best other switch in `racks`.
 absl::StatusOr<Move> PlanMove(const CellMemory& memory, SwitchId source, AllocationId allocation_id,
                               const RackFilter& racks, std::optional<SwitchId> destination);
+
+// The first of the moves that make room for a demand.
+struct Eviction {
+  // The switch that has room once these moves have finished.
+  SwitchId switch_id = 0;
+  AllocationId allocation_id = 0;
+  // Absent: no switch of this cell can take the allocation, so it must go to another cell.
+  std::optional<Move> move;
+};
+
+// For a demand that fits nowhere: finds the switch on which the fewest blocks must be copied away,
+// with a destination for each displaced resident. The caller runs the first move, keeps other
+// placements off that switch meanwhile, and plans again. With `may_export`, a resident that may
+// leave the cell needs no destination.
+std::optional<Eviction> PlanEviction(const CellMemory& memory, const Demand& demand,
+                                     bool may_export);
 
 // One move off the busiest switch, if that switch carries more than `min_packets_per_s`, is well
 // above the mean, and the move lowers the peak by a clear margin. Repeated plans never oscillate

@@ -19,16 +19,15 @@ struct StageRange {
   uint32_t end = 0;
 
   bool Contains(uint32_t stage) const { return stage >= begin && stage < end; }
-  uint32_t Sum(const StageCounts& counts) const {
-    return std::accumulate(counts.begin() + begin, counts.begin() + end, 0U);
-  }
 };
+
+using StageRanges = std::array<StageRange, kMaxArrays>;
 
 // The blocks of an array that survive a resize to `block_count`.
 std::span<const BlockId> GetSurvivors(const BlockLayout& current, size_t array,
                                       uint32_t block_count) {
-  if (current.empty()) return {};
-  return std::span(current[array]).first(std::min<size_t>(block_count, current[array].size()));
+  const std::span<const BlockId> blocks = current[array];
+  return blocks.first(std::min<size_t>(block_count, blocks.size()));
 }
 
 StageCounts CountByStage(std::span<const BlockId> blocks) {
@@ -37,60 +36,105 @@ StageCounts CountByStage(std::span<const BlockId> blocks) {
   return counts;
 }
 
-// The change in the sum of squared free counts when `take_count` blocks come from the emptiest
-// stages of `range`. The lower that sum, the more level the stages.
-double ComputeLevelCost(StageCounts free_counts, StageRange range, uint32_t take_count) {
-  const auto counts = std::span(free_counts).subspan(range.begin, range.end - range.begin);
-  std::ranges::sort(counts, std::greater<>());
-  double remaining = -static_cast<double>(take_count);
-  double squares_before = 0;
-  for (size_t used = 1;; ++used) {
-    remaining += counts[used - 1];
-    squares_before += counts[used - 1] * counts[used - 1];
-    const double level = remaining / static_cast<double>(used);
-    if (used == counts.size() || level >= counts[used]) return remaining * level - squares_before;
+// The free counts of a range that grows one stage at a time.
+class RangeLevels {
+ public:
+  void AddStage(uint32_t free_count) {
+    size_t index = size_++;
+    for (; index > 0 && counts_[index - 1] < free_count; --index) {
+      counts_[index] = counts_[index - 1];
+    }
+    counts_[index] = free_count;
+    total_count_ += free_count;
   }
-}
 
-double ComputeRangeCost(const StageCounts& free_counts, const StageCounts& survivor_counts,
-                        uint32_t block_count, StageRange range) {
-  const uint32_t kept_count = range.Sum(survivor_counts);
-  const uint32_t take_count = block_count - kept_count;
-  if (take_count > range.Sum(free_counts)) return kInfeasible;
-  const uint32_t relocated_count = StageRange{0, kStageCount}.Sum(survivor_counts) - kept_count;
-  return relocated_count * kRelocationCost + ComputeLevelCost(free_counts, range, take_count);
-}
-
-// Dynamic programming over (arrays placed, stages used). The allocation must fit.
-std::vector<StageRange> ChooseRanges(const StageCounts& free_counts,
-                                     std::span<const uint32_t> block_counts,
-                                     const BlockLayout& current) {
-  struct Choice {
-    double cost = kInfeasible;
-    uint32_t begin = 0;
-  };
-  const auto array_count = static_cast<uint32_t>(block_counts.size());
-  std::vector<std::array<Choice, kStageCount + 1>> best(array_count + 1);
-  best[0][0].cost = 0;
-  for (uint32_t array = 0; array < array_count; ++array) {
-    const StageCounts survivors = CountByStage(GetSurvivors(current, array, block_counts[array]));
-    const uint32_t last_end = kStageCount - (array_count - array - 1);
-    for (uint32_t begin = array; begin < last_end; ++begin) {
-      if (best[array][begin].cost == kInfeasible) continue;
-      for (uint32_t end = begin + 1; end <= last_end; ++end) {
-        const double cost =
-            best[array][begin].cost +
-            ComputeRangeCost(free_counts, survivors, block_counts[array], {begin, end});
-        if (cost < best[array + 1][end].cost) best[array + 1][end] = {cost, begin};
+  // The change in the sum of squared free counts when `take_count` blocks come from the emptiest
+  // stages. The lower that sum, the more level the stages.
+  double ComputeCost(uint32_t take_count) const {
+    if (take_count > total_count_) return kInfeasible;
+    int64_t remaining = -int64_t{take_count};
+    int64_t squares_before = 0;
+    for (int64_t used = 1;; ++used) {
+      const int64_t count = counts_[used - 1];
+      remaining += count;
+      squares_before += count * count;
+      if (used == size_ || remaining >= counts_[used] * used) {
+        const double level = static_cast<double>(remaining) / static_cast<double>(used);
+        return static_cast<double>(remaining) * level - static_cast<double>(squares_before);
       }
     }
   }
-  std::vector<StageRange> ranges(array_count);
+
+ private:
+  // In descending order.
+  StageCounts counts_;
+  int64_t size_ = 0;
+  uint32_t total_count_ = 0;
+};
+
+// Dynamic programming over (arrays placed, stages used). The range of array i ends at a stage in
+// `ends[i]`. Absent when no such division fits.
+std::optional<StageRanges> SearchRanges(const StageCounts& free_counts,
+                                        std::span<const uint32_t> block_counts,
+                                        const BlockLayout& current, const StageRanges& ends) {
+  const auto array_count = static_cast<uint32_t>(block_counts.size());
+  // By array and end, where the best range begins.
+  std::array<std::array<uint8_t, kStageCount + 1>, kMaxArrays> begins;
+  std::array<double, kStageCount + 1> costs{};
+  StageRange begin_range{0, 1};
+  for (uint32_t array = 0; array < array_count; begin_range = ends[array++]) {
+    const std::span<const BlockId> survivors = GetSurvivors(current, array, block_counts[array]);
+    const StageCounts survivor_counts = CountByStage(survivors);
+    std::array<double, kStageCount + 1> next_costs;
+    next_costs.fill(kInfeasible);
+    for (uint32_t begin = begin_range.begin; begin < begin_range.end; ++begin) {
+      if (costs[begin] == kInfeasible) continue;
+      RangeLevels levels;
+      uint32_t kept_count = 0;
+      for (uint32_t end = begin + 1; end < ends[array].end; ++end) {
+        levels.AddStage(free_counts[end - 1]);
+        kept_count += survivor_counts[end - 1];
+        if (end < ends[array].begin) continue;
+        const size_t relocated_count = survivors.size() - kept_count;
+        const double cost = costs[begin] + (relocated_count * kRelocationCost +
+                                            levels.ComputeCost(block_counts[array] - kept_count));
+        if (cost >= next_costs[end]) continue;
+        next_costs[end] = cost;
+        begins[array][end] = begin;
+      }
+    }
+    costs = next_costs;
+  }
+  if (costs[kStageCount] == kInfeasible) return std::nullopt;
+  StageRanges ranges;
   for (uint32_t array = array_count, end = kStageCount; array > 0; --array) {
-    ranges[array - 1] = {best[array][end].begin, end};
+    ranges[array - 1] = {begins[array - 1][end], end};
     end = ranges[array - 1].begin;
   }
   return ranges;
+}
+
+// The allocation must fit.
+StageRanges ChooseRanges(const StageCounts& free_counts, std::span<const uint32_t> block_counts,
+                         const BlockLayout& current) {
+  const auto array_count = static_cast<uint32_t>(block_counts.size());
+  StageRanges ends;
+  for (uint32_t array = 0; array < array_count; ++array) {
+    const uint32_t last_end = kStageCount - (array_count - array - 1);
+    ends[array] = {last_end == kStageCount ? last_end : array + 1, last_end + 1};
+  }
+  // Nearly every resize relocates nothing, and then each boundary lies between two arrays' blocks.
+  StageRanges gaps = ends;
+  for (uint32_t array = 0; array < current.size(); ++array) {
+    const auto [first, last] =
+        std::ranges::minmax(GetSurvivors(current, array, block_counts[array]));
+    gaps[array].begin = std::max(gaps[array].begin, GetStage(last) + 1);
+    if (array > 0) gaps[array - 1].end = std::min(gaps[array - 1].end, GetStage(first) + 1);
+  }
+  if (const auto ranges = SearchRanges(free_counts, block_counts, current, gaps)) {
+    return *ranges;
+  }
+  return SearchRanges(free_counts, block_counts, current, ends).value();
 }
 
 // Grants block `index` of `array`, in the emptiest stage of `range`. Consecutive arrays of equal
@@ -120,10 +164,10 @@ bool CanFit(const StageCounts& free_counts, std::span<const uint32_t> block_coun
   // Ending each range as early as possible leaves the most for the later arrays.
   uint32_t stage = 0;
   for (size_t array = 0; array < block_counts.size(); ++array) {
-    const StageCounts survivors = CountByStage(GetSurvivors(current, array, block_counts[array]));
+    const std::span<const BlockId> survivors = GetSurvivors(current, array, block_counts[array]);
     for (uint32_t available = 0; available < block_counts[array]; ++stage) {
       if (stage == kStageCount) return false;
-      available += free_counts[stage] + survivors[stage];
+      available += free_counts[stage] + std::ranges::count(survivors, stage, GetStage);
     }
   }
   return true;
@@ -135,17 +179,18 @@ std::optional<BlockLayout> FitLayout(const FreeBlocks& free_blocks,
   if (!CanFit(free_blocks.stage_counts(), block_counts, current)) return std::nullopt;
   const auto ranges = ChooseRanges(free_blocks.stage_counts(), block_counts, current);
   FreeBlocks remaining = free_blocks;
-  BlockLayout layout(block_counts.size());
-  for (size_t array = 0; array < layout.size(); ++array) {
+  BlockLayout layout;
+  layout.ReserveBlocks(std::reduce(block_counts.begin(), block_counts.end()));
+  for (size_t array = 0; array < block_counts.size(); ++array) {
     const auto survivors = GetSurvivors(current, array, block_counts[array]);
-    layout[array].reserve(block_counts[array]);
     for (size_t index = 0; index < block_counts[array]; ++index) {
       const bool keeps =
           index < survivors.size() && ranges[array].Contains(GetStage(survivors[index]));
-      layout[array].push_back(
+      layout.AppendBlock(
           keeps ? survivors[index]
                 : GrantBlock(remaining, ranges[array], block_counts, layout, array, index));
     }
+    layout.EndArray();
   }
   return layout;
 }

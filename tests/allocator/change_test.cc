@@ -215,8 +215,9 @@ TEST(ChangeTest, StoredResultsAreBounded) {
     }
     fleet.Get(allocation);
   }
-  fleet.RunFor(milliseconds(500));
-  EXPECT_EQ(fleet.store.CountKeys(GetCellPrefix(0) + "results/"), 2048);
+  fleet.RunFor(kRetryWindow + seconds(2));
+  EXPECT_EQ(fleet.store.CountKeys(GetCellPrefix(0) + "results/"), 4096);
+  EXPECT_LT(fleet.store.CountBytes(), size_t{8} << 20);
 }
 
 TEST(ChangeTest, ConcurrentChangesShareTransactions) {

@@ -231,7 +231,10 @@ void TestFleet::CallStore(Replica& replica, uint32_t cell, const StoreCall& call
 void TestFleet::PerformEffects(uint32_t replica_id, uint32_t cell, Effects effects) {
   Replica& replica = GetReplica(replica_id);
   for (const StoreRead& read : effects.store_reads) CallStore(replica, cell, read);
-  for (const StoreWrite& write : effects.store_writes) CallStore(replica, cell, write);
+  for (const StoreWrite& write : effects.store_writes) {
+    CallStore(replica, cell, write);
+    for (const auto& [key, value] : write.puts) written_byte_count += key.size() + value.size();
+  }
   transaction_count += effects.store_writes.size();
   for (OutgoingMessage& outgoing : effects.node_messages) {
     SendNodeMessage(replica, GetReplicaAddress(replica_id), outgoing.node_address,
@@ -241,6 +244,7 @@ void TestFleet::PerformEffects(uint32_t replica_id, uint32_t cell, Effects effec
     if (!cell_message_filter || cell_message_filter(message)) SendCellMessage(message, &replica);
   }
   for (const proto::ChangeBatch& batch : effects.change_batches) {
+    broadcast_byte_count += batch.ByteSizeLong();
     for (const proto::Allocation& allocation : batch.allocations()) Watch(allocation);
   }
   for (Response& response : effects.responses) HandleResponse(std::move(response));
@@ -265,6 +269,7 @@ void TestFleet::HandleResponse(Response response) {
 void TestFleet::SendNodeMessage(const Node& sender, Address from, Address to,
                                 proto::NodeMessage message) {
   message.set_sender(from.ToString());
+  if (message.has_configure()) message.ParseFromString(message.SerializeAsString());
   if (sender.is_isolated || (node_message_filter && !node_message_filter(message))) return;
   if (to.ip < kSwitchBaseIp) {
     Replica& replica = GetReplica(to.ip - kReplicaBaseIp);

@@ -94,6 +94,9 @@ class TestFleet {
 
   MemoryStore store;
   uint64_t transaction_count = 0;
+  // Of the keys and values written, and of the batches for watchers.
+  uint64_t written_byte_count = 0;
+  uint64_t broadcast_byte_count = 0;
   // What a watcher has seen: the highest revision of each allocation.
   std::map<AllocationId, proto::Allocation> watched_allocations;
   // Return false to drop a message.

@@ -9,10 +9,10 @@ namespace capsule::placement {
 namespace {
 
 // The fewest relocations over every division of the stages, by exhaustive search.
-std::optional<uint32_t> SearchFewestRelocations(const StageCounts& free_counts,
-                                                const std::vector<uint32_t>& block_counts,
-                                                const BlockLayout& current, size_t array = 0,
-                                                uint32_t begin = 0) {
+// Not inlined, because GCC 12 then warns about indexes that the recursion never reaches.
+[[gnu::noinline]] std::optional<uint32_t> SearchFewestRelocations(
+    const StageCounts& free_counts, std::span<const uint32_t> block_counts,
+    const BlockLayout& current, size_t array = 0, uint32_t begin = 0) {
   if (array == block_counts.size()) return 0;
   std::optional<uint32_t> fewest;
   uint32_t free_count = 0;
@@ -64,20 +64,21 @@ TEST(StageFitTest, AgreesWithExhaustiveSearch) {
         free_blocks.GrantFromStage(stage, 1);
       }
     }
-    BlockLayout current(1 + random() % 4);
+    std::vector<uint32_t> block_counts(1 + random() % 4);
+    const size_t array_count = block_counts.size();
+    BlockLayout current;
     for (int step = 0; step < 5; ++step) {
-      std::vector<uint32_t> block_counts(current.size());
-      for (uint32_t& count : block_counts) count = 1 + random() % (130 / current.size());
+      for (uint32_t& count : block_counts) count = 1 + random() % (130 / array_count);
       const auto expected =
           SearchFewestRelocations(free_blocks.stage_counts(), block_counts, current);
       const auto layout = FitLayout(free_blocks, block_counts, current);
       ASSERT_EQ(layout.has_value(), expected.has_value()) << "round " << round;
       refusal_count += layout ? 0 : 1;
       if (!layout) continue;
-      EXPECT_THAT(*layout, testing::Pointwise(testing::Truly([](const auto& pair) {
-                                                return get<0>(pair).size() == get<1>(pair);
-                                              }),
-                                              block_counts));
+      EXPECT_EQ(layout->size(), array_count);
+      for (size_t array = 0; array < array_count; ++array) {
+        EXPECT_EQ((*layout)[array].size(), block_counts[array]);
+      }
       EXPECT_EQ(GrantNewBlocks(*layout, current, free_blocks), *expected) << "round " << round;
       for (const BlockId block : ListRetiredBlocks(current, *layout)) free_blocks.Release(block);
       relocation_count += *expected > 0 ? 1 : 0;
@@ -122,7 +123,6 @@ TEST(StageFitTest, KeepsMostRowsAlignedUnderChurn) {
     const size_t tenant = random() % layouts.size();
     const std::vector<uint32_t> block_counts(tenant % 2 == 0 ? 19 : 4, 1 + random() % 85);
     BlockLayout& current = layouts[tenant];
-    current.resize(block_counts.size());
     if (const auto layout = FitLayout(free_blocks, block_counts, current)) {
       GrantNewBlocks(*layout, current, free_blocks);
       for (const BlockId block : ListRetiredBlocks(current, *layout)) free_blocks.Release(block);
@@ -136,7 +136,7 @@ TEST(StageFitTest, KeepsMostRowsAlignedUnderChurn) {
 TEST(StageFitTest, LevelsTheStages) {
   FreeBlocks free_blocks;
   const BlockLayout layout = FitLayout(free_blocks, std::vector{30U, 10U}, {}).value();
-  GrantNewBlocks(layout, BlockLayout(2), free_blocks);
+  GrantNewBlocks(layout, {}, free_blocks);
   EXPECT_THAT(free_blocks.stage_counts(), testing::Each(kBlocksPerStage - 2));
 }
 

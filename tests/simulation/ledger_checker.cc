@@ -3,6 +3,7 @@
 #include <bitset>
 
 #include "allocator/ledger_format.h"
+#include "base/check.h"
 
 namespace capsule::simulation {
 namespace {
@@ -22,8 +23,9 @@ size_t CheckCell(World& world, const allocator::LedgerSnapshot& ledger) {
       granted[switch_id].set(block);
       ++granted_count;
     };
-    for (const auto& array : residency.layout().arrays())
-      std::ranges::for_each(array.blocks(), grant_block);
+    proto::Layout layout;
+    CAPSULE_CHECK(layout.ParseFromString(residency.layout()), "a stored layout is damaged");
+    for (const auto& array : layout.arrays()) std::ranges::for_each(array.blocks(), grant_block);
     std::ranges::for_each(residency.retired_blocks(), grant_block);
   };
   for (const proto::AllocationRecord& record : ledger.allocations) {

@@ -1,0 +1,77 @@
+// The results of finished requests, in the store's pages and indexed by request key. The oldest
+// page is dropped first: once it is neither among the newest 4,096 nor younger than the retry
+// window, and at once when there are 16,384.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+#include <absl/status/status.h>
+
+#include <deque>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "allocator/ledger.h"
+
+namespace capsule::allocator {
+
+// Exceeds the default timeout of a client's call with all of its retries.
+inline constexpr std::chrono::milliseconds kRetryWindow{12'000};
+
+class ResultStore {
+ public:
+  ResultStore(Context& context, Ledger& ledger) : context_(context), ledger_(ledger) {}
+
+  // Takes the stored pages, oldest first. DATA_LOSS if one is damaged.
+  absl::Status Load(std::vector<std::string> pages);
+
+  // Adds the write of the result's page to `mutation`.
+  void Add(const proto::RequestResult& result, Mutation& mutation);
+
+  // Drops a bounded number of expired pages.
+  void Tick();
+
+  bool Contains(std::string_view key) const { return entry_numbers_.contains(key); }
+  std::optional<proto::RequestResult> Find(std::string_view key) const;
+  // The newest `max_count` results of requests that named the allocation, newest first.
+  std::vector<proto::RequestResult> ListResults(AllocationId id, size_t max_count) const;
+
+  // Every result from this time on is kept. 0 until a page has been dropped.
+  int64_t GetCompleteSinceUnixMs() const;
+
+ private:
+  struct Page {
+    uint64_t number = 0;
+    int64_t start_unix_ms = 0;
+    // A serialized ResultPage. Never reallocated, because the entries point into it.
+    std::string bytes;
+    size_t entry_count = 0;
+  };
+  struct Entry {
+    // A serialized RequestResult.
+    std::string_view result;
+    std::string_view key;
+    AllocationId allocation_id = 0;
+    // Of the allocation's previous entry. 0, or a dropped one: there is none.
+    uint64_t previous_number = 0;
+  };
+
+  static proto::RequestResult ParseResult(const Entry& entry);
+  void StartPage(size_t first_result_size, Mutation& mutation);
+  // `result` is in the newest page. Returns false if it is damaged.
+  bool IndexResult(std::string_view result);
+  void DropOldestPage(Mutation& mutation);
+
+  Context& context_;
+  Ledger& ledger_;
+  std::deque<Page> pages_;
+  // Oldest first. They are numbered consecutively from `first_entry_number_`.
+  std::deque<Entry> entries_;
+  uint64_t first_entry_number_ = 1;
+  // The hash maps are never iterated.
+  absl::flat_hash_map<std::string_view, uint64_t> entry_numbers_;
+  absl::flat_hash_map<AllocationId, uint64_t> newest_entry_numbers_;
+};
+
+}  // namespace capsule::allocator
