@@ -27,6 +27,8 @@ constexpr uint32_t GetCreatingCell(AllocationId allocation_id) {
 struct CellOptions {
   // Below 65536.
   uint32_t cell = 0;
+  // Drains and lost allocations may use the other cells.
+  uint32_t cell_count = 1;
   uint32_t replica_id = 0;
   // This replica's position in the cell's order of preferred leaders, from 0. Use
   // (replica index + cell) % replica count, which spreads the cells over the replicas.

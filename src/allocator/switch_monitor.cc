@@ -99,11 +99,16 @@ void SwitchMonitor::DeclareDown(proto::SwitchRecord record) {
 }
 
 bool SwitchMonitor::HasSurveyed() {
-  has_surveyed_ = has_surveyed_ || probe_counter_ > 1 ||
-                  std::ranges::all_of(state_.switches(), [&](const auto& entry) {
-                    return entry.second.state() != proto::SWITCH_STATE_UP ||
-                           GetContact(entry.first).has_answered;
-                  });
+  if (has_surveyed_) return true;
+  // In a ledger that was lost, every switch is joining, and its answer halts the cell.
+  const bool is_any_up = std::ranges::any_of(state_.switches(), [](const auto& entry) {
+    return entry.second.state() == proto::SWITCH_STATE_UP;
+  });
+  const auto awaited_state = is_any_up ? proto::SWITCH_STATE_UP : proto::SWITCH_STATE_JOINING;
+  has_surveyed_ =
+      probe_counter_ > 1 || std::ranges::all_of(state_.switches(), [&](const auto& entry) {
+        return entry.second.state() != awaited_state || GetContact(entry.first).has_answered;
+      });
   return has_surveyed_;
 }
 
