@@ -16,6 +16,7 @@ find_path(ASIO_INCLUDE_DIRECTORY asio.hpp REQUIRED)
 # disagree on whether a handler is freed with free or with operator delete.
 add_compile_definitions(ASIO_HAS_STD_ALIGNED_ALLOC=1)
 pkg_check_modules(httplib REQUIRED IMPORTED_TARGET cpp-httplib)
+pkg_check_modules(nghttp2 REQUIRED IMPORTED_TARGET libnghttp2)
 pkg_check_modules(sodium REQUIRED IMPORTED_TARGET libsodium)
 
 if(CAPSULE_BUILD_TESTS)

@@ -1,0 +1,106 @@
+// Moves bytes between a stream socket, optionally through TLS, and an nghttp2 session.
+//
+// Everything runs on the thread of the socket's io_context. nghttp2 is not reentrant, so a
+// subclass only records what arrives, and acts on it in DeliverEvents().
+#pragma once
+
+#include <nghttp2/nghttp2.h>
+#include <openssl/ssl.h>
+
+#include <array>
+#include <asio/generic/stream_protocol.hpp>
+#include <asio/ssl/context.hpp>
+#include <asio/steady_timer.hpp>
+#include <memory>
+#include <span>
+#include <string>
+#include <string_view>
+
+#include "rpc/grpc_format.h"
+
+namespace capsule::rpc {
+
+using Socket = asio::generic::stream_protocol::socket;
+using TlsSession = std::unique_ptr<SSL, void (*)(SSL*)>;
+
+TlsSession CreateTlsSession(asio::ssl::context& context);
+
+// nghttp2 copies `name` and `value` when the header is submitted.
+nghttp2_nv MakeHeader(std::string_view name, std::string_view value);
+void AppendHeaders(const Metadata& metadata, std::vector<nghttp2_nv>& headers);
+
+// Outstanding socket operations keep the object alive until Close().
+class Http2Connection : public std::enable_shared_from_this<Http2Connection> {
+ public:
+  virtual ~Http2Connection() { nghttp2_session_del(session_); }
+  Http2Connection(const Http2Connection&) = delete;
+  Http2Connection& operator=(const Http2Connection&) = delete;
+
+  // Calls HandleClose(), unless the connection is closed already.
+  void Close(const std::string& reason);
+
+  bool is_closed() const { return is_closed_; }
+  // Whether the peer has ever sent HTTP/2 data.
+  bool is_established() const { return is_established_; }
+
+ protected:
+  enum class Role { kClient, kServer };
+
+  // Makes nghttp2 call ReadBody().
+  static const nghttp2_data_provider kBodyProvider;
+
+  // A null `tls` means cleartext.
+  Http2Connection(Socket socket, TlsSession tls);
+
+  void CreateSession(Role role, std::vector<nghttp2_settings_entry> settings);
+  // A failure is ignored: the options only tune an open socket.
+  void SetSocketOption(int level, int name, int value);
+  // Closes the connection unless the peer has sent HTTP/2 data within `timeout`.
+  void SetEstablishmentTimeout(Duration timeout);
+  // Requires a connected socket and CreateSession().
+  void StartTransfers();
+  // Sends the frames that have been submitted. It may close the connection.
+  void Flush();
+
+  // nghttp2 calls these. They must not call Flush() or Close().
+  virtual void RecordStreamOpen(int32_t stream_id) = 0;
+  virtual void RecordHeader(int32_t stream_id, std::string_view name, std::string_view value) = 0;
+  virtual void RecordData(int32_t stream_id, std::string_view bytes) = 0;
+  virtual void RecordInputEnd(int32_t stream_id) = 0;
+  virtual void RecordStreamClose(int32_t stream_id) = 0;
+  // See nghttp2_data_source_read_callback.
+  virtual ssize_t ReadBody(int32_t stream_id, std::span<char> buffer, uint32_t& flags) = 0;
+
+  // Called after nghttp2 has processed input, before the resulting frames are sent.
+  virtual void DeliverEvents() = 0;
+  virtual void HandleClose(const std::string& reason) = 0;
+
+  Socket socket_;
+  // Owned.
+  nghttp2_session* session_ = nullptr;
+
+ private:
+  struct SessionCallbacks;
+
+  void StartRead();
+  void HandleRead(size_t byte_count);
+  // These three return false after they have closed the connection.
+  bool Decrypt(std::string_view ciphertext);
+  bool Parse(std::string_view plaintext);
+  bool FillOutput();
+  void WaitUntilWritable();
+  void CloseOnExpiry(asio::steady_timer& timer, Duration timeout, const char* reason);
+
+  TlsSession tls_;
+  asio::steady_timer establishment_timer_;
+  asio::steady_timer write_timer_;
+  bool is_started_ = false;
+  bool is_established_ = false;
+  bool is_closed_ = false;
+  bool is_write_blocked_ = false;
+  // What the socket has not accepted yet.
+  std::string output_;
+  std::array<char, SSL3_RT_MAX_PLAIN_LENGTH> input_;
+};
+
+}  // namespace capsule::rpc

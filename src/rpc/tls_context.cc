@@ -1,0 +1,54 @@
+#include "rpc/tls_context.h"
+
+#include <array>
+
+#include "base/status.h"
+
+namespace capsule::rpc {
+namespace {
+
+constexpr std::array<uint8_t, 3> kAlpnProtocols = {2, 'h', '2'};
+
+int SelectProtocol(SSL*, const uint8_t** selected, uint8_t* selected_length, const uint8_t* offered,
+                   unsigned offered_length, void*) {
+  const int result =
+      SSL_select_next_proto(const_cast<uint8_t**>(selected), selected_length, kAlpnProtocols.data(),
+                            kAlpnProtocols.size(), offered, offered_length);
+  return result == OPENSSL_NPN_NEGOTIATED ? SSL_TLSEXT_ERR_OK : SSL_TLSEXT_ERR_ALERT_FATAL;
+}
+
+absl::StatusOr<TlsContext> CreateTlsContext(const TlsIdentity& identity) {
+  try {
+    auto context = std::make_shared<asio::ssl::context>(asio::ssl::context::tls);
+    context->add_certificate_authority(asio::buffer(identity.ca_certificate));
+    if (!identity.certificate.empty()) {
+      context->use_certificate_chain(asio::buffer(identity.certificate));
+      context->use_private_key(asio::buffer(identity.private_key), asio::ssl::context::pem);
+    }
+    SSL_CTX_set_min_proto_version(context->native_handle(), TLS1_2_VERSION);
+    // HTTP/2 forbids renegotiation, and the TLS 1.2 ciphers without forward secrecy or AEAD.
+    SSL_CTX_set_options(context->native_handle(), SSL_OP_NO_RENEGOTIATION);
+    SSL_CTX_set_cipher_list(context->native_handle(), "ECDHE+AESGCM:ECDHE+CHACHA20");
+    return context;
+  } catch (const std::system_error& error) {
+    return MakeInvalidArgument("a TLS certificate or key is unusable: {}", error.what());
+  }
+}
+
+}  // namespace
+
+absl::StatusOr<TlsContext> CreateClientTlsContext(const TlsIdentity& identity) {
+  CAPSULE_ASSIGN_OR_RETURN(TlsContext context, CreateTlsContext(identity));
+  SSL_CTX_set_verify(context->native_handle(), SSL_VERIFY_PEER, nullptr);
+  SSL_CTX_set_alpn_protos(context->native_handle(), kAlpnProtocols.data(), kAlpnProtocols.size());
+  return context;
+}
+
+absl::StatusOr<TlsContext> CreateServerTlsContext(const TlsIdentity& identity) {
+  CAPSULE_ASSIGN_OR_RETURN(TlsContext context, CreateTlsContext(identity));
+  SSL_CTX_set_alpn_select_cb(context->native_handle(), &SelectProtocol, nullptr);
+  SSL_CTX_set_num_tickets(context->native_handle(), 0);
+  return context;
+}
+
+}  // namespace capsule::rpc
