@@ -1,6 +1,6 @@
 # capsule_proto holds every message and does not link gRPC. capsule_grpc holds the service stubs.
 set(message_names types control node store ledger etcd)
-set(service_names control etcd)
+set(service_names control)
 
 foreach(name IN LISTS message_names)
   list(APPEND proto_files ${CMAKE_CURRENT_SOURCE_DIR}/capsule/${name}.proto)

@@ -28,6 +28,7 @@ struct SpawnRequest {
   std::string program;
   std::vector<char*> arguments;
   std::vector<char*> environment;
+  std::string working_directory;
   int output_descriptor = -1;
   int network_namespace = -1;
   bool new_process_group = false;
@@ -49,6 +50,7 @@ struct SpawnRequest {
   if (prctl(PR_SET_PDEATHSIG, SIGKILL) == 0 && getppid() == request.parent_pid &&
       (!request.new_process_group || setpgid(0, 0) == 0) &&
       (request.network_namespace < 0 || setns(request.network_namespace, CLONE_NEWNET) == 0) &&
+      (request.working_directory.empty() || chdir(request.working_directory.c_str()) == 0) &&
       (output < 0 || (dup2(output, STDOUT_FILENO) >= 0 && dup2(output, STDERR_FILENO) >= 0)) &&
       sigprocmask(SIG_SETMASK, &no_signals, nullptr) == 0) {
     closefrom(STDERR_FILENO + 1);
@@ -142,6 +144,9 @@ absl::StatusOr<std::unique_ptr<ChildProcess>> ChildProcess::Start(const ProcessO
     if (!log.is_open()) return MakeErrnoError("cannot open {}", options.log_path.string());
   }
   request.output_descriptor = log.get();
+  request.working_directory = options.working_directory;
+  if (!options.working_directory.empty())
+    request.program = std::filesystem::absolute(request.program);
   request.network_namespace = options.network_namespace;
   request.new_process_group = options.new_process_group;
   // Orphaned members of the group become children of this process, so that Kill() can await them.

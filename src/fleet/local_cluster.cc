@@ -67,7 +67,7 @@ class LocalCluster::Impl {
     std::vector<Address> endpoints(fleet_.allocators.size());
     std::ranges::transform(fleet_.allocators, endpoints.begin(),
                            &AllocatorConfig::etcd_client_address);
-    CAPSULE_ASSIGN_OR_RETURN(etcd_, store::EtcdTransport::Create(endpoints, secrets.etcd));
+    CAPSULE_ASSIGN_OR_RETURN(etcd_, store::BlockingEtcdClient::Create(endpoints, secrets.etcd));
     return absl::OkStatus();
   }
 
@@ -80,8 +80,8 @@ class LocalCluster::Impl {
       const NodeId node{NodeRole::kAllocator, fleet_.allocators[index].id};
       if (HasFault(node)) continue;
       lock.unlock();
-      const auto response = etcd_->CallAndWait(index, &etcdserverpb::KV::Stub::PrepareAsyncRange,
-                                               request, kEtcdReadTimeout);
+      const auto response =
+          etcd_->CallAndWait(index, store::kRangeMethod, request, kEtcdReadTimeout);
       if (response.ok()) continue;
       return MakeError(absl::StatusCode::kUnavailable, "the etcd member of {} does not serve: {}",
                        node.ToString(), GetMessage(response.status()));
@@ -252,7 +252,7 @@ class LocalCluster::Impl {
   std::unique_ptr<PartitionNetwork> network_;
   ClientOptions client_options_;
   std::unique_ptr<Client> client_;
-  std::unique_ptr<store::EtcdTransport> etcd_;
+  std::unique_ptr<store::BlockingEtcdClient> etcd_;
 
   // Guards the members below. Never held during a call to client_ or etcd_.
   std::mutex mutex_;

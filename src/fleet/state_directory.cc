@@ -54,7 +54,15 @@ absl::Status RemoveRecursively(const Path& path) {
 absl::Status ReplaceDirectory(const Path& source, const Path& destination) {
   CAPSULE_RETURN_IF_ERROR(RemoveRecursively(destination));
   std::error_code error;
-  std::filesystem::copy(source, destination, std::filesystem::copy_options::recursive, error);
+  std::filesystem::create_directory(destination, source, error);
+  for (std::filesystem::directory_iterator entry(source, error); !error && entry != end(entry);
+       entry.increment(error)) {
+    // A running etcd member's socket cannot be copied.
+    if (entry->is_socket(error)) continue;
+    std::filesystem::copy(*entry, destination / entry->path().filename(),
+                          std::filesystem::copy_options::recursive, error);
+    if (error) break;
+  }
   return absl::ErrnoToStatus(error.value(), "cannot copy " + source.string());
 }
 

@@ -1,33 +1,23 @@
 #include "replica/etcd_cell_store.h"
 
-#include "replica/task.h"
-
 namespace capsule::replica {
 namespace {
 
 using Outcome = allocator::StoreResult::Outcome;
 
-constexpr Duration kStoreLeaderInterval = std::chrono::seconds(1);
-
 }  // namespace
-
-EtcdCellStore::EtcdCellStore(asio::io_context& io_context,
-                             std::unique_ptr<store::StoreClient> client)
-    : client_(std::move(client)) {
-  SpawnTask(io_context, RepeatForever(kStoreLeaderInterval, [this] { client_->LocateLeader(); }));
-}
 
 void EtcdCellStore::StartRead(const allocator::StoreRead& read, Callback callback) {
   if (!read.is_prefix) {
-    return client_->Read(read.key, [read, callback = std::move(callback)](store::ReadResult value) {
+    return client_.Read(read.key, [read, callback = std::move(callback)](store::ReadResult value) {
       allocator::StoreResult result{
           read.call_id, value.ok() ? Outcome::kOk : Outcome::kUnknown, {}};
       if (value.ok() && *value) result.entries.push_back({read.key, **std::move(value)});
       callback(result);
     });
   }
-  client_->ReadPrefix(read.key, [call_id = read.call_id, callback = std::move(callback)](
-                                    absl::StatusOr<store::KeyRange> range) {
+  client_.ReadPrefix(read.key, [call_id = read.call_id, callback = std::move(callback)](
+                                   absl::StatusOr<store::KeyRange> range) {
     allocator::StoreResult result{call_id, range.ok() ? Outcome::kOk : Outcome::kUnknown, {}};
     if (range.ok()) {
       for (auto& [key, value] : range->entries) {
@@ -44,8 +34,8 @@ void EtcdCellStore::StartWrite(allocator::StoreWrite write, Callback callback) {
   for (auto& [key, value] : write.puts) {
     transaction.puts.push_back({std::move(key), std::move(value)});
   }
-  client_->Commit(transaction, [call_id = write.call_id, key = write.compare_key,
-                                callback = std::move(callback)](store::CommitResult commit) {
+  client_.Commit(transaction, [call_id = write.call_id, key = write.compare_key,
+                               callback = std::move(callback)](store::CommitResult commit) {
     allocator::StoreResult result{call_id, Outcome::kUnknown, {}};
     if (commit.outcome == store::CommitOutcome::kCommitted) result.outcome = Outcome::kOk;
     if (commit.outcome == store::CommitOutcome::kConflict) result.outcome = Outcome::kConflict;

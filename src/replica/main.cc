@@ -28,6 +28,7 @@ absl::Status BackUpStore(const Fleet& fleet, const std::filesystem::path& path) 
   asio::co_spawn(io_context, SaveBackup(*store, path),
                  [&](const std::exception_ptr&, absl::StatusOr<size_t> result) {
                    record_count = std::move(result);
+                   io_context.stop();
                  });
   io_context.run();
   if (record_count.ok()) fmt::print("Saved {} records to {}\n", *record_count, path.string());

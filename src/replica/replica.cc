@@ -20,22 +20,25 @@ Caller MakeOperatorCaller() { return {true, nullptr, Clock::now() + kInProcessCa
 
 }  // namespace
 
-absl::StatusOr<std::unique_ptr<store::StoreClient>> ConnectToStore(asio::io_context& io_context,
-                                                                   const Fleet& fleet,
-                                                                   const AllocatorSecrets& secrets,
-                                                                   uint32_t own_id) {
+absl::StatusOr<std::unique_ptr<store::StoreClient>> ConnectToStore(
+    asio::io_context& io_context, const Fleet& fleet, const AllocatorSecrets& secrets,
+    uint32_t own_id, const std::filesystem::path& data_directory) {
   std::vector<Address> endpoints;
   size_t own_index = 0;
   for (const AllocatorConfig& allocator : fleet.allocators) {
     if (allocator.id == own_id) own_index = endpoints.size();
     endpoints.push_back(allocator.etcd_client_address);
   }
-  if (fleet.external_etcd) endpoints = fleet.external_etcd->endpoints;
-  CAPSULE_ASSIGN_OR_RETURN(
-      auto transport,
-      store::EtcdTransport::Create(endpoints,
-                                   fleet.external_etcd ? fleet.external_etcd->tls : secrets.etcd));
-  return std::make_unique<store::StoreClient>(io_context, std::move(transport),
+  std::optional<store::LocalMember> local_member;
+  if (fleet.external_etcd) {
+    endpoints = fleet.external_etcd->endpoints;
+  } else if (!data_directory.empty()) {
+    local_member = {own_index, data_directory / store::kMemberSocketName};
+  }
+  const TlsFiles& tls = fleet.external_etcd ? fleet.external_etcd->tls : secrets.etcd;
+  CAPSULE_ASSIGN_OR_RETURN(auto channels,
+                           store::CreateEtcdChannels(io_context, endpoints, tls, local_member));
+  return std::make_unique<store::StoreClient>(io_context, std::move(channels),
                                               own_index % endpoints.size());
 }
 
@@ -58,8 +61,13 @@ absl::Status Replica::Start() {
                                        [this](Address sender, proto::NodeMessage message) {
                                          HandleNodeMessage(sender, std::move(message));
                                        }));
-  CAPSULE_ASSIGN_OR_RETURN(store_, ConnectToStore(io_context_, fleet, secrets_, options_.id));
-  CAPSULE_RETURN_IF_ERROR(CreateComponents());
+  // A single cell then reaches etcd without a thread switch.
+  EventLoop& store_loop = fleet.cell_count == 1 ? bus_loop_ : cell_loops_.emplace_back("store");
+  CAPSULE_ASSIGN_OR_RETURN(const auto store,
+                           ConnectToStore(store_loop.io_context(), fleet, secrets_, options_.id,
+                                          options_.data_directory));
+  store_ = std::make_unique<store::StoreClient>(io_context_, *store);
+  CreateComponents();
   CAPSULE_RETURN_IF_ERROR(StartControlServer(config.api_address, node_secrets.tls,
                                              {io_context_, pool_, secrets_, *router_, *tenants_,
                                               *allocation_api_, *operator_api_, *audit_log_}));
@@ -83,7 +91,7 @@ absl::Status Replica::LockDataDirectory() {
                    directory.string());
 }
 
-absl::StatusOr<std::vector<CellThread>> Replica::CreateCellThreads() {
+std::vector<CellThread> Replica::CreateCellThreads() {
   const Fleet& fleet = options_.fleet;
   std::vector<CellThread> threads;
   for (uint32_t index = 0; index < std::min(fleet.cell_count, kMaxCellThreadCount); ++index) {
@@ -91,20 +99,16 @@ absl::StatusOr<std::vector<CellThread>> Replica::CreateCellThreads() {
     EventLoop& loop = fleet.cell_count == 1
                           ? bus_loop_
                           : cell_loops_.emplace_back(fmt::format("cells-{}", index));
-    CAPSULE_ASSIGN_OR_RETURN(auto client,
-                             ConnectToStore(loop.io_context(), fleet, secrets_, options_.id));
-    threads.push_back(
-        {&loop.io_context(), &cell_stores_.emplace_back(loop.io_context(), std::move(client))});
+    threads.push_back({&loop.io_context(), &cell_stores_.emplace_back(loop.io_context(), *store_)});
   }
   return threads;
 }
 
-absl::Status Replica::CreateComponents() {
+void Replica::CreateComponents() {
   const Fleet& fleet = options_.fleet;
   bus_.emplace(*message_bus_, fleet, options_.id);
   survey_.emplace(fleet, *bus_);
-  CAPSULE_ASSIGN_OR_RETURN(const auto cell_threads, CreateCellThreads());
-  host_.emplace(fleet, bus_loop_.io_context(), *bus_, cell_threads,
+  host_.emplace(fleet, bus_loop_.io_context(), *bus_, CreateCellThreads(),
                 std::bind_front(&Replica::PostChanges, this));
   balancer_.emplace(bus_loop_.io_context(), fleet, *bus_, *host_);
   router_.emplace(io_context_, fleet, *host_, *bus_);
@@ -114,7 +118,6 @@ absl::Status Replica::CreateComponents() {
   relay_.emplace(*router_, *bus_);
   allocation_api_.emplace(*router_, *tenants_, *switches_, *mirror_, *relay_, pool_);
   operator_api_.emplace(*router_, *tenants_, *switches_, *mirror_, secrets_);
-  return absl::OkStatus();
 }
 
 absl::Status Replica::StartSupervisor() {

@@ -1,9 +1,10 @@
 // One allocator replica: its etcd member, its copy of every cell and the control API.
 //
-// Three kinds of event loop share the work. They exchange messages and share no other state:
+// Four kinds of event loop share the work. They exchange messages and share no other state:
 // - the front end, on the main thread: gRPC handlers, tenants, routing, the mirror and watches;
 // - the bus: TLS and datagrams to switches and replicas, and the replicas' heartbeats;
-// - cell threads, each with some of the cells and a store client.
+// - cell threads, each with some of the cells;
+// - the store: the connections to etcd, and the merging of transactions.
 //
 // A replica is crash-only. It keeps nothing that needs an orderly shutdown, so the process ends
 // after Run() without destroying it.
@@ -37,10 +38,10 @@ struct ReplicaOptions {
 };
 
 // A client of the fleet's own or external etcd that starts with the member of allocator `own_id`.
-absl::StatusOr<std::unique_ptr<store::StoreClient>> ConnectToStore(asio::io_context& io_context,
-                                                                   const Fleet& fleet,
-                                                                   const AllocatorSecrets& secrets,
-                                                                   uint32_t own_id);
+// With `data_directory` it reaches that member through its Unix socket.
+absl::StatusOr<std::unique_ptr<store::StoreClient>> ConnectToStore(
+    asio::io_context& io_context, const Fleet& fleet, const AllocatorSecrets& secrets,
+    uint32_t own_id, const std::filesystem::path& data_directory = {});
 
 class Replica {
  public:
@@ -55,8 +56,8 @@ class Replica {
 
  private:
   absl::Status LockDataDirectory();
-  absl::StatusOr<std::vector<CellThread>> CreateCellThreads();
-  absl::Status CreateComponents();
+  std::vector<CellThread> CreateCellThreads();
+  void CreateComponents();
   absl::Status StartSupervisor();
   // The control API in process, as the operator. Its functions block until the event loop answers.
   monitor::FleetSource MakeFleetSource();
@@ -72,6 +73,7 @@ class Replica {
   // The front end's.
   asio::io_context io_context_{1};
   EventLoop bus_loop_{"bus"};
+  // Those of the cells and the store. Empty with one cell, where both share the bus's.
   std::deque<EventLoop> cell_loops_;
   std::deque<EtcdCellStore> cell_stores_;
   asio::thread_pool pool_{2};

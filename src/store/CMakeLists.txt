@@ -1,4 +1,4 @@
 capsule_add_library(capsule_store
-  SOURCES cluster_admin.cc etcd_transport.cc raft_log.cc start_policy.cc store_client.cc
-          supervisor.cc
-  DEPENDS capsule_base capsule_fleet capsule_grpc capsule_security spdlog::spdlog)
+  SOURCES cluster_admin.cc etcd_transport.cc hedging_client.cc operation_batcher.cc raft_log.cc
+          start_policy.cc store_client.cc supervisor.cc
+  DEPENDS capsule_base capsule_fleet capsule_proto capsule_rpc absl::flat_hash_set spdlog::spdlog)

@@ -11,8 +11,8 @@ namespace capsule::store {
 
 class ClusterAdmin {
  public:
-  // `transport` reaches every member. The other parameters identify the own member.
-  ClusterAdmin(std::unique_ptr<EtcdTransport> transport, size_t own_endpoint_index,
+  // `etcd_client` reaches every member. The other parameters identify the own member.
+  ClusterAdmin(std::unique_ptr<BlockingEtcdClient> etcd_client, size_t own_endpoint_index,
                std::string name, std::string peer_url);
 
   // Commits a write through the other members. When the own member is stopped, success proves that
@@ -32,13 +32,13 @@ class ClusterAdmin {
   static constexpr Duration kCallTimeout = std::chrono::seconds(2);
 
   // Tries each of the other members until one succeeds.
-  template <typename Stub, typename Request, typename Response>
-  absl::StatusOr<Response> CallPeers(EtcdMethod<Stub, Request, Response> method,
-                                     const Request& request, Duration timeout = kCallTimeout);
+  template <typename Request, typename Response>
+  absl::StatusOr<Response> CallPeers(rpc::Method<Request, Response> method, const Request& request,
+                                     Duration timeout = kCallTimeout);
   absl::StatusOr<etcdserverpb::MemberListResponse> ListMembers();
   bool HasOwnPeerUrl(const etcdserverpb::Member& member) const;
 
-  std::unique_ptr<EtcdTransport> transport_;
+  std::unique_ptr<BlockingEtcdClient> etcd_client_;
   size_t own_endpoint_index_;
   std::string name_;
   std::string peer_url_;

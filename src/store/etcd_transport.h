@@ -1,103 +1,84 @@
 // Single gRPC calls to the members of an etcd cluster, without retries.
 #pragma once
 
-#include <grpcpp/grpcpp.h>
-
-#include <functional>
-#include <future>
+#include <asio/executor_work_guard.hpp>
+#include <filesystem>
 #include <memory>
 #include <mutex>
-#include <set>
-#include <string>
-#include <thread>
+#include <optional>
 #include <vector>
 
 #include "base/status.h"
-#include "base/timing.h"
-#include "capsule/address.h"
-#include "capsule/etcd.grpc.pb.h"
-#include "security/secrets.h"
+#include "capsule/etcd.pb.h"
+#include "rpc/channel.h"
 
 namespace capsule::store {
 
-// The generated function that prepares a call, such as &KV::Stub::PrepareAsyncRange.
-template <typename Stub, typename Request, typename Response>
-using EtcdMethod = std::unique_ptr<grpc::ClientAsyncResponseReader<Response>> (Stub::*)(
-    grpc::ClientContext*, const Request&, grpc::CompletionQueue*);
+inline constexpr rpc::Method<etcdserverpb::RangeRequest, etcdserverpb::RangeResponse> kRangeMethod{
+    "/etcdserverpb.KV/Range"};
+inline constexpr rpc::Method<etcdserverpb::PutRequest, etcdserverpb::HeaderResponse> kPutMethod{
+    "/etcdserverpb.KV/Put"};
+inline constexpr rpc::Method<etcdserverpb::TxnRequest, etcdserverpb::TxnResponse> kTxnMethod{
+    "/etcdserverpb.KV/Txn"};
+inline constexpr rpc::Method<etcdserverpb::CompactionRequest, etcdserverpb::HeaderResponse>
+    kCompactMethod{"/etcdserverpb.KV/Compact"};
+inline constexpr rpc::Method<etcdserverpb::MemberListRequest, etcdserverpb::MemberListResponse>
+    kMemberListMethod{"/etcdserverpb.Cluster/MemberList"};
+inline constexpr rpc::Method<etcdserverpb::MemberAddRequest, etcdserverpb::HeaderResponse>
+    kMemberAddMethod{"/etcdserverpb.Cluster/MemberAdd"};
+inline constexpr rpc::Method<etcdserverpb::MemberIdRequest, etcdserverpb::HeaderResponse>
+    kMemberRemoveMethod{"/etcdserverpb.Cluster/MemberRemove"};
+inline constexpr rpc::Method<etcdserverpb::MemberIdRequest, etcdserverpb::HeaderResponse>
+    kMemberPromoteMethod{"/etcdserverpb.Cluster/MemberPromote"};
+inline constexpr rpc::Method<etcdserverpb::StatusRequest, etcdserverpb::StatusResponse>
+    kStatusMethod{"/etcdserverpb.Maintenance/Status"};
+// Only the leader accepts it.
+inline constexpr rpc::Method<etcdserverpb::MemberIdRequest, etcdserverpb::HeaderResponse>
+    kMoveLeaderMethod{"/etcdserverpb.Maintenance/MoveLeader"};
 
-// Thread-safe. Destruction cancels the outstanding calls and runs their callbacks.
-class EtcdTransport {
+// The member that this process supervises.
+struct LocalMember {
+  size_t endpoint_index = 0;
+  std::filesystem::path socket_path;
+};
+
+// A channel to each endpoint. A member that has no Raft leader refuses a call at once.
+using EtcdChannels = std::vector<std::unique_ptr<rpc::Channel>>;
+
+// Fails when a TLS file is unreadable.
+absl::StatusOr<EtcdChannels> CreateEtcdChannels(
+    asio::io_context& io_context, const std::vector<Address>& endpoints, const TlsFiles& tls,
+    const std::optional<LocalMember>& local_member = std::nullopt);
+
+// For callers without an event loop. Thread-safe; calls run one at a time.
+class BlockingEtcdClient {
  public:
-  // Fails when a TLS file is unreadable.
-  static absl::StatusOr<std::unique_ptr<EtcdTransport>> Create(
+  static absl::StatusOr<std::unique_ptr<BlockingEtcdClient>> Create(
       const std::vector<Address>& endpoints, const TlsFiles& tls);
-  ~EtcdTransport();
 
-  size_t endpoint_count() const { return endpoints_.size(); }
+  size_t endpoint_count() const { return channels_.size(); }
 
-  // `callback` runs once, on the transport's thread, and must not block. A member that has no Raft
-  // leader refuses the call at once.
-  template <typename Stub, typename Request, typename Response>
-  void StartCall(size_t endpoint_index, EtcdMethod<Stub, Request, Response> method,
-                 const Request& request, Duration timeout,
-                 std::type_identity_t<std::function<void(absl::StatusOr<Response>)>> callback) {
-    auto* call = new TypedCall<Response>(std::move(callback));
-    RegisterCall(call, timeout);
-    Stub& stub = *std::get<std::unique_ptr<Stub>>(endpoints_[endpoint_index]);
-    call->reader = (stub.*method)(&call->context, request, &queue_);
-    call->reader->StartCall();
-    call->reader->Finish(&call->response, &call->status, static_cast<Call*>(call));
-  }
-
-  template <typename Stub, typename Request, typename Response>
-  absl::StatusOr<Response> CallAndWait(size_t endpoint_index,
-                                       EtcdMethod<Stub, Request, Response> method,
+  template <typename Request, typename Response>
+  absl::StatusOr<Response> CallAndWait(size_t endpoint_index, rpc::Method<Request, Response> method,
                                        const Request& request, Duration timeout) {
-    auto promise = std::make_shared<std::promise<absl::StatusOr<Response>>>();
-    StartCall(endpoint_index, method, request, timeout, [promise](absl::StatusOr<Response> result) {
-      promise->set_value(std::move(result));
-    });
-    return promise->get_future().get();
+    const std::lock_guard lock(mutex_);
+    // Notices the connections that were closed since the last call.
+    io_context_.poll();
+    std::optional<absl::StatusOr<Response>> result;
+    channels_[endpoint_index]->StartCall(
+        method, request, timeout,
+        [&result](absl::StatusOr<Response> response) { result = std::move(response); });
+    while (!result) io_context_.run_one();
+    return *std::move(result);
   }
 
  private:
-  using Stubs = std::tuple<std::unique_ptr<etcdserverpb::KV::Stub>,
-                           std::unique_ptr<etcdserverpb::Cluster::Stub>,
-                           std::unique_ptr<etcdserverpb::Maintenance::Stub>>;
+  BlockingEtcdClient() = default;
 
-  struct Call {
-    virtual ~Call() = default;
-    virtual void Complete() = 0;
-
-    grpc::ClientContext context;
-    grpc::Status status;
-  };
-
-  template <typename Response>
-  struct TypedCall final : Call {
-    explicit TypedCall(std::function<void(absl::StatusOr<Response>)> on_completion)
-        : callback(std::move(on_completion)) {}
-
-    void Complete() override {
-      if (status.ok()) return callback(std::move(response));
-      callback(
-          absl::Status(static_cast<absl::StatusCode>(status.error_code()), status.error_message()));
-    }
-
-    std::function<void(absl::StatusOr<Response>)> callback;
-    std::unique_ptr<grpc::ClientAsyncResponseReader<Response>> reader;
-    Response response;
-  };
-
-  explicit EtcdTransport(std::vector<Stubs> endpoints);
-  void RegisterCall(Call* call, Duration timeout);
-  void PollCompletions();
-
-  std::vector<Stubs> endpoints_;
-  grpc::CompletionQueue queue_;
   std::mutex mutex_;
-  std::set<Call*> outstanding_calls_;  // Guarded by mutex_.
-  std::thread thread_;
+  asio::io_context io_context_;
+  asio::executor_work_guard<asio::io_context::executor_type> work_{io_context_.get_executor()};
+  EtcdChannels channels_;
 };
 
 }  // namespace capsule::store

@@ -40,6 +40,16 @@ bool ReadRecord(std::istream& segment, std::string& buffer, etcdserverpb::WalRec
          record.ParseFromArray(buffer.data(), static_cast<int>(record_bytes));
 }
 
+void VisitPuts(const etcdserverpb::TxnRequest& transaction, const PutVisitor& visit_put) {
+  for (const etcdserverpb::RequestOp& operation : transaction.success()) {
+    if (operation.has_request_put()) {
+      visit_put(operation.request_put().key(), operation.request_put().value());
+    } else if (operation.has_request_txn()) {
+      VisitPuts(operation.request_txn(), visit_put);
+    }
+  }
+}
+
 void ApplyRecord(const etcdserverpb::WalRecord& record, const PutVisitor& visit_put,
                  LogPosition& position) {
   if (record.type() == etcdserverpb::WalRecord::TYPE_SNAPSHOT) {
@@ -58,11 +68,7 @@ void ApplyRecord(const etcdserverpb::WalRecord& record, const PutVisitor& visit_
   position = {entry.term(), entry.index()};
   etcdserverpb::InternalRaftRequest request;
   if (entry.type() != 0 || !request.ParseFromString(entry.data())) return;
-  for (const etcdserverpb::RequestOp& operation : request.txn().success()) {
-    if (operation.has_request_put()) {
-      visit_put(operation.request_put().key(), operation.request_put().value());
-    }
-  }
+  VisitPuts(request.txn(), visit_put);
 }
 
 }  // namespace

@@ -3,8 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
-#include <asio/post.hpp>
-#include <asio/steady_timer.hpp>
+#include <asio/dispatch.hpp>
 
 #include "base/check.h"
 
@@ -13,25 +12,15 @@ namespace {
 
 using etcdserverpb::RangeRequest;
 using etcdserverpb::RangeResponse;
+using etcdserverpb::RequestOp;
+using etcdserverpb::ResponseOp;
 using etcdserverpb::TxnRequest;
 using etcdserverpb::TxnResponse;
-using KvStub = etcdserverpb::KV::Stub;
-using std::chrono::milliseconds;
 
-struct HedgePolicy {
-  // From an unanswered attempt to the next.
-  Duration hedge_delay;
-  Duration timeout;
-};
-
-constexpr HedgePolicy kSmallRequestPolicy = {milliseconds(50), milliseconds(1500)};
-constexpr HedgePolicy kPagePolicy = {milliseconds(250), milliseconds(5000)};
-// From a failed attempt to the next, once every member has been tried.
-constexpr Duration kRetryDelay = milliseconds(10);
-// A large transaction takes longer, and its duplicates cost more.
-constexpr size_t kBytesPerHedgeMillisecond = 4096;
-constexpr int kLatencySmoothing = 16;
 constexpr int64_t kPageKeyCount = 4000;
+// Calls in flight before operations wait to be merged. See journal/change-latency.md.
+constexpr size_t kMaxReadCallCount = 1;
+constexpr size_t kMaxWriteCallCount = 2;
 
 std::optional<std::string> TakeOnlyValue(RangeResponse& response) {
   if (response.kvs().empty()) return std::nullopt;
@@ -71,107 +60,70 @@ CommitResult InterpretTxnResponse(TxnResponse& response, const std::string& writ
   return {guard_value == written_value ? CommitOutcome::kCommitted : CommitOutcome::kUnknown, {}};
 }
 
+void ReadPages(HedgingClient& client, const RangeRequest& request, KeyRange range,
+               std::function<void(absl::StatusOr<KeyRange>)> callback) {
+  client.ReadPage(request, [&client, next_request = request, range = std::move(range),
+                            callback = std::move(callback)](absl::StatusOr<RangeResponse> response,
+                                                            bool) mutable {
+    if (!response.ok()) return callback(response.status());
+    if (range.revision == 0) range.revision = response->header().revision();
+    for (auto& entry : *response->mutable_kvs()) {
+      range.entries.push_back({std::move(*entry.mutable_key()), std::move(*entry.mutable_value())});
+    }
+    if (!response->more()) return callback(std::move(range));
+    next_request.set_key(range.entries.back().key + '\0');
+    next_request.set_revision(range.revision);
+    next_request.set_serializable(true);
+    ReadPages(client, next_request, std::move(range), std::move(callback));
+  });
+}
+
 }  // namespace
 
-// One request and its attempts. The timer and the outstanding attempts keep it alive.
-template <typename Request, typename Response>
-class StoreClient::HedgedCall : public std::enable_shared_from_this<HedgedCall<Request, Response>> {
- public:
-  // `was_repeated`: more than one attempt was started.
-  using Callback = std::function<void(absl::StatusOr<Response>, bool was_repeated)>;
+// Used on the thread of its io_context only.
+struct StoreClient::Session {
+  Session(asio::io_context& io_context, EtcdChannels channels, size_t preferred_endpoint_index)
+      : executor(io_context.get_executor()),
+        client(io_context, std::move(channels), preferred_endpoint_index) {}
 
-  HedgedCall(StoreClient& client, EtcdMethod<KvStub, Request, Response> method, Request request,
-             HedgePolicy policy, Callback callback)
-      : client_(client),
-        method_(method),
-        request_(std::move(request)),
-        hedge_delay_(std::max(policy.hedge_delay, 3 * client.smoothed_latency_)),
-        deadline_(Clock::now() + policy.timeout),
-        first_endpoint_index_(client.preferred_endpoint_index_),
-        timer_(client.io_context_),
-        callback_(std::move(callback)) {}
-
-  void StartAttempt() {
-    const Duration remaining = deadline_ - Clock::now();
-    if (remaining <= Duration::zero()) return Finish(last_error_);
-    const size_t endpoint_index =
-        (first_endpoint_index_ + attempt_count_++) % client_.transport_->endpoint_count();
-    asio::post(client_.sender_, [self = this->shared_from_this(), endpoint_index, remaining] {
-      SendAttempt(self, endpoint_index, remaining);
-    });
-    ScheduleAttempt(std::min(hedge_delay_, remaining));
-  }
-
- private:
-  // Runs on the sender's thread, so it uses only the constant members.
-  static void SendAttempt(const std::shared_ptr<HedgedCall>& self, size_t endpoint_index,
-                          Duration timeout) {
-    auto on_result = [self, endpoint_index,
-                      start_time = Clock::now()](absl::StatusOr<Response> result) {
-      asio::post(self->client_.io_context_,
-                 [self, endpoint_index, latency = Clock::now() - start_time,
-                  result = std::move(result)]() mutable {
-                   self->HandleResult(endpoint_index, latency, std::move(result));
-                 });
-    };
-    self->client_.transport_->StartCall(endpoint_index, self->method_, self->request_, timeout,
-                                        std::move(on_result));
-  }
-
-  void ScheduleAttempt(Duration delay) {
-    timer_.expires_after(delay);
-    timer_.async_wait([self = this->shared_from_this()](const asio::error_code& error) {
-      if (!error && self->callback_) self->StartAttempt();
-    });
-  }
-
-  void HandleResult(size_t endpoint_index, Duration latency, absl::StatusOr<Response> result) {
-    if (!callback_) return;
-    if (result.ok()) {
-      if (endpoint_index != first_endpoint_index_)
-        client_.preferred_endpoint_index_ = endpoint_index;
-      client_.smoothed_latency_ += (latency - client_.smoothed_latency_) / kLatencySmoothing;
-      client_.newest_revision_ = std::max(client_.newest_revision_, result->header().revision());
-      return Finish(std::move(result));
-    }
-    last_error_ = result.status();
-    const bool has_untried_member = attempt_count_ < client_.transport_->endpoint_count();
-    ScheduleAttempt(has_untried_member ? Duration::zero() : kRetryDelay);
-  }
-
-  void Finish(absl::StatusOr<Response> result) {
-    timer_.cancel();
-    std::exchange(callback_, nullptr)(std::move(result), attempt_count_ > 1);
-  }
-
-  StoreClient& client_;
-  const EtcdMethod<KvStub, Request, Response> method_;
-  const Request request_;
-  const Duration hedge_delay_;
-  const TimePoint deadline_;
-  const size_t first_endpoint_index_;
-  asio::steady_timer timer_;
-  Callback callback_;  // Null once it has run.
-  size_t attempt_count_ = 0;
-  absl::Status last_error_ = absl::DeadlineExceededError("no etcd member answered");
+  const asio::io_context::executor_type executor;
+  HedgingClient client;
+  // A batch of reads alone needs no disk write.
+  OperationBatcher reads{kMaxReadCallCount, std::bind_front(&HedgingClient::RunTxn, &client)};
+  OperationBatcher writes{kMaxWriteCallCount, std::bind_front(&HedgingClient::RunTxn, &client)};
 };
 
-StoreClient::StoreClient(asio::io_context& io_context, std::unique_ptr<EtcdTransport> transport,
+StoreClient::StoreClient(asio::io_context& io_context, EtcdChannels channels,
                          size_t preferred_endpoint_index)
     : io_context_(io_context),
-      transport_(std::move(transport)),
-      preferred_endpoint_index_(preferred_endpoint_index) {}
+      session_(
+          std::make_shared<Session>(io_context, std::move(channels), preferred_endpoint_index)) {}
+
+StoreClient::StoreClient(asio::io_context& io_context, const StoreClient& owner)
+    : io_context_(io_context), session_(owner.session_) {}
+
+template <typename Result>
+std::function<void(Result)> StoreClient::BindToContext(std::function<void(Result)> callback) const {
+  return [&io_context = io_context_, callback = std::move(callback)](Result result) mutable {
+    asio::dispatch(io_context,
+                   [callback = std::move(callback), result = std::move(result)]() mutable {
+                     callback(std::move(result));
+                   });
+  };
+}
 
 void StoreClient::Read(const std::string& key, std::function<void(ReadResult)> callback) {
-  RangeRequest request;
-  request.set_key(key);
-  std::make_shared<HedgedCall<RangeRequest, RangeResponse>>(
-      *this, &KvStub::PrepareAsyncRange, std::move(request), kSmallRequestPolicy,
-      [callback = std::move(callback)](absl::StatusOr<RangeResponse> response, bool) {
-        if (!response.ok()) return callback(response.status());
-        callback(TakeOnlyValue(*response));
-      })
-      ->StartAttempt();
+  RequestOp operation;
+  operation.mutable_request_range()->set_key(key);
+  auto handle_response = [callback = BindToContext(std::move(callback))](
+                             absl::StatusOr<ResponseOp> response, bool) {
+    if (!response.ok()) return callback(response.status());
+    callback(TakeOnlyValue(*response->mutable_response_range()));
+  };
+  asio::dispatch(session_->executor, [&reads = session_->reads, operation = std::move(operation),
+                                      handle_response = std::move(handle_response)]() mutable {
+    reads.Add(std::move(operation), std::move(handle_response));
+  });
 }
 
 void StoreClient::ReadPrefix(const std::string& prefix,
@@ -182,27 +134,10 @@ void StoreClient::ReadPrefix(const std::string& prefix,
   request.set_range_end(prefix);
   ++request.mutable_range_end()->back();
   request.set_limit(kPageKeyCount);
-  ReadPage(std::move(request), {}, std::move(callback));
-}
-
-void StoreClient::ReadPage(RangeRequest request, KeyRange range,
-                           std::function<void(absl::StatusOr<KeyRange>)> callback) {
-  auto handle_page = [this, request, range = std::move(range), callback = std::move(callback)](
-                         absl::StatusOr<RangeResponse> response, bool) mutable {
-    if (!response.ok()) return callback(response.status());
-    if (range.revision == 0) range.revision = response->header().revision();
-    for (auto& entry : *response->mutable_kvs()) {
-      range.entries.push_back({std::move(*entry.mutable_key()), std::move(*entry.mutable_value())});
-    }
-    if (!response->more()) return callback(std::move(range));
-    request.set_key(range.entries.back().key + '\0');
-    request.set_revision(range.revision);
-    request.set_serializable(true);
-    ReadPage(std::move(request), std::move(range), std::move(callback));
-  };
-  std::make_shared<HedgedCall<RangeRequest, RangeResponse>>(
-      *this, &KvStub::PrepareAsyncRange, std::move(request), kPagePolicy, std::move(handle_page))
-      ->StartAttempt();
+  asio::dispatch(session_->executor, [&client = session_->client, request,
+                                      callback = BindToContext(std::move(callback))] {
+    ReadPages(client, request, {}, callback);
+  });
 }
 
 void StoreClient::Commit(const Transaction& transaction,
@@ -211,40 +146,31 @@ void StoreClient::Commit(const Transaction& transaction,
   const auto guard = std::ranges::find(transaction.puts, guard_key, &KeyValue::key);
   CAPSULE_CHECK(guard != transaction.puts.end(), "the transaction does not put its guard_key '{}'",
                 guard_key);
-  TxnRequest request = MakeTxnRequest(transaction);
-  HedgePolicy policy = kSmallRequestPolicy;
-  policy.hedge_delay += milliseconds(request.ByteSizeLong() / kBytesPerHedgeMillisecond);
-  std::make_shared<HedgedCall<TxnRequest, TxnResponse>>(
-      *this, &KvStub::PrepareAsyncTxn, std::move(request), policy,
-      [guard_key, written_value = guard->value, callback = std::move(callback)](
-          absl::StatusOr<TxnResponse> response, bool was_repeated) {
-        if (response.ok())
-          return callback(InterpretTxnResponse(*response, written_value, was_repeated));
-        spdlog::warn("store: the write of {} has an unknown outcome: {}", guard_key,
-                     GetMessage(response.status()));
-        callback({});
-      })
-      ->StartAttempt();
+  RequestOp operation;
+  *operation.mutable_request_txn() = MakeTxnRequest(transaction);
+  auto handle_response = [guard_key, written_value = guard->value,
+                          callback = BindToContext(std::move(callback))](
+                             absl::StatusOr<ResponseOp> response, bool was_repeated) {
+    if (response.ok()) {
+      return callback(
+          InterpretTxnResponse(*response->mutable_response_txn(), written_value, was_repeated));
+    }
+    spdlog::warn("store: the write of {} has an unknown outcome: {}", guard_key,
+                 GetMessage(response.status()));
+    callback({});
+  };
+  asio::dispatch(session_->executor, [&writes = session_->writes, operation = std::move(operation),
+                                      handle_response = std::move(handle_response)]() mutable {
+    writes.Add(std::move(operation), std::move(handle_response));
+  });
 }
 
 void StoreClient::LocateLeader() {
-  for (size_t index = 0; index < transport_->endpoint_count(); ++index) {
-    transport_->StartCall(
-        index, &etcdserverpb::Maintenance::Stub::PrepareAsyncStatus, etcdserverpb::StatusRequest(),
-        kSmallRequestPolicy.timeout, [this, index](const auto& status) {
-          if (!status.ok() || status->leader() != status->header().member_id()) return;
-          asio::post(io_context_, [this, index] { preferred_endpoint_index_ = index; });
-        });
-  }
+  asio::dispatch(session_->executor, [&client = session_->client] { client.LocateLeader(); });
 }
 
 void StoreClient::CompactHistory() {
-  etcdserverpb::CompactionRequest request;
-  request.set_revision(std::exchange(next_compaction_revision_, newest_revision_));
-  if (request.revision() == 0) return;
-  // A failure needs no handling: another replica has compacted further, or the next call will.
-  transport_->StartCall(preferred_endpoint_index_, &KvStub::PrepareAsyncCompact, request,
-                        kPagePolicy.timeout, [](const auto&) {});
+  asio::dispatch(session_->executor, [&client = session_->client] { client.CompactHistory(); });
 }
 
 }  // namespace capsule::store

@@ -1,13 +1,7 @@
 // A compare-and-swap store over etcd.
-//
-// etcd drops a request that it forwarded to a dead leader, so a caller with a long deadline waits
-// seconds for nothing, and a caller with a short one gives up on a slow disk. This client hedges:
-// it repeats an unanswered request on the next member, leaves the earlier attempts running, and
-// takes the first answer. journal/store-failover.md has the measurements.
 #pragma once
 
 #include <asio/io_context.hpp>
-#include <asio/thread_pool.hpp>
 #include <cstdint>
 #include <functional>
 #include <memory>
@@ -15,13 +9,9 @@
 #include <string>
 #include <vector>
 
-#include "store/etcd_transport.h"
+#include "store/operation_batcher.h"
 
 namespace capsule::store {
-
-// etcd's default limits on one transaction.
-inline constexpr size_t kMaxTransactionOperations = 128;
-inline constexpr size_t kMaxTransactionBytes = size_t{3} << 19;
 
 struct KeyValue {
   std::string key;
@@ -63,14 +53,15 @@ struct CommitResult {
   std::optional<std::string> guard_value;
 };
 
-// Use it on the thread of the io_context only; the callbacks run there, never inside the call that
-// they belong to. Destroy it after the io_context has stopped.
+// The callbacks run on the client's io_context, never inside the call that they belong to. Destroy
+// a client after its io_context, and that of every client that shares its connections, has stopped.
 class StoreClient {
  public:
-  // The first attempts go to `preferred_endpoint_index`, later ones to the member that last
-  // answered.
-  StoreClient(asio::io_context& io_context, std::unique_ptr<EtcdTransport> transport,
-              size_t preferred_endpoint_index);
+  // `channels` belong to `io_context`. The first attempts go to `preferred_endpoint_index`.
+  StoreClient(asio::io_context& io_context, EtcdChannels channels, size_t preferred_endpoint_index);
+  // A client for another thread. Its operations go through the io_context of `owner`, where they
+  // are merged with those of the other clients.
+  StoreClient(asio::io_context& io_context, const StoreClient& owner);
 
   // Both reads are linearizable.
   void Read(const std::string& key, std::function<void(ReadResult)> callback);
@@ -87,21 +78,14 @@ class StoreClient {
   void CompactHistory();
 
  private:
-  template <typename Request, typename Response>
-  class HedgedCall;
+  struct Session;
 
-  void ReadPage(etcdserverpb::RangeRequest request, KeyRange range,
-                std::function<void(absl::StatusOr<KeyRange>)> callback);
+  // Wraps `callback` so that it runs on io_context_.
+  template <typename Result>
+  std::function<void(Result)> BindToContext(std::function<void(Result)> callback) const;
 
   asio::io_context& io_context_;
-  std::unique_ptr<EtcdTransport> transport_;
-  size_t preferred_endpoint_index_;
-  // Of the attempts that answered a call. Hedging waits longer while etcd is merely slow.
-  Duration smoothed_latency_{};
-  int64_t newest_revision_ = 0;
-  int64_t next_compaction_revision_ = 0;
-  // Starts the attempts, which serializes, encrypts and sends. Destroyed before `transport_`.
-  asio::thread_pool sender_{1};
+  std::shared_ptr<Session> session_;
 };
 
 }  // namespace capsule::store

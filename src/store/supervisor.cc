@@ -75,18 +75,18 @@ absl::StatusOr<std::unique_ptr<Supervisor>> Supervisor::Start(SupervisorOptions 
                      "cannot run '{}': install the etcd-server package, or pass --etcd-program",
                      options.etcd_program);
   }
-  CAPSULE_ASSIGN_OR_RETURN(auto transport, EtcdTransport::Create(endpoints, options.tls));
+  CAPSULE_ASSIGN_OR_RETURN(auto etcd_client, BlockingEtcdClient::Create(endpoints, options.tls));
   const AllocatorConfig own_config = options.allocators[own_index];
   return std::unique_ptr<Supervisor>(
-      new Supervisor(std::move(options), own_config, std::move(transport), own_index));
+      new Supervisor(std::move(options), own_config, std::move(etcd_client), own_index));
 }
 
 Supervisor::Supervisor(SupervisorOptions options, AllocatorConfig own_config,
-                       std::unique_ptr<EtcdTransport> transport, size_t own_endpoint_index)
+                       std::unique_ptr<BlockingEtcdClient> etcd_client, size_t own_endpoint_index)
     : options_(std::move(options)),
       own_config_(own_config),
       member_directory_(options_.data_directory / "etcd"),
-      admin_(std::move(transport), own_endpoint_index, FormatMemberName(own_config.id),
+      admin_(std::move(etcd_client), own_endpoint_index, FormatMemberName(own_config.id),
              FormatUrl(own_config.etcd_peer_address)),
       thread_([this] { RunLoop(); }) {}
 
@@ -195,8 +195,8 @@ std::vector<std::string> Supervisor::BuildArguments(const StartPlan& plan) const
   std::vector<std::string> arguments = {
       options_.etcd_program,
       "--name=" + FormatMemberName(own_config_.id),
-      "--data-dir=" + member_directory_.string(),
-      "--listen-client-urls=" + client_url,
+      "--data-dir=" + fs::absolute(member_directory_).string(),
+      fmt::format("--listen-client-urls={},unix://{}", client_url, kMemberSocketName),
       "--advertise-client-urls=" + client_url,
       "--listen-peer-urls=" + peer_url,
       "--initial-advertise-peer-urls=" + peer_url,
@@ -223,9 +223,10 @@ std::vector<std::string> Supervisor::BuildArguments(const StartPlan& plan) const
     arguments.push_back("--initial-cluster=" + plan.initial_cluster);
   for (const std::string prefix : {"--", "--peer-"}) {
     arguments.push_back(prefix + "client-cert-auth");
-    arguments.push_back(prefix + "trusted-ca-file=" + options_.tls.ca_certificate.string());
-    arguments.push_back(prefix + "cert-file=" + options_.tls.certificate.string());
-    arguments.push_back(prefix + "key-file=" + options_.tls.private_key.string());
+    arguments.push_back(prefix +
+                        "trusted-ca-file=" + fs::absolute(options_.tls.ca_certificate).string());
+    arguments.push_back(prefix + "cert-file=" + fs::absolute(options_.tls.certificate).string());
+    arguments.push_back(prefix + "key-file=" + fs::absolute(options_.tls.private_key).string());
   }
   return arguments;
 }
@@ -233,6 +234,7 @@ std::vector<std::string> Supervisor::BuildArguments(const StartPlan& plan) const
 void Supervisor::RunMember(const StartPlan& plan) {
   ProcessOptions process_options;
   process_options.arguments = BuildArguments(plan);
+  process_options.working_directory = options_.data_directory;
   process_options.log_path = options_.data_directory / "etcd.log";
   // Go's scheduler spins on every idle processor it may use.
   process_options.environment = {"GOMAXPROCS=4"};
@@ -240,6 +242,8 @@ void Supervisor::RunMember(const StartPlan& plan) {
   if (fs::file_size(process_options.log_path, error) > kMaxLogFileBytes && !error) {
     MoveAside(process_options.log_path, ".1");
   }
+  // etcd does not replace the socket that a killed member has left.
+  fs::remove(options_.data_directory / kMemberSocketName, error);
   const auto process = ChildProcess::Start(process_options);
   if (!process.ok()) return spdlog::error("store: {}", GetMessage(process.status()));
   is_running_ = true;

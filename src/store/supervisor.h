@@ -18,11 +18,15 @@
 
 namespace capsule::store {
 
+// The member's Unix socket in the data directory, which only file permissions guard. etcd
+// serves it with less work than its TLS port, and requires the name to end with a port.
+inline constexpr char kMemberSocketName[] = "etcd-socket:0";
+
 struct SupervisorOptions {
   uint32_t own_id = 0;
   std::vector<AllocatorConfig> allocators;
   TlsFiles tls;
-  // Gets etcd/ and etcd.log.
+  // Private to this user. Gets etcd/, etcd.log and kMemberSocketName.
   std::filesystem::path data_directory;
   std::string etcd_program = "etcd";
   // The operator vouches that the own directory is current: the first start needs no evidence.
@@ -58,7 +62,7 @@ class Supervisor {
   };
 
   Supervisor(SupervisorOptions options, AllocatorConfig own_config,
-             std::unique_ptr<EtcdTransport> transport, size_t own_endpoint_index);
+             std::unique_ptr<BlockingEtcdClient> etcd_client, size_t own_endpoint_index);
 
   void RunLoop();
   // An error is the reason to wait.

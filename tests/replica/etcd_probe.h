@@ -6,21 +6,20 @@
 
 namespace capsule {
 
-template <typename Stub, typename Request, typename Response>
+template <typename Request, typename Response>
 absl::StatusOr<Response> CallEtcdMember(const Fleet& fleet, uint32_t allocator_id,
-                                        store::EtcdMethod<Stub, Request, Response> method,
+                                        rpc::Method<Request, Response> method,
                                         const Request& request) {
   CAPSULE_ASSIGN_OR_RETURN(const auto config, fleet.FindAllocator(allocator_id));
   CAPSULE_ASSIGN_OR_RETURN(const auto secrets, LoadAllocatorSecrets(fleet.secrets_directory));
-  CAPSULE_ASSIGN_OR_RETURN(const auto transport, store::EtcdTransport::Create(
-                                                     {config.etcd_client_address}, secrets.etcd));
-  return transport->CallAndWait(0, method, request, std::chrono::seconds(5));
+  CAPSULE_ASSIGN_OR_RETURN(const auto etcd_client, store::BlockingEtcdClient::Create(
+                                                       {config.etcd_client_address}, secrets.etcd));
+  return etcd_client->CallAndWait(0, method, request, std::chrono::seconds(5));
 }
 
 inline absl::StatusOr<etcdserverpb::StatusResponse> GetEtcdStatus(const Fleet& fleet,
                                                                   uint32_t allocator_id) {
-  return CallEtcdMember(fleet, allocator_id, &etcdserverpb::Maintenance::Stub::PrepareAsyncStatus,
-                        etcdserverpb::StatusRequest());
+  return CallEtcdMember(fleet, allocator_id, store::kStatusMethod, etcdserverpb::StatusRequest());
 }
 
 // Makes the member of `allocator_id` the Raft leader.
@@ -30,9 +29,7 @@ inline absl::Status MoveEtcdLeader(const Fleet& fleet, uint32_t allocator_id) {
   request.set_id(target.header().member_id());
   absl::Status status;
   for (const AllocatorConfig& config : fleet.allocators) {
-    status = CallEtcdMember(fleet, config.id,
-                            &etcdserverpb::Maintenance::Stub::PrepareAsyncMoveLeader, request)
-                 .status();
+    status = CallEtcdMember(fleet, config.id, store::kMoveLeaderMethod, request).status();
     if (status.ok()) break;
   }
   return status;

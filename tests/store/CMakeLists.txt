@@ -1,3 +1,4 @@
+capsule_add_test(operation_batcher_test SOURCES operation_batcher_test.cc DEPENDS capsule_store)
 capsule_add_test(start_policy_test SOURCES start_policy_test.cc DEPENDS capsule_store)
 capsule_add_test(store_client_test SOURCES store_client_test.cc
                  DEPENDS capsule_launcher capsule_store LABEL cluster)

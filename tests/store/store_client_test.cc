@@ -5,6 +5,7 @@
 
 #include <array>
 #include <asio/executor_work_guard.hpp>
+#include <map>
 #include <set>
 
 #include "fleet/local_fleet.h"
@@ -29,8 +30,8 @@ class StoreClientTest : public testing::Test {
       endpoints_.push_back(config.etcd_client_address);
       StartSupervisor(config.id);
     }
-    ASSERT_OK_AND_ASSIGN(auto transport, EtcdTransport::Create(endpoints_, secrets_.etcd));
-    client_.emplace(io_context_, std::move(transport), 0);
+    ASSERT_OK_AND_ASSIGN(auto channels, CreateEtcdChannels(io_context_, endpoints_, secrets_.etcd));
+    client_.emplace(io_context_, std::move(channels), 0);
     ASSERT_TRUE(WaitUntil([&] { return Read("key").ok(); }));
   }
 
@@ -108,6 +109,56 @@ TEST_F(StoreClientTest, AppliesATransactionOnlyUnderItsGuard) {
   EXPECT_EQ(Read("b").value(), std::nullopt);
 }
 
+// The batches reach etcd's limit on operations.
+TEST_F(StoreClientTest, DecidesMergedTransactionsSeparatelyAndLogsTheirPuts) {
+  constexpr int kTransactionCount = 300;
+  std::map<int, CommitOutcome> outcomes;
+  for (int index = 0; index < kTransactionCount; ++index) {
+    const std::string key = fmt::format("head/{}", index);
+    Transaction transaction{key, std::nullopt, {{key, "new"}}, {}};
+    if (index % 3 == 0) transaction.expected_value = "stale";
+    for (int extra = 0; extra < index % 128; ++extra) {
+      transaction.deletes.push_back(fmt::format("{}/{}", key, extra));
+    }
+    client_->Commit(transaction,
+                    [&, index](const CommitResult& result) { outcomes[index] = result.outcome; });
+  }
+  while (outcomes.size() < kTransactionCount) io_context_.run_one();
+  std::map<int, ReadResult> values;
+  for (int index = 0; index < kTransactionCount; ++index) {
+    client_->Read(fmt::format("head/{}", index),
+                  [&, index](ReadResult value) { values[index] = std::move(value); });
+  }
+  while (values.size() < kTransactionCount) io_context_.run_one();
+  std::set<std::string> logged_keys;
+  ASSERT_OK(
+      ScanRaftLog(GetDataDirectory(1) / "etcd",
+                  [&](const std::string& key, const std::string&) { logged_keys.insert(key); }));
+  for (int index = 0; index < kTransactionCount; ++index) {
+    SCOPED_TRACE(index);
+    const bool is_stale = index % 3 == 0;
+    EXPECT_EQ(outcomes[index] == CommitOutcome::kCommitted, !is_stale);
+    ASSERT_OK(values[index]);
+    EXPECT_EQ(values[index]->has_value(), !is_stale);
+    EXPECT_TRUE(logged_keys.contains(fmt::format("head/{}", index)));
+  }
+}
+
+TEST_F(StoreClientTest, RunsTheCallbacksOfASharingClientOnItsOwnThread) {
+  asio::io_context other_context;
+  const auto other_work = asio::make_work_guard(other_context);
+  StoreClient other_client(other_context, *client_);
+  std::optional<ReadResult> value;
+  other_client.Read("key", [&](ReadResult result) { value = std::move(result); });
+  // The second of these reads is answered after the other client's.
+  ASSERT_OK(Read("key"));
+  ASSERT_OK(Read("key"));
+  EXPECT_FALSE(value);
+  other_context.run_one();
+  ASSERT_TRUE(value);
+  EXPECT_OK(*value);
+}
+
 TEST_F(StoreClientTest, ReadsAPrefixOfSeveralPages) {
   constexpr int kBatchCount = 90;
   constexpr int kBatchKeyCount = 100;
@@ -131,13 +182,15 @@ TEST_F(StoreClientTest, ReadsAPrefixOfSeveralPages) {
 }
 
 TEST_F(StoreClientTest, CompactsTheHistoryBeforeThePreviousCall) {
-  ASSERT_OK_AND_ASSIGN(const auto transport, EtcdTransport::Create(endpoints_, secrets_.etcd));
+  ASSERT_OK_AND_ASSIGN(const auto etcd_client,
+                       BlockingEtcdClient::Create(endpoints_, secrets_.etcd));
   const auto read_revision = [&](int64_t revision) {
+    // The client sends its compactions from the event loop.
+    io_context_.poll();
     etcdserverpb::RangeRequest request;
     request.set_key("head");
     request.set_revision(revision);
-    return transport->CallAndWait(0, &etcdserverpb::KV::Stub::PrepareAsyncRange, request,
-                                  std::chrono::seconds(5));
+    return etcd_client->CallAndWait(0, kRangeMethod, request, std::chrono::seconds(5));
   };
   CommitOrFail({"head", std::nullopt, {{"head", "1"}}, {}});
   ASSERT_TRUE(WaitUntil([&] { return read_revision(0).ok(); }));
@@ -167,8 +220,8 @@ TEST_F(StoreClientTest, RefusesACertificateOfTheNodeAuthority) {
                        directory / "node.key"};
   ASSERT_OK(WriteFileAtomically(files.certificate, node.tls.certificate));
   ASSERT_OK(WriteFileAtomically(files.private_key, node.tls.private_key));
-  ASSERT_OK_AND_ASSIGN(auto transport, EtcdTransport::Create(endpoints_, files));
-  client_.emplace(io_context_, std::move(transport), 0);
+  ASSERT_OK_AND_ASSIGN(auto channels, CreateEtcdChannels(io_context_, endpoints_, files));
+  client_.emplace(io_context_, std::move(channels), 0);
   EXPECT_FALSE(Read("head").ok());
 }
 

@@ -1,0 +1,142 @@
+#include "store/hedging_client.h"
+
+#include <algorithm>
+#include <asio/steady_timer.hpp>
+
+namespace capsule::store {
+namespace {
+
+using etcdserverpb::RangeRequest;
+using etcdserverpb::RangeResponse;
+using etcdserverpb::TxnRequest;
+using etcdserverpb::TxnResponse;
+using std::chrono::milliseconds;
+
+struct HedgePolicy {
+  // From an unanswered attempt to the next.
+  Duration hedge_delay;
+  Duration timeout;
+};
+
+constexpr HedgePolicy kSmallRequestPolicy = {milliseconds(50), milliseconds(1500)};
+constexpr HedgePolicy kPagePolicy = {milliseconds(250), milliseconds(5000)};
+// From a failed attempt to the next, once every member has been tried.
+constexpr Duration kRetryDelay = milliseconds(10);
+// A large transaction takes longer, and its duplicates cost more.
+constexpr size_t kBytesPerHedgeMillisecond = 4096;
+constexpr int kLatencySmoothing = 16;
+
+}  // namespace
+
+// One request and its attempts. The timer and the outstanding attempts keep it alive.
+template <typename Request, typename Response>
+class HedgingClient::Call : public std::enable_shared_from_this<Call<Request, Response>> {
+ public:
+  Call(HedgingClient& client, rpc::Method<Request, Response> method, Request request,
+       HedgePolicy policy, Callback<Response> callback)
+      : client_(client),
+        method_(method),
+        request_(std::move(request)),
+        hedge_delay_(std::max(policy.hedge_delay, 3 * client.smoothed_latency_)),
+        deadline_(Clock::now() + policy.timeout),
+        first_endpoint_index_(client.preferred_endpoint_index_),
+        timer_(client.io_context_),
+        callback_(std::move(callback)) {}
+
+  void StartAttempt() {
+    const TimePoint start_time = Clock::now();
+    const Duration remaining = deadline_ - start_time;
+    if (remaining <= Duration::zero()) {
+      return Finish(last_error_.ok() ? absl::DeadlineExceededError("no etcd member answered")
+                                     : last_error_);
+    }
+    const size_t endpoint_index =
+        (first_endpoint_index_ + attempt_count_++) % client_.channels_.size();
+    client_.channels_[endpoint_index]->StartCall(
+        method_, request_, remaining,
+        [self = this->shared_from_this(), endpoint_index,
+         start_time](absl::StatusOr<Response> result) {
+          self->HandleResult(endpoint_index, Clock::now() - start_time, std::move(result));
+        });
+    ScheduleAttempt(std::min(hedge_delay_, remaining));
+  }
+
+ private:
+  void ScheduleAttempt(Duration delay) {
+    timer_.expires_after(delay);
+    timer_.async_wait([self = this->shared_from_this()](const asio::error_code& error) {
+      if (!error && self->callback_) self->StartAttempt();
+    });
+  }
+
+  void HandleResult(size_t endpoint_index, Duration latency, absl::StatusOr<Response> result) {
+    if (!callback_) return;
+    if (result.ok()) {
+      if (endpoint_index != first_endpoint_index_)
+        client_.preferred_endpoint_index_ = endpoint_index;
+      client_.smoothed_latency_ += (latency - client_.smoothed_latency_) / kLatencySmoothing;
+      client_.newest_revision_ = std::max(client_.newest_revision_, result->header().revision());
+      return Finish(std::move(result));
+    }
+    last_error_ = result.status();
+    const bool has_untried_member = attempt_count_ < client_.channels_.size();
+    ScheduleAttempt(has_untried_member ? Duration::zero() : kRetryDelay);
+  }
+
+  void Finish(absl::StatusOr<Response> result) {
+    timer_.cancel();
+    std::exchange(callback_, nullptr)(std::move(result), attempt_count_ > 1);
+  }
+
+  HedgingClient& client_;
+  const rpc::Method<Request, Response> method_;
+  const Request request_;
+  const Duration hedge_delay_;
+  const TimePoint deadline_;
+  const size_t first_endpoint_index_;
+  asio::steady_timer timer_;
+  Callback<Response> callback_;  // Null once it has run.
+  size_t attempt_count_ = 0;
+  absl::Status last_error_;
+};
+
+HedgingClient::HedgingClient(asio::io_context& io_context, EtcdChannels channels,
+                             size_t preferred_endpoint_index)
+    : io_context_(io_context),
+      channels_(std::move(channels)),
+      preferred_endpoint_index_(preferred_endpoint_index) {}
+
+void HedgingClient::RunTxn(TxnRequest request, Callback<TxnResponse> callback) {
+  HedgePolicy policy = kSmallRequestPolicy;
+  policy.hedge_delay += milliseconds(request.ByteSizeLong() / kBytesPerHedgeMillisecond);
+  std::make_shared<Call<TxnRequest, TxnResponse>>(*this, kTxnMethod, std::move(request), policy,
+                                                  std::move(callback))
+      ->StartAttempt();
+}
+
+void HedgingClient::ReadPage(RangeRequest request, Callback<RangeResponse> callback) {
+  std::make_shared<Call<RangeRequest, RangeResponse>>(*this, kRangeMethod, std::move(request),
+                                                      kPagePolicy, std::move(callback))
+      ->StartAttempt();
+}
+
+void HedgingClient::LocateLeader() {
+  for (size_t index = 0; index < channels_.size(); ++index) {
+    channels_[index]->StartCall(
+        kStatusMethod, {}, kSmallRequestPolicy.timeout, [this, index](const auto& status) {
+          if (status.ok() && status->leader() == status->header().member_id())
+            preferred_endpoint_index_ = index;
+        });
+  }
+}
+
+void HedgingClient::CompactHistory() {
+  etcdserverpb::CompactionRequest request;
+  request.set_revision(std::exchange(next_compaction_revision_, newest_revision_));
+  if (request.revision() == 0) return;
+  // A failure needs no handling: another replica has compacted further, or the next call will.
+  channels_[preferred_endpoint_index_]->StartCall(kCompactMethod, request, kPagePolicy.timeout,
+                                                  [](const auto&) {});
+}
+
+}  // namespace capsule::store

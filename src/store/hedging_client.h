@@ -1,0 +1,49 @@
+// Calls to an etcd cluster that survive the failure of a member.
+//
+// etcd drops a request that it forwarded to a dead leader, so a caller with a long deadline waits
+// seconds for nothing, and a caller with a short one gives up on a slow disk. This client hedges:
+// it repeats an unanswered request on the next member, leaves the earlier attempts running, and
+// takes the first answer. journal/store-failover.md has the measurements.
+#pragma once
+
+#include <cstdint>
+#include <functional>
+
+#include "store/etcd_transport.h"
+
+namespace capsule::store {
+
+// Use it on the thread of the io_context only. Destroy it after the io_context has stopped.
+class HedgingClient {
+ public:
+  // `was_repeated`: more than one attempt was started.
+  template <typename Response>
+  using Callback = std::function<void(absl::StatusOr<Response>, bool was_repeated)>;
+
+  // The first attempts go to `preferred_endpoint_index`, later ones to the member that last
+  // answered.
+  HedgingClient(asio::io_context& io_context, EtcdChannels channels,
+                size_t preferred_endpoint_index);
+
+  void RunTxn(etcdserverpb::TxnRequest request, Callback<etcdserverpb::TxnResponse> callback);
+  // For thousands of keys, so its timeouts are longer.
+  void ReadPage(etcdserverpb::RangeRequest request, Callback<etcdserverpb::RangeResponse> callback);
+
+  // See StoreClient.
+  void LocateLeader();
+  void CompactHistory();
+
+ private:
+  template <typename Request, typename Response>
+  class Call;
+
+  asio::io_context& io_context_;
+  EtcdChannels channels_;
+  size_t preferred_endpoint_index_;
+  // Of the attempts that answered a call. Hedging waits longer while etcd is merely slow.
+  Duration smoothed_latency_{};
+  int64_t newest_revision_ = 0;
+  int64_t next_compaction_revision_ = 0;
+};
+
+}  // namespace capsule::store

@@ -1,0 +1,57 @@
+// Merges concurrent store operations into one etcd transaction.
+//
+// A call costs etcd far more than an operation in it. An operation is sent at once while few calls
+// are in flight, and otherwise joins the batch that the next completion sends.
+#pragma once
+
+#include <absl/container/flat_hash_set.h>
+
+#include <functional>
+#include <string>
+#include <vector>
+
+#include "capsule/etcd.pb.h"
+#include "store/hedging_client.h"
+
+namespace capsule::store {
+
+// etcd's default limits on one transaction.
+inline constexpr size_t kMaxTransactionOperations = 128;
+inline constexpr size_t kMaxTransactionBytes = size_t{3} << 19;
+
+// Not thread-safe. It must outlive the calls that it starts.
+class OperationBatcher {
+ public:
+  using Sender = std::function<void(etcdserverpb::TxnRequest,
+                                    HedgingClient::Callback<etcdserverpb::TxnResponse>)>;
+  using Callback = HedgingClient::Callback<etcdserverpb::ResponseOp>;
+
+  // A batch that cannot take the next operation is sent even beyond `max_call_count`.
+  OperationBatcher(size_t max_call_count, Sender send)
+      : max_call_count_(max_call_count), send_(std::move(send)) {}
+
+  // `operation` is a read, or a transaction that nests no other and writes each key that it
+  // compares. Each transaction succeeds or fails by its own comparisons.
+  void Add(etcdserverpb::RequestOp operation, Callback callback);
+
+ private:
+  struct Batch {
+    etcdserverpb::TxnRequest request;
+    std::vector<Callback> callbacks;
+    // etcd evaluates every comparison before any write, and refuses two writes of one key.
+    absl::flat_hash_set<std::string> written_keys;
+    // Of the transaction that has the most.
+    size_t nested_operation_count = 0;
+    size_t byte_count = 0;
+  };
+
+  void SendBatch();
+
+  const size_t max_call_count_;
+  const Sender send_;
+  size_t call_count_ = 0;
+  // Empty while call_count_ is below max_call_count_.
+  Batch batch_;
+};
+
+}  // namespace capsule::store
