@@ -375,7 +375,8 @@ absl::Status RunBenchmark(const Workload& workload, const BenchmarkOptions& opti
   Workload shard_workload = workload;
   shard_workload.seed += uint64_t{options.environment.shard_index} << 32;
   if (!options.environment.running_fleet) {
-    if (PlanThreads(workload, workload.fleet.switch_count, ListAvailableCores()).polls_switches) {
+    if (workload.fleet.switch_arguments.empty() &&
+        PlanThreads(workload, workload.fleet.switch_count, ListAvailableCores()).polls_switches) {
       shard_workload.fleet.switch_arguments = {kBusyPollArgument};
     }
     options.on_progress(fmt::format("Starting {} switches and {} allocators",

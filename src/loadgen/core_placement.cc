@@ -14,7 +14,9 @@ void CorePlacement::ConfineNodes() {
   const std::vector<SwitchRegistration>& switches = environment_.share.switches;
   for (const NodeStatus& status : environment_.cluster->ListNodes()) {
     const bool is_switch = status.node.role == NodeRole::kSwitch;
-    ConfineProcess(status.pid, is_switch ? plan_.switch_cores : plan_.control_cores);
+    // A control thread that wakes beside a packet thread preempts it in the middle of a batch.
+    ConfineProcess(status.pid,
+                   is_switch && !plan_.polls_switches ? plan_.switch_cores : plan_.control_cores);
     ConfineProcess(status.etcd_pid, plan_.control_cores);
     if (!is_switch || !plan_.polls_switches) continue;
     const uint32_t index =

@@ -116,9 +116,8 @@ ThreadPlan PlanThreads(const Workload& workload, uint32_t switch_count, std::vec
   }
   plan.switch_cores = cores;
   if (plan.control_cores.empty()) plan.control_cores = cores;
-  plan.polls_switches = config.poll_switches && workload.fleet.switch_arguments.empty() &&
-                        !plan.dedicated_cores.empty() && control_core_count > 0 &&
-                        switch_count > cores.size() &&
+  plan.polls_switches = config.poll_switches && !plan.dedicated_cores.empty() &&
+                        control_core_count > 0 && switch_count > cores.size() &&
                         switch_count <= kMaxPollingSwitchesPerCore * cores.size();
   return plan;
 }
