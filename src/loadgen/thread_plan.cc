@@ -17,7 +17,7 @@ struct TrafficCost {
 };
 // With the origins and backends.
 constexpr TrafficCost kWorkerCost = {0.6e-6, 20e-6};
-constexpr TrafficCost kSwitchCost = {0.3e-6, 32e-6};
+constexpr TrafficCost kSwitchCost = {0.3e-6, 23e-6};
 
 constexpr double kTargetLoadPerWorker = 0.6;
 // Below this a core that never idles is a waste.
@@ -25,7 +25,8 @@ constexpr double kMinLoadForDedicatedCore = 0.3;
 constexpr size_t kMinCoreCountToDedicate = 4;
 // Each turn of a switch that has no capsule delays the others on its core.
 constexpr size_t kMaxPollingSwitchesPerCore = 6;
-constexpr size_t kBaseControlCoreCount = 2;
+constexpr size_t kMinControlCoreCount = 2;
+constexpr size_t kCoresPerControlCore = 8;
 constexpr double kChangesPerControlCore = 250;
 // Up to this part of the machine, the kernel finds an idle core for every thread that wakes.
 constexpr double kMaxLightLoadFraction = 0.25;
@@ -57,7 +58,8 @@ size_t CountControlCores(const Workload& workload, double worker_load, double sw
   if (worker_load + switch_load <= kMaxLightLoadFraction * core_count) return 0;
   double churn_rate = 0;
   for (const Phase& phase : workload.phases) churn_rate = std::max(churn_rate, phase.churn.rate);
-  return std::min<size_t>(kBaseControlCoreCount + std::lround(churn_rate / kChangesPerControlCore),
+  const size_t base_count = std::max(kMinControlCoreCount, core_count / kCoresPerControlCore);
+  return std::min<size_t>(base_count + std::lround(churn_rate / kChangesPerControlCore),
                           core_count / 3);
 }
 

@@ -23,9 +23,22 @@ TEST(ThreadPlanTest, GivesEachBusyWorkerItsOwnCore) {
   const ThreadPlan plan = PlanBundledWorkload("tollgate", 32);
   EXPECT_EQ(plan.worker_count, 16);
   EXPECT_EQ(plan.dedicated_cores.size(), 16);
-  EXPECT_EQ(plan.switch_cores.size(), 14);
-  EXPECT_THAT(plan.control_cores, testing::ElementsAre(0, 1));
+  EXPECT_EQ(plan.switch_cores.size(), 12);
+  EXPECT_THAT(plan.control_cores, testing::ElementsAre(0, 1, 2, 3));
+  EXPECT_TRUE(plan.polls_switches);
   EXPECT_LT(plan.switch_cores.back(), plan.dedicated_cores.front());
+}
+
+TEST(ThreadPlanTest, GivesControlPlaneMoreCoresUnderHeavyChurn) {
+  const ThreadPlan plan = PlanBundledWorkload("small-tenants", 32);
+  EXPECT_EQ(plan.control_cores.size(), 10);
+  EXPECT_LT(plan.control_cores.back(), plan.switch_cores.front());
+}
+
+TEST(ThreadPlanTest, ConfinesNothingUnderLightLoadOnLargeMachine) {
+  const ThreadPlan plan = PlanBundledWorkload("demo", 32);
+  EXPECT_FALSE(plan.ConfinesThreads());
+  EXPECT_FALSE(plan.polls_switches);
 }
 
 TEST(ThreadPlanTest, ReservesNoCoreOfSmallMachine) {
