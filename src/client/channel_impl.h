@@ -92,7 +92,7 @@ class Channel::Impl {
   // Schedules a resend of a capsule that was not executed.
   void Park(uint32_t slot_index, bool may_resend_at_once = false, bool is_first_denial = false);
   void RunTimers(TimePoint now);
-  // These return the number of capsules that they handled.
+  // These return their work, in capsules.
   size_t ExpireGroup(uint32_t group_index, TimePoint now);
   size_t ResendParked(TimePoint now);
   // Completes the capsule or restarts its timer, unless it returns true for a resend.
@@ -132,6 +132,7 @@ class Channel::Impl {
                               2 * options_.retry_interval, 4 * options_.retry_interval}};
   IndexedPool<client::SlotExtension> extensions_;
   client::ParkedCapsules parked_;
+  TimePoint last_timer_run_ = Clock::now();
 
   // Scratch space.
   std::vector<uint32_t> sorted_slots_;

@@ -9,8 +9,12 @@ namespace {
 
 // A denied capsule waits this long, in case the watch is bringing a rotated token.
 constexpr std::chrono::milliseconds kDeniedTimeout{100};
-// Bounds the time for which one switch's backlog delays the replies of the others.
-constexpr size_t kMaxTimerCapsulesPerPoll = 512;
+// A backlog of one switch must not delay the capsules of the others. One Poll therefore completes
+// or resends one overdue capsule for each interval since the last Poll, and at least the minimum.
+constexpr std::chrono::microseconds kOverdueCapsuleInterval{4};
+constexpr size_t kMinOverdueCapsulesPerPoll = 48;
+// Restarting this many timers costs about as much as one completion.
+constexpr size_t kTimerRestartsPerCapsule = 8;
 
 }  // namespace
 
@@ -89,13 +93,16 @@ void Channel::Impl::Park(uint32_t slot_index, bool may_resend_at_once, bool is_f
 }
 
 void Channel::Impl::RunTimers(TimePoint now) {
-  for (size_t count = 0; count < kMaxTimerCapsulesPerPoll;) {
+  const size_t limit =
+      std::max<size_t>(kMinOverdueCapsulesPerPoll,
+                       (now - std::exchange(last_timer_run_, now)) / kOverdueCapsuleInterval);
+  for (size_t count = 0; count < limit;) {
     const uint32_t group_index = timers_.FindEarliest();
-    const TimePoint group_deadline = timers_.GetDeadline(group_index);
-    const TimePoint parked_deadline = parked_.GetNextDeadline();
-    if (std::min(group_deadline, parked_deadline) > now) return;
-    count += group_deadline < parked_deadline ? ExpireGroup(group_index, now) : ResendParked(now);
+    if (timers_.GetDeadline(group_index) > now) break;
+    count += ExpireGroup(group_index, now);
   }
+  for (size_t count = 0; count < limit && parked_.GetNextDeadline() <= now;)
+    count += ResendParked(now);
 }
 
 size_t Channel::Impl::ExpireGroup(uint32_t group_index, TimePoint now) {
@@ -113,6 +120,7 @@ size_t Channel::Impl::ExpireGroup(uint32_t group_index, TimePoint now) {
   }
   // In two steps, because a resend may begin a send of its own.
   timers_.BeginSend(expired.send, Clock::now());
+  const size_t earlier_completed_count = completed_count_;
   size_t resend_count = 0;
   for (const uint32_t slot_index : expired.GetSlotIndexes()) {
     if (HandleMissingReply(slot_index, expired.send, now))
@@ -121,7 +129,8 @@ size_t Channel::Impl::ExpireGroup(uint32_t group_index, TimePoint now) {
   for (const uint32_t slot_index : std::span(expired.slot_indexes).first(resend_count)) {
     Dispatch(slot_index, /*is_urgent=*/true);
   }
-  return expired.size;
+  return resend_count + (completed_count_ - earlier_completed_count) +
+         expired.size / kTimerRestartsPerCapsule;
 }
 
 bool Channel::Impl::HandleMissingReply(uint32_t slot_index, client::SendRecord send,

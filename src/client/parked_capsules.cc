@@ -11,7 +11,7 @@ constexpr int kProbeDelayDivisor = 8;
 constexpr Duration kMinProbeDelay = std::chrono::microseconds(50);
 constexpr Duration kMaxProbeDelay = std::chrono::milliseconds(20);
 // A long queue leaves in steps, between which other allocations have their turn.
-constexpr size_t kMaxEntriesPerStep = 128;
+constexpr size_t kMaxEntriesPerStep = 48;
 
 }  // namespace
 
@@ -47,7 +47,7 @@ void ParkedCapsules::TakeDue(TimePoint now, std::vector<Entry>& entries) {
     schedule_.erase(schedule_.begin());
     queues_.erase(&route);
   } else {
-    Reschedule(route, queue, has_probe ? GetProbeTime(queue, now) : now + kMinProbeDelay);
+    Reschedule(route, queue, has_probe ? GetProbeTime(queue, now) : now + Duration(1));
   }
 }
 
