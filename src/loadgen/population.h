@@ -85,6 +85,8 @@ class Population {
     std::vector<TenantSet::Entry> entries;
     // One for each entry.
     std::vector<double> weights;
+    // One for each entry: into share_.switches, or its size for another switch.
+    std::vector<uint32_t> switch_indexes;
     double weight = 0;
   };
 

@@ -43,7 +43,9 @@ void Population::SelectPhase(size_t phase_index) {
 void Population::RemoveFromWorker(Tenant& tenant) {
   WorkerTenants& assigned = worker_tenants_[tenant.worker_index];
   const auto entry = std::ranges::find(assigned.entries, &tenant, &TenantSet::Entry::tenant);
-  assigned.weights.erase(assigned.weights.begin() + (entry - assigned.entries.begin()));
+  const ptrdiff_t offset = entry - assigned.entries.begin();
+  assigned.weights.erase(assigned.weights.begin() + offset);
+  assigned.switch_indexes.erase(assigned.switch_indexes.begin() + offset);
   assigned.entries.erase(entry);
   PublishTenantSet(tenant.worker_index);
 }
@@ -54,8 +56,12 @@ void Population::AddToWorker(Tenant& tenant) {
   const uint32_t kind = static_cast<uint32_t>(tenant.shape.service) << 8 | tenant.shape.value_bytes;
   const auto position =
       std::ranges::upper_bound(assigned.entries, kind, {}, &TenantSet::Entry::kind);
-  assigned.weights.insert(assigned.weights.begin() + (position - assigned.entries.begin()),
-                          tenant.weight);
+  const ptrdiff_t offset = position - assigned.entries.begin();
+  assigned.weights.insert(assigned.weights.begin() + offset, tenant.weight);
+  const auto switch_index = switch_indexes_.find(tenant.switch_id);
+  assigned.switch_indexes.insert(
+      assigned.switch_indexes.begin() + offset,
+      switch_index == switch_indexes_.end() ? share_.switches.size() : switch_index->second);
   assigned.entries.insert(position, {&tenant, tenant.driver.get(), kind});
   PublishTenantSet(tenant.worker_index);
 }
@@ -95,11 +101,14 @@ void Population::FollowMove(Tenant& tenant) {
 
 std::vector<double> Population::GetSwitchLoads() const {
   const std::lock_guard lock(mutex_);
-  std::vector<double> loads(share_.switches.size());
-  for (const Tenant* tenant : tenants_by_rank_) {
-    const auto entry = switch_indexes_.find(tenant != nullptr ? tenant->switch_id : 0);
-    if (entry != switch_indexes_.end()) loads[entry->second] += tenant->weight;
+  std::vector<double> loads(share_.switches.size() + 1);
+  // Reading the tenants themselves would hold the mutex for a cache miss each.
+  for (const WorkerTenants& assigned : worker_tenants_) {
+    for (size_t index = 0; index < assigned.weights.size(); ++index) {
+      loads[assigned.switch_indexes[index]] += assigned.weights[index];
+    }
   }
+  loads.pop_back();
   return loads;
 }
 
