@@ -1,7 +1,7 @@
 # Install rules, the CMake package and the Debian package (`cpack` in the build directory).
 include(CMakePackageConfigHelpers)
 
-# Tenants link one shared library, so gRPC, protobuf and the other internals stay out of their build.
+# Tenants link one shared library, so Asio, protobuf and the other internals stay out of their build.
 set(public_libraries capsule_base capsule_channel capsule_client capsule_isa capsule_pipeline
                      capsule_services capsule_wire)
 add_library(capsule_shared SHARED)

@@ -1,5 +1,4 @@
 // The `capsule` command.
-#include <absl/synchronization/mutex.h>
 #include <fmt/format.h>
 
 #include "base/status.h"
@@ -54,8 +53,6 @@ absl::Status MakeUsageError(const CLI::App& app, const CLI::ParseError& error) {
 }
 
 int Run(int argc, char** argv) {
-  // Debian's Abseil enables this check, which takes a global lock for every mutex in gRPC.
-  absl::SetMutexDeadlockDetectionMode(absl::OnDeadlockCycle::kIgnore);
   CLI::App app("Capsule: programmable switch memory for many tenants", "capsule");
   app.set_version_flag("--version", CAPSULE_VERSION);
   app.require_subcommand(0, 1);

@@ -1,4 +1,4 @@
-# The data path does not link gRPC, so it can be tested under ThreadSanitizer.
+# The data path.
 capsule_add_library(capsule_channel
   SOURCES allocation.cc allocation_registry.cc allocation_tracker.cc channel.cc channel_receive.cc
           channel_resend.cc channel_send.cc completion.cc endpoint.cc parked_capsules.cc prober.cc
@@ -8,4 +8,4 @@ capsule_add_library(capsule_channel
 capsule_add_library(capsule_client
   SOURCES allocation_lookup.cc client.cc operator_calls.cc proto_conversion.cc rpc_loop.cc
           watcher.cc
-  DEPENDS capsule_channel capsule_fleet capsule_grpc)
+  DEPENDS capsule_channel capsule_fleet capsule_proto capsule_rpc)

@@ -14,7 +14,6 @@ namespace capsule {
 namespace {
 
 using client::ConvertResponse;
-using client::Stub;
 
 uint32_t ClampMilliseconds(std::chrono::milliseconds duration) {
   return std::clamp<int64_t>(duration.count(), 0, std::numeric_limits<uint32_t>::max());
@@ -30,7 +29,7 @@ absl::Status ValidateOptions(const ClientOptions& options) {
   if (options.ca_certificate_pem.find("-----BEGIN CERTIFICATE-----") == std::string::npos) {
     return MakeInvalidArgument("the CA certificate is not in PEM format; use the fleet's profile");
   }
-  // gRPC aborts the process on an illegal header value.
+  // It is sent as a header value.
   if (options.credential.empty() || !std::ranges::all_of(options.credential, absl::ascii_isgraph)) {
     return MakeInvalidArgument("credential must be non-empty printable ASCII without spaces");
   }
@@ -69,9 +68,9 @@ absl::StatusOr<ClientOptions> ClientOptions::FromProfile(const std::string& path
                        .credential = std::move(profile.credential)};
 }
 
-Client::Impl::Impl(const ClientOptions& options)
+Client::Impl::Impl(const ClientOptions& options, const rpc::TlsContext& tls_context)
     : registry([queue = notices](Notice notice) { queue->Push(std::move(notice)); }),
-      loop(options),
+      loop(options, tls_context),
       watcher(loop, registry) {}
 
 void Client::Impl::Stop() {
@@ -89,12 +88,11 @@ Allocation Client::Impl::Open(const AllocationInfo& info) {
 }
 
 template <typename RequestProto>
-void Client::Impl::CallChange(client::UnaryMethod<RequestProto, proto::ChangeResult> method,
-                              RequestProto request, const CallOptions& options,
+void Client::Impl::CallChange(rpc::Method<RequestProto, proto::ChangeResult> method,
+                              const RequestProto& request, const CallOptions& options,
                               ChangeCallback callback) {
-  loop.Call<RequestProto, proto::ChangeResult>(
-      method, std::move(request),
-      std::chrono::milliseconds(ClampMilliseconds(options.queue_timeout)),
+  loop.Call(
+      method, request, std::chrono::milliseconds(ClampMilliseconds(options.queue_timeout)),
       [this, callback = std::move(callback)](const absl::StatusOr<proto::ChangeResult>& result) {
         absl::StatusOr<AllocationChange> change = ConvertResponse(result);
         if (change.ok()) {
@@ -107,7 +105,13 @@ void Client::Impl::CallChange(client::UnaryMethod<RequestProto, proto::ChangeRes
 
 absl::StatusOr<std::unique_ptr<Client>> Client::Connect(ClientOptions options) {
   CAPSULE_RETURN_IF_ERROR(ValidateOptions(options));
-  auto impl = std::make_unique<Impl>(options);
+  const absl::StatusOr<rpc::TlsContext> tls_context =
+      rpc::CreateClientTlsContext({options.ca_certificate_pem, "", ""});
+  if (!tls_context.ok()) {
+    return MakeInvalidArgument("the CA certificate is not valid PEM ({}); use the fleet's profile",
+                               GetMessage(tls_context.status()));
+  }
+  auto impl = std::make_unique<Impl>(options, *tls_context);
   if (options.probe_interval.count() > 0) {
     const auto refresh = [state = impl.get()](AllocationId id) {
       state->loop.RunAfter({}, [state, id] { state->watcher.Refresh(id); });
@@ -137,7 +141,7 @@ void Client::CreateAllocationAsync(const AllocationSpec& spec, const CallOptions
   *request.mutable_spec() = client::ToProto(spec);
   request.set_queue_timeout_ms(ClampMilliseconds(options.queue_timeout));
   impl_->CallChange(
-      &Stub::AsyncCreateAllocation, std::move(request), options,
+      rpc::kCreateAllocation, request, options,
       [this, callback = std::move(callback)](absl::StatusOr<AllocationChange> change) {
         if (change.ok()) change->allocation = impl_->Open(change->info);
         callback(std::move(change));
@@ -149,14 +153,14 @@ void Client::ResizeAllocationAsync(AllocationId id, const std::vector<uint32_t>&
   auto request = MakeRequest<proto::ResizeAllocationRequest>(id, options);
   request.mutable_row_counts()->Add(row_counts.begin(), row_counts.end());
   request.set_queue_timeout_ms(ClampMilliseconds(options.queue_timeout));
-  impl_->CallChange(&Stub::AsyncResizeAllocation, std::move(request), options, std::move(callback));
+  impl_->CallChange(rpc::kResizeAllocation, request, options, std::move(callback));
 }
 
 void Client::MoveAllocationAsync(AllocationId id, std::optional<SwitchId> switch_id,
                                  const CallOptions& options, ChangeCallback callback) {
   auto request = MakeRequest<proto::MoveAllocationRequest>(id, options);
   if (switch_id) request.set_switch_id(*switch_id);
-  impl_->CallChange(&Stub::AsyncMoveAllocation, std::move(request), options, std::move(callback));
+  impl_->CallChange(rpc::kMoveAllocation, request, options, std::move(callback));
 }
 
 void Client::UpdateAllocationAsync(AllocationId id, const AllocationUpdate& update,
@@ -168,14 +172,14 @@ void Client::UpdateAllocationAsync(AllocationId id, const AllocationUpdate& upda
   }
   request.set_rotate_token(update.rotate_token);
   request.set_previous_token_ttl_ms(ClampMilliseconds(update.previous_token_ttl));
-  impl_->CallChange(&Stub::AsyncUpdateAllocation, std::move(request), options, std::move(callback));
+  impl_->CallChange(rpc::kUpdateAllocation, request, options, std::move(callback));
 }
 
 void Client::DeleteAllocationAsync(AllocationId id, const CallOptions& options,
                                    ChangeCallback callback) {
   impl_->CallChange(
-      &Stub::AsyncDeleteAllocation, MakeRequest<proto::DeleteAllocationRequest>(id, options),
-      options, [this, id, callback = std::move(callback)](absl::StatusOr<AllocationChange> change) {
+      rpc::kDeleteAllocation, MakeRequest<proto::DeleteAllocationRequest>(id, options), options,
+      [this, id, callback = std::move(callback)](absl::StatusOr<AllocationChange> change) {
         if (const auto tracker = impl_->registry.Find(id); tracker && change.ok()) {
           tracker->MarkDeleted();
         }
@@ -192,8 +196,8 @@ void Client::AccessMemoryAsync(AllocationId id, const MemoryAccess& access,
   for (const std::vector<Word>& words : access.load) {
     request.add_load()->mutable_words()->Add(words.begin(), words.end());
   }
-  impl_->loop.Call<proto::AccessMemoryRequest, proto::AccessMemoryResult>(
-      &Stub::AsyncAccessMemory, std::move(request), {},
+  impl_->loop.Call(
+      rpc::kAccessMemory, request, {},
       [callback = std::move(callback)](const auto& result) { callback(ConvertResponse(result)); });
 }
 
@@ -255,14 +259,14 @@ absl::Status Client::CancelRequest(const std::string& request_id, const CallOpti
   proto::CancelRequestRequest request;
   request.set_request_id(request_id);
   request.set_tenant(options.tenant);
-  return impl_->Call(&Stub::AsyncCancelRequest, request).status();
+  return impl_->Call(rpc::kCancelRequest, request).status();
 }
 
 absl::StatusOr<AllocationInfo> Client::GetAllocation(AllocationId id, const CallOptions& options) {
   proto::GetAllocationRequest request;
   request.set_allocation_id(id);
   request.set_include_layout(options.include_layout);
-  return ConvertResponse(impl_->Call(&Stub::AsyncGetAllocation, request));
+  return ConvertResponse(impl_->Call(rpc::kGetAllocation, request));
 }
 
 absl::StatusOr<std::vector<AllocationInfo>> Client::ListAllocations(const CallOptions& options) {
@@ -270,7 +274,7 @@ absl::StatusOr<std::vector<AllocationInfo>> Client::ListAllocations(const CallOp
   request.set_tenant(options.tenant);
   request.set_tenant_prefix(options.tenant_prefix);
   request.set_include_layout(options.include_layout);
-  return ConvertResponse(impl_->Call(&Stub::AsyncListAllocations, request));
+  return ConvertResponse(impl_->Call(rpc::kListAllocations, request));
 }
 
 void Client::WatchAllocations(std::function<void(const AllocationInfo&)> callback,

@@ -20,7 +20,7 @@
 namespace capsule {
 
 struct Client::Impl {
-  explicit Impl(const ClientOptions& options);
+  Impl(const ClientOptions& options, const rpc::TlsContext& tls_context);
   ~Impl() { Stop(); }
 
   // Joins every thread.
@@ -41,7 +41,7 @@ struct Client::Impl {
 
   // A synchronous call that returns the response message.
   template <typename RequestProto, typename ResponseProto>
-  absl::StatusOr<ResponseProto> Call(client::UnaryMethod<RequestProto, ResponseProto> method,
+  absl::StatusOr<ResponseProto> Call(rpc::Method<RequestProto, ResponseProto> method,
                                      const RequestProto& request) {
     return Await<ResponseProto>([&](Callback<ResponseProto> callback) {
       loop.Call(method, request, {}, std::move(callback));
@@ -50,8 +50,8 @@ struct Client::Impl {
 
   // An asynchronous call that returns an AllocationChange and updates the open handle.
   template <typename RequestProto>
-  void CallChange(client::UnaryMethod<RequestProto, proto::ChangeResult> method,
-                  RequestProto request, const CallOptions& options, ChangeCallback callback);
+  void CallChange(rpc::Method<RequestProto, proto::ChangeResult> method,
+                  const RequestProto& request, const CallOptions& options, ChangeCallback callback);
 
   Allocation Open(const AllocationInfo& info);
 

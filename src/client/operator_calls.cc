@@ -4,7 +4,6 @@
 namespace capsule {
 
 using client::ConvertResponse;
-using client::Stub;
 
 void Client::PutTenantAsync(const TenantInfo& tenant, bool rotate_credential,
                             Callback<TenantCredential> callback) {
@@ -12,8 +11,8 @@ void Client::PutTenantAsync(const TenantInfo& tenant, bool rotate_credential,
   request.set_request_id(GenerateRequestId());
   *request.mutable_tenant() = client::ToProto(tenant);
   request.set_rotate_credential(rotate_credential);
-  impl_->loop.Call<proto::PutTenantRequest, proto::TenantCredential>(
-      &Stub::AsyncPutTenant, std::move(request), {},
+  impl_->loop.Call(
+      rpc::kPutTenant, request, {},
       [callback = std::move(callback)](const auto& result) { callback(ConvertResponse(result)); });
 }
 
@@ -28,8 +27,8 @@ void Client::DeleteTenantAsync(const std::string& name,
                                std::function<void(absl::Status)> callback) {
   proto::DeleteTenantRequest request;
   request.set_name(name);
-  impl_->loop.Call<proto::DeleteTenantRequest, proto::Empty>(
-      &Stub::AsyncDeleteTenant, std::move(request), {},
+  impl_->loop.Call(
+      rpc::kDeleteTenant, request, {},
       [callback = std::move(callback)](const auto& result) { callback(result.status()); });
 }
 
@@ -43,7 +42,7 @@ absl::Status Client::DeleteTenant(const std::string& name) {
 }
 
 absl::StatusOr<std::vector<TenantInfo>> Client::ListTenants() {
-  return ConvertResponse(impl_->Call(&Stub::AsyncListTenants, proto::Empty()));
+  return ConvertResponse(impl_->Call(rpc::kListTenants, proto::Empty()));
 }
 
 absl::StatusOr<SwitchInfo> Client::ChangeSwitch(SwitchAction action,
@@ -56,22 +55,21 @@ absl::StatusOr<SwitchInfo> Client::ChangeSwitch(SwitchAction action,
   }
   request.set_action(static_cast<proto::ChangeSwitchRequest::Action>(action));
   *request.mutable_spec() = client::ToProto(spec);
-  return ConvertResponse(impl_->Call(&Stub::AsyncChangeSwitch, request));
+  return ConvertResponse(impl_->Call(rpc::kChangeSwitch, request));
 }
 
 absl::StatusOr<FleetInfo> Client::GetFleetStatus(bool include_events) {
   proto::GetFleetStatusRequest request;
   request.set_include_events(include_events);
-  return ConvertResponse(impl_->Call(&Stub::AsyncGetFleetStatus, request));
+  return ConvertResponse(impl_->Call(rpc::kGetFleetStatus, request));
 }
 
 absl::StatusOr<VerifyReport> Client::VerifyFleet() {
-  return ConvertResponse(impl_->Call(&Stub::AsyncVerifyFleet, proto::Empty()));
+  return ConvertResponse(impl_->Call(rpc::kVerifyFleet, proto::Empty()));
 }
 
 absl::StatusOr<std::vector<uint32_t>> Client::RecoverFleet() {
-  CAPSULE_ASSIGN_OR_RETURN(const auto result,
-                           impl_->Call(&Stub::AsyncRecoverFleet, proto::Empty()));
+  CAPSULE_ASSIGN_OR_RETURN(const auto result, impl_->Call(rpc::kRecoverFleet, proto::Empty()));
   return std::vector(result.recovered_cells().begin(), result.recovered_cells().end());
 }
 

@@ -1,12 +1,12 @@
 #include "client/rpc_loop.h"
 
 #include <fmt/format.h>
-#include <grpcpp/alarm.h>
 
 #include <algorithm>
+#include <asio/executor_work_guard.hpp>
+#include <asio/post.hpp>
 #include <random>
 
-#include "base/control_metadata.h"
 #include "base/status.h"
 #include "security/secrets.h"
 
@@ -24,33 +24,9 @@ constexpr uint32_t kMinSpreadAttemptCount = 16;
 constexpr Duration kSlowCallThreshold = milliseconds(1000);
 constexpr Duration kRetryDelayStep = milliseconds(10);
 constexpr Duration kMaxRetryDelay = milliseconds(100);
-// The list of a fleet's allocations has no fixed size.
-constexpr int kUnlimitedMessageBytes = -1;
 
-gpr_timespec MakeDeadline(Duration delay) {
-  if (delay <= Duration::zero()) return gpr_inf_past(GPR_CLOCK_MONOTONIC);
-  return gpr_time_add(gpr_now(GPR_CLOCK_MONOTONIC),
-                      gpr_time_from_nanos(std::chrono::nanoseconds(delay).count(), GPR_TIMESPAN));
-}
-
-std::shared_ptr<grpc::Channel> MakeChannel(const std::string& address,
-                                           const std::string& ca_certificate_pem) {
-  grpc::ChannelArguments arguments;
-  arguments.SetMaxReceiveMessageSize(kUnlimitedMessageBytes);
-  arguments.SetInt(GRPC_ARG_INITIAL_RECONNECT_BACKOFF_MS, 100);
-  arguments.SetInt(GRPC_ARG_MAX_RECONNECT_BACKOFF_MS, 500);
-  // Despite its name, this is the connect timeout.
-  arguments.SetInt(GRPC_ARG_MIN_RECONNECT_BACKOFF_MS, 3000);
-  arguments.SetInt(GRPC_ARG_ENABLE_HTTP_PROXY, 0);
-  arguments.SetInt(GRPC_ARG_ENABLE_RETRIES, 0);
-  arguments.SetInt(GRPC_ARG_USE_LOCAL_SUBCHANNEL_POOL, 1);
-  arguments.SetSslTargetNameOverride(kAllocatorServerName);
-  const auto credentials = grpc::SslCredentials({ca_certificate_pem, "", ""});
-  return grpc::CreateCustomChannel(address, credentials, arguments);
-}
-
-bool IsUnknownOutcome(grpc::StatusCode code) {
-  return code == grpc::StatusCode::UNAVAILABLE || code == grpc::StatusCode::DEADLINE_EXCEEDED;
+bool IsUnknownOutcome(const absl::Status& status) {
+  return absl::IsUnavailable(status) || absl::IsDeadlineExceeded(status);
 }
 
 absl::Status MakeStoppedError() {
@@ -71,9 +47,8 @@ absl::Status MakeTimeoutError(const std::vector<std::string>& addresses, bool is
 
 }  // namespace
 
-RpcLoop::RpcLoop(const ClientOptions& options)
+RpcLoop::RpcLoop(const ClientOptions& options, const rpc::TlsContext& tls_context)
     : addresses_(options.allocator_addresses),
-      authorization_("Bearer " + options.credential),
       timeout_(options.timeout),
       on_slow_call_(options.on_slow_call),
       current_replica_(std::random_device()() % addresses_.size()),
@@ -81,199 +56,178 @@ RpcLoop::RpcLoop(const ClientOptions& options)
       success_times_(addresses_.size()),
       attempt_counts_(addresses_.size()) {
   for (const std::string& address : addresses_) {
-    channels_.push_back(MakeChannel(address, options.ca_certificate_pem));
-    stubs_.push_back(proto::Control::NewStub(channels_.back()));
+    rpc::ChannelOptions channel;
+    channel.address = Address::Parse(address).value();
+    channel.tls_context = tls_context;
+    channel.server_name = kAllocatorServerName;
+    channel.metadata = {{rpc::kAuthorizationKey, "Bearer " + options.credential}};
+    channels_.emplace_back(io_context_, std::move(channel));
   }
   thread_ = std::thread([this] { Run(); });
-  pthread_setname_np(thread_.native_handle(), "capsule-rpc");
   thread_id_ = thread_.get_id();
 }
 
 void RpcLoop::Stop() {
   if (!thread_.joinable()) return;
-  grpc::Alarm alarm;
   {
     const std::scoped_lock lock(mutex_);
-    stopping_ = true;
-    alarm.Set(&queue_, MakeDeadline({}), nullptr);
+    is_stopping_ = true;
   }
+  io_context_.stop();
   thread_.join();
 }
 
+bool RpcLoop::IsStopping() const {
+  const std::scoped_lock lock(mutex_);
+  return is_stopping_;
+}
+
 void RpcLoop::Run() {
-  void* tag = nullptr;
-  bool ok = false;
-  bool is_cancelled = false;
-  while (queue_.Next(&tag, &ok)) {
-    const std::unique_ptr<Operation> operation(static_cast<Operation*>(tag));
-    if (operation) {
-      {
-        const std::scoped_lock lock(mutex_);
-        operations_.erase(operation.get());
-      }
-      operation->on_completion(ok);
-    } else {
-      is_cancelled = true;
-    }
-    if (!is_cancelled) continue;
-    const std::scoped_lock lock(mutex_);
-    if (!operation) {
-      for (Operation* pending : operations_) pending->cancel();
-    }
-    if (operations_.empty()) queue_.Shutdown();
-  }
+  pthread_setname_np(pthread_self(), "capsule-rpc");
+  const auto work_guard = asio::make_work_guard(io_context_);
+  io_context_.run();
+  std::unique_lock lock(mutex_);
+  const auto calls = std::exchange(unfinished_calls_, {});
+  lock.unlock();
+  for (const CallPointer& call : calls) FinishCall(call, {MakeStoppedError()});
 }
 
-bool RpcLoop::RunAfter(Duration delay, std::function<void()> task) {
-  const std::scoped_lock lock(mutex_);
-  if (stopping_) return false;
-  auto alarm = std::make_shared<grpc::Alarm>();
-  auto* operation =
-      new Operation{[task = std::move(task)](bool) { task(); }, [alarm] { alarm->Cancel(); }};
-  operations_.insert(operation);
-  alarm->Set(&queue_, MakeDeadline(delay), operation);
-  return true;
-}
-
-void* RpcLoop::MakeTag(grpc::ClientContext& context, std::function<void(bool)> on_completion) {
-  const std::scoped_lock lock(mutex_);
-  if (stopping_) context.TryCancel();
-  auto* operation = new Operation{std::move(on_completion), [&context] { context.TryCancel(); }};
-  operations_.insert(operation);
-  return operation;
-}
-
-std::unique_ptr<grpc::ClientContext> RpcLoop::MakeContext() const {
-  auto context = std::make_unique<grpc::ClientContext>();
-  context->AddMetadata("authorization", authorization_);
-  return context;
+void RpcLoop::RunAfter(Duration delay, std::function<void()> task) {
+  if (delay <= Duration::zero()) return asio::post(io_context_, std::move(task));
+  const auto timer = std::make_shared<asio::steady_timer>(io_context_, delay);
+  timer->async_wait([timer, task = std::move(task)](const asio::error_code&) { task(); });
 }
 
 Duration RpcLoop::ReportFailure(size_t replica, uint32_t failure_count) {
-  if (current_replica_ == replica) current_replica_ = (replica + 1) % stubs_.size();
-  const auto round_count = static_cast<int64_t>(failure_count / stubs_.size());
+  if (current_replica_ == replica) current_replica_ = (replica + 1) % channels_.size();
+  const auto round_count = static_cast<int64_t>(failure_count / channels_.size());
   return std::min(kMaxRetryDelay, kRetryDelayStep * round_count);
 }
 
-void RpcLoop::StartCall(const std::shared_ptr<RetriedCall>& call, Duration extra_timeout) {
-  call->deadline = Clock::now() + timeout_ + extra_timeout;
-  call->slow_report_time = Clock::now() + kSlowCallThreshold;
-  call->attempts.resize(stubs_.size());
-  ScheduleAttempt(call, {});
-}
-
-void RpcLoop::ScheduleAttempt(const std::shared_ptr<RetriedCall>& call, Duration delay) {
-  const auto on_timer = [this, call, timer_number = ++call->timer_count] {
-    if (call->finish && call->timer_count == timer_number) StartAttempt(call);
-  };
-  if (!RunAfter(delay, on_timer)) FinishCall(*call, MakeStoppedError());
-}
-
-void RpcLoop::ScheduleHedge(const std::shared_ptr<RetriedCall>& call) {
-  if (hedge_timers_.empty()) RunAfter(kHedgeDelay, [this] { RunHedgeTimers(); });
-  hedge_timers_.push_back({Clock::now() + kHedgeDelay, call, ++call->timer_count});
-}
-
-void RpcLoop::RunHedgeTimers() {
-  for (; !hedge_timers_.empty(); hedge_timers_.pop_front()) {
-    const HedgeTimer timer = hedge_timers_.front();
-    const std::shared_ptr<RetriedCall> call = timer.call.lock();
-    if (!call || !call->finish || call->timer_count != timer.timer_number) continue;
-    // After Stop the calls end when their attempts are cancelled.
-    if (const Duration delay = timer.due_time - Clock::now();
-        delay > Duration::zero() || stopping_) {
-      RunAfter(delay, [this] { RunHedgeTimers(); });
-      return;
-    }
-    StartAttempt(call);
+void RpcLoop::StartCall(const CallPointer& call, Duration extra_timeout) {
+  call->start_time = Clock::now();
+  call->deadline = call->start_time + timeout_ + extra_timeout;
+  call->slow_report_time = call->start_time + kSlowCallThreshold;
+  call->attempts.resize(addresses_.size());
+  std::unique_lock lock(mutex_);
+  if (is_stopping_) {
+    lock.unlock();
+    return call->finish({MakeStoppedError()});
   }
+  unfinished_calls_.insert(call);
+  lock.unlock();
+  asio::post(io_context_, [this, call] { StartAttempt(call); });
+}
+
+void RpcLoop::ScheduleAttempt(const CallPointer& call, Duration delay) {
+  call->timer.emplace(io_context_, delay);
+  call->timer->async_wait(
+      [this, call, timer_number = ++call->timer_count](const asio::error_code&) {
+        if (call->finish && call->timer_count == timer_number) StartAttempt(call);
+      });
 }
 
 Duration RpcLoop::GetRemainingHedgeDelay(const RetriedCall& call) const {
-  if (stopping_ || !call.last_replica || !call.attempts[*call.last_replica]) return {};
+  if (!call.last_replica || !call.attempts[*call.last_replica]) return {};
   return std::min(success_times_[*call.last_replica] + kHedgeDelay,
                   call.last_attempt_time + kBusyHedgeDelay) -
          Clock::now();
 }
 
-void RpcLoop::RecordLeader(uint32_t cell, const Attempt& attempt) {
-  const auto& trailers = attempt.context->GetServerTrailingMetadata();
-  const auto trailer = trailers.find(kLeaderMetadataKey);
-  if (trailer == trailers.end()) return chooser_.RecordLeader(cell, attempt.replica);
-  const auto address = std::ranges::find(
-      addresses_, std::string_view(trailer->second.data(), trailer->second.size()));
-  if (address != addresses_.end()) chooser_.RecordLeader(cell, address - addresses_.begin());
+std::optional<size_t> RpcLoop::FindLeader(size_t replica, const rpc::Metadata& trailers) const {
+  const std::optional<std::string_view> leader = rpc::FindMetadata(trailers, rpc::kLeaderKey);
+  if (!leader) return replica;
+  const auto address = std::ranges::find(addresses_, *leader);
+  if (address == addresses_.end()) return std::nullopt;
+  return address - addresses_.begin();
 }
 
-size_t RpcLoop::ChooseFirstReplica(const RetriedCall& call) const {
+size_t RpcLoop::ChooseFirstReplica(const RetriedCall& call) {
   const std::optional<size_t> leader =
       call.prefers_leader ? chooser_.FindLeader(call.cell, Clock::now()) : std::nullopt;
-  // Forwarding is quicker than a handshake, which then runs in the background.
-  if (leader && channels_[*leader]->GetState(/*try_to_connect=*/true) == GRPC_CHANNEL_READY) {
-    return *leader;
+  if (leader) {
+    if (channels_[*leader].IsConnected()) return *leader;
+    // Forwarding is quicker than a handshake, which runs meanwhile.
+    channels_[*leader].Connect();
   }
   if (attempt_counts_[current_replica_] < kMinSpreadAttemptCount) return current_replica_;
-  return std::ranges::min_element(attempt_counts_) - attempt_counts_.begin();
+  size_t least_busy = current_replica_;
+  for (size_t replica = 0; replica < channels_.size(); ++replica) {
+    channels_[replica].Connect();
+    if (channels_[replica].IsConnected() &&
+        attempt_counts_[replica] < attempt_counts_[least_busy]) {
+      least_busy = replica;
+    }
+  }
+  return least_busy;
 }
 
-void RpcLoop::StartAttempt(const std::shared_ptr<RetriedCall>& call) {
+void RpcLoop::StartAttempt(const CallPointer& call) {
   if (const Duration delay = GetRemainingHedgeDelay(*call); delay > Duration::zero()) {
     return ScheduleAttempt(call, delay);
   }
-  call->last_attempt_time = Clock::now();
-  if (std::ranges::none_of(call->attempts, std::logical_not<>())) return;
+  const TimePoint now = call->last_attempt_time = Clock::now();
+  if (std::ranges::count(call->attempts, false, &std::optional<rpc::CallHandle>::has_value) == 0) {
+    return;
+  }
+  const bool is_first = !call->last_replica;
   size_t replica =
-      call->last_replica ? (*call->last_replica + 1) % stubs_.size() : ChooseFirstReplica(*call);
-  while (call->attempts[replica]) replica = (replica + 1) % stubs_.size();
-  const bool is_first = !std::exchange(call->last_replica, replica);
+      is_first ? ChooseFirstReplica(*call) : (*call->last_replica + 1) % channels_.size();
+  while (call->attempts[replica]) replica = (replica + 1) % channels_.size();
+  call->last_replica = replica;
   if (is_first) call->first_replica = replica;
-  std::unique_ptr<grpc::ClientContext> context = MakeContext();
-  context->set_deadline(MakeDeadline(call->deadline - Clock::now()));
-  void* tag = MakeTag(*context, [this, call, replica, is_first](bool) {
-    const bool has_answered = !IsUnknownOutcome(call->attempts[replica]->status.error_code());
-    if (!is_first && has_answered && call->finish) {
-      current_replica_ = replica;
-      // A first replica that is still silent may be unreachable, though its connection is open.
-      if (call->attempts[call->first_replica] && call->first_replica != replica) {
-        chooser_.RecordFailure(call->first_replica, Clock::now());
-      }
-    }
-    FinishAttempt(call, replica);
-  });
+
+  rpc::EncodedCall attempt;
+  attempt.path = call->path;
+  attempt.body = call->body;
+  attempt.timeout = call->deadline - now;
+  if (!is_first && call->is_change) {
+    const auto age = std::chrono::ceil<milliseconds>(now - call->start_time);
+    attempt.metadata = {{rpc::kRequestAgeKey, std::to_string(age.count())}};
+  }
+  attempt.on_finish = [this, call, replica](const absl::Status& status, std::string_view message,
+                                            const rpc::Metadata& trailers) {
+    FinishAttempt(call, replica, {status, message, FindLeader(replica, trailers)});
+  };
   ++attempt_counts_[replica];
-  call->attempts[replica] = call->start(*stubs_[replica], std::move(context), tag);
-  call->attempts[replica]->replica = replica;
-  ScheduleHedge(call);
+  call->attempts[replica] = channels_[replica].StartEncodedCall(std::move(attempt));
+  ScheduleAttempt(call, kHedgeDelay);
 }
 
-void RpcLoop::FinishAttempt(const std::shared_ptr<RetriedCall>& call, size_t replica) {
-  const std::unique_ptr<Attempt> attempt = std::move(call->attempts[replica]);
+void RpcLoop::FinishAttempt(const CallPointer& call, size_t replica, const Answer& answer) {
+  call->attempts[replica].reset();
   --attempt_counts_[replica];
-  if (attempt->status.ok() && call->needs_quorum) success_times_[replica] = Clock::now();
+  if (answer.status.ok() && call->needs_quorum) success_times_[replica] = Clock::now();
   if (!call->finish) return;
-  const grpc::StatusCode code = attempt->status.error_code();
-  const std::string message = attempt->status.error_message();
-  if (code == grpc::StatusCode::CANCELLED && stopping_)
-    return FinishCall(*call, MakeStoppedError());
-  if (!IsUnknownOutcome(code)) {
-    return FinishCall(*call, {static_cast<absl::StatusCode>(code), message}, attempt.get());
+  if (!IsUnknownOutcome(answer.status)) {
+    if (replica != call->first_replica) current_replica_ = replica;
+    // A first replica that is still silent may be unreachable, though its connection is open.
+    if (call->attempts[call->first_replica]) {
+      chooser_.RecordFailure(call->first_replica, Clock::now());
+    }
+    return FinishCall(call, answer);
   }
-  if (code == grpc::StatusCode::UNAVAILABLE && on_slow_call_ &&
+  const std::string message = GetMessage(answer.status);
+  if (absl::IsUnavailable(answer.status) && on_slow_call_ &&
       Clock::now() > call->slow_report_time) {
     call->slow_report_time = TimePoint::max();
     on_slow_call_(message);
   }
   const Duration delay = ReportFailure(replica, ++call->failure_count);
   if (Clock::now() + delay + kRetryDelayStep < call->deadline) return ScheduleAttempt(call, delay);
-  FinishCall(*call, MakeTimeoutError(addresses_, call->is_change, message));
+  FinishCall(call, {MakeTimeoutError(addresses_, call->is_change, message)});
 }
 
-void RpcLoop::FinishCall(RetriedCall& call, const absl::Status& status, Attempt* attempt) {
-  for (const std::unique_ptr<Attempt>& other : call.attempts) {
-    if (other) other->context->TryCancel();
+void RpcLoop::FinishCall(const CallPointer& call, const Answer& answer) {
+  for (const std::optional<rpc::CallHandle>& other : call->attempts) {
+    if (other) other->Cancel();
   }
-  call.start = nullptr;
-  std::exchange(call.finish, nullptr)(status, attempt);
+  call->timer.reset();
+  {
+    const std::scoped_lock lock(mutex_);
+    unfinished_calls_.erase(call);
+  }
+  std::exchange(call->finish, nullptr)(answer);
 }
 
 }  // namespace capsule::client

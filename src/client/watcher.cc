@@ -48,19 +48,18 @@ void Watcher::StartRefreshes() {
     ++refresh_call_count_;
     proto::GetAllocationRequest request;
     request.set_allocation_id(id);
-    loop_.Call<proto::GetAllocationRequest, proto::Allocation>(
-        &Stub::AsyncGetAllocation, request, {},
-        [this, id](const absl::StatusOr<proto::Allocation>& record) {
-          --refresh_call_count_;
-          if (refreshing_ids_.erase(id) > 0 && record.ok()) ApplyRecord(FromProto(*record));
-          if (absl::IsNotFound(record.status())) ApplyDeletion(id);
-          StartRefreshes();
-        });
+    loop_.Call(rpc::kGetAllocation, request, {},
+               [this, id](const absl::StatusOr<proto::Allocation>& record) {
+                 --refresh_call_count_;
+                 if (refreshing_ids_.erase(id) > 0 && record.ok()) ApplyRecord(FromProto(*record));
+                 if (absl::IsNotFound(record.status())) ApplyDeletion(id);
+                 StartRefreshes();
+               });
   }
 }
 
 void Watcher::CoverTenants(const std::string& tenant_prefix) {
-  if (!context_) {
+  if (!stream_) {
     tenant_prefix_ = tenant_prefix;
     OpenStream();
     CheckSilence();
@@ -68,50 +67,37 @@ void Watcher::CoverTenants(const std::string& tenant_prefix) {
     tenant_prefix_.erase(std::ranges::mismatch(tenant_prefix_, tenant_prefix).in1,
                          tenant_prefix_.end());
     is_widening_ = true;
-    context_->TryCancel();
+    stream_->Cancel();
   }
 }
 
 void Watcher::OpenStream() {
-  if (loop_.IsStopping()) return;
-  reader_.reset();
   is_widening_ = false;
   proto::ListAllocationsRequest request;
   request.set_tenant_prefix(tenant_prefix_);
-  context_ = loop_.MakeContext();
   replica_ = loop_.GetCurrentReplica();
   silence_deadline_ =
       Clock::now() + kStreamSilenceTimeout * std::min(failure_count_ + 1, kMaxSilenceTimeoutFactor);
-  reader_ = loop_.GetStub(replica_).AsyncWatchAllocations(
-      context_.get(), request, loop_.GetQueue(),
-      loop_.MakeTag(*context_, [this](bool ok) { ReadNext(ok); }));
+  const auto on_message = [this](const proto::AllocationList& list) {
+    ApplyList(list);
+    failure_count_ = 0;
+    silence_deadline_ = Clock::now() + kStreamSilenceTimeout;
+  };
+  stream_ =
+      loop_.GetChannel(replica_).StartStream(rpc::kWatchAllocations, request, on_message,
+                                             std::bind_front(&Watcher::HandleStreamEnd, this));
 }
 
-void Watcher::ReadNext(bool ok) {
-  if (ok) {
-    reader_->Read(&message_, loop_.MakeTag(*context_, [this](bool has_message) {
-      if (has_message) {
-        ApplyList(message_);
-        failure_count_ = 0;
-        silence_deadline_ = Clock::now() + kStreamSilenceTimeout;
-      }
-      ReadNext(has_message);
-    }));
-    return;
-  }
-  reader_->Finish(&status_, loop_.MakeTag(*context_, [this](bool) {
-    if (is_widening_) return OpenStream();
-    const bool is_permanent = status_.error_code() == grpc::StatusCode::UNAUTHENTICATED ||
-                              status_.error_code() == grpc::StatusCode::PERMISSION_DENIED;
-    loop_.RunAfter(
-        is_permanent ? kPermanentErrorDelay : loop_.ReportFailure(replica_, ++failure_count_),
-        [this] { OpenStream(); });
-  }));
+void Watcher::HandleStreamEnd(const absl::Status& status) {
+  if (is_widening_) return OpenStream();
+  const bool is_permanent = absl::IsUnauthenticated(status) || absl::IsPermissionDenied(status);
+  loop_.RunAfter(
+      is_permanent ? kPermanentErrorDelay : loop_.ReportFailure(replica_, ++failure_count_),
+      [this] { OpenStream(); });
 }
 
 void Watcher::CheckSilence() {
-  if (loop_.IsStopping()) return;
-  if (Clock::now() > silence_deadline_) context_->TryCancel();
+  if (Clock::now() > silence_deadline_) stream_->Cancel();
   loop_.RunAfter(kSilenceCheckInterval, [this] { CheckSilence(); });
 }
 

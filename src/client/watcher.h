@@ -35,7 +35,7 @@ class Watcher {
   void CoverTenants(const std::string& tenant_prefix);
   void StartRefreshes();
   void OpenStream();
-  void ReadNext(bool ok);
+  void HandleStreamEnd(const absl::Status& status);
   void CheckSilence();
   void ApplyList(const proto::AllocationList& list);
   void ApplyRecord(const AllocationInfo& info);
@@ -54,11 +54,8 @@ class Watcher {
   std::string tenant_prefix_;
   // The stream was cancelled to be replaced with a wider one.
   bool is_widening_ = false;
-  // Null until the first stream.
-  std::unique_ptr<grpc::ClientContext> context_;
-  std::unique_ptr<grpc::ClientAsyncReader<proto::AllocationList>> reader_;
-  proto::AllocationList message_;
-  grpc::Status status_;
+  // Absent until the first stream.
+  std::optional<rpc::CallHandle> stream_;
   size_t replica_ = 0;
   uint32_t failure_count_ = 0;
   TimePoint silence_deadline_;

@@ -1,4 +1,4 @@
-# Configuration files and child processes. Does not link gRPC.
+# Configuration files and child processes.
 capsule_add_library(capsule_fleet
   SOURCES child_process.cc fleet_file.cc profile.cc toml_reader.cc
   DEPENDS capsule_security tomlplusplus::tomlplusplus)

@@ -7,8 +7,8 @@
 namespace capsule {
 
 // Moves this process to a new network namespace that has only a loopback interface, through a user
-// namespace when it lacks the privilege. Call it before the first thread starts, and so before any
-// use of gRPC. Clients must run in this process or its children. A second call does nothing.
+// namespace when it lacks the privilege. Call it before the first thread starts.
+// Clients must run in this process or its children. A second call does nothing.
 absl::Status EnterPrivateNetwork();
 
 // Whether the calling thread is in the namespace that EnterPrivateNetwork() created.

@@ -1,4 +1,4 @@
-# The code that several threads use. It does not link gRPC, so its tests run under TSan.
+# The code that several threads use. Its tests run under TSan.
 capsule_add_library(capsule_cell_host
   SOURCES cell_host.cc cell_router.cc cell_runner.cc leader_balancer.cc
   DEPENDS capsule_allocator capsule_fleet capsule_net absl::time)
@@ -7,8 +7,7 @@ capsule_add_library(capsule_replica
   SOURCES allocation_api.cc allocation_mirror.cc audit_log.cc backup.cc control_server.cc
           credentials.cc etcd_cell_store.cc member_survey.cc memory_relay.cc operator_api.cc
           replica.cc switch_directory.cc tenant_directory.cc
-  DEPENDS capsule_cell_host capsule_grpc capsule_monitor capsule_store absl::synchronization
-          nlohmann_json::nlohmann_json)
+  DEPENDS capsule_cell_host capsule_monitor capsule_rpc capsule_store nlohmann_json::nlohmann_json)
 
 capsule_add_executable(capsule-allocator SOURCES main.cc DEPENDS capsule_replica CLI11::CLI11)
 

@@ -1,5 +1,5 @@
 // The gRPC Control service. It authenticates each call, runs its handler as a coroutine on the
-// front-end thread, and writes the audit log. One more thread polls the completion queue.
+// front-end thread, and writes the audit log.
 #pragma once
 
 #include "replica/allocation_api.h"

@@ -1,5 +1,4 @@
 // capsule-allocator: one replica of the allocator, or a backup of the fleet's store.
-#include <absl/synchronization/mutex.h>
 #include <spdlog/sinks/stdout_sinks.h>
 #include <spdlog/spdlog.h>
 #include <sys/stat.h>
@@ -73,8 +72,6 @@ int RunMain(int argument_count, char** arguments) {
     ExitWithStatus(absl::InvalidArgumentError("give --id and --data-directory, or --backup"));
   }
 
-  // Debian builds Abseil with its lock-order checker on, which slows every mutex in gRPC.
-  absl::SetMutexDeadlockDetectionMode(absl::OnDeadlockCycle::kIgnore);
   umask(0077);
   std::signal(SIGPIPE, SIG_IGN);
   spdlog::set_default_logger(spdlog::stderr_logger_mt("allocator"));

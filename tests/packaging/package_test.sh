@@ -12,7 +12,7 @@ unset CAPSULE_PROFILE
 trap '"$root/usr/bin/capsule" down || true; rm -rf "$work_directory"' EXIT
 
 cpack --config "$build_directory/CPackConfig.cmake" -B "$work_directory"
-[[ $(dpkg-deb --field capsule_*.deb Depends) == *libgrpc* ]]
+[[ $(dpkg-deb --field capsule_*.deb Depends) == *libnghttp2* ]]
 dpkg-deb --raw-extract capsule_*.deb "$root"
 sh -n "$root/DEBIAN/postinst"
 sh -n "$root/DEBIAN/prerm"
