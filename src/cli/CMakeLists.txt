@@ -1,7 +1,7 @@
 file(GLOB sources CONFIGURE_DEPENDS *.cc)
 capsule_add_executable(capsule
   SOURCES ${sources}
-  DEPENDS absl::synchronization CLI11::CLI11 nlohmann_json::nlohmann_json
+  DEPENDS CLI11::CLI11 nlohmann_json::nlohmann_json
           # Cluster life cycle.
           capsule_launcher absl::time
 

@@ -13,6 +13,7 @@ namespace {
 allocator::CellOptions MakeCellOptions(const Fleet& fleet, uint32_t own_id, uint32_t cell) {
   allocator::CellOptions options;
   options.cell = cell;
+  options.cell_count = fleet.cell_count;
   options.replica_id = own_id;
   options.election_rank = GetElectionRank(fleet, own_id, cell);
   for (const AllocatorConfig& config : fleet.allocators) {

@@ -1,5 +1,8 @@
 #include "replica/control_server.h"
 
+#include <absl/strings/numbers.h>
+#include <absl/time/clock.h>
+
 #include "replica/call_limiter.h"
 #include "rpc/control_methods.h"
 #include "rpc/server.h"
@@ -42,6 +45,16 @@ absl::Status ValidateRequestId(const Request& request) {
     }
   }
   return absl::OkStatus();
+}
+
+absl::StatusOr<int64_t> ComputeFirstAttemptUnixMs(const rpc::ServerCall& call) {
+  uint32_t age_ms = 0;
+  const std::optional<std::string_view> text = call.FindHeader(rpc::kRequestAgeKey);
+  if (text && !absl::SimpleAtoi(std::string(*text), &age_ms)) {
+    return MakeInvalidArgument("the metadata {} must be a number from 0 to {}", rpc::kRequestAgeKey,
+                               UINT32_MAX);
+  }
+  return absl::ToUnixMillis(absl::Now()) - age_ms;
 }
 
 std::string EncodeUpdate(const WatchUpdate& update) {
@@ -125,6 +138,7 @@ class ControlServer {
                                    const rpc::ServerCall& call, AuditRecord& record) {
     CAPSULE_CO_ASSIGN_OR_RETURN(Request request, rpc::DecodeMessage<Request>(call.request()));
     const TimePoint deadline = ComputeDeadline(call, request);
+    const absl::StatusOr<int64_t> first_attempt_unix_ms = ComputeFirstAttemptUnixMs(call);
     CAPSULE_CO_ASSIGN_OR_RETURN(Caller caller,
                                 co_await Authenticate(call, deadline, record.identity));
     if (std::is_same_v<Api, OperatorApi> && !caller.is_operator) {
@@ -133,6 +147,7 @@ class ControlServer {
     }
     CAPSULE_CO_ASSIGN_OR_RETURN(const auto admission, co_await WaitForAdmission(caller));
     CAPSULE_CO_RETURN_IF_ERROR(ValidateRequestId(request));
+    CAPSULE_CO_ASSIGN_OR_RETURN(caller.first_attempt_unix_ms, first_attempt_unix_ms);
     if (Clock::now() >= deadline) {
       co_return absl::DeadlineExceededError("the replica is overloaded");
     }
