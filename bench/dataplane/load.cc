@@ -7,6 +7,8 @@
 #include <algorithm>
 #include <future>
 
+#include "loadgen/thread_plan.h"
+
 namespace capsule::bench {
 namespace {
 
@@ -44,6 +46,9 @@ class ClientThread {
 
   LoadResult Run() {
     prctl(PR_SET_TIMERSLACK, 1);
+    const std::span cores(options_.client_cores);
+    if (!cores.empty()) loadgen::ConfineThread(0, cores.subspan(role_.index % cores.size(), 1));
+    const bool is_polling = cores.size() >= options_.GetTotalThreadCount();
     const bool is_open = role_.rate_per_s > 0;
     const Duration gap = ToDuration(is_open ? 1 / role_.rate_per_s : 0);
     TimePoint scheduled = Clock::now();
@@ -54,6 +59,8 @@ class ClientThread {
         SendBatch(is_open ? scheduled : now);
         scheduled = full_at + gap;
         if (is_open) Receive(Duration::zero());
+      } else if (is_open && is_polling) {
+        Receive(Duration::zero());
       } else if (!Receive(is_open ? full_at - now : kLossTimeout) && !is_open) {
         outstanding_count_ = 0;
       }
@@ -182,8 +189,7 @@ void LoadResult::Add(const LoadResult& other) {
 }
 
 UdpLoad::UdpLoad(const LoadOptions& options, uint32_t client_ip)
-    : options_(options),
-      sockets_(options.thread_count + (options.flood_per_s > 0 ? options.flood_thread_count : 0)) {
+    : options_(options), sockets_(options.GetTotalThreadCount()) {
   for (auto& sockets : sockets_) {
     sockets.resize(1 + std::max(options.socket_count / options.thread_count, 1U));
     for (auto& socket : sockets) socket = wire::UdpSocket::Bind({client_ip, 0}).value();

@@ -27,6 +27,12 @@ struct LoadOptions {
   double flood_per_s = 0;
   uint32_t flood_batch_size = 64;
   uint32_t flood_thread_count = 1;
+  // Client threads take these cores in turn, and poll if each has its own. Empty: any core.
+  std::vector<int> client_cores;
+
+  uint32_t GetTotalThreadCount() const {
+    return thread_count + (flood_per_s > 0 ? flood_thread_count : 0);
+  }
 };
 
 struct LoadResult {

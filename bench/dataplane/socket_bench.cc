@@ -6,6 +6,7 @@
 #include "base/process.h"
 #include "dataplane/packet_thread.h"
 #include "dataplane/servers.h"
+#include "loadgen/thread_plan.h"
 
 namespace capsule::bench {
 namespace {
@@ -17,6 +18,7 @@ struct Options {
   std::string server = "switch";
   bool is_cache_only = false;
   uint32_t server_thread_count = dataplane::PacketThread::Options().overflow_thread_count;
+  uint32_t server_core_count = 0;
   LoadOptions load;
 };
 
@@ -44,7 +46,16 @@ std::unique_ptr<Server> StartServer(const Options& options, const Traffic& traff
   return StartSwitch(traffic, options.server_thread_count);
 }
 
-int Measure(const Options& options) {
+int Measure(Options options) {
+  if (options.server_core_count > 0) {
+    const std::vector<int> cores = loadgen::ListAvailableCores();
+    if (options.server_core_count >= cores.size()) {
+      fmt::print(stderr, "--server-cores must be below the {} available cores\n", cores.size());
+      return 2;
+    }
+    options.load.client_cores.assign(cores.begin() + options.server_core_count, cores.end());
+    loadgen::ConfineThread(0, std::span(cores).first(options.server_core_count));
+  }
   if (options.server == "memcached") {
     const MemcachedResult result = MeasureMemcached(options.load);
     return Report(options, result.load, result.server_cpu_s);
@@ -77,6 +88,8 @@ int main(int argc, char** argv) {
   app.add_option("--server-threads", options.server_thread_count,
                  "Overflow threads of switch, or threads of shared-port")
       ->check(CLI::Range(0, 16));
+  app.add_option("--server-cores", options.server_core_count,
+                 "Confine the server to this many cores and the clients to the others; 0 shares all");
   app.add_option("--seconds", load.duration_s)->check(CLI::Range(0.01, 3600.0));
   app.add_option("--threads", load.thread_count, "Client threads")->check(CLI::Range(1, 63));
   app.add_option("--sockets", load.socket_count, "Client sockets")->check(CLI::Range(1, 16384));
