@@ -6,6 +6,7 @@
 
 #include <algorithm>
 #include <future>
+#include <latch>
 
 #include "loadgen/thread_plan.h"
 
@@ -46,9 +47,7 @@ class ClientThread {
 
   LoadResult Run() {
     prctl(PR_SET_TIMERSLACK, 1);
-    const std::span cores(options_.client_cores);
-    if (!cores.empty()) loadgen::ConfineThread(0, cores.subspan(role_.index % cores.size(), 1));
-    const bool is_polling = cores.size() >= options_.GetTotalThreadCount();
+    const bool is_polling = options_.client_cores.size() >= options_.GetTotalThreadCount();
     const bool is_open = role_.rate_per_s > 0;
     const Duration gap = ToDuration(is_open ? 1 / role_.rate_per_s : 0);
     TimePoint scheduled = Clock::now();
@@ -56,6 +55,7 @@ class ClientThread {
     for (TimePoint now = scheduled; now < end; now = Clock::now()) {
       const TimePoint full_at = scheduled + gap * (role_.batch_size - 1);
       if (is_open ? now >= full_at : outstanding_count_ < options_.window * role_.batch_size) {
+        if (is_open) result_.send_delay.Record((now - full_at).count());
         SendBatch(is_open ? scheduled : now);
         scheduled = full_at + gap;
         if (is_open) Receive(Duration::zero());
@@ -71,7 +71,10 @@ class ClientThread {
     if (!role_.is_flood) return result_;
     return {.wrong_count = result_.wrong_count,
             .throttled_count = result_.throttled_count,
+            .flood_sent_count = result_.sent_count,
+            .flood_verified_count = result_.verified_count,
             .latency = {},
+            .send_delay = {},
             .cpu_s = result_.cpu_s};
   }
 
@@ -155,7 +158,7 @@ class ClientThread {
   void Complete(int64_t request_id, bool is_correct, TimePoint now) {
     Pending& pending = GetPending(request_id);
     // The answer is so late that its slot has been reused, so it counts as lost.
-    if (pending.request_id > request_id) return;
+    if (request_id + pending_.size() < result_.sent_count) return;
     is_correct &= std::exchange(pending.request_id, -1) == request_id;
     ++(is_correct ? result_.verified_count : result_.wrong_count);
     result_.latency.Record((now - pending.scheduled).count());
@@ -184,7 +187,10 @@ void LoadResult::Add(const LoadResult& other) {
   verified_count += other.verified_count;
   wrong_count += other.wrong_count;
   throttled_count += other.throttled_count;
+  flood_sent_count += other.flood_sent_count;
+  flood_verified_count += other.flood_verified_count;
   latency.Add(other.latency);
+  send_delay.Add(other.send_delay);
   cpu_s += other.cpu_s;
 }
 
@@ -204,6 +210,8 @@ std::vector<Address> UdpLoad::GetEndpoints() const {
 }
 
 LoadResult UdpLoad::Run(const Traffic& traffic, Address server) {
+  // No thread measures while another still faults in its tables.
+  std::latch start(sockets_.size());
   std::vector<std::future<LoadResult>> threads;
   for (uint32_t index = 0; index < sockets_.size(); ++index) {
     ClientThread::Role role{index, options_.batch_size, options_.rate_per_s / options_.thread_count,
@@ -213,7 +221,11 @@ LoadResult UdpLoad::Run(const Traffic& traffic, Address server) {
               true};
     }
     threads.push_back(std::async(std::launch::async, [&, role] {
-      return ClientThread(role, options_, traffic, server, sockets_[role.index]).Run();
+      const std::span cores(options_.client_cores);
+      if (!cores.empty()) loadgen::ConfineThread(0, cores.subspan(role.index % cores.size(), 1));
+      ClientThread client(role, options_, traffic, server, sockets_[role.index]);
+      start.arrive_and_wait();
+      return client.Run();
     }));
   }
   LoadResult result;

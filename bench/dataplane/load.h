@@ -40,8 +40,13 @@ struct LoadResult {
   uint64_t verified_count = 0;
   uint64_t wrong_count = 0;
   uint64_t throttled_count = 0;
+  // Not part of the other counts.
+  uint64_t flood_sent_count = 0;
+  uint64_t flood_verified_count = 0;
   // From the scheduled time of the first capsule of a send, so it includes the batch fill time.
   loadgen::Histogram latency;
+  // The part of the latency by which the client threads were behind their schedule.
+  loadgen::Histogram send_delay;
   // Of the client threads.
   double cpu_s = 0;
 

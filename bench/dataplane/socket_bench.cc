@@ -28,12 +28,19 @@ int Report(const Options& options, const LoadResult& result, double server_cpu_s
   const uint64_t lost_count = result.sent_count - result.verified_count - result.wrong_count;
   fmt::print(
       "{:<11} batch {:>3}  verified {:6.3f} M/s  {:6.3f} M/core-s  cores {:5.3f}  p50 {:5.0f} us  "
-      "p99 {:5.0f} us  lost {:.4f}%  throttled {:.3f} M/s  wrong {}\n",
+      "p99 {:5.0f} us (clients {:.0f})  lost {:.4f}%  wrong {}",
       options.server, options.load.batch_size, result.verified_count / duration_s / 1e6,
       result.verified_count / server_cpu_s / 1e6, server_cpu_s / duration_s,
       result.latency.GetQuantileUs(0.5), result.latency.GetQuantileUs(0.99),
-      100.0 * lost_count / std::max<uint64_t>(result.sent_count, 1),
-      result.throttled_count / duration_s / 1e6, result.wrong_count);
+      result.send_delay.GetQuantileUs(0.99),
+      100.0 * lost_count / std::max<uint64_t>(result.sent_count, 1), result.wrong_count);
+  if (result.flood_sent_count > 0) {
+    fmt::print("  flood: sent {:.3f}  verified {:.3f}  throttled {:.3f} M/s",
+               result.flood_sent_count / duration_s / 1e6,
+               result.flood_verified_count / duration_s / 1e6,
+               result.throttled_count / duration_s / 1e6);
+  }
+  fmt::print("\n");
   return result.wrong_count == 0 && result.verified_count > 0 ? 0 : 1;
 }
 
@@ -88,8 +95,9 @@ int main(int argc, char** argv) {
   app.add_option("--server-threads", options.server_thread_count,
                  "Overflow threads of switch, or threads of shared-port")
       ->check(CLI::Range(0, 16));
-  app.add_option("--server-cores", options.server_core_count,
-                 "Confine the server to this many cores and the clients to the others; 0 shares all");
+  app.add_option(
+      "--server-cores", options.server_core_count,
+      "Confine the server to this many cores and the clients to the others; 0 shares all");
   app.add_option("--seconds", load.duration_s)->check(CLI::Range(0.01, 3600.0));
   app.add_option("--threads", load.thread_count, "Client threads")->check(CLI::Range(1, 63));
   app.add_option("--sockets", load.socket_count, "Client sockets")->check(CLI::Range(1, 16384));

@@ -1,3 +1,3 @@
 capsule_add_library(capsule_dataplane
-  SOURCES overflow_threads.cc packet_thread.cc shared_pipeline.cc
-  DEPENDS capsule_pipeline)
+  SOURCES batch.cc flood_detector.cc flood_filter.cc flood_queues.cc io_threads.cc packet_thread.cc
+  DEPENDS capsule_pipeline absl::inlined_vector spdlog::spdlog)

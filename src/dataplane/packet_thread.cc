@@ -4,12 +4,15 @@
 #include <pthread.h>
 
 #include <atomic>
+#include <random>
+#include <thread>
 
 #include "base/status.h"
 #include "dataplane/event_descriptor.h"
+#include "dataplane/flood_detector.h"
+#include "dataplane/flood_queues.h"
+#include "dataplane/io_threads.h"
 #include "dataplane/job_queue.h"
-#include "dataplane/overflow_threads.h"
-#include "dataplane/shared_pipeline.h"
 
 namespace capsule::dataplane {
 namespace {
@@ -17,19 +20,47 @@ namespace {
 // A round starts no further slice after this long, which bounds the delay that jobs add to traffic.
 constexpr Duration kJobTimePerRound = std::chrono::microseconds(30);
 
+uint64_t GenerateNonceSeed() {
+  std::random_device device;
+  return std::uniform_int_distribution<uint64_t>()(device);
+}
+
+// The overflow threads' view of the data socket. The packet thread watches it and wakes them.
+class SharedQueue final : public DatagramSource {
+ public:
+  explicit SharedQueue(wire::UdpSocket& socket) : socket_(socket) {}
+
+  void Receive(wire::ReceiveBuffer& buffer) override { socket_.Receive(buffer); }
+  void Wait(Notifier& notifier) override {
+    pollfd requests[1];
+    notifier.Wait(requests);
+  }
+
+ private:
+  wire::UdpSocket& socket_;
+};
+
 }  // namespace
 
 class PacketThread::Loop {
  public:
   Loop(std::unique_ptr<wire::UdpSocket> socket, const Options& options)
-      : shared_(std::move(socket)),
-        overflow_threads_(shared_, options.overflow_thread_count),
-        busy_poll_duration_(options.busy_poll_duration),
-        thread_([this] { Run(); }) {}
+      : socket_(std::move(socket)),
+        overflow_threads_({"overflow", options.overflow_thread_count, /*has_low_priority=*/false,
+                           shared_queue_, *socket_, lease_deadline_, wakeup_}),
+        flood_threads_({"flood", options.flood_thread_count, /*has_low_priority=*/true,
+                        flood_queues_, *socket_, lease_deadline_, wakeup_}),
+        can_isolate_floods_(options.flood_thread_count > 0),
+        busy_poll_duration_(options.busy_poll_duration) {
+    pipeline_.memory().MakeResident();
+    thread_ = std::thread([this] { Run(); });
+  }
 
   ~Loop() {
+    overflow_threads_.Stop();
+    flood_threads_.Stop();
     is_stopping_ = true;
-    wakeup_.Signal();
+    wakeup_.Notify();
     thread_.join();
   }
 
@@ -38,29 +69,55 @@ class PacketThread::Loop {
 
   void Run() {
     pthread_setname_np(pthread_self(), "packet");
+    const wire::ReceiveBuffer& input = batch_.input();
     while (!is_stopping_.load(std::memory_order_relaxed)) {
-      processor_.ProcessBatch();
-      const wire::ReceiveBuffer& batch = processor_.receive_buffer();
-      overflow_threads_.WakeOneIfBacklogged(batch);
+      ProcessOwnBatch();
+      ExecuteOverflowBatches();
+      flood_threads_.ExecuteSubmitted([this](Batch& batch) { batch.Execute(pipeline_); });
+      flood_queues_.ReleaseQuietQueues(pipeline_.now());
       RunJobs();
-      if (busy_poll_duration_ > Duration::zero() && !batch.IsEmpty()) {
+      if (busy_poll_duration_ > Duration::zero() && !input.IsEmpty()) {
         busy_poll_deadline_ = Clock::now() + busy_poll_duration_;
+        // Polling switches share cores, so a backlog must not hold this one for a time slice.
+        if (input.IsFull()) std::this_thread::yield();
       }
-      if (!batch.IsFull() && running_jobs_.empty()) WaitForWork();
+      if (!input.IsFull() && running_jobs_.empty()) WaitForWork();
+    }
+  }
+
+  void ProcessOwnBatch() {
+    if (socket_->Receive(batch_.input()).empty()) return flood_detector_.EndBacklog();
+    if (IsUnbatchedBacklog(batch_.input())) overflow_threads_.WakeThread();
+    ExecuteOverflowBatches();
+    ExecuteSharedBatch(batch_);
+    batch_.SendOutputInterleaved([this] { ExecuteOverflowBatches(); });
+  }
+
+  void ExecuteOverflowBatches() {
+    overflow_threads_.ExecuteSubmitted([this](Batch& batch) { ExecuteSharedBatch(batch); });
+  }
+
+  // Executes a batch from the queue that all tenants share.
+  void ExecuteSharedBatch(Batch& batch) {
+    batch.Execute(pipeline_);
+    if (!IsUnbatchedBacklog(batch.input())) return flood_detector_.EndBacklog();
+    const auto flood_class = flood_detector_.AddBacklog(batch.input().datagrams());
+    if (flood_class && can_isolate_floods_ &&
+        flood_queues_.AssignQueue(*flood_class, pipeline_.now())) {
+      flood_threads_.WakeThread();
     }
   }
 
   void RunJobs() {
     submitted_jobs_.MoveAllTo(running_jobs_);
     if (running_jobs_.empty()) return;
-    const std::scoped_lock lock(shared_.mutex);
-    shared_.pipeline.SetTime(Clock::now(), 0);
-    const TimePoint deadline = shared_.pipeline.now() + kJobTimePerRound;
+    pipeline_.SetTime(Clock::now(), 0);
+    const TimePoint deadline = pipeline_.now() + kJobTimePerRound;
     bool has_finished_job = false;
     do {
       std::unique_ptr<JobNode> node = running_jobs_.PopFront();
-      if (node->job->RunSlice(shared_.pipeline) == pipeline::Job::Progress::kFinished) {
-        if (const auto datagram = node->job->GetDatagram()) shared_.socket->SendDatagram(*datagram);
+      if (node->job->RunSlice(pipeline_) == pipeline::Job::Progress::kFinished) {
+        if (const auto datagram = node->job->GetDatagram()) socket_->SendDatagram(*datagram);
         finished_jobs_.Push(std::move(node));
         has_finished_job = true;
       } else {
@@ -75,23 +132,28 @@ class PacketThread::Loop {
       std::this_thread::yield();
       return;
     }
-    pollfd requests[] = {{shared_.socket->descriptor(), POLLIN, 0},
-                         {wakeup_.descriptor(), POLLIN, 0}};
-    poll(requests, std::size(requests), /*timeout=*/-1);
-    if (requests[1].revents != 0) wakeup_.Reset();
+    pollfd requests[] = {{}, {socket_->descriptor(), POLLIN, 0}};
+    wakeup_.Wait(requests);
   }
 
-  // Shared by both threads.
-  SharedPipeline shared_;
-  const EventDescriptor wakeup_;
+  // Shared by the threads.
+  const std::unique_ptr<wire::UdpSocket> socket_;
+  std::atomic<TimePoint> lease_deadline_ = TimePoint::min();
+  Notifier wakeup_;
   const EventDescriptor job_finished_;
   JobQueue submitted_jobs_;
   JobQueue finished_jobs_;
   std::atomic<bool> is_stopping_ = false;
+  SharedQueue shared_queue_{*socket_};
+  FloodQueues flood_queues_{*socket_};
+  IoThreads overflow_threads_;
+  IoThreads flood_threads_;
 
   // The packet thread's.
-  BatchProcessor processor_{shared_};
-  OverflowThreads overflow_threads_;
+  pipeline::Pipeline pipeline_{*socket_, {.nonce_seed = GenerateNonceSeed()}};
+  Batch batch_{lease_deadline_, *socket_};
+  FloodDetector flood_detector_;
+  const bool can_isolate_floods_;
   JobList running_jobs_;
   Duration busy_poll_duration_;
   TimePoint busy_poll_deadline_;
@@ -113,7 +175,7 @@ PacketThread::~PacketThread() = default;
 
 void PacketThread::SubmitJob(std::unique_ptr<pipeline::Job> job) {
   loop_->submitted_jobs_.Push(std::make_unique<JobNode>(JobNode{std::move(job)}));
-  loop_->wakeup_.Signal();
+  loop_->wakeup_.Notify();
 }
 
 std::unique_ptr<pipeline::Job> PacketThread::TakeFinishedJob() {
@@ -128,16 +190,14 @@ std::unique_ptr<pipeline::Job> PacketThread::TakeFinishedJob() {
 
 int PacketThread::finished_job_descriptor() const { return loop_->job_finished_.descriptor(); }
 
-void PacketThread::SetLeaseDeadline(TimePoint deadline) {
-  loop_->shared_.lease_deadline = deadline;
-}
+void PacketThread::SetLeaseDeadline(TimePoint deadline) { loop_->lease_deadline_ = deadline; }
 
-pipeline::Memory& PacketThread::memory() { return loop_->shared_.pipeline.memory(); }
+pipeline::Memory& PacketThread::memory() { return loop_->pipeline_.memory(); }
 
-Address PacketThread::local_address() const { return loop_->shared_.socket->local_address(); }
+Address PacketThread::local_address() const { return loop_->socket_->local_address(); }
 
-uint64_t PacketThread::GetReceiveDropCount() const {
-  return loop_->shared_.socket->GetReceiveDropCount();
-}
+uint32_t PacketThread::GetFloodClassCount() const { return loop_->flood_queues_.class_count(); }
+
+uint64_t PacketThread::GetReceiveDropCount() const { return loop_->socket_->GetReceiveDropCount(); }
 
 }  // namespace capsule::dataplane

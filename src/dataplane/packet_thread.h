@@ -5,15 +5,14 @@
 // below.
 //
 // The kernel costs about 7 us per unbatched capsule, far more than the pipeline. So when such
-// traffic backs up, overflow threads wake and share the receiving and sending. They take turns in
-// the one pipeline under a mutex, which is otherwise uncontended. See journal/unbatched-traffic.md.
+// traffic backs up, overflow threads share the receiving and sending. A sender that dominates the
+// backlog gets a queue of its own, which flood threads serve at low priority. Only this thread
+// executes, so it takes no lock. See journal/unbatched-traffic.md.
 #pragma once
 
 #include <absl/status/statusor.h>
 
-#include <algorithm>
 #include <memory>
-#include <thread>
 
 #include "base/timing.h"
 #include "capsule/address.h"
@@ -26,8 +25,10 @@ class PacketThread {
   struct Options {
     // The data address. Port 0 picks a free port.
     Address address;
-    // The most that may run beside the packet thread. They use no CPU while traffic is batched.
-    uint32_t overflow_thread_count = std::min(5U, std::thread::hardware_concurrency() / 2);
+    // Upper limits, each at most 16. These threads use no CPU while traffic is batched.
+    uint32_t overflow_thread_count = 5;
+    // With 0, heavy senders stay in the shared queue.
+    uint32_t flood_thread_count = 4;
     // After a batch the thread polls for this long, yielding its core, before it sleeps. In a
     // virtual machine that saves about 12 us in each local sender and 50 us of latency. It is off
     // because it fills the core at any steady rate. Turn it on for cores that only switches use.
@@ -59,7 +60,9 @@ class PacketThread {
   pipeline::Memory& memory();
 
   Address local_address() const;
-  // The messages that the kernel dropped because the socket's receive queue was full.
+  // The heavy senders that now have a receive queue of their own.
+  uint32_t GetFloodClassCount() const;
+  // The messages that the kernel dropped because the shared receive queue was full.
   uint64_t GetReceiveDropCount() const;
 
  private:

@@ -14,10 +14,11 @@ namespace capsule::wire {
 // destination keep their order. Allocates nothing after construction. Not thread-safe.
 class Outbox {
  public:
-  static constexpr size_t kMaxDestinations = 64;
+  static constexpr size_t kDefaultDestinations = 64;
+  static constexpr size_t kMaxDestinations = 128;
 
-  // `sink` must outlive the outbox.
-  explicit Outbox(DatagramSink& sink) : sink_(sink), buffers_(kMaxDestinations) {}
+  // `sink` must outlive the outbox. Requires 1 <= destination_count <= kMaxDestinations.
+  explicit Outbox(DatagramSink& sink, size_t destination_count = kDefaultDestinations);
 
   void AddReply(Address destination, const ReplyHeader& header, std::span<const Word> results,
                 std::span<const std::byte> payload = {}) {

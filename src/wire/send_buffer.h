@@ -27,6 +27,11 @@ class SendBuffer {
  public:
   // Pages are touched only as they fill. Requires 1 <= max_datagram_count <= kMaxDatagramsPerSend.
   explicit SendBuffer(Address destination = {}, size_t max_datagram_count = kMaxDatagramsPerSend);
+  // Fills `storage`, which is aligned for Word and holds kMaxDatagramsPerSend datagrams.
+  explicit SendBuffer(std::shared_ptr<std::byte[]> storage)
+      : storage_(std::move(storage)), capacity_bytes_(kMaxDatagramsPerSend * kMaxDatagramBytes) {}
+  SendBuffer(SendBuffer&&) = default;
+  SendBuffer& operator=(SendBuffer&&) = default;
 
   // Copies the program too, unless the current datagram already holds it.
   // Requires payload.size() <= GetMaxPayloadBytes(program) and at most kMaxArgumentWords arguments.
@@ -130,7 +135,7 @@ class SendBuffer {
   }
 
   Address destination_;
-  std::unique_ptr<std::byte[]> storage_;
+  std::shared_ptr<std::byte[]> storage_;
   uint32_t capacity_bytes_;
   uint32_t size_ = 0;
   // The offsets at which the current datagram starts and must end.

@@ -30,12 +30,11 @@ void SetOption(int descriptor, int level, int name, int value) {
   setsockopt(descriptor, level, name, &value, sizeof(value));
 }
 
-absl::Status MakeSocketError(const char* action, Address address) {
+absl::Status MakeBindError(Address address) {
   const int error = errno;
   return MakeError(
       error == EADDRINUSE ? absl::StatusCode::kAlreadyExists : absl::StatusCode::kUnavailable,
-      "cannot {} UDP socket {}: {}", action, address.ToString(),
-      std::generic_category().message(error));
+      "cannot bind UDP socket {}: {}", address.ToString(), std::generic_category().message(error));
 }
 
 size_t GetSegmentBytes(msghdr& header, size_t message_bytes) {
@@ -117,9 +116,18 @@ void ReceiveBuffer::Split(size_t message_count) {
 }
 
 absl::StatusOr<std::unique_ptr<UdpSocket>> UdpSocket::Bind(Address address, PortSharing sharing) {
+  auto result = std::make_unique<UdpSocket>();
+  if (!result->Open(address, sharing)) return MakeBindError(address);
+  return result;
+}
+
+UdpSocket::~UdpSocket() {
+  if (descriptor_ >= 0) close(descriptor_);
+}
+
+bool UdpSocket::Open(Address address, PortSharing sharing) {
   const int descriptor = socket(AF_INET, SOCK_DGRAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0);
-  if (descriptor < 0) return MakeSocketError("create", address);
-  std::unique_ptr<UdpSocket> result(new UdpSocket(descriptor));
+  if (descriptor < 0) return false;
   SetOption(descriptor, SOL_SOCKET, SO_RCVBUF, kSocketBufferBytes);
   SetOption(descriptor, SOL_SOCKET, SO_SNDBUF, kSocketBufferBytes);
   SetOption(descriptor, SOL_UDP, UDP_GRO, 1);
@@ -128,13 +136,25 @@ absl::StatusOr<std::unique_ptr<UdpSocket>> UdpSocket::Bind(Address address, Port
   socklen_t size = sizeof(local);
   if (bind(descriptor, reinterpret_cast<sockaddr*>(&local), size) != 0 ||
       getsockname(descriptor, reinterpret_cast<sockaddr*>(&local), &size) != 0) {
-    return MakeSocketError("bind", address);
+    close(descriptor);
+    return false;
   }
-  result->local_address_ = Address::FromSockaddr(local);
-  return result;
+  descriptor_ = descriptor;
+  local_address_ = Address::FromSockaddr(local);
+  return true;
 }
 
-UdpSocket::~UdpSocket() { close(descriptor_); }
+bool UdpSocket::JoinPort(UdpSocket& owner) {
+  SetOption(owner.descriptor_, SOL_SOCKET, SO_REUSEPORT, 1);
+  return Open(owner.local_address_, PortSharing::kShared);
+}
+
+bool UdpSocket::SetPortFilter(std::span<const sock_filter> filter) {
+  const sock_fprog program{static_cast<uint16_t>(filter.size()),
+                           const_cast<sock_filter*>(filter.data())};
+  return setsockopt(descriptor_, SOL_SOCKET, SO_ATTACH_REUSEPORT_CBPF, &program, sizeof(program)) ==
+         0;
+}
 
 void UdpSocket::Send(std::span<const SendBuffer> buffers) {
   std::array<OutgoingMessage, kMaxMessagesPerSend> messages;

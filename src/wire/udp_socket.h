@@ -2,6 +2,7 @@
 #pragma once
 
 #include <absl/status/statusor.h>
+#include <linux/filter.h>
 #include <sys/socket.h>
 
 #include <atomic>
@@ -29,6 +30,7 @@ class ReceiveBuffer {
   // Of the last receive.
   size_t message_count() const { return message_count_; }
   size_t datagram_count() const { return datagrams_.size(); }
+  std::span<const Datagram> datagrams() const { return datagrams_; }
 
  private:
   friend class UdpSocket;
@@ -61,9 +63,19 @@ class UdpSocket final : public DatagramSink {
   static absl::StatusOr<std::unique_ptr<UdpSocket>> Bind(
       Address address, PortSharing sharing = PortSharing::kExclusive);
 
+  // A closed socket, for JoinPort.
+  UdpSocket() = default;
   UdpSocket(const UdpSocket&) = delete;
   UdpSocket& operator=(const UdpSocket&) = delete;
   ~UdpSocket() override;
+
+  // Opens this closed socket on the address of `owner`, where a Bind with kExclusive still fails.
+  // Returns false, and stays closed, if the kernel refuses. Not thread-safe.
+  bool JoinPort(UdpSocket& owner);
+  // After a JoinPort: `filter` maps each UDP payload to the socket that receives it, numbered from
+  // 0 in the order of opening. Without one, the kernel spreads the senders over the sockets.
+  // Returns false if the kernel refuses.
+  bool SetPortFilter(std::span<const sock_filter> filter);
 
   // Sends each buffer to its destination. Falls back to single datagrams on routes without GSO.
   void Send(std::span<const SendBuffer> buffers) override;
@@ -86,9 +98,10 @@ class UdpSocket final : public DatagramSink {
   uint64_t GetReceiveDropCount() const;
 
  private:
-  explicit UdpSocket(int descriptor) : descriptor_(descriptor) {}
+  // Returns false, and sets errno, on failure.
+  bool Open(Address address, PortSharing sharing);
 
-  const int descriptor_;
+  int descriptor_ = -1;
   Address local_address_;
   std::atomic<uint64_t> send_failure_count_ = 0;
 };

@@ -9,7 +9,7 @@
 #include <set>
 
 #include "dataplane/allocation_counter.h"
-#include "dataplane/shared_pipeline.h"
+#include "dataplane/batch.h"
 #include "pipeline/test_switch.h"
 #include "wire/udp_socket.h"
 
@@ -197,6 +197,125 @@ TEST_F(PacketThreadTest, AllocatesNothing) {
   EXPECT_EQ(after, before);
   EXPECT_GT(GetThreadAllocationCount(), 0);
   EXPECT_EQ(counters, (CapsuleCounts{.executed = 1000, .forwarded = 500, .malformed = 1}));
+}
+
+// Floods are sent from a job, so that the switch cannot keep up on any machine.
+class FloodTest : public PacketThreadTest {
+ protected:
+  static constexpr size_t kNeighborCount = 100;
+  // The request IDs of the flood proper start here.
+  static constexpr uint64_t kFirstFloodId = 1000;
+
+  void StartSwitch(uint32_t flood_thread_count) {
+    thread_ = *PacketThread::Start({.address = kLoopback,
+                                    .overflow_thread_count = 0,
+                                    .flood_thread_count = flood_thread_count});
+    thread_->SetLeaseDeadline(TimePoint::max());
+    pipeline::Access access = *flood_bounds_.access;
+    access.max_packets_per_s = 1000;
+    flood_bounds_.access = std::make_shared<pipeline::Access>(access);
+    RunOnPacketThread([&](Pipeline& pipeline) {
+      pipeline.Publish(bounds_);
+      pipeline.Publish(flood_bounds_);
+    });
+  }
+
+  void SendUnbatched(const wire::Target& target, uint64_t first_id, size_t count) {
+    for (uint64_t request_id = first_id; request_id < first_id + count; ++request_id) {
+      flood_buffer_.Clear();
+      flood_buffer_.set_destination(thread_->local_address());
+      flood_buffer_.AppendCapsule(target, request_id, increment_, {}, kPayload);
+      flooder_->Send(flood_buffer_);
+    }
+  }
+
+  // More than the largest receive queue holds, with the neighbor's capsules spread over it.
+  void SendFloodAndNeighbor(const wire::Target& target) {
+    for (size_t count = 0; count < kNeighborCount; ++count) {
+      SendUnbatched(target, kFirstFloodId, 200);
+      SendCapsules(increment_, 1);
+    }
+  }
+
+  // Causes a short backlog, and floods once `target` has a queue.
+  void FloodAfterDetection(const wire::Target& target) {
+    SubmitJob([this, target, allocation_count = std::optional<size_t>()](Pipeline&) mutable {
+      if (!allocation_count) {
+        allocation_count = GetThreadAllocationCount();
+        SendUnbatched(target, 0, 160);
+      }
+      if (thread_->GetFloodClassCount() == 0) return false;
+      EXPECT_EQ(GetThreadAllocationCount(), allocation_count);
+      SendFloodAndNeighbor(target);
+      return true;
+    });
+    WaitForJobs(1);
+  }
+
+  void ExpectNeighborLostNothing() {
+    const std::vector<pipeline::Reply> replies = Receive(kNeighborCount).replies;
+    ASSERT_EQ(replies.size(), kNeighborCount);
+    for (Word index = 0; index < kNeighborCount; ++index) {
+      EXPECT_EQ(replies[index].results, std::vector<Word>(2, index + 1));
+    }
+    EXPECT_EQ(thread_->GetReceiveDropCount(), 0);
+  }
+
+  static constexpr std::array<std::byte, 1200> kPayload = {};
+  pipeline::Bounds flood_bounds_ = pipeline::MakeBounds(2, 2, 10, 50);
+  const std::unique_ptr<wire::UdpSocket> flooder_ = *wire::UdpSocket::Bind(kLoopback);
+  wire::SendBuffer flood_buffer_;
+};
+
+TEST_F(FloodTest, NeighborLosesNothingAndFlooderIsServedAndThrottled) {
+  StartSwitch(2);
+  FloodAfterDetection(GetTarget(flood_bounds_));
+  ExpectNeighborLostNothing();
+  std::set<ReplyStatus> statuses;
+  while (statuses.size() < 2 && flooder_->WaitUntilReadable(kTimeout)) {
+    for (const wire::Datagram& datagram : flooder_->Receive(receive_buffer_)) {
+      for (wire::RecordReader reader(datagram.bytes); const auto reply = reader.ReadReply();) {
+        if (reply->header->request_id >= kFirstFloodId) statuses.insert(reply->header->status);
+      }
+    }
+  }
+  EXPECT_THAT(statuses, testing::UnorderedElementsAre(ReplyStatus::kOk, ReplyStatus::kThrottled));
+}
+
+TEST_F(FloodTest, FloodThatNamesTheNeighborWithoutItsTokenCostsItNothing) {
+  StartSwitch(2);
+  wire::Target forged = target_;
+  forged.token.fill(0x11);
+  FloodAfterDetection(forged);
+  ExpectNeighborLostNothing();
+}
+
+TEST_F(FloodTest, SameFloodOverflowsTheSharedQueueWithoutIsolation) {
+  StartSwitch(0);
+  RunOnPacketThread([&](Pipeline&) { SendFloodAndNeighbor(GetTarget(flood_bounds_)); });
+  EXPECT_GT(thread_->GetReceiveDropCount(), 0);
+}
+
+TEST(BatchTest, LeaseThatEndsDuringAnInterleavedSendStopsTheRest) {
+  constexpr size_t kClientCount = 20;
+  const auto socket = *wire::UdpSocket::Bind(kLoopback);
+  wire::SendBuffer probe(socket->local_address());
+  probe.AppendProbe({}, 0);
+  std::vector<std::unique_ptr<wire::UdpSocket>> clients(kClientCount);
+  for (auto& client : clients) (client = *wire::UdpSocket::Bind(kLoopback))->Send(probe);
+  pipeline::DatagramRecorder recorder;
+  std::atomic<TimePoint> deadline = TimePoint::max();
+  Batch batch(deadline, recorder);
+  ASSERT_EQ(socket->Receive(batch.input()).size(), kClientCount);
+  batch.Execute(*std::make_unique<Pipeline>(recorder));
+  size_t sent_count = 0;
+  batch.SendOutputInterleaved([&] {
+    if (deadline.exchange(TimePoint::min()) == TimePoint::max()) {
+      sent_count = recorder.TakeDatagrams().size();
+    }
+  });
+  EXPECT_GT(sent_count, 0);
+  EXPECT_TRUE(recorder.TakeDatagrams().empty());
 }
 
 TEST(LeaseGateTest, DiscardsOutputWhoseLeaseEndedBeforeTheSend) {

@@ -1,0 +1,36 @@
+// The kernel's scheduling of the calling thread.
+#pragma once
+
+#include <sched.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+
+#include <chrono>
+#include <cstdint>
+
+namespace capsule {
+
+// Asks for turns of `time_slice`, at least 100 us, when the calling thread competes for a core. The
+// default is about 3 ms. The thread's share of the core stays the same. It needs no privilege, and
+// has no effect before Linux 6.12 or under a real-time policy. New threads inherit it.
+inline void SetTimeSlice(std::chrono::nanoseconds time_slice) {
+  // struct sched_attr, which glibc 2.36 does not declare.
+  struct {
+    uint32_t size;
+    uint32_t policy;
+    uint64_t flags;
+    int32_t nice;
+    uint32_t priority;
+    uint64_t runtime_ns;
+    uint64_t deadline_ns;
+    uint64_t period_ns;
+  } attributes = {};
+  if (syscall(SYS_sched_getattr, 0, &attributes, sizeof(attributes), 0) != 0 ||
+      (attributes.policy != SCHED_OTHER && attributes.policy != SCHED_BATCH)) {
+    return;
+  }
+  attributes.runtime_ns = time_slice.count();
+  syscall(SYS_sched_setattr, 0, &attributes, 0);
+}
+
+}  // namespace capsule

@@ -1,0 +1,57 @@
+#include "dataplane/batch.h"
+
+#include <algorithm>
+
+namespace capsule::dataplane {
+namespace {
+
+constexpr size_t kSendsPerChunk = 8;
+
+uint64_t GetWallTimeUs() {
+  const auto since_epoch = std::chrono::system_clock::now().time_since_epoch();
+  return std::chrono::duration_cast<std::chrono::microseconds>(since_epoch).count();
+}
+
+}  // namespace
+
+Batch::Batch(const std::atomic<TimePoint>& lease_deadline, wire::DatagramSink& sink,
+             size_t max_message_count)
+    : input_(max_message_count),
+      gate_(lease_deadline, sink),
+      outbox_(*this, std::max(max_message_count, wire::Outbox::kDefaultDestinations)) {}
+
+void Batch::PrefetchInput() const {
+  constexpr size_t kCacheLineBytes = 64;
+  // A typical program and its first request.
+  constexpr size_t kMaxBytesPerDatagram = 8 * kCacheLineBytes;
+  for (const wire::Datagram& datagram : input_.datagrams().first(input_.message_count())) {
+    const size_t size = std::min(datagram.bytes.size(), kMaxBytesPerDatagram);
+    for (size_t offset = 0; offset < size; offset += kCacheLineBytes) {
+      __builtin_prefetch(&datagram.bytes[offset]);
+    }
+  }
+}
+
+void Batch::Execute(pipeline::Pipeline& pipeline) {
+  const TimePoint now = Clock::now();
+  pipeline.set_holds_lease(gate_.BeginBatch(now));
+  pipeline.SetTime(now, GetWallTimeUs());
+  pipeline.ProcessInto(input_.datagrams(), outbox_);
+}
+
+void Batch::SendOutputInterleaved(absl::FunctionRef<void()> function) {
+  interleaved_function_ = &function;
+  outbox_.Flush();
+  interleaved_function_ = nullptr;
+}
+
+void Batch::Send(std::span<const wire::SendBuffer> buffers) {
+  while (interleaved_function_ != nullptr && buffers.size() > kSendsPerChunk) {
+    gate_.Send(buffers.first(kSendsPerChunk));
+    buffers = buffers.subspan(kSendsPerChunk);
+    (*interleaved_function_)();
+  }
+  gate_.Send(buffers);
+}
+
+}  // namespace capsule::dataplane

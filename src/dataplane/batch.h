@@ -1,0 +1,69 @@
+// One receive's datagrams and their output, on the way through a switch.
+#pragma once
+
+#include <absl/functional/function_ref.h>
+
+#include <atomic>
+
+#include "base/timing.h"
+#include "pipeline/pipeline.h"
+#include "wire/udp_socket.h"
+
+namespace capsule::dataplane {
+
+// Forwards to a sink, unless the lease under which the output was computed has ended since. A
+// successor may already serve then.
+class LeaseGate final : public wire::DatagramSink {
+ public:
+  // Both arguments must outlive the gate.
+  LeaseGate(const std::atomic<TimePoint>& lease_deadline, wire::DatagramSink& sink)
+      : lease_deadline_(lease_deadline), sink_(sink) {}
+
+  // Returns whether the lease holds at `now`. If not, the batch's output is only refusals, which
+  // are always sent.
+  bool BeginBatch(TimePoint now) { return batch_holds_lease_ = now < lease_deadline_.load(); }
+
+  void Send(std::span<const wire::SendBuffer> buffers) override {
+    if (!batch_holds_lease_ || Clock::now() < lease_deadline_.load()) sink_.Send(buffers);
+  }
+
+ private:
+  const std::atomic<TimePoint>& lease_deadline_;
+  wire::DatagramSink& sink_;
+  bool batch_holds_lease_ = false;
+};
+
+// Received into, executed and sent, in that order. One thread at a time may use it.
+class Batch final : private wire::DatagramSink {
+ public:
+  static constexpr size_t kDefaultMessageCount = 32;
+
+  // The references must outlive the batch. Requires max_message_count <= Outbox::kMaxDestinations.
+  Batch(const std::atomic<TimePoint>& lease_deadline, wire::DatagramSink& sink,
+        size_t max_message_count = kDefaultMessageCount);
+
+  wire::ReceiveBuffer& input() { return input_; }
+  // Shortens Execute if another core received the input.
+  void PrefetchInput() const;
+  // Leaves `pipeline` drained. Output that does not fit the outbox is sent at once.
+  void Execute(pipeline::Pipeline& pipeline);
+  void SendOutput() { outbox_.Flush(); }
+  // Calls `function` after about every 40 us of sending, and then checks the lease again.
+  void SendOutputInterleaved(absl::FunctionRef<void()> function);
+
+ private:
+  void Send(std::span<const wire::SendBuffer> buffers) override;
+
+  wire::ReceiveBuffer input_;
+  LeaseGate gate_;
+  wire::Outbox outbox_;
+  // Null outside SendOutputInterleaved.
+  const absl::FunctionRef<void()>* interleaved_function_ = nullptr;
+};
+
+// True if more is probably queued, and the kernel's cost for each message outweighs the pipeline's.
+inline bool IsUnbatchedBacklog(const wire::ReceiveBuffer& input) {
+  return input.IsFull() && input.datagram_count() < 2 * input.message_count();
+}
+
+}  // namespace capsule::dataplane

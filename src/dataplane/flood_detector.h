@@ -1,0 +1,36 @@
+// Finds the sender that causes a backlog of unbatched datagrams. It does no I/O.
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <optional>
+#include <span>
+
+#include "dataplane/flood_filter.h"
+#include "wire/reader.h"
+
+namespace capsule::dataplane {
+
+// It goes by shares of the queue, not by rate limits: a switch that is short of cores is overloaded
+// before it has received enough to throttle. Allocates nothing. Not thread-safe.
+class FloodDetector {
+ public:
+  // A class is reported if it has half of this many consecutive datagrams of one backlog.
+  static constexpr uint32_t kWindowDatagramCount = 128;
+  // From this window of one backlog on, an eighth is enough, because several senders may flood.
+  static constexpr uint32_t kLongBacklogWindowCount = 512;
+
+  // Takes the datagrams of a receive that left more in the queue.
+  std::optional<FloodClass> AddBacklog(std::span<const wire::Datagram> datagrams);
+  void EndBacklog() { sample_count_ = window_count_ = 0; }
+
+ private:
+  std::optional<FloodClass> FindHeavyClass();
+
+  // One class for each datagram of the window.
+  std::array<FloodClass, kWindowDatagramCount> samples_;
+  uint32_t sample_count_ = 0;
+  uint64_t window_count_ = 0;
+};
+
+}  // namespace capsule::dataplane

@@ -1,0 +1,73 @@
+#include "dataplane/flood_filter.h"
+
+#include <arpa/inet.h>
+
+#include <cstring>
+
+#include "wire/reader.h"
+
+namespace capsule::dataplane {
+namespace {
+
+constexpr uint32_t kFirstRecordOffset = sizeof(wire::DatagramHeader);
+
+constexpr sock_filter MakeStatement(uint16_t code, uint32_t operand = 0) {
+  return {code, 0, 0, operand};
+}
+
+// The counts are of the instructions to skip.
+constexpr sock_filter MakeJump(uint16_t condition, uint32_t operand, uint8_t true_count,
+                               uint8_t false_count) {
+  return {static_cast<uint16_t>(BPF_JMP | condition), true_count, false_count, operand};
+}
+
+constexpr sock_filter MakeProgramByteLoad(uint32_t offset) {
+  return MakeStatement(BPF_LD | BPF_B | BPF_ABS, kFirstRecordOffset + offset);
+}
+
+}  // namespace
+
+std::optional<uint32_t> ReadTokenPrefix(std::span<const std::byte> datagram) {
+  wire::RecordReader reader(datagram);
+  reader.ReadProgram();
+  const std::optional<wire::RequestView> request = reader.ReadRequest();
+  if (!request) return std::nullopt;
+  uint32_t prefix = 0;
+  std::memcpy(&prefix, request->header->target.token.data(), sizeof(prefix));
+  return ntohl(prefix);
+}
+
+FloodFilter BuildFloodFilter(std::span<const FloodClass> classes) {
+  constexpr sock_filter kReturnSharedQueue = MakeStatement(BPF_RET);
+  // Offsets are in the UDP payload, and a load past its end returns 0 from the program.
+  FloodFilter filter = {
+      MakeStatement(BPF_LD | BPF_W | BPF_ABS, offsetof(wire::DatagramHeader, magic)),
+      MakeJump(BPF_JEQ, ntohl(wire::kMagic), 1, 0),
+      kReturnSharedQueue,
+      // X = the size of the first record if that is a program, and otherwise 0.
+      MakeStatement(BPF_LDX | BPF_IMM, 0),
+      MakeProgramByteLoad(offsetof(isa::ProgramHeader, format)),
+      MakeJump(BPF_JEQ, isa::kProgramFormat, 0, 7),
+      MakeProgramByteLoad(offsetof(isa::ProgramHeader, instruction_count)),
+      MakeStatement(BPF_MISC | BPF_TAX),
+      MakeProgramByteLoad(offsetof(isa::ProgramHeader, constant_count)),
+      MakeStatement(BPF_ALU | BPF_ADD | BPF_X),
+      MakeStatement(BPF_ALU | BPF_MUL, sizeof(Word)),
+      MakeStatement(BPF_ALU | BPF_ADD, sizeof(isa::ProgramHeader)),
+      MakeStatement(BPF_MISC | BPF_TAX),
+      MakeStatement(BPF_LD | BPF_W | BPF_IND, kFirstRecordOffset +
+                                                  offsetof(wire::RequestHeader, target) +
+                                                  offsetof(wire::Target, token)),
+  };
+  for (uint32_t index = 0; index < classes.size(); ++index) {
+    if (classes[index].max_message_bytes == 0) continue;
+    filter.insert(filter.end(), {MakeJump(BPF_JEQ, classes[index].token_prefix, 0, 4),
+                                 MakeStatement(BPF_LD | BPF_LEN),
+                                 MakeJump(BPF_JGT, classes[index].max_message_bytes, 1, 0),
+                                 MakeStatement(BPF_RET, index + 1), kReturnSharedQueue});
+  }
+  filter.push_back(kReturnSharedQueue);
+  return filter;
+}
+
+}  // namespace capsule::dataplane

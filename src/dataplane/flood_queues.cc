@@ -1,0 +1,71 @@
+#include "dataplane/flood_queues.h"
+
+#include <algorithm>
+
+namespace capsule::dataplane {
+namespace {
+
+bool IsUnused(const FloodClass& flood_class) { return flood_class.max_message_bytes == 0; }
+
+}  // namespace
+
+bool FloodQueues::AssignQueue(FloodClass flood_class, TimePoint now) {
+  Classes classes = classes_;
+  auto* entry = std::ranges::find_if(classes, [&](const FloodClass& other) {
+    return !IsUnused(other) && other.token_prefix == flood_class.token_prefix;
+  });
+  if (entry == classes.end()) entry = std::ranges::find_if(classes, IsUnused);
+  if (entry == classes.end() || entry->max_message_bytes >= flood_class.max_message_bytes) {
+    return false;
+  }
+  const uint32_t index = entry - classes.begin();
+  if (index == open_count_) {
+    if (!queues_[index].socket.JoinPort(shared_socket_)) return false;
+    ++open_count_;
+  }
+  *entry = flood_class;
+  // Every class gets a whole interval before its review.
+  reviewed_at_ = now;
+  for (Queue& queue : queues_) queue.message_count = 0;
+  return SetClasses(classes);
+}
+
+void FloodQueues::Review(TimePoint now) {
+  const std::chrono::duration<double> elapsed = now - std::exchange(reviewed_at_, now);
+  Classes classes = classes_;
+  for (uint32_t index = 0; index < classes.size(); ++index) {
+    if (queues_[index].message_count.exchange(0) < kMinMessagesPerS * elapsed.count()) {
+      classes[index] = {};
+    }
+  }
+  if (classes != classes_) SetClasses(classes);
+}
+
+bool FloodQueues::SetClasses(const Classes& classes) {
+  if (!shared_socket_.SetPortFilter(BuildFloodFilter(classes))) return false;
+  classes_ = classes;
+  class_count_ = classes.size() - std::ranges::count_if(classes, IsUnused);
+  return true;
+}
+
+void FloodQueues::Receive(wire::ReceiveBuffer& buffer) {
+  const uint32_t open_count = open_count_;
+  const uint32_t first_index = next_index_++;
+  for (uint32_t offset = 0; offset < open_count; ++offset) {
+    Queue& queue = queues_[(first_index + offset) % open_count];
+    if (queue.socket.Receive(buffer).empty()) continue;
+    queue.message_count += buffer.message_count();
+    return;
+  }
+}
+
+void FloodQueues::Wait(Notifier& notifier) {
+  std::array<pollfd, 1 + kMaxFloodClassCount> requests = {};
+  const uint32_t open_count = open_count_;
+  for (uint32_t index = 0; index < open_count; ++index) {
+    requests[1 + index] = {queues_[index].socket.descriptor(), POLLIN, 0};
+  }
+  notifier.Wait(std::span(requests).first(1 + open_count));
+}
+
+}  // namespace capsule::dataplane

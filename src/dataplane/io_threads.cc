@@ -1,0 +1,169 @@
+#include "dataplane/io_threads.h"
+
+#include <pthread.h>
+#include <sched.h>
+#include <spdlog/spdlog.h>
+#include <sys/resource.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <system_error>
+
+#include "base/check.h"
+#include "base/scheduling.h"
+
+// journal/unbatched-traffic.md has the measurements behind the constants.
+namespace capsule::dataplane {
+namespace {
+
+// A thread that finds fewer messages leaves the queue to the others.
+constexpr size_t kMinMessagesToStayAwake = 4;
+// The packet thread usually executes a batch within this time, and a wake-up costs it 12 us.
+constexpr Duration kMaxSpinTime = std::chrono::microseconds(200);
+// The answers to one socket share a send, so a large batch makes a flood cheaper.
+constexpr size_t kLowPriorityMessageCount = wire::Outbox::kMaxDestinations;
+// A third of the normal weight. SCHED_IDLE would deny a tenant its rate on a busy machine.
+constexpr int kLowPriorityNiceIncrement = 5;
+// A yield forfeits the rest of the slice, so a long one would starve the thread too.
+constexpr Duration kLowPriorityTimeSlice = std::chrono::microseconds(100);
+
+uint32_t CountAvailableCores() {
+  cpu_set_t cores;
+  return sched_getaffinity(0, sizeof(cores), &cores) == 0 ? CPU_COUNT(&cores) : CPU_SETSIZE;
+}
+
+// Of the calling thread, and of those that it starts. A refusal only costs the neighbors latency.
+void LowerPriority() {
+  const sched_param parameters = {};
+  if (sched_getscheduler(0) == SCHED_OTHER) sched_setscheduler(0, SCHED_BATCH, &parameters);
+  setpriority(PRIO_PROCESS, 0, getpriority(PRIO_PROCESS, 0) + kLowPriorityNiceIncrement);
+  SetTimeSlice(kLowPriorityTimeSlice);
+}
+
+void WaitUntilZero(const std::atomic<uint32_t>& flag) {
+  for (const TimePoint deadline = Clock::now() + kMaxSpinTime; flag != 0;) {
+    if (Clock::now() < deadline) {
+      std::this_thread::yield();
+    } else {
+      flag.wait(1);
+    }
+  }
+}
+
+}  // namespace
+
+IoThreads::IoThreads(const Options& options) : options_(options) {
+  CAPSULE_CHECK(options.max_thread_count <= kMaxThreadCount, "max_thread_count is {}",
+                options.max_thread_count);
+  for (uint32_t index = 0; index < options.max_thread_count; ++index) {
+    StartThread(index);
+    if (options.has_low_priority) break;
+  }
+}
+
+void IoThreads::Stop() {
+  is_stopping_ = true;
+  first_thread_notifier_.Notify();
+  for (uint32_t index = 0; index < kMaxThreadCount && threads_[index].joinable(); ++index) {
+    wakeups_[index] = 1;
+    wakeups_[index].notify_one();
+    threads_[index].join();
+  }
+}
+
+void IoThreads::WakeThread() {
+  // The lowest index, so that the same few threads keep their buffers in cache.
+  uint32_t mask = idle_mask_.load();
+  while (mask != 0 && !idle_mask_.compare_exchange_weak(mask, mask & (mask - 1))) {
+  }
+  if (mask == 0) return;
+  const int index = std::countr_zero(mask);
+  if (index == 0) return first_thread_notifier_.Notify();
+  wakeups_[index] = 1;
+  wakeups_[index].notify_one();
+}
+
+void IoThreads::StartThread(uint32_t index) {
+  idle_mask_ |= 1U << index;
+  threads_[index] = std::thread([this, index] { Run(index); });
+}
+
+void IoThreads::Run(uint32_t index) {
+  pthread_setname_np(pthread_self(), options_.name);
+  if (options_.has_low_priority && index == 0) LowerPriority();
+  WaitForWork(index);
+  if (is_stopping_ || !PrepareThread(index)) return;
+  while (!is_stopping_) {
+    Serve(index);
+    idle_mask_ |= 1U << index;
+    WaitForWork(index);
+  }
+}
+
+bool IoThreads::PrepareThread(uint32_t index) {
+  const uint32_t core_count = CountAvailableCores();
+  // Threads of normal priority leave a core to the packet thread.
+  if (!options_.has_low_priority && index > 0 && index + 1 >= core_count) return false;
+  if (options_.has_low_priority && index + 1 < std::min(options_.max_thread_count, core_count)) {
+    try {
+      StartThread(index + 1);
+    } catch (const std::system_error& error) {
+      spdlog::warn("cannot start another {} thread: {}", options_.name, error.what());
+    }
+  }
+  // Built only now, because most switches never need the buffers.
+  for (Slot& slot : std::span(slots_).subspan(2 * size_t{index}, 2)) {
+    slot.batch = std::make_unique<Batch>(
+        options_.lease_deadline, options_.sink,
+        options_.has_low_priority ? kLowPriorityMessageCount : Batch::kDefaultMessageCount);
+  }
+  return true;
+}
+
+void IoThreads::WaitForWork(uint32_t index) {
+  if (index == 0) {
+    options_.source.Wait(first_thread_notifier_);
+    idle_mask_ &= ~1U;
+  } else {
+    wakeups_[index].wait(0);
+    wakeups_[index] = 0;
+  }
+}
+
+void IoThreads::Serve(uint32_t index) {
+  uint32_t slot_index = 2 * index;
+  for (bool has_batch = ReceiveAndSubmit(slot_index); has_batch; slot_index ^= 1) {
+    Slot& slot = slots_[slot_index];
+    const wire::ReceiveBuffer& input = slot.batch->input();
+    // During a backlog, the next receive overlaps this batch's execution.
+    const bool is_full = input.IsFull();
+    has_batch = is_full && ReceiveAndSubmit(slot_index ^ 1);
+    WaitUntilZero(slot.is_submitted);
+    SendOutput(*slot.batch);
+    if (!is_full && input.message_count() >= kMinMessagesToStayAwake) {
+      has_batch = ReceiveAndSubmit(slot_index ^ 1);
+    }
+  }
+}
+
+void IoThreads::SendOutput(Batch& batch) const {
+  if (!options_.has_low_priority) return batch.SendOutput();
+  // Otherwise a packet thread that wakes on this core may wait for the next scheduler tick.
+  batch.SendOutputInterleaved([] { std::this_thread::yield(); });
+  std::this_thread::yield();
+}
+
+bool IoThreads::ReceiveAndSubmit(uint32_t slot_index) {
+  if (is_stopping_) return false;
+  Slot& slot = slots_[slot_index];
+  wire::ReceiveBuffer& input = slot.batch->input();
+  options_.source.Receive(input);
+  if (input.IsEmpty()) return false;
+  slot.is_submitted = 1;
+  submitted_mask_ |= 1U << slot_index;
+  options_.packet_thread.Notify();
+  if (IsUnbatchedBacklog(input)) WakeThread();
+  return true;
+}
+
+}  // namespace capsule::dataplane

@@ -1,0 +1,185 @@
+#include "dataplane/flood_queues.h"
+
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include "dataplane/flood_detector.h"
+#include "pipeline/test_switch.h"
+
+namespace capsule::dataplane {
+namespace {
+
+using Bytes = std::vector<std::byte>;
+using testing::Optional;
+
+constexpr Address kLoopback = {0x7f000001, 0};
+
+wire::Target MakeTarget(AllocationId allocation_id) {
+  return GetTarget(pipeline::MakeBounds(allocation_id, 1, 1));
+}
+
+// One capsule for each allocation. The program has a constant, which the filter must skip too.
+Bytes MakeDatagram(const std::vector<wire::Target>& targets) {
+  static const Program kProgram =
+      pipeline::AssembleOrAbort(".array a\n.result x\nadd_fetch x, a[0], 0x123456789");
+  wire::SendBuffer buffer;
+  for (const wire::Target& target : targets) buffer.AppendCapsule(target, 0, kProgram, {});
+  return pipeline::ToVector(buffer.bytes());
+}
+
+Bytes MakeDatagram(AllocationId allocation_id) { return MakeDatagram({MakeTarget(allocation_id)}); }
+
+FloodClass GetClass(const Bytes& datagram) {
+  return {ReadTokenPrefix(datagram).value(), static_cast<uint32_t>(datagram.size())};
+}
+
+// Names allocation 1, without its token.
+Bytes MakeForgedDatagram() {
+  wire::Target target = MakeTarget(1);
+  target.token.fill(0x11);
+  return MakeDatagram({target});
+}
+
+// Repeats `pattern` until the detector reports a class, for at most `window_count` windows.
+std::optional<FloodClass> FeedBacklog(FloodDetector& detector, const std::vector<Bytes>& pattern,
+                                      uint32_t window_count = 1) {
+  for (size_t index = 0; index < size_t{window_count} * FloodDetector::kWindowDatagramCount;
+       ++index) {
+    const wire::Datagram datagram{{}, pattern[index % pattern.size()]};
+    if (const auto flood_class = detector.AddBacklog({&datagram, 1})) return flood_class;
+  }
+  return std::nullopt;
+}
+
+TEST(FloodDetectorTest, ReportsTheMajorityWithoutItsOccasionalBatches) {
+  FloodDetector detector;
+  std::vector<Bytes> pattern(20, MakeDatagram(1));
+  pattern.insert(pattern.end(), 10, MakeDatagram(2));
+  pattern.push_back(MakeDatagram({MakeTarget(1), MakeTarget(2)}));
+  EXPECT_THAT(FeedBacklog(detector, pattern), Optional(GetClass(MakeDatagram(1))));
+}
+
+TEST(FloodDetectorTest, ReportsSmallerSharesOnlyInALongBacklog) {
+  FloodDetector detector;
+  const std::vector<Bytes> pattern = {MakeDatagram(1), MakeDatagram(2), MakeDatagram(3),
+                                      MakeDatagram(2), MakeDatagram(4)};
+  constexpr uint32_t kShortCount = FloodDetector::kLongBacklogWindowCount - 1;
+  EXPECT_EQ(FeedBacklog(detector, pattern, kShortCount), std::nullopt);
+  detector.EndBacklog();
+  EXPECT_EQ(FeedBacklog(detector, pattern, kShortCount), std::nullopt);
+  EXPECT_THAT(FeedBacklog(detector, pattern), Optional(GetClass(MakeDatagram(2))));
+}
+
+TEST(FloodDetectorTest, ForgedDatagramsDoNotCountForTheAllocationThatTheyName) {
+  FloodDetector detector;
+  EXPECT_THAT(FeedBacklog(detector, {MakeForgedDatagram(), MakeForgedDatagram(), MakeDatagram(1)}),
+              Optional(GetClass(MakeForgedDatagram())));
+  EXPECT_NE(GetClass(MakeForgedDatagram()), GetClass(MakeDatagram(1)));
+}
+
+TEST(FloodDetectorTest, MalformedDatagramsFormNoClass) {
+  FloodDetector detector;
+  EXPECT_EQ(FeedBacklog(detector, {Bytes(), Bytes(100), MakeDatagram(1)}), std::nullopt);
+}
+
+class FloodQueuesTest : public testing::Test {
+ protected:
+  void Send(const Bytes& datagram) { sender_->SendDatagram({shared_->local_address(), datagram}); }
+
+  // Sends `datagram`, and returns whether a flood queue received it.
+  bool IsSteered(const Bytes& datagram) {
+    Send(datagram);
+    for (const TimePoint end = Clock::now() + std::chrono::seconds(10); Clock::now() < end;) {
+      if (!shared_->Receive(buffer_).empty()) return false;
+      queues_.Receive(buffer_);
+      if (!buffer_.IsEmpty()) return true;
+    }
+    ADD_FAILURE() << "no queue received the datagram";
+    return false;
+  }
+
+  bool AssignQueue(const Bytes& datagram) { return queues_.AssignQueue(GetClass(datagram), {}); }
+
+  const std::unique_ptr<wire::UdpSocket> sender_ = *wire::UdpSocket::Bind(kLoopback);
+  const std::unique_ptr<wire::UdpSocket> shared_ = *wire::UdpSocket::Bind(kLoopback);
+  FloodQueues queues_{*shared_};
+  wire::ReceiveBuffer buffer_{1};
+};
+
+TEST_F(FloodQueuesTest, SteersOnlyTheCapsulesAndProbesOfTheClass) {
+  ASSERT_TRUE(AssignQueue(MakeDatagram(1)));
+  EXPECT_TRUE(IsSteered(MakeDatagram(1)));
+  wire::SendBuffer probe;
+  probe.AppendProbe(MakeTarget(1), 0);
+  EXPECT_TRUE(IsSteered(pipeline::ToVector(probe.bytes())));
+
+  EXPECT_FALSE(IsSteered(MakeDatagram(2)));
+  EXPECT_FALSE(IsSteered(MakeForgedDatagram()));
+  EXPECT_FALSE(IsSteered({}));
+  Bytes other_magic = MakeDatagram(1);
+  other_magic[3] = std::byte{'X'};
+  EXPECT_FALSE(IsSteered(other_magic));
+}
+
+TEST_F(FloodQueuesTest, BatchOfSeveralTenantsIsSteeredOnlyIfSuchBatchesAreTheFlood) {
+  const Bytes batch = MakeDatagram({MakeTarget(1), MakeTarget(2)});
+  ASSERT_TRUE(AssignQueue(MakeDatagram(1)));
+  EXPECT_FALSE(IsSteered(batch));
+  ASSERT_TRUE(AssignQueue(batch));
+  EXPECT_TRUE(IsSteered(batch));
+  EXPECT_FALSE(IsSteered(MakeDatagram({MakeTarget(2), MakeTarget(1)})));
+  EXPECT_FALSE(AssignQueue(MakeDatagram(1)));
+  EXPECT_EQ(queues_.class_count(), 1);
+}
+
+TEST_F(FloodQueuesTest, ClassesBeyondTheLimitStayInTheSharedQueue) {
+  for (AllocationId id = 1; id <= kMaxFloodClassCount + 1; ++id) {
+    EXPECT_EQ(AssignQueue(MakeDatagram(id)), id <= kMaxFloodClassCount);
+  }
+  for (AllocationId id = 1; id <= kMaxFloodClassCount + 1; ++id) {
+    EXPECT_EQ(IsSteered(MakeDatagram(id)), id <= kMaxFloodClassCount);
+  }
+}
+
+TEST_F(FloodQueuesTest, BacklogOfOneClassDoesNotDelayAnother) {
+  ASSERT_TRUE(AssignQueue(MakeDatagram(1)));
+  ASSERT_TRUE(AssignQueue(MakeDatagram(2)));
+  for (int count = 0; count < 50; ++count) Send(MakeDatagram(1));
+  Send(MakeDatagram(2));
+  // Loopback keeps the order, so everything is queued once this has arrived.
+  Send(MakeDatagram(3));
+  ASSERT_TRUE(shared_->WaitUntilReadable(std::chrono::seconds(10)));
+  std::vector<Bytes> received;
+  for (int count = 0; count < 2; ++count) {
+    queues_.Receive(buffer_);
+    ASSERT_FALSE(buffer_.IsEmpty());
+    received.push_back(pipeline::ToVector(buffer_.datagrams()[0].bytes));
+  }
+  EXPECT_THAT(received, testing::UnorderedElementsAre(MakeDatagram(1), MakeDatagram(2)));
+}
+
+TEST_F(FloodQueuesTest, QuietClassReturnsToTheSharedQueueAndFreesItsOwn) {
+  ASSERT_TRUE(AssignQueue(MakeDatagram(1)));
+  ASSERT_TRUE(AssignQueue(MakeDatagram(2)));
+  for (uint32_t count = 0; count < FloodQueues::kMinMessagesPerS; ++count) {
+    ASSERT_TRUE(IsSteered(MakeDatagram(2)));
+  }
+  const TimePoint review_time(FloodQueues::kReviewInterval);
+  queues_.ReleaseQuietQueues(review_time - Duration(1));
+  EXPECT_TRUE(IsSteered(MakeDatagram(1)));
+  queues_.ReleaseQuietQueues(review_time);
+  EXPECT_FALSE(IsSteered(MakeDatagram(1)));
+  ASSERT_TRUE(AssignQueue(MakeDatagram(3)));
+  EXPECT_TRUE(IsSteered(MakeDatagram(2)));
+  EXPECT_TRUE(IsSteered(MakeDatagram(3)));
+  EXPECT_EQ(queues_.class_count(), 2);
+}
+
+TEST_F(FloodQueuesTest, SecondSwitchStillCannotBindThePort) {
+  ASSERT_TRUE(AssignQueue(MakeDatagram(1)));
+  EXPECT_EQ(wire::UdpSocket::Bind(shared_->local_address()).status().code(),
+            absl::StatusCode::kAlreadyExists);
+}
+
+}  // namespace
+}  // namespace capsule::dataplane
