@@ -44,7 +44,7 @@ class IndexedPool {
   static constexpr size_t kMaskBits = 64;
   // Copying a larger pool would stall its thread for milliseconds, so it gets address space for
   // kLargeCapacity objects at once. Pages are touched only as they are needed.
-  static constexpr size_t kMaxSmallCapacity = 4096;
+  static constexpr size_t kMaxSmallCapacity = std::bit_floor((size_t{1} << 20) / sizeof(Object));
   static constexpr size_t kLargeCapacity = size_t{1} << 20;
 
   // Takes the free objects of the first mask that has any, and prefetches them.

@@ -69,6 +69,8 @@ class Channel::Impl {
   // Also ends in time to look at the inbox.
   void WaitUntilReadable(Duration timeout) const;
   void ReceiveReplies();
+  // Passes the datagrams of one receive to the channels that they have replies for.
+  void DistributeDatagrams(std::span<const wire::Datagram> datagrams);
   // Prefetches the slots of `datagram`, and returns a bit for each channel that it has replies for.
   uint32_t ScanDatagram(const wire::Datagram& datagram);
   // Requires a datagram with at least one reply.
@@ -136,9 +138,8 @@ class Channel::Impl {
 
   // Scratch space.
   std::vector<uint32_t> sorted_slots_;
-  std::vector<wire::Datagram> own_datagrams_;
   std::vector<client::ParkedCapsules::Entry> due_entries_;
-  std::vector<client::Inbox::Entry> inbox_entries_;
+  client::DatagramList inbox_datagrams_;
 };
 
 }  // namespace capsule

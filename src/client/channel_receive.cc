@@ -114,24 +114,33 @@ void Channel::Impl::HandleDatagram(const wire::Datagram& datagram) {
   if (completed_count_ == earlier_count) arena_.Truncate(arena_end);
 }
 
+void Channel::Impl::DistributeDatagrams(std::span<const wire::Datagram> datagrams) {
+  thread_local std::array<std::vector<wire::Datagram>, client::kMaxChannelsPerSocket> lists;
+  for (const wire::Datagram& datagram : datagrams) {
+    for (uint32_t mask = ScanDatagram(datagram); mask != 0; mask &= mask - 1) {
+      lists[std::countr_zero(mask)].push_back(datagram);
+    }
+  }
+  for (uint32_t index = 0; index < lists.size(); ++index) {
+    if (index != index_ && !lists[index].empty()) shared_->inboxes[index].Add(lists[index]);
+  }
+  for (const wire::Datagram& datagram : lists[index_]) HandleDatagram(datagram);
+  for (std::vector<wire::Datagram>& list : lists) list.clear();
+}
+
 void Channel::Impl::ReceiveReplies() {
   thread_local wire::ReceiveBuffer buffer;
   for (uint32_t call_count = 0; call_count < kMaxReceiveCallCount; ++call_count) {
-    for (const wire::Datagram& datagram : socket_->Receive(buffer)) {
-      const uint32_t channel_mask = ScanDatagram(datagram);
-      for (uint32_t mask = channel_mask & ~(1U << index_); mask != 0; mask &= mask - 1) {
-        shared_->inboxes[std::countr_zero(mask)].Add(datagram);
-      }
-      if ((channel_mask >> index_ & 1) != 0) own_datagrams_.push_back(datagram);
-    }
-    for (const wire::Datagram& datagram : own_datagrams_) HandleDatagram(datagram);
-    own_datagrams_.clear();
+    DistributeDatagrams(socket_->Receive(buffer));
     if (!buffer.IsFull()) break;
   }
   if (client::Inbox& inbox = shared_->inboxes[index_]; !inbox.IsEmpty()) {
-    inbox.TakeAll(inbox_entries_);
-    for (const client::Inbox::Entry& entry : inbox_entries_) ScanDatagram(entry.GetDatagram());
-    for (const client::Inbox::Entry& entry : inbox_entries_) HandleDatagram(entry.GetDatagram());
+    thread_local std::vector<wire::Datagram> datagrams;
+    inbox.TakeAll(inbox_datagrams_);
+    inbox_datagrams_.ListDatagrams(datagrams);
+    for (const wire::Datagram& datagram : datagrams) ScanDatagram(datagram);
+    for (const wire::Datagram& datagram : datagrams) HandleDatagram(datagram);
+    datagrams.clear();
   }
 }
 

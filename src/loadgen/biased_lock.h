@@ -6,19 +6,9 @@
 #include <cstdint>
 #include <thread>
 
+#include "base/spin_lock.h"
+
 namespace capsule::loadgen {
-
-class SpinLock {
- public:
-  bool try_lock() { return !is_locked_.exchange(true, std::memory_order_acquire); }
-  void lock() {
-    while (!try_lock()) std::this_thread::yield();
-  }
-  void unlock() { is_locked_.store(false, std::memory_order_release); }
-
- private:
-  std::atomic<bool> is_locked_ = false;
-};
 
 class LockHolder;
 
