@@ -7,6 +7,7 @@
 #include <random>
 #include <thread>
 
+#include "base/scheduling.h"
 #include "base/status.h"
 #include "dataplane/event_descriptor.h"
 #include "dataplane/flood_detector.h"
@@ -19,6 +20,13 @@ namespace {
 
 // A round starts no further slice after this long, which bounds the delay that jobs add to traffic.
 constexpr Duration kJobTimePerRound = std::chrono::microseconds(30);
+// Bounds how long a job holds a shared core. Yielding forfeits the rest of a time slice, so with
+// the default one a control thread on that core would also run for 3 ms. See journal/bystanders.md.
+constexpr Duration kTimeSlice = std::chrono::microseconds(200);
+// A turn of the loop proves progress for this long, and for the second time if the thread has since
+// slept with nothing to do.
+constexpr Duration kProgressLifetime = std::chrono::milliseconds(10);
+constexpr Duration kSleepingProgressLifetime = std::chrono::milliseconds(450);
 
 uint64_t GenerateNonceSeed() {
   std::random_device device;
@@ -69,6 +77,7 @@ class PacketThread::Loop {
 
   void Run() {
     pthread_setname_np(pthread_self(), "packet");
+    SetTimeSlice(kTimeSlice);
     const wire::ReceiveBuffer& input = batch_.input();
     while (!is_stopping_.load(std::memory_order_relaxed)) {
       ProcessOwnBatch();
@@ -76,12 +85,15 @@ class PacketThread::Loop {
       flood_threads_.ExecuteSubmitted([this](Batch& batch) { batch.Execute(pipeline_); });
       flood_queues_.ReleaseQuietQueues(pipeline_.now());
       RunJobs();
-      if (busy_poll_duration_ > Duration::zero() && !input.IsEmpty()) {
-        busy_poll_deadline_ = Clock::now() + busy_poll_duration_;
-        // Polling switches share cores, so a backlog must not hold this one for a time slice.
-        if (input.IsFull()) std::this_thread::yield();
+      const TimePoint now = Clock::now();
+      turn_time_.store(now, std::memory_order_relaxed);
+      if (!input.IsEmpty()) busy_poll_deadline_ = now + busy_poll_duration_;
+      if (now < busy_poll_deadline_) {
+        // Polling switches share cores, so neither a backlog nor a job keeps this one.
+        std::this_thread::yield();
+      } else if (!input.IsFull() && running_jobs_.empty()) {
+        WaitForWork();
       }
-      if (!input.IsFull() && running_jobs_.empty()) WaitForWork();
     }
   }
 
@@ -116,7 +128,7 @@ class PacketThread::Loop {
     bool has_finished_job = false;
     do {
       std::unique_ptr<JobNode> node = running_jobs_.PopFront();
-      if (node->job->RunSlice(pipeline_) == pipeline::Job::Progress::kFinished) {
+      if (RunTurn(*node->job) == pipeline::Job::Progress::kFinished) {
         if (const auto datagram = node->job->GetDatagram()) socket_->SendDatagram(*datagram);
         finished_jobs_.Push(std::move(node));
         has_finished_job = true;
@@ -127,13 +139,17 @@ class PacketThread::Loop {
     if (has_finished_job) job_finished_.Signal();
   }
 
+  pipeline::Job::Progress RunTurn(pipeline::Job& job) {
+    pipeline::Job::Progress progress = job.RunSlice(pipeline_);
+    while (progress == pipeline::Job::Progress::kUrgent) progress = job.RunSlice(pipeline_);
+    return progress;
+  }
+
   void WaitForWork() {
-    if (Clock::now() < busy_poll_deadline_) {
-      std::this_thread::yield();
-      return;
-    }
     pollfd requests[] = {{}, {socket_->descriptor(), POLLIN, 0}};
+    is_sleeping_.store(true, std::memory_order_relaxed);
     wakeup_.Wait(requests);
+    is_sleeping_.store(false, std::memory_order_relaxed);
   }
 
   // Shared by the threads.
@@ -144,6 +160,8 @@ class PacketThread::Loop {
   JobQueue submitted_jobs_;
   JobQueue finished_jobs_;
   std::atomic<bool> is_stopping_ = false;
+  std::atomic<bool> is_sleeping_ = false;
+  std::atomic<TimePoint> turn_time_ = TimePoint();
   SharedQueue shared_queue_{*socket_};
   FloodQueues flood_queues_{*socket_};
   IoThreads overflow_threads_;
@@ -186,6 +204,12 @@ std::unique_ptr<pipeline::Job> PacketThread::TakeFinishedJob() {
     loop_->finished_jobs_.MoveAllTo(returned_jobs);
   }
   return returned_jobs.empty() ? nullptr : std::move(returned_jobs.PopFront()->job);
+}
+
+bool PacketThread::HasRecentProgress() const {
+  const Duration age = Clock::now() - loop_->turn_time_.load(std::memory_order_relaxed);
+  return age < kProgressLifetime || (age < kSleepingProgressLifetime && loop_->is_sleeping_ &&
+                                     !loop_->socket_->WaitUntilReadable(Duration::zero()));
 }
 
 int PacketThread::finished_job_descriptor() const { return loop_->job_finished_.descriptor(); }

@@ -52,6 +52,10 @@ class PacketThread {
   // null, which also resets the descriptor.
   int finished_job_descriptor() const;
 
+  // True if the thread has just completed a turn, or has gone to sleep in the last 450 ms and no
+  // datagram waits. If false, only a finished job shows that it does not hang.
+  bool HasRecentProgress() const;
+
   // Capsules are executed, and their answers sent, only before `deadline`. It is compared with the
   // clock after each receive and again before each send. TimePoint::max() needs no renewal.
   void SetLeaseDeadline(TimePoint deadline);

@@ -32,6 +32,11 @@ class LeaseHolder {
 
   const std::vector<proto::Peer>& witnesses() const { return witnesses_; }
 
+  // Whether witnesses()[index] has granted a request that was sent at `request_time` or later.
+  bool HasGranted(size_t index, TimePoint request_time) const {
+    return grant_expiries_[index] >= request_time + kLeaseDuration;
+  }
+
   // TimePoint::min() before the first lease, and TimePoint::max() when none is needed.
   TimePoint expiry() const { return expiry_; }
   bool HoldsLease(TimePoint now) const { return now < expiry_; }

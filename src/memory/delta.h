@@ -57,6 +57,7 @@ class CollectJob final : public SlicedJob {
 
  private:
   bool Advance(pipeline::Pipeline& pipeline, SliceBudget& budget) override;
+  bool IsUrgent() const override { return IsSealed(); }
   void SealIfConverged(pipeline::Pipeline& pipeline);
   void CollectBlock(pipeline::Memory& memory, SliceBudget& budget);
 

@@ -3,27 +3,25 @@
 #include <absl/container/flat_hash_map.h>
 #include <spdlog/spdlog.h>
 
-#include <array>
 #include <asio/dispatch.hpp>
-#include <asio/ip/udp.hpp>
+#include <asio/posix/stream_descriptor.hpp>
 #include <atomic>
 #include <deque>
 
 #include "base/status.h"
-#include "capsule/limits.h"
 #include "net/connection.h"
-#include "security/crypto.h"
+#include "net/datagram_socket.h"
 
 namespace capsule {
 namespace {
 
 using asio::ip::tcp;
-using asio::ip::udp;
 using net::Connection;
+using net::DatagramSocket;
 using net::MakeEndpoint;
 using proto::NodeMessage;
 
-constexpr int kDatagramBufferBytes = 4 << 20;
+// One datagram in each turn of a busy event loop would not keep up with the heartbeats.
 constexpr size_t kMaxDatagramsPerTurn = 1024;
 // The oldest handshake is abandoned beyond this, which bounds what unauthenticated peers can make a
 // node hold.
@@ -63,34 +61,36 @@ Route GetRoute(const NodeMessage& message) {
   return {.from_allocator = true, .to_allocator = true};
 }
 
+absl::Status MakeListenError(Address address, std::string_view cause) {
+  return MakeError(absl::StatusCode::kFailedPrecondition,
+                   "cannot listen on node address {} ({}); it must be an address of this host "
+                   "that no other process uses",
+                   address.ToString(), cause);
+}
+
 }  // namespace
 
-// A datagram is ComputeDatagramMac() followed by the serialized message.
 class MessageBus::Impl final : public std::enable_shared_from_this<Impl>,
                                public Connection::Listener {
  public:
-  Impl(asio::io_context& io_context, Address address, asio::ssl::context tls_context,
-       std::string datagram_key, Handler handler)
+  Impl(asio::io_context& io_context, DatagramSocket datagram_socket, DatagramSocket deferred_socket,
+       asio::ssl::context tls_context, Handler handler, BatchEndHandler batch_end_handler)
       : io_context_(io_context),
-        address_(address),
-        address_text_(address.ToString()),
+        address_(datagram_socket.address()),
+        address_text_(address_.ToString()),
         tls_context_(std::move(tls_context)),
-        datagram_key_(std::move(datagram_key)),
-        handler_(std::move(handler)) {}
+        handler_(std::move(handler)),
+        batch_end_handler_(std::move(batch_end_handler)),
+        datagram_socket_(std::move(datagram_socket)),
+        deferred_socket_(std::move(deferred_socket)) {}
 
   absl::Status Start() {
     try {
-      // Without SO_REUSEADDR, so that a second process with this address fails here.
-      datagram_socket_ = udp::socket(io_context_, MakeEndpoint<udp>(address_));
-      datagram_socket_.non_blocking(true);
-      datagram_socket_.set_option(udp::socket::receive_buffer_size(kDatagramBufferBytes));
       acceptor_ = tcp::acceptor(io_context_, MakeEndpoint<tcp>(address_));
     } catch (const std::system_error& error) {
-      return MakeError(absl::StatusCode::kFailedPrecondition,
-                       "cannot listen on node address {} ({}); it must be an address of this host "
-                       "that no other process uses",
-                       address_text_, error.what());
+      return MakeListenError(address_, error.what());
     }
+    datagram_event_.assign(datagram_socket_.descriptor());
     StartReceive();
     StartAccept();
     return absl::OkStatus();
@@ -98,7 +98,9 @@ class MessageBus::Impl final : public std::enable_shared_from_this<Impl>,
 
   void Stop() {
     stopped_ = true;
-    datagram_socket_.close();
+    datagram_event_.release();
+    datagram_socket_.Close();
+    deferred_socket_.Close();
     acceptor_.close();
     accept_timer_.cancel();
     for (const auto& [address, connection] : outbound_) connection->Close();
@@ -107,75 +109,61 @@ class MessageBus::Impl final : public std::enable_shared_from_this<Impl>,
 
   void Send(Address recipient, NodeMessage message) {
     message.set_sender(address_text_);
-    Dispatch([this, recipient, route = GetRoute(message),
-              payload = message.SerializeAsString()]() mutable {
-      ++sent_count_;
-      if (payload.size() > (route.datagram ? kMaxDatagramBytes - kMacBytes : kMaxMessageBytes)) {
-        ++dropped_count_;
-        Warn(fmt::format("message of {} bytes is too large to send", payload.size()));
-      } else if (route.datagram) {
-        SendDatagram(recipient, payload);
-      } else {
-        GetConnection(recipient).Send(std::move(payload), route.to_allocator);
-      }
+    if (message.has_lease_request() || message.has_lease_grant()) {
+      message.set_deferred_port(deferred_socket_.address().port);
+    }
+    asio::dispatch(io_context_, [self = shared_from_this(), recipient, route = GetRoute(message),
+                                 is_deferred = message.deferred(),
+                                 payload = message.SerializeAsString()]() mutable {
+      if (!self->stopped_) self->SendPayload(recipient, route, is_deferred, std::move(payload));
     });
   }
 
-  void Connect(Address recipient) {
-    Dispatch([this, recipient] { GetConnection(recipient); });
-  }
+  void ReceiveDeferredMessages() { ReceiveDatagrams(deferred_socket_); }
 
   BusCounters GetCounters() const {
     return {sent_count_, received_count_, dropped_count_, rejected_count_};
   }
 
  private:
-  template <typename Task>
-  void Dispatch(Task task) {
-    asio::dispatch(io_context_, [self = shared_from_this(), task = std::move(task)]() mutable {
-      if (!self->stopped_) task();
-    });
-  }
-
-  std::string ComputeDatagramMac(Address recipient, std::string_view payload) const {
-    return ComputeMac(datagram_key_, fmt::format("capsule-node-1 {} {} {}", recipient.ip,
-                                                 recipient.port, payload));
-  }
-
-  void SendDatagram(Address recipient, const std::string& payload) {
-    const std::string datagram = ComputeDatagramMac(recipient, payload) + payload;
-    std::error_code error;
-    datagram_socket_.send_to(asio::buffer(datagram), MakeEndpoint<udp>(recipient), 0, error);
-    if (error) ++dropped_count_;
+  void SendPayload(Address recipient, Route route, bool is_deferred, std::string payload) {
+    ++sent_count_;
+    if (payload.size() > (route.datagram ? net::kMaxDatagramPayloadBytes : kMaxMessageBytes)) {
+      ++dropped_count_;
+      return Warn(fmt::format("message of {} bytes is too large to send", payload.size()));
+    }
+    if (!route.datagram)
+      return GetConnection(recipient).Send(std::move(payload), route.to_allocator);
+    if (is_deferred) {
+      const auto port = deferred_ports_.find(recipient);
+      if (port != deferred_ports_.end()) recipient.port = port->second;
+    }
+    if (!datagram_socket_.Send(recipient, payload)) ++dropped_count_;
   }
 
   void StartReceive() {
-    datagram_socket_.async_receive(
-        asio::buffer(datagram_buffer_),
-        [this, self = shared_from_this()](const std::error_code& error, size_t byte_count) {
-          if (!stopped_ && !error) ReceiveDatagram({datagram_buffer_.data(), byte_count});
-          ReceiveWaitingDatagrams();
-          if (!stopped_) StartReceive();
-        });
+    datagram_event_.async_wait(asio::posix::stream_descriptor::wait_read,
+                               [this, self = shared_from_this()](const std::error_code& /*error*/) {
+                                 if (!stopped_ && ReceiveDatagrams(datagram_socket_) > 0)
+                                   EndBatch();
+                                 if (!stopped_) StartReceive();
+                               });
   }
 
-  // One datagram in each turn of a busy event loop would not keep up with the heartbeats.
-  void ReceiveWaitingDatagrams() {
-    std::error_code error;
-    for (size_t count = 0; !stopped_ && count < kMaxDatagramsPerTurn; ++count) {
-      const size_t byte_count = datagram_socket_.receive(asio::buffer(datagram_buffer_), 0, error);
-      if (error) return;
-      ReceiveDatagram({datagram_buffer_.data(), byte_count});
-    }
+  // Returns the number of authentic datagrams.
+  size_t ReceiveDatagrams(const DatagramSocket& socket) {
+    size_t authentic_count = 0;
+    socket.Receive(kMaxDatagramsPerTurn, [&](std::optional<std::string_view> payload) {
+      if (!payload)
+        return Reject("datagram failed authentication; all nodes need the same secrets");
+      ++authentic_count;
+      if (!stopped_) Deliver(*payload, std::nullopt);
+    });
+    return authentic_count;
   }
 
-  void ReceiveDatagram(std::string_view datagram) {
-    const std::string_view mac = datagram.substr(0, kMacBytes);
-    const std::string_view payload = datagram.substr(mac.size());
-    if (!AreEqualInConstantTime(mac, ComputeDatagramMac(address_, payload))) {
-      return Reject("datagram failed authentication; all nodes need the same secrets");
-    }
-    Deliver(payload, std::nullopt);
+  void EndBatch() {
+    if (!stopped_ && batch_end_handler_) batch_end_handler_();
   }
 
   // `peer_role` is absent for a datagram.
@@ -192,6 +180,7 @@ class MessageBus::Impl final : public std::enable_shared_from_this<Impl>,
       return Reject(fmt::format("{} may not send message kind {}", sender->ToString(),
                                 static_cast<int>(message.body_case())));
     }
+    if (message.deferred_port() != 0) deferred_ports_[*sender] = message.deferred_port();
     ++received_count_;
     handler_(*sender, std::move(message));
   }
@@ -243,6 +232,7 @@ class MessageBus::Impl final : public std::enable_shared_from_this<Impl>,
   void OnFrame(NodeRole peer_role, std::string_view payload) override {
     const auto self = shared_from_this();  // The handler may destroy the bus.
     Deliver(payload, peer_role);
+    EndBatch();
   }
 
   void OnFramesDropped(size_t frame_count) override { dropped_count_ += frame_count; }
@@ -276,13 +266,16 @@ class MessageBus::Impl final : public std::enable_shared_from_this<Impl>,
   const Address address_;
   const std::string address_text_;
   asio::ssl::context tls_context_;
-  const std::string datagram_key_;
   const Handler handler_;
+  const BatchEndHandler batch_end_handler_;
   bool stopped_ = false;
   TimePoint next_warning_time_;
 
-  udp::socket datagram_socket_{io_context_};
-  std::array<char, kMaxDatagramBytes> datagram_buffer_{};
+  DatagramSocket datagram_socket_;
+  asio::posix::stream_descriptor datagram_event_{io_context_};
+  DatagramSocket deferred_socket_;
+  // By node address.
+  absl::flat_hash_map<Address, uint16_t> deferred_ports_;
 
   tcp::acceptor acceptor_{io_context_};
   tcp::endpoint accepted_endpoint_;
@@ -301,10 +294,17 @@ class MessageBus::Impl final : public std::enable_shared_from_this<Impl>,
 absl::StatusOr<std::unique_ptr<MessageBus>> MessageBus::Create(asio::io_context& io_context,
                                                                Address address,
                                                                const NodeSecrets& secrets,
-                                                               Handler handler) {
+                                                               Handler handler,
+                                                               BatchEndHandler batch_end_handler) {
   CAPSULE_ASSIGN_OR_RETURN(auto tls_context, net::CreateTlsContext(secrets.tls));
-  auto impl = std::make_shared<Impl>(io_context, address, std::move(tls_context),
-                                     secrets.datagram_key, std::move(handler));
+  absl::StatusOr<DatagramSocket> socket = DatagramSocket::Bind(address, secrets.datagram_key);
+  if (!socket.ok()) return MakeListenError(address, GetMessage(socket.status()));
+  absl::StatusOr<DatagramSocket> deferred_socket =
+      DatagramSocket::Bind({address.ip, 0}, secrets.datagram_key);
+  if (!deferred_socket.ok()) return MakeListenError(address, GetMessage(deferred_socket.status()));
+  auto impl = std::make_shared<Impl>(io_context, *std::move(socket), *std::move(deferred_socket),
+                                     std::move(tls_context), std::move(handler),
+                                     std::move(batch_end_handler));
   CAPSULE_RETURN_IF_ERROR(impl->Start());
   return std::unique_ptr<MessageBus>(new MessageBus(std::move(impl)));
 }
@@ -317,7 +317,7 @@ void MessageBus::Send(Address recipient, NodeMessage message) {
   impl_->Send(recipient, std::move(message));
 }
 
-void MessageBus::Connect(Address recipient) { impl_->Connect(recipient); }
+void MessageBus::ReceiveDeferredMessages() { impl_->ReceiveDeferredMessages(); }
 
 BusCounters MessageBus::GetCounters() const { return impl_->GetCounters(); }
 

@@ -43,6 +43,9 @@ class MessageBus {
  public:
   // Runs on the thread of the io_context, never inside Send(). `sender` is message.sender() parsed.
   using Handler = std::function<void(Address sender, proto::NodeMessage message)>;
+  // Follows each call of the Handler, except that one call follows all the datagrams that were
+  // queued together.
+  using BatchEndHandler = std::function<void()>;
 
   // Binds `address` for UDP and TCP. Fails while another process holds it. Exactly one thread may
   // run `io_context`, which must outlive the bus. Destroy the bus on that thread, or while no
@@ -50,16 +53,19 @@ class MessageBus {
   static absl::StatusOr<std::unique_ptr<MessageBus>> Create(asio::io_context& io_context,
                                                             Address address,
                                                             const NodeSecrets& secrets,
-                                                            Handler handler);
+                                                            Handler handler,
+                                                            BatchEndHandler batch_end_handler = {});
   ~MessageBus();
 
   // Sets message.sender() and sends without blocking. Thread-safe. On the thread of the io_context
   // the write starts before Send() returns. `recipient` may be this node.
   void Send(Address recipient, proto::NodeMessage message);
 
-  // Opens the TLS connection now, so that a later Send() does not wait for a handshake. Each
-  // direction has its own connection. Thread-safe.
-  void Connect(Address recipient);
+  // A datagram with deferred() goes to a second socket of the recipient, which never wakes it, if a
+  // lease message has named that socket. This passes the datagrams that wait there to the Handler,
+  // without a call of the BatchEndHandler. Call it on the thread of the io_context, outside the
+  // Handler.
+  void ReceiveDeferredMessages();
 
   // Thread-safe.
   BusCounters GetCounters() const;

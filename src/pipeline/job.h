@@ -9,7 +9,9 @@ namespace capsule::pipeline {
 
 class Job {
  public:
-  enum class Progress { kUnfinished, kFinished };
+  // kUrgent: unfinished, and an allocation is paused until the job finishes, which takes little
+  // more work. The next slice should follow at once.
+  enum class Progress { kUnfinished, kUrgent, kFinished };
 
   virtual ~Job() = default;
 

@@ -29,6 +29,9 @@ struct Effects {
   TimePoint lease_deadline = TimePoint::min();
   // Run each on the packet thread, in any interleaving, then pass it to HandleFinishedJob.
   std::vector<std::unique_ptr<pipeline::Job>> jobs;
+  // One of `jobs`, or null. It only shows that the packet thread does not hang, so a host that
+  // knows this may pass it to HandleFinishedJob without running it.
+  const pipeline::Job* progress_job = nullptr;
   std::vector<OutgoingMessage> messages;
   // Poll again at this time if nothing happens before.
   TimePoint next_poll_time = TimePoint::max();
@@ -49,6 +52,11 @@ class EffectQueue {
       on_finished(std::unique_ptr<JobType>(static_cast<JobType*>(finished_job.release())));
     };
     effects_.jobs.push_back(std::move(job));
+  }
+  template <typename JobType, typename Callback>
+  void AddProgressJob(std::unique_ptr<JobType> job, const Callback& on_finished) {
+    effects_.progress_job = job.get();
+    AddJob(std::move(job), on_finished);
   }
   void FinishJob(std::unique_ptr<pipeline::Job> job);
 

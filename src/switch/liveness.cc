@@ -13,8 +13,9 @@ namespace {
 constexpr Duration kRenewalAdvance = kHeartbeatInterval * 7 / 10;
 constexpr Duration kRenewalInterval = kHeartbeatInterval * 6 / 5;
 // A set this large rarely loses its quorum at once, so its lease needs less slack for the
-// replacement of dead witnesses, and is renewed at every second probe. See
-// journal/switch-liveness.md.
+// replacement of dead witnesses. It is renewed at every second probe, with deferred messages: the
+// witnesses read the requests at the next probe, and the holder reads the grants at the one after.
+// See journal/switch-liveness.md.
 constexpr size_t kRedundantWitnessCount = 5;
 // While the switch has no lease, and so answers no capsule.
 constexpr Duration kRetryInterval = kHeartbeatInterval / 4;
@@ -37,9 +38,12 @@ void Liveness::HandleProbe(Address sender, const proto::Probe& probe) {
   unanswered_probes_[{sender, probe.term()}] = probe;
 }
 
-void Liveness::HandleLeaseRequest(Address sender, const proto::LeaseRequest& request) {
+void Liveness::HandleLeaseRequest(Address sender, const proto::LeaseRequest& request,
+                                  bool is_deferred) {
   if (std::optional<proto::LeaseGrant> grant = witness_.HandleRequest(context_.now, request)) {
-    *context_.effects.AddMessage(sender).mutable_lease_grant() = *std::move(grant);
+    proto::NodeMessage& message = context_.effects.AddMessage(sender);
+    message.set_deferred(is_deferred);
+    *message.mutable_lease_grant() = *std::move(grant);
   }
 }
 
@@ -50,23 +54,15 @@ void Liveness::HandleLeaseGrant(const proto::LeaseGrant& grant) {
 
 TimePoint Liveness::Poll(const proto::Heartbeat& heartbeat) {
   if (std::exchange(has_progress_job_finished_, false)) {
-    for (const auto& [key, probe] : std::exchange(unanswered_probes_, {})) {
-      proto::Heartbeat& answer = *context_.effects.AddMessage(key.first).mutable_heartbeat();
-      answer = heartbeat;
-      *answer.mutable_probe() = probe;
-      for (const SwitchId subject_id : witness_.ListSilentSubjects(context_.now)) {
-        answer.add_silent_subject_ids(subject_id);
-      }
-      for (const SwitchId subject_id : witness_.ListSilentSubjects(context_.now, kSilenceTimeout)) {
-        answer.add_timed_out_subject_ids(subject_id);
-      }
-    }
-    if (context_.now + kRenewalAdvance >= GetRenewalTime()) RequestLease();
+    const bool is_renewal_probe = AnswerProbes(heartbeat) && SkipsProbe();
+    const Duration advance = kRenewalAdvance + (is_renewal_probe ? kHeartbeatInterval : Duration{});
+    if (context_.now + advance >= GetRenewalTime())
+      RequestLease(is_renewal_probe && HasRenewed() && last_request_time_ != TimePoint::min());
   }
   if (!is_progress_job_running_ &&
       (!unanswered_probes_.empty() || context_.now >= GetRenewalTime())) {
     is_progress_job_running_ = true;
-    context_.effects.AddJob(std::make_unique<memory::SurveyJob>(), [this](auto /*job*/) {
+    context_.effects.AddProgressJob(std::make_unique<memory::SurveyJob>(), [this](auto /*job*/) {
       is_progress_job_running_ = false;
       has_progress_job_finished_ = true;
     });
@@ -74,23 +70,51 @@ TimePoint Liveness::Poll(const proto::Heartbeat& heartbeat) {
   return is_progress_job_running_ ? TimePoint::max() : GetRenewalTime();
 }
 
-void Liveness::RequestLease() {
-  last_request_time_ = context_.now;
-  for (const proto::Peer& witness : holder_.witnesses()) {
-    if (const absl::StatusOr<Address> address = Address::Parse(witness.node_address());
-        address.ok()) {
-      *context_.effects.AddMessage(*address).mutable_lease_request() =
-          holder_.MakeRequest(context_.now);
+bool Liveness::AnswerProbes(const proto::Heartbeat& heartbeat) {
+  bool has_renewal_probe = false;
+  for (const auto& [key, probe] : std::exchange(unanswered_probes_, {})) {
+    // All switches choose the same probes, so that a witness reads its requests in between.
+    has_renewal_probe |= probe.term() != 0 && probe.counter() % 2 == 1;
+    proto::Heartbeat& answer = *context_.effects.AddMessage(key.first).mutable_heartbeat();
+    answer = heartbeat;
+    *answer.mutable_probe() = probe;
+    for (const SwitchId subject_id : witness_.ListSilentSubjects(context_.now)) {
+      answer.add_silent_subject_ids(subject_id);
+    }
+    for (const SwitchId subject_id : witness_.ListSilentSubjects(context_.now, kSilenceTimeout)) {
+      answer.add_timed_out_subject_ids(subject_id);
     }
   }
+  return has_renewal_probe;
+}
+
+void Liveness::RequestLease(bool may_defer) {
+  for (size_t index = 0; index < holder_.witnesses().size(); ++index) {
+    const absl::StatusOr<Address> address =
+        Address::Parse(holder_.witnesses()[index].node_address());
+    if (!address.ok()) continue;
+    proto::NodeMessage& message = context_.effects.AddMessage(*address);
+    // A witness that missed the last request may have another port for deferred messages now.
+    message.set_deferred(may_defer && holder_.HasGranted(index, last_request_time_));
+    *message.mutable_lease_request() = holder_.MakeRequest(context_.now);
+  }
+  last_request_time_ = context_.now;
+  is_last_request_deferred_ = may_defer;
 }
 
 TimePoint Liveness::GetRenewalTime() const {
   if (holder_.witnesses().empty()) return TimePoint::max();
   if (!context_.HoldsLease()) return last_request_time_ + kRetryInterval;
-  const bool skips_probe = holder_.witnesses().size() >= kRedundantWitnessCount &&
-                           holder_.expiry() >= last_request_time_ + kLeaseDuration;
-  return last_request_time_ + kRenewalInterval + (skips_probe ? kHeartbeatInterval : Duration{});
+  return last_request_time_ + kRenewalInterval + (SkipsProbe() ? kHeartbeatInterval : Duration{});
+}
+
+bool Liveness::HasRenewed() const {
+  return holder_.expiry() >= last_request_time_ + kLeaseDuration;
+}
+
+bool Liveness::SkipsProbe() const {
+  return holder_.witnesses().size() >= kRedundantWitnessCount && context_.HoldsLease() &&
+         (is_last_request_deferred_ || HasRenewed());
 }
 
 }  // namespace capsule::control

@@ -9,6 +9,8 @@ namespace capsule::control {
 namespace {
 
 constexpr Duration kTrafficInterval = std::chrono::seconds(1);
+// A poll this close to a traffic report starts it, which saves a wake-up.
+constexpr Duration kTrafficAdvance = kHeartbeatInterval / 2;
 
 }  // namespace
 
@@ -22,7 +24,7 @@ void SwitchCore::HandleMessage(TimePoint now, Address sender, proto::NodeMessage
     case proto::NodeMessage::kProbe:
       return liveness_.HandleProbe(sender, message.probe());
     case proto::NodeMessage::kLeaseRequest:
-      return liveness_.HandleLeaseRequest(sender, message.lease_request());
+      return liveness_.HandleLeaseRequest(sender, message.lease_request(), message.deferred());
     case proto::NodeMessage::kLeaseGrant:
       return liveness_.HandleLeaseGrant(message.lease_grant());
     case proto::NodeMessage::kConfigure:
@@ -162,7 +164,7 @@ TimePoint SwitchCore::PollTraffic() {
       *traffic.mutable_counters() = ConvertCounters(entry.counters);
     }
   }
-  if (context_.now >= next_traffic_time_) {
+  if (context_.now + kTrafficAdvance >= next_traffic_time_) {
     next_traffic_time_ = TimePoint::max();
     context_.effects.AddJob(MakeSurveyJob(), [this](std::unique_ptr<memory::SurveyJob> survey) {
       traffic_survey_ = std::move(survey);

@@ -19,10 +19,10 @@ absl::StatusOr<std::unique_ptr<SwitchNode>> SwitchNode::Start(asio::io_context& 
       new SwitchNode(io_context, options.switch_id, std::move(packet_thread)));
   const auto handle_message = [&node = *node](Address sender, proto::NodeMessage message) {
     node.core_.HandleMessage(Clock::now(), sender, std::move(message));
-    node.PollCore();
   };
   CAPSULE_ASSIGN_OR_RETURN(
-      node->bus_, MessageBus::Create(io_context, options.node_address, secrets, handle_message));
+      node->bus_, MessageBus::Create(io_context, options.node_address, secrets, handle_message,
+                                     [&node = *node] { node.PollCore(); }));
   node->WaitForFinishedJobs();
   return node;
 }
@@ -51,15 +51,28 @@ void SwitchNode::WaitForFinishedJobs() {
 }
 
 void SwitchNode::PollCore() {
-  Effects effects = core_.Poll(Clock::now());
+  bus_->ReceiveDeferredMessages();
+  while (ApplyEffects(core_.Poll(Clock::now()))) {
+  }
+}
+
+bool SwitchNode::ApplyEffects(Effects effects) {
   packet_thread_->SetLeaseDeadline(effects.lease_deadline);
-  for (std::unique_ptr<pipeline::Job>& job : effects.jobs)
-    packet_thread_->SubmitJob(std::move(job));
+  bool has_finished_job = false;
+  for (std::unique_ptr<pipeline::Job>& job : effects.jobs) {
+    if (job.get() == effects.progress_job && packet_thread_->HasRecentProgress()) {
+      core_.HandleFinishedJob(Clock::now(), std::move(job));
+      has_finished_job = true;
+    } else {
+      packet_thread_->SubmitJob(std::move(job));
+    }
+  }
   for (OutgoingMessage& outgoing : effects.messages) {
     if (outgoing.message.has_report()) LogReport(outgoing.message.report());
     bus_->Send(outgoing.recipient, std::move(outgoing.message));
   }
-  ScheduleTimer(effects.next_poll_time);
+  if (!has_finished_job) ScheduleTimer(effects.next_poll_time);
+  return has_finished_job;
 }
 
 // Leaves the timer alone while the core has no timeout, which lasts only until a job finishes.

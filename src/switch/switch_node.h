@@ -40,6 +40,8 @@ class SwitchNode {
 
   void WaitForFinishedJobs();
   void PollCore();
+  // Returns true if it has given the core an event, so that another poll must follow.
+  bool ApplyEffects(Effects effects);
   void ScheduleTimer(TimePoint time);
   void LogReport(const proto::Report& report);
 

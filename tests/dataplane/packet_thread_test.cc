@@ -11,6 +11,7 @@
 #include "dataplane/allocation_counter.h"
 #include "dataplane/batch.h"
 #include "pipeline/test_switch.h"
+#include "support/test_helpers.h"
 #include "wire/udp_socket.h"
 
 namespace capsule::dataplane {
@@ -167,6 +168,22 @@ TEST_F(PacketThreadTest, UnfinishedJobStarvesNeitherTrafficNorOtherJobs) {
   WaitForJobs(5000);
   EXPECT_EQ(order.size(), 5000);
   EXPECT_TRUE(std::ranges::is_sorted(order));
+}
+
+TEST_F(PacketThreadTest, ShowsNoProgressWhileASliceHangs) {
+  EXPECT_TRUE(WaitUntil([&] {
+    Increment();
+    return thread_->HasRecentProgress();
+  }));
+  std::atomic<bool> is_released = false;
+  SubmitJob([&](Pipeline&) {
+    is_released.wait(false);
+    return true;
+  });
+  EXPECT_TRUE(WaitUntil([&] { return !thread_->HasRecentProgress(); }));
+  is_released = true;
+  is_released.notify_one();
+  WaitForJobs(1);
 }
 
 TEST_F(PacketThreadTest, AllocatesNothing) {

@@ -40,6 +40,20 @@ class LivenessTest : public testing::Test {
     return subject_.TakeAllocatorMessages();
   }
 
+  // One interval of a leader that probes every switch. The subject is last, so that its requests
+  // wait longest.
+  void RunProbeInterval() {
+    fleet_.RunFor(kHeartbeatInterval);
+    proto::NodeMessage message;
+    message.mutable_probe()->set_term(1);
+    message.mutable_probe()->set_counter(++probe_counter_);
+    for (const SwitchId switch_id : {2, 3, 4, 5, 6, 1}) {
+      fleet_.GetSwitch(switch_id).Deliver(kAllocatorAddress, message);
+      fleet_.RunUntilIdle();
+    }
+  }
+
+  uint64_t probe_counter_ = 0;
   SimulatedFleet fleet_{6};
   SimulatedSwitch& subject_ = fleet_.GetSwitch(1);
   const proto::Placement placement_ =
@@ -109,6 +123,54 @@ TEST_F(LivenessTest, RenewsHalfAsOftenWithFiveWitnessesUnlessARenewalFails) {
   fleet_.RunFor(kSilenceTimeout + 2 * kHeartbeatInterval);
   EXPECT_EQ(AddToCounter().status, ReplyStatus::kOk);
   EXPECT_GT(count_renewals_over_20_probes(), 20);
+}
+
+TEST_F(LivenessTest, DefersEveryLeaseMessageWhileProbesArriveAndNoneAfterThat) {
+  ConfigureSubject({2, 3, 4, 5, 6});
+  RunProbeInterval();
+  std::map<bool, int> counts_by_deferral;
+  fleet_.set_filter([&](const OutgoingMessage& outgoing) {
+    ++counts_by_deferral[outgoing.message.deferred()];
+    return true;
+  });
+  for (int index = 0; index < 20; ++index) RunProbeInterval();
+  // Five requests and five grants for every second probe.
+  EXPECT_THAT(counts_by_deferral, testing::ElementsAre(std::pair(true, 100)));
+
+  fleet_.RunFor(kLeaseDuration);
+  counts_by_deferral.clear();
+  for (int step = 0; step < 300; ++step) {
+    ASSERT_EQ(AddToCounter().status, ReplyStatus::kOk);
+    fleet_.RunFor(10ms);
+  }
+  EXPECT_FALSE(counts_by_deferral.contains(true));
+}
+
+TEST_F(LivenessTest, ServesWhileDeferredMessagesAreBlocked) {
+  ConfigureSubject({2, 3, 4, 5, 6});
+  fleet_.set_filter([](const OutgoingMessage& outgoing) { return !outgoing.message.deferred(); });
+  for (int index = 0; index < 50; ++index) {
+    RunProbeInterval();
+    ASSERT_EQ(AddToCounter().status, ReplyStatus::kOk);
+    ASSERT_THAT(fleet_.GetSwitch(2).TakeAllocatorMessages().back().heartbeat().silent_subject_ids(),
+                testing::IsEmpty());
+  }
+}
+
+TEST_F(LivenessTest, ADeferredLeaseOutlastsTheReplacementOfADeadQuorum) {
+  for (const int interval_count : {4, 5}) {
+    for (const SwitchId witness_id : {4, 5, 6}) ConfigureWitness(witness_id, true);
+    ConfigureSubject({2, 3, 4, 5, 6});
+    for (int index = 0; index < interval_count; ++index) RunProbeInterval();
+    // The leader last heard the three at this probe.
+    fleet_.set_filter([](const OutgoingMessage& outgoing) {
+      return outgoing.message.lease_grant().witness_id() < 4;
+    });
+    for (int index = 0; index < 9; ++index) RunProbeInterval();
+    fleet_.RunFor(50ms);
+    EXPECT_EQ(AddToCounter().status, ReplyStatus::kOk) << interval_count;
+    fleet_.set_filter({});
+  }
 }
 
 TEST_F(LivenessTest, AnswersAProbeOfAnyTermWithItsOwnPosition) {

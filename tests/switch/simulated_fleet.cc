@@ -44,11 +44,23 @@ void SimulatedSwitch::Deliver(Address sender, proto::NodeMessage message) {
     pipeline_.Process({{{sender, std::as_bytes(std::span(message.replica_message()))}}});
     return;
   }
+  if (message.deferred()) {
+    deferred_messages_.emplace_back(sender, std::move(message));
+    return;
+  }
   core_.HandleMessage(now_, sender, std::move(message));
+  ReceiveDeferredMessages();
   Poll();
 }
 
+void SimulatedSwitch::ReceiveDeferredMessages() {
+  for (auto& [sender, message] : std::exchange(deferred_messages_, {})) {
+    core_.HandleMessage(now_, sender, std::move(message));
+  }
+}
+
 void SimulatedSwitch::Poll() {
+  if (now_ >= next_poll_time_) ReceiveDeferredMessages();
   Effects effects = core_.Poll(now_);
   CAPSULE_CHECK(effects.next_poll_time > now_, "switch {} would spin", peer_.switch_id());
   lease_deadline_ = effects.lease_deadline;

@@ -70,6 +70,8 @@ class SimulatedSwitch {
   size_t CountStrayWords(std::span<const proto::Layout> layouts);
 
  private:
+  void ReceiveDeferredMessages();
+
   const TimePoint& now_;
   const int64_t slice_words_;
   proto::Peer peer_;
@@ -84,6 +86,8 @@ class SimulatedSwitch {
   proto::Report report_;
   std::vector<proto::NodeMessage> allocator_messages_;
   std::vector<OutgoingMessage> peer_messages_;
+  // They wait for another message or for the timer.
+  std::vector<std::pair<Address, proto::NodeMessage>> deferred_messages_;
 
   friend class SimulatedFleet;
 };
