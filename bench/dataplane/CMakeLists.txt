@@ -3,7 +3,7 @@ capsule_add_library(capsule_bench_traffic SOURCES traffic.cc
 target_include_directories(capsule_bench_traffic PUBLIC ${PROJECT_SOURCE_DIR}/bench)
 
 capsule_add_executable(pipeline_bench
-  SOURCES pipeline_bench.cc schedules.cc vectorized_schedule.cc
+  SOURCES pipeline_bench.cc scalar_interpreter.cc schedules.cc vectorized_schedule.cc
   DEPENDS capsule_bench_traffic benchmark::benchmark)
 
 pkg_check_modules(xdp REQUIRED IMPORTED_TARGET libxdp)

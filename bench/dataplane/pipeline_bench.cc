@@ -2,7 +2,7 @@
 //
 // switches    The number that take turns on this core. With 1 the hot rows stay in the caches. With
 //             48 they come from DRAM, as when a machine hosts the whole fleet.
-// mix         A Mix: 0 mixed, 1 cache only, 2 scattered.
+// mix         A Mix: 0 mixed, 1 cache only, 2 scattered, 3 many programs.
 // grouped     Each batch is sorted by program, as the client library sends it.
 #include <benchmark/benchmark.h>
 
@@ -72,8 +72,10 @@ class Fleet {
       for (size_t index = 0; index < kBatchesPerRound; ++index) {
         for (Request& request : batches[index]) request = traffic_.DrawRequest(random_, 0);
         if (state.range(2) != 0) {
-          std::ranges::stable_sort(batches[index], {},
-                                   [](const Request& request) { return request.tenant->service; });
+          std::ranges::stable_sort(batches[index], [](const Request& left, const Request& right) {
+            return std::ranges::lexicographical_compare(left.tenant->program.bytes(),
+                                                        right.tenant->program.bytes());
+          });
         }
         prepare(index, batches[index]);
       }
@@ -113,7 +115,7 @@ void MeasureSchedule(benchmark::State& state, const std::function<size_t(const B
   fleet.Measure(
       state, [](size_t, auto) {},
       [&](size_t, auto requests, pipeline::Pipeline& pipeline) {
-        pipeline::Environment environment{pipeline.memory(), 0, fleet.time_us()};
+        Environment environment{pipeline.memory(), 0, fleet.time_us()};
         return schedule({requests, accessed_arrays, environment});
       });
 }
@@ -152,6 +154,8 @@ void Register(const std::string& name, Arguments... arguments) {
       ->Args({48, 0, 0})
       ->Args({48, 1, 1})
       ->Args({48, 2, 1})
+      ->Args({1, 3, 1})
+      ->Args({48, 3, 1})
       ->Iterations(400 * kBatchesPerRound * kBatchSize);
 }
 

@@ -4,8 +4,8 @@
 #include <cstdint>
 #include <span>
 
+#include "dataplane/scalar_interpreter.h"
 #include "dataplane/traffic.h"
-#include "pipeline/interpreter.h"
 
 namespace capsule::bench {
 
@@ -15,7 +15,7 @@ struct Batch {
   std::span<const Request> requests;
   // By tenant ID.
   std::span<const uint32_t> accessed_arrays;
-  pipeline::Environment& environment;
+  Environment& environment;
 };
 
 // Each returns the number of wrong answers.

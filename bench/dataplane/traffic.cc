@@ -134,7 +134,10 @@ std::vector<Tenant> MakeTenants(Mix mix, const std::vector<Address>& endpoints,
     if (index % 2 == 1 || index == 14) {
       tenant.service = index % 4 == 1 ? Service::kLoadBalancer : Service::kHeavyHitters;
     }
-    tenant.program = Program::Assemble(kSources[static_cast<size_t>(tenant.service)]).value();
+    std::string source = kSources[static_cast<size_t>(tenant.service)];
+    // An unreachable instruction makes the bytes differ.
+    if (mix == Mix::kManyPrograms) source += "\nforward " + std::to_string(1000 + index);
+    tenant.program = Program::Assemble(source).value();
     pipeline::Access access;
     access.token.fill(index + 1);
     access.endpoints = endpoints;

@@ -25,6 +25,8 @@ enum class Mix : uint8_t {
   kCacheOnly,
   // kMixed in the worst layout: no two arrays of a row have the same block index.
   kScattered,
+  // kMixed with a program for each tenant. A batch of the main job has about as many programs.
+  kManyPrograms,
 };
 
 struct Tenant {

@@ -205,7 +205,7 @@ class GroupInterpreter {
   const Group& group_;
   const Tenant& tenant_;
   const isa::ProgramHeader& program_;
-  pipeline::Environment& environment_;
+  Environment& environment_;
   const uint32_t accessed_arrays_;
   uint8_t active_ = 0;
   size_t wrong_count_ = 0;

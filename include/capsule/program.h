@@ -86,9 +86,10 @@ constexpr Word HashWords(Word first, Word second) {
 // row_count - std::bit_floor(row_count) can move, and they move to the new row.
 // Requires row_count > 0.
 constexpr uint32_t GetLinearHashRow(Word hash, uint32_t row_count) {
-  const uint32_t low_mask = std::bit_floor(row_count) - 1;
-  const uint32_t row = hash & (2 * low_mask + 1);
-  return row < row_count ? row : row & low_mask;
+  // The builtin, unlike std::bit_floor, has no branches for 0 and 1.
+  const uint32_t mask = UINT32_MAX >> __builtin_clz(row_count);
+  const uint32_t row = hash & mask;
+  return row < row_count ? row : row & mask >> 1;
 }
 
 }  // namespace capsule

@@ -21,4 +21,22 @@ inline Word* CopyWords(std::span<const Word> source, Word* destination) {
   return destination + source.size();
 }
 
+// Copies `count` words between sequences whose elements are the given numbers of words apart.
+template <size_t kSourceStride, size_t kDestinationStride>
+void CopyStridedWords(const Word* source, size_t count, Word* destination) {
+  const auto copy = [&](size_t chunk_size) {
+    for (size_t index = 0; index < chunk_size; ++index) {
+      Word word = source[index * kSourceStride];
+      // Keeps the compiler from vectorizing, whose setup costs more than a short copy.
+      asm("" : "+r"(word));
+      destination[index * kDestinationStride] = word;
+    }
+    source += chunk_size * kSourceStride;
+    destination += chunk_size * kDestinationStride;
+  };
+  for (; count >= 4; count -= 4) copy(4);
+  if ((count & 2) != 0) copy(2);
+  if ((count & 1) != 0) copy(1);
+}
+
 }  // namespace capsule

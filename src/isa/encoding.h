@@ -96,6 +96,11 @@ struct Instruction {
   uint8_t immediate = 0;
 };
 
+// Requires a memory access.
+constexpr uint32_t CountAccessedArrays(const Instruction& instruction) {
+  return instruction.opcode <= Opcode::kWrite ? instruction.immediate : 1;
+}
+
 struct ProgramHeader {
   uint8_t format = kProgramFormat;
   uint8_t instruction_count = 0;

@@ -106,12 +106,36 @@ Violation CheckOperands(const ProgramHeader& header, uint32_t index, const Field
   return Violation::kNone;
 }
 
+// Returns a bit mask of the registers among `count` frame words from `first`. Requires count < 64.
+uint64_t GetRegisterMask(uint32_t first, uint32_t count) {
+  static_assert(kMaxRegisters == 64);
+  return first < kMaxRegisters ? ((uint64_t{1} << count) - 1) << first : 0;
+}
+
+// Returns a bit mask of the registers that `instruction` reads or sends.
+uint64_t GetReadRegisters(const ProgramHeader& header, const Instruction& instruction,
+                          const FieldUse& use) {
+  uint64_t registers = 0;
+  for (uint32_t index = 0; index < use.source_count; ++index) {
+    registers |= GetRegisterMask(instruction.sources[index], 1);
+  }
+  if (instruction.opcode == Opcode::kWrite) {
+    registers |= GetRegisterMask(instruction.sources[1], instruction.immediate);
+  } else if (use.immediate == kResultCountOperand) {
+    registers |= GetRegisterMask(header.argument_count, instruction.immediate);
+  }
+  return registers;
+}
+
 // The worst case over all the paths that reach an instruction.
 struct PathState {
   uint8_t first_available_array = 0;
   uint8_t alu_instruction_count = 0;
+  // A bit mask of the registers that may still have their initial value.
+  uint64_t unwritten_registers = 0;
 
   void Merge(const PathState& other) {
+    unwritten_registers |= other.unwritten_registers;
     first_available_array = std::max(first_available_array, other.first_available_array);
     alu_instruction_count = std::max(alu_instruction_count, other.alu_instruction_count);
   }
@@ -125,6 +149,9 @@ Validation ValidateProgram(const ProgramHeader& header) {
   // Jumps go forward, so one pass sees every predecessor of an instruction before it.
   std::array<PathState, kMaxInstructions> jump_states;
   PathState state;
+  for (uint32_t index = header.argument_count; index < header.register_count; ++index) {
+    state.unwritten_registers |= GetRegisterMask(index, 1);
+  }
   for (uint8_t index = 0; index < header.instruction_count; ++index) {
     const Instruction& instruction = header.instructions()[index];
     const auto opcode = static_cast<size_t>(instruction.opcode);
@@ -135,14 +162,20 @@ Validation ValidateProgram(const ProgramHeader& header) {
       return {violation, index};
     }
     state.Merge(jump_states[index]);
-    const uint8_t end_array = instruction.array + GetRepeatCount(instruction, use);
+    const uint32_t repeat_count = GetRepeatCount(instruction, use);
+    result.unwritten_registers |=
+        state.unwritten_registers & GetReadRegisters(header, instruction, use);
+    if (use.has_destination) {
+      state.unwritten_registers &= ~GetRegisterMask(instruction.destination, repeat_count);
+    }
+    const uint8_t end_array = instruction.array + repeat_count;
     if (use.has_array) {
       result.required_array_count = std::max(result.required_array_count, end_array);
     }
     if (IsMemoryAccess(instruction.opcode)) {
       if (instruction.array < state.first_available_array) return {Violation::kArrayOrder, index};
       result.accessed_arrays |= (1U << end_array) - (1U << instruction.array);
-      state = {end_array, 0};
+      state = {end_array, 0, state.unwritten_registers};
     } else if (instruction.opcode >= Opcode::kJump &&
                ++state.alu_instruction_count > kMaxAluInstructionsPerStage) {
       return {Violation::kStageBudget, index};

@@ -33,6 +33,9 @@ struct Validation {
   uint8_t required_array_count = 0;
   // Bit a is set if some path accesses array a.
   uint32_t accessed_arrays = 0;
+  // Bit r is set if register r is not an argument, and some path reads or sends it before writing
+  // it.
+  uint64_t unwritten_registers = 0;
 };
 
 // A program without violations reads and writes only its own frame, terminates, accesses arrays in

@@ -26,7 +26,7 @@ void AllocationTable::Prefetch() const {
   for (const AllocationEntry& entry : entries_) {
     __builtin_prefetch(&slots_[GetHomeSlot(entry.bounds.allocation_id)]);
     __builtin_prefetch(entry.rate_limiter);
-    __builtin_prefetch(entry.bounds.access->endpoints.data());
+    __builtin_prefetch(entry.bounds.endpoints.data());
   }
 }
 

@@ -23,8 +23,10 @@ bool IsAuthentic(const wire::Target& target, const PublishedBounds& bounds) {
 }
 
 bool IsAllowedSource(Address client, const PublishedBounds& bounds) {
-  return bounds.first_network.Contains(client.ip) ||
-         std::ranges::any_of(bounds.access->allowed_networks,
+  if (bounds.first_network.Contains(client.ip)) [[likely]] {
+    return true;
+  }
+  return std::ranges::any_of(bounds.access->allowed_networks,
                              [&](const Network& network) { return network.Contains(client.ip); });
 }
 
@@ -46,10 +48,15 @@ uint64_t CapsuleCounts::* GetCounter(ReplyStatus status) {
 
 }  // namespace
 
-void Pipeline::Submit(const wire::Datagram& datagram) {
+// `flatten` keeps the path of an admitted capsule free of calls.
+[[gnu::flatten]] void Pipeline::Submit(const wire::Datagram& datagram) {
   wire::RecordReader reader(datagram.bytes);
   uint32_t program_count = 0;
   answers_throttled_.reset();
+  // The kernel's copy of a long batch has left the level 1 cache, or has bypassed it.
+  for (size_t offset = 0; offset < datagram.bytes.size(); offset += 64) {
+    __builtin_prefetch(&datagram.bytes[offset]);
+  }
   while (true) {
     if (const std::optional<wire::RequestView> request = reader.ReadRequest()) {
       const uint32_t index = request->header->program_index;
@@ -59,7 +66,8 @@ void Pipeline::Submit(const wire::Datagram& datagram) {
     if (program_count == programs_.size()) break;
     const isa::ProgramHeader* program = reader.ReadProgram();
     if (program == nullptr) break;
-    programs_[program_count++] = {program, std::nullopt};
+    programs_[program_count].header = program;
+    programs_[program_count++].is_summarized = false;
   }
   if (!reader.IsComplete() && !DeliverHandover(*this, datagram.bytes)) ++counters_.malformed;
 }
@@ -84,7 +92,7 @@ void Pipeline::HandleRequest(const wire::RequestView& request, ParsedProgram* pr
     return AnswerUnexecuted(header, status, *entry, client);
   }
   Count(entry, &CapsuleCounts::executed);
-  Admit(request, *program, entry->bounds, client);
+  Admit(request, *program, *entry, client);
 }
 
 ReplyStatus Pipeline::CheckRequest(const wire::RequestView& request, ParsedProgram* program,
@@ -103,30 +111,55 @@ ReplyStatus Pipeline::CheckRequest(const wire::RequestView& request, ParsedProgr
   }
 
   if (program == nullptr) return ReplyStatus::kInvalidProgram;
-  const isa::ProgramHeader& header = *program->header;
-  if (!program->validation) program->validation = validation_cache_.Validate(header);
-  const size_t forward_bytes = wire::GetRecordBytes<wire::ForwardHeader>(
-      header.argument_count + header.result_count, request.payload.size());
-  if (program->validation->violation != isa::Violation::kNone ||
-      request.arguments.size() != header.argument_count || forward_bytes > wire::kMaxRecordBytes ||
-      (request.header->flags & ~wire::kTraceFlag) != 0) {
+  if (!program->is_summarized) Summarize(*program);
+  if (request.header->payload_size > program->max_payload_bytes ||
+      request.header->argument_count != program->header->argument_count ||
+      (request.header->flags & ~wire::kTraceFlag) != 0) [[unlikely]] {
     return ReplyStatus::kInvalidProgram;
   }
-  if (program->validation->required_array_count > bounds.array_count) {
+  if (program->summary.validation.required_array_count > bounds.array_count) [[unlikely]] {
     return ReplyStatus::kUnknownArray;
   }
   return ReplyStatus::kOk;
 }
 
-void Pipeline::AnswerUnauthenticated(const wire::RequestHeader& header, ReplyStatus status,
-                                     Address client) {
+[[gnu::noinline]] void Pipeline::Summarize(ParsedProgram& program) {
+  const isa::ProgramHeader& header = *program.header;
+  program.is_summarized = true;
+  program.summary = validation_cache_.Summarize(header);
+  const int forward_bytes =
+      wire::GetRecordBytes<wire::ForwardHeader>(header.argument_count + header.result_count, 0);
+  program.max_payload_bytes = program.summary.validation.violation == isa::Violation::kNone
+                                  ? int{wire::kMaxRecordBytes} - forward_bytes
+                                  : -1;
+}
+
+void Pipeline::Admit(const wire::RequestView& request, const ParsedProgram& program,
+                     AllocationEntry& entry, Address client) {
+  const bool is_traced = (request.header->flags & wire::kTraceFlag) != 0;
+  if (open_group_ == nullptr ||
+      open_group_->capsules.summary.identity != program.summary.identity || is_traced)
+      [[unlikely]] {
+    OpenGroup(program, is_traced);
+  }
+  InFlightGroup& group = *open_group_;
+  const uint32_t lane = group.capsules.Add(entry.bounds, request.arguments, wall_time_us_);
+  group.requests[lane] = {request.header, &entry, client};
+  if (lane + 1 == kLaneCount || is_traced) [[unlikely]] {
+    CloseGroup();
+  }
+}
+
+[[gnu::noinline]] void Pipeline::AnswerUnauthenticated(const wire::RequestHeader& header,
+                                                       ReplyStatus status, Address client) {
   static_assert(sizeof(wire::ReplyHeader) < sizeof(wire::RequestHeader), "no amplification");
   if (!error_limiter_.TryAcquire(now_, kMaxUnauthenticatedRepliesPerS)) return;
   outbox_->AddReply(client, {.status = status, .request_id = header.request_id}, {});
 }
 
-void Pipeline::AnswerUnexecuted(const wire::RequestHeader& header, ReplyStatus status,
-                                AllocationEntry& entry, Address client) {
+[[gnu::noinline]] void Pipeline::AnswerUnexecuted(const wire::RequestHeader& header,
+                                                  ReplyStatus status, AllocationEntry& entry,
+                                                  Address client) {
   const auto counter = GetCounter(status);
   if (header.type == wire::RecordType::kCapsule ||
       (status != ReplyStatus::kOk && counter == &CapsuleCounts::rejected)) {

@@ -1,354 +1,232 @@
-// Each opcode has a handler that ends by calling the handler of the next instruction. The compiler
-// turns those calls into jumps, each with its own branch prediction. Where it does not, the depth
-// is at most isa::kMaxInstructions.
+// Control flow, and the order of memory accesses within a group.
 #include "pipeline/interpreter.h"
 
 #include <algorithm>
-#include <bit>
 #include <functional>
-#include <limits>
-#include <utility>
 
-#include "base/words.h"
-#include "capsule/program.h"
+#include "base/check.h"
+#include "pipeline/arithmetic.h"
+#include "pipeline/memory_access.h"
+#include "pipeline/row_prefetch.h"
 
 namespace capsule::pipeline {
 namespace {
 
 using isa::Instruction;
+using isa::Opcode;
 
-// `block_limit` is the first block of the first stage that is not open. It is 0 at ingress,
-// where a handler suspends without waiting for the block map.
-using Handler = void (*)(const Instruction* instruction, Execution& execution, Memory& memory,
-                         uint32_t block_limit);
-extern const std::array<Handler, isa::kOpcodeCount> kHandlers;
-
-inline void Dispatch(const Instruction* instruction, Execution& execution, Memory& memory,
-                     uint32_t block_limit) {
-  kHandlers[static_cast<size_t>(instruction->opcode)](instruction, execution, memory, block_limit);
-}
-
-Word GetSource(const Instruction* instruction, const Execution& execution, size_t index) {
-  return execution.frame[instruction->sources[index]];
-}
-
-uint32_t GetRowCount(const Execution& execution, uint32_t array) {
-  return execution.bounds->arrays[array].row_count;
-}
-
-void Finish(const Instruction* instruction, Execution& execution, ReplyStatus status) {
-  execution.instruction = instruction;
-  execution.is_finished = true;
-  execution.status = status;
-}
-
-// Requires that `row` is in range for each of `arrays`.
-inline void AddPrefetch(Execution& execution, uint32_t row, uint32_t arrays) {
-  execution.unprefetched_arrays &= ~arrays;
-  execution.prefetches[execution.prefetch_count++] = {row, arrays};
-  const BlockNumber* row_blocks = execution.bounds->GetRowBlocks(row);
-  __builtin_prefetch(reinterpret_cast<const std::byte*>(row_blocks) - sizeof(RowShape));
-  __builtin_prefetch(row_blocks + execution.bounds->array_count - 1);
-}
-
-void Suspend(const Instruction* instruction, Execution& execution, uint32_t row,
-             uint32_t repeat_offset) {
-  execution.instruction = instruction;
-  execution.pending_row = row;
-  execution.repeat_offset = repeat_offset;
-}
-
-template <ReplyStatus kStatus>
-void ExecuteEnd(const Instruction* instruction, Execution& execution, Memory&, uint32_t) {
-  Finish(instruction, execution, kStatus);
-}
-
-void ExecuteForward(const Instruction* instruction, Execution& execution, Memory&, uint32_t) {
-  const std::vector<Address>& endpoints = execution.bounds->access->endpoints;
-  const Word index = GetSource(instruction, execution, 0);
-  const bool is_registered = index < endpoints.size() && endpoints[index] != Address{};
-  Finish(instruction, execution,
-         is_registered ? ReplyStatus::kForwarded : ReplyStatus::kEndpointOutOfRange);
-}
-
-void ExecuteJump(const Instruction* instruction, Execution& execution, Memory& memory,
-                 uint32_t block_limit) {
-  Dispatch(execution.program->instructions() + instruction->immediate, execution, memory,
-           block_limit);
-}
-
-template <typename Compare>
-void ExecuteBranch(const Instruction* instruction, Execution& execution, Memory& memory,
-                   uint32_t block_limit) {
-  if (Compare()(GetSource(instruction, execution, 0), GetSource(instruction, execution, 1))) {
-    return ExecuteJump(instruction, execution, memory, block_limit);
-  }
-  Dispatch(instruction + 1, execution, memory, block_limit);
-}
-
-// `kCompute` takes the instruction and the execution.
-template <auto kCompute>
-void ExecuteComputation(const Instruction* instruction, Execution& execution, Memory& memory,
-                        uint32_t block_limit) {
-  execution.frame[instruction->destination] = kCompute(instruction, execution);
-  Dispatch(instruction + 1, execution, memory, block_limit);
-}
-
-template <auto kOperation>
-Word ComputeBinary(const Instruction* instruction, const Execution& execution) {
-  return kOperation(GetSource(instruction, execution, 0), GetSource(instruction, execution, 1));
-}
-template <auto kOperation>
-constexpr Handler kBinary = ExecuteComputation<ComputeBinary<kOperation>>;
-
-Word ComputeMove(const Instruction* instruction, const Execution& execution) {
-  return GetSource(instruction, execution, 0);
-}
-Word ComputeSelect(const Instruction* instruction, const Execution& execution) {
-  return GetSource(instruction, execution, GetSource(instruction, execution, 0) != 0 ? 1 : 2);
-}
-Word ComputeRows(const Instruction* instruction, const Execution& execution) {
-  return GetRowCount(execution, instruction->array);
-}
-Word ComputeTime(const Instruction*, const Execution& execution) { return execution.wall_time_us; }
-Word ComputeNonce(const Instruction* instruction, const Execution& execution) {
-  return (execution.nonce_base + (instruction - execution.program->instructions())) | Word{1} << 63;
-}
-
-void ExecuteRow(const Instruction* instruction, Execution& execution, Memory& memory,
-                uint32_t block_limit) {
-  const uint32_t array = instruction->array;
-  const uint32_t row =
-      GetLinearHashRow(GetSource(instruction, execution, 0), GetRowCount(execution, array));
-  execution.frame[instruction->destination] = row;
-  if (block_limit == 0) {
-    AddPrefetch(execution, row,
-                execution.accessed_arrays & execution.bounds->arrays[array].table_arrays);
-  }
-  Dispatch(instruction + 1, execution, memory, block_limit);
-}
-
-inline void Store(const Execution& execution, Memory& memory, BlockNumber block, uint32_t row,
-                  Word value) {
-  Word& word = memory.GetWord(block, row % kBlockWords);
-  if (execution.bounds->track_writes && word != value) [[unlikely]] {
-    memory.MarkDirty(block, row % kBlockWords);
-  }
-  word = value;
-}
-
-// `read` and `write`, one word at a time.
-template <bool kIsWrite>
-[[gnu::noinline]] void ExecuteTransfer(const Instruction* instruction, Execution& execution,
-                                       Memory& memory, uint32_t block_limit) {
-  const PublishedBounds& bounds = *execution.bounds;
-  const uint32_t count = instruction->immediate;
-  uint32_t offset = execution.repeat_offset;
-  // A read that resumes may already have overwritten its index register.
-  const Word row = offset == 0 ? GetSource(instruction, execution, 0) : execution.pending_row;
-  if (bounds.arrays[instruction->array].table_arrays >> (instruction->array + count - 1) == 0)
-      [[unlikely]] {
-    return Finish(instruction, execution, ReplyStatus::kRepeatOutOfRange);
-  }
-  if (row >= GetRowCount(execution, instruction->array)) [[unlikely]] {
-    return Finish(instruction, execution, ReplyStatus::kIndexOutOfRange);
-  }
-  if (block_limit == 0) return Suspend(instruction, execution, row, offset);
-  const BlockNumber* row_blocks = bounds.GetRowBlocks(row) + instruction->array;
-  Word* registers = &execution.frame[kIsWrite ? instruction->sources[1] : instruction->destination];
-  for (; offset < count; ++offset) {
-    const BlockNumber block = row_blocks[offset];
-    if (block >= block_limit) return Suspend(instruction, execution, row, offset);
-    if constexpr (kIsWrite) {
-      Store(execution, memory, block, row, registers[offset]);
-    } else {
-      registers[offset] = memory.GetWord(block, row % kBlockWords);
-    }
-  }
-  execution.repeat_offset = 0;
-  Dispatch(instruction + 1, execution, memory, block_limit);
-}
-
-// `read` and `write` in the common case: adjacent words in open stages, and nothing to record.
-template <bool kIsWrite>
-void ExecuteAdjacentTransfer(const Instruction* instruction, Execution& execution, Memory& memory,
-                             uint32_t block_limit) {
-  const PublishedBounds& bounds = *execution.bounds;
-  const uint32_t array = instruction->array;
-  const uint32_t count = instruction->immediate;
-  const Word row = GetSource(instruction, execution, 0);
-  if (block_limit != 0 && row < GetRowCount(execution, array) && execution.repeat_offset == 0 &&
-      !(kIsWrite && bounds.track_writes)) [[likely]] {
-    const BlockNumber* row_blocks = bounds.GetRowBlocks(row);
-    // Arrays of different tables are never adjacent, so this also confines the access to one table.
-    const uint32_t later_arrays = ((1U << count) - 2) << array;
-    if ((later_arrays & ~GetRowShape(row_blocks).adjacent_arrays) == 0 &&
-        row_blocks[array + count - 1] < block_limit) {
-      Word* words = &memory.GetWord(row_blocks[array], row % kBlockWords);
-      if constexpr (kIsWrite) {
-        CopyWords({&execution.frame[instruction->sources[1]], count}, words);
-      } else {
-        CopyWords({words, count}, &execution.frame[instruction->destination]);
-      }
-      return Dispatch(instruction + 1, execution, memory, block_limit);
-    }
-  }
-  ExecuteTransfer<kIsWrite>(instruction, execution, memory, block_limit);
-}
-
-// `kUpdate` maps the old word and the three sources after the index to the new word.
-template <auto kUpdate, bool kReturnsNewValue = false>
-void ExecuteUpdate(const Instruction* instruction, Execution& execution, Memory& memory,
-                   uint32_t block_limit) {
-  const Word row = GetSource(instruction, execution, 0);
-  if (row >= GetRowCount(execution, instruction->array)) [[unlikely]] {
-    return Finish(instruction, execution, ReplyStatus::kIndexOutOfRange);
-  }
-  if (block_limit == 0) return Suspend(instruction, execution, row, 0);
-  const BlockNumber block = execution.bounds->GetRowBlocks(row)[instruction->array];
-  if (block >= block_limit) return Suspend(instruction, execution, row, 0);
-  const Word old_value = memory.GetWord(block, row % kBlockWords);
-  const Word new_value =
-      kUpdate(old_value, GetSource(instruction, execution, 1), GetSource(instruction, execution, 2),
-              GetSource(instruction, execution, 3));
-  Store(execution, memory, block, row, new_value);
-  execution.frame[instruction->destination] = kReturnsNewValue ? new_value : old_value;
-  Dispatch(instruction + 1, execution, memory, block_limit);
-}
-
-template <auto kOperation>
-Word UpdateBinary(Word word, Word operand, Word, Word) {
-  return kOperation(word, operand);
-}
-template <typename Compare>
-Word UpdateIf(Word word, Word operand, Word replacement, Word) {
-  return Compare()(word, operand) ? replacement : word;
-}
-
-Word AddSaturating(Word a, Word b) { return a + b < a ? std::numeric_limits<Word>::max() : a + b; }
-Word SubtractSaturating(Word a, Word b) { return a < b ? 0 : a - b; }
-Word Divide(Word a, Word b) { return b == 0 ? 0 : a / b; }
-Word GetRemainder(Word a, Word b) { return b == 0 ? 0 : a % b; }
-Word GetMin(Word a, Word b) { return std::min(a, b); }
-Word GetMax(Word a, Word b) { return std::max(a, b); }
-Word GetSecond(Word, Word b) { return b; }
-Word ShiftLeft(Word a, Word b) { return a << (b % 64); }
-Word ShiftRight(Word a, Word b) { return a >> (b % 64); }
-Word Scale(Word a, Word b) { return static_cast<__uint128_t>(a) * b >> 64; }
-
-Word UpdateClaim(Word word, Word limit, Word replacement, Word mask) {
-  return word < limit || ((word ^ replacement) & mask) == 0 ? replacement : word;
-}
-Word UpdateMeter(Word word, Word limit, Word floor, Word cost) {
-  return word <= limit ? AddSaturating(std::max(word, floor), cost) : word;
-}
-
-// Indexed by Opcode.
-constexpr std::array<Handler, isa::kOpcodeCount> kHandlers = {
-    ExecuteEnd<ReplyStatus::kOk>,
-    ExecuteForward,
-    ExecuteEnd<ReplyStatus::kDropped>,
-    ExecuteJump,
-    ExecuteBranch<std::equal_to<>>,
-    ExecuteBranch<std::not_equal_to<>>,
-    ExecuteBranch<std::less<>>,
-    ExecuteBranch<std::less_equal<>>,
-    ExecuteBranch<std::greater<>>,
-    ExecuteBranch<std::greater_equal<>>,
-    ExecuteComputation<ComputeMove>,
-    kBinary<std::plus{}>,
-    kBinary<std::minus{}>,
-    kBinary<std::multiplies{}>,
-    kBinary<AddSaturating>,
-    kBinary<SubtractSaturating>,
-    kBinary<Divide>,
-    kBinary<GetRemainder>,
-    kBinary<std::bit_and{}>,
-    kBinary<std::bit_or{}>,
-    kBinary<std::bit_xor{}>,
-    kBinary<GetMin>,
-    kBinary<GetMax>,
-    kBinary<ShiftLeft>,
-    kBinary<ShiftRight>,
-    kBinary<std::equal_to{}>,
-    kBinary<std::not_equal_to{}>,
-    kBinary<std::less{}>,
-    kBinary<std::less_equal{}>,
-    kBinary<std::greater{}>,
-    kBinary<std::greater_equal{}>,
-    ExecuteComputation<ComputeSelect>,
-    kBinary<HashWords>,
-    kBinary<Scale>,
-    ExecuteComputation<ComputeRows>,
-    ExecuteRow,
-    ExecuteComputation<ComputeTime>,
-    ExecuteComputation<ComputeNonce>,
-    ExecuteAdjacentTransfer</*kIsWrite=*/false>,
-    ExecuteAdjacentTransfer</*kIsWrite=*/true>,
-    ExecuteUpdate<UpdateBinary<GetSecond>>,
-    ExecuteUpdate<UpdateBinary<AddSaturating>>,
-    ExecuteUpdate<UpdateBinary<SubtractSaturating>>,
-    ExecuteUpdate<UpdateBinary<AddSaturating>, /*kReturnsNewValue=*/true>,
-    ExecuteUpdate<UpdateBinary<GetMin>>,
-    ExecuteUpdate<UpdateBinary<GetMax>>,
-    ExecuteUpdate<UpdateBinary<std::bit_and{}>>,
-    ExecuteUpdate<UpdateBinary<std::bit_or{}>>,
-    ExecuteUpdate<UpdateBinary<std::bit_xor{}>>,
-    ExecuteUpdate<UpdateIf<std::equal_to<>>>,
-    ExecuteUpdate<UpdateIf<std::less<>>>,
-    ExecuteUpdate<UpdateIf<std::greater_equal<>>>,
-    ExecuteUpdate<UpdateClaim>,
-    ExecuteUpdate<UpdateMeter>,
+// Lanes that continue at one instruction.
+struct Path {
+  LaneMask lanes;
+  uint32_t instruction_index;
 };
+
+void AddPendingAccess(PendingAccesses& accesses, const PendingAccess& access) {
+  for (PendingAccess& other : accesses.GetSpan()) {
+    if (other.instruction_index != access.instruction_index) continue;
+    other.lanes |= access.lanes;
+    return;
+  }
+  accesses.elements[accesses.size++] = access;
+}
+
+// Ends `path` at `instruction`, which is a memory access, `reply`, `forward` or `drop`.
+template <uint32_t kWidth>
+void EndPath(CapsuleGroup& group, Instruction instruction, Path path) {
+  if (!isa::IsMemoryAccess(instruction.opcode)) {
+    AssignLanes<kWidth>(group.last_instruction_indexes, path.lanes,
+                        [&](uint32_t) { return path.instruction_index; });
+    group.replying_lanes |= instruction.opcode == Opcode::kReply ? path.lanes : 0;
+    group.forwarding_lanes |= instruction.opcode == Opcode::kForward ? path.lanes : 0;
+    return;
+  }
+  const LaneWords& rows = group.frame[instruction.sources[0]];
+  AssignLanes<kWidth>(group.pending_rows, path.lanes, [&](uint32_t lane) { return rows[lane]; });
+  AddPendingAccess(
+      group.pending,
+      {path.lanes, static_cast<uint8_t>(path.instruction_index), instruction.array,
+       static_cast<uint8_t>(instruction.array + isa::CountAccessedArrays(instruction))});
+}
+
+// Runs the lanes of `path` until each has finished or waits in `group.pending`.
+template <uint32_t kWidth>
+void RunToNextAccess(CapsuleGroup& group, Path path, bool is_ingress) {
+  const Instruction* instructions = group.program->instructions();
+  // The jumps that some lanes took. Their lanes are disjoint and not empty.
+  std::array<Path, kLaneCount + 1> branches;
+  uint32_t branch_count = 0;
+  while (true) {
+    const Instruction instruction = instructions[path.instruction_index];
+    if (instruction.opcode < Opcode::kJump || isa::IsMemoryAccess(instruction.opcode)) {
+      EndPath<kWidth>(group, instruction, path);
+      path.lanes = 0;
+    } else if (instruction.opcode < Opcode::kMove) {
+      const LaneMask taken = FindJumpingLanes<kWidth>(group, instruction, path.lanes);
+      branches[branch_count] = {taken, instruction.immediate};
+      branch_count += taken != 0 ? 1 : 0;
+      path.lanes &= ~taken;
+    } else if (instruction.opcode == Opcode::kRow && is_ingress) {
+      ExecuteRowAtIngress(group, instruction, path.instruction_index, path.lanes);
+    } else {
+      ExecuteComputation<kWidth>(group, instruction, path.instruction_index, path.lanes);
+    }
+    ++path.instruction_index;
+    if (path.lanes != 0) continue;
+    if (branch_count == 0) return;
+    path = branches[--branch_count];
+  }
+}
+
+// Returns the lanes of `access` that no older capsule at another instruction can affect or observe.
+// Arrays are accessed in ascending order, so such a capsule can still reach its pending row in its
+// pending arrays, and any row of later arrays.
+template <uint32_t kWidth>
+LaneMask FindIndependentLanes(const CapsuleGroup& group, const PendingAccess& access) {
+  LaneMask lanes = access.lanes;
+  for (const PendingAccess& other : group.pending.GetSpan()) {
+    if (&other == &access || other.first_array >= access.end_array) continue;
+    if (other.end_array < access.end_array) {
+      lanes &= GetFirstLanes(std::countr_zero(other.lanes));
+      continue;
+    }
+    // Rows of different allocations may compare equal, which only delays a lane.
+    ForEachLane(other.lanes, [&](uint32_t older_lane) {
+      const Word row = group.pending_rows[older_lane];
+      lanes &= ~FilterLanes<kWidth>(~GetFirstLanes(older_lane),
+                                    [&](uint32_t lane) { return group.pending_rows[lane] == row; });
+    });
+  }
+  return lanes;
+}
+
+// Removes and returns lanes that may access memory now. Requires a pending access.
+template <uint32_t kWidth>
+PendingAccess TakeNextAccess(CapsuleGroup& group) {
+  PendingAccesses& pending = group.pending;
+  if (pending.size == 1) return pending.elements[--pending.size];
+  // The lowest arrays go first, so that the lanes that lag behind rejoin the others.
+  PendingAccess* access =
+      &*std::ranges::min_element(pending.GetSpan(), {}, &PendingAccess::end_array);
+  LaneMask lanes = FindIndependentLanes<kWidth>(group, *access);
+  if (lanes == 0) [[unlikely]] {
+    // The oldest capsule depends on no other.
+    access = &*std::ranges::min_element(pending.GetSpan(), {}, [](const PendingAccess& other) {
+      return std::countr_zero(other.lanes);
+    });
+    lanes = FindIndependentLanes<kWidth>(group, *access);
+  }
+  PendingAccess taken = *access;
+  taken.lanes = lanes;
+  access->lanes &= ~lanes;
+  if (access->lanes == 0) *access = pending.elements[--pending.size];
+  return taken;
+}
+
+// The program reads only these words, its arguments and what it has written, so nothing of an
+// earlier capsule is visible.
+template <uint32_t kWidth>
+void InitializeFrame(CapsuleGroup& group) {
+  const isa::ProgramHeader& program = *group.program;
+  for (uint64_t registers = group.summary.validation.unwritten_registers; registers != 0;
+       registers &= registers - 1) {
+    FillLanes<kWidth>(group.frame[std::countr_zero(registers)], 0);
+  }
+  LaneWords* destination = &group.frame[program.register_count];
+  for (const Word constant : std::span(program.constants(), program.constant_count)) {
+    FillLanes<kWidth>(*destination++, constant);
+  }
+  group.replying_lanes = group.forwarding_lanes = 0;
+  group.index_fault_lanes = group.repeat_fault_lanes = 0;
+  group.pending.size = group.prefetch_count = 0;
+  group.repeat_offsets = {};
+}
+
+template <uint32_t kWidth>
+void Run(bool is_ingress, CapsuleGroup& group, Memory& memory, uint32_t block_limit) {
+  Path path = {0, 0};
+  if (is_ingress) {
+    InitializeFrame<kWidth>(group);
+    path.lanes = group.GetAllLanes();
+  }
+  // A suspended capsule only reaches stages that are not open, so no other has to wait for it.
+  PendingAccesses suspended;
+  while (true) {
+    if (path.lanes != 0) RunToNextAccess<kWidth>(group, path, is_ingress);
+    if (is_ingress) return;
+    if (group.pending.size == 0) break;
+    PendingAccess access = TakeNextAccess<kWidth>(group);
+    const AccessResult result = ExecuteAccess(group, memory, block_limit, access);
+    path = {result.continuing_lanes, access.instruction_index + 1U};
+    access.lanes = result.suspended_lanes;
+    if (access.lanes != 0) [[unlikely]] {
+      AddPendingAccess(suspended, access);
+    }
+  }
+  if (suspended.size != 0) group.pending = suspended;
+}
+
+// `flatten` inlines all of Run, so that each copy is compiled for its own target.
+
+template <uint32_t kWidth>
+[[gnu::flatten]] void RunWithoutExtension(bool is_ingress, CapsuleGroup& group, Memory& memory,
+                                          uint32_t block_limit) {
+  Run<kWidth>(is_ingress, group, memory, block_limit);
+}
+
+#ifdef __x86_64__
+template <uint32_t kWidth>
+[[gnu::flatten, gnu::target("avx2,bmi,bmi2")]] void RunWithAvx2(bool is_ingress,
+                                                                CapsuleGroup& group, Memory& memory,
+                                                                uint32_t block_limit) {
+  Run<kWidth>(is_ingress, group, memory, block_limit);
+}
+
+template <uint32_t kWidth>
+[[gnu::flatten, gnu::target("avx512f,avx512dq,avx512vl,avx512bw,bmi,bmi2,lzcnt")]] void
+RunWithAvx512(bool is_ingress, CapsuleGroup& group, Memory& memory, uint32_t block_limit) {
+  Run<kWidth>(is_ingress, group, memory, block_limit);
+}
+#endif
+
+template <uint32_t kWidth>
+auto SelectRunFunction([[maybe_unused]] VectorExtension extension) {
+#ifdef __x86_64__
+  if (extension == VectorExtension::kAvx512) return RunWithAvx512<kWidth>;
+  if (extension == VectorExtension::kAvx2) return RunWithAvx2<kWidth>;
+#endif
+  return RunWithoutExtension<kWidth>;
+}
 
 }  // namespace
 
-void StartExecution(Execution& execution, Environment& environment, const PublishedBounds& bounds,
-                    const isa::ProgramHeader& program, uint32_t accessed_arrays,
-                    std::span<const Word> arguments) {
-  execution.bounds = &bounds;
-  execution.program = &program;
-  execution.accessed_arrays = execution.unprefetched_arrays = accessed_arrays;
-  execution.repeat_offset = execution.prefetch_count = 0;
-  execution.is_finished = false;
-  execution.wall_time_us = environment.wall_time_us;
-  execution.nonce_base = environment.next_nonce;
-  environment.next_nonce += program.instruction_count;
-
-  // Validation confines the program to these words, so nothing of an earlier capsule is visible.
-  Word* frame = execution.frame.data();
-  constexpr uint32_t kChunkWords = 8;
-  static_assert(isa::kMaxRegisters % kChunkWords == 0);
-  for (uint32_t index = 0; index < program.register_count; index += kChunkWords) {
-    std::fill_n(frame + index, kChunkWords, 0);
-    asm("" : "+r"(index));  // As in CopyWords.
+VectorExtension DetectVectorExtension() {
+#ifdef __x86_64__
+  if (!__builtin_cpu_supports("avx2") || !__builtin_cpu_supports("bmi") ||
+      !__builtin_cpu_supports("bmi2")) {
+    return VectorExtension::kNone;
   }
-  CopyWords(arguments, frame);
-  CopyWords({program.constants(), program.constant_count}, frame + program.register_count);
-
-  Dispatch(program.instructions(), execution, environment.memory, 0);
-  if (execution.is_finished) return;
-  const uint32_t arrays =
-      execution.unprefetched_arrays & bounds.arrays[execution.instruction->array].table_arrays;
-  if (arrays != 0) AddPrefetch(execution, execution.pending_row, arrays);
+  // Every processor with these has LZCNT.
+  const bool has_avx512 = __builtin_cpu_supports("avx512f") && __builtin_cpu_supports("avx512dq") &&
+                          __builtin_cpu_supports("avx512vl") && __builtin_cpu_supports("avx512bw");
+  return has_avx512 ? VectorExtension::kAvx512 : VectorExtension::kAvx2;
+#else
+  return VectorExtension::kNone;
+#endif
 }
 
-void PrefetchRows(Execution& execution, const Memory& memory) {
-  for (const auto [row, row_arrays] :
-       std::span(execution.prefetches).first(std::exchange(execution.prefetch_count, 0))) {
-    const BlockNumber* row_blocks = execution.bounds->GetRowBlocks(row);
-    // The program may access only a part of a group, whose ends then count too.
-    uint32_t arrays = row_arrays & (GetRowShape(row_blocks).prefetch_arrays |
-                                    ~(row_arrays << 1 & row_arrays >> 1));
-    for (; arrays != 0; arrays &= arrays - 1) {
-      __builtin_prefetch(&memory.GetWord(row_blocks[std::countr_zero(arrays)], row % kBlockWords));
-    }
-  }
+Interpreter::Interpreter(Memory& memory, uint64_t nonce_seed, VectorExtension extension)
+    : memory_(memory),
+      next_nonce_(nonce_seed),
+      run_narrow_(SelectRunFunction<kNarrowLaneCount>(extension)),
+      run_wide_(SelectRunFunction<kLaneCount>(extension)) {
+  CAPSULE_CHECK(extension <= DetectVectorExtension(), "the processor lacks vector extension {}",
+                static_cast<int>(extension));
 }
 
-void ResumeExecution(Execution& execution, Environment& environment, uint32_t stage_count) {
-  if (execution.is_finished) return;
-  Dispatch(execution.instruction, execution, environment.memory, stage_count * kBlocksPerStage);
+void Interpreter::Start(CapsuleGroup& group) {
+  group.nonce_base = next_nonce_;
+  next_nonce_ += group.size * group.program->instruction_count;
+  Run(/*is_ingress=*/true, group, 0);
 }
 
 }  // namespace capsule::pipeline

@@ -1,55 +1,57 @@
-// The capsules in flight and the match table. ingress.cc decides which requests become capsules.
+// The groups in flight and the match table. ingress.cc decides which requests become capsules, and
+// egress.cc sends their output.
 #include "pipeline/pipeline.h"
 
 #include <algorithm>
-#include <bit>
 #include <utility>
 
 #include "base/check.h"
+#include "pipeline/row_prefetch.h"
 
 namespace capsule::pipeline {
 namespace {
 
-bool IsTraced(const wire::RequestView& request) {
-  return (request.header->flags & wire::kTraceFlag) != 0;
-}
+// More capsules in flight would hide no more latency, and would overflow the level 1 cache.
+constexpr uint32_t kMaxInFlightCapsules = 48;
 
 }  // namespace
 
 Pipeline::Pipeline(wire::DatagramSink& sink, const PipelineOptions& options)
     : max_in_flight_(options.max_in_flight),
-      ring_mask_(std::bit_ceil(max_in_flight_) - 1),
       own_outbox_(sink),
-      environment_{memory_, options.nonce_seed},
-      in_flight_(ring_mask_ + 1) {
+      interpreter_(memory_, options.nonce_seed, options.vector_extension),
+      groups_(max_in_flight_) {
   CAPSULE_CHECK(max_in_flight_ >= 1 && max_in_flight_ <= kMaxInFlight, "max_in_flight is {}",
                 max_in_flight_);
+  for (InFlightGroup& group : groups_) free_groups_.push_back(&group);
 }
 
 void Pipeline::SetTime(TimePoint now, uint64_t wall_time_us) {
   now_ = now;
-  environment_.wall_time_us = std::max(environment_.wall_time_us, wall_time_us);
+  wall_time_us_ = std::max(wall_time_us_, wall_time_us);
 }
 
 void Pipeline::Step() {
-  // The stages that the previous capsule had passed before this step.
+  CloseGroup();
+  // The stages that the previous group had passed before this step.
   uint32_t open_stage_count = kStageCount;
   for (uint32_t number = completed_count_; number != admitted_count_; ++number) {
-    InFlightCapsule& capsule = GetInFlight(number);
-    const uint32_t stage_count = capsule.stage_count;
-    if (stage_count < open_stage_count) Advance(capsule, stage_count + 1);
+    InFlightGroup& group = GetInFlight(number);
+    const uint32_t stage_count = group.stage_count;
+    if (stage_count < open_stage_count) Advance(group, stage_count + 1);
     open_stage_count = stage_count;
   }
-  if (in_flight_count() > 0 && GetInFlight(completed_count_).stage_count == kStageCount) {
+  if (CountInFlightGroups() > 0 && GetInFlight(completed_count_).stage_count == kStageCount) {
     CompleteOldest();
   }
 }
 
 void Pipeline::Drain() {
-  for (uint32_t number = completed_count_; number != admitted_count_; ++number) {
-    PrefetchRows(GetInFlight(number).execution, memory_);
+  CloseGroup();
+  while (CountInFlightGroups() > 0) {
+    if (CountInFlightGroups() <= 2) Prefetch(GetInFlight(admitted_count_ - 1));
+    CompleteOldest();
   }
-  while (in_flight_count() > 0) CompleteOldest();
 }
 
 void Pipeline::Process(std::span<const wire::Datagram> datagrams) {
@@ -95,97 +97,83 @@ const CapsuleCounts* Pipeline::FindCounters(AllocationId allocation_id) const {
 
 bool Pipeline::HasCapsulesInFlight(AllocationId allocation_id) const {
   for (uint32_t number = completed_count_; number != admitted_count_; ++number) {
-    const Bounds& bounds = *in_flight_[number & ring_mask_].execution.bounds;
-    if (bounds.allocation_id == allocation_id) return true;
+    const CapsuleGroup& capsules = GetInFlight(number).capsules;
+    for (const Bounds* bounds : std::span(capsules.bounds).first(capsules.size)) {
+      if (bounds->allocation_id == allocation_id) return true;
+    }
   }
   return false;
 }
 
 void Pipeline::LatchBounds() {
+  // The interpreter relies on one version of each allocation's bounds within a group.
+  CloseGroup();
   for (uint32_t number = completed_count_; number != admitted_count_; ++number) {
-    InFlightCapsule& capsule = GetInFlight(number);
-    if (std::exchange(capsule.has_retired_bounds, true)) continue;
-    capsule.retired_bounds = *capsule.execution.bounds;
-    capsule.execution.bounds = &capsule.retired_bounds;
+    InFlightGroup& group = GetInFlight(number);
+    if (std::exchange(group.has_retired_bounds, true)) continue;
+    for (uint32_t lane = 0; lane < group.capsules.size; ++lane) {
+      group.retired_bounds[lane] = *group.capsules.bounds[lane];
+      group.capsules.bounds[lane] = &group.retired_bounds[lane];
+    }
   }
 }
 
-void Pipeline::Admit(const wire::RequestView& request, const ParsedProgram& program,
-                     const PublishedBounds& bounds, Address client) {
-  if (in_flight_count() == max_in_flight_) CompleteOldest();
-  InFlightCapsule& capsule = GetInFlight(admitted_count_++);
-  capsule.request = request;
-  capsule.client = client;
-  capsule.stage_count = 0;
-  capsule.trace_size = 0;
-  StartExecution(capsule.execution, environment_, bounds, *program.header,
-                 program.validation->accessed_arrays, request.arguments);
-  if (const uint32_t distance = max_in_flight_ / 3; in_flight_count() > distance) {
-    PrefetchRows(GetInFlight(admitted_count_ - 1 - distance).execution, memory_);
-  }
+void Pipeline::OpenGroup(const ParsedProgram& program, bool is_traced) {
+  CloseGroup();
+  while (free_groups_.empty() || in_flight_capsule_count_ > kMaxInFlightCapsules) CompleteOldest();
+  open_group_ = in_flight_[admitted_count_++ % kMaxInFlight] = free_groups_.back();
+  free_groups_.pop_back();
+  open_group_->stage_count = open_group_->trace_size = 0;
+  open_group_->is_traced = is_traced;
+  open_group_->is_prefetched = false;
+  open_group_->capsules.Reset(*program.header, program.summary);
 }
 
-void Pipeline::Advance(InFlightCapsule& capsule, uint32_t stage_count) {
-  Execution& execution = capsule.execution;
-  capsule.stage_count = stage_count;
-  if (!IsTraced(capsule.request)) [[likely]] {
-    return ResumeExecution(execution, environment_, stage_count);
-  }
-  while (!execution.is_finished && execution.GetPendingBlock() / kBlocksPerStage < stage_count) {
-    const BlockNumber block = execution.GetPendingBlock();
-    const Word& word = memory_.GetWord(block, execution.pending_row % kBlockWords);
-    TraceStep& step = capsule.trace[capsule.trace_size++];
-    step = {.stage = static_cast<uint8_t>(block / kBlocksPerStage),
-            .instruction_index = static_cast<uint8_t>(execution.GetInstructionIndex()),
-            .array = static_cast<uint8_t>(execution.GetPendingArray()),
-            .row = execution.pending_row,
+void Pipeline::CloseGroup() {
+  if (open_group_ == nullptr) return;
+  if (CountInFlightGroups() > 1) Prefetch(GetInFlight(admitted_count_ - 2));
+  CapsuleGroup& capsules = std::exchange(open_group_, nullptr)->capsules;
+  in_flight_capsule_count_ += capsules.size;
+  interpreter_.Start(capsules);
+}
+
+void Pipeline::Prefetch(InFlightGroup& group) {
+  if (!std::exchange(group.is_prefetched, true)) PrefetchRows(group.capsules, memory_);
+}
+
+void Pipeline::Advance(InFlightGroup& group, uint32_t stage_count) {
+  CapsuleGroup& capsules = group.capsules;
+  group.stage_count = stage_count;
+  while (group.is_traced) [[unlikely]] {
+    // With no stage open this only checks the pending access, which is in range afterwards.
+    interpreter_.Resume(capsules, 0);
+    if (capsules.pending.size == 0) break;
+    const PendingAccess access = capsules.pending.elements[0];
+    const uint8_t array = access.first_array + capsules.repeat_offsets[0];
+    const Word row = capsules.pending_rows[0];
+    const BlockNumber block = capsules.bounds[0]->GetRowBlocks(row)[array];
+    const uint8_t stage = block / kBlocksPerStage;
+    if (stage >= stage_count) break;
+    const Word& word = memory_.GetWord(block, row % kBlockWords);
+    TraceStep& step = group.trace[group.trace_size++];
+    step = {.stage = stage,
+            .instruction_index = access.instruction_index,
+            .array = array,
+            .row = static_cast<uint32_t>(row),
             .old_value = word};
-    ResumeExecution(execution, environment_, step.stage + 1);
+    interpreter_.Resume(capsules, stage + 1);
     step.new_value = word;
   }
+  interpreter_.Resume(capsules, stage_count);
 }
 
 void Pipeline::CompleteOldest() {
-  InFlightCapsule& capsule = GetInFlight(completed_count_++);
-  Advance(capsule, kStageCount);
-  Emit(capsule);
-  if (std::exchange(capsule.has_retired_bounds, false)) capsule.retired_bounds = {};
-}
-
-void Pipeline::Emit(const InFlightCapsule& capsule) {
-  const Execution& execution = capsule.execution;
-  const PublishedBounds& bounds = *execution.bounds;
-  const wire::RequestView& request = capsule.request;
-  std::span<const Word> results;
-  if (execution.status == ReplyStatus::kOk) {
-    results = execution.GetResults();
-  } else if (execution.status == ReplyStatus::kForwarded) {
-    results = execution.GetResults();
-    Count(allocations_.Find(bounds.allocation_id), &CapsuleCounts::forwarded);
-    outbox_->AddForward(execution.GetEndpoint(),
-                        {.client_port = capsule.client.port,
-                         .request_id = request.header->request_id,
-                         .epoch = bounds.epoch,
-                         .version = bounds.version,
-                         .allocation_id = bounds.allocation_id,
-                         .tenant_id = bounds.tenant_id,
-                         .client_ip = capsule.client.ip,
-                         .secrets = bounds.forward_secrets},
-                        request.arguments, results, request.payload);
-    if (!IsTraced(request)) return;
-  } else if (execution.status == ReplyStatus::kDropped) {
-    if (!IsTraced(request)) return;
-  } else {
-    Count(allocations_.Find(bounds.allocation_id), &CapsuleCounts::faulted);
-  }
-  outbox_->AddReply(capsule.client,
-                    {.flags = request.header->flags,
-                     .status = execution.status,
-                     .instruction_index = static_cast<uint16_t>(execution.GetInstructionIndex()),
-                     .request_id = request.header->request_id,
-                     .epoch = bounds.epoch,
-                     .version = bounds.version},
-                    results, std::as_bytes(std::span(capsule.trace).first(capsule.trace_size)));
+  InFlightGroup& group = GetInFlight(completed_count_++);
+  Advance(group, kStageCount);
+  Emit(group);
+  in_flight_capsule_count_ -= group.capsules.size;
+  free_groups_.push_back(&group);
+  if (std::exchange(group.has_retired_bounds, false)) group.retired_bounds = {};
 }
 
 }  // namespace capsule::pipeline

@@ -3,9 +3,9 @@
 //
 // Invariants:
 // 1. A capsule latches one version of its bounds at ingress and uses it in every stage.
-// 2. No capsule overtakes another, and each accesses stages in ascending order. So the results
-// equal
-//    those of serial execution in arrival order.
+// 2. Consecutive capsules with the same program form a group. No group overtakes another, and each
+//    capsule accesses stages in ascending order. The interpreter keeps the order within a group. So
+//    the results equal those of serial execution in arrival order.
 // 3. Nothing is allocated after construction.
 //
 // Not thread-safe: other threads act on it through a Job.
@@ -35,9 +35,11 @@ namespace capsule::pipeline {
 struct PipelineOptions {
   // Random, so that the nonces of different switches and incarnations do not collide.
   uint64_t nonce_seed = 0;
-  // Submit completes the oldest capsule to stay within this number, 1 to Pipeline::kMaxInFlight.
-  // The rows of the younger ones are being prefetched meanwhile.
+  // Submit completes the oldest group to stay within this number of groups, 1 to
+  // Pipeline::kMaxInFlight. The rows of the younger ones are being prefetched meanwhile.
   uint32_t max_in_flight = 8;
+  // At most DetectVectorExtension().
+  VectorExtension vector_extension = DetectVectorExtension();
 };
 
 class Pipeline {
@@ -64,7 +66,7 @@ class Pipeline {
 
   // Admits the capsules of `datagram`, whose bytes must stay valid while any of them is in flight.
   void Submit(const wire::Datagram& datagram);
-  // Advances by one clock: each capsule in flight passes one stage, if the capsule before it has
+  // Advances by one clock: each group in flight passes one stage, if the group before it has
   // passed that stage in an earlier step.
   void Step();
   // Completes every capsule in flight.
@@ -87,7 +89,6 @@ class Pipeline {
   const Bounds* FindBounds(AllocationId allocation_id) const;
   // True if a capsule of the allocation is in flight, under any version of its bounds.
   bool HasCapsulesInFlight(AllocationId allocation_id) const;
-  uint32_t in_flight_count() const { return admitted_count_ - completed_count_; }
 
   Memory& memory() { return memory_; }
   const Memory& memory() const { return memory_; }
@@ -104,22 +105,34 @@ class Pipeline {
   // A program record of the datagram being parsed.
   struct ParsedProgram {
     const isa::ProgramHeader* header;
-    // Computed when the first authenticated capsule uses the program.
-    std::optional<isa::Validation> validation;
+    // The rest is computed when the first authenticated capsule uses the program.
+    bool is_summarized;
+    // What fits in a forward. -1 for an invalid program.
+    int max_payload_bytes;
+    ProgramSummary summary;
   };
 
-  // The fields that every capsule uses come first, so that they share cache lines.
-  struct alignas(64) InFlightCapsule {
-    wire::RequestView request;
+  struct AdmittedRequest {
+    const wire::RequestHeader* header;
+    // Dangles once the group has retired bounds.
+    AllocationEntry* entry;
     Address client;
-    // The stages that the capsule has passed.
+  };
+
+  struct InFlightGroup {
+    // The stages that the group has passed.
     uint8_t stage_count;
+    // A traced capsule has a group of its own.
+    bool is_traced;
     uint8_t trace_size;
+    bool is_prefetched;
     bool has_retired_bounds;
-    Execution execution;
-    // Holds the latched bounds once the match table no longer does.
-    PublishedBounds retired_bounds;
+    // By lane.
+    std::array<AdmittedRequest, kLaneCount> requests;
+    CapsuleGroup capsules;
     std::array<TraceStep, kStageCount> trace;
+    // By lane: the latched bounds, once the match table no longer holds them.
+    std::array<PublishedBounds, kLaneCount> retired_bounds;
   };
 
   // `program` is null if the request names none.
@@ -127,16 +140,36 @@ class Pipeline {
   // Returns kOk if the authenticated request may proceed.
   ReplyStatus CheckRequest(const wire::RequestView& request, ParsedProgram* program,
                            AllocationEntry& entry);
+  void Summarize(ParsedProgram& program);
   void AnswerUnauthenticated(const wire::RequestHeader& header, ReplyStatus status, Address client);
   void AnswerUnexecuted(const wire::RequestHeader& header, ReplyStatus status,
                         AllocationEntry& entry, Address client);
 
-  void Admit(const wire::RequestView& request, const ParsedProgram& program,
-             const PublishedBounds& bounds, Address client);
-  // Runs `capsule` until it has passed `stage_count` stages.
-  void Advance(InFlightCapsule& capsule, uint32_t stage_count);
+  void Admit(const wire::RequestView& request, const ParsedProgram& program, AllocationEntry& entry,
+             Address client);
+  // Closes the open group and opens an empty one.
+  void OpenGroup(const ParsedProgram& program, bool is_traced);
+  // Runs the ingress of the open group, if there is one.
+  void CloseGroup();
+  // Prefetches the rows of a closed group, once.
+  void Prefetch(InFlightGroup& group);
+  // Runs `group` until it has passed `stage_count` stages.
+  void Advance(InFlightGroup& group, uint32_t stage_count);
   void CompleteOldest();
-  void Emit(const InFlightCapsule& capsule);
+
+  void Emit(const InFlightGroup& group);
+  // Returns false if the endpoint is not registered.
+  bool EmitForward(const InFlightGroup& group, size_t lane);
+  void EmitRepliesOfAnyStatus(const InFlightGroup& group, LaneMask endpoint_fault_lanes);
+  void EmitReply(const InFlightGroup& group, size_t lane, ReplyStatus status,
+                 std::span<const TraceStep> trace);
+  // Returns null if the allocation has been removed.
+  AllocationEntry* FindEntry(const InFlightGroup& group, size_t lane) {
+    if (!group.has_retired_bounds) [[likely]] {
+      return group.requests[lane].entry;
+    }
+    return allocations_.Find(group.capsules.bounds[lane]->allocation_id);
+  }
   // Adds one to `counter`, for the switch and for the allocation if it is still present.
   void Count(AllocationEntry* entry, uint64_t CapsuleCounts::* counter) {
     ++(counters_.*counter);
@@ -145,26 +178,34 @@ class Pipeline {
 
   // Gives each capsule in flight its own copy of its bounds, before the match table changes.
   void LatchBounds();
-  InFlightCapsule& GetInFlight(uint32_t number) { return in_flight_[number & ring_mask_]; }
+  InFlightGroup& GetInFlight(uint32_t number) const { return *in_flight_[number % kMaxInFlight]; }
+  uint32_t CountInFlightGroups() const { return admitted_count_ - completed_count_; }
 
   const uint32_t max_in_flight_;
-  const uint32_t ring_mask_;
   Memory memory_;
   AllocationTable allocations_;
   TenantLimiters tenant_limiters_{kMaxAllocations};
   wire::Outbox own_outbox_;
   wire::Outbox* outbox_ = &own_outbox_;
   ValidationCache validation_cache_;
-  Environment environment_;
+  Interpreter interpreter_;
   CapsuleCounts counters_;
   RateLimiter error_limiter_;
   // Whether the throttled capsules of the current datagram are answered. Decided by the first.
   std::optional<bool> answers_throttled_;
   TimePoint now_ = {};
+  uint64_t wall_time_us_ = 0;
   bool holds_lease_ = true;
   std::array<ParsedProgram, wire::kMaxProgramsPerDatagram> programs_ = {};
-  // A ring that holds the capsules numbered [completed_count_, admitted_count_).
-  std::vector<InFlightCapsule> in_flight_;
+  std::vector<InFlightGroup> groups_;
+  // A stack, so that the groups in use stay in the processor's caches.
+  std::vector<InFlightGroup*> free_groups_;
+  // A ring that holds the groups numbered [completed_count_, admitted_count_).
+  std::array<InFlightGroup*, kMaxInFlight> in_flight_ = {};
+  // In the closed groups.
+  uint32_t in_flight_capsule_count_ = 0;
+  // The youngest group while it accepts more capsules, or null.
+  InFlightGroup* open_group_ = nullptr;
   uint32_t admitted_count_ = 0;
   uint32_t completed_count_ = 0;
 };

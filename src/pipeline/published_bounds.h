@@ -3,6 +3,7 @@
 
 #include <array>
 #include <cstdint>
+#include <span>
 
 #include "pipeline/bounds.h"
 
@@ -30,6 +31,7 @@ struct PublishedBounds : Bounds {
   Network first_network = {1, 0};
   uint32_t max_packets_per_s = 0;
   std::array<uint64_t, 2> forward_secrets = {};
+  std::span<const Address> endpoints;
   // The rest are empty unless capsules can execute.
   uint32_t array_count = 0;
   uint32_t row_stride = 0;

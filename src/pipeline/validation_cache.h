@@ -1,12 +1,12 @@
-// Remembers the verdicts on recently seen programs, by their bytes. It stores no translated code:
+// Remembers the summaries of recently seen programs, by their bytes. It stores no translated code:
 // a capsule always runs the program that it carries.
 #pragma once
 
 #include <array>
 #include <cstring>
-#include <memory>
+#include <vector>
 
-#include "isa/validator.h"
+#include "pipeline/program_summary.h"
 
 namespace capsule::pipeline {
 
@@ -14,38 +14,45 @@ namespace capsule::pipeline {
 // that much per datagram. Not thread-safe.
 class ValidationCache {
  public:
-  // Returns isa::ValidateProgram(program), and has the same precondition.
-  isa::Validation Validate(const isa::ProgramHeader& program) {
+  ValidationCache() { entries_.reserve(kEntryCount); }
+
+  // Returns SummarizeProgram(program) with its `identity` set, and has the same precondition.
+  ProgramSummary Summarize(const isa::ProgramHeader& program) {
     const size_t size = program.GetProgramBytes();
-    if (size > sizeof(ProgramWords)) return isa::ValidateProgram(program);
+    if (size > sizeof(ProgramWords)) return SummarizeProgram(program);
     const auto* words = reinterpret_cast<const Word*>(&program);
     // Variants of one program tend to differ in their last constant or instruction.
-    const size_t index = HashWords(words[0], words[size / sizeof(Word) - 1]) % kEntryCount;
-    Entry& entry = entries_[index];
+    uint8_t& number =
+        entry_numbers_[HashWords(words[0], words[size / sizeof(Word) - 1]) % kEntryCount];
     // Equal headers imply equal sizes, so the comparison reads only words that were stored.
-    if (entry.header != words[0] || std::memcmp(programs_[index].data(), words, size) != 0) {
-      entry.header = words[0];
-      std::memcpy(programs_[index].data(), words, size);
-      entry.validation = isa::ValidateProgram(program);
+    if (number == 0 || entries_[number - 1].words[0] != words[0] ||
+        std::memcmp(entries_[number - 1].words.data(), words, size) != 0) [[unlikely]] {
+      if (number == 0) {
+        entries_.emplace_back();
+        number = entries_.size();
+      }
+      Entry& entry = entries_[number - 1];
+      entry.summary = SummarizeProgram(program);
+      std::memcpy(entry.words.data(), words, size);
+      entry.summary.identity = ++last_identity_;
     }
-    return entry.validation;
+    return entries_[number - 1].summary;
   }
 
  private:
-  static constexpr size_t kEntryCount = 256;
+  static constexpr size_t kEntryCount = 255;
 
   using ProgramWords = std::array<Word, 1 + isa::kMaxInstructions + isa::kMaxConstants>;
 
   struct Entry {
-    // 0, which no program record starts with, marks an unused entry.
-    Word header = 0;
-    isa::Validation validation;
+    ProgramSummary summary;
+    ProgramWords words;
   };
 
-  std::array<Entry, kEntryCount> entries_;
-  // Uninitialized, so that unused entries touch no page.
-  std::unique_ptr<ProgramWords[]> programs_ =
-      std::make_unique_for_overwrite<ProgramWords[]>(kEntryCount);
+  // By hash: an entry's index plus one, or 0. The entries in use are thus on few pages.
+  std::array<uint8_t, kEntryCount> entry_numbers_ = {};
+  uint64_t last_identity_ = 0;
+  std::vector<Entry> entries_;
 };
 
 }  // namespace capsule::pipeline

@@ -21,19 +21,23 @@ Outbox::Outbox(DatagramSink& sink, size_t destination_count) : sink_(sink) {
 void Outbox::Flush() {
   if (open_count_ == 0) return;
   sink_.Send(std::span(buffers_).first(open_count_));
-  open_count_ = 0;
-  slots_.fill(0);
+  for (; open_count_ > 0; --open_count_) slots_[slot_indexes_[open_count_ - 1]] = {};
 }
 
-SendBuffer& Outbox::OpenBuffer(Address destination, size_t slot) {
+SendBuffer& Outbox::FindOrOpenBuffer(Word key) {
+  size_t index = GetFirstSlot(key);
+  for (; slots_[index].buffer != nullptr; index = (index + 1) % kSlotCount) {
+    if (slots_[index].key == key) return *slots_[index].buffer;
+  }
   if (open_count_ == buffers_.size()) {
     Flush();
-    slot = GetFirstSlot(PackAddress(destination));
+    index = GetFirstSlot(key);
   }
+  slot_indexes_[open_count_] = index;
   SendBuffer& buffer = buffers_[open_count_++];
-  slots_[slot] = open_count_;
+  slots_[index] = {key, &buffer};
   buffer.Clear();
-  buffer.set_destination(destination);
+  buffer.set_destination(UnpackAddress(key));
   return buffer;
 }
 

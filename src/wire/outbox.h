@@ -30,28 +30,55 @@ class Outbox {
     while (!GetBuffer(destination).AppendForward(header, arguments, results, payload)) Flush();
   }
 
+  template <typename Header>
+  struct UnfilledRecord {
+    Header& header;
+    Word* words;
+  };
+
+  // As SendBuffer::AppendUnfilledRecord. The caller fills the record before the next call.
+  template <typename Header>
+  UnfilledRecord<Header> AddRecord(Address destination, size_t word_count,
+                                   std::span<const std::byte> payload) {
+    Header* header = GetBuffer(destination).AppendUnfilledRecord<Header>(word_count, payload);
+    if (header == nullptr) [[unlikely]] {
+      Flush();
+      header = GetBuffer(destination).AppendUnfilledRecord<Header>(word_count, payload);
+    }
+    return {*header, reinterpret_cast<Word*>(header + 1)};
+  }
+
   void Flush();
 
  private:
+  static constexpr size_t kSlotCount = 256;
+
+  struct Slot {
+    // PackAddress of the destination. No address has the default.
+    Word key = ~Word{0};
+    SendBuffer* buffer = nullptr;
+  };
+
+  static size_t GetFirstSlot(Word key) { return key * 0x9e3779b97f4a7c15 >> 56; }
+
   SendBuffer& GetBuffer(Address destination) {
     const Word key = PackAddress(destination);
-    for (size_t slot = GetFirstSlot(key);; slot = (slot + 1) % kSlotCount) {
-      if (slots_[slot] == 0) return OpenBuffer(destination, slot);
-      SendBuffer& buffer = buffers_[slots_[slot] - 1];
-      if (buffer.destination() == destination) return buffer;
+    const Slot& slot = slots_[GetFirstSlot(key)];
+    if (slot.key == key) [[likely]] {
+      return *slot.buffer;
     }
+    return FindOrOpenBuffer(key);
   }
-  SendBuffer& OpenBuffer(Address destination, size_t slot);
-
-  static constexpr size_t kSlotCount = 256;
-  static size_t GetFirstSlot(Word key) { return key * 0x9e3779b97f4a7c15 >> 56; }
+  SendBuffer& FindOrOpenBuffer(Word key);
 
   DatagramSink& sink_;
   // The first `open_count_` buffers are in use.
   std::vector<SendBuffer> buffers_;
   size_t open_count_ = 0;
-  // Open addressing by destination: a buffer's index plus one, or 0.
-  std::array<uint8_t, kSlotCount> slots_ = {};
+  // Linear probing by destination.
+  std::array<Slot, kSlotCount> slots_;
+  // By buffer.
+  std::array<uint8_t, kMaxDestinations> slot_indexes_ = {};
 };
 
 }  // namespace capsule::wire

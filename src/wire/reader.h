@@ -25,6 +25,13 @@ struct RequestView {
   const RequestHeader* header;
   std::span<const Word> arguments;
   std::span<const std::byte> payload;
+
+  // Requires the header of a record that RecordReader::ReadRequest has accepted.
+  static RequestView FromHeader(const RequestHeader& header) {
+    const auto* arguments = reinterpret_cast<const Word*>(&header + 1);
+    const auto* payload = reinterpret_cast<const std::byte*>(arguments + header.argument_count);
+    return {&header, {arguments, header.argument_count}, {payload, header.payload_size}};
+  }
 };
 
 struct ReplyView {
@@ -84,8 +91,7 @@ class RecordReader {
         !Consume(GetRecordBytes<RequestHeader>(header->argument_count, header->payload_size))) {
       return std::nullopt;
     }
-    const std::span arguments = GetWordsAfter(header, header->argument_count);
-    return RequestView{header, arguments, GetBytesAfter(arguments, header->payload_size)};
+    return RequestView::FromHeader(*header);
   }
 
   std::optional<ReplyView> ReadReply() {

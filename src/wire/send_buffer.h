@@ -73,6 +73,26 @@ class SendBuffer {
     return true;
   }
 
+  // Appends a record with `payload`, and returns its header, which has default values but for
+  // `payload_size`. The caller fills it in, and the `word_count` words after it.
+  template <typename Header>
+  Header* AppendUnfilledRecord(size_t word_count, std::span<const std::byte> payload) {
+    const size_t record_bytes = GetRecordBytes<Header>(word_count, payload.size());
+    if (!HasRoom(record_bytes)) [[unlikely]] {
+      if (!StartDatagram(record_bytes)) return nullptr;
+    }
+    ++record_count_;
+    std::byte* start = Extend(record_bytes);
+    auto* record = new (start) Header();
+    if (!payload.empty()) {
+      // The padding after a payload must not reveal what the buffer held before.
+      std::memset(start + record_bytes - kRecordAlignment, 0, kRecordAlignment);
+      CopyBytes(payload, start + GetRecordBytes<Header>(word_count, 0));
+      record->payload_size = payload.size();
+    }
+    return record;
+  }
+
   void Clear() { size_ = datagram_offset_ = datagram_end_ = record_count_ = 0; }
 
   Address destination() const { return destination_; }
@@ -119,18 +139,11 @@ class SendBuffer {
   template <typename Header>
   Header* AppendRecord(const Header& header, std::span<const Word> first_words,
                        std::span<const Word> second_words, std::span<const std::byte> payload) {
-    const size_t record_bytes =
-        GetRecordBytes<Header>(first_words.size() + second_words.size(), payload.size());
-    if (!HasRoom(record_bytes) && !StartDatagram(record_bytes)) return nullptr;
-    std::byte* start = Extend(record_bytes);
-    // The padding after a payload must not reveal what the buffer held before.
-    if (!payload.empty()) std::memset(start + record_bytes - kRecordAlignment, 0, kRecordAlignment);
-    auto* record = new (start) Header(header);
+    auto* record = AppendUnfilledRecord<Header>(first_words.size() + second_words.size(), payload);
+    if (record == nullptr) return nullptr;
+    *record = header;
     record->payload_size = payload.size();
-    Word* next =
-        CopyWords(second_words, CopyWords(first_words, reinterpret_cast<Word*>(record + 1)));
-    CopyBytes(payload, reinterpret_cast<std::byte*>(next));
-    ++record_count_;
+    CopyWords(second_words, CopyWords(first_words, reinterpret_cast<Word*>(record + 1)));
     return record;
   }
 

@@ -81,6 +81,23 @@ Statement GenerateControl(int index, int length) {
   return jump;
 }
 
+// Appends up to 12 statements that use `array_count` arrays from `first_array`.
+void AppendBlock(Code& code, int first_array, int array_count) {
+  Code block = GenerateCode(array_count, false);
+  block.resize(std::min<size_t>(block.size(), 12));
+  const int start = code.size();
+  for (Statement& statement : block) {
+    if (statement.array >= 0) statement.array += first_array;
+    if (statement.jump_target >= 0) {
+      statement.jump_target = start + std::min<int>(statement.jump_target, block.size());
+    }
+    if (IsMemoryAccess(statement.mnemonic) && GenerateInteger(0, 7) != 0) {
+      statement.sources[0] = {false, 0U + GenerateInteger(0, 1)};
+    }
+    code.push_back(statement);
+  }
+}
+
 }  // namespace
 
 int GenerateInteger(int minimum, int maximum) {
@@ -128,6 +145,28 @@ Code GenerateCode(int array_count, bool may_break_rules) {
       statement.jump_target = std::min<int>(statement.jump_target, code.size());
     }
   }
+  return code;
+}
+
+Code GenerateBranchingCode(int array_count) {
+  constexpr int kBranchCount = 3;
+  Code code;
+  do {
+    code = {{.mnemonic = "jlt", .sources = {{false, 2}, {false, 3}}},
+            {.mnemonic = "jgt", .sources = {{false, 2}, {false, 3}}}};
+    const int branch_array_count = GenerateInteger(1, array_count);
+    std::vector<size_t> jump_indexes;
+    for (int branch = 0; branch < kBranchCount; ++branch) {
+      if (branch > 0) code[branch - 1].jump_target = code.size();
+      AppendBlock(code, 0, branch_array_count);
+      jump_indexes.push_back(code.size());
+      code.push_back({"jump"});
+    }
+    for (const size_t index : jump_indexes) code[index].jump_target = code.size();
+    if (branch_array_count < array_count) {
+      AppendBlock(code, branch_array_count, array_count - branch_array_count);
+    }
+  } while (!IsLegal(code));
   return code;
 }
 

@@ -15,6 +15,9 @@ uint64_t GenerateWord();
 
 // Every mnemonic but `nonce` occurs. With `may_break_rules`, IsLegal may be false.
 Code GenerateCode(int array_count, bool may_break_rules);
+// Legal code whose last two arguments select one of three branches. The branches access the same
+// arrays, mostly at the rows that the first two arguments give, and then join.
+Code GenerateBranchingCode(int array_count);
 
 struct GeneratedAllocation {
   Allocation model;

@@ -25,6 +25,16 @@ std::vector<model::Outcome> GetOutcomes(const Output& output, size_t capsule_cou
   return outcomes;
 }
 
+void CheckOutcomes(TestSwitch& test_switch, std::span<const model::Outcome> expected) {
+  const std::vector<model::Outcome> actual = GetOutcomes(test_switch.TakeOutput(), expected.size());
+  for (size_t index = 0; index < expected.size(); ++index) {
+    RC_LOG() << "checking capsule " << index << "\n";
+    RC_ASSERT(actual[index].status == expected[index].status);
+    RC_ASSERT(actual[index].results == expected[index].results);
+    RC_ASSERT(actual[index].endpoint_index == expected[index].endpoint_index);
+  }
+}
+
 void CheckMemory(TestSwitch& test_switch, std::span<const model::GeneratedAllocation> allocations) {
   size_t nonzero_count = 0;
   for (const auto& [expected, bounds] : allocations) {
@@ -64,14 +74,63 @@ RC_GTEST_PROP(ModelTest, EveryScheduleEqualsSerialExecution, ()) {
     }
   }
 
-  const std::vector<model::Outcome> actual = GetOutcomes(test_switch.TakeOutput(), expected.size());
-  for (size_t index = 0; index < expected.size(); ++index) {
-    RC_LOG() << "checking capsule " << index << "\n";
-    RC_ASSERT(actual[index].status == expected[index].status);
-    RC_ASSERT(actual[index].results == expected[index].results);
-    RC_ASSERT(actual[index].endpoint_index == expected[index].endpoint_index);
-  }
+  CheckOutcomes(test_switch, expected);
   CheckMemory(test_switch, allocations);
+}
+
+// Draws the rows and the branch of model::GenerateBranchingCode, so that capsules often conflict.
+std::vector<Word> GenerateConflictingArguments() {
+  std::vector<Word> arguments(model::kArgumentCount);
+  for (Word& argument : arguments) {
+    argument = GenerateInteger(0, 15) == 0 ? model::GenerateWord() : GenerateInteger(0, 2);
+  }
+  return arguments;
+}
+
+// Capsules of one program run together, whatever their allocations, branches and rows.
+void CheckGroupsAgainstModel(VectorExtension extension) {
+  TestSwitch test_switch(
+      {.max_in_flight = 0U + GenerateInteger(1, 4), .vector_extension = extension});
+  Pipeline& pipeline = test_switch.pipeline();
+  std::vector allocations = {model::GenerateAllocation(0), model::GenerateAllocation(1)};
+  for (const auto& allocation : allocations) pipeline.Publish(allocation.bounds);
+  const int array_count =
+      std::min(allocations[0].model.arrays.size(), allocations[1].model.arrays.size());
+
+  std::vector<model::Outcome> expected;
+  for (int program_count = 0; program_count < 8; ++program_count) {
+    const model::Code code = model::GenerateBranchingCode(array_count);
+    const std::string source = model::FormatSource(code, array_count);
+    const Program program = AssembleOrAbort(source);
+    RC_LOG() << "from capsule " << expected.size() << "\n" << source;
+    for (int count = GenerateInteger(1, 3 * kLaneCount / 2); count > 0; --count) {
+      auto& [allocation, bounds] = allocations[GenerateInteger(0, 1)];
+      const std::vector<Word> arguments = GenerateConflictingArguments();
+      const uint64_t time_us = expected.size();
+      expected.push_back(model::Execute(code, arguments, time_us, allocation));
+      pipeline.SetTime({}, time_us);
+      test_switch.SubmitCapsule(GetTarget(bounds), program, arguments,
+                                GenerateInteger(0, 99) == 0 ? wire::kTraceFlag : 0);
+    }
+    if (GenerateInteger(0, 1) == 0) continue;
+    for (int step = GenerateInteger(0, kStageCount); step > 0; --step) pipeline.Step();
+    pipeline.Publish(allocations[GenerateInteger(0, 1)].bounds);
+  }
+  CheckOutcomes(test_switch, expected);
+  CheckMemory(test_switch, allocations);
+}
+
+RC_GTEST_PROP(ModelTest, GroupsEqualSerialExecutionWithoutVectorExtension, ()) {
+  CheckGroupsAgainstModel(VectorExtension::kNone);
+}
+
+// These two fall back to what the processor has.
+RC_GTEST_PROP(ModelTest, GroupsEqualSerialExecutionWithAvx2, ()) {
+  CheckGroupsAgainstModel(std::min(VectorExtension::kAvx2, DetectVectorExtension()));
+}
+
+RC_GTEST_PROP(ModelTest, GroupsEqualSerialExecutionWithAvx512, ()) {
+  CheckGroupsAgainstModel(DetectVectorExtension());
 }
 
 RC_GTEST_PROP(ModelTest, ValidatorAgreesWithPathEnumeration, ()) {

@@ -1,0 +1,76 @@
+// Values that have one element, called a lane, for each capsule of a group.
+//
+// The loops over all lanes have a fixed length and no branch, so the compiler vectorizes them.
+// They cover the first `kWidth` lanes.
+#pragma once
+
+#include <algorithm>
+#include <array>
+#include <bit>
+#include <cstdint>
+
+#include "capsule/limits.h"
+
+namespace capsule::pipeline {
+
+// journal/interpreter.md compares 8, 16 and 32.
+inline constexpr uint32_t kLaneCount = 32;
+// A group of at most this many capsules runs in code that touches only their lanes.
+inline constexpr uint32_t kNarrowLaneCount = 8;
+
+// Bit i stands for lane i. A lower lane holds an older capsule.
+using LaneMask = uint32_t;
+
+struct alignas(64) LaneWords : std::array<Word, kLaneCount> {};
+
+constexpr LaneMask GetLaneBit(uint32_t lane) { return LaneMask{1} << lane; }
+// Returns the lanes below `count`, which is at most kLaneCount.
+constexpr LaneMask GetFirstLanes(uint32_t count) { return (uint64_t{1} << count) - 1; }
+
+// A table, because x86-64 has no variable vector shift before AVX2.
+inline constexpr LaneWords kLaneBits = [] {
+  LaneWords bits = {};
+  for (uint32_t lane = 0; lane < kLaneCount; ++lane) bits[lane] = GetLaneBit(lane);
+  return bits;
+}();
+
+// Calls `visit(lane)` for each of `lanes`, from the oldest.
+template <typename Visitor>
+void ForEachLane(LaneMask lanes, Visitor visit) {
+  for (; lanes != 0; lanes &= lanes - 1)
+    visit(static_cast<size_t>(__builtin_ctz(lanes)) % kLaneCount);
+}
+
+template <uint32_t kWidth>
+void FillLanes(LaneWords& destination, Word value) {
+  // Keeps the compiler from turning the loop into `rep stosq`.
+  asm("" : "+r"(value));
+  std::fill_n(destination.begin(), kWidth, value);
+}
+
+// Sets each of `lanes` to `compute(lane)`. `compute` is called for the other lanes too, and may
+// read only its own lane of `destination`.
+template <uint32_t kWidth, typename Function>
+void AssignLanes(LaneWords& destination, LaneMask lanes, Function compute) {
+#pragma GCC ivdep
+#pragma GCC unroll 4
+  for (uint32_t lane = 0; lane < kWidth; ++lane) {
+    const Word value = compute(lane);
+    const Word old_value = destination[lane];
+    destination[lane] = (kLaneBits[lane] & lanes) != 0 ? value : old_value;
+  }
+}
+
+// Returns those of `lanes` for which `predicate(lane)` holds. It is called for every lane.
+template <uint32_t kWidth, typename Predicate>
+LaneMask FilterLanes(LaneMask lanes, Predicate predicate) {
+  Word matches = 0;
+#pragma GCC unroll 4
+  for (uint32_t lane = 0; lane < kWidth; ++lane) {
+    const Word bit = kLaneBits[lane];
+    matches |= bit & -Word{predicate(lane)};
+  }
+  return matches & lanes;
+}
+
+}  // namespace capsule::pipeline
