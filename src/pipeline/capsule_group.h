@@ -50,8 +50,8 @@ struct CapsuleGroup {
 
   // Adds a capsule and returns its lane. Requires size < kLaneCount, a program that names only
   // arrays of `lane_bounds`, and exactly its number of arguments.
-  uint32_t Add(const PublishedBounds& lane_bounds, std::span<const Word> arguments,
-               uint64_t wall_time_us) {
+  size_t Add(const PublishedBounds& lane_bounds, std::span<const Word> arguments,
+             uint64_t wall_time_us) {
     const size_t lane = size++;
     bounds[lane] = &lane_bounds;
     wall_times_us[lane] = wall_time_us;

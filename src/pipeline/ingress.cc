@@ -30,6 +30,19 @@ bool IsAllowedSource(Address client, const PublishedBounds& bounds) {
                              [&](const Network& network) { return network.Contains(client.ip); });
 }
 
+// True in the common case: the first network, the current token and epoch, and no move.
+bool IsServed(const wire::Target& target, Address client, const PublishedBounds& bounds) {
+  return bounds.first_network.Contains(client.ip) && target.tenant_id == bounds.tenant_id &&
+         AreTokensEqual(target.token, bounds.token) && target.epoch == bounds.epoch &&
+         bounds.state == ServingState::kServing;
+}
+
+// Takes a token from the tenant's bucket, if it has a limit.
+bool TryAcquireRate(AllocationEntry& entry, TimePoint now) {
+  const uint32_t rate_per_s = entry.bounds.max_packets_per_s;
+  return rate_per_s == 0 || entry.rate_limiter->capsules.TryAcquire(now, rate_per_s);
+}
+
 // Returns the counter for a request that was not executed.
 uint64_t CapsuleCounts::* GetCounter(ReplyStatus status) {
   switch (status) {
@@ -60,7 +73,10 @@ uint64_t CapsuleCounts::* GetCounter(ReplyStatus status) {
   while (true) {
     if (const std::optional<wire::RequestView> request = reader.ReadRequest()) {
       const uint32_t index = request->header->program_index;
-      HandleRequest(*request, index < program_count ? &programs_[index] : nullptr, datagram.peer);
+      ParsedProgram* program = index < program_count ? &programs_[index] : nullptr;
+      if (HandleRequest(*request, program, datagram.peer) && open_group_ != nullptr) {
+        AdmitRepeats(reader, *request->header, datagram.peer);
+      }
       continue;
     }
     if (program_count == programs_.size()) break;
@@ -72,27 +88,56 @@ uint64_t CapsuleCounts::* GetCounter(ReplyStatus status) {
   if (!reader.IsComplete() && !DeliverHandover(*this, datagram.bytes)) ++counters_.malformed;
 }
 
-void Pipeline::HandleRequest(const wire::RequestView& request, ParsedProgram* program,
+bool Pipeline::HandleRequest(const wire::RequestView& request, ParsedProgram* program,
                              Address client) {
   const wire::RequestHeader& header = *request.header;
   AllocationEntry* entry = allocations_.Find(header.target.allocation_id);
   if (entry == nullptr) [[unlikely]] {
     ++counters_.rejected;
-    return AnswerUnauthenticated(header, ReplyStatus::kUnknownAllocation, client);
+    AnswerUnauthenticated(header, ReplyStatus::kUnknownAllocation, client);
+    return false;
   }
   if (!IsAllowedSource(client, entry->bounds)) [[unlikely]] {
-    return Count(entry, &CapsuleCounts::rejected);
+    Count(entry, &CapsuleCounts::rejected);
+    return false;
   }
   if (!IsAuthentic(header.target, entry->bounds)) [[unlikely]] {
     Count(entry, &CapsuleCounts::rejected);
-    return AnswerUnauthenticated(header, ReplyStatus::kAccessDenied, client);
+    AnswerUnauthenticated(header, ReplyStatus::kAccessDenied, client);
+    return false;
   }
   const ReplyStatus status = CheckRequest(request, program, *entry);
   if (status != ReplyStatus::kOk || header.type == wire::RecordType::kProbe) [[unlikely]] {
-    return AnswerUnexecuted(header, status, *entry, client);
+    AnswerUnexecuted(header, status, *entry, client);
+    return false;
   }
   Count(entry, &CapsuleCounts::executed);
   Admit(request, *program, *entry, client);
+  return true;
+}
+
+// The checks that depend only on the datagram, the program and the first word of the header have
+// passed already. Whatever fails another is left to HandleRequest.
+[[gnu::noinline]] void Pipeline::AdmitRepeats(wire::RecordReader& reader,
+                                              const wire::RequestHeader& admitted, Address client) {
+  InFlightGroup& group = *open_group_;
+  const uint32_t required_array_count = group.capsules.summary.validation.required_array_count;
+  const size_t argument_count = admitted.argument_count;
+  const TimePoint now = now_;
+  const uint32_t first_lane = group.capsules.size;
+  reader.ReadRepeats(admitted, kLaneCount - first_lane, [&](const wire::RequestHeader& header) {
+    AllocationEntry* entry = allocations_.Find(header.target.allocation_id);
+    if (entry == nullptr || !IsServed(header.target, client, entry->bounds) ||
+        required_array_count > entry->bounds.array_count || !TryAcquireRate(*entry, now))
+        [[unlikely]] {
+      return false;
+    }
+    ++entry->counters.executed;
+    group.Add(header, argument_count, *entry, client, wall_time_us_);
+    return true;
+  });
+  counters_.executed += group.capsules.size - first_lane;
+  if (group.capsules.size == kLaneCount) CloseGroup();
 }
 
 ReplyStatus Pipeline::CheckRequest(const wire::RequestView& request, ParsedProgram* program,
@@ -105,10 +150,7 @@ ReplyStatus Pipeline::CheckRequest(const wire::RequestView& request, ParsedProgr
     if (bounds.activation == nullptr || !*bounds.activation) return ReplyStatus::kBusy;
   }
   if (request.header->type == wire::RecordType::kProbe) return ReplyStatus::kOk;
-  const uint32_t max_packets_per_s = bounds.max_packets_per_s;
-  if (max_packets_per_s != 0 && !entry.rate_limiter->capsules.TryAcquire(now_, max_packets_per_s)) {
-    return ReplyStatus::kThrottled;
-  }
+  if (!TryAcquireRate(entry, now_)) return ReplyStatus::kThrottled;
 
   if (program == nullptr) return ReplyStatus::kInvalidProgram;
   if (!program->is_summarized) Summarize(*program);
@@ -142,10 +184,8 @@ void Pipeline::Admit(const wire::RequestView& request, const ParsedProgram& prog
       [[unlikely]] {
     OpenGroup(program, is_traced);
   }
-  InFlightGroup& group = *open_group_;
-  const uint32_t lane = group.capsules.Add(entry.bounds, request.arguments, wall_time_us_);
-  group.requests[lane] = {request.header, &entry, client};
-  if (lane + 1 == kLaneCount || is_traced) [[unlikely]] {
+  open_group_->Add(*request.header, request.arguments.size(), entry, client, wall_time_us_);
+  if (open_group_->capsules.size == kLaneCount || is_traced) [[unlikely]] {
     CloseGroup();
   }
 }

@@ -120,6 +120,13 @@ class Pipeline {
   };
 
   struct InFlightGroup {
+    void Add(const wire::RequestHeader& header, size_t argument_count, AllocationEntry& entry,
+             Address client, uint64_t wall_time_us) {
+      const std::span arguments(wire::RequestView::FromHeader(header).arguments.data(),
+                                argument_count);
+      requests[capsules.Add(entry.bounds, arguments, wall_time_us)] = {&header, &entry, client};
+    }
+
     // The stages that the group has passed.
     uint8_t stage_count;
     // A traced capsule has a group of its own.
@@ -135,8 +142,8 @@ class Pipeline {
     std::array<PublishedBounds, kLaneCount> retired_bounds;
   };
 
-  // `program` is null if the request names none.
-  void HandleRequest(const wire::RequestView& request, ParsedProgram* program, Address client);
+  // `program` is null if the request names none. Returns true if it has admitted a capsule.
+  bool HandleRequest(const wire::RequestView& request, ParsedProgram* program, Address client);
   // Returns kOk if the authenticated request may proceed.
   ReplyStatus CheckRequest(const wire::RequestView& request, ParsedProgram* program,
                            AllocationEntry& entry);
@@ -147,6 +154,9 @@ class Pipeline {
 
   void Admit(const wire::RequestView& request, const ParsedProgram& program, AllocationEntry& entry,
              Address client);
+  // Adds the next capsules of `reader` to the open group while they are like `admitted`, its last.
+  void AdmitRepeats(wire::RecordReader& reader, const wire::RequestHeader& admitted,
+                    Address client);
   // Closes the open group and opens an empty one.
   void OpenGroup(const ParsedProgram& program, bool is_traced);
   // Runs the ingress of the open group, if there is one.

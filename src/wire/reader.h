@@ -5,8 +5,10 @@
 //   if (!reader.IsComplete()) ++malformed_count;
 #pragma once
 
+#include <algorithm>
 #include <cstddef>
 #include <cstdint>
+#include <cstring>
 #include <optional>
 #include <span>
 
@@ -92,6 +94,27 @@ class RecordReader {
       return std::nullopt;
     }
     return RequestView::FromHeader(*header);
+  }
+
+  // Consumes up to `max_count` requests whose type, flags, program and sizes equal those of
+  // `previous`, a request of this datagram, while `accept(header)` returns true.
+  template <typename Function>
+  void ReadRepeats(const RequestHeader& previous, size_t max_count, Function accept) {
+    const auto get_first_word = [](const void* header) {
+      Word word;
+      std::memcpy(&word, header, sizeof(word));
+      return word;
+    };
+    const Word first_word = get_first_word(&previous);
+    const size_t size =
+        GetRecordBytes<RequestHeader>(previous.argument_count, previous.payload_size);
+    const std::byte* next = next_;
+    const std::byte* end = next + std::min(remaining_bytes_, max_count * size);
+    while (static_cast<size_t>(end - next) >= size && get_first_word(next) == first_word &&
+           accept(*reinterpret_cast<const RequestHeader*>(next))) {
+      next += size;
+    }
+    Consume(next - next_);
   }
 
   std::optional<ReplyView> ReadReply() {

@@ -80,6 +80,61 @@ TEST_F(IngressTest, ForgedIdentifiersHaveNoEffect) {
   EXPECT_EQ(pipeline_.counters(), CapsuleCounts{.rejected = 5});
 }
 
+TEST_F(IngressTest, CapsuleAfterAnAdmittedOneInItsDatagramPassesEveryCheck) {
+  const auto publish = [&](AllocationId id, const std::function<void(Bounds&, Access&)>& change) {
+    Bounds bounds = MakeBounds(id, id == 2 ? 1 : 2, kRowCount, id);
+    Access access = *bounds.access;
+    change(bounds, access);
+    bounds.access = std::make_shared<Access>(access);
+    pipeline_.Publish(bounds);
+    return GetTarget(bounds);
+  };
+  const wire::Target limited =
+      publish(5, [](Bounds&, Access& access) { access.max_packets_per_s = 1; });
+  const std::vector<std::pair<wire::Target, std::optional<ReplyStatus>>> cases = {
+      {{9, target_.tenant_id, 7, target_.token}, ReplyStatus::kUnknownAllocation},
+      {{1, target_.tenant_id + 1, 7, target_.token}, ReplyStatus::kAccessDenied},
+      {{1, target_.tenant_id, 7, {}}, ReplyStatus::kAccessDenied},
+      {{1, target_.tenant_id, 6, target_.token}, ReplyStatus::kWrongEpoch},
+      {publish(2, [](Bounds&, Access&) {}), ReplyStatus::kUnknownArray},
+      {publish(3,
+               [](Bounds& bounds, Access&) {
+                 bounds.state = ServingState::kBusy;
+                 bounds.activation = std::make_shared<std::atomic<bool>>(false);
+               }),
+       ReplyStatus::kBusy},
+      {publish(4, [](Bounds&,
+                     Access& access) { access.allowed_networks = {{0x0a000000, 0xff000000}}; }),
+       std::nullopt},
+      {limited, ReplyStatus::kOk},
+      {limited, ReplyStatus::kThrottled}};
+  const Program program = AssembleOrAbort(".array a, b\nread _, b[0]");
+  for (const auto& [target, expected_status] : cases) {
+    wire::SendBuffer buffer;
+    buffer.AppendCapsule(target_, 0, program, {});
+    buffer.AppendCapsule(target, 1, program, {});
+    switch_.SubmitDatagram(buffer.bytes());
+    std::optional<ReplyStatus> status;
+    for (const Reply& reply : switch_.TakeOutput().replies) {
+      if (reply.header.request_id == 1) status = reply.header.status;
+    }
+    EXPECT_EQ(status, expected_status) << "allocation " << target.allocation_id;
+  }
+  EXPECT_EQ(pipeline_.counters().executed, cases.size() + 1);
+  EXPECT_EQ(*pipeline_.FindCounters(5), (CapsuleCounts{.executed = 1, .throttled = 1}));
+}
+
+TEST_F(IngressTest, DatagramThatOverflowsAGroupExecutesEachCapsuleOnce) {
+  switch_.SubmitDatagram(MakeWriteDatagram(target_, 25));
+  switch_.SubmitDatagram(MakeWriteDatagram(target_, 25));
+  const Output output = switch_.TakeOutput();
+  ASSERT_EQ(output.replies.size(), 50);
+  for (size_t index = 0; index < 50; ++index) {
+    EXPECT_EQ(output.replies[index].header.request_id, index % 25);
+  }
+  EXPECT_EQ(pipeline_.counters(), CapsuleCounts{.executed = 50});
+}
+
 TEST_F(IngressTest, PreviousTokenWorksUntilItIsWithdrawn) {
   ChangeAccess([](Access& access) { access.previous_token = std::exchange(access.token, {1}); });
   EXPECT_EQ(RunWrite(target_), ReplyStatus::kOk);
