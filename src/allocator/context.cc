@@ -10,8 +10,8 @@ constexpr size_t kMaxRecentEvents = 256;
 
 }  // namespace
 
-uint64_t Context::StartRead(std::string key, bool is_prefix) {
-  effects.store_reads.push_back({++last_call_id, std::move(key), is_prefix});
+uint64_t Context::StartRead(std::string key, bool is_prefix, bool allows_stale) {
+  effects.store_reads.push_back({++last_call_id, std::move(key), is_prefix, allows_stale});
   return last_call_id;
 }
 

@@ -29,7 +29,7 @@ struct Context {
   std::deque<proto::FleetEvent> recent_events;
 
   // Return the call ID.
-  uint64_t StartRead(std::string key, bool is_prefix);
+  uint64_t StartRead(std::string key, bool is_prefix, bool allows_stale = false);
   uint64_t StartWrite(StoreWrite write);
 
   // `node_address` must be valid.

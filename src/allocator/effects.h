@@ -26,6 +26,8 @@ struct StoreRead {
   std::string key;
   // A prefix read loads a whole cell, up to tens of MiB, and needs a timeout of seconds.
   bool is_prefix = false;
+  // For one key only: the read need not be linearizable, and may return any earlier value.
+  bool allows_stale = false;
 };
 
 // One atomic transaction: if `compare_key` has `expected_value`, apply `puts` and `deletes`;

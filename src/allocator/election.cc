@@ -20,6 +20,8 @@ constexpr Duration kElectionTimeout = milliseconds(400);
 constexpr Duration kRenewalGrace = milliseconds(60);
 // Less than kElectionTimeout, so that it does not delay the takeover from a dead leader.
 constexpr Duration kPostponement = milliseconds(300);
+// A little more than the interval of a leader's claims.
+constexpr Duration kClaimDuration = kHeartbeatInterval + milliseconds(30);
 constexpr Duration kDelayPerRank = milliseconds(25);
 // How long the preferred leader has to start before another replica takes a new cell.
 constexpr Duration kBootstrapTimeout = milliseconds(1000);
@@ -40,8 +42,10 @@ void Election::Tick() {
   if (is_store_reachable_ && context_.now >= std::max(campaign_time_, abstention_end_)) {
     StartCampaign();
   } else if (context_.now >= poll_time_) {
-    poll_time_ = context_.now + kPollInterval;
-    call_id_ = context_.StartRead(GetHeadKey(context_.options.cell), false);
+    // Every cell polls at the same instants, so that the store client can merge the reads.
+    poll_time_ = context_.now + kPollInterval - context_.now.time_since_epoch() % kPollInterval;
+    is_stale_read_ = context_.now < claim_end_;
+    call_id_ = context_.StartRead(GetHeadKey(context_.options.cell), false, is_stale_read_);
   }
 }
 
@@ -49,6 +53,7 @@ std::optional<proto::LedgerHead> Election::HandleStoreResult(const StoreResult& 
   if (result.call_id != call_id_) return std::nullopt;
   call_id_ = 0;
   std::optional<proto::LedgerHead> proposed = std::exchange(proposed_head_, std::nullopt);
+  const bool is_stale = std::exchange(is_stale_read_, false);
   is_store_reachable_ = result.outcome != StoreResult::Outcome::kUnknown;
   if (!is_store_reachable_) {
     // If this was a campaign and it took effect, the next read finds this process's nonce.
@@ -56,7 +61,12 @@ std::optional<proto::LedgerHead> Election::HandleStoreResult(const StoreResult& 
     return std::nullopt;
   }
   if (proposed && result.outcome == StoreResult::Outcome::kOk) return proposed;
-  ObserveHead(result.entries);
+  if (!is_stale) {
+    const TimePoint previous_time = std::exchange(observation_time_, context_.now);
+    ObserveHead(result.entries, context_.now - previous_time - kPollInterval);
+  } else if (IsNewerHead(result.entries)) {
+    ObserveHead(result.entries, Duration::zero());
+  }
   return std::nullopt;
 }
 
@@ -66,21 +76,28 @@ void Election::Restart(Duration abstention) {
   is_store_reachable_ = false;
   campaign_time_ = context_.now + kElectionTimeout;
   abstention_end_ = context_.now + abstention;
+  claim_end_ = context_.now;
   poll_time_ = context_.now;
 }
 
 void Election::Postpone(uint32_t leader_id) {
   if (!head_ || head_->leader_id() != leader_id || head_->has_successor_id()) return;
+  observation_time_ = context_.now;
+  claim_end_ = context_.now + kClaimDuration;
   campaign_time_ = std::max(campaign_time_, context_.now + kPostponement +
                                                 context_.options.election_rank * kDelayPerRank);
 }
 
-void Election::ObserveHead(const std::vector<KeyValue>& entries) {
+bool Election::IsNewerHead(const std::vector<KeyValue>& entries) const {
+  if (!head_ || entries.empty()) return false;
+  const absl::StatusOr<proto::LedgerHead> head = ParseHead(entries.front().value);
+  return head.ok() && head->renewal() > head_->renewal();
+}
+
+void Election::ObserveHead(const std::vector<KeyValue>& entries, Duration blind_time) {
   std::optional<std::string> value;
   if (!entries.empty()) value = entries.front().value;
   const bool is_first_observation = !std::exchange(has_observed_head_, true);
-  const Duration blind_time =
-      context_.now - std::exchange(observation_time_, context_.now) - kPollInterval;
   const uint32_t rank = context_.options.election_rank;
   if (!is_first_observation && value == head_value_) {
     if (blind_time > kRenewalGrace) {

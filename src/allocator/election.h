@@ -30,7 +30,9 @@ class Election {
   const std::optional<proto::LedgerHead>& head() const { return head_; }
 
  private:
-  void ObserveHead(const std::vector<KeyValue>& entries);
+  bool IsNewerHead(const std::vector<KeyValue>& entries) const;
+  // `blind_time`: how much longer than one poll interval ago the head may have changed.
+  void ObserveHead(const std::vector<KeyValue>& entries, Duration blind_time);
   void StartCampaign();
 
   Context& context_;
@@ -40,13 +42,16 @@ class Election {
   bool has_observed_head_ = false;
   // A campaign needs the last store call to have succeeded.
   bool is_store_reachable_ = false;
-  // When the store last returned the head.
+  // When the store last returned the current head, or its leader last claimed the cell.
   TimePoint observation_time_;
+  // Until then the leader is known to be alive, and a poll may read a stale head.
+  TimePoint claim_end_;
   TimePoint campaign_time_;
   TimePoint abstention_end_;
   TimePoint poll_time_;
   // 0: no call in flight.
   uint64_t call_id_ = 0;
+  bool is_stale_read_ = false;
   // Set while the call in flight is a campaign.
   std::optional<proto::LedgerHead> proposed_head_;
 };

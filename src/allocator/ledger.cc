@@ -47,6 +47,8 @@ void Ledger::Flush() {
                       successor_id_ || context_.now >= renewal_time_;
   if (transaction_ || !is_due) return;
   renewal_time_ = context_.now + kRenewalInterval;
+  // Idle cells renew at the same instants, so that the store client can merge the transactions.
+  if (mutations_.empty()) renewal_time_ -= context_.now.time_since_epoch() % kRenewalInterval;
   transaction_ = BuildTransaction();
   transaction_->call_id = context_.StartWrite(transaction_->write);
 }

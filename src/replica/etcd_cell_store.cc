@@ -9,12 +9,15 @@ using Outcome = allocator::StoreResult::Outcome;
 
 void EtcdCellStore::StartRead(const allocator::StoreRead& read, Callback callback) {
   if (!read.is_prefix) {
-    return client_.Read(read.key, [read, callback = std::move(callback)](store::ReadResult value) {
-      allocator::StoreResult result{
-          read.call_id, value.ok() ? Outcome::kOk : Outcome::kUnknown, {}};
-      if (value.ok() && *value) result.entries.push_back({read.key, **std::move(value)});
-      callback(result);
-    });
+    const auto read_key =
+        read.allows_stale ? &store::StoreClient::ReadStale : &store::StoreClient::Read;
+    return (client_.*read_key)(
+        read.key, [read, callback = std::move(callback)](store::ReadResult value) {
+          allocator::StoreResult result{
+              read.call_id, value.ok() ? Outcome::kOk : Outcome::kUnknown, {}};
+          if (value.ok() && *value) result.entries.push_back({read.key, **std::move(value)});
+          callback(result);
+        });
   }
   client_.ReadPrefix(read.key, [call_id = read.call_id, callback = std::move(callback)](
                                    absl::StatusOr<store::KeyRange> range) {

@@ -17,7 +17,7 @@ constexpr char kTenantKeyPrefix[] = "capsule/tenants/";
 constexpr char kVersionKey[] = "capsule/tenant-version";
 constexpr char kReservationKey[] = "capsule/tenant-ids";
 
-constexpr Duration kPollInterval = milliseconds(100);
+constexpr Duration kPollInterval = milliseconds(150);
 constexpr Duration kCacheLease = milliseconds(250);
 // kCacheLease on any clock is less than this on any other.
 constexpr Duration kCacheLeaseWait = kCacheLease * 112 / 100;

@@ -129,7 +129,7 @@ void Http2Connection::SetSocketOption(int level, int name, int value) {
 void Http2Connection::Close(const std::string& reason) {
   if (std::exchange(is_closed_, true)) return;
   asio::error_code ignored;
-  socket_.close(ignored);
+  std::ignore = socket_.close(ignored);
   establishment_timer_.cancel();
   write_timer_.cancel();
   HandleClose(reason);

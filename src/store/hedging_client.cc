@@ -16,9 +16,13 @@ struct HedgePolicy {
   // From an unanswered attempt to the next.
   Duration hedge_delay;
   Duration timeout;
+  // The call starts with the nearest member, and its result says nothing about the leader.
+  bool is_nearby = false;
 };
 
 constexpr HedgePolicy kSmallRequestPolicy = {milliseconds(50), milliseconds(1500)};
+constexpr HedgePolicy kNearbyPolicy = {kSmallRequestPolicy.hedge_delay, kSmallRequestPolicy.timeout,
+                                       true};
 constexpr HedgePolicy kPagePolicy = {milliseconds(250), milliseconds(5000)};
 // From a failed attempt to the next, once every member has been tried.
 constexpr Duration kRetryDelay = milliseconds(10);
@@ -39,7 +43,9 @@ class HedgingClient::Call : public std::enable_shared_from_this<Call<Request, Re
         request_(std::move(request)),
         hedge_delay_(std::max(policy.hedge_delay, 3 * client.smoothed_latency_)),
         deadline_(Clock::now() + policy.timeout),
-        first_endpoint_index_(client.preferred_endpoint_index_),
+        is_nearby_(policy.is_nearby),
+        first_endpoint_index_(is_nearby_ ? client.nearest_endpoint_index_
+                                         : client.preferred_endpoint_index_),
         timer_(client.io_context_),
         callback_(std::move(callback)) {}
 
@@ -71,6 +77,7 @@ class HedgingClient::Call : public std::enable_shared_from_this<Call<Request, Re
 
   void HandleResult(size_t endpoint_index, Duration latency, absl::StatusOr<Response> result) {
     if (!callback_) return;
+    if (result.ok() && is_nearby_) return Finish(std::move(result));
     if (result.ok()) {
       if (endpoint_index != first_endpoint_index_)
         client_.preferred_endpoint_index_ = endpoint_index;
@@ -93,6 +100,7 @@ class HedgingClient::Call : public std::enable_shared_from_this<Call<Request, Re
   const Request request_;
   const Duration hedge_delay_;
   const TimePoint deadline_;
+  const bool is_nearby_;
   const size_t first_endpoint_index_;
   asio::steady_timer timer_;
   Callback<Response> callback_;  // Null once it has run.
@@ -101,16 +109,23 @@ class HedgingClient::Call : public std::enable_shared_from_this<Call<Request, Re
 };
 
 HedgingClient::HedgingClient(asio::io_context& io_context, EtcdChannels channels,
-                             size_t preferred_endpoint_index)
+                             size_t nearest_endpoint_index)
     : io_context_(io_context),
       channels_(std::move(channels)),
-      preferred_endpoint_index_(preferred_endpoint_index) {}
+      nearest_endpoint_index_(nearest_endpoint_index),
+      preferred_endpoint_index_(nearest_endpoint_index) {}
 
 void HedgingClient::RunTxn(TxnRequest request, Callback<TxnResponse> callback) {
   HedgePolicy policy = kSmallRequestPolicy;
   policy.hedge_delay += milliseconds(request.ByteSizeLong() / kBytesPerHedgeMillisecond);
   std::make_shared<Call<TxnRequest, TxnResponse>>(*this, kTxnMethod, std::move(request), policy,
                                                   std::move(callback))
+      ->StartAttempt();
+}
+
+void HedgingClient::RunTxnNearby(TxnRequest request, Callback<TxnResponse> callback) {
+  std::make_shared<Call<TxnRequest, TxnResponse>>(*this, kTxnMethod, std::move(request),
+                                                  kNearbyPolicy, std::move(callback))
       ->StartAttempt();
 }
 
@@ -121,13 +136,21 @@ void HedgingClient::ReadPage(RangeRequest request, Callback<RangeResponse> callb
 }
 
 void HedgingClient::LocateLeader() {
-  for (size_t index = 0; index < channels_.size(); ++index) {
-    channels_[index]->StartCall(
-        kStatusMethod, {}, kSmallRequestPolicy.timeout, [this, index](const auto& status) {
-          if (status.ok() && status->leader() == status->header().member_id())
-            preferred_endpoint_index_ = index;
-        });
-  }
+  // So that a failover does not wait for a TLS handshake.
+  for (const auto& channel : channels_) channel->Connect();
+  PreferIfLeader(preferred_endpoint_index_, [this] {
+    for (size_t index = 0; index < channels_.size(); ++index) PreferIfLeader(index, [] {});
+  });
+}
+
+void HedgingClient::PreferIfLeader(size_t endpoint_index, std::function<void()> on_other) {
+  channels_[endpoint_index]->StartCall(
+      kStatusMethod, {}, kSmallRequestPolicy.timeout,
+      [this, endpoint_index,
+       on_other = std::move(on_other)](const absl::StatusOr<etcdserverpb::StatusResponse>& status) {
+        if (!status.ok() || status->leader() != status->header().member_id()) return on_other();
+        preferred_endpoint_index_ = endpoint_index;
+      });
 }
 
 void HedgingClient::CompactHistory() {

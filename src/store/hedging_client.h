@@ -20,12 +20,13 @@ class HedgingClient {
   template <typename Response>
   using Callback = std::function<void(absl::StatusOr<Response>, bool was_repeated)>;
 
-  // The first attempts go to `preferred_endpoint_index`, later ones to the member that last
+  // The first attempts go to `nearest_endpoint_index`, later ones to the member that last
   // answered.
-  HedgingClient(asio::io_context& io_context, EtcdChannels channels,
-                size_t preferred_endpoint_index);
+  HedgingClient(asio::io_context& io_context, EtcdChannels channels, size_t nearest_endpoint_index);
 
   void RunTxn(etcdserverpb::TxnRequest request, Callback<etcdserverpb::TxnResponse> callback);
+  // Always starts with the nearest member.
+  void RunTxnNearby(etcdserverpb::TxnRequest request, Callback<etcdserverpb::TxnResponse> callback);
   // For thousands of keys, so its timeouts are longer.
   void ReadPage(etcdserverpb::RangeRequest request, Callback<etcdserverpb::RangeResponse> callback);
 
@@ -37,8 +38,12 @@ class HedgingClient {
   template <typename Request, typename Response>
   class Call;
 
+  // Calls `on_other` unless the member answers that it leads.
+  void PreferIfLeader(size_t endpoint_index, std::function<void()> on_other);
+
   asio::io_context& io_context_;
   EtcdChannels channels_;
+  const size_t nearest_endpoint_index_;
   size_t preferred_endpoint_index_;
   // Of the attempts that answered a call. Hedging waits longer while etcd is merely slow.
   Duration smoothed_latency_{};

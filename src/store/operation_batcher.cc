@@ -32,7 +32,7 @@ void OperationBatcher::Add(RequestOp operation, Callback callback) {
       })) {
     SendBatch();
   }
-  const bool must_wait = call_count_ >= max_call_count_;
+  const bool must_wait = call_count_ > 0;
   if (must_wait) {
     for (const RequestOp& write : writes) batch_.written_keys.insert(GetWrittenKey(write));
   }
@@ -54,7 +54,7 @@ void OperationBatcher::SendBatch() {
   ++call_count_;
   send_(std::move(request), [this, is_unwrapped, callbacks = std::move(batch.callbacks)](
                                 absl::StatusOr<TxnResponse> response, bool was_repeated) {
-    if (--call_count_ < max_call_count_) SendBatch();
+    if (--call_count_ == 0) SendBatch();
     if (response.ok() && is_unwrapped) {
       etcdserverpb::ResponseOp result;
       *result.mutable_response_txn() = *std::move(response);

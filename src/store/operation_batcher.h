@@ -1,7 +1,8 @@
 // Merges concurrent store operations into one etcd transaction.
 //
-// A call costs etcd far more than an operation in it. An operation is sent at once while few calls
-// are in flight, and otherwise joins the batch that the next completion sends.
+// A call costs etcd far more than an operation in it. An operation is sent at once if no call is
+// in flight, and otherwise joins a batch. The batch is sent when the calls have ended, or when it
+// cannot take the next operation. journal/change-latency.md compares other policies.
 #pragma once
 
 #include <absl/container/flat_hash_set.h>
@@ -26,9 +27,7 @@ class OperationBatcher {
                                     HedgingClient::Callback<etcdserverpb::TxnResponse>)>;
   using Callback = HedgingClient::Callback<etcdserverpb::ResponseOp>;
 
-  // A batch that cannot take the next operation is sent even beyond `max_call_count`.
-  OperationBatcher(size_t max_call_count, Sender send)
-      : max_call_count_(max_call_count), send_(std::move(send)) {}
+  explicit OperationBatcher(Sender send) : send_(std::move(send)) {}
 
   // `operation` is a read, or a transaction that nests no other and writes each key that it
   // compares. Each transaction succeeds or fails by its own comparisons.
@@ -47,10 +46,9 @@ class OperationBatcher {
 
   void SendBatch();
 
-  const size_t max_call_count_;
   const Sender send_;
   size_t call_count_ = 0;
-  // Empty while call_count_ is below max_call_count_.
+  // Empty while call_count_ is 0.
   Batch batch_;
 };
 

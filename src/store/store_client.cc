@@ -18,9 +18,6 @@ using etcdserverpb::TxnRequest;
 using etcdserverpb::TxnResponse;
 
 constexpr int64_t kPageKeyCount = 4000;
-// Calls in flight before operations wait to be merged. See journal/change-latency.md.
-constexpr size_t kMaxReadCallCount = 1;
-constexpr size_t kMaxWriteCallCount = 2;
 
 std::optional<std::string> TakeOnlyValue(RangeResponse& response) {
   if (response.kvs().empty()) return std::nullopt;
@@ -82,22 +79,23 @@ void ReadPages(HedgingClient& client, const RangeRequest& request, KeyRange rang
 
 // Used on the thread of its io_context only.
 struct StoreClient::Session {
-  Session(asio::io_context& io_context, EtcdChannels channels, size_t preferred_endpoint_index)
+  Session(asio::io_context& io_context, EtcdChannels channels, size_t nearest_endpoint_index)
       : executor(io_context.get_executor()),
-        client(io_context, std::move(channels), preferred_endpoint_index) {}
+        client(io_context, std::move(channels), nearest_endpoint_index) {}
 
   const asio::io_context::executor_type executor;
   HedgingClient client;
   // A batch of reads alone needs no disk write.
-  OperationBatcher reads{kMaxReadCallCount, std::bind_front(&HedgingClient::RunTxn, &client)};
-  OperationBatcher writes{kMaxWriteCallCount, std::bind_front(&HedgingClient::RunTxn, &client)};
+  OperationBatcher reads{std::bind_front(&HedgingClient::RunTxn, &client)};
+  OperationBatcher stale_reads{std::bind_front(&HedgingClient::RunTxnNearby, &client)};
+  OperationBatcher writes{std::bind_front(&HedgingClient::RunTxn, &client)};
 };
 
 StoreClient::StoreClient(asio::io_context& io_context, EtcdChannels channels,
-                         size_t preferred_endpoint_index)
+                         size_t nearest_endpoint_index)
     : io_context_(io_context),
-      session_(
-          std::make_shared<Session>(io_context, std::move(channels), preferred_endpoint_index)) {}
+      session_(std::make_shared<Session>(io_context, std::move(channels), nearest_endpoint_index)) {
+}
 
 StoreClient::StoreClient(asio::io_context& io_context, const StoreClient& owner)
     : io_context_(io_context), session_(owner.session_) {}
@@ -113,14 +111,25 @@ std::function<void(Result)> StoreClient::BindToContext(std::function<void(Result
 }
 
 void StoreClient::Read(const std::string& key, std::function<void(ReadResult)> callback) {
+  ReadKey(key, /*allows_stale=*/false, std::move(callback));
+}
+
+void StoreClient::ReadStale(const std::string& key, std::function<void(ReadResult)> callback) {
+  ReadKey(key, /*allows_stale=*/true, std::move(callback));
+}
+
+void StoreClient::ReadKey(const std::string& key, bool allows_stale,
+                          std::function<void(ReadResult)> callback) {
   RequestOp operation;
   operation.mutable_request_range()->set_key(key);
+  operation.mutable_request_range()->set_serializable(allows_stale);
+  OperationBatcher& reads = allows_stale ? session_->stale_reads : session_->reads;
   auto handle_response = [callback = BindToContext(std::move(callback))](
                              absl::StatusOr<ResponseOp> response, bool) {
     if (!response.ok()) return callback(response.status());
     callback(TakeOnlyValue(*response->mutable_response_range()));
   };
-  asio::dispatch(session_->executor, [&reads = session_->reads, operation = std::move(operation),
+  asio::dispatch(session_->executor, [&reads, operation = std::move(operation),
                                       handle_response = std::move(handle_response)]() mutable {
     reads.Add(std::move(operation), std::move(handle_response));
   });

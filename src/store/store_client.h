@@ -57,8 +57,9 @@ struct CommitResult {
 // a client after its io_context, and that of every client that shares its connections, has stopped.
 class StoreClient {
  public:
-  // `channels` belong to `io_context`. The first attempts go to `preferred_endpoint_index`.
-  StoreClient(asio::io_context& io_context, EtcdChannels channels, size_t preferred_endpoint_index);
+  // `channels` belong to `io_context`. `nearest_endpoint_index` gets the stale reads, and the other
+  // calls until the leader has been located.
+  StoreClient(asio::io_context& io_context, EtcdChannels channels, size_t nearest_endpoint_index);
   // A client for another thread. Its operations go through the io_context of `owner`, where they
   // are merged with those of the other clients.
   StoreClient(asio::io_context& io_context, const StoreClient& owner);
@@ -67,6 +68,10 @@ class StoreClient {
   void Read(const std::string& key, std::function<void(ReadResult)> callback);
   void ReadPrefix(const std::string& prefix,
                   std::function<void(absl::StatusOr<KeyRange>)> callback);
+
+  // From the nearest member's own copy, which costs the other members nothing. It may return any
+  // earlier value, even one older than the last call's.
+  void ReadStale(const std::string& key, std::function<void(ReadResult)> callback);
 
   void Commit(const Transaction& transaction, std::function<void(CommitResult)> callback);
 
@@ -80,6 +85,7 @@ class StoreClient {
  private:
   struct Session;
 
+  void ReadKey(const std::string& key, bool allows_stale, std::function<void(ReadResult)> callback);
   // Wraps `callback` so that it runs on io_context_.
   template <typename Result>
   std::function<void(Result)> BindToContext(std::function<void(Result)> callback) const;

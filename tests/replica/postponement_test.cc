@@ -10,15 +10,20 @@ namespace {
 using std::chrono::milliseconds;
 
 constexpr uint32_t kLeaderId = 1;
+constexpr uint32_t kFollowerId = 2;
+
+CellOptions MakeFollowerOptions() {
+  CellOptions options;
+  options.replica_id = kFollowerId;
+  options.generate_random = [] { return 7; };
+  options.get_unix_time_ms = [] { return 0; };
+  return options;
+}
 
 // The time until the follower campaigns, when `sender_id` claims the cell for `claim_duration`.
 Duration MeasureTimeToCampaign(uint32_t sender_id, Duration claim_duration) {
-  CellOptions options;
-  options.replica_id = 2;
-  options.generate_random = [] { return 7; };
-  options.get_unix_time_ms = [] { return 0; };
   const TimePoint start_time(std::chrono::hours(1));
-  Cell cell(options, start_time);
+  Cell cell(MakeFollowerOptions(), start_time);
   proto::LedgerHead head;
   head.set_format_version(kLedgerFormatVersion);
   head.set_leader_id(kLeaderId);
@@ -43,6 +48,77 @@ TEST(PostponementTest, OnlyTheLeadersClaimsDelayTheElectionAndOnlyWhileTheyLast)
   const Duration postponed = MeasureTimeToCampaign(kLeaderId, kClaimDuration);
   EXPECT_GT(postponed, kClaimDuration);
   EXPECT_LT(postponed, kClaimDuration + timeout);
+}
+
+// A follower of a leader that renews at every tick. Stale reads return `stale_entries_`.
+class StalePollTest : public testing::Test {
+ protected:
+  StalePollTest() {
+    head_.set_format_version(kLedgerFormatVersion);
+    head_.set_leader_id(kLeaderId);
+    head_.set_term(5);
+    head_.set_renewal(1000);
+    RunFor(milliseconds(100), /*is_claimed=*/false);
+  }
+
+  void RunFor(Duration duration, bool is_claimed) {
+    stale_read_count_ = linearizable_read_count_ = 0;
+    for (const TimePoint end_time = now_ + duration; now_ < end_time; now_ += kTickInterval) {
+      head_.set_renewal(head_.renewal() + 1);
+      if (is_claimed) cell_.PostponeElection(now_, kLeaderId);
+      cell_.Tick(now_);
+      const Effects effects = cell_.TakeEffects(now_);
+      write_count_ += effects.store_writes.size();
+      for (const StoreRead& read : effects.store_reads) {
+        ++(read.allows_stale ? stale_read_count_ : linearizable_read_count_);
+        cell_.HandleStoreResult(now_, {read.call_id, StoreResult::Outcome::kOk,
+                                       read.allows_stale ? stale_entries_ : MakeEntries(head_)});
+      }
+    }
+  }
+
+  static std::vector<KeyValue> MakeEntries(const proto::LedgerHead& head) {
+    return {{GetHeadKey(0), head.SerializeAsString()}};
+  }
+
+  TimePoint now_{std::chrono::hours(1)};
+  Cell cell_{MakeFollowerOptions(), now_};
+  proto::LedgerHead head_;
+  std::vector<KeyValue> stale_entries_;
+  size_t stale_read_count_ = 0;
+  size_t linearizable_read_count_ = 0;
+  size_t write_count_ = 0;
+};
+
+TEST_F(StalePollTest, ReadsStaleOnlyWhileTheLeaderClaimsTheCell) {
+  EXPECT_EQ(stale_read_count_, 0);
+  RunFor(milliseconds(1000), /*is_claimed=*/true);
+  EXPECT_GT(stale_read_count_, 0);
+  EXPECT_EQ(linearizable_read_count_, 0);
+  // The claims are lost, and the leader goes on renewing.
+  RunFor(milliseconds(200), /*is_claimed=*/false);
+  RunFor(milliseconds(1000), /*is_claimed=*/false);
+  EXPECT_EQ(stale_read_count_, 0);
+  EXPECT_EQ(write_count_, 0);
+}
+
+TEST_F(StalePollTest, IgnoresAnOlderHeadAndActsOnANewerOne) {
+  proto::LedgerHead handover = head_;
+  handover.set_successor_id(kFollowerId);
+  handover.set_term(4);
+  handover.set_renewal(900);
+  for (const std::vector<KeyValue>& entries : {MakeEntries(handover), {}}) {
+    stale_entries_ = entries;
+    RunFor(milliseconds(1000), /*is_claimed=*/true);
+    EXPECT_EQ(cell_.GetLeaderId(), kLeaderId);
+    EXPECT_EQ(cell_.GetTerm(), 5);
+    EXPECT_EQ(write_count_, 0);
+  }
+  handover.set_term(5);
+  handover.set_renewal(head_.renewal());
+  stale_entries_ = MakeEntries(handover);
+  RunFor(milliseconds(100), /*is_claimed=*/true);
+  EXPECT_EQ(write_count_, 1);
 }
 
 }  // namespace

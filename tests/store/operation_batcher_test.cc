@@ -39,9 +39,9 @@ class OperationBatcherTest : public testing::Test {
 
   std::deque<Call> calls_;
   std::map<std::string, absl::StatusOr<bool>> results_;
-  OperationBatcher batcher_{1, [this](TxnRequest request, auto callback) {
-                              calls_.push_back({std::move(request), std::move(callback)});
-                            }};
+  OperationBatcher batcher_{[this](TxnRequest request, auto callback) {
+    calls_.push_back({std::move(request), std::move(callback)});
+  }};
 };
 
 TEST_F(OperationBatcherTest, SendsTheFirstAtOnceAndMergesThoseThatWait) {
