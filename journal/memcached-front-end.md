@@ -68,13 +68,31 @@ cost for each request as four (18.9 and 18.0 us) and a third of the rate.
 With one connection, 93% of the front end's profile is in the kernel, 61% in the scheduler's wake-up and switch
 paths, and 3% in its own code. Not tried:
 
-- Spinning for the switch's reply would save one wake-up, and take a core from a shared machine.
 - Keeping values in the front end would remove the second hop, and the switch with it.
 - A miss is one meta get, because only that returns the lifetime. Misses that will not be cached could share
   one `gets`, which is cheaper for the origin.
 
 The shared origin connection has two costs. A large item delays the other misses of its worker. And a reply
 cannot wait for its client, so a client that does not receive holds up to 128 items.
+
+## Polling
+
+A worker now polls for up to 200 us before it sleeps, but only if its last wait of the same kind (for a client,
+or for a reply) was that short. So sparse requests poll only for their replies, and a distant origin is not
+polled for. Keys/s, median of three 1 s runs, on a shared machine:
+
+| Case | memcached | Sleeping | Polling |
+|---|---|---|---|
+| 8 reserved cores, 1 connection, `get` | 9,258 | 4,047 | 7,500 |
+| 1 connection, `set` | 9,254 | 4,380 | 8,223 |
+| 1 connection, 100 keys | 467,600 | 314,200 | 359,100 |
+| 256 connections, `get` | 330,000 | 239,600 | 250,900 |
+| 2 cores, 1 connection, `get` | 15,679 | 6,618 | 13,012 |
+| 2 cores with two busy loops on them | 21,737 | 12,829 | 4,146, then 7,795 |
+
+The last row is the cost. A thread that yields to a busy process waits for its whole time slice, while one that
+wakes up preempts it. Suspending the polling for 200 ms after a yield of over 1 ms gave the second figure. Polling is
+on because a host with a spare core is the usual case.
 
 ## A second front end
 

@@ -103,6 +103,10 @@ void AddMemcachedCommand(CLI::App& app, Context& context) {
   command.add_option("--max-connections", arguments->options.max_connection_count, "Client limit")
       ->check(CLI::PositiveNumber);
   command.add_option("--threads", arguments->options.thread_count, "Worker thread count");
+  command
+      .add_option("--busy-poll-us", arguments->options.busy_poll_us,
+                  "Longest poll before a worker sleeps. 0: never poll")
+      ->check(CLI::Range(0, 1'000'000));
   context.SetAction(command, [arguments, &context] { return RunMemcached(*arguments, context); });
 }
 

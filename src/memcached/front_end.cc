@@ -63,9 +63,9 @@ absl::StatusOr<std::unique_ptr<FrontEnd>> FrontEnd::Start(const Allocation& allo
                            OriginLock::Acquire(options.origin_address, server->address_.ToString(),
                                                server->shared_->coherence));
   while (server->workers_.size() < options.thread_count) {
-    CAPSULE_ASSIGN_OR_RETURN(
-        server->workers_.emplace_back(),
-        Worker::Start(options.origin_address, *server->shared_, *server->lock_));
+    CAPSULE_ASSIGN_OR_RETURN(server->workers_.emplace_back(),
+                             Worker::Start(options.origin_address, *server->shared_, *server->lock_,
+                                           std::chrono::microseconds(options.busy_poll_us)));
   }
   server->accept_thread_ = std::jthread(std::bind_front(&FrontEnd::AcceptConnections, server.get()),
                                         options.max_connection_count);

@@ -29,6 +29,9 @@ struct FrontEndOptions {
   uint32_t max_connection_count = 1024;
   // Each has one connection to the origin.
   uint32_t thread_count = 4;
+  // While events follow each other within this time, a worker polls for them instead of sleeping.
+  // See journal/memcached-front-end.md.
+  uint32_t busy_poll_us = 200;
 };
 
 // Thread-safe.

@@ -37,6 +37,7 @@ class OriginConnection {
 
   // Sends the queued requests. Returns false if they wait for a renewal of the lock.
   bool Flush();
+  bool HasPendingRequests() const { return !requests_.empty(); }
   void HandleEvents(uint32_t events);
 
  private:

@@ -10,6 +10,8 @@ namespace capsule::memcached {
 namespace {
 
 constexpr std::chrono::milliseconds kLockPollInterval{10};
+constexpr std::chrono::milliseconds kMaxYieldTime{1};
+constexpr std::chrono::milliseconds kPollSuspensionTime{200};
 
 int GetTimeoutMs(TimePoint deadline) {
   if (deadline == TimePoint::max()) return -1;
@@ -26,9 +28,11 @@ void RefuseConnection(FileDescriptor socket, std::string_view error_line) {
 }
 
 absl::StatusOr<std::unique_ptr<Worker>> Worker::Start(Address origin_address, SharedCache& shared,
-                                                      const OriginLock& lock) {
+                                                      const OriginLock& lock,
+                                                      Duration busy_poll_time) {
   CAPSULE_ASSIGN_OR_RETURN(auto channel, ItemCache::OpenChannel());
-  std::unique_ptr<Worker> worker(new Worker(origin_address, shared, lock, std::move(channel)));
+  std::unique_ptr<Worker> worker(
+      new Worker(origin_address, shared, lock, std::move(channel), busy_poll_time));
   CAPSULE_RETURN_IF_ERROR(worker->poller_.AddReadable(worker->wakeup_.get(), &worker->wakeup_));
   CAPSULE_RETURN_IF_ERROR(
       worker->poller_.AddReadable(worker->cache_.channel().GetFileDescriptor(), &worker->cache_));
@@ -37,8 +41,9 @@ absl::StatusOr<std::unique_ptr<Worker>> Worker::Start(Address origin_address, Sh
 }
 
 Worker::Worker(Address origin_address, SharedCache& shared, const OriginLock& lock,
-               std::unique_ptr<Channel> channel)
-    : cache_(shared, lock, std::move(channel)),
+               std::unique_ptr<Channel> channel, Duration busy_poll_time)
+    : busy_poll_time_(busy_poll_time),
+      cache_(shared, lock, std::move(channel)),
       origin_(origin_address, lock, shared.coherence, cache_, poller_),
       context_{shared, lock, cache_, origin_},
       wakeup_(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK)) {}
@@ -67,8 +72,28 @@ void Worker::Run() {
   }
 }
 
-void Worker::DispatchEvents(int timeout_ms) {
+// A sleep and its wake-up take longer than a round trip to the switch.
+std::span<const epoll_event> Worker::WaitForEvents(int timeout_ms) {
+  if (timeout_ms == 0) return poller_.Wait(0);
+  const bool awaits_reply = cache_.channel().GetPendingCount() > 0 || origin_.HasPendingRequests();
+  bool& was_short = was_wait_short_[awaits_reply ? 1 : 0];
+  TimePoint now = Clock::now();
+  const TimePoint poll_end = now + busy_poll_time_;
+  while (was_short && now >= poll_resume_time_ && now < poll_end) {
+    if (const auto events = poller_.Wait(0); !events.empty()) return events;
+    std::this_thread::yield();
+    // A thread that sleeps can preempt a busy process, and one that yields waits for its time
+    // slice.
+    const TimePoint yield_time = std::exchange(now, Clock::now());
+    if (now - yield_time > kMaxYieldTime) poll_resume_time_ = now + kPollSuspensionTime;
+  }
   const std::span<const epoll_event> events = poller_.Wait(timeout_ms);
+  was_short = Clock::now() < poll_end;
+  return events;
+}
+
+void Worker::DispatchEvents(int timeout_ms) {
+  const std::span<const epoll_event> events = WaitForEvents(timeout_ms);
   cache_.Refresh();
   bool has_capsule_work =
       cache_.channel().GetNextDeadline().value_or(TimePoint::max()) <= Clock::now();

@@ -21,7 +21,8 @@ class Worker {
  public:
   // `shared` and `lock` must outlive the worker.
   static absl::StatusOr<std::unique_ptr<Worker>> Start(Address origin_address, SharedCache& shared,
-                                                       const OriginLock& lock);
+                                                       const OriginLock& lock,
+                                                       Duration busy_poll_time);
   // Closes every connection.
   ~Worker();
 
@@ -30,13 +31,19 @@ class Worker {
 
  private:
   Worker(Address origin_address, SharedCache& shared, const OriginLock& lock,
-         std::unique_ptr<Channel> channel);
+         std::unique_ptr<Channel> channel, Duration busy_poll_time);
 
   void Run();
+  std::span<const epoll_event> WaitForEvents(int timeout_ms);
   void DispatchEvents(int timeout_ms);
   void StartSessions();
   void AdvanceSessions();
 
+  const Duration busy_poll_time_;
+  // Whether the last wait ended within busy_poll_time_: [0] for a client, and [1] for a reply.
+  std::array<bool, 2> was_wait_short_{};
+  // Polling is suspended until then, because another process kept the core.
+  TimePoint poll_resume_time_;
   Poller poller_;
   ItemCache cache_;
   OriginConnection origin_;
