@@ -19,7 +19,10 @@ using std::chrono::seconds;
 
 constexpr uint64_t kSizeStream = 0;
 constexpr uint64_t kFirstWorkerStream = 100;
-constexpr size_t kSetupThreadCount = 32;
+// Tenants that are created together are placed in any order, so they must be a small part of all.
+constexpr size_t kTenantsPerSetupThread = 64;
+constexpr size_t kMinSetupThreadCount = 32;
+constexpr size_t kMaxSetupThreadCount = 256;
 constexpr size_t kProgressTenantCount = 2000;
 // How far above the mean the load of the busiest worker may be, at the start and later.
 constexpr double kInitialImbalance = 0.02;
@@ -33,7 +36,8 @@ constexpr seconds kControlTimeout{30};
 
 void RunInParallel(size_t count, const std::function<void(size_t)>& function) {
   std::atomic<size_t> next_index = 0;
-  std::vector<std::jthread> threads(std::min(count, kSetupThreadCount));
+  std::vector<std::jthread> threads(std::clamp(
+      count / kTenantsPerSetupThread, std::min(count, kMinSetupThreadCount), kMaxSetupThreadCount));
   for (std::jthread& thread : threads) {
     thread = std::jthread([&] {
       for (size_t index = 0; (index = next_index++) < count;) function(index);
