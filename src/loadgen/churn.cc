@@ -10,8 +10,9 @@ namespace {
 constexpr uint64_t kRandomStream = 1;
 // No change starts at the end of a churn window, so that few spill into the baseline one.
 constexpr int64_t kActiveWindowNs = kWindowNs * 9 / 10;
-// Enough threads to keep the schedule when each change takes this long.
-constexpr double kCoveredLatencyS = 0.15;
+// Enough threads to keep the schedule through an allocator failover. With fewer, the changes that
+// wait for one cell would delay those of every other.
+constexpr double kCoveredLatencyS = 1;
 
 }  // namespace
 
@@ -40,7 +41,7 @@ void Churn::Run() {
   double max_rate = 0;
   for (const Phase& phase : state_.workload.phases) max_rate = std::max(max_rate, phase.churn.rate);
   std::vector<std::jthread> threads(
-      std::clamp(max_rate * rate_factor_ * kCoveredLatencyS, 16., 512.));
+      std::clamp(max_rate * rate_factor_ * kCoveredLatencyS, 16., 4096.));
   for (std::jthread& thread : threads) {
     thread = std::jthread([this] {
       while (std::optional<ScheduledChange> change = TakeNextChange()) {
