@@ -19,6 +19,8 @@ struct TrafficCost {
 constexpr TrafficCost kWorkerCost = {0.6e-6, 20e-6};
 constexpr TrafficCost kSwitchCost = {0.3e-6, 23e-6};
 
+// Of a switch besides its traffic, in cores: leases, heartbeats, reports and probes.
+constexpr double kIdleSwitchLoad = 0.008;
 constexpr double kTargetLoadPerWorker = 0.6;
 // Below this a core that never idles is a waste.
 constexpr double kMinLoadForDedicatedCore = 0.3;
@@ -101,7 +103,7 @@ ThreadPlan PlanThreads(const Workload& workload, uint32_t switch_count, std::vec
   plan.control_cores.assign(cores.begin(), cores.begin() + control_core_count);
   cores.erase(cores.begin(), cores.begin() + control_core_count);
 
-  const double worker_fraction = load > 0 ? load / (load + switch_load) : 0;
+  const double worker_fraction = load / (load + switch_load + kIdleSwitchLoad * switch_count);
   const uint32_t core_limit = std::max<uint32_t>(std::lround(cores.size() * worker_fraction), 1);
   const uint32_t automatic_count = std::clamp<double>(std::ceil(load / kTargetLoadPerWorker), 1,
                                                       std::min(core_limit, workload.tenants.count));
