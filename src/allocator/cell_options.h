@@ -30,8 +30,8 @@ struct CellOptions {
   // Drains and lost allocations may use the other cells.
   uint32_t cell_count = 1;
   uint32_t replica_id = 0;
-  // This replica's position in the cell's order of preferred leaders, from 0. Use
-  // (replica index + cell) % replica count, which spreads the cells over the replicas.
+  // This replica's position in the cell's order of preferred leaders, from 0. Use another
+  // order for each cell, which spreads the cells over the replicas.
   uint32_t election_rank = 0;
   // Registered by the first leader that the cell ever has.
   std::vector<proto::SwitchSpec> initial_switches;

@@ -89,8 +89,12 @@ absl::StatusOr<WatchUpdate> AllocationMirror::Subscription::TakeChanges() {
   return update;
 }
 
-AllocationMirror::AllocationMirror(asio::io_context& io_context, CellRouter& router)
-    : io_context_(io_context), router_(router), cells_(router.cell_count()) {
+AllocationMirror::AllocationMirror(asio::io_context& io_context, CellRouter& router,
+                                   TenantCallback on_tenant)
+    : io_context_(io_context),
+      router_(router),
+      on_tenant_(std::move(on_tenant)),
+      cells_(router.cell_count()) {
   SpawnTask(io_context, RepeatForever(seconds(1), [this] { DropOldTombstones(); }));
 }
 
@@ -144,13 +148,15 @@ void AllocationMirror::ApplyAllocation(uint32_t cell, proto::Allocation allocati
   const AllocationId id = allocation.id();
   Entry& entry = entries_[id];
   if (entry.allocation && entry.allocation->revision() >= allocation.revision()) return;
+  const bool is_new = !entry.allocation || IsDeleted(*entry.allocation);
   entry = {std::make_shared<const proto::Allocation>(std::move(allocation)), cell};
   const bool is_deleted = IsDeleted(*entry.allocation);
   if (is_deleted) tombstones_.emplace_back(Clock::now() + kTombstoneLifetime, id);
+  if (is_new && !is_deleted) on_tenant_(entry.allocation->tenant());
   for (const uint32_t topic : {kAllTenants, entry.allocation->tenant_id()}) {
     if (is_deleted) {
       EraseFromIndex(live_ids_, topic, id);
-    } else {
+    } else if (is_new) {
       live_ids_[topic].insert(id);
     }
     const auto subscriptions = subscriptions_.find(topic);

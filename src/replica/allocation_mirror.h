@@ -56,7 +56,10 @@ class AllocationMirror {
     asio::steady_timer timer_;
   };
 
-  AllocationMirror(asio::io_context& io_context, CellRouter& router);
+  using TenantCallback = std::function<void(const std::string& tenant_name)>;
+
+  // `on_tenant` gets the tenant of each allocation that is new to the mirror.
+  AllocationMirror(asio::io_context& io_context, CellRouter& router, TenantCallback on_tenant);
 
   void ApplyChanges(proto::ChangeBatch batch);
 
@@ -116,6 +119,7 @@ class AllocationMirror {
 
   asio::io_context& io_context_;
   CellRouter& router_;
+  const TenantCallback on_tenant_;
   std::vector<CellState> cells_;
   // A deleted allocation stays for a while, so that a delayed batch cannot bring it back.
   absl::flat_hash_map<AllocationId, Entry> entries_;

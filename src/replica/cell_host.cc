@@ -41,7 +41,10 @@ allocator::CellOptions MakeCellOptions(const Fleet& fleet, uint32_t own_id, uint
 
 uint32_t GetElectionRank(const Fleet& fleet, uint32_t replica_id, uint32_t cell) {
   const auto replica = std::ranges::find(fleet.allocators, replica_id, &AllocatorConfig::id);
-  return (replica - fleet.allocators.begin() + cell) % fleet.allocators.size();
+  const uint32_t replica_count = fleet.allocators.size();
+  const uint32_t rank = (replica - fleet.allocators.begin() + cell) % replica_count;
+  // The order of the others rotates, so that they share the cells of a replica that fails.
+  return rank == 0 ? 0 : 1 + (rank - 1 + cell / replica_count) % (replica_count - 1);
 }
 
 CellHost::CellHost(const Fleet& fleet, asio::io_context& bus_context, const ReplicaBus& bus,

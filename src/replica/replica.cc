@@ -13,7 +13,7 @@ namespace {
 constexpr Duration kCompactionInterval = std::chrono::seconds(10);
 constexpr Duration kStoreLeaderInterval = std::chrono::seconds(1);
 // Not a multiple of 3 or 5, so that the cells that one replica leads use every thread.
-constexpr uint32_t kMaxCellThreadCount = 8;
+constexpr uint32_t kMaxCellThreadCount = 4;
 constexpr Duration kInProcessCallTimeout = std::chrono::seconds(2);
 
 Caller MakeOperatorCaller() { return {true, nullptr, Clock::now() + kInProcessCallTimeout}; }
@@ -112,8 +112,8 @@ void Replica::CreateComponents() {
                 std::bind_front(&Replica::PostChanges, this));
   balancer_.emplace(bus_loop_.io_context(), fleet, *bus_, *host_);
   router_.emplace(io_context_, fleet, *host_, *bus_);
-  mirror_.emplace(io_context_, *router_);
   tenants_.emplace(io_context_, *store_, fleet);
+  mirror_.emplace(io_context_, *router_, std::bind_front(&TenantDirectory::Prefetch, &*tenants_));
   switches_.emplace(fleet, *router_);
   relay_.emplace(*router_, *bus_);
   allocation_api_.emplace(*router_, *tenants_, *switches_, *mirror_, *relay_, pool_);

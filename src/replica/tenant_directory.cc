@@ -21,6 +21,9 @@ constexpr Duration kPollInterval = milliseconds(150);
 constexpr Duration kCacheLease = milliseconds(250);
 // kCacheLease on any clock is less than this on any other.
 constexpr Duration kCacheLeaseWait = kCacheLease * 112 / 100;
+// Half of the read slots, so that calls keep the rest.
+constexpr uint32_t kMaxPrefetchTaskCount = 16;
+constexpr Duration kPrefetchTimeout = milliseconds(1000);
 constexpr uint32_t kReservedIdCount = 64;
 constexpr int kRememberedRequestCount = 8;
 
@@ -141,6 +144,23 @@ ResultTask<TenantRecordPointer> TenantDirectory::Find(std::string name, TimePoin
   const auto pointer = std::make_shared<const proto::TenantRecord>(std::move(record));
   if (generation == cache_generation_) cache_[name] = pointer;
   co_return pointer;
+}
+
+void TenantDirectory::Prefetch(const std::string& name) {
+  if (cache_.contains(name)) return;
+  prefetch_names_.push_back(name);
+  if (prefetch_task_count_ == kMaxPrefetchTaskCount) return;
+  ++prefetch_task_count_;
+  SpawnTask(io_context_, LoadPrefetchedRecords());
+}
+
+Task<void> TenantDirectory::LoadPrefetchedRecords() {
+  while (!prefetch_names_.empty()) {
+    std::string name = std::move(prefetch_names_.front());
+    prefetch_names_.pop_front();
+    (co_await Find(std::move(name), Clock::now() + kPrefetchTimeout)).IgnoreError();
+  }
+  --prefetch_task_count_;
 }
 
 ResultTask<TenantRecordPointer> TenantDirectory::FindOrCreate(std::string name,
