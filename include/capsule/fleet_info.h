@@ -59,6 +59,8 @@ struct SwitchInfo {
   std::vector<uint32_t> used_blocks{};
   double packets_per_s = 0;
   CapsuleCounts counters{};
+  // Why an allocation cannot leave this draining switch. Empty unless the drain is blocked.
+  std::string drain_blocked_reason{};
 };
 
 struct FleetEventInfo {

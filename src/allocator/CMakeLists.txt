@@ -3,7 +3,7 @@ capsule_add_library(capsule_allocator
           change_handler.cc context.cc election.cc encoded_fields.cc encoded_layout.cc
           importer.cc leader.cc ledger.cc ledger_format.cc
           lifecycle.cc maintenance.cc move_coordinator.cc move_protocol.cc placer.cc publisher.cc
-          queries.cc records.cc request_log.cc result_store.cc
+          queries.cc records.cc relocator.cc request_log.cc result_store.cc
           scheduler.cc switch_monitor.cc switch_session.cc
           traffic.cc validation.cc verifier.cc witness_manager.cc
   DEPENDS capsule_base capsule_placement capsule_proto)

@@ -92,6 +92,7 @@ void CellState::ReplaceSwitch(SwitchId switch_id, std::optional<proto::SwitchRec
     UpdateAdmission(switch_id);
   } else {
     switches_.Erase(switch_id);
+    draining_switch_ids_.erase(switch_id);
     healthy_switch_ids_.erase(switch_id);
   }
   uncommitted_switch_ids_.insert(switch_id);
@@ -269,6 +270,11 @@ void CellState::UpdateAdmission(SwitchId switch_id) {
                                   !holds_.contains(switch_id);
   memory_.SetSwitch(switch_id, record.spec().rack(), accepts_placements);
   if (accepts_placements) ++release_count_;
+  if (record.state() == proto::SWITCH_STATE_UP && record.draining()) {
+    draining_switch_ids_.insert(switch_id);
+  } else {
+    draining_switch_ids_.erase(switch_id);
+  }
 }
 
 void CellState::ObservePolicy(const proto::Tenant& tenant, uint64_t revision) {

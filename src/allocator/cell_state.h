@@ -43,6 +43,8 @@ class CellState {
   const proto::CellRecord& cell() const { return cell_; }
   bool IsHalted() const { return !cell_.halt_reason().empty(); }
   const placement::SwitchTable<proto::SwitchRecord>& switches() const { return switches_; }
+  // Those that are up and being drained.
+  const std::set<SwitchId>& draining_switch_ids() const { return draining_switch_ids_; }
   // Rises with each change of `switches`.
   uint64_t switch_change_count() const { return switch_change_count_; }
   const proto::SwitchRecord* FindSwitch(SwitchId switch_id) const {
@@ -139,6 +141,7 @@ class CellState {
   std::multiset<SwitchId> uncommitted_switch_ids_;
   absl::btree_multiset<AllocationId> uncommitted_allocation_ids_;
   absl::flat_hash_set<SwitchId> healthy_switch_ids_;
+  std::set<SwitchId> draining_switch_ids_;
   std::map<SwitchId, AllocationId> holds_;
   uint64_t release_count_ = 0;
   AllocationIdSet woken_ids_;

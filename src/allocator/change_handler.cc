@@ -194,9 +194,7 @@ AttemptResult ChangeHandler::OfferToCell(const PendingChange& change, Record rec
                      "allocation {:x} cannot move to cell {}: {}", record.id(),
                      change.request.destination_cell(), obstacle);
   }
-  proto::MoveRecord& move = BeginMove(record);
-  move.set_peer_cell(change.request.destination_cell());
-  *move.mutable_tables() = tables;
+  proto::MoveRecord& move = BeginExport(record, change.request.destination_cell(), tables);
   if (change.request.move().has_switch_id()) {
     move.set_requested_switch_id(change.request.move().switch_id());
   }

@@ -26,6 +26,7 @@ void Importer::Advance(const Record& record) {
 
 void Importer::HandleMessage(const Message& message) {
   if (message.kind() == Message::KIND_OFFER) {
+    make_room_deadline_ = context_.now + 2 * kCellResendInterval;
     HandleOffer(message);
     return;
   }
@@ -53,7 +54,7 @@ void Importer::HandleOffer(const Message& offer) {
   if (previous && (IsOwned(*previous) || previous->has_move() || !previous->revoked().empty())) {
     return;
   }
-  absl::StatusOr<proto::Residency> destination = PlanDestination(offer.record());
+  auto destination = PlanDestination(offer);
   if (!destination.ok()) {
     Message refusal = MakeReply(Message::KIND_REFUSED, offer);
     refusal.set_reason(
@@ -61,6 +62,7 @@ void Importer::HandleOffer(const Message& offer) {
     SendAfterCommit(context_, ledger_, std::move(refusal));
     return;
   }
+  if (!*destination) return;
   Record record = offer.record();
   record.set_ownership(Record::OWNERSHIP_IMPORTING);
   record.clear_primary();
@@ -69,23 +71,31 @@ void Importer::HandleOffer(const Message& offer) {
   proto::MoveRecord& move = *record.mutable_move();
   move.set_peer_cell(offer.from_cell());
   *move.mutable_peer() = offer.record().primary().host();
-  *move.mutable_destination() = *std::move(destination);
+  *move.mutable_destination() = **std::move(destination);
   if (previous && previous->has_forwarding_cell()) {
     record.set_forwarding_cell(previous->forwarding_cell());
   }
   state_.StoreAllocation(std::move(record));
 }
 
-absl::StatusOr<proto::Residency> Importer::PlanDestination(const Record& offered) const {
+absl::StatusOr<std::optional<proto::Residency>> Importer::PlanDestination(const Message& offer) {
+  const Record& offered = offer.record();
   if (state_.cell().recovering()) return absl::UnavailableError("a recovery is in progress");
   const proto::MoveRecord& move = offered.move();
   CAPSULE_ASSIGN_OR_RETURN(placement::Demand demand, MakeDemand(state_, offered, move.tables()));
   demand.may_move_neighbor = false;
   if (move.has_requested_switch_id()) demand.switch_id = move.requested_switch_id();
-  CAPSULE_ASSIGN_OR_RETURN(const placement::Plan plan,
-                           placement::PlanCreate(state_.memory(), demand));
-  return state_.MakeResidency(plan.switch_id, move.version(),
-                              EncodeLayout(move.tables(), plan.layout));
+  const auto plan = placement::PlanCreate(state_.memory(), demand);
+  if (plan.ok()) {
+    return state_.MakeResidency(plan->switch_id, move.version(),
+                                EncodeLayout(move.tables(), plan->layout));
+  }
+  // The deadline ends the series if the source cell has given up and sends the offer no more.
+  const auto handle_again = [this, offer] {
+    if (context_.now < make_room_deadline_) HandleOffer(offer);
+  };
+  if (move.may_make_room() && relocator_.MakeRoom(demand, handle_again)) return std::nullopt;
+  return plan.status();
 }
 
 void Importer::EndImport(Record record, const Message& message) {
@@ -110,7 +120,7 @@ void Importer::TakeOwnership(const proto::Residency& destination, const Message&
   requests_.ImportResults(commit);
   Record record = commit.record();
   record.set_ownership(Record::OWNERSHIP_OWNED);
-  record.set_state(proto::ALLOCATION_STATE_SERVING);
+  if (!record.move().has_no_contents()) record.set_state(proto::ALLOCATION_STATE_SERVING);
   record.set_revision(CellState::GetNextRevision(record));
   *record.mutable_primary() = destination;
   record.clear_move();

@@ -6,14 +6,20 @@
 #include <map>
 
 #include "allocator/move_protocol.h"
+#include "allocator/relocator.h"
 #include "allocator/request_log.h"
 
 namespace capsule::allocator {
 
 class Importer {
  public:
-  Importer(Context& context, Ledger& ledger, CellState& state, RequestLog& requests)
-      : context_(context), ledger_(ledger), state_(state), requests_(requests) {}
+  Importer(Context& context, Ledger& ledger, CellState& state, RequestLog& requests,
+           Relocator& relocator)
+      : context_(context),
+        ledger_(ledger),
+        state_(state),
+        requests_(requests),
+        relocator_(relocator) {}
 
   // Tells the source cell about the destination, on a change and periodically. `record` is current
   // and is being imported.
@@ -29,7 +35,8 @@ class Importer {
   };
 
   void HandleOffer(const proto::CellMessage& offer);
-  absl::StatusOr<proto::Residency> PlanDestination(const Record& offered) const;
+  // Absent while other allocations move to make room.
+  absl::StatusOr<std::optional<proto::Residency>> PlanDestination(const proto::CellMessage& offer);
   // Ends an import, with a commit or an abort.
   void EndImport(Record record, const proto::CellMessage& message);
   void TakeOwnership(const proto::Residency& destination, const proto::CellMessage& commit);
@@ -39,7 +46,9 @@ class Importer {
   Ledger& ledger_;
   CellState& state_;
   RequestLog& requests_;
+  Relocator& relocator_;
   std::map<AllocationId, LastReport> last_reports_;
+  TimePoint make_room_deadline_;
 };
 
 }  // namespace capsule::allocator

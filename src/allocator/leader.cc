@@ -31,9 +31,10 @@ Leader::Leader(Context& context, proto::LedgerHead head)
       monitor_(context, ledger_, publisher_, state_),
       lifecycle_(context, state_, requests_),
       moves_(context, ledger_, state_, requests_, lifecycle_),
-      importer_(context, ledger_, state_, requests_),
+      relocator_(context, state_, requests_),
+      importer_(context, ledger_, state_, requests_, relocator_),
       scheduler_(context, state_, requests_),
-      maintenance_(context, state_, requests_),
+      maintenance_(context, state_),
       administration_(context, ledger_, state_, requests_, monitor_, lifecycle_),
       verifier_(context, ledger_, state_) {
   StartLoad();
@@ -53,10 +54,11 @@ void Leader::Tick() {
   scheduler_.Tick();
   requests_.Tick();
   verifier_.Tick();
-  // Maintenance must not see an allocation whose switch has just been declared down.
+  // The Relocator must not see an allocation whose switch has just been declared down.
   RunWorkList();
   if (!IsActive()) return;
   administration_.Tick();
+  relocator_.Tick();
   maintenance_.Tick();
   moves_.Tick();
   RunWorkList();
@@ -156,11 +158,13 @@ void Leader::RunWorkList() {
   }
   for (const AllocationId id : advanced_ids) {
     const RecordPointer record = state_.allocations().Find(id);
-    if (!record || !IsBusy(*record)) scheduler_.Resume(id);
+    if (record && IsBusy(*record)) continue;
+    relocator_.Resume(id);
+    scheduler_.Resume(id);
   }
   // Freed memory goes first to lost allocations, then to the queue, then to new requests.
   if (std::exchange(seen_release_count_, state_.release_count()) != state_.release_count()) {
-    maintenance_.PlaceLostAllocations();
+    relocator_.PlaceLostAllocations();
   }
   scheduler_.ServeQueue();
 }
@@ -244,7 +248,8 @@ proto::CellResponse Leader::DescribeCell(bool include_events) {
   status.set_queued_request_count(scheduler_.queued_count());
   status.set_halt_reason(state_.cell().halt_reason());
   for (const auto& [switch_id, record] : state_.switches()) {
-    *status.add_switches() = DescribeSwitch(state_, record);
+    proto::SwitchStatus& switch_status = *status.add_switches() = DescribeSwitch(state_, record);
+    switch_status.set_drain_blocked_reason(relocator_.DescribeBlockedDrain(switch_id));
   }
   if (include_events) {
     status.mutable_recent_events()->Add(context_.recent_events.begin(),

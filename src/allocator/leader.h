@@ -63,6 +63,7 @@ class Leader {
   SwitchMonitor monitor_;
   Lifecycle lifecycle_;
   MoveCoordinator moves_;
+  Relocator relocator_;
   Importer importer_;
   Scheduler scheduler_;
   Maintenance maintenance_;

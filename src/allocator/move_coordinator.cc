@@ -79,7 +79,11 @@ void MoveCoordinator::HandleMessage(const Message& message) {
     return;
   }
   if (!IsOwned(*record)) return;
-  if (message.kind() == Message::KIND_REFUSED) {
+  if (record->move().has_no_contents() && message.kind() == Message::KIND_ACTIVATED) {
+    GetProgress(*record).resend_time = context_.now;
+    return Commit(*record, 0);
+  }
+  if (message.kind() == Message::KIND_REFUSED || record->move().has_no_contents()) {
     // With a peer, another copy of the offer was accepted and the source may be sending.
     if (!record->move().has_peer()) Resume(*record, absl::ResourceExhaustedError(message.reason()));
     return;
@@ -126,7 +130,7 @@ void MoveCoordinator::ResendToPeerCell(const Record& record, Progress& progress)
 
 void MoveCoordinator::AdvanceOffer(const Record& record, const Progress& progress) {
   // The source has not been told to send, so the other cell cannot be serving.
-  if (!state_.IsLive(record.primary())) {
+  if (record.has_primary() && !state_.IsLive(record.primary())) {
     lifecycle_.DeclareLost(record, lifecycle_.DescribeFailure(record.primary()));
   } else if (context_.now >= progress.deadline) {
     Resume(record, MakeError(absl::StatusCode::kAborted, "cell {} did not answer; nothing changed",
@@ -198,11 +202,14 @@ void MoveCoordinator::Commit(Record record, uint32_t pause_us) {
 }
 
 void MoveCoordinator::Resume(Record record, const absl::Status& status) {
-  context_.RecordEvent("move_aborted", "allocation {:x} stays on switch {}: {}", record.id(),
-                       record.primary().host().switch_id(), GetMessage(status));
+  // The Relocator asks one cell after another, and reports only if all refuse.
+  if (record.has_primary() && (record.has_operation() || !absl::IsResourceExhausted(status))) {
+    context_.RecordEvent("move_aborted", "allocation {:x} stays on switch {}: {}", record.id(),
+                         record.primary().host().switch_id(), GetMessage(status));
+  }
   RevokeDestination(record, false);
   record.clear_move();
-  FailOperation(record, status);
+  if (record.has_primary()) FailOperation(record, status);
   state_.StoreAllocation(std::move(record));
 }
 

@@ -10,6 +10,7 @@ MessageKind ObserveDestination(CellState& state, const Record& record) {
     return state.IsFenced(move.destination()) ? proto::CellMessage::KIND_FENCED
                                               : proto::CellMessage::KIND_DOWN;
   }
+  if (move.has_no_contents()) return proto::CellMessage::KIND_ACTIVATED;
   const proto::PlacementStatus* status = state.FindStatus(record.id(), move.destination());
   if (status == nullptr) return proto::CellMessage::KIND_RECEIVING;
   if (status->phase() == proto::PlacementStatus::PHASE_SERVING &&

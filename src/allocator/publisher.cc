@@ -12,7 +12,8 @@ Residencies ListPlacedResidencies(const Record* record) {
   Residencies residencies;
   if (record == nullptr) return residencies;
   if (record->has_primary()) residencies.push_back(&record->primary());
-  if (record->move().has_destination()) residencies.push_back(&record->move().destination());
+  const proto::MoveRecord& move = record->move();
+  if (move.has_destination() && !move.has_no_contents()) residencies.push_back(&move.destination());
   return residencies;
 }
 

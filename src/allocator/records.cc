@@ -129,10 +129,18 @@ void BeginResizeInPlace(Record& record, const Tables& tables,
 }
 
 proto::MoveRecord& BeginMove(Record& record) {
-  record.set_state(proto::ALLOCATION_STATE_MOVING);
+  if (record.has_primary()) record.set_state(proto::ALLOCATION_STATE_MOVING);
   record.set_last_version(record.last_version() + 1);
   record.mutable_move()->set_version(record.last_version());
   return *record.mutable_move();
+}
+
+proto::MoveRecord& BeginExport(Record& record, uint32_t cell, const Tables& tables) {
+  proto::MoveRecord& move = BeginMove(record);
+  move.set_peer_cell(cell);
+  *move.mutable_tables() = tables;
+  move.set_has_no_contents(!record.has_primary());
+  return move;
 }
 
 void BeginDeletion(Record& record) {

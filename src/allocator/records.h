@@ -63,6 +63,8 @@ bool HasMoreRows(const Tables& tables, const Tables& other);
 void BeginResizeInPlace(Record& record, const Tables& tables, const placement::BlockLayout& blocks);
 // Starts a move with a new version. The caller sets the destination.
 proto::MoveRecord& BeginMove(Record& record);
+// Starts a move to `cell`, where the allocation will hold `tables`. It may be lost.
+proto::MoveRecord& BeginExport(Record& record, uint32_t cell, const Tables& tables);
 // Starts the deletion. The record is erased once its revocations are complete.
 void BeginDeletion(Record& record);
 // If the operation rotates the token: shows clients the new one, and starts the old one's grace

@@ -3,7 +3,6 @@
 #include <absl/strings/str_cat.h>
 
 #include <algorithm>
-#include <ranges>
 #include <utility>
 
 #include "allocator/validation.h"
@@ -169,11 +168,7 @@ void RequestLog::Abandon(const std::string& key, const proto::CellResponse& resp
 }
 
 void RequestLog::ExportResults(AllocationId id, proto::CellMessage& message) const {
-  std::vector<proto::RequestResult> results = results_.ListResults(id, kMaxExportedResults);
-  message.set_results_complete_since_unix_ms(results.size() == kMaxExportedResults
-                                                 ? context_.options.get_unix_time_ms()
-                                                 : results_.GetCompleteSinceUnixMs());
-  for (auto& result : std::views::reverse(results)) *message.add_results() = std::move(result);
+  results_.ExportResults(id, kMaxExportedResults, message);
 }
 
 void RequestLog::ImportResults(const proto::CellMessage& message) {
@@ -197,13 +192,13 @@ RequestLog::InProgress RequestLog::TakeInProgress(const std::string& key) {
 
 bool RequestLog::MayHaveDroppedResult(const RequestIdentity& identity,
                                       const proto::AllocationRecord* record) const {
-  const int64_t complete_since_unix_ms =
-      std::max(results_.GetCompleteSinceUnixMs(),
+  // The record's time may be recent, and an allowance for skew would then refuse new requests.
+  const int64_t min_unix_ms =
+      std::max(results_.GetCompleteSinceUnixMs() + kMaxClockSkewMs,
                record == nullptr ? 0 : record->results_complete_since_unix_ms());
   // A time in the future came from a wrong clock, and would refuse every request until then.
-  return identity.first_attempt_unix_ms != 0 &&
-         identity.first_attempt_unix_ms < complete_since_unix_ms + kMaxClockSkewMs &&
-         complete_since_unix_ms < context_.options.get_unix_time_ms() + kMaxClockSkewMs;
+  return identity.first_attempt_unix_ms != 0 && identity.first_attempt_unix_ms < min_unix_ms &&
+         min_unix_ms < context_.options.get_unix_time_ms() + 2 * kMaxClockSkewMs;
 }
 
 }  // namespace capsule::allocator

@@ -28,6 +28,7 @@ absl::Status ResultStore::Load(std::vector<std::string> pages) {
     FieldReader field(page.bytes);
     bool is_intact = true;
     while (is_intact && field.ReadField()) {
+      // `number` precedes the results.
       if (field.number() == proto::ResultPage::kResultsFieldNumber) {
         is_intact = IndexResult(field.bytes());
       } else if (field.number() == proto::ResultPage::kNumberFieldNumber) {
@@ -77,17 +78,24 @@ std::optional<proto::RequestResult> ResultStore::Find(std::string_view key) cons
   return ParseResult(entries_[number->second - first_entry_number_]);
 }
 
-std::vector<proto::RequestResult> ResultStore::ListResults(AllocationId id,
-                                                           size_t max_count) const {
-  std::vector<proto::RequestResult> results;
+void ResultStore::ExportResults(AllocationId id, size_t max_count,
+                                proto::CellMessage& message) const {
   const auto newest = newest_entry_numbers_.find(id);
   uint64_t number = newest == newest_entry_numbers_.end() ? 0 : newest->second;
-  while (number >= first_entry_number_ && results.size() < max_count) {
+  auto& results = *message.mutable_results();
+  while (number >= first_entry_number_ && std::cmp_less(results.size(), max_count)) {
     const Entry& entry = entries_[number - first_entry_number_];
-    results.push_back(ParseResult(entry));
+    results.Add(ParseResult(entry));
     number = entry.previous_number;
   }
-  return results;
+  std::reverse(results.pointer_begin(), results.pointer_end());
+  message.set_results_complete_since_unix_ms(GetCompleteSinceUnixMs());
+  if (number < first_entry_number_) return;
+  // The newest result that is left out is older than the page after its own.
+  const auto next_page = std::ranges::upper_bound(
+      pages_, entries_[number - first_entry_number_].page_number, {}, &Page::number);
+  message.set_results_complete_since_unix_ms(
+      next_page == pages_.end() ? context_.options.get_unix_time_ms() : next_page->start_unix_ms);
 }
 
 int64_t ResultStore::GetCompleteSinceUnixMs() const {
@@ -112,7 +120,7 @@ void ResultStore::StartPage(size_t first_result_size, Mutation& mutation) {
 }
 
 bool ResultStore::IndexResult(std::string_view result) {
-  Entry entry{.result = result, .key = {}};
+  Entry entry{.result = result, .key = {}, .page_number = pages_.back().number};
   FieldReader field(result);
   while (field.ReadField()) {
     if (field.number() == proto::RequestResult::kRequestKeyFieldNumber) {

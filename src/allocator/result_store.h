@@ -34,8 +34,9 @@ class ResultStore {
 
   bool Contains(std::string_view key) const { return entry_numbers_.contains(key); }
   std::optional<proto::RequestResult> Find(std::string_view key) const;
-  // The newest `max_count` results of requests that named the allocation, newest first.
-  std::vector<proto::RequestResult> ListResults(AllocationId id, size_t max_count) const;
+  // Sets `results` and `results_complete_since_unix_ms`: the newest `max_count` results of requests
+  // that named the allocation, oldest first.
+  void ExportResults(AllocationId id, size_t max_count, proto::CellMessage& message) const;
 
   // Every result from this time on is kept. 0 until a page has been dropped.
   int64_t GetCompleteSinceUnixMs() const;
@@ -53,6 +54,7 @@ class ResultStore {
     std::string_view result;
     std::string_view key;
     AllocationId allocation_id = 0;
+    uint64_t page_number = 0;
     // Of the allocation's previous entry. 0, or a dropped one: there is none.
     uint64_t previous_number = 0;
   };

@@ -94,6 +94,7 @@ Json ToJson(const SwitchInfo& info) {
           {"node_address", info.spec.node_address},
           {"state", GetHealthName(info.state)},
           {"draining", info.draining},
+          {"drain_blocked_reason", info.drain_blocked_reason},
           {"incarnation", fmt::format("{:016x}", info.incarnation)},
           {"allocation_count", info.allocation_count},
           {"requested_words", info.requested_words},

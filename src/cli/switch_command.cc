@@ -63,9 +63,11 @@ absl::StatusOr<SwitchInfo> WaitUntilEmpty(Context& context, Client& client, Swit
     if (Clock::now() > stall_deadline) {
       return MakeError(
           absl::StatusCode::kDeadlineExceeded,
-          "switch {0} still holds {1} allocations and keeps draining; add memory that "
-          "meets their rack constraints, or end the drain with `capsule switch add {0}`",
-          id, info.allocation_count);
+          "switch {0} still holds {1} allocations and keeps draining ({2}); add memory that "
+          "they can use, or end the drain with `capsule switch add {0}`",
+          id, info.allocation_count,
+          info.drain_blocked_reason.empty() ? "a move waits for a switch or another cell"
+                                            : info.drain_blocked_reason);
     }
     std::this_thread::sleep_for(kDrainPollInterval);
     std::vector<uint32_t> leaderless_cells;

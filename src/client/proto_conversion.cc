@@ -169,7 +169,8 @@ SwitchInfo FromProto(const proto::SwitchStatus& status) {
           .requested_words = status.requested_words(),
           .used_blocks = CopyToVector(status.used_blocks()),
           .packets_per_s = status.packets_per_s(),
-          .counters = ConvertCounters(status.counters())};
+          .counters = ConvertCounters(status.counters()),
+          .drain_blocked_reason = status.drain_blocked_reason()};
 }
 
 FleetInfo FromProto(const proto::FleetStatus& status) {

@@ -215,6 +215,10 @@ TEST(FailoverTest, AnOldStoreHaltsTheCellAndRecoveryReusesNoIdOrEpoch) {
   EXPECT_THAT(fleet.Run(MakeCreate(100)), FailsWith(StatusCode::kFailedPrecondition, "ahead of"));
   fleet.KillReplica(*fleet.FindLeader());
   EXPECT_THAT(fleet.Run(MakeDelete(kept)), FailsWith(StatusCode::kFailedPrecondition, "halted"));
+  EXPECT_THAT(fleet.Run(MakeGet(forgotten)), FailsWith(StatusCode::kFailedPrecondition, "halted"));
+  proto::CellRequest list = MakeOperatorRequest();
+  list.mutable_list();
+  EXPECT_THAT(fleet.Run(list), FailsWith(StatusCode::kFailedPrecondition, "halted"));
   EXPECT_EQ(fleet.Increment(forgotten), 1);
 
   // The new epoch waits for every switch, because any of them may hold the old one.

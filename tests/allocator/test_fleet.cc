@@ -53,6 +53,10 @@ void TestFleet::Step() {
   }
 }
 
+int64_t TestFleet::GetUnixTimeMs() const {
+  return kUnixTimeOffsetMs + now_.time_since_epoch() / std::chrono::milliseconds(1);
+}
+
 void TestFleet::Transmit(const Node* sender, Node& recipient,
                          const std::function<void()>& delivery) {
   const std::vector<Duration> delays = sender != nullptr && draw_link_delays
@@ -121,6 +125,7 @@ void TestFleet::RestartReplica(uint32_t replica_id) {
   for (uint32_t cell = 0; cell < shape_.cell_count; ++cell) {
     CellOptions options;
     options.cell = cell;
+    options.cell_count = shape_.cell_count;
     options.replica_id = replica_id;
     options.election_rank = (replica_id - 1 + cell) % kReplicaCount;
     for (const Switch& node : switches_) {
@@ -128,9 +133,7 @@ void TestFleet::RestartReplica(uint32_t replica_id) {
     }
     options.fleet_addresses = {GetReplicaAddress(1)};
     options.generate_random = [this] { return random_(); };
-    options.get_unix_time_ms = [this] {
-      return kUnixTimeOffsetMs + now_.time_since_epoch() / std::chrono::milliseconds(1);
-    };
+    options.get_unix_time_ms = [this] { return GetUnixTimeMs(); };
     options.rebalance_min_packets_per_s = shape_.rebalance_min_packets_per_s;
     Replica& replica = GetReplica(replica_id);
     replica.cells.push_back(std::make_unique<Cell>(std::move(options), replica.now));
@@ -192,6 +195,23 @@ void TestFleet::StepReplica(uint32_t replica_id) {
   for (uint32_t cell = 0; cell < effects.size(); ++cell) {
     PerformEffects(replica_id, cell, std::move(effects[cell]));
   }
+  if (shape_.has_replica_heartbeats &&
+      now_.time_since_epoch() % kHeartbeatInterval == Duration::zero()) {
+    SendReplicaHeartbeats(replica_id);
+  }
+}
+
+void TestFleet::SendReplicaHeartbeats(uint32_t replica_id) {
+  const Replica& sender = GetReplica(replica_id);
+  for (uint32_t cell = 0; cell < sender.cells.size(); ++cell) {
+    if (sender.is_isolated || !sender.cells[cell]->IsLeader()) continue;
+    for (Replica& recipient : replicas_) {
+      if (&recipient == &sender || recipient.is_isolated) continue;
+      Transmit(&sender, recipient, [&recipient, cell, replica_id] {
+        recipient.cells[cell]->PostponeElection(recipient.now, replica_id);
+      });
+    }
+  }
 }
 
 void TestFleet::StepSwitch(Switch& node) {
@@ -247,6 +267,7 @@ void TestFleet::PerformEffects(uint32_t replica_id, uint32_t cell, Effects effec
     broadcast_byte_count += batch.ByteSizeLong();
     for (const proto::Allocation& allocation : batch.allocations()) Watch(allocation);
   }
+  for (const proto::FleetEvent& event : effects.events) ++event_counts[event.kind()];
   for (Response& response : effects.responses) HandleResponse(std::move(response));
 }
 

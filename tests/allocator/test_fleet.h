@@ -26,6 +26,8 @@ struct FleetShape {
   uint32_t switches_per_rack = 1;
   uint32_t cell_count = 1;
   double rebalance_min_packets_per_s = CellOptions().rebalance_min_packets_per_s;
+  // Leaders tell the other replicas which cells they lead, which postpones elections.
+  bool has_replica_heartbeats = false;
 };
 
 // A request, which the fleet sends to the current leader until it has a definite answer.
@@ -91,12 +93,16 @@ class TestFleet {
   const FleetShape& shape() const { return shape_; }
   uint32_t switch_count() const { return switches_.size(); }
   TimePoint now() const { return now_; }
+  // Every replica's wall clock.
+  int64_t GetUnixTimeMs() const;
 
   MemoryStore store;
   uint64_t transaction_count = 0;
   // Of the keys and values written, and of the batches for watchers.
   uint64_t written_byte_count = 0;
   uint64_t broadcast_byte_count = 0;
+  // Of the events that the leaders have recorded, by kind.
+  std::map<std::string, uint64_t> event_counts;
   // What a watcher has seen: the highest revision of each allocation.
   std::map<AllocationId, proto::Allocation> watched_allocations;
   // Return false to drop a message.
@@ -124,6 +130,7 @@ class TestFleet {
   void Transmit(const Node* sender, Node& recipient, const std::function<void()>& delivery);
   void SendAttempts();
   void StepReplica(uint32_t replica_id);
+  void SendReplicaHeartbeats(uint32_t replica_id);
   void StepSwitch(Switch& node);
   void PerformEffects(uint32_t replica_id, uint32_t cell, Effects effects);
   template <typename StoreCall>

@@ -8,7 +8,8 @@ capsule_add_test(audit_log_test SOURCES audit_log_test.cc DEPENDS capsule_replic
 
 capsule_add_library(capsule_control_fixture SOURCES control_fixture.cc
                     DEPENDS capsule_grpc capsule_test_support GTest::gmock)
-foreach(name control_api_test watch_test multi_cell_test store_fault_test store_operations_test)
+foreach(name control_api_test watch_test multi_cell_test rolling_upgrade_test
+             store_fault_test store_operations_test)
   capsule_add_test(${name} SOURCES ${name}.cc LABEL cluster
                    DEPENDS capsule_control_fixture capsule_store nlohmann_json::nlohmann_json)
 endforeach()

@@ -17,8 +17,18 @@ FaultProfile GetProfile(uint64_t seed) {
   return seed % 4 == 1 ? FaultProfile::kCrashes : FaultProfile::kEverything;
 }
 
-allocator::FleetShape DrawShape(Random& random, FaultProfile profile) {
+// Each group of four seeds has every fault profile.
+bool IsUpgrade(uint64_t seed) { return seed >= kFirstUpgradeSeed && seed / 4 % 2 == 0; }
+
+allocator::FleetShape DrawShape(Random& random, uint64_t seed) {
+  const FaultProfile profile = GetProfile(seed);
   allocator::FleetShape shape;
+  shape.has_replica_heartbeats = seed >= kFirstUpgradeSeed && seed / 8 % 4 != 3;
+  if (IsUpgrade(seed)) {
+    shape.cell_count = random.DrawBetween(2, 3);
+    shape.switches_per_cell = random.DrawBetween(3, 4);
+    return shape;
+  }
   shape.cell_count = random.DrawChance(0.6) ? 1 : random.DrawBetween(2, 3);
   // With fewer than three, one crash silences half of a cell and only the client library notices.
   const uint32_t min_switch_count = profile == FaultProfile::kCrashes ? 3 : 1;
@@ -35,6 +45,7 @@ void RunClosingPhase(World& world, FaultInjector& faults, Workload& workload) {
     return !world.violations.empty();
   };
   if (world.fleet.RunUntil(send_capsules, kSettleDuration)) return;
+  workload.CheckRelocations();
   workload.CheckAcknowledgedState();
   workload.DeleteAllocations();
   if (!workload.WaitForResponses()) return;
@@ -54,8 +65,8 @@ void RunClosingPhase(World& world, FaultInjector& faults, Workload& workload) {
 
 SimulationResult RunSimulation(uint64_t seed) {
   Random random(seed);
-  const allocator::FleetShape shape = DrawShape(random, GetProfile(seed));
-  World world{random, TestFleet(shape), GetProfile(seed)};
+  const allocator::FleetShape shape = DrawShape(random, seed);
+  World world{random, TestFleet(shape), GetProfile(seed), IsUpgrade(seed)};
   world.Log("seed {}: profile {}, {} cells of {} switches", seed, static_cast<int>(world.profile),
             shape.cell_count, shape.switches_per_cell);
   FaultInjector faults(world);
@@ -74,6 +85,7 @@ SimulationResult RunSimulation(uint64_t seed) {
                           workload.change_count(), workload.answer_count()};
   for (const auto& [id, allocation] : world.fleet.watched_allocations)
     result.loss_count += allocation.epoch() - 1;
+  result.import_count = world.fleet.event_counts["allocation_imported"];
   return result;
 }
 

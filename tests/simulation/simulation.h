@@ -9,6 +9,10 @@
 
 namespace capsule::simulation {
 
+// From this seed on, half of the runs are rolling upgrades of nearly full cells, and in three
+// quarters the leaders' heartbeats postpone elections.
+inline constexpr uint64_t kFirstUpgradeSeed = 200;
+
 struct SimulationResult {
   // Empty when every promise held. The run stops at the first.
   std::vector<std::string> violations;
@@ -16,6 +20,8 @@ struct SimulationResult {
   uint64_t change_count = 0;
   uint64_t answer_count = 0;
   uint64_t loss_count = 0;
+  // Moves between cells.
+  uint64_t import_count = 0;
 };
 
 SimulationResult RunSimulation(uint64_t seed);

@@ -19,6 +19,14 @@ TEST_P(SimulationTest, KeepsEveryPromise) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, SimulationTest, testing::Range(0, 48, 4));
+INSTANTIATE_TEST_SUITE_P(UpgradeSeeds, SimulationTest,
+                         testing::Range<int>(kFirstUpgradeSeed, kFirstUpgradeSeed + 16, 4));
+
+TEST(SimulationReplayTest, RepeatsAnUpgradeExactly) {
+  const SimulationResult first = RunSimulation(kFirstUpgradeSeed + 2);
+  EXPECT_GT(first.import_count, 0);
+  EXPECT_EQ(first.log, RunSimulation(kFirstUpgradeSeed + 2).log);
+}
 
 TEST(SimulationReplayTest, RepeatsARunExactly) {
   const SimulationResult first = RunSimulation(2);

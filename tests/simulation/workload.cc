@@ -2,7 +2,9 @@
 
 #include <absl/status/status.h>
 
+#include "allocator/records.h"
 #include "allocator/requests.h"
+#include "placement/stage_fit.h"
 
 namespace capsule::simulation {
 namespace {
@@ -12,6 +14,19 @@ constexpr size_t kMaxAllocationsPerSwitch = 5;
 constexpr Duration kResponseTimeout = seconds(60);
 // Exceeds a harmless pause at each end of a move.
 constexpr Duration kMaxHarmlessSilence = milliseconds(900);
+// In an upgrade this tenant has a quota, so its allocations stay in their cells.
+constexpr uint32_t kConfinedTenantId = 5;
+// Exceeds the longest delay between two attempts to relocate an allocation.
+constexpr Duration kRelocationTimeout = seconds(20);
+
+bool HasRoom(const proto::SwitchStatus& status, const proto::Allocation& allocation) {
+  placement::StageCounts free_counts;
+  std::ranges::transform(status.used_blocks(), free_counts.begin(),
+                         [](uint32_t used_count) { return kBlocksPerStage - used_count; });
+  return status.state() == proto::SWITCH_STATE_UP && !status.draining() &&
+         placement::CanFit(free_counts, allocator::CountArrayBlocks(allocation.spec().tables()),
+                           {});
+}
 
 // Applies `function` to the body of a change request.
 template <typename Request, typename Function>
@@ -38,14 +53,14 @@ Workload::Workload(World& world)
     : world_(world),
       memory_(world),
       // The larger bound fills the switches, which causes re-lays, neighbor moves and refusals.
-      max_row_count_(world.random.DrawChance(0.5) ? 2000 : 120'000),
+      max_row_count_(!world.is_upgrade && world.random.DrawChance(0.5) ? 2000 : 120'000),
       request_probability_(world.random.DrawBetween(5, 60) / 1000.0) {}
 
 void Workload::SubmitRandomRequest() {
   Random& random = world_.random;
   if (calls_.size() >= kMaxPendingCalls || !random.DrawChance(request_probability_)) return;
   const uint32_t switch_count = world_.fleet.switch_count();
-  if (random.DrawChance(0.01)) {
+  if (random.DrawChance(world_.is_upgrade ? 0.04 : 0.01)) {
     using Change = proto::ChangeSwitchRequest;
     const SwitchId switch_id = draining_switch_.value_or(random.DrawBetween(1, switch_count));
     auto request = allocator::MakeSwitchChange(
@@ -55,12 +70,15 @@ void Workload::SubmitRandomRequest() {
     return Submit(std::move(request));
   }
   const bool has_room = live_ids_.size() < kMaxAllocationsPerSwitch * switch_count;
-  if (!live_ids_.empty() && !(has_room && random.DrawChance(0.3))) {
+  if (!live_ids_.empty() && !(has_room && random.DrawChance(world_.is_upgrade ? 0.6 : 0.3))) {
     return Submit(DrawChange(tenants_.at(random.DrawElement(live_ids_)).acknowledged));
   }
   const uint32_t row_count = random.DrawBetween(1, max_row_count_);
   const uint32_t array_count = random.DrawBetween(2, 8);
   auto request = allocator::MakeCreate(row_count, array_count, random.DrawBetween(1, 5));
+  if (world_.is_upgrade && request.tenant().id() == kConfinedTenantId) {
+    request.mutable_tenant()->set_quota_words(UINT32_MAX);
+  }
   request.set_cell(random.DrawBetween(0, world_.fleet.shape().cell_count - 1));
   if (random.DrawChance(0.2))
     request.mutable_create()->set_queue_timeout_ms(random.DrawBetween(1, 2000));
@@ -171,6 +189,39 @@ proto::CellResponse Workload::RunQuery(const proto::CellRequest& request) {
     world_.ReportViolation("liveness: no response to {}", request.ShortDebugString());
   }
   return call->response.value_or(proto::CellResponse());
+}
+
+std::string Workload::FindPendingRelocation() {
+  std::map<SwitchId, proto::SwitchStatus> switches;
+  std::vector<std::pair<uint32_t, proto::Allocation>> allocations;
+  for (uint32_t cell = 0; cell < world_.fleet.shape().cell_count; ++cell) {
+    proto::CellRequest request = allocator::MakeOperatorRequest(cell);
+    request.mutable_list();
+    const proto::CellResponse list = RunQuery(request);
+    for (const auto& entry : list.allocations().allocations())
+      allocations.emplace_back(cell, entry);
+    request.mutable_status();
+    const proto::CellResponse status = RunQuery(request);
+    for (const auto& entry : status.cell_status().switches()) switches[entry.spec().id()] = entry;
+  }
+  for (const auto& [cell, allocation] : allocations) {
+    if (allocation.switch_id() != 0 && !switches[allocation.switch_id()].draining()) continue;
+    const bool is_confined = world_.is_upgrade && allocation.tenant_id() == kConfinedTenantId;
+    for (const auto& [switch_id, status] : switches) {
+      if ((is_confined && status.spec().cell() != cell) || !HasRoom(status, allocation)) continue;
+      return fmt::format("allocation {:x} needs a switch and switch {} has room", allocation.id(),
+                         switch_id);
+    }
+  }
+  return "";
+}
+
+void Workload::CheckRelocations() {
+  const TimePoint deadline = world_.fleet.now() + kRelocationTimeout;
+  for (std::string pending; !(pending = FindPendingRelocation()).empty();) {
+    if (world_.fleet.now() >= deadline) return world_.ReportViolation("liveness: {}", pending);
+    world_.fleet.RunFor(milliseconds(500));
+  }
 }
 
 void Workload::CheckAcknowledgedState() {

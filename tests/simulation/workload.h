@@ -19,6 +19,9 @@ class Workload {
 
   // Runs the fleet until every request has an answer. Returns false after a timeout.
   bool WaitForResponses();
+  // With no fault and no request pending: soon no allocation is lost or on a draining switch while
+  // a switch that it may use has room for it.
+  void CheckRelocations();
   // With no fault and no request pending: the ledger holds exactly what was acknowledged (P2), and
   // every allocation serves unless it waits for memory.
   void CheckAcknowledgedState();
@@ -36,6 +39,8 @@ class Workload {
   };
 
   proto::CellRequest DrawChange(const proto::Allocation& allocation);
+  // Empty if no relocation is overdue.
+  std::string FindPendingRelocation();
   void Submit(proto::CellRequest request);
   void HandleResponse(const allocator::Call& call);
   void SendCapsule();

@@ -50,6 +50,8 @@ struct World {
   Random random;
   TestFleet fleet;
   FaultProfile profile;
+  // The cells are nearly full, and the operator drains switches often.
+  bool is_upgrade = false;
   // Every fault, request and response, in order.
   std::vector<std::string> log{};
   std::vector<std::string> violations{};

@@ -1,0 +1,232 @@
+#include "allocator/relocator.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "allocator/lifecycle.h"
+#include "base/status.h"
+
+namespace capsule::allocator {
+namespace {
+
+using std::chrono::milliseconds;
+using std::chrono::seconds;
+
+constexpr size_t kMaxPlacementsPerTick = 64;
+// A step that fails ends the tick's steps, so a full fleet costs little.
+constexpr size_t kMaxStepsPerTick = 4;
+// Each move costs its source a share of the packet thread's time.
+constexpr size_t kMaxConcurrentDrainMoves = 4;
+// Requests can take the room that the moves make, so one attempt could otherwise go on for ever.
+constexpr uint32_t kMaxNeighborMoves = 64;
+// A restarted switch offers its memory again within this time.
+constexpr Duration kLostAllocationDelay = milliseconds(200);
+// Longer than an unanswered offer lasts. A move that is still undecided waits for the other cell.
+constexpr Duration kExportTimeout = seconds(3);
+constexpr Duration kMinRetryDelay = milliseconds(500);
+constexpr Duration kMaxRetryDelay = seconds(8);
+constexpr Duration kCleanupInterval = seconds(1);
+constexpr Duration kEventInterval = seconds(30);
+
+// Each is one offer to every other cell.
+enum class Round : uint8_t { kOffer, kOfferAndMakeRoom, kOfferNeighbor };
+
+}  // namespace
+
+void Relocator::Tick() {
+  placement_budget_ = kMaxPlacementsPerTick;
+  step_budget_ = kMaxStepsPerTick;
+  PlaceLostAllocations();
+  for (const SwitchId switch_id : state_.draining_switch_ids()) DrainSwitch(switch_id);
+  if (searches_.empty() || context_.now < cleanup_time_) return;
+  cleanup_time_ = context_.now + kCleanupInterval;
+  absl::erase_if(searches_, [&](const auto& entry) {
+    const RecordPointer record = state_.allocations().Find(entry.first);
+    return !record || !NeedsRelocation(*record);
+  });
+}
+
+void Relocator::PlaceLostAllocations() {
+  if (state_.cell().recovering()) return;
+  for (const AllocationId id :
+       TakeNextIds(state_.allocations().unplaced_ids(), lost_cursor_, placement_budget_)) {
+    --placement_budget_;
+    Relocate(id);
+  }
+}
+
+bool Relocator::MakeRoom(const placement::Demand& demand, std::function<void()> on_moved) {
+  if (neighbor_move_) return true;
+  const auto eviction = placement::PlanEviction(state_.memory(), demand, false);
+  if (eviction) StartNeighborMove(*eviction->move, std::move(on_moved));
+  return eviction.has_value();
+}
+
+void Relocator::Resume(AllocationId id) {
+  if (!neighbor_move_ || neighbor_move_->allocation_id != id) return;
+  const NeighborMove finished = *std::exchange(neighbor_move_, std::nullopt);
+  state_.SetHold(finished.switch_id, std::nullopt);
+  step_budget_ = std::max<size_t>(step_budget_, 1);
+  finished.on_moved();
+}
+
+std::string Relocator::DescribeBlockedDrain(SwitchId switch_id) const {
+  if (!state_.draining_switch_ids().contains(switch_id)) return "";
+  for (const AllocationId id : state_.allocations().GetSwitchUsage(switch_id).ids) {
+    const auto search = searches_.find(id);
+    if (search != searches_.end() && !search->second.blocked_reason.empty()) {
+      return search->second.blocked_reason;
+    }
+  }
+  return "";
+}
+
+bool Relocator::NeedsRelocation(const Record& record) const {
+  return IsVisible(record) && (!record.has_primary() || state_.draining_switch_ids().contains(
+                                                            record.primary().host().switch_id()));
+}
+
+void Relocator::DrainSwitch(SwitchId switch_id) {
+  const AllocationIndex& index = state_.allocations();
+  for (const AllocationId id : TakeNextIds(index.GetSwitchUsage(switch_id).ids,
+                                           drain_cursors_[switch_id], kMaxConcurrentDrainMoves)) {
+    if (index.GetSwitchUsage(switch_id).waiting_ids.size() >= kMaxConcurrentDrainMoves) return;
+    Relocate(id);
+  }
+}
+
+void Relocator::Relocate(AllocationId id) {
+  const RecordPointer record = state_.allocations().Find(id);
+  if (!record || !NeedsRelocation(*record) ||
+      (record->has_primary() ? IsBusy(*record)
+                             : !AwaitsPlacement(*record) || state_.cell().recovering())) {
+    return;
+  }
+  auto demand = MakeDemand(state_, *record, record->spec().tables());
+  if (absl::IsUnavailable(demand.status())) return;
+  if (demand.ok()) demand->may_move_neighbor = false;
+  const absl::Status refusal = demand.ok() ? RelocateWithinCell(*record, *demand) : demand.status();
+  if (refusal.ok()) {
+    searches_.erase(id);
+    return;
+  }
+  if (record->has_operation()) return FinishCreate(*record, refusal);
+
+  const auto [entry, is_new] = searches_.try_emplace(id);
+  Search& search = entry->second;
+  if (is_new && !record->has_primary()) search.retry_time = context_.now + kLostAllocationDelay;
+  if (!IsSearchDue(search)) return;
+  --step_budget_;
+  if (!demand.ok() || !StartNextStep(*record, *demand, search)) {
+    RecordBlockage(*record, refusal, search);
+  }
+}
+
+absl::Status Relocator::RelocateWithinCell(const Record& record, const placement::Demand& demand) {
+  if (record.has_primary()) return PlanAndStartMove(state_, record, std::nullopt);
+  CAPSULE_ASSIGN_OR_RETURN(const auto plan, placement::PlanCreate(state_.memory(), demand));
+  Record next = record;
+  AssignPrimary(state_, next, plan);
+  state_.StoreAllocation(std::move(next));
+  return absl::OkStatus();
+}
+
+void Relocator::FinishCreate(Record record, const absl::Status& refusal) {
+  if (!state_.IsUnansweredCreate(record.operation())) {
+    // An earlier leader may have answered, so the create succeeds with a lost allocation.
+    return FinishInLedger(context_, state_, requests_, std::move(record));
+  }
+  FailOperation(record, refusal);
+  BeginDeletion(record);
+  state_.StoreAllocation(std::move(record));
+}
+
+bool Relocator::IsSearchDue(Search& search) {
+  if (search.pending_export) {
+    const RecordPointer exported = state_.allocations().Find(search.pending_export->allocation_id);
+    const bool is_settled = !exported || IsSettled(*exported);
+    if (!is_settled && context_.now < search.pending_export->deadline) return false;
+    search.pending_export.reset();
+    if (!is_settled || (exported && IsOwned(*exported))) {
+      ++search.refused_offer_count;
+      step_budget_ = std::min<size_t>(step_budget_, 1);
+    }
+  }
+  // A held switch may have room once its hold ends.
+  return step_budget_ > 0 && context_.now >= search.retry_time && state_.holds().empty() &&
+         !neighbor_move_;
+}
+
+bool Relocator::StartNextStep(const Record& record, const placement::Demand& demand,
+                              Search& search) {
+  const auto continue_search = [this, id = record.id()] { Relocate(id); };
+  const bool may_move_neighbor = search.neighbor_move_count < kMaxNeighborMoves;
+  if (may_move_neighbor && search.refused_offer_count == 0 && MakeRoom(demand, continue_search)) {
+    ++search.neighbor_move_count;
+    return true;
+  }
+  const uint32_t other_cell_count = context_.options.cell_count - 1;
+  if (other_cell_count == 0) return false;
+  if (FindCellConfinement(record) != nullptr) {
+    search.refused_offer_count =
+        std::max(search.refused_offer_count,
+                 static_cast<uint32_t>(Round::kOfferNeighbor) * other_cell_count);
+  }
+  const auto round = static_cast<Round>(search.refused_offer_count / other_cell_count);
+  if (round < Round::kOfferNeighbor) {
+    StartExport(record, round == Round::kOfferAndMakeRoom, search);
+    return true;
+  }
+  if (round > Round::kOfferNeighbor || !may_move_neighbor) return false;
+  const auto eviction = placement::PlanEviction(state_.memory(), demand, true);
+  if (!eviction) return false;
+  ++search.neighbor_move_count;
+  if (eviction->move) {
+    StartNeighborMove(*eviction->move, continue_search);
+  } else {
+    // Without a hold, which would make this cell's requests wait for another cell.
+    StartExport(*state_.allocations().Find(eviction->allocation_id), true, search);
+  }
+  return true;
+}
+
+void Relocator::StartNeighborMove(const placement::Move& move, std::function<void()> on_moved) {
+  StartPlannedMove(state_, move);
+  state_.SetHold(move.source, move.allocation_id);
+  neighbor_move_ = {move.source, move.allocation_id, std::move(on_moved)};
+}
+
+void Relocator::StartExport(Record record, bool may_make_room, Search& search) {
+  const CellOptions& options = context_.options;
+  const uint32_t distance = 1 + search.refused_offer_count % (options.cell_count - 1);
+  BeginExport(record, (options.cell + distance) % options.cell_count, record.spec().tables())
+      .set_may_make_room(may_make_room);
+  search.pending_export = {record.id(), context_.now + kExportTimeout};
+  state_.StoreAllocation(std::move(record));
+}
+
+void Relocator::RecordBlockage(const Record& record, const absl::Status& refusal, Search& search) {
+  step_budget_ = 0;
+  search.retry_delay = std::clamp(2 * search.retry_delay, kMinRetryDelay, kMaxRetryDelay);
+  search.retry_time = context_.now + search.retry_delay;
+  search.refused_offer_count = 0;
+  search.neighbor_move_count = 0;
+
+  std::string& reason = search.blocked_reason;
+  reason = fmt::format("allocation {:x} fits nowhere: {}; moving other allocations makes no room",
+                       record.id(), GetMessage(refusal));
+  if (const char* confinement = FindCellConfinement(record); context_.options.cell_count > 1) {
+    reason += confinement == nullptr ? "; no other cell accepts it"
+                                     : fmt::format("; it cannot leave the cell: {}", confinement);
+  }
+  if (context_.now < next_event_time_) return;
+  next_event_time_ = context_.now + kEventInterval;
+  if (record.has_primary()) {
+    context_.RecordEvent("drain_blocked", "switch {}: {}", record.primary().host().switch_id(),
+                         reason);
+  } else {
+    context_.RecordEvent("placement_blocked", "the lost {}", reason);
+  }
+}
+
+}  // namespace capsule::allocator

@@ -1,0 +1,97 @@
+// Finds a switch for each allocation that is lost or on a draining switch. It tries, in order:
+//
+// 1. A switch of this cell that has room.
+// 2. Moving other allocations within this cell to make room.
+// 3. Each other cell: first one that has room, then one that can make room.
+// 4. Moving other allocations to other cells to make room.
+//
+// If all fail, it records the reason and starts again after a delay. Its state is in memory only:
+// every step is an ordinary move, so a new leader starts from the first.
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include <functional>
+#include <map>
+#include <optional>
+#include <string>
+
+#include "allocator/placer.h"
+#include "allocator/request_log.h"
+
+namespace capsule::allocator {
+
+class Relocator {
+ public:
+  Relocator(Context& context, CellState& state, RequestLog& requests)
+      : context_(context), state_(state), requests_(requests) {}
+
+  // Starts a bounded number of steps.
+  void Tick();
+
+  // Tries to place some of the lost allocations whose earlier epochs are fenced.
+  void PlaceLostAllocations();
+
+  // Starts the next move within this cell that makes room for `demand`, and calls `on_moved` when
+  // it has ended, before any request can take the room. Returns false if no series of moves would
+  // help. While another move makes room it returns true and drops `on_moved`.
+  bool MakeRoom(const placement::Demand& demand, std::function<void()> on_moved);
+
+  // The allocation is idle or gone.
+  void Resume(AllocationId id);
+
+  // Why an allocation cannot leave the draining switch. Empty if none is blocked.
+  std::string DescribeBlockedDrain(SwitchId switch_id) const;
+
+ private:
+  // An offer to another cell whose outcome is not known yet.
+  struct Export {
+    AllocationId allocation_id = 0;
+    TimePoint deadline;
+  };
+  // For an allocation that no switch of this cell has room for.
+  struct Search {
+    TimePoint retry_time;
+    Duration retry_delay{};
+    // These two count from the last delay.
+    uint32_t refused_offer_count = 0;
+    uint32_t neighbor_move_count = 0;
+    std::optional<Export> pending_export;
+    // Set once every step has failed.
+    std::string blocked_reason;
+  };
+  struct NeighborMove {
+    SwitchId switch_id = 0;
+    AllocationId allocation_id = 0;
+    std::function<void()> on_moved;
+  };
+
+  bool NeedsRelocation(const Record& record) const;
+  void DrainSwitch(SwitchId switch_id);
+  void Relocate(AllocationId id);
+  // Returns the refusal if no switch of this cell has room.
+  absl::Status RelocateWithinCell(const Record& record, const placement::Demand& demand);
+  void FinishCreate(Record record, const absl::Status& refusal);
+  // Notes the outcome of the pending export. Returns false while the search must wait.
+  bool IsSearchDue(Search& search);
+  // Takes one of steps 2 to 4. Returns false when none is left.
+  bool StartNextStep(const Record& record, const placement::Demand& demand, Search& search);
+  void StartNeighborMove(const placement::Move& move, std::function<void()> on_moved);
+  void StartExport(Record record, bool may_make_room, Search& search);
+  void RecordBlockage(const Record& record, const absl::Status& refusal, Search& search);
+
+  Context& context_;
+  CellState& state_;
+  RequestLog& requests_;
+  AllocationId lost_cursor_ = 0;
+  std::map<SwitchId, AllocationId> drain_cursors_;
+  absl::btree_map<AllocationId, Search> searches_;
+  std::optional<NeighborMove> neighbor_move_;
+  // What is left of this tick's work.
+  size_t placement_budget_ = 0;
+  size_t step_budget_ = 0;
+  TimePoint cleanup_time_;
+  TimePoint next_event_time_;
+};
+
+}  // namespace capsule::allocator

@@ -1,0 +1,168 @@
+// Drains and new epochs for allocations that no switch of their cell has room for.
+#include "allocator/fleet_fixture.h"
+#include "allocator/ledger_format.h"
+
+namespace capsule::allocator {
+namespace {
+
+using Change = proto::ChangeSwitchRequest;
+using testing::HasSubstr;
+
+// Switches 1 to 3 are in cell 0 and switches 4 to 6 in cell 1.
+const FleetShape kTwoCells = {.switches_per_cell = 3, .cell_count = 2};
+
+class RelocationFleet : public RunningFleet {
+ public:
+  using RunningFleet::RunningFleet;
+
+  // An allocation of `percent` of each stage, whose counter is 1.
+  proto::Allocation Fill(SwitchId switch_id, uint32_t percent, bool has_quota = false) {
+    proto::CellRequest request =
+        MakeCreate(kBlocksPerStage * percent / 100 * kBlockWords, kStageCount, has_quota ? 2 : 1);
+    request.set_cell(GetSwitch(switch_id).spec.cell());
+    if (has_quota) request.mutable_tenant()->set_quota_words(UINT32_MAX);
+    const proto::Allocation created = RunChange(request).allocation();
+    const proto::Allocation& moved =
+        allocations_.emplace_back(RunChange(MakeMove(created, switch_id)).allocation());
+    EXPECT_EQ(Increment(moved), 1);
+    return moved;
+  }
+
+  proto::SwitchStatus GetFirstSwitch() { return GetCellStatus().switches(0); }
+
+  bool DrainFirstSwitch() {
+    Run(MakeSwitchChange(Change::ACTION_DRAIN, 1));
+    for (const TimePoint deadline = now() + seconds(5); now() < deadline; RunFor(kTickInterval)) {
+      if (GetFirstSwitch().allocation_count() == 0) return true;
+    }
+    return false;
+  }
+
+  void ExpectContentsIntact() {
+    for (const proto::Allocation& allocation : allocations_) {
+      EXPECT_EQ(Increment(allocation, WaitUntilServing(allocation).switch_id()), 2);
+    }
+    ExpectConsistent();
+  }
+
+ private:
+  std::vector<proto::Allocation> allocations_;
+};
+
+TEST(RelocationTest, ADrainMovesSeveralNeighborsToMakeRoom) {
+  RelocationFleet fleet({.switches_per_cell = 3});
+  fleet.Fill(1, 70);
+  for (int index = 0; index < 12; ++index) fleet.Fill(2 + index % 2, 10);
+  EXPECT_TRUE(fleet.DrainFirstSwitch());
+  fleet.ExpectContentsIntact();
+}
+
+TEST(RelocationTest, ADrainUsesAnotherCellWhenItsOwnIsFull) {
+  RelocationFleet fleet({.switches_per_cell = 1, .cell_count = 3});
+  const proto::Allocation allocation = fleet.Fill(1, 60);
+  fleet.Fill(2, 60);
+  EXPECT_TRUE(fleet.DrainFirstSwitch());
+  EXPECT_EQ(fleet.WaitUntilServing(allocation).switch_id(), 3);
+  fleet.ExpectContentsIntact();
+}
+
+TEST(RelocationTest, AnotherCellMakesRoomForADrain) {
+  RelocationFleet fleet(kTwoCells);
+  for (SwitchId id = 1; id <= 3; ++id) fleet.Fill(id, 80, id > 1);
+  for (int index = 0; index < 9; ++index) fleet.Fill(4 + index % 3, 20);
+  EXPECT_TRUE(fleet.DrainFirstSwitch());
+  fleet.ExpectContentsIntact();
+}
+
+TEST(RelocationTest, NeighborsLeaveTheCellForAnAllocationThatCannot) {
+  RelocationFleet fleet(kTwoCells);
+  const proto::Allocation confined = fleet.Fill(1, 70, true);
+  fleet.Fill(2, 90, true);
+  for (int index = 0; index < 3; ++index) fleet.Fill(3, 30);
+  EXPECT_TRUE(fleet.DrainFirstSwitch());
+  EXPECT_EQ(fleet.Get(confined).switch_id(), 3);
+  fleet.ExpectContentsIntact();
+}
+
+TEST(RelocationTest, ABlockedDrainGivesItsReasonAndFinishesOnceThereIsRoom) {
+  RunningFleet fleet({.switches_per_cell = 1, .cell_count = 2});
+  const proto::Allocation allocation = fleet.Create(kStageWords, kStageCount);
+  proto::CellRequest create = MakeCreate(100);
+  create.set_cell(1);
+  const proto::Allocation obstacle = fleet.RunChange(create).allocation();
+  fleet.Run(MakeSwitchChange(Change::ACTION_DRAIN, 1));
+  fleet.RunFor(seconds(20));
+  EXPECT_THAT(fleet.GetCellStatus().switches(0).drain_blocked_reason(),
+              HasSubstr("no other cell accepts it"));
+  // Retries back off: each takes a few revisions.
+  EXPECT_LT(fleet.Get(allocation).revision(), 200);
+
+  fleet.RunChange(MakeDelete(obstacle));
+  fleet.RunFor(seconds(9));
+  EXPECT_EQ(fleet.Get(allocation).switch_id(), 2);
+  EXPECT_EQ(fleet.GetCellStatus().switches(0).drain_blocked_reason(), "");
+}
+
+TEST(RelocationTest, ABlockedDrainNamesTheQuota) {
+  RelocationFleet fleet({.switches_per_cell = 1, .cell_count = 2});
+  fleet.Fill(1, 10, true);
+  EXPECT_FALSE(fleet.DrainFirstSwitch());
+  EXPECT_THAT(fleet.GetFirstSwitch().drain_blocked_reason(), HasSubstr("its tenant has a quota"));
+}
+
+TEST(RelocationTest, NeighborsMakeRoomForALostAllocation) {
+  RelocationFleet fleet({.switches_per_cell = 3});
+  const proto::Allocation lost = fleet.Fill(1, 70);
+  const std::array neighbors = {fleet.Fill(2, 40), fleet.Fill(3, 40)};
+  fleet.KillSwitch(1);
+  EXPECT_EQ(fleet.Increment(fleet.WaitUntilServing(lost, 2)), 1);
+  for (const auto& neighbor : neighbors) EXPECT_EQ(fleet.Increment(fleet.Get(neighbor)), 2);
+  fleet.ExpectConsistent();
+}
+
+// The parameter is the cell whose leader dies.
+class LostExportTest : public testing::TestWithParam<uint32_t> {};
+
+TEST_P(LostExportTest, ALostAllocationServesInAnotherCellWheneverALeaderDies) {
+  for (int step_count = 0; step_count < 20 && !HasFailure(); ++step_count) {
+    SCOPED_TRACE(step_count);
+    RelocationFleet fleet(kTwoCells);
+    const proto::Allocation lost = fleet.Fill(1, 60);
+    for (SwitchId id = 2; id <= 3; ++id) fleet.Fill(id, 60);
+    bool has_offered = false;
+    fleet.cell_message_filter = [&](const auto& /*message*/) { return has_offered = true; };
+    fleet.KillSwitch(1);
+    ASSERT_TRUE(fleet.RunUntil([&] { return has_offered; }));
+    fleet.RunFor(step_count * kStepDuration);
+    fleet.KillReplica(*fleet.FindLeader(GetParam()));
+
+    const proto::Allocation placed = fleet.WaitUntilServing(lost, 2);
+    EXPECT_EQ(placed.epoch(), 2);
+    EXPECT_GT(placed.switch_id(), 3);
+    EXPECT_EQ(fleet.Increment(placed), 1);
+    fleet.RunChange(MakeDelete(lost));
+    fleet.RunFor(seconds(3));
+    EXPECT_EQ(fleet.store.CountKeys(GetAllocationKey(0, lost.id())), 0);
+    EXPECT_EQ(fleet.store.CountKeys(GetAllocationKey(1, lost.id())), 0);
+    fleet.ExpectConsistent();
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(Cells, LostExportTest, testing::Values(0, 1));
+
+TEST(RelocationTest, AnUnansweredOfferOfALostAllocationLeavesNothingBehind) {
+  RelocationFleet fleet(kTwoCells);
+  const proto::Allocation lost = fleet.Fill(1, 60);
+  for (SwitchId id = 2; id <= 3; ++id) fleet.Fill(id, 60);
+  fleet.cell_message_filter = [](const auto& message) { return message.to_cell() == 1; };
+  fleet.KillSwitch(1);
+  ASSERT_TRUE(
+      fleet.RunUntil([&] { return fleet.store.CountKeys(GetAllocationKey(1, lost.id())); }));
+  fleet.RunChange(MakeDelete(lost));
+  fleet.cell_message_filter = nullptr;
+  fleet.ExpectConsistent();
+  EXPECT_EQ(fleet.store.CountKeys(GetAllocationKey(1, lost.id())), 0);
+}
+
+}  // namespace
+}  // namespace capsule::allocator

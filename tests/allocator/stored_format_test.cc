@@ -1,0 +1,122 @@
+// The stored bytes that the leader reads and writes without the generated code, and how long the
+// results of requests last.
+#include <random>
+
+#include "allocator/fleet_fixture.h"
+#include "allocator/ledger_format.h"
+#include "allocator/records.h"
+#include "allocator/request_log.h"
+#include "placement/stage_fit.h"
+
+namespace capsule::allocator {
+namespace {
+
+// Submits requests whose results fill `page_count` pages, and waits for them.
+void FillResultPages(RunningFleet& fleet, int page_count) {
+  proto::CellRequest create = MakeCreate(100);
+  for (uint32_t index = 0; index < kMaxEndpoints; ++index) {
+    create.mutable_create()->mutable_spec()->add_endpoints("10.100.100.100:10000");
+  }
+  const proto::Allocation allocation = fleet.RunChange(create).allocation();
+  for (int index = 1; index <= page_count; ++index) {
+    const auto call = fleet.Submit(MakeMove(allocation, allocation.switch_id()));
+    if (index % 500 == 0 || index == page_count) fleet.Wait(call);
+  }
+}
+
+proto::CellRequest MakeTimedCreate(const TestFleet& fleet) {
+  proto::CellRequest request = MakeCreate(100);
+  request.set_first_attempt_unix_ms(fleet.GetUnixTimeMs());
+  return request;
+}
+
+TEST(StoredFormatTest, LayoutsHaveTheBytesOfTheGeneratedCode) {
+  std::mt19937 random(1);
+  for (int round = 0; round < 200; ++round) {
+    proto::Layout expected;
+    for (uint32_t count = 1 + random() % 3; count > 0; --count) {
+      proto::Table& table = *expected.add_tables();
+      table.set_name(std::string(random() % kMaxNameBytes, 't'));
+      table.set_row_count(1 + random() % (round % 2 == 0 ? 500 : 2 * kStageWords));
+      table.set_array_count(1 + random() % 3);
+    }
+    const placement::BlockLayout blocks =
+        placement::FitLayout({}, CountArrayBlocks(expected.tables()), {}).value();
+    for (size_t array = 0; array < blocks.size(); ++array) {
+      expected.add_arrays()->mutable_blocks()->Add(blocks[array].begin(), blocks[array].end());
+    }
+    const std::string bytes = expected.SerializeAsString();
+    ASSERT_EQ(EncodeLayout(expected.tables(), blocks), bytes);
+    ASSERT_EQ(EncodeLayout(expected.tables(), DecodeBlocks(bytes)), bytes);
+  }
+}
+
+TEST(StoredFormatTest, ALayoutThatBreaksAnInvariantAborts) {
+  proto::Layout layout;
+  layout.add_tables()->set_row_count(1);
+  layout.mutable_tables(0)->set_array_count(2);
+  layout.add_arrays()->add_blocks(1);
+  EXPECT_DEATH(DecodeBlocks(layout.SerializeAsString()), "2 arrays and 1 block maps");
+  layout.add_arrays()->add_blocks(2);
+  EXPECT_DEATH(DecodeBlocks(layout.SerializeAsString()), "out of stage order");
+  EXPECT_DEATH(DecodeBlocks(layout.SerializeAsString().substr(0, 3)), "damaged");
+}
+
+TEST(StoredFormatTest, ReadsAResultPageOfTheFirstReleaseAndRefusesADamagedOne) {
+  RunningFleet fleet;
+  const proto::CellRequest create = MakeCreate(100);
+  const proto::Allocation allocation = fleet.RunChange(create).allocation();
+  fleet.RunFor(milliseconds(200));
+  std::string& bytes = fleet.store.values.at(GetResultPageKey(0, 0));
+  proto::ResultPage page;
+  ASSERT_TRUE(page.ParseFromString(bytes));
+  page.clear_start_unix_ms();
+  bytes = page.SerializeAsString();
+  fleet.RestartReplica(*fleet.FindLeader());
+  EXPECT_EQ(fleet.RunChange(create).allocation().id(), allocation.id());
+
+  bytes.pop_back();
+  fleet.RestartReplica(*fleet.FindLeader());
+  EXPECT_FALSE(fleet.RunUntil([&] { return fleet.FindLeader().has_value(); }, seconds(3)));
+}
+
+TEST(RetryWindowTest, ARetryGetsItsResultWithinTheWindowAndNeverRunsAgainAfterIt) {
+  RunningFleet fleet;
+  const TimePoint start_time = fleet.now();
+  const proto::CellRequest create = MakeTimedCreate(fleet);
+  const proto::Allocation allocation = fleet.RunChange(create).allocation();
+  FillResultPages(fleet, 5000);
+  fleet.KillReplica(*fleet.FindLeader());
+  fleet.RunFor(start_time + kRetryWindow - milliseconds(100) - fleet.now());
+  EXPECT_EQ(fleet.RunChange(create).allocation().id(), allocation.id());
+
+  fleet.RunFor(seconds(2));
+  EXPECT_THAT(fleet.Run(create), FailsWith(StatusCode::kUnknown, "may have run"));
+  EXPECT_EQ(fleet.List().allocations_size(), 2);
+  fleet.RunChange(MakeTimedCreate(fleet));
+}
+
+TEST(RetryWindowTest, ARetryIsRefusedIfItsResultStayedBehindInAnotherCell) {
+  RunningFleet fleet({.switches_per_cell = 1, .cell_count = 2});
+  const auto move_to_cell = [&](const proto::Allocation& allocation, uint32_t cell) {
+    proto::CellRequest move = MakeMove(allocation);
+    move.set_destination_cell(cell);
+    fleet.RunChange(move);
+  };
+  const proto::Allocation allocation = fleet.Create(100);
+  move_to_cell(allocation, 1);
+  proto::CellRequest resize = MakeResize(allocation, {200});
+  resize.set_first_attempt_unix_ms(fleet.GetUnixTimeMs());
+  fleet.RunChange(resize);
+  for (int index = 0; index < 300; ++index) fleet.RunChange(MakeResize(allocation, {300}));
+  move_to_cell(allocation, 0);
+  EXPECT_THAT(fleet.Run(resize), FailsWith(StatusCode::kUnknown, "may have run"));
+  EXPECT_EQ(fleet.Get(allocation).spec().tables(0).row_count(), 300);
+
+  proto::CellRequest next = MakeResize(allocation, {400});
+  next.set_first_attempt_unix_ms(fleet.GetUnixTimeMs());
+  fleet.RunChange(next);
+}
+
+}  // namespace
+}  // namespace capsule::allocator
