@@ -49,6 +49,7 @@ Route GetRoute(const NodeMessage& message) {
     case NodeMessage::kConfigure:
     case NodeMessage::kMemoryCommand:
     case NodeMessage::kInspect:
+    case NodeMessage::kConnectBack:
       return {.from_allocator = true};
     case NodeMessage::kReport:
     case NodeMessage::kMemoryResult:
@@ -119,6 +120,14 @@ class MessageBus::Impl final : public std::enable_shared_from_this<Impl>,
     });
   }
 
+  bool ConnectBothWays(Address peer) {
+    if (outbound_.contains(peer)) return false;
+    NodeMessage message;
+    message.set_connect_back(true);
+    Send(peer, std::move(message));
+    return true;
+  }
+
   void ReceiveDeferredMessages() { ReceiveDatagrams(deferred_socket_); }
 
   BusCounters GetCounters() const {
@@ -182,7 +191,11 @@ class MessageBus::Impl final : public std::enable_shared_from_this<Impl>,
     }
     if (message.deferred_port() != 0) deferred_ports_[*sender] = message.deferred_port();
     ++received_count_;
-    handler_(*sender, std::move(message));
+    if (message.has_connect_back()) {
+      GetConnection(*sender);
+    } else {
+      handler_(*sender, std::move(message));
+    }
   }
 
   void StartAccept() {
@@ -318,6 +331,8 @@ void MessageBus::Send(Address recipient, NodeMessage message) {
 }
 
 void MessageBus::ReceiveDeferredMessages() { impl_->ReceiveDeferredMessages(); }
+
+bool MessageBus::ConnectBothWays(Address peer) { return impl_->ConnectBothWays(peer); }
 
 BusCounters MessageBus::GetCounters() const { return impl_->GetCounters(); }
 

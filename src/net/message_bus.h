@@ -67,6 +67,11 @@ class MessageBus {
   // Handler.
   void ReceiveDeferredMessages();
 
+  // For an allocator, on the thread of the io_context. Opens the TLS connections to and from
+  // `peer`, so that later messages wait for no handshake. False: the one to `peer` exists, and it
+  // did nothing.
+  bool ConnectBothWays(Address peer);
+
   // Thread-safe.
   BusCounters GetCounters() const;
 

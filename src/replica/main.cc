@@ -7,6 +7,7 @@
 #include <csignal>
 #include <cstdlib>
 
+#include "base/process.h"
 #include "replica/replica.h"
 
 namespace capsule::replica {
@@ -72,6 +73,7 @@ int RunMain(int argument_count, char** arguments) {
     ExitWithStatus(absl::InvalidArgumentError("give --id and --data-directory, or --backup"));
   }
 
+  RaiseOpenFileLimit();
   umask(0077);
   std::signal(SIGPIPE, SIG_IGN);
   spdlog::set_default_logger(spdlog::stderr_logger_mt("allocator"));

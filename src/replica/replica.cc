@@ -6,6 +6,8 @@
 #include <asio/signal_set.hpp>
 #include <asio/use_future.hpp>
 
+#include "replica/standby_connections.h"
+
 namespace capsule::replica {
 namespace {
 
@@ -143,6 +145,8 @@ Task<void> Replica::StartCells(std::optional<BackupFile> backup) {
   spdlog::info("the store is ready; starting {} cells", options_.fleet.cell_count);
   host_->Start();
   tenants_->Start();
+  SpawnTask(bus_loop_.io_context(),
+            MaintainStandbyConnections(options_.fleet, options_.id, *message_bus_));
   SpawnTask(io_context_, RepeatForever(kStoreLeaderInterval, [this] { store_->LocateLeader(); }));
   SpawnTask(io_context_, RepeatForever(kCompactionInterval, [this] {
               // Each compaction stalls etcd briefly, so only one replica asks for it.

@@ -296,6 +296,20 @@ TEST_F(MessageBusTest, RejectsAlteredAndRedirectedDatagrams) {
   EXPECT_TRUE(sender.inbox.empty());
 }
 
+TEST_F(MessageBusTest, OnlyAnAllocatorMakesAPeerConnectBack) {
+  Node& allocator = AddNode(NodeRole::kAllocator);
+  Node& first = AddNode(NodeRole::kSwitch);
+  Node& second = AddNode(NodeRole::kSwitch);
+  EXPECT_TRUE(allocator.bus->ConnectBothWays(first.address));
+  EXPECT_TRUE(second.bus->ConnectBothWays(first.address));
+  ASSERT_TRUE(RunUntilRejected(first, 1));
+  ASSERT_TRUE(RunUntil([&] { return first.bus->GetCounters().received == 1; }));
+  EXPECT_FALSE(allocator.bus->ConnectBothWays(first.address));
+  EXPECT_FALSE(first.bus->ConnectBothWays(allocator.address));
+  EXPECT_TRUE(first.bus->ConnectBothWays(second.address));
+  EXPECT_TRUE(first.inbox.empty());
+}
+
 TEST_F(MessageBusTest, ClosesAConnectionThatAnnouncesAnOversizedFrame) {
   Node& node = AddNode(NodeRole::kSwitch);
   ASSERT_OK_AND_ASSIGN(const auto secrets, LoadNodeSecrets(secrets_.path(), NodeRole::kSwitch));
