@@ -118,7 +118,9 @@ CachePrograms::CachePrograms(const CacheShape& shape)
           &AssembleForShape(shape, fmt::format(kStoreSource, shape.value_bytes / sizeof(Word)))),
       write_program_(&GetSharedProgram(
           fmt::format(".argument words[{}]\nforward 0", static_cast<int>(kWriteWordCount)))),
-      invalidation_program_(&AssembleForShape(shape, std::string(kInvalidationSource))),
+      // One program for every value width, because each distinct program of a batch has a cost.
+      invalidation_program_(
+          &AssembleForShape({shape.key_bytes, sizeof(Word)}, std::string(kInvalidationSource))),
       fill_program_(
           &AssembleForShape(shape, fmt::format(kFillSource, shape.value_bytes / sizeof(Word)))) {}
 
