@@ -3,6 +3,7 @@
 #include <pthread.h>
 
 #include <future>
+#include <latch>
 #include <numeric>
 
 #include "base/status.h"
@@ -81,6 +82,8 @@ class Benchmark {
   absl::Status RunTraffic();
   void MaintainTenantSets();
   void MonitorTraffic();
+  // Returns when every thread is prepared. The threads then wait for `start_latch`.
+  std::vector<std::jthread> StartWorkerThreads(std::latch& start_latch);
   void CollectWorkerStats();
   void CheckFleet();
   void CheckMeasurements();
@@ -193,6 +196,25 @@ absl::Status Benchmark::CreateTenants() {
   return absl::OkStatus();
 }
 
+std::vector<std::jthread> Benchmark::StartWorkerThreads(std::latch& start_latch) {
+  const auto prepared_latch = std::make_shared<std::latch>(workers_.size());
+  std::vector<std::jthread> threads;
+  for (size_t index = 0; index < workers_.size(); ++index) {
+    std::optional<int> core;
+    if (index < threads_.dedicated_cores.size()) core = threads_.dedicated_cores[index];
+    threads.emplace_back([=, this, &start_latch](const std::stop_token& token) {
+      if (threads_.dedicated_cores.empty()) ConfineThread(0, threads_.switch_cores);
+      workers_[index]->PrepareThread(core);
+      prepared_latch->count_down();
+      start_latch.wait();
+      workers_[index]->Run(token);
+    });
+    pthread_setname_np(threads.back().native_handle(), "generator");
+  }
+  prepared_latch->wait();
+  return threads;
+}
+
 absl::Status Benchmark::RunTraffic() {
   population_->SelectPhase(0);
   const std::vector<double> loads = population_->GetSwitchLoads();
@@ -204,6 +226,8 @@ absl::Status Benchmark::RunTraffic() {
   if (threads_.ConfinesThreads()) ConfineProcess(getpid(), threads_.control_cores);
   placement_.ConfineNodes();
   measurements_.start_utilization = population_->GetUtilization();
+  std::latch start_latch(1);
+  std::vector<std::jthread> worker_threads = StartWorkerThreads(start_latch);
   measurements_.resources[0] = environment_.SampleResources();
   using Seconds = std::chrono::duration<double>;
   const double now_unix_s = Seconds(std::chrono::system_clock::now().time_since_epoch()).count();
@@ -213,16 +237,7 @@ absl::Status Benchmark::RunTraffic() {
   if (options_.start_unix_s > 0 && now_unix_s > options_.start_unix_s) {
     state_.warnings.Add("the tenants were not ready at the time of --start-at");
   }
-  std::vector<std::jthread> worker_threads;
-  for (size_t index = 0; index < workers_.size(); ++index) {
-    std::optional<int> core;
-    if (index < threads_.dedicated_cores.size()) core = threads_.dedicated_cores[index];
-    worker_threads.emplace_back([this, index, core](const std::stop_token& token) {
-      if (threads_.dedicated_cores.empty()) ConfineThread(0, threads_.switch_cores);
-      workers_[index]->Run(token, core);
-    });
-    pthread_setname_np(worker_threads.back().native_handle(), "generator");
-  }
+  start_latch.count_down();
   Churn churn(state_, *population_, sizer_, environment_.share_fraction);
   std::future<void> churn_end = std::async(std::launch::async, [&churn] { churn.Run(); });
   std::future<absl::Status> fault_status = std::async(std::launch::async, [this] {

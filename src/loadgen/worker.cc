@@ -1,5 +1,7 @@
 #include "loadgen/worker.h"
 
+#include <malloc.h>
+#include <sys/mman.h>
 #include <sys/prctl.h>
 
 #include "loadgen/thread_plan.h"
@@ -11,6 +13,25 @@ namespace {
 constexpr int64_t kMaxLagNs = 1'000'000'000;
 constexpr int64_t kMaxFinalLagNs = 100'000'000;
 constexpr int64_t kMaxWaitNs = 2'000'000;
+
+// Pools and buffers grow just when a worker is behind, and in a virtual machine a page fault can
+// take 100 us. This leaves touched memory in the calling thread's malloc arena.
+void PrefaultThreadHeap() {
+  constexpr size_t kByteCount = 16 << 20;
+  constexpr size_t kPageBytes = 4096;
+  // NOLINTBEGIN(concurrency-mt-unsafe): glibc locks the arena.
+  mallopt(M_MMAP_THRESHOLD, 2 * kByteCount);
+  mallopt(M_TRIM_THRESHOLD, 4 * kByteCount);
+  // NOLINTEND(concurrency-mt-unsafe)
+  void* block = std::aligned_alloc(kPageBytes, kByteCount);
+  if (block == nullptr) return;
+  // A refusal costs only speed.
+  madvise(block, kByteCount, MADV_HUGEPAGE);
+  for (size_t offset = 0; offset < kByteCount; offset += kPageBytes) {
+    static_cast<volatile char*>(block)[offset] = 0;
+  }
+  std::free(block);
+}
 
 }  // namespace
 
@@ -31,18 +52,23 @@ void Worker::SetTenantSet(std::shared_ptr<const TenantSet> tenant_set) {
   has_next_tenant_set_ = true;
 }
 
-void Worker::Run(const std::stop_token& stop_token, std::optional<int> dedicated_core) {
+void Worker::PrepareThread(std::optional<int> dedicated_core) {
   // The default of 50 us would be added to every sleep.
   prctl(PR_SET_TIMERSLACK, 1000);
-  if (dedicated_core) ConfineThread(0, {&*dedicated_core, 1});
-  if (dedicated_core) sockets_->PreferPolling();
+  if (!dedicated_core) return;
+  is_polling_ = true;
+  ConfineThread(0, {&*dedicated_core, 1});
+  sockets_->PreferPolling();
+  PrefaultThreadHeap();
+}
+
+void Worker::Run(const std::stop_token& stop_token) {
   state_.SleepUntil(0);
   int64_t round_start_ns = 0;
   bool is_behind = true;
   while (!stop_token.stop_requested()) {
-    const auto readable_endpoints = sockets_->WaitForEvents(
-        is_behind ? Duration::zero()
-                  : WaitForNextRound(round_start_ns, dedicated_core.has_value()));
+    const auto readable_endpoints =
+        sockets_->WaitForEvents(is_behind ? Duration::zero() : WaitForNextRound(round_start_ns));
     round_start_ns = state_.GetNowNs();
     for (const uint32_t socket_index : readable_endpoints) ServeEndpoint(socket_index);
     // Also the acknowledgements of writes, which the last round's completions have queued.
@@ -57,10 +83,10 @@ void Worker::Run(const std::stop_token& stop_token, std::optional<int> dedicated
   }
 }
 
-Duration Worker::WaitForNextRound(int64_t round_start_ns, bool is_polling) const {
+Duration Worker::WaitForNextRound(int64_t round_start_ns) const {
   const int64_t next_round_ns = round_start_ns + state_.workload.generator.poll_interval_us * 1000;
   int64_t now_ns = state_.GetNowNs();
-  if (is_polling) {
+  if (is_polling_) {
     while (now_ns < next_round_ns) now_ns = state_.GetNowNs();
     return Duration::zero();
   }

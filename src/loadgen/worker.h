@@ -29,9 +29,11 @@ class Worker {
   bool IsDrained() const { return is_drained_; }
   uint64_t GetVerifiedCount() const { return published_verified_count_; }
 
+  // For the thread that will call Run, before the start time is set. With `dedicated_core` the
+  // thread stays on that core and polls instead of sleeping.
+  void PrepareThread(std::optional<int> dedicated_core);
   // Sends until the end of the run, and serves its endpoints until `stop_token` is set.
-  // With `dedicated_core` it stays on that core and polls instead of sleeping.
-  void Run(const std::stop_token& stop_token, std::optional<int> dedicated_core);
+  void Run(const std::stop_token& stop_token);
 
   // These require that Run has returned.
   const std::vector<TrafficStats>& GetPhaseStats() const { return requests_.GetPhaseStats(); }
@@ -47,12 +49,13 @@ class Worker {
   // Takes a round's arrivals before `limit_ns`, ordered by tenant.
   std::span<const Arrival> DrawArrivals(int64_t limit_ns);
   // Returns how long the next round may wait for a datagram.
-  Duration WaitForNextRound(int64_t round_start_ns, bool is_polling) const;
+  Duration WaitForNextRound(int64_t round_start_ns) const;
   void ServeEndpoint(uint32_t socket_index);
 
   RunState& state_;
   std::unique_ptr<SocketGroup> sockets_;
   Random random_;
+  bool is_polling_ = false;
 
   size_t phase_index_ = 0;
   const Phase* phase_ = nullptr;
