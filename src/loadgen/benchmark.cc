@@ -242,7 +242,8 @@ absl::Status Benchmark::RunTraffic() {
   std::future<void> churn_end = std::async(std::launch::async, [&churn] { churn.Run(); });
   std::future<absl::Status> fault_status = std::async(std::launch::async, [this] {
     if (!environment_.cluster) return absl::OkStatus();
-    FaultInjector injector(state_, *environment_.cluster, notices_);
+    FaultInjector injector(state_, *environment_.cluster, notices_,
+                           std::bind_front(&Population::RecordSwitchFault, population_.get()));
     absl::Status status = injector.Run([this] { placement_.ConfineNodes(); });
     measurements_.faults = injector.GetRecords();
     return status;

@@ -24,10 +24,12 @@ std::vector<SwitchId> ListSwitchIds(const std::vector<NodeId>& nodes) {
 
 }  // namespace
 
-FaultInjector::FaultInjector(RunState& state, LocalCluster& cluster, NoticeChecker& notices)
+FaultInjector::FaultInjector(RunState& state, LocalCluster& cluster, NoticeChecker& notices,
+                             SwitchFaultHandler on_switch_fault)
     : state_(state),
       cluster_(cluster),
       notices_(notices),
+      on_switch_fault_(std::move(on_switch_fault)),
       fleet_(cluster.GetFleet()),
       random_(state.workload.seed, kRandomStream) {
   for (const FaultConfig& fault : state.workload.faults) records_.push_back({fault, {}});
@@ -64,6 +66,8 @@ absl::Status FaultInjector::BeginFault(FaultRecord& record) {
   if (const std::vector<SwitchId> switch_ids = ListSwitchIds(record.nodes); !switch_ids.empty()) {
     notices_.BeginSwitchFault(switch_ids, kind == FaultKind::kKill || kind == FaultKind::kWipeDisk,
                               now_ns);
+    const double duration_s = record.config.duration_s.value_or(state_.workload.duration_s);
+    on_switch_fault_(switch_ids, now_ns + RunState::ToNanoseconds(duration_s) + kRecoveryNs);
     last_deadline_ns_ = now_ns + kNoticeDeadlineNs + kLateNoticeMarginNs;
   }
   return cluster_.InjectFault(kind, record.nodes);

@@ -3,6 +3,7 @@
 
 #include <absl/status/status.h>
 
+#include <span>
 #include <string>
 #include <vector>
 
@@ -21,8 +22,12 @@ struct FaultRecord {
 
 class FaultInjector {
  public:
+  // Gets the switches of a fault that is about to begin, and when they will have recovered.
+  using SwitchFaultHandler = std::function<void(std::span<const SwitchId>, int64_t end_ns)>;
+
   // The references must outlive this object.
-  FaultInjector(RunState& state, LocalCluster& cluster, NoticeChecker& notices);
+  FaultInjector(RunState& state, LocalCluster& cluster, NoticeChecker& notices,
+                SwitchFaultHandler on_switch_fault);
 
   // Returns at the end of the run or at the last notice deadline, with every fault ended.
   // Calls `on_recovery` after each fault, when its nodes have a process again.
@@ -38,6 +43,7 @@ class FaultInjector {
   RunState& state_;
   LocalCluster& cluster_;
   NoticeChecker& notices_;
+  const SwitchFaultHandler on_switch_fault_;
   const Fleet fleet_;
   Random random_;
   std::vector<FaultRecord> records_;

@@ -28,6 +28,12 @@ class LogHistogram {
     }
   }
 
+  // Requires that every duration of `other` was recorded here too.
+  void Subtract(const LogHistogram& other) {
+    for (uint32_t bucket = 0; bucket < kBucketCount; ++bucket)
+      counts_[bucket] -= other.counts_[bucket];
+  }
+
   uint64_t GetCount() const { return std::accumulate(counts_.begin(), counts_.end(), uint64_t{0}); }
 
   // Interpolates within a bucket. 0 when the histogram is empty.

@@ -42,6 +42,8 @@ class Population {
   // For the client's callbacks.
   void HandleAllocation(const AllocationInfo& info);
   void HandleNotice(const Notice& notice);
+  // Until `end_ns`, the present tenants of `switch_ids` do not count as healthy.
+  void RecordSwitchFault(std::span<const SwitchId> switch_ids, int64_t end_ns);
 
   // Creates the tenant of traffic rank `rank`, which must be vacant.
   absl::Status AddTenant(uint32_t rank, const TenantShape& shape,

@@ -125,6 +125,15 @@ bool Population::RebalanceWorkers(std::span<const double> switch_loads, double t
   return true;
 }
 
+void Population::RecordSwitchFault(std::span<const SwitchId> switch_ids, int64_t end_ns) {
+  const std::lock_guard lock(mutex_);
+  for (const auto& [allocation_id, tenant] : tenants_by_allocation_) {
+    if (std::ranges::count(switch_ids, tenant->switch_id) == 0) continue;
+    const std::lock_guard tenant_lock(tenant->lock);
+    tenant->fault_end_ns = std::max(tenant->fault_end_ns, end_ns);
+  }
+}
+
 void Population::HandleAllocation(const AllocationInfo& info) {
   if (!info.tenant.starts_with(share_.tenant_prefix)) return;
   notices_.RecordAllocation(info, state_.GetNowNs());

@@ -22,6 +22,8 @@ double GetP99Ms(const Histogram& histogram) {
 Json DescribeTraffic(const TrafficStats& stats, double duration_s) {
   const uint64_t offered = stats.GetOfferedCount();
   const uint64_t verified = stats[CapsuleResult::kVerified];
+  Histogram healthy_latencies = stats.latencies;
+  healthy_latencies.Subtract(stats.faulted_latencies);
   Json json = {
       {"offered_per_s", RoundTo(offered / duration_s, 10)},
       {"verified_per_s", RoundTo(verified / duration_s, 10)},
@@ -30,6 +32,7 @@ Json DescribeTraffic(const TrafficStats& stats, double duration_s) {
       {"rtt_p50_us", RoundTo(stats.latencies.GetQuantileUs(0.5), 10)},
       {"rtt_p99_us", RoundTo(stats.latencies.GetQuantileUs(0.99), 10)},
       {"rtt_p999_us", RoundTo(stats.latencies.GetQuantileUs(0.999), 10)},
+      {"healthy_rtt_p99_us", RoundTo(healthy_latencies.GetQuantileUs(0.99), 10)},
       {"wrong_answer_count", stats[CapsuleResult::kWrong]},
       {"cache_hit_ratio",
        RoundTo(Divide(stats.cache_hit_count, stats.cache_hit_count + stats.cache_miss_count), 1e4)},

@@ -14,6 +14,15 @@ std::string FormatPhaseRow(const std::string& label, const Json& phase) {
       get("changes_per_s"), get("resize_p99_ms"));
 }
 
+// Empty for a run without faults.
+std::string FormatHealthyLatencies(const Json& report) {
+  if (report["faults"].empty()) return "";
+  std::vector<double> latencies_us;
+  for (const Json& phase : report["phases"]) latencies_us.push_back(phase["healthy_rtt_p99_us"]);
+  return fmt::format("healthy p99   {:.0f} us by phase, without the tenants of a faulty switch\n",
+                     fmt::join(latencies_us, ", "));
+}
+
 // Omits the counts that are 0.
 std::string FormatCounts(const Json& counts) {
   std::vector<std::string> parts;
@@ -92,7 +101,8 @@ std::string FormatReport(const Json& report) {
       text += FormatPhaseRow(fmt::format("{} s", phase["at_s"].get<double>()), phase);
     }
   }
-  text += FormatPhaseRow("all", report) + "\n" + FormatDetails(report);
+  text +=
+      FormatPhaseRow("all", report) + "\n" + FormatHealthyLatencies(report) + FormatDetails(report);
   return text + fmt::format("\n{}: {} wrong answers, {} violations, {:.2f}% of the load offered",
                             report["passed"] == true ? "PASSED" : "FAILED",
                             report["wrong_answer_count"].dump(), report["violation_count"].dump(),

@@ -157,6 +157,9 @@ inline void RequestEngine::HandleCompletion(const Completion& completion, Channe
   if (result == CapsuleResult::kVerified) {
     ++verified_count_;
     stats.latencies.Record(latency_ns);
+    if (request.operation.scheduled_ns < tenant.fault_end_ns) [[unlikely]] {
+      stats.faulted_latencies.Record(latency_ns);
+    }
   }
   if (request.sample_set == kNoSampleSet || tenant.is_changing) return;
   BystanderSamples& samples = tenant.samples ? *tenant.samples : samples_;

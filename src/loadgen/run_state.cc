@@ -11,6 +11,7 @@ void TrafficStats::Add(const TrafficStats& other) {
   cache_hit_count += other.cache_hit_count;
   cache_miss_count += other.cache_miss_count;
   latencies.Add(other.latencies);
+  faulted_latencies.Add(other.faulted_latencies);
 }
 
 void ChurnStats::Add(const ChurnStats& other) {

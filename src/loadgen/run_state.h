@@ -46,6 +46,8 @@ struct TrafficStats {
   uint64_t cache_miss_count = 0;
   // Of verified capsules, from the scheduled send time.
   Histogram latencies;
+  // The part of `latencies` from tenants whose own switch had a fault.
+  Histogram faulted_latencies;
 };
 
 struct ChangeCounts {

@@ -27,6 +27,8 @@ struct alignas(64) Tenant {
   // The epoch that the driver's model describes.
   uint32_t epoch = 0;
   uint32_t pending_count = 0;
+  // A fault of its switch may delay the capsules that are scheduled before this time.
+  int64_t fault_end_ns = 0;
   // Null after the tenant has left.
   std::unique_ptr<Driver> driver;
   // Null when the tenant sends too little for a comparison of its own.
