@@ -3,9 +3,12 @@
 #include <fmt/core.h>
 #include <sched.h>
 
+#include <algorithm>
 #include <cmath>
+#include <cstring>
 #include <filesystem>
 #include <fstream>
+#include <sstream>
 
 namespace capsule::loadgen {
 namespace {
@@ -84,6 +87,24 @@ std::vector<pid_t> ListThreads(pid_t pid) {
 
 }  // namespace
 
+std::map<int, uint64_t> CountDeviceInterrupts(std::istream& table) {
+  std::string line;
+  std::getline(table, line);
+  std::vector<int> cores;
+  std::istringstream header(line);
+  for (int core = 0; (header >> std::ws).ignore(std::strlen("CPU")) >> core;) cores.push_back(core);
+  std::map<int, uint64_t> counts;
+  while (std::getline(table, line)) {
+    std::istringstream row(line);
+    // The other rows, such as that of the timers, have names.
+    if (int number = 0; !(row >> number).ignore(std::strlen(":"))) continue;
+    for (const int core : cores) {
+      if (uint64_t count = 0; row >> count) counts[core] += count;
+    }
+  }
+  return counts;
+}
+
 std::vector<int> ListAvailableCores() {
   cpu_set_t set;
   if (sched_getaffinity(0, sizeof(set), &set) != 0) return {0};
@@ -91,6 +112,9 @@ std::vector<int> ListAvailableCores() {
   for (int core = 0; core < CPU_SETSIZE; ++core) {
     if (CPU_ISSET(core, &set)) cores.push_back(core);
   }
+  std::ifstream interrupts("/proc/interrupts");
+  std::map<int, uint64_t> interrupt_counts = CountDeviceInterrupts(interrupts);
+  std::ranges::stable_sort(cores, std::greater(), [&](int core) { return interrupt_counts[core]; });
   return cores;
 }
 

@@ -4,6 +4,8 @@
 #include <sys/types.h>
 
 #include <cstdint>
+#include <istream>
+#include <map>
 #include <span>
 #include <vector>
 
@@ -27,7 +29,11 @@ struct ThreadPlan {
   bool ConfinesThreads() const { return !dedicated_cores.empty() || switch_cores != control_cores; }
 };
 
-// The cores that this thread may run on.
+// By core, from the contents of /proc/interrupts.
+std::map<int, uint64_t> CountDeviceInterrupts(std::istream& table);
+
+// The cores that this thread may run on, those with the most device interrupts first. The control
+// plane gets the first cores: a polling thread would delay the completion of each disk write.
 std::vector<int> ListAvailableCores();
 
 ThreadPlan PlanThreads(const Workload& workload, uint32_t switch_count, std::vector<int> cores);

@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include <numeric>
+#include <sstream>
 
 #include "loadgen/switch_assignment.h"
 #include "support/test_helpers.h"
@@ -47,6 +48,17 @@ TEST(ThreadPlanTest, ReservesNoCoreOfSmallMachine) {
     EXPECT_EQ(plan.worker_count, 1);
     EXPECT_THAT(plan.dedicated_cores, testing::IsEmpty());
   }
+}
+
+TEST(ThreadPlanTest, CountsOnlyInterruptsOfDevices) {
+  std::istringstream table(
+      "           CPU0       CPU2\n"
+      "  36:         5        700  PCI-MSIX   1-edge      virtio1-req.0\n"
+      "  38:         1         20  PCI-MSIX   1-edge      virtio2-input.0\n"
+      " LOC:     90000         10  Local timer interrupts\n"
+      " ERR:         3\n");
+  EXPECT_THAT(CountDeviceInterrupts(table),
+              testing::ElementsAre(testing::Pair(0, 6), testing::Pair(2, 720)));
 }
 
 TEST(SwitchAssignmentTest, UsesEveryWorkerForFewSwitches) {
