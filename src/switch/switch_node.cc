@@ -18,6 +18,7 @@ absl::StatusOr<std::unique_ptr<SwitchNode>> SwitchNode::Start(asio::io_context& 
   std::unique_ptr<SwitchNode> node(
       new SwitchNode(io_context, options.switch_id, std::move(packet_thread)));
   const auto handle_message = [&node = *node](Address sender, proto::NodeMessage message) {
+    node.is_configure_new_ |= message.has_configure();
     node.core_.HandleMessage(Clock::now(), sender, std::move(message));
   };
   CAPSULE_ASSIGN_OR_RETURN(
@@ -59,20 +60,45 @@ void SwitchNode::PollCore() {
 bool SwitchNode::ApplyEffects(Effects effects) {
   packet_thread_->SetLeaseDeadline(effects.lease_deadline);
   bool has_finished_job = false;
+  bool has_submitted_job = false;
   for (std::unique_ptr<pipeline::Job>& job : effects.jobs) {
     if (job.get() == effects.progress_job && packet_thread_->HasRecentProgress()) {
       core_.HandleFinishedJob(Clock::now(), std::move(job));
       has_finished_job = true;
     } else {
       packet_thread_->SubmitJob(std::move(job));
+      has_submitted_job = true;
     }
   }
-  for (OutgoingMessage& outgoing : effects.messages) {
-    if (outgoing.message.has_report()) LogReport(outgoing.message.report());
-    bus_->Send(outgoing.recipient, std::move(outgoing.message));
-  }
+  SendMessages(std::move(effects.messages),
+               std::exchange(is_configure_new_, false) && has_submitted_job);
   if (!has_finished_job) ScheduleTimer(effects.next_poll_time);
   return has_finished_job;
+}
+
+// Most jobs take less time than a Report takes to send and to handle, and their end is reported
+// too. So the answer to a Configure that starts a job waits for the next poll, and is dropped if
+// that brings a newer Report.
+void SwitchNode::SendMessages(std::vector<OutgoingMessage> messages, bool holds_report) {
+  const auto is_report = [](const OutgoingMessage& outgoing) {
+    return outgoing.message.has_report();
+  };
+  const auto supersedes_held_report = [&](const OutgoingMessage& outgoing) {
+    return is_report(outgoing) && outgoing.recipient == held_report_->recipient;
+  };
+  if (held_report_ && std::ranges::none_of(messages, supersedes_held_report)) {
+    bus_->Send(held_report_->recipient, std::move(held_report_->message));
+  }
+  held_report_.reset();
+  for (OutgoingMessage& outgoing : messages) {
+    if (is_report(outgoing)) LogReport(outgoing.message.report());
+    if (holds_report && !held_report_ && is_report(outgoing) &&
+        !outgoing.message.report().has_counters()) {
+      held_report_ = std::move(outgoing);
+    } else {
+      bus_->Send(outgoing.recipient, std::move(outgoing.message));
+    }
+  }
 }
 
 // Leaves the timer alone while the core has no timeout, which lasts only until a job finishes.

@@ -8,6 +8,8 @@
 #include <asio/steady_timer.hpp>
 #include <cstdint>
 #include <memory>
+#include <optional>
+#include <vector>
 
 #include "dataplane/packet_thread.h"
 #include "net/message_bus.h"
@@ -42,6 +44,7 @@ class SwitchNode {
   void PollCore();
   // Returns true if it has given the core an event, so that another poll must follow.
   bool ApplyEffects(Effects effects);
+  void SendMessages(std::vector<OutgoingMessage> messages, bool holds_report);
   void ScheduleTimer(TimePoint time);
   void LogReport(const proto::Report& report);
 
@@ -54,6 +57,9 @@ class SwitchNode {
   asio::posix::stream_descriptor finished_job_event_;
   asio::steady_timer timer_;
   TimePoint timer_expiry_ = TimePoint::max();
+  // A Configure has arrived since the last poll.
+  bool is_configure_new_ = false;
+  std::optional<OutgoingMessage> held_report_;
   // The latest Report, reduced to what the log mentions.
   proto::Report logged_report_;
 };
