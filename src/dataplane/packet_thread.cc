@@ -20,9 +20,9 @@ namespace {
 
 // A round starts no further slice after this long, which bounds the delay that jobs add to traffic.
 constexpr Duration kJobTimePerRound = std::chrono::microseconds(30);
-// Bounds how long a job holds a shared core. Yielding forfeits the rest of a time slice, so with
-// the default one a control thread on that core would also run for 3 ms. See journal/bystanders.md.
-constexpr Duration kTimeSlice = std::chrono::microseconds(200);
+// Yielding forfeits the rest of a time slice, so with the default one any other thread on a polling
+// switch's core would run for 3 ms in each turn. See journal/bystanders.md.
+constexpr Duration kPollingTimeSlice = std::chrono::microseconds(200);
 // A turn of the loop proves progress for this long, and for the second time if the thread has since
 // slept with nothing to do.
 constexpr Duration kProgressLifetime = std::chrono::milliseconds(10);
@@ -77,7 +77,7 @@ class PacketThread::Loop {
 
   void Run() {
     pthread_setname_np(pthread_self(), "packet");
-    SetTimeSlice(kTimeSlice);
+    if (busy_poll_duration_ > Duration::zero()) SetTimeSlice(kPollingTimeSlice);
     const wire::ReceiveBuffer& input = batch_.input();
     while (!is_stopping_.load(std::memory_order_relaxed)) {
       ProcessOwnBatch();

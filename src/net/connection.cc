@@ -2,7 +2,6 @@
 
 #include <netinet/tcp.h>
 #include <openssl/err.h>
-#include <openssl/x509v3.h>
 
 #include <array>
 #include <asio/post.hpp>
@@ -10,7 +9,6 @@
 #include <cstring>
 
 #include "base/check.h"
-#include "base/status.h"
 #include "net/message_bus.h"
 
 namespace capsule::net {
@@ -44,30 +42,7 @@ void ClearBuffer(std::string& buffer) {
   if (buffer.capacity() > kScratchBytes) buffer.shrink_to_fit();
 }
 
-NodeRole GetCertificateRole(X509* certificate) {
-  const bool matches = X509_check_host(certificate, kAllocatorServerName, 0, 0, nullptr) == 1;
-  return matches ? NodeRole::kAllocator : NodeRole::kSwitch;
-}
-
 }  // namespace
-
-absl::StatusOr<asio::ssl::context> CreateTlsContext(const TlsIdentity& identity) {
-  try {
-    asio::ssl::context context(asio::ssl::context::tlsv13);
-    context.add_certificate_authority(asio::buffer(identity.ca_certificate));
-    context.use_certificate(asio::buffer(identity.certificate), asio::ssl::context::pem);
-    context.use_private_key(asio::buffer(identity.private_key), asio::ssl::context::pem);
-    context.set_verify_mode(asio::ssl::verify_peer | asio::ssl::verify_fail_if_no_peer_cert);
-    // Both ends are nodes, so one group suffices. See journal/message-bus.md for the cost of P-384.
-    SSL_CTX_set1_groups_list(context.native_handle(), "X25519");
-    SSL_CTX_set_num_tickets(context.native_handle(), 0);
-    // The peer has the CA certificate, and parsing another copy slows its handshake.
-    SSL_CTX_set_mode(context.native_handle(), SSL_MODE_NO_AUTO_CHAIN);
-    return context;
-  } catch (const std::system_error& error) {
-    return MakeInvalidArgument("the node's TLS certificate or key is unusable: {}", error.what());
-  }
-}
 
 Connection::Connection(tcp::socket socket, asio::ssl::context& tls_context, Address peer_address,
                        Listener& listener)
@@ -127,9 +102,9 @@ bool Connection::AdvanceHandshake() {
   ERR_clear_error();
   const int result = SSL_do_handshake(session);
   if (result == 1) {
-    peer_role_ = GetCertificateRole(SSL_get0_peer_certificate(session));
-    closes_when_idle_ = !inbound_ && peer_role_ == NodeRole::kSwitch &&
-                        GetCertificateRole(SSL_get_certificate(session)) == NodeRole::kSwitch;
+    peer_role_ = GetPeerRole(session);
+    closes_when_idle_ =
+        !inbound_ && peer_role_ == NodeRole::kSwitch && GetOwnRole(session) == NodeRole::kSwitch;
     timer_.expires_at(TimePoint::max());
   } else if (SSL_get_error(session, result) != SSL_ERROR_WANT_READ) {
     return FailWithTlsError();

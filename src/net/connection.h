@@ -5,8 +5,6 @@
 // the event loop, which starves a connection when the loop is busy (journal/message-bus.md).
 #pragma once
 
-#include <absl/status/statusor.h>
-
 #include <array>
 #include <asio/ip/tcp.hpp>
 #include <asio/ssl/context.hpp>
@@ -19,12 +17,9 @@
 
 #include "base/timing.h"
 #include "capsule/address.h"
-#include "security/secrets.h"
+#include "net/tls_context.h"
 
 namespace capsule::net {
-
-// TLS 1.3 for both ends. A peer must present a certificate from the identity's CA.
-absl::StatusOr<asio::ssl::context> CreateTlsContext(const TlsIdentity& identity);
 
 template <typename Protocol>
 typename Protocol::endpoint MakeEndpoint(Address address) {

@@ -7,17 +7,12 @@
 #include <csignal>
 #include <filesystem>
 
-#include "base/scheduling.h"
 #include "base/status.h"
 #include "fleet/fleet_file.h"
 #include "switch/switch_node.h"
 
 namespace capsule::control {
 namespace {
-
-// A change occupies the control thread for 0.3 to 2 ms. With this time slice, the packet threads on
-// its core run in between. See journal/bystanders.md.
-constexpr std::chrono::microseconds kControlTimeSlice{100};
 
 absl::StatusOr<std::unique_ptr<SwitchNode>> StartNode(asio::io_context& io_context,
                                                       const std::filesystem::path& fleet_path,
@@ -42,7 +37,6 @@ absl::Status RunSwitch(const std::filesystem::path& fleet_path,
   CAPSULE_ASSIGN_OR_RETURN(const auto node, StartNode(io_context, fleet_path, options));
   spdlog::info("incarnation {:x} receives capsules at {}", node->incarnation(),
                node->data_address().ToString());
-  SetTimeSlice(kControlTimeSlice);
   io_context.run();
   return absl::OkStatus();
 }

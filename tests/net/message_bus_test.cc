@@ -270,6 +270,24 @@ TEST_F(MessageBusTest, RejectsAClientWithoutACertificate) {
   EXPECT_TRUE(RunUntilRejected(node, 1));
 }
 
+TEST_F(MessageBusTest, SkipsCertificatesOnlyBetweenHoldersOfOnePrivateKey) {
+  const Node& node = AddNode(NodeRole::kSwitch);
+  for (const NodeRole role : {NodeRole::kSwitch, NodeRole::kAllocator}) {
+    ASSERT_OK_AND_ASSIGN(const auto secrets, LoadNodeSecrets(secrets_.path(), role));
+    ASSERT_OK_AND_ASSIGN(auto context, net::CreateTlsContext(secrets.tls));
+    asio::ssl::stream<tcp::socket> client(io_context_, context);
+    client.next_layer().connect(MakeEndpoint<tcp>(node.address));
+    std::optional<std::error_code> result;
+    client.async_handshake(asio::ssl::stream_base::client,
+                           [&](const std::error_code& error) { result = error; });
+    ASSERT_TRUE(RunUntil([&] { return result.has_value(); }));
+    ASSERT_FALSE(*result);
+    EXPECT_EQ(SSL_get0_peer_certificate(client.native_handle()) == nullptr,
+              role == NodeRole::kSwitch);
+    EXPECT_EQ(net::GetPeerRole(client.native_handle()), NodeRole::kSwitch);
+  }
+}
+
 TEST_F(MessageBusTest, RejectsAlteredAndRedirectedDatagrams) {
   Node& sender = AddNode(NodeRole::kAllocator);
   Node node{GetUnusedAddress(), nullptr, {}};
