@@ -3,6 +3,7 @@
 #include <poll.h>
 #include <pthread.h>
 
+#include <algorithm>
 #include <atomic>
 #include <random>
 #include <thread>
@@ -19,7 +20,9 @@ namespace capsule::dataplane {
 namespace {
 
 // A round starts no further slice after this long, which bounds the delay that jobs add to traffic.
-constexpr Duration kJobTimePerRound = std::chrono::microseconds(30);
+// The time doubles while jobs remain, so that a large resize finishes soon on a shared core.
+constexpr Duration kMinJobTimePerRound = std::chrono::microseconds(30);
+constexpr Duration kMaxJobTimePerRound = std::chrono::microseconds(120);
 // Yielding forfeits the rest of a time slice, so with the default one any other thread on a polling
 // switch's core would run for 3 ms in each turn. See journal/bystanders.md.
 constexpr Duration kPollingTimeSlice = std::chrono::microseconds(200);
@@ -124,7 +127,7 @@ class PacketThread::Loop {
     submitted_jobs_.MoveAllTo(running_jobs_);
     if (running_jobs_.empty()) return;
     pipeline_.SetTime(Clock::now(), 0);
-    const TimePoint deadline = pipeline_.now() + kJobTimePerRound;
+    const TimePoint deadline = pipeline_.now() + job_time_per_round_;
     bool has_finished_job = false;
     do {
       std::unique_ptr<JobNode> node = running_jobs_.PopFront();
@@ -136,6 +139,9 @@ class PacketThread::Loop {
         running_jobs_.PushBack(std::move(node));
       }
     } while (!running_jobs_.empty() && Clock::now() < deadline);
+    job_time_per_round_ = running_jobs_.empty()
+                              ? kMinJobTimePerRound
+                              : std::min(2 * job_time_per_round_, kMaxJobTimePerRound);
     if (has_finished_job) job_finished_.Signal();
   }
 
@@ -173,6 +179,7 @@ class PacketThread::Loop {
   FloodDetector flood_detector_;
   const bool can_isolate_floods_;
   JobList running_jobs_;
+  Duration job_time_per_round_ = kMinJobTimePerRound;
   Duration busy_poll_duration_;
   TimePoint busy_poll_deadline_;
 
