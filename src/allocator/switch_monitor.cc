@@ -18,6 +18,9 @@ constexpr Duration kUnreachableTimeout = std::chrono::seconds(5);
 constexpr Duration kIsolationTimeout = std::chrono::seconds(1);
 constexpr uint32_t kMaxLeaselessHeartbeats = 5;
 constexpr uint64_t kMaxCatchUpProbes = 3;
+// A round's probes are spread over its ticks, because switches that share cores with the allocator
+// would stall it if they all woke at once. The last leaves this long before the next round.
+constexpr Duration kProbeRoundMargin = 2 * kTickInterval;
 
 }  // namespace
 
@@ -30,7 +33,8 @@ SwitchMonitor::SwitchMonitor(Context& context, const Ledger& ledger, Publisher& 
       witnesses_(context, state) {}
 
 void SwitchMonitor::Tick() {
-  if (context_.now >= probe_time_) SendProbes();
+  if (context_.now >= probe_time_) StartProbeRound();
+  SendProbes();
   if (state_.IsHalted() || !HasSurveyed() || steady_change_count_ == state_.switch_change_count()) {
     return;
   }
@@ -178,21 +182,38 @@ Duration SwitchMonitor::GetSilenceTimeout(const proto::SwitchRecord& record) {
   return has_responsive_witnesses ? kUnreachableTimeout : kUnwitnessedTimeout;
 }
 
-void SwitchMonitor::SendProbes() {
+void SwitchMonitor::StartProbeRound() {
   probe_time_ += kHeartbeatInterval;
   if (probe_time_ <= context_.now + kHeartbeatInterval / 2) {
     probe_time_ = context_.now + kHeartbeatInterval;
   }
   absl::erase_if(contacts_, [&](const auto& entry) { return !state_.FindSwitch(entry.first); });
-  proto::NodeMessage message;
-  message.mutable_probe()->set_term(ledger_.head().term());
-  message.mutable_probe()->set_counter(probe_counter_ + 1);
+  unprobed_ids_.clear();
   for (const auto& [switch_id, record] : state_.switches()) {
     GetContact(switch_id);
-    context_.Send(record.spec().node_address(), message);
+    unprobed_ids_.push_back(switch_id);
   }
   ++probe_counter_;
   steady_change_count_.reset();
+}
+
+void SwitchMonitor::SendProbes() {
+  // A new leader's requests wait for the answers to its first rounds. A tick that is late sends
+  // what the missed ones would have.
+  const size_t deferred_count =
+      probe_counter_ <= kMaxCatchUpProbes
+          ? 0
+          : state_.switches().size() *
+                std::max(probe_time_ - context_.now - kProbeRoundMargin, Duration::zero()) /
+                kHeartbeatInterval;
+  for (; unprobed_ids_.size() > deferred_count; unprobed_ids_.pop_back()) {
+    const proto::SwitchRecord* record = state_.FindSwitch(unprobed_ids_.back());
+    if (record == nullptr) continue;
+    proto::NodeMessage message;
+    message.mutable_probe()->set_term(ledger_.head().term());
+    message.mutable_probe()->set_counter(probe_counter_);
+    context_.Send(record->spec().node_address(), std::move(message));
+  }
 }
 
 void SwitchMonitor::DetectFailures() {

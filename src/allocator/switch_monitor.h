@@ -65,6 +65,8 @@ class SwitchMonitor {
   bool IsResponsive(const Contact& contact) const;
   // How long the switch must be silent to be declared down.
   Duration GetSilenceTimeout(const proto::SwitchRecord& record);
+  void StartProbeRound();
+  // Those of the current round that are due.
   void SendProbes();
   void DetectFailures();
   // Returns true if nothing can fall due before the next probe.
@@ -82,6 +84,8 @@ class SwitchMonitor {
   std::optional<uint64_t> steady_change_count_;
   uint64_t probe_counter_ = 0;
   TimePoint probe_time_;
+  // The switches that the current round has not probed yet.
+  std::vector<SwitchId> unprobed_ids_;
   bool has_surveyed_ = false;
   bool has_caught_up_ = false;
   // Set while most switches are silent.
