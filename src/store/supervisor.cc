@@ -205,6 +205,10 @@ std::vector<std::string> Supervisor::BuildArguments(const StartPlan& plan) const
       "--heartbeat-interval=20",
       "--election-timeout=200",
       "--pre-vote",
+      // Writes are durable in the Raft log. Each commit of the database stalls them for two disk
+      // syncs, by default every 100 ms. The limit keeps the buffer that each read copies small.
+      "--backend-batch-interval=2s",
+      "--backend-batch-limit=500",
       // The default keeps 100,000 entries in memory.
       "--snapshot-count=5000",
       "--max-wals=2",
