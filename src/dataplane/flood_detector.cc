@@ -4,14 +4,18 @@
 #include <utility>
 
 namespace capsule::dataplane {
+namespace {
 
-std::optional<FloodClass> FloodDetector::AddBacklog(std::span<const wire::Datagram> datagrams) {
+constexpr uint64_t kFirstInvalidTokenId = uint64_t{1} << 32;
+// Of a datagram without a request, which counts toward the window but forms no class.
+constexpr uint64_t kNoSenderId = UINT64_MAX;
+
+}  // namespace
+
+std::optional<FloodClass> FloodDetector::AddBacklog(std::span<const wire::Datagram> datagrams,
+                                                    const pipeline::Pipeline& pipeline) {
   for (const wire::Datagram& datagram : datagrams) {
-    const std::optional<uint32_t> token_prefix = ReadTokenPrefix(datagram.bytes);
-    // A datagram without a request counts toward the window, but for no class.
-    samples_[sample_count_++] =
-        token_prefix ? FloodClass{*token_prefix, static_cast<uint32_t>(datagram.bytes.size())}
-                     : FloodClass{};
+    samples_[sample_count_++] = MakeSample(datagram.bytes, pipeline);
     if (sample_count_ == kWindowDatagramCount) {
       sample_count_ = 0;
       ++window_count_;
@@ -21,22 +25,37 @@ std::optional<FloodClass> FloodDetector::AddBacklog(std::span<const wire::Datagr
   return std::nullopt;
 }
 
+FloodDetector::Sample FloodDetector::MakeSample(std::span<const std::byte> datagram,
+                                                const pipeline::Pipeline& pipeline) {
+  const wire::Target* target = FindFirstTarget(datagram);
+  if (target == nullptr) return {kNoSenderId, 0, 0};
+  const uint32_t prefix = GetTokenPrefix(target->token);
+  const pipeline::Bounds* bounds = pipeline.FindBounds(target->allocation_id);
+  const bool is_valid = bounds != nullptr && GetTokenPrefix(bounds->access->token) == prefix;
+  return {is_valid ? bounds->tenant_id : kFirstInvalidTokenId + prefix,
+          static_cast<uint32_t>(datagram.size()), prefix};
+}
+
 std::optional<FloodClass> FloodDetector::FindHeavyClass() {
-  std::ranges::sort(samples_, {}, [](const FloodClass& sample) {
-    return uint64_t{sample.token_prefix} << 32 | sample.max_message_bytes;
+  std::ranges::sort(samples_, {}, [](const Sample& sample) {
+    return std::pair(sample.sender_id, sample.message_bytes);
   });
-  std::span<const FloodClass> heaviest;
-  for (auto first = samples_.begin(); first != samples_.end();) {
-    const auto last = std::ranges::upper_bound(first, samples_.end(), first->token_prefix, {},
-                                               &FloodClass::token_prefix);
+  std::span<const Sample> heaviest;
+  for (auto* first = samples_.begin();
+       first != samples_.end() && first->sender_id != kNoSenderId;) {
+    auto* const last =
+        std::ranges::upper_bound(first, samples_.end(), first->sender_id, {}, &Sample::sender_id);
     if (std::cmp_greater(last - first, heaviest.size())) heaviest = {first, last};
     first = last;
   }
   const uint32_t share_divisor = window_count_ < kLongBacklogWindowCount ? 2 : 8;
   if (heaviest.size() < kWindowDatagramCount / share_divisor) return std::nullopt;
-  // The 90th percentile of the sizes, which leaves out the occasional batch that the token leads.
-  const FloodClass result = heaviest[heaviest.size() * 9 / 10];
-  return result.max_message_bytes > 0 ? std::optional(result) : std::nullopt;
+  FloodClass result;
+  result.sender_id = heaviest.front().sender_id;
+  for (const Sample& sample : heaviest) result.AddTokenPrefix(sample.token_prefix);
+  // The 90th percentile leaves out the occasional batch that starts with one of the tokens.
+  result.max_message_bytes = heaviest[heaviest.size() * 9 / 10].message_bytes;
+  return result;
 }
 
 }  // namespace capsule::dataplane

@@ -7,7 +7,7 @@
 #include <span>
 
 #include "dataplane/flood_filter.h"
-#include "wire/reader.h"
+#include "pipeline/pipeline.h"
 
 namespace capsule::dataplane {
 
@@ -20,15 +20,22 @@ class FloodDetector {
   // From this window of one backlog on, an eighth is enough, because several senders may flood.
   static constexpr uint32_t kLongBacklogWindowCount = 512;
 
-  // Takes the datagrams of a receive that left more in the queue.
-  std::optional<FloodClass> AddBacklog(std::span<const wire::Datagram> datagrams);
+  // Takes the datagrams of a receive that left more in the queue. `pipeline` has the valid tokens.
+  std::optional<FloodClass> AddBacklog(std::span<const wire::Datagram> datagrams,
+                                       const pipeline::Pipeline& pipeline);
   void EndBacklog() { sample_count_ = window_count_ = 0; }
 
  private:
+  struct Sample {
+    uint64_t sender_id;
+    uint32_t message_bytes;
+    uint32_t token_prefix;
+  };
+
+  static Sample MakeSample(std::span<const std::byte> datagram, const pipeline::Pipeline& pipeline);
   std::optional<FloodClass> FindHeavyClass();
 
-  // One class for each datagram of the window.
-  std::array<FloodClass, kWindowDatagramCount> samples_;
+  std::array<Sample, kWindowDatagramCount> samples_ = {};
   uint32_t sample_count_ = 0;
   uint64_t window_count_ = 0;
 };

@@ -2,6 +2,7 @@
 
 #include <arpa/inet.h>
 
+#include <algorithm>
 #include <cstring>
 
 #include "wire/reader.h"
@@ -27,14 +28,24 @@ constexpr sock_filter MakeProgramByteLoad(uint32_t offset) {
 
 }  // namespace
 
-std::optional<uint32_t> ReadTokenPrefix(std::span<const std::byte> datagram) {
+void FloodClass::AddTokenPrefix(uint32_t prefix) {
+  if (token_prefixes.size() < kMaxTokensPerClass &&
+      std::ranges::count(token_prefixes, prefix) == 0) {
+    token_prefixes.push_back(prefix);
+  }
+}
+
+uint32_t GetTokenPrefix(const wire::Token& token) {
+  uint32_t prefix = 0;
+  std::memcpy(&prefix, token.data(), sizeof(prefix));
+  return ntohl(prefix);
+}
+
+const wire::Target* FindFirstTarget(std::span<const std::byte> datagram) {
   wire::RecordReader reader(datagram);
   reader.ReadProgram();
   const std::optional<wire::RequestView> request = reader.ReadRequest();
-  if (!request) return std::nullopt;
-  uint32_t prefix = 0;
-  std::memcpy(&prefix, request->header->target.token.data(), sizeof(prefix));
-  return ntohl(prefix);
+  return request ? &request->header->target : nullptr;
 }
 
 FloodFilter BuildFloodFilter(std::span<const FloodClass> classes) {
@@ -60,11 +71,17 @@ FloodFilter BuildFloodFilter(std::span<const FloodClass> classes) {
                                                   offsetof(wire::Target, token)),
   };
   for (uint32_t index = 0; index < classes.size(); ++index) {
-    if (classes[index].max_message_bytes == 0) continue;
-    filter.insert(filter.end(), {MakeJump(BPF_JEQ, classes[index].token_prefix, 0, 4),
-                                 MakeStatement(BPF_LD | BPF_LEN),
-                                 MakeJump(BPF_JGT, classes[index].max_message_bytes, 1, 0),
-                                 MakeStatement(BPF_RET, index + 1), kReturnSharedQueue});
+    const FloodClass& flood_class = classes[index];
+    if (flood_class.IsEmpty()) continue;
+    // A match skips to the size check, and no match skips past it.
+    uint8_t remaining_count = flood_class.token_prefixes.size();
+    for (const uint32_t prefix : flood_class.token_prefixes) {
+      filter.push_back(MakeJump(BPF_JEQ, prefix, remaining_count--, 0));
+    }
+    filter.insert(filter.end(),
+                  {MakeStatement(BPF_JMP | BPF_JA, 4), MakeStatement(BPF_LD | BPF_LEN),
+                   MakeJump(BPF_JGT, flood_class.max_message_bytes, 1, 0),
+                   MakeStatement(BPF_RET, index + 1), kReturnSharedQueue});
   }
   filter.push_back(kReturnSharedQueue);
   return filter;

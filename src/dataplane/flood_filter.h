@@ -1,36 +1,46 @@
 // Selects a datagram's receive queue in the kernel, by the token of its first request.
 //
-// The token is the key because it needs no check: a sender that lacks an allocation's token cannot
-// make its datagrams count as that allocation's.
+// The token is the key, and not the tenant ID, because a sender that lacks an allocation's token
+// cannot make its datagrams count as that allocation's.
 #pragma once
 
 #include <absl/container/inlined_vector.h>
 #include <linux/filter.h>
 
 #include <cstdint>
-#include <optional>
 #include <span>
+
+#include "wire/format.h"
 
 namespace capsule::dataplane {
 
 inline constexpr size_t kMaxFloodClassCount = 8;
+inline constexpr size_t kMaxTokensPerClass = 16;
 
-// The datagrams of one heavy sender.
+// The datagrams of one heavy sender. Allocates nothing.
 struct FloodClass {
-  // The first 4 bytes of the token, in network byte order.
-  uint32_t token_prefix = 0;
-  // Longer messages stay in the shared queue, because they may be batches of several tenants.
-  // 0 matches nothing.
-  uint32_t max_message_bytes = 0;
-
+  // Ignores a prefix that is present, or beyond kMaxTokensPerClass.
+  void AddTokenPrefix(uint32_t prefix);
+  bool IsEmpty() const { return token_prefixes.empty(); }
   bool operator==(const FloodClass&) const = default;
+
+  // A tenant ID, or 2^32 plus the prefix of an invalid token.
+  uint64_t sender_id = 0;
+  absl::InlinedVector<uint32_t, kMaxTokensPerClass> token_prefixes;
+  // Longer messages stay in the shared queue, because they may be batches of several tenants.
+  uint32_t max_message_bytes = 0;
 };
 
-// Allocates nothing for up to kMaxFloodClassCount classes.
-using FloodFilter = absl::InlinedVector<sock_filter, 16 + 5 * kMaxFloodClassCount>;
+// The first 4 bytes, as a filter loads them.
+uint32_t GetTokenPrefix(const wire::Token& token);
 
-// Returns the token prefix of the first request, unless several programs precede it.
-std::optional<uint32_t> ReadTokenPrefix(std::span<const std::byte> datagram);
+// The target that the filter reads: that of the first request. Null if the datagram is malformed or
+// several programs precede the request.
+const wire::Target* FindFirstTarget(std::span<const std::byte> datagram);
+
+// Allocates nothing for up to kMaxFloodClassCount classes.
+using FloodFilter =
+    absl::InlinedVector<sock_filter, 16 + kMaxFloodClassCount*(kMaxTokensPerClass + 5)>;
 
 // A classic BPF program for SO_ATTACH_REUSEPORT_CBPF. It returns i + 1 for a message of classes[i],
 // and otherwise 0.

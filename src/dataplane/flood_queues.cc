@@ -3,27 +3,24 @@
 #include <algorithm>
 
 namespace capsule::dataplane {
-namespace {
 
-bool IsUnused(const FloodClass& flood_class) { return flood_class.max_message_bytes == 0; }
-
-}  // namespace
-
-bool FloodQueues::AssignQueue(FloodClass flood_class, TimePoint now) {
+bool FloodQueues::AssignQueue(const FloodClass& flood_class, TimePoint now) {
   Classes classes = classes_;
   auto* entry = std::ranges::find_if(classes, [&](const FloodClass& other) {
-    return !IsUnused(other) && other.token_prefix == flood_class.token_prefix;
+    return !other.IsEmpty() && other.sender_id == flood_class.sender_id;
   });
-  if (entry == classes.end()) entry = std::ranges::find_if(classes, IsUnused);
-  if (entry == classes.end() || entry->max_message_bytes >= flood_class.max_message_bytes) {
-    return false;
-  }
+  if (entry == classes.end()) entry = std::ranges::find_if(classes, &FloodClass::IsEmpty);
+  if (entry == classes.end()) return false;
+  entry->sender_id = flood_class.sender_id;
+  entry->max_message_bytes = std::max(entry->max_message_bytes, flood_class.max_message_bytes);
+  for (const uint32_t prefix : flood_class.token_prefixes) entry->AddTokenPrefix(prefix);
+  if (classes == classes_) return false;
   const uint32_t index = entry - classes.begin();
   if (index == open_count_) {
+    // Until the first filter is attached, any datagram may reach the new queue, which serves it.
     if (!queues_[index].socket.JoinPort(shared_socket_)) return false;
     ++open_count_;
   }
-  *entry = flood_class;
   // Every class gets a whole interval before its review.
   reviewed_at_ = now;
   for (Queue& queue : queues_) queue.message_count = 0;
@@ -44,7 +41,7 @@ void FloodQueues::Review(TimePoint now) {
 bool FloodQueues::SetClasses(const Classes& classes) {
   if (!shared_socket_.SetPortFilter(BuildFloodFilter(classes))) return false;
   classes_ = classes;
-  class_count_ = classes.size() - std::ranges::count_if(classes, IsUnused);
+  class_count_ = classes.size() - std::ranges::count_if(classes, &FloodClass::IsEmpty);
   return true;
 }
 

@@ -24,9 +24,9 @@ class FloodQueues final : public DatagramSource {
   // The next two are for the packet thread, because any other may wait many milliseconds for a
   // core during a flood. They allocate nothing, and take about 0.3 ms if they change the filter.
 
-  // Steers the class to a queue, or raises its size limit. Returns false if nothing changed, as
+  // Steers the sender to a queue, or extends its class. Returns false if nothing changed, as
   // when kMaxFloodClassCount other classes have all the queues.
-  bool AssignQueue(FloodClass flood_class, TimePoint now);
+  bool AssignQueue(const FloodClass& flood_class, TimePoint now);
   void ReleaseQuietQueues(TimePoint now) {
     if (class_count_ > 0 && now >= reviewed_at_ + kReviewInterval) Review(now);
   }

@@ -116,7 +116,7 @@ class PacketThread::Loop {
   void ExecuteSharedBatch(Batch& batch) {
     batch.Execute(pipeline_);
     if (!IsUnbatchedBacklog(batch.input())) return flood_detector_.EndBacklog();
-    const auto flood_class = flood_detector_.AddBacklog(batch.input().datagrams());
+    const auto flood_class = flood_detector_.AddBacklog(batch.input().datagrams(), pipeline_);
     if (flood_class && can_isolate_floods_ &&
         flood_queues_.AssignQueue(*flood_class, pipeline_.now())) {
       flood_threads_.WakeThread();

@@ -98,7 +98,7 @@ class Benchmark {
   TenantSizer sizer_;
   Measurements measurements_;
   NoticeChecker notices_;
-  // The flooding tenant's worker, if there is one, follows the first threads_.worker_count.
+  // The flooding tenant's workers follow the first threads_.worker_count.
   std::vector<std::unique_ptr<Worker>> workers_;
   std::unique_ptr<Population> population_;
   // Last, so that its callbacks end first.
@@ -108,9 +108,10 @@ class Benchmark {
 absl::Status Benchmark::OpenWorkers() {
   const uint32_t count = threads_.worker_count;
   const SwitchAssignment assignment(state_.switch_count, count);
-  for (uint32_t index = 0; index < count + (state_.workload.flood.rate > 0 ? 1 : 0); ++index) {
+  for (uint32_t index = 0; index < count + state_.workload.flood.GetWorkerCount(); ++index) {
     SocketGroupOptions options = {.local_ip = environment_.share.local_ip,
-                                  .client_socket_count = 1};
+                                  .client_socket_count = 1,
+                                  .max_batch = state_.workload.flood.max_batch};
     if (index < count) {
       options = {index, count, assignment.GetLaneCount(index), options.local_ip};
       const uint32_t socket_count = state_.workload.phases[0].traffic.client_socket_count;
@@ -188,9 +189,9 @@ absl::Status Benchmark::CreateTenants() {
   if (measurements_.setup.failed > 0 || measurements_.setup.completed == 0) {
     return MakeError(error.code(), "cannot create the tenants: {}", GetMessage(error));
   }
-  if (state_.workload.flood.rate > 0) {
+  for (const auto& worker : std::span(workers_).subspan(threads_.worker_count)) {
     CAPSULE_RETURN_IF_ERROR(
-        population_->AddFloodingTenant(*workers_.back(), sizer_.MakeTables({.size = 0.01})));
+        population_->AddFloodingTenant(*worker, sizer_.MakeTables({.size = 0.01})));
   }
   measurements_.setup_s = std::chrono::duration<double>(Clock::now() - start).count();
   return absl::OkStatus();
@@ -202,6 +203,9 @@ std::vector<std::jthread> Benchmark::StartWorkerThreads(std::latch& start_latch)
   for (size_t index = 0; index < workers_.size(); ++index) {
     std::optional<int> core;
     if (index < threads_.dedicated_cores.size()) core = threads_.dedicated_cores[index];
+    if (index >= threads_.worker_count && !threads_.flood_cores.empty()) {
+      core = threads_.flood_cores[index - threads_.worker_count];
+    }
     threads.emplace_back([=, this, &start_latch](const std::stop_token& token) {
       if (threads_.dedicated_cores.empty()) ConfineThread(0, threads_.switch_cores);
       workers_[index]->PrepareThread(core);
@@ -309,7 +313,7 @@ void Benchmark::CollectWorkerStats() {
   if (workers_.size() > threads_.worker_count) measurements_.flood.emplace();
   ChannelCounters counters;
   for (size_t index = 0; index < workers_.size(); ++index) {
-    const bool is_flood = index == threads_.worker_count;
+    const bool is_flood = index >= threads_.worker_count;
     const std::vector<TrafficStats>& stats = workers_[index]->GetPhaseStats();
     for (size_t phase = 0; phase < stats.size(); ++phase) {
       (is_flood ? *measurements_.flood : measurements_.phase_traffic[phase]).Add(stats[phase]);

@@ -189,14 +189,14 @@ absl::Status Population::AddFloodingTenant(Worker& worker, const std::vector<Tab
   const AllocationSpec spec = {.name = "flood",
                                .tables = tables,
                                .allowed_racks = share_.allowed_racks,
-                               .expected_packets_per_s = flood.rate_limit};
+                               .expected_packets_per_s = flood.rate_limit / flood.thread_count};
   CAPSULE_ASSIGN_OR_RETURN(Tenant* const tenant, CreateTenant(share_.tenant_prefix + "flood",
                                                               flood.rate_limit, spec, {}));
   CAPSULE_RETURN_IF_ERROR(OpenDriver(*tenant));
   worker.SetTenantSet(
       std::make_shared<TenantSet>(TenantSet{.entries = {{tenant, tenant->driver.get()}},
                                             .sampler = WeightedSampler(std::array{1.0}),
-                                            .fixed_rate = flood.rate}));
+                                            .fixed_rate = flood.rate / flood.thread_count}));
   return absl::OkStatus();
 }
 

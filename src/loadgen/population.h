@@ -48,7 +48,8 @@ class Population {
   // Creates the tenant of traffic rank `rank`, which must be vacant.
   absl::Status AddTenant(uint32_t rank, const TenantShape& shape,
                          const std::vector<TableSpec>& tables, std::optional<uint32_t> rack);
-  // Creates a tenant that `worker` alone sends for, and that takes no part in churn.
+  // Gives the flooding tenant an allocation that `worker` alone sends to, and that takes no part in
+  // churn.
   absl::Status AddFloodingTenant(Worker& worker, const std::vector<TableSpec>& tables);
   // Until this call, changes do not reach the workers.
   void SelectPhase(size_t phase_index);

@@ -38,7 +38,8 @@ absl::Status SocketGroup::OpenClients(const Workload& workload, const SocketGrou
   // Phases with the same settings share their sockets.
   std::map<std::tuple<uint32_t, uint32_t, double>, IndexRange> ranges;
   for (const Phase& phase : workload.phases) {
-    const TrafficConfig& traffic = phase.traffic;
+    TrafficConfig traffic = phase.traffic;
+    if (options.max_batch > 0) traffic.max_batch = options.max_batch;
     const IndexRange share =
         GetShare(options.worker_index, options.worker_count, traffic.client_socket_count);
     const uint32_t count =

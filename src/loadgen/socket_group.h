@@ -28,6 +28,8 @@ struct SocketGroupOptions {
   uint32_t local_ip = 0;
   // Overrides the workload's count of client sockets, when not 0.
   uint32_t client_socket_count = 0;
+  // Overrides the workload's max_batch, when not 0.
+  uint32_t max_batch = 0;
   // The group whose one client socket this one shares, when there are more workers than sockets.
   const SocketGroup* sibling = nullptr;
 };

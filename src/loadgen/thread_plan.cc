@@ -123,6 +123,12 @@ ThreadPlan PlanThreads(const Workload& workload, uint32_t switch_count, std::vec
   const double load = EstimatePeakLoad(workload, switch_count, kWorkerCost);
   const double switch_load = EstimatePeakLoad(workload, switch_count, kSwitchCost);
   ThreadPlan plan;
+  // The senders of a flood stand for another machine.
+  if (const uint32_t count = workload.flood.GetWorkerCount();
+      config.dedicate_cores && cores.size() >= count + kMinCoreCountToDedicate) {
+    plan.flood_cores.assign(cores.end() - count, cores.end());
+    cores.resize(cores.size() - count);
+  }
   const size_t control_core_count = CountControlCores(workload, load, switch_load, cores.size());
   plan.control_cores.assign(cores.begin(), cores.begin() + control_core_count);
   cores.erase(cores.begin(), cores.begin() + control_core_count);

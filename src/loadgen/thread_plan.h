@@ -14,11 +14,13 @@
 namespace capsule::loadgen {
 
 struct ThreadPlan {
-  // Without the thread of a flooding tenant.
+  // Without the threads of a flooding tenant.
   uint32_t worker_count = 1;
   // Empty, or a core for each worker that it uses alone and never lets go idle. Sleeping costs tens
   // of microseconds in a virtual machine. See journal/whole-machine-throughput.md.
   std::vector<int> dedicated_cores;
+  // Empty, or a core for each thread of the flooding tenant.
+  std::vector<int> flood_cores;
   // Also for the workers, when they have no dedicated cores.
   std::vector<int> switch_cores;
   // For the allocators, etcd and the generator's other threads. May equal switch_cores.
@@ -26,7 +28,9 @@ struct ThreadPlan {
   // Each packet thread stays on one of the switch cores, and polls in turn with the others there.
   bool polls_switches = false;
 
-  bool ConfinesThreads() const { return !dedicated_cores.empty() || switch_cores != control_cores; }
+  bool ConfinesThreads() const {
+    return !dedicated_cores.empty() || !flood_cores.empty() || switch_cores != control_cores;
+  }
 };
 
 // By core, from the contents of /proc/interrupts.

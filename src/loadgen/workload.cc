@@ -222,6 +222,8 @@ absl::StatusOr<Workload> ReadWorkload(const TomlReader& root) {
   const TomlReader flood = root.GetTable("flood");
   workload.flood.rate = flood.GetDouble("rate", 0, 0, 1e9);
   workload.flood.rate_limit = flood.GetInteger("rate_limit", workload.flood.rate_limit, 1, 1 << 30);
+  workload.flood.thread_count = flood.GetInteger("threads", 1, 1, 16);
+  workload.flood.max_batch = flood.GetInteger("max_batch", 0, 0, kMaxBatch);
 
   const TomlReader table = root.GetTable("generator");
   GeneratorConfig& generator = workload.generator;

@@ -67,6 +67,12 @@ struct CustomProgramConfig {
 struct FloodConfig {
   double rate = 0;
   uint32_t rate_limit = 100'000;
+  // Each has a socket and an allocation of its own.
+  uint32_t thread_count = 1;
+  // 0: as for the other tenants.
+  uint32_t max_batch = 0;
+
+  uint32_t GetWorkerCount() const { return rate > 0 ? thread_count : 0; }
 };
 
 struct TrafficConfig {

@@ -30,7 +30,8 @@ Bytes MakeDatagram(const std::vector<wire::Target>& targets) {
 Bytes MakeDatagram(AllocationId allocation_id) { return MakeDatagram({MakeTarget(allocation_id)}); }
 
 FloodClass GetClass(const Bytes& datagram) {
-  return {ReadTokenPrefix(datagram).value(), static_cast<uint32_t>(datagram.size())};
+  const wire::Target& target = *FindFirstTarget(datagram);
+  return {target.tenant_id, {GetTokenPrefix(target.token)}, static_cast<uint32_t>(datagram.size())};
 }
 
 // Names allocation 1, without its token.
@@ -40,46 +41,68 @@ Bytes MakeForgedDatagram() {
   return MakeDatagram({target});
 }
 
-// Repeats `pattern` until the detector reports a class, for at most `window_count` windows.
-std::optional<FloodClass> FeedBacklog(FloodDetector& detector, const std::vector<Bytes>& pattern,
-                                      uint32_t window_count = 1) {
-  for (size_t index = 0; index < size_t{window_count} * FloodDetector::kWindowDatagramCount;
-       ++index) {
-    const wire::Datagram datagram{{}, pattern[index % pattern.size()]};
-    if (const auto flood_class = detector.AddBacklog({&datagram, 1})) return flood_class;
+// Allocations 1 to 4 have a tenant each, and 5 and 6 belong to the tenant of 4.
+class FloodDetectorTest : public testing::Test {
+ protected:
+  FloodDetectorTest() {
+    for (AllocationId id = 1; id <= 6; ++id) {
+      pipeline::Bounds bounds = pipeline::MakeBounds(id, 1, 1, id);
+      bounds.tenant_id = MakeTarget(std::min<AllocationId>(id, 4)).tenant_id;
+      pipeline_->Publish(bounds);
+    }
   }
-  return std::nullopt;
+
+  // Repeats `pattern` until the detector reports a class, for at most `window_count` windows.
+  std::optional<FloodClass> FeedBacklog(const std::vector<Bytes>& pattern,
+                                        size_t window_count = 1) {
+    for (size_t index = 0; index < window_count * FloodDetector::kWindowDatagramCount; ++index) {
+      const wire::Datagram datagram{{}, pattern[index % pattern.size()]};
+      if (auto flood_class = detector_.AddBacklog({&datagram, 1}, *pipeline_)) return flood_class;
+    }
+    return std::nullopt;
+  }
+
+  pipeline::DatagramRecorder recorder_;
+  const std::unique_ptr<pipeline::Pipeline> pipeline_ =
+      std::make_unique<pipeline::Pipeline>(recorder_);
+  FloodDetector detector_;
+};
+
+TEST_F(FloodDetectorTest, AddsUpTheAllocationsOfATenant) {
+  const std::optional<FloodClass> flood_class =
+      FeedBacklog({MakeDatagram(4), MakeDatagram(5), MakeDatagram(6), MakeDatagram(1)});
+  ASSERT_TRUE(flood_class.has_value());
+  EXPECT_THAT(flood_class->token_prefixes,
+              testing::UnorderedElementsAre(0xa4a4a4a4, 0xa5a5a5a5, 0xa6a6a6a6));
 }
 
-TEST(FloodDetectorTest, ReportsTheMajorityWithoutItsOccasionalBatches) {
-  FloodDetector detector;
+TEST_F(FloodDetectorTest, ReportsTheMajorityWithoutItsOccasionalBatches) {
   std::vector<Bytes> pattern(20, MakeDatagram(1));
   pattern.insert(pattern.end(), 10, MakeDatagram(2));
   pattern.push_back(MakeDatagram({MakeTarget(1), MakeTarget(2)}));
-  EXPECT_THAT(FeedBacklog(detector, pattern), Optional(GetClass(MakeDatagram(1))));
+  EXPECT_THAT(FeedBacklog(pattern), Optional(GetClass(MakeDatagram(1))));
 }
 
-TEST(FloodDetectorTest, ReportsSmallerSharesOnlyInALongBacklog) {
-  FloodDetector detector;
+TEST_F(FloodDetectorTest, ReportsSmallerSharesOnlyInALongBacklog) {
   const std::vector<Bytes> pattern = {MakeDatagram(1), MakeDatagram(2), MakeDatagram(3),
                                       MakeDatagram(2), MakeDatagram(4)};
   constexpr uint32_t kShortCount = FloodDetector::kLongBacklogWindowCount - 1;
-  EXPECT_EQ(FeedBacklog(detector, pattern, kShortCount), std::nullopt);
-  detector.EndBacklog();
-  EXPECT_EQ(FeedBacklog(detector, pattern, kShortCount), std::nullopt);
-  EXPECT_THAT(FeedBacklog(detector, pattern), Optional(GetClass(MakeDatagram(2))));
+  EXPECT_EQ(FeedBacklog(pattern, kShortCount), std::nullopt);
+  detector_.EndBacklog();
+  EXPECT_EQ(FeedBacklog(pattern, kShortCount), std::nullopt);
+  EXPECT_THAT(FeedBacklog(pattern), Optional(GetClass(MakeDatagram(2))));
 }
 
-TEST(FloodDetectorTest, ForgedDatagramsDoNotCountForTheAllocationThatTheyName) {
-  FloodDetector detector;
-  EXPECT_THAT(FeedBacklog(detector, {MakeForgedDatagram(), MakeForgedDatagram(), MakeDatagram(1)}),
-              Optional(GetClass(MakeForgedDatagram())));
-  EXPECT_NE(GetClass(MakeForgedDatagram()), GetClass(MakeDatagram(1)));
+TEST_F(FloodDetectorTest, ForgedDatagramsDoNotCountForTheAllocationThatTheyName) {
+  const std::optional<FloodClass> flood_class =
+      FeedBacklog({MakeForgedDatagram(), MakeForgedDatagram(), MakeDatagram(1)});
+  ASSERT_TRUE(flood_class.has_value());
+  EXPECT_NE(flood_class->sender_id, MakeTarget(1).tenant_id);
+  EXPECT_THAT(flood_class->token_prefixes, testing::ElementsAre(0x11111111));
 }
 
-TEST(FloodDetectorTest, MalformedDatagramsFormNoClass) {
-  FloodDetector detector;
-  EXPECT_EQ(FeedBacklog(detector, {Bytes(), Bytes(100), MakeDatagram(1)}), std::nullopt);
+TEST_F(FloodDetectorTest, MalformedDatagramsFormNoClass) {
+  EXPECT_EQ(FeedBacklog({Bytes(), Bytes(100), MakeDatagram(1)}), std::nullopt);
 }
 
 class FloodQueuesTest : public testing::Test {
@@ -129,6 +152,18 @@ TEST_F(FloodQueuesTest, BatchOfSeveralTenantsIsSteeredOnlyIfSuchBatchesAreTheFlo
   EXPECT_TRUE(IsSteered(batch));
   EXPECT_FALSE(IsSteered(MakeDatagram({MakeTarget(2), MakeTarget(1)})));
   EXPECT_FALSE(AssignQueue(MakeDatagram(1)));
+  EXPECT_EQ(queues_.class_count(), 1);
+}
+
+TEST_F(FloodQueuesTest, TokensOfOneSenderShareAQueueUpToTheLimit) {
+  for (AllocationId id = 1; id <= kMaxTokensPerClass + 1; ++id) {
+    FloodClass flood_class = GetClass(MakeDatagram(id));
+    flood_class.sender_id = 1;
+    EXPECT_EQ(queues_.AssignQueue(flood_class, {}), id <= kMaxTokensPerClass);
+  }
+  for (AllocationId id = 1; id <= kMaxTokensPerClass + 1; ++id) {
+    EXPECT_EQ(IsSteered(MakeDatagram(id)), id <= kMaxTokensPerClass);
+  }
   EXPECT_EQ(queues_.class_count(), 1);
 }
 
