@@ -28,7 +28,7 @@ class PacketThread {
     // Upper limits, each at most 16. These threads use no CPU while traffic is batched.
     uint32_t overflow_thread_count = 5;
     // With 0, heavy senders stay in the shared queue.
-    uint32_t flood_thread_count = 4;
+    uint32_t flood_thread_count = 6;
     // After a batch the thread polls for this long, yielding its core, before it sleeps. In a
     // virtual machine that saves about 12 us in each local sender and 50 us of latency. It is off
     // because it fills the core at any steady rate. Turn it on for cores that only switches use.
