@@ -36,7 +36,9 @@ void Batch::Execute(pipeline::Pipeline& pipeline) {
   const TimePoint now = Clock::now();
   pipeline.set_holds_lease(gate_.BeginBatch(now));
   pipeline.SetTime(now, GetWallTimeUs());
+  const uint64_t previous_count = pipeline.counters().throttled;
   pipeline.ProcessInto(input_.datagrams(), outbox_);
+  throttled_count_ = pipeline.counters().throttled - previous_count;
 }
 
 void Batch::SendOutputInterleaved(absl::FunctionRef<void()> function) {

@@ -47,6 +47,8 @@ class Batch final : private wire::DatagramSink {
   void PrefetchInput() const;
   // Leaves `pipeline` drained. Output that does not fit the outbox is sent at once.
   void Execute(pipeline::Pipeline& pipeline);
+  // The capsules that the last Execute throttled.
+  uint64_t throttled_count() const { return throttled_count_; }
   void SendOutput() { outbox_.Flush(); }
   // Calls `function` after about every 40 us of sending, and then checks the lease again.
   void SendOutputInterleaved(absl::FunctionRef<void()> function);
@@ -57,6 +59,7 @@ class Batch final : private wire::DatagramSink {
   wire::ReceiveBuffer input_;
   LeaseGate gate_;
   wire::Outbox outbox_;
+  uint64_t throttled_count_ = 0;
   // Null outside SendOutputInterleaved.
   const absl::FunctionRef<void()>* interleaved_function_ = nullptr;
 };

@@ -20,7 +20,9 @@ namespace {
 constexpr size_t kMinMessagesToStayAwake = 4;
 // The packet thread usually executes a batch within this time, and a wake-up costs it 12 us.
 constexpr Duration kMaxSpinTime = std::chrono::microseconds(200);
-// The answers to one socket share a send, so a large batch makes a flood cheaper.
+// The answers to one socket share a send, so a large batch makes a flood cheaper. It also adds
+// latency, so it is used only after this many full receives in a row.
+constexpr uint32_t kMinFullReceivesForLargeBatch = 32;
 constexpr size_t kLowPriorityMessageCount = wire::Outbox::kMaxDestinations;
 // A third of the normal weight. SCHED_IDLE would deny a tenant its rate on a busy machine.
 constexpr int kLowPriorityNiceIncrement = 5;
@@ -132,37 +134,48 @@ void IoThreads::WaitForWork(uint32_t index) {
 
 void IoThreads::Serve(uint32_t index) {
   uint32_t slot_index = 2 * index;
+  bool is_needed = true;
   for (bool has_batch = ReceiveAndSubmit(slot_index); has_batch; slot_index ^= 1) {
     Slot& slot = slots_[slot_index];
     const wire::ReceiveBuffer& input = slot.batch->input();
     // During a backlog, the next receive overlaps this batch's execution.
-    const bool is_full = input.IsFull();
-    has_batch = is_full && ReceiveAndSubmit(slot_index ^ 1);
-    WaitUntilZero(slot.is_submitted);
-    SendOutput(*slot.batch);
-    if (!is_full && input.message_count() >= kMinMessagesToStayAwake) {
+    const bool is_overlapped = is_needed && input.IsFull();
+    has_batch = is_overlapped && ReceiveAndSubmit(slot_index ^ 1);
+    is_needed = FinishBatch(slot) || index == 0;
+    if (is_needed && !is_overlapped && input.message_count() >= kMinMessagesToStayAwake) {
       has_batch = ReceiveAndSubmit(slot_index ^ 1);
     }
   }
 }
 
-void IoThreads::SendOutput(Batch& batch) const {
-  if (!options_.has_low_priority) return batch.SendOutput();
+bool IoThreads::FinishBatch(Slot& slot) {
+  WaitUntilZero(slot.is_submitted);
+  Batch& batch = *slot.batch;
+  if (!options_.has_low_priority) {
+    batch.SendOutput();
+    return true;
+  }
+  const size_t datagram_count = batch.input().datagram_count();
+  is_throttling_ = 4 * batch.throttled_count() > datagram_count;
   // Otherwise a packet thread that wakes on this core may wait for the next scheduler tick.
   batch.SendOutputInterleaved([] { std::this_thread::yield(); });
   std::this_thread::yield();
+  return 2 * batch.throttled_count() <= datagram_count;
 }
 
 bool IoThreads::ReceiveAndSubmit(uint32_t slot_index) {
   if (is_stopping_) return false;
   Slot& slot = slots_[slot_index];
   wire::ReceiveBuffer& input = slot.batch->input();
+  const bool is_large = full_receive_count_ >= kMinFullReceivesForLargeBatch;
+  input.set_message_limit(is_large ? kLowPriorityMessageCount : Batch::kDefaultMessageCount);
   options_.source.Receive(input);
+  if (options_.has_low_priority) full_receive_count_ = input.IsFull() ? full_receive_count_ + 1 : 0;
   if (input.IsEmpty()) return false;
   slot.is_submitted = 1;
   submitted_mask_ |= 1U << slot_index;
   options_.packet_thread.Notify();
-  if (IsUnbatchedBacklog(input)) WakeThread();
+  if (IsUnbatchedBacklog(input) && !is_throttling_) WakeThread();
   return true;
 }
 

@@ -34,7 +34,7 @@ class IoThreads {
     const char* name;
     // At most kMaxThreadCount. Fewer run if the process has too few cores.
     uint32_t max_thread_count;
-    // These threads favor throughput over latency, and give way to every other thread. Only the
+    // These threads give way to every other thread, and skip what a rate limit would refuse. Only the
     // first exists at the start: a new thread may wait 7 ms for its first time slice.
     bool has_low_priority;
     DatagramSource& source;
@@ -83,7 +83,9 @@ class IoThreads {
   void WaitForWork(uint32_t index);
   // Returns when the source's queue is short.
   void Serve(uint32_t index);
-  void SendOutput(Batch& batch) const;
+  // Waits until the batch is executed, and sends its output. Returns false if its sender is so far
+  // above its rate limit that fewer threads suffice.
+  bool FinishBatch(Slot& slot);
   // Returns false if nothing was queued.
   bool ReceiveAndSubmit(uint32_t slot_index);
 
@@ -91,6 +93,11 @@ class IoThreads {
   std::atomic<bool> is_stopping_ = false;
   // Bit i: thread i is idle and nobody has woken it.
   std::atomic<uint32_t> idle_mask_ = 0;
+  // Used with low priority. The consecutive receives that were full.
+  std::atomic<uint32_t> full_receive_count_ = 0;
+  // Used with low priority. More threads would only throttle more capsules, which the kernel drops
+  // for less once the queue is full.
+  std::atomic<bool> is_throttling_ = false;
   Notifier first_thread_notifier_;
   // Bit i: slots_[i] waits to be executed.
   alignas(64) std::atomic<uint32_t> submitted_mask_ = 0;

@@ -81,6 +81,7 @@ ReceiveBuffer::ReceiveBuffer(size_t max_message_count)
           std::make_unique_for_overwrite<std::byte[]>(max_message_count * kMessageStrideBytes)),
       messages_(max_message_count),
       headers_(max_message_count),
+      message_limit_(max_message_count),
       message_count_(max_message_count) {
   datagrams_.reserve(max_message_count * kMaxDatagramsPerMessage);
   for (size_t index = 0; index < max_message_count; ++index) {
@@ -196,7 +197,7 @@ void UdpSocket::SendDatagram(const Datagram& datagram) {
 std::span<const Datagram> UdpSocket::Receive(ReceiveBuffer& buffer) {
   buffer.Reset();
   const int count =
-      recvmmsg(descriptor_, buffer.headers_.data(), buffer.headers_.size(), 0, nullptr);
+      recvmmsg(descriptor_, buffer.headers_.data(), buffer.message_limit_, 0, nullptr);
   if (count > 0) buffer.Split(count);
   return buffer.datagrams_;
 }

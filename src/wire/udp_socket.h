@@ -24,9 +24,12 @@ class ReceiveBuffer {
   // A message is what one send of the peer produced: up to 64 KiB. Pages are touched as they fill.
   explicit ReceiveBuffer(size_t max_message_count = 32);
 
+  // For the next receives. Requires 1 <= message_limit <= max_message_count, which is the default.
+  void set_message_limit(size_t message_limit) { message_limit_ = message_limit; }
+
   bool IsEmpty() const { return message_count_ == 0; }
-  // True if the last receive filled every message, so more may be queued.
-  bool IsFull() const { return message_count_ == headers_.size(); }
+  // True if the last receive reached the limit, so more may be queued.
+  bool IsFull() const { return message_count_ == message_limit_; }
   // Of the last receive.
   size_t message_count() const { return message_count_; }
   size_t datagram_count() const { return datagrams_.size(); }
@@ -49,6 +52,7 @@ class ReceiveBuffer {
   std::unique_ptr<std::byte[]> storage_;
   std::vector<Message> messages_;
   std::vector<mmsghdr> headers_;
+  size_t message_limit_;
   size_t message_count_ = 0;
   std::vector<Datagram> datagrams_;
 };
