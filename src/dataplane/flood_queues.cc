@@ -51,7 +51,8 @@ void FloodQueues::Receive(wire::ReceiveBuffer& buffer) {
   for (uint32_t offset = 0; offset < open_count; ++offset) {
     Queue& queue = queues_[(first_index + offset) % open_count];
     if (queue.socket.Receive(buffer).empty()) continue;
-    queue.message_count += buffer.message_count();
+    if (buffer.message_count() >= kMinBacklogMessageCount)
+      queue.message_count += buffer.message_count();
     return;
   }
 }

@@ -14,7 +14,9 @@ namespace capsule::dataplane {
 // Each queue is a socket on the data port, opened on first use.
 class FloodQueues final : public DatagramSource {
  public:
-  // A class returns to the shared queue after an interval in which its rate was lower.
+  // A receive of this many messages shows a backlog.
+  static constexpr size_t kMinBacklogMessageCount = 64;
+  // A class returns to the shared queue after an interval in which such receives had a lower rate.
   static constexpr Duration kReviewInterval = std::chrono::seconds(1);
   static constexpr uint32_t kMinMessagesPerS = 10'000;
 
@@ -43,7 +45,7 @@ class FloodQueues final : public DatagramSource {
 
   struct Queue {
     wire::UdpSocket socket;
-    // Since the last review.
+    // Received during a backlog, since the last review.
     std::atomic<uint64_t> message_count = 0;
   };
 

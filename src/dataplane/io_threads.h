@@ -34,8 +34,8 @@ class IoThreads {
     const char* name;
     // At most kMaxThreadCount. Fewer run if the process has too few cores.
     uint32_t max_thread_count;
-    // These threads give way to every other thread, and skip what a rate limit would refuse. Only the
-    // first exists at the start: a new thread may wait 7 ms for its first time slice.
+    // These threads give way to every other thread, and skip what a rate limit would refuse. Only
+    // the first exists at the start: a new thread may wait 7 ms for its first time slice.
     bool has_low_priority;
     DatagramSource& source;
     wire::DatagramSink& sink;

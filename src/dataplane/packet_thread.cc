@@ -36,6 +36,13 @@ uint64_t GenerateNonceSeed() {
   return std::uniform_int_distribution<uint64_t>()(device);
 }
 
+// A shallower backlog is usually a brief stall, and the shared queue serves a heavy sender better.
+bool IsReceiveQueueDeep(const wire::UdpSocket& socket) {
+  constexpr uint32_t kDeepQueueBytes = 1 << 20;
+  const auto [used_bytes, capacity_bytes] = socket.GetReceiveQueueUsage();
+  return used_bytes >= std::min(capacity_bytes / 4, kDeepQueueBytes);
+}
+
 // The overflow threads' view of the data socket. The packet thread watches it and wakes them.
 class SharedQueue final : public DatagramSource {
  public:
@@ -117,7 +124,7 @@ class PacketThread::Loop {
     batch.Execute(pipeline_);
     if (!IsUnbatchedBacklog(batch.input())) return flood_detector_.EndBacklog();
     const auto flood_class = flood_detector_.AddBacklog(batch.input().datagrams(), pipeline_);
-    if (flood_class && can_isolate_floods_ &&
+    if (flood_class && can_isolate_floods_ && IsReceiveQueueDeep(*socket_) &&
         flood_queues_.AssignQueue(*flood_class, pipeline_.now())) {
       flood_threads_.WakeThread();
     }

@@ -37,6 +37,13 @@ absl::Status MakeBindError(Address address) {
       "cannot bind UDP socket {}: {}", address.ToString(), std::generic_category().message(error));
 }
 
+std::array<uint32_t, SK_MEMINFO_VARS> ReadMemoryStatistics(int descriptor) {
+  std::array<uint32_t, SK_MEMINFO_VARS> statistics = {};
+  socklen_t size = sizeof(statistics);
+  getsockopt(descriptor, SOL_SOCKET, SO_MEMINFO, statistics.data(), &size);
+  return statistics;
+}
+
 size_t GetSegmentBytes(msghdr& header, size_t message_bytes) {
   const cmsghdr* control = CMSG_FIRSTHDR(&header);
   if (control == nullptr || control->cmsg_level != SOL_UDP || control->cmsg_type != UDP_GRO) {
@@ -210,10 +217,12 @@ bool UdpSocket::WaitUntilReadable(Duration timeout) const {
 }
 
 uint64_t UdpSocket::GetReceiveDropCount() const {
-  std::array<uint32_t, SK_MEMINFO_VARS> statistics = {};
-  socklen_t size = sizeof(statistics);
-  getsockopt(descriptor_, SOL_SOCKET, SO_MEMINFO, statistics.data(), &size);
-  return statistics[SK_MEMINFO_DROPS];
+  return ReadMemoryStatistics(descriptor_)[SK_MEMINFO_DROPS];
+}
+
+UdpSocket::QueueUsage UdpSocket::GetReceiveQueueUsage() const {
+  const auto statistics = ReadMemoryStatistics(descriptor_);
+  return {statistics[SK_MEMINFO_RMEM_ALLOC], statistics[SK_MEMINFO_RCVBUF]};
 }
 
 }  // namespace capsule::wire

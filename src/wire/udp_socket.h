@@ -101,6 +101,13 @@ class UdpSocket final : public DatagramSink {
   // The messages that the kernel dropped because the receive queue was full.
   uint64_t GetReceiveDropCount() const;
 
+  // In bytes of kernel memory, which is about 800 for a small datagram.
+  struct QueueUsage {
+    uint32_t used_bytes;
+    uint32_t capacity_bytes;
+  };
+  QueueUsage GetReceiveQueueUsage() const;
+
  private:
   // Returns false, and sets errno, on failure.
   bool Open(Address address, PortSharing sharing);

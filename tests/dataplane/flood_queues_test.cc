@@ -193,11 +193,19 @@ TEST_F(FloodQueuesTest, BacklogOfOneClassDoesNotDelayAnother) {
   EXPECT_THAT(received, testing::UnorderedElementsAre(MakeDatagram(1), MakeDatagram(2)));
 }
 
-TEST_F(FloodQueuesTest, QuietClassReturnsToTheSharedQueueAndFreesItsOwn) {
+TEST_F(FloodQueuesTest, ClassWithoutABacklogReturnsToTheSharedQueueAndFreesItsOwn) {
   ASSERT_TRUE(AssignQueue(MakeDatagram(1)));
   ASSERT_TRUE(AssignQueue(MakeDatagram(2)));
   for (uint32_t count = 0; count < FloodQueues::kMinMessagesPerS; ++count) {
-    ASSERT_TRUE(IsSteered(MakeDatagram(2)));
+    ASSERT_TRUE(IsSteered(MakeDatagram(1)));
+  }
+  wire::ReceiveBuffer backlog(FloodQueues::kMinBacklogMessageCount);
+  for (uint32_t total = 0; total < FloodQueues::kMinMessagesPerS;
+       total += backlog.message_count()) {
+    for (size_t count = 0; count < FloodQueues::kMinBacklogMessageCount; ++count)
+      Send(MakeDatagram(2));
+    queues_.Receive(backlog);
+    ASSERT_TRUE(backlog.IsFull());
   }
   const TimePoint review_time(FloodQueues::kReviewInterval);
   queues_.ReleaseQuietQueues(review_time - Duration(1));

@@ -254,14 +254,15 @@ class FloodTest : public PacketThreadTest {
     }
   }
 
-  // Causes a short backlog, and floods once `target` has a queue.
+  // Causes a growing backlog, and floods once `target` has a queue.
   void FloodAfterDetection(const wire::Target& target) {
     SubmitJob([this, target, allocation_count = std::optional<size_t>()](Pipeline&) mutable {
-      if (!allocation_count) {
-        allocation_count = GetThreadAllocationCount();
-        SendUnbatched(target, 0, 160);
+      if (!allocation_count) allocation_count = GetThreadAllocationCount();
+      if (thread_->GetFloodClassCount() == 0) {
+        // A little more than the switch receives between two slices.
+        SendUnbatched(target, 0, Batch::kDefaultMessageCount + 4);
+        return false;
       }
-      if (thread_->GetFloodClassCount() == 0) return false;
       EXPECT_EQ(GetThreadAllocationCount(), allocation_count);
       SendFloodAndNeighbor(target);
       return true;
