@@ -4,6 +4,7 @@
 #include <poll.h>
 #include <unistd.h>
 
+#include <condition_variable>
 #include <mutex>
 #include <thread>
 
@@ -84,37 +85,53 @@ class EchoServer final : public Server {
   const std::jthread thread_{[this](const std::stop_token& stop) { Run(stop); }};
 };
 
-class SharedPortSwitch final : public Server {
+// Every thread receives, executes under a mutex and sends.
+class LockingSwitch final : public Server {
  public:
-  SharedPortSwitch(const Traffic& traffic, uint32_t thread_count) {
+  LockingSwitch(const Traffic& traffic, uint32_t thread_count, SocketSharing sharing) {
     pipeline_.memory().MakeResident();
     traffic.Install(pipeline_);
+    std::shared_ptr<wire::UdpSocket> socket;
     for (uint32_t index = 0; index < thread_count; ++index) {
-      std::shared_ptr socket = wire::UdpSocket::Bind(address_, wire::PortSharing::kShared).value();
+      if (socket == nullptr || sharing == SocketSharing::kSocketPerThread) {
+        socket = wire::UdpSocket::Bind(address_, wire::PortSharing::kShared).value();
+      }
       address_ = socket->local_address();
-      threads_.emplace_back([this, socket](const std::stop_token& stop) { Run(*socket, stop); });
+      const bool waits_for_backlog = index > 0 && sharing == SocketSharing::kOneSocket;
+      threads_.emplace_back(
+          [=, this](const std::stop_token& stop) { Run(*socket, waits_for_backlog, stop); });
     }
   }
   Address GetAddress() const override { return address_; }
 
  private:
-  void Run(wire::UdpSocket& socket, const std::stop_token& stop) {
+  static constexpr size_t kMinMessagesToStayAwake = 4;
+
+  void Run(wire::UdpSocket& socket, bool waits_for_backlog, const std::stop_token& stop) {
     wire::ReceiveBuffer buffer;
     wire::Outbox outbox(socket);
     while (!stop.stop_requested()) {
-      if (!buffer.IsFull()) socket.WaitUntilReadable(kStopCheckInterval);
-      const std::span<const wire::Datagram> datagrams = socket.Receive(buffer);
-      {
-        const std::scoped_lock lock(mutex_);
-        SetCurrentTime(pipeline_);
-        pipeline_.ProcessInto(datagrams, outbox);
+      if (!waits_for_backlog) {
+        if (!buffer.IsFull()) socket.WaitUntilReadable(kStopCheckInterval);
+      } else if (buffer.message_count() < kMinMessagesToStayAwake) {
+        std::unique_lock lock(backlog_mutex_);
+        backlog_.wait_for(lock, kStopCheckInterval);
       }
+      const std::span<const wire::Datagram> datagrams = socket.Receive(buffer);
+      if (buffer.IsFull()) backlog_.notify_one();
+      // A holder needs about 10 us, and sleeping costs more.
+      while (!mutex_.try_lock()) std::this_thread::yield();
+      SetCurrentTime(pipeline_);
+      pipeline_.ProcessInto(datagrams, outbox);
+      mutex_.unlock();
       outbox.Flush();
     }
   }
 
   Address address_{kLoopbackIp, 0};
   std::mutex mutex_;
+  std::mutex backlog_mutex_;
+  std::condition_variable backlog_;
   pipeline::DatagramRecorder unused_sink_;
   pipeline::Pipeline pipeline_{unused_sink_};
   std::vector<std::jthread> threads_;
@@ -128,8 +145,9 @@ std::unique_ptr<Server> StartSwitch(const Traffic& traffic, uint32_t overflow_th
 
 std::unique_ptr<Server> StartEchoServer() { return std::make_unique<EchoServer>(); }
 
-std::unique_ptr<Server> StartSharedPortSwitch(const Traffic& traffic, uint32_t thread_count) {
-  return std::make_unique<SharedPortSwitch>(traffic, thread_count);
+std::unique_ptr<Server> StartLockingSwitch(const Traffic& traffic, uint32_t thread_count,
+                                           SocketSharing sharing) {
+  return std::make_unique<LockingSwitch>(traffic, thread_count, sharing);
 }
 
 void SetCurrentTime(pipeline::Pipeline& pipeline) {

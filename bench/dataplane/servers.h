@@ -22,8 +22,15 @@ std::unique_ptr<Server> StartSwitch(const Traffic& traffic, uint32_t overflow_th
 // The roofline: returns each message unread, with the same system calls as a switch.
 std::unique_ptr<Server> StartEchoServer();
 
-// Threads that each have a socket on one port (SO_REUSEPORT) and share a pipeline under a mutex.
-std::unique_ptr<Server> StartSharedPortSwitch(const Traffic& traffic, uint32_t thread_count);
+enum class SocketSharing {
+  // On one port, with SO_REUSEPORT.
+  kSocketPerThread,
+  // All threads but the first sleep until it backs up.
+  kOneSocket,
+};
+// Threads that share a pipeline under a mutex, without flood isolation.
+std::unique_ptr<Server> StartLockingSwitch(const Traffic& traffic, uint32_t thread_count,
+                                           SocketSharing sharing);
 
 // Moves the process to a new network namespace with a veth pair, and returns the clients' IP
 // address in it. Needs root. Call it before any thread starts.

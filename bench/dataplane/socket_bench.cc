@@ -48,7 +48,11 @@ std::unique_ptr<Server> StartServer(const Options& options, const Traffic& traff
   if (options.server == "echo") return StartEchoServer();
   if (options.server == "xdp") return StartXdpSwitch(traffic);
   if (options.server == "shared-port") {
-    return StartSharedPortSwitch(traffic, options.server_thread_count);
+    return StartLockingSwitch(traffic, options.server_thread_count,
+                              SocketSharing::kSocketPerThread);
+  }
+  if (options.server == "shared-socket") {
+    return StartLockingSwitch(traffic, options.server_thread_count, SocketSharing::kOneSocket);
   }
   return StartSwitch(traffic, options.server_thread_count);
 }
@@ -90,10 +94,11 @@ int main(int argc, char** argv) {
   CLI::App app("Measures one server over real sockets.");
   app.option_defaults()->always_capture_default();
   app.add_option("server", options.server, "xdp needs root")
-      ->check(CLI::IsMember({"switch", "echo", "shared-port", "xdp", "memcached"}));
+      ->check(
+          CLI::IsMember({"switch", "echo", "shared-port", "shared-socket", "xdp", "memcached"}));
   app.add_flag("--cache-only", options.is_cache_only, "One cache instead of 15 mixed tenants");
   app.add_option("--server-threads", options.server_thread_count,
-                 "Overflow threads of switch, or threads of shared-port")
+                 "Overflow threads of switch, or threads of shared-port and shared-socket")
       ->check(CLI::Range(0, 16));
   app.add_option(
       "--server-cores", options.server_core_count,
