@@ -137,9 +137,10 @@ void CellState::ReplaceAllocation(AllocationId id, const RecordPointer& record, 
     if (allocations_.GetTenantUsage(tenant_id).ids.empty()) policies_.erase(tenant_id);
   }
   Wake(id);
-  uncommitted_allocation_ids_.insert(id);
+  ++uncommitted_counts_[id];
   mutation.commit_callbacks.emplace_back([this, id, previous, record] {
-    uncommitted_allocation_ids_.erase(uncommitted_allocation_ids_.find(id));
+    const auto uncommitted = uncommitted_counts_.find(id);
+    if (--uncommitted->second == 0) uncommitted_counts_.erase(uncommitted);
     publisher_.ApplyAllocation(previous.get(), record.get());
     Wake(id);
   });
@@ -319,7 +320,9 @@ double CellState::GetPacketRate(const Record& record) const {
 }
 
 void CellState::WakeWaiters(SwitchId switch_id) {
-  for (const AllocationId id : allocations_.GetSwitchUsage(switch_id).waiting_ids) Wake(id);
+  for (const AllocationId id : allocations_.GetSwitchUsage(switch_id).waiting_ids) {
+    if (IsCommitted(id)) Wake(id);
+  }
 }
 
 std::optional<AllocationId> CellState::TakeWokenId() {

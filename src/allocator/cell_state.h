@@ -57,7 +57,7 @@ class CellState {
   bool IsLive(const proto::Residency& residency) const;
   // For a residency that is not live: it will never answer a capsule again.
   bool IsFenced(const proto::Residency& residency) const;
-  bool IsCommitted(AllocationId id) const { return !uncommitted_allocation_ids_.contains(id); }
+  bool IsCommitted(AllocationId id) const { return !uncommitted_counts_.contains(id); }
   // The session of a switch whose record is committed. Otherwise null.
   SwitchSession* FindCommittedSession(SwitchId switch_id);
   // Null until the allocation's record is committed and the live `residency` has confirmed it.
@@ -101,6 +101,7 @@ class CellState {
 
   // The work list: allocations that may be able to take their next step.
   void Wake(AllocationId id) { woken_ids_.insert(id); }
+  // Skips those with an uncommitted change, which their commit wakes.
   void WakeWaiters(SwitchId switch_id);
   std::optional<AllocationId> TakeWokenId();
 
@@ -139,7 +140,8 @@ class CellState {
   placement::CellMemory memory_;
   // One element for each uncommitted mutation.
   std::multiset<SwitchId> uncommitted_switch_ids_;
-  absl::btree_multiset<AllocationId> uncommitted_allocation_ids_;
+  // How many such mutations each allocation has, if any.
+  absl::flat_hash_map<AllocationId, uint32_t> uncommitted_counts_;
   absl::flat_hash_set<SwitchId> healthy_switch_ids_;
   std::set<SwitchId> draining_switch_ids_;
   std::map<SwitchId, AllocationId> holds_;

@@ -36,7 +36,8 @@ Leader::Leader(Context& context, proto::LedgerHead head)
       scheduler_(context, state_, requests_),
       maintenance_(context, state_),
       administration_(context, ledger_, state_, requests_, monitor_, lifecycle_),
-      verifier_(context, ledger_, state_) {
+      verifier_(context, ledger_, state_),
+      lister_(ledger_, state_) {
   StartLoad();
 }
 
@@ -112,6 +113,7 @@ void Leader::HandleStoreResult(const StoreResult& result) {
 }
 
 void Leader::Flush() {
+  lister_.Continue();
   ledger_.Flush();
   if (IsActive()) publisher_.Flush();
 }
@@ -193,9 +195,8 @@ std::optional<proto::CellResponse> Leader::Dispatch(RequestHandle handle, Reques
         absl::UnavailableError("the new leader is waiting for its switches; retry"));
   }
   if (request.has_list()) {
-    proto::CellResponse response = ListAllocations(state_, request);
-    response.set_sequence(ledger_.head().sequence());
-    return response;
+    lister_.Start(handle, request);
+    return std::nullopt;
   }
   if (request.has_get()) return GetAllocation(state_, request);
   if (request.has_status()) return DescribeCell(request.status().include_events());

@@ -7,6 +7,7 @@
 
 #include "allocator/administration.h"
 #include "allocator/importer.h"
+#include "allocator/lister.h"
 #include "allocator/maintenance.h"
 #include "allocator/move_coordinator.h"
 #include "allocator/scheduler.h"
@@ -32,7 +33,7 @@ class Leader {
   void HandleCellMessage(const proto::CellMessage& message);
   void HandleStoreResult(const StoreResult& result);
 
-  // Starts the next transaction and sends what the switches are owed.
+  // Continues a long list, starts the next transaction and sends what the switches are owed.
   void Flush();
 
   // The ledger is loaded and the switches have been asked for their state.
@@ -69,6 +70,7 @@ class Leader {
   Maintenance maintenance_;
   Administration administration_;
   Verifier verifier_;
+  Lister lister_;
   // 0: no read in flight.
   uint64_t load_call_id_ = 0;
   bool is_ready_ = false;

@@ -3,7 +3,6 @@
 #include "base/status.h"
 
 namespace capsule::allocator {
-namespace {
 
 proto::Allocation DescribeInFull(CellState& state, const Record& record, bool include_layout) {
   proto::Allocation allocation = DescribeAllocation(record);
@@ -16,8 +15,6 @@ proto::Allocation DescribeInFull(CellState& state, const Record& record, bool in
   }
   return allocation;
 }
-
-}  // namespace
 
 absl::StatusOr<RecordPointer> FindAllocation(const CellState& state,
                                              const proto::CellRequest& request, AllocationId id) {
@@ -45,27 +42,6 @@ proto::CellResponse GetAllocation(CellState& state, const proto::CellRequest& re
   proto::CellResponse response;
   *response.mutable_allocation() = DescribeInFull(state, record, request.get().include_layout());
   if (record.has_primary()) *response.mutable_peer() = record.primary().host();
-  return response;
-}
-
-proto::CellResponse ListAllocations(CellState& state, const proto::CellRequest& request) {
-  proto::CellResponse response;
-  proto::AllocationList& list = *response.mutable_allocations();
-  const auto add_record = [&](const Record& record) {
-    if (IsVisible(record)) {
-      *list.add_allocations() = DescribeInFull(state, record, request.list().include_layout());
-    } else if (record.has_forwarding_cell() || record.has_move()) {
-      response.add_forwarded_allocation_ids(record.id());
-    }
-  };
-  const AllocationIndex& index = state.allocations();
-  if (request.is_operator() && !request.has_tenant()) {
-    for (const RecordPointer& record : index.ListRecords()) add_record(*record);
-  } else {
-    const AllocationIndex::Usage& usage = index.GetTenantUsage(request.tenant().id());
-    for (const AllocationId id : usage.ids) add_record(*index.Find(id));
-    response.set_tenant_words(usage.word_count);
-  }
   return response;
 }
 

@@ -15,8 +15,10 @@ absl::StatusOr<RecordPointer> FindAllocation(const CellState& state,
 // `record` came from FindAllocation and is not owned.
 proto::CellResponse MakeForwardingResponse(const Record& record);
 
+// DescribeAllocation, with the traffic and, if asked for, the layout.
+proto::Allocation DescribeInFull(CellState& state, const Record& record, bool include_layout);
+
 proto::CellResponse GetAllocation(CellState& state, const proto::CellRequest& request);
-proto::CellResponse ListAllocations(CellState& state, const proto::CellRequest& request);
 
 proto::SwitchStatus DescribeSwitch(CellState& state, const proto::SwitchRecord& record);
 

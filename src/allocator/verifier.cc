@@ -1,8 +1,7 @@
 #include "allocator/verifier.h"
 
-#include <absl/container/flat_hash_set.h>
-
 #include <algorithm>
+#include <bitset>
 #include <utility>
 
 namespace capsule::allocator {
@@ -14,20 +13,30 @@ constexpr size_t kMaxConcurrentInspections = 4;
 
 void FindOverlaps(SwitchId switch_id, const proto::Inspection& inspection,
                   proto::VerifyResult& result) {
-  absl::flat_hash_map<placement::BlockId, AllocationId> owners(inspection.used_blocks_size());
+  // The last element stands for every block beyond the switch, which no ledger has.
+  std::vector<AllocationId> owners(kBlocksPerSwitch + 1);
+  uint64_t block_count = 0;
   for (const proto::Placement& placement : inspection.placements()) {
     for (const proto::BlockMap& array : placement.layout().arrays()) {
+      block_count += array.blocks_size();
       for (const placement::BlockId block : array.blocks()) {
-        const auto [owner, is_new] = owners.emplace(block, placement.allocation_id());
-        if (is_new) continue;
+        const AllocationId owner =
+            std::exchange(owners[std::min(block, kBlocksPerSwitch)], placement.allocation_id());
+        if (owner == 0) continue;
         result.add_problems(fmt::format("switch {}: block {} is in allocations {:x} and {:x}",
-                                        switch_id, block, owner->second,
-                                        placement.allocation_id()));
+                                        switch_id, block, owner, placement.allocation_id()));
         return;
       }
     }
   }
-  result.set_block_count(result.block_count() + owners.size());
+  result.set_block_count(result.block_count() + block_count);
+}
+
+// The last bit stands for every block beyond the switch.
+using BlockSet = std::bitset<kBlocksPerSwitch + 1>;
+
+void InsertBlocks(const google::protobuf::RepeatedField<uint32_t>& blocks, BlockSet& set) {
+  for (const placement::BlockId block : blocks) set.set(std::min(block, kBlocksPerSwitch));
 }
 
 bool HaveEqualBlocks(const proto::Layout& layout, const placement::BlockLayout& blocks) {
@@ -171,11 +180,11 @@ void Verifier::FindLeaks(const Expectation& expectation, const proto::Inspection
     return;
   }
   AllocationIdSet placed_ids;
-  absl::flat_hash_set<placement::BlockId> granted(inspection.used_blocks_size());
+  BlockSet granted;
   for (const proto::Placement& placement : session->ListPlacements()) {
     placed_ids.insert(placement.allocation_id());
     for (const proto::BlockMap& array : placement.layout().arrays()) {
-      granted.insert(array.blocks().begin(), array.blocks().end());
+      InsertBlocks(array.blocks(), granted);
     }
   }
   for (const proto::Placement& placement : inspection.placements()) {
@@ -183,11 +192,11 @@ void Verifier::FindLeaks(const Expectation& expectation, const proto::Inspection
     result.add_problems(fmt::format("switch {}: allocation {:x} is not in the ledger",
                                     expectation.switch_id, placement.allocation_id()));
   }
-  const absl::flat_hash_set<placement::BlockId> used(inspection.used_blocks().begin(),
-                                                     inspection.used_blocks().end());
+  BlockSet used;
+  InsertBlocks(inspection.used_blocks(), used);
   if (used != granted) {
     result.add_problems(fmt::format("switch {}: its {} used blocks are not the ledger's {}",
-                                    expectation.switch_id, used.size(), granted.size()));
+                                    expectation.switch_id, used.count(), granted.count()));
   }
 }
 

@@ -72,6 +72,24 @@ class RangeLevels {
   uint32_t total_count_ = 0;
 };
 
+// By end of the range.
+using RangeCosts = std::array<double, kStageCount + 1>;
+
+// The cost of each range from `begin` to a stage in `ends`, for an array with `survivors`.
+void ComputeRangeCosts(const StageCounts& free_counts, std::span<const BlockId> survivors,
+                       uint32_t block_count, uint32_t begin, StageRange ends, RangeCosts& costs) {
+  const StageCounts survivor_counts = CountByStage(survivors);
+  RangeLevels levels;
+  uint32_t kept_count = 0;
+  for (uint32_t end = begin + 1; end < ends.end; ++end) {
+    levels.AddStage(free_counts[end - 1]);
+    kept_count += survivor_counts[end - 1];
+    if (end < ends.begin) continue;
+    costs[end] = static_cast<double>(survivors.size() - kept_count) * kRelocationCost +
+                 levels.ComputeCost(block_count - kept_count);
+  }
+}
+
 // Dynamic programming over (arrays placed, stages used). The range of array i ends at a stage in
 // `ends[i]`. Absent when no such division fits.
 std::optional<StageRanges> SearchRanges(const StageCounts& free_counts,
@@ -80,24 +98,30 @@ std::optional<StageRanges> SearchRanges(const StageCounts& free_counts,
   const auto array_count = static_cast<uint32_t>(block_counts.size());
   // By array and end, where the best range begins.
   std::array<std::array<uint8_t, kStageCount + 1>, kMaxArrays> begins;
-  std::array<double, kStageCount + 1> costs{};
+  // By beginning. The arrays of a new table have the same costs, so they are computed once: those
+  // of the ranges that end before `known_ends` are known.
+  std::array<RangeCosts, kStageCount> range_costs;
+  StageCounts known_ends{};
+  RangeCosts costs{};
   StageRange begin_range{0, 1};
   for (uint32_t array = 0; array < array_count; begin_range = ends[array++]) {
-    const std::span<const BlockId> survivors = GetSurvivors(current, array, block_counts[array]);
-    const StageCounts survivor_counts = CountByStage(survivors);
-    std::array<double, kStageCount + 1> next_costs;
+    if (!current.empty() || (array > 0 && block_counts[array] != block_counts[array - 1])) {
+      known_ends = {};
+    }
+    RangeCosts next_costs;
     next_costs.fill(kInfeasible);
     for (uint32_t begin = begin_range.begin; begin < begin_range.end; ++begin) {
       if (costs[begin] == kInfeasible) continue;
-      RangeLevels levels;
-      uint32_t kept_count = 0;
-      for (uint32_t end = begin + 1; end < ends[array].end; ++end) {
-        levels.AddStage(free_counts[end - 1]);
-        kept_count += survivor_counts[end - 1];
-        if (end < ends[array].begin) continue;
-        const size_t relocated_count = survivors.size() - kept_count;
-        const double cost = costs[begin] + (relocated_count * kRelocationCost +
-                                            levels.ComputeCost(block_counts[array] - kept_count));
+      const uint32_t first_end = std::max(ends[array].begin, begin + 1);
+      if (known_ends[begin] < ends[array].end) {
+        // No later array that begins here can end after the one whose index is `begin`.
+        known_ends[begin] = ends[current.empty() ? std::min(begin, array_count - 1) : array].end;
+        ComputeRangeCosts(free_counts, GetSurvivors(current, array, block_counts[array]),
+                          block_counts[array], begin, {first_end, known_ends[begin]},
+                          range_costs[begin]);
+      }
+      for (uint32_t end = first_end; end < ends[array].end; ++end) {
+        const double cost = costs[begin] + range_costs[begin][end];
         if (cost >= next_costs[end]) continue;
         next_costs[end] = cost;
         begins[array][end] = begin;

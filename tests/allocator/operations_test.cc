@@ -48,6 +48,20 @@ TEST(OperationsTest, ABlockedDrainSaysWhy) {
   EXPECT_FALSE(fleet.Run(MakeSwitchChange(Change::ACTION_ADD, 1)).switch_status().draining());
 }
 
+TEST(OperationsTest, AListOfSeveralSlicesShowsOneInstant) {
+  RunningFleet fleet;
+  std::vector<std::shared_ptr<Call>> creates(2500);
+  for (auto& create : creates) create = fleet.Submit(MakeCreate(1));
+  for (const auto& create : creates) fleet.Wait(create);
+  proto::CellRequest request = MakeOperatorRequest();
+  request.mutable_list();
+  const auto list = fleet.Submit(request);
+  fleet.Submit(MakeDelete(creates.back()->response->change().allocation()));
+  const proto::AllocationList allocations = fleet.Wait(list).allocations();
+  EXPECT_EQ(allocations.allocations_size(), creates.size());
+  EXPECT_TRUE(std::ranges::is_sorted(allocations.allocations(), {}, &proto::Allocation::id));
+}
+
 TEST(OperationsTest, InvalidSwitchChangesAreRefused) {
   RunningFleet fleet;
   EXPECT_THAT(fleet.Run(MakeSwitchChange(Change::ACTION_DRAIN, 9)),

@@ -96,6 +96,17 @@ TEST(RetryWindowTest, ARetryGetsItsResultWithinTheWindowAndNeverRunsAgainAfterIt
   fleet.RunChange(MakeTimedCreate(fleet));
 }
 
+TEST(RetryWindowTest, StoredResultsAreBoundedWithinTheWindowToo) {
+  RunningFleet fleet;
+  const TimePoint start_time = fleet.now();
+  const proto::CellRequest create = MakeTimedCreate(fleet);
+  fleet.RunChange(create);
+  FillResultPages(fleet, 17'000);
+  EXPECT_EQ(fleet.store.CountKeys(GetCellPrefix(0) + "results/"), 16'384);
+  EXPECT_THAT(fleet.Run(create), FailsWith(StatusCode::kUnknown, "may have run"));
+  EXPECT_LT(fleet.now() - start_time, kRetryWindow);
+}
+
 TEST(RetryWindowTest, ARetryIsRefusedIfItsResultStayedBehindInAnotherCell) {
   RunningFleet fleet({.switches_per_cell = 1, .cell_count = 2});
   const auto move_to_cell = [&](const proto::Allocation& allocation, uint32_t cell) {
