@@ -1,5 +1,7 @@
 #include "allocator/queries.h"
 
+#include <algorithm>
+
 #include "base/status.h"
 
 namespace capsule::allocator {
@@ -55,9 +57,13 @@ proto::SwitchStatus DescribeSwitch(CellState& state, const proto::SwitchRecord& 
   status.set_draining(record.draining());
   status.set_incarnation(record.incarnation());
   const AllocationIndex::Usage& usage = state.allocations().GetSwitchUsage(switch_id);
-  status.set_allocation_count(usage.allocation_count);
   status.set_requested_words(usage.word_count);
   const placement::SwitchMemory* memory = state.memory().switches().Find(switch_id);
+  // An operator restarts a draining switch at 0, and an undecided move onto it may have the only
+  // copy of the contents.
+  const size_t resident_count =
+      record.draining() && memory != nullptr ? memory->residents.size() : 0;
+  status.set_allocation_count(std::max<size_t>(usage.allocation_count, resident_count));
   const placement::FreeBlocks& free_blocks =
       memory == nullptr ? placement::FreeBlocks() : memory->free_blocks;
   for (const uint32_t free_count : free_blocks.stage_counts()) {

@@ -103,6 +103,24 @@ TEST(RelocationTest, ABlockedDrainGivesItsReasonAndFinishesOnceThereIsRoom) {
   EXPECT_EQ(fleet.GetCellStatus().switches(0).drain_blocked_reason(), "");
 }
 
+TEST(RelocationTest, ADrainIsNotFinishedWhileAMoveOntoTheSwitchIsUndecided) {
+  for (const SwitchId source_id : {2, 4}) {
+    RelocationFleet fleet(kTwoCells);
+    proto::CellRequest move = MakeMove(fleet.Fill(source_id, 10), 1);
+    move.set_destination_cell(0);
+    fleet.node_message_filter = [](const auto& message) { return !message.has_transfer(); };
+    const auto call = fleet.Submit(move);
+    fleet.RunFor(milliseconds(50));
+    EXPECT_EQ(
+        fleet.Run(MakeSwitchChange(Change::ACTION_DRAIN, 1)).switch_status().allocation_count(), 1);
+    fleet.node_message_filter = nullptr;
+    EXPECT_TRUE(fleet.DrainFirstSwitch());
+    fleet.RestartSwitch(1);
+    EXPECT_EQ(fleet.Wait(call).change().allocation().switch_id(), 1);
+    fleet.ExpectContentsIntact();
+  }
+}
+
 TEST(RelocationTest, ABlockedDrainNamesTheQuota) {
   RelocationFleet fleet({.switches_per_cell = 1, .cell_count = 2});
   fleet.Fill(1, 10, true);
