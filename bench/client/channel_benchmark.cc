@@ -60,7 +60,7 @@ class EchoServer {
 
 class Workload {
  public:
-  // With more Program objects than a batch has groups, capsules are sent almost in submission
+  // With many more Program objects than a batch has capsules, they are sent almost in submission
   // order.
   Workload(uint32_t max_batch, size_t channel_count, size_t program_object_count) {
     RaiseOpenFileLimit();

@@ -45,7 +45,7 @@ class IndexedPool {
   // Copying a larger pool would stall its thread for milliseconds, so it gets address space for
   // kLargeCapacity objects at once. Pages are touched only as they are needed.
   static constexpr size_t kMaxSmallCapacity = std::bit_floor((size_t{1} << 20) / sizeof(Object));
-  static constexpr size_t kLargeCapacity = size_t{1} << 20;
+  static constexpr size_t kLargeCapacity = 64 * kMaxSmallCapacity;
 
   // Takes the free objects of the first mask that has any, and prefetches them.
   [[gnu::noinline]] void ReserveObjects() {

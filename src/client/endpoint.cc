@@ -49,10 +49,13 @@ class Endpoint::Impl {
             wire::kMaxRecordBytes) {
       return false;
     }
-    outbox_.AddReply(
-        target.client,
-        {.request_id = target.request_id, .epoch = target.epoch, .version = target.version},
-        results, std::as_bytes(std::span(payload)));
+    const auto [header, words] = outbox_.AddRecord<wire::ReplyHeader>(
+        target.client, results.size(), std::as_bytes(std::span(payload)));
+    header.result_count = results.size();
+    header.request_id = target.request_id;
+    header.epoch = target.epoch;
+    header.version = target.version;
+    CopyWords(results, words);
     ++counters_.replies;
     return true;
   }

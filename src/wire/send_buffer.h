@@ -45,11 +45,9 @@ class SendBuffer {
   // Null if the current datagram is full.
   RequestHeader* AppendRequestOfSameProgram(std::span<const Word> arguments,
                                             std::span<const std::byte> payload) {
-    const size_t record_bytes = GetRecordBytes<RequestHeader>(arguments.size(), payload.size());
-    if (!HasRoom(record_bytes)) return nullptr;
-    // Filled in place: copying a header from the stack stalls on store forwarding.
-    RequestHeader* header = payload.empty() ? AppendRequestHeader(record_bytes, arguments)
-                                            : AppendRecord(RequestHeader{}, arguments, {}, payload);
+    if (!HasRoom(GetRecordBytes<RequestHeader>(arguments.size(), payload.size()))) return nullptr;
+    auto* header = AppendUnfilledRecord<RequestHeader>(arguments.size(), payload);
+    CopyWords(arguments, reinterpret_cast<Word*>(header + 1));
     header->argument_count = arguments.size();
     header->program_index = last_program_index_;
     return header;
@@ -122,13 +120,6 @@ class SendBuffer {
     reinterpret_cast<DatagramHeader*>(storage_.get() + datagram_offset_)->size =
         size_ - datagram_offset_;
     return record;
-  }
-
-  RequestHeader* AppendRequestHeader(size_t record_bytes, std::span<const Word> arguments) {
-    auto* header = new (Extend(record_bytes)) RequestHeader;
-    CopyWords(arguments, reinterpret_cast<Word*>(header + 1));
-    ++record_count_;
-    return header;
   }
 
   static std::byte* CopyBytes(std::span<const std::byte> source, std::byte* destination) {
