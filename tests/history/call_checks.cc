@@ -41,7 +41,7 @@ std::vector<Contents> ApplyCall(const Contents& contents, const Call& call) {
   }
   if (!call.IsOk()) {
     const bool is_refusal = call.status == "RESOURCE_EXHAUSTED" || call.status == "DATA_LOSS" ||
-                            call.status == "INVALID_ARGUMENT";
+                            call.status == "INVALID_ARGUMENT" || call.status == "CANCELLED";
     if (is_refusal || next == contents) return {contents};
     return {contents, next};
   }

@@ -67,10 +67,15 @@ void CheckSupersededEpochs(CheckContext& context);
 // call_checks.cc
 void CheckCalls(CheckContext& context);
 void CheckListings(CheckContext& context);
+// admission_checks.cc
+void CheckQuotas(CheckContext& context);
+void CheckQueuedCalls(CheckContext& context);
+void CheckDrains(CheckContext& context);
 // fault_checks.cc
 void CheckLossCauses(CheckContext& context);
 void CheckNotices(CheckContext& context);
 void CheckAvailability(CheckContext& context);
 void CheckFailover(CheckContext& context);
+void CheckCellIsolation(CheckContext& context);
 
 }  // namespace capsule::history

@@ -113,11 +113,15 @@ Report CheckHistory(const History& history) {
   CheckSupersededEpochs(context);
   CheckCalls(context);
   CheckListings(context);
+  CheckQuotas(context);
+  CheckQueuedCalls(context);
+  CheckDrains(context);
   if (history.header.has_faults) {
     CheckLossCauses(context);
     CheckNotices(context);
     CheckAvailability(context);
     CheckFailover(context);
+    CheckCellIsolation(context);
   }
   for (const std::string& problem : history.summary.problems) {
     context.AddViolation("convergence", problem);

@@ -45,9 +45,22 @@ CellHealth GetCellHealth(const CheckContext& context, uint32_t switch_id, Micros
   return health;
 }
 
-// Whether the owner had a call in [start, end] that can move the allocation. A watch may skip the
-// record that names the destination.
+// Whether a drain that overlaps [start, end] can have found the allocation on its switch.
+bool MayHaveBeenDrained(const CheckContext& context, uint64_t allocation, Micros start,
+                        Micros end) {
+  return std::ranges::any_of(context.history.drains, [&](const Drain& drain) {
+    if (drain.invoked > end || std::min(drain.emptied, drain.ended) < start) return false;
+    return std::any_of(context.epochs.lower_bound({allocation, 0}),
+                       context.epochs.lower_bound({allocation + 1, 0}), [&](const auto& epoch) {
+                         return epoch.second.switch_ids.contains(drain.switch_id);
+                       });
+  });
+}
+
+// Whether a drain or a call of the owner can have moved the allocation in [start, end]. A watch may
+// skip the record that names the destination.
 bool MayHaveMoved(const CheckContext& context, uint64_t allocation, Micros start, Micros end) {
+  if (MayHaveBeenDrained(context, allocation, start, end)) return true;
   const auto facts = context.allocations.find(allocation);
   return facts != context.allocations.end() &&
          std::ranges::any_of(facts->second.calls, [&](const Call* call) {
@@ -206,6 +219,22 @@ bool RequiresAnswer(const CheckContext& context, const Capsule& capsule) {
          });
 }
 
+// Whether switches were faulty during `call`, but no allocator and no switch of a cell in which the
+// allocation's epoch has been. The call must not be one that can move it to another cell.
+bool OverlapsOnlyFaultsOfOtherCells(const CheckContext& context, const Call& call) {
+  const auto epoch = context.epochs.find({call.allocation, call.result.epoch});
+  return epoch != context.epochs.end() && epoch->second.first_installed < call.invoked &&
+         !context.GetFaultyNodes(true, call.invoked, call.completed).empty() &&
+         context.GetFaultyNodes(false, call.invoked, call.completed).empty() &&
+         !MayHaveBeenDrained(context, call.allocation, call.invoked, call.completed) &&
+         std::ranges::all_of(
+             epoch->second.switch_ids,
+             [&](uint32_t switch_id) {
+               return GetCellHealth(context, switch_id, call.invoked, call.completed)
+                          .faulty_count == 0;
+             });
+}
+
 }  // namespace
 
 void CheckLossCauses(CheckContext& context) {
@@ -267,6 +296,19 @@ void CheckAvailability(CheckContext& context) {
     context.AddLateness("availability", "a healthy switch did not execute " + FormatEvent(capsule),
                         capsule.invoked, capsule.completed,
                         (capsule.completed - capsule.invoked) / 2, false);
+  }
+}
+
+void CheckCellIsolation(CheckContext& context) {
+  for (Call call : context.history.calls) {
+    if (call.kind == CallKind::kMove || call.kind == CallKind::kForeign) continue;
+    call.result.epoch = std::max(call.result.epoch, call.epoch);
+    if (!OverlapsOnlyFaultsOfOtherCells(context, call)) continue;
+    context.Count("calls_beside_faulty_cell");
+    const Micros excess = call.completed - call.invoked - call.queue_timeout - kFailoverLimit;
+    if (excess <= 0) continue;
+    context.AddLateness("cell_isolation", "a call in a healthy cell was slow: " + FormatEvent(call),
+                        call.invoked, call.completed, excess, true);
   }
 }
 

@@ -30,7 +30,7 @@ NLOHMANN_JSON_SERIALIZE_ENUM(StallKind, {{StallKind::kScheduler, "scheduler"},
                                          {StallKind::kDisk, "disk"},
                                          {StallKind::kAllocator, "allocator"}})
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Header, format, scenario, seed, has_faults, allocator_count,
-                                   switch_cells)
+                                   switch_cells, quota_words)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Capsule, client, kind, allocation, epoch, row, value, token,
                                    invoked, completed, effect, status, reply_epoch, version, words)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Record, time, allocation, name, revision, epoch, version, state,
@@ -38,11 +38,12 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Record, time, allocation, name, revision, epo
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(WordRun, array, row, row_count, first_word)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Call, kind, request_id, is_repeat, allocation, name, epoch,
                                    value, row_counts, invoked, completed, status, message, result,
-                                   runs)
+                                   runs, tenant, word_count, queue_timeout, cancellation_status)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Listing, replica, invoked, completed, records)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ClientNotice, time, client, allocation, kind, epoch, reason)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Fault, kind, is_switch, node_id, started, injected, recovered,
                                    ready)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Drain, switch_id, invoked, acknowledged, emptied, ended)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Stall, kind, started, ended)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Summary, problems)
 
@@ -55,6 +56,7 @@ template std::string FormatEvent(const Record&);
 template std::string FormatEvent(const Call&);
 template std::string FormatEvent(const ClientNotice&);
 template std::string FormatEvent(const Fault&);
+template std::string FormatEvent(const Drain&);
 
 namespace {
 
@@ -62,6 +64,7 @@ namespace {
 template <typename AnyHistory, typename Visitor>
 void VisitEventLists(AnyHistory& history, Visitor visit) {
   visit("fault", history.faults);
+  visit("drain", history.drains);
   visit("stall", history.stalls);
   visit("notice", history.notices);
   visit("record", history.records);

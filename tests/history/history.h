@@ -35,13 +35,15 @@ constexpr uint64_t MakeWord(uint64_t value, uint32_t array, uint32_t row) {
 }
 
 struct Header {
-  uint32_t format = 1;
+  uint32_t format = 2;
   std::string scenario{};
   uint64_t seed = 0;
   // False when the recorder did not control the fleet. Checks that need fault times are skipped.
   bool has_faults = true;
   uint32_t allocator_count = 0;
   std::map<uint32_t, uint32_t> switch_cells{};
+  // Of each tenant. 0: unlimited.
+  uint64_t quota_words = 0;
 };
 
 enum class CapsuleKind : uint8_t {
@@ -144,6 +146,12 @@ struct Call {
   Record result{};
   // Every word of a snapshot that is not zero.
   std::vector<WordRun> runs{};
+  uint32_t tenant = 0;
+  // Of a create or resize: the allocation's requested size, and how long it may wait for memory.
+  uint64_t word_count = 0;
+  Micros queue_timeout = 0;
+  // The answer to a cancellation that was sent during the call. Empty if none was sent.
+  std::string cancellation_status{};
 
   bool IsOk() const { return status == "OK"; }
 };
@@ -179,6 +187,17 @@ struct Fault {
   Micros ready = kNever;
 };
 
+// The operator drains a switch, sees it empty and adds it again.
+struct Drain {
+  uint32_t switch_id = 0;
+  Micros invoked = 0;
+  Micros acknowledged = 0;
+  // When the fleet status first showed no allocation on the switch.
+  Micros emptied = kNever;
+  // The invocation of the call that ends the drain.
+  Micros ended = 0;
+};
+
 enum class StallKind : uint8_t {
   // A sleeping thread of the recorder woke late.
   kScheduler,
@@ -203,6 +222,7 @@ struct Summary {
 struct History {
   Header header{};
   std::vector<Fault> faults{};
+  std::vector<Drain> drains{};
   std::vector<Stall> stalls{};
   std::vector<ClientNotice> notices{};
   // From the watch stream.
@@ -217,7 +237,7 @@ struct History {
 absl::Status WriteHistory(const History& history, const std::filesystem::path& path);
 absl::StatusOr<History> ReadHistory(const std::filesystem::path& path);
 
-// The JSON object of a Capsule, Record, Call, ClientNotice or Fault.
+// The JSON object of a Capsule, Record, Call, ClientNotice, Fault or Drain.
 template <typename Event>
 std::string FormatEvent(const Event& event);
 

@@ -7,6 +7,7 @@
 #include <cstring>
 
 #include "base/check.h"
+#include "base/file.h"
 #include "capsule/outcome.h"
 #include "history/programs.h"
 
@@ -166,6 +167,25 @@ void RawClient::RecordReplies(std::span<const std::byte> datagram) {
       capsule.words.push_back(ReadValue<Word>(reply, kReplyHeaderBytes + index * sizeof(Word)));
     }
     recording_.Append(&History::capsules, std::move(capsule));
+  }
+}
+
+void RunFlood(const std::stop_token& stop, const Recording& recording,
+              const AllocationInfo& route) {
+  // A pause is long enough for the switch to end the isolation of the flood.
+  constexpr Micros kBurstTime = 1500 * kMillisecond;
+  constexpr Micros kPeriod = 4000 * kMillisecond;
+  const FileDescriptor flood_socket(socket(AF_INET, SOCK_DGRAM | SOCK_CLOEXEC, 0));
+  CAPSULE_CHECK(flood_socket.get() >= 0, "cannot open a UDP socket: errno {}", errno);
+  const std::vector<std::byte> datagram = EncodeDatagram({}, route, 0);
+  const sockaddr_in address = route.switch_address.ToSockaddr();
+  while (!stop.stop_requested()) {
+    if (const Micros now = recording.GetTime(); now % kPeriod >= kBurstTime) {
+      recording.SleepUntil(now + kMillisecond);
+    } else {
+      sendto(flood_socket.get(), datagram.data(), datagram.size(), 0,
+             reinterpret_cast<const sockaddr*>(&address), sizeof(address));
+    }
   }
 }
 

@@ -42,4 +42,8 @@ class RawClient {
   std::vector<AllocationId> deleted_ids_;
 };
 
+// Sends reads to `route`, one in each datagram and as fast as it can, in bursts with pauses between
+// them. It records nothing.
+void RunFlood(const std::stop_token& stop, const Recording& recording, const AllocationInfo& route);
+
 }  // namespace capsule::history

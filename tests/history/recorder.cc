@@ -4,6 +4,7 @@
 #include <thread>
 
 #include "base/status.h"
+#include "history/drain_driver.h"
 #include "history/fault_injector.h"
 #include "history/library_client.h"
 #include "history/monitors.h"
@@ -42,6 +43,10 @@ class Recorder {
       churn[index] =
           std::jthread([this, index](const std::stop_token& stop) { tenants_[index].Run(stop); });
     }
+    if (recording_.workload().drain_scope != DrainScope::kNone) {
+      churn.emplace_back(RunDrains, std::ref(recording_), recording_.MakeRandom());
+    }
+    CAPSULE_RETURN_IF_ERROR(StartFlood(churn));
     absl::Status status = RunEpisodes();
     if (IsUnimplemented(status)) return status;
     if (!status.ok()) recording_.AddProblem(GetMessage(status));
@@ -68,9 +73,9 @@ class Recorder {
   absl::Status CreateTenants() {
     const Workload& workload = recording_.workload();
     for (uint32_t index = 0; index <= workload.tenant_count; ++index) {
-      CAPSULE_ASSIGN_OR_RETURN(const TenantCredential tenant,
-                               operator_client_->PutTenant({.name = GetTenantName(index)}));
-      TenantDriver& driver = tenants_.emplace_back(recording_, tenant.credential);
+      const TenantInfo info = {.name = GetTenantName(index), .quota_words = workload.quota_words};
+      CAPSULE_ASSIGN_OR_RETURN(const TenantCredential tenant, operator_client_->PutTenant(info));
+      TenantDriver& driver = tenants_.emplace_back(recording_, tenant);
       if (index == workload.tenant_count) break;
       driver.CreateBystander(workload.max_row_count / 2, true);
       driver.CreateBystander(kMinRowCount, true);
@@ -103,6 +108,21 @@ class Recorder {
     threads.emplace_back(RecordDiskStalls, std::ref(recording_),
                          options_.scratch_directory / "fsync-probe");
     return threads;
+  }
+
+  // The flooding tenant lacks the prefix, so the history has none of its records.
+  absl::Status StartFlood(std::vector<std::jthread>& threads) {
+    const uint32_t thread_count = recording_.workload().flood_thread_count;
+    if (thread_count == 0) return absl::OkStatus();
+    const TenantInfo tenant = {.name = "flood", .max_packets_per_s = 10'000};
+    CAPSULE_RETURN_IF_ERROR(operator_client_->PutTenant(tenant).status());
+    const AllocationSpec spec = {.tables = {{.row_count = 1, .array_count = kRegisterArrayCount}}};
+    CAPSULE_ASSIGN_OR_RETURN(const Allocation target,
+                             operator_client_->CreateAllocation(spec, {.tenant = tenant.name}));
+    for (uint32_t index = 0; index < thread_count; ++index) {
+      threads.emplace_back(RunFlood, std::cref(recording_), target.GetInfo());
+    }
+    return absl::OkStatus();
   }
 
   absl::Status RunEpisodes() {
@@ -158,7 +178,8 @@ absl::StatusOr<History> RecordHistory(const RecorderOptions& options,
       .scenario = options.scenario.name,
       .seed = options.seed,
       .has_faults = cluster != nullptr,
-      .allocator_count = static_cast<uint32_t>(operator_options.allocator_addresses.size())};
+      .allocator_count = static_cast<uint32_t>(operator_options.allocator_addresses.size()),
+      .quota_words = options.scenario.workload.quota_words};
   Workload workload = options.scenario.workload;
   CAPSULE_ASSIGN_OR_RETURN(const FleetInfo fleet,
                            ConnectClient(operator_options)->GetFleetStatus());

@@ -18,6 +18,8 @@ namespace capsule::history {
 
 inline constexpr uint32_t kMinRowCount = kRegisterCount * kRegisterRowStride;
 
+enum class DrainScope : uint8_t { kNone, kSwitch, kCell };
+
 struct Workload {
   uint32_t tenant_count = 6;
   // Library clients that send capsules. One more client is idle.
@@ -31,6 +33,14 @@ struct Workload {
   uint32_t move_weight = 4;
   // Fills the fleet until creates are refused.
   bool fill_memory = false;
+  // What the operator drains, one after the other.
+  DrainScope drain_scope = DrainScope::kNone;
+  // Of each tenant. 0: unlimited.
+  uint64_t quota_words = 0;
+  // Of creates and resizes. With a timeout, the tenant cancels a third of them.
+  std::chrono::milliseconds queue_timeout{0};
+  // Threads of one more tenant that flood a switch.
+  uint32_t flood_thread_count = 0;
   // The explicit destinations of moves.
   std::vector<SwitchId> switch_ids{};
 };

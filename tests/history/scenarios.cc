@@ -75,6 +75,41 @@ std::vector<Scenario> MakeSingleCellScenarios() {
   };
 }
 
+// The tenants make no moves in the drain scenarios, so a drain starts each move that a fault hits.
+std::vector<Scenario> MakeAdmissionScenarios(uint64_t seed,
+                                             const std::vector<Episode>& move_episodes) {
+  const Workload switch_drains = {.move_weight = 0, .drain_scope = DrainScope::kSwitch};
+  const Workload cell_drains = {.move_weight = 0, .drain_scope = DrainScope::kCell};
+  const std::vector<Episode> failovers = {
+      {{"kill", "allocator:leader", 0, 1200}},
+      {{"pause", "allocator:leader", 0, 1200}, MakeLongFault("kill", "switch:any")}};
+  // Racks 3 to 5 are the second cell.
+  const char* second_cell = "rack:3+rack:4+rack:5";
+  return {
+      {.name = "drain_faults", .episodes = move_episodes, .workload = switch_drains},
+      {"cells_drain_faults", move_episodes, 12, 6, 2, cell_drains},
+      {"cells_drain_random", MakeRandomEpisodes(seed + 1), 12, 6, 2, cell_drains},
+      {"cells_quota", failovers, 12, 6, 2, {.quota_words = 80'000}},
+      {.name = "queue",
+       .episodes = failovers,
+       .switch_count = 4,
+       .workload = {.max_row_count = 16384,
+                    .fill_memory = true,
+                    .queue_timeout = std::chrono::milliseconds(300)}},
+      {.name = "flood",
+       .episodes = {{MakeLongFault("kill", "allocator:leader")},
+                    {MakeLongFault("pause", "allocator:leader")}},
+       .switch_count = 4,
+       .workload = {.flood_thread_count = 3}},
+      {"cell_kill",
+       {{MakeLongFault("kill", second_cell)}},
+       12,
+       6,
+       2,
+       {.tenant_count = 12, .move_weight = 0}},
+  };
+}
+
 }  // namespace
 
 bool Scenario::HasPartition() const {
@@ -96,6 +131,7 @@ std::vector<Scenario> MakeScenarios(uint64_t seed) {
   scenarios.push_back({"random", MakeRandomEpisodes(seed)});
   scenarios.push_back({"cells_move_faults", move_episodes, 12, 6, 2, move_workload});
   scenarios.push_back({"cells_random", MakeRandomEpisodes(~seed), 12, 6, 2});
+  std::ranges::move(MakeAdmissionScenarios(seed, move_episodes), std::back_inserter(scenarios));
   return scenarios;
 }
 

@@ -1,6 +1,7 @@
 #include "history/tenant_driver.h"
 
 #include <algorithm>
+#include <condition_variable>
 #include <future>
 
 #include "base/status.h"
@@ -18,6 +19,14 @@ std::vector<uint32_t> GetRowCounts(const std::vector<TableSpec>& tables) {
   std::vector<uint32_t> row_counts(tables.size());
   std::ranges::transform(tables, row_counts.begin(), &TableSpec::row_count);
   return row_counts;
+}
+
+uint64_t CountWords(const std::vector<TableSpec>& tables, const std::vector<uint32_t>& row_counts) {
+  uint64_t word_count = 0;
+  for (size_t index = 0; index < tables.size(); ++index) {
+    word_count += uint64_t{row_counts[index]} * tables[index].array_count;
+  }
+  return word_count;
 }
 
 AllocationSpec MakeRegisterSpec(uint32_t row_count, uint32_t fill_row_count) {
@@ -43,10 +52,10 @@ std::vector<WordRun> EncodeRuns(const std::vector<std::vector<Word>>& arrays) {
 
 }  // namespace
 
-TenantDriver::TenantDriver(Recording& recording, const std::string& credential)
-    : recording_(recording), random_(recording.MakeRandom()) {
+TenantDriver::TenantDriver(Recording& recording, const TenantCredential& tenant)
+    : recording_(recording), tenant_id_(tenant.tenant.id), random_(recording.MakeRandom()) {
   ClientOptions options = recording.operator_options();
-  options.credential = credential;
+  options.credential = tenant.credential;
   options.timeout = std::chrono::seconds(2);
   // The origin of a cache uses this client's handle.
   options.on_notice = [this](const Notice& notice) {
@@ -62,9 +71,15 @@ TenantDriver::TenantDriver(Recording& recording, const std::string& credential)
 Call TenantDriver::Invoke(Call call, const Attempt& attempt) {
   if (!call.is_repeat) call.request_id = GenerateRequestId();
   call.result = {};
+  call.tenant = tenant_id_;
   call.invoked = recording_.GetTime();
+  const CallOptions options = {
+      .request_id = call.request_id,
+      .queue_timeout = std::chrono::milliseconds(call.queue_timeout / kMillisecond)};
+  std::string cancellation_status;
+  std::jthread cancellation = StartCancellation(call, cancellation_status);
   const bool is_read = call.kind == CallKind::kSnapshot || call.kind == CallKind::kForeign;
-  absl::Status status = attempt({.request_id = call.request_id}, call);
+  absl::Status status = attempt(options, call);
   while (IsUnavailable(status) && !is_read) {
     if (recording_.GetTime() > call.invoked + kRetryLimit) {
       recording_.AddProblem(
@@ -72,13 +87,30 @@ Call TenantDriver::Invoke(Call call, const Attempt& attempt) {
       break;
     }
     recording_.SleepUntil(recording_.GetTime() + kRetryInterval);
-    status = attempt({.request_id = call.request_id}, call);
+    status = attempt(options, call);
   }
   call.completed = recording_.GetTime();
   call.status = absl::StatusCodeToString(status.code());
   call.message = GetMessage(status);
+  cancellation = {};
+  call.cancellation_status = cancellation_status;
   recording_.Append(&History::calls, call);
   return call;
+}
+
+std::jthread TenantDriver::StartCancellation(const Call& call, std::string& cancellation_status) {
+  if (call.queue_timeout == 0 || call.is_repeat || DrawIndex(random_, 3) != 0) return {};
+  // Half of the cancellations race with the request itself.
+  const Micros max_delay = DrawIndex(random_, 2) == 0 ? 2 * kMillisecond : call.queue_timeout;
+  const std::chrono::microseconds delay(DrawIndex(random_, max_delay));
+  return std::jthread([this, delay, request_id = call.request_id,
+                       &cancellation_status](const std::stop_token& stop) {
+    std::mutex mutex;
+    std::unique_lock lock(mutex);
+    std::condition_variable_any().wait_for(lock, stop, delay, [] { return false; });
+    if (stop.stop_requested()) return;
+    cancellation_status = absl::StatusCodeToString(client_->CancelRequest(request_id).code());
+  });
 }
 
 absl::Status TenantDriver::CopyResult(const absl::StatusOr<AllocationChange>& change, Call& call) {
@@ -102,9 +134,13 @@ TenantDriver::Owned* TenantDriver::Create(AllocationSpec spec, Role role) {
     CAPSULE_ASSIGN_OR_RETURN(const Allocation handle, client_->CreateAllocation(spec, options));
     return CopyResult(AllocationChange{.allocation = handle, .info = handle.GetInfo()}, call);
   };
-  const Call call = Invoke(
-      {.kind = CallKind::kCreate, .name = spec.name, .row_counts = GetRowCounts(spec.tables)},
-      attempt);
+  const std::vector<uint32_t> row_counts = GetRowCounts(spec.tables);
+  const Call call = Invoke({.kind = CallKind::kCreate,
+                            .name = spec.name,
+                            .row_counts = row_counts,
+                            .word_count = CountWords(spec.tables, row_counts),
+                            .queue_timeout = queue_timeout_},
+                           attempt);
   if (!call.IsOk()) return nullptr;
   return &allocations_.emplace_back(
       Owned{last_change_.allocation, role, call.row_counts, {{call, attempt}}});
@@ -138,7 +174,11 @@ void TenantDriver::Resize(Owned& owned) {
   const std::vector<uint32_t> row_counts = owned.role == Role::kCache
                                                ? std::vector{1 + DrawIndex(random_, 40)}
                                                : std::vector{DrawRowCount(), DrawRowCount()};
-  InvokeChange(owned, {.kind = CallKind::kResize, .row_counts = row_counts},
+  InvokeChange(owned,
+               {.kind = CallKind::kResize,
+                .row_counts = row_counts,
+                .word_count = CountWords(owned.handle.GetInfo().spec.tables, row_counts),
+                .queue_timeout = queue_timeout_},
                [this](const CallOptions& options, Call& call) {
                  return CopyResult(
                      client_->ResizeAllocation(call.allocation, call.row_counts, options), call);
@@ -259,6 +299,7 @@ void TenantDriver::MakeRandomCall() {
 void TenantDriver::Run(const std::stop_token& stop) {
   const Workload& workload = recording_.workload();
   const Micros mean_interval = 1000 * kMillisecond * workload.tenant_count / workload.calls_per_s;
+  queue_timeout_ = workload.queue_timeout.count() * kMillisecond;
   while (!stop.stop_requested()) {
     const Micros next_time = recording_.GetTime() + DrawIndex(random_, 2 * mean_interval + 1);
     MakeRandomCall();

@@ -3,6 +3,7 @@
 
 #include <functional>
 #include <stop_token>
+#include <thread>
 
 #include "capsule/services/cache_origin.h"
 #include "history/recording.h"
@@ -12,7 +13,7 @@ namespace capsule::history {
 // Not thread-safe. Repeats each change with one request ID until its outcome is definite.
 class TenantDriver {
  public:
-  TenantDriver(Recording& recording, const std::string& credential);
+  TenantDriver(Recording& recording, const TenantCredential& tenant);
 
   // Creates a register allocation that Run never changes. Returns false if it is refused.
   bool CreateBystander(uint32_t fill_row_count, bool has_traffic);
@@ -37,6 +38,8 @@ class TenantDriver {
   };
 
   Call Invoke(Call call, const Attempt& attempt);
+  // Cancels the request after a random part of its queue timeout, unless it has ended by then.
+  std::jthread StartCancellation(const Call& call, std::string& cancellation_status);
   void InvokeChange(Owned& owned, Call call, const Attempt& attempt);
   absl::Status CopyResult(const absl::StatusOr<AllocationChange>& change, Call& call);
   Owned* Create(AllocationSpec spec, Role role);
@@ -49,6 +52,9 @@ class TenantDriver {
   uint32_t DrawRowCount();
 
   Recording& recording_;
+  const uint32_t tenant_id_;
+  // Is zero until Run starts.
+  Micros queue_timeout_ = 0;
   std::mt19937_64 random_;
   std::unique_ptr<Client> client_;
   std::vector<Owned> allocations_;
