@@ -227,7 +227,7 @@ absl::Status Benchmark::RunTraffic() {
   while (population_->RebalanceWorkers(loads, kInitialImbalance)) {
     while (population_->HasPendingEndpointUpdates()) std::this_thread::sleep_for(milliseconds(1));
   }
-  if (threads_.ConfinesThreads()) ConfineProcess(getpid(), threads_.control_cores);
+  if (threads_.ConfinesThreads()) ConfineProcess(getpid(), threads_.client_cores);
   placement_.ConfineNodes();
   measurements_.start_utilization = population_->GetUtilization();
   std::latch start_latch(1);
@@ -272,6 +272,7 @@ void Benchmark::MaintainTenantSets() {
     const int64_t end_ns = RunState::ToNanoseconds(state_.workload.phases[index].end_s);
     while (state_.GetNowNs() + kRebalanceIntervalNs < end_ns && !state_.is_cancelled()) {
       state_.SleepUntil(state_.GetNowNs() + kRebalanceIntervalNs);
+      placement_.ConfineLateEtcdMembers();
       // A lightly loaded worker has room for any imbalance.
       if (threads_.dedicated_cores.empty()) continue;
       const std::vector<double> loads = population_->GetSwitchLoads();

@@ -18,6 +18,8 @@ class CorePlacement {
 
   // Call it again after a node restarts.
   void ConfineNodes();
+  // Call it periodically. An allocator starts its etcd member some time after it has restarted.
+  void ConfineLateEtcdMembers();
 
   // Evens out the load of the switch cores, by one exchange of packet threads. Returns whether it
   // made one. `switch_loads` is in the order of FleetShare::switches.
@@ -35,6 +37,7 @@ class CorePlacement {
   SwitchAssignment assignment_;
   // For each switch. 0 when it does not run.
   std::vector<pid_t> packet_thread_ids_;
+  TimePoint retry_time_ = TimePoint::max();
 };
 
 }  // namespace capsule::loadgen

@@ -33,6 +33,7 @@ constexpr size_t kMaxPollingSwitchesPerCore = 6;
 constexpr size_t kMinControlCoreCount = 2;
 constexpr size_t kCoresPerControlCore = 8;
 constexpr double kChangesPerControlCore = 250;
+constexpr size_t kMinCoreCountToPartition = 8;
 // Up to this part of the machine, the kernel finds an idle core for every thread that wakes.
 constexpr double kMaxLightLoadFraction = 0.25;
 constexpr size_t kMaxSmallMachineCoreCount = 4;
@@ -66,6 +67,18 @@ size_t CountControlCores(const Workload& workload, double worker_load, double sw
   const size_t base_count = std::max(kMinControlCoreCount, core_count / kCoresPerControlCore);
   return std::min<size_t>(base_count + std::lround(churn_rate / kChangesPerControlCore),
                           core_count / 3);
+}
+
+// In the ratio of their measured CPU times. etcd gets the cores with the disk's interrupts.
+void PartitionControlCores(ThreadPlan& plan) {
+  const std::vector<int>& cores = plan.control_cores;
+  plan.etcd_cores = plan.allocator_cores = plan.client_cores = cores;
+  if (cores.size() < kMinCoreCountToPartition || cores == plan.switch_cores) return;
+  const auto etcd_end = cores.begin() + cores.size() * 2 / 5;
+  const auto client_begin = cores.end() - std::lround(cores.size() / 5.0);
+  plan.etcd_cores.assign(cores.begin(), etcd_end);
+  plan.allocator_cores.assign(etcd_end, client_begin);
+  plan.client_cores.assign(client_begin, cores.end());
 }
 
 bool CanDedicateCores(const GeneratorConfig& config, double load, uint32_t worker_count,
@@ -150,6 +163,7 @@ ThreadPlan PlanThreads(const Workload& workload, uint32_t switch_count, std::vec
   }
   plan.switch_cores = cores;
   if (plan.control_cores.empty()) plan.control_cores = cores;
+  PartitionControlCores(plan);
   plan.polls_switches = config.poll_switches && !plan.dedicated_cores.empty() &&
                         control_core_count > 0 && switch_count > cores.size() &&
                         switch_count <= kMaxPollingSwitchesPerCore * cores.size();

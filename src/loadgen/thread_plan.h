@@ -25,6 +25,12 @@ struct ThreadPlan {
   std::vector<int> switch_cores;
   // For the allocators, etcd and the generator's other threads. May equal switch_cores.
   std::vector<int> control_cores;
+  // Each is a part of control_cores if those are many, and otherwise all of them. On a busy machine
+  // the kernel queues a waking thread behind another process's though a core is idle. See
+  // journal/allocator-scale.md.
+  std::vector<int> etcd_cores;
+  std::vector<int> allocator_cores;
+  std::vector<int> client_cores;
   // Each packet thread stays on one of the switch cores, and polls in turn with the others there.
   bool polls_switches = false;
 
