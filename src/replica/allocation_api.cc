@@ -85,8 +85,8 @@ Task<absl::Status> AllocationApi::SelectTenantOrDefault(Caller& caller, std::str
 
 Task<absl::Status> AllocationApi::SelectOwner(Caller& caller, AllocationId id) {
   if (!caller.is_operator || router_.cell_count() == 1) co_return absl::OkStatus();
-  if (const proto::Allocation* mirrored = mirror_.Find(id)) {
-    co_return co_await SelectTenant(caller, mirrored->tenant());
+  if (const MirroredAllocation* mirrored = mirror_.Find(id)) {
+    co_return co_await SelectTenant(caller, mirrored->tenant);
   }
   proto::GetAllocationRequest request;
   request.set_allocation_id(id);

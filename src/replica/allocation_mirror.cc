@@ -3,6 +3,8 @@
 #include <asio/redirect_error.hpp>
 #include <limits>
 
+#include "allocator/encoded_fields.h"
+
 namespace capsule::replica {
 namespace {
 
@@ -19,10 +21,6 @@ constexpr size_t kMaxPendingChanges = 8192;
 // Above any revision that a client can have from a response.
 constexpr uint64_t kFinalRevision = std::numeric_limits<uint64_t>::max();
 
-bool IsDeleted(const proto::Allocation& allocation) {
-  return allocation.state() == proto::ALLOCATION_STATE_DELETED;
-}
-
 template <typename Index, typename Value>
 void EraseFromIndex(Index& index, uint32_t topic, const Value& value) {
   const auto found = index.find(topic);
@@ -32,6 +30,19 @@ void EraseFromIndex(Index& index, uint32_t topic, const Value& value) {
 }
 
 }  // namespace
+
+MirroredAllocation::MirroredAllocation(std::string serialized) : bytes(std::move(serialized)) {
+  using Message = proto::Allocation;
+  for (allocator::FieldReader field(bytes); field.ReadField();) {
+    if (field.number() == Message::kIdFieldNumber) id = field.integer();
+    if (field.number() == Message::kTenantFieldNumber) tenant = field.bytes();
+    if (field.number() == Message::kTenantIdFieldNumber) tenant_id = field.integer();
+    if (field.number() == Message::kRevisionFieldNumber) revision = field.integer();
+    if (field.number() == Message::kStateFieldNumber) {
+      is_deleted = field.integer() == proto::ALLOCATION_STATE_DELETED;
+    }
+  }
+}
 
 AllocationMirror::Subscription::Subscription(AllocationMirror& mirror,
                                              std::optional<uint32_t> tenant_id,
@@ -48,11 +59,11 @@ AllocationMirror::Subscription::~Subscription() {
 }
 
 void AllocationMirror::Subscription::AddChange(
-    const std::shared_ptr<const proto::Allocation>& allocation) {
-  if (needs_first_list_ || has_overflowed_ || !allocation->tenant().starts_with(tenant_prefix_)) {
+    const std::shared_ptr<const MirroredAllocation>& allocation) {
+  if (needs_first_list_ || has_overflowed_ || !allocation->tenant.starts_with(tenant_prefix_)) {
     return;
   }
-  changes_[allocation->id()] = allocation;
+  changes_[allocation->id] = allocation;
   if (changes_.size() > kMaxPendingChanges) {
     changes_.clear();
     has_overflowed_ = true;
@@ -78,8 +89,7 @@ absl::StatusOr<WatchUpdate> AllocationMirror::Subscription::TakeChanges() {
     update.is_complete = has_complete_list_ = mirror_.CheckNoCellIsHalted().ok();
     for (const AllocationId id : mirror_.ListAllocationIds(topic_)) {
       const auto& allocation = mirror_.entries_.at(id).allocation;
-      if (allocation->tenant().starts_with(tenant_prefix_))
-        update.allocations.push_back(allocation);
+      if (allocation->tenant.starts_with(tenant_prefix_)) update.allocations.push_back(allocation);
     }
   } else if (!has_complete_list_ && mirror_.CheckNoCellIsHalted().ok()) {
     return absl::UnavailableError("a halted cell has resumed; watch again for a complete list");
@@ -98,7 +108,7 @@ AllocationMirror::AllocationMirror(asio::io_context& io_context, CellRouter& rou
   SpawnTask(io_context, RepeatForever(seconds(1), [this] { DropOldTombstones(); }));
 }
 
-const proto::Allocation* AllocationMirror::Find(AllocationId id) const {
+const MirroredAllocation* AllocationMirror::Find(AllocationId id) const {
   const auto found = entries_.find(id);
   return found == entries_.end() ? nullptr : found->second.allocation.get();
 }
@@ -114,12 +124,12 @@ absl::Status AllocationMirror::CheckNoCellIsHalted() const {
   return absl::OkStatus();
 }
 
-void AllocationMirror::ApplyChanges(proto::ChangeBatch batch) {
+void AllocationMirror::ApplyChanges(proto::EncodedChangeBatch batch) {
   if (batch.cell() >= cells_.size()) return;
   CellState& state = cells_[batch.cell()];
   if (batch.sequence() < std::max(state.sequence, state.series_sequence)) return;
   // Also during a gap, so that a loss notice does not wait for the list.
-  for (proto::Allocation& allocation : *batch.mutable_allocations()) {
+  for (std::string& allocation : *batch.mutable_allocations()) {
     ApplyAllocation(batch.cell(), std::move(allocation));
   }
   // An election takes one sequence number and changes no allocation.
@@ -144,16 +154,17 @@ void AllocationMirror::AdvanceSequence(uint32_t cell) {
   }
 }
 
-void AllocationMirror::ApplyAllocation(uint32_t cell, proto::Allocation allocation) {
-  const AllocationId id = allocation.id();
+void AllocationMirror::ApplyAllocation(uint32_t cell, std::string serialized) {
+  auto allocation = std::make_shared<const MirroredAllocation>(std::move(serialized));
+  const AllocationId id = allocation->id;
   Entry& entry = entries_[id];
-  if (entry.allocation && entry.allocation->revision() >= allocation.revision()) return;
-  const bool is_new = !entry.allocation || IsDeleted(*entry.allocation);
-  entry = {std::make_shared<const proto::Allocation>(std::move(allocation)), cell};
-  const bool is_deleted = IsDeleted(*entry.allocation);
+  if (entry.allocation && entry.allocation->revision >= allocation->revision) return;
+  const bool is_new = !entry.allocation || entry.allocation->is_deleted;
+  const bool is_deleted = allocation->is_deleted;
+  entry = {std::move(allocation), cell};
   if (is_deleted) tombstones_.emplace_back(Clock::now() + kTombstoneLifetime, id);
-  if (is_new && !is_deleted) on_tenant_(entry.allocation->tenant());
-  for (const uint32_t topic : {kAllTenants, entry.allocation->tenant_id()}) {
+  if (is_new && !is_deleted) on_tenant_(entry.allocation->tenant);
+  for (const uint32_t topic : {kAllTenants, entry.allocation->tenant_id}) {
     if (is_deleted) {
       EraseFromIndex(live_ids_, topic, id);
     } else if (is_new) {
@@ -178,19 +189,19 @@ Task<void> AllocationMirror::ListCell(uint32_t cell) {
   // After a failure the next batch starts another attempt.
   if (!response.ok()) co_return;
   cells_[cell].halt_status = absl::OkStatus();
-  ApplyList(cell, *std::move(response));
+  ApplyList(cell, *response);
   AdvanceSequence(cell);
 }
 
-void AllocationMirror::ApplyList(uint32_t cell, proto::CellResponse response) {
+void AllocationMirror::ApplyList(uint32_t cell, const proto::CellResponse& response) {
   cells_[cell].sequence = std::max(cells_[cell].sequence, response.sequence());
   absl::flat_hash_set<AllocationId> listed_ids;
-  for (proto::Allocation& allocation : *response.mutable_allocations()->mutable_allocations()) {
+  for (const proto::Allocation& allocation : response.allocations().allocations()) {
     listed_ids.insert(allocation.id());
-    ApplyAllocation(cell, std::move(allocation));
+    ApplyAllocation(cell, allocation.SerializeAsString());
   }
   for (const auto& [id, entry] : entries_) {
-    if (entry.cell == cell && !IsDeleted(*entry.allocation) && !listed_ids.contains(id)) {
+    if (entry.cell == cell && !entry.allocation->is_deleted && !listed_ids.contains(id)) {
       SpawnTask(io_context_, ResolveMissingAllocation(id));
     }
   }
@@ -204,18 +215,19 @@ Task<void> AllocationMirror::ResolveMissingAllocation(AllocationId id) {
   const auto response = co_await router_.Call(request, TimePoint::max());
   // An allocation that has moved arrives with the changes of its new cell.
   if (!absl::IsNotFound(response.status()) || Find(id) == nullptr) co_return;
-  proto::Allocation deleted = *Find(id);
+  proto::Allocation deleted;
+  deleted.ParseFromString(Find(id)->bytes);
   deleted.set_state(proto::ALLOCATION_STATE_DELETED);
   deleted.set_revision(kFinalRevision);
   deleted.clear_switch_address();
-  ApplyAllocation(request.cell(), std::move(deleted));
+  ApplyAllocation(request.cell(), deleted.SerializeAsString());
 }
 
 void AllocationMirror::DropOldTombstones() {
   for (; !tombstones_.empty() && tombstones_.front().first <= Clock::now();
        tombstones_.pop_front()) {
-    const proto::Allocation* allocation = Find(tombstones_.front().second);
-    if (allocation != nullptr && IsDeleted(*allocation)) entries_.erase(tombstones_.front().second);
+    const MirroredAllocation* allocation = Find(tombstones_.front().second);
+    if (allocation != nullptr && allocation->is_deleted) entries_.erase(tombstones_.front().second);
   }
 }
 

@@ -17,10 +17,23 @@
 
 namespace capsule::replica {
 
+// An Allocation message and the fields of it that the mirror needs. Every replica handles every
+// change, and parsing and freeing whole messages was most of that cost.
+struct MirroredAllocation {
+  explicit MirroredAllocation(std::string serialized);
+
+  std::string bytes;
+  AllocationId id = 0;
+  std::string tenant;
+  uint32_t tenant_id = 0;
+  uint64_t revision = 0;
+  bool is_deleted = false;
+};
+
 // One message of a Watch stream. The records are immutable, so any thread may read them.
 struct WatchUpdate {
   bool is_complete = false;
-  std::vector<std::shared_ptr<const proto::Allocation>> allocations;
+  std::vector<std::shared_ptr<const MirroredAllocation>> allocations;
 };
 
 // Front-end thread only.
@@ -44,7 +57,7 @@ class AllocationMirror {
 
    private:
     friend class AllocationMirror;
-    void AddChange(const std::shared_ptr<const proto::Allocation>& allocation);
+    void AddChange(const std::shared_ptr<const MirroredAllocation>& allocation);
 
     AllocationMirror& mirror_;
     const uint32_t topic_;
@@ -52,7 +65,7 @@ class AllocationMirror {
     bool needs_first_list_ = true;
     bool has_complete_list_ = false;
     bool has_overflowed_ = false;
-    absl::flat_hash_map<AllocationId, std::shared_ptr<const proto::Allocation>> changes_;
+    absl::flat_hash_map<AllocationId, std::shared_ptr<const MirroredAllocation>> changes_;
     asio::steady_timer timer_;
   };
 
@@ -61,7 +74,7 @@ class AllocationMirror {
   // `on_tenant` gets the tenant of each allocation that is new to the mirror.
   AllocationMirror(asio::io_context& io_context, CellRouter& router, TenantCallback on_tenant);
 
-  void ApplyChanges(proto::ChangeBatch batch);
+  void ApplyChanges(proto::EncodedChangeBatch batch);
 
   // Succeeds once the mirror has every change that was committed before the call, except for
   // halted cells, whose contents are unknown.
@@ -77,14 +90,14 @@ class AllocationMirror {
   std::vector<AllocationId> ListAllocationIds(uint32_t tenant_id) const;
 
   // Null when the mirror does not have the allocation. Valid until the next suspension.
-  const proto::Allocation* Find(AllocationId id) const;
+  const MirroredAllocation* Find(AllocationId id) const;
 
  private:
   // Tenant IDs start at 1.
   static constexpr uint32_t kAllTenants = 0;
 
   struct Entry {
-    std::shared_ptr<const proto::Allocation> allocation;
+    std::shared_ptr<const MirroredAllocation> allocation;
     // The cell that reported this revision.
     uint32_t cell = 0;
   };
@@ -106,10 +119,10 @@ class AllocationMirror {
     uint64_t series_sequence = 0;
   };
 
-  void ApplyAllocation(uint32_t cell, proto::Allocation allocation);
+  void ApplyAllocation(uint32_t cell, std::string serialized);
   // Advances `sequence` over the series of batches if they adjoin, and otherwise lists the cell.
   void AdvanceSequence(uint32_t cell);
-  void ApplyList(uint32_t cell, proto::CellResponse response);
+  void ApplyList(uint32_t cell, const proto::CellResponse& response);
   Task<void> ListCell(uint32_t cell);
   // For an allocation that a list of its cell lacks: it was deleted or has moved to another cell.
   Task<void> ResolveMissingAllocation(AllocationId id);

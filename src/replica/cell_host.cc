@@ -118,7 +118,7 @@ void CellHost::SendCellMessage(proto::CellMessage message) {
   bus_.SendToReplica(*leader_id, std::move(wrapped));
 }
 
-void CellHost::PublishChanges(proto::ChangeBatch batch) {
+void CellHost::PublishChanges(proto::EncodedChangeBatch batch) {
   proto::ReplicaMessage message;
   *message.mutable_changes() = std::move(batch);
   bus_.SendToOtherReplicas(message);

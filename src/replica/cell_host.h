@@ -22,7 +22,7 @@ struct CellThread {
 // Thread-safe, except where noted. Destroy it after every event loop has stopped.
 class CellHost final : private CellRunner::Output {
  public:
-  using ChangeCallback = std::function<void(proto::ChangeBatch)>;
+  using ChangeCallback = std::function<void(proto::EncodedChangeBatch)>;
 
   // Cell i runs on threads[i % threads.size()], which may be the loop of the bus. `on_changes`
   // receives, on the cell's thread, the changes that this replica commits as a leader.
@@ -48,7 +48,7 @@ class CellHost final : private CellRunner::Output {
  private:
   void SendToSwitches(uint32_t cell, std::vector<allocator::OutgoingMessage> messages) override;
   void SendCellMessage(proto::CellMessage message) override;
-  void PublishChanges(proto::ChangeBatch batch) override;
+  void PublishChanges(proto::EncodedChangeBatch batch) override;
 
   asio::io_context& bus_context_;
   const ReplicaBus& bus_;

@@ -135,7 +135,7 @@ void CellRunner::Tick() {
        origin_expiries_.pop_front()) {
     origins_.erase(origin_expiries_.front().second);
   }
-  for (proto::ChangeBatch& batch : changes_.TakeBatches()) output_.PublishChanges(std::move(batch));
+  for (auto& batch : changes_.TakeBatches()) output_.PublishChanges(std::move(batch));
   ScheduleEffects();
 }
 
@@ -191,7 +191,7 @@ void CellRunner::PerformEffects() {
     CAPSULE_CHECK(!node.empty(), "cell {} answered request {} twice", cell_index_, handle);
     node.mapped()(std::move(response));
   }
-  for (proto::ChangeBatch& batch : effects.change_batches) changes_.Add(std::move(batch));
+  for (const proto::ChangeBatch& batch : effects.change_batches) changes_.Add(batch);
   for (const proto::FleetEvent& event : effects.events) {
     spdlog::info("cell {}: {}: {}", cell_index_, event.kind(), event.description());
   }

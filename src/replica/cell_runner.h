@@ -40,7 +40,7 @@ class CellRunner {
     virtual void SendToSwitches(uint32_t cell,
                                 std::vector<allocator::OutgoingMessage> messages) = 0;
     virtual void SendCellMessage(proto::CellMessage message) = 0;
-    virtual void PublishChanges(proto::ChangeBatch batch) = 0;
+    virtual void PublishChanges(proto::EncodedChangeBatch batch) = 0;
 
    protected:
     ~Output() = default;

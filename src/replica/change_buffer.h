@@ -15,29 +15,29 @@ class ChangeBuffer {
  public:
   // Extends the last batch if `batch` continues it in the same term. A merged batch keeps only the
   // last revision of each allocation.
-  void Add(proto::ChangeBatch batch) {
+  void Add(const proto::ChangeBatch& batch) {
     if (batches_.empty() || batches_.back().term() != batch.term() ||
         batches_.back().sequence() != batch.base_sequence()) {
       indexes_.clear();
-      proto::ChangeBatch& first = batches_.emplace_back();
+      proto::EncodedChangeBatch& first = batches_.emplace_back();
       first.set_cell(batch.cell());
       first.set_term(batch.term());
       first.set_base_sequence(batch.base_sequence());
     }
-    proto::ChangeBatch& merged = batches_.back();
+    proto::EncodedChangeBatch& merged = batches_.back();
     merged.set_sequence(batch.sequence());
-    for (proto::Allocation& allocation : *batch.mutable_allocations()) {
+    for (const proto::Allocation& allocation : batch.allocations()) {
       const auto [entry, is_new] = indexes_.try_emplace(allocation.id(), merged.allocations_size());
       if (is_new) merged.add_allocations();
-      *merged.mutable_allocations(entry->second) = std::move(allocation);
+      allocation.SerializeToString(merged.mutable_allocations(entry->second));
     }
   }
 
   // In order.
-  std::vector<proto::ChangeBatch> TakeBatches() { return std::exchange(batches_, {}); }
+  std::vector<proto::EncodedChangeBatch> TakeBatches() { return std::exchange(batches_, {}); }
 
  private:
-  std::vector<proto::ChangeBatch> batches_;
+  std::vector<proto::EncodedChangeBatch> batches_;
   // By allocation ID, into the allocations of the last batch.
   absl::flat_hash_map<uint64_t, int> indexes_;
 };

@@ -58,9 +58,9 @@ absl::StatusOr<int64_t> ComputeFirstAttemptUnixMs(const rpc::ServerCall& call) {
 }
 
 std::string EncodeUpdate(const WatchUpdate& update) {
-  proto::AllocationList list;
+  proto::EncodedAllocationList list;
   list.set_complete(update.is_complete);
-  for (const auto& allocation : update.allocations) *list.add_allocations() = *allocation;
+  for (const auto& allocation : update.allocations) list.add_allocations(allocation->bytes);
   return rpc::EncodeMessage(list);
 }
 

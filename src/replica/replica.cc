@@ -180,7 +180,7 @@ absl::Status Replica::Run() {
   return exit_status_;
 }
 
-void Replica::PostChanges(proto::ChangeBatch batch) {
+void Replica::PostChanges(proto::EncodedChangeBatch batch) {
   asio::post(io_context_, [this, batch = std::move(batch)]() mutable {
     mirror_->ApplyChanges(std::move(batch));
   });

@@ -64,7 +64,7 @@ class Replica {
   Task<void> StartCells(std::optional<BackupFile> backup);
   Task<void> StopOnSignal();
   // Thread-safe.
-  void PostChanges(proto::ChangeBatch batch);
+  void PostChanges(proto::EncodedChangeBatch batch);
   // These two run on the thread of the bus.
   void HandleNodeMessage(Address sender, proto::NodeMessage message);
   void HandleReplicaMessage(proto::ReplicaMessage message);

@@ -77,7 +77,7 @@ struct TestReplica {
       threads.push_back({&io_context, &stores.emplace_back(io_context, database)});
     }
     host.emplace(fleet, bus_loop.io_context(), *bus, threads,
-                 [](const proto::ChangeBatch& /*batch*/) {});
+                 [](const proto::EncodedChangeBatch& /*batch*/) {});
     balancer.emplace(bus_loop.io_context(), fleet, *bus, *host);
     router.emplace(front_loop.io_context(), fleet, *host, *bus);
     host->Start();

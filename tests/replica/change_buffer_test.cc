@@ -28,8 +28,8 @@ TEST(ChangeBufferTest, MergesConsecutiveBatchesAndKeepsTheLastRevisions) {
   buffer.Add(MakeBatch(1, 5, 6, {{10, 2}, {12, 1}}));
   const auto batches = buffer.TakeBatches();
   ASSERT_EQ(batches.size(), 1);
-  EXPECT_EQ(batches[0].DebugString(),
-            MakeBatch(1, 4, 6, {{10, 2}, {11, 1}, {12, 1}}).DebugString());
+  EXPECT_EQ(batches[0].SerializeAsString(),
+            MakeBatch(1, 4, 6, {{10, 2}, {11, 1}, {12, 1}}).SerializeAsString());
   EXPECT_TRUE(buffer.TakeBatches().empty());
 }
 
@@ -41,7 +41,7 @@ TEST(ChangeBufferTest, HidesNoGapAndNoChangeOfTerm) {
   const auto batches = buffer.TakeBatches();
   ASSERT_EQ(batches.size(), inputs.size());
   for (size_t index = 0; index < inputs.size(); ++index) {
-    EXPECT_EQ(batches[index].DebugString(), inputs[index].DebugString());
+    EXPECT_EQ(batches[index].SerializeAsString(), inputs[index].SerializeAsString());
   }
 }
 
