@@ -11,7 +11,7 @@ namespace capsule::pipeline {
 
 // Returns those of `lanes` that take the jump `instruction`.
 template <uint32_t kWidth>
-LaneMask FindJumpingLanes(const CapsuleGroup& group, isa::Instruction instruction, LaneMask lanes) {
+LaneMask FindJumpingLanes(const CapsuleGroup& group, const isa::Instruction& instruction, LaneMask lanes) {
   const LaneWords& a = group.frame[instruction.sources[0]];
   const LaneWords& b = group.frame[instruction.sources[1]];
   const auto filter = [&](auto compare) {
@@ -33,7 +33,7 @@ LaneMask FindJumpingLanes(const CapsuleGroup& group, isa::Instruction instructio
 
 // Requires an opcode from kMove to kNonce, and its `index` in the program.
 template <uint32_t kWidth>
-void ExecuteComputation(CapsuleGroup& group, isa::Instruction instruction, uint32_t index,
+void ExecuteComputation(CapsuleGroup& group, const isa::Instruction& instruction, uint32_t index,
                         LaneMask lanes) {
   LaneWords& destination = group.frame[instruction.destination];
   const LaneWords& a = group.frame[instruction.sources[0]];
@@ -50,8 +50,8 @@ void ExecuteComputation(CapsuleGroup& group, isa::Instruction instruction, uint3
   const auto apply_each = [&](auto operation) {
     assign_each([&](uint32_t lane) { return operation(a[lane], b[lane]); });
   };
-  const auto get_row_count = [&](uint32_t lane) {
-    return group.bounds[lane]->arrays[instruction.array].row_count;
+  const auto get_row_count = [&, array = instruction.array](uint32_t lane) {
+    return group.bounds[lane]->arrays[array].row_count;
   };
   const Word first_nonce = group.nonce_base + index * group.size;
   switch (instruction.opcode) {

@@ -17,9 +17,9 @@ namespace capsule::pipeline {
 // The lanes that wait at one memory instruction, which accesses arrays [first_array, end_array).
 struct PendingAccess {
   LaneMask lanes;
-  uint8_t instruction_index;
-  uint8_t first_array;
-  uint8_t end_array;
+  uint32_t instruction_index;
+  uint32_t first_array;
+  uint32_t end_array;
 };
 
 // No lane is in two elements, and no element is empty.

@@ -30,51 +30,22 @@ void AddPendingAccess(PendingAccesses& accesses, const PendingAccess& access) {
   accesses.elements[accesses.size++] = access;
 }
 
-// Ends `path` at `instruction`, which is a memory access, `reply`, `forward` or `drop`.
+// Ends `path` at `reply`, `forward` or `drop`.
 template <uint32_t kWidth>
-void EndPath(CapsuleGroup& group, Instruction instruction, Path path) {
-  if (!isa::IsMemoryAccess(instruction.opcode)) {
-    AssignLanes<kWidth>(group.last_instruction_indexes, path.lanes,
-                        [&](uint32_t) { return path.instruction_index; });
-    group.replying_lanes |= instruction.opcode == Opcode::kReply ? path.lanes : 0;
-    group.forwarding_lanes |= instruction.opcode == Opcode::kForward ? path.lanes : 0;
-    return;
-  }
-  const LaneWords& rows = group.frame[instruction.sources[0]];
-  AssignLanes<kWidth>(group.pending_rows, path.lanes, [&](uint32_t lane) { return rows[lane]; });
-  AddPendingAccess(
-      group.pending,
-      {path.lanes, static_cast<uint8_t>(path.instruction_index), instruction.array,
-       static_cast<uint8_t>(instruction.array + isa::CountAccessedArrays(instruction))});
+void FinishPath(CapsuleGroup& group, Opcode opcode, Path path) {
+  AssignLanes<kWidth>(group.last_instruction_indexes, path.lanes,
+                      [&](uint32_t) { return path.instruction_index; });
+  group.replying_lanes |= opcode == Opcode::kReply ? path.lanes : 0;
+  group.forwarding_lanes |= opcode == Opcode::kForward ? path.lanes : 0;
 }
 
-// Runs the lanes of `path` until each has finished or waits in `group.pending`.
+// Latches the rows of the memory `instruction`, at which `path` has arrived.
 template <uint32_t kWidth>
-void RunToNextAccess(CapsuleGroup& group, Path path, bool is_ingress) {
-  const Instruction* instructions = group.program->instructions();
-  // The jumps that some lanes took. Their lanes are disjoint and not empty.
-  std::array<Path, kLaneCount + 1> branches;
-  uint32_t branch_count = 0;
-  while (true) {
-    const Instruction instruction = instructions[path.instruction_index];
-    if (instruction.opcode < Opcode::kJump || isa::IsMemoryAccess(instruction.opcode)) {
-      EndPath<kWidth>(group, instruction, path);
-      path.lanes = 0;
-    } else if (instruction.opcode < Opcode::kMove) {
-      const LaneMask taken = FindJumpingLanes<kWidth>(group, instruction, path.lanes);
-      branches[branch_count] = {taken, instruction.immediate};
-      branch_count += taken != 0 ? 1 : 0;
-      path.lanes &= ~taken;
-    } else if (instruction.opcode == Opcode::kRow && is_ingress) {
-      ExecuteRowAtIngress(group, instruction, path.instruction_index, path.lanes);
-    } else {
-      ExecuteComputation<kWidth>(group, instruction, path.instruction_index, path.lanes);
-    }
-    ++path.instruction_index;
-    if (path.lanes != 0) continue;
-    if (branch_count == 0) return;
-    path = branches[--branch_count];
-  }
+PendingAccess BeginAccess(CapsuleGroup& group, const Instruction& instruction, Path path) {
+  const LaneWords& rows = group.frame[instruction.sources[0]];
+  AssignLanes<kWidth>(group.pending_rows, path.lanes, [&](uint32_t lane) { return rows[lane]; });
+  return {path.lanes, path.instruction_index, instruction.array,
+          instruction.array + isa::CountAccessedArrays(instruction)};
 }
 
 // Returns the lanes of `access` that no older capsule at another instruction can affect or observe.
@@ -143,24 +114,58 @@ void InitializeFrame(CapsuleGroup& group) {
 
 template <uint32_t kWidth>
 void Run(bool is_ingress, CapsuleGroup& group, Memory& memory, uint32_t block_limit) {
-  Path path = {0, 0};
-  if (is_ingress) {
-    InitializeFrame<kWidth>(group);
-    path.lanes = group.GetAllLanes();
-  }
+  const Instruction* instructions = group.program->instructions();
+  // The jumps that some lanes took and that have not been followed yet.
+  std::array<Path, kLaneCount + 1> branches;
+  uint32_t branch_count = 0;
   // A suspended capsule only reaches stages that are not open, so no other has to wait for it.
   PendingAccesses suspended;
-  while (true) {
-    if (path.lanes != 0) RunToNextAccess<kWidth>(group, path, is_ingress);
-    if (is_ingress) return;
-    if (group.pending.size == 0) break;
-    PendingAccess access = TakeNextAccess<kWidth>(group);
+  const auto execute_access = [&](const PendingAccess& access) -> Path {
     const AccessResult result = ExecuteAccess(group, memory, block_limit, access);
-    path = {result.continuing_lanes, access.instruction_index + 1U};
-    access.lanes = result.suspended_lanes;
-    if (access.lanes != 0) [[unlikely]] {
-      AddPendingAccess(suspended, access);
+    if (result.suspended_lanes != 0) [[unlikely]] {
+      AddPendingAccess(suspended, {result.suspended_lanes, access.instruction_index,
+                                   access.first_array, access.end_array});
     }
+    return {result.continuing_lanes, access.instruction_index + 1};
+  };
+
+  if (is_ingress) InitializeFrame<kWidth>(group);
+  Path path = {is_ingress ? group.GetAllLanes() : 0, 0};
+  while (true) {
+    if (path.lanes == 0) {
+      if (branch_count != 0) {
+        path = branches[--branch_count];
+      } else if (!is_ingress && group.pending.size != 0) {
+        path = execute_access(TakeNextAccess<kWidth>(group));
+        continue;
+      } else {
+        break;
+      }
+    }
+    const Instruction& instruction = instructions[path.instruction_index];
+    if (isa::IsMemoryAccess(instruction.opcode)) {
+      const PendingAccess access = BeginAccess<kWidth>(group, instruction, path);
+      if ((branch_count | group.pending.size) == 0 && !is_ingress) {
+        // No other capsule is running.
+        path = execute_access(access);
+        continue;
+      }
+      AddPendingAccess(group.pending, access);
+      path.lanes = 0;
+    } else if (instruction.opcode == Opcode::kRow && is_ingress) {
+      ExecuteRowAtIngress(group, instruction, path.instruction_index, path.lanes);
+    } else if (instruction.opcode >= Opcode::kMove) {
+      ExecuteComputation<kWidth>(group, instruction, path.instruction_index, path.lanes);
+    } else if (instruction.opcode >= Opcode::kJump) {
+      const LaneMask taken = FindJumpingLanes<kWidth>(group, instruction, path.lanes);
+      branches[branch_count] = {taken, instruction.immediate};
+      branch_count += taken != 0 ? 1 : 0;
+      path.lanes &= ~taken;
+    } else {
+      FinishPath<kWidth>(group, instruction.opcode, path);
+      path.lanes = 0;
+    }
+    ++path.instruction_index;
   }
   if (suspended.size != 0) group.pending = suspended;
 }

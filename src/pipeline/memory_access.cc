@@ -14,7 +14,7 @@ using isa::Instruction;
 // Collects the lanes that do not continue.
 class StoppedLanes {
  public:
-  StoppedLanes(CapsuleGroup& group, PendingAccess access) : group_(group), access_(access) {}
+  StoppedLanes(CapsuleGroup& group, const PendingAccess& access) : group_(group), access_(access) {}
 
   void AddFault(uint32_t lane, LaneMask CapsuleGroup::* fault_lanes) {
     group_.*fault_lanes |= GetLaneBit(lane);
@@ -31,7 +31,7 @@ class StoppedLanes {
 
  private:
   CapsuleGroup& group_;
-  const PendingAccess access_;
+  const PendingAccess& access_;
   AccessResult result_{access_.lanes};
 };
 
@@ -54,7 +54,7 @@ struct CheckedWord {
 // Calls `visit(lane, word)` for each lane whose word is in range and in an open stage.
 template <typename Visitor>
 AccessResult AccessOneWord(CapsuleGroup& group, Memory& memory, uint32_t block_limit,
-                           PendingAccess access, Visitor visit) {
+                           const PendingAccess& access, Visitor visit) {
   StoppedLanes stopped(group, access);
   const size_t array = access.first_array;
   ForEachLane(access.lanes, [&](size_t lane) {
@@ -73,7 +73,7 @@ AccessResult AccessOneWord(CapsuleGroup& group, Memory& memory, uint32_t block_l
 }
 
 template <auto kUpdate, bool kReturnsNewValue = false>
-AccessResult Update(CapsuleGroup& group, Memory& memory, uint32_t block_limit, PendingAccess access,
+AccessResult Update(CapsuleGroup& group, Memory& memory, uint32_t block_limit, const PendingAccess& access,
                     Instruction instruction) {
   LaneWords& destination = group.frame[instruction.destination];
   const LaneWords& a = group.frame[instruction.sources[1]];
@@ -90,7 +90,7 @@ AccessResult Update(CapsuleGroup& group, Memory& memory, uint32_t block_limit, P
 // `read` or `write` of several words, which can be suspended between any two.
 template <bool kIsWrite>
 [[gnu::noinline]] AccessResult TransferWords(CapsuleGroup& group, Memory& memory,
-                                             uint32_t block_limit, PendingAccess access,
+                                             uint32_t block_limit, const PendingAccess& access,
                                              LaneWords* registers) {
   const uint32_t array = access.first_array;
   const uint32_t count = access.end_array - array;
@@ -129,7 +129,7 @@ template <bool kIsWrite>
   return stopped.result();
 }
 
-AccessResult Read(CapsuleGroup& group, Memory& memory, uint32_t block_limit, PendingAccess access,
+AccessResult Read(CapsuleGroup& group, Memory& memory, uint32_t block_limit, const PendingAccess& access,
                   Instruction instruction) {
   LaneWords* registers = &group.frame[instruction.destination];
   if (instruction.immediate > 1) {
@@ -139,7 +139,7 @@ AccessResult Read(CapsuleGroup& group, Memory& memory, uint32_t block_limit, Pen
                        [&](size_t lane, CheckedWord word) { (*registers)[lane] = word.value; });
 }
 
-AccessResult Write(CapsuleGroup& group, Memory& memory, uint32_t block_limit, PendingAccess access,
+AccessResult Write(CapsuleGroup& group, Memory& memory, uint32_t block_limit, const PendingAccess& access,
                    Instruction instruction) {
   LaneWords* registers = &group.frame[instruction.sources[1]];
   if (instruction.immediate > 1) {
@@ -176,7 +176,7 @@ static_assert(kFirstOpcode + kHandlers.size() == isa::kOpcodeCount);
 }  // namespace
 
 AccessResult ExecuteAccess(CapsuleGroup& group, Memory& memory, uint32_t block_limit,
-                           PendingAccess access) {
+                           const PendingAccess& access) {
   const Instruction instruction = group.program->instructions()[access.instruction_index];
   return kHandlers[static_cast<size_t>(instruction.opcode) - kFirstOpcode](
       group, memory, block_limit, access, instruction);

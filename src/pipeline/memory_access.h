@@ -18,6 +18,6 @@ struct AccessResult {
 // Executes `access` lane by lane from the oldest, because lanes may share a word. `block_limit` is
 // the first block of the first stage that is not open.
 AccessResult ExecuteAccess(CapsuleGroup& group, Memory& memory, uint32_t block_limit,
-                           PendingAccess access);
+                           const PendingAccess& access);
 
 }  // namespace capsule::pipeline

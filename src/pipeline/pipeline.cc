@@ -157,7 +157,7 @@ void Pipeline::Advance(InFlightGroup& group, uint32_t stage_count) {
     const Word& word = memory_.GetWord(block, row % kBlockWords);
     TraceStep& step = group.trace[group.trace_size++];
     step = {.stage = stage,
-            .instruction_index = access.instruction_index,
+            .instruction_index = static_cast<uint8_t>(access.instruction_index),
             .array = array,
             .row = static_cast<uint32_t>(row),
             .old_value = word};
