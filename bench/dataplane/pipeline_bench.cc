@@ -1,4 +1,5 @@
-// The cost of a capsule without sockets: each interpreter schedule, and the whole pipeline.
+// The cost of a capsule without sockets: each schedule of the scalar interpreter, and the whole
+// pipeline, whose window is in groups.
 //
 // switches    The number that take turns on this core. With 1 the hot rows stay in the caches. With
 //             48 they come from DRAM, as when a machine hosts the whole fleet.
@@ -49,11 +50,10 @@ class CheckingSink final : public wire::DatagramSink {
 
 class Fleet {
  public:
-  Fleet(const benchmark::State& state, uint32_t max_in_flight)
+  Fleet(const benchmark::State& state, const pipeline::PipelineOptions& options)
       : traffic_(static_cast<Mix>(state.range(1)), {kEndpoint}) {
     for (int64_t index = 0; index < state.range(0); ++index) {
-      pipeline::Pipeline& pipeline =
-          pipelines_.emplace_back(sink, pipeline::PipelineOptions{0, max_in_flight});
+      pipeline::Pipeline& pipeline = pipelines_.emplace_back(sink, options);
       pipeline.memory().MakeResident();
       traffic_.Install(pipeline);
     }
@@ -106,7 +106,7 @@ class Fleet {
 };
 
 void MeasureSchedule(benchmark::State& state, const std::function<size_t(const Batch&)>& schedule) {
-  Fleet fleet(state, 1);
+  Fleet fleet(state, {});
   std::vector<uint32_t> accessed_arrays;
   for (const Tenant& tenant : fleet.traffic().tenants()) {
     const auto* header = reinterpret_cast<const isa::ProgramHeader*>(tenant.program.bytes().data());
@@ -121,8 +121,8 @@ void MeasureSchedule(benchmark::State& state, const std::function<size_t(const B
 }
 
 // From request datagrams to checked answers.
-void MeasurePipeline(benchmark::State& state, uint32_t max_in_flight) {
-  Fleet fleet(state, max_in_flight);
+void MeasurePipeline(benchmark::State& state, const pipeline::PipelineOptions& options) {
+  Fleet fleet(state, options);
   std::vector<wire::SendBuffer> buffers(kBatchesPerRound);
   std::vector<wire::Datagram> datagrams;
   const auto prepare = [&](size_t index, std::span<const Request> requests) {
@@ -168,7 +168,16 @@ void RegisterAll() {
   Register("stage_major", MeasureSchedule, RunStageMajor);
   if (IsVectorizedSupported()) Register("simd", MeasureSchedule, RunVectorized);
   for (const uint32_t window : {1, 2, 4, 8, 16, 32}) {
-    Register("pipeline/window:" + std::to_string(window), MeasurePipeline, window);
+    Register("pipeline/window:" + std::to_string(window), MeasurePipeline,
+             pipeline::PipelineOptions{.max_in_flight = window});
+  }
+  const auto register_extension = [](const std::string& name, pipeline::VectorExtension extension) {
+    Register("pipeline/extension:" + name, MeasurePipeline,
+             pipeline::PipelineOptions{.vector_extension = extension});
+  };
+  register_extension("none", pipeline::VectorExtension::kNone);
+  if (pipeline::DetectVectorExtension() >= pipeline::VectorExtension::kAvx2) {
+    register_extension("avx2", pipeline::VectorExtension::kAvx2);
   }
 }
 

@@ -23,7 +23,8 @@ inline Word* CopyWords(std::span<const Word> source, Word* destination) {
 
 // Copies `count` words between sequences whose elements are the given numbers of words apart.
 template <size_t kSourceStride, size_t kDestinationStride>
-[[gnu::always_inline]] inline void CopyStridedWords(const Word* source, size_t count, Word* destination) {
+[[gnu::always_inline]] inline void CopyStridedWords(const Word* source, size_t count,
+                                                    Word* destination) {
   const auto copy = [&](size_t chunk_size) {
     for (size_t index = 0; index < chunk_size; ++index) {
       Word word = source[index * kSourceStride];

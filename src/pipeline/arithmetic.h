@@ -11,7 +11,8 @@ namespace capsule::pipeline {
 
 // Returns those of `lanes` that take the jump `instruction`.
 template <uint32_t kWidth>
-LaneMask FindJumpingLanes(const CapsuleGroup& group, const isa::Instruction& instruction, LaneMask lanes) {
+LaneMask FindJumpingLanes(const CapsuleGroup& group, const isa::Instruction& instruction,
+                          LaneMask lanes) {
   const LaneWords& a = group.frame[instruction.sources[0]];
   const LaneWords& b = group.frame[instruction.sources[1]];
   const auto filter = [&](auto compare) {

@@ -13,7 +13,6 @@
 
 namespace capsule::pipeline {
 
-// journal/interpreter.md compares 8, 16 and 32.
 inline constexpr uint32_t kLaneCount = 32;
 // A group of at most this many capsules runs in code that touches only their lanes.
 inline constexpr uint32_t kNarrowLaneCount = 8;

@@ -73,8 +73,8 @@ AccessResult AccessOneWord(CapsuleGroup& group, Memory& memory, uint32_t block_l
 }
 
 template <auto kUpdate, bool kReturnsNewValue = false>
-AccessResult Update(CapsuleGroup& group, Memory& memory, uint32_t block_limit, const PendingAccess& access,
-                    Instruction instruction) {
+AccessResult Update(CapsuleGroup& group, Memory& memory, uint32_t block_limit,
+                    const PendingAccess& access, Instruction instruction) {
   LaneWords& destination = group.frame[instruction.destination];
   const LaneWords& a = group.frame[instruction.sources[1]];
   const LaneWords& b = group.frame[instruction.sources[2]];
@@ -129,8 +129,8 @@ template <bool kIsWrite>
   return stopped.result();
 }
 
-AccessResult Read(CapsuleGroup& group, Memory& memory, uint32_t block_limit, const PendingAccess& access,
-                  Instruction instruction) {
+AccessResult Read(CapsuleGroup& group, Memory& memory, uint32_t block_limit,
+                  const PendingAccess& access, Instruction instruction) {
   LaneWords* registers = &group.frame[instruction.destination];
   if (instruction.immediate > 1) {
     return TransferWords</*kIsWrite=*/false>(group, memory, block_limit, access, registers);
@@ -139,8 +139,8 @@ AccessResult Read(CapsuleGroup& group, Memory& memory, uint32_t block_limit, con
                        [&](size_t lane, CheckedWord word) { (*registers)[lane] = word.value; });
 }
 
-AccessResult Write(CapsuleGroup& group, Memory& memory, uint32_t block_limit, const PendingAccess& access,
-                   Instruction instruction) {
+AccessResult Write(CapsuleGroup& group, Memory& memory, uint32_t block_limit,
+                   const PendingAccess& access, Instruction instruction) {
   LaneWords* registers = &group.frame[instruction.sources[1]];
   if (instruction.immediate > 1) {
     return TransferWords</*kIsWrite=*/true>(group, memory, block_limit, access, registers);

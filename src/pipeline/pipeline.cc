@@ -3,27 +3,28 @@
 #include "pipeline/pipeline.h"
 
 #include <algorithm>
+#include <bit>
 #include <utility>
 
 #include "base/check.h"
-#include "pipeline/row_prefetch.h"
 
 namespace capsule::pipeline {
 namespace {
 
-// More capsules in flight would hide no more latency, and would overflow the level 1 cache.
-constexpr uint32_t kMaxInFlightCapsules = 48;
+// Beyond this number, Submit drains before it opens a group. The prefetches of this many capsules
+// overlap well, and the rows of many more would overflow the level 1 cache.
+constexpr uint32_t kMaxInFlightCapsules = 24;
 
 }  // namespace
 
 Pipeline::Pipeline(wire::DatagramSink& sink, const PipelineOptions& options)
     : max_in_flight_(options.max_in_flight),
+      ring_mask_(std::bit_ceil(max_in_flight_) - 1),
       own_outbox_(sink),
       interpreter_(memory_, options.nonce_seed, options.vector_extension),
-      groups_(max_in_flight_) {
+      in_flight_(ring_mask_ + 1) {
   CAPSULE_CHECK(max_in_flight_ >= 1 && max_in_flight_ <= kMaxInFlight, "max_in_flight is {}",
                 max_in_flight_);
-  for (InFlightGroup& group : groups_) free_groups_.push_back(&group);
 }
 
 void Pipeline::SetTime(TimePoint now, uint64_t wall_time_us) {
@@ -48,10 +49,13 @@ void Pipeline::Step() {
 
 void Pipeline::Drain() {
   CloseGroup();
-  while (CountInFlightGroups() > 0) {
-    if (CountInFlightGroups() <= 2) Prefetch(GetInFlight(admitted_count_ - 1));
-    CompleteOldest();
+  for (uint32_t number = completed_count_; number != admitted_count_; ++number) {
+    prefetcher_.AddRows(GetInFlight(number).capsules);
   }
+  prefetcher_.Flush();
+  while (CountInFlightGroups() > 0) CompleteOldest();
+  // The next groups reuse the memory that is in the processor's caches.
+  admitted_count_ = completed_count_ = 0;
 }
 
 void Pipeline::Process(std::span<const wire::Datagram> datagrams) {
@@ -97,7 +101,7 @@ const CapsuleCounts* Pipeline::FindCounters(AllocationId allocation_id) const {
 
 bool Pipeline::HasCapsulesInFlight(AllocationId allocation_id) const {
   for (uint32_t number = completed_count_; number != admitted_count_; ++number) {
-    const CapsuleGroup& capsules = GetInFlight(number).capsules;
+    const CapsuleGroup& capsules = in_flight_[number & ring_mask_].capsules;
     for (const Bounds* bounds : std::span(capsules.bounds).first(capsules.size)) {
       if (bounds->allocation_id == allocation_id) return true;
     }
@@ -120,25 +124,20 @@ void Pipeline::LatchBounds() {
 
 void Pipeline::OpenGroup(const ParsedProgram& program, bool is_traced) {
   CloseGroup();
-  while (free_groups_.empty() || in_flight_capsule_count_ > kMaxInFlightCapsules) CompleteOldest();
-  open_group_ = in_flight_[admitted_count_++ % kMaxInFlight] = free_groups_.back();
-  free_groups_.pop_back();
+  if (CountInFlightGroups() == max_in_flight_ || in_flight_capsule_count_ > kMaxInFlightCapsules) {
+    Drain();
+  }
+  open_group_ = &GetInFlight(admitted_count_++);
   open_group_->stage_count = open_group_->trace_size = 0;
   open_group_->is_traced = is_traced;
-  open_group_->is_prefetched = false;
   open_group_->capsules.Reset(*program.header, program.summary);
 }
 
 void Pipeline::CloseGroup() {
   if (open_group_ == nullptr) return;
-  if (CountInFlightGroups() > 1) Prefetch(GetInFlight(admitted_count_ - 2));
   CapsuleGroup& capsules = std::exchange(open_group_, nullptr)->capsules;
   in_flight_capsule_count_ += capsules.size;
   interpreter_.Start(capsules);
-}
-
-void Pipeline::Prefetch(InFlightGroup& group) {
-  if (!std::exchange(group.is_prefetched, true)) PrefetchRows(group.capsules, memory_);
 }
 
 void Pipeline::Advance(InFlightGroup& group, uint32_t stage_count) {
@@ -172,7 +171,6 @@ void Pipeline::CompleteOldest() {
   Advance(group, kStageCount);
   Emit(group);
   in_flight_capsule_count_ -= group.capsules.size;
-  free_groups_.push_back(&group);
   if (std::exchange(group.has_retired_bounds, false)) group.retired_bounds = {};
 }
 

@@ -25,6 +25,7 @@
 #include "pipeline/interpreter.h"
 #include "pipeline/memory.h"
 #include "pipeline/rate_limiter.h"
+#include "pipeline/row_prefetch.h"
 #include "pipeline/tenant_limiters.h"
 #include "pipeline/validation_cache.h"
 #include "wire/outbox.h"
@@ -35,8 +36,7 @@ namespace capsule::pipeline {
 struct PipelineOptions {
   // Random, so that the nonces of different switches and incarnations do not collide.
   uint64_t nonce_seed = 0;
-  // Submit completes the oldest group to stay within this number of groups, 1 to
-  // Pipeline::kMaxInFlight. The rows of the younger ones are being prefetched meanwhile.
+  // Submit drains the pipeline to stay within this number of groups, 1 to Pipeline::kMaxInFlight.
   uint32_t max_in_flight = 8;
   // At most DetectVectorExtension().
   VectorExtension vector_extension = DetectVectorExtension();
@@ -132,7 +132,6 @@ class Pipeline {
     // A traced capsule has a group of its own.
     bool is_traced;
     uint8_t trace_size;
-    bool is_prefetched;
     bool has_retired_bounds;
     // By lane.
     std::array<AdmittedRequest, kLaneCount> requests;
@@ -161,8 +160,6 @@ class Pipeline {
   void OpenGroup(const ParsedProgram& program, bool is_traced);
   // Runs the ingress of the open group, if there is one.
   void CloseGroup();
-  // Prefetches the rows of a closed group, once.
-  void Prefetch(InFlightGroup& group);
   // Runs `group` until it has passed `stage_count` stages.
   void Advance(InFlightGroup& group, uint32_t stage_count);
   void CompleteOldest();
@@ -188,10 +185,11 @@ class Pipeline {
 
   // Gives each capsule in flight its own copy of its bounds, before the match table changes.
   void LatchBounds();
-  InFlightGroup& GetInFlight(uint32_t number) const { return *in_flight_[number % kMaxInFlight]; }
+  InFlightGroup& GetInFlight(uint32_t number) { return in_flight_[number & ring_mask_]; }
   uint32_t CountInFlightGroups() const { return admitted_count_ - completed_count_; }
 
   const uint32_t max_in_flight_;
+  const uint32_t ring_mask_;
   Memory memory_;
   AllocationTable allocations_;
   TenantLimiters tenant_limiters_{kMaxAllocations};
@@ -207,17 +205,15 @@ class Pipeline {
   uint64_t wall_time_us_ = 0;
   bool holds_lease_ = true;
   std::array<ParsedProgram, wire::kMaxProgramsPerDatagram> programs_ = {};
-  std::vector<InFlightGroup> groups_;
-  // A stack, so that the groups in use stay in the processor's caches.
-  std::vector<InFlightGroup*> free_groups_;
   // A ring that holds the groups numbered [completed_count_, admitted_count_).
-  std::array<InFlightGroup*, kMaxInFlight> in_flight_ = {};
+  std::vector<InFlightGroup> in_flight_;
   // In the closed groups.
   uint32_t in_flight_capsule_count_ = 0;
   // The youngest group while it accepts more capsules, or null.
   InFlightGroup* open_group_ = nullptr;
   uint32_t admitted_count_ = 0;
   uint32_t completed_count_ = 0;
+  RowPrefetcher prefetcher_{memory_};
 };
 
 }  // namespace capsule::pipeline

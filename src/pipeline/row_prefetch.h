@@ -3,6 +3,7 @@
 // A word is two dependent cache misses away: its block map entry, then the word itself.
 #pragma once
 
+#include <array>
 #include <cstdint>
 
 #include "pipeline/capsule_group.h"
@@ -15,8 +16,31 @@ namespace capsule::pipeline {
 void ExecuteRowAtIngress(CapsuleGroup& group, isa::Instruction instruction, uint32_t index,
                          LaneMask lanes);
 
-// Prefetches the words of the recorded rows and of the first accesses. It only affects speed, and
-// is best called once after ingress, when the block map entries have had time to arrive.
-void PrefetchRows(const CapsuleGroup& group, const Memory& memory);
+// Collects addresses and prefetches them back to back. A prefetch that misses the TLB blocks
+// retirement, so only those that are close together overlap; see journal/interpreter.md. It only
+// affects speed.
+class RowPrefetcher {
+ public:
+  // `memory` must outlive the prefetcher.
+  explicit RowPrefetcher(const Memory& memory) : memory_(memory) {}
+
+  // Adds the words of the recorded rows and of the first accesses of a group that has run ingress.
+  void AddRows(const CapsuleGroup& group);
+  // Prefetches and forgets what was added.
+  void Flush();
+
+ private:
+  static constexpr size_t kFlushCount = 256;
+
+  // Adds the word of one array. `rows` need not be in range.
+  template <typename Rows>
+  void AddWords(const CapsuleGroup& group, LaneMask lanes, size_t array, const Rows& rows);
+  void AddWideRows(const CapsuleGroup& group, const RowPrefetch& prefetch);
+
+  const Memory& memory_;
+  size_t count_ = 0;
+  // Beyond kFlushCount there is room for one row of each lane.
+  std::array<const Word*, kFlushCount + kLaneCount * kMaxArrays> addresses_;
+};
 
 }  // namespace capsule::pipeline
