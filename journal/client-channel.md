@@ -7,6 +7,9 @@ a second on each thread, and in another workload 4,096 sockets at one capsule pe
 rules out locks, allocation and callbacks for each capsule. The second rules out buffers for each
 socket. Every capsule must still complete exactly once, and say truthfully whether it executed.
 
+The slots, timers and batches were later [redesigned](client-working-set.md), and so were the
+[resends](client-backlog.md).
+
 ## Choices
 
 These were decided by reasoning. Only the chosen options were built.

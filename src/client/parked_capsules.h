@@ -15,6 +15,7 @@ namespace capsule::client {
 // One queue for each allocation. While the allocation refuses capsules, only the oldest is resent,
 // as a probe, so the cost of an outage does not grow with the number of capsules that wait, and
 // probes can be frequent. Any other answer, or a change of the route, releases the whole queue.
+// See journal/client-backlog.md.
 class ParkedCapsules {
  public:
   struct Entry {
