@@ -1,5 +1,7 @@
 #include "switch/move_source.h"
 
+#include <netinet/in.h>
+
 #include <algorithm>
 #include <utility>
 
@@ -127,7 +129,11 @@ void MoveSource::FinishMove(const proto::TransferAck& ack) {
   TimePoint activation_time = context_.now;
   if (clock_sample_ && ack.has_activated_at_ns()) {
     const Duration remote_time = std::chrono::nanoseconds(ack.activated_at_ns());
-    activation_time = std::clamp(clock_sample_->ConvertTime(remote_time), seal_time_, context_.now);
+    // A destination on this machine reads the same clock.
+    const TimePoint local_time = destination_.ip >> 24 == IN_LOOPBACKNET
+                                     ? TimePoint(remote_time)
+                                     : clock_sample_->ConvertTime(remote_time);
+    activation_time = std::clamp(local_time, seal_time_, context_.now);
   }
   pause_ = activation_time - seal_time_;
 }

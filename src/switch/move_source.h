@@ -29,8 +29,8 @@ class MoveSource {
     return phase_ == proto::PlacementStatus::PHASE_SEALED ||
            phase_ == proto::PlacementStatus::PHASE_HANDED_OVER;
   }
-  // An upper bound of the time from the seal to the activation. Zero until the last chunk is
-  // acknowledged.
+  // From the seal to the activation, or an upper bound if the clocks differ. Zero until the last
+  // chunk is acknowledged.
   Duration pause() const { return pause_; }
 
   // Does nothing once sealed. Requires that no job is outstanding, because that job might seal.
