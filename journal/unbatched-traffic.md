@@ -28,7 +28,8 @@ datagrams, and sleep again when they find fewer than 4. Both losers are in `benc
 
 ## The mutex
 
-The packet thread was meant to take no lock. Two designs keep that rule, and neither was built. Handing
+The first overflow threads took turns in the pipeline under a mutex; [it is gone now](#without-the-mutex).
+The reasoning then: the packet thread was meant to take no lock, and two designs keep that rule. Handing
 only the sends to other threads leaves one thread receiving everything. Handing whole batches to a
 dedicated pipeline thread needs either a spinning core or two wake-ups per batch, at about 12 us each.
 The mutex is uncontended unless overflow threads are awake, is held only while a batch executes, and is
@@ -67,4 +68,66 @@ and new alternately on a shared machine. The figures are the neighbors'.
 It removes the standing queue in most runs, but it does not reach a p99 of 1 ms, and the switch still needs
 six cores: the 300,000 capsules/s that the tenant is entitled to are expensive unbatched. One more run of the
 new build, under `perf`, lost 14%. Isolation that holds without spare cores needs a receive queue for each
-tenant, for example by steering on the tenant ID with a socket filter. That was not built.
+heavy sender; see [flood-isolation.md](flood-isolation.md).
+
+## Without the mutex
+
+Flood threads have low priority, and one that is preempted while it holds a mutex would stop every tenant.
+So I/O threads now submit their batches to the packet thread, which alone executes. The figures below are
+from reserved cores of a shared machine, where the saturated rate of one build drifted between 0.65 and
+0.86 M/s within a minute.
+
+To see gains of a few percent under that drift, one process switched each option on and off at random every
+4 ms, saturated on 6 cores. Three or four runs of 4 s:
+
+| Option | Gain in rate | Kept |
+|---|---|---|
+| Prefetch the input, which another core received | 2.4% (one run) | Yes |
+| The same, and the output buffers | 2.0-4.3% | No |
+| A socket for each thread's sends | 3.6-5.4% | No: each must join the port, which needs a filter on every busy switch |
+| No IP ID (`IP_PMTUDISC_DO`) | -0.7 to 3.0% | No: it ends fragmentation on a path with a smaller MTU |
+| One reader of the socket at a time | -0.2 to 3.0% | No |
+| The packet thread executes between 8 sends instead of 4 | -1.3 to 0.7% | Yes, it is fewer calls |
+
+In separate runs, receiving the next batch while the last one executes gave 0.65-0.86 M/s against 0.59-0.61,
+and the mutex 0.64-0.69. A receive socket for each thread gave 0.55-0.68 M/s on 4 cores against 0.48-0.52 for
+one socket, but a thread that shares a core then stalls its whole queue: p99 was 6-85 ms at 600,000/s.
+
+The first version had a p99 of 5.5 ms at 600,000/s, against 0.4-1.0 ms with the mutex. The suspect was the
+single executing thread. A timeline of the late capsules showed most of them in the first 40 ms instead:
+
+| Cause, from `perf sched` | Change | p99 at 600,000/s, 1.2 s runs |
+|---|---|---|
+| | First version | 5.5-5.6 ms |
+| Each thread started its successor, which waited 7 ms on its parent's core | Start overflow threads with the switch | 2.8-3.5 ms |
+| 64 `malloc` calls for each outbox grew the heap, and the threads queued on `mmap_lock` for 8-12 ms | One allocation for each outbox | 0.55-1.3 ms |
+
+| 600,000/s, `--threads 12` on 24 cores, four runs of 1.5 s | Cores | p50, us | p99, us |
+|---|---|---|---|
+| Mutex | 4.9-5.8 | 173-231 | 419, 437, 582, 2,352 |
+| Packet thread executes | 5.6-5.9 | 240-496 | 619, 693, 2,884, 3,411 |
+| **And a thread leaves a core that it shares with another** | 5.6-5.9 | 237-363 | 651, 697, 842, 1,688 |
+| And 7 overflow threads instead of 5 | 6.1-7.5 | 209-465 | 536, 580, 913, 2,884 |
+| And they sleep below 12 datagrams instead of 4 | 5.6-6.9 | 239-365 | 707, 850, 1,144, 1,195 |
+
+A packet thread that only executes once 3 or 4 others are awake used 6.5-7.4 cores and had a p99 of 0.7-3.3 ms,
+in runs where the mutex had 1.7-2.9 ms. No run in this table lost a capsule.
+
+The mutex is still somewhat cheaper for this traffic, by up to half a core and 100 us of median. It lost because
+of floods, and stays as `socket_bench shared-socket`. Neither design keeps p99 under 1 ms in every short run on
+a busy host: the kernel needs 7 to 9 us for each capsule, so six threads are 90% busy and a stall drains slowly.
+
+## The cost of one batched wake-up
+
+In the main job 55% of a packet thread's time is in the kernel. Twelve `socket_bench --threads 1 --rate 300000`
+processes on 8 cores, three runs:
+
+| Wait | Cores for each switch |
+|---|---|
+| **`poll`, then `recvmmsg`** | 0.263-0.271 |
+| Block in `recvmmsg` | 0.263-0.275 |
+| `epoll`, edge-triggered | 0.266-0.271 |
+| `poll`, without IP IDs | 0.268-0.278 |
+
+Nothing changed. The profile is flat: `poll` is about 3% and the IP ID 0.3%, and the rest is the context switch
+and cache misses in the three sends of a batch. Only fewer sends or wake-ups for each capsule would help.

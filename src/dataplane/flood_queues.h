@@ -1,5 +1,5 @@
 // A receive queue for each heavy sender, so that its backlog neither delays nor displaces the
-// datagrams of others. See journal/unbatched-traffic.md.
+// datagrams of others. See journal/flood-isolation.md.
 #pragma once
 
 #include <array>

@@ -12,7 +12,7 @@
 #include "base/check.h"
 #include "base/scheduling.h"
 
-// journal/unbatched-traffic.md has the measurements behind the constants.
+// The measurements behind the constants are in journal/{unbatched-traffic,flood-isolation}.md.
 namespace capsule::dataplane {
 namespace {
 
@@ -132,10 +132,33 @@ void IoThreads::WaitForWork(uint32_t index) {
   }
 }
 
+// The scheduler may leave two busy threads on one core for seconds while another core is idle.
+void IoThreads::LeaveSharedCore(uint32_t index) {
+  const int core = sched_getcpu();
+  if (core < 0) return;
+  if (cores_[index] != core) cores_[index] = core;
+  const uint32_t awake_mask = ~idle_mask_.load();
+  cpu_set_t used_cores = {};
+  for (uint32_t other = 0; other < index; ++other) {
+    if ((awake_mask >> other & 1) != 0) CPU_SET(cores_[other].load(), &used_cores);
+  }
+  cpu_set_t allowed_cores;
+  if (!CPU_ISSET(core, &used_cores) || sched_getaffinity(0, sizeof(cpu_set_t), &allowed_cores) != 0)
+    return;
+  cpu_set_t free_cores;
+  CPU_OR(&free_cores, &allowed_cores, &used_cores);
+  CPU_XOR(&free_cores, &free_cores, &used_cores);
+  // The first call moves the thread, or fails if no core is free.
+  if (sched_setaffinity(0, sizeof(cpu_set_t), &free_cores) == 0) {
+    sched_setaffinity(0, sizeof(cpu_set_t), &allowed_cores);
+  }
+}
+
 void IoThreads::Serve(uint32_t index) {
   uint32_t slot_index = 2 * index;
   bool is_needed = true;
   for (bool has_batch = ReceiveAndSubmit(slot_index); has_batch; slot_index ^= 1) {
+    LeaveSharedCore(index);
     Slot& slot = slots_[slot_index];
     const wire::ReceiveBuffer& input = slot.batch->input();
     // During a backlog, the next receive overlaps this batch's execution.

@@ -81,6 +81,8 @@ class IoThreads {
   // Returns false if the thread is not needed.
   bool PrepareThread(uint32_t index);
   void WaitForWork(uint32_t index);
+  // Moves the calling thread to a free core if a thread of lower index is awake on its core.
+  void LeaveSharedCore(uint32_t index);
   // Returns when the source's queue is short.
   void Serve(uint32_t index);
   // Waits until the batch is executed, and sends its output. Returns false if its sender is so far
@@ -105,6 +107,8 @@ class IoThreads {
   std::array<Slot, 2 * kMaxThreadCount> slots_;
   // For each thread but the first: 1 from a wake-up until the thread has seen it.
   std::array<std::atomic<uint32_t>, kMaxThreadCount> wakeups_ = {};
+  // For each thread: the core that it last ran on.
+  std::array<std::atomic<int>, kMaxThreadCount> cores_ = {};
   // With low priority, element i + 1 is written by thread i.
   std::array<std::thread, kMaxThreadCount> threads_;
 };

@@ -48,7 +48,7 @@ class Pipeline {
   // For all the senders that present no valid token, together.
   static constexpr uint32_t kMaxUnauthenticatedRepliesPerS = 10000;
   // For each tenant. Sending costs more than receiving, so answering all of an unbatched flood
-  // would overflow the receive queue that its neighbors share; see journal/unbatched-traffic.md.
+  // would take the cores that its neighbors need; see journal/unbatched-traffic.md.
   static constexpr uint32_t kMaxRefusedDatagramsPerS = 50'000;
 
   // `sink` must outlive the pipeline.
