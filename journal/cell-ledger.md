@@ -30,7 +30,8 @@ A change has two writes: the intent before the switch hears of it, and the compl
 2. **That was wrong for creates.** A successor that finds a create in progress, with its switch dead and
    no room elsewhere, fails it and deletes the record, which the client had been told exists. Found by
    rereading the code, and independently by the simulator: 2 of 600 seeds with the early answer, none
-   without. Creates now wait for both writes.
+   without. Creates then waited for both writes, until
+   [cell-core-cost.md](cell-core-cost.md).
 3. **Let the completion ride on the next transaction.** In the scripted fleet, 50 resizes now cost at
    most 51 transactions. On real processes (8 switches, 100 resizes/s) etcd took 93 transactions/s
    instead of 117; it was not 200 before because group commit already merged many.
