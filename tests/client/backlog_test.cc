@@ -83,6 +83,14 @@ TEST_F(BacklogTest, DeniedCapsulesAreRejectedBeforeTheTimeout) {
   ServeUntilComplete(source, ReplyStatus::kAccessDenied, Outcome::kRejected);
 }
 
+TEST_F(BacklogTest, LateReplyCompletesARefusedCapsuleOnce) {
+  const std::vector<ReceivedRequest> requests = SendAll({.timeout = 60s}, true);
+  ReplyToAll(source, requests, ReplyStatus::kBusy);
+  ReplyToAll(source, requests, ReplyStatus::kOk);
+  ServeUntilComplete(source, ReplyStatus::kBusy, Outcome::kReplied);
+  EXPECT_TRUE(channel->Poll(20ms).empty());
+}
+
 TEST_F(BacklogTest, SilentSwitchGetsFewResends) {
   SendAll({.timeout = 300ms, .retry_interval = 50ms}, true);
   while (channel->GetPendingCount() > 0) {

@@ -31,6 +31,18 @@ class EndpointTest : public testing::Test {
   ReceivedRequest request;
 };
 
+TEST_F(EndpointTest, ReceiveLeavesRepliesQueued) {
+  source.Forward(request, endpoint->GetAddress(), info.token, info.token);
+  std::span<const Forward> forwards;
+  ASSERT_TRUE(WaitUntil([&] { return !(forwards = endpoint->Receive()).empty(); }));
+  EXPECT_FALSE(endpoint->MayHaveMoreForwards());
+  ASSERT_TRUE(endpoint->Reply(forwards[0].target, {}));
+  EXPECT_TRUE(endpoint->Receive().empty());
+  EXPECT_TRUE(channel->Poll(20ms).empty());
+  endpoint->Flush();
+  EXPECT_EQ(AwaitCompletion(*channel).outcome, Outcome::kEndpointReplied);
+}
+
 TEST_F(EndpointTest, AnswersTheClientDirectly) {
   source.Forward(request, endpoint->GetAddress(), info.token, info.token);
   const auto forwards = endpoint->Poll(15s);
