@@ -35,7 +35,7 @@ allocator and the store.
 
 The worst bystander's p99 rose by 0.4 to 7 ms in these runs, with the machine at a load average of 10
 to 60. That misses the 200 us target. The slices are too short to explain it. Competition for cores with
-etcd and the allocator, which also work only during churn, is the likely cause; it was not isolated.
+etcd and the allocator, which also work only during churn, is the likely cause; [bystanders.md](bystanders.md) isolates it.
 
 Tried and dropped: a sketch merge that takes the maximum by value, in case `std::ranges::max` compiled to
 a branch. Its time relative to the keyed merge stayed within the noise.

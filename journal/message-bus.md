@@ -44,7 +44,17 @@ of the samples in `EC_POINT_mul` with generic Montgomery arithmetic. This machin
 configuration lists P-384 first, which OpenSSL 3.0 runs at 1,269 key exchanges a second against 23,764
 for X25519 (`openssl speed`). The bus now names X25519 itself, which alone gave the last row. A host
 whose configuration already prefers X25519 gains nothing from this. A handshake still takes
-milliseconds, so `MessageBus::Connect` lets a move open its connections before it seals.
+milliseconds, so a move seals only after chunks have been acknowledged over both connections.
+
+## Handshakes between switches
+
+In a large fleet nearly every move needs two new connections. OpenSSL took 18% of the control threads' time with
+250 switches, at 25 moves/s. Session tickets would not help, because a pair of switches rarely meets twice.
+
+All switches hold the same private key, so a TLS 1.3 pre-shared key derived from it proves what the certificate
+proves. X25519 still provides forward secrecy. Nodes with different certificates, and older builds, ignore the
+offer and use certificates. A round trip over new connections fell from 8.3 ms to 2.9 ms (p50, one run each on a
+shared machine).
 
 ## Throughput on a busy event loop
 

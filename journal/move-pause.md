@@ -35,7 +35,7 @@ at most 512. The limit doubles every second pass, so a move ends even if every w
 The last delta is small, so the pause is thread wake-ups. Three bare `eventfd` wake-ups in a row took 165 to
 169 us at p50 and 1.2 to 3.4 ms at p99 on this machine while it was loaded. The first version had six.
 
-| Hop, p50 in us | First version | Now |
+| Hop, p50 in us | First version | Second version |
 |---|---|---|
 | Source control thread to the seal | 85 | 7 |
 | Seal to the source's control thread | 69 | 66 |
@@ -53,7 +53,7 @@ The last delta is small, so the pause is thread wake-ups. Three bare `eventfd` w
   while the source still served. It is now timed from the start of the round of slices that seals.
 
 The reported p99 was 0.86 ms in the quietest run, which is the right-hand column. In the other runs of
-the current design it was 1.5 to 11 ms. So the target is met only while cores are free.
+that design it was 1.5 to 11 ms. So it met the target only while cores are free.
 
 Tried, with no gain beyond the noise. Two alternating runs each, on the first version, p99 in ms:
 
@@ -63,6 +63,47 @@ Tried, with no gain beyond the noise. Two alternating runs each, on the first ve
 | A 100 us scheduler slice (`sched_setattr`) for the control thread | 4.1 | 4.0 |
 | The same for both threads | 7.0 | 5.0 |
 | Higher `malloc` trim and mmap thresholds, against page faults on chunk buffers | 8.6 | 5.4 |
+
+## The handover datagram
+
+On busy cores each of those wake-ups can wait for milliseconds, and no scheduler setting shortened them. So the
+chain was cut to one link. The packet thread that seals encrypts the last delta and sends it to the destination's
+data socket, whose packet thread writes it and starts serving. The key comes from the destination, in its
+acknowledgements. The TLS copy still follows, as the retry, and an atomic gate lets only one of the datagram, that
+copy and a cancellation take effect (`spec/handover_gate.pml`).
+
+| Option | Why or why not |
+|---|---|
+| Short time slices for the control thread, with or without running the job on it | p99 6.2 and 11.9 ms against 8.7 ms, one noisy run each |
+| The destination spins for the last chunk | Not built: it takes the core from other switches |
+| A socket of its own for the datagram | Not built: one more port and system call, and clients could overtake it |
+| **The data socket** | The datagram is queued ahead of every redirected capsule |
+
+**The reported pause changed its meaning at the same time.** It ended at the last acknowledgement, two control
+threads after the allocation served again. It now ends at the start of the batch that activates the destination.
+The table separates the two changes: 9 polling switches on 3 cores at 300,000 capsules/s each, their control threads
+on the allocators' 2 busy cores, and about 220 moves in each run of 8 s, on 8 reserved cores of a shared machine.
+
+| Last delta | The pause ends at | p50, ms | p99, ms |
+|---|---|---|---|
+| TLS only, the earlier build | The acknowledgement | 0.68 | 7.5 |
+| TLS only | The activation | 0.52, 0.65 | 9.4, 7.2 |
+| Datagram | The acknowledgement | 1.3, 1.4 | 11, 19 |
+| **Datagram** | **The activation** | **0.07, 0.07, 0.08** | **0.25, 0.27, 0.28** |
+
+So the new definition alone gains nothing at p99. The datagram does not speed up the acknowledgement, which was
+slower in these runs, but no client waits for that.
+
+Between hosts the clocks differ. The source then converts the activation time through the move's fastest
+acknowledgement, which gives an upper bound. Used on one machine, that bound had a p50 of 0.2 ms and a p99 of 1.5 ms
+(at 240,000 capsules/s), so between loopback addresses the source uses the shared clock.
+
+A client also pays for the redirect. With one capsule outstanding, over 200 moves on idle cores, two runs each:
+
+| | Gap between two answers, p50 | p99 | Moves in which it saw `busy` |
+|---|---|---|---|
+| TLS only | 328, 318 us | 720, 576 us | 42, 42 |
+| Datagram | 264, 264 us | 440, 477 us | 2, 0 |
 
 ## Resending made it worse on a real network
 

@@ -1,0 +1,82 @@
+# What a change costs the other tenants
+
+The target is under 200 us more p99 for the worst bystander. The slices of a [memory job](memory-jobs.md) are
+far shorter than that, yet the main job showed 0.3 to 1.2 ms. All figures are from 8 reserved cores of a
+32-vCPU VM whose other cores ran builds and tests: 9 switches that poll on 3 cores, 3 generator threads, and
+75 changes/s, which is the rate of each switch in `churn.toml`.
+
+## Where the time goes
+
+Temporary timers around each handler of the control thread and each round of the packet thread, over 5 s, with
+both on the switches' cores:
+
+| Work | Count | p50, us | p99, us |
+|---|---|---|---|
+| Control thread: a Configure | 557 | 330 | 885 |
+| A finished job | 1,112 | 103 | 940 |
+| A chunk of a move | 97 | 256 | 2,216 |
+| A probe | 412 | 77 | 210 |
+| Packet thread: a round of slices, with any preemption | 2,469 | 46 | 632 |
+
+So the control thread was the cause, not the slices. It preempted a packet thread in the middle of a batch and
+kept the core until it was done. Its profile is flat: no function of the switch has more than 1%. It runs about
+once in 12 ms, on cold caches, so there was no hot spot to remove.
+
+## Options for sharing a core
+
+A test program put three threads that work for 30 us and yield on one core, with a fourth that needs 1 ms of CPU
+every 5 ms. `sched_setattr` sets a time slice without privileges. The default here is 2.8 ms.
+
+| Slice of the pollers | The fourth thread | A poller's turn, p99 | The 1 ms of work takes, p50 |
+|---|---|---|---|
+| Default | Default | 1,154 us | 1.1 ms |
+| Default | Slice of 100 us | 934 us | 1.1 ms |
+| Default | The same, with `SCHED_BATCH` | 1,134 us | 1.1 ms |
+| Default | The same, at nice 10 | 435 us | 1.4 ms |
+| Default | `SCHED_IDLE` | 141 us | 13 ms |
+| 500 us | 100 us, `SCHED_BATCH` | 615 us | 1.3 ms |
+| 200 us | 100 us | 328 us | 1.6 ms |
+| 100 us | 100 us | 268 us | 2.4 ms |
+| 100 us | Default | 312 us | 3.1 ms |
+
+The first guess, a short slice for the control thread, does almost nothing. The likely reason is that a yield
+forfeits the rest of the poller's own slice, which the other thread then gets. **The pollers' slice is what
+counts.** A lower priority works too, but heartbeats leave from the control thread, and starving them loses state.
+
+Short slices for every switch were a mistake. With 250 sleeping switches on 8 cores and 500 changes/s, two runs each:
+
+| Slices, control / packet | Control threads' CPU, cores | Their runs/s | Their wait for a core, s/s |
+|---|---|---|---|
+| Default | 0.93, 0.84 | 5,800 | 7.3, 4.6 |
+| 100 / 200 us | 1.11, 1.09 | 9,100 | 17.4, 14.3 |
+| 400 / 500 us | 0.95, 1.17 | 6,600 | 5.5, 10.8 |
+
+So only a polling packet thread asks for a slice, of 200 us. The control thread keeps the default. Where cores can
+be set aside, control threads belong on those of the allocators, and `capsule bench` puts them there.
+
+## Jobs
+
+A job used to run round after round without yielding, so it held the core against the other switches. A polling
+thread now yields after each round. Rounds of 30 us then gave a large resize only a fraction of the core, so a round
+doubles while jobs remain, up to 120 us.
+
+Worst bystander's p99 increase at 240,000 capsules/s a switch, with the control threads on the allocators' cores,
+two alternating runs of 8 s:
+
+| Switch | Increase | Noise |
+|---|---|---|
+| Before | 340, 526 us | 18, 100 us |
+| Yields after each round of 30 us, slice of 200 us | 82, 99 us | 82, 30 us |
+| Rounds grow to 120 us | 99, 95 us | 46, 19 us |
+
+The gain of longer rounds for a resize was not visible here, because the allocators' two cores were the limit.
+
+## Tried and dropped
+
+| Idea | Result |
+|---|---|
+| Run slices on the control thread, under a lock on the pipeline | No gain in one noisy run, and a preempted holder would stall every tenant |
+| One thread for packets and control | Not built: a handshake, or a snapshot of 10 MiB, would stop the switch for milliseconds |
+
+A change also sent two Reports, and the first only said that work had begun. The switch now drops that one when the
+job's own Report follows. Its gain alone was within the noise.
