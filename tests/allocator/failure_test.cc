@@ -30,6 +30,24 @@ TEST(FailureTest, ACrashIsAnnouncedWithinOneSecondAndANewEpochStartsEmpty) {
   }
 }
 
+TEST(FailureTest, ProbesEverySwitchInEachRoundButFewAtOnce) {
+  constexpr int kSwitchCount = 48;
+  RunningFleet fleet({.switches_per_cell = kSwitchCount, .switches_per_rack = 4});
+  fleet.RunFor(seconds(1));
+  std::map<TimePoint, int> probe_counts;
+  fleet.node_message_filter = [&](const proto::NodeMessage& message) {
+    if (message.has_probe()) ++probe_counts[fleet.now()];
+    return true;
+  };
+  fleet.RunFor(10 * kHeartbeatInterval);
+  int total_count = 0;
+  for (const auto& [time, count] : probe_counts) {
+    EXPECT_LE(count, kSwitchCount / 4);
+    total_count += count;
+  }
+  EXPECT_EQ(total_count, 10 * kSwitchCount);
+}
+
 TEST(FailureTest, ARackThatDiesWithTheLeaderIsAnnouncedWithinTwoSeconds) {
   RunningFleet fleet({.switches_per_cell = 12, .switches_per_rack = 4});
   std::vector<proto::Allocation> allocations(400);
