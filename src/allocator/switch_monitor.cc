@@ -200,12 +200,12 @@ void SwitchMonitor::StartProbeRound() {
 void SwitchMonitor::SendProbes() {
   // A new leader's requests wait for the answers to its first rounds. A tick that is late sends
   // what the missed ones would have.
-  const size_t deferred_count =
+  const Duration remaining_time =
       probe_counter_ <= kMaxCatchUpProbes
-          ? 0
-          : state_.switches().size() *
-                std::max(probe_time_ - context_.now - kProbeRoundMargin, Duration::zero()) /
-                kHeartbeatInterval;
+          ? Duration::zero()
+          : std::max(probe_time_ - context_.now - kProbeRoundMargin, Duration::zero());
+  const size_t deferred_count = std::ssize(state_.switches()) * remaining_time /
+                                (kHeartbeatInterval - kProbeRoundMargin + kTickInterval);
   for (; unprobed_ids_.size() > deferred_count; unprobed_ids_.pop_back()) {
     const proto::SwitchRecord* record = state_.FindSwitch(unprobed_ids_.back());
     if (record == nullptr) continue;
