@@ -13,7 +13,7 @@ a run, p99 is noise, and differences below 0.3 ms are too.
 ## The trace
 
 `perf record` of the `sock_send_length`, `sock_recv_length` and `fdatasync` tracepoints gives a timeline
-without a change to any program. Typical resizes:
+without a change to any program. Typical resizes, with 48 switches and `GOMAXPROCS=1` before, and 8 switches after:
 
 | Step | Before | After |
 |---|---|---|
@@ -48,7 +48,7 @@ ends, and the API stays standard gRPC.
 |---|---|---|---|
 | Keep grpc++, and link it, protobuf and OpenSSL statically | 6.9 ms | 6.4 ms | Rejected: OpenSSL would miss Debian's updates |
 | The same, with code and heap on huge pages | 6.9 ms | 6.2 ms | Rejected: it also remaps the running code |
-| `src/rpc` for etcd, with the own member on a Unix socket | 7.3 ms | 6.3 ms | Includes cell threads, and calls straight to the cell's leader |
+| `src/rpc` for etcd, with the own member on a Unix socket | 7.3 ms | 6.3 ms | Includes cell threads, calls straight to the cell's leader, and stale polls |
 | The Unix socket alone (one run each, in sequence) | 7.2 ms | 6.8 ms | On a TLS port, etcd 3.4 serves gRPC through Go's slower HTTP/2 server |
 | `src/rpc` for the control API and its client | 6.3 ms | 5.1 ms | Includes a cheaper switch control thread |
 | Then jemalloc on huge pages | 5.1 ms | 5.0 ms | Rejected |
@@ -61,7 +61,8 @@ member leaves, so it could not restart. The supervisor now removes it.
 A linearizable read costs a round of Raft heartbeats, and the replicas made 63 a second, more than there
 were changes. A follower that hears its cell's leader now reads the head from its own member instead, and
 ignores a head that is not newer. A campaign is a compare-and-swap, so a stale read cannot affect safety.
-Not polling at all would have delayed each handover by up to 130 ms.
+Not polling at all would have delayed each handover by up to 130 ms. Failover is as before: over 14 kills of
+both leaders at once, the longest call had a median of 462 ms and a maximum of 557 ms, against 482 and 529 ms.
 
 | Change | etcd's cores: leader, each follower | Resize p50 | |
 |---|---|---|---|
@@ -90,6 +91,18 @@ two runs each, in sequence:
 
 The gain at this rate is small, because etcd already shares a sync among concurrent calls, and it takes
 whatever processor time is free. One call in flight bounds etcd's calls however many cells there are.
+
+But the next batch left before the cells of the last one had seen their results, so the cells split into two
+alternating groups. After a merged call, the batch now waits for half of that call's latency. With 48
+switches in 16 cells at 2,000 resizes/s, which nearly saturates the 8 cores, medians of three runs:
+
+| Longest wait | Resize p50 | p99 | etcd's cores | p50 with 8 cells at 400/s |
+|---|---|---|---|---|
+| None | 19.4 ms | 49 ms | 2.73 | 5.5 ms |
+| 1 ms | 16.6 ms | 42 ms | 2.58 | 5.7 ms |
+| **3 ms** | 15.8 ms | 36 ms | 2.48 | 5.4 ms |
+
+A fixed 10 ms between calls gave a p99 of 43 ms on 2.37 cores, and would have cost latency at every rate.
 
 ## The tail
 

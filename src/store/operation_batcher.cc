@@ -1,6 +1,7 @@
 #include "store/operation_batcher.h"
 
 #include <algorithm>
+#include <asio/steady_timer.hpp>
 
 namespace capsule::store {
 namespace {
@@ -11,6 +12,8 @@ using etcdserverpb::TxnResponse;
 
 // Merging more would save little, and make small operations wait for large ones.
 constexpr size_t kMaxBatchBytes = size_t{256} << 10;
+// A batch waits for half the latency of the last call, which follows the load, up to this long.
+constexpr Duration kMaxMergeDelay = std::chrono::milliseconds(3);
 
 const std::string& GetWrittenKey(const RequestOp& write) {
   return write.has_request_put() ? write.request_put().key() : write.request_delete_range().key();
@@ -52,9 +55,11 @@ void OperationBatcher::SendBatch() {
   TxnRequest& request =
       is_unwrapped ? *batch.request.mutable_success(0)->mutable_request_txn() : batch.request;
   ++call_count_;
-  send_(std::move(request), [this, is_unwrapped, callbacks = std::move(batch.callbacks)](
+  send_(std::move(request), [this, start_time = Clock::now(), is_unwrapped,
+                             callbacks = std::move(batch.callbacks)](
                                 absl::StatusOr<TxnResponse> response, bool was_repeated) {
-    if (--call_count_ == 0) SendBatch();
+    ReleaseCall(callbacks.size() > 1 ? std::min((Clock::now() - start_time) / 2, kMaxMergeDelay)
+                                     : Duration::zero());
     if (response.ok() && is_unwrapped) {
       etcdserverpb::ResponseOp result;
       *result.mutable_response_txn() = *std::move(response);
@@ -72,6 +77,15 @@ void OperationBatcher::SendBatch() {
       }
     }
   });
+}
+
+void OperationBatcher::ReleaseCall(Duration delay) {
+  if (delay > Duration::zero()) {
+    auto timer = std::make_shared<asio::steady_timer>(io_context_, delay);
+    timer->async_wait([this, timer](const asio::error_code&) { ReleaseCall(Duration::zero()); });
+  } else if (--call_count_ == 0) {
+    SendBatch();
+  }
 }
 
 }  // namespace capsule::store

@@ -2,7 +2,9 @@
 //
 // A call costs etcd far more than an operation in it. An operation is sent at once if no call is
 // in flight, and otherwise joins a batch. The batch is sent when the calls have ended, or when it
-// cannot take the next operation. journal/change-latency.md compares other policies.
+// cannot take the next operation. After a call that merged operations, the batch waits a little
+// longer, for the next operations of that call's senders. journal/change-latency.md compares other
+// policies.
 #pragma once
 
 #include <absl/container/flat_hash_set.h>
@@ -20,14 +22,15 @@ namespace capsule::store {
 inline constexpr size_t kMaxTransactionOperations = 128;
 inline constexpr size_t kMaxTransactionBytes = size_t{3} << 19;
 
-// Not thread-safe. It must outlive the calls that it starts.
+// Use it on the thread of the io_context only. It must outlive the calls that it starts.
 class OperationBatcher {
  public:
   using Sender = std::function<void(etcdserverpb::TxnRequest,
                                     HedgingClient::Callback<etcdserverpb::TxnResponse>)>;
   using Callback = HedgingClient::Callback<etcdserverpb::ResponseOp>;
 
-  explicit OperationBatcher(Sender send) : send_(std::move(send)) {}
+  OperationBatcher(asio::io_context& io_context, Sender send)
+      : io_context_(io_context), send_(std::move(send)) {}
 
   // `operation` is a read, or a transaction that nests no other and writes each key that it
   // compares. Each transaction succeeds or fails by its own comparisons.
@@ -45,7 +48,10 @@ class OperationBatcher {
   };
 
   void SendBatch();
+  // Stops counting a call as in flight.
+  void ReleaseCall(Duration delay);
 
+  asio::io_context& io_context_;
   const Sender send_;
   size_t call_count_ = 0;
   // Empty while call_count_ is 0.

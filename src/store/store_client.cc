@@ -86,9 +86,10 @@ struct StoreClient::Session {
   const asio::io_context::executor_type executor;
   HedgingClient client;
   // A batch of reads alone needs no disk write.
-  OperationBatcher reads{std::bind_front(&HedgingClient::RunTxn, &client)};
-  OperationBatcher stale_reads{std::bind_front(&HedgingClient::RunTxnNearby, &client)};
-  OperationBatcher writes{std::bind_front(&HedgingClient::RunTxn, &client)};
+  OperationBatcher reads{executor.context(), std::bind_front(&HedgingClient::RunTxn, &client)};
+  OperationBatcher stale_reads{executor.context(),
+                               std::bind_front(&HedgingClient::RunTxnNearby, &client)};
+  OperationBatcher writes{executor.context(), std::bind_front(&HedgingClient::RunTxn, &client)};
 };
 
 StoreClient::StoreClient(asio::io_context& io_context, EtcdChannels channels,

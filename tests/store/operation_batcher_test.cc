@@ -37,11 +37,12 @@ class OperationBatcherTest : public testing::Test {
     });
   }
 
+  asio::io_context io_context_;
   std::deque<Call> calls_;
   std::map<std::string, absl::StatusOr<bool>> results_;
-  OperationBatcher batcher_{[this](TxnRequest request, auto callback) {
-    calls_.push_back({std::move(request), std::move(callback)});
-  }};
+  OperationBatcher batcher_{io_context_, [this](TxnRequest request, auto callback) {
+                              calls_.push_back({std::move(request), std::move(callback)});
+                            }};
 };
 
 TEST_F(OperationBatcherTest, SendsTheFirstAtOnceAndMergesThoseThatWait) {
@@ -66,6 +67,18 @@ TEST_F(OperationBatcherTest, FailsEveryOperationOfAFailedOrIncompleteCall) {
   EXPECT_TRUE(absl::IsUnavailable(results_["a"].status()));
   EXPECT_TRUE(absl::IsInternal(results_["b"].status()));
   EXPECT_TRUE(absl::IsInternal(results_["c"].status()));
+}
+
+TEST_F(OperationBatcherTest, WaitsForTheNextOperationsAfterAMergedCall) {
+  for (const char* name : {"a", "b", "c"}) AddTransaction(name);
+  calls_[0].callback(TxnResponse(), false);
+  AddTransaction("a");
+  calls_.at(1).callback(absl::UnavailableError("down"), false);
+  for (const char* name : {"b", "c"}) AddTransaction(name);
+  EXPECT_EQ(calls_.size(), 2);
+  io_context_.run();
+  ASSERT_EQ(calls_.size(), 3);
+  EXPECT_EQ(calls_[2].request.success_size(), 3);
 }
 
 TEST_F(OperationBatcherTest, NeverMergesTwoWritesOfOneKey) {
