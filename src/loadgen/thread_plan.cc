@@ -66,7 +66,7 @@ size_t CountControlCores(const Workload& workload, double worker_load, double sw
   for (const Phase& phase : workload.phases) churn_rate = std::max(churn_rate, phase.churn.rate);
   const size_t base_count = std::max(kMinControlCoreCount, core_count / kCoresPerControlCore);
   return std::min<size_t>(base_count + std::lround(churn_rate / kChangesPerControlCore),
-                          core_count / 3);
+                          core_count * 3 / 8);
 }
 
 // In the ratio of their measured CPU times. etcd gets the cores with the disk's interrupts.
@@ -74,8 +74,8 @@ void PartitionControlCores(ThreadPlan& plan) {
   const std::vector<int>& cores = plan.control_cores;
   plan.etcd_cores = plan.allocator_cores = plan.client_cores = cores;
   if (cores.size() < kMinCoreCountToPartition || cores == plan.switch_cores) return;
-  const auto etcd_end = cores.begin() + cores.size() * 2 / 5;
-  const auto client_begin = cores.end() - std::lround(cores.size() / 5.0);
+  const auto etcd_end = cores.begin() + std::lround(cores.size() * 0.4);
+  const auto client_begin = cores.end() - std::lround(cores.size() * 0.2);
   plan.etcd_cores.assign(cores.begin(), etcd_end);
   plan.allocator_cores.assign(etcd_end, client_begin);
   plan.client_cores.assign(client_begin, cores.end());
