@@ -69,6 +69,11 @@ two alternating runs of 8 s:
 | Yields after each round of 30 us, slice of 200 us | 82, 99 us | 82, 30 us |
 | Rounds grow to 120 us | 99, 95 us | 46, 19 us |
 
+At the full 300,000 capsules/s the old switch gave 501 and 360 us. The new one gave 97, 100, 197, 200 and 254 us, with
+noise of 46 to 171 us, so **at this change rate the target is met only in some runs**. Limits of 30 us and 60 us for a
+round gave 51 to 197 us and 92 to 221 us in three runs each, which is no clear difference. At a tenth of the change
+rate, both switches stayed under 35 us.
+
 The gain of longer rounds for a resize was not visible here, because the allocators' two cores were the limit.
 
 ## Tried and dropped
