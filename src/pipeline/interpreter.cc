@@ -61,11 +61,15 @@ LaneMask FindIndependentLanes(const CapsuleGroup& group, const PendingAccess& ac
       continue;
     }
     // Rows of different allocations may compare equal, which only delays a lane.
-    ForEachLane(other.lanes, [&](uint32_t older_lane) {
+    for (LaneMask others = other.lanes; others != 0; others &= others - 1) {
+      const uint32_t older_lane = std::countr_zero(others);
+      const LaneMask younger_lanes = lanes & ~GetFirstLanes(older_lane);
+      // Without this exit, a group whose capsules all conflict would take quadratic time.
+      if (younger_lanes == 0) break;
       const Word row = group.pending_rows[older_lane];
-      lanes &= ~FilterLanes<kWidth>(~GetFirstLanes(older_lane),
+      lanes &= ~FilterLanes<kWidth>(younger_lanes,
                                     [&](uint32_t lane) { return group.pending_rows[lane] == row; });
-    });
+    }
   }
   return lanes;
 }
