@@ -25,11 +25,6 @@ class Outbox {
     while (!GetBuffer(destination).AppendReply(header, results, payload)) Flush();
   }
 
-  void AddForward(Address destination, const ForwardHeader& header, std::span<const Word> arguments,
-                  std::span<const Word> results, std::span<const std::byte> payload) {
-    while (!GetBuffer(destination).AppendForward(header, arguments, results, payload)) Flush();
-  }
-
   template <typename Header>
   struct UnfilledRecord {
     Header& header;
