@@ -1,5 +1,7 @@
 # Making the interpreter fast
 
+This is the scalar interpreter, which [groups](capsule-groups.md) have since replaced. The memory layout stays.
+
 Target: 4 M capsules/s per core at 64 per send, which is 250 ns each with the socket. A bare echo server
 takes 130 to 150 ns of that, or less when replies are merged, so the pipeline has about 150 ns.
 
@@ -90,7 +92,7 @@ What it costs:
 On the whole 48-switch workload, with polling switches on a noisy host, capsules per switch CPU second
 rose from 389,000-419,000 to 425,000-439,000 (3 runs each).
 
-## What is left
+## What was left
 
 The pipeline takes 131 ns warm and 184 ns cold, and a switch reaches 56% of the echo server's rate. The
 interpreter is about 84 ns of the warm figure, for 11 to 20 instructions. Mispredicted branches are the

@@ -1,5 +1,5 @@
 // An interpreter that runs one capsule at a time, for comparison with pipeline::Interpreter; see
-// journal/interpreter.md. It suspends a capsule before any access to a stage that is not open.
+// journal/capsule-groups.md. It suspends a capsule before any access to a stage that is not open.
 #pragma once
 
 #include <array>

@@ -17,7 +17,7 @@ void ExecuteRowAtIngress(CapsuleGroup& group, isa::Instruction instruction, uint
                          LaneMask lanes);
 
 // Collects addresses and prefetches them back to back. A prefetch that misses the TLB blocks
-// retirement, so only those that are close together overlap; see journal/interpreter.md. It only
+// retirement, so only those that are close together overlap; see journal/capsule-groups.md. It only
 // affects speed.
 class RowPrefetcher {
  public:

@@ -1,0 +1,107 @@
+# Executing capsules in groups
+
+## Problem
+
+4 M capsules/s in an open loop needs a switch that can do about 6 M/s, or 165 ns a capsule with the
+socket. The [scalar interpreter](interpreter.md) alone took 157 ns in `peak.toml` and about 250 ns in the main
+job. Its profile was flat: dispatch, mispredicted branches and cache misses, one capsule after another.
+
+"Shared" figures are from a 32-vCPU EPYC VM at a load average of 15 to 45, on reserved vCPUs whose
+hyperthread siblings were not reserved. The same binary varied by a factor of 2 there, and once of 3, so
+they show only large differences. Instruction counts are from callgrind and exact, for the AVX2 code.
+
+## Roofline
+
+| Limit, from microbenchmarks (shared) | |
+|---|---|
+| Independent additions | 11 per ns at 2.8 GHz |
+| Dependent load from DRAM | 200 to 300 ns |
+| Independent random prefetch, 32 MB and 512 MB | 4.9 and 7.3 ns a line |
+
+A mixed capsule touches about 4.5 cache lines, which is 22 to 33 ns. Parsing, authenticating, 4 to 5 checked
+accesses and the reply were estimated at 420 instructions, about 40 ns. A batch of the main job causes 2.91
+sends (94,180 `sendmmsg` calls traced: one reply and a forward to each of two endpoint sockets). They have
+different destinations, so only holding answers back for a later batch could merge them.
+
+## Design
+
+Up to 32 consecutive capsules with the same program share one dispatch of each instruction. An earlier
+[SIMD interpreter](interpreter.md#schedules) had lost, and had given wrong answers. The differences:
+
+| Then | Now |
+|---|---|
+| A vector held one tenant's capsules, about 4 | Each lane has its own bounds, so a group spans tenants |
+| Gathers | A scalar loop over the lanes for memory, vectors only for arithmetic and jumps |
+| Instructions ran in program order, so branches overtook each other | Accesses run in array order. A lane waits for an older one at another instruction that has the same row, or whose row is not known yet |
+
+The rule is complete because every path accesses arrays in ascending order. The model test runs random
+three-branch programs on conflicting rows. Removing the row comparison, the wait for unknown rows, or the
+merge in the analysis of unwritten registers each made it fail, within 1, 22 and 1 cases.
+
+## Result
+
+`socket_bench --window 8`, saturated, in M capsules/s for each core. Three alternating runs, shared, at a load
+average above 80. "Before" also lacks the other changes to the packet thread of that time.
+
+| | Before | After |
+|---|---|---|
+| Mixed | 3.4 to 3.5 | 3.6 to 4.0 |
+| One cache | 3.3 to 4.7 | 4.3 to 4.9 |
+| memcached, 400 keys a request | | 0.91 to 1.03 |
+
+The pipeline is far from the roofline below 100 ns: it still runs about 750 instructions for a capsule. In
+`peak.toml` the kernel now takes as long as the pipeline, about 125 ns.
+
+## Each step
+
+User time of the packet thread in ns per capsule, from `perf` (shared). "Main job" is `tollgate.toml` cut to
+9 switches on 3 cores. One run each, beside the scalar interpreter.
+
+| Step | Main job | `peak.toml` | Instructions, mixed batch |
+|---|---|---|---|
+| Groups of 32, 4 in flight | 261 against 264 | 160 against 205 | About 920 |
+| Groups of 8, 8 in flight | 241 against 264 | 161 against 205 | |
+| 32 lanes, with a copy of the code for up to 8; memory instructions as functions of their own; first accesses prefetched | | | 832 |
+| One comparison to find an outbox buffer; `row` without `std::bit_floor`; the datagram prefetched | 192 against 252 | 124 against 157 | 796 |
+
+The first version was no faster, for two reasons that only the disassembly showed. GCC had deleted the
+prefetch loop, because a lambda that only prefetches counts as having no effect. It had also left the
+comparisons scalar. The figures above are after both fixes. The second surprise was the main job's 17
+programs in a batch of 64, from five cache value widths. Most of its groups have 1 to 4 capsules, which is
+why there is narrow code.
+
+Three later changes have no gain that the shared machine could show in the main job. They stay for their
+instruction counts or their `pipeline_bench` figures:
+
+| Change | Evidence |
+|---|---|
+| Admit a run of like capsules in one loop | About 100 instructions and the copy of the arguments for each, against 184 |
+| Skip the scheduler when no other capsule of the group runs | Not measured alone. The main job took 199 to 225 ns with it, against 235 to 262 for the scalar interpreter |
+| Prefetch the rows of several groups back to back | Cold 190 to 149 ns, one cold cache 113 to 88, many cold programs 399 to 387. The main job, 4 runs each: 225 to 406 before and 135 to 287 after |
+
+Spreading prefetches between other work was the plan, until a microbenchmark showed the opposite. Beside
+12.5 ns of arithmetic for each, a prefetch from 512 MB added 45 ns when issued alone, 39 ns in bursts of 4
+and 8 ns in bursts of 16. The likely cause is that a prefetch cannot retire before its page walk ends.
+
+## What did not help
+
+| Attempt (shared) | Result |
+|---|---|
+| 16 groups in flight, with the burst prefetch | Main job 228 to 282 ns, against 199 to 225 for 8 reused groups. More frames are probably more cold lines |
+| Non-temporal prefetch | 247 against 230 and 257 ns, within the noise |
+| The whole heap on huge pages | 218 to 278 against 228 to 282 ns |
+| Running several builds on the switches of one fleet, to cancel the noise | Identical code differed by 50%, more than in alternating runs |
+
+The wire format is unchanged. Copies of a batch cost the switch about 25 ns a capsule, and one target record
+for each allocation would save roughly a quarter of the request bytes. That was not built.
+
+## What it costs
+
+- A group has a fixed cost. With programs in random order, so that most groups hold 1 or 2 capsules, the
+  cold pipeline takes 421 ns against 229. With 15 programs in a batch it is level: 131 against 116 warm, 334
+  against 332 cold (shared).
+- Conflicts serialize a group. A program of 20 updates takes about 80 ns a capsule, and 790 ns when its capsules
+  alternate between two branches on one row. That was 1,125 ns until the search for conflicts stopped early.
+- The interpreter is compiled six times: two widths for three instruction sets.
+
+The scalar interpreter is in `bench/dataplane/scalar_interpreter.cc`, and `pipeline_bench` runs its schedules.
