@@ -64,6 +64,11 @@ switches with cores of their own.
 
 ## What remains
 
+In three runs of 3 s the neighbors lost nothing, and their p99 was 0.51, 0.62 and 1.02 ms. With one core for the
+switch it was 0.41-0.69 ms, and the flooder got only 148,000-276,000/s of its 300,000. In `unbatched-flood.toml`
+p99 was 1.0-1.7 ms, and 0.9-1.3 ms with the flood turned down to 8,000/s. Batches of 64 for a throttled sender
+did not help (1.1-1.2 ms).
+
 The backlog that builds up before the filter is attached delays the neighbors for about 10 ms. Dropping its
 flood datagrams would shorten that, but would also lose an ordinary tenant's capsules after a stall.
 
