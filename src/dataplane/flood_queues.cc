@@ -32,7 +32,8 @@ void FloodQueues::Review(TimePoint now) {
   Classes classes = classes_;
   for (uint32_t index = 0; index < classes.size(); ++index) {
     if (queues_[index].message_count.exchange(0) < kMinMessagesPerS * elapsed.count()) {
-      classes[index] = {};
+      classes[index].token_prefixes.clear();
+      classes[index].max_message_bytes = 0;
     }
   }
   if (classes != classes_) SetClasses(classes);
