@@ -80,7 +80,7 @@ copy and a cancellation take effect (`spec/handover_gate.pml`).
 | **The data socket** | The datagram is queued ahead of every redirected capsule |
 
 **The reported pause changed its meaning at the same time.** It ended at the last acknowledgement, two control
-threads after the allocation served again. It now ends at the start of the batch that activates the destination.
+threads after the allocation served again. It now ends when the destination has written the last delta.
 The table separates the two changes: 9 polling switches on 3 cores at 300,000 capsules/s each, their control threads
 on the allocators' 2 busy cores, and about 220 moves in each run of 8 s, on 8 reserved cores of a shared machine.
 
@@ -89,7 +89,7 @@ on the allocators' 2 busy cores, and about 220 moves in each run of 8 s, on 8 re
 | TLS only, the earlier build | The acknowledgement | 0.68 | 7.5 |
 | TLS only | The activation | 0.52, 0.65 | 9.4, 7.2 |
 | Datagram | The acknowledgement | 1.3, 1.4 | 11, 19 |
-| **Datagram** | **The activation** | **0.07, 0.07, 0.08** | **0.25, 0.27, 0.28** |
+| **Datagram** | **The activation** | **0.07, 0.09, 0.10** | **0.28, 0.31, 0.38** |
 
 So the new definition alone gains nothing at p99. The datagram does not speed up the acknowledgement, which was
 slower in these runs, but no client waits for that.

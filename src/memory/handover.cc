@@ -26,11 +26,13 @@ void HandoverEncoder::Encode(const HandoverHeader& header, std::span<const Word>
 
 HandoverGate::HandoverGate(const CipherKey& key, std::shared_ptr<const pipeline::BlockTable> blocks,
                            const RowCounts& row_counts,
-                           std::shared_ptr<std::atomic<bool>> activation)
+                           std::shared_ptr<std::atomic<bool>> activation,
+                           std::function<TimePoint()> read_clock)
     : key_(key),
       blocks_(std::move(blocks)),
       row_counts_(row_counts),
-      activation_(std::move(activation)) {}
+      activation_(std::move(activation)),
+      read_clock_(std::move(read_clock)) {}
 
 bool HandoverGate::Close() {
   uint64_t state = state_;
@@ -54,10 +56,10 @@ bool HandoverGate::HandleDatagram(const HandoverHeader& header, std::span<const 
       !ValidateDelta(delta, *blocks_, row_counts_).ok()) {
     return false;
   }
-  acceptance_time_ = pipeline.now();
   if (!state_.compare_exchange_strong(state, kAccepted)) return false;
   WriteDelta(delta, *blocks_, pipeline.memory());
   *activation_ = true;
+  activation_time_ = read_clock_();
   return true;
 }
 

@@ -7,6 +7,7 @@
 
 #include <atomic>
 #include <cstdint>
+#include <functional>
 #include <memory>
 #include <span>
 #include <vector>
@@ -43,8 +44,10 @@ class HandoverEncoder {
 class HandoverGate final : public pipeline::HandoverReceiver {
  public:
   // The datagram is written to `blocks`, within `row_counts`, and then sets `activation`.
+  // `read_clock` is called on the packet thread.
   HandoverGate(const CipherKey& key, std::shared_ptr<const pipeline::BlockTable> blocks,
-               const RowCounts& row_counts, std::shared_ptr<std::atomic<bool>> activation);
+               const RowCounts& row_counts, std::shared_ptr<std::atomic<bool>> activation,
+               std::function<TimePoint()> read_clock);
 
   // Requires that the gate is closed, and that every chunk before `chunk_index` is applied.
   void Open(uint32_t chunk_index) { state_ = chunk_index; }
@@ -52,8 +55,8 @@ class HandoverGate final : public pipeline::HandoverReceiver {
   bool Close();
   // If true, every capsule and job that starts from now on finds the complete contents.
   bool HasAccepted() const { return state_ == kAccepted; }
-  // The pipeline's time at the acceptance. Requires HasAccepted().
-  TimePoint acceptance_time() const { return acceptance_time_; }
+  // When the datagram set `activation`. TimePoint::max() until shortly after that.
+  TimePoint activation_time() const { return activation_time_; }
 
   bool HandleDatagram(const pipeline::HandoverHeader& header, std::span<const std::byte> payload,
                       pipeline::Pipeline& pipeline) override;
@@ -66,9 +69,10 @@ class HandoverGate final : public pipeline::HandoverReceiver {
   const std::shared_ptr<const pipeline::BlockTable> blocks_;
   const RowCounts row_counts_;
   const std::shared_ptr<std::atomic<bool>> activation_;
+  const std::function<TimePoint()> read_clock_;
   // kClosed, kAccepted, or the index of the chunk for which the gate is open.
   std::atomic<uint64_t> state_ = kClosed;
-  TimePoint acceptance_time_;
+  std::atomic<TimePoint> activation_time_ = TimePoint::max();
 };
 
 }  // namespace capsule::memory

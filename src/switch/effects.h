@@ -75,6 +75,8 @@ struct SwitchContext {
   pipeline::Memory& memory;
   // The keys of moves are derived from it.
   const std::string secret;
+  // Only for the packet thread, to time the end of a move's pause.
+  const std::function<TimePoint()> read_clock;
 
   // Of the event being handled.
   TimePoint now = {};

@@ -68,8 +68,9 @@ void MoveDestination::Cancel() {
 void MoveDestination::Activate() {
   *activation_ = true;
   state_ = State::kActivated;
-  const TimePoint time = gate_->HasAccepted() ? gate_->acceptance_time() : context_.now;
-  ack_.set_activated_at_ns(GetNanoseconds(time));
+  const TimePoint time = gate_->HasAccepted() ? gate_->activation_time() : context_.now;
+  // Without this field the source counts the pause until the acknowledgement.
+  if (time != TimePoint::max()) ack_.set_activated_at_ns(GetNanoseconds(time));
   ack_.set_next_chunk_index(ack_.next_chunk_index() + 1);
   SendAck(/*chunks_missing=*/false);
 }
@@ -103,7 +104,8 @@ absl::Status MoveDestination::ApplyChunk(const proto::Transfer& chunk) {
     executed_request_ids_.assign(chunk.executed_request_ids().begin(),
                                  chunk.executed_request_ids().end());
     gate_ = std::make_shared<memory::HandoverGate>(ParseCipherKey(ack_.handover_key()).value(),
-                                                   blocks_, source_row_counts_, activation_);
+                                                   blocks_, source_row_counts_, activation_,
+                                                   context_.read_clock);
   }
   const std::span<const Word> delta(chunk.delta().data(), chunk.delta().size());
   return memory::ApplyDelta(delta, *blocks_, source_row_counts_, context_.memory);

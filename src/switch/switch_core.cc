@@ -15,8 +15,9 @@ constexpr Duration kTrafficAdvance = kHeartbeatInterval / 2;
 }  // namespace
 
 SwitchCore::SwitchCore(SwitchId switch_id, uint64_t incarnation, pipeline::Memory& memory,
-                       std::string secret)
-    : context_{switch_id, incarnation, memory, std::move(secret)}, liveness_(context_) {}
+                       std::string secret, std::function<TimePoint()> read_clock)
+    : context_{switch_id, incarnation, memory, std::move(secret), std::move(read_clock)},
+      liveness_(context_) {}
 
 void SwitchCore::HandleMessage(TimePoint now, Address sender, proto::NodeMessage message) {
   context_.now = now;

@@ -7,6 +7,7 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <map>
 #include <memory>
 #include <optional>
@@ -25,9 +26,10 @@ namespace capsule::control {
 class SwitchCore {
  public:
   // `memory` belongs to the pipeline that runs the jobs. It must be all zero, and outlive the core.
-  // `secret` is kMacKeyBytes random bytes.
-  SwitchCore(SwitchId switch_id, uint64_t incarnation, pipeline::Memory& memory,
-             std::string secret);
+  // `secret` is kMacKeyBytes random bytes. `read_clock` gives the time of `now` to the pipeline's
+  // thread.
+  SwitchCore(SwitchId switch_id, uint64_t incarnation, pipeline::Memory& memory, std::string secret,
+             std::function<TimePoint()> read_clock);
   SwitchCore(const SwitchCore&) = delete;
   SwitchCore& operator=(const SwitchCore&) = delete;
 

@@ -32,7 +32,8 @@ SwitchNode::SwitchNode(asio::io_context& io_context, SwitchId switch_id,
                        std::unique_ptr<dataplane::PacketThread> packet_thread)
     : incarnation_(GenerateRandomUint64()),
       packet_thread_(std::move(packet_thread)),
-      core_(switch_id, incarnation_, packet_thread_->memory(), GenerateRandomBytes(kMacKeyBytes)),
+      core_(switch_id, incarnation_, packet_thread_->memory(), GenerateRandomBytes(kMacKeyBytes),
+            Clock::now),
       finished_job_event_(io_context, packet_thread_->finished_job_descriptor()),
       timer_(io_context) {}
 

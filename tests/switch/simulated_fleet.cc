@@ -14,7 +14,8 @@ SimulatedSwitch::SimulatedSwitch(SwitchId switch_id, const TimePoint& now, int64
     : now_(now),
       slice_words_(slice_words),
       core_(switch_id, 1000 * (restart_count + 1) + switch_id, pipeline_.memory(),
-            std::string(kMacKeyBytes, static_cast<char>(switch_id + 16 * restart_count))) {
+            std::string(kMacKeyBytes, static_cast<char>(switch_id + 16 * restart_count)),
+            [&now] { return now; }) {
   peer_.set_switch_id(switch_id);
   peer_.set_incarnation(1000 * (restart_count + 1) + switch_id);
   peer_.set_node_address(node_address().ToString());
