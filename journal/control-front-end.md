@@ -70,5 +70,5 @@ are one run each, so only large differences mean anything.
 
 Waiting and slicing were meant to shorten the backlog, since every pending call had been resent each 10 ms
 during a takeover. They did not: the limit on accepted calls then held the drain to little more than the
-arrival rate. They stay because a backlog can no longer delay a renewal. What remains is the cell's own cost
-for each resize on one thread, which leaves too little headroom at 2,000/s to clear 0.8 s of backlog quickly.
+arrival rate. They stay because a backlog can no longer delay a renewal. What remained was one thread for everything, with too little headroom at 2,000/s to clear 0.8 s of backlog quickly.
+[allocator-scale.md](allocator-scale.md) continues from there.

@@ -68,6 +68,34 @@ TEST_F(StoreOperationsTest, RestoresABackupWithNewEpochsAndUnusedIds) {
   EXPECT_THAT(client().VerifyFleet().value().problems, ElementsAre());
 }
 
+TEST_F(StoreOperationsTest, AHaltedCellClaimsNoCompleteListOfItsAllocations) {
+  CreateTenant({.name = "alpha"});
+  const std::string path = cluster().state_directory() / "backup";
+  ASSERT_EQ(RunAllocator({"--backup", path}).exit_code, 0);
+  for (int index = 0; index < 20; ++index) {
+    ASSERT_OK(client().CreateAllocation(MakeSpec(10), {.tenant = "alpha"}));
+  }
+  InjectFaultInto(FaultKind::kWipeDisk, {1, 2, 3});
+  for (uint32_t id = 1; id <= 3; ++id) StartAllocator(id, {"--restore", path});
+  EXPECT_THAT(client().ListAllocations(), HasCode(StatusCode::kFailedPrecondition));
+  EXPECT_THAT(client().DeleteTenant("alpha"), HasCode(StatusCode::kFailedPrecondition));
+
+  WaitForEveryMember();
+  const auto stub = MakeStub(1);
+  const auto context = MakeContext();
+  const auto reader = stub->WatchAllocations(context.get(), {});
+  proto::AllocationList list;
+  ASSERT_TRUE(reader->Read(&list));
+  EXPECT_FALSE(list.complete());
+  ASSERT_OK(client().RecoverFleet());
+  while (reader->Read(&list)) EXPECT_FALSE(list.complete());
+  EXPECT_EQ(reader->Finish().error_code(), grpc::StatusCode::UNAVAILABLE);
+  const auto next_context = MakeContext();
+  const auto next_reader = stub->WatchAllocations(next_context.get(), {});
+  ASSERT_TRUE(next_reader->Read(&list));
+  EXPECT_TRUE(list.complete());
+}
+
 TEST_F(StoreOperationsTest, RefusesADamagedBackupAndARestoreIntoAStoreInUse) {
   const std::string path = cluster().state_directory() / "backup";
   ASSERT_EQ(RunAllocator({"--backup", path}).exit_code, 0);
