@@ -23,7 +23,7 @@ void CellMemory::SetResident(SwitchId switch_id, AllocationId allocation_id, Res
   SwitchMemory& memory = switches_.at(switch_id);
   resident.ForEachBlock([&](BlockId block) { memory.free_blocks.Grant(block); });
   memory.packets_per_s += resident.packets_per_s;
-  memory.residents.emplace(allocation_id, std::move(resident));
+  memory.residents[allocation_id] = std::move(resident);
 }
 
 uint32_t CellMemory::RemoveResident(SwitchId switch_id, AllocationId allocation_id) {
