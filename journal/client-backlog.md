@@ -39,4 +39,16 @@ That figure showed the remaining cause. A log of late capsules by switch had non
 and a delay of 190 ms on every switch of the thread as soon as the pile began to shrink. 512 cold capsules cost more
 than the 384 new ones that a round may send, so the backlog had priority over new traffic.
 
+On a separate 32-core machine, with the main job's load and the busiest switch killed, in pairs of runs with
+`poll_interval_us` 50 and 0:
+
+| Time that the host withheld from the vCPUs in the pair | Healthy p99 before the kill | After it |
+|---|---|---|
+| 7 s | 0.71, 0.87 ms | 0.75, 0.73 ms |
+| 37 s | 156, 0.67 ms | 194, 2.9 ms |
+| 101 s | 19, 575 ms | 270, 411 ms |
+
+So a kill no longer shows in the others' tail, but a contended host still does, and can cause timeouts without any
+fault. Which threads it stalled was not traced.
+
 The effect on a move's pause as a client sees it was not measured alone.

@@ -30,6 +30,9 @@ factor of two, probably with the load of the other hardware thread of the core. 
 
 The saturated rates cannot rank neighboring steps. The parts of a step were not measured alone, except as below.
 
+On a separate 32-core machine, six runs of 2 s each gave 1.50-1.90 M/s before (median 1.75) and 1.62-2.54 M/s
+after (median 2.32). That is a third more, and short of the factor of two in user time that was the goal.
+
 **Slots.** A capsule with more than two argument words or a payload takes a second record from a pool of its own.
 Credentials are read from the route when the batch is encoded, instead of being copied into the slot.
 
@@ -83,6 +86,7 @@ epoll alone gave 285 and 306 ns of kernel time against 269 and 296.
 | Idea | Result |
 |---|---|
 | An inline logarithm for the arrival gaps | 10 instructions fewer. Reverted |
+| Rounds without the 50 us interval | p50 of the main job 217-251 us against 290-316 us on a calm host, and p99 667-868 us against 709 us. No clear gain in the tail, so the default stays |
 | One read program for admitted and other reads | Not built. The switch would run both branches for the group, which is about what two groups cost |
 | Delivering an endpoint's answer to a channel of the same process directly | Not built. It would measure something that no deployment has |
 | `SO_REUSEPORT` with a steering program in place of sibling channels | Not built. It is more sockets than the workload has |
