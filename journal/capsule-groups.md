@@ -49,8 +49,18 @@ average above 80. "Before" also lacks the other changes to the packet thread of 
 | One cache | 3.3 to 4.7 | 4.3 to 4.9 |
 | memcached, 400 keys a request | | 0.91 to 1.03 |
 
-The pipeline is far from the roofline below 100 ns: it still runs about 750 instructions for a capsule. In
-`peak.toml` the kernel now takes as long as the pipeline, about 125 ns.
+User time of the packet thread in ns per capsule, from `perf`, in three or four alternating runs (shared):
+
+| | Scalar | Groups |
+|---|---|---|
+| `peak.toml` at 4 M/s | 175 to 205 | 139 to 154 |
+| The main job, cut to 9 switches on 3 cores | 235 to 262 | 135 to 287, in a noisier series |
+
+`pipeline_bench`, warm and mixed, with all four at once on one core: 99 ns scalar, 79 with AVX-512, 80 with AVX2
+and **119 with neither**.
+
+The aim was to halve the cost, and the gain is about a fifth. A capsule still takes over 700 instructions,
+against the estimate of 420. In `peak.toml` the kernel adds 105 to 130 ns, so one core is saturated near 4 M/s.
 
 ## Each step
 
@@ -77,7 +87,7 @@ instruction counts or their `pipeline_bench` figures:
 |---|---|
 | Admit a run of like capsules in one loop | About 100 instructions and the copy of the arguments for each, against 184 |
 | Skip the scheduler when no other capsule of the group runs | Not measured alone. The main job took 199 to 225 ns with it, against 235 to 262 for the scalar interpreter |
-| Prefetch the rows of several groups back to back | Cold 190 to 149 ns, one cold cache 113 to 88, many cold programs 399 to 387. The main job, 4 runs each: 225 to 406 before and 135 to 287 after |
+| Prefetch the rows of several groups back to back | Cold 190 to 149 ns, one cold cache 113 to 88, many cold programs 399 to 387. The main job, 4 runs each: 225 to 406 before and 135 to 287 after. `peak.toml`: 142 to 151 and 139 to 154 |
 
 Spreading prefetches between other work was the plan, until a microbenchmark showed the opposite. Beside
 12.5 ns of arithmetic for each, a prefetch from 512 MB added 45 ns when issued alone, 39 ns in bursts of 4
@@ -89,6 +99,7 @@ and 8 ns in bursts of 16. The likely cause is that a prefetch cannot retire befo
 |---|---|
 | 16 groups in flight, with the burst prefetch | Main job 228 to 282 ns, against 199 to 225 for 8 reused groups. More frames are probably more cold lines |
 | Non-temporal prefetch | 247 against 230 and 257 ns, within the noise |
+| Prefetching the send buffer | `peak.toml` 148 to 188 against 121 to 154 ns |
 | The whole heap on huge pages | 218 to 278 against 228 to 282 ns |
 | Running several builds on the switches of one fleet, to cancel the noise | Identical code differed by 50%, more than in alternating runs |
 
