@@ -157,6 +157,7 @@ TEST_F(CellHostTest, AnswersConcurrentCallsWhileAReplicaHandsOverItsCells) {
   const uint32_t leader_id = GetReplica(1).CallLeader(0);
   TestReplica& leader = GetReplica(leader_id);
   std::vector<std::jthread> callers;
+  callers.reserve(replicas_.size());
   for (TestReplica& replica : replicas_) {
     callers.emplace_back([&replica](const std::stop_token& stop) {
       for (uint32_t count = 0; !stop.stop_requested(); ++count) {

@@ -2,6 +2,7 @@
 #include <future>
 #include <set>
 
+#include "base/file.h"
 #include "control_fixture.h"
 
 namespace capsule {
@@ -56,6 +57,24 @@ class MultiCellTest : public ControlTest {
     return result;
   }
 };
+
+TEST_F(MultiCellTest, OneClientCallsTheLeaderOfEachCell) {
+  ASSERT_TRUE(WaitUntil([this] { return AreLeadersSpread(); }));
+  const FleetInfo fleet = client().GetFleetStatus().value();
+  std::set<uint32_t> cells;
+  for (const AllocationId id : FillSwitches(kCellCount * kSwitchesPerCell)) {
+    if (!cells.insert(FindCell(id)).second) continue;
+    const auto audit_path =
+        GetDataDirectory(fleet.cells.at(FindCell(id)).leader_id.value_or(0)) / "audit.jsonl";
+    const std::string request_prefix = fmt::format("resize-{}-", id);
+    EXPECT_TRUE(WaitUntil([&] {
+      EXPECT_OK(
+          client().ResizeAllocation(id, {1}, {.request_id = request_prefix + GenerateRequestId()}));
+      return ReadFile(audit_path).value().find(request_prefix) != std::string::npos;
+    }));
+  }
+  EXPECT_EQ(cells.size(), kCellCount);
+}
 
 TEST_F(MultiCellTest, AReplicaThatForwardsAChangeNamesTheLeader) {
   ASSERT_TRUE(WaitUntil([this] { return AreLeadersSpread(); }));
