@@ -1,6 +1,8 @@
 // The threads of three replicas in one process, with real message buses and a store in memory.
 #include "replica/cell_host.h"
 
+#include <spdlog/spdlog.h>
+
 #include <asio/use_future.hpp>
 #include <atomic>
 #include <deque>
@@ -134,6 +136,8 @@ struct TestReplica {
 class CellHostTest : public testing::Test {
  protected:
   void SetUp() override {
+    // Before any thread starts: TSan cannot see the guard of the logger's initialization.
+    spdlog::set_level(spdlog::level::warn);
     ASSERT_OK(InitializeSecrets(secrets_.path(), {}));
     fleet_.secrets_directory = secrets_.path();
     fleet_.cell_count = kCellCount;
