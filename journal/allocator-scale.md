@@ -99,6 +99,11 @@ handshakes for each of 380 switches. Now every replica keeps both connections to
 200 switches a second, and the longest resize around the kill was 0.86 s. It costs each replica two
 descriptors for each switch. Survivors also share a dead replica's cells now.
 
+With 6,000 tenants and 2,000 resizes/s in one cell, and the etcd leader killed too, the new leader had
+loaded after 0.6 s, yet the longest call took 0.87 s at the median and up to 1.01 s (9 kills). The oldest
+calls reach a new leader last, from the replica that learns of it at its next poll. Admitting the backlog
+in the order of first attempts gave 0.81 s and at most 0.88 s (7 kills).
+
 ## The generator
 
 | Distortion | Change |

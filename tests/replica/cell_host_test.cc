@@ -186,6 +186,28 @@ TEST_F(CellHostTest, AnotherReplicaTakesOverFromAStalledCellThread) {
   EXPECT_NE(follower.CallLeader(0), leader_id);
 }
 
+TEST_F(CellHostTest, AnswersABacklogInTheOrderOfItsFirstAttempts) {
+  TestReplica& leader = GetReplica(GetReplica(1).CallLeader(0));
+  std::vector<int64_t> answered_times;
+  std::atomic<int> answer_count = 0;
+  // On the cell's thread, so that it takes none of the requests before it has all.
+  asio::post(leader.cell_loops[0].io_context(), [&] {
+    for (const int64_t unix_ms : {2000, 3000, 1000}) {
+      proto::CellRequest request;
+      request.set_is_operator(true);
+      request.set_first_attempt_unix_ms(unix_ms);
+      request.mutable_get();
+      leader.host->GetCell(0).HandleRequest(request, [&, unix_ms](const proto::CellResponse&) {
+        answered_times.push_back(unix_ms);
+        ++answer_count;
+      });
+    }
+  });
+  EXPECT_TRUE(WaitUntil([&] { return answer_count == 3; }));
+  leader.Stop();
+  EXPECT_EQ(answered_times, (std::vector<int64_t>{1000, 2000, 3000}));
+}
+
 TEST_F(CellHostTest, RunsAForwardedRequestOnceHoweverOftenItIsSent) {
   CellRunner& cell = GetReplica(GetReplica(1).CallLeader(0)).host->GetCell(0);
   proto::CellRequest request;
