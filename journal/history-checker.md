@@ -92,6 +92,39 @@ seeds. Seeds 901 and 902 ran side by side, with a load average of 0.8 before and
 | 2e09875 | 901 | 22 of 22 | 2,864,805 | 166 | 1,384 ms | 998 ms | 821 ms |
 | 2e09875 | 902 | 22 of 22 | 2,837,968 | 175 | 1,259 ms | 1,000 ms | 831 ms |
 
+## Drains, the queue, quotas, cells and floods
+
+A third reader added seven scenarios while the allocator, its transport, the handover and the interpreter
+were rewritten. That reader also reviewed the corrections above: each only narrows an exemption.
+
+They found one defect, which was older than the rewrite. The fleet status showed a draining switch as
+empty while a move onto it was undecided, and the switch then held the only copy for 230 ms. An operator
+who restarts a switch when `capsule switch drain` returns would have lost that allocation. Since 07b3655
+the count includes such moves.
+
+The runs shared 8 cores with other tests, at a load average of 50 to 230.
+
+| Commit | Seed, load factor | Scenarios | Result |
+|---|---|---|---|
+| 27e3330 | 1001, 3 | The first 22 | 20 passed. Failover took 1,030 ms in `random` (inconclusive) and 1,312 ms in `cells_move_faults` (a violation) |
+| 546fca7 | 1002, 2 | Five new ones | Four passed, and `cells_drain_faults` found the defect above |
+| 546fca7 | 1003, 2 | `cluster_kill`, `all_allocators_down`, `move_faults`. Each node ran 74714ef until its restart | Passed |
+| 546fca7 | 1004, 2 | `move_faults`, `cells_random`, with about half of the nodes on 74714ef | Passed |
+| 751a940 | 1002, 2 | The seven new ones | Passed |
+| fcba86a | 1006, 3 | All 29 | Passed. Slowest `lost` notice 1,324 ms, `unreachable` 919 ms, failover 883 ms |
+
+In the 1,312 ms failover the new leader was elected after 470 ms, the allocators waited 669 ms for a CPU,
+and lists had taken up to 409 ms before the fault. One repeat on 8 reserved cores, at 479b040, took 516 ms.
+
+With every program built for ThreadSanitizer, at 751a940, no allocator or switch reported a race in three
+scenarios. The recorder reported 15; those inspected are the reference count of `absl::Status`, whose library
+is not instrumented. `cells_move_faults` timed out. `cells_drain_faults` missed time limits, and lost two
+epochs when one switch answered no control message for 1.5 s while it served capsules. The cause is unknown,
+and no ordinary build showed it. ThreadSanitizer takes the launcher's `clone` for a fork, so that build
+called `__clone` instead.
+
+No mutant has been run against the new checks, and `flood` does not assert that the switch isolated the flood.
+
 ## Not covered
 
 The load is tens of thousands of capsules a second, because every one is stored. Faults at peak rate and
