@@ -112,3 +112,25 @@ in the order of first attempts gave 0.81 s and at most 0.88 s (7 kills).
 | It read all 20,000 tenants every 50 ms, under a mutex that the RPC thread needs | It sums contiguous arrays |
 | Each shard of a run watched every tenant | A client watches the common prefix of the tenants that it uses |
 | 32 threads deleted the tenants, each waiting 0.3 s, and each deletion listed every cell twice | 512 concurrent calls, which share reads of the mirror. 2,000 tenants in 16 cells: 22.6 s to 2.5 s |
+
+## Where it stands
+
+One run each, on all 32 vCPUs of the VM that was also used for development. Its hypervisor withheld 2 to
+3.5% of the CPU time, and the switches needed about 30% more of it than on the idle VM above. No run had
+a wrong answer, and each held its rate.
+
+| Switches | Workload | Changes/s | Resize p99 |
+|---|---|---|---|
+| 48 | `small-tenants.toml` | 2,004 | 108 ms |
+| 200 | `switches-200.toml` | 397 | 105 ms |
+| 1,000 | `switches-1000.toml` cut to 48 s: the first 30 s | 2,002 | 118 ms |
+| | The 8 s after a rack dies. The last notice took 0.87 s | 2,009 | 137 ms |
+| | The 10 s after an allocator dies | 1,983 | 753 ms |
+
+So the target of 50 ms was met only in the short runs on the idle VM. Without data traffic, `control_bench`
+gives 15 and 17 ms for 6,000 tenants at 2,000 resizes/s.
+
+In `small-tenants.toml` the thread that runs the bus, the cell and the store client is 74% busy. Moving
+the bus off it left 58%, but p99 was 89 ms against 80 ms in runs of 20 s, so that was dropped. The
+generator's churn threads wait for their two cores three to four times as long as they run, which is
+the next thing to look at.
