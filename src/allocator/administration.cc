@@ -53,6 +53,25 @@ void Administration::Bootstrap() {
 }
 
 void Administration::ChangeSwitch(const std::string& key, const Request& request) {
+  const proto::SwitchRecord* current = state_.FindSwitch(request.spec().id());
+  if (request.action() == Request::ACTION_ADD && current != nullptr && current->draining()) {
+    pending_additions_.push_back({key, request, monitor_.probe_counter()});
+  } else {
+    ApplySwitchChange(key, request);
+  }
+}
+
+void Administration::ApplyPendingAdditions() {
+  for (PendingAddition& addition : std::exchange(pending_additions_, {})) {
+    if (monitor_.IsAwaitingAnswer(addition.request.spec().id(), addition.probe_counter + 1)) {
+      pending_additions_.push_back(std::move(addition));
+    } else {
+      ApplySwitchChange(addition.key, addition.request);
+    }
+  }
+}
+
+void Administration::ApplySwitchChange(const std::string& key, const Request& request) {
   const SwitchId switch_id = request.spec().id();
   const proto::SwitchRecord* current = state_.FindSwitch(switch_id);
   absl::StatusOr<proto::SwitchRecord> record = MakeInvalidArgument("the request has no action");
@@ -126,6 +145,7 @@ void Administration::Recover(const std::string& key) {
 }
 
 void Administration::Tick() {
+  ApplyPendingAdditions();
   if (!state_.cell().recovering() || std::ranges::any_of(state_.switches(), [](const auto& entry) {
         return entry.second.unfenced_generation() != 0;
       })) {

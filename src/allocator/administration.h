@@ -3,6 +3,7 @@
 #pragma once
 
 #include <string>
+#include <vector>
 
 #include "allocator/lifecycle.h"
 #include "allocator/switch_monitor.h"
@@ -18,6 +19,8 @@ class Administration {
   void Bootstrap();
 
   // These finish the request `key`, which has begun in the RequestLog.
+  // An operator ends a drain right after restarting the switch, when the leader may know only the
+  // old process. So that addition waits until the switch answers a later probe, or is silent.
   void ChangeSwitch(const std::string& key, const proto::ChangeSwitchRequest& request);
   // The ledger may lack anything that happened after the backup, so nothing on the switches can be
   // trusted. Every allocation gets a new epoch, and terms, sequences, IDs, epochs and revisions
@@ -25,10 +28,20 @@ class Administration {
   // counting.
   void Recover(const std::string& key);
 
-  // Ends a recovery once every switch has removed what it held.
+  // Applies the additions that waited, and ends a recovery once every switch has removed what it
+  // held.
   void Tick();
 
  private:
+  struct PendingAddition {
+    std::string key;
+    proto::ChangeSwitchRequest request;
+    // The monitor's, when the request arrived.
+    uint64_t probe_counter = 0;
+  };
+
+  void ApplySwitchChange(const std::string& key, const proto::ChangeSwitchRequest& request);
+  void ApplyPendingAdditions();
   absl::StatusOr<proto::SwitchRecord> PrepareAddition(const proto::SwitchSpec& spec) const;
   absl::Status CheckRemoval(const proto::SwitchRecord& record, bool force) const;
 
@@ -38,6 +51,7 @@ class Administration {
   RequestLog& requests_;
   SwitchMonitor& monitor_;
   Lifecycle& lifecycle_;
+  std::vector<PendingAddition> pending_additions_;
 };
 
 }  // namespace capsule::allocator

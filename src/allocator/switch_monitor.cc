@@ -156,6 +156,10 @@ bool SwitchMonitor::IsResponsive(SwitchId switch_id) const {
   return contact != contacts_.end() && IsResponsive(contact->second);
 }
 
+bool SwitchMonitor::IsAwaitingAnswer(SwitchId switch_id, uint64_t probe_counter) const {
+  return IsResponsive(switch_id) && contacts_.at(switch_id).probe_counter < probe_counter;
+}
+
 Duration SwitchMonitor::GetSilenceTimeout(const proto::SwitchRecord& record) {
   // The switch asks only one of its witness sets, and the leader cannot know which.
   const SwitchId switch_id = record.spec().id();

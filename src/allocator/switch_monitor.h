@@ -38,6 +38,12 @@ class SwitchMonitor {
   // The switch has answered this leader recently.
   bool IsResponsive(SwitchId switch_id) const;
 
+  // The switch is responsive, but has answered no probe from `probe_counter` on.
+  bool IsAwaitingAnswer(SwitchId switch_id, uint64_t probe_counter) const;
+
+  // Of the current round of probes.
+  uint64_t probe_counter() const { return probe_counter_; }
+
   // Most switches have been silent for so long that another replica might do better.
   bool IsIsolated() const;
 

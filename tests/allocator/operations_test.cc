@@ -38,6 +38,32 @@ TEST(OperationsTest, ADrainMovesEverythingIntactAndSurvivesAFailover) {
   fleet.ExpectConsistent();
 }
 
+// The steps of a rolling upgrade, with the restart at each offset from the leader's probes.
+TEST(OperationsTest, AMoveRightAfterADrainEndsReachesTheRestartedSwitch) {
+  for (Duration offset{}; offset < kHeartbeatInterval; offset += kTickInterval) {
+    RunningFleet fleet;
+    EXPECT_OK(GetStatus(fleet.Run(MakeSwitchChange(Change::ACTION_DRAIN, 1))));
+    const proto::Allocation allocation = fleet.Create(100);
+    fleet.Increment(allocation);
+    fleet.RunFor(offset);
+    fleet.KillSwitch(1);
+    fleet.RestartSwitch(1);
+    EXPECT_OK(GetStatus(fleet.Run(MakeSwitchChange(Change::ACTION_ADD, 1))));
+    ASSERT_OK(GetStatus(fleet.Run(MakeMove(allocation, 1))));
+    EXPECT_EQ(fleet.Increment(allocation, 1), 2);
+  }
+}
+
+TEST(OperationsTest, TheDrainOfADeadSwitchCanBeEnded) {
+  RunningFleet fleet;
+  fleet.Run(MakeSwitchChange(Change::ACTION_DRAIN, 1));
+  fleet.KillSwitch(1);
+  const proto::CellResponse response = fleet.Run(MakeSwitchChange(Change::ACTION_ADD, 1));
+  EXPECT_OK(GetStatus(response));
+  EXPECT_FALSE(response.switch_status().draining());
+  EXPECT_NE(fleet.Create(100).switch_id(), 1);
+}
+
 TEST(OperationsTest, ABlockedDrainSaysWhy) {
   RunningFleet fleet;
   fleet.CreateInRack(0, 100);
