@@ -53,18 +53,17 @@ void Channel::Impl::Fail(uint32_t slot_index, Outcome outcome) {
     return;
   }
   CapsuleSlot& slot = slots_[slot_index];
-  Word switch_address = 0;
-  if (slot.timer_group != CapsuleSlot::kParked) [[likely]] {
-    switch_address = timers_.GetGroup(slot.timer_group).send.destination->packed_address;
-  } else {
-    switch_address = slot.route->GetUsableAddress();
-  }
+  bool is_from_switch = false;
   if (WasExecuted(header.status) && slot.progress.attempt_count == 1 &&
       slot.timer_group != CapsuleSlot::kParked) [[likely]] {
     const client::SendRecord send = timers_.GetGroup(slot.timer_group).send;
+    is_from_switch = source == send.destination->packed_address;
     send.destination->resend_limiter.RecordAnswer(send.time);
     timers_.Remove(std::exchange(slot.timer_group, CapsuleSlot::kNotWaiting));
-  } else if (!HandleUnusualReply(slot_index, *reply.header, reply.GetMovedAddress(), source)) {
+  } else if (HandleUnusualReply(slot_index, *reply.header, reply.GetMovedAddress(), source)) {
+    // An earlier attempt may have gone to a switch that the allocation has left.
+    is_from_switch = destinations_.Contains(source);
+  } else {
     return;
   }
   if (!parked_.IsEmpty()) [[unlikely]] {
@@ -72,7 +71,7 @@ void Channel::Impl::Fail(uint32_t slot_index, Outcome outcome) {
   }
   Completion& completion = AddCompletion(slot_index, slot);
   completion.outcome = header.status >= ReplyStatus::kIndexOutOfRange ? Outcome::kFaulted
-                       : source == switch_address                     ? Outcome::kReplied
+                       : is_from_switch                               ? Outcome::kReplied
                                                                       : Outcome::kEndpointReplied;
   completion.status = header.status;
   completion.instruction_index = header.instruction_index;

@@ -59,6 +59,8 @@ class DestinationTable {
     return *cached;
   }
 
+  bool Contains(Word packed_address) const { return entries_.contains(packed_address); }
+
  private:
   static constexpr int kCacheBits = 7;
 

@@ -177,6 +177,24 @@ TEST_F(ChannelTest, OnlyIdempotentCapsulesAreResentAfterSilence) {
   EXPECT_GT(source.Receive().size(), 1);
 }
 
+TEST_F(ChannelTest, LateReplyOfAMovesSourceIsNotTakenForAnEndpointsReply) {
+  Reopen({.timeout = 60s, .retry_interval = 200ms});
+  const ReceivedRequest first_attempt = SubmitAndReceive(1, /*idempotent=*/true);
+  source.Redirect(source.ReceiveOne(*channel), destination);
+  destination.ReceiveOne(*channel);
+  source.Reply(first_attempt, ReplyStatus::kOk);
+  EXPECT_EQ(AwaitCompletion(*channel).outcome, Outcome::kReplied);
+}
+
+TEST_F(ChannelTest, EndpointsReplyToAResentCapsuleIsNotTakenForASwitchsReply) {
+  Reopen({.timeout = 60s, .retry_interval = 200ms});
+  const ReceivedRequest first_attempt = SubmitAndReceive(1, /*idempotent=*/true);
+  source.ReceiveOne(*channel);
+  ScriptedSwitch endpoint;
+  endpoint.Reply(first_attempt, ReplyStatus::kOk);
+  EXPECT_EQ(AwaitCompletion(*channel).outcome, Outcome::kEndpointReplied);
+}
+
 TEST_F(ChannelTest, RefusalAfterAnUnansweredAttemptIsAnUnknownOutcome) {
   Reopen({.timeout = 60s, .retry_interval = 200ms});
   SubmitAndReceive(1, /*idempotent=*/true);
