@@ -18,9 +18,11 @@ Tenant& ToTenant(uint64_t address) {
 
 [[gnu::noinline]] void ReportWrongAnswer(RunState& state, const Tenant& tenant,
                                          const Completion& completion, const char* error) {
-  state.wrong_answers.Add(fmt::format("allocation {:#x}, epoch {}, version {}: {}",
-                                      tenant.allocation_id, tenant.epoch, completion.version,
-                                      error));
+  state.wrong_answers.Add(fmt::format(
+      "allocation {:#x}, epoch {}, version {}: {} (outcome {}, status {}, {} results, {} attempts)",
+      tenant.allocation_id, tenant.epoch, completion.version, error,
+      GetOutcomeName(completion.outcome), GetReplyStatusName(completion.status),
+      completion.results.size(), completion.attempt_count));
 }
 
 }  // namespace
