@@ -12,6 +12,10 @@ Mbit/s for each host. A lightly loaded capsule took about 2 ms, and processor sp
 factor of 2 between hosts. Latency and throughput here describe that network more than the switch. Its
 value was that it is slow: every defect below had passed the tests on loopback.
 
+There were two series of runs. The first led to build `74714ef`. The second, on new hosts with 8 vCPUs for
+the allocators and the load, repeated it after the RPC transport, the allocator's threads, the move
+handover and the client's channel had been replaced.
+
 ## Defects that loopback hid
 
 | Symptom | Cause | Change | Result |
@@ -23,11 +27,14 @@ value was that it is slow: every defect below had passed the tests on loopback.
 | A create that was retried across an upgrade failed and leaked its allocation | The two builds computed the stored digest of a request differently | A test pins the digest | Not measured again |
 | With 1,008 switches, leaders stepped down 199 times for silent switches | The message bus read one datagram in each turn of a busy event loop | See [message-bus.md](message-bus.md) | 0 |
 | An allocator stayed at 100% minutes after the last client had left | A replica resent each call every 300 ms, and the leader ran every copy of a list | Resends back off, late copies are ignored, lists are shared | With the previous row: resize p99 from 24 s to between 0.35 and 1.6 s |
+| Second series: 2 of 338 moves in a rolling upgrade failed with "the destination switch failed" | `capsule switch add` ended the drain 70 to 100 ms before the leader's next probe revealed the restart. The leader chose the empty switch, and addressed its dead process | The drain ends only after the switch answers a later probe, or falls silent | A test with a simulated clock fails without the change. 0 of 314 moves failed in the next upgrade, but one upgrade without the change also had none |
 
-Three of these are one mistake: a fixed resend timer above a reliable stream. When the stream is merely
+Three of those of the first series are one mistake: a fixed resend timer above a reliable stream. When the stream is merely
 slow, each resend makes it slower.
 
 ## Rolling upgrade
+
+### First series
 
 Between two builds, under 480,000 capsules/s from 4 load hosts: the allocators 5 s apart, then a switch
 every 2.5 s (drain, restart, add). All 69.6 M capsules got a correct answer and no tenant got a loss notice. A drain
@@ -39,18 +46,88 @@ and changed nothing.
 A first attempt used 12 load hosts, which confines each tenant to 4 switches, and overlapping drains. It
 lost nothing either, but 8 drains stalled.
 
+### Second series
+
+The same procedure three times on one fleet, now with [drains that make room](drains.md), under 1.44 M
+capsules/s and 40 changes/s from 4 load hosts. Every capsule got a correct answer, no tenant got a loss
+notice, no create failed, and after the tenants were deleted `capsule verify` counted 0 blocks.
+
+| From, to | Clients | Capsules | Drains finished | Drain, median and longest | Failed changes | Resize p99 in the first 20 s, worst host |
+|---|---|---|---|---|---|---|
+| `74714ef`, `b76efc5` | `74714ef` | 223 M | 48 | 0.30, 0.53 s | 2 of 6,259, the moves above | 184 ms |
+| `b76efc5`, `40630af` | `40630af` | 209 M | 48 | 0.29, 0.62 s | 0 of 5,889 | 197 ms |
+| `40630af`, `2dded00` | `2dded00` | 209 M | 48 | 0.41, 0.61 s | 0 of 5,889 | 281 ms |
+
+The first row crosses all of the replacements named above. The allocators restart in the first 20 s, and
+each was ready 1.9 to 3.5 s after its SIGTERM. The last row has the fix, with which the restart and the
+addition of a switch took up to 0.28 s instead of 0.14 s.
+
+The other options for that defect were to tell operators to wait after a restart, for which `capsule
+status` shows nothing, and to acknowledge the addition at once but place nothing on the switch until it
+answers, which would refuse a create that follows the addition and fits only there.
+
 ## Faults
 
-`docs/performance.md` has the last of three runs of the same faults. None had a wrong answer, and only
+The first series ran the same faults three times. No run had a wrong answer, and only
 switches with a fault lost their contents. When the leader was cut off together with a switch, the
 notice took 1.49 s in the first run and 0.99 s in the last, in which a new leader uses the silence that
 the witnesses have already measured.
+
+The second series ran them twice, at 1.44 M capsules/s, again with no wrong answer and no healthy switch
+declared down. Times run from the start of the fault command, which itself took up to 0.9 s and usually 0.3 s.
+
+| Last loss notice | First series, last run | `40630af` | `2dded00` |
+|---|---|---|---|
+| A switch loses power | 0.71 s | 0.70 s | 0.76 s |
+| A switch is paused for 3 s | 0.73 s | 0.71 s | 0.79 s |
+| A switch is cut off from all nodes, but not from clients | 0.91 s | 0.88 s | 0.95 s |
+| A rack is cut off in the same way | 0.93 s | 0.94 s | 0.91 s |
+| The leader is cut off from everything | | None. Resize p99 0.67 s on the worst host | |
+| The leader and a switch are cut off together | 0.99 s, new leader after 0.69 s | | 0.97 s, new leader after 0.77 s |
+| The allocators do not hear a switch for 4 s | None | None | None |
+| All allocators lose power: a leader, after the processes start | 2.4 s | 2.4 s | 2.4 s |
+| All nodes lose power: the last notice, after the processes start | 3.0 s | | 3.1 s |
+
+The cheaper leases changed nothing here, as intended: the timeouts decide these times. With
+`--external-faults` the benchmark does not check that every affected tenant gets a notice, so the counts were
+compared by hand. They equal the leader's count of lost allocations for 7 of 8 faults of switches whose log
+survived, with 11 of 12 for the other, and are 657 of 693 after the loss of all power. A tenant that is
+being created or deleted gets no notice, and about 60 deletions were waiting for that outage to end. The
+[history check](../docs/guarantees.md#history-check) tests this promise for each tenant, on one machine.
+
+### Packet loss during moves
+
+40 moves/s and no other change, on `40630af`. With loss, each host dropped 1% of the packets that it sent.
+
+| Loss | Moves completed, failed | Pause p50, median host | Pause p99, worst host | Capsule p99, median host | Capsules without an answer |
+|---|---|---|---|---|---|
+| None | 576, 0 | 1.7 ms | 6.1 ms | 6.0 ms | 0 |
+| 1% | 787, 0 | 1.8 ms | 7.5 ms | 51 ms | 1.0% |
+
+There was no wrong answer and no loss notice. Each host made about 65 moves, so its p99 is close to its maximum.
 
 ## Throughput
 
 The first sweep, on load hosts with 4 vCPUs and the default thread count, queued for hundreds of
 milliseconds at 4.8 M capsules/s, yet delivered 10.8 M/s when offered 14.4 M/s. So the limit was the
 generator, not the switches. With 8 vCPUs and 3 threads, p99 at 4.8 M/s was 12 ms.
+
+The second series ran both builds on the same hosts, with the same seed, for 15 s at each rate, once.
+Latencies are in milliseconds, for the median and the worst of the 12 load hosts.
+
+| Scheduled/s | Build | Verified/s | Not answered | p50 | p99 | Resize p50 | Resize p99 |
+|---|---|---|---|---|---|---|---|
+| 1.44 M | `74714ef` | 1.44 M | 0 | 2.5, 7.7 | 8.8, 25 | 22, 27 | 33, 69 |
+| | `40630af` | 1.44 M | 0 | 2.4, 5.2 | 6.5, 16 | 14, 17 | 23, 62 |
+| 9.6 M | `74714ef` | 9.59 M | 0.10% | 3.6, 17 | 20, 106 | 25, 30 | 52, 96 |
+| | `40630af` | 9.59 M | 0.06% | 2.7, 7.7 | 21, 88 | 14, 18 | 25, 45 |
+| 14.4 M | `74714ef` | 13.74 M | 2.4%, and 2.2% not sent | 5.1, 895 | 127, 1,141 | 27, 50 | 100, 468 |
+| | `40630af` | 14.17 M | 1.6% | 3.7, 26 | 47, 224 | 17, 39 | 38, 1,267 |
+
+The new generator offers the whole load on every host, where the old one fell to 85%. The loss at 14.4 M/s
+is 3.7 to 6.3% on three load hosts and at most 0.5% on eight, and those three also lost most with the old
+build, which points to their tunnels. A resize takes 8 to 11 ms less. It also depends on where the leaders
+are: its median on the new builds was 14 ms before the allocators lost power, and 21 ms in the upgrade after it.
 
 ## 1,008 switches
 
@@ -69,8 +146,27 @@ Each row is one run, on different hosts, and includes the other commits of its t
 on, 21 switches were killed 10 s before the allocator, and the load generator was changed to skip
 deleting its tenants. No run that gave a report had a wrong answer, and none declared a healthy switch down.
 
-The target of 50 ms is missed. All three event loops stayed at 100% in every run, and a profile shows no
+That missed the target of 50 ms. All three event loops stayed at 100% in every run, and a profile shows no
 single cause: before the last two rows, starting gRPC operations took 20%, `malloc` 11%, and the cells'
 ticks 7%. One load host alone did worse, about 400 changes/s, because all of its calls went to one
-replica. The client has since learned to spread them, which was not measured here. What remains to try is
-an event loop for each cell, or five allocators.
+replica. The client has since learned to spread them, which was not measured here.
+
+The second series ran `switches-1000.toml` once on `2dded00`, with the
+[threaded allocator](allocator-scale.md), and with each load host watching only its own tenants.
+
+| | First series, last build | `2dded00` |
+|---|---|---|
+| Changes completed each second, of 2,000 | About 1,630 | 1,994 |
+| Resize p99 before an allocator is killed | 0.35 to 3.0 s | 105 to 123 ms, with a median of 45 ms |
+| Resize p99 around the kill | 11 to 15 s | 0.77 to 1.25 s |
+| New leaders of its 6 cells, from the start of the command | 0.65 to 1.2 s, then further takeovers | 0.92 to 1.26 s, and none until its restart |
+| Last loss notice when a host's 21 switches fail | 1.05 s | 0.93 s |
+
+All 12 load hosts exited with 0, and only the 21 switches were declared down. The targets of 50 ms and 1 s
+are still missed on this network, where an unloaded resize already takes 14 ms. The remaining time was not
+profiled.
+
+One weakness remains. About 3 s after the killed allocator restarted, its cells were handed back. Each handover
+took 0.55 to 1.2 s, and the previous leader took 3 of the 6 cells again in that time and had to repeat it.
+Resize p99 in those 10 s was 0.26 to 0.89 s. The likely cause, not confirmed, is that the restarted etcd
+member still lagged.

@@ -1,6 +1,6 @@
 # Soak: does memory grow under churn?
 
-## The 30-minute run
+## The first 30-minute run
 
 `bench/workloads/soak.toml` (48 switches, 700 tenants, 40 changes/s) at 3,000 capsules/s per switch,
 on a machine that builds kept at a load average of 30 to 170. It made 71,734 changes and verified
@@ -32,3 +32,66 @@ A switch ends at 30.3 MiB, against 29.9 MiB in the long run, so its size does no
 changes. The last 23,000 changes added 0.1 MiB to each switch and 0.3 MiB to each allocator. A leak
 smaller than about 20 bytes per change on a switch would not show in either run. etcd moves between 590
 and 775 MiB for three members with its snapshots and compactions.
+
+## Two runs on idle machines
+
+Build `40630af`, after the RPC transport, the allocator's threads and the client's channel had been
+replaced. Each run had a virtual machine with 8 vCPUs to itself, and was sampled every minute.
+
+### `soak.toml` unchanged
+
+It exited with 0. All of the load was offered, and all 2,592 M capsules (1.44 M/s) got a correct answer.
+There were 71,732 changes, no failed request and no loss notice, and the closing comparison found no leaked block.
+
+| Minute | 3 | 9 | 12 | 18 | 21 | 24 | 27 | 30 |
+|---|---|---|---|---|---|---|---|---|
+| Allocations | 728 | 660 | 733 | 815 | 790 | 809 | 899 | 902 |
+| Requested words, millions | 45 | 39 | 47 | 53 | 50 | 46 | 52 | 54 |
+| 48 switches, resident MiB | 1,442 | 1,457 | 1,465 | 1,494 | 1,490 | 1,489 | 1,495 | 1,507 |
+| 3 allocators | 96 | 103 | 107 | 109 | 109 | 109 | 110 | 111 |
+| 3 etcd members | 423 | 417 | 423 | 448 | 433 | 414 | 442 | 464 |
+| One member's database file, MiB | 10.2 | 15.3 | 17.5 | 18.9 | 18.9 | 18.9 | 18.9 | 18.9 |
+| Keys in the store | 2,761 | 4,885 | 5,625 | 5,792 | 5,779 | 5,802 | 5,952 | 5,985 |
+
+The log of request results is full after 11 minutes. From then on the keys and the allocators follow the
+population. From minute 18 to 30 a switch gained 0.27 MiB, while the population grew by 11%.
+
+### Ten times the churn
+
+The same file at 400 changes/s and a third of the packet rate made 717,727 changes. Its population rose
+and fell again, which the other runs lacked.
+
+| Minute | 3 | 9 | 12 | 15 | 21 | 24 | 27 | 30 |
+|---|---|---|---|---|---|---|---|---|
+| Allocations | 742 | 630 | 829 | 932 | 1,094 | 892 | 703 | 533 |
+| 48 switches, resident MiB | 1,662 | 1,651 | 1,674 | 1,822 | 1,986 | 1,996 | 1,930 | 1,892 |
+| 3 allocators | 105 | 106 | 107 | 110 | 111 | 111 | 111 | 110 |
+| 3 etcd members | 1,378 | 1,250 | 1,311 | 1,102 | 1,209 | 1,188 | 1,184 | 1,137 |
+| One member's database file, MiB | 55 | 55 | 55 | 59 | 59 | 60 | 60 | 60 |
+
+The switches did not grow during the 144,000 changes from minute 3 to 9, nor during the last 216,000, so
+their size does not follow the number of changes. It rose by 7 MiB a switch while the fleet was about 90%
+full, and only 2 MiB of that had been returned at the end. The heap was not profiled.
+
+Two things do grow. The audit log is rotated at 64 MiB and keeps four old files. The benchmark's own
+process gained about 0.9 KiB for each tenant that left, which fits the records that it keeps for its report.
+
+### One read was answered with an error
+
+The run at 400 changes/s exited with 1: one of 864 M capsules, a cache read, "faulted or has a malformed
+reply". So `Cache::ParseRead` returned an error, not a wrong value. The fleet was at its fullest, and the
+audit log shows three shrinks, a growth and a change of endpoints of that allocation in those seconds.
+The message did not record the outcome or the status. It does now.
+
+Reading the client found one defect that gives exactly this error. A reply counted as an endpoint's unless it
+came from the switch of the capsule's latest attempt. If a read is resent to the destination of a move and
+the source's hit for the first attempt then arrives, the hit is parsed as an origin's reply. A test with
+scripted switches shows it, and a reply now counts as a switch's if the channel has ever sent to its address.
+
+It is not proven that this defect was the cause. These runs of the uncorrected client tried to reproduce it:
+
+| Run, caches only | Changes | Capsules | Such errors |
+|---|---|---|---|
+| Resizes in place, at 20 times the rate for each tenant | 50,036 | 80 M | 0 |
+| All kinds of change, 79% full | 48,551 | 80 M | 0 |
+| Moves, with 12 busy loops on the same 4 cores | 20,020 | 28 M | 0 |
