@@ -22,7 +22,7 @@ struct ProcessOptions {
   // "NAME=value" entries that take precedence over the inherited environment.
   std::vector<std::string> environment;
   // Empty: that of this process. The program is found before the directory changes.
-  std::filesystem::path working_directory;
+  std::filesystem::path working_directory = {};
   // The child leads a new process group, and signals go to its descendants too.
   bool new_process_group = false;
   // A descriptor of the network namespace to run in. Negative: that of this process.
