@@ -103,6 +103,7 @@ TEST(RetryWindowTest, StoredResultsAreBoundedWithinTheWindowToo) {
   fleet.RunChange(create);
   FillResultPages(fleet, 17'000);
   EXPECT_EQ(fleet.store.CountKeys(GetCellPrefix(0) + "results/"), 16'384);
+  EXPECT_LT(fleet.store.CountBytes(), size_t{32} << 20);
   EXPECT_THAT(fleet.Run(create), FailsWith(StatusCode::kUnknown, "may have run"));
   EXPECT_LT(fleet.now() - start_time, kRetryWindow);
 }
