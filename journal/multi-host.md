@@ -105,6 +105,7 @@ being created or deleted gets no notice, and about 60 deletions were waiting for
 | 1% | 787, 0 | 1.8 ms | 7.5 ms | 51 ms | 1.0% |
 
 There was no wrong answer and no loss notice. Each host made about 65 moves, so its p99 is close to its maximum.
+Between hosts the reported pause is [an upper bound](../docs/memory.md#moves).
 
 ## Throughput
 
@@ -126,8 +127,8 @@ Latencies are in milliseconds, for the median and the worst of the 12 load hosts
 
 The new generator offers the whole load on every host, where the old one fell to 85%. The loss at 14.4 M/s
 is 3.7 to 6.3% on three load hosts and at most 0.5% on eight, and those three also lost most with the old
-build, which points to their tunnels. A resize takes 8 to 11 ms less. It also depends on where the leaders
-are: its median on the new builds was 14 ms before the allocators lost power, and 21 ms in the upgrade after it.
+build, which points to their tunnels. A resize takes 8 to 11 ms less. Its median varied between later runs,
+from 14 to 21 ms, perhaps with the hosts of the cell's leader and of etcd's.
 
 ## 1,008 switches
 

@@ -88,10 +88,28 @@ came from the switch of the capsule's latest attempt. If a read is resent to the
 the source's hit for the first attempt then arrives, the hit is parsed as an origin's reply. A test with
 scripted switches shows it, and a reply now counts as a switch's if the channel has ever sent to its address.
 
-It is not proven that this defect was the cause. These runs of the uncorrected client tried to reproduce it:
+The first three attempts to reproduce it with real processes failed, because a switch's replies arrive in
+order unless a thread is descheduled while it holds some. The fourth sent one capsule in each datagram, which
+starts the switch's [overflow threads](../docs/data-plane.md).
 
-| Run, caches only | Changes | Capsules | Such errors |
+| Run, caches only | Client | Changes | Such errors |
 |---|---|---|---|
-| Resizes in place, at 20 times the rate for each tenant | 50,036 | 80 M | 0 |
-| All kinds of change, 79% full | 48,551 | 80 M | 0 |
-| Moves, with 12 busy loops on the same 4 cores | 20,020 | 28 M | 0 |
+| Resizes in place, at 20 times the rate for each tenant | Uncorrected | 50,036 | 0 |
+| All kinds of change, 79% full | Uncorrected | 48,551 | 0 |
+| Moves, with 12 busy loops on the same 4 cores | Uncorrected | 20,020 | 0 |
+| Moves, `max_batch = 1`, 8 or 16 busy loops on the same 4 cores, 4 runs of 140 s | Uncorrected | 41,903 | 143, in every run |
+| The same | Corrected | 41,579 | 0 |
+
+Every error that the reports described had the outcome `endpoint_replied`. The defect was in `74714ef` too. That it also caused the soak's one error is
+an inference from the identical message. The 30-minute runs were not repeated with the correction. The
+workload that reproduces it, whose starved generator offers under 99% of the load:
+
+```toml
+name = "moves-overloaded"
+duration_s = 140
+fleet = { switches = 4 }
+tenants = { count = 12, target_utilization = 0.03, mix = { cache = 1 } }
+traffic = { rate_per_switch = 10000, max_batch = 1, key_count = 1000 }
+churn = { rate = 300, interleave = false, mix = { move = 1 } }
+generator = { threads = 4, dedicate_cores = false, separate_control_cores = false }
+```
