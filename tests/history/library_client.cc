@@ -42,12 +42,17 @@ void ParseCacheResult(const Completion& completion, Capsule& capsule) {
     return;
   }
   const absl::StatusOr<services::CacheRead> read = Cache::ParseRead(completion);
+  // No write has this value, so the checker reports a malformed reply or a non-numeric value.
+  constexpr Word kInvalidValue = ~Word{0};
+  if (completion.IsOk() && IsInternal(read.status())) {
+    capsule.words = {kInvalidValue};
+    return;
+  }
   if (!read.ok()) {
     capsule.effect = Effect::kUnknown;
     return;
   }
-  // No write has the value that remains when the text is not a number.
-  capsule.words = {read->value ? ~Word{0} : 0};
+  capsule.words = {read->value ? kInvalidValue : 0};
   if (read->value) std::from_chars(read->value->begin(), read->value->end(), capsule.words[0]);
 }
 
