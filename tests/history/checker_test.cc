@@ -9,9 +9,11 @@
 namespace capsule::history {
 namespace {
 
+using testing::Contains;
 using testing::ElementsAre;
 using testing::HasSubstr;
 using testing::IsEmpty;
+using testing::Not;
 
 TEST_F(CheckerTest, AcceptsTheValidHistory) {
   AddSnapshot(300, 2);
@@ -184,6 +186,30 @@ TEST_F(CheckerTest, AcceptsTheRecordOfARefusedCreateOnlyUntilTheRefusal) {
   history.listings[0].records.back().state = "installing";
   create.completed = 4'999'000;
   EXPECT_THAT(GetFailedChecks(), ElementsAre("idempotence"));
+}
+
+TEST_F(CheckerTest, AcceptsTheRecordOfACreateThatAnotherCellGrantedOnlyIfItsSwitchFailed) {
+  Call& create = AddCall(CallKind::kCreate, 5000);
+  create.name = "retried";
+  create.allocation = 0;
+  create.result.allocation = uint64_t{1} << 48;
+  history.faults.push_back({"kill", true, 3, 4'900'000, 4'901'000, 6'000'000, 6'100'000});
+  Record& record = history.listings[0].records.emplace_back(
+      Record{.allocation = kAllocation + 1, .name = "retried", .state = "installing"});
+  const auto is_rejected = Contains("idempotence");
+  record.switch_id = 3;
+  EXPECT_THAT(GetFailedChecks(), Not(is_rejected));
+  record.switch_id = 2;
+  EXPECT_THAT(GetFailedChecks(), is_rejected);
+  record.switch_id = 3;
+  record.state = "serving";
+  EXPECT_THAT(GetFailedChecks(), is_rejected);
+  record.state = "installing";
+  create.result.allocation = kAllocation + 2;
+  EXPECT_THAT(GetFailedChecks(), is_rejected);
+  create.result.allocation = uint64_t{1} << 48;
+  create.completed = 4'999'000;
+  EXPECT_THAT(GetFailedChecks(), is_rejected);
 }
 
 TEST_F(CheckerTest, RejectsARepeatWithAnotherResult) {
