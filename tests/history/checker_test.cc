@@ -191,7 +191,7 @@ TEST_F(CheckerTest, AcceptsTheRecordOfARefusedCreateOnlyUntilTheRefusal) {
 TEST_F(CheckerTest, AcceptsTheRecordOfACreateThatAnotherCellGrantedOnlyIfItsSwitchFailed) {
   Call& create = AddCall(CallKind::kCreate, 5000);
   create.name = "retried";
-  create.allocation = 0;
+  create.row_counts = {kRowCount, kRowCount};
   create.result.allocation = uint64_t{1} << 48;
   history.faults.push_back({"kill", true, 3, 4'900'000, 4'901'000, 6'000'000, 6'100'000});
   Record& record = history.listings[0].records.emplace_back(
