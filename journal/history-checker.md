@@ -125,6 +125,22 @@ called `__clone` instead.
 
 No mutant has been run against the new checks, and `flood` does not assert that the switch isolated the flood.
 
+## Repeated after the scaling work
+
+`tests/history/run --seeds N --load-factor 3` on 8 cores, while the other 24 ran the tests. No run was repeated.
+
+| Commit | Seed | Scenarios passed | Register operations | Lost epochs | Slowest `lost` notice | Slowest `unreachable` | Slowest failover |
+|---|---|---|---|---|---|---|---|
+| 2dded00 | 1007 | 28 of 29 | 4,187,887 | 220 | 1,411 ms | 1,001 ms | 855 ms |
+| 534e2af | 1008 | 29 of 29 | 4,073,570 | 245 | 1,399 ms | 999 ms | 836 ms |
+
+Simulator seeds 9000 to 9499 and the four Spin models passed at e54f4cc. Both changes below are to the check.
+
+| Finding | Cause | Change |
+|---|---|---|
+| "No create returned" a listed allocation, in `cells_drain_random` with seed 1007 | The create's switch was paused during the install. Its cell was being drained and refused it, and the next cell granted it under a new ID. The first record never served, and was gone when the call returned. The exemption covered only a call that every cell refused | It also covers a grant by another cell, if the record is lost or its own switch was faulty. The kept history passes with it. The manual now describes this case |
+| A soak test, not this check, found that a late cache hit from the source of a move became an internal error | A cache read that failed to parse was recorded as an unknown outcome | It is a `cache` violation. A mutant that misclassifies about one reply in 1,000 gave 4 in `no_fault` |
+
 ## Not covered
 
 The load is tens of thousands of capsules a second, because every one is stored. Faults at peak rate and
