@@ -15,6 +15,7 @@
 #include "dataplane/flood_queues.h"
 #include "dataplane/io_threads.h"
 #include "dataplane/job_queue.h"
+#include "dataplane/polling_policy.h"
 
 namespace capsule::dataplane {
 namespace {
@@ -26,6 +27,7 @@ constexpr Duration kMaxJobTimePerRound = std::chrono::microseconds(120);
 // Yielding forfeits the rest of a time slice, so with the default one any other thread on a polling
 // switch's core would run for 3 ms in each turn. See journal/bystanders.md.
 constexpr Duration kPollingTimeSlice = std::chrono::microseconds(200);
+constexpr Duration kDefaultTimeSlice = Duration::zero();
 // A turn of the loop proves progress for this long, and for the second time if the thread has since
 // slept with nothing to do.
 constexpr Duration kProgressLifetime = std::chrono::milliseconds(10);
@@ -69,7 +71,7 @@ class PacketThread::Loop {
         flood_threads_({"flood", options.flood_thread_count, /*has_low_priority=*/true,
                         flood_queues_, *socket_, lease_deadline_, wakeup_}),
         can_isolate_floods_(options.flood_thread_count > 0),
-        busy_poll_duration_(options.busy_poll_duration) {
+        polling_policy_(options.busy_poll_duration) {
     pipeline_.memory().MakeResident();
     thread_ = std::thread([this] { Run(); });
   }
@@ -87,7 +89,6 @@ class PacketThread::Loop {
 
   void Run() {
     pthread_setname_np(pthread_self(), "packet");
-    if (busy_poll_duration_ > Duration::zero()) SetTimeSlice(kPollingTimeSlice);
     const wire::ReceiveBuffer& input = batch_.input();
     while (!is_stopping_.load(std::memory_order_relaxed)) {
       ProcessOwnBatch();
@@ -97,14 +98,24 @@ class PacketThread::Loop {
       RunJobs();
       const TimePoint now = Clock::now();
       turn_time_.store(now, std::memory_order_relaxed);
-      if (!input.IsEmpty()) busy_poll_deadline_ = now + busy_poll_duration_;
-      if (now < busy_poll_deadline_) {
+      UpdatePollingPolicy(now);
+      if (polling_policy_.ShouldPoll(now)) {
         // Polling switches share cores, so neither a backlog nor a job keeps this one.
         std::this_thread::yield();
+        polling_policy_.RecordYield(now, Clock::now());
       } else if (!input.IsFull() && running_jobs_.empty()) {
         WaitForWork();
       }
     }
+  }
+
+  void UpdatePollingPolicy(TimePoint now) {
+    const uint64_t executed_count = pipeline_.counters().executed;
+    polling_policy_.RecordTurn(now,
+                               executed_count - std::exchange(executed_count_, executed_count));
+    if (has_polling_time_slice_ == polling_policy_.is_enabled()) return;
+    has_polling_time_slice_ = polling_policy_.is_enabled();
+    SetTimeSlice(has_polling_time_slice_ ? kPollingTimeSlice : kDefaultTimeSlice);
   }
 
   void ProcessOwnBatch() {
@@ -187,8 +198,10 @@ class PacketThread::Loop {
   const bool can_isolate_floods_;
   JobList running_jobs_;
   Duration job_time_per_round_ = kMinJobTimePerRound;
-  Duration busy_poll_duration_;
-  TimePoint busy_poll_deadline_;
+  PollingPolicy polling_policy_;
+  // As of the previous turn.
+  uint64_t executed_count_ = 0;
+  bool has_polling_time_slice_ = false;
 
   // The control thread's.
   JobList returned_jobs_;

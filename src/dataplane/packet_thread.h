@@ -1,8 +1,8 @@
 // The thread that owns a switch's pipeline and data socket.
 //
-// It alternates between one batch of datagrams and a few slices of jobs, and sleeps when it has
-// neither. It allocates nothing and never waits for the control thread, which calls the methods
-// below.
+// It alternates between one batch of datagrams and a few slices of jobs, and polls or sleeps
+// when it has neither. It allocates nothing and never waits for the control thread, which calls the
+// methods below.
 //
 // The kernel costs about 7 us per unbatched capsule, far more than the pipeline. So when such
 // traffic backs up, overflow threads share the receiving and sending. A sender that dominates the
@@ -29,11 +29,9 @@ class PacketThread {
     uint32_t overflow_thread_count = 5;
     // With 0, heavy senders stay in the shared queue.
     uint32_t flood_thread_count = 6;
-    // After a batch the thread polls for this long, yielding its core, before it sleeps. In a
-    // virtual machine that saves about 12 us in each local sender and 50 us of latency. It is off
-    // because it fills the core at any steady rate. Turn it on for cores that only switches use.
-    // See journal/whole-machine-throughput.md.
-    Duration busy_poll_duration{0};
+    // Under load, the thread polls for this long after each batch, yielding its core, before it
+    // sleeps. PollingPolicy defines that load. With 0 it always sleeps.
+    Duration busy_poll_duration = std::chrono::milliseconds(1);
   };
 
   // Binds the socket and starts the thread, without a lease.

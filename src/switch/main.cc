@@ -50,10 +50,12 @@ int main(int argc, char** argv) {
   capsule::control::SwitchNode::Options options;
   app.add_option("--fleet", fleet_path, "The fleet file")->required();
   app.add_option("--id", options.switch_id, "This switch's ID in the fleet file")->required();
-  uint32_t busy_poll_us = 0;
-  app.add_option("--busy-poll-us", busy_poll_us,
-                 "Poll for this long after each batch instead of sleeping. Lowers latency and "
-                 "raises CPU use")
+  uint32_t busy_poll_us = options.packet_thread.busy_poll_duration / std::chrono::microseconds(1);
+  app.add_option(
+         "--busy-poll-us", busy_poll_us,
+         "Above 50,000 capsules/s, poll for this long after each batch instead of sleeping. "
+         "0 saves CPU time and raises latency")
+      ->capture_default_str()
       ->check(CLI::Range(0, 50'000));
   CLI11_PARSE(app, argc, argv);
   options.packet_thread.busy_poll_duration = std::chrono::microseconds(busy_poll_us);
