@@ -18,6 +18,8 @@ constexpr Duration kSynchronizationTimeout = seconds(2);
 constexpr Duration kListTimeout = seconds(30);
 constexpr Duration kTombstoneLifetime = seconds(10);
 constexpr size_t kMaxPendingChanges = 8192;
+// An update that waits for the watcher does not count toward kMaxPendingChanges, so it is bounded.
+constexpr size_t kMaxChangesPerUpdate = 1024;
 // Above any revision that a client can have from a response.
 constexpr uint64_t kFinalRevision = std::numeric_limits<uint64_t>::max();
 
@@ -94,16 +96,19 @@ absl::StatusOr<WatchUpdate> AllocationMirror::Subscription::TakeChanges() {
   } else if (!has_complete_list_ && mirror_.CheckNoCellIsHalted().ok()) {
     return absl::UnavailableError("a halted cell has resumed; watch again for a complete list");
   }
-  for (auto& [id, allocation] : changes_) update.allocations.push_back(std::move(allocation));
-  changes_.clear();
+  for (auto change = changes_.begin();
+       change != changes_.end() && update.allocations.size() < kMaxChangesPerUpdate;
+       changes_.erase(change++)) {
+    update.allocations.push_back(std::move(change->second));
+  }
   return update;
 }
 
 AllocationMirror::AllocationMirror(asio::io_context& io_context, CellRouter& router,
-                                   TenantCallback on_tenant)
+                                   AllocationCallback on_new_allocation)
     : io_context_(io_context),
       router_(router),
-      on_tenant_(std::move(on_tenant)),
+      on_new_allocation_(std::move(on_new_allocation)),
       cells_(router.cell_count()) {
   SpawnTask(io_context, RepeatForever(seconds(1), [this] { DropOldTombstones(); }));
 }
@@ -163,7 +168,7 @@ void AllocationMirror::ApplyAllocation(uint32_t cell, std::string serialized) {
   const bool is_deleted = allocation->is_deleted;
   entry = {std::move(allocation), cell};
   if (is_deleted) tombstones_.emplace_back(Clock::now() + kTombstoneLifetime, id);
-  if (is_new && !is_deleted) on_tenant_(entry.allocation->tenant);
+  if (is_new && !is_deleted) on_new_allocation_(entry.allocation);
   for (const uint32_t topic : {kAllTenants, entry.allocation->tenant_id}) {
     if (is_deleted) {
       EraseFromIndex(live_ids_, topic, id);

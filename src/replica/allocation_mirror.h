@@ -69,10 +69,11 @@ class AllocationMirror {
     asio::steady_timer timer_;
   };
 
-  using TenantCallback = std::function<void(const std::string& tenant_name)>;
+  using AllocationCallback = std::function<void(std::shared_ptr<const MirroredAllocation>)>;
 
-  // `on_tenant` gets the tenant of each allocation that is new to the mirror.
-  AllocationMirror(asio::io_context& io_context, CellRouter& router, TenantCallback on_tenant);
+  // `on_new_allocation` gets each allocation that is new to the mirror.
+  AllocationMirror(asio::io_context& io_context, CellRouter& router,
+                   AllocationCallback on_new_allocation);
 
   void ApplyChanges(proto::EncodedChangeBatch batch);
 
@@ -132,7 +133,7 @@ class AllocationMirror {
 
   asio::io_context& io_context_;
   CellRouter& router_;
-  const TenantCallback on_tenant_;
+  const AllocationCallback on_new_allocation_;
   std::vector<CellState> cells_;
   // A deleted allocation stays for a while, so that a delayed batch cannot bring it back.
   absl::flat_hash_map<AllocationId, Entry> entries_;

@@ -1,6 +1,5 @@
 #include "replica/cell_runner.h"
 
-#include <absl/time/clock.h>
 #include <spdlog/spdlog.h>
 
 #include "base/check.h"
@@ -147,20 +146,17 @@ void CellRunner::EnqueueRequest(proto::CellRequest request, ResponseCallback cal
     response.set_status_message("the replica is starting");
     return callback(std::move(response));
   }
-  int64_t unix_ms = request.first_attempt_unix_ms();
-  if (unix_ms == 0) unix_ms = absl::ToUnixMillis(absl::Now());
   // Behind a backlog, a status request would time out and report the cell as leaderless.
-  if (request.has_status()) unix_ms = 0;
-  waiting_requests_.emplace(unix_ms,
-                            WaitingRequest{std::move(request), std::move(callback), Clock::now()});
+  const auto position = request.has_status() ? waiting_requests_.begin() : waiting_requests_.end();
+  waiting_requests_.insert(position, {std::move(request), std::move(callback), Clock::now()});
   ScheduleEffects();
 }
 
 void CellRunner::AdmitRequests() {
   const bool is_loading = cell_->GetLeaderId() == replica_id_ && !cell_->IsLeader();
   const TimePoint start_time = Clock::now();
-  for (; !waiting_requests_.empty(); waiting_requests_.erase(waiting_requests_.begin())) {
-    WaitingRequest& waiting = waiting_requests_.begin()->second;
+  for (; !waiting_requests_.empty(); waiting_requests_.pop_front()) {
+    WaitingRequest& waiting = waiting_requests_.front();
     const TimePoint now = Clock::now();
     if (is_loading && now - waiting.arrival_time < kMaxLoadingWait) return;
     if (now - start_time > kAdmissionSlice) return ScheduleEffects();

@@ -6,7 +6,6 @@
 
 #include <deque>
 #include <functional>
-#include <map>
 #include <mutex>
 #include <optional>
 #include <vector>
@@ -31,9 +30,9 @@ struct LeaderHint {
 };
 
 // Every public method is thread-safe and returns without waiting for the cell. Calls from one
-// thread reach the cell in order, except for heartbeats and for requests that wait. Callbacks run
-// on the cell's event loop, never inside the call that caused them. Destroy it after that loop has
-// stopped.
+// thread reach the cell in order, except for heartbeats and for requests that wait. Those are
+// admitted in the order of arrival, after any status request. Callbacks run on the cell's event
+// loop, never inside the call that caused them. Destroy it after that loop has stopped.
 class CellRunner {
  public:
   // Called on the cell's event loop.
@@ -109,9 +108,7 @@ class CellRunner {
   // Absent before Start().
   std::optional<allocator::Cell> cell_;
   bool are_effects_scheduled_ = false;
-  // By the time of the first attempt, in milliseconds since 1970. After a takeover the oldest calls
-  // arrive last, from the replicas that learn of it late.
-  std::multimap<int64_t, WaitingRequest> waiting_requests_;
+  std::deque<WaitingRequest> waiting_requests_;
   absl::flat_hash_map<allocator::RequestHandle, ResponseCallback> callbacks_;
   allocator::RequestHandle last_handle_ = 0;
   // Of the forwarded requests that are in progress or were answered recently. Under load, copies

@@ -1,6 +1,7 @@
 #include "replica/operator_api.h"
 
 #include "replica/credentials.h"
+#include "replica/orphan_collector.h"
 #include "security/crypto.h"
 
 namespace capsule::replica {
@@ -30,38 +31,34 @@ ResultTask<proto::TenantCredential> OperatorApi::PutTenant(Caller caller,
 }
 
 // From the mirror, so that concurrent calls share one read of each cell.
-ResultTask<std::vector<AllocationId>> OperatorApi::ListAllocationIds(const Caller& caller) {
+ResultTask<std::vector<AllocationId>> OperatorApi::ListAllocationIds(uint32_t tenant_id) {
   CAPSULE_CO_RETURN_IF_ERROR(co_await mirror_.Synchronize());
   CAPSULE_CO_RETURN_IF_ERROR(mirror_.CheckNoCellIsHalted());
-  co_return mirror_.ListAllocationIds(caller.tenant->tenant().id());
+  co_return mirror_.ListAllocationIds(tenant_id);
 }
 
 ResultTask<proto::Empty> OperatorApi::DeleteTenant(Caller caller,
                                                    proto::DeleteTenantRequest request) {
   const auto tenant = co_await tenants_.Find(request.name(), caller.deadline);
-  if (absl::IsNotFound(tenant.status())) {
-    CAPSULE_CO_RETURN_IF_ERROR(co_await tenants_.Delete(request.name(), caller.deadline));
-    co_return proto::Empty();
+  if (!absl::IsNotFound(tenant.status())) {
+    CAPSULE_CO_RETURN_IF_ERROR(tenant.status());
+    CAPSULE_CO_ASSIGN_OR_RETURN(const auto ids,
+                                co_await ListAllocationIds((*tenant)->tenant().id()));
+    if (!ids.empty()) {
+      co_return MakeError(absl::StatusCode::kFailedPrecondition,
+                          "tenant '{}' holds {} allocations; delete them first", request.name(),
+                          ids.size());
+    }
   }
-  CAPSULE_CO_ASSIGN_OR_RETURN(caller.tenant, tenant);
-  CAPSULE_CO_ASSIGN_OR_RETURN(auto ids, co_await ListAllocationIds(caller));
-  if (!ids.empty()) {
-    co_return MakeError(absl::StatusCode::kFailedPrecondition,
-                        "tenant '{}' holds {} allocations; delete them first", request.name(),
-                        ids.size());
-  }
-  CAPSULE_CO_RETURN_IF_ERROR(co_await tenants_.Delete(request.name(), caller.deadline));
+  CAPSULE_CO_ASSIGN_OR_RETURN(const uint32_t tenant_id,
+                              co_await tenants_.Delete(request.name(), caller.deadline));
+  if (tenant_id == 0) co_return proto::Empty();
   // The tenant may have created some before its credential expired. The first read waits for
-  // those that are not committed yet.
+  // those that are not committed yet. The OrphanCollector deletes those that start later.
   CAPSULE_CO_RETURN_IF_ERROR(co_await mirror_.Synchronize());
-  CAPSULE_CO_ASSIGN_OR_RETURN(ids, co_await ListAllocationIds(caller));
+  CAPSULE_CO_ASSIGN_OR_RETURN(const auto ids, co_await ListAllocationIds(tenant_id));
   for (const AllocationId id : ids) {
-    proto::CellRequest removal = MakeCellRequest(caller);
-    removal.set_cell(allocator::GetCreatingCell(id));
-    removal.mutable_remove()->set_request_id(fmt::format("delete-tenant-{:016x}", id));
-    removal.mutable_remove()->set_allocation_id(id);
-    const auto response = co_await router_.Call(removal, caller.deadline);
-    if (!response.ok() && !absl::IsNotFound(response.status())) co_return response.status();
+    CAPSULE_CO_RETURN_IF_ERROR(co_await DeleteOrphan(router_, id, caller.deadline));
   }
   co_return proto::Empty();
 }

@@ -29,8 +29,7 @@ class OperatorApi {
   ResultTask<proto::RecoverResult> RecoverFleet(Caller caller, proto::Empty request);
 
  private:
-  // The allocations of caller.tenant.
-  ResultTask<std::vector<AllocationId>> ListAllocationIds(const Caller& caller);
+  ResultTask<std::vector<AllocationId>> ListAllocationIds(uint32_t tenant_id);
   ResultTask<uint32_t> ChooseCellForSwitch(const proto::ChangeSwitchRequest& request,
                                            TimePoint deadline);
 

@@ -115,7 +115,9 @@ void Replica::CreateComponents() {
   balancer_.emplace(bus_loop_.io_context(), fleet, *bus_, *host_);
   router_.emplace(io_context_, fleet, *host_, *bus_);
   tenants_.emplace(io_context_, *store_, fleet);
-  mirror_.emplace(io_context_, *router_, std::bind_front(&TenantDirectory::Prefetch, &*tenants_));
+  orphan_collector_.emplace(io_context_, *router_, *tenants_);
+  mirror_.emplace(io_context_, *router_,
+                  std::bind_front(&OrphanCollector::ScheduleCheck, &*orphan_collector_));
   switches_.emplace(fleet, *router_);
   relay_.emplace(*router_, *bus_);
   allocation_api_.emplace(*router_, *tenants_, *switches_, *mirror_, *relay_, pool_);

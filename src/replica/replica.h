@@ -23,6 +23,7 @@
 #include "replica/event_loop.h"
 #include "replica/leader_balancer.h"
 #include "replica/member_survey.h"
+#include "replica/orphan_collector.h"
 
 namespace capsule::replica {
 
@@ -91,6 +92,7 @@ class Replica {
   std::optional<CellHost> host_;
   std::optional<LeaderBalancer> balancer_;
   std::optional<CellRouter> router_;
+  std::optional<OrphanCollector> orphan_collector_;
   std::optional<AllocationMirror> mirror_;
   std::optional<TenantDirectory> tenants_;
   std::optional<SwitchDirectory> switches_;

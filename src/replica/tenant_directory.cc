@@ -21,9 +21,6 @@ constexpr Duration kPollInterval = milliseconds(150);
 constexpr Duration kCacheLease = milliseconds(250);
 // kCacheLease on any clock is less than this on any other.
 constexpr Duration kCacheLeaseWait = kCacheLease * 112 / 100;
-// Half of the read slots, so that calls keep the rest.
-constexpr uint32_t kMaxPrefetchTaskCount = 16;
-constexpr Duration kPrefetchTimeout = milliseconds(1000);
 constexpr uint32_t kReservedIdCount = 64;
 constexpr int kRememberedRequestCount = 8;
 
@@ -146,21 +143,16 @@ ResultTask<TenantRecordPointer> TenantDirectory::Find(std::string name, TimePoin
   co_return pointer;
 }
 
-void TenantDirectory::Prefetch(const std::string& name) {
-  if (cache_.contains(name)) return;
-  prefetch_names_.push_back(name);
-  if (prefetch_task_count_ == kMaxPrefetchTaskCount) return;
-  ++prefetch_task_count_;
-  SpawnTask(io_context_, LoadPrefetchedRecords());
-}
-
-Task<void> TenantDirectory::LoadPrefetchedRecords() {
-  while (!prefetch_names_.empty()) {
-    std::string name = std::move(prefetch_names_.front());
-    prefetch_names_.pop_front();
-    (co_await Find(std::move(name), Clock::now() + kPrefetchTimeout)).IgnoreError();
-  }
-  --prefetch_task_count_;
+ResultTask<bool> TenantDirectory::IsDeleted(std::string name, uint32_t tenant_id,
+                                            TimePoint deadline) {
+  const auto found = co_await Find(name, deadline);
+  if (found.ok() && (*found)->tenant().id() == tenant_id) co_return false;
+  // The cache may hold an earlier tenant of this name, so only the store can prove a deletion.
+  const std::string key = kTenantKeyPrefix + name;
+  CAPSULE_CO_ASSIGN_OR_RETURN(const auto value, co_await ReadUntilDeadline(key, deadline));
+  if (!value) co_return false;
+  CAPSULE_CO_ASSIGN_OR_RETURN(const auto record, ParseRecord<proto::TenantRecord>(key, *value));
+  co_return record.tenant().id() != tenant_id;
 }
 
 ResultTask<TenantRecordPointer> TenantDirectory::FindOrCreate(std::string name,
@@ -241,10 +233,11 @@ ResultTask<proto::TenantRecord> TenantDirectory::Put(proto::PutTenantRequest req
   co_return *std::move(record);
 }
 
-Task<absl::Status> TenantDirectory::Delete(std::string name, TimePoint deadline) {
+ResultTask<uint32_t> TenantDirectory::Delete(std::string name, TimePoint deadline) {
   CAPSULE_CO_RETURN_IF_ERROR(ValidateName(name));
   store::Transaction transaction;
   transaction.guard_key = kTenantKeyPrefix + name;
+  uint32_t tenant_id = 0;
   while (true) {
     const Semaphore::Permit permit = co_await write_slots_.Acquire();
     CAPSULE_CO_ASSIGN_OR_RETURN(transaction.expected_value,
@@ -253,7 +246,9 @@ Task<absl::Status> TenantDirectory::Delete(std::string name, TimePoint deadline)
     CAPSULE_CO_ASSIGN_OR_RETURN(
         auto record,
         ParseRecord<proto::TenantRecord>(transaction.guard_key, *transaction.expected_value));
+    tenant_id = record.has_tenant() ? record.tenant().id() : record.deleted_tenant_id();
     if (!record.has_tenant()) break;
+    record.set_deleted_tenant_id(tenant_id);
     record.clear_tenant();
     record.clear_may_span_cells();
     transaction.puts.assign(1, MakeNewVersion());
@@ -262,7 +257,7 @@ Task<absl::Status> TenantDirectory::Delete(std::string name, TimePoint deadline)
     if (result.outcome == store::CommitOutcome::kCommitted) break;
   }
   co_await SleepFor(kCacheLeaseWait);
-  co_return absl::OkStatus();
+  co_return tenant_id;
 }
 
 ResultTask<proto::TenantList> TenantDirectory::List() {

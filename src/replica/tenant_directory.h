@@ -8,7 +8,6 @@
 
 #include <absl/container/flat_hash_map.h>
 
-#include <deque>
 #include <memory>
 #include <optional>
 #include <string>
@@ -35,19 +34,19 @@ class TenantDirectory {
 
   // NOT_FOUND when there is no such tenant.
   ResultTask<TenantRecordPointer> Find(std::string name, TimePoint deadline);
-  // Loads the record in the background, so that the first call that needs it does not wait.
-  void Prefetch(const std::string& name);
+  // For a tenant that has existed. True also when another tenant has the name now.
+  ResultTask<bool> IsDeleted(std::string name, uint32_t tenant_id, TimePoint deadline);
   // Creates a missing tenant with the default limits.
   ResultTask<TenantRecordPointer> FindOrCreate(std::string name, TimePoint deadline);
   // Validates the request and fills in the defaults.
   ResultTask<proto::TenantRecord> Put(proto::PutTenantRequest request, TimePoint deadline);
-  Task<absl::Status> Delete(std::string name, TimePoint deadline);
+  // Returns TenantRecord.deleted_tenant_id, also when the tenant was deleted before.
+  ResultTask<uint32_t> Delete(std::string name, TimePoint deadline);
   // In name order.
   ResultTask<proto::TenantList> List();
 
  private:
   Task<void> PollVersion();
-  Task<void> LoadPrefetchedRecords();
   // On success the cache has every change that was acknowledged before the call.
   Task<absl::Status> RefreshCache();
   Task<absl::Status> ReadVersion();
@@ -70,8 +69,6 @@ class TenantDirectory {
   uint64_t cache_generation_ = 0;
   TimePoint cache_expiry_;
   SharedRead<absl::Status> version_read_;
-  std::deque<std::string> prefetch_names_;
-  uint32_t prefetch_task_count_ = 0;
 
   // These keep thousands of concurrent calls from delaying the cells' own store calls.
   Semaphore read_slots_{32};

@@ -186,7 +186,7 @@ TEST_F(CellHostTest, AnotherReplicaTakesOverFromAStalledCellThread) {
   EXPECT_NE(follower.CallLeader(0), leader_id);
 }
 
-TEST_F(CellHostTest, AnswersABacklogInTheOrderOfItsFirstAttempts) {
+TEST_F(CellHostTest, AnswersABacklogInArrivalOrderWhateverItsStatedAges) {
   TestReplica& leader = GetReplica(GetReplica(1).CallLeader(0));
   std::vector<int64_t> answered_times;
   std::atomic<int> answer_count = 0;
@@ -205,7 +205,7 @@ TEST_F(CellHostTest, AnswersABacklogInTheOrderOfItsFirstAttempts) {
   });
   EXPECT_TRUE(WaitUntil([&] { return answer_count == 3; }));
   leader.Stop();
-  EXPECT_EQ(answered_times, (std::vector<int64_t>{1000, 2000, 3000}));
+  EXPECT_EQ(answered_times, (std::vector<int64_t>{2000, 3000, 1000}));
 }
 
 TEST_F(CellHostTest, RunsAForwardedRequestOnceHoweverOftenItIsSent) {

@@ -44,11 +44,13 @@ class MultiCellTest : public ControlTest {
   }
 
   // Starts a create call that waits for memory, and returns once it is in a queue.
-  std::future<absl::StatusOr<Allocation>> QueueCreate(const std::string& request_id) {
-    auto result = std::async(std::launch::async, [this, request_id] {
-      return client().CreateAllocation(
+  std::future<absl::StatusOr<Allocation>> QueueCreate(Client& creator,
+                                                      const std::string& request_id,
+                                                      const std::string& tenant = "") {
+    auto result = std::async(std::launch::async, [&creator, request_id, tenant] {
+      return creator.CreateAllocation(
           MakeWholeSwitchSpec(),
-          {.request_id = request_id, .queue_timeout = std::chrono::seconds(30)});
+          {.tenant = tenant, .request_id = request_id, .queue_timeout = std::chrono::seconds(30)});
     });
     EXPECT_TRUE(WaitUntil([&] {
       return std::ranges::count(client().GetFleetStatus().value().cells, 1U,
@@ -97,6 +99,30 @@ TEST_F(MultiCellTest, AReplicaThatForwardsAChangeNamesTheLeader) {
   }
 }
 
+TEST_F(MultiCellTest, DeletesAnAllocationThatIsGrantedAfterItsTenantWasDeleted) {
+  const std::vector<AllocationId> ids = FillSwitches(kCellCount * kSwitchesPerCell);
+  // A client of several replicas would repeat the waiting call on another, which refuses it.
+  const std::unique_ptr<Client> creator = Connect("", 1);
+  for (const bool reuses_name : {false, true}) {
+    CreateTenant({.name = "alpha"});
+    auto queued = QueueCreate(*creator, GenerateRequestId(), "alpha");
+    ASSERT_OK(client().DeleteTenant("alpha"));
+    if (reuses_name) CreateTenant({.name = "alpha"});
+    ASSERT_OK(client().DeleteAllocation(*std::ranges::find_if(ids, [&](AllocationId id) {
+      const auto info = client().GetAllocation(id);
+      return info.ok() && client().GetFleetStatus()
+                                  .value()
+                                  .cells.at(GetCell(info->switch_id))
+                                  .queued_request_count > 0;
+    })));
+    ASSERT_OK_AND_ASSIGN(const Allocation orphan, queued.get());
+    EXPECT_TRUE(WaitUntil(
+        [&] { return absl::IsNotFound(client().GetAllocation(orphan.GetId()).status()); }));
+    ASSERT_TRUE(WaitUntil([&] { return client().CreateAllocation(MakeWholeSwitchSpec()).ok(); }));
+  }
+  EXPECT_EQ(client().ListAllocations().value().size(), ids.size());
+}
+
 TEST_F(MultiCellTest, FallsOverToOtherCellsAndRepeatsTheSamePath) {
   const std::vector<AllocationId> ids = FillSwitches(kCellCount * kSwitchesPerCell);
   EXPECT_THAT(client().CreateAllocation(MakeSpec(1)), HasCode(StatusCode::kResourceExhausted));
@@ -111,11 +137,11 @@ TEST_F(MultiCellTest, FallsOverToOtherCellsAndRepeatsTheSamePath) {
 
 TEST_F(MultiCellTest, QueuesAfterEveryCellHasRefusedAndCancels) {
   const std::vector<AllocationId> ids = FillSwitches(kCellCount * kSwitchesPerCell);
-  auto cancelled = QueueCreate("cancelled");
+  auto cancelled = QueueCreate(client(), "cancelled");
   ASSERT_OK(client().CancelRequest("cancelled"));
   EXPECT_THAT(cancelled.get(), HasCode(StatusCode::kCancelled));
 
-  auto granted = QueueCreate("granted");
+  auto granted = QueueCreate(client(), "granted");
   ASSERT_OK(client().DeleteAllocation(ids[0]));
   EXPECT_OK(granted.get());
   EXPECT_THAT(client().CancelRequest("granted"), HasCode(StatusCode::kFailedPrecondition));

@@ -24,6 +24,7 @@ class Watcher {
   bool ReadList() {
     proto::AllocationList list;
     if (!reader_->Read(&list)) return false;
+    max_list_size_ = std::max(max_list_size_, list.allocations_size());
     if (list.complete()) row_counts_.clear();
     for (const proto::Allocation& allocation : list.allocations()) {
       row_counts_[allocation.id()] = allocation.spec().tables(0).row_count();
@@ -46,12 +47,14 @@ class Watcher {
   }
 
   const std::map<AllocationId, uint32_t>& row_counts() const { return row_counts_; }
+  int max_list_size() const { return max_list_size_; }
 
  private:
   std::unique_ptr<proto::Control::Stub> stub_;
   std::unique_ptr<grpc::ClientContext> context_;
   std::unique_ptr<grpc::ClientReader<proto::AllocationList>> reader_;
   std::map<AllocationId, uint32_t> row_counts_;
+  int max_list_size_ = 0;
 };
 
 class WatchTest : public ControlTest {
@@ -64,6 +67,26 @@ class WatchTest : public ControlTest {
     for (const AllocationInfo& info : allocations)
       row_counts[info.id] = info.spec.tables[0].row_count;
     return row_counts;
+  }
+
+  // Returns once replica 1, whose copy may lag behind the acknowledgements, has every allocation.
+  void CreateBacklog(int allocation_count) {
+    // The first allocations have long records, which fill the stream's flow control window.
+    AllocationSpec long_spec = MakeSpec(1);
+    long_spec.endpoints.assign(kMaxEndpoints, "127.100.100.100:10000");
+    constexpr int kBatchCallCount = 250;
+    for (int batch = 0; batch < allocation_count / kBatchCallCount; ++batch) {
+      std::latch done(kBatchCallCount);
+      for (int index = 0; index < kBatchCallCount; ++index) {
+        client().CreateAllocationAsync(batch < 4 ? long_spec : MakeSpec(1), {},
+                                       [&](const auto& result) {
+                                         EXPECT_OK(result);
+                                         done.count_down();
+                                       });
+      }
+      done.wait();
+    }
+    EXPECT_TRUE(Watcher(MakeStub(1), MakeContext()).ReadUntil(ListRowCounts()));
   }
 
   uint32_t FindFollower() { return cluster().ResolveTarget("allocator:follower").value()[0].id; }
@@ -154,24 +177,17 @@ TEST_F(WatchTest, EndsWhenCutOffAndRepairsTheGapAfterwards) {
 TEST_F(WatchTest, EndsTheStreamOfAWatcherThatFallsTooFarBehind) {
   Watcher watcher(MakeStub(1), MakeContext());
   ASSERT_TRUE(watcher.ReadList());
-  // The first allocations have long records, which fill the stream's flow control window.
-  AllocationSpec long_spec = MakeSpec(1);
-  long_spec.endpoints.assign(kMaxEndpoints, "127.100.100.100:10000");
-  constexpr int kBatchCallCount = 250;
-  for (int batch = 0; batch < 40; ++batch) {
-    std::latch done(kBatchCallCount);
-    for (int index = 0; index < kBatchCallCount; ++index) {
-      client().CreateAllocationAsync(batch < 4 ? long_spec : MakeSpec(1), {},
-                                     [&](const auto& result) {
-                                       EXPECT_OK(result);
-                                       done.count_down();
-                                     });
-    }
-    done.wait();
-  }
+  CreateBacklog(10'000);
   EXPECT_EQ(watcher.ReadToEnd(), grpc::StatusCode::UNAVAILABLE);
   EXPECT_LT(watcher.row_counts().size(), 2000);
-  EXPECT_TRUE(Watcher(MakeStub(1), MakeContext()).ReadUntil(ListRowCounts()));
+}
+
+TEST_F(WatchTest, SendsABacklogInUpdatesOfBoundedSize) {
+  Watcher watcher(MakeStub(1), MakeContext());
+  ASSERT_TRUE(watcher.ReadList());
+  CreateBacklog(3000);
+  EXPECT_TRUE(watcher.ReadUntil(ListRowCounts()));
+  EXPECT_LE(watcher.max_list_size(), 1024);
 }
 
 TEST_F(WatchTest, SendsNothingMoreToARevokedCredential) {
