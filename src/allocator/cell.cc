@@ -24,9 +24,17 @@ struct Cell::State {
     context.RecordEvent("leader_stepped_down", "allocator {} no longer leads cell {}: {}",
                         context.options.replica_id, context.options.cell, resignation.reason);
     election.Restart(resignation.abstention);
+    if (leader->ledger().head().has_successor_id()) election.ObserveAnnouncement(AnnounceHead());
     leader.reset();
     while (!context.unanswered_handles.empty())
       RespondNotLeader(*context.unanswered_handles.begin());
+  }
+
+  const proto::HeadAnnouncement& AnnounceHead() {
+    proto::HeadAnnouncement& announcement = context.effects.head_announcements.emplace_back();
+    announcement.set_cell(context.options.cell);
+    announcement.set_head(leader->ledger().head().SerializeAsString());
+    return announcement;
   }
 
   void RespondNotLeader(RequestHandle handle) {
@@ -90,6 +98,7 @@ void Cell::HandleStoreResult(TimePoint now, const StoreResult& result) {
     if (leader->resignation()) state_->StepDown(*leader->resignation());
   } else if (auto head = state_->election.HandleStoreResult(result)) {
     state_->leader = std::make_unique<Leader>(state_->context, *std::move(head));
+    state_->AnnounceHead();
   }
 }
 
@@ -101,6 +110,16 @@ void Cell::TransferLeadership(TimePoint now, uint32_t replica_id) {
 void Cell::PostponeElection(TimePoint now, uint32_t leader_id) {
   state_->context.now = now;
   if (!state_->leader) state_->election.Postpone(leader_id);
+}
+
+void Cell::HandleReplicaCrash(TimePoint now, uint32_t replica_id) {
+  state_->context.now = now;
+  if (!state_->leader) state_->election.HandleCrash(replica_id);
+}
+
+void Cell::HandleHeadAnnouncement(TimePoint now, const proto::HeadAnnouncement& announcement) {
+  state_->context.now = now;
+  if (!state_->leader) state_->election.ObserveAnnouncement(announcement);
 }
 
 Effects Cell::TakeEffects(TimePoint now) {

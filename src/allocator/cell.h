@@ -37,13 +37,19 @@ class Cell {
   void HandleCellMessage(TimePoint now, const proto::CellMessage& message);
   void HandleStoreResult(TimePoint now, const StoreResult& result);
 
-  // If this replica leads, it steps down within one transaction and `replica_id` takes over at its
-  // next poll. If that replica is not running, an ordinary election follows.
+  // If this replica leads, it steps down within one transaction and `replica_id` takes over. If
+  // that replica is not running, an ordinary election follows.
   void TransferLeadership(TimePoint now, uint32_t replica_id);
 
   // `leader_id` has just said that it leads the cell, so a late renewal means a slow store, which a
   // takeover would only add to. That leader steps down by itself if it cannot commit.
   void PostponeElection(TimePoint now, uint32_t leader_id);
+
+  // The host of `replica_id` says that the process is gone. If it led the cell, the election starts
+  // without a timeout. A false report costs one takeover.
+  void HandleReplicaCrash(TimePoint now, uint32_t replica_id);
+
+  void HandleHeadAnnouncement(TimePoint now, const proto::HeadAnnouncement& announcement);
 
   Effects TakeEffects(TimePoint now);
 

@@ -75,6 +75,8 @@ struct Effects {
   std::vector<OutgoingMessage> node_messages;
   // For Cell::HandleCellMessage on the replica that leads `to_cell`. May be dropped.
   std::vector<proto::CellMessage> cell_messages;
+  // For Cell::HandleHeadAnnouncement on the other replicas. May be dropped.
+  std::vector<proto::HeadAnnouncement> head_announcements;
   std::vector<Response> responses;
   // Committed changes, in order, for every replica's watchers.
   std::vector<proto::ChangeBatch> change_batches;

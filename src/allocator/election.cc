@@ -39,7 +39,7 @@ Election::Election(Context& context)
 
 void Election::Tick() {
   if (call_id_ != 0) return;
-  if (is_store_reachable_ && context_.now >= std::max(campaign_time_, abstention_end_)) {
+  if (IsCampaignDue()) {
     StartCampaign();
   } else if (context_.now >= poll_time_) {
     // Every cell polls at the same instants, so that the store client can merge the reads.
@@ -67,6 +67,7 @@ std::optional<proto::LedgerHead> Election::HandleStoreResult(const StoreResult& 
   } else if (IsNewerHead(result.entries)) {
     ObserveHead(result.entries, Duration::zero());
   }
+  if (head_ && crashed_term_ == head_->term() && IsCampaignDue()) StartCampaign();
   return std::nullopt;
 }
 
@@ -82,10 +83,36 @@ void Election::Restart(Duration abstention) {
 
 void Election::Postpone(uint32_t leader_id) {
   if (!head_ || head_->leader_id() != leader_id || head_->has_successor_id()) return;
+  crashed_term_.reset();
   observation_time_ = context_.now;
   claim_end_ = context_.now + kClaimDuration;
   campaign_time_ = std::max(campaign_time_, context_.now + kPostponement +
                                                 context_.options.election_rank * kDelayPerRank);
+}
+
+void Election::HandleCrash(uint32_t replica_id) {
+  if (!head_ || head_->leader_id() != replica_id || head_->has_successor_id()) return;
+  crashed_term_ = head_->term();
+  // The crashed leader usually has rank 0.
+  crash_campaign_time_ = campaign_time_ =
+      context_.now + (std::max(context_.options.election_rank, 1U) - 1) * kDelayPerRank;
+  claim_end_ = context_.now;
+  Tick();
+}
+
+void Election::ObserveAnnouncement(const proto::HeadAnnouncement& announcement) {
+  const std::vector<KeyValue> entries = {{GetHeadKey(context_.options.cell), announcement.head()}};
+  if (proposed_head_ || (head_ && !IsNewerHead(entries))) return;
+  // A poll in flight may return an older head, so its result is ignored.
+  call_id_ = 0;
+  is_stale_read_ = false;
+  observation_time_ = context_.now;
+  ObserveHead(entries, Duration::zero());
+  if (IsCampaignDue()) StartCampaign();
+}
+
+bool Election::IsCampaignDue() const {
+  return is_store_reachable_ && context_.now >= std::max(campaign_time_, abstention_end_);
 }
 
 bool Election::IsNewerHead(const std::vector<KeyValue>& entries) const {
@@ -134,6 +161,7 @@ void Election::ObserveHead(const std::vector<KeyValue>& entries, Duration blind_
   campaign_time_ = is_successor || (is_own_head && !head_->has_successor_id())
                        ? context_.now
                        : campaign_time_ + timeout;
+  if (crashed_term_ == head_->term()) campaign_time_ = crash_campaign_time_;
 }
 
 void Election::StartCampaign() {

@@ -1,6 +1,7 @@
 // The follower's side of leader election. A follower polls the head key and replaces it, by
-// compare-and-swap, once it has stayed unchanged for the election timeout. Safety does not depend
-// on the timing: every write of the old leader compares the head, and fails from then on.
+// compare-and-swap, once it has stayed unchanged for the election timeout or its writer has
+// crashed. Safety does not depend on the timing: every write of the old leader compares the head,
+// and fails from then on.
 #pragma once
 
 #include <optional>
@@ -26,6 +27,12 @@ class Election {
   // See Cell::PostponeElection.
   void Postpone(uint32_t leader_id);
 
+  // See Cell::HandleReplicaCrash.
+  void HandleCrash(uint32_t replica_id);
+
+  // Ignores a head that is not newer than the last one seen.
+  void ObserveAnnouncement(const proto::HeadAnnouncement& announcement);
+
   // As last read. Absent before the first read, and while the store has no valid head.
   const std::optional<proto::LedgerHead>& head() const { return head_; }
 
@@ -33,6 +40,7 @@ class Election {
   bool IsNewerHead(const std::vector<KeyValue>& entries) const;
   // `blind_time`: how much longer than one poll interval ago the head may have changed.
   void ObserveHead(const std::vector<KeyValue>& entries, Duration blind_time);
+  bool IsCampaignDue() const;
   void StartCampaign();
 
   Context& context_;
@@ -47,6 +55,9 @@ class Election {
   // Until then the leader is known to be alive, and a poll may read a stale head.
   TimePoint claim_end_;
   TimePoint campaign_time_;
+  // The term whose leader has crashed, and when this replica may replace any head of that term.
+  std::optional<uint64_t> crashed_term_;
+  TimePoint crash_campaign_time_;
   TimePoint abstention_end_;
   TimePoint poll_time_;
   // 0: no call in flight.

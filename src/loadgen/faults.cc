@@ -1,5 +1,7 @@
 #include "loadgen/faults.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include <map>
 #include <set>
 
@@ -36,6 +38,9 @@ FaultInjector::FaultInjector(RunState& state, LocalCluster& cluster, NoticeCheck
 }
 
 absl::Status FaultInjector::Run(const std::function<void()>& on_recovery) {
+  if (records_.empty()) return absl::OkStatus();
+  CAPSULE_ASSIGN_OR_RETURN(client_, Client::Connect(cluster_.GetClientOptions()));
+  const absl::Cleanup join_threads = [this] { failover_threads_.clear(); };
   // Entries with equal times stay in the order of their insertion.
   std::multimap<double, FaultRecord*> events;
   for (FaultRecord& record : records_) {
@@ -70,7 +75,25 @@ absl::Status FaultInjector::BeginFault(FaultRecord& record) {
     on_switch_fault_(switch_ids, now_ns + RunState::ToNanoseconds(duration_s) + kRecoveryNs);
     last_deadline_ns_ = now_ns + kNoticeDeadlineNs + kLateNoticeMarginNs;
   }
-  return cluster_.InjectFault(kind, record.nodes);
+  CAPSULE_RETURN_IF_ERROR(cluster_.InjectFault(kind, record.nodes));
+  if (std::ranges::count(record.nodes, NodeRole::kAllocator, &NodeId::role) > 0) {
+    failover_threads_.emplace_back(
+        [this, &record, now_ns] { record.failover_ms = MeasureFailoverMs(now_ns); });
+  }
+  return absl::OkStatus();
+}
+
+// A leader answers a status call once it has loaded its cell, heard its switches and committed.
+std::optional<double> FaultInjector::MeasureFailoverMs(int64_t fault_time_ns) const {
+  while (!state_.is_cancelled() && state_.GetNowNs() < state_.GetEndNs()) {
+    const absl::StatusOr<FleetInfo> fleet = client_->GetFleetStatus();
+    if (fleet.ok() && std::ranges::all_of(fleet->cells, [](const CellInfo& cell) {
+          return cell.leader_id.has_value();
+        })) {
+      return (state_.GetNowNs() - fault_time_ns) / 1e6;
+    }
+  }
+  return std::nullopt;
 }
 
 absl::Status FaultInjector::EndFault(FaultRecord& record) {

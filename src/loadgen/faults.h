@@ -5,6 +5,7 @@
 
 #include <span>
 #include <string>
+#include <thread>
 #include <vector>
 
 #include "fleet/local_cluster.h"
@@ -18,6 +19,8 @@ struct FaultRecord {
   FaultConfig config;
   std::vector<NodeId> nodes;
   bool is_active = false;
+  // For a fault of allocators: the time until every cell had answered a client.
+  std::optional<double> failover_ms{};
 };
 
 class FaultInjector {
@@ -39,6 +42,8 @@ class FaultInjector {
   absl::Status BeginFault(FaultRecord& record);
   absl::Status EndFault(FaultRecord& record);
   void UpdateAvailability();
+  // Absent when the run is cancelled, or some cell has no leader by the end of the run.
+  std::optional<double> MeasureFailoverMs(int64_t fault_time_ns) const;
 
   RunState& state_;
   LocalCluster& cluster_;
@@ -48,6 +53,8 @@ class FaultInjector {
   Random random_;
   std::vector<FaultRecord> records_;
   int64_t last_deadline_ns_ = 0;
+  std::unique_ptr<Client> client_;
+  std::vector<std::jthread> failover_threads_;
 };
 
 }  // namespace capsule::loadgen

@@ -64,6 +64,7 @@ Json DescribeChurn(const ChurnStats& stats, ChangeCounts setup, double duration_
   return {{"changes_per_s", RoundTo(completed_count / duration_s, 10)},
           {"resize_p50_ms", RoundTo(resizes.GetQuantileUs(0.5) / 1e3, 1e3)},
           {"resize_p99_ms", GetP99Ms(resizes)},
+          {"resize_max_ms", RoundTo(resizes.GetQuantileUs(1) / 1e3, 1e3)},
           {"resize_in_place_p99_ms", GetP99Ms(stats.resize_in_place)},
           {"resize_with_move_p99_ms", GetP99Ms(stats.resize_with_move)},
           {"move_pause_p50_ms", RoundTo(stats.move_pauses.GetQuantileUs(0.5) / 1e3, 1e3)},
@@ -122,6 +123,7 @@ Json DescribeFaults(const std::vector<FaultRecord>& records) {
                       {"kind", record.config.kind},
                       {"target", record.config.target},
                       {"nodes", nodes}});
+    if (record.failover_ms) faults.back()["failover_ms"] = RoundTo(*record.failover_ms, 10);
   }
   return faults;
 }

@@ -67,6 +67,10 @@ std::string FormatDetails(const Json& report) {
     add_line("fault", fmt::format("{} s: {} {}", fault["at_s"].get<double>(),
                                   fault["kind"].get<std::string>(),
                                   fmt::join(fault["nodes"].get<std::vector<std::string>>(), " ")));
+    if (fault.contains("failover_ms")) {
+      add_line("failover",
+               fmt::format("every cell answered after {} ms", fault["failover_ms"].get<double>()));
+    }
   }
   add_line("loss notices", fmt::format("{}, the slowest {} ms after its fault",
                                        get("loss_notice_count"), get("loss_notice_max_ms")));

@@ -94,6 +94,11 @@ void CellHost::HandleCellMessage(proto::CellMessage message) {
   if (cell < cells_.size()) cells_[cell]->HandleCellMessage(std::move(message));
 }
 
+void CellHost::HandleHeadAnnouncement(const proto::HeadAnnouncement& announcement) {
+  const uint32_t cell = announcement.cell();
+  if (cell < cells_.size()) cells_[cell]->HandleHeadAnnouncement(announcement);
+}
+
 void CellHost::HandleNodeMessage(Address sender, proto::NodeMessage message) {
   const auto cell = cells_by_address_.find(sender);
   if (cell != cells_by_address_.end()) cells_[cell->second]->HandleNodeMessage(std::move(message));
@@ -116,6 +121,12 @@ void CellHost::SendCellMessage(proto::CellMessage message) {
   proto::ReplicaMessage wrapped;
   *wrapped.mutable_cell_message() = std::move(message);
   bus_.SendToReplica(*leader_id, std::move(wrapped));
+}
+
+void CellHost::AnnounceHead(proto::HeadAnnouncement announcement) {
+  proto::ReplicaMessage message;
+  *message.mutable_head_announcement() = std::move(announcement);
+  bus_.SendToOtherReplicas(message);
 }
 
 void CellHost::PublishChanges(proto::EncodedChangeBatch batch) {

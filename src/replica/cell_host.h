@@ -42,12 +42,14 @@ class CellHost final : private CellRunner::Output {
   // Takes a ReplicaMessage with a request, and sends the response to its sender.
   void HandleForwardedRequest(proto::ReplicaMessage message);
   void HandleCellMessage(proto::CellMessage message);
+  void HandleHeadAnnouncement(const proto::HeadAnnouncement& announcement);
   // On the thread of the bus only. Takes a message from a switch.
   void HandleNodeMessage(Address sender, proto::NodeMessage message);
 
  private:
   void SendToSwitches(uint32_t cell, std::vector<allocator::OutgoingMessage> messages) override;
   void SendCellMessage(proto::CellMessage message) override;
+  void AnnounceHead(proto::HeadAnnouncement announcement) override;
   void PublishChanges(proto::EncodedChangeBatch batch) override;
 
   asio::io_context& bus_context_;

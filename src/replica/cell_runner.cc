@@ -67,6 +67,16 @@ void CellRunner::TransferLeadership(uint32_t replica_id) {
   PostEvent([this, replica_id] { cell_->TransferLeadership(Clock::now(), replica_id); });
 }
 
+void CellRunner::HandleReplicaCrash(uint32_t replica_id) {
+  PostEvent([this, replica_id] { cell_->HandleReplicaCrash(Clock::now(), replica_id); });
+}
+
+void CellRunner::HandleHeadAnnouncement(proto::HeadAnnouncement announcement) {
+  PostEvent([this, announcement = std::move(announcement)] {
+    cell_->HandleHeadAnnouncement(Clock::now(), announcement);
+  });
+}
+
 void CellRunner::HandleRequest(proto::CellRequest request, ResponseCallback callback) {
   asio::post(io_context_,
              [this, request = std::move(request), callback = std::move(callback)]() mutable {
@@ -186,6 +196,8 @@ void CellRunner::PerformEffects() {
   for (auto& write : effects.store_writes) store_.StartWrite(std::move(write), on_result);
   for (const auto& read : effects.store_reads) store_.StartRead(read, on_result);
   for (auto& message : effects.cell_messages) output_.SendCellMessage(std::move(message));
+  for (auto& announcement : effects.head_announcements)
+    output_.AnnounceHead(std::move(announcement));
   for (auto& [handle, response] : effects.responses) {
     auto node = callbacks_.extract(handle);
     CAPSULE_CHECK(!node.empty(), "cell {} answered request {} twice", cell_index_, handle);

@@ -41,6 +41,7 @@ class CellRunner {
     virtual void SendToSwitches(uint32_t cell,
                                 std::vector<allocator::OutgoingMessage> messages) = 0;
     virtual void SendCellMessage(proto::CellMessage message) = 0;
+    virtual void AnnounceHead(proto::HeadAnnouncement announcement) = 0;
     virtual void PublishChanges(proto::EncodedChangeBatch batch) = 0;
 
    protected:
@@ -61,6 +62,8 @@ class CellRunner {
 
   void PostponeElection(uint32_t leader_id);
   void TransferLeadership(uint32_t replica_id);
+  void HandleReplicaCrash(uint32_t replica_id);
+  void HandleHeadAnnouncement(proto::HeadAnnouncement announcement);
 
   // `callback` runs exactly once.
   void HandleRequest(proto::CellRequest request, ResponseCallback callback);

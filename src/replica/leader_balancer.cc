@@ -13,8 +13,12 @@ constexpr Duration kHandOverTimeout = milliseconds(1000);
 }  // namespace
 
 LeaderBalancer::LeaderBalancer(asio::io_context& io_context, const Fleet& fleet,
-                               const ReplicaBus& bus, CellHost& host)
-    : fleet_(fleet), bus_(bus), host_(host) {
+                               const ReplicaBus& bus, CellHost& host,
+                               std::function<bool()> is_store_member_serving)
+    : fleet_(fleet),
+      bus_(bus),
+      host_(host),
+      is_store_member_serving_(std::move(is_store_member_serving)) {
   SpawnTask(io_context, RepeatForever(kHeartbeatInterval, [this] { Tick(); }));
 }
 
@@ -26,6 +30,13 @@ void LeaderBalancer::HandleHeartbeat(uint32_t sender_id, const proto::ReplicaHea
   const TimePoint now = Clock::now();
   ReadyPeriod& period = ready_periods_[sender_id];
   if (now - std::exchange(period.last_message_time, now) > kMaxReadyGap) period.start_time = now;
+}
+
+void LeaderBalancer::HandleCrash(uint32_t replica_id) {
+  ready_periods_.erase(replica_id);
+  for (uint32_t cell = 0; cell < fleet_.cell_count; ++cell) {
+    host_.GetCell(cell).HandleReplicaCrash(replica_id);
+  }
 }
 
 std::optional<uint32_t> LeaderBalancer::ChooseSuccessor(uint32_t cell,
@@ -44,7 +55,7 @@ std::optional<uint32_t> LeaderBalancer::ChooseSuccessor(uint32_t cell,
 }
 
 void LeaderBalancer::Tick() {
-  const bool is_ready = host_.TakeStoreSuccess() && !is_stopping_;
+  const bool is_ready = host_.TakeStoreSuccess() && is_store_member_serving_() && !is_stopping_;
   proto::ReplicaMessage message;
   message.mutable_heartbeat()->set_is_ready_to_lead(is_ready);
   for (const uint32_t cell : host_.ListLedCells()) message.mutable_heartbeat()->add_led_cells(cell);

@@ -3,6 +3,7 @@
 // once that has been ready for a while, and away from a replica that is shutting down.
 #pragma once
 
+#include <functional>
 #include <map>
 #include <optional>
 
@@ -13,10 +14,12 @@ namespace capsule::replica {
 // Thread of the bus only, so that a busy front end delays no heartbeat.
 class LeaderBalancer {
  public:
+  // The replica gets no cell back while `is_store_member_serving` returns false.
   LeaderBalancer(asio::io_context& io_context, const Fleet& fleet, const ReplicaBus& bus,
-                 CellHost& host);
+                 CellHost& host, std::function<bool()> is_store_member_serving);
 
   void HandleHeartbeat(uint32_t sender_id, const proto::ReplicaHeartbeat& heartbeat);
+  void HandleCrash(uint32_t replica_id);
 
   // Returns when this replica leads no cell that another could lead, or after a timeout.
   Task<void> HandOverCells();
@@ -36,6 +39,7 @@ class LeaderBalancer {
   const Fleet& fleet_;
   const ReplicaBus& bus_;
   CellHost& host_;
+  const std::function<bool()> is_store_member_serving_;
   std::map<uint32_t, ReadyPeriod> ready_periods_;
   bool is_stopping_ = false;
 };

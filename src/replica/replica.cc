@@ -112,7 +112,10 @@ void Replica::CreateComponents() {
   survey_.emplace(fleet, *bus_);
   host_.emplace(fleet, bus_loop_.io_context(), *bus_, CreateCellThreads(),
                 std::bind_front(&Replica::PostChanges, this));
-  balancer_.emplace(bus_loop_.io_context(), fleet, *bus_, *host_);
+  balancer_.emplace(bus_loop_.io_context(), fleet, *bus_, *host_,
+                    std::bind_front(&Replica::IsStoreMemberServing, this));
+  crash_detector_.emplace(bus_loop_.io_context(), fleet, *message_bus_,
+                          std::bind_front(&LeaderBalancer::HandleCrash, &*balancer_));
   router_.emplace(io_context_, fleet, *host_, *bus_);
   tenants_.emplace(io_context_, *store_, fleet);
   orphan_collector_.emplace(io_context_, *router_, *tenants_);
@@ -223,7 +226,10 @@ void Replica::HandleReplicaMessage(proto::ReplicaMessage message) {
     case proto::ReplicaMessage::kMemberReport:
       return survey_->HandleReport(message);
     case proto::ReplicaMessage::kHeartbeat:
+      crash_detector_->RecordHeartbeat(message.sender_id());
       return balancer_->HandleHeartbeat(message.sender_id(), message.heartbeat());
+    case proto::ReplicaMessage::kHeadAnnouncement:
+      return host_->HandleHeadAnnouncement(message.head_announcement());
     case proto::ReplicaMessage::BODY_NOT_SET:
       return;
   }
@@ -243,7 +249,7 @@ monitor::FleetSource Replica::MakeFleetSource() {
   source.get_allocation = [this, run_task](const proto::GetAllocationRequest& request) {
     return run_task(allocation_api_->Get(MakeOperatorCaller(), request));
   };
-  source.is_store_member_serving = [this] { return !supervisor_ || supervisor_->is_serving(); };
+  source.is_store_member_serving = std::bind_front(&Replica::IsStoreMemberServing, this);
   return source;
 }
 

@@ -19,6 +19,7 @@
 #include "monitor/monitor_server.h"
 #include "replica/backup.h"
 #include "replica/control_server.h"
+#include "replica/crash_detector.h"
 #include "replica/etcd_cell_store.h"
 #include "replica/event_loop.h"
 #include "replica/leader_balancer.h"
@@ -64,7 +65,8 @@ class Replica {
   monitor::FleetSource MakeFleetSource();
   Task<void> StartCells(std::optional<BackupFile> backup);
   Task<void> StopOnSignal();
-  // Thread-safe.
+  // These two are thread-safe.
+  bool IsStoreMemberServing() const { return !supervisor_ || supervisor_->is_serving(); }
   void PostChanges(proto::EncodedChangeBatch batch);
   // These two run on the thread of the bus.
   void HandleNodeMessage(Address sender, proto::NodeMessage message);
@@ -91,6 +93,7 @@ class Replica {
   std::optional<MemberSurvey> survey_;
   std::optional<CellHost> host_;
   std::optional<LeaderBalancer> balancer_;
+  std::optional<CrashDetector> crash_detector_;
   std::optional<CellRouter> router_;
   std::optional<OrphanCollector> orphan_collector_;
   std::optional<AllocationMirror> mirror_;

@@ -80,7 +80,8 @@ struct TestReplica {
     }
     host.emplace(fleet, bus_loop.io_context(), *bus, threads,
                  [](const proto::EncodedChangeBatch& /*batch*/) {});
-    balancer.emplace(bus_loop.io_context(), fleet, *bus, *host);
+    balancer.emplace(bus_loop.io_context(), fleet, *bus, *host,
+                     [this] { return is_member_serving.load(); });
     router.emplace(front_loop.io_context(), fleet, *host, *bus);
     host->Start();
     front_loop.Start();
@@ -102,6 +103,7 @@ struct TestReplica {
     if (body.has_request()) return host->HandleForwardedRequest(body);
     if (body.has_response()) router->HandleResponse(body.call_id(), body.response());
     if (body.has_heartbeat()) balancer->HandleHeartbeat(body.sender_id(), body.heartbeat());
+    if (body.has_head_announcement()) host->HandleHeadAnnouncement(body.head_announcement());
     if (body.has_changes()) ++received_batch_count;
   }
 
@@ -130,6 +132,7 @@ struct TestReplica {
   std::optional<CellHost> host;
   std::optional<LeaderBalancer> balancer;
   std::optional<CellRouter> router;
+  std::atomic<bool> is_member_serving = true;
   std::atomic<uint32_t> received_batch_count = 0;
 };
 
@@ -175,6 +178,17 @@ TEST_F(CellHostTest, AnswersConcurrentCallsWhileAReplicaHandsOverItsCells) {
     return leader.host->ListLedCells().empty() && leader.CallLeader(0) != leader_id;
   }));
   EXPECT_TRUE(WaitUntil([&] { return leader.received_batch_count > 0; }));
+}
+
+TEST_F(CellHostTest, HandsNoCellToAReplicaWhoseStoreMemberLags) {
+  const uint32_t leader_id = GetReplica(1).CallLeader(0);
+  TestReplica& leader = GetReplica(leader_id);
+  for (TestReplica& replica : replicas_) replica.is_member_serving = &replica == &leader;
+  // Until the last ready heartbeats have expired.
+  std::this_thread::sleep_for(std::chrono::seconds(1));
+  asio::co_spawn(leader.bus_loop.io_context(), leader.balancer->HandOverCells(), asio::use_future)
+      .get();
+  EXPECT_EQ(leader.CallLeader(0), leader_id);
 }
 
 TEST_F(CellHostTest, AnotherReplicaTakesOverFromAStalledCellThread) {

@@ -121,5 +121,31 @@ TEST_F(StalePollTest, IgnoresAnOlderHeadAndActsOnANewerOne) {
   EXPECT_EQ(write_count_, 1);
 }
 
+TEST_F(StalePollTest, CampaignsAtOnceAfterItsLeadersCrashAndAgainAfterAConflict) {
+  RunFor(milliseconds(200), /*is_claimed=*/true);
+  cell_.HandleReplicaCrash(now_, 3);
+  EXPECT_TRUE(cell_.TakeEffects(now_).store_writes.empty());
+  cell_.HandleReplicaCrash(now_, kLeaderId);
+  const StoreWrite first = cell_.TakeEffects(now_).store_writes.at(0);
+  cell_.HandleStoreResult(now_,
+                          {first.call_id, StoreResult::Outcome::kConflict, MakeEntries(head_)});
+  const StoreWrite second = cell_.TakeEffects(now_).store_writes.at(0);
+  EXPECT_EQ(second.expected_value, head_.SerializeAsString());
+  cell_.HandleStoreResult(now_, {second.call_id, StoreResult::Outcome::kOk, {}});
+  EXPECT_EQ(cell_.TakeEffects(now_).head_announcements.at(0).head(), second.puts.at(0).value);
+}
+
+TEST_F(StalePollTest, ActsOnAnAnnouncedHandoverOnlyIfItIsNewer) {
+  proto::LedgerHead handover = head_;
+  handover.set_successor_id(kFollowerId);
+  for (const bool is_newer : {false, true}) {
+    handover.set_renewal(is_newer ? head_.renewal() + 1 : 900);
+    proto::HeadAnnouncement announcement;
+    announcement.set_head(handover.SerializeAsString());
+    cell_.HandleHeadAnnouncement(now_, announcement);
+    EXPECT_EQ(cell_.TakeEffects(now_).store_writes.size(), is_newer ? 1 : 0);
+  }
+}
+
 }  // namespace
 }  // namespace capsule::allocator
