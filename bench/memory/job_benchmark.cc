@@ -1,5 +1,5 @@
-// Prints two tables for journal/memory-jobs.md: the time of each job by slice size, and the size of
-// a move's last delta by the granularity of dirty tracking.
+// Prints the tables of journal/memory-jobs.md: the time of each job by slice size, for a mean and a
+// large allocation, and the size of a move's last delta by the granularity of dirty tracking.
 #include <fmt/core.h>
 
 #include <algorithm>
@@ -22,16 +22,22 @@ using control::TestTable;
 
 // The mean allocation of 700 tenants on 48 switches that are 70% full, as a cache of 20 arrays.
 constexpr uint32_t kRowCount = 3150;
-constexpr int kRepetitionCount = 40;
+// Grows to nearly a whole switch.
+constexpr uint32_t kLargeRowCount = 43000;
+constexpr int kRepetitionCount = 9;
+// Twice the last-level cache.
+constexpr size_t kEvictionWords = 8 << 20;
 
 struct Scenario {
   const char* name;
   proto::ResizePolicy policy;
   std::function<std::unique_ptr<SlicedJob>(const pipeline::Bounds&, const proto::Layout&)> make_job;
+  uint32_t max_row_count = kStageWords;
 };
 
-auto MakeResize(uint32_t row_count, uint32_t first_block_index = 0) {
+auto MakeResize(double factor, uint32_t first_block_index = 0) {
   return [=](const pipeline::Bounds& bounds, const proto::Layout& before) {
+    const auto row_count = static_cast<uint32_t>(before.tables(0).row_count() * factor);
     const TestTable table{before.tables(0).policy(), row_count, kMaxArrays};
     return std::make_unique<ResizeJob>(bounds, before, MakeLayout({{table}}, first_block_index), 2);
   };
@@ -52,35 +58,36 @@ std::vector<Scenario> ListScenarios() {
     job->Prepare(bounds);
     return job;
   };
-  return {{"keyed, x1.5", proto::RESIZE_POLICY_KEYED, MakeResize(kRowCount * 3 / 2)},
-          {"keyed, /1.5", proto::RESIZE_POLICY_KEYED, MakeResize(kRowCount * 2 / 3)},
-          {"sketch, x1.5", proto::RESIZE_POLICY_SKETCH, MakeResize(kRowCount * 3 / 2)},
-          {"sketch, /1.5", proto::RESIZE_POLICY_SKETCH, MakeResize(kRowCount * 2 / 3)},
-          {"direct, x1.5", proto::RESIZE_POLICY_DIRECT, MakeResize(kRowCount * 3 / 2)},
-          {"relocate every block", proto::RESIZE_POLICY_KEYED, MakeResize(kRowCount, 100)},
-          {"remove", proto::RESIZE_POLICY_KEYED, make_removal},
-          {"snapshot and clear", proto::RESIZE_POLICY_KEYED, make_reset},
-          {"collect one chunk", proto::RESIZE_POLICY_KEYED, make_collection}};
+  return {
+      {"keyed, x1.5", proto::RESIZE_POLICY_KEYED, MakeResize(1.5)},
+      {"keyed, /1.5", proto::RESIZE_POLICY_KEYED, MakeResize(1 / 1.5)},
+      {"sketch, x1.5", proto::RESIZE_POLICY_SKETCH, MakeResize(1.5)},
+      {"sketch, /1.5", proto::RESIZE_POLICY_SKETCH, MakeResize(1 / 1.5)},
+      {"direct, x1.5", proto::RESIZE_POLICY_DIRECT, MakeResize(1.5)},
+      {"relocate every block", proto::RESIZE_POLICY_KEYED, MakeResize(1, 100), 100 * kBlockWords},
+      {"remove", proto::RESIZE_POLICY_KEYED, make_removal},
+      {"snapshot and clear", proto::RESIZE_POLICY_KEYED, make_reset},
+      {"collect one chunk", proto::RESIZE_POLICY_KEYED, make_collection}};
 }
 
-// Fills every row with a key that hashes to it, and zeroes everything else. That also evicts the
-// allocation from the core's own caches.
+// Fills two rows in three with a key that hashes to the row, zeroes everything else, and evicts the
+// allocation from the processor's caches.
 void ResetMemory(pipeline::Memory& memory, const pipeline::Bounds& bounds) {
+  const uint32_t row_count = bounds.row_counts[0];
+  std::fill_n(&memory.GetWord(0, 0), kBlocksPerSwitch * kBlockWords, 0);
   for (BlockCursor cursor; !cursor.IsAtEnd(bounds); cursor.Advance(bounds)) {
     const pipeline::BlockWords words = cursor.GetWords(memory, bounds);
     for (uint32_t offset = 0; offset < words.size(); ++offset) {
       const uint32_t row = cursor.first_row + offset;
+      if (HashWords(row, 0) % 3 == 0) continue;
       const Word hash = HashWords(row, cursor.array);
-      words[offset] = (hash & ~Word{std::bit_ceil(kRowCount) - 1}) | row;
-      const Word sibling = words[offset] | std::bit_floor(kRowCount);
-      if (hash % 2 == 1 && GetLinearHashRow(sibling, kRowCount) == row) words[offset] = sibling;
+      words[offset] = (hash & ~Word{std::bit_ceil(row_count) - 1}) | row;
+      const Word sibling = words[offset] | std::bit_floor(row_count);
+      if (hash % 2 == 1 && GetLinearHashRow(sibling, row_count) == row) words[offset] = sibling;
     }
   }
-  for (uint32_t block = 0; block < kBlocksPerSwitch; ++block) {
-    if (block % kBlocksPerStage * kBlockWords >= kRowCount) {
-      std::ranges::fill(memory.GetBlock(block), 0);
-    }
-  }
+  static std::vector<Word> eviction_words(kEvictionWords);
+  for (Word& word : eviction_words) ++word;
 }
 
 double GetMedian(std::vector<double> values) {
@@ -89,9 +96,9 @@ double GetMedian(std::vector<double> values) {
 }
 
 // Returns the medians, in microseconds, of the job's total time and of its longest slice.
-std::string MeasureJob(pipeline::Pipeline& pipeline, const Scenario& scenario,
+std::string MeasureJob(pipeline::Pipeline& pipeline, const Scenario& scenario, uint32_t row_count,
                        int64_t slice_words) {
-  const proto::Layout layout = MakeLayout({{{scenario.policy, kRowCount, kMaxArrays}}});
+  const proto::Layout layout = MakeLayout({{{scenario.policy, row_count, kMaxArrays}}});
   const pipeline::Bounds bounds = {.access = std::make_shared<pipeline::Access>(),
                                    .blocks = MakeBlockTable(layout, GetBlockMaps(layout)),
                                    .row_counts = GetRowCounts(layout)};
@@ -114,16 +121,18 @@ std::string MeasureJob(pipeline::Pipeline& pipeline, const Scenario& scenario,
   return fmt::format("{:.0f} / {:.1f}", GetMedian(totals_us), GetMedian(maxima_us));
 }
 
-void PrintJobTimes() {
+void PrintJobTimes(uint32_t row_count) {
   pipeline::DatagramRecorder recorder;
   pipeline::Pipeline pipeline(recorder);
   pipeline.memory().MakeResident();
-  fmt::print("| Total / longest slice, us | 2,048 words | 8,192 | 32,768 | Unsliced |\n");
+  fmt::print("\n| {} rows: total / longest slice, us | 2,048 words | 8,192 | 32,768 | Unsliced |\n",
+             row_count);
   fmt::print("|---|---|---|---|---|\n");
   for (const Scenario& scenario : ListScenarios()) {
+    if (row_count > scenario.max_row_count) continue;
     fmt::print("| {} |", scenario.name);
     for (const int64_t slice_words : {2048, 8192, 32768, INT32_MAX}) {
-      fmt::print(" {} |", MeasureJob(pipeline, scenario, slice_words));
+      fmt::print(" {} |", MeasureJob(pipeline, scenario, row_count, slice_words));
     }
     fmt::print("\n");
   }
@@ -158,6 +167,7 @@ void PrintDeltaSizes() {
 }  // namespace capsule::memory
 
 int main() {
-  capsule::memory::PrintJobTimes();
+  capsule::memory::PrintJobTimes(capsule::memory::kRowCount);
+  capsule::memory::PrintJobTimes(capsule::memory::kLargeRowCount);
   capsule::memory::PrintDeltaSizes();
 }

@@ -11,9 +11,7 @@ constexpr int64_t kSurveyEntryCost = 256;
 }  // namespace
 
 void ZeroWords(pipeline::BlockWords words) {
-  for (Word& word : words) {
-    if (word != 0) word = 0;
-  }
+  std::fill(std::ranges::find_if(words, [](Word word) { return word != 0; }), words.end(), 0);
 }
 
 void ZeroList::AddBlocks(std::span<const uint32_t> blocks) {

@@ -11,7 +11,7 @@
 
 namespace capsule::memory {
 
-// Writes only the words that are not zero, so that an untouched page does not become resident.
+// Writes nothing if all words are zero, so that an untouched page does not become resident.
 void ZeroWords(pipeline::BlockWords words);
 
 // Blocks, and tails of blocks, to zero over several slices.
