@@ -25,11 +25,13 @@ constexpr size_t kTenantsPerSetupThread = 64;
 constexpr size_t kMinSetupThreadCount = 32;
 constexpr size_t kMaxSetupThreadCount = 256;
 constexpr size_t kProgressTenantCount = 2000;
-// How far above the mean the load of the busiest worker may be, at the start and later.
+// How far above the mean the load of the busiest core may be, at the start and later.
 constexpr double kInitialImbalance = 0.02;
-constexpr double kMaxImbalance = 0.06;
+constexpr double kMaxSwitchCoreImbalance = 0.06;
+// Higher, because an exchange between workers costs about 20 calls to the allocator.
+constexpr double kMaxWorkerImbalance = 0.12;
+constexpr milliseconds kTenantTransferInterval{5};
 constexpr int64_t kRebalanceIntervalNs = 50'000'000;
-constexpr const char* kBusyPollArgument = "--busy-poll-us=1000";
 // P4's limit.
 constexpr double kMaxBystanderIncreaseUs = 1000;
 // Outlasts an allocator outage of ordinary length, so that few outcomes stay unknown.
@@ -81,6 +83,8 @@ class Benchmark {
   absl::Status CreateTenants();
   absl::Status RunTraffic();
   void MaintainTenantSets();
+  void BalanceWorkers();
+  void RepeatUntil(int64_t end_ns, const std::function<void()>& function) const;
   void MonitorTraffic();
   // Returns when every thread is prepared. The threads then wait for `start_latch`.
   std::vector<std::jthread> StartWorkerThreads(std::latch& start_latch);
@@ -224,7 +228,7 @@ absl::Status Benchmark::RunTraffic() {
   const std::vector<double> loads = population_->GetSwitchLoads();
   while (placement_.Rebalance(loads, kInitialImbalance)) {
   }
-  while (population_->RebalanceWorkers(loads, kInitialImbalance)) {
+  while (population_->RebalanceWorkers(loads, kInitialImbalance, Duration::zero())) {
     while (population_->HasPendingEndpointUpdates()) std::this_thread::sleep_for(milliseconds(1));
   }
   if (threads_.ConfinesThreads()) ConfineProcess(getpid(), threads_.client_cores);
@@ -269,24 +273,36 @@ absl::Status Benchmark::RunTraffic() {
 void Benchmark::MaintainTenantSets() {
   for (size_t index = 0; index < state_.workload.phases.size(); ++index) {
     population_->SelectPhase(index);
-    const int64_t end_ns = RunState::ToNanoseconds(state_.workload.phases[index].end_s);
-    while (state_.GetNowNs() + kRebalanceIntervalNs < end_ns && !state_.is_cancelled()) {
-      state_.SleepUntil(state_.GetNowNs() + kRebalanceIntervalNs);
+    RepeatUntil(RunState::ToNanoseconds(state_.workload.phases[index].end_s), [this] {
       placement_.ConfineLateEtcdMembers();
-      // A lightly loaded worker has room for any imbalance.
-      if (threads_.dedicated_cores.empty()) continue;
-      const std::vector<double> loads = population_->GetSwitchLoads();
-      placement_.Rebalance(loads, kMaxImbalance);
-      if (population_->HasPendingEndpointUpdates()) continue;
-      population_->RebalanceWorkers(loads, kMaxImbalance);
-    }
-    state_.SleepUntil(end_ns);
+      if (threads_.pins_switches)
+        placement_.Rebalance(population_->GetSwitchLoads(), kMaxSwitchCoreImbalance);
+    });
   }
+}
+
+void Benchmark::BalanceWorkers() {
+  // A lightly loaded worker has room for any imbalance.
+  if (threads_.dedicated_cores.empty()) return;
+  RepeatUntil(state_.GetEndNs(), [this] {
+    if (population_->HasPendingEndpointUpdates()) return;
+    population_->RebalanceWorkers(population_->GetSwitchLoads(), kMaxWorkerImbalance,
+                                  kTenantTransferInterval);
+  });
+}
+
+void Benchmark::RepeatUntil(int64_t end_ns, const std::function<void()>& function) const {
+  while (state_.GetNowNs() + kRebalanceIntervalNs < end_ns && !state_.is_cancelled()) {
+    state_.SleepUntil(state_.GetNowNs() + kRebalanceIntervalNs);
+    function();
+  }
+  state_.SleepUntil(end_ns);
 }
 
 void Benchmark::MonitorTraffic() {
   const double duration_s = state_.workload.duration_s;
   const std::jthread tenant_set_thread([this] { MaintainTenantSets(); });
+  const std::jthread balancing_thread([this] { BalanceWorkers(); });
   // An even number of steps of about a second, or longer ones in a long run.
   const int step_count = 2 * std::clamp<int>(std::lround(duration_s / 2), 1, 60);
   uint64_t previous_count = 0;
@@ -400,10 +416,6 @@ absl::Status RunBenchmark(const Workload& workload, const BenchmarkOptions& opti
   Workload shard_workload = workload;
   shard_workload.seed += uint64_t{options.environment.shard_index} << 32;
   if (!options.environment.running_fleet) {
-    if (workload.fleet.switch_arguments.empty() &&
-        PlanThreads(workload, workload.fleet.switch_count, ListAvailableCores()).polls_switches) {
-      shard_workload.fleet.switch_arguments = {kBusyPollArgument};
-    }
     options.on_progress(fmt::format("Starting {} switches and {} allocators",
                                     workload.fleet.switch_count, workload.fleet.allocator_count));
   }

@@ -88,7 +88,7 @@ std::optional<absl::StatusOr<AllocationChange>> Churn::ResizeTenant(ScheduledCha
   if (tenant == nullptr) return std::nullopt;
   TenantShape shape = tenant->shape;
   shape.size = std::clamp(is_growth ? shape.size * factor : shape.size / factor, 1e-6, 1.0);
-  return population_.ResizeTenant(*tenant, shape, sizer_.MakeTables(shape));
+  return population_.ResizeTenant(*tenant, shape, sizer_.MakeTables(shape), change.acknowledged_ns);
 }
 
 std::optional<absl::StatusOr<AllocationChange>> Churn::RequestChange(ScheduledChange& change) {
@@ -117,7 +117,7 @@ std::optional<absl::StatusOr<AllocationChange>> Churn::RequestChange(ScheduledCh
 void Churn::PerformChange(ScheduledChange& change) {
   const std::optional<absl::StatusOr<AllocationChange>> result = RequestChange(change);
   if (!result) return;
-  const int64_t latency_ns = state_.GetNowNs() - change.time_ns;
+  const int64_t latency_ns = change.acknowledged_ns.value_or(state_.GetNowNs()) - change.time_ns;
   const std::lock_guard lock(mutex_);
   ChurnStats& stats = phase_stats_[change.phase_index];
   CountChange(result->status(), change.kind, stats.counts[static_cast<size_t>(change.kind)],

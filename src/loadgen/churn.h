@@ -32,6 +32,8 @@ class Churn {
     ChangeKind kind;
     // For every choice that the change makes.
     Random random;
+    // Absent if the change ends with its acknowledgement.
+    std::optional<int64_t> acknowledged_ns = std::nullopt;
   };
 
   std::optional<ScheduledChange> TakeNextChange();

@@ -15,14 +15,14 @@ void CorePlacement::ConfineNodes() {
   retry_time_ = TimePoint::max();
   for (const NodeStatus& status : environment_.cluster->ListNodes()) {
     const bool is_switch = status.node.role == NodeRole::kSwitch;
-    // A control thread that wakes beside a packet thread preempts it in the middle of a batch.
-    const auto& switch_cores = plan_.polls_switches ? plan_.control_cores : plan_.switch_cores;
-    ConfineProcess(status.pid, is_switch ? switch_cores : plan_.allocator_cores);
+    ConfineProcess(status.pid, is_switch ? plan_.switch_cores : plan_.allocator_cores);
     ConfineProcess(status.etcd_pid, plan_.etcd_cores);
     if (!is_switch && status.pid != 0 && status.etcd_pid == 0) {
       retry_time_ = Clock::now() + std::chrono::milliseconds(500);
     }
-    if (!is_switch || !plan_.polls_switches) continue;
+    if (!is_switch || !plan_.pins_switches) continue;
+    // The main thread is the control thread.
+    if (status.pid != 0) ConfineThread(status.pid, plan_.switch_control_cores);
     const uint32_t index =
         std::ranges::find(switches, status.node.id, &SwitchRegistration::id) - switches.begin();
     packet_thread_ids_[index] = FindThread(status.pid, "packet");

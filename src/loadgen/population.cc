@@ -303,7 +303,8 @@ absl::StatusOr<AllocationChange> Population::MoveTenant(Tenant& tenant) {
 }
 
 absl::StatusOr<AllocationChange> Population::ResizeTenant(Tenant& tenant, const TenantShape& shape,
-                                                          const std::vector<TableSpec>& tables) {
+                                                          const std::vector<TableSpec>& tables,
+                                                          std::optional<int64_t>& acknowledged_ns) {
   std::vector<uint32_t> row_counts(tables.size());
   std::ranges::transform(tables, row_counts.begin(), &TableSpec::row_count);
   // After an unknown outcome any size may be a shrink.
@@ -314,6 +315,7 @@ absl::StatusOr<AllocationChange> Population::ResizeTenant(Tenant& tenant, const 
   }
   absl::StatusOr<AllocationChange> change =
       client_.ResizeAllocation(tenant.allocation_id, row_counts);
+  acknowledged_ns = state_.GetNowNs();
   if (is_shrink) {
     const std::function<void()> end_shrink = tenant.driver->PrepareEndOfShrink(change);
     const std::lock_guard tenant_lock(tenant.lock);

@@ -57,7 +57,10 @@ class Population {
   // The traffic weight on each switch of the share.
   std::vector<double> GetSwitchLoads() const;
   // Evens out the load of the workers, by one exchange of switches. Returns whether it made one.
-  bool RebalanceWorkers(std::span<const double> switch_loads, double tolerance);
+  // The tenants follow one in each `tenant_interval`, because each needs an endpoint update, and a
+  // burst of those would delay the workload's own changes.
+  bool RebalanceWorkers(std::span<const double> switch_loads, double tolerance,
+                        Duration tenant_interval);
   bool HasPendingEndpointUpdates() const { return pending_update_count_ > 0; }
 
   // The lowest rank that has no tenant and that no other caller has taken.
@@ -68,8 +71,10 @@ class Population {
   // Each of these requires a reservation and ends it.
   absl::Status RemoveTenant(Tenant& tenant);
   absl::StatusOr<AllocationChange> MoveTenant(Tenant& tenant);
+  // Sets `acknowledged_ns` before it updates the tenant's model.
   absl::StatusOr<AllocationChange> ResizeTenant(Tenant& tenant, const TenantShape& shape,
-                                                const std::vector<TableSpec>& tables);
+                                                const std::vector<TableSpec>& tables,
+                                                std::optional<int64_t>& acknowledged_ns);
 
   size_t GetTenantCount() const;
   bool HasUnreservedTenants(size_t min_count) const;

@@ -112,15 +112,21 @@ std::vector<double> Population::GetSwitchLoads() const {
   return loads;
 }
 
-bool Population::RebalanceWorkers(std::span<const double> switch_loads, double tolerance) {
-  const std::lock_guard lock(mutex_);
+bool Population::RebalanceWorkers(std::span<const double> switch_loads, double tolerance,
+                                  Duration tenant_interval) {
+  std::unique_lock lock(mutex_);
   const auto exchange = assignment_.Rebalance(switch_loads, tolerance);
   if (!exchange) return false;
-  for (Tenant* tenant : tenants_by_rank_) {
-    if (tenant != nullptr && (tenant->switch_id == share_.switches[exchange->first].id ||
-                              tenant->switch_id == share_.switches[exchange->second].id)) {
-      FollowMove(*tenant);
-    }
+  std::vector<Tenant*> displaced;
+  std::ranges::copy_if(tenants_by_rank_, std::back_inserter(displaced), [&](const Tenant* tenant) {
+    return tenant != nullptr && (tenant->switch_id == share_.switches[exchange->first].id ||
+                                 tenant->switch_id == share_.switches[exchange->second].id);
+  });
+  for (Tenant* tenant : displaced) {
+    if (tenants_by_rank_[tenant->rank] == tenant) FollowMove(*tenant);
+    lock.unlock();
+    std::this_thread::sleep_for(tenant_interval);
+    lock.lock();
   }
   return true;
 }

@@ -33,7 +33,7 @@ constexpr size_t kMaxPollingSwitchesPerCore = 6;
 constexpr size_t kMinControlCoreCount = 2;
 constexpr size_t kCoresPerControlCore = 8;
 constexpr double kChangesPerControlCore = 250;
-constexpr size_t kMinCoreCountToPartition = 8;
+constexpr size_t kMinCoreCountToPartition = 4;
 // Up to this part of the machine, the kernel finds an idle core for every thread that wakes.
 constexpr double kMaxLightLoadFraction = 0.25;
 constexpr size_t kMaxSmallMachineCoreCount = 4;
@@ -73,12 +73,19 @@ size_t CountControlCores(const Workload& workload, double worker_load, double sw
 void PartitionControlCores(ThreadPlan& plan) {
   const std::vector<int>& cores = plan.control_cores;
   plan.etcd_cores = plan.allocator_cores = plan.client_cores = cores;
+  plan.switch_control_cores = plan.pins_switches ? cores : plan.switch_cores;
   if (cores.size() < kMinCoreCountToPartition || cores == plan.switch_cores) return;
-  const auto etcd_end = cores.begin() + std::lround(cores.size() * 0.4);
-  const auto client_begin = cores.end() - std::lround(cores.size() * 0.2);
+  const auto etcd_end = cores.begin() + std::lround(cores.size() * 0.42);
+  const auto client_begin = cores.end() - std::lround(cores.size() * 0.18);
+  auto allocator_end = client_begin;
   plan.etcd_cores.assign(cores.begin(), etcd_end);
-  plan.allocator_cores.assign(etcd_end, client_begin);
   plan.client_cores.assign(client_begin, cores.end());
+  if (plan.pins_switches) {
+    allocator_end -= (client_begin - etcd_end) / 2;
+    plan.switch_control_cores.assign(allocator_end,
+                                     allocator_end == client_begin ? cores.end() : client_begin);
+  }
+  plan.allocator_cores.assign(etcd_end, allocator_end);
 }
 
 bool CanDedicateCores(const GeneratorConfig& config, double load, uint32_t worker_count,
@@ -163,10 +170,10 @@ ThreadPlan PlanThreads(const Workload& workload, uint32_t switch_count, std::vec
   }
   plan.switch_cores = cores;
   if (plan.control_cores.empty()) plan.control_cores = cores;
+  plan.pins_switches = config.pin_switches && !plan.dedicated_cores.empty() &&
+                       control_core_count > 0 && switch_count > cores.size() &&
+                       switch_count <= kMaxPollingSwitchesPerCore * cores.size();
   PartitionControlCores(plan);
-  plan.polls_switches = config.poll_switches && !plan.dedicated_cores.empty() &&
-                        control_core_count > 0 && switch_count > cores.size() &&
-                        switch_count <= kMaxPollingSwitchesPerCore * cores.size();
   return plan;
 }
 

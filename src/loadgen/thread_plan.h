@@ -25,14 +25,17 @@ struct ThreadPlan {
   std::vector<int> switch_cores;
   // For the allocators, etcd and the generator's other threads. May equal switch_cores.
   std::vector<int> control_cores;
-  // Each is a part of control_cores if those are many, and otherwise all of them. On a busy machine
-  // the kernel queues a waking thread behind another process's though a core is idle. See
-  // journal/allocator-scale.md.
+  // Each is a part of control_cores if those are enough, and otherwise all of them. On a busy
+  // machine the kernel queues a waking thread behind another process's though a core is idle. See
+  // journal/core-placement.md.
   std::vector<int> etcd_cores;
   std::vector<int> allocator_cores;
   std::vector<int> client_cores;
+  // For the switches' control threads. One that wakes beside a pinned packet thread preempts it in
+  // the middle of a batch, so with pins_switches these are control cores.
+  std::vector<int> switch_control_cores;
   // Each packet thread stays on one of the switch cores, and polls in turn with the others there.
-  bool polls_switches = false;
+  bool pins_switches = false;
 
   bool ConfinesThreads() const {
     return !dedicated_cores.empty() || !flood_cores.empty() || switch_cores != control_cores;

@@ -234,7 +234,7 @@ absl::StatusOr<Workload> ReadWorkload(const TomlReader& root) {
   generator.dedicate_cores = table.GetBool("dedicate_cores", generator.dedicate_cores);
   generator.separate_control_cores =
       table.GetBool("separate_control_cores", generator.separate_control_cores);
-  generator.poll_switches = table.GetBool("poll_switches", generator.poll_switches);
+  generator.pin_switches = table.GetBool("pin_switches", generator.pin_switches);
   generator.poll_interval_us =
       table.GetInteger("poll_interval_us", generator.poll_interval_us, 0, 10'000);
 

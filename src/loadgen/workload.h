@@ -128,8 +128,8 @@ struct GeneratorConfig {
   bool dedicate_cores = true;
   // Under a high load, the control plane shares no core with the switches.
   bool separate_control_cores = true;
-  // Switches that share cores only with each other poll instead of sleeping.
-  bool poll_switches = true;
+  // Packet threads that share cores only with each other stay on one core each.
+  bool pin_switches = true;
   // A busy thread looks at its sockets this often, instead of being woken by each datagram.
   uint32_t poll_interval_us = 50;
 };

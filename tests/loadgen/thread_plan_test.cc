@@ -26,8 +26,16 @@ TEST(ThreadPlanTest, GivesEachBusyWorkerItsOwnCore) {
   EXPECT_EQ(plan.dedicated_cores.size(), 16);
   EXPECT_EQ(plan.switch_cores.size(), 12);
   EXPECT_THAT(plan.control_cores, testing::ElementsAre(0, 1, 2, 3));
-  EXPECT_TRUE(plan.polls_switches);
+  EXPECT_TRUE(plan.pins_switches);
   EXPECT_LT(plan.switch_cores.back(), plan.dedicated_cores.front());
+}
+
+TEST(ThreadPlanTest, KeepsSwitchControlThreadsOffTheCoresOfEtcdAndTheAllocators) {
+  const ThreadPlan plan = PlanBundledWorkload("tollgate", 32);
+  EXPECT_THAT(plan.etcd_cores, testing::ElementsAre(0, 1));
+  EXPECT_THAT(plan.allocator_cores, testing::ElementsAre(2));
+  EXPECT_THAT(plan.switch_control_cores, testing::ElementsAre(3));
+  EXPECT_THAT(plan.client_cores, testing::ElementsAre(3));
 }
 
 TEST(ThreadPlanTest, GivesControlPlaneMoreCoresUnderHeavyChurn) {
@@ -42,7 +50,7 @@ TEST(ThreadPlanTest, GivesControlPlaneMoreCoresUnderHeavyChurn) {
 TEST(ThreadPlanTest, ConfinesNothingUnderLightLoadOnLargeMachine) {
   const ThreadPlan plan = PlanBundledWorkload("demo", 32);
   EXPECT_FALSE(plan.ConfinesThreads());
-  EXPECT_FALSE(plan.polls_switches);
+  EXPECT_FALSE(plan.pins_switches);
 }
 
 TEST(ThreadPlanTest, ReservesNoCoreOfSmallMachine) {
