@@ -1,7 +1,8 @@
 // The leader's write path: an ordered queue of mutations, committed in groups.
 //
 // Invariants:
-// 1. At most one transaction is in flight, and it compares the head that the last one wrote.
+// 1. Each transaction compares the head that the one before it writes, so it applies only after
+// that one, in whichever order the store receives them.
 // 2. A transaction holds whole mutations, in order. The store always holds a prefix of them.
 // 3. A transaction with an unknown outcome is repeated unchanged until its outcome is known.
 #pragma once
@@ -44,7 +45,7 @@ class Ledger {
   void RunAfterCommit(std::function<void()> callback);
   void RespondAfterCommit(RequestHandle handle, proto::CellResponse response);
 
-  // Starts a transaction if none is in flight and a mutation or a renewal is due.
+  // Starts a transaction if a mutation or a renewal is due and not too many are in flight.
   void Flush();
   // Repeats a transaction whose outcome is unknown.
   void Tick();
@@ -75,7 +76,10 @@ class Ledger {
     uint64_t call_id = 0;
   };
 
+  bool IsTransactionDue() const;
   Transaction BuildTransaction();
+  void StartAttempt(Transaction& transaction);
+  void ConfirmOldestTransaction();
 
   Context& context_;
   proto::LedgerHead head_;
@@ -87,7 +91,10 @@ class Ledger {
   std::deque<Mutation> mutations_;
   // Of `mutations_`, those that are not deferrable.
   size_t urgent_count_ = 0;
-  std::optional<Transaction> transaction_;
+  // In flight, oldest first.
+  std::deque<Transaction> transactions_;
+  // Of the latest attempt of any transaction.
+  TimePoint attempt_time_;
   TimePoint renewal_time_;
   TimePoint last_commit_time_;
 };

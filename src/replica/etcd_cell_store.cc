@@ -32,8 +32,11 @@ void EtcdCellStore::StartRead(const allocator::StoreRead& read, Callback callbac
 }
 
 void EtcdCellStore::StartWrite(allocator::StoreWrite write, Callback callback) {
-  store::Transaction transaction{
-      write.compare_key, std::move(write.expected_value), {}, std::move(write.deletes)};
+  store::Transaction transaction{write.compare_key,
+                                 std::move(write.expected_value),
+                                 {},
+                                 std::move(write.deletes),
+                                 write.is_pipelined};
   for (auto& [key, value] : write.puts) {
     transaction.puts.push_back({std::move(key), std::move(value)});
   }

@@ -111,6 +111,14 @@ std::optional<uint32_t> TestFleet::FindLeader(uint32_t cell) {
 }
 
 void TestFleet::KillReplica(uint32_t replica_id) {
+  // Every second kill is a loss of power, which leaves no evidence.
+  for (uint32_t cell = 0;
+       cell < shape_.cell_count && (GetReplica(replica_id).kill_count + replica_id) % 2 == 0;
+       ++cell) {
+    SendToOtherReplicas(GetReplica(replica_id), cell, [replica_id](Cell& other, TimePoint now) {
+      other.HandleReplicaCrash(now, replica_id);
+    });
+  }
   Replica& replica = GetReplica(replica_id);
   const uint64_t kill_count = replica.kill_count + 1;
   replica = {};
@@ -204,13 +212,20 @@ void TestFleet::StepReplica(uint32_t replica_id) {
 void TestFleet::SendReplicaHeartbeats(uint32_t replica_id) {
   const Replica& sender = GetReplica(replica_id);
   for (uint32_t cell = 0; cell < sender.cells.size(); ++cell) {
-    if (sender.is_isolated || !sender.cells[cell]->IsLeader()) continue;
-    for (Replica& recipient : replicas_) {
-      if (&recipient == &sender || recipient.is_isolated) continue;
-      Transmit(&sender, recipient, [&recipient, cell, replica_id] {
-        recipient.cells[cell]->PostponeElection(recipient.now, replica_id);
-      });
-    }
+    if (!sender.cells[cell]->IsLeader()) continue;
+    SendToOtherReplicas(sender, cell, [replica_id](Cell& other, TimePoint now) {
+      other.PostponeElection(now, replica_id);
+    });
+  }
+}
+
+void TestFleet::SendToOtherReplicas(const Replica& sender, uint32_t cell,
+                                    const std::function<void(Cell&, TimePoint)>& deliver) {
+  if (!shape_.has_replica_heartbeats || sender.is_isolated) return;
+  for (Replica& recipient : replicas_) {
+    if (&recipient == &sender || recipient.is_isolated) continue;
+    Transmit(&sender, recipient,
+             [&recipient, cell, deliver] { deliver(*recipient.cells[cell], recipient.now); });
   }
 }
 
@@ -262,6 +277,11 @@ void TestFleet::PerformEffects(uint32_t replica_id, uint32_t cell, Effects effec
   }
   for (const proto::CellMessage& message : effects.cell_messages) {
     if (!cell_message_filter || cell_message_filter(message)) SendCellMessage(message, &replica);
+  }
+  for (const proto::HeadAnnouncement& announcement : effects.head_announcements) {
+    SendToOtherReplicas(replica, cell, [announcement](Cell& other, TimePoint now) {
+      other.HandleHeadAnnouncement(now, announcement);
+    });
   }
   for (const proto::ChangeBatch& batch : effects.change_batches) {
     broadcast_byte_count += batch.ByteSizeLong();

@@ -131,6 +131,9 @@ class TestFleet {
   void SendAttempts();
   void StepReplica(uint32_t replica_id);
   void SendReplicaHeartbeats(uint32_t replica_id);
+  // Does nothing without FleetShape::has_replica_heartbeats.
+  void SendToOtherReplicas(const Replica& sender, uint32_t cell,
+                           const std::function<void(Cell&, TimePoint)>& deliver);
   void StepSwitch(Switch& node);
   void PerformEffects(uint32_t replica_id, uint32_t cell, Effects effects);
   template <typename StoreCall>

@@ -66,6 +66,17 @@ TEST(BenchCommandTest, VerifiesEveryServiceUnderChurn) {
   }
 }
 
+TEST(BenchCommandTest, TimesTheFailoverOfAKilledAllocator) {
+  BenchResult result = RunBench(R"(
+    duration_s = 4
+    tenants = { count = 24, target_utilization = 0.3 }
+    traffic = { rate_per_switch = 2000 }
+    faults = [{ at_s = 1, kind = "kill", target = "allocator:leader" }]
+  )");
+  ASSERT_EQ(result.exit_code, 0) << result.output;
+  EXPECT_GT(result.report["faults"][0].value("failover_ms", 0.0), 0) << result.output;
+}
+
 TEST(BenchCommandTest, TimesLossNoticesOfKilledSwitch) {
   BenchResult result = RunBench(R"(
     duration_s = 4

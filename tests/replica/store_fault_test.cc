@@ -67,6 +67,17 @@ TEST_F(StoreFaultTest, FailsOverWithinOneSecondWhenTheEtcdLeaderDiesToo) {
   EXPECT_LT(workload_->GetMaxLatency() / std::chrono::milliseconds(1), 1000);
 }
 
+TEST_F(StoreFaultTest, ReportsTheCrashOfAKilledReplicaButNotOfAPausedOne) {
+  constexpr std::string_view kCrashReport = "the process of allocator 1 has ended";
+  // Only a connection that has lasted 500 ms counts as evidence.
+  std::this_thread::sleep_for(std::chrono::seconds(1));
+  InjectFaultInto(FaultKind::kPause, {1});
+  workload_->WaitForChanges();
+  EXPECT_EQ(CountLogMatches(2, kCrashReport), 0);
+  InjectFaultInto(FaultKind::kKill, {1});
+  EXPECT_TRUE(WaitForLog(2, kCrashReport));
+}
+
 TEST_F(StoreFaultTest, ADeposedLeaderChangesNothingWhenItResumes) {
   const std::vector<NodeId> leader = InjectFault(FaultKind::kPause, "allocator:leader");
   workload_->WaitForChanges();

@@ -1,0 +1,72 @@
+// Two transactions in flight, in every order of arrival and of results.
+#include "allocator/ledger.h"
+
+#include <gmock/gmock.h>
+
+#include "allocator/ledger_format.h"
+#include "memory_store.h"
+
+namespace capsule::allocator {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+using Progress = Ledger::Progress;
+
+class LedgerTest : public testing::Test {
+ protected:
+  std::vector<StoreWrite> AppendAndFlush(const std::string& key) {
+    context_.now += std::chrono::milliseconds(1);
+    ledger_.Append({{{key, "value"}}, {[this, key] { confirmed_keys_.push_back(key); }}});
+    ledger_.Flush();
+    return TakeWrites();
+  }
+
+  std::vector<StoreWrite> TakeWrites() { return std::exchange(context_.effects.store_writes, {}); }
+  Progress ApplyWrite(const StoreWrite& write) {
+    return ledger_.HandleStoreResult(store_.Apply(write));
+  }
+
+  Context context_{{}, TimePoint(std::chrono::hours(1))};
+  MemoryStore store_{{{GetHeadKey(0), ""}}};
+  Ledger ledger_{context_, {}};
+  std::vector<std::string> confirmed_keys_;
+  const StoreWrite first_ = AppendAndFlush("a").at(0);
+  const StoreWrite second_ = AppendAndFlush("b").at(0);
+};
+
+TEST_F(LedgerTest, StartsNoThirdTransaction) { EXPECT_THAT(AppendAndFlush("c"), IsEmpty()); }
+
+TEST_F(LedgerTest, ConfirmsBothWhenTheSecondResultComesFirst) {
+  const StoreResult first_result = store_.Apply(first_);
+  EXPECT_EQ(ApplyWrite(second_), Progress::kCommitted);
+  EXPECT_EQ(ledger_.HandleStoreResult(first_result), Progress::kNone);
+  EXPECT_THAT(confirmed_keys_, ElementsAre("a", "b"));
+}
+
+TEST_F(LedgerTest, RepeatsTheSecondWhenItReachesTheStoreFirst) {
+  EXPECT_EQ(ApplyWrite(second_), Progress::kNone);
+  EXPECT_FALSE(store_.values.contains("b"));
+  EXPECT_EQ(ApplyWrite(first_), Progress::kCommitted);
+  EXPECT_THAT(confirmed_keys_, ElementsAre("a"));
+  EXPECT_EQ(ApplyWrite(TakeWrites().at(0)), Progress::kCommitted);
+  EXPECT_THAT(confirmed_keys_, ElementsAre("a", "b"));
+}
+
+TEST_F(LedgerTest, ConfirmsBothWhenACopyOfTheFirstFindsTheSecondsHead) {
+  store_.Apply(first_);
+  store_.Apply(second_);
+  EXPECT_EQ(ApplyWrite(first_), Progress::kCommitted);
+  EXPECT_THAT(confirmed_keys_, ElementsAre("a", "b"));
+}
+
+TEST_F(LedgerTest, IsDeposedByATakeoverBetweenTheTwo) {
+  EXPECT_EQ(ApplyWrite(first_), Progress::kCommitted);
+  store_.values[GetHeadKey(0)] = "the head of another leader";
+  EXPECT_EQ(ApplyWrite(second_), Progress::kNone);
+  EXPECT_EQ(ApplyWrite(TakeWrites().at(0)), Progress::kDeposed);
+  EXPECT_THAT(confirmed_keys_, ElementsAre("a"));
+}
+
+}  // namespace
+}  // namespace capsule::allocator
