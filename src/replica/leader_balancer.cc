@@ -8,6 +8,8 @@ using std::chrono::milliseconds;
 constexpr Duration kMaxReadyGap = milliseconds(400);
 // A replica that keeps crashing or losing the store does not get its cells back.
 constexpr Duration kMinStableTime = milliseconds(3000);
+// Cells that load at the same time delay each other.
+constexpr Duration kTransferInterval = milliseconds(500);
 constexpr Duration kHandOverTimeout = milliseconds(1000);
 
 }  // namespace
@@ -61,11 +63,11 @@ void LeaderBalancer::Tick() {
   for (const uint32_t cell : host_.ListLedCells()) message.mutable_heartbeat()->add_led_cells(cell);
   bus_.SendToOtherReplicas(message);
   // A transfer pauses the cell's changes, and with one cell there is no load to spread.
-  if (!is_ready || fleet_.cell_count == 1) return;
+  if (!is_ready || fleet_.cell_count == 1 || Clock::now() < next_transfer_time_) return;
   for (uint32_t cell = 0; cell < fleet_.cell_count; ++cell) {
     const std::optional<uint32_t> successor_id = ChooseSuccessor(cell, kMinStableTime);
     if (successor_id && GetElectionRank(fleet_, *successor_id, cell) == 0) {
-      // One cell at a time, so that loading it does not delay the successor's other cells for long.
+      next_transfer_time_ = Clock::now() + kTransferInterval;
       return host_.GetCell(cell).TransferLeadership(*successor_id);
     }
   }

@@ -41,6 +41,7 @@ class LeaderBalancer {
   CellHost& host_;
   const std::function<bool()> is_store_member_serving_;
   std::map<uint32_t, ReadyPeriod> ready_periods_;
+  TimePoint next_transfer_time_;
   bool is_stopping_ = false;
 };
 
