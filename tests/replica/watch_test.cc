@@ -69,7 +69,6 @@ class WatchTest : public ControlTest {
     return row_counts;
   }
 
-  // Returns once replica 1, whose copy may lag behind the acknowledgements, has every allocation.
   void CreateBacklog(int allocation_count) {
     // The first allocations have long records, which fill the stream's flow control window.
     AllocationSpec long_spec = MakeSpec(1);
@@ -86,7 +85,6 @@ class WatchTest : public ControlTest {
       }
       done.wait();
     }
-    EXPECT_TRUE(Watcher(MakeStub(1), MakeContext()).ReadUntil(ListRowCounts()));
   }
 
   uint32_t FindFollower() { return cluster().ResolveTarget("allocator:follower").value()[0].id; }
@@ -180,6 +178,7 @@ TEST_F(WatchTest, EndsTheStreamOfAWatcherThatFallsTooFarBehind) {
   CreateBacklog(10'000);
   EXPECT_EQ(watcher.ReadToEnd(), grpc::StatusCode::UNAVAILABLE);
   EXPECT_LT(watcher.row_counts().size(), 2000);
+  EXPECT_TRUE(Watcher(MakeStub(1), MakeContext()).ReadUntil(ListRowCounts()));
 }
 
 TEST_F(WatchTest, SendsABacklogInUpdatesOfBoundedSize) {
