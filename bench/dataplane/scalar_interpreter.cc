@@ -10,6 +10,7 @@
 
 #include "base/words.h"
 #include "pipeline/operations.h"
+#include "pipeline/row_prefetch.h"
 
 namespace capsule::bench {
 namespace {
@@ -311,13 +312,7 @@ void StartExecution(Execution& execution, Environment& environment, const Publis
 void PrefetchRows(Execution& execution, const Memory& memory) {
   for (const auto [row, row_arrays] :
        std::span(execution.prefetches).first(std::exchange(execution.prefetch_count, 0))) {
-    const BlockNumber* row_blocks = execution.bounds->GetRowBlocks(row);
-    // The program may access only a part of a group, whose ends then count too.
-    uint32_t arrays = row_arrays & (GetRowShape(row_blocks).prefetch_arrays |
-                                    ~(row_arrays << 1 & row_arrays >> 1));
-    for (; arrays != 0; arrays &= arrays - 1) {
-      __builtin_prefetch(&memory.GetWord(row_blocks[std::countr_zero(arrays)], row % kBlockWords));
-    }
+    pipeline::PrefetchRow(memory, *execution.bounds, row, row_arrays);
   }
 }
 

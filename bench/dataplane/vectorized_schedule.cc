@@ -6,6 +6,7 @@
 
 #include "base/check.h"
 #include "dataplane/schedules.h"
+#include "pipeline/row_prefetch.h"
 
 #ifdef __x86_64__
 #include <immintrin.h>
@@ -129,13 +130,8 @@ class GroupInterpreter {
     rows &= 2 * low_mask + 1;
     rows = rows < row_count ? rows : rows & low_mask;
     for (uint32_t lanes = active_; lanes != 0; lanes &= lanes - 1) {
-      const Word row = rows[std::countr_zero(lanes)];
-      const uint32_t arrays =
-          accessed_arrays_ & pipeline::GetRowShape(blocks.GetRowBlocks(row)).prefetch_arrays;
-      for (array = blocks.GetFirstArray(table); array < blocks.GetEndArray(table); ++array) {
-        if ((arrays >> array & 1) == 0) continue;
-        __builtin_prefetch(&GetWord(array, row));
-      }
+      pipeline::PrefetchRow(environment_.memory, tenant_.bounds, rows[std::countr_zero(lanes)],
+                            accessed_arrays_ & tenant_.bounds.arrays[array].table_arrays);
     }
   }
 

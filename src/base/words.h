@@ -35,7 +35,12 @@ template <size_t kSourceStride, size_t kDestinationStride>
     source += chunk_size * kSourceStride;
     destination += chunk_size * kDestinationStride;
   };
-  for (; count >= 4; count -= 4) copy(4);
+  for (; count >= 8; count -= 8) {
+    copy(8);
+    // Keeps the compiler from computing the final pointers a second time.
+    asm("" : "+r"(count));
+  }
+  if ((count & 4) != 0) copy(4);
   if ((count & 2) != 0) copy(2);
   if ((count & 1) != 0) copy(1);
 }

@@ -50,7 +50,7 @@ class Endpoint::Impl {
       return false;
     }
     const auto [header, words] = outbox_.AddRecord<wire::ReplyHeader>(
-        target.client, results.size(), std::as_bytes(std::span(payload)));
+        wire::PackAddress(target.client), results.size(), std::as_bytes(std::span(payload)));
     header.result_count = results.size();
     header.request_id = target.request_id;
     header.epoch = target.epoch;

@@ -19,6 +19,8 @@ struct alignas(64) AllocationEntry {
   CapsuleCounts counters;
   // Shared by the allocations of the tenant.
   TenantLimiter* rate_limiter = nullptr;
+  // Of the youngest group that got a capsule of the allocation.
+  uint64_t last_group_number = 0;
   PublishedBounds bounds;
 };
 

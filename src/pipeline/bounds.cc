@@ -46,25 +46,13 @@ BlockTable::BlockTable(std::span<const uint32_t> array_counts,
 }
 
 RowShape BlockTable::ComputeRowShape(uint32_t row) const {
-  constexpr uint32_t kWordsPerCacheLine = 8;
   const BlockNumber* blocks = GetRowBlocks(row);
-  // True if the words of `array` and of the array before it are in one group of interleaved stages.
-  const auto continues_group = [&](uint32_t array) {
-    return array > 0 && array < array_count_ && GetTable(array) == GetTable(array - 1) &&
-           blocks[array] % kBlocksPerStage == blocks[array - 1] % kBlocksPerStage;
-  };
   RowShape shape;
-  uint32_t prefetched_block = 0;
-  for (uint32_t array = 0; array < array_count_; ++array) {
-    if (continues_group(array) && blocks[array] == blocks[array - 1] + kBlocksPerStage) {
-      shape.adjacent_arrays |= 1U << array;
-    }
-    // Both ends of a group, and enough words between them that no cache line is skipped.
-    if (!continues_group(array) || !continues_group(array + 1) ||
-        blocks[array + 1] > prefetched_block + kWordsPerCacheLine * kBlocksPerStage) {
-      shape.prefetch_arrays |= 1U << array;
-      prefetched_block = blocks[array];
-    }
+  for (uint32_t array = 1; array < array_count_; ++array) {
+    if (GetTable(array) != GetTable(array - 1)) continue;
+    const uint32_t distance = blocks[array] - blocks[array - 1];
+    if (distance % kBlocksPerStage == 0) shape.aligned_arrays |= 1U << array;
+    if (distance == kBlocksPerStage) shape.adjacent_arrays |= 1U << array;
   }
   return shape;
 }

@@ -23,8 +23,9 @@ namespace capsule::pipeline {
 struct RowShape {
   // The word directly follows that of array a - 1.
   uint32_t adjacent_arrays = 0;
-  // Prefetching these words brings in the whole row.
-  uint32_t prefetch_arrays = 0;
+  // The block has the same index as that of array a - 1, so both words are in the same kStageCount
+  // consecutive words.
+  uint32_t aligned_arrays = 0;
 };
 
 // Returns the shape that a BlockTable stores before `row_blocks`, a result of GetRowBlocks.

@@ -1,4 +1,4 @@
-// The execution state of up to kLaneCount consecutive capsules that carry the same program. They
+// The execution state of up to kLaneCount capsules that carry the same program. They
 // may belong to different allocations.
 #pragma once
 

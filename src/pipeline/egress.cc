@@ -52,16 +52,17 @@ bool Pipeline::EmitForward(const InFlightGroup& group, size_t lane) {
   const wire::RequestView request = wire::RequestView::FromHeader(*header);
   const size_t result_count = instruction.immediate;
   const auto [forward, words] = outbox_->AddRecord<wire::ForwardHeader>(
-      bounds.endpoints[index], request.arguments.size() + result_count, request.payload);
+      wire::PackAddress(bounds.endpoints[index]), request.arguments.size() + result_count,
+      request.payload);
   forward.argument_count = request.arguments.size();
   forward.result_count = result_count;
-  forward.client_port = client.port;
+  forward.client_port = wire::UnpackAddress(client).port;
   forward.request_id = header->request_id;
   forward.epoch = bounds.epoch;
   forward.version = bounds.version;
   forward.allocation_id = bounds.allocation_id;
   forward.tenant_id = bounds.tenant_id;
-  forward.client_ip = client.ip;
+  forward.client_ip = wire::UnpackAddress(client).ip;
   forward.secrets = bounds.forward_secrets;
   capsules.CopyResults(lane, {CopyWords(request.arguments, words), result_count});
   return true;

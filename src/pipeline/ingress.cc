@@ -74,8 +74,9 @@ uint64_t CapsuleCounts::* GetCounter(ReplyStatus status) {
     if (const std::optional<wire::RequestView> request = reader.ReadRequest()) {
       const uint32_t index = request->header->program_index;
       ParsedProgram* program = index < program_count ? &programs_[index] : nullptr;
-      if (HandleRequest(*request, program, datagram.peer) && open_group_ != nullptr) {
-        AdmitRepeats(reader, *request->header, datagram.peer);
+      InFlightGroup* group = HandleRequest(*request, program, datagram.peer);
+      if (group != nullptr && !group->is_traced) {
+        AdmitRepeats(reader, *group, *request->header, datagram.peer);
       }
       continue;
     }
@@ -88,39 +89,40 @@ uint64_t CapsuleCounts::* GetCounter(ReplyStatus status) {
   if (!reader.IsComplete() && !DeliverHandover(*this, datagram.bytes)) ++counters_.malformed;
 }
 
-bool Pipeline::HandleRequest(const wire::RequestView& request, ParsedProgram* program,
-                             Address client) {
+Pipeline::InFlightGroup* Pipeline::HandleRequest(const wire::RequestView& request,
+                                                 ParsedProgram* program, Address client) {
   const wire::RequestHeader& header = *request.header;
   AllocationEntry* entry = allocations_.Find(header.target.allocation_id);
   if (entry == nullptr) [[unlikely]] {
     ++counters_.rejected;
     AnswerUnauthenticated(header, ReplyStatus::kUnknownAllocation, client);
-    return false;
+    return nullptr;
   }
   if (!IsAllowedSource(client, entry->bounds)) [[unlikely]] {
     Count(entry, &CapsuleCounts::rejected);
-    return false;
+    return nullptr;
   }
   if (!IsAuthentic(header.target, entry->bounds)) [[unlikely]] {
     Count(entry, &CapsuleCounts::rejected);
     AnswerUnauthenticated(header, ReplyStatus::kAccessDenied, client);
-    return false;
+    return nullptr;
   }
   const ReplyStatus status = CheckRequest(request, program, *entry);
   if (status != ReplyStatus::kOk || header.type == wire::RecordType::kProbe) [[unlikely]] {
     AnswerUnexecuted(header, status, *entry, client);
-    return false;
+    return nullptr;
   }
   Count(entry, &CapsuleCounts::executed);
-  Admit(request, *program, *entry, client);
-  return true;
+  InFlightGroup& group = SelectGroup(*program, *entry, (header.flags & wire::kTraceFlag) != 0);
+  group.Add(header, request.arguments.size(), *entry, client, wall_time_us_);
+  ++open_capsule_count_;
+  return &group;
 }
 
 // The checks that depend only on the datagram, the program and the first word of the header have
 // passed already. Whatever fails another is left to HandleRequest.
-[[gnu::noinline]] void Pipeline::AdmitRepeats(wire::RecordReader& reader,
+[[gnu::noinline]] void Pipeline::AdmitRepeats(wire::RecordReader& reader, InFlightGroup& group,
                                               const wire::RequestHeader& admitted, Address client) {
-  InFlightGroup& group = *open_group_;
   const uint32_t required_array_count = group.capsules.summary.validation.required_array_count;
   const size_t argument_count = admitted.argument_count;
   const TimePoint now = now_;
@@ -128,8 +130,8 @@ bool Pipeline::HandleRequest(const wire::RequestView& request, ParsedProgram* pr
   reader.ReadRepeats(admitted, kLaneCount - first_lane, [&](const wire::RequestHeader& header) {
     AllocationEntry* entry = allocations_.Find(header.target.allocation_id);
     if (entry == nullptr || !IsServed(header.target, client, entry->bounds) ||
-        required_array_count > entry->bounds.array_count || !TryAcquireRate(*entry, now))
-        [[unlikely]] {
+        required_array_count > entry->bounds.array_count ||
+        entry->last_group_number > group.number || !TryAcquireRate(*entry, now)) [[unlikely]] {
       return false;
     }
     ++entry->counters.executed;
@@ -137,7 +139,7 @@ bool Pipeline::HandleRequest(const wire::RequestView& request, ParsedProgram* pr
     return true;
   });
   counters_.executed += group.capsules.size - first_lane;
-  if (group.capsules.size == kLaneCount) CloseGroup();
+  open_capsule_count_ += group.capsules.size - first_lane;
 }
 
 ReplyStatus Pipeline::CheckRequest(const wire::RequestView& request, ParsedProgram* program,
@@ -176,18 +178,20 @@ ReplyStatus Pipeline::CheckRequest(const wire::RequestView& request, ParsedProgr
                                   : -1;
 }
 
-void Pipeline::Admit(const wire::RequestView& request, const ParsedProgram& program,
-                     AllocationEntry& entry, Address client) {
-  const bool is_traced = (request.header->flags & wire::kTraceFlag) != 0;
-  if (open_group_ == nullptr ||
-      open_group_->capsules.summary.identity != program.summary.identity || is_traced)
-      [[unlikely]] {
-    OpenGroup(program, is_traced);
+Pipeline::InFlightGroup& Pipeline::SelectGroup(const ParsedProgram& program,
+                                               const AllocationEntry& entry, bool is_traced) {
+  uint64_t& number =
+      youngest_group_numbers_[program.summary.identity % youngest_group_numbers_.size()];
+  if (!is_traced && number >= std::max(closed_count_, entry.last_group_number) &&
+      number < admitted_count_) {
+    InFlightGroup& group = GetInFlight(number);
+    if (group.capsules.summary.identity == program.summary.identity &&
+        group.capsules.size < kLaneCount && !group.is_traced) {
+      return group;
+    }
   }
-  open_group_->Add(*request.header, request.arguments.size(), entry, client, wall_time_us_);
-  if (open_group_->capsules.size == kLaneCount || is_traced) [[unlikely]] {
-    CloseGroup();
-  }
+  number = admitted_count_;
+  return OpenGroup(program, is_traced);
 }
 
 [[gnu::noinline]] void Pipeline::AnswerUnauthenticated(const wire::RequestHeader& header,

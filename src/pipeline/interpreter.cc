@@ -104,11 +104,11 @@ void InitializeFrame(CapsuleGroup& group) {
   const isa::ProgramHeader& program = *group.program;
   for (uint64_t registers = group.summary.validation.unwritten_registers; registers != 0;
        registers &= registers - 1) {
-    FillLanes<kWidth>(group.frame[std::countr_zero(registers)], 0);
+    FillLanes<kWidth>(group.frame[std::countr_zero(registers)], group.size, 0);
   }
   LaneWords* destination = &group.frame[program.register_count];
   for (const Word constant : std::span(program.constants(), program.constant_count)) {
-    FillLanes<kWidth>(*destination++, constant);
+    FillLanes<kWidth>(*destination++, group.size, constant);
   }
   group.replying_lanes = group.forwarding_lanes = 0;
   group.index_fault_lanes = group.repeat_fault_lanes = 0;
@@ -176,10 +176,9 @@ void Run(bool is_ingress, CapsuleGroup& group, Memory& memory, uint32_t block_li
 
 // `flatten` inlines all of Run, so that each copy is compiled for its own target.
 
-template <uint32_t kWidth>
 [[gnu::flatten]] void RunWithoutExtension(bool is_ingress, CapsuleGroup& group, Memory& memory,
                                           uint32_t block_limit) {
-  Run<kWidth>(is_ingress, group, memory, block_limit);
+  Run<kScalarWidth>(is_ingress, group, memory, block_limit);
 }
 
 #ifdef __x86_64__
@@ -203,7 +202,7 @@ auto SelectRunFunction([[maybe_unused]] VectorExtension extension) {
   if (extension == VectorExtension::kAvx512) return RunWithAvx512<kWidth>;
   if (extension == VectorExtension::kAvx2) return RunWithAvx2<kWidth>;
 #endif
-  return RunWithoutExtension<kWidth>;
+  return RunWithoutExtension;
 }
 
 }  // namespace

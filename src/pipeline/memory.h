@@ -33,8 +33,9 @@ class Memory {
 
   // Every method requires block < kBlocksPerSwitch.
   Word& GetWord(BlockNumber block, uint32_t offset) const {
-    return words_[(block % kBlocksPerStage * kBlockWords + offset) * kStageCount +
-                  block / kBlocksPerStage];
+    const size_t number = block;
+    return words_[(number % kBlocksPerStage * kBlockWords + offset) * kStageCount +
+                  number / kBlocksPerStage];
   }
   BlockWords GetBlock(BlockNumber block) const { return {&GetWord(block, 0), kBlockWords}; }
 

@@ -3,28 +3,28 @@
 #include "pipeline/pipeline.h"
 
 #include <algorithm>
-#include <bit>
 #include <utility>
 
 #include "base/check.h"
+#include "pipeline/row_prefetch.h"
 
 namespace capsule::pipeline {
 namespace {
 
-// Beyond this number, Submit drains before it opens a group. The prefetches of this many capsules
-// overlap well, and the rows of many more would overflow the level 1 cache.
-constexpr uint32_t kMaxInFlightCapsules = 24;
+// Beyond this number, Submit rotates before it opens a group. The rows of many more capsules would
+// overflow the level 1 cache.
+constexpr uint32_t kMaxOpenCapsules = 24;
 
 }  // namespace
 
 Pipeline::Pipeline(wire::DatagramSink& sink, const PipelineOptions& options)
     : max_in_flight_(options.max_in_flight),
-      ring_mask_(std::bit_ceil(max_in_flight_) - 1),
       own_outbox_(sink),
       interpreter_(memory_, options.nonce_seed, options.vector_extension),
-      in_flight_(ring_mask_ + 1) {
+      groups_(max_in_flight_) {
   CAPSULE_CHECK(max_in_flight_ >= 1 && max_in_flight_ <= kMaxInFlight, "max_in_flight is {}",
                 max_in_flight_);
+  for (InFlightGroup& group : groups_) free_groups_.push_back(&group);
 }
 
 void Pipeline::SetTime(TimePoint now, uint64_t wall_time_us) {
@@ -33,10 +33,10 @@ void Pipeline::SetTime(TimePoint now, uint64_t wall_time_us) {
 }
 
 void Pipeline::Step() {
-  CloseGroup();
+  CloseGroups();
   // The stages that the previous group had passed before this step.
   uint32_t open_stage_count = kStageCount;
-  for (uint32_t number = completed_count_; number != admitted_count_; ++number) {
+  for (uint64_t number = completed_count_; number != admitted_count_; ++number) {
     InFlightGroup& group = GetInFlight(number);
     const uint32_t stage_count = group.stage_count;
     if (stage_count < open_stage_count) Advance(group, stage_count + 1);
@@ -48,14 +48,8 @@ void Pipeline::Step() {
 }
 
 void Pipeline::Drain() {
-  CloseGroup();
-  for (uint32_t number = completed_count_; number != admitted_count_; ++number) {
-    prefetcher_.AddRows(GetInFlight(number).capsules);
-  }
-  prefetcher_.Flush();
-  while (CountInFlightGroups() > 0) CompleteOldest();
-  // The next groups reuse the memory that is in the processor's caches.
-  admitted_count_ = completed_count_ = 0;
+  RotateGroups();
+  CompleteGroupsBefore(admitted_count_);
 }
 
 void Pipeline::Process(std::span<const wire::Datagram> datagrams) {
@@ -100,8 +94,8 @@ const CapsuleCounts* Pipeline::FindCounters(AllocationId allocation_id) const {
 }
 
 bool Pipeline::HasCapsulesInFlight(AllocationId allocation_id) const {
-  for (uint32_t number = completed_count_; number != admitted_count_; ++number) {
-    const CapsuleGroup& capsules = in_flight_[number & ring_mask_].capsules;
+  for (uint64_t number = completed_count_; number != admitted_count_; ++number) {
+    const CapsuleGroup& capsules = GetInFlight(number).capsules;
     for (const Bounds* bounds : std::span(capsules.bounds).first(capsules.size)) {
       if (bounds->allocation_id == allocation_id) return true;
     }
@@ -111,8 +105,8 @@ bool Pipeline::HasCapsulesInFlight(AllocationId allocation_id) const {
 
 void Pipeline::LatchBounds() {
   // The interpreter relies on one version of each allocation's bounds within a group.
-  CloseGroup();
-  for (uint32_t number = completed_count_; number != admitted_count_; ++number) {
+  CloseGroups();
+  for (uint64_t number = completed_count_; number != admitted_count_; ++number) {
     InFlightGroup& group = GetInFlight(number);
     if (std::exchange(group.has_retired_bounds, true)) continue;
     for (uint32_t lane = 0; lane < group.capsules.size; ++lane) {
@@ -122,22 +116,35 @@ void Pipeline::LatchBounds() {
   }
 }
 
-void Pipeline::OpenGroup(const ParsedProgram& program, bool is_traced) {
-  CloseGroup();
-  if (CountInFlightGroups() == max_in_flight_ || in_flight_capsule_count_ > kMaxInFlightCapsules) {
-    Drain();
+Pipeline::InFlightGroup& Pipeline::OpenGroup(const ParsedProgram& program, bool is_traced) {
+  if (admitted_count_ - closed_count_ == max_in_flight_ || open_capsule_count_ > kMaxOpenCapsules) {
+    RotateGroups();
   }
-  open_group_ = &GetInFlight(admitted_count_++);
-  open_group_->stage_count = open_group_->trace_size = 0;
-  open_group_->is_traced = is_traced;
-  open_group_->capsules.Reset(*program.header, program.summary);
+  if (free_groups_.empty()) CompleteGroupsBefore(closed_count_);
+  InFlightGroup& group = *free_groups_.back();
+  free_groups_.pop_back();
+  group.number = admitted_count_++;
+  in_flight_[group.number % kMaxInFlight] = &group;
+  group.stage_count = group.trace_size = 0;
+  group.is_traced = is_traced;
+  group.capsules.Reset(*program.header, program.summary);
+  return group;
 }
 
-void Pipeline::CloseGroup() {
-  if (open_group_ == nullptr) return;
-  CapsuleGroup& capsules = std::exchange(open_group_, nullptr)->capsules;
-  in_flight_capsule_count_ += capsules.size;
-  interpreter_.Start(capsules);
+void Pipeline::CloseGroups() {
+  while (closed_count_ != admitted_count_)
+    interpreter_.Start(GetInFlight(closed_count_++).capsules);
+  open_capsule_count_ = 0;
+}
+
+// The rows arrive while the older groups run and the next ones are admitted.
+void Pipeline::RotateGroups() {
+  const uint64_t first_open_number = closed_count_;
+  CloseGroups();
+  for (uint64_t number = first_open_number; number != admitted_count_; ++number) {
+    PrefetchRows(memory_, GetInFlight(number).capsules);
+  }
+  CompleteGroupsBefore(first_open_number);
 }
 
 void Pipeline::Advance(InFlightGroup& group, uint32_t stage_count) {
@@ -170,7 +177,7 @@ void Pipeline::CompleteOldest() {
   InFlightGroup& group = GetInFlight(completed_count_++);
   Advance(group, kStageCount);
   Emit(group);
-  in_flight_capsule_count_ -= group.capsules.size;
+  free_groups_.push_back(&group);
   if (std::exchange(group.has_retired_bounds, false)) group.retired_bounds = {};
 }
 

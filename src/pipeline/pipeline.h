@@ -3,9 +3,10 @@
 //
 // Invariants:
 // 1. A capsule latches one version of its bounds at ingress and uses it in every stage.
-// 2. Consecutive capsules with the same program form a group. No group overtakes another, and each
-//    capsule accesses stages in ascending order. The interpreter keeps the order within a group. So
-//    the results equal those of serial execution in arrival order.
+// 2. Capsules with the same program form a group. A capsule joins no group older than that of its
+//    allocation's previous capsule, and allocations share no word. No group overtakes another, and
+//    each capsule accesses stages in ascending order. The interpreter keeps the order within a
+//    group. So the results equal those of serial execution in arrival order.
 // 3. Nothing is allocated after construction.
 //
 // Not thread-safe: other threads act on it through a Job.
@@ -25,7 +26,6 @@
 #include "pipeline/interpreter.h"
 #include "pipeline/memory.h"
 #include "pipeline/rate_limiter.h"
-#include "pipeline/row_prefetch.h"
 #include "pipeline/tenant_limiters.h"
 #include "pipeline/validation_cache.h"
 #include "wire/outbox.h"
@@ -36,8 +36,8 @@ namespace capsule::pipeline {
 struct PipelineOptions {
   // Random, so that the nonces of different switches and incarnations do not collide.
   uint64_t nonce_seed = 0;
-  // Submit drains the pipeline to stay within this number of groups, 1 to Pipeline::kMaxInFlight.
-  uint32_t max_in_flight = 8;
+  // Submit completes groups to stay within this number of them, 1 to Pipeline::kMaxInFlight.
+  uint32_t max_in_flight = 4;
   // At most DetectVectorExtension().
   VectorExtension vector_extension = DetectVectorExtension();
 };
@@ -116,7 +116,8 @@ class Pipeline {
     const wire::RequestHeader* header;
     // Dangles once the group has retired bounds.
     AllocationEntry* entry;
-    Address client;
+    // A result of wire::PackAddress.
+    Word client;
   };
 
   struct InFlightGroup {
@@ -124,9 +125,12 @@ class Pipeline {
              Address client, uint64_t wall_time_us) {
       const std::span arguments(wire::RequestView::FromHeader(header).arguments.data(),
                                 argument_count);
-      requests[capsules.Add(entry.bounds, arguments, wall_time_us)] = {&header, &entry, client};
+      entry.last_group_number = number;
+      requests[capsules.Add(entry.bounds, arguments, wall_time_us)] = {&header, &entry,
+                                                                       wire::PackAddress(client)};
     }
 
+    uint64_t number;
     // The stages that the group has passed.
     uint8_t stage_count;
     // A traced capsule has a group of its own.
@@ -141,8 +145,9 @@ class Pipeline {
     std::array<PublishedBounds, kLaneCount> retired_bounds;
   };
 
-  // `program` is null if the request names none. Returns true if it has admitted a capsule.
-  bool HandleRequest(const wire::RequestView& request, ParsedProgram* program, Address client);
+  // `program` is null if the request names none. Returns the capsule's group, if it is admitted.
+  InFlightGroup* HandleRequest(const wire::RequestView& request, ParsedProgram* program,
+                               Address client);
   // Returns kOk if the authenticated request may proceed.
   ReplyStatus CheckRequest(const wire::RequestView& request, ParsedProgram* program,
                            AllocationEntry& entry);
@@ -151,18 +156,23 @@ class Pipeline {
   void AnswerUnexecuted(const wire::RequestHeader& header, ReplyStatus status,
                         AllocationEntry& entry, Address client);
 
-  void Admit(const wire::RequestView& request, const ParsedProgram& program, AllocationEntry& entry,
-             Address client);
-  // Adds the next capsules of `reader` to the open group while they are like `admitted`, its last.
-  void AdmitRepeats(wire::RecordReader& reader, const wire::RequestHeader& admitted,
-                    Address client);
-  // Closes the open group and opens an empty one.
-  void OpenGroup(const ParsedProgram& program, bool is_traced);
-  // Runs the ingress of the open group, if there is one.
-  void CloseGroup();
+  // Returns an open group that can take the next capsule of `entry`.
+  InFlightGroup& SelectGroup(const ParsedProgram& program, const AllocationEntry& entry,
+                             bool is_traced);
+  // Adds the next capsules of `reader` to `group` while they are like `admitted`, its last.
+  void AdmitRepeats(wire::RecordReader& reader, InFlightGroup& group,
+                    const wire::RequestHeader& admitted, Address client);
+  InFlightGroup& OpenGroup(const ParsedProgram& program, bool is_traced);
+  // Runs the ingress of the open groups.
+  void CloseGroups();
+  // Closes the open groups, prefetches their rows and completes the older ones.
+  void RotateGroups();
   // Runs `group` until it has passed `stage_count` stages.
   void Advance(InFlightGroup& group, uint32_t stage_count);
   void CompleteOldest();
+  void CompleteGroupsBefore(uint64_t number) {
+    while (completed_count_ < number) CompleteOldest();
+  }
 
   void Emit(const InFlightGroup& group);
   // Returns false if the endpoint is not registered.
@@ -185,11 +195,10 @@ class Pipeline {
 
   // Gives each capsule in flight its own copy of its bounds, before the match table changes.
   void LatchBounds();
-  InFlightGroup& GetInFlight(uint32_t number) { return in_flight_[number & ring_mask_]; }
+  InFlightGroup& GetInFlight(uint64_t number) const { return *in_flight_[number % kMaxInFlight]; }
   uint32_t CountInFlightGroups() const { return admitted_count_ - completed_count_; }
 
   const uint32_t max_in_flight_;
-  const uint32_t ring_mask_;
   Memory memory_;
   AllocationTable allocations_;
   TenantLimiters tenant_limiters_{kMaxAllocations};
@@ -205,15 +214,18 @@ class Pipeline {
   uint64_t wall_time_us_ = 0;
   bool holds_lease_ = true;
   std::array<ParsedProgram, wire::kMaxProgramsPerDatagram> programs_ = {};
-  // A ring that holds the groups numbered [completed_count_, admitted_count_).
-  std::vector<InFlightGroup> in_flight_;
-  // In the closed groups.
-  uint32_t in_flight_capsule_count_ = 0;
-  // The youngest group while it accepts more capsules, or null.
-  InFlightGroup* open_group_ = nullptr;
-  uint32_t admitted_count_ = 0;
-  uint32_t completed_count_ = 0;
-  RowPrefetcher prefetcher_{memory_};
+  std::vector<InFlightGroup> groups_;
+  // A stack, so that the groups in use are those in the processor's caches.
+  std::vector<InFlightGroup*> free_groups_;
+  // A ring that holds the groups numbered [completed_count_, admitted_count_). Those from
+  // closed_count_ on are open: they accept capsules and have not run ingress.
+  std::array<InFlightGroup*, kMaxInFlight> in_flight_ = {};
+  uint64_t completed_count_ = 0;
+  uint64_t closed_count_ = 0;
+  uint64_t admitted_count_ = 0;
+  uint32_t open_capsule_count_ = 0;
+  // The number of the youngest group for each program identity, modulo the size.
+  std::array<uint64_t, 32> youngest_group_numbers_ = {};
 };
 
 }  // namespace capsule::pipeline

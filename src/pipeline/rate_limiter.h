@@ -18,12 +18,12 @@ class RateLimiter {
 
   // Takes one token if there is one. Requires rate_per_s > 0.
   bool TryAcquire(TimePoint now, uint32_t rate_per_s) {
-    // Without a branch, because the first capsule of each tenant in a batch would mispredict it.
-    const TimePoint refilled_at = std::exchange(refilled_at_, std::max(now, refilled_at_));
-    const int64_t elapsed_ns = std::min<Duration>(refilled_at_ - refilled_at, kMaxRefill).count();
-    deficit_ = std::max<int64_t>(deficit_ - elapsed_ns * rate_per_s, 0);
-    if (deficit_ > std::max<int64_t>(kBurstDuration.count() * rate_per_s - kTokenUnits, 0))
-      return false;
+    if (now > refilled_at_) {
+      const int64_t elapsed_ns =
+          std::min(now - std::exchange(refilled_at_, now), kMaxRefill).count();
+      deficit_ = std::max<int64_t>(deficit_ - elapsed_ns * rate_per_s, 0);
+    }
+    if (deficit_ + kTokenUnits > kBurstDuration.count() * rate_per_s && deficit_ > 0) return false;
     deficit_ += kTokenUnits;
     return true;
   }

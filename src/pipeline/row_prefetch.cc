@@ -4,6 +4,22 @@
 #include <bit>
 
 namespace capsule::pipeline {
+namespace {
+
+// Prefetches the words of one array. `rows` need not be in range.
+template <typename Rows>
+void PrefetchWords(const Memory& memory, const CapsuleGroup& group, LaneMask lanes, size_t array,
+                   const Rows& rows) {
+  ForEachLane(lanes, [&](size_t lane) {
+    const PublishedBounds& bounds = *group.bounds[lane];
+    if (rows[lane] >= bounds.arrays[array].row_count) [[unlikely]] {
+      return;
+    }
+    PrefetchWord(&memory.GetWord(bounds.GetRowBlocks(rows[lane])[array], rows[lane] % kBlockWords));
+  });
+}
+
+}  // namespace
 
 void ExecuteRowAtIngress(CapsuleGroup& group, isa::Instruction instruction, uint32_t index,
                          LaneMask lanes) {
@@ -27,60 +43,25 @@ void ExecuteRowAtIngress(CapsuleGroup& group, isa::Instruction instruction, uint
   });
 }
 
-template <typename Rows>
-void RowPrefetcher::AddWords(const CapsuleGroup& group, LaneMask lanes, size_t array,
-                             const Rows& rows) {
-  const Word** next = &addresses_[count_];
-  ForEachLane(lanes, [&](size_t lane) {
-    const PublishedBounds& bounds = *group.bounds[lane];
-    if (rows[lane] >= bounds.arrays[array].row_count) [[unlikely]] {
-      return;
-    }
-    *next++ = &memory_.GetWord(bounds.GetRowBlocks(rows[lane])[array], rows[lane] % kBlockWords);
-  });
-  count_ = next - addresses_.data();
-}
-
-void RowPrefetcher::AddWideRows(const CapsuleGroup& group, const RowPrefetch& prefetch) {
-  // The program may access only a part of a run of adjacent words, whose ends then count too.
-  const uint32_t end_arrays = ~(prefetch.arrays << 1 & prefetch.arrays >> 1);
-  const Word** next = &addresses_[count_];
-  ForEachLane(prefetch.lanes, [&](size_t lane) {
-    const PublishedBounds& bounds = *group.bounds[lane];
-    const uint32_t row = prefetch.rows[lane];
-    const BlockNumber* row_blocks = bounds.GetRowBlocks(row);
-    uint32_t arrays = prefetch.arrays & bounds.arrays[prefetch.array].table_arrays &
-                      (GetRowShape(row_blocks).prefetch_arrays | end_arrays);
-    for (; arrays != 0; arrays &= arrays - 1) {
-      *next++ = &memory_.GetWord(row_blocks[std::countr_zero(arrays)], row % kBlockWords);
-    }
-  });
-  count_ = next - addresses_.data();
-}
-
-void RowPrefetcher::AddRows(const CapsuleGroup& group) {
-  uint32_t added_arrays = 0;
+void PrefetchRows(const Memory& memory, const CapsuleGroup& group) {
+  uint32_t prefetched_arrays = 0;
   for (const RowPrefetch& prefetch : std::span(group.prefetches).first(group.prefetch_count)) {
-    if (count_ > kFlushCount) Flush();
-    added_arrays |= prefetch.arrays;
-    if ((prefetch.arrays & (prefetch.arrays - 1)) != 0) {
-      AddWideRows(group, prefetch);
-    } else if (prefetch.arrays != 0) {
-      AddWords(group, prefetch.lanes, std::countr_zero(prefetch.arrays), prefetch.rows);
+    const uint32_t arrays = prefetch.arrays;
+    prefetched_arrays |= arrays;
+    if ((arrays & (arrays - 1)) != 0) {
+      ForEachLane(prefetch.lanes, [&](size_t lane) {
+        const PublishedBounds& bounds = *group.bounds[lane];
+        PrefetchRow(memory, bounds, prefetch.rows[lane],
+                    arrays & bounds.arrays[prefetch.array].table_arrays);
+      });
+    } else if (arrays != 0) {
+      PrefetchWords(memory, group, prefetch.lanes, FindLowestBit(arrays), prefetch.rows);
     }
   }
-  // Each lane is in one pending access.
-  if (count_ > kFlushCount) Flush();
   for (const PendingAccess& access : group.pending.GetSpan()) {
-    if ((added_arrays >> access.first_array & 1) != 0) continue;
-    AddWords(group, access.lanes, access.first_array, group.pending_rows);
+    if ((prefetched_arrays >> access.first_array & 1) != 0) continue;
+    PrefetchWords(memory, group, access.lanes, access.first_array, group.pending_rows);
   }
-}
-
-void RowPrefetcher::Flush() {
-#pragma GCC unroll 4
-  for (const Word* address : std::span(addresses_).first(count_)) __builtin_prefetch(address);
-  count_ = 0;
 }
 
 }  // namespace capsule::pipeline

@@ -3,7 +3,6 @@
 // A word is two dependent cache misses away: its block map entry, then the word itself.
 #pragma once
 
-#include <array>
 #include <cstdint>
 
 #include "pipeline/capsule_group.h"
@@ -16,31 +15,31 @@ namespace capsule::pipeline {
 void ExecuteRowAtIngress(CapsuleGroup& group, isa::Instruction instruction, uint32_t index,
                          LaneMask lanes);
 
-// Collects addresses and prefetches them back to back. A prefetch that misses the TLB blocks
-// retirement, so only those that are close together overlap; see journal/capsule-groups.md. It only
-// affects speed.
-class RowPrefetcher {
- public:
-  // `memory` must outlive the prefetcher.
-  explicit RowPrefetcher(const Memory& memory) : memory_(memory) {}
+inline void PrefetchWord(const Word* word) {
+  __builtin_prefetch(word);
+  // GCC deletes a call or a loop that only prefetches.
+  asm volatile("");
+}
 
-  // Adds the words of the recorded rows and of the first accesses of a group that has run ingress.
-  void AddRows(const CapsuleGroup& group);
-  // Prefetches and forgets what was added.
-  void Flush();
+// Prefetches the words of `row` in the bit mask `arrays`, whose table has blocks for that row.
+[[gnu::always_inline]] inline void PrefetchRow(const Memory& memory, const PublishedBounds& bounds,
+                                               uint32_t row, uint32_t arrays) {
+  const BlockNumber* blocks = bounds.GetRowBlocks(row);
+  // Each run of aligned arrays lies in at most 3 cache lines.
+  const uint32_t continuing_arrays = arrays & arrays << 1 & GetRowShape(blocks).aligned_arrays;
+  uint32_t last_arrays = arrays & ~(continuing_arrays >> 1);
+  for (uint32_t first_arrays = arrays ^ continuing_arrays; first_arrays != 0;
+       first_arrays &= first_arrays - 1, last_arrays &= last_arrays - 1) {
+    const size_t first_block = blocks[FindLowestBit(first_arrays)];
+    const size_t distance = (blocks[FindLowestBit(last_arrays)] - first_block) / kBlocksPerStage;
+    const Word* first_word = &memory.GetWord(first_block, row % kBlockWords);
+    PrefetchWord(first_word);
+    PrefetchWord(first_word + distance / 2);
+    PrefetchWord(first_word + distance);
+  }
+}
 
- private:
-  static constexpr size_t kFlushCount = 256;
-
-  // Adds the word of one array. `rows` need not be in range.
-  template <typename Rows>
-  void AddWords(const CapsuleGroup& group, LaneMask lanes, size_t array, const Rows& rows);
-  void AddWideRows(const CapsuleGroup& group, const RowPrefetch& prefetch);
-
-  const Memory& memory_;
-  size_t count_ = 0;
-  // Beyond kFlushCount there is room for one row of each lane.
-  std::array<const Word*, kFlushCount + kLaneCount * kMaxArrays> addresses_;
-};
+// Prefetches the recorded rows and the first accesses of a group that has run ingress.
+void PrefetchRows(const Memory& memory, const CapsuleGroup& group);
 
 }  // namespace capsule::pipeline

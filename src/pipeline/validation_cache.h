@@ -14,7 +14,7 @@ namespace capsule::pipeline {
 // that much per datagram. Not thread-safe.
 class ValidationCache {
  public:
-  ValidationCache() { entries_.reserve(kEntryCount); }
+  ValidationCache() { entries_.reserve(2 * kSetCount); }
 
   // Returns SummarizeProgram(program) with its `identity` set, and has the same precondition.
   ProgramSummary Summarize(const isa::ProgramHeader& program) {
@@ -22,25 +22,29 @@ class ValidationCache {
     if (size > sizeof(ProgramWords)) return SummarizeProgram(program);
     const auto* words = reinterpret_cast<const Word*>(&program);
     // Variants of one program tend to differ in their last constant or instruction.
-    uint8_t& number =
-        entry_numbers_[HashWords(words[0], words[size / sizeof(Word) - 1]) % kEntryCount];
-    // Equal headers imply equal sizes, so the comparison reads only words that were stored.
-    if (number == 0 || entries_[number - 1].words[0] != words[0] ||
-        std::memcmp(entries_[number - 1].words.data(), words, size) != 0) [[unlikely]] {
-      if (number == 0) {
-        entries_.emplace_back();
-        number = entries_.size();
+    std::array<uint8_t, 2>& numbers =
+        entry_numbers_[HashWords(words[0], words[size / sizeof(Word) - 1]) % kSetCount];
+    for (const uint8_t number : numbers) {
+      // Equal headers imply equal sizes, so the comparison reads only words that were stored.
+      if (number != 0 && entries_[number - 1].words[0] == words[0] &&
+          std::memcmp(entries_[number - 1].words.data(), words, size) == 0) [[likely]] {
+        return entries_[number - 1].summary;
       }
-      Entry& entry = entries_[number - 1];
-      entry.summary = SummarizeProgram(program);
-      std::memcpy(entry.words.data(), words, size);
-      entry.summary.identity = ++last_identity_;
     }
-    return entries_[number - 1].summary;
+    std::swap(numbers[0], numbers[1]);
+    if (numbers[0] == 0) {
+      entries_.emplace_back();
+      numbers[0] = entries_.size();
+    }
+    Entry& entry = entries_[numbers[0] - 1];
+    entry.summary = SummarizeProgram(program);
+    std::memcpy(entry.words.data(), words, size);
+    entry.summary.identity = ++last_identity_;
+    return entry.summary;
   }
 
  private:
-  static constexpr size_t kEntryCount = 255;
+  static constexpr size_t kSetCount = 127;
 
   using ProgramWords = std::array<Word, 1 + isa::kMaxInstructions + isa::kMaxConstants>;
 
@@ -49,8 +53,9 @@ class ValidationCache {
     ProgramWords words;
   };
 
-  // By hash: an entry's index plus one, or 0. The entries in use are thus on few pages.
-  std::array<uint8_t, kEntryCount> entry_numbers_ = {};
+  // By hash, the newer first: an entry's index plus one, or 0. The entries in use are thus on few
+  // pages.
+  std::array<std::array<uint8_t, 2>, kSetCount> entry_numbers_ = {};
   uint64_t last_identity_ = 0;
   std::vector<Entry> entries_;
 };

@@ -1,5 +1,7 @@
 #include "wire/outbox.h"
 
+#include <algorithm>
+
 #include "base/check.h"
 
 namespace capsule::wire {
@@ -22,6 +24,31 @@ void Outbox::Flush() {
   if (open_count_ == 0) return;
   sink_.Send(std::span(buffers_).first(open_count_));
   for (; open_count_ > 0; --open_count_) slots_[slot_indexes_[open_count_ - 1]] = {};
+  next_index_ = 0;
+}
+
+void Outbox::FlushNext(size_t destination_count) {
+  const std::span buffers = std::span(buffers_).first(open_count_);
+  if (open_count_ - std::ranges::count_if(buffers, &SendBuffer::empty) <= destination_count) {
+    return Flush();
+  }
+  while (buffers[next_index_ %= open_count_].empty()) ++next_index_;
+  const size_t first_index = next_index_;
+  for (; next_index_ < open_count_ && destination_count > 0; ++next_index_) {
+    if (!buffers[next_index_].empty()) --destination_count;
+  }
+  SendAndClear(buffers.first(next_index_).subspan(first_index));
+}
+
+SendBuffer& Outbox::MakeRoom(Word key, size_t record_bytes) {
+  SendBuffer& buffer = FindOrOpenBuffer(key);
+  while (!buffer.MakeRoom(record_bytes)) SendAndClear({&buffer, 1});
+  return buffer;
+}
+
+void Outbox::SendAndClear(std::span<SendBuffer> buffers) {
+  sink_.Send(buffers);
+  for (SendBuffer& buffer : buffers) buffer.Clear();
 }
 
 SendBuffer& Outbox::FindOrOpenBuffer(Word key) {

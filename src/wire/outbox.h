@@ -22,7 +22,8 @@ class Outbox {
 
   void AddReply(Address destination, const ReplyHeader& header, std::span<const Word> results,
                 std::span<const std::byte> payload = {}) {
-    while (!GetBuffer(destination).AppendReply(header, results, payload)) Flush();
+    const size_t record_bytes = GetRecordBytes<ReplyHeader>(results.size(), payload.size());
+    MakeRoom(PackAddress(destination), record_bytes).AppendReply(header, results, payload);
   }
 
   template <typename Header>
@@ -32,18 +33,28 @@ class Outbox {
   };
 
   // As SendBuffer::AppendUnfilledRecord. The caller fills the record before the next call.
+  // `destination` is a result of PackAddress.
   template <typename Header>
-  UnfilledRecord<Header> AddRecord(Address destination, size_t word_count,
+  UnfilledRecord<Header> AddRecord(Word destination, size_t word_count,
                                    std::span<const std::byte> payload) {
-    Header* header = GetBuffer(destination).AppendUnfilledRecord<Header>(word_count, payload);
-    if (header == nullptr) [[unlikely]] {
-      Flush();
-      header = GetBuffer(destination).AppendUnfilledRecord<Header>(word_count, payload);
+    const size_t record_bytes = GetRecordBytes<Header>(word_count, payload.size());
+    auto [key, buffer] = slots_[GetFirstSlot(destination)];
+    if (key != destination || !buffer->HasRoom(record_bytes)) [[unlikely]] {
+      buffer = &MakeRoom(destination, record_bytes);
     }
+    auto* header = buffer->AppendUnfilledRecord<Header>(word_count, payload);
     return {*header, reinterpret_cast<Word*>(header + 1)};
   }
 
   void Flush();
+  // Sends the records of up to `destination_count` destinations, in round-robin order over calls.
+  void FlushNext(size_t destination_count);
+
+  bool empty() const { return open_count_ == 0; }
+  // Touches the buffers of the first `destination_count` destinations. Requires empty().
+  void MakeResident(size_t destination_count) {
+    for (SendBuffer& buffer : std::span(buffers_).first(destination_count)) buffer.MakeResident();
+  }
 
  private:
   static constexpr size_t kSlotCount = 256;
@@ -56,20 +67,17 @@ class Outbox {
 
   static size_t GetFirstSlot(Word key) { return key * 0x9e3779b97f4a7c15 >> 56; }
 
-  SendBuffer& GetBuffer(Address destination) {
-    const Word key = PackAddress(destination);
-    const Slot& slot = slots_[GetFirstSlot(key)];
-    if (slot.key == key) [[likely]] {
-      return *slot.buffer;
-    }
-    return FindOrOpenBuffer(key);
-  }
+  // Returns the buffer of `key`, with room for the record. It may send.
+  SendBuffer& MakeRoom(Word key, size_t record_bytes);
   SendBuffer& FindOrOpenBuffer(Word key);
+  void SendAndClear(std::span<SendBuffer> buffers);
 
   DatagramSink& sink_;
-  // The first `open_count_` buffers are in use.
+  // The first `open_count_` buffers have a destination. If there are any, one has records.
   std::vector<SendBuffer> buffers_;
   size_t open_count_ = 0;
+  // Where FlushNext continues.
+  size_t next_index_ = 0;
   // Linear probing by destination.
   std::array<Slot, kSlotCount> slots_;
   // By buffer.

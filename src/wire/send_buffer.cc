@@ -19,6 +19,7 @@ SendBuffer::SendBuffer(Address destination, size_t max_datagram_count)
   CAPSULE_CHECK(max_datagram_count >= 1 && max_datagram_count <= kMaxDatagramsPerSend,
                 "max_datagram_count is {}", max_datagram_count);
   storage_ = std::make_unique_for_overwrite<std::byte[]>(capacity_bytes_);
+  Clear();
 }
 
 bool SendBuffer::AppendCapsule(const Target& target, uint64_t request_id, const Program& program,
@@ -43,8 +44,8 @@ RequestHeader* SendBuffer::AppendRequest(const Program& program, std::span<const
     program_index = 0;
   }
   if (program_index == program_count_) {
-    program_offsets_[program_count_++] = size_;
-    CopyBytes(code, Extend(code.size()));
+    program_offsets_[program_count_++] = bytes().size();
+    std::memcpy(Extend(code.size()), code.data(), code.size());
   }
   last_program_index_ = program_index;
   return AppendRequestOfSameProgram(arguments, payload);
@@ -64,14 +65,20 @@ std::span<const std::byte> SendBuffer::GetDatagram(size_t index) const {
 bool SendBuffer::StartDatagram(size_t record_bytes) {
   CAPSULE_CHECK(record_bytes <= kMaxRecordBytes, "a record of {} bytes exceeds the limit of {}",
                 record_bytes, kMaxRecordBytes);
-  if (datagram_end_ == capacity_bytes_) return false;
-  std::memset(storage_.get() + size_, 0, datagram_end_ - size_);
-  datagram_offset_ = datagram_end_;
+  if (datagram_end_ == storage_.get() + capacity_bytes_) return false;
+  std::memset(next_, 0, datagram_end_ - next_);
+  datagram_start_ = datagram_end_;
   datagram_end_ += kMaxDatagramBytes;
-  new (storage_.get() + datagram_offset_) DatagramHeader();
-  size_ = datagram_offset_ + sizeof(DatagramHeader);
+  new (datagram_start_) DatagramHeader();
+  next_ = datagram_start_ + sizeof(DatagramHeader);
   program_count_ = 0;
   return true;
+}
+
+void SendBuffer::CopyPayload(std::span<const std::byte> payload, std::byte* destination) {
+  const size_t last_word_offset = (payload.size() - 1) / kRecordAlignment * kRecordAlignment;
+  std::memset(destination + last_word_offset, 0, kRecordAlignment);
+  std::memcpy(destination, payload.data(), payload.size());
 }
 
 uint32_t SendBuffer::FindProgram(std::span<const std::byte> program) const {

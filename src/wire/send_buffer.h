@@ -29,7 +29,9 @@ class SendBuffer {
   explicit SendBuffer(Address destination = {}, size_t max_datagram_count = kMaxDatagramsPerSend);
   // Fills `storage`, which is aligned for Word and holds kMaxDatagramsPerSend datagrams.
   explicit SendBuffer(std::shared_ptr<std::byte[]> storage)
-      : storage_(std::move(storage)), capacity_bytes_(kMaxDatagramsPerSend * kMaxDatagramBytes) {}
+      : storage_(std::move(storage)), capacity_bytes_(kMaxDatagramsPerSend * kMaxDatagramBytes) {
+    Clear();
+  }
   SendBuffer(SendBuffer&&) = default;
   SendBuffer& operator=(SendBuffer&&) = default;
 
@@ -71,37 +73,39 @@ class SendBuffer {
     return true;
   }
 
+  // True if the current datagram can take the record.
+  bool HasRoom(size_t record_bytes) const {
+    return record_bytes <= static_cast<size_t>(datagram_end_ - next_);
+  }
+  // Starts a datagram unless HasRoom(record_bytes). Returns false if the buffer is full.
+  bool MakeRoom(size_t record_bytes) {
+    return HasRoom(record_bytes) || StartDatagram(record_bytes);
+  }
+
   // Appends a record with `payload`, and returns its header, which has default values but for
-  // `payload_size`. The caller fills it in, and the `word_count` words after it.
+  // `payload_size`. The caller fills in the `word_count` words after it. Requires HasRoom.
   template <typename Header>
   Header* AppendUnfilledRecord(size_t word_count, std::span<const std::byte> payload) {
-    const size_t record_bytes = GetRecordBytes<Header>(word_count, payload.size());
-    if (!HasRoom(record_bytes)) [[unlikely]] {
-      if (!StartDatagram(record_bytes)) return nullptr;
-    }
-    ++record_count_;
-    std::byte* start = Extend(record_bytes);
+    std::byte* start = Extend(GetRecordBytes<Header>(word_count, payload.size()));
     auto* record = new (start) Header();
-    if (!payload.empty()) {
-      // The padding after a payload must not reveal what the buffer held before.
-      std::memset(start + record_bytes - kRecordAlignment, 0, kRecordAlignment);
-      CopyBytes(payload, start + GetRecordBytes<Header>(word_count, 0));
+    if (!payload.empty()) [[unlikely]] {
       record->payload_size = payload.size();
+      CopyPayload(payload, start + GetRecordBytes<Header>(word_count, 0));
     }
     return record;
   }
 
-  void Clear() { size_ = datagram_offset_ = datagram_end_ = record_count_ = 0; }
+  // Touches every page. Requires empty().
+  void MakeResident() { std::memset(storage_.get(), 0, capacity_bytes_); }
+  void Clear() { next_ = datagram_start_ = datagram_end_ = storage_.get(); }
 
   Address destination() const { return destination_; }
   void set_destination(Address destination) { destination_ = destination; }
 
-  bool empty() const { return size_ == 0; }
-  // Program records are not counted.
-  size_t record_count() const { return record_count_; }
-  size_t datagram_count() const { return datagram_end_ / kMaxDatagramBytes; }
+  bool empty() const { return bytes().empty(); }
+  size_t datagram_count() const { return (datagram_end_ - storage_.get()) / kMaxDatagramBytes; }
   // All the datagrams, back to back. Valid until the next Append or Clear.
-  std::span<const std::byte> bytes() const { return {storage_.get(), size_}; }
+  std::span<const std::byte> bytes() const { return {storage_.get(), next_}; }
   // Requires index < datagram_count().
   std::span<const std::byte> GetDatagram(size_t index) const;
 
@@ -111,44 +115,39 @@ class SendBuffer {
   // Returns program_count_ if the current datagram does not hold `program`.
   uint32_t FindProgram(std::span<const std::byte> program) const;
 
-  bool HasRoom(size_t record_bytes) const { return size_ + record_bytes <= datagram_end_; }
+  // Also zeroes the padding, which must not reveal what the buffer held before.
+  static void CopyPayload(std::span<const std::byte> payload, std::byte* destination);
 
   // Requires HasRoom(record_bytes).
   std::byte* Extend(size_t record_bytes) {
-    std::byte* record = storage_.get() + size_;
-    size_ += record_bytes;
-    reinterpret_cast<DatagramHeader*>(storage_.get() + datagram_offset_)->size =
-        size_ - datagram_offset_;
+    std::byte* record = next_;
+    next_ += record_bytes;
+    reinterpret_cast<DatagramHeader*>(datagram_start_)->size = next_ - datagram_start_;
     return record;
-  }
-
-  static std::byte* CopyBytes(std::span<const std::byte> source, std::byte* destination) {
-    if (!source.empty()) std::memcpy(destination, source.data(), source.size());
-    return destination + source.size();
   }
 
   template <typename Header>
   Header* AppendRecord(const Header& header, std::span<const Word> first_words,
                        std::span<const Word> second_words, std::span<const std::byte> payload) {
-    auto* record = AppendUnfilledRecord<Header>(first_words.size() + second_words.size(), payload);
-    if (record == nullptr) return nullptr;
+    const size_t word_count = first_words.size() + second_words.size();
+    if (!MakeRoom(GetRecordBytes<Header>(word_count, payload.size()))) return nullptr;
+    Header* record = AppendUnfilledRecord<Header>(word_count, payload);
     *record = header;
     record->payload_size = payload.size();
     CopyWords(second_words, CopyWords(first_words, reinterpret_cast<Word*>(record + 1)));
     return record;
   }
 
+  // The end of the records, and where the current datagram starts and must end.
+  std::byte* next_;
+  std::byte* datagram_start_;
+  std::byte* datagram_end_;
   Address destination_;
   std::shared_ptr<std::byte[]> storage_;
   uint32_t capacity_bytes_;
-  uint32_t size_ = 0;
-  // The offsets at which the current datagram starts and must end.
-  uint32_t datagram_offset_ = 0;
-  uint32_t datagram_end_ = 0;
-  uint32_t record_count_ = 0;
   // The program records of the current datagram.
   uint32_t program_count_ = 0;
-  uint32_t last_program_index_ = 0;
+  uint8_t last_program_index_ = 0;
   std::array<uint16_t, kMaxProgramsPerDatagram> program_offsets_ = {};
 };
 

@@ -99,6 +99,10 @@ ReceiveBuffer::ReceiveBuffer(size_t max_message_count)
   Reset();
 }
 
+void ReceiveBuffer::MakeResident(size_t byte_count) {
+  for (const Message& message : messages_) std::memset(message.data.iov_base, 0, byte_count);
+}
+
 void ReceiveBuffer::Reset() {
   for (mmsghdr& header : std::span(headers_).first(message_count_)) {
     header.msg_hdr.msg_namelen = sizeof(Message::source);

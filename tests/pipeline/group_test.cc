@@ -10,6 +10,7 @@ namespace capsule::pipeline {
 namespace {
 
 using testing::ElementsAre;
+using testing::Pair;
 
 class GroupTest : public testing::Test {
  protected:
@@ -121,8 +122,30 @@ TEST_F(GroupTest, ProgramsThatShareACacheEntryRunTheirOwnInstructions) {
   // The cache is indexed by the first and the last word, which are equal here.
   const Program add = AssembleOrAbort(".argument a\n.result b\nadd b, a, 3");
   const Program multiply = AssembleOrAbort(".argument a\n.result b\nmul b, a, 3");
-  for (const Program& program : {add, multiply, add}) switch_.SubmitCapsule(target_, program, {5});
-  EXPECT_THAT(TakeResults(), ElementsAre(8, 15, 8));
+  const Program subtract = AssembleOrAbort(".argument a\n.result b\nsub b, a, 3");
+  for (const Program& program : {add, multiply, add, subtract, add, multiply}) {
+    switch_.SubmitCapsule(target_, program, {5});
+  }
+  EXPECT_THAT(TakeResults(), ElementsAre(8, 15, 8, 2, 8, 15));
+}
+
+TEST(OpenGroupsTest, CapsuleJoinsAnOlderGroupOnlyIfItsAllocationKeepsItsOrder) {
+  TestSwitch test_switch;
+  const std::array bounds = {MakeBounds(1, 1, 10), MakeBounds(2, 1, 10, 1)};
+  for (const Bounds& entry : bounds) test_switch.pipeline().Publish(entry);
+  const Program add = AssembleOrAbort(".array data\n.result word\nadd_fetch word, data[0], 1");
+  const Program swap = AssembleOrAbort(".array data\n.result word\nswap word, data[0], 50");
+  wire::SendBuffer batch;
+  batch.AppendCapsule(GetTarget(bounds[0]), 0, add, {});
+  batch.AppendCapsule(GetTarget(bounds[1]), 1, swap, {});
+  batch.AppendCapsule(GetTarget(bounds[0]), 2, add, {});
+  batch.AppendCapsule(GetTarget(bounds[1]), 3, add, {});
+  test_switch.SubmitDatagram(batch.bytes());
+  std::vector<std::pair<uint64_t, Word>> results;
+  for (const Reply& reply : test_switch.TakeOutput().replies) {
+    results.emplace_back(reply.header.request_id, reply.results.at(0));
+  }
+  EXPECT_THAT(results, ElementsAre(Pair(0, 1), Pair(2, 2), Pair(1, 0), Pair(3, 51)));
 }
 
 }  // namespace

@@ -133,6 +133,35 @@ RC_GTEST_PROP(ModelTest, GroupsEqualSerialExecutionWithAvx512, ()) {
   CheckGroupsAgainstModel(DetectVectorExtension());
 }
 
+RC_GTEST_PROP(ModelTest, InterleavedProgramsEqualSerialExecution, ()) {
+  TestSwitch test_switch({.max_in_flight = 0U + GenerateInteger(1, 8)});
+  std::vector allocations = {model::GenerateAllocation(0), model::GenerateAllocation(1)};
+  for (const auto& allocation : allocations) test_switch.pipeline().Publish(allocation.bounds);
+  const int array_count =
+      std::min(allocations[0].model.arrays.size(), allocations[1].model.arrays.size());
+  std::vector<std::pair<model::Code, Program>> programs(3);
+  for (auto& [code, program] : programs) {
+    code = model::GenerateBranchingCode(array_count);
+    program = AssembleOrAbort(model::FormatSource(code, array_count));
+  }
+
+  std::vector<model::Outcome> expected;
+  wire::SendBuffer batch({}, /*max_datagram_count=*/16);
+  while (true) {
+    auto& [allocation, bounds] = allocations[GenerateInteger(0, 1)];
+    const auto& [code, program] = programs[GenerateInteger(0, 2)];
+    const std::vector<Word> arguments = GenerateConflictingArguments();
+    if (!batch.AppendCapsule(GetTarget(bounds), expected.size(), program, arguments)) break;
+    expected.push_back(model::Execute(code, arguments, /*time_us=*/0, allocation));
+  }
+  for (size_t index = 0; index < batch.datagram_count(); ++index) {
+    test_switch.SubmitDatagram(batch.GetDatagram(index));
+    if (GenerateInteger(0, 7) == 0) test_switch.pipeline().Step();
+  }
+  CheckOutcomes(test_switch, expected);
+  CheckMemory(test_switch, allocations);
+}
+
 RC_GTEST_PROP(ModelTest, ValidatorAgreesWithPathEnumeration, ()) {
   for (int count = 0; count < 30; ++count) {
     const int array_count = GenerateInteger(1, kMaxArrays);

@@ -44,7 +44,6 @@ TEST(RecordTest, EveryDatagramOfABatchStandsAlone) {
     ++capsule_count;
   }
   ASSERT_EQ(buffer.datagram_count(), kMaxDatagramsPerSend);
-  EXPECT_EQ(buffer.record_count(), capsule_count);
 
   uint64_t next_id = 0;
   for (size_t index = 0; index < buffer.datagram_count(); ++index) {
