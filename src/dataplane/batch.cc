@@ -6,6 +6,8 @@ namespace capsule::dataplane {
 namespace {
 
 constexpr size_t kSendsPerChunk = 8;
+// A typical batch has a reply and two forwards, which need no receive between them.
+constexpr size_t kSendsPerPart = 3;
 
 uint64_t GetWallTimeUs() {
   const auto since_epoch = std::chrono::system_clock::now().time_since_epoch();
@@ -19,6 +21,13 @@ Batch::Batch(const std::atomic<TimePoint>& lease_deadline, wire::DatagramSink& s
     : input_(max_message_count),
       gate_(lease_deadline, sink),
       outbox_(*this, std::max(max_message_count, wire::Outbox::kDefaultDestinations)) {}
+
+void Batch::MakeResident() {
+  // 64 typical capsules, and the answers to a full receive of such messages from one client.
+  constexpr size_t kBytesPerMessage = 12 << 10;
+  input_.MakeResident(kBytesPerMessage);
+  outbox_.MakeResident(/*destination_count=*/kSendsPerPart);
+}
 
 void Batch::PrefetchInput() const {
   constexpr size_t kCacheLineBytes = 64;
@@ -34,12 +43,18 @@ void Batch::PrefetchInput() const {
 
 void Batch::Execute(pipeline::Pipeline& pipeline) {
   const TimePoint now = Clock::now();
-  pipeline.set_holds_lease(gate_.BeginBatch(now));
+  const bool holds_lease = gate_.HoldsLease(now);
+  // The gate treats all of the outbox alike, so answers and refusals must not meet in it.
+  if (holds_lease != gate_.batch_holds_lease()) SendOutput();
+  gate_.set_batch_holds_lease(holds_lease);
+  pipeline.set_holds_lease(holds_lease);
   pipeline.SetTime(now, GetWallTimeUs());
   const uint64_t previous_count = pipeline.counters().throttled;
   pipeline.ProcessInto(input_.datagrams(), outbox_);
   throttled_count_ = pipeline.counters().throttled - previous_count;
 }
+
+void Batch::SendPartOfOutput() { outbox_.FlushNext(kSendsPerPart); }
 
 void Batch::SendOutputInterleaved(absl::FunctionRef<void()> function) {
   interleaved_function_ = &function;

@@ -19,12 +19,13 @@ class LeaseGate final : public wire::DatagramSink {
   LeaseGate(const std::atomic<TimePoint>& lease_deadline, wire::DatagramSink& sink)
       : lease_deadline_(lease_deadline), sink_(sink) {}
 
-  // Returns whether the lease holds at `now`. If not, the batch's output is only refusals, which
-  // are always sent.
-  bool BeginBatch(TimePoint now) { return batch_holds_lease_ = now < lease_deadline_.load(); }
+  bool HoldsLease(TimePoint now) const { return now < lease_deadline_.load(); }
+  // Without the lease, a batch's output is only refusals, which are always sent.
+  void set_batch_holds_lease(bool holds_lease) { batch_holds_lease_ = holds_lease; }
+  bool batch_holds_lease() const { return batch_holds_lease_; }
 
   void Send(std::span<const wire::SendBuffer> buffers) override {
-    if (!batch_holds_lease_ || Clock::now() < lease_deadline_.load()) sink_.Send(buffers);
+    if (!batch_holds_lease_ || HoldsLease(Clock::now())) sink_.Send(buffers);
   }
 
  private:
@@ -43,6 +44,8 @@ class Batch final : private wire::DatagramSink {
         size_t max_message_count = kDefaultMessageCount);
 
   wire::ReceiveBuffer& input() { return input_; }
+  // Faults in the pages that a backlog needs first. In a virtual machine each can take 100 us.
+  void MakeResident();
   // Shortens Execute if another core received the input.
   void PrefetchInput() const;
   // Leaves `pipeline` drained. Output that does not fit the outbox is sent at once.
@@ -50,6 +53,9 @@ class Batch final : private wire::DatagramSink {
   // The capsules that the last Execute throttled.
   uint64_t throttled_count() const { return throttled_count_; }
   void SendOutput() { outbox_.Flush(); }
+  // Makes a few sends. The rest of the output stays, and that of the next Execute joins it.
+  void SendPartOfOutput();
+  bool HasOutput() const { return !outbox_.empty(); }
   // Calls `function` after about every 40 us of sending, and then checks the lease again.
   void SendOutputInterleaved(absl::FunctionRef<void()> function);
 
@@ -64,9 +70,16 @@ class Batch final : private wire::DatagramSink {
   const absl::FunctionRef<void()>* interleaved_function_ = nullptr;
 };
 
-// True if more is probably queued, and the kernel's cost for each message outweighs the pipeline's.
+// True for several messages whose cost in the kernel outweighs that in the pipeline.
+inline bool IsUnbatched(const wire::ReceiveBuffer& input) {
+  constexpr size_t kMinMessageCount = 4;
+  return input.message_count() >= kMinMessageCount &&
+         input.datagram_count() < 2 * input.message_count();
+}
+
+// True if more such messages are probably queued.
 inline bool IsUnbatchedBacklog(const wire::ReceiveBuffer& input) {
-  return input.IsFull() && input.datagram_count() < 2 * input.message_count();
+  return input.IsFull() && IsUnbatched(input);
 }
 
 }  // namespace capsule::dataplane

@@ -73,6 +73,7 @@ class PacketThread::Loop {
         can_isolate_floods_(options.flood_thread_count > 0),
         polling_policy_(options.busy_poll_duration) {
     pipeline_.memory().MakeResident();
+    batch_.MakeResident();
     thread_ = std::thread([this] { Run(); });
   }
 
@@ -99,6 +100,7 @@ class PacketThread::Loop {
       const TimePoint now = Clock::now();
       turn_time_.store(now, std::memory_order_relaxed);
       UpdatePollingPolicy(now);
+      if (batch_.HasOutput()) continue;
       if (polling_policy_.ShouldPoll(now)) {
         // Polling switches share cores, so neither a backlog nor a job keeps this one.
         std::this_thread::yield();
@@ -119,11 +121,19 @@ class PacketThread::Loop {
   }
 
   void ProcessOwnBatch() {
-    if (socket_->Receive(batch_.input()).empty()) return flood_detector_.EndBacklog();
-    if (IsUnbatchedBacklog(batch_.input())) overflow_threads_.WakeThread();
-    ExecuteOverflowBatches();
-    ExecuteSharedBatch(batch_);
-    batch_.SendOutputInterleaved([this] { ExecuteOverflowBatches(); });
+    if (socket_->Receive(batch_.input()).empty()) {
+      flood_detector_.EndBacklog();
+    } else {
+      if (IsUnbatchedBacklog(batch_.input())) overflow_threads_.WakeThread();
+      ExecuteOverflowBatches();
+      ExecuteSharedBatch(batch_);
+    }
+    if (IsUnbatched(batch_.input())) {
+      batch_.SendOutputInterleaved([this] { ExecuteOverflowBatches(); });
+    } else {
+      // Requests that arrive meanwhile share the remaining sends; see journal/send-scheduling.md.
+      batch_.SendPartOfOutput();
+    }
   }
 
   void ExecuteOverflowBatches() {
@@ -144,6 +154,8 @@ class PacketThread::Loop {
   void RunJobs() {
     submitted_jobs_.MoveAllTo(running_jobs_);
     if (running_jobs_.empty()) return;
+    // No answer may leave after the effect of a later job, such as the handover of a move.
+    batch_.SendOutput();
     pipeline_.SetTime(Clock::now(), 0);
     const TimePoint deadline = pipeline_.now() + job_time_per_round_;
     bool has_finished_job = false;

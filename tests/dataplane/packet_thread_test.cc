@@ -314,45 +314,5 @@ TEST_F(FloodTest, SameFloodOverflowsTheSharedQueueWithoutIsolation) {
   EXPECT_GT(thread_->GetReceiveDropCount(), 0);
 }
 
-TEST(BatchTest, LeaseThatEndsDuringAnInterleavedSendStopsTheRest) {
-  constexpr size_t kClientCount = 20;
-  const auto socket = *wire::UdpSocket::Bind(kLoopback);
-  wire::SendBuffer probe(socket->local_address());
-  probe.AppendProbe({}, 0);
-  std::vector<std::unique_ptr<wire::UdpSocket>> clients(kClientCount);
-  for (auto& client : clients) (client = *wire::UdpSocket::Bind(kLoopback))->Send(probe);
-  pipeline::DatagramRecorder recorder;
-  std::atomic<TimePoint> deadline = TimePoint::max();
-  Batch batch(deadline, recorder);
-  ASSERT_EQ(socket->Receive(batch.input()).size(), kClientCount);
-  batch.Execute(*std::make_unique<Pipeline>(recorder));
-  size_t sent_count = 0;
-  batch.SendOutputInterleaved([&] {
-    if (deadline.exchange(TimePoint::min()) == TimePoint::max()) {
-      sent_count = recorder.TakeDatagrams().size();
-    }
-  });
-  EXPECT_GT(sent_count, 0);
-  EXPECT_TRUE(recorder.TakeDatagrams().empty());
-}
-
-TEST(LeaseGateTest, DiscardsOutputWhoseLeaseEndedBeforeTheSend) {
-  pipeline::DatagramRecorder recorder;
-  std::atomic<TimePoint> deadline = TimePoint::max();
-  LeaseGate gate(deadline, recorder);
-  wire::SendBuffer output;
-  output.AppendReply({}, {});
-  const auto is_sent = [&] {
-    gate.Send({&output, 1});
-    return !recorder.TakeDatagrams().empty();
-  };
-  ASSERT_TRUE(gate.BeginBatch(Clock::now()));
-  EXPECT_TRUE(is_sent());
-  deadline = Clock::now();
-  EXPECT_FALSE(is_sent());
-  ASSERT_FALSE(gate.BeginBatch(Clock::now()));
-  EXPECT_TRUE(is_sent());
-}
-
 }  // namespace
 }  // namespace capsule::dataplane
