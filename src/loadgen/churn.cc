@@ -13,6 +13,10 @@ constexpr int64_t kActiveWindowNs = kWindowNs * 9 / 10;
 // Enough threads to keep the schedule through an allocator failover. With fewer, the changes that
 // wait for one cell would delay those of every other.
 constexpr double kCoveredLatencyS = 1;
+// Of the threads that wait for the time of their next change. The others are spare and do not wake:
+// taking turns among 2,000 threads cost half a core.
+constexpr size_t kMinWaitingThreadCount = 32;
+constexpr size_t kMaxWaitingThreadCount = 128;
 
 }  // namespace
 
@@ -42,14 +46,25 @@ void Churn::Run() {
   for (const Phase& phase : state_.workload.phases) max_rate = std::max(max_rate, phase.churn.rate);
   std::vector<std::jthread> threads(
       std::clamp(max_rate * rate_factor_ * kCoveredLatencyS, 16., 4096.));
-  for (std::jthread& thread : threads) {
-    thread = std::jthread([this] {
-      while (std::optional<ScheduledChange> change = TakeNextChange()) {
-        state_.SleepUntil(change->time_ns);
-        if (state_.is_cancelled()) return;
-        PerformChange(*change);
-      }
-    });
+  for (std::jthread& thread : threads) thread = std::jthread([this] { RunThread(); });
+}
+
+void Churn::RunThread() {
+  while (true) {
+    std::unique_lock lock(mutex_);
+    spare_thread_condition_.wait(lock,
+                                 [this] { return waiting_thread_count_ < kMaxWaitingThreadCount; });
+    ++waiting_thread_count_;
+    lock.unlock();
+    std::optional<ScheduledChange> change = TakeNextChange();
+    if (change) state_.SleepUntil(change->time_ns);
+    const bool has_ended = !change || state_.is_cancelled();
+    lock.lock();
+    if (--waiting_thread_count_ < kMinWaitingThreadCount || has_ended)
+      spare_thread_condition_.notify_one();
+    lock.unlock();
+    if (has_ended) return;
+    PerformChange(*change);
   }
 }
 

@@ -1,6 +1,7 @@
 // Makes tenants join, leave, resize and move on an open-loop schedule.
 #pragma once
 
+#include <condition_variable>
 #include <mutex>
 #include <vector>
 
@@ -36,6 +37,7 @@ class Churn {
     std::optional<int64_t> acknowledged_ns = std::nullopt;
   };
 
+  void RunThread();
   std::optional<ScheduledChange> TakeNextChange();
   void PerformChange(ScheduledChange& change);
   // Each returns nothing when no tenant is eligible.
@@ -48,6 +50,8 @@ class Churn {
   const double rate_factor_;
 
   std::mutex mutex_;
+  std::condition_variable spare_thread_condition_;
+  size_t waiting_thread_count_ = 0;
   Random random_;
   double schedule_ns_ = 0;
   size_t phase_index_ = 0;
