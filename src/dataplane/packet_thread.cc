@@ -15,15 +15,12 @@
 #include "dataplane/flood_queues.h"
 #include "dataplane/io_threads.h"
 #include "dataplane/job_queue.h"
+#include "dataplane/job_time_budget.h"
 #include "dataplane/polling_policy.h"
 
 namespace capsule::dataplane {
 namespace {
 
-// A round starts no further slice after this long, which bounds the delay that jobs add to traffic.
-// The time doubles while jobs remain, so that a large resize finishes soon on a shared core.
-constexpr Duration kMinJobTimePerRound = std::chrono::microseconds(30);
-constexpr Duration kMaxJobTimePerRound = std::chrono::microseconds(120);
 // Yielding forfeits the rest of a time slice, so with the default one any other thread on a polling
 // switch's core would run for 3 ms in each turn. See journal/bystanders.md.
 constexpr Duration kPollingTimeSlice = std::chrono::microseconds(200);
@@ -157,7 +154,7 @@ class PacketThread::Loop {
     // No answer may leave after the effect of a later job, such as the handover of a move.
     batch_.SendOutput();
     pipeline_.SetTime(Clock::now(), 0);
-    const TimePoint deadline = pipeline_.now() + job_time_per_round_;
+    const TimePoint deadline = job_time_budget_.StartRound(pipeline_.now());
     bool has_finished_job = false;
     do {
       std::unique_ptr<JobNode> node = running_jobs_.PopFront();
@@ -169,9 +166,7 @@ class PacketThread::Loop {
         running_jobs_.PushBack(std::move(node));
       }
     } while (!running_jobs_.empty() && Clock::now() < deadline);
-    job_time_per_round_ = running_jobs_.empty()
-                              ? kMinJobTimePerRound
-                              : std::min(2 * job_time_per_round_, kMaxJobTimePerRound);
+    job_time_budget_.EndRound(Clock::now(), !running_jobs_.empty());
     if (has_finished_job) job_finished_.Signal();
   }
 
@@ -209,7 +204,7 @@ class PacketThread::Loop {
   FloodDetector flood_detector_;
   const bool can_isolate_floods_;
   JobList running_jobs_;
-  Duration job_time_per_round_ = kMinJobTimePerRound;
+  JobTimeBudget job_time_budget_;
   PollingPolicy polling_policy_;
   // As of the previous turn.
   uint64_t executed_count_ = 0;

@@ -29,14 +29,24 @@ ResizeJob::ResizeJob(pipeline::Bounds bounds, const proto::Layout& before,
       relocation_steps_(PlanRelocation(before, after)),
       evictions_(CountDroppedKeyedRows(bounds_.row_counts, after)) {
   for (const proto::Table& table : after.tables()) policies_.push_back(table.policy());
-  zero_list_.AddBlocks(ListBlocks(before, after));
+  std::vector<uint32_t> released_blocks;
   for (uint32_t array = 0; array < new_blocks_->array_count(); ++array) {
     const uint32_t table = new_blocks_->GetTable(array);
+    // The rows that the other tables drop are zeroed as they merge.
+    const bool is_direct = policies_[table] == proto::RESIZE_POLICY_DIRECT;
+    const auto& old_map = before.arrays(array).blocks();
+    const auto& new_map = after.arrays(array).blocks();
+    for (int index = 0; index < old_map.size(); ++index) {
+      if (index < new_map.size() ? old_map[index] != new_map[index] : is_direct) {
+        released_blocks.push_back(old_map[index]);
+      }
+    }
     const uint32_t end_row = new_row_counts_[table];
-    if (end_row < bounds_.row_counts[table] && end_row % kBlockWords != 0) {
-      zero_list_.Add(new_blocks_->GetRowBlocks(end_row)[array], end_row % kBlockWords);
+    if (is_direct && end_row < bounds_.row_counts[table] && end_row % kBlockWords != 0) {
+      zero_list_.Add(new_map[end_row / kBlockWords], end_row % kBlockWords);
     }
   }
+  zero_list_.AddBlocks(released_blocks);
 }
 
 bool ResizeJob::Advance(pipeline::Pipeline& pipeline, SliceBudget& budget) {

@@ -13,9 +13,9 @@
 
 namespace capsule::memory {
 
-// In order: merges the rows that shrinks drop, relocates blocks, publishes the new version, splits
-// rows for growth, and zeroes what was given up. Each slice publishes consistent bounds, and no
-// table ever has more rows than the published version gives it.
+// In order: merges and zeroes the rows that shrinks drop, relocates blocks, publishes the new
+// version, splits rows for growth, and zeroes what else was given up. Each slice publishes
+// consistent bounds, and no table ever has more rows than the published version gives it.
 class ResizeJob final : public SlicedJob {
  public:
   // `bounds` are the published bounds, and `before` has their blocks. Requires

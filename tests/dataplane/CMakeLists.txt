@@ -4,3 +4,4 @@ capsule_add_test(packet_thread_test LABEL threads
 capsule_add_test(flood_queues_test SOURCES flood_queues_test.cc DEPENDS capsule_dataplane)
 capsule_add_test(polling_policy_test SOURCES polling_policy_test.cc DEPENDS capsule_dataplane)
 capsule_add_test(dataplane_batch_test SOURCES batch_test.cc DEPENDS capsule_dataplane)
+capsule_add_test(job_time_budget_test SOURCES job_time_budget_test.cc DEPENDS capsule_dataplane)
