@@ -81,6 +81,7 @@ class Benchmark {
   absl::Status OpenWorkers();
   absl::Status Connect();
   absl::Status CreateTenants();
+  void AgeFleet(Churn& churn);
   absl::Status RunTraffic();
   void MaintainTenantSets();
   void BalanceWorkers();
@@ -201,6 +202,14 @@ absl::Status Benchmark::CreateTenants() {
   return absl::OkStatus();
 }
 
+void Benchmark::AgeFleet(Churn& churn) {
+  const size_t count = state_.workload.tenants.ageing_change_count * environment_.share_fraction;
+  if (count > 0) options_.on_progress(fmt::format("Ageing the fleet with {} changes", count));
+  RunInParallel(count, [&, utilization = population_->GetUtilization()](size_t index) {
+    if (!state_.is_cancelled()) churn.PerformAgeingChange(index, utilization);
+  });
+}
+
 std::vector<std::jthread> Benchmark::StartWorkerThreads(std::latch& start_latch) {
   const auto prepared_latch = std::make_shared<std::latch>(workers_.size());
   std::vector<std::jthread> threads;
@@ -224,6 +233,8 @@ std::vector<std::jthread> Benchmark::StartWorkerThreads(std::latch& start_latch)
 }
 
 absl::Status Benchmark::RunTraffic() {
+  Churn churn(state_, *population_, sizer_, environment_.share_fraction);
+  AgeFleet(churn);
   population_->SelectPhase(0);
   const std::vector<double> loads = population_->GetSwitchLoads();
   while (placement_.Rebalance(loads, kInitialImbalance)) {
@@ -246,7 +257,6 @@ absl::Status Benchmark::RunTraffic() {
     state_.warnings.Add("the tenants were not ready at the time of --start-at");
   }
   start_latch.count_down();
-  Churn churn(state_, *population_, sizer_, environment_.share_fraction);
   std::future<void> churn_end = std::async(std::launch::async, [&churn] { churn.Run(); });
   std::future<absl::Status> fault_status = std::async(std::launch::async, [this] {
     if (!environment_.cluster) return absl::OkStatus();
@@ -266,6 +276,7 @@ absl::Status Benchmark::RunTraffic() {
   }
   worker_threads.clear();
   measurements_.phase_churn = churn.GetPhaseStats();
+  measurements_.ageing = churn.GetAgeingCounts();
   CollectWorkerStats();
   return fault_status.get();
 }

@@ -8,6 +8,7 @@ namespace capsule::loadgen {
 namespace {
 
 constexpr uint64_t kRandomStream = 1;
+constexpr uint64_t kFirstAgeingStream = uint64_t{1} << 32;
 // No change starts at the end of a churn window, so that few spill into the baseline one.
 constexpr int64_t kActiveWindowNs = kWindowNs * 9 / 10;
 // Enough threads to keep the schedule through an allocator failover. With fewer, the changes that
@@ -40,6 +41,23 @@ Churn::Churn(RunState& state, Population& population, const TenantSizer& sizer, 
       rate_factor_(rate_factor),
       random_(state.workload.seed, kRandomStream),
       phase_stats_(state.workload.phases.size()) {}
+
+void Churn::PerformAgeingChange(uint64_t index, double utilization) {
+  Random random(state_.workload.seed, kFirstAgeingStream + index);
+  auto kind = static_cast<ChangeKind>(
+      WeightedSampler(state_.workload.phases[0].churn.mix).DrawIndex(random));
+  if (kind == ChangeKind::kJoin || kind == ChangeKind::kLeave) {
+    kind =
+        population_.GetTenantCount() < state_.tenant_count ? ChangeKind::kJoin : ChangeKind::kLeave;
+  } else if (kind != ChangeKind::kMove) {
+    kind = population_.GetUtilization() < utilization ? ChangeKind::kGrow : ChangeKind::kShrink;
+  }
+  ScheduledChange change = {0, 0, kind, random};
+  if (const auto result = RequestChange(change)) {
+    const std::lock_guard lock(mutex_);
+    CountChange(result->status(), kind, ageing_counts_, state_.warnings);
+  }
+}
 
 void Churn::Run() {
   double max_rate = 0;

@@ -20,10 +20,15 @@ class Churn {
   // `rate_factor` scales the workload's rates. The references must outlive this object.
   Churn(RunState& state, Population& population, const TenantSizer& sizer, double rate_factor);
 
+  // Makes one unmeasured change, before the traffic starts. It steers toward the workload's tenant
+  // count and toward `utilization`. Thread-safe.
+  void PerformAgeingChange(uint64_t index, double utilization);
+
   // Returns when the last change that was scheduled before the end of the run has completed.
   void Run();
 
-  // Requires that Run has returned.
+  // These require that Run has returned.
+  const ChangeCounts& GetAgeingCounts() const { return ageing_counts_; }
   const std::vector<ChurnStats>& GetPhaseStats() const { return phase_stats_; }
 
  private:
@@ -55,6 +60,7 @@ class Churn {
   Random random_;
   double schedule_ns_ = 0;
   size_t phase_index_ = 0;
+  ChangeCounts ageing_counts_;
   std::vector<ChurnStats> phase_stats_;
 };
 

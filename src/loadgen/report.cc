@@ -153,6 +153,7 @@ Json BuildReport(const RunState& state, const Measurements& measurements) {
                  {"switch_arguments", workload.fleet.switch_arguments},
                  {"tenant_count", measurements.setup.completed},
                  {"end_tenant_count", measurements.end_tenant_count},
+                 {"ageing_change_count", measurements.ageing.completed},
                  {"setup_s", RoundTo(measurements.setup_s, 100)},
                  {"verified_by_thread", measurements.thread_verified_counts},
                  {"mean_batch", RoundTo(measurements.mean_batch, 10)}};

@@ -30,6 +30,7 @@ struct Measurements {
   std::vector<ChurnStats> phase_churn;
   std::optional<TrafficStats> flood;
   ChangeCounts setup;
+  ChangeCounts ageing;
   double setup_s = 0;
   double start_unix_s = 0;
   std::vector<uint64_t> thread_verified_counts;

@@ -122,7 +122,8 @@ class RunState {
   MessageLog warnings;
 
  private:
-  std::atomic<TimePoint> start_ = Clock::now();
+  // Until it is set, far enough ahead that the events of the setup have negative times.
+  std::atomic<TimePoint> start_ = Clock::now() + std::chrono::years(1);
 };
 
 }  // namespace capsule::loadgen

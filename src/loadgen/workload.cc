@@ -68,6 +68,8 @@ TenantConfig ReadTenants(const TomlReader& table, const FleetConfig& fleet) {
   const bool is_bimodal = tenants.size_distribution == SizeDistribution::kBimodal;
   tenants.size_shape = table.GetDouble("size_shape", is_pareto ? 1.5 : (is_bimodal ? 10 : 1),
                                        is_pareto || is_bimodal ? 0.01 : 0, 1e6);
+  tenants.ageing_change_count =
+      table.GetInteger("ageing_changes", tenants.ageing_change_count, 0, 1'000'000);
   tenants.key_bytes = table.GetInteger("key_bytes", tenants.key_bytes, 8, 16);
   if (!table.Has("value_bytes")) return tenants;
   tenants.value_bytes.clear();

@@ -52,6 +52,8 @@ struct TenantConfig {
   double target_utilization = 0.7;
   SizeDistribution size_distribution = SizeDistribution::kLognormal;
   double size_shape = 1;
+  // Changes between the creation of the tenants and the start of the traffic.
+  uint32_t ageing_change_count = 0;
   uint32_t key_bytes = 8;
   // Each cache tenant draws one of these.
   std::vector<uint32_t> value_bytes = {8, 16, 32, 64, 128};

@@ -66,6 +66,18 @@ TEST(BenchCommandTest, VerifiesEveryServiceUnderChurn) {
   }
 }
 
+TEST(BenchCommandTest, AgesTheFleetAtItsInitialUtilization) {
+  BenchResult result = RunBench(R"(
+    duration_s = 0.5
+    tenants = { count = 200, target_utilization = 0.3, ageing_changes = 600 }
+    traffic = { rate_per_switch = 2000 }
+  )");
+  ASSERT_EQ(result.exit_code, 0) << result.output;
+  EXPECT_GT(result.report["ageing_change_count"], 550);
+  EXPECT_NEAR(result.report["start_utilization"], 0.3, 0.1);
+  EXPECT_GT(result.report["capsules"]["verified"], 0);
+}
+
 TEST(BenchCommandTest, TimesTheFailoverOfAKilledAllocator) {
   BenchResult result = RunBench(R"(
     duration_s = 4
