@@ -17,6 +17,11 @@ void SetTarget(const client::Credentials& credentials, uint32_t epoch, wire::Tar
   std::memcpy(target.token.data() + sizeof(Word), &credentials.token_high, sizeof(Word));
 }
 
+bool HaveSameTarget(const client::CapsuleSlot& left, const client::CapsuleSlot& right) {
+  return left.route == right.route && left.route_generation == right.route_generation &&
+         left.epoch == right.epoch;
+}
+
 }  // namespace
 
 inline void Channel::Impl::AddToBatch(uint32_t slot_index, const Program& program,
@@ -133,16 +138,11 @@ void Channel::Impl::SendBatch(client::Destination& destination, client::StagedSe
   timers_.BeginSend({&destination, now}, now);
   wire::SendBuffer* buffer = &send.OpenBuffer(address);
   ++counters_.batches;
-  const Program* previous_program = nullptr;
+  const CapsuleSlot* previous = nullptr;
   const std::span<const uint32_t> slot_indexes = destination.batch.TakeAll(sorted_slots_);
   for (const uint32_t slot_index : slot_indexes) __builtin_prefetch(&slots_[slot_index]);
   for (const uint32_t slot_index : slot_indexes) {
     CapsuleSlot& slot = slots_[slot_index];
-    const client::Credentials credentials = slot.route->LoadCredentials();
-    if (credentials.generation != slot.route_generation) [[unlikely]] {
-      Fail(slot_index, Outcome::kCancelled);
-      continue;
-    }
     std::span<const Word> arguments(slot.arguments.data(), slot.progress.argument_count);
     std::span<const std::byte> payload;
     if (slot.progress.has_extension) {
@@ -150,19 +150,33 @@ void Channel::Impl::SendBatch(client::Destination& destination, client::StagedSe
       arguments = {extension.arguments.data(), arguments.size()};
       payload = std::as_bytes(std::span(extension.payload));
     }
-    wire::RequestHeader* header = std::exchange(previous_program, slot.program) == slot.program
-                                      ? buffer->AppendRequestOfSameProgram(arguments, payload)
-                                      : nullptr;
-    if (header == nullptr) header = buffer->AppendRequest(*slot.program, arguments, payload);
-    if (header == nullptr) [[unlikely]] {
-      buffer = &send.OpenBuffer(address);
-      ++counters_.batches;
-      header = buffer->AppendRequest(*slot.program, arguments, payload);
+    const bool has_same_program = previous != nullptr && previous->program == slot.program;
+    wire::RequestHeader* header = nullptr;
+    if (has_same_program && HaveSameTarget(*previous, slot)) {
+      header =
+          buffer->AppendRequestOfSameProgram<wire::RecordType::kShortCapsule>(arguments, payload);
     }
+    if (header == nullptr) {
+      const client::Credentials credentials = slot.route->LoadCredentials();
+      if (credentials.generation != slot.route_generation) [[unlikely]] {
+        Fail(slot_index, Outcome::kCancelled);
+        continue;
+      }
+      if (has_same_program) {
+        header = buffer->AppendRequestOfSameProgram<wire::RecordType::kCapsule>(arguments, payload);
+      }
+      if (header == nullptr) header = buffer->AppendRequest(*slot.program, arguments, payload);
+      if (header == nullptr) [[unlikely]] {
+        buffer = &send.OpenBuffer(address);
+        ++counters_.batches;
+        header = buffer->AppendRequest(*slot.program, arguments, payload);
+      }
+      SetTarget(credentials, slot.epoch, header->target());
+    }
+    previous = &slot;
     slot.RecordAttempt(now);
     header->flags = slot.progress.trace ? wire::kTraceFlag : 0;
     header->request_id = slot.GetRequestId(slot_index) ^ request_id_mask_;
-    SetTarget(credentials, slot.epoch, header->target);
     ++counters_.sent;
     if (slot.progress.expect_reply) {
       StartReplyTimer(slot_index, slot);

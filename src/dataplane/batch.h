@@ -74,7 +74,7 @@ class Batch final : private wire::DatagramSink {
 inline bool IsUnbatched(const wire::ReceiveBuffer& input) {
   constexpr size_t kMinMessageCount = 4;
   return input.message_count() >= kMinMessageCount &&
-         input.datagram_count() < 2 * input.message_count();
+         2 * input.datagram_count() < 3 * input.message_count();
 }
 
 // True if more such messages are probably queued.

@@ -45,7 +45,7 @@ const wire::Target* FindFirstTarget(std::span<const std::byte> datagram) {
   wire::RecordReader reader(datagram);
   reader.ReadProgram();
   const std::optional<wire::RequestView> request = reader.ReadRequest();
-  return request ? &request->header->target : nullptr;
+  return request ? request->target : nullptr;
 }
 
 FloodFilter BuildFloodFilter(std::span<const FloodClass> classes) {
@@ -66,8 +66,7 @@ FloodFilter BuildFloodFilter(std::span<const FloodClass> classes) {
       MakeStatement(BPF_ALU | BPF_MUL, sizeof(Word)),
       MakeStatement(BPF_ALU | BPF_ADD, sizeof(isa::ProgramHeader)),
       MakeStatement(BPF_MISC | BPF_TAX),
-      MakeStatement(BPF_LD | BPF_W | BPF_IND, kFirstRecordOffset +
-                                                  offsetof(wire::RequestHeader, target) +
+      MakeStatement(BPF_LD | BPF_W | BPF_IND, kFirstRecordOffset + sizeof(wire::RequestHeader) +
                                                   offsetof(wire::Target, token)),
   };
   for (uint32_t index = 0; index < classes.size(); ++index) {

@@ -49,12 +49,12 @@ bool Pipeline::EmitForward(const InFlightGroup& group, size_t lane) {
   }
   Count(FindEntry(group, lane), &CapsuleCounts::forwarded);
   const auto& [header, entry, client] = group.requests[lane];
-  const wire::RequestView request = wire::RequestView::FromHeader(*header);
+  const std::span<const Word> arguments = wire::GetArguments(*header);
   const size_t result_count = instruction.immediate;
   const auto [forward, words] = outbox_->AddRecord<wire::ForwardHeader>(
-      wire::PackAddress(bounds.endpoints[index]), request.arguments.size() + result_count,
-      request.payload);
-  forward.argument_count = request.arguments.size();
+      wire::PackAddress(bounds.endpoints[index]), arguments.size() + result_count,
+      wire::GetPayload(*header));
+  forward.argument_count = arguments.size();
   forward.result_count = result_count;
   forward.client_port = wire::UnpackAddress(client).port;
   forward.request_id = header->request_id;
@@ -64,7 +64,7 @@ bool Pipeline::EmitForward(const InFlightGroup& group, size_t lane) {
   forward.tenant_id = bounds.tenant_id;
   forward.client_ip = wire::UnpackAddress(client).ip;
   forward.secrets = bounds.forward_secrets;
-  capsules.CopyResults(lane, {CopyWords(request.arguments, words), result_count});
+  capsules.CopyResults(lane, {CopyWords(arguments, words), result_count});
   return true;
 }
 

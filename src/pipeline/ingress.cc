@@ -66,17 +66,13 @@ uint64_t CapsuleCounts::* GetCounter(ReplyStatus status) {
   wire::RecordReader reader(datagram.bytes);
   uint32_t program_count = 0;
   answers_throttled_.reset();
-  // The kernel's copy of a long batch has left the level 1 cache, or has bypassed it.
-  for (size_t offset = 0; offset < datagram.bytes.size(); offset += 64) {
-    __builtin_prefetch(&datagram.bytes[offset]);
-  }
   while (true) {
     if (const std::optional<wire::RequestView> request = reader.ReadRequest()) {
       const uint32_t index = request->header->program_index;
       ParsedProgram* program = index < program_count ? &programs_[index] : nullptr;
       InFlightGroup* group = HandleRequest(*request, program, datagram.peer);
       if (group != nullptr && !group->is_traced) {
-        AdmitRepeats(reader, *group, *request->header, datagram.peer);
+        AdmitRepeats(reader, *group, datagram.peer);
       }
       continue;
     }
@@ -92,7 +88,7 @@ uint64_t CapsuleCounts::* GetCounter(ReplyStatus status) {
 Pipeline::InFlightGroup* Pipeline::HandleRequest(const wire::RequestView& request,
                                                  ParsedProgram* program, Address client) {
   const wire::RequestHeader& header = *request.header;
-  AllocationEntry* entry = allocations_.Find(header.target.allocation_id);
+  AllocationEntry* entry = allocations_.Find(request.target->allocation_id);
   if (entry == nullptr) [[unlikely]] {
     ++counters_.rejected;
     AnswerUnauthenticated(header, ReplyStatus::kUnknownAllocation, client);
@@ -102,7 +98,7 @@ Pipeline::InFlightGroup* Pipeline::HandleRequest(const wire::RequestView& reques
     Count(entry, &CapsuleCounts::rejected);
     return nullptr;
   }
-  if (!IsAuthentic(header.target, entry->bounds)) [[unlikely]] {
+  if (!IsAuthentic(*request.target, entry->bounds)) [[unlikely]] {
     Count(entry, &CapsuleCounts::rejected);
     AnswerUnauthenticated(header, ReplyStatus::kAccessDenied, client);
     return nullptr;
@@ -114,7 +110,7 @@ Pipeline::InFlightGroup* Pipeline::HandleRequest(const wire::RequestView& reques
   }
   Count(entry, &CapsuleCounts::executed);
   InFlightGroup& group = SelectGroup(*program, *entry, (header.flags & wire::kTraceFlag) != 0);
-  group.Add(header, request.arguments.size(), *entry, client, wall_time_us_);
+  group.Add(header, request.arguments, *entry, client, wall_time_us_);
   ++open_capsule_count_;
   return &group;
 }
@@ -122,22 +118,27 @@ Pipeline::InFlightGroup* Pipeline::HandleRequest(const wire::RequestView& reques
 // The checks that depend only on the datagram, the program and the first word of the header have
 // passed already. Whatever fails another is left to HandleRequest.
 [[gnu::noinline]] void Pipeline::AdmitRepeats(wire::RecordReader& reader, InFlightGroup& group,
-                                              const wire::RequestHeader& admitted, Address client) {
+                                              Address client) {
   const uint32_t required_array_count = group.capsules.summary.validation.required_array_count;
-  const size_t argument_count = admitted.argument_count;
-  const TimePoint now = now_;
   const uint32_t first_lane = group.capsules.size;
-  reader.ReadRepeats(admitted, kLaneCount - first_lane, [&](const wire::RequestHeader& header) {
-    AllocationEntry* entry = allocations_.Find(header.target.allocation_id);
-    if (entry == nullptr || !IsServed(header.target, client, entry->bounds) ||
-        required_array_count > entry->bounds.array_count ||
-        entry->last_group_number > group.number || !TryAcquireRate(*entry, now)) [[unlikely]] {
+  const wire::RequestHeader& admitted = *group.requests[first_lane - 1].header;
+  AllocationEntry* entry = group.requests[first_lane - 1].entry;
+  const size_t argument_count = admitted.argument_count;
+  const auto accept_target = [&](const wire::Target& target) {
+    entry = allocations_.Find(target.allocation_id);
+    return entry != nullptr && IsServed(target, client, entry->bounds) &&
+           required_array_count <= entry->bounds.array_count &&
+           entry->last_group_number <= group.number;
+  };
+  const auto accept = [&](const wire::RequestHeader& header, const Word* arguments) {
+    if (!TryAcquireRate(*entry, now_)) [[unlikely]] {
       return false;
     }
     ++entry->counters.executed;
-    group.Add(header, argument_count, *entry, client, wall_time_us_);
+    group.Add(header, {arguments, argument_count}, *entry, client, wall_time_us_);
     return true;
-  });
+  };
+  reader.ReadRepeats(admitted, kLaneCount - first_lane, accept_target, accept);
   counters_.executed += group.capsules.size - first_lane;
   open_capsule_count_ += group.capsules.size - first_lane;
 }
@@ -146,7 +147,7 @@ ReplyStatus Pipeline::CheckRequest(const wire::RequestView& request, ParsedProgr
                                    AllocationEntry& entry) {
   const PublishedBounds& bounds = entry.bounds;
   if (!holds_lease_) return ReplyStatus::kNoLease;
-  if (request.header->target.epoch != bounds.epoch) return ReplyStatus::kWrongEpoch;
+  if (request.target->epoch != bounds.epoch) return ReplyStatus::kWrongEpoch;
   if (bounds.state != ServingState::kServing) [[unlikely]] {
     if (bounds.state == ServingState::kMoved) return ReplyStatus::kMoved;
     if (bounds.activation == nullptr || !*bounds.activation) return ReplyStatus::kBusy;
@@ -196,7 +197,6 @@ Pipeline::InFlightGroup& Pipeline::SelectGroup(const ParsedProgram& program,
 
 [[gnu::noinline]] void Pipeline::AnswerUnauthenticated(const wire::RequestHeader& header,
                                                        ReplyStatus status, Address client) {
-  static_assert(sizeof(wire::ReplyHeader) < sizeof(wire::RequestHeader), "no amplification");
   if (!error_limiter_.TryAcquire(now_, kMaxUnauthenticatedRepliesPerS)) return;
   outbox_->AddReply(client, {.status = status, .request_id = header.request_id}, {});
 }
@@ -205,7 +205,7 @@ Pipeline::InFlightGroup& Pipeline::SelectGroup(const ParsedProgram& program,
                                                   ReplyStatus status, AllocationEntry& entry,
                                                   Address client) {
   const auto counter = GetCounter(status);
-  if (header.type == wire::RecordType::kCapsule ||
+  if (header.type != wire::RecordType::kProbe ||
       (status != ReplyStatus::kOk && counter == &CapsuleCounts::rejected)) {
     Count(&entry, counter);
   }

@@ -14,6 +14,9 @@ namespace {
 // Beyond this number, Submit rotates before it opens a group. The rows of many more capsules would
 // overflow the level 1 cache.
 constexpr uint32_t kMaxOpenCapsules = 24;
+// A shorter batch may find the processor's caches cold. A second group in flight then costs more
+// than its overlap with the first gains.
+constexpr size_t kMinLongBatchDatagramCount = 12;
 
 }  // namespace
 
@@ -59,6 +62,7 @@ void Pipeline::Process(std::span<const wire::Datagram> datagrams) {
 
 void Pipeline::ProcessInto(std::span<const wire::Datagram> datagrams, wire::Outbox& outbox) {
   outbox_ = &outbox;
+  is_long_batch_ = datagrams.size() >= kMinLongBatchDatagramCount;
   if (datagrams.size() > 1) allocations_.Prefetch();
   for (const wire::Datagram& datagram : datagrams) Submit(datagram);
   Drain();
@@ -119,6 +123,7 @@ void Pipeline::LatchBounds() {
 Pipeline::InFlightGroup& Pipeline::OpenGroup(const ParsedProgram& program, bool is_traced) {
   if (admitted_count_ - closed_count_ == max_in_flight_ || open_capsule_count_ > kMaxOpenCapsules) {
     RotateGroups();
+    if (!is_long_batch_) CompleteGroupsBefore(closed_count_);
   }
   if (free_groups_.empty()) CompleteGroupsBefore(closed_count_);
   InFlightGroup& group = *free_groups_.back();

@@ -121,10 +121,8 @@ class Pipeline {
   };
 
   struct InFlightGroup {
-    void Add(const wire::RequestHeader& header, size_t argument_count, AllocationEntry& entry,
-             Address client, uint64_t wall_time_us) {
-      const std::span arguments(wire::RequestView::FromHeader(header).arguments.data(),
-                                argument_count);
+    void Add(const wire::RequestHeader& header, std::span<const Word> arguments,
+             AllocationEntry& entry, Address client, uint64_t wall_time_us) {
       entry.last_group_number = number;
       requests[capsules.Add(entry.bounds, arguments, wall_time_us)] = {&header, &entry,
                                                                        wire::PackAddress(client)};
@@ -159,9 +157,8 @@ class Pipeline {
   // Returns an open group that can take the next capsule of `entry`.
   InFlightGroup& SelectGroup(const ParsedProgram& program, const AllocationEntry& entry,
                              bool is_traced);
-  // Adds the next capsules of `reader` to `group` while they are like `admitted`, its last.
-  void AdmitRepeats(wire::RecordReader& reader, InFlightGroup& group,
-                    const wire::RequestHeader& admitted, Address client);
+  // Adds the next capsules of `reader` to `group` while they are like its last.
+  void AdmitRepeats(wire::RecordReader& reader, InFlightGroup& group, Address client);
   InFlightGroup& OpenGroup(const ParsedProgram& program, bool is_traced);
   // Runs the ingress of the open groups.
   void CloseGroups();
@@ -213,6 +210,7 @@ class Pipeline {
   TimePoint now_ = {};
   uint64_t wall_time_us_ = 0;
   bool holds_lease_ = true;
+  bool is_long_batch_ = true;
   std::array<ParsedProgram, wire::kMaxProgramsPerDatagram> programs_ = {};
   std::vector<InFlightGroup> groups_;
   // A stack, so that the groups in use are those in the processor's caches.

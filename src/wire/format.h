@@ -31,6 +31,8 @@ enum class RecordType : uint8_t {
   kProbe = 3,
   kReply = 4,
   kForward = 5,
+  // A capsule without a Target: it has that of the previous request in its datagram.
+  kShortCapsule = 6,
 };
 
 // In a request: answer with a per-stage trace. In a reply: the payload is an array of TraceStep.
@@ -50,9 +52,12 @@ struct Target {
   uint32_t tenant_id = 0;
   uint32_t epoch = 0;
   Token token = {};
-};
 
-// A capsule, followed by its arguments and payload, or a probe, which has neither.
+  bool operator==(const Target&) const = default;
+};
+inline constexpr size_t kTargetWords = sizeof(Target) / sizeof(Word);
+
+// Followed by the Target, the arguments and the payload. A probe has only the Target.
 struct RequestHeader {
   RecordType type = RecordType::kCapsule;
   uint8_t flags = 0;
@@ -62,7 +67,12 @@ struct RequestHeader {
   uint16_t payload_size = 0;
   uint16_t reserved = 0;
   uint64_t request_id = 0;
-  Target target;
+
+  constexpr bool HasTarget() const { return type != RecordType::kShortCapsule; }
+  constexpr size_t GetTargetWordCount() const { return HasTarget() ? kTargetWords : 0; }
+  // These require HasTarget() and the rest of the record after the header.
+  Target& target() { return *reinterpret_cast<Target*>(this + 1); }
+  const Target& target() const { return *reinterpret_cast<const Target*>(this + 1); }
 };
 
 // Followed by the results and the payload.
@@ -105,6 +115,8 @@ struct ForwardHeader {
 // Lets an endpoint tell a switch's forwards from forgeries. It does not reveal the token.
 uint64_t DeriveForwardSecret(const Token& token);
 
+// A refusal is never longer than its request, so a switch does not amplify forged traffic.
+inline constexpr size_t kMinRequestBytes = sizeof(ReplyHeader);
 inline constexpr size_t kMaxRecordBytes = kMaxDatagramBytes - sizeof(DatagramHeader);
 
 template <typename Header>
@@ -124,11 +136,11 @@ static_assert(sizeof(DatagramHeader) == 8 && offsetof(DatagramHeader, version) =
               offsetof(DatagramHeader, size) == 6);
 static_assert(sizeof(Target) == 32 && offsetof(Target, tenant_id) == 8 &&
               offsetof(Target, epoch) == 12 && offsetof(Target, token) == 16);
-static_assert(sizeof(RequestHeader) == 48 && offsetof(RequestHeader, flags) == 1 &&
+static_assert(sizeof(RequestHeader) == 16 && offsetof(RequestHeader, flags) == 1 &&
               offsetof(RequestHeader, argument_count) == 2 &&
               offsetof(RequestHeader, program_index) == 3 &&
               offsetof(RequestHeader, payload_size) == 4 &&
-              offsetof(RequestHeader, request_id) == 8 && offsetof(RequestHeader, target) == 16);
+              offsetof(RequestHeader, request_id) == 8);
 static_assert(sizeof(ReplyHeader) == 24 && offsetof(ReplyHeader, flags) == 1 &&
               offsetof(ReplyHeader, result_count) == 2 && offsetof(ReplyHeader, status) == 3 &&
               offsetof(ReplyHeader, payload_size) == 4 &&

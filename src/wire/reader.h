@@ -5,7 +5,6 @@
 //   if (!reader.IsComplete()) ++malformed_count;
 #pragma once
 
-#include <algorithm>
 #include <cstddef>
 #include <cstdint>
 #include <cstring>
@@ -25,16 +24,22 @@ struct Datagram {
 // A capsule or a probe.
 struct RequestView {
   const RequestHeader* header;
+  // In this record or an earlier one.
+  const Target* target;
   std::span<const Word> arguments;
   std::span<const std::byte> payload;
-
-  // Requires the header of a record that RecordReader::ReadRequest has accepted.
-  static RequestView FromHeader(const RequestHeader& header) {
-    const auto* arguments = reinterpret_cast<const Word*>(&header + 1);
-    const auto* payload = reinterpret_cast<const std::byte*>(arguments + header.argument_count);
-    return {&header, {arguments, header.argument_count}, {payload, header.payload_size}};
-  }
 };
+
+// These require the header of a record that a RecordReader has accepted.
+inline std::span<const Word> GetArguments(const RequestHeader& header) {
+  return {reinterpret_cast<const Word*>(&header + 1) + header.GetTargetWordCount(),
+          header.argument_count};
+}
+inline std::span<const std::byte> GetPayload(const RequestHeader& header) {
+  const std::span arguments = GetArguments(header);
+  return {reinterpret_cast<const std::byte*>(arguments.data() + arguments.size()),
+          header.payload_size};
+}
 
 struct ReplyView {
   const ReplyHeader* header;
@@ -88,31 +93,50 @@ class RecordReader {
 
   std::optional<RequestView> ReadRequest() {
     const auto* header = Peek<RequestHeader>();
-    if (header == nullptr ||
-        (header->type != RecordType::kCapsule && header->type != RecordType::kProbe) ||
-        !Consume(GetRecordBytes<RequestHeader>(header->argument_count, header->payload_size))) {
-      return std::nullopt;
-    }
-    return RequestView::FromHeader(*header);
+    if (header == nullptr) return std::nullopt;
+    const size_t size = GetRecordBytes<RequestHeader>(
+        header->GetTargetWordCount() + header->argument_count, header->payload_size);
+    const bool is_request = header->HasTarget() ? header->type == RecordType::kCapsule ||
+                                                      header->type == RecordType::kProbe
+                                                : target_ != nullptr && size >= kMinRequestBytes;
+    if (!is_request || !Consume(size)) return std::nullopt;
+    if (header->HasTarget()) target_ = &header->target();
+    return RequestView{header, target_, GetArguments(*header), GetPayload(*header)};
   }
 
-  // Consumes up to `max_count` requests whose type, flags, program and sizes equal those of
-  // `previous`, a request of this datagram, while `accept(header)` returns true.
-  template <typename Function>
-  void ReadRepeats(const RequestHeader& previous, size_t max_count, Function accept) {
+  // Consumes up to `max_count` capsules whose flags, program and sizes equal those of `previous`,
+  // the last record read, while the functions return true. `accept_target(target)` is called for
+  // each that is not short, and then `accept(header, arguments)`.
+  template <typename TargetFunction, typename Function>
+  void ReadRepeats(const RequestHeader& previous, size_t max_count, TargetFunction accept_target,
+                   Function accept) {
     const auto get_first_word = [](const void* header) {
       Word word;
       std::memcpy(&word, header, sizeof(word));
       return word;
     };
-    const Word first_word = get_first_word(&previous);
-    const size_t size =
+    const Word fields = get_first_word(&previous) & ~Word{UINT8_MAX};
+    const size_t short_size =
         GetRecordBytes<RequestHeader>(previous.argument_count, previous.payload_size);
     const std::byte* next = next_;
-    const std::byte* end = next + std::min(remaining_bytes_, max_count * size);
-    while (static_cast<size_t>(end - next) >= size && get_first_word(next) == first_word &&
-           accept(*reinterpret_cast<const RequestHeader*>(next))) {
-      next += size;
+    const std::byte* const end = next + remaining_bytes_;
+    for (; max_count > 0 && static_cast<size_t>(end - next) >= short_size; --max_count) {
+      const auto& header = *reinterpret_cast<const RequestHeader*>(next);
+      const Word type = get_first_word(next) ^ fields;
+      const std::byte* rest = next;
+      if (type == static_cast<Word>(RecordType::kCapsule)) {
+        if (static_cast<size_t>(end - next) < short_size + sizeof(Target) ||
+            !accept_target(header.target()))
+          break;
+        // If the record is not consumed here, it is the next that ReadRequest returns.
+        target_ = &header.target();
+        rest += sizeof(Target);
+      } else if (type != static_cast<Word>(RecordType::kShortCapsule) ||
+                 short_size < kMinRequestBytes) {
+        break;
+      }
+      if (!accept(header, reinterpret_cast<const Word*>(rest + sizeof(RequestHeader)))) break;
+      next = rest + short_size;
     }
     Consume(next - next_);
   }
@@ -167,6 +191,8 @@ class RecordReader {
 
   const std::byte* next_ = nullptr;
   size_t remaining_bytes_ = 0;
+  // Of the last request.
+  const Target* target_ = nullptr;
 };
 
 }  // namespace capsule::wire

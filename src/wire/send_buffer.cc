@@ -8,7 +8,8 @@ namespace capsule::wire {
 
 size_t GetMaxPayloadBytes(const Program& program) {
   const size_t request_bytes =
-      program.bytes().size() + GetRecordBytes<RequestHeader>(program.argument_count(), 0);
+      program.bytes().size() +
+      GetRecordBytes<RequestHeader>(kTargetWords + program.argument_count(), 0);
   const size_t forward_bytes =
       GetRecordBytes<ForwardHeader>(program.argument_count() + program.result_count(), 0);
   return kMaxRecordBytes - std::max(request_bytes, forward_bytes);
@@ -25,18 +26,27 @@ SendBuffer::SendBuffer(Address destination, size_t max_datagram_count)
 bool SendBuffer::AppendCapsule(const Target& target, uint64_t request_id, const Program& program,
                                std::span<const Word> arguments, std::span<const std::byte> payload,
                                uint8_t flags) {
-  RequestHeader* header = AppendRequest(program, arguments, payload);
-  if (header == nullptr) return false;
+  RequestHeader* header = nullptr;
+  if (last_capsule_end_ == next_ && *last_target_ == target &&
+      FindProgram(program.bytes()) == last_program_index_) {
+    header = AppendRequestOfSameProgram<RecordType::kShortCapsule>(arguments, payload);
+  }
+  if (header == nullptr) {
+    header = AppendRequest(program, arguments, payload);
+    if (header == nullptr) return false;
+    last_target_ = &(header->target() = target);
+  }
   header->flags = flags;
   header->request_id = request_id;
-  header->target = target;
+  last_capsule_end_ = next_;
   return true;
 }
 
 RequestHeader* SendBuffer::AppendRequest(const Program& program, std::span<const Word> arguments,
                                          std::span<const std::byte> payload) {
   const std::span<const std::byte> code = program.bytes();
-  const size_t capsule_bytes = GetRecordBytes<RequestHeader>(arguments.size(), payload.size());
+  const size_t capsule_bytes =
+      GetRecordBytes<RequestHeader>(kTargetWords + arguments.size(), payload.size());
   uint32_t program_index = FindProgram(code);
   const size_t required_bytes = capsule_bytes + (program_index < program_count_ ? 0 : code.size());
   if (!HasRoom(required_bytes) || program_index == kMaxProgramsPerDatagram) {
@@ -48,13 +58,13 @@ RequestHeader* SendBuffer::AppendRequest(const Program& program, std::span<const
     std::memcpy(Extend(code.size()), code.data(), code.size());
   }
   last_program_index_ = program_index;
-  return AppendRequestOfSameProgram(arguments, payload);
+  return AppendRequestOfSameProgram<RecordType::kCapsule>(arguments, payload);
 }
 
 bool SendBuffer::AppendProbe(const Target& target, uint64_t request_id) {
-  const RequestHeader header{
-      .type = RecordType::kProbe, .request_id = request_id, .target = target};
-  return AppendRecord(header, {}, {}, {}) != nullptr;
+  const RequestHeader header{.type = RecordType::kProbe, .request_id = request_id};
+  return AppendRecord(header, std::bit_cast<std::array<Word, kTargetWords>>(target), {}, {}) !=
+         nullptr;
 }
 
 std::span<const std::byte> SendBuffer::GetDatagram(size_t index) const {

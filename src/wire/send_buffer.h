@@ -35,21 +35,28 @@ class SendBuffer {
   SendBuffer(SendBuffer&&) = default;
   SendBuffer& operator=(SendBuffer&&) = default;
 
-  // Copies the program too, unless the current datagram already holds it.
+  // Copies the program too, unless the current datagram already holds it. Omits the target
+  // after a capsule with the same target and program.
   // Requires payload.size() <= GetMaxPayloadBytes(program) and at most kMaxArgumentWords arguments.
   bool AppendCapsule(const Target& target, uint64_t request_id, const Program& program,
                      std::span<const Word> arguments, std::span<const std::byte> payload = {},
                      uint8_t flags = 0);
-  // The same, but the caller sets the flags, the request ID and the target. Null if it is full.
+  // The same, but always with a target. The caller sets the flags, the request ID and the target.
+  // Null if it is full.
   RequestHeader* AppendRequest(const Program& program, std::span<const Word> arguments,
                                std::span<const std::byte> payload);
   // A faster AppendRequest. Requires that the last record is a capsule, and uses its program.
-  // Null if the current datagram is full.
+  // Null if the current datagram is full, or the record would be below kMinRequestBytes.
+  template <RecordType kType>
   RequestHeader* AppendRequestOfSameProgram(std::span<const Word> arguments,
                                             std::span<const std::byte> payload) {
-    if (!HasRoom(GetRecordBytes<RequestHeader>(arguments.size(), payload.size()))) return nullptr;
-    auto* header = AppendUnfilledRecord<RequestHeader>(arguments.size(), payload);
-    CopyWords(arguments, reinterpret_cast<Word*>(header + 1));
+    constexpr size_t kFirstArgument = RequestHeader{.type = kType}.GetTargetWordCount();
+    const size_t word_count = kFirstArgument + arguments.size();
+    const size_t record_bytes = GetRecordBytes<RequestHeader>(word_count, payload.size());
+    if (!HasRoom(record_bytes) || record_bytes < kMinRequestBytes) return nullptr;
+    auto* header = AppendUnfilledRecord<RequestHeader>(word_count, payload);
+    CopyWords(arguments, reinterpret_cast<Word*>(header + 1) + kFirstArgument);
+    header->type = kType;
     header->argument_count = arguments.size();
     header->program_index = last_program_index_;
     return header;
@@ -97,7 +104,10 @@ class SendBuffer {
 
   // Touches every page. Requires empty().
   void MakeResident() { std::memset(storage_.get(), 0, capacity_bytes_); }
-  void Clear() { next_ = datagram_start_ = datagram_end_ = storage_.get(); }
+  void Clear() {
+    last_capsule_end_ = nullptr;
+    next_ = datagram_start_ = datagram_end_ = storage_.get();
+  }
 
   Address destination() const { return destination_; }
   void set_destination(Address destination) { destination_ = destination; }
@@ -145,6 +155,9 @@ class SendBuffer {
   Address destination_;
   std::shared_ptr<std::byte[]> storage_;
   uint32_t capacity_bytes_;
+  // The target of the last AppendCapsule, and the end of its record.
+  const Target* last_target_ = nullptr;
+  const std::byte* last_capsule_end_ = nullptr;
   // The program records of the current datagram.
   uint32_t program_count_ = 0;
   uint8_t last_program_index_ = 0;

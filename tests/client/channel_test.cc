@@ -35,9 +35,9 @@ class ChannelTest : public testing::Test {
 
 TEST_F(ChannelTest, ReplyCompletesTheCapsuleOnce) {
   const ReceivedRequest request = SubmitAndReceive(42);
-  EXPECT_EQ(request.header.target.allocation_id, 7);
-  EXPECT_EQ(request.header.target.tenant_id, 3);
-  EXPECT_EQ(request.header.target.token, source.MakeInfo().token);
+  EXPECT_EQ(request.target.allocation_id, 7);
+  EXPECT_EQ(request.target.tenant_id, 3);
+  EXPECT_EQ(request.target.token, source.MakeInfo().token);
   EXPECT_THAT(request.arguments, ElementsAre(42));
   source.Reply(request, ReplyStatus::kOk, {1, 2});
   source.Reply(request, ReplyStatus::kOk, {3, 4});
@@ -118,6 +118,21 @@ TEST_F(ChannelTest, AllocationsOfOneSwitchShareADatagramAndItsPrograms) {
   EXPECT_EQ(source.datagram_count(), 1);
   EXPECT_EQ(source.program_record_count(), 2);
   EXPECT_EQ(destination.Receive().size(), 5);
+}
+
+TEST_F(ChannelTest, SendsATargetOnceForConsecutiveCapsulesOfAnAllocation) {
+  const Allocation neighbor(source.MakeInfo(8));
+  Submit(0);
+  Submit(1);
+  ASSERT_TRUE(channel->Submit(neighbor, program, {.arguments = std::array<Word, 1>{}}));
+  Submit(2);
+  channel->Flush();
+  std::vector<std::pair<AllocationId, bool>> targets;
+  for (const ReceivedRequest& request : source.Receive()) {
+    targets.emplace_back(request.target.allocation_id, request.header.HasTarget());
+  }
+  const decltype(targets) expected = {{7, true}, {7, false}, {8, true}, {7, true}};
+  EXPECT_EQ(targets, expected);
 }
 
 TEST_F(ChannelTest, BatchLargerThanOneSendArrivesWhole) {
@@ -244,7 +259,7 @@ TEST_F(ChannelTest, NewEpochIsUsedOnlyAfterItIsAdopted) {
   EXPECT_TRUE(source.Receive().empty());
   allocation.AdoptEpoch(3);
   EXPECT_FALSE(allocation.GetNotice());
-  EXPECT_EQ(SubmitAndReceive(2).header.target.epoch, 3);
+  EXPECT_EQ(SubmitAndReceive(2).target.epoch, 3);
 }
 
 TEST_F(ChannelTest, CapsuleThatCannotBeSentCompletesWithAReason) {

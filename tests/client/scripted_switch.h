@@ -18,6 +18,7 @@ inline constexpr Address kLoopback{0x7f000001, 0};
 struct ReceivedRequest {
   Address client;
   wire::RequestHeader header;
+  wire::Target target;
   std::vector<Word> arguments;
   std::string payload;
 };
@@ -61,7 +62,7 @@ class ScriptedSwitch {
     wire::SendBuffer reply(request.client, 1);
     reply.AppendReply({.status = status,
                        .request_id = request.header.request_id,
-                       .epoch = epoch == 0 ? request.header.target.epoch : epoch,
+                       .epoch = epoch == 0 ? request.target.epoch : epoch,
                        .version = 5},
                       results);
     socket_->Send(reply);
@@ -78,8 +79,8 @@ class ScriptedSwitch {
     forward.AppendForward(
         {.client_port = request.client.port,
          .request_id = request.header.request_id,
-         .epoch = request.header.target.epoch,
-         .allocation_id = request.header.target.allocation_id,
+         .epoch = request.target.epoch,
+         .allocation_id = request.target.allocation_id,
          .client_ip = request.client.ip,
          .secrets = {wire::DeriveForwardSecret(token), wire::DeriveForwardSecret(previous_token)}},
         request.arguments, std::vector<Word>{99}, std::as_bytes(std::span(request.payload)));
@@ -105,6 +106,7 @@ class ScriptedSwitch {
       requests.push_back(
           {datagram.peer,
            *request->header,
+           *request->target,
            std::vector(request->arguments.begin(), request->arguments.end()),
            {reinterpret_cast<const char*>(request->payload.data()), request->payload.size()}});
     }

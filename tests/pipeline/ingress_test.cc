@@ -233,13 +233,19 @@ TEST_F(IngressTest, SourceOutsideTheAllowedNetworksGetsNoAnswer) {
 
 TEST_F(IngressTest, UnauthenticatedSendersGetFewerBytesAtALimitedRate) {
   const wire::Target forged{.allocation_id = 9};
-  for (const size_t capsule_count : {1, 20}) {
-    const std::vector<std::byte> datagram = MakeWriteDatagram(forged, capsule_count);
+  const auto measure_amplification = [&](std::span<const std::byte> datagram) {
     switch_.SubmitDatagram(datagram);
     const Output output = switch_.TakeOutput();
-    ASSERT_EQ(output.datagrams.size(), 1);
-    EXPECT_LT(output.datagrams[0].bytes.size(), datagram.size() / 2);
+    EXPECT_EQ(output.datagrams.size(), 1);
+    return 1.0 * output.datagrams.at(0).bytes.size() / datagram.size();
+  };
+  wire::SendBuffer distinct_targets;
+  for (AllocationId id = 10; id < 30; ++id) {
+    distinct_targets.AppendCapsule({.allocation_id = id}, 0, write_, {{0}});
+    EXPECT_LT(measure_amplification(distinct_targets.bytes()), 0.5);
   }
+  // All but the first are short capsules.
+  EXPECT_LT(measure_amplification(MakeWriteDatagram(forged, 50)), 1);
   pipeline_.SetTime(TimePoint(milliseconds(1000)), 0);
   EXPECT_EQ(CountReplies(forged, 5000, ReplyStatus::kUnknownAllocation),
             Pipeline::kMaxUnauthenticatedRepliesPerS / 10);

@@ -94,6 +94,14 @@ TEST_F(DissectorTest, DecodesRequests) {
   EXPECT_THAT(RunTshark({}), HasSubstr("program=1 capsule=1 probe=1"));
 }
 
+TEST_F(DissectorTest, DecodesAShortCapsule) {
+  buffer_.AppendCapsule(kTarget, 11, program_, std::array<Word, 2>{1, 2});
+  buffer_.AppendCapsule(kTarget, 12, program_, std::array<Word, 2>{3, 4}, ToBytes("abc"));
+  AddPacket(buffer_.bytes());
+  EXPECT_THAT(GetFields({"type", "request_id", "tenant_id", "argument", "payload", "malformed"}),
+              ElementsAre("1,2,6|11,12|7|1,2,3,4|616263|"));
+}
+
 TEST_F(DissectorTest, DecodesRepliesAndForwards) {
   const TraceStep step = {.stage = 4, .row = 9, .old_value = 1, .new_value = 2};
   buffer_.AppendReply({.flags = kTraceFlag, .request_id = 1, .version = 8}, std::array<Word, 1>{6},
@@ -114,7 +122,7 @@ TEST_F(DissectorTest, DecodesRepliesAndForwards) {
 
 TEST_F(DissectorTest, SplitsASegmentedSend) {
   std::vector<int> request_ids;
-  for (int id = 0; id < 100; ++id) {
+  for (int id = 0; id < 200; ++id) {
     ASSERT_TRUE(buffer_.AppendCapsule(kTarget, id, program_, std::array<Word, 2>{}));
     request_ids.push_back(id);
   }

@@ -10,8 +10,9 @@ local MAX_DATAGRAM_BYTES = 1472
 local TRACE_FLAG = 1
 local TRACE_STEP_BYTES = 24
 local STATUS_MOVED = 33
+local TARGET_OFFSET = 16
 
-local RECORD_NAMES = { "program", "capsule", "probe", "reply", "forward" }
+local RECORD_NAMES = { "program", "capsule", "probe", "reply", "forward", "short_capsule" }
 
 local STATUS_NAMES = {
   [0] = "ok", [1] = "forwarded", [2] = "dropped",
@@ -109,10 +110,13 @@ local function add_payload(tree, range, offset)
   if size > 0 then tree:add(fields.payload, range(offset, size)) end
 end
 
-local function dissect_request(tree, range)
+local function dissect_request(tree, range, header_bytes)
   add_fields(tree, range, { "type", "flags", "argument_count", "program_index", "payload_size", 2,
-                            "request_id", "allocation_id", "tenant_id", "epoch", "token" })
-  add_payload(tree, range, add_words(tree, range, "argument", 48, range(2, 1):uint()))
+                            "request_id" })
+  if header_bytes > TARGET_OFFSET then
+    add_fields(tree, range(TARGET_OFFSET), { "allocation_id", "tenant_id", "epoch", "token" })
+  end
+  add_payload(tree, range, add_words(tree, range, "argument", header_bytes, range(2, 1):uint()))
 end
 
 local function dissect_reply(tree, range)
@@ -150,6 +154,7 @@ local RECORD_FORMATS = {
   { dissect = dissect_request, header_bytes = 48, counts = { 2 }, has_payload = true },
   { dissect = dissect_reply, header_bytes = 24, counts = { 2 }, has_payload = true },
   { dissect = dissect_forward, header_bytes = 56, counts = { 2, 3 }, has_payload = true },
+  { dissect = dissect_request, header_bytes = TARGET_OFFSET, counts = { 2 }, has_payload = true },
 }
 
 -- `header` holds at least the first word of the record.
@@ -174,7 +179,8 @@ local function dissect_datagram(tree, range, record_counts)
     local record_size = size - offset >= WORD_BYTES and get_record_size(format, range(offset))
     if not record_size or offset + record_size > size then return "a record exceeds the size" end
     local record = range(offset, record_size)
-    format.dissect(tree:add(record, "Record: " .. RECORD_NAMES[record_type]), record)
+    format.dissect(tree:add(record, "Record: " .. RECORD_NAMES[record_type]), record,
+                   format.header_bytes)
     record_counts[record_type] = (record_counts[record_type] or 0) + 1
     offset = offset + record_size
   end
