@@ -13,7 +13,9 @@ namespace {
 // A page is rewritten by each transaction that adds to it, and a new leader reads every page. One
 // holds about 8 results.
 constexpr size_t kPageBytes = 2048;
-constexpr size_t kMinPageCount = 4096;
+// The cells share the first number, which bounds what a takeover loads and a compaction visits.
+constexpr size_t kMinFleetPageCount = 4096;
+constexpr size_t kMinCellPageCount = 512;
 constexpr size_t kMaxPageCount = 16384;
 constexpr size_t kMaxPagesDroppedPerTick = 32;
 // The fields of a page other than its results, or the tag and length of one result.
@@ -59,11 +61,13 @@ void ResultStore::Add(const proto::RequestResult& result, Mutation& mutation) {
 }
 
 void ResultStore::Tick() {
-  if (pages_.size() <= kMinPageCount) return;
+  const size_t min_page_count =
+      std::max(kMinFleetPageCount / context_.options.cell_count, kMinCellPageCount);
+  if (pages_.size() <= min_page_count) return;
   const int64_t now_unix_ms = context_.options.get_unix_time_ms();
   Mutation mutation;
   // The results of a page are older than the start of the next.
-  while (pages_.size() > kMinPageCount && mutation.writes.size() < kMaxPagesDroppedPerTick &&
+  while (pages_.size() > min_page_count && mutation.writes.size() < kMaxPagesDroppedPerTick &&
          pages_[1].start_unix_ms + kRetryWindow.count() <= now_unix_ms) {
     DropOldestPage(mutation);
   }

@@ -1,6 +1,6 @@
 // The results of finished requests, in the store's pages and indexed by request key. The oldest
-// page is dropped first: once it is neither among the newest 4,096 nor younger than the retry
-// window, and at once when there are 16,384.
+// page is dropped first: once it is neither among the newest (4,096 in a single cell) nor younger
+// than the retry window, and at once when there are 16,384.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>

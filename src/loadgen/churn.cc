@@ -68,21 +68,27 @@ void Churn::Run() {
 }
 
 void Churn::RunThread() {
+  std::unique_lock lock(mutex_);
   while (true) {
-    std::unique_lock lock(mutex_);
-    spare_thread_condition_.wait(lock,
-                                 [this] { return waiting_thread_count_ < kMaxWaitingThreadCount; });
+    // No thread exits before the last change has completed, because the exits would delay it.
+    spare_thread_condition_.wait(lock, [this] {
+      return has_schedule_ended_ ? active_thread_count_ == 0
+                                 : waiting_thread_count_ < kMaxWaitingThreadCount;
+    });
+    if (has_schedule_ended_) return spare_thread_condition_.notify_all();
+    ++active_thread_count_;
     ++waiting_thread_count_;
     lock.unlock();
     std::optional<ScheduledChange> change = TakeNextChange();
     if (change) state_.SleepUntil(change->time_ns);
-    const bool has_ended = !change || state_.is_cancelled();
+    if (state_.is_cancelled()) change.reset();
     lock.lock();
-    if (--waiting_thread_count_ < kMinWaitingThreadCount || has_ended)
-      spare_thread_condition_.notify_one();
+    has_schedule_ended_ |= !change;
+    if (--waiting_thread_count_ < kMinWaitingThreadCount) spare_thread_condition_.notify_one();
     lock.unlock();
-    if (has_ended) return;
-    PerformChange(*change);
+    if (change) PerformChange(*change);
+    lock.lock();
+    --active_thread_count_;
   }
 }
 

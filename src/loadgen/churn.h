@@ -56,7 +56,10 @@ class Churn {
 
   std::mutex mutex_;
   std::condition_variable spare_thread_condition_;
+  // Of the threads that have a change, and of those among them that wait for its time.
+  size_t active_thread_count_ = 0;
   size_t waiting_thread_count_ = 0;
+  bool has_schedule_ended_ = false;
   Random random_;
   double schedule_ns_ = 0;
   size_t phase_index_ = 0;

@@ -187,14 +187,15 @@ void CellRunner::ScheduleEffects() {
 void CellRunner::PerformEffects() {
   allocator::Effects effects = cell_->TakeEffects(Clock::now());
   PublishState();
-  if (!effects.node_messages.empty()) {
-    output_.SendToSwitches(cell_index_, std::move(effects.node_messages));
-  }
   const auto on_result = [this](const allocator::StoreResult& result) {
     HandleStoreResult(result);
   };
   for (auto& write : effects.store_writes) store_.StartWrite(std::move(write), on_result);
   for (const auto& read : effects.store_reads) store_.StartRead(read, on_result);
+  // After the calls of the store, so that it works meanwhile.
+  if (!effects.node_messages.empty()) {
+    output_.SendToSwitches(cell_index_, std::move(effects.node_messages));
+  }
   for (auto& message : effects.cell_messages) output_.SendCellMessage(std::move(message));
   for (auto& announcement : effects.head_announcements)
     output_.AnnounceHead(std::move(announcement));
@@ -221,7 +222,9 @@ void CellRunner::HandleStoreResult(const allocator::StoreResult& result) {
     has_store_success_ = true;
   }
   cell_->HandleStoreResult(Clock::now(), result);
-  ScheduleEffects();
+  // The store would be idle while the queued events ran.
+  AdmitRequests();
+  PerformEffects();
 }
 
 }  // namespace capsule::replica

@@ -108,6 +108,13 @@ TEST(RetryWindowTest, StoredResultsAreBoundedWithinTheWindowToo) {
   EXPECT_LT(fleet.now() - start_time, kRetryWindow);
 }
 
+TEST(RetryWindowTest, CellsShareTheResultsThatOutlastTheWindow) {
+  RunningFleet fleet({.switches_per_cell = 1, .cell_count = 4});
+  FillResultPages(fleet, 1500);
+  fleet.RunFor(kRetryWindow + std::chrono::seconds(2));
+  EXPECT_EQ(fleet.store.CountKeys(GetCellPrefix(0) + "results/"), 1024);
+}
+
 TEST(RetryWindowTest, ARetryIsRefusedIfItsResultStayedBehindInAnotherCell) {
   RunningFleet fleet({.switches_per_cell = 1, .cell_count = 2});
   const auto move_to_cell = [&](const proto::Allocation& allocation, uint32_t cell) {
