@@ -131,5 +131,22 @@ likelier to overlap. The Raft log is what makes a write durable, so the database
 The remaining outliers of that trace were all syncs of 5 to 37 ms, on three members at once, while builds wrote
 to the same disk.
 
-Not built: a second transaction in flight for one cell. It could remove at most the first row above, less the
-sync that the two would still queue for, and it would double etcd's work when changes are frequent.
+## A second transaction in flight
+
+The second compares the head that the first writes, so it applies after the first or not at all. The fear was
+that it would double etcd's work. It does not: etcd shares a sync between the two. The real problem was order.
+etcd often swaps two calls that arrive together, and the repeated one then leaves together with the next.
+
+`control_bench --rate R`, four variants at the same time on 8 cores each. Resize p50 and p99 in two runs, in ms:
+
+| Variant | 400/s | 1,000/s | 2,000/s | Swapped pairs at 2,000/s |
+|---|---|---|---|---|
+| One transaction | 5.6, 10.6; 5.8, 11.5 | 7.6, 14.8; 6.8, 13.8 | 10.4, 20; 10.6, 24 | |
+| Always a second (an earlier series) | 4.6, 13.0; 4.7, 10.3 | | **12.6, 30; 13.1, 29** | 1,023 in 8 s |
+| **A second only 0.5 ms behind one of at most 8 puts** | 4.5, 8.2; 4.1, 8.2 | 6.0, 12.7; 6.8, 12.6 | 10.0, 20; 9.9, 19 | 0 |
+
+At 40 changes/s the gain was within the noise of that machine. A fleet of several cells keeps one transaction
+for each, because a second would split the merged call.
+
+The first version compared the committed head in both transactions. The check at grant then stopped the next
+leader with "block 510 is granted twice". `LedgerTest` covers each order.

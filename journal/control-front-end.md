@@ -72,3 +72,22 @@ Waiting and slicing were meant to shorten the backlog, since every pending call 
 during a takeover. They did not: the limit on accepted calls then held the drain to little more than the
 arrival rate. They stay because a backlog can no longer delay a renewal. What remained was one thread for everything, with too little headroom at 2,000/s to clear 0.8 s of backlog quickly.
 [allocator-scale.md](allocator-scale.md) continues from there.
+
+## A slow watcher that was never dropped
+
+The test of a watcher that stops reading failed once: it got all 10,000 records. The guess, that flow-control
+buffers had absorbed them, was wrong: normally 48 records pass. Neither 24 repetitions under load nor pausing the
+replica reproduced it. Stopping only its front-end or its bus thread for 0.3 to 0.7 s did, in 4 of 4 runs. The
+stream then took thousands of changes in one update, and an update that waits for the watcher did not count toward
+the limit of 8,192. An update now holds at most 1,024 changes, and the same stalls end the stream in 4 of 4 runs.
+
+## Creates that outlive their tenant
+
+`DeleteTenant` removed the allocations that had been granted when it read the cells. A create could commit later:
+from the admission queue, from another replica's router, or from a backlog that was sorted by the clients' stated
+ages. That order also let a tenant overtake others, so a backlog is first in, first out again.
+
+A record of each deleted tenant in each cell would refuse such a create, at the cost of a transaction in every cell
+and of records that need an expiry. Instead each replica, which already read the tenant of each new allocation to
+fill its cache, deletes the allocation if that tenant is gone. This also repairs a deletion that was interrupted. The
+price is that the create may be acknowledged first.
