@@ -19,8 +19,8 @@ void PollingPolicy::RecordTurn(TimePoint now, uint64_t capsule_count) {
 void PollingPolicy::RecordYield(TimePoint start, TimePoint end) {
   if (end - start < kSlowYieldDuration) return;
   // One stall of the machine is no evidence of a competing thread, however long it is.
-  const Duration slow_duration = std::min(end - start, kMaxSlowYieldExcess / 4);
-  const Duration leak = (start - slow_yield_time_ + slow_duration) / 4;
+  const Duration slow_duration = std::min(end - start, kMaxSlowYieldExcess / 10);
+  const Duration leak = (start - slow_yield_time_ + slow_duration) * 3 / 4;
   slow_yield_excess_ = std::max(slow_yield_excess_ + slow_duration - leak, Duration::zero());
   slow_yield_time_ = end;
   if (slow_yield_excess_ <= kMaxSlowYieldExcess) return;

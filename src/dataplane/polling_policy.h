@@ -20,8 +20,9 @@ class PollingPolicy {
   // A longer yield shows that the core is shared with a thread that does not yield in turn. A
   // sleeping switch would preempt that thread, but a polling one waits for it.
   static constexpr Duration kSlowYieldDuration = std::chrono::microseconds(500);
-  // Polling is suspended once slow yields have taken this much more than a quarter of the time.
-  static constexpr Duration kMaxSlowYieldExcess = std::chrono::milliseconds(20);
+  // Polling is suspended once slow yields have taken this much more than three quarters of the
+  // time. Polling switches that share a core and a backlog must not reach that.
+  static constexpr Duration kMaxSlowYieldExcess = std::chrono::milliseconds(50);
   static constexpr Duration kSuspensionDuration = std::chrono::seconds(1);
 
   // The thread polls for `poll_duration` after each batch. With 0 it never polls.

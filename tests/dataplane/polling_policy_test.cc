@@ -52,9 +52,16 @@ TEST(PollingPolicyTest, ZeroPollDurationDisablesPolling) {
 
 TEST(PollingPolicyTest, SleepsWhileAnotherThreadOccupiesTheCore) {
   SimulatedLoop loop;
-  EXPECT_LT(loop.RunTraffic(300'000, 1s, /*yield_duration=*/3ms), 0.04);
+  EXPECT_LT(loop.RunTraffic(300'000, 1s, /*yield_duration=*/3ms), 0.25);
   EXPECT_LT(loop.RunTraffic(300'000, 10s, /*yield_duration=*/3ms), 0.007);
   EXPECT_GT(loop.RunTraffic(300'000, 10s), 0.89);
+}
+
+TEST(PollingPolicyTest, KeepsPollingWhileOtherSwitchesOfTheCoreDrainABacklog) {
+  SimulatedLoop loop;
+  loop.RunTraffic(300'000, 1s);
+  loop.RunTraffic(300'000, 100ms, /*yield_duration=*/1200us);
+  EXPECT_EQ(loop.RunTraffic(300'000, 1s), 1);
 }
 
 TEST(PollingPolicyTest, KeepsPollingAfterOccasionalStalls) {
