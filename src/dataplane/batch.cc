@@ -22,11 +22,16 @@ Batch::Batch(const std::atomic<TimePoint>& lease_deadline, wire::DatagramSink& s
       gate_(lease_deadline, sink),
       outbox_(*this, std::max(max_message_count, wire::Outbox::kDefaultDestinations)) {}
 
-void Batch::MakeResident() {
+void Batch::PrefaultForBatchedTraffic() {
   // 64 typical capsules, and the answers to a full receive of such messages from one client.
-  constexpr size_t kBytesPerMessage = 12 << 10;
-  input_.MakeResident(kBytesPerMessage);
-  outbox_.MakeResident(/*destination_count=*/kSendsPerPart);
+  input_.Prefault(/*byte_count=*/12 << 10);
+  outbox_.Prefault(kSendsPerPart, wire::kMaxDatagramsPerSend * kMaxDatagramBytes);
+}
+
+void Batch::PrefaultForUnbatchedTraffic() {
+  constexpr size_t kTypicalDatagramBytes = 256;
+  input_.Prefault(kTypicalDatagramBytes);
+  outbox_.Prefault(kDefaultMessageCount, kTypicalDatagramBytes);
 }
 
 void Batch::PrefetchInput() const {

@@ -44,8 +44,10 @@ class Batch final : private wire::DatagramSink {
         size_t max_message_count = kDefaultMessageCount);
 
   wire::ReceiveBuffer& input() { return input_; }
-  // Faults in the pages that a backlog needs first. In a virtual machine each can take 100 us.
-  void MakeResident();
+  // These touch the pages that a backlog needs first, because a page fault in a virtual machine can
+  // take 100 us. They require an unused batch.
+  void PrefaultForBatchedTraffic();
+  void PrefaultForUnbatchedTraffic();
   // Shortens Execute if another core received the input.
   void PrefetchInput() const;
   // Leaves `pipeline` drained. Output that does not fit the outbox is sent at once.

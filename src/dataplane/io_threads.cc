@@ -118,6 +118,8 @@ bool IoThreads::PrepareThread(uint32_t index) {
     slot.batch = std::make_unique<Batch>(
         options_.lease_deadline, options_.sink,
         options_.has_low_priority ? kLowPriorityMessageCount : Batch::kDefaultMessageCount);
+    // Otherwise the packet thread would take the outbox faults of all the threads, one by one.
+    slot.batch->PrefaultForUnbatchedTraffic();
   }
   return true;
 }

@@ -70,7 +70,7 @@ class PacketThread::Loop {
         can_isolate_floods_(options.flood_thread_count > 0),
         polling_policy_(options.busy_poll_duration) {
     pipeline_.memory().MakeResident();
-    batch_.MakeResident();
+    batch_.PrefaultForBatchedTraffic();
     thread_ = std::thread([this] { Run(); });
   }
 

@@ -26,7 +26,7 @@ class PacketThread {
     // The data address. Port 0 picks a free port.
     Address address;
     // Upper limits, each at most 16. These threads use no CPU while traffic is batched.
-    uint32_t overflow_thread_count = 5;
+    uint32_t overflow_thread_count = 7;
     // With 0, heavy senders stay in the shared queue.
     uint32_t flood_thread_count = 6;
     // Under load, the thread polls for this long after each batch, yielding its core, before it

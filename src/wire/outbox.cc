@@ -20,6 +20,12 @@ Outbox::Outbox(DatagramSink& sink, size_t destination_count) : sink_(sink) {
   }
 }
 
+void Outbox::Prefault(size_t destination_count, size_t byte_count) {
+  for (SendBuffer& buffer : std::span(buffers_).first(destination_count)) {
+    buffer.Prefault(byte_count);
+  }
+}
+
 void Outbox::Flush() {
   if (open_count_ == 0) return;
   sink_.Send(std::span(buffers_).first(open_count_));

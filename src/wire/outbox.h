@@ -51,10 +51,8 @@ class Outbox {
   void FlushNext(size_t destination_count);
 
   bool empty() const { return open_count_ == 0; }
-  // Touches the buffers of the first `destination_count` destinations. Requires empty().
-  void MakeResident(size_t destination_count) {
-    for (SendBuffer& buffer : std::span(buffers_).first(destination_count)) buffer.MakeResident();
-  }
+  // Calls SendBuffer::Prefault for the first `destination_count` destinations. Requires empty().
+  void Prefault(size_t destination_count, size_t byte_count);
 
  private:
   static constexpr size_t kSlotCount = 256;

@@ -102,8 +102,8 @@ class SendBuffer {
     return record;
   }
 
-  // Touches every page. Requires empty().
-  void MakeResident() { std::memset(storage_.get(), 0, capacity_bytes_); }
+  // Touches the first `byte_count` bytes, which must be within the capacity. Requires empty().
+  void Prefault(size_t byte_count) { std::memset(storage_.get(), 0, byte_count); }
   void Clear() {
     last_capsule_end_ = nullptr;
     next_ = datagram_start_ = datagram_end_ = storage_.get();

@@ -99,7 +99,7 @@ ReceiveBuffer::ReceiveBuffer(size_t max_message_count)
   Reset();
 }
 
-void ReceiveBuffer::MakeResident(size_t byte_count) {
+void ReceiveBuffer::Prefault(size_t byte_count) {
   for (const Message& message : messages_) std::memset(message.data.iov_base, 0, byte_count);
 }
 

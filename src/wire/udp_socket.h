@@ -25,7 +25,7 @@ class ReceiveBuffer {
   explicit ReceiveBuffer(size_t max_message_count = 32);
 
   // Touches the first `byte_count` bytes of each message, at most 64 KiB. Requires IsEmpty().
-  void MakeResident(size_t byte_count);
+  void Prefault(size_t byte_count);
 
   // For the next receives. Requires 1 <= message_limit <= max_message_count, which is the default.
   void set_message_limit(size_t message_limit) { message_limit_ = message_limit; }
