@@ -9,6 +9,7 @@ void PollingPolicy::RecordTurn(TimePoint now, uint64_t capsule_count) {
   interval_capsule_count_ += capsule_count;
   const std::chrono::duration<double> elapsed = now - interval_start_;
   if (elapsed < kRateInterval) return;
+  if (!is_enabled_) slow_yield_time_ = now;
   const double min_rate_per_s = is_enabled_ ? kMinCapsulesPerS / 2 : kMinCapsulesPerS;
   is_enabled_ = poll_duration_ > Duration::zero() && now >= suspension_end_ &&
                 interval_capsule_count_ >= min_rate_per_s * elapsed.count();
@@ -27,7 +28,7 @@ void PollingPolicy::RecordYield(TimePoint start, TimePoint end) {
   is_enabled_ = false;
   // The bucket stays full, so that a thread that still competes is detected in one or two yields.
   slow_yield_excess_ = kMaxSlowYieldExcess;
-  slow_yield_time_ = suspension_end_ = end + kSuspensionDuration;
+  suspension_end_ = end + kSuspensionDuration;
 }
 
 }  // namespace capsule::dataplane

@@ -42,7 +42,7 @@ class PollingPolicy {
   TimePoint batch_time_;
   TimePoint interval_start_;
   uint64_t interval_capsule_count_ = 0;
-  // A leaky bucket, as of `slow_yield_time_`.
+  // A leaky bucket, as of `slow_yield_time_`. It leaks only while polling is enabled.
   Duration slow_yield_excess_{0};
   TimePoint slow_yield_time_;
   TimePoint suspension_end_;
