@@ -86,6 +86,8 @@ class ClientThread {
     int64_t request_id = -1;
   };
 
+  bool HasRandomTokens() const { return role_.is_flood && options_.has_random_flood_tokens; }
+
   Request DrawRequest() {
     if (role_.is_flood) return traffic_.DrawRequest(random_, role_.index, traffic_.tenants()[0]);
     Request request;
@@ -106,7 +108,11 @@ class ClientThread {
       for (int64_t id = first_id; id < end_id; ++id) {
         const auto& [tenant, arguments] = GetPending(id).request;
         if (tenant->service != service) continue;
-        batch_.AppendCapsule(tenant->target, id, tenant->program, arguments);
+        wire::Target target = tenant->target;
+        if (HasRandomTokens()) {
+          target.token = std::bit_cast<wire::Token>(std::array{random_(), random_()});
+        }
+        batch_.AppendCapsule(target, id, tenant->program, arguments);
       }
     }
     sockets_[1 + random_.DrawBelow(sockets_.size() - 1)]->Send(batch_);
@@ -147,6 +153,7 @@ class ClientThread {
 
   void CheckAnswer(int64_t request_id, ReplyStatus status, std::span<const Word> results,
                    TimePoint now) {
+    if (HasRandomTokens()) return Complete(request_id, status == ReplyStatus::kAccessDenied, now);
     if (status == ReplyStatus::kThrottled) {
       ++result_.throttled_count;
       --outstanding_count_;

@@ -27,6 +27,7 @@ struct LoadOptions {
   double flood_per_s = 0;
   uint32_t flood_batch_size = 64;
   uint32_t flood_thread_count = 1;
+  bool has_random_flood_tokens = false;
   // Client threads take these cores in turn, and poll if each has its own. Empty: any core.
   std::vector<int> client_cores;
 

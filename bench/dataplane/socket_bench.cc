@@ -115,6 +115,8 @@ int main(int argc, char** argv) {
       ->check(CLI::Range(1, 500));
   app.add_option("--flood-threads", load.flood_thread_count, "Senders of the flood")
       ->check(CLI::Range(1, 16));
+  app.add_flag("--flood-random-tokens", load.has_random_flood_tokens,
+               "Give each capsule of the flood another invalid token");
   app.add_option("--flood", load.flood_per_s, "Capsules per second from one limited tenant")
       ->check(CLI::NonNegativeNumber)
       ->excludes("--cache-only");

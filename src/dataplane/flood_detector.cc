@@ -12,6 +12,17 @@ constexpr uint64_t kNoSenderId = UINT64_MAX;
 
 }  // namespace
 
+std::optional<KnownTokens> ListKnownTokens(const pipeline::Pipeline& pipeline) {
+  KnownTokens prefixes;
+  for (const pipeline::AllocationEntry& entry : pipeline.allocations()) {
+    const std::optional<wire::Token>& previous_token = entry.bounds.access->previous_token;
+    if (prefixes.size() + (previous_token ? 2 : 1) > kMaxKnownTokenCount) return std::nullopt;
+    prefixes.push_back(GetTokenPrefix(entry.bounds.token));
+    if (previous_token) prefixes.push_back(GetTokenPrefix(*previous_token));
+  }
+  return prefixes;
+}
+
 std::optional<FloodClass> FloodDetector::AddBacklog(std::span<const wire::Datagram> datagrams,
                                                     const pipeline::Pipeline& pipeline) {
   for (const wire::Datagram& datagram : datagrams) {
@@ -19,7 +30,7 @@ std::optional<FloodClass> FloodDetector::AddBacklog(std::span<const wire::Datagr
     if (sample_count_ == kWindowDatagramCount) {
       sample_count_ = 0;
       ++window_count_;
-      return FindHeavyClass();
+      return EvaluateWindow();
     }
   }
   return std::nullopt;
@@ -34,6 +45,18 @@ FloodDetector::Sample FloodDetector::MakeSample(std::span<const std::byte> datag
   const bool is_valid = bounds != nullptr && GetTokenPrefix(bounds->access->token) == prefix;
   return {is_valid ? bounds->tenant_id : kFirstInvalidTokenId + prefix,
           static_cast<uint32_t>(datagram.size()), prefix};
+}
+
+std::optional<FloodClass> FloodDetector::EvaluateWindow() {
+  if (std::optional<FloodClass> result = FindHeavyClass()) return result;
+  for (Sample& sample : samples_) {
+    if (sample.sender_id >= kFirstInvalidTokenId && sample.sender_id != kNoSenderId) {
+      sample.sender_id = kUnknownTokensSenderId;
+    }
+  }
+  std::optional<FloodClass> result = FindHeavyClass();
+  if (result) result->token_prefixes.clear();
+  return result;
 }
 
 std::optional<FloodClass> FloodDetector::FindHeavyClass() {

@@ -11,6 +11,9 @@
 
 namespace capsule::dataplane {
 
+// Returns nothing if there are more than kMaxKnownTokenCount.
+std::optional<KnownTokens> ListKnownTokens(const pipeline::Pipeline& pipeline);
+
 // It goes by shares of the queue, not by rate limits: a switch that is short of cores is overloaded
 // before it has received enough to throttle. Allocates nothing. Not thread-safe.
 class FloodDetector {
@@ -33,7 +36,9 @@ class FloodDetector {
   };
 
   static Sample MakeSample(std::span<const std::byte> datagram, const pipeline::Pipeline& pipeline);
+  // Reorders the samples.
   std::optional<FloodClass> FindHeavyClass();
+  std::optional<FloodClass> EvaluateWindow();
 
   std::array<Sample, kWindowDatagramCount> samples_ = {};
   uint32_t sample_count_ = 0;

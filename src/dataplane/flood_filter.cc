@@ -26,6 +26,17 @@ constexpr sock_filter MakeProgramByteLoad(uint32_t offset) {
   return MakeStatement(BPF_LD | BPF_B | BPF_ABS, kFirstRecordOffset + offset);
 }
 
+constexpr sock_filter kReturnSharedQueue = MakeStatement(BPF_RET);
+constexpr uint32_t kSizeCheckLength = 4;
+
+// Appends instructions that return the queue of classes[index], unless the message is too long.
+void AppendSizeCheck(std::span<const FloodClass> classes, uint32_t index, FloodFilter& filter) {
+  const std::array<sock_filter, kSizeCheckLength> instructions = {
+      MakeStatement(BPF_LD | BPF_LEN), MakeJump(BPF_JGT, classes[index].max_message_bytes, 1, 0),
+      MakeStatement(BPF_RET, index + 1), kReturnSharedQueue};
+  filter.insert(filter.end(), instructions.begin(), instructions.end());
+}
+
 }  // namespace
 
 void FloodClass::AddTokenPrefix(uint32_t prefix) {
@@ -33,6 +44,11 @@ void FloodClass::AddTokenPrefix(uint32_t prefix) {
       std::ranges::count(token_prefixes, prefix) == 0) {
     token_prefixes.push_back(prefix);
   }
+}
+
+void FloodClass::Clear() {
+  sender_id = max_message_bytes = 0;
+  token_prefixes.clear();
 }
 
 uint32_t GetTokenPrefix(const wire::Token& token) {
@@ -48,8 +64,8 @@ const wire::Target* FindFirstTarget(std::span<const std::byte> datagram) {
   return request ? request->target : nullptr;
 }
 
-FloodFilter BuildFloodFilter(std::span<const FloodClass> classes) {
-  constexpr sock_filter kReturnSharedQueue = MakeStatement(BPF_RET);
+FloodFilter BuildFloodFilter(std::span<const FloodClass> classes,
+                             std::span<const uint32_t> known_tokens) {
   // Offsets are in the UDP payload, and a load past its end returns 0 from the program.
   FloodFilter filter = {
       MakeStatement(BPF_LD | BPF_W | BPF_ABS, offsetof(wire::DatagramHeader, magic)),
@@ -71,16 +87,21 @@ FloodFilter BuildFloodFilter(std::span<const FloodClass> classes) {
   };
   for (uint32_t index = 0; index < classes.size(); ++index) {
     const FloodClass& flood_class = classes[index];
-    if (flood_class.IsEmpty()) continue;
+    if (flood_class.token_prefixes.empty()) continue;
     // A match skips to the size check, and no match skips past it.
     uint8_t remaining_count = flood_class.token_prefixes.size();
     for (const uint32_t prefix : flood_class.token_prefixes) {
       filter.push_back(MakeJump(BPF_JEQ, prefix, remaining_count--, 0));
     }
-    filter.insert(filter.end(),
-                  {MakeStatement(BPF_JMP | BPF_JA, 4), MakeStatement(BPF_LD | BPF_LEN),
-                   MakeJump(BPF_JGT, flood_class.max_message_bytes, 1, 0),
-                   MakeStatement(BPF_RET, index + 1), kReturnSharedQueue});
+    filter.push_back(MakeStatement(BPF_JMP | BPF_JA, kSizeCheckLength));
+    AppendSizeCheck(classes, index, filter);
+  }
+  const auto unknown = std::ranges::find(classes, kUnknownTokensSenderId, &FloodClass::sender_id);
+  if (unknown != classes.end()) {
+    for (const uint32_t prefix : known_tokens) {
+      filter.insert(filter.end(), {MakeJump(BPF_JEQ, prefix, 0, 1), kReturnSharedQueue});
+    }
+    AppendSizeCheck(classes, unknown - classes.begin(), filter);
   }
   filter.push_back(kReturnSharedQueue);
   return filter;

@@ -16,16 +16,25 @@ namespace capsule::dataplane {
 
 inline constexpr size_t kMaxFloodClassCount = 8;
 inline constexpr size_t kMaxTokensPerClass = 16;
+// The sender of all the datagrams whose token no allocation of the switch has.
+inline constexpr uint64_t kUnknownTokensSenderId = uint64_t{1} << 33;
+// The filter compares such a datagram with every known token, and the kernel limits its length.
+inline constexpr size_t kMaxKnownTokenCount = 256;
+
+// The prefixes of the tokens of a switch. Allocates nothing for up to kMaxKnownTokenCount.
+using KnownTokens = absl::InlinedVector<uint32_t, kMaxKnownTokenCount>;
 
 // The datagrams of one heavy sender. Allocates nothing.
 struct FloodClass {
   // Ignores a prefix that is present, or beyond kMaxTokensPerClass.
   void AddTokenPrefix(uint32_t prefix);
-  bool IsEmpty() const { return token_prefixes.empty(); }
+  void Clear();
+  bool IsEmpty() const { return max_message_bytes == 0; }
   bool operator==(const FloodClass&) const = default;
 
-  // A tenant ID, or 2^32 plus the prefix of an invalid token.
+  // A tenant ID, 2^32 plus the prefix of an invalid token, or kUnknownTokensSenderId.
   uint64_t sender_id = 0;
+  // Empty for kUnknownTokensSenderId.
   absl::InlinedVector<uint32_t, kMaxTokensPerClass> token_prefixes;
   // Longer messages stay in the shared queue, because they may be batches of several tenants.
   uint32_t max_message_bytes = 0;
@@ -40,10 +49,12 @@ const wire::Target* FindFirstTarget(std::span<const std::byte> datagram);
 
 // Allocates nothing for up to kMaxFloodClassCount classes.
 using FloodFilter =
-    absl::InlinedVector<sock_filter, 16 + kMaxFloodClassCount*(kMaxTokensPerClass + 5)>;
+    absl::InlinedVector<sock_filter, 16 + kMaxFloodClassCount*(kMaxTokensPerClass + 5) +
+                                         2 * kMaxKnownTokenCount>;
 
 // A classic BPF program for SO_ATTACH_REUSEPORT_CBPF. It returns i + 1 for a message of classes[i],
 // and otherwise 0.
-FloodFilter BuildFloodFilter(std::span<const FloodClass> classes);
+FloodFilter BuildFloodFilter(std::span<const FloodClass> classes,
+                             std::span<const uint32_t> known_tokens);
 
 }  // namespace capsule::dataplane

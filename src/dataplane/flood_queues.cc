@@ -5,6 +5,7 @@
 namespace capsule::dataplane {
 
 bool FloodQueues::AssignQueue(const FloodClass& flood_class, TimePoint now) {
+  if (flood_class.sender_id == kUnknownTokensSenderId && !known_tokens_) return false;
   Classes classes = classes_;
   auto* entry = std::ranges::find_if(classes, [&](const FloodClass& other) {
     return !other.IsEmpty() && other.sender_id == flood_class.sender_id;
@@ -27,20 +28,31 @@ bool FloodQueues::AssignQueue(const FloodClass& flood_class, TimePoint now) {
   return SetClasses(classes);
 }
 
+void FloodQueues::SetKnownTokens(const std::optional<KnownTokens>& known_tokens) {
+  if (known_tokens == known_tokens_) return;
+  known_tokens_ = known_tokens;
+  Classes classes = classes_;
+  auto* entry = std::ranges::find(classes, kUnknownTokensSenderId, &FloodClass::sender_id);
+  if (entry == classes.end() || (known_tokens && SetClasses(classes))) return;
+  entry->Clear();
+  SetClasses(classes);
+}
+
 void FloodQueues::Review(TimePoint now) {
   const std::chrono::duration<double> elapsed = now - std::exchange(reviewed_at_, now);
   Classes classes = classes_;
   for (uint32_t index = 0; index < classes.size(); ++index) {
     if (queues_[index].message_count.exchange(0) < kMinMessagesPerS * elapsed.count()) {
-      classes[index].token_prefixes.clear();
-      classes[index].max_message_bytes = 0;
+      classes[index].Clear();
     }
   }
   if (classes != classes_) SetClasses(classes);
 }
 
 bool FloodQueues::SetClasses(const Classes& classes) {
-  if (!shared_socket_.SetPortFilter(BuildFloodFilter(classes))) return false;
+  const auto known_tokens =
+      known_tokens_ ? std::span<const uint32_t>(*known_tokens_) : std::span<const uint32_t>();
+  if (!shared_socket_.SetPortFilter(BuildFloodFilter(classes, known_tokens))) return false;
   classes_ = classes;
   class_count_ = classes.size() - std::ranges::count_if(classes, &FloodClass::IsEmpty);
   return true;

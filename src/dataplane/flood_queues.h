@@ -4,6 +4,7 @@
 
 #include <array>
 #include <atomic>
+#include <optional>
 
 #include "dataplane/flood_filter.h"
 #include "dataplane/io_threads.h"
@@ -23,7 +24,7 @@ class FloodQueues final : public DatagramSource {
   // `shared_socket` must outlive this object.
   explicit FloodQueues(wire::UdpSocket& shared_socket) : shared_socket_(shared_socket) {}
 
-  // The next two are for the packet thread, because any other may wait many milliseconds for a
+  // The next three are for the packet thread, because any other may wait many milliseconds for a
   // core during a flood. They allocate nothing, and take about 0.3 ms if they change the filter.
 
   // Steers the sender to a queue, or extends its class. Returns false if nothing changed, as
@@ -32,6 +33,9 @@ class FloodQueues final : public DatagramSource {
   void ReleaseQuietQueues(TimePoint now) {
     if (class_count_ > 0 && now >= reviewed_at_ + kReviewInterval) Review(now);
   }
+
+  // The class of kUnknownTokensSenderId needs the list, and is released without one.
+  void SetKnownTokens(const std::optional<KnownTokens>& known_tokens);
 
   // The classes that the kernel now steers to a queue. Thread-safe.
   uint32_t class_count() const { return class_count_; }
@@ -55,6 +59,7 @@ class FloodQueues final : public DatagramSource {
 
   wire::UdpSocket& shared_socket_;
   Classes classes_ = {};
+  std::optional<KnownTokens> known_tokens_;
   TimePoint reviewed_at_;
   std::atomic<uint32_t> class_count_ = 0;
   // The sockets of the first `open_count_` queues are open.

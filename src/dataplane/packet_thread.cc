@@ -142,10 +142,9 @@ class PacketThread::Loop {
     batch.Execute(pipeline_);
     if (!IsUnbatchedBacklog(batch.input())) return flood_detector_.EndBacklog();
     const auto flood_class = flood_detector_.AddBacklog(batch.input().datagrams(), pipeline_);
-    if (flood_class && can_isolate_floods_ && IsReceiveQueueDeep(*socket_) &&
-        flood_queues_.AssignQueue(*flood_class, pipeline_.now())) {
-      flood_threads_.WakeThread();
-    }
+    if (!flood_class || !can_isolate_floods_ || !IsReceiveQueueDeep(*socket_)) return;
+    flood_queues_.SetKnownTokens(ListKnownTokens(pipeline_));
+    if (flood_queues_.AssignQueue(*flood_class, pipeline_.now())) flood_threads_.WakeThread();
   }
 
   void RunJobs() {
@@ -167,6 +166,7 @@ class PacketThread::Loop {
       }
     } while (!running_jobs_.empty() && Clock::now() < deadline);
     job_time_budget_.EndRound(Clock::now(), !running_jobs_.empty());
+    if (flood_queues_.class_count() > 0) flood_queues_.SetKnownTokens(ListKnownTokens(pipeline_));
     if (has_finished_job) job_finished_.Signal();
   }
 

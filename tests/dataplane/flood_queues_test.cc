@@ -101,6 +101,25 @@ TEST_F(FloodDetectorTest, ForgedDatagramsDoNotCountForTheAllocationThatTheyName)
   EXPECT_THAT(flood_class->token_prefixes, testing::ElementsAre(0x11111111));
 }
 
+TEST_F(FloodDetectorTest, DistinctInvalidTokensFormOneClass) {
+  std::vector<Bytes> pattern(30, MakeDatagram(1));
+  for (AllocationId id = 10; id < 50; ++id) pattern.push_back(MakeDatagram(id));
+  const uint32_t size = pattern.back().size();
+  EXPECT_THAT(FeedBacklog(pattern), Optional(FloodClass{kUnknownTokensSenderId, {}, size}));
+}
+
+TEST_F(FloodDetectorTest, ListsCurrentAndPreviousTokensUpToTheLimit) {
+  pipeline::Bounds bounds = pipeline::MakeBounds(7, 1, 1);
+  pipeline::Access access = *bounds.access;
+  access.previous_token.emplace().fill(0x22);
+  bounds.access = std::make_shared<pipeline::Access>(access);
+  pipeline_->Publish(bounds);
+  EXPECT_THAT(ListKnownTokens(*pipeline_),
+              Optional(testing::IsSupersetOf({0xa1a1a1a1, 0xa7a7a7a7, 0x22222222U})));
+  while (++bounds.allocation_id <= kMaxKnownTokenCount) pipeline_->Publish(bounds);
+  EXPECT_EQ(ListKnownTokens(*pipeline_), std::nullopt);
+}
+
 TEST_F(FloodDetectorTest, MalformedDatagramsFormNoClass) {
   EXPECT_EQ(FeedBacklog({Bytes(), Bytes(100), MakeDatagram(1)}), std::nullopt);
 }
@@ -216,6 +235,29 @@ TEST_F(FloodQueuesTest, ClassWithoutABacklogReturnsToTheSharedQueueAndFreesItsOw
   EXPECT_TRUE(IsSteered(MakeDatagram(2)));
   EXPECT_TRUE(IsSteered(MakeDatagram(3)));
   EXPECT_EQ(queues_.class_count(), 2);
+}
+
+TEST_F(FloodQueuesTest, ClassOfUnknownTokensFollowsTheKnownOnes) {
+  const FloodClass unknown{
+      kUnknownTokensSenderId, {}, static_cast<uint32_t>(MakeDatagram(1).size())};
+  EXPECT_FALSE(queues_.AssignQueue(unknown, {}));
+  KnownTokens known_tokens(kMaxKnownTokenCount - 1, GetTokenPrefix(MakeTarget(1).token));
+  queues_.SetKnownTokens(known_tokens);
+  ASSERT_TRUE(queues_.AssignQueue(unknown, {}));
+  EXPECT_FALSE(IsSteered(MakeDatagram(1)));
+  EXPECT_TRUE(IsSteered(MakeDatagram(2)));
+  EXPECT_FALSE(IsSteered(MakeDatagram({MakeTarget(2), MakeTarget(1)})));
+
+  known_tokens.push_back(GetTokenPrefix(MakeTarget(2).token));
+  queues_.SetKnownTokens(known_tokens);
+  EXPECT_FALSE(IsSteered(MakeDatagram(2)));
+  ASSERT_TRUE(AssignQueue(MakeDatagram(1)));
+  EXPECT_TRUE(IsSteered(MakeDatagram(1)));
+  EXPECT_TRUE(IsSteered(MakeForgedDatagram()));
+
+  queues_.SetKnownTokens(std::nullopt);
+  EXPECT_FALSE(IsSteered(MakeForgedDatagram()));
+  EXPECT_EQ(queues_.class_count(), 1);
 }
 
 TEST_F(FloodQueuesTest, SecondSwitchStillCannotBindThePort) {

@@ -6,6 +6,7 @@
 
 #include <atomic>
 #include <functional>
+#include <random>
 #include <set>
 
 #include "dataplane/allocation_counter.h"
@@ -237,8 +238,9 @@ class FloodTest : public PacketThreadTest {
     });
   }
 
-  void SendUnbatched(const wire::Target& target, uint64_t first_id, size_t count) {
+  void SendUnbatched(wire::Target target, uint64_t first_id, size_t count) {
     for (uint64_t request_id = first_id; request_id < first_id + count; ++request_id) {
+      if (has_random_tokens_) std::ranges::generate(target.token, std::ref(random_));
       flood_buffer_.Clear();
       flood_buffer_.set_destination(thread_->local_address());
       flood_buffer_.AppendCapsule(target, request_id, increment_, {}, kPayload);
@@ -283,6 +285,8 @@ class FloodTest : public PacketThreadTest {
   pipeline::Bounds flood_bounds_ = pipeline::MakeBounds(2, 2, 10, 50);
   const std::unique_ptr<wire::UdpSocket> flooder_ = *wire::UdpSocket::Bind(kLoopback);
   wire::SendBuffer flood_buffer_;
+  bool has_random_tokens_ = false;
+  std::mt19937 random_;
 };
 
 TEST_F(FloodTest, NeighborLosesNothingAndFlooderIsServedAndThrottled) {
@@ -305,6 +309,13 @@ TEST_F(FloodTest, FloodThatNamesTheNeighborWithoutItsTokenCostsItNothing) {
   wire::Target forged = target_;
   forged.token.fill(0x11);
   FloodAfterDetection(forged);
+  ExpectNeighborLostNothing();
+}
+
+TEST_F(FloodTest, FloodWithRandomTokensCostsTheNeighborNothing) {
+  StartSwitch(2);
+  has_random_tokens_ = true;
+  FloodAfterDetection(target_);
   ExpectNeighborLostNothing();
 }
 
