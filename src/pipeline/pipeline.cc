@@ -137,8 +137,9 @@ Pipeline::InFlightGroup& Pipeline::OpenGroup(const ParsedProgram& program, bool 
 }
 
 void Pipeline::CloseGroups() {
-  while (closed_count_ != admitted_count_)
+  while (closed_count_ != admitted_count_) {
     interpreter_.Start(GetInFlight(closed_count_++).capsules);
+  }
   open_capsule_count_ = 0;
 }
 

@@ -90,7 +90,7 @@ class SendBuffer {
   }
 
   // Appends a record with `payload`, and returns its header, which has default values but for
-  // `payload_size`. The caller fills in the `word_count` words after it. Requires HasRoom.
+  // `payload_size`. The caller fills it in, and the `word_count` words after it. Requires HasRoom.
   template <typename Header>
   Header* AppendUnfilledRecord(size_t word_count, std::span<const std::byte> payload) {
     std::byte* start = Extend(GetRecordBytes<Header>(word_count, payload.size()));

@@ -91,11 +91,17 @@ std::vector<std::string> MakeSeeds() {
     requests.AppendCapsule(target, 1, program, arguments, payload);
     requests.AppendCapsule(target, 2, program, arguments, {}, wire::kTraceFlag);
   }
+  wire::SendBuffer repeats;
+  const Program program =
+      pipeline::AssembleOrAbort(".array a\n.argument row\n.result word\nswap word, a[row], 1");
+  for (const wire::Target& next : {target, target, target, wire::Target(), target, target}) {
+    repeats.AppendCapsule(next, 4, program, {{kRowCount - 1}});
+  }
   requests.AppendProbe(target, 3);
   wire::SendBuffer answers;
   answers.AppendReply({}, {{1, 2}}, payload);
   answers.AppendForward({}, {{1}}, {{2, 3}}, payload);
-  return {ToString(requests), ToString(answers)};
+  return {ToString(requests), ToString(repeats), ToString(answers)};
 }
 
 }  // namespace capsule::fuzz
