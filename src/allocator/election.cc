@@ -22,9 +22,15 @@ constexpr Duration kRenewalGrace = milliseconds(60);
 constexpr Duration kPostponement = milliseconds(300);
 // A little more than the interval of a leader's claims.
 constexpr Duration kClaimDuration = kHeartbeatInterval + milliseconds(30);
-constexpr Duration kDelayPerRank = milliseconds(25);
+constexpr Duration kRankOneDelay = milliseconds(25);
+// Longer than a campaign under load, so that the survivors share a failed replica's cells.
+constexpr Duration kDelayPerLaterRank = milliseconds(100);
 // How long the preferred leader has to start before another replica takes a new cell.
 constexpr Duration kBootstrapTimeout = milliseconds(1000);
+
+Duration GetRankDelay(uint32_t rank) {
+  return rank == 0 ? Duration::zero() : kRankOneDelay + (rank - 1) * kDelayPerLaterRank;
+}
 
 // Loading a large cell on a busy machine can stall a new leader for longer than the timeout. The
 // timeout then doubles with each election, up to four times its length, so that one of them ends.
@@ -62,12 +68,15 @@ std::optional<proto::LedgerHead> Election::HandleStoreResult(const StoreResult& 
   }
   if (proposed && result.outcome == StoreResult::Outcome::kOk) return proposed;
   if (!is_stale) {
+    if (crash_campaign_time_ == TimePoint::max()) {
+      crash_campaign_time_ = context_.now + GetRankDelay(context_.options.election_rank);
+    }
     const TimePoint previous_time = std::exchange(observation_time_, context_.now);
     ObserveHead(result.entries, context_.now - previous_time - kPollInterval);
   } else if (IsNewerHead(result.entries)) {
     ObserveHead(result.entries, Duration::zero());
   }
-  if (head_ && crashed_term_ == head_->term() && IsCampaignDue()) StartCampaign();
+  if (HasLeaderCrashed() && IsCampaignDue()) StartCampaign();
   return std::nullopt;
 }
 
@@ -86,16 +95,16 @@ void Election::Postpone(uint32_t leader_id) {
   crashed_term_.reset();
   observation_time_ = context_.now;
   claim_end_ = context_.now + kClaimDuration;
-  campaign_time_ = std::max(campaign_time_, context_.now + kPostponement +
-                                                context_.options.election_rank * kDelayPerRank);
+  campaign_time_ = std::max(
+      campaign_time_, context_.now + kPostponement + GetRankDelay(context_.options.election_rank));
 }
 
 void Election::HandleCrash(uint32_t replica_id) {
   if (!head_ || head_->leader_id() != replica_id || head_->has_successor_id()) return;
   crashed_term_ = head_->term();
-  // The crashed leader usually has rank 0.
-  crash_campaign_time_ = campaign_time_ =
-      context_.now + (std::max(context_.options.election_rank, 1U) - 1) * kDelayPerRank;
+  // The crashed leader usually has rank 0. The store may have no leader either, so the delay of
+  // later ranks starts when it has answered.
+  crash_campaign_time_ = context_.options.election_rank <= 1 ? context_.now : TimePoint::max();
   claim_end_ = context_.now;
   Tick();
 }
@@ -112,7 +121,9 @@ void Election::ObserveAnnouncement(const proto::HeadAnnouncement& announcement) 
 }
 
 bool Election::IsCampaignDue() const {
-  return is_store_reachable_ && context_.now >= std::max(campaign_time_, abstention_end_);
+  const TimePoint due_time =
+      HasLeaderCrashed() ? std::min(campaign_time_, crash_campaign_time_) : campaign_time_;
+  return is_store_reachable_ && context_.now >= std::max(due_time, abstention_end_);
 }
 
 bool Election::IsNewerHead(const std::vector<KeyValue>& entries) const {
@@ -128,15 +139,14 @@ void Election::ObserveHead(const std::vector<KeyValue>& entries, Duration blind_
   const uint32_t rank = context_.options.election_rank;
   if (!is_first_observation && value == head_value_) {
     if (blind_time > kRenewalGrace) {
-      campaign_time_ =
-          std::max(campaign_time_, context_.now + rank * kDelayPerRank + kRenewalGrace);
+      campaign_time_ = std::max(campaign_time_, context_.now + GetRankDelay(rank) + kRenewalGrace);
     }
     return;
   }
   head_value_ = std::move(value);
   head_.reset();
 
-  campaign_time_ = context_.now + rank * kDelayPerRank;
+  campaign_time_ = context_.now + GetRankDelay(rank);
   if (!head_value_) {
     if (rank > 0) campaign_time_ += kBootstrapTimeout;
     return;
@@ -161,7 +171,6 @@ void Election::ObserveHead(const std::vector<KeyValue>& entries, Duration blind_
   campaign_time_ = is_successor || (is_own_head && !head_->has_successor_id())
                        ? context_.now
                        : campaign_time_ + timeout;
-  if (crashed_term_ == head_->term()) campaign_time_ = crash_campaign_time_;
 }
 
 void Election::StartCampaign() {

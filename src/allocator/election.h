@@ -40,6 +40,7 @@ class Election {
   bool IsNewerHead(const std::vector<KeyValue>& entries) const;
   // `blind_time`: how much longer than one poll interval ago the head may have changed.
   void ObserveHead(const std::vector<KeyValue>& entries, Duration blind_time);
+  bool HasLeaderCrashed() const { return head_ && crashed_term_ == head_->term(); }
   bool IsCampaignDue() const;
   void StartCampaign();
 

@@ -31,10 +31,12 @@ class ReplicaChooser {
     avoidance_ends_[replica] = now + kAvoidanceTime;
   }
 
+  bool IsAvoided(size_t replica, TimePoint now) const { return now < avoidance_ends_[replica]; }
+
   // Without `cell`, as for a create, it assumes the cell of the last answer.
   std::optional<size_t> FindLeader(std::optional<uint32_t> cell, TimePoint now) const {
     const auto leader = leaders_.find(cell.value_or(last_cell_));
-    if (leader == leaders_.end() || now < avoidance_ends_[leader->second]) return std::nullopt;
+    if (leader == leaders_.end() || IsAvoided(leader->second, now)) return std::nullopt;
     return leader->second;
   }
 

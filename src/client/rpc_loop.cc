@@ -154,7 +154,8 @@ size_t RpcLoop::ChooseFirstReplica(const RetriedCall& call) {
   size_t least_busy = current_replica_;
   for (size_t replica = 0; replica < channels_.size(); ++replica) {
     channels_[replica].Connect();
-    if (channels_[replica].IsConnected() &&
+    // A silent replica seems idle, because its attempts are cancelled.
+    if (channels_[replica].IsConnected() && !chooser_.IsAvoided(replica, Clock::now()) &&
         attempt_counts_[replica] < attempt_counts_[least_busy]) {
       least_busy = replica;
     }

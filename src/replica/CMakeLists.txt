@@ -1,6 +1,6 @@
 # The code that several threads use. Its tests run under TSan.
 capsule_add_library(capsule_cell_host
-  SOURCES cell_host.cc cell_router.cc cell_runner.cc crash_detector.cc leader_balancer.cc
+  SOURCES cell_host.cc cell_router.cc cell_runner.cc leader_balancer.cc
   DEPENDS capsule_allocator capsule_fleet capsule_net absl::time)
 
 capsule_add_library(capsule_replica

@@ -1,35 +1,42 @@
-// Reports at once when another replica's process has ended. The evidence is a closed bus
-// connection, and then a refused connection attempt. A host that is paused, cut off or without
-// power refuses nothing, and is left to the election timeout.
+// Notices at once that another replica's process has ended: an idle connection to it closes, and
+// its host refuses the next. A host that is paused, cut off or without power refuses nothing, and
+// is left to the election timeout.
 #pragma once
 
-#include <functional>
-#include <map>
+#include "replica/task.h"
 
-#include "replica/cell_host.h"
+#include <asio/redirect_error.hpp>
+
+#include "net/connection.h"
 
 namespace capsule::replica {
 
-// Thread of the bus only.
-class CrashDetector {
- public:
-  CrashDetector(asio::io_context& io_context, const Fleet& fleet, MessageBus& bus,
-                std::function<void(uint32_t replica_id)> on_crash);
-
-  void RecordHeartbeat(uint32_t replica_id) {
-    connection_start_times_.try_emplace(replica_id, Clock::now());
+// Runs forever. Calls `on_crash` for each refusal that directly follows a connection to
+// `api_address`.
+inline Task<void> DetectCrashes(Address api_address, std::function<void()> on_crash) {
+  // The server closes a connection without a handshake after 10 s.
+  constexpr Duration kConnectionLifetime = std::chrono::seconds(5);
+  constexpr Duration kRetryDelay = std::chrono::milliseconds(200);
+  // Limits the rate of connections to a proxy that accepts and closes them.
+  constexpr Duration kReconnectDelay = std::chrono::milliseconds(2);
+  const auto executor = co_await asio::this_coro::executor;
+  bool was_connected = false;
+  while (true) {
+    const auto socket = std::make_shared<asio::ip::tcp::socket>(executor);
+    asio::steady_timer timer(executor, kConnectionLifetime);
+    timer.async_wait([socket](const asio::error_code&) { socket->close(); });
+    asio::error_code error;
+    auto token = asio::redirect_error(asio::use_awaitable, error);
+    co_await socket->async_connect(net::MakeEndpoint<asio::ip::tcp>(api_address), token);
+    // A process that closes its listening socket during the attempt resets it.
+    if (was_connected &&
+        (error == asio::error::connection_refused || error == asio::error::connection_reset))
+      on_crash();
+    was_connected = !error;
+    char byte = 0;
+    if (was_connected) co_await socket->async_read_some(asio::buffer(&byte, 1), token);
+    co_await SleepFor(was_connected ? kReconnectDelay : kRetryDelay);
   }
-
- private:
-  void CheckConnections();
-  void ReportIfRefused(const AllocatorConfig& replica);
-
-  asio::io_context& io_context_;
-  const Fleet& fleet_;
-  MessageBus& bus_;
-  const std::function<void(uint32_t)> on_crash_;
-  // By replica ID: the first heartbeat since the connection was last found closed.
-  std::map<uint32_t, TimePoint> connection_start_times_;
-};
+}
 
 }  // namespace capsule::replica

@@ -1,5 +1,7 @@
 #include "replica/leader_balancer.h"
 
+#include <spdlog/spdlog.h>
+
 namespace capsule::replica {
 namespace {
 
@@ -35,6 +37,7 @@ void LeaderBalancer::HandleHeartbeat(uint32_t sender_id, const proto::ReplicaHea
 }
 
 void LeaderBalancer::HandleCrash(uint32_t replica_id) {
+  spdlog::warn("the process of allocator {} has ended", replica_id);
   ready_periods_.erase(replica_id);
   for (uint32_t cell = 0; cell < fleet_.cell_count; ++cell) {
     host_.GetCell(cell).HandleReplicaCrash(replica_id);

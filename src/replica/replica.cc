@@ -6,6 +6,7 @@
 #include <asio/signal_set.hpp>
 #include <asio/use_future.hpp>
 
+#include "replica/crash_detector.h"
 #include "replica/standby_connections.h"
 
 namespace capsule::replica {
@@ -114,8 +115,6 @@ void Replica::CreateComponents() {
                 std::bind_front(&Replica::PostChanges, this));
   balancer_.emplace(bus_loop_.io_context(), fleet, *bus_, *host_,
                     std::bind_front(&Replica::IsStoreMemberServing, this));
-  crash_detector_.emplace(bus_loop_.io_context(), fleet, *message_bus_,
-                          std::bind_front(&LeaderBalancer::HandleCrash, &*balancer_));
   router_.emplace(io_context_, fleet, *host_, *bus_);
   tenants_.emplace(io_context_, *store_, fleet);
   orphan_collector_.emplace(io_context_, *router_, *tenants_);
@@ -152,6 +151,12 @@ Task<void> Replica::StartCells(std::optional<BackupFile> backup) {
   tenants_->Start();
   SpawnTask(bus_loop_.io_context(),
             MaintainStandbyConnections(options_.fleet, options_.id, *message_bus_));
+  for (const AllocatorConfig& other : options_.fleet.allocators) {
+    if (other.id == options_.id) continue;
+    SpawnTask(bus_loop_.io_context(),
+              DetectCrashes(other.api_address,
+                            std::bind_front(&LeaderBalancer::HandleCrash, &*balancer_, other.id)));
+  }
   SpawnTask(io_context_, RepeatForever(kStoreLeaderInterval, [this] { store_->LocateLeader(); }));
   SpawnTask(io_context_, RepeatForever(kCompactionInterval, [this] {
               // Each compaction stalls etcd briefly, so only one replica asks for it.
@@ -226,7 +231,6 @@ void Replica::HandleReplicaMessage(proto::ReplicaMessage message) {
     case proto::ReplicaMessage::kMemberReport:
       return survey_->HandleReport(message);
     case proto::ReplicaMessage::kHeartbeat:
-      crash_detector_->RecordHeartbeat(message.sender_id());
       return balancer_->HandleHeartbeat(message.sender_id(), message.heartbeat());
     case proto::ReplicaMessage::kHeadAnnouncement:
       return host_->HandleHeadAnnouncement(message.head_announcement());

@@ -19,7 +19,6 @@
 #include "monitor/monitor_server.h"
 #include "replica/backup.h"
 #include "replica/control_server.h"
-#include "replica/crash_detector.h"
 #include "replica/etcd_cell_store.h"
 #include "replica/event_loop.h"
 #include "replica/leader_balancer.h"
@@ -93,7 +92,6 @@ class Replica {
   std::optional<MemberSurvey> survey_;
   std::optional<CellHost> host_;
   std::optional<LeaderBalancer> balancer_;
-  std::optional<CrashDetector> crash_detector_;
   std::optional<CellRouter> router_;
   std::optional<OrphanCollector> orphan_collector_;
   std::optional<AllocationMirror> mirror_;

@@ -12,8 +12,9 @@ using std::chrono::milliseconds;
 constexpr uint32_t kLeaderId = 1;
 constexpr uint32_t kFollowerId = 2;
 
-CellOptions MakeFollowerOptions() {
+CellOptions MakeFollowerOptions(uint32_t election_rank = 0) {
   CellOptions options;
+  options.election_rank = election_rank;
   options.replica_id = kFollowerId;
   options.generate_random = [] { return 7; };
   options.get_unix_time_ms = [] { return 0; };
@@ -48,6 +49,27 @@ TEST(PostponementTest, OnlyTheLeadersClaimsDelayTheElectionAndOnlyWhileTheyLast)
   const Duration postponed = MeasureTimeToCampaign(kLeaderId, kClaimDuration);
   EXPECT_GT(postponed, kClaimDuration);
   EXPECT_LT(postponed, kClaimDuration + timeout);
+}
+
+TEST(PostponementTest, AfterACrashTheLastRankWaitsUntilTheStoreHasAnsweredTheOthers) {
+  TimePoint now(std::chrono::hours(1));
+  Cell cell(MakeFollowerOptions(2), now);
+  proto::LedgerHead head;
+  head.set_format_version(kLedgerFormatVersion);
+  head.set_leader_id(kLeaderId);
+  const auto answer_poll = [&](Duration delay) {
+    const StoreRead read = cell.TakeEffects(now).store_reads.at(0);
+    cell.HandleStoreResult(
+        now += delay,
+        {read.call_id, StoreResult::Outcome::kOk, {{read.key, head.SerializeAsString()}}});
+  };
+  cell.Tick(now);
+  answer_poll({});
+  cell.HandleReplicaCrash(now += milliseconds(60), kLeaderId);
+  answer_poll(milliseconds(200));
+  EXPECT_TRUE(cell.TakeEffects(now).store_writes.empty());
+  cell.Tick(now += milliseconds(130));
+  EXPECT_EQ(cell.TakeEffects(now).store_writes.size(), 1);
 }
 
 // A follower of a leader that renews at every tick. Stale reads return `stale_entries_`.

@@ -69,7 +69,7 @@ TEST_F(StoreFaultTest, FailsOverWithinOneSecondWhenTheEtcdLeaderDiesToo) {
 
 TEST_F(StoreFaultTest, ReportsTheCrashOfAKilledReplicaButNotOfAPausedOne) {
   constexpr std::string_view kCrashReport = "the process of allocator 1 has ended";
-  // Only a connection that has lasted 500 ms counts as evidence.
+  // Until replica 2 has started its cells and connected.
   std::this_thread::sleep_for(std::chrono::seconds(1));
   InjectFaultInto(FaultKind::kPause, {1});
   workload_->WaitForChanges();
