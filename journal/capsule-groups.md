@@ -103,8 +103,8 @@ and 8 ns in bursts of 16. The likely cause is that a prefetch cannot retire befo
 | The whole heap on huge pages | 218 to 278 against 228 to 282 ns |
 | Running several builds on the switches of one fleet, to cancel the noise | Identical code differed by 50%, more than in alternating runs |
 
-The wire format is unchanged. Copies of a batch cost the switch about 25 ns a capsule, and one target record
-for each allocation would save roughly a quarter of the request bytes. That was not built.
+The wire format was unchanged. Copies of a batch cost the switch about 25 ns a capsule, and one target record
+for each allocation would save roughly a quarter of the request bytes. [Short capsules](send-scheduling.md#short-capsules) came later.
 
 ## What it costs
 
@@ -116,3 +116,29 @@ for each allocation would save roughly a quarter of the request bytes. That was 
 - The interpreter is compiled six times: two widths for three instruction sets.
 
 The scalar interpreter is in `bench/dataplane/scalar_interpreter.cc`, and `pipeline_bench` runs its schedules.
+
+## Several open groups
+
+A later round, with the [method](send-scheduling.md#method) of switching variants inside one run. Times are for
+execution. `pipeline_bench` figures are from builds that ran at once on one core; its cold cases vary by 20% even so.
+
+| Change | Before | After |
+|---|---|---|
+| A capsule joins any open group of its program, unless its allocation is in a younger one. Cold, not grouped | 414 | 228 |
+| Without a vector extension, loop over the active lanes only. SSE2 has no 64-bit comparison. Warm, with the other changes, which gain a tenth | 109, 133 | 72, 85 |
+| Prefetch both ends and the middle of each aligned run, without a list of addresses. Warm | 139 | 128 |
+| The same code with and without the list: cache; `peak.toml`; main job | 145; 133; 233 | 129; 116; 231 |
+| Prefetch a group's rows before the previous group runs: cache; `peak.toml`; main job | 92; 92; 199 | 84; 90; 198 |
+| 4 groups in flight instead of 8, main job | 231 | 218 |
+
+The overlap needs a second frame, which cost a fifth in the cold cases, so batches under 12 datagrams do without.
+The validation cache became two-way, because collisions among the main job's 17 programs put the validator at 0.6%
+of the profile. That and a branch around the rate limiter's refill had no gain that could be measured alone.
+
+| Did not help in the main job | Without | With |
+|---|---|---|
+| The scalar loops for groups of up to 2, 8 or 32 | 180 | 186, 196, 210 |
+| AVX2 instead of AVX-512 | 180 | 198 |
+| Prefetching the frame when a group opens | 180 | 181 |
+
+With more than 4 programs in random order, groups are still small.

@@ -53,8 +53,8 @@ spinning process to each of the three.
 | **Nice 5, the same** | 0.51-1.8 | 131,000 |
 | The same, and the packet thread polls during a flood | 0.31-2.5 | 90,000, and the neighbors' p50 is 2.4 ms |
 
-`SCHED_IDLE` starves the flooder, and polling hurts the neighbors on busy cores. `--busy-poll-us` remains for
-switches with cores of their own.
+`SCHED_IDLE` starves the flooder, and polling hurts the neighbors on busy cores. A switch now
+[polls unless its core is busy](adaptive-polling.md).
 
 | Change | Before | After |
 |---|---|---|
@@ -72,5 +72,9 @@ did not help (1.1-1.2 ms).
 The backlog that builds up before the filter is attached delays the neighbors for about 10 ms. Dropping its
 flood datagrams would shorten that, but would also lose an ordinary tenant's capsules after a stall.
 
-A flood with random tokens has no dominant sender. A filter that admits only valid tokens to the shared queue
-would stop it, but must be rebuilt for each change of the match table. It was not built.
+## Random tokens
+
+Such a flood has no dominant sender. When invalid tokens together dominate a backlog, the filter lists the switch's
+valid tokens and steers short messages with any other. It is rebuilt after a job changes them. Without it, three
+cores kept up with 900,000/s (p99 0.56 ms), because almost nothing is answered. With one core the neighbors lost
+2.6% at a p99 of 11 ms, and with the filter nothing at 0.48 ms (`--flood-random-tokens`, one run each).

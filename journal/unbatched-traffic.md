@@ -131,3 +131,21 @@ processes on 8 cores, three runs:
 
 Nothing changed. The profile is flat: `poll` is about 3% and the IP ID 0.3%, and the rest is the context switch
 and cache misses in the three sends of a batch. Only fewer sends or wake-ups for each capsule would help.
+
+## The first 20 ms, again
+
+A timeline of the capsules above 1 ms at 600,000/s showed up to 15,000 in the first 30 ms of a run, and in a calm run
+few later. The packet thread took about 300 page faults there, in the outboxes of the overflow threads, and five
+threads then drained the backlog slowly. Six runs of 0.4 s each; the host was fast in some and slow in others:
+
+| Overflow threads | Buffers | p99 on the fast host, us | On the slow host |
+|---|---|---|---|
+| 5 (an earlier series, on a slow host) | Touched on first use | | 1,543 to 13,957 |
+| 7 | Touched on first use | 518 to 797 | 2,950, 3,730 |
+| **7** | **Each thread touches its own when it first wakes** | 439 to 574 | 1,409, 1,596 |
+| 8 | The same | 395 to 487 | 1,668 to 2,357 |
+| 7 | Touched when the switch starts | 364 to 391 | 716, 836 |
+
+The last is the best, but costs every switch 3.6 MB to save a few milliseconds once. With 11 or 15 threads the switch
+used 7 to 11 cores and p99 was 4 to 98 ms: the threads spin on the lock of the one receive queue. Admitting only one
+or two readers at a time did not help.
