@@ -27,11 +27,12 @@ constexpr double kIdleSwitchLoad = 0.008;
 constexpr double kTargetLoadPerWorker = 0.6;
 // Below this a core that never idles is a waste.
 constexpr double kMinLoadForDedicatedCore = 0.3;
+constexpr double kMinWorkerCoreFraction = 0.85;
 constexpr size_t kMinCoreCountToDedicate = 4;
 // Each turn of a switch that has no capsule delays the others on its core.
 constexpr size_t kMaxPollingSwitchesPerCore = 6;
-constexpr size_t kMinControlCoreCount = 2;
-constexpr size_t kCoresPerControlCore = 8;
+constexpr double kMinControlCoreCount = 2;
+constexpr double kControlCoreFraction = 0.2;
 constexpr double kChangesPerControlCore = 250;
 constexpr size_t kMinCoreCountToPartition = 4;
 // Up to this part of the machine, the kernel finds an idle core for every thread that wakes.
@@ -64,9 +65,22 @@ size_t CountControlCores(const Workload& workload, double worker_load, double sw
   if (worker_load + switch_load <= kMaxLightLoadFraction * core_count) return 0;
   double churn_rate = 0;
   for (const Phase& phase : workload.phases) churn_rate = std::max(churn_rate, phase.churn.rate);
-  const size_t base_count = std::max(kMinControlCoreCount, core_count / kCoresPerControlCore);
+  const double spare_count = core_count - worker_load - switch_load;
+  const auto base_count = static_cast<size_t>(
+      std::max(kMinControlCoreCount, std::min(spare_count, core_count * kControlCoreFraction)));
   return std::min<size_t>(base_count + std::lround(churn_rate / kChangesPerControlCore),
                           core_count * 3 / 8);
+}
+
+// About `fraction` of the cores, but fewer if that spares some cores one more switch than the
+// others.
+uint32_t CountWorkerCores(uint32_t core_count, double fraction, uint32_t switch_count) {
+  const uint32_t count = std::max<uint32_t>(std::lround(core_count * fraction), 1);
+  for (uint32_t fewer = count; fewer < core_count && fewer >= count * kMinWorkerCoreFraction;
+       --fewer) {
+    if (switch_count % (core_count - fewer) == 0) return fewer;
+  }
+  return count;
 }
 
 // In the ratio of their measured CPU times. etcd gets the cores with the disk's interrupts.
@@ -154,7 +168,7 @@ ThreadPlan PlanThreads(const Workload& workload, uint32_t switch_count, std::vec
   cores.erase(cores.begin(), cores.begin() + control_core_count);
 
   const double worker_fraction = load / (load + switch_load + kIdleSwitchLoad * switch_count);
-  const uint32_t core_limit = std::max<uint32_t>(std::lround(cores.size() * worker_fraction), 1);
+  const uint32_t core_limit = CountWorkerCores(cores.size(), worker_fraction, switch_count);
   const uint32_t automatic_count = std::clamp<double>(std::ceil(load / kTargetLoadPerWorker), 1,
                                                       std::min(core_limit, workload.tenants.count));
   plan.worker_count = config.thread_count > 0 ? config.thread_count : automatic_count;

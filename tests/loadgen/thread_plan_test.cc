@@ -22,20 +22,20 @@ ThreadPlan PlanBundledWorkload(const std::string& name, int core_count) {
 
 TEST(ThreadPlanTest, GivesEachBusyWorkerItsOwnCore) {
   const ThreadPlan plan = PlanBundledWorkload("tollgate", 32);
-  EXPECT_EQ(plan.worker_count, 16);
-  EXPECT_EQ(plan.dedicated_cores.size(), 16);
+  EXPECT_EQ(plan.worker_count, 14);
+  EXPECT_EQ(plan.dedicated_cores.size(), 14);
   EXPECT_EQ(plan.switch_cores.size(), 12);
-  EXPECT_THAT(plan.control_cores, testing::ElementsAre(0, 1, 2, 3));
+  EXPECT_THAT(plan.control_cores, testing::ElementsAre(0, 1, 2, 3, 4, 5));
   EXPECT_TRUE(plan.pins_switches);
   EXPECT_LT(plan.switch_cores.back(), plan.dedicated_cores.front());
 }
 
 TEST(ThreadPlanTest, KeepsSwitchControlThreadsOffTheCoresOfEtcdAndTheAllocators) {
   const ThreadPlan plan = PlanBundledWorkload("tollgate", 32);
-  EXPECT_THAT(plan.etcd_cores, testing::ElementsAre(0, 1));
-  EXPECT_THAT(plan.allocator_cores, testing::ElementsAre(2));
-  EXPECT_THAT(plan.switch_control_cores, testing::ElementsAre(3));
-  EXPECT_THAT(plan.client_cores, testing::ElementsAre(3));
+  EXPECT_THAT(plan.etcd_cores, testing::ElementsAre(0, 1, 2));
+  EXPECT_THAT(plan.allocator_cores, testing::ElementsAre(3));
+  EXPECT_THAT(plan.switch_control_cores, testing::ElementsAre(4));
+  EXPECT_THAT(plan.client_cores, testing::ElementsAre(5));
 }
 
 TEST(ThreadPlanTest, GivesControlPlaneMoreCoresUnderHeavyChurn) {
