@@ -9,6 +9,7 @@
 #include "base/status.h"
 #include "loadgen/churn.h"
 #include "loadgen/core_placement.h"
+#include "loadgen/huge_page_resource.h"
 #include "loadgen/ledger_check.h"
 #include "loadgen/thread_plan.h"
 
@@ -32,6 +33,8 @@ constexpr double kMaxSwitchCoreImbalance = 0.06;
 constexpr double kMaxWorkerImbalance = 0.12;
 constexpr milliseconds kTenantTransferInterval{5};
 constexpr int64_t kRebalanceIntervalNs = 50'000'000;
+// For the tenants that join.
+constexpr size_t kSpareModelBytes = 64 << 20;
 // P4's limit.
 constexpr double kMaxBystanderIncreaseUs = 1000;
 // Outlasts an allocator outage of ordinary length, so that few outcomes stay unknown.
@@ -242,6 +245,7 @@ absl::Status Benchmark::RunTraffic() {
   while (population_->RebalanceWorkers(loads, kInitialImbalance, Duration::zero())) {
     while (population_->HasPendingEndpointUpdates()) std::this_thread::sleep_for(milliseconds(1));
   }
+  if (!threads_.dedicated_cores.empty()) HugePageResource::Get()->Reserve(kSpareModelBytes);
   if (threads_.ConfinesThreads()) ConfineProcess(getpid(), threads_.client_cores);
   placement_.ConfineNodes();
   measurements_.start_utilization = population_->GetUtilization();
