@@ -352,6 +352,8 @@ void Benchmark::CollectWorkerStats() {
     }
     if (is_flood) continue;
     measurements_.thread_verified_counts.push_back(workers_[index]->GetVerifiedCount());
+    measurements_.generator_busy_ratio += static_cast<double>(workers_[index]->GetBusyNs()) /
+                                          state_.GetEndNs() / threads_.worker_count;
     counters.sent += workers_[index]->GetSockets().SumCounters().sent;
     counters.batches += workers_[index]->GetSockets().SumCounters().batches;
   }

@@ -180,6 +180,7 @@ Json BuildReport(const RunState& state, const Measurements& measurements) {
   if (measurements.flood)
     report["flood"] = DescribeTraffic(*measurements.flood, workload.duration_s);
   report["resources"] = resources;
+  report["generator_busy_ratio"] = RoundTo(measurements.generator_busy_ratio, 100);
   report["cpu_steal_ratio"] = RoundTo(measurements.cpu_steal_ratio, 1e4);
   report["phases"] = std::move(phases);
   report["wrong_answers"] = state.wrong_answers.FormatLines();

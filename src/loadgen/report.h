@@ -36,6 +36,8 @@ struct Measurements {
   std::vector<uint64_t> thread_verified_counts;
   // Capsules in each send of a client socket, the services' own included.
   double mean_batch = 0;
+  // The mean part of the time that a generator thread did not wait for its next round.
+  double generator_busy_ratio = 0;
   double start_utilization = 0;
   double mean_utilization = 0;
   double end_utilization = 0;

@@ -76,6 +76,7 @@ void Worker::Run(const std::stop_token& stop_token) {
     is_behind = SendDueCapsules(state_.GetNowNs());
     for (Channel* channel : sockets_->CollectDueChannels(Clock::now()))
       requests_.PollChannel(*channel);
+    if (round_start_ns < state_.GetEndNs()) busy_ns_ += state_.GetNowNs() - round_start_ns;
     published_verified_count_.store(requests_.GetVerifiedCount(), std::memory_order_relaxed);
     if (schedule_ns_ == state_.GetEndNs() && !requests_.HasPendingRequests()) {
       is_drained_ = true;

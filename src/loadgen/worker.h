@@ -37,6 +37,8 @@ class Worker {
 
   // These require that Run has returned.
   const std::vector<TrafficStats>& GetPhaseStats() const { return requests_.GetPhaseStats(); }
+  // The duration of the rounds, without the waits between them.
+  int64_t GetBusyNs() const { return busy_ns_; }
   // Of the tenants that have no samples of their own.
   const BystanderSamples& GetBystanderSamples() const { return requests_.GetBystanderSamples(); }
 
@@ -56,6 +58,7 @@ class Worker {
   std::unique_ptr<SocketGroup> sockets_;
   Random random_;
   bool is_polling_ = false;
+  int64_t busy_ns_ = 0;
 
   size_t phase_index_ = 0;
   const Phase* phase_ = nullptr;

@@ -42,7 +42,8 @@ TEST(ThreadPlanTest, GivesControlPlaneMoreCoresUnderHeavyChurn) {
   const ThreadPlan plan = PlanBundledWorkload("small-tenants", 32);
   EXPECT_EQ(plan.control_cores.size(), 12);
   EXPECT_THAT(plan.etcd_cores, testing::ElementsAre(0, 1, 2, 3, 4));
-  EXPECT_THAT(plan.allocator_cores, testing::ElementsAre(5, 6, 7, 8, 9));
+  EXPECT_THAT(plan.allocator_cores, testing::ElementsAre(5, 6, 7));
+  EXPECT_THAT(plan.switch_control_cores, testing::ElementsAre(8, 9));
   EXPECT_THAT(plan.client_cores, testing::ElementsAre(10, 11));
   EXPECT_LT(plan.control_cores.back(), plan.switch_cores.front());
 }
