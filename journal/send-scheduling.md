@@ -63,5 +63,7 @@ now be as long. It is never longer, because a record under 24 bytes is malformed
 ## What is left
 
 A send costs 4.0 to 4.8 us up to 16 KB. In the cache benchmark, waking the sleeping clients is 19% of the switch's
-time. On a slow host execution takes 110 to 130 ns, the core is near its limit at 4 M/s, and p99 is around 1 ms.
+time. Five runs of `peak.toml` at 4 M/s logged stalls, full receives and jobs. The two on a calm host had a p99 of
+0.45 ms. The others had 1.4, 1.9 and 6.8 ms. Jobs took under 1 ms in all. In the worst run the thread neither stalled
+nor ran a job, but for 20 ms it executed only 3.1 to 3.5 M capsules/s, so the margin on a slow host is still too small.
 The [pipeline's changes](capsule-groups.md#several-open-groups) are journaled with the groups.
