@@ -102,7 +102,8 @@ descriptors for each switch. Survivors also share a dead replica's cells now.
 With 6,000 tenants and 2,000 resizes/s in one cell, and the etcd leader killed too, the new leader had
 loaded after 0.6 s, yet the longest call took 0.87 s at the median and up to 1.01 s (9 kills). The oldest
 calls reach a new leader last, from the replica that learns of it at its next poll. Admitting the backlog
-in the order of first attempts gave 0.81 s and at most 0.88 s (7 kills).
+in the order of first attempts gave 0.81 s and at most 0.88 s (7 kills). Clients state those times, so that order
+was [given up](control-front-end.md#creates-that-outlive-their-tenant), and a winner now announces itself.
 
 ## The generator
 
@@ -113,24 +114,30 @@ in the order of first attempts gave 0.81 s and at most 0.88 s (7 kills).
 | Each shard of a run watched every tenant | A client watches the common prefix of the tenants that it uses |
 | 32 threads deleted the tenants, each waiting 0.3 s, and each deletion listed every cell twice | 512 concurrent calls, which share reads of the mirror. 2,000 tenants in 16 cells: 22.6 s to 2.5 s |
 
-## Where it stands
+## The last factor of two
 
-One run each, on all 32 vCPUs of the VM that was also used for development. Its hypervisor withheld 2 to
-3.5% of the CPU time, and the switches needed about 30% more of it than on the idle VM above. No run had
-a wrong answer, and each held its rate.
+At 2 to 3.5% steal, resize p99 was still 105 to 118 ms at every size. Timestamps on an idle VM gave, at p50 and
+1,000 switches: 2.4 ms for a call to etcd, 4.3 ms for a cell's transaction with its merging, 6.1 ms from a plan to
+its commit, 7.5 ms in the replica and 9.2 ms at the client. Each row is one run of 10 to 20 s, so small differences
+are noise.
 
-| Switches | Workload | Changes/s | Resize p99 |
-|---|---|---|---|
-| 48 | `small-tenants.toml` | 2,004 | 108 ms |
-| 200 | `switches-200.toml` | 397 | 105 ms |
-| 1,000 | `switches-1000.toml` cut to 48 s: the first 30 s | 2,002 | 118 ms |
-| | The 8 s after a rack dies. The last notice took 0.87 s | 2,009 | 137 ms |
-| | The 10 s after an allocator dies | 1,983 | 753 ms |
+| Change | Workload | Before | After | |
+|---|---|---|---|---|
+| The generator's spare churn threads stay asleep | 1,000 switches | Its threads wake 17,000 times a second | 8,000 | Chosen |
+| The next transaction starts before the queued events run | `small-tenants.toml`, first 12 s | p50 7.6 to 10.1 ms | 7.1 to 8.8 ms | Chosen |
+| A single cell and its store client leave the bus's thread | `small-tenants.toml` | p50 9.1, p99 26 ms | 8.0, 26 ms, with the previous row | Rejected: two more wake-ups at light load |
+| All cells on the store's thread | 1,000 switches | p50 9.3, p99 23 ms | 8.6, 26 ms | Rejected: it would load a dead replica's cells in series |
+| `GOGC=400`, smaller compaction batches and huge pages | 1,000 switches | p50 9.3, p99 23 ms | 9.1, 21 ms | Rejected |
 
-So the target of 50 ms was met only in the short runs on the idle VM. Without data traffic, `control_bench`
-gives 15 and 17 ms for 6,000 tenants at 2,000 resizes/s.
+| Workload | Steal | Resize p99 | In place | With a move |
+|---|---|---|---|---|
+| `switches-48.toml` | 0.0% | 11 ms | 6.5 ms | 19 ms |
+| `switches-200.toml` | 0.1% | 28 ms | 23 ms | 69 ms |
+| `switches-1000.toml`, the 60 s before its faults | 0.6% | 38 ms | 31 ms | 94 ms |
+| | 6.6% | 84 ms | 79 ms | 200 ms |
+| `small-tenants.toml` | 0.7%, 0.3% | 19, 19 ms | 16, 16 ms | 49, 61 ms |
 
-In `small-tenants.toml` the thread that runs the bus, the cell and the store client is 74% busy. Moving
-the bus off it left 58%, but p99 was 89 ms against 80 ms in runs of 20 s, so that was dropped. The
-generator's churn threads wait for their two cores three to four times as long as they run, which is
-the next thing to look at.
+**Resizes with a move miss 50 ms.** Their median is 15 to 25 ms, and their size matters little. At 1,000 switches
+nine of the slowest thirteen had moved a neighbor first, which makes up to four transactions and two handovers in
+series. Under load the handover is the longest step, presumably because each of its wake-ups waits on switch cores
+that are 70 to 90% busy.

@@ -149,4 +149,5 @@ At 40 changes/s the gain was within the noise of that machine. A fleet of severa
 for each, because a second would split the merged call.
 
 The first version compared the committed head in both transactions. The check at grant then stopped the next
-leader with "block 510 is granted twice". `LedgerTest` covers each order.
+leader with "block 510 is granted twice". `LedgerTest` covers each order. A swapped transaction also stays in the
+Raft log, whose sequences prove that a restarted member is current, so its head names the sequence that it follows.

@@ -167,7 +167,26 @@ All 12 load hosts exited with 0, and only the 21 switches were declared down. Th
 are still missed on this network, where an unloaded resize already takes 14 ms. The remaining time was not
 profiled.
 
-One weakness remains. About 3 s after the killed allocator restarted, its cells were handed back. Each handover
+One weakness remained. About 3 s after the killed allocator restarted, its cells were handed back. Each handover
 took 0.55 to 1.2 s, and the previous leader took 3 of the 6 cells again in that time and had to repeat it.
 Resize p99 in those 10 s was 0.26 to 0.89 s. The likely cause, not confirmed, is that the restarted etcd
 member still lagged.
+
+## Failover at scale
+
+A third series on 23 hosts: 3 allocators with 8 vCPUs, and 16 hosts of 63 switches and 4 load hosts with 4 vCPUs.
+It ran 20,000 tenants and 2,000 changes/s for 100 s, with a tenth of the workload's capsules. Each fault lasted 5 s.
+The table has the longest resize around it, as the range over the load hosts. Each column is one run, on different hosts.
+
+| | First [crash detection](store-failover.md#failover-and-handback-with-16-cells) | With its own connection, and shared cells |
+|---|---|---|
+| Allocator 1 is killed | 0.79 to 1.21 s | 0.82 to 1.07 s |
+| Allocator 2 is killed | 0.44 to 0.54 s | 0.39 to 0.45 s |
+| Allocator 3 loses power | 0.79 to 0.82 s | 0.84 s |
+| Allocator 1 is cut off from all hosts | 2.5 s | 0.77 to 0.79 s |
+| The cells are handed back | 0.33 to 0.55 s | 0.25 to 0.34 s |
+| Resize p50 and p99 before the faults | 42 ms, 77 to 108 ms | 28 ms, 51 to 97 ms |
+
+No run had a wrong answer or a loss notice. In the first, the new leaders were up 0.9 s after the partition, and the
+rest of the 2.5 s was not explained. One replica had taken all six cells, and clients sent calls to the silent
+replica because it seemed the least busy. The second run has both corrected.

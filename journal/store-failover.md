@@ -67,3 +67,26 @@ With this protection the floor above was cut from 150 to 60 ms.
 
 At a load average of 140 the failover test once measured a call of 1,035 ms, although each election took
 about 0.5 s. The limit assumes that the allocators get CPU time.
+
+## Failover and handback with 16 cells
+
+Each row is from a run of `switches-1000.toml`, or of its [multi-host form](multi-host.md#failover-at-scale).
+
+| Observation | Change | Result |
+|---|---|---|
+| The followers of a killed process waited 400 ms | A closed connection and then a refused one start the election | Across hosts, new leaders had loaded 0.2 s after one crash, and 0.6 s after another, presumably of the etcd leader |
+| That first used the bus's connection. Across hosts only one replica noticed, because any send redials it | An idle connection of its own | Both noticed |
+| One survivor won all six cells, and then heard no switch for 200 ms | Later ranks wait 100 ms instead of 25, after a crash from the store's first answer | Three cells each |
+| A new leader handed a cell to the crashed replica, whose last heartbeat was recent | A crash ends the replica's readiness | That cell had lost 0.5 s more |
+| A restarted replica got its cells 1 s before its etcd member had caught up, and polled that member for the handover | It is ready only once the member serves. Leaders announce new heads | Alone, no gain on one machine: 160 to 300 ms, as six cells loaded at once |
+| | A leader hands back one cell every 500 ms | 55 to 125 ms for each cell, at 3 to 7% steal |
+
+One failover of 0.79 s, at 3% steal: 120 ms until the crash was noticed, 325 ms for etcd's election, 110 to 185 ms
+to read the cells, 40 to 90 ms to index them, 25 ms to hear the switches, and the backlog.
+
+Not built: a follower that keeps the ledger loaded. It would save the reading and indexing, a third of the time,
+and would repeat the leader's work on every replica. An etcd election timeout of 100 ms would save about 130 ms,
+and is too close to ordinary scheduler stalls.
+
+A cell kept 8 MiB of old results, which 16 cells reach after five minutes, and a takeover reads them all: 10.8 MB
+took 151 ms, and 142 ms to index. The cells now share the 8 MiB.

@@ -31,12 +31,24 @@ class ReplicaChooser {
     avoidance_ends_[replica] = now + kAvoidanceTime;
   }
 
-  bool IsAvoided(size_t replica, TimePoint now) const { return now < avoidance_ends_[replica]; }
+  // Among `current` and the replicas that `is_connected` accepts. A silent replica is excluded: it
+  // seems idle, because its attempts are cancelled.
+  template <typename Predicate>
+  size_t FindLeastBusy(size_t current, const std::vector<uint32_t>& attempt_counts,
+                       Predicate is_connected, TimePoint now) const {
+    for (size_t replica = 0; replica < attempt_counts.size(); ++replica) {
+      if (is_connected(replica) && now >= avoidance_ends_[replica] &&
+          attempt_counts[replica] < attempt_counts[current]) {
+        current = replica;
+      }
+    }
+    return current;
+  }
 
   // Without `cell`, as for a create, it assumes the cell of the last answer.
   std::optional<size_t> FindLeader(std::optional<uint32_t> cell, TimePoint now) const {
     const auto leader = leaders_.find(cell.value_or(last_cell_));
-    if (leader == leaders_.end() || IsAvoided(leader->second, now)) return std::nullopt;
+    if (leader == leaders_.end() || now < avoidance_ends_[leader->second]) return std::nullopt;
     return leader->second;
   }
 

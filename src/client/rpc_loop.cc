@@ -151,16 +151,10 @@ size_t RpcLoop::ChooseFirstReplica(const RetriedCall& call) {
     channels_[*leader].Connect();
   }
   if (attempt_counts_[current_replica_] < kMinSpreadAttemptCount) return current_replica_;
-  size_t least_busy = current_replica_;
-  for (size_t replica = 0; replica < channels_.size(); ++replica) {
-    channels_[replica].Connect();
-    // A silent replica seems idle, because its attempts are cancelled.
-    if (channels_[replica].IsConnected() && !chooser_.IsAvoided(replica, Clock::now()) &&
-        attempt_counts_[replica] < attempt_counts_[least_busy]) {
-      least_busy = replica;
-    }
-  }
-  return least_busy;
+  for (rpc::Channel& channel : channels_) channel.Connect();
+  return chooser_.FindLeastBusy(
+      current_replica_, attempt_counts_,
+      [this](size_t replica) { return channels_[replica].IsConnected(); }, Clock::now());
 }
 
 void RpcLoop::StartAttempt(const CallPointer& call) {

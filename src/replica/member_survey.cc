@@ -31,7 +31,7 @@ void MemberSurvey::RecordSequence(const std::string& key, const std::string& val
   const auto cell = cells_by_head_key_.find(key);
   if (cell == cells_by_head_key_.end()) return;
   if (const auto head = allocator::ParseHead(value); head.ok()) {
-    sequences[cell->second] = std::max(sequences[cell->second], head->sequence());
+    sequences[cell->second] = allocator::AdvanceLoggedSequence(sequences[cell->second], *head);
   }
 }
 

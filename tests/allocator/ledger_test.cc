@@ -13,6 +13,12 @@ using testing::ElementsAre;
 using testing::IsEmpty;
 using Progress = Ledger::Progress;
 
+proto::LedgerHead MakeFirstHead() {
+  proto::LedgerHead head;
+  head.set_format_version(kLedgerFormatVersion);
+  return head;
+}
+
 class LedgerTest : public testing::Test {
  protected:
   std::vector<StoreWrite> AppendAndFlush(const std::string& key) {
@@ -28,8 +34,8 @@ class LedgerTest : public testing::Test {
   }
 
   Context context_{{}, TimePoint(std::chrono::hours(1))};
-  MemoryStore store_{{{GetHeadKey(0), ""}}};
-  Ledger ledger_{context_, {}};
+  MemoryStore store_{{{GetHeadKey(0), MakeFirstHead().SerializeAsString()}}};
+  Ledger ledger_{context_, MakeFirstHead()};
   std::vector<std::string> confirmed_keys_;
   const StoreWrite first_ = AppendAndFlush("a").at(0);
   const StoreWrite second_ = AppendAndFlush("b").at(0);
@@ -58,6 +64,13 @@ TEST_F(LedgerTest, ConfirmsBothWhenACopyOfTheFirstFindsTheSecondsHead) {
   store_.Apply(second_);
   EXPECT_EQ(ApplyWrite(first_), Progress::kCommitted);
   EXPECT_THAT(confirmed_keys_, ElementsAre("a", "b"));
+}
+
+TEST_F(LedgerTest, ALogReachesTheSecondsSequenceOnlyAfterTheFirst) {
+  const proto::LedgerHead first = ParseHead(first_.puts[0].value).value();
+  const proto::LedgerHead second = ParseHead(second_.puts[0].value).value();
+  EXPECT_EQ(AdvanceLoggedSequence(AdvanceLoggedSequence(0, second), first), 1);
+  EXPECT_EQ(AdvanceLoggedSequence(AdvanceLoggedSequence(0, first), second), 2);
 }
 
 TEST_F(LedgerTest, IsDeposedByATakeoverBetweenTheTwo) {

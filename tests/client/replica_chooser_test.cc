@@ -26,5 +26,13 @@ TEST(ReplicaChooserTest, AvoidsASilentLeaderThoughOtherReplicasStillReportIt) {
   EXPECT_EQ(chooser.FindLeader(4, kNow + ReplicaChooser::kAvoidanceTime), 1);
 }
 
+TEST(ReplicaChooserTest, DoesNotTakeASilentReplicaForTheLeastBusy) {
+  ReplicaChooser chooser(3);
+  const auto is_connected = [](size_t /*replica*/) { return true; };
+  EXPECT_EQ(chooser.FindLeastBusy(0, {20, 0, 10}, is_connected, kNow), 1);
+  chooser.RecordFailure(1, kNow);
+  EXPECT_EQ(chooser.FindLeastBusy(0, {20, 0, 10}, is_connected, kNow), 2);
+}
+
 }  // namespace
 }  // namespace capsule::client
