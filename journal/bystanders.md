@@ -76,6 +76,24 @@ rate, both switches stayed under 35 us.
 
 The gain of longer rounds for a resize was not visible here, because the allocators' two cores were the limit.
 
+### Long rounds from a token bucket
+
+On the whole machine it was visible: a job took 2.6 to 4.9 ms at p99. Percentiles allow a better trade. A delay that covers
+0.05% of a switch's time cannot move its p99, so rounds of 480 us now draw on a credit that grows at that rate, and
+all others last 60 us. Main job, runs of 14 or 16 s, in several series on a host whose load varied:
+
+| Rounds, us | Changes/s | A resize's job, p99, ms | Median bystander, us | Worst bystander, us |
+|---|---|---|---|---|
+| Up to 120 | 40 | 2.6 to 4.9 (10 runs) | 10 to 51 | 54 to 322 |
+| 60, and 180 with credit | 40 | 3.2 to 4.5 (4 runs) | 13 to 52 | 128 to 413 |
+| **60, and 480 with credit** | 40 | 1.8 to 3.1 (10 runs) | 6 to 18 | 58 to 416 |
+| 30 | 200 | 5.1, 7.6 | 41, 43 | 216, 954 |
+| 60 | 200 | 3.8, 4.3 | 40, 91 | 320, 671 |
+| 60, and 180 with credit | 200 | 2.5, 3.5 | 42, 79 | 383, 408 |
+
+The length of a round has no clear effect on bystanders. The worst one is usually a tenant that lived for one or two
+seconds. Its median is over 5 to 9 windows of 100 ms, and in one window a single long job can move the p99.
+
 ## Tried and dropped
 
 | Idea | Result |

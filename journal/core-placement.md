@@ -22,3 +22,44 @@ One series was void: the plan was computed twice, and the second result turned p
 With the final client and pipeline, sleeping switches reach a p99 of 0.93 to 0.99 ms and polling ones
 0.6 ms. This replaces the verdict on polling in [whole-machine-throughput.md](whole-machine-throughput.md),
 where the switches shared cores with the allocators.
+
+## Where a resize waits
+
+Resize p99 stayed at 13 to 72 ms. Temporary timestamps in shared memory, from every process, split each resize
+into 12 steps. All steps on the control cores had long tails, although those cores were 27% busy.
+
+**Steal falls on the cores that halt.** In a run with 3.9% steal overall, the four control cores had 22 to 28% and
+the polling cores 0 to 3%. **And the kernel does not look for an idle core on a full machine.** In a trace of the
+scheduler, threads waited 5.0 s for a control core in 2 s, and for 2.6 s of that another control core had no work.
+
+Runs of 10 s, in two rounds. The host was busier in the first. p99 of resizes in place and of capsules, in ms:
+
+| Control cores | Kept from halting | Resize | Capsules | Steal, % |
+|---|---|---|---|---|
+| 4, shared | No | 56, 31 | 3.4, 0.81 | 4.5, 1.8 |
+| 4, shared | Yes | 19, 14 | 1.9, 0.88 | 1.1, 0.5 |
+| 4, divided by role | Yes | 16, 16 | 1.1, 0.80 | 0.7, 0.4 |
+| 6, shared | Yes | 18, 17 | 2.8, 0.88 | 1.1, 0.3 |
+| 6, divided: 3 for etcd, one each for allocators, switches and client | Yes | 12, 12.5 | 1.1, 1.0 | 0.5, 0.4 |
+| The same, with a core for each etcd member | Yes | 14, 12 | 1.2, 1.1 | 0.5, 0.5 |
+| **6, divided** | **No** | 20, 11.5 | 0.95, 0.80 | 0.8, 0.2 |
+
+A thread of idle priority on each control core kept it from halting. On a busier host that cut the resize p50 from 36
+to 10 ms, but raised the capsules' p99 from 20 to 77 ms, and the table shows a smaller loss too. The likely reason is that
+the host has no processor to spare. It is also a trick of the benchmark and no gain of the product, so it was dropped.
+Time slices of 200 us for the client's and the switches' control threads gave 17.9 and 9.5 ms against 10.3 and 11.8 ms.
+
+The generator itself was the other cause:
+
+| Finding | Change |
+|---|---|
+| Two generator threads exchanged switches 7 times in 6 s. That added about 160 endpoint updates, in bursts of 22, to the workload's 254 changes | A tolerance of 12% instead of 6%, and 5 ms between updates |
+| The time of a resize included the update of the balancer's model, after the acknowledgement | The clock stops at the acknowledgement, as documented. The step took about 0.2 ms at p99 |
+| Single calls lost 10 to 20 ms on the client's core. Probably the first touch of a huge page for a joining tenant's model | That memory is touched before the run. Not measured alone |
+| Wrong guess: the mix of services makes some generator threads busier | It explained 13% of the variance. No change |
+
+With 8 control cores and 12 generator threads, those threads were 91 to 93% busy and the worst bystander had +311 and
++413 us. So the main job has 6 control cores, 14 generator threads and 12 switch cores.
+
+The host also changes speed without any steal, probably through guests that share its physical cores. For the same
+workload the generator threads were 40% busy at one time and 79% at another, so the report now has `generator_busy_ratio`.

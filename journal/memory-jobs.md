@@ -67,3 +67,17 @@ Seven faults were put into the code one at a time: no zeroing of a block's tail,
 dirty tracking, a keyed split that leaves the old row, a sketch merge by minimum, no sequence check, and a
 destination that applies an old chunk again. The last one passed, because the simulated network delayed
 duplicates only briefly. It now redelivers packets from much earlier, and all seven fail.
+
+## Large tables
+
+In the main job the largest resizes did 1 ms of work, which took 3 to 5 ms on a core that four switches share. The
+benchmark had hidden the cost of zeroing, because its tables were small and full. It now also runs 43,000 rows that
+are two thirds occupied, evicted from every cache. Medians of 12 or more runs, 12 at a time, in us:
+
+| Change | Job | Before | After | |
+|---|---|---|---|---|
+| Zero from the first nonzero word on, instead of testing each word | Remove | 2,463 and 2,914 | 1,526 and 1,234 | Chosen |
+| Prefetch the next run of rows | Keyed growth; sketch shrink | 1,641; 1,168 | 1,647; 1,398 | Dropped |
+| The first change, and zero rows as they merge instead of in a second pass | Keyed shrink; sketch shrink | 2,514; 2,239 | 2,102; 1,548 | Chosen |
+
+The first change alone gave those two shrinks 7% and 14%.

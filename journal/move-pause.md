@@ -105,6 +105,19 @@ A client also pays for the redirect. With one capsule outstanding, over 200 move
 | TLS only | 328, 318 us | 720, 576 us | 42, 42 |
 | Datagram | 264, 264 us | 440, 477 us | 2, 0 |
 
+## When the pre-copy does not converge
+
+A stress run moved 30 allocations a second, each of about 3 MB and with 300,000 capsules/s, while all 48 control threads
+shared one core. Passes became slow, and a last delta of over 4,096 words missed the datagram: pause p99 was 6 to 100 ms.
+At half that rate it was 1.7 ms, and every delta that fitted took under 1 ms in a sample of a third of the moves.
+
+| Attempt, three alternating runs | Pause p99, ms | Unchanged |
+|---|---|---|
+| Up to 12 passes until the delta fits the datagram | 48, 50, 76 | 6, 9, 18 |
+| A datagram of 8,000 words | 6, 37, 55 | 7, 37, 101 |
+
+More passes only add load to the core that is the bottleneck. Neither change was kept.
+
 ## Resending made it worse on a real network
 
 The source first resent its window after 20 ms without an acknowledgement. On 48 separate hosts at a few
