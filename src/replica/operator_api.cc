@@ -50,8 +50,10 @@ ResultTask<proto::Empty> OperatorApi::DeleteTenant(Caller caller,
                           ids.size());
     }
   }
-  CAPSULE_CO_ASSIGN_OR_RETURN(const uint32_t tenant_id,
-                              co_await tenants_.Delete(request.name(), caller.deadline));
+  const uint32_t checked_id = tenant.ok() ? (*tenant)->tenant().id() : 0;
+  CAPSULE_CO_ASSIGN_OR_RETURN(
+      const uint32_t tenant_id,
+      co_await tenants_.Delete(request.name(), checked_id, caller.deadline));
   if (tenant_id == 0) co_return proto::Empty();
   // The tenant may have created some before its credential expired. The first read waits for
   // those that are not committed yet. The OrphanCollector deletes those that start later.

@@ -152,7 +152,7 @@ ResultTask<bool> TenantDirectory::IsDeleted(std::string name, uint32_t tenant_id
   CAPSULE_CO_ASSIGN_OR_RETURN(const auto value, co_await ReadUntilDeadline(key, deadline));
   if (!value) co_return false;
   CAPSULE_CO_ASSIGN_OR_RETURN(const auto record, ParseRecord<proto::TenantRecord>(key, *value));
-  co_return record.tenant().id() != tenant_id;
+  co_return record.deleted_tenant_id() == tenant_id;
 }
 
 ResultTask<TenantRecordPointer> TenantDirectory::FindOrCreate(std::string name,
@@ -233,11 +233,11 @@ ResultTask<proto::TenantRecord> TenantDirectory::Put(proto::PutTenantRequest req
   co_return *std::move(record);
 }
 
-ResultTask<uint32_t> TenantDirectory::Delete(std::string name, TimePoint deadline) {
+ResultTask<uint32_t> TenantDirectory::Delete(std::string name, uint32_t tenant_id,
+                                             TimePoint deadline) {
   CAPSULE_CO_RETURN_IF_ERROR(ValidateName(name));
   store::Transaction transaction;
   transaction.guard_key = kTenantKeyPrefix + name;
-  uint32_t tenant_id = 0;
   while (true) {
     const Semaphore::Permit permit = co_await write_slots_.Acquire();
     CAPSULE_CO_ASSIGN_OR_RETURN(transaction.expected_value,
@@ -246,8 +246,10 @@ ResultTask<uint32_t> TenantDirectory::Delete(std::string name, TimePoint deadlin
     CAPSULE_CO_ASSIGN_OR_RETURN(
         auto record,
         ParseRecord<proto::TenantRecord>(transaction.guard_key, *transaction.expected_value));
-    tenant_id = record.has_tenant() ? record.tenant().id() : record.deleted_tenant_id();
-    if (!record.has_tenant()) break;
+    if (!record.has_tenant() || record.tenant().id() != tenant_id) {
+      tenant_id = record.deleted_tenant_id();
+      break;
+    }
     record.set_deleted_tenant_id(tenant_id);
     record.clear_tenant();
     record.clear_may_span_cells();

@@ -34,14 +34,15 @@ class TenantDirectory {
 
   // NOT_FOUND when there is no such tenant.
   ResultTask<TenantRecordPointer> Find(std::string name, TimePoint deadline);
-  // For a tenant that has existed. True also when another tenant has the name now.
+  // True only if the record names `tenant_id` as deleted, which no earlier version of it does.
   ResultTask<bool> IsDeleted(std::string name, uint32_t tenant_id, TimePoint deadline);
   // Creates a missing tenant with the default limits.
   ResultTask<TenantRecordPointer> FindOrCreate(std::string name, TimePoint deadline);
   // Validates the request and fills in the defaults.
   ResultTask<proto::TenantRecord> Put(proto::PutTenantRequest request, TimePoint deadline);
-  // Returns TenantRecord.deleted_tenant_id, also when the tenant was deleted before.
-  ResultTask<uint32_t> Delete(std::string name, TimePoint deadline);
+  // Leaves a tenant of that name with another ID alone. Returns TenantRecord.deleted_tenant_id,
+  // also when the tenant was deleted before.
+  ResultTask<uint32_t> Delete(std::string name, uint32_t tenant_id, TimePoint deadline);
   // In name order.
   ResultTask<proto::TenantList> List();
 
