@@ -93,6 +93,7 @@ all others last 60 us. Main job, runs of 14 or 16 s, in several series on a host
 
 The length of a round has no clear effect on bystanders. The worst one is usually a tenant that lived for one or two
 seconds. Its median is over 5 to 9 windows of 100 ms, and in one window a single long job can move the p99.
+So a deletion, which has the most work and no target for its latency, now stays at 30 us. That was not measured alone.
 
 ## Tried and dropped
 

@@ -54,7 +54,7 @@ The generator itself was the other cause:
 | Finding | Change |
 |---|---|
 | Two generator threads exchanged switches 7 times in 6 s. That added about 160 endpoint updates, in bursts of 22, to the workload's 254 changes | A tolerance of 12% instead of 6%, and 5 ms between updates |
-| The time of a resize included the update of the balancer's model, after the acknowledgement | The clock stops at the acknowledgement, as documented. The step took about 0.2 ms at p99 |
+| The time of a resize included the update of the balancer's model, after the acknowledgement | The clock stops at the acknowledgement, as documented. The step had added 0 to 0.6 ms to the p99 |
 | Single calls lost 10 to 20 ms on the client's core. Probably the first touch of a huge page for a joining tenant's model | That memory is touched before the run. Not measured alone |
 | Wrong guess: the mix of services makes some generator threads busier | It explained 13% of the variance. No change |
 

@@ -14,7 +14,7 @@ namespace capsule::dataplane {
 // Not thread-safe.
 class JobTimeBudget {
  public:
-  // A round is kGrowthFactor times as long as the one before, while jobs remain.
+  // A round is kGrowthFactor times as long as the one before, while a job needs more time.
   static constexpr Duration kFirstRound = std::chrono::microseconds(30);
   static constexpr int kGrowthFactor = 4;
   // The time above kMaxShortRound comes from a token bucket.
@@ -30,10 +30,10 @@ class JobTimeBudget {
     return now + std::min(round_duration_, kMaxShortRound + credit_);
   }
 
-  void EndRound(TimePoint now, bool has_unfinished_jobs) {
+  void EndRound(TimePoint now, bool needs_more_time) {
     credit_ -= std::clamp(now - round_start_ - kMaxShortRound, Duration::zero(), credit_);
     round_duration_ =
-        has_unfinished_jobs ? std::min(kGrowthFactor * round_duration_, kMaxRound) : kFirstRound;
+        needs_more_time ? std::min(kGrowthFactor * round_duration_, kMaxRound) : kFirstRound;
   }
 
  private:

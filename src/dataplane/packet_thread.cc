@@ -155,6 +155,7 @@ class PacketThread::Loop {
     pipeline_.SetTime(Clock::now(), 0);
     const TimePoint deadline = job_time_budget_.StartRound(pipeline_.now());
     bool has_finished_job = false;
+    bool needs_more_time = false;
     do {
       std::unique_ptr<JobNode> node = running_jobs_.PopFront();
       if (RunTurn(*node->job) == pipeline::Job::Progress::kFinished) {
@@ -162,10 +163,11 @@ class PacketThread::Loop {
         finished_jobs_.Push(std::move(node));
         has_finished_job = true;
       } else {
+        needs_more_time |= !node->job->HasLowPriority();
         running_jobs_.PushBack(std::move(node));
       }
     } while (!running_jobs_.empty() && Clock::now() < deadline);
-    job_time_budget_.EndRound(Clock::now(), !running_jobs_.empty());
+    job_time_budget_.EndRound(Clock::now(), needs_more_time && !running_jobs_.empty());
     if (flood_queues_.class_count() > 0) flood_queues_.SetKnownTokens(ListKnownTokens(pipeline_));
     if (has_finished_job) job_finished_.Signal();
   }

@@ -54,6 +54,9 @@ class RemoveJob final : public SlicedJob {
   RemoveJob(AllocationId allocation_id, std::span<const uint32_t> blocks,
             std::optional<pipeline::Bounds> redirect);
 
+  // A resize may be waiting for the end of a move.
+  bool HasLowPriority() const override { return !redirect_; }
+
  private:
   bool Advance(pipeline::Pipeline& pipeline, SliceBudget& budget) override;
 

@@ -23,6 +23,9 @@ class Job {
   // while pipeline.HasCapsulesInFlight() holds for the allocation.
   virtual Progress RunSlice(Pipeline& pipeline) = 0;
 
+  // Whether the job should finish late rather than delay the traffic.
+  virtual bool HasLowPriority() const { return false; }
+
   // What the packet thread sends from the data socket as soon as the job has finished.
   virtual std::optional<wire::Datagram> GetDatagram() const { return std::nullopt; }
 };

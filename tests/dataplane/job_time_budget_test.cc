@@ -10,10 +10,10 @@ using namespace std::chrono_literals;
 class JobTimeBudgetTest : public testing::Test {
  protected:
   // Uses all the time of a round, and returns it.
-  Duration RunRound(bool has_unfinished_jobs = true) {
+  Duration RunRound(bool needs_more_time = true) {
     const TimePoint start = now_;
     now_ = budget_.StartRound(start);
-    budget_.EndRound(now_, has_unfinished_jobs);
+    budget_.EndRound(now_, needs_more_time);
     return now_ - start;
   }
 
@@ -25,7 +25,7 @@ TEST_F(JobTimeBudgetTest, LengthensRoundsUntilNoJobRemains) {
   EXPECT_EQ(RunRound(), 30us);
   EXPECT_EQ(RunRound(), 120us);
   EXPECT_EQ(RunRound(), 480us);
-  EXPECT_EQ(RunRound(/*has_unfinished_jobs=*/false), 480us);
+  EXPECT_EQ(RunRound(/*needs_more_time=*/false), 480us);
   EXPECT_EQ(RunRound(), 30us);
 }
 
