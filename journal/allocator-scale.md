@@ -134,8 +134,12 @@ are noise.
 | `switches-48.toml` | 0.0% | 11 ms | 6.5 ms | 19 ms |
 | `switches-200.toml` | 0.1% | 28 ms | 23 ms | 69 ms |
 | `switches-1000.toml`, the 60 s before its faults | 0.6% | 38 ms | 31 ms | 94 ms |
-| | 6.6% | 84 ms | 79 ms | 200 ms |
-| `small-tenants.toml` | 0.7%, 0.3% | 19, 19 ms | 16, 16 ms | 49, 61 ms |
+| | 6.6%, 8.7%, 12.4% | 84, 640, 94 ms | 79, 632, 84 ms | 200, 1,025, 192 ms |
+| `small-tenants.toml` | 0.7%, 0.3%, 3.9% | 19, 19, 29 ms | 16, 16, 27 ms | 49, 61, 62 ms |
+
+The failovers of those four runs at 1,000 switches took 0.34 to 0.64 s, and one in an instrumented run at 7% steal
+took 0.98 s. At about 15% steal `small-tenants.toml` fell behind: thousands of its resizes moved, and took about 2 s.
+The cause of those moves was not found.
 
 **Resizes with a move miss 50 ms.** Their median is 15 to 25 ms, and their size matters little. At 1,000 switches
 nine of the slowest thirteen had moved a neighbor first, which makes up to four transactions and two handovers in

@@ -101,7 +101,7 @@ starts the switch's [overflow threads](../docs/data-plane.md).
 | The same | Corrected | 41,579 | 0 |
 
 Every error that the reports described had the outcome `endpoint_replied`. The defect was in `74714ef` too. That it also caused the soak's one error is
-an inference from the identical message. The 30-minute runs were not repeated with the correction. The
+an inference from the identical message. The
 workload that reproduces it, whose starved generator offers under 99% of the load:
 
 ```toml
@@ -113,3 +113,15 @@ traffic = { rate_per_switch = 10000, max_batch = 1, key_count = 1000 }
 churn = { rate = 300, interleave = false, mix = { move = 1 } }
 generator = { threads = 4, dedicate_cores = false, separate_control_cores = false }
 ```
+
+## With that correction
+
+`soak.toml` on build `e203ad1` and 8 vCPUs, at 0.7% steal, exited with 0. All 2,592 M capsules got a correct answer.
+There were 71,731 changes, no failed request, no loss notice and no leaked block.
+
+| Minute | 3 | 9 | 12 | 18 | 24 | 27 | 30 |
+|---|---|---|---|---|---|---|---|
+| Allocations | 699 | 660 | 728 | 811 | 823 | 891 | 905 |
+| 48 switches, resident MiB | 1,429 | 1,442 | 1,444 | 1,465 | 1,466 | 1,473 | 1,478 |
+| 3 allocators | 94 | 101 | 105 | 106 | 106 | 107 | 108 |
+| 3 etcd members | 388 | 373 | 382 | 414 | 413 | 412 | 436 |
