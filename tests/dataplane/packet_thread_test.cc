@@ -108,6 +108,33 @@ TEST_F(PacketThreadTest, ServesOnlyUnderALeaseAndResumesIntact) {
   EXPECT_THAT(Increment().results, testing::ElementsAre(2, 2));
 }
 
+TEST_F(PacketThreadTest, SendsAllOutputBeforeAJobRuns) {
+  thread_->SetLeaseDeadline(TimePoint::max());
+  const Program forward = pipeline::AssembleOrAbort(".argument index\nforward index");
+  // More destinations than one partial send serves.
+  std::array<std::unique_ptr<wire::UdpSocket>, 8> endpoints;
+  pipeline::Access access = *bounds_.access;
+  wire::SendBuffer batch(thread_->local_address());
+  for (auto& endpoint : endpoints) {
+    endpoint = *wire::UdpSocket::Bind(kLoopback);
+    batch.AppendCapsule(target_, 0, forward, {{access.endpoints.size()}});
+    access.endpoints.push_back(endpoint->local_address());
+  }
+  bounds_.access = std::make_shared<pipeline::Access>(access);
+  // The next turn of the packet thread finds both the batch and the second job.
+  SubmitJob([&](Pipeline& pipeline) {
+    pipeline.Publish(bounds_);
+    client_->Send(batch);
+    SubmitJob([&](Pipeline& same_pipeline) {
+      if (same_pipeline.counters().executed == 0) return false;
+      EXPECT_TRUE(endpoints.back()->WaitUntilReadable(kTimeout / 4));
+      return true;
+    });
+    return true;
+  });
+  WaitForJobs(2);
+}
+
 TEST_F(PacketThreadTest, EachIncrementIsAppliedOnceWhileBlocksAreRelocated) {
   thread_->SetLeaseDeadline(TimePoint::max());
   const std::array layouts = {bounds_, pipeline::MakeBounds(1, 2, 10, 50)};
