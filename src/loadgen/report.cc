@@ -154,6 +154,7 @@ Json BuildReport(const RunState& state, const Measurements& measurements) {
                  {"tenant_count", measurements.setup.completed},
                  {"end_tenant_count", measurements.end_tenant_count},
                  {"ageing_change_count", measurements.ageing.completed},
+                 {"ageing_refusal_count", measurements.ageing.refused},
                  {"setup_s", RoundTo(measurements.setup_s, 100)},
                  {"verified_by_thread", measurements.thread_verified_counts},
                  {"mean_batch", RoundTo(measurements.mean_batch, 10)}};
