@@ -5,6 +5,8 @@ capsule_add_test(cell_host_test SOURCES cell_host_test.cc DEPENDS capsule_cell_h
 capsule_add_test(task_test SOURCES task_test.cc DEPENDS capsule_replica)
 capsule_add_test(credentials_test SOURCES credentials_test.cc DEPENDS capsule_replica)
 capsule_add_test(audit_log_test SOURCES audit_log_test.cc DEPENDS capsule_replica)
+capsule_add_test(tenant_directory_test SOURCES tenant_directory_test.cc LABEL cluster
+                 DEPENDS capsule_launcher capsule_replica)
 
 capsule_add_library(capsule_control_fixture SOURCES control_fixture.cc
                     DEPENDS capsule_grpc capsule_test_support GTest::gmock)
