@@ -141,6 +141,22 @@ Simulator seeds 9000 to 9499 and the four Spin models passed at e54f4cc. Both ch
 | "No create returned" a listed allocation, in `cells_drain_random` with seed 1007 | The create's switch was paused during the install. Its cell was being drained and refused it, and the next cell granted it under a new ID. The first record never served, and was gone when the call returned. The exemption covered only a call that every cell refused | It also covers a grant by another cell, if the record is lost or its own switch was faulty. The kept history passes with it. The manual now describes this case |
 | A soak test, not this check, found that a late cache hit from the source of a move became an internal error | A cache read that failed to parse was recorded as an unknown outcome | It is a `cache` violation. A mutant that misclassifies about one reply in 1,000 gave 4 in `no_fault` |
 
+## Repeated after the second transaction in flight and the short capsules
+
+The same command on 32 cores, with 4.2% steal. No run was repeated.
+
+| Commit | Seed | Scenarios passed | Register operations | Lost epochs | Slowest `lost` notice | Slowest `unreachable` | Slowest failover |
+|---|---|---|---|---|---|---|---|
+| e72bf93 | 1010 | 4 of 4: `leader_kill`, `wiped_disk`, `old_disk`, `move_faults` | 559,888 | 17 | 864 ms | | 867 ms |
+| 34df958 | 1009 | 29 of 29 | 4,036,467 | 247 | 1,273 ms | 1,000 ms | 869 ms |
+
+Simulator seeds 15000 to 15239 passed at e72bf93, and 20000 to 20499 at 34df958. `fencing.pml` has no transactions in
+flight, so their order is left to `LedgerTest` and the simulator. In 48 seeds that sent 1,500 second transactions and deposed
+12 leaders with two in flight. A mutant that takes the second one's conflict for a commit fails on seed 0.
+
+Reading the code found two ways to delete the allocations of a live tenant with a deleted tenant's name: a stale read, and a
+stalled copy of the deletion. ed8f9cd fixes both. No scenario deletes a tenant while nodes fail.
+
 ## Not covered
 
 The load is tens of thousands of capsules a second, because every one is stored. Faults at peak rate and
