@@ -91,9 +91,13 @@ all others last 60 us. Main job, runs of 14 or 16 s, in several series on a host
 | 60 | 200 | 3.8, 4.3 | 40, 91 | 320, 671 |
 | 60, and 180 with credit | 200 | 2.5, 3.5 | 42, 79 | 383, 408 |
 
-The length of a round has no clear effect on bystanders. The worst one is usually a tenant that lived for one or two
+The length of a round has no clear effect on the median bystander. The worst one is usually a tenant that lived for one or two
 seconds. Its median is over 5 to 9 windows of 100 ms, and in one window a single long job can move the p99.
 So a deletion, which has the most work and no target for its latency, now stays at 30 us. That was not measured alone.
+
+**The trade is not settled.** At 40 changes/s and at most 0.3% steal, the worst bystander exceeded 200 us in 1 of 8 runs with
+rounds of 120 us, and in 6 of 19 with the credit. Single windows showed steps of 350 to 400 us, about one long round. An
+alternating comparison of nine runs each decided nothing, because steal ranged up to 18%. Repeat it on a calm host.
 
 ## Tried and dropped
 

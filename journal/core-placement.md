@@ -63,3 +63,5 @@ With 8 control cores and 12 generator threads, those threads were 91 to 93% busy
 
 The host also changes speed without any steal, probably through guests that share its physical cores. For the same
 workload the generator threads were 40% busy at one time and 79% at another, so the report now has `generator_busy_ratio`.
+At the fast extreme, single instrumented runs of `aged.toml` gave a resize p99 in place of 7.9 ms at 40 changes/s and 9.8 ms at
+400, with worst bystanders of +39 and +121 us. The main job at 28.8 M/s then had a p99 of 1.8 ms.
