@@ -96,7 +96,7 @@ seconds. Its median is over 5 to 9 windows of 100 ms, and in one window a single
 So a deletion, which has the most work and no target for its latency, now stays at 30 us. That was not measured alone.
 
 **The trade is not settled.** At 40 changes/s and at most 0.3% steal, the worst bystander exceeded 200 us in 1 of 8 runs with
-rounds of 120 us, and in 6 of 19 with the credit. Single windows showed steps of 350 to 400 us, about one long round. An
+rounds of 120 us, and in 6 of 18 with the credit. Single windows showed steps of 350 to 400 us, about one long round. An
 alternating comparison of nine runs each decided nothing, because steal ranged up to 18%. Repeat it on a calm host.
 
 ## Tried and dropped
