@@ -1,22 +1,12 @@
 #include "fleet/local_fleet.h"
 
-#include <sys/socket.h>
-#include <sys/un.h>
-
 #include <algorithm>
-
-#include "security/crypto.h"
 
 namespace capsule {
 namespace {
 
-constexpr uint32_t kLoopbackNetwork = 127U << 24;
 constexpr uint32_t kRoutedNetwork = 10U << 24;
 constexpr uint32_t kHostMask = (1U << 24) - 1;
-// Subnets are drawn from 127.1.0.0 to 127.254.255.255.
-constexpr uint32_t kFirstSubnet = kLoopbackNetwork + (1U << 16);
-constexpr uint32_t kSubnetCount = (254U << 16) / kSubnetSize;
-constexpr int kMaxReservationAttempts = 100;
 // Allocator N is at offset N in the subnet, and switch N at kSwitchOffset + N.
 constexpr uint32_t kSwitchOffset = 10;
 static_assert(kMaxAllocatorCount <= kSwitchOffset &&
@@ -25,19 +15,6 @@ static_assert(kMaxAllocatorCount <= kSwitchOffset &&
 constexpr uint32_t kSwitchesPerRack = 4;
 constexpr uint32_t kMinDefaultRackCount = 4;
 constexpr uint32_t kSwitchesPerCell = 64;
-
-// An abstract socket name belongs to one network namespace and is released when its owner dies.
-absl::StatusOr<SubnetReservation> LockSubnet(uint32_t first_ip) {
-  const std::string subnet = Address{first_ip, 0}.FormatIp();
-  sockaddr_un address{AF_UNIX, {}};
-  fmt::format_to(address.sun_path + 1, "capsule-subnet-{}", subnet);
-  FileDescriptor lock(socket(AF_UNIX, SOCK_DGRAM | SOCK_CLOEXEC, 0));
-  if (bind(lock.get(), reinterpret_cast<const sockaddr*>(&address), sizeof(address)) != 0) {
-    return MakeErrnoError("cannot reserve {}/{}; stop the cluster that uses it", subnet,
-                          kSubnetPrefixLength);
-  }
-  return SubnetReservation{first_ip, std::move(lock)};
-}
 
 SwitchConfig MakeSwitch(uint32_t node_subnet, SwitchId id, uint32_t cell, uint32_t rack) {
   const uint32_t node_ip = node_subnet + kSwitchOffset + id;
@@ -52,16 +29,8 @@ absl::Status CheckCount(const char* name, uint32_t count, uint32_t max) {
 
 }  // namespace
 
-absl::StatusOr<SubnetReservation> ReserveRandomSubnet() {
-  for (int attempt = 1;; ++attempt) {
-    auto reservation =
-        LockSubnet(kFirstSubnet + GenerateRandomUint64() % kSubnetCount * kSubnetSize);
-    if (reservation.ok() || attempt == kMaxReservationAttempts) return reservation;
-  }
-}
-
 absl::StatusOr<SubnetReservation> ReserveSubnet(const Fleet& fleet) {
-  return LockSubnet(kLoopbackNetwork | (GetNodeSubnet(fleet) & kHostMask));
+  return ReserveSubnet(kLoopbackNetwork | (GetNodeSubnet(fleet) & kHostMask));
 }
 
 absl::StatusOr<Fleet> MakeLocalFleet(LocalFleetShape shape, uint32_t first_ip) {

@@ -7,13 +7,11 @@
 
 #include <absl/status/statusor.h>
 
-#include "base/file.h"
+#include "base/loopback_subnet.h"
 #include "fleet/fleet_file.h"
 
 namespace capsule {
 
-inline constexpr uint32_t kSubnetPrefixLength = 20;
-inline constexpr uint32_t kSubnetSize = 1U << (32 - kSubnetPrefixLength);
 inline constexpr uint32_t kMaxLocalSwitchCount = 4000;
 
 struct LocalFleetShape {
@@ -24,14 +22,6 @@ struct LocalFleetShape {
   bool partitionable = false;
 };
 
-// Keeps other clusters in this network namespace off a subnet until it is destroyed.
-struct SubnetReservation {
-  // In 127.0.0.0/8.
-  uint32_t first_ip = 0;
-  FileDescriptor lock;
-};
-
-absl::StatusOr<SubnetReservation> ReserveRandomSubnet();
 // For a fleet that MakeLocalFleet() made earlier.
 absl::StatusOr<SubnetReservation> ReserveSubnet(const Fleet& fleet);
 

@@ -53,7 +53,7 @@ class MessageBusTest : public testing::Test {
 
   void SetUp() override { ASSERT_OK(InitializeSecrets(secrets_.path(), {})); }
 
-  Address GetUnusedAddress() { return {next_ip_++, 7401}; }
+  Address GetUnusedAddress() { return {GetReservedIp(used_ip_count_++), 7401}; }
 
   absl::Status StartBus(Node& node, NodeRole role, const std::filesystem::path& secrets) {
     const auto handler = [&node](Address sender, NodeMessage message) {
@@ -98,8 +98,7 @@ class MessageBusTest : public testing::Test {
   TemporaryDirectory secrets_;
   asio::io_context io_context_;
   std::map<Address, Node> nodes_;
-  // In 127.0.0.0/16, which local clusters do not use.
-  uint32_t next_ip_ = (127U << 24) + 256 + GenerateRandomUint64() % 4000 * 16;
+  uint32_t used_ip_count_ = 0;
 };
 
 TEST_F(MessageBusTest, DeliversDatagramsWithTheSender) {

@@ -6,7 +6,6 @@
 #include <asio/use_future.hpp>
 #include <atomic>
 #include <deque>
-#include <random>
 
 #include "replica/cell_router.h"
 #include "replica/event_loop.h"
@@ -144,10 +143,9 @@ class CellHostTest : public testing::Test {
     ASSERT_OK(InitializeSecrets(secrets_.path(), {}));
     fleet_.secrets_directory = secrets_.path();
     fleet_.cell_count = kCellCount;
-    // In 127.0.0.0/16, which local clusters do not use.
-    const uint32_t network = (127U << 24) + 256 + std::random_device()() % 16000 * 4;
     for (uint32_t id = 1; id <= kReplicaCount; ++id) {
-      fleet_.allocators.push_back(MakeAllocatorConfig(id, {network + id, kDefaultAllocatorPort}));
+      fleet_.allocators.push_back(
+          MakeAllocatorConfig(id, {GetReservedIp(id), kDefaultAllocatorPort}));
     }
     for (uint32_t id = 1; id <= kReplicaCount; ++id) replicas_.emplace_back(fleet_, id, database_);
   }

@@ -1,4 +1,4 @@
-// Assertions on absl::Status, polling and temporary directories. Header-only.
+// Assertions on absl::Status, polling, loopback addresses and temporary directories. Header-only.
 #pragma once
 
 #include <gtest/gtest.h>
@@ -6,6 +6,7 @@
 #include <chrono>
 #include <thread>
 
+#include "base/loopback_subnet.h"
 #include "base/status.h"
 #include "base/temporary_directory.h"
 #include "base/timing.h"
@@ -30,6 +31,13 @@ template <typename Predicate>
     std::this_thread::sleep_for(std::chrono::milliseconds(5));
   }
   return true;
+}
+
+// A loopback IP that no concurrent test process or local cluster uses. Requires index <
+// kSubnetSize.
+inline uint32_t GetReservedIp(uint32_t index) {
+  static const SubnetReservation kSubnet = ReserveRandomSubnet().value();
+  return kSubnet.first_ip + index;
 }
 
 }  // namespace capsule

@@ -6,7 +6,6 @@
 #include "base/file.h"
 #include "fleet/child_process.h"
 #include "fleet/fleet_file.h"
-#include "security/crypto.h"
 #include "support/test_helpers.h"
 
 namespace capsule {
@@ -17,8 +16,7 @@ using testing::HasSubstr;
 class SwitchProgramTest : public testing::Test {
  protected:
   void SetUp() override {
-    // In 127.0.0.0/16, which local clusters do not use.
-    const uint32_t ip = (127U << 24) + 256 + GenerateRandomUint64() % 60000;
+    const uint32_t ip = GetReservedIp(0);
     Fleet fleet;
     fleet.secrets_directory = directory_.path() / "secrets";
     fleet.allocators = {MakeAllocatorConfig(1, {ip, 7600})};

@@ -7,7 +7,6 @@
 #include <mutex>
 #include <thread>
 
-#include "security/crypto.h"
 #include "support/test_helpers.h"
 #include "switch/placement_builder.h"
 #include "wire/udp_socket.h"
@@ -23,9 +22,7 @@ constexpr SwitchId kAllocatorIndex = 0;
 
 // Index 0 is the allocator and the others are switch IDs.
 Address GetNodeAddress(uint32_t index) {
-  // A random IP in 127.0.0.0/16, which local clusters do not use.
-  static const uint32_t kIp = (127U << 24) + 256 + GenerateRandomUint64() % 60000;
-  return {kIp, static_cast<uint16_t>(7500 + index)};
+  return {GetReservedIp(0), static_cast<uint16_t>(7500 + index)};
 }
 
 class SwitchNodeTest : public testing::Test {
