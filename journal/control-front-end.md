@@ -91,3 +91,8 @@ A record of each deleted tenant in each cell would refuse such a create, at the 
 and of records that need an expiry. Instead each replica, which already read the tenant of each new allocation to
 fill its cache, deletes the allocation if that tenant is gone. This also repairs a deletion that was interrupted. The
 price is that the create may be acknowledged first.
+
+The record of a name held only the ID of its last deleted tenant, so an orphan stayed if the name was deleted again before
+the grant. A list of deleted IDs would grow without bound, and "any ID but the current one" would delete live allocations
+after a stale read. The tenants of one name now get ascending IDs, and every ID up to the last deleted one counts as
+deleted. A replica whose reserved IDs are too low discards them, at most 63.

@@ -152,7 +152,7 @@ ResultTask<bool> TenantDirectory::IsDeleted(std::string name, uint32_t tenant_id
   CAPSULE_CO_ASSIGN_OR_RETURN(const auto value, co_await ReadUntilDeadline(key, deadline));
   if (!value) co_return false;
   CAPSULE_CO_ASSIGN_OR_RETURN(const auto record, ParseRecord<proto::TenantRecord>(key, *value));
-  co_return record.deleted_tenant_id() == tenant_id;
+  co_return tenant_id <= record.deleted_tenant_id() && tenant_id != record.tenant().id();
 }
 
 ResultTask<TenantRecordPointer> TenantDirectory::FindOrCreate(std::string name,
@@ -165,9 +165,9 @@ ResultTask<TenantRecordPointer> TenantDirectory::FindOrCreate(std::string name,
   co_return std::make_shared<const proto::TenantRecord>(std::move(record));
 }
 
-ResultTask<uint32_t> TenantDirectory::TakeTenantId(TimePoint deadline) {
+ResultTask<uint32_t> TenantDirectory::TakeTenantId(uint32_t deleted_tenant_id, TimePoint deadline) {
   const Semaphore::Permit permit = co_await reservation_lock_.Acquire();
-  while (last_used_id_ == last_reserved_id_) {
+  while (last_used_id_ == last_reserved_id_ || last_used_id_ < deleted_tenant_id) {
     store::Transaction transaction;
     transaction.guard_key = kReservationKey;
     CAPSULE_CO_ASSIGN_OR_RETURN(transaction.expected_value,
@@ -203,7 +203,8 @@ ResultTask<std::optional<proto::TenantRecord>> TenantDirectory::TryPut(
                            : std::ranges::count(record.request_ids(), request.request_id()) > 0;
   if (is_done) co_return record;
   if (!record.has_tenant()) {
-    CAPSULE_CO_ASSIGN_OR_RETURN(const uint32_t id, co_await TakeTenantId(deadline));
+    CAPSULE_CO_ASSIGN_OR_RETURN(const uint32_t id,
+                                co_await TakeTenantId(record.deleted_tenant_id(), deadline));
     record.mutable_tenant()->set_id(id);
     record.set_home_cell((id - 1) % fleet_.cell_count);
   }

@@ -34,7 +34,8 @@ class TenantDirectory {
 
   // NOT_FOUND when there is no such tenant.
   ResultTask<TenantRecordPointer> Find(std::string name, TimePoint deadline);
-  // True only if the record names `tenant_id` as deleted, which no earlier version of it does.
+  // The tenants of one name have ascending IDs, so a record proves the deletion of all up to its
+  // deleted_tenant_id, and a stale one never that of a later tenant.
   ResultTask<bool> IsDeleted(std::string name, uint32_t tenant_id, TimePoint deadline);
   // Creates a missing tenant with the default limits.
   ResultTask<TenantRecordPointer> FindOrCreate(std::string name, TimePoint deadline);
@@ -52,7 +53,8 @@ class TenantDirectory {
   Task<absl::Status> RefreshCache();
   Task<absl::Status> ReadVersion();
   Task<store::ReadResult> ReadUntilDeadline(std::string key, TimePoint deadline);
-  ResultTask<uint32_t> TakeTenantId(TimePoint deadline);
+  // Returns an unused ID above `deleted_tenant_id`.
+  ResultTask<uint32_t> TakeTenantId(uint32_t deleted_tenant_id, TimePoint deadline);
   // Returns nothing when the write conflicted or its outcome is unknown. A request without an ID
   // leaves an existing tenant as it is.
   ResultTask<std::optional<proto::TenantRecord>> TryPut(const proto::PutTenantRequest& request,

@@ -1,5 +1,7 @@
 #include "replica/tenant_directory.h"
 
+#include <list>
+
 #include "store/store_fixture.h"
 
 namespace capsule::replica {
@@ -17,29 +19,69 @@ class TenantDirectoryTest : public store::StoreFixture {
            })
         .value();
   }
+
+  // Each stands for one replica.
+  TenantDirectory& StartDirectory() {
+    TenantDirectory& tenants = directories_.emplace_back(io_context_, *client_, fleet_);
+    tenants.Start();
+    return tenants;
+  }
+
+  uint32_t CreateTenant(TenantDirectory& tenants, const std::string& name) {
+    proto::PutTenantRequest request;
+    request.set_request_id(std::to_string(++request_count_));
+    request.mutable_tenant()->set_name(name);
+    return RunTask(tenants.Put(request, deadline_)).tenant().id();
+  }
+
+  const TimePoint deadline_ = Clock::now() + std::chrono::seconds(60);
+  std::list<TenantDirectory> directories_;
+  int request_count_ = 0;
 };
 
 // The replicas delete the allocations of a tenant that counts as deleted.
 TEST_F(TenantDirectoryTest, ALateDeletionSparesTheNextTenantOfTheSameName) {
-  TenantDirectory tenants(io_context_, *client_, fleet_);
-  tenants.Start();
-  const TimePoint deadline = Clock::now() + std::chrono::seconds(60);
-  const auto create_tenant = [&](const char* request_id) {
-    proto::PutTenantRequest request;
-    request.set_request_id(request_id);
-    request.mutable_tenant()->set_name("alpha");
-    return RunTask(tenants.Put(request, deadline)).tenant().id();
-  };
-  const uint32_t first_id = create_tenant("first");
-  ASSERT_EQ(RunTask(tenants.Delete("alpha", first_id, deadline)), first_id);
+  TenantDirectory& tenants = StartDirectory();
+  const uint32_t first_id = CreateTenant(tenants, "alpha");
+  ASSERT_EQ(RunTask(tenants.Delete("alpha", first_id, deadline_)), first_id);
   // This is the record that a stale read returns after the second tenant's creation.
-  EXPECT_FALSE(RunTask(tenants.IsDeleted("alpha", first_id + 1, deadline)));
-  const uint32_t second_id = create_tenant("second");
+  EXPECT_FALSE(RunTask(tenants.IsDeleted("alpha", first_id + 1, deadline_)));
+  const uint32_t second_id = CreateTenant(tenants, "alpha");
   ASSERT_NE(second_id, first_id);
 
-  EXPECT_EQ(RunTask(tenants.Delete("alpha", first_id, deadline)), first_id);
-  EXPECT_TRUE(RunTask(tenants.IsDeleted("alpha", first_id, deadline)));
-  EXPECT_FALSE(RunTask(tenants.IsDeleted("alpha", second_id, deadline)));
+  EXPECT_EQ(RunTask(tenants.Delete("alpha", first_id, deadline_)), first_id);
+  EXPECT_TRUE(RunTask(tenants.IsDeleted("alpha", first_id, deadline_)));
+  EXPECT_FALSE(RunTask(tenants.IsDeleted("alpha", second_id, deadline_)));
+}
+
+TEST_F(TenantDirectoryTest, RemembersEveryDeletedTenantOfAName) {
+  TenantDirectory& first = StartDirectory();
+  TenantDirectory& second = StartDirectory();
+  std::vector<uint32_t> deleted_ids;
+  // In the last round, `first` still has reserved IDs below that of the previous tenant.
+  for (TenantDirectory* creator : {&first, &second, &first}) {
+    const uint32_t id = CreateTenant(*creator, "alpha");
+    for (const uint32_t deleted_id : deleted_ids) EXPECT_GT(id, deleted_id);
+    EXPECT_FALSE(RunTask(second.IsDeleted("alpha", id, deadline_)));
+    deleted_ids.push_back(RunTask(creator->Delete("alpha", id, deadline_)));
+    for (const uint32_t deleted_id : deleted_ids) {
+      EXPECT_TRUE(RunTask(second.IsDeleted("alpha", deleted_id, deadline_))) << deleted_id;
+    }
+  }
+}
+
+TEST_F(TenantDirectoryTest, ATenantWithARecordIsLiveWhateverItsId) {
+  proto::TenantRecord record;
+  record.mutable_tenant()->set_id(80);
+  const std::string key = "capsule/tenants/alpha";
+  const std::string cached_value = record.SerializeAsString();
+  CommitOrFail({key, std::nullopt, {{key, cached_value}}, {}});
+  TenantDirectory& tenants = StartDirectory();
+  ASSERT_EQ(RunTask(tenants.Find("alpha", deadline_))->tenant().id(), 80);
+  record.set_deleted_tenant_id(80);
+  record.mutable_tenant()->set_id(3);
+  CommitOrFail({key, cached_value, {{key, record.SerializeAsString()}}, {}});
+  EXPECT_FALSE(RunTask(tenants.IsDeleted("alpha", 3, deadline_)));
 }
 
 }  // namespace
