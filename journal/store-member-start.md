@@ -16,7 +16,7 @@ These were compared by reasoning. The last three are built, and tried in that or
 | Start the member and ask it | It votes as it starts, and etcd 3.4 serves no client before it has a quorum |
 | Start a copy with `--force-new-cluster` and read it | Sees only what the log marks as committed, which trails the last acknowledged write after a crash |
 | **The others commit a write without it** | Exact, and the usual case. Useless when no quorum exists |
-| **Every member reports the end of its log** | Exact. Needs a reader for etcd's write-ahead log, about 90 lines |
+| **Every member reports the end of its log** | Exact. Needs a reader for etcd's write-ahead log |
 | **The switches report the sequences they have seen** | Lets two of three resume. Does not cover tenant records |
 
 With the log positions known, the newest members start first and fewer than a majority of the others
@@ -42,3 +42,26 @@ because their directories cannot be told from old ones. We chose the outage over
   file. They now take a replica's address from its authenticated messages.
 - **Valid credentials were reported as revoked during a restore**, because the tenant's record was not
   written yet. No tenant is read before the store is marked complete.
+
+## Which heads in a log are evidence
+
+The scan first took the highest sequence of any put of a cell's head. That lost an acknowledged create in
+`StoreFaultTest.AFailedCampaignDoesNotMakeALaggingLogCurrent`: a campaign that loses to a renewal logs the
+sequence of the leader's next change, so a log without that change passed the proof, and the cell halted.
+
+| A head in the log that is no evidence | Excluded by |
+|---|---|
+| A failed campaign, a deposed cell leader's transactions, a second transaction that overtook the first | Replaying the comparisons |
+| A transaction that a deposed Raft leader logged without its predecessor | The same |
+| An entry that a later Raft leader overwrote | Applying entries only once committed, or at the end of the log |
+| An uncommitted end of the log that holds in the replay, while the other members committed something else | Comparing ledger terms. In a later term the sequence must be higher, because a campaign takes one |
+
+Only the first row was reproduced with processes. `raft_log_test` and `start_policy_test` cover the others.
+
+Counting only the heads that transactions compare would need no replay, but the last change before a crash has no
+successor, so two current members would wait for the third.
+
+The scan does not know the head before its first segment, and starts at the first transaction that compares the
+value of a committed one. If both of those failed, which takes two transactions in flight at a takeover or two
+delayed copies just at the start of the segment, the replay stays at that old head. The members then wait for the
+absent one.

@@ -54,10 +54,6 @@ absl::StatusOr<proto::LedgerHead> ParseHead(std::string_view value) {
   return head;
 }
 
-uint64_t AdvanceLoggedSequence(uint64_t sequence, const proto::LedgerHead& head) {
-  return head.unconfirmed_sequence() > sequence ? sequence : std::max(sequence, head.sequence());
-}
-
 absl::StatusOr<LedgerSnapshot> ParseLedger(uint32_t cell, const std::vector<KeyValue>& entries) {
   const std::string prefix = GetCellPrefix(cell);
   LedgerSnapshot snapshot;

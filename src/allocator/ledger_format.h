@@ -24,10 +24,6 @@ std::string GetResultPageKey(uint32_t cell, uint64_t page_number);
 // DATA_LOSS for a damaged value, FAILED_PRECONDITION for an unknown format version.
 absl::StatusOr<proto::LedgerHead> ParseHead(std::string_view value);
 
-// The sequence that a Raft log has reached with the put of `head`, if it had reached `sequence`
-// before. A head that overtook its predecessor was not applied.
-uint64_t AdvanceLoggedSequence(uint64_t sequence, const proto::LedgerHead& head);
-
 // Every record of a cell at one store revision.
 struct LedgerSnapshot {
   proto::LedgerHead head;

@@ -31,7 +31,7 @@ void MemberSurvey::RecordSequence(const std::string& key, const std::string& val
   const auto cell = cells_by_head_key_.find(key);
   if (cell == cells_by_head_key_.end()) return;
   if (const auto head = allocator::ParseHead(value); head.ok()) {
-    sequences[cell->second] = allocator::AdvanceLoggedSequence(sequences[cell->second], *head);
+    sequences[cell->second] = {head->term(), head->sequence()};
   }
 }
 
@@ -66,9 +66,10 @@ std::optional<store::CellSequences> MemberSurvey::GetSwitchSequences() const {
   std::map<uint32_t, int> margins;
   for (const SwitchConfig& config : fleet_.switches) {
     const auto found = heartbeats_.find(config.id);
-    const uint64_t sequence = found == heartbeats_.end() ? 0 : found->second.sequence();
-    margins[config.cell] += sequence > 0 ? 1 : -1;
-    sequences[config.cell] = std::max(sequences[config.cell], sequence);
+    store::LedgerPosition seen;
+    if (found != heartbeats_.end()) seen = {found->second.term(), found->second.sequence()};
+    margins[config.cell] += seen.sequence > 0 ? 1 : -1;
+    sequences[config.cell] = std::max(sequences[config.cell], seen);
   }
   if (std::ranges::any_of(margins, [](const auto& entry) { return entry.second <= 0; })) {
     return std::nullopt;
@@ -94,7 +95,10 @@ void MemberSurvey::HandleReportRequest(const store::Supervisor& supervisor, uint
     body.set_is_failing(report->is_failing);
     body.set_log_term(report->position.term);
     body.set_log_index(report->position.index);
-    body.mutable_cell_sequences()->insert(report->sequences.begin(), report->sequences.end());
+    for (const auto& [cell, position] : report->sequences) {
+      (*body.mutable_cell_terms())[cell] = position.term;
+      (*body.mutable_cell_sequences())[cell] = position.sequence;
+    }
     bus_.SendToReplica(sender_id, std::move(message));
   });
 }
@@ -103,10 +107,13 @@ void MemberSurvey::HandleReport(const proto::ReplicaMessage& message) {
   const std::lock_guard lock(mutex_);
   if (message.call_id() != survey_id_) return;
   const proto::MemberReport& body = message.member_report();
+  store::CellSequences sequences;
+  for (const auto& [cell, term] : body.cell_terms()) sequences[cell].term = term;
+  for (const auto& [cell, sequence] : body.cell_sequences()) sequences[cell].sequence = sequence;
   reports_[message.sender_id()] = {body.is_running(),
                                    body.is_failing(),
                                    {body.log_term(), body.log_index()},
-                                   {body.cell_sequences().begin(), body.cell_sequences().end()}};
+                                   std::move(sequences)};
   answer_condition_.notify_all();
 }
 

@@ -1,6 +1,10 @@
 #include "store/raft_log.h"
 
+#include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
+
 #include <algorithm>
+#include <deque>
 #include <fstream>
 #include <vector>
 
@@ -40,36 +44,100 @@ bool ReadRecord(std::istream& segment, std::string& buffer, etcdserverpb::WalRec
          record.ParseFromArray(buffer.data(), static_cast<int>(record_bytes));
 }
 
-void VisitPuts(const etcdserverpb::TxnRequest& transaction, const PutVisitor& visit_put) {
-  for (const etcdserverpb::RequestOp& operation : transaction.success()) {
-    if (operation.has_request_put()) {
-      visit_put(operation.request_put().key(), operation.request_put().value());
-    } else if (operation.has_request_txn()) {
-      VisitPuts(operation.request_txn(), visit_put);
+class LogReplay {
+ public:
+  void AddRecord(const etcdserverpb::WalRecord& record) {
+    if (record.type() == etcdserverpb::WalRecord::TYPE_ENTRY) {
+      etcdserverpb::RaftEntry entry;
+      if (entry.ParseFromString(record.data())) AddEntry(entry);
+    } else if (record.type() == etcdserverpb::WalRecord::TYPE_STATE) {
+      etcdserverpb::RaftHardState state;
+      if (state.ParseFromString(record.data())) CommitUpTo(state.commit_index());
+    } else if (record.type() == etcdserverpb::WalRecord::TYPE_SNAPSHOT) {
+      etcdserverpb::WalSnapshot snapshot;
+      if (snapshot.ParseFromString(record.data())) AddSnapshot({snapshot.term(), snapshot.index()});
     }
   }
-}
 
-void ApplyRecord(const etcdserverpb::WalRecord& record, const PutVisitor& visit_put,
-                 LogPosition& position) {
-  if (record.type() == etcdserverpb::WalRecord::TYPE_SNAPSHOT) {
-    // A snapshot from the leader replaces the log. One taken locally lies behind its end.
-    etcdserverpb::WalSnapshot snapshot;
-    if (snapshot.ParseFromString(record.data())) {
-      position = std::max(position, {snapshot.term(), snapshot.index()});
+  LogPosition Finish(const PutVisitor& visit_put) {
+    for (GuardUpdate& update : uncommitted_updates_) ApplyIfGuardHolds(update);
+    for (const auto& [key, guard] : guards_) {
+      if (!guard.value.empty()) visit_put(key, guard.value);
+    }
+    return position_;
+  }
+
+ private:
+  struct GuardUpdate {
+    uint64_t log_index = 0;
+    std::string key;
+    // Empty: the key must be absent.
+    std::string expected_value;
+    std::string value;
+  };
+
+  struct Guard {
+    // Empty until a comparison is seen to hold.
+    std::string value;
+    // Until then, the values of transactions that compare one from before the scanned segments.
+    // Some may have failed, so a value counts only as the base of a transaction that compares it.
+    absl::flat_hash_set<std::string> candidate_values;
+  };
+
+  void AddEntry(const etcdserverpb::RaftEntry& entry) {
+    // An entry truncates every earlier record with the same or a higher index.
+    position_ = {entry.term(), entry.index()};
+    while (!uncommitted_updates_.empty() &&
+           uncommitted_updates_.back().log_index >= entry.index()) {
+      uncommitted_updates_.pop_back();
+    }
+    etcdserverpb::InternalRaftRequest request;
+    if (entry.type() == 0 && request.ParseFromString(entry.data())) AddTransaction(request.txn());
+  }
+
+  void AddTransaction(const etcdserverpb::TxnRequest& transaction) {
+    for (const etcdserverpb::RequestOp& operation : transaction.success()) {
+      if (operation.has_request_txn()) AddTransaction(operation.request_txn());
+      const etcdserverpb::PutRequest& put = operation.request_put();
+      if (transaction.compare_size() == 1 && transaction.compare(0).key() == put.key()) {
+        uncommitted_updates_.push_back(
+            {position_.index, put.key(), transaction.compare(0).value(), put.value()});
+      }
     }
   }
-  etcdserverpb::RaftEntry entry;
-  if (record.type() != etcdserverpb::WalRecord::TYPE_ENTRY ||
-      !entry.ParseFromString(record.data())) {
-    return;
+
+  // A snapshot from the leader replaces the log. One taken locally lies behind its end.
+  void AddSnapshot(LogPosition position) {
+    if (position <= position_) return;
+    *this = {};
+    position_ = position;
   }
-  // An entry truncates every earlier record with the same or a higher index.
-  position = {entry.term(), entry.index()};
-  etcdserverpb::InternalRaftRequest request;
-  if (entry.type() != 0 || !request.ParseFromString(entry.data())) return;
-  VisitPuts(request.txn(), visit_put);
-}
+
+  void CommitUpTo(uint64_t commit_index) {
+    commit_index_ = commit_index;
+    for (; !uncommitted_updates_.empty() && uncommitted_updates_.front().log_index <= commit_index;
+         uncommitted_updates_.pop_front()) {
+      ApplyIfGuardHolds(uncommitted_updates_.front());
+    }
+  }
+
+  void ApplyIfGuardHolds(GuardUpdate& update) {
+    Guard& guard = guards_[update.key];
+    if (guard.value == update.expected_value ||
+        guard.candidate_values.contains(update.expected_value)) {
+      guard = {std::move(update.value), {}};
+    } else if (guard.value.empty() && update.log_index <= commit_index_) {
+      // Only if committed: a deposed Raft leader may log a transaction without its predecessor.
+      guard.candidate_values.insert(std::move(update.value));
+    }
+  }
+
+  LogPosition position_;
+  uint64_t commit_index_ = 0;
+  // In log order. A later record may still truncate them.
+  std::deque<GuardUpdate> uncommitted_updates_;
+  absl::flat_hash_map<std::string, Guard> guards_;
+};
 
 }  // namespace
 
@@ -80,16 +148,16 @@ bool HasRaftLog(const fs::path& member_directory) {
 absl::StatusOr<LogPosition> ScanRaftLog(const fs::path& member_directory,
                                         const PutVisitor& visit_put) {
   const std::vector<fs::path> segments = ListSegments(member_directory);
-  LogPosition position;
+  LogReplay replay;
   std::string buffer;
   etcdserverpb::WalRecord record;
   for (size_t index = segments.size() - std::min(segments.size(), kScannedSegmentCount);
        index < segments.size(); ++index) {
     std::ifstream segment(segments[index], std::ios::binary);
     if (!segment) return MakeErrnoError("cannot open {}", segments[index].string());
-    while (ReadRecord(segment, buffer, record)) ApplyRecord(record, visit_put, position);
+    while (ReadRecord(segment, buffer, record)) replay.AddRecord(record);
   }
-  return position;
+  return replay.Finish(visit_put);
 }
 
 }  // namespace capsule::store

@@ -24,9 +24,10 @@ using PutVisitor = std::function<void(const std::string& key, const std::string&
 
 bool HasRaftLog(const std::filesystem::path& member_directory);
 
-// Returns the position of the last entry, and calls `visit_put` for every put of every transaction
-// in the newest two segments, whether or not the transaction was committed or its guard held. A
-// torn record ends the log. The member may be running.
+// Replays the transactions in the newest two segments as etcd would if it committed the whole log,
+// and returns the position of the last entry. Calls `visit_put` once for each guard key, with the
+// last put of a transaction whose comparison is seen to hold. No value of a guard key may repeat.
+// A torn record ends the log. The member may be running.
 absl::StatusOr<LogPosition> ScanRaftLog(const std::filesystem::path& member_directory,
                                         const PutVisitor& visit_put);
 

@@ -11,18 +11,28 @@ using Action = StartDecision::Action;
 // etcd writes the initial membership in term 1. The first leader has a later term.
 constexpr uint64_t kBootstrapTerm = 1;
 
+// Whether a log whose replay ends with the head `logged` has every change up to the committed head
+// `seen`. A log may end with transactions that the other members never committed: a deposed
+// leader's, or a campaign that took the sequence of the leader's next change.
+bool HasReached(LedgerPosition logged, LedgerPosition seen) {
+  return logged == seen || (logged.term >= seen.term && logged.sequence > seen.sequence);
+}
+
 // Why `newest` may lack an acknowledged write that an absent member has. Empty if it cannot.
 std::string FindMissingEvidence(const MemberReport& newest, const Survey& survey) {
   if (newest.position.term <= kBootstrapTerm) {
     return "an empty store is created only when every allocator is up";
   }
   if (!survey.switch_sequences) return "too few switches remember the ledger's sequence";
-  for (const auto& [cell, switch_sequence] : *survey.switch_sequences) {
+  for (const auto& [cell, seen] : *survey.switch_sequences) {
     const auto found = newest.sequences.find(cell);
-    const uint64_t log_sequence = found == newest.sequences.end() ? 0 : found->second;
-    if (log_sequence < switch_sequence) {
-      return fmt::format("the switches of cell {} have seen sequence {} but the newest log has {}",
-                         cell, switch_sequence, log_sequence);
+    const LedgerPosition logged =
+        found == newest.sequences.end() ? LedgerPosition() : found->second;
+    if (!HasReached(logged, seen)) {
+      return fmt::format(
+          "the switches of cell {} have seen sequence {} in term {} but the newest log has {} in "
+          "term {}",
+          cell, seen.sequence, seen.term, logged.sequence, logged.term);
     }
   }
   return "";

@@ -14,8 +14,16 @@
 
 namespace capsule::store {
 
-// The highest ledger sequence of each cell.
-using CellSequences = std::map<uint32_t, uint64_t>;
+// The term and the sequence of a ledger head.
+struct LedgerPosition {
+  uint64_t term = 0;
+  uint64_t sequence = 0;
+
+  auto operator<=>(const LedgerPosition&) const = default;
+};
+
+// The newest head of each cell.
+using CellSequences = std::map<uint32_t, LedgerPosition>;
 
 struct MemberReport {
   bool is_running = false;

@@ -31,7 +31,7 @@ struct SupervisorOptions {
   std::string etcd_program = "etcd";
   // The operator vouches that the own directory is current: the first start needs no evidence.
   bool trust_data_directory = false;
-  // Raises `sequences` when the put is that of a cell's head. Called on any thread.
+  // Updates `sequences` when the put is that of a cell's head. Called on any thread.
   std::function<void(const std::string& key, const std::string& value, CellSequences& sequences)>
       record_sequence;
   // Asks the other allocators for their reports and, if `include_switches`, the switches for their

@@ -66,13 +66,6 @@ TEST_F(LedgerTest, ConfirmsBothWhenACopyOfTheFirstFindsTheSecondsHead) {
   EXPECT_THAT(confirmed_keys_, ElementsAre("a", "b"));
 }
 
-TEST_F(LedgerTest, ALogReachesTheSecondsSequenceOnlyAfterTheFirst) {
-  const proto::LedgerHead first = ParseHead(first_.puts[0].value).value();
-  const proto::LedgerHead second = ParseHead(second_.puts[0].value).value();
-  EXPECT_EQ(AdvanceLoggedSequence(AdvanceLoggedSequence(0, second), first), 1);
-  EXPECT_EQ(AdvanceLoggedSequence(AdvanceLoggedSequence(0, first), second), 2);
-}
-
 TEST_F(LedgerTest, IsDeposedByATakeoverBetweenTheTwo) {
   EXPECT_EQ(ApplyWrite(first_), Progress::kCommitted);
   store_.values[GetHeadKey(0)] = "the head of another leader";

@@ -1,6 +1,7 @@
 // Faults of allocators and their disks, under a workload whose acknowledged changes must survive.
 #include <csignal>
 
+#include "allocator/ledger_format.h"
 #include "control_fixture.h"
 #include "etcd_probe.h"
 
@@ -33,7 +34,11 @@ class StoreFaultTest : public ControlTest {
   void CheckStaleMajorityIsHeldBack(FaultKind disk_fault) {
     ASSERT_OK(cluster().SaveDisk(MakeAllocatorId(2)));
     InjectFaultInto(FaultKind::kKill, {3});
-    workload_->WaitForChanges();
+    if (workload_) {
+      workload_->WaitForChanges();
+    } else {
+      ASSERT_OK(client().CreateAllocation(MakeSpec(1)));
+    }
     InjectFaultInto(disk_fault, {2});
     InjectFaultInto(FaultKind::kKill, {1});
     Restart({2, 3});
@@ -49,6 +54,33 @@ class StoreFaultTest : public ControlTest {
   void CheckMemberVotes(uint32_t id) {
     WaitForEveryMember();
     InjectFaultInto(FaultKind::kKill, {id % 3 + 1});
+  }
+
+  // Logs a campaign that loses to the leader's next renewal.
+  void SendFailingCampaign() {
+    const std::string key = allocator::GetHeadKey(0);
+    const auto read_head = [&] {
+      etcdserverpb::RangeRequest request;
+      request.set_key(key);
+      const auto response = CallEtcdMember(cluster().GetFleet(), 3, store::kRangeMethod, request);
+      return response.value().kvs(0).value();
+    };
+    const std::string old_value = read_head();
+    ASSERT_TRUE(WaitUntil([&] { return read_head() != old_value; }));
+    ASSERT_OK_AND_ASSIGN(proto::LedgerHead head, allocator::ParseHead(old_value));
+    head.set_term(head.term() + 1);
+    head.set_sequence(head.sequence() + 1);
+    etcdserverpb::TxnRequest campaign;
+    etcdserverpb::Compare& compare = *campaign.add_compare();
+    compare.set_key(key);
+    compare.set_target(etcdserverpb::Compare::VALUE);
+    compare.set_value(old_value);
+    etcdserverpb::PutRequest& put = *campaign.add_success()->mutable_request_put();
+    put.set_key(key);
+    put.set_value(head.SerializeAsString());
+    ASSERT_OK_AND_ASSIGN(const auto response,
+                         CallEtcdMember(cluster().GetFleet(), 3, store::kTxnMethod, campaign));
+    ASSERT_FALSE(response.succeeded());
   }
 
   std::optional<ChurnWorkload> workload_;
@@ -114,6 +146,19 @@ TEST_F(StoreFaultTest, AnEmptyDirectoryAndALaggingMemberWaitForTheCurrentOne) {
 
 TEST_F(StoreFaultTest, AnOldDirectoryAndALaggingMemberWaitForTheCurrentOne) {
   CheckStaleMajorityIsHeldBack(FaultKind::kRestoreDisk);
+}
+
+// The campaign's head has the sequence that the next change gets.
+TEST_F(StoreFaultTest, AFailedCampaignDoesNotMakeALaggingLogCurrent) {
+  workload_->StopAndVerify();
+  workload_.reset();
+  // Until the leader has recorded the completion of the workload's changes.
+  std::this_thread::sleep_for(std::chrono::seconds(1));
+  ASSERT_NO_FATAL_FAILURE(SendFailingCampaign());
+  ASSERT_OK_AND_ASSIGN(const auto before, client().ListAllocations());
+  CheckStaleMajorityIsHeldBack(FaultKind::kRestoreDisk);
+  ASSERT_OK_AND_ASSIGN(const auto after, client().ListAllocations());
+  EXPECT_EQ(after.size(), before.size() + 1);
 }
 
 TEST_F(StoreFaultTest, OneCurrentMemberRestoresTwoEmptyOnes) {

@@ -11,8 +11,10 @@ namespace {
 using Action = StartDecision::Action;
 using testing::HasSubstr;
 
+constexpr uint64_t kLedgerTerm = 7;
+
 MemberReport MakeReport(uint64_t term, uint64_t index, bool is_running = false) {
-  return {is_running, false, {term, index}, {{0, index}}};
+  return {is_running, false, {term, index}, {{0, {kLedgerTerm, index}}}};
 }
 
 TEST(StartPolicyTest, BootstrapsOnlyWhenEveryMemberIsEmpty) {
@@ -43,12 +45,26 @@ TEST(StartPolicyTest, PassesOverAMemberThatFailsToStart) {
 TEST(StartPolicyTest, NeedsTheSwitchesWhenAMemberIsAbsent) {
   Survey survey{{{2, MakeReport(2, 10)}, {3, MakeReport(2, 50, true)}}, {}};
   EXPECT_THAT(DecideStart(2, 3, survey).reason, HasSubstr("too few switches"));
-  survey.switch_sequences = CellSequences{{0, 51}};
-  EXPECT_THAT(DecideStart(2, 3, survey).reason, HasSubstr("sequence 51 but the newest log has 50"));
-  survey.switch_sequences = CellSequences{{0, 50}, {1, 1}};
+  survey.switch_sequences = CellSequences{{0, {kLedgerTerm, 51}}};
+  EXPECT_THAT(DecideStart(2, 3, survey).reason,
+              HasSubstr("sequence 51 in term 7 but the newest log has 50"));
+  survey.switch_sequences = CellSequences{{0, {kLedgerTerm, 50}}, {1, {1, 1}}};
   EXPECT_EQ(DecideStart(2, 3, survey).action, Action::kWait);
-  survey.switch_sequences = CellSequences{{0, 50}};
+  survey.switch_sequences = CellSequences{{0, {kLedgerTerm, 50}}};
   EXPECT_EQ(DecideStart(2, 3, survey).action, Action::kJoin);
+}
+
+TEST(StartPolicyTest, ComparesTheTermOfTheLoggedHead) {
+  const auto decide_start = [](LedgerPosition seen) {
+    return DecideStart(2, 3, {{{2, MakeReport(2, 50)}}, CellSequences{{0, seen}}}).action;
+  };
+  EXPECT_EQ(decide_start({kLedgerTerm, 49}), Action::kJoin);
+  // The log may end with uncommitted changes of a deposed leader.
+  EXPECT_EQ(decide_start({kLedgerTerm + 1, 49}), Action::kWait);
+  EXPECT_EQ(decide_start({kLedgerTerm + 1, 50}), Action::kWait);
+  // It may end with an uncommitted campaign.
+  EXPECT_EQ(decide_start({kLedgerTerm - 1, 50}), Action::kWait);
+  EXPECT_EQ(decide_start({kLedgerTerm - 1, 49}), Action::kJoin);
 }
 
 // Members decide in random order, each from the current survey, until none more starts.

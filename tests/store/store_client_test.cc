@@ -59,7 +59,7 @@ TEST_F(StoreClientTest, DecidesMergedTransactionsSeparatelyAndLogsTheirPuts) {
     EXPECT_EQ(outcomes[index] == CommitOutcome::kCommitted, !is_stale);
     ASSERT_OK(values[index]);
     EXPECT_EQ(values[index]->has_value(), !is_stale);
-    EXPECT_TRUE(logged_keys.contains(fmt::format("head/{}", index)));
+    EXPECT_EQ(logged_keys.contains(fmt::format("head/{}", index)), !is_stale);
   }
 }
 
