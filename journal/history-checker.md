@@ -150,8 +150,8 @@ The same command on 32 cores, with 4.2% steal. No run was repeated.
 | e72bf93 | 1010 | 4 of 4: `leader_kill`, `wiped_disk`, `old_disk`, `move_faults` | 559,888 | 17 | 864 ms | | 867 ms |
 | 34df958 | 1009 | 29 of 29 | 4,036,467 | 247 | 1,273 ms | 1,000 ms | 869 ms |
 
-Simulator seeds 15000 to 15239 passed at e72bf93, and 20000 to 20499 at 34df958. `fencing.pml` has no transactions in
-flight, so their order is left to `LedgerTest` and the simulator. In 48 seeds that sent 1,500 second transactions and deposed
+Simulator seeds 15000 to 15239 passed at e72bf93, and 20000 to 20499 at 34df958. `fencing.pml` and `LedgerTest` cover the
+orders of two transactions in flight. In 48 seeds the simulator sent 1,500 second transactions and deposed
 12 leaders with two in flight. A mutant that takes the second one's conflict for a commit fails on seed 0.
 
 Reading the code found two ways to delete the allocations of a live tenant with a deleted tenant's name: a stale read, and a
