@@ -64,3 +64,15 @@ interleaved across the builds:
 
 Only the mispredicted branch mattered. The stall was a wrong guess: after the change the samples moved
 to the first load of the route, which is a cache miss.
+
+## One choice between a short and a full record
+
+The channel and `SendBuffer::AppendCapsule` share the inline `SendBuffer::AppendRequest`. Medians of 24 interleaved runs of
+`channel_benchmark` on one core, in ns per capsule. Single runs were up to a third faster.
+
+| Batch, program objects, allocations | A copy in the channel | Shared |
+|---|---|---|
+| 64, 4, 700 | 183 | 184 |
+| 64, 1,024, 700 | 258 | 253 |
+| 256, 4, 700 | 116 | 116 |
+| 256, 4, 1 | 102 | 101 |

@@ -15,7 +15,6 @@
 namespace capsule {
 namespace {
 
-constexpr size_t kAllocationCount = 700;
 constexpr size_t kDistinctProgramCount = 4;
 constexpr size_t kCapsulesPerRound = 512;
 
@@ -62,12 +61,13 @@ class Workload {
  public:
   // With many more Program objects than a batch has capsules, they are sent almost in submission
   // order.
-  Workload(uint32_t max_batch, size_t channel_count, size_t program_object_count) {
+  Workload(uint32_t max_batch, size_t channel_count, size_t program_object_count,
+           size_t allocation_count) {
     RaiseOpenFileLimit();
     for (size_t i = 0; i < program_object_count; ++i) {
       programs_.push_back(MakeProgram(i % kDistinctProgramCount));
     }
-    for (AllocationId id = 1; id <= kAllocationCount; ++id) {
+    for (AllocationId id = 1; id <= allocation_count; ++id) {
       allocations_.emplace_back(AllocationInfo{.id = id, .switch_address = server.address()});
     }
     for (size_t i = 0; i < channel_count; ++i) {
@@ -84,7 +84,8 @@ class Workload {
     for (size_t i = 0; i < kCapsulesPerRound; ++i) {
       const Word draw = HashWords(++sequence_, 0);
       const bool is_accepted = used[i & (used_count - 1)]->Submit(
-          allocations_[draw % kAllocationCount], programs_[(draw >> 32) & (programs_.size() - 1)],
+          allocations_[(draw & UINT32_MAX) * allocations_.size() >> 32],
+          programs_[(draw >> 32) & (programs_.size() - 1)],
           {.arguments = std::array<Word, 3>{draw, 0, 0}, .tag = draw});
       CAPSULE_CHECK(is_accepted, "the channel is full");
     }
@@ -112,9 +113,9 @@ class Workload {
   Word sequence_ = 0;
 };
 
-// Every argument but max_batch is a power of two.
+// channels and program_objects are powers of two. With one allocation most capsules are short.
 void SubmitAndPoll(benchmark::State& state) {
-  Workload workload(state.range(0), state.range(1), state.range(2));
+  Workload workload(state.range(0), state.range(1), state.range(2), state.range(3));
   for ([[maybe_unused]] auto iteration : state) {
     state.SetIterationTime(std::chrono::duration<double>(workload.RunRound()).count());
   }
@@ -124,10 +125,11 @@ void SubmitAndPoll(benchmark::State& state) {
   state.counters["request_bytes"] = workload.server.received_bytes / capsule_count;
 }
 BENCHMARK(SubmitAndPoll)
-    ->ArgNames({"max_batch", "channels", "program_objects"})
-    ->ArgsProduct({{1, 8, 32, 64, 256}, {1}, {4}})
-    ->Args({64, 1, 1024})
-    ->Args({1, 4096, 4})
+    ->ArgNames({"max_batch", "channels", "program_objects", "allocations"})
+    ->ArgsProduct({{1, 8, 32, 64, 256}, {1}, {4}, {700}})
+    ->Args({256, 1, 4, 1})
+    ->Args({64, 1, 1024, 700})
+    ->Args({1, 4096, 4, 700})
     ->UseManualTime();
 
 void OpenChannel(benchmark::State& state) {

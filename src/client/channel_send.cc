@@ -139,6 +139,7 @@ void Channel::Impl::SendBatch(client::Destination& destination, client::StagedSe
   wire::SendBuffer* buffer = &send.OpenBuffer(address);
   ++counters_.batches;
   const CapsuleSlot* previous = nullptr;
+  client::Credentials credentials{};
   const std::span<const uint32_t> slot_indexes = destination.batch.TakeAll(sorted_slots_);
   for (const uint32_t slot_index : slot_indexes) __builtin_prefetch(&slots_[slot_index]);
   for (const uint32_t slot_index : slot_indexes) {
@@ -150,27 +151,26 @@ void Channel::Impl::SendBatch(client::Destination& destination, client::StagedSe
       arguments = {extension.arguments.data(), arguments.size()};
       payload = std::as_bytes(std::span(extension.payload));
     }
-    const bool has_same_program = previous != nullptr && previous->program == slot.program;
-    wire::RequestHeader* header = nullptr;
-    if (has_same_program && HaveSameTarget(*previous, slot)) {
-      header =
-          buffer->AppendRequestOfSameProgram<wire::RecordType::kShortCapsule>(arguments, payload);
+    wire::SharedFields shared;
+    if (previous != nullptr) {
+      shared = {.program = previous->program == slot.program,
+                .target = HaveSameTarget(*previous, slot)};
     }
-    if (header == nullptr) {
-      const client::Credentials credentials = slot.route->LoadCredentials();
+    if (!shared.target) {
+      credentials = slot.route->LoadCredentials();
       if (credentials.generation != slot.route_generation) [[unlikely]] {
         Fail(slot_index, Outcome::kCancelled);
+        previous = nullptr;
         continue;
       }
-      if (has_same_program) {
-        header = buffer->AppendRequestOfSameProgram<wire::RecordType::kCapsule>(arguments, payload);
-      }
-      if (header == nullptr) header = buffer->AppendRequest(*slot.program, arguments, payload);
-      if (header == nullptr) [[unlikely]] {
-        buffer = &send.OpenBuffer(address);
-        ++counters_.batches;
-        header = buffer->AppendRequest(*slot.program, arguments, payload);
-      }
+    }
+    wire::RequestHeader* header = buffer->AppendRequest(*slot.program, arguments, payload, shared);
+    if (header == nullptr) [[unlikely]] {
+      buffer = &send.OpenBuffer(address);
+      ++counters_.batches;
+      header = buffer->AppendRequest(*slot.program, arguments, payload, {});
+    }
+    if (header->type == wire::RecordType::kCapsule) {
       SetTarget(credentials, slot.epoch, header->target());
     }
     previous = &slot;

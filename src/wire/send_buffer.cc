@@ -26,24 +26,23 @@ SendBuffer::SendBuffer(Address destination, size_t max_datagram_count)
 bool SendBuffer::AppendCapsule(const Target& target, uint64_t request_id, const Program& program,
                                std::span<const Word> arguments, std::span<const std::byte> payload,
                                uint8_t flags) {
-  RequestHeader* header = nullptr;
-  if (last_capsule_end_ == next_ && *last_target_ == target &&
-      FindProgram(program.bytes()) == last_program_index_) {
-    header = AppendRequestOfSameProgram<RecordType::kShortCapsule>(arguments, payload);
+  SharedFields shared;
+  if (last_capsule_end_ == next_) {
+    shared = {.program = FindProgram(program.bytes()) == last_program_index_,
+              .target = *last_target_ == target};
   }
-  if (header == nullptr) {
-    header = AppendRequest(program, arguments, payload);
-    if (header == nullptr) return false;
-    last_target_ = &(header->target() = target);
-  }
+  RequestHeader* header = AppendRequest(program, arguments, payload, shared);
+  if (header == nullptr) return false;
+  if (header->type == RecordType::kCapsule) last_target_ = &(header->target() = target);
   header->flags = flags;
   header->request_id = request_id;
   last_capsule_end_ = next_;
   return true;
 }
 
-RequestHeader* SendBuffer::AppendRequest(const Program& program, std::span<const Word> arguments,
-                                         std::span<const std::byte> payload) {
+RequestHeader* SendBuffer::AppendRequestOfAnyProgram(const Program& program,
+                                                     std::span<const Word> arguments,
+                                                     std::span<const std::byte> payload) {
   const std::span<const std::byte> code = program.bytes();
   const size_t capsule_bytes =
       GetRecordBytes<RequestHeader>(kTargetWords + arguments.size(), payload.size());

@@ -20,6 +20,12 @@ inline constexpr size_t kMaxDatagramsPerSend = 44;
 // The largest payload that fits a datagram with `program`, as a request and when forwarded.
 size_t GetMaxPayloadBytes(const Program& program);
 
+// What a capsule has in common with the one before it.
+struct SharedFields {
+  bool program = false;
+  bool target = false;
+};
+
 // Every datagram but the last is padded to kMaxDatagramBytes. Each Append method returns false,
 // and changes nothing, if the buffer is full: send it, call Clear() and append again. A record
 // that exceeds kMaxRecordBytes is a programmer error. Not thread-safe.
@@ -41,25 +47,19 @@ class SendBuffer {
   bool AppendCapsule(const Target& target, uint64_t request_id, const Program& program,
                      std::span<const Word> arguments, std::span<const std::byte> payload = {},
                      uint8_t flags = 0);
-  // The same, but always with a target. The caller sets the flags, the request ID and the target.
-  // Null if it is full.
+  // A faster AppendCapsule for a caller that knows what the capsule shares with the last record,
+  // which must then be a capsule. The caller sets the flags, the request ID and, if the type is
+  // kCapsule, the target. Null if the buffer is full.
   RequestHeader* AppendRequest(const Program& program, std::span<const Word> arguments,
-                               std::span<const std::byte> payload);
-  // A faster AppendRequest. Requires that the last record is a capsule, and uses its program.
-  // Null if the current datagram is full, or the record would be below kMinRequestBytes.
-  template <RecordType kType>
-  RequestHeader* AppendRequestOfSameProgram(std::span<const Word> arguments,
-                                            std::span<const std::byte> payload) {
-    constexpr size_t kFirstArgument = RequestHeader{.type = kType}.GetTargetWordCount();
-    const size_t word_count = kFirstArgument + arguments.size();
-    const size_t record_bytes = GetRecordBytes<RequestHeader>(word_count, payload.size());
-    if (!HasRoom(record_bytes) || record_bytes < kMinRequestBytes) return nullptr;
-    auto* header = AppendUnfilledRecord<RequestHeader>(word_count, payload);
-    CopyWords(arguments, reinterpret_cast<Word*>(header + 1) + kFirstArgument);
-    header->type = kType;
-    header->argument_count = arguments.size();
-    header->program_index = last_program_index_;
-    return header;
+                               std::span<const std::byte> payload, SharedFields shared) {
+    RequestHeader* header = nullptr;
+    if (shared.program && shared.target) {
+      header = AppendRequestOfSameProgram<RecordType::kShortCapsule>(arguments, payload);
+    }
+    if (shared.program && header == nullptr) {
+      header = AppendRequestOfSameProgram<RecordType::kCapsule>(arguments, payload);
+    }
+    return header != nullptr ? header : AppendRequestOfAnyProgram(program, arguments, payload);
   }
   bool AppendProbe(const Target& target, uint64_t request_id);
 
@@ -120,6 +120,24 @@ class SendBuffer {
   std::span<const std::byte> GetDatagram(size_t index) const;
 
  private:
+  RequestHeader* AppendRequestOfAnyProgram(const Program& program, std::span<const Word> arguments,
+                                           std::span<const std::byte> payload);
+  // Null if the current datagram is full, or the record would be below kMinRequestBytes.
+  template <RecordType kType>
+  RequestHeader* AppendRequestOfSameProgram(std::span<const Word> arguments,
+                                            std::span<const std::byte> payload) {
+    constexpr size_t kFirstArgument = RequestHeader{.type = kType}.GetTargetWordCount();
+    const size_t word_count = kFirstArgument + arguments.size();
+    const size_t record_bytes = GetRecordBytes<RequestHeader>(word_count, payload.size());
+    if (!HasRoom(record_bytes) || record_bytes < kMinRequestBytes) return nullptr;
+    auto* header = AppendUnfilledRecord<RequestHeader>(word_count, payload);
+    CopyWords(arguments, reinterpret_cast<Word*>(header + 1) + kFirstArgument);
+    header->type = kType;
+    header->argument_count = arguments.size();
+    header->program_index = last_program_index_;
+    return header;
+  }
+
   // Pads the current datagram and starts one with room for `record_bytes`, unless it is the last.
   bool StartDatagram(size_t record_bytes);
   // Returns program_count_ if the current datagram does not hold `program`.
