@@ -7,6 +7,7 @@
 #include <memory>
 #include <vector>
 
+#include "base/prefetch.h"
 #include "capsule/channel.h"
 #include "capsule/client.h"
 #include "capsule/endpoint.h"
@@ -101,13 +102,6 @@ DriverOrError OpenCacheDriver(const DriverOptions& options);
 DriverOrError OpenBalancerDriver(const DriverOptions& options);
 DriverOrError OpenHeavyHitterDriver(const DriverOptions& options);
 DriverOrError OpenCustomDriver(const DriverOptions& options);
-
-inline const void* Prefetch(const void* address) {
-  __builtin_prefetch(address);
-  // GCC deletes calls to a function that does nothing but prefetch.
-  asm volatile("");
-  return address;
-}
 
 inline Judgement MakeJudgement(const char* error, Verdict otherwise = Verdict::kCorrect) {
   return {error != nullptr ? Verdict::kWrong : otherwise, error};

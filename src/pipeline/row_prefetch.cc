@@ -15,7 +15,7 @@ void PrefetchWords(const Memory& memory, const CapsuleGroup& group, LaneMask lan
     if (rows[lane] >= bounds.arrays[array].row_count) [[unlikely]] {
       return;
     }
-    PrefetchWord(&memory.GetWord(bounds.GetRowBlocks(rows[lane])[array], rows[lane] % kBlockWords));
+    Prefetch(&memory.GetWord(bounds.GetRowBlocks(rows[lane])[array], rows[lane] % kBlockWords));
   });
 }
 

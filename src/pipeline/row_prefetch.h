@@ -5,6 +5,7 @@
 
 #include <cstdint>
 
+#include "base/prefetch.h"
 #include "pipeline/capsule_group.h"
 #include "pipeline/memory.h"
 
@@ -14,12 +15,6 @@ namespace capsule::pipeline {
 // entries.
 void ExecuteRowAtIngress(CapsuleGroup& group, isa::Instruction instruction, uint32_t index,
                          LaneMask lanes);
-
-inline void PrefetchWord(const Word* word) {
-  __builtin_prefetch(word);
-  // GCC deletes a call or a loop that only prefetches.
-  asm volatile("");
-}
 
 // Prefetches the words of `row` in the bit mask `arrays`, whose table has blocks for that row.
 [[gnu::always_inline]] inline void PrefetchRow(const Memory& memory, const PublishedBounds& bounds,
@@ -33,9 +28,9 @@ inline void PrefetchWord(const Word* word) {
     const size_t first_block = blocks[FindLowestBit(first_arrays)];
     const size_t distance = (blocks[FindLowestBit(last_arrays)] - first_block) / kBlocksPerStage;
     const Word* first_word = &memory.GetWord(first_block, row % kBlockWords);
-    PrefetchWord(first_word);
-    PrefetchWord(first_word + distance / 2);
-    PrefetchWord(first_word + distance);
+    Prefetch(first_word);
+    Prefetch(first_word + distance / 2);
+    Prefetch(first_word + distance);
   }
 }
 
