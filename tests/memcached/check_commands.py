@@ -1,6 +1,6 @@
 """Sends the same random commands to the front end and to plain memcached, and compares replies.
 
-Usage: check_commands.py FRONT_END_PORT REFERENCE_PORT
+Usage: check_commands.py FRONT_END_ADDRESS REFERENCE_ADDRESS
 """
 
 import random
@@ -58,6 +58,11 @@ def make_command(generator: random.Random) -> bytes:
     return generator.choice(lines) + b"\r\n"
 
 
+def open_connection(address: str) -> socket.socket:
+    host, port = address.split(":")
+    return socket.create_connection((host, int(port)), timeout=20)
+
+
 def receive_until(connection: socket.socket, ending: bytes) -> bytes:
     reply = bytearray()
     while not reply.endswith(ending):
@@ -94,9 +99,9 @@ def describe_difference(commands: list[bytes], actual: bytes, expected: bytes) -
     return f"{lines}\nactual: {actual[window]!r}\nexpected: {expected[window]!r}"
 
 
-def compare_replies(front_end_port: int, reference_port: int) -> None:
-    front_end = socket.create_connection(("127.0.0.1", front_end_port), timeout=20)
-    reference = socket.create_connection(("127.0.0.1", reference_port), timeout=20)
+def compare_replies(front_end_address: str, reference_address: str) -> None:
+    front_end = open_connection(front_end_address)
+    reference = open_connection(reference_address)
     reference.sendall(TAKE_CAS_VALUE)
     generator = random.Random(1)
     for index in range(1500):
@@ -109,7 +114,7 @@ def compare_replies(front_end_port: int, reference_port: int) -> None:
         assert actual == expected, describe_difference(commands, actual, expected)
 
 
-def compare_rare_commands(front_end_port: int, reference_port: int) -> None:
+def compare_rare_commands(front_end_address: str, reference_address: str) -> None:
     commands = [
         b"set rare 0 0 1\r\n7\r\n",
         b"incr rare noreply\r\n",
@@ -120,14 +125,14 @@ def compare_rare_commands(front_end_port: int, reference_port: int) -> None:
         b"gat -1 rare\r\n",
         b"get rare other \r\n",
     ]
-    front_end = socket.create_connection(("127.0.0.1", front_end_port), timeout=20)
-    reference = socket.create_connection(("127.0.0.1", reference_port), timeout=20)
+    front_end = open_connection(front_end_address)
+    reference = open_connection(reference_address)
     actual, expected = run_pipelined(front_end, commands), run_one_by_one(reference, commands)
     assert actual == expected, describe_difference(commands, actual, expected)
 
 
-def check_pymemcache(port: int) -> None:
-    client = Client(("127.0.0.1", port), default_noreply=False, timeout=20)
+def check_pymemcache(address: str) -> None:
+    client = Client(address, default_noreply=False, timeout=20)
     assert client.set_many({"x": b"1", "y": b"2"}) == []
     for _ in range(5):
         value, cas = client.gets("x")
@@ -142,6 +147,6 @@ def check_pymemcache(port: int) -> None:
 
 
 if __name__ == "__main__":
-    compare_replies(int(sys.argv[1]), int(sys.argv[2]))
-    compare_rare_commands(int(sys.argv[1]), int(sys.argv[2]))
-    check_pymemcache(int(sys.argv[1]))
+    compare_replies(sys.argv[1], sys.argv[2])
+    compare_rare_commands(sys.argv[1], sys.argv[2])
+    check_pymemcache(sys.argv[1])

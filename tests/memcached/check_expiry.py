@@ -1,6 +1,6 @@
 """Checks that the front end never returns an item after its origin has dropped it by time.
 
-Usage: check_expiry.py FRONT_END_PORT ORIGIN_PORT
+Usage: check_expiry.py FRONT_END_ADDRESS ORIGIN_ADDRESS
 """
 
 import sys
@@ -25,7 +25,7 @@ def wait_for_expiry(front_end: Client, origin: Client, keys: list[str]) -> None:
 
 def main() -> None:
     front_end, origin = (
-        Client(("127.0.0.1", int(port)), default_noreply=False, timeout=20) for port in sys.argv[1:]
+        Client(address, default_noreply=False, timeout=20) for address in sys.argv[1:]
     )
     front_end.set("relative", b"v", expire=6)
     front_end.set("absolute", b"v", expire=int(time.time()) + 6)

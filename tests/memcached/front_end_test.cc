@@ -155,11 +155,13 @@ class ReplyComparisonTest : public FrontEndTest {
 
 TEST_F(ReplyComparisonTest, AnswersAsPlainMemcachedDoes) {
   const std::unique_ptr<ServerProcess> reference = StartDeterministicMemcached();
-  ExpectSuccess(MakePythonCommand("check_commands.py", {front_end_->port(), reference->port()}));
+  ExpectSuccess(
+      MakePythonCommand("check_commands.py", {front_end_->GetAddress(), reference->GetAddress()}));
 }
 
 TEST_F(FrontEndTest, ExpiresItemsAndHonorsADelayedFlush) {
-  ExpectSuccess(MakePythonCommand("check_expiry.py", {front_end_->port(), origin_->port()}));
+  ExpectSuccess(
+      MakePythonCommand("check_expiry.py", {front_end_->GetAddress(), origin_->GetAddress()}));
 }
 
 TEST_F(FrontEndTest, NeverServesAStaleItemAcrossResizesMovesPausesAndACrash) {

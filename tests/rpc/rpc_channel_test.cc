@@ -58,11 +58,13 @@ class RpcChannelTest : public testing::Test {
     channel_.emplace(io_context_, MakeOptions());
   }
 
+  Address GetServerAddress() const { return {GetServerIp(), static_cast<uint16_t>(port_)}; }
+
   void StartServer() {
     grpc::SslServerCredentialsOptions tls;
     tls.pem_key_cert_pairs.push_back({identity_.private_key, identity_.certificate});
     grpc::ServerBuilder builder;
-    builder.AddListeningPort(fmt::format("127.0.0.1:{}", port_), grpc::SslServerCredentials(tls),
+    builder.AddListeningPort(GetServerAddress().ToString(), grpc::SslServerCredentials(tls),
                              &port_);
     builder.AddListeningPort("unix:" + (directory_.path() / "socket").string(),
                              grpc::InsecureServerCredentials());
@@ -76,7 +78,7 @@ class RpcChannelTest : public testing::Test {
 
   ChannelOptions MakeOptions() const {
     ChannelOptions options;
-    options.address = {kLoopbackIp, static_cast<uint16_t>(port_)};
+    options.address = GetServerAddress();
     options.tls_context = CreateClientTlsContext({identity_.ca_certificate, "", ""}).value();
     return options;
   }

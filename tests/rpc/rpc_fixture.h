@@ -11,7 +11,6 @@
 namespace capsule::rpc {
 
 inline constexpr char kServerName[] = "server.test";
-inline constexpr uint32_t kLoopbackIp = 0x7f000001;
 inline constexpr Duration kCallTimeout = std::chrono::seconds(15);
 
 // The test servers answer with the request's tenant name as the credential.
@@ -20,13 +19,16 @@ inline constexpr Method<proto::PutTenantRequest, proto::TenantCredential> kEchoM
 inline constexpr Method<proto::ListAllocationsRequest, proto::AllocationList> kWatchMethod{
     "/capsule.proto.Control/WatchAllocations"};
 
-// For kServerName and kLoopbackIp, under a new CA.
+// Reserved, so that no other process takes the port of a stopped server.
+inline uint32_t GetServerIp() { return GetReservedIp(0); }
+
+// For kServerName and GetServerIp(), under a new CA.
 inline TlsIdentity CreateServerIdentity() {
   CertificateAuthority authority{{}, GeneratePrivateKey().value()};
   authority.certificate = CreateCaCertificate("test CA", authority.private_key).value();
   const std::string key = GeneratePrivateKey().value();
   return {authority.certificate,
-          IssueCertificate(authority, {kServerName, {kServerName}, {kLoopbackIp}}, key).value(),
+          IssueCertificate(authority, {kServerName, {kServerName}, {GetServerIp()}}, key).value(),
           key};
 }
 

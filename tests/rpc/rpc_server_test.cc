@@ -16,7 +16,7 @@ class RpcServerTest : public testing::Test {
  protected:
   void SetUp() override {
     ServerOptions options;
-    options.address = {kLoopbackIp, 0};
+    options.address = {GetServerIp(), 0};
     ASSERT_OK_AND_ASSIGN(options.tls_context, CreateServerTlsContext(identity_));
     options.max_request_bytes = kMaxRequestBytes;
     options.authorize_large_request = [](const ServerCall& call) {

@@ -21,14 +21,18 @@ class ServerProcess {
     Start(arguments, environment, "log", port_pattern);
   }
 
-  // An unmodified memcached on the loopback interface.
+  // An unmodified memcached on a loopback IP of its own. On a shared IP, another process could take
+  // its port after a kill, or share its UDP port, which it binds with SO_REUSEADDR.
   static std::unique_ptr<ServerProcess> StartMemcached(
       bool use_udp = false, const std::vector<std::string>& options = {}) {
+    static uint32_t server_count = 0;
+    std::unique_ptr<ServerProcess> server(new ServerProcess);
+    server->ip_ = Address{GetReservedIp(server_count++ % kSubnetSize), 0}.FormatIp();
     std::vector<std::string> arguments = {"memcached",
                                           "-u",
                                           "root",
                                           "-l",
-                                          "127.0.0.1",
+                                          server->ip_,
                                           "-t",
                                           "2",
                                           "-p",
@@ -36,7 +40,6 @@ class ServerProcess {
                                           "-U",
                                           use_udp ? "-1" : "0"};
     arguments.insert(arguments.end(), options.begin(), options.end());
-    std::unique_ptr<ServerProcess> server(new ServerProcess);
     server->Start(arguments,
                   {"MEMCACHED_PORT_FILENAME=" + (server->directory_.path() / "ports").string()},
                   "ports", R"(INET: (\d+)\D)");
@@ -44,7 +47,7 @@ class ServerProcess {
   }
 
   const std::string& port() const { return port_; }
-  std::string GetAddress() const { return "127.0.0.1:" + port_; }
+  std::string GetAddress() const { return ip_ + ":" + port_; }
   std::string ReadLog() const { return ReadFile(directory_.path() / "log").value_or(""); }
   ChildProcess& process() { return *process_; }
 
@@ -65,6 +68,7 @@ class ServerProcess {
 
   TemporaryDirectory directory_;
   std::unique_ptr<ChildProcess> process_;
+  std::string ip_ = "127.0.0.1";
   std::string port_;
 };
 
