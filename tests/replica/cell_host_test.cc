@@ -138,7 +138,6 @@ struct TestReplica {
 class CellHostTest : public testing::Test {
  protected:
   void SetUp() override {
-    // Before any thread starts: TSan cannot see the guard of the logger's initialization.
     spdlog::set_level(spdlog::level::warn);
     ASSERT_OK(InitializeSecrets(secrets_.path(), {}));
     fleet_.secrets_directory = secrets_.path();
