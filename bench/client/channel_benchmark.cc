@@ -63,7 +63,7 @@ class Workload {
   // order.
   Workload(uint32_t max_batch, size_t channel_count, size_t program_object_count,
            size_t allocation_count) {
-    RaiseOpenFileLimit();
+    ReserveFileDescriptors();
     for (size_t i = 0; i < program_object_count; ++i) {
       programs_.push_back(MakeProgram(i % kDistinctProgramCount));
     }

@@ -71,7 +71,7 @@ int Measure(Options options) {
     const MemcachedResult result = MeasureMemcached(options.load);
     return Report(options, result.load, result.server_cpu_s);
   }
-  RaiseOpenFileLimit();
+  ReserveFileDescriptors();
 
   UdpLoad load(options.load, options.server == "xdp" ? CreateXdpNetwork() : kLoopbackIp);
   const Traffic traffic(options.is_cache_only ? Mix::kCacheOnly : Mix::kMixed, load.GetEndpoints(),

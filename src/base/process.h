@@ -1,19 +1,27 @@
 // Settings of the calling process.
 #pragma once
 
+#include <fcntl.h>
 #include <sys/resource.h>
+#include <unistd.h>
 
+#include <algorithm>
 #include <csignal>
 #include <initializer_list>
 
 namespace capsule {
 
-// Raises the soft limit on open files to the hard limit. Children inherit it.
-inline void RaiseOpenFileLimit() {
+// Raises the soft limit on open files to the hard limit, and enlarges the kernel's descriptor
+// table. Otherwise the table doubles on demand, which blocks a call such as accept() for 20 to 50
+// ms once the process has a second thread.
+inline void ReserveFileDescriptors() {
+  constexpr rlim_t kTableSize = 8192;
   rlimit limit{};
   if (getrlimit(RLIMIT_NOFILE, &limit) != 0) return;
   limit.rlim_cur = limit.rlim_max;
   setrlimit(RLIMIT_NOFILE, &limit);
+  const int last = fcntl(STDERR_FILENO, F_DUPFD_CLOEXEC, std::min(limit.rlim_max, kTableSize) - 1);
+  if (last >= 0) close(last);
 }
 
 // Blocks and returns SIGINT, SIGTERM and SIGHUP. Call it before any thread starts.

@@ -56,7 +56,7 @@ absl::Status Serve(Client& client, const Allocation& allocation,
 
 absl::Status RunMemcached(const MemcachedArguments& arguments, Context& context) {
   const sigset_t stop_signals = BlockStopSignals();
-  RaiseOpenFileLimit();
+  ReserveFileDescriptors();
   memcached::FrontEndOptions options = arguments.options;
   options.max_age = std::chrono::seconds(arguments.max_age_s);
   CAPSULE_ASSIGN_OR_RETURN(options.listen_address, Address::Parse(arguments.listen_address));

@@ -85,7 +85,7 @@ absl::Status NodeProcess::Start() {
   options.network_namespace = options_.network_namespace;
   CAPSULE_RETURN_IF_ERROR(CreatePrivateDirectory(options.log_path.parent_path()));
   // An allocator has two connections for each switch.
-  RaiseOpenFileLimit();
+  ReserveFileDescriptors();
   CAPSULE_ASSIGN_OR_RETURN(process_, ChildProcess::Start(options));
   return absl::OkStatus();
 }

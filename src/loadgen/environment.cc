@@ -99,7 +99,7 @@ double ReadStolenCpuSeconds() {
 
 absl::StatusOr<Environment> Environment::Prepare(const Workload& workload,
                                                  const EnvironmentOptions& options) {
-  RaiseOpenFileLimit();
+  ReserveFileDescriptors();
   Environment environment;
   if (!options.running_fleet) {
     CAPSULE_ASSIGN_OR_RETURN(environment.cluster, StartCluster(workload, options));

@@ -73,7 +73,7 @@ int RunMain(int argument_count, char** arguments) {
     ExitWithStatus(absl::InvalidArgumentError("give --id and --data-directory, or --backup"));
   }
 
-  RaiseOpenFileLimit();
+  ReserveFileDescriptors();
   umask(0077);
   std::signal(SIGPIPE, SIG_IGN);
   spdlog::set_default_logger(spdlog::stderr_logger_mt("allocator"));

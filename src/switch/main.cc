@@ -7,6 +7,7 @@
 #include <csignal>
 #include <filesystem>
 
+#include "base/process.h"
 #include "base/status.h"
 #include "fleet/fleet_file.h"
 #include "switch/switch_node.h"
@@ -60,6 +61,7 @@ int main(int argc, char** argv) {
   CLI11_PARSE(app, argc, argv);
   options.packet_thread.busy_poll_duration = std::chrono::microseconds(busy_poll_us);
 
+  capsule::ReserveFileDescriptors();
   // A closed log pipe must not end the switch.
   std::signal(SIGPIPE, SIG_IGN);
   spdlog::set_default_logger(spdlog::stderr_color_mt(fmt::format("switch-{}", options.switch_id)));

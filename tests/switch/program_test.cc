@@ -13,6 +13,12 @@ namespace {
 
 using testing::HasSubstr;
 
+bool WaitUntilStarted(const ProcessOptions& options) {
+  return WaitUntil([&] {
+    return ReadFile(options.log_path).value_or("").find("receives capsules") != std::string::npos;
+  });
+}
+
 class SwitchProgramTest : public testing::Test {
  protected:
   void SetUp() override {
@@ -40,9 +46,7 @@ class SwitchProgramTest : public testing::Test {
 TEST_F(SwitchProgramTest, HoldsItsAddressesUntilSigtermAndThenExitsWithZero) {
   const ProcessOptions options = MakeOptions("1");
   ASSERT_OK_AND_ASSIGN(const auto process, ChildProcess::Start(options));
-  ASSERT_TRUE(WaitUntil([&] {
-    return ReadFile(options.log_path).value_or("").find("receives capsules") != std::string::npos;
-  }));
+  ASSERT_TRUE(WaitUntilStarted(options));
 
   ASSERT_OK_AND_ASSIGN(const CommandResult second, RunCommand(options));
   EXPECT_EQ(second.exit_code, 1);
@@ -50,6 +54,15 @@ TEST_F(SwitchProgramTest, HoldsItsAddressesUntilSigtermAndThenExitsWithZero) {
 
   process->SendSignal(SIGTERM);
   EXPECT_EQ(process->WaitForExit(std::chrono::seconds(15)), 0);
+}
+
+TEST_F(SwitchProgramTest, EnlargesItsDescriptorTableAtTheStart) {
+  const ProcessOptions options = MakeOptions("1");
+  ASSERT_OK_AND_ASSIGN(const auto process, ChildProcess::Start(options));
+  ASSERT_TRUE(WaitUntilStarted(options));
+  ASSERT_OK_AND_ASSIGN(const std::string status,
+                       ReadFile(fmt::format("/proc/{}/status", process->pid())));
+  EXPECT_THAT(status, testing::ContainsRegex("FDSize:\t[0-9]{4}"));
 }
 
 TEST_F(SwitchProgramTest, NamesAnUnknownId) {
