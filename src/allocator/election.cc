@@ -182,7 +182,6 @@ void Election::StartCampaign() {
   head.set_leader_id(context_.options.replica_id);
   head.set_nonce(nonce_);
   head.clear_successor_id();
-  head.clear_unconfirmed_sequence();
   head.set_loading_term_count(head.loading_term_count() + 1);
   StoreWrite write;
   write.compare_key = GetHeadKey(context_.options.cell);

@@ -53,10 +53,8 @@ bool Ledger::IsTransactionDue() const {
   }
   // Several cells, or one with many changes, gain more from sharing calls of the store. See
   // journal/change-latency.md.
-  // AdvanceLoggedSequence needs the first transaction to raise the sequence.
   return context_.options.cell_count == 1 && urgent_count_ > 0 && !successor_id_ &&
          transactions_.size() < kMaxTransactionsInFlight &&
-         transactions_.back().head.sequence() > head_.sequence() &&
          transactions_.back().write.puts.size() <= kMaxPutsBeforePipelining &&
          context_.now - attempt_time_ >= kMinPipeliningGap;
 }
@@ -138,7 +136,6 @@ Ledger::Transaction Ledger::BuildTransaction() {
   const proto::LedgerHead& previous_head =
       transactions_.empty() ? head_ : transactions_.back().head;
   proto::LedgerHead& head = transaction.head = previous_head;
-  head.set_unconfirmed_sequence(transactions_.empty() ? 0 : previous_head.sequence());
   head.set_term(std::max(head.term(), min_term_));
   head.set_sequence(std::max(head.sequence() + (values.empty() ? 0 : 1), min_sequence_));
   head.set_renewal(head.renewal() + 1);

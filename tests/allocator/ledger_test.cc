@@ -43,6 +43,19 @@ class LedgerTest : public testing::Test {
 
 TEST_F(LedgerTest, StartsNoThirdTransaction) { EXPECT_THAT(AppendAndFlush("c"), IsEmpty()); }
 
+TEST_F(LedgerTest, SendsAChangeWhileARenewalIsInFlight) {
+  ApplyWrite(first_);
+  ApplyWrite(second_);
+  context_.now += std::chrono::seconds(1);
+  ledger_.Flush();
+  const StoreWrite renewal = TakeWrites().at(0);
+  EXPECT_EQ(ApplyWrite(AppendAndFlush("c").at(0)), Progress::kNone);
+  EXPECT_EQ(ApplyWrite(renewal), Progress::kCommitted);
+  EXPECT_THAT(confirmed_keys_, ElementsAre("a", "b"));
+  EXPECT_EQ(ApplyWrite(TakeWrites().at(0)), Progress::kCommitted);
+  EXPECT_THAT(confirmed_keys_, ElementsAre("a", "b", "c"));
+}
+
 TEST_F(LedgerTest, ConfirmsBothWhenTheSecondResultComesFirst) {
   const StoreResult first_result = store_.Apply(first_);
   EXPECT_EQ(ApplyWrite(second_), Progress::kCommitted);
