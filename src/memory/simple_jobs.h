@@ -47,6 +47,19 @@ class PublishJob final : public SlicedJob {
   pipeline::Bounds bounds_;
 };
 
+// Zeroes `blocks`, which no capsule may be using.
+class ZeroJob final : public SlicedJob {
+ public:
+  explicit ZeroJob(std::span<const uint32_t> blocks) { zero_list_.AddBlocks(blocks); }
+
+ private:
+  bool Advance(pipeline::Pipeline& pipeline, SliceBudget& budget) override {
+    return zero_list_.Advance(pipeline.memory(), budget);
+  }
+
+  ZeroList zero_list_;
+};
+
 // Revokes an allocation's bounds, then zeroes `blocks`.
 class RemoveJob final : public SlicedJob {
  public:
@@ -54,8 +67,7 @@ class RemoveJob final : public SlicedJob {
   RemoveJob(AllocationId allocation_id, std::span<const uint32_t> blocks,
             std::optional<pipeline::Bounds> redirect);
 
-  // A resize may be waiting for the end of a move.
-  bool HasLowPriority() const override { return !redirect_; }
+  bool HasLowPriority() const override { return true; }
 
  private:
   bool Advance(pipeline::Pipeline& pipeline, SliceBudget& budget) override;

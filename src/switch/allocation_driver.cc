@@ -174,7 +174,9 @@ void AllocationDriver::StartRemoval() {
   }
   source_.reset();
   const std::vector<uint32_t> blocks = memory::ListBlocks(layout_);
-  StartJob(std::make_unique<memory::RemoveJob>(status_.allocation_id(), blocks, redirect),
+  std::span<const uint32_t> blocks_to_zero = blocks;
+  if (std::exchange(are_blocks_zeroed_, false)) blocks_to_zero = {};
+  StartJob(std::make_unique<memory::RemoveJob>(status_.allocation_id(), blocks_to_zero, redirect),
            [this, blocks](auto /*job*/) {
              context_.block_owners.Release(status_.allocation_id(), blocks);
              is_installed_ = false;
@@ -328,6 +330,10 @@ Status::Phase AllocationDriver::ReconcileSend() {
       bounds_ = finished->bounds();
       source_->HandleFinishedJob(std::move(finished));
     });
+  } else if (source_->phase() == Status::PHASE_HANDED_OVER && !are_blocks_zeroed_) {
+    // Only a removal can follow, so the zeroing overlaps the allocator's commit of the move.
+    StartJob(std::make_unique<memory::ZeroJob>(memory::ListBlocks(layout_)),
+             [this](auto /*job*/) { are_blocks_zeroed_ = true; });
   }
   return source_->phase();
 }

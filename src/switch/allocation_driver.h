@@ -87,6 +87,8 @@ class AllocationDriver {
   proto::Layout layout_;
   // The installed contents must go, whatever is desired by the time that no job is outstanding.
   bool is_revoked_ = false;
+  // A move has handed the contents over, and the blocks await their removal.
+  bool are_blocks_zeroed_ = false;
   // The published bounds, whenever no job is outstanding.
   pipeline::Bounds bounds_;
   // Of the resize to bounds_.version.

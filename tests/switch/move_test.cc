@@ -93,6 +93,25 @@ TEST_F(MoveTest, ResendsALostChunkAfterOneShortTimeout) {
   EXPECT_EQ(send_counts_[3], 2U);
 }
 
+TEST_F(MoveTest, ZeroesTheSourceOnceTheHandoverIsAcknowledged) {
+  const auto count_nonzero_words = [this] {
+    size_t count = 0;
+    for (const uint32_t block : memory::ListBlocks(move_.send.layout())) {
+      count +=
+          kBlockWords - std::ranges::count(source_.pipeline().memory().GetBlock(block), Word{0});
+    }
+    return count;
+  };
+  const proto::NodeMessage handover = InterceptHandover();
+  EXPECT_EQ(count_nonzero_words(), 3 * kStageWords);
+  destination_.Deliver(source_.node_address(), handover);
+  destination_.Poll();
+  fleet_.RunUntilIdle();
+  EXPECT_EQ(count_nonzero_words(), 0U);
+  EXPECT_EQ(source_.FindStatus(1)->phase(), Status::PHASE_HANDED_OVER);
+  EXPECT_EQ(AddToCounter(source_).status, ReplyStatus::kMoved);
+}
+
 TEST_F(MoveTest, AppliesTheHandoverDatagramOnceAndOnlyIfIntact) {
   const proto::NodeMessage handover = InterceptHandover();
   const size_t size = handover.replica_message().size();
