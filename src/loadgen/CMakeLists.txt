@@ -6,8 +6,8 @@ capsule_add_library(capsule_loadgen_core
 
 capsule_add_library(capsule_loadgen
   SOURCES balancer_driver.cc benchmark.cc cache_driver.cc churn.cc core_placement.cc
-          counter_drivers.cc
-          environment.cc faults.cc population.cc population_workers.cc report.cc
-          report_text.cc request_engine.cc sizing.cc socket_group.cc worker.cc
+          counter_drivers.cc environment.cc faults.cc population.cc population_workers.cc
+          rebalancer.cc report.cc report_text.cc request_engine.cc sizing.cc socket_group.cc
+          worker.cc
   DEPENDS capsule_loadgen_core capsule_client capsule_launcher capsule_services
           nlohmann_json::nlohmann_json)

@@ -11,6 +11,7 @@
 #include "loadgen/core_placement.h"
 #include "loadgen/huge_page_resource.h"
 #include "loadgen/ledger_check.h"
+#include "loadgen/rebalancer.h"
 #include "loadgen/thread_plan.h"
 
 namespace capsule::loadgen {
@@ -26,13 +27,6 @@ constexpr size_t kTenantsPerSetupThread = 64;
 constexpr size_t kMinSetupThreadCount = 32;
 constexpr size_t kMaxSetupThreadCount = 256;
 constexpr size_t kProgressTenantCount = 2000;
-// How far above the mean the load of the busiest core may be, at the start and later.
-constexpr double kInitialImbalance = 0.02;
-constexpr double kMaxSwitchCoreImbalance = 0.06;
-// Higher, because an exchange between workers costs about 20 calls to the allocator.
-constexpr double kMaxWorkerImbalance = 0.12;
-constexpr milliseconds kTenantTransferInterval{5};
-constexpr int64_t kRebalanceIntervalNs = 50'000'000;
 // For the tenants that join.
 constexpr size_t kSpareModelBytes = 64 << 20;
 // P4's limit.
@@ -86,9 +80,6 @@ class Benchmark {
   absl::Status CreateTenants();
   void AgeFleet(Churn& churn);
   absl::Status RunTraffic();
-  void MaintainTenantSets();
-  void BalanceWorkers();
-  void RepeatUntil(int64_t end_ns, const std::function<void()>& function) const;
   void MonitorTraffic();
   // Returns when every thread is prepared. The threads then wait for `start_latch`.
   std::vector<std::jthread> StartWorkerThreads(std::latch& start_latch);
@@ -238,13 +229,8 @@ std::vector<std::jthread> Benchmark::StartWorkerThreads(std::latch& start_latch)
 absl::Status Benchmark::RunTraffic() {
   Churn churn(state_, *population_, sizer_, environment_.share_fraction);
   AgeFleet(churn);
-  population_->SelectPhase(0);
-  const std::vector<double> loads = population_->GetSwitchLoads();
-  while (placement_.Rebalance(loads, kInitialImbalance)) {
-  }
-  while (population_->RebalanceWorkers(loads, kInitialImbalance, Duration::zero())) {
-    while (population_->HasPendingEndpointUpdates()) std::this_thread::sleep_for(milliseconds(1));
-  }
+  Rebalancer rebalancer(state_, threads_, *population_, placement_);
+  rebalancer.BalanceBeforeTraffic();
   if (!threads_.dedicated_cores.empty()) HugePageResource::Get()->Reserve(kSpareModelBytes);
   if (threads_.ConfinesThreads()) ConfineProcess(getpid(), threads_.client_cores);
   placement_.ConfineNodes();
@@ -271,7 +257,9 @@ absl::Status Benchmark::RunTraffic() {
     return status;
   });
   const double stolen_s = ReadStolenCpuSeconds();
+  std::jthread rebalancer_thread([&rebalancer] { rebalancer.Run(); });
   MonitorTraffic();
+  rebalancer_thread.join();
   measurements_.cpu_steal_ratio = (ReadStolenCpuSeconds() - stolen_s) /
                                   (state_.workload.duration_s * sysconf(_SC_NPROCESSORS_ONLN));
   churn_end.get();
@@ -285,39 +273,8 @@ absl::Status Benchmark::RunTraffic() {
   return fault_status.get();
 }
 
-void Benchmark::MaintainTenantSets() {
-  for (size_t index = 0; index < state_.workload.phases.size(); ++index) {
-    population_->SelectPhase(index);
-    RepeatUntil(RunState::ToNanoseconds(state_.workload.phases[index].end_s), [this] {
-      placement_.ConfineLateEtcdMembers();
-      if (threads_.pins_switches)
-        placement_.Rebalance(population_->GetSwitchLoads(), kMaxSwitchCoreImbalance);
-    });
-  }
-}
-
-void Benchmark::BalanceWorkers() {
-  // A lightly loaded worker has room for any imbalance.
-  if (threads_.dedicated_cores.empty()) return;
-  RepeatUntil(state_.GetEndNs(), [this] {
-    if (population_->HasPendingEndpointUpdates()) return;
-    population_->RebalanceWorkers(population_->GetSwitchLoads(), kMaxWorkerImbalance,
-                                  kTenantTransferInterval);
-  });
-}
-
-void Benchmark::RepeatUntil(int64_t end_ns, const std::function<void()>& function) const {
-  while (state_.GetNowNs() + kRebalanceIntervalNs < end_ns && !state_.is_cancelled()) {
-    state_.SleepUntil(state_.GetNowNs() + kRebalanceIntervalNs);
-    function();
-  }
-  state_.SleepUntil(end_ns);
-}
-
 void Benchmark::MonitorTraffic() {
   const double duration_s = state_.workload.duration_s;
-  const std::jthread tenant_set_thread([this] { MaintainTenantSets(); });
-  const std::jthread balancing_thread([this] { BalanceWorkers(); });
   // An even number of steps of about a second, or longer ones in a long run.
   const int step_count = 2 * std::clamp<int>(std::lround(duration_s / 2), 1, 60);
   uint64_t previous_count = 0;
