@@ -17,6 +17,7 @@ constexpr Duration kCompactionInterval = std::chrono::seconds(10);
 constexpr Duration kStoreLeaderInterval = std::chrono::seconds(1);
 // Not a multiple of 3 or 5, so that the cells that one replica leads use every thread.
 constexpr uint32_t kMaxCellThreadCount = 4;
+constexpr uint32_t kMultiCellEtcdProcessorCount = 4;
 constexpr Duration kInProcessCallTimeout = std::chrono::seconds(2);
 
 Caller MakeOperatorCaller() { return {true, nullptr, Clock::now() + kInProcessCallTimeout}; }
@@ -133,6 +134,7 @@ absl::Status Replica::StartSupervisor() {
   options.tls = secrets_.etcd;
   options.data_directory = options_.data_directory;
   options.etcd_program = options_.etcd_program;
+  if (options_.fleet.cell_count > 1) options.max_processor_count = kMultiCellEtcdProcessorCount;
   options.trust_data_directory = options_.trust_data_directory;
   options.record_sequence = std::bind_front(&MemberSurvey::RecordSequence, &*survey_);
   options.survey_fleet = [this](bool include_switches) { return survey_->Run(include_switches); };
@@ -158,10 +160,23 @@ Task<void> Replica::StartCells(std::optional<BackupFile> backup) {
                             std::bind_front(&LeaderBalancer::HandleCrash, &*balancer_, other.id)));
   }
   SpawnTask(io_context_, RepeatForever(kStoreLeaderInterval, [this] { store_->LocateLeader(); }));
+  if (supervisor_ && options_.fleet.cell_count == 1) SpawnTask(io_context_, ColocateStoreLeader());
   SpawnTask(io_context_, RepeatForever(kCompactionInterval, [this] {
               // Each compaction stalls etcd briefly, so only one replica asks for it.
               if (host_->GetLeader(0).replica_id == options_.id) store_->CompactHistory();
             }));
+}
+
+// Saves a round trip in each commit. One attempt in each term bounds the cost of failed ones.
+Task<void> Replica::ColocateStoreLeader() {
+  for (uint64_t attempted_term = 0;;) {
+    co_await SleepFor(kStoreLeaderInterval);
+    const LeaderHint leader = host_->GetLeader(0);
+    if (leader.replica_id == options_.id && IsStoreMemberServing() &&
+        std::exchange(attempted_term, leader.term) != leader.term) {
+      store_->MoveLeaderToNearestMember();
+    }
+  }
 }
 
 Task<void> Replica::StopOnSignal() {

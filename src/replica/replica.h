@@ -63,6 +63,7 @@ class Replica {
   // The control API in process, as the operator. Its functions block until the event loop answers.
   monitor::FleetSource MakeFleetSource();
   Task<void> StartCells(std::optional<BackupFile> backup);
+  Task<void> ColocateStoreLeader();
   Task<void> StopOnSignal();
   // These two are thread-safe.
   bool IsStoreMemberServing() const { return !supervisor_ || supervisor_->is_serving(); }

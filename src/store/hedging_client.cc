@@ -153,6 +153,22 @@ void HedgingClient::PreferIfLeader(size_t endpoint_index, std::function<void()> 
       });
 }
 
+void HedgingClient::MoveLeaderToNearestMember() {
+  const auto request_move = [this](const absl::StatusOr<etcdserverpb::StatusResponse>& status) {
+    if (!status.ok() || status->leader() == status->header().member_id()) return;
+    etcdserverpb::MemberIdRequest request;
+    request.set_id(status->header().member_id());
+    for (const auto& channel : channels_) {
+      channel->StartCall(kMoveLeaderMethod, request, kSmallRequestPolicy.timeout,
+                         [this](const auto& response) {
+                           if (response.ok()) preferred_endpoint_index_ = nearest_endpoint_index_;
+                         });
+    }
+  };
+  channels_[nearest_endpoint_index_]->StartCall(kStatusMethod, {}, kSmallRequestPolicy.timeout,
+                                                request_move);
+}
+
 void HedgingClient::CompactHistory() {
   etcdserverpb::CompactionRequest request;
   request.set_revision(std::exchange(next_compaction_revision_, newest_revision_));

@@ -32,6 +32,7 @@ class HedgingClient {
 
   // See StoreClient.
   void LocateLeader();
+  void MoveLeaderToNearestMember();
   void CompactHistory();
 
  private:

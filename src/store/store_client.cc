@@ -181,6 +181,11 @@ void StoreClient::LocateLeader() {
   asio::dispatch(session_->executor, [&client = session_->client] { client.LocateLeader(); });
 }
 
+void StoreClient::MoveLeaderToNearestMember() {
+  asio::dispatch(session_->executor,
+                 [&client = session_->client] { client.MoveLeaderToNearestMember(); });
+}
+
 void StoreClient::CompactHistory() {
   asio::dispatch(session_->executor, [&client = session_->client] { client.CompactHistory(); });
 }

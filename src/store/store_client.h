@@ -80,6 +80,10 @@ class StoreClient {
   // Directs later first attempts to the Raft leader, which saves forwarding them.
   void LocateLeader();
 
+  // Asks the Raft leader, once, to hand over. Writes pause meanwhile, for at most an election
+  // timeout.
+  void MoveLeaderToNearestMember();
+
   // Discards the history before the revision that was current at the previous call. A ReadPrefix
   // that spans two calls fails.
   void CompactHistory();

@@ -240,8 +240,7 @@ void Supervisor::RunMember(const StartPlan& plan) {
   process_options.arguments = BuildArguments(plan);
   process_options.working_directory = options_.data_directory;
   process_options.log_path = options_.data_directory / "etcd.log";
-  // Go's scheduler spins on every idle processor it may use.
-  process_options.environment = {"GOMAXPROCS=4"};
+  process_options.environment = {fmt::format("GOMAXPROCS={}", options_.max_processor_count)};
   std::error_code error;
   if (fs::file_size(process_options.log_path, error) > kMaxLogFileBytes && !error) {
     MoveAside(process_options.log_path, ".1");

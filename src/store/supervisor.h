@@ -29,6 +29,9 @@ struct SupervisorOptions {
   // Private to this user. Gets etcd/, etcd.log and kMemberSocketName.
   std::filesystem::path data_directory;
   std::string etcd_program = "etcd";
+  // Go's scheduler and garbage collector occupy every processor that etcd may use, so more than it
+  // needs lengthen the tail of a commit. See journal/resize-tail.md.
+  uint32_t max_processor_count = 2;
   // The operator vouches that the own directory is current: the first start needs no evidence.
   bool trust_data_directory = false;
   // Updates `sequences` when the put is that of a cell's head. Called on any thread.

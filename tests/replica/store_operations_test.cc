@@ -8,6 +8,7 @@
 
 #include "base/file.h"
 #include "control_fixture.h"
+#include "etcd_probe.h"
 #include "fleet/node_process.h"
 
 namespace capsule {
@@ -147,6 +148,24 @@ TEST_F(StoreOperationsTest, ReplacesAReplicaAtAnotherAddress) {
     Restart({id});
   }
   workload.StopAndVerify();
+}
+
+TEST_F(StoreOperationsTest, TheEtcdLeaderFollowsTheLeaderOfTheOnlyCell) {
+  const Fleet fleet = cluster().GetFleet();
+  for (int round = 0; round < 3; ++round) {
+    uint32_t leader_id = 0;
+    ASSERT_TRUE(WaitUntil([&] {
+      const auto leader = cluster().ResolveTarget("allocator:leader");
+      if (!leader.ok()) return false;
+      leader_id = leader->at(0).id;
+      const auto status = GetEtcdStatus(fleet, leader_id);
+      return status.ok() && status->leader() == status->header().member_id();
+    })) << "round "
+        << round;
+    WaitForEveryMember();
+    InjectFaultInto(FaultKind::kKill, {leader_id});
+    Restart({leader_id});
+  }
 }
 
 TEST_F(StoreOperationsTest, StopsItsEtcdMemberAndExitsOnSigterm) {
