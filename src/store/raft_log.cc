@@ -21,17 +21,6 @@ constexpr uint64_t kMaxRecordBytes = uint64_t{10} << 20;
 // The newest segment may have been started a moment ago.
 constexpr size_t kScannedSegmentCount = 2;
 
-// Oldest first: a name starts with the segment's number in fixed-width hexadecimal.
-std::vector<fs::path> ListSegments(const fs::path& member_directory) {
-  std::vector<fs::path> segments;
-  std::error_code error;
-  for (const auto& entry : fs::directory_iterator(member_directory / "member" / "wal", error)) {
-    if (entry.path().extension() == ".wal") segments.push_back(entry.path());
-  }
-  std::ranges::sort(segments);
-  return segments;
-}
-
 // A frame is a little-endian 64-bit length, of which the low 56 bits count the record's bytes,
 // then the record, padded to a multiple of 8 bytes. Preallocated space is zero.
 bool ReadRecord(std::istream& segment, std::string& buffer, etcdserverpb::WalRecord& record) {
@@ -140,6 +129,17 @@ class LogReplay {
 };
 
 }  // namespace
+
+// A name starts with the segment's number in fixed-width hexadecimal.
+std::vector<fs::path> ListSegments(const fs::path& member_directory) {
+  std::vector<fs::path> segments;
+  std::error_code error;
+  for (const auto& entry : fs::directory_iterator(member_directory / "member" / "wal", error)) {
+    if (entry.path().extension() == ".wal") segments.push_back(entry.path());
+  }
+  std::ranges::sort(segments);
+  return segments;
+}
 
 bool HasRaftLog(const fs::path& member_directory) {
   return !ListSegments(member_directory).empty();

@@ -7,6 +7,7 @@
 #include <filesystem>
 #include <functional>
 #include <string>
+#include <vector>
 
 #include "base/status.h"
 
@@ -22,6 +23,8 @@ struct LogPosition {
 
 using PutVisitor = std::function<void(const std::string& key, const std::string& value)>;
 
+// The files of the log, oldest first.
+std::vector<std::filesystem::path> ListSegments(const std::filesystem::path& member_directory);
 bool HasRaftLog(const std::filesystem::path& member_directory);
 
 // Replays the transactions in the newest two segments as etcd would if it committed the whole log,
