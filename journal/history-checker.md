@@ -157,6 +157,14 @@ orders of two transactions in flight. In 48 seeds the simulator sent 1,500 secon
 Reading the code found two ways to delete the allocations of a live tenant with a deleted tenant's name: a stale read, and a
 stalled copy of the deletion. ed8f9cd fixes both. No scenario deletes a tenant while nodes fail.
 
+## Repeated after the replay in the start proof and the earlier zeroing of a move's source
+
+The same command on 32 cores, with 3.5% steal. No run was repeated.
+
+| Commit | Seed | Scenarios passed | Register operations | Lost epochs | Slowest `lost` notice | Slowest `unreachable` | Slowest failover |
+|---|---|---|---|---|---|---|---|
+| 947da77 | 1011 | 29 of 29 | 4,084,265 | 245 | 1,246 ms | 1,000 ms | 848 ms |
+
 ## Not covered
 
 The load is tens of thousands of capsules a second, because every one is stored. Faults at peak rate and
