@@ -61,7 +61,6 @@ Only the first row was reproduced with processes. `raft_log_test` and `start_pol
 Counting only the heads that transactions compare would need no replay, but the last change before a crash has no
 successor, so two current members would wait for the third.
 
-The scan does not know the head before its first segment, and starts at the first transaction that compares the
-value of a committed one. If both of those failed, which takes two transactions in flight at a takeover or two
-delayed copies just at the start of the segment, the replay stays at that old head. The members then wait for the
-absent one.
+The scan does not know the head before its first segment or after a leader's snapshot. It first started at the first
+transaction that compared the value of a committed one. Two delayed copies at that point, which both failed, then kept the
+replay at an old head through 1,000 valid transactions of a synthetic log. It now follows every chain and reports the longest.

@@ -1,7 +1,6 @@
 #include "store/raft_log.h"
 
 #include <absl/container/flat_hash_map.h>
-#include <absl/container/flat_hash_set.h>
 
 #include <algorithm>
 #include <deque>
@@ -65,12 +64,14 @@ class LogReplay {
     std::string value;
   };
 
+  // A chain starts with a transaction that compares an unknown value, and goes on with each that
+  // compares the chain's last. Delayed copies that failed can form one too, but only a short one.
   struct Guard {
-    // Empty until a comparison is seen to hold.
+    // By its last value, the number of a chain's transactions after the first.
+    absl::flat_hash_map<std::string, size_t> chain_lengths;
+    // Of the longest chain. Empty until a comparison is seen to hold.
     std::string value;
-    // Until then, the values of transactions that compare one from before the scanned segments.
-    // Some may have failed, so a value counts only as the base of a transaction that compares it.
-    absl::flat_hash_set<std::string> candidate_values;
+    size_t max_chain_length = 0;
   };
 
   void AddEntry(const etcdserverpb::RaftEntry& entry) {
@@ -112,12 +113,16 @@ class LogReplay {
 
   void ApplyIfGuardHolds(GuardUpdate& update) {
     Guard& guard = guards_[update.key];
-    if (guard.value == update.expected_value ||
-        guard.candidate_values.contains(update.expected_value)) {
-      guard = {std::move(update.value), {}};
-    } else if (guard.value.empty() && update.log_index <= commit_index_) {
+    const auto chain = guard.chain_lengths.extract(update.expected_value);
+    if (chain || (guard.value.empty() && update.expected_value.empty())) {
+      const size_t length = (chain ? chain.mapped() : 0) + 1;
+      guard.chain_lengths.try_emplace(update.value, length);
+      if (length <= guard.max_chain_length) return;
+      guard.max_chain_length = length;
+      guard.value = std::move(update.value);
+    } else if (update.log_index <= commit_index_) {
       // Only if committed: a deposed Raft leader may log a transaction without its predecessor.
-      guard.candidate_values.insert(std::move(update.value));
+      guard.chain_lengths.try_emplace(std::move(update.value), 0);
     }
   }
 

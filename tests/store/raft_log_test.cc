@@ -110,6 +110,18 @@ TEST_F(RaftLogTest, StartsInTheMiddleAtACommittedValueThatIsCompared) {
   EXPECT_EQ(ScanHead(), "third");
 }
 
+TEST_F(RaftLogTest, LeavesAChainOfDelayedCopiesForALongerOne) {
+  CommitSwap({2, 50}, "first", "second");
+  CommitSwap({2, 51}, "second", "third");
+  CommitSwap({2, 52}, "seventh", "eighth");
+  CommitSwap({2, 53}, "eighth", "ninth");
+  CommitSwap({2, 54}, "ninth", "tenth");
+  EXPECT_EQ(ScanHead(), "tenth");
+  CommitSwap({2, 55}, "eighth", "ninth");
+  CommitSwap({2, 56}, "ninth", "failed campaign");
+  EXPECT_EQ(ScanHead(), "tenth");
+}
+
 TEST_F(RaftLogTest, StartsAgainOnlyAfterASnapshotFromTheLeader) {
   CommitSwap({2, 1}, "", "first");
   AppendSnapshot({2, 1});
