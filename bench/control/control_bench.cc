@@ -29,7 +29,6 @@ struct Options {
   uint32_t observer_count = 0;
   uint32_t fault_count = 0;
   std::string fault_name = "kill";
-  bool spares_etcd_leader = false;
 };
 
 double ToMilliseconds(Duration duration) {
@@ -182,9 +181,7 @@ absl::Status MeasureFailovers(LocalCluster& cluster, ResizeLoad& load, const Opt
   std::vector<double> pauses;
   for (uint32_t index = 0; index < options.fault_count; ++index) {
     CAPSULE_ASSIGN_OR_RETURN(const auto leader, cluster.ResolveTarget("allocator:leader"));
-    const uint32_t other_id = leader[0].id % options.cluster.allocator_count + 1;
-    CAPSULE_RETURN_IF_ERROR(
-        MoveEtcdLeader(cluster.GetFleet(), options.spares_etcd_leader ? other_id : leader[0].id));
+    CAPSULE_RETURN_IF_ERROR(MoveEtcdLeader(cluster.GetFleet(), leader[0].id));
     // The varying delay spreads the faults over the phases of the replicas' timers.
     std::this_thread::sleep_for(milliseconds(300 + index * 37 % 100));
     load.TakeLatencies();
@@ -216,7 +213,7 @@ absl::Status RunBenchmark(const Options& options) {
   client_options.probe_interval = {};
   CAPSULE_ASSIGN_OR_RETURN(const auto client, Client::Connect(client_options));
   // Allocator 1 is the first leader of cell 0.
-  CAPSULE_RETURN_IF_ERROR(MoveEtcdLeader(cluster->GetFleet(), options.spares_etcd_leader ? 2 : 1));
+  CAPSULE_RETURN_IF_ERROR(MoveEtcdLeader(cluster->GetFleet(), 1));
   {
     ResizeLoad load(*client, CreateTenants(*client, options.tenant_count), options.changes_per_s);
     std::vector<std::jthread> observers(options.observer_count);
@@ -249,7 +246,6 @@ int main(int argc, char** argv) {
                  "Clients that watch and keep listing everything");
   app.add_option("--faults", options.fault_count, "How often the leader of cell 0 fails");
   app.add_option("--fault", options.fault_name, "kill, pause, partition, wipe_disk or terminate");
-  app.add_flag("--spare-etcd-leader", options.spares_etcd_leader, "By default it fails too");
   app.add_option("--state-directory", options.cluster.state_directory, "Keeps the logs");
   app.add_option("--allocator-argument", options.cluster.allocator_arguments);
   CLI11_PARSE(app, argc, argv);

@@ -5,6 +5,7 @@
 
 #include <asio/signal_set.hpp>
 #include <asio/use_future.hpp>
+#include <bit>
 
 #include "replica/crash_detector.h"
 #include "replica/standby_connections.h"
@@ -167,13 +168,15 @@ Task<void> Replica::StartCells(std::optional<BackupFile> backup) {
             }));
 }
 
-// Saves a round trip in each commit. One attempt in each term bounds the cost of failed ones.
+// Saves a round trip in each commit. A failed attempt pauses writes, so the time between two
+// doubles within a term.
 Task<void> Replica::ColocateStoreLeader() {
-  for (uint64_t attempted_term = 0;;) {
+  for (uint64_t term = 0, interval_count = 0;;) {
     co_await SleepFor(kStoreLeaderInterval);
     const LeaderHint leader = host_->GetLeader(0);
+    if (std::exchange(term, leader.term) != leader.term) interval_count = 0;
     if (leader.replica_id == options_.id && IsStoreMemberServing() &&
-        std::exchange(attempted_term, leader.term) != leader.term) {
+        std::has_single_bit(++interval_count)) {
       store_->MoveLeaderToNearestMember();
     }
   }

@@ -56,14 +56,24 @@ class StoreFaultTest : public ControlTest {
     InjectFaultInto(FaultKind::kKill, {id % 3 + 1});
   }
 
+  // Repeats the call, because a change of the etcd leader fails it.
+  template <typename Request, typename Response>
+  Response CallThirdMember(rpc::Method<Request, Response> method, const Request& request) {
+    absl::StatusOr<Response> response;
+    EXPECT_TRUE(WaitUntil([&] {
+      response = CallEtcdMember(cluster().GetFleet(), 3, method, request);
+      return response.ok();
+    }));
+    return response.value();
+  }
+
   // Logs a campaign that loses to the leader's next renewal.
   void SendFailingCampaign() {
     const std::string key = allocator::GetHeadKey(0);
     const auto read_head = [&] {
       etcdserverpb::RangeRequest request;
       request.set_key(key);
-      const auto response = CallEtcdMember(cluster().GetFleet(), 3, store::kRangeMethod, request);
-      return response.value().kvs(0).value();
+      return CallThirdMember(store::kRangeMethod, request).kvs(0).value();
     };
     const std::string old_value = read_head();
     ASSERT_TRUE(WaitUntil([&] { return read_head() != old_value; }));
@@ -78,9 +88,7 @@ class StoreFaultTest : public ControlTest {
     etcdserverpb::PutRequest& put = *campaign.add_success()->mutable_request_put();
     put.set_key(key);
     put.set_value(head.SerializeAsString());
-    ASSERT_OK_AND_ASSIGN(const auto response,
-                         CallEtcdMember(cluster().GetFleet(), 3, store::kTxnMethod, campaign));
-    ASSERT_FALSE(response.succeeded());
+    ASSERT_FALSE(CallThirdMember(store::kTxnMethod, campaign).succeeded());
   }
 
   std::optional<ChurnWorkload> workload_;
