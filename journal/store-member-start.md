@@ -64,3 +64,6 @@ successor, so two current members would wait for the third.
 The scan does not know the head before its first segment or after a leader's snapshot. It first started at the first
 transaction that compared the value of a committed one. Two delayed copies at that point, which both failed, then kept the
 replay at an old head through 1,000 valid transactions of a synthetic log. It now follows every chain and reports the longest.
+
+The first version of that kept the length that a value got first. A transaction that overtakes its predecessor gets length 0,
+so its repetition restarted the real chain, and `TwoCurrentMembersResumeWithoutTheThird` found a log of sequence 53 reported as 20.

@@ -115,8 +115,9 @@ class LogReplay {
     Guard& guard = guards_[update.key];
     const auto chain = guard.chain_lengths.extract(update.expected_value);
     if (chain || (guard.value.empty() && update.expected_value.empty())) {
-      const size_t length = (chain ? chain.mapped() : 0) + 1;
-      guard.chain_lengths.try_emplace(update.value, length);
+      // An earlier copy of this transaction may already end a chain.
+      size_t& length = guard.chain_lengths[update.value];
+      length = std::max(length, (chain ? chain.mapped() : 0) + 1);
       if (length <= guard.max_chain_length) return;
       guard.max_chain_length = length;
       guard.value = std::move(update.value);

@@ -91,6 +91,18 @@ TEST_F(RaftLogTest, AppliesATransactionOnlyAfterItsPredecessor) {
   EXPECT_EQ(ScanHead(), "third");
 }
 
+TEST_F(RaftLogTest, ContinuesAfterACommittedTransactionThatOvertookItsPredecessor) {
+  CommitSwap({2, 1}, "", "first");
+  CommitSwap({2, 2}, "second", "third");
+  CommitSwap({2, 3}, "first", "second");
+  CommitSwap({2, 4}, "third", "fourth");
+  EXPECT_EQ(ScanHead(), "second");
+  CommitSwap({2, 5}, "second", "third");
+  CommitSwap({2, 6}, "third", "fourth");
+  CommitSwap({2, 7}, "fourth", "fifth");
+  EXPECT_EQ(ScanHead(), "fifth");
+}
+
 TEST_F(RaftLogTest, SkipsOverwrittenEntries) {
   CommitSwap({2, 1}, "", "first");
   AppendSwap({2, 2}, "first", "second");
