@@ -165,6 +165,21 @@ The same command on 32 cores, with 3.5% steal. No run was repeated.
 |---|---|---|---|---|---|---|---|
 | 947da77 | 1011 | 29 of 29 | 4,084,265 | 245 | 1,246 ms | 1,000 ms | 848 ms |
 
+## Repeated after the longest chain in the start proof
+
+The same command on 32 cores, with 3.0% steal. No run was repeated.
+
+| Commit | Seed | Scenarios passed | Register operations | Lost epochs | Slowest `lost` notice | Slowest `unreachable` | Slowest failover |
+|---|---|---|---|---|---|---|---|
+| 33af8f7 | 1012 | 29 of 29 | 4,072,015 | 252 | 1,238 ms | 999 ms | 890 ms |
+
+Reading the replay at that commit found two defects that no scenario detects. Synthetic logs reproduce both.
+
+| Committed transactions, as compared head → new head | etcd's head | Reported head | Effect |
+|---|---|---|---|
+| none→1, 1→2, 3→4 (early, fails), 2→3, 3→4, 4→5, 5→6, 6→7 | 7 | 4 | The failed attempt resets the chain's length, so two current members wait for the third. Five of 11 scans of this run's logs reported an old head, which the replay of 947da77 did not |
+| At the start of the scan: 11→12 (early, fails), 10→11, 12→13 (early, fails) | 11 | 13 | A log that ends there passes the proof without change 12. The replay of 947da77 has this defect too |
+
 ## Not covered
 
 The load is tens of thousands of capsules a second, because every one is stored. Faults at peak rate and
