@@ -177,7 +177,7 @@ Reading the replay at that commit found two defects that no scenario detects. Sy
 
 | Committed transactions, as compared head → new head | etcd's head | Reported head | Effect |
 |---|---|---|---|
-| none→1, 1→2, 3→4 (early, fails), 2→3, 3→4, 4→5, 5→6, 6→7 | 7 | 4 | The failed attempt resets the chain's length, so two current members wait for the third. Five of 11 scans of this run's logs reported an old head, which the replay of 947da77 did not |
+| none→1, 1→2, 3→4 (early, fails), 2→3, 3→4, 4→5, 5→6, 6→7 | 7 | 4 | The failed attempt resets the chain's length, so two current members wait for the third. Five of 11 scans of this run's logs reported an old head, which the replay of 947da77 did not. Fixed in 6a14594, which this run does not include |
 | At the start of the scan: 11→12 (early, fails), 10→11, 12→13 (early, fails) | 11 | 13 | A log that ends there passes the proof without change 12. The replay of 947da77 has this defect too |
 
 ## Not covered
