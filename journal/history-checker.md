@@ -180,6 +180,26 @@ Reading the replay at that commit found two defects that no scenario detects. Sy
 | none→1, 1→2, 3→4 (early, fails), 2→3, 3→4, 4→5, 5→6, 6→7 | 7 | 4 | The failed attempt resets the chain's length, so two current members wait for the third. Five of 11 scans of this run's logs reported an old head, which the replay of 947da77 did not. Fixed in 6a14594, which this run does not include |
 | At the start of the scan: 11→12 (early, fails), 10→11, 12→13 (early, fails) | 11 | 13 | A log that ends there passes the proof without change 12. The replay of 947da77 has this defect too |
 
+## Repeated after the fix of the chain's length
+
+The same command on 32 cores, with 7.9% steal in the last five minutes. No run was repeated.
+
+| Commit | Seed | Scenarios passed | Register operations | Lost epochs | Slowest `lost` notice | Slowest `unreachable` | Slowest failover |
+|---|---|---|---|---|---|---|---|
+| 6a14594 | 1013 | 29 of 29 | 4,133,328 | 243 | 1,209 ms | 1,000 ms | 891 ms |
+
+A randomized test, which is not in the repository, compared the replay with a plain compare-and-swap model after every
+record. Its logs had about 120 entries, with two transactions in flight, swaps, repetitions, delayed copies, campaigns,
+deposed leaders, overwritten entries, snapshots, and early or late commit indexes.
+
+| Scan | Result |
+|---|---|
+| From the start of the log | The true head in all 6,362,357 scans of 30,316 logs |
+| From the middle, with ten applied transactions, at least one of them marked as committed. Copies arrive singly or in bursts of up to six | The true head in all 6,820,094 scans |
+| The same, with one to nine applied transactions | Sometimes no head (after one), an older head (up to eight), a failed transaction's head (up to seven), or one beyond the true head (up to six). The second defect above thus remains |
+| From the middle, with no applied transaction marked as committed | Usually no head. A failed first campaign, which compares an absent head, or a chain of failed transactions can be reported instead |
+| From the middle, with bursts of copies of any length | A wrong head in 11% of the scans with ten applied transactions: a chain of copies that is longer than the real one is reported |
+
 ## Not covered
 
 The load is tens of thousands of capsules a second, because every one is stored. Faults at peak rate and
