@@ -67,3 +67,9 @@ replay at an old head through 1,000 valid transactions of a synthetic log. It no
 
 The first version of that kept the length that a value got first. A transaction that overtakes its predecessor gets length 0,
 so its repetition restarted the real chain, and `TwoCurrentMembersResumeWithoutTheThird` found a log of sequence 53 reported as 20.
+
+A randomized model then found an unsafe case. If a scan began with a transaction that had overtaken its predecessor, and
+the next one overtook the repetition, the two formed a chain beyond the real head. A chain is now discarded when a later
+transaction writes the value that its first compared. In 10 million scans from the middle of the model's logs none
+was then beyond the real head, and all 4.4 million from the start were exact. The price: a delayed copy of the last
+transaction before the scan discards the real chain too. Unless two more transactions follow, the members wait for the absent one.

@@ -49,8 +49,9 @@ class LogReplay {
 
   LogPosition Finish(const PutVisitor& visit_put) {
     for (GuardUpdate& update : uncommitted_updates_) ApplyIfGuardHolds(update);
-    for (const auto& [key, guard] : guards_) {
-      if (!guard.value.empty()) visit_put(key, guard.value);
+    for (const auto& [key, chains] : guards_) {
+      const auto longest = std::ranges::max_element(chains, {}, &Chain::length);
+      if (longest != chains.end() && longest->length > 0) visit_put(key, longest->last_value);
     }
     return position_;
   }
@@ -66,12 +67,11 @@ class LogReplay {
 
   // A chain starts with a transaction that compares an unknown value, and goes on with each that
   // compares the chain's last. Delayed copies that failed can form one too, but only a short one.
-  struct Guard {
-    // By its last value, the number of a chain's transactions after the first.
-    absl::flat_hash_map<std::string, size_t> chain_lengths;
-    // Of the longest chain. Empty until a comparison is seen to hold.
-    std::string value;
-    size_t max_chain_length = 0;
+  struct Chain {
+    std::string first_expected_value;
+    std::string last_value;
+    // The number of comparisons that are seen to hold.
+    size_t length = 0;
   };
 
   void AddEntry(const etcdserverpb::RaftEntry& entry) {
@@ -112,18 +112,20 @@ class LogReplay {
   }
 
   void ApplyIfGuardHolds(GuardUpdate& update) {
-    Guard& guard = guards_[update.key];
-    const auto chain = guard.chain_lengths.extract(update.expected_value);
-    if (chain || (guard.value.empty() && update.expected_value.empty())) {
-      // An earlier copy of this transaction may already end a chain.
-      size_t& length = guard.chain_lengths[update.value];
-      length = std::max(length, (chain ? chain.mapped() : 0) + 1);
-      if (length <= guard.max_chain_length) return;
-      guard.max_chain_length = length;
-      guard.value = std::move(update.value);
+    const auto [guard, is_first_update] = guards_.try_emplace(update.key);
+    std::vector<Chain>& chains = guard->second;
+    // These began with a transaction that overtook this one, and so failed.
+    std::erase_if(chains,
+                  [&](const Chain& chain) { return chain.first_expected_value == update.value; });
+    const auto chain = std::ranges::find(chains, update.expected_value, &Chain::last_value);
+    if (chain != chains.end()) {
+      chain->last_value = std::move(update.value);
+      ++chain->length;
+    } else if (is_first_update && update.expected_value.empty()) {
+      chains.push_back({"", std::move(update.value), 1});
     } else if (update.log_index <= commit_index_) {
       // Only if committed: a deposed Raft leader may log a transaction without its predecessor.
-      guard.chain_lengths.try_emplace(std::move(update.value), 0);
+      chains.push_back({std::move(update.expected_value), std::move(update.value), 0});
     }
   }
 
@@ -131,7 +133,8 @@ class LogReplay {
   uint64_t commit_index_ = 0;
   // In log order. A later record may still truncate them.
   std::deque<GuardUpdate> uncommitted_updates_;
-  absl::flat_hash_map<std::string, Guard> guards_;
+  // The chains of each guard key, oldest first.
+  absl::flat_hash_map<std::string, std::vector<Chain>> guards_;
 };
 
 }  // namespace

@@ -122,6 +122,16 @@ TEST_F(RaftLogTest, StartsInTheMiddleAtACommittedValueThatIsCompared) {
   EXPECT_EQ(ScanHead(), "third");
 }
 
+TEST_F(RaftLogTest, StartsAtNoTransactionThatOvertookItsPredecessor) {
+  CommitSwap({2, 50}, "second", "third");
+  CommitSwap({2, 51}, "first", "second");
+  CommitSwap({2, 52}, "third", "fourth");
+  EXPECT_EQ(ScanHead(), "");
+  CommitSwap({2, 53}, "second", "third");
+  CommitSwap({2, 54}, "fourth", "fifth");
+  EXPECT_EQ(ScanHead(), "third");
+}
+
 TEST_F(RaftLogTest, LeavesAChainOfDelayedCopiesForALongerOne) {
   CommitSwap({2, 50}, "first", "second");
   CommitSwap({2, 51}, "second", "third");
