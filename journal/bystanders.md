@@ -95,9 +95,20 @@ The length of a round has no clear effect on the median bystander. The worst one
 seconds. Its median is over 5 to 9 windows of 100 ms, and in one window a single long job can move the p99.
 So a deletion, which has the most work and no target for its latency, now stays at 30 us. That was not measured alone.
 
-**The trade is not settled.** At 40 changes/s and at most 0.3% steal, the worst bystander exceeded 200 us in 1 of 8 runs with
-rounds of 120 us, and in 6 of 18 with the credit. Single windows showed steps of 350 to 400 us, about one long round. An
-alternating comparison of nine runs each decided nothing, because steal ranged up to 18%. Repeat it on a calm host.
+At 40 changes/s the worst bystander exceeded 200 us in 1 of 8 runs with rounds of 120 us, and in 6 of 18 with the credit, so
+the long rounds were suspected. An alternating comparison cleared them. It also tried rounds that fill only the short turns of the
+core, up to a total. `aged-churn.toml` for 12 s, medians of five runs with at most 0.1% steal:
+
+| Rounds, us | A resize's job, p99, ms | Median bystander, us | 99th percentile of bystanders | Worst |
+|---|---|---|---|---|
+| **60, and 480 with credit** | 2.1 | 36 | 152 | 211 |
+| Up to 120 | 3.4 | 34 | 154 | 330 |
+| A turn and its round total 250, with at least 15 | 3.8 | 36 | 155 | 242 |
+| 350, with at least 30 | 3.2 | 43 | 141 | 254 |
+| 450, with at least 30 | 3.0 | 38 | 141 | 198 |
+
+Moving packet threads or tenants between cores less often changed nothing either: the worst had 164 to 312 us and 246 to 413 us.
+With half of the traffic it has 65 to 77 us, so the rest comes from a machine with no idle core.
 
 ## Tried and dropped
 

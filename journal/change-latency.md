@@ -150,4 +150,6 @@ for each, because a second would split the merged call.
 
 The first version compared the committed head in both transactions. The check at grant then stopped the next
 leader with "block 510 is granted twice". `LedgerTest` covers each order. A swapped transaction also stays in the
-Raft log, whose sequences prove that a restarted member is current, so its head names the sequence that it follows.
+Raft log, so the [proof that a restarted member is current](store-member-start.md) must not count it.
+
+[resize-tail.md](resize-tail.md) continues this entry, and reverses its verdicts on `GOMAXPROCS=2` and on moving the etcd leader.
