@@ -200,6 +200,17 @@ deposed leaders, overwritten entries, snapshots, and early or late commit indexe
 | From the middle, with no applied transaction marked as committed | Usually no head. A failed first campaign, which compares an absent head, or a chain of failed transactions can be reported instead |
 | From the middle, with bursts of copies of any length | A wrong head in 11% of the scans with ten applied transactions: a chain of copies that is longer than the real one is reported |
 
+## Repeated after the fix of the chain's start
+
+The same command on 32 cores, with 1.6% steal. No run was repeated.
+
+| Commit | Seed | Scenarios passed | Register operations | Lost epochs | Slowest `lost` notice | Slowest `unreachable` | Slowest failover |
+|---|---|---|---|---|---|---|---|
+| de30e68 | 1014 | 29 of 29 | 3,991,783 | 231 | 1,345 ms | 1,000 ms | 833 ms |
+
+Reading the code shows that d1ef348, which this run includes, fixes the head beyond the true one: 10→11 now discards the
+chain that the failed 11→12 began, so 12→13 extends no chain and that log reports no head instead of 13.
+
 ## Not covered
 
 The load is tens of thousands of capsules a second, because every one is stored. Faults at peak rate and
