@@ -108,7 +108,7 @@ core, up to a total. `aged-churn.toml` for 12 s, medians of five runs with at mo
 | 450, with at least 30 | 3.0 | 38 | 141 | 198 |
 
 Moving packet threads or tenants between cores less often changed nothing either: the worst had 164 to 312 us and 246 to 413 us.
-With half of the traffic it has 65 to 77 us, so the rest comes from a machine with no idle core.
+With half of the traffic it has 65 to 77 us, so the rest probably comes from a machine with no idle core.
 
 ## Tried and dropped
 

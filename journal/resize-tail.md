@@ -18,7 +18,7 @@ enough peers. Every node now enlarges its table before it starts a thread.
 | Change | Resize with a move, p99, at under 1% steal |
 |---|---|
 | None | 65 to 80 ms (5 runs) |
-| **The table is enlarged at the start** | 30 to 61 ms (9 runs, with several etcd settings) |
+| **The table is enlarged at the start** | 30 to 64 ms (7 runs, with various other settings) |
 | **The source also zeroes its blocks while the move commits**, not afterwards | 27 and 30 ms (2 runs). By the trace it can save at most 3 to 8 ms |
 
 The stall matters less when moves are few. With all changes of this entry, three alternating pairs of `aged-churn.toml` gave 38 to
