@@ -10,7 +10,6 @@
 #include <thread>
 
 #include "base/file.h"
-#include "base/process.h"
 
 namespace capsule {
 namespace {
@@ -84,8 +83,6 @@ absl::Status NodeProcess::Start() {
   options.new_process_group = true;
   options.network_namespace = options_.network_namespace;
   CAPSULE_RETURN_IF_ERROR(CreatePrivateDirectory(options.log_path.parent_path()));
-  // An allocator has two connections for each switch.
-  ReserveFileDescriptors();
   CAPSULE_ASSIGN_OR_RETURN(process_, ChildProcess::Start(options));
   return absl::OkStatus();
 }
