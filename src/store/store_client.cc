@@ -24,28 +24,6 @@ std::optional<std::string> TakeOnlyValue(RangeResponse& response) {
   return std::move(*response.mutable_kvs(0)->mutable_value());
 }
 
-TxnRequest MakeTxnRequest(const Transaction& transaction) {
-  TxnRequest request;
-  etcdserverpb::Compare& compare = *request.add_compare();
-  compare.set_key(transaction.guard_key);
-  if (transaction.expected_value) {
-    compare.set_target(etcdserverpb::Compare::VALUE);
-    compare.set_value(*transaction.expected_value);
-  } else {
-    compare.set_version(0);
-  }
-  for (const auto& [key, value] : transaction.puts) {
-    etcdserverpb::PutRequest& put = *request.add_success()->mutable_request_put();
-    put.set_key(key);
-    put.set_value(value);
-  }
-  for (const std::string& key : transaction.deletes) {
-    request.add_success()->mutable_request_delete_range()->set_key(key);
-  }
-  request.add_failure()->mutable_request_range()->set_key(transaction.guard_key);
-  return request;
-}
-
 // `written_value` is the guard as the transaction leaves it.
 CommitResult InterpretTxnResponse(TxnResponse& response, const std::string& written_value,
                                   bool was_repeated) {
@@ -76,6 +54,28 @@ void ReadPages(HedgingClient& client, const RangeRequest& request, KeyRange rang
 }
 
 }  // namespace
+
+TxnRequest MakeTxnRequest(const Transaction& transaction) {
+  TxnRequest request;
+  etcdserverpb::Compare& compare = *request.add_compare();
+  compare.set_key(transaction.guard_key);
+  if (transaction.expected_value) {
+    compare.set_target(etcdserverpb::Compare::VALUE);
+    compare.set_value(*transaction.expected_value);
+  } else {
+    compare.set_version(0);
+  }
+  for (const auto& [key, value] : transaction.puts) {
+    etcdserverpb::PutRequest& put = *request.add_success()->mutable_request_put();
+    put.set_key(key);
+    put.set_value(value);
+  }
+  for (const std::string& key : transaction.deletes) {
+    request.add_success()->mutable_request_delete_range()->set_key(key);
+  }
+  request.add_failure()->mutable_request_range()->set_key(transaction.guard_key);
+  return request;
+}
 
 // Used on the thread of its io_context only.
 struct StoreClient::Session {

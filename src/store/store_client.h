@@ -39,6 +39,8 @@ struct Transaction {
   bool is_urgent = false;
 };
 
+etcdserverpb::TxnRequest MakeTxnRequest(const Transaction& transaction);
+
 enum class CommitOutcome {
   // Applied. After a repeated attempt this is inferred from the guard's value, so two writers that
   // put the same value under one guard must be making the same change.

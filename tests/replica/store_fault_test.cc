@@ -4,6 +4,7 @@
 #include "allocator/ledger_format.h"
 #include "control_fixture.h"
 #include "etcd_probe.h"
+#include "store/store_client.h"
 
 namespace capsule {
 namespace {
@@ -80,14 +81,8 @@ class StoreFaultTest : public ControlTest {
     ASSERT_OK_AND_ASSIGN(proto::LedgerHead head, allocator::ParseHead(old_value));
     head.set_term(head.term() + 1);
     head.set_sequence(head.sequence() + 1);
-    etcdserverpb::TxnRequest campaign;
-    etcdserverpb::Compare& compare = *campaign.add_compare();
-    compare.set_key(key);
-    compare.set_target(etcdserverpb::Compare::VALUE);
-    compare.set_value(old_value);
-    etcdserverpb::PutRequest& put = *campaign.add_success()->mutable_request_put();
-    put.set_key(key);
-    put.set_value(head.SerializeAsString());
+    const auto campaign =
+        store::MakeTxnRequest({key, old_value, {{key, head.SerializeAsString()}}, {}});
     ASSERT_FALSE(CallThirdMember(store::kTxnMethod, campaign).succeeded());
   }
 

@@ -2,6 +2,7 @@
 #include "store/raft_log.h"
 
 #include "capsule/etcd.pb.h"
+#include "store/store_client.h"
 #include "support/test_helpers.h"
 
 namespace capsule::store {
@@ -13,12 +14,7 @@ class RaftLogTest : public testing::Test {
  protected:
   void AppendSwap(LogPosition position, const std::string& expected, const std::string& value) {
     etcdserverpb::InternalRaftRequest request;
-    etcdserverpb::Compare& compare = *request.mutable_txn()->add_compare();
-    compare.set_key("head");
-    compare.set_value(expected);
-    etcdserverpb::PutRequest& put = *request.mutable_txn()->add_success()->mutable_request_put();
-    put.set_key("head");
-    put.set_value(value);
+    *request.mutable_txn() = MakeTxnRequest({"head", expected, {{"head", value}}, {}});
     etcdserverpb::RaftEntry entry;
     entry.set_term(position.term);
     entry.set_index(position.index);
