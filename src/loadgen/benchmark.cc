@@ -113,11 +113,6 @@ absl::Status Benchmark::OpenWorkers() {
                                   .max_batch = state_.workload.flood.max_batch};
     if (index < count) {
       options = {index, count, assignment.GetLaneCount(index), options.local_ip};
-      const uint32_t socket_count = state_.workload.phases[0].traffic.client_socket_count;
-      if (index > 0 && GetShare(index, count, socket_count).begin ==
-                           GetShare(index - 1, count, socket_count).begin) {
-        options.sibling = &workers_.back()->GetSockets();
-      }
     }
     CAPSULE_ASSIGN_OR_RETURN(auto sockets, SocketGroup::Open(state_.workload, options));
     workers_.push_back(

@@ -55,10 +55,7 @@ absl::Status SocketGroup::OpenClients(const Workload& workload, const SocketGrou
           .timeout = std::chrono::milliseconds(workload.generator.timeout_ms),
           .max_pending = kMaxPendingPerChannel,
           .local_address = {options.local_ip, 0}};
-      CAPSULE_ASSIGN_OR_RETURN(
-          auto channel, options.sibling != nullptr
-                            ? options.sibling->clients_[clients_.size()]->channel->OpenSibling()
-                            : Channel::Open(channel_options));
+      CAPSULE_ASSIGN_OR_RETURN(auto channel, Channel::Open(channel_options));
       CAPSULE_RETURN_IF_ERROR(
           WatchDescriptor(channel->GetFileDescriptor(), endpoints_.size() + clients_.size()));
       clients_.push_back(std::make_unique<Client>(Client{std::move(channel)}));

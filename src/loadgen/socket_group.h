@@ -17,8 +17,6 @@
 
 namespace capsule::loadgen {
 
-class SocketGroup;
-
 struct SocketGroupOptions {
   uint32_t worker_index = 0;
   uint32_t worker_count = 1;
@@ -30,8 +28,6 @@ struct SocketGroupOptions {
   uint32_t client_socket_count = 0;
   // Overrides the workload's max_batch, when not 0.
   uint32_t max_batch = 0;
-  // The group whose one client socket this one shares, when there are more workers than sockets.
-  const SocketGroup* sibling = nullptr;
 };
 
 // Only the worker's thread uses it, apart from the thread-safe methods of the endpoints.
