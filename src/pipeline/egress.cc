@@ -53,7 +53,7 @@ bool Pipeline::EmitForward(const InFlightGroup& group, size_t lane) {
   const size_t result_count = instruction.immediate;
   const auto [forward, words] = outbox_->AddRecord<wire::ForwardHeader>(
       wire::PackAddress(bounds.endpoints[index]), arguments.size() + result_count,
-      wire::GetPayload(*header));
+      wire::GetPayload(*header), bounds.tenant_id);
   forward.argument_count = arguments.size();
   forward.result_count = result_count;
   forward.client_port = wire::UnpackAddress(client).port;
@@ -75,8 +75,8 @@ void Pipeline::EmitReply(const InFlightGroup& group, size_t lane, ReplyStatus st
   const auto& [header, entry, client] = group.requests[lane];
   const bool has_results = status == ReplyStatus::kOk || status == ReplyStatus::kForwarded;
   const uint32_t result_count = has_results ? capsules.GetLastInstruction(lane).immediate : 0;
-  const auto [reply, words] =
-      outbox_->AddRecord<wire::ReplyHeader>(client, result_count, std::as_bytes(trace));
+  const auto [reply, words] = outbox_->AddRecord<wire::ReplyHeader>(
+      client, result_count, std::as_bytes(trace), bounds.tenant_id);
   reply.flags = header->flags;
   reply.result_count = result_count;
   reply.status = status;

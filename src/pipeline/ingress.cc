@@ -61,6 +61,11 @@ uint64_t CapsuleCounts::* GetCounter(ReplyStatus status) {
 
 }  // namespace
 
+bool Pipeline::HasValidToken(const wire::Target& target) const {
+  const AllocationEntry* entry = allocations_.Find(target.allocation_id);
+  return entry != nullptr && IsAuthentic(target, entry->bounds);
+}
+
 // `flatten` keeps the path of an admitted capsule free of calls.
 [[gnu::flatten]] void Pipeline::Submit(const wire::Datagram& datagram) {
   wire::RecordReader reader(datagram.bytes);
@@ -222,7 +227,8 @@ Pipeline::InFlightGroup& Pipeline::SelectGroup(const ParsedProgram& program,
     reply.version = entry.bounds.version;
   }
   const Word moved_to = wire::PackAddress(entry.bounds.moved_to);
-  outbox_->AddReply(client, reply, {&moved_to, status == ReplyStatus::kMoved ? 1U : 0U});
+  outbox_->AddReply(client, reply, {&moved_to, status == ReplyStatus::kMoved ? 1U : 0U}, {},
+                    entry.bounds.tenant_id);
 }
 
 }  // namespace capsule::pipeline

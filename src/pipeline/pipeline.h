@@ -87,6 +87,7 @@ class Pipeline {
   void Remove(AllocationId allocation_id);
   // Returns null if absent. The pointer is valid until the next Publish or Remove.
   const Bounds* FindBounds(AllocationId allocation_id) const;
+  bool HasValidToken(const wire::Target& target) const;
   // True if a capsule of the allocation is in flight, under any version of its bounds.
   bool HasCapsulesInFlight(AllocationId allocation_id) const;
 

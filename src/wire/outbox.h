@@ -21,9 +21,11 @@ class Outbox {
   explicit Outbox(DatagramSink& sink, size_t destination_count = kDefaultDestinations);
 
   void AddReply(Address destination, const ReplyHeader& header, std::span<const Word> results,
-                std::span<const std::byte> payload = {}) {
+                std::span<const std::byte> payload = {}, uint32_t tenant_id = 0) {
     const size_t record_bytes = GetRecordBytes<ReplyHeader>(results.size(), payload.size());
-    MakeRoom(PackAddress(destination), record_bytes).AppendReply(header, results, payload);
+    SendBuffer& buffer = MakeRoom(PackAddress(destination), record_bytes);
+    buffer.RecordTenant(tenant_id);
+    buffer.AppendReply(header, results, payload);
   }
 
   template <typename Header>
@@ -36,12 +38,13 @@ class Outbox {
   // `destination` is a result of PackAddress.
   template <typename Header>
   UnfilledRecord<Header> AddRecord(Word destination, size_t word_count,
-                                   std::span<const std::byte> payload) {
+                                   std::span<const std::byte> payload, uint32_t tenant_id = 0) {
     const size_t record_bytes = GetRecordBytes<Header>(word_count, payload.size());
     auto [key, buffer] = slots_[GetFirstSlot(destination)];
     if (key != destination || !buffer->HasRoom(record_bytes)) [[unlikely]] {
       buffer = &MakeRoom(destination, record_bytes);
     }
+    buffer->RecordTenant(tenant_id);
     auto* header = buffer->AppendUnfilledRecord<Header>(word_count, payload);
     return {*header, reinterpret_cast<Word*>(header + 1)};
   }

@@ -19,6 +19,8 @@ struct Datagram {
   // The source of a received datagram, or the destination of one to send.
   Address peer;
   std::span<const std::byte> bytes;
+  // When it reached a switch's port: the low bits of the monotonic clock. Only for statistics.
+  uint32_t arrival_time_ns = 0;
 };
 
 // A capsule or a probe.

@@ -106,11 +106,22 @@ class SendBuffer {
   void Prefault(size_t byte_count) { std::memset(storage_.get(), 0, byte_count); }
   void Clear() {
     last_capsule_end_ = nullptr;
+    tenant_id_ = 0;
+    tenant_count_ = 0;
     next_ = datagram_start_ = datagram_end_ = storage_.get();
   }
 
   Address destination() const { return destination_; }
   void set_destination(Address destination) { destination_ = destination; }
+
+  // A switch calls this for each record, with 0 for an unauthenticated sender.
+  void RecordTenant(uint32_t tenant_id) {
+    if (tenant_count_ == 0) tenant_id_ = tenant_id;
+    tenant_count_ |= tenant_id == tenant_id_ ? 1 : 2;
+  }
+  // The first tenant recorded since Clear, or 0.
+  uint32_t tenant_id() const { return tenant_id_; }
+  bool has_several_tenants() const { return tenant_count_ > 1; }
 
   bool empty() const { return bytes().empty(); }
   size_t datagram_count() const { return (datagram_end_ - storage_.get()) / kMaxDatagramBytes; }
@@ -171,6 +182,9 @@ class SendBuffer {
   std::byte* datagram_start_;
   std::byte* datagram_end_;
   Address destination_;
+  uint32_t tenant_id_ = 0;
+  // Any value above 1 means several.
+  uint32_t tenant_count_ = 0;
   std::shared_ptr<std::byte[]> storage_;
   uint32_t capacity_bytes_;
   // The target of the last AppendCapsule, and the end of its record.
