@@ -26,7 +26,8 @@ class BalancerDriver : public Driver {
   BalancerDriver(const DriverOptions& options, LoadBalancer balancer)
       : balancer_(std::move(balancer)),
         model_(options.tracked_key_count, kMinIdleMs),
-        endpoint_socket_count_(options.workload.generator.endpoint_socket_count),
+        endpoint_socket_count_(options.workload.sockets.endpoint_count),
+        client_count_(options.workload.sockets.GetClientCount()),
         tracked_key_count_(options.tracked_key_count),
         tag_(options.tag_prefix),
         random_(options.salt, 0) {
@@ -41,12 +42,17 @@ class BalancerDriver : public Driver {
     has_pool_ = true;
   }
 
-  const void* PrefetchKey(uint32_t key) const override { return Prefetch(model_.GetKeyState(key)); }
+  const void* PrefetchKey(uint32_t key, uint32_t /*client_index*/) const override {
+    return Prefetch(model_.GetKeyState(key));
+  }
 
   bool Submit(Channel& channel, Operation& operation, uint64_t tag,
               const TrafficConfig& traffic) override {
-    if ((++packets_since_change_ >= traffic.pool_change_interval || !has_pool_) && !update_) {
-      StartPoolUpdate(channel);
+    if (operation.client_index == 0) {
+      packets_since_change_ += client_count_;
+      if ((packets_since_change_ >= traffic.pool_change_interval || !has_pool_) && !update_) {
+        StartPoolUpdate(channel);
+      }
     }
     operation.may_fault = !has_pool_;
     operation.expectation =
@@ -71,14 +77,14 @@ class BalancerDriver : public Driver {
   }
 
   void HandleForward(const Forward& forward, uint32_t socket_index, Endpoint& endpoint,
-                     Channel& /*channel*/) override {
+                     Channel* /*origin_channel*/) override {
     if (const std::optional<services::RoutedPacket> packet = LoadBalancer::ParseForward(forward)) {
       const char payload = static_cast<char>(socket_index);
       LoadBalancer::Reply(endpoint, forward.target, *packet, {&payload, 1});
     }
   }
 
-  void HandleOwnCompletion(const Completion& completion, Endpoint& /*endpoint*/,
+  void HandleOwnCompletion(const Completion& completion, Endpoint* /*origin_endpoint*/,
                            Channel& channel) override {
     const std::optional<absl::Status> result = update_->HandleCompletion(completion, channel);
     if (!result) return;
@@ -135,15 +141,17 @@ class BalancerDriver : public Driver {
 
   LoadBalancer balancer_;
   BalancerModel model_;
-  uint64_t packets_since_change_ = 0;
   // Every slot of the pool has been written in this epoch.
-  bool has_pool_ = false;
+  std::atomic<bool> has_pool_ = false;
   bool update_spans_loss_ = false;
   std::unique_ptr<services::PoolUpdate> update_;
   uint32_t endpoint_socket_count_;
+  uint32_t client_count_;
   uint32_t tracked_key_count_;
   uint64_t tag_;
   Random random_;
+  // Estimated by client 0, in a cache line that the other clients do not read.
+  alignas(64) uint64_t packets_since_change_ = 0;
 };
 
 }  // namespace

@@ -75,6 +75,8 @@ class Benchmark {
   }
 
  private:
+  std::optional<int> GetDedicatedCore(size_t worker_index) const;
+  bool ShouldPoll(size_t worker_index) const;
   absl::Status OpenWorkers();
   absl::Status Connect();
   absl::Status CreateTenants();
@@ -86,6 +88,7 @@ class Benchmark {
   void CollectWorkerStats();
   void CheckFleet();
   void CheckMeasurements();
+  void CheckBystanders(const BystanderVerdict& bystanders, const std::string& period);
   void DeleteTenants();
 
   const BenchmarkOptions& options_;
@@ -104,6 +107,20 @@ class Benchmark {
   std::unique_ptr<Client> client_;
 };
 
+std::optional<int> Benchmark::GetDedicatedCore(size_t worker_index) const {
+  if (worker_index < threads_.dedicated_cores.size()) return threads_.dedicated_cores[worker_index];
+  if (worker_index < threads_.worker_count || threads_.flood_cores.empty()) return std::nullopt;
+  return threads_.flood_cores[worker_index - threads_.worker_count];
+}
+
+bool Benchmark::ShouldPoll(size_t worker_index) const {
+  const Workload& workload = state_.workload;
+  if (workload.generator.wait != WaitMode::kAuto) return workload.generator.wait == WaitMode::kPoll;
+  // Polling hundreds of UDP sockets costs a system call for each.
+  const bool has_rings = workload.sockets.transport == Transport::kAuto && environment_.cluster;
+  return GetDedicatedCore(worker_index) && (workload.sockets.AreShared() || has_rings);
+}
+
 absl::Status Benchmark::OpenWorkers() {
   const uint32_t count = threads_.worker_count;
   const SwitchAssignment assignment(state_.switch_count, count);
@@ -114,6 +131,7 @@ absl::Status Benchmark::OpenWorkers() {
     if (index < count) {
       options = {index, count, assignment.GetLaneCount(index), options.local_ip};
     }
+    options.is_polling = ShouldPoll(index);
     CAPSULE_ASSIGN_OR_RETURN(auto sockets, SocketGroup::Open(state_.workload, options));
     workers_.push_back(
         std::make_unique<Worker>(state_, std::move(sockets), kFirstWorkerStream + index));
@@ -203,14 +221,9 @@ std::vector<std::jthread> Benchmark::StartWorkerThreads(std::latch& start_latch)
   const auto prepared_latch = std::make_shared<std::latch>(workers_.size());
   std::vector<std::jthread> threads;
   for (size_t index = 0; index < workers_.size(); ++index) {
-    std::optional<int> core;
-    if (index < threads_.dedicated_cores.size()) core = threads_.dedicated_cores[index];
-    if (index >= threads_.worker_count && !threads_.flood_cores.empty()) {
-      core = threads_.flood_cores[index - threads_.worker_count];
-    }
     threads.emplace_back([=, this, &start_latch](const std::stop_token& token) {
       if (threads_.dedicated_cores.empty()) ConfineThread(0, threads_.switch_cores);
-      workers_[index]->PrepareThread(core);
+      workers_[index]->PrepareThread(GetDedicatedCore(index));
       prepared_latch->count_down();
       start_latch.wait();
       workers_[index]->Run(token);
@@ -296,13 +309,15 @@ void Benchmark::CollectWorkerStats() {
   measurements_.phase_traffic.resize(state_.workload.phases.size());
   if (workers_.size() > threads_.worker_count) measurements_.flood.emplace();
   ChannelCounters counters;
+  ServiceGaps gaps(state_.workload);
   for (size_t index = 0; index < workers_.size(); ++index) {
     const bool is_flood = index >= threads_.worker_count;
-    const std::vector<TrafficStats>& stats = workers_[index]->GetPhaseStats();
+    const std::vector<TrafficStats>& stats = workers_[index]->GetRequests().GetPhaseStats();
     for (size_t phase = 0; phase < stats.size(); ++phase) {
       (is_flood ? *measurements_.flood : measurements_.phase_traffic[phase]).Add(stats[phase]);
     }
     if (is_flood) continue;
+    gaps.Add(workers_[index]->GetRequests().GetServiceGaps().GetMaximaNs());
     measurements_.thread_verified_counts.push_back(workers_[index]->GetVerifiedCount());
     measurements_.generator_busy_ratio += static_cast<double>(workers_[index]->GetBusyNs()) /
                                           state_.GetEndNs() / threads_.worker_count;
@@ -310,7 +325,8 @@ void Benchmark::CollectWorkerStats() {
     counters.batches += workers_[index]->GetSockets().SumCounters().batches;
   }
   measurements_.mean_batch = counters.sent / std::max<double>(counters.batches, 1);
-  measurements_.bystanders = JudgeBystanders(population_->SummarizeBystanders());
+  measurements_.service_gaps_ns = gaps.GetMaximaNs();
+  measurements_.bystanders = population_->CollectBystanders().Judge();
 }
 
 void Benchmark::CheckFleet() {
@@ -359,15 +375,23 @@ void Benchmark::CheckMeasurements() {
     state_.violations.Add(fmt::format("{} capsules of live allocations were rejected",
                                       total[CapsuleResult::kRejected]));
   }
-  const BystanderVerdict& bystanders = measurements_.bystanders;
+  CheckBystanders(measurements_.bystanders.back(), "over the whole run");
+  const std::vector<Phase>& phases = state_.workload.phases;
+  for (size_t index = 0; index < phases.size() && phases.size() > 1; ++index) {
+    CheckBystanders(measurements_.bystanders[index],
+                    fmt::format("in the phase at {} s", phases[index].start_s));
+  }
+}
+
+void Benchmark::CheckBystanders(const BystanderVerdict& bystanders, const std::string& period) {
   if (bystanders.proven_p99_increase_us >= kMaxBystanderIncreaseUs) {
-    state_.violations.Add(fmt::format("P4: churn raised a bystander's p99 by at least {:.0f} us",
-                                      bystanders.proven_p99_increase_us));
+    state_.violations.Add(fmt::format("P4: churn raised a bystander's p99 by at least {:.0f} us {}",
+                                      bystanders.proven_p99_increase_us, period));
   }
   if (bystanders.proven_loss_increase > 0) {
     state_.violations.Add(
-        fmt::format("P4: churn raised a bystander's loss ratio by at least {:.2g}",
-                    bystanders.proven_loss_increase));
+        fmt::format("P4: churn raised a bystander's loss ratio by at least {:.2g} {}",
+                    bystanders.proven_loss_increase, period));
   }
 }
 
@@ -382,6 +406,8 @@ void Benchmark::DeleteTenants() {
 }  // namespace
 
 absl::Status RunBenchmark(const Workload& workload, const BenchmarkOptions& options) {
+  // NOLINTNEXTLINE(concurrency-mt-unsafe): no thread has started yet.
+  if (workload.sockets.transport == Transport::kUdp) setenv("CAPSULE_TRANSPORT", "udp", 1);
   Workload shard_workload = workload;
   shard_workload.seed += uint64_t{options.environment.shard_index} << 32;
   if (!options.environment.running_fleet) {

@@ -27,7 +27,7 @@ struct BenchmarkOptions {
 };
 
 // A run that does not pass has a report too. An error means that the run could not be carried out.
-// With a partition fault, call it before the process starts a thread.
+// Call it before the process starts a thread.
 absl::Status RunBenchmark(const Workload& workload, const BenchmarkOptions& options);
 
 }  // namespace capsule::loadgen

@@ -69,7 +69,8 @@ BystanderSummary BystanderSamples::Summarize(std::string name) const {
   return summary;
 }
 
-BystanderVerdict JudgeBystanders(std::span<const BystanderSummary> summaries) {
+BystanderVerdict JudgeBystanders(std::span<const BystanderSummary> summaries,
+                                 size_t verdict_count) {
   const auto is_comparable = [](const BystanderSummary& summary) {
     return summary.p99_increases_us.size() >= kMinBlocksForMedian;
   };
@@ -86,13 +87,51 @@ BystanderVerdict JudgeBystanders(std::span<const BystanderSummary> summaries) {
     verdict.noise_us = std::max(verdict.noise_us, -increase_us);
     verdict.loss_increase = std::max(verdict.loss_increase, summary.pooled_loss_increase);
     // Bonferroni correction over the summaries and their two tests.
-    const double probability = kFalseAlarmProbability / (2 * verdict.compared_count);
+    const double probability =
+        kFalseAlarmProbability / (2 * verdict_count * verdict.compared_count);
     verdict.proven_p99_increase_us = std::max(
         verdict.proven_p99_increase_us, GetMedianLowerBound(summary.p99_increases_us, probability));
     verdict.proven_loss_increase = std::max(
         verdict.proven_loss_increase, GetMedianLowerBound(summary.loss_increases, probability));
   }
   return verdict;
+}
+
+void BystanderComparison::AddTenant(const std::string& name, uint32_t rack,
+                                    const std::map<size_t, BystanderSamples>& samples) {
+  if (samples.empty()) return;
+  BystanderSamples total;
+  for (const auto& [phase_index, phase_samples] : samples) {
+    total.Add(phase_samples);
+    pools_[phase_index].Select(phases_[phase_index], rack).Add(phase_samples);
+    summaries_[phase_index].push_back(phase_samples.Summarize(name));
+  }
+  summaries_.back().push_back(total.Summarize(name));
+}
+
+void BystanderComparison::AddPools(std::span<const PooledSamples> pools) {
+  for (size_t index = 0; index < pools_.size(); ++index) {
+    pools_[index].changed_rack.Add(pools[index].changed_rack);
+    pools_[index].other_racks.Add(pools[index].other_racks);
+  }
+}
+
+std::vector<BystanderVerdict> BystanderComparison::Judge() const {
+  constexpr const char* kPoolName = "all tenants together";
+  std::vector<std::vector<BystanderSummary>> summaries = summaries_;
+  std::vector<BystanderVerdict> verdicts;
+  BystanderSamples total;
+  for (size_t index = 0; index < pools_.size(); ++index) {
+    BystanderSamples pool = pools_[index].changed_rack;
+    summaries[index].push_back(pool.Summarize("the tenants of the changed rack"));
+    pool.Add(pools_[index].other_racks);
+    summaries[index].push_back(pool.Summarize(kPoolName));
+    verdicts.push_back(JudgeBystanders(summaries[index], pools_.size()));
+    total.Add(pool);
+  }
+  summaries.back().push_back(total.Summarize(kPoolName));
+  verdicts.push_back(JudgeBystanders(summaries.back()));
+  return verdicts;
 }
 
 }  // namespace capsule::loadgen

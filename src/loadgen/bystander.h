@@ -8,6 +8,7 @@
 
 #include <array>
 #include <cstdint>
+#include <map>
 #include <span>
 #include <string>
 #include <vector>
@@ -59,6 +60,17 @@ class BystanderSamples {
   std::array<uint64_t, 2 * kBlockCount> loss_counts_{};
 };
 
+// The samples of many tenants in one phase.
+struct PooledSamples {
+  BystanderSamples& Select(const Phase& phase, uint32_t rack) {
+    return phase.churn.rack == rack ? changed_rack : other_racks;
+  }
+
+  // Of the rack to which the phase confines its changes, if it does.
+  BystanderSamples changed_rack;
+  BystanderSamples other_racks;
+};
+
 struct BystanderVerdict {
   uint32_t compared_count = 0;
   // The summary with the largest median p99 increase, and its figures.
@@ -74,6 +86,31 @@ struct BystanderVerdict {
   double proven_loss_increase = 0;
 };
 
-BystanderVerdict JudgeBystanders(std::span<const BystanderSummary> summaries);
+// The confidence holds for `verdict_count` verdicts together.
+BystanderVerdict JudgeBystanders(std::span<const BystanderSummary> summaries,
+                                 size_t verdict_count = 1);
+
+// Collects the samples of a run, and judges each phase and the whole run.
+class BystanderComparison {
+ public:
+  // `phases` must outlive the comparison.
+  explicit BystanderComparison(std::span<const Phase> phases)
+      : phases_(phases), pools_(phases.size()), summaries_(phases.size() + 1) {}
+
+  // `samples` is by phase index.
+  void AddTenant(const std::string& name, uint32_t rack,
+                 const std::map<size_t, BystanderSamples>& samples);
+  // For the tenants without samples of their own. `pools` has one entry for each phase.
+  void AddPools(std::span<const PooledSamples> pools);
+
+  // One verdict for each phase, and then one for the whole run.
+  std::vector<BystanderVerdict> Judge() const;
+
+ private:
+  std::span<const Phase> phases_;
+  std::vector<PooledSamples> pools_;
+  // In the order of the verdicts.
+  std::vector<std::vector<BystanderSummary>> summaries_;
+};
 
 }  // namespace capsule::loadgen

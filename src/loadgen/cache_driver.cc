@@ -35,7 +35,9 @@ class VersionStore : public services::CacheStore {
     return absl::OkStatus();
   }
 
-  bool TakeCorruptWriteFlag() { return std::exchange(received_corrupt_write_, false); }
+  bool TakeCorruptWriteFlag() {
+    return received_corrupt_write_ && received_corrupt_write_.exchange(false);
+  }
 
  private:
   static std::optional<uint32_t> ParseKey(std::string_view key_bytes) {
@@ -46,14 +48,19 @@ class VersionStore : public services::CacheStore {
   }
 
   CacheModel& model_;
-  bool received_corrupt_write_ = false;
+  std::atomic<bool> received_corrupt_write_ = false;
+};
+
+// In a cache line of its own, because each is written by another thread.
+struct alignas(64) CacheClient {
+  services::Cache cache;
 };
 
 class CacheDriver : public Driver {
  public:
-  CacheDriver(const DriverOptions& options, services::Cache cache)
+  CacheDriver(const DriverOptions& options, std::vector<CacheClient> clients)
       : key_byte_count_(options.workload.tenants.key_bytes),
-        cache_(std::move(cache)),
+        clients_(std::move(clients)),
         model_(options.salt, options.value_bytes, options.tracked_key_count),
         store_(model_) {}
 
@@ -63,8 +70,8 @@ class CacheDriver : public Driver {
     return absl::OkStatus();
   }
 
-  const void* PrefetchKey(uint32_t key) const override {
-    cache_.PrefetchRead(FormatKey(MakeKeyWords(key)));
+  const void* PrefetchKey(uint32_t key, uint32_t client_index) const override {
+    clients_[client_index].cache.PrefetchRead(FormatKey(MakeKeyWords(key)));
     return Prefetch(model_.GetKeyState(key));
   }
 
@@ -72,13 +79,14 @@ class CacheDriver : public Driver {
               const TrafficConfig& /*traffic*/) override {
     const KeyWords words = MakeKeyWords(operation.key);
     const std::string_view key = FormatKey(words);
+    services::Cache& cache = clients_[operation.client_index].cache;
     if (!operation.is_write) {
       operation.version = model_.BeginRead(operation.key);
-      return cache_.SubmitRead(channel, key, tag).ok();
+      return cache.SubmitRead(channel, key, tag).ok();
     }
     operation.version = model_.BeginWrite(operation.key);
     const CacheValue value = model_.MakeValue(operation.key, operation.version);
-    return cache_.SubmitWrite(channel, key, value.GetBytes(), tag).ok();
+    return cache.SubmitWrite(channel, key, value.GetBytes(), tag).ok();
   }
 
   Judgement Check(const Completion& completion, const Operation& operation,
@@ -91,13 +99,13 @@ class CacheDriver : public Driver {
   }
 
   void HandleForward(const Forward& forward, uint32_t /*socket_index*/, Endpoint& endpoint,
-                     Channel& channel) override {
-    origin_->HandleForward(forward, endpoint, channel);
+                     Channel* origin_channel) override {
+    origin_->HandleForward(forward, endpoint, *origin_channel);
   }
 
-  void HandleOwnCompletion(const Completion& completion, Endpoint& endpoint,
+  void HandleOwnCompletion(const Completion& completion, Endpoint* origin_endpoint,
                            Channel& channel) override {
-    origin_->HandleCompletion(completion, endpoint, channel);
+    origin_->HandleCompletion(completion, *origin_endpoint, channel);
   }
 
  private:
@@ -122,7 +130,7 @@ class CacheDriver : public Driver {
   }
 
   uint32_t key_byte_count_;
-  services::Cache cache_;
+  std::vector<CacheClient> clients_;
   CacheModel model_;
   VersionStore store_;
   std::unique_ptr<services::CacheOrigin> origin_;
@@ -131,8 +139,12 @@ class CacheDriver : public Driver {
 }  // namespace
 
 DriverOrError OpenCacheDriver(const DriverOptions& options) {
-  CAPSULE_ASSIGN_OR_RETURN(services::Cache cache, services::Cache::Open(options.allocation));
-  auto driver = std::make_unique<CacheDriver>(options, std::move(cache));
+  std::vector<CacheClient> clients;
+  while (clients.size() < options.workload.sockets.GetClientCount()) {
+    CAPSULE_ASSIGN_OR_RETURN(services::Cache cache, services::Cache::Open(options.allocation));
+    clients.push_back({std::move(cache)});
+  }
+  auto driver = std::make_unique<CacheDriver>(options, std::move(clients));
   CAPSULE_RETURN_IF_ERROR(driver->OpenOrigin(options));
   return driver;
 }

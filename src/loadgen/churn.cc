@@ -168,6 +168,7 @@ void Churn::PerformChange(ScheduledChange& change) {
     (has_move ? stats.resize_with_move : stats.resize_in_place).Record(latency_ns);
   }
   if (outcome.moved) stats.move_pauses.Record(int64_t{outcome.move_pause_us} * 1000);
+  stats.move_count += (outcome.moved ? 1 : 0) + outcome.moved_neighbor_count;
   stats.max_moved_neighbor_count =
       std::max(stats.max_moved_neighbor_count, outcome.moved_neighbor_count);
 }

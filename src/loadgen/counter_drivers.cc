@@ -11,16 +11,22 @@ using services::HeavyHitters;
 
 class HeavyHitterDriver : public Driver {
  public:
-  HeavyHitterDriver(HeavyHitters sketch, uint32_t tracked_key_count)
-      : sketch_(std::move(sketch)), model_(tracked_key_count) {}
+  HeavyHitterDriver(HeavyHitters sketch, const DriverOptions& options)
+      : sketch_(std::move(sketch)),
+        model_(options.tracked_key_count, options.workload.sockets.GetClientCount()) {}
 
-  const void* PrefetchKey(uint32_t key) const override { return Prefetch(model_.GetKeyState(key)); }
+  const void* PrefetchKey(uint32_t key, uint32_t /*client_index*/) const override {
+    model_.PrefetchTotal();
+    return Prefetch(model_.GetKeyState(key));
+  }
 
   bool Submit(Channel& channel, Operation& operation, uint64_t tag,
               const TrafficConfig& /*traffic*/) override {
-    if (!sketch_.SubmitAdd(channel, operation.key, 1, tag)) return false;
-    operation.bounds = model_.BeginAdd(operation.key);
-    return true;
+    // First, because Submit may send the capsule, and another client may then see its effect.
+    operation.bounds = model_.BeginAdd(operation.key, operation.client_index);
+    if (sketch_.SubmitAdd(channel, operation.key, 1, tag)) return true;
+    HandleNotExecuted(operation);
+    return false;
   }
 
   Judgement Check(const Completion& completion, const Operation& operation,
@@ -31,7 +37,9 @@ class HeavyHitterDriver : public Driver {
         model_.CheckAdd(operation.key, operation.bounds, count->estimate, count->total));
   }
 
-  void HandleNotExecuted() override { model_.CancelAdd(); }
+  void HandleNotExecuted(const Operation& operation) override {
+    model_.CancelAdd(operation.client_index);
+  }
   void HandleLoss() override { model_.Reset(); }
 
  private:
@@ -41,17 +49,26 @@ class HeavyHitterDriver : public Driver {
 
 class CustomDriver : public Driver {
  public:
-  CustomDriver(Allocation allocation, const Program& program, CustomCheck check)
-      : allocation_(std::move(allocation)), program_(program), check_(check) {}
+  explicit CustomDriver(const DriverOptions& options)
+      : allocation_(options.allocation),
+        program_(options.workload.custom.program),
+        check_(options.workload.custom.check),
+        model_(options.workload.sockets.GetClientCount()) {}
+
+  const void* PrefetchKey(uint32_t /*key*/, uint32_t /*client_index*/) const override {
+    model_.Prefetch();
+    return &model_;
+  }
 
   bool Submit(Channel& channel, Operation& operation, uint64_t tag,
               const TrafficConfig& /*traffic*/) override {
     const std::array<Word, 2> arguments = {operation.key, operation.is_write ? 1U : 0U};
     const Request request = {.arguments = {arguments.data(), program_.argument_count()},
                              .tag = tag};
-    if (!channel.Submit(allocation_, program_, request)) return false;
-    operation.bounds.min_total = model_.BeginIncrement();
-    return true;
+    operation.bounds.min_total = model_.BeginIncrement(operation.client_index);
+    if (channel.Submit(allocation_, program_, request)) return true;
+    HandleNotExecuted(operation);
+    return false;
   }
 
   Judgement Check(const Completion& completion, const Operation& operation,
@@ -66,8 +83,10 @@ class CustomDriver : public Driver {
     return MakeJudgement(result == operation.key ? nullptr : "result 0 differs from argument 0");
   }
 
-  void HandleNotExecuted() override { model_.CancelIncrement(); }
-  void HandleLoss() override { model_ = {}; }
+  void HandleNotExecuted(const Operation& operation) override {
+    model_.CancelIncrement(operation.client_index);
+  }
+  void HandleLoss() override { model_.Reset(); }
 
  private:
   Allocation allocation_;
@@ -80,12 +99,11 @@ class CustomDriver : public Driver {
 
 DriverOrError OpenHeavyHitterDriver(const DriverOptions& options) {
   CAPSULE_ASSIGN_OR_RETURN(HeavyHitters sketch, HeavyHitters::Open(options.allocation));
-  return std::make_unique<HeavyHitterDriver>(std::move(sketch), options.tracked_key_count);
+  return std::make_unique<HeavyHitterDriver>(std::move(sketch), options);
 }
 
 DriverOrError OpenCustomDriver(const DriverOptions& options) {
-  const CustomProgramConfig& custom = options.workload.custom;
-  return std::make_unique<CustomDriver>(options.allocation, custom.program, custom.check);
+  return std::make_unique<CustomDriver>(options);
 }
 
 }  // namespace capsule::loadgen

@@ -17,7 +17,7 @@
 
 namespace capsule::loadgen {
 
-// Endpoint index i of every allocation is endpoint socket i % endpoint_socket_count of a worker.
+// Endpoint index i of every allocation is endpoint socket i % SocketConfig::endpoint_count.
 inline constexpr uint32_t kBackendCount = 8;
 
 // The fields of a request that belong to its driver.
@@ -27,6 +27,8 @@ struct Operation {
   uint32_t key = 0;
   bool is_write = false;
   bool may_fault = false;
+  // Among the clients of the tenant.
+  uint8_t client_index = 0;
   union {
     uint32_t version;
     SketchModel::Bounds bounds;
@@ -40,6 +42,8 @@ enum class Verdict : uint8_t {
   kCacheHit,
   // Correct, and a cache read that the origin answered.
   kCacheMiss,
+  // Correct, and answered without the switch.
+  kBypassed,
   // The service reported that it did not perform the operation.
   kDeclined,
   kWrong,
@@ -51,14 +55,17 @@ struct Judgement {
   const char* error = nullptr;
 };
 
-// Not thread-safe, but successive calls may come from different threads with different sockets.
+// A call for a capsule holds the lock of one Peer, so calls for different clients and endpoints may
+// be concurrent. HandleLoss, BeginShrink and the end of a shrink hold the lock of every peer.
 class Driver {
  public:
   virtual ~Driver() = default;
 
   // Loads what Submit and Check will read for `key` into the CPU cache. Returns the address of the
   // key's model state. Needs no lock.
-  virtual const void* PrefetchKey(uint32_t /*key*/) const { return this; }
+  virtual const void* PrefetchKey(uint32_t /*key*/, uint32_t /*client_index*/) const {
+    return this;
+  }
   // Returns false when the channel is full.
   virtual bool Submit(Channel& channel, Operation& operation, uint64_t tag,
                       const TrafficConfig& traffic) = 0;
@@ -66,12 +73,14 @@ class Driver {
   virtual Judgement Check(const Completion& completion, const Operation& operation,
                           int64_t now_ns) = 0;
   // For a capsule of the current epoch that is known not to have executed.
-  virtual void HandleNotExecuted() {}
+  virtual void HandleNotExecuted(const Operation& /*operation*/) {}
 
+  // `origin_channel` is null unless the tenant is a cache.
   virtual void HandleForward(const Forward& /*forward*/, uint32_t /*socket_index*/,
-                             Endpoint& /*endpoint*/, Channel& /*channel*/) {}
+                             Endpoint& /*endpoint*/, Channel* /*origin_channel*/) {}
   // For the capsules that the driver sent by itself, whose tags have DriverOptions::tag_prefix.
-  virtual void HandleOwnCompletion(const Completion& /*completion*/, Endpoint& /*endpoint*/,
+  // `origin_endpoint` is null unless the tenant is a cache.
+  virtual void HandleOwnCompletion(const Completion& /*completion*/, Endpoint* /*origin_endpoint*/,
                                    Channel& /*channel*/) {}
 
   // The allocation has a new epoch, with empty contents.
@@ -89,7 +98,7 @@ struct DriverOptions {
   Allocation allocation;
   uint32_t value_bytes;
   uint32_t tracked_key_count;
-  // The low 16 bits are 0.
+  // The low 16 bits are 0. It names the origin of a cache, and otherwise client 0.
   uint64_t tag_prefix;
   // Differs between tenants.
   uint64_t salt;

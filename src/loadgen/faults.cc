@@ -11,8 +11,6 @@ namespace capsule::loadgen {
 namespace {
 
 constexpr uint64_t kRandomStream = 2;
-// After the last fault ends, the fleet is recovering and not in a steady state.
-constexpr int64_t kRecoveryNs = 3'000'000'000;
 // Shows by how much a late notice missed its deadline.
 constexpr int64_t kLateNoticeMarginNs = 500'000'000;
 

@@ -5,7 +5,7 @@
 namespace capsule::loadgen {
 
 void CacheModel::AcknowledgeWrite(uint32_t key, uint32_t version) {
-  if (key < keys_.size()) keys_[key].min_version = std::max(keys_[key].min_version, version);
+  if (key < keys_.size()) keys_[key].min_version.RaiseTo(version);
 }
 
 const char* CacheModel::CheckRead(uint32_t key, uint32_t min_version,
@@ -13,7 +13,7 @@ const char* CacheModel::CheckRead(uint32_t key, uint32_t min_version,
   if (!value) return "a read found no value for a key that exists";
   if (value->size() != value_bytes_) return "a read returned a value of the wrong length";
   const uint32_t version = CacheValue::ReadVersion(*value);
-  if (version > (key < keys_.size() ? keys_[key].sent_version : 0) ||
+  if (version > (key < keys_.size() ? keys_[key].sent_version.load() : 0) ||
       !IsValue(*value, key, version)) {
     return "a read returned a value that was never written to its key";
   }
@@ -23,15 +23,17 @@ const char* CacheModel::CheckRead(uint32_t key, uint32_t min_version,
 }
 
 const char* CounterModel::CheckCount(uint64_t min_count, uint64_t count) {
-  if (count > max_count_) return "a count exceeds the number of capsules sent";
+  uint64_t sent_count = 0;
+  for (const SharedValue<uint64_t>& client_count : sent_counts_) sent_count += client_count.Load();
+  if (count > sent_count) return "a count exceeds the number of capsules sent";
   if (count < min_count) return "a count omits capsules that had been answered";
-  min_count_ = std::max({min_count_, count, ++acknowledged_count_});
+  min_count_.RaiseTo(std::max(count, acknowledged_count_.Add(1)));
   return nullptr;
 }
 
 const char* SketchModel::CheckAdd(uint32_t key, Bounds bounds, uint64_t estimate, uint64_t total) {
   if (const char* error = total_.CheckCount(bounds.min_total, total)) return error;
-  if (key < counts_.size()) ++counts_[key];
+  if (key < counts_.size()) counts_[key].Add(1);
   if (estimate < bounds.min_estimate) return "an estimate is below the count of its key";
   return estimate > total ? "an estimate exceeds the total of all keys" : nullptr;
 }
@@ -39,17 +41,17 @@ const char* SketchModel::CheckAdd(uint32_t key, Bounds bounds, uint64_t estimate
 void BalancerModel::BeginPoolChange(uint8_t pool) {
   ++pool_count_;
   for (uint32_t backend = 0; backend < pool_ends_.size(); ++backend) {
-    if ((pool >> backend & 1) != 0) pool_ends_[backend] = pool_count_;
+    if ((pool >> backend & 1) != 0) pool_ends_[backend].Store(pool_count_);
   }
 }
 
 void BalancerModel::EndShrink(std::span<const uint32_t> evicted_flows) {
-  for (const uint32_t flow : evicted_flows) flows_[flow] = {};
+  for (const uint32_t flow : evicted_flows) flows_[flow].Store({});
   ++shrink_sequence_;
 }
 
 bool BalancerModel::IsInPools(uint32_t backend, uint32_t oldest_pool_index) const {
-  return backend < pool_ends_.size() && pool_ends_[backend] > oldest_pool_index;
+  return backend < pool_ends_.size() && pool_ends_[backend].Load() > oldest_pool_index;
 }
 
 const char* BalancerModel::CheckPacket(uint32_t flow, const Expectation& expectation,
@@ -63,8 +65,9 @@ const char* BalancerModel::CheckPacket(uint32_t flow, const Expectation& expecta
     if (pin != Pin::kExisting) return "a pinned flow lost its row";
   }
   const uint32_t pinned_until_ms = expectation.sent_ms + min_idle_ms_;
-  if (pin != Pin::kNone && flow < flows_.size() && pinned_until_ms > flows_[flow].pinned_until_ms) {
-    flows_[flow] = {pinned_until_ms, static_cast<uint8_t>(backend)};
+  if (pin != Pin::kNone && flow < flows_.size() &&
+      pinned_until_ms > flows_[flow].Load().pinned_until_ms) {
+    flows_[flow].Store({pinned_until_ms, static_cast<uint8_t>(backend)});
   }
   return nullptr;
 }

@@ -1,5 +1,6 @@
 // What each service may answer, derived only from what the generator sent and received. The models
-// use no code of the switch or of the services. None is thread-safe.
+// use no code of the switch or of the services. The clients of a tenant may submit and check
+// concurrently. Reset and the methods for a shrink need exclusive access.
 //
 // A Begin method runs when a capsule is submitted and returns what is known at that time. A Check
 // method takes that value with the answer, and returns null or the description of the error.
@@ -7,6 +8,8 @@
 //
 // Only keys below `tracked_key_count`, the most frequent ones, have state of their own.
 #pragma once
+
+#include <absl/container/inlined_vector.h>
 
 #include <algorithm>
 #include <array>
@@ -19,6 +22,7 @@
 
 #include "loadgen/huge_page_resource.h"
 #include "loadgen/samplers.h"
+#include "loadgen/shared_value.h"
 
 namespace capsule::loadgen {
 
@@ -98,24 +102,26 @@ class CacheModel {
   void AcknowledgeWrite(uint32_t key, uint32_t version);
 
   // Returns the highest version that an acknowledged write or a completed read has shown.
-  uint32_t BeginRead(uint32_t key) const { return key < keys_.size() ? keys_[key].min_version : 0; }
+  uint32_t BeginRead(uint32_t key) const {
+    return key < keys_.size() ? keys_[key].min_version.Load() : 0;
+  }
   const char* CheckRead(uint32_t key, uint32_t min_version, std::optional<std::string_view> value);
 
   // The origin's store, which no check reads. It is here to share the key's cache line.
   uint32_t GetStoredVersion(uint32_t key) const {
-    return key < keys_.size() ? keys_[key].stored_version : 0;
+    return key < keys_.size() ? keys_[key].stored_version.Load() : 0;
   }
   void StoreVersion(uint32_t key, uint32_t version) {
-    if (key < keys_.size()) keys_[key].stored_version = std::max(GetStoredVersion(key), version);
+    if (key < keys_.size()) keys_[key].stored_version.RaiseTo(version);
   }
 
   const void* GetKeyState(uint32_t key) const { return GetPrefetchAddress(keys_, key); }
 
  private:
   struct alignas(16) KeyState {
-    uint32_t min_version = 0;
-    uint32_t sent_version = 0;
-    uint32_t stored_version = 0;
+    SharedValue<uint32_t> min_version;
+    std::atomic<uint32_t> sent_version = 0;
+    SharedValue<uint32_t> stored_version;
   };
 
   uint64_t tenant_salt_;
@@ -124,21 +130,28 @@ class CacheModel {
 };
 
 // A counter that each capsule increments exactly once and returns.
-class CounterModel {
+class alignas(64) CounterModel {
  public:
+  explicit CounterModel(uint32_t client_count = 1) : sent_counts_(client_count) {}
+
   // Returns the lowest valid answer.
-  uint64_t BeginIncrement() {
-    ++max_count_;
-    return min_count_ + 1;
+  uint64_t BeginIncrement(uint32_t client_index = 0) {
+    sent_counts_[client_index].Add(1);
+    return min_count_.Load() + 1;
   }
   // For a capsule that is known not to have executed.
-  void CancelIncrement() { --max_count_; }
+  void CancelIncrement(uint32_t client_index = 0) { sent_counts_[client_index].Add(-1); }
   const char* CheckCount(uint64_t min_count, uint64_t count);
+  // For a new epoch.
+  void Reset() { *this = CounterModel(sent_counts_.size()); }
+  // Every client writes the model, so it is usually in the cache of another core.
+  void Prefetch() const { __builtin_prefetch(this, 1); }
 
  private:
-  uint64_t acknowledged_count_ = 0;
-  uint64_t min_count_ = 0;
-  uint64_t max_count_ = 0;
+  SharedValue<uint64_t> acknowledged_count_;
+  SharedValue<uint64_t> min_count_;
+  // By client. Four fit the cache line.
+  absl::InlinedVector<SharedValue<uint64_t>, 4> sent_counts_;
 };
 
 // A count-min sketch with an exact total.
@@ -149,25 +162,27 @@ class SketchModel {
     uint64_t min_estimate;
   };
 
-  explicit SketchModel(uint32_t tracked_key_count)
-      : counts_(tracked_key_count, HugePageResource::Get()) {}
+  explicit SketchModel(uint32_t tracked_key_count, uint32_t client_count = 1)
+      : total_(client_count), counts_(tracked_key_count, HugePageResource::Get()) {}
 
-  Bounds BeginAdd(uint32_t key) {
-    return {total_.BeginIncrement(), (key < counts_.size() ? counts_[key] : 0) + 1};
+  Bounds BeginAdd(uint32_t key, uint32_t client_index = 0) {
+    return {total_.BeginIncrement(client_index),
+            (key < counts_.size() ? counts_[key].Load() : 0) + 1};
   }
-  void CancelAdd() { total_.CancelIncrement(); }
+  void CancelAdd(uint32_t client_index = 0) { total_.CancelIncrement(client_index); }
   const char* CheckAdd(uint32_t key, Bounds bounds, uint64_t estimate, uint64_t total);
   // For a new epoch.
   void Reset() {
-    total_ = {};
-    std::ranges::fill(counts_, 0);
+    total_.Reset();
+    std::ranges::fill(counts_, SharedValue<uint64_t>());
   }
 
+  void PrefetchTotal() const { total_.Prefetch(); }
   const void* GetKeyState(uint32_t key) const { return GetPrefetchAddress(counts_, key); }
 
  private:
   CounterModel total_;
-  std::pmr::vector<uint64_t> counts_;
+  std::pmr::vector<SharedValue<uint64_t>> counts_;
 };
 
 // Flow affinity and pool membership, for up to 8 backends. A pool is a mask of backends.
@@ -190,9 +205,10 @@ class BalancerModel {
   BalancerModel(uint32_t tracked_key_count, uint32_t min_idle_ms)
       : min_idle_ms_(min_idle_ms), flows_(tracked_key_count, HugePageResource::Get()) {}
 
+  // One client makes all pool changes.
   void BeginPoolChange(uint8_t pool);
   // The latest change is complete.
-  void EndPoolChange() { oldest_pool_index_ = pool_count_ - 1; }
+  void EndPoolChange() { oldest_pool_index_.Store(pool_count_ - 1); }
 
   // Affinity is not checked for packets that overlap a shrink. Afterwards it is checked for every
   // flow that the shrink did not report.
@@ -200,13 +216,14 @@ class BalancerModel {
   void EndShrink(std::span<const uint32_t> evicted_flows);
 
   Expectation BeginPacket(uint32_t flow, uint32_t now_ms) const {
-    const FlowState state = flow < flows_.size() ? flows_[flow] : FlowState{};
-    return {state.pinned_until_ms, now_ms, oldest_pool_index_, shrink_sequence_, state.backend};
+    const FlowState state = flow < flows_.size() ? flows_[flow].Load() : FlowState{};
+    return {state.pinned_until_ms, now_ms, oldest_pool_index_.Load(), shrink_sequence_,
+            state.backend};
   }
   const char* CheckPacket(uint32_t flow, const Expectation& expectation, uint32_t backend, Pin pin,
                           uint32_t now_ms);
   // For a new epoch.
-  void Reset() { std::ranges::fill(flows_, FlowState{}); }
+  void Reset() { std::ranges::fill(flows_, SharedValue<FlowState>()); }
 
   const void* GetKeyState(uint32_t flow) const { return GetPrefetchAddress(flows_, flow); }
 
@@ -219,13 +236,13 @@ class BalancerModel {
   bool IsInPools(uint32_t backend, uint32_t oldest_pool_index) const;
 
   uint32_t min_idle_ms_;
-  uint32_t oldest_pool_index_ = 0;
+  SharedValue<uint32_t> oldest_pool_index_;
   // Odd during a shrink.
   uint16_t shrink_sequence_ = 0;
   uint32_t pool_count_ = 0;
-  std::pmr::vector<FlowState> flows_;
+  std::pmr::vector<SharedValue<FlowState>> flows_;
   // For each backend, 1 plus the index of the last pool that has it, or 0.
-  std::array<uint32_t, 8> pool_ends_{};
+  std::array<SharedValue<uint32_t>, 8> pool_ends_;
 };
 
 }  // namespace capsule::loadgen

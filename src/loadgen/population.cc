@@ -50,12 +50,16 @@ Population::Population(RunState& state, const FleetShare& share, std::span<Worke
       notices_(notices),
       tenants_by_rank_(state.tenant_count),
       assignment_(share.switches.size(), workers.size()),
-      worker_tenants_(workers.size()) {
+      worker_tenants_(workers.size()),
+      bystanders_(state.workload.phases) {
   for (uint32_t index = 0; index < share.switches.size(); ++index) {
     switch_indexes_[share.switches[index].id] = index;
   }
-  for (uint32_t rank = 0; rank < state.tenant_count; ++rank) {
-    initial_weight_ += GetZipfWeight(rank, state.workload.phases.front().traffic.tenant_zipf);
+  for (const Phase& phase : state.workload.phases) {
+    double& weight = initial_weights_.emplace_back();
+    for (uint32_t rank = 0; rank < state.tenant_count; ++rank) {
+      weight += GetZipfWeight(rank, phase.traffic.tenant_zipf);
+    }
   }
 }
 
@@ -64,10 +68,10 @@ double Population::GetWeight(const Tenant& tenant) const {
   return GetZipfWeight(tenant.rank, phase.traffic.tenant_zipf);
 }
 
-double Population::GetExpectedRate(uint32_t rank) const {
-  const Phase& phase = state_.workload.phases.front();
+double Population::GetExpectedRate(uint32_t rank, size_t phase_index) const {
+  const Phase& phase = state_.workload.phases[phase_index];
   return state_.GetTotalRate(phase) * GetZipfWeight(rank, phase.traffic.tenant_zipf) /
-         initial_weight_;
+         initial_weights_[phase_index];
 }
 
 void Population::HandleNotice(const Notice& notice) {
@@ -77,10 +81,10 @@ void Population::HandleNotice(const Notice& notice) {
   const auto entry = tenants_by_allocation_.find(notice.allocation_id);
   if (entry == tenants_by_allocation_.end()) return;
   Tenant& tenant = *entry->second;
-  const std::lock_guard tenant_lock(tenant.lock);
-  if (notice.epoch <= tenant.epoch) return;
-  if (tenant.driver) tenant.driver->HandleLoss();
-  tenant.epoch = notice.epoch;
+  const std::lock_guard tenant_lock(tenant);
+  if (notice.epoch <= tenant.peers[0].epoch) return;
+  if (Driver* driver = tenant.peers[0].driver) driver->HandleLoss();
+  for (Peer& peer : tenant.peers) peer.epoch = notice.epoch;
   tenant.allocation.AdoptEpoch(notice.epoch);
 }
 
@@ -101,7 +105,7 @@ absl::Status Population::RegisterTenantName(const std::string& name, uint32_t ma
 absl::StatusOr<Tenant*> Population::CreateTenant(const std::string& name,
                                                  uint32_t max_packets_per_s,
                                                  const AllocationSpec& spec,
-                                                 const TenantShape& shape) {
+                                                 const TenantShape& shape, size_t peer_count) {
   CAPSULE_RETURN_IF_ERROR(RegisterTenantName(name, max_packets_per_s));
   CAPSULE_ASSIGN_OR_RETURN(const Allocation allocation,
                            client_.CreateAllocation(spec, {.tenant = name}));
@@ -111,7 +115,14 @@ absl::StatusOr<Tenant*> Population::CreateTenant(const std::string& name,
   const AllocationInfo info = allocation.GetInfo();
   allocation.AdoptEpoch(info.epoch);
   Tenant& tenant = tenants_.emplace_back();
-  tenant.epoch = info.epoch;
+  tenant.peers = std::vector<Peer>(peer_count);
+  for (Peer& peer : tenant.peers) {
+    peer.epoch = info.epoch;
+    peer.samples.resize(state_.workload.phases.size());
+    peer.rack.Store(info.rack);
+    peer.is_cache = shape.service == ServiceKind::kCache;
+    peer.tenant = &tenant;
+  }
   tenant.allocation_id = info.id;
   tenant.allocation = allocation;
   tenant.shape = shape;
@@ -127,51 +138,69 @@ absl::StatusOr<Tenant*> Population::CreateTenant(const std::string& name,
 absl::Status Population::OpenDriver(Tenant& tenant) {
   constexpr std::array kOpenFunctions = {OpenCacheDriver, OpenBalancerDriver, OpenHeavyHitterDriver,
                                          OpenCustomDriver};
+  const Peer& sender = tenant.peers[0].is_cache ? tenant.peers.back() : tenant.peers.front();
   const uint32_t epoch = tenant.allocation.GetEpoch();
   CAPSULE_ASSIGN_OR_RETURN(
-      std::unique_ptr<Driver> driver,
+      tenant.driver,
       kOpenFunctions[static_cast<size_t>(tenant.shape.service)](
           {state_.workload, tenant.allocation, tenant.shape.value_bytes, state_.tracked_key_count,
-           MakeTagPrefix(tenant), MixBits(MixBits(state_.workload.seed) + tenant.allocation_id)}));
-  const std::lock_guard tenant_lock(tenant.lock);
-  if (tenant.epoch != epoch) driver->HandleLoss();
-  tenant.driver = std::move(driver);
+           MakeTagPrefix(sender), MixBits(MixBits(state_.workload.seed) + tenant.allocation_id)}));
+  const std::lock_guard tenant_lock(tenant);
+  if (tenant.peers[0].epoch != epoch) tenant.driver->HandleLoss();
+  for (Peer& peer : tenant.peers) peer.driver = tenant.driver.get();
   return absl::OkStatus();
 }
 
 absl::Status Population::AddTenant(uint32_t rank, const TenantShape& shape,
                                    const std::vector<TableSpec>& tables,
                                    std::optional<uint32_t> rack) {
-  const double rate = GetExpectedRate(rank);
+  const double rate = GetExpectedRate(rank, 0);
   const AllocationSpec spec = {
       .name = kServiceNames[static_cast<size_t>(shape.service)],
       .tables = tables,
       .allowed_racks = rack ? std::vector{*rack} : share_.allowed_racks,
       .expected_packets_per_s = static_cast<uint32_t>(std::min(rate, 1e9))};
   const absl::StatusOr<Tenant*> created =
-      CreateTenant(share_.tenant_prefix + std::to_string(rank), kRateLimit, spec, shape);
+      CreateTenant(share_.tenant_prefix + std::to_string(rank), kRateLimit, spec, shape,
+                   CountPeers(shape.service));
   if (!created.ok()) {
     const std::lock_guard lock(mutex_);
     vacant_ranks_.insert(rank);
     return created.status();
   }
   Tenant& tenant = **created;
-  if (rate * state_.workload.duration_s >= 2 * kBlockCount * kMinSamplesForP99) {
-    tenant.samples = std::make_unique<BystanderSamples>();
-  }
+  AllocateSamples(tenant, rank);
   absl::Status status = StartTenant(tenant, rank);
   if (!status.ok()) RemoveTenant(tenant).IgnoreError();
   return status;
+}
+
+void Population::AllocateSamples(Tenant& tenant, uint32_t rank) const {
+  const std::vector<Phase>& phases = state_.workload.phases;
+  double capsule_count = 0;
+  for (size_t index = 0; index < phases.size(); ++index) {
+    capsule_count += GetExpectedRate(rank, index) * (phases[index].end_s - phases[index].start_s);
+  }
+  if (capsule_count < 2 * kBlockCount * kMinSamplesForP99) return;
+  for (size_t index = 0; index < phases.size(); ++index) {
+    if (!phases[index].ComparesBystanders()) continue;
+    for (Peer& peer : GetClients(tenant))
+      peer.samples[index] = std::make_unique<BystanderSamples>();
+  }
 }
 
 absl::Status Population::StartTenant(Tenant& tenant, uint32_t rank) {
   std::unique_lock lock(mutex_);
   tenant.rank = rank;
   const SwitchId switch_id = tenant.switch_id;
-  tenant.worker_index = ChooseWorker(tenant);
-  AcceptForwards(tenant);
+  const bool shares_sockets = state_.workload.sockets.AreShared();
+  if (shares_sockets) {
+    tenant.peers[0].worker_index = ChooseWorker(tenant);
+    AcceptForwards(tenant);
+  }
   lock.unlock();
-  // The worker, and so the endpoints, depend on where the allocator has placed the allocation.
+  if (!shares_sockets) CAPSULE_RETURN_IF_ERROR(OpenOwnSockets(tenant));
+  // Shared endpoints depend on where the allocator has placed the allocation.
   if (const std::vector<std::string> endpoints = ListEndpoints(tenant); !endpoints.empty()) {
     CAPSULE_RETURN_IF_ERROR(
         client_.UpdateAllocation(tenant.allocation_id, {.endpoints = endpoints}).status());
@@ -179,8 +208,9 @@ absl::Status Population::StartTenant(Tenant& tenant, uint32_t rank) {
   CAPSULE_RETURN_IF_ERROR(OpenDriver(tenant));
   lock.lock();
   tenants_by_rank_[rank] = &tenant;
-  AddToWorker(tenant);
-  if (tenant.switch_id != switch_id) FollowMove(tenant);
+  if (!shares_sockets) SpreadPeers(tenant);
+  AddToWorkers(tenant);
+  if (shares_sockets && tenant.switch_id != switch_id) FollowMove(tenant);
   return absl::OkStatus();
 }
 
@@ -191,12 +221,13 @@ absl::Status Population::AddFloodingTenant(Worker& worker, const std::vector<Tab
                                .allowed_racks = share_.allowed_racks,
                                .expected_packets_per_s = flood.rate_limit / flood.thread_count};
   CAPSULE_ASSIGN_OR_RETURN(Tenant* const tenant, CreateTenant(share_.tenant_prefix + "flood",
-                                                              flood.rate_limit, spec, {}));
+                                                              flood.rate_limit, spec, {}, 1));
   CAPSULE_RETURN_IF_ERROR(OpenDriver(*tenant));
-  worker.SetTenantSet(
-      std::make_shared<TenantSet>(TenantSet{.entries = {{tenant, tenant->driver.get()}},
-                                            .sampler = WeightedSampler(std::array{1.0}),
-                                            .fixed_rate = flood.rate / flood.thread_count}));
+  worker.SetTenantSet(std::make_shared<TenantSet>(
+      TenantSet{.entries = {{tenant->peers.data(), tenant->driver.get()}},
+                .weights = {1.0},
+                .sampler = WeightedSampler(std::array{1.0}),
+                .fixed_rate = flood.rate / flood.thread_count}));
   return absl::OkStatus();
 }
 
@@ -227,8 +258,7 @@ Tenant* Population::ReserveTenant(double zipf_exponent, std::optional<uint32_t> 
       if (entry == switch_indexes_.end() || share_.switches[entry->second].rack != *rack) continue;
     }
     tenant->is_reserved = true;
-    const std::lock_guard tenant_lock(tenant->lock);
-    tenant->is_changing = true;
+    for (Peer& peer : tenant->peers) peer.is_changing.Store(true);
     return tenant;
   }
   return nullptr;
@@ -236,51 +266,29 @@ Tenant* Population::ReserveTenant(double zipf_exponent, std::optional<uint32_t> 
 
 void Population::EndReservation(Tenant& tenant) {
   tenant.is_reserved = false;
-  const std::lock_guard tenant_lock(tenant.lock);
-  tenant.is_changing = false;
+  for (Peer& peer : tenant.peers) peer.is_changing.Store(false);
 }
 
 void Population::RetireSamples(Tenant& tenant) {
-  std::unique_ptr<BystanderSamples> samples;
-  {
-    const std::lock_guard tenant_lock(tenant.lock);
-    samples = std::move(tenant.samples);
-  }
-  if (!samples) return;
-  all_bystanders_.Add(*samples);
-  bystander_summaries_.push_back(samples->Summarize(fmt::format(
-      "{} of rank {}", kServiceNames[static_cast<size_t>(tenant.shape.service)], tenant.rank)));
-}
-
-void Population::StopTenant(Tenant& tenant) {
-  constexpr std::chrono::milliseconds kPollInterval{1};
-  std::unique_lock lock(mutex_);
-  if (std::exchange(tenants_by_rank_[tenant.rank], nullptr) != nullptr) RemoveFromWorker(tenant);
-  vacant_ranks_.insert(tenant.rank);
-  std::vector<uint64_t> versions(worker_tenants_.size());
-  std::ranges::transform(worker_tenants_, versions.begin(), &WorkerTenants::version);
-  lock.unlock();
-
-  // Workers run until the churn has ended, and each capsule completes within its timeout.
-  for (size_t index = 0; index < workers_.size(); ++index) {
-    while (workers_[index]->GetTenantSetVersion() < versions[index]) {
-      std::this_thread::sleep_for(kPollInterval);
+  std::map<size_t, BystanderSamples> samples;
+  // No worker reads the samples of a peer without pending requests.
+  for (Peer& peer : tenant.peers) {
+    for (size_t index = 0; index < peer.samples.size(); ++index) {
+      if (peer.samples[index]) samples[index].Add(*peer.samples[index]);
     }
+    peer.samples.clear();
   }
-  std::unique_ptr<Driver> driver;
-  for (;; std::this_thread::sleep_for(kPollInterval)) {
-    const std::lock_guard tenant_lock(tenant.lock);
-    if (tenant.pending_count > 0) continue;
-    driver = std::move(tenant.driver);
-    return;
-  }
+  bystanders_.AddTenant(
+      fmt::format("{} of rank {}", kServiceNames[static_cast<size_t>(tenant.shape.service)],
+                  tenant.rank),
+      tenant.peers[0].rack.Load(), samples);
 }
 
 absl::Status Population::RemoveTenant(Tenant& tenant) {
   StopTenant(tenant);
   for (const Worker* worker : workers_) {
-    for (const auto& endpoint : worker->GetSockets().GetEndpoints()) {
-      endpoint->Remove(tenant.allocation_id);
+    for (const EndpointSocket& socket : worker->GetSockets().GetSharedEndpoints()) {
+      socket.endpoint->Remove(tenant.allocation_id);
     }
   }
   notices_.RecordLeave(tenant.allocation_id, state_.GetNowNs());
@@ -310,7 +318,7 @@ absl::StatusOr<AllocationChange> Population::ResizeTenant(Tenant& tenant, const 
   // After an unknown outcome any size may be a shrink.
   const bool is_shrink = shape.size < tenant.shape.size || tenant.tables.empty();
   if (is_shrink) {
-    const std::lock_guard tenant_lock(tenant.lock);
+    const std::lock_guard tenant_lock(tenant);
     tenant.driver->BeginShrink();
   }
   absl::StatusOr<AllocationChange> change =
@@ -318,7 +326,7 @@ absl::StatusOr<AllocationChange> Population::ResizeTenant(Tenant& tenant, const 
   acknowledged_ns = state_.GetNowNs();
   if (is_shrink) {
     const std::function<void()> end_shrink = tenant.driver->PrepareEndOfShrink(change);
-    const std::lock_guard tenant_lock(tenant.lock);
+    const std::lock_guard tenant_lock(tenant);
     end_shrink();
   }
   const std::lock_guard lock(mutex_);
@@ -372,12 +380,12 @@ absl::Status Population::DeleteTenants() {
   });
 }
 
-std::vector<BystanderSummary> Population::SummarizeBystanders() {
+const BystanderComparison& Population::CollectBystanders() {
   const std::lock_guard lock(mutex_);
   for (Tenant& tenant : tenants_) RetireSamples(tenant);
-  for (const Worker* worker : workers_) all_bystanders_.Add(worker->GetBystanderSamples());
-  bystander_summaries_.push_back(all_bystanders_.Summarize("all tenants together"));
-  return std::move(bystander_summaries_);
+  for (const Worker* worker : workers_)
+    bystanders_.AddPools(worker->GetRequests().GetBystanderSamples());
+  return bystanders_;
 }
 
 }  // namespace capsule::loadgen

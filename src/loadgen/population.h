@@ -1,5 +1,5 @@
-// The tenants of a run: creates, changes and deletes their allocations, and keeps each tenant with
-// the worker of its switch so that batches stay full. Thread-safe.
+// The tenants of a run: creates, changes and deletes their allocations, and assigns their peers
+// to the workers. Thread-safe.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
@@ -84,8 +84,8 @@ class Population {
   std::map<AllocationId, std::vector<TableSpec>> ListExpectedAllocations() const;
   // Deletes every allocation and tenant from the fleet. Stops at the first error.
   absl::Status DeleteTenants();
-  // One summary for each tenant with samples, and one for all. Requires that the workers stopped.
-  std::vector<BystanderSummary> SummarizeBystanders();
+  // Requires that the workers have stopped.
+  const BystanderComparison& CollectBystanders();
 
  private:
   struct WorkerTenants {
@@ -96,13 +96,23 @@ class Population {
     // One for each entry: into share_.switches, or its size for another switch.
     std::vector<uint32_t> switch_indexes;
     double weight = 0;
+    // Of the peers with sockets of their own, the servers included.
+    double load = 0;
   };
 
   double GetWeight(const Tenant& tenant) const;
-  double GetExpectedRate(uint32_t rank) const;
+  double GetExpectedRate(uint32_t rank, size_t phase_index) const;
   absl::Status RegisterTenantName(const std::string& name, uint32_t max_packets_per_s);
   absl::StatusOr<Tenant*> CreateTenant(const std::string& name, uint32_t max_packets_per_s,
-                                       const AllocationSpec& spec, const TenantShape& shape);
+                                       const AllocationSpec& spec, const TenantShape& shape,
+                                       size_t peer_count);
+  void AllocateSamples(Tenant& tenant, uint32_t rank) const;
+  size_t CountPeers(ServiceKind service) const;
+  std::span<Peer> GetClients(Tenant& tenant) const;
+  absl::Status OpenOwnSockets(Tenant& tenant) const;
+  void DetachPeers(Tenant& tenant);
+  // Releases `lock` of mutex_, and waits until every worker has its latest tenant set.
+  void WaitForWorkers(std::unique_lock<std::mutex> lock);
   absl::Status OpenDriver(Tenant& tenant);
   std::vector<std::string> ListEndpoints(const Tenant& tenant) const;
   // Takes the tenant off its tenant set, and waits until no worker uses it.
@@ -112,11 +122,13 @@ class Population {
   // These require mutex_.
   // The least loaded worker of the tenant's switch. Sets the tenant's lane.
   uint32_t ChooseWorker(Tenant& tenant);
+  // Attaches peers with sockets of their own to different workers, the least loaded first.
+  void SpreadPeers(Tenant& tenant);
   void AcceptForwards(Tenant& tenant);
   void FollowMove(Tenant& tenant);
   void EndReservation(Tenant& tenant);
-  void AddToWorker(Tenant& tenant);
-  void RemoveFromWorker(Tenant& tenant);
+  void AddToWorkers(Tenant& tenant);
+  void RemoveFromWorkers(Tenant& tenant);
   void PublishTenantSet(uint32_t worker_index);
   void RetireSamples(Tenant& tenant);
 
@@ -127,7 +139,8 @@ class Population {
   NoticeChecker& notices_;
   // Into share_.switches.
   absl::flat_hash_map<SwitchId, uint32_t> switch_indexes_;
-  double initial_weight_ = 0;
+  // By phase, of the first tenants.
+  std::vector<double> initial_weights_;
   std::atomic<uint32_t> pending_update_count_ = 0;
 
   mutable std::mutex mutex_;
@@ -143,8 +156,7 @@ class Population {
   std::set<std::string> registered_names_;
   std::vector<WorkerTenants> worker_tenants_;
   uint64_t word_count_ = 0;
-  std::vector<BystanderSummary> bystander_summaries_;
-  BystanderSamples all_bystanders_;
+  BystanderComparison bystanders_;
 };
 
 }  // namespace capsule::loadgen

@@ -1,15 +1,129 @@
-// The part of Population that keeps each tenant with the worker of its switch.
+// The part of Population that assigns peers to workers. A peer with sockets of its own stays with
+// one worker. With shared sockets a tenant follows its switch, so that batches stay full.
 #include <numeric>
 
+#include "base/status.h"
 #include "loadgen/population.h"
 
 namespace capsule::loadgen {
+namespace {
+
+constexpr std::chrono::milliseconds kPollInterval{1};
+// The work of a tenant's servers, relative to that of its clients.
+constexpr double kServerLoadFactor = 0.5;
+
+}  // namespace
+
+size_t Population::CountPeers(ServiceKind service) const {
+  const SocketConfig& sockets = state_.workload.sockets;
+  if (sockets.AreShared()) return 1;
+  if (service == ServiceKind::kCache) return sockets.clients_per_tenant + 1;
+  return sockets.clients_per_tenant +
+         (service == ServiceKind::kLoadBalancer ? sockets.endpoint_count : 0);
+}
+
+std::span<Peer> Population::GetClients(Tenant& tenant) const {
+  return std::span(tenant.peers).first(state_.workload.sockets.GetClientCount());
+}
+
+absl::Status Population::OpenOwnSockets(Tenant& tenant) const {
+  const ChannelOptions options =
+      MakeChannelOptions(state_.workload, state_.workload.phases[0].traffic);
+  const size_t client_count = GetClients(tenant).size();
+  for (size_t index = 0; index < tenant.peers.size(); ++index) {
+    Peer& peer = tenant.peers[index];
+    // An origin has a channel for its fills and invalidations.
+    if (index < client_count || peer.is_cache) {
+      CAPSULE_ASSIGN_OR_RETURN(peer.own_channel.channel, Channel::Open(options));
+    }
+    if (index < client_count) continue;
+    peer.own_endpoint.index = index - client_count;
+    CAPSULE_ASSIGN_OR_RETURN(peer.own_endpoint.endpoint, Endpoint::Open({share_.local_ip, 0}));
+    peer.own_endpoint.endpoint->Accept(tenant.allocation, MakeForwardTag(peer));
+  }
+  return absl::OkStatus();
+}
+
+void Population::SpreadPeers(Tenant& tenant) {
+  std::vector<uint32_t> worker_indexes(workers_.size());
+  std::iota(worker_indexes.begin(), worker_indexes.end(), 0);
+  std::ranges::sort(worker_indexes, {},
+                    [this](uint32_t index) { return worker_tenants_[index].load; });
+  const size_t client_count = GetClients(tenant).size();
+  const size_t server_count = tenant.peers.size() - client_count;
+  // The servers first, because each has more work than a client.
+  for (size_t position = 0; position < tenant.peers.size(); ++position) {
+    Peer& peer = tenant.peers.rbegin()[position];
+    peer.worker_index = worker_indexes[position % workers_.size()];
+    peer.load = GetWeight(tenant) *
+                (position < server_count ? kServerLoadFactor / server_count : 1.0 / client_count);
+    worker_tenants_[peer.worker_index].load += peer.load;
+    workers_[peer.worker_index]->AttachPeer(peer);
+    if (position < server_count) PublishTenantSet(peer.worker_index);
+  }
+}
+
+void Population::WaitForWorkers(std::unique_lock<std::mutex> lock) {
+  std::vector<uint64_t> versions(worker_tenants_.size());
+  std::ranges::transform(worker_tenants_, versions.begin(), &WorkerTenants::version);
+  lock.unlock();
+  // Workers run until the churn has ended.
+  for (size_t index = 0; index < workers_.size(); ++index) {
+    while (workers_[index]->GetTenantSetVersion() < versions[index]) {
+      std::this_thread::sleep_for(kPollInterval);
+    }
+  }
+}
+
+void Population::DetachPeers(Tenant& tenant) {
+  std::unique_lock lock(mutex_);
+  for (Peer& peer : tenant.peers) {
+    worker_tenants_[peer.worker_index].load -= peer.load;
+    workers_[peer.worker_index]->DetachPeer(peer);
+    PublishTenantSet(peer.worker_index);
+  }
+  WaitForWorkers(std::move(lock));
+}
+
+void Population::StopTenant(Tenant& tenant) {
+  std::unique_lock lock(mutex_);
+  const bool has_started = std::exchange(tenants_by_rank_[tenant.rank], nullptr) != nullptr;
+  if (has_started) RemoveFromWorkers(tenant);
+  vacant_ranks_.insert(tenant.rank);
+  WaitForWorkers(std::move(lock));
+  // The clients stop before their servers. Each capsule completes within its timeout.
+  for (Peer& peer : tenant.peers) {
+    for (;; std::this_thread::sleep_for(kPollInterval)) {
+      const std::lock_guard peer_lock(peer.lock);
+      if (peer.pending_count > 0) continue;
+      peer.driver = nullptr;
+      break;
+    }
+  }
+  if (!state_.workload.sockets.AreShared()) {
+    if (has_started) DetachPeers(tenant);
+    for (Peer& peer : tenant.peers) {
+      peer.own_channel.channel.reset();
+      peer.own_endpoint.endpoint.reset();
+    }
+  }
+  tenant.driver.reset();
+}
 
 std::vector<std::string> Population::ListEndpoints(const Tenant& tenant) const {
-  const SocketGroup& sockets = workers_[tenant.worker_index]->GetSockets();
-  if (tenant.shape.service == ServiceKind::kCache) return sockets.ListEndpointAddresses(1);
-  if (tenant.shape.service != ServiceKind::kLoadBalancer) return {};
-  return sockets.ListEndpointAddresses(kBackendCount);
+  const SocketConfig& sockets = state_.workload.sockets;
+  std::vector<std::string> addresses;
+  if (tenant.shape.service == ServiceKind::kCache) addresses.resize(1);
+  if (tenant.shape.service == ServiceKind::kLoadBalancer) addresses.resize(kBackendCount);
+  const auto& shared = workers_[tenant.peers[0].worker_index]->GetSockets().GetSharedEndpoints();
+  for (size_t index = 0; index < addresses.size(); ++index) {
+    const size_t socket_index = index % sockets.endpoint_count;
+    const EndpointSocket& socket =
+        sockets.AreShared() ? shared[socket_index]
+                            : tenant.peers[sockets.clients_per_tenant + socket_index].own_endpoint;
+    addresses[index] = socket.endpoint->GetAddress().ToString();
+  }
+  return addresses;
 }
 
 void Population::PublishTenantSet(uint32_t worker_index) {
@@ -18,6 +132,7 @@ void Population::PublishTenantSet(uint32_t worker_index) {
   assigned.weight = std::reduce(assigned.weights.begin(), assigned.weights.end());
   auto tenant_set = std::make_shared<TenantSet>(TenantSet{++assigned.version,
                                                           assigned.entries,
+                                                          assigned.weights,
                                                           WeightedSampler(assigned.weights),
                                                           assigned.weight,
                                                           {}});
@@ -32,66 +147,69 @@ void Population::SelectPhase(size_t phase_index) {
   phase_index_ = phase_index;
   for (uint32_t index = 0; index < worker_tenants_.size(); ++index) {
     WorkerTenants& assigned = worker_tenants_[index];
-    std::ranges::transform(assigned.entries, assigned.weights.begin(),
-                           [this](const TenantSet::Entry& entry) {
-                             return entry.tenant->weight = GetWeight(*entry.tenant);
-                           });
+    std::ranges::transform(
+        assigned.entries, assigned.weights.begin(),
+        [this](const TenantSet::Entry& entry) { return GetWeight(*entry.peer->tenant); });
     PublishTenantSet(index);
   }
 }
 
-void Population::RemoveFromWorker(Tenant& tenant) {
-  WorkerTenants& assigned = worker_tenants_[tenant.worker_index];
-  const auto entry = std::ranges::find(assigned.entries, &tenant, &TenantSet::Entry::tenant);
-  const ptrdiff_t offset = entry - assigned.entries.begin();
-  assigned.weights.erase(assigned.weights.begin() + offset);
-  assigned.switch_indexes.erase(assigned.switch_indexes.begin() + offset);
-  assigned.entries.erase(entry);
-  PublishTenantSet(tenant.worker_index);
+void Population::RemoveFromWorkers(Tenant& tenant) {
+  for (Peer& peer : GetClients(tenant)) {
+    WorkerTenants& assigned = worker_tenants_[peer.worker_index];
+    const auto entry = std::ranges::find(assigned.entries, &peer, &TenantSet::Entry::peer);
+    const ptrdiff_t offset = entry - assigned.entries.begin();
+    assigned.weights.erase(assigned.weights.begin() + offset);
+    assigned.switch_indexes.erase(assigned.switch_indexes.begin() + offset);
+    assigned.entries.erase(entry);
+    PublishTenantSet(peer.worker_index);
+  }
 }
 
-void Population::AddToWorker(Tenant& tenant) {
-  tenant.weight = GetWeight(tenant);
-  WorkerTenants& assigned = worker_tenants_[tenant.worker_index];
+void Population::AddToWorkers(Tenant& tenant) {
   const uint32_t kind = static_cast<uint32_t>(tenant.shape.service) << 8 | tenant.shape.value_bytes;
-  const auto position =
-      std::ranges::upper_bound(assigned.entries, kind, {}, &TenantSet::Entry::kind);
-  const ptrdiff_t offset = position - assigned.entries.begin();
-  assigned.weights.insert(assigned.weights.begin() + offset, tenant.weight);
   const auto switch_index = switch_indexes_.find(tenant.switch_id);
-  assigned.switch_indexes.insert(
-      assigned.switch_indexes.begin() + offset,
-      switch_index == switch_indexes_.end() ? share_.switches.size() : switch_index->second);
-  assigned.entries.insert(position, {&tenant, tenant.driver.get(), kind});
-  PublishTenantSet(tenant.worker_index);
+  for (uint8_t client_index = 0; Peer & peer : GetClients(tenant)) {
+    WorkerTenants& assigned = worker_tenants_[peer.worker_index];
+    const auto position =
+        std::ranges::upper_bound(assigned.entries, kind, {}, &TenantSet::Entry::kind);
+    const ptrdiff_t offset = position - assigned.entries.begin();
+    assigned.weights.insert(assigned.weights.begin() + offset, GetWeight(tenant));
+    assigned.switch_indexes.insert(
+        assigned.switch_indexes.begin() + offset,
+        switch_index == switch_indexes_.end() ? share_.switches.size() : switch_index->second);
+    assigned.entries.insert(position, {&peer, tenant.driver.get(), kind, client_index++});
+    PublishTenantSet(peer.worker_index);
+  }
 }
 
 uint32_t Population::ChooseWorker(Tenant& tenant) {
   const auto entry = switch_indexes_.find(tenant.switch_id);
-  if (entry == switch_indexes_.end()) return tenant.worker_index;
+  if (entry == switch_indexes_.end()) return tenant.peers[0].worker_index;
   const auto [candidates, lane] = assignment_.GetSenders(entry->second);
   const auto assigned = std::ranges::min_element(worker_tenants_.begin() + candidates.begin,
                                                  worker_tenants_.begin() + candidates.end, {},
                                                  &WorkerTenants::weight);
   const uint32_t worker_index = assigned - worker_tenants_.begin();
   assigned->weight += GetWeight(tenant);
-  const std::lock_guard tenant_lock(tenant.lock);
-  tenant.lane = lane;
+  tenant.peers[0].lane.Store(lane);
   return worker_index;
 }
 
 void Population::AcceptForwards(Tenant& tenant) {
-  for (const auto& endpoint : workers_[tenant.worker_index]->GetSockets().GetEndpoints()) {
-    endpoint->Accept(tenant.allocation, MakeForwardTag(tenant));
+  const Peer& peer = tenant.peers[0];
+  for (const EndpointSocket& socket :
+       workers_[peer.worker_index]->GetSockets().GetSharedEndpoints()) {
+    socket.endpoint->Accept(tenant.allocation, MakeForwardTag(peer));
   }
 }
 
 void Population::FollowMove(Tenant& tenant) {
-  RemoveFromWorker(tenant);
-  const uint32_t previous_index = std::exchange(tenant.worker_index, ChooseWorker(tenant));
-  AddToWorker(tenant);
+  RemoveFromWorkers(tenant);
+  const uint32_t previous_index = std::exchange(tenant.peers[0].worker_index, ChooseWorker(tenant));
+  AddToWorkers(tenant);
   std::vector<std::string> endpoints = ListEndpoints(tenant);
-  if (tenant.worker_index == previous_index || endpoints.empty()) return;
+  if (tenant.peers[0].worker_index == previous_index || endpoints.empty()) return;
   AcceptForwards(tenant);
   // The previous endpoints keep working, so a failure costs only smaller batches.
   ++pending_update_count_;
@@ -135,8 +253,7 @@ void Population::RecordSwitchFault(std::span<const SwitchId> switch_ids, int64_t
   const std::lock_guard lock(mutex_);
   for (const auto& [allocation_id, tenant] : tenants_by_allocation_) {
     if (std::ranges::count(switch_ids, tenant->switch_id) == 0) continue;
-    const std::lock_guard tenant_lock(tenant->lock);
-    tenant->fault_end_ns = std::max(tenant->fault_end_ns, end_ns);
+    for (Peer& peer : tenant->peers) peer.fault_end_ns.RaiseTo(end_ns);
   }
 }
 
@@ -149,7 +266,9 @@ void Population::HandleAllocation(const AllocationInfo& info) {
   Tenant& tenant = *entry->second;
   if (info.revision <= tenant.revision) return;
   tenant.revision = info.revision;
-  if (std::exchange(tenant.switch_id, info.switch_id) != info.switch_id && tenant.rank != kNoRank &&
+  for (Peer& peer : tenant.peers) peer.rack.Store(info.rack);
+  if (std::exchange(tenant.switch_id, info.switch_id) != info.switch_id &&
+      state_.workload.sockets.AreShared() && tenant.rank != kNoRank &&
       tenants_by_rank_[tenant.rank] == &tenant) {
     FollowMove(tenant);
   }

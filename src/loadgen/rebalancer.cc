@@ -22,6 +22,7 @@ void Rebalancer::BalanceBeforeTraffic() {
   const std::vector<double> loads = population_.GetSwitchLoads();
   while (placement_.Rebalance(loads, kInitialImbalance)) {
   }
+  if (!state_.workload.sockets.AreShared()) return;
   while (population_.RebalanceWorkers(loads, kInitialImbalance, Duration::zero())) {
     while (population_.HasPendingEndpointUpdates()) std::this_thread::sleep_for(milliseconds(1));
   }
@@ -41,7 +42,7 @@ void Rebalancer::Run() {
 
 void Rebalancer::BalanceWorkers() {
   // A lightly loaded worker has room for any imbalance.
-  if (plan_.dedicated_cores.empty()) return;
+  if (plan_.dedicated_cores.empty() || !state_.workload.sockets.AreShared()) return;
   RepeatUntil(state_.GetEndNs(), [this] {
     if (population_.HasPendingEndpointUpdates()) return;
     population_.RebalanceWorkers(population_.GetSwitchLoads(), kMaxWorkerImbalance,

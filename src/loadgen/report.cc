@@ -28,11 +28,14 @@ Json DescribeTraffic(const TrafficStats& stats, double duration_s) {
       {"offered_per_s", RoundTo(offered / duration_s, 10)},
       {"verified_per_s", RoundTo(verified / duration_s, 10)},
       {"offered_ratio", 1 - Divide(stats[CapsuleResult::kNotSent], stats.GetScheduledCount())},
-      {"loss_ratio", Divide(offered - verified - stats[CapsuleResult::kWrong], offered)},
+      {"loss_ratio",
+       Divide(offered - verified - stats[CapsuleResult::kWrong] - stats[CapsuleResult::kBypassed],
+              offered)},
       {"rtt_p50_us", RoundTo(stats.latencies.GetQuantileUs(0.5), 10)},
       {"rtt_p99_us", RoundTo(stats.latencies.GetQuantileUs(0.99), 10)},
       {"rtt_p999_us", RoundTo(stats.latencies.GetQuantileUs(0.999), 10)},
       {"healthy_rtt_p99_us", RoundTo(healthy_latencies.GetQuantileUs(0.99), 10)},
+      {"generator_lag_p99_us", RoundTo(stats.lags.GetQuantileUs(0.99), 10)},
       {"wrong_answer_count", stats[CapsuleResult::kWrong]},
       {"cache_hit_ratio",
        RoundTo(Divide(stats.cache_hit_count, stats.cache_hit_count + stats.cache_miss_count), 1e4)},
@@ -69,20 +72,28 @@ Json DescribeChurn(const ChurnStats& stats, ChangeCounts setup, double duration_
           {"resize_with_move_p99_ms", GetP99Ms(stats.resize_with_move)},
           {"move_pause_p50_ms", RoundTo(stats.move_pauses.GetQuantileUs(0.5) / 1e3, 1e3)},
           {"move_pause_p99_ms", GetP99Ms(stats.move_pauses)},
+          {"move_count", stats.move_count},
+          {"resize_with_move_count", stats.resize_with_move.GetCount()},
           {"max_moved_neighbor_count", stats.max_moved_neighbor_count},
           {"refusal_ratio", Divide(requests.refused, requests.completed + requests.refused)},
           {"changes", changes}};
 }
 
 Json DescribeBystanders(const BystanderVerdict& verdict) {
-  return {{"compared_count", verdict.compared_count},
-          {"worst", verdict.worst_name},
-          {"p99_increase_us", RoundTo(verdict.p99_increase_us, 10)},
-          {"pooled_p99_increase_us", RoundTo(verdict.pooled_p99_increase_us, 10)},
-          {"proven_p99_increase_us", RoundTo(verdict.proven_p99_increase_us, 10)},
-          {"noise_us", RoundTo(verdict.noise_us, 10)},
-          {"loss_increase", verdict.loss_increase},
-          {"proven_loss_increase", verdict.proven_loss_increase}};
+  const Json details = {{"compared_count", verdict.compared_count},
+                        {"worst", verdict.worst_name},
+                        {"p99_increase_us", RoundTo(verdict.p99_increase_us, 10)},
+                        {"pooled_p99_increase_us", RoundTo(verdict.pooled_p99_increase_us, 10)},
+                        {"proven_p99_increase_us", RoundTo(verdict.proven_p99_increase_us, 10)},
+                        {"noise_us", RoundTo(verdict.noise_us, 10)},
+                        {"loss_increase", verdict.loss_increase},
+                        {"proven_loss_increase", verdict.proven_loss_increase}};
+  return {{"bystander_p99_increase_us", details["p99_increase_us"]}, {"bystanders", details}};
+}
+
+Json DescribeGaps(const GapMaxima& maxima_ns) {
+  return {{"service_gap_max_ms", RoundTo(maxima_ns[kOrdinaryGap] / 1e6, 10)},
+          {"cache_write_gap_max_ms", RoundTo(maxima_ns[kCacheWriteGap] / 1e6, 10)}};
 }
 
 Json DescribeResources(const std::array<ResourceSample, 3>& samples) {
@@ -114,15 +125,16 @@ Json DescribeNoticeGroups(const std::vector<int64_t>& times_ns) {
   return groups;
 }
 
-Json DescribeFaults(const std::vector<FaultRecord>& records) {
+Json DescribeFaults(const Measurements& measurements) {
   Json faults = Json::array();
-  for (const FaultRecord& record : records) {
+  for (const FaultRecord& record : measurements.faults) {
     Json nodes = Json::array();
     for (const NodeId& node : record.nodes) nodes.push_back(node.ToString());
     faults.push_back({{"at_s", record.config.at_s},
                       {"kind", record.config.kind},
                       {"target", record.config.target},
                       {"nodes", nodes}});
+    faults.back().update(DescribeGaps(measurements.service_gaps_ns[faults.size()]));
     if (record.failover_ms) faults.back()["failover_ms"] = RoundTo(*record.failover_ms, 10);
   }
   return faults;
@@ -140,6 +152,7 @@ Json BuildReport(const RunState& state, const Measurements& measurements) {
     Json json = {{"at_s", phase.start_s}, {"duration_s", phase.end_s - phase.start_s}};
     json.update(DescribeTraffic(measurements.phase_traffic[index], phase.end_s - phase.start_s));
     json.update(DescribeChurn(measurements.phase_churn[index], {}, phase.end_s - phase.start_s));
+    json.update(DescribeBystanders(measurements.bystanders[index]));
     phases.push_back(std::move(json));
     traffic.Add(measurements.phase_traffic[index]);
     churn.Add(measurements.phase_churn[index]);
@@ -149,6 +162,7 @@ Json BuildReport(const RunState& state, const Measurements& measurements) {
                  {"passed", false},
                  {"seed", workload.seed},
                  {"duration_s", workload.duration_s},
+                 {"max_p99_ms", workload.max_p99_ms},
                  {"switch_count", state.switch_count},
                  {"switch_arguments", workload.fleet.switch_arguments},
                  {"tenant_count", measurements.setup.completed},
@@ -171,13 +185,13 @@ Json BuildReport(const RunState& state, const Measurements& measurements) {
   report["utilization"] = RoundTo(measurements.mean_utilization, 1e4);
   report["start_utilization"] = RoundTo(measurements.start_utilization, 1e4);
   report["end_utilization"] = RoundTo(measurements.end_utilization, 1e4);
-  report["bystander_p99_increase_us"] = RoundTo(measurements.bystanders.p99_increase_us, 10);
-  report["bystanders"] = DescribeBystanders(measurements.bystanders);
+  report.update(DescribeBystanders(measurements.bystanders.back()));
+  report.update(DescribeGaps(measurements.service_gaps_ns.front()));
   report["loss_notice_count"] = measurements.notices.loss_times_ns.size();
   report["loss_notice_max_ms"] = RoundTo(measurements.notices.max_delay_ms, 10);
   report["loss_notice_groups"] = DescribeNoticeGroups(measurements.notices.loss_times_ns);
   report["start_unix_s"] = measurements.start_unix_s;
-  report["faults"] = DescribeFaults(measurements.faults);
+  report["faults"] = DescribeFaults(measurements);
   if (measurements.flood)
     report["flood"] = DescribeTraffic(*measurements.flood, workload.duration_s);
   report["resources"] = resources;
@@ -202,8 +216,17 @@ std::string DescribeFailure(const Json& report) {
   if (const double ratio = report["offered_ratio"]; ratio < kMinOfferedRatio) {
     reasons.push_back(
         fmt::format("the generator offered {:.1f}% of the load, under the required 99%: lower "
-                    "rate_per_switch, raise client_sockets or use a machine with more cores",
+                    "rate_per_switch or use a machine with more cores",
                     ratio * 100));
+  }
+  for (const Json& phase : report["phases"]) {
+    const double p99_ms = phase["healthy_rtt_p99_us"].get<double>() / 1e3;
+    if (p99_ms <= report["max_p99_ms"].get<double>()) continue;
+    reasons.push_back(fmt::format(
+        "the phase at {} s is too overloaded to judge P4: healthy tenants have a p99 of {:.1f} ms, "
+        "above max_p99_ms = {}, and the generator's lag has a p99 of {:.1f} ms",
+        phase["at_s"].get<double>(), p99_ms, report["max_p99_ms"].get<double>(),
+        phase["generator_lag_p99_us"].get<double>() / 1e3));
   }
   return fmt::format("{}", fmt::join(reasons, "; "));
 }

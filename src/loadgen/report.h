@@ -11,6 +11,7 @@
 #include "loadgen/faults.h"
 #include "loadgen/notice_checker.h"
 #include "loadgen/run_state.h"
+#include "loadgen/service_gaps.h"
 
 namespace capsule::loadgen {
 
@@ -46,12 +47,16 @@ struct Measurements {
   std::array<ResourceSample, 3> resources;
   // The part of the machine's CPU time that a hypervisor withheld during the traffic.
   double cpu_steal_ratio = 0;
-  BystanderVerdict bystanders;
+  // Of each phase, and then of the whole run.
+  std::vector<BystanderVerdict> bystanders;
+  // Of the whole run, and then of each fault.
+  std::vector<GapMaxima> service_gaps_ns;
   NoticeVerdict notices;
   std::vector<FaultRecord> faults;
 };
 
-// "passed" is false after a wrong answer, a violation or an offered load under 99%.
+// "passed" is false after a wrong answer, a violation, an offered load under 99% or an
+// overloaded phase.
 Json BuildReport(const RunState& state, const Measurements& measurements);
 
 // Why the run of `report` did not pass. Empty when it did.

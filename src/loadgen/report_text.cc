@@ -8,19 +8,24 @@ namespace {
 std::string FormatPhaseRow(const std::string& label, const Json& phase) {
   const auto get = [&phase](const char* key) { return phase[key].get<double>(); };
   return fmt::format(
-      "{:<8}{:>11.0f}{:>12.0f}{:>10.4f}{:>9.0f}{:>9.0f}{:>10.0f}{:>7.1f}{:>11.1f}{:>15.2f}\n",
+      "{:<8}{:>11.0f}{:>12.0f}{:>10.4f}{:>9.0f}{:>9.0f}{:>10.0f}{:>7.1f}{:>11.1f}{:>15.2f}{:>11.2f}"
+      "{:>7.0f}\n",
       label, get("offered_per_s"), get("verified_per_s"), 100 * get("loss_ratio"),
       get("rtt_p50_us"), get("rtt_p99_us"), get("rtt_p999_us"), 100 * get("cache_hit_ratio"),
-      get("changes_per_s"), get("resize_p99_ms"));
+      get("changes_per_s"), get("resize_p99_ms"), 100 * get("refusal_ratio"), get("move_count"));
 }
 
-// Empty for a run without faults.
-std::string FormatHealthyLatencies(const Json& report) {
-  if (report["faults"].empty()) return "";
-  std::vector<double> latencies_us;
-  for (const Json& phase : report["phases"]) latencies_us.push_back(phase["healthy_rtt_p99_us"]);
-  return fmt::format("healthy p99   {:.0f} us by phase, without the tenants of a faulty switch\n",
-                     fmt::join(latencies_us, ", "));
+std::string FormatByPhase(const Json& report, const char* key) {
+  std::vector<double> values_us;
+  for (const Json& phase : report["phases"]) values_us.push_back(phase[key]);
+  return fmt::format("{:.0f} us{}", fmt::join(values_us, ", "),
+                     values_us.size() > 1 ? " by phase" : "");
+}
+
+std::string FormatGaps(const Json& period) {
+  return fmt::format("{} ms without an answer, {} ms for cache writes",
+                     period["service_gap_max_ms"].get<double>(),
+                     period["cache_write_gap_max_ms"].get<double>());
 }
 
 // Omits the counts that are 0.
@@ -41,6 +46,12 @@ std::string FormatDetails(const Json& report) {
   if (const std::vector<std::string> arguments = report["switch_arguments"]; !arguments.empty()) {
     add_line("not default", fmt::format("the switches ran with {}", fmt::join(arguments, " ")));
   }
+  if (!report["faults"].empty()) {
+    add_line("healthy p99", FormatByPhase(report, "healthy_rtt_p99_us") +
+                                ", without the tenants of a faulty switch");
+  }
+  add_line("send lag p99", FormatByPhase(report, "generator_lag_p99_us"));
+  add_line("longest gap", FormatGaps(report));
   add_line("capsules", FormatCounts(report["capsules"]));
   add_line("batching", fmt::format("{} capsules in each send", get("mean_batch")));
   if (!report["verified_per_switch_cpu_s"].is_null()) {
@@ -63,10 +74,14 @@ std::string FormatDetails(const Json& report) {
                         get("bystander_p99_increase_us"), bystanders["worst"].get<std::string>(),
                         bystanders["noise_us"].get<double>(),
                         100 * bystanders["loss_increase"].get<double>()));
+  if (report["phases"].size() > 1 && bystanders["compared_count"] != 0) {
+    add_line("", FormatByPhase(report, "bystander_p99_increase_us"));
+  }
   for (const Json& fault : report["faults"]) {
     add_line("fault", fmt::format("{} s: {} {}", fault["at_s"].get<double>(),
                                   fault["kind"].get<std::string>(),
                                   fmt::join(fault["nodes"].get<std::vector<std::string>>(), " ")));
+    add_line("gap", FormatGaps(fault));
     if (fault.contains("failover_ms")) {
       add_line("failover",
                fmt::format("every cell answered after {} ms", fault["failover_ms"].get<double>()));
@@ -99,14 +114,13 @@ std::string FormatReport(const Json& report) {
                                  report["duration_s"].get<double>());
   text +=
       "phase     offered/s  verified/s    loss %   p50 us   p99 us  p99.9 us  hit %  changes/s"
-      "  resize p99 ms\n";
+      "  resize p99 ms  refused %  moves\n";
   if (report["phases"].size() > 1) {
     for (const Json& phase : report["phases"]) {
       text += FormatPhaseRow(fmt::format("{} s", phase["at_s"].get<double>()), phase);
     }
   }
-  text +=
-      FormatPhaseRow("all", report) + "\n" + FormatHealthyLatencies(report) + FormatDetails(report);
+  text += FormatPhaseRow("all", report) + "\n" + FormatDetails(report);
   return text + fmt::format("\n{}: {} wrong answers, {} violations, {:.2f}% of the load offered",
                             report["passed"] == true ? "PASSED" : "FAILED",
                             report["wrong_answer_count"].dump(), report["violation_count"].dump(),

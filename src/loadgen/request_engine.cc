@@ -5,39 +5,49 @@
 namespace capsule::loadgen {
 namespace {
 
-// Marks the capsules that a driver sends by itself. The tenant's address follows.
+// Marks the capsules that a driver sends by itself. The peer's address follows.
 constexpr uint64_t kOwnTagFlag = uint64_t{1} << 63;
-constexpr int kOwnTagShift = 16 - std::countr_zero(alignof(Tenant));
+constexpr int kOwnTagShift = 16 - std::countr_zero(alignof(Peer));
 
 // Requests are handled in groups of this size, step by step, so that their cache misses overlap.
 constexpr size_t kGroupSize = 64;
+// The same for channels, which have few completions each when tenants do not share them.
+constexpr size_t kChannelGroupSize = 16;
 
-Tenant& ToTenant(uint64_t address) {
-  return *reinterpret_cast<Tenant*>(address);  // NOLINT(performance-no-int-to-ptr)
+Peer& ToPeer(uint64_t address) {
+  return *reinterpret_cast<Peer*>(address);  // NOLINT(performance-no-int-to-ptr)
 }
 
-[[gnu::noinline]] void ReportWrongAnswer(RunState& state, const Tenant& tenant,
+GapKind GetGapKind(const Peer& peer, const Operation& operation) {
+  return peer.is_cache && operation.is_write ? kCacheWriteGap : kOrdinaryGap;
+}
+
+[[gnu::noinline]] void ReportWrongAnswer(RunState& state, const Peer& peer,
                                          const Completion& completion, const char* error) {
   state.wrong_answers.Add(fmt::format(
       "allocation {:#x}, epoch {}, version {}: {} (outcome {}, status {}, {} results, {} attempts)",
-      tenant.allocation_id, tenant.epoch, completion.version, error,
+      peer.tenant->allocation_id, peer.epoch, completion.version, error,
       GetOutcomeName(completion.outcome), GetReplyStatusName(completion.status),
       completion.results.size(), completion.attempt_count));
 }
 
 }  // namespace
 
-uint64_t MakeForwardTag(const Tenant& tenant) { return reinterpret_cast<uintptr_t>(&tenant); }
+uint64_t MakeForwardTag(const Peer& peer) { return reinterpret_cast<uintptr_t>(&peer); }
 
-uint64_t MakeTagPrefix(const Tenant& tenant) {
-  return kOwnTagFlag | MakeForwardTag(tenant) << kOwnTagShift;
+uint64_t MakeTagPrefix(const Peer& peer) {
+  return kOwnTagFlag | MakeForwardTag(peer) << kOwnTagShift;
 }
 
 RequestEngine::RequestEngine(RunState& state, SocketGroup& sockets, uint64_t stream)
     : state_(state),
       sockets_(&sockets),
+      flushes_after_submit_(!state.workload.sockets.AreShared() &&
+                            state.workload.phases[0].traffic.max_fill_us == 0),
       random_(state.workload.seed, stream),
-      phase_stats_(state.workload.phases.size()) {}
+      phase_stats_(state.workload.phases.size()),
+      samples_(state.workload.phases.size()),
+      gaps_(state.workload) {}
 
 void RequestEngine::SelectPhase(size_t phase_index) {
   phase_index_ = phase_index;
@@ -50,7 +60,7 @@ void RequestEngine::SelectPhase(size_t phase_index) {
 }
 
 void RequestEngine::SubmitArrivals(std::span<const Arrival> arrivals, const TenantSet& tenant_set,
-                                   uint8_t sample_set) {
+                                   uint8_t sample_set, int64_t now_ns) {
   for (size_t begin = 0; begin < arrivals.size(); begin += kGroupSize) {
     const size_t count = std::min(kGroupSize, arrivals.size() - begin);
     std::array<uint32_t, kGroupSize> ranks;
@@ -60,9 +70,18 @@ void RequestEngine::SubmitArrivals(std::span<const Arrival> arrivals, const Tena
       indexes[offset] =
           PrepareRequest(arrivals[begin + offset], tenant_set, ranks[offset], sample_set);
     }
-    for (const uint32_t index : std::span(indexes).first(count)) SubmitRequest(index);
+    for (const uint32_t index : std::span(indexes).first(count)) SubmitRequest(index, now_ns);
+    lock_holder_.Release();
+    const std::span<const Arrival> group = arrivals.subspan(begin, count);
+    if (flushes_after_submit_) {
+      for (const Arrival& arrival : group) {
+        sockets_->GetChannel(*tenant_set.entries[arrival.entry_index].peer, false).Flush();
+      }
+    }
+    now_ns = state_.GetNowNs();
+    Histogram& lags = phase_stats_[phase_index_].lags;
+    for (const Arrival& arrival : group) lags.Record(now_ns - arrival.time_ns);
   }
-  lock_holder_.Release();
 }
 
 inline uint32_t RequestEngine::PrepareRequest(const Arrival& arrival, const TenantSet& tenant_set,
@@ -71,43 +90,46 @@ inline uint32_t RequestEngine::PrepareRequest(const Arrival& arrival, const Tena
   const bool is_rotated = key_offset_ != 0 && rank < rotated_key_count_;
   const uint32_t key = is_rotated ? (rank + key_offset_) % rotated_key_count_ : rank;
   const TenantSet::Entry& entry = tenant_set.entries[arrival.entry_index];
-  __builtin_prefetch(entry.tenant);
+  Prefetch(entry.peer);
+  Prefetch(&entry.peer->own_channel);
 
   PendingRequest& request = requests_[index];
-  request.key_state = entry.driver->PrefetchKey(key);
+  request.key_state = entry.driver->PrefetchKey(key, entry.client_index);
+  request.operation.client_index = entry.client_index;
   request.operation.scheduled_ns = arrival.time_ns;
   request.operation.key = key;
   request.operation.is_write = random_.DrawFraction() < phase_->traffic.write_fraction;
-  request.tenant = entry.tenant;
+  request.peer = entry.peer;
   request.phase_index = phase_index_;
   request.sample_set = sample_set;
   return index;
 }
 
-inline void RequestEngine::SubmitRequest(uint32_t request_index) {
+inline void RequestEngine::SubmitRequest(uint32_t request_index, int64_t now_ns) {
   PendingRequest& request = requests_[request_index];
-  Tenant& tenant = *request.tenant;
-  lock_holder_.Acquire(tenant.lock);
-  request.epoch = tenant.epoch;
-  if (tenant.is_changing) request.sample_set = kNoSampleSet;
-  if (tenant.driver->Submit(sockets_->GetChannel(tenant.lane, true), request.operation,
-                            request_index, phase_->traffic)) {
-    ++tenant.pending_count;
+  Peer& peer = *request.peer;
+  lock_holder_.Acquire(peer.lock);
+  request.epoch = peer.epoch;
+  if (peer.is_changing.Load()) request.sample_set = kNoSampleSet;
+  if (peer.driver->Submit(sockets_->GetChannel(peer, true), request.operation, request_index,
+                          phase_->traffic)) {
+    ++peer.pending_count;
+    int64_t& waiting_since_ns = peer.waiting_since_ns[GetGapKind(peer, request.operation)];
+    waiting_since_ns = std::min(waiting_since_ns, now_ns);
     return;
   }
   ++phase_stats_[phase_index_][CapsuleResult::kNotSent];
   requests_.Release(request_index);
 }
 
-size_t RequestEngine::HandleForwards(uint32_t socket_index) {
-  Endpoint& endpoint = *sockets_->GetEndpoints().front();
-  const std::span<const Forward> forwards = sockets_->GetEndpoints()[socket_index]->Receive();
+size_t RequestEngine::HandleForwards(EndpointSocket& socket) {
+  const std::span<const Forward> forwards = socket.endpoint->Receive();
   for (const Forward& forward : forwards) {
-    Tenant& tenant = ToTenant(forward.tag);
-    lock_holder_.Acquire(tenant.lock);
-    if (!tenant.driver) continue;
-    tenant.driver->HandleForward(forward, socket_index, endpoint,
-                                 sockets_->GetChannel(tenant.lane, false));
+    Peer& peer = ToPeer(forward.tag);
+    lock_holder_.Acquire(peer.lock);
+    if (!peer.driver) continue;
+    peer.driver->HandleForward(forward, socket.index, sockets_->GetAnswerEndpoint(peer),
+                               peer.is_cache ? &sockets_->GetChannel(peer, false) : nullptr);
   }
   lock_holder_.Release();
   return forwards.size();
@@ -116,55 +138,86 @@ size_t RequestEngine::HandleForwards(uint32_t socket_index) {
 void RequestEngine::PrefetchRequests(std::span<const Completion> completions) const {
   std::array<const PendingRequest*, kGroupSize> requests;
   size_t count = 0;
-  for (const Completion& completion : completions) {
+  for (const Completion& completion : completions.first(std::min(kGroupSize, completions.size()))) {
     if ((completion.tag & kOwnTagFlag) != 0) continue;
     requests[count] = &requests_[completion.tag];
     Prefetch(requests[count++]);
   }
   for (const PendingRequest* request : std::span(requests).first(count)) {
     Prefetch(request->key_state);
-    Prefetch(request->tenant);
+    Prefetch(request->peer);
   }
 }
 
-void RequestEngine::PollChannel(Channel& channel) {
-  const std::span<const Completion> completions = channel.Poll();
-  const int64_t now_ns = state_.GetNowNs();
-  for (size_t begin = 0; begin < completions.size(); begin += kGroupSize) {
-    const auto group = completions.subspan(begin, std::min(kGroupSize, completions.size() - begin));
-    PrefetchRequests(group);
-    for (const Completion& completion : group) HandleCompletion(completion, channel, now_ns);
+void RequestEngine::PollChannels(std::span<Channel* const> channels) {
+  std::array<std::pair<Channel*, std::span<const Completion>>, kChannelGroupSize> results;
+  for (size_t index = 0; index < channels.size();) {
+    size_t result_count = 0;
+    size_t completion_count = 0;
+    const size_t end = std::min(index + kChannelGroupSize, channels.size());
+    for (; index < end && completion_count < kChannelGroupSize; ++index) {
+      const std::span<const Completion> completions = channels[index]->Poll();
+      if (completions.empty()) continue;
+      PrefetchRequests(completions);
+      results[result_count++] = {channels[index], completions};
+      completion_count += completions.size();
+    }
+    if (result_count == 0) continue;
+    const int64_t now_ns = state_.GetNowNs();
+    for (const auto& [channel, completions] : std::span(results).first(result_count)) {
+      for (size_t offset = 0; offset < completions.size(); ++offset) {
+        if (offset > 0 && offset % kGroupSize == 0) PrefetchRequests(completions.subspan(offset));
+        HandleCompletion(completions[offset], *channel, now_ns);
+      }
+    }
+    lock_holder_.Release();
   }
-  lock_holder_.Release();
+}
+
+inline void RequestEngine::RecordGap(const PendingRequest& request, bool is_answered,
+                                     int64_t now_ns) {
+  const GapKind kind = GetGapKind(*request.peer, request.operation);
+  int64_t& waiting_since_ns = request.peer->waiting_since_ns[kind];
+  if (waiting_since_ns == Peer::kNotWaiting) return;
+  // A failure counts too, because the gap may never end. No client sends after the end of the run.
+  gaps_.Record(kind, waiting_since_ns, is_answered ? now_ns : std::min(now_ns, state_.GetEndNs()));
+  if (is_answered) waiting_since_ns = Peer::kNotWaiting;
 }
 
 inline void RequestEngine::HandleCompletion(const Completion& completion, Channel& channel,
                                             int64_t now_ns) {
   if ((completion.tag & kOwnTagFlag) != 0) {
-    Tenant& tenant = ToTenant((completion.tag & ~kOwnTagFlag) >> 16 << (16 - kOwnTagShift));
-    lock_holder_.Acquire(tenant.lock);
-    if (!tenant.driver) return;
-    tenant.driver->HandleOwnCompletion(completion, *sockets_->GetEndpoints().front(), channel);
+    Peer& peer = ToPeer((completion.tag & ~kOwnTagFlag) >> 16 << (16 - kOwnTagShift));
+    lock_holder_.Acquire(peer.lock);
+    if (!peer.driver) return;
+    peer.driver->HandleOwnCompletion(
+        completion, peer.is_cache ? &sockets_->GetAnswerEndpoint(peer) : nullptr, channel);
     return;
   }
   const PendingRequest& request = requests_[completion.tag];
   requests_.Release(completion.tag);
-  Tenant& tenant = *request.tenant;
-  lock_holder_.Acquire(tenant.lock);
-  --tenant.pending_count;
+  Peer& peer = *request.peer;
+  lock_holder_.Acquire(peer.lock);
+  --peer.pending_count;
   const CapsuleResult result = JudgeCompletion(completion, request, now_ns);
   TrafficStats& stats = phase_stats_[request.phase_index];
   ++stats[result];
   const int64_t latency_ns = now_ns - request.operation.scheduled_ns;
+  RecordGap(request, result == CapsuleResult::kVerified || result == CapsuleResult::kBypassed,
+            now_ns);
   if (result == CapsuleResult::kVerified) {
     ++verified_count_;
     stats.latencies.Record(latency_ns);
-    if (request.operation.scheduled_ns < tenant.fault_end_ns) [[unlikely]] {
+    if (request.operation.scheduled_ns < peer.fault_end_ns.Load()) [[unlikely]] {
       stats.faulted_latencies.Record(latency_ns);
     }
   }
-  if (request.sample_set == kNoSampleSet || tenant.is_changing) return;
-  BystanderSamples& samples = tenant.samples ? *tenant.samples : samples_;
+  if (request.sample_set == kNoSampleSet || peer.is_changing.Load()) return;
+  const std::unique_ptr<BystanderSamples>& own_samples = peer.samples[request.phase_index];
+  BystanderSamples& samples =
+      own_samples ? *own_samples
+                  : samples_[request.phase_index].Select(
+                        state_.workload.phases[request.phase_index], peer.rack.Load());
   if (result == CapsuleResult::kVerified) {
     samples.RecordAnswer(request.sample_set, latency_ns);
   } else {
@@ -174,27 +227,29 @@ inline void RequestEngine::HandleCompletion(const Completion& completion, Channe
 
 inline CapsuleResult RequestEngine::JudgeCompletion(const Completion& completion,
                                                     const PendingRequest& request, int64_t now_ns) {
-  Tenant& tenant = *request.tenant;
+  Peer& peer = *request.peer;
   if (completion.outcome == Outcome::kTimeout) return CapsuleResult::kTimeout;
-  if (completion.outcome == Outcome::kLost || request.epoch != tenant.epoch) {
+  if (completion.outcome == Outcome::kLost || request.epoch != peer.epoch) {
     return CapsuleResult::kLostEpoch;
   }
   if (completion.outcome > Outcome::kFaulted) {
-    if (completion.outcome >= Outcome::kThrottled) tenant.driver->HandleNotExecuted();
+    if (completion.outcome >= Outcome::kThrottled)
+      peer.driver->HandleNotExecuted(request.operation);
     if (completion.outcome == Outcome::kThrottled) return CapsuleResult::kThrottled;
     return completion.outcome == Outcome::kUnavailable ? CapsuleResult::kUnavailable
                                                        : CapsuleResult::kRejected;
   }
   const Judgement judgement = completion.epoch == request.epoch
-                                  ? tenant.driver->Check(completion, request.operation, now_ns)
+                                  ? peer.driver->Check(completion, request.operation, now_ns)
                                   : MakeJudgement("another epoch answered");
   if (judgement.verdict == Verdict::kWrong) [[unlikely]] {
-    ReportWrongAnswer(state_, tenant, completion, judgement.error);
+    ReportWrongAnswer(state_, peer, completion, judgement.error);
     return CapsuleResult::kWrong;
   }
   TrafficStats& stats = phase_stats_[request.phase_index];
   stats.cache_hit_count += judgement.verdict == Verdict::kCacheHit ? 1 : 0;
   stats.cache_miss_count += judgement.verdict == Verdict::kCacheMiss ? 1 : 0;
+  if (judgement.verdict == Verdict::kBypassed) return CapsuleResult::kBypassed;
   return judgement.verdict == Verdict::kDeclined ? CapsuleResult::kDeclined
                                                  : CapsuleResult::kVerified;
 }

@@ -7,23 +7,27 @@
 
 #include "base/indexed_pool.h"
 #include "loadgen/run_state.h"
+#include "loadgen/service_gaps.h"
 #include "loadgen/socket_group.h"
 #include "loadgen/tenant.h"
 
 namespace capsule::loadgen {
 
-// The tenants that a worker sends for. Immutable.
+// The clients that a worker sends for. Immutable.
 struct TenantSet {
   struct Entry {
-    Tenant* tenant;
+    Peer* peer;
     const Driver* driver;
     // Equal for tenants that run the same programs.
     uint32_t kind = 0;
+    uint8_t client_index = 0;
   };
   // Increases with each tenant set of a worker.
   uint64_t version = 0;
   // Sorted by kind.
   std::vector<Entry> entries;
+  // One for each entry.
+  std::vector<double> weights;
   WeightedSampler sampler;
   // The worker's share of the load is weight / RunState::total_weight.
   double weight = 0;
@@ -32,9 +36,9 @@ struct TenantSet {
 };
 
 // The value for DriverOptions::tag_prefix.
-uint64_t MakeTagPrefix(const Tenant& tenant);
+uint64_t MakeTagPrefix(const Peer& peer);
 // The tag for Endpoint::Accept.
-uint64_t MakeForwardTag(const Tenant& tenant);
+uint64_t MakeForwardTag(const Peer& peer);
 
 inline constexpr uint8_t kNoSampleSet = 0xff;
 
@@ -55,27 +59,27 @@ class RequestEngine {
   void SelectPhase(size_t phase_index);
   // Draws a key for each arrival and submits it. Fastest when `arrivals` is ordered by tenant.
   void SubmitArrivals(std::span<const Arrival> arrivals, const TenantSet& tenant_set,
-                      uint8_t sample_set);
+                      uint8_t sample_set, int64_t now_ns);
   // Counts scheduled capsules that will not be submitted.
   void RecordSkipped(uint64_t count) {
     phase_stats_[phase_index_][CapsuleResult::kNotSent] += count;
   }
-  // Polls one endpoint once, and returns how many forwards it handled. The answers are queued on
-  // endpoint 0.
-  size_t HandleForwards(uint32_t socket_index);
-  // Polls `channel` once and checks its completions.
-  void PollChannel(Channel& channel);
+  // Polls one endpoint once, and returns how many forwards it handled. The answers are only queued.
+  size_t HandleForwards(EndpointSocket& socket);
+  // Polls each channel once and checks its completions.
+  void PollChannels(std::span<Channel* const> channels);
 
   bool HasPendingRequests() const { return requests_.used_count() > 0; }
   uint64_t GetVerifiedCount() const { return verified_count_; }
   const std::vector<TrafficStats>& GetPhaseStats() const { return phase_stats_; }
-  // Of the tenants that have no samples of their own.
-  const BystanderSamples& GetBystanderSamples() const { return samples_; }
+  const ServiceGaps& GetServiceGaps() const { return gaps_; }
+  // By phase, of the tenants that have no samples of their own.
+  const std::vector<PooledSamples>& GetBystanderSamples() const { return samples_; }
 
  private:
   struct alignas(64) PendingRequest {
     Operation operation;
-    Tenant* tenant;
+    Peer* peer;
     // Only prefetched.
     const void* key_state;
     uint32_t epoch;
@@ -85,15 +89,18 @@ class RequestEngine {
 
   uint32_t PrepareRequest(const Arrival& arrival, const TenantSet& tenant_set, uint32_t rank,
                           uint8_t sample_set);
-  void SubmitRequest(uint32_t request_index);
-  // Loads what HandleCompletion will read into the CPU cache.
+  void SubmitRequest(uint32_t request_index, int64_t now_ns);
+  // Loads what HandleCompletion will read for the first group of `completions` into the CPU cache.
   void PrefetchRequests(std::span<const Completion> completions) const;
   void HandleCompletion(const Completion& completion, Channel& channel, int64_t now_ns);
+  void RecordGap(const PendingRequest& request, bool is_answered, int64_t now_ns);
   CapsuleResult JudgeCompletion(const Completion& completion, const PendingRequest& request,
                                 int64_t now_ns);
 
   RunState& state_;
   SocketGroup* const sockets_;
+  // Each client sends as soon as it has submitted its due capsules.
+  const bool flushes_after_submit_;
   Random random_;
 
   size_t phase_index_ = 0;
@@ -108,7 +115,8 @@ class RequestEngine {
   IndexedPool<PendingRequest> requests_;
 
   std::vector<TrafficStats> phase_stats_;
-  BystanderSamples samples_;
+  std::vector<PooledSamples> samples_;
+  ServiceGaps gaps_;
   uint64_t verified_count_ = 0;
 };
 

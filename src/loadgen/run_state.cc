@@ -11,6 +11,7 @@ void TrafficStats::Add(const TrafficStats& other) {
   cache_hit_count += other.cache_hit_count;
   cache_miss_count += other.cache_miss_count;
   latencies.Add(other.latencies);
+  lags.Add(other.lags);
   faulted_latencies.Add(other.faulted_latencies);
 }
 
@@ -23,6 +24,7 @@ void ChurnStats::Add(const ChurnStats& other) {
   resize_in_place.Add(other.resize_in_place);
   resize_with_move.Add(other.resize_with_move);
   move_pauses.Add(other.move_pauses);
+  move_count += other.move_count;
   max_moved_neighbor_count = std::max(max_moved_neighbor_count, other.max_moved_neighbor_count);
 }
 

@@ -15,6 +15,9 @@
 
 namespace capsule::loadgen {
 
+// After the last fault ends, the fleet is recovering and not in a steady state.
+inline constexpr int64_t kRecoveryNs = 3'000'000'000;
+
 // Each scheduled capsule is counted under exactly one of these.
 enum class CapsuleResult : uint8_t {
   kVerified,
@@ -27,10 +30,12 @@ enum class CapsuleResult : uint8_t {
   kUnavailable,
   kRejected,
   kDeclined,
+  // Correct, but answered without the switch.
+  kBypassed,
 };
-inline constexpr std::array kCapsuleResultNames = {"verified",    "wrong",      "not_sent",
-                                                   "timeout",     "lost_epoch", "throttled",
-                                                   "unavailable", "rejected",   "declined"};
+inline constexpr std::array kCapsuleResultNames = {
+    "verified",  "wrong",       "not_sent", "timeout",  "lost_epoch",
+    "throttled", "unavailable", "rejected", "declined", "bypassed"};
 
 struct TrafficStats {
   uint64_t& operator[](CapsuleResult result) { return counts[static_cast<size_t>(result)]; }
@@ -48,6 +53,8 @@ struct TrafficStats {
   Histogram latencies;
   // The part of `latencies` from tenants whose own switch had a fault.
   Histogram faulted_latencies;
+  // From the scheduled time to the send.
+  Histogram lags;
 };
 
 struct ChangeCounts {
@@ -65,6 +72,8 @@ struct ChurnStats {
   Histogram resize_in_place;
   Histogram resize_with_move;
   Histogram move_pauses;
+  // Allocations that changed their switch, on request or to make room.
+  uint64_t move_count = 0;
   uint32_t max_moved_neighbor_count = 0;
 };
 

@@ -79,6 +79,27 @@ void ArrivalProcess::SkipSilences(Random& random) {
   }
 }
 
+void MergedArrivals::SetRate(ArrivalKind kind, double rate_per_s, std::span<const double> weights,
+                             double now_ns, Random& random) {
+  const double total_weight = std::reduce(weights.begin(), weights.end());
+  processes_.resize(weights.size());
+  heap_.clear();
+  for (uint32_t index = 0; index < weights.size(); ++index) {
+    processes_[index].SetRate(kind, rate_per_s * weights[index] / total_weight, now_ns, random);
+    heap_.emplace_back(processes_[index].GetNextTime(), index);
+  }
+  std::ranges::make_heap(heap_, std::greater());
+}
+
+uint32_t MergedArrivals::Advance(Random& random) {
+  std::ranges::pop_heap(heap_, std::greater());
+  const uint32_t index = heap_.back().second;
+  processes_[index].Advance(random);
+  heap_.back().first = processes_[index].GetNextTime();
+  std::ranges::push_heap(heap_, std::greater());
+  return index;
+}
+
 double DrawSize(SizeDistribution distribution, double shape, Random& random) {
   constexpr double kMaxLogSize = 40;
   double log_size = 0;

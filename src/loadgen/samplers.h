@@ -116,6 +116,23 @@ class ArrivalProcess {
   double burst_end_ns_ = INFINITY;
 };
 
+// Many independent arrival processes, merged in time order.
+class MergedArrivals {
+ public:
+  // Divides `rate_per_s` among one process for each of `weights`.
+  void SetRate(ArrivalKind kind, double rate_per_s, std::span<const double> weights, double now_ns,
+               Random& random);
+
+  double GetNextTime() const { return heap_.empty() ? INFINITY : heap_.front().first; }
+  // Returns the index of the process that had the arrival at GetNextTime().
+  uint32_t Advance(Random& random);
+
+ private:
+  std::vector<ArrivalProcess> processes_;
+  // The next time and the index of each process.
+  std::vector<std::pair<double, uint32_t>> heap_;
+};
+
 // A relative array size.
 double DrawSize(SizeDistribution distribution, double shape, Random& random);
 

@@ -13,24 +13,46 @@ namespace {
 
 // Enough for a rack that stops answering for a whole timeout.
 constexpr uint32_t kMaxPendingPerChannel = 1 << 20;
+// Reading this many shared sockets in every round costs less than epoll.
 constexpr size_t kMaxPolledSocketCount = 4;
 
+void AddCounters(const Channel& channel, ChannelCounters& sum) {
+  sum.sent += channel.GetCounters().sent;
+  sum.batches += channel.GetCounters().batches;
+}
+
 }  // namespace
+
+ChannelOptions MakeChannelOptions(const Workload& workload, const TrafficConfig& traffic) {
+  return {.max_batch = traffic.max_batch,
+          .max_fill_delay = std::chrono::microseconds(std::lround(traffic.max_fill_us)),
+          .timeout = std::chrono::milliseconds(workload.generator.timeout_ms)};
+}
 
 absl::StatusOr<std::unique_ptr<SocketGroup>> SocketGroup::Open(const Workload& workload,
                                                                const SocketGroupOptions& options) {
   auto group = std::make_unique<SocketGroup>();
-  group->epoll_ = FileDescriptor(epoll_create1(EPOLL_CLOEXEC));
-  if (!group->epoll_.is_open()) return MakeErrnoError("cannot create an epoll instance");
-  for (uint32_t index = 0; index < workload.generator.endpoint_socket_count; ++index) {
-    CAPSULE_ASSIGN_OR_RETURN(auto endpoint, Endpoint::Open({options.local_ip, 0}));
-    CAPSULE_RETURN_IF_ERROR(group->WatchDescriptor(endpoint->GetFileDescriptor(), index));
-    group->endpoints_.push_back(std::move(endpoint));
+  group->is_polling_ = options.is_polling;
+  if (workload.sockets.AreShared() || options.client_socket_count > 0) {
+    group->endpoints_.resize(workload.sockets.endpoint_count);
+    CAPSULE_RETURN_IF_ERROR(group->OpenClients(workload, options));
+    group->lanes_.resize(options.lane_count);
   }
-  CAPSULE_RETURN_IF_ERROR(group->OpenClients(workload, options));
-  group->events_.resize(group->endpoints_.size() + group->clients_.size());
-  group->lanes_.resize(options.lane_count);
-  group->SelectPhase(0);
+  if (!options.is_polling ||
+      (workload.generator.wait == WaitMode::kAuto &&
+       group->endpoints_.size() + group->clients_.size() > kMaxPolledSocketCount)) {
+    group->epoll_ = FileDescriptor(epoll_create1(EPOLL_CLOEXEC));
+    if (!group->epoll_.is_open()) return MakeErrnoError("cannot create an epoll instance");
+  }
+  for (uint32_t index = 0; EndpointSocket & socket : group->endpoints_) {
+    socket.index = index++;
+    CAPSULE_ASSIGN_OR_RETURN(socket.endpoint, Endpoint::Open({options.local_ip, 0}));
+    CAPSULE_RETURN_IF_ERROR(group->AddEndpoint(socket));
+  }
+  for (const auto& client : group->clients_) {
+    group->channels_.push_back(client->channel.get());
+    CAPSULE_RETURN_IF_ERROR(group->ControlEpoll(EPOLL_CTL_ADD, *client));
+  }
   return group;
 }
 
@@ -49,28 +71,59 @@ absl::Status SocketGroup::OpenClients(const Workload& workload, const SocketGrou
         {{count, traffic.max_batch, traffic.max_fill_us}, IndexRange{begin, begin + count}});
     phases_.push_back({entry->second, traffic.max_batch});
     while (clients_.size() < entry->second.end) {
-      const ChannelOptions channel_options = {
-          .max_batch = traffic.max_batch,
-          .max_fill_delay = std::chrono::microseconds(std::lround(traffic.max_fill_us)),
-          .timeout = std::chrono::milliseconds(workload.generator.timeout_ms),
-          .max_pending = kMaxPendingPerChannel,
-          .local_address = {options.local_ip, 0}};
-      CAPSULE_ASSIGN_OR_RETURN(auto channel, Channel::Open(channel_options));
-      CAPSULE_RETURN_IF_ERROR(
-          WatchDescriptor(channel->GetFileDescriptor(), endpoints_.size() + clients_.size()));
-      clients_.push_back(std::make_unique<Client>(Client{std::move(channel)}));
+      ChannelOptions channel_options = MakeChannelOptions(workload, traffic);
+      channel_options.max_pending = kMaxPendingPerChannel;
+      channel_options.local_address = {options.local_ip, 0};
+      clients_.push_back(std::make_unique<ChannelSocket>());
+      CAPSULE_ASSIGN_OR_RETURN(clients_.back()->channel, Channel::Open(channel_options));
     }
   }
   return absl::OkStatus();
 }
 
-absl::Status SocketGroup::WatchDescriptor(int descriptor, uint32_t index) {
-  epoll_event event = {.events = EPOLLIN, .data = {.u32 = index}};
-  if (epoll_ctl(epoll_.get(), EPOLL_CTL_ADD, descriptor, &event) == 0) return absl::OkStatus();
-  return MakeErrnoError("cannot add a socket to an epoll instance");
+absl::Status SocketGroup::ControlEpoll(int operation, ChannelSocket& socket) {
+  if (!epoll_.is_open()) return absl::OkStatus();
+  return ControlEpoll(operation, socket.channel->GetFileDescriptor(), socket);
+}
+
+absl::Status SocketGroup::ControlEpoll(int operation, EndpointSocket& socket) {
+  if (!epoll_.is_open()) return absl::OkStatus();
+  return ControlEpoll(operation, socket.endpoint->GetFileDescriptor(), socket);
+}
+
+absl::Status SocketGroup::ControlEpoll(int operation, int descriptor, Socket& socket) {
+  epoll_event event = {.events = EPOLLIN, .data = {.ptr = &socket}};
+  if (epoll_ctl(epoll_.get(), operation, descriptor, &event) == 0) return absl::OkStatus();
+  return MakeErrnoError("cannot change the sockets of an epoll instance");
+}
+
+absl::Status SocketGroup::AddEndpoint(EndpointSocket& socket) {
+  readable_endpoints_.push_back(&socket);
+  return ControlEpoll(EPOLL_CTL_ADD, socket);
+}
+
+absl::Status SocketGroup::AttachPeer(Peer& peer) {
+  if (peer.own_endpoint.endpoint) CAPSULE_RETURN_IF_ERROR(AddEndpoint(peer.own_endpoint));
+  if (!peer.own_channel.channel) return absl::OkStatus();
+  channels_.push_back(peer.own_channel.channel.get());
+  return ControlEpoll(EPOLL_CTL_ADD, peer.own_channel);
+}
+
+void SocketGroup::DetachPeer(Peer& peer) {
+  if (peer.own_endpoint.endpoint) {
+    ControlEpoll(EPOLL_CTL_DEL, peer.own_endpoint).IgnoreError();
+    std::erase(readable_endpoints_, &peer.own_endpoint);
+    std::erase(answering_endpoints_, &peer.own_endpoint);
+  }
+  if (!peer.own_channel.channel) return;
+  ControlEpoll(EPOLL_CTL_DEL, peer.own_channel).IgnoreError();
+  AddCounters(*peer.own_channel.channel, detached_counters_);
+  std::erase(channels_, peer.own_channel.channel.get());
+  std::erase(active_channels_, &peer.own_channel);
 }
 
 void SocketGroup::SelectPhase(size_t phase_index) {
+  if (lanes_.empty()) return;
   const auto [clients, max_batch] = phases_[phase_index];
   max_batch_ = max_batch;
   for (uint32_t index = 0; index < lanes_.size(); ++index) {
@@ -80,44 +133,24 @@ void SocketGroup::SelectPhase(size_t phase_index) {
   }
 }
 
-void SocketGroup::Activate(Client& client) {
-  client.is_active = true;
-  active_clients_.push_back(&client);
-}
-
-void SocketGroup::MarkReadable(Client& client) {
-  client.is_readable = true;
-  if (!client.is_active) Activate(client);
-}
-
-std::vector<std::string> SocketGroup::ListEndpointAddresses(uint32_t count) const {
-  std::vector<std::string> addresses(count);
-  for (uint32_t index = 0; index < count; ++index) {
-    addresses[index] = endpoints_[index % endpoints_.size()]->GetAddress().ToString();
-  }
-  return addresses;
+void SocketGroup::MarkReadable(ChannelSocket& socket) {
+  socket.is_readable = true;
+  Activate(socket);
 }
 
 void SocketGroup::FlushAnswers() {
   if (!HasQueuedAnswers()) return;
-  sent_answer_count_ = endpoints_.front()->GetCounters().replies;
-  endpoints_.front()->Flush();
-  // The answers are almost always for this worker's own clients.
+  for (EndpointSocket* socket : answering_endpoints_) {
+    socket->has_answers = false;
+    socket->endpoint->Flush();
+  }
+  answering_endpoints_.clear();
+  // With shared sockets, the answers are almost always for this worker's own clients.
   if (clients_.size() == 1) MarkReadable(*clients_.front());
 }
 
-void SocketGroup::PreferPolling() {
-  if (endpoints_.size() + clients_.size() > kMaxPolledSocketCount) return;
-  epoll_ = FileDescriptor();
-  readable_endpoints_.resize(endpoints_.size());
-  std::iota(readable_endpoints_.begin(), readable_endpoints_.end(), 0);
-}
-
-std::span<const uint32_t> SocketGroup::WaitForEvents(Duration timeout) {
-  if (!epoll_.is_open()) {
-    for (const auto& client : clients_) MarkReadable(*client);
-    return readable_endpoints_;
-  }
+std::span<EndpointSocket* const> SocketGroup::WaitForEvents(Duration timeout) {
+  if (!epoll_.is_open()) return readable_endpoints_;
   if (timeout > Duration::zero()) {
     // epoll_wait has only millisecond resolution, and epoll_pwait2 needs Linux 5.11.
     pollfd descriptor = {epoll_.get(), POLLIN, 0};
@@ -127,44 +160,45 @@ std::span<const uint32_t> SocketGroup::WaitForEvents(Duration timeout) {
   readable_endpoints_.clear();
   const int event_count = epoll_wait(epoll_.get(), events_.data(), events_.size(), 0);
   for (const epoll_event& event : std::span(events_).first(std::max(event_count, 0))) {
-    const uint32_t index = event.data.u32;
-    if (index < endpoints_.size()) {
-      readable_endpoints_.push_back(index);
-      continue;
+    auto* socket = static_cast<Socket*>(event.data.ptr);
+    if (socket->is_endpoint) {
+      readable_endpoints_.push_back(static_cast<EndpointSocket*>(socket));
+    } else {
+      MarkReadable(*static_cast<ChannelSocket*>(socket));
     }
-    MarkReadable(*clients_[index - endpoints_.size()]);
   }
   return readable_endpoints_;
 }
 
 std::span<Channel* const> SocketGroup::CollectDueChannels(TimePoint now) {
   due_channels_.clear();
-  std::erase_if(active_clients_, [&](Client* client) {
-    const std::optional<TimePoint> deadline = client->channel->GetNextDeadline();
-    if (std::exchange(client->is_readable, false) || (deadline && *deadline <= now)) {
-      due_channels_.push_back(client->channel.get());
-    } else if (!deadline) {
-      client->is_active = false;
+  std::erase_if(active_channels_, [&](ChannelSocket* socket) {
+    Channel* channel = socket->channel.get();
+    bool is_due = false;
+    if (epoll_.is_open()) {
+      const std::optional<TimePoint> deadline = channel->GetNextDeadline();
+      is_due = std::exchange(socket->is_readable, false) || (deadline && *deadline <= now);
+      socket->is_active = is_due || deadline;
+    } else {
+      is_due = socket->is_active = channel->GetPendingCount() > 0;
     }
-    return !client->is_active;
+    if (is_due) due_channels_.push_back(channel);
+    return !socket->is_active;
   });
   return due_channels_;
 }
 
 TimePoint SocketGroup::GetNextDeadline() const {
   TimePoint deadline = TimePoint::max();
-  for (const Client* client : active_clients_) {
-    deadline = std::min(deadline, client->channel->GetNextDeadline().value_or(deadline));
+  for (const ChannelSocket* socket : active_channels_) {
+    deadline = std::min(deadline, socket->channel->GetNextDeadline().value_or(deadline));
   }
   return deadline;
 }
 
 ChannelCounters SocketGroup::SumCounters() const {
-  ChannelCounters sum;
-  for (const auto& client : clients_) {
-    sum.sent += client->channel->GetCounters().sent;
-    sum.batches += client->channel->GetCounters().batches;
-  }
+  ChannelCounters sum = detached_counters_;
+  for (const Channel* channel : channels_) AddCounters(*channel, sum);
   return sum;
 }
 

@@ -1,4 +1,4 @@
-// The sockets of one worker: the client sockets of its racks and their endpoint sockets.
+// The sockets of one worker: those that its tenants share, or those of the peers that it runs.
 #pragma once
 
 #include <absl/status/statusor.h>
@@ -13,6 +13,7 @@
 #include "capsule/channel.h"
 #include "capsule/endpoint.h"
 #include "loadgen/switch_assignment.h"
+#include "loadgen/tenant.h"
 #include "loadgen/workload.h"
 
 namespace capsule::loadgen {
@@ -28,7 +29,12 @@ struct SocketGroupOptions {
   uint32_t client_socket_count = 0;
   // Overrides the workload's max_batch, when not 0.
   uint32_t max_batch = 0;
+  // The worker never sleeps.
+  bool is_polling = false;
 };
+
+// The library's defaults, unless the workload overrides them.
+ChannelOptions MakeChannelOptions(const Workload& workload, const TrafficConfig& traffic);
 
 // Only the worker's thread uses it, apart from the thread-safe methods of the endpoints.
 class SocketGroup {
@@ -37,38 +43,43 @@ class SocketGroup {
   static absl::StatusOr<std::unique_ptr<SocketGroup>> Open(const Workload& workload,
                                                            const SocketGroupOptions& options);
 
+  bool IsPolling() const { return is_polling_; }
   size_t GetLaneCount() const { return lanes_.size(); }
   void SelectPhase(size_t phase_index);
 
-  // The channel for the next capsule to the switch of `lane`. A lane with several channels changes
-  // to the next one after each full batch, when `counts_toward_batch` is set.
-  Channel& GetChannel(uint32_t lane_index, bool counts_toward_batch) {
+  // Starts or stops serving the peer's own sockets.
+  absl::Status AttachPeer(Peer& peer);
+  void DetachPeer(Peer& peer);
+
+  // The channel for the next capsule of `peer`. A lane with several shared channels changes to the
+  // next one after each full batch, when `counts_toward_batch` is set.
+  Channel& GetChannel(Peer& peer, bool counts_toward_batch) {
+    if (peer.own_channel.channel) return Activate(peer.own_channel);
+    const uint32_t lane_index = peer.lane.Load();
     Lane& lane = lanes_[lane_index < lanes_.size() ? lane_index : 0];
-    Client& client = *clients_[lane.current];
-    if (!client.is_active) Activate(client);
+    ChannelSocket& client = *clients_[lane.current];
     if (counts_toward_batch && ++lane.batch_size == max_batch_) {
       lane.batch_size = 0;
       if (++lane.current == lane.clients.end) lane.current = lane.clients.begin;
     }
-    return *client.channel;
+    return Activate(client);
   }
 
-  const std::vector<std::unique_ptr<Endpoint>>& GetEndpoints() const { return endpoints_; }
-  // For AllocationSpec::endpoints.
-  std::vector<std::string> ListEndpointAddresses(uint32_t count) const;
+  const std::vector<EndpointSocket>& GetSharedEndpoints() const { return endpoints_; }
 
-  // Every answer leaves through endpoint 0, so that a round has one send for each client.
-  bool HasQueuedAnswers() const {
-    return endpoints_.front()->GetCounters().replies > sent_answer_count_;
+  // The endpoint on which `peer` queues answers for the next FlushAnswers. Of the shared endpoints
+  // it is always the first, so that a round has one send for each client.
+  Endpoint& GetAnswerEndpoint(Peer& peer) {
+    EndpointSocket& socket = peer.own_endpoint.endpoint ? peer.own_endpoint : endpoints_.front();
+    if (!std::exchange(socket.has_answers, true)) answering_endpoints_.push_back(&socket);
+    return *socket.endpoint;
   }
+  bool HasQueuedAnswers() const { return !answering_endpoints_.empty(); }
   void FlushAnswers();
 
-  // For a worker that never waits. With few sockets, it then reads each of them in every round,
-  // which costs less than epoll costs the worker and the senders.
-  void PreferPolling();
-  // Waits up to `timeout` for a readable socket. Returns the indexes of the readable endpoints.
-  std::span<const uint32_t> WaitForEvents(Duration timeout);
-  // The channels that the last wait found readable, and those with a deadline up to `now`.
+  // Waits up to `timeout` for a readable socket. Returns the endpoints that may be readable.
+  std::span<EndpointSocket* const> WaitForEvents(Duration timeout);
+  // The channels that may be readable, and those with a deadline up to `now`.
   std::span<Channel* const> CollectDueChannels(TimePoint now);
   // TimePoint::max() when no capsule is pending.
   TimePoint GetNextDeadline() const;
@@ -76,12 +87,6 @@ class SocketGroup {
   ChannelCounters SumCounters() const;
 
  private:
-  struct Client {
-    std::unique_ptr<Channel> channel;
-    // In active_clients_, because it may have pending capsules.
-    bool is_active = false;
-    bool is_readable = false;
-  };
   struct Lane {
     IndexRange clients;
     uint32_t current;
@@ -93,21 +98,34 @@ class SocketGroup {
   };
 
   absl::Status OpenClients(const Workload& workload, const SocketGroupOptions& options);
-  absl::Status WatchDescriptor(int descriptor, uint32_t index);
-  void Activate(Client& client);
-  void MarkReadable(Client& client);
+  // These do nothing without epoll_. Asking for a descriptor makes the senders wake its socket.
+  absl::Status ControlEpoll(int operation, ChannelSocket& socket);
+  absl::Status ControlEpoll(int operation, EndpointSocket& socket);
+  absl::Status ControlEpoll(int operation, int descriptor, Socket& socket);
+  absl::Status AddEndpoint(EndpointSocket& socket);
+  Channel& Activate(ChannelSocket& socket) {
+    if (!std::exchange(socket.is_active, true)) active_channels_.push_back(&socket);
+    return *socket.channel;
+  }
+  void MarkReadable(ChannelSocket& socket);
 
-  // Closed when every socket counts as readable.
+  bool is_polling_ = false;
+  // Closed when the worker reads every endpoint and every active channel in each round.
   FileDescriptor epoll_;
-  std::vector<std::unique_ptr<Endpoint>> endpoints_;
-  std::vector<std::unique_ptr<Client>> clients_;
+  // The shared sockets.
+  std::vector<EndpointSocket> endpoints_;
+  std::vector<std::unique_ptr<ChannelSocket>> clients_;
   std::vector<PhaseSockets> phases_;
   std::vector<Lane> lanes_;
   uint32_t max_batch_ = 1;
-  uint64_t sent_answer_count_ = 0;
-  std::vector<Client*> active_clients_;
-  std::vector<epoll_event> events_;
-  std::vector<uint32_t> readable_endpoints_;
+
+  // With those of the attached peers.
+  std::vector<const Channel*> channels_;
+  ChannelCounters detached_counters_;
+  std::vector<ChannelSocket*> active_channels_;
+  std::vector<EndpointSocket*> answering_endpoints_;
+  std::array<epoll_event, 1024> events_;
+  std::vector<EndpointSocket*> readable_endpoints_;
   std::vector<Channel*> due_channels_;
 };
 

@@ -21,6 +21,12 @@ struct TrafficCost {
 // With the origins and backends.
 constexpr TrafficCost kWorkerCost = {0.6e-6, 20e-6};
 constexpr TrafficCost kSwitchCost = {0.3e-6, 23e-6};
+// With sockets for each tenant, a batch holds about one capsule.
+constexpr TrafficCost kUdpCost = {10e-6, 0};
+constexpr TrafficCost kRingWorkerCost = {1e-6, 0};
+constexpr TrafficCost kRingSwitchCost = {0.5e-6, 0};
+// Each side makes a system call to wake the other.
+constexpr TrafficCost kWakingRingCost = {4e-6, 0};
 
 // Of a switch besides its traffic, in cores: leases, heartbeats, reports and probes.
 constexpr double kIdleSwitchLoad = 0.008;
@@ -40,6 +46,14 @@ constexpr double kMaxLightLoadFraction = 0.25;
 constexpr size_t kMaxSmallMachineCoreCount = 4;
 // On a few cores one change can occupy them all. This load fits one core, with its switches.
 constexpr double kMaxLoadForSmallMachineSplit = 0.3;
+
+// Of the workers and of the switches.
+std::pair<TrafficCost, TrafficCost> GetTrafficCosts(const Workload& workload) {
+  if (workload.sockets.AreShared()) return {kWorkerCost, kSwitchCost};
+  if (workload.sockets.transport == Transport::kUdp) return {kUdpCost, kUdpCost};
+  if (workload.generator.wait == WaitMode::kEpoll) return {kWakingRingCost, kWakingRingCost};
+  return {kRingWorkerCost, kRingSwitchCost};
+}
 
 // In cores.
 double EstimatePeakLoad(const Workload& workload, uint32_t switch_count, TrafficCost cost) {
@@ -154,8 +168,9 @@ std::vector<int> ListAvailableCores() {
 
 ThreadPlan PlanThreads(const Workload& workload, uint32_t switch_count, std::vector<int> cores) {
   const GeneratorConfig& config = workload.generator;
-  const double load = EstimatePeakLoad(workload, switch_count, kWorkerCost);
-  const double switch_load = EstimatePeakLoad(workload, switch_count, kSwitchCost);
+  const auto [worker_cost, switch_cost] = GetTrafficCosts(workload);
+  const double load = EstimatePeakLoad(workload, switch_count, worker_cost);
+  const double switch_load = EstimatePeakLoad(workload, switch_count, switch_cost);
   ThreadPlan plan;
   // The senders of a flood stand for another machine.
   if (const uint32_t count = workload.flood.GetWorkerCount();
@@ -168,25 +183,38 @@ ThreadPlan PlanThreads(const Workload& workload, uint32_t switch_count, std::vec
   cores.erase(cores.begin(), cores.begin() + control_core_count);
 
   const double worker_fraction = load / (load + switch_load + kIdleSwitchLoad * switch_count);
-  const uint32_t core_limit = CountWorkerCores(cores.size(), worker_fraction, switch_count);
-  const uint32_t automatic_count = std::clamp<double>(std::ceil(load / kTargetLoadPerWorker), 1,
-                                                      std::min(core_limit, workload.tenants.count));
+  const uint32_t switch_core_count =
+      std::min<size_t>(workload.fleet.switch_core_count, cores.size() - 1);
+  const uint32_t core_limit = switch_core_count > 0
+                                  ? cores.size() - switch_core_count
+                                  : CountWorkerCores(cores.size(), worker_fraction, switch_count);
+  const uint32_t automatic_count = std::clamp<double>(
+      std::ceil(load / kTargetLoadPerWorker), 1,
+      std::min(core_limit, workload.tenants.count * workload.sockets.GetClientCount()));
   plan.worker_count = config.thread_count > 0 ? config.thread_count : automatic_count;
   const uint32_t socket_count = GetMinOverPhases(workload, &TrafficConfig::client_socket_count);
-  // Two workers may share a socket, if both poll it and every phase has the same sockets.
+  // Each worker has at least one socket, so polling workers may double the number of sockets.
   const bool may_share =
       CanDedicateCores(config, load, std::min(plan.worker_count, 2 * socket_count), cores.size()) &&
       socket_count == GetMaxOverPhases(workload, &TrafficConfig::client_socket_count);
-  plan.worker_count = std::min(plan.worker_count, (may_share ? 2 : 1) * socket_count);
+  if (workload.sockets.AreShared()) {
+    plan.worker_count = std::min(plan.worker_count, (may_share ? 2 : 1) * socket_count);
+  }
   if (CanDedicateCores(config, load, plan.worker_count, cores.size())) {
     plan.dedicated_cores.assign(cores.end() - plan.worker_count, cores.end());
     cores.resize(cores.size() - plan.worker_count);
   }
+  if (switch_core_count > 0 && switch_core_count < cores.size()) {
+    plan.control_cores.insert(plan.control_cores.end(), cores.begin(),
+                              cores.end() - switch_core_count);
+    cores.erase(cores.begin(), cores.end() - switch_core_count);
+  }
   plan.switch_cores = cores;
   if (plan.control_cores.empty()) plan.control_cores = cores;
-  plan.pins_switches = config.pin_switches && !plan.dedicated_cores.empty() &&
-                       control_core_count > 0 && switch_count > cores.size() &&
-                       switch_count <= kMaxPollingSwitchesPerCore * cores.size();
+  plan.pins_switches =
+      config.pin_switches && !plan.dedicated_cores.empty() && control_core_count > 0 &&
+      switch_count > cores.size() &&
+      (switch_core_count > 0 || switch_count <= kMaxPollingSwitchesPerCore * cores.size());
   PartitionControlCores(plan);
   return plan;
 }

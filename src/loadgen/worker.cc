@@ -4,6 +4,7 @@
 #include <sys/mman.h>
 #include <sys/prctl.h>
 
+#include "base/status.h"
 #include "loadgen/thread_plan.h"
 
 namespace capsule::loadgen {
@@ -52,13 +53,22 @@ void Worker::SetTenantSet(std::shared_ptr<const TenantSet> tenant_set) {
   has_next_tenant_set_ = true;
 }
 
+void Worker::AttachPeer(Peer& peer) {
+  const std::lock_guard lock(next_tenant_set_mutex_);
+  joining_peers_.push_back(&peer);
+}
+
+void Worker::DetachPeer(Peer& peer) {
+  const std::lock_guard lock(next_tenant_set_mutex_);
+  // Before the traffic starts, the caller closes the sockets without waiting for the worker.
+  if (std::erase(joining_peers_, &peer) == 0) leaving_peers_.push_back(&peer);
+}
+
 void Worker::PrepareThread(std::optional<int> dedicated_core) {
   // The default of 50 us would be added to every sleep.
   prctl(PR_SET_TIMERSLACK, 1000);
   if (!dedicated_core) return;
-  is_polling_ = true;
   ConfineThread(0, {&*dedicated_core, 1});
-  sockets_->PreferPolling();
   PrefaultThreadHeap();
 }
 
@@ -70,12 +80,11 @@ void Worker::Run(const std::stop_token& stop_token) {
     const auto readable_endpoints =
         sockets_->WaitForEvents(is_behind ? Duration::zero() : WaitForNextRound(round_start_ns));
     round_start_ns = state_.GetNowNs();
-    for (const uint32_t socket_index : readable_endpoints) ServeEndpoint(socket_index);
+    for (EndpointSocket* socket : readable_endpoints) ServeEndpoint(*socket);
     // Also the acknowledgements of writes, which the last round's completions have queued.
     sockets_->FlushAnswers();
     is_behind = SendDueCapsules(state_.GetNowNs());
-    for (Channel* channel : sockets_->CollectDueChannels(Clock::now()))
-      requests_.PollChannel(*channel);
+    requests_.PollChannels(sockets_->CollectDueChannels(Clock::now()));
     if (round_start_ns < state_.GetEndNs()) busy_ns_ += state_.GetNowNs() - round_start_ns;
     published_verified_count_.store(requests_.GetVerifiedCount(), std::memory_order_relaxed);
     if (schedule_ns_ == state_.GetEndNs() && !requests_.HasPendingRequests()) {
@@ -87,11 +96,11 @@ void Worker::Run(const std::stop_token& stop_token) {
 Duration Worker::WaitForNextRound(int64_t round_start_ns) const {
   const int64_t next_round_ns = round_start_ns + state_.workload.generator.poll_interval_us * 1000;
   int64_t now_ns = state_.GetNowNs();
-  if (is_polling_) {
+  if (sockets_->IsPolling()) {
     while (now_ns < next_round_ns) now_ns = state_.GetNowNs();
     return Duration::zero();
   }
-  int64_t wake_ns = std::min<double>(arrivals_.GetNextTime(), now_ns + kMaxWaitNs);
+  int64_t wake_ns = std::min<double>(GetNextArrivalNs(), now_ns + kMaxWaitNs);
   if (const TimePoint deadline = sockets_->GetNextDeadline(); deadline != TimePoint::max()) {
     wake_ns = std::min(wake_ns, state_.ToRunTime(deadline));
   }
@@ -109,12 +118,24 @@ void Worker::EnterPhase(size_t phase_index) {
   UpdateRate(true);
 }
 
+void Worker::AdoptTenantSet() {
+  const std::lock_guard lock(next_tenant_set_mutex_);
+  for (Peer* peer : std::exchange(joining_peers_, {})) {
+    const absl::Status status = sockets_->AttachPeer(*peer);
+    if (!status.ok()) state_.violations.Add(GetMessage(status));
+  }
+  for (Peer* peer : std::exchange(leaving_peers_, {})) sockets_->DetachPeer(*peer);
+  tenant_set_ = std::move(next_tenant_set_);
+  tenant_set_version_ = tenant_set_->version;
+  has_next_tenant_set_ = false;
+}
+
 void Worker::UpdateRate(bool force) {
+  const ArrivalKind kind = phase_->traffic.arrival;
+  const bool is_per_client = kind != ArrivalKind::kPoisson && !state_.workload.sockets.AreShared();
   if (has_next_tenant_set_) {
-    const std::lock_guard lock(next_tenant_set_mutex_);
-    tenant_set_ = std::move(next_tenant_set_);
-    tenant_set_version_ = tenant_set_->version;
-    has_next_tenant_set_ = false;
+    AdoptTenantSet();
+    force |= is_per_client;
   }
   const double weight = tenant_set_->weight;
   const double share = weight > 0 ? weight / std::max(weight, state_.total_weight.load()) : 0;
@@ -122,7 +143,10 @@ void Worker::UpdateRate(bool force) {
   if (schedule_ns_ == state_.GetEndNs()) rate = 0;
   if (rate == rate_ && !force) return;
   rate_ = rate;
-  arrivals_.SetRate(phase_->traffic.arrival, rate, schedule_ns_, random_);
+  arrivals_.SetRate(kind, is_per_client ? 0 : rate, schedule_ns_, random_);
+  client_arrivals_.SetRate(kind, rate,
+                           is_per_client ? tenant_set_->weights : std::span<const double>(),
+                           schedule_ns_, random_);
 }
 
 void Worker::SkipCapsulesUntil(int64_t time_ns) {
@@ -139,15 +163,15 @@ bool Worker::SendDueCapsules(int64_t now_ns) {
   } else if (now_ns - schedule_ns_ > kMaxLagNs) {
     SkipCapsulesUntil(std::min(limit_ns, now_ns - kMaxLagNs * 9 / 10));
   }
-  const bool is_compared = phase_->churn.rate > 0 && phase_->churn.interleave &&
-                           schedule_ns_ >= state_.comparison_resume_ns;
+  const bool is_compared =
+      phase_->ComparesBystanders() && schedule_ns_ >= state_.comparison_resume_ns;
   const uint8_t sample_set =
       is_compared ? BystanderSamples::GetSampleSet(state_.workload.seed, schedule_ns_)
                   : kNoSampleSet;
   // A round stays within one window of the comparison.
   limit_ns = std::min(limit_ns, (schedule_ns_ / kWindowNs + 1) * kWindowNs);
-  requests_.SubmitArrivals(DrawArrivals(limit_ns), *tenant_set_, sample_set);
-  if (arrivals_.GetNextTime() < limit_ns) return true;
+  requests_.SubmitArrivals(DrawArrivals(limit_ns), *tenant_set_, sample_set, now_ns);
+  if (GetNextArrivalNs() < limit_ns) return true;
   schedule_ns_ = limit_ns;
   if (limit_ns < phase_end_ns_ || phase_index_ + 1 == state_.workload.phases.size()) return false;
   EnterPhase(phase_index_ + 1);
@@ -170,6 +194,11 @@ std::span<const Arrival> Worker::DrawArrivals(int64_t limit_ns) {
     ++positions[entry_index >> shift];
     process.Advance(random);
   }
+  for (; count < drawn_arrivals_.size() && client_arrivals_.GetNextTime() < limit_ns; ++count) {
+    drawn_arrivals_[count] = {static_cast<int64_t>(client_arrivals_.GetNextTime()),
+                              client_arrivals_.Advance(random)};
+    ++positions[drawn_arrivals_[count].entry_index >> shift];
+  }
   if (count == 0) return {};
   random_ = random;
   arrivals_ = process;
@@ -181,13 +210,12 @@ std::span<const Arrival> Worker::DrawArrivals(int64_t limit_ns) {
   return std::span(sorted_arrivals_).first(count);
 }
 
-void Worker::ServeEndpoint(uint32_t socket_index) {
-  const Endpoint& endpoint = *sockets_->GetEndpoints()[socket_index];
+void Worker::ServeEndpoint(EndpointSocket& socket) {
   size_t forward_count = 0;
   do {
     // A receive of nothing but rejected datagrams counts too.
-    forward_count += std::max<size_t>(requests_.HandleForwards(socket_index), 1);
-  } while (endpoint.MayHaveMoreForwards() && forward_count < drawn_arrivals_.size());
+    forward_count += std::max<size_t>(requests_.HandleForwards(socket), 1);
+  } while (socket.endpoint->MayHaveMoreForwards() && forward_count < drawn_arrivals_.size());
 }
 
 }  // namespace capsule::loadgen

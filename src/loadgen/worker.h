@@ -1,5 +1,5 @@
-// One generator thread. It stands for the hosts of a few racks: it sends their tenants' capsules on
-// an open-loop schedule, serves their origins and backends, and checks every answer.
+// One generator thread. It sends the capsules of its clients on an open-loop schedule,
+// serves its origins and backends, and checks every answer.
 #pragma once
 
 #include <atomic>
@@ -22,6 +22,9 @@ class Worker {
 
   // Thread-safe.
   void SetTenantSet(std::shared_ptr<const TenantSet> tenant_set);
+  // These take effect with the next tenant set.
+  void AttachPeer(Peer& peer);
+  void DetachPeer(Peer& peer);
   // The worker no longer uses any tenant set of a lower version.
   uint64_t GetTenantSetVersion() const { return tenant_set_version_; }
   const SocketGroup& GetSockets() const { return *sockets_; }
@@ -30,40 +33,44 @@ class Worker {
   uint64_t GetVerifiedCount() const { return published_verified_count_; }
 
   // For the thread that will call Run, before the start time is set. With `dedicated_core` the
-  // thread stays on that core and polls instead of sleeping.
+  // thread stays on that core.
   void PrepareThread(std::optional<int> dedicated_core);
   // Sends until the end of the run, and serves its endpoints until `stop_token` is set.
   void Run(const std::stop_token& stop_token);
 
   // These require that Run has returned.
-  const std::vector<TrafficStats>& GetPhaseStats() const { return requests_.GetPhaseStats(); }
+  const RequestEngine& GetRequests() const { return requests_; }
   // The duration of the rounds, without the waits between them.
   int64_t GetBusyNs() const { return busy_ns_; }
-  // Of the tenants that have no samples of their own.
-  const BystanderSamples& GetBystanderSamples() const { return requests_.GetBystanderSamples(); }
 
  private:
   void EnterPhase(size_t phase_index);
+  void AdoptTenantSet();
   void UpdateRate(bool force);
   // Returns whether it is still behind the schedule.
   bool SendDueCapsules(int64_t now_ns);
   void SkipCapsulesUntil(int64_t time_ns);
   // Takes a round's arrivals before `limit_ns`, ordered by tenant.
   std::span<const Arrival> DrawArrivals(int64_t limit_ns);
+  double GetNextArrivalNs() const {
+    return std::min(arrivals_.GetNextTime(), client_arrivals_.GetNextTime());
+  }
   // Returns how long the next round may wait for a datagram.
   Duration WaitForNextRound(int64_t round_start_ns) const;
-  void ServeEndpoint(uint32_t socket_index);
+  void ServeEndpoint(EndpointSocket& socket);
 
   RunState& state_;
   std::unique_ptr<SocketGroup> sockets_;
   Random random_;
-  bool is_polling_ = false;
   int64_t busy_ns_ = 0;
 
   size_t phase_index_ = 0;
   const Phase* phase_ = nullptr;
   int64_t phase_end_ns_ = 0;
+  // One of these is in use. Independent Poisson processes are exactly one Poisson process whose
+  // arrivals go to random clients, so only the other kinds need a process for each client.
   ArrivalProcess arrivals_;
+  MergedArrivals client_arrivals_;
   double rate_ = 0;
   // Every arrival before this time has been taken from arrivals_.
   int64_t schedule_ns_ = 0;
@@ -76,6 +83,8 @@ class Worker {
 
   std::mutex next_tenant_set_mutex_;
   std::shared_ptr<const TenantSet> next_tenant_set_;
+  std::vector<Peer*> joining_peers_;
+  std::vector<Peer*> leaving_peers_;
   std::atomic<bool> has_next_tenant_set_ = false;
   std::atomic<uint64_t> tenant_set_version_ = 0;
   std::atomic<bool> is_drained_ = false;

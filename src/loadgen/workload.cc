@@ -17,6 +17,8 @@ namespace {
 
 constexpr double kMaxSeconds = 7 * 86400;
 constexpr double kMaxZipfExponent = 10;
+// Sockets of separate tenants gain no larger batches from a longer interval.
+constexpr uint32_t kOwnSocketPollIntervalUs = 10;
 constexpr size_t kMaxPhaseCount = 1000;
 constexpr double kDefaultTenantsPerSwitch = 700.0 / 48;
 
@@ -51,6 +53,7 @@ FleetConfig ReadFleet(const TomlReader& table) {
   fleet.allocator_count =
       table.GetInteger("allocators", fleet.allocator_count, 1, kMaxAllocatorCount);
   fleet.cell_count = table.GetInteger("cells", fleet.cell_count, 1, fleet.rack_count);
+  fleet.switch_core_count = table.GetInteger("switch_cores", 0U, 1, 1024);
   fleet.switch_arguments = table.GetStrings("switch_arguments");
   return fleet;
 }
@@ -100,6 +103,21 @@ CustomProgramConfig ReadCustomProgram(const TomlReader& table) {
   return custom;
 }
 
+SocketConfig ReadSockets(const TomlReader& traffic, const TomlReader& generator) {
+  SocketConfig sockets;
+  sockets.clients_per_tenant = traffic.GetInteger("clients_per_tenant", 0U, 1, 256);
+  sockets.transport = ReadEnum(traffic, "transport", sockets.transport, {"auto", "udp"});
+  const uint32_t shared_count =
+      generator.GetInteger("endpoint_sockets", sockets.endpoint_count, 1, 8);
+  const uint32_t own_count =
+      traffic.GetInteger("endpoints_per_tenant", sockets.endpoint_count, 1, 8);
+  sockets.endpoint_count = sockets.AreShared() ? shared_count : own_count;
+  if (sockets.AreShared() && traffic.Has("endpoints_per_tenant")) {
+    traffic.Fail("endpoints_per_tenant", "needs clients_per_tenant");
+  }
+  return sockets;
+}
+
 void ReadTraffic(const TomlReader& table, TrafficConfig& traffic) {
   traffic.rate_per_switch = table.GetDouble("rate_per_switch", traffic.rate_per_switch, 0, 1e9);
   traffic.tenant_zipf = table.GetDouble("tenant_zipf", traffic.tenant_zipf, 0, kMaxZipfExponent);
@@ -143,6 +161,7 @@ double ReadStartTime(const TomlReader& table, double duration_s) {
 
 std::vector<Phase> ReadPhases(const TomlReader& root, const Workload& workload) {
   std::vector<Phase> phases(1);
+  if (!workload.sockets.AreShared()) phases[0].traffic.max_fill_us = 0;
   ReadTraffic(root.GetTable("traffic"), phases[0].traffic);
   ReadChurn(root.GetTable("churn"), workload.fleet, phases[0].churn);
   std::vector<std::pair<double, TomlReader>> overrides;
@@ -160,7 +179,13 @@ std::vector<Phase> ReadPhases(const TomlReader& root, const Workload& workload) 
       phases.back().start_s = at_s;
       phases.back().churn.rack.reset();
     }
-    ReadTraffic(table.GetTable("traffic"), phases.back().traffic);
+    const TomlReader traffic = table.GetTable("traffic");
+    for (const char* key : {"client_sockets", "max_batch", "max_fill_us"}) {
+      if (!workload.sockets.AreShared() && traffic.Has(key)) {
+        traffic.Fail(key, "cannot change in a phase of a workload with clients_per_tenant");
+      }
+    }
+    ReadTraffic(traffic, phases.back().traffic);
     ReadChurn(table.GetTable("churn"), workload.fleet, phases.back().churn);
   }
   phases.back().end_s = workload.duration_s;
@@ -214,6 +239,7 @@ absl::StatusOr<Workload> ReadWorkload(const TomlReader& root) {
   workload.name = root.GetString("name");
   workload.seed = root.GetInteger("seed", workload.seed, 0, UINT64_MAX);
   workload.duration_s = root.GetDouble("duration_s", workload.duration_s, 0.01, kMaxSeconds);
+  workload.max_p99_ms = root.GetDouble("max_p99_ms", workload.max_p99_ms, 0.001, 1e6);
   workload.fleet = ReadFleet(root.GetTable("fleet"));
   workload.tenants = ReadTenants(root.GetTable("tenants"), workload.fleet);
   workload.custom = ReadCustomProgram(root.GetTable("custom"));
@@ -230,8 +256,9 @@ absl::StatusOr<Workload> ReadWorkload(const TomlReader& root) {
   const TomlReader table = root.GetTable("generator");
   GeneratorConfig& generator = workload.generator;
   generator.thread_count = table.GetInteger("threads", generator.thread_count, 1, 256);
-  generator.endpoint_socket_count =
-      table.GetInteger("endpoint_sockets", generator.endpoint_socket_count, 1, 8);
+  workload.sockets = ReadSockets(root.GetTable("traffic"), table);
+  generator.wait = ReadEnum(table, "wait", generator.wait, {"auto", "poll", "epoll"});
+  if (!workload.sockets.AreShared()) generator.poll_interval_us = kOwnSocketPollIntervalUs;
   generator.timeout_ms = table.GetInteger("timeout_ms", generator.timeout_ms, 10, 10'000);
   generator.dedicate_cores = table.GetBool("dedicate_cores", generator.dedicate_cores);
   generator.separate_control_cores =

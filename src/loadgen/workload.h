@@ -25,6 +25,9 @@ inline constexpr std::array kChangeNames = {"join", "leave", "grow", "shrink", "
 enum class SizeDistribution : uint8_t { kLognormal, kPareto, kUniform, kBimodal };
 enum class ArrivalKind : uint8_t { kPoisson, kConstant, kBursty };
 
+enum class Transport : uint8_t { kAuto, kUdp };
+enum class WaitMode : uint8_t { kAuto, kPoll, kEpoll };
+
 // What result 0 of a custom program must be.
 enum class CustomCheck : uint8_t {
   kNone,
@@ -42,6 +45,8 @@ struct FleetConfig {
   uint32_t allocator_count = 3;
   // 0: the launcher's default.
   uint32_t cell_count = 0;
+  // 0: chosen from the rate and the number of cores.
+  uint32_t switch_core_count = 0;
   std::vector<std::string> switch_arguments;
 };
 
@@ -77,6 +82,18 @@ struct FloodConfig {
   uint32_t GetWorkerCount() const { return rate > 0 ? thread_count : 0; }
 };
 
+// The keys of [traffic] that no phase can override.
+struct SocketConfig {
+  // 0: the tenants of a generator thread share its sockets.
+  uint32_t clients_per_tenant = 0;
+  // The sockets among which the backends of one balancer are divided.
+  uint32_t endpoint_count = 2;
+  Transport transport = Transport::kAuto;
+
+  bool AreShared() const { return clients_per_tenant == 0; }
+  uint32_t GetClientCount() const { return std::max(clients_per_tenant, 1U); }
+};
+
 struct TrafficConfig {
   double rate_per_switch = 10'000;
   double tenant_zipf = 0.5;
@@ -110,6 +127,8 @@ struct Phase {
   double end_s = 0;
   TrafficConfig traffic;
   ChurnConfig churn;
+
+  bool ComparesBystanders() const { return churn.rate > 0 && churn.interleave; }
 };
 
 struct FaultConfig {
@@ -123,8 +142,7 @@ struct FaultConfig {
 struct GeneratorConfig {
   // 0: chosen from the rate and the number of cores.
   uint32_t thread_count = 0;
-  // For each thread. The origin and the backends share them.
-  uint32_t endpoint_socket_count = 2;
+  WaitMode wait = WaitMode::kAuto;
   uint32_t timeout_ms = 1000;
   // Under a high load, each thread gets a core that nothing else of the run uses.
   bool dedicate_cores = true;
@@ -140,10 +158,13 @@ struct Workload {
   std::string name;
   uint64_t seed = 1;
   double duration_s = 10;
+  // A phase whose healthy tenants have a higher p99 is overloaded, and fails the run.
+  double max_p99_ms = 100;
   FleetConfig fleet;
   TenantConfig tenants;
   CustomProgramConfig custom;
   FloodConfig flood;
+  SocketConfig sockets;
   GeneratorConfig generator;
   // With the overrides applied. Not empty, and they cover [0, duration_s) in order.
   std::vector<Phase> phases;

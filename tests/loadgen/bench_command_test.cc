@@ -24,7 +24,9 @@ struct BenchResult {
 BenchResult RunBench(const std::string& workload, std::vector<std::string> arguments = {}) {
   const TemporaryDirectory directory;
   const std::filesystem::path path = directory.path() / "workload.toml";
-  EXPECT_OK(WriteFileAtomically(path, "name = 'test'\n" + workload));
+  // No test depends on the speed of the machine.
+  const char* limit = workload.find("max_p99_ms") == std::string::npos ? "max_p99_ms = 1e6\n" : "";
+  EXPECT_OK(WriteFileAtomically(path, "name = 'test'\n" + (limit + workload)));
   arguments.insert(arguments.begin(), {"bench", path, "--json"});
   const CommandResult command = RunCliWithProfile("", arguments);
   BenchResult result = {command.exit_code, command.output, {}};
@@ -67,6 +69,35 @@ TEST(BenchCommandTest, VerifiesEveryServiceUnderChurn) {
   }
 }
 
+TEST(BenchCommandTest, VerifiesTenantsWithSocketsOfTheirOwn) {
+  for (const auto& [wait, traffic] : {std::pair{"poll", "transport = 'auto'"},
+                                      {"epoll", "transport = 'udp', arrival = 'constant'"}}) {
+    BenchResult result = RunBench(fmt::format(R"(
+      duration_s = 1.5
+      fleet = {{ allocators = 1 }}
+      tenants = {{ count = 24, target_utilization = 0.3, ageing_changes = 30 }}
+      traffic = {{ rate_per_switch = 1500, key_count = 200, pool_change_interval = 200, clients_per_tenant = 3, {} }}
+      churn = {{ rate = 30, mix = {{ join = 1, leave = 1, grow = 1, shrink = 1, move = 1 }} }}
+      generator = {{ threads = 2, wait = '{}' }}
+    )",
+                                              traffic, wait));
+    ASSERT_EQ(result.exit_code, 0) << result.output;
+    nlohmann::json& report = result.report;
+    EXPECT_NEAR(report["offered_per_s"], 6000, 400);
+    EXPECT_EQ(report["capsules"]["verified"], report["capsules"]["scheduled"]) << result.output;
+    EXPECT_GT(report["cache_hit_ratio"], 0);
+    EXPECT_GT(report["generator_lag_p99_us"], 0);
+    EXPECT_LE(report["generator_lag_p99_us"], report["rtt_p99_us"]);
+  }
+}
+
+TEST(BenchCommandTest, FailsWhenAPhaseExceedsTheLatencyLimit) {
+  const BenchResult result =
+      RunBench("duration_s = 0.2\nmax_p99_ms = 0.001\nfleet = { switches = 1, allocators = 1 }");
+  EXPECT_EQ(result.exit_code, 1);
+  EXPECT_THAT(result.output, HasSubstr("too overloaded to judge P4"));
+}
+
 TEST(BenchCommandTest, AgesTheFleetAtItsInitialUtilization) {
   BenchResult result = RunBench(R"(
     duration_s = 0.5
@@ -101,6 +132,8 @@ TEST(BenchCommandTest, TimesLossNoticesOfKilledSwitch) {
   EXPECT_GT(result.report["loss_notice_count"], 0);
   EXPECT_GT(result.report["loss_notice_max_ms"], 0);
   EXPECT_GT(result.report["loss_ratio"], 0);
+  EXPECT_GT(result.report["faults"][0]["service_gap_max_ms"], 0);
+  EXPECT_LE(result.report["faults"][0]["service_gap_max_ms"], result.report["service_gap_max_ms"]);
 }
 
 TEST(BenchCommandTest, FailsOnWrongAnswers) {
@@ -163,7 +196,7 @@ TEST(BenchCommandTest, CleansUpAfterInterrupt) {
 TEST(BenchCommandTest, RejectsUnknownKey) {
   const BenchResult result = RunBench("[traffic]\nrate = 1");
   EXPECT_EQ(result.exit_code, 1);
-  EXPECT_THAT(result.output, HasSubstr("workload.toml:3"));
+  EXPECT_THAT(result.output, HasSubstr("workload.toml:4"));
 }
 
 class RunningFleetTest : public ClusterTest {

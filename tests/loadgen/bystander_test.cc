@@ -76,5 +76,29 @@ TEST(BystanderTest, ProvesIncreaseOnlyWithEnoughBlocks) {
   EXPECT_EQ(JudgeBystanders({&summary, 1}).proven_p99_increase_us, 1500);
 }
 
+TEST(BystanderComparisonTest, FindsAShortStormOnOneRackThatTheWholeRunHides) {
+  std::vector<Phase> phases(2);
+  phases[1].churn.rack = 3;
+  std::vector<PooledSamples> pools(phases.size());
+  for (uint8_t sample_set = 0; sample_set < 2 * kBlockCount; ++sample_set) {
+    for (uint64_t index = 0; index < 200 * kMinSamplesForP99; ++index) {
+      pools[0].Select(phases[0], 3).RecordAnswer(sample_set, 100'000);
+      pools[1].Select(phases[1], 0).RecordAnswer(sample_set, 100'000);
+    }
+    for (uint64_t index = 0; index < kMinSamplesForP99; ++index) {
+      pools[1]
+          .Select(phases[1], 3)
+          .RecordAnswer(sample_set, sample_set % 2 == 1 ? 5'000'000 : 100'000);
+    }
+  }
+  BystanderComparison comparison(phases);
+  comparison.AddPools(pools);
+  const std::vector<BystanderVerdict> verdicts = comparison.Judge();
+  ASSERT_EQ(verdicts.size(), 3);
+  EXPECT_EQ(verdicts[0].proven_p99_increase_us, 0);
+  EXPECT_GT(verdicts[1].proven_p99_increase_us, 4000);
+  EXPECT_LT(verdicts[2].proven_p99_increase_us, 10);
+}
+
 }  // namespace
 }  // namespace capsule::loadgen

@@ -147,5 +147,14 @@ TEST_F(BalancerModelTest, ExcusesOnlyReportedEvictions) {
   EXPECT_THAT(Send(2, 1, Pin::kNew), HasSubstr("changed its backend"));
 }
 
+TEST(CounterModelTest, BoundsACountByWhatEveryClientSentAndSaw) {
+  CounterModel model(2);
+  const uint64_t first_bound = model.BeginIncrement(0);
+  model.BeginIncrement(1);
+  EXPECT_NE(model.CheckCount(first_bound, 3), nullptr);
+  EXPECT_EQ(model.CheckCount(first_bound, 2), nullptr);
+  EXPECT_NE(model.CheckCount(model.BeginIncrement(1), 2), nullptr);
+}
+
 }  // namespace
 }  // namespace capsule::loadgen

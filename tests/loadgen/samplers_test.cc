@@ -83,5 +83,20 @@ TEST(HistogramTest, EstimatesQuantiles) {
   EXPECT_EQ(compact.GetCount(), 10'002);
 }
 
+TEST(MergedArrivalsTest, KeepsTheSpacingOfEachProcess) {
+  Random random(1, 0);
+  MergedArrivals arrivals;
+  arrivals.SetRate(ArrivalKind::kConstant, 5e6, std::array{1.0, 4.0}, 0, random);
+  std::array<std::vector<double>, 2> times_ns;
+  for (double time_ns = 0; arrivals.GetNextTime() < 1e5;) {
+    ASSERT_GE(arrivals.GetNextTime(), time_ns);
+    time_ns = arrivals.GetNextTime();
+    times_ns[arrivals.Advance(random)].push_back(time_ns);
+  }
+  ASSERT_EQ(times_ns[0].size(), 100);
+  ASSERT_EQ(times_ns[1].size(), 400);
+  EXPECT_NEAR(times_ns[0][51] - times_ns[0][50], 1000, 0.01);
+}
+
 }  // namespace
 }  // namespace capsule::loadgen
