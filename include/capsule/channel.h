@@ -124,11 +124,6 @@ class Channel {
   static absl::StatusOr<std::unique_ptr<Channel>> Open(const ChannelOptions& options = {});
   ~Channel();
 
-  // Returns another channel with the same options on the same socket, for a thread of its own.
-  // Any of them may receive another's replies and hands them over without a wake-up, so all
-  // are for threads that call Poll continually. A socket has at most eight channels.
-  absl::StatusOr<std::unique_ptr<Channel>> OpenSibling();
-
   // Queues a capsule and sends its batch if that is full. `program` must stay alive and at the same
   // address until the capsule completes. Returns false, with no completion, at max_pending.
   [[nodiscard]] bool Submit(const Allocation& allocation, const Program& program,

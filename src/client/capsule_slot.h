@@ -12,22 +12,15 @@
 
 namespace capsule::client {
 
-// A request ID is (generation, attempt, channel index, slot index), from the high bits to the low
+// A request ID is (generation, attempt, slot index), from the high bits to the low
 // ones. The generation rejects replies to earlier capsules of the slot. The attempt number rejects
 // a duplicate "not executed" answer, which would otherwise cause a second execution.
 inline constexpr uint32_t kSlotIndexBits = 22;
-inline constexpr uint32_t kChannelIndexBits = 3;
 inline constexpr uint32_t kAttemptBits = 8;
-inline constexpr uint32_t kAttemptShift = kSlotIndexBits + kChannelIndexBits;
+inline constexpr uint32_t kAttemptShift = kSlotIndexBits;
 inline constexpr uint32_t kGenerationShift = kAttemptShift + kAttemptBits;
-inline constexpr uint32_t kMaxChannelsPerSocket = 1 << kChannelIndexBits;
 inline constexpr uint64_t kSlotIndexMask = (uint64_t{1} << kSlotIndexBits) - 1;
 inline constexpr uint64_t kAttemptMask = ((uint64_t{1} << kAttemptBits) - 1) << kAttemptShift;
-
-// Which of the channels of a socket sent the capsule.
-inline uint32_t GetChannelIndex(uint64_t request_id) {
-  return (request_id >> kSlotIndexBits) % kMaxChannelsPerSocket;
-}
 
 // A time within 39 hours of the present, in 32 bits. Rounded down by up to 66 us.
 class CompactTime {

@@ -37,31 +37,12 @@ absl::Status ValidateOptions(const ChannelOptions& options) {
 
 }  // namespace
 
-Channel::Impl::Impl(const ChannelOptions& options, std::shared_ptr<client::SharedSocket> shared,
-                    uint32_t index)
+Channel::Impl::Impl(const ChannelOptions& options, std::unique_ptr<wire::UdpSocket> socket)
     : options_(options),
-      shared_(std::move(shared)),
-      socket_(shared_->socket.get()),
-      index_(index),
-      request_id_mask_(uint64_t{std::random_device("getentropy")()} << client::kGenerationShift |
-                       index << client::kSlotIndexBits) {}
-
-std::unique_ptr<Channel::Impl> Channel::Impl::MakeSibling() const {
-  uint32_t index = shared_->channel_count;
-  do {
-    if (index == client::kMaxChannelsPerSocket) return nullptr;
-  } while (!shared_->channel_count.compare_exchange_weak(index, index + 1));
-  return std::make_unique<Impl>(options_, shared_, index);
-}
-
-void Channel::Impl::WaitUntilReadable(Duration timeout) const {
-  constexpr Duration kInboxInterval = std::chrono::microseconds(200);
-  socket_->WaitUntilReadable(shared_->channel_count > 1 ? std::min(timeout, kInboxInterval)
-                                                        : timeout);
-}
+      socket_(std::move(socket)),
+      request_id_mask_(uint64_t{std::random_device("getentropy")()} << client::kGenerationShift) {}
 
 Channel::TimePoint Channel::Impl::GetNextDeadline() const {
-  if (!shared_->inboxes[index_].IsEmpty()) return {};
   return std::min({next_batch_deadline_, parked_.GetNextDeadline(),
                    timers_.GetDeadline(timers_.FindEarliest())});
 }
@@ -79,7 +60,7 @@ std::span<const Completion> Channel::Impl::Poll(Duration timeout) {
   TimePoint now = Clock::now();
   const TimePoint end = now + std::min<Duration>(timeout, kMaxDuration);
   for (Advance(now); completed_count_ == 0 && now < end; Advance(now)) {
-    WaitUntilReadable(std::min(end, GetNextDeadline()) - now);
+    socket_->WaitUntilReadable(std::min(end, GetNextDeadline()) - now);
     now = Clock::now();
   }
   const size_t count = std::exchange(completed_count_, 0);
@@ -101,7 +82,7 @@ Completion Channel::Impl::Call(client::Route& route, const Program& program,
     if (position < completed_count_) {
       ++position;
     } else {
-      WaitUntilReadable(GetNextDeadline() - Clock::now());
+      socket_->WaitUntilReadable(GetNextDeadline() - Clock::now());
       Advance(Clock::now());
     }
   }
@@ -133,18 +114,7 @@ inline void Channel::Impl::Deliver(uint32_t slot_index, Completion& completion) 
 absl::StatusOr<std::unique_ptr<Channel>> Channel::Open(const ChannelOptions& options) {
   CAPSULE_RETURN_IF_ERROR(ValidateOptions(options));
   CAPSULE_ASSIGN_OR_RETURN(auto socket, wire::UdpSocket::Bind(options.local_address));
-  auto shared = std::make_shared<client::SharedSocket>(std::move(socket));
-  return std::unique_ptr<Channel>(
-      new Channel(std::make_unique<Impl>(options, std::move(shared), 0)));
-}
-
-absl::StatusOr<std::unique_ptr<Channel>> Channel::OpenSibling() {
-  std::unique_ptr<Impl> sibling = impl_->MakeSibling();
-  if (!sibling) {
-    return MakeError(absl::StatusCode::kFailedPrecondition, "the socket already has {} channels",
-                     client::kMaxChannelsPerSocket);
-  }
-  return std::unique_ptr<Channel>(new Channel(std::move(sibling)));
+  return std::unique_ptr<Channel>(new Channel(std::make_unique<Impl>(options, std::move(socket))));
 }
 
 Channel::Channel(std::unique_ptr<Impl> impl) : impl_(std::move(impl)) {}

@@ -15,7 +15,6 @@
 #include "client/destination.h"
 #include "client/parked_capsules.h"
 #include "client/reply_arena.h"
-#include "client/shared_socket.h"
 #include "client/staged_send.h"
 #include "client/timer_lists.h"
 #include "wire/reader.h"
@@ -27,10 +26,7 @@ class Channel::Impl {
  public:
   using CapsuleSlot = client::CapsuleSlot;
 
-  Impl(const ChannelOptions& options, std::shared_ptr<client::SharedSocket> shared, uint32_t index);
-
-  // Null when the socket already has kMaxChannelsPerSocket channels.
-  std::unique_ptr<Impl> MakeSibling() const;
+  Impl(const ChannelOptions& options, std::unique_ptr<wire::UdpSocket> socket);
 
   bool IsFull() const { return slots_.used_count() >= options_.max_pending; }
   // Returns the index of the slot.
@@ -66,14 +62,8 @@ class Channel::Impl {
 
   // Does the sends, receives and timers that are due at `now`.
   void Advance(TimePoint now);
-  // Also ends in time to look at the inbox.
-  void WaitUntilReadable(Duration timeout) const;
   void ReceiveReplies();
-  // Passes the datagrams of one receive to the channels that they have replies for.
-  void DistributeDatagrams(std::span<const wire::Datagram> datagrams);
-  // Prefetches the slots of `datagram`, and returns a bit for each channel that it has replies for.
-  uint32_t ScanDatagram(const wire::Datagram& datagram);
-  // Requires a datagram with at least one reply.
+  void PrefetchSlots(const wire::Datagram& datagram);
   void HandleDatagram(const wire::Datagram& datagram);
   void HandleReply(const wire::ReplyView& reply, Word source);
   // Returns whether the reply completes the capsule. `source` is a packed address.
@@ -104,11 +94,8 @@ class Channel::Impl {
   // 0 when the timeout leaves no time for a resend.
   const uint32_t last_retry_list_ =
       options_.retry_interval < options_.timeout ? client::TimerLists::kListCount - 1 : 0;
-  const std::shared_ptr<client::SharedSocket> shared_;
-  wire::UdpSocket* const socket_;
-  const uint32_t index_;
-  // XORed into each request ID. It holds the channel index, and a random generation that keeps
-  // replies to an earlier socket on the same port from matching.
+  const std::unique_ptr<wire::UdpSocket> socket_;
+  // XORed into each request ID, so that replies to an earlier socket on the same port do not match.
   const uint64_t request_id_mask_;
   ChannelCounters counters_;
 
@@ -139,7 +126,6 @@ class Channel::Impl {
   // Scratch space.
   std::vector<uint32_t> sorted_slots_;
   std::vector<client::ParkedCapsules::Entry> due_entries_;
-  client::DatagramList inbox_datagrams_;
 };
 
 }  // namespace capsule

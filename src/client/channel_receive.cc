@@ -1,6 +1,5 @@
 // The receive path of a Channel: datagrams, replies and completions.
 #include <algorithm>
-#include <bit>
 
 #include "client/channel_impl.h"
 
@@ -85,61 +84,34 @@ void Channel::Impl::Fail(uint32_t slot_index, Outcome outcome) {
   }
 }
 
-uint32_t Channel::Impl::ScanDatagram(const wire::Datagram& datagram) {
-  uint32_t channel_mask = 0;
+void Channel::Impl::PrefetchSlots(const wire::Datagram& datagram) {
   wire::RecordReader reader(datagram.bytes);
   while (const auto reply = reader.ReadReply()) {
-    const uint32_t channel_index = client::GetChannelIndex(reply->header->request_id);
     const uint32_t slot_index = reply->header->request_id & client::kSlotIndexMask;
-    channel_mask |= 1U << channel_index;
-    if (channel_index == index_ && slot_index < slots_.size())
-      __builtin_prefetch(&slots_[slot_index]);
+    if (slot_index < slots_.size()) __builtin_prefetch(&slots_[slot_index]);
   }
-  const uint32_t valid_mask = (1U << shared_->channel_count.load(std::memory_order_relaxed)) - 1;
-  if (!reader.IsComplete() || (channel_mask & ~valid_mask) != 0) ++counters_.malformed_datagrams;
-  return channel_mask & valid_mask;
+  if (!reader.IsComplete()) ++counters_.malformed_datagrams;
 }
 
 void Channel::Impl::HandleDatagram(const wire::Datagram& datagram) {
+  if (datagram.bytes.empty() || datagram.bytes.size() > kMaxDatagramBytes) return;
   const client::ReplyArena::Position arena_end = arena_.end();
   const size_t earlier_count = completed_count_;
   const Word source = wire::PackAddress(datagram.peer);
   ReserveCompletions(datagram.bytes.size() / sizeof(wire::ReplyHeader));
   // One copy of the datagram costs less than a copy of variable length for each reply.
   wire::RecordReader reader(arena_.Add(datagram.bytes));
-  while (const auto reply = reader.ReadReply()) {
-    if (client::GetChannelIndex(reply->header->request_id) == index_) HandleReply(*reply, source);
-  }
+  while (const auto reply = reader.ReadReply()) HandleReply(*reply, source);
   if (completed_count_ == earlier_count) arena_.Truncate(arena_end);
-}
-
-void Channel::Impl::DistributeDatagrams(std::span<const wire::Datagram> datagrams) {
-  thread_local std::array<std::vector<wire::Datagram>, client::kMaxChannelsPerSocket> lists;
-  for (const wire::Datagram& datagram : datagrams) {
-    for (uint32_t mask = ScanDatagram(datagram); mask != 0; mask &= mask - 1) {
-      lists[std::countr_zero(mask)].push_back(datagram);
-    }
-  }
-  for (uint32_t index = 0; index < lists.size(); ++index) {
-    if (index != index_ && !lists[index].empty()) shared_->inboxes[index].Add(lists[index]);
-  }
-  for (const wire::Datagram& datagram : lists[index_]) HandleDatagram(datagram);
-  for (std::vector<wire::Datagram>& list : lists) list.clear();
 }
 
 void Channel::Impl::ReceiveReplies() {
   thread_local wire::ReceiveBuffer buffer;
   for (uint32_t call_count = 0; call_count < kMaxReceiveCallCount; ++call_count) {
-    DistributeDatagrams(socket_->Receive(buffer));
-    if (!buffer.IsFull()) break;
-  }
-  if (client::Inbox& inbox = shared_->inboxes[index_]; !inbox.IsEmpty()) {
-    thread_local std::vector<wire::Datagram> datagrams;
-    inbox.TakeAll(inbox_datagrams_);
-    inbox_datagrams_.ListDatagrams(datagrams);
-    for (const wire::Datagram& datagram : datagrams) ScanDatagram(datagram);
+    const std::span<const wire::Datagram> datagrams = socket_->Receive(buffer);
+    for (const wire::Datagram& datagram : datagrams) PrefetchSlots(datagram);
     for (const wire::Datagram& datagram : datagrams) HandleDatagram(datagram);
-    datagrams.clear();
+    if (!buffer.IsFull()) break;
   }
 }
 

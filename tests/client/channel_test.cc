@@ -62,24 +62,6 @@ TEST_F(ChannelTest, LateReplyDoesNotCompleteTheNextCapsuleOfItsSlot) {
   EXPECT_TRUE(channel->Poll(20ms).empty());
 }
 
-TEST_F(ChannelTest, SiblingsShareOneSocketAndGetTheirOwnReplies) {
-  const std::unique_ptr<Channel> sibling = channel->OpenSibling().value();
-  EXPECT_EQ(sibling->GetLocalAddress(), channel->GetLocalAddress());
-  for (int count = 2; count < 8; ++count) ASSERT_TRUE(sibling->OpenSibling().ok());
-  EXPECT_TRUE(absl::IsFailedPrecondition(sibling->OpenSibling().status()));
-  const ReceivedRequest own_request = SubmitAndReceive(1);
-  const Word argument = 2;
-  ASSERT_TRUE(sibling->Submit(allocation, program, {.arguments = {&argument, 1}, .tag = 2}));
-  source.Reply(source.ReceiveOne(*sibling), ReplyStatus::kOk);
-  source.Reply(own_request, ReplyStatus::kOk);
-
-  // The first channel reads both replies from the socket.
-  EXPECT_EQ(AwaitCompletion(*channel).tag, 1);
-  EXPECT_EQ(sibling->GetNextDeadline(), Channel::TimePoint());
-  EXPECT_EQ(AwaitCompletion(*sibling).tag, 2);
-  EXPECT_EQ(channel->GetCounters().duplicate_replies, 0);
-}
-
 TEST_F(ChannelTest, BatchIsSentWhenFullOrFlushed) {
   Reopen({.max_batch = 4, .max_fill_delay = 1h});
   for (Word i = 0; i < 6; ++i) Submit(i);
