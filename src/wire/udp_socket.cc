@@ -16,10 +16,6 @@
 namespace capsule::wire {
 namespace {
 
-// The extra 17 cache lines keep the starts of the messages in different cache sets.
-constexpr size_t kMessageStrideBytes = 65536 + 17 * 64;
-// UDP_MAX_SEGMENTS in recent kernels.
-constexpr size_t kMaxDatagramsPerMessage = 128;
 constexpr size_t kMaxMessagesPerSend = 64;
 // Absorbs a scheduler stall of 100 ms at 300,000 capsules/s. The kernel caps it at
 // net.core.rmem_max and net.core.wmem_max.
@@ -42,16 +38,6 @@ std::array<uint32_t, SK_MEMINFO_VARS> ReadMemoryStatistics(int descriptor) {
   socklen_t size = sizeof(statistics);
   getsockopt(descriptor, SOL_SOCKET, SO_MEMINFO, statistics.data(), &size);
   return statistics;
-}
-
-size_t GetSegmentBytes(msghdr& header, size_t message_bytes) {
-  const cmsghdr* control = CMSG_FIRSTHDR(&header);
-  if (control == nullptr || control->cmsg_level != SOL_UDP || control->cmsg_type != UDP_GRO) {
-    return message_bytes;
-  }
-  int segment_bytes = 0;
-  std::memcpy(&segment_bytes, CMSG_DATA(control), sizeof(segment_bytes));
-  return segment_bytes > 0 ? segment_bytes : message_bytes;
 }
 
 // The kernel's view of one SendBuffer.
@@ -83,48 +69,10 @@ struct OutgoingMessage {
 
 }  // namespace
 
-ReceiveBuffer::ReceiveBuffer(size_t max_message_count)
-    : storage_(
-          std::make_unique_for_overwrite<std::byte[]>(max_message_count * kMessageStrideBytes)),
-      messages_(max_message_count),
-      headers_(max_message_count),
-      message_limit_(max_message_count),
-      message_count_(max_message_count) {
-  datagrams_.reserve(max_message_count * kMaxDatagramsPerMessage);
-  for (size_t index = 0; index < max_message_count; ++index) {
-    Message& message = messages_[index];
-    message.data = {storage_.get() + index * kMessageStrideBytes, kMessageStrideBytes};
-    headers_[index].msg_hdr = {&message.source, 0, &message.data, 1, message.control, 0, 0};
-  }
-  Reset();
-}
-
-void ReceiveBuffer::Prefault(size_t byte_count) {
-  for (const Message& message : messages_) std::memset(message.data.iov_base, 0, byte_count);
-}
-
-void ReceiveBuffer::Reset() {
-  for (mmsghdr& header : std::span(headers_).first(message_count_)) {
-    header.msg_hdr.msg_namelen = sizeof(Message::source);
-    header.msg_hdr.msg_controllen = sizeof(Message::control);
-  }
-  message_count_ = 0;
-  datagrams_.clear();
-}
-
-void ReceiveBuffer::Split(size_t message_count) {
-  message_count_ = message_count;
-  for (size_t index = 0; index < message_count; ++index) {
-    const Address source = Address::FromSockaddr(messages_[index].source);
-    std::span<const std::byte> rest(static_cast<std::byte*>(messages_[index].data.iov_base),
-                                    headers_[index].msg_len);
-    const size_t segment_bytes = GetSegmentBytes(headers_[index].msg_hdr, rest.size());
-    do {
-      const size_t size = std::min(segment_bytes, rest.size());
-      datagrams_.push_back({source, rest.first(size)});
-      rest = rest.subspan(size);
-    } while (!rest.empty());
-  }
+bool WaitForEvents(std::span<pollfd> requests, Duration timeout) {
+  const int64_t timeout_ns = std::max<int64_t>(std::chrono::nanoseconds(timeout).count(), 0);
+  const timespec limit{timeout_ns / std::nano::den, timeout_ns % std::nano::den};
+  return ppoll(requests.data(), requests.size(), &limit, nullptr) > 0;
 }
 
 absl::StatusOr<std::unique_ptr<UdpSocket>> UdpSocket::Bind(Address address, PortSharing sharing) {
@@ -206,7 +154,7 @@ void UdpSocket::SendDatagram(const Datagram& datagram) {
 }
 
 std::span<const Datagram> UdpSocket::Receive(ReceiveBuffer& buffer) {
-  buffer.Reset();
+  buffer.Clear();
   const int count =
       recvmmsg(descriptor_, buffer.headers_.data(), buffer.message_limit_, 0, nullptr);
   if (count > 0) buffer.Split(count);
@@ -214,10 +162,12 @@ std::span<const Datagram> UdpSocket::Receive(ReceiveBuffer& buffer) {
 }
 
 bool UdpSocket::WaitUntilReadable(Duration timeout) const {
-  const int64_t timeout_ns = std::max<int64_t>(std::chrono::nanoseconds(timeout).count(), 0);
-  const timespec limit{timeout_ns / std::nano::den, timeout_ns % std::nano::den};
   pollfd request{descriptor_, POLLIN, 0};
-  return ppoll(&request, 1, &limit, nullptr) > 0;
+  return WaitForEvents({&request, 1}, timeout);
+}
+
+void UdpSocket::EnableArrivalTimes() const {
+  SetOption(descriptor_, SOL_SOCKET, SO_TIMESTAMPNS, 1);
 }
 
 uint64_t UdpSocket::GetReceiveDropCount() const {

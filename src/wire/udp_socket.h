@@ -3,62 +3,22 @@
 
 #include <absl/status/statusor.h>
 #include <linux/filter.h>
-#include <sys/socket.h>
+#include <poll.h>
 
 #include <atomic>
 #include <cstddef>
 #include <memory>
 #include <span>
-#include <vector>
 
 #include "base/timing.h"
 #include "capsule/address.h"
-#include "wire/reader.h"
+#include "wire/receive_buffer.h"
 #include "wire/send_buffer.h"
 
 namespace capsule::wire {
 
-// Storage for one receive call. One per thread is enough, however many sockets the thread reads.
-class ReceiveBuffer {
- public:
-  // A message is what one send of the peer produced: up to 64 KiB. Pages are touched as they fill.
-  explicit ReceiveBuffer(size_t max_message_count = 32);
-
-  // Touches the first `byte_count` bytes of each message, at most 64 KiB. Requires IsEmpty().
-  void Prefault(size_t byte_count);
-
-  // For the next receives. Requires 1 <= message_limit <= max_message_count, which is the default.
-  void set_message_limit(size_t message_limit) { message_limit_ = message_limit; }
-
-  bool IsEmpty() const { return message_count_ == 0; }
-  // True if the last receive reached the limit, so more may be queued.
-  bool IsFull() const { return message_count_ == message_limit_; }
-  // Of the last receive.
-  size_t message_count() const { return message_count_; }
-  size_t datagram_count() const { return datagrams_.size(); }
-  std::span<const Datagram> datagrams() const { return datagrams_; }
-
- private:
-  friend class UdpSocket;
-
-  struct Message {
-    iovec data;
-    sockaddr_in source;
-    alignas(cmsghdr) std::byte control[CMSG_SPACE(sizeof(int))];
-  };
-
-  // Restores the lengths that the last receive overwrote.
-  void Reset();
-  // Splits the first `message_count` messages into datagrams.
-  void Split(size_t message_count);
-
-  std::unique_ptr<std::byte[]> storage_;
-  std::vector<Message> messages_;
-  std::vector<mmsghdr> headers_;
-  size_t message_limit_;
-  size_t message_count_ = 0;
-  std::vector<Datagram> datagrams_;
-};
+// Returns false if none of `requests` had an event within `timeout`.
+bool WaitForEvents(std::span<pollfd> requests, Duration timeout);
 
 // With kShared, sockets of one user may bind one port and the kernel spreads the senders over them.
 enum class PortSharing { kExclusive, kShared };
@@ -83,6 +43,9 @@ class UdpSocket final : public DatagramSink {
   // 0 in the order of opening. Without one, the kernel spreads the senders over the sockets.
   // Returns false if the kernel refuses.
   bool SetPortFilter(std::span<const sock_filter> filter);
+
+  // Received datagrams get their arrival_time_ns from now on.
+  void EnableArrivalTimes() const;
 
   // Sends each buffer to its destination. Falls back to single datagrams on routes without GSO.
   void Send(std::span<const SendBuffer> buffers) override;
