@@ -1,0 +1,81 @@
+// The shared memory between two sockets of one host: a ring in each direction.
+#pragma once
+
+#include <memory>
+
+#include "base/file.h"
+#include "base/timing.h"
+#include "capsule/address.h"
+#include "port/local_socket.h"
+#include "port/ring.h"
+
+namespace capsule::port {
+
+// The contents of the memfd. Ring 0 leads from the side that offered the link to the acceptor.
+struct LinkMemory {
+  std::byte data[2][kRingBytes];
+  alignas(kChunkBytes) RingControl controls[2];
+  // The acceptor stores the cookie of the offer here, which never crossed the Unix socket.
+  std::atomic<uint64_t> cookie;
+};
+
+static_assert(sizeof(LinkMemory) == 2 * kRingBytes + kChunkBytes && kMaxFrameBytes <= kChunkBytes);
+
+struct LinkMemoryDeleter {
+  void operator()(LinkMemory* memory) const;
+};
+using LinkMapping = std::unique_ptr<LinkMemory, LinkMemoryDeleter>;
+
+// Returns a memfd that nobody can resize, or a closed descriptor.
+FileDescriptor CreateLinkMemory();
+// Returns null unless `file` is such a memfd. An access to any other file could fault or block.
+LinkMapping MapLinkMemory(const FileDescriptor& file);
+
+// One side's private state. The fields that each datagram needs come first.
+struct alignas(kCacheLineBytes) Link {
+  enum class Side : uint8_t { kOfferer, kAcceptor };
+  // Of the writer. Datagrams go by UDP unless it is kOpen.
+  enum class State : uint8_t { kOpen, kUnattached, kStalled, kClosed };
+
+  Link(Side side, Address peer, const LinkDescription& description, LinkMapping mapping,
+       TimePoint now);
+
+  bool CanWrite() {
+    if (state != State::kOpen) [[unlikely]] {
+      UpdateState();
+    }
+    return state == State::kOpen && !writer.IsClosed();
+  }
+  // Opens a link whose reader has attached or caught up.
+  void UpdateState();
+  // Tells the peer.
+  void Close();
+  // Frees the pages, which are charged to the process that wrote them, even if the peer keeps its
+  // mapping.
+  void DiscardFrames();
+
+  RingReader reader;
+  const Address peer;
+  const uint32_t tenant_id;
+  State state = State::kOpen;
+  // In LinkTable::polled_links().
+  bool is_polled = false;
+  const bool is_readable;
+  const bool is_writable;
+  RingWriter writer;
+
+  const LinkMapping memory;
+  // Of the peer. Without one, doorbells go by UDP.
+  LocalAddress doorbell_address;
+  // For kUnattached.
+  uint64_t cookie = 0;
+  // The socket that sent the memfd, until the peer has received it.
+  LocalSocket delivery_socket;
+  const TimePoint creation_time;
+  // As of the last LinkTable::CheckLinks.
+  TimePoint activity_time;
+  uint64_t checked_read_count = 0;
+  uint64_t checked_write_count = 0;
+};
+
+}  // namespace capsule::port

@@ -1,0 +1,74 @@
+// The offering side of a link's handshake: when to offer, and the link for an accepted offer.
+#pragma once
+
+#include <array>
+#include <memory>
+#include <optional>
+
+#include "port/link.h"
+#include "port/link_message.h"
+
+namespace capsule::port {
+
+// Identifies an offer on the Unix socket, without revealing its cookie.
+uint64_t GetOfferId(uint64_t cookie);
+
+// A link carries the datagrams for one address on behalf of one tenant. So a tenant that keeps a
+// link and releases its UDP port never receives what the port's next owner is sent.
+struct LinkKey {
+  // A result of wire::PackAddress.
+  Word peer = 0;
+  // 0 in a tenant's own sockets.
+  uint32_t tenant_id = 0;
+
+  bool operator==(const LinkKey&) const = default;
+};
+
+struct LinkKeyHash {
+  size_t operator()(const LinkKey& key) const {
+    const Word product = (key.peer + (Word{key.tenant_id} << 40)) * 0x9e3779b97f4a7c15;
+    return product ^ product >> 32;
+  }
+};
+
+// Not thread-safe.
+class LinkOffers {
+ public:
+  // A link costs about as much as 20 UDP sends, so a peer that makes a single call gets none.
+  static constexpr uint16_t kSendCountOfFirstOffer = 8;
+  // The distance between offers doubles up to this number of sends.
+  static constexpr uint16_t kMaxSendsPerOffer = 1024;
+  // Bounds the part of a thread's time that goes into new links.
+  static constexpr Duration kMinOfferInterval = std::chrono::microseconds(500);
+
+  struct Offer {
+    uint64_t cookie = 0;
+    LinkKey key;
+    bool is_duplex = false;
+  };
+
+  // Counts a UDP send, and returns whether an offer should precede it. Only an address of this host
+  // gets one.
+  bool RecordSend(const LinkKey& key, TimePoint now);
+  // Returns the cookie. Only the newest offers can be accepted.
+  uint64_t AddOffer(const LinkKey& key, bool is_duplex);
+  // Returns each offer at most once.
+  std::optional<Offer> TakeOffer(uint64_t cookie);
+
+ private:
+  uint16_t& GetSendCount(const LinkKey& key) {
+    return send_counts_[LinkKeyHash()(key) % send_counts_.size()];
+  }
+
+  // By hash. Peers that collide share their offers.
+  std::array<uint16_t, 1024> send_counts_ = {};
+  TimePoint next_offer_time_;
+  std::array<Offer, 128> offers_;
+  size_t offer_count_ = 0;
+};
+
+// Creates the memory and sends it to `acceptor`. Returns null if the kernel refuses either.
+std::unique_ptr<Link> CreateLink(const LinkOffers::Offer& offer, const LocalAddress& acceptor,
+                                 TimePoint now);
+
+}  // namespace capsule::port

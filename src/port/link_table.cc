@@ -1,0 +1,195 @@
+#include "port/link_table.h"
+
+#include <algorithm>
+
+#include "base/check.h"
+
+namespace capsule::port {
+namespace {
+
+// The links of one fence.
+constexpr size_t kMaxWrittenLinkCount = 128;
+// Each costs about 30 us.
+constexpr uint32_t kMaxRemovalsPerCheck = 4;
+
+bool StartsWithForward(const wire::SendBuffer& buffer) {
+  return wire::RecordReader(buffer.GetDatagram(0)).ReadForward().has_value();
+}
+
+}  // namespace
+
+LinkTable::LinkTable(wire::UdpSocket& socket, Role role)
+    : role_(role),
+      socket_(socket),
+      offers_(role == Role::kClient ? nullptr : std::make_unique<LinkOffers>()) {
+  if (role == Role::kSwitch) system_call_tenant_ids_.reserve(kMaxWrittenLinkCount);
+}
+
+LinkTable::~LinkTable() {
+  if (getpid() != process_id_) return;
+  for (const std::unique_ptr<Link>& link : links_) link->Close();
+}
+
+std::span<const uint32_t> LinkTable::Send(std::span<const wire::SendBuffer> buffers,
+                                          TimePoint now) {
+  CAPSULE_CHECK(buffers.size() <= kMaxWrittenLinkCount, "{} buffers", buffers.size());
+  system_call_tenant_ids_.clear();
+  // By buffer. Null for one that is empty or goes by UDP.
+  std::array<Link*, kMaxWrittenLinkCount> links;
+  for (size_t index = 0; index < buffers.size(); ++index) {
+    links[index] = buffers[index].empty() ? nullptr : SendByRing(buffers[index], now);
+  }
+  std::atomic_thread_fence(std::memory_order_seq_cst);
+  bool has_udp_output = false;
+  for (size_t index = 0; index < buffers.size(); ++index) {
+    if (links[index] != nullptr) {
+      if (links[index]->writer.TakeDoorbellRequest()) SendDoorbell(*links[index]);
+    } else if (!buffers[index].empty()) {
+      has_udp_output = true;
+      system_call_tenant_ids_.push_back(buffers[index].tenant_id());
+      OfferLink(buffers[index], now);
+    }
+  }
+  if (!has_udp_output) return system_call_tenant_ids_;
+  udp_send_time_ = now;
+  for (size_t first = 0, end = 0; first < buffers.size(); first = ++end) {
+    while (end < buffers.size() && links[end] == nullptr) ++end;
+    socket_.Send(buffers.subspan(first, end - first));
+  }
+  return system_call_tenant_ids_;
+}
+
+inline Link* LinkTable::SendByRing(const wire::SendBuffer& buffer, TimePoint now) {
+  if (buffer.has_several_tenants()) return nullptr;
+  Link* link = FindWritableLink(MakeKey(buffer.destination(), buffer.tenant_id()));
+  if (link == nullptr || !link->CanWrite()) return nullptr;
+  for (size_t index = 0; index < buffer.datagram_count(); ++index) {
+    const std::span<const std::byte> datagram = buffer.GetDatagram(index);
+    if (link->writer.Write(datagram, wire::TruncateTime(now))) [[likely]] {
+      continue;
+    }
+    if (index == 0) return nullptr;
+    system_call_tenant_ids_.push_back(link->tenant_id);
+    socket_.SendDatagram({link->peer, datagram});
+  }
+  ring_send_time_ = now;
+  return link;
+}
+
+void LinkTable::OfferLink(const wire::SendBuffer& buffer, TimePoint now) {
+  const LinkKey key = MakeKey(buffer.destination(), buffer.tenant_id());
+  const bool is_switch = role_ == Role::kSwitch;
+  if (offers_ == nullptr || buffer.has_several_tenants() || (is_switch && key.tenant_id == 0) ||
+      !offers_->RecordSend(key, now) || !HasRoom(key.tenant_id)) {
+    return;
+  }
+  // A tenant chooses its endpoints freely, so a forward does not show that the peer is its client.
+  const uint64_t cookie = offers_->AddOffer(key, is_switch && !StartsWithForward(buffer));
+  SendLinkMessage(socket_, buffer.destination(),
+                  {.type = LinkMessage::Type::kOffer, .cookie = cookie});
+}
+
+void LinkTable::SendDoorbell(Link& link) {
+  system_call_tenant_ids_.push_back(link.tenant_id);
+  if (link.doorbell_address.name != 0) {
+    if (doorbell_socket_.SendDoorbell(link.doorbell_address)) return;
+    if (errno == ECONNREFUSED) return CloseLink(link);
+  }
+  // A peer that does not read can fill the Unix socket's send buffer, but not the UDP socket's.
+  SendLinkMessage(socket_, link.peer, {.tenant_id = link.tenant_id});
+}
+
+void LinkTable::HandleMessage(Address source, const LinkMessage& message, TimePoint now) {
+  if (message.type == LinkMessage::Type::kDoorbell) {
+    if (Link* link = FindWritableLink(MakeKey(source, message.tenant_id))) StartPolling(*link);
+  } else if (message.type == LinkMessage::Type::kAccept && offers_ != nullptr) {
+    const std::optional<LinkOffers::Offer> offer = offers_->TakeOffer(message.cookie);
+    if (!offer || !HasRoom(offer->key.tenant_id)) return;
+    const Link* existing = FindWritableLink(offer->key);
+    if (existing != nullptr && existing->doorbell_address == message.local_address) return;
+    if (!doorbell_socket_.is_open()) doorbell_socket_ = LocalSocket::OpenSender();
+    if (auto link = CreateLink(*offer, message.local_address, now)) AddLink(std::move(link));
+  }
+}
+
+bool LinkTable::HasRoom(uint32_t tenant_id) const {
+  const auto count = link_counts_.find(tenant_id);
+  return links_.size() < kMaxLinkCount &&
+         (count == link_counts_.end() || count->second < kMaxLinksPerTenant);
+}
+
+void LinkTable::AddLink(std::unique_ptr<Link> link) {
+  if (link->is_writable) {
+    const LinkKey key = MakeKey(link->peer, link->tenant_id);
+    // A client of several tenants has a link for each. It reads all and writes the newest.
+    Link* previous = FindWritableLink(key);
+    if (previous != nullptr && previous->tenant_id == link->tenant_id) CloseLink(*previous);
+    writable_links_[key] = link.get();
+  }
+  ++link_counts_[link->tenant_id];
+  StartPolling(*link);
+  links_.push_back(std::move(link));
+}
+
+void LinkTable::StartPolling(Link& link) {
+  if (link.is_readable && !std::exchange(link.is_polled, true)) polled_links_.push_back(&link);
+}
+
+bool LinkTable::RequestDoorbells() {
+  for (Link* link : polled_links_) link->reader.RequestDoorbell();
+  std::atomic_thread_fence(std::memory_order_seq_cst);
+  return !HasFrame();
+}
+
+void LinkTable::StopPollingIdleLinks() {
+  std::erase_if(polled_links_, [](Link* link) {
+    if (link->reader.read_count() != link->checked_read_count) return false;
+    link->reader.RequestDoorbell();
+    std::atomic_thread_fence(std::memory_order_seq_cst);
+    link->is_polled = link->reader.HasFrame();
+    return !link->is_polled;
+  });
+}
+
+void LinkTable::CheckEveryLink(TimePoint now) {
+  next_check_time_ = now + kCheckInterval;
+  // Only a UDP doorbell names its link, and only a switch always gets those.
+  if (role_ == Role::kSwitch) StopPollingIdleLinks();
+  uint32_t removal_count = 0;
+  std::erase_if(links_, [&](const std::unique_ptr<Link>& link) {
+    if (!CheckLink(*link, now) || ++removal_count > kMaxRemovalsPerCheck) return false;
+    if (role_ == Role::kSwitch) link->DiscardFrames();
+    std::erase(polled_links_, link.get());
+    if (--link_counts_[link->tenant_id] == 0) link_counts_.erase(link->tenant_id);
+    return true;
+  });
+}
+
+bool LinkTable::CheckLink(Link& link, TimePoint now) {
+  // The kernel limits the descriptors that a user has in transit, so these keep their link counted.
+  if (!link.delivery_socket.HasUnreadOutput()) link.delivery_socket = {};
+  const bool has_frame = link.is_readable && link.reader.HasFrame();
+  // Its doorbell may have been dropped.
+  if (has_frame) StartPolling(link);
+  if (link.state == Link::State::kClosed) {
+    return !has_frame && !link.delivery_socket.is_open() &&
+           now >= link.creation_time + kMinLifetime;
+  }
+  if (link.state == Link::State::kOpen && !link.writer.IsConsumed(link.checked_write_count)) {
+    link.state = Link::State::kStalled;
+  }
+  const uint64_t checked_count = link.checked_read_count + link.checked_write_count;
+  link.checked_read_count = link.reader.read_count();
+  link.checked_write_count = link.writer.write_count();
+  if (link.checked_read_count + link.checked_write_count != checked_count) link.activity_time = now;
+  if (link.writer.IsClosed() || now >= link.activity_time + kIdleTimeout) CloseLink(link);
+  return false;
+}
+
+void LinkTable::CloseLink(Link& link) {
+  link.Close();
+  const LinkKey key = MakeKey(link.peer, link.tenant_id);
+  if (FindWritableLink(key) == &link) writable_links_.erase(key);
+}
+
+}  // namespace capsule::port

@@ -1,0 +1,125 @@
+// The links of one UDP socket, in a switch or in a tenant's process.
+//
+// A link replaces the kernel between two UDP addresses of one host, and changes nothing else: it
+// carries the same datagrams, and may lose them if its peer dies. Whatever a link cannot take goes
+// by UDP. No method waits for a peer.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <memory>
+#include <span>
+#include <vector>
+
+#include "port/link.h"
+#include "port/link_offers.h"
+#include "wire/udp_socket.h"
+
+namespace capsule::port {
+
+enum class Role : uint8_t {
+  // Offers a link for each tenant's output. One that carries replies takes requests too.
+  kSwitch,
+  // Offers links for its replies.
+  kEndpoint,
+  // Offers none.
+  kClient,
+};
+
+// Not thread-safe.
+class LinkTable {
+ public:
+  static constexpr uint32_t kMaxLinkCount = 8192;
+  static constexpr uint32_t kMaxLinksPerTenant = 256;
+  // A frame that stays unread from one check to the next stalls its link, and a switch stops
+  // polling a link that was idle for as long.
+  static constexpr Duration kCheckInterval = std::chrono::milliseconds(50);
+  // This also removes the links of a killed peer.
+  static constexpr Duration kIdleTimeout = std::chrono::seconds(10);
+  // A closed link counts against the limits for this long after its creation.
+  static constexpr Duration kMinLifetime = std::chrono::seconds(1);
+
+  // `socket` must outlive the table.
+  LinkTable(wire::UdpSocket& socket, Role role);
+  // Closes the links, unless the process has inherited them by a fork.
+  ~LinkTable();
+
+  // Returns a tenant ID for each system call that a buffer needed, valid until the next Send.
+  // Requires at most 128 buffers.
+  std::span<const uint32_t> Send(std::span<const wire::SendBuffer> buffers, TimePoint now);
+
+  // Takes an acceptance or a doorbell from the UDP socket.
+  void HandleMessage(Address source, const LinkMessage& message, TimePoint now);
+
+  bool HasRoom(uint32_t tenant_id) const;
+  // A writable link replaces the one with the same key.
+  void AddLink(std::unique_ptr<Link> link);
+
+  // The readable links that may have frames.
+  std::span<Link* const> polled_links() const { return polled_links_; }
+  bool HasFrame() const {
+    return std::ranges::any_of(polled_links_, [](Link* link) { return link->reader.HasFrame(); });
+  }
+  // Asks each polled link for a doorbell. Returns false if one has a frame, so that the caller must
+  // not sleep.
+  bool RequestDoorbells();
+
+  // Detects stalled and idle links, and removes closed ones. Send does not call it.
+  void CheckLinks(TimePoint now) {
+    if (now >= next_check_time_) [[unlikely]] {
+      CheckEveryLink(now);
+    }
+  }
+
+  size_t link_count() const { return links_.size(); }
+  // Of the last datagram that went by UDP, and of the last one that went by ring.
+  TimePoint udp_send_time() const { return udp_send_time_; }
+  TimePoint ring_send_time() const { return ring_send_time_; }
+
+ private:
+  LinkKey MakeKey(Address peer, uint32_t tenant_id) const {
+    return {wire::PackAddress(peer), role_ == Role::kSwitch ? tenant_id : 0};
+  }
+  Link* FindWritableLink(const LinkKey& key) const {
+    const auto entry = writable_links_.find(key);
+    return entry == writable_links_.end() ? nullptr : entry->second;
+  }
+  // Returns null if the caller must send `buffer` by UDP.
+  Link* SendByRing(const wire::SendBuffer& buffer, TimePoint now);
+  void OfferLink(const wire::SendBuffer& buffer, TimePoint now);
+  void SendDoorbell(Link& link);
+  void StartPolling(Link& link);
+  void StopPollingIdleLinks();
+  void CheckEveryLink(TimePoint now);
+  // Returns whether the link can be removed.
+  bool CheckLink(Link& link, TimePoint now);
+  void CloseLink(Link& link);
+
+  const Role role_;
+  TimePoint next_check_time_;
+  TimePoint udp_send_time_;
+  TimePoint ring_send_time_;
+  std::vector<Link*> polled_links_;
+  absl::flat_hash_map<LinkKey, Link*, LinkKeyHash> writable_links_;
+  std::vector<uint32_t> system_call_tenant_ids_;
+
+  wire::UdpSocket& socket_;
+  const pid_t process_id_ = getpid();
+  std::vector<std::unique_ptr<Link>> links_;
+  // By tenant ID.
+  absl::flat_hash_map<uint32_t, uint32_t> link_counts_;
+  // Null for a client.
+  const std::unique_ptr<LinkOffers> offers_;
+  // Opened with the first offered link.
+  LocalSocket doorbell_socket_;
+};
+
+// Copies and consumes `frame`, the next one of `link`. Requires buffer.CanAddCopy().
+inline void ReceiveFrame(Link& link, const RingReader::Frame& frame, wire::ReceiveBuffer& buffer) {
+  buffer.AddCopy({link.peer, frame.bytes, frame.send_time_ns});
+  link.reader.ConsumeFrame();
+}
+
+}  // namespace capsule::port

@@ -1,0 +1,173 @@
+// A queue of datagrams in shared memory, from one writer to one reader in another process.
+//
+// Neither side trusts the memory. Each keeps its position privately and bounds every value that it
+// loads, so a corrupt ring yields wrong datagrams or none, and nothing worse.
+//
+// The data area consists of chunks. A frame lies in one chunk and names the offset of the next
+// frame. The writer always continues in the lowest free chunk, so a ring without a backlog touches
+// two pages. docs/wire-format.md has the layout.
+#pragma once
+
+#include <algorithm>
+#include <array>
+#include <atomic>
+#include <cstddef>
+#include <cstdint>
+#include <cstring>
+#include <span>
+
+#include "base/prefetch.h"
+#include "capsule/limits.h"
+
+namespace capsule::port {
+
+inline constexpr uint32_t kCacheLineBytes = 64;
+inline constexpr uint32_t kChunkBytes = 4096;
+inline constexpr uint32_t kChunkCount = 64;
+inline constexpr uint32_t kRingBytes = kChunkCount * kChunkBytes;
+
+// Starts a cache line, and is followed by the datagram.
+struct FrameHeader {
+  // The ring's random first stamp plus the number of earlier frames. Written last. Older bytes at
+  // this offset match it with a probability of 2^-64.
+  std::atomic<uint64_t> stamp;
+  // See wire::Datagram::arrival_time_ns.
+  std::atomic<uint32_t> send_time_ns;
+  std::atomic<uint16_t> size;
+  // The offset of the next frame, in cache lines.
+  std::atomic<uint16_t> next_line;
+};
+
+constexpr uint32_t GetFrameBytes(size_t datagram_bytes) {
+  return (sizeof(FrameHeader) + datagram_bytes + kCacheLineBytes - 1) & ~(kCacheLineBytes - 1);
+}
+inline constexpr uint32_t kMaxFrameBytes = GetFrameBytes(kMaxDatagramBytes);
+
+// The fields are two cache lines apart, because processors fetch lines in pairs.
+struct RingControl {
+  // The frames that the reader has consumed.
+  alignas(2 * kCacheLineBytes) std::atomic<uint32_t> read_count;
+  // Set by a reader that stops polling. The writer that clears it sends a doorbell.
+  alignas(2 * kCacheLineBytes) std::atomic<uint32_t> needs_doorbell;
+  // Set by either side. No frame is written afterwards.
+  std::atomic<uint32_t> is_closed;
+};
+
+static_assert(sizeof(FrameHeader) == 16 && sizeof(RingControl) == 256);
+
+// `data` has kRingBytes, and kMaxFrameBytes after those are readable.
+struct RingMemory {
+  RingControl* control;
+  std::byte* data;
+  uint64_t first_stamp;
+};
+
+// Not thread-safe.
+class RingWriter {
+ public:
+  explicit RingWriter(const RingMemory& memory) : memory_(memory) {}
+
+  // Returns false if the ring is full. Requires at most kMaxDatagramBytes.
+  bool Write(std::span<const std::byte> datagram, uint32_t send_time_ns) {
+    uint32_t next_offset = offset_ + GetFrameBytes(datagram.size());
+    if ((next_offset + kMaxFrameBytes - 1) / kChunkBytes != offset_ / kChunkBytes &&
+        !SelectNextChunk(next_offset)) [[unlikely]] {
+      return false;
+    }
+    auto* header = reinterpret_cast<FrameHeader*>(memory_.data + offset_);
+    std::memcpy(memory_.data + offset_ + sizeof(FrameHeader), datagram.data(), datagram.size());
+    header->send_time_ns.store(send_time_ns, std::memory_order_relaxed);
+    header->size.store(datagram.size(), std::memory_order_relaxed);
+    header->next_line.store(next_offset / kCacheLineBytes, std::memory_order_relaxed);
+    header->stamp.store(memory_.first_stamp + write_count_++, std::memory_order_release);
+    offset_ = next_offset;
+    return true;
+  }
+
+  // Returns whether the caller must wake the reader. Requires a sequentially consistent fence after
+  // the last Write.
+  bool TakeDoorbellRequest() const {
+    std::atomic<uint32_t>& request = memory_.control->needs_doorbell;
+    return request.load(std::memory_order_relaxed) != 0 && request.exchange(0) != 0;
+  }
+
+  bool IsClosed() const { return memory_.control->is_closed.load(std::memory_order_relaxed) != 0; }
+  // Whether the reader claims to have consumed the first `frame_count` frames.
+  bool IsConsumed(uint32_t frame_count) const {
+    const uint32_t read_count = memory_.control->read_count.load(std::memory_order_acquire);
+    return static_cast<uint32_t>(write_count_ - read_count) <=
+           static_cast<uint32_t>(write_count_ - frame_count);
+  }
+  uint64_t write_count() const { return write_count_; }
+
+ private:
+  // For the last frame of the current chunk. Returns false if no other chunk is free.
+  bool SelectNextChunk(uint32_t& next_offset);
+
+  RingMemory memory_;
+  uint64_t write_count_ = 0;
+  // Of the next frame. Its chunk has room for kMaxFrameBytes from there.
+  uint32_t offset_ = 0;
+  // By chunk: the write count after its last frame.
+  std::array<uint32_t, kChunkCount> chunk_end_counts_ = {};
+};
+
+// Not thread-safe.
+class RingReader {
+ public:
+  struct Frame {
+    // The writer can change these bytes at any time. Copy them before they are validated.
+    std::span<const std::byte> bytes;
+    uint32_t send_time_ns;
+  };
+
+  explicit RingReader(const RingMemory& memory)
+      : header_(reinterpret_cast<const FrameHeader*>(memory.data)),
+        next_stamp_(memory.first_stamp),
+        memory_(memory) {}
+
+  bool HasFrame() const { return header_->stamp.load(std::memory_order_acquire) == next_stamp_; }
+  void PrefetchHeader() const { Prefetch(header_); }
+
+  // These require HasFrame().
+  Frame GetFrame() const {
+    const size_t size = header_->size.load(std::memory_order_relaxed);
+    return {{reinterpret_cast<const std::byte*>(header_ + 1),
+             std::min<size_t>(size, kMaxDatagramBytes)},
+            header_->send_time_ns.load(std::memory_order_relaxed)};
+  }
+  // Also prefetches the next header.
+  void PrefetchFrame() const {
+    const uint32_t frame_bytes = GetFrameBytes(GetFrame().bytes.size());
+    for (uint32_t offset = kCacheLineBytes; offset < frame_bytes; offset += kCacheLineBytes) {
+      Prefetch(reinterpret_cast<const std::byte*>(header_) + offset);
+    }
+    Prefetch(GetNextHeader());
+  }
+  void ConsumeFrame() {
+    header_ = GetNextHeader();
+    ++next_stamp_;
+    memory_.control->read_count.store(read_count(), std::memory_order_release);
+  }
+
+  // Asks for a doorbell after the next frame. Before it sleeps, the caller executes a sequentially
+  // consistent fence and checks HasFrame again.
+  void RequestDoorbell() const {
+    std::atomic<uint32_t>& request = memory_.control->needs_doorbell;
+    if (request.load(std::memory_order_relaxed) == 0) request.store(1, std::memory_order_relaxed);
+  }
+
+  uint64_t read_count() const { return next_stamp_ - memory_.first_stamp; }
+
+ private:
+  const FrameHeader* GetNextHeader() const {
+    const uint32_t line = header_->next_line.load(std::memory_order_relaxed);
+    return reinterpret_cast<const FrameHeader*>(memory_.data + line * kCacheLineBytes % kRingBytes);
+  }
+
+  const FrameHeader* header_;
+  uint64_t next_stamp_;
+  RingMemory memory_;
+};
+
+}  // namespace capsule::port

@@ -1,0 +1,198 @@
+#include "port/socket.h"
+
+#include <poll.h>
+#include <sys/epoll.h>
+
+#include <algorithm>
+#include <cstdlib>
+#include <thread>
+
+#include "base/status.h"
+
+// The measurements behind the constants are in journal/shared-memory-rings.md.
+namespace capsule::port {
+namespace {
+
+// A caller that never waits checks the kernel after this fraction of the time since the last UDP
+// datagram, and at least every kMaxKernelCheckInterval.
+constexpr int kSilencePerCheckInterval = 16;
+constexpr Duration kMaxKernelCheckInterval = std::chrono::milliseconds(4);
+// Longer than the wake-up of a sleeping switch, so that a sequence of calls keeps both sides awake.
+constexpr Duration kMaxSpinDuration = std::chrono::microseconds(100);
+// From then on the peer may be waiting for this core.
+constexpr Duration kSpinDurationBeforeYield = std::chrono::microseconds(4);
+constexpr uint32_t kMaxSpinBackoffCount = 64;
+
+absl::StatusOr<bool> AreRingsEnabled() {
+  const char* variable = std::getenv("CAPSULE_TRANSPORT");
+  const std::string_view transport = variable == nullptr ? "" : variable;
+  if (transport.empty() || transport == "auto" || transport == "udp") return transport != "udp";
+  return MakeInvalidArgument("CAPSULE_TRANSPORT is {:?}; it must be auto or udp", transport);
+}
+
+bool WatchDescriptor(const FileDescriptor& epoll, int descriptor) {
+  epoll_event event{EPOLLIN, {.fd = descriptor}};
+  return epoll_ctl(epoll.get(), EPOLL_CTL_ADD, descriptor, &event) == 0;
+}
+
+}  // namespace
+
+absl::StatusOr<std::unique_ptr<Socket>> Socket::Open(Address address, Role role) {
+  CAPSULE_ASSIGN_OR_RETURN(const bool uses_rings, AreRingsEnabled());
+  CAPSULE_ASSIGN_OR_RETURN(auto udp_socket, wire::UdpSocket::Bind(address));
+  FileDescriptor epoll(uses_rings ? epoll_create1(EPOLL_CLOEXEC) : -1);
+  if (uses_rings && (!epoll.is_open() || !WatchDescriptor(epoll, udp_socket->descriptor()))) {
+    return MakeErrnoError("cannot create an epoll instance for {}", address.ToString());
+  }
+  return std::unique_ptr<Socket>(
+      new Socket(std::move(udp_socket), uses_rings ? role : Role::kClient, std::move(epoll)));
+}
+
+Socket::Socket(std::unique_ptr<wire::UdpSocket> udp_socket, Role role, FileDescriptor epoll)
+    : udp_socket_(std::move(udp_socket)),
+      links_(*udp_socket_, role),
+      epoll_(std::move(epoll)),
+      is_client_(role == Role::kClient) {}
+
+inline bool Socket::IsKernelCheckDue(TimePoint now) const {
+  const Duration silence = now - std::max(udp_receive_time_, links_.udp_send_time());
+  return now - kernel_check_time_ >=
+         std::min(silence / kSilencePerCheckInterval, kMaxKernelCheckInterval);
+}
+
+inline void Socket::ReceiveFrames(wire::ReceiveBuffer& buffer) {
+  const std::span<Link* const> links = links_.polled_links();
+  size_t index = first_link_index_;
+  for (size_t count = 0; count < links.size(); ++count, ++index) {
+    if (index >= links.size()) index = 0;
+    for (Link& link = *links[index]; link.reader.HasFrame();) {
+      if (!buffer.CanAddCopy()) {
+        first_link_index_ = index + 1;
+        if (has_event_loop_) local_socket_.SendDoorbell(local_socket_.address());
+        return;
+      }
+      link.reader.PrefetchFrame();
+      ReceiveFrame(link, link.reader.GetFrame(), buffer);
+    }
+  }
+}
+
+std::span<const wire::Datagram> Socket::Receive(wire::ReceiveBuffer& buffer, TimePoint now) {
+  buffer.Clear();
+  if (!local_socket_.is_open()) {
+    is_udp_readable_ = true;
+  } else if (!is_udp_readable_ && !is_local_readable_ &&
+             (has_event_loop_ || IsKernelCheckDue(now))) {
+    CheckKernel(now);
+  }
+  if (is_udp_readable_) ReceiveUdp(buffer, now);
+  if (is_local_readable_) ReceiveLocal(now);
+  links_.CheckLinks(now);
+  if (has_event_loop_) links_.RequestDoorbells();
+  ReceiveFrames(buffer);
+  return buffer.datagrams();
+}
+
+void Socket::CheckKernel(TimePoint now) {
+  kernel_check_time_ = now;
+  std::array<epoll_event, 2> events;
+  const int count = epoll_wait(epoll_.get(), events.data(), events.size(), /*timeout=*/0);
+  for (int index = 0; index < count; ++index) {
+    const bool is_local = events[index].data.fd == local_socket_.descriptor();
+    (is_local ? is_local_readable_ : is_udp_readable_) = true;
+  }
+}
+
+void Socket::ReceiveUdp(wire::ReceiveBuffer& buffer, TimePoint now) {
+  if (!udp_socket_->Receive(buffer).empty()) udp_receive_time_ = now;
+  is_udp_readable_ = false;
+  buffer.RemoveDatagrams([&](const wire::Datagram& datagram) {
+    const std::optional<LinkMessage> message = ParseLinkMessage(datagram.bytes);
+    if (!message) return false;
+    if (message->type != LinkMessage::Type::kOffer) {
+      links_.HandleMessage(datagram.peer, *message, now);
+    } else if (epoll_.is_open()) {
+      offers_[offer_count_++ % offers_.size()] = {datagram.peer, message->cookie};
+      has_pending_offer_ = true;
+    }
+    return true;
+  });
+}
+
+void Socket::ReceiveLocal(TimePoint now) {
+  is_local_readable_ = false;
+  local_socket_.Receive([&](const LinkDescription& description, const FileDescriptor& file) {
+    AttachLink(description, file, now);
+  });
+}
+
+void Socket::AcceptOffers(Address peer) {
+  has_pending_offer_ = false;
+  for (ReceivedOffer& offer : offers_) {
+    if (offer.cookie == 0 || offer.is_accepted) continue;
+    offer.is_accepted = offer.peer == peer;
+    has_pending_offer_ |= !offer.is_accepted;
+    if (!offer.is_accepted) continue;
+    if (!local_socket_.is_open()) {
+      LocalSocket socket = LocalSocket::OpenReceiver();
+      if (!WatchDescriptor(epoll_, socket.descriptor())) return;
+      local_socket_ = std::move(socket);
+    }
+    SendLinkMessage(*udp_socket_, peer,
+                    {.type = LinkMessage::Type::kAccept,
+                     .cookie = offer.cookie,
+                     .local_address = local_socket_.address()});
+  }
+}
+
+void Socket::AttachLink(const LinkDescription& description, const FileDescriptor& file,
+                        TimePoint now) {
+  auto* offer = std::ranges::find_if(offers_, [&](const ReceivedOffer& candidate) {
+    return candidate.is_accepted && GetOfferId(candidate.cookie) == description.offer_id;
+  });
+  if (offer == offers_.end() || !links_.HasRoom(description.tenant_id)) return;
+  LinkMapping mapping = MapLinkMemory(file);
+  if (mapping == nullptr) return;
+  mapping->cookie = offer->cookie;
+  links_.AddLink(std::make_unique<Link>(Link::Side::kAcceptor, offer->peer, description,
+                                        std::move(mapping), now));
+  *offer = {};
+}
+
+bool Socket::SpinUntilReadable(TimePoint start, TimePoint deadline) {
+  if (!is_client_ || start - links_.ring_send_time() >= kMaxSpinDuration) return false;
+  if (skipped_spin_count_++ < spin_backoff_count_) return false;
+  bool has_frame = false;
+  TimePoint now = start;
+  for (; !has_frame && now < std::min(deadline, start + kMaxSpinDuration); now = Clock::now()) {
+    if (now >= start + kSpinDurationBeforeYield) std::this_thread::yield();
+    has_frame = links_.HasFrame();
+  }
+  const bool was_slow = now >= start + kMaxSpinDuration;
+  spin_backoff_count_ = was_slow ? std::min(2 * spin_backoff_count_ + 1, kMaxSpinBackoffCount) : 0;
+  skipped_spin_count_ = 0;
+  return has_frame;
+}
+
+bool Socket::WaitUntilReadable(Duration timeout) {
+  if (!local_socket_.is_open()) return udp_socket_->WaitUntilReadable(timeout);
+  const TimePoint start = Clock::now();
+  const TimePoint deadline = start + std::min(timeout, TimePoint::max() - start);
+  if (SpinUntilReadable(start, deadline) || !links_.RequestDoorbells()) return true;
+  std::array<pollfd, 2> requests = {
+      {{udp_socket_->descriptor(), POLLIN, 0}, {local_socket_.descriptor(), POLLIN, 0}}};
+  const bool is_readable = wire::WaitForEvents(requests, deadline - Clock::now());
+  is_udp_readable_ = requests[0].revents != 0;
+  is_local_readable_ = requests[1].revents != 0;
+  return is_readable;
+}
+
+int Socket::GetDescriptor() {
+  if (!epoll_.is_open()) return udp_socket_->descriptor();
+  if (!std::exchange(has_event_loop_, true) && !links_.RequestDoorbells()) {
+    local_socket_.SendDoorbell(local_socket_.address());
+  }
+  return epoll_.get();
+}
+
+}  // namespace capsule::port

@@ -1,0 +1,96 @@
+// The socket of a channel or an endpoint: UDP, and rings to the peers on the same host.
+#pragma once
+
+#include <absl/status/statusor.h>
+
+#include <array>
+#include <memory>
+
+#include "port/link_table.h"
+
+namespace capsule::port {
+
+// Not thread-safe. Only WaitUntilReadable blocks.
+class Socket final : public wire::DatagramSink {
+ public:
+  // With CAPSULE_TRANSPORT=udp in the environment, the socket uses no rings.
+  static absl::StatusOr<std::unique_ptr<Socket>> Open(Address address, Role role);
+
+  void Send(std::span<const wire::SendBuffer> buffers) override { Send(buffers, Clock::now()); }
+  void Send(std::span<const wire::SendBuffer> buffers, TimePoint now) {
+    links_.CheckLinks(now);
+    links_.Send(buffers, now);
+  }
+
+  // Returns the queued datagrams, or none. They stay valid until `buffer` is used again. While all
+  // traffic uses rings, most calls do not ask the kernel.
+  std::span<const wire::Datagram> Receive(wire::ReceiveBuffer& buffer, TimePoint now);
+
+  // Reports that a datagram from `peer` was authentic. Only such a peer's offer
+  // is accepted.
+  void ConfirmPeer(Address peer) {
+    if (has_pending_offer_) [[unlikely]] {
+      AcceptOffers(peer);
+    }
+  }
+
+  // Returns false if nothing arrived within `timeout`. After true, Receive may still return
+  // nothing.
+  bool WaitUntilReadable(Duration timeout);
+
+  // Returns a descriptor that is readable while Receive has work. From the first call on, peers
+  // send a doorbell for the first datagram after each Receive.
+  int GetDescriptor();
+
+  Address local_address() const { return udp_socket_->local_address(); }
+  size_t link_count() const { return links_.link_count(); }
+  // Of the last send that no ring took.
+  TimePoint udp_send_time() const { return links_.udp_send_time(); }
+
+ private:
+  struct ReceivedOffer {
+    Address peer;
+    // 0: none.
+    uint64_t cookie = 0;
+    bool is_accepted = false;
+  };
+
+  Socket(std::unique_ptr<wire::UdpSocket> udp_socket, Role role, FileDescriptor epoll);
+
+  bool IsKernelCheckDue(TimePoint now) const;
+  // Sets is_udp_readable_ and is_local_readable_.
+  void CheckKernel(TimePoint now);
+  void ReceiveUdp(wire::ReceiveBuffer& buffer, TimePoint now);
+  void ReceiveLocal(TimePoint now);
+  void ReceiveFrames(wire::ReceiveBuffer& buffer);
+  void AcceptOffers(Address peer);
+  void AttachLink(const LinkDescription& description, const FileDescriptor& file, TimePoint now);
+  // Polls for the answer to a request that has just been sent. Returns whether a frame arrived.
+  bool SpinUntilReadable(TimePoint start, TimePoint deadline);
+
+  const std::unique_ptr<wire::UdpSocket> udp_socket_;
+  bool is_udp_readable_ = false;
+  bool is_local_readable_ = false;
+  // GetDescriptor has been called.
+  bool has_event_loop_ = false;
+  // One of `offers_` has not been accepted.
+  bool has_pending_offer_ = false;
+  // Where ReceiveFrames starts, so that a full buffer starves no link.
+  uint32_t first_link_index_ = 0;
+  TimePoint kernel_check_time_;
+  TimePoint udp_receive_time_;
+  // Opened with the first accepted offer.
+  LocalSocket local_socket_;
+  LinkTable links_;
+
+  // Watches both sockets. Closed if the socket uses no rings.
+  const FileDescriptor epoll_;
+  const bool is_client_;
+  // The waits that do not spin, after a spin that failed, and how many of those have passed.
+  uint32_t spin_backoff_count_ = 0;
+  uint32_t skipped_spin_count_ = 0;
+  uint32_t offer_count_ = 0;
+  std::array<ReceivedOffer, 16> offers_;
+};
+
+}  // namespace capsule::port

@@ -1,0 +1,125 @@
+#include "port/ring.h"
+
+#include <gtest/gtest.h>
+#include <sys/mman.h>
+
+#include <deque>
+#include <random>
+#include <set>
+#include <vector>
+
+#include "port/link.h"
+
+namespace capsule::port {
+namespace {
+
+using Bytes = std::vector<std::byte>;
+
+class RingTest : public testing::Test {
+ protected:
+  static constexpr uint64_t kFirstStamp = 0x9e3779b97f4a7c15;
+
+  Bytes GenerateBytes(size_t size) {
+    Bytes bytes(size);
+    std::ranges::generate(bytes, [&] { return static_cast<std::byte>(random_()); });
+    return bytes;
+  }
+
+  Bytes ReadFrame() {
+    const std::span<const std::byte> bytes = reader_.GetFrame().bytes;
+    Bytes copy(bytes.begin(), bytes.end());
+    reader_.ConsumeFrame();
+    return copy;
+  }
+
+  // On the heap, so that ASan checks its bounds.
+  const std::unique_ptr<LinkMemory> memory_ = std::make_unique<LinkMemory>();
+  const RingMemory ring_{&memory_->controls[1], memory_->data[1], kFirstStamp};
+  RingWriter writer_{ring_};
+  RingReader reader_{ring_};
+  std::mt19937_64 random_;
+};
+
+TEST_F(RingTest, EqualsAQueueForAnyBacklog) {
+  std::deque<Bytes> expected;
+  size_t refusal_count = 0;
+  for (int round = 0; round < 100; ++round) {
+    for (size_t count = random_() % 400; count > 0; --count) {
+      Bytes datagram = GenerateBytes(random_() % (kMaxDatagramBytes + 1));
+      if (writer_.Write(datagram, 0)) {
+        expected.push_back(std::move(datagram));
+      } else {
+        ++refusal_count;
+        ASSERT_GE(expected.size(), 2 * (kChunkCount - 2));
+      }
+    }
+    for (size_t count = random_() % 400; count > 0 && !expected.empty(); --count) {
+      ASSERT_TRUE(reader_.HasFrame());
+      ASSERT_EQ(ReadFrame(), expected.front());
+      expected.pop_front();
+    }
+    ASSERT_EQ(reader_.HasFrame(), !expected.empty());
+  }
+  EXPECT_GT(refusal_count, 0);
+}
+
+TEST_F(RingTest, UsesTwoChunksWithoutABacklog) {
+  std::set<size_t> chunk_indexes;
+  for (int count = 0; count < 10'000; ++count) {
+    ASSERT_TRUE(writer_.Write(Bytes(200), 0));
+    chunk_indexes.insert((reader_.GetFrame().bytes.data() - ring_.data) / kChunkBytes);
+    reader_.ConsumeFrame();
+  }
+  EXPECT_EQ(chunk_indexes, (std::set<size_t>{0, 1}));
+}
+
+TEST_F(RingTest, EachDoorbellRequestIsTakenOnce) {
+  EXPECT_FALSE(writer_.TakeDoorbellRequest());
+  reader_.RequestDoorbell();
+  EXPECT_TRUE(writer_.TakeDoorbellRequest());
+  EXPECT_FALSE(writer_.TakeDoorbellRequest());
+}
+
+TEST_F(RingTest, RandomHeadersKeepTheReaderInsideTheMapping) {
+  auto* header = reinterpret_cast<FrameHeader*>(ring_.data);
+  for (uint64_t count = 0; count < 200'000; ++count) {
+    header->size = random_();
+    header->next_line = random_();
+    header->stamp = kFirstStamp + count;
+    ASSERT_TRUE(reader_.HasFrame());
+    const std::span<const std::byte> bytes = reader_.GetFrame().bytes;
+    ASSERT_LE(bytes.size(), kMaxDatagramBytes);
+    ASSERT_GE(bytes.data(), ring_.data);
+    ASSERT_LE(bytes.data() + bytes.size(), reinterpret_cast<std::byte*>(memory_.get() + 1));
+    ReadFrame();
+    header = reinterpret_cast<FrameHeader*>(ring_.data +
+                                            header->next_line * kCacheLineBytes % kRingBytes);
+  }
+}
+
+TEST_F(RingTest, RandomReadCountsKeepTheWriterInsideItsRing) {
+  const Bytes datagram(kMaxDatagramBytes, std::byte{0xff});
+  for (int count = 0; count < 200'000; ++count) {
+    ring_.control->read_count =
+        count % 2 == 0 ? random_() : writer_.write_count() - random_() % 500;
+    writer_.Write(std::span(datagram).first(random_() % (kMaxDatagramBytes + 1)), 0);
+  }
+  EXPECT_GT(writer_.write_count(), 100'000);
+  EXPECT_EQ(std::ranges::count(memory_->data[0], std::byte{0}), kRingBytes);
+  EXPECT_EQ(memory_->controls[0].read_count, 0);
+}
+
+TEST(LinkMemoryTest, CannotBeResized) {
+  const FileDescriptor file = CreateLinkMemory();
+  EXPECT_NE(MapLinkMemory(file), nullptr);
+  EXPECT_NE(ftruncate(file.get(), 0), 0);
+}
+
+TEST(LinkMemoryTest, FileWithoutSealsIsNotMapped) {
+  const FileDescriptor file(memfd_create("unsealed", MFD_CLOEXEC));
+  ASSERT_EQ(ftruncate(file.get(), sizeof(LinkMemory)), 0);
+  EXPECT_EQ(MapLinkMemory(file), nullptr);
+}
+
+}  // namespace
+}  // namespace capsule::port

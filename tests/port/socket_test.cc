@@ -1,0 +1,201 @@
+#include "port/socket.h"
+
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+#include <sys/epoll.h>
+
+#include <cstdlib>
+#include <set>
+#include <thread>
+
+#include "support/test_helpers.h"
+
+namespace capsule::port {
+namespace {
+
+using testing::ElementsAre;
+
+constexpr auto kTimeout = std::chrono::seconds(20);
+
+// An endpoint sends replies to a client. The sockets get the time from `now_`.
+class SocketTest : public testing::Test {
+ protected:
+  static std::unique_ptr<Socket> OpenSocket(Role role, uint16_t port = 0) {
+    return Socket::Open({GetReservedIp(0), port}, role).value();
+  }
+
+  void SendReply(uint64_t request_id) {
+    wire::SendBuffer buffer(client_address_, 1);
+    buffer.AppendReply({.request_id = request_id}, {});
+    endpoint_->Send({&buffer, 1}, now_);
+  }
+
+  std::vector<uint64_t> ReceiveReplies(bool confirms_peer = true) {
+    std::vector<uint64_t> request_ids;
+    for (const wire::Datagram& datagram : client_->Receive(client_buffer_, now_)) {
+      EXPECT_EQ(datagram.peer, endpoint_address_);
+      request_ids.push_back(wire::RecordReader(datagram.bytes).ReadReply()->header->request_id);
+      if (confirms_peer) client_->ConfirmPeer(datagram.peer);
+    }
+    return request_ids;
+  }
+
+  // Returns whether the reply arrived through a ring.
+  bool ExchangeReply(bool confirms_peer = true) {
+    now_ += std::chrono::milliseconds(10);
+    SendReply(7);
+    EXPECT_TRUE(WaitUntil([&] {
+      client_->WaitUntilReadable({});
+      return ReceiveReplies(confirms_peer) == std::vector<uint64_t>{7};
+    }));
+    endpoint_->Receive(endpoint_buffer_, now_);
+    return client_buffer_.IsEmpty();
+  }
+
+  bool EstablishLink(bool confirms_peer = true) {
+    for (int count = 0; count < 100; ++count) {
+      if (ExchangeReply(confirms_peer)) return true;
+    }
+    return false;
+  }
+
+  void RunLinkChecks(Duration duration) {
+    for (const TimePoint end = now_ + duration; now_ < end;) {
+      now_ += LinkTable::kCheckInterval;
+      endpoint_->Receive(endpoint_buffer_, now_);
+    }
+  }
+
+  TimePoint now_ = Clock::now();
+  std::unique_ptr<Socket> endpoint_ = OpenSocket(Role::kEndpoint);
+  std::unique_ptr<Socket> client_ = OpenSocket(Role::kClient);
+  const Address endpoint_address_ = endpoint_->local_address();
+  const Address client_address_ = client_->local_address();
+  wire::ReceiveBuffer endpoint_buffer_;
+  wire::ReceiveBuffer client_buffer_;
+};
+
+TEST_F(SocketTest, ChangesFromUdpToARingWithoutLoss) {
+  EXPECT_FALSE(ExchangeReply());
+  ASSERT_TRUE(EstablishLink());
+  for (int count = 0; count < 1000; ++count) ASSERT_TRUE(ExchangeReply());
+  EXPECT_EQ(client_->link_count(), 1);
+}
+
+TEST_F(SocketTest, IgnoresTheOffersOfAnUnconfirmedPeer) {
+  EXPECT_FALSE(EstablishLink(/*confirms_peer=*/false));
+  EXPECT_EQ(endpoint_->link_count(), 0);
+}
+
+TEST_F(SocketTest, EnvironmentSelectsUdp) {
+  client_.reset();
+  setenv("CAPSULE_TRANSPORT", "udp", /*replace=*/1);
+  client_ = OpenSocket(Role::kClient, client_address_.port);
+  setenv("CAPSULE_TRANSPORT", "tcp", /*replace=*/1);
+  EXPECT_EQ(Socket::Open({}, Role::kClient).status().message(),
+            "CAPSULE_TRANSPORT is \"tcp\"; it must be auto or udp");
+  unsetenv("CAPSULE_TRANSPORT");
+  EXPECT_FALSE(EstablishLink());
+}
+
+TEST_F(SocketTest, FullRingOverflowsToUdp) {
+  ASSERT_TRUE(EstablishLink());
+  constexpr uint64_t kReplyCount = kRingBytes / kCacheLineBytes;
+  std::set<uint64_t> request_ids;
+  uint64_t sent_count = 0;
+  for (; sent_count < kReplyCount && endpoint_->udp_send_time() < now_; ++sent_count) {
+    SendReply(sent_count);
+  }
+  EXPECT_THAT(sent_count, testing::AllOf(testing::Gt(kReplyCount / 2), testing::Lt(kReplyCount)));
+  while (request_ids.size() < sent_count && client_->WaitUntilReadable(kTimeout)) {
+    for (const uint64_t request_id : ReceiveReplies()) {
+      EXPECT_TRUE(request_ids.insert(request_id).second);
+    }
+  }
+  EXPECT_EQ(request_ids.size(), sent_count);
+}
+
+TEST_F(SocketTest, StalledLinkUsesUdpUntilItsReaderCatchesUp) {
+  ASSERT_TRUE(EstablishLink());
+  SendReply(1);
+  RunLinkChecks(2 * LinkTable::kCheckInterval);
+  SendReply(2);
+  EXPECT_EQ(endpoint_->udp_send_time(), now_);
+  std::set<uint64_t> request_ids;
+  while (request_ids.size() < 2 && client_->WaitUntilReadable(kTimeout)) {
+    for (const uint64_t request_id : ReceiveReplies()) request_ids.insert(request_id);
+  }
+  EXPECT_THAT(request_ids, ElementsAre(1, 2));
+  EXPECT_TRUE(ExchangeReply());
+}
+
+TEST_F(SocketTest, NextOwnerOfAPortLosesNothingAndGetsItsOwnLink) {
+  ASSERT_TRUE(EstablishLink());
+  client_.reset();
+  client_ = OpenSocket(Role::kClient, client_address_.port);
+  EXPECT_FALSE(ExchangeReply());
+  EXPECT_TRUE(EstablishLink());
+}
+
+TEST_F(SocketTest, FramesOutliveTheirSender) {
+  ASSERT_TRUE(EstablishLink());
+  SendReply(1);
+  endpoint_.reset();
+  now_ += LinkTable::kIdleTimeout;
+  EXPECT_THAT(ReceiveReplies(), ElementsAre(1));
+  now_ += LinkTable::kCheckInterval;
+  ReceiveReplies();
+  EXPECT_EQ(client_->link_count(), 0);
+}
+
+TEST_F(SocketTest, IdleLinkIsRemovedAndReturnsWithTraffic) {
+  ASSERT_TRUE(EstablishLink());
+  RunLinkChecks(LinkTable::kIdleTimeout + 3 * LinkTable::kCheckInterval);
+  EXPECT_EQ(endpoint_->link_count(), 0);
+  EXPECT_TRUE(EstablishLink());
+}
+
+TEST_F(SocketTest, EdgeTriggeredEventLoopDrainsMoreThanOneBuffer) {
+  const FileDescriptor epoll(epoll_create1(EPOLL_CLOEXEC));
+  epoll_event event{EPOLLIN | EPOLLET, {}};
+  ASSERT_EQ(epoll_ctl(epoll.get(), EPOLL_CTL_ADD, client_->GetDescriptor(), &event), 0);
+  ASSERT_TRUE(EstablishLink());
+  constexpr size_t kReplyCount = 2400;
+  for (size_t count = 0; count < kReplyCount; ++count) SendReply(count);
+  for (size_t count = 0; count < kReplyCount; count += ReceiveReplies().size()) {
+    ASSERT_EQ(epoll_wait(epoll.get(), &event, 1, kTimeout / std::chrono::milliseconds(1)), 1);
+  }
+  pollfd request{client_->GetDescriptor(), POLLIN, 0};
+  EXPECT_EQ(poll(&request, 1, 0), 0);
+}
+
+TEST_F(SocketTest, DescriptorShowsAFrameThatPrecedesItsFirstUse) {
+  ASSERT_TRUE(EstablishLink());
+  SendReply(1);
+  ReceiveReplies();
+  now_ += std::chrono::seconds(1);
+  ReceiveReplies();
+  SendReply(2);
+  pollfd request{client_->GetDescriptor(), POLLIN, 0};
+  EXPECT_EQ(poll(&request, 1, 0), 1);
+}
+
+TEST_F(SocketTest, SleepingReaderMissesNoWakeup) {
+  ASSERT_TRUE(EstablishLink());
+  constexpr uint64_t kReplyCount = 5000;
+  std::atomic<uint64_t> received_count = 0;
+  std::jthread reader([&] {
+    while (received_count < kReplyCount) {
+      EXPECT_TRUE(client_->WaitUntilReadable(kTimeout));
+      for (const uint64_t request_id : ReceiveReplies()) EXPECT_EQ(request_id, received_count++);
+      received_count.notify_one();
+    }
+  });
+  for (uint64_t request_id = 0; request_id < kReplyCount; ++request_id) {
+    SendReply(request_id);
+    received_count.wait(request_id);
+  }
+}
+
+}  // namespace
+}  // namespace capsule::port
