@@ -72,11 +72,14 @@ class Batch final : private wire::DatagramSink {
   const absl::FunctionRef<void()>* interleaved_function_ = nullptr;
 };
 
+inline bool HasMostlySingleDatagrams(const wire::ReceiveBuffer& input) {
+  return 2 * input.datagram_count() < 3 * input.message_count();
+}
+
 // True for several messages whose cost in the kernel outweighs that in the pipeline.
 inline bool IsUnbatched(const wire::ReceiveBuffer& input) {
   constexpr size_t kMinMessageCount = 4;
-  return input.message_count() >= kMinMessageCount &&
-         2 * input.datagram_count() < 3 * input.message_count();
+  return input.message_count() >= kMinMessageCount && HasMostlySingleDatagrams(input);
 }
 
 // True if more such messages are probably queued.

@@ -20,6 +20,7 @@ bool FloodQueues::AssignQueue(const FloodClass& flood_class, TimePoint now) {
   if (index == open_count_) {
     // Until the first filter is attached, any datagram may reach the new queue, which serves it.
     if (!queues_[index].socket.JoinPort(shared_socket_)) return false;
+    queues_[index].socket.EnableArrivalTimes();
     ++open_count_;
   }
   // Every class gets a whole interval before its review.

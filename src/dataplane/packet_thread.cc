@@ -17,6 +17,7 @@
 #include "dataplane/job_queue.h"
 #include "dataplane/job_time_budget.h"
 #include "dataplane/polling_policy.h"
+#include "dataplane/traffic_server.h"
 
 namespace capsule::dataplane {
 namespace {
@@ -25,6 +26,8 @@ namespace {
 // switch's core would run for 3 ms in each turn. See journal/bystanders.md.
 constexpr Duration kPollingTimeSlice = std::chrono::microseconds(200);
 constexpr Duration kDefaultTimeSlice = Duration::zero();
+// A polling switch with a backlog yields after this time.
+constexpr Duration kMaxTimeBetweenYields = std::chrono::microseconds(150);
 // A turn of the loop proves progress for this long, and for the second time if the thread has since
 // slept with nothing to do.
 constexpr Duration kProgressLifetime = std::chrono::milliseconds(10);
@@ -70,7 +73,7 @@ class PacketThread::Loop {
         can_isolate_floods_(options.flood_thread_count > 0),
         polling_policy_(options.busy_poll_duration) {
     pipeline_.memory().MakeResident();
-    batch_.PrefaultForBatchedTraffic();
+    socket_->EnableArrivalTimes();
     thread_ = std::thread([this] { Run(); });
   }
 
@@ -87,22 +90,27 @@ class PacketThread::Loop {
 
   void Run() {
     pthread_setname_np(pthread_self(), "packet");
-    const wire::ReceiveBuffer& input = batch_.input();
+    TimePoint yield_time;
     while (!is_stopping_.load(std::memory_order_relaxed)) {
-      ProcessOwnBatch();
+      const wire::ReceiveBuffer& input = traffic_.ReceiveFromSocket();
+      if (IsUnbatchedBacklog(input)) overflow_threads_.WakeThread();
       ExecuteOverflowBatches();
-      flood_threads_.ExecuteSubmitted([this](Batch& batch) { batch.Execute(pipeline_); });
-      flood_queues_.ReleaseQuietQueues(pipeline_.now());
+      DetectFlood(input);
+      const TimePoint now = traffic_.ServeTurn([this] { ExecuteOverflowBatches(); });
+      ExecuteOverflowBatches();
+      flood_threads_.ExecuteSubmitted([this](Batch& batch) { traffic_.ExecuteBatch(batch); });
+      flood_queues_.ReleaseQuietQueues(now);
       RunJobs();
-      const TimePoint now = Clock::now();
       turn_time_.store(now, std::memory_order_relaxed);
       UpdatePollingPolicy(now);
-      if (batch_.HasOutput()) continue;
+      if (traffic_.HasWork() && now < yield_time + kMaxTimeBetweenYields) continue;
       if (polling_policy_.ShouldPoll(now)) {
         // Polling switches share cores, so neither a backlog nor a job keeps this one.
         std::this_thread::yield();
-        polling_policy_.RecordYield(now, Clock::now());
-      } else if (!input.IsFull() && running_jobs_.empty()) {
+        yield_time = Clock::now();
+        polling_policy_.RecordYield(now, yield_time);
+      } else if (!input.IsFull() && !traffic_.HasWork() && running_jobs_.empty() &&
+                 traffic_.PrepareToSleep()) {
         WaitForWork();
       }
     }
@@ -117,31 +125,17 @@ class PacketThread::Loop {
     SetTimeSlice(has_polling_time_slice_ ? kPollingTimeSlice : kDefaultTimeSlice);
   }
 
-  void ProcessOwnBatch() {
-    if (socket_->Receive(batch_.input()).empty()) {
-      flood_detector_.EndBacklog();
-    } else {
-      if (IsUnbatchedBacklog(batch_.input())) overflow_threads_.WakeThread();
-      ExecuteOverflowBatches();
-      ExecuteSharedBatch(batch_);
-    }
-    if (IsUnbatched(batch_.input())) {
-      batch_.SendOutputInterleaved([this] { ExecuteOverflowBatches(); });
-    } else {
-      // Requests that arrive meanwhile share the remaining sends; see journal/send-scheduling.md.
-      batch_.SendPartOfOutput();
-    }
-  }
-
   void ExecuteOverflowBatches() {
-    overflow_threads_.ExecuteSubmitted([this](Batch& batch) { ExecuteSharedBatch(batch); });
+    overflow_threads_.ExecuteSubmitted([this](Batch& batch) {
+      DetectFlood(batch.input());
+      traffic_.ExecuteBatch(batch);
+    });
   }
 
-  // Executes a batch from the queue that all tenants share.
-  void ExecuteSharedBatch(Batch& batch) {
-    batch.Execute(pipeline_);
-    if (!IsUnbatchedBacklog(batch.input())) return flood_detector_.EndBacklog();
-    const auto flood_class = flood_detector_.AddBacklog(batch.input().datagrams(), pipeline_);
+  // Takes each receive from the queue that all tenants share.
+  void DetectFlood(const wire::ReceiveBuffer& input) {
+    if (!IsUnbatchedBacklog(input)) return flood_detector_.EndBacklog();
+    const auto flood_class = flood_detector_.AddBacklog(input.datagrams(), pipeline_);
     if (!flood_class || !can_isolate_floods_ || !IsReceiveQueueDeep(*socket_)) return;
     flood_queues_.SetKnownTokens(ListKnownTokens(pipeline_));
     if (flood_queues_.AssignQueue(*flood_class, pipeline_.now())) flood_threads_.WakeThread();
@@ -151,7 +145,7 @@ class PacketThread::Loop {
     submitted_jobs_.MoveAllTo(running_jobs_);
     if (running_jobs_.empty()) return;
     // No answer may leave after the effect of a later job, such as the handover of a move.
-    batch_.SendOutput();
+    traffic_.SendAllOutput();
     pipeline_.SetTime(Clock::now(), 0);
     const TimePoint deadline = job_time_budget_.StartRound(pipeline_.now());
     bool has_finished_job = false;
@@ -202,7 +196,7 @@ class PacketThread::Loop {
 
   // The packet thread's.
   pipeline::Pipeline pipeline_{*socket_, {.nonce_seed = GenerateNonceSeed()}};
-  Batch batch_{lease_deadline_, *socket_};
+  TrafficServer traffic_{pipeline_, *socket_, lease_deadline_};
   FloodDetector flood_detector_;
   const bool can_isolate_floods_;
   JobList running_jobs_;
@@ -258,6 +252,14 @@ Address PacketThread::local_address() const { return loop_->socket_->local_addre
 
 uint32_t PacketThread::GetFloodClassCount() const { return loop_->flood_queues_.class_count(); }
 
-uint64_t PacketThread::GetReceiveDropCount() const { return loop_->socket_->GetReceiveDropCount(); }
+uint64_t PacketThread::GetReceiveDropCount() const {
+  return loop_->socket_->GetReceiveDropCount() + loop_->traffic_.drop_count();
+}
+
+uint32_t PacketThread::GetLinkCount() const { return loop_->traffic_.link_count(); }
+
+ResidenceHistogram::Counts PacketThread::GetResidenceHistogram() const {
+  return loop_->traffic_.residence_histogram().GetCounts();
+}
 
 }  // namespace capsule::dataplane

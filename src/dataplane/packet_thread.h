@@ -1,8 +1,8 @@
-// The thread that owns a switch's pipeline and data socket.
+// The thread that owns a switch's pipeline and ports.
 //
-// It alternates between one batch of datagrams and a few slices of jobs, and polls or sleeps
-// when it has neither. It allocates nothing and never waits for the control thread, which calls the
-// methods below.
+// It alternates between one turn of traffic and a few slices of jobs, and polls or sleeps
+// when it has neither. It allocates nothing for a capsule or a job and never waits for the control
+// thread, which calls the methods below.
 //
 // The kernel costs about 7 us per unbatched capsule, far more than the pipeline. So when such
 // traffic backs up, overflow threads share the receiving and sending. A sender that dominates the
@@ -16,6 +16,7 @@
 
 #include "base/timing.h"
 #include "capsule/address.h"
+#include "dataplane/residence_histogram.h"
 #include "pipeline/job.h"
 
 namespace capsule::dataplane {
@@ -64,8 +65,12 @@ class PacketThread {
   Address local_address() const;
   // The heavy senders that now have a receive queue of their own.
   uint32_t GetFloodClassCount() const;
-  // The messages that the kernel dropped because the shared receive queue was full.
+  // What was dropped because the shared receive queue, or the pool of the tenants' queues, was
+  // full.
   uint64_t GetReceiveDropCount() const;
+  // The shared-memory links to clients and endpoints.
+  uint32_t GetLinkCount() const;
+  ResidenceHistogram::Counts GetResidenceHistogram() const;
 
  private:
   class Loop;

@@ -1,0 +1,80 @@
+#include "dataplane/fair_scheduler.h"
+
+#include <algorithm>
+
+namespace capsule::dataplane {
+
+FairScheduler::FairScheduler() {
+  accounts_.reserve(kReservedTenantCount);
+  turn_ids_.reserve(kReservedTenantCount);
+  backlogged_ids_.reserve(kReservedTenantCount);
+}
+
+void FairScheduler::EnqueueDatagram(uint32_t tenant_id, const wire::Datagram& datagram) {
+  if (pool_.IsFull()) {
+    const uint32_t longest_id = std::ranges::max(
+        backlogged_ids_, {}, [&](uint32_t id) { return accounts_[id].queue.size; });
+    pool_.PopFront(accounts_[longest_id].queue);
+    ++drop_count_;
+  }
+  pool_.PushBack(accounts_[tenant_id].queue, datagram);
+}
+
+void FairScheduler::EndTurn(Duration shared_cost) {
+  for (const uint32_t tenant_id : turn_ids_) {
+    Account& account = accounts_[tenant_id];
+    if (account.shared_bytes > 0)
+      account.debt += shared_cost * account.shared_bytes / shared_bytes_;
+    if (!account.is_backlogged) account.debt = std::max(account.debt - kQuantum, Duration::zero());
+    account.debt = std::min(account.debt, kMaxDebt);
+    if (account.debt > Duration::zero()) MarkBacklogged(tenant_id, account);
+    account.shared_bytes = 0;
+    account.is_in_turn = account.is_idle = false;
+  }
+  turn_ids_.clear();
+  shared_bytes_ = 0;
+}
+
+FairScheduler::Slice FairScheduler::StartSlice() {
+  while (true) {
+    if (next_index_ >= backlogged_ids_.size()) next_index_ = 0;
+    const uint32_t tenant_id = backlogged_ids_[next_index_++];
+    Account& account = accounts_[tenant_id];
+    account.debt = std::clamp(account.debt, Duration::zero(), kMaxDebt) - kQuantum;
+    if (account.debt < Duration::zero()) return {tenant_id, account.quantum_bytes};
+  }
+}
+
+size_t FairScheduler::DequeueDatagrams(const Slice& slice, wire::ReceiveBuffer& buffer) {
+  DatagramPool::Queue& queue = accounts_[slice.tenant_id].queue;
+  size_t byte_count = 0;
+  while (queue.size > 0 && byte_count < slice.max_bytes && buffer.CanAddCopy()) {
+    const wire::Datagram datagram = pool_.PopFront(queue);
+    buffer.AddCopy(datagram);
+    byte_count += GetChargedBytes(datagram.bytes.size());
+  }
+  return byte_count;
+}
+
+void FairScheduler::EndSlice(const Slice& slice, size_t byte_count, Duration cost) {
+  Account& account = accounts_[slice.tenant_id];
+  if (byte_count > 0) {
+    const int64_t quantum_bytes = kQuantum * byte_count / std::max(cost, Duration(1));
+    account.quantum_bytes = std::clamp<int64_t>(quantum_bytes, 1, kMaxQuantumBytes);
+  }
+  if (byte_count >= slice.max_bytes || account.queue.size > 0 || account.debt > Duration::zero()) {
+    return;
+  }
+  account.is_backlogged = false;
+  account.debt = Duration::zero();
+  backlogged_ids_.erase(backlogged_ids_.begin() + --next_index_);
+}
+
+void FairScheduler::RemoveIdleAccounts() {
+  absl::erase_if(accounts_, [](auto& entry) {
+    Account& account = entry.second;
+    return !account.is_backlogged && !account.is_in_turn && std::exchange(account.is_idle, true);
+  });
+}
+
+}  // namespace capsule::dataplane

@@ -1,0 +1,111 @@
+// Divides the packet thread's time among tenants, by what their capsules cost. It does no I/O and
+// reads no clock. See journal/fair-scheduling.md.
+//
+// A turn of the thread executes one shared batch, and then slices of single tenants:
+// - The shared batch takes from each tenant as much input as costs about kQuantum. Capsules with
+//   the same program run together there, whatever their tenants.
+// - A tenant that has more input, or that cost more, is backlogged: it leaves the shared batch and
+//   gets slices in deficit round robin, until it has no input and no debt.
+// So a tenant without a backlog waits for one slice, however many others have one.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <cstdint>
+#include <optional>
+#include <vector>
+
+#include "base/timing.h"
+#include "dataplane/datagram_queue.h"
+#include "wire/receive_buffer.h"
+
+namespace capsule::dataplane {
+
+// Allocates only when more tenants are active than ever before, and more than
+// kReservedTenantCount. Not thread-safe.
+class FairScheduler {
+ public:
+  static constexpr Duration kQuantum = std::chrono::microseconds(40);
+  // A measurement includes any preemption of the thread, for which no tenant should wait long.
+  static constexpr Duration kMaxDebt = 16 * kQuantum;
+  // A tenant's quantum in bytes of input follows the measured cost of its last slice.
+  static constexpr uint32_t kInitialQuantumBytes = 8 << 10;
+  static constexpr uint32_t kMaxQuantumBytes = 32 << 10;
+  static constexpr uint32_t kReservedTenantCount = 96;
+
+  struct Slice {
+    uint32_t tenant_id;
+    // The last datagram may exceed it.
+    uint32_t max_bytes;
+  };
+
+  FairScheduler();
+
+  // Returns whether a datagram may join the shared batch. If not, the tenant is backlogged.
+  bool AdmitToSharedBatch(uint32_t tenant_id, size_t byte_count) {
+    Account& account = GetAccountOfTurn(tenant_id);
+    if (account.is_backlogged || account.shared_bytes >= account.quantum_bytes) {
+      MarkBacklogged(tenant_id, account);
+      return false;
+    }
+    account.shared_bytes += GetChargedBytes(byte_count);
+    shared_bytes_ += GetChargedBytes(byte_count);
+    return true;
+  }
+  // Keeps a datagram that was not admitted. A full pool drops the oldest of the longest queue.
+  void EnqueueDatagram(uint32_t tenant_id, const wire::Datagram& datagram);
+
+  // For time that only this tenant caused, such as a send.
+  void ChargeTenant(uint32_t tenant_id, Duration cost) { GetAccountOfTurn(tenant_id).debt += cost; }
+  // Divides `shared_cost` among the tenants of the shared batch by their bytes.
+  void EndTurn(Duration shared_cost);
+
+  bool HasBacklog() const { return !backlogged_ids_.empty(); }
+  // Returns the next backlogged tenant without a debt. Requires HasBacklog().
+  Slice StartSlice();
+  // Moves the tenant's queued datagrams to `buffer`, and returns their charged bytes.
+  size_t DequeueDatagrams(const Slice& slice, wire::ReceiveBuffer& buffer);
+  // `cost` is that of `byte_count` bytes, sends included. It is not charged here.
+  void EndSlice(const Slice& slice, size_t byte_count, Duration cost);
+
+  // Forgets the tenants that have been idle since the last call.
+  void RemoveIdleAccounts();
+
+  // A short datagram costs more than its bytes.
+  static size_t GetChargedBytes(size_t byte_count) { return byte_count + 32; }
+  uint64_t drop_count() const { return drop_count_; }
+
+ private:
+  struct Account {
+    // The time that the tenant has used beyond its quanta.
+    Duration debt{0};
+    uint32_t quantum_bytes = kInitialQuantumBytes;
+    uint32_t shared_bytes = 0;
+    DatagramPool::Queue queue;
+    // In `backlogged_ids_` and in `turn_ids_`.
+    bool is_backlogged = false;
+    bool is_in_turn = false;
+    bool is_idle = false;
+  };
+
+  Account& GetAccountOfTurn(uint32_t tenant_id) {
+    Account& account = accounts_[tenant_id];
+    if (!std::exchange(account.is_in_turn, true)) turn_ids_.push_back(tenant_id);
+    return account;
+  }
+  void MarkBacklogged(uint32_t tenant_id, Account& account) {
+    if (!std::exchange(account.is_backlogged, true)) backlogged_ids_.push_back(tenant_id);
+  }
+
+  absl::flat_hash_map<uint32_t, Account> accounts_;
+  // The tenants that were admitted or charged in this turn.
+  std::vector<uint32_t> turn_ids_;
+  uint64_t shared_bytes_ = 0;
+  // In round-robin order, which continues at `next_index_`.
+  std::vector<uint32_t> backlogged_ids_;
+  size_t next_index_ = 0;
+  DatagramPool pool_;
+  uint64_t drop_count_ = 0;
+};
+
+}  // namespace capsule::dataplane

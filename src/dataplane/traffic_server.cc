@@ -1,0 +1,126 @@
+#include "dataplane/traffic_server.h"
+
+#include <optional>
+
+namespace capsule::dataplane {
+namespace {
+
+constexpr Duration kAccountRemovalInterval = std::chrono::seconds(1);
+// All the senders without a valid token share one account.
+constexpr uint32_t kUnauthenticatedTenantId = 0;
+
+// Returns the tenant that pays for a datagram from the socket: that of its first request. Returns
+// nothing if the datagram costs little more than its receive did, because it has no request, or
+// one request and `was_received_alone`.
+std::optional<uint32_t> FindPayingTenant(std::span<const std::byte> datagram,
+                                         bool was_received_alone,
+                                         const pipeline::Pipeline& pipeline) {
+  wire::RecordReader reader(datagram);
+  while (reader.ReadProgram() != nullptr) {
+  }
+  const std::optional<wire::RequestView> request = reader.ReadRequest();
+  if (!request || (was_received_alone && reader.IsComplete())) return std::nullopt;
+  const wire::Target& target = *request->target;
+  return pipeline.HasValidToken(target) ? target.tenant_id : kUnauthenticatedTenantId;
+}
+
+}  // namespace
+
+TrafficServer::TrafficServer(pipeline::Pipeline& pipeline, wire::UdpSocket& socket,
+                             const std::atomic<TimePoint>& lease_deadline)
+    : pipeline_(pipeline),
+      socket_(socket),
+      shared_batch_(lease_deadline, rings_),
+      slice_batch_(lease_deadline, rings_, /*max_message_count=*/1) {
+  shared_batch_.PrefaultForBatchedTraffic();
+}
+
+const wire::ReceiveBuffer& TrafficServer::ReceiveFromSocket() {
+  socket_.Receive(shared_batch_.input());
+  return shared_batch_.input();
+}
+
+TimePoint TrafficServer::ServeTurn(absl::FunctionRef<void()> interleaved_function) {
+  wire::ReceiveBuffer& input = shared_batch_.input();
+  FilterSocketInput(input);
+  const size_t socket_datagram_count = input.datagrams().size();
+  rings_.ReceiveSharedBatch(input);
+  const Duration shared_cost =
+      input.datagrams().empty() ? Duration::zero() : MeasureExecution(shared_batch_);
+  if (IsUnbatched(input)) {
+    shared_batch_.SendOutputInterleaved(interleaved_function);
+  } else if (input.datagrams().size() > socket_datagram_count) {
+    shared_batch_.SendOutput();
+  } else {
+    // Requests that arrive meanwhile share the remaining sends; see journal/send-scheduling.md.
+    shared_batch_.SendPartOfOutput();
+  }
+  TimePoint now = Clock::now();
+  residence_histogram_.Record(input.datagrams(), now);
+  scheduler_.EndTurn(shared_cost);
+
+  // Slices get as much time as the shared batch took, and at least one runs.
+  for (const TimePoint end = now + shared_cost; scheduler_.HasBacklog() && now <= end;) {
+    ServeSlice();
+    now = Clock::now();
+    residence_histogram_.Record(slice_batch_.input().datagrams(), now);
+  }
+  slice_batch_.SendPartOfOutput();
+
+  rings_.links().CheckLinks(now);
+  if (now >= next_account_removal_time_) {
+    next_account_removal_time_ = now + kAccountRemovalInterval;
+    scheduler_.RemoveIdleAccounts();
+  }
+  drop_count_.store(scheduler_.drop_count(), std::memory_order_relaxed);
+  link_count_.store(rings_.links().link_count(), std::memory_order_relaxed);
+  return now;
+}
+
+void TrafficServer::ServeSlice() {
+  const FairScheduler::Slice slice = scheduler_.StartSlice();
+  wire::ReceiveBuffer& input = slice_batch_.input();
+  input.Clear();
+  const size_t queued_bytes = scheduler_.DequeueDatagrams(slice, input);
+  const size_t ring_bytes = rings_.ReceiveSlice(slice, input);
+  const Duration earlier_send_time = rings_.charged_send_time();
+  const Duration cost = MeasureExecution(slice_batch_);
+  if (ring_bytes > 0) slice_batch_.SendOutput();
+  scheduler_.ChargeTenant(slice.tenant_id, cost);
+  scheduler_.EndSlice(slice, queued_bytes + ring_bytes,
+                      cost + rings_.charged_send_time() - earlier_send_time);
+}
+
+void TrafficServer::ExecuteBatch(Batch& batch) {
+  FilterSocketInput(batch.input());
+  batch.Execute(pipeline_);
+  residence_histogram_.Record(batch.input().datagrams(), Clock::now());
+}
+
+Duration TrafficServer::MeasureExecution(Batch& batch) {
+  const Duration earlier_send_time = rings_.charged_send_time();
+  batch.Execute(pipeline_);
+  return Clock::now() - pipeline_.now() - (rings_.charged_send_time() - earlier_send_time);
+}
+
+void TrafficServer::FilterSocketInput(wire::ReceiveBuffer& input) {
+  const bool were_received_alone = HasMostlySingleDatagrams(input);
+  input.RemoveDatagrams([&](const wire::Datagram& datagram) {
+    if (const std::optional<port::LinkMessage> message = port::ParseLinkMessage(datagram.bytes)) {
+      rings_.links().HandleMessage(datagram.peer, *message, Clock::now());
+      return true;
+    }
+    const auto tenant_id = FindPayingTenant(datagram.bytes, were_received_alone, pipeline_);
+    if (!tenant_id || scheduler_.AdmitToSharedBatch(*tenant_id, datagram.bytes.size()))
+      return false;
+    scheduler_.EnqueueDatagram(*tenant_id, datagram);
+    return true;
+  });
+}
+
+void TrafficServer::SendAllOutput() {
+  shared_batch_.SendOutput();
+  slice_batch_.SendOutput();
+}
+
+}  // namespace capsule::dataplane

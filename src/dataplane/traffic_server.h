@@ -1,0 +1,62 @@
+// The capsule traffic of the packet thread: takes datagrams from the ports in the order that the
+// FairScheduler sets, executes them and sends the output.
+#pragma once
+
+#include <absl/functional/function_ref.h>
+
+#include "dataplane/batch.h"
+#include "dataplane/fair_scheduler.h"
+#include "dataplane/residence_histogram.h"
+#include "dataplane/ring_port.h"
+
+namespace capsule::dataplane {
+
+// Not thread-safe, unless a method says so.
+class TrafficServer {
+ public:
+  // The arguments must outlive the server.
+  TrafficServer(pipeline::Pipeline& pipeline, wire::UdpSocket& socket,
+                const std::atomic<TimePoint>& lease_deadline);
+
+  // Starts a turn with a receive from the data socket.
+  const wire::ReceiveBuffer& ReceiveFromSocket();
+  // Completes the turn. `interleaved_function` is called between the parts of a long send. Returns
+  // the current time.
+  TimePoint ServeTurn(absl::FunctionRef<void()> interleaved_function);
+  // Executes the input of an I/O thread, which then sends the output.
+  void ExecuteBatch(Batch& batch);
+
+  void SendAllOutput();
+  // True if the next turn has work even if nothing arrives.
+  bool HasWork() const { return HasOutput() || scheduler_.HasBacklog(); }
+  bool HasOutput() const { return shared_batch_.HasOutput() || slice_batch_.HasOutput(); }
+  // Asks the rings' writers to wake the data socket. Returns false if a ring has input.
+  bool PrepareToSleep() { return rings_.links().RequestDoorbells(); }
+
+  FairScheduler& scheduler() { return scheduler_; }
+  // These are thread-safe.
+  const ResidenceHistogram& residence_histogram() const { return residence_histogram_; }
+  uint64_t drop_count() const { return drop_count_; }
+  uint32_t link_count() const { return link_count_; }
+
+ private:
+  // Removes link messages from `input`, and the datagrams that must wait for their tenant's slice.
+  void FilterSocketInput(wire::ReceiveBuffer& input);
+  // Returns the time without that of the sends, which the port charges.
+  Duration MeasureExecution(Batch& batch);
+  void ServeSlice();
+
+  pipeline::Pipeline& pipeline_;
+  wire::UdpSocket& socket_;
+  FairScheduler scheduler_;
+  RingPort rings_{socket_, scheduler_};
+  // Each has an outbox, so that the answers of the shared batch never wait behind those of slices.
+  Batch shared_batch_;
+  Batch slice_batch_;
+  TimePoint next_account_removal_time_;
+  ResidenceHistogram residence_histogram_;
+  std::atomic<uint64_t> drop_count_ = 0;
+  std::atomic<uint32_t> link_count_ = 0;
+};
+
+}  // namespace capsule::dataplane

@@ -1,0 +1,116 @@
+#include "dataplane/fair_scheduler.h"
+
+#include <gtest/gtest.h>
+
+#include <map>
+
+namespace capsule::dataplane {
+namespace {
+
+using std::chrono::microseconds;
+using std::chrono::nanoseconds;
+
+class FairSchedulerTest : public testing::Test {
+ protected:
+  static constexpr size_t kDatagramBytes = 968;
+
+  // Returns the number of datagrams that the shared batch took.
+  size_t MakeBacklog(uint32_t tenant_id) {
+    size_t count = 0;
+    while (scheduler_.AdmitToSharedBatch(tenant_id, kDatagramBytes)) ++count;
+    return count;
+  }
+
+  // Serves tenants whose input never ends, and returns the time that each got.
+  std::map<uint32_t, Duration> ServeSlices(const std::map<uint32_t, Duration>& datagram_costs,
+                                           int slice_count) {
+    std::map<uint32_t, Duration> times;
+    const size_t charged_bytes = FairScheduler::GetChargedBytes(kDatagramBytes);
+    for (; slice_count > 0; --slice_count) {
+      const FairScheduler::Slice slice = scheduler_.StartSlice();
+      const int64_t datagram_count = (slice.max_bytes + charged_bytes - 1) / charged_bytes;
+      last_slice_cost_ = datagram_count * datagram_costs.at(slice.tenant_id);
+      times[slice.tenant_id] += last_slice_cost_;
+      scheduler_.ChargeTenant(slice.tenant_id, last_slice_cost_);
+      scheduler_.EndSlice(slice, datagram_count * charged_bytes, last_slice_cost_);
+      scheduler_.EndTurn({});
+    }
+    return times;
+  }
+
+  void EnqueueNumber(uint32_t tenant_id, uint64_t number) {
+    scheduler_.EnqueueDatagram(tenant_id, {{}, std::as_bytes(std::span(&number, 1))});
+  }
+
+  std::map<uint32_t, std::vector<uint64_t>> DrainQueues() {
+    std::map<uint32_t, std::vector<uint64_t>> numbers;
+    wire::ReceiveBuffer buffer;
+    while (scheduler_.HasBacklog()) {
+      buffer.Clear();
+      const FairScheduler::Slice slice = scheduler_.StartSlice();
+      scheduler_.EndSlice(slice, scheduler_.DequeueDatagrams(slice, buffer), microseconds(10));
+      for (const wire::Datagram& datagram : buffer.datagrams()) {
+        numbers[slice.tenant_id].push_back(*reinterpret_cast<const Word*>(datagram.bytes.data()));
+      }
+    }
+    return numbers;
+  }
+
+  FairScheduler scheduler_;
+  Duration last_slice_cost_{0};
+};
+
+TEST_F(FairSchedulerTest, BackloggedTenantsGetEqualTimeWhateverTheirCosts) {
+  for (const uint32_t tenant_id : {1, 2, 3}) MakeBacklog(tenant_id);
+  scheduler_.EndTurn({});
+  const auto times =
+      ServeSlices({{1, nanoseconds(1500)}, {2, microseconds(27)}, {3, microseconds(250)}}, 10'000);
+  EXPECT_NEAR(1.0 * times.at(2) / times.at(1), 1, 0.02);
+  EXPECT_NEAR(1.0 * times.at(3) / times.at(1), 1, 0.02);
+}
+
+TEST_F(FairSchedulerTest, SliceAndShareOfTheBatchShrinkToTheMeasuredCost) {
+  EXPECT_EQ(MakeBacklog(1), 9);
+  scheduler_.EndTurn({});
+  ServeSlices({{1, microseconds(20)}}, 2);
+  EXPECT_EQ(last_slice_cost_, FairScheduler::kQuantum);
+  DrainQueues();
+  EXPECT_EQ(MakeBacklog(1), 2);
+}
+
+TEST_F(FairSchedulerTest, OnlyTheTenantThatCostTooMuchLeavesTheSharedBatch) {
+  ASSERT_TRUE(scheduler_.AdmitToSharedBatch(1, 4000));
+  ASSERT_TRUE(scheduler_.AdmitToSharedBatch(2, 200));
+  ASSERT_TRUE(scheduler_.AdmitToSharedBatch(3, 200));
+  scheduler_.ChargeTenant(3, microseconds(200));
+  scheduler_.EndTurn(microseconds(200));
+  EXPECT_FALSE(scheduler_.AdmitToSharedBatch(1, 200));
+  EXPECT_TRUE(scheduler_.AdmitToSharedBatch(2, 200));
+  EXPECT_FALSE(scheduler_.AdmitToSharedBatch(3, 200));
+  DrainQueues();
+  EXPECT_TRUE(scheduler_.AdmitToSharedBatch(3, 200));
+}
+
+TEST_F(FairSchedulerTest, PreemptionCostsATenantABoundedNumberOfRounds) {
+  MakeBacklog(1);
+  scheduler_.ChargeTenant(2, std::chrono::seconds(1));
+  scheduler_.EndTurn({});
+  const int slice_count = FairScheduler::kMaxDebt / FairScheduler::kQuantum + 3;
+  EXPECT_TRUE(ServeSlices({{1, microseconds(4)}, {2, microseconds(4)}}, slice_count).contains(2));
+}
+
+TEST_F(FairSchedulerTest, FullPoolDropsTheOldestDatagramsOfTheLongestQueue) {
+  MakeBacklog(1);
+  MakeBacklog(2);
+  for (uint64_t number = 0; number < DatagramPool::kCapacity; ++number) EnqueueNumber(1, number);
+  for (uint64_t number = 0; number < 100; ++number) EnqueueNumber(2, number);
+  EXPECT_EQ(scheduler_.drop_count(), 100);
+  const auto numbers = DrainQueues();
+  EXPECT_EQ(numbers.at(2).size(), 100);
+  EXPECT_EQ(numbers.at(1).size(), DatagramPool::kCapacity - 100);
+  EXPECT_EQ(numbers.at(1).front(), 100);
+  EXPECT_TRUE(std::ranges::is_sorted(numbers.at(1)));
+}
+
+}  // namespace
+}  // namespace capsule::dataplane
