@@ -3,7 +3,7 @@ capsule_add_library(capsule_channel
   SOURCES allocation.cc allocation_registry.cc allocation_tracker.cc channel.cc channel_receive.cc
           channel_resend.cc channel_send.cc completion.cc endpoint.cc parked_capsules.cc prober.cc
           route.cc
-  DEPENDS capsule_base capsule_isa capsule_wire)
+  DEPENDS capsule_base capsule_isa capsule_port)
 
 capsule_add_library(capsule_client
   SOURCES allocation_lookup.cc client.cc operator_calls.cc proto_conversion.cc rpc_loop.cc

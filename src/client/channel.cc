@@ -37,7 +37,7 @@ absl::Status ValidateOptions(const ChannelOptions& options) {
 
 }  // namespace
 
-Channel::Impl::Impl(const ChannelOptions& options, std::unique_ptr<wire::UdpSocket> socket)
+Channel::Impl::Impl(const ChannelOptions& options, std::unique_ptr<port::Socket> socket)
     : options_(options),
       socket_(std::move(socket)),
       request_id_mask_(uint64_t{std::random_device("getentropy")()} << client::kGenerationShift) {}
@@ -50,7 +50,7 @@ Channel::TimePoint Channel::Impl::GetNextDeadline() const {
 void Channel::Impl::Advance(TimePoint now) {
   SendBatches(now);
   // Before the timers, so that a stalled caller does not time out replies that are in the socket.
-  ReceiveReplies();
+  ReceiveReplies(now);
   RunTimers(now);
   SendBatches(now);
 }
@@ -113,7 +113,8 @@ inline void Channel::Impl::Deliver(uint32_t slot_index, Completion& completion) 
 
 absl::StatusOr<std::unique_ptr<Channel>> Channel::Open(const ChannelOptions& options) {
   CAPSULE_RETURN_IF_ERROR(ValidateOptions(options));
-  CAPSULE_ASSIGN_OR_RETURN(auto socket, wire::UdpSocket::Bind(options.local_address));
+  CAPSULE_ASSIGN_OR_RETURN(auto socket,
+                           port::Socket::Open(options.local_address, port::Role::kClient));
   return std::unique_ptr<Channel>(new Channel(std::make_unique<Impl>(options, std::move(socket))));
 }
 
@@ -133,7 +134,7 @@ Completion Channel::Call(const Allocation& allocation, const Program& program,
   return impl_->Call(*allocation.route_, program, request);
 }
 
-int Channel::GetFileDescriptor() const { return impl_->socket().descriptor(); }
+int Channel::GetFileDescriptor() const { return impl_->socket().GetDescriptor(); }
 
 std::optional<Channel::TimePoint> Channel::GetNextDeadline() const {
   if (impl_->pending_count() == 0) return std::nullopt;

@@ -17,8 +17,8 @@
 #include "client/reply_arena.h"
 #include "client/staged_send.h"
 #include "client/timer_lists.h"
+#include "port/socket.h"
 #include "wire/reader.h"
-#include "wire/udp_socket.h"
 
 namespace capsule {
 
@@ -26,7 +26,7 @@ class Channel::Impl {
  public:
   using CapsuleSlot = client::CapsuleSlot;
 
-  Impl(const ChannelOptions& options, std::unique_ptr<wire::UdpSocket> socket);
+  Impl(const ChannelOptions& options, std::unique_ptr<port::Socket> socket);
 
   bool IsFull() const { return slots_.used_count() >= options_.max_pending; }
   // Returns the index of the slot.
@@ -41,7 +41,7 @@ class Channel::Impl {
   bool HasCompletions() const { return completed_count_ > 0; }
   size_t pending_count() const { return slots_.used_count(); }
   const ChannelCounters& counters() const { return counters_; }
-  const wire::UdpSocket& socket() const { return *socket_; }
+  port::Socket& socket() const { return *socket_; }
 
  private:
   // Returns false if the arguments and the payload do not fit a datagram.
@@ -62,7 +62,7 @@ class Channel::Impl {
 
   // Does the sends, receives and timers that are due at `now`.
   void Advance(TimePoint now);
-  void ReceiveReplies();
+  void ReceiveReplies(TimePoint now);
   void PrefetchSlots(const wire::Datagram& datagram);
   void HandleDatagram(const wire::Datagram& datagram);
   void HandleReply(const wire::ReplyView& reply, Word source);
@@ -94,7 +94,7 @@ class Channel::Impl {
   // 0 when the timeout leaves no time for a resend.
   const uint32_t last_retry_list_ =
       options_.retry_interval < options_.timeout ? client::TimerLists::kListCount - 1 : 0;
-  const std::unique_ptr<wire::UdpSocket> socket_;
+  const std::unique_ptr<port::Socket> socket_;
   // XORed into each request ID, so that replies to an earlier socket on the same port do not match.
   const uint64_t request_id_mask_;
   ChannelCounters counters_;

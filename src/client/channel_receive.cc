@@ -102,13 +102,14 @@ void Channel::Impl::HandleDatagram(const wire::Datagram& datagram) {
   // One copy of the datagram costs less than a copy of variable length for each reply.
   wire::RecordReader reader(arena_.Add(datagram.bytes));
   while (const auto reply = reader.ReadReply()) HandleReply(*reply, source);
-  if (completed_count_ == earlier_count) arena_.Truncate(arena_end);
+  if (completed_count_ == earlier_count) return arena_.Truncate(arena_end);
+  socket_->ConfirmPeer(datagram.peer);
 }
 
-void Channel::Impl::ReceiveReplies() {
+void Channel::Impl::ReceiveReplies(TimePoint now) {
   thread_local wire::ReceiveBuffer buffer;
   for (uint32_t call_count = 0; call_count < kMaxReceiveCallCount; ++call_count) {
-    const std::span<const wire::Datagram> datagrams = socket_->Receive(buffer);
+    const std::span<const wire::Datagram> datagrams = socket_->Receive(buffer, now);
     for (const wire::Datagram& datagram : datagrams) PrefetchSlots(datagram);
     for (const wire::Datagram& datagram : datagrams) HandleDatagram(datagram);
     if (!buffer.IsFull()) break;

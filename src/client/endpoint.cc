@@ -8,14 +8,14 @@
 #include "base/check.h"
 #include "base/status.h"
 #include "client/route.h"
+#include "port/socket.h"
 #include "wire/outbox.h"
-#include "wire/udp_socket.h"
 
 namespace capsule {
 
 class Endpoint::Impl {
  public:
-  explicit Impl(std::unique_ptr<wire::UdpSocket> socket) : socket_(std::move(socket)) {}
+  explicit Impl(std::unique_ptr<port::Socket> socket) : socket_(std::move(socket)) {}
 
   void Accept(const Allocation& allocation, uint64_t tag) {
     const std::scoped_lock lock(mutex_);
@@ -29,15 +29,20 @@ class Endpoint::Impl {
 
   std::span<const Forward> Receive(Duration timeout) {
     forward_count_ = 0;
-    std::span<const wire::Datagram> datagrams = socket_->Receive(receive_buffer_);
-    if (datagrams.empty() && timeout > Duration::zero() && socket_->WaitUntilReadable(timeout)) {
-      datagrams = socket_->Receive(receive_buffer_);
+    const TimePoint start = Clock::now();
+    std::span<const wire::Datagram> datagrams = socket_->Receive(receive_buffer_, start);
+    for (TimePoint now = start; datagrams.empty() && now - start < timeout &&
+                                socket_->WaitUntilReadable(timeout - (now - start));) {
+      now = Clock::now();
+      datagrams = socket_->Receive(receive_buffer_, now);
     }
     if (datagrams.empty()) return {};
     const std::scoped_lock lock(mutex_);
     for (const wire::Datagram& datagram : datagrams) {
       wire::RecordReader reader(datagram.bytes);
+      const size_t earlier_count = forward_count_;
       while (const auto forward = reader.ReadForward()) AddForward(*forward);
+      if (forward_count_ > earlier_count) socket_->ConfirmPeer(datagram.peer);
       if (!reader.IsComplete()) ++counters_.malformed_datagrams;
     }
     return std::span(forwards_).first(forward_count_);
@@ -63,7 +68,7 @@ class Endpoint::Impl {
   void Flush() { outbox_.Flush(); }
 
   bool MayHaveMoreForwards() const { return receive_buffer_.IsFull(); }
-  const wire::UdpSocket& socket() const { return *socket_; }
+  port::Socket& socket() const { return *socket_; }
   const EndpointCounters& counters() const { return counters_; }
 
  private:
@@ -109,7 +114,7 @@ class Endpoint::Impl {
     entry.payload = {reinterpret_cast<const char*>(forward.payload.data()), forward.payload.size()};
   }
 
-  const std::unique_ptr<wire::UdpSocket> socket_;
+  const std::unique_ptr<port::Socket> socket_;
   wire::ReceiveBuffer receive_buffer_;
   wire::Outbox outbox_{*socket_};
   // Entries are reused, because zeroing a new one costs as much as filling it.
@@ -123,7 +128,7 @@ class Endpoint::Impl {
 };
 
 absl::StatusOr<std::unique_ptr<Endpoint>> Endpoint::Open(Address local_address) {
-  CAPSULE_ASSIGN_OR_RETURN(auto socket, wire::UdpSocket::Bind(local_address));
+  CAPSULE_ASSIGN_OR_RETURN(auto socket, port::Socket::Open(local_address, port::Role::kEndpoint));
   return std::unique_ptr<Endpoint>(new Endpoint(std::make_unique<Impl>(std::move(socket))));
 }
 
@@ -156,7 +161,7 @@ void Endpoint::Flush() { impl_->Flush(); }
 
 Address Endpoint::GetAddress() const { return impl_->socket().local_address(); }
 
-int Endpoint::GetFileDescriptor() const { return impl_->socket().descriptor(); }
+int Endpoint::GetFileDescriptor() const { return impl_->socket().GetDescriptor(); }
 
 const EndpointCounters& Endpoint::GetCounters() const { return impl_->counters(); }
 

@@ -10,6 +10,7 @@
 
 #include "base/status.h"
 #include "client/staged_send.h"
+#include "wire/udp_socket.h"
 
 namespace capsule::client {
 namespace {

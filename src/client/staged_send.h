@@ -4,7 +4,7 @@
 #include <span>
 #include <vector>
 
-#include "wire/udp_socket.h"
+#include "wire/send_buffer.h"
 
 namespace capsule::client {
 
@@ -12,7 +12,7 @@ namespace capsule::client {
 // StagedSend at a time. The destructor sends what remains.
 class StagedSend {
  public:
-  explicit StagedSend(wire::UdpSocket& socket) : socket_(socket), buffers_(GetThreadBuffers()) {}
+  explicit StagedSend(wire::DatagramSink& socket) : socket_(socket), buffers_(GetThreadBuffers()) {}
   StagedSend(const StagedSend&) = delete;
   StagedSend& operator=(const StagedSend&) = delete;
   ~StagedSend() { Send(); }
@@ -39,7 +39,7 @@ class StagedSend {
     open_count_ = 0;
   }
 
-  wire::UdpSocket& socket_;
+  wire::DatagramSink& socket_;
   const std::span<wire::SendBuffer> buffers_;
   size_t open_count_ = 0;
 };
