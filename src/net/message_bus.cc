@@ -74,9 +74,11 @@ absl::Status MakeListenError(Address address, std::string_view cause) {
 class MessageBus::Impl final : public std::enable_shared_from_this<Impl>,
                                public Connection::Listener {
  public:
-  Impl(asio::io_context& io_context, DatagramSocket datagram_socket, DatagramSocket deferred_socket,
+  Impl(asio::io_context& io_context, asio::io_context& datagram_context,
+       DatagramSocket datagram_socket, DatagramSocket deferred_socket,
        asio::ssl::context tls_context, Handler handler, BatchEndHandler batch_end_handler)
       : io_context_(io_context),
+        datagram_context_(datagram_context),
         address_(datagram_socket.address()),
         address_text_(address_.ToString()),
         tls_context_(std::move(tls_context)),
@@ -91,7 +93,7 @@ class MessageBus::Impl final : public std::enable_shared_from_this<Impl>,
     } catch (const std::system_error& error) {
       return MakeListenError(address_, error.what());
     }
-    datagram_event_.assign(datagram_socket_.descriptor());
+    datagram_event_.emplace(datagram_context_, datagram_socket_.descriptor());
     StartReceive();
     StartAccept();
     return absl::OkStatus();
@@ -99,7 +101,9 @@ class MessageBus::Impl final : public std::enable_shared_from_this<Impl>,
 
   void Stop() {
     stopped_ = true;
-    datagram_event_.release();
+    datagram_event_->release();
+    // Queued handlers can keep this object alive for longer than datagram_context_.
+    datagram_event_.reset();
     datagram_socket_.Close();
     deferred_socket_.Close();
     acceptor_.close();
@@ -113,11 +117,13 @@ class MessageBus::Impl final : public std::enable_shared_from_this<Impl>,
     if (message.has_lease_request() || message.has_lease_grant()) {
       message.set_deferred_port(deferred_socket_.address().port);
     }
-    asio::dispatch(io_context_, [self = shared_from_this(), recipient, route = GetRoute(message),
-                                 is_deferred = message.deferred(),
-                                 payload = message.SerializeAsString()]() mutable {
-      if (!self->stopped_) self->SendPayload(recipient, route, is_deferred, std::move(payload));
-    });
+    const Route route = GetRoute(message);
+    asio::dispatch(route.datagram ? datagram_context_ : io_context_,
+                   [self = shared_from_this(), recipient, route, is_deferred = message.deferred(),
+                    payload = message.SerializeAsString()]() mutable {
+                     if (!self->stopped_)
+                       self->SendPayload(recipient, route, is_deferred, std::move(payload));
+                   });
   }
 
   bool ConnectBothWays(Address peer) {
@@ -151,12 +157,12 @@ class MessageBus::Impl final : public std::enable_shared_from_this<Impl>,
   }
 
   void StartReceive() {
-    datagram_event_.async_wait(asio::posix::stream_descriptor::wait_read,
-                               [this, self = shared_from_this()](const std::error_code& /*error*/) {
-                                 if (!stopped_ && ReceiveDatagrams(datagram_socket_) > 0)
-                                   EndBatch();
-                                 if (!stopped_) StartReceive();
-                               });
+    datagram_event_->async_wait(
+        asio::posix::stream_descriptor::wait_read,
+        [this, self = shared_from_this()](const std::error_code& /*error*/) {
+          if (!stopped_ && ReceiveDatagrams(datagram_socket_) > 0) EndBatch();
+          if (!stopped_) StartReceive();
+        });
   }
 
   // Returns the number of authentic datagrams.
@@ -189,7 +195,9 @@ class MessageBus::Impl final : public std::enable_shared_from_this<Impl>,
       return Reject(fmt::format("{} may not send message kind {}", sender->ToString(),
                                 static_cast<int>(message.body_case())));
     }
-    if (message.deferred_port() != 0) deferred_ports_[*sender] = message.deferred_port();
+    if (route.datagram && message.deferred_port() != 0) {
+      deferred_ports_[*sender] = message.deferred_port();
+    }
     ++received_count_;
     if (message.has_connect_back()) {
       GetConnection(*sender);
@@ -270,22 +278,24 @@ class MessageBus::Impl final : public std::enable_shared_from_this<Impl>,
 
   void Warn(std::string_view text) {
     const TimePoint now = Clock::now();
-    if (now < next_warning_time_) return;
+    if (now < next_warning_time_.load()) return;
     next_warning_time_ = now + kWarningInterval;
     spdlog::warn("message bus: {}", text);
   }
 
   asio::io_context& io_context_;
+  asio::io_context& datagram_context_;
   const Address address_;
   const std::string address_text_;
   asio::ssl::context tls_context_;
   const Handler handler_;
   const BatchEndHandler batch_end_handler_;
   bool stopped_ = false;
-  TimePoint next_warning_time_;
+  std::atomic<TimePoint> next_warning_time_;
 
+  // Of the thread of datagram_context_.
   DatagramSocket datagram_socket_;
-  asio::posix::stream_descriptor datagram_event_{io_context_};
+  std::optional<asio::posix::stream_descriptor> datagram_event_;
   DatagramSocket deferred_socket_;
   // By node address.
   absl::flat_hash_map<Address, uint16_t> deferred_ports_;
@@ -304,18 +314,17 @@ class MessageBus::Impl final : public std::enable_shared_from_this<Impl>,
   std::atomic<uint64_t> rejected_count_ = 0;
 };
 
-absl::StatusOr<std::unique_ptr<MessageBus>> MessageBus::Create(asio::io_context& io_context,
-                                                               Address address,
-                                                               const NodeSecrets& secrets,
-                                                               Handler handler,
-                                                               BatchEndHandler batch_end_handler) {
+absl::StatusOr<std::unique_ptr<MessageBus>> MessageBus::Create(
+    asio::io_context& io_context, Address address, const NodeSecrets& secrets, Handler handler,
+    BatchEndHandler batch_end_handler, asio::io_context* datagram_context) {
   CAPSULE_ASSIGN_OR_RETURN(auto tls_context, net::CreateTlsContext(secrets.tls));
   absl::StatusOr<DatagramSocket> socket = DatagramSocket::Bind(address, secrets.datagram_key);
   if (!socket.ok()) return MakeListenError(address, GetMessage(socket.status()));
   absl::StatusOr<DatagramSocket> deferred_socket =
       DatagramSocket::Bind({address.ip, 0}, secrets.datagram_key);
   if (!deferred_socket.ok()) return MakeListenError(address, GetMessage(deferred_socket.status()));
-  auto impl = std::make_shared<Impl>(io_context, *std::move(socket), *std::move(deferred_socket),
+  auto impl = std::make_shared<Impl>(io_context, datagram_context ? *datagram_context : io_context,
+                                     *std::move(socket), *std::move(deferred_socket),
                                      std::move(tls_context), std::move(handler),
                                      std::move(batch_end_handler));
   CAPSULE_RETURN_IF_ERROR(impl->Start());

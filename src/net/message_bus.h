@@ -50,11 +50,13 @@ class MessageBus {
   // Binds `address` for UDP and TCP. Fails while another process holds it. Exactly one thread may
   // run `io_context`, which must outlive the bus. Destroy the bus on that thread, or while no
   // thread runs `io_context`.
-  static absl::StatusOr<std::unique_ptr<MessageBus>> Create(asio::io_context& io_context,
-                                                            Address address,
-                                                            const NodeSecrets& secrets,
-                                                            Handler handler,
-                                                            BatchEndHandler batch_end_handler = {});
+  //
+  // With `datagram_context`, its thread sends and receives the datagrams and calls both handlers
+  // for them, so that they never wait behind TLS messages. Stop that thread before destroying the
+  // bus.
+  static absl::StatusOr<std::unique_ptr<MessageBus>> Create(
+      asio::io_context& io_context, Address address, const NodeSecrets& secrets, Handler handler,
+      BatchEndHandler batch_end_handler = {}, asio::io_context* datagram_context = nullptr);
   ~MessageBus();
 
   // Sets message.sender() and sends without blocking. Thread-safe. On the thread of the io_context
@@ -63,8 +65,8 @@ class MessageBus {
 
   // A datagram with deferred() goes to a second socket of the recipient, which never wakes it, if a
   // lease message has named that socket. This passes the datagrams that wait there to the Handler,
-  // without a call of the BatchEndHandler. Call it on the thread of the io_context, outside the
-  // Handler.
+  // without a call of the BatchEndHandler. Call it on the thread that receives datagrams, outside
+  // the Handler.
   void ReceiveDeferredMessages();
 
   // For an allocator, on the thread of the io_context. Opens the TLS connections to and from

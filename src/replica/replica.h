@@ -17,10 +17,10 @@
 
 #include "base/file.h"
 #include "monitor/monitor_server.h"
+#include "net/event_loop.h"
 #include "replica/backup.h"
 #include "replica/control_server.h"
 #include "replica/etcd_cell_store.h"
-#include "replica/event_loop.h"
 #include "replica/leader_balancer.h"
 #include "replica/member_survey.h"
 #include "replica/orphan_collector.h"

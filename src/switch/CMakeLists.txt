@@ -5,7 +5,7 @@ capsule_add_library(capsule_switch
   DEPENDS capsule_membership capsule_memory)
 
 capsule_add_library(capsule_switch_node
-  SOURCES switch_node.cc
+  SOURCES liveness_thread.cc switch_node.cc
   DEPENDS capsule_switch capsule_dataplane capsule_net capsule_security spdlog::spdlog)
 
 capsule_add_executable(capsule-switch

@@ -24,14 +24,10 @@ struct OutgoingMessage {
 };
 
 struct Effects {
-  // Give this to the packet thread before sending `messages`: a Report confirms a witness set, and
-  // with it that the deadline is no longer unbounded.
-  TimePoint lease_deadline = TimePoint::min();
   // Run each on the packet thread, in any interleaving, then pass it to HandleFinishedJob.
   std::vector<std::unique_ptr<pipeline::Job>> jobs;
-  // One of `jobs`, or null. It only shows that the packet thread does not hang, so a host that
-  // knows this may pass it to HandleFinishedJob without running it.
-  const pipeline::Job* progress_job = nullptr;
+  // Give Liveness::GetLeaseDeadline() to the packet thread before sending these: a Report confirms
+  // a witness set, and with it that the deadline is no longer unbounded.
   std::vector<OutgoingMessage> messages;
   // Poll again at this time if nothing happens before.
   TimePoint next_poll_time = TimePoint::max();
@@ -52,11 +48,6 @@ class EffectQueue {
       on_finished(std::unique_ptr<JobType>(static_cast<JobType*>(finished_job.release())));
     };
     effects_.jobs.push_back(std::move(job));
-  }
-  template <typename JobType, typename Callback>
-  void AddProgressJob(std::unique_ptr<JobType> job, const Callback& on_finished) {
-    effects_.progress_job = job.get();
-    AddJob(std::move(job), on_finished);
   }
   void FinishJob(std::unique_ptr<pipeline::Job> job);
 
@@ -80,6 +71,7 @@ struct SwitchContext {
 
   // Of the event being handled.
   TimePoint now = {};
+  // As Liveness had it at `now`.
   TimePoint lease_deadline = TimePoint::min();
   EffectQueue effects = {};
   BlockOwners block_owners = {};

@@ -3,8 +3,6 @@
 #include <algorithm>
 #include <utility>
 
-#include "memory/simple_jobs.h"
-
 namespace capsule::control {
 namespace {
 
@@ -19,69 +17,79 @@ constexpr Duration kRenewalInterval = kHeartbeatInterval * 6 / 5;
 constexpr size_t kRedundantWitnessCount = 5;
 // While the switch has no lease, and so answers no capsule.
 constexpr Duration kRetryInterval = kHeartbeatInterval / 4;
+// While something is due and a thread has shown no progress.
+constexpr Duration kProgressPollInterval = std::chrono::milliseconds(2);
 
 }  // namespace
 
-Liveness::Liveness(SwitchContext& context)
-    : context_(context),
-      holder_(context.switch_id, context.incarnation),
-      witness_(context.switch_id) {}
+Liveness::Liveness(SwitchId switch_id, uint64_t incarnation)
+    : holder_(switch_id, incarnation), witness_(switch_id) {}
 
-void Liveness::SetMembership(const proto::Membership& membership) {
-  witness_.SetSubjects(context_.now, membership.subjects());
-  holder_.SetWitnesses(context_.now, membership.witnesses());
-  context_.lease_deadline = holder_.expiry();
+void Liveness::SetMembership(TimePoint now, const proto::Membership& membership) {
+  const std::lock_guard lock(mutex_);
+  now_ = std::max(now_, now);
+  witness_.SetSubjects(now_, membership.subjects());
+  holder_.SetWitnesses(now_, membership.witnesses());
   last_request_time_ = TimePoint::min();
 }
 
-void Liveness::HandleProbe(Address sender, const proto::Probe& probe) {
-  unanswered_probes_[{sender, probe.term()}] = probe;
-}
-
-void Liveness::HandleLeaseRequest(Address sender, const proto::LeaseRequest& request,
-                                  bool is_deferred) {
-  if (std::optional<proto::LeaseGrant> grant = witness_.HandleRequest(context_.now, request)) {
-    proto::NodeMessage& message = context_.effects.AddMessage(sender);
-    message.set_deferred(is_deferred);
-    *message.mutable_lease_grant() = *std::move(grant);
+bool Liveness::HandleMessage(TimePoint now, Address sender, const proto::NodeMessage& message) {
+  const std::lock_guard lock(mutex_);
+  now_ = std::max(now_, now);
+  if (message.has_probe()) {
+    unanswered_probes_[{sender, message.probe().term()}] = message.probe();
+  } else if (message.has_lease_grant()) {
+    holder_.HandleGrant(now_, message.lease_grant());
+  } else if (!message.has_lease_request()) {
+    return false;
+  } else if (auto grant = witness_.HandleRequest(now_, message.lease_request())) {
+    proto::NodeMessage& answer = AddMessage(sender);
+    answer.set_deferred(message.deferred());
+    *answer.mutable_lease_grant() = *std::move(grant);
   }
+  return true;
 }
 
-void Liveness::HandleLeaseGrant(const proto::LeaseGrant& grant) {
-  holder_.HandleGrant(context_.now, grant);
-  context_.lease_deadline = holder_.expiry();
+void Liveness::SetHeartbeat(proto::Heartbeat heartbeat) {
+  const std::lock_guard lock(mutex_);
+  heartbeat_ = std::move(heartbeat);
 }
 
-TimePoint Liveness::Poll(const proto::Heartbeat& heartbeat) {
-  if (std::exchange(has_progress_job_finished_, false)) {
-    const bool is_renewal_probe = AnswerProbes(heartbeat) && SkipsProbe();
+Liveness::Output Liveness::Poll(TimePoint now, bool has_progress) {
+  const std::lock_guard lock(mutex_);
+  now_ = std::max(now_, now);
+  if (!unanswered_probes_.empty() || now_ >= GetRenewalTime()) {
+    if (!has_progress) return {std::exchange(messages_, {}), now_ + kProgressPollInterval};
+    const bool is_renewal_probe = AnswerProbes() && SkipsProbe();
     const Duration advance = kRenewalAdvance + (is_renewal_probe ? kHeartbeatInterval : Duration{});
-    if (context_.now + advance >= GetRenewalTime())
+    if (now_ + advance >= GetRenewalTime())
       RequestLease(is_renewal_probe && HasRenewed() && last_request_time_ != TimePoint::min());
   }
-  if (!is_progress_job_running_ &&
-      (!unanswered_probes_.empty() || context_.now >= GetRenewalTime())) {
-    is_progress_job_running_ = true;
-    context_.effects.AddProgressJob(std::make_unique<memory::SurveyJob>(), [this](auto /*job*/) {
-      is_progress_job_running_ = false;
-      has_progress_job_finished_ = true;
-    });
-  }
-  return is_progress_job_running_ ? TimePoint::max() : GetRenewalTime();
+  return {std::exchange(messages_, {}), GetRenewalTime()};
 }
 
-bool Liveness::AnswerProbes(const proto::Heartbeat& heartbeat) {
+TimePoint Liveness::GetLeaseDeadline() const {
+  const std::lock_guard lock(mutex_);
+  return holder_.expiry();
+}
+
+proto::NodeMessage& Liveness::AddMessage(Address recipient) {
+  return messages_.emplace_back(OutgoingMessage{recipient, {}}).message;
+}
+
+bool Liveness::AnswerProbes() {
   bool has_renewal_probe = false;
   for (const auto& [key, probe] : std::exchange(unanswered_probes_, {})) {
     // All switches choose the same probes, so that a witness reads its requests in between.
     has_renewal_probe |= probe.term() != 0 && probe.counter() % 2 == 1;
-    proto::Heartbeat& answer = *context_.effects.AddMessage(key.first).mutable_heartbeat();
-    answer = heartbeat;
+    proto::Heartbeat& answer = *AddMessage(key.first).mutable_heartbeat();
+    answer = heartbeat_;
+    answer.set_holds_lease(HoldsLease());
     *answer.mutable_probe() = probe;
-    for (const SwitchId subject_id : witness_.ListSilentSubjects(context_.now)) {
+    for (const SwitchId subject_id : witness_.ListSilentSubjects(now_)) {
       answer.add_silent_subject_ids(subject_id);
     }
-    for (const SwitchId subject_id : witness_.ListSilentSubjects(context_.now, kSilenceTimeout)) {
+    for (const SwitchId subject_id : witness_.ListSilentSubjects(now_, kSilenceTimeout)) {
       answer.add_timed_out_subject_ids(subject_id);
     }
   }
@@ -93,18 +101,18 @@ void Liveness::RequestLease(bool may_defer) {
     const absl::StatusOr<Address> address =
         Address::Parse(holder_.witnesses()[index].node_address());
     if (!address.ok()) continue;
-    proto::NodeMessage& message = context_.effects.AddMessage(*address);
+    proto::NodeMessage& message = AddMessage(*address);
     // A witness that missed the last request may have another port for deferred messages now.
     message.set_deferred(may_defer && holder_.HasGranted(index, last_request_time_));
-    *message.mutable_lease_request() = holder_.MakeRequest(context_.now);
+    *message.mutable_lease_request() = holder_.MakeRequest(now_);
   }
-  last_request_time_ = context_.now;
+  last_request_time_ = now_;
   is_last_request_deferred_ = may_defer;
 }
 
 TimePoint Liveness::GetRenewalTime() const {
   if (holder_.witnesses().empty()) return TimePoint::max();
-  if (!context_.HoldsLease()) return last_request_time_ + kRetryInterval;
+  if (!HoldsLease()) return last_request_time_ + kRetryInterval;
   return last_request_time_ + kRenewalInterval + (SkipsProbe() ? kHeartbeatInterval : Duration{});
 }
 
@@ -113,7 +121,7 @@ bool Liveness::HasRenewed() const {
 }
 
 bool Liveness::SkipsProbe() const {
-  return holder_.witnesses().size() >= kRedundantWitnessCount && context_.HoldsLease() &&
+  return holder_.witnesses().size() >= kRedundantWitnessCount && HoldsLease() &&
          (is_last_request_deferred_ || HasRenewed());
 }
 

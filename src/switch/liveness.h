@@ -1,9 +1,14 @@
-// Heartbeats and both lease roles of one switch.
+// Heartbeats and both lease roles of one switch: what tells the fleet that the switch is alive.
+//
+// It shares no queue with the rest of the control core and runs no job, so a host can drive it from
+// a thread that no tenant's work can delay.
 #pragma once
 
 #include <cstdint>
 #include <map>
+#include <mutex>
 #include <utility>
+#include <vector>
 
 #include "membership/lease_holder.h"
 #include "membership/witness.h"
@@ -11,38 +16,53 @@
 
 namespace capsule::control {
 
-// Heartbeats and lease requests leave only after an Effects::progress_job has finished,
-// so a switch whose packet thread hangs falls silent and loses its lease.
+// Thread-safe. A `now` that is earlier than that of a previous call counts as equal to it.
 class Liveness {
  public:
-  explicit Liveness(SwitchContext& context);
+  struct Output {
+    std::vector<OutgoingMessage> messages;
+    // Poll again at this time if nothing happens before.
+    TimePoint next_poll_time;
+  };
 
-  void SetMembership(const proto::Membership& membership);
-  void HandleProbe(Address sender, const proto::Probe& probe);
-  void HandleLeaseRequest(Address sender, const proto::LeaseRequest& request, bool is_deferred);
-  void HandleLeaseGrant(const proto::LeaseGrant& grant);
+  Liveness(SwitchId switch_id, uint64_t incarnation);
 
-  // Sends what is due, and returns when to call again. `heartbeat` lacks only the probe and the
-  // silent subjects.
-  TimePoint Poll(const proto::Heartbeat& heartbeat);
+  // Poll must follow each of these two.
+  void SetMembership(TimePoint now, const proto::Membership& membership);
+  // Returns false, and does nothing, unless `message` is a Probe, LeaseRequest or LeaseGrant.
+  bool HandleMessage(TimePoint now, Address sender, const proto::NodeMessage& message);
+
+  // The answer to later probes. It lacks only the probe, holds_lease and the silent subjects.
+  void SetHeartbeat(proto::Heartbeat heartbeat);
+
+  // Returns what is due. Without `has_progress` no heartbeat and no lease request leaves, so a
+  // switch with a hung thread falls silent and loses its lease.
+  Output Poll(TimePoint now, bool has_progress);
+
+  // Capsules may be answered before this time only.
+  TimePoint GetLeaseDeadline() const;
 
  private:
-  // Returns true if one of the probes calls for a renewal.
-  bool AnswerProbes(const proto::Heartbeat& heartbeat);
+  // These require mutex_. AnswerProbes returns true if one of the probes calls for a renewal.
+  proto::NodeMessage& AddMessage(Address recipient);
+  bool AnswerProbes();
   void RequestLease(bool may_defer);
   TimePoint GetRenewalTime() const;
+  bool HoldsLease() const { return now_ < holder_.expiry(); }
   bool HasRenewed() const;
   bool SkipsProbe() const;
 
-  SwitchContext& context_;
+  // Guards every other member.
+  mutable std::mutex mutex_;
+  TimePoint now_;
   LeaseHolder holder_;
   Witness witness_;
+  proto::Heartbeat heartbeat_;
   // The latest for each sender and term. A replica's store supervisor probes with term 0.
   std::map<std::pair<Address, uint64_t>, proto::Probe> unanswered_probes_;
+  std::vector<OutgoingMessage> messages_;
   TimePoint last_request_time_ = TimePoint::min();
   bool is_last_request_deferred_ = false;
-  bool is_progress_job_running_ = false;
-  bool has_progress_job_finished_ = false;
 };
 
 }  // namespace capsule::control

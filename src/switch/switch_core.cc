@@ -17,17 +17,18 @@ constexpr Duration kTrafficAdvance = kHeartbeatInterval / 2;
 SwitchCore::SwitchCore(SwitchId switch_id, uint64_t incarnation, pipeline::Memory& memory,
                        std::string secret, std::function<TimePoint()> read_clock)
     : context_{switch_id, incarnation, memory, std::move(secret), std::move(read_clock)},
-      liveness_(context_) {}
+      liveness_(switch_id, incarnation) {
+  liveness_.SetHeartbeat(MakeHeartbeat());
+}
+
+void SwitchCore::SetTime(TimePoint now) {
+  context_.now = now;
+  context_.lease_deadline = liveness_.GetLeaseDeadline();
+}
 
 void SwitchCore::HandleMessage(TimePoint now, Address sender, proto::NodeMessage message) {
-  context_.now = now;
+  SetTime(now);
   switch (message.body_case()) {
-    case proto::NodeMessage::kProbe:
-      return liveness_.HandleProbe(sender, message.probe());
-    case proto::NodeMessage::kLeaseRequest:
-      return liveness_.HandleLeaseRequest(sender, message.lease_request(), message.deferred());
-    case proto::NodeMessage::kLeaseGrant:
-      return liveness_.HandleLeaseGrant(message.lease_grant());
     case proto::NodeMessage::kConfigure:
       return HandleConfigure(sender, message.configure());
     case proto::NodeMessage::kTransfer:
@@ -50,22 +51,21 @@ void SwitchCore::HandleMessage(TimePoint now, Address sender, proto::NodeMessage
 }
 
 void SwitchCore::HandleFinishedJob(TimePoint now, std::unique_ptr<pipeline::Job> job) {
-  context_.now = now;
+  SetTime(now);
   context_.effects.FinishJob(std::move(job));
 }
 
 Effects SwitchCore::Poll(TimePoint now) {
-  context_.now = now;
+  SetTime(now);
   const TimePoint driver_time = PollDrivers();
   const TimePoint traffic_time = PollTraffic();
   if (leader_ && context_.HoldsLease() != reported_holds_lease_)
     report_recipients_.insert(*leader_);
   for (const Address recipient : std::exchange(report_recipients_, {})) AddReport(recipient);
-  const TimePoint liveness_time = liveness_.Poll(MakeHeartbeat());
+  liveness_.SetHeartbeat(MakeHeartbeat());
 
   Effects effects = context_.effects.TakeEffects();
-  effects.lease_deadline = context_.lease_deadline;
-  effects.next_poll_time = std::min({driver_time, traffic_time, liveness_time});
+  effects.next_poll_time = std::min(driver_time, traffic_time);
   return effects;
 }
 
@@ -81,7 +81,7 @@ void SwitchCore::HandleConfigure(Address sender, const proto::Configure& configu
   term_ = configure.term();
   sequence_ = configure.sequence();
   if (configure.complete() || configure.has_membership()) {
-    liveness_.SetMembership(configure.membership());
+    liveness_.SetMembership(context_.now, configure.membership());
   }
 
   std::set<AllocationId> removed_ids(configure.removed_allocation_ids().begin(),
@@ -205,7 +205,6 @@ proto::Heartbeat SwitchCore::MakeHeartbeat() const {
   heartbeat.set_term(term_);
   heartbeat.set_sequence(sequence_);
   heartbeat.set_report_number(report_number_);
-  heartbeat.set_holds_lease(context_.HoldsLease());
   return heartbeat;
 }
 

@@ -38,7 +38,11 @@ class SwitchCore {
 
   Effects Poll(TimePoint now);
 
+  // The host passes it the probes and lease messages, and polls it, also after each Configure.
+  Liveness& liveness() { return liveness_; }
+
  private:
+  void SetTime(TimePoint now);
   void HandleConfigure(Address sender, const proto::Configure& configure);
   void HandleMemoryCommand(Address sender, proto::MemoryCommand command);
   void HandleInspect(Address sender, uint64_t call_id);

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <asio/post.hpp>
 #include <utility>
 
 #include "base/status.h"
@@ -17,13 +18,12 @@ absl::StatusOr<std::unique_ptr<SwitchNode>> SwitchNode::Start(asio::io_context& 
                            dataplane::PacketThread::Start(options.packet_thread));
   std::unique_ptr<SwitchNode> node(
       new SwitchNode(io_context, options.switch_id, std::move(packet_thread)));
-  const auto handle_message = [&node = *node](Address sender, proto::NodeMessage message) {
-    node.is_configure_new_ |= message.has_configure();
-    node.core_.HandleMessage(Clock::now(), sender, std::move(message));
-  };
   CAPSULE_ASSIGN_OR_RETURN(
-      node->bus_, MessageBus::Create(io_context, options.node_address, secrets, handle_message,
-                                     [&node = *node] { node.PollCore(); }));
+      node->bus_, MessageBus::Create(io_context, options.node_address, secrets,
+                                     std::bind_front(&SwitchNode::HandleMessage, node.get()),
+                                     std::bind_front(&SwitchNode::HandleBatchEnd, node.get()),
+                                     &node->liveness_thread_.io_context()));
+  node->liveness_thread_.Start(*node->bus_);
   node->WaitForFinishedJobs();
   return node;
 }
@@ -34,11 +34,36 @@ SwitchNode::SwitchNode(asio::io_context& io_context, SwitchId switch_id,
       packet_thread_(std::move(packet_thread)),
       core_(switch_id, incarnation_, packet_thread_->memory(), GenerateRandomBytes(kMacKeyBytes),
             Clock::now),
+      liveness_thread_(core_.liveness(), *packet_thread_, io_context, [this] { PollCore(); }),
       finished_job_event_(io_context, packet_thread_->finished_job_descriptor()),
-      timer_(io_context) {}
+      timer_(io_context, [this] { PollCore(); }) {}
 
-// The packet thread owns the descriptor.
-SwitchNode::~SwitchNode() { finished_job_event_.release(); }
+SwitchNode::~SwitchNode() {
+  liveness_thread_.Stop();
+  // The packet thread owns the descriptor.
+  finished_job_event_.release();
+  // The node address must stay bound for as long as this incarnation can answer a capsule.
+  packet_thread_.reset();
+  bus_.reset();
+}
+
+void SwitchNode::HandleMessage(Address sender, proto::NodeMessage message) {
+  if (core_.liveness().HandleMessage(Clock::now(), sender, message)) return;
+  is_configure_new_ |= message.has_configure();
+  const bool has_membership = message.configure().has_membership();
+  core_.HandleMessage(Clock::now(), sender, std::move(message));
+  if (has_membership) {
+    asio::post(liveness_thread_.io_context(), [this] { liveness_thread_.Poll(); });
+  }
+}
+
+void SwitchNode::HandleBatchEnd() {
+  if (liveness_thread_.io_context().get_executor().running_in_this_thread()) {
+    liveness_thread_.Poll();
+  } else {
+    PollCore();
+  }
+}
 
 void SwitchNode::WaitForFinishedJobs() {
   finished_job_event_.async_wait(
@@ -46,6 +71,7 @@ void SwitchNode::WaitForFinishedJobs() {
         if (error) return;
         WaitForFinishedJobs();
         while (std::unique_ptr<pipeline::Job> job = packet_thread_->TakeFinishedJob()) {
+          if (LivenessThread::IsOwnJob(*job)) continue;
           core_.HandleFinishedJob(Clock::now(), std::move(job));
         }
         PollCore();
@@ -53,28 +79,12 @@ void SwitchNode::WaitForFinishedJobs() {
 }
 
 void SwitchNode::PollCore() {
-  bus_->ReceiveDeferredMessages();
-  while (ApplyEffects(core_.Poll(Clock::now()))) {
-  }
-}
-
-bool SwitchNode::ApplyEffects(Effects effects) {
-  packet_thread_->SetLeaseDeadline(effects.lease_deadline);
-  bool has_finished_job = false;
-  bool has_submitted_job = false;
-  for (std::unique_ptr<pipeline::Job>& job : effects.jobs) {
-    if (job.get() == effects.progress_job && packet_thread_->HasRecentProgress()) {
-      core_.HandleFinishedJob(Clock::now(), std::move(job));
-      has_finished_job = true;
-    } else {
-      packet_thread_->SubmitJob(std::move(job));
-      has_submitted_job = true;
-    }
-  }
+  Effects effects = core_.Poll(Clock::now());
+  liveness_thread_.PublishLeaseDeadline();
+  for (auto& job : effects.jobs) packet_thread_->SubmitJob(std::move(job));
   SendMessages(std::move(effects.messages),
-               std::exchange(is_configure_new_, false) && has_submitted_job);
-  if (!has_finished_job) ScheduleTimer(effects.next_poll_time);
-  return has_finished_job;
+               std::exchange(is_configure_new_, false) && !effects.jobs.empty());
+  timer_.Schedule(effects.next_poll_time);
 }
 
 // Most jobs take less time than a Report takes to send and to handle, and their end is reported
@@ -100,18 +110,6 @@ void SwitchNode::SendMessages(std::vector<OutgoingMessage> messages, bool holds_
       bus_->Send(outgoing.recipient, std::move(outgoing.message));
     }
   }
-}
-
-// Leaves the timer alone while the core has no timeout, which lasts only until a job finishes.
-void SwitchNode::ScheduleTimer(TimePoint time) {
-  if (time == timer_expiry_ || time == TimePoint::max()) return;
-  timer_expiry_ = time;
-  timer_.expires_at(time);
-  timer_.async_wait([this](const std::error_code& error) {
-    if (error) return;
-    timer_expiry_ = TimePoint::max();
-    PollCore();
-  });
 }
 
 void SwitchNode::LogReport(const proto::Report& report) {

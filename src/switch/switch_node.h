@@ -5,7 +5,6 @@
 
 #include <asio/io_context.hpp>
 #include <asio/posix/stream_descriptor.hpp>
-#include <asio/steady_timer.hpp>
 #include <cstdint>
 #include <memory>
 #include <optional>
@@ -13,6 +12,7 @@
 
 #include "dataplane/packet_thread.h"
 #include "net/message_bus.h"
+#include "switch/liveness_thread.h"
 #include "switch/switch_core.h"
 
 namespace capsule::control {
@@ -40,23 +40,22 @@ class SwitchNode {
   SwitchNode(asio::io_context& io_context, SwitchId switch_id,
              std::unique_ptr<dataplane::PacketThread> packet_thread);
 
+  // The bus calls these two on the liveness thread for datagrams, otherwise on the control thread.
+  void HandleMessage(Address sender, proto::NodeMessage message);
+  void HandleBatchEnd();
+
   void WaitForFinishedJobs();
   void PollCore();
-  // Returns true if it has given the core an event, so that another poll must follow.
-  bool ApplyEffects(Effects effects);
   void SendMessages(std::vector<OutgoingMessage> messages, bool holds_report);
-  void ScheduleTimer(TimePoint time);
   void LogReport(const proto::Report& report);
 
   const uint64_t incarnation_;
-  // Declared before the packet thread, so that it is destroyed after it: the node address must stay
-  // bound for as long as this incarnation can answer a capsule.
   std::unique_ptr<MessageBus> bus_;
   std::unique_ptr<dataplane::PacketThread> packet_thread_;
   SwitchCore core_;
+  LivenessThread liveness_thread_;
   asio::posix::stream_descriptor finished_job_event_;
-  asio::steady_timer timer_;
-  TimePoint timer_expiry_ = TimePoint::max();
+  PollTimer timer_;
   // A Configure has arrived since the last poll.
   bool is_configure_new_ = false;
   std::optional<OutgoingMessage> held_report_;

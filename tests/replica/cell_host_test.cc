@@ -7,8 +7,8 @@
 #include <atomic>
 #include <deque>
 
+#include "net/event_loop.h"
 #include "replica/cell_router.h"
-#include "replica/event_loop.h"
 #include "replica/leader_balancer.h"
 #include "support/test_helpers.h"
 

@@ -204,6 +204,13 @@ TEST_F(LivenessTest, FallsSilentWhileThePacketThreadHangs) {
   EXPECT_EQ(AddToCounter().status, ReplyStatus::kOk);
 }
 
+TEST_F(LivenessTest, AnswersAProbeWithoutWaitingForAJob) {
+  proto::NodeMessage message;
+  message.mutable_probe()->set_counter(1);
+  subject_.Deliver(kAllocatorAddress, message);
+  EXPECT_TRUE(subject_.TakeAllocatorMessages().at(0).heartbeat().holds_lease());
+}
+
 TEST_F(LivenessTest, ReportsTrafficEverySecond) {
   for (uint64_t executed_count = 1; executed_count <= 3; ++executed_count) {
     AddToCounter();

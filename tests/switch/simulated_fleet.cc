@@ -49,23 +49,27 @@ void SimulatedSwitch::Deliver(Address sender, proto::NodeMessage message) {
     deferred_messages_.emplace_back(sender, std::move(message));
     return;
   }
-  core_.HandleMessage(now_, sender, std::move(message));
+  if (!core_.liveness().HandleMessage(now_, sender, message)) {
+    core_.HandleMessage(now_, sender, std::move(message));
+  }
   ReceiveDeferredMessages();
   Poll();
 }
 
 void SimulatedSwitch::ReceiveDeferredMessages() {
   for (auto& [sender, message] : std::exchange(deferred_messages_, {})) {
-    core_.HandleMessage(now_, sender, std::move(message));
+    core_.liveness().HandleMessage(now_, sender, message);
   }
 }
 
 void SimulatedSwitch::Poll() {
   if (now_ >= next_poll_time_) ReceiveDeferredMessages();
   Effects effects = core_.Poll(now_);
-  CAPSULE_CHECK(effects.next_poll_time > now_, "switch {} would spin", peer_.switch_id());
-  lease_deadline_ = effects.lease_deadline;
-  next_poll_time_ = effects.next_poll_time;
+  Liveness::Output liveness = core_.liveness().Poll(now_, !packet_thread_hangs_);
+  std::ranges::move(liveness.messages, std::back_inserter(effects.messages));
+  lease_deadline_ = core_.liveness().GetLeaseDeadline();
+  next_poll_time_ = std::min(effects.next_poll_time, liveness.next_poll_time);
+  CAPSULE_CHECK(next_poll_time_ > now_, "switch {} would spin", peer_.switch_id());
   for (std::unique_ptr<pipeline::Job>& job : effects.jobs) {
     dynamic_cast<memory::SlicedJob&>(*job).set_slice_words(slice_words_);
     jobs_.push_back(std::move(job));

@@ -2,7 +2,9 @@
 #include "switch/switch_node.h"
 
 #include <asio/executor_work_guard.hpp>
+#include <asio/post.hpp>
 #include <atomic>
+#include <future>
 #include <map>
 #include <mutex>
 #include <thread>
@@ -35,6 +37,7 @@ class SwitchNodeTest : public testing::Test {
                                  [this](Address, const proto::NodeMessage& message) {
                                    const std::lock_guard lock(mutex_);
                                    reports_[message.report().switch_id()] = message.report();
+                                   if (message.has_heartbeat()) heartbeat_ = message.heartbeat();
                                  }));
     for (const SwitchId switch_id : {1, 2}) {
       ASSERT_OK_AND_ASSIGN(nodes_[switch_id], StartSwitch(switch_id));
@@ -95,10 +98,24 @@ class SwitchNodeTest : public testing::Test {
     });
   }
 
+  // Probes switch 1, with the time as the counter, and returns the latest answer to any probe.
+  proto::Heartbeat ProbeFirstSwitch() {
+    proto::NodeMessage message;
+    message.mutable_probe()->set_counter(Clock::now().time_since_epoch().count());
+    bus_->Send(GetNodeAddress(1), message);
+    const std::lock_guard lock(mutex_);
+    return heartbeat_;
+  }
+
+  TimePoint GetAnsweredProbeTime() {
+    return TimePoint(Duration(ProbeFirstSwitch().probe().counter()));
+  }
+
   const TemporaryDirectory secrets_;
   asio::io_context io_contexts_[3];
   std::mutex mutex_;
   std::map<SwitchId, proto::Report> reports_;
+  proto::Heartbeat heartbeat_;
   std::map<SwitchId, uint64_t> sequences_;
   std::unique_ptr<MessageBus> bus_;
   std::map<SwitchId, std::unique_ptr<SwitchNode>> nodes_;
@@ -172,6 +189,25 @@ TEST_F(SwitchNodeTest, LosesNoWriteWhileAnAllocationIsResizedAndMoved) {
     const uint64_t expected_count = answer_count + kKeyCount;
     ASSERT_TRUE(WaitUntil([&] { return answer_count > expected_count; }));
   }
+}
+
+TEST_F(SwitchNodeTest, KeepsItsLeaseWhileTheControlThreadsAreBusyAndFallsSilentIfTheyHang) {
+  Configure(1, {});
+  Configure(2, {});
+  ASSERT_TRUE(WaitForReport(1) && WaitForReport(2));
+  // Its destruction also releases the threads.
+  std::promise<void> release;
+  const std::shared_future<void> released = release.get_future().share();
+  for (const SwitchId id : {1, 2}) asio::post(io_contexts_[id], [released] { released.wait(); });
+
+  const TimePoint first_lease_expiry = Clock::now() + kFenceDelay;
+  ASSERT_TRUE(WaitUntil([&] { return GetAnsweredProbeTime() > first_lease_expiry; }));
+  EXPECT_TRUE(WaitUntil([&] { return ProbeFirstSwitch().holds_lease(); }));
+  EXPECT_TRUE(WaitUntil([&] { return Clock::now() - GetAnsweredProbeTime() > kSilenceTimeout; }));
+
+  const TimePoint release_time = Clock::now();
+  release.set_value();
+  EXPECT_TRUE(WaitUntil([&] { return GetAnsweredProbeTime() > release_time; }));
 }
 
 TEST_F(SwitchNodeTest, RefusesASecondIncarnationAtTheSameNodeAddress) {

@@ -8,7 +8,7 @@
 #include <string>
 #include <thread>
 
-namespace capsule::replica {
+namespace capsule {
 
 // Any thread may post to it, also before Start(). Call the other methods from one thread.
 class EventLoop {
@@ -39,4 +39,4 @@ class EventLoop {
   std::thread thread_;
 };
 
-}  // namespace capsule::replica
+}  // namespace capsule
