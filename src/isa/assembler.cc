@@ -4,6 +4,7 @@
 #include <bit>
 #include <map>
 #include <optional>
+#include <set>
 
 #include "base/status.h"
 #include "isa/opcode_table.h"
@@ -24,6 +25,8 @@ struct PendingInstruction {
   uint32_t immediate = 0;
   std::optional<std::string_view> label = {};
   bool sends_all_results = false;
+  // The destination, if this instruction declared it by writing to it.
+  std::string_view declared_name = {};
 };
 
 absl::Status AddLine(uint32_t line, const absl::Status& status) {
@@ -82,10 +85,46 @@ class Assembler {
       return AddLine(instructions_[validation.instruction_index].line,
                      MakeInvalidArgument("{}", DescribeViolation(validation.violation)));
     }
+    CAPSULE_RETURN_IF_ERROR(CheckForMistypedResults());
     return assembly;
   }
 
  private:
+  // Writing to a mistyped result declares a local that nothing reads.
+  absl::Status CheckForMistypedResults() const {
+    std::set<uint32_t> read_indexes;
+    std::set<uint32_t> written_indexes;
+    for (const PendingInstruction& pending : instructions_) {
+      const auto add = [&](std::set<uint32_t>& indexes, const Reference& first, uint32_t count) {
+        while (count > 0) indexes.insert(symbols_.GetFrameIndex(first) + --count);
+      };
+      const bool repeats = GetOpcodeInfo(pending.opcode).operands.ends_with(kRepeatCountOperand);
+      for (const Reference& source : pending.sources) add(read_indexes, source, 1);
+      if (pending.destination) {
+        add(written_indexes, *pending.destination, repeats ? pending.immediate : 1);
+      } else if (repeats) {
+        add(read_indexes, pending.sources.back(), pending.immediate);
+      }
+    }
+    for (const PendingInstruction& pending : instructions_) {
+      if (!pending.destination || pending.declared_name.empty() ||
+          read_indexes.contains(symbols_.GetFrameIndex(*pending.destination))) {
+        continue;
+      }
+      for (const Symbol& result : symbols_.GetSymbols(SymbolKind::kResult)) {
+        if (!written_indexes.contains(
+                symbols_.GetFrameIndex({SymbolKind::kResult, result.first})) ||
+            AreSimilarNames(pending.declared_name, result.name)) {
+          return AddLine(pending.line,
+                         MakeInvalidArgument("{} is not declared and never read; write to the "
+                                             "result {}, or to '_' to discard the value",
+                                             Quote(pending.declared_name), Quote(result.name)));
+        }
+      }
+    }
+    return absl::OkStatus();
+  }
+
   absl::Status AddLabel(std::string_view label) {
     if (!IsIdentifier(label)) return MakeInvalidArgument("label {} is not a name", Quote(label));
     if (!labels_.emplace(label, instructions_.size()).second) {
@@ -151,7 +190,9 @@ class Assembler {
 
   absl::Status AddOperand(char kind, std::string_view text, PendingInstruction& pending) {
     if (kind == kDestinationOperand) {
+      const uint32_t register_count = symbols_.GetRegisterCount();
       CAPSULE_ASSIGN_OR_RETURN(pending.destination, symbols_.ResolveDestination(text));
+      if (symbols_.GetRegisterCount() > register_count && text != "_") pending.declared_name = text;
     } else if (kind == kSourceOperand) {
       if (text == "_") return MakeInvalidArgument("'_' discards a value and cannot be read");
       CAPSULE_ASSIGN_OR_RETURN(pending.sources.emplace_back(), symbols_.ResolveSource(text));

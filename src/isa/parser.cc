@@ -6,6 +6,7 @@
 
 #include <algorithm>
 #include <charconv>
+#include <numeric>
 
 namespace capsule::isa {
 namespace {
@@ -68,12 +69,29 @@ std::optional<Word> ParseNumber(std::string_view text) {
   const auto [end, error] =
       std::from_chars(text.begin(), text.end(), value, is_hexadecimal ? 16 : 10);
   if (error != std::errc() || end != text.end()) return std::nullopt;
+  if (is_negative && value > Word{1} << 63) return std::nullopt;
   return is_negative ? -value : value;
 }
 
 bool IsIdentifier(std::string_view text) {
   return !text.empty() && text.size() <= kMaxNameBytes && !absl::ascii_isdigit(text.front()) &&
          std::ranges::all_of(text, [](char c) { return absl::ascii_isalnum(c) || c == '_'; });
+}
+
+bool AreSimilarNames(std::string_view left, std::string_view right) {
+  // One row of the Levenshtein matrix.
+  std::vector<size_t> distances(right.size() + 1);
+  std::iota(distances.begin(), distances.end(), 0);
+  for (const char character : left) {
+    size_t diagonal = distances[0]++;
+    for (size_t index = 0; index < right.size(); ++index) {
+      const size_t substitution =
+          diagonal + (absl::ascii_tolower(character) == absl::ascii_tolower(right[index]) ? 0 : 1);
+      diagonal = distances[index + 1];
+      distances[index + 1] = std::min({substitution, diagonal + 1, distances[index] + 1});
+    }
+  }
+  return distances.back() <= 2 && 2 * distances.back() < std::max(left.size(), right.size());
 }
 
 std::string_view TakeWord(std::string_view& text) {

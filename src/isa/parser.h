@@ -39,6 +39,9 @@ std::optional<Word> ParseNumber(std::string_view text);
 
 bool IsIdentifier(std::string_view text);
 
+// Whether the names differ, ignoring case, in at most two characters and in less than half of them.
+bool AreSimilarNames(std::string_view left, std::string_view right);
+
 // Returns the first word of `text` and leaves the rest in it, without surrounding whitespace.
 std::string_view TakeWord(std::string_view& text);
 

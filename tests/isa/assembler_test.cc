@@ -64,6 +64,10 @@ TEST(AssemblerTest, ErrorsGiveLineAndCause) {
       {"mov a, 1,", "line 1: operand count is 3"},
       {"mov a, typo", "line 1: 'typo' is not a declared register or array"},
       {"mov a, 18446744073709551616", "line 1: '18446744073709551616' is not a name or a 64-bit"},
+      {"mov a, -9223372036854775809", "line 1: '-9223372036854775809' is not a name or a 64-bit"},
+      {".const A -0x8000000000000001", "line 1: '-0x8000000000000001' is not a 64-bit number"},
+      {".result total\nmov sum, 1", "line 2: 'sum' is not declared and never read"},
+      {".result total\nmov total, 1\nmov totla, 2", "line 3: 'totla' is not declared"},
       {"mov 1, 2", "line 1: '1' is a constant, but a register is expected"},
       {"mov _, 1\nmov a, _", "line 2: '_' discards a value"},
       {".array a\n.local a", "line 2: 'a' is already declared"},
@@ -95,6 +99,11 @@ TEST(AssemblerTest, ErrorsGiveLineAndCause) {
     EXPECT_EQ(status.code(), absl::StatusCode::kInvalidArgument) << message;
     EXPECT_THAT(GetMessage(status), HasSubstr(message));
   }
+}
+
+TEST(AssemblerTest, AcceptsTheLowestNumberAndAnUnreadLocalUnlikeEveryResult) {
+  EXPECT_EQ(GetWords(*Program::Assemble("mov _, -9223372036854775808")).back(), Word{1} << 63);
+  EXPECT_TRUE(Program::Assemble(".array a\n.result total\nswap old, a[0], 1\nmov total, 1").ok());
 }
 
 TEST(AssemblerTest, AlternativeBranchesMayAccessTheSameArray) {
