@@ -6,6 +6,7 @@
 
 #include <array>
 #include <cstdint>
+#include <functional>
 #include <memory>
 #include <optional>
 #include <string>
@@ -26,6 +27,11 @@ enum class TablePolicy : uint8_t {
   kSketch,
   // Linear hashing. The first array holds the key hash of the row (0: empty) and rows follow it.
   kKeyed,
+  // Linear hashing. A split copies the row and a merge takes the bitwise OR of each word.
+  kOr,
+  // Linear hashing. The first half of the arrays are counters, and the switch keeps their values at
+  // the row's split in the second half. A merge adds what the row has counted since.
+  kSum,
 };
 
 // Arrays of equal row count. An allocation numbers its arrays from 0, across tables, in order.
@@ -54,6 +60,11 @@ struct AllocationSpec {
   uint32_t expected_packets_per_s = 0;
   // The allocation is deleted after this long without a capsule or a change. 0: never.
   uint32_t ttl_s = 0;
+  // Up to kMaxMetadataBytes of the tenant's own configuration. The allocator stores them, so they
+  // survive the loss of a switch and reach every handle. A load balancer keeps its pool here.
+  std::string metadata{};
+  // Rises by 1 with each update of `metadata`.
+  uint64_t metadata_version = 0;
 };
 
 enum class AllocationState : uint8_t {
@@ -127,6 +138,9 @@ class AllocationTracker;
 class Route;
 }  // namespace client
 
+struct AllocationUpdate;
+using StatusCallback = std::function<void(absl::Status)>;
+
 // A shared handle. Copies refer to the same state, and every method is thread-safe.
 //
 // A handle from a Client follows resizes, moves and token rotations. It never follows a new epoch:
@@ -144,6 +158,8 @@ class Allocation {
   AllocationId GetId() const;
   // A copy of the latest record.
   AllocationInfo GetInfo() const;
+  // GetInfo().revision without the copy.
+  uint64_t GetRevision() const;
   // The adopted epoch, which capsules carry. Lock-free.
   uint32_t GetEpoch() const;
   // Whether the adopted epoch is known to be lost. Lock-free.
@@ -156,6 +172,8 @@ class Allocation {
   void AdoptEpoch(uint32_t epoch) const;
   // Applies `info` unless the handle has seen a higher revision.
   void Update(const AllocationInfo& info) const;
+  // Client::UpdateAllocationAsync on the client that opened the handle. Fails without that client.
+  void RequestUpdate(const AllocationUpdate& update, StatusCallback callback) const;
 
  private:
   friend class Channel;

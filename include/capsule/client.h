@@ -67,11 +67,16 @@ struct AllocationChange {
 };
 
 struct AllocationUpdate {
-  // Replaces the endpoints when present.
+  // Replaces the endpoints when present. Switch memory may hold their indexes, so an address that
+  // stays must keep one of its indexes: replace a removed address by an empty string.
   std::optional<std::vector<std::string>> endpoints{};
   bool rotate_token = false;
   // How long the token that rotation replaces stays valid.
   std::chrono::milliseconds previous_token_ttl{5000};
+  // Replaces AllocationSpec::metadata when present.
+  std::optional<std::string> metadata{};
+  // The call fails with kAborted, and changes nothing, if metadata_version has another value.
+  std::optional<uint64_t> expected_metadata_version{};
 };
 
 // Reads or replaces the contents of an allocation at one point of its capsule order.

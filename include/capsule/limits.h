@@ -22,6 +22,7 @@ inline constexpr uint32_t kMaxArrays = kStageCount;
 inline constexpr uint32_t kMaxEndpoints = 64;
 inline constexpr uint32_t kMaxAllowedNetworks = 8;
 inline constexpr size_t kMaxNameBytes = 128;
+inline constexpr size_t kMaxMetadataBytes = 1024;
 inline constexpr size_t kTokenBytes = 16;
 
 // The UDP payload that fits a 1500-byte MTU.

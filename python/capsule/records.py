@@ -5,7 +5,7 @@ from __future__ import annotations
 from array import array
 from typing import Literal, NamedTuple
 
-Policy = Literal["direct", "sketch", "keyed"]
+Policy = Literal["direct", "sketch", "keyed", "or", "sum"]
 Outcome = Literal[
     "replied",
     "endpoint_replied",

@@ -150,8 +150,21 @@ AttemptResult ChangeHandler::Move(const PendingChange& change, Record record) {
 
 AttemptResult ChangeHandler::Update(const PendingChange& change, Record record) {
   const proto::UpdateAllocationRequest& update = change.request.update();
+  proto::AllocationSpec& spec = *record.mutable_spec();
+  if (update.has_expected_metadata_version() &&
+      update.expected_metadata_version() != spec.metadata_version()) {
+    return MakeError(absl::StatusCode::kAborted, "metadata_version is {}, not {}; nothing changed",
+                     spec.metadata_version(), update.expected_metadata_version());
+  }
+  CAPSULE_RETURN_IF_ERROR(ValidateUpdate(update, spec));
+  if (update.has_metadata()) {
+    spec.set_metadata(update.metadata());
+    spec.set_metadata_version(spec.metadata_version() + 1);
+    // The switch does not see the metadata.
+    if (!update.has_endpoints() && !update.rotate_token()) return FinishInLedger(std::move(record));
+  }
   if (update.has_endpoints()) {
-    *record.mutable_spec()->mutable_endpoints() = update.endpoints().addresses();
+    *spec.mutable_endpoints() = update.endpoints().addresses();
     CAPSULE_RETURN_IF_ERROR(CheckEndpoints(record));
   }
   if (update.rotate_token()) {

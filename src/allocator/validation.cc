@@ -1,6 +1,7 @@
 #include "allocator/validation.h"
 
 #include <algorithm>
+#include <bitset>
 
 #include "base/status.h"
 
@@ -16,16 +17,29 @@ absl::Status ValidateName(std::string_view field, const std::string& name) {
   return MakeInvalidArgument("{} has {} bytes; the limit is {}", field, name.size(), kMaxNameBytes);
 }
 
+absl::Status ValidateMetadata(const std::string& metadata) {
+  if (metadata.size() <= kMaxMetadataBytes) return absl::OkStatus();
+  return MakeInvalidArgument("metadata has {} bytes; the limit is {}", metadata.size(),
+                             kMaxMetadataBytes);
+}
+
 absl::Status ValidateTable(int index, const proto::Table& table) {
   CAPSULE_RETURN_IF_ERROR(ValidateName(fmt::format("the name of table {}", index), table.name()));
   if (!proto::ResizePolicy_IsValid(table.policy())) {
-    return MakeInvalidArgument("table {} has unknown resize policy {}; use direct, sketch or keyed",
-                               index, static_cast<int>(table.policy()));
+    return MakeInvalidArgument(
+        "table {} has unknown resize policy {}; use one of: direct, sketch, keyed, or, sum", index,
+        static_cast<int>(table.policy()));
   }
   if (table.row_count() == 0 || table.array_count() == 0) {
     return MakeInvalidArgument(
         "table {} has row_count {} and array_count {}; both must be at least 1", index,
         table.row_count(), table.array_count());
+  }
+  if (table.policy() == proto::RESIZE_POLICY_SUM && table.array_count() % 2 != 0) {
+    return MakeInvalidArgument(
+        "table {} has policy sum and array_count {}; it needs one base array after the counters "
+        "for each array of counters, so use {}",
+        index, table.array_count(), 2 * table.array_count());
   }
   return absl::OkStatus();
 }
@@ -52,6 +66,11 @@ absl::Status ValidateRequestId(const std::string& request_id) {
 
 absl::Status ValidateSpec(const proto::AllocationSpec& spec) {
   CAPSULE_RETURN_IF_ERROR(ValidateName("name", spec.name()));
+  CAPSULE_RETURN_IF_ERROR(ValidateMetadata(spec.metadata()));
+  if (spec.metadata_version() != 0) {
+    return MakeInvalidArgument("metadata_version is {}; a new allocation starts at 0",
+                               spec.metadata_version());
+  }
   CAPSULE_RETURN_IF_ERROR(ValidateName("affinity_group", spec.racks().affinity_group()));
   CAPSULE_RETURN_IF_ERROR(ValidateName("anti_affinity_group", spec.racks().anti_affinity_group()));
   if (spec.racks().allowed_racks_size() > kMaxAllowedRacks) {
@@ -105,6 +124,30 @@ absl::Status ValidateEndpoints(const google::protobuf::RepeatedPtrField<std::str
     }
     if (is_fleet_address(address)) {
       return MakeInvalidArgument("{} ({}) is an address of a switch or an allocator", field, text);
+    }
+  }
+  return absl::OkStatus();
+}
+
+absl::Status ValidateUpdate(const proto::UpdateAllocationRequest& update,
+                            const proto::AllocationSpec& spec) {
+  CAPSULE_RETURN_IF_ERROR(ValidateMetadata(update.metadata()));
+  const auto find_indexes = [](const auto& endpoints, const std::string& address) {
+    std::bitset<kMaxEndpoints> indexes;
+    for (int index = 0; index < std::min<int>(endpoints.size(), kMaxEndpoints); ++index) {
+      indexes[index] = endpoints[index] == address;
+    }
+    return indexes;
+  };
+  for (int index = 0; index < spec.endpoints_size(); ++index) {
+    const std::string& address = spec.endpoints(index);
+    const auto new_indexes = find_indexes(update.endpoints().addresses(), address);
+    if (!address.empty() && new_indexes.any() &&
+        (new_indexes & find_indexes(spec.endpoints(), address)).none()) {
+      return MakeInvalidArgument(
+          "endpoint {} ({}) would get another index, which would redirect its traffic; put an "
+          "empty string at the index of each removed endpoint",
+          index, address);
     }
   }
   return absl::OkStatus();

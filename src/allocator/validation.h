@@ -24,6 +24,10 @@ absl::Status ValidateEndpoints(const google::protobuf::RepeatedPtrField<std::str
                                const proto::Tenant& tenant,
                                const std::function<bool(Address)>& is_fleet_address);
 
+// `update` against the `spec` that it changes. An endpoint that stays must keep one of its indexes.
+absl::Status ValidateUpdate(const proto::UpdateAllocationRequest& update,
+                            const proto::AllocationSpec& spec);
+
 absl::Status ValidateSwitchSpec(const proto::SwitchSpec& spec, uint32_t cell);
 
 // False when `endpoint` is not an address.

@@ -124,7 +124,7 @@ void TableOptions::AddTo(CLI::App& command) {
       ->transform(MakeUnsignedTransform())
       ->excludes(table);
   command.add_option("--policy", policy_, "Resize policy of the only table")
-      ->type_name("direct|sketch|keyed")
+      ->type_name("direct|sketch|keyed|or|sum")
       ->default_str("direct")
       ->excludes(table);
 }

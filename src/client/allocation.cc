@@ -1,6 +1,6 @@
 #include "capsule/allocation.h"
 
-#include <fmt/core.h>
+#include <fmt/format.h>
 
 #include <utility>
 
@@ -8,10 +8,15 @@
 #include "client/allocation_tracker.h"
 
 namespace capsule {
+namespace {
+
+// Indexed by TablePolicy.
+constexpr std::array kPolicyNames = {"direct", "sketch", "keyed", "or", "sum"};
+
+}  // namespace
 
 std::string_view GetPolicyName(TablePolicy policy) {
-  constexpr std::array kNames = {"direct", "sketch", "keyed"};
-  return kNames.at(static_cast<size_t>(policy));
+  return kPolicyNames.at(static_cast<size_t>(policy));
 }
 
 std::string_view GetStateName(AllocationState state) {
@@ -25,11 +30,11 @@ std::string_view GetNoticeKindName(NoticeKind kind) {
 }
 
 absl::StatusOr<TablePolicy> ParsePolicy(std::string_view name) {
-  for (const TablePolicy policy :
-       {TablePolicy::kDirect, TablePolicy::kSketch, TablePolicy::kKeyed}) {
-    if (name == GetPolicyName(policy)) return policy;
+  for (size_t index = 0; index < kPolicyNames.size(); ++index) {
+    if (name == kPolicyNames[index]) return static_cast<TablePolicy>(index);
   }
-  return MakeInvalidArgument("policy is \"{}\"; expected direct, sketch or keyed", name);
+  return MakeInvalidArgument("policy is \"{}\"; expected one of: {}", name,
+                             fmt::join(kPolicyNames, ", "));
 }
 
 std::string FormatAllocationId(AllocationId id) { return fmt::format("{:016x}", id); }
@@ -44,6 +49,8 @@ AllocationId Allocation::GetId() const { return tracker_->GetId(); }
 
 AllocationInfo Allocation::GetInfo() const { return tracker_->GetInfo(); }
 
+uint64_t Allocation::GetRevision() const { return tracker_->GetRevision(); }
+
 uint32_t Allocation::GetEpoch() const { return route_->Load().adopted_epoch; }
 
 bool Allocation::IsLost() const {
@@ -56,5 +63,12 @@ std::optional<Notice> Allocation::GetNotice() const { return tracker_->GetNotice
 void Allocation::AdoptEpoch(uint32_t epoch) const { tracker_->AdoptEpoch(epoch); }
 
 void Allocation::Update(const AllocationInfo& info) const { tracker_->Update(info); }
+
+void Allocation::RequestUpdate(const AllocationUpdate& update, StatusCallback callback) const {
+  const client::UpdateFunction update_function = tracker_->GetUpdateFunction();
+  if (update_function) return update_function(GetId(), update, std::move(callback));
+  callback(absl::FailedPreconditionError(
+      "the allocation handle has no Client; get it from Client::OpenAllocation"));
+}
 
 }  // namespace capsule

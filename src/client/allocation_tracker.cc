@@ -35,6 +35,21 @@ AllocationInfo AllocationTracker::GetInfo() const {
   return info_;
 }
 
+uint64_t AllocationTracker::GetRevision() const {
+  const std::scoped_lock lock(mutex_);
+  return info_.revision;
+}
+
+UpdateFunction AllocationTracker::GetUpdateFunction() const {
+  const std::scoped_lock lock(mutex_);
+  return update_function_;
+}
+
+void AllocationTracker::SetUpdateFunction(UpdateFunction function) {
+  const std::scoped_lock lock(mutex_);
+  update_function_ = std::move(function);
+}
+
 std::optional<Notice> AllocationTracker::GetNotice() const {
   const std::scoped_lock lock(mutex_);
   if (state_.deleted) return MakeNotice(NoticeKind::kDeleted);

@@ -14,6 +14,8 @@ namespace capsule::client {
 
 // Called with the tracker's lock held, so it must not call the tracker.
 using NoticeSink = std::function<void(Notice)>;
+// Implements Allocation::RequestUpdate.
+using UpdateFunction = std::function<void(AllocationId, const AllocationUpdate&, StatusCallback)>;
 
 // Merges what the allocator and the switches report, and publishes the result in a Route.
 // Thread-safe. The route shows a loss before its notice is emitted, so no channel delivers a reply
@@ -30,6 +32,10 @@ class AllocationTracker {
   AllocationInfo GetInfo() const;
   std::optional<Notice> GetNotice() const;
   void AdoptEpoch(uint32_t epoch);
+  uint64_t GetRevision() const;
+  // Null for a handle without a Client.
+  UpdateFunction GetUpdateFunction() const;
+  void SetUpdateFunction(UpdateFunction function);
 
   // From the allocator.
   void Update(const AllocationInfo& info);
@@ -59,6 +65,7 @@ class AllocationTracker {
 
   mutable std::mutex mutex_;
   AllocationInfo info_;
+  UpdateFunction update_function_;
   // The last value stored in route_.
   RouteState state_;
   std::string loss_reason_;

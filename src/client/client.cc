@@ -74,6 +74,7 @@ Client::Impl::Impl(const ClientOptions& options, const rpc::TlsContext& tls_cont
       watcher(loop, registry) {}
 
 void Client::Impl::Stop() {
+  link->SetClient(nullptr);
   prober.reset();
   notices->Close();
   // First, so that an on_notice callback that is blocked in a call returns.
@@ -82,7 +83,9 @@ void Client::Impl::Stop() {
 }
 
 Allocation Client::Impl::Open(const AllocationInfo& info) {
-  Allocation allocation(registry.Open(info));
+  const auto tracker = registry.Open(info);
+  tracker->SetUpdateFunction(std::bind_front(&client::ClientLink::RequestUpdate, link));
+  Allocation allocation(tracker);
   loop.RunAfter({}, [this, id = info.id, tenant = info.tenant] { watcher.Track(id, tenant); });
   return allocation;
 }
@@ -128,7 +131,9 @@ absl::StatusOr<std::unique_ptr<Client>> Client::Connect(ClientOptions options) {
   return std::unique_ptr<Client>(new Client(std::move(impl)));
 }
 
-Client::Client(std::unique_ptr<Impl> impl) : impl_(std::move(impl)) {}
+Client::Client(std::unique_ptr<Impl> impl) : impl_(std::move(impl)) {
+  impl_->link->SetClient(this);
+}
 
 // Callbacks that are still running use impl_, so they must end before it is destroyed.
 Client::~Client() { impl_->Stop(); }
@@ -169,6 +174,10 @@ void Client::UpdateAllocationAsync(AllocationId id, const AllocationUpdate& upda
   if (update.endpoints) {
     request.mutable_endpoints()->mutable_addresses()->Add(update.endpoints->begin(),
                                                           update.endpoints->end());
+  }
+  if (update.metadata) request.set_metadata(*update.metadata);
+  if (update.expected_metadata_version) {
+    request.set_expected_metadata_version(*update.expected_metadata_version);
   }
   request.set_rotate_token(update.rotate_token);
   request.set_previous_token_ttl_ms(ClampMilliseconds(update.previous_token_ttl));

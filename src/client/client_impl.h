@@ -11,6 +11,7 @@
 #include "base/status.h"
 #include "capsule/client.h"
 #include "client/allocation_registry.h"
+#include "client/client_link.h"
 #include "client/notice_queue.h"
 #include "client/prober.h"
 #include "client/proto_conversion.h"
@@ -57,6 +58,7 @@ struct Client::Impl {
 
   // Shared with the trackers, which may outlive the client.
   const std::shared_ptr<client::NoticeQueue> notices = std::make_shared<client::NoticeQueue>();
+  const std::shared_ptr<client::ClientLink> link = std::make_shared<client::ClientLink>();
   client::AllocationRegistry registry;
   client::RpcLoop loop;
   client::Watcher watcher;

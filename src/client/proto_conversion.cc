@@ -6,7 +6,7 @@ namespace capsule::client {
 namespace {
 
 // The enumerations are converted by value.
-static_assert(static_cast<int>(TablePolicy::kKeyed) == proto::ResizePolicy_MAX);
+static_assert(static_cast<int>(TablePolicy::kSum) == proto::ResizePolicy_MAX);
 static_assert(static_cast<int>(AllocationState::kDeleted) == proto::AllocationState_MAX);
 static_assert(static_cast<int>(SwitchHealth::kDown) == proto::SwitchState_MAX);
 static_assert(static_cast<int>(SwitchAction::kRemove) == proto::ChangeSwitchRequest::Action_MAX);
@@ -37,7 +37,9 @@ AllocationSpec ConvertSpec(const proto::AllocationSpec& spec) {
           .affinity_group = spec.racks().affinity_group(),
           .anti_affinity_group = spec.racks().anti_affinity_group(),
           .expected_packets_per_s = spec.expected_packets_per_s(),
-          .ttl_s = spec.ttl_s()};
+          .ttl_s = spec.ttl_s(),
+          .metadata = spec.metadata(),
+          .metadata_version = spec.metadata_version()};
 }
 
 CapsuleCounts ConvertCounters(const proto::TrafficCounters& counters) {
@@ -86,6 +88,7 @@ proto::AllocationSpec ToProto(const AllocationSpec& spec) {
   racks.set_anti_affinity_group(spec.anti_affinity_group);
   message.set_expected_packets_per_s(spec.expected_packets_per_s);
   message.set_ttl_s(spec.ttl_s);
+  message.set_metadata(spec.metadata);
   return message;
 }
 

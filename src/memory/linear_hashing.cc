@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <bit>
+#include <functional>
 #include <utility>
 
 #include "capsule/program.h"
@@ -40,7 +41,7 @@ HashedTable::HashedTable(pipeline::Memory& memory, const pipeline::BlockTable& b
       blocks_(blocks),
       first_array_(blocks.GetFirstArray(table)),
       end_array_(blocks.GetEndArray(table)),
-      is_keyed_(policy == proto::RESIZE_POLICY_KEYED) {}
+      policy_(policy) {}
 
 uint32_t HashedTable::SplitRows(uint32_t row_count, uint32_t target_row_count,
                                 SliceBudget& budget) {
@@ -48,7 +49,7 @@ uint32_t HashedTable::SplitRows(uint32_t row_count, uint32_t target_row_count,
     const uint32_t end_row = std::min({target_row_count, 2 * std::bit_floor(row_count),
                                        (row_count / kMaxRunRows + 1) * kMaxRunRows});
     const RowRun run{row_count, end_row - row_count};
-    is_keyed_ ? SplitKeyedRun(run) : SplitSketchRun(run);
+    SplitRun(run);
     budget.Spend(GetCost(run));
     row_count = end_row;
   }
@@ -62,7 +63,7 @@ uint32_t HashedTable::MergeRows(uint32_t row_count, uint32_t target_row_count, S
     const uint32_t first_row = std::max(
         {target_row_count, std::bit_floor(last_row), last_row / kMaxRunRows * kMaxRunRows});
     const RowRun run{first_row, row_count - first_row};
-    is_keyed_ ? MergeKeyedRun(run, evictions) : MergeSketchRun(run);
+    MergeRun(run, evictions);
     for (uint32_t array = first_array_; array < end_array_; ++array) {
       ZeroWords(GetChildren(array, run));
     }
@@ -84,16 +85,42 @@ int64_t HashedTable::GetCost(RowRun run) const {
   return int64_t{2} * run.row_count * (end_array_ - first_array_);
 }
 
-void HashedTable::SplitSketchRun(RowRun run) {
-  for (uint32_t array = first_array_; array < end_array_; ++array) {
-    std::ranges::copy(GetParents(array, run), GetChildren(array, run).begin());
+void HashedTable::SplitRun(RowRun run) {
+  if (policy_ == proto::RESIZE_POLICY_KEYED) return SplitKeyedRun(run);
+  // The bases of a sum table also become copies of the counters.
+  const uint32_t source_count =
+      (end_array_ - first_array_) / (policy_ == proto::RESIZE_POLICY_SUM ? 2 : 1);
+  for (uint32_t offset = 0; first_array_ + offset < end_array_; ++offset) {
+    const uint32_t source = offset < source_count ? offset : offset - source_count;
+    std::ranges::copy(GetParents(first_array_ + source, run),
+                      GetChildren(first_array_ + offset, run).begin());
   }
 }
 
-void HashedTable::MergeSketchRun(RowRun run) {
+void HashedTable::MergeRun(RowRun run, EvictionList& evictions) {
+  if (policy_ == proto::RESIZE_POLICY_KEYED) return MergeKeyedRun(run, evictions);
+  if (policy_ == proto::RESIZE_POLICY_SUM) return MergeSumRun(run);
   for (uint32_t array = first_array_; array < end_array_; ++array) {
     const pipeline::BlockWords parents = GetParents(array, run);
-    std::ranges::transform(parents, GetChildren(array, run), parents.begin(), std::ranges::max);
+    if (policy_ == proto::RESIZE_POLICY_OR) {
+      std::ranges::transform(parents, GetChildren(array, run), parents.begin(), std::bit_or());
+    } else {
+      std::ranges::transform(parents, GetChildren(array, run), parents.begin(), std::ranges::max);
+    }
+  }
+}
+
+void HashedTable::MergeSumRun(RowRun run) {
+  const uint32_t counter_count = (end_array_ - first_array_) / 2;
+  for (uint32_t array = first_array_; array < first_array_ + counter_count; ++array) {
+    const pipeline::BlockWords parents = GetParents(array, run);
+    const pipeline::BlockWords children = GetChildren(array, run);
+    const pipeline::BlockWords bases = GetChildren(array + counter_count, run);
+    for (uint32_t index = 0; index < run.row_count; ++index) {
+      // Saturates, as the instructions that add and subtract do.
+      const __int128 sum = __int128{parents[index]} + children[index] - bases[index];
+      parents[index] = std::clamp<__int128>(sum, 0, UINT64_MAX);
+    }
   }
 }
 

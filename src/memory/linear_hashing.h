@@ -1,4 +1,4 @@
-// Splits and merges the rows of a sketch or keyed table.
+// Splits and merges the rows of a table with any policy but direct.
 //
 // Row r > 0 has the parent r - bit_floor(r). Growing a table from r to r + 1 rows splits that
 // parent, and shrinking it from r + 1 to r rows merges row r into it. No other row changes, and the
@@ -35,7 +35,7 @@ class EvictionList {
 
 class HashedTable {
  public:
-  // `policy` is sketch or keyed. `memory` and `blocks` must outlive this object.
+  // `policy` is not direct. `memory` and `blocks` must outlive this object.
   HashedTable(pipeline::Memory& memory, const pipeline::BlockTable& blocks, uint32_t table,
               proto::ResizePolicy policy);
 
@@ -57,8 +57,9 @@ class HashedTable {
   pipeline::BlockWords GetParents(uint32_t array, RowRun run) const;
   int64_t GetCost(RowRun run) const;
 
-  void SplitSketchRun(RowRun run);
-  void MergeSketchRun(RowRun run);
+  void SplitRun(RowRun run);
+  void MergeRun(RowRun run, EvictionList& evictions);
+  void MergeSumRun(RowRun run);
   void SplitKeyedRun(RowRun run);
   void MergeKeyedRun(RowRun run, EvictionList& evictions);
 
@@ -66,7 +67,7 @@ class HashedTable {
   const pipeline::BlockTable& blocks_;
   const uint32_t first_array_;
   const uint32_t end_array_;
-  const bool is_keyed_;
+  const proto::ResizePolicy policy_;
 };
 
 }  // namespace capsule::memory

@@ -77,6 +77,40 @@ TEST(ChangeTest, EndpointsStayInsideTheTenantsNetworksAndOutsideTheFleet) {
   EXPECT_THAT(fleet.Get(allocation).spec().endpoints(), ElementsAre("", "10.1.2.3:80"));
 }
 
+TEST(ChangeTest, AnEndpointThatStaysKeepsItsIndex) {
+  RunningFleet fleet;
+  const proto::Allocation allocation = fleet.Create(100);
+  const auto set_endpoints = [&](const std::vector<std::string>& addresses) {
+    proto::CellRequest request = MakeUpdate(allocation);
+    request.mutable_update()->mutable_endpoints()->mutable_addresses()->Add(addresses.begin(),
+                                                                            addresses.end());
+    return fleet.Run(request);
+  };
+  EXPECT_OK(GetStatus(set_endpoints({"10.1.1.1:1", "10.1.1.1:2"})));
+  EXPECT_THAT(set_endpoints({"10.1.1.1:2"}),
+              FailsWith(StatusCode::kInvalidArgument, "another index"));
+  EXPECT_OK(GetStatus(set_endpoints({"", "10.1.1.1:2"})));
+  EXPECT_OK(GetStatus(set_endpoints({"10.1.1.1:2", "10.1.1.1:2"})));
+  EXPECT_OK(GetStatus(set_endpoints({"10.1.1.1:2"})));
+}
+
+TEST(ChangeTest, MetadataChangesOnlyAtTheExpectedVersion) {
+  RunningFleet fleet;
+  const proto::Allocation allocation = fleet.Create(100);
+  const auto set_metadata = [&](const std::string& metadata, uint64_t expected_version) {
+    proto::CellRequest request = MakeUpdate(allocation);
+    request.mutable_update()->set_metadata(metadata);
+    request.mutable_update()->set_expected_metadata_version(expected_version);
+    return fleet.Run(request);
+  };
+  EXPECT_OK(GetStatus(set_metadata("first", 0)));
+  EXPECT_THAT(set_metadata("second", 0), FailsWith(StatusCode::kAborted, "metadata_version is 1"));
+  EXPECT_THAT(set_metadata(std::string(kMaxMetadataBytes + 1, 'x'), 1),
+              FailsWith(StatusCode::kInvalidArgument, "the limit is 1024"));
+  EXPECT_EQ(fleet.Get(allocation).spec().metadata(), "first");
+  fleet.ExpectConsistent();
+}
+
 TEST(ChangeTest, TenantsCannotSeeOrChangeEachOthersAllocations) {
   RunningFleet fleet;
   const proto::Allocation allocation = fleet.Create(100);

@@ -1,5 +1,6 @@
 // Random grows, shrinks, relocations and moves, with capsules between any two slices and messages.
 // The model knows keys and values only: it has no rows, blocks or hash function.
+#include <fmt/core.h>
 #include <gtest/gtest.h>
 
 #include <map>
@@ -18,10 +19,11 @@ constexpr uint32_t kMaxRowCount = 5000;
 constexpr uint32_t kKeyCount = 3000;
 
 Program AssembleProgram(const std::string& body) {
-  return *Program::Assemble(".array counter, sketch[2], tag, payload[2]\n" + body);
+  return *Program::Assemble(
+      ".array counter, sketch[2], tag, payload[2], bits, sums[2], bases[2]\n" + body);
 }
 
-// Tables: direct (counter), sketch (sketch), keyed (tag, payload).
+// Tables: direct (counter), sketch (sketch), keyed (tag, payload), or (bits), sum (sums, bases).
 class PolicyModelTest : public testing::TestWithParam<uint64_t> {
  protected:
   void SetUp() override {
@@ -94,6 +96,42 @@ class PolicyModelTest : public testing::TestWithParam<uint64_t> {
     }
   }
 
+  void AddToBloomFilter(Word key, bool inserts) {
+    static const Program kProgram = AssembleProgram(R"(
+        .argument key, mask
+        .result old
+        row index, bits, key
+        fetch_or old, bits[index], mask)");
+    const Word bit = Word{1} << (key >> 58);
+    const std::optional<TestReply> reply = Execute(kProgram, {key, inserts ? bit : 0});
+    if (!reply) return;
+    ASSERT_TRUE((reply->results.at(0) & bit) != 0 || !bloom_keys_.contains(key)) << "key " << key;
+    if (inserts) bloom_keys_.insert(key);
+  }
+
+  // Each key counts in a byte of its own, so its count is exact whichever keys share its row.
+  void AddToSum(uint32_t key_index, int amount) {
+    static constexpr std::string_view kSource = R"(
+        .argument key, amount
+        .result sum[2]
+        row index, sums, key
+        {0} sum.0, sums.0[index], amount
+        hash key, key, 1
+        row index, sums, key
+        {0} sum.1, sums.1[index], amount)";
+    static const Program kAdd = AssembleProgram(fmt::format(kSource, "fetch_add"));
+    static const Program kSubtract = AssembleProgram(fmt::format(kSource, "fetch_sub"));
+    int& count = sum_counts_[key_index];
+    amount = std::clamp(count + amount, 0, 255) - count;
+    const auto reply = Execute(
+        amount < 0 ? kSubtract : kAdd,
+        {HashWords(key_index, GetParam()), static_cast<Word>(std::abs(amount)) << (8 * key_index)});
+    if (!reply) return;
+    ASSERT_EQ(reply->status, ReplyStatus::kOk);
+    for (const Word sum : reply->results) ASSERT_EQ(sum >> (8 * key_index) & 0xff, count);
+    count += amount;
+  }
+
   // Stores a new value under `key`, and checks the entry that it displaces.
   void PutKey(Word key) {
     static const Program kProgram = AssembleProgram(R"(
@@ -140,6 +178,9 @@ class PolicyModelTest : public testing::TestWithParam<uint64_t> {
       const bool is_write = random_() % 100 < 80;
       AddToCounter(random_() % kMaxRowCount, is_write);
       AddToSketch(key, is_write);
+      AddToBloomFilter(key, random_() % 50 == 0);
+      const uint32_t key_index = random_() % sum_counts_.size();
+      AddToSum(key_index, static_cast<int>(random_() % 7) - 3);
       is_write ? PutKey(key) : GetKey(key);
     }
     fleet_.RunRandomStep(random_);
@@ -231,6 +272,7 @@ class PolicyModelTest : public testing::TestWithParam<uint64_t> {
     for (uint32_t index = 0; index < kKeyCount && !HasFailure(); ++index) {
       AddToSketch(HashWords(index, 0), 0);
       GetKey(HashWords(index, 0));
+      AddToBloomFilter(HashWords(index, 0), /*inserts=*/false);
     }
     ASSERT_EQ(std::exchange(missing_keys_, {}), std::exchange(evicted_keys_, {}));
     ASSERT_EQ(fleet_.GetSwitch(home_).CountStrayWords({{placement_.layout()}}), 0U);
@@ -241,7 +283,9 @@ class PolicyModelTest : public testing::TestWithParam<uint64_t> {
   SimulatedFleet fleet_{2, GetParam() % 2 == 0 ? 256 : 2048};
   std::vector<TestTable> tables_ = {{proto::RESIZE_POLICY_DIRECT, 300, 1},
                                     {proto::RESIZE_POLICY_SKETCH, 300, 2},
-                                    {proto::RESIZE_POLICY_KEYED, 300, 3}};
+                                    {proto::RESIZE_POLICY_KEYED, 300, 3},
+                                    {proto::RESIZE_POLICY_OR, 300, 1},
+                                    {proto::RESIZE_POLICY_SUM, 300, 4}};
   // Before the change in progress, which leads to `new_version_`.
   std::vector<TestTable> old_tables_ = tables_;
   uint32_t new_version_ = 1;
@@ -255,6 +299,8 @@ class PolicyModelTest : public testing::TestWithParam<uint64_t> {
   std::map<uint32_t, Word> counters_;
   std::map<Word, Word> sketch_counts_;
   Word sketch_total_ = 0;
+  std::set<Word> bloom_keys_;
+  std::array<int, sizeof(Word)> sum_counts_{};
   std::map<Word, Word> entries_;
   std::multiset<Word> missing_keys_;
   std::multiset<Word> evicted_keys_;
