@@ -164,6 +164,9 @@ class Allocation {
   uint32_t GetEpoch() const;
   // Whether the adopted epoch is known to be lost. Lock-free.
   bool IsLost() const;
+  // False while the handle is lost, has no switch, or its switch left the latest probe unanswered.
+  // A service that can work without its switch then need not wait for it. Lock-free.
+  bool IsSwitchAvailable() const;
   // The kDeleted, kLost or kUnreachable notice that applies now, in that order of precedence.
   std::optional<Notice> GetNotice() const;
 

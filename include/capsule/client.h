@@ -26,7 +26,7 @@ struct ClientOptions {
   // Limit for one call with all of its retries. A queue timeout is added to it.
   std::chrono::milliseconds timeout{10'000};
   // Probes of every open allocation detect a dead switch without an allocator. 0 disables them.
-  std::chrono::milliseconds probe_interval{200};
+  std::chrono::milliseconds probe_interval{100};
   // Receives every notice, in order, on a library thread. It may call any method of the Client but
   // must not destroy it. When null, notices are queued for Client::WaitForNotice.
   std::function<void(const Notice&)> on_notice{};

@@ -58,6 +58,8 @@ bool Allocation::IsLost() const {
   return state.adopted_epoch < state.latest_epoch;
 }
 
+bool Allocation::IsSwitchAvailable() const { return route_->IsSwitchAvailable(); }
+
 std::optional<Notice> Allocation::GetNotice() const { return tracker_->GetNotice(); }
 
 void Allocation::AdoptEpoch(uint32_t epoch) const { tracker_->AdoptEpoch(epoch); }

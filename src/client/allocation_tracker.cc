@@ -119,6 +119,7 @@ void AllocationTracker::MarkUnreachable(uint32_t epoch, std::string reason) {
 }
 
 void AllocationTracker::MarkReachable() {
+  SetSilentSwitch({});
   const std::scoped_lock lock(mutex_);
   if (unreachable_reason_.empty()) return;
   unreachable_reason_.clear();

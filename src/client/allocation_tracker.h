@@ -51,6 +51,9 @@ class AllocationTracker {
   // From the prober. Does nothing when the probed `epoch` is lost.
   void MarkUnreachable(uint32_t epoch, std::string reason);
   void MarkReachable();
+  void SetSilentSwitch(const SilentSwitch& silent_switch) {
+    route_->StoreSilentSwitch(silent_switch);
+  }
 
  private:
   // These need mutex_.

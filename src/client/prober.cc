@@ -17,7 +17,10 @@ namespace {
 
 // An unreachable allocation is looked up in every this many rounds. The watch normally reports the
 // outcome first.
-constexpr uint32_t kRoundsPerRefresh = 5;
+constexpr uint32_t kRoundsPerRefresh = 10;
+// An unanswered probe is sent this often in its round, so that packet loss does not look like
+// silence.
+constexpr int kSendsPerRound = 5;
 // Bounds the replies that can be queued in the socket.
 constexpr size_t kMaxProbesPerSend = 512;
 // How long the thread reads replies before it checks for a stop request.
@@ -43,6 +46,7 @@ class Prober::Impl {
     uint32_t miss_count = 0;
     // The answer to this probe, if it was a refusal.
     ReplyStatus refusal = ReplyStatus::kOk;
+    bool is_answered = false;
   };
 
   void Run(const std::stop_token& stop) {
@@ -52,16 +56,22 @@ class Prober::Impl {
     while (!stop.stop_requested()) {
       const TimePoint round_end = Clock::now() + interval_;
       PrepareRound();
-      SendProbes();
-      // Prompt handling of redirects and epochs. Later replies are read at the end of the round.
-      while (unanswered_count_ > 0 && Clock::now() < round_end &&
-             socket_->WaitUntilReadable(kMaxReceiveWait)) {
-        ReceiveReplies();
+      for (int send = 0; send < kSendsPerRound && unanswered_count_ > 0; ++send) {
+        SendProbes();
+        const TimePoint resend_time = Clock::now() + interval_ / kSendsPerRound;
+        while (unanswered_count_ > 0 && Clock::now() < resend_time && !stop.stop_requested()) {
+          socket_->WaitUntilReadable(
+              std::clamp<Duration>(resend_time - Clock::now(), {}, kMaxReceiveWait));
+          ReceiveReplies();
+        }
       }
       stop_signal.wait_until(lock, stop, round_end, [] { return false; });
+      if (stop.stop_requested()) break;
       ReceiveReplies();
       ReportMisses();
     }
+    // Handles outlive the prober, and nothing else would end their silence.
+    for (const auto& tracker : registry_.List()) tracker->SetSilentSwitch({});
   }
 
   void PrepareRound() {
@@ -91,7 +101,7 @@ class Prober::Impl {
       wire::SendBuffer* buffer = nullptr;
       for (size_t i = first; i < std::min(probes_.size(), first + kMaxProbesPerSend); ++i) {
         const RouteState& route = probes_[i].route;
-        if (route.switch_port == 0) continue;
+        if (route.switch_port == 0 || probes_[i].is_answered) continue;
         const wire::Target target{route.allocation_id, route.tenant_id, route.adopted_epoch,
                                   route.GetToken()};
         while (buffer == nullptr || buffer->destination() != route.GetSwitchAddress() ||
@@ -116,7 +126,7 @@ class Prober::Impl {
     if (index >= probes_.size() || source != probes_[index].route.GetSwitchAddress()) return;
     Probe& probe = probes_[index];
     const auto tracker = probe.tracker.lock();
-    unanswered_count_ -= unanswered_count_ > 0;
+    if (!std::exchange(probe.is_answered, true)) --unanswered_count_;
     if (!tracker) return;
     switch (const ReplyStatus status = reply.header->status) {
       case ReplyStatus::kOk:
@@ -143,9 +153,15 @@ class Prober::Impl {
 
   void ReportMisses() {
     for (const Probe& probe : probes_) {
-      if (probe.miss_count < kProbeMissLimit) continue;
+      if (probe.miss_count == 0) continue;
       const auto tracker = probe.tracker.lock();
       if (!tracker) continue;
+      // A switch that is busy or redirects is expected to serve soon.
+      const bool is_silent = !probe.is_answered || probe.refusal == ReplyStatus::kNoLease ||
+                             probe.refusal == ReplyStatus::kUnknownAllocation;
+      if (is_silent)
+        tracker->SetSilentSwitch({probe.route.GetSwitchAddress(), probe.route.adopted_epoch});
+      if (probe.miss_count < kProbeMissLimit) continue;
       tracker->MarkUnreachable(probe.route.adopted_epoch, DescribeMiss(probe));
       if ((probe.miss_count - kProbeMissLimit) % kRoundsPerRefresh == 0) refresh_(tracker->GetId());
     }

@@ -13,12 +13,12 @@
 
 namespace capsule::client {
 
-// A thread that probes every open allocation once per interval, and marks it unreachable after
-// kProbeMissLimit unanswered probes in a row. Counting probes instead of time means that a client
-// that was itself suspended reports nothing.
+// A thread that probes every open allocation once per interval. It marks the switch silent after
+// one unanswered probe, and the allocation unreachable after kProbeMissLimit in a row. Counting
+// probes instead of time means that a client that was itself suspended reports nothing.
 class Prober {
  public:
-  static constexpr uint32_t kProbeMissLimit = 4;
+  static constexpr uint32_t kProbeMissLimit = 8;
 
   // Runs on the prober's thread when a probe suggests that the client's record is out of date.
   using RefreshFunction = std::function<void(AllocationId)>;

@@ -36,6 +36,7 @@ Route* Route::Acquire(std::weak_ptr<AllocationTracker> tracker) {
     route = &pool.routes.emplace_back();
   }
   const std::scoped_lock tracker_lock(route->tracker_mutex_);
+  route->StoreSilentSwitch({});
   route->tracker_ = std::move(tracker);
   return route;
 }

@@ -61,6 +61,12 @@ struct Credentials {
   uint32_t generation;
 };
 
+// A switch that did not confirm a probe. It says nothing about another address or epoch.
+struct SilentSwitch {
+  Address address{};
+  uint32_t epoch = 0;
+};
+
 // A sequence lock around a RouteState. Routes are reused but never freed, so a pending capsule
 // holds a plain pointer instead of a reference count, and compares the generation to detect reuse.
 class alignas(64) Route {
@@ -99,8 +105,17 @@ class alignas(64) Route {
   }
   // Changes with each store.
   uint64_t GetSequence() const { return sequence_.load(std::memory_order_acquire); }
+  // Whether the adopted epoch is usable and its switch is not silent.
+  bool IsSwitchAvailable() const {
+    const Word address = GetUsableAddress();
+    return address != 0 && (silent_address_ != address || silent_epoch_ != GetAdoptedEpoch());
+  }
   // The caller serializes stores.
   void Store(const RouteState& state);
+  void StoreSilentSwitch(const SilentSwitch& silent_switch) {
+    silent_address_ = wire::PackAddress(silent_switch.address);
+    silent_epoch_ = silent_switch.epoch;
+  }
 
   // Null when the route no longer belongs to `allocation_id`. Takes a lock.
   std::shared_ptr<AllocationTracker> FindTracker(AllocationId allocation_id);
@@ -120,6 +135,8 @@ class alignas(64) Route {
   std::atomic<Word> usable_address_ = 0;
   // Accessed through std::atomic_ref only. What each capsule reads is in the first cache line.
   mutable RouteState state_;
+  std::atomic<Word> silent_address_ = 0;
+  std::atomic<uint32_t> silent_epoch_ = 0;
   std::mutex tracker_mutex_;
   std::weak_ptr<AllocationTracker> tracker_;
 };

@@ -40,8 +40,10 @@ TEST_F(ProberTest, SilenceIsUnreachableAndNotLost) {
   EXPECT_EQ(AwaitNotice(source, std::nullopt).kind, NoticeKind::kUnreachable);
   EXPECT_EQ(allocation.GetNotice()->kind, NoticeKind::kUnreachable);
   EXPECT_FALSE(allocation.IsLost());
+  EXPECT_FALSE(allocation.IsSwitchAvailable());
   EXPECT_EQ(AwaitNotice(source, ReplyStatus::kOk).kind, NoticeKind::kReachable);
   EXPECT_FALSE(allocation.GetNotice());
+  EXPECT_TRUE(allocation.IsSwitchAvailable());
   EXPECT_GT(refresh_count, 0);
 }
 
