@@ -8,7 +8,6 @@
 namespace capsule::allocator {
 namespace {
 
-constexpr int kMaxAllowedRacks = 1024;
 // 224.0.0.0 and above: multicast, reserved and broadcast addresses.
 constexpr uint32_t kFirstMulticastIp = 0xE0000000;
 

@@ -12,6 +12,8 @@
 
 namespace capsule::allocator {
 
+inline constexpr int kMaxAllowedRacks = 1024;
+
 absl::Status ValidateRequestId(const std::string& request_id);
 
 // Everything but the endpoints.

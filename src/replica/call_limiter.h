@@ -3,10 +3,10 @@
 
 #include <absl/container/flat_hash_map.h>
 
-#include <algorithm>
 #include <cstdint>
 #include <memory>
 
+#include "base/pacer.h"
 #include "base/status.h"
 #include "base/timing.h"
 
@@ -34,15 +34,14 @@ class CallLimiter {
                        "the tenant has {} calls in progress on this replica; repeat the call later",
                        kMaxCallsInProgress);
     }
-    state.idle_time = std::max(state.idle_time, now) + kCallInterval;
-    const Duration delay = state.idle_time - now - kCallBurstCount * kCallInterval;
-    return Admission{std::max(delay, Duration::zero()), state.slot};
+    return Admission{state.pacer.Charge(now, kCallInterval, kCallBurstCount * kCallInterval),
+                     state.slot};
   }
 
   // Forgets the tenants that are idle.
   void Prune(TimePoint now) {
     absl::erase_if(tenants_, [now](const auto& entry) {
-      return entry.second.slot.use_count() == 1 && entry.second.idle_time <= now;
+      return entry.second.slot.use_count() == 1 && entry.second.pacer.IsIdle(now);
     });
   }
 
@@ -50,8 +49,7 @@ class CallLimiter {
   struct TenantState {
     // Each call in progress holds a copy.
     std::shared_ptr<const void> slot = std::make_shared<char>();
-    // When the admitted calls would all have started, one every kCallInterval.
-    TimePoint idle_time;
+    Pacer pacer;
   };
 
   absl::flat_hash_map<uint32_t, TenantState> tenants_;

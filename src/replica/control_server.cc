@@ -2,8 +2,11 @@
 
 #include <absl/strings/numbers.h>
 #include <absl/time/clock.h>
+#include <unistd.h>
 
 #include "replica/call_limiter.h"
+#include "replica/call_slots.h"
+#include "replica/request_scan.h"
 #include "rpc/control_methods.h"
 #include "rpc/server.h"
 
@@ -26,6 +29,22 @@ template <typename Response>
 constexpr bool kCanBeLarge = std::is_same_v<Response, proto::AllocationList> ||
                              std::is_same_v<Response, proto::TenantList> ||
                              std::is_same_v<Response, proto::AccessMemoryResult>;
+
+template <typename Response>
+const SlotLimits& GetSlotLimits() {
+  if (std::is_same_v<Response, proto::AccessMemoryResult>) return kMemorySlots;
+  return kCanBeLarge<Response> ? kListSlots : kSmallCallSlots;
+}
+
+absl::Status MakeClosedStreamError() {
+  return absl::CancelledError("the client closed the stream");
+}
+
+template <typename Request>
+absl::StatusOr<Request> DecodeRequest(const rpc::ServerCall& call) {
+  if (call.IsClosed()) return MakeClosedStreamError();
+  return rpc::DecodeMessage<Request>(call.request());
+}
 
 template <typename Request>
 TimePoint ComputeDeadline(const rpc::ServerCall& call, const Request& request) {
@@ -87,7 +106,7 @@ class ControlServer {
   void AddMethods();
   void DispatchCall(CallPointer call);
   absl::StatusOr<Identity> VerifyCaller(const rpc::ServerCall& call) const;
-  absl::Status AuthorizeLargeRequest(const rpc::ServerCall& call) const;
+  absl::StatusOr<rpc::ClientIdentity> IdentifyClient(const rpc::ServerCall& call) const;
   // Sets `identity` when the credential is of this fleet, even if it has been revoked.
   ResultTask<Caller> Authenticate(const rpc::ServerCall& call, TimePoint deadline,
                                   std::optional<Identity>& identity);
@@ -111,8 +130,11 @@ class ControlServer {
   template <typename Api, typename Request, typename Response>
   Task<void> ServeUnary(UnaryMethod<Api, Request, Response> method, CallPointer call) {
     AuditRecord record;
-    absl::StatusOr<Response> response = co_await HandleUnary(method, *call, record);
+    std::shared_ptr<CallSlot> slot;
+    const size_t request_bytes = call->request().size();
+    absl::StatusOr<Response> response = co_await HandleUnary(method, *call, record, slot);
     if (!response.ok()) {
+      if (slot) slot->ChargeBytes(request_bytes);
       call->Finish(response.status());
     } else if constexpr (kCanBeLarge<Response>) {
       // Freeing a long list takes as long as encoding it.
@@ -120,7 +142,8 @@ class ControlServer {
         return rpc::EncodeMessage(Response(*std::move(response)));
       };
       std::string message = co_await RunOnPool(parts_.pool, encode);
-      call->Finish(absl::OkStatus(), std::move(message));
+      slot->ChargeBytes(request_bytes + message.size());
+      call->Finish(absl::OkStatus(), std::move(message), slot);
     } else {
       if constexpr (std::is_same_v<Response, proto::ChangeResult>) {
         const AllocationId id = response->allocation().id();
@@ -135,9 +158,10 @@ class ControlServer {
 
   template <typename Api, typename Request, typename Response>
   ResultTask<Response> HandleUnary(const UnaryMethod<Api, Request, Response>& method,
-                                   const rpc::ServerCall& call, AuditRecord& record) {
-    CAPSULE_CO_ASSIGN_OR_RETURN(Request request, rpc::DecodeMessage<Request>(call.request()));
-    const TimePoint deadline = ComputeDeadline(call, request);
+                                   const rpc::ServerCall& call, AuditRecord& record,
+                                   std::shared_ptr<CallSlot>& slot) {
+    CAPSULE_CO_RETURN_IF_ERROR(ScanRequest(call.request(), *Request::descriptor()));
+    const TimePoint deadline = ComputeDeadline(call, proto::Empty());
     const absl::StatusOr<int64_t> first_attempt_unix_ms = ComputeFirstAttemptUnixMs(call);
     CAPSULE_CO_ASSIGN_OR_RETURN(Caller caller,
                                 co_await Authenticate(call, deadline, record.identity));
@@ -146,6 +170,10 @@ class ControlServer {
                           GetMethodName(call));
     }
     CAPSULE_CO_ASSIGN_OR_RETURN(const auto admission, co_await WaitForAdmission(caller));
+    slot = co_await slots_.Acquire(caller, GetSlotLimits<Response>());
+    // Only now, so that a waiting call holds nothing but the bytes that the server accounts for.
+    CAPSULE_CO_ASSIGN_OR_RETURN(Request request, DecodeRequest<Request>(call));
+    caller.deadline = ComputeDeadline(call, request);
     CAPSULE_CO_RETURN_IF_ERROR(ValidateRequestId(request));
     CAPSULE_CO_ASSIGN_OR_RETURN(caller.first_attempt_unix_ms, first_attempt_unix_ms);
     if (Clock::now() >= deadline) {
@@ -170,6 +198,7 @@ class ControlServer {
   absl::flat_hash_map<std::string_view, std::function<Task<void>(CallPointer)>> handlers_;
   std::unique_ptr<rpc::Server> server_;
   CallLimiter limiter_;
+  CallSlots slots_;
 };
 
 absl::Status ControlServer::Start(Address address, const TlsIdentity& tls) {
@@ -177,8 +206,11 @@ absl::Status ControlServer::Start(Address address, const TlsIdentity& tls) {
   rpc::ServerOptions options;
   options.address = address;
   CAPSULE_ASSIGN_OR_RETURN(options.tls_context, rpc::CreateServerTlsContext(tls));
-  options.max_request_bytes = kMaxRequestBytes;
-  options.authorize_large_request = std::bind_front(&ControlServer::AuthorizeLargeRequest, this);
+  options.limits.max_request_bytes = kMaxRequestBytes;
+  // The other half of the descriptors is for the bus, the store and files.
+  options.limits.max_connection_count =
+      std::min<size_t>(options.limits.max_connection_count, sysconf(_SC_OPEN_MAX) / 2);
+  options.authenticate = std::bind_front(&ControlServer::IdentifyClient, this);
   options.handle_call = std::bind_front(&ControlServer::DispatchCall, this);
   auto server = rpc::Server::Start(parts_.io_context, std::move(options));
   if (!server.ok()) {
@@ -188,8 +220,10 @@ absl::Status ControlServer::Start(Address address, const TlsIdentity& tls) {
         address.ToString());
   }
   server_ = *std::move(server);
-  SpawnTask(parts_.io_context,
-            RepeatForever(kLimiterPruneInterval, [this] { limiter_.Prune(Clock::now()); }));
+  SpawnTask(parts_.io_context, RepeatForever(kLimiterPruneInterval, [this] {
+              limiter_.Prune(Clock::now());
+              slots_.Prune();
+            }));
   return absl::OkStatus();
 }
 
@@ -228,10 +262,15 @@ absl::StatusOr<Identity> ControlServer::VerifyCaller(const rpc::ServerCall& call
   return VerifyCredential(parts_.secrets, call.FindHeader(rpc::kAuthorizationKey).value_or(""));
 }
 
-absl::Status ControlServer::AuthorizeLargeRequest(const rpc::ServerCall& call) const {
-  absl::Status status = VerifyCaller(call).status();
-  AppendAuditRecord(call, status, {});
-  return status;
+// With the nonce, the holder of a revoked credential cannot use up its tenant's limits.
+absl::StatusOr<rpc::ClientIdentity> ControlServer::IdentifyClient(
+    const rpc::ServerCall& call) const {
+  const absl::StatusOr<Identity> identity = VerifyCaller(call);
+  AppendAuditRecord(call, identity.status(), {});
+  if (!identity.ok()) return identity.status();
+  return rpc::ClientIdentity{
+      fmt::format("{:x} {}", identity->credential_nonce, identity->tenant_name),
+      identity->is_operator};
 }
 
 ResultTask<Caller> ControlServer::Authenticate(const rpc::ServerCall& call, TimePoint deadline,
@@ -281,8 +320,10 @@ Task<void> ControlServer::ServeWatch(CallPointer call) {
 }
 
 Task<absl::Status> ControlServer::HandleWatch(rpc::ServerCall& call, AuditRecord& record) {
-  CAPSULE_CO_ASSIGN_OR_RETURN(const auto request,
-                              rpc::DecodeMessage<proto::ListAllocationsRequest>(call.request()));
+  using Request = proto::ListAllocationsRequest;
+  CAPSULE_CO_RETURN_IF_ERROR(ScanRequest(call.request(), *Request::descriptor()));
+  CAPSULE_CO_ASSIGN_OR_RETURN(Request request, DecodeRequest<Request>(call));
+  request.DiscardUnknownFields();
   CAPSULE_CO_ASSIGN_OR_RETURN(
       const Caller caller,
       co_await Authenticate(call, ComputeDeadline(call, request), record.identity));
@@ -307,7 +348,7 @@ Task<absl::Status> ControlServer::SendWatchUpdate(rpc::ServerCall& call, WatchUp
     message = co_await RunOnPool(parts_.pool, encode);
   }
   const bool is_written = co_await WriteMessage(call, std::move(message));
-  co_return is_written ? absl::OkStatus() : absl::CancelledError("the client closed the stream");
+  co_return is_written ? absl::OkStatus() : MakeClosedStreamError();
 }
 
 }  // namespace

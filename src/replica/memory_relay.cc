@@ -2,6 +2,7 @@
 
 #include <asio/redirect_error.hpp>
 
+#include "allocator/records.h"
 #include "security/crypto.h"
 
 namespace capsule::replica {
@@ -9,6 +10,14 @@ namespace {
 
 constexpr Duration kCommandTimeout = std::chrono::seconds(1);
 constexpr Duration kRetryDelay = std::chrono::milliseconds(10);
+constexpr uint64_t kMaxSmallWordCount = 32768;
+
+// A small command takes no slot, so that it does not wait for other tenants' large ones.
+bool IsLarge(const proto::AccessMemoryRequest& request, const proto::Allocation& allocation) {
+  return request.ByteSizeLong() > kMaxSmallWordCount * sizeof(Word) ||
+         (request.snapshot() &&
+          allocator::CountWords(allocation.spec().tables()) > kMaxSmallWordCount);
+}
 
 }  // namespace
 
@@ -24,7 +33,10 @@ ResultTask<proto::AccessMemoryResult> MemoryRelay::Access(proto::CellRequest loo
     }
     absl::StatusOr<proto::AccessMemoryResult> result =
         absl::UnavailableError("the allocation has no switch yet");
+    Semaphore::Permit permit;
+    if (IsLarge(request, response.allocation())) permit = co_await large_command_slots_.Acquire();
     if (response.has_peer()) result = co_await SendCommand(response.peer(), request);
+    permit.reset();
     const bool is_unknown =
         absl::IsUnavailable(result.status()) || absl::IsDeadlineExceeded(result.status());
     if (!is_unknown || Clock::now() + kRetryDelay >= deadline) {
@@ -37,7 +49,6 @@ ResultTask<proto::AccessMemoryResult> MemoryRelay::Access(proto::CellRequest loo
 ResultTask<proto::AccessMemoryResult> MemoryRelay::SendCommand(
     const proto::Peer& peer, const proto::AccessMemoryRequest& request) {
   CAPSULE_CO_ASSIGN_OR_RETURN(const Address address, Address::Parse(peer.node_address()));
-  const Semaphore::Permit permit = co_await command_slots_.Acquire();
   const uint64_t call_id = GenerateRandomUint64();
   proto::NodeMessage message;
   proto::MemoryCommand& command = *message.mutable_memory_command();

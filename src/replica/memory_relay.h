@@ -33,8 +33,9 @@ class MemoryRelay {
   CellRouter& router_;
   const ReplicaBus& bus_;
   absl::flat_hash_map<uint64_t, PendingCommand*> commands_;
-  // Each command or result can take 10 MiB of the bus's queue.
-  Semaphore command_slots_{4};
+  // Each command or result can take 10 MiB of the bus's queue. A tenant has at most
+  // kMemorySlots commands here, so tenants take turns.
+  Semaphore large_command_slots_{4};
 };
 
 }  // namespace capsule::replica

@@ -74,11 +74,15 @@ std::string EncodeMessage(const google::protobuf::MessageLite& message) {
   return encoded;
 }
 
-std::optional<std::string_view> TakeMessage(std::string_view& body) {
-  if (body.size() < kMessagePrefixBytes) return std::nullopt;
+size_t DecodeMessageLength(std::string_view body) {
   uint32_t length = 0;
   std::memcpy(&length, &body[1], sizeof(length));
-  length = ntohl(length);
+  return ntohl(length);
+}
+
+std::optional<std::string_view> TakeMessage(std::string_view& body) {
+  if (body.size() < kMessagePrefixBytes) return std::nullopt;
+  const size_t length = DecodeMessageLength(body);
   if (body.size() - kMessagePrefixBytes < length) return std::nullopt;
   const std::string_view message = body.substr(kMessagePrefixBytes, length);
   body.remove_prefix(kMessagePrefixBytes + length);

@@ -35,6 +35,9 @@ absl::StatusOr<Message> DecodeMessage(std::string_view serialized) {
   return absl::InternalError("the message is not a valid " + message.GetTypeName());
 }
 
+// The size that the prefix of the first message states. `body` must hold that prefix.
+size_t DecodeMessageLength(std::string_view body);
+
 // Removes the first message from `body` and returns it without its prefix. Absent: it is
 // incomplete.
 std::optional<std::string_view> TakeMessage(std::string_view& body);

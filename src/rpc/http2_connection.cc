@@ -11,7 +11,7 @@ namespace {
 // Bounds the frames that wait for a peer that has stopped reading.
 constexpr Duration kWriteTimeout = std::chrono::seconds(10);
 // What one connection may read, and write, in one turn of the event loop.
-constexpr size_t kMaxBytesPerTurn = size_t{512} << 10;
+constexpr size_t kMaxBytesPerTurn = size_t{64} << 10;
 // Both ends read whatever arrives, so flow control would only add round trips.
 constexpr int32_t kWindowBytes = 1 << 30;
 
@@ -69,6 +69,9 @@ struct Http2Connection::SessionCallbacks {
   }
 
   static int EndFrame(nghttp2_session*, const nghttp2_frame* frame, void* self) {
+    if (frame->hd.type == NGHTTP2_HEADERS && frame->headers.cat == NGHTTP2_HCAT_REQUEST) {
+      Cast(self).RecordHeadersEnd(frame->hd.stream_id);
+    }
     if ((frame->hd.type == NGHTTP2_HEADERS || frame->hd.type == NGHTTP2_DATA) &&
         (frame->hd.flags & NGHTTP2_FLAG_END_STREAM) != 0) {
       Cast(self).RecordInputEnd(frame->hd.stream_id);
@@ -167,6 +170,11 @@ void Http2Connection::StartRead() {
 }
 
 void Http2Connection::HandleRead(size_t byte_count) {
+  ProcessInput(byte_count);
+  if (!is_closed_) StartRead();
+}
+
+void Http2Connection::ProcessInput(size_t byte_count) {
   for (size_t total_bytes = 0; byte_count > 0;) {
     const std::string_view bytes(input_.data(), byte_count);
     if (!(tls_ ? Decrypt(bytes) : Parse(bytes))) return;
@@ -178,7 +186,6 @@ void Http2Connection::HandleRead(size_t byte_count) {
   }
   DeliverEvents();
   Flush();
-  if (!is_closed_) StartRead();
 }
 
 bool Http2Connection::Decrypt(std::string_view ciphertext) {

@@ -61,10 +61,17 @@ class Http2Connection : public std::enable_shared_from_this<Http2Connection> {
   void StartTransfers();
   // Sends the frames that have been submitted. It may close the connection.
   void Flush();
+  // Reads until HandleRead() can be called.
+  void StartRead();
+  // Handles the bytes that have been read, and some more if they wait. It may close the connection.
+  void ProcessInput(size_t byte_count);
+  // Calls ProcessInput() and StartRead(). An override may pause between them.
+  virtual void HandleRead(size_t byte_count);
 
   // nghttp2 calls these. They must not call Flush() or Close().
   virtual void RecordStreamOpen(int32_t stream_id) = 0;
   virtual void RecordHeader(int32_t stream_id, std::string_view name, std::string_view value) = 0;
+  virtual void RecordHeadersEnd(int32_t /*stream_id*/) {}
   virtual void RecordData(int32_t stream_id, std::string_view bytes) = 0;
   virtual void RecordInputEnd(int32_t stream_id) = 0;
   virtual void RecordStreamClose(int32_t stream_id) = 0;
@@ -82,8 +89,6 @@ class Http2Connection : public std::enable_shared_from_this<Http2Connection> {
  private:
   struct SessionCallbacks;
 
-  void StartRead();
-  void HandleRead(size_t byte_count);
   // These three return false after they have closed the connection.
   bool Decrypt(std::string_view ciphertext);
   bool Parse(std::string_view plaintext);

@@ -14,12 +14,14 @@
 #include <string>
 
 #include "capsule/address.h"
+#include "rpc/connection_table.h"
 #include "rpc/grpc_format.h"
 #include "rpc/tls_context.h"
 
 namespace capsule::rpc {
 
 class ServerConnection;
+struct ServerState;
 
 // A call whose request has arrived. It may outlive its stream and connection; writes then fail.
 class ServerCall {
@@ -32,8 +34,10 @@ class ServerCall {
   // TimePoint::max() if the client set none.
   TimePoint deadline() const { return deadline_; }
   Address peer() const { return peer_; }
-  // Serialized.
-  std::string_view request() const { return request_; }
+  // The client has cancelled the call or is gone, or the response has been sent.
+  bool IsClosed() const { return connection_.expired(); }
+  // Serialized. Empty once IsClosed().
+  std::string_view request() const;
 
   // `name` is in lower case, and `value` is printable ASCII.
   void AddTrailer(std::string name, std::string value);
@@ -43,8 +47,10 @@ class ServerCall {
   // time.
   void Write(std::string message, std::function<void(bool is_written)> on_written);
 
-  // Must be called once, and last. `message` is empty or a result of EncodeMessage().
-  void Finish(const absl::Status& status, std::string message = {});
+  // Must be called once, and last. `message` is empty or a result of EncodeMessage(). `resource`
+  // is held until the response has been sent or the stream has ended.
+  void Finish(const absl::Status& status, std::string message = {},
+              std::shared_ptr<const void> resource = nullptr);
 
  private:
   friend class ServerConnection;
@@ -58,7 +64,11 @@ class ServerCall {
   Metadata headers_;
   size_t header_bytes_ = 0;
   std::string request_body_;
-  std::string_view request_;
+  // In the server's ConnectionTable.
+  int64_t charged_bytes_ = 0;
+  // For the request or the response that is in transit.
+  TimePoint transfer_deadline_;
+  bool has_wrong_content_type_ = false;
   // Why the server itself answers the call.
   absl::Status refusal_;
   bool is_dispatched_ = false;
@@ -69,15 +79,17 @@ class ServerCall {
   size_t sent_bytes_ = 0;
   std::function<void(bool)> on_written_;
   Metadata trailers_;
+  std::shared_ptr<const void> resource_;
 };
 
 struct ServerOptions {
   Address address;
   TlsContext tls_context;
-  size_t max_request_bytes = size_t{4} << 20;
-  // Sees the headers of a call before more than 16 KiB of its request are buffered. An error is the
-  // call's answer. It must not call Write() or Finish(). Null: every call passes.
-  std::function<absl::Status(const ServerCall&)> authorize_large_request;
+  ServerLimits limits;
+  // Sees the headers of each call before any of its request is buffered. An error is the call's
+  // answer. A connection counts toward the limits of the first identity returned for it. It must
+  // not call Write() or Finish().
+  std::function<absl::StatusOr<ClientIdentity>(const ServerCall&)> authenticate;
   std::function<void(std::shared_ptr<ServerCall>)> handle_call;
 };
 
@@ -88,21 +100,24 @@ class Server {
   static absl::StatusOr<std::unique_ptr<Server>> Start(asio::io_context& io_context,
                                                        ServerOptions options);
 
+  ~Server();
+
+  // Closes the listener and sends GOAWAY on every connection. Calls in progress go on.
+  void StartShutdown();
+
   // With the port that the kernel chose, if the options had port 0.
   Address GetAddress() const;
 
  private:
-  Server(asio::io_context& io_context, ServerOptions options)
-      : options_(std::make_shared<ServerOptions>(std::move(options))),
-        acceptor_(io_context),
-        retry_timer_(io_context) {}
+  Server(asio::io_context& io_context, ServerOptions options);
 
   void AcceptConnections();
+  void CheckTimeouts();
 
-  // Connections and pending handlers hold it weakly.
-  const std::shared_ptr<const ServerOptions> options_;
+  const std::shared_ptr<ServerState> state_;
   asio::ip::tcp::acceptor acceptor_;
   asio::steady_timer retry_timer_;
+  asio::steady_timer check_timer_;
 };
 
 }  // namespace capsule::rpc

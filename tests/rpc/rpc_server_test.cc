@@ -1,4 +1,8 @@
 // rpc::Server against a grpc++ client, and against rpc::Channel for malformed calls.
+#include <asio/post.hpp>
+#include <asio/read.hpp>
+#include <asio/ssl/stream.hpp>
+#include <asio/write.hpp>
 #include <atomic>
 
 #include "rpc/rpc_fixture.h"
@@ -18,9 +22,10 @@ class RpcServerTest : public testing::Test {
     ServerOptions options;
     options.address = {GetServerIp(), 0};
     ASSERT_OK_AND_ASSIGN(options.tls_context, CreateServerTlsContext(identity_));
-    options.max_request_bytes = kMaxRequestBytes;
-    options.authorize_large_request = [](const ServerCall& call) {
-      return call.FindHeader("denied") ? absl::UnauthenticatedError("denied") : absl::OkStatus();
+    options.limits = limits_;
+    options.authenticate = [](const ServerCall& call) -> absl::StatusOr<ClientIdentity> {
+      if (call.FindHeader("denied")) return absl::UnauthenticatedError("denied");
+      return ClientIdentity{"client"};
     };
     options.handle_call = std::bind_front(&RpcServerTest::HandleCall, this);
     ASSERT_OK_AND_ASSIGN(server_, Server::Start(io_context_, options));
@@ -80,6 +85,7 @@ class RpcServerTest : public testing::Test {
     return *result;
   }
 
+  ServerLimits limits_{.max_request_bytes = kMaxRequestBytes};
   const TlsIdentity identity_ = CreateServerIdentity();
   asio::io_context io_context_;
   std::unique_ptr<Server> server_;
@@ -162,6 +168,80 @@ TEST_F(RpcServerTest, StopsWritingToAClientThatDoesNotReadAndNoticesItsCancellat
   context.TryCancel();
   EXPECT_EQ(reader->Finish().error_code(), grpc::StatusCode::CANCELLED);
   EXPECT_TRUE(WaitUntil([&] { return has_write_failed_.load(); }));
+}
+
+TEST_F(RpcServerTest, AtShutdownSendsGoawayAndLetsACallGoOn) {
+  grpc::ClientContext context;
+  const auto reader = stub_->WatchAllocations(&context, {});
+  proto::AllocationList list;
+  ASSERT_TRUE(reader->Read(&list));
+  asio::post(io_context_, [this] { server_->StartShutdown(); });
+  EXPECT_TRUE(WaitUntil([&] {
+    grpc::ClientContext echo_context;
+    return CallEcho(echo_context, "new") == grpc::StatusCode::UNAVAILABLE;
+  }));
+  for (const int count = written_count_; written_count_ < count + 3;) {
+    ASSERT_TRUE(reader->Read(&list));
+  }
+  context.TryCancel();
+}
+
+class RpcServerLimitTest : public RpcServerTest {
+ protected:
+  RpcServerLimitTest() {
+    limits_.max_client_connection_count = 4;
+    limits_.max_client_request_bytes = 1 << 20;
+    limits_.transfer_timeout = 1s;
+  }
+};
+
+TEST_F(RpcServerLimitTest, EndsAStreamThatTheClientDoesNotRead) {
+  grpc::ClientContext context;
+  const auto reader = stub_->WatchAllocations(&context, {});
+  EXPECT_TRUE(WaitUntil([&] { return has_write_failed_.load(); }));
+}
+
+TEST_F(RpcServerLimitTest, RefusesARequestByTheSizeInItsPrefix) {
+  const auto make_prefix = [](size_t byte_count) {
+    return EncodeMessage(MakeEchoRequest(MakeText(byte_count))).substr(0, kMessagePrefixBytes);
+  };
+  EXPECT_TRUE(absl::IsResourceExhausted(SendBody(make_prefix(kMaxRequestBytes))));
+  const absl::Status status = SendBody(make_prefix(1 << 20));
+  EXPECT_TRUE(absl::IsUnavailable(status));
+  EXPECT_NE(status.message().find("would exceed 1048576 bytes"), std::string::npos) << status;
+}
+
+TEST_F(RpcServerLimitTest, ClosesTheOldestIdleConnectionToServeANewOne) {
+  asio::io_context io_context;
+  std::vector<asio::ip::tcp::socket> sockets;
+  for (size_t index = 0; index < limits_.max_client_connection_count; ++index) {
+    sockets.emplace_back(io_context).connect({asio::ip::address_v4(address_.ip), address_.port});
+  }
+  EXPECT_OK(SendBody(EncodeMessage(MakeEchoRequest("text"))));
+  char byte = 0;
+  EXPECT_EQ(recv(sockets[0].native_handle(), &byte, 1, 0), 0);
+  EXPECT_EQ(recv(sockets[1].native_handle(), &byte, 1, MSG_DONTWAIT), -1);
+}
+
+TEST_F(RpcServerTest, AnswersAWrongContentTypeWithStatus415) {
+  using namespace std::string_literals;
+  asio::io_context io_context;
+  const TlsContext tls = CreateClientTlsContext({identity_.ca_certificate, "", ""}).value();
+  asio::ssl::stream<asio::ip::tcp::socket> stream(io_context, *tls);
+  stream.next_layer().connect({asio::ip::address_v4(address_.ip), address_.port});
+  stream.handshake(asio::ssl::stream_base::client);
+  // The preface, an empty SETTINGS frame, and a HEADERS frame with "GET https://a/".
+  asio::write(stream, asio::buffer("PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n\0\0\0\4\0\0\0\0\0"
+                                   "\0\0\6\1\5\0\0\0\1\x82\x87\x84\1\1a"s));
+  std::array<uint8_t, 9> header{};
+  std::string payload;
+  for (constexpr uint8_t kHeadersType = 1; header[3] != kHeadersType;) {
+    asio::read(stream, asio::buffer(header));
+    payload.resize(header[1] << 8 | header[2]);
+    asio::read(stream, asio::buffer(payload));
+  }
+  // After the index of the name ":status".
+  EXPECT_EQ(payload.substr(1, 4), "\003415");
 }
 
 TEST_F(RpcServerTest, ClosesAConnectionWithoutTlsAndRefusesAUsedAddress) {

@@ -1,0 +1,102 @@
+// Bounds the work that one tenant has under way behind a replica's front end.
+//
+// The queues further on (the bus, a cell, a switch) are first in, first out. A tenant's backlog
+// waits here instead, so those queues hold only a few of its calls, and tenants take turns in them.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <algorithm>
+#include <memory>
+
+#include "replica/caller.h"
+#include "replica/task.h"
+
+namespace capsule::replica {
+
+// The limits on one kind of call, for one tenant on one replica.
+struct SlotLimits {
+  size_t slot_count;
+  // Once its call has moved some bytes, a slot stays taken for this long for each KiB.
+  Duration hold_time_per_kib{};
+  Duration min_hold_time{};
+  // Unless zero, the slot is free after this long even if its call goes on.
+  Duration max_hold_time{};
+};
+
+// Changes and gets. One that waits for memory, a busy allocation or a dead switch costs nothing
+// meanwhile, and must not block the tenant's others.
+inline constexpr SlotLimits kSmallCallSlots{.slot_count = 8,
+                                            .max_hold_time = std::chrono::milliseconds(25)};
+// 32 MB/s for each slot.
+inline constexpr SlotLimits kMemorySlots{2, std::chrono::microseconds(32)};
+// 8 MB/s. A byte of a record costs several times as much as a byte of memory contents.
+inline constexpr SlotLimits kListSlots{1, std::chrono::microseconds(128)};
+// 32 MB/s or 10,000 updates per second, for all the tenant's watches.
+inline constexpr SlotLimits kWatchSlots{1, std::chrono::microseconds(32),
+                                        std::chrono::microseconds(100)};
+
+// Taken until the last pointer to it is destroyed.
+class CallSlot : public std::enable_shared_from_this<CallSlot> {
+ public:
+  CallSlot(const asio::any_io_executor& executor, const SlotLimits& limits)
+      : limits_(limits), timer_(executor) {}
+
+  // Keeps the slot taken for the time that `byte_count` costs. Call it at most once.
+  void ChargeBytes(size_t byte_count) {
+    const Duration hold_time = std::max<Duration>(
+        limits_.min_hold_time, limits_.hold_time_per_kib * static_cast<int64_t>(byte_count >> 10));
+    if (!permit_ || hold_time == Duration::zero()) return;
+    timer_.expires_after(hold_time);
+    timer_.async_wait([self = shared_from_this()](const asio::error_code&) {});
+  }
+
+ private:
+  friend class CallSlots;
+
+  void ScheduleRelease() {
+    timer_.expires_after(limits_.max_hold_time);
+    timer_.async_wait([weak = weak_from_this()](const asio::error_code&) {
+      if (const auto self = weak.lock()) self->permit_.reset();
+    });
+  }
+
+  const SlotLimits& limits_;
+  asio::steady_timer timer_;
+  // Both are null for the operator.
+  std::shared_ptr<Semaphore> semaphore_;
+  Semaphore::Permit permit_;
+};
+
+// Front-end thread only.
+class CallSlots {
+ public:
+  // Serves a tenant's calls in arrival order, and the operator's at once. `limits` is one of the
+  // constants above.
+  Task<std::shared_ptr<CallSlot>> Acquire(const Caller& caller, const SlotLimits& limits) {
+    const auto executor = co_await asio::this_coro::executor;
+    auto slot = std::make_shared<CallSlot>(executor, limits);
+    if (caller.is_operator) co_return slot;
+    slot->semaphore_ = GetSemaphore(caller.tenant->tenant().id(), limits);
+    slot->permit_ = co_await slot->semaphore_->Acquire();
+    if (limits.max_hold_time != Duration::zero()) slot->ScheduleRelease();
+    co_return slot;
+  }
+
+  // Forgets the tenants that are idle.
+  void Prune() {
+    absl::erase_if(semaphores_, [](const auto& entry) { return entry.second.use_count() == 1; });
+  }
+
+ private:
+  std::shared_ptr<Semaphore> GetSemaphore(uint32_t tenant_id, const SlotLimits& limits) {
+    std::shared_ptr<Semaphore>& semaphore = semaphores_[{tenant_id, &limits}];
+    if (!semaphore) semaphore = std::make_shared<Semaphore>(limits.slot_count);
+    return semaphore;
+  }
+
+  absl::flat_hash_map<std::pair<uint32_t, const SlotLimits*>, std::shared_ptr<Semaphore>>
+      semaphores_;
+};
+
+}  // namespace capsule::replica

@@ -1,0 +1,309 @@
+#include "rpc/server_connection.h"
+
+#include <netinet/tcp.h>
+
+#include <asio/post.hpp>
+#include <ctime>
+
+#include "base/status.h"
+
+namespace capsule::rpc {
+namespace {
+
+constexpr Duration kHandshakeTimeout = std::chrono::seconds(10);
+// These end the connection of a client whose host has vanished.
+constexpr int kKeepaliveIdleSeconds = 30;
+constexpr int kKeepaliveIntervalSeconds = 5;
+constexpr int kUnacknowledgedTimeoutMs = 50'000;
+// Keeps the kernel from buffering megabytes for each client that does not read.
+constexpr int kMaxUnsentSocketBytes = 128 << 10;
+// Such a request is accepted even while its client has no room for larger ones.
+constexpr size_t kMaxSmallRequestBytes = 16384;
+// As HTTP/2 counts the size of a header list.
+constexpr size_t kHeaderOverheadBytes = 32;
+// An estimate of a call's objects, here and in nghttp2.
+constexpr size_t kCallOverheadBytes = 1536;
+
+Duration GetThreadCpuTime() {
+  timespec time{};
+  clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
+  return std::chrono::seconds(time.tv_sec) + std::chrono::nanoseconds(time.tv_nsec);
+}
+
+bool HasGrpcContentType(const ServerCall& call) {
+  const std::string_view type = call.FindHeader("content-type").value_or("");
+  return type.substr(0, type.find_first_of("+;")) == kContentType;
+}
+
+// Assigning an empty string would keep the capacity.
+void FreeBuffer(std::string& buffer) { std::string().swap(buffer); }
+
+}  // namespace
+
+ServerConnection::ServerConnection(asio::ip::tcp::socket socket, Address peer,
+                                   std::shared_ptr<ServerState> state)
+    : Http2Connection(std::move(socket), CreateTlsSession(*state->options.tls_context)),
+      state_(std::move(state)),
+      limits_(state_->options.limits),
+      id_(++state_->last_connection_id),
+      peer_(peer),
+      read_timer_(socket_.get_executor()) {
+  CreateSession(Role::kServer, {{NGHTTP2_SETTINGS_MAX_CONCURRENT_STREAMS, limits_.max_stream_count},
+                                {NGHTTP2_SETTINGS_MAX_HEADER_LIST_SIZE,
+                                 static_cast<uint32_t>(limits_.max_header_bytes)}});
+}
+
+void ServerConnection::Start() {
+  SetSocketOption(IPPROTO_TCP, TCP_NODELAY, 1);
+  SetSocketOption(IPPROTO_TCP, TCP_NOTSENT_LOWAT, kMaxUnsentSocketBytes);
+  SetSocketOption(IPPROTO_TCP, TCP_USER_TIMEOUT, kUnacknowledgedTimeoutMs);
+  SetSocketOption(IPPROTO_TCP, TCP_KEEPIDLE, kKeepaliveIdleSeconds);
+  SetSocketOption(IPPROTO_TCP, TCP_KEEPINTVL, kKeepaliveIntervalSeconds);
+  SetSocketOption(SOL_SOCKET, SO_KEEPALIVE, 1);
+  state_->connections[id_] = std::static_pointer_cast<ServerConnection>(shared_from_this());
+  state_->table.Add(id_, {"address " + peer_.FormatIp()});
+  SetEstablishmentTimeout(kHandshakeTimeout);
+  StartTransfers();
+  EnforceLimits();
+}
+
+void ServerConnection::SendResponse(ServerCall& call) {
+  call.transfer_deadline_ = Clock::now() + limits_.transfer_timeout;
+  UpdateCharge(call);
+  if (std::exchange(call.has_sent_headers_, true)) {
+    nghttp2_session_resume_data(session_, call.stream_id_);
+  } else {
+    std::vector<nghttp2_nv> headers = {
+        MakeHeader(":status", call.has_wrong_content_type_ ? "415" : "200"),
+        MakeHeader("content-type", kContentType)};
+    const bool is_trailers_only = call.is_finished_ && call.response_body_.empty();
+    if (is_trailers_only) AppendHeaders(call.trailers_, headers);
+    nghttp2_submit_response(session_, call.stream_id_, headers.data(), headers.size(),
+                            is_trailers_only ? nullptr : &kBodyProvider);
+  }
+  Flush();
+  EnforceLimits();
+}
+
+void ServerConnection::SendGoaway(uint32_t error_code, std::string_view reason) {
+  if (!is_established()) return Close(std::string(reason));
+  nghttp2_submit_goaway(session_, NGHTTP2_FLAG_NONE,
+                        nghttp2_session_get_last_proc_stream_id(session_), error_code,
+                        reinterpret_cast<const uint8_t*>(reason.data()), reason.size());
+  Flush();
+}
+
+void ServerConnection::CheckTimeouts(TimePoint now) {
+  if (is_authenticated_ && !calls_.empty()) active_time_ = now;
+  if (now - active_time_ >= limits_.idle_timeout) {
+    SendGoaway(NGHTTP2_NO_ERROR, "the connection is idle");
+    return Close("the connection is idle");
+  }
+  bool has_reset_stream = false;
+  for (const auto& [stream_id, call] : calls_) {
+    if (now < call->transfer_deadline_) continue;
+    call->transfer_deadline_ = TimePoint::max();
+    nghttp2_submit_rst_stream(session_, NGHTTP2_FLAG_NONE, stream_id, NGHTTP2_CANCEL);
+    has_reset_stream = true;
+  }
+  if (has_reset_stream) Flush();
+}
+
+std::shared_ptr<ServerCall> ServerConnection::FindIncompleteCall(int32_t stream_id) const {
+  const auto call = calls_.find(stream_id);
+  return call == calls_.end() || call->second->is_dispatched_ ? nullptr : call->second;
+}
+
+absl::Status ServerConnection::CheckHeaders(ServerCall& call) {
+  call.has_wrong_content_type_ = !HasGrpcContentType(call);
+  if (call.has_wrong_content_type_) {
+    return MakeInvalidArgument("content-type must be {}", kContentType);
+  }
+  if (state_->is_stopped) return absl::UnavailableError("the server has stopped");
+  CAPSULE_ASSIGN_OR_RETURN(const ClientIdentity client, state_->options.authenticate(call));
+  if (!std::exchange(is_authenticated_, true)) state_->table.SetClient(id_, client);
+  state_->table.MarkUsed(id_);
+  active_time_ = Clock::now();
+  return absl::OkStatus();
+}
+
+// The prefix states the size, so a request is refused before its bytes arrive.
+absl::Status ServerConnection::ReserveRequest(ServerCall& call) {
+  const size_t byte_count = DecodeMessageLength(call.request_body_);
+  if (byte_count > limits_.max_request_bytes) {
+    return MakeError(absl::StatusCode::kResourceExhausted, "the request exceeds {} bytes",
+                     limits_.max_request_bytes);
+  }
+  if (byte_count > kMaxSmallRequestBytes && !state_->table.HasRoomForRequest(id_, byte_count)) {
+    return MakeError(absl::StatusCode::kUnavailable,
+                     "the client's calls in progress would exceed {} bytes; repeat the call later",
+                     limits_.max_client_request_bytes);
+  }
+  call.request_body_.reserve(kMessagePrefixBytes + byte_count);
+  return absl::OkStatus();
+}
+
+absl::Status ServerConnection::CheckRequest(const ServerCall& call) {
+  std::string_view body = call.request_body_;
+  if (!TakeMessage(body) || !body.empty()) {
+    return absl::UnimplementedError("a call must have exactly one complete request message");
+  }
+  if (call.request_body_.front() == 0) return absl::OkStatus();
+  return absl::UnimplementedError("compressed requests are not supported; turn compression off");
+}
+
+void ServerConnection::ScheduleDispatch(const std::shared_ptr<ServerCall>& call,
+                                        absl::Status refusal) {
+  call->is_dispatched_ = true;
+  call->transfer_deadline_ = TimePoint::max();
+  if (!refusal.ok()) FreeBuffer(call->request_body_);
+  call->refusal_ = std::move(refusal);
+  UpdateCharge(*call);
+  complete_calls_.push_back(call);
+}
+
+void ServerConnection::DetachCall(ServerCall& call) {
+  state_->table.AddBytes(id_, -std::exchange(call.charged_bytes_, 0));
+  call.connection_.reset();
+  FreeBuffer(call.request_body_);
+  FreeBuffer(call.response_body_);
+  CompleteWrite(call, false);
+}
+
+void ServerConnection::CompleteWrite(ServerCall& call, bool is_written) {
+  if (!call.on_written_) return;
+  asio::post(call.executor_, std::bind_front(std::exchange(call.on_written_, {}), is_written));
+}
+
+void ServerConnection::UpdateCharge(ServerCall& call) {
+  const auto byte_count =
+      static_cast<int64_t>(kCallOverheadBytes + call.header_bytes_ + call.request_body_.capacity() +
+                           call.response_body_.capacity());
+  state_->table.AddBytes(id_, byte_count - std::exchange(call.charged_bytes_, byte_count));
+}
+
+void ServerConnection::EnforceLimits() {
+  while (!is_closed()) {
+    const std::optional<ConnectionTable::Eviction> eviction = state_->table.FindEviction(id_);
+    if (!eviction) return;
+    const std::shared_ptr<ServerConnection> evicted = state_->connections.at(eviction->id).lock();
+    evicted->SendGoaway(NGHTTP2_ENHANCE_YOUR_CALM, eviction->reason);
+    evicted->Close(eviction->reason);
+  }
+}
+
+void ServerConnection::RecordStreamOpen(int32_t stream_id) {
+  auto call = std::make_shared<ServerCall>();
+  call->connection_ = std::static_pointer_cast<ServerConnection>(shared_from_this());
+  call->executor_ = socket_.get_executor();
+  call->stream_id_ = stream_id;
+  call->peer_ = peer_;
+  call->transfer_deadline_ = Clock::now() + limits_.transfer_timeout;
+  calls_.emplace(stream_id, std::move(call));
+}
+
+void ServerConnection::RecordHeader(int32_t stream_id, std::string_view name,
+                                    std::string_view value) {
+  const auto call = FindIncompleteCall(stream_id);
+  if (!call) return;
+  call->header_bytes_ += name.size() + value.size() + kHeaderOverheadBytes;
+  if (call->header_bytes_ > limits_.max_header_bytes) {
+    return ScheduleDispatch(
+        call, MakeError(absl::StatusCode::kResourceExhausted, "the metadata exceeds {} bytes",
+                        limits_.max_header_bytes));
+  }
+  if (name != "grpc-timeout") {
+    call->headers_.emplace_back(name, value);
+  } else if (const std::optional<Duration> timeout = DecodeTimeout(value)) {
+    call->deadline_ = Clock::now() + *timeout;
+  }
+}
+
+void ServerConnection::RecordHeadersEnd(int32_t stream_id) {
+  const auto call = FindIncompleteCall(stream_id);
+  if (!call) return;
+  UpdateCharge(*call);
+  if (const absl::Status status = CheckHeaders(*call); !status.ok()) ScheduleDispatch(call, status);
+}
+
+void ServerConnection::RecordData(int32_t stream_id, std::string_view bytes) {
+  const auto call = FindIncompleteCall(stream_id);
+  if (!call) return;
+  std::string& body = call->request_body_;
+  const bool had_prefix = body.size() >= kMessagePrefixBytes;
+  body.append(bytes);
+  if (body.size() < kMessagePrefixBytes) return;
+  absl::Status status = had_prefix ? absl::OkStatus() : ReserveRequest(*call);
+  if (body.size() > kMessagePrefixBytes + DecodeMessageLength(body)) status = CheckRequest(*call);
+  if (!status.ok()) return ScheduleDispatch(call, status);
+  UpdateCharge(*call);
+}
+
+void ServerConnection::RecordInputEnd(int32_t stream_id) {
+  const auto call = FindIncompleteCall(stream_id);
+  if (call) ScheduleDispatch(call, CheckRequest(*call));
+}
+
+void ServerConnection::RecordStreamClose(int32_t stream_id) {
+  if (const auto node = calls_.extract(stream_id)) DetachCall(*node.mapped());
+}
+
+ssize_t ServerConnection::ReadBody(int32_t stream_id, std::span<char> buffer, uint32_t& flags) {
+  ServerCall& call = *calls_.at(stream_id);
+  state_->table.MarkUsed(id_);
+  const size_t byte_count =
+      call.response_body_.copy(buffer.data(), buffer.size(), call.sent_bytes_);
+  call.sent_bytes_ += byte_count;
+  if (call.sent_bytes_ < call.response_body_.size()) return static_cast<ssize_t>(byte_count);
+  FreeBuffer(call.response_body_);
+  call.sent_bytes_ = 0;
+  UpdateCharge(call);
+  CompleteWrite(call, true);
+  if (call.is_finished_) {
+    flags |= NGHTTP2_DATA_FLAG_EOF | NGHTTP2_DATA_FLAG_NO_END_STREAM;
+    std::vector<nghttp2_nv> trailers;
+    AppendHeaders(call.trailers_, trailers);
+    nghttp2_submit_trailer(session_, stream_id, trailers.data(), trailers.size());
+    return static_cast<ssize_t>(byte_count);
+  }
+  call.transfer_deadline_ = TimePoint::max();
+  return byte_count == 0 ? ssize_t{NGHTTP2_ERR_DEFERRED} : static_cast<ssize_t>(byte_count);
+}
+
+void ServerConnection::DeliverEvents() {
+  EnforceLimits();
+  for (std::shared_ptr<ServerCall>& call : std::exchange(complete_calls_, {})) {
+    if (state_->is_stopped) {
+      call->Finish(absl::UnavailableError("the server has stopped"));
+    } else if (!call->refusal_.ok()) {
+      call->Finish(call->refusal_);
+    } else if (!call->IsClosed()) {
+      state_->options.handle_call(std::move(call));
+    }
+  }
+}
+
+void ServerConnection::HandleRead(size_t byte_count) {
+  // Handshakes are free, so that a flood from an address cannot keep others there from connecting.
+  const bool is_charged = is_established();
+  const Duration start_cpu_time = GetThreadCpuTime();
+  ProcessInput(byte_count);
+  if (is_closed()) return;
+  if (!is_charged) return StartRead();
+  const Duration delay =
+      state_->table.ChargeReadTime(id_, Clock::now(), GetThreadCpuTime() - start_cpu_time);
+  if (delay == Duration::zero()) return StartRead();
+  read_timer_.expires_after(delay);
+  read_timer_.async_wait([this, self = shared_from_this()](const asio::error_code&) {
+    if (!is_closed()) StartRead();
+  });
+}
+
+void ServerConnection::HandleClose(const std::string& /*reason*/) {
+  for (const auto& [stream_id, call] : std::exchange(calls_, {})) DetachCall(*call);
+  read_timer_.cancel();
+  state_->table.Remove(id_);
+  state_->connections.erase(id_);
+}
+
+}  // namespace capsule::rpc
