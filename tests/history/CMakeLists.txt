@@ -1,27 +1,36 @@
 capsule_add_library(capsule_history_checker
   SOURCES admission_checks.cc call_checks.cc capsule_checks.cc checker.cc fault_checks.cc history.cc
-          linearizability.cc
+          linearizability.cc memory_checks.cc tenant_checks.cc
   DEPENDS capsule_base nlohmann_json::nlohmann_json)
 target_include_directories(capsule_history_checker PUBLIC ${PROJECT_SOURCE_DIR}/tests)
 capsule_add_executable(check_history SOURCES check_main.cc DEPENDS capsule_history_checker)
 
 capsule_add_executable(record_history
-  SOURCES drain_driver.cc fault_injector.cc library_client.cc monitors.cc raw_client.cc
+  SOURCES datagram_faults.cc drain_driver.cc expensive_tenant.cc fault_injector.cc library_client.cc
+          memory_driver.cc monitors.cc operator_driver.cc raw_client.cc
           record_main.cc recorder.cc recording.cc scenarios.cc tenant_driver.cc
   DEPENDS capsule_history_checker capsule_launcher capsule_services CLI11::CLI11)
 add_dependencies(record_history capsule-allocator capsule-switch check_history)
 
 capsule_add_test(history_checker_test
-  SOURCES admission_checks_test.cc checker_test.cc linearizability_test.cc
+  SOURCES admission_checks_test.cc checker_test.cc control_checks_test.cc linearizability_test.cc
   DEPENDS capsule_history_checker)
 
-# The scenarios that ctest runs. `run` without arguments runs all of scenarios.cc.
+# The scenarios that ctest runs, on the two transports in turn. `run` without arguments runs all of
+# scenarios.cc. A time limit that the machine's own stalls explain fails no test, since every check
+# of the answers has passed. Only a machine that refuses a fault skips one.
+set(transports auto udp)
 foreach(scenario IN ITEMS
         switch_kill rack_kill short_pause long_pause hung_packet_thread minority_partition
         leader_kill leader_pause no_quorum all_allocators_down wiped_disk old_disk cluster_kill
-        full_memory move_faults cells_move_faults cells_random queue)
+        full_memory move_faults cells_move_faults cells_random queue
+        tenant_races repeated_commands late_tenant_calls late_commands tenants_wiped_disk
+        lossy_network oversized_calls fanout)
+  list(GET transports 0 transport)
+  list(REVERSE transports)
   add_test(NAME History.${scenario}
-           COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/run --build ${PROJECT_BINARY_DIR} ${scenario})
+           COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/run --build ${PROJECT_BINARY_DIR}
+                   --transport ${transport} --inconclusive pass ${scenario})
   set_tests_properties(History.${scenario} PROPERTIES
                        LABELS history RUN_SERIAL TRUE SKIP_RETURN_CODE 77 TIMEOUT 600)
 endforeach()

@@ -40,9 +40,7 @@ std::vector<Contents> ApplyCall(const Contents& contents, const Call& call) {
     next = {contents.row_counts, call.epoch, call.value, contents.row_counts.back()};
   }
   if (!call.IsOk()) {
-    const bool is_refusal = call.status == "RESOURCE_EXHAUSTED" || call.status == "DATA_LOSS" ||
-                            call.status == "INVALID_ARGUMENT" || call.status == "CANCELLED";
-    if (is_refusal || next == contents) return {contents};
+    if (IsRefusal(call.status) || next == contents) return {contents};
     return {contents, next};
   }
   if (!call.result.row_counts.empty() && call.result.row_counts != next.row_counts) return {};

@@ -67,6 +67,10 @@ void CheckSupersededEpochs(CheckContext& context);
 // call_checks.cc
 void CheckCalls(CheckContext& context);
 void CheckListings(CheckContext& context);
+// tenant_checks.cc
+void CheckTenantCalls(CheckContext& context);
+// memory_checks.cc
+void CheckMemoryOperations(CheckContext& context);
 // admission_checks.cc
 void CheckQuotas(CheckContext& context);
 void CheckQueuedCalls(CheckContext& context);

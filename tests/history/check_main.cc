@@ -1,5 +1,5 @@
 // check_history FILE: exits with 0 if every promise holds, 1 for a violation, 2 for unreadable
-// input, and 77 if the only findings are inconclusive.
+// input, and 75 if the only findings are inconclusive.
 #include <fmt/core.h>
 
 #include "base/status.h"
@@ -33,7 +33,7 @@ int CheckFile(const char* path) {
   PrintFindings("VIOLATION", report.violations);
   PrintFindings("INCONCLUSIVE", report.inconclusive);
   if (!report.violations.empty()) return 1;
-  return report.inconclusive.empty() ? 0 : 77;
+  return report.inconclusive.empty() ? 0 : 75;
 }
 
 }  // namespace

@@ -113,20 +113,28 @@ Report CheckHistory(const History& history) {
   CheckSupersededEpochs(context);
   CheckCalls(context);
   CheckListings(context);
+  CheckTenantCalls(context);
+  CheckMemoryOperations(context);
   CheckQuotas(context);
   CheckQueuedCalls(context);
   CheckDrains(context);
+  bool has_datagram_loss = false;
+  for (const DatagramFaultCounts& counts : history.datagram_faults) {
+    context.report.statistics["copied_datagrams"] += counts.copied_count;
+    context.report.statistics["dropped_datagrams"] += counts.dropped_count;
+    has_datagram_loss |= counts.dropped_count > 0;
+  }
   if (history.header.has_faults) {
     CheckLossCauses(context);
     CheckNotices(context);
-    CheckAvailability(context);
+    if (!has_datagram_loss) CheckAvailability(context);
     CheckFailover(context);
     CheckCellIsolation(context);
   }
   for (const std::string& problem : history.summary.problems) {
     context.AddViolation("convergence", problem);
   }
-  for (const char* statistic : {"register_operations", "acknowledged_calls", "listings"}) {
+  for (const std::string& statistic : history.header.required_statistics) {
     if (context.report.statistics[statistic] == 0) {
       context.AddViolation("coverage", fmt::format("the history has no {}", statistic));
     }

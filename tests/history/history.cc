@@ -26,11 +26,18 @@ NLOHMANN_JSON_SERIALIZE_ENUM(CallKind, {{CallKind::kCreate, "create"},
                                         {CallKind::kSnapshot, "snapshot"},
                                         {CallKind::kLoad, "load"},
                                         {CallKind::kForeign, "foreign"}})
+NLOHMANN_JSON_SERIALIZE_ENUM(TenantCallKind, {{TenantCallKind::kCreate, "create"},
+                                              {TenantCallKind::kSetQuota, "set_quota"},
+                                              {TenantCallKind::kSetRate, "set_rate"},
+                                              {TenantCallKind::kRotate, "rotate"},
+                                              {TenantCallKind::kDelete, "delete"},
+                                              {TenantCallKind::kList, "list"},
+                                              {TenantCallKind::kAuthenticate, "authenticate"}})
 NLOHMANN_JSON_SERIALIZE_ENUM(StallKind, {{StallKind::kScheduler, "scheduler"},
                                          {StallKind::kDisk, "disk"},
                                          {StallKind::kAllocator, "allocator"}})
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Header, format, scenario, seed, has_faults, allocator_count,
-                                   switch_cells, quota_words)
+                                   switch_cells, quota_words, required_statistics)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Capsule, client, kind, allocation, epoch, row, value, token,
                                    invoked, completed, effect, status, reply_epoch, version, words)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Record, time, allocation, name, revision, epoch, version, state,
@@ -39,6 +46,12 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(WordRun, array, row, row_count, first_word)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Call, kind, request_id, is_repeat, allocation, name, epoch,
                                    value, row_counts, invoked, completed, status, message, result,
                                    runs, tenant, word_count, queue_timeout, cancellation_status)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(MemoryOperation, request_id, allocation, epoch, reads, writes,
+                                   written, invoked, completed, status, observed)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(TenantRecord, id, quota_words, max_packets_per_s, credential)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(TenantCall, kind, name, value, invoked, completed, status,
+                                   result)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(DatagramFaultCounts, copied_count, dropped_count)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Listing, replica, invoked, completed, records)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ClientNotice, time, client, allocation, kind, epoch, reason)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Fault, kind, is_switch, node_id, started, injected, recovered,
@@ -54,6 +67,9 @@ std::string FormatEvent(const Event& event) {
 template std::string FormatEvent(const Capsule&);
 template std::string FormatEvent(const Record&);
 template std::string FormatEvent(const Call&);
+template std::string FormatEvent(const MemoryOperation&);
+template std::string FormatEvent(const TenantRecord&);
+template std::string FormatEvent(const TenantCall&);
 template std::string FormatEvent(const ClientNotice&);
 template std::string FormatEvent(const Fault&);
 template std::string FormatEvent(const Drain&);
@@ -64,11 +80,14 @@ namespace {
 template <typename AnyHistory, typename Visitor>
 void VisitEventLists(AnyHistory& history, Visitor visit) {
   visit("fault", history.faults);
+  visit("datagram_faults", history.datagram_faults);
   visit("drain", history.drains);
   visit("stall", history.stalls);
   visit("notice", history.notices);
   visit("record", history.records);
   visit("call", history.calls);
+  visit("tenant_call", history.tenant_calls);
+  visit("memory_operation", history.memory_operations);
   visit("listing", history.listings);
   visit("capsule", history.capsules);
 }

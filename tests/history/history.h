@@ -35,7 +35,7 @@ constexpr uint64_t MakeWord(uint64_t value, uint32_t array, uint32_t row) {
 }
 
 struct Header {
-  uint32_t format = 2;
+  uint32_t format = 3;
   std::string scenario{};
   uint64_t seed = 0;
   // False when the recorder did not control the fleet. Checks that need fault times are skipped.
@@ -44,6 +44,9 @@ struct Header {
   std::map<uint32_t, uint32_t> switch_cells{};
   // Of each tenant. 0: unlimited.
   uint64_t quota_words = 0;
+  // The history has not tested its scenario if one of these statistics of the report is 0.
+  std::vector<std::string> required_statistics{"register_operations", "acknowledged_calls",
+                                               "listings"};
 };
 
 enum class CapsuleKind : uint8_t {
@@ -111,6 +114,17 @@ struct WordRun {
   bool operator==(const WordRun&) const = default;
 };
 
+// The call may take effect at any later time, or never.
+inline bool IsUnknownOutcome(const std::string& status) {
+  return status == "UNAVAILABLE" || status == "DEADLINE_EXCEEDED" || status == "UNKNOWN";
+}
+
+// The call has changed nothing and never will.
+inline bool IsRefusal(const std::string& status) {
+  return status == "RESOURCE_EXHAUSTED" || status == "DATA_LOSS" || status == "INVALID_ARGUMENT" ||
+         status == "CANCELLED";
+}
+
 enum class CallKind : uint8_t {
   kCreate,
   kResize,
@@ -156,6 +170,59 @@ struct Call {
   bool IsOk() const { return status == "OK"; }
 };
 
+// A memory command or a swap capsule, on an allocation of one word.
+struct MemoryOperation {
+  // Empty for a capsule. A later operation with the same ID is a repeat.
+  std::string request_id{};
+  uint64_t allocation = 0;
+  uint32_t epoch = 0;
+  // A command reads with a snapshot. It writes 0 with a clear, and a unique value with a load.
+  bool reads = true;
+  bool writes = true;
+  uint64_t written = 0;
+  Micros invoked = 0;
+  Micros completed = 0;
+  // For a capsule: OK, UNKNOWN, or CANCELLED if it was not executed.
+  std::string status{};
+  uint64_t observed = 0;
+};
+
+enum class TenantCallKind : uint8_t {
+  // With `value` as both the quota and the rate limit.
+  kCreate,
+  kSetQuota,
+  kSetRate,
+  kRotate,
+  kDelete,
+  // One name of a tenant list. The status NOT_FOUND means that the list lacks it.
+  kList,
+  // Any call with the credential whose hash is `value`.
+  kAuthenticate,
+};
+
+struct TenantRecord {
+  uint64_t id = 0;
+  uint64_t quota_words = 0;
+  uint64_t max_packets_per_s = 0;
+  // A hash. 0 in a list.
+  uint64_t credential = 0;
+
+  auto operator<=>(const TenantRecord&) const = default;
+};
+
+// The calls for one name may be concurrent.
+struct TenantCall {
+  TenantCallKind kind = TenantCallKind::kCreate;
+  std::string name{};
+  uint64_t value = 0;
+  Micros invoked = 0;
+  Micros completed = 0;
+  std::string status{};
+  TenantRecord result{};
+
+  bool IsOk() const { return status == "OK"; }
+};
+
 // A successful list call to one allocator replica.
 struct Listing {
   uint32_t replica = 0;
@@ -185,6 +252,12 @@ struct Fault {
   Micros recovered = 0;
   // When the launcher next found the whole fleet ready.
   Micros ready = kNever;
+};
+
+// What the network did to datagrams during the whole history. A delay is a drop and a copy.
+struct DatagramFaultCounts {
+  int64_t copied_count = 0;
+  int64_t dropped_count = 0;
 };
 
 // The operator drains a switch, sees it empty and adds it again.
@@ -222,12 +295,15 @@ struct Summary {
 struct History {
   Header header{};
   std::vector<Fault> faults{};
+  std::vector<DatagramFaultCounts> datagram_faults{};
   std::vector<Drain> drains{};
   std::vector<Stall> stalls{};
   std::vector<ClientNotice> notices{};
   // From the watch stream.
   std::vector<Record> records{};
   std::vector<Call> calls{};
+  std::vector<TenantCall> tenant_calls{};
+  std::vector<MemoryOperation> memory_operations{};
   std::vector<Listing> listings{};
   std::vector<Capsule> capsules{};
   Summary summary{};
@@ -237,7 +313,7 @@ struct History {
 absl::Status WriteHistory(const History& history, const std::filesystem::path& path);
 absl::StatusOr<History> ReadHistory(const std::filesystem::path& path);
 
-// The JSON object of a Capsule, Record, Call, ClientNotice, Fault or Drain.
+// The JSON object of an event, for the description of a violation.
 template <typename Event>
 std::string FormatEvent(const Event& event);
 

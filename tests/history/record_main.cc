@@ -3,6 +3,7 @@
 
 #include <CLI/CLI.hpp>
 #include <algorithm>
+#include <cstdlib>
 
 #include "base/status.h"
 #include "history/recorder.h"
@@ -15,6 +16,7 @@ struct Arguments {
   std::string output_directory;
   std::string profile;
   std::string origin_address = "127.0.0.1:0";
+  std::string transport = "auto";
   uint64_t seed = 1;
   uint32_t duration_s = 3;
   // Multiplies the rates of capsules and calls.
@@ -23,7 +25,7 @@ struct Arguments {
 
 absl::StatusOr<History> RecordOnLocalCluster(const RecorderOptions& options) {
   const Scenario& scenario = options.scenario;
-  if (scenario.HasPartition()) {
+  if (scenario.HasPartition() || scenario.HasDatagramFaults()) {
     const absl::Status status = EnterPrivateNetwork();
     if (!status.ok()) return absl::UnimplementedError(status.message());
   }
@@ -46,6 +48,9 @@ absl::Status RecordToFile(const Arguments& arguments) {
   if (scenario == scenarios.end()) {
     return MakeInvalidArgument("no scenario is named {}: see --list", arguments.scenario);
   }
+  // No thread has started yet. The nodes inherit the variable.
+  setenv("CAPSULE_TRANSPORT", scenario->HasDatagramFaults() ? "udp" : arguments.transport.c_str(),
+         1);
   RecorderOptions options = {.scenario = *scenario,
                              .seed = arguments.seed,
                              .min_duration = arguments.duration_s * 1000 * kMillisecond,
@@ -91,6 +96,10 @@ int main(int argc, char** argv) {
       ->excludes(scenario);
   app.add_option("--origin-address", arguments.origin_address,
                  "IPv4:port of the cache origin, which the switches must reach")
+      ->capture_default_str();
+  app.add_option("--transport", arguments.transport,
+                 "Sets CAPSULE_TRANSPORT. A scenario with datagram faults always uses udp")
+      ->check(CLI::IsMember({"auto", "udp"}))
       ->capture_default_str();
   app.add_option("--seed", arguments.seed)->capture_default_str();
   app.add_option("--duration", arguments.duration_s, "Minimum, in seconds")

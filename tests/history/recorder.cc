@@ -4,10 +4,14 @@
 #include <thread>
 
 #include "base/status.h"
+#include "history/datagram_faults.h"
 #include "history/drain_driver.h"
+#include "history/expensive_tenant.h"
 #include "history/fault_injector.h"
 #include "history/library_client.h"
+#include "history/memory_driver.h"
 #include "history/monitors.h"
+#include "history/operator_driver.h"
 #include "history/raw_client.h"
 #include "history/tenant_driver.h"
 
@@ -37,16 +41,23 @@ class Recorder {
       if (injector_) injector_->ObserveRecord(info);
     });
     CAPSULE_RETURN_IF_ERROR(CreateTenants());
+    const Workload& workload = recording_.workload();
     std::vector<std::jthread> clients = StartClients();
-    std::vector<std::jthread> churn(recording_.workload().tenant_count);
+    if (workload.datagram_faults != DatagramFaults::kNone) {
+      CAPSULE_ASSIGN_OR_RETURN(clients.emplace_back(), StartDatagramFaults(recording_));
+    }
+    std::vector<std::jthread> churn(workload.calls_per_s == 0 ? 0 : workload.tenant_count);
     for (size_t index = 0; index < churn.size(); ++index) {
       churn[index] =
           std::jthread([this, index](const std::stop_token& stop) { tenants_[index].Run(stop); });
     }
-    if (recording_.workload().drain_scope != DrainScope::kNone) {
+    if (workload.drain_scope != DrainScope::kNone) {
       churn.emplace_back(RunDrains, std::ref(recording_), recording_.MakeRandom());
     }
     CAPSULE_RETURN_IF_ERROR(StartFlood(churn));
+    CAPSULE_RETURN_IF_ERROR(StartMemoryDrivers(churn));
+    CAPSULE_RETURN_IF_ERROR(StartExpensiveTenant(churn));
+    StartOperators(recording_, churn, clients);
     absl::Status status = RunEpisodes();
     if (IsUnimplemented(status)) return status;
     if (!status.ok()) recording_.AddProblem(GetMessage(status));
@@ -74,7 +85,8 @@ class Recorder {
     const Workload& workload = recording_.workload();
     for (uint32_t index = 0; index <= workload.tenant_count; ++index) {
       const TenantInfo info = {.name = GetTenantName(index), .quota_words = workload.quota_words};
-      CAPSULE_ASSIGN_OR_RETURN(const TenantCredential tenant, operator_client_->PutTenant(info));
+      CAPSULE_ASSIGN_OR_RETURN(const TenantCredential tenant,
+                               CreateTenant(*operator_client_, info));
       TenantDriver& driver = tenants_.emplace_back(recording_, tenant);
       if (index == workload.tenant_count) break;
       driver.CreateBystander(workload.max_row_count / 2, true);
@@ -110,12 +122,36 @@ class Recorder {
     return threads;
   }
 
-  // The flooding tenant lacks the prefix, so the history has none of its records.
+  // The name of `info` lacks the prefix, so the history has no record of the tenant's allocations.
+  absl::StatusOr<ClientOptions> CreateExtraTenant(const TenantInfo& info) {
+    CAPSULE_ASSIGN_OR_RETURN(const TenantCredential tenant, CreateTenant(*operator_client_, info));
+    ClientOptions options = recording_.operator_options();
+    options.credential = tenant.credential;
+    return options;
+  }
+
+  absl::Status StartMemoryDrivers(std::vector<std::jthread>& threads) {
+    for (uint32_t index = 0; index < recording_.workload().memory_driver_count; ++index) {
+      CAPSULE_ASSIGN_OR_RETURN(const ClientOptions options,
+                               CreateExtraTenant({.name = fmt::format("memory-{}", index)}));
+      threads.emplace_back(RunMemoryDriver, std::ref(recording_), options, recording_.MakeRandom());
+    }
+    return absl::OkStatus();
+  }
+
+  absl::Status StartExpensiveTenant(std::vector<std::jthread>& threads) {
+    if (recording_.workload().expensive_requests == ExpensiveRequests::kNone)
+      return absl::OkStatus();
+    CAPSULE_ASSIGN_OR_RETURN(const ClientOptions options, CreateExtraTenant({.name = "expensive"}));
+    threads.emplace_back(RunExpensiveTenant, std::ref(recording_), options);
+    return absl::OkStatus();
+  }
+
   absl::Status StartFlood(std::vector<std::jthread>& threads) {
     const uint32_t thread_count = recording_.workload().flood_thread_count;
     if (thread_count == 0) return absl::OkStatus();
     const TenantInfo tenant = {.name = "flood", .max_packets_per_s = 10'000};
-    CAPSULE_RETURN_IF_ERROR(operator_client_->PutTenant(tenant).status());
+    CAPSULE_RETURN_IF_ERROR(CreateExtraTenant(tenant).status());
     const AllocationSpec spec = {.tables = {{.row_count = 1, .array_count = kRegisterArrayCount}}};
     CAPSULE_ASSIGN_OR_RETURN(const Allocation target,
                              operator_client_->CreateAllocation(spec, {.tenant = tenant.name}));
@@ -126,7 +162,9 @@ class Recorder {
   }
 
   absl::Status RunEpisodes() {
-    Micros end_time = recording_.GetTime() + options_.min_duration;
+    Micros end_time =
+        recording_.GetTime() +
+        std::max(options_.min_duration, options_.scenario.min_duration_ms * kMillisecond);
     for (const Episode& episode : injector_ ? options_.scenario.episodes : std::vector<Episode>{}) {
       recording_.SleepUntil(recording_.GetTime() + kEpisodeGap);
       end_time = std::max(end_time, recording_.GetTime() + kObservationTime +
@@ -169,6 +207,17 @@ class Recorder {
   std::unique_ptr<Client> operator_client_ = ConnectClient(recording_.operator_options());
 };
 
+void AddRequiredStatistics(const Workload& workload, std::vector<std::string>& names) {
+  if (workload.tenant_name_count > 0)
+    names.insert(names.end(), {"tenant_changes", "revoked_credential_calls"});
+  if (workload.memory_driver_count > 0) names.emplace_back("memory_operations");
+  if (workload.repeats_memory_commands) names.emplace_back("repeated_memory_commands");
+  if (workload.datagram_faults != DatagramFaults::kNone) names.emplace_back("copied_datagrams");
+  if (workload.datagram_faults == DatagramFaults::kDuplicationAndLoss) {
+    names.emplace_back("dropped_datagrams");
+  }
+}
+
 }  // namespace
 
 absl::StatusOr<History> RecordHistory(const RecorderOptions& options,
@@ -181,6 +230,7 @@ absl::StatusOr<History> RecordHistory(const RecorderOptions& options,
       .allocator_count = static_cast<uint32_t>(operator_options.allocator_addresses.size()),
       .quota_words = options.scenario.workload.quota_words};
   Workload workload = options.scenario.workload;
+  AddRequiredStatistics(workload, header.required_statistics);
   CAPSULE_ASSIGN_OR_RETURN(const FleetInfo fleet,
                            ConnectClient(operator_options)->GetFleetStatus());
   for (const CellInfo& cell : fleet.cells) {

@@ -19,6 +19,8 @@ namespace capsule::history {
 inline constexpr uint32_t kMinRowCount = kRegisterCount * kRegisterRowStride;
 
 enum class DrainScope : uint8_t { kNone, kSwitch, kCell };
+enum class DatagramFaults : uint8_t { kNone, kDuplication, kDuplicationAndLoss };
+enum class ExpensiveRequests : uint8_t { kNone, kOversizedCalls, kFanout };
 
 struct Workload {
   uint32_t tenant_count = 6;
@@ -26,7 +28,7 @@ struct Workload {
   uint32_t client_count = 3;
   uint32_t capsules_per_s = 9000;
   uint32_t raw_capsules_per_s = 2000;
-  // Over all tenants.
+  // Over all tenants. 0: the allocations never change.
   uint32_t calls_per_s = 100;
   uint32_t max_row_count = 8192;
   // Relative to about 20 for all other calls.
@@ -41,6 +43,17 @@ struct Workload {
   std::chrono::milliseconds queue_timeout{0};
   // Threads of one more tenant that flood a switch.
   uint32_t flood_thread_count = 0;
+  // Tenants that operators create, change and delete, and how many operators share each of them.
+  uint32_t tenant_name_count = 0;
+  uint32_t operators_per_name = 1;
+  // Clients that send memory commands back to back, and whether they repeat old request IDs.
+  uint32_t memory_driver_count = 0;
+  bool repeats_memory_commands = false;
+  DatagramFaults datagram_faults = DatagramFaults::kNone;
+  // What one more tenant sends.
+  ExpensiveRequests expensive_requests = ExpensiveRequests::kNone;
+  // Of every recorded allocation. Empty: any rack.
+  std::vector<uint32_t> allowed_racks{};
   // The explicit destinations of moves.
   std::vector<SwitchId> switch_ids{};
 };

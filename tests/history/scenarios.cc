@@ -110,6 +110,83 @@ std::vector<Scenario> MakeAdmissionScenarios(uint64_t seed,
   };
 }
 
+// A request that waits in a replica that is cut off, or in a TCP buffer, arrives after the
+// partition. By then its client has had an answer from another replica, and has made many later
+// calls.
+std::vector<Scenario> MakeAtMostOnceScenarios() {
+  return {
+      {.name = "tenant_races",
+       .episodes = {},
+       .switch_count = 4,
+       .workload = {.tenant_name_count = 3, .operators_per_name = 3}},
+      {.name = "repeated_commands",
+       .episodes = {},
+       .switch_count = 4,
+       .workload = {.memory_driver_count = 2, .repeats_memory_commands = true}},
+      {.name = "late_tenant_calls",
+       .episodes = {{{"partition", "allocator:follower", 0, 2500}},
+                    {{"partition", "allocator:leader", 0, 2500}}},
+       .switch_count = 4,
+       .workload = {.tenant_name_count = 8}},
+      {.name = "late_commands",
+       .episodes = {{{"partition", "allocator:leader", 0, 2500}}},
+       .switch_count = 4,
+       .workload = {.memory_driver_count = 4},
+       .min_duration_ms = 5000},
+      // Moves and a restart put a copy's switch in another state than that of its original. The raw
+      // client would take the reply to a copy for a second answer.
+      {.name = "duplicates",
+       .episodes = {{{"kill", "switch:any", 0, 0}}},
+       .switch_count = 4,
+       .workload = {.raw_capsules_per_s = 0,
+                    .move_weight = 15,
+                    .datagram_faults = DatagramFaults::kDuplication},
+       .min_duration_ms = 5000},
+      {.name = "lossy_network",
+       .episodes = {},
+       .switch_count = 4,
+       .workload = {.raw_capsules_per_s = 0,
+                    .move_weight = 15,
+                    .datagram_faults = DatagramFaults::kDuplicationAndLoss}},
+  };
+}
+
+// Like MakeStaleMajorityEpisode, but without the election that would show the switches a new term,
+// and with time for the two stale members to elect a leader.
+Episode MakeRollbackEpisode(const char* disk_fault) {
+  return {{"kill", "allocator:follower", 0, 1600},
+          {disk_fault, "allocator:leader", 1400, 1600},
+          {"kill", "allocator:all", 1400, 5500}};
+}
+
+// No switch knows of the writes that a disk loses: they are tenant records, or concern only a
+// switch that restarts too.
+std::vector<Scenario> MakeRollbackScenarios() {
+  const Workload tenant_calls = {.calls_per_s = 0, .tenant_name_count = 4};
+  const Episode saves = {
+      {"save_disk", "allocator:1"}, {"save_disk", "allocator:2"}, {"save_disk", "allocator:3"}};
+  Episode restart = MakeRollbackEpisode("wipe_disk");
+  restart.push_back({"kill", "rack:0", 1400, 1500});
+  return {
+      {"tenants_wiped_disk", {MakeRollbackEpisode("wipe_disk")}, 4, 4, 1, tenant_calls},
+      {"tenants_old_disk", {saves, MakeRollbackEpisode("restore_disk")}, 4, 4, 1, tenant_calls},
+      {"restart_wiped_disk", {restart}, 4, 4, 1, {.move_weight = 0, .allowed_racks = {0}}},
+  };
+}
+
+std::vector<Scenario> MakeExpensiveTenantScenarios() {
+  return {
+      {"oversized_calls",
+       {},
+       4,
+       4,
+       1,
+       {.expensive_requests = ExpensiveRequests::kOversizedCalls},
+       6000},
+      {"fanout", {}, 4, 4, 1, {.expensive_requests = ExpensiveRequests::kFanout}, 5000},
+  };
+}
+
 }  // namespace
 
 bool Scenario::HasPartition() const {
@@ -131,7 +208,11 @@ std::vector<Scenario> MakeScenarios(uint64_t seed) {
   scenarios.push_back({"random", MakeRandomEpisodes(seed)});
   scenarios.push_back({"cells_move_faults", move_episodes, 12, 6, 2, move_workload});
   scenarios.push_back({"cells_random", MakeRandomEpisodes(~seed), 12, 6, 2});
-  std::ranges::move(MakeAdmissionScenarios(seed, move_episodes), std::back_inserter(scenarios));
+  for (const std::vector<Scenario>& group :
+       {MakeAdmissionScenarios(seed, move_episodes), MakeAtMostOnceScenarios(),
+        MakeRollbackScenarios(), MakeExpensiveTenantScenarios()}) {
+    std::ranges::copy(group, std::back_inserter(scenarios));
+  }
   return scenarios;
 }
 

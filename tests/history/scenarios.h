@@ -12,7 +12,8 @@ struct FaultStep {
   // A kind of the launcher, "save_disk", or "hang", which stops only a switch's packet thread.
   std::string kind;
   // Targets of the launcher, joined by "+" and resolved when the episode starts, or "move:source"
-  // or "move:destination", with which the episode starts when a move does.
+  // or "move:destination", with which the episode starts when a move does. A step leaves out the
+  // nodes of the earlier steps of its episode.
   std::string target;
   // From the start of the episode.
   uint32_t start_ms = 0;
@@ -29,8 +30,11 @@ struct Scenario {
   uint32_t rack_count = 4;
   uint32_t cell_count = 1;
   Workload workload{};
+  // The workload runs for at least this long.
+  uint32_t min_duration_ms = 0;
 
   bool HasPartition() const;
+  bool HasDatagramFaults() const { return workload.datagram_faults != DatagramFaults::kNone; }
 };
 
 // `seed` selects the episodes of the random scenarios.

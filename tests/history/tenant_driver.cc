@@ -130,6 +130,7 @@ void TenantDriver::InvokeChange(Owned& owned, Call call, const Attempt& attempt)
 
 TenantDriver::Owned* TenantDriver::Create(AllocationSpec spec, Role role) {
   spec.name = fmt::format("allocation-{}", recording_.TakeUniqueValue());
+  spec.allowed_racks = recording_.workload().allowed_racks;
   const Attempt attempt = [this, spec](const CallOptions& options, Call& call) {
     CAPSULE_ASSIGN_OR_RETURN(const Allocation handle, client_->CreateAllocation(spec, options));
     return CopyResult(AllocationChange{.allocation = handle, .info = handle.GetInfo()}, call);
