@@ -161,7 +161,8 @@ struct Call {
   // Every word of a snapshot that is not zero.
   std::vector<WordRun> runs{};
   uint32_t tenant = 0;
-  // Of a create or resize: the allocation's requested size, and how long it may wait for memory.
+  // Of a create or resize: the words of the allocation's blocks, and how long it may wait for
+  // memory.
   uint64_t word_count = 0;
   Micros queue_timeout = 0;
   // The answer to a cancellation that was sent during the call. Empty if none was sent.

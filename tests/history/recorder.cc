@@ -23,6 +23,8 @@ constexpr Micros kEpisodeGap = 700 * kMillisecond;
 // Lets the last fault's notices arrive, and its leases expire.
 constexpr Micros kObservationTime = 2500 * kMillisecond;
 constexpr uint32_t kMaxFillerRowCount = 1 << 18;
+// More than the fleet has, so that memory runs out before a quota does.
+constexpr uint64_t kFillQuotaWords = uint64_t{1} << 32;
 constexpr uint32_t kCacheCount = 3;
 
 class Recorder {
@@ -84,7 +86,9 @@ class Recorder {
   absl::Status CreateTenants() {
     const Workload& workload = recording_.workload();
     for (uint32_t index = 0; index <= workload.tenant_count; ++index) {
-      const TenantInfo info = {.name = GetTenantName(index), .quota_words = workload.quota_words};
+      const TenantInfo info = {
+          .name = GetTenantName(index),
+          .quota_words = workload.fill_memory ? kFillQuotaWords : workload.quota_words};
       CAPSULE_ASSIGN_OR_RETURN(const TenantCredential tenant,
                                CreateTenant(*operator_client_, info));
       TenantDriver& driver = tenants_.emplace_back(recording_, tenant);

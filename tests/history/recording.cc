@@ -13,7 +13,7 @@ namespace capsule::history {
 Recording::Recording(ClientOptions operator_options, const Workload& workload, uint64_t seed)
     : operator_options_(std::move(operator_options)),
       workload_(workload),
-      tenant_prefix_("history-" + GenerateRequestId().substr(0, 8) + "-"),
+      tenant_prefix_("history-" + std::to_string(std::random_device()()) + "-"),
       seeds_(seed) {}
 
 Micros Recording::GetTime() const {

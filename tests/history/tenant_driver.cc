@@ -5,6 +5,7 @@
 #include <future>
 
 #include "base/status.h"
+#include "capsule/limits.h"
 #include "capsule/services/cache.h"
 
 namespace capsule::history {
@@ -21,10 +22,12 @@ std::vector<uint32_t> GetRowCounts(const std::vector<TableSpec>& tables) {
   return row_counts;
 }
 
+// A quota counts whole blocks.
 uint64_t CountWords(const std::vector<TableSpec>& tables, const std::vector<uint32_t>& row_counts) {
   uint64_t word_count = 0;
   for (size_t index = 0; index < tables.size(); ++index) {
-    word_count += uint64_t{row_counts[index]} * tables[index].array_count;
+    const uint64_t block_count = (row_counts[index] + kBlockWords - 1) / kBlockWords;
+    word_count += block_count * kBlockWords * tables[index].array_count;
   }
   return word_count;
 }

@@ -1,0 +1,30 @@
+#!/usr/bin/python3
+"""Fails unless ctest ran every test with one of the given name prefixes.
+
+Some tests skip themselves where the kernel refuses ptrace or a network namespace. That suits a
+developer's machine, but in CI it would leave the promises unchecked.
+"""
+
+import argparse
+import sys
+from xml.etree import ElementTree
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("results", help="the file from `ctest --output-junit`")
+    parser.add_argument("prefixes", nargs="+")
+    arguments = parser.parse_args()
+    cases = list(ElementTree.parse(arguments.results).iter("testcase"))
+    errors = []
+    for prefix in arguments.prefixes:
+        required = [case.attrib for case in cases if case.attrib["name"].startswith(prefix)]
+        if not required:
+            errors.append(f"no test name starts with {prefix}")
+        errors += [f"{case['name']} did not run" for case in required if case["status"] != "run"]
+    if errors:
+        sys.exit("\n".join(errors))
+
+
+if __name__ == "__main__":
+    main()
