@@ -1,5 +1,7 @@
 #include "native/blocking.h"
 
+#include <unistd.h>
+
 #include <optional>
 #include <thread>
 #include <vector>
@@ -12,12 +14,24 @@ constexpr size_t kMaxInFlightCount = 256;
 constexpr std::chrono::microseconds kThrottleDelay{500};
 
 std::optional<py::error_already_set> CheckSignals() {
+  // Only the main thread runs signal handlers, and another thread may outlive the interpreter.
+  if (gettid() != getpid()) return std::nullopt;
   const py::gil_scoped_acquire acquire;
   if (PyErr_CheckSignals() == 0) return std::nullopt;
   return py::error_already_set();
 }
 
 }  // namespace
+
+GilRelease::~GilRelease() {
+  try {
+    PyEval_RestoreThread(thread_state_);
+  } catch (...) {
+    // The interpreter called pthread_exit. Unwinding would release Python objects without the GIL,
+    // so the thread waits for the process to end.
+    while (true) pause();
+  }
+}
 
 void BlockingChannel::RunBatch(size_t count, const SubmitFunction& submit,
                                const CompleteFunction& complete) {

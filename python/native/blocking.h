@@ -15,11 +15,24 @@ namespace capsule::python {
 
 inline constexpr std::chrono::milliseconds kSignalCheckInterval{50};
 
+// Releases the GIL for its lifetime. Use it instead of py::gil_scoped_release, which aborts the
+// process when a daemon thread takes the GIL back during the interpreter's exit.
+class GilRelease {
+ public:
+  GilRelease() = default;
+  GilRelease(const GilRelease&) = delete;
+  GilRelease& operator=(const GilRelease&) = delete;
+  ~GilRelease();
+
+ private:
+  PyThreadState* const thread_state_ = PyEval_SaveThread();
+};
+
 // Never blocks while it holds the GIL, so the owner of `mutex` may take the GIL.
 inline std::unique_lock<std::mutex> LockMutex(std::mutex& mutex) {
   std::unique_lock lock(mutex, std::try_to_lock);
   if (!lock.owns_lock()) {
-    const py::gil_scoped_release release;
+    const GilRelease release;
     lock.lock();
   }
   return lock;
@@ -27,7 +40,7 @@ inline std::unique_lock<std::mutex> LockMutex(std::mutex& mutex) {
 
 template <typename Function>
 auto RunWithoutGil(const Function& function) {
-  const py::gil_scoped_release release;
+  const GilRelease release;
   return function();
 }
 
@@ -54,7 +67,7 @@ class Closable {
   auto Run(const Function& function) {
     std::shared_ptr<Object> object = object_;
     if (!object) throw StatusError{absl::FailedPreconditionError("the object is closed")};
-    const py::gil_scoped_release release;
+    const GilRelease release;
     // The last reference must be dropped without the GIL, which the object's threads may need.
     const std::shared_ptr<Object> last_reference = std::move(object);
     return function(*last_reference);
@@ -92,7 +105,7 @@ class BlockingChannel {
   // Calls function(channel) without the GIL.
   template <typename Function>
   auto Run(const Function& function) {
-    const py::gil_scoped_release release;
+    const GilRelease release;
     const std::scoped_lock lock(mutex_);
     return function(*channel_);
   }

@@ -9,7 +9,7 @@ using namespace pybind11::literals;
 std::vector<OwnedForward> Poll(LockedEndpoint& self, double timeout) {
   std::vector<OwnedForward> forwards;
   WaitInSlices(timeout, [&](Duration slice) {
-    const py::gil_scoped_release release;
+    const GilRelease release;
     const std::scoped_lock lock(self.mutex);
     for (const Forward& forward : self.endpoint->Poll(slice)) {
       forwards.push_back({forward.target,
