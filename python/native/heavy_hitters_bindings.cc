@@ -8,6 +8,7 @@ namespace {
 using namespace pybind11::literals;
 using services::HeavyHitterReport;
 using services::HeavyHitters;
+using Key = std::variant<Word, std::string>;
 
 class PythonHeavyHitters {
  public:
@@ -15,12 +16,28 @@ class PythonHeavyHitters {
       : counter_(GetOrThrow(HeavyHitters::Open(allocation))), channel_(timeout) {}
 
   // Returns the estimate in the last reply.
-  uint64_t Add(std::span<const Word> keys, uint32_t weight) {
+  uint64_t Add(const std::vector<Key>& keys, const std::vector<Word>& weights) {
+    if (weights.size() != keys.size()) {
+      throw StatusError{
+          MakeInvalidArgument("there are {} keys but {} weights", keys.size(), weights.size())};
+    }
+    for (size_t index = 0; index < keys.size(); ++index) {
+      if (const auto* key = std::get_if<std::string>(&keys[index]))
+        ThrowIfError(counter_.ValidateKey(*key));
+      if (weights[index] > UINT32_MAX) {
+        throw StatusError{
+            MakeInvalidArgument("weight is {}; the limit is {}", weights[index], UINT32_MAX)};
+      }
+    }
     uint64_t estimate = 0;
     channel_.RunBatch(
         keys.size(),
         [&](Channel& channel, size_t index) {
-          return CheckAccepted(counter_.SubmitAdd(channel, keys[index], weight, index));
+          if (const auto* key = std::get_if<std::string>(&keys[index])) {
+            return counter_.SubmitAdd(channel, *key, weights[index], index);
+          }
+          return CheckAccepted(
+              counter_.SubmitAdd(channel, std::get<Word>(keys[index]), weights[index], index));
         },
         [&estimate](const Completion& completion) -> absl::Status {
           CAPSULE_ASSIGN_OR_RETURN(const auto count, HeavyHitters::ParseReply(completion));
@@ -41,9 +58,27 @@ class PythonHeavyHitters {
 
 py::list GetTopKeys(const HeavyHitterReport& report, size_t limit) {
   py::list list;
-  for (const auto& [key, estimate] : report.GetTopKeys(limit))
-    list.append(py::make_tuple(key, estimate));
+  for (const auto& [key, estimate, string_key] : report.GetTopKeys(limit)) {
+    list.append(string_key ? py::make_tuple(py::bytes(*string_key), estimate)
+                           : py::make_tuple(key, estimate));
+  }
   return list;
+}
+
+Key ConvertKey(py::handle key) {
+  if (py::isinstance<py::bytes>(key) || py::isinstance<py::str>(key))
+    return key.cast<std::string>();
+  return ConvertWords(py::make_tuple(key))[0];
+}
+
+void AddMany(PythonHeavyHitters& self, const py::iterable& key_objects, const py::object& weight) {
+  if (py::isinstance<py::str>(key_objects))
+    throw py::type_error("keys is one string; pass a list of keys");
+  std::vector<Key> keys;
+  for (const py::handle key : key_objects) keys.push_back(ConvertKey(key));
+  self.Add(keys, py::isinstance<py::iterable>(weight)
+                     ? ConvertWords(weight)
+                     : std::vector<Word>(keys.size(), ConvertWords(py::make_tuple(weight))[0]));
 }
 
 }  // namespace
@@ -52,7 +87,13 @@ void BindHeavyHitters(py::module_& module) {
   using Self = PythonHeavyHitters;
   py::class_<HeavyHitterReport>(module, "HeavyHitterReport", "The counts at one point in time.")
       .def_property_readonly("total", &HeavyHitterReport::GetTotal, "The exact sum of all weights.")
-      .def("get_estimate", &HeavyHitterReport::GetEstimate, "key"_a)
+      .def(
+          "get_estimate",
+          [](const HeavyHitterReport& report, py::handle key) {
+            return std::visit([&](const auto& value) { return report.GetEstimate(value); },
+                              ConvertKey(key));
+          },
+          "key"_a)
       .def("get_top_keys", GetTopKeys, "limit"_a = 10, "Returns (key, estimate), highest first.");
 
   py::class_<Self>(module, "HeavyHitters",
@@ -60,19 +101,27 @@ void BindHeavyHitters(py::module_& module) {
       .def(py::init<const Allocation&, double>(), "allocation"_a, py::kw_only(), "timeout"_a = 1.0)
       .def_static(
           "make_tables",
-          [](uint64_t word_count, uint32_t depth) {
-            return MakeTables(GetOrThrow(HeavyHitters::MakeTables(word_count, depth)));
+          [](uint64_t word_count, uint32_t depth, uint32_t key_bytes) {
+            return MakeTables(GetOrThrow(HeavyHitters::MakeTables(word_count, depth, key_bytes)));
           },
-          "word_count"_a, py::kw_only(), "depth"_a = services::kDefaultSketchDepth)
+          "word_count"_a, py::kw_only(), "depth"_a = services::kDefaultSketchDepth,
+          "key_bytes"_a = 0)
+      .def_static(
+          "get_word_count",
+          [](double error_fraction, uint32_t depth, uint32_t key_bytes) {
+            return GetOrThrow(HeavyHitters::GetWordCount(error_fraction, depth, key_bytes));
+          },
+          "error_fraction"_a, py::kw_only(), "depth"_a = services::kDefaultSketchDepth,
+          "key_bytes"_a = 0,
+          "The size at which an estimate is rarely too high by more than this part of the total.")
       .def(
-          "add", [](Self& self, Word key, uint32_t weight) { return self.Add({&key, 1}, weight); },
+          "add",
+          [](Self& self, py::handle key, uint32_t weight) {
+            return self.Add({ConvertKey(key)}, {weight});
+          },
           "key"_a, "weight"_a = 1, "Returns the new estimate of `key`. Weight 0 only reads it.")
-      .def(
-          "add_many",
-          [](Self& self, const py::iterable& keys, uint32_t weight) {
-            self.Add(ConvertWords(keys), weight);
-          },
-          "keys"_a, "weight"_a = 1, "After an error, some of the keys may be counted.")
+      .def("add_many", AddMany, "keys"_a, "weight"_a = 1,
+           "`weight` is one number, or one for each key. After a timeout some keys may be counted.")
       .def("read", &Self::Read, "client"_a, py::kw_only(), "reset"_a = false,
            "With `reset`, also zeroes the counts in the same atomic step.");
 }

@@ -31,6 +31,24 @@ class PythonLoadBalancer {
     ThrowIfError(RunWithoutGil([&] { return balancer_.SetPool({weights, removed}); }));
   }
 
+  void SetBackend(const std::string& text, uint32_t weight) const {
+    const Address address = GetOrThrow(Address::Parse(text));
+    ThrowIfError(RunWithoutGil([&] { return balancer_.SetBackend(address, weight); }));
+  }
+
+  void RemoveBackend(const std::string& text) const {
+    const Address address = GetOrThrow(Address::Parse(text));
+    ThrowIfError(RunWithoutGil([&] { return balancer_.RemoveBackend(address); }));
+  }
+
+  py::dict ListBackends() const {
+    py::dict weights;
+    for (const services::Backend& backend : balancer_.ListBackends()) {
+      weights[py::str(backend.address.ToString())] = backend.weight;
+    }
+    return weights;
+  }
+
   py::list RouteMany(const std::vector<std::pair<uint64_t, std::string>>& packets) {
     std::vector<std::pair<RoutedPacket, std::string>> replies(packets.size());
     channel_.RunBatch(
@@ -74,7 +92,12 @@ void BindLoadBalancer(py::module_& module) {
           },
           "word_count"_a)
       .def("set_pool", &Self::SetPool, "weights"_a, "removed_backends"_a = py::tuple(),
-           "Takes one weight for each endpoint. Needed once in every epoch.")
+           "Takes one weight for each endpoint.")
+      .def("set_backend", &Self::SetBackend, "address"_a, "weight"_a = 1,
+           "Adds a backend or changes its weight. Weight 0 drains it.")
+      .def("remove_backend", &Self::RemoveBackend, "address"_a,
+           "Moves the flows of a backend to the others.")
+      .def("list_backends", &Self::ListBackends, "Returns the weight of each address.")
       .def(
           "route",
           [](Self& self, uint64_t flow, const std::string& payload) {

@@ -122,6 +122,8 @@ class BalancerDriver : public Driver {
   }
 
  private:
+  enum class StoreState : uint8_t { kIdle, kPending, kStored };
+
   // Chooses about half of the backends, with weights from 1 to 4.
   services::Pool BeginPoolChange() {
     const uint8_t members = random_() | 1 << random_.DrawBelow(kBackendCount);
@@ -133,8 +135,18 @@ class BalancerDriver : public Driver {
     return pool;
   }
 
+  // The first call asks the allocator to store a new pool. A later one writes it to the switch.
   void StartPoolUpdate(Channel& channel) {
-    auto update = services::PoolUpdate::Start(balancer_, BeginPoolChange(), channel, tag_);
+    if (*store_state_ == StoreState::kPending) return;
+    if (*store_state_ == StoreState::kIdle) {
+      *store_state_ = StoreState::kPending;
+      return balancer_.StorePoolAsync(
+          BeginPoolChange(), [state = store_state_](const absl::Status& status) {
+            *state = status.ok() ? StoreState::kStored : StoreState::kIdle;
+          });
+    }
+    *store_state_ = StoreState::kIdle;
+    auto update = services::PoolUpdate::Start(balancer_, channel, tag_);
     if (update.ok()) update_ = *std::move(update);
     update_spans_loss_ = false;
   }
@@ -145,6 +157,9 @@ class BalancerDriver : public Driver {
   std::atomic<bool> has_pool_ = false;
   bool update_spans_loss_ = false;
   std::unique_ptr<services::PoolUpdate> update_;
+  // Shared with a callback that may outlive the driver.
+  const std::shared_ptr<std::atomic<StoreState>> store_state_ =
+      std::make_shared<std::atomic<StoreState>>(StoreState::kIdle);
   uint32_t endpoint_socket_count_;
   uint32_t client_count_;
   uint32_t tracked_key_count_;

@@ -1,4 +1,5 @@
 capsule_add_library(capsule_services
   SOURCES cache.cc cache_origin.cc cache_protocol.cc cache_server.cc heavy_hitters.cc
-          load_balancer.cc pool_assignment.cc pool_update.cc tables.cc
+          load_balancer.cc pool_assignment.cc pool_changes.cc pool_update.cc stored_pool.cc
+          tables.cc
   DEPENDS capsule_client capsule_isa absl::random_random absl::synchronization)

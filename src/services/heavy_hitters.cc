@@ -21,9 +21,52 @@ Word GetCounterHash(Word key_hash, uint32_t counter) {
                                     : HashWords(key_hash, counter);
 }
 
+uint64_t GetFingerprint(std::string_view key) {
+  Word fingerprint = MixWord(key.size() + kHashIncrement);
+  for (size_t offset = 0; offset < key.size(); offset += sizeof(Word)) {
+    Word word = 0;
+    key.copy(reinterpret_cast<char*>(&word), sizeof(word), offset);
+    fingerprint = MixWord(fingerprint + word);
+  }
+  return fingerprint;
+}
+
+// The arguments of a capsule. A string key is padded with zeros to `key_word_count` words.
+class AddArguments {
+ public:
+  AddArguments(uint64_t key, uint32_t weight, uint32_t key_word_count,
+               std::string_view string_key = {})
+      : count_(2 + key_word_count) {
+    words_[0] = HashKey(key);
+    words_[1] = weight;
+    std::fill_n(&words_[2], key_word_count, 0);
+    string_key.copy(reinterpret_cast<char*>(&words_[2]), key_word_count * sizeof(Word));
+  }
+
+  Request MakeRequest(uint64_t tag = 0) const {
+    return {.arguments = {words_.data(), count_}, .tag = tag, .idempotent = words_[1] == 0};
+  }
+
+ private:
+  std::array<Word, kMaxArrays> words_;
+  size_t count_;
+};
+
+// The row does not store the key's length: it is the one that gives the fingerprint.
+std::optional<std::string> ReadStringKey(std::span<const std::vector<Word>> key_arrays, size_t row,
+                                         uint64_t fingerprint) {
+  std::string key;
+  for (const std::vector<Word>& array : key_arrays)
+    key.append(reinterpret_cast<const char*>(&array[row]), sizeof(Word));
+  for (; GetFingerprint(key) != fingerprint; key.pop_back()) {
+    if (!key.ends_with('\0')) return std::nullopt;
+  }
+  return key;
+}
+
 // The threshold of a row is the highest estimate that it has seen. It precedes the row in the
 // pipeline, so a key knows whether it takes the row before it reaches the row.
-std::string MakeAddSource(uint32_t depth, bool updates_top_keys) {
+std::string MakeAddSource(uint32_t depth, uint32_t key_word_count, bool updates_top_keys) {
   std::string rows = "row index0, counters.0, key_hash\n";
   std::string additions = "add_fetch estimate, counters.0[index0], weight\n";
   for (uint32_t counter = 1; counter < depth; ++counter) {
@@ -34,9 +77,12 @@ std::string MakeAddSource(uint32_t depth, bool updates_top_keys) {
         "add_fetch count, counters.{0}[index{0}], weight\nmin estimate, estimate, count\n",
         counter);
   }
-  return fmt::format(R"(
+  const bool has_key = key_word_count > 0;
+  return fmt::format(
+      R"(
     .array    sum, counters[{}], threshold, top_hash, top_count
     .argument key_hash, weight
+    {}
     .result   estimate, total
       row       threshold_index, threshold, key_hash
       {}
@@ -47,9 +93,12 @@ std::string MakeAddSource(uint32_t depth, bool updates_top_keys) {
       row       top_index, top_hash, key_hash
       write     top_hash[top_index], key_hash
       write     top_count[top_index], estimate
+      {}
     done:
       reply)",
-                     depth, rows, additions, updates_top_keys ? "" : "jump done");
+      depth, has_key ? fmt::format(".array top_key[{0}]\n.argument key[{0}]", key_word_count) : "",
+      rows, additions, updates_top_keys ? "" : "jump done",
+      has_key ? "write top_key[top_index], key" : "");
 }
 
 bool HasEveryWord(const MemorySnapshot& snapshot) {
@@ -64,7 +113,7 @@ bool HasEveryWord(const MemorySnapshot& snapshot) {
 }  // namespace
 
 absl::StatusOr<HeavyHitterReport> HeavyHitterReport::FromSnapshot(MemorySnapshot snapshot) {
-  if (!FindSketchDepth(snapshot.tables) || !HasEveryWord(snapshot)) {
+  if (!FindSketchShape(snapshot.tables) || !HasEveryWord(snapshot)) {
     return MakeInvalidArgument(
         "the snapshot lacks the arrays of heavy hitters; set MemoryAccess::snapshot");
   }
@@ -73,8 +122,11 @@ absl::StatusOr<HeavyHitterReport> HeavyHitterReport::FromSnapshot(MemorySnapshot
 
 std::vector<HeavyHitter> HeavyHitterReport::GetTopKeys(size_t limit) const {
   std::vector<HeavyHitter> keys;
-  for (const Word hash : snapshot_.arrays[snapshot_.arrays.size() - 2]) {
-    if (hash != 0) keys.push_back({UnhashKey(hash), GetEstimate(UnhashKey(hash))});
+  const auto top_arrays = std::span(snapshot_.arrays).last(snapshot_.tables.back().array_count);
+  for (size_t row = 0; row < top_arrays[0].size(); ++row) {
+    if (top_arrays[0][row] == 0) continue;
+    const uint64_t key = UnhashKey(top_arrays[0][row]);
+    keys.push_back({key, GetEstimate(key), ReadStringKey(top_arrays.subspan(2), row, key)});
   }
   std::ranges::stable_sort(keys, std::greater{}, &HeavyHitter::estimate);
   keys.resize(std::min(keys.size(), limit));
@@ -91,31 +143,54 @@ uint64_t HeavyHitterReport::GetEstimate(uint64_t key) const {
   return estimate;
 }
 
+uint64_t HeavyHitterReport::GetEstimate(std::string_view key) const {
+  return GetEstimate(GetFingerprint(key));
+}
+
 uint64_t HeavyHitterReport::GetTotal() const { return snapshot_.arrays[0][0]; }
 
 absl::StatusOr<HeavyHitters> HeavyHitters::Open(const Allocation& allocation) {
-  const std::optional<uint32_t> depth = FindSketchDepth(allocation.GetInfo().spec.tables);
-  if (!depth) return MakeWrongTablesError(allocation, "HeavyHitters");
-  return HeavyHitters(allocation, GetSharedProgram(MakeAddSource(*depth, true)),
-                      GetSharedProgram(MakeAddSource(*depth, false)));
+  const std::optional<SketchShape> shape = FindSketchShape(allocation.GetInfo().spec.tables);
+  if (!shape) return MakeWrongTablesError(allocation, "HeavyHitters");
+  return HeavyHitters(allocation, shape->depth, shape->key_word_count);
 }
 
-HeavyHitters::HeavyHitters(Allocation allocation, const Program& add_program,
-                           const Program& read_program)
+HeavyHitters::HeavyHitters(Allocation allocation, uint32_t depth, uint32_t key_word_count)
     : allocation_(std::move(allocation)),
-      add_program_(&add_program),
-      read_program_(&read_program) {}
+      key_word_count_(key_word_count),
+      add_program_(&GetSharedProgram(MakeAddSource(depth, key_word_count, true))),
+      read_program_(&GetSharedProgram(MakeAddSource(depth, key_word_count, false))) {}
 
 absl::StatusOr<KeyCount> HeavyHitters::Add(Channel& channel, uint64_t key, uint32_t weight) const {
-  const std::array<Word, 2> arguments = {HashKey(key), weight};
-  return ParseReply(channel.Call(allocation_, GetProgram(weight),
-                                 {.arguments = arguments, .idempotent = weight == 0}));
+  const AddArguments arguments(key, weight, key_word_count_);
+  return ParseReply(channel.Call(allocation_, GetProgram(weight), arguments.MakeRequest()));
 }
 
 bool HeavyHitters::SubmitAdd(Channel& channel, uint64_t key, uint32_t weight, uint64_t tag) const {
-  const std::array<Word, 2> arguments = {HashKey(key), weight};
-  return channel.Submit(allocation_, GetProgram(weight),
-                        {.arguments = arguments, .tag = tag, .idempotent = weight == 0});
+  const AddArguments arguments(key, weight, key_word_count_);
+  return channel.Submit(allocation_, GetProgram(weight), arguments.MakeRequest(tag));
+}
+
+absl::StatusOr<KeyCount> HeavyHitters::Add(Channel& channel, std::string_view key,
+                                           uint32_t weight) const {
+  CAPSULE_RETURN_IF_ERROR(ValidateKey(key));
+  const AddArguments arguments(GetFingerprint(key), weight, key_word_count_, key);
+  return ParseReply(channel.Call(allocation_, GetProgram(weight), arguments.MakeRequest()));
+}
+
+absl::Status HeavyHitters::SubmitAdd(Channel& channel, std::string_view key, uint32_t weight,
+                                     uint64_t tag) const {
+  CAPSULE_RETURN_IF_ERROR(ValidateKey(key));
+  const AddArguments arguments(GetFingerprint(key), weight, key_word_count_, key);
+  return channel.Submit(allocation_, GetProgram(weight), arguments.MakeRequest(tag))
+             ? absl::OkStatus()
+             : MakeChannelFullError();
+}
+
+absl::Status HeavyHitters::ValidateKey(std::string_view key) const {
+  if (key.size() <= key_word_count_ * sizeof(Word)) return absl::OkStatus();
+  return MakeInvalidArgument("the key has {} bytes, but the tables were made with key_bytes {}",
+                             key.size(), key_word_count_ * sizeof(Word));
 }
 
 absl::StatusOr<KeyCount> HeavyHitters::ParseReply(const Completion& completion) {

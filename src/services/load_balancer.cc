@@ -1,17 +1,21 @@
 #include "capsule/services/load_balancer.h"
 
 #include <array>
-#include <bit>
+#include <thread>
 
 #include "base/status.h"
 #include "services/hash.h"
 #include "services/load_balancer_layout.h"
+#include "services/pool_state.h"
+#include "services/stored_pool.h"
 #include "services/tables.h"
 
 namespace capsule::services {
 namespace {
 
 constexpr std::chrono::milliseconds kMaxIdleTimeout = std::chrono::hours(24);
+// After a failure to restore the pool.
+constexpr std::chrono::milliseconds kRestoreRetryInterval{50};
 
 // The second way uses bits of the flow hash that select neither the first row nor the pool slot.
 constexpr int kSecondHashShift = 22;
@@ -26,10 +30,11 @@ static_assert(static_cast<int>(PinState::kPinned) == 0 && static_cast<int>(PinSt
 constexpr std::string_view kRouteSource = R"(
     {declarations}
     .argument flow
-    .result   backend, state
+    .result   {results}
     .const    NEW 1
     .const    UNPINNED 2
     .const    LOW_HALF 0xffffffff
+      {prologue}
       row       guard_index, guard, flow
       row       index, first_flow, flow
       shr       row_hash, flow, {second_shift} ; Rows known before the first access are prefetched.
@@ -55,7 +60,7 @@ constexpr std::string_view kRouteSource = R"(
       cas       backend, first_backend[index], 0, choice
       jeq       backend, 0, assigned         ; The flow's backend was removed.
       sub       backend, backend, 1
-      forward   backend
+      {finish}
     assign_first:
       write     first_backend[index], choice
       jump      assigned
@@ -78,7 +83,7 @@ constexpr std::string_view kRouteSource = R"(
       cas       backend, second_backend[second_index], 0, choice
       jeq       backend, 0, assigned
       sub       backend, backend, 1
-      forward   backend
+      {finish}
     take_second:
       write     second_deadline[second_index], deadline
     assign_second:
@@ -88,12 +93,24 @@ constexpr std::string_view kRouteSource = R"(
     assigned:
       mov       state, NEW
       sub       backend, choice, 1
-      forward   backend
+      {finish}
     unpinned:
       mov       state, UNPINNED
       sub       backend, choice, 1
-      forward   backend
+      {finish}
 )";
+
+// The reply to a lookup has the words that a backend would return.
+const Program& GetRouteProgram(const LoadBalancerOptions& options, bool is_lookup) {
+  return GetSharedProgram(fmt::format(
+      kRouteSource, fmt::arg("declarations", kLoadBalancerDeclarations),
+      fmt::arg("results", is_lookup ? "flow_copy, backend, state" : "backend, state"),
+      fmt::arg("prologue", is_lookup ? "mov flow_copy, flow" : ""),
+      fmt::arg("finish", is_lookup ? "reply" : "forward backend"),
+      fmt::arg("slot_shift", kPoolSlotShift), fmt::arg("second_shift", kSecondHashShift),
+      fmt::arg("idle_timeout_us", std::chrono::microseconds(options.idle_timeout).count()),
+      fmt::arg("backend_mask", kPoolBackendMask)));
+}
 
 std::optional<RoutedPacket> ParseRouteWords(std::span<const Word> words, std::string_view payload) {
   if (words.size() != kRouteWordCount || words[kRouteBackend] >= kMaxEndpoints ||
@@ -120,31 +137,40 @@ absl::StatusOr<LoadBalancer> LoadBalancer::Open(const Allocation& allocation,
   if (!AreLoadBalancerTables(allocation.GetInfo().spec.tables)) {
     return MakeWrongTablesError(allocation, "LoadBalancer");
   }
-  const std::string source = fmt::format(
-      kRouteSource, fmt::arg("declarations", kLoadBalancerDeclarations),
-      fmt::arg("slot_shift", 64 - std::countr_zero(kPoolSlotCount)),
-      fmt::arg("second_shift", kSecondHashShift),
-      fmt::arg("idle_timeout_us", std::chrono::microseconds(options.idle_timeout).count()),
-      fmt::arg("backend_mask", kPoolBackendMask));
-  return LoadBalancer(allocation, GetSharedProgram(source));
+  LoadBalancer balancer(allocation, options);
+  if (!ParseStoredPool(allocation.GetInfo().spec.metadata)) {
+    balancer.state_->ready_epoch = allocation.GetEpoch();
+  } else if (allocation.IsSwitchAvailable()) {
+    // After a failure, IsSwitchReady tries again.
+    balancer.RestorePool().IgnoreError();
+  }
+  return balancer;
 }
 
-LoadBalancer::LoadBalancer(Allocation allocation, const Program& program)
-    : allocation_(std::move(allocation)), program_(&program) {}
+LoadBalancer::LoadBalancer(Allocation allocation, const LoadBalancerOptions& options)
+    : allocation_(std::move(allocation)),
+      program_(&GetRouteProgram(options, /*is_lookup=*/false)),
+      lookup_program_(&GetRouteProgram(options, /*is_lookup=*/true)),
+      state_(std::make_shared<PoolState>()) {}
 
 std::array<uint32_t, 2> LoadBalancer::GetFlowHashes(uint64_t flow) {
   const Word hash = HashKey(flow);
   return {static_cast<uint32_t>(hash), static_cast<uint32_t>(hash >> kSecondHashShift)};
 }
 
-absl::Status LoadBalancer::SetPool(const Pool& pool) const {
-  CAPSULE_ASSIGN_OR_RETURN(const auto channel, Channel::Open());
-  CAPSULE_ASSIGN_OR_RETURN(const auto update, PoolUpdate::Start(*this, pool, *channel, 0));
-  while (true) {
-    for (const Completion& completion : channel->Poll(std::chrono::seconds(1))) {
-      if (auto status = update->HandleCompletion(completion, *channel)) return *status;
-    }
+bool LoadBalancer::IsSwitchReady() const {
+  if (!allocation_.IsSwitchAvailable()) return false;
+  if (state_->ready_epoch == allocation_.GetEpoch()) [[likely]] {
+    return true;
   }
+  if (!state_->is_restoring.exchange(true)) {
+    // Detached, so that no destructor waits for a switch. The thread owns all that it uses.
+    std::thread([balancer = *this] {
+      if (!balancer.RestorePool().ok()) std::this_thread::sleep_for(kRestoreRetryInterval);
+      balancer.state_->is_restoring = false;
+    }).detach();
+  }
+  return false;
 }
 
 absl::StatusOr<RoutedPacket> LoadBalancer::Route(Channel& channel, uint64_t flow,
@@ -162,10 +188,17 @@ bool LoadBalancer::SubmitPacket(Channel& channel, uint64_t flow, std::string_vie
       {.arguments = {&hash, 1}, .payload = payload, .tag = tag, .expect_reply = expect_reply});
 }
 
+bool LoadBalancer::SubmitLookup(Channel& channel, uint64_t flow, uint64_t tag) const {
+  const Word hash = HashKey(flow);
+  return channel.Submit(allocation_, *lookup_program_,
+                        {.arguments = {&hash, 1}, .tag = tag, .idempotent = true});
+}
+
 absl::StatusOr<RoutedPacket> LoadBalancer::ParseReply(const Completion& completion) {
   if (completion.outcome == Outcome::kFaulted) {
     return absl::FailedPreconditionError(
-        "the pool is empty or the flow's backend is not a registered endpoint; call SetPool");
+        "the switch has no pool, or the flow's backend is not an endpoint; call SetPool, with each "
+        "unused index in removed_backends");
   }
   if (!completion.IsOk()) return ToStatus(completion);
   if (auto packet = ParseRouteWords(completion.results, completion.payload)) return *packet;

@@ -3,8 +3,8 @@
 // A backend is stored as its index plus one, so 0 means none. A deadline is the time of a flow's
 // last packet plus the idle timeout.
 //
-// pool        [generation | backend], by the top bits of the flow hash. Then the counter of
-//             generations.
+// pool        [generation | backend], by the top bits of the flow hash. Then the generation of
+//             the last complete update.
 // guards      The latest deadline of any flow that maps to the row, pinned there or not.
 // first_way   [flow hash, deadline, backend]. A row changes owner only while its guard has expired.
 //             No live flow that maps to the row is in the second way then, so no flow is in both.

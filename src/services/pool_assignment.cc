@@ -42,7 +42,7 @@ struct Candidate {
 
 // Weighted rendezvous hashing with bounded loads: pairs are matched in order of their cost, which
 // is exponentially distributed with the backend's weight as the rate.
-std::array<uint8_t, kPoolSlotCount> AssignPoolSlots(std::span<const uint32_t> weights) {
+PoolSlots AssignPoolSlots(std::span<const uint32_t> weights) {
   std::vector<uint32_t> quotas = GetSlotQuotas(weights);
   std::vector<Candidate> candidates;
   for (size_t backend = 0; backend < weights.size(); ++backend) {
@@ -54,7 +54,7 @@ std::array<uint8_t, kPoolSlotCount> AssignPoolSlots(std::span<const uint32_t> we
     }
   }
   std::sort(candidates.begin(), candidates.end());
-  std::array<uint8_t, kPoolSlotCount> backends{};
+  PoolSlots backends{};
   std::bitset<kPoolSlotCount> assigned;
   for (const Candidate& candidate : candidates) {
     if (assigned[candidate.slot] || quotas[candidate.backend] == 0) continue;

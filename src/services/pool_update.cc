@@ -1,5 +1,6 @@
-// A pool update has three phases: take a generation, write every slot, and for each removed backend
-// scan the rows of both ways. The generation makes delayed capsules of an older update harmless.
+// A pool update has four phases: read the generation of the last complete update, write every slot,
+// scan the rows of both ways for each removed backend, and record completion. The generation comes
+// from the stored pool's version, and makes delayed capsules of an older update harmless.
 #include <algorithm>
 #include <array>
 
@@ -7,6 +8,7 @@
 #include "capsule/services/load_balancer.h"
 #include "services/load_balancer_layout.h"
 #include "services/pool_assignment.h"
+#include "services/stored_pool.h"
 #include "services/tables.h"
 
 namespace capsule::services {
@@ -14,19 +16,17 @@ namespace {
 
 constexpr uint32_t kMaxPendingCapsules = 128;
 constexpr uint32_t kMaxScanRestarts = 50;
-// Duplicates of the first capsule raise the counter too, so it does not show that another update
-// has started. Slot 0 does: an update writes it, and awaits the reply, before any other slot.
+// Slot 0 shows that a later update has started: an update writes it, and awaits the reply, before
+// any other slot.
 constexpr Word kGenerationUnit = kPoolBackendMask + 1;
+// Above the generations of version 0.1.0, which counted them in the switch.
+constexpr Word kFirstGeneration = Word{1} << 62;
 
 struct UpdatePrograms {
-  const Program& take_generation = Assemble(R"(
-    .argument counter_row, step
-    .result   generation
-      add_fetch generation, pool[counter_row], step
-      reply)");
-  const Program& write_slot = Assemble(R"(
+  const Program& raise_word = Assemble(R"(
     .argument slot, word
-      fetch_max _, pool[slot], word
+    .result   old
+      fetch_max old, pool[slot], word
       reply)");
   const Program& unpin_row = Assemble(R"(
     .argument index, backend, next_generation
@@ -49,33 +49,17 @@ struct UpdatePrograms {
   }
 };
 
-absl::Status ValidatePool(const Pool& pool) {
-  if (pool.weights.size() > kMaxEndpoints) {
-    return MakeInvalidArgument("the pool has {} weights, but the limit is {}", pool.weights.size(),
-                               kMaxEndpoints);
-  }
-  if (std::ranges::all_of(pool.weights, [](uint32_t weight) { return weight == 0; })) {
-    return MakeInvalidArgument("the pool needs a backend with a positive weight");
-  }
-  for (const uint32_t backend : pool.removed_backends) {
-    if (backend >= kMaxEndpoints || (backend < pool.weights.size() && pool.weights[backend] > 0)) {
-      return MakeInvalidArgument("removed backend {} must be below {} and have no weight", backend,
-                                 kMaxEndpoints);
-    }
-  }
-  return absl::OkStatus();
-}
-
 }  // namespace
 
 class PoolUpdate::Impl {
  public:
-  Impl(Allocation allocation, const Pool& pool, uint64_t tag)
+  Impl(Allocation allocation, const Pool& pool, const AllocationInfo& info, uint64_t tag)
       : allocation_(std::move(allocation)),
         slot_backends_(AssignPoolSlots(pool.weights)),
         removed_backends_(pool.removed_backends),
         tag_(tag),
-        epoch_(allocation_.GetEpoch()) {}
+        epoch_(info.epoch),
+        generation_(kFirstGeneration + info.spec.metadata_version * kGenerationUnit) {}
 
   // Returns the result once no capsule is pending and none remains to be sent.
   std::optional<absl::Status> Advance(Channel& channel) {
@@ -97,27 +81,32 @@ class PoolUpdate::Impl {
       status_.Update(ToStatus(completion));
     } else if (completion.epoch != epoch_) {
       status_.Update(absl::DataLossError("the epoch changed during the pool update; repeat it"));
-    } else if (phase_ == Phase::kTakeGeneration) {
-      generation_ = completion.results[0];
+    } else if (phase_ == Phase::kReadGeneration) {
+      if (completion.results[0] >= generation_) phase_ = Phase::kWriteGeneration;
+      if (completion.results[0] > generation_ && !removed_backends_.empty()) MarkSuperseded();
     } else if (phase_ == Phase::kWriteSlots) {
       capsule_count_ = kPoolSlotCount;
-    } else {
+    } else if (phase_ == Phase::kUnpinRows) {
       RecordScanReply(completion);
     }
   }
 
  private:
-  enum class Phase : uint8_t { kTakeGeneration, kWriteSlots, kUnpinRows };
+  enum class Phase : uint8_t { kReadGeneration, kWriteSlots, kUnpinRows, kWriteGeneration };
   // The layout version and the row counts of both ways.
   using Layout = std::array<Word, 3>;
+
+  void MarkSuperseded() {
+    status_.Update(absl::AbortedError(
+        "another pool update started before removed_backends were unpinned; repeat the update"));
+  }
 
   // The first reply of a scan gives its length. Rows move during a resize, so a scan that sees two
   // layouts may have missed a flow.
   void RecordScanReply(const Completion& completion) {
     const Layout layout = {completion.version, completion.results[0], completion.results[1]};
     if (completion.results[2] != 0) {
-      status_.Update(absl::AbortedError(
-          "another pool update started before removed_backends were unpinned; repeat the update"));
+      MarkSuperseded();
     } else if (!scan_layout_) {
       scan_layout_ = layout;
       capsule_count_ = std::max(layout[1], layout[2]);
@@ -129,9 +118,10 @@ class PoolUpdate::Impl {
 
   // Returns false when the update is over.
   bool StartNextPass() {
+    if (phase_ == Phase::kWriteGeneration) return false;
     next_index_ = 0;
     capsule_count_ = 1;
-    if (phase_ == Phase::kTakeGeneration) {
+    if (phase_ == Phase::kReadGeneration) {
       phase_ = Phase::kWriteSlots;
       return true;
     }
@@ -140,10 +130,10 @@ class PoolUpdate::Impl {
       return false;
     }
     if (phase_ == Phase::kUnpinRows && !layout_changed_) removed_backends_.pop_back();
-    phase_ = Phase::kUnpinRows;
+    phase_ = removed_backends_.empty() ? Phase::kWriteGeneration : Phase::kUnpinRows;
     scan_layout_.reset();
     layout_changed_ = false;
-    return !removed_backends_.empty();
+    return true;
   }
 
   bool SubmitCapsule(Channel& channel) const {
@@ -152,11 +142,14 @@ class PoolUpdate::Impl {
       return channel.Submit(allocation_, program,
                             {.arguments = arguments, .tag = tag_, .idempotent = true});
     };
-    if (phase_ == Phase::kTakeGeneration) {
-      return submit(programs.take_generation, {kPoolSlotCount, kGenerationUnit});
+    if (phase_ == Phase::kReadGeneration) {
+      return submit(programs.raise_word, {kPoolSlotCount, 0});
+    }
+    if (phase_ == Phase::kWriteGeneration) {
+      return submit(programs.raise_word, {kPoolSlotCount, generation_});
     }
     if (phase_ == Phase::kWriteSlots) {
-      return submit(programs.write_slot,
+      return submit(programs.raise_word,
                     {next_index_, generation_ + slot_backends_[next_index_] + 1});
     }
     return submit(programs.unpin_row,
@@ -164,16 +157,16 @@ class PoolUpdate::Impl {
   }
 
   const Allocation allocation_;
-  const std::array<uint8_t, kPoolSlotCount> slot_backends_;
+  const PoolSlots slot_backends_;
   // Those that remain to be scanned for.
   std::vector<uint32_t> removed_backends_;
   const uint64_t tag_;
   const uint32_t epoch_;
+  const Word generation_;
   absl::Status status_;
-  Word generation_ = 0;
 
   // The current pass sends the capsules [0, capsule_count_). Its first reply raises the count.
-  Phase phase_ = Phase::kTakeGeneration;
+  Phase phase_ = Phase::kReadGeneration;
   uint32_t capsule_count_ = 1;
   uint32_t next_index_ = 0;
   uint32_t pending_count_ = 0;
@@ -186,8 +179,19 @@ class PoolUpdate::Impl {
 absl::StatusOr<std::unique_ptr<PoolUpdate>> PoolUpdate::Start(const LoadBalancer& balancer,
                                                               const Pool& pool, Channel& channel,
                                                               uint64_t tag) {
-  CAPSULE_RETURN_IF_ERROR(ValidatePool(pool));
-  auto impl = std::make_unique<Impl>(balancer.GetAllocation(), pool, tag);
+  CAPSULE_ASSIGN_OR_RETURN(const AllocationUpdate update, EncodePool(pool));
+  CAPSULE_RETURN_IF_ERROR(UpdateAllocation(balancer.GetAllocation(), update));
+  return Start(balancer, channel, tag);
+}
+
+absl::StatusOr<std::unique_ptr<PoolUpdate>> PoolUpdate::Start(const LoadBalancer& balancer,
+                                                              Channel& channel, uint64_t tag) {
+  const Allocation& allocation = balancer.GetAllocation();
+  const AllocationInfo info = allocation.GetInfo();
+  const std::optional<Pool> pool = ParseStoredPool(info.spec.metadata);
+  if (!pool) return absl::FailedPreconditionError("no pool is stored; call SetBackend or SetPool");
+  // A record from before a loss may have an old pool. The first reply then has another epoch.
+  auto impl = std::make_unique<Impl>(allocation, *pool, info, tag);
   if (std::optional<absl::Status> failure = impl->Advance(channel)) return *failure;
   return std::unique_ptr<PoolUpdate>(new PoolUpdate(std::move(impl)));
 }

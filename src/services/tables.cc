@@ -1,6 +1,7 @@
 #include "services/tables.h"
 
 #include <algorithm>
+#include <cmath>
 #include <map>
 #include <mutex>
 
@@ -46,8 +47,8 @@ absl::StatusOr<std::vector<TableSpec>> MakeResizedTables(const std::vector<Table
                                                          uint64_t word_count) {
   if (const auto shape = FindCacheShape(tables)) return Cache::MakeTables(word_count, *shape);
   if (AreLoadBalancerTables(tables)) return LoadBalancer::MakeTables(word_count);
-  if (const auto depth = FindSketchDepth(tables)) {
-    return HeavyHitters::MakeTables(word_count, *depth);
+  if (const auto shape = FindSketchShape(tables)) {
+    return HeavyHitters::MakeTables(word_count, shape->depth, shape->key_word_count * sizeof(Word));
   }
   return MakeInvalidArgument("the tables are not those of a cache, load balancer or heavy hitters");
 }
@@ -80,19 +81,45 @@ absl::StatusOr<std::vector<TableSpec>> LoadBalancer::MakeTables(uint64_t word_co
                                 {"second_way", TablePolicy::kKeyed, row_count, 4}};
 }
 
-absl::StatusOr<std::vector<TableSpec>> HeavyHitters::MakeTables(uint64_t word_count,
-                                                                uint32_t depth) {
+absl::StatusOr<std::vector<TableSpec>> HeavyHitters::MakeTables(uint64_t word_count, uint32_t depth,
+                                                                uint32_t key_bytes) {
   if (depth < 1 || depth > kMaxSketchDepth) {
     return MakeInvalidArgument("depth is {}, but must be from 1 to {}", depth, kMaxSketchDepth);
   }
+  const uint32_t max_key_bytes = (kMaxArrays - 1 - depth - kWordsPerTopRow) * sizeof(Word);
+  if (key_bytes > max_key_bytes) {
+    return MakeInvalidArgument("key_bytes is {}, but depth {} allows at most {}", key_bytes, depth,
+                               max_key_bytes);
+  }
   CAPSULE_ASSIGN_OR_RETURN(
       const uint32_t top_row_count,
-      CountRows(word_count, 1, kSketchRowsPerTopRow * depth + kWordsPerTopRow));
+      CountRows(word_count, 1,
+                kSketchRowsPerTopRow * depth + kWordsPerTopRow + CountWords(key_bytes)));
   return std::vector<TableSpec>{
       {"total", TablePolicy::kDirect, 1, 1},
       {"sketch", TablePolicy::kSketch, top_row_count * kSketchRowsPerTopRow, depth},
       {"thresholds", TablePolicy::kSketch, top_row_count, 1},
-      {"top", TablePolicy::kKeyed, top_row_count, 2}};
+      {"top", TablePolicy::kKeyed, top_row_count, 2 + CountWords(key_bytes)}};
+}
+
+absl::StatusOr<uint64_t> HeavyHitters::GetWordCount(double error_fraction, uint32_t depth,
+                                                    uint32_t key_bytes) {
+  CAPSULE_ASSIGN_OR_RETURN(const auto smallest_tables, MakeTables(0, depth, key_bytes));
+  if (!(error_fraction > 0 && error_fraction < 1)) {
+    return MakeInvalidArgument("error_fraction is {}, but must be between 0 and 1", error_fraction);
+  }
+  // Twice the rows of a plain count-min sketch, because an unsplit row gets twice the keys.
+  const double top_row_count =
+      std::ceil(2 * std::numbers::e / error_fraction / kSketchRowsPerTopRow);
+  double word_count = 1;
+  double stage_count = 1;
+  for (const TableSpec& table : std::span(smallest_tables).subspan(1)) {
+    word_count += top_row_count * table.row_count * table.array_count;
+    stage_count += std::ceil(top_row_count * table.row_count / kStageWords) * table.array_count;
+  }
+  if (stage_count <= kStageCount) return static_cast<uint64_t>(word_count);
+  return MakeInvalidArgument("error_fraction {} needs {} stages, but a switch has {}",
+                             error_fraction, stage_count, kStageCount);
 }
 
 std::optional<CacheShape> FindCacheShape(const std::vector<TableSpec>& tables) {
@@ -109,10 +136,12 @@ bool AreLoadBalancerTables(const std::vector<TableSpec>& tables) {
          tables[0].row_count >= kPoolRowCount;
 }
 
-std::optional<uint32_t> FindSketchDepth(const std::vector<TableSpec>& tables) {
-  const uint32_t depth = tables.size() > 1 ? tables[1].array_count : 0;
-  if (!MatchesExceptRowCounts(tables, HeavyHitters::MakeTables(0, depth))) return std::nullopt;
-  return depth;
+std::optional<SketchShape> FindSketchShape(const std::vector<TableSpec>& tables) {
+  if (tables.size() < 2) return std::nullopt;
+  const SketchShape shape = {tables[1].array_count, tables.back().array_count - 2};
+  const auto expected =
+      HeavyHitters::MakeTables(0, shape.depth, shape.key_word_count * sizeof(Word));
+  return MatchesExceptRowCounts(tables, expected) ? std::optional(shape) : std::nullopt;
 }
 
 absl::StatusOr<std::vector<uint32_t>> GetRowCounts(const std::vector<TableSpec>& tables,

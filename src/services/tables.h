@@ -15,9 +15,14 @@
 
 namespace capsule::services {
 
+struct SketchShape {
+  uint32_t depth;
+  uint32_t key_word_count;
+};
+
 // Each returns the parameter that MakeTables was given, or nothing for other tables.
 std::optional<CacheShape> FindCacheShape(const std::vector<TableSpec>& tables);
-std::optional<uint32_t> FindSketchDepth(const std::vector<TableSpec>& tables);
+std::optional<SketchShape> FindSketchShape(const std::vector<TableSpec>& tables);
 bool AreLoadBalancerTables(const std::vector<TableSpec>& tables);
 
 // The error of an Open call on an allocation with other tables.

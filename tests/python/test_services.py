@@ -1,6 +1,8 @@
 """The three services, on a cluster."""
 
 import collections
+import subprocess
+import sys
 import threading
 from collections.abc import Iterator
 
@@ -79,6 +81,12 @@ def test_load_balancer_keeps_flows_across_a_pool_change(client: capsule.Client) 
             capsule.RoutedPacket(1, 0, "pinned", b"to 0"),
             capsule.RoutedPacket(2, 1, "new", b"to 1"),
         ]
+        balancer.remove_backend(backends[0].address)
+        assert [packet.backend for packet in balancer.route_many([(1, ""), (2, "")])] == [1, 1]
+        with pytest.raises(capsule.InvalidArgumentError, match="another index"):
+            client.set_endpoints(allocation, [backends[1].address])
+        balancer.set_backend(backends[0].address, 5)
+        assert balancer.list_backends() == {backends[0].address: 5, backends[1].address: 1}
     finally:
         stop.set()
         for thread in threads:
@@ -102,3 +110,36 @@ def test_heavy_hitters_count_every_key_of_a_throttled_batch(
     assert hitters.read(client).total == 0
     with pytest.raises(capsule.InvalidArgumentError):
         capsule.Cache(allocation)
+
+
+def test_heavy_hitters_take_string_keys_with_a_weight_each(client: capsule.Client) -> None:
+    word_count = capsule.HeavyHitters.get_word_count(0.001, key_bytes=16)
+    allocation = client.create_allocation(
+        capsule.HeavyHitters.make_tables(word_count, key_bytes=16)
+    )
+    hitters = capsule.HeavyHitters(allocation, timeout=TIMEOUT_S)
+    hitters.add_many([bytes(16), "é", 7, "é"], [100, 20, 1, 30])
+    for keys, weights in [([1, 2], [1]), ([1, "k" * 17], 1), ([1, 2], [1, 2**32])]:
+        with pytest.raises(capsule.InvalidArgumentError):
+            hitters.add_many(keys, weights)
+    assert hitters.read(client).get_top_keys() == [(bytes(16), 100), ("é".encode(), 50), (7, 1)]
+
+
+def test_daemon_threads_in_blocking_calls_let_the_interpreter_exit(cluster: CliRunner) -> None:
+    source = """if True:
+        import capsule, sys, threading, time
+
+        class SlowExit:
+            def __del__(self, sleep=time.sleep):
+                sleep(0.3)  # Each blocking call takes the GIL back every 50 ms.
+
+        sys.slow_exit = SlowExit()
+        client = capsule.Client(sys.argv[1])
+        tables = capsule.HeavyHitters.make_tables(1000)
+        hitters = capsule.HeavyHitters(client.create_allocation(tables))
+        for call, argument in [(capsule.Endpoint().poll, 60), (hitters.add_many, range(10**6))]:
+            threading.Thread(target=call, args=[argument], daemon=True).start()
+        while hitters.read(client).total == 0:
+            pass
+    """
+    subprocess.run([sys.executable, "-c", source, cluster.profile_path], check=True, timeout=60)

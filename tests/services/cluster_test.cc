@@ -1,4 +1,6 @@
 // The services against their models on real processes.
+#include <set>
+
 #include "capsule/services/sizing.h"
 #include "services/cache_workload.h"
 #include "services/count_workload.h"
@@ -88,6 +90,45 @@ TEST_F(ServicesClusterTest, FlowsKeepTheirBackendAcrossResizesMovesAndPoolChange
   }
   workload.WaitForProgress(4000);
   EXPECT_GT(workload.kept_pin_count(), 30000);
+}
+
+TEST_F(ServicesClusterTest, AnotherClientsPoolChangesSurviveACrash) {
+  EchoBackends backends(4);
+  const std::vector<Address> addresses = backends.GetAddresses();
+  Create(LoadBalancer::MakeTables(100000), addresses);
+  backends.Accept(allocation_);
+  const LoadBalancer balancer = LoadBalancer::Open(allocation_).value();
+  {
+    const auto profile = ClientOptions::FromProfile(cluster().state_directory() / "profile.toml");
+    const auto other_client = Client::Connect(profile.value()).value();
+    const auto other =
+        LoadBalancer::Open(other_client->OpenAllocation(allocation_.GetInfo())).value();
+    std::vector<std::jthread> threads;
+    threads.reserve(addresses.size());
+    for (const Address address : addresses)
+      threads.emplace_back([&, address] { EXPECT_OK(other.SetBackend(address, 2)); });
+    threads.clear();
+    ASSERT_OK(other.RemoveBackend(addresses[0]));
+    EXPECT_TRUE(absl::IsNotFound(other.RemoveBackend(addresses[0])));
+  }
+  ASSERT_OK_AND_ASSIGN(const auto channel, Channel::Open({.timeout = std::chrono::seconds(5)}));
+  const auto route_flows = [&] {
+    std::vector<uint32_t> indexes(100);
+    for (uint64_t flow = 0; flow < indexes.size(); ++flow)
+      indexes[flow] = balancer.Route(*channel, flow).value().backend;
+    return indexes;
+  };
+  const std::vector<uint32_t> before = route_flows();
+  EXPECT_EQ(std::set(before.begin(), before.end()), (std::set<uint32_t>{1, 2, 3}));
+
+  InjectFault(FaultKind::kKill, fmt::format("switch:{}", allocation_.GetInfo().switch_id));
+  ASSERT_TRUE(WaitUntil([&] { return allocation_.IsLost(); }));
+  allocation_.AdoptEpoch(allocation_.GetEpoch() + 1);
+  ASSERT_TRUE(WaitUntil([&] { return balancer.IsSwitchReady(); }));
+  EXPECT_EQ(route_flows(), before);
+  EXPECT_EQ(
+      balancer.ListBackends(),
+      (std::vector<Backend>{{1, addresses[1], 2}, {2, addresses[2], 2}, {3, addresses[3], 2}}));
 }
 
 TEST_F(ServicesClusterTest, HeavyHittersNeverUndercountAcrossResizesAndMoves) {

@@ -69,7 +69,44 @@ TEST(HeavyHitterReportTest, ListsTheMostFrequentKeysAcrossResizes) {
   EXPECT_THAT(keys, testing::IsSupersetOf({0, 1, 2, 3, 4, 5}));
 }
 
+TEST(HeavyHitterReportTest, ListsStringKeysWholeAfterAResize) {
+  SimulatedSwitch simulated(HeavyHitters::MakeTables(50000, 3, 104).value());
+  const HeavyHitters counter = HeavyHitters::Open(simulated.allocation()).value();
+  const auto channel = Channel::Open({.timeout = std::chrono::seconds(5)}).value();
+  const std::vector<std::string> keys = {"", "a", std::string("a\0", 2), std::string(104, '\xff')};
+  for (size_t index = 0; index < keys.size(); ++index)
+    ASSERT_OK(counter.Add(*channel, keys[index], 9 - index));
+  ASSERT_OK(counter.Add(*channel, 7));
+  EXPECT_TRUE(absl::IsInvalidArgument(counter.Add(*channel, std::string(105, 'k')).status()));
+  simulated.Resize(90000);
+  const auto report = HeavyHitterReport::FromSnapshot(simulated.TakeSnapshot()).value();
+  const std::vector<HeavyHitter> hitters = report.GetTopKeys(10);
+  ASSERT_EQ(hitters.size(), keys.size() + 1);
+  for (size_t index = 0; index < keys.size(); ++index) {
+    EXPECT_EQ(hitters[index].string_key, keys[index]);
+    EXPECT_EQ(report.GetEstimate(keys[index]), 9 - index);
+  }
+  EXPECT_EQ(hitters.back(), (HeavyHitter{7, 1}));
+}
+
+// The worst case: any one collision exceeds the error.
+TEST(HeavyHitterReportTest, GetWordCountBoundsTheError) {
+  constexpr uint64_t kKeyCount = 999;
+  SimulatedSwitch simulated(
+      HeavyHitters::MakeTables(HeavyHitters::GetWordCount(0.001).value()).value());
+  const HeavyHitters counter = HeavyHitters::Open(simulated.allocation()).value();
+  const auto channel = Channel::Open({.timeout = std::chrono::seconds(5)}).value();
+  for (uint64_t key = 0; key < kKeyCount; ++key) ASSERT_OK(counter.Add(*channel, key));
+  const auto report = HeavyHitterReport::FromSnapshot(simulated.TakeSnapshot()).value();
+  int overestimate_count = 0;
+  for (uint64_t key = 0; key < kKeyCount; ++key)
+    overestimate_count += report.GetEstimate(key) > 1 ? 1 : 0;
+  EXPECT_LT(overestimate_count, kKeyCount / 20);
+}
+
 TEST(HeavyHitterReportTest, RefusesBadInput) {
+  EXPECT_FALSE(HeavyHitters::MakeTables(1000, 3, 105).ok());
+  for (const double error : {0.0, 1.0, 1e-6}) EXPECT_FALSE(HeavyHitters::GetWordCount(error).ok());
   EXPECT_FALSE(HeavyHitters::MakeTables(1000, 0).ok());
   EXPECT_FALSE(HeavyHitters::MakeTables(1000, kMaxSketchDepth + 1).ok());
   EXPECT_FALSE(HeavyHitters::Open(Allocation(AllocationInfo{})).ok());

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "capsule/services/sizing.h"
+#include "client/allocation_tracker.h"
 #include "memory/layout.h"
 
 namespace capsule::services {
@@ -41,8 +42,19 @@ SimulatedSwitch::SimulatedSwitch(const std::vector<TableSpec>& tables,
             .revision = 1,
             .token = {7},
             .switch_address = socket_->local_address()},
-      allocation_(info_),
       pipeline_(recorder_) {
+  for (const Address& endpoint : endpoints) info_.spec.endpoints.push_back(endpoint.ToString());
+  const auto tracker = client::AllocationTracker::Create(info_, nullptr);
+  tracker->SetUpdateFunction(
+      [this](AllocationId, const AllocationUpdate& update, const StatusCallback& callback) {
+        const std::scoped_lock lock(mutex_);
+        info_.spec.metadata = update.metadata.value_or("");
+        ++info_.spec.metadata_version;
+        ++info_.revision;
+        allocation_.Update(info_);
+        callback(absl::OkStatus());
+      });
+  allocation_ = Allocation(tracker);
   const proto::Layout layout = MakeLayout(tables);
   pipeline::Access access;
   access.token = info_.token;
@@ -60,7 +72,7 @@ SimulatedSwitch::SimulatedSwitch(const std::vector<TableSpec>& tables,
       socket_->WaitUntilReadable(std::chrono::milliseconds(1));
       const std::span<const wire::Datagram> datagrams = socket_->Receive(buffer);
       const std::scoped_lock lock(mutex_);
-      for (const auto& [peer, bytes] : datagrams) {
+      for (const auto& [peer, bytes, owner] : datagrams) {
         Enqueue(true, {peer, {bytes.begin(), bytes.end()}});
       }
       DeliverDatagrams();

@@ -5,6 +5,9 @@
 #include <absl/status/statusor.h>
 
 #include <cstdint>
+#include <optional>
+#include <string>
+#include <string_view>
 #include <vector>
 
 #include "capsule/allocation.h"
@@ -24,8 +27,10 @@ struct KeyCount {
 };
 
 struct HeavyHitter {
+  // For a string key, its fingerprint.
   uint64_t key = 0;
   uint64_t estimate = 0;
+  std::optional<std::string> string_key{};
 
   bool operator==(const HeavyHitter&) const = default;
 };
@@ -40,6 +45,7 @@ class HeavyHitterReport {
   // table, only the one with the highest estimate is listed.
   std::vector<HeavyHitter> GetTopKeys(size_t limit) const;
   uint64_t GetEstimate(uint64_t key) const;
+  uint64_t GetEstimate(std::string_view key) const;
   uint64_t GetTotal() const;
 
  private:
@@ -52,9 +58,16 @@ class HeavyHitterReport {
 class HeavyHitters {
  public:
   // The largest tables within `word_count` words, with at least one row each. `depth` is the number
-  // of counters for each key.
+  // of counters for each key. `key_bytes` is the length limit of string keys: at most
+  // 8 * (16 - depth), or 0 for integer keys only.
   static absl::StatusOr<std::vector<TableSpec>> MakeTables(uint64_t word_count,
-                                                           uint32_t depth = kDefaultSketchDepth);
+                                                           uint32_t depth = kDefaultSketchDepth,
+                                                           uint32_t key_bytes = 0);
+  // The word count at which an estimate exceeds its key's count by more than `error_fraction` of
+  // the total with a probability of at most about e^-depth.
+  static absl::StatusOr<uint64_t> GetWordCount(double error_fraction,
+                                               uint32_t depth = kDefaultSketchDepth,
+                                               uint32_t key_bytes = 0);
   // Fails unless the tables of `allocation` came from MakeTables.
   static absl::StatusOr<HeavyHitters> Open(const Allocation& allocation);
 
@@ -62,6 +75,12 @@ class HeavyHitters {
   absl::StatusOr<KeyCount> Add(Channel& channel, uint64_t key, uint32_t weight = 1) const;
   // Returns false when the channel is full.
   [[nodiscard]] bool SubmitAdd(Channel& channel, uint64_t key, uint32_t weight, uint64_t tag) const;
+  // The same for a string key, which is counted by its 64-bit fingerprint.
+  absl::StatusOr<KeyCount> Add(Channel& channel, std::string_view key, uint32_t weight = 1) const;
+  absl::Status SubmitAdd(Channel& channel, std::string_view key, uint32_t weight,
+                         uint64_t tag) const;
+  // Fails if `key` is too long for the tables.
+  absl::Status ValidateKey(std::string_view key) const;
   static absl::StatusOr<KeyCount> ParseReply(const Completion& completion);
 
   // With `reset`, every capsule is counted either in this report or after it, never in both.
@@ -70,13 +89,14 @@ class HeavyHitters {
   const Allocation& GetAllocation() const { return allocation_; }
 
  private:
-  HeavyHitters(Allocation allocation, const Program& add_program, const Program& read_program);
+  HeavyHitters(Allocation allocation, uint32_t depth, uint32_t key_word_count);
 
   const Program& GetProgram(uint32_t weight) const {
     return weight == 0 ? *read_program_ : *add_program_;
   }
 
   Allocation allocation_;
+  uint32_t key_word_count_;
   const Program* add_program_;
   // Leaves the top keys alone.
   const Program* read_program_;

@@ -1,5 +1,6 @@
 // A load balancer: forwards each packet to a weighted backend and pins its flow to that backend.
-// A backend is an index into AllocationSpec::endpoints. See docs/services.md.
+// A backend keeps its index into AllocationSpec::endpoints until it is removed. The allocator
+// stores the pool, and the switch holds a copy. See docs/services.md.
 #pragma once
 
 #include <absl/status/statusor.h>
@@ -52,26 +53,53 @@ struct Pool {
   std::vector<uint32_t> removed_backends{};
 };
 
+struct Backend {
+  uint32_t index = 0;
+  Address address{};
+  // 0: draining.
+  uint32_t weight = 0;
+
+  bool operator==(const Backend&) const = default;
+};
+
 struct LoadBalancerOptions {
   // From 1 ms to 24 hours.
   std::chrono::milliseconds idle_timeout{30'000};
 };
 
-// Thread-safe and copyable. Submit and Parse methods do not allocate.
+// Thread-safe and copyable. Submit and Parse methods do not allocate in the steady state.
 class LoadBalancer {
  public:
   // The tables of the largest balancer within `word_count` words, with at least one row in each of
   // its two ways. The pool takes kPoolSlotCount + 1 words and a row takes 4.
   static absl::StatusOr<std::vector<TableSpec>> MakeTables(uint64_t word_count);
-  // Fails unless the tables of `allocation` came from MakeTables.
+  // Fails unless the tables of `allocation` came from MakeTables. Makes one round trip to check
+  // that the switch has the stored pool, and restores the pool if not.
   static absl::StatusOr<LoadBalancer> Open(const Allocation& allocation,
                                            const LoadBalancerOptions& options = {});
   // The entry for `flow` in AllocationChange::evicted_key_hashes has one of these, by way, as its
   // low 32 bits.
   static std::array<uint32_t, 2> GetFlowHashes(uint64_t flow);
 
-  // Runs a PoolUpdate on a channel of its own. Packets fault until the first pool of each epoch.
+  // Changes of the pool block until the allocator has stored them and the switch follows them. They
+  // need the Client that opened the allocation. After a failure, repeat the call.
+  //
+  // Adds a backend or changes its weight. Weight 0 drains it. Concurrent calls all take effect.
+  absl::Status SetBackend(Address address, uint32_t weight) const;
+  // Unpins the flows of a backend and frees its index.
+  absl::Status RemoveBackend(Address address) const;
+  // Replaces every weight, by index. Packets fault until the first pool is set.
   absl::Status SetPool(const Pool& pool) const;
+  // Stores `pool` for a PoolUpdate. `callback` runs as those of a Client do, or before the return.
+  void StorePoolAsync(const Pool& pool, StatusCallback callback) const;
+  // Writes the stored pool to the switch unless it is there. A new epoch does not need this call.
+  absl::Status RestorePool() const;
+  // The stored pool, as far as this process knows it.
+  std::vector<Backend> ListBackends() const;
+
+  // Whether the switch is available and has the pool. If only the pool is missing, a background
+  // thread restores it.
+  bool IsSwitchReady() const;
 
   // Returns the backend's reply, which is valid until the next Poll or Call on `channel`.
   absl::StatusOr<RoutedPacket> Route(Channel& channel, uint64_t flow,
@@ -80,6 +108,10 @@ class LoadBalancer {
   [[nodiscard]] bool SubmitPacket(Channel& channel, uint64_t flow, std::string_view payload,
                                   uint64_t tag, bool expect_reply = true) const;
   static absl::StatusOr<RoutedPacket> ParseReply(const Completion& completion);
+
+  // For a proxy that delivers packets itself: pins `flow` as a packet does, but the switch replies
+  // instead of forwarding. Parse the reply with ParseReply. Requires IsSwitchReady().
+  [[nodiscard]] bool SubmitLookup(Channel& channel, uint64_t flow, uint64_t tag) const;
 
   // For a backend. Returns nothing for a forward of another program.
   static std::optional<RoutedPacket> ParseForward(const Forward& forward);
@@ -90,18 +122,25 @@ class LoadBalancer {
   const Allocation& GetAllocation() const { return allocation_; }
 
  private:
-  LoadBalancer(Allocation allocation, const Program& program);
+  struct PoolState;
+
+  LoadBalancer(Allocation allocation, const LoadBalancerOptions& options);
 
   Allocation allocation_;
   const Program* program_;
+  const Program* lookup_program_;
+  std::shared_ptr<PoolState> state_;
 };
 
-// One asynchronous change of the pool, of about kPoolSlotCount capsules. While it runs, a new flow
-// gets a backend of the old pool or of the new one. Of two overlapping updates the later one wins.
+// Writes the stored pool to the switch asynchronously, in about kPoolSlotCount capsules. Meanwhile
+// a new flow gets a backend of the old pool or of the new one. The pool that was stored last wins.
 // After a failure, repeat the update.
 class PoolUpdate {
  public:
   // Submits the first capsule. Every capsule of the update has `tag`.
+  static absl::StatusOr<std::unique_ptr<PoolUpdate>> Start(const LoadBalancer& balancer,
+                                                           Channel& channel, uint64_t tag);
+  // Stores `pool` first, which blocks for one control call.
   static absl::StatusOr<std::unique_ptr<PoolUpdate>> Start(const LoadBalancer& balancer,
                                                            const Pool& pool, Channel& channel,
                                                            uint64_t tag);

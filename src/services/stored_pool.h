@@ -1,0 +1,24 @@
+// The durable copy of a load balancer's pool, in AllocationSpec::metadata.
+#pragma once
+
+#include <absl/status/statusor.h>
+
+#include <optional>
+#include <string_view>
+
+#include "capsule/client.h"
+#include "capsule/services/load_balancer.h"
+
+namespace capsule::services {
+
+// Validates `pool` and returns the update that stores it, such as "pool1;1,0,3;1": the format, the
+// weights and the removed backends.
+absl::StatusOr<AllocationUpdate> EncodePool(const Pool& pool);
+
+// Returns nothing unless `metadata` holds a valid pool.
+std::optional<Pool> ParseStoredPool(std::string_view metadata);
+
+// The blocking form of Allocation::RequestUpdate.
+absl::Status UpdateAllocation(const Allocation& allocation, const AllocationUpdate& update);
+
+}  // namespace capsule::services
