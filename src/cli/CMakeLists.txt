@@ -8,7 +8,7 @@ capsule_add_executable(capsule
           # Allocations and programs.
           capsule_client capsule_pipeline
           # Services.
-          capsule_memcached
+          capsule_memcached capsule_udp_proxy
 
           # Load generation.
           capsule_loadgen

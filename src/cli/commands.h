@@ -22,6 +22,7 @@ void AddSwitchCommands(CLI::App& app, Context& context);
 void AddLedgerCommands(CLI::App& app, Context& context);
 
 // Services.
+void AddBalancerCommands(CLI::App& app, Context& context);
 void AddMemcachedCommand(CLI::App& app, Context& context);
 
 // Load generation.

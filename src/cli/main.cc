@@ -26,6 +26,7 @@ void AddCommands(CLI::App& app, Context& context) {
   AddLedgerCommands(app, context);
 
   // Services.
+  AddBalancerCommands(app, context);
   AddMemcachedCommand(app, context);
 
   // Load generation.

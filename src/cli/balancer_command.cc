@@ -1,0 +1,215 @@
+// `capsule balancer`.
+#include <absl/strings/escaping.h>
+#include <sys/resource.h>
+
+#include <asio/io_context.hpp>
+#include <asio/signal_set.hpp>
+
+#include "base/process.h"
+#include "base/status.h"
+#include "cli/arguments.h"
+#include "cli/commands.h"
+#include "services/stored_pool.h"
+#include "udp_proxy/proxy.h"
+
+namespace capsule::cli {
+namespace {
+
+using services::LoadBalancer;
+
+// For the control client, the channels and the standard streams.
+constexpr rlim_t kReservedDescriptorCount = 64;
+// A /16.
+constexpr uint32_t kMaxSourceHostMask = 0xffff;
+
+struct BalancerArguments {
+  AllocationArgument allocation;
+  std::vector<std::string> servers;
+  std::string server;
+  uint64_t word_count = 262144;
+  std::string listen_address;
+  std::vector<std::string> source_networks;
+  std::optional<std::string> health_request;
+  udp_proxy::ProxyOptions proxy;
+};
+
+// Parses "IPv4:port" or "IPv4:port=weight".
+absl::StatusOr<services::Backend> ParseServer(std::string_view text) {
+  const size_t separator = text.find('=');
+  CAPSULE_ASSIGN_OR_RETURN(const Address address, Address::Parse(text.substr(0, separator)));
+  CAPSULE_ASSIGN_OR_RETURN(
+      const Word weight,
+      ParseWord(separator == std::string_view::npos ? "1" : text.substr(separator + 1), "weight"));
+  if (weight < 1 || weight > UINT32_MAX) {
+    return MakeInvalidArgument("weight is {}; it must be from 1 to {}", weight, UINT32_MAX);
+  }
+  return services::Backend{.address = address, .weight = static_cast<uint32_t>(weight)};
+}
+
+void PrintServers(const LoadBalancer& balancer, Context& context) {
+  Json servers = Json::array();
+  std::vector<std::vector<std::string>> rows = {{"INDEX", "SERVER", "WEIGHT", "STATE"}};
+  for (const auto& [index, address, weight] : balancer.ListBackends()) {
+    const std::string state = weight > 0 ? "active" : "draining";
+    servers.push_back(
+        {{"index", index}, {"address", address.ToString()}, {"weight", weight}, {"state", state}});
+    rows.push_back({std::to_string(index), address.ToString(), std::to_string(weight), state});
+  }
+  context.PrintResult({{"allocation_id", FormatAllocationId(balancer.GetAllocation().GetId())},
+                       {"servers", servers}},
+                      FormatColumns(rows));
+}
+
+absl::Status CreateBalancer(const BalancerArguments& arguments, Context& context) {
+  AllocationSpec spec = {.name = arguments.allocation.reference};
+  CAPSULE_ASSIGN_OR_RETURN(spec.tables, LoadBalancer::MakeTables(arguments.word_count));
+  services::Pool pool;
+  for (const std::string& text : arguments.servers) {
+    CAPSULE_ASSIGN_OR_RETURN(const services::Backend server, ParseServer(text));
+    const std::string address = server.address.ToString();
+    if (std::ranges::count(spec.endpoints, address) > 0)
+      return MakeInvalidArgument("server {} is listed twice", address);
+    spec.endpoints.push_back(address);
+    pool.weights.push_back(server.weight);
+  }
+  CAPSULE_ASSIGN_OR_RETURN(const AllocationUpdate update, services::EncodePool(pool));
+  spec.metadata = update.metadata.value_or("");
+  CAPSULE_ASSIGN_OR_RETURN(const auto client, context.Connect());
+  if (FindAllocation(*client, spec.name, arguments.allocation.call).ok()) {
+    return MakeError(absl::StatusCode::kAlreadyExists, "an allocation named \"{}\" exists",
+                     spec.name);
+  }
+  CAPSULE_ASSIGN_OR_RETURN(const Allocation allocation,
+                           client->CreateAllocation(spec, arguments.allocation.call));
+  CAPSULE_ASSIGN_OR_RETURN(const LoadBalancer balancer, LoadBalancer::Open(allocation));
+  PrintServers(balancer, context);
+  return absl::OkStatus();
+}
+
+absl::StatusOr<udp_proxy::ProxyOptions> MakeProxyOptions(const BalancerArguments& arguments) {
+  udp_proxy::ProxyOptions options = arguments.proxy;
+  CAPSULE_ASSIGN_OR_RETURN(options.listen_address, Address::Parse(arguments.listen_address));
+  for (const std::string& text : arguments.source_networks) {
+    CAPSULE_ASSIGN_OR_RETURN(const Network network, Network::Parse(text));
+    if (~network.mask > kMaxSourceHostMask)
+      return MakeInvalidArgument("--source {} is larger than a /16", text);
+    for (uint32_t host = 0; host <= ~network.mask; ++host)
+      options.flows.source_ips.push_back(network.prefix | host);
+  }
+  if (std::string error;
+      arguments.health_request &&
+      !absl::CUnescape(*arguments.health_request, &options.health_request.emplace(), &error)) {
+    return MakeInvalidArgument("--health-request: {}", error);
+  }
+  ReserveFileDescriptors();
+  rlimit limit{};
+  getrlimit(RLIMIT_NOFILE, &limit);
+  options.flows.max_port_count =
+      std::min<rlim_t>(options.flows.max_port_count,
+                       limit.rlim_cur - std::min(kReservedDescriptorCount, limit.rlim_cur / 2));
+  return options;
+}
+
+absl::Status ServeClients(const BalancerArguments& arguments, const Allocation& allocation,
+                          Context& context) {
+  CAPSULE_ASSIGN_OR_RETURN(udp_proxy::ProxyOptions options, MakeProxyOptions(arguments));
+  options.log = [&context](const std::string& line) { context.PrintProgress(line); };
+  asio::io_context io_context(1);
+  asio::signal_set stop_signals(io_context, SIGINT, SIGTERM);
+  stop_signals.async_wait([&](auto&&...) { io_context.stop(); });
+  CAPSULE_ASSIGN_OR_RETURN(const auto proxy,
+                           udp_proxy::Proxy::Start(io_context, allocation, options));
+  const std::string address = proxy->GetAddress().ToString();
+  const uint32_t port_count = options.flows.max_port_count;
+  context.PrintResult(
+      {{"address", address}, {"max_ports", port_count}},
+      fmt::format("listening on {}, with up to {} flows for each server and source IP", address,
+                  port_count));
+  io_context.run();
+  return absl::OkStatus();
+}
+
+void AddServeOptions(CLI::App& command, BalancerArguments& arguments) {
+  command.add_option("--listen", arguments.listen_address, "IPv4:port for clients")->required();
+  AddSecondsOption(command, "--idle-timeout", arguments.proxy.flows.idle_timeout,
+                   "A flow ends after this long without a datagram");
+  AddSecondsOption(command, "--health-interval", arguments.proxy.health_interval,
+                   "Between health checks. 0: none");
+  command.add_option("--health-request", arguments.health_request,
+                     "Datagram that a healthy server answers, with C escapes such as \\x00");
+  command
+      .add_option("--source", arguments.source_networks,
+                  "Local IP or CIDR block from which to reach the servers; repeatable")
+      ->allow_extra_args(false);
+  command
+      .add_option("--max-ports", arguments.proxy.flows.max_port_count,
+                  "Source ports, each of which takes a descriptor")
+      ->transform(MakeUnsignedTransform())
+      ->check(CLI::Range(1, 65535))
+      ->capture_default_str();
+}
+
+}  // namespace
+
+void AddBalancerCommands(CLI::App& app, Context& context) {
+  const auto arguments = std::make_shared<BalancerArguments>();
+  CLI::App& group = *app.add_subcommand("balancer", "Balance UDP clients over unmodified servers");
+  group.require_subcommand(1);
+
+  CLI::App& create = *group.add_subcommand("create", "Create a balancer with its first servers");
+  create.add_option("NAME", arguments->allocation.reference, "Name of its allocation")
+      ->required()
+      ->check(MakeUtf8Validator());
+  create.add_option("SERVER", arguments->servers, "IPv4:port or IPv4:port=WEIGHT")->required();
+  create.add_option("--tenant", arguments->allocation.call.tenant,
+                    "Owner, for an operator profile");
+  create
+      .add_option("--words", arguments->word_count,
+                  "Size of the switch's flow table in 64-bit words")
+      ->transform(MakeUnsignedTransform())
+      ->capture_default_str();
+  context.SetAction(create, [arguments, &context] { return CreateBalancer(*arguments, context); });
+
+  CLI::App& serve = *group.add_subcommand("serve", "Relay datagrams until SIGINT or SIGTERM");
+  arguments->allocation.AddTo(serve);
+  AddServeOptions(serve, *arguments);
+  SetAllocationAction(serve, context, arguments->allocation,
+                      [arguments, &context](Client& client, const AllocationInfo& info) {
+                        return ServeClients(*arguments, client.OpenAllocation(info), context);
+                      });
+
+  using Change = std::function<absl::Status(const LoadBalancer&, const std::string& server)>;
+  const auto add_command = [&](const std::string& name, const std::string& description,
+                               const Change& change) {
+    CLI::App& command = *group.add_subcommand(name, description);
+    arguments->allocation.AddTo(command);
+    if (change) command.add_option("SERVER", arguments->server, "IPv4:port")->required();
+    SetAllocationAction(command, context, arguments->allocation,
+                        [=, &context](Client& client, const AllocationInfo& info) -> absl::Status {
+                          CAPSULE_ASSIGN_OR_RETURN(const LoadBalancer balancer,
+                                                   LoadBalancer::Open(client.OpenAllocation(info)));
+                          if (change) CAPSULE_RETURN_IF_ERROR(change(balancer, arguments->server));
+                          PrintServers(balancer, context);
+                          return absl::OkStatus();
+                        });
+  };
+  add_command("show", "List the servers", nullptr);
+  add_command("add", "Add a server, or change its weight with SERVER=WEIGHT",
+              [](const LoadBalancer& balancer, const std::string& text) {
+                const auto server = ParseServer(text);
+                return server.ok() ? balancer.SetBackend(server->address, server->weight)
+                                   : server.status();
+              });
+  add_command("drain", "Give a server no new flows",
+              [](const LoadBalancer& balancer, const std::string& text) {
+                const auto address = Address::Parse(text);
+                return address.ok() ? balancer.SetBackend(*address, 0) : address.status();
+              });
+  add_command("remove", "Move a server's flows to the others",
+              [](const LoadBalancer& balancer, const std::string& text) {
+                const auto address = Address::Parse(text);
+                return address.ok() ? balancer.RemoveBackend(*address) : address.status();
+              });
+}
+
+}  // namespace capsule::cli

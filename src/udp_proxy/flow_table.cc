@@ -1,0 +1,114 @@
+#include "udp_proxy/flow_table.h"
+
+#include <asio/io_context.hpp>
+#include <numeric>
+
+namespace capsule::udp_proxy {
+namespace {
+
+constexpr uint32_t kLoopbackSourceCount = 254;
+// Source addresses are drawn at random. With 95% of them in use, 2 flows in a million find none.
+constexpr int kMaxDrawCount = 256;
+// The first draws keep to the first source IP.
+constexpr int kFirstIpDrawCount = 4;
+// ReplacePort takes the least recently used of this many.
+constexpr int kEvictionSampleCount = 32;
+
+}  // namespace
+
+FlowTable::Port::Port(FlowTable& table, asio::io_context& context)
+    : socket(context, {[this, &table](const Path& server, std::string_view payload) {
+                         const auto entry = flows.find(server);
+                         if (entry == flows.end()) return;
+                         entry->second.last_datagram_time = Clock::now();
+                         table.handlers_.on_datagram(entry->second.client, payload);
+                       },
+                       table.handlers_.on_unreachable}) {}
+
+FlowTable::FlowTable(asio::io_context& context, FlowTableOptions options, SocketHandlers handlers)
+    : context_(context), options_(std::move(options)), handlers_(std::move(handlers)) {
+  while (ports_.size() < options_.max_port_count) ports_.emplace_back(*this, context);
+}
+
+Flow* FlowTable::FindFlow(const Path& client) {
+  const auto entry = flows_by_client_.find(client);
+  return entry == flows_by_client_.end() ? nullptr : entry->second;
+}
+
+Flow* FlowTable::AddFlow(const Path& client, Address server) {
+  const std::vector<uint32_t>& source_ips = GetSourceIps(server);
+  if (flow_count_ >= kMaxFlowCount || source_ips.empty()) return nullptr;
+  for (int draw = 0; draw < kMaxDrawCount; ++draw) {
+    Port& port = ports_[random_() % ports_.size()];
+    const Path path = {server,
+                       source_ips[draw < kFirstIpDrawCount ? 0 : random_() % source_ips.size()]};
+    if (!port.flows.contains(path) && (port.socket.IsOpen() || port.socket.Bind({}).ok())) {
+      return InsertFlow(port, client, path);
+    }
+  }
+  Port* const port = ReplacePort();
+  return port == nullptr ? nullptr : InsertFlow(*port, client, {server, source_ips[0]});
+}
+
+void FlowTable::SendToServer(Flow& flow, std::string_view payload) {
+  flow.last_datagram_time = Clock::now();
+  flow.socket->Send(flow.server, payload);
+}
+
+void FlowTable::RemoveIdleFlows(TimePoint now, size_t call_count) {
+  for (size_t count = 0; count * call_count < ports_.size(); ++count) {
+    RemoveFlowsIdleSince(ports_[next_port_index_], now - options_.idle_timeout);
+    next_port_index_ = (next_port_index_ + 1) % ports_.size();
+    if (next_port_index_ == 0) default_source_ips_.clear();
+  }
+}
+
+const std::vector<uint32_t>& FlowTable::GetSourceIps(Address server) {
+  if (!options_.source_ips.empty()) return options_.source_ips;
+  std::vector<uint32_t>& source_ips = default_source_ips_[server.ip];
+  if (!source_ips.empty()) return source_ips;
+  const asio::ip::address_v4 server_ip(server.ip);
+  asio::ip::udp::socket socket(context_);
+  if (server_ip.is_loopback()) {
+    source_ips.resize(kLoopbackSourceCount);
+    std::iota(source_ips.begin(), source_ips.end(), INADDR_LOOPBACK);
+  } else if (asio::error_code error; !socket.connect({server_ip, server.port}, error)) {
+    source_ips = {socket.local_endpoint().address().to_v4().to_uint()};
+  }
+  return source_ips;
+}
+
+Flow* FlowTable::InsertFlow(Port& port, const Path& client, const Path& server) {
+  const TimePoint now = Clock::now();
+  Flow& flow = port.flows[server] = {client, server, &port.socket, now, now};
+  ++flow_count_;
+  return flows_by_client_[client] = &flow;
+}
+
+void FlowTable::RemoveFlowsIdleSince(Port& port, TimePoint time) {
+  absl::erase_if(port.flows, [&](const auto& entry) {
+    const Flow& flow = entry.second;
+    if (flow.last_datagram_time > time) return false;
+    if (FindFlow(flow.client) == &flow) flows_by_client_.erase(flow.client);
+    --flow_count_;
+    return true;
+  });
+}
+
+FlowTable::Port* FlowTable::ReplacePort() {
+  Port* oldest_port = &ports_.front();
+  TimePoint oldest_time = TimePoint::max();
+  for (int sample = 0; sample < kEvictionSampleCount; ++sample) {
+    Port& port = ports_[random_() % ports_.size()];
+    if (!port.socket.IsOpen()) continue;
+    TimePoint time;
+    for (const auto& [path, flow] : port.flows) time = std::max(time, flow.last_datagram_time);
+    if (time < oldest_time) std::tie(oldest_port, oldest_time) = std::pair(&port, time);
+  }
+  if (!oldest_port->socket.Bind({}).ok()) return nullptr;
+  eviction_count_ += oldest_port->flows.size();
+  RemoveFlowsIdleSince(*oldest_port, TimePoint::max());
+  return oldest_port;
+}
+
+}  // namespace capsule::udp_proxy

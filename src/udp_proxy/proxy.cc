@@ -1,0 +1,220 @@
+#include "udp_proxy/proxy.h"
+
+#include <asio/io_context.hpp>
+
+#include "base/status.h"
+
+namespace capsule::udp_proxy {
+namespace {
+
+using services::Backend;
+using services::LoadBalancer;
+
+// A new flow waits this long for the switch, and then follows its hash.
+constexpr std::chrono::milliseconds kLookupTimeout{100};
+constexpr std::chrono::milliseconds kLookupRetryInterval{25};
+constexpr size_t kMaxQueuedBytes = 32 << 20;
+// The reply to a lookup that only renews a pin is not used.
+constexpr uint64_t kRenewalTag = 0;
+constexpr std::chrono::milliseconds kPeriodicTaskInterval{10};
+constexpr size_t kPeriodsPerIdleScan = 200;
+constexpr std::chrono::seconds kReportInterval{10};
+
+uint64_t GetFlowId(const Path& client) { return uint64_t{client.peer.ip} << 16 | client.peer.port; }
+
+size_t CountQueuedBytes(std::string_view payload) { return sizeof(std::string) + payload.size(); }
+
+}  // namespace
+
+absl::StatusOr<std::unique_ptr<Proxy>> Proxy::Start(asio::io_context& context,
+                                                    const Allocation& allocation,
+                                                    const ProxyOptions& options) {
+  const std::chrono::milliseconds idle_timeout = options.flows.idle_timeout;
+  if (idle_timeout.count() < 1 || idle_timeout > std::chrono::hours(12)) {
+    return MakeInvalidArgument("the idle timeout is {} ms; it must be from 1 ms to 12 h",
+                               idle_timeout.count());
+  }
+  for (const uint32_t ip : options.flows.source_ips) {
+    if (ip == 0 || !IsLocalIp(ip)) {
+      return MakeInvalidArgument("source IP {} is not an address of this host",
+                                 Address{ip, 0}.FormatIp());
+    }
+  }
+  // A pin is renewed once for each idle timeout, and must outlast the flow.
+  CAPSULE_ASSIGN_OR_RETURN(LoadBalancer balancer,
+                           LoadBalancer::Open(allocation, {2 * idle_timeout}));
+  CAPSULE_ASSIGN_OR_RETURN(auto channel, Channel::Open({.timeout = kLookupTimeout,
+                                                        .retry_interval = kLookupRetryInterval}));
+  std::unique_ptr<Proxy> proxy(
+      new Proxy(context, std::move(balancer), std::move(channel), options));
+  CAPSULE_RETURN_IF_ERROR(proxy->socket_.Bind(options.listen_address));
+  CAPSULE_RETURN_IF_ERROR(proxy->health_.OpenSocket());
+  proxy->WaitForReplies();
+  proxy->RunPeriodicTasks();
+  return proxy;
+}
+
+Proxy::Proxy(asio::io_context& context, LoadBalancer balancer, std::unique_ptr<Channel> channel,
+             const ProxyOptions& options)
+    : options_(options),
+      balancer_(std::move(balancer)),
+      channel_(std::move(channel)),
+      socket_(context, {std::bind_front(&Proxy::HandleClientDatagram, this)}),
+      health_(context, options.health_request),
+      flows_(context, options.flows,
+             {std::bind_front(&PacketSocket::Send, &socket_),
+              [this](Address server) { health_.RecordUnreachable(server); }}),
+      channel_descriptor_(context, dup(channel_->GetFileDescriptor())),
+      channel_timer_(context, TimePoint::max()),
+      periodic_timer_(context) {}
+
+void Proxy::HandleClientDatagram(const Path& client, std::string_view payload) {
+  Flow* const flow = flows_.FindFlow(client);
+  if (flow != nullptr && usable_servers_.contains(flow->server.peer)) {
+    SendToServer(flow, payload);
+    if (flow->last_datagram_time - flow->last_lookup_time >= options_.flows.idle_timeout &&
+        SubmitLookup(client, kRenewalTag)) {
+      flow->last_lookup_time = flow->last_datagram_time;
+    }
+    return;
+  }
+  if (queued_bytes_ >= kMaxQueuedBytes) return SendToServer(nullptr, payload);
+  if (!queued_payloads_.contains(client)) {
+    if (!SubmitLookup(client, ++last_tag_))
+      return SendToServer(AddFlow(client, std::nullopt), payload);
+    lookups_[last_tag_] = client;
+  }
+  queued_payloads_[client].emplace_back(payload);
+  queued_bytes_ += CountQueuedBytes(payload);
+}
+
+bool Proxy::SubmitLookup(const Path& client, uint64_t tag) {
+  if (!balancer_.IsSwitchReady() || !balancer_.SubmitLookup(*channel_, GetFlowId(client), tag))
+    return false;
+  ScheduleChannelPoll();
+  return true;
+}
+
+Flow* Proxy::AddFlow(const Path& client, std::optional<uint32_t> backend) {
+  ReadPool();
+  auto chosen = std::ranges::find(backends_, backend.value_or(kMaxEndpoints), &Backend::index);
+  if (chosen == backends_.end() || !usable_servers_.contains(chosen->address)) {
+    if (!slots_) return nullptr;
+    chosen = std::ranges::find(backends_, services::GetHashedBackend(*slots_, GetFlowId(client)),
+                               &Backend::index);
+  }
+  return flows_.AddFlow(client, chosen->address);
+}
+
+void Proxy::SendToServer(Flow* flow, std::string_view payload) {
+  if (flow == nullptr) {
+    ++drop_count_;
+  } else {
+    FlowTable::SendToServer(*flow, payload);
+  }
+}
+
+void Proxy::WaitForReplies() {
+  channel_descriptor_.async_wait(asio::posix::descriptor_base::wait_read,
+                                 [this](asio::error_code error) {
+                                   if (error) return;
+                                   PollChannel();
+                                   WaitForReplies();
+                                 });
+}
+
+void Proxy::PollChannel() {
+  for (const Completion& completion : channel_->Poll()) {
+    const auto lookup = lookups_.extract(completion.tag);
+    if (lookup.empty()) continue;
+    const auto reply = LoadBalancer::ParseReply(completion);
+    Flow* const flow =
+        AddFlow(lookup.mapped(), reply.ok() ? std::optional(reply->backend) : std::nullopt);
+    const auto payloads = queued_payloads_.extract(lookup.mapped());
+    for (const std::string& payload : payloads.mapped()) {
+      SendToServer(flow, payload);
+      queued_bytes_ -= CountQueuedBytes(payload);
+    }
+  }
+  channel_timer_.expires_at(TimePoint::max());
+  ScheduleChannelPoll();
+}
+
+void Proxy::ScheduleChannelPoll() {
+  const TimePoint deadline = channel_->GetNextDeadline().value_or(TimePoint::max());
+  if (deadline >= channel_timer_.expiry()) return;
+  channel_timer_.expires_at(deadline);
+  channel_timer_.async_wait([this](asio::error_code error) {
+    if (!error) PollChannel();
+  });
+}
+
+void Proxy::RunPeriodicTasks() {
+  const TimePoint now = Clock::now();
+  if (const Allocation& allocation = balancer_.GetAllocation(); allocation.IsLost()) {
+    options_.log("the switch lost its pins; open flows keep their server");
+    allocation.AdoptEpoch(allocation.GetEpoch() + 1);
+  }
+  // Restores the pool of a new epoch before the first new flow needs it.
+  balancer_.IsSwitchReady();
+  ReadPool();
+  flows_.RemoveIdleFlows(now, kPeriodsPerIdleScan);
+  if (options_.health_interval.count() > 0 && now >= next_check_time_) {
+    next_check_time_ = now + options_.health_interval;
+    std::vector<Address> servers(backends_.size());
+    std::ranges::transform(backends_, servers.begin(), &Backend::address);
+    for (const Address server : health_.StartChecks(servers)) {
+      SelectUsableServers();
+      options_.log(
+          fmt::format("server {} is {}", server.ToString(), health_.IsUp(server) ? "up" : "down"));
+    }
+  }
+  const uint64_t loss_count = drop_count_ + flows_.GetEvictionCount();
+  if (now >= next_report_time_ && std::exchange(reported_loss_count_, loss_count) != loss_count) {
+    next_report_time_ = now + kReportInterval;
+    options_.log(
+        fmt::format("{} flows are open; {} were evicted for lack of source addresses (see --source "
+                    "and --max-ports), and {} datagrams of new flows were dropped",
+                    flows_.GetFlowCount(), flows_.GetEvictionCount(), drop_count_));
+  }
+  periodic_timer_.expires_after(kPeriodicTaskInterval);
+  periodic_timer_.async_wait([this](asio::error_code error) {
+    if (!error) RunPeriodicTasks();
+  });
+}
+
+void Proxy::ReadPool() {
+  const uint64_t revision = balancer_.GetAllocation().GetRevision();
+  if (std::exchange(revision_, revision) == revision) return;
+  std::vector<Backend> backends = balancer_.ListBackends();
+  // A datagram to the proxy's own address would loop.
+  std::erase_if(backends, [own = GetAddress()](const Backend& backend) {
+    return backend.address.port == own.port &&
+           (own.ip == 0 ? IsLocalIp(backend.address.ip) : backend.address.ip == own.ip);
+  });
+  if (backends == backends_ && !backends.empty()) return;
+  backends_ = std::move(backends);
+  SelectUsableServers();
+  std::string line = backends_.empty() ? "servers: none apart from this proxy" : "servers:";
+  for (const Backend& backend : backends_)
+    line += fmt::format(" {}={}", backend.address.ToString(), backend.weight);
+  options_.log(line);
+}
+
+void Proxy::SelectUsableServers() {
+  // If every server fails, the checks may be wrong, and trying costs nothing.
+  const bool ignores_health = std::ranges::none_of(backends_, [this](const Backend& backend) {
+    return backend.weight > 0 && health_.IsUp(backend.address);
+  });
+  usable_servers_.clear();
+  std::array<uint32_t, kMaxEndpoints> weights{};
+  for (const Backend& backend : backends_) {
+    if (!ignores_health && !health_.IsUp(backend.address)) continue;
+    usable_servers_.insert(backend.address);
+    weights[backend.index] = backend.weight;
+  }
+  slots_.reset();
+  if (std::ranges::max(weights) > 0) slots_ = services::AssignPoolSlots(weights);
+}
+
+}  // namespace capsule::udp_proxy

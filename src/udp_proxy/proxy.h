@@ -1,0 +1,86 @@
+// Balances unmodified UDP clients over unmodified UDP servers. The switch pins each flow to a
+// server, and the proxy relays the flow's datagrams. See docs/udp-balancer.md.
+#pragma once
+
+#include <absl/container/flat_hash_set.h>
+
+#include <asio/posix/stream_descriptor.hpp>
+#include <asio/steady_timer.hpp>
+
+#include "capsule/services/load_balancer.h"
+#include "services/pool_assignment.h"
+#include "udp_proxy/flow_table.h"
+#include "udp_proxy/health_checker.h"
+
+namespace capsule::udp_proxy {
+
+struct ProxyOptions {
+  Address listen_address{};
+  FlowTableOptions flows{};
+  // 0: no health checks.
+  std::chrono::milliseconds health_interval{1000};
+  std::optional<std::string> health_request{};
+  // Receives one line for each event that an operator needs to know.
+  std::function<void(const std::string&)> log{};
+};
+
+// Runs on the one thread of its context, and must not be destroyed while that runs.
+class Proxy {
+ public:
+  // The endpoints of `allocation`, a load balancer, are the servers.
+  static absl::StatusOr<std::unique_ptr<Proxy>> Start(asio::io_context& context,
+                                                      const Allocation& allocation,
+                                                      const ProxyOptions& options);
+
+  Address GetAddress() const { return {options_.listen_address.ip, socket_.GetPort()}; }
+
+ private:
+  Proxy(asio::io_context& context, services::LoadBalancer balancer,
+        std::unique_ptr<Channel> channel, const ProxyOptions& options);
+
+  void HandleClientDatagram(const Path& client, std::string_view payload);
+  // Returns false when the switch cannot be asked.
+  bool SubmitLookup(const Path& client, uint64_t tag);
+  // Uses `backend` if its server is usable, and otherwise the flow's hash. Returns null on failure.
+  Flow* AddFlow(const Path& client, std::optional<uint32_t> backend);
+  // Counts a drop if `flow` is null.
+  void SendToServer(Flow* flow, std::string_view payload);
+
+  void WaitForReplies();
+  void PollChannel();
+  void ScheduleChannelPoll();
+  void RunPeriodicTasks();
+  void ReadPool();
+  void SelectUsableServers();
+
+  const ProxyOptions options_;
+  const services::LoadBalancer balancer_;
+  const std::unique_ptr<Channel> channel_;
+  PacketSocket socket_;
+  HealthChecker health_;
+  FlowTable flows_;
+  asio::posix::stream_descriptor channel_descriptor_;
+  asio::steady_timer channel_timer_;
+  asio::steady_timer periodic_timer_;
+  TimePoint next_check_time_;
+  TimePoint next_report_time_;
+
+  // The pool at this revision of the allocation.
+  uint64_t revision_ = 0;
+  std::vector<services::Backend> backends_;
+  absl::flat_hash_set<Address> usable_servers_;
+  // Of the usable servers. Absent if none has a weight.
+  std::optional<services::PoolSlots> slots_;
+
+  // The new flows whose lookup is pending, by tag, and their datagrams.
+  absl::flat_hash_map<uint64_t, Path> lookups_;
+  absl::flat_hash_map<Path, std::vector<std::string>> queued_payloads_;
+  size_t queued_bytes_ = 0;
+  uint64_t last_tag_ = 0;
+
+  uint64_t drop_count_ = 0;
+  // Drops and evictions.
+  uint64_t reported_loss_count_ = 0;
+};
+
+}  // namespace capsule::udp_proxy

@@ -1,0 +1,1 @@
+capsule_add_pytest(cluster test_balancer_command.py)
