@@ -33,16 +33,22 @@ struct ClientOptions {
   // For progress output: runs on the RPC thread, once for each call that a replica could not serve
   // and that is still being retried after one second.
   std::function<void(const std::string& cause)> on_slow_call{};
+  // Follows the fleet's list of allocators as they are added and replaced. Turn it off if only
+  // `allocator_addresses` are reachable, as behind a proxy.
+  bool discover_allocators = true;
 };
 
-// 128 random bits in hexadecimal, for CallOptions::request_id.
+// A version 7 UUID for CallOptions::request_id, from this host's wall clock. The fleet can refuse
+// it if that clock is off by more than a second; Client::FetchRequestId does not depend on it.
 std::string GenerateRequestId();
 
 struct CallOptions {
   // For an operator credential: the tenant of a create, list, watch or cancel call. A create call
   // without one uses the tenant "default", which is created on first use.
   std::string tenant{};
-  // Empty: a random ID. Repeating a call with the same ID returns the first result.
+  // Empty: a new ID. Repeating a call with the same ID never runs it again: it returns the first
+  // result, or kUnknown once that has been dropped. A caller may use about 15,000 IDs that are not
+  // version 7 UUIDs.
   std::string request_id{};
   // How long a create or resize call may wait for memory. 0: refuse at once.
   std::chrono::milliseconds queue_timeout{0};
@@ -145,6 +151,8 @@ class Client {
   void AccessMemoryAsync(AllocationId id, const MemoryAccess& access, const CallOptions& options,
                          Callback<MemorySnapshot> callback);
 
+  // A new ID for CallOptions::request_id, from the fleet's clock.
+  absl::StatusOr<std::string> FetchRequestId();
   // Removes the call `request_id` from the admission queue. That call fails with kCancelled.
   absl::Status CancelRequest(const std::string& request_id, const CallOptions& options = {});
   absl::StatusOr<AllocationInfo> GetAllocation(AllocationId id, const CallOptions& options = {});
@@ -157,6 +165,14 @@ class Client {
   std::optional<Notice> WaitForNotice(std::chrono::milliseconds timeout);
 
   // These need an operator credential.
+  // kAlreadyExists if a tenant has the name.
+  absl::StatusOr<TenantCredential> CreateTenant(const std::string& name,
+                                                const TenantLimits& limits = {},
+                                                const CallOptions& options = {});
+  // Changes only what `update` names, atomically. kNotFound unless the tenant exists.
+  absl::StatusOr<TenantCredential> UpdateTenant(const std::string& name, const TenantUpdate& update,
+                                                const CallOptions& options = {});
+  // Creates the tenant, or replaces all of its limits.
   absl::StatusOr<TenantCredential> PutTenant(const TenantInfo& tenant,
                                              bool rotate_credential = false);
   void PutTenantAsync(const TenantInfo& tenant, bool rotate_credential,

@@ -22,6 +22,20 @@ struct TenantInfo {
   std::vector<std::string> allowed_networks{};
 };
 
+// See TenantInfo. An absent or empty field keeps its value, or has the default in a new tenant.
+struct TenantLimits {
+  std::optional<uint64_t> quota_words{};
+  // At least 1.
+  std::optional<uint32_t> max_packets_per_s{};
+  std::vector<std::string> allowed_networks{};
+};
+
+struct TenantUpdate {
+  TenantLimits limits{};
+  // Invalidates the tenant's earlier credentials.
+  bool rotate_credential = false;
+};
+
 struct TenantCredential {
   TenantInfo tenant{};
   std::string credential{};

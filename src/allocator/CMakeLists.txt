@@ -7,4 +7,4 @@ capsule_add_library(capsule_allocator
           queries.cc records.cc relocator.cc request_log.cc result_store.cc
           scheduler.cc switch_monitor.cc switch_session.cc
           traffic.cc validation.cc verifier.cc witness_manager.cc
-  DEPENDS capsule_base capsule_placement capsule_proto)
+  DEPENDS capsule_base capsule_placement capsule_proto capsule_requests)

@@ -48,6 +48,7 @@ AttemptResult ChangeHandler::Attempt(PendingChange& change) {
   proto::Operation& operation = *record.mutable_operation();
   operation.set_request_key(change.identity.key);
   operation.set_request_digest(change.identity.digest);
+  operation.set_request_time_ms(change.identity.time_ms);
   if (change.moved_neighbor_count > 0) {
     operation.mutable_result()->set_moved_neighbor_count(change.moved_neighbor_count);
   }

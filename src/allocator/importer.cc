@@ -134,10 +134,8 @@ void Importer::TakeOwnership(const proto::Residency& destination, const Message&
 
   proto::Operation& operation = *record.mutable_operation();
   Mutation mutation;
-  requests_.ImportResult(
-      EncodeResult({operation.request_key(), operation.request_digest(), record.id()},
-                   DescribeResult(operation, record)),
-      mutation);
+  requests_.ImportResult(EncodeResult(IdentifyOperation(record), DescribeResult(operation, record)),
+                         mutation);
   // An empty operation keeps the allocation busy until the switch has seen the commit.
   operation.Clear();
   state_.StoreRevision(std::move(record), std::move(mutation));

@@ -7,20 +7,12 @@
 
 #include "allocator/validation.h"
 #include "base/status.h"
+#include "requests/request_id.h"
 
 namespace capsule::allocator {
 namespace {
 
-// The wall clocks of two allocators may differ by this much.
-constexpr int64_t kMaxClockSkewMs = 1000;
 constexpr size_t kMaxExportedResults = 256;
-
-// FNV-1a. The value is stored, so it must not depend on the build or the process.
-uint64_t ComputeDigest(const std::string& bytes) {
-  uint64_t digest = 0xcbf29ce484222325;
-  for (const char byte : bytes) digest = (digest ^ static_cast<uint8_t>(byte)) * 0x100000001b3;
-  return digest | 1;
-}
 
 template <typename Body>
 absl::StatusOr<RequestIdentity> IdentifyBody(const proto::CellRequest& request,
@@ -33,8 +25,9 @@ absl::StatusOr<RequestIdentity> IdentifyBody(const proto::CellRequest& request,
   body.clear_request_id();
   std::string bytes = absl::StrCat(request.body_case(), "/");
   body.AppendToString(&bytes);
-  identity.digest = ComputeDigest(bytes);
-  identity.first_attempt_unix_ms = request.first_attempt_unix_ms();
+  identity.digest = requests::ComputeDigest(bytes);
+  identity.time_ms = request.request_time_ms();
+  identity.has_fallback = request.has_fallback();
   if constexpr (requires { body.allocation_id(); }) identity.allocation_id = body.allocation_id();
   return identity;
 }
@@ -68,12 +61,19 @@ absl::StatusOr<RequestIdentity> IdentifyRequest(const proto::CellRequest& reques
   }
 }
 
+RequestIdentity IdentifyOperation(const proto::AllocationRecord& record) {
+  const proto::Operation& operation = record.operation();
+  return {operation.request_key(), operation.request_digest(), record.id(),
+          operation.request_time_ms()};
+}
+
 proto::RequestResult EncodeResult(const RequestIdentity& identity,
                                   const proto::CellResponse& response) {
   proto::RequestResult result;
   result.set_request_key(identity.key);
   result.set_request_digest(identity.digest);
   result.set_allocation_id(identity.allocation_id);
+  result.set_request_time_ms(identity.time_ms);
   if (response.change().evictions().key_hashes().empty()) {
     response.SerializeToString(result.mutable_response());
   } else {
@@ -92,10 +92,8 @@ proto::CellResponse DecodeResult(const proto::RequestResult& result) {
 
 absl::Status RequestLog::Load(LedgerSnapshot& snapshot) {
   for (const proto::AllocationRecord& record : snapshot.allocations) {
-    const proto::Operation& operation = record.operation();
-    if (operation.request_key().empty()) continue;
-    in_progress_[operation.request_key()].identity = {operation.request_key(),
-                                                      operation.request_digest(), record.id()};
+    const std::string& key = record.operation().request_key();
+    if (!key.empty()) in_progress_[key].identity = IdentifyOperation(record);
   }
   return results_.Load(std::move(snapshot.result_pages));
 }
@@ -109,17 +107,12 @@ bool RequestLog::Begin(RequestHandle handle, const RequestIdentity& identity,
       in_progress_[identity.key] = {identity, {handle}};
       return true;
     }
-    ledger_.RespondAfterCommit(
-        handle, MakeResponse(absl::UnknownError(
-                    "the request was first sent before the oldest stored result, so it may have "
-                    "run; check the allocation, then repeat the call with a new request_id")));
+    ledger_.RespondAfterCommit(handle, MakeResponse(requests::MakeExpiredRequestError()));
     return false;
   }
   const uint64_t digest = result ? result->request_digest() : running->second.identity.digest;
   if (digest != 0 && digest != identity.digest) {
-    ledger_.RespondAfterCommit(
-        handle, MakeResponse(MakeInvalidArgument(
-                    "request_id was already used for a different request; use a new ID")));
+    ledger_.RespondAfterCommit(handle, MakeResponse(requests::MakeReusedIdError()));
   } else if (result) {
     ledger_.RespondAfterCommit(handle, DecodeResult(*result));
   } else {
@@ -131,6 +124,7 @@ bool RequestLog::Begin(RequestHandle handle, const RequestIdentity& identity,
 void RequestLog::Finish(const std::string& key, proto::CellResponse response, Mutation& mutation) {
   if (key.empty()) return;
   InProgress request = TakeInProgress(key);
+  if (response.status_code() != 0) response.set_has_fallback(request.identity.has_fallback);
   results_.Add(EncodeResult(request.identity, response), mutation);
   mutation.commit_callbacks.emplace_back(
       [this, handles = std::move(request.handles), response = std::move(response)] {
@@ -146,6 +140,15 @@ void RequestLog::Fail(const std::string& key, const absl::Status& status) {
   Mutation mutation;
   Finish(key, MakeResponse(status), mutation);
   ledger_.Append(std::move(mutation));
+}
+
+absl::Status RequestLog::FailInAdvance(const std::string& key, int64_t time_ms,
+                                       const absl::Status& status) {
+  const RequestIdentity identity{.key = key, .time_ms = time_ms};
+  if (MayHaveDroppedResult(identity, nullptr)) return requests::MakeExpiredRequestError();
+  in_progress_[key].identity = identity;
+  Fail(key, status);
+  return absl::OkStatus();
 }
 
 void RequestLog::FinishImmediately(const std::string& key, proto::CellResponse response,
@@ -192,13 +195,10 @@ RequestLog::InProgress RequestLog::TakeInProgress(const std::string& key) {
 
 bool RequestLog::MayHaveDroppedResult(const RequestIdentity& identity,
                                       const proto::AllocationRecord* record) const {
-  // The record's time may be recent, and an allowance for skew would then refuse new requests.
-  const int64_t min_unix_ms =
-      std::max(results_.GetCompleteSinceUnixMs() + kMaxClockSkewMs,
+  const int64_t min_time_ms =
+      std::max(results_.GetMaxDroppedTimeMs() + 1,
                record == nullptr ? 0 : record->results_complete_since_unix_ms());
-  // A time in the future came from a wrong clock, and would refuse every request until then.
-  return identity.first_attempt_unix_ms != 0 && identity.first_attempt_unix_ms < min_unix_ms &&
-         min_unix_ms < context_.options.get_unix_time_ms() + 2 * kMaxClockSkewMs;
+  return identity.time_ms != 0 && identity.time_ms < min_time_ms;
 }
 
 }  // namespace capsule::allocator

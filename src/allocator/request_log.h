@@ -23,7 +23,8 @@ struct RequestIdentity {
   // 0 when the request names none.
   AllocationId allocation_id = 0;
   // See CellRequest.
-  int64_t first_attempt_unix_ms = 0;
+  int64_t time_ms = 0;
+  bool has_fallback = false;
 };
 
 std::string MakeRequestKey(bool is_operator, const proto::CellRequest& request,
@@ -31,6 +32,8 @@ std::string MakeRequestKey(bool is_operator, const proto::CellRequest& request,
 
 // INVALID_ARGUMENT unless `request` is a change with a valid request ID.
 absl::StatusOr<RequestIdentity> IdentifyRequest(const proto::CellRequest& request);
+// Of the request that the allocation is carrying out.
+RequestIdentity IdentifyOperation(const proto::AllocationRecord& record);
 
 proto::RequestResult EncodeResult(const RequestIdentity& identity,
                                   const proto::CellResponse& response);
@@ -53,11 +56,15 @@ class RequestLog {
              const proto::AllocationRecord* record);
 
   // Adds the result to `mutation`, and answers once that is committed. Does nothing for an empty
-  // key. For an unknown key, this makes `response` the answer to any request that uses it later.
+  // key.
   void Finish(const std::string& key, proto::CellResponse response, Mutation& mutation);
 
   // Finishes a request that changed nothing. UNAVAILABLE abandons it instead.
   void Fail(const std::string& key, const absl::Status& status);
+
+  // Makes `status` the answer to a request that has not arrived, whatever its body. UNKNOWN if it
+  // may have run and its result been dropped.
+  absl::Status FailInAdvance(const std::string& key, int64_t time_ms, const absl::Status& status);
 
   // Like Finish, but answers at once, so that `mutation` can be deferred.
   // For a request whose success or failure follows from committed

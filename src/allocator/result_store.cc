@@ -30,13 +30,15 @@ absl::Status ResultStore::Load(std::vector<std::string> pages) {
     FieldReader field(page.bytes);
     bool is_intact = true;
     while (is_intact && field.ReadField()) {
-      // `number` precedes the results.
       if (field.number() == proto::ResultPage::kResultsFieldNumber) {
         is_intact = IndexResult(field.bytes());
       } else if (field.number() == proto::ResultPage::kNumberFieldNumber) {
         page.number = field.integer();
       } else if (field.number() == proto::ResultPage::kStartUnixMsFieldNumber) {
         page.start_unix_ms = static_cast<int64_t>(field.integer());
+      } else if (field.number() == proto::ResultPage::kMaxEarlierRequestTimeMsFieldNumber) {
+        page.max_earlier_time_ms = static_cast<int64_t>(field.integer());
+        max_time_ms_ = std::max(max_time_ms_, page.max_earlier_time_ms);
       }
     }
     if (!is_intact || field.is_damaged()) {
@@ -93,17 +95,17 @@ void ResultStore::ExportResults(AllocationId id, size_t max_count,
     number = entry.previous_number;
   }
   std::reverse(results.pointer_begin(), results.pointer_end());
-  message.set_results_complete_since_unix_ms(GetCompleteSinceUnixMs());
-  if (number < first_entry_number_) return;
-  // The newest result that is left out is older than the page after its own.
-  const auto next_page = std::ranges::upper_bound(
-      pages_, entries_[number - first_entry_number_].page_number, {}, &Page::number);
-  message.set_results_complete_since_unix_ms(
-      next_page == pages_.end() ? context_.options.get_unix_time_ms() : next_page->start_unix_ms);
+  int64_t max_omitted_time_ms = GetMaxDroppedTimeMs();
+  while (number >= first_entry_number_) {
+    const Entry& entry = entries_[number - first_entry_number_];
+    max_omitted_time_ms = std::max(max_omitted_time_ms, entry.time_ms);
+    number = entry.previous_number;
+  }
+  message.set_results_complete_since_unix_ms(max_omitted_time_ms + 1);
 }
 
-int64_t ResultStore::GetCompleteSinceUnixMs() const {
-  return pages_.empty() || pages_.front().number == 0 ? 0 : pages_.front().start_unix_ms;
+int64_t ResultStore::GetMaxDroppedTimeMs() const {
+  return pages_.empty() ? 0 : pages_.front().max_earlier_time_ms;
 }
 
 proto::RequestResult ResultStore::ParseResult(const Entry& entry) {
@@ -117,22 +119,26 @@ void ResultStore::StartPage(size_t first_result_size, Mutation& mutation) {
   proto::ResultPage header;
   header.set_number(pages_.empty() ? 0 : pages_.back().number + 1);
   header.set_start_unix_ms(context_.options.get_unix_time_ms());
-  Page& page = pages_.emplace_back(Page{header.number(), header.start_unix_ms(), {}});
+  header.set_max_earlier_request_time_ms(max_time_ms_);
+  Page& page = pages_.emplace_back(Page{header.number(), header.start_unix_ms(), max_time_ms_, {}});
   page.bytes.reserve(std::max(kPageBytes - 1, first_result_size + 2 * kMaxHeaderBytes));
   header.AppendToString(&page.bytes);
   if (pages_.size() > kMaxPageCount) DropOldestPage(mutation);
 }
 
 bool ResultStore::IndexResult(std::string_view result) {
-  Entry entry{.result = result, .key = {}, .page_number = pages_.back().number};
+  Entry entry{.result = result, .key = {}};
   FieldReader field(result);
   while (field.ReadField()) {
     if (field.number() == proto::RequestResult::kRequestKeyFieldNumber) {
       entry.key = field.bytes();
     } else if (field.number() == proto::RequestResult::kAllocationIdFieldNumber) {
       entry.allocation_id = field.integer();
+    } else if (field.number() == proto::RequestResult::kRequestTimeMsFieldNumber) {
+      entry.time_ms = static_cast<int64_t>(field.integer());
     }
   }
+  max_time_ms_ = std::max(max_time_ms_, entry.time_ms);
   const uint64_t number = first_entry_number_ + entries_.size();
   // A second result with the same key is ignored, so the map's key points into the older page.
   entry_numbers_.emplace(entry.key, number);

@@ -38,13 +38,14 @@ class ResultStore {
   // that named the allocation, oldest first.
   void ExportResults(AllocationId id, size_t max_count, proto::CellMessage& message) const;
 
-  // Every result from this time on is kept. 0 until a page has been dropped.
-  int64_t GetCompleteSinceUnixMs() const;
+  // The highest request time of any result that has been dropped.
+  int64_t GetMaxDroppedTimeMs() const;
 
  private:
   struct Page {
     uint64_t number = 0;
     int64_t start_unix_ms = 0;
+    int64_t max_earlier_time_ms = 0;
     // A serialized ResultPage. Never reallocated, because the entries point into it.
     std::string bytes;
     size_t entry_count = 0;
@@ -54,7 +55,7 @@ class ResultStore {
     std::string_view result;
     std::string_view key;
     AllocationId allocation_id = 0;
-    uint64_t page_number = 0;
+    int64_t time_ms = 0;
     // Of the allocation's previous entry. 0, or a dropped one: there is none.
     uint64_t previous_number = 0;
   };
@@ -71,6 +72,8 @@ class ResultStore {
   // Oldest first. They are numbered consecutively from `first_entry_number_`.
   std::deque<Entry> entries_;
   uint64_t first_entry_number_ = 1;
+  // The highest request time of any result, dropped or not.
+  int64_t max_time_ms_ = 0;
   // The hash maps are never iterated.
   absl::flat_hash_map<std::string_view, uint64_t> entry_numbers_;
   absl::flat_hash_map<AllocationId, uint64_t> newest_entry_numbers_;

@@ -47,7 +47,7 @@ absl::Status Scheduler::Cancel(const proto::CellRequest& request) {
     Remove(key, cancellation);
   } else if (!result && !requests_.IsInProgress(key)) {
     // The request may still be on its way.
-    requests_.Fail(key, cancellation);
+    return requests_.FailInAdvance(key, request.request_time_ms(), cancellation);
   } else if (!result || result->status_code() == 0) {
     return MakeError(absl::StatusCode::kFailedPrecondition,
                      "request '{}' has already been granted and cannot be cancelled", request_id);

@@ -24,7 +24,9 @@ volatile std::sig_atomic_t is_interrupted = 0;
 // that may be in the admission queue, and the second ends the process.
 absl::StatusOr<AllocationChange> AwaitChange(Context& context, Client& client, CallOptions options,
                                              const StartFunction& start) {
-  if (options.request_id.empty()) options.request_id = GenerateRequestId();
+  if (options.request_id.empty()) {
+    CAPSULE_ASSIGN_OR_RETURN(options.request_id, client.FetchRequestId());
+  }
   const bool may_queue = options.queue_timeout.count() > 0;
   if (may_queue) {
     struct sigaction action = {};

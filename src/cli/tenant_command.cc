@@ -14,10 +14,7 @@ namespace {
 
 struct TenantOptions {
   std::string name;
-  std::optional<uint64_t> quota_words;
-  std::optional<uint32_t> max_packets_per_s;
-  std::vector<std::string> allowed_networks;
-  bool rotate_credential = false;
+  TenantUpdate update;
   std::string output_profile_path;
 };
 
@@ -35,22 +32,7 @@ std::string FormatTenants(const std::vector<TenantInfo>& tenants) {
   return FormatColumns(rows);
 }
 
-// The record to change: the stored one for an update, and an empty one for a create.
-absl::StatusOr<TenantInfo> FindBaseRecord(Client& client, const std::string& name, bool is_new) {
-  CAPSULE_ASSIGN_OR_RETURN(const auto tenants, client.ListTenants());
-  const auto stored = std::ranges::find(tenants, name, &TenantInfo::name);
-  if (is_new && stored != tenants.end()) {
-    return MakeError(absl::StatusCode::kAlreadyExists,
-                     "tenant \"{}\" exists; change it with `capsule tenant update`", name);
-  }
-  if (!is_new && stored == tenants.end()) {
-    return MakeError(absl::StatusCode::kNotFound,
-                     "tenant \"{}\" does not exist; see `capsule tenant list`", name);
-  }
-  return is_new ? TenantInfo{.name = name} : *stored;
-}
-
-absl::Status PutTenant(Context& context, const TenantOptions& options, bool is_new) {
+absl::Status ChangeTenant(Context& context, const TenantOptions& options, bool is_new) {
   CAPSULE_ASSIGN_OR_RETURN(const ClientOptions client_options, context.LoadClientOptions());
   CAPSULE_ASSIGN_OR_RETURN(const auto client, context.Connect());
   std::error_code ignored;
@@ -58,12 +40,9 @@ absl::Status PutTenant(Context& context, const TenantOptions& options, bool is_n
                                   ResolveProfilePath(context.GetProfilePath()), ignored)) {
     return MakeInvalidArgument("--output-profile is the operator's profile; choose another path");
   }
-  CAPSULE_ASSIGN_OR_RETURN(TenantInfo tenant, FindBaseRecord(*client, options.name, is_new));
-  tenant.quota_words = options.quota_words.value_or(tenant.quota_words);
-  tenant.max_packets_per_s = options.max_packets_per_s.value_or(tenant.max_packets_per_s);
-  if (!options.allowed_networks.empty()) tenant.allowed_networks = options.allowed_networks;
   CAPSULE_ASSIGN_OR_RETURN(const TenantCredential result,
-                           client->PutTenant(tenant, options.rotate_credential));
+                           is_new ? client->CreateTenant(options.name, options.update.limits)
+                                  : client->UpdateTenant(options.name, options.update));
 
   Json object = ToJson(result.tenant);
   std::string text = FormatTenants({result.tenant});
@@ -78,7 +57,7 @@ absl::Status PutTenant(Context& context, const TenantOptions& options, bool is_n
     }
     object["profile"] = options.output_profile_path;
     text += "wrote the tenant's profile to " + options.output_profile_path;
-  } else if (is_new || options.rotate_credential) {
+  } else if (is_new || options.update.rotate_credential) {
     object["credential"] = result.credential;
     text += "credential: " + result.credential;
   }
@@ -86,16 +65,17 @@ absl::Status PutTenant(Context& context, const TenantOptions& options, bool is_n
   return absl::OkStatus();
 }
 
-void AddPutCommand(CLI::App& parent, Context& context, const char* name, const char* description,
-                   bool is_new) {
+void AddChangeCommand(CLI::App& parent, Context& context, const char* name, const char* description,
+                      bool is_new) {
   auto options = std::make_shared<TenantOptions>();
+  TenantLimits& limits = options->update.limits;
   CLI::App& command = *parent.add_subcommand(name, description);
   command.add_option("NAME", options->name, "Tenant name")->check(MakeUtf8Validator())->required();
-  command.add_option("--quota-words", options->quota_words, "Limit on all allocations; 0: none")
+  command.add_option("--quota-words", limits.quota_words, "Limit on all allocations; 0: none")
       ->transform(MakeUnsignedTransform(UINT64_MAX));
-  command.add_option("--max-rate", options->max_packets_per_s, "Capsules/s on each switch")
+  command.add_option("--max-rate", limits.max_packets_per_s, "Capsules/s on each switch")
       ->transform(MakeUnsignedTransform());
-  command.add_option("--network", options->allowed_networks, "Clients and endpoints; repeatable")
+  command.add_option("--network", limits.allowed_networks, "Clients and endpoints; repeatable")
       ->type_name("CIDR")
       ->allow_extra_args(false);
   command
@@ -103,11 +83,11 @@ void AddPutCommand(CLI::App& parent, Context& context, const char* name, const c
                   "Write a profile with the tenant's credential")
       ->type_name("FILE");
   if (!is_new) {
-    command.add_flag("--rotate-credential", options->rotate_credential,
+    command.add_flag("--rotate-credential", options->update.rotate_credential,
                      "Invalidate every earlier credential");
   }
-  context.SetAction(command,
-                    [&context, options, is_new] { return PutTenant(context, *options, is_new); });
+  context.SetAction(
+      command, [&context, options, is_new] { return ChangeTenant(context, *options, is_new); });
 }
 
 }  // namespace
@@ -115,15 +95,18 @@ void AddPutCommand(CLI::App& parent, Context& context, const char* name, const c
 void AddTenantCommands(CLI::App& app, Context& context) {
   CLI::App& tenant = *app.add_subcommand("tenant", "Manage tenants and their credentials");
   tenant.require_subcommand(1);
-  AddPutCommand(tenant, context, "create", "Create a tenant", /*is_new=*/true);
-  AddPutCommand(tenant, context, "update", "Change limits or the credential", /*is_new=*/false);
+  AddChangeCommand(tenant, context, "create", "Create a tenant", /*is_new=*/true);
+  AddChangeCommand(tenant, context, "update", "Change limits or the credential", /*is_new=*/false);
 
   auto name = std::make_shared<std::string>();
   CLI::App& remove = *tenant.add_subcommand("delete", "Delete a tenant that has no allocations");
   remove.add_option("NAME", *name, "Tenant name")->required();
   context.SetAction(remove, [&context, name]() -> absl::Status {
     CAPSULE_ASSIGN_OR_RETURN(const auto client, context.Connect());
-    CAPSULE_RETURN_IF_ERROR(FindBaseRecord(*client, *name, /*is_new=*/false).status());
+    CAPSULE_ASSIGN_OR_RETURN(const auto tenants, client->ListTenants());
+    if (std::ranges::count(tenants, *name, &TenantInfo::name) == 0) {
+      return MakeError(absl::StatusCode::kNotFound, "tenant '{}' does not exist", *name);
+    }
     CAPSULE_RETURN_IF_ERROR(client->DeleteTenant(*name));
     context.PrintResult({{"name", *name}, {"deleted", true}}, "deleted tenant " + *name);
     return absl::OkStatus();

@@ -7,5 +7,5 @@ capsule_add_library(capsule_channel
 
 capsule_add_library(capsule_client
   SOURCES allocation_lookup.cc client.cc operator_calls.cc proto_conversion.cc rpc_loop.cc
-          watcher.cc
-  DEPENDS capsule_channel capsule_fleet capsule_proto capsule_rpc)
+          replica_set.cc watcher.cc
+  DEPENDS capsule_channel capsule_fleet capsule_proto capsule_requests capsule_rpc absl::time)

@@ -2,10 +2,10 @@
 #include "capsule/client.h"
 
 #include <absl/strings/ascii.h>
+#include <absl/time/clock.h>
 
 #include <algorithm>
 #include <limits>
-#include <random>
 
 #include "client/client_impl.h"
 #include "fleet/profile.h"
@@ -42,24 +42,17 @@ absl::Status ValidateOptions(const ClientOptions& options) {
   return absl::OkStatus();
 }
 
-std::string ResolveRequestId(const CallOptions& options) {
-  return options.request_id.empty() ? GenerateRequestId() : options.request_id;
-}
-
 template <typename RequestProto>
 RequestProto MakeRequest(AllocationId id, const CallOptions& options) {
   RequestProto request;
-  request.set_request_id(ResolveRequestId(options));
+  request.set_request_id(options.request_id);
   request.set_allocation_id(id);
   return request;
 }
 
 }  // namespace
 
-std::string GenerateRequestId() {
-  thread_local std::random_device random("getentropy");
-  return fmt::format("{:08x}{:08x}{:08x}{:08x}", random(), random(), random(), random());
-}
+std::string GenerateRequestId() { return requests::MakeRequestId(absl::ToUnixMillis(absl::Now())); }
 
 absl::StatusOr<ClientOptions> ClientOptions::FromProfile(const std::string& path) {
   CAPSULE_ASSIGN_OR_RETURN(Profile profile, LoadProfile(path));
@@ -141,7 +134,7 @@ Client::~Client() { impl_->Stop(); }
 void Client::CreateAllocationAsync(const AllocationSpec& spec, const CallOptions& options,
                                    ChangeCallback callback) {
   proto::CreateAllocationRequest request;
-  request.set_request_id(ResolveRequestId(options));
+  request.set_request_id(options.request_id);
   request.set_tenant(options.tenant);
   *request.mutable_spec() = client::ToProto(spec);
   request.set_queue_timeout_ms(ClampMilliseconds(options.queue_timeout));
@@ -206,7 +199,7 @@ void Client::AccessMemoryAsync(AllocationId id, const MemoryAccess& access,
     request.add_load()->mutable_words()->Add(words.begin(), words.end());
   }
   impl_->loop.Call(
-      rpc::kAccessMemory, request, {},
+      rpc::kAccessMemory, std::move(request), {},
       [callback = std::move(callback)](const auto& result) { callback(ConvertResponse(result)); });
 }
 
@@ -264,7 +257,13 @@ absl::StatusOr<Allocation> Client::OpenAllocation(AllocationId id) {
 
 Allocation Client::OpenAllocation(const AllocationInfo& info) { return impl_->Open(info); }
 
+absl::StatusOr<std::string> Client::FetchRequestId() {
+  CAPSULE_ASSIGN_OR_RETURN(const auto list, impl_->Call(rpc::kGetAllocators, proto::Empty()));
+  return requests::MakeRequestId(list.time_ms());
+}
+
 absl::Status Client::CancelRequest(const std::string& request_id, const CallOptions& options) {
+  if (request_id.empty()) return MakeInvalidArgument("request_id is empty");
   proto::CancelRequestRequest request;
   request.set_request_id(request_id);
   request.set_tenant(options.tenant);

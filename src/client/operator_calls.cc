@@ -5,10 +5,30 @@ namespace capsule {
 
 using client::ConvertResponse;
 
+absl::StatusOr<TenantCredential> Client::CreateTenant(const std::string& name,
+                                                      const TenantLimits& limits,
+                                                      const CallOptions& options) {
+  proto::CreateTenantRequest request;
+  request.set_request_id(options.request_id);
+  request.set_name(name);
+  *request.mutable_limits() = client::ToProto(limits);
+  return ConvertResponse(impl_->Call(rpc::kCreateTenant, request));
+}
+
+absl::StatusOr<TenantCredential> Client::UpdateTenant(const std::string& name,
+                                                      const TenantUpdate& update,
+                                                      const CallOptions& options) {
+  proto::UpdateTenantRequest request;
+  request.set_request_id(options.request_id);
+  request.set_name(name);
+  *request.mutable_limits() = client::ToProto(update.limits);
+  request.set_rotate_credential(update.rotate_credential);
+  return ConvertResponse(impl_->Call(rpc::kUpdateTenant, request));
+}
+
 void Client::PutTenantAsync(const TenantInfo& tenant, bool rotate_credential,
                             Callback<TenantCredential> callback) {
   proto::PutTenantRequest request;
-  request.set_request_id(GenerateRequestId());
   *request.mutable_tenant() = client::ToProto(tenant);
   request.set_rotate_credential(rotate_credential);
   impl_->loop.Call(
@@ -48,7 +68,6 @@ absl::StatusOr<std::vector<TenantInfo>> Client::ListTenants() {
 absl::StatusOr<SwitchInfo> Client::ChangeSwitch(SwitchAction action,
                                                 const SwitchRegistration& spec) {
   proto::ChangeSwitchRequest request;
-  request.set_request_id(GenerateRequestId());
   if (action == SwitchAction::kForceRemove) {
     request.set_force(true);
     action = SwitchAction::kRemove;
@@ -69,7 +88,8 @@ absl::StatusOr<VerifyReport> Client::VerifyFleet() {
 }
 
 absl::StatusOr<std::vector<uint32_t>> Client::RecoverFleet() {
-  CAPSULE_ASSIGN_OR_RETURN(const auto result, impl_->Call(rpc::kRecoverFleet, proto::Empty()));
+  CAPSULE_ASSIGN_OR_RETURN(const auto result,
+                           impl_->Call(rpc::kRecoverFleet, proto::RecoverFleetRequest()));
   return std::vector(result.recovered_cells().begin(), result.recovered_cells().end());
 }
 

@@ -102,6 +102,15 @@ proto::Tenant ToProto(const TenantInfo& tenant) {
   return message;
 }
 
+proto::TenantLimits ToProto(const TenantLimits& limits) {
+  proto::TenantLimits message;
+  if (limits.quota_words) message.set_quota_words(*limits.quota_words);
+  if (limits.max_packets_per_s) message.set_max_packets_per_s(*limits.max_packets_per_s);
+  message.mutable_allowed_networks()->Add(limits.allowed_networks.begin(),
+                                          limits.allowed_networks.end());
+  return message;
+}
+
 proto::SwitchSpec ToProto(const SwitchRegistration& spec) {
   proto::SwitchSpec message;
   message.set_id(spec.id);

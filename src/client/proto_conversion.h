@@ -11,6 +11,7 @@ namespace capsule::client {
 proto::Table ToProto(const TableSpec& table);
 proto::AllocationSpec ToProto(const AllocationSpec& spec);
 proto::Tenant ToProto(const TenantInfo& tenant);
+proto::TenantLimits ToProto(const TenantLimits& limits);
 proto::SwitchSpec ToProto(const SwitchRegistration& spec);
 
 AllocationInfo FromProto(const proto::Allocation& allocation);

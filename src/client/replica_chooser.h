@@ -21,6 +21,8 @@ class ReplicaChooser {
 
   explicit ReplicaChooser(size_t replica_count) : avoidance_ends_(replica_count) {}
 
+  void SetReplicaCount(size_t replica_count) { avoidance_ends_.resize(replica_count); }
+
   void RecordLeader(uint32_t cell, size_t replica) {
     leaders_[cell] = replica;
     last_cell_ = cell;

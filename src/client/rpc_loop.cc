@@ -8,7 +8,6 @@
 #include <random>
 
 #include "base/status.h"
-#include "security/secrets.h"
 
 namespace capsule::client {
 namespace {
@@ -24,9 +23,20 @@ constexpr uint32_t kMinSpreadAttemptCount = 16;
 constexpr Duration kSlowCallThreshold = milliseconds(1000);
 constexpr Duration kRetryDelayStep = milliseconds(10);
 constexpr Duration kMaxRetryDelay = milliseconds(100);
+constexpr Duration kDiscoveryInterval = milliseconds(2000);
 
 bool IsUnknownOutcome(const absl::Status& status) {
   return absl::IsUnavailable(status) || absl::IsDeadlineExceeded(status);
+}
+
+bool IsDenial(const absl::Status& status) {
+  return absl::IsUnauthenticated(status) || absl::IsPermissionDenied(status);
+}
+
+absl::Status MakeLateDenialError(const absl::Status& denial) {
+  return MakeError(absl::StatusCode::kUnknown,
+                   "{}; an earlier attempt got no answer, so the change may or may not be applied",
+                   GetMessage(denial));
 }
 
 absl::Status MakeStoppedError() {
@@ -48,21 +58,12 @@ absl::Status MakeTimeoutError(const std::vector<std::string>& addresses, bool is
 }  // namespace
 
 RpcLoop::RpcLoop(const ClientOptions& options, const rpc::TlsContext& tls_context)
-    : addresses_(options.allocator_addresses),
-      timeout_(options.timeout),
+    : timeout_(options.timeout),
+      discovers_allocators_(options.discover_allocators),
       on_slow_call_(options.on_slow_call),
-      current_replica_(std::random_device()() % addresses_.size()),
-      chooser_(addresses_.size()),
-      success_times_(addresses_.size()),
-      attempt_counts_(addresses_.size()) {
-  for (const std::string& address : addresses_) {
-    rpc::ChannelOptions channel;
-    channel.address = Address::Parse(address).value();
-    channel.tls_context = tls_context;
-    channel.server_name = kAllocatorServerName;
-    channel.metadata = {{rpc::kAuthorizationKey, "Bearer " + options.credential}};
-    channels_.emplace_back(io_context_, std::move(channel));
-  }
+      replicas_(io_context_, options, tls_context),
+      current_replica_(std::random_device()() % replicas_.size()),
+      chooser_(replicas_.size()) {
   thread_ = std::thread([this] { Run(); });
   thread_id_ = thread_.get_id();
 }
@@ -98,17 +99,49 @@ void RpcLoop::RunAfter(Duration delay, std::function<void()> task) {
   timer->async_wait([timer, task = std::move(task)](const asio::error_code&) { task(); });
 }
 
+rpc::Channel& RpcLoop::GetChannel(size_t replica) {
+  if (!discovery_timer_) StartDiscovery(timeout_);
+  return replicas_[replica].channel;
+}
+
 Duration RpcLoop::ReportFailure(size_t replica, uint32_t failure_count) {
-  if (current_replica_ == replica) current_replica_ = (replica + 1) % channels_.size();
-  const auto round_count = static_cast<int64_t>(failure_count / channels_.size());
+  if (current_replica_ == replica) current_replica_ = replicas_.GetNextIndex(replica);
+  const auto round_count = static_cast<int64_t>(failure_count / replicas_.CountMembers());
   return std::min(kMaxRetryDelay, kRetryDelayStep * round_count);
 }
 
-void RpcLoop::StartCall(const CallPointer& call, Duration extra_timeout) {
-  call->start_time = Clock::now();
-  call->deadline = call->start_time + timeout_ + extra_timeout;
-  call->slow_report_time = call->start_time + kSlowCallThreshold;
-  call->attempts.resize(addresses_.size());
+void RpcLoop::StartDiscovery(Duration timeout) {
+  if (std::exchange(is_discovering_, true)) return;
+  const CallPointer call =
+      MakeCall(rpc::kGetAllocators, {}, std::bind_front(&RpcLoop::FinishDiscovery, this));
+  call->reports_slowness = !calls_awaiting_clock_.empty();
+  StartCall(call, timeout);
+}
+
+void RpcLoop::FinishDiscovery(const absl::StatusOr<proto::AllocatorList>& list) {
+  if (IsStopping()) return;
+  is_discovering_ = false;
+  discovery_timer_.emplace(io_context_, kDiscoveryInterval);
+  discovery_timer_->async_wait([this](const asio::error_code& cancellation) {
+    if (!cancellation) StartDiscovery(timeout_);
+  });
+  if (list.ok()) {
+    fleet_clock_origin_ =
+        std::chrono::ceil<milliseconds>(Clock::now()) - milliseconds(list->time_ms());
+    if (discovers_allocators_) replicas_.ApplyList(*list);
+    chooser_.SetReplicaCount(replicas_.size());
+    if (replicas_[current_replica_].is_removed) ReportFailure(current_replica_, 0);
+  }
+  for (const CallPointer& call : std::exchange(calls_awaiting_clock_, {})) {
+    const bool can_retry = IsUnknownOutcome(list.status()) &&
+                           Clock::now() + kMaxRetryDelay + kRetryDelayStep < call->deadline;
+    list.ok() || can_retry ? StartAttempt(call) : FinishCall(call, {list.status()});
+  }
+}
+
+void RpcLoop::StartCall(const CallPointer& call, Duration timeout) {
+  call->deadline = Clock::now() + timeout;
+  call->slow_report_time = Clock::now() + kSlowCallThreshold;
   std::unique_lock lock(mutex_);
   if (is_stopping_) {
     lock.unlock();
@@ -129,88 +162,110 @@ void RpcLoop::ScheduleAttempt(const CallPointer& call, Duration delay) {
 
 Duration RpcLoop::GetRemainingHedgeDelay(const RetriedCall& call) const {
   if (!call.last_replica || !call.attempts[*call.last_replica]) return {};
-  return std::min(success_times_[*call.last_replica] + kHedgeDelay,
+  return std::min(replicas_[*call.last_replica].success_time + kHedgeDelay,
                   call.last_attempt_time + kBusyHedgeDelay) -
          Clock::now();
 }
 
 std::optional<size_t> RpcLoop::FindLeader(size_t replica, const rpc::Metadata& trailers) const {
   const std::optional<std::string_view> leader = rpc::FindMetadata(trailers, rpc::kLeaderKey);
-  if (!leader) return replica;
-  const auto address = std::ranges::find(addresses_, *leader);
-  if (address == addresses_.end()) return std::nullopt;
-  return address - addresses_.begin();
+  return leader ? replicas_.FindIndex(*leader) : replica;
 }
 
 size_t RpcLoop::ChooseFirstReplica(const RetriedCall& call) {
   const std::optional<size_t> leader =
       call.prefers_leader ? chooser_.FindLeader(call.cell, Clock::now()) : std::nullopt;
-  if (leader) {
-    if (channels_[*leader].IsConnected()) return *leader;
+  if (leader && !replicas_[*leader].is_removed) {
+    if (replicas_[*leader].channel.IsConnected()) return *leader;
     // Forwarding is quicker than a handshake, which runs meanwhile.
-    channels_[*leader].Connect();
+    replicas_[*leader].channel.Connect();
   }
-  if (attempt_counts_[current_replica_] < kMinSpreadAttemptCount) return current_replica_;
-  for (rpc::Channel& channel : channels_) channel.Connect();
-  return chooser_.FindLeastBusy(
-      current_replica_, attempt_counts_,
-      [this](size_t replica) { return channels_[replica].IsConnected(); }, Clock::now());
+  if (replicas_[current_replica_].attempt_count < kMinSpreadAttemptCount) return current_replica_;
+  std::vector<uint32_t> attempt_counts;
+  for (size_t index = 0; index < replicas_.size(); ++index) {
+    if (!replicas_[index].is_removed) replicas_[index].channel.Connect();
+    attempt_counts.push_back(replicas_[index].attempt_count);
+  }
+  const auto is_connected = [this](size_t index) {
+    return !replicas_[index].is_removed && replicas_[index].channel.IsConnected();
+  };
+  return chooser_.FindLeastBusy(current_replica_, attempt_counts, is_connected, Clock::now());
 }
 
 void RpcLoop::StartAttempt(const CallPointer& call) {
+  const TimePoint now = Clock::now();
+  if (call->encode_with_new_id) {
+    if (!fleet_clock_origin_) {
+      calls_awaiting_clock_.push_back(call);
+      return StartDiscovery(std::min(timeout_, call->deadline - now));
+    }
+    const milliseconds fleet_time = std::chrono::floor<milliseconds>(now) - *fleet_clock_origin_;
+    call->body = std::exchange(call->encode_with_new_id, nullptr)(fleet_time.count());
+  }
   if (const Duration delay = GetRemainingHedgeDelay(*call); delay > Duration::zero()) {
     return ScheduleAttempt(call, delay);
   }
-  const TimePoint now = call->last_attempt_time = Clock::now();
-  if (std::ranges::count(call->attempts, false, &std::optional<rpc::CallHandle>::has_value) == 0) {
-    return;
+  call->attempts.resize(replicas_.size());
+  if (!call->last_replica) {
+    call->first_replica = ChooseFirstReplica(*call);
+    return SendAttempt(call, call->first_replica);
   }
-  const bool is_first = !call->last_replica;
-  size_t replica =
-      is_first ? ChooseFirstReplica(*call) : (*call->last_replica + 1) % channels_.size();
-  while (call->attempts[replica]) replica = (replica + 1) % channels_.size();
-  call->last_replica = replica;
-  if (is_first) call->first_replica = replica;
+  size_t replica = replicas_.GetNextIndex(*call->last_replica);
+  for (size_t count = replicas_.size(); count > 0 && call->attempts[replica]; --count) {
+    replica = replicas_.GetNextIndex(replica);
+  }
+  if (call->attempts[replica]) return;
+  // One attempt for each replica is free, so that every call of a crashed replica moves at once.
+  if (call->attempt_count < replicas_.CountMembers() || retry_budget_.TryWithdraw(now)) {
+    return SendAttempt(call, replica);
+  }
+  if (now + kMaxRetryDelay < call->deadline) return ScheduleAttempt(call, kMaxRetryDelay);
+  FinishCall(call,
+             {MakeTimeoutError(replicas_.ListAddresses(), call->is_change, call->last_error)});
+}
 
+void RpcLoop::SendAttempt(const CallPointer& call, size_t replica) {
+  call->last_replica = replica;
+  call->last_attempt_time = Clock::now();
   rpc::EncodedCall attempt;
   attempt.path = call->path;
   attempt.body = call->body;
-  attempt.timeout = call->deadline - now;
-  if (!is_first && call->is_change) {
-    const auto age = std::chrono::ceil<milliseconds>(now - call->start_time);
-    attempt.metadata = {{rpc::kRequestAgeKey, std::to_string(age.count())}};
-  }
+  attempt.timeout = call->deadline - call->last_attempt_time;
   attempt.on_finish = [this, call, replica](const absl::Status& status, std::string_view message,
                                             const rpc::Metadata& trailers) {
     FinishAttempt(call, replica, {status, message, FindLeader(replica, trailers)});
   };
-  ++attempt_counts_[replica];
-  call->attempts[replica] = channels_[replica].StartEncodedCall(std::move(attempt));
+  ++call->attempt_count;
+  ++replicas_[replica].attempt_count;
+  call->attempts[replica] = GetChannel(replica).StartEncodedCall(std::move(attempt));
   ScheduleAttempt(call, kHedgeDelay);
 }
 
 void RpcLoop::FinishAttempt(const CallPointer& call, size_t replica, const Answer& answer) {
   call->attempts[replica].reset();
-  --attempt_counts_[replica];
-  if (answer.status.ok() && call->needs_quorum) success_times_[replica] = Clock::now();
+  --replicas_[replica].attempt_count;
+  if (answer.status.ok() && call->needs_quorum) replicas_[replica].success_time = Clock::now();
   if (!call->finish) return;
   if (!IsUnknownOutcome(answer.status)) {
+    if (call->needs_quorum) retry_budget_.RecordAnswer(Clock::now());
     if (replica != call->first_replica) current_replica_ = replica;
     // A first replica that is still silent may be unreachable, though its connection is open.
     if (call->attempts[call->first_replica]) {
       chooser_.RecordFailure(call->first_replica, Clock::now());
     }
-    return FinishCall(call, answer);
+    // Other refusals are stored, so they hold for every copy of the request.
+    const bool is_ambiguous = call->is_change && call->attempt_count > 1 && IsDenial(answer.status);
+    return FinishCall(call, is_ambiguous ? Answer{MakeLateDenialError(answer.status)} : answer);
   }
-  const std::string message = GetMessage(answer.status);
+  call->last_error = GetMessage(answer.status);
   if (absl::IsUnavailable(answer.status) && on_slow_call_ &&
-      Clock::now() > call->slow_report_time) {
-    call->slow_report_time = TimePoint::max();
-    on_slow_call_(message);
+      Clock::now() > call->slow_report_time && std::exchange(call->reports_slowness, false)) {
+    on_slow_call_(call->last_error);
   }
   const Duration delay = ReportFailure(replica, ++call->failure_count);
   if (Clock::now() + delay + kRetryDelayStep < call->deadline) return ScheduleAttempt(call, delay);
-  FinishCall(call, {MakeTimeoutError(addresses_, call->is_change, message)});
+  FinishCall(call,
+             {MakeTimeoutError(replicas_.ListAddresses(), call->is_change, call->last_error)});
 }
 
 void RpcLoop::FinishCall(const CallPointer& call, const Answer& answer) {

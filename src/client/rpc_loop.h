@@ -6,7 +6,6 @@
 
 #include <asio/io_context.hpp>
 #include <asio/steady_timer.hpp>
-#include <deque>
 #include <functional>
 #include <memory>
 #include <mutex>
@@ -18,7 +17,9 @@
 #include "base/timing.h"
 #include "capsule/client.h"
 #include "client/replica_chooser.h"
-#include "rpc/control_methods.h"
+#include "client/replica_set.h"
+#include "requests/request_id.h"
+#include "requests/retry_budget.h"
 
 namespace capsule::client {
 
@@ -39,38 +40,17 @@ class RpcLoop {
 
   // Sends the call to one replica, and to the next after a failure or a silence, until one gives a
   // definite answer or the client's timeout plus `extra_timeout` expires. A silent replica keeps
-  // its attempt, because it may only be waiting for a failover.
+  // its attempt, because it may only be waiting for a failover. An empty request_id gets a new one.
   template <typename RequestProto, typename ResponseProto>
-  void Call(rpc::Method<RequestProto, ResponseProto> method, const RequestProto& request,
+  void Call(rpc::Method<RequestProto, ResponseProto> method, RequestProto request,
             Duration extra_timeout,
             std::type_identity_t<Client::Callback<ResponseProto>> callback) {
-    constexpr bool kReturnsChange = std::is_same_v<ResponseProto, proto::ChangeResult>;
-    auto call = std::make_shared<RetriedCall>();
-    call->path = method.path;
-    call->body = rpc::EncodeMessage(request);
-    if constexpr (requires { request.allocation_id(); }) {
-      call->cell = allocator::GetCreatingCell(request.allocation_id());
-    }
-    call->prefers_leader = call->cell || kReturnsChange;
-    call->needs_quorum = !std::is_same_v<ResponseProto, proto::FleetStatus>;
-    call->is_change = requires { request.request_id(); };
-    call->finish = [this, callback = std::move(callback)](const Answer& answer) {
-      if (!answer.status.ok()) return callback(answer.status);
-      absl::StatusOr<ResponseProto> response = rpc::DecodeMessage<ResponseProto>(answer.message);
-      if constexpr (kReturnsChange) {
-        if (response.ok() && answer.leader) {
-          chooser_.RecordLeader(allocator::GetCreatingCell(response->allocation().id()),
-                                *answer.leader);
-        }
-      }
-      callback(std::move(response));
-    };
-    StartCall(call, extra_timeout);
+    StartCall(MakeCall(method, std::move(request), std::move(callback)), timeout_ + extra_timeout);
   }
 
   // Loop thread. The replica that new attempts use.
   size_t GetCurrentReplica() const { return current_replica_; }
-  rpc::Channel& GetChannel(size_t replica) { return channels_[replica]; }
+  rpc::Channel& GetChannel(size_t replica);
   // Loop thread. Moves new attempts away from `replica`. Returns the delay before the retry that
   // follows `failure_count` consecutive failures.
   Duration ReportFailure(size_t replica, uint32_t failure_count);
@@ -87,52 +67,101 @@ class RpcLoop {
   struct RetriedCall {
     std::string_view path;
     std::string body;
+    // Sets `body` from the fleet's time. Null unless the request still needs an ID.
+    std::function<std::string(int64_t)> encode_with_new_id;
     // Null once the call has finished.
     std::function<void(const Answer&)> finish;
     // By replica. Absent: no attempt is outstanding there.
     std::vector<std::optional<rpc::CallHandle>> attempts;
     std::optional<asio::steady_timer> timer;
-    TimePoint start_time;
     TimePoint deadline;
     TimePoint slow_report_time;
     // Only the timer that was set last starts an attempt.
     uint32_t timer_count = 0;
+    uint32_t attempt_count = 0;
     uint32_t failure_count = 0;
+    std::string last_error;
     size_t first_replica = 0;
     std::optional<size_t> last_replica;
     TimePoint last_attempt_time;
     // A replica answers a status call even when it is cut off from the others.
     bool needs_quorum = true;
     bool is_change = false;
+    bool reports_slowness = true;
     bool prefers_leader = false;
     // Of the allocation that the call names.
     std::optional<uint32_t> cell;
   };
   using CallPointer = std::shared_ptr<RetriedCall>;
 
+  template <typename RequestProto, typename ResponseProto>
+  CallPointer MakeCall(rpc::Method<RequestProto, ResponseProto> method, RequestProto request,
+                       std::type_identity_t<Client::Callback<ResponseProto>> callback) {
+    constexpr bool kReturnsChange = std::is_same_v<ResponseProto, proto::ChangeResult>;
+    auto call = std::make_shared<RetriedCall>();
+    call->path = method.path;
+    if constexpr (requires { request.allocation_id(); }) {
+      call->cell = allocator::GetCreatingCell(request.allocation_id());
+    }
+    call->prefers_leader = call->cell || kReturnsChange;
+    call->needs_quorum = !std::is_same_v<ResponseProto, proto::FleetStatus> &&
+                         !std::is_same_v<ResponseProto, proto::AllocatorList>;
+    call->finish = [this, callback = std::move(callback)](const Answer& answer) {
+      if (!answer.status.ok()) return callback(answer.status);
+      absl::StatusOr<ResponseProto> response = rpc::DecodeMessage<ResponseProto>(answer.message);
+      if constexpr (kReturnsChange) {
+        if (response.ok() && answer.leader) {
+          chooser_.RecordLeader(allocator::GetCreatingCell(response->allocation().id()),
+                                *answer.leader);
+        }
+      }
+      callback(std::move(response));
+    };
+    if constexpr (requires { request.request_id(); }) {
+      call->is_change = true;
+      if (request.request_id().empty()) {
+        call->encode_with_new_id = [request = std::move(request)](int64_t time_ms) mutable {
+          request.set_request_id(requests::MakeRequestId(time_ms));
+          return rpc::EncodeMessage(request);
+        };
+        return call;
+      }
+    }
+    call->body = rpc::EncodeMessage(request);
+    return call;
+  }
+
   void Run();
-  void StartCall(const CallPointer& call, Duration extra_timeout);
+  // Asks for the fleet's time and addresses, now and then periodically.
+  void StartDiscovery(Duration timeout);
+  void FinishDiscovery(const absl::StatusOr<proto::AllocatorList>& list);
+  void StartCall(const CallPointer& call, Duration timeout);
   void ScheduleAttempt(const CallPointer& call, Duration delay);
   // How much longer the call should wait for its outstanding attempt before it starts another.
   Duration GetRemainingHedgeDelay(const RetriedCall& call) const;
   size_t ChooseFirstReplica(const RetriedCall& call);
   std::optional<size_t> FindLeader(size_t replica, const rpc::Metadata& trailers) const;
   void StartAttempt(const CallPointer& call);
+  void SendAttempt(const CallPointer& call, size_t replica);
   void FinishAttempt(const CallPointer& call, size_t replica, const Answer& answer);
   void FinishCall(const CallPointer& call, const Answer& answer);
 
-  const std::vector<std::string> addresses_;
   const Duration timeout_;
+  const bool discovers_allocators_;
   const std::function<void(const std::string&)> on_slow_call_;
   asio::io_context io_context_{1};
 
-  // Loop thread only. The containers are by replica.
-  std::deque<rpc::Channel> channels_;
+  // Loop thread only.
+  ReplicaSet replicas_;
   size_t current_replica_;
   ReplicaChooser chooser_;
-  // When the replica last completed a call that needs a quorum.
-  std::vector<TimePoint> success_times_;
-  std::vector<uint32_t> attempt_counts_;
+  requests::RetryBudget retry_budget_;
+  // When the fleet's clock showed 0. Absent before the first discovery has succeeded.
+  std::optional<std::chrono::time_point<Clock, std::chrono::milliseconds>> fleet_clock_origin_;
+  std::vector<CallPointer> calls_awaiting_clock_;
+  bool is_discovering_ = false;
+  // Absent before the first discovery has ended.
+  std::optional<asio::steady_timer> discovery_timer_;
 
   mutable std::mutex mutex_;
   // Guarded by mutex_.

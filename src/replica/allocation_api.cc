@@ -78,8 +78,9 @@ Task<absl::Status> AllocationApi::SelectTenantOrDefault(Caller& caller, std::str
   if (!caller.is_operator || !(tenant_name.empty() || tenant_name == kDefaultTenantName)) {
     co_return co_await SelectTenant(caller, tenant_name);
   }
-  CAPSULE_CO_ASSIGN_OR_RETURN(caller.tenant,
-                              co_await tenants_.FindOrCreate(kDefaultTenantName, caller.deadline));
+  CAPSULE_CO_ASSIGN_OR_RETURN(
+      caller.tenant,
+      co_await tenants_.FindOrCreate(kDefaultTenantName, caller.request_time_ms, caller.deadline));
   co_return absl::OkStatus();
 }
 
@@ -151,12 +152,20 @@ ResultTask<proto::ChangeResult> AllocationApi::SendChange(Attempts attempts, Tim
   for (proto::CellRequest& attempt : attempts) {
     const bool is_create = attempt.has_create();
     const bool is_queued = attempt.attempt() == kQueueAttempt;
+    attempt.set_has_fallback(attempts.size() > 1);
     auto response = co_await router_.Call(std::move(attempt), deadline);
     if (response.ok()) co_return std::move(*response->mutable_change());
     // A halted cell answers FAILED_PRECONDITION.
     if (!absl::IsResourceExhausted(response.status()) &&
         !(is_create && absl::IsFailedPrecondition(response.status()))) {
       co_return response.status();
+    }
+    // A new quota changes `attempts`, so the copy that was refused first decides whether to go on.
+    if (refusal.ok() && !HasFallback(response.status())) co_return response.status();
+    if (attempts.size() == 1) {
+      co_return absl::UnknownError(
+          "the tenant got a quota during the call, and an earlier copy of the request may have run "
+          "in another cell; check its allocations");
     }
     if (refusal.ok() || is_queued) refusal = response.status();
   }
@@ -229,11 +238,30 @@ ResultTask<proto::ChangeResult> AllocationApi::Delete(Caller caller,
   co_return co_await SendChange(Attempts(1, attempt), caller.deadline);
 }
 
-// The request does not say where it waits, so every attempt is cancelled in every cell.
 ResultTask<proto::Empty> AllocationApi::Cancel(Caller caller, proto::CancelRequestRequest request) {
   CAPSULE_CO_RETURN_IF_ERROR(co_await SelectTenantOrDefault(caller, request.tenant()));
+  CAPSULE_CO_RETURN_IF_ERROR(co_await CancelInEveryCell(caller, request.request_id()));
+  co_return proto::Empty();
+}
+
+Task<absl::Status> AllocationApi::ConfirmRefusal(Caller caller, std::string request_id,
+                                                 absl::Status error) {
+  const bool depends_on_state = absl::IsNotFound(error) || absl::IsAlreadyExists(error) ||
+                                absl::IsFailedPrecondition(error) ||
+                                absl::IsResourceExhausted(error);
+  if (!depends_on_state || IsStoredRefusal(error)) co_return error;
+  const absl::Status status = co_await CancelInEveryCell(caller, request_id);
+  if (!absl::IsFailedPrecondition(status)) co_return status.ok() ? error : status;
+  co_return MakeError(
+      absl::StatusCode::kUnknown,
+      "an earlier copy of the request has started, and its result cannot be read: {}",
+      GetMessage(error));
+}
+
+// The ID does not say where the request waits, so every attempt is cancelled in every cell.
+Task<absl::Status> AllocationApi::CancelInEveryCell(Caller caller, std::string request_id) {
   proto::CellRequest cancellation = MakeCellRequest(caller);
-  *cancellation.mutable_cancel() = std::move(request);
+  cancellation.mutable_cancel()->set_request_id(std::move(request_id));
   const uint32_t attempt_count =
       router_.cell_count() == 1 ? 1 : kFirstResizeCellAttempt + kResizeCellCount;
   for (uint32_t attempt = 0; attempt < attempt_count; ++attempt) {
@@ -243,7 +271,7 @@ ResultTask<proto::Empty> AllocationApi::Cancel(Caller caller, proto::CancelReque
       if (!result.ok() && !absl::IsResourceExhausted(result.status())) co_return result.status();
     }
   }
-  co_return proto::Empty();
+  co_return absl::OkStatus();
 }
 
 ResultTask<proto::Allocation> AllocationApi::Get(Caller caller,

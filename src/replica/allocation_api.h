@@ -37,6 +37,10 @@ class AllocationApi {
   ResultTask<proto::AccessMemoryResult> AccessMemory(Caller caller,
                                                      proto::AccessMemoryRequest request);
 
+  // Returns the answer to a change of a cell that failed with `error`. If this replica refused it
+  // by itself, the request is first cancelled, so that no other copy of it runs later.
+  Task<absl::Status> ConfirmRefusal(Caller caller, std::string request_id, absl::Status error);
+
   // Passes updates to `send_update`, an empty one when nothing changes for a while, until that
   // fails or this replica falls behind. Returns that error.
   Task<absl::Status> Watch(Caller caller, proto::ListAllocationsRequest request,
@@ -63,6 +67,7 @@ class AllocationApi {
   Task<CellLists> ListCells(Caller caller, proto::ListAllocationsRequest request);
   Task<CellLists> ListFleet(proto::ListAllocationsRequest request);
 
+  Task<absl::Status> CancelInEveryCell(Caller caller, std::string request_id);
   // Sends each of `attempts` in turn until one is not refused for lack of memory.
   ResultTask<proto::ChangeResult> SendChange(std::vector<proto::CellRequest> attempts,
                                              TimePoint deadline);

@@ -12,14 +12,14 @@ struct Caller {
   TenantRecordPointer tenant;
   TimePoint deadline;
   // See CellRequest.
-  int64_t first_attempt_unix_ms = 0;
+  int64_t request_time_ms = 0;
 };
 
 // A request without a cell or a body, on behalf of `caller`.
 inline proto::CellRequest MakeCellRequest(const Caller& caller) {
   proto::CellRequest request;
   request.set_is_operator(caller.is_operator);
-  request.set_first_attempt_unix_ms(caller.first_attempt_unix_ms);
+  request.set_request_time_ms(caller.request_time_ms);
   if (caller.tenant) {
     *request.mutable_tenant() = caller.tenant->tenant();
     request.set_tenant_revision(caller.tenant->revision());

@@ -18,7 +18,29 @@ constexpr Duration kMaxRetryDelay = std::chrono::milliseconds(70);
 // later.
 constexpr uint32_t kMaxHopCount = 8;
 
+constexpr char kRefusalPayloadUrl[] = "capsule/stored-refusal";
+constexpr char kFallbackPayload[] = "fallback";
+
+absl::Status MakeStatus(const proto::CellRequest& request, const proto::CellResponse& response) {
+  absl::Status status(static_cast<absl::StatusCode>(response.status_code()),
+                      response.status_message());
+  if (request.has_create() || request.has_resize() || request.has_move() || request.has_update() ||
+      request.has_remove() || request.has_change_switch()) {
+    status.SetPayload(kRefusalPayloadUrl,
+                      absl::Cord(response.has_fallback() ? kFallbackPayload : ""));
+  }
+  return status;
+}
+
 }  // namespace
+
+bool IsStoredRefusal(const absl::Status& error) {
+  return error.GetPayload(kRefusalPayloadUrl).has_value();
+}
+
+bool HasFallback(const absl::Status& error) {
+  return error.GetPayload(kRefusalPayloadUrl) == absl::Cord(kFallbackPayload);
+}
 
 CellRouter::CellRouter(asio::io_context& io_context, const Fleet& fleet, CellHost& host,
                        const ReplicaBus& bus)
@@ -116,9 +138,9 @@ void CellRouter::ApplyResponse(uint64_t call_id, proto::CellResponse response) {
   const auto code = static_cast<absl::StatusCode>(response.status_code());
   if (code != absl::StatusCode::kUnavailable) {
     const ResultCallback callback = std::move(call.callback);
+    const absl::Status status = MakeStatus(call.request, response);
     calls_.erase(found);
-    if (code == absl::StatusCode::kOk) return callback(std::move(response));
-    return callback(absl::Status(code, response.status_message()));
+    return callback(status.ok() ? Result(std::move(response)) : status);
   }
   call.last_error = response.status_message();
   call.resend_interval = {};

@@ -9,6 +9,11 @@
 
 namespace capsule::replica {
 
+// Whether `error` is a cell's answer to a change, which every later copy of the request gets too.
+bool IsStoredRefusal(const absl::Status& error);
+// CellResponse.has_fallback of such an error.
+bool HasFallback(const absl::Status& error);
+
 // Front-end thread only, except where noted.
 class CellRouter {
  public:

@@ -1,7 +1,5 @@
 #include "replica/control_server.h"
 
-#include <absl/strings/numbers.h>
-#include <absl/time/clock.h>
 #include <unistd.h>
 
 #include "replica/call_limiter.h"
@@ -66,16 +64,6 @@ absl::Status ValidateRequestId(const Request& request) {
   return absl::OkStatus();
 }
 
-absl::StatusOr<int64_t> ComputeFirstAttemptUnixMs(const rpc::ServerCall& call) {
-  uint32_t age_ms = 0;
-  const std::optional<std::string_view> text = call.FindHeader(rpc::kRequestAgeKey);
-  if (text && !absl::SimpleAtoi(std::string(*text), &age_ms)) {
-    return MakeInvalidArgument("the metadata {} must be a number from 0 to {}", rpc::kRequestAgeKey,
-                               UINT32_MAX);
-  }
-  return absl::ToUnixMillis(absl::Now()) - age_ms;
-}
-
 std::string EncodeUpdate(const WatchUpdate& update) {
   proto::EncodedAllocationList list;
   list.set_complete(update.is_complete);
@@ -114,6 +102,7 @@ class ControlServer {
   void AppendAuditRecord(const rpc::ServerCall& call, const absl::Status& status,
                          AuditRecord record) const;
   void AddLeaderTrailer(rpc::ServerCall& call, AllocationId id) const;
+  Task<void> ServeGetAllocators(CallPointer call);
   Task<void> ServeWatch(CallPointer call);
   Task<absl::Status> HandleWatch(rpc::ServerCall& call, AuditRecord& record);
   Task<absl::Status> SendWatchUpdate(rpc::ServerCall& call, WatchUpdate update);
@@ -162,7 +151,6 @@ class ControlServer {
                                    std::shared_ptr<CallSlot>& slot) {
     CAPSULE_CO_RETURN_IF_ERROR(ScanRequest(call.request(), *Request::descriptor()));
     const TimePoint deadline = ComputeDeadline(call, proto::Empty());
-    const absl::StatusOr<int64_t> first_attempt_unix_ms = ComputeFirstAttemptUnixMs(call);
     CAPSULE_CO_ASSIGN_OR_RETURN(Caller caller,
                                 co_await Authenticate(call, deadline, record.identity));
     if (std::is_same_v<Api, OperatorApi> && !caller.is_operator) {
@@ -175,7 +163,6 @@ class ControlServer {
     CAPSULE_CO_ASSIGN_OR_RETURN(Request request, DecodeRequest<Request>(call));
     caller.deadline = ComputeDeadline(call, request);
     CAPSULE_CO_RETURN_IF_ERROR(ValidateRequestId(request));
-    CAPSULE_CO_ASSIGN_OR_RETURN(caller.first_attempt_unix_ms, first_attempt_unix_ms);
     if (Clock::now() >= deadline) {
       co_return absl::DeadlineExceededError("the replica is overloaded");
     }
@@ -183,7 +170,26 @@ class ControlServer {
     // them.
     request.DiscardUnknownFields();
     if (method.audit == Audit::kAllCalls) record.request = AuditLog::CopyRequest(request);
-    co_return co_await (method.api->*method.handler)(std::move(caller), std::move(request));
+    if constexpr (requires { request.request_id(); }) {
+      co_return co_await HandleChange(method, std::move(caller), std::move(request));
+    } else {
+      co_return co_await (method.api->*method.handler)(std::move(caller), std::move(request));
+    }
+  }
+
+  template <typename Api, typename Request, typename Response>
+  ResultTask<Response> HandleChange(UnaryMethod<Api, Request, Response> method, Caller caller,
+                                    Request request) {
+    const std::string request_id = request.request_id();
+    const uint32_t tenant_id = caller.is_operator ? 0 : caller.tenant->tenant().id();
+    CAPSULE_CO_ASSIGN_OR_RETURN(
+        caller.request_time_ms,
+        co_await parts_.request_times.Resolve(tenant_id, request_id, caller.deadline));
+    auto response = co_await (method.api->*method.handler)(caller, std::move(request));
+    constexpr bool kChangesCell = std::is_same_v<Response, proto::ChangeResult> ||
+                                  std::is_same_v<Response, proto::SwitchStatus>;
+    if (response.ok() || !kChangesCell) co_return response;
+    co_return co_await parts_.allocation_api.ConfirmRefusal(caller, request_id, response.status());
   }
 
   // The result outlives `call`.
@@ -240,6 +246,8 @@ void ControlServer::AddMethods() {
   AddUnary(rpc::kGetAllocation, tenant, &AllocationApi::Get, kDenials);
   AddUnary(rpc::kListAllocations, tenant, &AllocationApi::List, kDenials);
   AddUnary(rpc::kAccessMemory, tenant, &AllocationApi::AccessMemory, kAllCalls);
+  AddUnary(rpc::kCreateTenant, fleet, &OperatorApi::CreateTenant, kAllCalls);
+  AddUnary(rpc::kUpdateTenant, fleet, &OperatorApi::UpdateTenant, kAllCalls);
   AddUnary(rpc::kPutTenant, fleet, &OperatorApi::PutTenant, kAllCalls);
   AddUnary(rpc::kDeleteTenant, fleet, &OperatorApi::DeleteTenant, kAllCalls);
   AddUnary(rpc::kListTenants, fleet, &OperatorApi::ListTenants, kDenials);
@@ -247,6 +255,7 @@ void ControlServer::AddMethods() {
   AddUnary(rpc::kGetFleetStatus, fleet, &OperatorApi::GetFleetStatus, kDenials);
   AddUnary(rpc::kVerifyFleet, fleet, &OperatorApi::VerifyFleet, kDenials);
   AddUnary(rpc::kRecoverFleet, fleet, &OperatorApi::RecoverFleet, kAllCalls);
+  handlers_[rpc::kGetAllocators.path] = std::bind_front(&ControlServer::ServeGetAllocators, this);
   handlers_[rpc::kWatchAllocations.path] = std::bind_front(&ControlServer::ServeWatch, this);
 }
 
@@ -310,6 +319,18 @@ void ControlServer::AddLeaderTrailer(rpc::ServerCall& call, AllocationId id) con
   if (const auto address = parts_.router.FindRemoteLeader(allocator::GetCreatingCell(id))) {
     call.AddTrailer(rpc::kLeaderKey, address->ToString());
   }
+}
+
+Task<void> ControlServer::ServeGetAllocators(CallPointer call) {
+  const absl::Status status = VerifyCaller(*call).status();
+  AppendAuditRecord(*call, status, {});
+  if (!status.ok()) co_return call->Finish(status);
+  proto::AllocatorList list;
+  for (const AllocatorConfig& allocator : parts_.fleet.allocators) {
+    list.add_addresses(allocator.api_address.ToString());
+  }
+  list.set_time_ms(parts_.clock.GetTimeMs());
+  call->Finish(status, rpc::EncodeMessage(list));
 }
 
 Task<void> ControlServer::ServeWatch(CallPointer call) {

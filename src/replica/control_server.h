@@ -5,6 +5,7 @@
 #include "replica/allocation_api.h"
 #include "replica/audit_log.h"
 #include "replica/operator_api.h"
+#include "replica/request_times.h"
 
 namespace capsule::replica {
 
@@ -19,6 +20,9 @@ struct ControlServerParts {
   AllocationApi& allocation_api;
   OperatorApi& operator_api;
   AuditLog& audit_log;
+  const Fleet& fleet;
+  FleetClock& clock;
+  RequestTimes& request_times;
 };
 
 // Serves on `address` until the process ends. Fails when the address is in use.

@@ -35,7 +35,9 @@ ResultTask<proto::AccessMemoryResult> MemoryRelay::Access(proto::CellRequest loo
         absl::UnavailableError("the allocation has no switch yet");
     Semaphore::Permit permit;
     if (IsLarge(request, response.allocation())) permit = co_await large_command_slots_.Acquire();
-    if (response.has_peer()) result = co_await SendCommand(response.peer(), request);
+    if (response.has_peer()) {
+      result = co_await SendCommand(response.peer(), request, lookup.request_time_ms());
+    }
     permit.reset();
     const bool is_unknown =
         absl::IsUnavailable(result.status()) || absl::IsDeadlineExceeded(result.status());
@@ -47,13 +49,14 @@ ResultTask<proto::AccessMemoryResult> MemoryRelay::Access(proto::CellRequest loo
 }
 
 ResultTask<proto::AccessMemoryResult> MemoryRelay::SendCommand(
-    const proto::Peer& peer, const proto::AccessMemoryRequest& request) {
+    const proto::Peer& peer, const proto::AccessMemoryRequest& request, int64_t request_time_ms) {
   CAPSULE_CO_ASSIGN_OR_RETURN(const Address address, Address::Parse(peer.node_address()));
   const uint64_t call_id = GenerateRandomUint64();
   proto::NodeMessage message;
   proto::MemoryCommand& command = *message.mutable_memory_command();
   command.set_call_id(call_id);
   command.set_incarnation(peer.incarnation());
+  command.set_request_time_ms(request_time_ms);
   *command.mutable_request() = request;
   bus_.SendToNode(address, std::move(message));
 

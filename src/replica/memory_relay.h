@@ -28,7 +28,8 @@ class MemoryRelay {
 
   // UNAVAILABLE when the switch asks for a repeat or does not answer.
   ResultTask<proto::AccessMemoryResult> SendCommand(const proto::Peer& peer,
-                                                    const proto::AccessMemoryRequest& request);
+                                                    const proto::AccessMemoryRequest& request,
+                                                    int64_t request_time_ms);
 
   CellRouter& router_;
   const ReplicaBus& bus_;

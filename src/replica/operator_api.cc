@@ -2,7 +2,7 @@
 
 #include "replica/credentials.h"
 #include "replica/orphan_collector.h"
-#include "security/crypto.h"
+#include "requests/request_id.h"
 
 namespace capsule::replica {
 namespace {
@@ -10,12 +10,51 @@ namespace {
 // Longer than a client waits before it asks another replica too, which may have a full answer.
 constexpr Duration kStatusTimeout = std::chrono::milliseconds(600);
 
+template <typename Request>
+TenantChange MakeTenantChange(TenantChange::Kind kind, std::string name, const Caller& caller,
+                              const Request& request) {
+  const uint64_t digest =
+      requests::ComputeDigest(request.GetTypeName() + request.SerializeAsString());
+  TenantChange change{
+      kind, std::move(name),
+      requests::MakeHistoryEntry(request.request_id(), caller.request_time_ms, digest)};
+  if constexpr (requires { request.limits(); }) change.limits = request.limits();
+  if constexpr (requires { request.rotate_credential(); }) {
+    change.rotate_credential = request.rotate_credential();
+  }
+  return change;
+}
+
 }  // namespace
+
+ResultTask<proto::TenantCredential> OperatorApi::CreateTenant(Caller caller,
+                                                              proto::CreateTenantRequest request) {
+  const auto change =
+      MakeTenantChange(TenantChange::Kind::kCreate, request.name(), caller, request);
+  co_return co_await ChangeTenant(caller, change);
+}
+
+ResultTask<proto::TenantCredential> OperatorApi::UpdateTenant(Caller caller,
+                                                              proto::UpdateTenantRequest request) {
+  auto change = MakeTenantChange(TenantChange::Kind::kUpdate, request.name(), caller, request);
+  co_return co_await ChangeTenant(caller, change);
+}
 
 ResultTask<proto::TenantCredential> OperatorApi::PutTenant(Caller caller,
                                                            proto::PutTenantRequest request) {
+  const proto::Tenant& tenant = request.tenant();
+  auto change =
+      MakeTenantChange(TenantChange::Kind::kCreateOrReplace, tenant.name(), caller, request);
+  change.limits.set_quota_words(tenant.quota_words());
+  if (tenant.max_packets_per_s() > 0)
+    change.limits.set_max_packets_per_s(tenant.max_packets_per_s());
+  *change.limits.mutable_allowed_networks() = tenant.allowed_networks();
+  co_return co_await ChangeTenant(caller, change);
+}
+
+ResultTask<proto::TenantCredential> OperatorApi::ChangeTenant(Caller caller, TenantChange change) {
   CAPSULE_CO_ASSIGN_OR_RETURN(const proto::TenantRecord record,
-                              co_await tenants_.Put(std::move(request), caller.deadline));
+                              co_await tenants_.Apply(std::move(change), caller.deadline));
   if (record.revision() > 1) {
     caller.tenant = std::make_shared<const proto::TenantRecord>(record);
     proto::CellRequest apply = MakeCellRequest(caller);
@@ -31,34 +70,37 @@ ResultTask<proto::TenantCredential> OperatorApi::PutTenant(Caller caller,
 }
 
 // From the mirror, so that concurrent calls share one read of each cell.
-ResultTask<std::vector<AllocationId>> OperatorApi::ListAllocationIds(uint32_t tenant_id) {
+Task<absl::Status> OperatorApi::CheckDeletion(TenantChange& change, TimePoint deadline) {
+  const auto tenant = co_await tenants_.Find(change.name, deadline);
+  change.checked_tenant_id = tenant.ok() ? (*tenant)->tenant().id() : 0;
+  if (absl::IsNotFound(tenant.status())) co_return absl::OkStatus();
+  CAPSULE_CO_RETURN_IF_ERROR(tenant.status());
   CAPSULE_CO_RETURN_IF_ERROR(co_await mirror_.Synchronize());
-  CAPSULE_CO_RETURN_IF_ERROR(mirror_.CheckNoCellIsHalted());
-  co_return mirror_.ListAllocationIds(tenant_id);
+  change.check_status = mirror_.CheckNoCellIsHalted();
+  if (const size_t count = mirror_.ListAllocationIds(change.checked_tenant_id).size(); count > 0) {
+    change.check_status.Update(MakeError(absl::StatusCode::kFailedPrecondition,
+                                         "tenant '{}' holds {} allocations; delete them first",
+                                         change.name, count));
+  }
+  co_return absl::OkStatus();
 }
 
 ResultTask<proto::Empty> OperatorApi::DeleteTenant(Caller caller,
                                                    proto::DeleteTenantRequest request) {
-  const auto tenant = co_await tenants_.Find(request.name(), caller.deadline);
-  if (!absl::IsNotFound(tenant.status())) {
-    CAPSULE_CO_RETURN_IF_ERROR(tenant.status());
-    CAPSULE_CO_ASSIGN_OR_RETURN(const auto ids,
-                                co_await ListAllocationIds((*tenant)->tenant().id()));
-    if (!ids.empty()) {
-      co_return MakeError(absl::StatusCode::kFailedPrecondition,
-                          "tenant '{}' holds {} allocations; delete them first", request.name(),
-                          ids.size());
-    }
-  }
-  const uint32_t checked_id = tenant.ok() ? (*tenant)->tenant().id() : 0;
-  CAPSULE_CO_ASSIGN_OR_RETURN(
-      const uint32_t tenant_id,
-      co_await tenants_.Delete(request.name(), checked_id, caller.deadline));
+  auto change = MakeTenantChange(TenantChange::Kind::kDelete, request.name(), caller, request);
+  absl::StatusOr<proto::TenantRecord> record;
+  do {
+    CAPSULE_CO_RETURN_IF_ERROR(co_await CheckDeletion(change, caller.deadline));
+    record = co_await tenants_.Apply(change, caller.deadline);
+  } while (absl::IsAborted(record.status()));
+  CAPSULE_CO_RETURN_IF_ERROR(record.status());
+  const uint32_t tenant_id = record->deleted_tenant_id();
   if (tenant_id == 0) co_return proto::Empty();
   // The tenant may have created some before its credential expired. The first read waits for
   // those that are not committed yet. The OrphanCollector deletes those that start later.
   CAPSULE_CO_RETURN_IF_ERROR(co_await mirror_.Synchronize());
-  CAPSULE_CO_ASSIGN_OR_RETURN(const auto ids, co_await ListAllocationIds(tenant_id));
+  CAPSULE_CO_RETURN_IF_ERROR(co_await mirror_.Synchronize());
+  const std::vector<AllocationId> ids = mirror_.ListAllocationIds(tenant_id);
   for (const AllocationId id : ids) {
     CAPSULE_CO_RETURN_IF_ERROR(co_await DeleteOrphan(router_, id, caller.deadline));
   }
@@ -138,18 +180,25 @@ ResultTask<proto::VerifyResult> OperatorApi::VerifyFleet(Caller caller, proto::E
 }
 
 ResultTask<proto::RecoverResult> OperatorApi::RecoverFleet(Caller caller,
-                                                           proto::Empty /*request*/) {
+                                                           proto::RecoverFleetRequest recovery) {
   proto::CellRequest request = MakeCellRequest(caller);
   request.mutable_status();
   CAPSULE_CO_ASSIGN_OR_RETURN(const auto statuses,
                               co_await router_.CollectFromEveryCell(request, caller.deadline));
-  request.mutable_recover()->set_request_id(EncodeHex(GenerateRandomBytes(16)));
   proto::RecoverResult result;
   for (uint32_t cell = 0; cell < statuses.size(); ++cell) {
-    if (statuses[cell].cell_status().halt_reason().empty()) continue;
     request.set_cell(cell);
+    if (statuses[cell].cell_status().halt_reason().empty()) {
+      // A late copy of the call must not recover the cell. Too late: an earlier copy has done so.
+      request.mutable_cancel()->set_request_id(recovery.request_id());
+      const auto cancellation = co_await router_.Call(request, caller.deadline);
+      if (cancellation.ok()) continue;
+      if (!absl::IsFailedPrecondition(cancellation.status())) co_return cancellation.status();
+    }
+    request.mutable_recover()->set_request_id(recovery.request_id());
     const auto response = co_await router_.Call(request, caller.deadline);
-    if (!response.ok()) co_return response.status();
+    if (absl::IsCancelled(response.status())) continue;
+    CAPSULE_CO_RETURN_IF_ERROR(response.status());
     result.add_recovered_cells(cell);
   }
   co_return result;

@@ -18,6 +18,10 @@ class OperatorApi {
         mirror_(mirror),
         secrets_(secrets) {}
 
+  ResultTask<proto::TenantCredential> CreateTenant(Caller caller,
+                                                   proto::CreateTenantRequest request);
+  ResultTask<proto::TenantCredential> UpdateTenant(Caller caller,
+                                                   proto::UpdateTenantRequest request);
   ResultTask<proto::TenantCredential> PutTenant(Caller caller, proto::PutTenantRequest request);
   ResultTask<proto::Empty> DeleteTenant(Caller caller, proto::DeleteTenantRequest request);
   ResultTask<proto::TenantList> ListTenants(Caller caller, proto::Empty request);
@@ -26,10 +30,12 @@ class OperatorApi {
   ResultTask<proto::FleetStatus> GetFleetStatus(Caller caller,
                                                 proto::GetFleetStatusRequest request);
   ResultTask<proto::VerifyResult> VerifyFleet(Caller caller, proto::Empty request);
-  ResultTask<proto::RecoverResult> RecoverFleet(Caller caller, proto::Empty request);
+  ResultTask<proto::RecoverResult> RecoverFleet(Caller caller, proto::RecoverFleetRequest request);
 
  private:
-  ResultTask<std::vector<AllocationId>> ListAllocationIds(uint32_t tenant_id);
+  ResultTask<proto::TenantCredential> ChangeTenant(Caller caller, TenantChange change);
+  // Sets `checked_tenant_id` and `check_status`.
+  Task<absl::Status> CheckDeletion(TenantChange& change, TimePoint deadline);
   ResultTask<uint32_t> ChooseCellForSwitch(const proto::ChangeSwitchRequest& request,
                                            TimePoint deadline);
 

@@ -73,9 +73,10 @@ absl::Status Replica::Start() {
                                           options_.data_directory));
   store_ = std::make_unique<store::StoreClient>(io_context_, *store);
   CreateComponents();
-  CAPSULE_RETURN_IF_ERROR(StartControlServer(config.api_address, node_secrets.tls,
-                                             {io_context_, pool_, secrets_, *router_, *tenants_,
-                                              *allocation_api_, *operator_api_, *audit_log_}));
+  CAPSULE_RETURN_IF_ERROR(
+      StartControlServer(config.api_address, node_secrets.tls,
+                         {io_context_, pool_, secrets_, *router_, *tenants_, *allocation_api_,
+                          *operator_api_, *audit_log_, fleet, *clock_, *request_times_}));
   if (!fleet.external_etcd) CAPSULE_RETURN_IF_ERROR(StartSupervisor());
   CAPSULE_ASSIGN_OR_RETURN(
       monitor_server_,
@@ -118,6 +119,8 @@ void Replica::CreateComponents() {
   balancer_.emplace(bus_loop_.io_context(), fleet, *bus_, *host_,
                     std::bind_front(&Replica::IsStoreMemberServing, this));
   router_.emplace(io_context_, fleet, *host_, *bus_);
+  clock_.emplace(*store_);
+  request_times_.emplace(*store_, *clock_);
   tenants_.emplace(io_context_, *store_, fleet);
   orphan_collector_.emplace(io_context_, *router_, *tenants_);
   mirror_.emplace(io_context_, *router_,
@@ -152,6 +155,8 @@ Task<void> Replica::StartCells(std::optional<BackupFile> backup) {
   spdlog::info("the store is ready; starting {} cells", options_.fleet.cell_count);
   host_->Start();
   tenants_->Start();
+  request_times_->Start();
+  SpawnTask(io_context_, clock_->SynchronizeForever());
   SpawnTask(bus_loop_.io_context(),
             MaintainStandbyConnections(options_.fleet, options_.id, *message_bus_));
   for (const AllocatorConfig& other : options_.fleet.allocators) {

@@ -96,6 +96,8 @@ class Replica {
   std::optional<CellRouter> router_;
   std::optional<OrphanCollector> orphan_collector_;
   std::optional<AllocationMirror> mirror_;
+  std::optional<FleetClock> clock_;
+  std::optional<RequestTimes> request_times_;
   std::optional<TenantDirectory> tenants_;
   std::optional<SwitchDirectory> switches_;
   std::optional<MemoryRelay> relay_;

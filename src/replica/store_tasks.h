@@ -20,6 +20,17 @@ inline ResultTask<store::KeyRange> ReadPrefix(store::StoreClient& client, std::s
       });
 }
 
+inline Task<store::ReadResult> ReadKeyThroughLog(store::StoreClient& client, std::string key) {
+  return AwaitCallback<store::ReadResult>(
+      std::bind_front(&store::StoreClient::ReadThroughLog, &client, std::move(key)));
+}
+
+inline ResultTask<store::KeyRange> ReadPrefixThroughLog(store::StoreClient& client,
+                                                        std::string prefix) {
+  return AwaitCallback<absl::StatusOr<store::KeyRange>>(
+      std::bind_front(&store::StoreClient::ReadPrefixThroughLog, &client, std::move(prefix)));
+}
+
 // `transaction` must outlive the Task.
 inline Task<store::CommitResult> Commit(store::StoreClient& client,
                                         const store::Transaction& transaction) {
@@ -31,6 +42,19 @@ inline Task<store::CommitResult> Commit(store::StoreClient& client,
 inline absl::Status MakeStoreUnavailableError(const absl::Status& cause) {
   return MakeError(absl::StatusCode::kUnavailable, "the store has no quorum or is unreachable: {}",
                    GetMessage(cause));
+}
+
+inline absl::Status MakeStoreStartingError() {
+  return absl::UnavailableError("the replica is waiting for the store to start; see its log");
+}
+
+// Repeats ReadKeyThroughLog. UNAVAILABLE after `deadline`.
+inline Task<store::ReadResult> ReadKeyUntil(store::StoreClient& client, std::string key,
+                                            TimePoint deadline) {
+  store::ReadResult value = absl::DeadlineExceededError("the call's deadline has passed");
+  while (!value.ok() && Clock::now() < deadline) value = co_await ReadKeyThroughLog(client, key);
+  if (!value.ok()) co_return MakeStoreUnavailableError(value.status());
+  co_return value;
 }
 
 template <typename Record>

@@ -6,11 +6,13 @@
 #include <algorithm>
 
 #include "capsule/limits.h"
+#include "replica/request_times.h"
 #include "security/crypto.h"
 
 namespace capsule::replica {
 namespace {
 
+using Kind = TenantChange::Kind;
 using std::chrono::milliseconds;
 
 constexpr char kTenantKeyPrefix[] = "capsule/tenants/";
@@ -22,7 +24,7 @@ constexpr Duration kCacheLease = milliseconds(250);
 // kCacheLease on any clock is less than this on any other.
 constexpr Duration kCacheLeaseWait = kCacheLease * 112 / 100;
 constexpr uint32_t kReservedIdCount = 64;
-constexpr int kRememberedRequestCount = 8;
+constexpr int kRequestHistoryCapacity = 64;
 
 absl::Status ValidateName(const std::string& name) {
   if (name.empty() || name.size() > kMaxNameBytes) {
@@ -35,20 +37,18 @@ absl::Status ValidateName(const std::string& name) {
   return absl::OkStatus();
 }
 
-absl::Status ValidateTenant(const proto::Tenant& tenant) {
-  CAPSULE_RETURN_IF_ERROR(ValidateName(tenant.name()));
-  if (tenant.allowed_networks().size() > int{kMaxAllowedNetworks}) {
-    return MakeInvalidArgument("allowed_networks has {} entries and the limit is {}",
-                               tenant.allowed_networks().size(), kMaxAllowedNetworks);
+absl::Status ValidateLimits(const proto::TenantLimits& limits) {
+  if (limits.has_max_packets_per_s() && limits.max_packets_per_s() == 0) {
+    return MakeInvalidArgument("max_packets_per_s must be at least 1");
   }
-  for (const std::string& network : tenant.allowed_networks()) {
+  if (limits.allowed_networks().size() > int{kMaxAllowedNetworks}) {
+    return MakeInvalidArgument("allowed_networks has {} entries and the limit is {}",
+                               limits.allowed_networks().size(), kMaxAllowedNetworks);
+  }
+  for (const std::string& network : limits.allowed_networks()) {
     CAPSULE_RETURN_IF_ERROR(Network::Parse(network).status());
   }
   return absl::OkStatus();
-}
-
-absl::Status MakeStartingError() {
-  return absl::UnavailableError("the replica is waiting for the store to start; see its log");
 }
 
 absl::Status MakeNotFoundError(const std::string& name) {
@@ -57,24 +57,57 @@ absl::Status MakeNotFoundError(const std::string& name) {
       "tenant '{}' does not exist; an operator creates it with `capsule tenant create`", name);
 }
 
+absl::Status CheckPrecondition(const TenantChange& change, const proto::TenantRecord& record) {
+  if (!record.has_tenant()) {
+    const bool has_never_existed = record.revision() == 0;
+    const bool is_missing =
+        change.kind == Kind::kUpdate || (change.kind == Kind::kDelete && has_never_existed);
+    return is_missing ? MakeNotFoundError(change.name) : absl::OkStatus();
+  }
+  if (change.kind == Kind::kCreate) {
+    return MakeError(absl::StatusCode::kAlreadyExists,
+                     "tenant '{}' exists; change it with `capsule tenant update`", change.name);
+  }
+  if (change.kind == Kind::kDelete && record.tenant().id() != change.checked_tenant_id) {
+    return absl::AbortedError("the tenant was created during the call");
+  }
+  return change.check_status;
+}
+
 // For a new tenant, `record.tenant` has only the ID. Returns whether the record has changed in a
 // way that caches must notice.
-bool ApplyPutRequest(const proto::PutTenantRequest& request, proto::TenantRecord& record) {
-  proto::Tenant tenant = request.tenant();
-  tenant.set_id(record.tenant().id());
-  const bool is_new = record.tenant().name().empty();
+bool ChangeTenant(const TenantChange& change, const Fleet& fleet, proto::TenantRecord& record) {
+  proto::Tenant tenant = record.tenant();
+  const bool is_new = tenant.name().empty();
+  if (change.kind != Kind::kUpdate) {
+    tenant.set_name(change.name);
+    tenant.set_max_packets_per_s(kDefaultMaxPacketsPerSecond);
+    tenant.mutable_allowed_networks()->Assign(fleet.default_allowed_networks.begin(),
+                                              fleet.default_allowed_networks.end());
+  }
+  const proto::TenantLimits& limits = change.limits;
+  if (limits.has_quota_words()) tenant.set_quota_words(limits.quota_words());
+  if (limits.has_max_packets_per_s()) tenant.set_max_packets_per_s(limits.max_packets_per_s());
+  if (!limits.allowed_networks().empty()) {
+    *tenant.mutable_allowed_networks() = limits.allowed_networks();
+  }
   const bool has_changed =
-      request.rotate_credential() ||
+      change.rotate_credential ||
       !google::protobuf::util::MessageDifferencer::Equals(tenant, record.tenant());
   if (has_changed) record.set_revision(record.revision() + 1);
-  if (is_new || request.rotate_credential()) record.set_credential_nonce(GenerateRandomUint64());
+  if (is_new || change.rotate_credential) record.set_credential_nonce(GenerateRandomUint64());
   if (tenant.quota_words() == 0) record.set_may_span_cells(true);
   *record.mutable_tenant() = std::move(tenant);
-  if (record.request_ids().size() == kRememberedRequestCount) {
-    record.mutable_request_ids()->DeleteSubrange(0, 1);
-  }
-  record.add_request_ids(request.request_id());
   return has_changed && !is_new;
+}
+
+void RemoveTenant(proto::TenantRecord& record, store::Transaction& transaction) {
+  record.set_deleted_tenant_id(record.tenant().id());
+  record.clear_tenant();
+  record.clear_may_span_cells();
+  for (uint32_t index = 0; index < kCustomIdBucketCount; ++index) {
+    transaction.deletes.push_back(GetCustomIdBucketKey(record.deleted_tenant_id(), index));
+  }
 }
 
 store::KeyValue MakeNewVersion() { return {kVersionKey, EncodeHex(GenerateRandomBytes(16))}; }
@@ -106,7 +139,7 @@ Task<absl::Status> TenantDirectory::RefreshCache() {
 
 Task<absl::Status> TenantDirectory::ReadVersion() {
   const TimePoint start_time = Clock::now();
-  const store::ReadResult version = co_await ReadKey(store_, kVersionKey);
+  const store::ReadResult version = co_await ReadKeyThroughLog(store_, kVersionKey);
   if (!version.ok()) co_return MakeStoreUnavailableError(version.status());
   if (std::exchange(version_, *version) != *version) {
     cache_.clear();
@@ -117,12 +150,9 @@ Task<absl::Status> TenantDirectory::ReadVersion() {
 }
 
 Task<store::ReadResult> TenantDirectory::ReadUntilDeadline(std::string key, TimePoint deadline) {
-  if (!is_started_) co_return MakeStartingError();
+  if (!is_started_) co_return MakeStoreStartingError();
   const Semaphore::Permit permit = co_await read_slots_.Acquire();
-  store::ReadResult value = absl::DeadlineExceededError("the call's deadline has passed");
-  while (!value.ok() && Clock::now() < deadline) value = co_await ReadKey(store_, key);
-  if (!value.ok()) co_return MakeStoreUnavailableError(value.status());
-  co_return value;
+  co_return co_await ReadKeyUntil(store_, std::move(key), deadline);
 }
 
 ResultTask<TenantRecordPointer> TenantDirectory::Find(std::string name, TimePoint deadline) {
@@ -138,6 +168,7 @@ ResultTask<TenantRecordPointer> TenantDirectory::Find(std::string name, TimePoin
   CAPSULE_CO_ASSIGN_OR_RETURN(auto record,
                               ParseRecord<proto::TenantRecord>(key, value.value_or("")));
   if (!record.has_tenant()) co_return MakeNotFoundError(name);
+  record.clear_requests();
   const auto pointer = std::make_shared<const proto::TenantRecord>(std::move(record));
   if (generation == cache_generation_) cache_[name] = pointer;
   co_return pointer;
@@ -156,13 +187,15 @@ ResultTask<bool> TenantDirectory::IsDeleted(std::string name, uint32_t tenant_id
 }
 
 ResultTask<TenantRecordPointer> TenantDirectory::FindOrCreate(std::string name,
+                                                              int64_t request_time_ms,
                                                               TimePoint deadline) {
   const auto found = co_await Find(name, deadline);
   if (!absl::IsNotFound(found.status())) co_return found;
-  proto::PutTenantRequest request;
-  request.mutable_tenant()->set_name(name);
-  CAPSULE_CO_ASSIGN_OR_RETURN(auto record, co_await Put(request, deadline));
-  co_return std::make_shared<const proto::TenantRecord>(std::move(record));
+  const TenantChange change{Kind::kCreate, name,
+                            requests::MakeHistoryEntry("", request_time_ms, 0)};
+  const auto created = co_await Apply(change, deadline);
+  if (!absl::IsAlreadyExists(created.status())) CAPSULE_CO_RETURN_IF_ERROR(created.status());
+  co_return co_await Find(name, deadline);
 }
 
 ResultTask<uint32_t> TenantDirectory::TakeTenantId(uint32_t deleted_tenant_id, TimePoint deadline) {
@@ -188,84 +221,70 @@ ResultTask<uint32_t> TenantDirectory::TakeTenantId(uint32_t deleted_tenant_id, T
   co_return ++last_used_id_;
 }
 
-ResultTask<std::optional<proto::TenantRecord>> TenantDirectory::TryPut(
-    const proto::PutTenantRequest& request, TimePoint deadline) {
+ResultTask<std::optional<proto::TenantRecord>> TenantDirectory::TryApply(const TenantChange& change,
+                                                                         TimePoint deadline) {
   const Semaphore::Permit permit = co_await write_slots_.Acquire();
-  const std::string key = kTenantKeyPrefix + request.tenant().name();
+  const std::string key = kTenantKeyPrefix + change.name;
   store::Transaction transaction;
   transaction.guard_key = key;
   CAPSULE_CO_ASSIGN_OR_RETURN(transaction.expected_value,
                               co_await ReadUntilDeadline(key, deadline));
   CAPSULE_CO_ASSIGN_OR_RETURN(
       auto record, ParseRecord<proto::TenantRecord>(key, transaction.expected_value.value_or("")));
-  const bool is_done = request.request_id().empty()
-                           ? record.has_tenant()
-                           : std::ranges::count(record.request_ids(), request.request_id()) > 0;
-  if (is_done) co_return record;
-  if (!record.has_tenant()) {
-    CAPSULE_CO_ASSIGN_OR_RETURN(const uint32_t id,
-                                co_await TakeTenantId(record.deleted_tenant_id(), deadline));
-    record.mutable_tenant()->set_id(id);
-    record.set_home_cell((id - 1) % fleet_.cell_count);
+  proto::RequestHistory history = std::move(*record.mutable_requests());
+  record.clear_requests();
+  CAPSULE_CO_ASSIGN_OR_RETURN(const requests::HistoryEntry* earlier,
+                              requests::FindEarlierCopy(history, change.request));
+  if (earlier != nullptr) {
+    CAPSULE_CO_RETURN_IF_ERROR(requests::GetStatus(*earlier));
+    CAPSULE_CO_ASSIGN_OR_RETURN(record, ParseRecord<proto::TenantRecord>(key, earlier->result()));
+    co_return record;
   }
-  if (ApplyPutRequest(request, record)) transaction.puts.push_back(MakeNewVersion());
-  transaction.puts.push_back({key, record.SerializeAsString()});
+
+  const absl::Status status = CheckPrecondition(change, record);
+  if (absl::IsAborted(status)) co_return status;
+  if (status.ok() && change.kind != Kind::kDelete) {
+    if (!record.has_tenant()) {
+      CAPSULE_CO_ASSIGN_OR_RETURN(const uint32_t id,
+                                  co_await TakeTenantId(record.deleted_tenant_id(), deadline));
+      record.mutable_tenant()->set_id(id);
+      if (record.revision() == 0) record.set_home_cell((id - 1) % fleet_.cell_count);
+    }
+    if (ChangeTenant(change, fleet_, record)) transaction.puts.push_back(MakeNewVersion());
+  } else if (status.ok() && record.has_tenant()) {
+    RemoveTenant(record, transaction);
+    transaction.puts.push_back(MakeNewVersion());
+  }
+
+  requests::HistoryEntry entry = change.request;
+  entry.set_result(record.SerializeAsString());
+  if (!status.ok()) requests::SetError(status, entry);
+  requests::AddToHistory(std::move(entry), kRequestHistoryCapacity, history);
+  proto::TenantRecord stored = record;
+  *stored.mutable_requests() = std::move(history);
+  transaction.puts.push_back({key, stored.SerializeAsString()});
   const store::CommitResult result = co_await Commit(store_, transaction);
   if (result.outcome != store::CommitOutcome::kCommitted) co_return std::nullopt;
+  CAPSULE_CO_RETURN_IF_ERROR(status);
   co_return record;
 }
 
-ResultTask<proto::TenantRecord> TenantDirectory::Put(proto::PutTenantRequest request,
-                                                     TimePoint deadline) {
-  proto::Tenant& tenant = *request.mutable_tenant();
-  if (tenant.max_packets_per_s() == 0) tenant.set_max_packets_per_s(kDefaultMaxPacketsPerSecond);
-  if (tenant.allowed_networks().empty()) {
-    tenant.mutable_allowed_networks()->Assign(fleet_.default_allowed_networks.begin(),
-                                              fleet_.default_allowed_networks.end());
-  }
-  CAPSULE_CO_RETURN_IF_ERROR(ValidateTenant(tenant));
+ResultTask<proto::TenantRecord> TenantDirectory::Apply(TenantChange change, TimePoint deadline) {
+  CAPSULE_CO_RETURN_IF_ERROR(ValidateName(change.name));
+  CAPSULE_CO_RETURN_IF_ERROR(ValidateLimits(change.limits));
   std::optional<proto::TenantRecord> record;
   while (!record) {
-    CAPSULE_CO_ASSIGN_OR_RETURN(record, co_await TryPut(request, deadline));
+    CAPSULE_CO_ASSIGN_OR_RETURN(record, co_await TryApply(change, deadline));
   }
-  if (!record->has_tenant()) co_return MakeNotFoundError(tenant.name());
   // Also for a repeated request, whose first copy may still be waiting.
-  if (record->revision() > 1) co_await SleepFor(kCacheLeaseWait);
+  if (record->revision() > 1 || !record->has_tenant()) co_await SleepFor(kCacheLeaseWait);
   co_return *std::move(record);
 }
 
-ResultTask<uint32_t> TenantDirectory::Delete(std::string name, uint32_t tenant_id,
-                                             TimePoint deadline) {
-  CAPSULE_CO_RETURN_IF_ERROR(ValidateName(name));
-  store::Transaction transaction;
-  transaction.guard_key = kTenantKeyPrefix + name;
-  while (true) {
-    const Semaphore::Permit permit = co_await write_slots_.Acquire();
-    CAPSULE_CO_ASSIGN_OR_RETURN(transaction.expected_value,
-                                co_await ReadUntilDeadline(transaction.guard_key, deadline));
-    if (!transaction.expected_value) co_return MakeNotFoundError(name);
-    CAPSULE_CO_ASSIGN_OR_RETURN(
-        auto record,
-        ParseRecord<proto::TenantRecord>(transaction.guard_key, *transaction.expected_value));
-    if (!record.has_tenant() || record.tenant().id() != tenant_id) {
-      tenant_id = record.deleted_tenant_id();
-      break;
-    }
-    record.set_deleted_tenant_id(tenant_id);
-    record.clear_tenant();
-    record.clear_may_span_cells();
-    transaction.puts.assign(1, MakeNewVersion());
-    transaction.puts.push_back({transaction.guard_key, record.SerializeAsString()});
-    const store::CommitResult result = co_await Commit(store_, transaction);
-    if (result.outcome == store::CommitOutcome::kCommitted) break;
-  }
-  co_await SleepFor(kCacheLeaseWait);
-  co_return tenant_id;
-}
-
 ResultTask<proto::TenantList> TenantDirectory::List() {
-  if (!is_started_) co_return MakeStartingError();
-  const absl::StatusOr<store::KeyRange> range = co_await ReadPrefix(store_, kTenantKeyPrefix);
+  if (!is_started_) co_return MakeStoreStartingError();
+  const absl::StatusOr<store::KeyRange> range =
+      co_await ReadPrefixThroughLog(store_, kTenantKeyPrefix);
   if (!range.ok()) co_return MakeStoreUnavailableError(range.status());
   proto::TenantList list;
   for (const store::KeyValue& entry : range->entries) {

@@ -3,7 +3,10 @@
 // Changing or deleting a tenant also replaces the value of one version key. Every replica polls
 // that key, empties its cache when it changes, and uses the cache only for a lease that starts
 // before the poll. A writer waits out the lease before it reports success. Creating a tenant does
-// not wait, because absence is not cached.
+// not wait, because absence is not cached. Every read passes through etcd's Raft log.
+//
+// A change is one compare-and-swap of the tenant's record, which also stores the request's result,
+// even a refusal, for later copies of the request.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
@@ -16,12 +19,28 @@
 #include "capsule/store.pb.h"
 #include "fleet/fleet_file.h"
 #include "replica/store_tasks.h"
+#include "requests/request_history.h"
 
 namespace capsule::replica {
 
 inline constexpr uint32_t kDefaultMaxPacketsPerSecond = 300'000;
 
 using TenantRecordPointer = std::shared_ptr<const proto::TenantRecord>;
+
+struct TenantChange {
+  enum class Kind { kCreate, kUpdate, kCreateOrReplace, kDelete };
+
+  Kind kind = Kind::kUpdate;
+  std::string name{};
+  // Identifies the request.
+  requests::HistoryEntry request{};
+  proto::TenantLimits limits{};
+  bool rotate_credential = false;
+  // kDelete: the tenant that had the name when its allocations were counted (0: none), and why it
+  // may not be deleted.
+  uint32_t checked_tenant_id = 0;
+  absl::Status check_status{};
+};
 
 // Front-end thread only. Every call fails with UNAVAILABLE when the store does not answer by
 // `deadline`.
@@ -37,13 +56,12 @@ class TenantDirectory {
   // The tenants of one name have ascending IDs, so a record proves the deletion of all up to its
   // deleted_tenant_id, and a stale one never that of a later tenant.
   ResultTask<bool> IsDeleted(std::string name, uint32_t tenant_id, TimePoint deadline);
-  // Creates a missing tenant with the default limits.
-  ResultTask<TenantRecordPointer> FindOrCreate(std::string name, TimePoint deadline);
-  // Validates the request and fills in the defaults.
-  ResultTask<proto::TenantRecord> Put(proto::PutTenantRequest request, TimePoint deadline);
-  // Leaves a tenant of that name with another ID alone. Returns TenantRecord.deleted_tenant_id,
-  // also when the tenant was deleted before.
-  ResultTask<uint32_t> Delete(std::string name, uint32_t tenant_id, TimePoint deadline);
+  // Creates a missing tenant with the default limits, at most once for each `request_time_ms`.
+  ResultTask<TenantRecordPointer> FindOrCreate(std::string name, int64_t request_time_ms,
+                                               TimePoint deadline);
+  // Returns the record as the first copy of the request left it, once no replica caches an older
+  // one. ABORTED, which is not stored: `checked_tenant_id` is not the current tenant's.
+  ResultTask<proto::TenantRecord> Apply(TenantChange change, TimePoint deadline);
   // In name order.
   ResultTask<proto::TenantList> List();
 
@@ -55,10 +73,9 @@ class TenantDirectory {
   Task<store::ReadResult> ReadUntilDeadline(std::string key, TimePoint deadline);
   // Returns an unused ID above `deleted_tenant_id`.
   ResultTask<uint32_t> TakeTenantId(uint32_t deleted_tenant_id, TimePoint deadline);
-  // Returns nothing when the write conflicted or its outcome is unknown. A request without an ID
-  // leaves an existing tenant as it is.
-  ResultTask<std::optional<proto::TenantRecord>> TryPut(const proto::PutTenantRequest& request,
-                                                        TimePoint deadline);
+  // Returns nothing when the write conflicted or its outcome is unknown.
+  ResultTask<std::optional<proto::TenantRecord>> TryApply(const TenantChange& change,
+                                                          TimePoint deadline);
 
   asio::io_context& io_context_;
   store::StoreClient& store_;

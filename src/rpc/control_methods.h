@@ -7,8 +7,6 @@
 namespace capsule::rpc {
 
 inline constexpr char kAuthorizationKey[] = "authorization";
-// In a repeated change: the milliseconds since its first attempt.
-inline constexpr char kRequestAgeKey[] = "capsule-request-age-ms";
 // In the trailers of a change that a replica forwarded: the API address of the replica that leads
 // the cell in the allocation's ID.
 inline constexpr char kLeaderKey[] = "capsule-leader";
@@ -28,13 +26,16 @@ CAPSULE_CONTROL_METHOD(GetAllocation, GetAllocationRequest, Allocation);
 CAPSULE_CONTROL_METHOD(ListAllocations, ListAllocationsRequest, AllocationList);
 CAPSULE_CONTROL_METHOD(WatchAllocations, ListAllocationsRequest, AllocationList);
 CAPSULE_CONTROL_METHOD(AccessMemory, AccessMemoryRequest, AccessMemoryResult);
+CAPSULE_CONTROL_METHOD(GetAllocators, Empty, AllocatorList);
+CAPSULE_CONTROL_METHOD(CreateTenant, CreateTenantRequest, TenantCredential);
+CAPSULE_CONTROL_METHOD(UpdateTenant, UpdateTenantRequest, TenantCredential);
 CAPSULE_CONTROL_METHOD(PutTenant, PutTenantRequest, TenantCredential);
 CAPSULE_CONTROL_METHOD(DeleteTenant, DeleteTenantRequest, Empty);
 CAPSULE_CONTROL_METHOD(ListTenants, Empty, TenantList);
 CAPSULE_CONTROL_METHOD(ChangeSwitch, ChangeSwitchRequest, SwitchStatus);
 CAPSULE_CONTROL_METHOD(GetFleetStatus, GetFleetStatusRequest, FleetStatus);
 CAPSULE_CONTROL_METHOD(VerifyFleet, Empty, VerifyResult);
-CAPSULE_CONTROL_METHOD(RecoverFleet, Empty, RecoverResult);
+CAPSULE_CONTROL_METHOD(RecoverFleet, RecoverFleetRequest, RecoverResult);
 
 #undef CAPSULE_CONTROL_METHOD
 

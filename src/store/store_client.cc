@@ -83,12 +83,23 @@ struct StoreClient::Session {
       : executor(io_context.get_executor()),
         client(io_context, std::move(channels), nearest_endpoint_index) {}
 
+  void ReadThroughLog(const std::string& key, OperationBatcher::Callback callback) {
+    RequestOp operation;
+    operation.mutable_request_range()->set_key(key);
+    logged_reads.Add(std::move(operation), std::move(callback));
+  }
+
   const asio::io_context::executor_type executor;
   HedgingClient client;
   // A batch of reads alone needs no disk write.
   OperationBatcher reads{executor.context(), std::bind_front(&HedgingClient::RunTxn, &client)};
   OperationBatcher stale_reads{executor.context(),
                                std::bind_front(&HedgingClient::RunTxnNearby, &client)};
+  // etcd treats a transaction as a write if either of its branches holds a nested transaction.
+  OperationBatcher logged_reads{executor.context(), [this](TxnRequest request, auto callback) {
+                                  request.add_failure()->mutable_request_txn();
+                                  client.RunTxn(std::move(request), std::move(callback));
+                                }};
   OperationBatcher writes{executor.context(), std::bind_front(&HedgingClient::RunTxn, &client)};
 };
 
@@ -148,6 +159,31 @@ void StoreClient::ReadPrefix(const std::string& prefix,
                                       callback = BindToContext(std::move(callback))] {
     ReadPages(client, request, {}, callback);
   });
+}
+
+void StoreClient::ReadThroughLog(const std::string& key, std::function<void(ReadResult)> callback) {
+  auto handle_response = [callback = BindToContext(std::move(callback))](
+                             absl::StatusOr<ResponseOp> response, bool) {
+    callback(response.ok() ? ReadResult(TakeOnlyValue(*response->mutable_response_range()))
+                           : response.status());
+  };
+  asio::dispatch(session_->executor,
+                 std::bind_front(&Session::ReadThroughLog, session_.get(), key, handle_response));
+}
+
+void StoreClient::ReadPrefixThroughLog(const std::string& prefix,
+                                       std::function<void(absl::StatusOr<KeyRange>)> callback) {
+  auto handle_response = [this, prefix, callback = BindToContext(std::move(callback))](
+                             const absl::StatusOr<ResponseOp>& response, bool) {
+    if (!response.ok()) return callback(response.status());
+    ReadPrefix(prefix, [callback, min_revision = response->response_range().header().revision()](
+                           absl::StatusOr<KeyRange> range) {
+      const bool is_stale = range.ok() && range->revision < min_revision;
+      callback(is_stale ? absl::UnavailableError("etcd served a stale read") : std::move(range));
+    });
+  };
+  asio::dispatch(session_->executor, std::bind_front(&Session::ReadThroughLog, session_.get(),
+                                                     prefix, handle_response));
 }
 
 void StoreClient::Commit(const Transaction& transaction,

@@ -73,6 +73,12 @@ class StoreClient {
   void ReadPrefix(const std::string& prefix,
                   std::function<void(absl::StatusOr<KeyRange>)> callback);
 
+  // etcd 3.4 can answer the reads above with stale data after a pause. These two pass through the
+  // Raft log, which costs a disk write.
+  void ReadThroughLog(const std::string& key, std::function<void(ReadResult)> callback);
+  void ReadPrefixThroughLog(const std::string& prefix,
+                            std::function<void(absl::StatusOr<KeyRange>)> callback);
+
   // From the nearest member's own copy, which costs the other members nothing. It may return any
   // earlier value, even one older than the last call's.
   void ReadStale(const std::string& key, std::function<void(ReadResult)> callback);

@@ -311,7 +311,7 @@ absl::StatusOr<Status::Phase> AllocationDriver::ReconcileReceive() {
   CAPSULE_RETURN_IF_ERROR(destination_->error());
   if (destination_->state() == MoveDestination::State::kCancelled) return Status::PHASE_CANCELLED;
   if (destination_->HasContents()) {
-    memory_commands_.ResetHistory(destination_->executed_request_ids());
+    memory_commands_.ResetHistory(destination_->command_history());
     destination_->Activate();
     UpdateBounds();
   }
@@ -321,8 +321,7 @@ absl::StatusOr<Status::Phase> AllocationDriver::ReconcileReceive() {
 Status::Phase AllocationDriver::ReconcileSend() {
   if (!source_) {
     destination_.reset();
-    source_ =
-        std::make_unique<MoveSource>(context_, *desired_, memory_commands_.executed_request_ids());
+    source_ = std::make_unique<MoveSource>(context_, *desired_, memory_commands_.history());
     if (UpdateBounds()) return Status::PHASE_WORKING;
   }
   if (std::unique_ptr<memory::CollectJob> job = source_->TakeJob(bounds_)) {

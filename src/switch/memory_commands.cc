@@ -1,6 +1,7 @@
 #include "switch/memory_commands.h"
 
 #include <algorithm>
+#include <bit>
 #include <utility>
 
 #include "base/status.h"
@@ -10,6 +11,19 @@ namespace {
 
 bool ChangesMemory(const proto::AccessMemoryRequest& request) {
   return request.clear() || !request.load().empty();
+}
+
+// One multiplication for each word, because a load can have 10 MiB.
+uint64_t ComputeBodyDigest(const proto::AccessMemoryRequest& request) {
+  uint64_t digest = (request.snapshot() ? 2 : 0) + (request.clear() ? 1 : 0);
+  const auto add_word = [&](uint64_t word) {
+    digest = (std::rotl(digest, 29) + word + 1) * 0x9e3779b97f4a7c15;
+  };
+  for (const proto::ArrayContents& array : request.load()) {
+    add_word(array.words_size());
+    std::ranges::for_each(array.words(), add_word);
+  }
+  return digest;
 }
 
 }  // namespace
@@ -30,11 +44,9 @@ void MemoryCommands::Enqueue(Address sender, proto::MemoryCommand command) {
     return;
   }
   proto::AccessMemoryRequest& request = *command.mutable_request();
-  // The network can duplicate a command even if its client never retries.
-  if (request.request_id().empty()) {
-    request.set_request_id(fmt::format("call-{:x}", command.call_id()));
-  }
-  calls_.push_back({sender, command.call_id(), std::move(request)});
+  requests::HistoryEntry entry = requests::MakeHistoryEntry(
+      request.request_id(), command.request_time_ms(), ComputeBodyDigest(request));
+  calls_.push_back({sender, command.call_id(), std::move(request), std::move(entry)});
 }
 
 void MemoryCommands::FailQueuedCommands(const std::string& reason) {
@@ -52,11 +64,8 @@ std::unique_ptr<memory::AccessJob> MemoryCommands::TakeJob(const pipeline::Bound
                                                                : absl::StatusCode::kUnavailable,
                                 "the request is for epoch {}, but the switch serves epoch {}",
                                 request.epoch(), bounds.epoch));
-    } else if (ChangesMemory(request) &&
-               std::ranges::count(executed_request_ids_, request.request_id()) > 0) {
-      AnswerFirstCall(GetRepeatedResult(request, bounds, layout));
-    } else if (const absl::Status status = memory::ValidateLoad(request, layout); !status.ok()) {
-      AnswerFirstCall(status);
+    } else if (auto answer = AnswerWithoutJob(calls_.front(), bounds, layout)) {
+      AnswerFirstCall(*std::move(answer));
     } else {
       return std::make_unique<memory::AccessJob>(bounds, layout, std::move(request));
     }
@@ -66,11 +75,9 @@ std::unique_ptr<memory::AccessJob> MemoryCommands::TakeJob(const pipeline::Bound
 
 void MemoryCommands::HandleFinishedJob(memory::AccessJob& job) {
   if (ChangesMemory(job.request())) {
-    if (executed_request_ids_.size() >= kMaxExecutedRequests) {
-      executed_request_ids_.erase(executed_request_ids_.begin());
-    }
-    executed_request_ids_.push_back(job.request().request_id());
-    newest_result_ = job.result();
+    last_entry_ = calls_.front().history_entry;
+    last_result_ = job.result();
+    requests::AddToHistory(last_entry_, kHistoryCapacity, history_);
   }
   if (context_.HoldsLease()) {
     AnswerFirstCall(std::move(job.result()));
@@ -80,18 +87,30 @@ void MemoryCommands::HandleFinishedJob(memory::AccessJob& job) {
   }
 }
 
-void MemoryCommands::ResetHistory(std::vector<std::string> executed_request_ids) {
-  executed_request_ids_ = std::move(executed_request_ids);
-  newest_result_.reset();
+void MemoryCommands::ResetHistory(proto::RequestHistory history) {
+  history_ = std::move(history);
+  last_result_.reset();
 }
 
-absl::StatusOr<proto::AccessMemoryResult> MemoryCommands::GetRepeatedResult(
-    const proto::AccessMemoryRequest& request, const pipeline::Bounds& bounds,
-    const proto::Layout& layout) const {
-  if (newest_result_ && request.request_id() == executed_request_ids_.back()) {
-    return *newest_result_;
+std::optional<absl::StatusOr<proto::AccessMemoryResult>> MemoryCommands::AnswerWithoutJob(
+    Call& call, const pipeline::Bounds& bounds, const proto::Layout& layout) {
+  if (!ChangesMemory(call.request)) return std::nullopt;
+  CAPSULE_ASSIGN_OR_RETURN(const requests::HistoryEntry* earlier,
+                           requests::FindEarlierCopy(history_, call.history_entry));
+  if (earlier == nullptr) {
+    const absl::Status status = memory::ValidateLoad(call.request, layout);
+    if (status.ok()) return std::nullopt;
+    // After a resize, a late copy might fit.
+    requests::SetError(status, call.history_entry);
+    requests::AddToHistory(call.history_entry, kHistoryCapacity, history_);
+    return status;
   }
-  if (request.snapshot()) {
+  CAPSULE_RETURN_IF_ERROR(requests::GetStatus(*earlier));
+  if (last_result_ && earlier->time_ms() == last_entry_.time_ms() &&
+      earlier->id_digest() == last_entry_.id_digest()) {
+    return *last_result_;
+  }
+  if (call.request.snapshot()) {
     return absl::FailedPreconditionError(
         "the request has already changed the memory, and its snapshot is no longer stored");
   }

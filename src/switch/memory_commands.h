@@ -8,9 +8,9 @@
 #include <memory>
 #include <optional>
 #include <string>
-#include <vector>
 
 #include "memory/access_job.h"
+#include "requests/request_history.h"
 #include "switch/effects.h"
 
 namespace capsule::control {
@@ -18,13 +18,12 @@ namespace capsule::control {
 void SendMemoryError(SwitchContext& context, Address recipient, uint64_t call_id,
                      const absl::Status& error);
 
-// Runs commands one at a time. A command that changes memory runs once for each request ID, as long
-// as it is among the latest kMaxExecutedRequests; only the newest one's snapshot is kept for a
-// retry.
+// Runs commands one at a time. A command that changes memory runs at most once, and never after it
+// was refused. Only the snapshot of the last such command is kept for a retry.
 class MemoryCommands {
  public:
   static constexpr size_t kMaxQueuedCommands = 16;
-  static constexpr size_t kMaxExecutedRequests = 256;
+  static constexpr int kHistoryCapacity = 1024;
 
   explicit MemoryCommands(SwitchContext& context) : context_(context) {}
 
@@ -38,28 +37,29 @@ class MemoryCommands {
                                              const proto::Layout& layout);
   void HandleFinishedJob(memory::AccessJob& job);
 
-  // Oldest first.
-  const std::vector<std::string>& executed_request_ids() const { return executed_request_ids_; }
-  void ResetHistory(std::vector<std::string> executed_request_ids = {});
+  const proto::RequestHistory& history() const { return history_; }
+  void ResetHistory(proto::RequestHistory history = {});
 
  private:
   struct Call {
     Address sender;
     uint64_t call_id;
     proto::AccessMemoryRequest request;
+    requests::HistoryEntry history_entry;
   };
 
-  absl::StatusOr<proto::AccessMemoryResult> GetRepeatedResult(
-      const proto::AccessMemoryRequest& request, const pipeline::Bounds& bounds,
-      const proto::Layout& layout) const;
+  // Returns the answer to a call that must not run, and records a new refusal.
+  std::optional<absl::StatusOr<proto::AccessMemoryResult>> AnswerWithoutJob(
+      Call& call, const pipeline::Bounds& bounds, const proto::Layout& layout);
   void AnswerFirstCall(absl::StatusOr<proto::AccessMemoryResult> result);
 
   SwitchContext& context_;
   // While a job is outstanding it belongs to the first call, and holds its request.
   std::deque<Call> calls_;
-  std::vector<std::string> executed_request_ids_;
-  // Of executed_request_ids_.back(), if that ran on this switch.
-  std::optional<proto::AccessMemoryResult> newest_result_;
+  proto::RequestHistory history_;
+  // Of the last command that changed memory on this switch, with its history entry.
+  std::optional<proto::AccessMemoryResult> last_result_;
+  requests::HistoryEntry last_entry_;
 };
 
 }  // namespace capsule::control

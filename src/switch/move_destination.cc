@@ -101,8 +101,7 @@ absl::Status MoveDestination::ApplyChunk(const proto::Transfer& chunk) {
                                  chunk.row_counts_size(), tables_.size());
     }
     std::ranges::copy(chunk.row_counts(), source_row_counts_.begin());
-    executed_request_ids_.assign(chunk.executed_request_ids().begin(),
-                                 chunk.executed_request_ids().end());
+    command_history_ = chunk.memory_commands();
     gate_ = std::make_shared<memory::HandoverGate>(ParseCipherKey(ack_.handover_key()).value(),
                                                    blocks_, source_row_counts_, activation_,
                                                    context_.read_clock);

@@ -47,7 +47,7 @@ class MoveDestination {
   // direct table's full count, and for any other that of the source.
   void PrepareBounds(pipeline::Bounds& bounds) const;
   // Requires HasContents().
-  const std::vector<std::string>& executed_request_ids() const { return executed_request_ids_; }
+  const proto::RequestHistory& command_history() const { return command_history_; }
 
   void HandleTransfer(const proto::Transfer& chunk);
   // Does nothing once the contents are complete.
@@ -75,7 +75,7 @@ class MoveDestination {
   State state_ = State::kReceiving;
   absl::Status error_;
   memory::RowCounts source_row_counts_ = {};
-  std::vector<std::string> executed_request_ids_;
+  proto::RequestHistory command_history_;
 };
 
 }  // namespace capsule::control

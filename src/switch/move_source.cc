@@ -19,7 +19,7 @@ constexpr int kClockDriftDivisor = 1000;
 }  // namespace
 
 MoveSource::MoveSource(SwitchContext& context, const ValidPlacement& placement,
-                       const std::vector<std::string>& executed_request_ids)
+                       const proto::RequestHistory& command_history)
     : context_(context),
       destination_(placement.peer_node_address),
       query_timeout_(kMinQueryTimeout) {
@@ -37,9 +37,7 @@ MoveSource::MoveSource(SwitchContext& context, const ValidPlacement& placement,
   for (const proto::Table& table : message.layout().tables()) {
     chunk.add_row_counts(table.row_count());
   }
-  for (const std::string& request_id : executed_request_ids) {
-    chunk.add_executed_request_ids(request_id);
-  }
+  *chunk.mutable_memory_commands() = command_history;
   SendChunk(std::move(chunk));
 }
 

@@ -20,7 +20,7 @@ class MoveSource {
  public:
   // `placement` has the role SEND. Sends chunk 0 unless the move is already cancelled.
   MoveSource(SwitchContext& context, const ValidPlacement& placement,
-             const std::vector<std::string>& executed_request_ids);
+             const proto::RequestHistory& command_history);
 
   uint32_t move_version() const { return header_.move_version(); }
   // WORKING, SEALED, HANDED_OVER or CANCELLED.

@@ -26,7 +26,7 @@ void FillResultPages(RunningFleet& fleet, int page_count) {
 
 proto::CellRequest MakeTimedCreate(const TestFleet& fleet) {
   proto::CellRequest request = MakeCreate(100);
-  request.set_first_attempt_unix_ms(fleet.GetUnixTimeMs());
+  request.set_request_time_ms(fleet.GetUnixTimeMs());
   return request;
 }
 
@@ -96,6 +96,25 @@ TEST(RetryWindowTest, ARetryGetsItsResultWithinTheWindowAndNeverRunsAgainAfterIt
   fleet.RunChange(MakeTimedCreate(fleet));
 }
 
+TEST(RetryWindowTest, ADroppedRequestIsRefusedWhateverTheLeadersClockShows) {
+  constexpr int64_t kDayMs = 86'400'000;
+  RunningFleet fleet({.switches_per_cell = 1, .cell_count = 8});
+  proto::CellRequest create = MakeCreate(100);
+  create.set_request_time_ms(fleet.GetUnixTimeMs() + kDayMs);
+  fleet.RunChange(create);
+  FillResultPages(fleet, 600);
+  fleet.RunFor(kRetryWindow + seconds(2));
+  fleet.RestartReplica(*fleet.FindLeader());
+  EXPECT_THAT(fleet.Run(create), FailsWith(StatusCode::kUnknown, "may have run"));
+  proto::CellRequest cancellation = create;
+  cancellation.mutable_cancel()->set_request_id(create.create().request_id());
+  EXPECT_THAT(fleet.Run(cancellation), FailsWith(StatusCode::kUnknown, "may have run"));
+
+  proto::CellRequest next = MakeCreate(100);
+  next.set_request_time_ms(create.request_time_ms() + 1);
+  fleet.RunChange(next);
+}
+
 TEST(RetryWindowTest, StoredResultsAreBoundedWithinTheWindowToo) {
   RunningFleet fleet;
   const TimePoint start_time = fleet.now();
@@ -125,7 +144,7 @@ TEST(RetryWindowTest, ARetryIsRefusedIfItsResultStayedBehindInAnotherCell) {
   const proto::Allocation allocation = fleet.Create(100);
   move_to_cell(allocation, 1);
   proto::CellRequest resize = MakeResize(allocation, {200});
-  resize.set_first_attempt_unix_ms(fleet.GetUnixTimeMs());
+  resize.set_request_time_ms(fleet.GetUnixTimeMs());
   fleet.RunChange(resize);
   for (int index = 0; index < 300; ++index) fleet.RunChange(MakeResize(allocation, {300}));
   move_to_cell(allocation, 0);
@@ -133,7 +152,7 @@ TEST(RetryWindowTest, ARetryIsRefusedIfItsResultStayedBehindInAnotherCell) {
   EXPECT_EQ(fleet.Get(allocation).spec().tables(0).row_count(), 300);
 
   proto::CellRequest next = MakeResize(allocation, {400});
-  next.set_first_attempt_unix_ms(fleet.GetUnixTimeMs());
+  next.set_request_time_ms(fleet.GetUnixTimeMs());
   fleet.RunChange(next);
 }
 

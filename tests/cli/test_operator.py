@@ -16,6 +16,7 @@ def test_tenant_is_confined_to_its_allocations_and_quota(cluster: CliRunner) -> 
 
     updated = cluster.run_json("tenant update acme --max-rate 5000 --rotate-credential")
     assert (updated["quota_words"], updated["max_packets_per_s"]) == (2000, 5000)
+    assert "at least 1" in cluster.run_failing("tenant update acme --max-rate 0")
     assert "unauthenticated" in cluster.run_failing("--profile acme.toml alloc list")
 
     assert "failed_precondition" in cluster.run_failing("tenant delete acme")

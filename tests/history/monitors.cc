@@ -34,6 +34,7 @@ std::optional<Micros> ReadRunQueueWait(pid_t pid) {
 void RecordListings(const std::stop_token& stop, Recording& recording, uint32_t replica) {
   ClientOptions options = recording.operator_options();
   options.allocator_addresses = {options.allocator_addresses[replica]};
+  options.discover_allocators = false;
   options.timeout = std::chrono::seconds(2);
   const std::unique_ptr<Client> client = ConnectClient(options);
   for (uint32_t index = 0; !stop.stop_requested(); ++index) {

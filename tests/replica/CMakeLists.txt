@@ -12,7 +12,7 @@ capsule_add_test(tenant_directory_test SOURCES tenant_directory_test.cc LABEL cl
 capsule_add_library(capsule_control_fixture SOURCES control_fixture.cc
                     DEPENDS capsule_grpc capsule_test_support GTest::gmock)
 foreach(name control_api_test watch_test multi_cell_test rolling_upgrade_test
-             store_fault_test store_operations_test)
+             late_copy_test store_fault_test store_operations_test)
   capsule_add_test(${name} SOURCES ${name}.cc LABEL cluster
                    DEPENDS capsule_control_fixture capsule_store nlohmann_json::nlohmann_json)
 endforeach()

@@ -206,7 +206,7 @@ TEST_F(CellHostTest, AnswersABacklogInArrivalOrderWhateverItsStatedAges) {
     for (const int64_t unix_ms : {2000, 3000, 1000}) {
       proto::CellRequest request;
       request.set_is_operator(true);
-      request.set_first_attempt_unix_ms(unix_ms);
+      request.set_request_time_ms(unix_ms);
       request.mutable_get();
       leader.host->GetCell(0).HandleRequest(request, [&, unix_ms](const proto::CellResponse&) {
         answered_times.push_back(unix_ms);

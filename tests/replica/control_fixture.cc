@@ -93,6 +93,7 @@ std::unique_ptr<Client> ControlTest::Connect(const std::string& credential, uint
   if (!credential.empty()) options.credential = credential;
   if (allocator_id != 0) {
     options.allocator_addresses = {options.allocator_addresses.at(allocator_id - 1)};
+    options.discover_allocators = false;
   }
   options.timeout = timeout;
   return Client::Connect(options).value();

@@ -1,7 +1,11 @@
 #include "replica/tenant_directory.h"
 
+#include <absl/strings/escaping.h>
+
 #include <list>
 
+#include "replica/request_times.h"
+#include "requests/request_id.h"
 #include "store/store_fixture.h"
 
 namespace capsule::replica {
@@ -9,15 +13,18 @@ namespace {
 
 class TenantDirectoryTest : public store::StoreFixture {
  protected:
+  template <typename Result>
+  Result AwaitTask(Task<Result> task) {
+    return RunCall<Result>([&](auto callback) {
+      asio::co_spawn(
+          io_context_, std::move(task),
+          [callback](const std::exception_ptr&, Result result) { callback(std::move(result)); });
+    });
+  }
+
   template <typename Value>
   Value RunTask(ResultTask<Value> task) {
-    return RunCall<absl::StatusOr<Value>>([&](auto callback) {
-             asio::co_spawn(io_context_, std::move(task),
-                            [callback](const std::exception_ptr&, absl::StatusOr<Value> result) {
-                              callback(std::move(result));
-                            });
-           })
-        .value();
+    return AwaitTask(std::move(task)).value();
   }
 
   // Each stands for one replica.
@@ -27,11 +34,18 @@ class TenantDirectoryTest : public store::StoreFixture {
     return tenants;
   }
 
+  TenantChange MakeChange(TenantChange::Kind kind, const std::string& name,
+                          uint32_t checked_tenant_id = 0) {
+    return {.kind = kind,
+            .name = name,
+            .request = requests::MakeHistoryEntry("", ++request_count_, 0),
+            .checked_tenant_id = checked_tenant_id};
+  }
+
   uint32_t CreateTenant(TenantDirectory& tenants, const std::string& name) {
-    proto::PutTenantRequest request;
-    request.set_request_id(std::to_string(++request_count_));
-    request.mutable_tenant()->set_name(name);
-    return RunTask(tenants.Put(request, deadline_)).tenant().id();
+    return RunTask(tenants.Apply(MakeChange(TenantChange::Kind::kCreate, name), deadline_))
+        .tenant()
+        .id();
   }
 
   const TimePoint deadline_ = Clock::now() + std::chrono::seconds(60);
@@ -43,13 +57,14 @@ class TenantDirectoryTest : public store::StoreFixture {
 TEST_F(TenantDirectoryTest, ALateDeletionSparesTheNextTenantOfTheSameName) {
   TenantDirectory& tenants = StartDirectory();
   const uint32_t first_id = CreateTenant(tenants, "alpha");
-  ASSERT_EQ(RunTask(tenants.Delete("alpha", first_id, deadline_)), first_id);
+  const TenantChange deletion = MakeChange(TenantChange::Kind::kDelete, "alpha", first_id);
+  ASSERT_EQ(RunTask(tenants.Apply(deletion, deadline_)).deleted_tenant_id(), first_id);
   // This is the record that a stale read returns after the second tenant's creation.
   EXPECT_FALSE(RunTask(tenants.IsDeleted("alpha", first_id + 1, deadline_)));
   const uint32_t second_id = CreateTenant(tenants, "alpha");
   ASSERT_NE(second_id, first_id);
 
-  EXPECT_EQ(RunTask(tenants.Delete("alpha", first_id, deadline_)), first_id);
+  EXPECT_EQ(RunTask(tenants.Apply(deletion, deadline_)).deleted_tenant_id(), first_id);
   EXPECT_TRUE(RunTask(tenants.IsDeleted("alpha", first_id, deadline_)));
   EXPECT_FALSE(RunTask(tenants.IsDeleted("alpha", second_id, deadline_)));
 }
@@ -63,7 +78,9 @@ TEST_F(TenantDirectoryTest, RemembersEveryDeletedTenantOfAName) {
     const uint32_t id = CreateTenant(*creator, "alpha");
     for (const uint32_t deleted_id : deleted_ids) EXPECT_GT(id, deleted_id);
     EXPECT_FALSE(RunTask(second.IsDeleted("alpha", id, deadline_)));
-    deleted_ids.push_back(RunTask(creator->Delete("alpha", id, deadline_)));
+    deleted_ids.push_back(
+        RunTask(creator->Apply(MakeChange(TenantChange::Kind::kDelete, "alpha", id), deadline_))
+            .deleted_tenant_id());
     for (const uint32_t deleted_id : deleted_ids) {
       EXPECT_TRUE(RunTask(second.IsDeleted("alpha", deleted_id, deadline_))) << deleted_id;
     }
@@ -82,6 +99,60 @@ TEST_F(TenantDirectoryTest, ATenantWithARecordIsLiveWhateverItsId) {
   record.mutable_tenant()->set_id(3);
   CommitOrFail({key, cached_value, {{key, record.SerializeAsString()}}, {}});
   EXPECT_FALSE(RunTask(tenants.IsDeleted("alpha", 3, deadline_)));
+}
+
+TEST_F(TenantDirectoryTest, UpdatesARecordOfTheFirstRelease) {
+  // Tenant "a" with ID 7 and a quota of 9, revision 3, nonce 5, and the request ID "r" in field 4.
+  const std::string value =
+      absl::HexStringToBytes("0a070a0161100718091003190500000000000000220172");
+  CommitOrFail({"capsule/tenants/a", std::nullopt, {{"capsule/tenants/a", value}}, {}});
+  TenantChange change = MakeChange(TenantChange::Kind::kUpdate, "a");
+  change.limits.set_max_packets_per_s(1000);
+  const proto::TenantRecord record = RunTask(StartDirectory().Apply(change, deadline_));
+  EXPECT_EQ(record.tenant().id(), 7);
+  EXPECT_EQ(record.tenant().quota_words(), 9);
+  EXPECT_EQ(record.tenant().max_packets_per_s(), 1000);
+  EXPECT_EQ(record.revision(), 4);
+  EXPECT_EQ(record.credential_nonce(), 5);
+}
+
+using RequestTimesTest = TenantDirectoryTest;
+
+TEST_F(RequestTimesTest, FollowsTheStoredClockAndKeepsTheFirstTimeOfACustomId) {
+  constexpr int64_t kDayMs = 86'400'000;
+  FleetClock clock(*client_);
+  RequestTimes times(*client_, clock);
+  times.Start();
+  const int64_t first_time_ms = RunTask(times.Resolve(1, "custom", deadline_));
+  const int64_t future_time_ms = first_time_ms + kDayMs;
+  const std::string future_id = requests::MakeRequestId(future_time_ms);
+  EXPECT_TRUE(absl::IsUnavailable(AwaitTask(times.Resolve(1, future_id, deadline_)).status()));
+
+  proto::FleetClockRecord record;
+  record.set_time_ms(future_time_ms);
+  CommitOrFail(
+      {"capsule/clock", std::nullopt, {{"capsule/clock", record.SerializeAsString()}}, {}});
+  ASSERT_TRUE(AwaitTask(clock.Synchronize()).ok());
+  EXPECT_EQ(RunTask(times.Resolve(1, future_id, deadline_)), future_time_ms);
+  EXPECT_EQ(RunTask(times.Resolve(1, "custom", deadline_)), first_time_ms);
+  EXPECT_GE(RunTask(times.Resolve(2, "custom", deadline_)), future_time_ms);
+}
+
+TEST_F(RequestTimesTest, RefusesACustomIdPastTheLimit) {
+  proto::CustomRequestIds bucket;
+  for (int index = 0; index < kMaxCustomIdsPerBucket; ++index)
+    (*bucket.mutable_times_ms())[index] = 1;
+  store::Transaction transaction{GetCustomIdBucketKey(1, 0), std::nullopt, {}, {}};
+  for (uint32_t index = 0; index < kCustomIdBucketCount; ++index) {
+    transaction.puts.push_back({GetCustomIdBucketKey(1, index), bucket.SerializeAsString()});
+  }
+  CommitOrFail(transaction);
+  FleetClock clock(*client_);
+  RequestTimes times(*client_, clock);
+  times.Start();
+  EXPECT_TRUE(absl::IsInvalidArgument(AwaitTask(times.Resolve(1, "custom", deadline_)).status()));
+  EXPECT_EQ(RunTask(times.Resolve(1, requests::MakeRequestId(5), deadline_)), 5);
+  EXPECT_GT(RunTask(times.Resolve(2, "custom", deadline_)), 0);
 }
 
 }  // namespace

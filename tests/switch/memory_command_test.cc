@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include <map>
 #include <numeric>
 
 #include "switch/simulated_fleet.h"
@@ -34,6 +35,9 @@ class MemoryCommandTest : public testing::Test {
   void SendCommand(const proto::AccessMemoryRequest& request) {
     proto::NodeMessage message;
     message.mutable_memory_command()->set_incarnation(node_->peer().incarnation());
+    const auto time =
+        request_times_ms_.emplace(request.request_id(), request_times_ms_.size()).first;
+    message.mutable_memory_command()->set_request_time_ms(time->second);
     *message.mutable_memory_command()->mutable_request() = request;
     node_->Deliver(kAllocatorAddress, message);
   }
@@ -68,6 +72,7 @@ class MemoryCommandTest : public testing::Test {
   proto::Placement placement_ =
       MakePlacement(1, MakeLayout({{{.row_count = kRowCount, .array_count = 2}}}));
   MovePlacements move_;
+  std::map<std::string, int64_t> request_times_ms_;
   const Program program_ = *Program::Assemble(R"(
       .array data[2]
       .result total[2]
@@ -115,6 +120,7 @@ TEST_F(MemoryCommandTest, RefusesALoadOfTheWrongShapeBeforeClearing) {
   EXPECT_EQ(RunCommand(request).status(),
             absl::InvalidArgumentError("load has 1 arrays, but the allocation has 2"));
   request.add_load();
+  request.set_request_id("second load");
   EXPECT_EQ(RunCommand(request).status(),
             absl::InvalidArgumentError("load has 1 words for array 0, whose row count is 1000"));
   EXPECT_THAT(AddToCounters().results, Each(2));
@@ -141,6 +147,38 @@ TEST_F(MemoryCommandTest, DoesNotClearAgainForARetryAfterAMove) {
   EXPECT_TRUE(RunCommand(MakeRequest("clear", false, true)).ok());
   EXPECT_TRUE(absl::IsFailedPrecondition(RunCommand(MakeRequest("reset", true, true)).status()));
   EXPECT_THAT(AddToCounters().results, Each(2));
+}
+
+TEST_F(MemoryCommandTest, RefusesACopyThatIsOlderThanTheHistoryAlsoAfterAMove) {
+  for (int index = 0; index <= MemoryCommands::kHistoryCapacity; ++index) {
+    ASSERT_TRUE(RunCommand(MakeRequest(std::to_string(index), false, true)).ok());
+  }
+  AddToCounters();
+  EXPECT_TRUE(absl::IsUnknown(RunCommand(MakeRequest("0", false, true)).status()));
+  StartMove();
+  fleet_.RunUntilIdle();
+  node_ = &fleet_.GetSwitch(2);
+  node_->Configure({{move_.serve}});
+  EXPECT_TRUE(absl::IsUnknown(RunCommand(MakeRequest("0", false, true)).status()));
+  EXPECT_TRUE(RunCommand(MakeRequest("1", false, true)).ok());
+  EXPECT_THAT(AddToCounters().results, Each(2));
+}
+
+TEST_F(MemoryCommandTest, ARefusedLoadStaysRefusedWhenItWouldFit) {
+  proto::AccessMemoryRequest request = MakeRequest("load", false, false);
+  request.add_load()->mutable_words()->Resize(3000, 7);
+  request.add_load();
+  const absl::Status refusal = RunCommand(request).status();
+  ASSERT_TRUE(absl::IsInvalidArgument(refusal));
+  placement_ = MakePlacement(1, MakeLayout({{{.row_count = 3000, .array_count = 2}}}, 50), 2);
+  node_->Configure({{placement_}});
+  EXPECT_EQ(RunCommand(request).status(), refusal);
+  EXPECT_THAT(AddToCounters().results, Each(1));
+}
+
+TEST_F(MemoryCommandTest, RefusesAnotherCommandWithAUsedId) {
+  ASSERT_TRUE(RunCommand(MakeRequest("clear", false, true)).ok());
+  EXPECT_TRUE(absl::IsInvalidArgument(RunCommand(MakeRequest("clear", true, true)).status()));
 }
 
 TEST_F(MemoryCommandTest, WaitsForAResize) {

@@ -1,0 +1,67 @@
+# Late copies of control calls
+
+A client sends a call to a second replica after 400 ms of silence. The first replica keeps its copy, and
+delivers it when its partition heals. Three separate defences each forgot too early:
+
+| Call | Defence | What a late copy did |
+|---|---|---|
+| Clear, load | The last 256 IDs of the allocation | After 300 snapshots with clear, it erased an acknowledged increment |
+| `PutTenant` | The last 8 IDs of the tenant | Brought back an old quota |
+| `DeleteTenant`, `RecoverFleet` | No ID | Deleted the next tenant of that name. By reading: recovered a cell twice |
+| Changes of a cell | [An age in a header](request-retry-window.md) | Ran again if the user repeated the ID, or if wall clocks differed |
+
+The CLI also built `tenant update` from a list and a put, so two commands overwrote each other.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Larger windows | Moves the failure |
+| Cancel the server's work when the client ends the RPC | The copy may already be in a socket buffer |
+| Client sessions with sequence numbers and a low-water mark | Each cell, allocation and tenant needs a session table. Evicting from it has the same problem, and a user's own ID has no sequence number |
+| The store's revision when the call was first issued | Exact, but each call needs a recent revision, and `GenerateRequestId()` has no connection from which to get one |
+| A time in the ID, compared with the server's clock | Safety depends on clocks |
+| A time in the ID, compared only with the times of dropped requests | Chosen |
+
+All copies carry one time, and the place where the request takes effect knows the highest time that it has
+forgotten. So safety needs no clock at all. Clocks only decide whether a new request is refused needlessly,
+and three things prevent that:
+
+- The library takes the time from the fleet, which costs one round trip before a client's first change.
+- A time more than 1 s ahead is not accepted. Otherwise one tenant could raise the mark for everyone. That
+  answer is `UNAVAILABLE`, because the same copy becomes acceptable later.
+- The fleet's clock is the maximum over the allocators and is kept in the store. With plain wall clocks, one
+  allocator that was a year ahead for a minute would have left marks that refuse every call for a year.
+
+Switches and tenant records drop the request with the lowest time, not the one that ran first. A new request
+is then refused only if 1,024 (or 64) newer ones have overtaken it.
+
+## IDs without a time
+
+`--request-id r1` cannot be recognized as old. It can be refused outright, which breaks documented use; be
+forgotten, which runs it again; or be remembered. We remember the time of its first use, in 18 bytes, and
+limit each caller to 32 buckets of 512. Rewriting a bucket is one guarded write, and a tenant's buckets are
+deleted in the transaction that deletes the tenant.
+
+## Refusals are results too
+
+"Never after a definite result" also covers errors. Reading every path that returns one found these:
+
+| Refusal | How a late copy ran | Now |
+|---|---|---|
+| The tenant exists, does not exist, or holds allocations | The state changed | Stored in the tenant's record |
+| A load of the wrong shape | After a resize | Stored in the switch's history |
+| The replica knows no such tenant or switch | After it was added | The replica cancels the ID in every cell before it answers |
+| The home cell is full and the tenant has a quota | The quota was lifted, so the copy tried other cells | The stored refusal says whether other cells follow |
+| Revoked credential | Another replica had accepted it earlier | The library reports `UNKNOWN` if it has sent another copy |
+
+A tenant name also keeps its home cell when it is created again, since an operator's late create would
+otherwise start in a cell that has no result for it. One case remains: a clear or load that names an epoch or
+allocation ID which does not exist yet is refused without a record. The caller must have guessed the name.
+
+## Stale reads of tenants
+
+etcd 3.4.23 can answer a linearizable read with old data after a pause (etcd issue 20418), which would let a
+replica accept a revoked credential. The tenant directory now adds an empty nested transaction to each read,
+so that etcd orders it in the Raft log like a write. That is 20 more log entries a second for three replicas.
+These reads have their own batch, so no commit of a cell waits for one.

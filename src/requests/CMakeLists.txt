@@ -1,0 +1,3 @@
+capsule_add_library(capsule_requests
+  SOURCES request_history.cc request_id.cc
+  DEPENDS capsule_base capsule_proto)

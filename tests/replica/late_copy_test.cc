@@ -1,0 +1,135 @@
+// Copies of control calls that arrive after the call has returned, and tenant calls that race.
+#include <future>
+
+#include "control_fixture.h"
+
+namespace capsule {
+namespace {
+
+using absl::StatusCode;
+using Stub = proto::Control::Stub;
+using testing::IsEmpty;
+using testing::UnorderedElementsAre;
+
+class LateCopyTest : public ControlTest {
+ protected:
+  // Each call of the result sends a copy of `request` to the next replica.
+  template <typename Request, typename Response>
+  std::function<StatusCode()> MakeSender(grpc::Status (Stub::*method)(grpc::ClientContext*,
+                                                                      const Request&, Response*),
+                                         Request request,
+                                         const std::string& request_id = GenerateRequestId()) {
+    request.set_request_id(request_id);
+    return [this, method, request, copy_count = 0U]() mutable {
+      Response response;
+      const auto stub = MakeStub(1 + copy_count++ % 3);
+      return static_cast<StatusCode>(
+          ((*stub).*method)(MakeContext().get(), request, &response).error_code());
+    };
+  }
+};
+
+TEST_F(LateCopyTest, TenantCallsKeepTheirFirstResult) {
+  proto::DeleteTenantRequest deletion;
+  deletion.set_name("alpha");
+  proto::CreateTenantRequest creation;
+  creation.set_name("alpha");
+  proto::UpdateTenantRequest update;
+  update.set_name("alpha");
+  update.mutable_limits()->set_quota_words(1000);
+  const std::vector<std::pair<std::function<StatusCode()>, StatusCode>> calls = {
+      {MakeSender(&Stub::DeleteTenant, deletion), StatusCode::kNotFound},
+      {MakeSender(&Stub::UpdateTenant, update), StatusCode::kNotFound},
+      {MakeSender(&Stub::CreateTenant, creation), StatusCode::kOk},
+      {MakeSender(&Stub::CreateTenant, creation), StatusCode::kAlreadyExists},
+      {MakeSender(&Stub::UpdateTenant, update), StatusCode::kOk},
+      {MakeSender(&Stub::DeleteTenant, deletion), StatusCode::kOk}};
+  for (int round = 0; round < 2; ++round) {
+    for (const auto& [send, expected] : calls) EXPECT_EQ(send(), expected);
+    EXPECT_THAT(client().ListTenants().value(), IsEmpty());
+  }
+  ASSERT_OK(client().CreateTenant("alpha", {.quota_words = 5000}));
+  for (const auto& [send, expected] : calls) EXPECT_EQ(send(), expected);
+  EXPECT_EQ(client().ListTenants().value().at(0).quota_words, 5000);
+}
+
+TEST_F(LateCopyTest, ARequestIsRefusedOnceItsResultIsDropped) {
+  ASSERT_OK(client().CreateTenant("alpha"));
+  const AllocationId id = client().CreateAllocation(MakeSpec(1)).value().GetId();
+  proto::AccessMemoryRequest clear;
+  clear.set_allocation_id(id);
+  clear.set_epoch(1);
+  clear.set_clear(true);
+  proto::DeleteTenantRequest deletion;
+  deletion.set_name("alpha");
+  const std::array senders = {MakeSender(&Stub::AccessMemory, clear),
+                              MakeSender(&Stub::AccessMemory, clear, "custom clear"),
+                              MakeSender(&Stub::DeleteTenant, deletion),
+                              MakeSender(&Stub::DeleteTenant, deletion, "custom delete")};
+  for (const auto& send : senders) ASSERT_EQ(send(), StatusCode::kOk);
+  for (int index = 0; index < 70; ++index)
+    EXPECT_EQ(client().CreateTenant("alpha").ok(), index == 0);
+  std::vector<std::promise<absl::Status>> loads(1100);
+  for (auto& load : loads) {
+    client().AccessMemoryAsync(id, {.epoch = 1, .load = {{42}}}, {},
+                               [&load](const auto& result) { load.set_value(result.status()); });
+  }
+  for (auto& load : loads) EXPECT_OK(load.get_future().get());
+
+  for (const auto& send : senders) EXPECT_EQ(send(), StatusCode::kUnknown);
+  EXPECT_EQ(client().AccessMemory(id, {.epoch = 1, .snapshot = true}).value().arrays[0][0], 42);
+  EXPECT_OK(client().UpdateTenant("alpha", {}));
+}
+
+TEST_F(LateCopyTest, ARequestThatOneReplicaRefusedDoesNotRunLater) {
+  proto::CreateAllocationRequest creation;
+  creation.set_tenant("alpha");
+  proto::Table& table = *creation.mutable_spec()->add_tables();
+  table.set_row_count(1);
+  table.set_array_count(1);
+  const auto send_creation = MakeSender(&Stub::CreateAllocation, creation);
+  EXPECT_EQ(send_creation(), StatusCode::kNotFound);
+  ASSERT_OK(client().CreateTenant("alpha"));
+  EXPECT_EQ(send_creation(), StatusCode::kCancelled);
+  EXPECT_THAT(client().ListAllocations().value(), IsEmpty());
+
+  const AllocationId id =
+      client().CreateAllocation(MakeSpec(1), {.tenant = "alpha"}).value().GetId();
+  proto::DeleteTenantRequest deletion;
+  deletion.set_name("alpha");
+  const auto send_deletion = MakeSender(&Stub::DeleteTenant, deletion);
+  EXPECT_EQ(send_deletion(), StatusCode::kFailedPrecondition);
+  ASSERT_OK(client().DeleteAllocation(id));
+  EXPECT_EQ(send_deletion(), StatusCode::kFailedPrecondition);
+  EXPECT_EQ(client().ListTenants().value().size(), 1);
+}
+
+TEST_F(LateCopyTest, ConcurrentTenantCallsAreAtomic) {
+  const auto first = Connect("", 1);
+  const auto second = Connect("", 2);
+  const auto race_calls = [&](const std::string& name) {
+    auto other = std::async([&] { return second->CreateTenant(name); });
+    const StatusCode code = first->CreateTenant(name).status().code();
+    EXPECT_THAT((std::array{code, other.get().status().code()}),
+                UnorderedElementsAre(StatusCode::kOk, StatusCode::kAlreadyExists));
+
+    const auto rotate = [&] { return second->UpdateTenant(name, {.rotate_credential = true}); };
+    other = std::async(rotate);
+    EXPECT_OK(first->UpdateTenant(name, {.limits = {.quota_words = 1000}}));
+    const std::string credential = other.get().value().credential;
+    const TenantCredential current = first->UpdateTenant(name, {}).value();
+    EXPECT_EQ(current.credential, credential);
+    EXPECT_EQ(current.tenant.quota_words, 1000);
+
+    other = std::async(rotate);
+    EXPECT_OK(first->DeleteTenant(name));
+  };
+  std::vector<std::jthread> threads(8);
+  for (int index = 0; std::jthread & thread : threads)
+    thread = std::jthread(race_calls, std::to_string(index++));
+  threads.clear();
+  EXPECT_THAT(client().ListTenants().value(), IsEmpty());
+}
+
+}  // namespace
+}  // namespace capsule

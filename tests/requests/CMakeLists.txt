@@ -1,0 +1,1 @@
+capsule_add_test(requests_test SOURCES requests_test.cc DEPENDS capsule_requests)
