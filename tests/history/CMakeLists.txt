@@ -1,6 +1,6 @@
 capsule_add_library(capsule_history_checker
   SOURCES admission_checks.cc call_checks.cc capsule_checks.cc checker.cc fault_checks.cc history.cc
-          linearizability.cc memory_checks.cc tenant_checks.cc
+          latency_checks.cc linearizability.cc memory_checks.cc tenant_checks.cc
   DEPENDS capsule_base nlohmann_json::nlohmann_json)
 target_include_directories(capsule_history_checker PUBLIC ${PROJECT_SOURCE_DIR}/tests)
 capsule_add_executable(check_history SOURCES check_main.cc DEPENDS capsule_history_checker)
@@ -13,7 +13,8 @@ capsule_add_executable(record_history
 add_dependencies(record_history capsule-allocator capsule-switch check_history)
 
 capsule_add_test(history_checker_test
-  SOURCES admission_checks_test.cc checker_test.cc control_checks_test.cc linearizability_test.cc
+  SOURCES admission_checks_test.cc checker_test.cc control_checks_test.cc latency_checks_test.cc
+          linearizability_test.cc
   DEPENDS capsule_history_checker)
 
 # The scenarios that ctest runs, on the two transports in turn. `run` without arguments runs all of
@@ -25,7 +26,7 @@ foreach(scenario IN ITEMS
         leader_kill leader_pause no_quorum all_allocators_down wiped_disk old_disk cluster_kill
         full_memory move_faults cells_move_faults cells_random queue
         tenant_races repeated_commands late_tenant_calls late_commands tenants_wiped_disk
-        lossy_network oversized_calls fanout)
+        lossy_network oversized_calls fanout bystander_latency)
   list(GET transports 0 transport)
   list(REVERSE transports)
   add_test(NAME History.${scenario}

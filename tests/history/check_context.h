@@ -75,6 +75,9 @@ void CheckMemoryOperations(CheckContext& context);
 void CheckQuotas(CheckContext& context);
 void CheckQueuedCalls(CheckContext& context);
 void CheckDrains(CheckContext& context);
+// latency_checks.cc
+void CheckBystanderLatency(CheckContext& context);
+void CheckCallIsolation(CheckContext& context);
 // fault_checks.cc
 void CheckLossCauses(CheckContext& context);
 void CheckNotices(CheckContext& context);

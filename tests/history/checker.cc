@@ -130,6 +130,8 @@ Report CheckHistory(const History& history) {
     if (!has_datagram_loss) CheckAvailability(context);
     CheckFailover(context);
     CheckCellIsolation(context);
+    CheckBystanderLatency(context);
+    CheckCallIsolation(context);
   }
   for (const std::string& problem : history.summary.problems) {
     context.AddViolation("convergence", problem);

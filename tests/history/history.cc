@@ -37,7 +37,8 @@ NLOHMANN_JSON_SERIALIZE_ENUM(StallKind, {{StallKind::kScheduler, "scheduler"},
                                          {StallKind::kDisk, "disk"},
                                          {StallKind::kAllocator, "allocator"}})
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Header, format, scenario, seed, has_faults, allocator_count,
-                                   switch_cells, quota_words, required_statistics)
+                                   switch_cells, quota_words, has_expensive_tenant,
+                                   required_statistics)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Capsule, client, kind, allocation, epoch, row, value, token,
                                    invoked, completed, effect, status, reply_epoch, version, words)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Record, time, allocation, name, revision, epoch, version, state,
@@ -58,6 +59,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Fault, kind, is_switch, node_id, started, inj
                                    ready)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Drain, switch_id, invoked, acknowledged, emptied, ended)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Stall, kind, started, ended)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Echo, invoked, completed)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Summary, problems)
 
 template <typename Event>
@@ -83,6 +85,7 @@ void VisitEventLists(AnyHistory& history, Visitor visit) {
   visit("datagram_faults", history.datagram_faults);
   visit("drain", history.drains);
   visit("stall", history.stalls);
+  visit("echo", history.echoes);
   visit("notice", history.notices);
   visit("record", history.records);
   visit("call", history.calls);

@@ -44,6 +44,8 @@ struct Header {
   std::map<uint32_t, uint32_t> switch_cells{};
   // Of each tenant. 0: unlimited.
   uint64_t quota_words = 0;
+  // An unrecorded tenant made expensive requests, and no node had a fault.
+  bool has_expensive_tenant = false;
   // The history has not tested its scenario if one of these statistics of the report is 0.
   std::vector<std::string> required_statistics{"register_operations", "acknowledged_calls",
                                                "listings"};
@@ -287,6 +289,12 @@ struct Stall {
   Micros ended = 0;
 };
 
+// A UDP round trip between two threads of the recorder: what the machine alone adds to a capsule.
+struct Echo {
+  Micros invoked = 0;
+  Micros completed = 0;
+};
+
 // The last event. Its absence means that the history is truncated.
 struct Summary {
   // From `capsule verify`, node exits, readiness and the final reads.
@@ -299,6 +307,7 @@ struct History {
   std::vector<DatagramFaultCounts> datagram_faults{};
   std::vector<Drain> drains{};
   std::vector<Stall> stalls{};
+  std::vector<Echo> echoes{};
   std::vector<ClientNotice> notices{};
   // From the watch stream.
   std::vector<Record> records{};

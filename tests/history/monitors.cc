@@ -1,11 +1,15 @@
 #include "history/monitors.h"
 
 #include <fcntl.h>
+#include <netinet/in.h>
+#include <sys/socket.h>
 #include <unistd.h>
 
 #include <fstream>
+#include <thread>
 
 #include "base/check.h"
+#include "base/file.h"
 
 namespace capsule::history {
 namespace {
@@ -27,6 +31,28 @@ std::optional<Micros> ReadRunQueueWait(pid_t pid) {
   int64_t wait_ns = 0;
   if (!(file >> run_ns >> wait_ns)) return std::nullopt;
   return wait_ns / 1000;
+}
+
+// Two loopback sockets that are connected to each other.
+std::array<FileDescriptor, 2> OpenUdpSocketPair() {
+  std::array<FileDescriptor, 2> sockets;
+  std::array<sockaddr_in, 2> addresses{};
+  addresses.fill(Address{INADDR_LOOPBACK, 0}.ToSockaddr());
+  const auto get_address = [&](size_t index) {
+    return reinterpret_cast<sockaddr*>(&addresses[index]);
+  };
+  socklen_t size = sizeof(sockaddr_in);
+  for (size_t index = 0; index < sockets.size(); ++index) {
+    sockets[index] = FileDescriptor(socket(AF_INET, SOCK_DGRAM | SOCK_CLOEXEC, 0));
+    CAPSULE_CHECK(bind(sockets[index].get(), get_address(index), size) == 0 &&
+                      getsockname(sockets[index].get(), get_address(index), &size) == 0,
+                  "cannot bind a UDP socket: errno {}", errno);
+  }
+  for (size_t index = 0; index < sockets.size(); ++index) {
+    CAPSULE_CHECK(connect(sockets[index].get(), get_address(1 - index), size) == 0,
+                  "cannot connect a UDP socket: errno {}", errno);
+  }
+  return sockets;
 }
 
 }  // namespace
@@ -89,6 +115,23 @@ void RecordAllocatorStalls(const std::stop_token& stop, Recording& recording,
       recording.Append(&History::stalls, {StallKind::kAllocator, now - wait, now});
     recording.SleepUntil(now + (total_wait ? kSampleInterval : kListingInterval));
   }
+}
+
+void RecordEchoes(const std::stop_token& stop, Recording& recording) {
+  const auto sockets = OpenUdpSocketPair();
+  // An empty datagram ends the thread.
+  const std::jthread server([&] {
+    char byte = 0;
+    while (recv(sockets[1].get(), &byte, 1, 0) > 0) send(sockets[1].get(), &byte, 1, 0);
+  });
+  char byte = 0;
+  while (!stop.stop_requested()) {
+    const Micros invoked = recording.GetTime();
+    if (send(sockets[0].get(), &byte, 1, 0) < 0 || recv(sockets[0].get(), &byte, 1, 0) < 0) break;
+    recording.Append(&History::echoes, {invoked, recording.GetTime()});
+    recording.SleepUntil(invoked + kMillisecond);
+  }
+  send(sockets[0].get(), &byte, 0, 0);
 }
 
 }  // namespace capsule::history

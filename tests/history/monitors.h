@@ -23,4 +23,7 @@ void RecordDiskStalls(const std::stop_token& stop, Recording& recording,
 void RecordAllocatorStalls(const std::stop_token& stop, Recording& recording,
                            const LocalCluster* cluster, uint32_t replica);
 
+// Measures about 1,000 UDP round trips a second to another thread, which sleeps between them.
+void RecordEchoes(const std::stop_token& stop, Recording& recording);
+
 }  // namespace capsule::history

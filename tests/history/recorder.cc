@@ -120,6 +120,7 @@ class Recorder {
       if (cluster_)
         threads.emplace_back(RecordAllocatorStalls, std::ref(recording_), cluster_, replica);
     }
+    if (workload.call_phase_time > 0) threads.emplace_back(RecordEchoes, std::ref(recording_));
     threads.emplace_back(RecordSchedulerStalls, std::ref(recording_));
     threads.emplace_back(RecordDiskStalls, std::ref(recording_),
                          options_.scratch_directory / "fsync-probe");
@@ -232,7 +233,9 @@ absl::StatusOr<History> RecordHistory(const RecorderOptions& options,
       .seed = options.seed,
       .has_faults = cluster != nullptr,
       .allocator_count = static_cast<uint32_t>(operator_options.allocator_addresses.size()),
-      .quota_words = options.scenario.workload.quota_words};
+      .quota_words = options.scenario.workload.quota_words,
+      .has_expensive_tenant =
+          options.scenario.workload.expensive_requests != ExpensiveRequests::kNone};
   Workload workload = options.scenario.workload;
   AddRequiredStatistics(workload, header.required_statistics);
   CAPSULE_ASSIGN_OR_RETURN(const FleetInfo fleet,

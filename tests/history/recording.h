@@ -30,6 +30,9 @@ struct Workload {
   uint32_t raw_capsules_per_s = 2000;
   // Over all tenants. 0: the allocations never change.
   uint32_t calls_per_s = 100;
+  // Calls pause for every second phase of this length, as the baseline of the bystanders' latency.
+  // 0: they never pause.
+  Micros call_phase_time = 0;
   uint32_t max_row_count = 8192;
   // Relative to about 20 for all other calls.
   uint32_t move_weight = 4;

@@ -174,8 +174,15 @@ std::vector<Scenario> MakeRollbackScenarios() {
   };
 }
 
-std::vector<Scenario> MakeExpensiveTenantScenarios() {
+std::vector<Scenario> MakeIsolationScenarios() {
   return {
+      // Up to about 400 resizes and moves a second while the calls run.
+      {"bystander_latency",
+       {},
+       4,
+       4,
+       1,
+       {.calls_per_s = 1600, .call_phase_time = 400 * kMillisecond}},
       {"oversized_calls",
        {},
        4,
@@ -210,7 +217,7 @@ std::vector<Scenario> MakeScenarios(uint64_t seed) {
   scenarios.push_back({"cells_random", MakeRandomEpisodes(~seed), 12, 6, 2});
   for (const std::vector<Scenario>& group :
        {MakeAdmissionScenarios(seed, move_episodes), MakeAtMostOnceScenarios(),
-        MakeRollbackScenarios(), MakeExpensiveTenantScenarios()}) {
+        MakeRollbackScenarios(), MakeIsolationScenarios()}) {
     std::ranges::copy(group, std::back_inserter(scenarios));
   }
   return scenarios;

@@ -308,6 +308,9 @@ void TenantDriver::Run(const std::stop_token& stop) {
     const Micros next_time = recording_.GetTime() + DrawIndex(random_, 2 * mean_interval + 1);
     MakeRandomCall();
     recording_.SleepUntil(next_time);
+    if (workload.call_phase_time == 0) continue;
+    const int64_t phase = recording_.GetTime() / workload.call_phase_time;
+    if (phase % 2 == 1) recording_.SleepUntil((phase + 1) * workload.call_phase_time);
   }
 }
 
