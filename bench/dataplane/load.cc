@@ -8,7 +8,7 @@
 #include <future>
 #include <latch>
 
-#include "loadgen/thread_plan.h"
+#include "fleet/cores.h"
 
 namespace capsule::bench {
 namespace {
@@ -229,7 +229,7 @@ LoadResult UdpLoad::Run(const Traffic& traffic, Address server) {
     }
     threads.push_back(std::async(std::launch::async, [&, role] {
       const std::span cores(options_.client_cores);
-      if (!cores.empty()) loadgen::ConfineThread(0, cores.subspan(role.index % cores.size(), 1));
+      if (!cores.empty()) ConfineThread(0, cores.subspan(role.index % cores.size(), 1));
       ClientThread client(role, options_, traffic, server, sockets_[role.index]);
       start.arrive_and_wait();
       return client.Run();

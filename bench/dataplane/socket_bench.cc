@@ -6,7 +6,7 @@
 #include "base/process.h"
 #include "dataplane/packet_thread.h"
 #include "dataplane/servers.h"
-#include "loadgen/thread_plan.h"
+#include "fleet/cores.h"
 
 namespace capsule::bench {
 namespace {
@@ -59,13 +59,13 @@ std::unique_ptr<Server> StartServer(const Options& options, const Traffic& traff
 
 int Measure(Options options) {
   if (options.server_core_count > 0) {
-    const std::vector<int> cores = loadgen::ListAvailableCores();
+    const std::vector<int> cores = ListAvailableCores();
     if (options.server_core_count >= cores.size()) {
       fmt::print(stderr, "--server-cores must be below the {} available cores\n", cores.size());
       return 2;
     }
     options.load.client_cores.assign(cores.begin() + options.server_core_count, cores.end());
-    loadgen::ConfineThread(0, std::span(cores).first(options.server_core_count));
+    ConfineThread(0, std::span(cores).first(options.server_core_count));
   }
   if (options.server == "memcached") {
     const MemcachedResult result = MeasureMemcached(options.load);

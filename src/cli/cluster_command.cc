@@ -79,6 +79,7 @@ void AddUpCommand(CLI::App& app, Context& context) {
   command->add_flag("--partitionable", cluster.partitionable,
                     "Run in a private network, so that `capsule fault partition` works");
   command->add_flag("--foreground", arguments->foreground, "Stay attached until interrupted");
+  AddCoreOptions(*command, cluster.cores);
   AddNodeArgumentOptions(*command, cluster.switch_arguments, cluster.allocator_arguments);
   AddStateDirectoryOption(*command, arguments->state_directory);
   context.SetAction(*command, [&context, command, arguments]() -> absl::Status {

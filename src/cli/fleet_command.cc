@@ -59,6 +59,7 @@ struct RunArguments {
   std::string state_directory = ".capsule-nodes";
   std::vector<std::string> switch_arguments;
   std::vector<std::string> allocator_arguments;
+  CoreOptions cores;
 };
 
 absl::StatusOr<std::vector<NodeId>> SelectHostNodes(const Fleet& fleet,
@@ -75,12 +76,17 @@ absl::StatusOr<std::vector<NodeId>> SelectHostNodes(const Fleet& fleet,
                    arguments.fleet_path, fmt::join(ips, ", "));
 }
 
-absl::Status RunHostNodes(Context& context, const RunArguments& arguments) {
+absl::Status RunHostNodes(Context& context, RunArguments arguments) {
   CAPSULE_ASSIGN_OR_RETURN(const Fleet fleet, LoadFleet(arguments.fleet_path));
   CAPSULE_ASSIGN_OR_RETURN(const std::vector<NodeId> nodes, SelectHostNodes(fleet, arguments));
   const Path directory = std::filesystem::absolute(arguments.state_directory);
   CAPSULE_ASSIGN_OR_RETURN(const FileDescriptor lock, LockStateDirectory(directory));
   const FileDescriptor& stop_signal = CatchStopSignals();
+  std::unique_ptr<CorePlacement> placement;
+  if (arguments.cores.switch_core_count > 0) {
+    CAPSULE_ASSIGN_OR_RETURN(placement, CorePlacement::Create(arguments.cores, nodes));
+    arguments.switch_arguments.push_back(placement->GetSwitchArgument());
+  }
   std::vector<NodeProcess> processes;
   Json names = Json::array();
   for (const NodeId node : nodes) {
@@ -107,6 +113,10 @@ absl::Status RunHostNodes(Context& context, const RunArguments& arguments) {
       const absl::Status status = process.Start();
       if (!status.ok()) context.PrintProgress("warning: " + GetMessage(status));
     }
+    if (!placement) continue;
+    std::vector<NodeStatus> statuses(processes.size());
+    std::ranges::transform(processes, statuses.begin(), &NodeProcess::GetStatus);
+    placement->Update(statuses);
   }
   for (NodeProcess& process : processes) process.Terminate();
   return absl::OkStatus();
@@ -125,6 +135,7 @@ void AddFleetRunCommand(CLI::App& group, Context& context) {
   command->add_option("--state-directory", arguments->state_directory, "For logs and etcd data")
       ->type_name("DIRECTORY")
       ->capture_default_str();
+  AddCoreOptions(*command, arguments->cores);
   AddNodeArgumentOptions(*command, arguments->switch_arguments, arguments->allocator_arguments);
   context.SetAction(*command, [&context, arguments] { return RunHostNodes(context, *arguments); });
 }

@@ -211,6 +211,22 @@ void AddNodeArgumentOptions(CLI::App& command, std::vector<std::string>& switch_
       ->allow_extra_args(false);
 }
 
+void AddCoreOptions(CLI::App& command, CoreOptions& options) {
+  CLI::Option* switch_cores = command.add_option(
+      "--switch-cores", options.switch_core_count,
+      "Reserve this many cores for packet threads (default: the kernel places all threads)");
+  command
+      .add_option(
+          "--control-cores", options.control_core_count,
+          "Reserve this many more for etcd, allocators and control threads (default: a sixth)")
+      ->needs(switch_cores);
+  command
+      .add_flag_callback(
+          "--no-pinning", [&options] { options.pins_switches = false; },
+          "Let the kernel move packet threads among the switch cores")
+      ->needs(switch_cores);
+}
+
 Path GetStateDirectory(const Context& context) {
   return std::filesystem::absolute(ResolveProfilePath(context.GetProfilePath()))
       .lexically_normal()

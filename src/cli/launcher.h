@@ -37,6 +37,9 @@ absl::Status JoinLauncherNetwork(const std::filesystem::path& state_directory);
 void AddNodeArgumentOptions(CLI::App& command, std::vector<std::string>& switch_arguments,
                             std::vector<std::string>& allocator_arguments);
 
+// Adds --switch-cores, --control-cores and --no-pinning.
+void AddCoreOptions(CLI::App& command, CoreOptions& options);
+
 // The directory of the profile that the global options select.
 std::filesystem::path GetStateDirectory(const Context& context);
 

@@ -1,5 +1,6 @@
 #include "fleet/local_cluster.h"
 
+#include <condition_variable>
 #include <map>
 #include <mutex>
 #include <set>
@@ -21,6 +22,7 @@ using Path = std::filesystem::path;
 constexpr Duration kReadyPollInterval = std::chrono::milliseconds(25);
 constexpr auto kStatusTimeout = std::chrono::seconds(3);
 constexpr Duration kEtcdReadTimeout = std::chrono::milliseconds(500);
+constexpr Duration kPlacementInterval = std::chrono::milliseconds(200);
 constexpr size_t kLogTailLineCount = 5;
 
 Path GetSavedDiskPath(const NodeProcess& process) { return process.GetDataDirectory() += ".saved"; }
@@ -39,6 +41,7 @@ class LocalCluster::Impl {
   }
 
   ~Impl() {
+    placement_thread_ = {};
     client_.reset();
     for (auto& [node, process] : processes_) process.BeginKill();
   }
@@ -54,6 +57,11 @@ class LocalCluster::Impl {
     }
     const Path profile_path = options_.state_directory / kProfileFileName;
     CAPSULE_RETURN_IF_ERROR(InitializeFleet(fleet_, profile_path).status());
+    if (options_.cores.switch_core_count > 0) {
+      CAPSULE_ASSIGN_OR_RETURN(placement_,
+                               CorePlacement::Create(options_.cores, ListFleetNodes(fleet_)));
+      options_.switch_arguments.push_back(placement_->GetSwitchArgument());
+    }
     for (const NodeId node : ListFleetNodes(fleet_)) CAPSULE_RETURN_IF_ERROR(AddProcess(node));
     CAPSULE_ASSIGN_OR_RETURN(client_options_, ClientOptions::FromProfile(profile_path));
     ClientOptions status_options = client_options_;
@@ -118,6 +126,24 @@ class LocalCluster::Impl {
         is_allocator ? options_.allocator_arguments : options_.switch_arguments,
         is_allocator && network_ ? network_->GetAllocatorNamespace(node.id) : -1};
     return processes_.try_emplace(node, node, options).first->second.Start();
+  }
+
+  std::vector<NodeStatus> ListNodes() {
+    std::vector<NodeStatus> statuses;
+    for (const NodeId node : ListFleetNodes(fleet_)) {
+      statuses.push_back(processes_.at(node).GetStatus());
+      statuses.back().partitioned = IsPartitioned(node);
+    }
+    return statuses;
+  }
+
+  // Takes mutex_.
+  void RunPlacement(const std::stop_token& token) {
+    std::condition_variable_any stop_condition;
+    for (std::unique_lock lock(mutex_); !token.stop_requested();) {
+      placement_->Update(ListNodes());
+      stop_condition.wait_for(lock, token, kPlacementInterval, [] { return false; });
+    }
   }
 
   bool IsPartitioned(NodeId node) const {
@@ -253,6 +279,9 @@ class LocalCluster::Impl {
   ClientOptions client_options_;
   std::unique_ptr<Client> client_;
   std::unique_ptr<store::BlockingEtcdClient> etcd_;
+  // Null when the kernel places the threads.
+  std::unique_ptr<CorePlacement> placement_;
+  std::jthread placement_thread_;
 
   // Guards the members below. Never held during a call to client_ or etcd_.
   std::mutex mutex_;
@@ -282,6 +311,9 @@ absl::StatusOr<std::unique_ptr<LocalCluster>> LocalCluster::Start(
   CAPSULE_RETURN_IF_ERROR(cluster->impl_->Start());
   CAPSULE_RETURN_IF_ERROR(
       cluster->impl_->WaitUntilReady(options.ready_timeout, /*accept_halted_cells=*/true));
+  if (!cluster->impl_->placement_) return cluster;
+  cluster->impl_->placement_thread_ = std::jthread(
+      [&impl = *cluster->impl_](const std::stop_token& token) { impl.RunPlacement(token); });
   return cluster;
 }
 
@@ -300,12 +332,7 @@ Fleet LocalCluster::GetFleet() const {
 
 std::vector<NodeStatus> LocalCluster::ListNodes() const {
   const std::lock_guard lock(impl_->mutex_);
-  std::vector<NodeStatus> statuses;
-  for (const NodeId node : ListFleetNodes(impl_->fleet_)) {
-    statuses.push_back(impl_->processes_.at(node).GetStatus());
-    statuses.back().partitioned = impl_->IsPartitioned(node);
-  }
-  return statuses;
+  return impl_->ListNodes();
 }
 
 Path LocalCluster::GetLogPath(NodeId node) const {

@@ -14,6 +14,7 @@
 
 #include "base/timing.h"
 #include "capsule/client.h"
+#include "fleet/core_placement.h"
 #include "fleet/fleet_file.h"
 #include "fleet/node_process.h"
 #include "fleet/private_network.h"
@@ -54,6 +55,7 @@ struct LocalClusterOptions {
   // Appended to each command line.
   std::vector<std::string> switch_arguments{};
   std::vector<std::string> allocator_arguments{};
+  CoreOptions cores{};
   Duration ready_timeout = std::chrono::seconds(60);
 };
 

@@ -1,11 +1,11 @@
 # The parts that need no fleet.
 capsule_add_library(capsule_loadgen_core
   SOURCES bystander.cc ledger_check.cc models.cc notice_checker.cc run_state.cc samplers.cc
-          switch_assignment.cc thread_plan.cc workload.cc
+          thread_plan.cc workload.cc
   DEPENDS capsule_base capsule_fleet capsule_isa)
 
 capsule_add_library(capsule_loadgen
-  SOURCES balancer_driver.cc benchmark.cc cache_driver.cc churn.cc core_placement.cc
+  SOURCES balancer_driver.cc benchmark.cc cache_driver.cc churn.cc
           counter_drivers.cc environment.cc faults.cc population.cc population_workers.cc
           rebalancer.cc report.cc report_text.cc request_engine.cc sizing.cc socket_group.cc
           worker.cc

@@ -8,7 +8,6 @@
 
 #include "base/status.h"
 #include "loadgen/churn.h"
-#include "loadgen/core_placement.h"
 #include "loadgen/huge_page_resource.h"
 #include "loadgen/ledger_check.h"
 #include "loadgen/rebalancer.h"
@@ -53,8 +52,7 @@ class Benchmark {
         state_(workload, environment_.share.switches.size(),
                std::max(std::lround(workload.tenants.count * environment_.share_fraction), 1L),
                options.is_cancelled),
-        threads_(PlanThreads(workload, state_.switch_count, ListAvailableCores())),
-        placement_(environment_, threads_),
+        threads_(environment_.threads),
         size_random_(workload.seed, kSizeStream),
         sizer_(workload, state_.tenant_count, state_.switch_count, size_random_) {}
 
@@ -75,6 +73,10 @@ class Benchmark {
   }
 
  private:
+  std::span<const int> GetWorkerCores() const {
+    return std::span(environment_.reservation->cores)
+        .subspan(threads_.client_core_count, threads_.worker_core_count);
+  }
   std::optional<int> GetDedicatedCore(size_t worker_index) const;
   bool ShouldPoll(size_t worker_index) const;
   absl::Status OpenWorkers();
@@ -94,8 +96,7 @@ class Benchmark {
   const BenchmarkOptions& options_;
   Environment environment_;
   RunState state_;
-  ThreadPlan threads_;
-  CorePlacement placement_;
+  const ThreadPlan& threads_;
   Random size_random_;
   TenantSizer sizer_;
   Measurements measurements_;
@@ -108,9 +109,11 @@ class Benchmark {
 };
 
 std::optional<int> Benchmark::GetDedicatedCore(size_t worker_index) const {
-  if (worker_index < threads_.dedicated_cores.size()) return threads_.dedicated_cores[worker_index];
-  if (worker_index < threads_.worker_count || threads_.flood_cores.empty()) return std::nullopt;
-  return threads_.flood_cores[worker_index - threads_.worker_count];
+  if (worker_index < threads_.worker_count) {
+    return threads_.dedicates_cores ? std::optional(GetWorkerCores()[worker_index]) : std::nullopt;
+  }
+  if (threads_.flood_core_count == 0) return std::nullopt;
+  return environment_.reservation->cores.rbegin()[worker_index - threads_.worker_count];
 }
 
 bool Benchmark::ShouldPoll(size_t worker_index) const {
@@ -222,7 +225,7 @@ std::vector<std::jthread> Benchmark::StartWorkerThreads(std::latch& start_latch)
   std::vector<std::jthread> threads;
   for (size_t index = 0; index < workers_.size(); ++index) {
     threads.emplace_back([=, this, &start_latch](const std::stop_token& token) {
-      if (threads_.dedicated_cores.empty()) ConfineThread(0, threads_.switch_cores);
+      if (threads_.worker_core_count > 0) ConfineThread(0, GetWorkerCores());
       workers_[index]->PrepareThread(GetDedicatedCore(index));
       prepared_latch->count_down();
       start_latch.wait();
@@ -237,11 +240,15 @@ std::vector<std::jthread> Benchmark::StartWorkerThreads(std::latch& start_latch)
 absl::Status Benchmark::RunTraffic() {
   Churn churn(state_, *population_, sizer_, environment_.share_fraction);
   AgeFleet(churn);
-  Rebalancer rebalancer(state_, threads_, *population_, placement_);
+  Rebalancer rebalancer(state_, threads_, *population_);
   rebalancer.BalanceBeforeTraffic();
-  if (!threads_.dedicated_cores.empty()) HugePageResource::Get()->Reserve(kSpareModelBytes);
-  if (threads_.ConfinesThreads()) ConfineProcess(getpid(), threads_.client_cores);
-  placement_.ConfineNodes();
+  if (threads_.dedicates_cores) HugePageResource::Get()->Reserve(kSpareModelBytes);
+  if (threads_.client_core_count > 0) {
+    ConfineProcess(getpid(),
+                   std::span(environment_.reservation->cores).first(threads_.client_core_count));
+  }
+  if (!environment_.core_warning.empty()) state_.warnings.Add(environment_.core_warning);
+  measurements_.cluster_cores = threads_.cluster;
   measurements_.start_utilization = population_->GetUtilization();
   std::latch start_latch(1);
   std::vector<std::jthread> worker_threads = StartWorkerThreads(start_latch);
@@ -260,7 +267,7 @@ absl::Status Benchmark::RunTraffic() {
     if (!environment_.cluster) return absl::OkStatus();
     FaultInjector injector(state_, *environment_.cluster, notices_,
                            std::bind_front(&Population::RecordSwitchFault, population_.get()));
-    absl::Status status = injector.Run([this] { placement_.ConfineNodes(); });
+    absl::Status status = injector.Run();
     measurements_.faults = injector.GetRecords();
     return status;
   });

@@ -39,8 +39,10 @@ absl::StatusOr<uint32_t> FindLocalIp(const std::string& destination) {
 }
 
 absl::StatusOr<std::unique_ptr<LocalCluster>> StartCluster(const Workload& workload,
-                                                           const EnvironmentOptions& options) {
+                                                           const EnvironmentOptions& options,
+                                                           const CoreOptions& cores) {
   LocalClusterOptions cluster;
+  cluster.cores = cores;
   cluster.state_directory = options.state_directory;
   if (std::filesystem::exists(options.state_directory / "fleet.toml") &&
       !options.state_directory.empty()) {
@@ -84,6 +86,21 @@ absl::Status FindShare(const EnvironmentOptions& options, Environment& environme
   return absl::OkStatus();
 }
 
+void PlanCores(const Workload& workload, uint32_t switch_count, bool has_local_cluster,
+               Environment& environment) {
+  ThreadPlan& plan = environment.threads;
+  plan = PlanThreads(workload, switch_count, ListAvailableCores().size(), has_local_cluster);
+  plan.cluster.reservation =
+      ReserveCores(plan.cluster.switch_core_count + plan.cluster.control_core_count.value_or(0));
+  if (plan.cluster.reservation)
+    environment.reservation = ReserveCores(plan.GetGeneratorCoreCount());
+  if (environment.reservation) return;
+  plan = {.worker_count = plan.worker_count};
+  environment.core_warning =
+      "the kernel places all threads: too few cores are available and not reserved by another "
+      "cluster";
+}
+
 }  // namespace
 
 double ReadStolenCpuSeconds() {
@@ -102,7 +119,9 @@ absl::StatusOr<Environment> Environment::Prepare(const Workload& workload,
   ReserveFileDescriptors();
   Environment environment;
   if (!options.running_fleet) {
-    CAPSULE_ASSIGN_OR_RETURN(environment.cluster, StartCluster(workload, options));
+    PlanCores(workload, workload.fleet.switch_count, true, environment);
+    CAPSULE_ASSIGN_OR_RETURN(environment.cluster,
+                             StartCluster(workload, options, environment.threads.cluster));
     environment.client_options = environment.cluster->GetClientOptions();
   } else if (workload.faults.empty()) {
     environment.client_options = *options.running_fleet;
@@ -112,6 +131,8 @@ absl::StatusOr<Environment> Environment::Prepare(const Workload& workload,
         "and pass --external-faults");
   }
   CAPSULE_RETURN_IF_ERROR(FindShare(options, environment));
+  if (!environment.cluster)
+    PlanCores(workload, environment.share.switches.size(), false, environment);
   return environment;
 }
 

@@ -11,6 +11,7 @@
 #include "fleet/local_cluster.h"
 #include "loadgen/population.h"
 #include "loadgen/report.h"
+#include "loadgen/thread_plan.h"
 #include "loadgen/workload.h"
 
 namespace capsule::loadgen {
@@ -38,6 +39,11 @@ struct Environment {
   // Null for a running fleet.
   std::unique_ptr<LocalCluster> cluster;
   ClientOptions client_options;
+  ThreadPlan threads;
+  // For the generator: those of its client, of its workers and of a flood, in that order.
+  std::shared_ptr<const CoreReservation> reservation;
+  // Why the run does not have the cores that it planned for. Usually empty.
+  std::string core_warning;
   FleetShare share;
   // The share's part of the fleet's switches, and so of its tenants and churn.
   double share_fraction = 1;

@@ -35,7 +35,7 @@ FaultInjector::FaultInjector(RunState& state, LocalCluster& cluster, NoticeCheck
   for (const FaultConfig& fault : state.workload.faults) records_.push_back({fault, {}});
 }
 
-absl::Status FaultInjector::Run(const std::function<void()>& on_recovery) {
+absl::Status FaultInjector::Run() {
   if (records_.empty()) return absl::OkStatus();
   CAPSULE_ASSIGN_OR_RETURN(client_, Client::Connect(cluster_.GetClientOptions()));
   const absl::Cleanup join_threads = [this] { failover_threads_.clear(); };
@@ -54,7 +54,6 @@ absl::Status FaultInjector::Run(const std::function<void()>& on_recovery) {
       return MakeError(status.code(), "cannot apply the fault {} of {} at {} s: {}",
                        record->config.kind, record->config.target, time_s, GetMessage(status));
     }
-    if (!record->is_active) on_recovery();
   }
   state_.SleepUntil(last_deadline_ns_);
   return absl::OkStatus();

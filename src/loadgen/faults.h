@@ -33,8 +33,7 @@ class FaultInjector {
                 SwitchFaultHandler on_switch_fault);
 
   // Returns at the end of the run or at the last notice deadline, with every fault ended.
-  // Calls `on_recovery` after each fault, when its nodes have a process again.
-  absl::Status Run(const std::function<void()>& on_recovery);
+  absl::Status Run();
 
   const std::vector<FaultRecord>& GetRecords() const { return records_; }
 

@@ -186,7 +186,7 @@ void Population::AddToWorkers(Tenant& tenant) {
 uint32_t Population::ChooseWorker(Tenant& tenant) {
   const auto entry = switch_indexes_.find(tenant.switch_id);
   if (entry == switch_indexes_.end()) return tenant.peers[0].worker_index;
-  const auto [candidates, lane] = assignment_.GetSenders(entry->second);
+  const auto [candidates, lane] = assignment_.GetOwners(entry->second);
   const auto assigned = std::ranges::min_element(worker_tenants_.begin() + candidates.begin,
                                                  worker_tenants_.begin() + candidates.end, {},
                                                  &WorkerTenants::weight);

@@ -165,6 +165,8 @@ Json BuildReport(const RunState& state, const Measurements& measurements) {
                  {"max_p99_ms", workload.max_p99_ms},
                  {"switch_count", state.switch_count},
                  {"switch_arguments", workload.fleet.switch_arguments},
+                 {"switch_cores", measurements.cluster_cores.switch_core_count},
+                 {"control_cores", measurements.cluster_cores.control_core_count.value_or(0)},
                  {"tenant_count", measurements.setup.completed},
                  {"end_tenant_count", measurements.end_tenant_count},
                  {"ageing_change_count", measurements.ageing.completed},

@@ -7,6 +7,7 @@
 #include <string>
 #include <vector>
 
+#include "fleet/core_placement.h"
 #include "loadgen/bystander.h"
 #include "loadgen/faults.h"
 #include "loadgen/notice_checker.h"
@@ -30,6 +31,7 @@ struct Measurements {
   std::vector<TrafficStats> phase_traffic;
   std::vector<ChurnStats> phase_churn;
   std::optional<TrafficStats> flood;
+  CoreOptions cluster_cores;
   ChangeCounts setup;
   ChangeCounts ageing;
   double setup_s = 0;

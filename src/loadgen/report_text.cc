@@ -46,6 +46,10 @@ std::string FormatDetails(const Json& report) {
   if (const std::vector<std::string> arguments = report["switch_arguments"]; !arguments.empty()) {
     add_line("not default", fmt::format("the switches ran with {}", fmt::join(arguments, " ")));
   }
+  if (report["switch_cores"] != 0) {
+    add_line("placement", fmt::format("as by capsule up --switch-cores {} --control-cores {}",
+                                      get("switch_cores"), get("control_cores")));
+  }
   if (!report["faults"].empty()) {
     add_line("healthy p99", FormatByPhase(report, "healthy_rtt_p99_us") +
                                 ", without the tenants of a faulty switch");

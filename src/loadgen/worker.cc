@@ -5,7 +5,7 @@
 #include <sys/prctl.h>
 
 #include "base/status.h"
-#include "loadgen/thread_plan.h"
+#include "fleet/cores.h"
 
 namespace capsule::loadgen {
 namespace {

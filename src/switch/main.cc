@@ -58,6 +58,8 @@ int main(int argc, char** argv) {
          "0 saves CPU time and raises latency")
       ->capture_default_str()
       ->check(CLI::Range(0, 50'000));
+  app.add_option("--load-file", options.load_file_path,
+                 "Set by a launcher that balances cores: publish the capsule count in this file");
   CLI11_PARSE(app, argc, argv);
   options.packet_thread.busy_poll_duration = std::chrono::microseconds(busy_poll_us);
 

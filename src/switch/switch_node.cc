@@ -24,6 +24,10 @@ absl::StatusOr<std::unique_ptr<SwitchNode>> SwitchNode::Start(asio::io_context& 
                                      std::bind_front(&SwitchNode::HandleBatchEnd, node.get()),
                                      &node->liveness_thread_.io_context()));
   node->liveness_thread_.Start(*node->bus_);
+  if (!options.load_file_path.empty()) {
+    node->load_file_ = FileDescriptor(open(options.load_file_path.c_str(), O_WRONLY | O_CLOEXEC));
+    if (!node->load_file_.is_open()) spdlog::warn("cannot open {}", options.load_file_path);
+  }
   node->WaitForFinishedJobs();
   return node;
 }
@@ -113,6 +117,9 @@ void SwitchNode::SendMessages(std::vector<OutgoingMessage> messages, bool holds_
 }
 
 void SwitchNode::LogReport(const proto::Report& report) {
+  if (report.has_counters() && load_file_.is_open()) {
+    WriteLoadSample(load_file_, report.switch_id(), {Clock::now(), report.counters().executed()});
+  }
   if (report.term() != logged_report_.term()) {
     spdlog::info("following term {} at sequence {}", report.term(), report.sequence());
   }

@@ -11,6 +11,7 @@
 #include <vector>
 
 #include "dataplane/packet_thread.h"
+#include "fleet/load_file.h"
 #include "net/message_bus.h"
 #include "switch/liveness_thread.h"
 #include "switch/switch_core.h"
@@ -25,6 +26,8 @@ class SwitchNode {
     SwitchId switch_id = 0;
     Address node_address;
     dataplane::PacketThread::Options packet_thread;
+    // See fleet/load_file.h. Empty: none.
+    std::string load_file_path{};
   };
 
   // Binds both addresses and starts the packet thread, as a new incarnation.
@@ -50,6 +53,7 @@ class SwitchNode {
   void LogReport(const proto::Report& report);
 
   const uint64_t incarnation_;
+  FileDescriptor load_file_;
   std::unique_ptr<MessageBus> bus_;
   std::unique_ptr<dataplane::PacketThread> packet_thread_;
   SwitchCore core_;

@@ -1,4 +1,4 @@
-// Which worker sends to which switch. One sender for each switch keeps its batches full.
+// Divides switches among workers, such as cores or threads, in equal numbers and with even load.
 #pragma once
 
 #include <algorithm>
@@ -8,7 +8,7 @@
 #include <utility>
 #include <vector>
 
-namespace capsule::loadgen {
+namespace capsule {
 
 // [begin, end).
 struct IndexRange {
@@ -24,7 +24,7 @@ inline IndexRange GetShare(uint32_t index, uint32_t part_count, uint32_t item_co
 
 class SwitchAssignment {
  public:
-  struct Senders {
+  struct Owners {
     // More than one only when there are more workers than switches.
     IndexRange workers;
     // The position of the switch among those of each of the workers.
@@ -34,7 +34,7 @@ class SwitchAssignment {
   // At first a worker has consecutive switches.
   SwitchAssignment(uint32_t switch_count, uint32_t worker_count);
 
-  const Senders& GetSenders(uint32_t switch_index) const { return senders_[switch_index]; }
+  const Owners& GetOwners(uint32_t switch_index) const { return owners_[switch_index]; }
   uint32_t GetLaneCount(uint32_t worker_index) const { return lane_counts_[worker_index]; }
 
   // If the busiest worker has over `tolerance` more than the mean load, exchanges one of its
@@ -43,8 +43,8 @@ class SwitchAssignment {
                                                          double tolerance);
 
  private:
-  std::vector<Senders> senders_;
+  std::vector<Owners> owners_;
   std::vector<uint32_t> lane_counts_;
 };
 
-}  // namespace capsule::loadgen
+}  // namespace capsule

@@ -1,0 +1,149 @@
+#include "fleet/core_placement.h"
+
+#include <sys/mman.h>
+
+#include <algorithm>
+
+namespace capsule {
+namespace {
+
+// Each turn of a switch that has no capsule delays the others on its core.
+constexpr size_t kMaxPinnedSwitchesPerCore = 8;
+constexpr size_t kCoresPerControlCore = 6;
+// How far above the mean the load of the busiest switch core may be.
+constexpr double kMaxImbalance = 0.04;
+// A thread that starts during the first pass over a process may inherit the wrong cores.
+constexpr int kPassesPerProcess = 2;
+
+size_t CountSwitches(std::span<const NodeId> nodes) {
+  return std::ranges::count(nodes, NodeRole::kSwitch, &NodeId::role);
+}
+
+}  // namespace
+
+CoreLayout DivideCores(const CoreOptions& options, std::span<const int> cores,
+                       std::span<const NodeId> nodes) {
+  const size_t switch_count = CountSwitches(nodes);
+  const size_t control_count = cores.size() - options.switch_core_count;
+  const auto control_end = cores.begin() + control_count;
+  CoreLayout layout;
+  layout.switch_cores.assign(control_end, cores.end());
+  layout.pins_switches = options.pins_switches && control_count > 0 &&
+                         switch_count > options.switch_core_count &&
+                         switch_count <= kMaxPinnedSwitchesPerCore * options.switch_core_count;
+  layout.etcd_cores.assign(cores.begin(), control_count > 0 ? control_end : cores.end());
+  layout.allocator_cores = layout.etcd_cores;
+  layout.switch_control_cores = layout.pins_switches ? layout.etcd_cores : layout.switch_cores;
+  if (control_count < 3 || switch_count == nodes.size()) return layout;
+
+  // In the ratio of their measured CPU times. etcd gets the cores with the disk's interrupts.
+  const auto etcd_end = cores.begin() + std::min((control_count + 1) / 2, control_count - 2);
+  const auto allocator_end =
+      control_end - (layout.pins_switches ? (control_end - etcd_end) / 2 : 0);
+  layout.etcd_cores.assign(cores.begin(), etcd_end);
+  layout.allocator_cores.assign(etcd_end, allocator_end);
+  if (layout.pins_switches) layout.switch_control_cores.assign(allocator_end, control_end);
+  return layout;
+}
+
+absl::StatusOr<std::unique_ptr<CorePlacement>> CorePlacement::Create(
+    CoreOptions options, std::span<const NodeId> nodes) {
+  const size_t available_count = ListAvailableCores().size();
+  const size_t switch_count = options.switch_core_count;
+  const size_t default_count = CountSwitches(nodes) == nodes.size()
+                                   ? 1
+                                   : std::max<size_t>(available_count / kCoresPerControlCore, 1);
+  const size_t control_count = options.control_core_count.value_or(
+      std::min(default_count, available_count - std::min(switch_count, available_count)));
+  if (switch_count + control_count > available_count) {
+    return MakeInvalidArgument("{} switch cores and {} control cores exceed the {} available cores",
+                               switch_count, control_count, available_count);
+  }
+  if (!options.reservation) options.reservation = ReserveCores(switch_count + control_count);
+  if (!options.reservation) {
+    return MakeError(absl::StatusCode::kResourceExhausted,
+                     "cannot reserve {} switch cores and {} control cores: other clusters on this "
+                     "machine have reserved too many of its {} cores",
+                     switch_count, control_count, available_count);
+  }
+  FileDescriptor load_file(memfd_create("switch-load", MFD_CLOEXEC));
+  if (!load_file.is_open()) return MakeErrnoError("cannot create the switches' load file");
+  return std::unique_ptr<CorePlacement>(new CorePlacement(options, nodes, std::move(load_file)));
+}
+
+CorePlacement::CorePlacement(const CoreOptions& options, std::span<const NodeId> nodes,
+                             FileDescriptor load_file)
+    : reservation_(options.reservation),
+      layout_(DivideCores(options, reservation_->cores, nodes)),
+      load_file_(std::move(load_file)),
+      assignment_(layout_.pins_switches ? CountSwitches(nodes) : 0, layout_.switch_cores.size()) {
+  for (const NodeId node : nodes) {
+    if (layout_.pins_switches && node.role == NodeRole::kSwitch)
+      pinned_switches_.push_back({node.id});
+  }
+}
+
+std::string CorePlacement::GetSwitchArgument() const {
+  return fmt::format("--load-file=/proc/{}/fd/{}", getpid(), load_file_.get());
+}
+
+void CorePlacement::Update(std::span<const NodeStatus> nodes) {
+  for (const NodeStatus& status : nodes) {
+    ConfinedProcess& process = processes_[status.node];
+    if (process.pid != status.pid || process.etcd_pid != status.etcd_pid) {
+      process = {status.pid, status.etcd_pid};
+    }
+    if (process.pass_count == kPassesPerProcess) continue;
+    if (status.node.role == NodeRole::kAllocator) {
+      ConfineProcess(status.pid, layout_.allocator_cores);
+      ConfineProcess(status.etcd_pid, layout_.etcd_cores);
+    } else if (!ConfineSwitch(status)) {
+      continue;
+    }
+    ++process.pass_count;
+  }
+  BalanceLoad();
+}
+
+bool CorePlacement::ConfineSwitch(const NodeStatus& status) {
+  pid_t packet_thread_id = 0;
+  for (const pid_t thread_id : ListThreads(status.pid)) {
+    // The main thread is the control thread.
+    ConfineThread(thread_id,
+                  thread_id == status.pid ? layout_.switch_control_cores : layout_.switch_cores);
+    if (packet_thread_id == 0 && ReadThreadName(status.pid, thread_id) == "packet")
+      packet_thread_id = thread_id;
+  }
+  const auto pinned = std::ranges::find(pinned_switches_, status.node.id, &PinnedSwitch::id);
+  if (pinned != pinned_switches_.end()) {
+    pinned->packet_thread_id = packet_thread_id;
+    PinPacketThread(pinned - pinned_switches_.begin());
+  }
+  return packet_thread_id != 0;
+}
+
+void CorePlacement::PinPacketThread(size_t switch_index) const {
+  const pid_t thread_id = pinned_switches_[switch_index].packet_thread_id;
+  const int core = layout_.switch_cores[assignment_.GetOwners(switch_index).workers.begin];
+  if (thread_id != 0) ConfineThread(thread_id, {&core, 1});
+}
+
+void CorePlacement::BalanceLoad() {
+  std::vector<double> loads;
+  for (PinnedSwitch& entry : pinned_switches_) {
+    const LoadSample sample = ReadLoadSample(load_file_, entry.id);
+    const LoadSample previous = std::exchange(entry.sample, sample);
+    // The count falls when the switch restarts.
+    if (sample.time > previous.time && sample.executed_count >= previous.executed_count) {
+      entry.capsules_per_s = (sample.executed_count - previous.executed_count) /
+                             std::chrono::duration<double>(sample.time - previous.time).count();
+    }
+    loads.push_back(entry.packet_thread_id == 0 ? 0 : entry.capsules_per_s);
+  }
+  while (const auto exchange = assignment_.Rebalance(loads, kMaxImbalance)) {
+    PinPacketThread(exchange->first);
+    PinPacketThread(exchange->second);
+  }
+}
+
+}  // namespace capsule

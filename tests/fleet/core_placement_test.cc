@@ -1,0 +1,112 @@
+#include "fleet/core_placement.h"
+
+#include <gmock/gmock.h>
+#include <sched.h>
+
+#include <numeric>
+#include <sstream>
+
+#include "fleet/local_cluster.h"
+#include "support/test_helpers.h"
+
+namespace capsule {
+namespace {
+
+using testing::ElementsAre;
+
+CoreLayout DivideFor48Switches(const CoreOptions& options, int core_count) {
+  std::vector<int> cores(core_count);
+  std::iota(cores.begin(), cores.end(), 0);
+  std::vector<NodeId> nodes(48);
+  nodes.push_back({NodeRole::kAllocator, 1});
+  return DivideCores(options, cores, nodes);
+}
+
+// The one core that a thread may run on, or -1.
+int GetOnlyCore(pid_t thread_id) {
+  cpu_set_t set;
+  if (sched_getaffinity(thread_id, sizeof(set), &set) != 0 || CPU_COUNT(&set) != 1) return -1;
+  int core = 0;
+  while (!CPU_ISSET(core, &set)) ++core;
+  return core;
+}
+
+TEST(CorePlacementTest, KeepsSwitchControlThreadsOffTheCoresOfEtcdAndTheAllocators) {
+  const CoreLayout layout = DivideFor48Switches({6}, 11);
+  EXPECT_THAT(layout.etcd_cores, ElementsAre(0, 1, 2));
+  EXPECT_THAT(layout.allocator_cores, ElementsAre(3));
+  EXPECT_THAT(layout.switch_control_cores, ElementsAre(4));
+  EXPECT_THAT(layout.switch_cores, ElementsAre(5, 6, 7, 8, 9, 10));
+  EXPECT_TRUE(layout.pins_switches);
+
+  const CoreLayout larger = DivideFor48Switches({6}, 16);
+  EXPECT_THAT(larger.etcd_cores, ElementsAre(0, 1, 2, 3, 4));
+  EXPECT_THAT(larger.allocator_cores, ElementsAre(5, 6, 7));
+  EXPECT_THAT(larger.switch_control_cores, ElementsAre(8, 9));
+}
+
+TEST(CorePlacementTest, PinsNothingBesideTheControlPlane) {
+  const CoreLayout layout = DivideFor48Switches({12}, 12);
+  EXPECT_FALSE(layout.pins_switches);
+  EXPECT_EQ(layout.etcd_cores, layout.switch_cores);
+}
+
+TEST(CorePlacementTest, RefusesMoreCoresThanTheMachineHas) {
+  EXPECT_TRUE(absl::IsInvalidArgument(CorePlacement::Create({100'000}, {}).status()));
+}
+
+TEST(CorePlacementTest, PlacesRestartedSwitchesAndKeepsOtherLaunchersOffItsCores) {
+  const uint32_t core_count = ListAvailableCores().size();
+  ASSERT_OK_AND_ASSIGN(const auto cluster,
+                       LocalCluster::Start({.switch_count = 2,
+                                            .allocator_count = 1,
+                                            .binary_directory = CAPSULE_BINARY_DIRECTORY,
+                                            .cores = {1, 1}}));
+  const auto is_placed = [&] {
+    const std::vector<NodeStatus> nodes = cluster->ListNodes();
+    const int control_core = GetOnlyCore(nodes.front().etcd_pid);
+    const pid_t pid = nodes.back().pid;
+    return control_core >= 0 && GetOnlyCore(pid) == control_core &&
+           std::ranges::any_of(ListThreads(pid), [&](pid_t thread_id) {
+             const int core = GetOnlyCore(thread_id);
+             return ReadThreadName(pid, thread_id) == "packet" && core >= 0 && core != control_core;
+           });
+  };
+  EXPECT_TRUE(WaitUntil(is_placed));
+  ASSERT_OK(cluster->InjectFault(FaultKind::kKill, {{NodeRole::kSwitch, 2}}));
+  ASSERT_OK(cluster->RecoverFromFault(FaultKind::kKill, {{NodeRole::kSwitch, 2}}));
+  EXPECT_TRUE(WaitUntil(is_placed));
+  EXPECT_TRUE(absl::IsResourceExhausted(CorePlacement::Create({core_count - 1, 0}, {}).status()));
+}
+
+TEST(CoresTest, CountsOnlyInterruptsOfDevices) {
+  std::istringstream table(
+      "           CPU0       CPU2\n"
+      "  36:         5        700  PCI-MSIX   1-edge      virtio1-req.0\n"
+      "  38:         1         20  PCI-MSIX   1-edge      virtio2-input.0\n"
+      " LOC:     90000         10  Local timer interrupts\n"
+      " ERR:         3\n");
+  EXPECT_THAT(CountDeviceInterrupts(table),
+              testing::ElementsAre(testing::Pair(0, 6), testing::Pair(2, 720)));
+}
+
+TEST(SwitchAssignmentTest, UsesEveryWorkerForFewSwitches) {
+  const SwitchAssignment assignment(2, 5);
+  EXPECT_EQ(assignment.GetOwners(0).workers.begin, 0);
+  EXPECT_EQ(assignment.GetOwners(0).workers.end, assignment.GetOwners(1).workers.begin);
+  EXPECT_EQ(assignment.GetOwners(1).workers.end, 5);
+  EXPECT_EQ(assignment.GetLaneCount(4), 1);
+}
+
+TEST(SwitchAssignmentTest, ExchangesSwitchesUntilLoadsAreEven) {
+  SwitchAssignment assignment(4, 2);
+  const std::vector<double> loads = {4, 3, 2, 1};
+  EXPECT_FALSE(assignment.Rebalance(loads, 0.5));
+  EXPECT_TRUE(assignment.Rebalance(loads, 0.05));
+  EXPECT_FALSE(assignment.Rebalance(loads, 0.05));
+  EXPECT_EQ(assignment.GetOwners(0).workers.begin, assignment.GetOwners(3).workers.begin);
+  EXPECT_NE(assignment.GetOwners(0).lane, assignment.GetOwners(3).lane);
+}
+
+}  // namespace
+}  // namespace capsule
