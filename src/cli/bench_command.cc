@@ -11,7 +11,6 @@ namespace capsule::cli {
 namespace {
 
 struct BenchArguments {
-  std::string workload_path;
   std::string shard;
   loadgen::BenchmarkOptions options;
 };
@@ -28,9 +27,13 @@ absl::Status ParseShard(const std::string& text, loadgen::EnvironmentOptions& op
 
 absl::Status RunBench(BenchArguments& arguments, Context& context) {
   CAPSULE_ASSIGN_OR_RETURN(const loadgen::Workload workload,
-                           loadgen::LoadWorkload(arguments.workload_path));
+                           loadgen::LoadWorkload(arguments.options.workload_path));
   loadgen::BenchmarkOptions& options = arguments.options;
-  if (!context.GetProfilePath().empty()) {
+  options.profile_path = context.GetProfilePath();
+  if (options.environment.process_index >= workload.generator.process_count) {
+    return MakeInvalidArgument("--process-index must be below generator.processes");
+  }
+  if (!options.profile_path.empty()) {
     CAPSULE_ASSIGN_OR_RETURN(options.environment.running_fleet, context.LoadClientOptions());
   } else if (!arguments.shard.empty()) {
     return MakeInvalidArgument("--shard needs --profile, which names the running fleet");
@@ -64,7 +67,7 @@ void AddBenchCommand(CLI::App& app, Context& context) {
       "bench",
       "Start a cluster, run a workload on it and check every answer. With --profile, drive that "
       "running fleet instead");
-  command.add_option("FILE", arguments->workload_path, "Workload file (TOML)")->required();
+  command.add_option("FILE", arguments->options.workload_path, "Workload file (TOML)")->required();
   command.add_option("--state-directory", arguments->options.environment.state_directory,
                      "Keep the cluster's files and logs in this new directory");
   command.add_option("--shard", arguments->shard, "Drive part I of N of a running fleet's racks")
@@ -75,6 +78,11 @@ void AddBenchCommand(CLI::App& app, Context& context) {
       ->check(CLI::Range(0.0, 4e9));
   command.add_flag("--external-faults", arguments->options.has_external_faults,
                    "Expect loss notices from faults that something else injects");
+  // Hidden: the benchmark starts its tenant processes with these.
+  command.add_option("--process-index", arguments->options.environment.process_index)
+      ->group("")
+      ->needs(command.add_option("--exchange-directory", arguments->options.exchange_directory)
+                  ->group(""));
   context.SetAction(command, [arguments, &context] { return RunBench(*arguments, context); });
 }
 

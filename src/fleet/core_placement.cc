@@ -9,7 +9,7 @@ namespace {
 
 // Each turn of a switch that has no capsule delays the others on its core.
 constexpr size_t kMaxPinnedSwitchesPerCore = 8;
-constexpr size_t kCoresPerControlCore = 6;
+constexpr uint32_t kCoresPerControlCore = 6;
 // How far above the mean the load of the busiest switch core may be.
 constexpr double kMaxImbalance = 0.04;
 // A thread that starts during the first pass over a process may inherit the wrong cores.
@@ -20,6 +20,12 @@ size_t CountSwitches(std::span<const NodeId> nodes) {
 }
 
 }  // namespace
+
+uint32_t CountDefaultControlCores(uint32_t switch_core_count, uint32_t core_count,
+                                  bool has_allocators) {
+  return std::min(has_allocators ? std::max(core_count / kCoresPerControlCore, 1U) : 1,
+                  core_count - std::min(switch_core_count, core_count));
+}
 
 CoreLayout DivideCores(const CoreOptions& options, std::span<const int> cores,
                        std::span<const NodeId> nodes) {
@@ -50,11 +56,8 @@ absl::StatusOr<std::unique_ptr<CorePlacement>> CorePlacement::Create(
     CoreOptions options, std::span<const NodeId> nodes) {
   const size_t available_count = ListAvailableCores().size();
   const size_t switch_count = options.switch_core_count;
-  const size_t default_count = CountSwitches(nodes) == nodes.size()
-                                   ? 1
-                                   : std::max<size_t>(available_count / kCoresPerControlCore, 1);
   const size_t control_count = options.control_core_count.value_or(
-      std::min(default_count, available_count - std::min(switch_count, available_count)));
+      CountDefaultControlCores(switch_count, available_count, CountSwitches(nodes) < nodes.size()));
   if (switch_count + control_count > available_count) {
     return MakeInvalidArgument("{} switch cores and {} control cores exceed the {} available cores",
                                switch_count, control_count, available_count);

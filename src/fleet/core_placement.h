@@ -31,6 +31,9 @@ struct CoreOptions {
   std::shared_ptr<const CoreReservation> reservation{};
 };
 
+uint32_t CountDefaultControlCores(uint32_t switch_core_count, uint32_t core_count,
+                                  bool has_allocators);
+
 struct CoreLayout {
   std::vector<int> switch_cores;
   // These are disjoint if there are enough control cores: on a busy machine the kernel queues a

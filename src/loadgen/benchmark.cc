@@ -8,18 +8,18 @@
 
 #include "base/status.h"
 #include "loadgen/churn.h"
+#include "loadgen/final_checks.h"
 #include "loadgen/huge_page_resource.h"
-#include "loadgen/ledger_check.h"
+#include "loadgen/process_exchange.h"
 #include "loadgen/rebalancer.h"
+#include "loadgen/tenant_processes.h"
 #include "loadgen/thread_plan.h"
 
 namespace capsule::loadgen {
 namespace {
 
 using std::chrono::milliseconds;
-using std::chrono::seconds;
 
-constexpr uint64_t kSizeStream = 0;
 constexpr uint64_t kFirstWorkerStream = 100;
 // Tenants that are created together are placed in any order, so they must be a small part of all.
 constexpr size_t kTenantsPerSetupThread = 64;
@@ -28,10 +28,6 @@ constexpr size_t kMaxSetupThreadCount = 256;
 constexpr size_t kProgressTenantCount = 2000;
 // For the tenants that join.
 constexpr size_t kSpareModelBytes = 64 << 20;
-// P4's limit.
-constexpr double kMaxBystanderIncreaseUs = 1000;
-// Outlasts an allocator outage of ordinary length, so that few outcomes stay unknown.
-constexpr seconds kControlTimeout{30};
 
 void RunInParallel(size_t count, const std::function<void(size_t)>& function) {
   std::atomic<size_t> next_index = 0;
@@ -49,12 +45,11 @@ class Benchmark {
   Benchmark(const Workload& workload, const BenchmarkOptions& options, Environment environment)
       : options_(options),
         environment_(std::move(environment)),
-        state_(workload, environment_.share.switches.size(),
-               std::max(std::lround(workload.tenants.count * environment_.share_fraction), 1L),
-               options.is_cancelled),
+        state_(workload, environment_.share.switches.size(), environment_.CountTenants(workload),
+               options.is_cancelled, options.environment.process_index),
         threads_(environment_.threads),
         size_random_(workload.seed, kSizeStream),
-        sizer_(workload, state_.tenant_count, state_.switch_count, size_random_) {}
+        sizer_(workload, state_.overall_tenant_count, state_.switch_count, size_random_) {}
 
   absl::Status Run() {
     CAPSULE_RETURN_IF_ERROR(OpenWorkers());
@@ -62,12 +57,7 @@ class Benchmark {
     absl::Status status = CreateTenants();
     if (status.ok()) status = RunTraffic();
     if (state_.is_cancelled()) status = absl::CancelledError("the run was interrupted");
-    if (status.ok()) {
-      options_.on_progress("Verifying the fleet");
-      CheckFleet();
-      CheckMeasurements();
-      options_.on_report(BuildReport(state_, measurements_));
-    }
+    if (status.ok()) status = state_.process_index ? ReportToParent() : Report();
     if (!environment_.cluster) DeleteTenants();
     return status;
   }
@@ -88,9 +78,8 @@ class Benchmark {
   // Returns when every thread is prepared. The threads then wait for `start_latch`.
   std::vector<std::jthread> StartWorkerThreads(std::latch& start_latch);
   void CollectWorkerStats();
-  void CheckFleet();
-  void CheckMeasurements();
-  void CheckBystanders(const BystanderVerdict& bystanders, const std::string& period);
+  absl::Status Report();
+  absl::Status ReportToParent();
   void DeleteTenants();
 
   const BenchmarkOptions& options_;
@@ -161,31 +150,11 @@ absl::Status Benchmark::Connect() {
 absl::Status Benchmark::CreateTenants() {
   options_.on_progress(fmt::format("Creating {} tenants", state_.tenant_count));
   const TimePoint start = Clock::now();
-  // The tenants with the largest share of the memory or of the traffic are placed first.
-  std::vector<std::vector<TableSpec>> tables;
-  std::vector<double> weights;
-  double word_count = 0;
-  uint64_t array_count = 0;
-  for (const TenantShape& shape : sizer_.GetInitialShapes()) {
-    tables.push_back(sizer_.MakeTables(shape));
-    word_count += CountWords(tables.back());
-    for (const TableSpec& table : tables.back()) array_count += table.array_count;
-    weights.push_back(GetZipfWeight(weights.size(), state_.workload.phases[0].traffic.tenant_zipf));
-  }
-  if (const uint64_t block_count = state_.switch_count * kBlocksPerSwitch;
-      array_count > block_count) {
-    return MakeInvalidArgument(
-        "{} tenants have {} arrays, but the switches have only {} blocks: lower tenants.count or "
-        "add switches",
-        tables.size(), array_count, block_count);
-  }
-  const double total_weight = std::reduce(weights.begin(), weights.end());
-  std::vector<uint32_t> ranks(tables.size());
+  std::vector<uint32_t> ranks(state_.tenant_count);
   std::iota(ranks.begin(), ranks.end(), 0);
-  std::ranges::sort(ranks, std::greater(), [&](uint32_t rank) {
-    return std::max(CountWords(tables[rank]) / word_count, weights[rank] / total_weight);
-  });
-
+  if (!state_.process_index) {
+    CAPSULE_ASSIGN_OR_RETURN(ranks, sizer_.OrderForPlacement(state_.switch_count));
+  }
   std::mutex mutex;
   absl::Status error;
   RunInParallel(ranks.size(), [&](size_t index) {
@@ -195,8 +164,9 @@ absl::Status Benchmark::CreateTenants() {
       options_.on_progress(fmt::format("  {} requested", index));
     }
     const uint32_t rank = ranks[index];
+    const TenantShape& shape = sizer_.GetInitialShapes()[state_.ToOverallRank(rank)];
     const absl::Status status =
-        population_->AddTenant(rank, sizer_.GetInitialShapes()[rank], tables[rank], std::nullopt);
+        population_->AddTenant(rank, shape, sizer_.MakeTables(shape), std::nullopt);
     const std::lock_guard lock(mutex);
     CountChange(status, ChangeKind::kJoin, measurements_.setup, state_.warnings);
     if (!status.ok() && (error.ok() || absl::IsResourceExhausted(error))) error = status;
@@ -250,17 +220,15 @@ absl::Status Benchmark::RunTraffic() {
   if (!environment_.core_warning.empty()) state_.warnings.Add(environment_.core_warning);
   measurements_.cluster_cores = threads_.cluster;
   measurements_.start_utilization = population_->GetUtilization();
+  double start_unix_s = options_.start_unix_s;
+  if (state_.process_index) {
+    CAPSULE_ASSIGN_OR_RETURN(start_unix_s,
+                             ProcessExchange(options_.exchange_directory).WaitForStart(state_));
+  }
   std::latch start_latch(1);
   std::vector<std::jthread> worker_threads = StartWorkerThreads(start_latch);
   measurements_.resources[0] = environment_.SampleResources();
-  using Seconds = std::chrono::duration<double>;
-  const double now_unix_s = Seconds(std::chrono::system_clock::now().time_since_epoch()).count();
-  measurements_.start_unix_s = std::max(options_.start_unix_s, now_unix_s + 0.05);
-  state_.SetStartTime(Clock::now() +
-                      duration_cast<Duration>(Seconds(measurements_.start_unix_s - now_unix_s)));
-  if (options_.start_unix_s > 0 && now_unix_s > options_.start_unix_s) {
-    state_.warnings.Add("the tenants were not ready at the time of --start-at");
-  }
+  measurements_.start_unix_s = state_.ScheduleStart(start_unix_s);
   start_latch.count_down();
   std::future<void> churn_end = std::async(std::launch::async, [&churn] { churn.Run(); });
   std::future<absl::Status> fault_status = std::async(std::launch::async, [this] {
@@ -275,8 +243,7 @@ absl::Status Benchmark::RunTraffic() {
   std::jthread rebalancer_thread([&rebalancer] { rebalancer.Run(); });
   MonitorTraffic();
   rebalancer_thread.join();
-  measurements_.cpu_steal_ratio = (ReadStolenCpuSeconds() - stolen_s) /
-                                  (state_.workload.duration_s * sysconf(_SC_NPROCESSORS_ONLN));
+  measurements_.cpu_steal_ratio = GetStealRatio(stolen_s, state_.workload.duration_s);
   churn_end.get();
   while (!std::ranges::all_of(workers_, &Worker::IsDrained) && !state_.is_cancelled()) {
     std::this_thread::sleep_for(milliseconds(5));
@@ -315,7 +282,6 @@ void Benchmark::MonitorTraffic() {
 void Benchmark::CollectWorkerStats() {
   measurements_.phase_traffic.resize(state_.workload.phases.size());
   if (workers_.size() > threads_.worker_count) measurements_.flood.emplace();
-  ChannelCounters counters;
   ServiceGaps gaps(state_.workload);
   for (size_t index = 0; index < workers_.size(); ++index) {
     const bool is_flood = index >= threads_.worker_count;
@@ -328,78 +294,35 @@ void Benchmark::CollectWorkerStats() {
     measurements_.thread_verified_counts.push_back(workers_[index]->GetVerifiedCount());
     measurements_.generator_busy_ratio += static_cast<double>(workers_[index]->GetBusyNs()) /
                                           state_.GetEndNs() / threads_.worker_count;
-    counters.sent += workers_[index]->GetSockets().SumCounters().sent;
-    counters.batches += workers_[index]->GetSockets().SumCounters().batches;
+    measurements_.sent_count += workers_[index]->GetSockets().SumCounters().sent;
+    measurements_.batch_count += workers_[index]->GetSockets().SumCounters().batches;
   }
-  measurements_.mean_batch = counters.sent / std::max<double>(counters.batches, 1);
   measurements_.service_gaps_ns = gaps.GetMaximaNs();
-  measurements_.bystanders = population_->CollectBystanders().Judge();
 }
 
-void Benchmark::CheckFleet() {
-  const auto check = [this](const absl::Status& status, const char* what) {
-    if (!status.ok()) state_.violations.Add(fmt::format("{}: {}", what, GetMessage(status)));
-    return status.ok();
-  };
-  if (environment_.cluster) {
-    for (const NodeStatus& status : environment_.cluster->ListNodes()) {
-      if (!status.unexpected_exit_code) continue;
-      state_.violations.Add(fmt::format("{} exited with code {}; --state-directory keeps its log",
-                                        status.node.ToString(), *status.unexpected_exit_code));
-      return;
-    }
-    if (!check(environment_.cluster->WaitUntilReady(kControlTimeout),
-               "the fleet did not recover")) {
-      return;
-    }
-  }
+absl::Status Benchmark::Report() {
+  options_.on_progress("Verifying the fleet");
   // The checks of the whole fleet are expensive, so one shard makes them.
   const bool is_first_shard = options_.environment.shard_index == 0;
-  const absl::StatusOr<VerifyReport> report =
-      is_first_shard ? client_->VerifyFleet() : VerifyReport{};
-  if (check(report.status(), "cannot verify the fleet")) {
-    for (const std::string& problem : report->problems) state_.violations.Add("verify: " + problem);
+  if (!is_first_shard || CheckFleet(state_, environment_.cluster.get(), *client_)) {
+    CheckAllocations(state_, *client_, is_first_shard ? "" : environment_.share.tenant_prefix,
+                     population_->ListExpectedAllocations());
   }
-  const auto ledger = client_->ListAllocations(
-      {.include_layout = is_first_shard,
-       .tenant_prefix = is_first_shard ? "" : environment_.share.tenant_prefix});
-  if (!check(ledger.status(), "cannot list the allocations")) return;
-  for (const std::string& line : CheckLedger(population_->ListExpectedAllocations(), *ledger)) {
-    state_.violations.Add(line);
-  }
-}
-
-void Benchmark::CheckMeasurements() {
+  measurements_.bystanders = population_->CollectBystanders().Judge();
   measurements_.notices = notices_.Judge(options_.has_external_faults);
-  for (const std::string& line : measurements_.notices.violations) state_.violations.Add(line);
-  TrafficStats total;
-  for (const TrafficStats& stats : measurements_.phase_traffic) total.Add(stats);
-  if (total.GetOfferedCount() > 0 && total[CapsuleResult::kVerified] == 0) {
-    state_.violations.Add("no capsule was answered");
-  }
-  if (options_.has_external_faults) return;
-  if (total[CapsuleResult::kRejected] > 0 && state_.workload.faults.empty()) {
-    state_.violations.Add(fmt::format("{} capsules of live allocations were rejected",
-                                      total[CapsuleResult::kRejected]));
-  }
-  CheckBystanders(measurements_.bystanders.back(), "over the whole run");
-  const std::vector<Phase>& phases = state_.workload.phases;
-  for (size_t index = 0; index < phases.size() && phases.size() > 1; ++index) {
-    CheckBystanders(measurements_.bystanders[index],
-                    fmt::format("in the phase at {} s", phases[index].start_s));
-  }
+  CheckMeasurements(state_, measurements_, options_.has_external_faults);
+  options_.on_report(BuildReport(state_, measurements_));
+  return absl::OkStatus();
 }
 
-void Benchmark::CheckBystanders(const BystanderVerdict& bystanders, const std::string& period) {
-  if (bystanders.proven_p99_increase_us >= kMaxBystanderIncreaseUs) {
-    state_.violations.Add(fmt::format("P4: churn raised a bystander's p99 by at least {:.0f} us {}",
-                                      bystanders.proven_p99_increase_us, period));
-  }
-  if (bystanders.proven_loss_increase > 0) {
-    state_.violations.Add(
-        fmt::format("P4: churn raised a bystander's loss ratio by at least {:.2g} {}",
-                    bystanders.proven_loss_increase, period));
-  }
+absl::Status Benchmark::ReportToParent() {
+  // The other processes still wait for their last answers.
+  state_.SleepUntil(state_.GetEndNs() + int64_t{state_.workload.generator.timeout_ms} * 1'000'000);
+  CheckAllocations(state_, *client_, environment_.share.tenant_prefix,
+                   population_->ListExpectedAllocations());
+  measurements_.notices = notices_.Judge(options_.has_external_faults);
+  return ProcessExchange(options_.exchange_directory)
+      .SubmitResult(state_, measurements_, population_->CollectBystanders());
 }
 
 void Benchmark::DeleteTenants() {
@@ -423,6 +346,11 @@ absl::Status RunBenchmark(const Workload& workload, const BenchmarkOptions& opti
   }
   CAPSULE_ASSIGN_OR_RETURN(Environment environment,
                            Environment::Prepare(shard_workload, options.environment));
+  if (!options.environment.process_index) {
+    if (workload.generator.process_count > 0)
+      return RunTenantProcesses(shard_workload, options, environment);
+    std::pmr::set_default_resource(HugePageResource::Get());
+  }
   return Benchmark(shard_workload, options, std::move(environment)).Run();
 }
 

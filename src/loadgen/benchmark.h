@@ -14,6 +14,11 @@ namespace capsule::loadgen {
 
 struct BenchmarkOptions {
   EnvironmentOptions environment;
+  // For the command lines of tenant processes. The profile is that of a running fleet.
+  std::string workload_path;
+  std::string profile_path;
+  // Set in a tenant process. See process_exchange.h.
+  std::string exchange_directory;
   // Someone else injects faults, so loss notices are expected.
   bool has_external_faults = false;
   // When the traffic starts, in seconds since 1970. 0: as soon as the tenants exist.

@@ -116,6 +116,13 @@ void BystanderComparison::AddPools(std::span<const PooledSamples> pools) {
   }
 }
 
+void BystanderComparison::AddSummaries(
+    const std::vector<std::vector<BystanderSummary>>& summaries) {
+  for (size_t index = 0; index < summaries_.size(); ++index) {
+    std::ranges::copy(summaries[index], std::back_inserter(summaries_[index]));
+  }
+}
+
 std::vector<BystanderVerdict> BystanderComparison::Judge() const {
   constexpr const char* kPoolName = "all tenants together";
   std::vector<std::vector<BystanderSummary>> summaries = summaries_;

@@ -103,6 +103,11 @@ class BystanderComparison {
   // For the tenants without samples of their own. `pools` has one entry for each phase.
   void AddPools(std::span<const PooledSamples> pools);
 
+  // For the results of another process. `summaries` is in the order of the verdicts.
+  void AddSummaries(const std::vector<std::vector<BystanderSummary>>& summaries);
+  const std::vector<std::vector<BystanderSummary>>& GetSummaries() const { return summaries_; }
+  const std::vector<PooledSamples>& GetPools() const { return pools_; }
+
   // One verdict for each phase, and then one for the whole run.
   std::vector<BystanderVerdict> Judge() const;
 

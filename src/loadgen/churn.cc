@@ -18,6 +18,7 @@ constexpr double kCoveredLatencyS = 1;
 // taking turns among 2,000 threads cost half a core.
 constexpr size_t kMinWaitingThreadCount = 32;
 constexpr size_t kMaxWaitingThreadCount = 128;
+constexpr int kMaxJoinAttempts = 3;
 
 }  // namespace
 
@@ -38,9 +39,13 @@ Churn::Churn(RunState& state, Population& population, const TenantSizer& sizer, 
     : state_(state),
       population_(population),
       sizer_(sizer),
-      rate_factor_(rate_factor),
-      random_(state.workload.seed, kRandomStream),
-      phase_stats_(state.workload.phases.size()) {}
+      random_(state.MakeRandom(kRandomStream)),
+      phase_stats_(state.workload.phases.size()) {
+  for (const Phase& phase : state.workload.phases) {
+    rates_.push_back(phase.churn.rate * rate_factor *
+                     state.GetProcessShare(phase.churn.tenant_zipf));
+  }
+}
 
 void Churn::PerformAgeingChange(uint64_t index, double utilization) {
   Random random(state_.workload.seed, kFirstAgeingStream + index);
@@ -60,10 +65,8 @@ void Churn::PerformAgeingChange(uint64_t index, double utilization) {
 }
 
 void Churn::Run() {
-  double max_rate = 0;
-  for (const Phase& phase : state_.workload.phases) max_rate = std::max(max_rate, phase.churn.rate);
-  std::vector<std::jthread> threads(
-      std::clamp(max_rate * rate_factor_ * kCoveredLatencyS, 16., 4096.));
+  std::vector<std::jthread> threads(std::clamp(std::ranges::max(rates_) * kCoveredLatencyS,
+                                               state_.process_index ? 2. : 16., 4096.));
   for (std::jthread& thread : threads) thread = std::jthread([this] { RunThread(); });
 }
 
@@ -86,7 +89,11 @@ void Churn::RunThread() {
     has_schedule_ended_ |= !change;
     if (--waiting_thread_count_ < kMinWaitingThreadCount) spare_thread_condition_.notify_one();
     lock.unlock();
-    if (change) PerformChange(*change);
+    if (change && state_.process_index && change->kind <= ChangeKind::kLeave) {
+      ReplaceTenant(*change);
+    } else if (change) {
+      PerformChange(*change);
+    }
     lock.lock();
     --active_thread_count_;
   }
@@ -99,7 +106,7 @@ std::optional<Churn::ScheduledChange> Churn::TakeNextChange() {
     const Phase& phase = state_.workload.phases[phase_index_];
     const ChurnConfig& churn = phase.churn;
     const double duty_cycle = churn.interleave ? kActiveWindowNs / (2.0 * kWindowNs) : 1;
-    schedule_ns_ += random_.DrawExponential() * 1e9 * duty_cycle / (churn.rate * rate_factor_);
+    schedule_ns_ += random_.DrawExponential() * 1e9 * duty_cycle / rates_[phase_index_];
     if (!(schedule_ns_ < phase.end_s * 1e9)) {
       schedule_ns_ = phase.end_s * 1e9;
       ++phase_index_;
@@ -146,11 +153,24 @@ std::optional<absl::StatusOr<AllocationChange>> Churn::RequestChange(ScheduledCh
   }
   const bool is_move = change.kind == ChangeKind::kMove;
   // A move needs another switch, and the load needs a tenant.
-  if (is_move ? state_.switch_count < 2 : !population_.HasUnreservedTenants(2)) return std::nullopt;
+  if (is_move ? state_.switch_count < 2
+              : !population_.HasUnreservedTenants(state_.process_index ? 1 : 2))
+    return std::nullopt;
   Tenant* tenant = population_.ReserveTenant(churn.tenant_zipf, churn.rack, change.random,
                                              [](const Tenant&) { return true; });
   if (tenant == nullptr) return std::nullopt;
   return is_move ? population_.MoveTenant(*tenant) : to_change(population_.RemoveTenant(*tenant));
+}
+
+// A tenant process has a fixed part of the load, so its joins follow its leaves.
+void Churn::ReplaceTenant(ScheduledChange& change) {
+  if (change.kind == ChangeKind::kLeave) PerformChange(change);
+  change.kind = ChangeKind::kJoin;
+  for (int attempt = 0;
+       attempt < kMaxJoinAttempts && population_.GetTenantCount() < state_.tenant_count;
+       ++attempt) {
+    PerformChange(change);
+  }
 }
 
 void Churn::PerformChange(ScheduledChange& change) {

@@ -44,6 +44,7 @@ class Churn {
 
   void RunThread();
   std::optional<ScheduledChange> TakeNextChange();
+  void ReplaceTenant(ScheduledChange& change);
   void PerformChange(ScheduledChange& change);
   // Each returns nothing when no tenant is eligible.
   std::optional<absl::StatusOr<AllocationChange>> ResizeTenant(ScheduledChange& change);
@@ -52,7 +53,8 @@ class Churn {
   RunState& state_;
   Population& population_;
   const TenantSizer& sizer_;
-  const double rate_factor_;
+  // Changes each second, by phase.
+  std::vector<double> rates_;
 
   std::mutex mutex_;
   std::condition_variable spare_thread_condition_;

@@ -114,6 +114,10 @@ double ReadStolenCpuSeconds() {
   return tick_count / sysconf(_SC_CLK_TCK);
 }
 
+double GetStealRatio(double earlier_stolen_s, double duration_s) {
+  return (ReadStolenCpuSeconds() - earlier_stolen_s) / (duration_s * sysconf(_SC_NPROCESSORS_ONLN));
+}
+
 absl::StatusOr<Environment> Environment::Prepare(const Workload& workload,
                                                  const EnvironmentOptions& options) {
   ReserveFileDescriptors();
@@ -131,18 +135,19 @@ absl::StatusOr<Environment> Environment::Prepare(const Workload& workload,
         "and pass --external-faults");
   }
   CAPSULE_RETURN_IF_ERROR(FindShare(options, environment));
-  if (!environment.cluster)
+  if (!environment.cluster && !options.process_index)
     PlanCores(workload, environment.share.switches.size(), false, environment);
   return environment;
 }
 
-ResourceSample Environment::SampleResources() const {
+ResourceSample Environment::SampleResources(std::span<const pid_t> tenant_pids) const {
   ResourceSample sample = {{"generator", ReadResourceUsage(getpid())}};
-  if (!cluster) return sample;
   const auto add = [&sample](const char* kind, ResourceUsage usage) {
     sample[kind].cpu_seconds += usage.cpu_seconds;
     sample[kind].resident_bytes += usage.resident_bytes;
   };
+  for (const pid_t pid : tenant_pids) add("generator", ReadResourceUsage(pid));
+  if (!cluster) return sample;
   for (const NodeStatus& status : cluster->ListNodes()) {
     add(status.node.role == NodeRole::kSwitch ? "switch" : "allocator",
         {status.cpu_seconds, status.resident_bytes});

@@ -24,17 +24,25 @@ struct EnvironmentOptions {
   uint32_t shard_count = 1;
   // Empty: a temporary directory.
   std::filesystem::path state_directory;
+  // Present in a tenant process, which drives some tenants of the shard.
+  std::optional<uint32_t> process_index;
 };
 
 // The time, summed over all cores since boot, for which a hypervisor ran other work instead.
 double ReadStolenCpuSeconds();
+// The part of the machine's CPU time that was stolen since that call, `duration_s` ago.
+double GetStealRatio(double earlier_stolen_s, double duration_s);
 
 struct Environment {
   // With a partition fault, call it before the process starts a thread.
   static absl::StatusOr<Environment> Prepare(const Workload& workload,
                                              const EnvironmentOptions& options);
 
-  ResourceSample SampleResources() const;
+  // `tenant_pids` count as part of the generator.
+  ResourceSample SampleResources(std::span<const pid_t> tenant_pids = {}) const;
+  uint32_t CountTenants(const Workload& workload) const {
+    return std::max(std::lround(workload.tenants.count * share_fraction), 1L);
+  }
 
   // Null for a running fleet.
   std::unique_ptr<LocalCluster> cluster;

@@ -6,7 +6,8 @@
 // method takes that value with the answer, and returns null or the description of the error.
 // Capsules in flight together may execute in any order.
 //
-// Only keys below `tracked_key_count`, the most frequent ones, have state of their own.
+// Only keys below `tracked_key_count`, the most frequent ones, have state of their own. It comes
+// from the default memory resource.
 #pragma once
 
 #include <absl/container/inlined_vector.h>
@@ -15,12 +16,12 @@
 #include <array>
 #include <cstdint>
 #include <cstring>
+#include <memory_resource>
 #include <optional>
 #include <span>
 #include <string_view>
 #include <vector>
 
-#include "loadgen/huge_page_resource.h"
 #include "loadgen/samplers.h"
 #include "loadgen/shared_value.h"
 
@@ -85,9 +86,7 @@ class CacheValue {
 class CacheModel {
  public:
   CacheModel(uint64_t tenant_salt, uint32_t value_bytes, uint32_t tracked_key_count)
-      : tenant_salt_(tenant_salt),
-        value_bytes_(value_bytes),
-        keys_(tracked_key_count, HugePageResource::Get()) {}
+      : tenant_salt_(tenant_salt), value_bytes_(value_bytes), keys_(tracked_key_count) {}
 
   CacheValue MakeValue(uint32_t key, uint32_t version) const {
     return {tenant_salt_, key, version, value_bytes_};
@@ -163,7 +162,7 @@ class SketchModel {
   };
 
   explicit SketchModel(uint32_t tracked_key_count, uint32_t client_count = 1)
-      : total_(client_count), counts_(tracked_key_count, HugePageResource::Get()) {}
+      : total_(client_count), counts_(tracked_key_count) {}
 
   Bounds BeginAdd(uint32_t key, uint32_t client_index = 0) {
     return {total_.BeginIncrement(client_index),
@@ -203,7 +202,7 @@ class BalancerModel {
 
   // A flow is expected to stay pinned for `min_idle_ms` after each packet.
   BalancerModel(uint32_t tracked_key_count, uint32_t min_idle_ms)
-      : min_idle_ms_(min_idle_ms), flows_(tracked_key_count, HugePageResource::Get()) {}
+      : min_idle_ms_(min_idle_ms), flows_(tracked_key_count) {}
 
   // One client makes all pool changes.
   void BeginPoolChange(uint8_t pool);

@@ -58,19 +58,20 @@ Population::Population(RunState& state, const FleetShare& share, std::span<Worke
   for (const Phase& phase : state.workload.phases) {
     double& weight = initial_weights_.emplace_back();
     for (uint32_t rank = 0; rank < state.tenant_count; ++rank) {
-      weight += GetZipfWeight(rank, phase.traffic.tenant_zipf);
+      weight += GetZipfWeight(state.ToOverallRank(rank), phase.traffic.tenant_zipf);
     }
   }
 }
 
 double Population::GetWeight(const Tenant& tenant) const {
   const Phase& phase = state_.workload.phases[phase_index_.value_or(0)];
-  return GetZipfWeight(tenant.rank, phase.traffic.tenant_zipf);
+  return GetZipfWeight(state_.ToOverallRank(tenant.rank), phase.traffic.tenant_zipf);
 }
 
 double Population::GetExpectedRate(uint32_t rank, size_t phase_index) const {
   const Phase& phase = state_.workload.phases[phase_index];
-  return state_.GetTotalRate(phase) * GetZipfWeight(rank, phase.traffic.tenant_zipf) /
+  return state_.GetTotalRate(phase_index) *
+         GetZipfWeight(state_.ToOverallRank(rank), phase.traffic.tenant_zipf) /
          initial_weights_[phase_index];
 }
 
@@ -280,7 +281,7 @@ void Population::RetireSamples(Tenant& tenant) {
   }
   bystanders_.AddTenant(
       fmt::format("{} of rank {}", kServiceNames[static_cast<size_t>(tenant.shape.service)],
-                  tenant.rank),
+                  state_.ToOverallRank(tenant.rank)),
       tenant.peers[0].rack.Load(), samples);
 }
 

@@ -158,22 +158,23 @@ Json BuildReport(const RunState& state, const Measurements& measurements) {
     churn.Add(measurements.phase_churn[index]);
   }
 
-  Json report = {{"name", workload.name},
-                 {"passed", false},
-                 {"seed", workload.seed},
-                 {"duration_s", workload.duration_s},
-                 {"max_p99_ms", workload.max_p99_ms},
-                 {"switch_count", state.switch_count},
-                 {"switch_arguments", workload.fleet.switch_arguments},
-                 {"switch_cores", measurements.cluster_cores.switch_core_count},
-                 {"control_cores", measurements.cluster_cores.control_core_count.value_or(0)},
-                 {"tenant_count", measurements.setup.completed},
-                 {"end_tenant_count", measurements.end_tenant_count},
-                 {"ageing_change_count", measurements.ageing.completed},
-                 {"ageing_refusal_count", measurements.ageing.refused},
-                 {"setup_s", RoundTo(measurements.setup_s, 100)},
-                 {"verified_by_thread", measurements.thread_verified_counts},
-                 {"mean_batch", RoundTo(measurements.mean_batch, 10)}};
+  Json report = {
+      {"name", workload.name},
+      {"passed", false},
+      {"seed", workload.seed},
+      {"duration_s", workload.duration_s},
+      {"max_p99_ms", workload.max_p99_ms},
+      {"switch_count", state.switch_count},
+      {"switch_arguments", workload.fleet.switch_arguments},
+      {"switch_cores", measurements.cluster_cores.switch_core_count},
+      {"control_cores", measurements.cluster_cores.control_core_count.value_or(0)},
+      {"tenant_count", measurements.setup.completed},
+      {"end_tenant_count", measurements.end_tenant_count},
+      {"ageing_change_count", measurements.ageing.completed},
+      {"ageing_refusal_count", measurements.ageing.refused},
+      {"setup_s", RoundTo(measurements.setup_s, 100)},
+      {"verified_by_thread", measurements.thread_verified_counts},
+      {"mean_batch", RoundTo(Divide(measurements.sent_count, measurements.batch_count), 10)}};
   report.update(DescribeTraffic(traffic, workload.duration_s));
   const Json resources = DescribeResources(measurements.resources);
   report["verified_per_switch_cpu_s"] =

@@ -37,8 +37,9 @@ struct Measurements {
   double setup_s = 0;
   double start_unix_s = 0;
   std::vector<uint64_t> thread_verified_counts;
-  // Capsules in each send of a client socket, the services' own included.
-  double mean_batch = 0;
+  // Capsules and sends of the client sockets, the services' own included.
+  uint64_t sent_count = 0;
+  uint64_t batch_count = 0;
   // The mean part of the time that a generator thread did not wait for its next round.
   double generator_busy_ratio = 0;
   double start_utilization = 0;

@@ -35,6 +35,12 @@ void MessageLog::Add(const std::string& message) {
   if (messages_.size() < kMaxDistinctMessages || messages_.contains(message)) ++messages_[message];
 }
 
+void MessageLog::AddLines(const std::vector<std::string>& lines, uint64_t count) {
+  for (const std::string& line : lines) Add(line);
+  const std::lock_guard lock(mutex_);
+  count_ += count - lines.size();
+}
+
 uint64_t MessageLog::GetCount() const {
   const std::lock_guard lock(mutex_);
   return count_;
@@ -53,13 +59,44 @@ std::vector<std::string> MessageLog::FormatLines() const {
 }
 
 RunState::RunState(const Workload& workload, uint32_t switch_count, uint32_t tenant_count,
-                   std::function<bool()> is_cancelled)
+                   std::function<bool()> is_cancelled, std::optional<uint32_t> process_index)
     : workload(workload),
       switch_count(switch_count),
-      tenant_count(tenant_count),
+      process_index(process_index),
+      overall_tenant_count(tenant_count),
+      tenant_count(process_index
+                       ? (tenant_count - *process_index - 1) / workload.generator.process_count + 1
+                       : tenant_count),
       tracked_key_count(std::min(std::clamp((16U << 20) / tenant_count, 256U, 16384U),
                                  GetMaxOverPhases(workload, &TrafficConfig::key_count))),
-      is_cancelled(std::move(is_cancelled)) {}
+      is_cancelled(std::move(is_cancelled)) {
+  for (const Phase& phase : workload.phases) {
+    total_rates_.push_back(phase.traffic.rate_per_switch * switch_count *
+                           GetProcessShare(phase.traffic.tenant_zipf));
+  }
+}
+
+double RunState::GetProcessShare(double zipf_exponent) const {
+  if (!process_index) return 1;
+  double own_weight = 0;
+  double overall_weight = 0;
+  for (uint32_t rank = 0; rank < overall_tenant_count; ++rank) {
+    overall_weight += GetZipfWeight(rank, zipf_exponent);
+    if (rank < tenant_count) own_weight += GetZipfWeight(ToOverallRank(rank), zipf_exponent);
+  }
+  return own_weight / overall_weight;
+}
+
+double RunState::ScheduleStart(double requested_unix_s, double min_delay_s) {
+  using Seconds = std::chrono::duration<double>;
+  const double now_unix_s = Seconds(std::chrono::system_clock::now().time_since_epoch()).count();
+  const double start_unix_s = std::max(requested_unix_s, now_unix_s + min_delay_s);
+  start_.store(Clock::now() + duration_cast<Duration>(Seconds(start_unix_s - now_unix_s)));
+  if (requested_unix_s > 0 && now_unix_s > requested_unix_s) {
+    warnings.Add("the tenants were not ready at the time of --start-at");
+  }
+  return start_unix_s;
+}
 
 void RunState::SleepUntil(int64_t time_ns) const {
   constexpr Duration kCheckInterval = std::chrono::milliseconds(200);

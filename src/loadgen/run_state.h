@@ -11,6 +11,7 @@
 
 #include "base/timing.h"
 #include "loadgen/histogram.h"
+#include "loadgen/samplers.h"
 #include "loadgen/workload.h"
 
 namespace capsule::loadgen {
@@ -82,6 +83,8 @@ class MessageLog {
  public:
   // Keeps the first few distinct messages, and counts all.
   void Add(const std::string& message);
+  // Takes over the lines and the count of a log in another process.
+  void AddLines(const std::vector<std::string>& lines, uint64_t count);
   uint64_t GetCount() const;
   std::vector<std::string> FormatLines() const;
 
@@ -95,16 +98,27 @@ class MessageLog {
 class RunState {
  public:
   RunState(const Workload& workload, uint32_t switch_count, uint32_t tenant_count,
-           std::function<bool()> is_cancelled);
+           std::function<bool()> is_cancelled, std::optional<uint32_t> process_index = {});
 
-  void SetStartTime(TimePoint start) { start_ = start; }
+  // Both times are in seconds since 1970. The result is later if `requested_unix_s` has passed.
+  double ScheduleStart(double requested_unix_s, double min_delay_s = 0.05);
   int64_t GetNowNs() const { return ToRunTime(Clock::now()); }
   int64_t ToRunTime(TimePoint time) const { return (time - start_.load()).count(); }
   // Returns early once the run is cancelled.
   void SleepUntil(int64_t time_ns) const;
   int64_t GetEndNs() const { return ToNanoseconds(workload.duration_s); }
-  double GetTotalRate(const Phase& phase) const {
-    return phase.traffic.rate_per_switch * switch_count;
+  // Of this process.
+  double GetTotalRate(size_t phase_index) const { return total_rates_[phase_index]; }
+
+  // Ranks count the tenants of this process. This is the rank among those of all processes.
+  uint32_t ToOverallRank(uint32_t rank) const {
+    return process_index ? rank * workload.generator.process_count + *process_index : rank;
+  }
+  // The part of a Zipf distribution over all tenants that falls on those of this process.
+  double GetProcessShare(double zipf_exponent) const;
+  // Differs between tenant processes.
+  Random MakeRandom(uint64_t stream) const {
+    return {workload.seed, stream + (uint64_t{process_index.value_or(0)} << 40)};
   }
 
   static int64_t ToNanoseconds(double seconds) { return static_cast<int64_t>(seconds * 1e9); }
@@ -112,6 +126,9 @@ class RunState {
   const Workload& workload;
   // The share of the fleet that this process drives.
   const uint32_t switch_count;
+  // Present in a tenant process.
+  const std::optional<uint32_t> process_index;
+  const uint32_t overall_tenant_count;
   const uint32_t tenant_count;
   // A bound on the memory of the models. See models.h.
   const uint32_t tracked_key_count;
@@ -131,6 +148,7 @@ class RunState {
   MessageLog warnings;
 
  private:
+  std::vector<double> total_rates_;
   // Until it is set, far enough ahead that the events of the setup have negative times.
   std::atomic<TimePoint> start_ = Clock::now() + std::chrono::years(1);
 };

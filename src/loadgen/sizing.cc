@@ -1,5 +1,7 @@
 #include "loadgen/sizing.h"
 
+#include <numeric>
+
 #include <algorithm>
 #include <ranges>
 
@@ -110,6 +112,32 @@ std::vector<TableSpec> TenantSizer::MakeTables(const TenantShape& shape) const {
   absl::StatusOr<std::vector<TableSpec>> tables = MakeTables(shape, GetWordCount(shape));
   CAPSULE_CHECK(tables.ok(), "size {}: {}", shape.size, GetMessage(tables.status()));
   return *std::move(tables);
+}
+
+absl::StatusOr<std::vector<uint32_t>> TenantSizer::OrderForPlacement(uint32_t switch_count) const {
+  std::vector<std::vector<TableSpec>> tables;
+  std::vector<double> weights;
+  double word_count = 0;
+  uint64_t array_count = 0;
+  for (const TenantShape& shape : GetInitialShapes()) {
+    tables.push_back(MakeTables(shape));
+    word_count += CountWords(tables.back());
+    for (const TableSpec& table : tables.back()) array_count += table.array_count;
+    weights.push_back(GetZipfWeight(weights.size(), workload_.phases[0].traffic.tenant_zipf));
+  }
+  if (const uint64_t block_count = switch_count * kBlocksPerSwitch; array_count > block_count) {
+    return MakeInvalidArgument(
+        "{} tenants have {} arrays, but the switches have only {} blocks: lower tenants.count or "
+        "add switches",
+        tables.size(), array_count, block_count);
+  }
+  const double total_weight = std::reduce(weights.begin(), weights.end());
+  std::vector<uint32_t> ranks(tables.size());
+  std::iota(ranks.begin(), ranks.end(), 0);
+  std::ranges::sort(ranks, std::greater(), [&](uint32_t rank) {
+    return std::max(CountWords(tables[rank]) / word_count, weights[rank] / total_weight);
+  });
+  return ranks;
 }
 
 }  // namespace capsule::loadgen

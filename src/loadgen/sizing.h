@@ -19,6 +19,8 @@ struct TenantShape {
   double size = 1;
 };
 
+inline constexpr uint64_t kSizeStream = 0;
+
 uint64_t CountWords(const std::vector<TableSpec>& tables);
 
 // Thread-safe.
@@ -31,6 +33,9 @@ class TenantSizer {
 
   // By traffic rank.
   const std::vector<TenantShape>& GetInitialShapes() const { return initial_shapes_; }
+  // The ranks of the first tenants, those with the largest share of the memory or of the traffic
+  // first. Fails if they cannot fit.
+  absl::StatusOr<std::vector<uint32_t>> OrderForPlacement(uint32_t switch_count) const;
   // From the same distribution, at the same scale.
   TenantShape DrawShape(Random& random) const;
   std::vector<TableSpec> MakeTables(const TenantShape& shape) const;

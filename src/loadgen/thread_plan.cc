@@ -123,6 +123,12 @@ uint32_t CountWorkers(const Workload& workload, double load, uint32_t core_limit
 ThreadPlan PlanThreads(const Workload& workload, uint32_t switch_count, uint32_t core_count,
                        bool has_local_cluster) {
   const GeneratorConfig& config = workload.generator;
+  // Tenant processes get what users get who set nothing but the switch cores.
+  if (config.process_count > 0) {
+    const uint32_t count = has_local_cluster ? workload.fleet.switch_core_count : 0;
+    return {.cluster = {count, count > 0 ? CountDefaultControlCores(count, core_count, true) : 0,
+                        config.pin_switches}};
+  }
   const auto [worker_cost, switch_cost] = GetTrafficCosts(workload, has_local_cluster);
   const double load = EstimatePeakLoad(workload, switch_count, worker_cost);
   const double switch_load = EstimatePeakLoad(workload, switch_count, switch_cost);

@@ -39,7 +39,7 @@ void PrefaultThreadHeap() {
 Worker::Worker(RunState& state, std::unique_ptr<SocketGroup> sockets, uint64_t stream)
     : state_(state),
       sockets_(std::move(sockets)),
-      random_(state.workload.seed, stream),
+      random_(state.MakeRandom(stream)),
       // A worker that is behind the schedule fills a batch for each of its switches in every round.
       drawn_arrivals_(std::clamp<size_t>(96 * sockets_->GetLaneCount(), 384, 8192)),
       sorted_arrivals_(drawn_arrivals_.size()),
@@ -139,7 +139,7 @@ void Worker::UpdateRate(bool force) {
   }
   const double weight = tenant_set_->weight;
   const double share = weight > 0 ? weight / std::max(weight, state_.total_weight.load()) : 0;
-  double rate = tenant_set_->fixed_rate.value_or(share * state_.GetTotalRate(*phase_));
+  double rate = tenant_set_->fixed_rate.value_or(share * state_.GetTotalRate(phase_index_));
   if (schedule_ns_ == state_.GetEndNs()) rate = 0;
   if (rate == rate_ && !force) return;
   rate_ = rate;

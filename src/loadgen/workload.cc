@@ -19,6 +19,7 @@ constexpr double kMaxSeconds = 7 * 86400;
 constexpr double kMaxZipfExponent = 10;
 // Sockets of separate tenants gain no larger batches from a longer interval.
 constexpr uint32_t kOwnSocketPollIntervalUs = 10;
+constexpr uint32_t kMaxProcessCount = 2000;
 constexpr size_t kMaxPhaseCount = 1000;
 constexpr double kDefaultTenantsPerSwitch = 700.0 / 48;
 
@@ -233,6 +234,17 @@ std::vector<FaultConfig> ReadFaults(const TomlReader& root, const Workload& work
   return faults;
 }
 
+void CheckProcessWorkload(const TomlReader& generator, const Workload& workload) {
+  if (workload.sockets.AreShared()) generator.Fail("processes", "needs traffic.clients_per_tenant");
+  if (!workload.faults.empty() || workload.flood.rate > 0 ||
+      workload.tenants.ageing_change_count > 0 ||
+      std::ranges::any_of(workload.phases,
+                          [](const Phase& phase) { return phase.churn.rack.has_value(); })) {
+    generator.Fail("processes",
+                   "cannot be combined with faults, flood, ageing_changes or churn.rack");
+  }
+}
+
 absl::StatusOr<Workload> ReadWorkload(const TomlReader& root) {
   Workload workload;
   root.Require("name");
@@ -259,6 +271,9 @@ absl::StatusOr<Workload> ReadWorkload(const TomlReader& root) {
   workload.sockets = ReadSockets(root.GetTable("traffic"), table);
   generator.wait = ReadEnum(table, "wait", generator.wait, {"auto", "poll", "epoll"});
   if (!workload.sockets.AreShared()) generator.poll_interval_us = kOwnSocketPollIntervalUs;
+  generator.process_count =
+      table.GetInteger("processes", 0U, 1, std::min(workload.tenants.count, kMaxProcessCount));
+  if (generator.process_count > 0) generator.poll_interval_us = 0;
   generator.timeout_ms = table.GetInteger("timeout_ms", generator.timeout_ms, 10, 10'000);
   generator.dedicate_cores = table.GetBool("dedicate_cores", generator.dedicate_cores);
   generator.separate_control_cores =
@@ -269,6 +284,7 @@ absl::StatusOr<Workload> ReadWorkload(const TomlReader& root) {
 
   workload.phases = ReadPhases(root, workload);
   workload.faults = ReadFaults(root, workload);
+  if (generator.process_count > 0) CheckProcessWorkload(table, workload);
   CAPSULE_RETURN_IF_ERROR(root.Finish());
   return workload;
 }

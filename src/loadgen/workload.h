@@ -142,6 +142,8 @@ struct FaultConfig {
 struct GeneratorConfig {
   // 0: chosen from the rate and the number of cores.
   uint32_t thread_count = 0;
+  // Above 0, the tenants are divided among this many processes of one thread each.
+  uint32_t process_count = 0;
   WaitMode wait = WaitMode::kAuto;
   uint32_t timeout_ms = 1000;
   // Under a high load, each thread gets a core that nothing else of the run uses.

@@ -137,7 +137,8 @@ TEST(BenchCommandTest, TimesLossNoticesOfKilledSwitch) {
 }
 
 TEST(BenchCommandTest, FailsOnWrongAnswers) {
-  BenchResult result = RunBench(R"(
+  for (const std::string mode : {"", "traffic.clients_per_tenant = 2\ngenerator.processes = 2"}) {
+    BenchResult result = RunBench(mode + R"(
     duration_s = 0.5
     fleet = { switches = 1, allocators = 1 }
     tenants = { count = 2, mix = { custom = 1 } }
@@ -149,9 +150,10 @@ TEST(BenchCommandTest, FailsOnWrongAnswers) {
       add_fetch total, totals[0], 2
     """
   )");
-  EXPECT_EQ(result.exit_code, 1);
-  EXPECT_GT(result.report["wrong_answer_count"], 0) << result.output;
-  EXPECT_EQ(result.report["passed"], false);
+    EXPECT_EQ(result.exit_code, 1);
+    EXPECT_GT(result.report["wrong_answer_count"], 0) << result.output;
+    EXPECT_EQ(result.report["passed"], false);
+  }
 }
 
 TEST(BenchCommandTest, FailsWhenLoadIsNotOffered) {
@@ -221,6 +223,26 @@ TEST_F(RunningFleetTest, SplitsLoadBetweenShardsAndCleansUp) {
     EXPECT_EQ(result.report["tenant_count"], 10);
     EXPECT_NEAR(result.report["verified_per_s"], 4000, 10);
   }
+  ASSERT_OK_AND_ASSIGN(const std::vector<AllocationInfo> allocations, client().ListAllocations());
+  EXPECT_THAT(allocations, testing::IsEmpty());
+}
+
+TEST_F(RunningFleetTest, MergesTheResultsOfTheTenantProcessesOfAShard) {
+  BenchResult result = StartBench(R"(
+    duration_s = 1
+    tenants = { count = 14, target_utilization = 0.2 }
+    traffic = { rate_per_switch = 1000, arrival = "constant", clients_per_tenant = 2 }
+    churn = { rate = 60, mix = { shrink = 1 } }
+    generator = { processes = 3 }
+  )",
+                                  "0/2")
+                           .get();
+  ASSERT_EQ(result.exit_code, 0) << result.output;
+  EXPECT_EQ(result.report["tenant_count"], 7);
+  EXPECT_EQ(result.report["verified_by_thread"].size(), 3);
+  EXPECT_NEAR(result.report["verified_per_s"], 2000, 20);
+  EXPECT_NEAR(result.report["start_utilization"], 0.2, 0.01);
+  EXPECT_GT(result.report["changes"]["shrink"]["completed"], 0);
   ASSERT_OK_AND_ASSIGN(const std::vector<AllocationInfo> allocations, client().ListAllocations());
   EXPECT_THAT(allocations, testing::IsEmpty());
 }

@@ -1,0 +1,22 @@
+// The checks after the traffic. Each adds what it finds to RunState::violations.
+#pragma once
+
+#include "capsule/client.h"
+#include "fleet/local_cluster.h"
+#include "loadgen/report.h"
+
+namespace capsule::loadgen {
+
+// Outlasts an allocator outage of ordinary length, so that few outcomes stay unknown.
+inline constexpr std::chrono::seconds kControlTimeout{30};
+
+// Returns false when `cluster`, which is null for a running fleet, has not recovered.
+bool CheckFleet(RunState& state, const LocalCluster* cluster, Client& client);
+
+// With an empty `tenant_prefix` it also checks the blocks of the whole fleet.
+void CheckAllocations(RunState& state, Client& client, const std::string& tenant_prefix,
+                      const std::map<AllocationId, std::vector<TableSpec>>& expected);
+
+void CheckMeasurements(RunState& state, const Measurements& measurements, bool has_external_faults);
+
+}  // namespace capsule::loadgen
