@@ -23,6 +23,77 @@ That saves one access for every read, and a row of an 8-byte key has no key arra
 with the write rate and depend on a time limit. A sliding window of sequence numbers for each writer takes
 520 bytes and no clock. Writes are never resent, because a restarted origin has lost the windows.
 
+## A new origin
+
+Three faults gave stale reads. After a restart with an empty store the switch kept serving the old values. A
+duplicate of a write that crossed a restart was applied twice. And with two live origins over one store, the new one
+filled a value that the old one was about to replace, since the set of keys being written is private.
+
+| Way to discard the old rows | Cost |
+|---|---|
+| Clear the allocation | Needs a `Client` and an allocator quorum, and fences nobody |
+| Sweep the rows with capsules | Nothing for reads, but up to 436,000 capsules under the tenant's rate limit, again after each concurrent resize |
+| Mix a generation into the key hash | Keys are no longer compared exactly |
+| Add a generation to the clock (chosen) | One array of one word, and two instructions in a read |
+
+Expiry needs `state >= time` anyway. With the generation added to both sides, raising it by 12.7 days expires every
+row, and the same comparison serves both. The word also travels in each forward, which is all that an origin needs
+to refuse the writes of its predecessor and to learn of its successor.
+
+A hit executes 11 instructions instead of 8. Its code and arguments are still 13 words, because three were removed: a
+key that fills its row needs no tag argument, the time serves as the bound of the comparison, and an unwritten
+register is the constant 0. An admitted read has 16 words instead of 15.
+
+The switch cannot stop a store write whose invalidation it has already acknowledged:
+
+| Option | Why not |
+|---|---|
+| A fencing token in the store | Exact, but few stores can check one |
+| A second invalidation after every write | A round trip for each write, and a crash between the two leaves the stale row |
+| Record writes in progress in the switch | A killed origin blocks its keys for good, and a new epoch forgets the record |
+| The successor sends no fill for 1 s; a write that ends later than 850 ms invalidates again before its reply (chosen) | |
+
+So an acknowledged write never leaves a stale row, whatever the pause. What remains is a replaced origin whose store
+write takes over 1 s: reads can return either value until it has invalidated, and the old one until `max_age` if it
+dies first.
+
+Ownership could also follow endpoint 0, so that a standby needs no second `Serve`. But the switch serves hits without
+consulting the endpoint, so the old store's values would outlive the change. The last `Serve` wins instead.
+
+## Long keys and wide values
+
+A capsule reads one word in each of 20 stages, so a row holds at most 128 bytes. In Twitter's published cache
+statistics no cluster's mean key and value fit 16 and 108 bytes, and values up to 128, 512 and 1,024 bytes cover 47,
+81 and 89% of the requests.
+
+A long key is compared by its BLAKE2b-128 digest. SipHash is faster but needs a secret that all clients share, and
+the only one, the token, rotates. A collision of the salted BLAKE2b takes 2^64 work for each allocation and control
+of both keys.
+
+A wide value is a head and up to eight chunks, whose keys contain a fill ID. Chunks never change, so they need no
+lease and no invalidation. A counter is the obvious ID and does not work: concurrent misses share a lease, the first
+fill wins the head, and each later one replaces its chunks, so the hottest keys would never be whole. The ID is
+a digest of the lease and the value. Chunks take the rows after their head. Two items of 9 rows then collide in 17 of
+all placements, where independent hashes give 81.
+
+`cache-size-study` (bench/service_policies) reads 100,000 Zipf 0.99 keys of 20 to 250 bytes, with those value sizes,
+through a real switch, and checks every value. The share of reads that the origin is spared, in three intervals of
+300,000 reads from a cold start:
+
+| Words | `repeat_window` | Seed | First | Second | Third | Third, with values over 1,024 bytes as misses | Capsules for a read |
+|---|---|---|---|---|---|---|---|
+| 1,245,185 | 4,096 | 1 | 0.668 | 0.726 | 0.742 | 0.662 | 1.97 |
+| 1,245,185 | 4,096 | 2 | 0.674 | 0.731 | 0.746 | 0.677 | 2.43 |
+| 1,245,185 | 4,096 | 3 | 0.664 | 0.723 | 0.737 | 0.637 | 1.99 |
+| 1,245,185 | 16,384 | 1 | 0.697 | 0.754 | 0.765 | 0.683 | 2.01 |
+| 1,245,185 | 65,536 | 1 | 0.705 | 0.759 | 0.765 | 0.684 | 2.03 |
+| 622,593 | 4,096 | 1 | 0.656 | 0.702 | 0.714 | 0.637 | 1.94 |
+| 622,593 | 16,384 | 1 | 0.670 | 0.708 | 0.712 | 0.636 | 1.96 |
+| 262,144 | 4,096 | 1 | 0.596 | 0.622 | 0.627 | 0.560 | 1.84 |
+
+Half a switch spares the origin over 70% of the cache's reads. The default window stays, since a larger one helps only
+the largest caches.
+
 ## The memcached front end does not wait for the switch
 
 `CacheOrigin` must refuse writes while the switch is unreachable, since other clients might still read from

@@ -81,14 +81,23 @@ class CacheServer(_native.CacheServer):
         _open_objects.add(self)
 
     def serve(
-        self, allocation: _native.Allocation, store: MutableMapping[bytes, bytes] | None = None
+        self,
+        allocation: _native.Allocation,
+        store: MutableMapping[bytes, bytes] | None = None,
+        *,
+        max_age: float = 86_400.0,
     ) -> None:
         """Becomes the origin of `allocation`, whose endpoint 0 must be `address`.
 
-        The server's thread reads and writes `store`, which must not change in any other way. The
-        default is an empty store in C++, which does not need the global interpreter lock.
+        This replaces any earlier origin and discards what the switch holds. The server's thread
+        reads and writes `store`; after any other change to it, call `Cache.invalidate`. The default
+        is an empty store in C++, which does not need the global interpreter lock.
+
+        A store whose keys expire also has `get_ttl(key)`, which returns the seconds that remain or
+        None, and `set_with_ttl(key, value, seconds)`. The switch serves no value for longer than
+        `max_age` seconds.
         """
-        self._serve(allocation, store)
+        self._serve(allocation, store, max_age)
 
     def __enter__(self) -> Self:
         return self

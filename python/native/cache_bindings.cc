@@ -13,45 +13,99 @@ using services::Cache;
 using ClosableServer = Closable<services::CacheServer>;
 using OptionalValue = std::optional<std::string>;
 
+// Bounds the memory of the reads of a batch.
+constexpr size_t kMaxGroupSize = 4096;
+
+std::chrono::milliseconds ConvertTtl(std::optional<double> ttl_s) {
+  const std::chrono::duration<double> ttl(ttl_s.value_or(0));
+  if (ttl_s && !(ttl.count() > 0 && ttl <= services::kMaxCacheTtl)) {
+    throw StatusError{
+        MakeInvalidArgument("ttl is {} s; expected None, or above 0 and up to {} days", *ttl_s,
+                            services::kMaxCacheTtl.count())};
+  }
+  return std::chrono::ceil<std::chrono::milliseconds>(ttl);
+}
+
 class PythonCache {
  public:
   PythonCache(const Allocation& allocation, double admission_probability, double timeout)
       : cache_(GetOrThrow(Cache::Open(allocation, {admission_probability}))), channel_(timeout) {}
 
   py::list GetMany(const std::vector<std::string>& keys) {
-    std::vector<OptionalValue> values(keys.size());
-    channel_.RunBatch(
-        keys.size(),
-        [&](Channel& channel, size_t index) {
-          return cache_.SubmitRead(channel, keys[index], index);
-        },
-        [&](const Completion& completion) -> absl::Status {
-          CAPSULE_ASSIGN_OR_RETURN(const services::CacheRead read, Cache::ParseRead(completion));
-          (read.hit ? hit_count_ : miss_count_).fetch_add(1, std::memory_order_relaxed);
-          values[completion.tag] = read.value;
-          return absl::OkStatus();
-        });
-    py::list list(values.size());
-    for (size_t i = 0; i < values.size(); ++i) {
-      list[i] = values[i] ? py::object(py::bytes(*values[i])) : py::none();
+    py::list values(keys.size());
+    for (size_t index = 0; index < keys.size();) {
+      const auto group =
+          std::span(keys).subspan(index, std::min(keys.size() - index, kMaxGroupSize));
+      for (const services::CacheReadOperation& operation : RunReads(group)) {
+        const services::CacheRead read = GetOrThrow(operation.GetResult());
+        (read.hit ? hit_count_ : miss_count_).fetch_add(1, std::memory_order_relaxed);
+        values[index++] = read.value ? py::object(py::bytes(*read.value)) : py::none();
+      }
     }
-    return list;
+    return values;
   }
 
   // An absent value deletes its key.
-  void WriteMany(const std::vector<std::pair<std::string, OptionalValue>>& items) {
+  void WriteMany(const std::vector<std::pair<std::string, OptionalValue>>& items,
+                 std::chrono::milliseconds ttl = {}) {
     channel_.RunBatch(
         items.size(),
         [&](Channel& channel, size_t index) {
-          return cache_.SubmitWrite(channel, items[index].first, items[index].second, index);
+          return cache_.SubmitWrite(channel, items[index].first, items[index].second, index, ttl);
         },
         Cache::ParseWrite);
+  }
+
+  void InvalidateMany(const std::vector<std::string>& keys) {
+    channel_.RunBatch(
+        keys.size(),
+        [&](Channel& channel, size_t index) {
+          return cache_.SubmitInvalidation(channel, keys[index], index);
+        },
+        [](const Completion& completion) { return ToStatus(completion); });
   }
 
   uint64_t GetHitCount() const { return hit_count_; }
   uint64_t GetMissCount() const { return miss_count_; }
 
  private:
+  std::vector<services::CacheReadOperation> RunReads(std::span<const std::string> keys) {
+    std::vector<services::CacheReadOperation> operations;
+    ThrowIfError(channel_.Run([&](Channel&) -> absl::Status {
+      for (const std::string& key : keys) {
+        CAPSULE_ASSIGN_OR_RETURN(services::CacheReadOperation operation, cache_.PrepareRead(key));
+        operations.push_back(std::move(operation));
+      }
+      return absl::OkStatus();
+    }));
+    while (RunStep(operations)) {
+    }
+    return operations;
+  }
+
+  // Runs the current step of every operation. Returns false when all have ended.
+  bool RunStep(std::vector<services::CacheReadOperation>& operations) {
+    std::vector<std::pair<services::CacheReadOperation*, uint32_t>> capsules;
+    for (services::CacheReadOperation& operation : operations) {
+      for (uint32_t index = 0; index < operation.GetCapsuleCount(); ++index) {
+        capsules.emplace_back(&operation, index);
+      }
+    }
+    if (capsules.empty()) return false;
+    channel_.RunBatch(
+        capsules.size(),
+        [&](Channel& channel, size_t tag) {
+          return capsules[tag].first->SubmitCapsule(channel, capsules[tag].second, tag);
+        },
+        [&](const Completion& completion) {
+          services::CacheReadOperation& operation = *capsules[completion.tag].first;
+          operation.HandleCompletion(completion);
+          return operation.GetCapsuleCount() > 0 ? absl::OkStatus()
+                                                 : operation.GetResult().status();
+        });
+    return true;
+  }
+
   // Guarded by the lock of channel_.
   Cache cache_;
   BlockingChannel channel_;
@@ -59,7 +113,7 @@ class PythonCache {
   std::atomic<uint64_t> miss_count_ = 0;
 };
 
-void PutMany(PythonCache& self, const py::object& items) {
+void PutMany(PythonCache& self, const py::object& items, std::optional<double> ttl_s) {
   std::vector<std::pair<std::string, OptionalValue>> writes;
   for (const auto& [key, value] : py::dict(items)) {
     try {
@@ -68,13 +122,16 @@ void PutMany(PythonCache& self, const py::object& items) {
       throw py::type_error("keys and values must be bytes or str");
     }
   }
-  self.WriteMany(writes);
+  self.WriteMany(writes, ConvertTtl(ttl_s));
 }
 
 // A Python mapping from bytes to bytes. The server's thread takes the GIL for each call.
 class MappingStore final : public services::CacheStore {
  public:
-  explicit MappingStore(py::object mapping) : mapping_(std::move(mapping)) {}
+  explicit MappingStore(py::object mapping)
+      : mapping_(std::move(mapping)),
+        has_get_ttl_(py::hasattr(mapping_, "get_ttl")),
+        has_set_with_ttl_(py::hasattr(mapping_, "set_with_ttl")) {}
   ~MappingStore() override {
     const py::gil_scoped_acquire acquire;
     mapping_ = {};
@@ -98,6 +155,28 @@ class MappingStore final : public services::CacheStore {
     });
   }
 
+  std::chrono::milliseconds GetTtl(std::string_view key) override {
+    if (!has_get_ttl_) return CacheStore::GetTtl(key);
+    const std::chrono::duration<double> max_ttl = services::kMaxCacheAge;
+    // After an exception the value is not cached.
+    std::chrono::duration<double> ttl{};
+    CallMapping([&] {
+      const auto ttl_s = mapping_.attr("get_ttl")(py::bytes(key)).cast<std::optional<double>>();
+      ttl = std::chrono::duration<double>(ttl_s.value_or(max_ttl.count()));
+    }).IgnoreError();
+    if (!(ttl.count() > 0)) return {};
+    return std::chrono::floor<std::chrono::milliseconds>(std::min(ttl, max_ttl));
+  }
+
+  absl::Status WriteWithTtl(std::string_view key, std::string_view value,
+                            std::chrono::milliseconds ttl) override {
+    if (!has_set_with_ttl_) return CacheStore::WriteWithTtl(key, value, ttl);
+    return CallMapping([&] {
+      mapping_.attr("set_with_ttl")(py::bytes(key), py::bytes(value),
+                                    std::chrono::duration<double>(ttl).count());
+    });
+  }
+
  private:
   // Reports an exception through sys.unraisablehook, because it has no Python caller.
   absl::Status CallMapping(const std::function<void()>& call) {
@@ -115,13 +194,37 @@ class MappingStore final : public services::CacheStore {
   }
 
   py::object mapping_;
+  const bool has_get_ttl_;
+  const bool has_set_with_ttl_;
   OptionalValue value_;
 };
 
-void Serve(ClosableServer& self, const Allocation& allocation, const py::object& mapping) {
+void Serve(ClosableServer& self, const Allocation& allocation, const py::object& mapping,
+           double max_age_s) {
+  const services::CacheOriginOptions options = {ConvertToMilliseconds(max_age_s, "max_age")};
   std::shared_ptr<services::CacheStore> store = std::make_shared<services::MemoryStore>();
   if (!mapping.is_none()) store = std::make_shared<MappingStore>(mapping);
-  ThrowIfError(self.Run([&](auto& server) { return server.Serve(allocation, store); }));
+  ThrowIfError(self.Run([&](auto& server) { return server.Serve(allocation, store, options); }));
+}
+
+std::map<std::string, uint64_t> GetCounters(ClosableServer& self, const Allocation& allocation) {
+  const services::CacheOriginCounters counters =
+      self.Run([&](auto& server) { return server.GetCounters(allocation.GetId()); });
+  return {{"reads", counters.reads},
+          {"filled_reads", counters.filled_reads},
+          {"unadmitted_reads", counters.unadmitted_reads},
+          {"oversized_reads", counters.oversized_reads},
+          {"single_capsule_reads", counters.single_capsule_reads},
+          {"contended_reads", counters.contended_reads},
+          {"expiring_reads", counters.expiring_reads},
+          {"takeover_reads", counters.takeover_reads},
+          {"direct_reads", counters.direct_reads},
+          {"failed_reads", counters.failed_reads},
+          {"fills", counters.fills},
+          {"applied_writes", counters.applied_writes},
+          {"aborted_writes", counters.aborted_writes},
+          {"fenced_writes", counters.fenced_writes},
+          {"malformed_forwards", counters.malformed_forwards}};
 }
 
 void BindServer(py::module_& module) {
@@ -136,7 +239,9 @@ void BindServer(py::module_& module) {
           [](ClosableServer& self) {
             return self.Run([](auto& server) { return server.GetAddress().ToString(); });
           })
-      .def("_serve", Serve, "allocation"_a, "store"_a)
+      .def("_serve", Serve, "allocation"_a, "store"_a, "max_age"_a)
+      .def("get_counters", GetCounters, "allocation"_a,
+           "The operations that reached the origin, and why reads were not cached.")
       .def("close", &ClosableServer::Close, "Stops the thread.");
 }
 
@@ -162,16 +267,21 @@ void BindCache(py::module_& module) {
           "key"_a, "Returns None when the key does not exist.")
       .def(
           "put",
-          [](Self& self, const std::string& key, const std::string& value) {
-            self.WriteMany({{key, value}});
-          },
-          "key"_a, "value"_a)
+          [](Self& self, const std::string& key, const std::string& value,
+             std::optional<double> ttl_s) { self.WriteMany({{key, value}}, ConvertTtl(ttl_s)); },
+          "key"_a, "value"_a, py::kw_only(), "ttl"_a = py::none(),
+          "The key expires after `ttl` seconds.")
       .def(
           "delete",
           [](Self& self, const std::string& key) { self.WriteMany({{key, std::nullopt}}); },
           "key"_a)
       .def("get_many", &Self::GetMany, "keys"_a, "Returns the values in the order of `keys`.")
-      .def("put_many", PutMany, "items"_a, "After an error, some of the items may be written.")
+      .def("put_many", PutMany, "items"_a, py::kw_only(), "ttl"_a = py::none(),
+           "After an error, some of the items may be written.")
+      .def(
+          "invalidate", [](Self& self, const std::string& key) { self.InvalidateMany({key}); },
+          "key"_a, "Call after changing `key` directly in the origin's store.")
+      .def("invalidate_many", &Self::InvalidateMany, "keys"_a)
       .def_property_readonly("hit_count", &Self::GetHitCount, "Reads that the switch answered.")
       .def_property_readonly("miss_count", &Self::GetMissCount, "Reads that the origin answered.");
 }

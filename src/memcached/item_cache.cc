@@ -53,7 +53,7 @@ void ItemCache::Refresh() {
 
 std::optional<services::CacheKey> ItemCache::EncodeKey(std::string_view key) const {
   if (key.size() > shared_.programs.GetShape().key_bytes) return std::nullopt;
-  return services::CacheKey::Encode(key);
+  return shared_.programs.EncodeKey(key, shared_.salt);
 }
 
 std::atomic<uint16_t>& ItemCache::GetDirectoryEntry(Word key_hash) const {
@@ -64,17 +64,17 @@ void ItemCache::PrepareLookup(Lookup& lookup) const {
   const std::optional<services::CacheKey> key = EncodeKey(lookup.key);
   if (!key || !is_switch_available_) return;
   lookup.cache_key = *key;
-  shared_.coherence.Prefetch(key->hash());
-  __builtin_prefetch(&GetDirectoryEntry(key->hash()));
+  shared_.coherence.Prefetch(key->hash);
+  __builtin_prefetch(&GetDirectoryEntry(key->hash));
 }
 
 bool ItemCache::StartLookup(Lookup& lookup) {
-  if (const Word hash = lookup.cache_key.hash(); hash != 0) {
+  if (const Word hash = lookup.cache_key.hash; hash != 0) {
     lookup.is_admitted = admission_policy_.ShouldAdmit(hash, random_state_);
     if (GetDirectoryEntry(hash).load(std::memory_order_relaxed) ==
             MakeFingerprint(hash, shared_.coherence.GetGeneration(hash)) &&
-        shared_.programs.SubmitLookup(*channel_, shared_.allocation, lookup.cache_key,
-                                      std::bit_cast<uint64_t>(&lookup))) {
+        shared_.programs.MakeLookup(lookup.cache_key)
+            .Submit(*channel_, shared_.allocation, std::bit_cast<uint64_t>(&lookup))) {
       return true;
     }
   }
@@ -86,7 +86,7 @@ void ItemCache::RecordMiss(Lookup& lookup) {
   ++miss_count_;
   if (!lookup.is_admitted) return;
   const std::optional<uint32_t> generation =
-      shared_.coherence.GetFillGeneration(lookup.cache_key.hash(), now_);
+      shared_.coherence.GetFillGeneration(lookup.cache_key.hash, now_);
   lookup.is_admitted = generation.has_value();
   // Fill adds the item's lifetime.
   lookup.header = {.generation = generation.value_or(0),
@@ -108,7 +108,7 @@ void ItemCache::Poll() {
       continue;
     }
     if (has_reply) {
-      GetDirectoryEntry(lookup.cache_key.hash()).store(0, std::memory_order_relaxed);
+      GetDirectoryEntry(lookup.cache_key.hash).store(0, std::memory_order_relaxed);
     } else {
       // A switch that throttles or does not answer would not store the item either.
       lookup.is_admitted = false;
@@ -120,11 +120,11 @@ void ItemCache::Poll() {
 
 std::optional<std::string_view> ItemCache::AcceptHit(const Completion& completion,
                                                      Lookup& lookup) const {
-  const auto hit = services::CachePrograms::ParseHit(completion.results);
-  const std::string_view value = hit ? hit->value.value_or("") : "";
+  const auto row = services::CacheRow::Parse(completion);
+  const std::string_view value = row ? row->bytes.substr(0, row->GetValueSize()) : "";
   if (value.size() < sizeof(ItemHeader)) return std::nullopt;
   std::memcpy(&lookup.header, value.data(), sizeof(ItemHeader));
-  if (lookup.header.generation != shared_.coherence.GetGeneration(lookup.cache_key.hash()) ||
+  if (lookup.header.generation != shared_.coherence.GetGeneration(lookup.cache_key.hash) ||
       ToSeconds(now_) >= lookup.header.deadline_s) {
     return std::nullopt;
   }
@@ -145,10 +145,11 @@ void ItemCache::Fill(const Lookup& lookup, std::string_view data, int64_t ttl_s)
   std::memcpy(value.data(), &header, sizeof(header));
   data.copy(value.data() + sizeof(header), data.size());
   if (!shared_.programs.SubmitStore(*channel_, shared_.allocation, lookup.cache_key,
-                                    std::string_view(value.data(), byte_count), kFillTag)) {
+                                    std::string_view(value.data(), byte_count), shared_.salt,
+                                    kFillTag)) {
     return;
   }
-  const Word hash = lookup.cache_key.hash();
+  const Word hash = lookup.cache_key.hash;
   GetDirectoryEntry(hash).store(MakeFingerprint(hash, header.generation),
                                 std::memory_order_relaxed);
   ++shared_.fill_count;

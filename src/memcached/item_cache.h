@@ -1,6 +1,7 @@
 // One worker's access to the memcached items in the switch cache.
 #pragma once
 
+#include <absl/random/random.h>
 #include <absl/status/statusor.h>
 
 #include <atomic>
@@ -29,7 +30,7 @@ struct [[gnu::packed]] ItemHeader {
 };
 static_assert(sizeof(ItemHeader) == 20);
 
-inline constexpr uint32_t kMaxCachedDataBytes = services::kMaxCacheValueBytes - sizeof(ItemHeader);
+inline constexpr uint32_t kMaxCachedDataBytes = services::kMaxCacheRowBytes - sizeof(ItemHeader);
 
 // What the workers of a front end share.
 struct SharedCache {
@@ -37,6 +38,7 @@ struct SharedCache {
   const services::CachePrograms& programs;
   const services::CacheOptions options;
   const std::chrono::seconds max_age;
+  const Word salt = absl::BitGen()();
   Coherence coherence{};
   // By row: a fingerprint of the key and generation that were last stored there. A read that does
   // not match skips the switch. A wrong entry costs time, never a wrong answer.

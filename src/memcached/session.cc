@@ -171,7 +171,7 @@ void Session::StartStats(const Command& command) {
 
 void Session::RegisterWrite(std::string_view key) {
   if (const auto cache_key = context_.cache.EncodeKey(key)) {
-    context_.shared.coherence.BeginWrite(written_hashes_.emplace_back(cache_key->hash()));
+    context_.shared.coherence.BeginWrite(written_hashes_.emplace_back(cache_key->hash));
   }
 }
 

@@ -17,43 +17,28 @@ constexpr uint32_t kMaxRepeatWindow = 1 << 24;
                              key_bytes);
 }
 
-// The words and the request of one capsule. It is not copyable because the request points into it.
-class CacheCapsule {
- public:
-  CacheCapsule() = default;
-  CacheCapsule(const CacheCapsule&) = delete;
-  CacheCapsule& operator=(const CacheCapsule&) = delete;
+absl::Status SubmitCapsule(const CacheCapsule& capsule, Channel& channel,
+                           const Allocation& allocation, uint64_t tag) {
+  return capsule.Submit(channel, allocation, tag) ? absl::OkStatus() : MakeChannelFullError();
+}
 
-  absl::Status PrepareRead(const CachePrograms& programs, std::string_view key, uint64_t tag) {
-    if (key.size() > programs.GetShape().key_bytes) [[unlikely]] {
-      return MakeKeySizeError(key.size(), programs.GetShape().key_bytes);
-    }
-    key_ = CacheKey::Encode(key);
-    request_ = {.arguments = programs.GetKeyArguments(key_), .tag = tag, .idempotent = true};
-    return absl::OkStatus();
+using WritePayload = std::array<char, kMaxCacheKeyBytes + kMaxOriginValueBytes>;
+
+// `key` must fit the shape. The result points into `payload`.
+absl::StatusOr<CacheCapsule> MakeWrite(const CachePrograms& programs, std::string_view key,
+                                       std::optional<std::string_view> value,
+                                       std::chrono::milliseconds ttl, Word writer_id, Word sequence,
+                                       WritePayload& payload) {
+  if (ttl.count() < 0 || ttl > kMaxCacheTtl) {
+    return MakeInvalidArgument("ttl is {} ms, but must be from 0 to {} days", ttl.count(),
+                               kMaxCacheTtl.count());
   }
-
-  // Turns a prepared read into a write. An origin that restarts forgets the sequence numbers that
-  // it has seen, so a write is never resent.
-  absl::Status ConvertToWrite(std::optional<std::string_view> value, uint64_t writer_id,
-                              uint64_t sequence) {
-    if (value && value->size() > kMaxOriginValueBytes) {
-      return MakeInvalidArgument("the value has {} bytes, but the limit is {}", value->size(),
-                                 kMaxOriginValueBytes);
-    }
-    write_words_ = {key_.hash(), key_.tag(), key_.tail(), writer_id, sequence, Word{!!value}};
-    request_ = {.arguments = write_words_, .payload = value.value_or(""), .tag = request_.tag};
-    return absl::OkStatus();
-  }
-
-  Word GetKeyHash() const { return key_.hash(); }
-  const Request& request() const { return request_; }
-
- private:
-  CacheKey key_;
-  std::array<Word, kWriteWordCount> write_words_;
-  Request request_;
-};
+  CAPSULE_RETURN_IF_ERROR(CheckValueSize(value.value_or("")));
+  size_t size = key.copy(payload.data(), kMaxCacheKeyBytes);
+  if (value) size += value->copy(payload.data() + size, kMaxOriginValueBytes);
+  const WriteHeader header = {value.has_value(), key.size(), static_cast<Word>(ttl.count())};
+  return programs.MakeWrite(header, {payload.data(), size}, writer_id, sequence);
+}
 
 bool IsOriginReply(const Completion& completion) {
   return completion.outcome == Outcome::kEndpointReplied && completion.results.size() == 1 &&
@@ -96,6 +81,7 @@ absl::StatusOr<Cache> Cache::Open(const Allocation& allocation, const CacheOptio
 
 Cache::Cache(Allocation allocation, const CachePrograms& programs, const CacheOptions& options)
     : allocation_(std::move(allocation)),
+      allocation_id_(allocation_.GetId()),
       programs_(&programs),
       admission_policy_(std::make_shared<AdmissionPolicy>(options)),
       writer_id_(absl::BitGen()()),
@@ -103,67 +89,84 @@ Cache::Cache(Allocation allocation, const CachePrograms& programs, const CacheOp
 
 CacheShape Cache::GetShape() const { return programs_->GetShape(); }
 
-const Program& Cache::SelectReadProgram(Word key_hash) {
-  return programs_->GetReadProgram(admission_policy_->ShouldAdmit(key_hash, random_state_));
+absl::Status Cache::CheckKey(std::string_view key) const {
+  if (key.size() <= programs_->GetShape().key_bytes) [[likely]] {
+    return absl::OkStatus();
+  }
+  return MakeKeySizeError(key.size(), programs_->GetShape().key_bytes);
 }
 
 absl::StatusOr<std::optional<std::string>> Cache::Get(Channel& channel, std::string_view key) {
-  CacheCapsule capsule;
-  CAPSULE_RETURN_IF_ERROR(capsule.PrepareRead(*programs_, key, 0));
-  const Program& program = SelectReadProgram(capsule.GetKeyHash());
-  CAPSULE_ASSIGN_OR_RETURN(const CacheRead read,
-                           ParseRead(channel.Call(allocation_, program, capsule.request())));
+  CAPSULE_ASSIGN_OR_RETURN(CacheReadOperation operation, PrepareRead(key));
+  operation.Run(channel);
+  CAPSULE_ASSIGN_OR_RETURN(const CacheRead read, operation.GetResult());
   return std::optional<std::string>(read.value);
 }
 
-absl::Status Cache::Put(Channel& channel, std::string_view key, std::string_view value) {
-  return Write(channel, key, value);
+absl::Status Cache::Put(Channel& channel, std::string_view key, std::string_view value,
+                        std::chrono::milliseconds ttl) {
+  return Write(channel, key, value, ttl);
 }
 
 absl::Status Cache::Delete(Channel& channel, std::string_view key) {
-  return Write(channel, key, std::nullopt);
+  return Write(channel, key, std::nullopt, {});
 }
 
 absl::Status Cache::Write(Channel& channel, std::string_view key,
-                          std::optional<std::string_view> value) {
-  CacheCapsule capsule;
-  CAPSULE_RETURN_IF_ERROR(capsule.PrepareRead(*programs_, key, 0));
-  CAPSULE_RETURN_IF_ERROR(capsule.ConvertToWrite(value, writer_id_, ++write_sequence_));
-  return ParseWrite(channel.Call(allocation_, programs_->GetWriteProgram(), capsule.request()));
+                          std::optional<std::string_view> value, std::chrono::milliseconds ttl) {
+  CAPSULE_RETURN_IF_ERROR(CheckKey(key));
+  WritePayload payload;
+  CAPSULE_ASSIGN_OR_RETURN(
+      const CacheCapsule capsule,
+      MakeWrite(*programs_, key, value, ttl, writer_id_, ++write_sequence_, payload));
+  return ParseWrite(capsule.Call(channel, allocation_));
+}
+
+absl::Status Cache::Invalidate(Channel& channel, std::string_view key) const {
+  CAPSULE_RETURN_IF_ERROR(CheckKey(key));
+  const CacheKey encoded = programs_->EncodeKey(key, allocation_id_);
+  return ToStatus(programs_->MakeInvalidation(encoded, 0).Call(channel, allocation_));
+}
+
+absl::Status Cache::SubmitInvalidation(Channel& channel, std::string_view key, uint64_t tag) const {
+  CAPSULE_RETURN_IF_ERROR(CheckKey(key));
+  const CacheKey encoded = programs_->EncodeKey(key, allocation_id_);
+  return SubmitCapsule(programs_->MakeInvalidation(encoded, 0), channel, allocation_, tag);
 }
 
 void Cache::PrefetchRead(std::string_view key) const {
-  if (key.size() <= kMaxCacheKeyBytes) admission_policy_->Prefetch(CacheKey::Encode(key).hash());
+  // A digest costs more than the CPU cache miss.
+  if (key.size() > std::min<size_t>(programs_->GetShape().key_bytes, sizeof(CacheKey::Bytes))) {
+    return;
+  }
+  admission_policy_->Prefetch(programs_->EncodeKey(key, allocation_id_).hash);
 }
 
 [[gnu::flatten]] absl::Status Cache::SubmitRead(Channel& channel, std::string_view key,
                                                 uint64_t tag) {
-  CacheCapsule capsule;
-  CAPSULE_RETURN_IF_ERROR(capsule.PrepareRead(*programs_, key, tag));
-  const Program& program = SelectReadProgram(capsule.GetKeyHash());
-  if (channel.Submit(allocation_, program, capsule.request())) return absl::OkStatus();
-  return MakeChannelFullError();
+  CAPSULE_RETURN_IF_ERROR(CheckKey(key));
+  const CacheKey encoded = programs_->EncodeKey(key, allocation_id_);
+  const bool admit = admission_policy_->ShouldAdmit(encoded.hash, random_state_);
+  return SubmitCapsule(programs_->MakeRead(encoded, key, ReadMode::kSingleRow, admit), channel,
+                       allocation_, tag);
 }
 
 absl::Status Cache::SubmitWrite(Channel& channel, std::string_view key,
-                                std::optional<std::string_view> value, uint64_t tag) {
-  CacheCapsule capsule;
-  CAPSULE_RETURN_IF_ERROR(capsule.PrepareRead(*programs_, key, tag));
-  CAPSULE_RETURN_IF_ERROR(capsule.ConvertToWrite(value, writer_id_, ++write_sequence_));
-  if (channel.Submit(allocation_, programs_->GetWriteProgram(), capsule.request())) {
-    return absl::OkStatus();
-  }
-  return MakeChannelFullError();
+                                std::optional<std::string_view> value, uint64_t tag,
+                                std::chrono::milliseconds ttl) {
+  CAPSULE_RETURN_IF_ERROR(CheckKey(key));
+  WritePayload payload;
+  CAPSULE_ASSIGN_OR_RETURN(
+      const CacheCapsule capsule,
+      MakeWrite(*programs_, key, value, ttl, writer_id_, ++write_sequence_, payload));
+  return SubmitCapsule(capsule, channel, allocation_, tag);
 }
 
 absl::StatusOr<CacheRead> Cache::ParseRead(const Completion& completion) {
   // Filled in place: copying a CacheRead that was just built stalls on store forwarding.
   absl::StatusOr<CacheRead> read(absl::in_place);
-  const std::optional<CacheRead> hit = completion.outcome == Outcome::kReplied
-                                           ? CachePrograms::ParseHit(completion.results)
-                                           : std::nullopt;
-  if (hit) {
-    if (hit->value) read->value.emplace(hit->value->data(), hit->value->size());
+  if (const std::optional<CacheRow> row = CacheRow::Parse(completion); row && !row->IsHead()) {
+    if (row->HasValue()) read->value.emplace(row->bytes.data(), row->GetValueSize());
     read->hit = true;
   } else if (const OriginCode code = GetOriginCode(completion); code == kOriginOk) {
     read->value.emplace(completion.payload);

@@ -6,6 +6,7 @@
 
 #include "base/check.h"
 #include "base/status.h"
+#include "services/cache_generation.h"
 #include "services/cache_protocol.h"
 #include "services/duplicate_filter.h"
 #include "services/tables.h"
@@ -13,10 +14,14 @@
 namespace capsule::services {
 namespace {
 
-// The low bits of an invalidation's tag are the index of its write.
-constexpr uint64_t kFillIndex = CacheOrigin::kTagMask;
+// The low bits of an invalidation's tag are the index of its write. Other capsules have this one.
+constexpr uint64_t kNoReplyIndex = CacheOrigin::kTagMask;
 constexpr uint32_t kNoIndex = UINT32_MAX;
 constexpr size_t kMaxErrorBytes = 256;
+// Before a store write, and again after one that ended late.
+constexpr uint8_t kMaxInvalidationCount = 32;
+
+using Counter = uint64_t CacheOriginCounters::*;
 
 void SendReply(Endpoint& endpoint, const ReplyTarget& target, OriginCode code,
                std::string_view payload = {}) {
@@ -29,66 +34,61 @@ void SendError(Endpoint& endpoint, const ReplyTarget& target, OriginCode code,
   SendReply(endpoint, target, code, GetMessage(status).substr(0, kMaxErrorBytes));
 }
 
+absl::Status MakeReplacedError() {
+  return absl::FailedPreconditionError(
+      "another origin has replaced the one at endpoint 0; register the new one, or serve again");
+}
+
 }  // namespace
 
-absl::StatusOr<std::optional<std::string_view>> MemoryStore::Read(std::string_view key) {
-  const auto entry = values_.find(key);
-  if (entry == values_.end()) return std::nullopt;
-  return entry->second;
-}
-
-absl::Status MemoryStore::Write(std::string_view key, std::optional<std::string_view> value) {
-  if (value) {
-    values_[std::string(key)] = *value;
-  } else {
-    values_.erase(std::string(key));
-  }
-  return absl::OkStatus();
-}
-
-// Follows the two rules of cache_protocol.h.
+// Follows the two rules of cache_protocol.h and the time limits of cache_generation.h.
 class alignas(64) CacheOrigin::Impl {
  public:
-  Impl(Allocation allocation, const CacheShape& shape, CacheStore& store, uint64_t tag_prefix)
+  Impl(Allocation allocation, const CacheShape& shape, const CacheGeneration& generation,
+       CacheStore& store, uint64_t tag_prefix, const CacheOriginOptions& options)
       : programs_(CachePrograms::Get(shape)),
         store_(store),
+        generation_(generation),
         tag_prefix_(tag_prefix),
+        max_age_(options.max_age),
         allocation_(std::move(allocation)) {}
 
   void HandleForward(const Forward& forward, Endpoint& endpoint, Channel& channel) {
-    const std::optional<CacheMiss> miss = programs_.ParseMiss(forward);
-    const bool valid = miss ? ServeMiss(*miss, forward.target, endpoint, channel)
-                            : StartWrite(forward, endpoint, channel);
-    if (!valid) ++counters_.malformed_forwards;
+    const bool is_valid = forward.words.size() == 1 ? HandleWrite(forward, endpoint, channel)
+                                                    : HandleRead(forward, endpoint, channel);
+    if (!is_valid) ++counters_.malformed_forwards;
   }
 
   void HandleCompletion(const Completion& completion, Endpoint& endpoint, Channel& channel) {
     const uint64_t index = completion.tag & kTagMask;
-    if (index == kFillIndex) return;
+    if (index == kNoReplyIndex) return;
     CAPSULE_CHECK(index < writes_.size(), "tag {:#x} is not the origin's", completion.tag);
     PendingWrite& write = writes_[index];
     PrefetchWrite(write);
-    const auto count = write_counts_.find(write.key.hash());
-    CAPSULE_CHECK(count != write_counts_.end(), "tag {:#x} completed twice", completion.tag);
-    if (--count->second == 0) write_counts_.erase(count);
-    write.next_free_index = std::exchange(first_free_index_, index);
+    if (write.is_applied) return ConfirmLateWrite(index, completion, endpoint, channel);
 
-    if (completion.outcome != Outcome::kReplied || completion.results.size() != 1) {
-      AbortWrite(endpoint, write.target, ToStatus(completion));
-      return;
+    const std::span<const Word> words = completion.results;
+    if (completion.outcome != Outcome::kReplied || words.size() != kMissNewLease) {
+      return AbortWrite(index, ToStatus(completion), endpoint);
     }
-    std::optional<std::string_view> value;
-    if (write.has_value) value = write.value;
-    if (const absl::Status status = store_.Write(write.key_text, value); !status.ok()) {
-      SendError(endpoint, write.target, kOriginFailed, status);
-      return;
+    // The invalidation has replaced a generation of 0 by this origin's.
+    if (words[kMissGeneration] != 0 &&
+        !generation_.Observe(words[kMissGeneration], completion.epoch)) {
+      return AbortWrite(index, MakeReplacedError(), endpoint);
     }
-    ++counters_.applied_writes;
-    SendReply(endpoint, write.target, kOriginOk);
+    if (Clock::now() > write.invalidation_time + kWriteStartLimit) {
+      return InvalidateOrAbort(index, endpoint, channel);
+    }
+    ApplyWrite(write);
+    if (Clock::now() > write.invalidation_time + kWriteEndLimit) {
+      write.invalidation_count = 0;
+      return ConfirmLateWrite(index, Completion{}, endpoint, channel);
+    }
+    FinishWrite(index, endpoint);
     // A key that has a row is refilled at once. The store may have kept another value than `value`.
-    if (!CanFill(write.key, completion.results[0])) return;
-    if (const auto stored = store_.Read(write.key_text); stored.ok()) {
-      Fill(channel, write.key, completion.results[0], *stored);
+    if (FindSkipReason(write.key, words[kMissState]) != nullptr) return;
+    if (const auto stored = store_.Read(write.key_text); stored.ok() && FitsShape(*stored)) {
+      Fill(channel, write.key, write.key_text, words[kMissState], words[kMissTime], *stored);
     }
   }
 
@@ -100,96 +100,221 @@ class alignas(64) CacheOrigin::Impl {
     CacheKey key;
     std::string key_text;
     std::string value;
-    bool has_value = false;
+    std::chrono::milliseconds ttl{};
+    // When the latest invalidation was submitted.
+    TimePoint invalidation_time;
+    // Of the store, once is_applied is set.
+    absl::Status status;
     uint32_t next_free_index = kNoIndex;
+    uint8_t invalidation_count = 0;
+    bool has_value = false;
+    bool is_applied = false;
   };
 
   // Writes are rare, so their state is not in the CPU cache. This overlaps the misses.
   [[gnu::always_inline]] void PrefetchWrite(const PendingWrite& write) const {
     __builtin_prefetch(&write.target);
-    __builtin_prefetch(&write.key_text);
+    __builtin_prefetch(&write.value);
     __builtin_prefetch(&write.next_free_index);
   }
 
-  bool ServeMiss(const CacheMiss& miss, const ReplyTarget& target, Endpoint& endpoint,
-                 Channel& channel) {
+  bool HandleRead(const Forward& forward, Endpoint& endpoint, Channel& channel) {
+    CacheKey key;
     CacheKey::Bytes buffer;
-    const std::optional<std::string_view> key = miss.key.Decode(buffer);
-    if (!key) return false;
+    const std::optional<std::string_view> key_text = programs_.ParseKey(forward, key, buffer);
+    const std::span<const Word> words = forward.words;
+    if (!key_text || (!words.empty() && words.size() < kMissNewLease)) return false;
     ++counters_.reads;
-    const absl::StatusOr<std::optional<std::string_view>> value = store_.Read(*key);
+    if (!words.empty()) generation_.Observe(words[kMissGeneration], forward.target.epoch);
+    const absl::StatusOr<std::optional<std::string_view>> value = ReadStore(*key_text);
     if (!value.ok()) {
-      SendError(endpoint, target, kOriginFailed, value.status());
+      ++counters_.failed_reads;
+      SendError(endpoint, forward.target, kOriginFailed, value.status());
       return true;
     }
-    const std::string_view bytes = value->value_or("");
-    if (bytes.size() > kMaxOriginValueBytes) {
-      SendError(endpoint, target, kOriginFailed,
-                MakeInvalidArgument("the value has {} bytes, but the limit is {}", bytes.size(),
-                                    kMaxOriginValueBytes));
-      return true;
-    }
-    SendReply(endpoint, target, value->has_value() ? kOriginOk : kOriginAbsent, bytes);
-    if (CanFill(miss.key, miss.state)) Fill(channel, miss.key, miss.state, *value);
+    SendReply(endpoint, forward.target, value->has_value() ? kOriginOk : kOriginAbsent,
+              value->value_or(""));
+    ++(counters_.*FillAfterMiss(channel, key, *key_text, words, *value));
     return true;
   }
 
-  bool StartWrite(const Forward& forward, Endpoint& endpoint, Channel& channel) {
-    const std::span<const Word> words = forward.arguments;
-    if (words.size() != kWriteWordCount) return false;
-    const CacheKey key = {{words[kWriteHash], words[kWriteTag], words[kWriteTail]}};
+  absl::StatusOr<std::optional<std::string_view>> ReadStore(std::string_view key) {
+    if (generation_.is_replaced()) return MakeReplacedError();
+    absl::StatusOr<std::optional<std::string_view>> value = store_.Read(key);
+    if (value.ok()) CAPSULE_RETURN_IF_ERROR(CheckValueSize(value->value_or("")));
+    return value;
+  }
+
+  // `words` are the MissWords, or empty. Returns the counter of the read.
+  Counter FillAfterMiss(Channel& channel, const CacheKey& key, std::string_view key_text,
+                        std::span<const Word> words, std::optional<std::string_view> value) {
+    if (words.empty()) return &CacheOriginCounters::direct_reads;
+    if (words[kMissGeneration] != generation_.value()) {
+      generation_.SubmitRestoration(channel, allocation_, tag_prefix_ | kNoReplyIndex);
+      return &CacheOriginCounters::takeover_reads;
+    }
+    if (!FitsShape(value)) return &CacheOriginCounters::oversized_reads;
+    const Word limit = key.tag + words[kMissGeneration] + words[kMissTime];
+    Word state = words[kMissState];
+    if (state - limit <= words[kMissTime]) return &CacheOriginCounters::single_capsule_reads;
+    if (state < limit && words.size() > kMissNewLease) state = words[kMissNewLease];
+    if (const Counter counter = FindSkipReason(key, state)) return counter;
+    return Fill(channel, key, key_text, state, words[kMissTime], value);
+  }
+
+  bool FitsShape(std::optional<std::string_view> value) const {
+    return !value || value->size() <= programs_.GetShape().value_bytes;
+  }
+
+  // Why the row of `key`, which has `state`, must not be filled. Null if it may.
+  Counter FindSkipReason(const CacheKey& key, Word state) {
+    if (!IsLease(state)) return &CacheOriginCounters::unadmitted_reads;
+    if (generation_.IsTakingOver()) return &CacheOriginCounters::takeover_reads;
+    if (write_counts_.empty() || !write_counts_.contains(key.hash)) return nullptr;
+    return &CacheOriginCounters::contended_reads;
+  }
+
+  // The switch's clock showed `time_us` before `value` was read, so the row expires no later than
+  // the store's item, however long the fill takes.
+  Counter Fill(Channel& channel, const CacheKey& key, std::string_view key_text, Word lease,
+               Word time_us, std::optional<std::string_view> value) {
+    const std::chrono::microseconds lifetime = std::clamp(store_.GetTtl(key_text), {}, max_age_);
+    if (lifetime.count() <= int64_t{kStateCodeMask}) return &CacheOriginCounters::expiring_reads;
+    const Word deadline = generation_.value() + time_us + lifetime.count();
+    if (!programs_.SubmitFill(channel, allocation_, key, lease, deadline, value,
+                              tag_prefix_ | kNoReplyIndex)) {
+      return &CacheOriginCounters::failed_reads;
+    }
+    ++counters_.fills;
+    return &CacheOriginCounters::filled_reads;
+  }
+
+  bool HandleWrite(const Forward& forward, Endpoint& endpoint, Channel& channel) {
+    if (forward.arguments.size() != kWriteArgumentCount) return false;
     if (first_free_index_ != kNoIndex) PrefetchWrite(writes_[first_free_index_]);
-    write_counts_.prefetch(key.hash());
-    CacheKey::Bytes buffer;
-    const std::optional<std::string_view> key_text = key.Decode(buffer);
-    if (!key_text || key_text->size() > programs_.GetShape().key_bytes) return false;
-    if (!duplicate_filter_.Accept(words[kWriteWriterId], words[kWriteSequence])) {
+    const auto header = std::bit_cast<WriteHeader>(forward.arguments[0]);
+    const std::chrono::milliseconds ttl(Word{header.ttl_ms});
+    if (header.key_size > programs_.GetShape().key_bytes ||
+        header.key_size > forward.payload.size() || ttl > kMaxCacheTtl) {
+      return false;
+    }
+    if (!duplicate_filter_.Accept(forward.arguments[1], forward.arguments[2])) {
       ++counters_.duplicate_writes;
       return true;
     }
-    if (first_free_index_ == kNoIndex && writes_.size() < kFillIndex) {
-      first_free_index_ = writes_.size();
-      writes_.emplace_back();
-    }
-    if (first_free_index_ == kNoIndex ||
-        !programs_.SubmitInvalidation(channel, allocation_, key, tag_prefix_ | first_free_index_)) {
-      AbortWrite(endpoint, forward.target,
-                 absl::ResourceExhaustedError("the origin has too many pending capsules"));
+    // The other origin may have applied another copy, so the outcome is unknown.
+    if (!generation_.Observe(forward.words[0], forward.target.epoch)) {
+      ++counters_.fenced_writes;
+      SendError(endpoint, forward.target, kOriginFailed,
+                generation_.is_replaced()
+                    ? MakeReplacedError()
+                    : absl::UnavailableError("the write was sent before this origin started"));
       return true;
     }
-    PendingWrite& write = writes_[first_free_index_];
-    first_free_index_ = write.next_free_index;
-    write.target = forward.target;
-    write.key = key;
-    write.key_text = *key_text;
-    write.value = forward.payload;
-    write.has_value = words[kWriteHasValue] != 0;
-    ++write_counts_[key.hash()];
+    std::optional<std::string_view> value;
+    if (header.has_value != 0) value = forward.payload.substr(header.key_size);
+    StartWrite(forward.target, forward.payload.substr(0, header.key_size), value, ttl, endpoint,
+               channel);
     return true;
   }
 
-  void AbortWrite(Endpoint& endpoint, const ReplyTarget& target, const absl::Status& reason) {
+  void StartWrite(const ReplyTarget& target, std::string_view key_text,
+                  std::optional<std::string_view> value, std::chrono::milliseconds ttl,
+                  Endpoint& endpoint, Channel& channel) {
+    if (first_free_index_ == kNoIndex) {
+      if (writes_.size() == kNoReplyIndex) {
+        return SendAbort(endpoint, target,
+                         absl::ResourceExhaustedError("the origin has too many pending writes"));
+      }
+      first_free_index_ = writes_.size();
+      writes_.emplace_back();
+    }
+    const uint32_t index = first_free_index_;
+    PendingWrite& write = writes_[index];
+    first_free_index_ = write.next_free_index;
+    write.target = target;
+    write.key = programs_.EncodeKey(key_text, target.allocation_id);
+    write_counts_.prefetch(write.key.hash);
+    write.key_text = key_text;
+    write.value = value.value_or("");
+    write.has_value = value.has_value();
+    write.ttl = ttl;
+    write.invalidation_count = 0;
+    write.is_applied = false;
+    ++write_counts_[write.key.hash];
+    InvalidateOrAbort(index, endpoint, channel);
+  }
+
+  absl::Status SubmitInvalidation(uint32_t index, Channel& channel) {
+    PendingWrite& write = writes_[index];
+    if (++write.invalidation_count > kMaxInvalidationCount) {
+      return absl::UnavailableError("the switch did not acknowledge the invalidation in time");
+    }
+    write.invalidation_time = Clock::now();
+    const CacheCapsule capsule = programs_.MakeInvalidation(write.key, generation_.value());
+    if (capsule.Submit(channel, allocation_, tag_prefix_ | index)) return absl::OkStatus();
+    return absl::ResourceExhaustedError("the origin has too many pending capsules");
+  }
+
+  void InvalidateOrAbort(uint32_t index, Endpoint& endpoint, Channel& channel) {
+    if (const absl::Status status = SubmitInvalidation(index, channel); !status.ok()) {
+      AbortWrite(index, status, endpoint);
+    }
+  }
+
+  void ApplyWrite(PendingWrite& write) {
+    std::optional<std::string_view> value;
+    if (write.has_value) value = write.value;
+    write.status = value && write.ttl.count() > 0
+                       ? store_.WriteWithTtl(write.key_text, *value, write.ttl)
+                       : store_.Write(write.key_text, value);
+    write.is_applied = true;
+    if (write.status.ok()) ++counters_.applied_writes;
+  }
+
+  // Invalidates until `completion` is an acknowledgement. See kWriteEndLimit.
+  void ConfirmLateWrite(uint32_t index, const Completion& completion, Endpoint& endpoint,
+                        Channel& channel) {
+    if (completion.outcome != Outcome::kReplied) {
+      const absl::Status status = SubmitInvalidation(index, channel);
+      if (status.ok()) return;
+      writes_[index].status.Update(status);
+    }
+    FinishWrite(index, endpoint);
+  }
+
+  void FinishWrite(uint32_t index, Endpoint& endpoint) {
+    const PendingWrite& write = ReleaseWrite(index);
+    if (write.status.ok()) return SendReply(endpoint, write.target, kOriginOk);
+    SendError(endpoint, write.target, kOriginFailed, write.status);
+  }
+
+  void AbortWrite(uint32_t index, const absl::Status& reason, Endpoint& endpoint) {
+    SendAbort(endpoint, ReleaseWrite(index).target, reason);
+  }
+
+  void SendAbort(Endpoint& endpoint, const ReplyTarget& target, const absl::Status& reason) {
     ++counters_.aborted_writes;
     SendError(endpoint, target, kOriginAborted, reason);
   }
 
-  bool CanFill(const CacheKey& key, Word state) const {
-    return IsLease(state) && (write_counts_.empty() || !write_counts_.contains(key.hash()));
+  // Deregisters the key. The entry stays intact until the next write starts.
+  const PendingWrite& ReleaseWrite(uint32_t index) {
+    PendingWrite& write = writes_[index];
+    const auto count = write_counts_.find(write.key.hash);
+    CAPSULE_CHECK(count != write_counts_.end(), "write {} completed twice", index);
+    if (--count->second == 0) write_counts_.erase(count);
+    write.next_free_index = std::exchange(first_free_index_, index);
+    return write;
   }
 
-  void Fill(Channel& channel, const CacheKey& key, Word lease,
-            std::optional<std::string_view> value) {
-    if (value && value->size() > programs_.GetShape().value_bytes) return;
-    if (programs_.SubmitFill(channel, allocation_, key, lease, value, tag_prefix_ | kFillIndex)) {
-      ++counters_.fills;
-    }
-  }
-
-  // A miss uses the members up to write_counts_.
+  // A miss without a fill uses only the first 64 bytes.
   const CachePrograms& programs_;
   CacheStore& store_;
+  CacheGeneration generation_;
   CacheOriginCounters counters_;
   const uint64_t tag_prefix_;
+  const std::chrono::milliseconds max_age_;
   const Allocation allocation_;
   // The pending writes of each key hash.
   absl::flat_hash_map<Word, uint32_t> write_counts_;
@@ -201,15 +326,22 @@ class alignas(64) CacheOrigin::Impl {
 
 absl::StatusOr<std::unique_ptr<CacheOrigin>> CacheOrigin::Open(const Allocation& allocation,
                                                                CacheStore& store,
-                                                               uint64_t tag_prefix) {
+                                                               uint64_t tag_prefix,
+                                                               const CacheOriginOptions& options,
+                                                               uint32_t local_ip) {
   if ((tag_prefix & kTagMask) != 0) {
     return MakeInvalidArgument("tag_prefix is {:#x}, but its bits {:#x} must be zero", tag_prefix,
                                kTagMask);
   }
+  if (options.max_age.count() < 10 || options.max_age > kMaxCacheAge) {
+    return MakeInvalidArgument("max_age is {} ms, but must be from 10 ms to {} hours",
+                               options.max_age.count(), kMaxCacheAge.count());
+  }
   const std::optional<CacheShape> shape = FindCacheShape(allocation.GetInfo().spec.tables);
   if (!shape) return MakeWrongTablesError(allocation, "Cache");
-  return std::unique_ptr<CacheOrigin>(
-      new CacheOrigin(std::make_unique<Impl>(allocation, *shape, store, tag_prefix)));
+  CAPSULE_ASSIGN_OR_RETURN(const auto generation, CacheGeneration::Claim(allocation, local_ip));
+  return std::unique_ptr<CacheOrigin>(new CacheOrigin(
+      std::make_unique<Impl>(allocation, *shape, generation, store, tag_prefix, options)));
 }
 
 CacheOrigin::CacheOrigin(std::unique_ptr<Impl> impl) : impl_(std::move(impl)) {}

@@ -7,69 +7,87 @@
 #include <string>
 
 #include "base/check.h"
+#include "services/cache_chunks.h"
 #include "services/tables.h"
 
 namespace capsule::services {
 namespace {
 
-// Keeps the lines of `source` that mention the key's tail only if the shape has one.
-const Program& AssembleForShape(const CacheShape& shape, const std::string& source) {
-  const std::string text = fmt::format(R"(
-    .array stored_hash
-    .array stored_tail
-    .array stored_state, stored_value[{}]
-    {})",
-                                       shape.value_bytes / sizeof(Word), source);
-  std::string kept;
-  for (size_t start = 0; start < text.size();) {
-    const size_t end = std::min(text.find('\n', start), text.size() - 1) + 1;
-    const std::string_view line = std::string_view(text).substr(start, end - start);
-    if (shape.key_bytes > sizeof(Word) || line.find("tail") == std::string_view::npos) kept += line;
-    start = end;
-  }
-  return GetSharedProgram(kept);
-}
+// A miss forwards the MissWords, which are `state` and the first value registers.
+constexpr std::string_view kReadPrologue = R"(
+    .argument key_hash
+    .argument key_tail
+    .argument key_tag
+    .result   state, value[{register_count}]
+    .local    zero
+      row   index, stored_hash, key_hash
+      time  value.1
+      read  value.0, generations[zero]
+      add   limit, value.0, value.1
+      add   limit, limit, key_tag)";
 
-// Without `admit` the row is only read. With it, another key's row is taken and leased.
-const Program& AssembleRead(const CacheShape& shape, bool admit, std::string_view on_miss) {
-  constexpr std::string_view kMatchKey = R"(
+constexpr std::string_view kPlainRead = R"(
       read  found, stored_hash[index]
       jne   found, key_hash, miss
       read  found_tail, stored_tail[index]
-      jne   found_tail, key_tail, miss)";
-  constexpr std::string_view kTakeRow = R"(
+      jne   found_tail, key_tail, miss
+      read  state, stored_state[index]
+      {}
+    miss:
+      forward zero, value.1)";
+
+constexpr std::string_view kAdmittedRead = R"(
+      nonce value.2
       swap  found, stored_hash[index], key_hash
       swap  found_tail, stored_tail[index], key_tail
       jne   found, key_hash, lease
-      jne   found_tail, key_tail, lease)";
-  constexpr std::string_view kLeaseRow = R"(
+      jne   found_tail, key_tail, lease
+      swap_lt state, stored_state[index], limit, value.2
+      {}
     lease:
-      nonce state
-      write stored_state[index], state)";
-  return AssembleForShape(
-      shape, fmt::format(R"(
-    .argument key_hash, key_tag
-    .argument key_tail
-    .result   state, value[{}]
-      row   index, stored_hash, key_hash
-      {}
-      read  state, stored_state[index]
-      sub   length, state, key_tag
-      jgt   length, 0xff, miss
-      read  value, stored_value[index]
-      reply
-      {}
+      write stored_state[index], value.2
     miss:
-      {})",
-                         shape.value_bytes / sizeof(Word), admit ? kTakeRow : kMatchKey,
-                         admit ? kLeaseRow : "", on_miss));
-}
+      forward zero, value.2)";
+
+// The time is above any remaining lifetime and below the distance between two tags, which saves a
+// constant.
+constexpr std::string_view kReplyIfValid = R"(
+      sub   lifetime, state, limit
+      jgt   lifetime, value.1, miss
+      and   head_code, state, {code_mask}
+      jgt   head_code, {max_row_code}, miss
+      read  value.0, stored_value.0[index], {word_count}
+      reply value.{last_word_index})";
+
+constexpr std::string_view kPlainRefetch = R"(
+      mov   state, {missing_chunk_state}
+      forward zero, value.1)";
+
+constexpr std::string_view kAdmittedRefetch = R"(
+      mov   state, {missing_chunk_state}
+      nonce value.2
+      write stored_hash[index], key_hash
+      write stored_tail[index], key_tail
+      write stored_state[index], value.2
+      forward zero, value.2)";
+
+constexpr std::string_view kWriteSource = R"(
+    .array    generations
+    .argument words[{}]
+    .result   generation
+    .local    zero
+      read  generation, generations[zero]
+      forward zero)";
 
 constexpr std::string_view kInvalidationSource = R"(
-    .argument key_hash, key_tag
+    .argument key_hash
     .argument key_tail
-    .result   lease
+    .argument generation
+    .result   lease, found_generation, now
+    .local    zero
       row   index, stored_hash, key_hash
+      time  now
+      cas   found_generation, generations[zero], zero, generation
       read  found, stored_hash[index]
       jne   found, key_hash, done
       read  found_tail, stored_tail[index]
@@ -81,7 +99,7 @@ constexpr std::string_view kInvalidationSource = R"(
 
 // A lease is unique, so the row that holds it is the key's.
 constexpr std::string_view kFillSource = R"(
-    .argument key_hash, lease, state, value[{}]
+    .argument key_hash, lease, state, value[{word_count}]
       row   index, stored_hash, key_hash
       cas   found, stored_state[index], lease, state
       jne   found, lease, done
@@ -89,14 +107,78 @@ constexpr std::string_view kFillSource = R"(
     done:
       drop)";
 
+constexpr std::string_view kLookupSource = R"(
+    .argument key_hash
+    .argument key_tail
+    .argument key_tag
+    .result   state, value[{word_count}]
+      row   index, stored_hash, key_hash
+      read  found, stored_hash[index]
+      jne   found, key_hash, miss
+      read  found_tail, stored_tail[index]
+      jne   found_tail, key_tail, miss
+      read  state, stored_state[index]
+      sub   code, state, key_tag
+      jgt   code, {code_mask}, miss
+      read  value, stored_value[index]
+      reply
+    miss:
+      reply 0)";
+
 constexpr std::string_view kStoreSource = R"(
-    .argument key_hash, last_key_word, state, value[{}]
+    .argument key_hash, last_key_word, state, value[{word_count}]
       row   index, stored_hash, key_hash
       write stored_hash[index], key_hash
       write stored_tail[index], last_key_word
       write stored_state[index], state
       write stored_value[index], value
       drop)";
+
+size_t CountValueWords(const CacheShape& shape) {
+  return std::min(shape.value_bytes, kMaxCacheRowBytes) / sizeof(Word);
+}
+
+// Omits each line of `source` that mentions one of `omitted_names`, or a key tail that the shape
+// lacks.
+const Program* AssembleForShape(const CacheShape& shape, std::string_view source,
+                                std::vector<std::string_view> omitted_names = {}) {
+  constexpr std::string_view kArrays = R"(
+    .array generations, stored_hash
+    .array stored_tail
+    .array stored_state, stored_value[{word_count}])";
+  const size_t word_count = CountValueWords(shape);
+  const std::string text = fmt::format(
+      fmt::runtime(std::string(kArrays).append(source)), fmt::arg("word_count", word_count),
+      fmt::arg("last_word_index", word_count - 1),
+      fmt::arg("register_count", std::max<size_t>(word_count, kMissNewLease)),
+      fmt::arg("code_mask", kStateCodeMask), fmt::arg("max_row_code", kMaxCacheRowBytes + 1),
+      fmt::arg("missing_chunk_state", kMissingChunkState));
+  if (shape.key_bytes == sizeof(Word)) omitted_names.emplace_back("tail");
+  std::string kept;
+  for (size_t start = 0; start < text.size();) {
+    const size_t end = std::min(text.find('\n', start), text.size() - 1) + 1;
+    const std::string_view line = std::string_view(text).substr(start, end - start);
+    const auto is_mentioned = [&](std::string_view name) { return line.find(name) != line.npos; };
+    if (std::ranges::none_of(omitted_names, is_mentioned)) kept += line;
+    start = end;
+  }
+  return &GetSharedProgram(kept);
+}
+
+const Program* AssembleRead(const CacheShape& shape, ReadMode mode, bool admit, bool has_tag) {
+  std::vector<std::string_view> omitted_names;
+  if (!has_tag) omitted_names.emplace_back("key_tag");
+  if (mode != ReadMode::kSingleRow || shape.value_bytes <= kMaxCacheRowBytes) {
+    omitted_names.emplace_back("head_code");
+  }
+  std::string source(kReadPrologue);
+  if (mode == ReadMode::kRefetch) {
+    source += admit ? kAdmittedRefetch : kPlainRefetch;
+  } else {
+    source += fmt::format(fmt::runtime(admit ? kAdmittedRead : kPlainRead), kReplyIfValid);
+  }
+  return AssembleForShape(shape, source, omitted_names);
+}
 
 }  // namespace
 
@@ -111,56 +193,85 @@ const CachePrograms& CachePrograms::Get(const CacheShape& shape) {
 
 CachePrograms::CachePrograms(const CacheShape& shape)
     : shape_(shape),
-      read_programs_{&AssembleRead(shape, false, "forward 0, state"),
-                     &AssembleRead(shape, true, "forward 0, state")},
-      lookup_program_(&AssembleRead(shape, false, "reply state")),
-      store_program_(
-          &AssembleForShape(shape, fmt::format(kStoreSource, shape.value_bytes / sizeof(Word)))),
-      write_program_(&GetSharedProgram(
-          fmt::format(".argument words[{}]\nforward 0", static_cast<int>(kWriteWordCount)))),
+      key_word_count_(shape.key_bytes > sizeof(Word) ? 2 : 1),
+      write_program_(&GetSharedProgram(fmt::format(kWriteSource, kWriteArgumentCount))),
       // One program for every value width, because each distinct program of a batch has a cost.
-      invalidation_program_(
-          &AssembleForShape({shape.key_bytes, sizeof(Word)}, std::string(kInvalidationSource))),
-      fill_program_(
-          &AssembleForShape(shape, fmt::format(kFillSource, shape.value_bytes / sizeof(Word)))) {}
-
-bool CachePrograms::SubmitLookup(Channel& channel, const Allocation& allocation,
-                                 const CacheKey& key, uint64_t tag) const {
-  return channel.Submit(allocation, *lookup_program_,
-                        {.arguments = GetKeyArguments(key), .tag = tag, .idempotent = true});
+      invalidation_program_(AssembleForShape({shape.key_bytes, sizeof(Word)}, kInvalidationSource)),
+      fill_program_(AssembleForShape(shape, kFillSource)),
+      lookup_program_(AssembleForShape(shape, kLookupSource)),
+      store_program_(AssembleForShape(shape, kStoreSource)) {
+  for (const ReadMode mode : {ReadMode::kSingleRow, ReadMode::kHead, ReadMode::kRefetch}) {
+    for (const bool admit : {false, true}) {
+      for (const bool has_tag : {false, true}) {
+        read_programs_[GetReadIndex(mode, admit, has_tag)] =
+            AssembleRead(shape, mode, admit, has_tag);
+      }
+    }
+  }
 }
 
-bool CachePrograms::SubmitInvalidation(Channel& channel, const Allocation& allocation,
-                                       const CacheKey& key, uint64_t tag) const {
-  return channel.Submit(allocation, *invalidation_program_,
-                        {.arguments = GetKeyArguments(key), .tag = tag, .idempotent = true});
+std::optional<std::string_view> CachePrograms::ParseKey(const Forward& forward, CacheKey& key,
+                                                        CacheKey::Bytes& buffer) const {
+  const std::span<const Word> words = forward.arguments;
+  if (words.size() < key_word_count_) return std::nullopt;
+  key = {words[0], key_word_count_ == 1 ? 0 : words[1],
+         words.size() > key_word_count_ ? words.back() : kFullKeyTag};
+  if (key.tag != kDigestKeyTag) return key.Decode(key_word_count_, buffer);
+  const std::string_view text = forward.payload;
+  if (text.size() > shape_.key_bytes || EncodeKey(text, forward.target.allocation_id) != key) {
+    return std::nullopt;
+  }
+  return text;
 }
 
 bool CachePrograms::SubmitFill(Channel& channel, const Allocation& allocation, const CacheKey& key,
-                               Word lease, std::optional<std::string_view> value,
+                               Word lease, Word deadline, std::optional<std::string_view> value,
                                uint64_t tag) const {
-  return SubmitValue(channel, allocation, *fill_program_, key, lease, value, tag);
+  // Rounded so that the state with any code is not above the deadline.
+  const Word state = key.tag + ((deadline - kStateCodeMask) & ~kStateCodeMask);
+  return SubmitValue(channel, allocation, *fill_program_,
+                     {key.hash, lease, state + (value ? value->size() + 1 : 0)}, value.value_or(""),
+                     /*salt=*/lease, tag);
 }
 
 bool CachePrograms::SubmitStore(Channel& channel, const Allocation& allocation, const CacheKey& key,
-                                std::string_view value, uint64_t tag) const {
-  return SubmitValue(channel, allocation, *store_program_, key, key.tail(), value, tag);
+                                std::string_view value, Word salt, uint64_t tag) const {
+  return SubmitValue(channel, allocation, *store_program_,
+                     {key.hash, key.tail, key.tag + value.size() + 1}, value, salt, tag);
 }
 
 bool CachePrograms::SubmitValue(Channel& channel, const Allocation& allocation,
-                                const Program& program, const CacheKey& key, Word second_word,
-                                std::optional<std::string_view> value, uint64_t tag) const {
-  constexpr size_t kHeaderWordCount = 3;
-  const std::string_view bytes = value.value_or("");
-  CAPSULE_CHECK(bytes.size() <= shape_.value_bytes, "a fill of {} bytes for value_bytes {}",
-                bytes.size(), shape_.value_bytes);
-  std::array<Word, kHeaderWordCount + kMaxCacheValueBytes / sizeof(Word)> arguments = {
-      key.hash(), second_word, key.tag() + (value ? bytes.size() : kAbsentLength)};
-  bytes.copy(reinterpret_cast<char*>(&arguments[kHeaderWordCount]), bytes.size());
-  const size_t word_count = kHeaderWordCount + shape_.value_bytes / sizeof(Word);
-  return channel.Submit(
-      allocation, program,
-      {.arguments = std::span(arguments).first(word_count), .tag = tag, .expect_reply = false});
+                                const Program& program, const RowHeader& header,
+                                std::string_view value, Word salt, uint64_t tag) const {
+  const size_t word_count = CountValueWords(shape_);
+  const auto submit_row = [&](const Program& row_program, const RowHeader& row_header,
+                              std::string_view bytes) {
+    std::array<Word, RowHeader().size() + kMaxCacheRowBytes / sizeof(Word)> arguments = {
+        row_header[0], row_header[1], row_header[2]};
+    bytes.copy(reinterpret_cast<char*>(&arguments[row_header.size()]), kMaxCacheRowBytes);
+    return channel.Submit(allocation, row_program,
+                          {.arguments = std::span(arguments).first(row_header.size() + word_count),
+                           .tag = tag,
+                           .expect_reply = false});
+  };
+  if (value.size() <= word_count * sizeof(Word)) return submit_row(program, header, value);
+  CAPSULE_CHECK(shape_.value_bytes > kMaxCacheRowBytes && value.size() < kStateCodeMask,
+                "a fill of {} bytes for value_bytes {}", value.size(), shape_.value_bytes);
+
+  // Concurrent misses share a lease. With distinct IDs, each of their fills would replace the
+  // chunks of the one head that succeeded.
+  const Word fill_id = ComputeDigest(value, salt ^ header[0])[0];
+  for (uint32_t index = 0; index < CountChunks(value.size()); ++index) {
+    const CacheKey key = MakeChunkKey(header[0], fill_id, index);
+    if (!submit_row(*store_program_, {key.hash, key.tail, key.tag + index},
+                    value.substr(GetChunkOffset(index)))) {
+      return false;
+    }
+  }
+  std::array<char, kMaxCacheRowBytes> head;
+  std::memcpy(head.data(), &fill_id, sizeof(Word));
+  value.copy(head.data() + sizeof(Word), kHeadValueBytes);
+  return submit_row(program, header, {head.data(), head.size()});
 }
 
 }  // namespace capsule::services

@@ -1,10 +1,11 @@
+#include <absl/container/flat_hash_map.h>
 #include <absl/synchronization/mutex.h>
 #include <poll.h>
 
 #include <algorithm>
 #include <array>
+#include <atomic>
 #include <thread>
-#include <vector>
 
 #include "base/status.h"
 #include "base/timing.h"
@@ -13,7 +14,6 @@
 namespace capsule::services {
 namespace {
 
-constexpr uint64_t kTagsPerOrigin = CacheOrigin::kTagMask + 1;
 // The longest that the destructor waits for an idle thread.
 constexpr std::chrono::milliseconds kStopCheckInterval{50};
 // Below the default timeout of a client, which thus learns that its write was not applied.
@@ -33,39 +33,38 @@ class CacheServer::Impl {
           }
         }) {}
 
-  absl::Status Serve(const Allocation& allocation, std::shared_ptr<CacheStore> store) {
+  absl::Status Serve(const Allocation& allocation, std::shared_ptr<CacheStore> store,
+                     const CacheOriginOptions& options) {
     if (store == nullptr) return MakeInvalidArgument("store is null");
+    const uint64_t tag_prefix = next_tag_prefix_ += CacheOrigin::kTagMask + 1;
+    CAPSULE_ASSIGN_OR_RETURN(
+        auto origin, CacheOrigin::Open(allocation, *store, tag_prefix, options, address_.ip));
     const absl::MutexLock lock(&mutex_);
-    if (FindOrigin(allocation.GetId()) != nullptr) {
-      return MakeError(absl::StatusCode::kAlreadyExists, "allocation {} is already served",
-                       FormatAllocationId(allocation.GetId()));
-    }
-    const size_t index = caches_.size();
-    CAPSULE_ASSIGN_OR_RETURN(auto origin,
-                             CacheOrigin::Open(allocation, *store, index * kTagsPerOrigin));
-    caches_.push_back({allocation.GetId(), std::move(store), std::move(origin)});
-    endpoint_->Accept(allocation, index);
+    caches_.erase(std::exchange(tag_prefixes_[allocation.GetId()], tag_prefix));
+    caches_[tag_prefix] = {std::move(store), std::move(origin)};
+    endpoint_->Accept(allocation, tag_prefix);
     return absl::OkStatus();
   }
 
   CacheOriginCounters GetCounters(AllocationId id) {
     const absl::MutexLock lock(&mutex_);
-    const CacheOrigin* origin = FindOrigin(id);
-    return origin == nullptr ? CacheOriginCounters{} : origin->GetCounters();
+    const auto entry = tag_prefixes_.find(id);
+    if (entry == tag_prefixes_.end()) return {};
+    return FindOrigin(entry->second)->GetCounters();
   }
 
   Address address() const { return address_; }
 
  private:
   struct ServedCache {
-    AllocationId id;
     std::shared_ptr<CacheStore> store;
     std::unique_ptr<CacheOrigin> origin;
   };
 
-  const CacheOrigin* FindOrigin(AllocationId id) const {
-    const auto cache = std::ranges::find(caches_, id, &ServedCache::id);
-    return cache == caches_.end() ? nullptr : cache->origin.get();
+  // Null for the tag of an origin that Serve has replaced.
+  CacheOrigin* FindOrigin(uint64_t tag) const {
+    const auto cache = caches_.find(tag & ~CacheOrigin::kTagMask);
+    return cache == caches_.end() ? nullptr : cache->second.origin.get();
   }
 
   // Returns false if there was nothing to do.
@@ -73,12 +72,15 @@ class CacheServer::Impl {
     const absl::MutexLock lock(&mutex_);
     const std::span<const Forward> forwards = endpoint_->Poll();
     for (const Forward& forward : forwards) {
-      caches_[forward.tag].origin->HandleForward(forward, *endpoint_, *channel_);
+      if (CacheOrigin* origin = FindOrigin(forward.tag)) {
+        origin->HandleForward(forward, *endpoint_, *channel_);
+      }
     }
     const std::span<const Completion> completions = channel_->Poll();
     for (const Completion& completion : completions) {
-      caches_[completion.tag / kTagsPerOrigin].origin->HandleCompletion(completion, *endpoint_,
-                                                                        *channel_);
+      if (CacheOrigin* origin = FindOrigin(completion.tag)) {
+        origin->HandleCompletion(completion, *endpoint_, *channel_);
+      }
     }
     channel_->Flush();
     endpoint_->Flush();
@@ -98,9 +100,12 @@ class CacheServer::Impl {
   const std::unique_ptr<Endpoint> endpoint_;
   const std::unique_ptr<Channel> channel_;
   const Address address_;
-  // Guards caches_ and its origins. Unlike std::mutex it does not starve a waiter under load.
+  std::atomic<uint64_t> next_tag_prefix_ = 0;
+  // Guards the maps and the origins. Unlike std::mutex it does not starve a waiter under load.
   absl::Mutex mutex_;
-  std::vector<ServedCache> caches_;
+  absl::flat_hash_map<AllocationId, uint64_t> tag_prefixes_;
+  // By tag prefix.
+  absl::flat_hash_map<uint64_t, ServedCache> caches_;
   std::jthread thread_;
 };
 
@@ -115,8 +120,9 @@ absl::StatusOr<std::unique_ptr<CacheServer>> CacheServer::Start(Address local_ad
 CacheServer::CacheServer(std::unique_ptr<Impl> impl) : impl_(std::move(impl)) {}
 CacheServer::~CacheServer() = default;
 
-absl::Status CacheServer::Serve(const Allocation& allocation, std::shared_ptr<CacheStore> store) {
-  return impl_->Serve(allocation, std::move(store));
+absl::Status CacheServer::Serve(const Allocation& allocation, std::shared_ptr<CacheStore> store,
+                                const CacheOriginOptions& options) {
+  return impl_->Serve(allocation, std::move(store), options);
 }
 
 Address CacheServer::GetAddress() const { return impl_->address(); }

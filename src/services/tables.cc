@@ -65,11 +65,15 @@ absl::StatusOr<std::vector<TableSpec>> Cache::MakeTables(uint64_t word_count,
     return MakeInvalidArgument("value_bytes is {}, but must be from 1 to {}", shape.value_bytes,
                                kMaxCacheValueBytes);
   }
-  const uint32_t key_word_count = CountWords(shape.key_bytes);
-  const uint32_t array_count = key_word_count + 1 + CountWords(shape.value_bytes);
-  CAPSULE_ASSIGN_OR_RETURN(const uint32_t row_count, CountRows(word_count, 0, array_count));
-  return std::vector<TableSpec>{{fmt::format("cache{}", key_word_count * sizeof(Word)),
-                                 TablePolicy::kKeyed, row_count, array_count}};
+  const bool has_chunks = shape.value_bytes > kMaxCacheRowBytes;
+  const uint32_t key_word_count = has_chunks || shape.key_bytes > sizeof(Word) ? 2 : 1;
+  const uint32_t array_count =
+      key_word_count + 1 + CountWords(std::min(shape.value_bytes, kMaxCacheRowBytes));
+  CAPSULE_ASSIGN_OR_RETURN(const uint32_t row_count, CountRows(word_count, 1, array_count));
+  const std::string name =
+      fmt::format("cache{}{}", key_word_count * sizeof(Word), has_chunks ? "_chunked" : "");
+  return std::vector<TableSpec>{{"generation", TablePolicy::kDirect, 1, 1},
+                                {name, TablePolicy::kKeyed, row_count, array_count}};
 }
 
 absl::StatusOr<std::vector<TableSpec>> LoadBalancer::MakeTables(uint64_t word_count) {
@@ -123,9 +127,10 @@ absl::StatusOr<uint64_t> HeavyHitters::GetWordCount(double error_fraction, uint3
 }
 
 std::optional<CacheShape> FindCacheShape(const std::vector<TableSpec>& tables) {
-  if (tables.empty() || tables[0].array_count > kMaxArrays) return std::nullopt;
-  for (const uint32_t key_bytes : {8, 16}) {
-    const CacheShape shape = {key_bytes, (tables[0].array_count - 1) * 8 - key_bytes};
+  if (tables.size() != 2 || tables[1].array_count > kMaxArrays) return std::nullopt;
+  const uint32_t row_bytes = tables[1].array_count * sizeof(Word);
+  for (const CacheShape shape :
+       {CacheShape{}, CacheShape{8, row_bytes - 16}, CacheShape{.value_bytes = row_bytes - 24}}) {
     if (MatchesExceptRowCounts(tables, Cache::MakeTables(0, shape))) return shape;
   }
   return std::nullopt;

@@ -176,7 +176,7 @@ uint32_t TenantDriver::DrawRowCount() {
 void TenantDriver::Resize(Owned& owned) {
   // A cache gets so few rows that keys share them.
   const std::vector<uint32_t> row_counts = owned.role == Role::kCache
-                                               ? std::vector{1 + DrawIndex(random_, 40)}
+                                               ? std::vector{1U, 1 + DrawIndex(random_, 40)}
                                                : std::vector{DrawRowCount(), DrawRowCount()};
   InvokeChange(owned,
                {.kind = CallKind::kResize,

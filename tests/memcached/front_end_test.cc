@@ -24,7 +24,8 @@ std::string Exchange(TcpStream& stream, const std::string& request) {
 
 TEST(PartitionedSwitchTest, ReplacedItemIsNotServedWhileTheSwitchStillHoldsIt) {
   const std::unique_ptr<ServerProcess> origin = ServerProcess::StartMemcached();
-  services::SimulatedSwitch simulated(services::Cache::MakeTables(19).value());
+  services::SimulatedSwitch simulated(
+      services::Cache::MakeTables(20, {.value_bytes = 128}).value());
   ASSERT_OK_AND_ASSIGN(
       const auto front_end,
       FrontEnd::Start(simulated.allocation(), {Address::Parse("127.0.0.1:0").value(),
@@ -35,7 +36,7 @@ TEST(PartitionedSwitchTest, ReplacedItemIsNotServedWhileTheSwitchStillHoldsIt) {
     ASSERT_TRUE(WaitUntil([&] {
       EXPECT_EQ(Exchange(*stream, "get k\r\n"), "VALUE k 0 3");
       EXPECT_EQ(stream->ReadBytes(10).value(), expected + "\r\nEND\r\n");
-      const Word state = simulated.TakeSnapshot().arrays[2][0];
+      const Word state = simulated.TakeSnapshot().arrays[3][0];
       return state != 0 && !services::IsLease(state);
     }));
   };

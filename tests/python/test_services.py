@@ -1,9 +1,11 @@
 """The three services, on a cluster."""
 
 import collections
+import math
 import subprocess
 import sys
 import threading
+import time
 from collections.abc import Iterator
 
 import pytest
@@ -39,7 +41,60 @@ def test_cache_is_coherent_with_a_python_store(client: capsule.Client) -> None:
         cache.delete("key")
         assert cache.get("key") is None and not store
         with pytest.raises(capsule.InvalidArgumentError):
-            cache.get("k" * 17)
+            cache.get("k" * 251)
+
+
+def read_until_hit(cache: capsule.Cache, key: str, expected: bytes | None) -> None:
+    hit_count = cache.hit_count
+
+    def is_hit() -> bool:
+        assert cache.get(key) == expected
+        return cache.hit_count > hit_count
+
+    wait_until(is_hit)
+    assert cache.hit_count == hit_count + 1
+
+
+def test_switch_serves_the_largest_key_and_value(client: capsule.Client) -> None:
+    key, value = "k" * 250, bytes(range(256)) * 4
+    with capsule.CacheServer() as server:
+        allocation, cache = open_cache(client, server, None)
+        cache.put(key, value)
+        read_until_hit(cache, key, value)
+        counters = server.get_counters(allocation)
+        assert counters["applied_writes"] == 1 and counters["reads"] == counters["filled_reads"]
+
+
+def test_cache_follows_the_expiry_and_direct_changes_of_a_store(client: capsule.Client) -> None:
+    class ExpiringStore(dict):
+        def set_with_ttl(self, key, value, seconds):
+            self[key], expiry_times[key] = value, time.monotonic() + seconds
+
+        def get_ttl(self, key):
+            return expiry_times[key] - time.monotonic() if key in expiry_times else None
+
+        def get(self, key):
+            return super().get(key) if expiry_times.get(key, math.inf) > time.monotonic() else None
+
+    expiry_times = {}
+    store = ExpiringStore({b"plain": b"old"})
+    with capsule.CacheServer() as server:
+        allocation, cache = open_cache(client, server, store)
+        read_until_hit(cache, "plain", b"old")
+        store[b"plain"] = b"new"
+        cache.invalidate("plain")
+        read_until_hit(cache, "plain", b"new")
+
+        # The key has a row, so the write refills it at once.
+        fill_count = server.get_counters(allocation)["fills"]
+        cache.put("plain", "brief", ttl=0.5)
+        assert server.get_counters(allocation)["fills"] > fill_count
+        wait_until(lambda: store.get(b"plain") is None)
+        assert cache.get("plain") is None
+
+        server.serve(allocation, {})
+        with pytest.raises(capsule.CapsuleError, match="does not support a ttl"):
+            cache.put("plain", "brief", ttl=1)
 
 
 def test_cache_batches_survive_a_resize_and_a_move(client: capsule.Client) -> None:

@@ -3,10 +3,9 @@
 #include <set>
 
 #include "capsule/services/sizing.h"
+#include "services/cache_fixture.h"
 #include "services/cache_protocol.h"
-#include "services/cache_workload.h"
 #include "services/duplicate_filter.h"
-#include "services/simulated_switch.h"
 
 namespace capsule::services {
 namespace {
@@ -15,25 +14,30 @@ using testing::HasSubstr;
 
 TEST(CacheKeyTest, EncodingIsInvertible) {
   std::mt19937_64 random(1);
-  for (int iteration = 0; iteration < 10000; ++iteration) {
-    std::string key(random() % (kMaxCacheKeyBytes + 1), '\0');
+  for (int iteration = 0; iteration < 20000; ++iteration) {
+    const size_t word_count = 1 + iteration % 2;
+    std::string key(random() % (word_count * sizeof(Word) + 1), '\0');
     for (char& byte : key) byte = static_cast<char>(random() % 2 == 0 ? 0 : random());
     CacheKey::Bytes buffer;
-    ASSERT_EQ(CacheKey::Encode(key).Decode(buffer), key);
+    ASSERT_EQ(CacheKey::Encode(key, word_count, 0).Decode(word_count, buffer), key);
   }
 }
 
-TEST(CacheKeyTest, KeyWithZeroHashIsStoredUnderAnotherHash) {
-  // The key of eight bytes that decodes from hash 1, and the one that hash 1 also stands for.
-  const Word tag = CacheKey::Encode("12345678").tag();
-  CacheKey::Bytes first_buffer;
-  CacheKey::Bytes second_buffer;
-  const auto first = CacheKey{{1, tag, 0}}.Decode(first_buffer);
-  const auto second = CacheKey{{1, tag | 0x8000, 0}}.Decode(second_buffer);
-  ASSERT_TRUE(first && second);
-  EXPECT_NE(first, second);
-  EXPECT_FALSE((CacheKey{{0, tag, 0}}.Decode(first_buffer)));
-  EXPECT_FALSE((CacheKey{{1, 0, 0}}.Decode(first_buffer)));
+TEST(CacheKeyTest, DigestDependsOnEveryByteAndOnTheSalt) {
+  const std::string key(kMaxCacheKeyBytes, 'k');
+  std::set<Word> words = {CacheKey::Encode(key, 2, 1).hash, CacheKey::Encode(key, 2, 2).hash};
+  for (size_t index = 0; index < key.size(); ++index) {
+    const CacheKey encoded = CacheKey::Encode(std::string(key).replace(index, 1, "x"), 2, 1);
+    words.insert({encoded.hash, encoded.tail});
+  }
+  EXPECT_EQ(words.size(), 2 + 2 * key.size());
+}
+
+TEST(CacheProgramsTest, ReadOfASmallItemHasThirteenWordsOfCodeAndArguments) {
+  const CachePrograms& programs = CachePrograms::Get({8, 64});
+  const CacheCapsule read =
+      programs.MakeRead(programs.EncodeKey("12345678", 0), "", ReadMode::kSingleRow, false);
+  EXPECT_EQ(read.program->bytes().size() / sizeof(Word) - 1 + read.argument_count, 13);
 }
 
 TEST(DuplicateFilterTest, AcceptsEachSequenceNumberOnceWithinTheWindow) {
@@ -62,50 +66,21 @@ TEST(DuplicateFilterTest, RemembersTheMostRecentWriters) {
 }
 
 TEST(CacheTablesTest, RowCountsFollowTheBudgetAndShape) {
-  ASSERT_OK_AND_ASSIGN(const auto tables, Cache::MakeTables(600, {8, 30}));
-  EXPECT_EQ(tables[0].array_count, 6);
-  EXPECT_EQ(tables[0].row_count, 100);
-  EXPECT_THAT(GetRowCounts(tables, 1205).value(), testing::ElementsAre(200));
-  EXPECT_THAT(GetRowCounts(tables, 0).value(), testing::ElementsAre(1));
+  ASSERT_OK_AND_ASSIGN(const auto tables, Cache::MakeTables(601, {8, 30}));
+  EXPECT_EQ(tables[1].array_count, 6);
+  EXPECT_EQ(tables[1].row_count, 100);
+  EXPECT_THAT(GetRowCounts(tables, 1205).value(), testing::ElementsAre(1, 200));
+  EXPECT_THAT(GetRowCounts(tables, 0).value(), testing::ElementsAre(1, 1));
   EXPECT_FALSE(GetRowCounts({{"other", TablePolicy::kKeyed, 1, 6}}, 100).ok());
-  EXPECT_THAT(GetMessage(Cache::MakeTables(600, {17, 8}).status()), HasSubstr("key_bytes is 17"));
-  EXPECT_THAT(GetMessage(Cache::MakeTables(600, {8, 129}).status()), HasSubstr("value_bytes"));
+  EXPECT_THAT(GetMessage(Cache::MakeTables(600, {251, 8}).status()), HasSubstr("key_bytes is 251"));
+  EXPECT_THAT(GetMessage(Cache::MakeTables(600, {8, 1025}).status()), HasSubstr("value_bytes"));
   EXPECT_THAT(GetMessage(Cache::MakeTables(UINT64_MAX).status()), HasSubstr("word_count"));
 }
 
-class CacheTest : public testing::TestWithParam<CacheShape> {
- protected:
-  void SetUp() override { ASSERT_OK(server_->Serve(switch_.allocation(), store_)); }
-
-  static uint64_t CountWords(uint32_t row_count) {
-    return uint64_t{row_count} * (1 + (GetParam().key_bytes + GetParam().value_bytes) / 8);
-  }
-
-  // Expects `expected`, and returns whether the switch answered.
-  bool Read(const std::string& key, const std::optional<std::string>& expected) {
-    EXPECT_OK(cache_.SubmitRead(*channel_, key, 0));
-    const CacheRead read = Cache::ParseRead(channel_->Poll(std::chrono::seconds(5))[0]).value();
-    EXPECT_EQ(read.value, expected);
-    return read.hit;
-  }
-
-  void ReadUntilHit(const std::string& key, const std::optional<std::string>& expected) {
-    ASSERT_TRUE(WaitUntil([&] { return Read(key, expected); }));
-  }
-
-  CacheOriginCounters GetCounters() { return server_->GetCounters(switch_.allocation().GetId()); }
-
-  const std::shared_ptr<HistoryStore> store_ = std::make_shared<HistoryStore>();
-  const std::unique_ptr<CacheServer> server_ = CacheServer::Start(kAnyLoopbackPort).value();
-  SimulatedSwitch switch_{Cache::MakeTables(CountWords(64), GetParam()).value(),
-                          {server_->GetAddress()}};
-  const std::unique_ptr<Channel> channel_ =
-      Channel::Open({.timeout = std::chrono::seconds(4)}).value();
-  Cache cache_ = Cache::Open(switch_.allocation(), {.admission_probability = 1}).value();
-};
-
-INSTANTIATE_TEST_SUITE_P(Shapes, CacheTest, testing::Values(CacheShape{8, 16}, CacheShape{16, 128}),
-                         [](const auto& info) { return std::to_string(info.param.key_bytes); });
+INSTANTIATE_TEST_SUITE_P(Shapes, CacheTest,
+                         testing::Values(CacheShape{8, 16}, CacheShape{.value_bytes = 128},
+                                         CacheShape{}),
+                         [](const auto& info) { return std::to_string(info.param.value_bytes); });
 
 TEST_P(CacheTest, SwitchServesEveryValueLengthAndAbsence) {
   const std::string key(GetParam().key_bytes, 'k');
@@ -119,12 +94,43 @@ TEST_P(CacheTest, SwitchServesEveryValueLengthAndAbsence) {
   EXPECT_EQ(cache_.Get(*channel_, key).value(), std::nullopt);
 }
 
+TEST_P(CacheTest, SwitchServesEveryKeyLength) {
+  for (size_t length = 0; length <= GetParam().key_bytes; ++length) {
+    ASSERT_OK(cache_.Put(*channel_, std::string(length, '\0'), std::to_string(length)));
+    ReadUntilHit(std::string(length, '\0'), std::to_string(length));
+  }
+}
+
+TEST_P(CacheTest, KeysWithTheSameWordsOrAZeroHashStayApart) {
+  const size_t word_count = GetParam().key_bytes == 8 ? 1 : 2;
+  const CacheKey short_key = CacheKey::Encode("k", word_count, 0);
+  ASSERT_OK(cache_.Put(*channel_, "k", "short"));
+  for (const CacheKey full_key : {CacheKey{short_key.hash, short_key.tail}, CacheKey{}}) {
+    CacheKey::Bytes buffer;
+    const std::string text(full_key.Decode(word_count, buffer).value());
+    ReadUntilHit("k", "short");
+    Read(text, std::nullopt);
+    ASSERT_OK(cache_.Put(*channel_, text, "full"));
+    ReadUntilHit(text, "full");
+    Read("k", "short");
+  }
+}
+
 TEST_P(CacheTest, OriginServesWideValues) {
   const std::string value(kMaxOriginValueBytes, 'v');
   ASSERT_OK(cache_.Put(*channel_, "", value));
-  for (int iteration = 0; iteration < 3; ++iteration) EXPECT_FALSE(Read("", value));
-  EXPECT_EQ(GetCounters().fills, 0);
+  const bool has_chunks = GetParam().value_bytes == kMaxCacheValueBytes;
+  if (has_chunks) ReadUntilHit("", value);
+  for (int iteration = 0; iteration < 3; ++iteration) {
+    ASSERT_OK(cache_.SubmitRead(*channel_, "", 0));
+    const CacheRead read = Cache::ParseRead(channel_->Poll(std::chrono::seconds(5))[0]).value();
+    EXPECT_EQ(read.value, value);
+    EXPECT_FALSE(read.hit);
+  }
+  EXPECT_EQ(GetCounters().fills > 0, has_chunks);
+  EXPECT_GE(has_chunks ? GetCounters().single_capsule_reads : GetCounters().oversized_reads, 3);
   ASSERT_OK(store_->Write("", value + "v"));
+  ASSERT_OK(cache_.Invalidate(*channel_, ""));
   EXPECT_THAT(GetMessage(cache_.Get(*channel_, "").status()), HasSubstr("the limit is 1024"));
 }
 
@@ -135,13 +141,17 @@ TEST_P(CacheTest, RefusesBadInput) {
   EXPECT_FALSE(Cache::Open(switch_.allocation(), {.admission_probability = 1.5}).ok());
   EXPECT_FALSE(Cache::Open(Allocation(AllocationInfo{})).ok());
   EXPECT_FALSE(CacheOrigin::Open(switch_.allocation(), *store_, 1).ok());
-  EXPECT_TRUE(absl::IsAlreadyExists(server_->Serve(switch_.allocation(), store_)));
+  EXPECT_THAT(GetMessage(cache_.Put(*channel_, "k", "v", std::chrono::milliseconds(-1))),
+              HasSubstr("ttl is -1"));
+  EXPECT_THAT(GetMessage(server_->Serve(switch_.allocation(), store_, {.max_age = {}})),
+              HasSubstr("max_age is 0"));
 }
 
 TEST_P(CacheTest, ReadsWithoutAdmissionNeverFill) {
   cache_ = Cache::Open(switch_.allocation(), {.repeat_window = 0}).value();
   for (int iteration = 0; iteration < 20; ++iteration) EXPECT_FALSE(Read("k", std::nullopt));
   EXPECT_EQ(GetCounters().fills, 0);
+  EXPECT_EQ(GetCounters().unadmitted_reads, GetCounters().reads);
 }
 
 TEST_P(CacheTest, DefaultPolicyAdmitsAKeyOnItsSecondRead) {
@@ -154,16 +164,37 @@ TEST_P(CacheTest, DefaultPolicyAdmitsAKeyOnItsSecondRead) {
 
 TEST_P(CacheTest, FillWithAnInvalidatedLeaseHasNoEffect) {
   const CachePrograms& programs = CachePrograms::Get(GetParam());
-  const CacheKey key = CacheKey::Encode("k");
-  ASSERT_TRUE(programs.SubmitStore(*channel_, switch_.allocation(), key, "", 0));
-  ASSERT_EQ(channel_->Poll(std::chrono::seconds(5))[0].outcome, Outcome::kSent);
-  ASSERT_TRUE(programs.SubmitInvalidation(*channel_, switch_.allocation(), key, 0));
-  const Word lease = channel_->Poll(std::chrono::seconds(5))[0].results[0];
+  const CacheKey key = programs.EncodeKey("k", 0);
+  ReadUntilHit("k", std::nullopt);
+  const auto words =
+      programs.MakeInvalidation(key, 0).Call(*channel_, switch_.allocation()).results;
+  const Word lease = words[kMissState];
+  const Word deadline = words[kMissGeneration] + words[kMissTime] + 1'000'000;
   ASSERT_TRUE(IsLease(lease));
-  ASSERT_OK(cache_.Put(*channel_, "k", std::string(200, 'n')));
-  ASSERT_TRUE(programs.SubmitFill(*channel_, switch_.allocation(), key, lease, "old", 0));
+  ASSERT_OK(store_->Write("k", "new"));
+  ASSERT_OK(cache_.Invalidate(*channel_, "k"));
+  ASSERT_TRUE(programs.SubmitFill(*channel_, switch_.allocation(), key, lease, deadline, "old", 0));
   ASSERT_EQ(channel_->Poll(std::chrono::seconds(5))[0].outcome, Outcome::kSent);
-  EXPECT_FALSE(Read("k", std::string(200, 'n')));
+  EXPECT_FALSE(Read("k", "new"));
+}
+
+TEST_P(CacheTest, ValueIsCachedAgainAfterAnyOfItsRowsWasTaken) {
+  const std::string value(GetParam().value_bytes, 'v');
+  ASSERT_OK(cache_.Put(*channel_, "k", value));
+  for (int index = 0; index < 200; ++index) {
+    ReadUntilHit("k", value);
+    ReadUntilHit(std::to_string(index), std::nullopt);
+  }
+}
+
+TEST_P(CacheTest, GetKeepsTheCompletionsOfOtherCapsules) {
+  const std::string value(GetParam().value_bytes, 'v');
+  ASSERT_OK(cache_.Put(*channel_, "k", value));
+  ReadUntilHit("k", value);
+  ASSERT_OK(cache_.SubmitInvalidation(*channel_, "other", 7));
+  EXPECT_EQ(cache_.Get(*channel_, "k").value(), value);
+  ASSERT_EQ(channel_->GetPendingCount(), 1);
+  EXPECT_EQ(channel_->Poll(std::chrono::seconds(5))[0].tag, 7);
 }
 
 TEST_P(CacheTest, GrowthKeepsEveryCachedKey) {
@@ -217,7 +248,9 @@ TEST_P(CacheTest, StaysLinearizableUnderNetworkFaultsResizesAndLosses) {
     switch_.LoseContents();
     switch_.allocation().AdoptEpoch(switch_.allocation().GetEpoch() + 1);
   }
-  EXPECT_GT(workload.hit_count(), 3000);
+  // Progress counts capsules, and a wide hit takes several.
+  const bool has_chunks = GetParam().value_bytes > kMaxCacheRowBytes;
+  EXPECT_GT(has_chunks ? workload.wide_hit_count() : workload.hit_count(), has_chunks ? 500 : 3000);
   EXPECT_GT(GetCounters().duplicate_writes, 0);
 }
 

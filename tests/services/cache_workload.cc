@@ -52,33 +52,49 @@ void CacheWorkload::Submit(Channel& channel) {
   if (index % 2 == 1) key.resize(cache_.GetShape().key_bytes);
   const uint64_t tag = next_tag_++;
   Operation& operation = operations_[tag] = {key, store_.GetVersion(key), random_() % 5 == 0};
-  if (!operation.is_write) {
-    ASSERT_OK(cache_.SubmitRead(channel, key, tag));
-    return;
-  }
   // Each value is unique. Some are too wide for the switch.
-  if (random_() % 10 != 0) {
+  if (operation.is_write && random_() % 10 != 0) {
     operation.value = std::to_string(tag);
-    const size_t length = random_() % (cache_.GetShape().value_bytes + 4);
+    const size_t length =
+        random_() % std::min(cache_.GetShape().value_bytes + 4, kMaxOriginValueBytes + 1);
     operation.value->resize(std::max(length, operation.value->size()), 'a' + tag % 26);
   }
-  ASSERT_OK(cache_.SubmitWrite(channel, key, operation.value, tag));
+  if (operation.is_write || tag % 4 == 0) {
+    ASSERT_OK(operation.is_write ? cache_.SubmitWrite(channel, key, operation.value, tag)
+                                 : cache_.SubmitRead(channel, key, tag));
+    return;
+  }
+  operation.steps = cache_.PrepareRead(key).value();
+  channel_ = &channel;
+  SubmitStep(tag);
+}
+
+void CacheWorkload::SubmitStep(uint64_t tag) {
+  const CacheReadOperation& steps = operations_.at(tag).steps.value();
+  for (uint32_t index = 0; index < steps.GetCapsuleCount(); ++index) {
+    ASSERT_OK(steps.SubmitCapsule(*channel_, index, tag));
+  }
 }
 
 void CacheWorkload::CheckCompletion(const Completion& completion) {
   Operation& operation = operations_.at(completion.tag);
+  std::optional<CacheReadOperation>& steps = operation.steps;
+  if (steps && !steps->HandleCompletion(completion)) return;
+  if (steps && steps->GetCapsuleCount() > 0) return SubmitStep(completion.tag);
   if (operation.is_write) {
     operation.status = Cache::ParseWrite(completion);
     if (operation.status->ok()) CheckWrite(operation);
     return;
   }
   if (completion.IsOk()) {
-    ASSERT_OK_AND_ASSIGN(const CacheRead read, Cache::ParseRead(completion));
+    ASSERT_OK_AND_ASSIGN(const CacheRead read,
+                         steps ? steps->GetResult() : Cache::ParseRead(completion));
     const std::optional<std::string> value(read.value);
     EXPECT_GT(store_.CountValues(operation.key, operation.first_version, value), 0)
-        << "stale value " << value.value_or("(absent)") << " of key " << operation.key.c_str()
-        << (read.hit ? " from the switch" : " from the origin");
+        << "stale or torn value " << value.value_or("(absent)") << " of key "
+        << operation.key.c_str() << (read.hit ? " from the switch" : " from the origin");
     if (read.hit) ++hit_count_;
+    if (read.hit && value.value_or("").size() > kMaxCacheRowBytes) ++wide_hit_count_;
   }
   operations_.erase(completion.tag);
 }

@@ -41,6 +41,8 @@ class CacheWorkload : public Workload {
   ~CacheWorkload() override;
 
   uint64_t hit_count() const { return hit_count_; }
+  // Hits of values that take several rows.
+  uint64_t wide_hit_count() const { return wide_hit_count_; }
 
  private:
   struct Operation {
@@ -49,19 +51,24 @@ class CacheWorkload : public Workload {
     bool is_write = false;
     std::optional<std::string> value{};
     std::optional<absl::Status> status{};
+    // Absent for the single-capsule interface.
+    std::optional<CacheReadOperation> steps{};
   };
 
   void Submit(Channel& channel) override;
   void CheckCompletion(const Completion& completion) override;
+  void SubmitStep(uint64_t tag);
   void CheckWrite(const Operation& write);
 
   Cache cache_;
+  Channel* channel_ = nullptr;
   HistoryStore& store_;
   const uint32_t key_count_;
   uint64_t next_tag_ = 0;
   // By tag. Writes stay, to be checked again for late duplicates.
   std::map<uint64_t, Operation> operations_;
   std::atomic<uint64_t> hit_count_ = 0;
+  std::atomic<uint64_t> wide_hit_count_ = 0;
 };
 
 }  // namespace capsule::services

@@ -114,6 +114,15 @@ void SimulatedSwitch::SetFaults(const NetworkFaults& faults) {
   faults_ = faults;
 }
 
+void SimulatedSwitch::SetEndpoints(std::vector<Address> endpoints) {
+  const std::scoped_lock lock(mutex_);
+  pipeline::Bounds bounds = *pipeline_.FindBounds(info_.id);
+  auto access = std::make_shared<pipeline::Access>(*bounds.access);
+  access->endpoints = std::move(endpoints);
+  bounds.access = std::move(access);
+  pipeline_.Publish(bounds);
+}
+
 void SimulatedSwitch::AdvanceTime(std::chrono::microseconds duration) {
   const std::scoped_lock lock(mutex_);
   wall_time_us_ += duration.count();

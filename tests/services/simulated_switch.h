@@ -35,6 +35,7 @@ class SimulatedSwitch {
   const Allocation& allocation() const { return allocation_; }
 
   void SetFaults(const NetworkFaults& faults);
+  void SetEndpoints(std::vector<Address> endpoints);
   void AdvanceTime(std::chrono::microseconds duration);
 
   // A resize to the row counts that GetRowCounts gives, in slices of a few rows.

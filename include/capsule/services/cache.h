@@ -4,6 +4,7 @@
 
 #include <absl/status/statusor.h>
 
+#include <chrono>
 #include <cstdint>
 #include <memory>
 #include <optional>
@@ -16,16 +17,22 @@
 
 namespace capsule::services {
 
-inline constexpr uint32_t kMaxCacheKeyBytes = 16;
+inline constexpr uint32_t kMaxCacheKeyBytes = 250;
 // The widest value that a switch holds.
-inline constexpr uint32_t kMaxCacheValueBytes = 128;
+inline constexpr uint32_t kMaxCacheValueBytes = 1024;
+// The widest value that fits one row, and so one capsule to the switch.
+inline constexpr uint32_t kMaxCacheRowBytes = 128;
 // The widest value that fits a capsule to or from the origin.
 inline constexpr uint32_t kMaxOriginValueBytes = 1024;
+inline constexpr std::chrono::days kMaxCacheTtl{3650};
 
-// Both widths are rounded up to a multiple of 8. A row has one word more than their sum.
+// The largest keys and values. Smaller ones give more rows in the same memory.
 struct CacheShape {
+  // Rounded up to 8 or to kMaxCacheKeyBytes. 8 saves one word of each row, if value_bytes is at
+  // most kMaxCacheRowBytes.
   uint32_t key_bytes = kMaxCacheKeyBytes;
-  // Wider values are served by the origin every time.
+  // Rounded up to a multiple of 8, or beyond kMaxCacheRowBytes to kMaxCacheValueBytes. Wider values
+  // are served by the origin every time.
   uint32_t value_bytes = kMaxCacheValueBytes;
 
   bool operator==(const CacheShape&) const = default;
@@ -42,7 +49,7 @@ struct CacheOptions {
   uint32_t repeat_window = 4096;
 };
 
-// `value` is valid as long as the Completion that it was parsed from.
+// `value` is valid as long as the Completion or CacheReadOperation that it came from.
 struct CacheRead {
   // Absent when the key does not exist.
   std::optional<std::string_view> value{};
@@ -52,6 +59,35 @@ struct CacheRead {
 
 class AdmissionPolicy;
 class CachePrograms;
+
+// A read of any size, for a caller with an event loop. It runs in steps: submit each capsule
+// of the current step, pass their completions to HandleCompletion, and repeat until no capsule is
+// left. A small item needs one step of one capsule. Not thread-safe.
+class CacheReadOperation {
+ public:
+  CacheReadOperation(CacheReadOperation&&) noexcept;
+  CacheReadOperation& operator=(CacheReadOperation&&) noexcept;
+  ~CacheReadOperation();
+
+  // Of the current step. 0 when the operation has ended.
+  uint32_t GetCapsuleCount() const;
+  // Requires index < GetCapsuleCount(). kResourceExhausted, with no completion, for a full channel.
+  absl::Status SubmitCapsule(Channel& channel, uint32_t index, uint64_t tag) const;
+  // Returns true when this completion ends the step.
+  bool HandleCompletion(const Completion& completion);
+  // Runs the remaining steps and waits for them.
+  void Run(Channel& channel);
+
+  // Requires that the operation has ended.
+  absl::StatusOr<CacheRead> GetResult() const;
+
+ private:
+  friend class Cache;
+  struct Impl;
+  explicit CacheReadOperation(std::unique_ptr<Impl> impl);
+
+  std::unique_ptr<Impl> impl_;
+};
 
 // Not thread-safe: open one for each thread. Submit and Parse methods do not allocate. Endpoint 0
 // of the allocation is the origin.
@@ -69,15 +105,27 @@ class Cache {
 
   // Returns nothing when the key does not exist.
   absl::StatusOr<std::optional<std::string>> Get(Channel& channel, std::string_view key);
-  // The errors are those of ParseWrite.
-  absl::Status Put(Channel& channel, std::string_view key, std::string_view value);
+  // The key expires after `ttl`; 0 means never. The errors are those of ParseWrite.
+  absl::Status Put(Channel& channel, std::string_view key, std::string_view value,
+                   std::chrono::milliseconds ttl = {});
   absl::Status Delete(Channel& channel, std::string_view key);
+  // Call after changing `key` directly in the store. Once this has succeeded, reads return the
+  // store's new value. Repeat it after an error.
+  absl::Status Invalidate(Channel& channel, std::string_view key) const;
 
-  // These fail, with no completion, for an oversized key or value (kInvalidArgument) and for a full
-  // channel (kResourceExhausted). An absent `value` deletes the key.
+  // Get without waiting. The key is copied.
+  absl::StatusOr<CacheReadOperation> PrepareRead(std::string_view key);
+
+  // Each sends one capsule and has one completion, so the origin answers SubmitRead for a value
+  // over kMaxCacheRowBytes. They fail, with no completion, for an oversized key or value
+  // (kInvalidArgument) and for a full channel (kResourceExhausted). An absent `value` deletes the
+  // key.
   absl::Status SubmitRead(Channel& channel, std::string_view key, uint64_t tag);
   absl::Status SubmitWrite(Channel& channel, std::string_view key,
-                           std::optional<std::string_view> value, uint64_t tag);
+                           std::optional<std::string_view> value, uint64_t tag,
+                           std::chrono::milliseconds ttl = {});
+  // ToStatus gives the result of its completion.
+  absl::Status SubmitInvalidation(Channel& channel, std::string_view key, uint64_t tag) const;
 
   // Optional, and thread-safe. Hides the CPU cache miss of a SubmitRead that follows shortly.
   void PrefetchRead(std::string_view key) const;
@@ -92,10 +140,13 @@ class Cache {
  private:
   Cache(Allocation allocation, const CachePrograms& programs, const CacheOptions& options);
 
-  const Program& SelectReadProgram(Word key_hash);
-  absl::Status Write(Channel& channel, std::string_view key, std::optional<std::string_view> value);
+  absl::Status CheckKey(std::string_view key) const;
+  absl::Status Write(Channel& channel, std::string_view key, std::optional<std::string_view> value,
+                     std::chrono::milliseconds ttl);
 
   Allocation allocation_;
+  // Salts the digests of long keys.
+  AllocationId allocation_id_;
   const CachePrograms* programs_;
   std::shared_ptr<AdmissionPolicy> admission_policy_;
   // Random. With the sequence number it lets the origin drop duplicates of a write.

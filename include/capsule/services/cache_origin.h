@@ -1,15 +1,17 @@
 // The origin of a key cache: answers misses, fills the switch and applies writes.
 //
-// A cache has exactly one origin, and the store changes only through it.
+// A cache has one origin: opening another replaces it. See docs/cache.md.
 #pragma once
 
 #include <absl/status/statusor.h>
 
+#include <chrono>
 #include <cstdint>
 #include <functional>
 #include <map>
 #include <memory>
 #include <optional>
+#include <set>
 #include <string>
 #include <string_view>
 
@@ -19,34 +21,91 @@
 
 namespace capsule::services {
 
-// The authoritative data. The origin makes one call at a time.
+// The longest that a switch serves a value without asking the origin again.
+inline constexpr std::chrono::hours kMaxCacheAge{24};
+
+// The authoritative data. The origin makes one call at a time. Whoever changes a key in any other
+// way than through the origin or by its expiry calls Cache::Invalidate afterwards.
 class CacheStore {
  public:
   virtual ~CacheStore() = default;
 
-  // Returns nothing when the key does not exist. The view must stay valid until the next call.
+  // Returns nothing when the key does not exist. The view must stay valid until the next read or
+  // write.
   virtual absl::StatusOr<std::optional<std::string_view>> Read(std::string_view key) = 0;
   // An absent `value` deletes the key. The write must not take effect after the call has returned,
   // even with an error. Concurrent writes to one key arrive in any order.
   virtual absl::Status Write(std::string_view key, std::optional<std::string_view> value) = 0;
+
+  // A store whose keys expire overrides these two.
+  // For how long the result of the Read of `key` that has just returned stays valid. 0 keeps it out
+  // of the switch. The default is kMaxCacheAge.
+  virtual std::chrono::milliseconds GetTtl(std::string_view key);
+  // Write for a value that expires after `ttl`. The default returns kUnimplemented.
+  virtual absl::Status WriteWithTtl(std::string_view key, std::string_view value,
+                                    std::chrono::milliseconds ttl);
 };
 
 class MemoryStore : public CacheStore {
  public:
   absl::StatusOr<std::optional<std::string_view>> Read(std::string_view key) override;
   absl::Status Write(std::string_view key, std::optional<std::string_view> value) override;
+  std::chrono::milliseconds GetTtl(std::string_view key) override;
+  absl::Status WriteWithTtl(std::string_view key, std::string_view value,
+                            std::chrono::milliseconds ttl) override;
 
  private:
-  std::map<std::string, std::string, std::less<>> values_;
+  using TimePoint = std::chrono::steady_clock::time_point;
+  struct Item {
+    std::string value;
+    TimePoint expiry_time = TimePoint::max();
+  };
+
+  void EraseExpiredItems();
+  void EraseItem(std::string_view key);
+
+  std::map<std::string, Item, std::less<>> items_;
+  // The expiry time and key of each item that expires.
+  std::set<std::pair<TimePoint, std::string>> expiries_;
 };
 
+struct CacheOriginOptions {
+  // The switch serves a value for at most this long, which bounds the staleness after a change to
+  // the store that nobody invalidates. From 10 ms to kMaxCacheAge.
+  std::chrono::milliseconds max_age = kMaxCacheAge;
+};
+
+// Each counts operations, however many capsules they take.
 struct CacheOriginCounters {
+  // Reads that the switch did not answer. Each is in one of the next nine counters.
   uint64_t reads = 0;
+  // The value was sent to the switch.
+  uint64_t filled_reads = 0;
+  // The client had not read the key recently. See CacheOptions.
+  uint64_t unadmitted_reads = 0;
+  // The value is wider than CacheShape::value_bytes.
+  uint64_t oversized_reads = 0;
+  // The switch holds the value in several rows, but the client used Cache::SubmitRead.
+  uint64_t single_capsule_reads = 0;
+  // A write of the key was in progress.
+  uint64_t contended_reads = 0;
+  // The value was about to expire.
+  uint64_t expiring_reads = 0;
+  // The origin had just replaced another, or the epoch had just begun.
+  uint64_t takeover_reads = 0;
+  // The client came directly, because the switch was silent or lost.
+  uint64_t direct_reads = 0;
+  // The store failed, the channel was full, or the origin has been replaced.
+  uint64_t failed_reads = 0;
+
+  // After reads and after writes.
   uint64_t fills = 0;
   uint64_t applied_writes = 0;
   // Not applied, because the switch did not acknowledge the invalidation.
   uint64_t aborted_writes = 0;
   uint64_t duplicate_writes = 0;
+  // Not applied, because the switch had forwarded them to an earlier or a later origin.
+  uint64_t fenced_writes = 0;
   uint64_t malformed_forwards = 0;
 };
 
@@ -59,9 +118,13 @@ class CacheOrigin {
   // The origin uses these bits of the tags of its capsules. The rest are those of `tag_prefix`.
   static constexpr uint64_t kTagMask = 0xffff;
 
-  // `store` must outlive the origin.
+  // Replaces any earlier origin and discards what the switch holds. Waits for the switch, from a
+  // socket at `local_ip`, and fails if that has not answered within 5 s. `store` must outlive the
+  // origin.
   static absl::StatusOr<std::unique_ptr<CacheOrigin>> Open(const Allocation& allocation,
-                                                           CacheStore& store, uint64_t tag_prefix);
+                                                           CacheStore& store, uint64_t tag_prefix,
+                                                           const CacheOriginOptions& options = {},
+                                                           uint32_t local_ip = 0);
   ~CacheOrigin();
 
   // Replies through `endpoint` and submits fills and invalidations to `channel`.
@@ -86,8 +149,10 @@ class CacheServer {
   // Joins the thread.
   ~CacheServer();
 
-  // Becomes the origin of `allocation`. The server's thread calls `store`.
-  absl::Status Serve(const Allocation& allocation, std::shared_ptr<CacheStore> store);
+  // Becomes the origin of `allocation` as CacheOrigin::Open does, also if it was so before. The
+  // server's thread calls `store`.
+  absl::Status Serve(const Allocation& allocation, std::shared_ptr<CacheStore> store,
+                     const CacheOriginOptions& options = {});
 
   Address GetAddress() const;
   // All zero for an allocation that is not served.

@@ -1,0 +1,68 @@
+// Values that are wider than a row.
+//
+// The key's own row, the head, holds a fill ID and the start of the value. The rest is in chunks,
+// which are entries under keys that contain the fill ID. An ID names one content, so a chunk never
+// changes: a reader that finds all of them has the value that the head had when it was read, and a
+// write only needs to invalidate the head.
+#pragma once
+
+#include <algorithm>
+#include <string>
+#include <string_view>
+
+#include "services/cache_protocol.h"
+
+namespace capsule::services {
+
+inline constexpr size_t kHeadValueBytes = kMaxCacheRowBytes - sizeof(Word);
+
+// Requires value_size > kMaxCacheRowBytes.
+constexpr uint32_t CountChunks(size_t value_size) {
+  return (value_size - kHeadValueBytes + kMaxCacheRowBytes - 1) / kMaxCacheRowBytes;
+}
+
+constexpr size_t GetChunkOffset(uint32_t index) {
+  return kHeadValueBytes + size_t{index} * kMaxCacheRowBytes;
+}
+
+// Chunks take the rows after their head, so two values of a and b rows overlap in a + b - 1 of all
+// placements instead of a * b.
+constexpr CacheKey MakeChunkKey(Word key_hash, Word fill_id, uint32_t index) {
+  return {key_hash + 1 + index, fill_id, kChunkKeyTag};
+}
+
+// Collects the rows of one value.
+class ChunkAssembler {
+ public:
+  // Requires head.IsHead().
+  void Start(Word key_hash, const CacheRow& head) {
+    key_hash_ = key_hash;
+    std::memcpy(&fill_id_, head.bytes.data(), sizeof(Word));
+    value_.assign(head.bytes.substr(sizeof(Word)));
+    value_.resize(head.GetValueSize());
+    missing_count_ = GetChunkCount();
+  }
+
+  uint32_t GetChunkCount() const { return CountChunks(value_.size()); }
+  CacheKey GetChunkKey(uint32_t index) const { return MakeChunkKey(key_hash_, fill_id_, index); }
+
+  // Takes the completion of each chunk's lookup once, in any order.
+  void AddChunk(const Completion& completion) {
+    const std::optional<CacheRow> row = CacheRow::Parse(completion);
+    if (!row || row->code >= GetChunkCount()) return;
+    const size_t offset = GetChunkOffset(row->code);
+    row->bytes.copy(value_.data() + offset, value_.size() - offset);
+    --missing_count_;
+  }
+
+  bool IsComplete() const { return missing_count_ == 0; }
+  std::string& value() { return value_; }
+
+ private:
+  Word key_hash_ = 0;
+  Word fill_id_ = 0;
+  uint32_t missing_count_ = 0;
+  std::string value_;
+};
+
+}  // namespace capsule::services

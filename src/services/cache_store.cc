@@ -1,0 +1,56 @@
+// CacheStore and MemoryStore.
+#include "base/timing.h"
+#include "capsule/services/cache_origin.h"
+
+namespace capsule::services {
+
+std::chrono::milliseconds CacheStore::GetTtl(std::string_view /*key*/) { return kMaxCacheAge; }
+
+absl::Status CacheStore::WriteWithTtl(std::string_view /*key*/, std::string_view /*value*/,
+                                      std::chrono::milliseconds /*ttl*/) {
+  return absl::UnimplementedError("the origin's store does not support a ttl");
+}
+
+absl::StatusOr<std::optional<std::string_view>> MemoryStore::Read(std::string_view key) {
+  EraseExpiredItems();
+  const auto entry = items_.find(key);
+  if (entry == items_.end()) return std::nullopt;
+  return entry->second.value;
+}
+
+absl::Status MemoryStore::Write(std::string_view key, std::optional<std::string_view> value) {
+  EraseItem(key);
+  if (value) items_.emplace(key, Item{std::string(*value)});
+  return absl::OkStatus();
+}
+
+std::chrono::milliseconds MemoryStore::GetTtl(std::string_view key) {
+  const auto entry = items_.find(key);
+  if (entry == items_.end()) return kMaxCacheAge;
+  return std::chrono::floor<std::chrono::milliseconds>(entry->second.expiry_time - Clock::now());
+}
+
+absl::Status MemoryStore::WriteWithTtl(std::string_view key, std::string_view value,
+                                       std::chrono::milliseconds ttl) {
+  EraseExpiredItems();
+  EraseItem(key);
+  const TimePoint expiry_time = Clock::now() + ttl;
+  items_.emplace(key, Item{std::string(value), expiry_time});
+  expiries_.emplace(expiry_time, key);
+  return absl::OkStatus();
+}
+
+void MemoryStore::EraseExpiredItems() {
+  while (!expiries_.empty() && expiries_.begin()->first <= Clock::now()) {
+    EraseItem(expiries_.begin()->second);
+  }
+}
+
+void MemoryStore::EraseItem(std::string_view key) {
+  const auto entry = items_.find(key);
+  if (entry == items_.end()) return;
+  expiries_.erase({entry->second.expiry_time, entry->first});
+  items_.erase(entry);
+}
+
+}  // namespace capsule::services

@@ -1,0 +1,179 @@
+// Restarts and replacements of the origin, expiry and invalidation.
+#include <absl/synchronization/notification.h>
+#include <gmock/gmock.h>
+
+#include "base/status.h"
+#include "services/cache_fixture.h"
+
+namespace capsule::services {
+namespace {
+
+using std::chrono::seconds;
+using testing::HasSubstr;
+
+// An origin whose every step the test runs, on a switch of its own.
+struct ManualOrigin {
+  ManualOrigin(const CacheShape& shape, CacheStore& store)
+      : simulated(Cache::MakeTables(1000, shape).value(), {endpoint->GetAddress()}),
+        origin(Open(store)) {
+    endpoint->Accept(simulated.allocation());
+  }
+
+  std::unique_ptr<CacheOrigin> Open(CacheStore& store) const {
+    return CacheOrigin::Open(simulated.allocation(), store, 0).value();
+  }
+  Forward ReceiveWrite(Channel& client_channel, std::string_view value) {
+    EXPECT_OK(cache.SubmitWrite(client_channel, "k", value, 0));
+    std::span<const Forward> forwards;
+    EXPECT_TRUE(WaitUntil([&] {
+      client_channel.Poll();
+      return !(forwards = endpoint->Poll()).empty();
+    }));
+    return forwards[0];
+  }
+  void HandleInvalidation() const {
+    origin->HandleCompletion(channel->Poll(seconds(5))[0], *endpoint, *channel);
+    endpoint->Flush();
+  }
+
+  const std::unique_ptr<Endpoint> endpoint = Endpoint::Open(kAnyLoopbackPort).value();
+  const std::unique_ptr<Channel> channel = Channel::Open().value();
+  SimulatedSwitch simulated;
+  std::unique_ptr<CacheOrigin> origin;
+  Cache cache = Cache::Open(simulated.allocation()).value();
+};
+
+// Holds its first write until the test releases it.
+class BlockingStore : public CacheStore {
+ public:
+  explicit BlockingStore(CacheStore& store) : store_(store) {}
+
+  absl::StatusOr<std::optional<std::string_view>> Read(std::string_view key) override {
+    return store_.Read(key);
+  }
+  absl::Status Write(std::string_view key, std::optional<std::string_view> value) override {
+    entered.Notify();
+    released.WaitForNotification();
+    return store_.Write(key, value);
+  }
+
+  absl::Notification entered;
+  absl::Notification released;
+
+ private:
+  CacheStore& store_;
+};
+
+TEST_P(CacheTest, NewOriginDiscardsEveryValueOfItsPredecessor) {
+  const std::string value(GetParam().value_bytes, 'v');
+  for (const std::string key : {"a", "b", "12345678"}) {
+    ASSERT_OK(cache_.Put(*channel_, key, value));
+    ReadUntilHit(key, value);
+  }
+  ASSERT_OK(server_->Serve(switch_.allocation(), std::make_shared<MemoryStore>()));
+  switch_.AdvanceTime(-std::chrono::days(7));
+  for (const std::string key : {"a", "b", "12345678"}) EXPECT_FALSE(Read(key, std::nullopt));
+}
+
+TEST_P(CacheTest, RestartedOriginRefusesADuplicateOfAnEarlierWrite) {
+  ManualOrigin manual(GetParam(), *store_);
+  const Forward forward = manual.ReceiveWrite(*channel_, "first");
+  manual.origin->HandleForward(forward, *manual.endpoint, *manual.channel);
+  while (store_->GetVersion("k") == 0) manual.HandleInvalidation();
+
+  manual.origin = manual.Open(*store_);
+  manual.origin->HandleForward(forward, *manual.endpoint, *manual.channel);
+  EXPECT_EQ(manual.origin->GetCounters().fenced_writes, 1);
+  EXPECT_EQ(manual.channel->GetPendingCount(), 0);
+}
+
+TEST_P(CacheTest, ReplacedOriginAbortsAWriteThatItHadReceived) {
+  ManualOrigin manual(GetParam(), *store_);
+  const Forward forward = manual.ReceiveWrite(*channel_, "v");
+  const std::unique_ptr<CacheOrigin> successor = manual.Open(*store_);
+  manual.origin->HandleForward(forward, *manual.endpoint, *manual.channel);
+  manual.HandleInvalidation();
+  EXPECT_TRUE(absl::IsAborted(Cache::ParseWrite(channel_->Poll(seconds(5))[0])));
+  EXPECT_EQ(store_->GetVersion("k"), 0);
+}
+
+TEST_P(CacheTest, ReplacedOriginAnswersNothingUntilItServesAgain) {
+  MemoryStore other_store;
+  ASSERT_OK(CacheOrigin::Open(switch_.allocation(), other_store, 0));
+  for (uint32_t epoch = 2; epoch <= 3; ++epoch) {
+    EXPECT_THAT(GetMessage(cache_.Get(*channel_, "k").status()), HasSubstr("has replaced"));
+    EXPECT_THAT(GetMessage(cache_.Put(*channel_, "k", "v")), HasSubstr("has replaced"));
+    switch_.LoseContents();
+    switch_.allocation().AdoptEpoch(epoch);
+  }
+  EXPECT_EQ(store_->GetVersion("k"), 0);
+  ASSERT_OK(server_->Serve(switch_.allocation(), store_));
+  EXPECT_OK(cache_.Put(*channel_, "k", "v"));
+}
+
+TEST_P(CacheTest, OriginKeepsItsCacheInANewEpoch) {
+  switch_.LoseContents();
+  switch_.allocation().AdoptEpoch(2);
+  ASSERT_OK(cache_.Put(*channel_, "k", "v"));
+  switch_.LoseContents();
+  switch_.allocation().AdoptEpoch(3);
+  ReadUntilHit("k", "v");
+}
+
+TEST_P(CacheTest, StoreWriteThatOutlastsTheTakeoverLeavesNoStaleValue) {
+  BlockingStore blocking_store(*store_);
+  ManualOrigin manual(GetParam(), blocking_store);
+  const auto write_channel = Channel::Open({.timeout = seconds(20)}).value();
+  manual.origin->HandleForward(manual.ReceiveWrite(*write_channel, "new"), *manual.endpoint,
+                               *manual.channel);
+  std::jthread old_origin([&] {
+    while (manual.channel->GetPendingCount() > 0) manual.HandleInvalidation();
+  });
+  blocking_store.entered.WaitForNotification();
+
+  const Allocation& allocation = manual.simulated.allocation();
+  manual.simulated.SetEndpoints({server_->GetAddress()});
+  const auto start_time = std::chrono::steady_clock::now();
+  ASSERT_OK(server_->Serve(allocation, store_));
+  cache_ = Cache::Open(allocation, {.admission_probability = 1}).value();
+  ReadUntilHit("k", std::nullopt);
+  EXPECT_GE(std::chrono::steady_clock::now() - start_time, seconds(1));
+  blocking_store.released.Notify();
+  old_origin.join();
+  Read("k", "new");
+}
+
+TEST_P(CacheTest, SwitchStopsServingAValueAtItsTtlOrMaxAge) {
+  const auto server = CacheServer::Start(kAnyLoopbackPort).value();
+  SimulatedSwitch simulated(Cache::MakeTables(CountWords(999), GetParam()).value(),
+                            {server->GetAddress()});
+  ASSERT_OK(server->Serve(simulated.allocation(), std::make_shared<MemoryStore>(),
+                          {.max_age = seconds(2000)}));
+  cache_ = Cache::Open(simulated.allocation(), {.admission_probability = 1}).value();
+  const std::string value(GetParam().value_bytes, 'v');
+  ASSERT_OK(cache_.Put(*channel_, "expiring", value, seconds(1000)));
+  ASSERT_OK(cache_.Put(*channel_, "plain", value));
+  ReadUntilHit("expiring", value);
+  ReadUntilHit("plain", value);
+
+  simulated.AdvanceTime(seconds(900));
+  EXPECT_TRUE(Read("expiring", value));
+  simulated.AdvanceTime(seconds(100));
+  EXPECT_FALSE(Read("expiring", value));
+  EXPECT_TRUE(Read("plain", value));
+  simulated.AdvanceTime(seconds(1000) + std::chrono::microseconds(1));
+  EXPECT_FALSE(Read("plain", value));
+  ReadUntilHit("plain", value);
+}
+
+TEST(MemoryStoreTest, KeyExpiresUnlessItIsWrittenAgain) {
+  MemoryStore store;
+  ASSERT_OK(store.WriteWithTtl("rewritten", "old", std::chrono::milliseconds(1)));
+  ASSERT_OK(store.Write("rewritten", "new"));
+  ASSERT_OK(store.WriteWithTtl("expiring", "v", std::chrono::milliseconds(1)));
+  EXPECT_TRUE(WaitUntil([&] { return !store.Read("expiring").value(); }));
+  EXPECT_EQ(store.Read("rewritten").value(), "new");
+}
+
+}  // namespace
+}  // namespace capsule::services
