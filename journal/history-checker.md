@@ -213,5 +213,6 @@ chain that the failed 11→12 began, so 12→13 extends no chain and that log re
 
 ## Not covered
 
-The load is tens of thousands of capsules a second, because every one is stored. Faults at peak rate and
-P4's latency are left to `capsule bench`, and the balancer and heavy hitters to their own models.
+The load is tens of thousands of capsules a second, because every one is stored. Faults at peak rate are
+left to `capsule bench`, and the balancer and heavy hitters to their own models.
+[history-gaps.md](history-gaps.md) has the faults that these runs missed.

@@ -1,6 +1,5 @@
 #include "history/memory_driver.h"
 
-#include <deque>
 #include <future>
 
 #include "base/status.h"
@@ -17,8 +16,6 @@ constexpr Micros kIdleTime = 400 * kMillisecond;
 constexpr uint32_t kMinRoundCount = 90;
 // Keeps the rate of commands high when each takes long.
 constexpr size_t kConcurrentClearCount = 12;
-// Within the 12 s for which docs/guarantees.md promises that a request ID is recognized.
-constexpr Micros kMaxRepeatAge = 8000 * kMillisecond;
 constexpr uint32_t kRoundsPerMove = 50;
 constexpr uint32_t kRoundsPerRepeat = 3;
 
@@ -108,10 +105,6 @@ class MemoryDriver {
   }
 
   void MaybeRepeatCommand() {
-    const Micros min_time = recording_.GetTime() - kMaxRepeatAge;
-    while (!acknowledged_.empty() && acknowledged_.front().invoked < min_time) {
-      acknowledged_.pop_front();
-    }
     if (acknowledged_.empty() || DrawIndex(random_, kRoundsPerRepeat) != 0) return;
     SendCommand(acknowledged_[DrawIndex(random_, acknowledged_.size())]);
   }
@@ -138,7 +131,7 @@ class MemoryDriver {
           .value();
   const std::unique_ptr<Channel> channel_ = Channel::Open().value();
   // The commands that changed memory, oldest first.
-  std::deque<MemoryOperation> acknowledged_;
+  std::vector<MemoryOperation> acknowledged_;
 };
 
 }  // namespace

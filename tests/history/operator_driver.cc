@@ -44,19 +44,13 @@ uint64_t HashCredential(const TenantCredential& tenant) {
   return std::hash<std::string>{}(tenant.credential);
 }
 
-absl::StatusOr<TenantCredential> SendChange(Client& client, const TenantCall& call,
-                                            std::optional<TenantInfo> stored, bool is_shared) {
-  if (is_shared) {
-    CAPSULE_ASSIGN_OR_RETURN(const auto tenants, client.ListTenants());
-    const auto listed = std::ranges::find(tenants, call.name, &TenantInfo::name);
-    stored = listed == tenants.end() ? std::nullopt : std::optional(*listed);
-  }
-  if (call.kind == kCreate && stored) return absl::AlreadyExistsError(call.name);
-  if (call.kind != kCreate && !stored) return absl::NotFoundError(call.name);
-  TenantInfo tenant = stored.value_or(TenantInfo{.name = call.name});
-  if (call.kind == kCreate || call.kind == kSetQuota) tenant.quota_words = call.value;
-  if (call.kind == kCreate || call.kind == kSetRate) tenant.max_packets_per_s = call.value;
-  return client.PutTenant(tenant, call.kind == kRotate);
+absl::StatusOr<TenantCredential> SendChange(Client& client, const TenantCall& call) {
+  TenantLimits limits;
+  if (call.kind == kCreate || call.kind == kSetQuota) limits.quota_words = call.value;
+  if (call.kind == kCreate || call.kind == kSetRate) limits.max_packets_per_s = call.value;
+  if (call.kind == kCreate) return client.CreateTenant(call.name, limits);
+  return client.UpdateTenant(call.name,
+                             {.limits = limits, .rotate_credential = call.kind == kRotate});
 }
 
 // Like the CLI, a new client does not know which replica is cut off, and may try that one first.
@@ -70,25 +64,23 @@ std::unique_ptr<Client> ConnectOperator(const Recording& recording, std::mt19937
 void ChangeTenant(const std::stop_token& stop, Recording& recording, const std::string& name,
                   const std::shared_ptr<CredentialLog>& credentials, std::mt19937_64 random) {
   // As of this operator's latest call.
-  std::optional<TenantInfo> stored;
+  bool exists = false;
   while (!stop.stop_requested()) {
     constexpr TenantCallKind kChanges[] = {kSetQuota, kSetRate, kRotate, kDelete};
     const std::unique_ptr<Client> client = ConnectOperator(recording, random);
-    TenantCall call = {.kind = stored ? kChanges[DrawIndex(random, std::size(kChanges))] : kCreate,
+    TenantCall call = {.kind = exists ? kChanges[DrawIndex(random, std::size(kChanges))] : kCreate,
                        .name = name,
                        .value = recording.TakeUniqueValue(),
                        .invoked = recording.GetTime()};
     absl::StatusOr<TenantCredential> result;
-    if (call.kind != kDelete) {
-      result = SendChange(*client, call, stored, recording.workload().operators_per_name > 1);
-    }
+    if (call.kind != kDelete) result = SendChange(*client, call);
     const absl::Status status = call.kind == kDelete ? client->DeleteTenant(name) : result.status();
     call.completed = recording.GetTime();
     call.status = absl::StatusCodeToString(status.code());
-    stored = IsAlreadyExists(status) ? std::optional(TenantInfo{}) : std::nullopt;
+    exists = result.ok() || IsAlreadyExists(status);
     if (result.ok()) {
-      stored = result->tenant;
-      call.result = {stored->id, stored->quota_words, stored->max_packets_per_s,
+      const TenantInfo& tenant = result->tenant;
+      call.result = {tenant.id, tenant.quota_words, tenant.max_packets_per_s,
                      HashCredential(*result)};
       credentials->Add(*result);
     }
@@ -127,6 +119,7 @@ void ReadTenants(const std::stop_token& stop, Recording& recording, const std::s
                  const std::shared_ptr<CredentialLog>& credentials, std::mt19937_64 random) {
   ClientOptions options = recording.operator_options();
   options.allocator_addresses = {address};
+  options.discover_allocators = false;
   options.timeout = std::chrono::milliseconds(500);
   const std::unique_ptr<Client> client = ConnectClient(options);
   while (!stop.stop_requested()) {
@@ -155,10 +148,6 @@ void StartOperators(Recording& recording, std::vector<std::jthread>& writers,
     readers.emplace_back(ReadTenants, std::ref(recording), address, credentials,
                          recording.MakeRandom());
   }
-}
-
-absl::StatusOr<TenantCredential> CreateTenant(Client& client, const TenantInfo& tenant) {
-  return client.PutTenant(tenant);
 }
 
 }  // namespace capsule::history

@@ -13,7 +13,4 @@ namespace capsule::history {
 void StartOperators(Recording& recording, std::vector<std::jthread>& writers,
                     std::vector<std::jthread>& readers);
 
-// Fails with kAlreadyExists if the name is in use.
-absl::StatusOr<TenantCredential> CreateTenant(Client& client, const TenantInfo& tenant);
-
 }  // namespace capsule::history

@@ -89,8 +89,7 @@ class Recorder {
       const TenantInfo info = {
           .name = GetTenantName(index),
           .quota_words = workload.fill_memory ? kFillQuotaWords : workload.quota_words};
-      CAPSULE_ASSIGN_OR_RETURN(const TenantCredential tenant,
-                               CreateTenant(*operator_client_, info));
+      CAPSULE_ASSIGN_OR_RETURN(const TenantCredential tenant, operator_client_->PutTenant(info));
       TenantDriver& driver = tenants_.emplace_back(recording_, tenant);
       if (index == workload.tenant_count) break;
       driver.CreateBystander(workload.max_row_count / 2, true);
@@ -129,7 +128,7 @@ class Recorder {
 
   // The name of `info` lacks the prefix, so the history has no record of the tenant's allocations.
   absl::StatusOr<ClientOptions> CreateExtraTenant(const TenantInfo& info) {
-    CAPSULE_ASSIGN_OR_RETURN(const TenantCredential tenant, CreateTenant(*operator_client_, info));
+    CAPSULE_ASSIGN_OR_RETURN(const TenantCredential tenant, operator_client_->PutTenant(info));
     ClientOptions options = recording_.operator_options();
     options.credential = tenant.credential;
     return options;
