@@ -2,7 +2,7 @@
 capsule_add_library(capsule_loadgen_core
   SOURCES bystander.cc ledger_check.cc models.cc notice_checker.cc run_state.cc samplers.cc
           thread_plan.cc workload.cc
-  DEPENDS capsule_base capsule_fleet capsule_isa)
+  DEPENDS capsule_base capsule_isa capsule_launcher)
 
 capsule_add_library(capsule_loadgen
   SOURCES balancer_driver.cc benchmark.cc cache_driver.cc churn.cc counter_drivers.cc
