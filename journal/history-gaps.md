@@ -27,7 +27,7 @@ overflow a window nor quiet enough to leave the switches ignorant.
 | A new client for each tenant change | One client | A client leaves a silent replica after one call, so it would strand one request in each partition |
 | A packet socket copies datagrams, a raw socket resends them, and nftables drops them | netem, or a proxy | The test machine's kernel has no netem. A proxy changes the addresses. A third of the copies come from an archive of the whole run, so their age is limited only by its length. The kernel refuses the marking rule in a user namespace, so an unprivileged user skips `lossy_network` |
 | An inconclusive time limit passes in ctest, and CI fails on a skipped scenario | Both shown as skipped | CI could not then forbid skips without failing on a busy machine. Every safety check has passed in an inconclusive run, and a miss that stalls do not explain still fails |
-| Bystander latency compares the p99 during and between reallocations, in phases of 400 ms | Two runs | Both samples see the same machine. A UDP echo between two threads is the control |
+| Bystander latency compares the p99 during and between reallocations, in phases of 400 ms | Two runs | Both samples see the same machine. The controls are a UDP echo between two threads and the allocators' waits for a CPU. The echo alone is too optimistic: its p99 was 1.3 ms in a run in which that of capsules was 11.5 ms without any change |
 
 ## Results on b6c482b
 
@@ -44,8 +44,8 @@ Seed 1, on a shared 32-core machine with a load average of 70 to 135. `no_fault`
 | `tenants_wiped_disk` | 10 `tenants`, 3 `access`, 1 `convergence` | A credential worked 4 s after its tenant's deletion. The third member had not rejoined after 30 s |
 | `tenants_old_disk` | 7 `tenants`, 5 `access`, 1 `convergence` | The same |
 | `restart_wiped_disk` | 4,386 `durability`, 2,850 `access`, 44 `isolation`, 14 others | An acknowledged allocation "does not exist", and a deleted one serves |
-| `oversized_calls` | 11 `needless_loss` | Neighbours lost their epoch without a fault |
-| `fanout` | 8 `needless_loss`, 151 `availability` | The same |
+| `oversized_calls` | 11 `needless_loss`, 1 `call_isolation` | Neighbours lost their epoch without a fault |
+| `fanout` | 8 `needless_loss`, 151 `availability`, 2 `call_isolation` | The same |
 
 ## First versions that passed on b6c482b
 

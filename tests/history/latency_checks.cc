@@ -51,6 +51,17 @@ Micros GetP99(std::vector<Micros>& samples) {
   return *p99;
 }
 
+// A scheduler favors a thread as light as the echo's. Busier threads reveal a shortage of CPU time:
+// here, if the allocators waited for more than 1% of the time during the echoes.
+bool HadCpuShortage(const History& history) {
+  const Micros start = history.echoes.front().invoked;
+  Micros total_wait = 0;
+  for (const Stall& stall : history.stalls) {
+    if (stall.kind == StallKind::kAllocator) total_wait += stall.ended - stall.started;
+  }
+  return 100 * total_wait > history.echoes.back().completed - start;
+}
+
 }  // namespace
 
 void CheckBystanderLatency(CheckContext& context) {
@@ -91,8 +102,9 @@ void CheckBystanderLatency(CheckContext& context) {
   context.RaiseMaximum("echo_p99_us", echo_p99);
   const Micros excess = changing_p99 - quiet_p99 - kMaxP99Increase;
   if (excess < 0) return;
-  (echo_p99 >= std::min(excess, kMaxEchoP99) ? context.report.inconclusive
-                                             : context.report.violations)
+  const bool is_machine_busy =
+      echo_p99 >= std::min(excess, kMaxEchoP99) || HadCpuShortage(context.history);
+  (is_machine_busy ? context.report.inconclusive : context.report.violations)
       .push_back({"latency", fmt::format("the bystanders' p99 rose from {} to {} us during changes "
                                          "(the p99 of an echo was {} us)",
                                          quiet_p99, changing_p99, echo_p99)});

@@ -46,6 +46,14 @@ TEST_F(BystanderLatencyTest, IsInconclusiveWhenAnEchoIsSlowToo) {
   EXPECT_THAT(CheckHistory(history).inconclusive, ElementsAre(Field(&Violation::check, "latency")));
 }
 
+TEST_F(BystanderLatencyTest, IsInconclusiveWhenTheAllocatorsWaitForACpu) {
+  AddTraffic(3000, 50);
+  history.stalls = {{StallKind::kAllocator, 12'000'000, 12'030'000}};
+  EXPECT_THAT(GetFailedChecks(), ElementsAre("latency"));
+  history.stalls.push_back({StallKind::kAllocator, 13'000'000, 13'030'000});
+  EXPECT_THAT(GetFailedChecks(), IsEmpty());
+}
+
 TEST_F(CheckerTest, AnExpensiveTenantDelaysNoCallBeyondOneSecond) {
   history.header.has_expensive_tenant = true;
   AddSnapshot(6000, 3).completed = 7000 * kMillisecond;
