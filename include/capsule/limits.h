@@ -25,6 +25,9 @@ inline constexpr size_t kMaxNameBytes = 128;
 inline constexpr size_t kMaxMetadataBytes = 1024;
 inline constexpr size_t kTokenBytes = 16;
 
+// For a tenant that was created without a quota, in each cell: the memory of one switch.
+inline constexpr uint64_t kDefaultQuotaWords = uint64_t{kStageCount} * kStageWords;
+
 // The UDP payload that fits a 1500-byte MTU.
 inline constexpr size_t kMaxDatagramBytes = 1472;
 

@@ -40,7 +40,7 @@ groups:
           summary: Allocation {{ $labels.allocation }} was lost and has no new switch.
       - alert: CapsuleMemoryNearlyFull
         expr: >
-          sum(max by (switch) (capsule_switch_requested_words))
+          sum(max by (switch, stage) (capsule_stage_granted_words))
           / sum(max by (switch) (capsule_switch_capacity_words and capsule_switch_up == 1)) > 0.9
         for: 10m
         labels: {severity: warning}

@@ -50,6 +50,7 @@ RecordPointer AllocationIndex::Replace(AllocationId id, RecordPointer record) {
   RecordPointer& current = records_[id];
   RecordPointer previous = std::exchange(current, std::move(record));
   const bool keeps_ids = previous && current && HaveSameTenantAndSwitches(*previous, *current);
+  if (!previous || !current) UpdateSet(ids_, id, current != nullptr);
   if (previous) UpdateIndexes(*previous, false, keeps_ids);
   if (current) {
     UpdateIndexes(*current, true, keeps_ids);
@@ -62,13 +63,9 @@ RecordPointer AllocationIndex::Replace(AllocationId id, RecordPointer record) {
 RecordPointer AllocationIndex::Find(AllocationId id) const { return FindOrEmpty(records_, id); }
 
 std::vector<RecordPointer> AllocationIndex::ListRecords() const {
-  std::vector<std::pair<AllocationId, const RecordPointer*>> entries;
-  entries.reserve(records_.size());
-  for (const auto& [id, record] : records_) entries.emplace_back(id, &record);
-  std::ranges::sort(entries);
   std::vector<RecordPointer> records;
-  records.reserve(entries.size());
-  for (const auto& [id, record] : entries) records.push_back(*record);
+  records.reserve(ids_.size());
+  for (const AllocationId id : ids_) records.push_back(Find(id));
   return records;
 }
 

@@ -51,6 +51,7 @@ class AllocationIndex {
                                   const std::string& name) const;
 
   std::vector<RecordPointer> ListRecords() const;
+  const AllocationIdSet& ids() const { return ids_; }
   // Records with a move, of any ownership.
   const AllocationIdSet& moving_ids() const { return moving_ids_; }
   const AllocationIdSet& unplaced_ids() const { return unplaced_ids_; }
@@ -69,6 +70,7 @@ class AllocationIndex {
   absl::flat_hash_map<uint32_t, Usage> tenants_;
   placement::SwitchTable<Usage> switches_;
   std::map<std::tuple<uint32_t, GroupKind, std::string>, AllocationIdSet> groups_;
+  AllocationIdSet ids_;
   AllocationIdSet moving_ids_;
   AllocationIdSet unplaced_ids_;
   AllocationIdSet forwarded_ids_;

@@ -71,7 +71,8 @@ AttemptResult ChangeHandler::Create(PendingChange& change, Record record) {
   record.set_tenant_revision(request.tenant_revision());
   state_.ApplyNewestPolicy(record);
   CAPSULE_RETURN_IF_ERROR(CheckEndpoints(record));
-  CAPSULE_RETURN_IF_ERROR(CheckQuota(request, record.tenant(), CountWords(record.spec().tables())));
+  CAPSULE_RETURN_IF_ERROR(
+      CheckQuota(request, record.tenant(), CountGrantedWords(record.spec().tables())));
   record.mutable_operation()->set_creating_term(state_.GetTerm());
   record.set_state(proto::ALLOCATION_STATE_INSTALLING);
   record.set_epoch(1);
@@ -88,9 +89,9 @@ AttemptResult ChangeHandler::Resize(PendingChange& change, Record record) {
   }
   Tables tables = ReplaceRowCounts(current, row_counts);
   CAPSULE_RETURN_IF_ERROR(ValidateTables(tables));
-  if (CountWords(tables) > CountWords(current)) {
-    CAPSULE_RETURN_IF_ERROR(
-        CheckQuota(change.request, record.tenant(), CountWords(tables) - CountWords(current)));
+  if (CountGrantedWords(tables) > CountGrantedWords(current)) {
+    CAPSULE_RETURN_IF_ERROR(CheckQuota(change.request, record.tenant(),
+                                       CountGrantedWords(tables) - CountGrantedWords(current)));
   }
   *record.mutable_operation()->mutable_row_counts() = row_counts;
   if (record.has_primary()) {
@@ -246,9 +247,10 @@ absl::Status ChangeHandler::CheckQuota(const Request& request, const proto::Tena
                               std::min(request.words_in_other_cells(), UINT64_MAX / 2);
   if (quota == 0 || used_words + added_words <= quota) return absl::OkStatus();
   return MakeError(absl::StatusCode::kResourceExhausted,
-                   "tenant '{}' has a quota of {} words, uses {} and asks for {} more; shrink or "
+                   "tenant '{}' has a quota of {} words, uses {} and asks for {} more, in blocks "
+                   "of {}; shrink or "
                    "delete an allocation, or ask the operator for a larger quota",
-                   tenant.name(), quota, used_words, added_words);
+                   tenant.name(), quota, used_words, added_words, kBlockWords);
 }
 
 absl::Status ChangeHandler::CheckEndpoints(const Record& record) const {

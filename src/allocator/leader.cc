@@ -36,8 +36,7 @@ Leader::Leader(Context& context, proto::LedgerHead head)
       scheduler_(context, state_, requests_),
       maintenance_(context, state_),
       administration_(context, ledger_, state_, requests_, monitor_, lifecycle_),
-      verifier_(context, ledger_, state_),
-      lister_(ledger_, state_) {
+      verifier_(context, ledger_, state_) {
   StartLoad();
 }
 
@@ -113,7 +112,6 @@ void Leader::HandleStoreResult(const StoreResult& result) {
 }
 
 void Leader::Flush() {
-  lister_.Continue();
   ledger_.Flush();
   if (IsActive()) publisher_.Flush();
 }
@@ -194,10 +192,7 @@ std::optional<proto::CellResponse> Leader::Dispatch(RequestHandle handle, Reques
     return MakeResponse(
         absl::UnavailableError("the new leader is waiting for its switches; retry"));
   }
-  if (request.has_list()) {
-    lister_.Start(handle, request);
-    return std::nullopt;
-  }
+  if (request.has_list()) return ListAllocations(state_, request, ledger_.head().sequence());
   if (request.has_get()) return GetAllocation(state_, request);
   if (request.has_status()) return DescribeCell(request.status().include_events());
   if (request.has_cancel()) return MakeResponse(scheduler_.Cancel(request));

@@ -7,7 +7,6 @@
 
 #include "allocator/administration.h"
 #include "allocator/importer.h"
-#include "allocator/lister.h"
 #include "allocator/maintenance.h"
 #include "allocator/move_coordinator.h"
 #include "allocator/scheduler.h"
@@ -70,7 +69,6 @@ class Leader {
   Maintenance maintenance_;
   Administration administration_;
   Verifier verifier_;
-  Lister lister_;
   // 0: no read in flight.
   uint64_t load_call_id_ = 0;
   bool is_ready_ = false;

@@ -47,6 +47,35 @@ proto::CellResponse GetAllocation(CellState& state, const proto::CellRequest& re
   return response;
 }
 
+proto::CellResponse ListAllocations(CellState& state, const proto::CellRequest& request,
+                                    uint64_t sequence) {
+  const AllocationIndex& index = state.allocations();
+  const AllocationIndex::Usage& usage = index.GetTenantUsage(request.tenant().id());
+  const AllocationIdSet& ids =
+      request.is_operator() && !request.has_tenant() ? index.ids() : usage.ids;
+  proto::CellResponse response;
+  response.set_sequence(sequence);
+  response.set_tenant_words(usage.word_count);
+  proto::AllocationList& list = *response.mutable_allocations();
+  size_t record_count = 0;
+  size_t byte_count = 0;
+  for (auto id = ids.upper_bound(request.list().after_id()); id != ids.end(); ++id) {
+    if (record_count++ == kMaxPageRecordCount || byte_count >= kMaxPageBytes) {
+      list.set_next_after_id(*std::prev(id));
+      break;
+    }
+    const RecordPointer record = index.Find(*id);
+    if (IsVisible(*record)) {
+      proto::Allocation& allocation = *list.add_allocations();
+      allocation = DescribeInFull(state, *record, request.list().include_layout());
+      byte_count += allocation.ByteSizeLong();
+    } else if (record->has_forwarding_cell() || record->has_move()) {
+      response.add_forwarded_allocation_ids(*id);
+    }
+  }
+  return response;
+}
+
 proto::SwitchStatus DescribeSwitch(CellState& state, const proto::SwitchRecord& record) {
   const SwitchId switch_id = record.spec().id();
   proto::SwitchStatus status;

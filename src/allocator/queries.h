@@ -20,6 +20,14 @@ proto::Allocation DescribeInFull(CellState& state, const Record& record, bool in
 
 proto::CellResponse GetAllocation(CellState& state, const proto::CellRequest& request);
 
+// A page of a list ends at either limit, which keeps it to about 2 ms of the leader's time.
+inline constexpr size_t kMaxPageRecordCount = 1024;
+inline constexpr size_t kMaxPageBytes = size_t{256} << 10;
+
+// Answers a list request with one page, in ID order.
+proto::CellResponse ListAllocations(CellState& state, const proto::CellRequest& request,
+                                    uint64_t sequence);
+
 proto::SwitchStatus DescribeSwitch(CellState& state, const proto::SwitchRecord& record);
 
 }  // namespace capsule::allocator

@@ -23,6 +23,10 @@ proto::Access MakeAccess(const Record& record) {
   return access;
 }
 
+uint64_t CountGrantedWords(const proto::Table& table, uint32_t row_count) {
+  return uint64_t{placement::CountBlocks(row_count)} * kBlockWords * table.array_count();
+}
+
 }  // namespace
 
 bool IsVisible(const Record& record) {
@@ -36,8 +40,12 @@ bool IsBusy(const Record& record) {
                               : record.state() != proto::ALLOCATION_STATE_LOST;
 }
 
+bool HasFleetWideQuota(const proto::Tenant& tenant) {
+  return tenant.quota_words() > 0 && !tenant.is_quota_per_cell();
+}
+
 const char* FindCellConfinement(const Record& record) {
-  if (record.tenant().quota_words() > 0) return "its tenant has a quota, which one cell enforces";
+  if (HasFleetWideQuota(record.tenant())) return "its tenant has a quota, which one cell enforces";
   const proto::RackConstraints& racks = record.spec().racks();
   if (racks.affinity_group().empty() && racks.anti_affinity_group().empty()) return nullptr;
   return "it is in a rack group, which one cell enforces";
@@ -78,13 +86,20 @@ uint64_t CountWords(const Tables& tables) {
   return word_count;
 }
 
+uint64_t CountGrantedWords(const Tables& tables) {
+  uint64_t word_count = 0;
+  for (const proto::Table& table : tables)
+    word_count += CountGrantedWords(table, table.row_count());
+  return word_count;
+}
+
 uint64_t CountChargedWords(const Record& record) {
   if (!IsVisible(record) && record.ownership() != Record::OWNERSHIP_IMPORTING) return 0;
-  const uint64_t word_count = CountWords(record.spec().tables());
+  const uint64_t word_count = CountGrantedWords(record.spec().tables());
   const RowCounts& target = record.operation().row_counts();
   uint64_t target_word_count = 0;
   for (int index = 0; index < target.size(); ++index) {
-    target_word_count += uint64_t{target[index]} * record.spec().tables(index).array_count();
+    target_word_count += CountGrantedWords(record.spec().tables(index), target[index]);
   }
   return std::max(word_count, target_word_count);
 }

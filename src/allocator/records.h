@@ -35,6 +35,8 @@ inline bool IsCreate(const proto::Operation& operation) {
   return operation.creates() || operation.creating_term() != 0;
 }
 
+// Such a quota confines the tenant to one cell, which enforces it. The default quota does not.
+bool HasFleetWideQuota(const proto::Tenant& tenant);
 // What keeps the allocation in its cell. Null if nothing does.
 const char* FindCellConfinement(const Record& record);
 
@@ -48,6 +50,8 @@ Residencies ListResidencies(const Record& record);
 void CheckRecord(const Record& record);
 
 uint64_t CountWords(const Tables& tables);
+// With each array rounded up to whole blocks.
+uint64_t CountGrantedWords(const Tables& tables);
 // For the tenant's quota: a resize in progress counts at the larger of its two sizes.
 uint64_t CountChargedWords(const Record& record);
 // One count for each array.

@@ -8,6 +8,8 @@
 namespace capsule::allocator {
 namespace {
 
+// Leading zeros in a port could otherwise make a switch's configuration too large to send.
+constexpr size_t kMaxAddressBytes = std::string_view("255.255.255.255:65535").size();
 // 224.0.0.0 and above: multicast, reserved and broadcast addresses.
 constexpr uint32_t kFirstMulticastIp = 0xE0000000;
 
@@ -47,6 +49,10 @@ absl::StatusOr<Address> ParseUnicastAddress(std::string_view field, const std::s
   CAPSULE_RETURN_IF_ERROR(ValidateName(field, text));
   const absl::StatusOr<Address> address = Address::Parse(text);
   if (!address.ok()) return MakeInvalidArgument("{}: {}", field, GetMessage(address.status()));
+  if (text.size() > kMaxAddressBytes) {
+    return MakeInvalidArgument("{} has {} bytes; the limit is {}", field, text.size(),
+                               kMaxAddressBytes);
+  }
   if (address->port == 0 || address->ip == 0 || address->ip >= kFirstMulticastIp) {
     return MakeInvalidArgument("{} is {}; it must be a unicast address with a nonzero port", field,
                                text);

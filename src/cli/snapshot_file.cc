@@ -45,8 +45,14 @@ absl::StatusOr<std::vector<Word>> ParseArray(const Json& array, size_t index, ui
 
 // Throws Json::exception for malformed JSON, a missing key or a wrong type.
 absl::StatusOr<MemorySnapshot> ParseSnapshot(const std::string& text) {
-  const Json object = Json::parse(
-      text, [](int depth, Json::parse_event_t, const Json&) { return depth <= kMaxNestingDepth; });
+  bool is_too_deep = false;
+  const Json object = Json::parse(text, [&](int depth, Json::parse_event_t, const Json&) {
+    is_too_deep |= depth > kMaxNestingDepth;
+    return depth <= kMaxNestingDepth;
+  });
+  if (is_too_deep) {
+    return MakeInvalidArgument("the nesting exceeds the limit of {} levels", kMaxNestingDepth);
+  }
   if (object.at("snapshot_format") != kSnapshotFormatVersion) {
     return MakeInvalidArgument("snapshot_format is {}; this program reads version {}",
                                object["snapshot_format"].dump(), kSnapshotFormatVersion);

@@ -282,7 +282,14 @@ absl::StatusOr<std::vector<AllocationInfo>> Client::ListAllocations(const CallOp
   request.set_tenant(options.tenant);
   request.set_tenant_prefix(options.tenant_prefix);
   request.set_include_layout(options.include_layout);
-  return ConvertResponse(impl_->Call(rpc::kListAllocations, request));
+  request.set_paged(true);
+  std::vector<AllocationInfo> allocations;
+  do {
+    CAPSULE_ASSIGN_OR_RETURN(const auto page, impl_->Call(rpc::kListAllocations, request));
+    std::ranges::move(client::FromProto(page), std::back_inserter(allocations));
+    request.set_after_id(page.next_after_id());
+  } while (request.after_id() != 0);
+  return allocations;
 }
 
 void Client::WatchAllocations(std::function<void(const AllocationInfo&)> callback,

@@ -75,6 +75,8 @@ void Watcher::OpenStream() {
   is_widening_ = false;
   proto::ListAllocationsRequest request;
   request.set_tenant_prefix(tenant_prefix_);
+  request.set_paged(true);
+  first_list_ids_.emplace();
   replica_ = loop_.GetCurrentReplica();
   silence_deadline_ =
       Clock::now() + kStreamSilenceTimeout * std::min(failure_count_ + 1, kMaxSilenceTimeoutFactor);
@@ -102,15 +104,19 @@ void Watcher::CheckSilence() {
 }
 
 void Watcher::ApplyList(const proto::AllocationList& list) {
-  for (const proto::Allocation& record : list.allocations()) ApplyRecord(FromProto(record));
-  if (!list.complete()) return;
+  for (const proto::Allocation& record : list.allocations()) {
+    if (first_list_ids_) first_list_ids_->insert(record.id());
+    ApplyRecord(FromProto(record));
+  }
+  if (!list.complete() || !first_list_ids_) return;
   // An absent allocation is deleted, or newer than the list. Only its leader knows which.
   absl::flat_hash_set<AllocationId> absent_ids;
   for (const auto& [id, info] : records_) absent_ids.insert(id);
   for (const auto& tracker : registry_.List()) {
     if (!tracker->GetRoute()->Load().deleted) absent_ids.insert(tracker->GetId());
   }
-  for (const proto::Allocation& record : list.allocations()) absent_ids.erase(record.id());
+  for (const AllocationId id : *first_list_ids_) absent_ids.erase(id);
+  first_list_ids_.reset();
   for (const AllocationId id : absent_ids) Refresh(id);
 }
 

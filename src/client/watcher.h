@@ -59,6 +59,8 @@ class Watcher {
   size_t replica_ = 0;
   uint32_t failure_count_ = 0;
   TimePoint silence_deadline_;
+  // Those in the pages of the stream's first list, until its last page has arrived.
+  std::optional<absl::flat_hash_set<AllocationId>> first_list_ids_;
 };
 
 }  // namespace capsule::client

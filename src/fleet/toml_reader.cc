@@ -12,6 +12,49 @@
 #include "base/file.h"
 
 namespace capsule {
+namespace {
+
+// For brackets and braces, and for the parts of one dotted key.
+constexpr int kMaxNestingDepth = 16;
+
+// Returns the index of the last character of the TOML string that starts at `start`.
+size_t FindStringEnd(std::string_view text, size_t start) {
+  const char quote = text[start];
+  std::string delimiter(3, quote);
+  if (!text.substr(start).starts_with(delimiter)) delimiter.resize(1);
+  for (size_t index = start + delimiter.size(); index < text.size(); ++index) {
+    if (quote == '"' && text[index] == '\\') {
+      ++index;
+    } else if (text.substr(index).starts_with(delimiter)) {
+      // A multi-line string may end with quotes of its own.
+      return std::min(text.find_first_not_of(quote, index), text.size()) - 1;
+    }
+  }
+  return text.size();
+}
+
+// toml++ recurses once for each part of a dotted key, without a limit, and overflows the stack.
+absl::Status CheckNestingDepth(std::string_view text, const std::string& source_name) {
+  int bracket_depth = 0;
+  int key_depth = 1;
+  for (size_t index = 0; index < text.size(); ++index) {
+    const char character = text[index];
+    if (character == '"' || character == '\'') index = FindStringEnd(text, index);
+    if (character == '#') index = std::min(text.find('\n', index), text.size()) - 1;
+    if (character == '[' || character == '{') ++bracket_depth;
+    if (character == ']' || character == '}') --bracket_depth;
+    if (character == '.') ++key_depth;
+    if (character == '=' || character == ',' || character == '\n') key_depth = 1;
+    if (std::max(bracket_depth, key_depth) > kMaxNestingDepth) {
+      return MakeInvalidArgument("{}:{}: the nesting exceeds the limit of {} levels", source_name,
+                                 std::ranges::count(text.substr(0, index), '\n') + 1,
+                                 kMaxNestingDepth);
+    }
+  }
+  return absl::OkStatus();
+}
+
+}  // namespace
 
 struct TomlReader::Document {
   std::string source_name;
@@ -71,6 +114,7 @@ absl::StatusOr<TomlReader> TomlReader::Load(const std::filesystem::path& path) {
 
 absl::StatusOr<TomlReader> TomlReader::Parse(std::string_view text,
                                              const std::string& source_name) {
+  CAPSULE_RETURN_IF_ERROR(CheckNestingDepth(text, source_name));
   auto document = std::make_shared<Document>();
   document->source_name = source_name;
   try {

@@ -117,6 +117,8 @@ std::string FormatMetrics(const FleetView& view) {
   exposition.Add("store_member_up", "0 while this replica's etcd member is held back or down.", {},
                  view.is_store_member_serving);
   for (const proto::CellStatus& cell : view.status.cells()) AddCell(exposition, cell);
+  exposition.Add("allocations_listed", "0 if the allocation series are absent for lack of a list.",
+                 {}, view.allocations.complete());
   for (const auto& allocation : view.allocations.allocations()) {
     AddAllocation(exposition, allocation);
   }

@@ -24,8 +24,9 @@
 
 namespace capsule {
 
-// The largest serialized NodeMessage.
-inline constexpr size_t kMaxMessageBytes = size_t{16} << 20;
+// The largest serialized NodeMessage. A complete Configure for a switch with an allocation in each
+// block, each with the most endpoints, has about 19 MB.
+inline constexpr size_t kMaxMessageBytes = size_t{24} << 20;
 
 // The serialized bytes that may wait for one recipient.
 inline constexpr size_t kMaxQueuedBytes = size_t{64} << 20;

@@ -1,6 +1,7 @@
-// The rate limiters of each tenant that has allocations on the switch.
+// The rate limiters of each tenant that has, or has had, allocations on the switch.
 #pragma once
 
+#include <algorithm>
 #include <cstddef>
 #include <cstdint>
 #include <map>
@@ -17,22 +18,29 @@ struct TenantLimiter {
   RateLimiter refusals;
 };
 
+// A limiter outlives its tenant's last allocation, so that moving away and back, or deleting and
+// creating, does not refill it. A full table drops the one that has been unused for longest.
+//
 // Allocates nothing after construction. Not thread-safe.
 class TenantLimiters {
  public:
   explicit TenantLimiters(size_t max_tenant_count)
-      : storage_(std::make_unique_for_overwrite<std::byte[]>(max_tenant_count * kBytesPerTenant)),
+      : max_tenant_count_(max_tenant_count),
+        storage_(std::make_unique_for_overwrite<std::byte[]>(max_tenant_count * kBytesPerTenant)),
         arena_(storage_.get(), max_tenant_count * kBytesPerTenant) {}
 
   // The limiter stays valid until Release has been called as often for the tenant.
   TenantLimiter& Acquire(uint32_t tenant_id) {
+    if (tenants_.size() >= max_tenant_count_ && !tenants_.contains(tenant_id)) DropOldestUnused();
     Tenant& tenant = tenants_[tenant_id];
     ++tenant.reference_count;
     return tenant.limiter;
   }
 
   void Release(uint32_t tenant_id) {
-    if (--tenants_.at(tenant_id).reference_count == 0) tenants_.erase(tenant_id);
+    Tenant& tenant = tenants_.at(tenant_id);
+    --tenant.reference_count;
+    tenant.release_number = ++release_count_;
   }
 
  private:
@@ -42,8 +50,18 @@ class TenantLimiters {
   struct Tenant {
     TenantLimiter limiter;
     uint32_t reference_count = 0;
+    uint64_t release_number = 0;
   };
 
+  void DropOldestUnused() {
+    const auto oldest = std::ranges::min_element(tenants_, {}, [](const auto& entry) {
+      return std::pair(entry.second.reference_count, entry.second.release_number);
+    });
+    if (oldest->second.reference_count == 0) tenants_.erase(oldest);
+  }
+
+  const size_t max_tenant_count_;
+  uint64_t release_count_ = 0;
   std::unique_ptr<std::byte[]> storage_;
   std::pmr::monotonic_buffer_resource arena_;
   std::pmr::unsynchronized_pool_resource pool_{&arena_};

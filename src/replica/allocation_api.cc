@@ -3,6 +3,10 @@
 #include <absl/container/btree_map.h>
 #include <absl/container/btree_set.h>
 
+#include "allocator/records.h"
+#include "replica/call_slots.h"
+#include "replica/cell_list.h"
+
 namespace capsule::replica {
 namespace {
 
@@ -38,18 +42,32 @@ void DeferQueueing(Attempts& attempts, uint32_t queue_timeout_ms) {
   attempts.push_back(std::move(queued));
 }
 
+// Every cell has been listed up to this ID.
+AllocationId FindLastListedId(const std::vector<proto::CellResponse>& responses) {
+  AllocationId last_id = UINT64_MAX;
+  for (const proto::CellResponse& response : responses) {
+    const AllocationId id = response.allocations().next_after_id();
+    if (id != 0) last_id = std::min(last_id, id);
+  }
+  return last_id;
+}
+
 // Sorts by ID and keeps the highest revision of each allocation.
 proto::AllocationList MergeLists(const std::vector<proto::CellResponse>& responses,
-                                 const std::string& tenant_prefix) {
+                                 const proto::ListAllocationsRequest& request) {
   absl::btree_map<AllocationId, const proto::Allocation*> newest;
   for (const proto::CellResponse& response : responses) {
     for (const proto::Allocation& allocation : response.allocations().allocations()) {
-      if (!allocation.tenant().starts_with(tenant_prefix)) continue;
+      if (allocation.id() <= request.after_id()) continue;
+      if (!allocation.tenant().starts_with(request.tenant_prefix())) continue;
       const proto::Allocation*& entry = newest[allocation.id()];
       if (entry == nullptr || entry->revision() < allocation.revision()) entry = &allocation;
     }
   }
   proto::AllocationList list;
+  const AllocationId last_id = FindLastListedId(responses);
+  if (last_id != UINT64_MAX) list.set_next_after_id(last_id);
+  newest.erase(newest.upper_bound(last_id), newest.end());
   for (const auto& [id, allocation] : newest) *list.add_allocations() = *allocation;
   return list;
 }
@@ -111,7 +129,8 @@ uint32_t AllocationApi::GetHomeCell(const Caller& caller) const {
 }
 
 bool AllocationApi::IsConfinedToHomeCell(const Caller& caller) const {
-  return router_.cell_count() > 1 && caller.tenant && caller.tenant->tenant().quota_words() > 0;
+  return router_.cell_count() > 1 && caller.tenant &&
+         allocator::HasFleetWideQuota(caller.tenant->tenant());
 }
 
 // The tenant cannot grow in those cells, so the count is an upper bound from then on.
@@ -288,6 +307,11 @@ Task<AllocationApi::CellLists> AllocationApi::ListCells(Caller caller,
   *lookup.mutable_list() = request;
   CAPSULE_CO_ASSIGN_OR_RETURN(auto responses,
                               co_await router_.CollectFromEveryCell(lookup, caller.deadline));
+  for (uint32_t cell = 0; cell < responses.size() && !caller.tenant; ++cell) {
+    lookup.set_cell(cell);
+    CAPSULE_CO_RETURN_IF_ERROR(
+        co_await AppendRemainingPages(router_, lookup, responses[cell], caller.deadline));
+  }
   // The cells are not listed at one instant, so an allocation that moves can be in neither list.
   absl::btree_set<AllocationId> missing_ids;
   for (const proto::CellResponse& response : responses) {
@@ -298,6 +322,7 @@ Task<AllocationApi::CellLists> AllocationApi::ListCells(Caller caller,
     for (const auto& allocation : response.allocations().allocations())
       missing_ids.erase(allocation.id());
   }
+  missing_ids.erase(missing_ids.upper_bound(FindLastListedId(responses)), missing_ids.end());
   for (const AllocationId id : missing_ids) {
     proto::GetAllocationRequest get;
     get.set_allocation_id(id);
@@ -312,6 +337,7 @@ Task<AllocationApi::CellLists> AllocationApi::ListCells(Caller caller,
 
 Task<AllocationApi::CellLists> AllocationApi::ListFleet(proto::ListAllocationsRequest request) {
   const Caller caller{true, nullptr, Clock::now() + kFleetListTimeout};
+  request.clear_after_id();
   CAPSULE_CO_ASSIGN_OR_RETURN(auto responses, co_await ListCells(caller, request));
   int allocation_count = 0;
   for (const auto& response : responses)
@@ -320,17 +346,32 @@ Task<AllocationApi::CellLists> AllocationApi::ListFleet(proto::ListAllocationsRe
   co_return responses;
 }
 
+ResultTask<proto::AllocationList> AllocationApi::ListTenant(Caller caller,
+                                                            proto::ListAllocationsRequest request) {
+  proto::AllocationList list;
+  if (!caller.tenant->tenant().name().starts_with(request.tenant_prefix())) co_return list;
+  for (size_t byte_count = 0;;) {
+    CAPSULE_CO_ASSIGN_OR_RETURN(const auto responses, co_await ListCells(caller, request));
+    proto::AllocationList page = MergeLists(responses, request);
+    if (request.paged()) co_return page;
+    const size_t page_bytes = page.ByteSizeLong();
+    CAPSULE_CO_RETURN_IF_ERROR(CheckUnpagedListSize(byte_count += page_bytes));
+    for (auto& allocation : *page.mutable_allocations())
+      *list.add_allocations() = std::move(allocation);
+    if (page.next_after_id() == 0) co_return list;
+    request.set_after_id(page.next_after_id());
+    if (!caller.is_operator) co_await SleepFor(kListSlots.ComputeHoldTime(page_bytes));
+  }
+}
+
 ResultTask<proto::AllocationList> AllocationApi::List(Caller caller,
                                                       proto::ListAllocationsRequest request) {
   CAPSULE_CO_RETURN_IF_ERROR(co_await SelectTenant(caller, request.tenant()));
-  if (caller.tenant) {
-    CAPSULE_CO_ASSIGN_OR_RETURN(const auto responses, co_await ListCells(caller, request));
-    co_return MergeLists(responses, request.tenant_prefix());
-  }
+  if (caller.tenant) co_return co_await ListTenant(std::move(caller), std::move(request));
   const std::function<Task<CellLists>()> read = [this, &request] { return ListFleet(request); };
   const auto lists = co_await fleet_lists_[request.include_layout()].Get(read);
   if (!lists->ok()) co_return lists->status();
-  const auto merge = [&lists, &request] { return MergeLists(**lists, request.tenant_prefix()); };
+  const auto merge = [&lists, &request] { return MergeLists(**lists, request); };
   co_return co_await RunOnPool(pool_, merge);
 }
 
@@ -341,22 +382,22 @@ ResultTask<proto::AccessMemoryResult> AllocationApi::AccessMemory(
   co_return co_await relay_.Access(std::move(lookup), std::move(request), caller.deadline);
 }
 
-Task<absl::Status> AllocationApi::Watch(
-    Caller caller, proto::ListAllocationsRequest request,
-    std::function<Task<absl::Status>(WatchUpdate)> send_update) {
+Task<absl::Status> AllocationApi::Watch(Caller caller, proto::ListAllocationsRequest request,
+                                        SendUpdate send_update) {
   CAPSULE_CO_RETURN_IF_ERROR(co_await SelectTenant(caller, request.tenant()));
   CAPSULE_CO_RETURN_IF_ERROR(co_await mirror_.Synchronize());
   std::optional<uint32_t> tenant_id;
   if (caller.tenant) tenant_id = caller.tenant->tenant().id();
-  AllocationMirror::Subscription subscription(mirror_, tenant_id, request.tenant_prefix());
-  while (true) {
-    CAPSULE_CO_ASSIGN_OR_RETURN(auto update, subscription.TakeChanges());
-    const bool has_changes = !update.allocations.empty();
-    CAPSULE_CO_RETURN_IF_ERROR(co_await send_update(std::move(update)));
-    if (has_changes) co_await SleepFor(kMinWatchUpdateInterval);
-    co_await subscription.WaitForChanges(kWatchHeartbeatInterval);
+  AllocationMirror::Subscription subscription(mirror_, tenant_id, request);
+  while (Clock::now() < caller.deadline) {
+    const bool has_changes = subscription.HasChanges();
+    CAPSULE_CO_ASSIGN_OR_RETURN(const bool has_more, co_await send_update(subscription));
+    if (has_changes && !has_more) co_await SleepFor(kMinWatchUpdateInterval);
+    const Duration timeout = std::min(kWatchHeartbeatInterval, caller.deadline - Clock::now());
+    co_await subscription.WaitForChanges(timeout);
     CAPSULE_CO_RETURN_IF_ERROR(mirror_.CheckFreshness());
   }
+  co_return absl::DeadlineExceededError("the watch has reached its grpc-timeout");
 }
 
 }  // namespace capsule::replica

@@ -41,10 +41,12 @@ class AllocationApi {
   // by itself, the request is first cancelled, so that no other copy of it runs later.
   Task<absl::Status> ConfirmRefusal(Caller caller, std::string request_id, absl::Status error);
 
-  // Passes updates to `send_update`, an empty one when nothing changes for a while, until that
-  // fails or this replica falls behind. Returns that error.
+  // Calls `send_update` when the subscription has changes, or has had none for a while, until that
+  // fails, this replica falls behind or the caller's deadline passes. Returns that error.
+  // `send_update` takes one update and returns its `has_more`.
+  using SendUpdate = std::function<ResultTask<bool>(AllocationMirror::Subscription&)>;
   Task<absl::Status> Watch(Caller caller, proto::ListAllocationsRequest request,
-                           std::function<Task<absl::Status>(WatchUpdate)> send_update);
+                           SendUpdate send_update);
 
  private:
   using CellLists = absl::StatusOr<std::vector<proto::CellResponse>>;
@@ -63,7 +65,10 @@ class AllocationApi {
   ResultTask<uint64_t> CountWordsOutsideHomeCell(const Caller& caller);
   Task<absl::Status> ApplyQuotaToResize(const Caller& caller, proto::CellRequest& request);
 
-  // Lists the cells. An allocation may appear twice, and each appears at least once.
+  ResultTask<proto::AllocationList> ListTenant(Caller caller,
+                                               proto::ListAllocationsRequest request);
+  // Lists the cells: one page of each for a tenant, otherwise all pages. An allocation may appear
+  // twice, and each appears at least once.
   Task<CellLists> ListCells(Caller caller, proto::ListAllocationsRequest request);
   Task<CellLists> ListFleet(proto::ListAllocationsRequest request);
 

@@ -4,6 +4,7 @@
 #include <limits>
 
 #include "allocator/encoded_fields.h"
+#include "replica/cell_list.h"
 
 namespace capsule::replica {
 namespace {
@@ -18,8 +19,12 @@ constexpr Duration kSynchronizationTimeout = seconds(2);
 constexpr Duration kListTimeout = seconds(30);
 constexpr Duration kTombstoneLifetime = seconds(10);
 constexpr size_t kMaxPendingChanges = 8192;
+// The watchers of one tenant share this number equally.
+constexpr size_t kMaxTenantPendingChanges = 128 * kMaxPendingChanges;
 // An update that waits for the watcher does not count toward kMaxPendingChanges, so it is bounded.
 constexpr size_t kMaxChangesPerUpdate = 1024;
+constexpr size_t kMaxUpdateBytes = size_t{32} << 10;
+constexpr size_t kMaxUnpagedListBytes = size_t{8} << 20;
 // Above any revision that a client can have from a response.
 constexpr uint64_t kFinalRevision = std::numeric_limits<uint64_t>::max();
 
@@ -32,6 +37,13 @@ void EraseFromIndex(Index& index, uint32_t topic, const Value& value) {
 }
 
 }  // namespace
+
+absl::Status CheckUnpagedListSize(size_t byte_count) {
+  if (byte_count <= kMaxUnpagedListBytes) return absl::OkStatus();
+  return MakeError(absl::StatusCode::kResourceExhausted,
+                   "the list exceeds the limit of {} bytes; set `paged` in the request",
+                   kMaxUnpagedListBytes);
+}
 
 MirroredAllocation::MirroredAllocation(std::string serialized) : bytes(std::move(serialized)) {
   using Message = proto::Allocation;
@@ -48,10 +60,11 @@ MirroredAllocation::MirroredAllocation(std::string serialized) : bytes(std::move
 
 AllocationMirror::Subscription::Subscription(AllocationMirror& mirror,
                                              std::optional<uint32_t> tenant_id,
-                                             std::string tenant_prefix)
+                                             const proto::ListAllocationsRequest& request)
     : mirror_(mirror),
       topic_(tenant_id.value_or(kAllTenants)),
-      tenant_prefix_(std::move(tenant_prefix)),
+      tenant_prefix_(request.tenant_prefix()),
+      is_paged_(request.paged()),
       timer_(mirror.io_context_) {
   mirror_.subscriptions_[topic_].insert(this);
 }
@@ -61,12 +74,13 @@ AllocationMirror::Subscription::~Subscription() {
 }
 
 void AllocationMirror::Subscription::AddChange(
-    const std::shared_ptr<const MirroredAllocation>& allocation) {
-  if (needs_first_list_ || has_overflowed_ || !allocation->tenant.starts_with(tenant_prefix_)) {
+    const std::shared_ptr<const MirroredAllocation>& allocation, size_t max_count) {
+  const bool is_in_later_page = listed_id_ && allocation->id > *listed_id_;
+  if (is_in_later_page || has_overflowed_ || !allocation->tenant.starts_with(tenant_prefix_)) {
     return;
   }
   changes_[allocation->id] = allocation;
-  if (changes_.size() > kMaxPendingChanges) {
+  if (changes_.size() > max_count) {
     changes_.clear();
     has_overflowed_ = true;
   }
@@ -74,7 +88,7 @@ void AllocationMirror::Subscription::AddChange(
 }
 
 Task<void> AllocationMirror::Subscription::WaitForChanges(Duration timeout) {
-  if (has_overflowed_ || !changes_.empty()) co_return;
+  if (HasChanges()) co_return;
   timer_.expires_after(timeout);
   asio::error_code cancellation;
   co_await timer_.async_wait(asio::redirect_error(asio::use_awaitable, cancellation));
@@ -83,24 +97,45 @@ Task<void> AllocationMirror::Subscription::WaitForChanges(Duration timeout) {
 absl::StatusOr<WatchUpdate> AllocationMirror::Subscription::TakeChanges() {
   if (has_overflowed_) {
     return MakeError(absl::StatusCode::kUnavailable,
-                     "the watcher is more than {} allocations behind; watch again",
-                     kMaxPendingChanges);
+                     "the watcher is more than {} allocations behind, or past its share of the {} "
+                     "for all watchers of its tenant; watch again",
+                     kMaxPendingChanges, kMaxTenantPendingChanges);
   }
-  WatchUpdate update;
-  if (std::exchange(needs_first_list_, false)) {
-    update.is_complete = has_complete_list_ = mirror_.CheckNoCellIsHalted().ok();
-    for (const AllocationId id : mirror_.ListAllocationIds(topic_)) {
-      const auto& allocation = mirror_.entries_.at(id).allocation;
-      if (allocation->tenant.starts_with(tenant_prefix_)) update.allocations.push_back(allocation);
-    }
-  } else if (!has_complete_list_ && mirror_.CheckNoCellIsHalted().ok()) {
+  if (listed_id_) return TakeFirstListPage();
+  if (!has_complete_list_ && mirror_.CheckNoCellIsHalted().ok()) {
     return absl::UnavailableError("a halted cell has resumed; watch again for a complete list");
   }
+  WatchUpdate update;
+  size_t byte_count = 0;
   for (auto change = changes_.begin();
-       change != changes_.end() && update.allocations.size() < kMaxChangesPerUpdate;
+       change != changes_.end() && update.allocations.size() < kMaxChangesPerUpdate &&
+       byte_count < kMaxUpdateBytes;
        changes_.erase(change++)) {
+    byte_count += change->second->bytes.size();
     update.allocations.push_back(std::move(change->second));
   }
+  update.has_more = !changes_.empty();
+  return update;
+}
+
+absl::StatusOr<WatchUpdate> AllocationMirror::Subscription::TakeFirstListPage() {
+  has_complete_list_ &= mirror_.CheckNoCellIsHalted().ok();
+  WatchUpdate update;
+  size_t byte_count = 0;
+  if (const auto ids = mirror_.live_ids_.find(topic_); ids != mirror_.live_ids_.end()) {
+    for (auto id = ids->second.upper_bound(*listed_id_); id != ids->second.end(); ++id) {
+      update.has_more = is_paged_ && byte_count >= kMaxUpdateBytes;
+      if (update.has_more) return update;
+      listed_id_ = *id;
+      const auto& allocation = mirror_.entries_.at(*id).allocation;
+      if (!allocation->tenant.starts_with(tenant_prefix_)) continue;
+      update.allocations.push_back(allocation);
+      byte_count += allocation->bytes.size();
+      if (topic_ != kAllTenants) CAPSULE_RETURN_IF_ERROR(CheckUnpagedListSize(byte_count));
+    }
+  }
+  listed_id_.reset();
+  update.is_complete = has_complete_list_;
   return update;
 }
 
@@ -177,8 +212,10 @@ void AllocationMirror::ApplyAllocation(uint32_t cell, std::string serialized) {
     }
     const auto subscriptions = subscriptions_.find(topic);
     if (subscriptions == subscriptions_.end()) continue;
+    const size_t max_count =
+        std::min(kMaxPendingChanges, kMaxTenantPendingChanges / subscriptions->second.size());
     for (Subscription* subscription : subscriptions->second) {
-      subscription->AddChange(entry.allocation);
+      subscription->AddChange(entry.allocation, max_count);
     }
   }
 }
@@ -188,7 +225,13 @@ Task<void> AllocationMirror::ListCell(uint32_t cell) {
   request.set_cell(cell);
   request.set_is_operator(true);
   request.mutable_list();
-  auto response = co_await router_.Call(std::move(request), Clock::now() + kListTimeout);
+  const TimePoint deadline = Clock::now() + kListTimeout;
+  auto response = co_await router_.Call(request, deadline);
+  if (response.ok()) {
+    const absl::Status status =
+        co_await AppendRemainingPages(router_, request, *response, deadline);
+    if (!status.ok()) response = status;
+  }
   cells_[cell].is_listing = false;
   if (absl::IsFailedPrecondition(response.status())) cells_[cell].halt_status = response.status();
   // After a failure the next batch starts another attempt.

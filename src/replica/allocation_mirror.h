@@ -5,6 +5,7 @@
 // revisions but always receives the final state of an allocation.
 #pragma once
 
+#include <absl/container/btree_set.h>
 #include <absl/container/flat_hash_map.h>
 #include <absl/container/flat_hash_set.h>
 
@@ -30,9 +31,14 @@ struct MirroredAllocation {
   bool is_deleted = false;
 };
 
+// RESOURCE_EXHAUSTED if `byte_count` is too much for one tenant's list in a single message.
+absl::Status CheckUnpagedListSize(size_t byte_count);
+
 // One message of a Watch stream. The records are immutable, so any thread may read them.
 struct WatchUpdate {
   bool is_complete = false;
+  // The next update is ready.
+  bool has_more = false;
   std::vector<std::shared_ptr<const MirroredAllocation>> allocations;
 };
 
@@ -42,28 +48,33 @@ class AllocationMirror {
   // The changes that one watcher has not taken yet, the newest revision of each allocation only.
   class Subscription {
    public:
-    // Without `tenant_id` it covers every tenant whose name starts with `tenant_prefix`.
+    // Without `tenant_id` it covers every tenant whose name starts with the request's prefix.
     Subscription(AllocationMirror& mirror, std::optional<uint32_t> tenant_id,
-                 std::string tenant_prefix);
+                 const proto::ListAllocationsRequest& request);
     ~Subscription();
     Subscription(const Subscription&) = delete;
     Subscription& operator=(const Subscription&) = delete;
 
+    // False if TakeChanges() would return no allocation.
+    bool HasChanges() const { return listed_id_ || has_overflowed_ || !changes_.empty(); }
     // Returns when there is a change to take, or after `timeout`.
     Task<void> WaitForChanges(Duration timeout);
-    // The first list is complete, unless a cell is halted. UNAVAILABLE once the watcher has fallen
-    // too far behind, or can get the complete list that it lacks.
+    // The first list, or its last page, is complete unless a cell is halted. UNAVAILABLE once the
+    // watcher has fallen too far behind, or can get the complete list that it lacks.
     absl::StatusOr<WatchUpdate> TakeChanges();
 
    private:
     friend class AllocationMirror;
-    void AddChange(const std::shared_ptr<const MirroredAllocation>& allocation);
+    void AddChange(const std::shared_ptr<const MirroredAllocation>& allocation, size_t max_count);
+    absl::StatusOr<WatchUpdate> TakeFirstListPage();
 
     AllocationMirror& mirror_;
     const uint32_t topic_;
     const std::string tenant_prefix_;
-    bool needs_first_list_ = true;
-    bool has_complete_list_ = false;
+    const bool is_paged_;
+    // The first list has been taken up to this ID. Absent once all of it has.
+    std::optional<AllocationId> listed_id_ = 0;
+    bool has_complete_list_ = true;
     bool has_overflowed_ = false;
     absl::flat_hash_map<AllocationId, std::shared_ptr<const MirroredAllocation>> changes_;
     asio::steady_timer timer_;
@@ -139,7 +150,7 @@ class AllocationMirror {
   absl::flat_hash_map<AllocationId, Entry> entries_;
   std::deque<std::pair<TimePoint, AllocationId>> tombstones_;
   // Both are keyed by tenant ID or kAllTenants. No set is empty.
-  absl::flat_hash_map<uint32_t, absl::flat_hash_set<AllocationId>> live_ids_;
+  absl::flat_hash_map<uint32_t, absl::btree_set<AllocationId>> live_ids_;
   absl::flat_hash_map<uint32_t, absl::flat_hash_set<Subscription*>> subscriptions_;
   SharedRead<absl::Status> synchronization_;
 };

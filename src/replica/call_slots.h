@@ -22,11 +22,17 @@ struct SlotLimits {
   Duration min_hold_time{};
   // Unless zero, the slot is free after this long even if its call goes on.
   Duration max_hold_time{};
+
+  Duration ComputeHoldTime(size_t byte_count) const {
+    return std::max(min_hold_time, hold_time_per_kib * static_cast<int64_t>(byte_count >> 10));
+  }
 };
 
-// Changes and gets. One that waits for memory, a busy allocation or a dead switch costs nothing
-// meanwhile, and must not block the tenant's others.
+// Changes and gets: 2 MB/s in all, because the store writes a record several times. A call that
+// waits for memory, a busy allocation or a dead switch costs nothing meanwhile, and must not block
+// the tenant's others.
 inline constexpr SlotLimits kSmallCallSlots{.slot_count = 8,
+                                            .hold_time_per_kib = std::chrono::milliseconds(4),
                                             .max_hold_time = std::chrono::milliseconds(25)};
 // 32 MB/s for each slot.
 inline constexpr SlotLimits kMemorySlots{2, std::chrono::microseconds(32)};
@@ -44,8 +50,7 @@ class CallSlot : public std::enable_shared_from_this<CallSlot> {
 
   // Keeps the slot taken for the time that `byte_count` costs. Call it at most once.
   void ChargeBytes(size_t byte_count) {
-    const Duration hold_time = std::max<Duration>(
-        limits_.min_hold_time, limits_.hold_time_per_kib * static_cast<int64_t>(byte_count >> 10));
+    const Duration hold_time = limits_.ComputeHoldTime(byte_count);
     if (!permit_ || hold_time == Duration::zero()) return;
     timer_.expires_after(hold_time);
     timer_.async_wait([self = shared_from_this()](const asio::error_code&) {});
@@ -56,8 +61,8 @@ class CallSlot : public std::enable_shared_from_this<CallSlot> {
 
   void ScheduleRelease() {
     timer_.expires_after(limits_.max_hold_time);
-    timer_.async_wait([weak = weak_from_this()](const asio::error_code&) {
-      if (const auto self = weak.lock()) self->permit_.reset();
+    timer_.async_wait([weak = weak_from_this()](const asio::error_code& error) {
+      if (const auto self = weak.lock(); self && !error) self->permit_.reset();
     });
   }
 

@@ -82,6 +82,7 @@ class ControlServer {
   explicit ControlServer(ControlServerParts parts) : parts_(parts) {}
 
   absl::Status Start(Address address, const TlsIdentity& tls);
+  void StartShutdown() { server_->StartShutdown(); }
 
  private:
   template <typename Api, typename Request, typename Response>
@@ -105,7 +106,9 @@ class ControlServer {
   Task<void> ServeGetAllocators(CallPointer call);
   Task<void> ServeWatch(CallPointer call);
   Task<absl::Status> HandleWatch(rpc::ServerCall& call, AuditRecord& record);
-  Task<absl::Status> SendWatchUpdate(rpc::ServerCall& call, WatchUpdate update);
+  // See AllocationApi::SendUpdate.
+  ResultTask<bool> SendWatchUpdate(rpc::ServerCall& call, const Caller& caller,
+                                   AllocationMirror::Subscription& subscription);
 
   template <typename Api, typename Request, typename Response>
   void AddUnary(rpc::Method<Request, Response> method, Api& api,
@@ -141,6 +144,7 @@ class ControlServer {
           record.created_allocation_id = id;
       }
       call->Finish(absl::OkStatus(), rpc::EncodeMessage(*response));
+      slot->ChargeBytes(request_bytes + response->GetCachedSize());
     }
     AppendAuditRecord(*call, response.status(), std::move(record));
   }
@@ -346,20 +350,26 @@ Task<absl::Status> ControlServer::HandleWatch(rpc::ServerCall& call, AuditRecord
   CAPSULE_CO_ASSIGN_OR_RETURN(Request request, DecodeRequest<Request>(call));
   request.DiscardUnknownFields();
   CAPSULE_CO_ASSIGN_OR_RETURN(
-      const Caller caller,
-      co_await Authenticate(call, ComputeDeadline(call, request), record.identity));
+      Caller caller, co_await Authenticate(call, ComputeDeadline(call, request), record.identity));
   CAPSULE_CO_ASSIGN_OR_RETURN(const auto admission, co_await WaitForAdmission(caller));
-  const std::function<Task<absl::Status>(WatchUpdate)> send_update =
-      [this, &call](WatchUpdate update) { return SendWatchUpdate(call, std::move(update)); };
+  caller.deadline = call.deadline();
+  const AllocationApi::SendUpdate send_update = [this, &call, &caller](auto& subscription) {
+    return SendWatchUpdate(call, caller, subscription);
+  };
   co_return co_await parts_.allocation_api.Watch(caller, request, send_update);
 }
 
-Task<absl::Status> ControlServer::SendWatchUpdate(rpc::ServerCall& call, WatchUpdate update) {
+ResultTask<bool> ControlServer::SendWatchUpdate(rpc::ServerCall& call, const Caller& caller,
+                                                AllocationMirror::Subscription& subscription) {
+  std::shared_ptr<CallSlot> slot;
+  if (subscription.HasChanges()) slot = co_await slots_.Acquire(caller, kWatchSlots);
+  if (call.IsClosed()) co_return MakeClosedStreamError();
+  CAPSULE_CO_ASSIGN_OR_RETURN(WatchUpdate update, subscription.TakeChanges());
   // Updates carry tokens, so a revoked credential must end the stream.
   if (!update.allocations.empty()) {
     std::optional<Identity> identity;
-    const auto caller = co_await Authenticate(call, ComputeDeadline(call, update), identity);
-    if (!caller.ok()) co_return caller.status();
+    const auto current = co_await Authenticate(call, ComputeDeadline(call, update), identity);
+    if (!current.ok()) co_return current.status();
   }
   const auto encode = [&update] { return EncodeUpdate(update); };
   std::string message;
@@ -368,18 +378,21 @@ Task<absl::Status> ControlServer::SendWatchUpdate(rpc::ServerCall& call, WatchUp
   } else {
     message = co_await RunOnPool(parts_.pool, encode);
   }
+  if (slot) std::exchange(slot, nullptr)->ChargeBytes(message.size());
+  update.allocations.clear();
   const bool is_written = co_await WriteMessage(call, std::move(message));
-  co_return is_written ? absl::OkStatus() : MakeClosedStreamError();
+  if (!is_written) co_return MakeClosedStreamError();
+  co_return update.has_more;
 }
 
 }  // namespace
 
-absl::Status StartControlServer(Address address, const TlsIdentity& tls, ControlServerParts parts) {
+absl::StatusOr<std::function<void()>> StartControlServer(Address address, const TlsIdentity& tls,
+                                                         ControlServerParts parts) {
   auto server = std::make_unique<ControlServer>(parts);
   CAPSULE_RETURN_IF_ERROR(server->Start(address, tls));
   // Its coroutines use it until the process ends.
-  std::ignore = server.release();
-  return absl::OkStatus();
+  return [server = server.release()] { server->StartShutdown(); };
 }
 
 }  // namespace capsule::replica

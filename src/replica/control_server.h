@@ -25,7 +25,9 @@ struct ControlServerParts {
   RequestTimes& request_times;
 };
 
-// Serves on `address` until the process ends. Fails when the address is in use.
-absl::Status StartControlServer(Address address, const TlsIdentity& tls, ControlServerParts parts);
+// Serves on `address` until the process ends. Fails when the address is in use. The returned
+// function makes clients take their new calls to another replica.
+absl::StatusOr<std::function<void()>> StartControlServer(Address address, const TlsIdentity& tls,
+                                                         ControlServerParts parts);
 
 }  // namespace capsule::replica

@@ -73,7 +73,7 @@ absl::Status Replica::Start() {
                                           options_.data_directory));
   store_ = std::make_unique<store::StoreClient>(io_context_, *store);
   CreateComponents();
-  CAPSULE_RETURN_IF_ERROR(
+  CAPSULE_ASSIGN_OR_RETURN(start_server_shutdown_,
       StartControlServer(config.api_address, node_secrets.tls,
                          {io_context_, pool_, secrets_, *router_, *tenants_, *allocation_api_,
                           *operator_api_, *audit_log_, fleet, *clock_, *request_times_}));
@@ -192,7 +192,8 @@ Task<void> Replica::StopOnSignal() {
   co_await signals.async_wait(asio::use_awaitable);
   spdlog::info("allocator stopping");
   co_await asio::co_spawn(bus_loop_.io_context(), balancer_->HandOverCells(), asio::use_awaitable);
-  // The event loop goes on serving calls while etcd hands over its own leadership.
+  start_server_shutdown_();
+  // The event loop finishes the calls in progress while etcd hands over its own leadership.
   const auto stop_supervisor = [this] {
     if (supervisor_) supervisor_->Stop();
     return true;

@@ -103,6 +103,7 @@ class Replica {
   std::optional<MemoryRelay> relay_;
   std::optional<AllocationApi> allocation_api_;
   std::optional<OperatorApi> operator_api_;
+  std::function<void()> start_server_shutdown_;
 };
 
 }  // namespace capsule::replica

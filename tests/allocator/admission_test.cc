@@ -87,19 +87,30 @@ TEST(AdmissionTest, AQuotaCountsRequestsInProgressAndNeverBlocksAShrink) {
     request.mutable_tenant()->set_quota_words(quota_words);
     return request;
   };
-  const auto first = fleet.Submit(with_quota(MakeCreate(600), 1000));
-  const auto second = fleet.Submit(with_quota(MakeCreate(600), 1000));
+  const auto first = fleet.Submit(with_quota(MakeCreate(600), 1024));
+  const auto second = fleet.Submit(with_quota(MakeCreate(600), 1024));
   const proto::Allocation allocation = fleet.Wait(first).change().allocation();
   EXPECT_THAT(fleet.Wait(second),
-              FailsWith(StatusCode::kResourceExhausted, "quota of 1000 words, uses 600"));
-  fleet.RunChange(with_quota(MakeResize(allocation, {1000}), 1000));
-  EXPECT_THAT(fleet.Run(with_quota(MakeResize(allocation, {1001}), 1000)),
+              FailsWith(StatusCode::kResourceExhausted, "quota of 1024 words, uses 640"));
+  fleet.RunChange(with_quota(MakeResize(allocation, {1024}), 1024));
+  EXPECT_THAT(fleet.Run(with_quota(MakeResize(allocation, {1025}), 1024)),
               FailsWith(StatusCode::kResourceExhausted, "quota"));
   fleet.RunChange(with_quota(MakeResize(allocation, {500}), 10));
 
-  proto::CellRequest spread = with_quota(MakeCreate(300), 1000);
+  proto::CellRequest spread = with_quota(MakeCreate(300), 1024);
   spread.set_words_in_other_cells(201);
-  EXPECT_THAT(fleet.Run(spread), FailsWith(StatusCode::kResourceExhausted, "uses 701"));
+  EXPECT_THAT(fleet.Run(spread), FailsWith(StatusCode::kResourceExhausted, "uses 713"));
+}
+
+TEST(AdmissionTest, AQuotaCountsAWholeBlockForEachArray) {
+  RunningFleet fleet;
+  const auto create = [&](uint32_t array_count) {
+    proto::CellRequest request = MakeCreate(1, array_count);
+    request.mutable_tenant()->set_quota_words(4 * kBlockWords - 1);
+    return fleet.Run(request);
+  };
+  EXPECT_TRUE(create(3).has_change());
+  EXPECT_THAT(create(1), FailsWith(StatusCode::kResourceExhausted, "uses 384 and asks for 128"));
 }
 
 TEST(AdmissionTest, TheQueueAlternatesBetweenTenants) {

@@ -74,18 +74,26 @@ TEST(OperationsTest, ABlockedDrainSaysWhy) {
   EXPECT_FALSE(fleet.Run(MakeSwitchChange(Change::ACTION_ADD, 1)).switch_status().draining());
 }
 
-TEST(OperationsTest, AListOfSeveralSlicesShowsOneInstant) {
+TEST(OperationsTest, ThePagesOfAListHoldEachAllocationOnceInOrder) {
   RunningFleet fleet;
   std::vector<std::shared_ptr<Call>> creates(2500);
   for (auto& create : creates) create = fleet.Submit(MakeCreate(1));
-  for (const auto& create : creates) fleet.Wait(create);
+  std::set<AllocationId> created_ids;
+  for (const auto& create : creates)
+    created_ids.insert(fleet.Wait(create).change().allocation().id());
   proto::CellRequest request = MakeOperatorRequest();
   request.mutable_list();
-  const auto list = fleet.Submit(request);
-  fleet.Submit(MakeDelete(creates.back()->response->change().allocation()));
-  const proto::AllocationList allocations = fleet.Wait(list).allocations();
-  EXPECT_EQ(allocations.allocations_size(), creates.size());
-  EXPECT_TRUE(std::ranges::is_sorted(allocations.allocations(), {}, &proto::Allocation::id));
+  std::vector<AllocationId> listed_ids;
+  do {
+    const proto::AllocationList page = fleet.Run(request).allocations();
+    ASSERT_LE(page.allocations_size(), 1024);
+    for (const proto::Allocation& allocation : page.allocations())
+      listed_ids.push_back(allocation.id());
+    // The next page must not depend on the allocation that ended this one.
+    fleet.RunChange(MakeDelete(*page.allocations().rbegin()));
+    request.mutable_list()->set_after_id(page.next_after_id());
+  } while (request.list().after_id() != 0);
+  EXPECT_TRUE(std::ranges::equal(listed_ids, created_ids));
 }
 
 TEST(OperationsTest, InvalidSwitchChangesAreRefused) {

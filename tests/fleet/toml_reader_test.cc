@@ -25,6 +25,16 @@ std::string ReadAndGetError(std::string_view text) {
   return GetMessage(root->Finish());
 }
 
+TEST(TomlReaderTest, RefusesDeepNestingButNotDotsInStringsOrComments) {
+  std::string key = "a";
+  for (int index = 0; index < 200'000; ++index) key += ".a";
+  for (const std::string& line : {key + " = 1", "[" + key + "]", "x = " + std::string(17, '['),
+                                  "x = ['''a'b'''', \"\\\"#\", {" + key + " = 1}]"}) {
+    EXPECT_EQ(ReadAndGetError("\n" + line), "f.toml:2: the nesting exceeds the limit of 16 levels");
+  }
+  EXPECT_EQ(ReadAndGetError(fmt::format("names = ['{0}', \"\", '''\n{0}'''] # {0}", key)), "");
+}
+
 TEST(TomlReaderTest, ErrorsGiveTheLineAndTheCause) {
   const std::pair<const char*, const char*> kCases[] = {
       {"\ncount = 11", "f.toml:2: 'count' must be an integer from 1 to 10"},

@@ -17,7 +17,7 @@ tests:
       - {series: 'capsule_switch_up{switch="2",rack="1"}', values: 0x20}
       - {series: 'capsule_switch_capacity_words{switch="1",rack="0"}', values: 100x20}
       - {series: 'capsule_switch_capacity_words{switch="2",rack="1"}', values: 100x20}
-      - {series: 'capsule_switch_requested_words{switch="1",rack="0"}', values: 95x20}
+      - {series: 'capsule_stage_granted_words{switch="1",rack="0",stage="0"}', values: 95x20}
       - {series: 'capsule_allocation_lost{tenant="t",allocation="1"}', values: 0x20}
       - {series: 'capsule_allocation_lost{tenant="t",allocation="2"}', values: 1x20}
       - {series: 'capsule_allocation_capsules_total{tenant="t",outcome="executed"}', values: 0+60000x20}

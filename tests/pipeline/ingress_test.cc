@@ -293,6 +293,29 @@ TEST_F(IngressTest, AllocationsOfOneTenantShareItsRate) {
   EXPECT_EQ(CountReplies(target_, 70, ReplyStatus::kOk), 0);
 }
 
+TEST_F(IngressTest, RemovingATenantsLastAllocationDoesNotRefillItsRate) {
+  ChangeAccess([](Access& access) { access.max_packets_per_s = 1000; });
+  EXPECT_EQ(CountReplies(target_, 200, ReplyStatus::kOk), 100);
+  pipeline_.Remove(1);
+  pipeline_.Publish(bounds_);
+  EXPECT_EQ(CountReplies(target_, 200, ReplyStatus::kOk), 0);
+}
+
+TEST(TenantLimitersTest, AFullTableDropsTheLimiterThatHasBeenUnusedForLongest) {
+  TenantLimiters limiters(3);
+  const auto take_token = [&](uint32_t tenant_id) {
+    return limiters.Acquire(tenant_id).capsules.TryAcquire({}, 1);
+  };
+  for (const uint32_t tenant_id : {1, 2, 3}) EXPECT_TRUE(take_token(tenant_id));
+  limiters.Release(3);
+  limiters.Release(2);
+  EXPECT_TRUE(take_token(4));
+  limiters.Release(4);
+  EXPECT_FALSE(take_token(1));
+  EXPECT_FALSE(take_token(2));
+  EXPECT_TRUE(take_token(3));
+}
+
 TEST_F(IngressTest, StatesOtherThanServingExecuteNothing) {
   bounds_.state = ServingState::kBusy;
   pipeline_.Publish(bounds_);

@@ -2,6 +2,7 @@ capsule_add_test(call_limiter_test SOURCES call_limiter_test.cc DEPENDS capsule_
 capsule_add_test(postponement_test SOURCES postponement_test.cc DEPENDS capsule_allocator)
 capsule_add_test(change_buffer_test SOURCES change_buffer_test.cc DEPENDS capsule_proto absl::flat_hash_map)
 capsule_add_test(cell_host_test SOURCES cell_host_test.cc DEPENDS capsule_cell_host LABEL threads)
+capsule_add_test(call_slots_test SOURCES call_slots_test.cc DEPENDS capsule_replica)
 capsule_add_test(request_scan_test SOURCES request_scan_test.cc DEPENDS capsule_replica)
 capsule_add_test(task_test SOURCES task_test.cc DEPENDS capsule_replica)
 capsule_add_test(credentials_test SOURCES credentials_test.cc DEPENDS capsule_replica)
@@ -11,7 +12,7 @@ capsule_add_test(tenant_directory_test SOURCES tenant_directory_test.cc LABEL cl
 
 capsule_add_library(capsule_control_fixture SOURCES control_fixture.cc
                     DEPENDS capsule_grpc capsule_test_support GTest::gmock)
-foreach(name control_api_test watch_test multi_cell_test rolling_upgrade_test
+foreach(name control_api_test watch_test multi_cell_test rolling_upgrade_test tenant_limits_test
              late_copy_test store_fault_test store_operations_test)
   capsule_add_test(${name} SOURCES ${name}.cc LABEL cluster
                    DEPENDS capsule_control_fixture capsule_store nlohmann_json::nlohmann_json)

@@ -176,19 +176,19 @@ TEST_F(MultiCellTest, GrowsIntoAnotherCellWhenItsOwnIsFull) {
 
 TEST_F(MultiCellTest, EnforcesAQuotaOverEveryCell) {
   const auto tenant = Connect(CreateTenant({.name = "alpha"}));
-  const AllocationId home_id = tenant->CreateAllocation(MakeSpec(100)).value().GetId();
-  const AllocationId remote_id = tenant->CreateAllocation(MakeSpec(500)).value().GetId();
+  const AllocationId home_id = tenant->CreateAllocation(MakeSpec(128)).value().GetId();
+  const AllocationId remote_id = tenant->CreateAllocation(MakeSpec(640)).value().GetId();
   const SwitchId remote_switch = (FindCell(home_id) + 1) % kCellCount * kSwitchesPerCell + 1;
   ASSERT_OK(tenant->MoveAllocation(remote_id, remote_switch));
-  ASSERT_OK(client().PutTenant({.name = "alpha", .quota_words = 1000}));
+  ASSERT_OK(client().PutTenant({.name = "alpha", .quota_words = 1280}));
 
   const auto is_refused = HasCode(StatusCode::kResourceExhausted);
-  EXPECT_THAT(tenant->CreateAllocation(MakeSpec(401)), is_refused);
-  EXPECT_THAT(client().ResizeAllocation(home_id, {501}), is_refused);
-  EXPECT_OK(tenant->ResizeAllocation(home_id, {500}));
-  EXPECT_THAT(tenant->ResizeAllocation(remote_id, {501}), is_refused);
-  EXPECT_OK(tenant->ResizeAllocation(remote_id, {400}));
-  EXPECT_OK(tenant->CreateAllocation(MakeSpec(100)));
+  EXPECT_THAT(tenant->CreateAllocation(MakeSpec(513)), is_refused);
+  EXPECT_THAT(client().ResizeAllocation(home_id, {641}), is_refused);
+  EXPECT_OK(tenant->ResizeAllocation(home_id, {640}));
+  EXPECT_THAT(tenant->ResizeAllocation(remote_id, {641}), is_refused);
+  EXPECT_OK(tenant->ResizeAllocation(remote_id, {512}));
+  EXPECT_OK(tenant->CreateAllocation(MakeSpec(128)));
   EXPECT_THAT(tenant->CreateAllocation(MakeSpec(1)), is_refused);
   EXPECT_THAT(tenant->MoveAllocation(home_id, remote_switch),
               HasCode(StatusCode::kFailedPrecondition));

@@ -62,7 +62,7 @@ function drawSummary() {
   const figures = {
     "Switches up": `${switches.filter((entry) => entry.state === "SWITCH_STATE_UP").length} / ${switches.length}`,
     "Tenants": fleet.list.complete ? new Set(allocations.map((entry) => entry.tenant)).size : "unknown",
-    "Memory in use": `${Math.round((100 * sumValues(switches, (entry) => entry.requested_words)) / (capacity || 1))}%`,
+    "Memory in use": `${Math.round((100 * sumValues(switches, (entry) => fleet.block_words * sumValues(entry.used_blocks, Number))) / (capacity || 1))}%`,
     "Queued requests": sumValues(fleet.status.cells, (cell) => cell.queued_request_count),
     "Capsules/s": formatCount(rate),
   };

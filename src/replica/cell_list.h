@@ -1,0 +1,25 @@
+// Reads all allocations of a cell, whose leader answers one page at a time.
+#pragma once
+
+#include "replica/cell_router.h"
+
+namespace capsule::replica {
+
+// `response` answers the list request `request`. Appends the pages that follow it. Its sequence
+// stays that of the first page, so the list still has every change up to that sequence.
+inline Task<absl::Status> AppendRemainingPages(CellRouter& router, proto::CellRequest request,
+                                               proto::CellResponse& response, TimePoint deadline) {
+  proto::AllocationList& list = *response.mutable_allocations();
+  while (list.next_after_id() != 0) {
+    request.mutable_list()->set_after_id(list.next_after_id());
+    CAPSULE_CO_ASSIGN_OR_RETURN(auto page, co_await router.Call(request, deadline));
+    for (proto::Allocation& allocation : *page.mutable_allocations()->mutable_allocations()) {
+      *list.add_allocations() = std::move(allocation);
+    }
+    list.set_next_after_id(page.allocations().next_after_id());
+    response.mutable_forwarded_allocation_ids()->MergeFrom(page.forwarded_allocation_ids());
+  }
+  co_return absl::OkStatus();
+}
+
+}  // namespace capsule::replica
