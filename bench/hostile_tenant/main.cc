@@ -168,6 +168,7 @@ class Benchmark {
   const ClientOptions hostile_ = CreateTenant(kHostileTenant);
   AllocationId neighbor_id_ = 0;
   FloodTargets targets_;
+  bool is_quota_full_ = false;
 };
 
 }  // namespace

@@ -60,7 +60,8 @@ proto::CellResponse ListAllocations(CellState& state, const proto::CellRequest& 
   size_t record_count = 0;
   size_t byte_count = 0;
   for (auto id = ids.upper_bound(request.list().after_id()); id != ids.end(); ++id) {
-    if (record_count++ == kMaxPageRecordCount || byte_count >= kMaxPageBytes) {
+    const bool is_page_full = record_count++ == kMaxPageRecordCount || byte_count >= kMaxPageBytes;
+    if (is_page_full && request.list().paged()) {
       list.set_next_after_id(*std::prev(id));
       break;
     }

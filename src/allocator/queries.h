@@ -24,7 +24,7 @@ proto::CellResponse GetAllocation(CellState& state, const proto::CellRequest& re
 inline constexpr size_t kMaxPageRecordCount = 1024;
 inline constexpr size_t kMaxPageBytes = size_t{256} << 10;
 
-// Answers a list request with one page, in ID order.
+// Answers a list request in ID order, with one page if it has `paged`.
 proto::CellResponse ListAllocations(CellState& state, const proto::CellRequest& request,
                                     uint64_t sequence);
 

@@ -137,7 +137,8 @@ bool AllocationApi::IsConfinedToHomeCell(const Caller& caller) const {
 ResultTask<uint64_t> AllocationApi::CountWordsOutsideHomeCell(const Caller& caller) {
   if (!IsConfinedToHomeCell(caller) || !caller.tenant->may_span_cells()) co_return 0;
   proto::CellRequest request = MakeCellRequest(caller);
-  request.mutable_list();
+  // An empty page still has the count.
+  request.mutable_list()->set_after_id(UINT64_MAX);
   CAPSULE_CO_ASSIGN_OR_RETURN(const auto responses,
                               co_await router_.CollectFromEveryCell(request, caller.deadline));
   uint64_t word_count = 0;
@@ -305,6 +306,7 @@ Task<AllocationApi::CellLists> AllocationApi::ListCells(Caller caller,
                                                         proto::ListAllocationsRequest request) {
   proto::CellRequest lookup = MakeCellRequest(caller);
   *lookup.mutable_list() = request;
+  lookup.mutable_list()->set_paged(true);
   CAPSULE_CO_ASSIGN_OR_RETURN(auto responses,
                               co_await router_.CollectFromEveryCell(lookup, caller.deadline));
   for (uint32_t cell = 0; cell < responses.size() && !caller.tenant; ++cell) {

@@ -224,7 +224,7 @@ Task<void> AllocationMirror::ListCell(uint32_t cell) {
   proto::CellRequest request;
   request.set_cell(cell);
   request.set_is_operator(true);
-  request.mutable_list();
+  request.mutable_list()->set_paged(true);
   const TimePoint deadline = Clock::now() + kListTimeout;
   auto response = co_await router_.Call(request, deadline);
   if (response.ok()) {

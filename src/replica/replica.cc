@@ -73,7 +73,8 @@ absl::Status Replica::Start() {
                                           options_.data_directory));
   store_ = std::make_unique<store::StoreClient>(io_context_, *store);
   CreateComponents();
-  CAPSULE_ASSIGN_OR_RETURN(start_server_shutdown_,
+  CAPSULE_ASSIGN_OR_RETURN(
+      start_server_shutdown_,
       StartControlServer(config.api_address, node_secrets.tls,
                          {io_context_, pool_, secrets_, *router_, *tenants_, *allocation_api_,
                           *operator_api_, *audit_log_, fleet, *clock_, *request_times_}));

@@ -5,6 +5,7 @@
 
 #include <algorithm>
 
+#include "allocator/records.h"
 #include "capsule/limits.h"
 #include "replica/request_times.h"
 #include "security/crypto.h"
@@ -86,7 +87,17 @@ bool ChangeTenant(const TenantChange& change, const Fleet& fleet, proto::TenantR
                                               fleet.default_allowed_networks.end());
   }
   const proto::TenantLimits& limits = change.limits;
-  if (limits.has_quota_words()) tenant.set_quota_words(limits.quota_words());
+  if (is_new) {
+    tenant.set_quota_words(kDefaultQuotaWords);
+    tenant.set_is_quota_per_cell(true);
+  }
+  // PutTenant cannot tell 0 from an absent quota, so its 0 does not lift the default.
+  const bool keeps_default = change.kind == Kind::kCreateOrReplace && limits.quota_words() == 0 &&
+                             tenant.is_quota_per_cell();
+  if (limits.has_quota_words() && !keeps_default) {
+    tenant.set_quota_words(limits.quota_words());
+    tenant.clear_is_quota_per_cell();
+  }
   if (limits.has_max_packets_per_s()) tenant.set_max_packets_per_s(limits.max_packets_per_s());
   if (!limits.allowed_networks().empty()) {
     *tenant.mutable_allowed_networks() = limits.allowed_networks();
@@ -96,7 +107,7 @@ bool ChangeTenant(const TenantChange& change, const Fleet& fleet, proto::TenantR
       !google::protobuf::util::MessageDifferencer::Equals(tenant, record.tenant());
   if (has_changed) record.set_revision(record.revision() + 1);
   if (is_new || change.rotate_credential) record.set_credential_nonce(GenerateRandomUint64());
-  if (tenant.quota_words() == 0) record.set_may_span_cells(true);
+  if (!allocator::HasFleetWideQuota(tenant)) record.set_may_span_cells(true);
   *record.mutable_tenant() = std::move(tenant);
   return has_changed && !is_new;
 }
@@ -191,8 +202,8 @@ ResultTask<TenantRecordPointer> TenantDirectory::FindOrCreate(std::string name,
                                                               TimePoint deadline) {
   const auto found = co_await Find(name, deadline);
   if (!absl::IsNotFound(found.status())) co_return found;
-  const TenantChange change{Kind::kCreate, name,
-                            requests::MakeHistoryEntry("", request_time_ms, 0)};
+  TenantChange change{Kind::kCreate, name, requests::MakeHistoryEntry("", request_time_ms, 0)};
+  change.limits.set_quota_words(0);
   const auto created = co_await Apply(change, deadline);
   if (!absl::IsAlreadyExists(created.status())) CAPSULE_CO_RETURN_IF_ERROR(created.status());
   co_return co_await Find(name, deadline);

@@ -82,7 +82,7 @@ TEST(OperationsTest, ThePagesOfAListHoldEachAllocationOnceInOrder) {
   for (const auto& create : creates)
     created_ids.insert(fleet.Wait(create).change().allocation().id());
   proto::CellRequest request = MakeOperatorRequest();
-  request.mutable_list();
+  request.mutable_list()->set_paged(true);
   std::vector<AllocationId> listed_ids;
   do {
     const proto::AllocationList page = fleet.Run(request).allocations();

@@ -9,6 +9,9 @@ namespace {
 
 using testing::HasSubstr;
 
+// Switches 1 and 2 are in one cell, and 3 and 4 in the other.
+SwitchId GetSwitchOfOtherCell(const AllocationInfo& info) { return 5 - info.switch_id; }
+
 class TenantLimitsTest : public ControlTest {
  protected:
   LocalClusterOptions GetClusterOptions() const override { return {.cell_count = 2}; }
@@ -48,9 +51,8 @@ TEST_F(TenantLimitsTest, ListsAndWatchesInPagesAcrossCellsOnEveryReplica) {
   CreateLongRecords("alpha", kCount);
   ASSERT_OK_AND_ASSIGN(const auto expected, client().ListAllocations());
   ASSERT_EQ(expected.size(), kCount);
-  // Switches 1 and 2 are in one cell, and 3 and 4 in the other.
   for (size_t index = 0; index < kCount; index += 200) {
-    ASSERT_OK(client().MoveAllocation(expected[index].id, 5 - expected[index].switch_id));
+    ASSERT_OK(client().MoveAllocation(expected[index].id, GetSwitchOfOtherCell(expected[index])));
   }
   for (const uint32_t replica_id : {1, 3}) {
     EXPECT_EQ(Connect("", replica_id)->ListAllocations().value().size(), kCount);
@@ -69,6 +71,23 @@ TEST_F(TenantLimitsTest, ListsAndWatchesInPagesAcrossCellsOnEveryReplica) {
               HasSubstr("exceeds the limit of 8388608 bytes; set `paged`"));
   EXPECT_EQ(stub->WatchAllocations(MakeContext(credential).get(), {})->Finish().error_code(),
             grpc::StatusCode::RESOURCE_EXHAUSTED);
+}
+
+TEST_F(TenantLimitsTest, TheDefaultQuotaHoldsInEachCellAndAllowsMovesBetweenThem) {
+  ASSERT_OK_AND_ASSIGN(const TenantCredential created, client().CreateTenant("alpha"));
+  EXPECT_EQ(created.tenant.quota_words, kDefaultQuotaWords);
+  for (int repeat = 0; repeat < 2; ++repeat) {
+    EXPECT_EQ(client().PutTenant({.name = "beta"}).value().tenant.quota_words, kDefaultQuotaWords);
+  }
+  const auto tenant = Connect(created.credential);
+  const AllocationSpec spec = MakeSpec(kStageWords, kStageCount);
+  ASSERT_OK_AND_ASSIGN(const Allocation first, tenant->CreateAllocation(spec));
+  ASSERT_OK(tenant->MoveAllocation(first.GetId(), GetSwitchOfOtherCell(first.GetInfo())));
+  ASSERT_OK(tenant->CreateAllocation(spec));
+  EXPECT_THAT(GetMessage(tenant->CreateAllocation(MakeSpec(1)).status()),
+              HasSubstr("quota of 1310720 words"));
+  ASSERT_OK(client().UpdateTenant("alpha", {.limits = {.quota_words = 0}}));
+  EXPECT_OK(tenant->CreateAllocation(spec));
 }
 
 TEST_F(TenantLimitsTest, AWatchEndsAtItsTimeout) {
