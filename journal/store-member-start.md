@@ -1,5 +1,7 @@
 # When an etcd member may start
 
+[store-exact-start.md](store-exact-start.md) continues this entry, and removes the evidence of the switches.
+
 ## Problem
 
 Members A and B commit a write while C lags. B's disk is wiped or rolled back and A stops. B and C are a

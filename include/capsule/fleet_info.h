@@ -95,10 +95,19 @@ struct CellInfo {
   std::string halt_reason{};
   std::vector<SwitchInfo> switches{};
   std::vector<FleetEventInfo> recent_events{};
+  // Not empty while the leader waits for its switches after a cold start of the store.
+  std::string wait_reason{};
+};
+
+// Why an allocator's etcd member does not serve, or why its calls to the store fail.
+struct StoreProblemInfo {
+  uint32_t allocator_id = 0;
+  std::string description{};
 };
 
 struct FleetInfo {
   std::vector<CellInfo> cells{};
+  std::vector<StoreProblemInfo> store_problems{};
 };
 
 // The ledger compared with the bounds that the switches have installed.

@@ -30,12 +30,14 @@ bool HasWitness(const proto::SwitchRecord& record, SwitchId witness_id) {
 }  // namespace
 
 Administration::Administration(Context& context, Ledger& ledger, CellState& state,
-                               RequestLog& requests, SwitchMonitor& monitor, Lifecycle& lifecycle)
+                               RequestLog& requests, SwitchMonitor& monitor,
+                               RollbackDetector& detector, Lifecycle& lifecycle)
     : context_(context),
       ledger_(ledger),
       state_(state),
       requests_(requests),
       monitor_(monitor),
+      detector_(detector),
       lifecycle_(lifecycle) {}
 
 void Administration::Bootstrap() {
@@ -108,9 +110,7 @@ void Administration::ApplySwitchChange(const std::string& key, const Request& re
 void Administration::Recover(const std::string& key) {
   const uint64_t unix_us = context_.options.get_unix_time_ms() * 1000;
   const uint64_t unix_s = unix_us / 1'000'000;
-  const proto::LedgerHead& head = ledger_.head();
-  ledger_.RaiseHead(std::max({head.term(), monitor_.max_seen_term(), unix_s}) + 1,
-                    std::max({head.sequence(), monitor_.max_seen_sequence(), unix_us}) + 1);
+  detector_.Recover({.term = unix_s, .sequence = unix_us, .renewal = unix_us});
   // The steps take several transactions. A leader that finds only some of them stays halted.
   proto::CellRecord cell = state_.cell();
   cell.set_halt_reason("a recovery was interrupted; run it again");
@@ -146,7 +146,9 @@ void Administration::Recover(const std::string& key) {
 
 void Administration::Tick() {
   ApplyPendingAdditions();
-  if (!state_.cell().recovering() || std::ranges::any_of(state_.switches(), [](const auto& entry) {
+  // Until the raised head is committed, the switches are ahead of it.
+  if (!state_.cell().recovering() || !ledger_.is_confirmed() ||
+      std::ranges::any_of(state_.switches(), [](const auto& entry) {
         return entry.second.unfenced_generation() != 0;
       })) {
     return;
@@ -195,7 +197,7 @@ absl::StatusOr<proto::SwitchRecord> Administration::PrepareAddition(
 absl::Status Administration::CheckRemoval(const proto::SwitchRecord& record, bool force) const {
   const SwitchId switch_id = record.spec().id();
   // While most of a cell is silent no switch is declared down, and a dead one cannot be drained.
-  const bool is_responsive = monitor_.IsResponsive(switch_id);
+  const bool is_responsive = monitor_.IsResponsive(switch_id) || detector_.HasAnswered(switch_id);
   if (force && !is_responsive) return absl::OkStatus();
   if (const size_t count = state_.memory().switches().at(switch_id).residents.size(); count > 0) {
     return MakeError(absl::StatusCode::kFailedPrecondition, "switch {} holds {} allocations; {}",

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "allocator/lifecycle.h"
+#include "allocator/rollback_detector.h"
 #include "allocator/switch_monitor.h"
 
 namespace capsule::allocator {
@@ -13,7 +14,7 @@ namespace capsule::allocator {
 class Administration {
  public:
   Administration(Context& context, Ledger& ledger, CellState& state, RequestLog& requests,
-                 SwitchMonitor& monitor, Lifecycle& lifecycle);
+                 SwitchMonitor& monitor, RollbackDetector& detector, Lifecycle& lifecycle);
 
   // Registers the switches of the fleet file, unless an earlier leader has.
   void Bootstrap();
@@ -50,6 +51,7 @@ class Administration {
   CellState& state_;
   RequestLog& requests_;
   SwitchMonitor& monitor_;
+  RollbackDetector& detector_;
   Lifecycle& lifecycle_;
   std::vector<PendingAddition> pending_additions_;
 };

@@ -12,7 +12,7 @@ namespace {
 
 // A leader that hears few switches lets the other replicas try. The switches may really be down, so
 // it does this seldom.
-constexpr Duration kIsolationAbstention = std::chrono::milliseconds(700);
+constexpr Duration kIsolationBackoff = std::chrono::milliseconds(700);
 constexpr Duration kMinIsolationInterval = std::chrono::seconds(30);
 
 }  // namespace
@@ -23,7 +23,7 @@ struct Cell::State {
   void StepDown(const Leader::Resignation& resignation) {
     context.RecordEvent("leader_stepped_down", "allocator {} no longer leads cell {}: {}",
                         context.options.replica_id, context.options.cell, resignation.reason);
-    election.Restart(resignation.abstention);
+    election.Restart(leader->ledger().head(), resignation.campaign_backoff);
     if (leader->ledger().head().has_successor_id()) election.ObserveAnnouncement(AnnounceHead());
     leader.reset();
     while (!context.unanswered_handles.empty())
@@ -64,7 +64,7 @@ void Cell::Tick(TimePoint now) {
       state_->StepDown(*leader->resignation());
     } else if (leader->IsIsolated() && now >= state_->next_isolation_step_down) {
       state_->next_isolation_step_down = now + kMinIsolationInterval;
-      state_->StepDown({"most of its switches are silent", kIsolationAbstention});
+      state_->StepDown({"most of its switches are silent", kIsolationBackoff});
     }
   }
   if (!state_->leader) state_->election.Tick();
@@ -94,7 +94,9 @@ void Cell::HandleCellMessage(TimePoint now, const proto::CellMessage& message) {
 void Cell::HandleStoreResult(TimePoint now, const StoreResult& result) {
   state_->context.now = now;
   if (Leader* leader = state_->leader.get()) {
+    const auto confirmation = GetConfirmation();
     leader->HandleStoreResult(result);
+    if (GetConfirmation() != confirmation) state_->AnnounceHead();
     if (leader->resignation()) state_->StepDown(*leader->resignation());
   } else if (auto head = state_->election.HandleStoreResult(result)) {
     state_->leader = std::make_unique<Leader>(state_->context, *std::move(head));
@@ -139,6 +141,11 @@ uint64_t Cell::GetTerm() const {
   if (state_->leader) return state_->leader->ledger().head().term();
   const auto& head = state_->election.head();
   return head ? head->term() : 0;
+}
+
+proto::LedgerHead::Confirmation Cell::GetConfirmation() const {
+  return state_->leader ? state_->leader->ledger().head().confirmation()
+                        : state_->election.GetConfirmation();
 }
 
 bool Cell::IsLeader() const { return state_->leader && state_->leader->IsReady(); }

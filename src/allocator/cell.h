@@ -56,6 +56,8 @@ class Cell {
   // The replica that held the cell when this one last read or wrote the store. A hint.
   std::optional<uint32_t> GetLeaderId() const;
   uint64_t GetTerm() const;
+  // Whether the store has every write, as far as this replica knows. See RollbackDetector.
+  proto::LedgerHead::Confirmation GetConfirmation() const;
   // True when this replica accepts requests.
   bool IsLeader() const;
 

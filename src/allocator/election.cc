@@ -9,6 +9,7 @@
 namespace capsule::allocator {
 namespace {
 
+using Head = proto::LedgerHead;
 using std::chrono::milliseconds;
 
 constexpr Duration kPollInterval = milliseconds(60);
@@ -34,7 +35,7 @@ Duration GetRankDelay(uint32_t rank) {
 
 // Loading a large cell on a busy machine can stall a new leader for longer than the timeout. The
 // timeout then doubles with each election, up to four times its length, so that one of them ends.
-Duration GetElectionTimeout(const proto::LedgerHead& head) {
+Duration GetElectionTimeout(const Head& head) {
   return kElectionTimeout * (1 << (std::clamp(head.loading_term_count(), 1U, 3U) - 1));
 }
 
@@ -44,137 +45,177 @@ Election::Election(Context& context)
     : context_(context), nonce_(context.options.generate_random()) {}
 
 void Election::Tick() {
-  if (call_id_ != 0) return;
+  if (call_) return;
   if (IsCampaignDue()) {
     StartCampaign();
   } else if (context_.now >= poll_time_) {
     // Every cell polls at the same instants, so that the store client can merge the reads.
     poll_time_ = context_.now + kPollInterval - context_.now.time_since_epoch() % kPollInterval;
-    is_stale_read_ = context_.now < claim_end_;
-    call_id_ = context_.StartRead(GetHeadKey(context_.options.cell), false, is_stale_read_);
+    const bool allows_stale = context_.now < claim_end_;
+    call_ = {allows_stale ? StoreCall::Kind::kStalePoll : StoreCall::Kind::kLinearizablePoll,
+             context_.StartRead(GetHeadKey(context_.options.cell), false, allows_stale)};
   }
 }
 
-std::optional<proto::LedgerHead> Election::HandleStoreResult(const StoreResult& result) {
-  if (result.call_id != call_id_) return std::nullopt;
-  call_id_ = 0;
-  std::optional<proto::LedgerHead> proposed = std::exchange(proposed_head_, std::nullopt);
-  const bool is_stale = std::exchange(is_stale_read_, false);
+std::optional<Head> Election::HandleStoreResult(const StoreResult& result) {
+  if (!call_ || result.call_id != call_->id) return std::nullopt;
+  StoreCall call = *std::exchange(call_, std::nullopt);
   is_store_reachable_ = result.outcome != StoreResult::Outcome::kUnknown;
   if (!is_store_reachable_) {
     // If this was a campaign and it took effect, the next read finds this process's nonce.
     poll_time_ = context_.now;
     return std::nullopt;
   }
-  if (proposed && result.outcome == StoreResult::Outcome::kOk) return proposed;
-  if (!is_stale) {
-    if (crash_campaign_time_ == TimePoint::max()) {
-      crash_campaign_time_ = context_.now + GetRankDelay(context_.options.election_rank);
+  if (call.kind == StoreCall::Kind::kCampaign && result.outcome == StoreResult::Outcome::kOk) {
+    return std::move(call.proposed_head);
+  }
+  if (call.kind != StoreCall::Kind::kStalePoll) {
+    if (state_ == State::kAwaitingStoreAfterCrash) {
+      state_ = State::kLeaderCrashed;
+      crash_deadline_ = context_.now + GetRankDelay(context_.options.election_rank);
     }
     const TimePoint previous_time = std::exchange(observation_time_, context_.now);
     ObserveHead(result.entries, context_.now - previous_time - kPollInterval);
   } else if (IsNewerHead(result.entries)) {
     ObserveHead(result.entries, Duration::zero());
   }
-  if (HasLeaderCrashed() && IsCampaignDue()) StartCampaign();
+  if (state_ == State::kLeaderCrashed && IsCampaignDue()) StartCampaign();
   return std::nullopt;
 }
 
-void Election::Restart(Duration abstention) {
+void Election::Restart(const Head& last_head, Duration backoff) {
+  if (last_head.confirmation() == Head::CONFIRMATION_GIVEN)
+    confirmed_renewal_ = last_head.renewal();
+  state_ = State::kFollowing;
   head_.reset();
   head_value_.reset();
   is_store_reachable_ = false;
-  campaign_time_ = context_.now + kElectionTimeout;
-  abstention_end_ = context_.now + abstention;
+  election_deadline_ = context_.now + kElectionTimeout;
+  backoff_end_ = context_.now + backoff;
   claim_end_ = context_.now;
   poll_time_ = context_.now;
 }
 
 void Election::Postpone(uint32_t leader_id) {
-  if (!head_ || head_->leader_id() != leader_id || head_->has_successor_id()) return;
-  crashed_term_.reset();
+  if (!IsLedBy(leader_id)) return;
+  state_ = State::kFollowing;
   observation_time_ = context_.now;
   claim_end_ = context_.now + kClaimDuration;
-  campaign_time_ = std::max(
-      campaign_time_, context_.now + kPostponement + GetRankDelay(context_.options.election_rank));
+  election_deadline_ =
+      std::max(election_deadline_,
+               context_.now + kPostponement + GetRankDelay(context_.options.election_rank));
 }
 
 void Election::HandleCrash(uint32_t replica_id) {
-  if (!head_ || head_->leader_id() != replica_id || head_->has_successor_id()) return;
-  crashed_term_ = head_->term();
-  // The crashed leader usually has rank 0. The store may have no leader either, so the delay of
-  // later ranks starts when it has answered.
-  crash_campaign_time_ = context_.options.election_rank <= 1 ? context_.now : TimePoint::max();
-  claim_end_ = context_.now;
+  if (!IsLedBy(replica_id)) return;
+  // The crashed leader usually has rank 0.
+  state_ =
+      context_.options.election_rank <= 1 ? State::kLeaderCrashed : State::kAwaitingStoreAfterCrash;
+  crash_deadline_ = claim_end_ = context_.now;
   Tick();
 }
 
 void Election::ObserveAnnouncement(const proto::HeadAnnouncement& announcement) {
   const std::vector<KeyValue> entries = {{GetHeadKey(context_.options.cell), announcement.head()}};
-  if (proposed_head_ || (head_ && !IsNewerHead(entries))) return;
+  const bool is_campaigning = call_ && call_->kind == StoreCall::Kind::kCampaign;
+  if (is_campaigning || (head_ && !IsNewerHead(entries))) return;
   // A poll in flight may return an older head, so its result is ignored.
-  call_id_ = 0;
-  is_stale_read_ = false;
+  call_.reset();
   observation_time_ = context_.now;
   ObserveHead(entries, Duration::zero());
   if (IsCampaignDue()) StartCampaign();
 }
 
+Head::Confirmation Election::GetConfirmation() const {
+  if (!head_ || !is_store_reachable_) return Head::CONFIRMATION_PENDING;
+  if (head_->confirmation() != Head::CONFIRMATION_GIVEN) return head_->confirmation();
+  const bool is_current = confirmed_renewal_ && head_->renewal() >= *confirmed_renewal_;
+  return is_current ? Head::CONFIRMATION_GIVEN : Head::CONFIRMATION_PENDING;
+}
+
 bool Election::IsCampaignDue() const {
-  const TimePoint due_time =
-      HasLeaderCrashed() ? std::min(campaign_time_, crash_campaign_time_) : campaign_time_;
-  return is_store_reachable_ && context_.now >= std::max(due_time, abstention_end_);
+  if (!is_store_reachable_ || context_.now < backoff_end_) return false;
+  switch (state_) {
+    case State::kFollowing:
+    case State::kAwaitingStoreAfterCrash:
+      return context_.now >= election_deadline_;
+    case State::kLeaderCrashed:
+      return context_.now >= std::min(election_deadline_, crash_deadline_);
+    case State::kStarting:
+    case State::kHeadUnreadable:
+      break;
+  }
+  return false;
+}
+
+bool Election::IsLedBy(uint32_t replica_id) const {
+  return head_ && head_->leader_id() == replica_id && !head_->has_successor_id();
 }
 
 bool Election::IsNewerHead(const std::vector<KeyValue>& entries) const {
   if (!head_ || entries.empty()) return false;
-  const absl::StatusOr<proto::LedgerHead> head = ParseHead(entries.front().value);
+  const absl::StatusOr<Head> head = ParseHead(entries.front().value);
   return head.ok() && head->renewal() > head_->renewal();
 }
 
-void Election::ObserveHead(const std::vector<KeyValue>& entries, Duration blind_time) {
+void Election::ObserveHead(const std::vector<KeyValue>& entries, Duration poll_delay) {
   std::optional<std::string> value;
   if (!entries.empty()) value = entries.front().value;
-  const bool is_first_observation = !std::exchange(has_observed_head_, true);
+  const bool is_first_observation = state_ == State::kStarting;
   const uint32_t rank = context_.options.election_rank;
+  const TimePoint earliest_deadline = context_.now + GetRankDelay(rank);
   if (!is_first_observation && value == head_value_) {
-    if (blind_time > kRenewalGrace) {
-      campaign_time_ = std::max(campaign_time_, context_.now + GetRankDelay(rank) + kRenewalGrace);
+    if (poll_delay > kRenewalGrace) {
+      election_deadline_ = std::max(election_deadline_, earliest_deadline + kRenewalGrace);
     }
     return;
   }
-  head_value_ = std::move(value);
-  head_.reset();
-
-  campaign_time_ = context_.now + GetRankDelay(rank);
-  if (!head_value_) {
-    if (rank > 0) campaign_time_ += kBootstrapTimeout;
+  ReplaceHead(std::move(value));
+  if (!head_) {
+    election_deadline_ = earliest_deadline + (rank > 0 ? kBootstrapTimeout : Duration::zero());
     return;
   }
-  absl::StatusOr<proto::LedgerHead> head = ParseHead(*head_value_);
-  if (!head.ok()) {
-    if (std::exchange(abstention_end_, TimePoint::max()) != TimePoint::max()) {
-      context_.RecordEvent("ledger_unreadable", "{}", GetMessage(head.status()));
-    }
-    return;
-  }
-  if (abstention_end_ == TimePoint::max()) abstention_end_ = context_.now;
-  head_ = *std::move(head);
   // No other replica is using a head that this process, or its predecessor, wrote.
-  const bool is_own_head = head_->leader_id() == context_.options.replica_id &&
-                           (is_first_observation || head_->nonce() == nonce_);
+  const bool is_own_head =
+      IsLedBy(context_.options.replica_id) && (is_first_observation || head_->nonce() == nonce_);
   const bool is_successor =
       head_->has_successor_id() && head_->successor_id() == context_.options.replica_id;
   // The head may have changed at any time since the previous observation.
   Duration timeout = GetElectionTimeout(*head_);
-  if (!is_first_observation) timeout = std::clamp(timeout - blind_time, kRenewalGrace, timeout);
-  campaign_time_ = is_successor || (is_own_head && !head_->has_successor_id())
-                       ? context_.now
-                       : campaign_time_ + timeout;
+  if (!is_first_observation) timeout = std::clamp(timeout - poll_delay, kRenewalGrace, timeout);
+  election_deadline_ = is_successor || is_own_head ? context_.now : earliest_deadline + timeout;
+}
+
+void Election::ReplaceHead(std::optional<std::string> value) {
+  const State previous_state = std::exchange(state_, State::kFollowing);
+  const std::optional<Head> previous_head = std::exchange(head_, std::nullopt);
+  head_value_ = std::move(value);
+  if (!head_value_) return;
+  absl::StatusOr<Head> head = ParseHead(*head_value_);
+  if (!head.ok()) {
+    state_ = State::kHeadUnreadable;
+    if (previous_state != state_) {
+      context_.RecordEvent("ledger_unreadable", "{}", GetMessage(head.status()));
+    }
+    return;
+  }
+  head_ = *std::move(head);
+  if (!previous_head) return;
+  // A crashed leader's last writes may arrive after the report of its crash.
+  if (head_->term() == previous_head->term()) state_ = previous_state;
+  if (head_->renewal() > previous_head->renewal() &&
+      head_->confirmation() == Head::CONFIRMATION_GIVEN) {
+    confirmed_renewal_ = head_->renewal();
+  }
 }
 
 void Election::StartCampaign() {
-  proto::LedgerHead head = head_.value_or(proto::LedgerHead());
+  Head head = head_.value_or(Head());
+  if (const Head::Confirmation confirmation = GetConfirmation();
+      confirmation != head.confirmation()) {
+    head.set_confirmation(confirmation);
+    head.set_cold_start_renewal(head.renewal());
+  }
   head.set_format_version(kLedgerFormatVersion);
   head.set_term(head.term() + 1);
   head.set_sequence(head.sequence() + 1);
@@ -187,8 +228,7 @@ void Election::StartCampaign() {
   write.compare_key = GetHeadKey(context_.options.cell);
   write.expected_value = head_value_;
   write.puts.push_back({write.compare_key, head.SerializeAsString()});
-  call_id_ = context_.StartWrite(std::move(write));
-  proposed_head_ = std::move(head);
+  call_ = {StoreCall::Kind::kCampaign, context_.StartWrite(std::move(write)), std::move(head)};
 }
 
 }  // namespace capsule::allocator

@@ -21,8 +21,9 @@ class Election {
   // Returns the head that this replica wrote, when it has won. Ignores the results of other calls.
   std::optional<proto::LedgerHead> HandleStoreResult(const StoreResult& result);
 
-  // Starts following again, and does not campaign for `abstention`.
-  void Restart(Duration abstention);
+  // Starts following again after a term that ended with `last_head`, and does not campaign for
+  // `backoff`.
+  void Restart(const proto::LedgerHead& last_head, Duration backoff);
 
   // See Cell::PostponeElection.
   void Postpone(uint32_t leader_id);
@@ -36,36 +37,62 @@ class Election {
   // As last read. Absent before the first read, and while the store has no valid head.
   const std::optional<proto::LedgerHead>& head() const { return head_; }
 
+  // See Cell::GetConfirmation.
+  proto::LedgerHead::Confirmation GetConfirmation() const;
+
  private:
+  enum class State {
+    // This process has not read the head yet.
+    kStarting,
+    // Campaigns at `election_deadline_`, which each new head and each claim moves.
+    kFollowing,
+    // The leader of the head's term has crashed. This replica's rank delay starts when the store
+    // next answers, because the store may have lost its own leader too.
+    kAwaitingStoreAfterCrash,
+    // As kFollowing, but it campaigns at `crash_deadline_` at the latest.
+    kLeaderCrashed,
+    // The head is damaged or of a newer format. Never campaigns.
+    kHeadUnreadable,
+  };
+
+  struct StoreCall {
+    enum class Kind { kLinearizablePoll, kStalePoll, kCampaign };
+    Kind kind;
+    uint64_t id = 0;
+    // kCampaign only.
+    proto::LedgerHead proposed_head{};
+  };
+
+  bool IsLedBy(uint32_t replica_id) const;
   bool IsNewerHead(const std::vector<KeyValue>& entries) const;
-  // `blind_time`: how much longer than one poll interval ago the head may have changed.
-  void ObserveHead(const std::vector<KeyValue>& entries, Duration blind_time);
-  bool HasLeaderCrashed() const { return head_ && crashed_term_ == head_->term(); }
+  // `poll_delay`: how much longer than one poll interval ago the head may have changed.
+  void ObserveHead(const std::vector<KeyValue>& entries, Duration poll_delay);
+  // Sets the head, the state and `confirmed_renewal_`. No `value`: the store has no head.
+  void ReplaceHead(std::optional<std::string> value);
   bool IsCampaignDue() const;
   void StartCampaign();
 
   Context& context_;
   const uint64_t nonce_;
-  std::optional<proto::LedgerHead> head_;
-  std::optional<std::string> head_value_;
-  bool has_observed_head_ = false;
+  State state_ = State::kStarting;
+  // At most one is in flight.
+  std::optional<StoreCall> call_;
   // A campaign needs the last store call to have succeeded.
   bool is_store_reachable_ = false;
+  std::optional<proto::LedgerHead> head_;
+  std::optional<std::string> head_value_;
+  // Of the last confirmed head that was written while this process ran.
+  std::optional<uint64_t> confirmed_renewal_;
+
+  TimePoint poll_time_;
   // When the store last returned the current head, or its leader last claimed the cell.
   TimePoint observation_time_;
   // Until then the leader is known to be alive, and a poll may read a stale head.
   TimePoint claim_end_;
-  TimePoint campaign_time_;
-  // The term whose leader has crashed, and when this replica may replace any head of that term.
-  std::optional<uint64_t> crashed_term_;
-  TimePoint crash_campaign_time_;
-  TimePoint abstention_end_;
-  TimePoint poll_time_;
-  // 0: no call in flight.
-  uint64_t call_id_ = 0;
-  bool is_stale_read_ = false;
-  // Set while the call in flight is a campaign.
-  std::optional<proto::LedgerHead> proposed_head_;
+  TimePoint election_deadline_;
+  TimePoint crash_deadline_;
+  // No campaign starts before it, in any state.
+  TimePoint backoff_end_;
 };
 
 }  // namespace capsule::allocator

@@ -13,11 +13,17 @@ using Request = proto::CellRequest;
 
 // After this long without a commit, waiting clients are better off trying another replica.
 constexpr Duration kCommitTimeout = std::chrono::seconds(2);
-constexpr Duration kDamagedLedgerAbstention = std::chrono::seconds(5);
+constexpr Duration kDamagedLedgerBackoff = std::chrono::seconds(5);
 
 bool RequiresOperator(const Request& request) {
   return request.has_change_switch() || request.has_status() || request.has_verify() ||
          request.has_apply_tenant() || request.has_recover();
+}
+
+bool IsAllowedBeforeConfirmation(const Request& request) {
+  const proto::ChangeSwitchRequest& change = request.change_switch();
+  return request.has_status() ||
+         (change.action() == proto::ChangeSwitchRequest::ACTION_REMOVE && change.force());
 }
 
 }  // namespace
@@ -29,13 +35,14 @@ Leader::Leader(Context& context, proto::LedgerHead head)
       state_(context, ledger_, publisher_),
       requests_(context, ledger_),
       monitor_(context, ledger_, publisher_, state_),
+      detector_(context, ledger_, state_),
       lifecycle_(context, state_, requests_),
       moves_(context, ledger_, state_, requests_, lifecycle_),
       relocator_(context, state_, requests_),
       importer_(context, ledger_, state_, requests_, relocator_),
       scheduler_(context, state_, requests_),
       maintenance_(context, state_),
-      administration_(context, ledger_, state_, requests_, monitor_, lifecycle_),
+      administration_(context, ledger_, state_, requests_, monitor_, detector_, lifecycle_),
       verifier_(context, ledger_, state_) {
   StartLoad();
 }
@@ -50,7 +57,7 @@ void Leader::Tick() {
     if (load_call_id_ == 0) StartLoad();
     return;
   }
-  monitor_.Tick();
+  ProbeSwitches();
   scheduler_.Tick();
   requests_.Tick();
   verifier_.Tick();
@@ -73,8 +80,9 @@ void Leader::HandleRequest(RequestHandle handle, Request request) {
 
 void Leader::HandleNodeMessage(const proto::NodeMessage& message) {
   if (!ledger_.is_loaded()) return;
+  if (message.has_report()) detector_.HandleReport(message.report());
   if (message.has_heartbeat()) {
-    monitor_.HandleHeartbeat(message.heartbeat());
+    HandleHeartbeat(message.heartbeat());
   } else if (message.has_inspection()) {
     verifier_.HandleInspection(message.inspection());
   } else if (const proto::Report& report = message.report(); message.has_report() &&
@@ -84,6 +92,22 @@ void Leader::HandleNodeMessage(const proto::NodeMessage& message) {
     maintenance_.DeleteExpiredAllocations(report.switch_id());
   }
   RunWorkList();
+}
+
+void Leader::HandleHeartbeat(const proto::Heartbeat& heartbeat) {
+  const bool was_waiting = detector_.IsWaiting();
+  detector_.HandleHeartbeat(heartbeat);
+  if (was_waiting) {
+    ProbeSwitches();
+  } else {
+    monitor_.HandleHeartbeat(heartbeat);
+  }
+}
+
+void Leader::ProbeSwitches() {
+  if (detector_.IsWaiting()) detector_.Tick();
+  // That tick may have ended the wait.
+  if (!detector_.IsWaiting()) monitor_.Tick();
 }
 
 void Leader::HandleCellMessage(const proto::CellMessage& message) {
@@ -112,6 +136,7 @@ void Leader::HandleStoreResult(const StoreResult& result) {
 }
 
 void Leader::Flush() {
+  if (ledger_.is_loaded()) ledger_.SetConfirmation(detector_.GetConfirmation());
   ledger_.Flush();
   if (IsActive()) publisher_.Flush();
 }
@@ -125,7 +150,7 @@ void Leader::FinishLoad(const StoreResult& result) {
   if (result.outcome != StoreResult::Outcome::kOk) return;
   absl::StatusOr<LedgerSnapshot> snapshot = ParseLedger(context_.options.cell, result.entries);
   if (!snapshot.ok()) {
-    resignation_ = {GetMessage(snapshot.status()), kDamagedLedgerAbstention};
+    resignation_ = {GetMessage(snapshot.status()), kDamagedLedgerBackoff};
     return;
   }
   if (snapshot->head.term() != ledger_.head().term() ||
@@ -134,7 +159,7 @@ void Leader::FinishLoad(const StoreResult& result) {
     return;
   }
   if (const absl::Status status = requests_.Load(*snapshot); !status.ok()) {
-    resignation_ = {GetMessage(status), kDamagedLedgerAbstention};
+    resignation_ = {GetMessage(status), kDamagedLedgerBackoff};
     return;
   }
   context_.RecordEvent("leader_elected",
@@ -144,11 +169,13 @@ void Leader::FinishLoad(const StoreResult& result) {
   state_.Load(*snapshot);
   ledger_.SetLoaded();
   administration_.Bootstrap();
-  monitor_.Tick();
+  ProbeSwitches();
 }
 
 void Leader::RunWorkList() {
-  is_ready_ = ledger_.is_loaded() && monitor_.HasSurveyed();
+  is_ready_ =
+      ledger_.is_loaded() && (detector_.IsWaiting() ? detector_.HasFinishedFirstProbeRound()
+                                                    : monitor_.HasFinishedFirstProbeRound());
   if (!IsActive()) return;
   // A switch failure wakes all its allocations. No request may run until each is marked lost.
   absl::InlinedVector<AllocationId, 16> advanced_ids;
@@ -183,6 +210,10 @@ void Leader::AdvanceAllocation(AllocationId id) {
 std::optional<proto::CellResponse> Leader::Dispatch(RequestHandle handle, Request request) {
   if (!request.is_operator() && (RequiresOperator(request) || !request.has_tenant())) {
     return MakeResponse(absl::PermissionDeniedError("the request needs the operator credential"));
+  }
+  if (detector_.IsWaiting() && !IsAllowedBeforeConfirmation(request)) {
+    return MakeResponse(absl::UnavailableError(
+        "the switches have not confirmed the store since its cold start; see `capsule status`"));
   }
   // The ledger of a halted cell lacks acknowledged changes.
   if ((request.has_list() || request.has_get()) && state_.IsHalted()) {
@@ -243,6 +274,7 @@ proto::CellResponse Leader::DescribeCell(bool include_events) {
   status.set_sequence(ledger_.head().sequence());
   status.set_queued_request_count(scheduler_.queued_count());
   status.set_halt_reason(state_.cell().halt_reason());
+  status.set_wait_reason(detector_.DescribeWait());
   for (const auto& [switch_id, record] : state_.switches()) {
     proto::SwitchStatus& switch_status = *status.add_switches() = DescribeSwitch(state_, record);
     switch_status.set_drain_blocked_reason(relocator_.DescribeBlockedDrain(switch_id));

@@ -19,7 +19,7 @@ class Leader {
   struct Resignation {
     std::string reason;
     // How long this replica must not campaign.
-    Duration abstention{};
+    Duration campaign_backoff{};
   };
 
   // `head` is what the winning campaign wrote.
@@ -43,9 +43,12 @@ class Leader {
   Ledger& ledger() { return ledger_; }
 
  private:
+  void HandleHeartbeat(const proto::Heartbeat& heartbeat);
+  // Through the RollbackDetector while it waits, and through the SwitchMonitor from then on.
+  void ProbeSwitches();
   void StartLoad();
   void FinishLoad(const StoreResult& result);
-  bool IsActive() const { return is_ready_ && !state_.IsHalted(); }
+  bool IsActive() const { return is_ready_ && !state_.IsHalted() && !detector_.IsWaiting(); }
   // Advances every woken allocation, and starts the changes that this unblocks.
   void RunWorkList();
   void AdvanceAllocation(AllocationId id);
@@ -61,6 +64,7 @@ class Leader {
   CellState state_;
   RequestLog requests_;
   SwitchMonitor monitor_;
+  RollbackDetector detector_;
   Lifecycle lifecycle_;
   MoveCoordinator moves_;
   Relocator relocator_;

@@ -112,11 +112,6 @@ void Ledger::ConfirmOldestTransaction() {
   for (const auto& callback : committed.commit_callbacks) callback();
 }
 
-void Ledger::RaiseHead(uint64_t min_term, uint64_t min_sequence) {
-  min_term_ = min_term;
-  min_sequence_ = min_sequence;
-}
-
 Ledger::Transaction Ledger::BuildTransaction() {
   Transaction transaction;
   std::map<std::string, std::optional<std::string>> values;
@@ -136,9 +131,11 @@ Ledger::Transaction Ledger::BuildTransaction() {
   const proto::LedgerHead& previous_head =
       transactions_.empty() ? head_ : transactions_.back().head;
   proto::LedgerHead& head = transaction.head = previous_head;
-  head.set_term(std::max(head.term(), min_term_));
-  head.set_sequence(std::max(head.sequence() + (values.empty() ? 0 : 1), min_sequence_));
-  head.set_renewal(head.renewal() + 1);
+  head.set_term(std::max(head.term(), min_position_.term));
+  head.set_sequence(std::max(head.sequence() + (values.empty() ? 0 : 1), min_position_.sequence));
+  head.set_renewal(std::max(head.renewal() + 1, min_position_.renewal));
+  head.set_confirmation(confirmation_);
+  if (confirmation_ == proto::LedgerHead::CONFIRMATION_GIVEN) head.clear_cold_start_renewal();
   if (is_loaded_) head.clear_loading_term_count();
   if (successor_id_) head.set_successor_id(*successor_id_);
 

@@ -31,6 +31,13 @@ struct Mutation {
   bool is_deferrable = false;
 };
 
+// The counters of a LedgerHead.
+struct LedgerPosition {
+  uint64_t term = 0;
+  uint64_t sequence = 0;
+  uint64_t renewal = 0;
+};
+
 class Ledger {
  public:
   enum class Progress { kNone, kCommitted, kDeposed };
@@ -51,8 +58,11 @@ class Ledger {
   void Tick();
   Progress HandleStoreResult(const StoreResult& result);
 
-  // The next transaction raises the term and the sequence to at least these values.
-  void RaiseHead(uint64_t min_term, uint64_t min_sequence);
+  // The next transaction raises each counter to at least that of `minimum`.
+  void RaiseHead(LedgerPosition minimum) { min_position_ = minimum; }
+
+  // For the transactions from now on.
+  void SetConfirmation(proto::LedgerHead::Confirmation value) { confirmation_ = value; }
 
   // Transactions from now on tell the followers that the ledger is loaded.
   void SetLoaded() { is_loaded_ = true; }
@@ -63,6 +73,9 @@ class Ledger {
   bool is_loaded() const { return is_loaded_; }
   // As committed.
   const proto::LedgerHead& head() const { return head_; }
+  bool is_confirmed() const {
+    return head_.confirmation() == proto::LedgerHead::CONFIRMATION_GIVEN;
+  }
   // The first sequence of the current term.
   uint64_t first_sequence() const { return first_sequence_; }
   TimePoint last_commit_time() const { return last_commit_time_; }
@@ -84,8 +97,8 @@ class Ledger {
   Context& context_;
   proto::LedgerHead head_;
   uint64_t first_sequence_;
-  uint64_t min_term_ = 0;
-  uint64_t min_sequence_ = 0;
+  LedgerPosition min_position_;
+  proto::LedgerHead::Confirmation confirmation_ = head_.confirmation();
   bool is_loaded_ = false;
   std::optional<uint32_t> successor_id_;
   std::deque<Mutation> mutations_;

@@ -35,7 +35,8 @@ SwitchMonitor::SwitchMonitor(Context& context, const Ledger& ledger, Publisher& 
 void SwitchMonitor::Tick() {
   if (context_.now >= probe_time_) StartProbeRound();
   SendProbes();
-  if (state_.IsHalted() || !HasSurveyed() || steady_change_count_ == state_.switch_change_count()) {
+  if (state_.IsHalted() || !HasFinishedFirstProbeRound() ||
+      steady_change_count_ == state_.switch_change_count()) {
     return;
   }
   steady_change_count_ = state_.switch_change_count();
@@ -47,7 +48,6 @@ void SwitchMonitor::HandleHeartbeat(const proto::Heartbeat& heartbeat) {
   const SwitchId switch_id = heartbeat.switch_id();
   const proto::SwitchRecord* record = state_.FindSwitch(switch_id);
   if (record == nullptr) return;
-  HaltIfAhead(switch_id, heartbeat.term(), heartbeat.sequence());
   Contact& contact = GetContact(switch_id);
   const uint64_t counter = heartbeat.probe().counter();
   if (heartbeat.probe().term() != ledger_.head().term() || counter <= contact.probe_counter ||
@@ -86,7 +86,6 @@ bool SwitchMonitor::HandleReport(const proto::Report& report) {
   SwitchSession* session = publisher_.FindSession(report.switch_id());
   const proto::SwitchRecord* record = state_.FindSwitch(report.switch_id());
   if (session == nullptr || record == nullptr) return false;
-  HaltIfAhead(report.switch_id(), report.term(), report.sequence());
   if (state_.IsHalted() || report.term() != ledger_.head().term() ||
       !session->HandleReport(report)) {
     return false;
@@ -102,18 +101,18 @@ void SwitchMonitor::DeclareDown(proto::SwitchRecord record) {
   state_.StoreSwitch(std::move(record));
 }
 
-bool SwitchMonitor::HasSurveyed() {
-  if (has_surveyed_) return true;
-  // In a ledger that was lost, every switch is joining, and its answer halts the cell.
+bool SwitchMonitor::HasFinishedFirstProbeRound() {
+  if (has_finished_first_round_) return true;
+  // In a new ledger every switch is joining.
   const bool is_any_up = std::ranges::any_of(state_.switches(), [](const auto& entry) {
     return entry.second.state() == proto::SWITCH_STATE_UP;
   });
   const auto awaited_state = is_any_up ? proto::SWITCH_STATE_UP : proto::SWITCH_STATE_JOINING;
-  has_surveyed_ =
+  has_finished_first_round_ =
       probe_counter_ > 1 || std::ranges::all_of(state_.switches(), [&](const auto& entry) {
         return entry.second.state() != awaited_state || GetContact(entry.first).has_answered;
       });
-  return has_surveyed_;
+  return has_finished_first_round_;
 }
 
 bool SwitchMonitor::HasCaughtUp() {
@@ -216,6 +215,7 @@ void SwitchMonitor::SendProbes() {
     proto::NodeMessage message;
     message.mutable_probe()->set_term(ledger_.head().term());
     message.mutable_probe()->set_counter(probe_counter_);
+    if (ledger_.is_confirmed()) message.mutable_probe()->set_renewal(ledger_.head().renewal());
     context_.Send(record->spec().node_address(), std::move(message));
   }
 }
@@ -289,26 +289,6 @@ void SwitchMonitor::Admit(proto::SwitchRecord record, std::string_view cause) {
   record.set_state(proto::SWITCH_STATE_UP);
   witnesses_.AppendWitnessSet(record);
   state_.StoreSwitch(std::move(record));
-}
-
-void SwitchMonitor::HaltIfAhead(SwitchId switch_id, uint64_t term, uint64_t sequence) {
-  max_seen_term_ = std::max(max_seen_term_, term);
-  max_seen_sequence_ = std::max(max_seen_sequence_, sequence);
-  const proto::LedgerHead& head = ledger_.head();
-  const uint64_t max_sequence =
-      term == head.term() ? head.sequence() : ledger_.first_sequence() - 1;
-  const bool is_ahead = term > head.term() || sequence > max_sequence;
-  if (!is_ahead || state_.IsHalted() || state_.cell().recovering()) return;
-  // If the explanation is a newer leader, this write fails and nothing is halted.
-  proto::CellRecord cell = state_.cell();
-  cell.set_halt_reason(fmt::format(
-      "switch {} is at term {}, sequence {}, ahead of the store at term {}, sequence {}; the store "
-      "has lost writes: bring back its newest data, or run a recovery",
-      switch_id, term, sequence, head.term(), head.sequence()));
-  Mutation mutation;
-  mutation.commit_callbacks.emplace_back(
-      [this, reason = cell.halt_reason()] { context_.AppendEvent("halted", reason); });
-  state_.StoreCell(std::move(cell), std::move(mutation));
 }
 
 }  // namespace capsule::allocator

@@ -1,5 +1,4 @@
-// Probes the switches of a cell and moves them between JOINING, UP and DOWN. It also halts the cell
-// when a switch knows of a ledger state that the store does not.
+// Probes the switches of a cell and moves them between JOINING, UP and DOWN.
 //
 // Declaring a switch down destroys its tenants' state, and the leader's own link may be the cause
 // of a silence. So the short timeout applies only when a witness reports the same silence.
@@ -27,9 +26,8 @@ class SwitchMonitor {
   // Replaces the switch's generation, which loses its contents.
   void DeclareDown(proto::SwitchRecord record);
 
-  // Every switch that is up has answered this leader, or has had time to. Until then the leader
-  // cannot know whether the store is behind.
-  bool HasSurveyed();
+  // Every switch that is up has answered this leader, or has had time to.
+  bool HasFinishedFirstProbeRound();
 
   // Every switch that is up has reported to this leader, or has had time to. Until then the ledger
   // may lack completions that the last leader acknowledged.
@@ -46,10 +44,6 @@ class SwitchMonitor {
 
   // Most switches have been silent for so long that another replica might do better.
   bool IsIsolated() const;
-
-  // The highest values that any switch has reported.
-  uint64_t max_seen_term() const { return max_seen_term_; }
-  uint64_t max_seen_sequence() const { return max_seen_sequence_; }
 
  private:
   struct Contact {
@@ -78,7 +72,6 @@ class SwitchMonitor {
   // Returns true if nothing can fall due before the next probe.
   bool UpdateSwitches();
   void Admit(proto::SwitchRecord record, std::string_view cause);
-  void HaltIfAhead(SwitchId switch_id, uint64_t term, uint64_t sequence);
 
   Context& context_;
   const Ledger& ledger_;
@@ -92,14 +85,12 @@ class SwitchMonitor {
   TimePoint probe_time_;
   // The switches that the current round has not probed yet.
   std::vector<SwitchId> unprobed_ids_;
-  bool has_surveyed_ = false;
+  bool has_finished_first_round_ = false;
   bool has_caught_up_ = false;
   // Set while most switches are silent.
   std::optional<TimePoint> isolation_time_;
   // Silence counts from the last time that most switches were silent.
   TimePoint last_isolated_time_;
-  uint64_t max_seen_term_ = 0;
-  uint64_t max_seen_sequence_ = 0;
 };
 
 }  // namespace capsule::allocator

@@ -27,6 +27,7 @@ Json ConvertCell(const CellInfo& cell) {
           {"sequence", cell.sequence},
           {"queued_request_count", cell.queued_request_count},
           {"halt_reason", cell.halt_reason},
+          {"wait_reason", cell.wait_reason},
           {"switches", ToJson(cell.switches)},
           {"events", events}};
 }
@@ -39,9 +40,10 @@ std::string FormatCells(const FleetInfo& fleet) {
   for (const CellInfo& cell : fleet.cells) {
     SwitchInfo sum;
     size_t up_count = 0;
+    double used_words = 0;
     for (const SwitchInfo& entry : cell.switches) {
       sum.allocation_count += entry.allocation_count;
-      sum.requested_words += entry.requested_words;
+      for (const uint32_t block_count : entry.used_blocks) used_words += block_count * kBlockWords;
       sum.packets_per_s += entry.packets_per_s;
       const std::string name = fmt::format("switch {}", entry.spec.id);
       if (entry.state == SwitchHealth::kUp) ++up_count;
@@ -54,17 +56,23 @@ std::string FormatCells(const FleetInfo& fleet) {
                     cell.leader_id ? fmt::format("allocator {}", *cell.leader_id) : "none",
                     std::to_string(cell.term), fmt::format("{}/{}", up_count, cell.switches.size()),
                     std::to_string(sum.allocation_count),
-                    fmt::format("{:.1f}%", 100.0 * sum.requested_words / capacity_words),
+                    fmt::format("{:.1f}%", 100.0 * used_words / capacity_words),
                     fmt::format("{:.0f}", sum.packets_per_s),
                     std::to_string(cell.queued_request_count)});
     if (!cell.halt_reason.empty()) {
       problems.push_back({fmt::format("cell {}", cell.cell), "is halted: " + cell.halt_reason});
+    }
+    if (!cell.wait_reason.empty()) {
+      problems.push_back({fmt::format("cell {}", cell.cell), "is waiting: " + cell.wait_reason});
     }
     for (const FleetEventInfo& event : cell.recent_events) {
       events.push_back({absl::FormatTime("%FT%H:%M:%E3SZ", absl::FromUnixMillis(event.unix_time_ms),
                                          absl::UTCTimeZone()),
                         event.kind, event.description});
     }
+  }
+  for (const auto& [allocator_id, description] : fleet.store_problems) {
+    problems.push_back({fmt::format("allocator {}", allocator_id), description});
   }
   std::ranges::stable_sort(events, {}, [](const auto& row) { return row.front(); });
   return FormatColumns(rows) + FormatColumns(problems) + FormatColumns(events);
@@ -93,10 +101,14 @@ absl::Status PrintStatus(Context& context, bool include_events, bool show_proces
   const absl::StatusOr<FleetInfo> fleet = client->GetFleetStatus(include_events);
   if (!nodes.ok()) CAPSULE_RETURN_IF_ERROR(fleet.status());
 
-  Json result = {{"cells", Json::array()}};
+  Json result = {{"cells", Json::array()}, {"store_problems", Json::array()}};
   std::string text;
   if (fleet.ok()) {
     for (const CellInfo& cell : fleet->cells) result["cells"].push_back(ConvertCell(cell));
+    for (const auto& [allocator_id, description] : fleet->store_problems) {
+      result["store_problems"].push_back(
+          {{"allocator_id", allocator_id}, {"description", description}});
+    }
     text = FormatCells(*fleet);
   }
   if (nodes.ok()) {

@@ -63,7 +63,8 @@ CellInfo ConvertCell(const proto::CellStatus& cell) {
           .queued_request_count = cell.queued_request_count(),
           .halt_reason = cell.halt_reason(),
           .switches = ConvertEach(cell.switches(), [](const auto& one) { return FromProto(one); }),
-          .recent_events = ConvertEach(cell.recent_events(), convert_event)};
+          .recent_events = ConvertEach(cell.recent_events(), convert_event),
+          .wait_reason = cell.wait_reason()};
 }
 
 }  // namespace
@@ -186,7 +187,11 @@ SwitchInfo FromProto(const proto::SwitchStatus& status) {
 }
 
 FleetInfo FromProto(const proto::FleetStatus& status) {
-  return {ConvertEach(status.cells(), ConvertCell)};
+  const auto convert_problem = [](const proto::StoreProblem& problem) {
+    return StoreProblemInfo{problem.allocator_id(), problem.description()};
+  };
+  return {ConvertEach(status.cells(), ConvertCell),
+          ConvertEach(status.store_problems(), convert_problem)};
 }
 
 VerifyReport FromProto(const proto::VerifyResult& result) {

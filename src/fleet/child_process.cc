@@ -128,7 +128,12 @@ absl::StatusOr<std::unique_ptr<ChildProcess>> ChildProcess::Start(const ProcessO
     request.arguments.push_back(const_cast<char*>(argument.c_str()));
   }
   request.arguments.push_back(nullptr);
-  for (char** entry = environ; *entry != nullptr; ++entry) request.environment.push_back(*entry);
+  for (char** entry = environ; *entry != nullptr; ++entry) {
+    const std::string& prefix = options.excluded_environment_prefix;
+    if (prefix.empty() || !std::string_view(*entry).starts_with(prefix)) {
+      request.environment.push_back(*entry);
+    }
+  }
   for (const std::string& entry : options.environment) {
     const std::string prefix = entry.substr(0, entry.find('=') + 1);
     std::erase_if(request.environment,

@@ -21,6 +21,8 @@ struct ProcessOptions {
   std::filesystem::path log_path;
   // "NAME=value" entries that take precedence over the inherited environment.
   std::vector<std::string> environment;
+  // If not empty, the variables whose names start with it are not inherited.
+  std::string excluded_environment_prefix = {};
   // Empty: that of this process. The program is found before the directory changes.
   std::filesystem::path working_directory = {};
   // The child leads a new process group, and signals go to its descendants too.

@@ -184,6 +184,7 @@ class LocalCluster::Impl {
         return fmt::format("cell {} has no leader", cell.cell);
       }
       if (!cell.halt_reason.empty() && accept_halted_cells) continue;
+      if (!cell.wait_reason.empty()) return fmt::format("cell {}: {}", cell.cell, cell.wait_reason);
       if (!cell.halt_reason.empty()) return fmt::format("cell {}: {}", cell.cell, cell.halt_reason);
       for (const SwitchInfo& entry : cell.switches) {
         const SwitchId id = entry.spec.id;

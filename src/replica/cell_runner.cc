@@ -10,7 +10,7 @@ namespace {
 constexpr Duration kAdmissionSlice = std::chrono::milliseconds(3);
 constexpr Duration kMaxLoadingWait = std::chrono::milliseconds(1000);
 // An answer to a forwarded request that was lost delays its call by this much.
-constexpr Duration kAnswerMemory = std::chrono::milliseconds(1000);
+constexpr Duration kDuplicateSuppressionTime = std::chrono::milliseconds(1000);
 constexpr Duration kMaxStallTime = 2 * kHeartbeatInterval;
 // Bounds the memory that a stalled event loop costs. Heartbeats are datagrams and may be lost.
 constexpr size_t kMaxQueuedHeartbeats = 65536;
@@ -90,7 +90,7 @@ void CellRunner::HandleForwardedRequest(RequestOrigin origin, proto::CellRequest
     if (response.status_code() == kUnavailableCode) {
       origins_.erase(origin);
     } else {
-      origin_expiries_.emplace_back(Clock::now() + kAnswerMemory, origin);
+      origin_expiries_.emplace_back(Clock::now() + kDuplicateSuppressionTime, origin);
     }
     callback(std::move(response));
   };
@@ -211,6 +211,7 @@ void CellRunner::PerformEffects() {
 }
 
 void CellRunner::PublishState() {
+  confirmation_ = cell_->GetConfirmation();
   const std::lock_guard lock(mutex_);
   leader_ = {cell_->GetLeaderId(), cell_->GetTerm()};
   leading_time_ = cell_->IsLeader() ? std::optional(Clock::now()) : std::nullopt;

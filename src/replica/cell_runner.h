@@ -4,6 +4,7 @@
 #include <absl/container/flat_hash_map.h>
 #include <absl/container/flat_hash_set.h>
 
+#include <atomic>
 #include <deque>
 #include <functional>
 #include <mutex>
@@ -55,6 +56,7 @@ class CellRunner {
   void Start();
 
   LeaderHint GetLeader() const;
+  proto::LedgerHead::Confirmation GetConfirmation() const { return confirmation_; }
   // False also while the cell's event loop is stalled, so that other replicas take over.
   bool IsLeading() const;
   // True when a store call has succeeded since the last call of this function.
@@ -120,6 +122,8 @@ class CellRunner {
   std::deque<std::pair<TimePoint, RequestOrigin>> origin_expiries_;
   ChangeBuffer changes_;
 
+  std::atomic<proto::LedgerHead::Confirmation> confirmation_ =
+      proto::LedgerHead::CONFIRMATION_PENDING;
   mutable std::mutex mutex_;
   // Guarded by mutex_.
   LeaderHint leader_;

@@ -18,11 +18,8 @@ constexpr Duration kHandOverTimeout = milliseconds(1000);
 
 LeaderBalancer::LeaderBalancer(asio::io_context& io_context, const Fleet& fleet,
                                const ReplicaBus& bus, CellHost& host,
-                               std::function<bool()> is_store_member_serving)
-    : fleet_(fleet),
-      bus_(bus),
-      host_(host),
-      is_store_member_serving_(std::move(is_store_member_serving)) {
+                               std::function<proto::ReplicaHeartbeat()> make_heartbeat)
+    : fleet_(fleet), bus_(bus), host_(host), make_heartbeat_(std::move(make_heartbeat)) {
   SpawnTask(io_context, RepeatForever(kHeartbeatInterval, [this] { Tick(); }));
 }
 
@@ -60,8 +57,10 @@ std::optional<uint32_t> LeaderBalancer::ChooseSuccessor(uint32_t cell,
 }
 
 void LeaderBalancer::Tick() {
-  const bool is_ready = host_.TakeStoreSuccess() && is_store_member_serving_() && !is_stopping_;
   proto::ReplicaMessage message;
+  *message.mutable_heartbeat() = make_heartbeat_();
+  const bool is_ready =
+      host_.TakeStoreSuccess() && message.heartbeat().is_ready_to_lead() && !is_stopping_;
   message.mutable_heartbeat()->set_is_ready_to_lead(is_ready);
   for (const uint32_t cell : host_.ListLedCells()) message.mutable_heartbeat()->add_led_cells(cell);
   bus_.SendToOtherReplicas(message);

@@ -14,9 +14,10 @@ namespace capsule::replica {
 // Thread of the bus only, so that a busy front end delays no heartbeat.
 class LeaderBalancer {
  public:
-  // The replica gets no cell back while `is_store_member_serving` returns false.
+  // `make_heartbeat` fills in what depends on the replica's etcd member. The replica gets no cell
+  // back while that leaves is_ready_to_lead false.
   LeaderBalancer(asio::io_context& io_context, const Fleet& fleet, const ReplicaBus& bus,
-                 CellHost& host, std::function<bool()> is_store_member_serving);
+                 CellHost& host, std::function<proto::ReplicaHeartbeat()> make_heartbeat);
 
   void HandleHeartbeat(uint32_t sender_id, const proto::ReplicaHeartbeat& heartbeat);
   void HandleCrash(uint32_t replica_id);
@@ -39,7 +40,7 @@ class LeaderBalancer {
   const Fleet& fleet_;
   const ReplicaBus& bus_;
   CellHost& host_;
-  const std::function<bool()> is_store_member_serving_;
+  const std::function<proto::ReplicaHeartbeat()> make_heartbeat_;
   std::map<uint32_t, ReadyPeriod> ready_periods_;
   TimePoint next_transfer_time_;
   bool is_stopping_ = false;

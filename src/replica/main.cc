@@ -58,9 +58,13 @@ int RunMain(int argument_count, char** arguments) {
                                                "Holds the etcd member and the audit log");
   id->needs(data_directory);
   app.add_option("--etcd-program", options.etcd_program, "The etcd server")->capture_default_str();
+  app.add_option("--store-quota-mib", options.store_quota_mib,
+                 "The size at which etcd's database refuses writes")
+      ->check(CLI::Range(1, 65536))
+      ->capture_default_str();
   app.add_flag("--trust-data-directory", options.trust_data_directory,
-               "Start the etcd member without evidence that its data is current. Only for a "
-               "fleet that lost power and one allocator for good; old data loses writes");
+               "Start the store from the newest data of a majority of the allocators. Writes that "
+               "only the absent ones have are lost");
   app.add_option("--restore", options.restore_path, "Fill an empty store from this backup file");
   app.add_option("--backup", backup_path, "Save the running fleet's store to this file and exit")
       ->excludes(id);

@@ -155,6 +155,7 @@ ResultTask<proto::FleetStatus> OperatorApi::GetFleetStatus(Caller caller,
   const TimePoint deadline = now + std::min(kStatusTimeout, (caller.deadline - now) * 3 / 4);
   auto responses = co_await router_.CallEveryCell(lookup, deadline);
   proto::FleetStatus status;
+  store_problems_.AddToStatus(status);
   for (uint32_t cell = 0; cell < responses.size(); ++cell) {
     proto::CellStatus& cell_status = *status.add_cells();
     if (responses[cell].ok()) cell_status = std::move(*responses[cell]->mutable_cell_status());
@@ -201,6 +202,8 @@ ResultTask<proto::RecoverResult> OperatorApi::RecoverFleet(Caller caller,
     CAPSULE_CO_RETURN_IF_ERROR(response.status());
     result.add_recovered_cells(cell);
   }
+  // A replica refuses tenants' calls until it has heard that the halt is over.
+  if (!result.recovered_cells().empty()) co_await SleepFor(2 * kHeartbeatInterval);
   co_return result;
 }
 

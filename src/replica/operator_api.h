@@ -3,6 +3,7 @@
 
 #include "replica/allocation_mirror.h"
 #include "replica/caller.h"
+#include "replica/store_problems.h"
 #include "replica/switch_directory.h"
 
 namespace capsule::replica {
@@ -11,11 +12,13 @@ namespace capsule::replica {
 class OperatorApi {
  public:
   OperatorApi(CellRouter& router, TenantDirectory& tenants, SwitchDirectory& switches,
-              AllocationMirror& mirror, const AllocatorSecrets& secrets)
+              AllocationMirror& mirror, const StoreProblems& store_problems,
+              const AllocatorSecrets& secrets)
       : router_(router),
         tenants_(tenants),
         switches_(switches),
         mirror_(mirror),
+        store_problems_(store_problems),
         secrets_(secrets) {}
 
   ResultTask<proto::TenantCredential> CreateTenant(Caller caller,
@@ -43,6 +46,7 @@ class OperatorApi {
   TenantDirectory& tenants_;
   SwitchDirectory& switches_;
   AllocationMirror& mirror_;
+  const StoreProblems& store_problems_;
   const AllocatorSecrets& secrets_;
 };
 

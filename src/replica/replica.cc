@@ -9,6 +9,7 @@
 
 #include "replica/crash_detector.h"
 #include "replica/standby_connections.h"
+#include "replica/store_confirmation.h"
 
 namespace capsule::replica {
 namespace {
@@ -114,11 +115,11 @@ std::vector<CellThread> Replica::CreateCellThreads() {
 void Replica::CreateComponents() {
   const Fleet& fleet = options_.fleet;
   bus_.emplace(*message_bus_, fleet, options_.id);
-  survey_.emplace(fleet, *bus_);
+  member_reports_.emplace(fleet, *bus_);
   host_.emplace(fleet, bus_loop_.io_context(), *bus_, CreateCellThreads(),
                 std::bind_front(&Replica::PostChanges, this));
   balancer_.emplace(bus_loop_.io_context(), fleet, *bus_, *host_,
-                    std::bind_front(&Replica::IsStoreMemberServing, this));
+                    std::bind_front(&Replica::MakeHeartbeat, this));
   router_.emplace(io_context_, fleet, *host_, *bus_);
   clock_.emplace(*store_);
   request_times_.emplace(*store_, *clock_);
@@ -129,20 +130,22 @@ void Replica::CreateComponents() {
   switches_.emplace(fleet, *router_);
   relay_.emplace(*router_, *bus_);
   allocation_api_.emplace(*router_, *tenants_, *switches_, *mirror_, *relay_, pool_);
-  operator_api_.emplace(*router_, *tenants_, *switches_, *mirror_, secrets_);
+  operator_api_.emplace(*router_, *tenants_, *switches_, *mirror_, store_problems_, secrets_);
 }
 
 absl::Status Replica::StartSupervisor() {
   store::SupervisorOptions options;
   options.own_id = options_.id;
   options.allocators = options_.fleet.allocators;
-  options.tls = secrets_.etcd;
-  options.data_directory = options_.data_directory;
-  options.etcd_program = options_.etcd_program;
-  if (options_.fleet.cell_count > 1) options.max_processor_count = kMultiCellEtcdProcessorCount;
+  options.etcd.program = options_.etcd_program;
+  options.etcd.tls = secrets_.etcd;
+  options.etcd.data_directory = options_.data_directory;
+  options.etcd.quota_mib = options_.store_quota_mib;
+  if (options_.fleet.cell_count > 1)
+    options.etcd.max_processor_count = kMultiCellEtcdProcessorCount;
   options.trust_data_directory = options_.trust_data_directory;
-  options.record_sequence = std::bind_front(&MemberSurvey::RecordSequence, &*survey_);
-  options.survey_fleet = [this](bool include_switches) { return survey_->Run(include_switches); };
+  options.collect_reports =
+      std::bind_front(&MemberReportExchange::CollectReports, &*member_reports_);
   CAPSULE_ASSIGN_OR_RETURN(supervisor_, store::Supervisor::Start(std::move(options)));
   return absl::OkStatus();
 }
@@ -155,7 +158,7 @@ Task<void> Replica::StartCells(std::optional<BackupFile> backup) {
   }
   spdlog::info("the store is ready; starting {} cells", options_.fleet.cell_count);
   host_->Start();
-  tenants_->Start();
+  tenants_->Start([this] { return CheckStoreConfirmation(options_.fleet, *host_); });
   request_times_->Start();
   SpawnTask(io_context_, clock_->SynchronizeForever());
   SpawnTask(bus_loop_.io_context(),
@@ -183,7 +186,7 @@ Task<void> Replica::ColocateStoreLeader() {
     if (std::exchange(term, leader.term) != leader.term) interval_count = 0;
     if (leader.replica_id == options_.id && IsStoreMemberServing() &&
         std::has_single_bit(++interval_count)) {
-      store_->MoveLeaderToNearestMember();
+      store_->MoveLeaderToLocalMember();
     }
   }
 }
@@ -221,6 +224,20 @@ void Replica::PostChanges(proto::EncodedChangeBatch batch) {
   });
 }
 
+proto::ReplicaHeartbeat Replica::MakeHeartbeat() {
+  proto::ReplicaHeartbeat heartbeat;
+  heartbeat.set_is_ready_to_lead(IsStoreMemberServing());
+  if (supervisor_) heartbeat.set_store_problem(supervisor_->GetProblem());
+  if (const absl::Status error = store_->GetRecentError();
+      !error.ok() && heartbeat.store_problem().empty()) {
+    heartbeat.set_store_problem(fmt::format(
+        "calls to the store fail ({}); a majority of its members must run and have space",
+        GetMessage(error)));
+  }
+  store_problems_.Record(options_.id, heartbeat.store_problem());
+  return heartbeat;
+}
+
 void Replica::HandleNodeMessage(Address sender, proto::NodeMessage message) {
   if (message.has_replica_message()) {
     proto::ReplicaMessage body;
@@ -231,8 +248,6 @@ void Replica::HandleNodeMessage(Address sender, proto::NodeMessage message) {
     asio::post(io_context_, [this, message = std::move(message)]() mutable {
       relay_->HandleResult(std::move(*message.mutable_memory_result()));
     });
-  } else if (message.has_heartbeat() && message.heartbeat().probe().term() == 0) {
-    survey_->HandleHeartbeat(message.heartbeat());
   } else {
     host_->HandleNodeMessage(sender, std::move(message));
   }
@@ -250,12 +265,13 @@ void Replica::HandleReplicaMessage(proto::ReplicaMessage message) {
       return host_->HandleCellMessage(std::move(*message.mutable_cell_message()));
     case proto::ReplicaMessage::kMemberReportRequest:
       if (supervisor_) {
-        survey_->HandleReportRequest(*supervisor_, message.sender_id(), message.call_id());
+        member_reports_->HandleReportRequest(*supervisor_, message.sender_id(), message.call_id());
       }
       return;
     case proto::ReplicaMessage::kMemberReport:
-      return survey_->HandleReport(message);
+      return member_reports_->HandleReport(message);
     case proto::ReplicaMessage::kHeartbeat:
+      store_problems_.Record(message.sender_id(), message.heartbeat().store_problem());
       return balancer_->HandleHeartbeat(message.sender_id(), message.heartbeat());
     case proto::ReplicaMessage::kHeadAnnouncement:
       return host_->HandleHeadAnnouncement(message.head_announcement());

@@ -22,7 +22,7 @@
 #include "replica/control_server.h"
 #include "replica/etcd_cell_store.h"
 #include "replica/leader_balancer.h"
-#include "replica/member_survey.h"
+#include "replica/member_report_exchange.h"
 #include "replica/orphan_collector.h"
 
 namespace capsule::replica {
@@ -32,6 +32,7 @@ struct ReplicaOptions {
   uint32_t id = 0;
   std::filesystem::path data_directory;
   std::string etcd_program = "etcd";
+  uint32_t store_quota_mib = store::kDefaultQuotaMib;
   // See SupervisorOptions.
   bool trust_data_directory = false;
   // Empty: no restore.
@@ -68,7 +69,8 @@ class Replica {
   // These two are thread-safe.
   bool IsStoreMemberServing() const { return !supervisor_ || supervisor_->is_serving(); }
   void PostChanges(proto::EncodedChangeBatch batch);
-  // These two run on the thread of the bus.
+  // These run on the thread of the bus.
+  proto::ReplicaHeartbeat MakeHeartbeat();
   void HandleNodeMessage(Address sender, proto::NodeMessage message);
   void HandleReplicaMessage(proto::ReplicaMessage message);
 
@@ -90,7 +92,8 @@ class Replica {
   std::unique_ptr<store::Supervisor> supervisor_;
   std::unique_ptr<monitor::MonitorServer> monitor_server_;
   std::optional<ReplicaBus> bus_;
-  std::optional<MemberSurvey> survey_;
+  std::optional<MemberReportExchange> member_reports_;
+  StoreProblems store_problems_;
   std::optional<CellHost> host_;
   std::optional<LeaderBalancer> balancer_;
   std::optional<CellRouter> router_;

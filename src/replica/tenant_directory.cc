@@ -127,10 +127,10 @@ store::KeyValue MakeNewVersion() { return {kVersionKey, EncodeHex(GenerateRandom
 
 TenantDirectory::TenantDirectory(asio::io_context& io_context, store::StoreClient& store,
                                  const Fleet& fleet)
-    : io_context_(io_context), store_(store), fleet_(fleet) {}
+    : io_context_(io_context), store_(store), fleet_(fleet), check_store_(MakeStoreStartingError) {}
 
-void TenantDirectory::Start() {
-  is_started_ = true;
+void TenantDirectory::Start(std::function<absl::Status()> check_store) {
+  check_store_ = std::move(check_store);
   SpawnTask(io_context_, PollVersion());
 }
 
@@ -161,12 +161,13 @@ Task<absl::Status> TenantDirectory::ReadVersion() {
 }
 
 Task<store::ReadResult> TenantDirectory::ReadUntilDeadline(std::string key, TimePoint deadline) {
-  if (!is_started_) co_return MakeStoreStartingError();
+  CAPSULE_CO_RETURN_IF_ERROR(check_store_());
   const Semaphore::Permit permit = co_await read_slots_.Acquire();
   co_return co_await ReadKeyUntil(store_, std::move(key), deadline);
 }
 
 ResultTask<TenantRecordPointer> TenantDirectory::Find(std::string name, TimePoint deadline) {
+  CAPSULE_CO_RETURN_IF_ERROR(check_store_());
   // The lease lapses under load, when one shared read costs less than a read for each call.
   if (Clock::now() >= cache_expiry_ && cache_.contains(name)) {
     CAPSULE_CO_RETURN_IF_ERROR(co_await RefreshCache());
@@ -293,7 +294,7 @@ ResultTask<proto::TenantRecord> TenantDirectory::Apply(TenantChange change, Time
 }
 
 ResultTask<proto::TenantList> TenantDirectory::List() {
-  if (!is_started_) co_return MakeStoreStartingError();
+  CAPSULE_CO_RETURN_IF_ERROR(check_store_());
   const absl::StatusOr<store::KeyRange> range =
       co_await ReadPrefixThroughLog(store_, kTenantKeyPrefix);
   if (!range.ok()) co_return MakeStoreUnavailableError(range.status());

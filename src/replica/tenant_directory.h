@@ -48,8 +48,9 @@ class TenantDirectory {
  public:
   TenantDirectory(asio::io_context& io_context, store::StoreClient& store, const Fleet& fleet);
 
-  // Call it once the store is initialized. Until then a missing record proves nothing.
-  void Start();
+  // Call it once the store is initialized. Until then a missing record proves nothing. No
+  // record is read or written while `check_store` returns an error.
+  void Start(std::function<absl::Status()> check_store);
 
   // NOT_FOUND when there is no such tenant.
   ResultTask<TenantRecordPointer> Find(std::string name, TimePoint deadline);
@@ -80,7 +81,7 @@ class TenantDirectory {
   asio::io_context& io_context_;
   store::StoreClient& store_;
   const Fleet& fleet_;
-  bool is_started_ = false;
+  std::function<absl::Status()> check_store_;
 
   absl::flat_hash_map<std::string, TenantRecordPointer> cache_;
   // The version key at the last poll.

@@ -4,14 +4,15 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <utility>
 
 namespace capsule::store {
 namespace {
 
 using etcdserverpb::Member;
 
-// Outside the prefix that a backup copies.
 constexpr char kBarrierKey[] = "/capsule-barrier";
+constexpr Duration kShrinkTimeout = std::chrono::seconds(30);
 
 etcdserverpb::MemberIdRequest MakeMemberIdRequest(const Member& member) {
   etcdserverpb::MemberIdRequest request;
@@ -32,10 +33,13 @@ template <typename Request, typename Response>
 absl::StatusOr<Response> ClusterAdmin::CallPeers(rpc::Method<Request, Response> method,
                                                  const Request& request, Duration timeout) {
   absl::StatusOr<Response> response = absl::UnavailableError("the cluster has no other member");
-  for (size_t index = 0; index < etcd_client_->endpoint_count() && !response.ok(); ++index) {
-    if (index != own_endpoint_index_) {
-      response = etcd_client_->CallAndWait(index, method, request, timeout);
+  const size_t endpoint_count = etcd_client_->endpoint_count();
+  for (size_t attempt = 0; attempt < endpoint_count; ++attempt) {
+    if (peer_endpoint_index_ != own_endpoint_index_) {
+      response = etcd_client_->CallAndWait(peer_endpoint_index_, method, request, timeout);
+      if (response.ok()) break;
     }
+    peer_endpoint_index_ = (peer_endpoint_index_ + 1) % endpoint_count;
   }
   return response;
 }
@@ -49,10 +53,10 @@ bool ClusterAdmin::HasOwnPeerUrl(const Member& member) const {
 }
 
 absl::Status ClusterAdmin::WriteBarrier(Duration timeout_per_member) {
-  etcdserverpb::PutRequest request;
+  // A deletion passes through the log like a put, and a space alarm does not refuse it.
+  etcdserverpb::DeleteRangeRequest request;
   request.set_key(kBarrierKey);
-  request.set_value(name_);
-  return CallPeers(kPutMethod, request, timeout_per_member).status();
+  return CallPeers(kDeleteRangeMethod, request, timeout_per_member).status();
 }
 
 absl::StatusOr<std::string> ClusterAdmin::PrepareEmptyJoin() {
@@ -80,9 +84,7 @@ absl::StatusOr<std::string> ClusterAdmin::PrepareEmptyJoin() {
 
 absl::Status ClusterAdmin::CompleteJoin() {
   // A learner answers Status but refuses linearizable reads.
-  CAPSULE_ASSIGN_OR_RETURN(const auto status,
-                           etcd_client_->CallAndWait(own_endpoint_index_, kStatusMethod,
-                                                     etcdserverpb::StatusRequest(), kCallTimeout));
+  CAPSULE_ASSIGN_OR_RETURN(const auto status, CallOwnMember(kStatusMethod));
   if (status.is_learner()) {
     etcdserverpb::MemberIdRequest request;
     request.set_id(status.header().member_id());
@@ -91,8 +93,65 @@ absl::Status ClusterAdmin::CompleteJoin() {
   }
   etcdserverpb::RangeRequest request;
   request.set_key(kBarrierKey);
-  return etcd_client_->CallAndWait(own_endpoint_index_, kRangeMethod, request, kCallTimeout)
-      .status();
+  return CallOwnMember(kRangeMethod, request).status();
+}
+
+absl::StatusOr<bool> ClusterAdmin::HasMember(uint64_t member_id) {
+  CAPSULE_ASSIGN_OR_RETURN(const auto list, ListMembers());
+  return std::ranges::count(list.members(), member_id, &Member::id) > 0;
+}
+
+absl::Status ClusterAdmin::RemoveMember(const std::string& peer_url) {
+  CAPSULE_ASSIGN_OR_RETURN(const auto list, CallOwnMember(kMemberListMethod));
+  for (const Member& member : list.members()) {
+    if (std::ranges::count(member.peer_urls(), peer_url) == 0) continue;
+    spdlog::warn("store: removing the absent etcd member {:x} at {}", member.id(), peer_url);
+    CAPSULE_RETURN_IF_ERROR(
+        CallOwnMember(kMemberRemoveMethod, MakeMemberIdRequest(member)).status());
+  }
+  return absl::OkStatus();
+}
+
+absl::Status ClusterAdmin::ClearSpaceAlarms(uintmax_t free_disk_bytes) {
+  // Listing the alarms costs a write, and the status does not.
+  const auto status = CallOwnMember(kStatusMethod);
+  if (!status.ok() || status->leader() == 0 || status->errors().empty()) return absl::OkStatus();
+  const auto list = CallOwnMember(kAlarmMethod).value_or(etcdserverpb::AlarmResponse());
+  const auto is_space_alarm = [](const auto& alarm) {
+    return alarm.type() == etcdserverpb::ALARM_TYPE_NO_SPACE;
+  };
+  if (std::ranges::none_of(list.alarms(), is_space_alarm)) return absl::OkStatus();
+
+  absl::Status result = ShrinkDatabase(status->header().revision(), free_disk_bytes);
+  etcdserverpb::AlarmRequest request;
+  request.set_action(etcdserverpb::AlarmRequest::ACTION_DEACTIVATE);
+  request.set_type(etcdserverpb::ALARM_TYPE_NO_SPACE);
+  for (const auto& alarm : list.alarms()) {
+    request.set_member_id(alarm.member_id());
+    result.Update(CallOwnMember(kAlarmMethod, request).status());
+  }
+  if (!result.ok()) spdlog::warn("store: cannot clear etcd's space alarm: {}", GetMessage(result));
+  return MakeError(
+      absl::StatusCode::kResourceExhausted,
+      "etcd refuses writes because a database has reached its space quota (this one has "
+      "{} MiB). If that lasts, restart each allocator with a higher --store-quota-mib",
+      status->db_size() >> 20);
+}
+
+absl::Status ClusterAdmin::ShrinkDatabase(int64_t revision, uintmax_t free_disk_bytes) {
+  etcdserverpb::CompactionRequest compaction;
+  compaction.set_revision(revision);
+  compaction.set_physical(true);
+  // It fails if another allocator has compacted as far.
+  CallOwnMember(kCompactMethod, compaction, kShrinkTimeout).IgnoreError();
+  CAPSULE_ASSIGN_OR_RETURN(const auto status, CallOwnMember(kStatusMethod));
+  // Defragmenting stops the member while it copies the pages in use to a new file.
+  const int64_t used_bytes = status.db_size_in_use();
+  if (used_bytes > status.db_size() * 95 / 100 ||
+      std::cmp_greater(2 * used_bytes, free_disk_bytes)) {
+    return absl::OkStatus();
+  }
+  return CallOwnMember(kDefragmentMethod, {}, kShrinkTimeout).status();
 }
 
 }  // namespace capsule::store

@@ -28,10 +28,28 @@ class ClusterAdmin {
   // linearizable reads.
   absl::Status CompleteJoin();
 
+  // Call it after WriteBarrier(), which brings the answering member up to date.
+  absl::StatusOr<bool> HasMember(uint64_t member_id);
+  // Succeeds also if there is no such member.
+  absl::Status RemoveMember(const std::string& peer_url);
+
+  // A member whose database reaches its quota raises an alarm, and etcd refuses writes until it is
+  // cleared. This discards the history, shrinks the own member's file if `free_disk_bytes` allow,
+  // and clears the alarms. If the cause remains, the next write raises them again. Returns
+  // RESOURCE_EXHAUSTED if there was an alarm, and otherwise OK.
+  absl::Status ClearSpaceAlarms(uintmax_t free_disk_bytes);
+
  private:
   static constexpr Duration kCallTimeout = std::chrono::seconds(2);
 
-  // Tries each of the other members until one succeeds.
+  template <typename Request, typename Response>
+  absl::StatusOr<Response> CallOwnMember(rpc::Method<Request, Response> method,
+                                         const Request& request = {},
+                                         Duration timeout = kCallTimeout) {
+    return etcd_client_->CallAndWait(own_endpoint_index_, method, request, timeout);
+  }
+  absl::Status ShrinkDatabase(int64_t revision, uintmax_t free_disk_bytes);
+  // Tries each of the other members until one succeeds, starting with the one that last did.
   template <typename Request, typename Response>
   absl::StatusOr<Response> CallPeers(rpc::Method<Request, Response> method, const Request& request,
                                      Duration timeout = kCallTimeout);
@@ -40,6 +58,7 @@ class ClusterAdmin {
 
   std::unique_ptr<BlockingEtcdClient> etcd_client_;
   size_t own_endpoint_index_;
+  size_t peer_endpoint_index_ = 0;
   std::string name_;
   std::string peer_url_;
 };

@@ -16,8 +16,8 @@ namespace capsule::store {
 
 inline constexpr rpc::Method<etcdserverpb::RangeRequest, etcdserverpb::RangeResponse> kRangeMethod{
     "/etcdserverpb.KV/Range"};
-inline constexpr rpc::Method<etcdserverpb::PutRequest, etcdserverpb::HeaderResponse> kPutMethod{
-    "/etcdserverpb.KV/Put"};
+inline constexpr rpc::Method<etcdserverpb::DeleteRangeRequest, etcdserverpb::HeaderResponse>
+    kDeleteRangeMethod{"/etcdserverpb.KV/DeleteRange"};
 inline constexpr rpc::Method<etcdserverpb::TxnRequest, etcdserverpb::TxnResponse> kTxnMethod{
     "/etcdserverpb.KV/Txn"};
 inline constexpr rpc::Method<etcdserverpb::CompactionRequest, etcdserverpb::HeaderResponse>
@@ -32,6 +32,10 @@ inline constexpr rpc::Method<etcdserverpb::MemberIdRequest, etcdserverpb::Header
     kMemberPromoteMethod{"/etcdserverpb.Cluster/MemberPromote"};
 inline constexpr rpc::Method<etcdserverpb::StatusRequest, etcdserverpb::StatusResponse>
     kStatusMethod{"/etcdserverpb.Maintenance/Status"};
+inline constexpr rpc::Method<etcdserverpb::AlarmRequest, etcdserverpb::AlarmResponse> kAlarmMethod{
+    "/etcdserverpb.Maintenance/Alarm"};
+inline constexpr rpc::Method<etcdserverpb::DefragmentRequest, etcdserverpb::HeaderResponse>
+    kDefragmentMethod{"/etcdserverpb.Maintenance/Defragment"};
 // Only the leader accepts it.
 inline constexpr rpc::Method<etcdserverpb::MemberIdRequest, etcdserverpb::HeaderResponse>
     kMoveLeaderMethod{"/etcdserverpb.Maintenance/MoveLeader"};

@@ -1,5 +1,7 @@
 #include "store/hedging_client.h"
 
+#include <absl/container/inlined_vector.h>
+
 #include <algorithm>
 #include <asio/steady_timer.hpp>
 
@@ -16,16 +18,19 @@ struct HedgePolicy {
   // From an unanswered attempt to the next.
   Duration hedge_delay;
   Duration timeout;
-  // The call starts with the nearest member, and its result says nothing about the leader.
-  bool is_nearby = false;
+  // The call starts with the local member, and its result says nothing about the leader.
+  bool is_local = false;
 };
 
 constexpr HedgePolicy kSmallRequestPolicy = {milliseconds(50), milliseconds(1500)};
-constexpr HedgePolicy kNearbyPolicy = {kSmallRequestPolicy.hedge_delay, kSmallRequestPolicy.timeout,
-                                       true};
+constexpr HedgePolicy kLocalPolicy = {kSmallRequestPolicy.hedge_delay, kSmallRequestPolicy.timeout,
+                                      true};
 constexpr HedgePolicy kPagePolicy = {milliseconds(250), milliseconds(5000)};
 // From a failed attempt to the next, once every member has been tried.
-constexpr Duration kRetryDelay = milliseconds(10);
+constexpr Duration kRetryDelay = milliseconds(25);
+// The first attempts of a call cover an etcd election. The late ones share the rest of its timeout.
+constexpr size_t kMaxAttemptCount = 20;
+constexpr size_t kLateAttemptCount = 5;
 // A large transaction takes longer, and its duplicates cost more.
 constexpr size_t kBytesPerHedgeMillisecond = 4096;
 constexpr int kLatencySmoothing = 16;
@@ -43,33 +48,39 @@ class HedgingClient::Call : public std::enable_shared_from_this<Call<Request, Re
         request_(std::move(request)),
         hedge_delay_(std::max(policy.hedge_delay, 3 * client.smoothed_latency_)),
         deadline_(Clock::now() + policy.timeout),
-        is_nearby_(policy.is_nearby),
-        first_endpoint_index_(is_nearby_ ? client.nearest_endpoint_index_
-                                         : client.preferred_endpoint_index_),
+        is_local_(policy.is_local),
+        first_endpoint_index_(is_local_ ? client.local_endpoint_index_
+                                        : client.preferred_endpoint_index_),
         timer_(client.io_context_),
         callback_(std::move(callback)) {}
 
   void StartAttempt() {
     const TimePoint start_time = Clock::now();
     const Duration remaining = deadline_ - start_time;
-    if (remaining <= Duration::zero()) {
+    if (remaining <= Duration::zero() || attempts_.size() == kMaxAttemptCount) {
       return Finish(last_error_.ok() ? absl::DeadlineExceededError("no etcd member answered")
                                      : last_error_);
     }
     const size_t endpoint_index =
-        (first_endpoint_index_ + attempt_count_++) % client_.channels_.size();
-    client_.channels_[endpoint_index]->StartCall(
+        (first_endpoint_index_ + attempts_.size()) % client_.channels_.size();
+    attempts_.push_back(client_.channels_[endpoint_index]->StartCall(
         method_, request_, remaining,
         [self = this->shared_from_this(), endpoint_index,
          start_time](absl::StatusOr<Response> result) {
           self->HandleResult(endpoint_index, Clock::now() - start_time, std::move(result));
-        });
-    ScheduleAttempt(std::min(hedge_delay_, remaining));
+        }));
+    ScheduleAttempt(hedge_delay_);
   }
 
  private:
   void ScheduleAttempt(Duration delay) {
-    timer_.expires_after(delay);
+    const TimePoint now = Clock::now();
+    // After the last attempt, this delay ends at the deadline.
+    if (const size_t remaining_count = kMaxAttemptCount - attempts_.size();
+        remaining_count <= kLateAttemptCount) {
+      delay = std::max(delay, (deadline_ - now) / static_cast<int>(remaining_count + 1));
+    }
+    timer_.expires_at(std::min(now + delay, deadline_));
     timer_.async_wait([self = this->shared_from_this()](const asio::error_code& error) {
       if (!error && self->callback_) self->StartAttempt();
     });
@@ -77,7 +88,7 @@ class HedgingClient::Call : public std::enable_shared_from_this<Call<Request, Re
 
   void HandleResult(size_t endpoint_index, Duration latency, absl::StatusOr<Response> result) {
     if (!callback_) return;
-    if (result.ok() && is_nearby_) return Finish(std::move(result));
+    if (result.ok() && is_local_) return Finish(std::move(result));
     if (result.ok()) {
       if (endpoint_index != first_endpoint_index_)
         client_.preferred_endpoint_index_ = endpoint_index;
@@ -85,14 +96,16 @@ class HedgingClient::Call : public std::enable_shared_from_this<Call<Request, Re
       client_.newest_revision_ = std::max(client_.newest_revision_, result->header().revision());
       return Finish(std::move(result));
     }
-    last_error_ = result.status();
-    const bool has_untried_member = attempt_count_ < client_.channels_.size();
+    // A refusal, such as for a space alarm, says more than a member that is down.
+    if (last_error_.ok() || absl::IsUnavailable(last_error_)) last_error_ = result.status();
+    const bool has_untried_member = attempts_.size() < client_.channels_.size();
     ScheduleAttempt(has_untried_member ? Duration::zero() : kRetryDelay);
   }
 
   void Finish(absl::StatusOr<Response> result) {
     timer_.cancel();
-    std::exchange(callback_, nullptr)(std::move(result), attempt_count_ > 1);
+    for (const rpc::CallHandle& attempt : attempts_) attempt.Cancel();
+    std::exchange(callback_, nullptr)(std::move(result), attempts_.size() > 1);
   }
 
   HedgingClient& client_;
@@ -100,20 +113,20 @@ class HedgingClient::Call : public std::enable_shared_from_this<Call<Request, Re
   const Request request_;
   const Duration hedge_delay_;
   const TimePoint deadline_;
-  const bool is_nearby_;
+  const bool is_local_;
   const size_t first_endpoint_index_;
   asio::steady_timer timer_;
   Callback<Response> callback_;  // Null once it has run.
-  size_t attempt_count_ = 0;
+  absl::InlinedVector<rpc::CallHandle, 1> attempts_;
   absl::Status last_error_;
 };
 
 HedgingClient::HedgingClient(asio::io_context& io_context, EtcdChannels channels,
-                             size_t nearest_endpoint_index)
+                             size_t local_endpoint_index)
     : io_context_(io_context),
       channels_(std::move(channels)),
-      nearest_endpoint_index_(nearest_endpoint_index),
-      preferred_endpoint_index_(nearest_endpoint_index) {}
+      local_endpoint_index_(local_endpoint_index),
+      preferred_endpoint_index_(local_endpoint_index) {}
 
 void HedgingClient::RunTxn(TxnRequest request, Callback<TxnResponse> callback) {
   HedgePolicy policy = kSmallRequestPolicy;
@@ -123,9 +136,9 @@ void HedgingClient::RunTxn(TxnRequest request, Callback<TxnResponse> callback) {
       ->StartAttempt();
 }
 
-void HedgingClient::RunTxnNearby(TxnRequest request, Callback<TxnResponse> callback) {
+void HedgingClient::RunTxnOnLocalMember(TxnRequest request, Callback<TxnResponse> callback) {
   std::make_shared<Call<TxnRequest, TxnResponse>>(*this, kTxnMethod, std::move(request),
-                                                  kNearbyPolicy, std::move(callback))
+                                                  kLocalPolicy, std::move(callback))
       ->StartAttempt();
 }
 
@@ -153,7 +166,7 @@ void HedgingClient::PreferIfLeader(size_t endpoint_index, std::function<void()> 
       });
 }
 
-void HedgingClient::MoveLeaderToNearestMember() {
+void HedgingClient::MoveLeaderToLocalMember() {
   const auto request_move = [this](const absl::StatusOr<etcdserverpb::StatusResponse>& status) {
     if (!status.ok() || status->leader() == status->header().member_id()) return;
     etcdserverpb::MemberIdRequest request;
@@ -161,12 +174,12 @@ void HedgingClient::MoveLeaderToNearestMember() {
     for (const auto& channel : channels_) {
       channel->StartCall(kMoveLeaderMethod, request, kSmallRequestPolicy.timeout,
                          [this](const auto& response) {
-                           if (response.ok()) preferred_endpoint_index_ = nearest_endpoint_index_;
+                           if (response.ok()) preferred_endpoint_index_ = local_endpoint_index_;
                          });
     }
   };
-  channels_[nearest_endpoint_index_]->StartCall(kStatusMethod, {}, kSmallRequestPolicy.timeout,
-                                                request_move);
+  channels_[local_endpoint_index_]->StartCall(kStatusMethod, {}, kSmallRequestPolicy.timeout,
+                                              request_move);
 }
 
 void HedgingClient::CompactHistory() {

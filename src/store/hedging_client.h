@@ -3,7 +3,8 @@
 // etcd drops a request that it forwarded to a dead leader, so a caller with a long deadline waits
 // seconds for nothing, and a caller with a short one gives up on a slow disk. This client hedges:
 // it repeats an unanswered request on the next member, leaves the earlier attempts running, and
-// takes the first answer. journal/store-failover.md has the measurements.
+// takes the first answer, which cancels the rest. A call makes at most 20 attempts.
+// journal/store-failover.md has the measurements.
 #pragma once
 
 #include <cstdint>
@@ -20,19 +21,20 @@ class HedgingClient {
   template <typename Response>
   using Callback = std::function<void(absl::StatusOr<Response>, bool was_repeated)>;
 
-  // The first attempts go to `nearest_endpoint_index`, later ones to the member that last
+  // The first attempts go to `local_endpoint_index`, later ones to the member that last
   // answered.
-  HedgingClient(asio::io_context& io_context, EtcdChannels channels, size_t nearest_endpoint_index);
+  HedgingClient(asio::io_context& io_context, EtcdChannels channels, size_t local_endpoint_index);
 
   void RunTxn(etcdserverpb::TxnRequest request, Callback<etcdserverpb::TxnResponse> callback);
-  // Always starts with the nearest member.
-  void RunTxnNearby(etcdserverpb::TxnRequest request, Callback<etcdserverpb::TxnResponse> callback);
+  // Tries the other members only if the local one fails or is slow.
+  void RunTxnOnLocalMember(etcdserverpb::TxnRequest request,
+                           Callback<etcdserverpb::TxnResponse> callback);
   // For thousands of keys, so its timeouts are longer.
   void ReadPage(etcdserverpb::RangeRequest request, Callback<etcdserverpb::RangeResponse> callback);
 
   // See StoreClient.
   void LocateLeader();
-  void MoveLeaderToNearestMember();
+  void MoveLeaderToLocalMember();
   void CompactHistory();
 
  private:
@@ -44,7 +46,7 @@ class HedgingClient {
 
   asio::io_context& io_context_;
   EtcdChannels channels_;
-  const size_t nearest_endpoint_index_;
+  const size_t local_endpoint_index_;
   size_t preferred_endpoint_index_;
   // Of the attempts that answered a call. Hedging waits longer while etcd is merely slow.
   Duration smoothed_latency_{};

@@ -1,10 +1,10 @@
 #include "store/raft_log.h"
 
-#include <absl/container/flat_hash_map.h>
-
 #include <algorithm>
-#include <deque>
+#include <array>
 #include <fstream>
+#include <string>
+#include <string_view>
 #include <vector>
 
 #include "base/file.h"
@@ -14,127 +14,76 @@ namespace capsule::store {
 namespace {
 
 namespace fs = std::filesystem;
+using etcdserverpb::WalRecord;
 
 // etcd refuses larger records.
 constexpr uint64_t kMaxRecordBytes = uint64_t{10} << 20;
-// The newest segment may have been started a moment ago.
-constexpr size_t kScannedSegmentCount = 2;
+constexpr size_t kSectorBytes = 512;
+constexpr uint32_t kCrc32cPolynomial = 0x82f63b78;
 
-// A frame is a little-endian 64-bit length, of which the low 56 bits count the record's bytes,
-// then the record, padded to a multiple of 8 bytes. Preallocated space is zero.
-bool ReadRecord(std::istream& segment, std::string& buffer, etcdserverpb::WalRecord& record) {
-  uint64_t length_field = 0;
-  if (!segment.read(reinterpret_cast<char*>(&length_field), sizeof(length_field))) return false;
-  const uint64_t record_bytes = length_field & ((uint64_t{1} << 56) - 1);
-  if (record_bytes == 0 || record_bytes > kMaxRecordBytes) return false;
-  buffer.resize((record_bytes + 7) / 8 * 8);
-  return segment.read(buffer.data(), std::ssize(buffer)) &&
-         record.ParseFromArray(buffer.data(), static_cast<int>(record_bytes));
+constexpr std::array<uint32_t, 256> kCrcTable = [] {
+  std::array<uint32_t, 256> table{};
+  for (uint32_t byte = 0; byte < table.size(); ++byte) {
+    uint32_t& crc = table[byte] = byte;
+    for (int bit = 0; bit < 8; ++bit) crc = (crc >> 1) ^ (crc % 2 * kCrc32cPolynomial);
+  }
+  return table;
+}();
+
+uint32_t ExtendCrc32c(uint32_t crc, std::string_view data) {
+  crc = ~crc;
+  for (const uint8_t byte : data) crc = kCrcTable[(crc ^ byte) & 0xff] ^ (crc >> 8);
+  return ~crc;
 }
 
-class LogReplay {
- public:
-  void AddRecord(const etcdserverpb::WalRecord& record) {
-    if (record.type() == etcdserverpb::WalRecord::TYPE_ENTRY) {
-      etcdserverpb::RaftEntry entry;
-      if (entry.ParseFromString(record.data())) AddEntry(entry);
-    } else if (record.type() == etcdserverpb::WalRecord::TYPE_STATE) {
-      etcdserverpb::RaftHardState state;
-      if (state.ParseFromString(record.data())) CommitUpTo(state.commit_index());
-    } else if (record.type() == etcdserverpb::WalRecord::TYPE_SNAPSHOT) {
-      etcdserverpb::WalSnapshot snapshot;
-      if (snapshot.ParseFromString(record.data())) AddSnapshot({snapshot.term(), snapshot.index()});
-    }
+// A segment is preallocated with zeros, and a disk writes whole sectors. So a write that a crash
+// interrupted leaves some sector's part of `frame`, which starts at `file_offset`, all zero.
+bool IsTorn(std::string_view frame, size_t file_offset) {
+  while (!frame.empty()) {
+    const std::string_view part = frame.substr(0, kSectorBytes - file_offset % kSectorBytes);
+    if (part.find_first_not_of('\0') == std::string_view::npos) return true;
+    frame.remove_prefix(part.size());
+    file_offset += part.size();
   }
+  return false;
+}
 
-  LogPosition Finish(const PutVisitor& visit_put) {
-    for (GuardUpdate& update : uncommitted_updates_) ApplyIfGuardHolds(update);
-    for (const auto& [key, chains] : guards_) {
-      const auto longest = std::ranges::max_element(chains, {}, &Chain::length);
-      if (longest != chains.end() && longest->length > 0) visit_put(key, longest->last_value);
+// A frame is a little-endian 64-bit length, of which the low 56 bits count the record's bytes,
+// then the record, padded to a multiple of 8 bytes.
+class SegmentReader {
+ public:
+  explicit SegmentReader(const fs::path& path) : file_(path, std::ios::binary) {}
+
+  bool is_open() const { return file_.is_open(); }
+  bool is_damaged() const { return is_damaged_ || file_.bad(); }
+
+  // Returns false at the end of the valid records.
+  bool ReadRecord(WalRecord& record) {
+    uint64_t length_field = 0;
+    if (!file_.read(reinterpret_cast<char*>(&length_field), sizeof(length_field))) return false;
+    offset_ += sizeof(length_field);
+    const uint64_t record_bytes = length_field & ((uint64_t{1} << 56) - 1);
+    is_damaged_ = record_bytes > kMaxRecordBytes;
+    if (record_bytes == 0 || is_damaged_) return false;
+    frame_.resize((record_bytes + 7) / 8 * 8);
+    if (!file_.read(frame_.data(), std::ssize(frame_))) return false;
+    if (!record.ParseFromArray(frame_.data(), static_cast<int>(record_bytes)) ||
+        (record.type() != WalRecord::TYPE_CRC &&
+         record.crc() != ExtendCrc32c(crc_, record.data()))) {
+      is_damaged_ = !IsTorn(frame_, offset_);
+      return false;
     }
-    return position_;
+    crc_ = record.crc();
+    offset_ += frame_.size();
+    return true;
   }
 
  private:
-  struct GuardUpdate {
-    uint64_t log_index = 0;
-    std::string key;
-    // Empty: the key must be absent.
-    std::string expected_value;
-    std::string value;
-  };
-
-  // A chain starts with a transaction that compares an unknown value, and goes on with each that
-  // compares the chain's last. Delayed copies that failed can form one too, but only a short one.
-  struct Chain {
-    std::string first_expected_value;
-    std::string last_value;
-    // The number of comparisons that are seen to hold.
-    size_t length = 0;
-  };
-
-  void AddEntry(const etcdserverpb::RaftEntry& entry) {
-    // An entry truncates every earlier record with the same or a higher index.
-    position_ = {entry.term(), entry.index()};
-    while (!uncommitted_updates_.empty() &&
-           uncommitted_updates_.back().log_index >= entry.index()) {
-      uncommitted_updates_.pop_back();
-    }
-    etcdserverpb::InternalRaftRequest request;
-    if (entry.type() == 0 && request.ParseFromString(entry.data())) AddTransaction(request.txn());
-  }
-
-  void AddTransaction(const etcdserverpb::TxnRequest& transaction) {
-    for (const etcdserverpb::RequestOp& operation : transaction.success()) {
-      if (operation.has_request_txn()) AddTransaction(operation.request_txn());
-      const etcdserverpb::PutRequest& put = operation.request_put();
-      if (transaction.compare_size() == 1 && transaction.compare(0).key() == put.key()) {
-        uncommitted_updates_.push_back(
-            {position_.index, put.key(), transaction.compare(0).value(), put.value()});
-      }
-    }
-  }
-
-  // A snapshot from the leader replaces the log. One taken locally lies behind its end.
-  void AddSnapshot(LogPosition position) {
-    if (position <= position_) return;
-    *this = {};
-    position_ = position;
-  }
-
-  void CommitUpTo(uint64_t commit_index) {
-    commit_index_ = commit_index;
-    for (; !uncommitted_updates_.empty() && uncommitted_updates_.front().log_index <= commit_index;
-         uncommitted_updates_.pop_front()) {
-      ApplyIfGuardHolds(uncommitted_updates_.front());
-    }
-  }
-
-  void ApplyIfGuardHolds(GuardUpdate& update) {
-    const auto [guard, is_first_update] = guards_.try_emplace(update.key);
-    std::vector<Chain>& chains = guard->second;
-    // These began with a transaction that overtook this one, and so failed.
-    std::erase_if(chains,
-                  [&](const Chain& chain) { return chain.first_expected_value == update.value; });
-    const auto chain = std::ranges::find(chains, update.expected_value, &Chain::last_value);
-    if (chain != chains.end()) {
-      chain->last_value = std::move(update.value);
-      ++chain->length;
-    } else if (is_first_update && update.expected_value.empty()) {
-      chains.push_back({"", std::move(update.value), 1});
-    } else if (update.log_index <= commit_index_) {
-      // Only if committed: a deposed Raft leader may log a transaction without its predecessor.
-      chains.push_back({std::move(update.expected_value), std::move(update.value), 0});
-    }
-  }
-
-  LogPosition position_;
-  uint64_t commit_index_ = 0;
-  // In log order. A later record may still truncate them.
-  std::deque<GuardUpdate> uncommitted_updates_;
-  // The chains of each guard key, oldest first.
-  absl::flat_hash_map<std::string, std::vector<Chain>> guards_;
+  std::ifstream file_;
+  std::string frame_;
+  size_t offset_ = 0;
+  uint32_t crc_ = 0;
+  bool is_damaged_ = false;
 };
 
 }  // namespace
@@ -154,19 +103,32 @@ bool HasRaftLog(const fs::path& member_directory) {
   return !ListSegments(member_directory).empty();
 }
 
-absl::StatusOr<LogPosition> ScanRaftLog(const fs::path& member_directory,
-                                        const PutVisitor& visit_put) {
-  const std::vector<fs::path> segments = ListSegments(member_directory);
-  LogReplay replay;
-  std::string buffer;
-  etcdserverpb::WalRecord record;
-  for (size_t index = segments.size() - std::min(segments.size(), kScannedSegmentCount);
-       index < segments.size(); ++index) {
-    std::ifstream segment(segments[index], std::ios::binary);
-    if (!segment) return MakeErrnoError("cannot open {}", segments[index].string());
-    while (ReadRecord(segment, buffer, record)) replay.AddRecord(record);
+absl::StatusOr<LogSummary> ScanRaftLog(const fs::path& member_directory) {
+  LogSummary summary;
+  LogPosition newest_snapshot;
+  etcdserverpb::RaftEntry entry;
+  etcdserverpb::WalSnapshot snapshot;
+  etcdserverpb::WalMetadata metadata;
+  for (std::vector<fs::path> segments = ListSegments(member_directory);
+       !segments.empty() && summary.position == LogPosition(); segments.pop_back()) {
+    SegmentReader reader(segments.back());
+    if (!reader.is_open()) return MakeErrnoError("cannot open {}", segments.back().string());
+    for (WalRecord record; reader.ReadRecord(record);) {
+      const std::string& data = record.data();
+      if (record.type() == WalRecord::TYPE_ENTRY && entry.ParseFromString(data)) {
+        // An entry truncates every earlier one with the same or a higher index.
+        summary.position = {entry.term(), entry.index()};
+      } else if (record.type() == WalRecord::TYPE_SNAPSHOT && snapshot.ParseFromString(data)) {
+        newest_snapshot = std::max(newest_snapshot, {snapshot.term(), snapshot.index()});
+      } else if (record.type() == WalRecord::TYPE_METADATA && metadata.ParseFromString(data)) {
+        summary.member_id = metadata.member_id();
+      }
+    }
+    if (reader.is_damaged()) return LogSummary{{}, summary.member_id, /*is_damaged=*/true};
   }
-  return replay.Finish(visit_put);
+  // A snapshot from the leader replaces the log. One taken locally lies behind its end.
+  summary.position = std::max(summary.position, newest_snapshot);
+  return summary;
 }
 
 }  // namespace capsule::store

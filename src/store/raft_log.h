@@ -5,8 +5,6 @@
 #include <compare>
 #include <cstdint>
 #include <filesystem>
-#include <functional>
-#include <string>
 #include <vector>
 
 #include "base/status.h"
@@ -21,17 +19,21 @@ struct LogPosition {
   auto operator<=>(const LogPosition&) const = default;
 };
 
-using PutVisitor = std::function<void(const std::string& key, const std::string& value)>;
+struct LogSummary {
+  // Of the last entry. Zero if the log is damaged.
+  LogPosition position;
+  // etcd's ID of the member that wrote the log.
+  uint64_t member_id = 0;
+  // A record fails its CRC, and not because a crash interrupted the last write.
+  bool is_damaged = false;
+};
 
 // The files of the log, oldest first.
 std::vector<std::filesystem::path> ListSegments(const std::filesystem::path& member_directory);
 bool HasRaftLog(const std::filesystem::path& member_directory);
 
-// Replays the transactions in the newest two segments as etcd would if it committed the whole log,
-// and returns the position of the last entry. Calls `visit_put` once for each guard key, with the
-// last put of a transaction whose comparison is seen to hold. No value of a guard key may repeat.
-// A torn record ends the log. The member may be running.
-absl::StatusOr<LogPosition> ScanRaftLog(const std::filesystem::path& member_directory,
-                                        const PutVisitor& visit_put);
+// Reads and checks the newest segment that has an entry, and any later one. As in etcd, a torn
+// record ends the log. While the member runs, the record that it is writing may look damaged.
+absl::StatusOr<LogSummary> ScanRaftLog(const std::filesystem::path& member_directory);
 
 }  // namespace capsule::store

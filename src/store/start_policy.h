@@ -7,50 +7,37 @@
 
 #include <cstdint>
 #include <map>
-#include <optional>
 #include <string>
 
 #include "store/raft_log.h"
 
 namespace capsule::store {
 
-// The term and the sequence of a ledger head.
-struct LedgerPosition {
-  uint64_t term = 0;
-  uint64_t sequence = 0;
-
-  auto operator<=>(const LedgerPosition&) const = default;
-};
-
-// The newest head of each cell.
-using CellSequences = std::map<uint32_t, LedgerPosition>;
-
 struct MemberReport {
   bool is_running = false;
   // The last start failed, or the disk is too full for one.
   bool is_failing = false;
+  // See LogSummary for both.
   LogPosition position;
-  // Found in the member's log.
-  CellSequences sequences;
+  bool is_damaged = false;
 };
 
-struct Survey {
-  // The members that answered, by allocator ID, including the one that asks.
-  std::map<uint32_t, MemberReport> members;
-  // What the switches have been sent. Absent when too few of them answered or remember.
-  std::optional<CellSequences> switch_sequences;
-};
+// By allocator ID.
+using MemberReports = std::map<uint32_t, MemberReport>;
 
 struct StartDecision {
   enum class Action { kWait, kBootstrap, kJoin };
   Action action = Action::kWait;
-  // For the log.
+  // For the operator.
   std::string reason;
 };
 
-// The members with the newest log hold every acknowledged write if all `member_count` members
-// answered, or if that log has every sequence that the switches have seen. They may start. So may
-// others, but fewer than a majority, so that every election includes a member with the newest log.
-StartDecision DecideStart(uint32_t own_id, size_t member_count, const Survey& survey);
+// `reports` must be from all `member_count` members. Otherwise the operator must have accepted the
+// loss of what only the absent ones have.
+//
+// Every acknowledged write is on a majority of the disks, so the newest log has them all, unless a
+// majority was lost. The members with that log may start. So may others, but fewer than a majority,
+// so that every election includes a member with the newest log.
+StartDecision DecideStart(uint32_t own_id, size_t member_count, const MemberReports& reports);
 
 }  // namespace capsule::store

@@ -18,6 +18,38 @@ using etcdserverpb::TxnRequest;
 using etcdserverpb::TxnResponse;
 
 constexpr int64_t kPageKeyCount = 4000;
+// Longer than the timeout of a call, so that a lasting failure is reported without gaps.
+constexpr Duration kErrorLifetime = std::chrono::seconds(4);
+
+// The status of the last call of one kind. Thread-safe.
+class LastStatus {
+ public:
+  void Set(const absl::Status& status) {
+    const std::lock_guard lock(mutex_);
+    status_ = status;
+    expiry_ = Clock::now() + kErrorLifetime;
+  }
+
+  absl::Status Get() const {
+    const std::lock_guard lock(mutex_);
+    return Clock::now() < expiry_ ? status_ : absl::OkStatus();
+  }
+
+ private:
+  mutable std::mutex mutex_;
+  absl::Status status_;
+  TimePoint expiry_;
+};
+
+OperationBatcher::Sender MakeSender(HedgingClient& client, LastStatus& last_status) {
+  return [&](TxnRequest request, HedgingClient::Callback<TxnResponse> callback) {
+    client.RunTxn(std::move(request), [&last_status, callback = std::move(callback)](
+                                          absl::StatusOr<TxnResponse> response, bool was_repeated) {
+      last_status.Set(response.status());
+      callback(std::move(response), was_repeated);
+    });
+  };
+}
 
 std::optional<std::string> TakeOnlyValue(RangeResponse& response) {
   if (response.kvs().empty()) return std::nullopt;
@@ -79,9 +111,9 @@ TxnRequest MakeTxnRequest(const Transaction& transaction) {
 
 // Used on the thread of its io_context only.
 struct StoreClient::Session {
-  Session(asio::io_context& io_context, EtcdChannels channels, size_t nearest_endpoint_index)
+  Session(asio::io_context& io_context, EtcdChannels channels, size_t local_endpoint_index)
       : executor(io_context.get_executor()),
-        client(io_context, std::move(channels), nearest_endpoint_index) {}
+        client(io_context, std::move(channels), local_endpoint_index) {}
 
   void ReadThroughLog(const std::string& key, OperationBatcher::Callback callback) {
     RequestOp operation;
@@ -91,23 +123,24 @@ struct StoreClient::Session {
 
   const asio::io_context::executor_type executor;
   HedgingClient client;
+  LastStatus read_status;
+  LastStatus write_status;
   // A batch of reads alone needs no disk write.
-  OperationBatcher reads{executor.context(), std::bind_front(&HedgingClient::RunTxn, &client)};
+  OperationBatcher reads{executor.context(), MakeSender(client, read_status)};
   OperationBatcher stale_reads{executor.context(),
-                               std::bind_front(&HedgingClient::RunTxnNearby, &client)};
+                               std::bind_front(&HedgingClient::RunTxnOnLocalMember, &client)};
   // etcd treats a transaction as a write if either of its branches holds a nested transaction.
   OperationBatcher logged_reads{executor.context(), [this](TxnRequest request, auto callback) {
                                   request.add_failure()->mutable_request_txn();
                                   client.RunTxn(std::move(request), std::move(callback));
                                 }};
-  OperationBatcher writes{executor.context(), std::bind_front(&HedgingClient::RunTxn, &client)};
+  OperationBatcher writes{executor.context(), MakeSender(client, write_status)};
 };
 
 StoreClient::StoreClient(asio::io_context& io_context, EtcdChannels channels,
-                         size_t nearest_endpoint_index)
+                         size_t local_endpoint_index)
     : io_context_(io_context),
-      session_(std::make_shared<Session>(io_context, std::move(channels), nearest_endpoint_index)) {
-}
+      session_(std::make_shared<Session>(io_context, std::move(channels), local_endpoint_index)) {}
 
 StoreClient::StoreClient(asio::io_context& io_context, const StoreClient& owner)
     : io_context_(io_context), session_(owner.session_) {}
@@ -213,13 +246,19 @@ void StoreClient::Commit(const Transaction& transaction,
   });
 }
 
+absl::Status StoreClient::GetRecentError() const {
+  absl::Status status = session_->write_status.Get();
+  status.Update(session_->read_status.Get());
+  return status;
+}
+
 void StoreClient::LocateLeader() {
   asio::dispatch(session_->executor, [&client = session_->client] { client.LocateLeader(); });
 }
 
-void StoreClient::MoveLeaderToNearestMember() {
+void StoreClient::MoveLeaderToLocalMember() {
   asio::dispatch(session_->executor,
-                 [&client = session_->client] { client.MoveLeaderToNearestMember(); });
+                 [&client = session_->client] { client.MoveLeaderToLocalMember(); });
 }
 
 void StoreClient::CompactHistory() {

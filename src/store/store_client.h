@@ -61,9 +61,9 @@ struct CommitResult {
 // a client after its io_context, and that of every client that shares its connections, has stopped.
 class StoreClient {
  public:
-  // `channels` belong to `io_context`. `nearest_endpoint_index` gets the stale reads, and the other
+  // `channels` belong to `io_context`. `local_endpoint_index` gets the stale reads, and the other
   // calls until the leader has been located.
-  StoreClient(asio::io_context& io_context, EtcdChannels channels, size_t nearest_endpoint_index);
+  StoreClient(asio::io_context& io_context, EtcdChannels channels, size_t local_endpoint_index);
   // A client for another thread. Its operations go through the io_context of `owner`, where they
   // are merged with those of the other clients.
   StoreClient(asio::io_context& io_context, const StoreClient& owner);
@@ -79,18 +79,22 @@ class StoreClient {
   void ReadPrefixThroughLog(const std::string& prefix,
                             std::function<void(absl::StatusOr<KeyRange>)> callback);
 
-  // From the nearest member's own copy, which costs the other members nothing. It may return any
+  // From the local member's own copy, which costs the other members nothing. It may return any
   // earlier value, even one older than the last call's.
   void ReadStale(const std::string& key, std::function<void(ReadResult)> callback);
 
   void Commit(const Transaction& transaction, std::function<void(CommitResult)> callback);
+
+  // The error of the last write, or else of the last linearizable read of a key, if that failed
+  // within the last few seconds. It covers every client that shares the connections. Thread-safe.
+  absl::Status GetRecentError() const;
 
   // Directs later first attempts to the Raft leader, which saves forwarding them.
   void LocateLeader();
 
   // Asks the Raft leader, once, to hand over. Writes pause meanwhile, for at most an election
   // timeout.
-  void MoveLeaderToNearestMember();
+  void MoveLeaderToLocalMember();
 
   // Discards the history before the revision that was current at the previous call. A ReadPrefix
   // that spans two calls fails.

@@ -38,6 +38,7 @@ bool Liveness::HandleMessage(TimePoint now, Address sender, const proto::NodeMes
   now_ = std::max(now_, now);
   if (message.has_probe()) {
     unanswered_probes_[{sender, message.probe().term()}] = message.probe();
+    max_ledger_renewal_ = std::max(max_ledger_renewal_, message.probe().renewal());
   } else if (message.has_lease_grant()) {
     holder_.HandleGrant(now_, message.lease_grant());
   } else if (!message.has_lease_request()) {
@@ -81,11 +82,12 @@ bool Liveness::AnswerProbes() {
   bool has_renewal_probe = false;
   for (const auto& [key, probe] : std::exchange(unanswered_probes_, {})) {
     // All switches choose the same probes, so that a witness reads its requests in between.
-    has_renewal_probe |= probe.term() != 0 && probe.counter() % 2 == 1;
+    has_renewal_probe |= probe.counter() % 2 == 1;
     proto::Heartbeat& answer = *AddMessage(key.first).mutable_heartbeat();
     answer = heartbeat_;
     answer.set_holds_lease(HoldsLease());
     *answer.mutable_probe() = probe;
+    answer.set_max_renewal(max_ledger_renewal_);
     for (const SwitchId subject_id : witness_.ListSilentSubjects(now_)) {
       answer.add_silent_subject_ids(subject_id);
     }

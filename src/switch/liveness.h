@@ -58,8 +58,10 @@ class Liveness {
   LeaseHolder holder_;
   Witness witness_;
   proto::Heartbeat heartbeat_;
-  // The latest for each sender and term. A replica's store supervisor probes with term 0.
+  // The latest for each sender and term.
   std::map<std::pair<Address, uint64_t>, proto::Probe> unanswered_probes_;
+  // See Heartbeat.max_renewal.
+  uint64_t max_ledger_renewal_ = 0;
   std::vector<OutgoingMessage> messages_;
   TimePoint last_request_time_ = TimePoint::min();
   bool is_last_request_deferred_ = false;

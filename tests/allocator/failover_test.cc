@@ -236,6 +236,59 @@ TEST(FailoverTest, AnOldStoreHaltsTheCellAndRecoveryReusesNoIdOrEpoch) {
   fleet.ExpectConsistent();
 }
 
+void SetIsolated(TestFleet& fleet, std::initializer_list<SwitchId> switch_ids, bool is_isolated) {
+  for (const SwitchId id : switch_ids) fleet.GetSwitch(id).is_isolated = is_isolated;
+}
+
+// The old store then gains more terms and renewals than it had lost.
+TEST(FailoverTest, AnOldStoreAnswersNothingWhileItsSwitchesAreSilent) {
+  for (const bool restarts_replicas : {true, false}) {
+    RunningFleet fleet;
+    const MemoryStore backup = fleet.store;
+    const proto::Allocation forgotten = fleet.CreateInRack(0, 100, 1);
+    fleet.RunFor(milliseconds(200));
+    SetIsolated(fleet, {1, 2, 3, 4, 5, 6}, true);
+    fleet.store = backup;
+    if (restarts_replicas) RestartAllReplicas(fleet);
+    const auto get = fleet.Submit(MakeGet(forgotten));
+    for (int round = 0; round < 3; ++round) {
+      fleet.RunFor(seconds(2));
+      fleet.RestartReplica(*fleet.FindLeader());
+    }
+    EXPECT_THAT(fleet.GetCellStatus().wait_reason(),
+                testing::HasSubstr("silent: 1, 2, 3, 4, 5, 6"));
+    EXPECT_FALSE(get->response);
+    // This switch never heard of the allocation.
+    SetIsolated(fleet, {6}, false);
+    EXPECT_THAT(fleet.Wait(get), FailsWith(StatusCode::kFailedPrecondition, "ahead of the store"));
+  }
+}
+
+TEST(FailoverTest, AColdStartWaitsForHalfOfTheSwitchesThatTheOperatorHasNotRemoved) {
+  RunningFleet fleet;
+  const proto::Allocation allocation = fleet.CreateInRack(0, 100, 1);
+  for (const SwitchId id : {3, 4, 5, 6}) fleet.KillSwitch(id);
+  RestartAllReplicas(fleet);
+  const auto get = fleet.Submit(MakeGet(allocation));
+  for (const SwitchId id : {5, 6}) {
+    fleet.RunFor(seconds(1));
+    EXPECT_FALSE(get->response);
+    proto::CellRequest removal = MakeSwitchChange(proto::ChangeSwitchRequest::ACTION_REMOVE, id);
+    removal.mutable_change_switch()->set_force(true);
+    EXPECT_OK(GetStatus(fleet.Run(removal)));
+  }
+  EXPECT_EQ(fleet.Wait(get).allocation().epoch(), 1);
+}
+
+TEST(FailoverTest, AnOrdinaryElectionWaitsForNoSwitch) {
+  RunningFleet fleet;
+  const proto::Allocation allocation = fleet.Create(100);
+  fleet.RunFor(milliseconds(200));
+  SetIsolated(fleet, {1, 2, 3, 4, 5, 6}, true);
+  fleet.KillReplica(*fleet.FindLeader());
+  EXPECT_EQ(fleet.Get(allocation).id(), allocation.id());
+}
+
 TEST(FailoverTest, AnEmptyStoreHaltsTheCellAndClearsNoSwitch) {
   RunningFleet fleet;
   const proto::Allocation allocation = fleet.Create(100);

@@ -17,4 +17,3 @@ foreach(name control_api_test watch_test multi_cell_test rolling_upgrade_test te
   capsule_add_test(${name} SOURCES ${name}.cc LABEL cluster
                    DEPENDS capsule_control_fixture capsule_store nlohmann_json::nlohmann_json)
 endforeach()
-target_link_libraries(store_fault_test PRIVATE capsule_allocator)

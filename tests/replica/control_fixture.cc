@@ -141,6 +141,17 @@ bool ControlTest::WaitForLog(uint32_t allocator_id, std::string_view text, size_
   return WaitUntil([&] { return CountLogMatches(allocator_id, text) >= count; }, kOutageTimeout);
 }
 
+bool ControlTest::WaitForStoreProblem(uint32_t allocator_id, std::string_view text) {
+  const auto is_reported = [&] {
+    const FleetInfo status = client().GetFleetStatus().value_or(FleetInfo());
+    return std::ranges::any_of(status.store_problems, [&](const StoreProblemInfo& problem) {
+      return problem.allocator_id == allocator_id &&
+             problem.description.find(text) != std::string::npos;
+    });
+  };
+  return WaitUntil(is_reported, kOutageTimeout);
+}
+
 void ControlTest::WaitForEveryMember() {
   for (const AllocatorConfig& config : cluster().GetFleet().allocators) {
     const auto serves_since_last_start = [&] {

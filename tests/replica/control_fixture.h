@@ -77,6 +77,8 @@ class ControlTest : public ClusterTest {
   size_t CountLogMatches(uint32_t allocator_id, std::string_view text);
   // Waits until the allocator's log contains `text` at least `count` times.
   [[nodiscard]] bool WaitForLog(uint32_t allocator_id, std::string_view text, size_t count = 1);
+  // Waits until the fleet's status has a problem of the allocator that contains `text`.
+  [[nodiscard]] bool WaitForStoreProblem(uint32_t allocator_id, std::string_view text);
   // Waits until the etcd member of every allocator serves, which it does only as a voter.
   void WaitForEveryMember();
 

@@ -1,15 +1,16 @@
 // Faults of allocators and their disks, under a workload whose acknowledged changes must survive.
+#include <asio/ip/tcp.hpp>
 #include <csignal>
+#include <fstream>
 
-#include "allocator/ledger_format.h"
 #include "control_fixture.h"
 #include "etcd_probe.h"
-#include "store/store_client.h"
 
 namespace capsule {
 namespace {
 
 constexpr std::string_view kHeldBack = "holding back the etcd member";
+constexpr std::string_view kFirstIsAbsent = "allocator 1 does not answer";
 constexpr std::string_view kServes = "the etcd member serves";
 
 class StoreFaultTest : public ControlTest {
@@ -32,19 +33,16 @@ class StoreFaultTest : public ControlTest {
 
   // Acknowledges changes on allocators 1 and 2 only, applies `disk_fault` to 2 and kills 1. Then 2
   // and 3 are a majority that lacks those changes, and they must wait for 1.
-  void CheckStaleMajorityIsHeldBack(FaultKind disk_fault) {
+  void CheckStaleMajorityIsHeldBack(FaultKind disk_fault,
+                                    const std::function<void()>& make_changes) {
     ASSERT_OK(cluster().SaveDisk(MakeAllocatorId(2)));
     InjectFaultInto(FaultKind::kKill, {3});
-    if (workload_) {
-      workload_->WaitForChanges();
-    } else {
-      ASSERT_OK(client().CreateAllocation(MakeSpec(1)));
-    }
+    make_changes();
     InjectFaultInto(disk_fault, {2});
     InjectFaultInto(FaultKind::kKill, {1});
     Restart({2, 3});
     for (const uint32_t id : {2, 3}) {
-      ASSERT_TRUE(WaitForLog(id, "the switches of cell 0 have seen sequence"));
+      ASSERT_TRUE(WaitForLog(id, kFirstIsAbsent));
       EXPECT_EQ(CountLogMatches(id, kServes), 1);
     }
     Restart({1});
@@ -55,35 +53,6 @@ class StoreFaultTest : public ControlTest {
   void CheckMemberVotes(uint32_t id) {
     WaitForEveryMember();
     InjectFaultInto(FaultKind::kKill, {id % 3 + 1});
-  }
-
-  // Repeats the call, because a change of the etcd leader fails it.
-  template <typename Request, typename Response>
-  Response CallThirdMember(rpc::Method<Request, Response> method, const Request& request) {
-    absl::StatusOr<Response> response;
-    EXPECT_TRUE(WaitUntil([&] {
-      response = CallEtcdMember(cluster().GetFleet(), 3, method, request);
-      return response.ok();
-    }));
-    return response.value();
-  }
-
-  // Logs a campaign that loses to the leader's next renewal.
-  void SendFailingCampaign() {
-    const std::string key = allocator::GetHeadKey(0);
-    const auto read_head = [&] {
-      etcdserverpb::RangeRequest request;
-      request.set_key(key);
-      return CallThirdMember(store::kRangeMethod, request).kvs(0).value();
-    };
-    const std::string old_value = read_head();
-    ASSERT_TRUE(WaitUntil([&] { return read_head() != old_value; }));
-    ASSERT_OK_AND_ASSIGN(proto::LedgerHead head, allocator::ParseHead(old_value));
-    head.set_term(head.term() + 1);
-    head.set_sequence(head.sequence() + 1);
-    const auto campaign =
-        store::MakeTxnRequest({key, old_value, {{key, head.SerializeAsString()}}, {}});
-    ASSERT_FALSE(CallThirdMember(store::kTxnMethod, campaign).succeeded());
   }
 
   std::optional<ChurnWorkload> workload_;
@@ -144,24 +113,11 @@ TEST_F(StoreFaultTest, AMemberWithAnOldDirectoryCatchesUp) {
 }
 
 TEST_F(StoreFaultTest, AnEmptyDirectoryAndALaggingMemberWaitForTheCurrentOne) {
-  CheckStaleMajorityIsHeldBack(FaultKind::kWipeDisk);
+  CheckStaleMajorityIsHeldBack(FaultKind::kWipeDisk, [&] { workload_->WaitForChanges(); });
 }
 
 TEST_F(StoreFaultTest, AnOldDirectoryAndALaggingMemberWaitForTheCurrentOne) {
-  CheckStaleMajorityIsHeldBack(FaultKind::kRestoreDisk);
-}
-
-// The campaign's head has the sequence that the next change gets.
-TEST_F(StoreFaultTest, AFailedCampaignDoesNotMakeALaggingLogCurrent) {
-  workload_->StopAndVerify();
-  workload_.reset();
-  // Until the leader has recorded the completion of the workload's changes.
-  std::this_thread::sleep_for(std::chrono::seconds(1));
-  ASSERT_NO_FATAL_FAILURE(SendFailingCampaign());
-  ASSERT_OK_AND_ASSIGN(const auto before, client().ListAllocations());
-  CheckStaleMajorityIsHeldBack(FaultKind::kRestoreDisk);
-  ASSERT_OK_AND_ASSIGN(const auto after, client().ListAllocations());
-  EXPECT_EQ(after.size(), before.size() + 1);
+  CheckStaleMajorityIsHeldBack(FaultKind::kRestoreDisk, [&] { workload_->WaitForChanges(); });
 }
 
 TEST_F(StoreFaultTest, OneCurrentMemberRestoresTwoEmptyOnes) {
@@ -173,9 +129,38 @@ TEST_F(StoreFaultTest, OneCurrentMemberRestoresTwoEmptyOnes) {
   WaitForEveryMember();
 }
 
-TEST_F(StoreFaultTest, TwoCurrentMembersResumeWithoutTheThird) {
-  InjectFaultInto(FaultKind::kKill, {1, 2, 3});
-  Restart({2, 3});
+// No switch hears of these changes.
+TEST_F(StoreFaultTest, KeepsTenantChangesThatOnlyAnAbsentMemberStillHas) {
+  workload_->StopAndVerify();
+  workload_.reset();
+  const std::string credential = CreateTenant({.name = "alpha"});
+  CheckStaleMajorityIsHeldBack(FaultKind::kWipeDisk,
+                               [&] { ASSERT_OK(client().DeleteTenant("alpha")); });
+  EXPECT_THAT(Connect(credential)->ListAllocations(), HasCode(absl::StatusCode::kUnauthenticated));
+}
+
+TEST_F(StoreFaultTest, KeepsAHealthyDirectoryWhenEtcdCannotStart) {
+  InjectFaultInto(FaultKind::kKill, {2});
+  const Address address = cluster().GetFleet().allocators[1].etcd_peer_address;
+  asio::io_context io_context;
+  asio::ip::tcp::acceptor port_holder(io_context, {asio::ip::address_v4(address.ip), address.port});
+  Restart({2});
+  ASSERT_TRUE(WaitForStoreProblem(2, "address already in use"));
+  ASSERT_TRUE(WaitForLog(2, "etcd exited", 2));
+  port_holder.close();
+  CheckMemberVotes(2);
+  EXPECT_FALSE(std::filesystem::exists(GetDataDirectory(2) / "etcd.replaced"));
+}
+
+TEST_F(StoreFaultTest, ReplacesADirectoryWithADamagedLogOrDatabase) {
+  for (size_t count = 0;
+       const char* file : {"wal/0000000000000000-0000000000000000.wal", "snap/db"}) {
+    InjectFaultInto(FaultKind::kKill, {2});
+    std::fstream(GetDataDirectory(2) / "etcd/member" / file).seekp(64) << std::string(8192, 'x');
+    Restart({2});
+    ASSERT_TRUE(WaitForLog(2, "has caught up and now votes", ++count)) << file;
+  }
+  CheckMemberVotes(2);
 }
 
 TEST_F(StoreFaultTest, LosesNoAcknowledgedChangeWhenEveryNodeIsKilled) {
@@ -185,12 +170,13 @@ TEST_F(StoreFaultTest, LosesNoAcknowledgedChangeWhenEveryNodeIsKilled) {
   }
 }
 
-// The switches have forgotten the sequence, so nothing shows that two directories are current.
+// Nothing shows that two directories are current.
 TEST_F(StoreFaultTest, WaitsForEveryAllocatorAfterEveryNodeIsKilled) {
   std::vector<NodeId> nodes = InjectFault(FaultKind::kKill, "all");
   std::erase(nodes, MakeAllocatorId(1));
   ASSERT_OK(cluster().RecoverFromFault(FaultKind::kKill, nodes));
-  ASSERT_TRUE(WaitForLog(2, "too few switches remember"));
+  ASSERT_TRUE(WaitForLog(2, kFirstIsAbsent));
+  EXPECT_TRUE(WaitForStoreProblem(3, "--trust-data-directory"));
   EXPECT_GE(CountLogMatches(2, kHeldBack), 1);
   Restart({1});
 }

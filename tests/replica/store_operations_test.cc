@@ -23,11 +23,15 @@ class StoreOperationsTest : public ControlTest {
  protected:
   fs::path GetFleetPath() { return cluster().state_directory() / "fleet.toml"; }
 
-  CommandResult RunAllocator(const std::vector<std::string>& arguments) {
+  ProcessOptions MakeAllocatorCommand(const std::vector<std::string>& arguments) {
     ProcessOptions options;
     options.arguments = {CAPSULE_BINARY_DIRECTORY "/capsule-allocator", "--fleet", GetFleetPath()};
     options.arguments.insert(options.arguments.end(), arguments.begin(), arguments.end());
-    return RunCommand(options).value();
+    return options;
+  }
+
+  CommandResult RunAllocator(const std::vector<std::string>& arguments) {
+    return RunCommand(MakeAllocatorCommand(arguments)).value();
   }
 
   // Starts an allocator that the cluster has killed, with more arguments.
@@ -129,6 +133,91 @@ TEST_F(StoreOperationsTest, StartsOnTheOperatorsWordWhenAnAllocatorNeverReturns)
   for (const uint32_t allocator_id : {2, 3})
     StartAllocator(allocator_id, {"--trust-data-directory"});
   EXPECT_OK(client().GetAllocation(id));
+}
+
+TEST_F(StoreOperationsTest, AMemberWithWritesThatTheOperatorGaveUpRejoinsWithoutThem) {
+  WaitForEveryMember();
+  InjectFaultInto(FaultKind::kKill, {3});
+  CreateTenant({.name = "abandoned"});
+  std::vector<NodeId> switches = InjectFault(FaultKind::kKill, "switch:all");
+  InjectFaultInto(FaultKind::kKill, {1});
+  InjectFaultInto(FaultKind::kWipeDisk, {2});
+  ASSERT_OK(cluster().RecoverFromFault(FaultKind::kKill, switches));
+  for (const uint32_t id : {2, 3}) StartAllocator(id, {"--trust-data-directory"});
+  CreateTenant({.name = "kept"});
+  Restart({1});
+  ASSERT_TRUE(WaitForLog(1, "has caught up and now votes"));
+  processes_.pop_back();
+  EXPECT_THAT(Connect("", 1)->ListTenants().value(),
+              ElementsAre(testing::Field(&TenantInfo::name, "kept")));
+}
+
+TEST_F(StoreOperationsTest, UsesNoTenantRecordOfARolledBackStore) {
+  const std::string revoked = CreateTenant({.name = "alpha"});
+  WaitForEveryMember();
+  for (uint32_t id = 1; id <= 3; ++id) ASSERT_OK(cluster().SaveDisk(MakeAllocatorId(id)));
+  ASSERT_OK(client().DeleteTenant("alpha"));
+  InjectFaultInto(FaultKind::kRestoreDisk, {1, 2, 3});
+  const std::vector<NodeId> switches = InjectFault(FaultKind::kPause, "switch:all");
+  Restart({1, 2, 3});
+  ASSERT_TRUE(WaitUntil([&] {
+    return client().GetFleetStatus().value().cells.at(0).wait_reason.find(
+               "`capsule switch remove ID --force`") != std::string::npos;
+  }));
+  constexpr std::chrono::milliseconds kTimeout(600);
+  EXPECT_FALSE(Connect(revoked, 0, kTimeout)->ListAllocations().ok());
+  EXPECT_FALSE(Connect("", 0, kTimeout)->ListTenants().ok());
+
+  ASSERT_OK(cluster().RecoverFromFault(FaultKind::kPause, switches));
+  EXPECT_THAT(Connect(revoked)->ListAllocations(), HasCode(StatusCode::kFailedPrecondition));
+  EXPECT_THAT(client().ListTenants(), HasCode(StatusCode::kFailedPrecondition));
+}
+
+TEST_F(StoreOperationsTest, IgnoresEtcdVariablesInItsEnvironment) {
+  WaitForEveryMember();
+  InjectFaultInto(FaultKind::kKill, {1});
+  ProcessOptions options =
+      MakeAllocatorCommand({"--id", "1", "--data-directory", GetDataDirectory(1)});
+  options.environment = {"ETCD_NAME=other"};
+  options.log_path = cluster().GetLogPath(MakeAllocatorId(1));
+  ASSERT_OK_AND_ASSIGN(const auto process, ChildProcess::Start(options));
+  ASSERT_TRUE(WaitForLog(1, "the etcd member serves", 2));
+  EXPECT_EQ(CountLogMatches(1, "etcd exited"), 0);
+}
+
+class SmallQuotaTest : public StoreOperationsTest {
+ protected:
+  LocalClusterOptions GetClusterOptions() const override {
+    return {.allocator_arguments = {"--store-quota-mib=2"}};
+  }
+
+  // Writes to `key_count` keys in turn, until etcd refuses.
+  void ExceedQuota(int key_count) {
+    int write_count = 0;
+    ASSERT_TRUE(WaitUntil([&] {
+      etcdserverpb::TxnRequest request;
+      etcdserverpb::PutRequest& put = *request.add_success()->mutable_request_put();
+      put.set_key(fmt::format("filler/{}", write_count++ % key_count));
+      put.set_value(std::string(200'000, 'x'));
+      return absl::IsResourceExhausted(
+          CallEtcdMember(cluster().GetFleet(), 1, store::kTxnMethod, request).status());
+    }));
+  }
+};
+
+TEST_F(SmallQuotaTest, ResumesByItselfWhenHistoryFilledTheDatabase) {
+  ExceedQuota(/*key_count=*/1);
+  EXPECT_OK(client().CreateAllocation(MakeSpec(10)));
+}
+
+TEST_F(SmallQuotaTest, ReportsAFullDatabaseAndResumesWithAHigherQuota) {
+  const AllocationId id = client().CreateAllocation(MakeSpec(10)).value().GetId();
+  ExceedQuota(/*key_count=*/1000);
+  ASSERT_TRUE(WaitForStoreProblem(1, "--store-quota-mib"));
+  InjectFaultInto(FaultKind::kKill, {1, 2, 3});
+  for (const uint32_t allocator_id : {1, 2, 3}) StartAllocator(allocator_id, {});
+  EXPECT_OK(client().ResizeAllocation(id, {20}));
+  EXPECT_TRUE(WaitUntil([&] { return client().GetFleetStatus().value().store_problems.empty(); }));
 }
 
 TEST_F(StoreOperationsTest, ReplacesAReplicaAtAnotherAddress) {
@@ -245,7 +334,8 @@ TEST_F(StoreOperationsTest, CarriesOnWhileOneDiskIsFullAndRejoinsAfterwards) {
 
   ChurnWorkload workload(cluster().GetClientOptions());
   disk.Fill();
-  ASSERT_TRUE(WaitForLog(2, "free some space"));
+  ASSERT_TRUE(WaitForLog(2, "holding back the etcd member: the disk of"));
+  EXPECT_TRUE(WaitForStoreProblem(2, "free some space"));
   workload.WaitForChanges();
   EXPECT_OK(Connect("", 2)->PutTenant({.name = "alpha"}));
   disk.Free();

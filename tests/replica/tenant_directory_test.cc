@@ -30,7 +30,7 @@ class TenantDirectoryTest : public store::StoreFixture {
   // Each stands for one replica.
   TenantDirectory& StartDirectory() {
     TenantDirectory& tenants = directories_.emplace_back(io_context_, *client_, fleet_);
-    tenants.Start();
+    tenants.Start(absl::OkStatus);
     return tenants;
   }
 

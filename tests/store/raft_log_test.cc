@@ -1,8 +1,9 @@
 // Logs that the test writes record by record. store_client_test scans those of etcd.
 #include "store/raft_log.h"
 
+#include <fstream>
+
 #include "capsule/etcd.pb.h"
-#include "store/store_client.h"
 #include "support/test_helpers.h"
 
 namespace capsule::store {
@@ -12,142 +13,104 @@ using etcdserverpb::WalRecord;
 
 class RaftLogTest : public testing::Test {
  protected:
-  void AppendSwap(LogPosition position, const std::string& expected, const std::string& value) {
-    etcdserverpb::InternalRaftRequest request;
-    *request.mutable_txn() = MakeTxnRequest({"head", expected, {{"head", value}}, {}});
+  RaftLogTest() { StartSegment(); }
+
+  void StartSegment() {
+    segments_.emplace_back();
+    AppendRecord(WalRecord::TYPE_CRC, "");
+    etcdserverpb::WalMetadata metadata;
+    metadata.set_member_id(77);
+    AppendRecord(WalRecord::TYPE_METADATA, metadata.SerializeAsString());
+  }
+
+  void AppendEntry(LogPosition position, const std::string& payload = "") {
     etcdserverpb::RaftEntry entry;
     entry.set_term(position.term);
     entry.set_index(position.index);
-    entry.set_data(request.SerializeAsString());
-    AppendRecord(WalRecord::TYPE_ENTRY, entry);
-  }
-
-  void CommitSwap(LogPosition position, const std::string& expected, const std::string& value) {
-    AppendSwap(position, expected, value);
-    etcdserverpb::RaftHardState state;
-    state.set_commit_index(position.index);
-    AppendRecord(WalRecord::TYPE_STATE, state);
+    entry.GetReflection()->MutableUnknownFields(&entry)->AddLengthDelimited(4, payload);
+    AppendRecord(WalRecord::TYPE_ENTRY, entry.SerializeAsString());
   }
 
   void AppendSnapshot(LogPosition position) {
     etcdserverpb::WalSnapshot snapshot;
     snapshot.set_term(position.term);
     snapshot.set_index(position.index);
-    AppendRecord(WalRecord::TYPE_SNAPSHOT, snapshot);
+    AppendRecord(WalRecord::TYPE_SNAPSHOT, snapshot.SerializeAsString());
   }
 
-  // Empty if the scan finds none.
-  std::string ScanHead() {
+  LogSummary ScanLog() {
     const std::filesystem::path wal_directory = directory_.path() / "member/wal";
     std::filesystem::create_directories(wal_directory);
-    EXPECT_OK(WriteFileAtomically(wal_directory / "0.wal", segment_));
-    std::string head;
-    EXPECT_OK(ScanRaftLog(directory_.path(),
-                          [&](const std::string&, const std::string& value) { head = value; }));
-    return head;
+    for (size_t index = 0; index < segments_.size(); ++index) {
+      std::ofstream(wal_directory / fmt::format("{}.wal", index)) << segments_[index];
+    }
+    return ScanRaftLog(directory_.path()).value();
   }
 
+  std::vector<std::string> segments_;
+
  private:
-  void AppendRecord(WalRecord::Type type, const google::protobuf::MessageLite& data) {
+  void AppendRecord(WalRecord::Type type, const std::string& data) {
+    for (const uint8_t byte : data) {
+      inverted_crc_ ^= byte;
+      for (int bit = 0; bit < 8; ++bit) {
+        inverted_crc_ = (inverted_crc_ >> 1) ^ (inverted_crc_ % 2 * 0x82f63b78);
+      }
+    }
     WalRecord record;
     record.set_type(type);
-    record.set_data(data.SerializeAsString());
+    record.set_crc(~inverted_crc_);
+    record.set_data(data);
+    std::string& segment = segments_.back();
     const uint64_t byte_count = record.ByteSizeLong();
-    segment_.append(reinterpret_cast<const char*>(&byte_count), sizeof(byte_count));
-    record.AppendToString(&segment_);
-    segment_.resize((segment_.size() + 7) / 8 * 8);
+    segment.append(reinterpret_cast<const char*>(&byte_count), sizeof(byte_count));
+    record.AppendToString(&segment);
+    segment.resize((segment.size() + 7) / 8 * 8);
   }
 
   TemporaryDirectory directory_;
-  std::string segment_;
+  uint32_t inverted_crc_ = UINT32_MAX;
 };
 
-TEST_F(RaftLogTest, SkipsAFailedCampaign) {
-  CommitSwap({2, 1}, "", "first");
-  CommitSwap({2, 2}, "first", "renewal");
-  CommitSwap({2, 3}, "first", "campaign");
-  EXPECT_EQ(ScanHead(), "renewal");
+TEST_F(RaftLogTest, EndsAtTheEntryThatOverwroteOthers) {
+  for (const LogPosition position : {LogPosition{2, 1}, {2, 2}, {2, 3}, {3, 2}})
+    AppendEntry(position);
+  EXPECT_EQ(ScanLog().position, (LogPosition{3, 2}));
+  EXPECT_EQ(ScanLog().member_id, 77);
 }
 
-TEST_F(RaftLogTest, SkipsBothTransactionsOfADeposedLeader) {
-  CommitSwap({2, 1}, "", "first");
-  CommitSwap({2, 2}, "first", "campaign");
-  CommitSwap({2, 3}, "first", "second");
-  CommitSwap({2, 4}, "second", "third");
-  EXPECT_EQ(ScanHead(), "campaign");
-}
-
-TEST_F(RaftLogTest, AppliesATransactionOnlyAfterItsPredecessor) {
-  CommitSwap({2, 1}, "", "first");
-  AppendSwap({2, 2}, "second", "third");
-  EXPECT_EQ(ScanHead(), "first");
-  AppendSwap({2, 3}, "first", "second");
-  EXPECT_EQ(ScanHead(), "second");
-  AppendSwap({2, 4}, "second", "third");
-  EXPECT_EQ(ScanHead(), "third");
-}
-
-TEST_F(RaftLogTest, ContinuesAfterACommittedTransactionThatOvertookItsPredecessor) {
-  CommitSwap({2, 1}, "", "first");
-  CommitSwap({2, 2}, "second", "third");
-  CommitSwap({2, 3}, "first", "second");
-  CommitSwap({2, 4}, "third", "fourth");
-  EXPECT_EQ(ScanHead(), "second");
-  CommitSwap({2, 5}, "second", "third");
-  CommitSwap({2, 6}, "third", "fourth");
-  CommitSwap({2, 7}, "fourth", "fifth");
-  EXPECT_EQ(ScanHead(), "fifth");
-}
-
-TEST_F(RaftLogTest, SkipsOverwrittenEntries) {
-  CommitSwap({2, 1}, "", "first");
-  AppendSwap({2, 2}, "first", "second");
-  AppendSwap({2, 3}, "second", "third");
-  AppendSwap({3, 2}, "first", "campaign");
-  EXPECT_EQ(ScanHead(), "campaign");
-}
-
-TEST_F(RaftLogTest, StartsInTheMiddleAtACommittedValueThatIsCompared) {
-  CommitSwap({2, 50}, "first", "failed campaign");
-  CommitSwap({2, 51}, "renewal", "second");
-  EXPECT_EQ(ScanHead(), "");
-  AppendSwap({2, 52}, "missing", "eighth");
-  AppendSwap({2, 53}, "eighth", "ninth");
-  EXPECT_EQ(ScanHead(), "");
-  AppendSwap({2, 54}, "second", "third");
-  EXPECT_EQ(ScanHead(), "third");
-}
-
-TEST_F(RaftLogTest, StartsAtNoTransactionThatOvertookItsPredecessor) {
-  CommitSwap({2, 50}, "second", "third");
-  CommitSwap({2, 51}, "first", "second");
-  CommitSwap({2, 52}, "third", "fourth");
-  EXPECT_EQ(ScanHead(), "");
-  CommitSwap({2, 53}, "second", "third");
-  CommitSwap({2, 54}, "fourth", "fifth");
-  EXPECT_EQ(ScanHead(), "third");
-}
-
-TEST_F(RaftLogTest, LeavesAChainOfDelayedCopiesForALongerOne) {
-  CommitSwap({2, 50}, "first", "second");
-  CommitSwap({2, 51}, "second", "third");
-  CommitSwap({2, 52}, "seventh", "eighth");
-  CommitSwap({2, 53}, "eighth", "ninth");
-  CommitSwap({2, 54}, "ninth", "tenth");
-  EXPECT_EQ(ScanHead(), "tenth");
-  CommitSwap({2, 55}, "eighth", "ninth");
-  CommitSwap({2, 56}, "ninth", "failed campaign");
-  EXPECT_EQ(ScanHead(), "tenth");
-}
-
-TEST_F(RaftLogTest, StartsAgainOnlyAfterASnapshotFromTheLeader) {
-  CommitSwap({2, 1}, "", "first");
-  AppendSnapshot({2, 1});
-  EXPECT_EQ(ScanHead(), "first");
+TEST_F(RaftLogTest, EndsAtASnapshotOnlyIfThatIsAheadOfTheEntries) {
+  AppendEntry({2, 5});
+  StartSegment();
+  AppendSnapshot({2, 4});
+  EXPECT_EQ(ScanLog().position, (LogPosition{2, 5}));
   AppendSnapshot({2, 7});
-  CommitSwap({2, 8}, "seventh", "eighth");
-  CommitSwap({2, 9}, "eighth", "ninth");
-  EXPECT_EQ(ScanHead(), "ninth");
+  EXPECT_EQ(ScanLog().position, (LogPosition{2, 7}));
+  AppendEntry({2, 8});
+  EXPECT_EQ(ScanLog().position, (LogPosition{2, 8}));
+}
+
+TEST_F(RaftLogTest, NoFlippedBitRaisesThePosition) {
+  AppendEntry({2, 1});
+  AppendEntry({2, 2});
+  std::string& segment = segments_[0];
+  const std::string intact = segment;
+  for (size_t bit = 0; bit < 8 * intact.size(); ++bit) {
+    segment = intact;
+    segment[bit / 8] = static_cast<char>(segment[bit / 8] ^ (1 << bit % 8));
+    ASSERT_LE(ScanLog().position, (LogPosition{2, 2})) << "bit " << bit;
+  }
+}
+
+TEST_F(RaftLogTest, TellsATornWriteFromDamage) {
+  AppendEntry({2, 1});
+  AppendEntry({2, 2}, std::string(2000, 'x'));
+  segments_[0][600] = 'y';
+  EXPECT_TRUE(ScanLog().is_damaged);
+  EXPECT_EQ(ScanLog().position, LogPosition());
+  segments_[0].replace(512, 512, 512, '\0');
+  EXPECT_FALSE(ScanLog().is_damaged);
+  EXPECT_EQ(ScanLog().position, (LogPosition{2, 1}));
 }
 
 }  // namespace

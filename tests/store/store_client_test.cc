@@ -1,8 +1,8 @@
 // The store client, the supervisor and the log reader against three real etcd members.
 #include "store/store_client.h"
 
+#include <fstream>
 #include <map>
-#include <set>
 
 #include "store/store_fixture.h"
 
@@ -29,7 +29,7 @@ TEST_F(StoreClientTest, AppliesATransactionOnlyUnderItsGuard) {
 }
 
 // The batches reach etcd's limit on operations.
-TEST_F(StoreClientTest, DecidesMergedTransactionsSeparatelyAndLogsTheirPuts) {
+TEST_F(StoreClientTest, DecidesMergedTransactionsSeparately) {
   constexpr int kTransactionCount = 300;
   std::map<int, CommitOutcome> outcomes;
   for (int index = 0; index < kTransactionCount; ++index) {
@@ -49,17 +49,12 @@ TEST_F(StoreClientTest, DecidesMergedTransactionsSeparatelyAndLogsTheirPuts) {
                   [&, index](ReadResult value) { values[index] = std::move(value); });
   }
   while (values.size() < kTransactionCount) io_context_.run_one();
-  std::set<std::string> logged_keys;
-  ASSERT_OK(
-      ScanRaftLog(GetDataDirectory(1) / "etcd",
-                  [&](const std::string& key, const std::string&) { logged_keys.insert(key); }));
   for (int index = 0; index < kTransactionCount; ++index) {
     SCOPED_TRACE(index);
     const bool is_stale = index % 3 == 0;
     EXPECT_EQ(outcomes[index] == CommitOutcome::kCommitted, !is_stale);
     ASSERT_OK(values[index]);
     EXPECT_EQ(values[index]->has_value(), !is_stale);
-    EXPECT_EQ(logged_keys.contains(fmt::format("head/{}", index)), !is_stale);
   }
 }
 
@@ -146,23 +141,24 @@ TEST_F(StoreClientTest, RefusesACertificateOfTheNodeAuthority) {
 
 TEST_F(StoreClientTest, ScansTheLogUpToATornRecord) {
   const std::filesystem::path member_directory = GetDataDirectory(1) / "etcd";
-  std::set<std::string> values;
-  const auto scan = [&] {
-    values.clear();
-    const auto visit = [&](const std::string&, const std::string& value) { values.insert(value); };
-    return ScanRaftLog(member_directory, visit).value();
-  };
+  const auto scan = [&] { return ScanRaftLog(member_directory).value(); };
   CommitOrFail({"head", std::nullopt, {{"head", "first-value"}}, {}});
   CommitOrFail({"head", "first-value", {{"head", "second-value"}}, {}});
-  ASSERT_TRUE(WaitUntil([&] { return scan().term >= 2 && values.contains("second-value"); }));
-  supervisors_[0].reset();
-  const LogPosition full_position = scan();
-
   const auto segment = member_directory / "member/wal/0000000000000000-0000000000000000.wal";
-  ASSERT_OK_AND_ASSIGN(const std::string contents, ReadFile(segment, size_t{1} << 27));
-  std::filesystem::resize_file(segment, contents.find("second-value"));
-  EXPECT_LT(scan(), full_position);
-  EXPECT_EQ(values, std::set<std::string>{"first-value"});
+  size_t offset = std::string::npos;
+  ASSERT_TRUE(WaitUntil([&] {
+    offset = ReadFile(segment, size_t{1} << 27).value_or("").find("second-value");
+    return offset != std::string::npos;
+  }));
+  supervisors_[0].reset();
+  const LogPosition full_position = scan().position;
+
+  std::fstream(segment).seekp(static_cast<std::streamoff>(offset)).put('S');
+  EXPECT_TRUE(scan().is_damaged);
+  std::filesystem::resize_file(segment, offset);
+  EXPECT_FALSE(scan().is_damaged);
+  EXPECT_GE(scan().position.term, 2);
+  EXPECT_LT(scan().position, full_position);
 }
 
 }  // namespace

@@ -41,14 +41,13 @@ class StoreFixture : public testing::Test {
     SupervisorOptions options;
     options.own_id = id;
     options.allocators = fleet_.allocators;
-    options.tls = secrets_.etcd;
-    options.data_directory = GetDataDirectory(id);
-    options.record_sequence = [](const std::string&, const std::string&, CellSequences&) {};
+    options.etcd.tls = secrets_.etcd;
+    options.etcd.data_directory = GetDataDirectory(id);
     // Every member reports an empty directory, and the first that it runs.
-    options.survey_fleet = [](bool) {
-      return Survey{{{1, {true, false, {}, {}}}, {2, {}}, {3, {}}}, {}};
+    options.collect_reports = [](Duration) {
+      return MemberReports{{1, {true, false, {}}}, {2, {}}, {3, {}}};
     };
-    ASSERT_OK(CreatePrivateDirectory(options.data_directory));
+    ASSERT_OK(CreatePrivateDirectory(GetDataDirectory(id)));
     ASSERT_OK_AND_ASSIGN(supervisors_[id - 1], Supervisor::Start(options));
   }
 

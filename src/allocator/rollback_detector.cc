@@ -1,0 +1,120 @@
+#include "allocator/rollback_detector.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <utility>
+
+namespace capsule::allocator {
+namespace {
+
+using Head = proto::LedgerHead;
+
+LedgerPosition TakeMaxima(LedgerPosition left, LedgerPosition right) {
+  return {std::max(left.term, right.term), std::max(left.sequence, right.sequence),
+          std::max(left.renewal, right.renewal)};
+}
+
+}  // namespace
+
+RollbackDetector::RollbackDetector(Context& context, Ledger& ledger, CellState& state)
+    : context_(context),
+      ledger_(ledger),
+      state_(state),
+      is_pending_(ledger.head().confirmation() != Head::CONFIRMATION_GIVEN) {}
+
+void RollbackDetector::Tick() {
+  if (context_.now < probe_time_) return;
+  probe_time_ = context_.now + kHeartbeatInterval;
+  ++probe_round_count_;
+  // The counter stays 0, so the SwitchMonitor ignores the answers.
+  proto::NodeMessage message;
+  message.mutable_probe()->set_term(ledger_.head().term());
+  for (const SwitchId switch_id : ListSilentSwitches()) {
+    context_.Send(state_.FindSwitch(switch_id)->spec().node_address(), message);
+  }
+  ConfirmIfAnswered();
+}
+
+void RollbackDetector::HandleHeartbeat(const proto::Heartbeat& heartbeat) {
+  const SwitchId switch_id = heartbeat.switch_id();
+  if (state_.FindSwitch(switch_id) == nullptr) return;
+  HaltIfAhead(switch_id, {heartbeat.term(), heartbeat.sequence(), heartbeat.max_renewal()});
+  if (!IsWaiting() || heartbeat.probe().term() != ledger_.head().term()) return;
+  answered_ids_.insert(switch_id);
+  // With fewer than all, the others get the rest of the round.
+  if (ListSilentSwitches().empty()) ConfirmIfAnswered();
+}
+
+void RollbackDetector::HandleReport(const proto::Report& report) {
+  if (state_.FindSwitch(report.switch_id()) == nullptr) return;
+  HaltIfAhead(report.switch_id(), {report.term(), report.sequence()});
+}
+
+Head::Confirmation RollbackDetector::GetConfirmation() const {
+  if (state_.IsHalted()) return Head::CONFIRMATION_DENIED;
+  return is_pending_ ? Head::CONFIRMATION_PENDING : Head::CONFIRMATION_GIVEN;
+}
+
+std::string RollbackDetector::DescribeWait() const {
+  if (!IsWaiting()) return "";
+  return fmt::format(
+      "after a cold start of the store, half of the cell's {} switches must confirm that it is "
+      "current, and these are silent: {}. Start them. If one is powered off for good, run "
+      "`capsule switch remove ID --force`",
+      state_.switches().size(), fmt::join(ListSilentSwitches(), ", "));
+}
+
+void RollbackDetector::Recover(LedgerPosition minimum) {
+  const Head& head = ledger_.head();
+  const auto [term, sequence, renewal] =
+      TakeMaxima(TakeMaxima(minimum, max_seen_), {head.term(), head.sequence(), head.renewal()});
+  ledger_.RaiseHead({term + 1, sequence + 1, renewal + 1});
+  EndWait();
+}
+
+std::vector<SwitchId> RollbackDetector::ListSilentSwitches() const {
+  std::vector<SwitchId> silent_ids;
+  for (const auto& [switch_id, record] : state_.switches()) {
+    if (!HasAnswered(switch_id)) silent_ids.push_back(switch_id);
+  }
+  return silent_ids;
+}
+
+void RollbackDetector::ConfirmIfAnswered() {
+  if (2 * ListSilentSwitches().size() > state_.switches().size()) return;
+  EndWait();
+  // Starts a transaction, from which the followers learn of it.
+  ledger_.Append({});
+}
+
+void RollbackDetector::EndWait() {
+  is_pending_ = false;
+  answered_ids_.clear();
+}
+
+void RollbackDetector::HaltIfAhead(SwitchId switch_id, LedgerPosition seen) {
+  max_seen_ = TakeMaxima(max_seen_, seen);
+  const Head& head = ledger_.head();
+  const uint64_t max_sequence =
+      seen.term == head.term() ? head.sequence() : ledger_.first_sequence() - 1;
+  // The renewals during the wait would hide a rollback.
+  const uint64_t max_renewal =
+      head.confirmation() == Head::CONFIRMATION_GIVEN ? head.renewal() : head.cold_start_renewal();
+  const bool is_ahead =
+      seen.term > head.term() || seen.sequence > max_sequence || seen.renewal > max_renewal;
+  if (!is_ahead || state_.IsHalted() || state_.cell().recovering()) return;
+  // If the explanation is a newer leader, this write fails and nothing is halted.
+  proto::CellRecord cell = state_.cell();
+  cell.set_halt_reason(fmt::format(
+      "switch {} is at term {}, sequence {}, renewal {}, ahead of the store at term {}, sequence "
+      "{}, renewal {}; the store has lost writes: bring back its newest data, or accept the loss "
+      "with `capsule recover`",
+      switch_id, seen.term, seen.sequence, seen.renewal, head.term(), max_sequence, max_renewal));
+  Mutation mutation;
+  mutation.commit_callbacks.emplace_back(
+      [this, reason = cell.halt_reason()] { context_.AppendEvent("halted", reason); });
+  state_.StoreCell(std::move(cell), std::move(mutation));
+}
+
+}  // namespace capsule::allocator

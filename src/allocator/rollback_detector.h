@@ -1,0 +1,63 @@
+// Notices that the store has lost writes, by comparing it with what the switches remember.
+//
+// A switch remembers the term and sequence of its last Configure, and the highest renewal count in
+// a probe. That count rises at least ten times a second, so it also dates the records that no
+// switch hears of, such as tenants. If a switch is ahead of the store, the cell halts.
+//
+// A replica that has seen the ledger advance remembers the count too, so its elections need no
+// switch. Any other campaign is a cold start: it marks the head CONFIRMATION_PENDING, and the
+// leaders of that head do nothing but ask the switches until half of them have answered.
+#pragma once
+
+#include <absl/container/btree_set.h>
+
+#include <string>
+#include <vector>
+
+#include "allocator/cell_state.h"
+
+namespace capsule::allocator {
+
+class RollbackDetector {
+ public:
+  RollbackDetector(Context& context, Ledger& ledger, CellState& state);
+
+  // Requires IsWaiting(). Probes the switches.
+  void Tick();
+
+  // Both halt the cell if the switch is ahead, and ignore a switch that is not registered.
+  void HandleHeartbeat(const proto::Heartbeat& heartbeat);
+  void HandleReport(const proto::Report& report);
+
+  // What the next transaction writes to the head.
+  proto::LedgerHead::Confirmation GetConfirmation() const;
+  bool IsWaiting() const { return GetConfirmation() == proto::LedgerHead::CONFIRMATION_PENDING; }
+  // The switches have had time to answer one probe.
+  bool HasFinishedFirstProbeRound() const { return probe_round_count_ > 1; }
+  bool HasAnswered(SwitchId switch_id) const { return answered_ids_.contains(switch_id); }
+  // For the operator. Empty unless IsWaiting().
+  std::string DescribeWait() const;
+
+  // Ends the wait, and moves the head past `minimum` and past everything that a switch has
+  // reported.
+  void Recover(LedgerPosition minimum);
+
+ private:
+  void HaltIfAhead(SwitchId switch_id, LedgerPosition seen);
+  std::vector<SwitchId> ListSilentSwitches() const;
+  void ConfirmIfAnswered();
+  void EndWait();
+
+  Context& context_;
+  Ledger& ledger_;
+  CellState& state_;
+  bool is_pending_;
+  uint32_t probe_round_count_ = 0;
+  TimePoint probe_time_;
+  // Empty unless `is_pending_`.
+  absl::btree_set<SwitchId> answered_ids_;
+  // The highest value of each field that any switch has reported.
+  LedgerPosition max_seen_;
+};
+
+}  // namespace capsule::allocator

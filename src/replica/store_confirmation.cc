@@ -1,0 +1,29 @@
+#include "replica/store_confirmation.h"
+
+#include <algorithm>
+
+namespace capsule::replica {
+
+absl::Status CheckStoreConfirmation(const Fleet& fleet, const CellHost& host) {
+  using Head = proto::LedgerHead;
+  bool is_confirmed = false;
+  for (uint32_t cell = 0; cell < fleet.cell_count; ++cell) {
+    const Head::Confirmation confirmation = host.GetCell(cell).GetConfirmation();
+    if (confirmation == Head::CONFIRMATION_DENIED) {
+      return MakeError(absl::StatusCode::kFailedPrecondition,
+                       "cell {} is halted: the store has lost writes; see `capsule status`", cell);
+    }
+    // A cell without switches confirms any store.
+    is_confirmed =
+        is_confirmed ||
+        (confirmation == Head::CONFIRMATION_GIVEN &&
+         (fleet.switches.empty() ||
+          std::ranges::find(fleet.switches, cell, &SwitchConfig::cell) != fleet.switches.end()));
+  }
+  if (is_confirmed) return absl::OkStatus();
+  return absl::UnavailableError(
+      "the store has no quorum, or the switches have not confirmed it since its cold start; see "
+      "`capsule status`");
+}
+
+}  // namespace capsule::replica

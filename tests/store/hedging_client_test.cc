@@ -1,0 +1,62 @@
+// The hedging client against a server that stands for every member.
+#include "store/hedging_client.h"
+
+#include "rpc/rpc_fixture.h"
+#include "rpc/server.h"
+
+namespace capsule::store {
+namespace {
+
+class HedgingClientTest : public testing::Test {
+ protected:
+  // `handle_call` gets the last of `calls_`.
+  absl::Status RunTransaction(const std::function<void(rpc::ServerCall&)>& handle_call) {
+    const TlsIdentity identity = rpc::CreateServerIdentity();
+    rpc::ServerOptions server_options;
+    server_options.address = {rpc::GetServerIp(), 7400};
+    server_options.tls_context = rpc::CreateServerTlsContext(identity).value();
+    server_options.handle_call = [this, handle_call](std::shared_ptr<rpc::ServerCall> call) {
+      handle_call(*calls_.emplace_back(std::move(call)));
+    };
+    rpc::ChannelOptions channel_options;
+    channel_options.address = server_options.address;
+    channel_options.tls_context = rpc::CreateClientTlsContext(identity).value();
+    server_ = rpc::Server::Start(io_context_, std::move(server_options)).value();
+    EtcdChannels channels(3);
+    for (auto& channel : channels)
+      channel = std::make_unique<rpc::Channel>(io_context_, channel_options);
+    std::optional<absl::Status> status;
+    client_.emplace(io_context_, std::move(channels), 0);
+    client_->RunTxn({}, [&](const auto& response, bool) { status = response.status(); });
+    while (!status) io_context_.run_one();
+    return *status;
+  }
+
+  asio::io_context io_context_;
+  std::unique_ptr<rpc::Server> server_;
+  std::optional<HedgingClient> client_;
+  std::vector<std::shared_ptr<rpc::ServerCall>> calls_;
+};
+
+TEST_F(HedgingClientTest, MakesAtMostTwentyAttemptsAndReportsTheRefusal) {
+  const absl::Status status = RunTransaction([this](rpc::ServerCall& call) {
+    call.Finish(calls_.size() == 1 ? absl::ResourceExhaustedError("no space")
+                                   : absl::UnavailableError("no leader"));
+  });
+  EXPECT_EQ(status, absl::ResourceExhaustedError("no space"));
+  EXPECT_GT(calls_.size(), 3);
+  EXPECT_LE(calls_.size(), 20);
+}
+
+TEST_F(HedgingClientTest, CancelsTheOtherAttemptsWhenOneIsAnswered) {
+  ASSERT_OK(RunTransaction([this](rpc::ServerCall& call) {
+    if (calls_.size() == 3)
+      call.Finish(absl::OkStatus(), rpc::EncodeMessage(etcdserverpb::TxnResponse()));
+  }));
+  // The server releases a call when its stream closes.
+  while (calls_[0].use_count() > 1 || calls_[1].use_count() > 1) io_context_.run_one();
+  EXPECT_LT(Clock::now() + std::chrono::milliseconds(100), calls_[0]->deadline());
+}
+
+}  // namespace
+}  // namespace capsule::store
