@@ -47,6 +47,12 @@ class EchoServer {
     for (wire::RecordReader reader(datagram.bytes); !reader.IsComplete();) {
       if (reader.ReadProgram() != nullptr) continue;
       const wire::RequestView request = reader.ReadRequest().value();
+      if (reader.sender().sender_id == 0) {
+        return outbox_.AddReply(
+            datagram.peer,
+            {.status = ReplyStatus::kUnknownSender, .request_id = request.header->request_id},
+            {{1}});
+      }
       outbox_.AddReply(datagram.peer, {.request_id = request.header->request_id},
                        request.arguments);
     }
@@ -72,6 +78,10 @@ class Workload {
     }
     for (size_t i = 0; i < channel_count; ++i) {
       channels_.push_back(Channel::Open({.max_batch = max_batch}).value());
+      // Obtains a sender ID.
+      CAPSULE_CHECK(channels_.back()->Submit(allocations_[0], programs_[0], {}),
+                    "the channel is full");
+      while (channels_.back()->Poll().empty()) server.Serve();
     }
   }
 

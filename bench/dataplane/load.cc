@@ -8,6 +8,7 @@
 #include <future>
 #include <latch>
 
+#include "base/check.h"
 #include "fleet/cores.h"
 
 namespace capsule::bench {
@@ -15,6 +16,7 @@ namespace {
 
 // After this long without an answer, the outstanding capsules count as lost.
 constexpr Duration kLossTimeout = std::chrono::milliseconds(200);
+constexpr int64_t kMaxUnacknowledgedCount = 4096;
 
 Duration ToDuration(double seconds) {
   return std::chrono::duration_cast<Duration>(std::chrono::duration<double>(seconds));
@@ -42,6 +44,7 @@ class ClientThread {
       epoll_event event{EPOLLIN, {socket.get()}};
       epoll_ctl(epoll_descriptor_, EPOLL_CTL_ADD, socket->descriptor(), &event);
     }
+    if (!HasRandomTokens()) RequestSenderId();
   }
   ~ClientThread() { close(epoll_descriptor_); }
 
@@ -97,11 +100,30 @@ class ClientThread {
     return request;
   }
 
+  // An echo server issues none, and needs none.
+  void RequestSenderId() {
+    const auto& [tenant, arguments] = DrawRequest();
+    batch_.AppendCapsule(tenant->target, 0, tenant->program, arguments);
+    wire::UdpSocket& socket = *sockets_.back();
+    socket.Send(batch_);
+    CAPSULE_CHECK(socket.WaitUntilReadable(std::chrono::seconds(5)), "the server does not answer");
+    if (const auto reply = wire::RecordReader(socket.Receive(buffer_)[0].bytes).ReadReply()) {
+      batch_.numbering().sender_id = reply->results[0];
+    }
+  }
+
   void SendBatch(TimePoint scheduled) {
     const int64_t first_id = result_.sent_count;
     const int64_t end_id = result_.sent_count += role_.batch_size;
     for (int64_t id = first_id; id < end_id; ++id) GetPending(id) = {DrawRequest(), scheduled, id};
     batch_.Clear();
+    // Nothing is retransmitted. The margin covers the reordering by a server with several threads.
+    wire::Numbering& numbering = batch_.numbering();
+    numbering.first_unacknowledged =
+        numbering.next_sequence -
+        std::min<uint64_t>(
+            numbering.next_sequence,
+            std::clamp<int64_t>(outstanding_count_ / role_.batch_size, 0, kMaxUnacknowledgedCount));
     // Grouped by program, as the client library does.
     for (const Service service :
          {Service::kCache, Service::kLoadBalancer, Service::kHeavyHitters}) {

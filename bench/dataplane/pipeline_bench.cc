@@ -9,6 +9,7 @@
 
 #include <deque>
 #include <functional>
+#include <map>
 
 #include "dataplane/cpu_time.h"
 #include "dataplane/schedules.h"
@@ -82,7 +83,7 @@ class Fleet {
       state.ResumeTiming();
       const double start_s = GetCpuSeconds(CLOCK_THREAD_CPUTIME_ID);
       for (size_t index = 0; index < kBatchesPerRound; ++index) {
-        wrong_count += run(index, batches[index], pipelines_[index % pipelines_.size()]);
+        wrong_count += run(index, batches[index], GetPipeline(index));
       }
       round_times.push_back(GetCpuSeconds(CLOCK_THREAD_CPUTIME_ID) - start_s);
     }
@@ -93,6 +94,9 @@ class Fleet {
     if (wrong_count > 0) state.SkipWithError("wrong answers");
   }
 
+  pipeline::Pipeline& GetPipeline(size_t batch_index) {
+    return pipelines_[batch_index % pipelines_.size()];
+  }
   const Traffic& traffic() const { return traffic_; }
   uint64_t time_us() const { return time_us_; }
 
@@ -120,27 +124,45 @@ void MeasureSchedule(benchmark::State& state, const std::function<size_t(const B
       });
 }
 
-// From request datagrams to checked answers.
-void MeasurePipeline(benchmark::State& state, const pipeline::PipelineOptions& options) {
+// From request datagrams to checked answers. Each sender acknowledges its previous send.
+void MeasurePipeline(benchmark::State& state, const pipeline::PipelineOptions& options,
+                     size_t capsules_per_send) {
   Fleet fleet(state, options);
-  std::vector<wire::SendBuffer> buffers(kBatchesPerRound);
-  std::vector<wire::Datagram> datagrams;
+  const size_t sender_count = kBatchSize / capsules_per_send;
+  std::map<std::pair<pipeline::Pipeline*, size_t>, wire::Numbering> numberings;
+  // By batch. The datagrams lie back to back, as a receive leaves them.
+  std::vector<std::vector<std::byte>> storage(kBatchesPerRound);
+  std::vector<std::vector<wire::Datagram>> datagrams(kBatchesPerRound);
+  wire::SendBuffer buffer;
   const auto prepare = [&](size_t index, std::span<const Request> requests) {
-    buffers[index].Clear();
-    for (const Request& request : requests) {
-      buffers[index].AppendCapsule(request.tenant->target, &request - requests.data(),
-                                   request.tenant->program, request.arguments);
+    storage[index].clear();
+    storage[index].reserve(kBatchSize * kMaxDatagramBytes);
+    datagrams[index].clear();
+    for (size_t sender = 0; sender < sender_count; ++sender) {
+      wire::Numbering& numbering = numberings[{&fleet.GetPipeline(index), sender}];
+      if (numbering.sender_id == 0)
+        numbering.sender_id = fleet.GetPipeline(index).OpenSender(sender / 4);
+      numbering.first_unacknowledged = numbering.next_sequence;
+      buffer.Clear();
+      buffer.numbering() = numbering;
+      for (const Request& request :
+           requests.subspan(sender * capsules_per_send, capsules_per_send)) {
+        buffer.AppendCapsule(request.tenant->target, &request - requests.data(),
+                             request.tenant->program, request.arguments);
+      }
+      numbering = buffer.numbering();
+      for (size_t number = 0; number < buffer.datagram_count(); ++number) {
+        const std::span<const std::byte> bytes = buffer.GetDatagram(number);
+        const auto start = storage[index].insert(storage[index].end(), bytes.begin(), bytes.end());
+        datagrams[index].push_back({kClient, {start, bytes.size()}});
+      }
     }
   };
   fleet.Measure(state, prepare, [&](size_t index, auto requests, pipeline::Pipeline& pipeline) {
     fleet.sink.requests = requests;
     fleet.sink.correct_count = 0;
     pipeline.SetTime(TimePoint(std::chrono::microseconds(fleet.time_us())), fleet.time_us());
-    datagrams.resize(buffers[index].datagram_count());
-    for (size_t number = 0; number < datagrams.size(); ++number) {
-      datagrams[number] = {kClient, buffers[index].GetDatagram(number)};
-    }
-    pipeline.Process(datagrams);
+    pipeline.Process(datagrams[index]);
     return kBatchSize - fleet.sink.correct_count;
   });
 }
@@ -169,11 +191,13 @@ void RegisterAll() {
   if (IsVectorizedSupported()) Register("simd", MeasureSchedule, RunVectorized);
   for (const uint32_t window : {1, 2, 4, 8, 16, 32}) {
     Register("pipeline/window:" + std::to_string(window), MeasurePipeline,
-             pipeline::PipelineOptions{.max_in_flight = window});
+             pipeline::PipelineOptions{.max_in_flight = window}, kBatchSize);
   }
+  Register("pipeline/unbatched", MeasurePipeline, pipeline::PipelineOptions(),
+           /*capsules_per_send=*/1);
   const auto register_extension = [](const std::string& name, pipeline::VectorExtension extension) {
     Register("pipeline/extension:" + name, MeasurePipeline,
-             pipeline::PipelineOptions{.vector_extension = extension});
+             pipeline::PipelineOptions{.vector_extension = extension}, kBatchSize);
   };
   register_extension("none", pipeline::VectorExtension::kNone);
   if (pipeline::DetectVectorExtension() >= pipeline::VectorExtension::kAvx2) {

@@ -49,13 +49,16 @@ std::string_view GetOutcomeName(Outcome outcome);
 struct Request {
   // Copied by Submit.
   std::span<const Word> arguments{};
-  // Opaque bytes that the switch passes to the endpoint of a forward. Copied by Submit.
+  // Opaque bytes that the switch passes to the endpoint of a forward, at most kMaxPayloadBytes.
+  // Copied by Submit.
   std::string_view payload{};
   // Returned in Completion::tag.
   uint64_t tag = 0;
-  // Executing the capsule twice is harmless, so it is resent after each retry_interval.
+  // Executing the capsule twice is harmless. Every capsule survives packet loss. This one is also
+  // executed anew after retry_interval if its reply cannot be recovered, as when its endpoint died.
   bool idempotent = false;
-  // False for a capsule that ends in a drop, or in a forward that no endpoint answers.
+  // False for a capsule that ends in a drop, or in a forward that no endpoint answers. It is
+  // sent once, so the network may lose it.
   bool expect_reply = true;
   // The switch answers with Completion::trace, also after a forward or a drop.
   bool trace = false;
@@ -65,7 +68,7 @@ struct Request {
 struct Completion {
   uint64_t tag = 0;
   Outcome outcome = Outcome::kTimeout;
-  // How many times the capsule was sent, at most 255.
+  // How many times a switch was asked to execute the capsule, without retransmissions. At most 255.
   uint8_t attempt_count = 0;
   // The last answer of a switch, such as the kind of a fault. kOk if there was none.
   ReplyStatus status = ReplyStatus::kOk;
@@ -90,9 +93,9 @@ struct ChannelOptions {
   uint32_t max_batch = 64;
   // Poll sends a partial batch once its first capsule has waited this long.
   std::chrono::microseconds max_fill_delay{0};
-  // How long a send waits for its reply. No resend starts later than this after the first send.
+  // How long an attempt waits for its reply. None starts later than this after the first.
   std::chrono::milliseconds timeout{1000};
-  // Before the first resend of an idempotent capsule without a reply. It doubles twice.
+  // Before an idempotent capsule without a reply is executed anew. It doubles twice.
   std::chrono::milliseconds retry_interval{50};
   // Submit refuses capsules beyond this many incomplete ones. Memory grows with actual use.
   uint32_t max_pending = 65536;
@@ -102,7 +105,7 @@ struct ChannelOptions {
 
 struct ChannelCounters {
   uint64_t submitted = 0;
-  // With resends.
+  // Attempts, without retransmissions.
   uint64_t sent = 0;
   // Batches passed to the kernel. sent / batches is the mean batch size.
   uint64_t batches = 0;
@@ -110,13 +113,17 @@ struct ChannelCounters {
   // Replies to a capsule that had already completed.
   uint64_t duplicate_replies = 0;
   uint64_t malformed_datagrams = 0;
+  uint64_t retransmitted_datagrams = 0;
+  // Datagrams that were answered only because of a retransmission.
+  uint64_t recovered_datagrams = 0;
 };
 
 // One UDP socket for any number of allocations and switches. Not thread-safe: use one channel for
 // each thread. No method allocates or locks in the steady state.
 //
-// Every submitted capsule completes exactly once. Answers that mean "not executed, send it again"
-// are handled internally. Capsules may execute and complete in any order.
+// Every submitted capsule completes exactly once, and executes at most once unless it is marked
+// idempotent. The channel retransmits what the network loses, follows moves, and sends no faster
+// than the path to each switch carries. Capsules may execute and complete in any order.
 class Channel {
  public:
   using TimePoint = std::chrono::steady_clock::time_point;
@@ -125,10 +132,13 @@ class Channel {
   ~Channel();
 
   // Queues a capsule and sends its batch if that is full. `program` must stay alive and at the same
-  // address until the capsule completes. Returns false, with no completion, at max_pending.
+  // address until the capsule completes. Returns false, with no completion, at max_pending or
+  // while the path to the switch is congested: call Poll, and submit it again.
   [[nodiscard]] bool Submit(const Allocation& allocation, const Program& program,
                             const Request& request);
-  // Sends every partial batch.
+  // Sends every partial batch, as far as the congestion windows allow. Poll sends the rest. The
+  // first capsules for a switch need a round trip before they leave, for which Flush waits up to 50
+  // ms.
   void Flush();
   // Sends what is due, receives replies and expires timeouts. Waits up to `timeout` for the first
   // completion. The result is valid until the next Poll or Call.
@@ -140,7 +150,7 @@ class Channel {
 
   // For an event loop: call Poll when the descriptor is readable and at the deadline.
   int GetFileDescriptor() const;
-  // When Poll next has work without a reply. Absent when no capsule is pending.
+  // When Poll may next have work without a reply. Absent when no capsule is pending.
   std::optional<TimePoint> GetNextDeadline() const;
   // Submitted capsules whose completion has not been returned.
   size_t GetPendingCount() const;

@@ -15,13 +15,22 @@
 
 namespace capsule {
 
-// Identifies a forwarded capsule. It may be copied and answered at any later time.
+// Identifies a forwarded capsule. It may be copied and answered at any later time, through the
+// endpoint that received it.
 struct ReplyTarget {
   Address client{};
   uint64_t request_id = 0;
   AllocationId allocation_id = 0;
   uint32_t epoch = 0;
   uint32_t version = 0;
+
+  // The rest is private to the library: where the reply is stored, and how it reaches the client.
+  uint64_t receive_number = 0;
+  uint32_t answer_index = 0;
+  uint32_t answer_generation = 0;
+  uint32_t switch_ip = 0;
+  uint16_t switch_port = 0;
+  uint8_t flags = 0;
 };
 
 // The views are valid until the next Poll or Receive on the endpoint.
@@ -42,10 +51,13 @@ struct EndpointCounters {
   uint64_t rejected = 0;
   uint64_t replies = 0;
   uint64_t malformed_datagrams = 0;
+  // Forwards that were, or may have been, delivered before.
+  uint64_t duplicates = 0;
 };
 
-// One UDP socket that receives forwards and answers the clients directly, in batches. Only Accept
-// and Remove are thread-safe.
+// One UDP socket that receives forwards and answers the clients, in batches. It delivers each
+// forward at most once, also across restarts on its address, and repeats a reply that the network
+// has lost while Poll or Receive is being called. Only Accept and Remove are thread-safe.
 class Endpoint {
  public:
   // Port 0 selects a free port. Register GetAddress() in AllocationSpec::endpoints.
@@ -64,7 +76,7 @@ class Endpoint {
   // Whether the last Poll or Receive stopped at its limit, so that more forwards may be queued.
   bool MayHaveMoreForwards() const;
   // Queues a reply, which completes the capsule with Outcome::kEndpointReplied. Returns false when
-  // `results` and `payload` do not fit one datagram.
+  // `results` exceeds kMaxResultWords or `payload` exceeds kMaxPayloadBytes.
   bool Reply(const ReplyTarget& target, std::span<const Word> results,
              std::string_view payload = {});
   // Sends queued replies.

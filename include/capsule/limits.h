@@ -28,7 +28,11 @@ inline constexpr size_t kTokenBytes = 16;
 // For a tenant that was created without a quota, in each cell: the memory of one switch.
 inline constexpr uint64_t kDefaultQuotaWords = uint64_t{kStageCount} * kStageWords;
 
-// The UDP payload that fits a 1500-byte MTU.
-inline constexpr size_t kMaxDatagramBytes = 1472;
+// The UDP payload that fits an MTU of 1,280 bytes. A larger capsule or reply travels as two.
+inline constexpr size_t kMaxDatagramBytes = 1248;
+// Of a capsule, and of an endpoint's reply. A capsule's program, arguments and payload also have
+// kMaxCapsuleBytes together, which matters only for a program above 664 bytes.
+inline constexpr size_t kMaxPayloadBytes = 1472;
+inline constexpr size_t kMaxCapsuleBytes = 2392;
 
 }  // namespace capsule

@@ -42,6 +42,16 @@ enum class ReplyStatus : uint8_t {
   kInvalidProgram = 51,
   // The program names an array that the allocation lacks.
   kUnknownArray = 52,
+  // The request has an earlier version of the wire format.
+  kUnsupportedVersion = 53,
+
+  // This copy of the datagram was not executed, but an earlier one may have been.
+  // An earlier copy arrived, and the switch has no reply to repeat, as after a forward or a drop.
+  kDuplicate = 64,
+  // The switch no longer has a record of the datagram.
+  kTooOld = 65,
+  // The datagram has no sender ID that the switch knows.
+  kUnknownSender = 66,
 };
 
 // True if the program ran, in full or up to a fault.

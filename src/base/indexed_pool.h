@@ -28,6 +28,12 @@ class IndexedPool {
 
   void Release(uint32_t index) {
     --used_count_;
+    // A pool with few objects in use keeps using the same ones, which are in the processor's
+    // caches.
+    if (used_count_ < kMaxHotCount && index - reserved_base_ < kMaskBits) {
+      reserved_mask_ |= uint64_t{1} << index % kMaskBits;
+      return;
+    }
     free_masks_[index / kMaskBits] |= uint64_t{1} << index % kMaskBits;
     first_mask_index_ = std::min<size_t>(first_mask_index_, index / kMaskBits);
   }
@@ -42,6 +48,7 @@ class IndexedPool {
 
  private:
   static constexpr size_t kMaskBits = 64;
+  static constexpr size_t kMaxHotCount = 8;
   // Copying a larger pool would stall its thread for milliseconds, so it gets address space for
   // kLargeCapacity objects at once. Pages are touched only as they are needed.
   static constexpr size_t kMaxSmallCapacity = std::bit_floor((size_t{1} << 20) / sizeof(Object));

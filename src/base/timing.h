@@ -22,4 +22,8 @@ inline constexpr Duration kLeaseDuration = std::chrono::milliseconds(1200);
 // kLeaseDuration on any clock is less than this on any other, for rates within 5% of real time.
 inline constexpr Duration kFenceDelay = kLeaseDuration * 112 / 100;
 
+// Returns a duration that has certainly passed on one clock while `duration` passed on another, if
+// their rates differ by at most 0.1%, as those of clocks that NTP disciplines do.
+constexpr Duration ShortenByClockDrift(Duration duration) { return duration - duration / 1000; }
+
 }  // namespace capsule

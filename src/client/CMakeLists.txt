@@ -1,7 +1,8 @@
 # The data path.
 capsule_add_library(capsule_channel
   SOURCES allocation.cc allocation_registry.cc allocation_tracker.cc channel.cc channel_receive.cc
-          channel_resend.cc channel_send.cc completion.cc endpoint.cc parked_capsules.cc prober.cc
+          channel_refusal.cc channel_retransmit.cc channel_send.cc completion.cc endpoint.cc
+          endpoint_receive.cc forward_filter.cc parked_capsules.cc prober.cc
           route.cc
   DEPENDS capsule_base capsule_isa capsule_port)
 

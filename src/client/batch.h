@@ -1,6 +1,8 @@
 // The capsules that wait to be sent to one switch.
 #pragma once
 
+#include <absl/container/inlined_vector.h>
+
 #include <algorithm>
 #include <array>
 #include <cstdint>
@@ -17,19 +19,37 @@ namespace capsule::client {
 // The program of the next capsule is unpredictable, so nothing here branches on it.
 class Batch {
  public:
-  void Add(uint32_t slot_index, const Program* program) {
+  // The bucket of the program, then the slot index.
+  using Entry = uint32_t;
+
+  static Entry MakeEntry(uint32_t slot_index, const Program* program) {
     const uint64_t hash = reinterpret_cast<uintptr_t>(program) * 0x9e3779b97f4a7c15;
-    entries_.push_back(hash >> (64 - kBucketBits) << kSlotIndexBits | slot_index);
+    return hash >> (64 - kBucketBits) << kSlotIndexBits | slot_index;
+  }
+  static uint32_t GetSlotIndex(Entry entry) { return entry & kSlotIndexMask; }
+
+  void PushBack(Entry entry) { entries_.push_back(entry); }
+  void PushFront(std::span<const Entry> entries) {
+    entries_.insert(entries_.begin() + first_index_, entries.begin(), entries.end());
   }
 
-  // Empties the batch and returns its slot indexes, which point into `storage`. A counting sort
-  // keeps the capsules of one program in submission order.
-  std::span<const uint32_t> TakeAll(std::vector<uint32_t>& storage) {
-    storage.resize(std::max(storage.size(), entries_.size()));
+  // Requires count <= size().
+  std::span<Entry> GetFront(size_t count) { return {entries_.data() + first_index_, count}; }
+  void PopFront(size_t count) {
+    first_index_ += count;
+    if (first_index_ < size()) return;
+    entries_.erase(entries_.begin(), entries_.begin() + std::exchange(first_index_, 0));
+  }
+
+  // A counting sort, which keeps the capsules of one program in submission order.
+  static void GroupByProgram(std::span<Entry> entries) {
+    if (entries.size() <= 2) return;
+    thread_local std::vector<Entry> unsorted;
+    unsorted.assign(entries.begin(), entries.end());
     std::array<uint32_t, 1 << kBucketBits> positions{};
     std::array<uint8_t, (1 << kBucketBits) + 1> buckets;
     size_t bucket_count = 0;
-    for (const uint32_t entry : entries_) {
+    for (const Entry entry : entries) {
       buckets[bucket_count] = entry >> kSlotIndexBits;
       bucket_count += positions[entry >> kSlotIndexBits]++ == 0 ? 1 : 0;
     }
@@ -37,26 +57,18 @@ class Batch {
     for (const uint8_t bucket : std::span(buckets).first(bucket_count)) {
       count += std::exchange(positions[bucket], count);
     }
-    for (const uint32_t entry : entries_) {
-      storage[positions[entry >> kSlotIndexBits]++] = entry & kSlotIndexMask;
-    }
-    entries_.clear();
-    return std::span(storage).first(count);
+    for (const Entry entry : unsorted) entries[positions[entry >> kSlotIndexBits]++] = entry;
   }
 
-  size_t size() const { return entries_.size(); }
-
-  // When the batch is sent even if it is not full. Meaningless while it is empty.
-  TimePoint deadline;
-  // Whether the channel's list of open batches has this batch.
-  bool is_listed = false;
+  size_t size() const { return entries_.size() - first_index_; }
 
  private:
   // Programs that share a bucket stay interleaved, which costs only bytes.
   static constexpr uint32_t kBucketBits = 8;
 
-  // The bucket of the program, then the slot index.
-  std::vector<uint32_t> entries_;
+  absl::InlinedVector<Entry, 4> entries_;
+  // The entries before it have been removed.
+  size_t first_index_ = 0;
 };
 
 }  // namespace capsule::client

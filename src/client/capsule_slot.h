@@ -50,7 +50,7 @@ struct SlotExtension {
 // See journal/client-working-set.md.
 struct alignas(64) CapsuleSlot {
   static constexpr size_t kInlineArgumentCount = 2;
-  // Values of timer_group. The first is for a slot that is free, in a batch or completed.
+  // Values of datagram_index. The first is for a slot that is free, in a batch or completed.
   static constexpr uint32_t kNotWaiting = UINT32_MAX;
   static constexpr uint32_t kParked = UINT32_MAX - 1;
   static constexpr uint32_t kMaxSmallCount = 3;
@@ -73,24 +73,28 @@ struct alignas(64) CapsuleSlot {
     ReplyStatus status = ReplyStatus::kOk;
   };
 
-  // The bits of the request ID of the latest attempt that belong to the slot.
-  uint64_t GetRequestId(uint32_t index) const {
+  // The bits of the request ID of an attempt that belong to the slot.
+  uint64_t GetRequestId(uint32_t index, uint64_t attempt_count) const {
     return uint64_t{generation} << kGenerationShift |
-           (uint64_t{progress.attempt_count} << kAttemptShift & kAttemptMask) | index;
+           (attempt_count << kAttemptShift & kAttemptMask) | index;
   }
 
   // Whether `request_id`, which names this slot, is of some attempt of a capsule that awaits a
   // reply.
   bool IsAwaiting(uint64_t request_id) const {
-    return timer_group != kNotWaiting &&
+    return datagram_index != kNotWaiting &&
            ((request_id >> kGenerationShift ^ generation) << kGenerationShift) == 0;
   }
 
-  void RecordAttempt(TimePoint now) {
-    if (!progress.has_start_time) start_time = CompactTime(now);
+  // Requires IsAwaiting(request_id). False while the capsule is parked.
+  bool IsLatestAttempt(uint64_t request_id) const {
+    return datagram_index != kParked &&
+           ((request_id ^ GetRequestId(0, progress.attempt_count)) & kAttemptMask) == 0;
+  }
+
+  uint32_t GetAttemptCountAfter(uint32_t added_count) const {
     constexpr uint32_t kOverflowBit = 1 << kAttemptBits;
-    progress.attempt_count = (progress.attempt_count + 1) | (progress.attempt_count & kOverflowBit);
-    progress.has_start_time = true;
+    return (progress.attempt_count + added_count) | (progress.attempt_count & kOverflowBit);
   }
 
   // Only the first call for a capsule counts.
@@ -100,8 +104,8 @@ struct alignas(64) CapsuleSlot {
   }
 
   uint32_t generation = 0;
-  // The index of its TimerGroup while the capsule waits for a reply.
-  uint32_t timer_group = kNotWaiting;
+  // The index of its SentDatagram while the capsule waits for a reply.
+  uint32_t datagram_index = kNotWaiting;
   uint32_t epoch = 0;
   uint32_t route_generation = 0;
   // Of the first attempt, or of the first wait for a switch.

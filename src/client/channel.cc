@@ -38,31 +38,40 @@ absl::Status ValidateOptions(const ChannelOptions& options) {
 }  // namespace
 
 Channel::Impl::Impl(const ChannelOptions& options, std::unique_ptr<port::Socket> socket)
-    : options_(options),
-      socket_(std::move(socket)),
+    : socket_(std::move(socket)),
+      options_(options),
       request_id_mask_(uint64_t{std::random_device("getentropy")()} << client::kGenerationShift) {}
 
-Channel::TimePoint Channel::Impl::GetNextDeadline() const {
-  return std::min({next_batch_deadline_, parked_.GetNextDeadline(),
-                   timers_.GetDeadline(timers_.FindEarliest())});
-}
-
-void Channel::Impl::Advance(TimePoint now) {
-  SendBatches(now);
+inline void Channel::Impl::RunDueWork(TimePoint now) {
+  SendBatches(now, now);
   // Before the timers, so that a stalled caller does not time out replies that are in the socket.
   ReceiveReplies(now);
-  RunTimers(now);
-  SendBatches(now);
+  if (next_timer_deadline_ <= now) RunTimers(now);
+  last_poll_time_ = now;
+  SendBatches(now, now);
+}
+
+void Channel::Impl::Flush() {
+  if (open_destinations_.empty() && sender_id_request_count_ == 0) return;
+  TimePoint now = Clock::now();
+  SendBatches(TimePoint::max(), now);
+  while (sender_id_request_count_ > 0 && now < sender_id_deadline_) {
+    socket_->WaitUntilReadable(std::min(sender_id_deadline_, GetNextDeadline()) - now);
+    now = Clock::now();
+    RunDueWork(now);
+    retained_arena_end_ = arena_.end();
+  }
 }
 
 std::span<const Completion> Channel::Impl::Poll(Duration timeout) {
   arena_.Truncate(std::exchange(retained_arena_end_, {}));
   TimePoint now = Clock::now();
   const TimePoint end = now + std::min<Duration>(timeout, kMaxDuration);
-  for (Advance(now); completed_count_ == 0 && now < end; Advance(now)) {
+  for (RunDueWork(now); completed_count_ == 0 && now < end; RunDueWork(now)) {
     socket_->WaitUntilReadable(std::min(end, GetNextDeadline()) - now);
     now = Clock::now();
   }
+  if (completed_count_ == 0) return {};
   const size_t count = std::exchange(completed_count_, 0);
   for (size_t index = 0; index < count; ++index) {
     Deliver(completed_slots_[index], completions_[index]);
@@ -76,14 +85,14 @@ Completion Channel::Impl::Call(client::Route& route, const Program& program,
   const size_t earlier_count = completed_count_;
   const uint32_t slot_index = Submit(route, program, request);
   arena_.Truncate(retained_arena_end_);
-  SendBatches(TimePoint::max());
+  SendBatches(TimePoint::max(), Clock::now());
   size_t position = earlier_count;
   while (position == completed_count_ || completed_slots_[position] != slot_index) {
     if (position < completed_count_) {
       ++position;
     } else {
       socket_->WaitUntilReadable(GetNextDeadline() - Clock::now());
-      Advance(Clock::now());
+      RunDueWork(Clock::now());
     }
   }
   Completion completion = completions_[position];
@@ -122,7 +131,7 @@ Channel::Channel(std::unique_ptr<Impl> impl) : impl_(std::move(impl)) {}
 
 Channel::~Channel() = default;
 
-void Channel::Flush() { impl_->SendBatches(TimePoint::max()); }
+void Channel::Flush() { impl_->Flush(); }
 
 std::span<const Completion> Channel::Poll(std::chrono::nanoseconds timeout) {
   return impl_->Poll(timeout);

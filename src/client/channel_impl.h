@@ -1,10 +1,14 @@
 // The state of a Channel. channel_send.cc submits and sends, channel_receive.cc handles replies,
-// and channel_resend.cc handles refusals and timers.
+// channel_refusal.cc the answers that complete nothing, and channel_retransmit.cc silence.
 //
-// A capsule is in a batch, then in a timer group, and then completed or, after a refusal, parked.
-// Invariant: a capsule is queued for a resend only between RunTimers and the send that follows it,
-// so a reply never finds its capsule in a batch.
+// A capsule is in a batch, then in a SentDatagram, and then completed or, after a refusal, parked.
+// Each stay in a SentDatagram is an attempt. A retransmission repeats the datagram's sender ID and
+// sequence number, to the same switch, so all the copies of an attempt execute at most once.
+// Invariant: unless it is idempotent, a capsule starts another attempt only after the switch has
+// stated that no copy of the last one was or will be executed.
 #pragma once
+
+#include <absl/container/inlined_vector.h>
 
 #include <memory>
 #include <vector>
@@ -15,28 +19,34 @@
 #include "client/destination.h"
 #include "client/parked_capsules.h"
 #include "client/reply_arena.h"
+#include "client/sent_datagrams.h"
 #include "client/staged_send.h"
-#include "client/timer_lists.h"
 #include "port/socket.h"
 #include "wire/reader.h"
+#include "wire/reassembler.h"
 
 namespace capsule {
 
-class Channel::Impl {
+class alignas(64) Channel::Impl {
  public:
   using CapsuleSlot = client::CapsuleSlot;
+  using Destination = client::Destination;
+  using SentDatagram = client::SentDatagram;
 
   Impl(const ChannelOptions& options, std::unique_ptr<port::Socket> socket);
 
-  bool IsFull() const { return slots_.used_count() >= options_.max_pending; }
+  // Whether a capsule for `route` must be refused.
+  bool IsFull(const client::Route& route) {
+    return slots_.used_count() >= options_.max_pending ||
+           (blocked_count_ > 0 && IsBatchFull(route));
+  }
   // Returns the index of the slot.
   uint32_t Submit(client::Route& route, const Program& program, const Request& request);
-  // Sends each batch whose deadline is not after `limit`.
-  void SendBatches(TimePoint limit);
+  void Flush();
   std::span<const Completion> Poll(Duration timeout);
   Completion Call(client::Route& route, const Program& program, const Request& request);
-  // TimePoint::max() when there is none.
-  TimePoint GetNextDeadline() const;
+  // May be early. TimePoint::max() when there is none.
+  TimePoint GetNextDeadline() const { return std::min(next_batch_deadline_, next_timer_deadline_); }
 
   bool HasCompletions() const { return completed_count_ > 0; }
   size_t pending_count() const { return slots_.used_count(); }
@@ -44,87 +54,146 @@ class Channel::Impl {
   port::Socket& socket() const { return *socket_; }
 
  private:
-  // Returns false if the arguments and the payload do not fit a datagram.
-  bool ExtendSlot(CapsuleSlot& slot, const Request& request);
-  // Queues the capsule for its switch, or completes or parks it if it cannot be sent.
-  void Dispatch(uint32_t slot_index, bool is_urgent);
-  void AddToBatch(uint32_t slot_index, const Program& program, Word packed_address, bool is_urgent);
-  // Sends the batch if it is full, and otherwise sets its deadline.
-  void ScheduleBatch(client::Destination& destination, bool is_urgent);
-  void SendBatch(client::Destination& destination, client::StagedSend& send, TimePoint now);
-  // Requires TimerLists::BeginSend.
-  void StartReplyTimer(uint32_t slot_index, CapsuleSlot& slot) {
-    // List 0 is for the timeout, and the others for the retry intervals.
-    const uint32_t list_index =
-        std::min<uint32_t>(slot.progress.unanswered_count + 1, last_retry_list_);
-    slot.timer_group = timers_.Add(slot_index, list_index * slot.progress.idempotent);
-  }
+  using SlotIndexes = absl::InlinedVector<uint32_t, SentDatagram::kMaxCapsuleCount>;
+
+  // channel.cc
 
   // Does the sends, receives and timers that are due at `now`.
-  void Advance(TimePoint now);
-  void ReceiveReplies(TimePoint now);
-  void PrefetchSlots(const wire::Datagram& datagram);
-  void HandleDatagram(const wire::Datagram& datagram);
-  void HandleReply(const wire::ReplyView& reply, Word source);
-  // Returns whether the reply completes the capsule. `source` is a packed address.
-  bool HandleUnusualReply(uint32_t slot_index, const wire::ReplyHeader& header,
-                          Address moved_address, Word source);
-  void ReserveCompletions(size_t added_count);
-  // Requires ReserveCompletions. The caller sets the outcome and the fields that come from the
-  // reply.
-  Completion& AddCompletion(uint32_t slot_index, const CapsuleSlot& slot);
-  // Completes a capsule that has no results.
-  void Fail(uint32_t slot_index, Outcome outcome);
+  void RunDueWork(TimePoint now);
   // Frees the slot of `completion`, which the caller is about to get.
   void Deliver(uint32_t slot_index, Completion& completion);
 
-  // `source` has refused the latest attempt. `moved_address` is for the status kMoved.
-  void HandleRefusal(uint32_t slot_index, const wire::ReplyHeader& header, Address moved_address,
-                     Address source);
-  // Schedules a resend of a capsule that was not executed.
+  // channel_send.cc
+
+  bool IsBatchFull(const client::Route& route);
+  // Returns false if the arguments or the payload exceed their limits.
+  bool ExtendSlot(CapsuleSlot& slot, const Request& request);
+  // Queues the next attempt of a capsule, or completes or parks it. Sends nothing.
+  void Dispatch(uint32_t slot_index);
+  // For a batch that has just received its first capsule, or is full.
+  void ScheduleOrSendBatch(Destination& destination);
+  void SetBatchDeadline(Destination& destination, TimePoint deadline);
+  // Sends each batch whose deadline is not after `limit`.
+  void SendBatches(TimePoint limit, TimePoint now) {
+    if (next_batch_deadline_ <= limit) SendDueBatches(limit, now);
+  }
+  void SendDueBatches(TimePoint limit, TimePoint now);
+  // Sends as much of the batch as the window allows, and leaves the rest blocked.
+  void SendBatch(Destination& destination, client::StagedSend& send, TimePoint now);
+  // Moves capsules from the front of the batch into `buffer`, and returns their number.
+  size_t FillBuffer(Destination& destination, wire::SendBuffer& buffer, TimePoint now);
+  uint32_t TrackDatagram(Destination& destination, uint64_t sequence, TimePoint now);
+  void SetBlocked(Destination& destination, bool is_blocked, TimePoint now);
+
+  // channel_receive.cc
+
+  void ReceiveReplies(TimePoint now);
+  void PrefetchSlots(const wire::Datagram& datagram);
+  void HandleDatagram(const wire::Datagram& datagram, TimePoint now);
+  // `source` is a packed address.
+  void HandleReply(const wire::ReplyView& reply, Word source, TimePoint now);
+  // A reply with `flags` ends the attempt of a capsule.
+  void EndAnsweredAttempt(CapsuleSlot& slot, uint8_t flags, TimePoint now) {
+    const uint32_t index = std::exchange(slot.datagram_index, CapsuleSlot::kNotWaiting);
+    SentDatagram& datagram = sent_[index];
+    RecordAnswer(datagram, flags, now);
+    datagram.reply_flags |= flags;
+    if (--datagram.waiting_count == 0) RemoveAnsweredDatagram(index, now);
+  }
+  static void RecordAnswer(const SentDatagram& datagram, uint8_t flags, TimePoint now) {
+    const bool is_resent = (flags & wire::kResentFlag) != 0;
+    datagram.destination->RecordAnswer(
+        is_resent ? datagram.last_send_time : datagram.first_send_time, now);
+  }
+  // Ends the attempt of a capsule without learning anything about the path.
+  void AbandonAttempt(CapsuleSlot& slot);
+  // Updates the timer and the window.
+  void RemoveAnsweredDatagram(uint32_t index, TimePoint now);
+  void RemoveDatagram(uint32_t index);
+  // Stops counting the datagram against the window.
+  void EndFlight(SentDatagram& datagram);
+  // The caller sets the outcome and the fields that come from the reply.
+  Completion& AddCompletion(uint32_t slot_index, const CapsuleSlot& slot);
+  void CompleteWithoutReply(uint32_t slot_index, Outcome outcome);
+
+  // channel_refusal.cc
+
+  // For any reply but one that says that the latest attempt was executed. Returns whether it
+  // completes the capsule.
+  bool HandleRefusalOrEarlierReply(uint32_t slot_index, const wire::ReplyView& reply, Word source,
+                                   TimePoint now);
+  void HandleRefusal(uint32_t slot_index, const wire::ReplyView& reply, Address source);
+  void HandleUnknownSender(uint32_t datagram_index, const wire::ReplyView& reply, TimePoint now);
+  void AdoptSenderId(Destination& destination, uint64_t sender_id);
+  // Schedules another attempt of a capsule that was not executed.
   void Park(uint32_t slot_index, bool may_resend_at_once = false, bool is_first_denial = false);
-  void RunTimers(TimePoint now);
-  // These return their work, in capsules.
-  size_t ExpireGroup(uint32_t group_index, TimePoint now);
+  // Returns its work, in capsules.
   size_t ResendParked(TimePoint now);
-  // Completes the capsule or restarts its timer, unless it returns true for a resend.
-  bool HandleMissingReply(uint32_t slot_index, client::SendRecord send, TimePoint now);
+
+  // channel_retransmit.cc
+
+  void RunTimers(TimePoint now);
+  // Returns its work, in capsules.
+  size_t CheckOverdueDatagram(uint32_t index, TimePoint now);
+  void ParkBlockedCapsules(Destination& destination, size_t max_count, TimePoint now);
+  // Returns whether the capsule keeps waiting in its datagram.
+  bool CheckOverdueCapsule(uint32_t slot_index, TimePoint now);
+  void Retransmit(uint32_t index, TimePoint now);
+  SlotIndexes ListWaitingSlots(uint32_t datagram_index);
+  Duration GetRetransmissionTimeout(const Destination& destination) const {
+    return std::min(destination.timer.timeout(), Duration(options_.timeout) / 4);
+  }
+  // When a switch that answers nothing counts as silent, instead of slow.
+  TimePoint GetSilenceDeadline(const Destination& destination) const;
+  void ScheduleTimers(TimePoint deadline) {
+    next_timer_deadline_ = std::min(next_timer_deadline_, deadline);
+  }
+  void ScheduleTimers(Destination& destination, TimePoint deadline) {
+    if (!std::exchange(destination.is_timed, true)) timed_destinations_.push_back(&destination);
+    ScheduleTimers(deadline);
+  }
+
+  // A Poll that finds nothing reads only this cache line.
+  const std::unique_ptr<port::Socket> socket_;
+  // No open batch, and no timer or parked capsule, has an earlier deadline.
+  TimePoint next_batch_deadline_ = TimePoint::max();
+  TimePoint next_timer_deadline_ = TimePoint::max();
+  TimePoint last_poll_time_ = Clock::now();
+  // The completions that a Call or a Flush has left for the next Poll point below this position.
+  client::ReplyArena::Position retained_arena_end_;
+  // The first completed_count_ entries of completed_slots_ and completions_ have not been returned
+  // to the caller. Entries are reused, because zeroing a new one costs as much as filling it.
+  uint32_t completed_count_ = 0;
+  // Of destinations.
+  uint32_t blocked_count_ = 0;
+  client::ReplyArena arena_;
 
   const ChannelOptions options_;
-  // 0 when the timeout leaves no time for a resend.
-  const uint32_t last_retry_list_ =
-      options_.retry_interval < options_.timeout ? client::TimerLists::kListCount - 1 : 0;
-  const std::unique_ptr<port::Socket> socket_;
   // XORed into each request ID, so that replies to an earlier socket on the same port do not match.
   const uint64_t request_id_mask_;
   ChannelCounters counters_;
 
-  client::DestinationTable destinations_;
-  // Includes every destination whose batch is not empty.
-  std::vector<client::Destination*> open_destinations_;
-  // No open batch has an earlier deadline.
-  TimePoint next_batch_deadline_ = TimePoint::max();
-
-  // The first completed_count_ entries of both have not been returned to the caller. Entries are
-  // reused, because zeroing a new one costs as much as filling it.
-  size_t completed_count_ = 0;
-  std::vector<uint32_t> completed_slots_;
+  // Includes every destination whose batch is neither empty nor blocked.
+  absl::InlinedVector<Destination*, 2> open_destinations_;
+  absl::InlinedVector<uint32_t, 4> completed_slots_;
   std::vector<Completion> completions_;
   // Returned by the last Poll.
   std::vector<Completion> delivered_completions_;
-  client::ReplyArena arena_;
-  // The completions that a Call has left for the next Poll point below this position.
-  client::ReplyArena::Position retained_arena_end_;
 
   IndexedPool<CapsuleSlot> slots_;
-  client::TimerLists timers_{{options_.timeout, options_.retry_interval,
-                              2 * options_.retry_interval, 4 * options_.retry_interval}};
-  IndexedPool<client::SlotExtension> extensions_;
+  client::SentDatagrams sent_;
   client::ParkedCapsules parked_;
-  TimePoint last_timer_run_ = Clock::now();
+  client::DestinationTable destinations_;
 
+  IndexedPool<client::SlotExtension> extensions_;
+  // Includes every destination that is blocked, or has a datagram that is not overdue.
+  std::vector<Destination*> timed_destinations_;
+  // The datagrams that ask for a sender ID, and until when Flush waits for their answers.
+  uint32_t sender_id_request_count_ = 0;
+  TimePoint sender_id_deadline_;
+  // Null until a fragment arrives.
+  std::unique_ptr<wire::Reassembler> reassembler_;
   // Scratch space.
-  std::vector<uint32_t> sorted_slots_;
   std::vector<client::ParkedCapsules::Entry> due_entries_;
 };
 

@@ -8,16 +8,16 @@ namespace {
 
 // Bounds one Poll when the socket is flooded.
 constexpr uint32_t kMaxReceiveCallCount = 256;
+// A round trip that exceeds the shortest by this fraction of ChannelOptions::timeout shows a queue.
+constexpr int kQueueingTimeoutDivisor = 10;
 
 }  // namespace
 
-inline void Channel::Impl::ReserveCompletions(size_t added_count) {
-  const size_t count = completed_count_ + added_count;
-  if (completions_.size() < count) completions_.resize(count);
-  if (completed_slots_.size() < count) completed_slots_.resize(count);
-}
-
 inline Completion& Channel::Impl::AddCompletion(uint32_t slot_index, const CapsuleSlot& slot) {
+  if (completed_count_ == completions_.size()) [[unlikely]] {
+    completions_.emplace_back();
+    completed_slots_.resize(std::max(completed_slots_.size(), completions_.size()));
+  }
   completed_slots_[completed_count_] = slot_index;
   Completion& completion = completions_[completed_count_++];
   completion.tag = slot.tag;
@@ -26,11 +26,10 @@ inline Completion& Channel::Impl::AddCompletion(uint32_t slot_index, const Capsu
   return completion;
 }
 
-void Channel::Impl::Fail(uint32_t slot_index, Outcome outcome) {
+void Channel::Impl::CompleteWithoutReply(uint32_t slot_index, Outcome outcome) {
   const CapsuleSlot& slot = slots_[slot_index];
   // "Not executed" would be false if an earlier attempt, which got no answer, was executed.
   const bool is_unknown = slot.progress.unanswered_count > 0 && outcome >= Outcome::kThrottled;
-  ReserveCompletions(1);
   Completion& completion = AddCompletion(slot_index, slot);
   completion.outcome = is_unknown ? Outcome::kTimeout : outcome;
   completion.status = slot.progress.status;
@@ -41,37 +40,85 @@ void Channel::Impl::Fail(uint32_t slot_index, Outcome outcome) {
   completion.trace = {};
 }
 
+void Channel::Impl::EndFlight(SentDatagram& datagram) {
+  if (!std::exchange(datagram.is_in_flight, false)) return;
+  Destination& destination = *datagram.destination;
+  --destination.in_flight_count;
+  if (destination.is_blocked) SetBatchDeadline(destination, TimePoint());
+}
+
+void Channel::Impl::RemoveDatagram(uint32_t index) {
+  if (sent_[index].sender_id == 0) --sender_id_request_count_;
+  EndFlight(sent_[index]);
+  sent_.Remove(index);
+  if (sent_.empty()) next_timer_deadline_ = parked_.GetNextDeadline();
+}
+
+void Channel::Impl::AbandonAttempt(CapsuleSlot& slot) {
+  const uint32_t index = std::exchange(slot.datagram_index, CapsuleSlot::kNotWaiting);
+  if (index != CapsuleSlot::kParked && --sent_[index].waiting_count == 0) RemoveDatagram(index);
+}
+
+[[gnu::flatten]] void Channel::Impl::RemoveAnsweredDatagram(uint32_t index, TimePoint now) {
+  const SentDatagram& datagram = sent_[index];
+  Destination& destination = *datagram.destination;
+  if ((datagram.reply_flags & wire::kResentFlag) != 0) [[unlikely]] {
+    ++counters_.recovered_datagrams;
+    destination.timer.RecordLoss();
+    destination.window.RecordLoss();
+    // The timeout of the other datagrams may have become shorter.
+    ScheduleTimers(now);
+    return RemoveDatagram(index);
+  }
+  const Duration round_trip = std::max(now - datagram.first_send_time, Duration::zero());
+  destination.timer.RecordRoundTrip(round_trip);
+  if (datagram.retransmission_count > 0) [[unlikely]] {
+    destination.timer.RecordNeedlessRetransmission(datagram.last_send_time -
+                                                   datagram.first_send_time);
+  }
+  const Duration queueing_delay = round_trip - destination.timer.min_round_trip();
+  if (queueing_delay > Duration(options_.timeout) / kQueueingTimeoutDivisor &&
+      (datagram.reply_flags & wire::kDeferredFlag) == 0) [[unlikely]] {
+    destination.window.RecordDelay();
+  } else if (datagram.is_in_flight) {
+    destination.window.RecordDelivery(destination.is_blocked);
+  }
+  RemoveDatagram(index);
+}
+
 [[gnu::always_inline]] inline void Channel::Impl::HandleReply(const wire::ReplyView& reply,
-                                                              Word source) {
+                                                              Word source, TimePoint now) {
   // A copy, which the stores below cannot alias.
   const wire::ReplyHeader header = *reply.header;
   const uint32_t slot_index = header.request_id & client::kSlotIndexMask;
-  if (slot_index >= slots_.size() ||
-      !slots_[slot_index].IsAwaiting(header.request_id ^ request_id_mask_)) [[unlikely]] {
-    ++counters_.duplicate_replies;
+  const uint64_t request_id = header.request_id ^ request_id_mask_;
+  if (slot_index >= slots_.size() || !slots_[slot_index].IsAwaiting(request_id)) [[unlikely]] {
+    // The channel asks for two copies of an endpoint's first replies, and for several sender IDs.
+    if ((header.flags & wire::kRelayFlag) == 0 && header.status != ReplyStatus::kUnknownSender) {
+      ++counters_.duplicate_replies;
+    }
     return;
   }
   CapsuleSlot& slot = slots_[slot_index];
-  bool is_from_switch = false;
-  if (WasExecuted(header.status) && slot.progress.attempt_count == 1 &&
-      slot.timer_group != CapsuleSlot::kParked) [[likely]] {
-    const client::SendRecord send = timers_.GetGroup(slot.timer_group).send;
-    is_from_switch = source == send.destination->packed_address;
-    send.destination->resend_limiter.RecordAnswer(send.time);
-    timers_.Remove(std::exchange(slot.timer_group, CapsuleSlot::kNotWaiting));
-  } else if (HandleUnusualReply(slot_index, *reply.header, reply.GetMovedAddress(), source)) {
-    // An earlier attempt may have gone to a switch that the allocation has left.
-    is_from_switch = destinations_.Contains(source);
-  } else {
+  const bool is_from_endpoint = (header.flags & wire::kEndpointFlag) != 0;
+  if (WasExecuted(header.status) && slot.IsLatestAttempt(request_id)) [[likely]] {
+    if ((header.flags & (wire::kRelayFlag | wire::kRelayOnlyFlag)) == wire::kRelayFlag)
+        [[unlikely]] {
+      Destination& destination = *sent_[slot.datagram_index].destination;
+      destination.RecordEndpointReply(source == destination.packed_address);
+    }
+    EndAnsweredAttempt(slot, header.flags, now);
+  } else if (!HandleRefusalOrEarlierReply(slot_index, reply, source, now)) {
     return;
   }
   if (!parked_.IsEmpty()) [[unlikely]] {
     parked_.Release(*slot.route);
+    ScheduleTimers(parked_.GetNextDeadline());
   }
   Completion& completion = AddCompletion(slot_index, slot);
   completion.outcome = header.status >= ReplyStatus::kIndexOutOfRange ? Outcome::kFaulted
-                       : is_from_switch                               ? Outcome::kReplied
-                                                                      : Outcome::kEndpointReplied;
+                       : is_from_endpoint                             ? Outcome::kEndpointReplied
+                                                                      : Outcome::kReplied;
   completion.status = header.status;
   completion.instruction_index = header.instruction_index;
   completion.version = header.version;
@@ -90,18 +137,27 @@ void Channel::Impl::PrefetchSlots(const wire::Datagram& datagram) {
     const uint32_t slot_index = reply->header->request_id & client::kSlotIndexMask;
     if (slot_index < slots_.size()) __builtin_prefetch(&slots_[slot_index]);
   }
-  if (!reader.IsComplete()) ++counters_.malformed_datagrams;
 }
 
-void Channel::Impl::HandleDatagram(const wire::Datagram& datagram) {
-  if (datagram.bytes.empty() || datagram.bytes.size() > kMaxDatagramBytes) return;
+void Channel::Impl::HandleDatagram(const wire::Datagram& datagram, TimePoint now) {
+  std::span<const std::byte> bytes = datagram.bytes;
+  if (wire::IsFragment(bytes)) [[unlikely]] {
+    if (reassembler_ == nullptr) reassembler_ = std::make_unique<wire::Reassembler>();
+    bytes = reassembler_->AddFragment(datagram);
+    if (bytes.empty()) return;
+  }
+  const wire::DatagramHeader* header = wire::FindDatagramHeader(bytes);
+  if (header == nullptr) [[unlikely]] {
+    ++counters_.malformed_datagrams;
+    return;
+  }
   const client::ReplyArena::Position arena_end = arena_.end();
   const size_t earlier_count = completed_count_;
   const Word source = wire::PackAddress(datagram.peer);
-  ReserveCompletions(datagram.bytes.size() / sizeof(wire::ReplyHeader));
   // One copy of the datagram costs less than a copy of variable length for each reply.
-  wire::RecordReader reader(arena_.Add(datagram.bytes));
-  while (const auto reply = reader.ReadReply()) HandleReply(*reply, source);
+  wire::RecordReader reader(arena_.Add(bytes.first(header->size)));
+  while (const auto reply = reader.ReadReply()) HandleReply(*reply, source, now);
+  if (!reader.IsComplete()) ++counters_.malformed_datagrams;
   if (completed_count_ == earlier_count) return arena_.Truncate(arena_end);
   socket_->ConfirmPeer(datagram.peer);
 }
@@ -111,7 +167,7 @@ void Channel::Impl::ReceiveReplies(TimePoint now) {
   for (uint32_t call_count = 0; call_count < kMaxReceiveCallCount; ++call_count) {
     const std::span<const wire::Datagram> datagrams = socket_->Receive(buffer, now);
     for (const wire::Datagram& datagram : datagrams) PrefetchSlots(datagram);
-    for (const wire::Datagram& datagram : datagrams) HandleDatagram(datagram);
+    for (const wire::Datagram& datagram : datagrams) HandleDatagram(datagram, now);
     if (!buffer.IsFull()) break;
   }
 }

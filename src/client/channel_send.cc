@@ -1,38 +1,22 @@
-// The send path of a Channel: slots, batches and encoding.
+// The send path of a Channel: slots, batches and the window.
 #include <algorithm>
-#include <cstring>
 
 #include "base/check.h"
 #include "base/words.h"
+#include "client/capsule_encoder.h"
 #include "client/channel_impl.h"
 
 namespace capsule {
 namespace {
 
-void SetTarget(const client::Credentials& credentials, uint32_t epoch, wire::Target& target) {
-  target.allocation_id = credentials.allocation_id;
-  target.tenant_id = credentials.tenant_id;
-  target.epoch = epoch;
-  std::memcpy(target.token.data(), &credentials.token_low, sizeof(Word));
-  std::memcpy(target.token.data() + sizeof(Word), &credentials.token_high, sizeof(Word));
-}
-
-bool HaveSameTarget(const client::CapsuleSlot& left, const client::CapsuleSlot& right) {
-  return left.route == right.route && left.route_generation == right.route_generation &&
-         left.epoch == right.epoch;
-}
+// A blocked batch may hold what the path carried in this fraction of ChannelOptions::timeout, and
+// at least kMinBlockedBatchSize capsules.
+constexpr int kBacklogTimeoutDivisor = 8;
+constexpr uint32_t kMinBlockedBatchSize = 256;
+// For Channel::Flush.
+constexpr Duration kMaxSenderIdWait = std::chrono::milliseconds(50);
 
 }  // namespace
-
-inline void Channel::Impl::AddToBatch(uint32_t slot_index, const Program& program,
-                                      Word packed_address, bool is_urgent) {
-  client::Destination& destination = destinations_.GetDestination(packed_address);
-  destination.batch.Add(slot_index, &program);
-  const size_t size = destination.batch.size();
-  if (size == 1 || size >= options_.max_batch || is_urgent) [[unlikely]] {
-    ScheduleBatch(destination, is_urgent);
-  }
-}
 
 uint32_t Channel::Impl::Submit(client::Route& route, const Program& program,
                                const Request& request) {
@@ -55,28 +39,39 @@ uint32_t Channel::Impl::Submit(client::Route& route, const Program& program,
       slot.arguments[1] = request.arguments.back();
     }
   } else if (!ExtendSlot(slot, request)) {
-    Fail(slot_index, Outcome::kInvalid);
+    CompleteWithoutReply(slot_index, Outcome::kInvalid);
     return slot_index;
   }
-  if (const Word address = route.GetUsableAddress(); address != 0) [[likely]] {
-    AddToBatch(slot_index, program, address, /*is_urgent=*/false);
-  } else {
-    Dispatch(slot_index, /*is_urgent=*/false);
+  const Word address = route.GetUsableAddress();
+  if (address == 0) [[unlikely]] {
+    Dispatch(slot_index);
+    return slot_index;
   }
+  Destination& destination = destinations_.GetDestination(address);
+  destination.batch.PushBack(client::Batch::MakeEntry(slot_index, &program));
+  const size_t size = destination.batch.size();
+  if (size == 1 || size >= options_.max_batch) ScheduleOrSendBatch(destination);
   return slot_index;
 }
 
 bool Channel::Submit(const Allocation& allocation, const Program& program, const Request& request) {
   CAPSULE_CHECK(allocation, "the allocation handle is null");
-  if (impl_->IsFull()) return false;
+  if (impl_->IsFull(*allocation.route_)) return false;
   impl_->Submit(*allocation.route_, program, request);
   return true;
 }
 
+bool Channel::Impl::IsBatchFull(const client::Route& route) {
+  const Word address = route.GetUsableAddress();
+  if (address == 0) return false;
+  const Destination& destination = destinations_.GetDestination(address);
+  return destination.batch.size() >= destination.max_batch_size;
+}
+
 [[gnu::noinline]] bool Channel::Impl::ExtendSlot(CapsuleSlot& slot, const Request& request) {
-  if (request.arguments.size() > kMaxArgumentWords ||
-      (!request.payload.empty() &&
-       request.payload.size() > wire::GetMaxPayloadBytes(*slot.program))) {
+  if (request.arguments.size() > kMaxArgumentWords || request.payload.size() > kMaxPayloadBytes ||
+      slot.program->bytes().size() + request.arguments.size_bytes() + request.payload.size() >
+          kMaxCapsuleBytes) {
     return false;
   }
   slot.progress.has_extension = true;
@@ -88,102 +83,153 @@ bool Channel::Submit(const Allocation& allocation, const Program& program, const
   return true;
 }
 
-[[gnu::noinline]] void Channel::Impl::Dispatch(uint32_t slot_index, bool is_urgent) {
+[[gnu::noinline]] void Channel::Impl::Dispatch(uint32_t slot_index) {
   const CapsuleSlot& slot = slots_[slot_index];
   const client::RouteState route = slot.route->Load();
   if (route.generation != slot.route_generation) {
-    Fail(slot_index, Outcome::kCancelled);
+    CompleteWithoutReply(slot_index, Outcome::kCancelled);
   } else if (route.IsUsable(slot.epoch)) {
-    AddToBatch(slot_index, *slot.program, wire::PackAddress(route.GetSwitchAddress()), is_urgent);
+    Destination& destination =
+        destinations_.GetDestination(wire::PackAddress(route.GetSwitchAddress()));
+    destination.batch.PushBack(client::Batch::MakeEntry(slot_index, slot.program));
+    if (!destination.is_blocked) SetBatchDeadline(destination, TimePoint());
   } else if (slot.epoch < route.latest_epoch) {
-    Fail(slot_index, Outcome::kLost);
+    CompleteWithoutReply(slot_index, Outcome::kLost);
   } else if (route.deleted) {
-    Fail(slot_index, Outcome::kRejected);
+    CompleteWithoutReply(slot_index, Outcome::kRejected);
   } else {
     Park(slot_index);
   }
 }
 
-[[gnu::noinline]] void Channel::Impl::ScheduleBatch(client::Destination& destination,
-                                                    bool is_urgent) {
-  client::Batch& batch = destination.batch;
-  if (batch.size() >= options_.max_batch) {
-    client::StagedSend send(*socket_);
-    SendBatch(destination, send, Clock::now());
+[[gnu::noinline]] void Channel::Impl::ScheduleOrSendBatch(Destination& destination) {
+  if (destination.is_blocked) return;
+  if (destination.batch.size() >= options_.max_batch) {
+    const TimePoint now = Clock::now();
+    client::TimedSink sink(*socket_, now);
+    client::StagedSend send(sink);
+    return SendBatch(destination, send, now);
+  }
+  const bool is_due = options_.max_fill_delay.count() == 0;
+  SetBatchDeadline(destination, is_due ? TimePoint() : Clock::now() + options_.max_fill_delay);
+}
+
+void Channel::Impl::SetBatchDeadline(Destination& destination, TimePoint deadline) {
+  destination.batch_deadline = deadline;
+  next_batch_deadline_ = std::min(next_batch_deadline_, deadline);
+  if (!std::exchange(destination.is_open, true)) open_destinations_.push_back(&destination);
+}
+
+void Channel::Impl::SendDueBatches(TimePoint limit, TimePoint now) {
+  next_batch_deadline_ = TimePoint::max();
+  if (open_destinations_.empty()) return;
+  client::TimedSink sink(*socket_, now);
+  client::StagedSend send(sink);
+  size_t open_count = 0;
+  for (Destination* destination : open_destinations_) {
+    destination->is_open = destination->batch.size() > 0 && destination->batch_deadline > limit;
+    if (destination->is_open) {
+      next_batch_deadline_ = std::min(next_batch_deadline_, destination->batch_deadline);
+      open_destinations_[open_count++] = destination;
+    } else {
+      SendBatch(*destination, send, now);
+    }
+  }
+  open_destinations_.resize(open_count);
+}
+
+void Channel::Impl::SendBatch(Destination& destination, client::StagedSend& send, TimePoint now) {
+  while (destination.batch.size() > 0 && destination.GetFreeWindow() > 0) {
+    wire::SendBuffer& buffer = send.OpenBuffer(wire::UnpackAddress(destination.packed_address));
+    const size_t count = FillBuffer(destination, buffer, now);
+    destination.batch.PopFront(count);
+    if (destination.is_blocked) destination.interval_sent_count += count;
+  }
+  if (destination.is_blocked || destination.batch.size() > 0) [[unlikely]] {
+    SetBlocked(destination, destination.batch.size() > 0, now);
+  }
+}
+
+void Channel::Impl::SetBlocked(Destination& destination, bool is_blocked, TimePoint now) {
+  if (is_blocked) ScheduleTimers(destination, GetSilenceDeadline(destination));
+  if (is_blocked != std::exchange(destination.is_blocked, is_blocked)) {
+    blocked_count_ += is_blocked ? 1 : -1;
+    destination.max_batch_size = UINT32_MAX;
+  } else if (now - destination.interval_start_time >=
+             Duration(options_.timeout) / kBacklogTimeoutDivisor) {
+    destination.max_batch_size = std::max(destination.interval_sent_count, kMinBlockedBatchSize);
+  } else {
     return;
   }
-  const bool is_due = is_urgent || options_.max_fill_delay.count() == 0;
-  batch.deadline = is_due ? TimePoint() : Clock::now() + options_.max_fill_delay;
-  next_batch_deadline_ = std::min(next_batch_deadline_, batch.deadline);
-  if (!std::exchange(batch.is_listed, true)) open_destinations_.push_back(&destination);
+  destination.interval_start_time = now;
+  destination.interval_sent_count = 0;
 }
 
-void Channel::Impl::SendBatches(TimePoint limit) {
-  if (open_destinations_.empty() || next_batch_deadline_ > limit) return;
-  const TimePoint now = Clock::now();
-  client::StagedSend send(*socket_);
-  next_batch_deadline_ = TimePoint::max();
-  std::erase_if(open_destinations_, [&](client::Destination* destination) {
-    client::Batch& batch = destination->batch;
-    if (batch.size() > 0 && batch.deadline <= limit) SendBatch(*destination, send, now);
-    batch.is_listed = batch.size() > 0;
-    if (batch.is_listed) next_batch_deadline_ = std::min(next_batch_deadline_, batch.deadline);
-    return !batch.is_listed;
-  });
-}
-
-void Channel::Impl::SendBatch(client::Destination& destination, client::StagedSend& send,
-                              TimePoint now) {
-  const Address address = wire::UnpackAddress(destination.packed_address);
-  timers_.BeginSend({&destination, now}, now);
-  wire::SendBuffer* buffer = &send.OpenBuffer(address);
-  ++counters_.batches;
-  const CapsuleSlot* previous = nullptr;
-  client::Credentials credentials{};
-  const std::span<const uint32_t> slot_indexes = destination.batch.TakeAll(sorted_slots_);
-  for (const uint32_t slot_index : slot_indexes) __builtin_prefetch(&slots_[slot_index]);
-  for (const uint32_t slot_index : slot_indexes) {
-    CapsuleSlot& slot = slots_[slot_index];
-    std::span<const Word> arguments(slot.arguments.data(), slot.progress.argument_count);
-    std::span<const std::byte> payload;
-    if (slot.progress.has_extension) {
-      const client::SlotExtension& extension = extensions_[slot.arguments[0]];
-      arguments = {extension.arguments.data(), arguments.size()};
-      payload = std::as_bytes(std::span(extension.payload));
-    }
-    wire::SharedFields shared;
-    if (previous != nullptr) {
-      shared = {.program = previous->program == slot.program,
-                .target = HaveSameTarget(*previous, slot)};
-    }
-    if (!shared.target) {
-      credentials = slot.route->LoadCredentials();
-      if (credentials.generation != slot.route_generation) [[unlikely]] {
-        Fail(slot_index, Outcome::kCancelled);
-        previous = nullptr;
-        continue;
-      }
-    }
-    wire::RequestHeader* header = buffer->AppendRequest(*slot.program, arguments, payload, shared);
-    if (header == nullptr) [[unlikely]] {
-      buffer = &send.OpenBuffer(address);
-      ++counters_.batches;
-      header = buffer->AppendRequest(*slot.program, arguments, payload, {});
-    }
-    if (header->type == wire::RecordType::kCapsule) {
-      SetTarget(credentials, slot.epoch, header->target());
-    }
-    previous = &slot;
-    slot.RecordAttempt(now);
-    header->flags = slot.progress.trace ? wire::kTraceFlag : 0;
-    header->request_id = slot.GetRequestId(slot_index) ^ request_id_mask_;
-    ++counters_.sent;
-    if (slot.progress.expect_reply) {
-      StartReplyTimer(slot_index, slot);
-    } else {
-      Fail(slot_index, Outcome::kSent);
+inline uint32_t Channel::Impl::TrackDatagram(Destination& destination, uint64_t sequence,
+                                             TimePoint now) {
+  if (destination.sender_id == 0) [[unlikely]] {
+    ++sender_id_request_count_;
+    if (!std::exchange(destination.has_requested_sender_id, true)) {
+      sender_id_deadline_ = now + kMaxSenderIdWait;
     }
   }
+  ScheduleTimers(destination, now + GetRetransmissionTimeout(destination));
+  return sent_.Add(destination, sequence, now);
+}
+
+size_t Channel::Impl::FillBuffer(Destination& destination, wire::SendBuffer& buffer,
+                                 TimePoint now) {
+  const uint32_t free_window = destination.GetFreeWindow();
+  const std::span entries =
+      destination.batch.GetFront(std::min<size_t>({destination.batch.size(), options_.max_batch,
+                                                   free_window * SentDatagram::kMaxCapsuleCount}));
+  client::Batch::GroupByProgram(entries);
+  for (const auto entry : entries) __builtin_prefetch(&slots_[client::Batch::GetSlotIndex(entry)]);
+  const wire::Numbering& numbering =
+      buffer.numbering() = {.sender_id = destination.sender_id,
+                            .next_sequence = destination.next_sequence,
+                            .first_unacknowledged = destination.oldest == client::kNoDatagram
+                                                        ? destination.next_sequence
+                                                        : sent_[destination.oldest].sequence,
+                            .end_sequence = destination.next_sequence + free_window};
+  // Without a sender ID the capsules only ask for one, which does not count as an attempt.
+  const bool can_execute = destination.sender_id != 0;
+  const uint8_t flags = destination.GetRelayFlags();
+  client::CapsuleEncoder encoder(buffer, extensions_);
+  uint32_t datagram_index = client::kNoDatagram;
+  size_t count = 0;
+  for (; count < entries.size(); ++count) {
+    const uint32_t slot_index = client::Batch::GetSlotIndex(entries[count]);
+    CapsuleSlot& slot = slots_[slot_index];
+    const uint32_t attempt_count = slot.GetAttemptCountAfter(can_execute ? 1 : 0);
+    const auto result = encoder.AppendCapsule(
+        slot, slot.GetRequestId(slot_index, attempt_count) ^ request_id_mask_, flags);
+    if (result != client::CapsuleEncoder::Result::kAppended) [[unlikely]] {
+      if (result == client::CapsuleEncoder::Result::kBufferFull) break;
+      CompleteWithoutReply(slot_index, Outcome::kCancelled);
+      continue;
+    }
+    slot.RecordStartTime(now);
+    slot.progress.attempt_count = attempt_count;
+    if (!slot.progress.expect_reply && can_execute) {
+      CompleteWithoutReply(slot_index, Outcome::kSent);
+      continue;
+    }
+    if (destination.next_sequence != numbering.next_sequence) {
+      destination.next_sequence = numbering.next_sequence;
+      datagram_index = TrackDatagram(destination, numbering.next_sequence - 1, now);
+    }
+    SentDatagram& datagram = sent_[datagram_index];
+    datagram.slot_indexes[datagram.size] = slot_index;
+    datagram.waiting_count = ++datagram.size;
+    slot.datagram_index = datagram_index;
+  }
+  destination.next_sequence = numbering.next_sequence;
+  if (can_execute) {
+    counters_.sent += count;
+    ++counters_.batches;
+  }
+  return count;
 }
 
 }  // namespace capsule

@@ -1,50 +1,92 @@
 // What a channel keeps for each switch that it has sent to.
 #pragma once
 
-#include <absl/container/node_hash_map.h>
+#include <absl/container/flat_hash_map.h>
 
 #include <algorithm>
 #include <array>
+#include <memory>
 
 #include "base/timing.h"
 #include "client/batch.h"
+#include "client/congestion_window.h"
+#include "client/retransmission_timer.h"
 
 namespace capsule::client {
 
-// Decides whether a capsule without a reply is worth sending again.
-//
-// If the switch has answered a capsule that was sent no earlier, this one was probably dropped. If
-// not, the switch is dead or has a queue, and resending everything would multiply the load on both
-// sides. A few resends then suffice to find out when it answers again.
-class ResendLimiter {
- public:
-  void RecordAnswer(TimePoint send_time) {
-    latest_answered_send_time_ = std::max(latest_answered_send_time_, send_time);
-  }
+inline constexpr uint32_t kNoDatagram = UINT32_MAX;
 
-  bool AdmitResend(TimePoint send_time, TimePoint now, Duration retry_interval) {
-    if (latest_answered_send_time_ >= send_time) return true;
-    if (now >= interval_end_) {
-      interval_end_ = now + retry_interval;
-      resend_count_ = 0;
-    }
-    return ++resend_count_ <= kMaxResendsPerInterval;
-  }
-
- private:
-  static constexpr uint64_t kMaxResendsPerInterval = 64;
-
-  TimePoint latest_answered_send_time_;
-  TimePoint interval_end_;
-  uint64_t resend_count_ = 0;
-};
-
-struct Destination {
+// A channel that sends one capsule at a time touches the first three cache lines.
+struct alignas(64) Destination {
   explicit Destination(Word packed_address) : packed_address(packed_address) {}
 
-  Batch batch;
+  // How many more datagrams may be sent now.
+  uint32_t GetFreeWindow() const {
+    // Without a sender ID they execute nothing, and each takes an entry of the switch's table.
+    constexpr uint32_t kWindowWithoutSenderId = 2;
+    const uint32_t size = sender_id == 0 ? kWindowWithoutSenderId : window.size();
+    return size - std::min(size, in_flight_count);
+  }
+
+  // How endpoints should reply: both ways until it is known whether direct replies arrive, and
+  // behind a NAT through the switch only, with an occasional new trial.
+  uint8_t GetRelayFlags() const {
+    constexpr uint64_t kDatagramsPerTrial = 256;
+    if (relayed_reply_count == 0) return 0;
+    const bool is_trial =
+        relayed_reply_count < kMaxRelayedReplyCount || next_sequence % kDatagramsPerTrial == 0;
+    return is_trial ? wire::kRelayFlag : wire::kRelayFlag | wire::kRelayOnlyFlag;
+  }
+  void RecordEndpointReply(bool was_relayed) {
+    relayed_reply_count =
+        was_relayed ? std::min(relayed_reply_count + 1, kMaxRelayedReplyCount) : 0;
+  }
+
+  // The switch has answered the copy of a datagram that was sent at `send_time`.
+  void RecordAnswer(TimePoint send_time, TimePoint now) {
+    latest_answered_send_time = std::max(latest_answered_send_time, send_time);
+    silence_start_time = now;
+  }
+
+  static constexpr int kMaxRelayedReplyCount = 16;
+
   const Word packed_address;
-  ResendLimiter resend_limiter;
+  Batch batch;
+  // When the batch is sent even if it is not full. Meaningless while it is empty.
+  TimePoint batch_deadline;
+  // Submit refuses capsules beyond this many in the batch.
+  uint32_t max_batch_size = UINT32_MAX;
+  // Whether the channel's lists of open batches and of running timers have this destination.
+  bool is_open = false;
+  bool is_timed = false;
+  // The batch is due, and waits for the window.
+  bool is_blocked = false;
+  // The endpoint replies in a row that came through the switch first. It starts as unknown.
+  uint8_t relayed_reply_count = 1;
+
+  // 0 until the switch has issued one, and after it has forgotten it.
+  uint64_t sender_id = 0;
+  // Continues across sender IDs.
+  uint64_t next_sequence = 1;
+  // The SentDatagrams that await a reply, in order of sequence. Those from `first_on_time` on have
+  // not reached their first retransmission timeout.
+  uint32_t oldest = kNoDatagram;
+  uint32_t newest = kNoDatagram;
+  uint32_t first_on_time = kNoDatagram;
+  uint32_t in_flight_count = 0;
+  TimePoint latest_answered_send_time;
+  // Of the last answer, or of the first send after a time with nothing in flight.
+  TimePoint silence_start_time;
+  CongestionWindow window;
+  RetransmissionTimer timer;
+
+  // A switch that answers nothing gets its next retransmission no earlier.
+  TimePoint next_probe_time;
+  // While it is blocked: the capsules sent since `interval_start_time`.
+  TimePoint interval_start_time;
+  uint32_t interval_sent_count = 0;
+  // Flush has had its chance to wait for the sender ID.
+  bool has_requested_sender_id = false;
 };
 
 // Entries never move.
@@ -52,6 +94,7 @@ class DestinationTable {
  public:
   // Adds the entry if it is missing.
   Destination& GetDestination(Word packed_address) {
+    if (entries_.size() == 1 && first_->packed_address == packed_address) return *first_;
     Destination*& cached = cache_[packed_address * 0x9e3779b97f4a7c15 >> (64 - kCacheBits)];
     if (cached == nullptr || cached->packed_address != packed_address) [[unlikely]] {
       cached = FindOrAdd(packed_address);
@@ -59,18 +102,21 @@ class DestinationTable {
     return *cached;
   }
 
-  bool Contains(Word packed_address) const { return entries_.contains(packed_address); }
-
  private:
   static constexpr int kCacheBits = 7;
 
   [[gnu::noinline]] Destination* FindOrAdd(Word packed_address) {
-    return &entries_.try_emplace(packed_address, packed_address).first->second;
+    std::unique_ptr<Destination>& entry = entries_[packed_address];
+    if (entry == nullptr) entry = std::make_unique<Destination>(packed_address);
+    if (first_ == nullptr) first_ = entry.get();
+    return entry.get();
   }
 
+  // Saves a channel with one switch the cache miss in cache_.
+  Destination* first_ = nullptr;
+  absl::flat_hash_map<Word, std::unique_ptr<Destination>> entries_;
   // Direct-mapped. It takes a fifth of the instructions of a lookup in entries_.
   std::array<Destination*, 1 << kCacheBits> cache_{};
-  absl::node_hash_map<Word, Destination> entries_;
 };
 
 }  // namespace capsule::client

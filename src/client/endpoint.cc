@@ -1,131 +1,96 @@
+// The public methods of an Endpoint, and its replies.
 #include "capsule/endpoint.h"
-
-#include <absl/container/flat_hash_map.h>
-
-#include <mutex>
-#include <vector>
 
 #include "base/check.h"
 #include "base/status.h"
-#include "client/route.h"
-#include "port/socket.h"
-#include "wire/outbox.h"
+#include "client/endpoint_impl.h"
 
 namespace capsule {
+namespace {
 
-class Endpoint::Impl {
- public:
-  explicit Impl(std::unique_ptr<port::Socket> socket) : socket_(std::move(socket)) {}
+// The first word of a stored reply has the payload size above the result count.
+constexpr int kResultCountBits = 8;
 
-  void Accept(const Allocation& allocation, uint64_t tag) {
-    const std::scoped_lock lock(mutex_);
-    senders_[allocation.GetId()] = {allocation, tag};
-  }
+}  // namespace
 
-  void Remove(AllocationId id) {
-    const std::scoped_lock lock(mutex_);
-    senders_.erase(id);
-  }
+void Endpoint::Impl::Accept(const Allocation& allocation, uint64_t tag) {
+  const std::scoped_lock lock(mutex_);
+  allocations_[allocation.GetId()] = {allocation, tag};
+}
 
-  std::span<const Forward> Receive(Duration timeout) {
-    forward_count_ = 0;
-    const TimePoint start = Clock::now();
-    std::span<const wire::Datagram> datagrams = socket_->Receive(receive_buffer_, start);
-    for (TimePoint now = start; datagrams.empty() && now - start < timeout &&
-                                socket_->WaitUntilReadable(timeout - (now - start));) {
-      now = Clock::now();
-      datagrams = socket_->Receive(receive_buffer_, now);
+void Endpoint::Impl::Remove(AllocationId id) {
+  const std::scoped_lock lock(mutex_);
+  allocations_.erase(id);
+}
+
+std::optional<wire::Target> Endpoint::Impl::FindTarget(AllocationId id) {
+  const std::scoped_lock lock(mutex_);
+  const auto accepted = allocations_.find(id);
+  if (accepted == allocations_.end()) return std::nullopt;
+  const client::RouteState route = accepted->second.allocation.route_->Load();
+  return wire::Target{id, route.tenant_id, route.latest_epoch, route.GetToken()};
+}
+
+bool Endpoint::Impl::Reply(const ReplyTarget& target, std::span<const Word> results,
+                           std::string_view payload) {
+  if (results.size() > kMaxResultWords || payload.size() > kMaxPayloadBytes) return false;
+  const wire::ReplayCache::Handle answer{target.answer_index, target.answer_generation};
+  const bool is_own_target =
+      target.receive_number > first_receive_number_ && target.receive_number <= receive_number_;
+  if (is_own_target && filter_.cache().IsUnanswered(answer)) {
+    std::array<Word, 1 + kMaxResultWords + kMaxPayloadBytes / sizeof(Word)> words;
+    words[0] = payload.size() << kResultCountBits | results.size();
+    Word* end = CopyWords(results, &words[1]);
+    if (!payload.empty()) {
+      const size_t word_count = (payload.size() + sizeof(Word) - 1) / sizeof(Word);
+      end[word_count - 1] = 0;
+      std::memcpy(std::exchange(end, end + word_count), payload.data(), payload.size());
     }
-    if (datagrams.empty()) return {};
-    const std::scoped_lock lock(mutex_);
-    for (const wire::Datagram& datagram : datagrams) {
-      wire::RecordReader reader(datagram.bytes);
-      const size_t earlier_count = forward_count_;
-      while (const auto forward = reader.ReadForward()) AddForward(*forward);
-      if (forward_count_ > earlier_count) socket_->ConfirmPeer(datagram.peer);
-      if (!reader.IsComplete()) ++counters_.malformed_datagrams;
-    }
-    return std::span(forwards_).first(forward_count_);
+    filter_.cache().AppendAnswer(answer, {words.data(), end});
   }
+  SendReply(target, results, std::as_bytes(std::span(payload)));
+  ++counters_.replies;
+  return true;
+}
 
-  bool Reply(const ReplyTarget& target, std::span<const Word> results, std::string_view payload) {
-    if (results.size() > kMaxResultWords ||
-        wire::GetRecordBytes<wire::ReplyHeader>(results.size(), payload.size()) >
-            wire::kMaxRecordBytes) {
-      return false;
-    }
+void Endpoint::Impl::RepeatReply(const ReplyTarget& target) {
+  filter_.cache().CopyAnswer({target.answer_index, target.answer_generation}, answer_words_);
+  if (answer_words_.empty()) return;
+  const std::span<const Word> words = std::span(answer_words_).subspan(1);
+  const size_t result_count = answer_words_[0] % (1 << kResultCountBits);
+  SendReply(target, words.first(result_count),
+            std::as_bytes(words.subspan(result_count)).first(answer_words_[0] >> kResultCountBits));
+  has_urgent_output_ = true;
+}
+
+void Endpoint::Impl::SendReply(const ReplyTarget& target, std::span<const Word> results,
+                               std::span<const std::byte> payload) {
+  const uint8_t flags = target.flags | wire::kEndpointFlag |
+                        (target.receive_number == receive_number_ ? 0 : wire::kDeferredFlag);
+  std::optional<wire::Target> relay_target;
+  if ((flags & wire::kRelayFlag) != 0) [[unlikely]] {
+    relay_target = FindTarget(target.allocation_id);
+  }
+  if (!relay_target || (flags & wire::kRelayOnlyFlag) == 0) [[likely]] {
     const auto [header, words] = outbox_.AddRecord<wire::ReplyHeader>(
-        wire::PackAddress(target.client), results.size(), std::as_bytes(std::span(payload)));
+        wire::PackAddress(target.client), results.size(), payload);
+    header.flags = flags;
     header.result_count = results.size();
     header.request_id = target.request_id;
     header.epoch = target.epoch;
     header.version = target.version;
     CopyWords(results, words);
-    ++counters_.replies;
-    return true;
   }
-
-  void Flush() { outbox_.Flush(); }
-
-  bool MayHaveMoreForwards() const { return receive_buffer_.IsFull(); }
-  port::Socket& socket() const { return *socket_; }
-  const EndpointCounters& counters() const { return counters_; }
-
- private:
-  struct Sender {
-    Allocation allocation;
-    uint64_t tag = 0;
-    // The fields below are from the route as of this sequence number. A route in use is past 0.
-    uint64_t route_sequence = 0;
-    uint64_t secret = 0;
-    uint32_t latest_epoch = 0;
-  };
-
-  static bool IsAuthentic(Sender& sender, const wire::ForwardHeader& header) {
-    const client::Route& route = *sender.allocation.route_;
-    if (const uint64_t sequence = route.GetSequence(); sequence != sender.route_sequence)
-        [[unlikely]] {
-      const client::RouteState state = route.Load();
-      sender.route_sequence = sequence;
-      sender.secret = wire::DeriveForwardSecret(state.GetToken());
-      sender.latest_epoch = state.latest_epoch;
-    }
-    return header.HasSecret(sender.secret) && header.epoch >= sender.latest_epoch;
-  }
-
-  void AddForward(const wire::ForwardView& forward) {
-    const wire::ForwardHeader& header = *forward.header;
-    const auto sender = senders_.find(header.allocation_id);
-    if (sender == senders_.end() || !IsAuthentic(sender->second, header)) {
-      ++counters_.rejected;
-      return;
-    }
-    ++counters_.accepted;
-    if (forward_count_ == forwards_.size()) forwards_.emplace_back();
-    Forward& entry = forwards_[forward_count_++];
-    entry.target.client = header.client();
-    entry.target.request_id = header.request_id;
-    entry.target.allocation_id = header.allocation_id;
-    entry.target.epoch = header.epoch;
-    entry.target.version = header.version;
-    entry.tag = sender->second.tag;
-    entry.arguments = forward.arguments;
-    entry.words = forward.results;
-    entry.payload = {reinterpret_cast<const char*>(forward.payload.data()), forward.payload.size()};
-  }
-
-  const std::unique_ptr<port::Socket> socket_;
-  wire::ReceiveBuffer receive_buffer_;
-  wire::Outbox outbox_{*socket_};
-  // Entries are reused, because zeroing a new one costs as much as filling it.
-  std::vector<Forward> forwards_;
-  size_t forward_count_ = 0;
-  EndpointCounters counters_;
-
-  // Taken once for each batch of datagrams.
-  std::mutex mutex_;
-  absl::flat_hash_map<AllocationId, Sender> senders_;
-};
+  if (!relay_target) return;
+  relay_target->epoch = target.epoch;
+  std::array<Word, wire::kRelayPrefixWords + kMaxResultWords> arguments = {
+      wire::PackAddress(target.client), target.version};
+  outbox_.AddControlRequest(
+      {target.switch_ip, target.switch_port},
+      {.type = wire::RecordType::kRelay, .flags = flags, .request_id = target.request_id},
+      *relay_target, {arguments.data(), CopyWords(results, &arguments[wire::kRelayPrefixWords])},
+      payload);
+}
 
 absl::StatusOr<std::unique_ptr<Endpoint>> Endpoint::Open(Address local_address) {
   CAPSULE_ASSIGN_OR_RETURN(auto socket, port::Socket::Open(local_address, port::Role::kEndpoint));

@@ -7,7 +7,7 @@
 #include <span>
 #include <vector>
 
-#include "capsule/limits.h"
+#include "wire/format.h"
 
 namespace capsule::client {
 
@@ -19,7 +19,7 @@ class ReplyArena {
     uint32_t word_offset = 0;
   };
 
-  // Requires from 1 to kMaxDatagramBytes bytes. The copy is aligned to a word.
+  // Requires from 1 to wire::kMaxReassembledBytes bytes. The copy is aligned to a word.
   std::span<const std::byte> Add(std::span<const std::byte> bytes) {
     const size_t word_count = (bytes.size() + sizeof(Word) - 1) / sizeof(Word);
     if (end_.word_offset + word_count > GetBlockWordCount(end_.block_index)) {
@@ -41,7 +41,7 @@ class ReplyArena {
  private:
   // The first blocks are small, because a process may have thousands of quiet channels.
   static size_t GetBlockWordCount(size_t block_index) {
-    return kMaxDatagramBytes / sizeof(Word) << std::min<size_t>(block_index, 6);
+    return wire::kMaxReassembledBytes / sizeof(Word) << std::min<size_t>(block_index, 6);
   }
 
   Position end_;

@@ -4,9 +4,22 @@
 #include <span>
 #include <vector>
 
+#include "port/socket.h"
 #include "wire/send_buffer.h"
 
 namespace capsule::client {
+
+// Saves a socket the clock read of each send.
+class TimedSink final : public wire::DatagramSink {
+ public:
+  TimedSink(port::Socket& socket, TimePoint now) : socket_(socket), now_(now) {}
+
+  void Send(std::span<const wire::SendBuffer> buffers) override { socket_.Send(buffers, now_); }
+
+ private:
+  port::Socket& socket_;
+  const TimePoint now_;
+};
 
 // The buffers belong to the thread, so an idle channel holds none. A thread has at most one
 // StagedSend at a time. The destructor sends what remains.

@@ -23,7 +23,8 @@ constexpr sock_filter MakeJump(uint16_t condition, uint32_t operand, uint8_t tru
 }
 
 constexpr sock_filter MakeProgramByteLoad(uint32_t offset) {
-  return MakeStatement(BPF_LD | BPF_B | BPF_ABS, kFirstRecordOffset + offset);
+  return MakeStatement(BPF_LD | BPF_B | BPF_ABS,
+                       kFirstRecordOffset + sizeof(wire::SenderRecord) + offset);
 }
 
 constexpr sock_filter kReturnSharedQueue = MakeStatement(BPF_RET);
@@ -71,16 +72,16 @@ FloodFilter BuildFloodFilter(std::span<const FloodClass> classes,
       MakeStatement(BPF_LD | BPF_W | BPF_ABS, offsetof(wire::DatagramHeader, magic)),
       MakeJump(BPF_JEQ, ntohl(wire::kMagic), 1, 0),
       kReturnSharedQueue,
-      // X = the size of the first record if that is a program, and otherwise 0.
+      // X = the size of the sender record and the first program, or 0 without a sender record.
       MakeStatement(BPF_LDX | BPF_IMM, 0),
-      MakeProgramByteLoad(offsetof(isa::ProgramHeader, format)),
-      MakeJump(BPF_JEQ, isa::kProgramFormat, 0, 7),
+      MakeStatement(BPF_LD | BPF_B | BPF_ABS, kFirstRecordOffset),
+      MakeJump(BPF_JEQ, static_cast<uint32_t>(wire::RecordType::kSender), 0, 7),
       MakeProgramByteLoad(offsetof(isa::ProgramHeader, instruction_count)),
       MakeStatement(BPF_MISC | BPF_TAX),
       MakeProgramByteLoad(offsetof(isa::ProgramHeader, constant_count)),
       MakeStatement(BPF_ALU | BPF_ADD | BPF_X),
       MakeStatement(BPF_ALU | BPF_MUL, sizeof(Word)),
-      MakeStatement(BPF_ALU | BPF_ADD, sizeof(isa::ProgramHeader)),
+      MakeStatement(BPF_ALU | BPF_ADD, sizeof(wire::SenderRecord) + sizeof(isa::ProgramHeader)),
       MakeStatement(BPF_MISC | BPF_TAX),
       MakeStatement(BPF_LD | BPF_W | BPF_IND, kFirstRecordOffset + sizeof(wire::RequestHeader) +
                                                   offsetof(wire::Target, token)),

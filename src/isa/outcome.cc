@@ -34,6 +34,14 @@ std::string_view GetReplyStatusName(ReplyStatus status) {
       return "invalid_program";
     case ReplyStatus::kUnknownArray:
       return "unknown_array";
+    case ReplyStatus::kUnsupportedVersion:
+      return "unsupported_version";
+    case ReplyStatus::kDuplicate:
+      return "duplicate";
+    case ReplyStatus::kTooOld:
+      return "too_old";
+    case ReplyStatus::kUnknownSender:
+      return "unknown_sender";
   }
   return "unknown_status";
 }

@@ -89,7 +89,7 @@ struct CapsuleGroup {
   std::array<uint8_t, kLaneCount> repeat_offsets;
   uint32_t prefetch_count;
 
-  // The latched versions. Their owner may repoint each to an equal copy.
+  // Unchanged until the group has finished.
   std::array<const PublishedBounds*, kLaneCount> bounds;
   // Latched at ingress, so that they follow arrival order under every schedule.
   LaneWords wall_times_us;

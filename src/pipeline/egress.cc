@@ -33,7 +33,7 @@ namespace capsule::pipeline {
     if (status == ReplyStatus::kForwarded || status == ReplyStatus::kDropped) {
       if (!group.is_traced) return;
     } else if (status != ReplyStatus::kOk) {
-      Count(FindEntry(group, lane), &CapsuleCounts::faulted);
+      Count(group.requests[lane].entry, &CapsuleCounts::faulted);
     }
     EmitReply(group, lane, status, std::span(group.trace).first(group.trace_size));
   });
@@ -47,37 +47,65 @@ bool Pipeline::EmitForward(const InFlightGroup& group, size_t lane) {
   if (index >= bounds.endpoints.size() || bounds.endpoints[index] == Address{}) [[unlikely]] {
     return false;
   }
-  Count(FindEntry(group, lane), &CapsuleCounts::forwarded);
-  const auto& [header, entry, client] = group.requests[lane];
-  const std::span<const Word> arguments = wire::GetArguments(*header);
-  const size_t result_count = instruction.immediate;
+  Count(group.requests[lane].entry, &CapsuleCounts::forwarded);
+  const auto& [header, entry, client, origin] = group.requests[lane];
+  // Requests are at least kMinRequestBytes apart, so this is unique in the datagram.
+  const size_t position = (reinterpret_cast<const std::byte*>(header) -
+                           reinterpret_cast<const std::byte*>(origin.sender)) /
+                          sizeof(wire::RequestHeader);
+  static_assert(wire::kMaxReassembledBytes / sizeof(wire::RequestHeader) <
+                1 << wire::kForwardPositionBits);
+  const StoredForward stored{
+      .header = {.type = wire::RecordType::kForward,
+                 .result_count = instruction.immediate,
+                 .request_id = header->request_id,
+                 .epoch = bounds.epoch,
+                 .version = bounds.version},
+      .allocation_id = bounds.allocation_id,
+      .endpoint = wire::PackAddress(bounds.endpoints[index]),
+      .number = origin.sender->sequence << wire::kForwardPositionBits | position,
+      .execution_time_ns = GetClockNs()};
+  const std::span results(AddForward(stored, *header, origin, bounds, client),
+                          instruction.immediate);
+  capsules.CopyResults(lane, results);
+  senders_.cache().AppendAnswer(origin.answer, wire::GetRecordWords(stored, 0));
+  senders_.cache().AppendAnswer(origin.answer, results);
+  return true;
+}
+
+Word* Pipeline::AddForward(const StoredForward& stored, const wire::RequestHeader& request,
+                           const Origin& origin, const PublishedBounds& bounds, Word client) {
+  const std::span<const Word> arguments = wire::GetArguments(request);
   const auto [forward, words] = outbox_->AddRecord<wire::ForwardHeader>(
-      wire::PackAddress(bounds.endpoints[index]), arguments.size() + result_count,
-      wire::GetPayload(*header), bounds.tenant_id);
+      stored.endpoint, arguments.size() + stored.header.result_count, wire::GetPayload(request),
+      bounds.tenant_id);
+  forward.flags = request.flags & wire::kForwardFlags;
   forward.argument_count = arguments.size();
-  forward.result_count = result_count;
+  forward.result_count = stored.header.result_count;
   forward.client_port = wire::UnpackAddress(client).port;
-  forward.request_id = header->request_id;
-  forward.epoch = bounds.epoch;
-  forward.version = bounds.version;
+  forward.request_id = request.request_id;
+  forward.epoch = stored.header.epoch;
+  forward.version = stored.header.version;
   forward.allocation_id = bounds.allocation_id;
-  forward.tenant_id = bounds.tenant_id;
+  forward.unacknowledged_count = origin.sender->unacknowledged_count;
   forward.client_ip = wire::UnpackAddress(client).ip;
   forward.secrets = bounds.forward_secrets;
-  capsules.CopyResults(lane, {CopyWords(arguments, words), result_count});
-  return true;
+  forward.stream_id = origin.stream_id;
+  forward.number = stored.number;
+  forward.execution_time_ns = stored.execution_time_ns;
+  return CopyWords(arguments, words);
 }
 
 void Pipeline::EmitReply(const InFlightGroup& group, size_t lane, ReplyStatus status,
                          std::span<const TraceStep> trace) {
   const CapsuleGroup& capsules = group.capsules;
   const PublishedBounds& bounds = *capsules.bounds[lane];
-  const auto& [header, entry, client] = group.requests[lane];
+  const auto& [header, entry, client, origin] = group.requests[lane];
   const bool has_results = status == ReplyStatus::kOk || status == ReplyStatus::kForwarded;
   const uint32_t result_count = has_results ? capsules.GetLastInstruction(lane).immediate : 0;
   const auto [reply, words] = outbox_->AddRecord<wire::ReplyHeader>(
       client, result_count, std::as_bytes(trace), bounds.tenant_id);
-  reply.flags = header->flags;
+  reply.flags = header->flags & (wire::kTraceFlag | wire::kResentFlag);
   reply.result_count = result_count;
   reply.status = status;
   reply.instruction_index = capsules.last_instruction_indexes[lane];
@@ -85,6 +113,8 @@ void Pipeline::EmitReply(const InFlightGroup& group, size_t lane, ReplyStatus st
   reply.epoch = bounds.epoch;
   reply.version = bounds.version;
   capsules.CopyResults(lane, {words, result_count});
+  senders_.cache().AppendAnswer(
+      origin.answer, wire::GetRecordWords(reply, result_count + trace.size_bytes() / sizeof(Word)));
 }
 
 }  // namespace capsule::pipeline

@@ -22,14 +22,6 @@ bool IsAuthentic(const wire::Target& target, const PublishedBounds& bounds) {
   return previous_token && AreTokensEqual(target.token, *previous_token);
 }
 
-bool IsAllowedSource(Address client, const PublishedBounds& bounds) {
-  if (bounds.first_network.Contains(client.ip)) [[likely]] {
-    return true;
-  }
-  return std::ranges::any_of(bounds.access->allowed_networks,
-                             [&](const Network& network) { return network.Contains(client.ip); });
-}
-
 // True in the common case: the first network, the current token and epoch, and no move.
 bool IsServed(const wire::Target& target, Address client, const PublishedBounds& bounds) {
   return bounds.first_network.Contains(client.ip) && target.tenant_id == bounds.tenant_id &&
@@ -43,22 +35,6 @@ bool TryAcquireRate(AllocationEntry& entry, TimePoint now) {
   return rate_per_s == 0 || entry.rate_limiter->capsules.TryAcquire(now, rate_per_s);
 }
 
-// Returns the counter for a request that was not executed.
-uint64_t CapsuleCounts::* GetCounter(ReplyStatus status) {
-  switch (status) {
-    case ReplyStatus::kBusy:
-    case ReplyStatus::kMoved:
-      return &CapsuleCounts::deferred;
-    case ReplyStatus::kThrottled:
-      return &CapsuleCounts::throttled;
-    case ReplyStatus::kInvalidProgram:
-    case ReplyStatus::kUnknownArray:
-      return &CapsuleCounts::malformed;
-    default:
-      return &CapsuleCounts::rejected;
-  }
-}
-
 }  // namespace
 
 bool Pipeline::HasValidToken(const wire::Target& target) const {
@@ -69,8 +45,11 @@ bool Pipeline::HasValidToken(const wire::Target& target) const {
 // `flatten` keeps the path of an admitted capsule free of calls.
 [[gnu::flatten]] void Pipeline::Submit(const wire::Datagram& datagram) {
   wire::RecordReader reader(datagram.bytes);
+  if (!reader.HasValidHeader()) [[unlikely]] {
+    return HandleUnreadableDatagram(datagram);
+  }
+  AdmitDatagram(reader.sender());
   uint32_t program_count = 0;
-  answers_throttled_.reset();
   while (true) {
     if (const std::optional<wire::RequestView> request = reader.ReadRequest()) {
       const uint32_t index = request->header->program_index;
@@ -87,7 +66,44 @@ bool Pipeline::HasValidToken(const wire::Target& target) const {
     programs_[program_count].header = program;
     programs_[program_count++].is_summarized = false;
   }
-  if (!reader.IsComplete() && !DeliverHandover(*this, datagram.bytes)) ++counters_.malformed;
+  if (!reader.IsComplete()) ++counters_.malformed;
+}
+
+void Pipeline::AdmitDatagram(const wire::SenderRecord& sender) {
+  using Verdict = wire::ReplayCache::Verdict;
+  answers_throttled_.reset();
+  has_answered_unknown_sender_ = false;
+  const std::optional<SenderTable::Admission> admission = senders_.AdmitDatagram(sender, now_);
+  if (!admission) [[unlikely]] {
+    origin_ = {&sender, 0, {}};
+    datagram_status_ = ReplyStatus::kUnknownSender;
+    return;
+  }
+  origin_ = {&sender, admission->stream_id, admission->handle};
+  if (admission->verdict == Verdict::kNew) [[likely]] {
+    datagram_status_ = ReplyStatus::kOk;
+  } else if (admission->verdict == Verdict::kTooOld) {
+    datagram_status_ = ReplyStatus::kTooOld;
+  } else {
+    datagram_status_ = ReplyStatus::kDuplicate;
+    // The first copy may be in flight.
+    Drain();
+    senders_.cache().CopyAnswer(admission->handle, repeated_answer_);
+  }
+}
+
+[[gnu::noinline]] void Pipeline::HandleUnreadableDatagram(const wire::Datagram& datagram) {
+  if (wire::IsFragment(datagram.bytes)) {
+    wire::Datagram whole = datagram;
+    whole.bytes = reassembler_.AddFragment(datagram);
+    if (whole.bytes.empty()) return;
+    Submit(whole);
+    // The next fragment may overwrite the bytes.
+    Drain();
+  } else if (!DeliverHandover(*this, datagram.bytes)) {
+    ++counters_.malformed;
+    RefuseVersion1(datagram);
+  }
 }
 
 Pipeline::InFlightGroup* Pipeline::HandleRequest(const wire::RequestView& request,
@@ -96,16 +112,24 @@ Pipeline::InFlightGroup* Pipeline::HandleRequest(const wire::RequestView& reques
   AllocationEntry* entry = allocations_.Find(request.target->allocation_id);
   if (entry == nullptr) [[unlikely]] {
     ++counters_.rejected;
-    AnswerUnauthenticated(header, ReplyStatus::kUnknownAllocation, client);
+    AnswerUnauthenticated(request, ReplyStatus::kUnknownAllocation, client);
     return nullptr;
   }
-  if (!IsAllowedSource(client, entry->bounds)) [[unlikely]] {
+  if (!entry->bounds.IsAllowedAddress(client)) [[unlikely]] {
     Count(entry, &CapsuleCounts::rejected);
     return nullptr;
   }
   if (!IsAuthentic(*request.target, entry->bounds)) [[unlikely]] {
     Count(entry, &CapsuleCounts::rejected);
-    AnswerUnauthenticated(header, ReplyStatus::kAccessDenied, client);
+    AnswerUnauthenticated(request, ReplyStatus::kAccessDenied, client);
+    return nullptr;
+  }
+  if (header.IsFromEndpoint()) [[unlikely]] {
+    HandleEndpointRequest(request, *entry, client);
+    return nullptr;
+  }
+  if (datagram_status_ != ReplyStatus::kOk && header.IsCapsule()) [[unlikely]] {
+    AnswerUnadmitted(request, entry, client);
     return nullptr;
   }
   const ReplyStatus status = CheckRequest(request, program, *entry);
@@ -115,7 +139,7 @@ Pipeline::InFlightGroup* Pipeline::HandleRequest(const wire::RequestView& reques
   }
   Count(entry, &CapsuleCounts::executed);
   InFlightGroup& group = SelectGroup(*program, *entry, (header.flags & wire::kTraceFlag) != 0);
-  group.Add(header, request.arguments, *entry, client, wall_time_us_);
+  group.Add(header, request.arguments, *entry, client, origin_, wall_time_us_);
   ++open_capsule_count_;
   return &group;
 }
@@ -140,7 +164,7 @@ Pipeline::InFlightGroup* Pipeline::HandleRequest(const wire::RequestView& reques
       return false;
     }
     ++entry->counters.executed;
-    group.Add(header, {arguments, argument_count}, *entry, client, wall_time_us_);
+    group.Add(header, {arguments, argument_count}, *entry, client, origin_, wall_time_us_);
     return true;
   };
   reader.ReadRepeats(admitted, kLaneCount - first_lane, accept_target, accept);
@@ -164,7 +188,7 @@ ReplyStatus Pipeline::CheckRequest(const wire::RequestView& request, ParsedProgr
   if (!program->is_summarized) Summarize(*program);
   if (request.header->payload_size > program->max_payload_bytes ||
       request.header->argument_count != program->header->argument_count ||
-      (request.header->flags & ~wire::kTraceFlag) != 0) [[unlikely]] {
+      (request.header->flags & ~wire::kCapsuleFlags) != 0) [[unlikely]] {
     return ReplyStatus::kInvalidProgram;
   }
   if (program->summary.validation.required_array_count > bounds.array_count) [[unlikely]] {
@@ -177,11 +201,8 @@ ReplyStatus Pipeline::CheckRequest(const wire::RequestView& request, ParsedProgr
   const isa::ProgramHeader& header = *program.header;
   program.is_summarized = true;
   program.summary = validation_cache_.Summarize(header);
-  const int forward_bytes =
-      wire::GetRecordBytes<wire::ForwardHeader>(header.argument_count + header.result_count, 0);
-  program.max_payload_bytes = program.summary.validation.violation == isa::Violation::kNone
-                                  ? int{wire::kMaxRecordBytes} - forward_bytes
-                                  : -1;
+  program.max_payload_bytes =
+      program.summary.validation.violation == isa::Violation::kNone ? int{kMaxPayloadBytes} : -1;
 }
 
 Pipeline::InFlightGroup& Pipeline::SelectGroup(const ParsedProgram& program,
@@ -198,37 +219,6 @@ Pipeline::InFlightGroup& Pipeline::SelectGroup(const ParsedProgram& program,
   }
   number = admitted_count_;
   return OpenGroup(program, is_traced);
-}
-
-[[gnu::noinline]] void Pipeline::AnswerUnauthenticated(const wire::RequestHeader& header,
-                                                       ReplyStatus status, Address client) {
-  if (!error_limiter_.TryAcquire(now_, kMaxUnauthenticatedRepliesPerS)) return;
-  outbox_->AddReply(client, {.status = status, .request_id = header.request_id}, {});
-}
-
-[[gnu::noinline]] void Pipeline::AnswerUnexecuted(const wire::RequestHeader& header,
-                                                  ReplyStatus status, AllocationEntry& entry,
-                                                  Address client) {
-  const auto counter = GetCounter(status);
-  if (header.type != wire::RecordType::kProbe ||
-      (status != ReplyStatus::kOk && counter == &CapsuleCounts::rejected)) {
-    Count(&entry, counter);
-  }
-  if (status == ReplyStatus::kThrottled) {
-    if (!answers_throttled_.has_value()) {
-      answers_throttled_ = entry.rate_limiter->refusals.TryAcquire(now_, kMaxRefusedDatagramsPerS);
-    }
-    if (!*answers_throttled_) return;
-  }
-  wire::ReplyHeader reply{.status = status, .request_id = header.request_id};
-  // Without a lease the epoch may have been superseded, so the switch does not state one.
-  if (status != ReplyStatus::kNoLease) {
-    reply.epoch = entry.bounds.epoch;
-    reply.version = entry.bounds.version;
-  }
-  const Word moved_to = wire::PackAddress(entry.bounds.moved_to);
-  outbox_->AddReply(client, reply, {&moved_to, status == ReplyStatus::kMoved ? 1U : 0U}, {},
-                    entry.bounds.tenant_id);
 }
 
 }  // namespace capsule::pipeline

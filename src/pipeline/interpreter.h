@@ -2,8 +2,8 @@
 //
 // It decodes an instruction once for all the capsules of a group that have reached it, and the
 // results equal those of running them one after another. It suspends a capsule before any access to
-// a stage that the caller has not opened yet. So one implementation serves every schedule: a stage
-// at a time, or all the stages at once. See journal/capsule-groups.md.
+// a stage that the caller has not opened yet. That is how a trace sees one stage at a time.
+// See journal/capsule-groups.md.
 #pragma once
 
 #include <cstdint>

@@ -18,9 +18,7 @@ class Job {
   // Does at most a few tens of microseconds of work, without allocating, locking or blocking. It
   // is called until it returns kFinished.
   //
-  // Capsules may be in flight. A slice that rewrites or copies an allocation's words, or that
-  // relies on a publication being in force, first calls pipeline.Drain(), or returns kUnfinished
-  // while pipeline.HasCapsulesInFlight() holds for the allocation.
+  // A slice that reads or writes an allocation's words first calls pipeline.Drain().
   virtual Progress RunSlice(Pipeline& pipeline) = 0;
 
   // Whether the job should finish late rather than delay the traffic.

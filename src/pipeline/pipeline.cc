@@ -24,30 +24,18 @@ Pipeline::Pipeline(wire::DatagramSink& sink, const PipelineOptions& options)
     : max_in_flight_(options.max_in_flight),
       own_outbox_(sink),
       interpreter_(memory_, options.nonce_seed, options.vector_extension),
+      senders_(options.sender_limits),
       groups_(max_in_flight_) {
   CAPSULE_CHECK(max_in_flight_ >= 1 && max_in_flight_ <= kMaxInFlight, "max_in_flight is {}",
                 max_in_flight_);
   for (InFlightGroup& group : groups_) free_groups_.push_back(&group);
+  repeated_answer_.reserve(UINT16_MAX);
 }
 
 void Pipeline::SetTime(TimePoint now, uint64_t wall_time_us) {
   now_ = now;
+  senders_.RecordStartTime(now);
   wall_time_us_ = std::max(wall_time_us_, wall_time_us);
-}
-
-void Pipeline::Step() {
-  CloseGroups();
-  // The stages that the previous group had passed before this step.
-  uint32_t open_stage_count = kStageCount;
-  for (uint64_t number = completed_count_; number != admitted_count_; ++number) {
-    InFlightGroup& group = GetInFlight(number);
-    const uint32_t stage_count = group.stage_count;
-    if (stage_count < open_stage_count) Advance(group, stage_count + 1);
-    open_stage_count = stage_count;
-  }
-  if (CountInFlightGroups() > 0 && GetInFlight(completed_count_).stage_count == kStageCount) {
-    CompleteOldest();
-  }
 }
 
 void Pipeline::Drain() {
@@ -70,7 +58,7 @@ void Pipeline::ProcessInto(std::span<const wire::Datagram> datagrams, wire::Outb
 }
 
 void Pipeline::Publish(const Bounds& bounds) {
-  LatchBounds();
+  Drain();
   AllocationEntry& entry = allocations_.FindOrInsert(bounds.allocation_id);
   if (entry.rate_limiter == nullptr || entry.bounds.tenant_id != bounds.tenant_id) {
     if (entry.rate_limiter != nullptr) tenant_limiters_.Release(entry.bounds.tenant_id);
@@ -83,7 +71,7 @@ void Pipeline::Remove(AllocationId allocation_id) {
   const Bounds* bounds = FindBounds(allocation_id);
   if (bounds == nullptr) return;
   tenant_limiters_.Release(bounds->tenant_id);
-  LatchBounds();
+  Drain();
   allocations_.Erase(allocation_id);
 }
 
@@ -97,29 +85,6 @@ const CapsuleCounts* Pipeline::FindCounters(AllocationId allocation_id) const {
   return entry == nullptr ? nullptr : &entry->counters;
 }
 
-bool Pipeline::HasCapsulesInFlight(AllocationId allocation_id) const {
-  for (uint64_t number = completed_count_; number != admitted_count_; ++number) {
-    const CapsuleGroup& capsules = GetInFlight(number).capsules;
-    for (const Bounds* bounds : std::span(capsules.bounds).first(capsules.size)) {
-      if (bounds->allocation_id == allocation_id) return true;
-    }
-  }
-  return false;
-}
-
-void Pipeline::LatchBounds() {
-  // The interpreter relies on one version of each allocation's bounds within a group.
-  CloseGroups();
-  for (uint64_t number = completed_count_; number != admitted_count_; ++number) {
-    InFlightGroup& group = GetInFlight(number);
-    if (std::exchange(group.has_retired_bounds, true)) continue;
-    for (uint32_t lane = 0; lane < group.capsules.size; ++lane) {
-      group.retired_bounds[lane] = *group.capsules.bounds[lane];
-      group.capsules.bounds[lane] = &group.retired_bounds[lane];
-    }
-  }
-}
-
 Pipeline::InFlightGroup& Pipeline::OpenGroup(const ParsedProgram& program, bool is_traced) {
   if (admitted_count_ - closed_count_ == max_in_flight_ || open_capsule_count_ > kMaxOpenCapsules) {
     RotateGroups();
@@ -130,7 +95,7 @@ Pipeline::InFlightGroup& Pipeline::OpenGroup(const ParsedProgram& program, bool 
   free_groups_.pop_back();
   group.number = admitted_count_++;
   in_flight_[group.number % kMaxInFlight] = &group;
-  group.stage_count = group.trace_size = 0;
+  group.trace_size = 0;
   group.is_traced = is_traced;
   group.capsules.Reset(*program.header, program.summary);
   return group;
@@ -153,10 +118,9 @@ void Pipeline::RotateGroups() {
   CompleteGroupsBefore(first_open_number);
 }
 
-void Pipeline::Advance(InFlightGroup& group, uint32_t stage_count) {
+void Pipeline::TraceAccesses(InFlightGroup& group) {
   CapsuleGroup& capsules = group.capsules;
-  group.stage_count = stage_count;
-  while (group.is_traced) [[unlikely]] {
+  while (true) {
     // With no stage open this only checks the pending access, which is in range afterwards.
     interpreter_.Resume(capsules, 0);
     if (capsules.pending.size == 0) break;
@@ -165,7 +129,6 @@ void Pipeline::Advance(InFlightGroup& group, uint32_t stage_count) {
     const Word row = capsules.pending_rows[0];
     const BlockNumber block = capsules.bounds[0]->GetRowBlocks(row)[array];
     const uint8_t stage = block / kBlocksPerStage;
-    if (stage >= stage_count) break;
     const Word& word = memory_.GetWord(block, row % kBlockWords);
     TraceStep& step = group.trace[group.trace_size++];
     step = {.stage = stage,
@@ -176,15 +139,16 @@ void Pipeline::Advance(InFlightGroup& group, uint32_t stage_count) {
     interpreter_.Resume(capsules, stage + 1);
     step.new_value = word;
   }
-  interpreter_.Resume(capsules, stage_count);
 }
 
 void Pipeline::CompleteOldest() {
   InFlightGroup& group = GetInFlight(completed_count_++);
-  Advance(group, kStageCount);
+  if (group.is_traced) [[unlikely]] {
+    TraceAccesses(group);
+  }
+  interpreter_.Resume(group.capsules, kStageCount);
   Emit(group);
   free_groups_.push_back(&group);
-  if (std::exchange(group.has_retired_bounds, false)) group.retired_bounds = {};
 }
 
 }  // namespace capsule::pipeline

@@ -2,12 +2,15 @@
 // reads no clock. Datagrams come in through Submit and leave through a DatagramSink.
 //
 // Invariants:
-// 1. A capsule latches one version of its bounds at ingress and uses it in every stage.
+// 1. A capsule uses one version of its bounds in every stage, because Publish and Remove first
+//    complete every capsule in flight.
 // 2. Capsules with the same program form a group. A capsule joins no group older than that of its
 //    allocation's previous capsule, and allocations share no word. No group overtakes another, and
 //    each capsule accesses stages in ascending order. The interpreter keeps the order within a
 //    group. So the results equal those of serial execution in arrival order.
-// 3. Nothing is allocated after construction.
+// 3. A datagram's capsules execute only if the sender table admits it, which it does at most once.
+//    Their output is stored there, and another copy of the datagram gets the same output.
+// 4. Nothing is allocated after construction.
 //
 // Not thread-safe: other threads act on it through a Job.
 #pragma once
@@ -26,10 +29,12 @@
 #include "pipeline/interpreter.h"
 #include "pipeline/memory.h"
 #include "pipeline/rate_limiter.h"
+#include "pipeline/sender_table.h"
 #include "pipeline/tenant_limiters.h"
 #include "pipeline/validation_cache.h"
 #include "wire/outbox.h"
 #include "wire/reader.h"
+#include "wire/reassembler.h"
 
 namespace capsule::pipeline {
 
@@ -40,6 +45,7 @@ struct PipelineOptions {
   uint32_t max_in_flight = 4;
   // At most DetectVectorExtension().
   VectorExtension vector_extension = DetectVectorExtension();
+  wire::ReplayCache::Limits sender_limits{};
 };
 
 class Pipeline {
@@ -50,6 +56,10 @@ class Pipeline {
   // For each tenant. Sending costs more than receiving, so answering all of an unbatched flood
   // would take the cores that its neighbors need; see journal/unbatched-traffic.md.
   static constexpr uint32_t kMaxRefusedDatagramsPerS = 50'000;
+  // For each tenant. Repeated answers and relays are limited to its packet rate, or to this
+  // minimum.
+  static constexpr uint32_t kMinOverheadPerS = 10'000;
+  static constexpr uint32_t kMaxNewSendersPerS = 10'000;
 
   // `sink` must outlive the pipeline.
   explicit Pipeline(wire::DatagramSink& sink, const PipelineOptions& options = {});
@@ -57,18 +67,18 @@ class Pipeline {
   // Traffic.
 
   // Sets the clocks for the capsules submitted next: `now` for rate limits, and `wall_time_us` for
-  // the `time` instruction, which ignores a step backwards.
+  // the `time` instruction, which ignores a step backwards. `now` must have been read after their
+  // datagrams were received.
   void SetTime(TimePoint now, uint64_t wall_time_us);
   // Of the latest SetTime.
   TimePoint now() const { return now_; }
   // Without a lease, requests are answered with kNoLease. A new pipeline holds one.
   void set_holds_lease(bool holds_lease) { holds_lease_ = holds_lease; }
 
+  // Returns a new sender ID, for a client in the same process. Others get one in a reply.
+  uint64_t OpenSender(uint32_t tenant_id) { return senders_.OpenSender(tenant_id, now_); }
   // Admits the capsules of `datagram`, whose bytes must stay valid while any of them is in flight.
   void Submit(const wire::Datagram& datagram);
-  // Advances by one clock: each group in flight passes one stage, if the group before it has
-  // passed that stage in an earlier step.
-  void Step();
   // Completes every capsule in flight.
   void Drain();
   // Sends the replies and forwards of completed capsules to the sink.
@@ -78,18 +88,16 @@ class Pipeline {
   // Submits `datagrams` and drains, with the output going to `outbox`, which the caller flushes.
   void ProcessInto(std::span<const wire::Datagram> datagrams, wire::Outbox& outbox);
 
-  // Control.
+  // Control. Both changes first complete the capsules in flight.
 
   // Installs or replaces the bounds of `bounds.allocation_id` for capsules that arrive from now on.
   // Its counters carry over. Requires fewer than kMaxAllocations others.
   void Publish(const Bounds& bounds);
-  // Removes the allocation, if present. Capsules in flight still complete under their bounds.
+  // Removes the allocation, if present.
   void Remove(AllocationId allocation_id);
   // Returns null if absent. The pointer is valid until the next Publish or Remove.
   const Bounds* FindBounds(AllocationId allocation_id) const;
   bool HasValidToken(const wire::Target& target) const;
-  // True if a capsule of the allocation is in flight, under any version of its bounds.
-  bool HasCapsulesInFlight(AllocationId allocation_id) const;
 
   Memory& memory() { return memory_; }
   const Memory& memory() const { return memory_; }
@@ -108,42 +116,60 @@ class Pipeline {
     const isa::ProgramHeader* header;
     // The rest is computed when the first authenticated capsule uses the program.
     bool is_summarized;
-    // What fits in a forward. -1 for an invalid program.
+    // -1 for an invalid program.
     int max_payload_bytes;
     ProgramSummary summary;
   };
 
+  // The datagram that a request arrived in.
+  struct Origin {
+    const wire::SenderRecord* sender;
+    uint64_t stream_id;
+    // Where its output is stored: reply records, and a StoredForward for each forward.
+    wire::ReplayCache::Handle answer;
+  };
+
+  // With the results that follow it and another copy of the request, enough to repeat a forward.
+  struct StoredForward {
+    // Has the type kForward.
+    wire::ReplyHeader header;
+    AllocationId allocation_id;
+    // A result of wire::PackAddress.
+    Word endpoint;
+    uint64_t number;
+    uint64_t execution_time_ns;
+  };
+
   struct AdmittedRequest {
     const wire::RequestHeader* header;
-    // Dangles once the group has retired bounds.
     AllocationEntry* entry;
     // A result of wire::PackAddress.
     Word client;
+    Origin origin;
   };
 
   struct InFlightGroup {
     void Add(const wire::RequestHeader& header, std::span<const Word> arguments,
-             AllocationEntry& entry, Address client, uint64_t wall_time_us) {
+             AllocationEntry& entry, Address client, const Origin& origin, uint64_t wall_time_us) {
       entry.last_group_number = number;
-      requests[capsules.Add(entry.bounds, arguments, wall_time_us)] = {&header, &entry,
-                                                                       wire::PackAddress(client)};
+      requests[capsules.Add(entry.bounds, arguments, wall_time_us)] = {
+          &header, &entry, wire::PackAddress(client), origin};
     }
 
     uint64_t number;
-    // The stages that the group has passed.
-    uint8_t stage_count;
     // A traced capsule has a group of its own.
     bool is_traced;
     uint8_t trace_size;
-    bool has_retired_bounds;
     // By lane.
     std::array<AdmittedRequest, kLaneCount> requests;
     CapsuleGroup capsules;
     std::array<TraceStep, kStageCount> trace;
-    // By lane: the latched bounds, once the match table no longer holds them.
-    std::array<PublishedBounds, kLaneCount> retired_bounds;
   };
 
+  // Sets origin_ and datagram_status_.
+  void AdmitDatagram(const wire::SenderRecord& sender);
+  // For a fragment, a handover, another version or garbage.
+  void HandleUnreadableDatagram(const wire::Datagram& datagram);
   // `program` is null if the request names none. Returns the capsule's group, if it is admitted.
   InFlightGroup* HandleRequest(const wire::RequestView& request, ParsedProgram* program,
                                Address client);
@@ -151,9 +177,24 @@ class Pipeline {
   ReplyStatus CheckRequest(const wire::RequestView& request, ParsedProgram* program,
                            AllocationEntry& entry);
   void Summarize(ParsedProgram& program);
-  void AnswerUnauthenticated(const wire::RequestHeader& header, ReplyStatus status, Address client);
+
+  // In these, `entry` is null for a request that is not authenticated.
+  void AnswerUnauthenticated(const wire::RequestView& request, ReplyStatus status, Address client);
   void AnswerUnexecuted(const wire::RequestHeader& header, ReplyStatus status,
                         AllocationEntry& entry, Address client);
+  // For a capsule whose datagram the sender table has not admitted.
+  void AnswerUnadmitted(const wire::RequestView& request, AllocationEntry* entry, Address client);
+  // Sends what the first copy of the capsule caused. Returns whether that includes a reply.
+  bool RepeatOutput(const wire::RequestView& request, const AllocationEntry* entry, Address client);
+  void HandleEndpointRequest(const wire::RequestView& request, AllocationEntry& entry,
+                             Address endpoint);
+  void RefuseVersion1(const wire::Datagram& datagram);
+  // Takes a token for an answer that the tenant's packet rate does not count.
+  bool TryAcquireOverhead(AllocationEntry* entry);
+  void SendReply(const wire::ReplyHeader& reply, std::span<const Word> results,
+                 const AllocationEntry* entry, Address client,
+                 std::span<const std::byte> payload = {});
+  void StoreRefusal(wire::ReplyHeader reply, std::span<const Word> results);
 
   // Returns an open group that can take the next capsule of `entry`.
   InFlightGroup& SelectGroup(const ParsedProgram& program, const AllocationEntry& entry,
@@ -165,8 +206,8 @@ class Pipeline {
   void CloseGroups();
   // Closes the open groups, prefetches their rows and completes the older ones.
   void RotateGroups();
-  // Runs `group` until it has passed `stage_count` stages.
-  void Advance(InFlightGroup& group, uint32_t stage_count);
+  // Runs a traced capsule one access at a time, and records each.
+  void TraceAccesses(InFlightGroup& group);
   void CompleteOldest();
   void CompleteGroupsBefore(uint64_t number) {
     while (completed_count_ < number) CompleteOldest();
@@ -175,24 +216,19 @@ class Pipeline {
   void Emit(const InFlightGroup& group);
   // Returns false if the endpoint is not registered.
   bool EmitForward(const InFlightGroup& group, size_t lane);
+  // Returns where the caller writes the results.
+  Word* AddForward(const StoredForward& stored, const wire::RequestHeader& request,
+                   const Origin& origin, const PublishedBounds& bounds, Word client);
+  uint64_t GetClockNs() const { return std::chrono::nanoseconds(now_.time_since_epoch()).count(); }
   void EmitRepliesOfAnyStatus(const InFlightGroup& group, LaneMask endpoint_fault_lanes);
   void EmitReply(const InFlightGroup& group, size_t lane, ReplyStatus status,
                  std::span<const TraceStep> trace);
-  // Returns null if the allocation has been removed.
-  AllocationEntry* FindEntry(const InFlightGroup& group, size_t lane) {
-    if (!group.has_retired_bounds) [[likely]] {
-      return group.requests[lane].entry;
-    }
-    return allocations_.Find(group.capsules.bounds[lane]->allocation_id);
-  }
-  // Adds one to `counter`, for the switch and for the allocation if it is still present.
+  // Adds one to `counter`, for the switch and for the allocation.
   void Count(AllocationEntry* entry, uint64_t CapsuleCounts::* counter) {
     ++(counters_.*counter);
-    if (entry != nullptr) ++(entry->counters.*counter);
+    ++(entry->counters.*counter);
   }
 
-  // Gives each capsule in flight its own copy of its bounds, before the match table changes.
-  void LatchBounds();
   InFlightGroup& GetInFlight(uint64_t number) const { return *in_flight_[number % kMaxInFlight]; }
   uint32_t CountInFlightGroups() const { return admitted_count_ - completed_count_; }
 
@@ -206,6 +242,15 @@ class Pipeline {
   Interpreter interpreter_;
   CapsuleCounts counters_;
   RateLimiter error_limiter_;
+  SenderTable senders_;
+  wire::Reassembler reassembler_;
+  // Of the current datagram. The status is kOk if its capsules may execute.
+  Origin origin_ = {};
+  ReplyStatus datagram_status_ = ReplyStatus::kOk;
+  // One such answer covers the whole datagram.
+  bool has_answered_unknown_sender_ = false;
+  // For the status kDuplicate: the stored output of the first copy.
+  std::vector<Word> repeated_answer_;
   // Whether the throttled capsules of the current datagram are answered. Decided by the first.
   std::optional<bool> answers_throttled_;
   TimePoint now_ = {};

@@ -26,6 +26,15 @@ struct PublishedBounds : Bounds {
     return block_map + row / kBlockWords * row_stride;
   }
 
+  bool IsAllowedAddress(Address address) const {
+    if (first_network.Contains(address.ip)) [[likely]] {
+      return true;
+    }
+    return std::ranges::any_of(access->allowed_networks, [&](const Network& network) {
+      return network.Contains(address.ip);
+    });
+  }
+
   wire::Token token = {};
   // Contains no address if there are no allowed networks.
   Network first_network = {1, 0};

@@ -54,12 +54,16 @@ class Simulator::Switch {
  public:
   explicit Switch(pipeline::Bounds bounds) : bounds_(std::move(bounds)) {
     pipeline_.Publish(bounds_);
+    request_.numbering().sender_id = pipeline_.OpenSender(bounds_.tenant_id);
   }
 
   SimulationResult Run(const Program& program, std::span<const Word> arguments) {
     request_.Clear();
+    request_.numbering().first_unacknowledged = request_.numbering().next_sequence;
     request_.AppendCapsule({}, 0, program, arguments, {}, wire::kTraceFlag);
-    pipeline_.Process({{{kClientAddress, request_.bytes()}}});
+    for (size_t index = 0; index < request_.datagram_count(); ++index) {
+      pipeline_.Process({{{kClientAddress, request_.GetDatagram(index)}}});
+    }
     SimulationResult result;
     for (const pipeline::RecordedDatagram& datagram : recorder_.TakeDatagrams()) {
       if (const auto reply = wire::RecordReader(datagram.bytes).ReadReply()) {
@@ -92,7 +96,7 @@ class Simulator::Switch {
   const pipeline::Bounds bounds_;
   pipeline::DatagramRecorder recorder_;
   pipeline::Pipeline pipeline_{recorder_};
-  wire::SendBuffer request_{{}, 1};
+  wire::SendBuffer request_{{}, /*max_datagram_count=*/2};
 };
 
 absl::StatusOr<Simulator> Simulator::Create(std::span<const SimulatedTable> tables) {

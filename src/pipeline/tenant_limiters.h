@@ -16,6 +16,9 @@ struct TenantLimiter {
   RateLimiter capsules;
   // Counts the request datagrams whose throttled capsules are answered.
   RateLimiter refusals;
+  // Counts the answers to repeated requests, and the requests of endpoints.
+  RateLimiter overhead;
+  RateLimiter senders;
 };
 
 // A limiter outlives its tenant's last allocation, so that moving away and back, or deleting and
@@ -45,7 +48,7 @@ class TenantLimiters {
 
  private:
   // A tree node, and room for the pool's geometric growth. Pages are touched as they are used.
-  static constexpr size_t kBytesPerTenant = 320;
+  static constexpr size_t kBytesPerTenant = 448;
 
   struct Tenant {
     TenantLimiter limiter;

@@ -12,8 +12,9 @@ constexpr size_t kMaxWrittenLinkCount = 128;
 // Each costs about 30 us.
 constexpr uint32_t kMaxRemovalsPerCheck = 4;
 
-bool StartsWithForward(const wire::SendBuffer& buffer) {
-  return wire::RecordReader(buffer.GetDatagram(0)).ReadForward().has_value();
+bool StartsWithSwitchReply(const wire::SendBuffer& buffer) {
+  const auto reply = wire::RecordReader(buffer.GetDatagram(0)).ReadReply();
+  return reply && (reply->header->flags & wire::kEndpointFlag) == 0;
 }
 
 }  // namespace
@@ -83,8 +84,9 @@ void LinkTable::OfferLink(const wire::SendBuffer& buffer, TimePoint now) {
       !offers_->RecordSend(key, now) || !HasRoom(key.tenant_id)) {
     return;
   }
-  // A tenant chooses its endpoints freely, so a forward does not show that the peer is its client.
-  const uint64_t cookie = offers_->AddOffer(key, is_switch && !StartsWithForward(buffer));
+  // A tenant chooses where its forwards and relays go, so they do not show that the peer is its
+  // client.
+  const uint64_t cookie = offers_->AddOffer(key, is_switch && StartsWithSwitchReply(buffer));
   SendLinkMessage(socket_, buffer.destination(),
                   {.type = LinkMessage::Type::kOffer, .cookie = cookie});
 }

@@ -26,6 +26,20 @@ void Outbox::Prefault(size_t destination_count, size_t byte_count) {
   }
 }
 
+void Outbox::AddControlRequest(Address destination, const RequestHeader& header,
+                               const Target& target, std::span<const Word> arguments,
+                               std::span<const std::byte> payload) {
+  const size_t record_bytes =
+      GetRecordBytes<RequestHeader>(kTargetWords + arguments.size(), payload.size());
+  SendBuffer& buffer = MakeRoom(PackAddress(destination), record_bytes);
+  buffer.AppendControlRequest(header, target, arguments, payload);
+}
+
+void Outbox::AddVersionRefusal(Address destination, uint64_t request_id) {
+  AddReply(destination, {.status = ReplyStatus::kUnsupportedVersion, .request_id = request_id}, {});
+  FindOrOpenBuffer(PackAddress(destination)).SetVersion(kRetiredVersion);
+}
+
 void Outbox::Flush() {
   if (open_count_ == 0) return;
   sink_.Send(std::span(buffers_).first(open_count_));

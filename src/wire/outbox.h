@@ -28,6 +28,12 @@ class Outbox {
     buffer.AppendReply(header, results, payload);
   }
 
+  // As SendBuffer::AppendControlRequest.
+  void AddControlRequest(Address destination, const RequestHeader& header, const Target& target,
+                         std::span<const Word> arguments, std::span<const std::byte> payload = {});
+  // Answers a request of kRetiredVersion, in that version.
+  void AddVersionRefusal(Address destination, uint64_t request_id);
+
   template <typename Header>
   struct UnfilledRecord {
     Header& header;

@@ -64,24 +64,53 @@ struct ForwardView {
   std::span<const std::byte> payload;
 };
 
+// Requires the header of a record that a RecordReader has accepted.
+inline ForwardView MakeForwardView(const ForwardHeader& header) {
+  const auto* arguments = reinterpret_cast<const Word*>(&header + 1);
+  const Word* results = arguments + header.argument_count;
+  const auto* payload = reinterpret_cast<const std::byte*>(results + header.result_count);
+  return {&header,
+          {arguments, results},
+          {results, header.result_count},
+          {payload, header.payload_size}};
+}
+
+// Returns null unless `datagram` has the magic and a valid size, and is aligned to kRecordAlignment
+// in memory.
+inline const DatagramHeader* FindDatagramHeader(std::span<const std::byte> datagram) {
+  if (datagram.size() < sizeof(DatagramHeader) || datagram.size() > kMaxReassembledBytes ||
+      reinterpret_cast<uintptr_t>(datagram.data()) % kRecordAlignment != 0) {
+    return nullptr;
+  }
+  const auto* header = reinterpret_cast<const DatagramHeader*>(datagram.data());
+  const bool is_valid =
+      header->magic == kMagic && header->size >= sizeof(*header) && header->size <= datagram.size();
+  return is_valid ? header : nullptr;
+}
+
 // Each Read method consumes the next record if it has that type and is well formed. Otherwise it
 // returns nothing and consumes nothing.
 class RecordReader {
  public:
-  // A datagram that is not aligned to kRecordAlignment in memory counts as malformed.
-  explicit RecordReader(std::span<const std::byte> datagram) {
-    if (datagram.size() < sizeof(DatagramHeader) || datagram.size() > kMaxDatagramBytes ||
-        reinterpret_cast<uintptr_t>(datagram.data()) % kRecordAlignment != 0) {
+  // Consumes the sender record. A fragment counts as malformed; see Reassembler.
+  explicit RecordReader(std::span<const std::byte> datagram, uint8_t version = kVersion) {
+    const DatagramHeader* header = FindDatagramHeader(datagram);
+    if (header == nullptr || header->version != version || header->part != DatagramPart::kWhole) {
       return;
     }
-    const auto& header = *reinterpret_cast<const DatagramHeader*>(datagram.data());
-    if (header.magic != kMagic || header.version != kVersion || header.size < sizeof(header) ||
-        header.size > datagram.size()) {
-      return;
+    next_ = datagram.data() + sizeof(*header);
+    remaining_bytes_ = header->size - sizeof(*header);
+    const auto* sender = Peek<SenderRecord>();
+    if (sender != nullptr && sender->type == RecordType::kSender &&
+        sender->sequence <= kMaxSequence) {
+      sender_ = sender;
+      Consume(sizeof(*sender));
     }
-    next_ = datagram.data() + sizeof(header);
-    remaining_bytes_ = header.size - sizeof(header);
   }
+
+  bool HasValidHeader() const { return next_ != nullptr; }
+  // Has the sender ID 0 if the datagram has no sender record.
+  const SenderRecord& sender() const { return *sender_; }
 
   // True if the datagram header was valid and every record has been consumed.
   bool IsComplete() const { return next_ != nullptr && remaining_bytes_ == 0; }
@@ -98,9 +127,10 @@ class RecordReader {
     if (header == nullptr) return std::nullopt;
     const size_t size = GetRecordBytes<RequestHeader>(
         header->GetTargetWordCount() + header->argument_count, header->payload_size);
-    const bool is_request = header->HasTarget() ? header->type == RecordType::kCapsule ||
-                                                      header->type == RecordType::kProbe
-                                                : target_ != nullptr && size >= kMinRequestBytes;
+    const bool is_request = header->HasTarget()
+                                ? header->type == RecordType::kCapsule ||
+                                      header->type == RecordType::kProbe || header->IsFromEndpoint()
+                                : target_ != nullptr && size >= kMinRequestBytes;
     if (!is_request || !Consume(size)) return std::nullopt;
     if (header->HasTarget()) target_ = &header->target();
     return RequestView{header, target_, GetArguments(*header), GetPayload(*header)};
@@ -164,10 +194,7 @@ class RecordReader {
     if (!Consume(GetRecordBytes<ForwardHeader>(word_count, header->payload_size))) {
       return std::nullopt;
     }
-    const std::span words = GetWordsAfter(header, word_count);
-    return ForwardView{header, words.first(header->argument_count),
-                       words.last(header->result_count),
-                       GetBytesAfter(words, header->payload_size)};
+    return MakeForwardView(*header);
   }
 
  private:
@@ -191,6 +218,9 @@ class RecordReader {
     return {reinterpret_cast<const std::byte*>(words.data() + words.size()), size};
   }
 
+  static constexpr SenderRecord kNoSender = {};
+
+  const SenderRecord* sender_ = &kNoSender;
   const std::byte* next_ = nullptr;
   size_t remaining_bytes_ = 0;
   // Of the last request.

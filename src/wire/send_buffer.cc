@@ -3,16 +3,13 @@
 #include <algorithm>
 
 #include "base/check.h"
+#include "wire/id_generator.h"
 
 namespace capsule::wire {
 
 size_t GetMaxPayloadBytes(const Program& program) {
-  const size_t request_bytes =
-      program.bytes().size() +
-      GetRecordBytes<RequestHeader>(kTargetWords + program.argument_count(), 0);
-  const size_t forward_bytes =
-      GetRecordBytes<ForwardHeader>(program.argument_count() + program.result_count(), 0);
-  return kMaxRecordBytes - std::max(request_bytes, forward_bytes);
+  return std::min(kMaxPayloadBytes, kMaxCapsuleBytes - program.bytes().size() -
+                                        program.argument_count() * sizeof(Word));
 }
 
 SendBuffer::SendBuffer(Address destination, size_t max_datagram_count)
@@ -48,8 +45,8 @@ RequestHeader* SendBuffer::AppendRequestOfAnyProgram(const Program& program,
       GetRecordBytes<RequestHeader>(kTargetWords + arguments.size(), payload.size());
   uint32_t program_index = FindProgram(code);
   const size_t required_bytes = capsule_bytes + (program_index < program_count_ ? 0 : code.size());
-  if (!HasRoom(required_bytes) || program_index == kMaxProgramsPerDatagram) {
-    if (!StartDatagram(code.size() + capsule_bytes)) return nullptr;
+  if (!HasRoom(required_bytes) || program_count_ == 0 || program_index == kMaxProgramsPerDatagram) {
+    if (!StartDatagram(code.size() + capsule_bytes, /*has_sender=*/true)) return nullptr;
     program_index = 0;
   }
   if (program_index == program_count_) {
@@ -57,13 +54,32 @@ RequestHeader* SendBuffer::AppendRequestOfAnyProgram(const Program& program,
     std::memcpy(Extend(code.size()), code.data(), code.size());
   }
   last_program_index_ = program_index;
-  return AppendRequestOfSameProgram<RecordType::kCapsule>(arguments, payload);
+  RequestHeader* header = AppendRequestOfSameProgram<RecordType::kCapsule>(arguments, payload);
+  // The header and the target follow the longest program within the first fragment.
+  SplitIfOversized();
+  return header;
 }
 
-bool SendBuffer::AppendProbe(const Target& target, uint64_t request_id) {
-  const RequestHeader header{.type = RecordType::kProbe, .request_id = request_id};
-  return AppendRecord(header, std::bit_cast<std::array<Word, kTargetWords>>(target), {}, {}) !=
-         nullptr;
+bool SendBuffer::AppendControlRequest(const RequestHeader& header, const Target& target,
+                                      std::span<const Word> arguments,
+                                      std::span<const std::byte> payload) {
+  RequestHeader* record = AppendRecord(
+      header, std::bit_cast<std::array<Word, kTargetWords>>(target), arguments, payload);
+  if (record == nullptr) return false;
+  record->argument_count = arguments.size();
+  return true;
+}
+
+void SendBuffer::RenumberDatagrams() {
+  for (std::byte* start = storage_.get(); start < datagram_end_; start += kMaxDatagramBytes) {
+    const DatagramPart part = reinterpret_cast<const DatagramHeader*>(start)->part;
+    std::byte* record =
+        start + (part == DatagramPart::kWhole ? sizeof(DatagramHeader) : sizeof(FragmentHeader));
+    if (part != DatagramPart::kSecondFragment &&
+        static_cast<RecordType>(*record) == RecordType::kSender) {
+      WriteSenderRecord(record);
+    }
+  }
 }
 
 std::span<const std::byte> SendBuffer::GetDatagram(size_t index) const {
@@ -71,17 +87,47 @@ std::span<const std::byte> SendBuffer::GetDatagram(size_t index) const {
   return rest.first(std::min(rest.size(), kMaxDatagramBytes));
 }
 
-bool SendBuffer::StartDatagram(size_t record_bytes) {
+bool SendBuffer::StartDatagram(size_t record_bytes, bool has_sender) {
   CAPSULE_CHECK(record_bytes <= kMaxRecordBytes, "a record of {} bytes exceeds the limit of {}",
                 record_bytes, kMaxRecordBytes);
-  if (datagram_end_ == storage_.get() + capacity_bytes_) return false;
-  std::memset(next_, 0, datagram_end_ - next_);
+  const size_t body_bytes = record_bytes + (has_sender ? sizeof(SenderRecord) : 0);
+  const bool is_oversized = sizeof(DatagramHeader) + body_bytes > kMaxDatagramBytes;
+  const size_t padded_bytes = (is_oversized ? 2 : 1) * kMaxDatagramBytes;
+  if (datagram_end_ - storage_.get() + padded_bytes > capacity_bytes_ ||
+      (has_sender && numbering_.next_sequence == numbering_.end_sequence)) {
+    return false;
+  }
+  if (next_ != datagram_end_) std::memset(next_, 0, datagram_end_ - next_);
   datagram_start_ = datagram_end_;
-  datagram_end_ += kMaxDatagramBytes;
+  datagram_end_ += padded_bytes;
   new (datagram_start_) DatagramHeader();
-  next_ = datagram_start_ + sizeof(DatagramHeader);
+  next_ = datagram_start_ + (is_oversized ? sizeof(FragmentHeader) : sizeof(DatagramHeader));
+  record_limit_ = is_oversized ? next_ + body_bytes : datagram_end_;
   program_count_ = 0;
+  if (has_sender) WriteSenderRecord(Extend(sizeof(SenderRecord)));
   return true;
+}
+
+void SendBuffer::WriteSenderRecord(std::byte* position) {
+  const uint64_t sequence = numbering_.next_sequence++;
+  const uint32_t count = std::min<uint64_t>(sequence - numbering_.first_unacknowledged, UINT32_MAX);
+  new (position) SenderRecord{
+      .unacknowledged_count = count, .sender_id = numbering_.sender_id, .sequence = sequence};
+}
+
+void SendBuffer::SplitIfOversized() {
+  std::byte* const second_start = datagram_start_ + kMaxDatagramBytes;
+  if (next_ <= second_start) return;
+  thread_local IdGenerator ids;
+  const uint64_t id = ids.GenerateId();
+  std::memmove(second_start + sizeof(FragmentHeader), second_start, next_ - second_start);
+  record_limit_ = next_ += sizeof(FragmentHeader);
+  const uint16_t second_size = next_ - second_start;
+  new (datagram_start_)
+      FragmentHeader{{.part = DatagramPart::kFirstFragment, .size = kMaxDatagramBytes}, id};
+  new (second_start)
+      FragmentHeader{{.part = DatagramPart::kSecondFragment, .size = second_size}, id};
+  datagram_start_ = second_start;
 }
 
 void SendBuffer::CopyPayload(std::span<const std::byte> payload, std::byte* destination) {

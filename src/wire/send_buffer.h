@@ -15,9 +15,9 @@
 namespace capsule::wire {
 
 // The datagrams that fit in the 65,507-byte limit of one UDP send.
-inline constexpr size_t kMaxDatagramsPerSend = 44;
+inline constexpr size_t kMaxDatagramsPerSend = 52;
 
-// The largest payload that fits a datagram with `program`, as a request and when forwarded.
+// The largest payload of a capsule with `program` and its number of arguments.
 size_t GetMaxPayloadBytes(const Program& program);
 
 // What a capsule has in common with the one before it.
@@ -26,6 +26,18 @@ struct SharedFields {
   bool target = false;
 };
 
+// What goes into the sender records of the next datagrams with capsules.
+struct Numbering {
+  uint64_t sender_id = 0;
+  uint64_t next_sequence = 1;
+  // The sender awaits no reply to an earlier datagram.
+  uint64_t first_unacknowledged = 0;
+  // The buffer counts as full when the next datagram would get this number.
+  uint64_t end_sequence = UINT64_MAX;
+};
+
+// A record that does not fit kMaxDatagramBytes gets a datagram of its own, in two fragments.
+//
 // Every datagram but the last is padded to kMaxDatagramBytes. Each Append method returns false,
 // and changes nothing, if the buffer is full: send it, call Clear() and append again. A record
 // that exceeds kMaxRecordBytes is a programmer error. Not thread-safe.
@@ -61,7 +73,13 @@ class SendBuffer {
     }
     return header != nullptr ? header : AppendRequestOfAnyProgram(program, arguments, payload);
   }
-  bool AppendProbe(const Target& target, uint64_t request_id);
+  bool AppendProbe(const Target& target, uint64_t request_id) {
+    return AppendControlRequest({.type = RecordType::kProbe, .request_id = request_id}, target, {});
+  }
+  // For a request that has no program. Sets the count and `payload_size` of the header.
+  bool AppendControlRequest(const RequestHeader& header, const Target& target,
+                            std::span<const Word> arguments,
+                            std::span<const std::byte> payload = {});
 
   // These set the counts and `payload_size` of the header.
   bool AppendReply(const ReplyHeader& header, std::span<const Word> results,
@@ -82,11 +100,11 @@ class SendBuffer {
 
   // True if the current datagram can take the record.
   bool HasRoom(size_t record_bytes) const {
-    return record_bytes <= static_cast<size_t>(datagram_end_ - next_);
+    return record_bytes <= static_cast<size_t>(record_limit_ - next_);
   }
   // Starts a datagram unless HasRoom(record_bytes). Returns false if the buffer is full.
   bool MakeRoom(size_t record_bytes) {
-    return HasRoom(record_bytes) || StartDatagram(record_bytes);
+    return HasRoom(record_bytes) || StartDatagram(record_bytes, /*has_sender=*/false);
   }
 
   // Appends a record with `payload`, and returns its header, which has default values but for
@@ -98,17 +116,29 @@ class SendBuffer {
     if (!payload.empty()) [[unlikely]] {
       record->payload_size = payload.size();
       CopyPayload(payload, start + GetRecordBytes<Header>(word_count, 0));
+      // What the caller has yet to fill lies in the first fragment.
+      SplitIfOversized();
     }
     return record;
   }
+  // Changes the header of the current datagram.
+  void SetVersion(uint8_t version) {
+    reinterpret_cast<DatagramHeader*>(datagram_start_)->version = version;
+  }
+
+  // Not affected by Clear.
+  Numbering& numbering() { return numbering_; }
+  // Gives each datagram with capsules a new sender record, so that it executes again.
+  void RenumberDatagrams();
 
   // Touches the first `byte_count` bytes, which must be within the capacity. Requires empty().
   void Prefault(size_t byte_count) { std::memset(storage_.get(), 0, byte_count); }
   void Clear() {
     last_capsule_end_ = nullptr;
+    program_count_ = 0;
     tenant_id_ = 0;
     tenant_count_ = 0;
-    next_ = datagram_start_ = datagram_end_ = storage_.get();
+    next_ = record_limit_ = datagram_start_ = datagram_end_ = storage_.get();
   }
 
   Address destination() const { return destination_; }
@@ -141,8 +171,12 @@ class SendBuffer {
     const size_t word_count = kFirstArgument + arguments.size();
     const size_t record_bytes = GetRecordBytes<RequestHeader>(word_count, payload.size());
     if (!HasRoom(record_bytes) || record_bytes < kMinRequestBytes) return nullptr;
-    auto* header = AppendUnfilledRecord<RequestHeader>(word_count, payload);
-    CopyWords(arguments, reinterpret_cast<Word*>(header + 1) + kFirstArgument);
+    auto* header = new (Extend(record_bytes)) RequestHeader();
+    Word* end = CopyWords(arguments, reinterpret_cast<Word*>(header + 1) + kFirstArgument);
+    if (!payload.empty()) [[unlikely]] {
+      header->payload_size = payload.size();
+      CopyPayload(payload, reinterpret_cast<std::byte*>(end));
+    }
     header->type = kType;
     header->argument_count = arguments.size();
     header->program_index = last_program_index_;
@@ -150,7 +184,10 @@ class SendBuffer {
   }
 
   // Pads the current datagram and starts one with room for `record_bytes`, unless it is the last.
-  bool StartDatagram(size_t record_bytes);
+  bool StartDatagram(size_t record_bytes, bool has_sender);
+  void WriteSenderRecord(std::byte* position);
+  // Turns the current datagram into two fragments if it exceeds kMaxDatagramBytes.
+  void SplitIfOversized();
   // Returns program_count_ if the current datagram does not hold `program`.
   uint32_t FindProgram(std::span<const std::byte> program) const;
 
@@ -177,8 +214,9 @@ class SendBuffer {
     return record;
   }
 
-  // The end of the records, and where the current datagram starts and must end.
+  // The end of the records and their limit, and the bounds of the current datagram with padding.
   std::byte* next_;
+  std::byte* record_limit_;
   std::byte* datagram_start_;
   std::byte* datagram_end_;
   Address destination_;
@@ -187,10 +225,11 @@ class SendBuffer {
   uint32_t tenant_count_ = 0;
   std::shared_ptr<std::byte[]> storage_;
   uint32_t capacity_bytes_;
+  Numbering numbering_;
   // The target of the last AppendCapsule, and the end of its record.
   const Target* last_target_ = nullptr;
   const std::byte* last_capsule_end_ = nullptr;
-  // The program records of the current datagram.
+  // The program records of the current datagram. It has a sender record if it has any.
   uint32_t program_count_ = 0;
   uint8_t last_program_index_ = 0;
   std::array<uint16_t, kMaxProgramsPerDatagram> program_offsets_ = {};

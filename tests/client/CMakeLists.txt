@@ -3,6 +3,15 @@ capsule_add_test(channel_test
   DEPENDS capsule_channel
   LABEL threads)
 
+capsule_add_library(capsule_emulated_network
+  SOURCES emulated_network.cc
+  DEPENDS capsule_channel capsule_pipeline)
+target_include_directories(capsule_emulated_network PUBLIC ${PROJECT_SOURCE_DIR}/tests)
+
+capsule_add_test(lossy_network_test
+  SOURCES lossy_network_test.cc path_control_test.cc
+  DEPENDS capsule_emulated_network)
+
 # The sanitizers replace operator new themselves.
 if(NOT CAPSULE_SANITIZERS)
   capsule_add_test(steady_state_test SOURCES steady_state_test.cc DEPENDS capsule_channel)

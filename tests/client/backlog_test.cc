@@ -14,6 +14,7 @@ class BacklogTest : public testing::Test {
  protected:
   std::vector<ReceivedRequest> SendAll(const ChannelOptions& options, bool idempotent) {
     channel = Channel::Open(options).value();
+    source.Connect(*channel);
     for (Word tag = 0; tag < kCapsuleCount; ++tag) {
       EXPECT_TRUE(channel->Submit(allocation, program,
                                   {.arguments = {&tag, 1}, .tag = tag, .idempotent = idempotent}));
@@ -26,8 +27,11 @@ class BacklogTest : public testing::Test {
                   ReplyStatus status) {
     wire::SendBuffer replies({kLoopback.ip, channel->GetLocalAddress().port});
     for (const ReceivedRequest& request : requests) {
-      EXPECT_TRUE(
-          replies.AppendReply({.status = status, .request_id = request.header.request_id}, {}));
+      EXPECT_TRUE(replies.AppendReply(
+          {.flags = static_cast<uint8_t>(request.header.flags & wire::kResentFlag),
+           .status = status,
+           .request_id = request.header.request_id},
+          {}));
     }
     server.Send(replies);
   }
@@ -60,7 +64,8 @@ TEST_F(BacklogTest, RefusingAllocationGetsOnlyProbes) {
 TEST_F(BacklogTest, AnsweredProbeReleasesEveryCapsuleOnce) {
   ReplyToAll(source, SendAll({.timeout = 60s}, false), ReplyStatus::kBusy);
   ServeUntilComplete(source, ReplyStatus::kOk, Outcome::kReplied);
-  EXPECT_EQ(channel->GetCounters().sent, 2 * kCapsuleCount);
+  // Connect has sent one.
+  EXPECT_EQ(channel->GetCounters().sent, 1 + 2 * kCapsuleCount);
 }
 
 TEST_F(BacklogTest, NewRouteReleasesRefusedCapsules) {
@@ -98,11 +103,13 @@ TEST_F(BacklogTest, SilentSwitchGetsFewResends) {
       ASSERT_EQ(completion.outcome, Outcome::kTimeout);
     }
   }
-  EXPECT_LT(channel->GetCounters().sent, kCapsuleCount * 3 / 2);
+  source.reports_retransmissions = true;
+  EXPECT_LT(source.Receive().size(), kCapsuleCount / 2);
 }
 
 TEST_F(BacklogTest, DroppedBurstIsResentOnceTheSwitchAnswers) {
-  SendAll({.timeout = 60s, .retry_interval = 5ms}, true);
+  SendAll({.timeout = 60s, .retry_interval = 5ms}, false);
+  source.reports_retransmissions = true;
   ServeUntilComplete(source, ReplyStatus::kOk, Outcome::kReplied);
 }
 

@@ -13,7 +13,21 @@ using testing::ElementsAre;
 
 class ChannelTest : public testing::Test {
  protected:
-  void Reopen(const ChannelOptions& options) { channel = Channel::Open(options).value(); }
+  ChannelTest() { Reopen({.timeout = 60s, .retry_interval = 30s}); }
+
+  void Reopen(const ChannelOptions& options) {
+    channel = Channel::Open(options).value();
+    source.Connect(*channel);
+    destination.Connect(*channel);
+  }
+
+  // Returns the first attempt of an idempotent capsule, whose reply the switch cannot repeat.
+  ReceivedRequest LoseFirstAttempt() {
+    Reopen({.timeout = 60s, .retry_interval = 5ms});
+    const ReceivedRequest request = SubmitAndReceive(1, /*idempotent=*/true);
+    source.Reply(request, ReplyStatus::kTooOld);
+    return request;
+  }
 
   void Submit(Word argument, bool idempotent = false) {
     ASSERT_TRUE(
@@ -30,7 +44,7 @@ class ChannelTest : public testing::Test {
   ScriptedSwitch destination;
   Allocation allocation{source.MakeInfo()};
   const Program program = Program::Assemble(".argument key\nreply").value();
-  std::unique_ptr<Channel> channel = Channel::Open({.timeout = 60s, .retry_interval = 30s}).value();
+  std::unique_ptr<Channel> channel;
 };
 
 TEST_F(ChannelTest, ReplyCompletesTheCapsuleOnce) {
@@ -118,7 +132,7 @@ TEST_F(ChannelTest, SendsATargetOnceForConsecutiveCapsulesOfAnAllocation) {
 }
 
 TEST_F(ChannelTest, BatchLargerThanOneSendArrivesWhole) {
-  const std::string payload(1200, 'x');
+  const std::string payload(1100, 'x');
   const std::vector<Program> programs(60);
   for (const Program& copy : programs)
     ASSERT_TRUE(channel->Submit(allocation, copy, {.payload = payload}));
@@ -164,19 +178,54 @@ TEST_F(ChannelTest, RefusalFromAnotherAddressIsIgnored) {
   EXPECT_FALSE(allocation.IsLost());
 }
 
-TEST_F(ChannelTest, OnlyIdempotentCapsulesAreResentAfterSilence) {
-  Reopen({.timeout = 300ms, .retry_interval = 5ms});
+TEST_F(ChannelTest, RetransmissionRepeatsTheAttemptToTheSameSwitchAfterAMove) {
+  source.reports_retransmissions = true;
   Submit(1);
-  EXPECT_EQ(AwaitCompletion(*channel).outcome, Outcome::kTimeout);
-  EXPECT_EQ(source.Receive().size(), 1);
-  Submit(2, /*idempotent=*/true);
-  EXPECT_EQ(AwaitCompletion(*channel).outcome, Outcome::kTimeout);
-  EXPECT_GT(source.Receive().size(), 1);
+  channel->Flush();
+  const ReceivedRequest first = source.Receive().at(0);
+  AllocationInfo moved = destination.MakeInfo();
+  moved.revision = 2;
+  allocation.Update(moved);
+  const ReceivedRequest second = source.ReceiveOne(*channel);
+  EXPECT_EQ(second.sender.sender_id, first.sender.sender_id);
+  EXPECT_EQ(second.sender.sequence, first.sender.sequence);
+  EXPECT_EQ(second.header.request_id, first.header.request_id);
+  EXPECT_TRUE(destination.Receive().empty());
+}
+
+TEST_F(ChannelTest, OnlyIdempotentCapsulesGetAnotherAttemptAfterAnUnknownOutcome) {
+  for (const ReplyStatus status : {ReplyStatus::kTooOld, ReplyStatus::kDuplicate}) {
+    Reopen({.timeout = 100ms, .retry_interval = 5ms});
+    source.Reply(SubmitAndReceive(1), status);
+    EXPECT_EQ(AwaitCompletion(*channel).outcome, Outcome::kTimeout);
+    EXPECT_TRUE(source.Receive().empty());
+  }
+  const ReceivedRequest first_attempt = LoseFirstAttempt();
+  EXPECT_GT(source.ReceiveOne(*channel).sender.sequence, first_attempt.sender.sequence);
+}
+
+TEST_F(ChannelTest, DatagramAcknowledgesTheRepliesBeforeTheOldestPendingOne) {
+  const ReceivedRequest first = SubmitAndReceive(1);
+  const ReceivedRequest second = SubmitAndReceive(2);
+  EXPECT_EQ(second.sender.GetFirstUnacknowledged(), first.sender.sequence);
+  source.Reply(first, ReplyStatus::kOk);
+  AwaitCompletion(*channel);
+  EXPECT_EQ(SubmitAndReceive(3).sender.GetFirstUnacknowledged(), second.sender.sequence);
+}
+
+TEST_F(ChannelTest, SurplusArgumentsWithAFullPayloadAreInvalid) {
+  std::string source_text;
+  for (uint32_t index = 0; index < isa::kMaxInstructions; ++index) {
+    source_text += fmt::format("forward {}\n", index % isa::kMaxConstants);
+  }
+  const Program longest = Program::Assemble(source_text).value();
+  const std::vector<Word> arguments(kMaxArgumentWords);
+  const std::string payload(wire::GetMaxPayloadBytes(longest), 'x');
+  EXPECT_EQ(channel->Call(allocation, longest, {arguments, payload}).outcome, Outcome::kInvalid);
 }
 
 TEST_F(ChannelTest, LateReplyOfAMovesSourceIsNotTakenForAnEndpointsReply) {
-  Reopen({.timeout = 60s, .retry_interval = 200ms});
-  const ReceivedRequest first_attempt = SubmitAndReceive(1, /*idempotent=*/true);
+  const ReceivedRequest first_attempt = LoseFirstAttempt();
   source.Redirect(source.ReceiveOne(*channel), destination);
   destination.ReceiveOne(*channel);
   source.Reply(first_attempt, ReplyStatus::kOk);
@@ -184,17 +233,15 @@ TEST_F(ChannelTest, LateReplyOfAMovesSourceIsNotTakenForAnEndpointsReply) {
 }
 
 TEST_F(ChannelTest, EndpointsReplyToAResentCapsuleIsNotTakenForASwitchsReply) {
-  Reopen({.timeout = 60s, .retry_interval = 200ms});
-  const ReceivedRequest first_attempt = SubmitAndReceive(1, /*idempotent=*/true);
+  const ReceivedRequest first_attempt = LoseFirstAttempt();
   source.ReceiveOne(*channel);
   ScriptedSwitch endpoint;
-  endpoint.Reply(first_attempt, ReplyStatus::kOk);
+  endpoint.Reply(first_attempt, ReplyStatus::kOk, {}, /*epoch=*/0, wire::kEndpointFlag);
   EXPECT_EQ(AwaitCompletion(*channel).outcome, Outcome::kEndpointReplied);
 }
 
 TEST_F(ChannelTest, RefusalAfterAnUnansweredAttemptIsAnUnknownOutcome) {
-  Reopen({.timeout = 60s, .retry_interval = 200ms});
-  SubmitAndReceive(1, /*idempotent=*/true);
+  LoseFirstAttempt();
   source.Reply(source.ReceiveOne(*channel), ReplyStatus::kThrottled);
   EXPECT_EQ(AwaitCompletion(*channel).outcome, Outcome::kTimeout);
 }
@@ -333,7 +380,10 @@ TEST_F(ChannelTest, OutcomesAreTruthfulUnderLossDuplicationAndReordering) {
   UnreliableSwitches switches(source, destination, kCapsuleCount);
   std::vector<std::vector<Outcome>> outcomes(kCapsuleCount);
   for (Word next = 0; next < kCapsuleCount || channel->GetPendingCount() > 0;) {
-    for (int i = 0; i < 20 && next < kCapsuleCount; ++i, ++next) Submit(next, next % 2 == 1);
+    for (int i = 0; i < 20 && next < kCapsuleCount; ++i, ++next) {
+      const Request request{.arguments = {&next, 1}, .tag = next, .idempotent = next % 2 == 1};
+      if (!channel->Submit(allocation, program, request)) break;
+    }
     switches.Serve();
     for (const Completion& completion : channel->Poll()) {
       outcomes[completion.tag].push_back(completion.outcome);

@@ -17,9 +17,24 @@ class EndpointTest : public testing::Test {
     endpoint->Accept(allocation, 77);
   }
 
+  // Returns once the endpoint has accepted or dropped a forward.
+  std::span<const Forward> AwaitForwards() {
+    const auto count_forwards = [&counters = endpoint->GetCounters()] {
+      return counters.accepted + counters.rejected + counters.duplicates;
+    };
+    const uint64_t earlier_count = count_forwards();
+    std::span<const Forward> forwards;
+    EXPECT_TRUE(WaitUntil([&] {
+      source.Receive();
+      forwards = endpoint->Receive();
+      return count_forwards() > earlier_count;
+    }));
+    return forwards;
+  }
+
   bool IsDelivered(const wire::Token& token, const wire::Token& previous_token) {
     source.Forward(request, endpoint->GetAddress(), token, previous_token);
-    return !endpoint->Poll(15s).empty();
+    return !AwaitForwards().empty();
   }
 
   ScriptedSwitch source;
@@ -33,8 +48,8 @@ class EndpointTest : public testing::Test {
 
 TEST_F(EndpointTest, ReceiveLeavesRepliesQueued) {
   source.Forward(request, endpoint->GetAddress(), info.token, info.token);
-  std::span<const Forward> forwards;
-  ASSERT_TRUE(WaitUntil([&] { return !(forwards = endpoint->Receive()).empty(); }));
+  const auto forwards = AwaitForwards();
+  ASSERT_EQ(forwards.size(), 1);
   EXPECT_FALSE(endpoint->MayHaveMoreForwards());
   ASSERT_TRUE(endpoint->Reply(forwards[0].target, {}));
   EXPECT_TRUE(endpoint->Receive().empty());
@@ -45,7 +60,7 @@ TEST_F(EndpointTest, ReceiveLeavesRepliesQueued) {
 
 TEST_F(EndpointTest, AnswersTheClientDirectly) {
   source.Forward(request, endpoint->GetAddress(), info.token, info.token);
-  const auto forwards = endpoint->Poll(15s);
+  const auto forwards = AwaitForwards();
   ASSERT_EQ(forwards.size(), 1);
   EXPECT_EQ(forwards[0].tag, 77);
   EXPECT_EQ(forwards[0].arguments[0], 5);
@@ -59,6 +74,16 @@ TEST_F(EndpointTest, AnswersTheClientDirectly) {
   EXPECT_EQ(completion.outcome, Outcome::kEndpointReplied);
   EXPECT_EQ(completion.results[0], 99);
   EXPECT_EQ(completion.payload, "pong");
+}
+
+TEST_F(EndpointTest, RepeatedForwardGetsTheFirstReplyAndIsNotDelivered) {
+  const Address client = std::exchange(request.client, {kLoopback.ip, endpoint->GetAddress().port});
+  source.Forward(request, endpoint->GetAddress(), info.token, info.token);
+  ASSERT_TRUE(endpoint->Reply(AwaitForwards()[0].target, {}, "pong"));
+  request.client = client;
+  --source.forward_number;
+  EXPECT_FALSE(IsDelivered(info.token, info.token));
+  EXPECT_EQ(AwaitCompletion(*channel).payload, "pong");
 }
 
 TEST_F(EndpointTest, RejectsAForwardWithoutTheSecret) {

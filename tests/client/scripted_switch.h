@@ -1,10 +1,12 @@
-// A UDP socket that stands in for a switch and answers only as the test directs.
+// A UDP socket that stands in for a switch and answers capsules only as the test directs.
+// It issues sender IDs and answers clock queries by itself.
 #pragma once
 
 #include <gtest/gtest.h>
 
 #include <memory>
 #include <string>
+#include <thread>
 #include <vector>
 
 #include "capsule/channel.h"
@@ -17,6 +19,7 @@ inline constexpr Address kLoopback{0x7f000001, 0};
 
 struct ReceivedRequest {
   Address client;
+  wire::SenderRecord sender;
   wire::RequestHeader header;
   wire::Target target;
   std::vector<Word> arguments;
@@ -33,6 +36,24 @@ class ScriptedSwitch {
   AllocationInfo MakeInfo(AllocationId id = 7) const {
     return {
         .id = id, .tenant_id = 3, .revision = 1, .token = {1, 2, 3}, .switch_address = address()};
+  }
+
+  // Lets `channel` obtain a sender ID, with one capsule that counts as sent.
+  void Connect(Channel& channel) {
+    {
+      const std::jthread responder([this](const std::stop_token& stop) {
+        while (!stop.stop_requested()) {
+          if (socket_->WaitUntilReadable(std::chrono::milliseconds(1))) Receive();
+        }
+      });
+      const Allocation allocation(MakeInfo());
+      EXPECT_TRUE(WaitUntil([&] {
+        return channel.Call(allocation, Program(), {.expect_reply = false}).outcome ==
+               Outcome::kSent;
+      }));
+    }
+    Receive();
+    program_record_count_ = datagram_count_ = 0;
   }
 
   // Returns the requests that have arrived, without waiting.
@@ -58,9 +79,10 @@ class ScriptedSwitch {
 
   // `epoch` 0 stands for the epoch of the request.
   void Reply(const ReceivedRequest& request, ReplyStatus status,
-             const std::vector<Word>& results = {}, uint32_t epoch = 0) {
+             const std::vector<Word>& results = {}, uint32_t epoch = 0, uint8_t flags = 0) {
     wire::SendBuffer reply(request.client, 1);
-    reply.AppendReply({.status = status,
+    reply.AppendReply({.flags = flags,
+                       .status = status,
                        .request_id = request.header.request_id,
                        .epoch = epoch == 0 ? request.target.epoch : epoch,
                        .version = 5},
@@ -82,7 +104,10 @@ class ScriptedSwitch {
          .epoch = request.target.epoch,
          .allocation_id = request.target.allocation_id,
          .client_ip = request.client.ip,
-         .secrets = {wire::DeriveForwardSecret(token), wire::DeriveForwardSecret(previous_token)}},
+         .secrets = {wire::DeriveForwardSecret(token), wire::DeriveForwardSecret(previous_token)},
+         .stream_id = 1,
+         .number = forward_number++,
+         .execution_time_ns = GetClockNs()},
         request.arguments, std::vector<Word>{99}, std::as_bytes(std::span(request.payload)));
     socket_->Send(forward);
   }
@@ -93,7 +118,12 @@ class ScriptedSwitch {
     socket_->SendDatagram({destination, std::as_bytes(std::span(bytes))});
   }
 
+  bool reports_retransmissions = false;
+  uint64_t forward_number = 1;
+
  private:
+  static uint64_t GetClockNs() { return Clock::now().time_since_epoch().count(); }
+
   void Parse(const wire::Datagram& datagram, std::vector<ReceivedRequest>& requests) {
     ++datagram_count_;
     for (wire::RecordReader reader(datagram.bytes); !reader.IsComplete();) {
@@ -103,12 +133,21 @@ class ScriptedSwitch {
       }
       const auto request = reader.ReadRequest();
       ASSERT_TRUE(request) << "malformed datagram";
-      requests.push_back(
-          {datagram.peer,
-           *request->header,
-           *request->target,
-           std::vector(request->arguments.begin(), request->arguments.end()),
-           {reinterpret_cast<const char*>(request->payload.data()), request->payload.size()}});
+      const ReceivedRequest received{
+          datagram.peer,
+          reader.sender(),
+          *request->header,
+          *request->target,
+          std::vector(request->arguments.begin(), request->arguments.end()),
+          {reinterpret_cast<const char*>(request->payload.data()), request->payload.size()}};
+      if (received.header.IsCapsule() && received.sender.sender_id == 0) {
+        return Reply(received, ReplyStatus::kUnknownSender, {1});
+      }
+      if (received.header.type == wire::RecordType::kClockQuery) {
+        Reply(received, ReplyStatus::kOk, {received.arguments.at(0), GetClockNs()});
+      } else if (reports_retransmissions || (received.header.flags & wire::kResentFlag) == 0) {
+        requests.push_back(received);
+      }
     }
   }
 

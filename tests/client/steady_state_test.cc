@@ -46,6 +46,7 @@ TEST(SteadyStateTest, SubmitAndPollAllocateNothing) {
   const Allocation allocation(source.MakeInfo());
   const Program program;
   const auto channel = Channel::Open().value();
+  source.Connect(*channel);
   EXPECT_GT(RunRound(source, *channel, allocation, program), 0);
   for (int round = 0; round < 3; ++round) RunRound(source, *channel, allocation, program);
   for (int round = 0; round < 50; ++round) {

@@ -42,7 +42,10 @@ class PacketThreadTest : public testing::Test {
     pipeline::Access access = *bounds_.access;
     access.endpoints = {client_->local_address()};
     bounds_.access = std::make_shared<pipeline::Access>(access);
-    RunOnPacketThread([&](Pipeline& pipeline) { pipeline.Publish(bounds_); });
+    RunOnPacketThread([&](Pipeline& pipeline) {
+      pipeline.Publish(bounds_);
+      numbering_.sender_id = pipeline.OpenSender(bounds_.tenant_id);
+    });
   }
 
   void SubmitJob(std::function<bool(Pipeline&)> function) {
@@ -67,7 +70,9 @@ class PacketThreadTest : public testing::Test {
 
   void SendCapsules(const Program& program, size_t count) {
     wire::SendBuffer batch(thread_->local_address());
+    batch.numbering() = numbering_;
     for (size_t index = 0; index < count; ++index) batch.AppendCapsule(target_, index, program, {});
+    numbering_ = batch.numbering();
     client_->Send(batch);
   }
 
@@ -93,6 +98,7 @@ class PacketThreadTest : public testing::Test {
   pipeline::Bounds bounds_ = pipeline::MakeBounds(1, 2, 10);
   const wire::Target target_ = GetTarget(bounds_);
   const std::unique_ptr<wire::UdpSocket> client_ = *wire::UdpSocket::Bind(kLoopback);
+  wire::Numbering numbering_;
   wire::ReceiveBuffer receive_buffer_;
   std::unique_ptr<PacketThread> thread_ =
       *PacketThread::Start({.address = kLoopback, .overflow_thread_count = 3});
@@ -115,6 +121,7 @@ TEST_F(PacketThreadTest, SendsAllOutputBeforeAJobRuns) {
   std::array<std::unique_ptr<wire::UdpSocket>, 8> endpoints;
   pipeline::Access access = *bounds_.access;
   wire::SendBuffer batch(thread_->local_address());
+  batch.numbering() = numbering_;
   for (auto& endpoint : endpoints) {
     endpoint = *wire::UdpSocket::Bind(kLoopback);
     batch.AppendCapsule(target_, 0, forward, {{access.endpoints.size()}});
@@ -262,6 +269,8 @@ class FloodTest : public PacketThreadTest {
     RunOnPacketThread([&](Pipeline& pipeline) {
       pipeline.Publish(bounds_);
       pipeline.Publish(flood_bounds_);
+      numbering_.sender_id = pipeline.OpenSender(bounds_.tenant_id);
+      flood_buffer_.numbering().sender_id = pipeline.OpenSender(flood_bounds_.tenant_id);
     });
   }
 
@@ -308,7 +317,7 @@ class FloodTest : public PacketThreadTest {
     EXPECT_EQ(thread_->GetReceiveDropCount(), 0);
   }
 
-  static constexpr std::array<std::byte, 1200> kPayload = {};
+  static constexpr std::array<std::byte, 1120> kPayload = {};
   pipeline::Bounds flood_bounds_ = pipeline::MakeBounds(2, 2, 10, 50);
   const std::unique_ptr<wire::UdpSocket> flooder_ = *wire::UdpSocket::Bind(kLoopback);
   wire::SendBuffer flood_buffer_;

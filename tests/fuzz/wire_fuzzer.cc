@@ -41,6 +41,11 @@ void CheckSwitch(std::span<const std::byte> datagram) {
   pipeline::TestSwitch& test_switch = GetSwitch();
   const uint64_t executed_count = test_switch.pipeline().counters().executed;
   test_switch.SubmitDatagram(datagram);
+  test_switch.SubmitDatagram(datagram, pipeline::kClient, /*is_repeated=*/true);
+  // A sender may put other requests under a sequence number that it has used.
+  static std::vector<std::byte> previous_datagram;
+  test_switch.SubmitDatagram(previous_datagram, pipeline::kClient, /*is_repeated=*/true);
+  previous_datagram = pipeline::ToVector(datagram);
   for (const pipeline::Reply& reply : test_switch.TakeOutput().replies) {
     CAPSULE_CHECK(std::ranges::count(reply.results, kCanary) == 0, "a foreign word was read");
   }
@@ -73,8 +78,9 @@ void CheckReaders(std::span<const std::byte> datagram) {
   }
 }
 
-std::string ToString(const wire::SendBuffer& buffer) {
-  return {reinterpret_cast<const char*>(buffer.bytes().data()), buffer.bytes().size()};
+std::string ToString(const wire::SendBuffer& buffer, size_t datagram_index = 0) {
+  const std::span<const std::byte> bytes = buffer.GetDatagram(datagram_index);
+  return {reinterpret_cast<const char*>(bytes.data()), bytes.size()};
 }
 
 }  // namespace
@@ -101,7 +107,14 @@ std::vector<std::string> MakeSeeds() {
   wire::SendBuffer answers;
   answers.AppendReply({}, {{1, 2}}, payload);
   answers.AppendForward({}, {{1}}, {{2, 3}}, payload);
-  return {ToString(requests), ToString(repeats), ToString(answers)};
+  wire::SendBuffer endpoint_requests;
+  endpoint_requests.AppendControlRequest({.type = wire::RecordType::kClockQuery}, target, {{1}});
+  endpoint_requests.AppendControlRequest({.type = wire::RecordType::kRelay}, target,
+                                         {{wire::PackAddress(pipeline::kClient), 1, 2}}, payload);
+  wire::SendBuffer fragments;
+  fragments.AppendCapsule(target, 5, program, {{0}}, std::vector<std::byte>(kMaxPayloadBytes));
+  return {ToString(requests),          ToString(repeats),      ToString(answers),
+          ToString(endpoint_requests), ToString(fragments, 0), ToString(fragments, 1)};
 }
 
 }  // namespace capsule::fuzz

@@ -18,6 +18,10 @@ constexpr size_t kRouteCount = 3;
 constexpr size_t kDeletedAllocationCount = 4;
 constexpr size_t kDatagramHeaderBytes = 8;
 constexpr size_t kReplyHeaderBytes = 24;
+constexpr size_t kSenderIdOffset = 16;
+constexpr size_t kSequenceOffset = 24;
+// A switch keeps the replies to this many datagrams, and repeats them for a duplicate.
+constexpr uint32_t kUnacknowledgedCount = 100;
 
 template <typename Value>
 void AppendValue(std::vector<std::byte>& bytes, const Value& value) {
@@ -34,12 +38,15 @@ Value ReadValue(std::span<const std::byte> bytes, size_t offset) {
 }
 
 std::vector<std::byte> EncodeDatagram(const Capsule& capsule, const AllocationInfo& route,
-                                      uint64_t request_id) {
+                                      uint64_t request_id, uint64_t sender_id, uint64_t sequence) {
   const std::span<const std::byte> program = GetProgram(capsule.kind).bytes();
   const auto arguments = GetArguments(capsule);
   std::vector<std::byte> bytes;
   bytes.reserve(kMaxDatagramBytes);
-  AppendValue(bytes, std::array<uint8_t, kDatagramHeaderBytes>{'C', 'A', 'P', 'S', 1});
+  AppendValue(bytes, std::array<uint8_t, kDatagramHeaderBytes>{'C', 'A', 'P', 'S', 2});
+  AppendValue(bytes, std::array<uint32_t, 2>{7, kUnacknowledgedCount});
+  AppendValue(bytes, sender_id);
+  AppendValue(bytes, sequence);
   bytes.insert(bytes.end(), program.begin(), program.end());
   AppendValue(bytes, std::array<uint8_t, 8>{2, 0, arguments.size()});
   AppendValue(bytes, request_id);
@@ -51,6 +58,16 @@ std::vector<std::byte> EncodeDatagram(const Capsule& capsule, const AllocationIn
   const uint16_t size = bytes.size();
   std::memcpy(&bytes[6], &size, sizeof(size));
   return bytes;
+}
+
+// Returns 0 unless the next datagram in the socket issues a sender ID.
+uint64_t ReceiveSenderId(int descriptor) {
+  std::array<std::byte, kDatagramHeaderBytes + kReplyHeaderBytes + sizeof(Word)> buffer{};
+  recv(descriptor, buffer.data(), buffer.size(), MSG_DONTWAIT);
+  const std::span reply = std::span(buffer).subspan(kDatagramHeaderBytes);
+  const bool has_id = ReadValue<uint16_t>(buffer, 6) >= buffer.size() &&
+                      ReadValue<ReplyStatus>(reply, 3) == ReplyStatus::kUnknownSender;
+  return has_id ? ReadValue<Word>(reply, kReplyHeaderBytes) : 0;
 }
 
 }  // namespace
@@ -95,8 +112,8 @@ void RawClient::Run(const std::stop_token& stop) {
     poll(&descriptor, 1, 1);
     ReceiveReplies();
   }
-  for (auto& [request_id, capsule] : pending_) {
-    recording_.Append(&History::capsules, std::move(capsule));
+  for (auto& [request_id, pending] : pending_) {
+    recording_.Append(&History::capsules, std::move(pending.capsule));
   }
 }
 
@@ -121,16 +138,18 @@ void RawClient::SendCapsule() {
     route.token = routes.back().token;
   }
   const uint64_t request_id = recording_.TakeUniqueValue();
-  const Capsule& capsule =
-      pending_[request_id] = {.client = kRawClient,
-                              .kind = kind,
-                              .allocation = route.id,
-                              .epoch = route.epoch,
-                              .row = DrawIndex(random_, kRegisterCount) * kRegisterRowStride,
-                              .value = kind == CapsuleKind::kRead ? 0 : request_id,
-                              .token = HashToken(route),
-                              .invoked = recording_.GetTime()};
-  const std::vector<std::byte> datagram = EncodeDatagram(capsule, route, request_id);
+  const uint64_t sender_id = pending_[request_id].sender_id = sender_ids_[route.switch_address];
+  const Capsule& capsule = pending_[request_id].capsule = {
+      .client = kRawClient,
+      .kind = kind,
+      .allocation = route.id,
+      .epoch = route.epoch,
+      .row = DrawIndex(random_, kRegisterCount) * kRegisterRowStride,
+      .value = kind == CapsuleKind::kRead ? 0 : request_id,
+      .token = HashToken(route),
+      .invoked = recording_.GetTime()};
+  const std::vector<std::byte> datagram =
+      EncodeDatagram(capsule, route, request_id, sender_id, ++sequence_);
   const sockaddr_in address = route.switch_address.ToSockaddr();
   sendto(socket_, datagram.data(), datagram.size(), 0, reinterpret_cast<const sockaddr*>(&address),
          sizeof(address));
@@ -138,24 +157,46 @@ void RawClient::SendCapsule() {
 
 void RawClient::ReceiveReplies() {
   std::array<std::byte, kMaxDatagramBytes> buffer;
-  for (ssize_t size = 0; (size = recv(socket_, buffer.data(), buffer.size(), 0)) > 0;) {
-    RecordReplies(std::span(buffer).first(size));
+  sockaddr_in source{};
+  socklen_t source_size = sizeof(source);
+  for (ssize_t size = 0;
+       (size = recvfrom(socket_, buffer.data(), buffer.size(), 0,
+                        reinterpret_cast<sockaddr*>(&source), &source_size)) > 0;) {
+    RecordReplies(std::span(buffer).first(size), Address::FromSockaddr(source));
   }
 }
 
-void RawClient::RecordReplies(std::span<const std::byte> datagram) {
+void RawClient::RecordReplies(std::span<const std::byte> datagram, Address source) {
   const size_t size = ReadValue<uint16_t>(datagram, 6);
   for (size_t offset = kDatagramHeaderBytes; offset < size;) {
     const std::span<const std::byte> reply = datagram.subspan(offset);
     const size_t word_count = ReadValue<uint8_t>(reply, 2);
     offset += kReplyHeaderBytes + word_count * sizeof(Word);
-    auto entry = pending_.extract(ReadValue<uint64_t>(reply, 8));
-    if (!entry) {
-      recording_.AddProblem("a raw capsule was answered twice");
+    const auto request_id = ReadValue<uint64_t>(reply, 8);
+    const auto status = ReadValue<ReplyStatus>(reply, 3);
+    const auto pending = pending_.find(request_id);
+    if (status == ReplyStatus::kUnknownSender && pending != pending_.end() &&
+        pending->second.sender_id == sender_ids_[source]) {
+      sender_ids_[source] = word_count == 0 ? 0 : ReadValue<Word>(reply, kReplyHeaderBytes);
+    }
+    // These leave the outcome unknown, unless the capsule had no sender ID.
+    if (status >= ReplyStatus::kDuplicate &&
+        (pending == pending_.end() || pending->second.sender_id != 0)) {
       continue;
     }
-    Capsule& capsule = entry.mapped();
-    const auto status = ReadValue<ReplyStatus>(reply, 3);
+    const std::span record = reply.first(kReplyHeaderBytes + word_count * sizeof(Word));
+    if (pending == pending_.end()) {
+      const auto first = first_replies_.find(request_id);
+      if (first == first_replies_.end() ? WasExecuted(status)
+                                        : !std::ranges::equal(first->second, record)) {
+        recording_.AddProblem("a raw capsule got two different answers");
+      }
+      continue;
+    }
+    auto entry = pending_.extract(pending);
+    if (entry.mapped().sender_id != 0)
+      first_replies_[request_id].assign(record.begin(), record.end());
+    Capsule& capsule = entry.mapped().capsule;
     capsule.completed = recording_.GetTime();
     capsule.effect = status == ReplyStatus::kOk ? Effect::kExecuted
                      : WasExecuted(status)      ? Effect::kFaulted
@@ -177,12 +218,18 @@ void RunFlood(const std::stop_token& stop, const Recording& recording,
   constexpr Micros kPeriod = 4000 * kMillisecond;
   const FileDescriptor flood_socket(socket(AF_INET, SOCK_DGRAM | SOCK_CLOEXEC, 0));
   CAPSULE_CHECK(flood_socket.get() >= 0, "cannot open a UDP socket: errno {}", errno);
-  const std::vector<std::byte> datagram = EncodeDatagram({}, route, 0);
+  std::vector<std::byte> datagram = EncodeDatagram({}, route, 0, 0, 0);
+  uint64_t sender_id = 0;
+  uint64_t sequence = 0;
   const sockaddr_in address = route.switch_address.ToSockaddr();
   while (!stop.stop_requested()) {
     if (const Micros now = recording.GetTime(); now % kPeriod >= kBurstTime) {
       recording.SleepUntil(now + kMillisecond);
     } else {
+      if (sender_id == 0) sender_id = ReceiveSenderId(flood_socket.get());
+      ++sequence;
+      std::memcpy(&datagram[kSenderIdOffset], &sender_id, sizeof(sender_id));
+      std::memcpy(&datagram[kSequenceOffset], &sequence, sizeof(sequence));
       sendto(flood_socket.get(), datagram.data(), datagram.size(), 0,
              reinterpret_cast<const sockaddr*>(&address), sizeof(address));
     }

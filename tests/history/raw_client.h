@@ -27,14 +27,24 @@ class RawClient {
   void Run(const std::stop_token& stop);
 
  private:
+  struct PendingCapsule {
+    Capsule capsule;
+    uint64_t sender_id;
+  };
+
   void SendCapsule();
   void ReceiveReplies();
-  void RecordReplies(std::span<const std::byte> datagram);
+  void RecordReplies(std::span<const std::byte> datagram, Address source);
 
   Recording& recording_;
   std::mt19937_64 random_;
   int socket_;
-  std::unordered_map<uint64_t, Capsule> pending_;
+  std::unordered_map<uint64_t, PendingCapsule> pending_;
+  // By request ID: the first definite reply, which every later one must equal.
+  std::unordered_map<uint64_t, std::vector<std::byte>> first_replies_;
+  // By switch. 0 until it has issued one.
+  std::map<Address, uint64_t> sender_ids_;
+  uint64_t sequence_ = 0;
   std::mutex mutex_;
   // Guarded by mutex_. Each allocation's latest distinct routes, oldest first.
   std::map<AllocationId, std::vector<AllocationInfo>> routes_;

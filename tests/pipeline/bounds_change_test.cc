@@ -1,4 +1,4 @@
-// Control updates that land between stages, with capsules in flight.
+// Control updates that arrive with capsules in flight.
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
@@ -18,7 +18,7 @@ Program MakeAddToEveryStage() {
   return AssembleOrAbort(source + "rows row_count, data");
 }
 
-// The parameter is the number of stages that the first capsule has passed when the bounds change.
+// The parameter is the number of capsules that were submitted before the bounds change.
 class BoundsChangeTest : public testing::TestWithParam<uint32_t> {
  protected:
   static constexpr uint32_t kRow = 5;
@@ -26,10 +26,6 @@ class BoundsChangeTest : public testing::TestWithParam<uint32_t> {
   BoundsChangeTest() {
     new_bounds_.version = 2;
     pipeline_.Publish(old_bounds_);
-  }
-
-  void StepRepeatedly(uint32_t step_count) {
-    for (uint32_t step = 0; step < step_count; ++step) pipeline_.Step();
   }
 
   std::vector<Word> GetRow(const Bounds& bounds, uint32_t row) {
@@ -48,26 +44,13 @@ class BoundsChangeTest : public testing::TestWithParam<uint32_t> {
   Pipeline& pipeline_ = switch_.pipeline();
 };
 
-TEST_P(BoundsChangeTest, EachStepAccessesExactlyOneStage) {
-  switch_.SubmitCapsule(target_, program_, {kRow, 1});
-  StepRepeatedly(GetParam());
-  std::vector<Word> expected(GetParam(), 1);
-  expected.resize(kMaxArrays);
-  EXPECT_EQ(GetRow(old_bounds_, kRow), expected);
-  EXPECT_EQ(pipeline_.HasCapsulesInFlight(1), GetParam() < kStageCount);
-  EXPECT_FALSE(pipeline_.HasCapsulesInFlight(2));
-}
-
 TEST_P(BoundsChangeTest, EveryCapsuleOfAFullPipelineUsesOneVersion) {
-  // One capsule enters per step, so the change finds one at every earlier boundary too.
-  const uint32_t old_count = GetParam() + 1;
+  const uint32_t old_count = GetParam();
   for (uint32_t count = 0; count < old_count; ++count) {
-    if (count > 0) pipeline_.Step();
     switch_.SubmitCapsule(target_, program_, {kRow, 1});
   }
   pipeline_.Publish(new_bounds_);
   for (uint32_t count = 0; count < kStageCount; ++count) {
-    pipeline_.Step();
     switch_.SubmitCapsule(target_, program_, {kRow, 1});
   }
 
@@ -86,11 +69,10 @@ TEST_P(BoundsChangeTest, EveryCapsuleOfAFullPipelineUsesOneVersion) {
   EXPECT_EQ(switch_.CountNonzeroWords(), 2 * kMaxArrays);
 }
 
-TEST_P(BoundsChangeTest, RepeatedWriteKeepsTheLimitThatItLatched) {
+TEST_F(BoundsChangeTest, RepeatedWriteKeepsTheLimitThatItFoundAtIngress) {
   const Program program =
       AssembleOrAbort(".array data[20]\n.argument value[20]\nwrite data[299], value");
   switch_.SubmitCapsule(target_, program, std::vector<Word>(kMaxArrays, 9));
-  StepRepeatedly(GetParam());
   pipeline_.Publish(new_bounds_);
   switch_.SubmitCapsule(target_, program, std::vector<Word>(kMaxArrays, 8));
 
@@ -102,15 +84,13 @@ TEST_P(BoundsChangeTest, RepeatedWriteKeepsTheLimitThatItLatched) {
   EXPECT_EQ(switch_.CountNonzeroWords(), kMaxArrays);
 }
 
-TEST_P(BoundsChangeTest, RemovedAllocationNeverReachesItsSuccessorInTheMatchTable) {
+TEST_F(BoundsChangeTest, RemovedAllocationNeverReachesItsSuccessorInTheMatchTable) {
   const Bounds neighbour = MakeBounds(2, kMaxArrays, 300, 200);
   pipeline_.Publish(neighbour);
   switch_.SubmitCapsule(target_, program_, {kRow, 1});
   switch_.SubmitCapsule(GetTarget(neighbour), program_, {kRow, 2});
-  StepRepeatedly(GetParam());
   pipeline_.Remove(1);
   pipeline_.Publish(MakeBounds(3, kMaxArrays, 300, 300));
-  EXPECT_EQ(pipeline_.HasCapsulesInFlight(1), GetParam() < kStageCount);
 
   EXPECT_EQ(switch_.TakeOutput().replies.size(), 2);
   EXPECT_THAT(GetRow(old_bounds_, kRow), Each(1));
@@ -120,7 +100,8 @@ TEST_P(BoundsChangeTest, RemovedAllocationNeverReachesItsSuccessorInTheMatchTabl
             ReplyStatus::kUnknownAllocation);
 }
 
-INSTANTIATE_TEST_SUITE_P(EveryBoundary, BoundsChangeTest, testing::Range(0U, kStageCount + 1));
+// The change finds open groups, groups that have run ingress, and completed ones.
+INSTANTIATE_TEST_SUITE_P(EveryGroupState, BoundsChangeTest, testing::Range(1U, 130U, 8U));
 
 TEST(DirtyTrackingTest, MarksOnlyChangedWordsWhileEnabled) {
   TestSwitch test_switch;

@@ -17,7 +17,8 @@ using testing::IsEmpty;
 class IngressTest : public testing::Test {
  protected:
   static constexpr uint32_t kRowCount = 100;
-  static constexpr size_t kProgramOffset = sizeof(wire::DatagramHeader);
+  static constexpr size_t kProgramOffset =
+      sizeof(wire::DatagramHeader) + sizeof(wire::SenderRecord);
 
   IngressTest() { pipeline_.Publish(bounds_); }
 
@@ -193,8 +194,9 @@ TEST_F(IngressTest, PayloadThatCannotBeForwardedIsRefused) {
   for (const size_t excess : {0, 1}) {
     wire::SendBuffer buffer;
     const std::vector<std::byte> payload(wire::GetMaxPayloadBytes(program) + excess);
+    buffer.numbering().sender_id = pipeline_.OpenSender(target_.tenant_id);
     buffer.AppendCapsule(target_, 0, program, {}, payload);
-    switch_.SubmitDatagram(buffer.bytes());
+    switch_.SubmitBuffer(buffer);
   }
   const Output output = switch_.TakeOutput();
   EXPECT_EQ(output.forwards.size(), 1);

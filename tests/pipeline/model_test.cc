@@ -56,7 +56,6 @@ RC_GTEST_PROP(ModelTest, EveryScheduleEqualsSerialExecution, ()) {
   for (const auto& allocation : allocations) test_switch.pipeline().Publish(allocation.bounds);
 
   std::vector<model::Outcome> expected;
-  const int max_step_count = GenerateInteger(0, 4);
   for (uint64_t time_us = 1; time_us <= 60; ++time_us) {
     auto& [allocation, bounds] = allocations[GenerateInteger(0, 1)];
     const model::Code code = model::GenerateCode(allocation.arrays.size(), false);
@@ -69,9 +68,7 @@ RC_GTEST_PROP(ModelTest, EveryScheduleEqualsSerialExecution, ()) {
     test_switch.pipeline().SetTime({}, time_us);
     test_switch.SubmitCapsule(GetTarget(bounds), AssembleOrAbort(source), arguments,
                               GenerateInteger(0, 3) == 0 ? wire::kTraceFlag : 0);
-    for (int step = GenerateInteger(0, max_step_count); step > 0; --step) {
-      test_switch.pipeline().Step();
-    }
+    if (GenerateInteger(0, 15) == 0) test_switch.pipeline().Drain();
   }
 
   CheckOutcomes(test_switch, expected);
@@ -113,7 +110,6 @@ void CheckGroupsAgainstModel(VectorExtension extension) {
                                 GenerateInteger(0, 99) == 0 ? wire::kTraceFlag : 0);
     }
     if (GenerateInteger(0, 1) == 0) continue;
-    for (int step = GenerateInteger(0, kStageCount); step > 0; --step) pipeline.Step();
     pipeline.Publish(allocations[GenerateInteger(0, 1)].bounds);
   }
   CheckOutcomes(test_switch, expected);
@@ -124,13 +120,17 @@ RC_GTEST_PROP(ModelTest, GroupsEqualSerialExecutionWithoutVectorExtension, ()) {
   CheckGroupsAgainstModel(VectorExtension::kNone);
 }
 
-// These two fall back to what the processor has.
-RC_GTEST_PROP(ModelTest, GroupsEqualSerialExecutionWithAvx2, ()) {
-  CheckGroupsAgainstModel(std::min(VectorExtension::kAvx2, DetectVectorExtension()));
+void CheckGroupsOrSkip(VectorExtension extension) {
+  if (extension > DetectVectorExtension()) {
+    GTEST_SKIP() << "the processor lacks this vector extension, so its interpreter is not tested";
+  }
+  EXPECT_TRUE(rc::check([extension] { CheckGroupsAgainstModel(extension); }));
 }
 
-RC_GTEST_PROP(ModelTest, GroupsEqualSerialExecutionWithAvx512, ()) {
-  CheckGroupsAgainstModel(DetectVectorExtension());
+TEST(ModelTest, GroupsEqualSerialExecutionWithAvx2) { CheckGroupsOrSkip(VectorExtension::kAvx2); }
+
+TEST(ModelTest, GroupsEqualSerialExecutionWithAvx512) {
+  CheckGroupsOrSkip(VectorExtension::kAvx512);
 }
 
 RC_GTEST_PROP(ModelTest, InterleavedProgramsEqualSerialExecution, ()) {
@@ -156,7 +156,7 @@ RC_GTEST_PROP(ModelTest, InterleavedProgramsEqualSerialExecution, ()) {
   }
   for (size_t index = 0; index < batch.datagram_count(); ++index) {
     test_switch.SubmitDatagram(batch.GetDatagram(index));
-    if (GenerateInteger(0, 7) == 0) test_switch.pipeline().Step();
+    if (GenerateInteger(0, 7) == 0) test_switch.pipeline().Drain();
   }
   CheckOutcomes(test_switch, expected);
   CheckMemory(test_switch, allocations);

@@ -102,8 +102,27 @@ class TestSwitch {
 
   Pipeline& pipeline() { return pipeline_; }
 
-  void SubmitDatagram(std::span<const std::byte> bytes, Address client = kClient) {
+  // Gives a datagram that has the sender ID 0 the next sequence number of a known sender, or
+  // with `is_repeated` the previous one.
+  void SubmitDatagram(std::span<const std::byte> bytes, Address client = kClient,
+                      bool is_repeated = false) {
+    std::vector<std::byte> copy = ToVector(bytes);
+    const wire::SenderRecord& sender = wire::RecordReader(copy).sender();
+    if (sender.sender_id == 0 && sender.sequence != 0) {
+      if (!is_repeated) ++sequence_;
+      const_cast<wire::SenderRecord&>(sender) = {.sender_id = sender_id_, .sequence = sequence_};
+    }
+    SubmitUnchanged(copy, client);
+  }
+
+  void SubmitUnchanged(std::span<const std::byte> bytes, Address client = kClient) {
     pipeline_.Submit({client, requests_.emplace_back(bytes.begin(), bytes.end())});
+  }
+
+  void SubmitBuffer(const wire::SendBuffer& buffer, Address client = kClient) {
+    for (size_t index = 0; index < buffer.datagram_count(); ++index) {
+      SubmitUnchanged(buffer.GetDatagram(index), client);
+    }
   }
 
   // Request IDs count from 0.
@@ -121,12 +140,23 @@ class TestSwitch {
   }
 
   // Completes every capsule and returns what was sent since the last call.
-  Output TakeOutput() {
+  std::vector<RecordedDatagram> TakeDatagrams() {
     pipeline_.Drain();
     pipeline_.Flush();
     requests_.clear();
+    return recorder_.TakeDatagrams();
+  }
+
+  // As TakeDatagrams, parsed.
+  Output TakeOutput() {
+    std::vector<RecordedDatagram> datagrams = TakeDatagrams();
     Output output;
-    for (RecordedDatagram& datagram : recorder_.TakeDatagrams()) output.Add(std::move(datagram));
+    for (RecordedDatagram& datagram : datagrams) {
+      if (wire::IsFragment(datagram.bytes)) {
+        datagram.bytes = ToVector(reassembler_.AddFragment({{}, datagram.bytes}));
+      }
+      if (!datagram.bytes.empty()) output.Add(std::move(datagram));
+    }
     return output;
   }
 
@@ -158,6 +188,9 @@ class TestSwitch {
  private:
   DatagramRecorder recorder_;
   Pipeline pipeline_;
+  const uint64_t sender_id_ = pipeline_.OpenSender(/*tenant_id=*/0);
+  wire::Reassembler reassembler_;
+  uint64_t sequence_ = 0;
   wire::SendBuffer buffer_{{}, 1};
   // The datagrams of the capsules in flight.
   std::deque<std::vector<std::byte>> requests_;

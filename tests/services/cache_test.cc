@@ -251,7 +251,8 @@ TEST_P(CacheTest, StaysLinearizableUnderNetworkFaultsResizesAndLosses) {
   // Progress counts capsules, and a wide hit takes several.
   const bool has_chunks = GetParam().value_bytes > kMaxCacheRowBytes;
   EXPECT_GT(has_chunks ? workload.wide_hit_count() : workload.hit_count(), has_chunks ? 500 : 3000);
-  EXPECT_GT(GetCounters().duplicate_writes, 0);
+  // The endpoint has dropped them.
+  EXPECT_EQ(GetCounters().duplicate_writes, 0);
 }
 
 }  // namespace

@@ -107,6 +107,9 @@ bool SimulatedSwitch::RunSlice() {
 TestReply SimulatedSwitch::Execute(const wire::Target& target, const Program& program,
                                    std::span<const Word> arguments) {
   wire::SendBuffer request({}, 1);
+  ++datagram_sequence_;
+  request.numbering() = {sender_id_, datagram_sequence_,
+                         /*first_unacknowledged=*/datagram_sequence_};
   request.AppendCapsule(target, 1, program, arguments);
   pipeline_.SetTime(now_, 0);
   pipeline_.set_holds_lease(now_ < lease_deadline_);

@@ -77,6 +77,8 @@ class SimulatedSwitch {
   proto::Peer peer_;
   pipeline::DatagramRecorder recorder_;
   pipeline::Pipeline pipeline_{recorder_};
+  const uint64_t sender_id_ = pipeline_.OpenSender(/*tenant_id=*/0);
+  uint64_t datagram_sequence_ = 0;
   SwitchCore core_;
   std::deque<std::unique_ptr<pipeline::Job>> jobs_;
   bool packet_thread_hangs_ = false;

@@ -136,17 +136,28 @@ void RunClient(const std::stop_token& stop, Address address, const wire::Target&
   const std::unique_ptr<wire::UdpSocket> socket = *wire::UdpSocket::Bind({address.ip, 0});
   wire::ReceiveBuffer receive_buffer;
   std::vector<Word> counts(kKeyCount);
+  std::map<Address, uint64_t> sender_ids;
+  uint64_t sequence = 0;
   while (!stop.stop_requested()) {
     const uint32_t key_index = answer_count % kKeyCount;
     const Word key = HashWords(key_index, 0) / kKeyCount * kKeyCount + key_index;
     wire::SendBuffer request(address, 1);
+    ++sequence;
+    request.numbering() = {sender_ids[address], sequence, /*first_unacknowledged=*/sequence};
     request.AppendCapsule(target, answer_count, program, {{key}});
     socket->Send(request);
-    ASSERT_TRUE(socket->WaitUntilReadable(std::chrono::seconds(15)));
-    const wire::ReplyView reply =
-        wire::RecordReader(socket->Receive(receive_buffer)[0].bytes).ReadReply().value();
+    // The switch also sends offers of a ring.
+    wire::ReplyView reply{};
+    while (reply.header == nullptr) {
+      ASSERT_TRUE(socket->WaitUntilReadable(std::chrono::seconds(15)));
+      for (const wire::Datagram& datagram : socket->Receive(receive_buffer)) {
+        reply = wire::RecordReader(datagram.bytes).ReadReply().value_or(reply);
+      }
+    }
     if (reply.header->status == ReplyStatus::kMoved) {
       address = reply.GetMovedAddress();
+    } else if (reply.header->status == ReplyStatus::kUnknownSender) {
+      ASSERT_EQ(std::exchange(sender_ids[address], reply.results[0]), 0);
     } else if (reply.header->status != ReplyStatus::kBusy) {
       ASSERT_EQ(reply.header->status, ReplyStatus::kOk);
       ASSERT_EQ(reply.results[0], ++counts[key_index]);

@@ -25,11 +25,12 @@ TEST(RecordTest, RequestHasTheDocumentedBytes) {
   const std::vector<std::byte> stale(200, std::byte{0xff});
   buffer.AppendReply({}, {}, stale);
   buffer.Clear();
+  buffer.numbering() = {.sender_id = 0x77, .next_sequence = 9, .first_unacknowledged = 6};
   buffer.AppendCapsule({0xa1, 0xb2, 0xc3, {0xd4}}, 0xe5, AssembleOrAbort(".argument a\ndrop"),
                        {{0xf6}}, std::as_bytes(std::span("hi", 2)), kTraceFlag);
-  EXPECT_THAT(GetWords(buffer),
-              ElementsAre(0x0058'0001'5350'4143, 0x0000'0001'0100'0101, 2, 0x0000'0002'0001'0102,
-                          0xe5, 0xa1, 0x0000'00c3'0000'00b2, 0xd4, 0, 0xf6, 0x6968));
+  EXPECT_THAT(GetWords(buffer), ElementsAre(0x0070'0002'5350'4143, 0x0000'0003'0000'0007, 0x77, 9,
+                                            0x0000'0001'0100'0101, 2, 0x0000'0002'0001'0102, 0xe5,
+                                            0xa1, 0x0000'00c3'0000'00b2, 0xd4, 0, 0xf6, 0x6968));
 }
 
 TEST(RecordTest, EveryDatagramOfABatchStandsAlone) {
@@ -62,7 +63,7 @@ TEST(RecordTest, EveryDatagramOfABatchStandsAlone) {
 
 TEST(RecordTest, PaddingRevealsNothingOfEarlierContents) {
   SendBuffer buffer;
-  const std::vector<std::byte> stale(1400, std::byte{0xff});
+  const std::vector<std::byte> stale(1176, std::byte{0xff});
   buffer.AppendReply({}, {}, stale);
   buffer.Clear();
   buffer.AppendReply({}, {});
@@ -77,19 +78,19 @@ TEST(RecordTest, LargestProgramAndPayloadFit) {
     source += fmt::format("forward {}\n", index % isa::kMaxConstants);
   }
   const Program program = AssembleOrAbort(source);
-  SendBuffer buffer({}, 1);
+  SendBuffer buffer({}, 2);
   EXPECT_TRUE(buffer.AppendCapsule({}, 0, program, std::vector<Word>(32),
                                    std::vector<std::byte>(GetMaxPayloadBytes(program))));
-  EXPECT_EQ(buffer.bytes().size(), kMaxDatagramBytes);
+  EXPECT_EQ(buffer.bytes().size(), 2 * kMaxDatagramBytes);
   EXPECT_FALSE(buffer.AppendProbe({}, 1));
 }
 
 TEST(RecordTest, ReaderRefusesDamagedHeaders) {
   SendBuffer buffer;
   buffer.AppendReply({}, {{1, 2}});
-  // The magic, the version, both bytes of the size, the type, the result count and the payload
-  // size.
-  for (const size_t offset : {0, 4, 6, 7, 8, 10, 12}) {
+  // The magic, the version, the part, both bytes of the size, the type, the result count and the
+  // payload size.
+  for (const size_t offset : {0, 4, 5, 6, 7, 8, 10, 12}) {
     std::vector<std::byte> bytes = ToVector(buffer.bytes());
     bytes[offset] ^= std::byte{0x20};
     RecordReader reader(bytes);

@@ -89,9 +89,18 @@ TEST_F(DissectorTest, DecodesRequests) {
   AddPacket(buffer_.bytes());
   EXPECT_THAT(GetFields({"type", "request_id", "tenant_id", "epoch", "argument", "payload",
                          "constant", "allocation_id", "malformed"}),
-              ElementsAre("1,2,3|11,12|7,7|3,3|5,18446744073709551615|616263|1000|"
+              ElementsAre("7,1,2,3|11,12|7,7|3,3|5,18446744073709551615|616263|1000|"
                           "0x0001000000000abc,0x0001000000000abc|"));
   EXPECT_THAT(RunTshark({}), HasSubstr("program=1 capsule=1 probe=1"));
+}
+
+TEST_F(DissectorTest, DecodesSenderRecordsAndFragments) {
+  buffer_.numbering() = {.sender_id = 0xab, .next_sequence = 9, .first_unacknowledged = 7};
+  buffer_.AppendCapsule(kTarget, 11, program_, std::array<Word, 2>{});
+  buffer_.AppendReply({}, {}, std::vector<std::byte>(kMaxPayloadBytes));
+  AddPacket(buffer_.bytes());
+  EXPECT_THAT(GetFields({"sender_id", "sequence", "unacknowledged_count", "part", "malformed"}),
+              ElementsAre("0x00000000000000ab|9|2|0,1,2|"));
 }
 
 TEST_F(DissectorTest, DecodesAShortCapsule) {
@@ -99,7 +108,7 @@ TEST_F(DissectorTest, DecodesAShortCapsule) {
   buffer_.AppendCapsule(kTarget, 12, program_, std::array<Word, 2>{3, 4}, ToBytes("abc"));
   AddPacket(buffer_.bytes());
   EXPECT_THAT(GetFields({"type", "request_id", "tenant_id", "argument", "payload", "malformed"}),
-              ElementsAre("1,2,6|11,12|7|1,2,3,4|616263|"));
+              ElementsAre("7,1,2,6|11,12|7|1,2,3,4|616263|"));
 }
 
 TEST_F(DissectorTest, DecodesRepliesAndForwards) {
@@ -134,10 +143,10 @@ TEST_F(DissectorTest, SplitsASegmentedSend) {
 
 TEST_F(DissectorTest, NamesEveryOpcodeAndStatusAsTheLibraryDoes) {
   std::vector<std::string> expected_lines;
-  for (uint8_t value = 0; value < 64; ++value) {
-    buffer_.AppendReply({.status = ReplyStatus{value}}, {});
+  for (uint8_t value = 0; value < 128; ++value) {
     const std::string_view name = GetReplyStatusName(ReplyStatus{value});
     if (name == GetReplyStatusName(ReplyStatus{255})) continue;
+    buffer_.AppendReply({.status = ReplyStatus{value}}, {});
     expected_lines.push_back(fmt::format("Status: {} ({})", name, value));
   }
   AddPacket(buffer_.bytes());

@@ -1,25 +1,30 @@
--- A Wireshark dissector for Capsule datagrams, wire format version 1. See docs/wireshark.md.
+-- A Wireshark dissector for Capsule datagrams, wire format version 2. See docs/wireshark.md.
 --
 --   tshark -X lua_script:tools/wireshark/capsule.lua -r capture.pcap -V
 
 local MAGIC = "CAPS"
-local VERSION = 1
+local VERSION = 2
 local HEADER_BYTES = 8
 local WORD_BYTES = 8
-local MAX_DATAGRAM_BYTES = 1472
+local MAX_DATAGRAM_BYTES = 1248
 local TRACE_FLAG = 1
 local TRACE_STEP_BYTES = 24
 local STATUS_MOVED = 33
 local TARGET_OFFSET = 16
 
-local RECORD_NAMES = { "program", "capsule", "probe", "reply", "forward", "short_capsule" }
+local RECORD_NAMES = {
+  "program", "capsule", "probe", "reply", "forward", "short_capsule", "sender", "relay",
+  "clock_query",
+}
+local PART_NAMES = { [0] = "whole", "first_fragment", "second_fragment" }
 
 local STATUS_NAMES = {
   [0] = "ok", [1] = "forwarded", [2] = "dropped",
   [16] = "index_out_of_range", [17] = "endpoint_out_of_range", [18] = "repeat_out_of_range",
   [32] = "busy", [33] = "moved", [34] = "throttled", [35] = "no_lease",
   [48] = "unknown_allocation", [49] = "access_denied", [50] = "wrong_epoch",
-  [51] = "invalid_program", [52] = "unknown_array",
+  [51] = "invalid_program", [52] = "unknown_array", [53] = "unsupported_version",
+  [64] = "duplicate", [65] = "too_old", [66] = "unknown_sender",
 }
 
 local OPCODE_NAMES = {
@@ -51,15 +56,19 @@ end
 for _, name in ipairs({ "size", "payload_size", "instruction_index", "client_port", "moved_port" }) do
   declare_field(name, ProtoField.uint16, 2)
 end
-for _, name in ipairs({ "tenant_id", "epoch", "version", "trace.row" }) do
+for _, name in ipairs({ "tenant_id", "epoch", "version", "trace.row", "unacknowledged_count" }) do
   declare_field(name, ProtoField.uint32, 4)
 end
 for _, name in ipairs({
   "request_id", "argument", "result", "constant", "trace.old_value", "trace.new_value",
+  "sequence", "forward_number", "execution_time_ns",
 }) do
   declare_field(name, ProtoField.uint64, 8)
 end
-declare_field("allocation_id", ProtoField.uint64, 8, base.HEX)
+for _, name in ipairs({ "allocation_id", "sender_id", "stream_id", "fragment_id" }) do
+  declare_field(name, ProtoField.uint64, 8, base.HEX)
+end
+declare_field("part", ProtoField.uint8, 1, base.DEC, PART_NAMES)
 declare_field("type", ProtoField.uint8, 1, base.DEC, RECORD_NAMES)
 declare_field("status", ProtoField.uint8, 1, base.DEC, STATUS_NAMES)
 declare_field("instruction.opcode", ProtoField.uint8, 1, base.DEC, OPCODE_NAMES)
@@ -142,9 +151,14 @@ end
 local function dissect_forward(tree, range)
   add_fields(tree, range, { "type", "flags", "argument_count", "result_count", "payload_size",
                             "client_port", "request_id", "epoch", "version", "allocation_id",
-                            "tenant_id", "client_ip", "secrets" })
-  local offset = add_words(tree, range, "argument", 56, range(2, 1):uint())
+                            "unacknowledged_count", "client_ip", "secrets", "stream_id",
+                            "forward_number", "execution_time_ns" })
+  local offset = add_words(tree, range, "argument", 80, range(2, 1):uint())
   add_payload(tree, range, add_words(tree, range, "result", offset, range(3, 1):uint()))
+end
+
+local function dissect_sender(tree, range)
+  add_fields(tree, range, { "type", 3, "unacknowledged_count", "sender_id", "sequence" })
 end
 
 -- By record type. `counts` are the offsets of the bytes that count the words after the header.
@@ -153,8 +167,11 @@ local RECORD_FORMATS = {
   { dissect = dissect_request, header_bytes = 48, counts = { 2 }, has_payload = true },
   { dissect = dissect_request, header_bytes = 48, counts = { 2 }, has_payload = true },
   { dissect = dissect_reply, header_bytes = 24, counts = { 2 }, has_payload = true },
-  { dissect = dissect_forward, header_bytes = 56, counts = { 2, 3 }, has_payload = true },
+  { dissect = dissect_forward, header_bytes = 80, counts = { 2, 3 }, has_payload = true },
   { dissect = dissect_request, header_bytes = TARGET_OFFSET, counts = { 2 }, has_payload = true },
+  { dissect = dissect_sender, header_bytes = 24, counts = {} },
+  { dissect = dissect_request, header_bytes = 48, counts = { 2 }, has_payload = true },
+  { dissect = dissect_request, header_bytes = 48, counts = { 2 }, has_payload = true },
 }
 
 -- `header` holds at least the first word of the record.
@@ -167,10 +184,15 @@ end
 -- Adds to `record_counts`, by record type. Returns nil, or why the datagram is malformed.
 local function dissect_datagram(tree, range, record_counts)
   if range:len() < HEADER_BYTES or range(0, 4):string() ~= MAGIC then return "no datagram header" end
-  add_fields(tree, range, { 4, "format_version", 1, "size" })
+  add_fields(tree, range, { 4, "format_version", "part", "size" })
   if range(4, 1):uint() ~= VERSION then return "unsupported format version" end
   local size = range(6, 2):le_uint()
   if size > range:len() then return "the size exceeds the captured bytes" end
+  if range(5, 1):uint() ~= 0 then
+    if size < HEADER_BYTES + WORD_BYTES then return "no fragment ID" end
+    record_counts.fragment = (record_counts.fragment or 0) + 1
+    return add_fields(tree, range, { HEADER_BYTES, "fragment_id" })
+  end
   local offset = HEADER_BYTES
   while offset < size do
     local record_type = range(offset, 1):uint()
@@ -202,6 +224,7 @@ function protocol.dissector(buffer, packet_info, root)
       table.insert(parts, name .. "=" .. record_counts[record_type])
     end
   end
+  if record_counts.fragment then table.insert(parts, "fragment=" .. record_counts.fragment) end
   packet_info.cols.info = table.concat(parts, " ")
 end
 

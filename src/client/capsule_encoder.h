@@ -1,0 +1,66 @@
+// Turns the slots of pending capsules into records.
+#pragma once
+
+#include <cstring>
+
+#include "base/indexed_pool.h"
+#include "client/capsule_slot.h"
+#include "wire/send_buffer.h"
+
+namespace capsule::client {
+
+class CapsuleEncoder {
+ public:
+  // Nothing else may append to `buffer` while the encoder is in use.
+  CapsuleEncoder(wire::SendBuffer& buffer, const IndexedPool<SlotExtension>& extensions)
+      : buffer_(buffer), extensions_(extensions) {}
+
+  enum class Result { kAppended, kBufferFull, kAllocationReleased };
+
+  [[gnu::always_inline]] Result AppendCapsule(const CapsuleSlot& slot, uint64_t request_id,
+                                              uint8_t flags) {
+    std::span<const Word> arguments(slot.arguments.data(), slot.progress.argument_count);
+    std::span<const std::byte> payload;
+    if (slot.progress.has_extension) {
+      const SlotExtension& extension = extensions_[slot.arguments[0]];
+      arguments = {extension.arguments.data(), arguments.size()};
+      payload = std::as_bytes(std::span(extension.payload));
+    }
+    wire::SharedFields shared;
+    if (previous_ != nullptr) {
+      shared = {.program = previous_->program == slot.program,
+                .target = previous_->route == slot.route && previous_->epoch == slot.epoch &&
+                          previous_->route_generation == slot.route_generation};
+    }
+    if (!shared.target) {
+      credentials_ = slot.route->LoadCredentials();
+      if (credentials_.generation != slot.route_generation) [[unlikely]] {
+        previous_ = nullptr;
+        return Result::kAllocationReleased;
+      }
+    }
+    wire::RequestHeader* header = buffer_.AppendRequest(*slot.program, arguments, payload, shared);
+    if (header == nullptr) return Result::kBufferFull;
+    if (header->type == wire::RecordType::kCapsule) SetTarget(slot.epoch, header->target());
+    header->flags = flags | (slot.progress.trace ? wire::kTraceFlag : 0);
+    header->request_id = request_id;
+    previous_ = &slot;
+    return Result::kAppended;
+  }
+
+ private:
+  void SetTarget(uint32_t epoch, wire::Target& target) const {
+    target.allocation_id = credentials_.allocation_id;
+    target.tenant_id = credentials_.tenant_id;
+    target.epoch = epoch;
+    std::memcpy(target.token.data(), &credentials_.token_low, sizeof(Word));
+    std::memcpy(target.token.data() + sizeof(Word), &credentials_.token_high, sizeof(Word));
+  }
+
+  wire::SendBuffer& buffer_;
+  const IndexedPool<SlotExtension>& extensions_;
+  const CapsuleSlot* previous_ = nullptr;
+  Credentials credentials_{};
+};
+
+}  // namespace capsule::client

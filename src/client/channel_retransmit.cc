@@ -1,0 +1,171 @@
+// What a Channel does when replies do not arrive: retransmissions and timeouts.
+#include <algorithm>
+
+#include "client/capsule_encoder.h"
+#include "client/channel_impl.h"
+
+namespace capsule {
+namespace {
+
+// A backlog of one switch must not delay the capsules of the others. One Poll therefore completes
+// or resends one overdue capsule for each interval since the last Poll, and at least the minimum.
+constexpr std::chrono::microseconds kOverdueCapsuleInterval{4};
+constexpr size_t kMinOverdueCapsulesPerPoll = 48;
+// Checking this many capsules costs about as much as one completion.
+constexpr size_t kChecksPerCapsule = 8;
+// The interval between retransmissions grows to this fraction of ChannelOptions::timeout, and at
+// least to kMinBackoffLimit.
+constexpr int kBackoffTimeoutDivisor = 8;
+constexpr Duration kMinBackoffLimit = std::chrono::milliseconds(125);
+constexpr Duration kMinSilenceDuration = std::chrono::milliseconds(50);
+
+}  // namespace
+
+Channel::TimePoint Channel::Impl::GetSilenceDeadline(const Destination& destination) const {
+  return destination.silence_start_time +
+         std::max(kMinSilenceDuration, 2 * GetRetransmissionTimeout(destination));
+}
+
+void Channel::Impl::RunTimers(TimePoint now) {
+  const size_t limit = std::max<int64_t>(kMinOverdueCapsulesPerPoll,
+                                         (now - last_poll_time_) / kOverdueCapsuleInterval);
+  TimePoint deadline = TimePoint::max();
+  std::erase_if(timed_destinations_, [&](Destination* destination) {
+    size_t count = 0;
+    for (uint32_t index = 0; (index = destination->first_on_time) != client::kNoDatagram;) {
+      const TimePoint due_time =
+          sent_[index].first_send_time + GetRetransmissionTimeout(*destination);
+      if (due_time > now || count >= limit) {
+        deadline = std::min(deadline, due_time);
+        break;
+      }
+      destination->first_on_time = sent_[index].next;
+      count += CheckOverdueDatagram(index, now);
+    }
+    if (destination->is_blocked && GetSilenceDeadline(*destination) <= now) {
+      ParkBlockedCapsules(*destination, limit, now);
+    }
+    if (destination->is_blocked) deadline = std::min(deadline, GetSilenceDeadline(*destination));
+    destination->is_timed =
+        destination->is_blocked || destination->first_on_time != client::kNoDatagram;
+    return !destination->is_timed;
+  });
+  for (size_t count = 0; count < limit && sent_.GetNextCheckTime() <= now;) {
+    const uint32_t index = sent_.TakeNextCheck();
+    if (index != client::kNoDatagram) count += CheckOverdueDatagram(index, now);
+  }
+  for (size_t count = 0; count < limit && parked_.GetNextDeadline() <= now;) {
+    count += ResendParked(now);
+  }
+  next_timer_deadline_ = std::min({deadline, sent_.GetNextCheckTime(), parked_.GetNextDeadline()});
+}
+
+// They then follow their allocation to another switch, or complete as not executed.
+void Channel::Impl::ParkBlockedCapsules(Destination& destination, size_t max_count, TimePoint now) {
+  const size_t count = std::min(destination.batch.size(), max_count);
+  for (const auto entry : destination.batch.GetFront(count)) {
+    Park(client::Batch::GetSlotIndex(entry));
+  }
+  destination.batch.PopFront(count);
+  destination.max_batch_size = UINT32_MAX;
+  if (destination.batch.size() == 0) SetBlocked(destination, /*is_blocked=*/false, now);
+}
+
+Channel::Impl::SlotIndexes Channel::Impl::ListWaitingSlots(uint32_t datagram_index) {
+  const std::span slot_indexes = sent_[datagram_index].GetSlotIndexes();
+  for (const uint32_t slot_index : slot_indexes) __builtin_prefetch(&slots_[slot_index]);
+  SlotIndexes waiting_indexes;
+  for (const uint32_t slot_index : slot_indexes) {
+    if (slots_[slot_index].datagram_index == datagram_index) waiting_indexes.push_back(slot_index);
+  }
+  return waiting_indexes;
+}
+
+size_t Channel::Impl::CheckOverdueDatagram(uint32_t index, TimePoint now) {
+  const SlotIndexes slot_indexes = ListWaitingSlots(index);
+  const size_t waiting_count = std::ranges::count_if(
+      slot_indexes, [&](uint32_t slot_index) { return CheckOverdueCapsule(slot_index, now); });
+  if (waiting_count == 0) return slot_indexes.size();
+
+  const SentDatagram& datagram = sent_[index];
+  Destination& destination = *datagram.destination;
+  const Duration timeout = GetRetransmissionTimeout(destination);
+  // Retransmissions follow 1, 2, 3, 6, 18, 66, ... timeouts after `start_time`.
+  const auto get_backoff = [&](TimePoint start_time) {
+    const Duration limit =
+        std::max(kMinBackoffLimit, Duration(options_.timeout) / kBackoffTimeoutDivisor);
+    return std::max(timeout, std::min(3 * (now - start_time - 2 * timeout), limit));
+  };
+  // If the switch has answered a datagram that was sent no earlier, this one was probably dropped.
+  // If not, the switch is dead, descheduled or has a queue, and one datagram at a time suffices to
+  // find out when it answers again.
+  bool should_retransmit = destination.latest_answered_send_time >= datagram.last_send_time;
+  if (!should_retransmit && now >= destination.next_probe_time) {
+    should_retransmit = true;
+    destination.next_probe_time = now + get_backoff(destination.silence_start_time);
+  }
+  const Duration interval = get_backoff(datagram.first_send_time);
+  sent_.ScheduleCheck(
+      index, std::min<TimePoint>(now + interval, datagram.first_send_time + options_.timeout));
+  if (!should_retransmit) {
+    return slot_indexes.size() - waiting_count + waiting_count / kChecksPerCapsule + 1;
+  }
+  Retransmit(index, now);
+  return slot_indexes.size();
+}
+
+bool Channel::Impl::CheckOverdueCapsule(uint32_t slot_index, TimePoint now) {
+  CapsuleSlot& slot = slots_[slot_index];
+  CapsuleSlot::Progress& progress = slot.progress;
+  const SentDatagram& datagram = sent_[slot.datagram_index];
+  const TimePoint start_time =
+      progress.unanswered_count > 0 ? slot.start_time.Expand(now) : datagram.first_send_time;
+  // Deliver reports a lost epoch or a released allocation.
+  const bool has_ended = now >= start_time + options_.timeout ||
+                         !slot.route->IsCurrent(slot.route_generation, slot.epoch);
+  const bool has_moved = slot.route->GetUsableAddress() != datagram.destination->packed_address;
+  const bool may_have_executed = datagram.sender_id != 0;
+  const Duration retry_interval =
+      options_.retry_interval * (1 << std::min<int>(progress.unanswered_count, 2));
+  const bool needs_new_attempt =
+      may_have_executed ? progress.idempotent && (has_moved || !datagram.is_in_flight) &&
+                              now >= datagram.first_send_time + retry_interval
+                        : has_moved;
+  if (!has_ended && !needs_new_attempt) return true;
+  AbandonAttempt(slot);
+  if (may_have_executed && progress.unanswered_count < CapsuleSlot::kMaxSmallCount) {
+    ++progress.unanswered_count;
+  }
+  if (has_ended) {
+    CompleteWithoutReply(slot_index, Outcome::kTimeout);
+  } else {
+    Dispatch(slot_index);
+  }
+  return false;
+}
+
+void Channel::Impl::Retransmit(uint32_t index, TimePoint now) {
+  SentDatagram& datagram = sent_[index];
+  const Destination& destination = *datagram.destination;
+  datagram.last_send_time = now;
+  if (datagram.retransmission_count < UINT8_MAX) ++datagram.retransmission_count;
+  ++counters_.retransmitted_datagrams;
+  client::TimedSink sink(*socket_, now);
+  client::StagedSend send(sink);
+  wire::SendBuffer& buffer = send.OpenBuffer(wire::UnpackAddress(destination.packed_address));
+  buffer.numbering() = {.sender_id = datagram.sender_id,
+                        .next_sequence = datagram.sequence,
+                        .first_unacknowledged = sent_[destination.oldest].sequence,
+                        .end_sequence = datagram.sequence + 1};
+  // The capsules that still wait take no more room than all of them did. An endpoint's reply may
+  // have been lost at a NAT, so this one is asked for both ways.
+  client::CapsuleEncoder encoder(buffer, extensions_);
+  for (const uint32_t slot_index : ListWaitingSlots(index)) {
+    const CapsuleSlot& slot = slots_[slot_index];
+    const uint64_t request_id = slot.GetRequestId(slot_index, slot.progress.attempt_count);
+    encoder.AppendCapsule(slot, request_id ^ request_id_mask_,
+                          wire::kResentFlag | wire::kRelayFlag);
+  }
+}
+
+}  // namespace capsule

@@ -1,0 +1,110 @@
+// The state of an Endpoint. endpoint.cc has the public methods and the replies, and
+// endpoint_receive.cc the forwards.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <mutex>
+#include <optional>
+#include <vector>
+
+#include "capsule/endpoint.h"
+#include "client/forward_filter.h"
+#include "client/reply_arena.h"
+#include "client/route.h"
+#include "port/socket.h"
+#include "wire/outbox.h"
+#include "wire/reassembler.h"
+
+namespace capsule {
+
+class Endpoint::Impl {
+ public:
+  explicit Impl(std::unique_ptr<port::Socket> socket) : socket_(std::move(socket)) {}
+
+  void Accept(const Allocation& allocation, uint64_t tag);
+  void Remove(AllocationId id);
+  std::span<const Forward> Receive(Duration timeout);
+  bool Reply(const ReplyTarget& target, std::span<const Word> results, std::string_view payload);
+  void Flush() { outbox_.Flush(); }
+
+  bool MayHaveMoreForwards() const { return receive_buffer_.IsFull(); }
+  port::Socket& socket() const { return *socket_; }
+  const EndpointCounters& counters() const { return counters_; }
+
+ private:
+  struct AcceptedAllocation {
+    Allocation allocation;
+    uint64_t tag = 0;
+    // The fields below are from the route as of this sequence number. A route in use is past 0.
+    uint64_t route_sequence = 0;
+    uint64_t secret = 0;
+    uint32_t latest_epoch = 0;
+  };
+
+  // The forwards of one stream that wait for its switch's clock.
+  struct HeldForwards {
+    // Whole records, back to back.
+    std::vector<Word> words;
+    Address switch_address;
+    uint32_t tenant_id = 0;
+    uint32_t answer_count = 0;
+    // Of the latest query, and of the first that was sent after the latest answer that counted.
+    TimePoint query_time;
+    TimePoint round_start_time;
+  };
+
+  // endpoint_receive.cc. These require mutex_.
+
+  void HandleDatagram(const wire::Datagram& datagram, TimePoint now);
+  static bool IsAuthentic(AcceptedAllocation& accepted, const wire::ForwardHeader& header);
+  // Returns false if the forward must wait for the switch's clock.
+  bool HandleForward(const wire::ForwardView& forward, Address source, TimePoint now);
+  void SetReplyTarget(const wire::ForwardHeader& header, Address source,
+                      wire::ReplayCache::Handle answer, ReplyTarget& target) const;
+  void HoldForward(const wire::ForwardHeader& header, Address source, TimePoint now);
+  void QueryClock(HeldForwards& held, const wire::ForwardHeader& header, TimePoint now);
+  void HandleClockAnswer(const wire::ReplyView& reply, TimePoint now);
+
+  // endpoint.cc
+
+  // Returns nothing unless the allocation is accepted.
+  std::optional<wire::Target> FindTarget(AllocationId id);
+  void RepeatReply(const ReplyTarget& target);
+  // Queues the reply for the client, for the switch to relay, or both.
+  void SendReply(const ReplyTarget& target, std::span<const Word> results,
+                 std::span<const std::byte> payload);
+
+  const std::unique_ptr<port::Socket> socket_;
+  // Entries are reused, because zeroing a new one costs as much as filling it.
+  std::vector<Forward> forwards_;
+  size_t forward_count_ = 0;
+  wire::ReceiveBuffer receive_buffer_;
+  // Counts the receives from a random start, so it also tells this endpoint's targets from others'.
+  const uint64_t first_receive_number_ = wire::IdGenerator().GenerateId() / 2 + 1;
+  uint64_t receive_number_ = first_receive_number_;
+  // The outbox has a query or a repeated reply, which must not wait for the caller's Flush.
+  bool has_urgent_output_ = false;
+  EndpointCounters counters_;
+
+  // Taken once for each batch of datagrams, and again within it for a relay or a query.
+  std::recursive_mutex mutex_;
+  absl::flat_hash_map<AllocationId, AcceptedAllocation> allocations_;
+  client::ForwardFilter filter_{Clock::now()};
+  // Holds the forwards of the last Receive that are not in receive_buffer_.
+  client::ReplyArena arena_;
+  wire::Outbox outbox_{*socket_};
+
+  // By stream ID.
+  absl::flat_hash_map<uint64_t, HeldForwards> held_forwards_;
+  size_t held_word_count_ = 0;
+  TimePoint next_hold_expiry_time_;
+  // XORed with the time of a clock query, it gives the request ID.
+  const uint64_t query_mask_ = wire::IdGenerator().GenerateId();
+  // Null until a fragment arrives.
+  std::unique_ptr<wire::Reassembler> reassembler_;
+  // Scratch space for a stored reply: its two sizes in one word, the results and the payload.
+  std::vector<Word> answer_words_;
+};
+
+}  // namespace capsule

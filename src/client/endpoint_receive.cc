@@ -1,0 +1,190 @@
+// The receive path of an Endpoint: authentication, duplicates and the switches' clocks.
+#include "client/endpoint_impl.h"
+
+namespace capsule {
+namespace {
+
+// As much as a socket's receive queue holds, because the answer to a query may be at its end.
+constexpr size_t kMaxHeldWords = (16 << 20) / sizeof(Word);
+// Forwards whose switch answers no query are dropped after at least this long.
+constexpr Duration kHoldTimeout = std::chrono::seconds(10);
+// A query that was delayed on its way proves less than a prompt one, so a forward gets several.
+constexpr uint32_t kMaxClockAnswerCount = 4;
+
+std::span<const Word> GetForwardWords(const wire::ForwardHeader& header) {
+  const size_t byte_count = wire::GetRecordBytes<wire::ForwardHeader>(
+      header.argument_count + header.result_count, header.payload_size);
+  return wire::GetRecordWords(header, (byte_count - sizeof(header)) / sizeof(Word));
+}
+
+}  // namespace
+
+std::span<const Forward> Endpoint::Impl::Receive(Duration timeout) {
+  forward_count_ = 0;
+  const TimePoint start = Clock::now();
+  for (TimePoint now = start;; now = Clock::now()) {
+    if (const auto datagrams = socket_->Receive(receive_buffer_, now); !datagrams.empty()) {
+      const std::scoped_lock lock(mutex_);
+      now = Clock::now();
+      ++receive_number_;
+      arena_.Truncate({});
+      for (const wire::Datagram& datagram : datagrams) HandleDatagram(datagram, now);
+      if (std::exchange(has_urgent_output_, false)) outbox_.Flush();
+    }
+    if (forward_count_ > 0 || now - start >= timeout ||
+        !socket_->WaitUntilReadable(timeout - (now - start))) {
+      break;
+    }
+  }
+  return std::span(forwards_).first(forward_count_);
+}
+
+void Endpoint::Impl::HandleDatagram(const wire::Datagram& datagram, TimePoint now) {
+  std::span<const std::byte> bytes = datagram.bytes;
+  if (wire::IsFragment(bytes)) [[unlikely]] {
+    if (reassembler_ == nullptr) reassembler_ = std::make_unique<wire::Reassembler>();
+    bytes = reassembler_->AddFragment(datagram);
+    if (bytes.empty()) return;
+    bytes = arena_.Add(bytes);
+  }
+  for (wire::RecordReader reader(bytes); !reader.IsComplete();) {
+    if (const auto forward = reader.ReadForward()) [[likely]] {
+      if (!HandleForward(*forward, datagram.peer, now)) {
+        HoldForward(*forward->header, datagram.peer, now);
+      }
+    } else if (const auto reply = reader.ReadReply()) {
+      HandleClockAnswer(*reply, now);
+    } else {
+      ++counters_.malformed_datagrams;
+      return;
+    }
+  }
+}
+
+inline bool Endpoint::Impl::IsAuthentic(AcceptedAllocation& accepted,
+                                        const wire::ForwardHeader& header) {
+  const client::Route& route = *accepted.allocation.route_;
+  if (const uint64_t sequence = route.GetSequence(); sequence != accepted.route_sequence)
+      [[unlikely]] {
+    const client::RouteState state = route.Load();
+    accepted.route_sequence = sequence;
+    accepted.secret = wire::DeriveForwardSecret(state.GetToken());
+    accepted.latest_epoch = state.latest_epoch;
+  }
+  return header.HasSecret(accepted.secret) && header.epoch >= accepted.latest_epoch;
+}
+
+inline void Endpoint::Impl::SetReplyTarget(const wire::ForwardHeader& header, Address source,
+                                           wire::ReplayCache::Handle answer,
+                                           ReplyTarget& target) const {
+  target.client = header.client();
+  target.request_id = header.request_id;
+  target.allocation_id = header.allocation_id;
+  target.epoch = header.epoch;
+  target.version = header.version;
+  target.receive_number = receive_number_;
+  target.answer_index = answer.index;
+  target.answer_generation = answer.generation;
+  target.switch_ip = source.ip;
+  target.switch_port = source.port;
+  target.flags = header.flags & wire::kForwardFlags;
+}
+
+bool Endpoint::Impl::HandleForward(const wire::ForwardView& forward, Address source,
+                                   TimePoint now) {
+  using Verdict = client::ForwardFilter::Verdict;
+  const wire::ForwardHeader& header = *forward.header;
+  const auto accepted = allocations_.find(header.allocation_id);
+  if (accepted == allocations_.end() || !IsAuthentic(accepted->second, header)) {
+    ++counters_.rejected;
+    return true;
+  }
+  const auto [verdict, answer] = filter_.AdmitForward(header, now);
+  if (verdict != Verdict::kNew) [[unlikely]] {
+    if (verdict == Verdict::kNeedsClock) return false;
+    ++counters_.duplicates;
+    ReplyTarget target;
+    SetReplyTarget(header, source, answer, target);
+    RepeatReply(target);
+    return true;
+  }
+  ++counters_.accepted;
+  socket_->ConfirmPeer(source);
+  if (forward_count_ == forwards_.size()) forwards_.emplace_back();
+  Forward& entry = forwards_[forward_count_++];
+  SetReplyTarget(header, source, answer, entry.target);
+  entry.tag = accepted->second.tag;
+  entry.arguments = forward.arguments;
+  entry.words = forward.results;
+  entry.payload = {reinterpret_cast<const char*>(forward.payload.data()), forward.payload.size()};
+  return true;
+}
+
+void Endpoint::Impl::HoldForward(const wire::ForwardHeader& header, Address source, TimePoint now) {
+  if (now >= next_hold_expiry_time_) {
+    next_hold_expiry_time_ = now + kHoldTimeout;
+    absl::erase_if(held_forwards_, [&](const auto& entry) {
+      const bool has_expired = now - entry.second.query_time >= kHoldTimeout;
+      if (has_expired) held_word_count_ -= entry.second.words.size();
+      return has_expired;
+    });
+  }
+  const std::span<const Word> words = GetForwardWords(header);
+  // A stream may always hold a little, so that another stream's flood cannot shut it out.
+  const bool is_held = held_forwards_.contains(header.stream_id);
+  const bool has_room = held_word_count_ < (is_held ? kMaxHeldWords : 2 * kMaxHeldWords);
+  if (!is_held && !has_room) return;
+  HeldForwards& held = held_forwards_[header.stream_id];
+  if (has_room) {
+    held.words.insert(held.words.end(), words.begin(), words.end());
+    held_word_count_ += words.size();
+  }
+  held.switch_address = source;
+  // One query for each receive. A client's retransmission thus replaces a lost query.
+  if (held.query_time != now) QueryClock(held, header, now);
+}
+
+void Endpoint::Impl::QueryClock(HeldForwards& held, const wire::ForwardHeader& header,
+                                TimePoint now) {
+  // The forward has just been authenticated, under the same lock.
+  const wire::Target target = FindTarget(header.allocation_id).value_or(wire::Target());
+  held.tenant_id = target.tenant_id;
+  held.query_time = now;
+  const wire::RequestHeader query{.type = wire::RecordType::kClockQuery,
+                                  .request_id = now.time_since_epoch().count() ^ query_mask_};
+  outbox_.AddControlRequest(held.switch_address, query, target, {&header.stream_id, 1});
+  has_urgent_output_ = true;
+}
+
+void Endpoint::Impl::HandleClockAnswer(const wire::ReplyView& reply, TimePoint now) {
+  if (reply.header->status != ReplyStatus::kOk || reply.results.size() != 2) return;
+  const auto found = held_forwards_.find(reply.results[0]);
+  if (found == held_forwards_.end()) return;
+  HeldForwards& held = found->second;
+  const TimePoint query_time{Duration(reply.header->request_id ^ query_mask_)};
+  if (query_time > now || query_time < held.query_time - kHoldTimeout) return;
+  filter_.RecordClock(found->first, held.tenant_id, reply.results[1], query_time, now);
+  if (query_time < held.round_start_time) return;
+
+  const std::vector<Word> words = std::exchange(held.words, {});
+  const bool is_last_answer = ++held.answer_count == kMaxClockAnswerCount;
+  for (size_t offset = 0; offset < words.size();) {
+    const std::span record =
+        GetForwardWords(*reinterpret_cast<const wire::ForwardHeader*>(&words[offset]));
+    offset += record.size();
+    const std::byte* copy = arena_.Add(std::as_bytes(record)).data();
+    const auto forward = wire::MakeForwardView(*reinterpret_cast<const wire::ForwardHeader*>(copy));
+    if (HandleForward(forward, held.switch_address, now)) continue;
+    if (is_last_answer) {
+      ++counters_.duplicates;
+    } else {
+      held.words.insert(held.words.end(), record.begin(), record.end());
+    }
+  }
+  held_word_count_ -= words.size() - held.words.size();
+  if (held.words.empty()) return held_forwards_.erase(found);
+  held.round_start_time = now;
+  QueryClock(held, *reinterpret_cast<const wire::ForwardHeader*>(held.words.data()), now);
+}
+
+}  // namespace capsule

@@ -1,0 +1,60 @@
+// How long a channel waits for a switch's reply before it sends a datagram again.
+#pragma once
+
+#include <algorithm>
+
+#include "base/timing.h"
+
+namespace capsule::client {
+
+// The estimator of RFC 6298, under a floor that follows the evidence: a needless retransmission
+// raises it, and a confirmed loss removes it. So a path whose peer is sometimes descheduled stops
+// causing retransmissions, and a lossy path recovers in two round trips.
+class RetransmissionTimer {
+ public:
+  static constexpr Duration kInitialTimeout = std::chrono::milliseconds(10);
+  static constexpr Duration kMaxFloor = std::chrono::milliseconds(50);
+
+  Duration timeout() const { return timeout_; }
+  Duration min_round_trip() const { return min_round_trip_; }
+
+  // Requires a reply to the first copy of a datagram.
+  void RecordRoundTrip(Duration sample) {
+    if (min_round_trip_ == Duration::max()) {
+      mean_ = sample;
+      deviation_ = sample / 2;
+    }
+    deviation_ += (std::chrono::abs(sample - mean_) - deviation_) / 4;
+    mean_ += (sample - mean_) / 8;
+    min_round_trip_ = std::min(min_round_trip_, sample);
+    UpdateTimeout();
+  }
+
+  // The first copy was answered, although the last had been sent `delay` after it.
+  void RecordNeedlessRetransmission(Duration delay) {
+    floor_ = std::clamp(2 * delay, floor_, kMaxFloor);
+    UpdateTimeout();
+  }
+
+  void RecordLoss() {
+    floor_ = {};
+    UpdateTimeout();
+  }
+
+ private:
+  // About the time that a sleeping peer takes to wake.
+  static constexpr Duration kMinMargin = std::chrono::microseconds(50);
+
+  void UpdateTimeout() {
+    if (min_round_trip_ == Duration::max()) return;
+    timeout_ = std::max(floor_, mean_ + std::max({4 * deviation_, mean_ / 2, kMinMargin}));
+  }
+
+  Duration timeout_ = kInitialTimeout;
+  Duration mean_{};
+  Duration deviation_{};
+  Duration min_round_trip_ = Duration::max();
+  Duration floor_{};
+};
+
+}  // namespace capsule::client

@@ -1,0 +1,182 @@
+// The answers to requests that run no program: refusals, repeated datagrams, and the requests of
+// endpoints.
+#include <algorithm>
+
+#include "pipeline/pipeline.h"
+
+namespace capsule::pipeline {
+namespace {
+
+// Returns the counter for a request that was not executed.
+uint64_t CapsuleCounts::* GetCounter(ReplyStatus status) {
+  switch (status) {
+    case ReplyStatus::kBusy:
+    case ReplyStatus::kMoved:
+      return &CapsuleCounts::deferred;
+    case ReplyStatus::kThrottled:
+      return &CapsuleCounts::throttled;
+    case ReplyStatus::kInvalidProgram:
+    case ReplyStatus::kUnknownArray:
+      return &CapsuleCounts::malformed;
+    default:
+      return &CapsuleCounts::rejected;
+  }
+}
+
+wire::ReplyHeader MakeReplyHeader(const wire::RequestHeader& request, ReplyStatus status) {
+  return {.flags = static_cast<uint8_t>(request.flags & wire::kResentFlag),
+          .status = status,
+          .request_id = request.request_id};
+}
+
+}  // namespace
+
+bool Pipeline::TryAcquireOverhead(AllocationEntry* entry) {
+  if (entry == nullptr) return error_limiter_.TryAcquire(now_, kMaxUnauthenticatedRepliesPerS);
+  const uint32_t rate_per_s = entry->bounds.max_packets_per_s;
+  return rate_per_s == 0 ||
+         entry->rate_limiter->overhead.TryAcquire(now_, std::max(rate_per_s, kMinOverheadPerS));
+}
+
+void Pipeline::SendReply(const wire::ReplyHeader& reply, std::span<const Word> results,
+                         const AllocationEntry* entry, Address client,
+                         std::span<const std::byte> payload) {
+  outbox_->AddReply(client, reply, results, payload,
+                    entry == nullptr ? 0 : entry->bounds.tenant_id);
+}
+
+void Pipeline::StoreRefusal(wire::ReplyHeader reply, std::span<const Word> results) {
+  reply.result_count = results.size();
+  senders_.cache().AppendAnswer(origin_.answer, wire::GetRecordWords(reply, 0));
+  senders_.cache().AppendAnswer(origin_.answer, results);
+}
+
+void Pipeline::AnswerUnauthenticated(const wire::RequestView& request, ReplyStatus status,
+                                     Address client) {
+  const wire::ReplyHeader reply = MakeReplyHeader(*request.header, status);
+  if (request.header->IsCapsule()) {
+    // A refusal says that no copy was executed, which only the first copy can establish.
+    if (datagram_status_ != ReplyStatus::kOk && origin_.sender->sender_id != 0) {
+      return AnswerUnadmitted(request, nullptr, client);
+    }
+    StoreRefusal(reply, {});
+  }
+  if (TryAcquireOverhead(nullptr)) SendReply(reply, {}, nullptr, client);
+}
+
+void Pipeline::AnswerUnexecuted(const wire::RequestHeader& header, ReplyStatus status,
+                                AllocationEntry& entry, Address client) {
+  const auto counter = GetCounter(status);
+  if (header.IsCapsule() || (status != ReplyStatus::kOk && counter == &CapsuleCounts::rejected)) {
+    Count(&entry, counter);
+  }
+  wire::ReplyHeader reply = MakeReplyHeader(header, status);
+  // Without a lease the epoch may have been superseded, so the switch does not state one.
+  if (status != ReplyStatus::kNoLease) {
+    reply.epoch = entry.bounds.epoch;
+    reply.version = entry.bounds.version;
+  }
+  const Word moved_to = wire::PackAddress(entry.bounds.moved_to);
+  const std::span results(&moved_to, status == ReplyStatus::kMoved ? 1U : 0U);
+  if (header.IsCapsule()) StoreRefusal(reply, results);
+  if (status == ReplyStatus::kThrottled) {
+    if (!answers_throttled_.has_value()) {
+      answers_throttled_ = entry.rate_limiter->refusals.TryAcquire(now_, kMaxRefusedDatagramsPerS);
+    }
+    if (!*answers_throttled_) return;
+  }
+  SendReply(reply, results, &entry, client);
+}
+
+void Pipeline::AnswerUnadmitted(const wire::RequestView& request, AllocationEntry* entry,
+                                Address client) {
+  if (has_answered_unknown_sender_ || !TryAcquireOverhead(entry)) return;
+  if (datagram_status_ == ReplyStatus::kDuplicate && RepeatOutput(request, entry, client)) return;
+  wire::ReplyHeader reply = MakeReplyHeader(*request.header, datagram_status_);
+  Word sender_id = 0;
+  if (datagram_status_ == ReplyStatus::kUnknownSender) {
+    has_answered_unknown_sender_ = true;
+    if (origin_.sender->sender_id != 0) {
+      const int64_t duration_us = senders_.GetHistoryDuration(now_) / std::chrono::microseconds(1);
+      reply.version = std::min<int64_t>(duration_us, UINT32_MAX);
+    } else if (entry != nullptr) {
+      if (!entry->rate_limiter->senders.TryAcquire(now_, kMaxNewSendersPerS)) return;
+      sender_id = OpenSender(entry->bounds.tenant_id);
+    }
+  }
+  SendReply(reply, {&sender_id, sender_id == 0 ? 0U : 1U}, entry, client);
+}
+
+bool Pipeline::RepeatOutput(const wire::RequestView& request, const AllocationEntry* entry,
+                            Address client) {
+  const bool may_reveal_results = entry != nullptr && holds_lease_;
+  bool has_forwarded = false;
+  for (std::span<const Word> rest = repeated_answer_; !rest.empty();) {
+    wire::ReplyHeader reply;
+    std::memcpy(static_cast<void*>(&reply), rest.data(), sizeof(reply));
+    const bool is_forward = reply.type == wire::RecordType::kForward;
+    const size_t header_bytes = is_forward ? sizeof(StoredForward) : sizeof(reply);
+    const std::span record =
+        rest.first((header_bytes + reply.payload_size) / sizeof(Word) + reply.result_count);
+    rest = rest.subspan(record.size());
+    if (reply.request_id != request.header->request_id ||
+        (WasExecuted(reply.status) &&
+         !(may_reveal_results && reply.epoch == entry->bounds.epoch))) {
+      continue;
+    }
+    const std::span results = record.subspan(header_bytes / sizeof(Word), reply.result_count);
+    if (!is_forward) {
+      reply.flags = (reply.flags & wire::kTraceFlag) | (request.header->flags & wire::kResentFlag);
+      SendReply(reply, results, entry, client, std::as_bytes(record).last(reply.payload_size));
+      return true;
+    }
+    StoredForward forward;
+    std::memcpy(static_cast<void*>(&forward), record.data(), sizeof(forward));
+    // The sender may have changed the request since its first copy.
+    if (!std::exchange(has_forwarded, true) &&
+        forward.allocation_id == entry->bounds.allocation_id &&
+        request.arguments.size() <= kMaxArgumentWords &&
+        request.payload.size() <= kMaxPayloadBytes) {
+      CopyWords(results, AddForward(forward, *request.header, origin_, entry->bounds,
+                                    wire::PackAddress(client)));
+    }
+  }
+  return false;
+}
+
+void Pipeline::HandleEndpointRequest(const wire::RequestView& request, AllocationEntry& entry,
+                                     Address endpoint) {
+  const std::span<const Word> arguments = request.arguments;
+  wire::ReplyHeader reply = MakeReplyHeader(*request.header, ReplyStatus::kOk);
+  if (request.header->type == wire::RecordType::kClockQuery) {
+    if (arguments.size() != 1) return Count(&entry, &CapsuleCounts::malformed);
+    if (!senders_.HasIssuedStream(arguments[0]) || !TryAcquireOverhead(&entry)) return;
+    return SendReply(reply, std::array{arguments[0], GetClockNs()}, &entry, endpoint);
+  }
+  if (arguments.size() < wire::kRelayPrefixWords ||
+      arguments.size() > wire::kRelayPrefixWords + kMaxResultWords ||
+      request.payload.size() > kMaxPayloadBytes) {
+    return Count(&entry, &CapsuleCounts::malformed);
+  }
+  const Address client = wire::UnpackAddress(arguments[0]);
+  if (!entry.bounds.IsAllowedAddress(client)) return Count(&entry, &CapsuleCounts::rejected);
+  if (!TryAcquireOverhead(&entry)) return;
+  reply.flags = (request.header->flags & ~wire::kTraceFlag) | wire::kEndpointFlag;
+  reply.epoch = request.target->epoch;
+  reply.version = arguments[1];
+  SendReply(reply, arguments.subspan(wire::kRelayPrefixWords), &entry, client, request.payload);
+}
+
+void Pipeline::RefuseVersion1(const wire::Datagram& datagram) {
+  wire::RecordReader reader(datagram.bytes, wire::kRetiredVersion);
+  do {
+    while (const std::optional<wire::RequestView> request = reader.ReadRequest()) {
+      const AllocationEntry* entry = allocations_.Find(request->target->allocation_id);
+      if (entry != nullptr && !entry->bounds.IsAllowedAddress(datagram.peer)) continue;
+      if (!TryAcquireOverhead(nullptr)) return;
+      outbox_->AddVersionRefusal(datagram.peer, request->header->request_id);
+    }
+  } while (reader.ReadProgram() != nullptr);
+}
+
+}  // namespace capsule::pipeline

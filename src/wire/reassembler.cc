@@ -1,0 +1,45 @@
+#include "wire/reassembler.h"
+
+#include <algorithm>
+
+namespace capsule::wire {
+
+std::span<const std::byte> Reassembler::AddFragment(const Datagram& fragment) {
+  const auto& header = *reinterpret_cast<const FragmentHeader*>(fragment.bytes.data());
+  const auto make_key = [&](DatagramPart part) {
+    return Key{header.id, PackAddress(fragment.peer) << 8 | static_cast<Word>(part)};
+  };
+  const bool is_first = header.datagram.part == DatagramPart::kFirstFragment;
+  const auto body = fragment.bytes.first(header.datagram.size).subspan(sizeof(header));
+  const std::span keys = std::span(storage_->keys).first(touched_count_);
+  const auto other_key = std::ranges::find(
+      keys, make_key(is_first ? DatagramPart::kSecondFragment : DatagramPart::kFirstFragment));
+  if (other_key == keys.end()) {
+    StoreFragment(make_key(header.datagram.part), body);
+    return {};
+  }
+  *other_key = {};
+  const Fragment& other = storage_->fragments[other_key - keys.begin()];
+  const std::span<const std::byte> other_body(other.body.data(), other.size);
+  std::byte* const start = storage_->datagram.data();
+  std::byte* end = start + sizeof(DatagramHeader);
+  end = std::ranges::copy(is_first ? body : other_body, end).out;
+  end = std::ranges::copy(is_first ? other_body : body, end).out;
+  new (start) DatagramHeader{.size = static_cast<uint16_t>(end - start)};
+  return {start, end};
+}
+
+void Reassembler::StoreFragment(const Key& key, std::span<const std::byte> body) {
+  const std::span keys = std::span(storage_->keys).first(touched_count_);
+  size_t index = std::ranges::find(keys, Key{}) - keys.begin();
+  if (index == kCapacity) {
+    index = eviction_count_++ % kCapacity;
+  } else if (index == touched_count_) {
+    ++touched_count_;
+  }
+  storage_->keys[index] = key;
+  storage_->fragments[index].size = body.size();
+  std::ranges::copy(body, storage_->fragments[index].body.begin());
+}
+
+}  // namespace capsule::wire

@@ -1,0 +1,95 @@
+// The parts of retransmission, congestion control and deduplication that do no I/O.
+#include <gtest/gtest.h>
+
+#include "client/congestion_window.h"
+#include "client/forward_filter.h"
+#include "client/retransmission_timer.h"
+
+namespace capsule::client {
+namespace {
+
+using namespace std::chrono_literals;
+using Verdict = ForwardFilter::Verdict;
+
+TEST(RetransmissionTimerTest, StallsRaiseTheTimeoutAndALossRestoresIt) {
+  RetransmissionTimer timer;
+  const auto record_round_trips = [&] {
+    for (int count = 0; count < 100; ++count) timer.RecordRoundTrip(1ms);
+  };
+  record_round_trips();
+  EXPECT_EQ(timer.timeout(), 1500us);
+  timer.RecordNeedlessRetransmission(6ms);
+  record_round_trips();
+  EXPECT_EQ(timer.timeout(), 12ms);
+  timer.RecordNeedlessRetransmission(1s);
+  EXPECT_EQ(timer.timeout(), RetransmissionTimer::kMaxFloor);
+  timer.RecordLoss();
+  EXPECT_EQ(timer.timeout(), 1500us);
+}
+
+// One round trip on a path that drops what exceeds `capacity` datagrams.
+void RunRoundTrip(CongestionWindow& window, uint32_t capacity) {
+  const uint32_t size = window.size();
+  for (uint32_t index = 0; index < size; ++index) {
+    index < capacity ? window.RecordDelivery(/*is_limiting=*/true) : window.RecordLoss();
+  }
+}
+
+TEST(CongestionWindowTest, FollowsTheCapacityOfThePath) {
+  CongestionWindow window;
+  for (const uint32_t capacity : {1000, 10, 300}) {
+    for (int count = 0; count < 30; ++count) RunRoundTrip(window, capacity);
+    EXPECT_NEAR(window.size(), capacity + 1, 1);
+  }
+}
+
+TEST(CongestionWindowTest, GrowsOnlyWhileItIsTheLimit) {
+  CongestionWindow window;
+  for (int count = 0; count < 1000; ++count) window.RecordDelivery(/*is_limiting=*/false);
+  EXPECT_EQ(window.size(), CongestionWindow::kInitialSize);
+  for (int count = 0; count < 1000; ++count) window.RecordDelay();
+  EXPECT_EQ(window.size(), CongestionWindow::kMinSizeAfterDelay);
+}
+
+// The switch's clock is an hour ahead of the endpoint's.
+class ForwardFilterTest : public testing::Test {
+ protected:
+  static uint64_t GetSwitchClockNs(Duration time) { return (1h + time) / 1ns; }
+
+  Verdict Admit(uint64_t stream_id, uint64_t number, Duration execution_time, Duration now) {
+    const wire::ForwardHeader header{.stream_id = stream_id,
+                                     .number = number,
+                                     .execution_time_ns = GetSwitchClockNs(execution_time)};
+    return filter_.AdmitForward(header, TimePoint(now)).verdict;
+  }
+
+  void QueryClock(uint64_t stream_id, Duration now, Duration delay = 0s) {
+    filter_.RecordClock(stream_id, /*tenant_id=*/1, GetSwitchClockNs(now + delay), TimePoint(now),
+                        TimePoint(now + delay));
+  }
+
+  ForwardFilter filter_{TimePoint(10s), {.tenant_window_count = 1}};
+};
+
+TEST_F(ForwardFilterTest, AdmitsOnlyWhatWasExecutedAfterItsStart) {
+  EXPECT_EQ(Admit(7, 2, 11s, 12s), Verdict::kNeedsClock);
+  QueryClock(7, 12s, /*delay=*/3s);
+  EXPECT_EQ(Admit(7, 2, 11s, 15s), Verdict::kNeedsClock);
+  QueryClock(7, 15s);
+  EXPECT_EQ(Admit(7, 2, 11s, 15s), Verdict::kNew);
+  EXPECT_EQ(Admit(7, 2, 11s, 15s), Verdict::kDuplicate);
+  EXPECT_EQ(Admit(7, 1, 9999ms, 15s), Verdict::kNeedsClock);
+}
+
+TEST_F(ForwardFilterTest, ForwardOfAnEvictedStreamIsNotAdmittedAgain) {
+  QueryClock(7, 12s);
+  EXPECT_EQ(Admit(7, 1, 12s, 13s), Verdict::kNew);
+  QueryClock(8, 14s);
+  EXPECT_EQ(Admit(8, 1, 12s, 14s), Verdict::kNew);
+  QueryClock(7, 20s);
+  EXPECT_EQ(Admit(7, 1, 12s, 20s), Verdict::kNeedsClock);
+  EXPECT_EQ(Admit(7, 2, 19s, 20s), Verdict::kNew);
+}
+
+}  // namespace
+}  // namespace capsule::client
