@@ -46,6 +46,15 @@ enum class Outcome : uint8_t {
 // Returns a snake_case name, such as "endpoint_replied".
 std::string_view GetOutcomeName(Outcome outcome);
 
+// Whether the channel skips the switch, and itself sends an endpoint the forward.
+enum class Bypass : uint8_t {
+  kNever,
+  // Unless Allocation::IsSwitchAvailable(), and after 100 ms without a reply. Requires
+  // `idempotent`.
+  kIfUnavailable,
+  kAlways,
+};
+
 struct Request {
   // Copied by Submit.
   std::span<const Word> arguments{};
@@ -62,6 +71,12 @@ struct Request {
   bool expect_reply = true;
   // The switch answers with Completion::trace, also after a forward or a drop.
   bool trace = false;
+  // For a service that carries on without its switch. A bypass works in a lost epoch too.
+  Bypass bypass = Bypass::kNever;
+  // Into AllocationSpec::endpoints.
+  uint8_t bypass_endpoint_index = 0;
+  // Becomes Forward::words. Copied by Submit.
+  std::span<const Word> bypass_words{};
 };
 
 // The views are valid until the next Poll or Call on the channel. Submit does not invalidate them.
@@ -81,6 +96,8 @@ struct Completion {
   // From the endpoint.
   std::string_view payload{};
   std::span<const TraceStep> trace{};
+  // The endpoint replied to a bypass, so no switch took part.
+  bool bypassed = false;
 
   bool IsOk() const { return outcome <= Outcome::kEndpointReplied; }
 };

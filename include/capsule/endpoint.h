@@ -43,6 +43,8 @@ struct Forward {
   // The results that the program forwarded.
   std::span<const Word> words{};
   std::string_view payload{};
+  // The client sent it without the switch; see Request::bypass. `target.epoch` may be lost.
+  bool bypassed = false;
 };
 
 struct EndpointCounters {

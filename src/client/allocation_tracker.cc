@@ -40,6 +40,13 @@ uint64_t AllocationTracker::GetRevision() const {
   return info_.revision;
 }
 
+std::optional<Address> AllocationTracker::FindEndpoint(size_t index) const {
+  const std::scoped_lock lock(mutex_);
+  if (index >= info_.spec.endpoints.size()) return std::nullopt;
+  const absl::StatusOr<Address> address = Address::Parse(info_.spec.endpoints[index]);
+  return address.ok() ? std::optional(*address) : std::nullopt;
+}
+
 UpdateFunction AllocationTracker::GetUpdateFunction() const {
   const std::scoped_lock lock(mutex_);
   return update_function_;
@@ -118,8 +125,19 @@ void AllocationTracker::MarkUnreachable(uint32_t epoch, std::string reason) {
   EmitNotice(NoticeKind::kUnreachable);
 }
 
+void AllocationTracker::MarkSilent(Address address, uint32_t epoch) {
+  const std::scoped_lock lock(mutex_);
+  if (address != state_.GetSwitchAddress() || epoch != state_.latest_epoch) return;
+  if (!std::exchange(state_.is_silent, true)) route_->Store(state_);
+}
+
+void AllocationTracker::ClearSilence() {
+  const std::scoped_lock lock(mutex_);
+  if (std::exchange(state_.is_silent, false)) route_->Store(state_);
+}
+
 void AllocationTracker::MarkReachable() {
-  SetSilentSwitch({});
+  ClearSilence();
   const std::scoped_lock lock(mutex_);
   if (unreachable_reason_.empty()) return;
   unreachable_reason_.clear();
@@ -128,6 +146,7 @@ void AllocationTracker::MarkReachable() {
 
 void AllocationTracker::RaiseEpoch(uint32_t epoch, std::string reason) {
   state_.latest_epoch = epoch;
+  state_.is_silent = false;
   loss_reason_ = std::move(reason);
   unreachable_reason_.clear();
   route_->Store(state_);

@@ -33,6 +33,7 @@ class AllocationTracker {
   std::optional<Notice> GetNotice() const;
   void AdoptEpoch(uint32_t epoch);
   uint64_t GetRevision() const;
+  std::optional<Address> FindEndpoint(size_t index) const;
   // Null for a handle without a Client.
   UpdateFunction GetUpdateFunction() const;
   void SetUpdateFunction(UpdateFunction function);
@@ -51,9 +52,9 @@ class AllocationTracker {
   // From the prober. Does nothing when the probed `epoch` is lost.
   void MarkUnreachable(uint32_t epoch, std::string reason);
   void MarkReachable();
-  void SetSilentSwitch(const SilentSwitch& silent_switch) {
-    route_->StoreSilentSwitch(silent_switch);
-  }
+  // Does nothing unless `address` is the switch of the latest epoch, `epoch`.
+  void MarkSilent(Address address, uint32_t epoch);
+  void ClearSilence();
 
  private:
   // These need mutex_.

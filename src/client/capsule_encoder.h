@@ -9,6 +9,19 @@
 
 namespace capsule::client {
 
+struct CapsuleContents {
+  std::span<const Word> arguments;
+  std::span<const std::byte> payload{};
+};
+
+inline CapsuleContents GetCapsuleContents(const CapsuleSlot& slot,
+                                          const IndexedPool<SlotExtension>& extensions) {
+  const size_t count = slot.progress.argument_count;
+  if (!slot.progress.has_extension) return {{slot.arguments.data(), count}};
+  const SlotExtension& extension = extensions[slot.arguments[0]];
+  return {{extension.arguments.data(), count}, std::as_bytes(std::span(extension.payload))};
+}
+
 class CapsuleEncoder {
  public:
   // Nothing else may append to `buffer` while the encoder is in use.
@@ -19,13 +32,7 @@ class CapsuleEncoder {
 
   [[gnu::always_inline]] Result AppendCapsule(const CapsuleSlot& slot, uint64_t request_id,
                                               uint8_t flags) {
-    std::span<const Word> arguments(slot.arguments.data(), slot.progress.argument_count);
-    std::span<const std::byte> payload;
-    if (slot.progress.has_extension) {
-      const SlotExtension& extension = extensions_[slot.arguments[0]];
-      arguments = {extension.arguments.data(), arguments.size()};
-      payload = std::as_bytes(std::span(extension.payload));
-    }
+    const auto [arguments, payload] = GetCapsuleContents(slot, extensions_);
     wire::SharedFields shared;
     if (previous_ != nullptr) {
       shared = {.program = previous_->program == slot.program,

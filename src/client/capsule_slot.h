@@ -4,6 +4,7 @@
 #include <array>
 #include <cstdint>
 #include <string>
+#include <vector>
 
 #include "base/timing.h"
 #include "capsule/outcome.h"
@@ -44,6 +45,8 @@ class CompactTime {
 struct SlotExtension {
   std::string payload;
   std::array<Word, kMaxArgumentWords> arguments;
+  uint8_t bypass_endpoint_index = 0;
+  std::vector<Word> bypass_words;
 };
 
 // One cache line, because a client with a thousand pending capsules is limited by cache misses.
@@ -53,6 +56,7 @@ struct alignas(64) CapsuleSlot {
   // Values of datagram_index. The first is for a slot that is free, in a batch or completed.
   static constexpr uint32_t kNotWaiting = UINT32_MAX;
   static constexpr uint32_t kParked = UINT32_MAX - 1;
+  static constexpr uint32_t kBypassing = UINT32_MAX - 2;
   static constexpr uint32_t kMaxSmallCount = 3;
 
   // No field crosses the middle, so a send never loads more than it has just stored, which stalls.
@@ -70,7 +74,8 @@ struct alignas(64) CapsuleSlot {
     bool expect_reply : 1 = false;
     bool trace : 1 = false;
     // The last refusal.
-    ReplyStatus status = ReplyStatus::kOk;
+    ReplyStatus status : 7 = ReplyStatus::kOk;
+    bool may_bypass : 1 = false;
   };
 
   // The bits of the request ID of an attempt that belong to the slot.
@@ -86,9 +91,9 @@ struct alignas(64) CapsuleSlot {
            ((request_id >> kGenerationShift ^ generation) << kGenerationShift) == 0;
   }
 
-  // Requires IsAwaiting(request_id). False while the capsule is parked.
+  // Requires IsAwaiting(request_id). False while the capsule is parked or bypasses the switch.
   bool IsLatestAttempt(uint64_t request_id) const {
-    return datagram_index != kParked &&
+    return datagram_index < kBypassing &&
            ((request_id ^ GetRequestId(0, progress.attempt_count)) & kAttemptMask) == 0;
   }
 

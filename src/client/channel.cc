@@ -52,6 +52,7 @@ inline void Channel::Impl::RunDueWork(TimePoint now) {
 }
 
 void Channel::Impl::Flush() {
+  if (GetBypassDeadline() == TimePoint()) SendBypasses(Clock::now());
   if (open_destinations_.empty() && sender_id_request_count_ == 0) return;
   TimePoint now = Clock::now();
   SendBatches(TimePoint::max(), now);
@@ -108,7 +109,8 @@ Completion Channel::Impl::Call(client::Route& route, const Program& program,
 inline void Channel::Impl::Deliver(uint32_t slot_index, Completion& completion) {
   const CapsuleSlot& slot = slots_[slot_index];
   // Checked as late as possible: a loss may have been reported since the reply was received.
-  if (!slot.route->IsCurrent(slot.route_generation, slot.epoch)) [[unlikely]] {
+  if (!slot.route->IsCurrent(slot.route_generation, slot.epoch) && !completion.bypassed)
+      [[unlikely]] {
     const bool is_reused = slot.route->Load().generation != slot.route_generation;
     completion.outcome = is_reused ? Outcome::kCancelled : Outcome::kLost;
     completion.version = 0;

@@ -1,5 +1,6 @@
 // The state of a Channel. channel_send.cc submits and sends, channel_receive.cc handles replies,
-// channel_refusal.cc the answers that complete nothing, and channel_retransmit.cc silence.
+// channel_refusal.cc the answers that complete nothing, channel_retransmit.cc silence, and
+// channel_bypass.cc the capsules that skip the switch.
 //
 // A capsule is in a batch, then in a SentDatagram, and then completed or, after a refusal, parked.
 // Each stay in a SentDatagram is an attempt. A retransmission repeats the datagram's sender ID and
@@ -15,6 +16,7 @@
 
 #include "base/indexed_pool.h"
 #include "capsule/channel.h"
+#include "client/bypass_queue.h"
 #include "client/capsule_slot.h"
 #include "client/destination.h"
 #include "client/parked_capsules.h"
@@ -130,6 +132,22 @@ class alignas(64) Channel::Impl {
   // Returns its work, in capsules.
   size_t ResendParked(TimePoint now);
 
+  // channel_bypass.cc
+
+  bool ShouldBypass(const CapsuleSlot& slot) const;
+  // Queues the capsule for its endpoint, or completes it. Sends nothing.
+  void StartBypass(uint32_t slot_index);
+  // Does the first sends, and the retransmissions and timeouts that are due.
+  void SendBypasses(TimePoint now);
+  // Returns false if `buffer` is full.
+  bool AppendBypass(const client::BypassQueue::Entry& entry, wire::SendBuffer& buffer);
+  // Returns whether it consumed the next record of `reader`.
+  bool AnswerClockQuery(wire::RecordReader& reader, Address source);
+  TimePoint GetBypassDeadline() const {
+    if (bypass_ == nullptr) return TimePoint::max();
+    return bypass_->unsent_count > 0 ? TimePoint() : bypass_->check_time;
+  }
+
   // channel_retransmit.cc
 
   void RunTimers(TimePoint now);
@@ -182,6 +200,8 @@ class alignas(64) Channel::Impl {
 
   IndexedPool<CapsuleSlot> slots_;
   client::SentDatagrams sent_;
+  // Null until a capsule bypasses its switch.
+  std::unique_ptr<client::BypassQueue> bypass_;
   client::ParkedCapsules parked_;
   client::DestinationTable destinations_;
 

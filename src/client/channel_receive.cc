@@ -34,6 +34,7 @@ void Channel::Impl::CompleteWithoutReply(uint32_t slot_index, Outcome outcome) {
   completion.outcome = is_unknown ? Outcome::kTimeout : outcome;
   completion.status = slot.progress.status;
   completion.instruction_index = 0;
+  completion.bypassed = false;
   completion.version = 0;
   completion.results = {};
   completion.payload = {};
@@ -51,12 +52,13 @@ void Channel::Impl::RemoveDatagram(uint32_t index) {
   if (sent_[index].sender_id == 0) --sender_id_request_count_;
   EndFlight(sent_[index]);
   sent_.Remove(index);
-  if (sent_.empty()) next_timer_deadline_ = parked_.GetNextDeadline();
+  if (sent_.empty())
+    next_timer_deadline_ = std::min(parked_.GetNextDeadline(), GetBypassDeadline());
 }
 
 void Channel::Impl::AbandonAttempt(CapsuleSlot& slot) {
   const uint32_t index = std::exchange(slot.datagram_index, CapsuleSlot::kNotWaiting);
-  if (index != CapsuleSlot::kParked && --sent_[index].waiting_count == 0) RemoveDatagram(index);
+  if (index < CapsuleSlot::kBypassing && --sent_[index].waiting_count == 0) RemoveDatagram(index);
 }
 
 [[gnu::flatten]] void Channel::Impl::RemoveAnsweredDatagram(uint32_t index, TimePoint now) {
@@ -122,6 +124,7 @@ void Channel::Impl::AbandonAttempt(CapsuleSlot& slot) {
   completion.status = header.status;
   completion.instruction_index = header.instruction_index;
   completion.version = header.version;
+  completion.bypassed = (header.flags & wire::kBypassFlag) != 0;
   completion.results = reply.results;
   completion.payload = {reinterpret_cast<const char*>(reply.payload.data()), reply.payload.size()};
   completion.trace = {};
@@ -156,7 +159,9 @@ void Channel::Impl::HandleDatagram(const wire::Datagram& datagram, TimePoint now
   const Word source = wire::PackAddress(datagram.peer);
   // One copy of the datagram costs less than a copy of variable length for each reply.
   wire::RecordReader reader(arena_.Add(bytes.first(header->size)));
-  while (const auto reply = reader.ReadReply()) HandleReply(*reply, source, now);
+  do {
+    while (const auto reply = reader.ReadReply()) HandleReply(*reply, source, now);
+  } while (!reader.IsComplete() && AnswerClockQuery(reader, datagram.peer));
   if (!reader.IsComplete()) ++counters_.malformed_datagrams;
   if (completed_count_ == earlier_count) return arena_.Truncate(arena_end);
   socket_->ConfirmPeer(datagram.peer);

@@ -91,7 +91,8 @@ void Channel::Impl::HandleRefusal(uint32_t slot_index, const wire::ReplyView& re
                                   Address source) {
   const wire::ReplyHeader& header = *reply.header;
   CapsuleSlot& slot = slots_[slot_index];
-  const ReplyStatus previous_status = std::exchange(slot.progress.status, header.status);
+  const ReplyStatus previous_status = slot.progress.status;
+  slot.progress.status = header.status;
   const auto update_tracker = [&](auto update) {
     // Only the first of a batch of refusals takes the tracker's lock.
     const client::RouteState route = slot.route->Load();

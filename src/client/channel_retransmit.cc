@@ -57,7 +57,9 @@ void Channel::Impl::RunTimers(TimePoint now) {
   for (size_t count = 0; count < limit && parked_.GetNextDeadline() <= now;) {
     count += ResendParked(now);
   }
-  next_timer_deadline_ = std::min({deadline, sent_.GetNextCheckTime(), parked_.GetNextDeadline()});
+  if (GetBypassDeadline() <= now) SendBypasses(now);
+  next_timer_deadline_ = std::min(
+      {deadline, sent_.GetNextCheckTime(), parked_.GetNextDeadline(), GetBypassDeadline()});
 }
 
 // They then follow their allocation to another switch, or complete as not executed.
@@ -131,12 +133,15 @@ bool Channel::Impl::CheckOverdueCapsule(uint32_t slot_index, TimePoint now) {
       may_have_executed ? progress.idempotent && (has_moved || !datagram.is_in_flight) &&
                               now >= datagram.first_send_time + retry_interval
                         : has_moved;
-  if (!has_ended && !needs_new_attempt) return true;
+  const bool bypasses = ShouldBypass(slot);
+  if (!has_ended && !needs_new_attempt && !bypasses) return true;
   AbandonAttempt(slot);
   if (may_have_executed && progress.unanswered_count < CapsuleSlot::kMaxSmallCount) {
     ++progress.unanswered_count;
   }
-  if (has_ended) {
+  if (bypasses) {
+    StartBypass(slot_index);
+  } else if (has_ended) {
     CompleteWithoutReply(slot_index, Outcome::kTimeout);
   } else {
     Dispatch(slot_index);

@@ -25,14 +25,17 @@ uint32_t Channel::Impl::Submit(client::Route& route, const Program& program,
   slot.generation = ++counters_.submitted;
   slot.epoch = route.GetAdoptedEpoch();
   slot.route_generation = route.GetGeneration();
-  slot.progress = {.argument_count = static_cast<uint16_t>(request.arguments.size()),
-                   .idempotent = request.idempotent,
-                   .expect_reply = request.expect_reply,
-                   .trace = request.trace};
+  slot.progress =
+      CapsuleSlot::Progress{.argument_count = static_cast<uint16_t>(request.arguments.size()),
+                            .idempotent = request.idempotent,
+                            .expect_reply = request.expect_reply,
+                            .trace = request.trace,
+                            .may_bypass = request.bypass == Bypass::kIfUnavailable};
   slot.tag = request.tag;
   slot.route = &route;
   slot.program = &program;
-  if (request.arguments.size() <= slot.arguments.size() && request.payload.empty()) {
+  if (request.arguments.size() <= slot.arguments.size() && request.payload.empty() &&
+      request.bypass_endpoint_index == 0 && request.bypass_words.empty()) {
     // Word by word: a wider load of what the caller has just stored stalls on store forwarding.
     if (!request.arguments.empty()) {
       slot.arguments[0] = request.arguments.front();
@@ -40,6 +43,15 @@ uint32_t Channel::Impl::Submit(client::Route& route, const Program& program,
     }
   } else if (!ExtendSlot(slot, request)) {
     CompleteWithoutReply(slot_index, Outcome::kInvalid);
+    return slot_index;
+  }
+  if (request.bypass == Bypass::kIfUnavailable && !request.idempotent) [[unlikely]] {
+    CompleteWithoutReply(slot_index, Outcome::kInvalid);
+    return slot_index;
+  }
+  if (request.bypass != Bypass::kNever &&
+      (request.bypass == Bypass::kAlways || !route.IsSwitchAvailable())) [[unlikely]] {
+    StartBypass(slot_index);
     return slot_index;
   }
   const Word address = route.GetUsableAddress();
@@ -63,13 +75,14 @@ bool Channel::Submit(const Allocation& allocation, const Program& program, const
 
 bool Channel::Impl::IsBatchFull(const client::Route& route) {
   const Word address = route.GetUsableAddress();
-  if (address == 0) return false;
+  if (address == 0 || !route.IsSwitchAvailable()) return false;
   const Destination& destination = destinations_.GetDestination(address);
   return destination.batch.size() >= destination.max_batch_size;
 }
 
 [[gnu::noinline]] bool Channel::Impl::ExtendSlot(CapsuleSlot& slot, const Request& request) {
   if (request.arguments.size() > kMaxArgumentWords || request.payload.size() > kMaxPayloadBytes ||
+      request.bypass_words.size() > kMaxResultWords ||
       slot.program->bytes().size() + request.arguments.size_bytes() + request.payload.size() >
           kMaxCapsuleBytes) {
     return false;
@@ -78,6 +91,8 @@ bool Channel::Impl::IsBatchFull(const client::Route& route) {
   slot.arguments[0] = extensions_.Acquire();
   client::SlotExtension& extension = extensions_[slot.arguments[0]];
   CopyWords(request.arguments, extension.arguments.data());
+  extension.bypass_endpoint_index = request.bypass_endpoint_index;
+  extension.bypass_words.assign(request.bypass_words.begin(), request.bypass_words.end());
   extension.payload.clear();
   if (!request.payload.empty()) extension.payload.append(request.payload);
   return true;
@@ -88,6 +103,8 @@ bool Channel::Impl::IsBatchFull(const client::Route& route) {
   const client::RouteState route = slot.route->Load();
   if (route.generation != slot.route_generation) {
     CompleteWithoutReply(slot_index, Outcome::kCancelled);
+  } else if (ShouldBypass(slot)) {
+    StartBypass(slot_index);
   } else if (route.IsUsable(slot.epoch)) {
     Destination& destination =
         destinations_.GetDestination(wire::PackAddress(route.GetSwitchAddress()));

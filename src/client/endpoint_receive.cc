@@ -71,13 +71,14 @@ inline bool Endpoint::Impl::IsAuthentic(AcceptedAllocation& accepted,
     accepted.secret = wire::DeriveForwardSecret(state.GetToken());
     accepted.latest_epoch = state.latest_epoch;
   }
-  return header.HasSecret(accepted.secret) && header.epoch >= accepted.latest_epoch;
+  return header.HasSecret(accepted.secret) &&
+         (header.epoch >= accepted.latest_epoch || header.IsBypass());
 }
 
 inline void Endpoint::Impl::SetReplyTarget(const wire::ForwardHeader& header, Address source,
                                            wire::ReplayCache::Handle answer,
                                            ReplyTarget& target) const {
-  target.client = header.client();
+  target.client = header.IsBypass() ? source : header.client();
   target.request_id = header.request_id;
   target.allocation_id = header.allocation_id;
   target.epoch = header.epoch;
@@ -87,7 +88,7 @@ inline void Endpoint::Impl::SetReplyTarget(const wire::ForwardHeader& header, Ad
   target.answer_generation = answer.generation;
   target.switch_ip = source.ip;
   target.switch_port = source.port;
-  target.flags = header.flags & wire::kForwardFlags;
+  target.flags = header.flags & (wire::kForwardFlags | wire::kBypassFlag);
 }
 
 bool Endpoint::Impl::HandleForward(const wire::ForwardView& forward, Address source,
@@ -116,6 +117,7 @@ bool Endpoint::Impl::HandleForward(const wire::ForwardView& forward, Address sou
   entry.tag = accepted->second.tag;
   entry.arguments = forward.arguments;
   entry.words = forward.results;
+  entry.bypassed = header.IsBypass();
   entry.payload = {reinterpret_cast<const char*>(forward.payload.data()), forward.payload.size()};
   return true;
 }

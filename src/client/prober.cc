@@ -71,7 +71,7 @@ class Prober::Impl {
       ReportMisses();
     }
     // Handles outlive the prober, and nothing else would end their silence.
-    for (const auto& tracker : registry_.List()) tracker->SetSilentSwitch({});
+    for (const auto& tracker : registry_.List()) tracker->ClearSilence();
   }
 
   void PrepareRound() {
@@ -159,8 +159,7 @@ class Prober::Impl {
       // A switch that is busy or redirects is expected to serve soon.
       const bool is_silent = !probe.is_answered || probe.refusal == ReplyStatus::kNoLease ||
                              probe.refusal == ReplyStatus::kUnknownAllocation;
-      if (is_silent)
-        tracker->SetSilentSwitch({probe.route.GetSwitchAddress(), probe.route.adopted_epoch});
+      if (is_silent) tracker->MarkSilent(probe.route.GetSwitchAddress(), probe.route.adopted_epoch);
       if (probe.miss_count < kProbeMissLimit) continue;
       tracker->MarkUnreachable(probe.route.adopted_epoch, DescribeMiss(probe));
       if ((probe.miss_count - kProbeMissLimit) % kRoundsPerRefresh == 0) refresh_(tracker->GetId());

@@ -36,7 +36,6 @@ Route* Route::Acquire(std::weak_ptr<AllocationTracker> tracker) {
     route = &pool.routes.emplace_back();
   }
   const std::scoped_lock tracker_lock(route->tracker_mutex_);
-  route->StoreSilentSwitch({});
   route->tracker_ = std::move(tracker);
   return route;
 }
@@ -51,11 +50,11 @@ void Route::Release() {
 RouteState Route::Load() const {
   while (true) {
     const uint64_t sequence = sequence_.load(std::memory_order_acquire);
-    const RouteState state{Read(state_.allocation_id), Read(state_.token_low),
-                           Read(state_.token_high),    Read(state_.tenant_id),
-                           Read(state_.generation),    Read(state_.adopted_epoch),
-                           Read(state_.latest_epoch),  Read(state_.switch_ip),
-                           Read(state_.switch_port),   Read(state_.deleted)};
+    const RouteState state{
+        Read(state_.allocation_id), Read(state_.token_low),  Read(state_.token_high),
+        Read(state_.tenant_id),     Read(state_.generation), Read(state_.adopted_epoch),
+        Read(state_.latest_epoch),  Read(state_.switch_ip),  Read(state_.switch_port),
+        Read(state_.is_silent),     Read(state_.deleted)};
     if (IsUnchanged(sequence)) return state;
   }
 }
@@ -74,7 +73,8 @@ void Route::Store(const RouteState& state) {
       std::memory_order_release);
   store_fields(&RouteState::allocation_id, &RouteState::token_low, &RouteState::token_high,
                &RouteState::tenant_id, &RouteState::adopted_epoch, &RouteState::latest_epoch,
-               &RouteState::switch_ip, &RouteState::switch_port, &RouteState::deleted);
+               &RouteState::switch_ip, &RouteState::switch_port, &RouteState::is_silent,
+               &RouteState::deleted);
   sequence_.store(sequence + 2, std::memory_order_release);
 }
 

@@ -30,7 +30,9 @@ struct RouteState {
   uint32_t latest_epoch = 0;
   uint32_t switch_ip = 0;
   // 0 while the allocation has no switch.
-  uint32_t switch_port = 0;
+  uint16_t switch_port = 0;
+  // This switch left the latest probe of the latest epoch unanswered.
+  bool is_silent = false;
   uint32_t deleted = 0;
 
   wire::Token GetToken() const {
@@ -41,12 +43,13 @@ struct RouteState {
     token_low = words[0];
     token_high = words[1];
   }
-  Address GetSwitchAddress() const { return {switch_ip, static_cast<uint16_t>(switch_port)}; }
+  Address GetSwitchAddress() const { return {switch_ip, switch_port}; }
   // Whether a capsule of `epoch` can be sent now.
   bool IsUsable(uint32_t epoch) const {
     return epoch >= latest_epoch && deleted == 0 && switch_port != 0;
   }
   void SetSwitchAddress(Address address) {
+    is_silent = is_silent && address == GetSwitchAddress();
     switch_ip = address.ip;
     switch_port = address.port;
   }
@@ -59,12 +62,6 @@ struct Credentials {
   Word token_high;
   uint32_t tenant_id;
   uint32_t generation;
-};
-
-// A switch that did not confirm a probe. It says nothing about another address or epoch.
-struct SilentSwitch {
-  Address address{};
-  uint32_t epoch = 0;
 };
 
 // A sequence lock around a RouteState. Routes are reused but never freed, so a pending capsule
@@ -106,16 +103,9 @@ class alignas(64) Route {
   // Changes with each store.
   uint64_t GetSequence() const { return sequence_.load(std::memory_order_acquire); }
   // Whether the adopted epoch is usable and its switch is not silent.
-  bool IsSwitchAvailable() const {
-    const Word address = GetUsableAddress();
-    return address != 0 && (silent_address_ != address || silent_epoch_ != GetAdoptedEpoch());
-  }
+  bool IsSwitchAvailable() const { return GetUsableAddress() != 0 && !Read(state_.is_silent); }
   // The caller serializes stores.
   void Store(const RouteState& state);
-  void StoreSilentSwitch(const SilentSwitch& silent_switch) {
-    silent_address_ = wire::PackAddress(silent_switch.address);
-    silent_epoch_ = silent_switch.epoch;
-  }
 
   // Null when the route no longer belongs to `allocation_id`. Takes a lock.
   std::shared_ptr<AllocationTracker> FindTracker(AllocationId allocation_id);
@@ -135,8 +125,6 @@ class alignas(64) Route {
   std::atomic<Word> usable_address_ = 0;
   // Accessed through std::atomic_ref only. What each capsule reads is in the first cache line.
   mutable RouteState state_;
-  std::atomic<Word> silent_address_ = 0;
-  std::atomic<uint32_t> silent_epoch_ = 0;
   std::mutex tracker_mutex_;
   std::weak_ptr<AllocationTracker> tracker_;
 };

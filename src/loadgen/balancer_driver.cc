@@ -72,8 +72,12 @@ class BalancerDriver : public Driver {
     if (static_cast<uint8_t>(packet->payload[0]) != packet->backend % endpoint_socket_count_) {
       return MakeJudgement("a packet reached the socket of another backend");
     }
-    return MakeJudgement(model_.CheckPacket(operation.key, operation.expectation, packet->backend,
-                                            ToModelPin(packet->state), ToMilliseconds(now_ns)));
+    BalancerModel::Expectation expectation = operation.expectation;
+    // Only the switch knows the pins.
+    if (completion.bypassed) expectation.pinned_until_ms = 0;
+    return MakeJudgement(model_.CheckPacket(operation.key, expectation, packet->backend,
+                                            ToModelPin(packet->state), ToMilliseconds(now_ns)),
+                         completion.bypassed ? Verdict::kBypassed : Verdict::kCorrect);
   }
 
   void HandleForward(const Forward& forward, uint32_t socket_index, Endpoint& endpoint,
@@ -89,17 +93,13 @@ class BalancerDriver : public Driver {
     const std::optional<absl::Status> result = update_->HandleCompletion(completion, channel);
     if (!result) return;
     update_.reset();
-    if (!result->ok() || update_spans_loss_) return;
+    if (!result->ok()) return;
     model_.EndPoolChange();
     has_pool_ = true;
     packets_since_change_ = 0;
   }
 
-  void HandleLoss() override {
-    model_.Reset();
-    has_pool_ = false;
-    update_spans_loss_ = true;
-  }
+  void HandleLoss() override { model_.Reset(); }
 
   void BeginShrink() override { model_.BeginShrink(); }
 
@@ -148,14 +148,12 @@ class BalancerDriver : public Driver {
     *store_state_ = StoreState::kIdle;
     auto update = services::PoolUpdate::Start(balancer_, channel, tag_);
     if (update.ok()) update_ = *std::move(update);
-    update_spans_loss_ = false;
   }
 
   LoadBalancer balancer_;
   BalancerModel model_;
-  // Every slot of the pool has been written in this epoch.
+  // A pool has been stored and written. After a loss the balancer restores it.
   std::atomic<bool> has_pool_ = false;
-  bool update_spans_loss_ = false;
   std::unique_ptr<services::PoolUpdate> update_;
   // Shared with a callback that may outlive the driver.
   const std::shared_ptr<std::atomic<StoreState>> store_state_ =

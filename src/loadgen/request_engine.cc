@@ -229,7 +229,8 @@ inline CapsuleResult RequestEngine::JudgeCompletion(const Completion& completion
                                                     const PendingRequest& request, int64_t now_ns) {
   Peer& peer = *request.peer;
   if (completion.outcome == Outcome::kTimeout) return CapsuleResult::kTimeout;
-  if (completion.outcome == Outcome::kLost || request.epoch != peer.epoch) {
+  if (completion.outcome == Outcome::kLost ||
+      (request.epoch != peer.epoch && !completion.bypassed)) {
     return CapsuleResult::kLostEpoch;
   }
   if (completion.outcome > Outcome::kFaulted) {

@@ -173,19 +173,46 @@ bool LoadBalancer::IsSwitchReady() const {
   return false;
 }
 
+std::optional<uint32_t> LoadBalancer::FindHashedBackend(uint64_t flow) const {
+  const std::scoped_lock lock(state_->mutex);
+  if (state_->revision != allocation_.GetRevision()) {
+    const AllocationInfo info = allocation_.GetInfo();
+    state_->revision = info.revision;
+    if (std::exchange(state_->metadata, info.spec.metadata) != info.spec.metadata) {
+      const std::optional<Pool> pool = ParseStoredPool(info.spec.metadata);
+      state_->slots = pool ? std::optional(AssignPoolSlots(pool->weights)) : std::nullopt;
+    }
+  }
+  return state_->slots ? std::optional(GetHashedBackend(*state_->slots, flow)) : std::nullopt;
+}
+
+inline Request LoadBalancer::MakeRequest(uint64_t flow, std::string_view payload,
+                                         std::array<Word, kRouteWordCount>& words) const {
+  words[kRouteFlowHash] = HashKey(flow);
+  Request request = {.arguments = std::span(words).first(1), .payload = payload};
+  if (const auto backend = IsSwitchReady() ? std::nullopt : FindHashedBackend(flow)) [[unlikely]] {
+    words[kRouteBackend] = *backend;
+    words[kRouteState] = static_cast<Word>(PinState::kUnpinned);
+    request.bypass = Bypass::kAlways;
+    request.bypass_endpoint_index = *backend;
+    request.bypass_words = std::span(words).subspan(kRouteBackend);
+  }
+  return request;
+}
+
 absl::StatusOr<RoutedPacket> LoadBalancer::Route(Channel& channel, uint64_t flow,
                                                  std::string_view payload) const {
-  const Word hash = HashKey(flow);
-  return ParseReply(
-      channel.Call(allocation_, *program_, {.arguments = {&hash, 1}, .payload = payload}));
+  std::array<Word, kRouteWordCount> words;
+  return ParseReply(channel.Call(allocation_, *program_, MakeRequest(flow, payload, words)));
 }
 
 bool LoadBalancer::SubmitPacket(Channel& channel, uint64_t flow, std::string_view payload,
                                 uint64_t tag, bool expect_reply) const {
-  const Word hash = HashKey(flow);
-  return channel.Submit(
-      allocation_, *program_,
-      {.arguments = {&hash, 1}, .payload = payload, .tag = tag, .expect_reply = expect_reply});
+  std::array<Word, kRouteWordCount> words;
+  Request request = MakeRequest(flow, payload, words);
+  request.tag = tag;
+  request.expect_reply = expect_reply;
+  return channel.Submit(allocation_, *program_, request);
 }
 
 bool LoadBalancer::SubmitLookup(Channel& channel, uint64_t flow, uint64_t tag) const {

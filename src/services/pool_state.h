@@ -1,7 +1,6 @@
 // What the copies of a LoadBalancer share.
 #pragma once
 
-#include <array>
 #include <atomic>
 #include <mutex>
 #include <optional>
@@ -16,12 +15,11 @@ struct LoadBalancer::PoolState {
   std::atomic<uint32_t> ready_epoch = 0;
   std::atomic<bool> is_restoring = false;
 
-  // Guards the fields below: the pool and endpoints at `revision`, for packets that bypass the
-  // switch.
+  // Guards the fields below: the pool at `revision`, for packets that bypass the switch.
   std::mutex mutex;
   uint64_t revision = 0;
+  std::string metadata;
   std::optional<PoolSlots> slots;
-  std::array<Address, kMaxEndpoints> addresses{};
 };
 
 }  // namespace capsule::services

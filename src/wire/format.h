@@ -58,6 +58,9 @@ inline constexpr uint8_t kCapsuleFlags = kTraceFlag | kForwardFlags;
 inline constexpr uint8_t kEndpointFlag = 16;
 // The endpoint received other forwards before it replied, so the delay is no sign of a queue.
 inline constexpr uint8_t kDeferredFlag = 32;
+// The forward comes from the client, at the datagram's source address, or the reply answers one
+// that did.
+inline constexpr uint8_t kBypassFlag = 64;
 
 enum class DatagramPart : uint8_t { kWhole, kFirstFragment, kSecondFragment };
 
@@ -182,6 +185,7 @@ struct ForwardHeader {
                               .sequence = number >> kForwardPositionBits};
     return sender.GetFirstUnacknowledged() << kForwardPositionBits;
   }
+  bool IsBypass() const { return (flags & kBypassFlag) != 0; }
   Address client() const { return {client_ip, client_port}; }
   // True if the sender knows the token that `secret` was derived from.
   bool HasSecret(uint64_t secret) const { return secrets[0] == secret || secrets[1] == secret; }

@@ -1,5 +1,5 @@
 capsule_add_test(channel_test
-  SOURCES backlog_test.cc channel_test.cc endpoint_test.cc prober_test.cc
+  SOURCES backlog_test.cc bypass_test.cc channel_test.cc endpoint_test.cc prober_test.cc
   DEPENDS capsule_channel
   LABEL threads)
 

@@ -123,6 +123,7 @@ TEST_F(ServicesClusterTest, AnotherClientsPoolChangesSurviveACrash) {
 
   InjectFault(FaultKind::kKill, fmt::format("switch:{}", allocation_.GetInfo().switch_id));
   ASSERT_TRUE(WaitUntil([&] { return allocation_.IsLost(); }));
+  EXPECT_EQ(route_flows(), before) << "without the switch";
   allocation_.AdoptEpoch(allocation_.GetEpoch() + 1);
   ASSERT_TRUE(WaitUntil([&] { return balancer.IsSwitchReady(); }));
   EXPECT_EQ(route_flows(), before);

@@ -25,13 +25,15 @@ inline constexpr uint32_t kPoolSlotCount = 1024;
 inline constexpr size_t kMaxPacketPayloadBytes = 800;
 
 // After kPinned or kNew, the flow's next packet has kPinned and the same backend unless the flow
-// was idle for the timeout, its backend was removed, a shrink evicted it or the epoch changed.
+// was idle for the timeout, its backend was removed, a shrink evicted it, the epoch changed or the
+// switch is unavailable.
 enum class PinState : uint8_t {
   // The flow already had this backend.
   kPinned,
   // This packet pinned the flow to a backend of the current pool.
   kNew,
-  // The flow's rows are in use. The backend depends only on the flow and the current weights.
+  // The flow's rows are in use, or the packet bypassed the switch. The backend depends only on the
+  // flow and the current weights.
   kUnpinned,
 };
 
@@ -101,6 +103,8 @@ class LoadBalancer {
   // thread restores it.
   bool IsSwitchReady() const;
 
+  // Unless IsSwitchReady(), packets go straight to the backend that their flow hashes to.
+  //
   // Returns the backend's reply, which is valid until the next Poll or Call on `channel`.
   absl::StatusOr<RoutedPacket> Route(Channel& channel, uint64_t flow,
                                      std::string_view payload = {}) const;
@@ -125,6 +129,11 @@ class LoadBalancer {
   struct PoolState;
 
   LoadBalancer(Allocation allocation, const LoadBalancerOptions& options);
+
+  // The request points into `words`.
+  Request MakeRequest(uint64_t flow, std::string_view payload, std::array<Word, 3>& words) const;
+  // Returns nothing without a stored pool.
+  std::optional<uint32_t> FindHashedBackend(uint64_t flow) const;
 
   Allocation allocation_;
   const Program* program_;

@@ -1,0 +1,36 @@
+// The capsules that a channel sends straight to endpoints.
+//
+// The channel takes the switch's part: it numbers its forwards in a stream of its own and answers
+// clock queries, so an endpoint delivers each at most once. See journal/switch-bypass.md.
+#pragma once
+
+#include <deque>
+
+#include "base/timing.h"
+#include "capsule/address.h"
+#include "wire/id_generator.h"
+
+namespace capsule::client {
+
+struct BypassQueue {
+  struct Entry {
+    uint32_t slot_index;
+    uint32_t slot_generation;
+    Address endpoint;
+    uint64_t sequence;
+    TimePoint first_send_time;
+    TimePoint deadline;
+    // TimePoint() until the first send.
+    TimePoint next_send_time{};
+  };
+
+  const uint64_t stream_id = wire::IdGenerator().GenerateId();
+  uint64_t next_sequence = 1;
+  // In order of sequence. The last `unsent_count` have not been sent. Some may have completed.
+  std::deque<Entry> entries;
+  size_t unsent_count = 0;
+  // When the sent entries are next checked for retransmissions and timeouts.
+  TimePoint check_time = TimePoint::max();
+};
+
+}  // namespace capsule::client

@@ -1,0 +1,129 @@
+// How a Channel reaches an endpoint without the switch.
+#include <algorithm>
+
+#include "client/allocation_tracker.h"
+#include "client/capsule_encoder.h"
+#include "client/channel_impl.h"
+
+namespace capsule {
+namespace {
+
+// A capsule with Bypass::kIfUnavailable waits this long for its switch.
+constexpr std::chrono::milliseconds kSwitchTimeout{100};
+// A check visits every entry.
+constexpr std::chrono::milliseconds kCheckInterval{10};
+
+uint64_t ToNanoseconds(TimePoint time) {
+  return std::chrono::nanoseconds(time.time_since_epoch()).count();
+}
+
+}  // namespace
+
+bool Channel::Impl::ShouldBypass(const CapsuleSlot& slot) const {
+  if (!slot.progress.may_bypass) return false;
+  const TimePoint now = Clock::now();
+  return !slot.route->IsSwitchAvailable() ||
+         !slot.route->IsCurrent(slot.route_generation, slot.epoch) ||
+         (slot.progress.has_start_time && now >= slot.start_time.Expand(now) + kSwitchTimeout);
+}
+
+void Channel::Impl::StartBypass(uint32_t slot_index) {
+  CapsuleSlot& slot = slots_[slot_index];
+  const client::RouteState route = slot.route->Load();
+  const auto tracker = slot.route->FindTracker(route.allocation_id);
+  if (route.generation != slot.route_generation || !tracker)
+    return CompleteWithoutReply(slot_index, Outcome::kCancelled);
+  if (route.deleted) return CompleteWithoutReply(slot_index, Outcome::kRejected);
+  const std::optional<Address> endpoint = tracker->FindEndpoint(
+      slot.progress.has_extension ? extensions_[slot.arguments[0]].bypass_endpoint_index : 0);
+  if (!endpoint) return CompleteWithoutReply(slot_index, Outcome::kUnavailable);
+  if (bypass_ == nullptr) bypass_ = std::make_unique<client::BypassQueue>();
+  const TimePoint now = Clock::now();
+  slot.RecordStartTime(now);
+  slot.datagram_index = CapsuleSlot::kBypassing;
+  bypass_->entries.push_back({slot_index, slot.generation, *endpoint, bypass_->next_sequence++, now,
+                              slot.start_time.Expand(now) + options_.timeout});
+  ++bypass_->unsent_count;
+  ScheduleTimers(TimePoint());
+}
+
+void Channel::Impl::SendBypasses(TimePoint now) {
+  using Entry = client::BypassQueue::Entry;
+  std::deque<Entry>& entries = bypass_->entries;
+  const auto has_completed = [this](const Entry& entry) {
+    const CapsuleSlot& slot = slots_[entry.slot_index];
+    return slot.generation != entry.slot_generation ||
+           slot.datagram_index != CapsuleSlot::kBypassing;
+  };
+  const bool is_check_due = bypass_->check_time <= now;
+  const size_t unsent_count = std::exchange(bypass_->unsent_count, 0);
+  while (!entries.empty() && has_completed(entries.front())) entries.pop_front();
+  client::StagedSend send(*socket_);
+  wire::SendBuffer* buffer = nullptr;
+  const size_t visit_count = is_check_due ? entries.size() : std::min(unsent_count, entries.size());
+  for (size_t index = entries.size() - visit_count; index < entries.size(); ++index) {
+    Entry& entry = entries[index];
+    if (has_completed(entry)) continue;
+    const bool has_expired = now >= entry.deadline;
+    if (!has_expired && now >= entry.next_send_time) {
+      while (buffer == nullptr || buffer->destination() != entry.endpoint ||
+             !AppendBypass(entry, *buffer)) {
+        buffer = &send.OpenBuffer(entry.endpoint);
+      }
+      entry.next_send_time =
+          now + std::max<Duration>(options_.retry_interval, now - entry.first_send_time);
+    }
+    if (CapsuleSlot& slot = slots_[entry.slot_index]; has_expired || !slot.progress.expect_reply) {
+      AbandonAttempt(slot);
+      CompleteWithoutReply(entry.slot_index, has_expired ? Outcome::kTimeout : Outcome::kSent);
+    }
+  }
+  if (is_check_due) {
+    std::erase_if(entries, has_completed);
+    bypass_->check_time = TimePoint::max();
+  }
+  if (!entries.empty())
+    bypass_->check_time = std::min<TimePoint>(bypass_->check_time, now + kCheckInterval);
+}
+
+bool Channel::Impl::AppendBypass(const client::BypassQueue::Entry& entry,
+                                 wire::SendBuffer& buffer) {
+  const CapsuleSlot& slot = slots_[entry.slot_index];
+  const client::RouteState route = slot.route->Load();
+  // The route now has the token of another allocation.
+  if (route.generation != slot.route_generation) return true;
+  const auto [arguments, payload] = client::GetCapsuleContents(slot, extensions_);
+  std::span<const Word> words;
+  if (slot.progress.has_extension) words = extensions_[slot.arguments[0]].bypass_words;
+  const uint64_t secret = wire::DeriveForwardSecret(route.GetToken());
+  // An endpoint refuses a forward that might predate its start. That need not stop an idempotent
+  // one.
+  const TimePoint execution_time = slot.progress.idempotent ? Clock::now() : entry.first_send_time;
+  return buffer.AppendForward(
+      {.flags = wire::kBypassFlag,
+       .request_id = slot.GetRequestId(entry.slot_index, 0) ^ request_id_mask_,
+       .epoch = route.latest_epoch,
+       .allocation_id = route.allocation_id,
+       .unacknowledged_count =
+           static_cast<uint32_t>(entry.sequence - bypass_->entries.front().sequence),
+       .secrets = {secret, secret},
+       .stream_id = bypass_->stream_id,
+       .number = entry.sequence << wire::kForwardPositionBits,
+       .execution_time_ns = ToNanoseconds(execution_time)},
+      arguments, words, payload);
+}
+
+bool Channel::Impl::AnswerClockQuery(wire::RecordReader& reader, Address source) {
+  const auto query = bypass_ == nullptr ? std::nullopt : reader.ReadRequest();
+  if (!query) return false;
+  if (query->header->type == wire::RecordType::kClockQuery &&
+      std::ranges::equal(query->arguments, std::array{bypass_->stream_id})) {
+    const TimePoint now = Clock::now();
+    client::StagedSend(*socket_).OpenBuffer(source).AppendReply(
+        {.request_id = query->header->request_id},
+        std::array{bypass_->stream_id, ToNanoseconds(now)});
+  }
+  return true;
+}
+
+}  // namespace capsule

@@ -1,0 +1,106 @@
+// Capsules that reach their endpoint without the switch.
+#include <gmock/gmock.h>
+
+#include "capsule/endpoint.h"
+#include "client/scripted_switch.h"
+
+namespace capsule {
+namespace {
+
+using namespace std::chrono_literals;
+
+class BypassTest : public testing::Test {
+ protected:
+  void SetUp() override {
+    info.spec.endpoints = {endpoint->GetAddress().ToString(), "",
+                           endpoint->GetAddress().ToString()};
+    allocation = Allocation(info);
+    endpoint->Accept(allocation);
+    target.Connect(*channel);
+  }
+
+  Forward AwaitForward() {
+    std::span<const Forward> forwards;
+    EXPECT_TRUE(WaitUntil([&] {
+      EXPECT_TRUE(channel->Poll().empty());
+      return !(forwards = endpoint->Poll()).empty();
+    }));
+    EXPECT_EQ(forwards.size(), 1);
+    return forwards.empty() ? Forward() : forwards[0];
+  }
+
+  void ExpectBypassedReply(const Forward& forward) {
+    EXPECT_TRUE(forward.bypassed);
+    endpoint->Reply(forward.target, {}, "answer");
+    endpoint->Flush();
+    const Completion completion = AwaitCompletion(*channel);
+    EXPECT_EQ(completion.outcome, Outcome::kEndpointReplied);
+    EXPECT_TRUE(completion.bypassed);
+    EXPECT_EQ(completion.payload, "answer");
+  }
+
+  void LoseEpoch() {
+    info.revision = ++info.epoch;
+    allocation.Update(info);
+  }
+
+  const Request read = {.idempotent = true, .bypass = Bypass::kIfUnavailable};
+  const Program program;
+  ScriptedSwitch target;
+  AllocationInfo info = target.MakeInfo();
+  Allocation allocation;
+  const std::unique_ptr<Endpoint> endpoint = Endpoint::Open(kLoopback).value();
+  std::unique_ptr<Channel> channel = Channel::Open({.timeout = 15s}).value();
+};
+
+TEST_F(BypassTest, IsDeliveredOnceDespiteRetransmissions) {
+  LoseEpoch();
+  ASSERT_TRUE(channel->Submit(allocation, program, read));
+  ExpectBypassedReply(AwaitForward());
+  const uint64_t duplicate_count = endpoint->GetCounters().duplicates;
+  const std::array<Word, 2> words = {4, 5};
+  ASSERT_TRUE(channel->Submit(allocation, program,
+                              {.arguments = std::span(words).first(1),
+                               .payload = "question",
+                               .bypass = Bypass::kAlways,
+                               .bypass_endpoint_index = 2,
+                               .bypass_words = words}));
+  const Forward forward = AwaitForward();
+  EXPECT_THAT(forward.arguments, testing::ElementsAre(4));
+  EXPECT_THAT(forward.words, testing::ElementsAre(4, 5));
+  EXPECT_EQ(forward.payload, "question");
+  EXPECT_TRUE(WaitUntil([&] {
+    EXPECT_TRUE(channel->Poll().empty());
+    EXPECT_TRUE(endpoint->Poll().empty());
+    return endpoint->GetCounters().duplicates >= duplicate_count + 2;
+  }));
+  ExpectBypassedReply(forward);
+  EXPECT_TRUE(target.Receive().empty());
+}
+
+TEST_F(BypassTest, FollowsAnAttemptThatTheSwitchLeavesUnanswered) {
+  for (const bool loses_epoch : {false, true}) {
+    ASSERT_TRUE(channel->Submit(allocation, program, read));
+    target.ReceiveOne(*channel);
+    if (loses_epoch) LoseEpoch();
+    ExpectBypassedReply(AwaitForward());
+    target.Receive();
+  }
+}
+
+TEST_F(BypassTest, FailsWithoutAnEndpointOrItsReply) {
+  channel = Channel::Open({.timeout = 30ms}).value();
+  const auto call = [&](const Request& request) {
+    return channel->Call(allocation, program, request).outcome;
+  };
+  EXPECT_EQ(call({.bypass = Bypass::kAlways}), Outcome::kTimeout);
+  EXPECT_EQ(call({.bypass = Bypass::kAlways, .bypass_endpoint_index = 1}), Outcome::kUnavailable);
+  EXPECT_EQ(call({.bypass = Bypass::kAlways, .bypass_endpoint_index = 3}), Outcome::kUnavailable);
+  EXPECT_EQ(call({.bypass = Bypass::kIfUnavailable}), Outcome::kInvalid);
+  info.state = AllocationState::kDeleted;
+  allocation.Update(info);
+  EXPECT_EQ(call(read), Outcome::kRejected);
+}
+
+}  // namespace
+}  // namespace capsule
