@@ -1,6 +1,7 @@
 #include "loadgen/socket_group.h"
 
 #include <poll.h>
+#include <sys/eventfd.h>
 
 #include <map>
 #include <numeric>
@@ -33,6 +34,8 @@ absl::StatusOr<std::unique_ptr<SocketGroup>> SocketGroup::Open(const Workload& w
                                                                const SocketGroupOptions& options) {
   auto group = std::make_unique<SocketGroup>();
   group->is_polling_ = options.is_polling;
+  group->wake_event_ = FileDescriptor(eventfd(0, EFD_CLOEXEC));
+  if (!group->wake_event_.is_open()) return MakeErrnoError("cannot create an eventfd");
   if (workload.sockets.AreShared() || options.client_socket_count > 0) {
     group->endpoints_.resize(workload.sockets.endpoint_count);
     CAPSULE_RETURN_IF_ERROR(group->OpenClients(workload, options));
@@ -153,9 +156,11 @@ std::span<EndpointSocket* const> SocketGroup::WaitForEvents(Duration timeout) {
   if (!epoll_.is_open()) return readable_endpoints_;
   if (timeout > Duration::zero()) {
     // epoll_wait has only millisecond resolution, and epoll_pwait2 needs Linux 5.11.
-    pollfd descriptor = {epoll_.get(), POLLIN, 0};
+    std::array<pollfd, 2> descriptors = {
+        {{epoll_.get(), POLLIN, 0}, {wake_event_.get(), POLLIN, 0}}};
     const timespec interval = {timeout.count() / 1'000'000'000, timeout.count() % 1'000'000'000};
-    ppoll(&descriptor, 1, &interval, nullptr);
+    ppoll(descriptors.data(), descriptors.size(), &interval, nullptr);
+    if (eventfd_t count = 0; descriptors[1].revents != 0) eventfd_read(wake_event_.get(), &count);
   }
   readable_endpoints_.clear();
   const int event_count = epoll_wait(epoll_.get(), events_.data(), events_.size(), 0);
@@ -169,6 +174,8 @@ std::span<EndpointSocket* const> SocketGroup::WaitForEvents(Duration timeout) {
   }
   return readable_endpoints_;
 }
+
+void SocketGroup::Wake() const { eventfd_write(wake_event_.get(), 1); }
 
 std::span<Channel* const> SocketGroup::CollectDueChannels(TimePoint now) {
   due_channels_.clear();

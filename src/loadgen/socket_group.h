@@ -79,6 +79,8 @@ class SocketGroup {
 
   // Waits up to `timeout` for a readable socket. Returns the endpoints that may be readable.
   std::span<EndpointSocket* const> WaitForEvents(Duration timeout);
+  // Thread-safe. Ends the current or the next wait.
+  void Wake() const;
   // The channels that may be readable, and those with a deadline up to `now`.
   std::span<Channel* const> CollectDueChannels(TimePoint now);
   // TimePoint::max() when no capsule is pending.
@@ -112,6 +114,7 @@ class SocketGroup {
   bool is_polling_ = false;
   // Closed when the worker reads every endpoint and every active channel in each round.
   FileDescriptor epoll_;
+  FileDescriptor wake_event_;
   // The shared sockets.
   std::vector<EndpointSocket> endpoints_;
   std::vector<std::unique_ptr<ChannelSocket>> clients_;

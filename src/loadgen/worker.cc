@@ -13,7 +13,7 @@ namespace {
 // Capsules later than these, during the run and at its end, count as not sent.
 constexpr int64_t kMaxLagNs = 1'000'000'000;
 constexpr int64_t kMaxFinalLagNs = 100'000'000;
-constexpr int64_t kMaxWaitNs = 2'000'000;
+constexpr int64_t kMaxWaitNs = 100'000'000;
 
 // Pools and buffers grow just when a worker is behind, and in a virtual machine a page fault can
 // take 100 us. This leaves touched memory in the calling thread's malloc arena.
@@ -48,9 +48,12 @@ Worker::Worker(RunState& state, std::unique_ptr<SocketGroup> sockets, uint64_t s
 }
 
 void Worker::SetTenantSet(std::shared_ptr<const TenantSet> tenant_set) {
-  const std::lock_guard lock(next_tenant_set_mutex_);
-  next_tenant_set_ = std::move(tenant_set);
-  has_next_tenant_set_ = true;
+  {
+    const std::lock_guard lock(next_tenant_set_mutex_);
+    next_tenant_set_ = std::move(tenant_set);
+    has_next_tenant_set_ = true;
+  }
+  sockets_->Wake();
 }
 
 void Worker::AttachPeer(Peer& peer) {
@@ -73,6 +76,8 @@ void Worker::PrepareThread(std::optional<int> dedicated_core) {
 }
 
 void Worker::Run(const std::stop_token& stop_token) {
+  const std::stop_callback wake_on_stop(stop_token, [this] { sockets_->Wake(); });
+  UpdateRate(false);
   state_.SleepUntil(0);
   int64_t round_start_ns = 0;
   bool is_behind = true;
@@ -101,6 +106,7 @@ Duration Worker::WaitForNextRound(int64_t round_start_ns) const {
     return Duration::zero();
   }
   int64_t wake_ns = std::min<double>(GetNextArrivalNs(), now_ns + kMaxWaitNs);
+  if (schedule_ns_ < phase_end_ns_) wake_ns = std::min(wake_ns, phase_end_ns_);
   if (const TimePoint deadline = sockets_->GetNextDeadline(); deadline != TimePoint::max()) {
     wake_ns = std::min(wake_ns, state_.ToRunTime(deadline));
   }
@@ -156,6 +162,11 @@ void Worker::SkipCapsulesUntil(int64_t time_ns) {
 }
 
 bool Worker::SendDueCapsules(int64_t now_ns) {
+  // Otherwise a new rate would schedule capsules for the time that the worker has slept through.
+  if (const int64_t idle_end_ns = std::min(now_ns, phase_end_ns_);
+      GetNextArrivalNs() > idle_end_ns) {
+    schedule_ns_ = idle_end_ns;
+  }
   UpdateRate(false);
   int64_t limit_ns = std::min(now_ns, phase_end_ns_);
   if (now_ns > state_.GetEndNs() + kMaxFinalLagNs) {
