@@ -76,6 +76,9 @@ struct SwitchInfo {
   CapsuleCounts counters{};
   // Why an allocation cannot leave this draining switch. Empty unless the drain is blocked.
   std::string drain_blocked_reason{};
+  // Request datagrams since the switch started, by their time in the switch. The first eight
+  // buckets are 1.024 us wide, and after that the width doubles every four buckets.
+  std::vector<uint64_t> residence_counts{};
 };
 
 struct FleetEventInfo {

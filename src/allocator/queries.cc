@@ -102,6 +102,7 @@ proto::SwitchStatus DescribeSwitch(CellState& state, const proto::SwitchRecord& 
   const Traffic& traffic = state.GetSwitchTraffic(switch_id);
   status.set_packets_per_s(traffic.packets_per_s.value_or(0));
   *status.mutable_counters() = traffic.counters;
+  *status.mutable_residence_counts() = traffic.residence_counts;
   return status;
 }
 

@@ -12,6 +12,8 @@ namespace capsule::allocator {
 // The traffic of one switch or one allocation.
 struct Traffic {
   proto::TrafficCounters counters;
+  // Only of a switch.
+  google::protobuf::RepeatedField<uint64_t> residence_counts;
   // Smoothed. Absent before the second sample.
   std::optional<double> packets_per_s;
   // No earlier than the last capsule, or the last change of the allocation.

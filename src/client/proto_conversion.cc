@@ -183,7 +183,8 @@ SwitchInfo FromProto(const proto::SwitchStatus& status) {
           .used_blocks = CopyToVector(status.used_blocks()),
           .packets_per_s = status.packets_per_s(),
           .counters = ConvertCounters(status.counters()),
-          .drain_blocked_reason = status.drain_blocked_reason()};
+          .drain_blocked_reason = status.drain_blocked_reason(),
+          .residence_counts = CopyToVector(status.residence_counts())};
 }
 
 FleetInfo FromProto(const proto::FleetStatus& status) {

@@ -12,6 +12,7 @@
 #include "loadgen/huge_page_resource.h"
 #include "loadgen/process_exchange.h"
 #include "loadgen/rebalancer.h"
+#include "loadgen/residence.h"
 #include "loadgen/tenant_processes.h"
 #include "loadgen/thread_plan.h"
 
@@ -241,6 +242,11 @@ absl::Status Benchmark::RunTraffic() {
   });
   const double stolen_s = ReadStolenCpuSeconds();
   std::jthread rebalancer_thread([&rebalancer] { rebalancer.Run(); });
+  const std::jthread residence_thread([this] {
+    if (state_.process_index) return;
+    measurements_.residence_p99s_us =
+        MeasureResidenceP99Us(state_, *client_, environment_.share.switches);
+  });
   MonitorTraffic();
   rebalancer_thread.join();
   measurements_.cpu_steal_ratio = GetStealRatio(stolen_s, state_.workload.duration_s);

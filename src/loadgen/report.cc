@@ -153,6 +153,7 @@ Json BuildReport(const RunState& state, const Measurements& measurements) {
     json.update(DescribeTraffic(measurements.phase_traffic[index], phase.end_s - phase.start_s));
     json.update(DescribeChurn(measurements.phase_churn[index], {}, phase.end_s - phase.start_s));
     json.update(DescribeBystanders(measurements.bystanders[index]));
+    json["switch_residence_p99_us"] = RoundTo(measurements.residence_p99s_us[index], 10);
     phases.push_back(std::move(json));
     traffic.Add(measurements.phase_traffic[index]);
     churn.Add(measurements.phase_churn[index]);
@@ -176,6 +177,7 @@ Json BuildReport(const RunState& state, const Measurements& measurements) {
       {"verified_by_thread", measurements.thread_verified_counts},
       {"mean_batch", RoundTo(Divide(measurements.sent_count, measurements.batch_count), 10)}};
   report.update(DescribeTraffic(traffic, workload.duration_s));
+  report["switch_residence_p99_us"] = RoundTo(measurements.residence_p99s_us.back(), 10);
   const Json resources = DescribeResources(measurements.resources);
   report["verified_per_switch_cpu_s"] =
       resources.contains("switch") ? Json(std::round(Divide(traffic[CapsuleResult::kVerified],
@@ -227,9 +229,11 @@ std::string DescribeFailure(const Json& report) {
     if (p99_ms <= report["max_p99_ms"].get<double>()) continue;
     reasons.push_back(fmt::format(
         "the phase at {} s is too overloaded to judge P4: healthy tenants have a p99 of {:.1f} ms, "
-        "above max_p99_ms = {}, and the generator's lag has a p99 of {:.1f} ms",
+        "above max_p99_ms = {} (p99 of the generator's lag: {:.1f} ms, of the time in a switch: "
+        "{:.1f} ms)",
         phase["at_s"].get<double>(), p99_ms, report["max_p99_ms"].get<double>(),
-        phase["generator_lag_p99_us"].get<double>() / 1e3));
+        phase["generator_lag_p99_us"].get<double>() / 1e3,
+        phase["switch_residence_p99_us"].get<double>() / 1e3));
   }
   return fmt::format("{}", fmt::join(reasons, "; "));
 }

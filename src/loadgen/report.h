@@ -52,6 +52,7 @@ struct Measurements {
   double cpu_steal_ratio = 0;
   // Of each phase, and then of the whole run.
   std::vector<BystanderVerdict> bystanders;
+  std::vector<double> residence_p99s_us;
   // Of the whole run, and then of each fault.
   std::vector<GapMaxima> service_gaps_ns;
   NoticeVerdict notices;

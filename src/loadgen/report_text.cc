@@ -55,6 +55,7 @@ std::string FormatDetails(const Json& report) {
                                 ", without the tenants of a faulty switch");
   }
   add_line("send lag p99", FormatByPhase(report, "generator_lag_p99_us"));
+  add_line("in switch p99", FormatByPhase(report, "switch_residence_p99_us"));
   add_line("longest gap", FormatGaps(report));
   add_line("capsules", FormatCounts(report["capsules"]));
   add_line("batching", fmt::format("{} capsules in each send", get("mean_batch")));

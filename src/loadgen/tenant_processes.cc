@@ -7,6 +7,7 @@
 #include "fleet/profile.h"
 #include "loadgen/final_checks.h"
 #include "loadgen/process_exchange.h"
+#include "loadgen/residence.h"
 
 namespace capsule::loadgen {
 namespace {
@@ -32,7 +33,7 @@ class TenantProcesses {
     client_options.timeout = kControlTimeout;
     CAPSULE_ASSIGN_OR_RETURN(const auto client, Client::Connect(client_options));
     CAPSULE_RETURN_IF_ERROR(StartProcesses());
-    CAPSULE_RETURN_IF_ERROR(RunTraffic());
+    CAPSULE_RETURN_IF_ERROR(RunTraffic(*client));
     BystanderComparison bystanders(state_.workload.phases);
     for (const auto& [index, process] : processes_) {
       CAPSULE_RETURN_IF_ERROR(WaitForProcess(index, &ProcessExchange::HasResult));
@@ -117,7 +118,7 @@ class TenantProcesses {
     return absl::OkStatus();
   }
 
-  absl::Status RunTraffic() {
+  absl::Status RunTraffic(Client& client) {
     if (!environment_.core_warning.empty()) state_.warnings.Add(environment_.core_warning);
     measurements_.cluster_cores = environment_.threads.cluster;
     measurements_.start_unix_s = state_.ScheduleStart(options_.start_unix_s, kStartDelayS);
@@ -126,6 +127,10 @@ class TenantProcesses {
     std::vector<pid_t> pids;
     pids.reserve(processes_.size());
     for (const auto& [index, process] : processes_) pids.push_back(process->pid());
+    const std::jthread residence_thread([&] {
+      measurements_.residence_p99s_us =
+          MeasureResidenceP99Us(state_, client, environment_.share.switches);
+    });
     state_.SleepUntil(0);
     const double stolen_s = ReadStolenCpuSeconds();
     for (size_t index = 0; index < measurements_.resources.size(); ++index) {

@@ -4,10 +4,12 @@
 #include <prometheus/metric_family.h>
 #include <prometheus/text_serializer.h>
 
+#include <cmath>
 #include <map>
 #include <vector>
 
 #include "capsule/limits.h"
+#include "dataplane/residence_histogram.h"
 
 namespace capsule::monitor {
 namespace {
@@ -47,6 +49,23 @@ class Exposition {
     }
   }
 
+  // Each bucket's bound is four times the previous one, which keeps the series few.
+  void AddResidence(const Labels& labels, std::span<const uint64_t> counts) {
+    using dataplane::ResidenceHistogram;
+    if (counts.size() != ResidenceHistogram::kBucketCount) return;
+    const std::string name = "switch_residence_seconds";
+    Add(name, "Time of request datagrams in the switch.", labels, 0);
+    families_[name].type = prometheus::MetricType::Histogram;
+    prometheus::ClientMetric::Histogram& histogram = families_[name].metric.back().histogram;
+    for (uint32_t index = 0; index < counts.size(); ++index) {
+      const double bound_s = ResidenceHistogram::GetUpperBoundNs(index) / 1e9;
+      histogram.sample_count += counts[index];
+      histogram.sample_sum += counts[index] * bound_s;
+      if (index % 8 == 3) histogram.bucket.push_back({histogram.sample_count, bound_s});
+    }
+    histogram.bucket.push_back({histogram.sample_count, INFINITY});
+  }
+
   std::string Format() && {
     std::vector<prometheus::MetricFamily> families;
     families.reserve(families_.size());
@@ -76,6 +95,8 @@ void AddSwitch(Exposition& exposition, const proto::SwitchStatus& status) {
                    AppendLabel(labels, "stage", std::to_string(stage)),
                    status.used_blocks(stage) * kBlockWords);
   }
+  exposition.AddResidence(labels, {status.residence_counts().data(),
+                                   static_cast<size_t>(status.residence_counts_size())});
   exposition.AddTraffic("switch_capsules_total", labels, status.counters());
 }
 

@@ -106,6 +106,8 @@ void SwitchNode::SendMessages(std::vector<OutgoingMessage> messages, bool holds_
   }
   held_report_.reset();
   for (OutgoingMessage& outgoing : messages) {
+    if (outgoing.message.report().has_counters())
+      PublishTraffic(*outgoing.message.mutable_report());
     if (is_report(outgoing)) LogReport(outgoing.message.report());
     if (holds_report && !held_report_ && is_report(outgoing) &&
         !outgoing.message.report().has_counters()) {
@@ -116,10 +118,15 @@ void SwitchNode::SendMessages(std::vector<OutgoingMessage> messages, bool holds_
   }
 }
 
-void SwitchNode::LogReport(const proto::Report& report) {
-  if (report.has_counters() && load_file_.is_open()) {
+void SwitchNode::PublishTraffic(proto::Report& report) const {
+  const dataplane::ResidenceHistogram::Counts counts = packet_thread_->GetResidenceHistogram();
+  report.mutable_residence_counts()->Assign(counts.begin(), counts.end());
+  if (load_file_.is_open()) {
     WriteLoadSample(load_file_, report.switch_id(), {Clock::now(), report.counters().executed()});
   }
+}
+
+void SwitchNode::LogReport(const proto::Report& report) {
   if (report.term() != logged_report_.term()) {
     spdlog::info("following term {} at sequence {}", report.term(), report.sequence());
   }

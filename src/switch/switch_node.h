@@ -50,6 +50,8 @@ class SwitchNode {
   void WaitForFinishedJobs();
   void PollCore();
   void SendMessages(std::vector<OutgoingMessage> messages, bool holds_report);
+  // Completes a periodic report, and tells the launcher the load.
+  void PublishTraffic(proto::Report& report) const;
   void LogReport(const proto::Report& report);
 
   const uint64_t incarnation_;

@@ -60,6 +60,8 @@ TEST(BenchCommandTest, VerifiesEveryServiceUnderChurn) {
   EXPECT_NEAR(report["offered_per_s"], 12'000, 600);
   EXPECT_EQ(report["capsules"]["verified"], report["capsules"]["scheduled"]) << result.output;
   EXPECT_GT(report["cache_hit_ratio"], 0.1);
+  EXPECT_GT(report["switch_residence_p99_us"], 0);
+  EXPECT_GT(report["move_count"], 0);
   EXPECT_GT(report["generator_busy_ratio"], 0);
   EXPECT_NEAR(report["start_utilization"], 0.3, 0.01);
   EXPECT_EQ(report["phases"].size(), 2);
