@@ -65,3 +65,25 @@ The host also changes speed without any steal, probably through guests that shar
 workload the generator threads were 40% busy at one time and 79% at another, so the report now has `generator_busy_ratio`.
 At the fast extreme, single instrumented runs of `aged.toml` gave a resize p99 in place of 7.9 ms at 40 changes/s and 9.8 ms at
 400, with worst bystanders of +39 and +121 us. The main job at 28.8 M/s then had a p99 of 1.8 ms.
+
+## Placement belongs to the launcher
+
+The benchmark pinned the switches itself, and balanced their cores from its own schedule, even before the first
+capsule. No user got that. `CorePlacement` now serves `capsule up`, `capsule fleet run` and the benchmark, which
+only chooses the core counts. It needs a measure of each switch's load:
+
+| Source | Verdict |
+|---|---|
+| CPU time of the packet thread | A polling thread uses all the time that it gets |
+| Rates in the fleet's status | Smoothed over 2 s, and a switch host has no operator credential |
+| A file on disk that the switch writes | The control thread could wait behind etcd's fsync |
+| **A memfd of the launcher, to which each switch writes its capsule count once a second** | Chosen |
+
+The cores are now balanced 1 to 2 s after the load changes, where the benchmark took 50 ms. The effect on p99 has
+not been measured, because the machine was busy. Pinning now applies up to 8 switches for each core instead of 6,
+for 48 switches on 6 cores.
+
+Without `--switch-cores` nothing is confined: a launcher cannot know what the tenants on its machine need, and
+many small clusters would each claim cores that they do not use. With it, the launcher takes an `flock` on the sysfs
+directory of each core. An abstract socket would not be visible from a partitionable cluster's network namespace,
+and lock files would need a directory that every user can write.
