@@ -10,7 +10,7 @@ namespace {
 constexpr int kSeals = F_SEAL_SHRINK | F_SEAL_GROW | F_SEAL_SEAL;
 
 RingMemory GetRing(LinkMemory& memory, size_t index, const LinkDescription& description) {
-  return {&memory.controls[index], memory.data[index], description.first_stamp};
+  return {memory.data[index], description.first_stamp};
 }
 
 }  // namespace
@@ -43,6 +43,7 @@ Link::Link(Side side, Address peer, const LinkDescription& description, LinkMapp
       tenant_id(description.tenant_id),
       is_readable(side == Side::kAcceptor || description.is_duplex != 0),
       is_writable(side == Side::kOfferer || description.is_duplex != 0),
+      write_time(now),
       writer(GetRing(*mapping, side == Side::kOfferer ? 0 : 1, description)),
       memory(std::move(mapping)),
       creation_time(now),
@@ -53,11 +54,21 @@ void Link::UpdateState() {
   if (state == State::kStalled && writer.IsConsumed(checked_write_count)) state = State::kOpen;
 }
 
-void Link::Close() {
-  state = State::kClosed;
-  for (RingControl& control : memory->controls) control.is_closed = 1;
+void Link::ProbeReader() {
+  writer.Write({}, 0);
+  checked_write_count = writer.write_count();
+  state = State::kStalled;
 }
 
-void Link::DiscardFrames() { madvise(memory->data, sizeof(memory->data), MADV_REMOVE); }
+void Link::Close() {
+  state = State::kClosed;
+  for (std::byte* data : memory->data) RingMemory{data, 0}.control().is_closed = 1;
+}
+
+void Link::DiscardFrames() {
+  constexpr size_t kPageBytes = alignof(LinkMemory);
+  for (std::byte* data : memory->data)
+    madvise(data + kPageBytes, kRingBytes - kPageBytes, MADV_REMOVE);
+}
 
 }  // namespace capsule::port

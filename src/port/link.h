@@ -12,14 +12,13 @@
 namespace capsule::port {
 
 // The contents of the memfd. Ring 0 leads from the side that offered the link to the acceptor.
-struct LinkMemory {
+struct alignas(4096) LinkMemory {
   std::byte data[2][kRingBytes];
-  alignas(kChunkBytes) RingControl controls[2];
   // The acceptor stores the cookie of the offer here, which never crossed the Unix socket.
   std::atomic<uint64_t> cookie;
 };
 
-static_assert(sizeof(LinkMemory) == 2 * kRingBytes + kChunkBytes && kMaxFrameBytes <= kChunkBytes);
+static_assert(sizeof(LinkMemory) >= 2 * kRingBytes + kMaxFrameBytes);
 
 struct LinkMemoryDeleter {
   void operator()(LinkMemory* memory) const;
@@ -48,10 +47,12 @@ struct alignas(kCacheLineBytes) Link {
   }
   // Opens a link whose reader has attached or caught up.
   void UpdateState();
+  // Stalls the link until the peer shows that it is alive, by reading an empty frame.
+  void ProbeReader();
   // Tells the peer.
   void Close();
-  // Frees the pages, which are charged to the process that wrote them, even if the peer keeps its
-  // mapping.
+  // Frees all but the first page of each ring, even if the peer keeps its mapping. Pages are
+  // charged to the process that wrote them.
   void DiscardFrames();
 
   RingReader reader;
@@ -62,6 +63,7 @@ struct alignas(kCacheLineBytes) Link {
   bool is_polled = false;
   const bool is_readable;
   const bool is_writable;
+  TimePoint write_time;
   RingWriter writer;
 
   const LinkMapping memory;

@@ -3,9 +3,9 @@
 // Neither side trusts the memory. Each keeps its position privately and bounds every value that it
 // loads, so a corrupt ring yields wrong datagrams or none, and nothing worse.
 //
-// The data area consists of chunks. A frame lies in one chunk and names the offset of the next
-// frame. The writer always continues in the lowest free chunk, so a ring without a backlog touches
-// two pages. docs/wire-format.md has the layout.
+// A ring consists of chunks. A frame lies in one chunk and names the offset of the next frame. The
+// writer always continues in the lowest free chunk, so a ring without a backlog touches one page.
+// docs/wire-format.md has the layout.
 #pragma once
 
 #include <algorithm>
@@ -14,6 +14,7 @@
 #include <cstddef>
 #include <cstdint>
 #include <cstring>
+#include <optional>
 #include <span>
 
 #include "base/prefetch.h"
@@ -22,11 +23,11 @@
 namespace capsule::port {
 
 inline constexpr uint32_t kCacheLineBytes = 64;
-inline constexpr uint32_t kChunkBytes = 4096;
-inline constexpr uint32_t kChunkCount = 64;
+inline constexpr uint32_t kChunkBytes = 2048;
+inline constexpr uint32_t kChunkCount = 128;
 inline constexpr uint32_t kRingBytes = kChunkCount * kChunkBytes;
 
-// Starts a cache line, and is followed by the datagram.
+// Starts a cache line, and is followed by the datagram. A frame of size 0 only leads to the next.
 struct FrameHeader {
   // The ring's random first stamp plus the number of earlier frames. Written last. Older bytes at
   // this offset match it with a probability of 2^-64.
@@ -43,7 +44,8 @@ constexpr uint32_t GetFrameBytes(size_t datagram_bytes) {
 }
 inline constexpr uint32_t kMaxFrameBytes = GetFrameBytes(kMaxDatagramBytes);
 
-// The fields are two cache lines apart, because processors fetch lines in pairs.
+// The start of chunk 0. The fields are two cache lines apart, because processors fetch lines in
+// pairs.
 struct RingControl {
   // The frames that the reader has consumed.
   alignas(2 * kCacheLineBytes) std::atomic<uint32_t> read_count;
@@ -55,9 +57,12 @@ struct RingControl {
 
 static_assert(sizeof(FrameHeader) == 16 && sizeof(RingControl) == 256);
 
-// `data` has kRingBytes, and kMaxFrameBytes after those are readable.
+static_assert(sizeof(RingControl) + kMaxFrameBytes <= kChunkBytes);
+
 struct RingMemory {
-  RingControl* control;
+  RingControl& control() const { return *reinterpret_cast<RingControl*>(data); }
+
+  // Has kRingBytes, and kMaxFrameBytes after those are readable.
   std::byte* data;
   uint64_t first_stamp;
 };
@@ -69,45 +74,56 @@ class RingWriter {
 
   // Returns false if the ring is full. Requires at most kMaxDatagramBytes.
   bool Write(std::span<const std::byte> datagram, uint32_t send_time_ns) {
-    uint32_t next_offset = offset_ + GetFrameBytes(datagram.size());
-    if ((next_offset + kMaxFrameBytes - 1) / kChunkBytes != offset_ / kChunkBytes &&
-        !SelectNextChunk(next_offset)) [[unlikely]] {
-      return false;
+    const uint32_t frame_bytes = GetFrameBytes(datagram.size());
+    if (!HasRoom(frame_bytes)) [[unlikely]] {
+      const std::optional<uint32_t> chunk_offset = SelectNextChunk();
+      if (!chunk_offset) return false;
+      PublishFrame(0, *chunk_offset, send_time_ns);
     }
-    auto* header = reinterpret_cast<FrameHeader*>(memory_.data + offset_);
-    std::memcpy(memory_.data + offset_ + sizeof(FrameHeader), datagram.data(), datagram.size());
-    header->send_time_ns.store(send_time_ns, std::memory_order_relaxed);
-    header->size.store(datagram.size(), std::memory_order_relaxed);
-    header->next_line.store(next_offset / kCacheLineBytes, std::memory_order_relaxed);
-    header->stamp.store(memory_.first_stamp + write_count_++, std::memory_order_release);
-    offset_ = next_offset;
+    // The next frame is probably of the same size.
+    const std::optional<uint32_t> next_offset =
+        HasRoom(2 * frame_bytes) ? offset_ + frame_bytes : SelectNextChunk();
+    if (!next_offset) return false;
+    std::ranges::copy(datagram, memory_.data + offset_ + sizeof(FrameHeader));
+    PublishFrame(datagram.size(), *next_offset, send_time_ns);
     return true;
   }
 
   // Returns whether the caller must wake the reader. Requires a sequentially consistent fence after
   // the last Write.
   bool TakeDoorbellRequest() const {
-    std::atomic<uint32_t>& request = memory_.control->needs_doorbell;
+    std::atomic<uint32_t>& request = memory_.control().needs_doorbell;
     return request.load(std::memory_order_relaxed) != 0 && request.exchange(0) != 0;
   }
 
-  bool IsClosed() const { return memory_.control->is_closed.load(std::memory_order_relaxed) != 0; }
+  bool IsClosed() const { return memory_.control().is_closed.load(std::memory_order_relaxed) != 0; }
   // Whether the reader claims to have consumed the first `frame_count` frames.
   bool IsConsumed(uint32_t frame_count) const {
-    const uint32_t read_count = memory_.control->read_count.load(std::memory_order_acquire);
+    const uint32_t read_count = memory_.control().read_count.load(std::memory_order_acquire);
     return static_cast<uint32_t>(write_count_ - read_count) <=
            static_cast<uint32_t>(write_count_ - frame_count);
   }
   uint64_t write_count() const { return write_count_; }
 
  private:
-  // For the last frame of the current chunk. Returns false if no other chunk is free.
-  bool SelectNextChunk(uint32_t& next_offset);
+  bool HasRoom(uint32_t byte_count) const {
+    return offset_ % kChunkBytes + byte_count <= kChunkBytes;
+  }
+  // For the last frame of the current chunk. Returns the first offset of a free chunk, if any.
+  std::optional<uint32_t> SelectNextChunk();
+  void PublishFrame(uint16_t size, uint32_t next_offset, uint32_t send_time_ns) {
+    auto* header = reinterpret_cast<FrameHeader*>(memory_.data + offset_);
+    header->send_time_ns.store(send_time_ns, std::memory_order_relaxed);
+    header->size.store(size, std::memory_order_relaxed);
+    header->next_line.store(next_offset / kCacheLineBytes, std::memory_order_relaxed);
+    header->stamp.store(memory_.first_stamp + write_count_++, std::memory_order_release);
+    offset_ = next_offset;
+  }
 
   RingMemory memory_;
   uint64_t write_count_ = 0;
-  // Of the next frame. Its chunk has room for kMaxFrameBytes from there.
-  uint32_t offset_ = 0;
+  // Of the next frame.
+  uint32_t offset_ = sizeof(RingControl);
   // By chunk: the write count after its last frame.
   std::array<uint32_t, kChunkCount> chunk_end_counts_ = {};
 };
@@ -122,7 +138,7 @@ class RingReader {
   };
 
   explicit RingReader(const RingMemory& memory)
-      : header_(reinterpret_cast<const FrameHeader*>(memory.data)),
+      : header_(reinterpret_cast<const FrameHeader*>(memory.data + sizeof(RingControl))),
         next_stamp_(memory.first_stamp),
         memory_(memory) {}
 
@@ -147,13 +163,13 @@ class RingReader {
   void ConsumeFrame() {
     header_ = GetNextHeader();
     ++next_stamp_;
-    memory_.control->read_count.store(read_count(), std::memory_order_release);
+    memory_.control().read_count.store(read_count(), std::memory_order_release);
   }
 
   // Asks for a doorbell after the next frame. Before it sleeps, the caller executes a sequentially
   // consistent fence and checks HasFrame again.
   void RequestDoorbell() const {
-    std::atomic<uint32_t>& request = memory_.control->needs_doorbell;
+    std::atomic<uint32_t>& request = memory_.control().needs_doorbell;
     if (request.load(std::memory_order_relaxed) == 0) request.store(1, std::memory_order_relaxed);
   }
 

@@ -25,6 +25,11 @@ class RingTest : public testing::Test {
     return bytes;
   }
 
+  bool HasDatagram() {
+    while (reader_.HasFrame() && reader_.GetFrame().bytes.empty()) reader_.ConsumeFrame();
+    return reader_.HasFrame();
+  }
+
   Bytes ReadFrame() {
     const std::span<const std::byte> bytes = reader_.GetFrame().bytes;
     Bytes copy(bytes.begin(), bytes.end());
@@ -34,7 +39,7 @@ class RingTest : public testing::Test {
 
   // On the heap, so that ASan checks its bounds.
   const std::unique_ptr<LinkMemory> memory_ = std::make_unique<LinkMemory>();
-  const RingMemory ring_{&memory_->controls[1], memory_->data[1], kFirstStamp};
+  const RingMemory ring_{memory_->data[1], kFirstStamp};
   RingWriter writer_{ring_};
   RingReader reader_{ring_};
   std::mt19937_64 random_;
@@ -45,20 +50,20 @@ TEST_F(RingTest, EqualsAQueueForAnyBacklog) {
   size_t refusal_count = 0;
   for (int round = 0; round < 100; ++round) {
     for (size_t count = random_() % 400; count > 0; --count) {
-      Bytes datagram = GenerateBytes(random_() % (kMaxDatagramBytes + 1));
+      Bytes datagram = GenerateBytes(1 + random_() % kMaxDatagramBytes);
       if (writer_.Write(datagram, 0)) {
         expected.push_back(std::move(datagram));
       } else {
         ++refusal_count;
-        ASSERT_GE(expected.size(), 2 * (kChunkCount - 2));
+        ASSERT_GE(expected.size(), kChunkCount - 3);
       }
     }
     for (size_t count = random_() % 400; count > 0 && !expected.empty(); --count) {
-      ASSERT_TRUE(reader_.HasFrame());
+      ASSERT_TRUE(HasDatagram());
       ASSERT_EQ(ReadFrame(), expected.front());
       expected.pop_front();
     }
-    ASSERT_EQ(reader_.HasFrame(), !expected.empty());
+    ASSERT_EQ(HasDatagram(), !expected.empty());
   }
   EXPECT_GT(refusal_count, 0);
 }
@@ -81,7 +86,7 @@ TEST_F(RingTest, EachDoorbellRequestIsTakenOnce) {
 }
 
 TEST_F(RingTest, RandomHeadersKeepTheReaderInsideTheMapping) {
-  auto* header = reinterpret_cast<FrameHeader*>(ring_.data);
+  auto* header = reinterpret_cast<FrameHeader*>(ring_.data + sizeof(RingControl));
   for (uint64_t count = 0; count < 200'000; ++count) {
     header->size = random_();
     header->next_line = random_();
@@ -100,13 +105,13 @@ TEST_F(RingTest, RandomHeadersKeepTheReaderInsideTheMapping) {
 TEST_F(RingTest, RandomReadCountsKeepTheWriterInsideItsRing) {
   const Bytes datagram(kMaxDatagramBytes, std::byte{0xff});
   for (int count = 0; count < 200'000; ++count) {
-    ring_.control->read_count =
+    ring_.control().read_count =
         count % 2 == 0 ? random_() : writer_.write_count() - random_() % 500;
     writer_.Write(std::span(datagram).first(random_() % (kMaxDatagramBytes + 1)), 0);
   }
   EXPECT_GT(writer_.write_count(), 100'000);
   EXPECT_EQ(std::ranges::count(memory_->data[0], std::byte{0}), kRingBytes);
-  EXPECT_EQ(memory_->controls[0].read_count, 0);
+  EXPECT_EQ(memory_->cookie, 0);
 }
 
 TEST(LinkMemoryTest, CannotBeResized) {
