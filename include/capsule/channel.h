@@ -165,6 +165,10 @@ class Channel {
   // are kept for the next Poll.
   Completion Call(const Allocation& allocation, const Program& program, const Request& request);
 
+  // A hint for a thread that polls many channels in turn: starts to load the next reply into the
+  // processor's cache. Call it for about a dozen channels, then poll them.
+  void PrefetchPoll() const;
+
   // For an event loop: call Poll when the descriptor is readable and at the deadline.
   int GetFileDescriptor() const;
   // When Poll may next have work without a reply. Absent when no capsule is pending.

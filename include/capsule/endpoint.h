@@ -84,6 +84,9 @@ class Endpoint {
   // Sends queued replies.
   void Flush();
 
+  // Like Channel::PrefetchPoll.
+  void PrefetchPoll() const;
+
   Address GetAddress() const;
   int GetFileDescriptor() const;
   const EndpointCounters& GetCounters() const;

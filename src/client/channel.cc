@@ -16,6 +16,8 @@ static_assert(kMaxPendingLimit < client::kSlotIndexMask);
 // Keeps deadline arithmetic from overflowing.
 constexpr std::chrono::hours kMaxDuration{24};
 
+constexpr std::chrono::milliseconds kOfferCheckInterval{1};
+
 absl::Status ValidateOptions(const ChannelOptions& options) {
   if (options.max_batch == 0) return MakeInvalidArgument("max_batch must be at least 1");
   if (options.max_pending == 0 || options.max_pending > kMaxPendingLimit) {
@@ -56,6 +58,12 @@ void Channel::Impl::Flush() {
   if (open_destinations_.empty() && sender_id_request_count_ == 0) return;
   TimePoint now = Clock::now();
   SendBatches(TimePoint::max(), now);
+  // Nobody need poll a channel that awaits no reply, but its switch may have offered it a link.
+  if (sent_.empty() && socket_->udp_send_time() == now &&
+      now >= last_poll_time_ + kOfferCheckInterval) {
+    RunDueWork(now);
+    retained_arena_end_ = arena_.end();
+  }
   while (sender_id_request_count_ > 0 && now < sender_id_deadline_) {
     socket_->WaitUntilReadable(std::min(sender_id_deadline_, GetNextDeadline()) - now);
     now = Clock::now();
@@ -132,6 +140,8 @@ absl::StatusOr<std::unique_ptr<Channel>> Channel::Open(const ChannelOptions& opt
 Channel::Channel(std::unique_ptr<Impl> impl) : impl_(std::move(impl)) {}
 
 Channel::~Channel() = default;
+
+void Channel::PrefetchPoll() const { impl_->socket().PrefetchInput(); }
 
 void Channel::Flush() { impl_->Flush(); }
 

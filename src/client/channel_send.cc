@@ -156,6 +156,7 @@ void Channel::Impl::SendDueBatches(TimePoint limit, TimePoint now) {
 }
 
 void Channel::Impl::SendBatch(Destination& destination, client::StagedSend& send, TimePoint now) {
+  socket_->ConfirmPeer(wire::UnpackAddress(destination.packed_address));
   while (destination.batch.size() > 0 && destination.GetFreeWindow() > 0) {
     wire::SendBuffer& buffer = send.OpenBuffer(wire::UnpackAddress(destination.packed_address));
     const size_t count = FillBuffer(destination, buffer, now);

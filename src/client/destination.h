@@ -94,11 +94,12 @@ class DestinationTable {
  public:
   // Adds the entry if it is missing.
   Destination& GetDestination(Word packed_address) {
-    if (entries_.size() == 1 && first_->packed_address == packed_address) return *first_;
+    if (last_ != nullptr && last_->packed_address == packed_address) return *last_;
     Destination*& cached = cache_[packed_address * 0x9e3779b97f4a7c15 >> (64 - kCacheBits)];
     if (cached == nullptr || cached->packed_address != packed_address) [[unlikely]] {
       cached = FindOrAdd(packed_address);
     }
+    last_ = cached;
     return *cached;
   }
 
@@ -108,12 +109,11 @@ class DestinationTable {
   [[gnu::noinline]] Destination* FindOrAdd(Word packed_address) {
     std::unique_ptr<Destination>& entry = entries_[packed_address];
     if (entry == nullptr) entry = std::make_unique<Destination>(packed_address);
-    if (first_ == nullptr) first_ = entry.get();
     return entry.get();
   }
 
   // Saves a channel with one switch the cache miss in cache_.
-  Destination* first_ = nullptr;
+  Destination* last_ = nullptr;
   absl::flat_hash_map<Word, std::unique_ptr<Destination>> entries_;
   // Direct-mapped. It takes a fifth of the instructions of a lookup in entries_.
   std::array<Destination*, 1 << kCacheBits> cache_{};

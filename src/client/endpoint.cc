@@ -124,6 +124,8 @@ bool Endpoint::Reply(const ReplyTarget& target, std::span<const Word> results,
 
 void Endpoint::Flush() { impl_->Flush(); }
 
+void Endpoint::PrefetchPoll() const { impl_->socket().PrefetchInput(); }
+
 Address Endpoint::GetAddress() const { return impl_->socket().local_address(); }
 
 int Endpoint::GetFileDescriptor() const { return impl_->socket().GetDescriptor(); }

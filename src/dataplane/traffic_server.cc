@@ -6,23 +6,10 @@ namespace capsule::dataplane {
 namespace {
 
 constexpr Duration kAccountRemovalInterval = std::chrono::seconds(1);
+// While the socket has a backlog.
+constexpr Duration kMaxSliceDelay = std::chrono::microseconds(500);
 // All the senders without a valid token share one account.
 constexpr uint32_t kUnauthenticatedTenantId = 0;
-
-// Returns the tenant that pays for a datagram from the socket: that of its first request. Returns
-// nothing if the datagram costs little more than its receive did, because it has no request, or
-// one request and `was_received_alone`.
-std::optional<uint32_t> FindPayingTenant(std::span<const std::byte> datagram,
-                                         bool was_received_alone,
-                                         const pipeline::Pipeline& pipeline) {
-  wire::RecordReader reader(datagram);
-  while (reader.ReadProgram() != nullptr) {
-  }
-  const std::optional<wire::RequestView> request = reader.ReadRequest();
-  if (!request || (was_received_alone && reader.IsComplete())) return std::nullopt;
-  const wire::Target& target = *request->target;
-  return pipeline.HasValidToken(target) ? target.tenant_id : kUnauthenticatedTenantId;
-}
 
 }  // namespace
 
@@ -59,13 +46,17 @@ TimePoint TrafficServer::ServeTurn(absl::FunctionRef<void()> interleaved_functio
   residence_histogram_.Record(input.datagrams(), now);
   scheduler_.EndTurn(shared_cost);
 
-  // Slices get as much time as the shared batch took, and at least one runs.
-  for (const TimePoint end = now + shared_cost; scheduler_.HasBacklog() && now <= end;) {
-    ServeSlice();
-    now = Clock::now();
-    residence_histogram_.Record(slice_batch_.input().datagrams(), now);
+  // The kernel drops any tenant's datagrams from a full socket, so emptying it comes first.
+  if (!input.IsFull() || now >= slice_time_ + kMaxSliceDelay) {
+    // Slices get as much time as the shared batch took, and at least one runs.
+    for (const TimePoint end = now + shared_cost; scheduler_.HasBacklog() && now <= end;) {
+      ServeSlice();
+      now = Clock::now();
+      residence_histogram_.Record(slice_batch_.input().datagrams(), now);
+    }
+    slice_batch_.SendPartOfOutput();
+    slice_time_ = now;
   }
-  slice_batch_.SendPartOfOutput();
 
   rings_.links().CheckLinks(now);
   if (now >= next_account_removal_time_) {
@@ -104,18 +95,38 @@ Duration TrafficServer::MeasureExecution(Batch& batch) {
 }
 
 void TrafficServer::FilterSocketInput(wire::ReceiveBuffer& input) {
+  if (input.IsEmpty()) return;
   const bool were_received_alone = HasMostlySingleDatagrams(input);
+  const TimePoint now = Clock::now();
   input.RemoveDatagrams([&](const wire::Datagram& datagram) {
-    if (const std::optional<port::LinkMessage> message = port::ParseLinkMessage(datagram.bytes)) {
-      rings_.links().HandleMessage(datagram.peer, *message, Clock::now());
-      return true;
-    }
-    const auto tenant_id = FindPayingTenant(datagram.bytes, were_received_alone, pipeline_);
-    if (!tenant_id || scheduler_.AdmitToSharedBatch(*tenant_id, datagram.bytes.size()))
-      return false;
-    scheduler_.EnqueueDatagram(*tenant_id, datagram);
-    return true;
+    const std::optional<port::LinkMessage> message = port::ParseLinkMessage(datagram.bytes);
+    if (message) rings_.links().HandleMessage(datagram.peer, *message, now);
+    return message || !AdmitDatagram(datagram, were_received_alone, now);
   });
+}
+
+// The tenant of the first request pays for a datagram.
+bool TrafficServer::AdmitDatagram(const wire::Datagram& datagram, bool was_received_alone,
+                                  TimePoint now) {
+  wire::RecordReader reader(datagram.bytes);
+  while (reader.ReadProgram() != nullptr) {
+  }
+  const std::optional<wire::RequestView> request = reader.ReadRequest();
+  if (!request) return true;
+  uint32_t tenant_id = kUnauthenticatedTenantId;
+  if (pipeline_.HasValidToken(*request->target)) {
+    tenant_id = request->target->tenant_id;
+    if (request->header->type == wire::RecordType::kCapsule) {
+      rings_.links().RecordUdpRequest(datagram, tenant_id, now);
+    }
+  }
+  // A lone request costs little more than its receive did. The flood queues deal with those.
+  if ((was_received_alone && reader.IsComplete()) ||
+      scheduler_.AdmitToSharedBatch(tenant_id, datagram.bytes.size())) {
+    return true;
+  }
+  scheduler_.EnqueueDatagram(tenant_id, datagram);
+  return false;
 }
 
 void TrafficServer::SendAllOutput() {

@@ -42,6 +42,8 @@ class TrafficServer {
  private:
   // Removes link messages from `input`, and the datagrams that must wait for their tenant's slice.
   void FilterSocketInput(wire::ReceiveBuffer& input);
+  // Returns false if the datagram has been queued for a slice.
+  bool AdmitDatagram(const wire::Datagram& datagram, bool was_received_alone, TimePoint now);
   // Returns the time without that of the sends, which the port charges.
   Duration MeasureExecution(Batch& batch);
   void ServeSlice();
@@ -53,6 +55,7 @@ class TrafficServer {
   // Each has an outbox, so that the answers of the shared batch never wait behind those of slices.
   Batch shared_batch_;
   Batch slice_batch_;
+  TimePoint slice_time_;
   TimePoint next_account_removal_time_;
   ResidenceHistogram residence_histogram_;
   std::atomic<uint64_t> drop_count_ = 0;

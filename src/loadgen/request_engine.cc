@@ -155,6 +155,7 @@ void RequestEngine::PollChannels(std::span<Channel* const> channels) {
     size_t result_count = 0;
     size_t completion_count = 0;
     const size_t end = std::min(index + kChannelGroupSize, channels.size());
+    for (const Channel* channel : channels.first(end).subspan(index)) channel->PrefetchPoll();
     for (; index < end && completion_count < kChannelGroupSize; ++index) {
       const std::span<const Completion> completions = channels[index]->Poll();
       if (completions.empty()) continue;

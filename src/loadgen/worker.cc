@@ -85,6 +85,7 @@ void Worker::Run(const std::stop_token& stop_token) {
     const auto readable_endpoints =
         sockets_->WaitForEvents(is_behind ? Duration::zero() : WaitForNextRound(round_start_ns));
     round_start_ns = state_.GetNowNs();
+    for (const EndpointSocket* socket : readable_endpoints) socket->endpoint->PrefetchPoll();
     for (EndpointSocket* socket : readable_endpoints) ServeEndpoint(*socket);
     // Also the acknowledgements of writes, which the last round's completions have queued.
     sockets_->FlushAnswers();

@@ -25,7 +25,7 @@ uint64_t GetOfferId(uint64_t cookie) {
   return id;
 }
 
-bool LinkOffers::RecordSend(const LinkKey& key, TimePoint now) {
+bool LinkOffers::RecordDatagram(const LinkKey& key, TimePoint now) {
   uint16_t& count = GetSendCount(key);
   const uint16_t next_count = count + 1;
   const bool is_due = next_count >= kSendCountOfFirstOffer && std::has_single_bit(next_count);

@@ -47,9 +47,9 @@ class LinkOffers {
     bool is_duplex = false;
   };
 
-  // Counts a UDP send, and returns whether an offer should precede it. Only an address of this host
+  // Counts a UDP datagram, and returns whether an offer is due. Only an address of this host
   // gets one.
-  bool RecordSend(const LinkKey& key, TimePoint now);
+  bool RecordDatagram(const LinkKey& key, TimePoint now);
   // Returns the cookie. Only the newest offers can be accepted.
   uint64_t AddOffer(const LinkKey& key, bool is_duplex);
   // Returns each offer at most once.

@@ -17,6 +17,14 @@ bool StartsWithSwitchReply(const wire::SendBuffer& buffer) {
   return reply && (reply->header->flags & wire::kEndpointFlag) == 0;
 }
 
+bool HasOneTenant(std::span<const std::byte> datagram, uint32_t tenant_id) {
+  for (wire::RecordReader reader(datagram);;) {
+    if (reader.ReadProgram() != nullptr) continue;
+    const std::optional<wire::RequestView> request = reader.ReadRequest();
+    if (!request || request->target->tenant_id != tenant_id) return !request;
+  }
+}
+
 }  // namespace
 
 LinkTable::LinkTable(wire::UdpSocket& socket, Role role)
@@ -38,7 +46,8 @@ std::span<const uint32_t> LinkTable::Send(std::span<const wire::SendBuffer> buff
   // By buffer. Null for one that is empty or goes by UDP.
   std::array<Link*, kMaxWrittenLinkCount> links;
   for (size_t index = 0; index < buffers.size(); ++index) {
-    links[index] = buffers[index].empty() ? nullptr : SendByRing(buffers[index], now);
+    Link* link = SelectLink(buffers[index]);
+    links[index] = link != nullptr && SendByRing(*link, buffers[index], now) ? link : nullptr;
   }
   std::atomic_thread_fence(std::memory_order_seq_cst);
   bool has_udp_output = false;
@@ -48,7 +57,7 @@ std::span<const uint32_t> LinkTable::Send(std::span<const wire::SendBuffer> buff
     } else if (!buffers[index].empty()) {
       has_udp_output = true;
       system_call_tenant_ids_.push_back(buffers[index].tenant_id());
-      OfferLink(buffers[index], now);
+      RecordUdpOutput(buffers[index], now);
     }
   }
   if (!has_udp_output) return system_call_tenant_ids_;
@@ -60,35 +69,58 @@ std::span<const uint32_t> LinkTable::Send(std::span<const wire::SendBuffer> buff
   return system_call_tenant_ids_;
 }
 
-inline Link* LinkTable::SendByRing(const wire::SendBuffer& buffer, TimePoint now) {
-  if (buffer.has_several_tenants()) return nullptr;
-  Link* link = FindWritableLink(MakeKey(buffer.destination(), buffer.tenant_id()));
-  if (link == nullptr || !link->CanWrite()) return nullptr;
-  for (size_t index = 0; index < buffer.datagram_count(); ++index) {
-    const std::span<const std::byte> datagram = buffer.GetDatagram(index);
-    if (link->writer.Write(datagram, wire::TruncateTime(now))) [[likely]] {
-      continue;
-    }
-    if (index == 0) return nullptr;
-    system_call_tenant_ids_.push_back(link->tenant_id);
-    socket_.SendDatagram({link->peer, datagram});
+inline Link* LinkTable::SelectLink(const wire::SendBuffer& buffer) {
+  if (buffer.empty() || buffer.has_several_tenants()) return nullptr;
+  const LinkKey key = MakeKey(buffer.destination(), buffer.tenant_id());
+  if (last_link_ == nullptr || MakeKey(last_link_->peer, last_link_->tenant_id) != key) {
+    last_link_ = FindWritableLink(key);
   }
-  ring_send_time_ = now;
-  return link;
+  return last_link_;
 }
 
-void LinkTable::OfferLink(const wire::SendBuffer& buffer, TimePoint now) {
-  const LinkKey key = MakeKey(buffer.destination(), buffer.tenant_id());
-  const bool is_switch = role_ == Role::kSwitch;
-  if (offers_ == nullptr || buffer.has_several_tenants() || (is_switch && key.tenant_id == 0) ||
-      !offers_->RecordSend(key, now) || !HasRoom(key.tenant_id)) {
+inline bool LinkTable::SendByRing(Link& link, const wire::SendBuffer& buffer, TimePoint now) {
+  if (!link.CanWrite()) return false;
+  if (now - std::exchange(link.write_time, now) >= kSilenceBeforeProbe) [[unlikely]] {
+    link.ProbeReader();
+    link.activity_time = now;
+    if (link.writer.TakeDoorbellRequest()) SendDoorbell(link);
+    return false;
+  }
+  for (size_t index = 0; index < buffer.datagram_count(); ++index) {
+    const std::span<const std::byte> datagram = buffer.GetDatagram(index);
+    if (link.writer.Write(datagram, wire::TruncateTime(now))) [[likely]] {
+      continue;
+    }
+    if (index == 0) return false;
+    system_call_tenant_ids_.push_back(link.tenant_id);
+    socket_.SendDatagram({link.peer, datagram});
+  }
+  ring_send_time_ = now;
+  return true;
+}
+
+void LinkTable::RecordUdpOutput(const wire::SendBuffer& buffer, TimePoint now) {
+  // The requests of a switch's client earn it a duplex link.
+  if (offers_ == nullptr || buffer.has_several_tenants() ||
+      (role_ == Role::kSwitch && (buffer.tenant_id() == 0 || StartsWithSwitchReply(buffer)))) {
     return;
   }
-  // A tenant chooses where its forwards and relays go, so they do not show that the peer is its
-  // client.
-  const uint64_t cookie = offers_->AddOffer(key, is_switch && StartsWithSwitchReply(buffer));
-  SendLinkMessage(socket_, buffer.destination(),
-                  {.type = LinkMessage::Type::kOffer, .cookie = cookie});
+  const LinkKey key = MakeKey(buffer.destination(), buffer.tenant_id());
+  if (offers_->RecordDatagram(key, now)) OfferLink(key, /*is_duplex=*/false);
+}
+
+void LinkTable::RecordUdpRequest(const wire::Datagram& datagram, uint32_t tenant_id,
+                                 TimePoint now) {
+  const LinkKey key = MakeKey(datagram.peer, tenant_id);
+  if (offers_->RecordDatagram(key, now) && HasOneTenant(datagram.bytes, tenant_id)) {
+    OfferLink(key, /*is_duplex=*/true);
+  }
+}
+
+void LinkTable::OfferLink(const LinkKey& key, bool is_duplex) {
+  if (!HasRoom(key.tenant_id)) return;
+  SendLinkMessage(socket_, wire::UnpackAddress(key.peer),
+                  {.type = LinkMessage::Type::kOffer, .cookie = offers_->AddOffer(key, is_duplex)});
 }
 
 void LinkTable::SendDoorbell(Link& link) {
@@ -126,7 +158,7 @@ void LinkTable::AddLink(std::unique_ptr<Link> link) {
     // A client of several tenants has a link for each. It reads all and writes the newest.
     Link* previous = FindWritableLink(key);
     if (previous != nullptr && previous->tenant_id == link->tenant_id) CloseLink(*previous);
-    writable_links_[key] = link.get();
+    writable_links_[key] = last_link_ = link.get();
   }
   ++link_counts_[link->tenant_id];
   StartPolling(*link);
@@ -144,13 +176,14 @@ bool LinkTable::RequestDoorbells() {
 }
 
 void LinkTable::StopPollingIdleLinks() {
-  std::erase_if(polled_links_, [](Link* link) {
+  const auto idle_links = std::ranges::remove_if(polled_links_, [](Link* link) {
     if (link->reader.read_count() != link->checked_read_count) return false;
     link->reader.RequestDoorbell();
     std::atomic_thread_fence(std::memory_order_seq_cst);
     link->is_polled = link->reader.HasFrame();
     return !link->is_polled;
   });
+  polled_links_.erase(idle_links.begin(), idle_links.end());
 }
 
 void LinkTable::CheckEveryLink(TimePoint now) {
@@ -161,7 +194,7 @@ void LinkTable::CheckEveryLink(TimePoint now) {
   std::erase_if(links_, [&](const std::unique_ptr<Link>& link) {
     if (!CheckLink(*link, now) || ++removal_count > kMaxRemovalsPerCheck) return false;
     if (role_ == Role::kSwitch) link->DiscardFrames();
-    std::erase(polled_links_, link.get());
+    if (link->is_polled) polled_links_.erase(std::ranges::find(polled_links_, link.get()));
     if (--link_counts_[link->tenant_id] == 0) link_counts_.erase(link->tenant_id);
     return true;
   });
@@ -190,6 +223,7 @@ bool LinkTable::CheckLink(Link& link, TimePoint now) {
 
 void LinkTable::CloseLink(Link& link) {
   link.Close();
+  last_link_ = nullptr;
   const LinkKey key = MakeKey(link.peer, link.tenant_id);
   if (FindWritableLink(key) == &link) writable_links_.erase(key);
 }

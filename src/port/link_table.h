@@ -6,6 +6,7 @@
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/inlined_vector.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -20,7 +21,8 @@
 namespace capsule::port {
 
 enum class Role : uint8_t {
-  // Offers a link for each tenant's output. One that carries replies takes requests too.
+  // Offers duplex links to clients. A tenant chooses its endpoints freely, so their links carry no
+  // requests.
   kSwitch,
   // Offers links for its replies.
   kEndpoint,
@@ -36,6 +38,9 @@ class LinkTable {
   // A frame that stays unread from one check to the next stalls its link, and a switch stops
   // polling a link that was idle for as long.
   static constexpr Duration kCheckInterval = std::chrono::milliseconds(50);
+  // After a longer pause the peer may have been killed and replaced, so the next datagram goes by
+  // UDP.
+  static constexpr Duration kSilenceBeforeProbe = std::chrono::milliseconds(50);
   // This also removes the links of a killed peer.
   static constexpr Duration kIdleTimeout = std::chrono::seconds(10);
   // A closed link counts against the limits for this long after its creation.
@@ -50,6 +55,8 @@ class LinkTable {
   // Requires at most 128 buffers.
   std::span<const uint32_t> Send(std::span<const wire::SendBuffer> buffers, TimePoint now);
 
+  // For a switch: takes a UDP datagram whose first capsule has a valid token of the tenant.
+  void RecordUdpRequest(const wire::Datagram& datagram, uint32_t tenant_id, TimePoint now);
   // Takes an acceptance or a doorbell from the UDP socket.
   void HandleMessage(Address source, const LinkMessage& message, TimePoint now);
 
@@ -87,8 +94,11 @@ class LinkTable {
     return entry == writable_links_.end() ? nullptr : entry->second;
   }
   // Returns null if the caller must send `buffer` by UDP.
-  Link* SendByRing(const wire::SendBuffer& buffer, TimePoint now);
-  void OfferLink(const wire::SendBuffer& buffer, TimePoint now);
+  Link* SelectLink(const wire::SendBuffer& buffer);
+  // Returns false if the caller must send `buffer` by UDP.
+  bool SendByRing(Link& link, const wire::SendBuffer& buffer, TimePoint now);
+  void RecordUdpOutput(const wire::SendBuffer& buffer, TimePoint now);
+  void OfferLink(const LinkKey& key, bool is_duplex);
   void SendDoorbell(Link& link);
   void StartPolling(Link& link);
   void StopPollingIdleLinks();
@@ -101,7 +111,9 @@ class LinkTable {
   TimePoint next_check_time_;
   TimePoint udp_send_time_;
   TimePoint ring_send_time_;
-  std::vector<Link*> polled_links_;
+  absl::InlinedVector<Link*, 3> polled_links_;
+  // Of the last send. Null or in `writable_links_`.
+  Link* last_link_ = nullptr;
   absl::flat_hash_map<LinkKey, Link*, LinkKeyHash> writable_links_;
   std::vector<uint32_t> system_call_tenant_ids_;
 
@@ -118,7 +130,7 @@ class LinkTable {
 
 // Copies and consumes `frame`, the next one of `link`. Requires buffer.CanAddCopy().
 inline void ReceiveFrame(Link& link, const RingReader::Frame& frame, wire::ReceiveBuffer& buffer) {
-  buffer.AddCopy({link.peer, frame.bytes, frame.send_time_ns});
+  if (!frame.bytes.empty()) buffer.AddCopy({link.peer, frame.bytes, frame.send_time_ns});
   link.reader.ConsumeFrame();
 }
 

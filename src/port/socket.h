@@ -42,6 +42,10 @@ class Socket final : public wire::DatagramSink {
   // send a doorbell for the first datagram after each Receive.
   int GetDescriptor();
 
+  void PrefetchInput() const {
+    for (const Link* link : links_.polled_links()) link->reader.PrefetchHeader();
+  }
+
   Address local_address() const { return udp_socket_->local_address(); }
   size_t link_count() const { return links_.link_count(); }
   // Of the last send that no ring took.

@@ -126,6 +126,14 @@ TEST_F(SocketTest, StalledLinkUsesUdpUntilItsReaderCatchesUp) {
     for (const uint64_t request_id : ReceiveReplies()) request_ids.insert(request_id);
   }
   EXPECT_THAT(request_ids, ElementsAre(1, 2));
+  ExchangeReply();
+  EXPECT_TRUE(ExchangeReply());
+}
+
+TEST_F(SocketTest, FirstDatagramAfterAPauseUsesUdp) {
+  ASSERT_TRUE(EstablishLink());
+  now_ += LinkTable::kSilenceBeforeProbe;
+  EXPECT_FALSE(ExchangeReply());
   EXPECT_TRUE(ExchangeReply());
 }
 
@@ -173,7 +181,7 @@ TEST_F(SocketTest, DescriptorShowsAFrameThatPrecedesItsFirstUse) {
   ASSERT_TRUE(EstablishLink());
   SendReply(1);
   ReceiveReplies();
-  now_ += std::chrono::seconds(1);
+  now_ += std::chrono::milliseconds(10);
   ReceiveReplies();
   SendReply(2);
   pollfd request{client_->GetDescriptor(), POLLIN, 0};
