@@ -1,0 +1,97 @@
+// Rings between real processes.
+#include <csignal>
+
+#include "capsule/channel.h"
+#include "fleet/profile.h"
+#include "port/link_mappings.h"
+#include "support/cluster_fixture.h"
+
+namespace capsule::port {
+namespace {
+
+class RingClusterTest : public ClusterTest {
+ protected:
+  void SetUp() override {
+    ASSERT_NO_FATAL_FAILURE(ClusterTest::SetUp());
+    allocation_ = client().CreateAllocation({.tables = {{.row_count = 1}}}).value();
+  }
+
+  void ExpectIncrements(int count) {
+    for (; count > 0; --count) {
+      const Completion completion = channel_->Call(allocation_, increment_, {});
+      ASSERT_OK(ToStatus(completion));
+      ASSERT_EQ(completion.results[0], ++total_);
+    }
+  }
+
+  // Sends increments until the switches have consumed ten more frames from rings.
+  bool WaitForRingTraffic() {
+    const auto count_frames = [] {
+      uint64_t count = 0;
+      for (LinkMemory* link : ListLinkMappings()) {
+        count += RingMemory{link->data[1], 0}.control().read_count;
+      }
+      return count;
+    };
+    return WaitUntil([&] {
+      const uint64_t earlier_count = count_frames();
+      ExpectIncrements(10);
+      return count_frames() >= earlier_count + 10;
+    });
+  }
+
+  Allocation allocation_;
+  const std::unique_ptr<Channel> channel_ = *Channel::Open({.timeout = std::chrono::seconds(15)});
+  const Program increment_ = *Program::Assemble(".array a\n.result x\nadd_fetch x, a[0], 1");
+  Word total_ = 0;
+};
+
+TEST_F(RingClusterTest, ChannelFollowsMovesOntoNewLinks) {
+  for (int round = 0; round < 4; ++round) {
+    ASSERT_TRUE(WaitForRingTraffic());
+    ASSERT_OK(client().MoveAllocation(allocation_.GetId()));
+  }
+}
+
+class OneSwitchTest : public RingClusterTest, public testing::WithParamInterface<const char*> {
+  LocalClusterOptions GetClusterOptions() const override {
+    return {.switch_count = 1, .allocator_count = 1};
+  }
+};
+
+TEST_F(OneSwitchTest, ChannelGetsANewLinkAfterTheSwitchIsKilled) {
+  ASSERT_TRUE(WaitForRingTraffic());
+  const std::vector<NodeId> nodes = InjectFault(FaultKind::kKill, "switch:1");
+  ASSERT_OK(cluster().RecoverFromFault(FaultKind::kKill, nodes));
+  ASSERT_TRUE(WaitUntil([&] { return allocation_.GetInfo().epoch == 2; }));
+  allocation_.AdoptEpoch(2);
+  total_ = 0;
+  EXPECT_TRUE(WaitForRingTraffic());
+}
+
+TEST_P(OneSwitchTest, FaultyTenantCostsItsNeighborNoCapsule) {
+  ASSERT_TRUE(WaitForRingTraffic());
+  const std::filesystem::path log_path = cluster().state_directory() / "faulty.log";
+  const std::vector<std::string> arguments = {
+      CAPSULE_BINARY_DIRECTORY "/faulty_tenant", cluster().state_directory() / kProfileFileName,
+      client().CreateTenant("faulty").value().credential, GetParam()};
+  ASSERT_OK_AND_ASSIGN(const auto process, ChildProcess::Start({arguments, log_path, {}}));
+  ASSERT_TRUE(WaitUntil(
+      [&] {
+        ExpectIncrements(200);
+        return ReadFile(log_path).value_or("").ends_with("misbehaving\n");
+      },
+      std::chrono::seconds(50)))
+      << ReadFile(log_path).value_or("");
+  for (const int signal_number : {SIGSTOP, SIGCONT, SIGKILL}) {
+    process->SendSignal(signal_number);
+    ExpectIncrements(200);
+    EXPECT_TRUE(WaitForRingTraffic());
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(Faults, OneSwitchTest,
+                         testing::Values("frames", "garbage", "holes", "unread"));
+
+}  // namespace
+}  // namespace capsule::port
