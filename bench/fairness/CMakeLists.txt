@@ -1,0 +1,2 @@
+capsule_add_executable(fairness_bench SOURCES fairness_bench.cc DEPENDS capsule_launcher)
+add_dependencies(fairness_bench capsule-allocator capsule-switch)

@@ -1,0 +1,169 @@
+// The latency of one tenant on a switch that other tenants overload, through the public client with
+// default settings. CAPSULE_TRANSPORT selects the transport.
+// Usage: fairness_bench [call] [alone] [fanout] [programs] [flood]
+#include <fmt/core.h>
+#include <sys/epoll.h>
+
+#include <algorithm>
+#include <random>
+#include <thread>
+
+#include "base/check.h"
+#include "base/file.h"
+#include "capsule/channel.h"
+#include "capsule/endpoint.h"
+#include "fleet/local_cluster.h"
+
+namespace capsule {
+namespace {
+
+constexpr auto kRunDuration = std::chrono::seconds(2);
+constexpr uint32_t kNeighborRatePerS = 20'000;
+
+struct Tenant {
+  Tenant(Client& client, uint32_t endpoint_count) {
+    static int tenant_count = 0;
+    const std::string name = fmt::format("tenant-{}", ++tenant_count);
+    CAPSULE_CHECK(client.CreateTenant(name, {.max_packets_per_s = 100'000'000}).ok(), "{}", name);
+    AllocationSpec spec{.tables = {{.row_count = 128}}};
+    while (endpoints.size() < endpoint_count) {
+      endpoints.push_back(Endpoint::Open({INADDR_LOOPBACK, 0}).value());
+      spec.endpoints.push_back(endpoints.back()->GetAddress().ToString());
+    }
+    allocation = client.CreateAllocation(spec, {.tenant = name}).value();
+    for (const auto& endpoint : endpoints) endpoint->Accept(allocation);
+  }
+
+  Allocation allocation;
+  std::vector<std::unique_ptr<Endpoint>> endpoints;
+  std::unique_ptr<Channel> channel = Channel::Open().value();
+  uint64_t scheduled_count = 0;
+  // Of the answered capsules, from their scheduled times.
+  std::vector<float> latencies_us;
+};
+
+struct Load {
+  uint32_t tenant_count = 0;
+  uint32_t rate_per_s = 0;
+  uint32_t endpoint_count = 0;
+  // Each takes one argument below 64.
+  std::vector<Program> programs{};
+};
+
+Program MakeCounter() {
+  return Program::Assemble(".array a\n.argument x\n.result y\nadd_fetch y, a[x], 1").value();
+}
+
+// More than the switch's cache of validated programs holds. Most instructions are jumped over.
+std::vector<Program> MakeLongPrograms() {
+  std::vector<Program> programs;
+  for (int constant = 100; constant < 1100; ++constant) {
+    std::string source = ".array a\n.argument x\n.result y\n";
+    for (int branch = 0; branch < 5; ++branch) source += fmt::format("jeq x, {0}, b{0}\n", branch);
+    for (int branch = 0; branch < 5; ++branch) {
+      source += fmt::format("b{}:\nadd_fetch y, a[x], 1\n", branch);
+      for (int count = 0; count < 15; ++count) source += fmt::format("hash y, y, {}\n", constant);
+      source += "reply\n";
+    }
+    programs.push_back(Program::Assemble(source).value());
+  }
+  return programs;
+}
+
+Load MakeLoad(std::string_view name) {
+  if (name == "fanout") return {3, 100'000, 64, {*Program::Assemble(".argument x\nforward x")}};
+  if (name == "programs") return {2, 300'000, 0, MakeLongPrograms()};
+  if (name == "flood") return {3, 10'000'000, 0, {MakeCounter()}};
+  CAPSULE_CHECK(name == "alone" || name == "call", "unknown case {}", name);
+  return {};
+}
+
+void RecordLatency(Tenant& tenant, const Completion& completion, TimePoint start, TimePoint end) {
+  if (completion.IsOk()) tenant.latencies_us.push_back((end - start).count() / 1e3F);
+}
+
+void SendAtRate(Tenant& tenant, const Load& load) {
+  std::minstd_rand random;
+  const Duration interval = Duration(std::chrono::seconds(1)) / load.rate_per_s;
+  const TimePoint start = Clock::now();
+  tenant.scheduled_count = kRunDuration / interval;
+  tenant.latencies_us.reserve(tenant.scheduled_count);
+  for (uint64_t count = 0; count < tenant.scheduled_count || tenant.channel->GetPendingCount();) {
+    const uint64_t due_count = (Clock::now() - start) / interval;
+    for (const uint64_t end = std::min(due_count, tenant.scheduled_count); count < end; ++count) {
+      const Word argument = random() % 64;
+      const Program& program = load.programs[count % load.programs.size()];
+      const Request request{.arguments = {&argument, 1}, .tag = count + 1};
+      if (!tenant.channel->Submit(tenant.allocation, program, request)) count = end - 1;
+    }
+    const std::span<const Completion> completions = tenant.channel->Poll();
+    const TimePoint now = Clock::now();
+    for (const Completion& completion : completions) {
+      RecordLatency(tenant, completion, start + interval * completion.tag, now);
+    }
+  }
+}
+
+void SendCalls(Tenant& tenant) {
+  const Program program = MakeCounter();
+  const Word argument = 0;
+  for (const TimePoint end = Clock::now() + kRunDuration; Clock::now() < end;) {
+    const TimePoint start = Clock::now();
+    const Completion completion =
+        tenant.channel->Call(tenant.allocation, program, {{&argument, 1}});
+    RecordLatency(tenant, completion, start, Clock::now());
+    ++tenant.scheduled_count;
+  }
+}
+
+void ServeEndpoints(const std::stop_token& stop_token, const Tenant& tenant) {
+  const FileDescriptor epoll(epoll_create1(EPOLL_CLOEXEC));
+  for (const auto& endpoint : tenant.endpoints) {
+    epoll_event event{EPOLLIN, {endpoint.get()}};
+    epoll_ctl(epoll.get(), EPOLL_CTL_ADD, endpoint->GetFileDescriptor(), &event);
+  }
+  for (std::array<epoll_event, 64> events; !stop_token.stop_requested();) {
+    const int count = epoll_wait(epoll.get(), events.data(), events.size(), /*timeout=*/10);
+    for (const epoll_event& event : std::span(events).first(std::max(count, 0))) {
+      auto& endpoint = *static_cast<Endpoint*>(event.data.ptr);
+      for (const Forward& forward : endpoint.Receive()) endpoint.Reply(forward.target, {});
+      endpoint.Flush();
+    }
+  }
+}
+
+void RunCase(Client& client, std::string_view name) {
+  const Load load = MakeLoad(name);
+  Tenant neighbor(client, 0);
+  std::vector<Tenant> others;
+  while (others.size() < load.tenant_count) others.emplace_back(client, load.endpoint_count);
+  {
+    std::vector<std::jthread> servers;
+    std::vector<std::jthread> senders;
+    for (Tenant& tenant : others) {
+      servers.emplace_back(ServeEndpoints, std::cref(tenant));
+      senders.emplace_back(SendAtRate, std::ref(tenant), std::cref(load));
+    }
+    name == "call" ? SendCalls(neighbor)
+                   : SendAtRate(neighbor, {1, kNeighborRatePerS, 0, {MakeCounter()}});
+  }
+  std::vector<float>& latencies = neighbor.latencies_us;
+  std::ranges::sort(latencies);
+  fmt::print("{}: p50 {:.1f} us, p99 {:.1f} us, lost {} of {}; others answered/s:", name,
+             latencies.at(latencies.size() / 2), latencies.at(latencies.size() * 99 / 100),
+             neighbor.scheduled_count - latencies.size(), neighbor.scheduled_count);
+  for (const Tenant& tenant : others) {
+    fmt::print(" {}", tenant.latencies_us.size() / kRunDuration.count());
+  }
+  fmt::print("\n");
+}
+
+}  // namespace
+}  // namespace capsule
+
+int main(int argc, char** argv) {
+  const auto cluster =
+      capsule::LocalCluster::Start({.switch_count = 1, .allocator_count = 1}).value();
+  const auto client = capsule::Client::Connect(cluster->GetClientOptions()).value();
+  for (int index = 1; index < argc; ++index) capsule::RunCase(*client, argv[index]);
+}
