@@ -58,6 +58,17 @@ Seed 1, on a shared 32-core machine with a load average of 70 to 135. `no_fault`
 `late_commands` still needs 256 commands during its partition, so it can miss its fault on a starved
 machine. `repeated_commands` reaches the same window without depending on a partition.
 
+## After the fixes
+
+Each of the eleven scenarios passed once its fix was in, with a load average of 40 to 150. Other results:
+
+| Run | Result |
+|---|---|
+| `fanout` over UDP, with every process on two shared cores | Failed in 5 of 5 runs: no epoch was lost, but 37 to 2,203 capsules of neighbours timed out. The last run, at ff8f721, also delayed four calls beyond 1 s. One run with rings passed |
+| `queue` | A cancellation that raced with the queue timeout returned OK, but its call was refused instead of cancelled |
+| `old_disk` | Inconclusive: a failover took 1,309 ms, of which the machine stalled for 448 ms |
+| `bystander_latency` | Passed twice and was inconclusive three times. The p99 between changes was 2.6 to 18 ms, so none of these runs says anything about P4 |
+
 ## Not covered
 
 A rollback of every disk ends in a halt and `capsule recover`, for which the checker has no model.
