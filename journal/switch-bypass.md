@@ -26,11 +26,11 @@ delivered. Those packets time out or are reported lost.
 
 ## Result
 
-`capsule bench` with 16 balancers on 4 switches, 80,000 packets/s, pool changes and resizes. One run, on a
-machine with a load average of 110. No answer was wrong.
+`capsule bench` with 16 balancers on 4 switches, 80,000 packets/s, pool changes and resizes. Two runs, on an
+overloaded machine. No answer was wrong.
 
 | Fault | `service_gap_max_ms` |
 |---|---|
-| Kill a switch | 118 |
-| Pause a switch for 0.4 s | 136 |
-| Pause a switch for 3 s, until it is declared dead | 145 |
+| Kill a switch | 118, 172 |
+| Pause a switch for 0.4 s | 136, 119 |
+| Pause a switch for 3 s, until it is declared dead | 145, 133 |

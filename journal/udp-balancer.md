@@ -23,7 +23,9 @@ and a crash does not touch open flows.
 | Wildcard sockets shared by servers and source IPs, through `IP_PKTINFO` | Ports x source IPs for each server. Chosen |
 
 No unprivileged design gives one remote server more than 65,535 flows from one IP. The test keeps 100,000
-flows open on 900 ports, and then has the servers send to each.
+flows open on 900 ports, and then has the servers send to each. Under a hard limit of 1,024 descriptors
+that took the proxy 31 MB and 3.9 s of CPU, on a busy machine. The proxy has one thread and one system call
+for each receive and send; its throughput has not been tuned.
 
 Source addresses are drawn at random, which needs no free list for each server. When 256 draws fail, a
 long-unused port is closed and reopened with another number. Handing its address to the new flow would have
