@@ -93,3 +93,15 @@ free yet.
 At 2,000 changes/s the leader's process used 0.9 cores on 8 shared cores, about 450 us for each change, of
 which the core is now about a tenth. Plain structs in place of protobuf records would be the next step
 here, and would gain the process little.
+
+## Hand-written protobuf code
+
+Keeping records serialized came with a hand-written field reader and layout encoder, which were never measured apart from
+it. They are now the generated code, on arenas. The benchmark above with `--duration-s 4`, in two side-by-side pairs
+on a machine with a load of 110:
+
+| | By hand | Generated |
+|---|---|---|
+| For each change at 2,000/s | 52, 85 us | 53, 65 us |
+| For each change, 500 at once | 64, 95 us | 78, 97 us |
+| Takeover | 83, 106 ms | 98, 150 ms |

@@ -237,6 +237,7 @@ int main(int argc, char** argv) {
   CLI::App app("Measures resize latency and allocator failover on a local cluster.");
   app.option_defaults()->always_capture_default();
   app.add_option("--switches", options.cluster.switch_count);
+  app.add_option("--allocators", options.cluster.allocator_count);
   app.add_option("--cells", options.cluster.cell_count, "0: one for every 64 switches");
   app.add_option("--tenants", options.tenant_count)->check(CLI::PositiveNumber);
   app.add_option("--rate", options.changes_per_s, "Resizes per second")->check(CLI::PositiveNumber);

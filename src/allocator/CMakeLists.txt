@@ -1,10 +1,10 @@
 capsule_add_library(capsule_allocator
   SOURCES administration.cc admission_queue.cc allocation_index.cc cell.cc cell_state.cc
-          change_handler.cc context.cc election.cc encoded_fields.cc encoded_layout.cc
+          change_handler.cc context.cc election.cc encoded_layout.cc
           importer.cc leader.cc ledger.cc ledger_format.cc
           lifecycle.cc
           maintenance.cc move_coordinator.cc move_protocol.cc placer.cc publisher.cc
-          queries.cc records.cc relocator.cc request_log.cc result_store.cc
+          queries.cc records.cc relocator.cc request_log.cc resize_merger.cc result_store.cc
           rollback_detector.cc scheduler.cc switch_monitor.cc switch_session.cc
           traffic.cc validation.cc verifier.cc witness_manager.cc
   DEPENDS capsule_base capsule_placement capsule_proto capsule_requests)

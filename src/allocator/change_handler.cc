@@ -80,8 +80,9 @@ AttemptResult ChangeHandler::Create(PendingChange& change, Record record) {
   return Place(change, std::move(record));
 }
 
-AttemptResult ChangeHandler::Resize(PendingChange& change, Record record) {
-  const RowCounts& row_counts = change.request.resize().row_counts();
+absl::StatusOr<Tables> ChangeHandler::CheckResize(const Request& request,
+                                                  const Record& record) const {
+  const RowCounts& row_counts = request.resize().row_counts();
   const Tables& current = record.spec().tables();
   if (row_counts.size() != current.size()) {
     return MakeInvalidArgument("row_counts has {} entries and allocation {:x} has {} tables",
@@ -90,10 +91,35 @@ AttemptResult ChangeHandler::Resize(PendingChange& change, Record record) {
   Tables tables = ReplaceRowCounts(current, row_counts);
   CAPSULE_RETURN_IF_ERROR(ValidateTables(tables));
   if (CountGrantedWords(tables) > CountGrantedWords(current)) {
-    CAPSULE_RETURN_IF_ERROR(CheckQuota(change.request, record.tenant(),
+    CAPSULE_RETURN_IF_ERROR(CheckQuota(request, record.tenant(),
                                        CountGrantedWords(tables) - CountGrantedWords(current)));
   }
-  *record.mutable_operation()->mutable_row_counts() = row_counts;
+  return tables;
+}
+
+bool ChangeHandler::CanResizeInPlace(const PendingChange& change) const {
+  if (!change.request.has_resize() || LeavesCell(change.request)) return false;
+  const auto current = FindAllocation(state_, change.request, change.identity.allocation_id);
+  if (!current.ok() || !IsOwned(**current) || IsBusy(**current) || !(*current)->has_primary())
+    return false;
+  Record record = **current;
+  state_.ApplyNewestPolicy(record);
+  const SwitchId switch_id = record.primary().host().switch_id();
+  const absl::StatusOr<Tables> tables = CheckResize(change.request, record);
+  if (!tables.ok() || state_.holds().contains(switch_id)) return false;
+  absl::StatusOr<placement::Demand> demand = MakeDemand(state_, record, *tables);
+  if (!demand.ok()) return false;
+  demand->may_move_neighbor = false;
+  const auto plan = placement::PlanResize(state_.memory(), switch_id, record.id(), *demand);
+  return IsGranted(plan) && plan->switch_id == switch_id;
+}
+
+AttemptResult ChangeHandler::Resize(PendingChange& change, Record record) {
+  CAPSULE_ASSIGN_OR_RETURN(Tables tables, CheckResize(change.request, record));
+  const Tables& current = record.spec().tables();
+  *record.mutable_operation()->mutable_row_counts() = change.request.resize().row_counts();
+  record.set_last_version(record.last_version() + change.merged_resize_count);
+  record.set_revision(record.revision() + change.merged_resize_count);
   if (record.has_primary()) {
     return LeavesCell(change.request)
                ? OfferToCell(change, std::move(record), tables)
@@ -200,14 +226,14 @@ AttemptResult ChangeHandler::Place(PendingChange& change, Record record) {
 
 AttemptResult ChangeHandler::OfferToCell(const PendingChange& change, Record record,
                                          const Tables& tables) {
-  const char* obstacle = FindCellConfinement(record);
-  if (obstacle == nullptr && HasMoreRows(record.spec().tables(), tables)) {
-    obstacle = "the same request shrinks a table; shrink it first";
+  const char* refusal_reason = FindCellConfinement(record);
+  if (refusal_reason == nullptr && HasMoreRows(record.spec().tables(), tables)) {
+    refusal_reason = "the same request shrinks a table; shrink it first";
   }
-  if (obstacle != nullptr) {
+  if (refusal_reason != nullptr) {
     return MakeError(absl::StatusCode::kResourceExhausted,
                      "allocation {:x} cannot move to cell {}: {}", record.id(),
-                     change.request.destination_cell(), obstacle);
+                     change.request.destination_cell(), refusal_reason);
   }
   proto::MoveRecord& move = BeginExport(record, change.request.destination_cell(), tables);
   if (change.request.move().has_switch_id()) {

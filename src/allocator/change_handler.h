@@ -16,6 +16,8 @@ struct PendingChange {
   proto::CellRequest request;
   uint32_t moved_neighbor_count = 0;
   bool has_waited_for_hold = false;
+  // Of the resizes that are merged into this one. Each takes a version and a revision.
+  uint32_t merged_resize_count = 0;
 };
 
 // By default: the request has started or has been answered.
@@ -39,6 +41,9 @@ class ChangeHandler {
 
   AttemptResult Attempt(PendingChange& change);
 
+  // Whether `change` is a resize that Attempt() would start now, without a move.
+  bool CanResizeInPlace(const PendingChange& change) const;
+
  private:
   // These take the idle record, with the operation of `change` already in it.
   AttemptResult Create(PendingChange& change, Record record);
@@ -55,6 +60,8 @@ class ChangeHandler {
   // For a change that involves no switch.
   AttemptResult FinishInLedger(Record record);
 
+  // Returns the tables with their new row counts, if those are valid and within the quota.
+  absl::StatusOr<Tables> CheckResize(const proto::CellRequest& request, const Record& record) const;
   absl::Status CheckQuota(const proto::CellRequest& request, const proto::Tenant& tenant,
                           uint64_t added_words) const;
   absl::Status CheckEndpoints(const Record& record) const;

@@ -13,7 +13,7 @@ using Message = proto::CellMessage;
 
 }  // namespace
 
-void Importer::Advance(const Record& record) {
+void Importer::AdvanceImport(const Record& record) {
   const MessageKind kind = ObserveDestination(state_, record);
   LastReport& last = last_reports_[record.id()];
   if (kind == last.kind && context_.now - last.time < kCellResendInterval) return;

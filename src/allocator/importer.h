@@ -23,7 +23,7 @@ class Importer {
 
   // Tells the source cell about the destination, on a change and periodically. `record` is current
   // and is being imported.
-  void Advance(const Record& record);
+  void AdvanceImport(const Record& record);
 
   // Takes a message from a source cell.
   void HandleMessage(const proto::CellMessage& message);

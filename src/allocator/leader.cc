@@ -40,7 +40,7 @@ Leader::Leader(Context& context, proto::LedgerHead head)
       moves_(context, ledger_, state_, requests_, lifecycle_),
       relocator_(context, state_, requests_),
       importer_(context, ledger_, state_, requests_, relocator_),
-      scheduler_(context, state_, requests_),
+      scheduler_(context, ledger_, state_, requests_),
       maintenance_(context, state_),
       administration_(context, ledger_, state_, requests_, monitor_, detector_, lifecycle_),
       verifier_(context, ledger_, state_) {
@@ -199,11 +199,11 @@ void Leader::RunWorkList() {
 void Leader::AdvanceAllocation(AllocationId id) {
   const RecordPointer record = state_.allocations().Find(id);
   if (record && record->ownership() == Record::OWNERSHIP_IMPORTING) {
-    importer_.Advance(*record);
+    importer_.AdvanceImport(*record);
   } else if (record && record->has_move()) {
-    moves_.Advance(*record);
+    moves_.AdvanceMove(*record);
   } else if (record) {
-    lifecycle_.Advance(*record);
+    lifecycle_.AdvanceAllocation(*record);
   }
 }
 

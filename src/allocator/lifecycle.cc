@@ -19,7 +19,7 @@ void FinishInLedger(const Context& context, CellState& state, RequestLog& reques
   state.StoreRevision(std::move(record), std::move(mutation));
 }
 
-void Lifecycle::Advance(const Record& record) {
+void Lifecycle::AdvanceAllocation(const Record& record) {
   if (record.has_primary()) {
     AdvancePrimary(record);
     return;

@@ -19,7 +19,7 @@ class Lifecycle {
       : context_(context), state_(state), requests_(requests) {}
 
   // Takes at most one step. `record` is current and has no move.
-  void Advance(const Record& record);
+  void AdvanceAllocation(const Record& record);
 
   // Commits the loss notice: a higher epoch, at least `min_epoch`, and no switch. Ends the
   // operation in progress, except for a create, which continues in the new epoch.

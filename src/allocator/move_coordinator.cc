@@ -42,7 +42,7 @@ void MoveCoordinator::Tick() {
   if (context_.now >= forwarding_check_time_) CheckForwardingRecords();
 }
 
-void MoveCoordinator::Advance(const Record& record) {
+void MoveCoordinator::AdvanceMove(const Record& record) {
   Progress& progress = GetProgress(record);
   const proto::MoveRecord& move = record.move();
   if (!move.has_peer_cell()) {

@@ -27,7 +27,7 @@ class MoveCoordinator {
   void Tick();
 
   // Takes at most one step. `record` is current, has a move and is not being imported.
-  void Advance(const Record& record);
+  void AdvanceMove(const Record& record);
 
   // Takes a message from a destination cell.
   void HandleMessage(const proto::CellMessage& message);

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "allocator/encoded_fields.h"
 #include "allocator/validation.h"
 #include "base/check.h"
 #include "base/status.h"
@@ -244,12 +243,11 @@ std::string EncodePlacement(const Record& record, const proto::Residency& reside
   } else {
     placement.set_report_result(record.operation().evicts());
   }
-  constexpr size_t kMaxFieldHeaderBytes = 4;
-  std::string bytes;
-  bytes.reserve(placement.ByteSizeLong() + kMaxFieldHeaderBytes + residency.layout().size());
-  placement.AppendToString(&bytes);
-  AppendBytesField(proto::Placement::kLayoutFieldNumber, residency.layout(), bytes);
-  return bytes;
+  // An unknown field is serialized as it is, so the receiver finds it as `layout`.
+  placement.GetReflection()
+      ->MutableUnknownFields(&placement)
+      ->AddLengthDelimited(proto::Placement::kLayoutFieldNumber, residency.layout());
+  return placement.SerializeAsString();
 }
 
 }  // namespace capsule::allocator

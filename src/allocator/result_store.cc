@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <utility>
 
-#include "allocator/encoded_fields.h"
 #include "allocator/ledger_format.h"
 #include "base/check.h"
 
@@ -18,48 +17,33 @@ constexpr size_t kMinFleetPageCount = 4096;
 constexpr size_t kMinCellPageCount = 512;
 constexpr size_t kMaxPageCount = 16384;
 constexpr size_t kMaxPagesDroppedPerTick = 32;
-// The fields of a page other than its results, or the tag and length of one result.
-constexpr size_t kMaxHeaderBytes = 32;
 
 }  // namespace
 
 absl::Status ResultStore::Load(std::vector<std::string> pages) {
   entry_numbers_.reserve(pages.size() * 10);
-  for (std::string& bytes : pages) {
-    Page& page = pages_.emplace_back(Page{.bytes = std::move(bytes)});
-    FieldReader field(page.bytes);
-    bool is_intact = true;
-    while (is_intact && field.ReadField()) {
-      if (field.number() == proto::ResultPage::kResultsFieldNumber) {
-        is_intact = IndexResult(field.bytes());
-      } else if (field.number() == proto::ResultPage::kNumberFieldNumber) {
-        page.number = field.integer();
-      } else if (field.number() == proto::ResultPage::kStartUnixMsFieldNumber) {
-        page.start_unix_ms = static_cast<int64_t>(field.integer());
-      } else if (field.number() == proto::ResultPage::kMaxEarlierRequestTimeMsFieldNumber) {
-        page.max_earlier_time_ms = static_cast<int64_t>(field.integer());
-        max_time_ms_ = std::max(max_time_ms_, page.max_earlier_time_ms);
-      }
-    }
-    if (!is_intact || field.is_damaged()) {
+  proto::ResultPage page;
+  for (const std::string& bytes : pages) {
+    if (!page.ParseFromString(bytes)) {
       return absl::DataLossError(
           "a page of request results is damaged; restore the store from a backup");
     }
+    IndexPage(page);
   }
+  if (!pages.empty()) newest_page_ = std::move(pages.back());
   return absl::OkStatus();
 }
 
 void ResultStore::Add(const proto::RequestResult& result, Mutation& mutation) {
-  const size_t size = result.ByteSizeLong();
-  if (pages_.empty() ||
-      pages_.back().bytes.size() + kMaxHeaderBytes + size > pages_.back().bytes.capacity()) {
-    StartPage(size, mutation);
-  }
-  Page& page = pages_.back();
-  AppendFieldHeader(proto::ResultPage::kResultsFieldNumber, size, page.bytes);
-  result.AppendToString(&page.bytes);
-  IndexResult(std::string_view(page.bytes).substr(page.bytes.size() - size));
-  mutation.writes.push_back({GetResultPageKey(context_.options.cell, page.number), page.bytes});
+  if (pages_.empty() || newest_page_.size() + result.ByteSizeLong() > kPageBytes)
+    StartPage(mutation);
+  // Concatenated messages are parsed as one.
+  proto::ResultPage addition;
+  *addition.add_results() = result;
+  addition.AppendToString(&newest_page_);
+  IndexResult(result);
+  mutation.writes.push_back(
+      {GetResultPageKey(context_.options.cell, pages_.back().number), newest_page_});
 }
 
 void ResultStore::Tick() {
@@ -110,44 +94,38 @@ int64_t ResultStore::GetMaxDroppedTimeMs() const {
 
 proto::RequestResult ResultStore::ParseResult(const Entry& entry) {
   proto::RequestResult result;
-  CAPSULE_CHECK(result.ParseFromArray(entry.result.data(), static_cast<int>(entry.result.size())),
-                "an indexed result of {} bytes is damaged", entry.result.size());
+  CAPSULE_CHECK(result.ParseFromString(entry.result), "an indexed result of {} bytes is damaged",
+                entry.result.size());
   return result;
 }
 
-void ResultStore::StartPage(size_t first_result_size, Mutation& mutation) {
+void ResultStore::StartPage(Mutation& mutation) {
   proto::ResultPage header;
   header.set_number(pages_.empty() ? 0 : pages_.back().number + 1);
   header.set_start_unix_ms(context_.options.get_unix_time_ms());
   header.set_max_earlier_request_time_ms(max_time_ms_);
-  Page& page = pages_.emplace_back(Page{header.number(), header.start_unix_ms(), max_time_ms_, {}});
-  page.bytes.reserve(std::max(kPageBytes - 1, first_result_size + 2 * kMaxHeaderBytes));
-  header.AppendToString(&page.bytes);
+  IndexPage(header);
+  header.SerializeToString(&newest_page_);
   if (pages_.size() > kMaxPageCount) DropOldestPage(mutation);
 }
 
-bool ResultStore::IndexResult(std::string_view result) {
-  Entry entry{.result = result, .key = {}};
-  FieldReader field(result);
-  while (field.ReadField()) {
-    if (field.number() == proto::RequestResult::kRequestKeyFieldNumber) {
-      entry.key = field.bytes();
-    } else if (field.number() == proto::RequestResult::kAllocationIdFieldNumber) {
-      entry.allocation_id = field.integer();
-    } else if (field.number() == proto::RequestResult::kRequestTimeMsFieldNumber) {
-      entry.time_ms = static_cast<int64_t>(field.integer());
-    }
-  }
-  max_time_ms_ = std::max(max_time_ms_, entry.time_ms);
+void ResultStore::IndexPage(const proto::ResultPage& page) {
+  pages_.push_back({page.number(), page.start_unix_ms(), page.max_earlier_request_time_ms()});
+  max_time_ms_ = std::max(max_time_ms_, page.max_earlier_request_time_ms());
+  for (const proto::RequestResult& result : page.results()) IndexResult(result);
+}
+
+void ResultStore::IndexResult(const proto::RequestResult& result) {
   const uint64_t number = first_entry_number_ + entries_.size();
+  Entry& entry = entries_.emplace_back(Entry{result.SerializeAsString(), result.request_key(),
+                                             result.allocation_id(), result.request_time_ms()});
+  max_time_ms_ = std::max(max_time_ms_, entry.time_ms);
   // A second result with the same key is ignored, so the map's key points into the older page.
   entry_numbers_.emplace(entry.key, number);
   if (entry.allocation_id != 0) {
     entry.previous_number = std::exchange(newest_entry_numbers_[entry.allocation_id], number);
   }
-  entries_.push_back(entry);
   ++pages_.back().entry_count;
-  return !field.is_damaged();
 }
 
 void ResultStore::DropOldestPage(Mutation& mutation) {

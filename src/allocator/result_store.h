@@ -46,14 +46,12 @@ class ResultStore {
     uint64_t number = 0;
     int64_t start_unix_ms = 0;
     int64_t max_earlier_time_ms = 0;
-    // A serialized ResultPage. Never reallocated, because the entries point into it.
-    std::string bytes;
     size_t entry_count = 0;
   };
   struct Entry {
     // A serialized RequestResult.
-    std::string_view result;
-    std::string_view key;
+    std::string result;
+    std::string key;
     AllocationId allocation_id = 0;
     int64_t time_ms = 0;
     // Of the allocation's previous entry. 0, or a dropped one: there is none.
@@ -61,14 +59,17 @@ class ResultStore {
   };
 
   static proto::RequestResult ParseResult(const Entry& entry);
-  void StartPage(size_t first_result_size, Mutation& mutation);
-  // `result` is in the newest page. Returns false if it is damaged.
-  bool IndexResult(std::string_view result);
+  void StartPage(Mutation& mutation);
+  void IndexPage(const proto::ResultPage& page);
+  // `result` is in the newest page.
+  void IndexResult(const proto::RequestResult& result);
   void DropOldestPage(Mutation& mutation);
 
   Context& context_;
   Ledger& ledger_;
   std::deque<Page> pages_;
+  // The last of them, as a serialized ResultPage.
+  std::string newest_page_;
   // Oldest first. They are numbered consecutively from `first_entry_number_`.
   std::deque<Entry> entries_;
   uint64_t first_entry_number_ = 1;

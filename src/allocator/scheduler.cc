@@ -18,8 +18,12 @@ Duration GetQueueTimeout(const proto::CellRequest& request) {
 
 }  // namespace
 
-Scheduler::Scheduler(Context& context, CellState& state, RequestLog& requests)
-    : context_(context), state_(state), requests_(requests), handler_(context, state, requests) {}
+Scheduler::Scheduler(Context& context, Ledger& ledger, CellState& state, RequestLog& requests)
+    : context_(context),
+      state_(state),
+      requests_(requests),
+      handler_(context, state, requests),
+      merger_(ledger, state, requests, handler_) {}
 
 void Scheduler::Submit(RequestIdentity identity, proto::CellRequest request) {
   const std::string key = identity.key;
@@ -64,6 +68,7 @@ void Scheduler::Resume(AllocationId id) {
     state_.SetHold(SwitchId{switch_id}, std::nullopt);
     break;
   }
+  merger_.FinishMergedResizes(id);
   auto node = waiting_keys_.extract(id);
   if (!node) return;
   std::vector<std::string>& keys = node.mapped();
@@ -73,8 +78,23 @@ void Scheduler::Resume(AllocationId id) {
       waiting.insert(waiting.end(), std::move_iterator(next), std::move_iterator(keys.end()));
       return;
     }
+    std::advance(next, MergeResizes(id, {next, keys.end()}));
     if (entries_.contains(*next)) Attempt(*next);
   }
+}
+
+size_t Scheduler::MergeResizes(AllocationId id, std::span<const std::string> keys) {
+  std::vector<PendingChange*> changes;
+  for (const std::string& key : keys.first(std::min(keys.size(), ResizeMerger::kMaxChangeCount))) {
+    const auto entry = entries_.find(key);
+    if (entry == entries_.end()) break;
+    PendingChange& change = entry->second.change;
+    if (!change.request.has_resize() || change.identity.allocation_id != id) break;
+    changes.push_back(&change);
+  }
+  const size_t merged_count = merger_.MergeResizes(changes);
+  for (const std::string& key : keys.first(merged_count)) Remove(key, absl::OkStatus());
+  return merged_count;
 }
 
 void Scheduler::ServeQueue() {

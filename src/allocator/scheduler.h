@@ -11,13 +11,13 @@
 #include <vector>
 
 #include "allocator/admission_queue.h"
-#include "allocator/change_handler.h"
+#include "allocator/resize_merger.h"
 
 namespace capsule::allocator {
 
 class Scheduler {
  public:
-  Scheduler(Context& context, CellState& state, RequestLog& requests);
+  Scheduler(Context& context, Ledger& ledger, CellState& state, RequestLog& requests);
 
   // The request has begun in the RequestLog.
   void Submit(RequestIdentity identity, proto::CellRequest request);
@@ -47,6 +47,8 @@ class Scheduler {
     std::string shortage;
   };
 
+  // `keys` waited for the allocation. Returns how many of the first were merged into the next.
+  size_t MergeResizes(AllocationId id, std::span<const std::string> keys);
   void Attempt(const std::string& key);
   void Enqueue(const std::string& key, Entry& entry);
   void Dequeue(const std::string& key, Entry& entry);
@@ -57,6 +59,7 @@ class Scheduler {
   CellState& state_;
   RequestLog& requests_;
   ChangeHandler handler_;
+  ResizeMerger merger_;
   // The hash maps are never iterated.
   absl::node_hash_map<std::string, Entry> entries_;
   // May hold the keys of cancelled entries.

@@ -51,7 +51,7 @@ bool HaveEqualBlocks(const proto::Layout& layout, const placement::BlockLayout& 
 
 void Verifier::Start(RequestHandle handle) {
   waiting_handles_.push_back(handle);
-  Advance();
+  ContinueVerification();
 }
 
 void Verifier::HandleInspection(const proto::Inspection& inspection) {
@@ -70,7 +70,7 @@ void Verifier::HandleInspection(const proto::Inspection& inspection) {
     CompareAllocations(expectation, inspection, result);
     FindLeaks(expectation, inspection, result);
   }
-  Advance();
+  ContinueVerification();
 }
 
 void Verifier::Tick() {
@@ -87,10 +87,10 @@ void Verifier::Tick() {
       check_->result.add_problems(fmt::format("switch {} did not answer", switch_id));
     }
   }
-  Advance();
+  ContinueVerification();
 }
 
-void Verifier::Advance() {
+void Verifier::ContinueVerification() {
   if (!check_) {
     if (waiting_handles_.empty()) return;
     check_ = Check();

@@ -48,7 +48,7 @@ class Verifier {
   };
 
   // Starts a check, continues it or answers it, as far as is possible now.
-  void Advance();
+  void ContinueVerification();
   // Does nothing unless the switch is up.
   void SendInspect(SwitchId switch_id, uint32_t retry_count);
   Expectation MakeExpectation(const proto::SwitchRecord& record);

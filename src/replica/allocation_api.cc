@@ -197,8 +197,8 @@ ResultTask<proto::ChangeResult> AllocationApi::Create(Caller caller,
   CAPSULE_CO_RETURN_IF_ERROR(co_await SelectTenantOrDefault(caller, request.tenant()));
   CAPSULE_CO_ASSIGN_OR_RETURN(const uint64_t word_count,
                               co_await CountWordsOutsideHomeCell(caller));
-  const bool stays_home = IsConfinedToHomeCell(caller) || HasGroup(request.spec());
-  Attempts attempts(stays_home ? 1 : router_.cell_count(), MakeCellRequest(caller));
+  const bool is_confined_to_home_cell = IsConfinedToHomeCell(caller) || HasGroup(request.spec());
+  Attempts attempts(is_confined_to_home_cell ? 1 : router_.cell_count(), MakeCellRequest(caller));
   for (uint32_t index = 0; index < attempts.size(); ++index) {
     attempts[index].set_cell((GetHomeCell(caller) + index) % router_.cell_count());
     attempts[index].set_words_in_other_cells(word_count);

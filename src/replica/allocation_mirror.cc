@@ -3,7 +3,6 @@
 #include <asio/redirect_error.hpp>
 #include <limits>
 
-#include "allocator/encoded_fields.h"
 #include "replica/cell_list.h"
 
 namespace capsule::replica {
@@ -46,16 +45,14 @@ absl::Status CheckUnpagedListSize(size_t byte_count) {
 }
 
 MirroredAllocation::MirroredAllocation(std::string serialized) : bytes(std::move(serialized)) {
-  using Message = proto::Allocation;
-  for (allocator::FieldReader field(bytes); field.ReadField();) {
-    if (field.number() == Message::kIdFieldNumber) id = field.integer();
-    if (field.number() == Message::kTenantFieldNumber) tenant = field.bytes();
-    if (field.number() == Message::kTenantIdFieldNumber) tenant_id = field.integer();
-    if (field.number() == Message::kRevisionFieldNumber) revision = field.integer();
-    if (field.number() == Message::kStateFieldNumber) {
-      is_deleted = field.integer() == proto::ALLOCATION_STATE_DELETED;
-    }
-  }
+  google::protobuf::Arena arena;
+  auto& allocation = *google::protobuf::Arena::CreateMessage<proto::Allocation>(&arena);
+  allocation.ParseFromString(bytes);
+  id = allocation.id();
+  tenant = allocation.tenant();
+  tenant_id = allocation.tenant_id();
+  revision = allocation.revision();
+  is_deleted = allocation.state() == proto::ALLOCATION_STATE_DELETED;
 }
 
 AllocationMirror::Subscription::Subscription(AllocationMirror& mirror,

@@ -89,7 +89,7 @@ TEST(RelocationTest, ABlockedDrainGivesItsReasonAndFinishesOnceThereIsRoom) {
   const proto::Allocation allocation = fleet.Create(kStageWords, kStageCount);
   proto::CellRequest create = MakeCreate(100);
   create.set_cell(1);
-  const proto::Allocation obstacle = fleet.RunChange(create).allocation();
+  const proto::Allocation blocker = fleet.RunChange(create).allocation();
   fleet.Run(MakeSwitchChange(Change::ACTION_DRAIN, 1));
   fleet.RunFor(seconds(20));
   EXPECT_THAT(fleet.GetCellStatus().switches(0).drain_blocked_reason(),
@@ -97,7 +97,7 @@ TEST(RelocationTest, ABlockedDrainGivesItsReasonAndFinishesOnceThereIsRoom) {
   // Retries back off: each takes a few revisions.
   EXPECT_LT(fleet.Get(allocation).revision(), 200);
 
-  fleet.RunChange(MakeDelete(obstacle));
+  fleet.RunChange(MakeDelete(blocker));
   fleet.RunFor(seconds(9));
   EXPECT_EQ(fleet.Get(allocation).switch_id(), 2);
   EXPECT_EQ(fleet.GetCellStatus().switches(0).drain_blocked_reason(), "");

@@ -1,5 +1,4 @@
-// The stored bytes that the leader reads and writes without the generated code, and how long the
-// results of requests last.
+// The records that the leader keeps serialized, and how long the results of requests last.
 #include <random>
 
 #include "allocator/fleet_fixture.h"
