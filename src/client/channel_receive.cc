@@ -67,7 +67,7 @@ void Channel::Impl::AbandonAttempt(CapsuleSlot& slot) {
   if ((datagram.reply_flags & wire::kResentFlag) != 0) [[unlikely]] {
     ++counters_.recovered_datagrams;
     destination.timer.RecordLoss();
-    destination.window.RecordLoss();
+    destination.RecordLoss();
     // The timeout of the other datagrams may have become shorter.
     ScheduleTimers(now);
     return RemoveDatagram(index);

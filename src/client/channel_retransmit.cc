@@ -17,13 +17,17 @@ constexpr size_t kChecksPerCapsule = 8;
 // least to kMinBackoffLimit.
 constexpr int kBackoffTimeoutDivisor = 8;
 constexpr Duration kMinBackoffLimit = std::chrono::milliseconds(125);
+// Long enough for the loss of several retransmissions in a row.
+constexpr int kSilentRoundTripCount = 40;
 constexpr Duration kMinSilenceDuration = std::chrono::milliseconds(50);
 
 }  // namespace
 
 Channel::TimePoint Channel::Impl::GetSilenceDeadline(const Destination& destination) const {
   return destination.silence_start_time +
-         std::max(kMinSilenceDuration, 2 * GetRetransmissionTimeout(destination));
+         std::max(kMinSilenceDuration,
+                  std::min(kSilentRoundTripCount * destination.timer.mean_round_trip(),
+                           Duration(options_.timeout) / 2));
 }
 
 void Channel::Impl::RunTimers(TimePoint now) {
@@ -102,7 +106,9 @@ size_t Channel::Impl::CheckOverdueDatagram(uint32_t index, TimePoint now) {
   // If not, the switch is dead, descheduled or has a queue, and one datagram at a time suffices to
   // find out when it answers again.
   bool should_retransmit = destination.latest_answered_send_time >= datagram.last_send_time;
-  if (!should_retransmit && now >= destination.next_probe_time) {
+  if (!should_retransmit && (now >= destination.next_probe_time ||
+                             destination.silence_start_time > destination.last_probe_time)) {
+    destination.last_probe_time = now;
     should_retransmit = true;
     destination.next_probe_time = now + get_backoff(destination.silence_start_time);
   }

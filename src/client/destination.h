@@ -48,6 +48,9 @@ struct alignas(64) Destination {
     silence_start_time = now;
   }
 
+  // A channel that does not fill its window is not what fills a queue.
+  void RecordLoss() { window.RecordLoss(is_blocked ? timer.GetQueuedFraction() : 0); }
+
   static constexpr int kMaxRelayedReplyCount = 16;
 
   const Word packed_address;
@@ -80,7 +83,9 @@ struct alignas(64) Destination {
   CongestionWindow window;
   RetransmissionTimer timer;
 
-  // A switch that answers nothing gets its next retransmission no earlier.
+  // A switch that has answered nothing since the first time gets no retransmission before the
+  // second.
+  TimePoint last_probe_time;
   TimePoint next_probe_time;
   // While it is blocked: the capsules sent since `interval_start_time`.
   TimePoint interval_start_time;

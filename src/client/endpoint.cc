@@ -28,7 +28,8 @@ std::optional<wire::Target> Endpoint::Impl::FindTarget(AllocationId id) {
   const auto accepted = allocations_.find(id);
   if (accepted == allocations_.end()) return std::nullopt;
   const client::RouteState route = accepted->second.allocation.route_->Load();
-  return wire::Target{id, route.tenant_id, route.latest_epoch, route.GetToken()};
+  return wire::Target{id, route.tenant_id, route.latest_epoch,
+                      wire::MakeEndpointToken(route.GetToken(), accepted->second.secret)};
 }
 
 bool Endpoint::Impl::Reply(const ReplyTarget& target, std::span<const Word> results,

@@ -17,6 +17,11 @@ class RetransmissionTimer {
 
   Duration timeout() const { return timeout_; }
   Duration min_round_trip() const { return min_round_trip_; }
+  Duration mean_round_trip() const { return mean_; }
+  // The part of the mean round trip that exceeds the shortest.
+  float GetQueuedFraction() const {
+    return mean_ > min_round_trip_ ? 1 - 1.0F * min_round_trip_ / mean_ : 0;
+  }
 
   // Requires a reply to the first copy of a datagram.
   void RecordRoundTrip(Duration sample) {

@@ -108,15 +108,21 @@ void TrafficServer::FilterSocketInput(wire::ReceiveBuffer& input) {
 // The tenant of the first request pays for a datagram.
 bool TrafficServer::AdmitDatagram(const wire::Datagram& datagram, bool was_received_alone,
                                   TimePoint now) {
+  // The pipeline counts it as malformed.
+  if (datagram.bytes.size() > kMaxDatagramBytes) return true;
   wire::RecordReader reader(datagram.bytes);
   while (reader.ReadProgram() != nullptr) {
   }
   const std::optional<wire::RequestView> request = reader.ReadRequest();
-  if (!request) return true;
+  const wire::RequestHeader* header = request ? request->header : nullptr;
+  // A second fragment executes nothing before its first one has had its turn.
+  if (!request && wire::IsFragment(datagram.bytes))
+    header = wire::FindRequestInFragment(datagram.bytes);
+  if (header == nullptr) return true;
   uint32_t tenant_id = kUnauthenticatedTenantId;
-  if (pipeline_.HasValidToken(*request->target)) {
-    tenant_id = request->target->tenant_id;
-    if (request->header->type == wire::RecordType::kCapsule) {
+  if (pipeline_.IsAuthentic(*header)) {
+    tenant_id = header->target().tenant_id;
+    if (header->type == wire::RecordType::kCapsule) {
       rings_.links().RecordUdpRequest(datagram, tenant_id, now);
     }
   }

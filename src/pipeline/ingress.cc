@@ -14,8 +14,13 @@ bool AreTokensEqual(const wire::Token& left, const wire::Token& right) {
   return ((left_words[0] ^ right_words[0]) | (left_words[1] ^ right_words[1])) == 0;
 }
 
-bool IsAuthentic(const wire::Target& target, const PublishedBounds& bounds) {
+bool HasCredentials(const wire::RequestHeader& header, const wire::Target& target,
+                    const PublishedBounds& bounds) {
   if (target.tenant_id != bounds.tenant_id) return false;
+  if (header.IsFromEndpoint()) [[unlikely]] {
+    const Word secret = std::bit_cast<std::array<Word, 2>>(target.token)[1];
+    return secret == bounds.forward_secrets[0] || secret == bounds.forward_secrets[1];
+  }
   if (AreTokensEqual(target.token, bounds.token)) [[likely]]
     return true;
   const std::optional<wire::Token>& previous_token = bounds.access->previous_token;
@@ -37,13 +42,14 @@ bool TryAcquireRate(AllocationEntry& entry, TimePoint now) {
 
 }  // namespace
 
-bool Pipeline::HasValidToken(const wire::Target& target) const {
+bool Pipeline::IsAuthentic(const wire::RequestHeader& header) const {
+  const wire::Target& target = header.target();
   const AllocationEntry* entry = allocations_.Find(target.allocation_id);
-  return entry != nullptr && IsAuthentic(target, entry->bounds);
+  return entry != nullptr && HasCredentials(header, target, entry->bounds);
 }
 
 // `flatten` keeps the path of an admitted capsule free of calls.
-[[gnu::flatten]] void Pipeline::Submit(const wire::Datagram& datagram) {
+[[gnu::flatten]] void Pipeline::ParseDatagram(const wire::Datagram& datagram) {
   wire::RecordReader reader(datagram.bytes);
   if (!reader.HasValidHeader()) [[unlikely]] {
     return HandleUnreadableDatagram(datagram);
@@ -94,10 +100,17 @@ void Pipeline::AdmitDatagram(const wire::SenderRecord& sender) {
 
 [[gnu::noinline]] void Pipeline::HandleUnreadableDatagram(const wire::Datagram& datagram) {
   if (wire::IsFragment(datagram.bytes)) {
+    const bool is_first =
+        wire::FindDatagramHeader(datagram.bytes)->part == wire::DatagramPart::kFirstFragment;
+    // No tenant could be charged for it.
+    if (is_first && wire::FindRequestInFragment(datagram.bytes) == nullptr) {
+      ++counters_.malformed;
+      return;
+    }
     wire::Datagram whole = datagram;
     whole.bytes = reassembler_.AddFragment(datagram);
     if (whole.bytes.empty()) return;
-    Submit(whole);
+    ParseDatagram(whole);
     // The next fragment may overwrite the bytes.
     Drain();
   } else if (!DeliverHandover(*this, datagram.bytes)) {
@@ -119,7 +132,7 @@ Pipeline::InFlightGroup* Pipeline::HandleRequest(const wire::RequestView& reques
     Count(entry, &CapsuleCounts::rejected);
     return nullptr;
   }
-  if (!IsAuthentic(*request.target, entry->bounds)) [[unlikely]] {
+  if (!HasCredentials(header, *request.target, entry->bounds)) [[unlikely]] {
     Count(entry, &CapsuleCounts::rejected);
     AnswerUnauthenticated(request, ReplyStatus::kAccessDenied, client);
     return nullptr;

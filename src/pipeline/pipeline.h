@@ -78,7 +78,11 @@ class Pipeline {
   // Returns a new sender ID, for a client in the same process. Others get one in a reply.
   uint64_t OpenSender(uint32_t tenant_id) { return senders_.OpenSender(tenant_id, now_); }
   // Admits the capsules of `datagram`, whose bytes must stay valid while any of them is in flight.
-  void Submit(const wire::Datagram& datagram);
+  void Submit(const wire::Datagram& datagram) {
+    if (datagram.bytes.size() <= kMaxDatagramBytes) return ParseDatagram(datagram);
+    ++counters_.malformed;
+    RefuseVersion1(datagram);
+  }
   // Completes every capsule in flight.
   void Drain();
   // Sends the replies and forwards of completed capsules to the sink.
@@ -97,7 +101,8 @@ class Pipeline {
   void Remove(AllocationId allocation_id);
   // Returns null if absent. The pointer is valid until the next Publish or Remove.
   const Bounds* FindBounds(AllocationId allocation_id) const;
-  bool HasValidToken(const wire::Target& target) const;
+  // Requires a header with its target.
+  bool IsAuthentic(const wire::RequestHeader& header) const;
 
   Memory& memory() { return memory_; }
   const Memory& memory() const { return memory_; }
@@ -166,6 +171,7 @@ class Pipeline {
     std::array<TraceStep, kStageCount> trace;
   };
 
+  void ParseDatagram(const wire::Datagram& datagram);
   // Sets origin_ and datagram_status_.
   void AdmitDatagram(const wire::SenderRecord& sender);
   // For a fragment, a handover, another version or garbage.

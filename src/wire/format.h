@@ -194,6 +194,14 @@ struct ForwardHeader {
 // Lets an endpoint tell a switch's forwards from forgeries. It does not reveal the token.
 uint64_t DeriveForwardSecret(const Token& token);
 
+// What an endpoint's requests carry instead of the token. It sends them to the source of a forward,
+// which has only shown that it knows the secret. The first 4 bytes of the token stay, because a
+// switch's flood filter goes by them.
+inline Token MakeEndpointToken(const Token& token, uint64_t forward_secret) {
+  const Word prefix = std::bit_cast<std::array<Word, 2>>(token)[0] & UINT32_MAX;
+  return std::bit_cast<Token>(std::array{prefix, forward_secret});
+}
+
 // A refusal is never longer than its request, so a switch does not amplify forged traffic.
 inline constexpr size_t kMinRequestBytes = sizeof(ReplyHeader);
 inline constexpr size_t kMaxRecordBytes = 2 * kMaxFragmentBodyBytes - sizeof(SenderRecord);

@@ -4,6 +4,19 @@
 
 namespace capsule::wire {
 
+const RequestHeader* FindRequestInFragment(std::span<const std::byte> fragment) {
+  if (FindDatagramHeader(fragment)->part != DatagramPart::kFirstFragment) return nullptr;
+  size_t offset = sizeof(FragmentHeader);
+  const auto get_type = [&] { return static_cast<RecordType>(fragment[offset]); };
+  if (get_type() == RecordType::kSender) offset += sizeof(SenderRecord);
+  if (get_type() == RecordType::kProgram) {
+    offset += reinterpret_cast<const isa::ProgramHeader*>(&fragment[offset])->GetProgramBytes();
+  }
+  if (offset + sizeof(RequestHeader) + sizeof(Target) > fragment.size()) return nullptr;
+  const bool is_request = get_type() == RecordType::kCapsule || get_type() == RecordType::kRelay;
+  return is_request ? reinterpret_cast<const RequestHeader*>(&fragment[offset]) : nullptr;
+}
+
 std::span<const std::byte> Reassembler::AddFragment(const Datagram& fragment) {
   const auto& header = *reinterpret_cast<const FragmentHeader*>(fragment.bytes.data());
   const auto make_key = [&](DatagramPart part) {

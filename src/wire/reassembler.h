@@ -15,12 +15,16 @@ inline bool IsFragment(std::span<const std::byte> datagram) {
   if (header == nullptr || header->part == DatagramPart::kWhole) [[likely]] {
     return false;
   }
-  return header->version == kVersion &&
+  return header->version == kVersion && datagram.size() <= kMaxDatagramBytes &&
          (header->part == DatagramPart::kFirstFragment
               ? header->size == kMaxDatagramBytes
               : header->part == DatagramPart::kSecondFragment &&
-                    header->size > sizeof(FragmentHeader) && header->size <= kMaxDatagramBytes);
+                    header->size > sizeof(FragmentHeader));
 }
+
+// Requires IsFragment(fragment). Returns null unless it is a first fragment that has a request
+// header with its target, after at most one program.
+const RequestHeader* FindRequestInFragment(std::span<const std::byte> fragment);
 
 // Keeps up to kCapacity fragments whose other half is missing. Allocates nothing after
 // construction, and touches pages as they are needed. Not thread-safe.

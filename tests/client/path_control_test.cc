@@ -31,7 +31,8 @@ TEST(RetransmissionTimerTest, StallsRaiseTheTimeoutAndALossRestoresIt) {
 void RunRoundTrip(CongestionWindow& window, uint32_t capacity) {
   const uint32_t size = window.size();
   for (uint32_t index = 0; index < size; ++index) {
-    index < capacity ? window.RecordDelivery(/*is_limiting=*/true) : window.RecordLoss();
+    index < capacity ? window.RecordDelivery(/*is_limiting=*/true)
+                     : window.RecordLoss(/*queued_fraction=*/0);
   }
 }
 
@@ -41,6 +42,14 @@ TEST(CongestionWindowTest, FollowsTheCapacityOfThePath) {
     for (int count = 0; count < 30; ++count) RunRoundTrip(window, capacity);
     EXPECT_NEAR(window.size(), capacity + 1, 1);
   }
+}
+
+TEST(CongestionWindowTest, DrainsAQueueOnceInARoundTrip) {
+  CongestionWindow window;
+  window.RecordLoss(/*queued_fraction=*/0.5);
+  EXPECT_EQ(window.size(), 56);
+  window.RecordLoss(/*queued_fraction=*/0.5);
+  EXPECT_EQ(window.size(), 55);
 }
 
 TEST(CongestionWindowTest, GrowsOnlyWhileItIsTheLimit) {

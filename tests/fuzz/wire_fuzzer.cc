@@ -107,9 +107,11 @@ std::vector<std::string> MakeSeeds() {
   wire::SendBuffer answers;
   answers.AppendReply({}, {{1, 2}}, payload);
   answers.AppendForward({}, {{1}}, {{2, 3}}, payload);
+  wire::Target endpoint = target;
+  endpoint.token = wire::MakeEndpointToken(target.token, wire::DeriveForwardSecret(target.token));
   wire::SendBuffer endpoint_requests;
-  endpoint_requests.AppendControlRequest({.type = wire::RecordType::kClockQuery}, target, {{1}});
-  endpoint_requests.AppendControlRequest({.type = wire::RecordType::kRelay}, target,
+  endpoint_requests.AppendControlRequest({.type = wire::RecordType::kClockQuery}, endpoint, {{1}});
+  endpoint_requests.AppendControlRequest({.type = wire::RecordType::kRelay}, endpoint,
                                          {{wire::PackAddress(pipeline::kClient), 1, 2}}, payload);
   wire::SendBuffer fragments;
   fragments.AppendCapsule(target, 5, program, {{0}}, std::vector<std::byte>(kMaxPayloadBytes));

@@ -156,7 +156,9 @@ TEST_F(AtMostOnceTest, RepeatedAnswersHaveARateLimitOfTheirOwn) {
   EXPECT_EQ(GetStatus(MakeDatagram(increment_)), kOk);
 }
 
-TEST_F(AtMostOnceTest, RelayNeedsTheTokenAndAClientInTheAllowedNetworks) {
+TEST_F(AtMostOnceTest, RelayNeedsTheSecretAndAClientInTheAllowedNetworks) {
+  target_.token = wire::MakeEndpointToken(target_.token, wire::DeriveForwardSecret(target_.token));
+  EXPECT_EQ(GetStatus(MakeDatagram(increment_)), kAccessDenied);
   const Reply reply = SendRelay({wire::PackAddress(kClient), 3, 42}).replies.at(0);
   EXPECT_EQ(reply.destination, kClient);
   EXPECT_EQ(reply.header.flags, wire::kEndpointFlag);
@@ -166,6 +168,13 @@ TEST_F(AtMostOnceTest, RelayNeedsTheTokenAndAClientInTheAllowedNetworks) {
   EXPECT_THAT(SendRelay({wire::PackAddress(kClient)}).datagrams, IsEmpty());
   target_.token = {};
   EXPECT_EQ(SendRelay({wire::PackAddress(kClient), 3}).replies.at(0).destination, kEndpoint);
+}
+
+TEST_F(AtMostOnceTest, DatagramAboveTheLimitIsMalformed) {
+  Bytes datagram = MakeDatagram(increment_);
+  datagram.resize(kMaxDatagramBytes + 1);
+  EXPECT_THAT(Deliver(datagram).datagrams, IsEmpty());
+  EXPECT_EQ(pipeline_.counters(), CapsuleCounts{.malformed = 1});
 }
 
 TEST_F(AtMostOnceTest, Version1CapsuleIsRefusedInVersion1) {
