@@ -42,8 +42,6 @@ uint64_t MakeTagPrefix(const Peer& peer) {
 RequestEngine::RequestEngine(RunState& state, SocketGroup& sockets, uint64_t stream)
     : state_(state),
       sockets_(&sockets),
-      flushes_after_submit_(!state.workload.sockets.AreShared() &&
-                            state.workload.phases[0].traffic.max_fill_us == 0),
       random_(state.workload.seed, stream),
       phase_stats_(state.workload.phases.size()),
       samples_(state.workload.phases.size()),
@@ -71,17 +69,14 @@ void RequestEngine::SubmitArrivals(std::span<const Arrival> arrivals, const Tena
           PrepareRequest(arrivals[begin + offset], tenant_set, ranks[offset], sample_set);
     }
     for (const uint32_t index : std::span(indexes).first(count)) SubmitRequest(index, now_ns);
-    lock_holder_.Release();
-    const std::span<const Arrival> group = arrivals.subspan(begin, count);
-    if (flushes_after_submit_) {
-      for (const Arrival& arrival : group) {
-        sockets_->GetChannel(*tenant_set.entries[arrival.entry_index].peer, false).Flush();
-      }
-    }
-    now_ns = state_.GetNowNs();
-    Histogram& lags = phase_stats_[phase_index_].lags;
-    for (const Arrival& arrival : group) lags.Record(now_ns - arrival.time_ns);
   }
+  lock_holder_.Release();
+}
+
+void RequestEngine::RecordLags(std::span<const Arrival> arrivals, size_t phase_index,
+                               int64_t now_ns) {
+  Histogram& lags = phase_stats_[phase_index].lags;
+  for (const Arrival& arrival : arrivals) lags.Record(now_ns - arrival.time_ns);
 }
 
 inline uint32_t RequestEngine::PrepareRequest(const Arrival& arrival, const TenantSet& tenant_set,
@@ -128,7 +123,7 @@ size_t RequestEngine::HandleForwards(EndpointSocket& socket) {
     Peer& peer = ToPeer(forward.tag);
     lock_holder_.Acquire(peer.lock);
     if (!peer.driver) continue;
-    peer.driver->HandleForward(forward, socket.index, sockets_->GetAnswerEndpoint(peer),
+    peer.driver->HandleForward(forward, socket.index, sockets_->BeginAnswer(socket),
                                peer.is_cache ? &sockets_->GetChannel(peer, false) : nullptr);
   }
   lock_holder_.Release();
@@ -192,7 +187,7 @@ inline void RequestEngine::HandleCompletion(const Completion& completion, Channe
     lock_holder_.Acquire(peer.lock);
     if (!peer.driver) return;
     peer.driver->HandleOwnCompletion(
-        completion, peer.is_cache ? &sockets_->GetAnswerEndpoint(peer) : nullptr, channel);
+        completion, peer.is_cache ? &sockets_->BeginOriginAnswer(peer) : nullptr, channel);
     return;
   }
   const PendingRequest& request = requests_[completion.tag];

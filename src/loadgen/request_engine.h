@@ -60,6 +60,8 @@ class RequestEngine {
   // Draws a key for each arrival and submits it. Fastest when `arrivals` is ordered by tenant.
   void SubmitArrivals(std::span<const Arrival> arrivals, const TenantSet& tenant_set,
                       uint8_t sample_set, int64_t now_ns);
+  // For arrivals whose channels have been polled since they were submitted.
+  void RecordLags(std::span<const Arrival> arrivals, size_t phase_index, int64_t now_ns);
   // Counts scheduled capsules that will not be submitted.
   void RecordSkipped(uint64_t count) {
     phase_stats_[phase_index_][CapsuleResult::kNotSent] += count;
@@ -99,8 +101,6 @@ class RequestEngine {
 
   RunState& state_;
   SocketGroup* const sockets_;
-  // Each client sends as soon as it has submitted its due capsules.
-  const bool flushes_after_submit_;
   Random random_;
 
   size_t phase_index_ = 0;

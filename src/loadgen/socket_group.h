@@ -67,12 +67,13 @@ class SocketGroup {
 
   const std::vector<EndpointSocket>& GetSharedEndpoints() const { return endpoints_; }
 
-  // The endpoint on which `peer` queues answers for the next FlushAnswers. Of the shared endpoints
-  // it is always the first, so that a round has one send for each client.
-  Endpoint& GetAnswerEndpoint(Peer& peer) {
-    EndpointSocket& socket = peer.own_endpoint.endpoint ? peer.own_endpoint : endpoints_.front();
+  // These return an endpoint whose answers the next FlushAnswers sends.
+  Endpoint& BeginAnswer(EndpointSocket& socket) {
     if (!std::exchange(socket.has_answers, true)) answering_endpoints_.push_back(&socket);
     return *socket.endpoint;
+  }
+  Endpoint& BeginOriginAnswer(Peer& peer) {
+    return BeginAnswer(peer.own_endpoint.endpoint ? peer.own_endpoint : endpoints_.front());
   }
   bool HasQueuedAnswers() const { return !answering_endpoints_.empty(); }
   void FlushAnswers();

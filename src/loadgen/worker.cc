@@ -89,9 +89,13 @@ void Worker::Run(const std::stop_token& stop_token) {
     for (EndpointSocket* socket : readable_endpoints) ServeEndpoint(*socket);
     // Also the acknowledgements of writes, which the last round's completions have queued.
     sockets_->FlushAnswers();
+    const size_t phase_index = phase_index_;
     is_behind = SendDueCapsules(state_.GetNowNs());
+    // Poll also sends. Flush may wait for a switch, which would delay the other tenants.
     requests_.PollChannels(sockets_->CollectDueChannels(Clock::now()));
-    if (round_start_ns < state_.GetEndNs()) busy_ns_ += state_.GetNowNs() - round_start_ns;
+    const int64_t round_end_ns = state_.GetNowNs();
+    requests_.RecordLags(submitted_arrivals_, phase_index, round_end_ns);
+    if (round_start_ns < state_.GetEndNs()) busy_ns_ += round_end_ns - round_start_ns;
     published_verified_count_.store(requests_.GetVerifiedCount(), std::memory_order_relaxed);
     if (schedule_ns_ == state_.GetEndNs() && !requests_.HasPendingRequests()) {
       is_drained_ = true;
@@ -182,7 +186,8 @@ bool Worker::SendDueCapsules(int64_t now_ns) {
                   : kNoSampleSet;
   // A round stays within one window of the comparison.
   limit_ns = std::min(limit_ns, (schedule_ns_ / kWindowNs + 1) * kWindowNs);
-  requests_.SubmitArrivals(DrawArrivals(limit_ns), *tenant_set_, sample_set, now_ns);
+  submitted_arrivals_ = DrawArrivals(limit_ns);
+  requests_.SubmitArrivals(submitted_arrivals_, *tenant_set_, sample_set, now_ns);
   if (GetNextArrivalNs() < limit_ns) return true;
   schedule_ns_ = limit_ns;
   if (limit_ns < phase_end_ns_ || phase_index_ + 1 == state_.workload.phases.size()) return false;

@@ -79,6 +79,8 @@ class Worker {
   // Their size is the most that one round sends.
   std::vector<Arrival> drawn_arrivals_;
   std::vector<Arrival> sorted_arrivals_;
+  // Those of the current round.
+  std::span<const Arrival> submitted_arrivals_;
   RequestEngine requests_;
 
   std::mutex next_tenant_set_mutex_;

@@ -89,7 +89,6 @@ TEST(BenchCommandTest, VerifiesTenantsWithSocketsOfTheirOwn) {
     EXPECT_EQ(report["capsules"]["verified"], report["capsules"]["scheduled"]) << result.output;
     EXPECT_GT(report["cache_hit_ratio"], 0);
     EXPECT_GT(report["generator_lag_p99_us"], 0);
-    EXPECT_LE(report["generator_lag_p99_us"], report["rtt_p99_us"]);
   }
 }
 
