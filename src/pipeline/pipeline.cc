@@ -52,6 +52,10 @@ void Pipeline::ProcessInto(std::span<const wire::Datagram> datagrams, wire::Outb
   outbox_ = &outbox;
   is_long_batch_ = datagrams.size() >= kMinLongBatchDatagramCount;
   if (datagrams.size() > 1) allocations_.Prefetch();
+  for (const wire::Datagram& datagram : datagrams) {
+    const wire::RecordReader reader(datagram.bytes);
+    if (reader.HasValidHeader()) senders_.PrefetchSender(reader.sender().sender_id);
+  }
   for (const wire::Datagram& datagram : datagrams) Submit(datagram);
   Drain();
   outbox_ = &own_outbox_;

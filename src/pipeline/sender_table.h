@@ -44,6 +44,8 @@ class SenderTable {
     return Admission{verdict, handle, cache_.GetLabel(index).value};
   }
 
+  void PrefetchSender(uint64_t sender_id) const { cache_.PrefetchWindow(sender_id % kIndexCount); }
+
   bool HasIssuedStream(uint64_t stream_id) const {
     return stream_id >= first_stream_id_ && stream_id < next_stream_id_;
   }

@@ -15,6 +15,7 @@
 #include <span>
 #include <vector>
 
+#include "base/prefetch.h"
 #include "base/timing.h"
 #include "base/words.h"
 #include "wire/id_generator.h"
@@ -74,6 +75,13 @@ class ReplayCache {
   Label& GetLabel(uint32_t window_index) { return windows_[window_index].label; }
   bool IsOpen(uint32_t window_index, uint64_t id) const {
     return id != 0 && window_index < windows_.size() && windows_[window_index].label.id == id;
+  }
+  // Prefetches what AdmitMessage reads. Any index is allowed.
+  void PrefetchWindow(uint32_t window_index) const {
+    if (window_index >= windows_.size()) return;
+    const Window& window = windows_[window_index];
+    Prefetch(chunks_.data() + (window.entry_count > 0 ? window.oldest_entry : 0));
+    Prefetch(&recent_numbers_[window_index][window.recent_index]);
   }
   // No window that has been closed admitted a message after this time.
   TimePoint latest_forgotten_time() const { return latest_forgotten_time_; }
