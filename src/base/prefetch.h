@@ -11,4 +11,14 @@ inline const void* Prefetch(const void* address) {
   return address;
 }
 
+// Also takes the line from the caches of other cores.
+inline void PrefetchForWrite(const void* address) {
+#ifdef __x86_64__
+  // The builtin becomes this instruction only with -mprfchw.
+  asm volatile("prefetchw (%0)" ::"r"(address));
+#else
+  __builtin_prefetch(address, /*rw=*/1);
+#endif
+}
+
 }  // namespace capsule

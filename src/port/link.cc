@@ -54,15 +54,17 @@ void Link::UpdateState() {
   if (state == State::kStalled && writer.IsConsumed(checked_write_count)) state = State::kOpen;
 }
 
-void Link::ProbeReader() {
-  writer.Write({}, 0);
+RingWriter::Result Link::ProbeReader() {
+  const RingWriter::Result result = writer.Write({}, 0);
   checked_write_count = writer.write_count();
   state = State::kStalled;
+  return result;
 }
 
 void Link::Close() {
   state = State::kClosed;
   for (std::byte* data : memory->data) RingMemory{data, 0}.control().is_closed = 1;
+  if (is_readable) reader.Close();
 }
 
 void Link::DiscardFrames() {

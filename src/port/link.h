@@ -43,12 +43,12 @@ struct alignas(kCacheLineBytes) Link {
     if (state != State::kOpen) [[unlikely]] {
       UpdateState();
     }
-    return state == State::kOpen && !writer.IsClosed();
+    return state == State::kOpen;
   }
   // Opens a link whose reader has attached or caught up.
   void UpdateState();
   // Stalls the link until the peer shows that it is alive, by reading an empty frame.
-  void ProbeReader();
+  RingWriter::Result ProbeReader();
   // Tells the peer.
   void Close();
   // Frees all but the first page of each ring, even if the peer keeps its mapping. Pages are

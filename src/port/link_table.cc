@@ -7,8 +7,7 @@
 namespace capsule::port {
 namespace {
 
-// The links of one fence.
-constexpr size_t kMaxWrittenLinkCount = 128;
+constexpr size_t kMaxBufferCount = 128;
 // Each costs about 30 us.
 constexpr uint32_t kMaxRemovalsPerCheck = 4;
 
@@ -31,7 +30,7 @@ LinkTable::LinkTable(wire::UdpSocket& socket, Role role)
     : role_(role),
       socket_(socket),
       offers_(role == Role::kClient ? nullptr : std::make_unique<LinkOffers>()) {
-  if (role == Role::kSwitch) system_call_tenant_ids_.reserve(kMaxWrittenLinkCount);
+  if (role == Role::kSwitch) system_call_tenant_ids_.reserve(kMaxBufferCount);
 }
 
 LinkTable::~LinkTable() {
@@ -41,24 +40,25 @@ LinkTable::~LinkTable() {
 
 std::span<const uint32_t> LinkTable::Send(std::span<const wire::SendBuffer> buffers,
                                           TimePoint now) {
-  CAPSULE_CHECK(buffers.size() <= kMaxWrittenLinkCount, "{} buffers", buffers.size());
+  CAPSULE_CHECK(buffers.size() <= kMaxBufferCount, "{} buffers", buffers.size());
   system_call_tenant_ids_.clear();
   // By buffer. Null for one that is empty or goes by UDP.
-  std::array<Link*, kMaxWrittenLinkCount> links;
+  std::array<Link*, kMaxBufferCount> links;
   for (size_t index = 0; index < buffers.size(); ++index) {
-    Link* link = SelectLink(buffers[index]);
-    links[index] = link != nullptr && SendByRing(*link, buffers[index], now) ? link : nullptr;
+    links[index] = SelectLink(buffers[index]);
+    if (links[index] != nullptr && buffers.size() > 1) {
+      links[index]->writer.PrefetchFrame(buffers[index].GetDatagram(0).size());
+    }
   }
-  std::atomic_thread_fence(std::memory_order_seq_cst);
   bool has_udp_output = false;
   for (size_t index = 0; index < buffers.size(); ++index) {
-    if (links[index] != nullptr) {
-      if (links[index]->writer.TakeDoorbellRequest()) SendDoorbell(*links[index]);
-    } else if (!buffers[index].empty()) {
-      has_udp_output = true;
-      system_call_tenant_ids_.push_back(buffers[index].tenant_id());
-      RecordUdpOutput(buffers[index], now);
-    }
+    const wire::SendBuffer& buffer = buffers[index];
+    if (buffer.empty() || (links[index] != nullptr && SendByRing(*links[index], buffer, now)))
+      continue;
+    links[index] = nullptr;
+    has_udp_output = true;
+    system_call_tenant_ids_.push_back(buffer.tenant_id());
+    RecordUdpOutput(buffer, now);
   }
   if (!has_udp_output) return system_call_tenant_ids_;
   udp_send_time_ = now;
@@ -81,19 +81,25 @@ inline Link* LinkTable::SelectLink(const wire::SendBuffer& buffer) {
 inline bool LinkTable::SendByRing(Link& link, const wire::SendBuffer& buffer, TimePoint now) {
   if (!link.CanWrite()) return false;
   if (now - std::exchange(link.write_time, now) >= kSilenceBeforeProbe) [[unlikely]] {
-    link.ProbeReader();
     link.activity_time = now;
-    if (link.writer.TakeDoorbellRequest()) SendDoorbell(link);
+    if (link.ProbeReader() == RingWriter::Result::kNeedsDoorbell) SendDoorbell(link);
     return false;
   }
-  for (size_t index = 0; index < buffer.datagram_count(); ++index) {
-    const std::span<const std::byte> datagram = buffer.GetDatagram(index);
-    if (link.writer.Write(datagram, wire::TruncateTime(now))) [[likely]] {
-      continue;
+  bool needs_doorbell = false;
+  size_t index = 0;
+  for (; index < buffer.datagram_count(); ++index) {
+    const auto result = link.writer.Write(buffer.GetDatagram(index), wire::TruncateTime(now));
+    if (result == RingWriter::Result::kRefused) [[unlikely]] {
+      if (link.writer.IsClosed()) CloseLink(link);
+      if (index == 0) return false;
+      break;
     }
-    if (index == 0) return false;
+    needs_doorbell |= result == RingWriter::Result::kNeedsDoorbell;
+  }
+  if (needs_doorbell) SendDoorbell(link);
+  for (; index < buffer.datagram_count(); ++index) {
     system_call_tenant_ids_.push_back(link.tenant_id);
-    socket_.SendDatagram({link.peer, datagram});
+    socket_.SendDatagram({link.peer, buffer.GetDatagram(index)});
   }
   ring_send_time_ = now;
   return true;
@@ -170,17 +176,14 @@ void LinkTable::StartPolling(Link& link) {
 }
 
 bool LinkTable::RequestDoorbells() {
-  for (Link* link : polled_links_) link->reader.RequestDoorbell();
-  std::atomic_thread_fence(std::memory_order_seq_cst);
-  return !HasFrame();
+  return std::ranges::all_of(polled_links_,
+                             [](Link* link) { return link->reader.RequestDoorbell(); });
 }
 
 void LinkTable::StopPollingIdleLinks() {
   const auto idle_links = std::ranges::remove_if(polled_links_, [](Link* link) {
     if (link->reader.read_count() != link->checked_read_count) return false;
-    link->reader.RequestDoorbell();
-    std::atomic_thread_fence(std::memory_order_seq_cst);
-    link->is_polled = link->reader.HasFrame();
+    link->is_polled = !link->reader.RequestDoorbell();
     return !link->is_polled;
   });
   polled_links_.erase(idle_links.begin(), idle_links.end());

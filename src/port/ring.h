@@ -44,20 +44,20 @@ constexpr uint32_t GetFrameBytes(size_t datagram_bytes) {
 }
 inline constexpr uint32_t kMaxFrameBytes = GetFrameBytes(kMaxDatagramBytes);
 
-// The start of chunk 0. The fields are two cache lines apart, because processors fetch lines in
-// pairs.
-struct RingControl {
+// The start of chunk 0. The writer reads it once for each chunk.
+struct alignas(kCacheLineBytes) RingControl {
   // The frames that the reader has consumed.
-  alignas(2 * kCacheLineBytes) std::atomic<uint32_t> read_count;
-  // Set by a reader that stops polling. The writer that clears it sends a doorbell.
-  alignas(2 * kCacheLineBytes) std::atomic<uint32_t> needs_doorbell;
-  // Set by either side. No frame is written afterwards.
+  std::atomic<uint32_t> read_count;
+  // Set by either side.
   std::atomic<uint32_t> is_closed;
 };
 
-static_assert(sizeof(FrameHeader) == 16 && sizeof(RingControl) == 256);
+// The reader leaves a mark in the stamp of the next frame: that stamp XOR one of these. The writer
+// publishes with an exchange, so either it sees the mark or the reader sees the frame.
+inline constexpr uint64_t kSleepingMark = uint64_t{1} << 63;
+inline constexpr uint64_t kClosedMark = uint64_t{1} << 62;
 
-static_assert(sizeof(RingControl) + kMaxFrameBytes <= kChunkBytes);
+static_assert(sizeof(FrameHeader) == 16 && sizeof(RingControl) + kMaxFrameBytes < kChunkBytes);
 
 struct RingMemory {
   RingControl& control() const { return *reinterpret_cast<RingControl*>(data); }
@@ -72,28 +72,27 @@ class RingWriter {
  public:
   explicit RingWriter(const RingMemory& memory) : memory_(memory) {}
 
-  // Returns false if the ring is full. Requires at most kMaxDatagramBytes.
-  bool Write(std::span<const std::byte> datagram, uint32_t send_time_ns) {
+  enum class Result : uint8_t { kRefused, kWritten, kNeedsDoorbell };
+
+  // Refuses if the ring is full or closed. Requires at most kMaxDatagramBytes.
+  Result Write(std::span<const std::byte> datagram, uint32_t send_time_ns) {
     const uint32_t frame_bytes = GetFrameBytes(datagram.size());
     if (!HasRoom(frame_bytes)) [[unlikely]] {
-      const std::optional<uint32_t> chunk_offset = SelectNextChunk();
-      if (!chunk_offset) return false;
-      PublishFrame(0, *chunk_offset, send_time_ns);
+      return WriteToNextChunk(datagram, send_time_ns);
     }
     // The next frame is probably of the same size.
     const std::optional<uint32_t> next_offset =
-        HasRoom(2 * frame_bytes) ? offset_ + frame_bytes : SelectNextChunk();
-    if (!next_offset) return false;
-    std::ranges::copy(datagram, memory_.data + offset_ + sizeof(FrameHeader));
-    PublishFrame(datagram.size(), *next_offset, send_time_ns);
-    return true;
+        HasRoom(2 * frame_bytes) ? offset_ + frame_bytes : FindFreeChunk();
+    return next_offset ? PublishFrame(datagram, *next_offset, send_time_ns) : Result::kRefused;
   }
 
-  // Returns whether the caller must wake the reader. Requires a sequentially consistent fence after
-  // the last Write.
-  bool TakeDoorbellRequest() const {
-    std::atomic<uint32_t>& request = memory_.control().needs_doorbell;
-    return request.load(std::memory_order_relaxed) != 0 && request.exchange(0) != 0;
+  // Lets the cache misses of writes to several rings overlap.
+  void PrefetchFrame(size_t datagram_bytes) const {
+    const uint32_t frame_bytes = GetFrameBytes(datagram_bytes);
+    for (uint32_t offset = 0; offset < frame_bytes; offset += kCacheLineBytes) {
+      PrefetchForWrite(memory_.data + offset_ + offset);
+    }
+    if (!HasRoom(2 * frame_bytes)) Prefetch(&memory_.control());
   }
 
   bool IsClosed() const { return memory_.control().is_closed.load(std::memory_order_relaxed) != 0; }
@@ -109,15 +108,25 @@ class RingWriter {
   bool HasRoom(uint32_t byte_count) const {
     return offset_ % kChunkBytes + byte_count <= kChunkBytes;
   }
-  // For the last frame of the current chunk. Returns the first offset of a free chunk, if any.
-  std::optional<uint32_t> SelectNextChunk();
-  void PublishFrame(uint16_t size, uint32_t next_offset, uint32_t send_time_ns) {
+  // Returns the first offset of the lowest free chunk, if there is one.
+  std::optional<uint32_t> FindFreeChunk() const;
+  Result WriteToNextChunk(std::span<const std::byte> datagram, uint32_t send_time_ns);
+  Result PublishFrame(std::span<const std::byte> datagram, uint32_t next_offset,
+                      uint32_t send_time_ns) {
     auto* header = reinterpret_cast<FrameHeader*>(memory_.data + offset_);
+    std::ranges::copy(datagram, reinterpret_cast<std::byte*>(header + 1));
     header->send_time_ns.store(send_time_ns, std::memory_order_relaxed);
-    header->size.store(size, std::memory_order_relaxed);
+    header->size.store(datagram.size(), std::memory_order_relaxed);
     header->next_line.store(next_offset / kCacheLineBytes, std::memory_order_relaxed);
-    header->stamp.store(memory_.first_stamp + write_count_++, std::memory_order_release);
+    const uint64_t stamp = memory_.first_stamp + write_count_++;
+    if (next_offset / kChunkBytes != offset_ / kChunkBytes) {
+      chunk_end_counts_[offset_ / kChunkBytes] = write_count_;
+    }
     offset_ = next_offset;
+    const uint64_t mark = header->stamp.exchange(stamp) ^ stamp;
+    return mark == kSleepingMark ? Result::kNeedsDoorbell
+           : mark == kClosedMark ? Result::kRefused
+                                 : Result::kWritten;
   }
 
   RingMemory memory_;
@@ -138,7 +147,7 @@ class RingReader {
   };
 
   explicit RingReader(const RingMemory& memory)
-      : header_(reinterpret_cast<const FrameHeader*>(memory.data + sizeof(RingControl))),
+      : header_(reinterpret_cast<FrameHeader*>(memory.data + sizeof(RingControl))),
         next_stamp_(memory.first_stamp),
         memory_(memory) {}
 
@@ -166,22 +175,26 @@ class RingReader {
     memory_.control().read_count.store(read_count(), std::memory_order_release);
   }
 
-  // Asks for a doorbell after the next frame. Before it sleeps, the caller executes a sequentially
-  // consistent fence and checks HasFrame again.
-  void RequestDoorbell() const {
-    std::atomic<uint32_t>& request = memory_.control().needs_doorbell;
-    if (request.load(std::memory_order_relaxed) == 0) request.store(1, std::memory_order_relaxed);
-  }
+  // Asks for a doorbell with the next frame. Returns false if that has arrived.
+  bool RequestDoorbell() const { return LeaveMark(kSleepingMark); }
+  // Makes the writer refuse further frames. Those that it has written stay readable.
+  void Close() const;
 
   uint64_t read_count() const { return next_stamp_ - memory_.first_stamp; }
 
  private:
-  const FrameHeader* GetNextHeader() const {
+  bool LeaveMark(uint64_t mark) const {
+    uint64_t stamp = header_->stamp.load(std::memory_order_relaxed);
+    const uint64_t present_mark = stamp ^ next_stamp_;
+    return present_mark == mark || present_mark == kClosedMark ||
+           (present_mark != 0 && header_->stamp.compare_exchange_strong(stamp, next_stamp_ ^ mark));
+  }
+  FrameHeader* GetNextHeader() const {
     const uint32_t line = header_->next_line.load(std::memory_order_relaxed);
-    return reinterpret_cast<const FrameHeader*>(memory_.data + line * kCacheLineBytes % kRingBytes);
+    return reinterpret_cast<FrameHeader*>(memory_.data + line * kCacheLineBytes % kRingBytes);
   }
 
-  const FrameHeader* header_;
+  FrameHeader* header_;
   uint64_t next_stamp_;
   RingMemory memory_;
 };

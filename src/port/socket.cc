@@ -13,10 +13,9 @@
 namespace capsule::port {
 namespace {
 
-// A caller that never waits checks the kernel after this fraction of the time since the last UDP
-// datagram, and at least every kMaxKernelCheckInterval.
-constexpr int kSilencePerCheckInterval = 16;
-constexpr Duration kMaxKernelCheckInterval = std::chrono::milliseconds(4);
+// A caller that does not wait reads the kernel's sockets in each Receive, until this time has
+// passed without a UDP datagram or a wait.
+constexpr Duration kSilenceBeforeWatch = std::chrono::microseconds(200);
 // Longer than the wake-up of a sleeping switch, so that a sequence of calls keeps both sides awake.
 constexpr Duration kMaxSpinDuration = std::chrono::microseconds(100);
 // From then on the peer may be waiting for this core.
@@ -54,18 +53,14 @@ Socket::Socket(std::unique_ptr<wire::UdpSocket> udp_socket, Role role, FileDescr
       epoll_(std::move(epoll)),
       is_client_(role == Role::kClient) {}
 
-inline bool Socket::IsKernelCheckDue(TimePoint now) const {
-  const Duration silence = now - std::max(udp_receive_time_, links_.udp_send_time());
-  return now - kernel_check_time_ >=
-         std::min(silence / kSilencePerCheckInterval, kMaxKernelCheckInterval);
-}
-
 inline void Socket::ReceiveFrames(wire::ReceiveBuffer& buffer) {
   const std::span<Link* const> links = links_.polled_links();
   size_t index = first_link_index_;
   for (size_t count = 0; count < links.size(); ++count, ++index) {
     if (index >= links.size()) index = 0;
-    for (Link& link = *links[index]; link.reader.HasFrame();) {
+    Link& link = *links[index];
+    while (link.reader.HasFrame() ||
+           (has_event_loop_ && !link.reader.RequestDoorbell() && link.reader.HasFrame())) {
       if (!buffer.CanAddCopy()) {
         first_link_index_ = index + 1;
         if (has_event_loop_) local_socket_.SendDoorbell(local_socket_.address());
@@ -82,29 +77,31 @@ std::span<const wire::Datagram> Socket::Receive(wire::ReceiveBuffer& buffer, Tim
   if (!local_socket_.is_open()) {
     is_udp_readable_ = true;
   } else if (!is_udp_readable_ && !is_local_readable_ &&
-             (has_event_loop_ || IsKernelCheckDue(now))) {
+             (has_event_loop_ || !kernel_watch_.IsQuiet(now))) {
     CheckKernel(now);
   }
   if (is_udp_readable_) ReceiveUdp(buffer, now);
   if (is_local_readable_) ReceiveLocal(now);
   links_.CheckLinks(now);
-  if (has_event_loop_) links_.RequestDoorbells();
   ReceiveFrames(buffer);
   return buffer.datagrams();
 }
 
 void Socket::CheckKernel(TimePoint now) {
-  kernel_check_time_ = now;
   std::array<epoll_event, 2> events;
   const int count = epoll_wait(epoll_.get(), events.data(), events.size(), /*timeout=*/0);
   for (int index = 0; index < count; ++index) {
     const bool is_local = events[index].data.fd == local_socket_.descriptor();
     (is_local ? is_local_readable_ : is_udp_readable_) = true;
   }
+  if (count == 0 && !has_event_loop_ &&
+      now - std::max(kernel_activity_time_, links_.udp_send_time()) >= kSilenceBeforeWatch) {
+    kernel_watch_.Start({{udp_socket_->descriptor(), local_socket_.descriptor()}});
+  }
 }
 
 void Socket::ReceiveUdp(wire::ReceiveBuffer& buffer, TimePoint now) {
-  if (!udp_socket_->Receive(buffer).empty()) udp_receive_time_ = now;
+  if (!udp_socket_->Receive(buffer).empty()) kernel_activity_time_ = now;
   is_udp_readable_ = false;
   buffer.RemoveDatagrams([&](const wire::Datagram& datagram) {
     const std::optional<LinkMessage> message = ParseLinkMessage(datagram.bytes);
@@ -182,6 +179,7 @@ bool Socket::WaitUntilReadable(Duration timeout) {
   std::array<pollfd, 2> requests = {
       {{udp_socket_->descriptor(), POLLIN, 0}, {local_socket_.descriptor(), POLLIN, 0}}};
   const bool is_readable = wire::WaitForEvents(requests, deadline - Clock::now());
+  kernel_activity_time_ = Clock::now();
   is_udp_readable_ = requests[0].revents != 0;
   is_local_readable_ = requests[1].revents != 0;
   return is_readable;

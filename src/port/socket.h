@@ -6,6 +6,7 @@
 #include <array>
 #include <memory>
 
+#include "port/kernel_watch.h"
 #include "port/link_table.h"
 
 namespace capsule::port {
@@ -61,7 +62,6 @@ class Socket final : public wire::DatagramSink {
 
   Socket(std::unique_ptr<wire::UdpSocket> udp_socket, Role role, FileDescriptor epoll);
 
-  bool IsKernelCheckDue(TimePoint now) const;
   // Sets is_udp_readable_ and is_local_readable_.
   void CheckKernel(TimePoint now);
   void ReceiveUdp(wire::ReceiveBuffer& buffer, TimePoint now);
@@ -81,8 +81,7 @@ class Socket final : public wire::DatagramSink {
   bool has_pending_offer_ = false;
   // Where ReceiveFrames starts, so that a full buffer starves no link.
   uint32_t first_link_index_ = 0;
-  TimePoint kernel_check_time_;
-  TimePoint udp_receive_time_;
+  KernelWatch kernel_watch_;
   // Opened with the first accepted offer.
   LocalSocket local_socket_;
   LinkTable links_;
@@ -90,6 +89,8 @@ class Socket final : public wire::DatagramSink {
   // Watches both sockets. Closed if the socket uses no rings.
   const FileDescriptor epoll_;
   const bool is_client_;
+  // Of the last UDP datagram or sleep.
+  TimePoint kernel_activity_time_;
   // The waits that do not spin, after a spin that failed, and how many of those have passed.
   uint32_t spin_backoff_count_ = 0;
   uint32_t skipped_spin_count_ = 0;

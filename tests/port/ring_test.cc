@@ -13,6 +13,7 @@
 namespace capsule::port {
 namespace {
 
+using enum RingWriter::Result;
 using Bytes = std::vector<std::byte>;
 
 class RingTest : public testing::Test {
@@ -51,7 +52,7 @@ TEST_F(RingTest, EqualsAQueueForAnyBacklog) {
   for (int round = 0; round < 100; ++round) {
     for (size_t count = random_() % 400; count > 0; --count) {
       Bytes datagram = GenerateBytes(1 + random_() % kMaxDatagramBytes);
-      if (writer_.Write(datagram, 0)) {
+      if (writer_.Write(datagram, 0) == kWritten) {
         expected.push_back(std::move(datagram));
       } else {
         ++refusal_count;
@@ -71,18 +72,32 @@ TEST_F(RingTest, EqualsAQueueForAnyBacklog) {
 TEST_F(RingTest, UsesTwoChunksWithoutABacklog) {
   std::set<size_t> chunk_indexes;
   for (int count = 0; count < 10'000; ++count) {
-    ASSERT_TRUE(writer_.Write(Bytes(200), 0));
+    ASSERT_EQ(writer_.Write(Bytes(200), 0), kWritten);
     chunk_indexes.insert((reader_.GetFrame().bytes.data() - ring_.data) / kChunkBytes);
     reader_.ConsumeFrame();
   }
   EXPECT_EQ(chunk_indexes, (std::set<size_t>{0, 1}));
 }
 
-TEST_F(RingTest, EachDoorbellRequestIsTakenOnce) {
-  EXPECT_FALSE(writer_.TakeDoorbellRequest());
-  reader_.RequestDoorbell();
-  EXPECT_TRUE(writer_.TakeDoorbellRequest());
-  EXPECT_FALSE(writer_.TakeDoorbellRequest());
+TEST_F(RingTest, OnlyTheFirstFrameAfterARequestNeedsADoorbell) {
+  for (int count = 0; count < 1000; ++count) {
+    ASSERT_TRUE(reader_.RequestDoorbell());
+    ASSERT_FALSE(reader_.HasFrame());
+    ASSERT_EQ(writer_.Write(Bytes(1 + random_() % kMaxDatagramBytes), 0), kNeedsDoorbell);
+    ASSERT_FALSE(reader_.RequestDoorbell());
+    ASSERT_EQ(writer_.Write(Bytes(1 + random_() % kMaxDatagramBytes), 0), kWritten);
+    while (reader_.HasFrame()) reader_.ConsumeFrame();
+  }
+}
+
+TEST_F(RingTest, ClosingRefusesTheNextFrameAndKeepsTheEarlierOnes) {
+  for (size_t size = 1; size <= 100; ++size) writer_.Write(Bytes(size), 0);
+  reader_.Close();
+  EXPECT_EQ(writer_.Write(Bytes(1), 0), kRefused);
+  for (size_t size = 1; size <= 100; ++size) {
+    ASSERT_TRUE(HasDatagram());
+    EXPECT_EQ(ReadFrame().size(), size);
+  }
 }
 
 TEST_F(RingTest, RandomHeadersKeepTheReaderInsideTheMapping) {

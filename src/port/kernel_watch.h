@@ -1,0 +1,44 @@
+// Tells a socket that is being polled when the kernel has something for it, without a system call
+// of its own. All such sockets of a process share one epoll instance, which each polling thread
+// reads every kCheckInterval.
+#pragma once
+
+#include <atomic>
+#include <cstdint>
+#include <span>
+
+#include "base/timing.h"
+
+namespace capsule::port {
+
+// Not thread-safe, but different objects may be on different threads.
+class KernelWatch {
+ public:
+  static constexpr Duration kCheckInterval = std::chrono::microseconds(100);
+
+  KernelWatch();
+
+  // Watches until one of `descriptors` is readable. Does not start if the kernel refuses.
+  void Start(std::span<const int> descriptors);
+
+  // True from a Start until a descriptor may have become readable.
+  bool IsQuiet(TimePoint now) {
+    thread_local TimePoint next_check_time;
+    if (is_started_ && now >= next_check_time) [[unlikely]] {
+      next_check_time = now + kCheckInterval;
+      CountEvents();
+    }
+    return is_started_ =
+               is_started_ && event_count_->load(std::memory_order_relaxed) == start_count_;
+  }
+
+ private:
+  static void CountEvents();
+
+  // Several objects may share it.
+  std::atomic<uint16_t>* const event_count_;
+  uint16_t start_count_ = 0;
+  bool is_started_ = false;
+};
+
+}  // namespace capsule::port
