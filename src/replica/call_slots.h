@@ -8,8 +8,8 @@
 
 #include <algorithm>
 #include <memory>
+#include <optional>
 
-#include "replica/caller.h"
 #include "replica/task.h"
 
 namespace capsule::replica {
@@ -34,8 +34,11 @@ struct SlotLimits {
 inline constexpr SlotLimits kSmallCallSlots{.slot_count = 8,
                                             .hold_time_per_kib = std::chrono::milliseconds(4),
                                             .max_hold_time = std::chrono::milliseconds(25)};
-// 32 MB/s for each slot.
-inline constexpr SlotLimits kMemorySlots{2, std::chrono::microseconds(32)};
+// 64 MB/s in all.
+inline constexpr SlotLimits kMemorySlots{4, std::chrono::microseconds(64)};
+// Those of them that move over 256 KiB, while they are at the switch: 16 MB/s. The largest occupies
+// the switch's control thread and its connection for about 20 ms.
+inline constexpr SlotLimits kLargeMemorySlots{1, std::chrono::microseconds(64)};
 // 8 MB/s. A byte of a record costs several times as much as a byte of memory contents.
 inline constexpr SlotLimits kListSlots{1, std::chrono::microseconds(128)};
 // 32 MB/s or 10,000 updates per second, for all the tenant's watches.
@@ -76,13 +79,14 @@ class CallSlot : public std::enable_shared_from_this<CallSlot> {
 // Front-end thread only.
 class CallSlots {
  public:
-  // Serves a tenant's calls in arrival order, and the operator's at once. `limits` is one of the
-  // constants above.
-  Task<std::shared_ptr<CallSlot>> Acquire(const Caller& caller, const SlotLimits& limits) {
+  // Serves a tenant's calls in arrival order, and those without `tenant_id`, the operator's, at
+  // once. `limits` is one of the constants above.
+  Task<std::shared_ptr<CallSlot>> Acquire(std::optional<uint32_t> tenant_id,
+                                          const SlotLimits& limits) {
     const auto executor = co_await asio::this_coro::executor;
     auto slot = std::make_shared<CallSlot>(executor, limits);
-    if (caller.is_operator) co_return slot;
-    slot->semaphore_ = GetSemaphore(caller.tenant->tenant().id(), limits);
+    if (!tenant_id) co_return slot;
+    slot->semaphore_ = GetSemaphore(*tenant_id, limits);
     slot->permit_ = co_await slot->semaphore_->Acquire();
     if (limits.max_hold_time != Duration::zero()) slot->ScheduleRelease();
     co_return slot;

@@ -34,6 +34,10 @@ const SlotLimits& GetSlotLimits() {
   return kCanBeLarge<Response> ? kListSlots : kSmallCallSlots;
 }
 
+std::optional<uint32_t> GetLimitedTenantId(const Caller& caller) {
+  return caller.is_operator ? std::nullopt : std::optional(caller.tenant->tenant().id());
+}
+
 absl::Status MakeClosedStreamError() {
   return absl::CancelledError("the client closed the stream");
 }
@@ -162,7 +166,7 @@ class ControlServer {
                           GetMethodName(call));
     }
     CAPSULE_CO_ASSIGN_OR_RETURN(const auto admission, co_await WaitForAdmission(caller));
-    slot = co_await slots_.Acquire(caller, GetSlotLimits<Response>());
+    slot = co_await slots_.Acquire(GetLimitedTenantId(caller), GetSlotLimits<Response>());
     // Only now, so that a waiting call holds nothing but the bytes that the server accounts for.
     CAPSULE_CO_ASSIGN_OR_RETURN(Request request, DecodeRequest<Request>(call));
     caller.deadline = ComputeDeadline(call, request);
@@ -362,7 +366,8 @@ Task<absl::Status> ControlServer::HandleWatch(rpc::ServerCall& call, AuditRecord
 ResultTask<bool> ControlServer::SendWatchUpdate(rpc::ServerCall& call, const Caller& caller,
                                                 AllocationMirror::Subscription& subscription) {
   std::shared_ptr<CallSlot> slot;
-  if (subscription.HasChanges()) slot = co_await slots_.Acquire(caller, kWatchSlots);
+  if (subscription.HasChanges())
+    slot = co_await slots_.Acquire(GetLimitedTenantId(caller), kWatchSlots);
   if (call.IsClosed()) co_return MakeClosedStreamError();
   CAPSULE_CO_ASSIGN_OR_RETURN(WatchUpdate update, subscription.TakeChanges());
   // Updates carry tokens, so a revoked credential must end the stream.

@@ -10,13 +10,14 @@ namespace {
 
 constexpr Duration kCommandTimeout = std::chrono::seconds(1);
 constexpr Duration kRetryDelay = std::chrono::milliseconds(10);
-constexpr uint64_t kMaxSmallWordCount = 32768;
+// Such a command takes no slot here, so that it does not wait for large ones.
+constexpr size_t kMaxSmallCommandBytes = size_t{256} << 10;
 
-// A small command takes no slot, so that it does not wait for other tenants' large ones.
-bool IsLarge(const proto::AccessMemoryRequest& request, const proto::Allocation& allocation) {
-  return request.ByteSizeLong() > kMaxSmallWordCount * sizeof(Word) ||
-         (request.snapshot() &&
-          allocator::CountWords(allocation.spec().tables()) > kMaxSmallWordCount);
+size_t CountMovedBytes(const proto::AccessMemoryRequest& request,
+                       const proto::Allocation& allocation) {
+  const size_t word_count =
+      request.snapshot() ? allocator::CountWords(allocation.spec().tables()) : 0;
+  return request.ByteSizeLong() + word_count * sizeof(Word);
 }
 
 }  // namespace
@@ -33,12 +34,22 @@ ResultTask<proto::AccessMemoryResult> MemoryRelay::Access(proto::CellRequest loo
     }
     absl::StatusOr<proto::AccessMemoryResult> result =
         absl::UnavailableError("the allocation has no switch yet");
+    const size_t byte_count = CountMovedBytes(request, response.allocation());
+    std::shared_ptr<CallSlot> slot;
     Semaphore::Permit permit;
-    if (IsLarge(request, response.allocation())) permit = co_await large_command_slots_.Acquire();
+    if (byte_count > kMaxSmallCommandBytes) {
+      std::optional<uint32_t> tenant_id;
+      if (!lookup.is_operator()) tenant_id = lookup.tenant().id();
+      tenant_slots_.Prune();
+      slot = co_await tenant_slots_.Acquire(tenant_id, kLargeMemorySlots);
+      permit = co_await large_command_slots_.Acquire();
+    }
     if (response.has_peer()) {
       result = co_await SendCommand(response.peer(), request, lookup.request_time_ms());
     }
     permit.reset();
+    if (slot)
+      std::exchange(slot, nullptr)->ChargeBytes(result.ok() ? byte_count : request.ByteSizeLong());
     const bool is_unknown =
         absl::IsUnavailable(result.status()) || absl::IsDeadlineExceeded(result.status());
     if (!is_unknown || Clock::now() + kRetryDelay >= deadline) {

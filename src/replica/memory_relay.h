@@ -3,6 +3,7 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include "replica/call_slots.h"
 #include "replica/cell_router.h"
 
 namespace capsule::replica {
@@ -35,8 +36,9 @@ class MemoryRelay {
   const ReplicaBus& bus_;
   absl::flat_hash_map<uint64_t, PendingCommand*> commands_;
   // Each command or result can take 10 MiB of the bus's queue. A tenant has at most
-  // kMemorySlots commands here, so tenants take turns.
+  // one command here, so tenants take turns.
   Semaphore large_command_slots_{4};
+  CallSlots tenant_slots_;
 };
 
 }  // namespace capsule::replica

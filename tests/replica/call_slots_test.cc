@@ -7,20 +7,17 @@ namespace {
 
 class CallSlotsTest : public testing::Test {
  protected:
-  // The result is set once the slot is granted. Tenant 0 is the operator.
-  std::shared_ptr<CallSlot>& RequestSlot(uint32_t tenant_id, const SlotLimits& limits) {
-    auto record = std::make_shared<proto::TenantRecord>();
-    record->mutable_tenant()->set_id(tenant_id);
-    Caller caller;
-    caller.is_operator = tenant_id == 0;
-    caller.tenant = record;
-    SpawnTask(io_context_, AcquireInto(results_.emplace_back(), caller, limits));
+  // The result is set once the slot is granted.
+  std::shared_ptr<CallSlot>& RequestSlot(std::optional<uint32_t> tenant_id,
+                                         const SlotLimits& limits) {
+    SpawnTask(io_context_, AcquireInto(results_.emplace_back(), tenant_id, limits));
     io_context_.poll();
     return results_.back();
   }
 
-  Task<void> AcquireInto(std::shared_ptr<CallSlot>& slot, Caller caller, const SlotLimits& limits) {
-    slot = co_await slots_.Acquire(caller, limits);
+  Task<void> AcquireInto(std::shared_ptr<CallSlot>& slot, std::optional<uint32_t> tenant_id,
+                         const SlotLimits& limits) {
+    slot = co_await slots_.Acquire(tenant_id, limits);
   }
 
   asio::io_context io_context_;
@@ -36,8 +33,8 @@ TEST_F(CallSlotsTest, ABacklogWaitsInOrderAndDelaysNobodyElse) {
   EXPECT_TRUE(first && !second);
   EXPECT_TRUE(RequestSlot(1, kMemorySlots));
   EXPECT_TRUE(RequestSlot(2, kListSlots));
-  EXPECT_TRUE(RequestSlot(0, kListSlots));
-  EXPECT_TRUE(RequestSlot(0, kListSlots));
+  EXPECT_TRUE(RequestSlot(std::nullopt, kListSlots));
+  EXPECT_TRUE(RequestSlot(std::nullopt, kListSlots));
 
   constexpr size_t kByteCount = 100'000;
   const TimePoint start_time = Clock::now();
