@@ -1,7 +1,6 @@
 #include "net/connection.h"
 
 #include <netinet/tcp.h>
-#include <openssl/err.h>
 
 #include <array>
 #include <asio/post.hpp>
@@ -9,6 +8,7 @@
 #include <cstring>
 
 #include "base/check.h"
+#include "base/status.h"
 #include "net/message_bus.h"
 
 namespace capsule::net {
@@ -44,17 +44,13 @@ void ClearBuffer(std::string& buffer) {
 
 }  // namespace
 
-Connection::Connection(tcp::socket socket, asio::ssl::context& tls_context, Address peer_address,
+Connection::Connection(tcp::socket socket, TlsSession session, Address peer_address,
                        Listener& listener)
     : socket_(std::move(socket)),
-      session_(SSL_new(tls_context.native_handle()), SSL_free),
+      session_(std::move(session)),
       timer_(socket_.get_executor()),
       peer_address_(peer_address),
-      listener_(&listener) {
-  SSL_set_bio(session_.get(), BIO_new(BIO_s_mem()), BIO_new(BIO_s_mem()));
-  SSL_clear_mode(session_.get(), SSL_MODE_ENABLE_PARTIAL_WRITE);
-  SSL_set_mode(session_.get(), SSL_MODE_RELEASE_BUFFERS);
-}
+      listener_(&listener) {}
 
 template <typename Continuation>
 auto Connection::BindContinuation(Continuation continuation) {
@@ -66,7 +62,6 @@ auto Connection::BindContinuation(Continuation continuation) {
 }
 
 void Connection::Dial(uint32_t source_ip) {
-  SSL_set_connect_state(session_.get());
   auto on_connected = BindContinuation([this] { StartHandshake(); });
   try {
     socket_.open(tcp::v4());
@@ -82,7 +77,6 @@ void Connection::Dial(uint32_t source_ip) {
 
 void Connection::Accept() {
   inbound_ = true;
-  SSL_set_accept_state(session_.get());
   StartHandshake();
 }
 
@@ -94,44 +88,24 @@ void Connection::StartHandshake() {
   SetSocketOption(socket_, IPPROTO_TCP, TCP_KEEPINTVL, 1);
   SetTimeout(kHandshakeTimeout, "TLS handshake timed out");
   // The dialing end goes on reading after the handshake, to learn at once that the peer has closed.
-  if (inbound_ || AdvanceHandshake()) StartRead();
-}
-
-bool Connection::AdvanceHandshake() {
-  SSL* session = session_.get();
-  ERR_clear_error();
-  const int result = SSL_do_handshake(session);
-  if (result == 1) {
-    peer_role_ = GetPeerRole(session);
-    closes_when_idle_ =
-        !inbound_ && peer_role_ == NodeRole::kSwitch && GetOwnRole(session) == NodeRole::kSwitch;
-    timer_.expires_at(TimePoint::max());
-  } else if (SSL_get_error(session, result) != SSL_ERROR_WANT_READ) {
-    return FailWithTlsError();
-  }
-  StartWrite();
-  return true;
+  if (inbound_ || Decrypt({})) StartRead();
 }
 
 bool Connection::Decrypt(std::string_view ciphertext) {
-  SSL* session = session_.get();
-  BIO_write(SSL_get_rbio(session), ciphertext.data(), static_cast<int>(ciphertext.size()));
-  if (!is_established() && !AdvanceHandshake()) return false;
-  if (!is_established()) return true;
-  std::array<char, SSL3_RT_MAX_PLAIN_LENGTH> record;
-  ERR_clear_error();
-  int result = 0;
-  while ((result = SSL_read(session, record.data(), record.size())) > 0) {
-    plaintext_input_.append(record.data(), result);
+  const absl::Status status = session_.Decrypt(ciphertext, [this](std::string_view plaintext) {
+    plaintext_input_.append(plaintext);
+    return absl::OkStatus();
+  });
+  if (!status.ok()) Fail(GetMessage(status));
+  if (!status.ok() || is_established()) return status.ok();
+  if (session_.IsEstablished()) {
+    peer_role_ = GetPeerRole(session_.get());
+    closes_when_idle_ = !inbound_ && peer_role_ == NodeRole::kSwitch &&
+                        GetOwnRole(session_.get()) == NodeRole::kSwitch;
+    timer_.expires_at(TimePoint::max());
   }
-  return SSL_get_error(session, result) == SSL_ERROR_WANT_READ || FailWithTlsError();
-}
-
-bool Connection::FailWithTlsError() {
-  const char* reason = ERR_reason_error_string(ERR_get_error());
-  ERR_clear_error();
-  Fail(reason != nullptr ? reason : "the peer closed the TLS session");
-  return false;
+  StartWrite();
+  return true;
 }
 
 void Connection::StartRead() {
@@ -161,7 +135,11 @@ void Connection::DeliverFrames() {
     const std::string_view unread = std::string_view(plaintext_input_).substr(delivered_bytes_);
     std::memcpy(&length, unread.data(), sizeof(length));
     if (length > kMaxMessageBytes) return Fail(fmt::format("frame of {} bytes", length));
-    if (unread.size() < sizeof(length) + length) break;
+    if (unread.size() < sizeof(length) + length) {
+      // Doubling would copy a large frame several times.
+      plaintext_input_.reserve(length > kScratchBytes ? length + 2 * kMaxBytesPerTurn : 0);
+      break;
+    }
     delivered_bytes_ += sizeof(length) + length;
     listener_->OnFrame(*peer_role_, unread.substr(sizeof(length), length));
     if (listener_ == nullptr) return;
@@ -176,7 +154,7 @@ void Connection::DeliverFrames() {
 }
 
 void Connection::Send(std::string payload, bool for_allocators_only) {
-  if (queued_bytes_ + plaintext_output_.size() + payload.size() > kMaxQueuedBytes) {
+  if (queued_bytes_ + payload.size() > kMaxQueuedBytes) {
     return listener_->OnFramesDropped(1);
   }
   queued_bytes_ += payload.size();
@@ -184,39 +162,37 @@ void Connection::Send(std::string payload, bool for_allocators_only) {
   if (is_established()) StartWrite();
 }
 
+// Small frames are joined, so that they share a TLS record.
 void Connection::EncryptQueuedFrames() {
-  if (unencrypted_.empty()) {
-    plaintext_output_.reserve(queued_bytes_ + queue_.size() * sizeof(FrameLength));
-    for (const Frame& frame : queue_) {
-      if (frame.for_allocators_only && peer_role_ != NodeRole::kAllocator) {
-        listener_->OnFramesDropped(1);
-        continue;
-      }
-      const auto length = static_cast<FrameLength>(frame.payload.size());
-      plaintext_output_.append(reinterpret_cast<const char*>(&length), sizeof(length));
-      plaintext_output_.append(frame.payload);
+  std::string& plaintext = ciphertext_output_;
+  plaintext.clear();
+  while (!queue_.empty() && plaintext.size() < kMaxBytesPerTurn) {
+    const auto& [payload, for_allocators_only] = queue_.front();
+    if (for_allocators_only && peer_role_ != NodeRole::kAllocator) {
+      listener_->OnFramesDropped(1);
+    } else {
+      const auto length = static_cast<FrameLength>(payload.size());
+      if (encrypted_bytes_ == 0)
+        plaintext.append(reinterpret_cast<const char*>(&length), sizeof(length));
+      plaintext.append(payload, encrypted_bytes_, kMaxBytesPerTurn);
+      encrypted_bytes_ += kMaxBytesPerTurn;
+      if (encrypted_bytes_ < payload.size()) break;
     }
-    queue_.clear();
-    queued_bytes_ = 0;
-    unencrypted_ = plaintext_output_;
+    encrypted_bytes_ = 0;
+    queued_bytes_ -= payload.size();
+    queue_.pop_front();
   }
-  if (unencrypted_.empty()) return;
   // A session in a good state always accepts a write to a memory buffer.
-  const int byte_count = static_cast<int>(std::min(unencrypted_.size(), kMaxBytesPerTurn));
-  const int result = SSL_write(session_.get(), unencrypted_.data(), byte_count);
-  CAPSULE_CHECK(result > 0, "SSL_write of {} bytes returned {}", byte_count, result);
-  unencrypted_.remove_prefix(result);
-  if (unencrypted_.empty()) ClearBuffer(plaintext_output_);
+  const absl::Status status = session_.Encrypt(plaintext);
+  CAPSULE_CHECK(status.ok(), "cannot encrypt {} bytes: {}", plaintext.size(), GetMessage(status));
 }
 
 void Connection::StartWrite() {
   if (is_writing_) return;
   if (unsent_.empty()) {
     if (is_established()) EncryptQueuedFrames();
-    BIO* output = SSL_get_wbio(session_.get());
-    if (BIO_ctrl_pending(output) == 0) return ClearBuffer(ciphertext_output_);
-    ciphertext_output_.resize(BIO_ctrl_pending(output));
-    BIO_read(output, ciphertext_output_.data(), static_cast<int>(ciphertext_output_.size()));
+    session_.TakeCiphertext(ciphertext_output_);
+    if (ciphertext_output_.empty()) return ClearBuffer(ciphertext_output_);
     unsent_ = ciphertext_output_;
   }
   is_writing_ = true;

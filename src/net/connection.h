@@ -1,23 +1,20 @@
 // One mutual-TLS connection of the message bus. It carries frames in one direction, from the node
 // that dialed. A frame is a 32-bit little-endian length followed by that many bytes.
-//
-// OpenSSL works on memory buffers here. asio::ssl::stream moves one 16 KiB record in each turn of
-// the event loop, which starves a connection when the loop is busy (journal/message-bus.md).
 #pragma once
 
 #include <array>
 #include <asio/ip/tcp.hpp>
-#include <asio/ssl/context.hpp>
 #include <asio/steady_timer.hpp>
+#include <deque>
 #include <memory>
 #include <optional>
 #include <string>
 #include <string_view>
-#include <vector>
 
 #include "base/timing.h"
 #include "capsule/address.h"
 #include "net/tls_context.h"
+#include "security/tls_session.h"
 
 namespace capsule::net {
 
@@ -40,10 +37,10 @@ class Connection : public std::enable_shared_from_this<Connection> {
     ~Listener() = default;
   };
 
-  Connection(asio::ip::tcp::socket socket, asio::ssl::context& tls_context, Address peer_address,
+  Connection(asio::ip::tcp::socket socket, TlsSession session, Address peer_address,
              Listener& listener);
 
-  // Call exactly one of these. Neither calls the listener before it returns.
+  // Call the one that matches the role of `session`. Neither calls the listener before it returns.
   void Dial(uint32_t source_ip);
   void Accept();
 
@@ -66,10 +63,8 @@ class Connection : public std::enable_shared_from_this<Connection> {
   auto BindContinuation(Continuation continuation);
 
   void StartHandshake();
-  // Each of these three returns false when the connection has failed.
-  bool AdvanceHandshake();
+  // Returns false when the connection has failed.
   bool Decrypt(std::string_view ciphertext);
-  bool FailWithTlsError();
   void StartRead();
   void HandleRead(size_t byte_count);
   void DeliverFrames();
@@ -80,7 +75,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   void Fail(std::string_view reason);
 
   asio::ip::tcp::socket socket_;
-  std::unique_ptr<SSL, void (*)(SSL*)> session_;
+  TlsSession session_;
   asio::steady_timer timer_;
   const Address peer_address_;
   // Null once closed.
@@ -89,13 +84,12 @@ class Connection : public std::enable_shared_from_this<Connection> {
   std::optional<NodeRole> peer_role_;
   bool closes_when_idle_ = false;
 
-  // Outgoing bytes pass from queue_ to plaintext_output_ to ciphertext_output_. Each view is
-  // the part of the preceding buffer that has not been passed on.
-  std::vector<Frame> queue_;
+  // The frames that have not been encrypted in full, and how much of the first one's payload has.
+  std::deque<Frame> queue_;
+  size_t encrypted_bytes_ = 0;
   size_t queued_bytes_ = 0;
-  std::string plaintext_output_;
-  std::string_view unencrypted_;
   std::string ciphertext_output_;
+  // The part of ciphertext_output_ that the socket has not accepted.
   std::string_view unsent_;
   bool is_writing_ = false;
 

@@ -223,9 +223,12 @@ class MessageBus::Impl final : public std::enable_shared_from_this<Impl>,
         });
   }
 
+  TlsSession CreateSession(TlsSession::Role role) { return {tls_context_.native_handle(), role}; }
+
   void AddInboundConnection(tcp::socket socket) {
     const Address peer{accepted_endpoint_.address().to_v4().to_uint(), accepted_endpoint_.port()};
-    auto connection = std::make_shared<Connection>(std::move(socket), tls_context_, peer, *this);
+    auto connection = std::make_shared<Connection>(
+        std::move(socket), CreateSession(TlsSession::Role::kServer), peer, *this);
     inbound_[connection.get()] = connection;
     handshakes_.push_back(connection);
     connection->Accept();
@@ -243,8 +246,8 @@ class MessageBus::Impl final : public std::enable_shared_from_this<Impl>,
   Connection& GetConnection(Address recipient) {
     std::shared_ptr<Connection>& connection = outbound_[recipient];
     if (!connection) {
-      connection =
-          std::make_shared<Connection>(tcp::socket(io_context_), tls_context_, recipient, *this);
+      connection = std::make_shared<Connection>(
+          tcp::socket(io_context_), CreateSession(TlsSession::Role::kClient), recipient, *this);
       connection->Dial(address_.ip);
     }
     return *connection;

@@ -20,9 +20,9 @@ constexpr Duration kConnectTimeout = std::chrono::seconds(3);
 // Replaces TCP's exponential backoff, which would keep a link idle after a partition heals.
 constexpr int kUnacknowledgedTimeoutMs = 3000;
 
-TlsSession CreateVerifyingTlsSession(const ChannelOptions& options) {
-  if (!options.socket_path.empty()) return {nullptr, SSL_free};
-  TlsSession session = CreateTlsSession(*options.tls_context);
+std::optional<TlsSession> CreateVerifyingTlsSession(const ChannelOptions& options) {
+  if (!options.socket_path.empty()) return std::nullopt;
+  TlsSession session(options.tls_context->native_handle(), TlsSession::Role::kClient);
   // OpenSSL 3 recognizes an IP address.
   const std::string host =
       options.server_name.empty() ? options.address.FormatIp() : options.server_name;

@@ -1,9 +1,7 @@
 #include "rpc/http2_connection.h"
 
-#include <fmt/format.h>
-#include <openssl/err.h>
-
 #include "base/check.h"
+#include "base/status.h"
 
 namespace capsule::rpc {
 namespace {
@@ -19,19 +17,7 @@ std::string_view ToText(const uint8_t* bytes, size_t byte_count) {
   return {reinterpret_cast<const char*>(bytes), byte_count};
 }
 
-std::string TakeTlsError() {
-  const char* reason = ERR_reason_error_string(ERR_get_error());
-  ERR_clear_error();
-  return fmt::format("TLS failed: {}", reason != nullptr ? reason : "closed by the peer");
-}
-
 }  // namespace
-
-TlsSession CreateTlsSession(asio::ssl::context& context) {
-  TlsSession session(SSL_new(context.native_handle()), SSL_free);
-  CAPSULE_CHECK(session != nullptr, "SSL_new failed: {}", TakeTlsError());
-  return session;
-}
 
 nghttp2_nv MakeHeader(std::string_view name, std::string_view value) {
   return {reinterpret_cast<uint8_t*>(const_cast<char*>(name.data())),
@@ -92,17 +78,14 @@ struct Http2Connection::SessionCallbacks {
 
 const nghttp2_data_provider Http2Connection::kBodyProvider = {{}, &SessionCallbacks::ReadBody};
 
-Http2Connection::Http2Connection(Socket socket, TlsSession tls)
+Http2Connection::Http2Connection(Socket socket, std::optional<TlsSession> tls)
     : socket_(std::move(socket)),
       tls_(std::move(tls)),
       establishment_timer_(socket_.get_executor()),
-      write_timer_(socket_.get_executor()) {
-  if (tls_) SSL_set_bio(tls_.get(), BIO_new(BIO_s_mem()), BIO_new(BIO_s_mem()));
-}
+      write_timer_(socket_.get_executor()) {}
 
 void Http2Connection::CreateSession(Role role, std::vector<nghttp2_settings_entry> settings) {
   const bool is_client = role == Role::kClient;
-  if (tls_) (is_client ? SSL_set_connect_state : SSL_set_accept_state)(tls_.get());
   nghttp2_session_callbacks* callbacks = nullptr;
   nghttp2_option* option = nullptr;
   CAPSULE_CHECK(nghttp2_session_callbacks_new(&callbacks) == 0 && nghttp2_option_new(&option) == 0,
@@ -156,7 +139,7 @@ void Http2Connection::StartTransfers() {
   asio::error_code error;
   if (socket_.non_blocking(true, error)) return Close(error.message());
   // Without input, this makes a client's first handshake message.
-  if (tls_ && !Decrypt({})) return;
+  if (tls_ && !ConsumeInput({})) return;
   StartRead();
   Flush();
 }
@@ -176,8 +159,7 @@ void Http2Connection::HandleRead(size_t byte_count) {
 
 void Http2Connection::ProcessInput(size_t byte_count) {
   for (size_t total_bytes = 0; byte_count > 0;) {
-    const std::string_view bytes(input_.data(), byte_count);
-    if (!(tls_ ? Decrypt(bytes) : Parse(bytes))) return;
+    if (!ConsumeInput({input_.data(), byte_count})) return;
     total_bytes += byte_count;
     if (byte_count < input_.size() || total_bytes >= kMaxBytesPerTurn) break;
     // The next asynchronous read reports an error.
@@ -188,29 +170,24 @@ void Http2Connection::ProcessInput(size_t byte_count) {
   Flush();
 }
 
-bool Http2Connection::Decrypt(std::string_view ciphertext) {
-  BIO_write(SSL_get_rbio(tls_.get()), ciphertext.data(), static_cast<int>(ciphertext.size()));
-  // SSL_get_error() would report another user's entry in this thread's error queue.
-  if (ERR_peek_error() != 0) ERR_clear_error();
-  int result = 0;
-  while ((result = SSL_read(tls_.get(), input_.data(), static_cast<int>(input_.size()))) > 0) {
-    if (!Parse({input_.data(), static_cast<size_t>(result)})) return false;
-  }
-  if (SSL_get_error(tls_.get(), result) != SSL_ERROR_WANT_READ) Close(TakeTlsError());
-  return !is_closed_;
+bool Http2Connection::ConsumeInput(std::string_view bytes) {
+  const auto parse = [this](std::string_view plaintext) { return Parse(plaintext); };
+  const absl::Status status = tls_ ? tls_->Decrypt(bytes, parse) : parse(bytes);
+  if (!status.ok()) Close(GetMessage(status));
+  return status.ok();
 }
 
-bool Http2Connection::Parse(std::string_view plaintext) {
+absl::Status Http2Connection::Parse(std::string_view plaintext) {
   if (!std::exchange(is_established_, true)) establishment_timer_.expires_at(TimePoint::max());
   const ssize_t result = nghttp2_session_mem_recv(
       session_, reinterpret_cast<const uint8_t*>(plaintext.data()), plaintext.size());
-  if (result < 0) Close(nghttp2_strerror(static_cast<int>(result)));
-  return !is_closed_;
+  if (result >= 0) return absl::OkStatus();
+  return absl::UnavailableError(nghttp2_strerror(static_cast<int>(result)));
 }
 
 bool Http2Connection::FillOutput() {
   // The frames are joined first, so that a small call is one TLS record and one system call.
-  while ((!tls_ || SSL_is_init_finished(tls_.get()) == 1) && output_.size() < kMaxBytesPerTurn) {
+  while ((!tls_ || tls_->IsEstablished()) && output_.size() < kMaxBytesPerTurn) {
     const uint8_t* frame = nullptr;
     const ssize_t byte_count = nghttp2_session_mem_send(session_, &frame);
     if (byte_count < 0) Close(nghttp2_strerror(static_cast<int>(byte_count)));
@@ -218,15 +195,10 @@ bool Http2Connection::FillOutput() {
     output_.append(ToText(frame, byte_count));
   }
   if (is_closed_ || !tls_) return !is_closed_;
-  if (!output_.empty() &&
-      SSL_write(tls_.get(), output_.data(), static_cast<int>(output_.size())) <= 0) {
-    Close(TakeTlsError());
-    return false;
-  }
-  BIO* ciphertext = SSL_get_wbio(tls_.get());
-  output_.resize(BIO_ctrl_pending(ciphertext));
-  if (!output_.empty()) BIO_read(ciphertext, output_.data(), static_cast<int>(output_.size()));
-  return true;
+  const absl::Status status = tls_->Encrypt(output_);
+  if (!status.ok()) Close(GetMessage(status));
+  tls_->TakeCiphertext(output_);
+  return status.ok();
 }
 
 void Http2Connection::Flush() {

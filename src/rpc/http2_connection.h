@@ -5,25 +5,22 @@
 #pragma once
 
 #include <nghttp2/nghttp2.h>
-#include <openssl/ssl.h>
 
 #include <array>
 #include <asio/generic/stream_protocol.hpp>
-#include <asio/ssl/context.hpp>
 #include <asio/steady_timer.hpp>
 #include <memory>
+#include <optional>
 #include <span>
 #include <string>
 #include <string_view>
 
 #include "rpc/grpc_format.h"
+#include "security/tls_session.h"
 
 namespace capsule::rpc {
 
 using Socket = asio::generic::stream_protocol::socket;
-using TlsSession = std::unique_ptr<SSL, void (*)(SSL*)>;
-
-TlsSession CreateTlsSession(asio::ssl::context& context);
 
 // nghttp2 copies `name` and `value` when the header is submitted.
 nghttp2_nv MakeHeader(std::string_view name, std::string_view value);
@@ -44,13 +41,13 @@ class Http2Connection : public std::enable_shared_from_this<Http2Connection> {
   bool is_established() const { return is_established_; }
 
  protected:
-  enum class Role { kClient, kServer };
+  using Role = TlsSession::Role;
 
   // Makes nghttp2 call ReadBody().
   static const nghttp2_data_provider kBodyProvider;
 
-  // A null `tls` means cleartext.
-  Http2Connection(Socket socket, TlsSession tls);
+  // Without `tls` it uses cleartext.
+  Http2Connection(Socket socket, std::optional<TlsSession> tls);
 
   void CreateSession(Role role, std::vector<nghttp2_settings_entry> settings);
   // A failure is ignored: the options only tune an open socket.
@@ -89,14 +86,14 @@ class Http2Connection : public std::enable_shared_from_this<Http2Connection> {
  private:
   struct SessionCallbacks;
 
-  // These three return false after they have closed the connection.
-  bool Decrypt(std::string_view ciphertext);
-  bool Parse(std::string_view plaintext);
+  absl::Status Parse(std::string_view plaintext);
+  // These two return false after they have closed the connection.
+  bool ConsumeInput(std::string_view bytes);
   bool FillOutput();
   void WaitUntilWritable();
   void CloseOnExpiry(asio::steady_timer& timer, Duration timeout, const char* reason);
 
-  TlsSession tls_;
+  std::optional<TlsSession> tls_;
   asio::steady_timer establishment_timer_;
   asio::steady_timer write_timer_;
   bool is_started_ = false;

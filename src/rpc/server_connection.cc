@@ -42,7 +42,8 @@ void FreeBuffer(std::string& buffer) { std::string().swap(buffer); }
 
 ServerConnection::ServerConnection(asio::ip::tcp::socket socket, Address peer,
                                    std::shared_ptr<ServerState> state)
-    : Http2Connection(std::move(socket), CreateTlsSession(*state->options.tls_context)),
+    : Http2Connection(std::move(socket),
+                      TlsSession(state->options.tls_context->native_handle(), Role::kServer)),
       state_(std::move(state)),
       limits_(state_->options.limits),
       id_(++state_->last_connection_id),

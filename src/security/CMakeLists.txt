@@ -1,3 +1,3 @@
 capsule_add_library(capsule_security
-  SOURCES certificates.cc crypto.cc secrets.cc
-  DEPENDS capsule_base OpenSSL::Crypto PkgConfig::sodium)
+  SOURCES certificates.cc crypto.cc secrets.cc tls_session.cc
+  DEPENDS capsule_base OpenSSL::SSL PkgConfig::sodium)
