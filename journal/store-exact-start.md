@@ -60,6 +60,11 @@ tenant until the new switches ran. The first version held a tenant's call for 40
 three restores, a hedged copy that was still held ran after `capsule recover`, although its call had failed. Calls are now
 refused at once, and the leader announces each change of the mark.
 
+**After the recovery** a revoked credential worked again, because its revocation was among the lost writes. Nobody
+knows how far a rollback went, so a recovery from one now revokes every credential. A restore keeps them: its operator
+knows the backup's date, and a backup that locks out 700 tenants would be of little use. Tokens are replaced in both cases,
+since clients must fetch the new epoch anyway.
+
 ## The space alarm
 
 etcd keeps a space alarm after its cause is gone, and refuses puts meanwhile, which included the write that lets a

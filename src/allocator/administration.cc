@@ -130,6 +130,9 @@ void Administration::Recover(const std::string& key) {
     Record record = *current;
     record.set_last_version(record.last_version() + kRecoveryVersionJump);
     record.set_revision(std::max(record.revision(), unix_us));
+    // The store may have lost the revocation of these tokens.
+    record.set_token(context_.GenerateToken());
+    record.clear_previous_token();
     lifecycle_.DeclareLost(std::move(record), "the store was restored from a backup",
                            static_cast<uint32_t>(unix_s));
   }

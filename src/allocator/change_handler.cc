@@ -76,7 +76,7 @@ AttemptResult ChangeHandler::Create(PendingChange& change, Record record) {
   record.mutable_operation()->set_creating_term(state_.GetTerm());
   record.set_state(proto::ALLOCATION_STATE_INSTALLING);
   record.set_epoch(1);
-  record.set_token(GenerateToken());
+  record.set_token(context_.GenerateToken());
   return Place(change, std::move(record));
 }
 
@@ -200,7 +200,7 @@ AttemptResult ChangeHandler::Update(const PendingChange& change, Record record) 
     record.clear_previous_token_expiry_unix_ms();
     record.mutable_operation()->set_replaced_token(record.token());
     record.mutable_operation()->set_previous_token_ttl_ms(update.previous_token_ttl_ms());
-    record.set_token(GenerateToken());
+    record.set_token(context_.GenerateToken());
   }
   // A switch that was declared down may accept the old token until it is fenced.
   if (!record.has_primary() && !AwaitsPlacement(record)) return WaitFor(record.id());
@@ -292,15 +292,6 @@ absl::Status ChangeHandler::CheckEndpoints(const Record& record) const {
 
 bool ChangeHandler::LeavesCell(const Request& request) const {
   return request.has_destination_cell() && request.destination_cell() != context_.options.cell;
-}
-
-std::string ChangeHandler::GenerateToken() const {
-  std::string token;
-  while (token.size() < kTokenBytes) {
-    const uint64_t word = context_.options.generate_random();
-    token.append(reinterpret_cast<const char*>(&word), sizeof(word));
-  }
-  return token;
 }
 
 }  // namespace capsule::allocator

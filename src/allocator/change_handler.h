@@ -66,7 +66,6 @@ class ChangeHandler {
                           uint64_t added_words) const;
   absl::Status CheckEndpoints(const Record& record) const;
   bool LeavesCell(const proto::CellRequest& request) const;
-  std::string GenerateToken() const;
 
   Context& context_;
   CellState& state_;

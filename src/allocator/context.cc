@@ -32,6 +32,15 @@ void Context::Respond(RequestHandle handle, proto::CellResponse response) {
   effects.responses.push_back({handle, std::move(response)});
 }
 
+std::string Context::GenerateToken() const {
+  std::string token;
+  while (token.size() < kTokenBytes) {
+    const uint64_t word = options.generate_random();
+    token.append(reinterpret_cast<const char*>(&word), sizeof(word));
+  }
+  return token;
+}
+
 void Context::AppendEvent(std::string_view kind, std::string description) {
   proto::FleetEvent& event = effects.events.emplace_back();
   event.set_unix_time_ms(options.get_unix_time_ms());

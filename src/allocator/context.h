@@ -38,6 +38,8 @@ struct Context {
   // `handle` must be unanswered.
   void Respond(RequestHandle handle, proto::CellResponse response);
 
+  std::string GenerateToken() const;
+
   template <typename... Arguments>
   void RecordEvent(std::string_view kind, fmt::format_string<Arguments...> format,
                    Arguments&&... arguments) {

@@ -107,10 +107,11 @@ void RollbackDetector::HaltIfAhead(SwitchId switch_id, LedgerPosition seen) {
   // If the explanation is a newer leader, this write fails and nothing is halted.
   proto::CellRecord cell = state_.cell();
   cell.set_halt_reason(fmt::format(
-      "switch {} is at term {}, sequence {}, renewal {}, ahead of the store at term {}, sequence "
-      "{}, renewal {}; the store has lost writes: bring back its newest data, or accept the loss "
-      "with `capsule recover`",
-      switch_id, seen.term, seen.sequence, seen.renewal, head.term(), max_sequence, max_renewal));
+      "{}: switch {} is at term {}, sequence {}, renewal {}, ahead of the store at term {}, "
+      "sequence {}, renewal {}. Bring back its newest data, or run `capsule recover`, which "
+      "empties every allocation and revokes every tenant's credential",
+      kRollbackHaltReason, switch_id, seen.term, seen.sequence, seen.renewal, head.term(),
+      max_sequence, max_renewal));
   Mutation mutation;
   mutation.commit_callbacks.emplace_back(
       [this, reason = cell.halt_reason()] { context_.AppendEvent("halted", reason); });

@@ -12,11 +12,15 @@
 #include <absl/container/btree_set.h>
 
 #include <string>
+#include <string_view>
 #include <vector>
 
 #include "allocator/cell_state.h"
 
 namespace capsule::allocator {
+
+// The start of the halt reason. A cell that was restored from a backup has another.
+inline constexpr std::string_view kRollbackHaltReason = "the store has lost writes";
 
 class RollbackDetector {
  public:

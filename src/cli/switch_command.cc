@@ -135,6 +135,12 @@ absl::Status Recover(Context& context) {
   context.PrintResult({{"recovered_cells", cells}},
                       cells.empty() ? "no cell is halted"
                                     : fmt::format("recovered cells {}", fmt::join(cells, ", ")));
+  if (cells.empty()) return absl::OkStatus();
+  context.PrintProgress(
+      "Repeat the tenant changes that the store has lost, above all deletions and credential "
+      "rotations. "
+      "Unless you restored a backup, each tenant needs `capsule tenant update NAME "
+      "--rotate-credential`.");
   return absl::OkStatus();
 }
 

@@ -1,5 +1,6 @@
 #include "replica/operator_api.h"
 
+#include "allocator/rollback_detector.h"
 #include "replica/credentials.h"
 #include "replica/orphan_collector.h"
 #include "requests/request_id.h"
@@ -186,6 +187,10 @@ ResultTask<proto::RecoverResult> OperatorApi::RecoverFleet(Caller caller,
   request.mutable_status();
   CAPSULE_CO_ASSIGN_OR_RETURN(const auto statuses,
                               co_await router_.CollectFromEveryCell(request, caller.deadline));
+  const bool has_rolled_back = std::ranges::any_of(statuses, [](const proto::CellResponse& status) {
+    return status.cell_status().halt_reason().starts_with(allocator::kRollbackHaltReason);
+  });
+  if (has_rolled_back) CAPSULE_CO_RETURN_IF_ERROR(co_await tenants_.RevokeAllCredentials());
   proto::RecoverResult result;
   for (uint32_t cell = 0; cell < statuses.size(); ++cell) {
     request.set_cell(cell);

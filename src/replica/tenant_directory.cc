@@ -24,6 +24,7 @@ constexpr Duration kPollInterval = milliseconds(150);
 constexpr Duration kCacheLease = milliseconds(250);
 // kCacheLease on any clock is less than this on any other.
 constexpr Duration kCacheLeaseWait = kCacheLease * 112 / 100;
+constexpr size_t kRevocationBatchSize = 16;
 constexpr uint32_t kReservedIdCount = 64;
 constexpr int kRequestHistoryCapacity = 64;
 
@@ -305,6 +306,32 @@ ResultTask<proto::TenantList> TenantDirectory::List() {
     if (record.has_tenant()) *list.add_tenants() = std::move(*record.mutable_tenant());
   }
   co_return list;
+}
+
+Task<absl::Status> TenantDirectory::RevokeAllCredentials() {
+  const absl::StatusOr<store::KeyRange> range =
+      co_await ReadPrefixThroughLog(store_, kTenantKeyPrefix);
+  if (!range.ok()) co_return MakeStoreUnavailableError(range.status());
+  if (!absl::IsFailedPrecondition(check_store_())) {
+    co_return absl::UnavailableError("this replica knows of no halted cell; retry");
+  }
+  for (auto entry = range->entries.begin(); entry != range->entries.end();) {
+    // Only a copy of this call writes during a halt, and it changes the same groups of records.
+    store::Transaction transaction{entry->key, entry->value, {MakeNewVersion()}, {}};
+    for (; entry != range->entries.end() && transaction.puts.size() <= kRevocationBatchSize;
+         ++entry) {
+      CAPSULE_CO_ASSIGN_OR_RETURN(auto record,
+                                  ParseRecord<proto::TenantRecord>(entry->key, entry->value));
+      record.set_credential_nonce(GenerateRandomUint64());
+      transaction.puts.push_back({entry->key, record.SerializeAsString()});
+    }
+    const store::CommitResult result = co_await Commit(store_, transaction);
+    if (result.outcome != store::CommitOutcome::kCommitted) {
+      co_return absl::UnavailableError("the store did not confirm a revocation; retry");
+    }
+  }
+  co_await SleepFor(kCacheLeaseWait);
+  co_return absl::OkStatus();
 }
 
 }  // namespace capsule::replica

@@ -65,6 +65,9 @@ class TenantDirectory {
   ResultTask<proto::TenantRecord> Apply(TenantChange change, TimePoint deadline);
   // In name order.
   ResultTask<proto::TenantList> List();
+  // For a store that has lost writes, among which may be revocations. Requires a halted cell, so
+  // that a late copy of a recovery revokes nothing.
+  Task<absl::Status> RevokeAllCredentials();
 
  private:
   Task<void> PollVersion();

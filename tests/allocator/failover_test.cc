@@ -229,6 +229,7 @@ TEST(FailoverTest, AnOldStoreHaltsTheCellAndRecoveryReusesNoIdOrEpoch) {
   fleet.GetSwitch(forgotten_epoch.switch_id()).is_isolated = false;
   const proto::Allocation recovered = fleet.WaitUntilServing(kept);
   EXPECT_GT(recovered.epoch(), forgotten_epoch.epoch());
+  EXPECT_NE(recovered.token(), kept.token());
   EXPECT_GT(recovered.revision(), forgotten_epoch.revision());
   EXPECT_GT(fleet.Create(100).id(), forgotten.id());
   EXPECT_EQ(fleet.Increment(forgotten), std::nullopt);

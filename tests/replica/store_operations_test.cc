@@ -171,6 +171,13 @@ TEST_F(StoreOperationsTest, UsesNoTenantRecordOfARolledBackStore) {
   ASSERT_OK(cluster().RecoverFromFault(FaultKind::kPause, switches));
   EXPECT_THAT(Connect(revoked)->ListAllocations(), HasCode(StatusCode::kFailedPrecondition));
   EXPECT_THAT(client().ListTenants(), HasCode(StatusCode::kFailedPrecondition));
+
+  ASSERT_OK(client().RecoverFleet());
+  EXPECT_THAT(Connect(revoked)->ListAllocations(), HasCode(StatusCode::kUnauthenticated));
+  ASSERT_OK_AND_ASSIGN(const auto reissued,
+                       client().PutTenant({.name = "alpha"}, /*rotate_credential=*/true));
+  ASSERT_OK(client().RecoverFleet());
+  EXPECT_OK(Connect(reissued.credential)->ListAllocations());
 }
 
 TEST_F(StoreOperationsTest, IgnoresEtcdVariablesInItsEnvironment) {
