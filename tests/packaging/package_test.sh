@@ -17,6 +17,14 @@ dpkg-deb --raw-extract capsule_*.deb "$root"
 sh -n "$root/DEBIAN/postinst"
 sh -n "$root/DEBIAN/prerm"
 
+# A purge disables the units and deletes empty directories, but keeps the ledger.
+wants_directory=host/etc/systemd/system/multi-user.target.wants
+mkdir -p "$wants_directory" host/etc/capsule host/var/lib/capsule/allocator-1
+touch "$wants_directory"/{capsule-switch@7,capsule-allocator@1,other}.service
+DPKG_ROOT=$PWD/host "$root/DEBIAN/postrm" purge
+[[ $(ls "$wants_directory") == other.service ]]
+[[ ! -e host/etc/capsule && -d host/var/lib/capsule/allocator-1 ]]
+
 # verify requires the programs to exist, and only warns about a setting that it does not know.
 sed -i "s|=/usr/bin/|=$root/usr/bin/|" "$root"/usr/lib/systemd/system/*.service
 for role in switch allocator; do
