@@ -5,6 +5,7 @@
 #include <openssl/pem.h>
 #include <openssl/x509v3.h>
 
+#include <algorithm>
 #include <memory>
 #include <utility>
 
@@ -49,6 +50,11 @@ absl::StatusOr<Key> ParseKey(const std::string& pem) {
   Key key(PEM_read_bio_PrivateKey(OpenText(pem).get(), nullptr, nullptr, nullptr));
   if (!key) return MakeOpensslError("parse a private key");
   return key;
+}
+
+// Null if `pem` is invalid.
+Certificate ParseCertificate(const std::string& pem) {
+  return Certificate(PEM_read_bio_X509(OpenText(pem).get(), nullptr, nullptr, nullptr));
 }
 
 // A null `issuer` makes the certificate self-signed.
@@ -111,8 +117,7 @@ absl::StatusOr<std::string> IssueCertificate(const CertificateAuthority& authori
                                              const std::string& private_key) {
   CAPSULE_ASSIGN_OR_RETURN(const Key key, ParseKey(private_key));
   CAPSULE_ASSIGN_OR_RETURN(const Key issuer_key, ParseKey(authority.private_key));
-  const Certificate issuer(
-      PEM_read_bio_X509(OpenText(authority.certificate).get(), nullptr, nullptr, nullptr));
+  const Certificate issuer = ParseCertificate(authority.certificate);
   if (!issuer || !X509_check_private_key(issuer.get(), issuer_key.get())) {
     return MakeOpensslError("match the CA certificate with its key");
   }
@@ -126,6 +131,19 @@ absl::StatusOr<std::string> IssueCertificate(const CertificateAuthority& authori
                                  {NID_authority_key_identifier, "keyid"},
                                  {NID_subject_alt_name, absl::StrJoin(names, ",")}};
   return SignCertificate(subject.common_name, key, extensions, issuer.get(), issuer_key);
+}
+
+absl::StatusOr<int64_t> FindFirstExpiry(const std::vector<std::string>& certificates) {
+  int64_t first_expiry_unix_s = INT64_MAX;
+  for (const std::string& pem : certificates) {
+    const Certificate certificate = ParseCertificate(pem);
+    std::tm expiry{};
+    if (!certificate || !ASN1_TIME_to_tm(X509_get0_notAfter(certificate.get()), &expiry)) {
+      return MakeOpensslError("parse a certificate");
+    }
+    first_expiry_unix_s = std::min<int64_t>(first_expiry_unix_s, timegm(&expiry));
+  }
+  return first_expiry_unix_s;
 }
 
 }  // namespace capsule

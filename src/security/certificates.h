@@ -31,4 +31,7 @@ absl::StatusOr<std::string> IssueCertificate(const CertificateAuthority& authori
                                              const CertificateSubject& subject,
                                              const std::string& private_key);
 
+// The earliest end of validity among `certificates`, in seconds since 1970.
+absl::StatusOr<int64_t> FindFirstExpiry(const std::vector<std::string>& certificates);
+
 }  // namespace capsule

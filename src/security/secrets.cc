@@ -19,6 +19,7 @@ using Path = std::filesystem::path;
 constexpr char kDatagramKeyFile[] = "datagram.key";
 constexpr char kCredentialKeyFile[] = "credential.key";
 constexpr char kOperatorCredentialFile[] = "operator.credential";
+constexpr int64_t kMinCaExtensionS = 86'400;
 
 Path GetRoleDirectory(const Path& directory, NodeRole role) {
   return directory / (role == NodeRole::kAllocator ? "allocator" : "switch");
@@ -65,14 +66,24 @@ absl::StatusOr<std::string> ReadOrCreate(
   return contents;
 }
 
-absl::StatusOr<CertificateAuthority> ReadOrCreateAuthority(const Path& directory,
-                                                           const std::string& name) {
+absl::StatusOr<CertificateAuthority> CreateOrRenewAuthority(const Path& directory,
+                                                            const std::string& name) {
   CAPSULE_ASSIGN_OR_RETURN(const std::string key,
                            ReadOrCreate(directory / (name + "-ca.key"), GeneratePrivateKey));
   const auto create = [&] { return CreateCaCertificate("Capsule " + name + " CA", key); };
-  CAPSULE_ASSIGN_OR_RETURN(const std::string certificate,
-                           ReadOrCreate(directory / (name + "-ca.pem"), create));
-  return CertificateAuthority{certificate, key};
+  const Path path = directory / (name + "-ca.pem");
+  CAPSULE_ASSIGN_OR_RETURN(const std::string current, ReadOrCreate(path, create));
+  // Both have the same name and key, so each verifies the certificates that the other has issued.
+  CAPSULE_ASSIGN_OR_RETURN(const std::string renewed, create());
+  CAPSULE_ASSIGN_OR_RETURN(const int64_t current_expiry_unix_s, FindFirstExpiry({current}));
+  CAPSULE_ASSIGN_OR_RETURN(const int64_t renewed_expiry_unix_s, FindFirstExpiry({renewed}));
+  if (renewed_expiry_unix_s - current_expiry_unix_s < kMinCaExtensionS) {
+    return CertificateAuthority{current, key};
+  }
+  // Fails if the key is not the CA's.
+  CAPSULE_RETURN_IF_ERROR(IssueCertificate({current, key}, {name, {name}, {}}, key).status());
+  CAPSULE_RETURN_IF_ERROR(WriteFileAtomically(path, renewed));
+  return CertificateAuthority{renewed, key};
 }
 
 // The private key is kept, so a reader never sees a certificate and a key that do not match.
@@ -108,8 +119,8 @@ absl::Status InitializeSecrets(const Path& directory, const std::vector<uint32_t
   CAPSULE_RETURN_IF_ERROR(CheckAuthorityIsPresent(directory));
   CAPSULE_RETURN_IF_ERROR(CreatePrivateDirectory(directory));
   CAPSULE_RETURN_IF_ERROR(CreatePrivateDirectory(authority_directory));
-  CAPSULE_ASSIGN_OR_RETURN(const auto node_ca, ReadOrCreateAuthority(authority_directory, "node"));
-  CAPSULE_ASSIGN_OR_RETURN(const auto etcd_ca, ReadOrCreateAuthority(authority_directory, "etcd"));
+  CAPSULE_ASSIGN_OR_RETURN(const auto node_ca, CreateOrRenewAuthority(authority_directory, "node"));
+  CAPSULE_ASSIGN_OR_RETURN(const auto etcd_ca, CreateOrRenewAuthority(authority_directory, "etcd"));
   CAPSULE_ASSIGN_OR_RETURN(const std::string datagram_key,
                            ReadOrCreate(authority_directory / kDatagramKeyFile, GenerateHexKey));
 

@@ -55,8 +55,8 @@ struct AllocatorSecrets {
 };
 
 // Creates whatever is missing in `directory`, and issues the node and etcd certificates anew, the
-// latter for `allocator_ips`. Existing CAs, keys and credentials are kept, so nodes that run with
-// earlier certificates go on working.
+// latter for `allocator_ips`. A CA that is older than a day is extended. Keys and credentials are
+// kept, so nodes and clients that have earlier certificates go on working until those expire.
 absl::Status InitializeSecrets(const std::filesystem::path& directory,
                                const std::vector<uint32_t>& allocator_ips);
 

@@ -5,6 +5,7 @@
 #include <openssl/x509v3.h>
 
 #include "base/file.h"
+#include "security/certificates.h"
 #include "security/crypto.h"
 #include "support/test_helpers.h"
 
@@ -32,6 +33,21 @@ bool VerifyCertificate(const fs::path& certificate_path, const fs::path& ca_path
   X509_free(certificate);
   BIO_free(file);
   return valid;
+}
+
+// Signs the CA's certificate again, to expire in `day_count` days.
+void SetCaExpiry(const fs::path& certificate_path, int day_count) {
+  BIO* input = BIO_new_file(certificate_path.c_str(), "r");
+  X509* certificate = PEM_read_bio_X509(input, nullptr, nullptr, nullptr);
+  BIO* key_input = BIO_new_file(fs::path(certificate_path).replace_extension("key").c_str(), "r");
+  EVP_PKEY* key = PEM_read_bio_PrivateKey(key_input, nullptr, nullptr, nullptr);
+  X509_time_adj_ex(X509_getm_notAfter(certificate), day_count, 0, nullptr);
+  X509_sign(certificate, key, EVP_sha256());
+  BIO* output = BIO_new_file(certificate_path.c_str(), "w");
+  PEM_write_bio_X509(output, certificate);
+  for (BIO* file : {input, key_input, output}) BIO_free(file);
+  EVP_PKEY_free(key);
+  X509_free(certificate);
 }
 
 class SecretsTest : public testing::Test {
@@ -72,6 +88,35 @@ TEST_F(SecretsTest, InitializingAgainAddsAddressesAndKeepsKeys) {
   EXPECT_EQ(allocator.credential_key, old_allocator.credential_key);
   EXPECT_TRUE(
       VerifyCertificate(allocator.etcd.certificate, allocator.etcd.ca_certificate, "10.0.0.2"));
+}
+
+TEST_F(SecretsTest, RenewalExtendsTheCaAndOldAndNewCertificatesVerifyEachOther) {
+  const fs::path old_directory = parent_.path() / "old";
+  for (const char* name : {"node-ca.pem", "etcd-ca.pem"}) {
+    SetCaExpiry(directory_ / "authority" / name, 5);
+  }
+  fs::copy(directory_, old_directory, fs::copy_options::recursive);
+  ASSERT_OK(InitializeSecrets(directory_, {0x0a000001}));
+  const auto count_remaining_days = [](const fs::path& path) {
+    return static_cast<double>(*FindFirstExpiry({*ReadFile(path)}) - time(nullptr)) / 86'400;
+  };
+  for (const std::string name : {"node", "etcd"}) {
+    const fs::path old_ca = old_directory / "authority" / (name + "-ca.pem");
+    const fs::path new_ca = directory_ / "allocator" / (name + "-ca.pem");
+    EXPECT_NEAR(count_remaining_days(old_ca), 5, 0.1);
+    EXPECT_NEAR(count_remaining_days(new_ca), 3653, 0.1);
+    EXPECT_TRUE(VerifyCertificate(directory_ / "allocator" / (name + ".pem"), old_ca));
+    EXPECT_TRUE(VerifyCertificate(old_directory / "allocator" / (name + ".pem"), new_ca));
+  }
+}
+
+TEST_F(SecretsTest, RenewalKeepsACaWhoseKeyIsWrong) {
+  const fs::path path = directory_ / "authority/node-ca.pem";
+  SetCaExpiry(path, 5);
+  const std::string expected = *ReadFile(path);
+  ASSERT_OK(WriteFileAtomically(directory_ / "authority/node-ca.key", *GeneratePrivateKey()));
+  EXPECT_THAT(GetMessage(InitializeSecrets(directory_, {})), HasSubstr("with its key"));
+  EXPECT_EQ(*ReadFile(path), expected);
 }
 
 TEST_F(SecretsTest, ASwitchHostNeedsOnlyItsDirectoryAndCannotReplaceTheCa) {
