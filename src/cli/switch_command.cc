@@ -1,7 +1,9 @@
-// capsule switch add|drain|remove|list, capsule verify and capsule recover.
+// capsule switch add|drain|remove|list, capsule rack add|drain|remove, capsule verify and capsule
+// recover.
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <span>
 #include <thread>
 
 #include "base/status.h"
@@ -24,6 +26,8 @@ struct SwitchOptions {
   std::chrono::milliseconds stall_timeout{30'000};
 };
 
+SwitchId GetSwitchId(const SwitchInfo& info) { return info.spec.id; }
+
 // A cell without a leader lists no switches, so it is returned in `leaderless_cells`.
 absl::StatusOr<std::vector<SwitchInfo>> ListSwitches(Client& client,
                                                      std::vector<uint32_t>& leaderless_cells) {
@@ -33,8 +37,15 @@ absl::StatusOr<std::vector<SwitchInfo>> ListSwitches(Client& client,
     if (!cell.leader_id) leaderless_cells.push_back(cell.cell);
     switches.insert(switches.end(), cell.switches.begin(), cell.switches.end());
   }
-  std::ranges::sort(switches, {}, [](const SwitchInfo& info) { return info.spec.id; });
+  std::ranges::sort(switches, {}, GetSwitchId);
   return switches;
+}
+
+absl::Status CheckListIsComplete(const std::vector<uint32_t>& leaderless_cells) {
+  if (leaderless_cells.empty()) return absl::OkStatus();
+  return MakeError(absl::StatusCode::kUnavailable,
+                   "the list is incomplete because cell {} has no leader; see `capsule status`",
+                   leaderless_cells[0]);
 }
 
 absl::Status PrintSwitches(Context& context) {
@@ -43,40 +54,47 @@ absl::Status PrintSwitches(Context& context) {
   CAPSULE_ASSIGN_OR_RETURN(const auto switches, ListSwitches(*client, leaderless_cells));
   context.PrintResult({{"switches", ToJson(switches)}, {"leaderless_cells", leaderless_cells}},
                       FormatSwitches(switches));
-  if (leaderless_cells.empty()) return absl::OkStatus();
-  return MakeError(absl::StatusCode::kUnavailable,
-                   "the list is incomplete because cell {} has no leader; see `capsule status`",
-                   leaderless_cells[0]);
+  return CheckListIsComplete(leaderless_cells);
 }
 
-absl::StatusOr<SwitchInfo> WaitUntilEmpty(Context& context, Client& client, SwitchInfo info,
-                                          Duration stall_timeout) {
-  const SwitchId id = info.spec.id;
+// Keeps `draining` up to date.
+absl::Status WaitUntilEmpty(Context& context, Client& client, std::span<SwitchInfo> draining,
+                            const std::string& noun, uint32_t number, Duration stall_timeout) {
   uint32_t reported_count = UINT32_MAX;
-  TimePoint stall_deadline;
-  while (info.allocation_count > 0) {
-    if (info.allocation_count < reported_count) {
-      reported_count = info.allocation_count;
+  for (TimePoint stall_deadline;;) {
+    uint32_t allocation_count = 0;
+    std::string reason = "a move waits for a switch or another cell";
+    for (const SwitchInfo& info : draining) {
+      allocation_count += info.allocation_count;
+      if (!info.drain_blocked_reason.empty()) reason = info.drain_blocked_reason;
+    }
+    if (allocation_count == 0) return absl::OkStatus();
+    if (allocation_count < reported_count) {
+      reported_count = allocation_count;
       stall_deadline = Clock::now() + stall_timeout;
-      context.PrintProgress(fmt::format("switch {}: {} allocations to move", id, reported_count));
+      context.PrintProgress(
+          fmt::format("{} {}: {} allocations to move", noun, number, reported_count));
     }
     if (Clock::now() > stall_deadline) {
       return MakeError(
           absl::StatusCode::kDeadlineExceeded,
-          "switch {0} still holds {1} allocations and keeps draining ({2}); add memory that "
-          "they can use, or end the drain with `capsule switch add {0}`",
-          id, info.allocation_count,
-          info.drain_blocked_reason.empty() ? "a move waits for a switch or another cell"
-                                            : info.drain_blocked_reason);
+          "{0} {1} still holds {2} allocations and keeps draining ({3}); add memory that "
+          "they can use, or end the drain with `capsule {0} add {1}`",
+          noun, number, allocation_count, reason);
     }
     std::this_thread::sleep_for(kDrainPollInterval);
     std::vector<uint32_t> leaderless_cells;
     CAPSULE_ASSIGN_OR_RETURN(const auto switches, ListSwitches(client, leaderless_cells));
-    const auto current =
-        std::ranges::find(switches, id, [](const SwitchInfo& other) { return other.spec.id; });
-    if (current != switches.end()) info = *current;
+    for (SwitchInfo& info : draining) {
+      const auto current = std::ranges::find(switches, info.spec.id, GetSwitchId);
+      if (current != switches.end()) info = *current;
+    }
   }
-  return info;
+}
+
+SwitchRegistration MakeRegistration(const SwitchConfig& config) {
+  return {config.id, config.cell, config.rack, config.data_address.ToString(),
+          config.node_address.ToString()};
 }
 
 absl::Status ChangeSwitch(Context& context, SwitchAction action, const SwitchOptions& options) {
@@ -84,8 +102,7 @@ absl::Status ChangeSwitch(Context& context, SwitchAction action, const SwitchOpt
   if (!options.fleet_path.empty()) {
     CAPSULE_ASSIGN_OR_RETURN(const Fleet fleet, LoadFleet(options.fleet_path));
     CAPSULE_ASSIGN_OR_RETURN(const SwitchConfig config, fleet.FindSwitch(spec.id));
-    spec = {config.id, config.cell, config.rack, config.data_address.ToString(),
-            config.node_address.ToString()};
+    spec = MakeRegistration(config);
   }
   CAPSULE_ASSIGN_OR_RETURN(const auto client, context.Connect());
   const absl::StatusOr<SwitchInfo> result =
@@ -103,10 +120,90 @@ absl::Status ChangeSwitch(Context& context, SwitchAction action, const SwitchOpt
     return absl::OkStatus();
   }
   if (action == SwitchAction::kDrain && !options.no_wait) {
-    CAPSULE_ASSIGN_OR_RETURN(info, WaitUntilEmpty(context, *client, info, options.stall_timeout));
+    CAPSULE_RETURN_IF_ERROR(
+        WaitUntilEmpty(context, *client, {&info, 1}, "switch", spec.id, options.stall_timeout));
   }
   context.PrintResult(ToJson(info), FormatSwitches({info}));
   return absl::OkStatus();
+}
+
+// From the fleet file if there is one, and otherwise the registered switches.
+absl::StatusOr<std::vector<SwitchInfo>> ListRack(Client& client, const SwitchOptions& options) {
+  std::vector<SwitchInfo> switches;
+  if (options.fleet_path.empty()) {
+    std::vector<uint32_t> leaderless_cells;
+    CAPSULE_ASSIGN_OR_RETURN(switches, ListSwitches(client, leaderless_cells));
+    CAPSULE_RETURN_IF_ERROR(CheckListIsComplete(leaderless_cells));
+  } else {
+    CAPSULE_ASSIGN_OR_RETURN(const Fleet fleet, LoadFleet(options.fleet_path));
+    for (const auto& config : fleet.switches) switches.push_back({MakeRegistration(config)});
+  }
+  const uint32_t rack = options.spec.rack;
+  std::erase_if(switches, [rack](const SwitchInfo& info) { return info.spec.rack != rack; });
+  if (!switches.empty()) return switches;
+  return MakeError(absl::StatusCode::kNotFound, "rack {} has no {}", rack,
+                   options.fleet_path.empty()
+                       ? "registered switch; `capsule rack add` with --fleet FILE registers a rack"
+                       : "switch in " + options.fleet_path);
+}
+
+absl::Status ChangeRack(Context& context, SwitchAction action, const SwitchOptions& options) {
+  const uint32_t rack = options.spec.rack;
+  CAPSULE_ASSIGN_OR_RETURN(const auto client, context.Connect());
+  CAPSULE_ASSIGN_OR_RETURN(std::vector<SwitchInfo> switches, ListRack(*client, options));
+  std::vector<SwitchId> ids;
+  for (const SwitchInfo& info : switches) {
+    ids.push_back(info.spec.id);
+    if (action == SwitchAction::kRemove && !options.force && info.allocation_count > 0) {
+      return MakeError(absl::StatusCode::kFailedPrecondition,
+                       "switch {} holds {} allocations; run `capsule rack drain {}` first",
+                       info.spec.id, info.allocation_count, rack);
+    }
+  }
+  for (SwitchInfo& info : switches) {
+    CAPSULE_ASSIGN_OR_RETURN(
+        info, client->ChangeSwitch(options.force ? SwitchAction::kForceRemove : action, info.spec));
+  }
+  if (action == SwitchAction::kRemove) {
+    context.PrintResult({{"rack", rack}, {"removed_switch_ids", ids}},
+                        fmt::format("removed switches {}", fmt::join(ids, ", ")));
+    return absl::OkStatus();
+  }
+  if (action == SwitchAction::kDrain && !options.no_wait) {
+    CAPSULE_RETURN_IF_ERROR(
+        WaitUntilEmpty(context, *client, switches, "rack", rack, options.stall_timeout));
+  }
+  context.PrintResult({{"rack", rack}, {"switches", ToJson(switches)}}, FormatSwitches(switches));
+  return absl::OkStatus();
+}
+
+// Adds `add`, `drain` and `remove` to `parent`, and returns `add`. Each parses its argument into
+// `number`, a member of `options`, and calls `change`.
+CLI::App* AddChangeCommands(CLI::App& parent, Context& context,
+                            const std::shared_ptr<SwitchOptions>& options, uint32_t& number,
+                            decltype(&ChangeSwitch) change) {
+  const auto add_command = [&](const char* name, const char* description, SwitchAction action) {
+    CLI::App* command = parent.add_subcommand(name, description);
+    command->add_option("ID", number, "ID of the " + parent.get_name())
+        ->transform(MakeUnsignedTransform())
+        ->required();
+    context.SetAction(*command, [=, &context] { return change(context, action, *options); });
+    return command;
+  };
+
+  CLI::App* add = add_command("add", "Register it, or end its drain", SwitchAction::kAdd);
+  add->add_option("--fleet", options->fleet_path, "Take cell, rack and addresses from a fleet file")
+      ->type_name("FILE");
+
+  CLI::App* drain = add_command("drain", "Move every allocation away", SwitchAction::kDrain);
+  drain->add_flag("--no-wait", options->no_wait, "Return as soon as the drain has started");
+  AddSecondsOption(*drain, "--stall-timeout", options->stall_timeout,
+                   "Stop waiting when nothing has moved for this long");
+
+  add_command("remove", "Unregister it once it is empty", SwitchAction::kRemove)
+      ->add_flag("--force", options->force,
+                 "Remove a switch that is down and known to be powered off");
+  return add;
 }
 
 absl::Status Verify(Context& context) {
@@ -150,36 +247,19 @@ void AddSwitchCommands(CLI::App& app, Context& context) {
   CLI::App& parent = *app.add_subcommand("switch", "Register, drain and remove switches");
   parent.require_subcommand(1);
   auto options = std::make_shared<SwitchOptions>();
-  const auto add_command = [&](const char* name, const char* description, SwitchAction action) {
-    CLI::App* command = parent.add_subcommand(name, description);
-    command->add_option("ID", options->spec.id, "Switch ID")
-        ->transform(MakeUnsignedTransform())
-        ->required();
-    context.SetAction(
-        *command, [&context, options, action] { return ChangeSwitch(context, action, *options); });
-    return command;
-  };
-
-  CLI::App* add = add_command("add", "Register a switch, or end its drain", SwitchAction::kAdd);
+  CLI::App* add = AddChangeCommands(parent, context, options, options->spec.id, ChangeSwitch);
   add->add_option("--cell", options->spec.cell, "Cell")->transform(MakeUnsignedTransform());
   add->add_option("--rack", options->spec.rack, "Rack")->transform(MakeUnsignedTransform());
   add->add_option("--data-address", options->spec.data_address, "For capsules")
       ->type_name("IP:PORT");
   add->add_option("--node-address", options->spec.node_address, "For nodes")->type_name("IP:PORT");
-  add->add_option("--fleet", options->fleet_path, "Take the four options above from a fleet file")
-      ->type_name("FILE")
-      ->excludes("--cell", "--rack", "--data-address", "--node-address");
-
-  CLI::App* drain = add_command("drain", "Move every allocation away", SwitchAction::kDrain);
-  drain->add_flag("--no-wait", options->no_wait, "Return as soon as the drain has started");
-  AddSecondsOption(*drain, "--stall-timeout", options->stall_timeout,
-                   "Stop waiting when nothing has moved for this long");
-
-  add_command("remove", "Unregister an empty switch", SwitchAction::kRemove)
-      ->add_flag("--force", options->force,
-                 "Remove a switch that is down and known to be powered off");
+  add->get_option("--fleet")->excludes("--cell", "--rack", "--data-address", "--node-address");
   context.SetAction(*parent.add_subcommand("list", "List switches"),
                     [&context] { return PrintSwitches(context); });
+
+  CLI::App& rack = *app.add_subcommand("rack", "Register, drain and remove all switches of a rack");
+  rack.require_subcommand(1);
+  AddChangeCommands(rack, context, options, options->spec.rack, ChangeRack);
 }
 
 void AddLedgerCommands(CLI::App& app, Context& context) {
