@@ -37,42 +37,64 @@ std::string FormatCounts(const Json& counts) {
   return parts.empty() ? "none" : fmt::format("{}", fmt::join(parts, ", "));
 }
 
+void AddLine(std::string& text, std::string_view label, const std::string& line) {
+  text += fmt::format("{:<14}{}\n", label, line);
+}
+
+void AddFaults(std::string& text, const Json& report) {
+  for (const Json& fault : report["faults"]) {
+    AddLine(
+        text, "fault",
+        fmt::format("{} s: {} {}", fault["at_s"].get<double>(), fault["kind"].get<std::string>(),
+                    fmt::join(fault["nodes"].get<std::vector<std::string>>(), " ")));
+    AddLine(text, "gap", FormatGaps(fault));
+    if (fault.contains("failover_ms")) {
+      AddLine(text, "failover",
+              fmt::format("every cell answered after {} ms", fault["failover_ms"].get<double>()));
+    }
+  }
+}
+
 std::string FormatDetails(const Json& report) {
   std::string text;
-  const auto add_line = [&text](std::string_view label, const std::string& line) {
-    text += fmt::format("{:<14}{}\n", label, line);
-  };
   const auto get = [&report](const char* key) { return report[key].get<double>(); };
   if (const std::vector<std::string> arguments = report["switch_arguments"]; !arguments.empty()) {
-    add_line("not default", fmt::format("the switches ran with {}", fmt::join(arguments, " ")));
+    AddLine(text, "not default",
+            fmt::format("the switches ran with {}", fmt::join(arguments, " ")));
   }
   if (report["switch_cores"] != 0) {
-    add_line("placement", fmt::format("as by capsule up --switch-cores {} --control-cores {}",
-                                      get("switch_cores"), get("control_cores")));
+    AddLine(text, "placement",
+            fmt::format("as by capsule up --switch-cores {} --control-cores {}",
+                        get("switch_cores"), get("control_cores")));
   }
   if (!report["faults"].empty()) {
-    add_line("healthy p99", FormatByPhase(report, "healthy_rtt_p99_us") +
-                                ", without the tenants of a faulty switch");
+    AddLine(
+        text, "healthy p99",
+        FormatByPhase(report, "healthy_rtt_p99_us") + ", without the tenants of a faulty switch");
   }
-  add_line("send lag p99", FormatByPhase(report, "generator_lag_p99_us"));
-  add_line("in switch p99", FormatByPhase(report, "switch_residence_p99_us"));
-  add_line("longest gap", FormatGaps(report));
-  add_line("capsules", FormatCounts(report["capsules"]));
-  add_line("batching", fmt::format("{} capsules in each send", get("mean_batch")));
+  AddLine(text, "send lag p99", FormatByPhase(report, "generator_lag_p99_us"));
+  AddLine(text, "in switch p99", FormatByPhase(report, "switch_residence_p99_us"));
+  AddLine(text, "longest gap", FormatGaps(report));
+  AddLine(text, "capsules", FormatCounts(report["capsules"]));
+  AddLine(text, "batching", fmt::format("{} capsules in each send", get("mean_batch")));
   if (!report["verified_per_switch_cpu_s"].is_null()) {
-    add_line("efficiency", fmt::format("{:.0f} verified for each CPU second of the switches",
-                                       get("verified_per_switch_cpu_s")));
+    AddLine(text, "efficiency",
+            fmt::format("{:.0f} verified for each CPU second of the switches",
+                        get("verified_per_switch_cpu_s")));
   }
-  if (report.contains("flood")) add_line("flood", FormatCounts(report["flood"]["capsules"]));
-  for (const auto& [kind, counts] : report["changes"].items()) add_line(kind, FormatCounts(counts));
-  add_line("p99 times", fmt::format("resize in place {} ms, with a move {} ms, move pause {} ms",
-                                    get("resize_in_place_p99_ms"), get("resize_with_move_p99_ms"),
-                                    get("move_pause_p99_ms")));
-  add_line("memory", fmt::format("{:.1f}% in use, {:.2f}% of requests refused",
-                                 100 * get("utilization"), 100 * get("refusal_ratio")));
+  if (report.contains("flood")) AddLine(text, "flood", FormatCounts(report["flood"]["capsules"]));
+  for (const auto& [kind, counts] : report["changes"].items())
+    AddLine(text, kind, FormatCounts(counts));
+  AddLine(text, "p99 times",
+          fmt::format("resize in place {} ms, with a move {} ms, move pause {} ms",
+                      get("resize_in_place_p99_ms"), get("resize_with_move_p99_ms"),
+                      get("move_pause_p99_ms")));
+  AddLine(text, "memory",
+          fmt::format("{:.1f}% in use, {:.2f}% of requests refused", 100 * get("utilization"),
+                      100 * get("refusal_ratio")));
   const Json& bystanders = report["bystanders"];
-  add_line(
-      "bystanders",
+  AddLine(
+      text, "bystanders",
       bystanders["compared_count"] == 0
           ? "not compared: that needs interleaved churn for a second without faults"
           : fmt::format("worst p99 {:+} us ({}), noise {} us, extra loss {:.4f}%",
@@ -80,34 +102,27 @@ std::string FormatDetails(const Json& report) {
                         bystanders["noise_us"].get<double>(),
                         100 * bystanders["loss_increase"].get<double>()));
   if (report["phases"].size() > 1 && bystanders["compared_count"] != 0) {
-    add_line("", FormatByPhase(report, "bystander_p99_increase_us"));
+    AddLine(text, "", FormatByPhase(report, "bystander_p99_increase_us"));
   }
-  for (const Json& fault : report["faults"]) {
-    add_line("fault", fmt::format("{} s: {} {}", fault["at_s"].get<double>(),
-                                  fault["kind"].get<std::string>(),
-                                  fmt::join(fault["nodes"].get<std::vector<std::string>>(), " ")));
-    add_line("gap", FormatGaps(fault));
-    if (fault.contains("failover_ms")) {
-      add_line("failover",
-               fmt::format("every cell answered after {} ms", fault["failover_ms"].get<double>()));
-    }
-  }
-  add_line("loss notices", fmt::format("{}, the slowest {} ms after its fault",
-                                       get("loss_notice_count"), get("loss_notice_max_ms")));
+  AddFaults(text, report);
+  AddLine(text, "loss notices",
+          fmt::format("{}, the slowest {} ms after its fault", get("loss_notice_count"),
+                      get("loss_notice_max_ms")));
   for (const auto& [kind, usage] : report["resources"].items()) {
-    add_line(kind, fmt::format("{:.2f} cores, resident {} MiB at the start and {} MiB at the end",
-                               usage["cpu_s"].get<double>() / get("duration_s"),
-                               usage["start_resident_mib"].get<double>(),
-                               usage["end_resident_mib"].get<double>()));
+    AddLine(text, kind,
+            fmt::format("{:.2f} cores, resident {} MiB at the start and {} MiB at the end",
+                        usage["cpu_s"].get<double>() / get("duration_s"),
+                        usage["start_resident_mib"].get<double>(),
+                        usage["end_resident_mib"].get<double>()));
   }
   if (get("cpu_steal_ratio") > 0) {
-    add_line("hypervisor",
-             fmt::format("withheld {:.2f}% of the CPU time", 100 * get("cpu_steal_ratio")));
+    AddLine(text, "hypervisor",
+            fmt::format("withheld {:.2f}% of the CPU time", 100 * get("cpu_steal_ratio")));
   }
-  for (const Json& line : report["warnings"]) add_line("warning", line.get<std::string>());
+  for (const Json& line : report["warnings"]) AddLine(text, "warning", line.get<std::string>());
   for (const Json& line : report["wrong_answers"])
-    add_line("WRONG ANSWER", line.get<std::string>());
-  for (const Json& line : report["violations"]) add_line("VIOLATION", line.get<std::string>());
+    AddLine(text, "WRONG ANSWER", line.get<std::string>());
+  for (const Json& line : report["violations"]) AddLine(text, "VIOLATION", line.get<std::string>());
   return text;
 }
 
