@@ -49,3 +49,16 @@ The first endpoint accepted a forward only from the address in the handle. After
 forwards before the endpoint's watch reports the move, so that rule would drop packets, and a source
 address can be forged. A secret derived from the token has neither problem, but has the same race at a
 token rotation. So a forward carries the secrets of both tokens while the previous one is valid.
+
+## A rotated credential
+
+Rotating a credential ended the watches of running clients. Their tokens stayed valid, so they kept sending
+capsules, but after a switch crash they got `unreachable` and never `lost`.
+
+| Option | Verdict |
+|---|---|
+| Keep the watch, with tokens removed from the records | Whoever stole the credential still sees every allocation's name, size and endpoints |
+| Let a get call authenticate with the token, and poll | The notice waits for the poll, and each poll costs a transaction |
+| Watch again, presenting the tokens | Chosen: the caller learns only about allocations that it can already use, and a token rotation ends that |
+
+Such watches have limits of their own, so that a thief cannot use up the tenant's.

@@ -179,6 +179,7 @@ class Client {
                       Callback<TenantCredential> callback);
   absl::Status DeleteTenant(const std::string& name);
   void DeleteTenantAsync(const std::string& name, std::function<void(absl::Status)> callback);
+  absl::StatusOr<TenantInfo> GetTenant(const std::string& name);
   absl::StatusOr<std::vector<TenantInfo>> ListTenants();
   // Only `spec.id` is needed for a registered switch.
   absl::StatusOr<SwitchInfo> ChangeSwitch(SwitchAction action, const SwitchRegistration& spec);

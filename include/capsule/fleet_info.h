@@ -10,6 +10,16 @@
 
 namespace capsule {
 
+// What a tenant has used since its creation. The totals never decrease.
+struct TenantUsage {
+  // Executed capsules.
+  uint64_t capsule_count = 0;
+  // The integral of `word_count` over time.
+  double word_hours = 0;
+  // The memory that counts toward the quota now.
+  uint64_t word_count = 0;
+};
+
 struct TenantInfo {
   std::string name{};
   // Assigned by the allocator.
@@ -21,6 +31,10 @@ struct TenantInfo {
   uint32_t max_packets_per_s = 0;
   // IPv4 CIDR blocks. Capsules are accepted from, and endpoints are registered in, these only.
   std::vector<std::string> allowed_networks{};
+  // Changed by UpdateTenant only.
+  bool suspended = false;
+  // From GetTenant, and from ListTenants while every cell has a leader.
+  std::optional<TenantUsage> usage{};
 };
 
 // See TenantInfo. An absent or empty field keeps its value, or has the default in a new tenant.
@@ -35,6 +49,8 @@ struct TenantUpdate {
   TenantLimits limits{};
   // Invalidates the tenant's earlier credentials.
   bool rotate_credential = false;
+  // A suspended tenant's capsules and changes are refused. Its allocations keep their contents.
+  std::optional<bool> suspended{};
 };
 
 struct TenantCredential {

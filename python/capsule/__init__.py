@@ -36,6 +36,9 @@ from capsule.records import (
     SimulationResult,
     Snapshot,
     Table,
+    Tenant,
+    TenantCredential,
+    TenantUsage,
     TraceStep,
 )
 
@@ -69,6 +72,9 @@ __all__ = [
     "Snapshot",
     "StateLostError",
     "Table",
+    "Tenant",
+    "TenantCredential",
+    "TenantUsage",
     "TraceStep",
     "UnavailableError",
     "__version__",

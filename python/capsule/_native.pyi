@@ -10,6 +10,8 @@ from capsule.records import (
     SimulationResult,
     Snapshot,
     Table,
+    Tenant,
+    TenantCredential,
     TraceStep,
 )
 
@@ -88,6 +90,28 @@ class Client:
     def load_memory(self, allocation: Allocation, arrays: Iterable[Iterable[int]]) -> None: ...
     def clear_memory(self, allocation: Allocation) -> None: ...
     def wait_for_notice(self, timeout: float) -> Notice | None: ...
+    def fetch_request_id(self) -> str: ...
+    def create_tenant(
+        self,
+        name: str,
+        *,
+        quota_words: int | None = None,
+        max_packets_per_s: int | None = None,
+        allowed_networks: Sequence[str] = (),
+    ) -> TenantCredential: ...
+    def update_tenant(
+        self,
+        name: str,
+        *,
+        quota_words: int | None = None,
+        max_packets_per_s: int | None = None,
+        allowed_networks: Sequence[str] = (),
+        rotate_credential: bool = False,
+        suspended: bool | None = None,
+    ) -> TenantCredential: ...
+    def delete_tenant(self, name: str) -> None: ...
+    def get_tenant(self, name: str) -> Tenant: ...
+    def list_tenants(self) -> list[Tenant]: ...
 
 class Channel:
     def __init__(

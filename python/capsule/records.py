@@ -74,6 +74,33 @@ class Snapshot(NamedTuple):
     arrays: list[array[int]]
 
 
+class TenantUsage(NamedTuple):
+    """Totals since the tenant's creation, and the memory that it holds now."""
+
+    capsule_count: int
+    word_hours: float
+    word_count: int
+
+
+class Tenant(NamedTuple):
+    """`usage` comes from `get_tenant`, and from `list_tenants` while every cell has a leader."""
+
+    name: str
+    id: int
+    quota_words: int
+    max_packets_per_s: int
+    allowed_networks: list[str]
+    suspended: bool
+    usage: TenantUsage | None
+
+
+class TenantCredential(NamedTuple):
+    """A tenant and the `credential` of its profile."""
+
+    tenant: Tenant
+    credential: str
+
+
 class TraceStep(NamedTuple):
     """The memory access of one stage."""
 

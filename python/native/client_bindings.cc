@@ -58,6 +58,10 @@ Allocation Create(ClosableClient& self, const py::iterable& tables, const std::s
       self.Run([&](Client& client) { return client.CreateAllocation(spec, options); }));
 }
 
+std::string FetchRequestId(ClosableClient& self) {
+  return GetOrThrow(self.Run([](Client& client) { return client.FetchRequestId(); }));
+}
+
 Allocation Open(ClosableClient& self, AllocationId id) {
   return GetOrThrow(self.Run([id](Client& client) { return client.OpenAllocation(id); }));
 }
@@ -187,6 +191,7 @@ void BindClient(py::module_& module) {
            "anti_affinity_group"_a = "", "expected_packets_per_s"_a = 0, "ttl_s"_a = 0,
            "tenant"_a = "", "queue_timeout"_a = 0.0, "request_id"_a = "",
            "Returns once a switch serves the zeroed memory.")
+      .def("fetch_request_id", FetchRequestId, "A new ID with which a change can be repeated.")
       .def("open_allocation", Open, "allocation_id"_a)
       .def("find_allocation", Find, "reference"_a, "tenant"_a = "",
            "Opens an allocation by its name, or by its ID as the command line prints it.")

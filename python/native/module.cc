@@ -6,6 +6,7 @@ PYBIND11_MODULE(_native, module) {
   python::RegisterErrorTranslator();
   python::BindPrograms(module);
   python::BindClient(module);
+  python::BindTenantCalls(module);
   python::BindChannel(module);
   python::BindEndpoint(module);
   python::BindCache(module);

@@ -134,6 +134,7 @@ void CellState::ReplaceAllocation(AllocationId id, const RecordPointer& record, 
   } else {
     allocation_traffic_.erase(id);
     const uint32_t tenant_id = previous->tenant().id();
+    changed_tenant_ids_.push_back(tenant_id);
     if (allocations_.GetTenantUsage(tenant_id).ids.empty()) policies_.erase(tenant_id);
   }
   Wake(id);
@@ -148,6 +149,7 @@ void CellState::ReplaceAllocation(AllocationId id, const RecordPointer& record, 
 }
 
 void CellState::RecordChange(const Record& record) {
+  changed_tenant_ids_.push_back(record.tenant().id());
   AllocationTraffic& entry = allocation_traffic_[record.id()];
   entry.primary_generation = record.primary().generation();
   entry.is_moving = record.has_move();

@@ -99,6 +99,9 @@ class CellState {
   // Measured, or else the tenant's hint.
   double GetPacketRate(const Record& record) const;
 
+  // The tenants whose allocations were loaded or changed since the last call, with repetitions.
+  std::vector<uint32_t> TakeChangedTenantIds() { return std::exchange(changed_tenant_ids_, {}); }
+
   // The work list: allocations that may be able to take their next step.
   void Wake(AllocationId id) { woken_ids_.insert(id); }
   // Skips those with an uncommitted change, which their commit wakes.
@@ -147,6 +150,7 @@ class CellState {
   std::map<SwitchId, AllocationId> holds_;
   uint64_t release_count_ = 0;
   AllocationIdSet woken_ids_;
+  std::vector<uint32_t> changed_tenant_ids_;
   // The hash maps are never iterated.
   absl::flat_hash_map<uint32_t, Policy> policies_;
   absl::flat_hash_map<AllocationId, AllocationTraffic> allocation_traffic_;

@@ -17,7 +17,7 @@ constexpr Duration kDamagedLedgerBackoff = std::chrono::seconds(5);
 
 bool RequiresOperator(const Request& request) {
   return request.has_change_switch() || request.has_status() || request.has_verify() ||
-         request.has_apply_tenant() || request.has_recover();
+         request.has_apply_tenant() || request.has_usage() || request.has_recover();
 }
 
 bool IsAllowedBeforeConfirmation(const Request& request) {
@@ -42,6 +42,7 @@ Leader::Leader(Context& context, proto::LedgerHead head)
       importer_(context, ledger_, state_, requests_, relocator_),
       scheduler_(context, ledger_, state_, requests_),
       maintenance_(context, state_),
+      usage_(context, ledger_, state_),
       administration_(context, ledger_, state_, requests_, monitor_, detector_, lifecycle_),
       verifier_(context, ledger_, state_) {
   StartLoad();
@@ -67,6 +68,7 @@ void Leader::Tick() {
   administration_.Tick();
   relocator_.Tick();
   maintenance_.Tick();
+  usage_.Tick();
   moves_.Tick();
   RunWorkList();
 }
@@ -89,6 +91,7 @@ void Leader::HandleNodeMessage(const proto::NodeMessage& message) {
                                                              monitor_.HandleReport(report) &&
                                                              report.has_counters() && IsActive()) {
     state_.RecordTraffic(report);
+    usage_.HandleReport(report);
     maintenance_.DeleteExpiredAllocations(report.switch_id());
   }
   RunWorkList();
@@ -166,6 +169,7 @@ void Leader::FinishLoad(const StoreResult& result) {
                        "allocator {} leads cell {} in term {}, with {} allocations",
                        context_.options.replica_id, context_.options.cell, ledger_.head().term(),
                        snapshot->allocations.size());
+  usage_.Load(*snapshot);
   state_.Load(*snapshot);
   ledger_.SetLoaded();
   administration_.Bootstrap();
@@ -227,6 +231,10 @@ std::optional<proto::CellResponse> Leader::Dispatch(RequestHandle handle, Reques
   if (request.has_get()) return GetAllocation(state_, request);
   if (request.has_status()) return DescribeCell(request.status().include_events());
   if (request.has_cancel()) return MakeResponse(scheduler_.Cancel(request));
+  if (request.has_usage()) {
+    usage_.Respond(handle, request.tenant().id());
+    return std::nullopt;
+  }
   if (request.has_verify()) {
     verifier_.Start(handle);
     return std::nullopt;

@@ -10,6 +10,7 @@
 #include "allocator/maintenance.h"
 #include "allocator/move_coordinator.h"
 #include "allocator/scheduler.h"
+#include "allocator/usage_meter.h"
 #include "allocator/verifier.h"
 
 namespace capsule::allocator {
@@ -71,6 +72,7 @@ class Leader {
   Importer importer_;
   Scheduler scheduler_;
   Maintenance maintenance_;
+  UsageMeter usage_;
   Administration administration_;
   Verifier verifier_;
   // 0: no read in flight.

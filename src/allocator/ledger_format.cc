@@ -10,6 +10,7 @@ constexpr std::string_view kCellName = "cell";
 constexpr std::string_view kSwitchPrefix = "switches/";
 constexpr std::string_view kAllocationPrefix = "allocations/";
 constexpr std::string_view kResultPrefix = "results/";
+constexpr std::string_view kUsagePrefix = "usage/";
 
 // Null for a result page, and for a key that this format does not define.
 google::protobuf::MessageLite* AddRecord(LedgerSnapshot& snapshot, std::string_view name) {
@@ -17,6 +18,7 @@ google::protobuf::MessageLite* AddRecord(LedgerSnapshot& snapshot, std::string_v
   if (name == kCellName) return &snapshot.cell;
   if (name.starts_with(kSwitchPrefix)) return &snapshot.switches.emplace_back();
   if (name.starts_with(kAllocationPrefix)) return &snapshot.allocations.emplace_back();
+  if (name.starts_with(kUsagePrefix)) return &snapshot.usage_pages.emplace_back();
   return nullptr;
 }
 
@@ -38,6 +40,10 @@ std::string GetAllocationKey(uint32_t cell, AllocationId allocation_id) {
 
 std::string GetResultPageKey(uint32_t cell, uint64_t page_number) {
   return fmt::format("{}{}{:016x}", GetCellPrefix(cell), kResultPrefix, page_number);
+}
+
+std::string GetUsagePageKey(uint32_t cell, uint32_t page_number) {
+  return fmt::format("{}{}{}", GetCellPrefix(cell), kUsagePrefix, page_number);
 }
 
 absl::StatusOr<proto::LedgerHead> ParseHead(std::string_view value) {

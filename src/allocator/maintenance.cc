@@ -27,7 +27,7 @@ void Maintenance::DeleteExpiredAllocations(SwitchId switch_id) {
   for (const AllocationId id : ids) {
     const RecordPointer record = state_.allocations().Find(id);
     const uint32_t ttl_s = record->spec().ttl_s();
-    if (IsBusy(*record) ||
+    if (IsBusy(*record) || record->tenant().suspended() ||
         context_.now - state_.GetAllocationTraffic(id).activity_time < seconds(ttl_s)) {
       continue;
     }

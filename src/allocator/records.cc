@@ -17,7 +17,9 @@ proto::Access MakeAccess(const Record& record) {
     // The operator may have narrowed the tenant's networks since the endpoint was registered.
     access.add_endpoints(IsInAllowedNetworks(endpoint, record.tenant()) ? endpoint : "");
   }
-  *access.mutable_allowed_networks() = record.tenant().allowed_networks();
+  if (!record.tenant().suspended()) {
+    *access.mutable_allowed_networks() = record.tenant().allowed_networks();
+  }
   access.set_max_packets_per_s(record.tenant().max_packets_per_s());
   return access;
 }

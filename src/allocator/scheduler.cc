@@ -56,8 +56,14 @@ absl::Status Scheduler::Cancel(const proto::CellRequest& request) {
     return MakeError(absl::StatusCode::kFailedPrecondition,
                      "request '{}' has already been granted and cannot be cancelled", request_id);
   } else if (result->status_code() != cancellation.raw_code()) {
-    return MakeError(absl::StatusCode::kResourceExhausted, "request '{}' has already failed: {}",
-                     request_id, result->status_message());
+    // A later attempt may still be cancelled.
+    const auto code = static_cast<absl::StatusCode>(result->status_code());
+    const bool may_continue =
+        result->has_fallback() && (code == absl::StatusCode::kResourceExhausted ||
+                                   code == absl::StatusCode::kFailedPrecondition);
+    return MakeError(
+        may_continue ? absl::StatusCode::kResourceExhausted : absl::StatusCode::kFailedPrecondition,
+        "request '{}' has already failed: {}", request_id, result->status_message());
   }
   return absl::OkStatus();
 }

@@ -4,11 +4,54 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <array>
 #include <cstdio>
 
 #include "base/status.h"
 
 namespace capsule::cli {
+namespace {
+
+// The first and last characters of ranges, in UTF-8, whose byte order is that of the code points.
+constexpr auto kControlRanges = std::to_array<std::pair<std::string_view, std::string_view>>({
+    {{"\0", 1}, "\x1f"},
+    {"\x7f", "\x7f"},
+    // U+0080 to U+009F: the C1 controls.
+    {"\xc2\x80", "\xc2\x9f"},
+    // U+061C, U+200E and U+200F: the direction marks.
+    {"\xd8\x9c", "\xd8\x9c"},
+    {"\xe2\x80\x8e", "\xe2\x80\x8f"},
+    // NOLINTBEGIN(misc-misleading-bidirectional)
+    // U+2028 to U+202E: line and paragraph separators, direction embeddings and overrides.
+    {"\xe2\x80\xa8", "\xe2\x80\xae"},
+    // U+2066 to U+2069: the direction isolates.
+    {"\xe2\x81\xa6", "\xe2\x81\xa9"},
+    // NOLINTEND(misc-misleading-bidirectional)
+});
+
+// Writes each byte of a control character as \xNN, except for the ASCII characters in `preserved`.
+std::string EscapeText(std::string_view text, std::string_view preserved) {
+  std::string escaped;
+  while (!text.empty()) {
+    const auto* const range = std::ranges::find_if(kControlRanges, [&](const auto& bounds) {
+      const std::string_view character = text.substr(0, bounds.first.size());
+      return bounds.first <= character && character <= bounds.second;
+    });
+    const bool is_plain =
+        range == kControlRanges.end() || preserved.find(text[0]) != std::string_view::npos;
+    const std::string_view bytes = text.substr(0, is_plain ? 1 : range->first.size());
+    for (const char byte : bytes) {
+      escaped +=
+          is_plain ? std::string(1, byte) : fmt::format("\\x{:02x}", static_cast<uint8_t>(byte));
+    }
+    text.remove_prefix(bytes.size());
+  }
+  return escaped;
+}
+
+std::string EscapeLines(std::string_view text) { return EscapeText(text, "\n\t"); }
+
+}  // namespace
 
 void Context::AddGlobalOptions(CLI::App& app) {
   app.fallthrough();
@@ -53,9 +96,10 @@ absl::StatusOr<std::unique_ptr<Client>> Context::Connect() const {
 
 void Context::PrintResult(const Json& object, std::string_view text) {
   if (json_) {
-    WriteOutput(object.dump(-1, ' ', false, Json::error_handler_t::replace) + '\n');
+    WriteOutput(object.dump(-1, ' ', /*ensure_ascii=*/true, Json::error_handler_t::replace) + '\n');
   } else {
-    WriteOutput(fmt::format("{}{}", text, text.empty() || text.ends_with('\n') ? "" : "\n"));
+    WriteOutput(
+        fmt::format("{}{}", EscapeLines(text), text.empty() || text.ends_with('\n') ? "" : "\n"));
   }
 }
 
@@ -74,7 +118,7 @@ absl::Status Context::GetOutputStatus() const {
 
 // fmt::print would throw when standard error is closed or its disk is full.
 void Context::PrintProgress(std::string_view text) const {
-  std::fputs(fmt::format("{}\n", text).c_str(), stderr);
+  std::fputs(fmt::format("{}\n", EscapeLines(text)).c_str(), stderr);
 }
 
 void Context::PrintError(const absl::Status& status) {
@@ -85,17 +129,7 @@ void Context::PrintError(const absl::Status& status) {
   }
 }
 
-std::string EscapeControlCharacters(std::string_view text) {
-  std::string escaped;
-  for (const char character : text) {
-    if (absl::ascii_iscntrl(character)) {
-      escaped += fmt::format("\\x{:02x}", static_cast<unsigned char>(character));
-    } else {
-      escaped += character;
-    }
-  }
-  return escaped;
-}
+std::string EscapeControlCharacters(std::string_view text) { return EscapeText(text, ""); }
 
 std::string FormatColumns(const std::vector<std::vector<std::string>>& rows) {
   std::vector<size_t> widths;

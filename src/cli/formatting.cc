@@ -79,11 +79,19 @@ Json ToJson(const Notice& notice) {
 }
 
 Json ToJson(const TenantInfo& tenant) {
+  Json usage;
+  if (tenant.usage) {
+    usage = {{"capsule_count", tenant.usage->capsule_count},
+             {"word_hours", tenant.usage->word_hours},
+             {"word_count", tenant.usage->word_count}};
+  }
   return {{"name", tenant.name},
           {"id", tenant.id},
           {"quota_words", tenant.quota_words},
           {"max_packets_per_s", tenant.max_packets_per_s},
-          {"allowed_networks", tenant.allowed_networks}};
+          {"allowed_networks", tenant.allowed_networks},
+          {"suspended", tenant.suspended},
+          {"usage", usage}};
 }
 
 Json ToJson(const SwitchInfo& info) {

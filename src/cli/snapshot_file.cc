@@ -86,7 +86,7 @@ std::string FormatSnapshot(const MemorySnapshot& snapshot) {
                        {"version", snapshot.version},
                        {"tables", ToJson(snapshot.tables)},
                        {"arrays", snapshot.arrays}};
-  return object.dump() + '\n';
+  return object.dump(-1, ' ', /*ensure_ascii=*/true) + '\n';
 }
 
 absl::StatusOr<MemorySnapshot> LoadSnapshot(const std::string& path) {

@@ -1,4 +1,4 @@
-// capsule tenant create|update|delete|list.
+// capsule tenant create|update|suspend|resume|delete|show|list.
 #include <fmt/format.h>
 
 #include <algorithm>
@@ -23,11 +23,19 @@ std::string FormatTenants(const std::vector<TenantInfo>& tenants) {
     return limit == 0 ? "unlimited" : std::to_string(limit);
   };
   std::vector<std::vector<std::string>> rows = {
-      {"NAME", "ID", "QUOTA WORDS", "MAX CAPSULES/S", "NETWORKS"}};
+      {"NAME", "ID", "QUOTA WORDS", "MAX CAPSULES/S", "NETWORKS", "STATE"}};
+  if (!tenants.empty() && tenants.front().usage) {
+    rows.back().insert(rows.back().end(), {"WORDS", "WORD-HOURS", "CAPSULES"});
+  }
   for (const TenantInfo& tenant : tenants) {
     rows.push_back({tenant.name, std::to_string(tenant.id), format_limit(tenant.quota_words),
                     format_limit(tenant.max_packets_per_s),
-                    fmt::to_string(fmt::join(tenant.allowed_networks, ","))});
+                    fmt::to_string(fmt::join(tenant.allowed_networks, ",")),
+                    tenant.suspended ? "suspended" : "active"});
+    if (!tenant.usage) continue;
+    rows.back().insert(rows.back().end(), {std::to_string(tenant.usage->word_count),
+                                           fmt::format("{:.3f}", tenant.usage->word_hours),
+                                           std::to_string(tenant.usage->capsule_count)});
   }
   return FormatColumns(rows);
 }
@@ -93,6 +101,40 @@ void AddChangeCommand(CLI::App& parent, Context& context, const char* name, cons
       command, [&context, options, is_new] { return ChangeTenant(context, *options, is_new); });
 }
 
+using TenantAction = std::function<absl::Status(Context&, Client&, const std::string& name)>;
+
+void AddNamedCommand(CLI::App& parent, Context& context, const char* command_name,
+                     const char* description, TenantAction action) {
+  auto name = std::make_shared<std::string>();
+  CLI::App& command = *parent.add_subcommand(command_name, description);
+  command.add_option("NAME", *name, "Tenant name")->check(MakeUtf8Validator())->required();
+  context.SetAction(command, [&context, name, action = std::move(action)]() -> absl::Status {
+    CAPSULE_ASSIGN_OR_RETURN(const auto client, context.Connect());
+    return action(context, *client, *name);
+  });
+}
+
+absl::Status ShowTenant(Context& context, Client& client, const std::string& name) {
+  CAPSULE_ASSIGN_OR_RETURN(const TenantInfo tenant, client.GetTenant(name));
+  context.PrintResult(ToJson(tenant), FormatTenants({tenant}));
+  return absl::OkStatus();
+}
+
+absl::Status SetSuspension(bool suspended, Context& context, Client& client,
+                           const std::string& name) {
+  CAPSULE_ASSIGN_OR_RETURN(const auto result, client.UpdateTenant(name, {.suspended = suspended}));
+  context.PrintResult(ToJson(result.tenant), FormatTenants({result.tenant}));
+  return absl::OkStatus();
+}
+
+absl::Status DeleteTenant(Context& context, Client& client, const std::string& name) {
+  CAPSULE_ASSIGN_OR_RETURN(const TenantInfo tenant, client.GetTenant(name));
+  CAPSULE_RETURN_IF_ERROR(client.DeleteTenant(name));
+  context.PrintResult({{"name", name}, {"deleted", true}, {"usage", ToJson(tenant)["usage"]}},
+                      FormatTenants({tenant}) + "deleted tenant " + name);
+  return absl::OkStatus();
+}
+
 }  // namespace
 
 void AddTenantCommands(CLI::App& app, Context& context) {
@@ -101,19 +143,14 @@ void AddTenantCommands(CLI::App& app, Context& context) {
   AddChangeCommand(tenant, context, "create", "Create a tenant", /*is_new=*/true);
   AddChangeCommand(tenant, context, "update", "Change limits or the credential", /*is_new=*/false);
 
-  auto name = std::make_shared<std::string>();
-  CLI::App& remove = *tenant.add_subcommand("delete", "Delete a tenant that has no allocations");
-  remove.add_option("NAME", *name, "Tenant name")->required();
-  context.SetAction(remove, [&context, name]() -> absl::Status {
-    CAPSULE_ASSIGN_OR_RETURN(const auto client, context.Connect());
-    CAPSULE_ASSIGN_OR_RETURN(const auto tenants, client->ListTenants());
-    if (std::ranges::count(tenants, *name, &TenantInfo::name) == 0) {
-      return MakeError(absl::StatusCode::kNotFound, "tenant '{}' does not exist", *name);
-    }
-    CAPSULE_RETURN_IF_ERROR(client->DeleteTenant(*name));
-    context.PrintResult({{"name", *name}, {"deleted", true}}, "deleted tenant " + *name);
-    return absl::OkStatus();
-  });
+  AddNamedCommand(tenant, context, "suspend",
+                  "Refuse a tenant's capsules and changes, and keep its memory",
+                  std::bind_front(SetSuspension, true));
+  AddNamedCommand(tenant, context, "resume", "End a suspension",
+                  std::bind_front(SetSuspension, false));
+  AddNamedCommand(tenant, context, "delete", "Delete a tenant that has no allocations",
+                  DeleteTenant);
+  AddNamedCommand(tenant, context, "show", "Show a tenant's limits and usage", ShowTenant);
 
   context.SetAction(*tenant.add_subcommand("list", "List tenants"), [&context]() -> absl::Status {
     CAPSULE_ASSIGN_OR_RETURN(const auto client, context.Connect());

@@ -23,6 +23,7 @@ absl::StatusOr<TenantCredential> Client::UpdateTenant(const std::string& name,
   request.set_name(name);
   *request.mutable_limits() = client::ToProto(update.limits);
   request.set_rotate_credential(update.rotate_credential);
+  if (update.suspended) request.set_suspended(*update.suspended);
   return ConvertResponse(impl_->Call(rpc::kUpdateTenant, request));
 }
 
@@ -59,6 +60,12 @@ absl::Status Client::DeleteTenant(const std::string& name) {
     });
   };
   return impl_->Await<bool>(start).status();
+}
+
+absl::StatusOr<TenantInfo> Client::GetTenant(const std::string& name) {
+  proto::GetTenantRequest request;
+  request.set_name(name);
+  return ConvertResponse(impl_->Call(rpc::kGetTenant, request));
 }
 
 absl::StatusOr<std::vector<TenantInfo>> Client::ListTenants() {

@@ -47,11 +47,6 @@ CapsuleCounts ConvertCounters(const proto::TrafficCounters& counters) {
           counters.rejected(), counters.malformed(), counters.deferred()};
 }
 
-TenantInfo ConvertTenant(const proto::Tenant& tenant) {
-  return {tenant.name(), tenant.id(), tenant.quota_words(), tenant.max_packets_per_s(),
-          CopyToVector(tenant.allowed_networks())};
-}
-
 CellInfo ConvertCell(const proto::CellStatus& cell) {
   const auto convert_event = [](const proto::FleetEvent& event) {
     return FleetEventInfo{event.unix_time_ms(), event.kind(), event.description()};
@@ -164,12 +159,22 @@ MemorySnapshot FromProto(const proto::AccessMemoryResult& result) {
           ConvertEach(result.arrays(), [](const auto& one) { return CopyToVector(one.words()); })};
 }
 
+TenantInfo FromProto(const proto::Tenant& tenant) {
+  TenantInfo info{tenant.name(), tenant.id(), tenant.quota_words(), tenant.max_packets_per_s(),
+                  CopyToVector(tenant.allowed_networks())};
+  info.suspended = tenant.suspended();
+  if (const proto::TenantUsage& usage = tenant.usage(); tenant.has_usage()) {
+    info.usage = {usage.capsule_count(), usage.word_hours(), usage.word_count()};
+  }
+  return info;
+}
+
 TenantCredential FromProto(const proto::TenantCredential& credential) {
-  return {ConvertTenant(credential.tenant()), credential.credential()};
+  return {FromProto(credential.tenant()), credential.credential()};
 }
 
 std::vector<TenantInfo> FromProto(const proto::TenantList& list) {
-  return ConvertEach(list.tenants(), ConvertTenant);
+  return ConvertEach(list.tenants(), [](const auto& one) { return FromProto(one); });
 }
 
 SwitchInfo FromProto(const proto::SwitchStatus& status) {

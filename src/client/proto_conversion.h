@@ -19,6 +19,7 @@ std::vector<AllocationInfo> FromProto(const proto::AllocationList& list);
 // Leaves AllocationChange::allocation null.
 AllocationChange FromProto(const proto::ChangeResult& result);
 MemorySnapshot FromProto(const proto::AccessMemoryResult& result);
+TenantInfo FromProto(const proto::Tenant& tenant);
 TenantCredential FromProto(const proto::TenantCredential& credential);
 std::vector<TenantInfo> FromProto(const proto::TenantList& list);
 SwitchInfo FromProto(const proto::SwitchStatus& status);

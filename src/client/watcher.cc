@@ -18,6 +18,17 @@ constexpr uint32_t kMaxSilenceTimeoutFactor = 4;
 constexpr Duration kPermanentErrorDelay = milliseconds(1000);
 // When a whole fleet is unreachable, thousands of allocations ask for a refresh at once.
 constexpr uint32_t kMaxRefreshCallCount = 16;
+// The limit of ListAllocationsRequest.tokens.
+constexpr size_t kMaxTokenCount = 4000;
+
+std::string ConcatenateTokens(AllocationRegistry& registry) {
+  std::string tokens;
+  for (const auto& tracker : registry.List()) {
+    const auto token = tracker->GetInfo().token;
+    tokens.append(token.begin(), token.end());
+  }
+  return tokens.substr(0, kMaxTokenCount * kTokenBytes);
+}
 
 }  // namespace
 
@@ -63,7 +74,7 @@ void Watcher::CoverTenants(const std::string& tenant_prefix) {
     tenant_prefix_ = tenant_prefix;
     OpenStream();
     CheckSilence();
-  } else if (!tenant_prefix.starts_with(tenant_prefix_)) {
+  } else if (!tenant_prefix.starts_with(tenant_prefix_) || is_credential_revoked_) {
     tenant_prefix_.erase(std::ranges::mismatch(tenant_prefix_, tenant_prefix).in1,
                          tenant_prefix_.end());
     is_widening_ = true;
@@ -75,6 +86,7 @@ void Watcher::OpenStream() {
   is_widening_ = false;
   proto::ListAllocationsRequest request;
   request.set_tenant_prefix(tenant_prefix_);
+  if (is_credential_revoked_) request.set_tokens(ConcatenateTokens(registry_));
   request.set_paged(true);
   first_list_ids_.emplace();
   replica_ = loop_.GetCurrentReplica();
@@ -92,6 +104,9 @@ void Watcher::OpenStream() {
 
 void Watcher::HandleStreamEnd(const absl::Status& status) {
   if (is_widening_) return OpenStream();
+  if (absl::IsUnauthenticated(status) && !std::exchange(is_credential_revoked_, true)) {
+    return OpenStream();
+  }
   const bool is_permanent = absl::IsUnauthenticated(status) || absl::IsPermissionDenied(status);
   loop_.RunAfter(
       is_permanent ? kPermanentErrorDelay : loop_.ReportFailure(replica_, ++failure_count_),

@@ -54,6 +54,8 @@ class Watcher {
   std::string tenant_prefix_;
   // The stream was cancelled to be replaced with a wider one.
   bool is_widening_ = false;
+  // The stream then covers only the open allocations, whose tokens the client presents.
+  bool is_credential_revoked_ = false;
   // Absent until the first stream.
   std::optional<rpc::CallHandle> stream_;
   size_t replica_ = 0;

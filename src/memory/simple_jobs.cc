@@ -40,6 +40,9 @@ RemoveJob::RemoveJob(AllocationId allocation_id, std::span<const uint32_t> block
 
 bool RemoveJob::Advance(pipeline::Pipeline& pipeline, SliceBudget& budget) {
   if (!std::exchange(revoked_, true)) {
+    if (const CapsuleCounts* counters = pipeline.FindCounters(allocation_id_)) {
+      executed_count_ = counters->executed;
+    }
     // Removing first resets the counters, which count from the allocation's arrival.
     pipeline.Remove(allocation_id_);
     if (redirect_) pipeline.Publish(*redirect_);

@@ -68,6 +68,8 @@ class RemoveJob final : public SlicedJob {
             std::optional<pipeline::Bounds> redirect);
 
   bool HasLowPriority() const override { return true; }
+  // The allocation's final count on this switch.
+  uint64_t executed_count() const { return executed_count_; }
 
  private:
   bool Advance(pipeline::Pipeline& pipeline, SliceBudget& budget) override;
@@ -75,6 +77,7 @@ class RemoveJob final : public SlicedJob {
   AllocationId allocation_id_;
   std::optional<pipeline::Bounds> redirect_;
   bool revoked_ = false;
+  uint64_t executed_count_ = 0;
   ZeroList zero_list_;
 };
 

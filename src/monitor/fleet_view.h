@@ -16,6 +16,7 @@ struct FleetSource {
       list_allocations;
   std::function<absl::StatusOr<proto::Allocation>(const proto::GetAllocationRequest&)>
       get_allocation;
+  std::function<absl::StatusOr<proto::TenantList>()> list_tenants;
   // False while this replica's etcd member is held back or down. True with an external etcd.
   std::function<bool()> is_store_member_serving;
 };
@@ -24,6 +25,8 @@ struct FleetView {
   proto::FleetStatus status;
   // Without tokens. Empty, with `complete` false, when a cell has no leader.
   proto::AllocationList allocations;
+  // Empty when a cell has no leader.
+  proto::TenantList tenants;
   bool is_store_member_serving = false;
 };
 

@@ -131,6 +131,17 @@ void AddAllocation(Exposition& exposition, const proto::Allocation& allocation) 
   exposition.AddTraffic("allocation_capsules_total", labels, allocation.counters());
 }
 
+void AddTenant(Exposition& exposition, const proto::Tenant& tenant) {
+  const Labels labels = {{"tenant", tenant.name()}};
+  exposition.Add("tenant_suspended", "1 while the tenant is suspended.", labels,
+                 tenant.suspended());
+  if (!tenant.has_usage()) return;
+  exposition.Add("tenant_capsules_total", "Capsules executed since the tenant's creation.", labels,
+                 tenant.usage().capsule_count());
+  exposition.Add("tenant_word_seconds_total", "Memory held since the tenant's creation.", labels,
+                 tenant.usage().word_hours() * 3600);
+}
+
 }  // namespace
 
 std::string FormatMetrics(const FleetView& view) {
@@ -143,6 +154,7 @@ std::string FormatMetrics(const FleetView& view) {
   for (const auto& allocation : view.allocations.allocations()) {
     AddAllocation(exposition, allocation);
   }
+  for (const proto::Tenant& tenant : view.tenants.tenants()) AddTenant(exposition, tenant);
   return std::move(exposition).Format();
 }
 

@@ -156,6 +156,7 @@ class HttpMonitorServer final : public MonitorServer {
     view->is_store_member_serving = source_.is_store_member_serving();
     // Listing would wait for an election.
     if (std::ranges::all_of(view->status.cells(), &proto::CellStatus::has_leader_id)) {
+      view->tenants = source_.list_tenants().value_or(proto::TenantList());
       if (auto list = source_.list_allocations({}); list.ok()) {
         view->allocations = *std::move(list);
         view->allocations.set_complete(true);

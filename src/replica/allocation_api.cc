@@ -172,7 +172,7 @@ ResultTask<proto::ChangeResult> AllocationApi::SendChange(Attempts attempts, Tim
   for (proto::CellRequest& attempt : attempts) {
     const bool is_create = attempt.has_create();
     const bool is_queued = attempt.attempt() == kQueueAttempt;
-    attempt.set_has_fallback(attempts.size() > 1);
+    attempt.set_has_fallback(&attempt != &attempts.back());
     auto response = co_await router_.Call(std::move(attempt), deadline);
     if (response.ok()) co_return std::move(*response->mutable_change());
     // A halted cell answers FAILED_PRECONDITION.

@@ -35,6 +35,13 @@ void EraseFromIndex(Index& index, uint32_t topic, const Value& value) {
   if (found->second.empty()) index.erase(found);
 }
 
+// Takes the first kTokenBytes of `bytes`, padded with zeros.
+Token ReadToken(std::string_view bytes) {
+  Token token{};
+  std::ranges::copy(bytes.substr(0, kTokenBytes), token.begin());
+  return token;
+}
+
 }  // namespace
 
 absl::Status CheckUnpagedListSize(size_t byte_count) {
@@ -52,6 +59,7 @@ MirroredAllocation::MirroredAllocation(std::string serialized) : bytes(std::move
   tenant = allocation.tenant();
   tenant_id = allocation.tenant_id();
   revision = allocation.revision();
+  token = ReadToken(allocation.token());
   is_deleted = allocation.state() == proto::ALLOCATION_STATE_DELETED;
 }
 
@@ -63,7 +71,17 @@ AllocationMirror::Subscription::Subscription(AllocationMirror& mirror,
       tenant_prefix_(request.tenant_prefix()),
       is_paged_(request.paged()),
       timer_(mirror.io_context_) {
+  const std::string_view tokens = request.tokens();
+  for (size_t offset = 0; offset < tokens.size(); offset += kTokenBytes) {
+    tokens_.push_back(ReadToken(tokens.substr(offset)));
+  }
+  std::ranges::sort(tokens_);
   mirror_.subscriptions_[topic_].insert(this);
+}
+
+bool AllocationMirror::Subscription::Covers(const MirroredAllocation& allocation) const {
+  return allocation.tenant.starts_with(tenant_prefix_) &&
+         (tokens_.empty() || std::ranges::binary_search(tokens_, allocation.token));
 }
 
 AllocationMirror::Subscription::~Subscription() {
@@ -73,9 +91,7 @@ AllocationMirror::Subscription::~Subscription() {
 void AllocationMirror::Subscription::AddChange(
     const std::shared_ptr<const MirroredAllocation>& allocation, size_t max_count) {
   const bool is_in_later_page = listed_id_ && allocation->id > *listed_id_;
-  if (is_in_later_page || has_overflowed_ || !allocation->tenant.starts_with(tenant_prefix_)) {
-    return;
-  }
+  if (is_in_later_page || has_overflowed_ || !Covers(*allocation)) return;
   changes_[allocation->id] = allocation;
   if (changes_.size() > max_count) {
     changes_.clear();
@@ -125,7 +141,7 @@ absl::StatusOr<WatchUpdate> AllocationMirror::Subscription::TakeFirstListPage() 
       if (update.has_more) return update;
       listed_id_ = *id;
       const auto& allocation = mirror_.entries_.at(*id).allocation;
-      if (!allocation->tenant.starts_with(tenant_prefix_)) continue;
+      if (!Covers(*allocation)) continue;
       update.allocations.push_back(allocation);
       byte_count += allocation->bytes.size();
       if (topic_ != kAllTenants) CAPSULE_RETURN_IF_ERROR(CheckUnpagedListSize(byte_count));

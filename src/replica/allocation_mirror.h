@@ -9,14 +9,18 @@
 #include <absl/container/flat_hash_map.h>
 #include <absl/container/flat_hash_set.h>
 
+#include <array>
 #include <deque>
 #include <memory>
 #include <optional>
 #include <vector>
 
+#include "capsule/limits.h"
 #include "replica/cell_router.h"
 
 namespace capsule::replica {
+
+using Token = std::array<uint8_t, kTokenBytes>;
 
 // An Allocation message and the fields of it that the mirror needs. Every replica handles every
 // change, and parsing and freeing whole messages was most of that cost.
@@ -28,6 +32,7 @@ struct MirroredAllocation {
   std::string tenant;
   uint32_t tenant_id = 0;
   uint64_t revision = 0;
+  Token token{};
   bool is_deleted = false;
 };
 
@@ -48,7 +53,8 @@ class AllocationMirror {
   // The changes that one watcher has not taken yet, the newest revision of each allocation only.
   class Subscription {
    public:
-    // Without `tenant_id` it covers every tenant whose name starts with the request's prefix.
+    // Without `tenant_id` it covers every tenant whose name starts with the request's prefix. If
+    // the request has tokens, it covers only their allocations.
     Subscription(AllocationMirror& mirror, std::optional<uint32_t> tenant_id,
                  const proto::ListAllocationsRequest& request);
     ~Subscription();
@@ -65,6 +71,7 @@ class AllocationMirror {
 
    private:
     friend class AllocationMirror;
+    bool Covers(const MirroredAllocation& allocation) const;
     void AddChange(const std::shared_ptr<const MirroredAllocation>& allocation, size_t max_count);
     absl::StatusOr<WatchUpdate> TakeFirstListPage();
 
@@ -72,6 +79,8 @@ class AllocationMirror {
     const uint32_t topic_;
     const std::string tenant_prefix_;
     const bool is_paged_;
+    // Sorted.
+    std::vector<Token> tokens_;
     // The first list has been taken up to this ID. Absent once all of it has.
     std::optional<AllocationId> listed_id_ = 0;
     bool has_complete_list_ = true;

@@ -13,6 +13,13 @@ struct Caller {
   TimePoint deadline;
   // See CellRequest.
   int64_t request_time_ms = 0;
+  // The credential has been rotated. Such a caller may only watch by token.
+  bool is_revoked = false;
+
+  // Requires a tenant. The holders of revoked credentials must not use up the tenant's limits.
+  uint32_t GetLimitKey() const {
+    return is_revoked ? ~tenant->tenant().id() : tenant->tenant().id();
+  }
 };
 
 // A request without a cell or a body, on behalf of `caller`.

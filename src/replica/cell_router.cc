@@ -49,7 +49,8 @@ CellRouter::CellRouter(asio::io_context& io_context, const Fleet& fleet, CellHos
       host_(host),
       bus_(bus),
       cell_count_(fleet.cell_count),
-      last_call_id_(GenerateRandomUint64() / 2) {
+      last_call_id_(GenerateRandomUint64() / 2),
+      retry_budgets_(cell_count_) {
   SpawnTask(io_context,
             RepeatForever(allocator::kTickInterval, [this] { ResendAndExpireCalls(); }));
 }
@@ -137,6 +138,7 @@ void CellRouter::ApplyResponse(uint64_t call_id, proto::CellResponse response) {
   PendingCall& call = found->second;
   const auto code = static_cast<absl::StatusCode>(response.status_code());
   if (code != absl::StatusCode::kUnavailable) {
+    retry_budgets_[call.request.cell()].RecordAnswer(Clock::now());
     const ResultCallback callback = std::move(call.callback);
     const absl::Status status = MakeStatus(call.request, response);
     calls_.erase(found);
@@ -168,7 +170,9 @@ void CellRouter::ResendAndExpireCalls() {
       iterator = calls_.erase(iterator);
       continue;
     }
-    if (now >= call.resend_time || host_.GetLeader(call.request.cell()) != call.leader) {
+    const uint32_t cell = call.request.cell();
+    if (host_.GetLeader(cell) != call.leader ||
+        (now >= call.resend_time && retry_budgets_[cell].TryWithdraw(now))) {
       SendRequest(call_id, call);
     }
     ++iterator;

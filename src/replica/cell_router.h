@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "replica/cell_host.h"
+#include "requests/retry_budget.h"
 
 namespace capsule::replica {
 
@@ -72,6 +73,8 @@ class CellRouter {
   uint64_t last_call_id_;
   // Ordered, so that a resend keeps the arrival order.
   std::map<uint64_t, PendingCall> calls_;
+  // By cell. A call is sent to each new leader without using the budget.
+  std::vector<requests::RetryBudget> retry_budgets_;
 };
 
 }  // namespace capsule::replica

@@ -35,7 +35,7 @@ const SlotLimits& GetSlotLimits() {
 }
 
 std::optional<uint32_t> GetLimitedTenantId(const Caller& caller) {
-  return caller.is_operator ? std::nullopt : std::optional(caller.tenant->tenant().id());
+  return caller.is_operator ? std::nullopt : std::optional(caller.GetLimitKey());
 }
 
 absl::Status MakeClosedStreamError() {
@@ -61,7 +61,7 @@ template <typename Request>
 absl::Status ValidateRequestId(const Request& request) {
   if constexpr (requires { request.request_id(); }) {
     if (request.request_id().empty() || request.request_id().size() > kMaxRequestIdBytes) {
-      return MakeInvalidArgument("request_id needs 1 to {} bytes, not {}; use a random string",
+      return MakeInvalidArgument("request_id needs 1 to {} bytes, not {}; use a version 7 UUID",
                                  kMaxRequestIdBytes, request.request_id().size());
     }
   }
@@ -102,7 +102,7 @@ class ControlServer {
   absl::StatusOr<rpc::ClientIdentity> IdentifyClient(const rpc::ServerCall& call) const;
   // Sets `identity` when the credential is of this fleet, even if it has been revoked.
   ResultTask<Caller> Authenticate(const rpc::ServerCall& call, TimePoint deadline,
-                                  std::optional<Identity>& identity);
+                                  std::optional<Identity>& identity, bool accepts_revoked = false);
   ResultTask<CallLimiter::Admission> WaitForAdmission(const Caller& caller);
   void AppendAuditRecord(const rpc::ServerCall& call, const absl::Status& status,
                          AuditRecord record) const;
@@ -188,6 +188,9 @@ class ControlServer {
   template <typename Api, typename Request, typename Response>
   ResultTask<Response> HandleChange(UnaryMethod<Api, Request, Response> method, Caller caller,
                                     Request request) {
+    if (caller.tenant && caller.tenant->tenant().suspended()) {
+      co_return absl::PermissionDeniedError("the tenant is suspended; ask the operator");
+    }
     const std::string request_id = request.request_id();
     const uint32_t tenant_id = caller.is_operator ? 0 : caller.tenant->tenant().id();
     CAPSULE_CO_ASSIGN_OR_RETURN(
@@ -258,6 +261,7 @@ void ControlServer::AddMethods() {
   AddUnary(rpc::kUpdateTenant, fleet, &OperatorApi::UpdateTenant, kAllCalls);
   AddUnary(rpc::kPutTenant, fleet, &OperatorApi::PutTenant, kAllCalls);
   AddUnary(rpc::kDeleteTenant, fleet, &OperatorApi::DeleteTenant, kAllCalls);
+  AddUnary(rpc::kGetTenant, fleet, &OperatorApi::GetTenant, kDenials);
   AddUnary(rpc::kListTenants, fleet, &OperatorApi::ListTenants, kDenials);
   AddUnary(rpc::kChangeSwitch, fleet, &OperatorApi::ChangeSwitch, kAllCalls);
   AddUnary(rpc::kGetFleetStatus, fleet, &OperatorApi::GetFleetStatus, kDenials);
@@ -291,13 +295,14 @@ absl::StatusOr<rpc::ClientIdentity> ControlServer::IdentifyClient(
 }
 
 ResultTask<Caller> ControlServer::Authenticate(const rpc::ServerCall& call, TimePoint deadline,
-                                               std::optional<Identity>& identity) {
+                                               std::optional<Identity>& identity,
+                                               bool accepts_revoked) {
   CAPSULE_CO_ASSIGN_OR_RETURN(identity, VerifyCaller(call));
   Caller caller{identity->is_operator, nullptr, deadline};
   if (caller.is_operator) co_return caller;
   const auto tenant = co_await parts_.tenants.Find(identity->tenant_name, deadline);
-  if (absl::IsNotFound(tenant.status()) ||
-      (tenant.ok() && (*tenant)->credential_nonce() != identity->credential_nonce)) {
+  caller.is_revoked = tenant.ok() && (*tenant)->credential_nonce() != identity->credential_nonce;
+  if (absl::IsNotFound(tenant.status()) || (caller.is_revoked && !accepts_revoked)) {
     co_return absl::UnauthenticatedError(
         "the credential has been revoked; ask the operator for a new one");
   }
@@ -307,7 +312,7 @@ ResultTask<Caller> ControlServer::Authenticate(const rpc::ServerCall& call, Time
 
 ResultTask<CallLimiter::Admission> ControlServer::WaitForAdmission(const Caller& caller) {
   if (caller.is_operator) co_return CallLimiter::Admission();
-  auto admission = limiter_.Admit(caller.tenant->tenant().id(), Clock::now());
+  auto admission = limiter_.Admit(caller.GetLimitKey(), Clock::now());
   if (admission.ok() && admission->delay > Duration::zero()) co_await SleepFor(admission->delay);
   co_return admission;
 }
@@ -354,7 +359,8 @@ Task<absl::Status> ControlServer::HandleWatch(rpc::ServerCall& call, AuditRecord
   CAPSULE_CO_ASSIGN_OR_RETURN(Request request, DecodeRequest<Request>(call));
   request.DiscardUnknownFields();
   CAPSULE_CO_ASSIGN_OR_RETURN(
-      Caller caller, co_await Authenticate(call, ComputeDeadline(call, request), record.identity));
+      Caller caller, co_await Authenticate(call, ComputeDeadline(call, request), record.identity,
+                                           /*accepts_revoked=*/!request.tokens().empty()));
   CAPSULE_CO_ASSIGN_OR_RETURN(const auto admission, co_await WaitForAdmission(caller));
   caller.deadline = call.deadline();
   const AllocationApi::SendUpdate send_update = [this, &call, &caller](auto& subscription) {
@@ -370,8 +376,8 @@ ResultTask<bool> ControlServer::SendWatchUpdate(rpc::ServerCall& call, const Cal
     slot = co_await slots_.Acquire(GetLimitedTenantId(caller), kWatchSlots);
   if (call.IsClosed()) co_return MakeClosedStreamError();
   CAPSULE_CO_ASSIGN_OR_RETURN(WatchUpdate update, subscription.TakeChanges());
-  // Updates carry tokens, so a revoked credential must end the stream.
-  if (!update.allocations.empty()) {
+  // Updates carry tokens, so a revoked credential must end the stream, unless the caller has them.
+  if (!update.allocations.empty() && !caller.is_revoked) {
     std::optional<Identity> identity;
     const auto current = co_await Authenticate(call, ComputeDeadline(call, update), identity);
     if (!current.ok()) co_return current.status();

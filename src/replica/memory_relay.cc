@@ -52,10 +52,11 @@ ResultTask<proto::AccessMemoryResult> MemoryRelay::Access(proto::CellRequest loo
       std::exchange(slot, nullptr)->ChargeBytes(result.ok() ? byte_count : request.ByteSizeLong());
     const bool is_unknown =
         absl::IsUnavailable(result.status()) || absl::IsDeadlineExceeded(result.status());
-    if (!is_unknown || Clock::now() + kRetryDelay >= deadline) {
-      co_return result;
-    }
-    co_await SleepFor(kRetryDelay);
+    if (!is_unknown) retry_budget_.RecordAnswer(Clock::now());
+    do {
+      if (!is_unknown || Clock::now() + kRetryDelay >= deadline) co_return result;
+      co_await SleepFor(kRetryDelay);
+    } while (!retry_budget_.TryWithdraw(Clock::now()));
   }
 }
 

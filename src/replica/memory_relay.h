@@ -35,6 +35,7 @@ class MemoryRelay {
   CellRouter& router_;
   const ReplicaBus& bus_;
   absl::flat_hash_map<uint64_t, PendingCommand*> commands_;
+  requests::RetryBudget retry_budget_;
   // Each command or result can take 10 MiB of the bus's queue. A tenant has at most
   // one command here, so tenants take turns.
   Semaphore large_command_slots_{4};

@@ -26,6 +26,28 @@ TenantChange MakeTenantChange(TenantChange::Kind kind, std::string name, const C
   return change;
 }
 
+// By tenant ID.
+absl::flat_hash_map<uint32_t, proto::TenantUsage> SumUsage(
+    const std::vector<proto::CellResponse>& responses) {
+  absl::flat_hash_map<uint32_t, proto::TenantUsage> totals;
+  for (const proto::CellResponse& response : responses) {
+    for (const proto::TenantUsage& usage : response.tenant_usage()) {
+      proto::TenantUsage& total = totals[usage.tenant_id()];
+      total.set_tenant_id(usage.tenant_id());
+      total.set_capsule_count(total.capsule_count() + usage.capsule_count());
+      total.set_word_hours(total.word_hours() + usage.word_hours());
+      total.set_word_count(total.word_count() + usage.word_count());
+    }
+  }
+  return totals;
+}
+
+proto::CellRequest MakeUsageRequest(const Caller& caller) {
+  proto::CellRequest request = MakeCellRequest(caller);
+  request.mutable_usage();
+  return request;
+}
+
 }  // namespace
 
 ResultTask<proto::TenantCredential> OperatorApi::CreateTenant(Caller caller,
@@ -38,6 +60,7 @@ ResultTask<proto::TenantCredential> OperatorApi::CreateTenant(Caller caller,
 ResultTask<proto::TenantCredential> OperatorApi::UpdateTenant(Caller caller,
                                                               proto::UpdateTenantRequest request) {
   auto change = MakeTenantChange(TenantChange::Kind::kUpdate, request.name(), caller, request);
+  if (request.has_suspended()) change.suspended = request.suspended();
   co_return co_await ChangeTenant(caller, change);
 }
 
@@ -108,9 +131,25 @@ ResultTask<proto::Empty> OperatorApi::DeleteTenant(Caller caller,
   co_return proto::Empty();
 }
 
-ResultTask<proto::TenantList> OperatorApi::ListTenants(Caller /*caller*/,
-                                                       proto::Empty /*request*/) {
-  co_return co_await tenants_.List();
+ResultTask<proto::Tenant> OperatorApi::GetTenant(Caller caller, proto::GetTenantRequest request) {
+  CAPSULE_CO_ASSIGN_OR_RETURN(caller.tenant,
+                              co_await tenants_.Find(request.name(), caller.deadline));
+  CAPSULE_CO_ASSIGN_OR_RETURN(const auto responses, co_await router_.CollectFromEveryCell(
+                                                        MakeUsageRequest(caller), caller.deadline));
+  proto::Tenant tenant = caller.tenant->tenant();
+  *tenant.mutable_usage() = SumUsage(responses)[tenant.id()];
+  co_return tenant;
+}
+
+ResultTask<proto::TenantList> OperatorApi::ListTenants(Caller caller, proto::Empty /*request*/) {
+  CAPSULE_CO_ASSIGN_OR_RETURN(proto::TenantList list, co_await tenants_.List());
+  const auto responses = co_await router_.CollectFromEveryCell(MakeUsageRequest(caller),
+                                                               Clock::now() + kStatusTimeout);
+  if (!responses.ok()) co_return list;
+  auto totals = SumUsage(*responses);
+  for (proto::Tenant& tenant : *list.mutable_tenants())
+    *tenant.mutable_usage() = totals[tenant.id()];
+  co_return list;
 }
 
 ResultTask<uint32_t> OperatorApi::ChooseCellForSwitch(const proto::ChangeSwitchRequest& request,

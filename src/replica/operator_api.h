@@ -27,6 +27,7 @@ class OperatorApi {
                                                    proto::UpdateTenantRequest request);
   ResultTask<proto::TenantCredential> PutTenant(Caller caller, proto::PutTenantRequest request);
   ResultTask<proto::Empty> DeleteTenant(Caller caller, proto::DeleteTenantRequest request);
+  ResultTask<proto::Tenant> GetTenant(Caller caller, proto::GetTenantRequest request);
   ResultTask<proto::TenantList> ListTenants(Caller caller, proto::Empty request);
   ResultTask<proto::SwitchStatus> ChangeSwitch(Caller caller, proto::ChangeSwitchRequest request);
   // Never fails. A cell whose leader does not answer promptly has no leader_id.

@@ -291,6 +291,9 @@ monitor::FleetSource Replica::MakeFleetSource() {
   source.list_allocations = [this, run_task](const proto::ListAllocationsRequest& request) {
     return run_task(allocation_api_->List(MakeOperatorCaller(), request));
   };
+  source.list_tenants = [this, run_task] {
+    return run_task(operator_api_->ListTenants(MakeOperatorCaller(), {}));
+  };
   source.get_allocation = [this, run_task](const proto::GetAllocationRequest& request) {
     return run_task(allocation_api_->Get(MakeOperatorCaller(), request));
   };

@@ -103,6 +103,7 @@ bool ChangeTenant(const TenantChange& change, const Fleet& fleet, proto::TenantR
   if (!limits.allowed_networks().empty()) {
     *tenant.mutable_allowed_networks() = limits.allowed_networks();
   }
+  if (change.suspended) tenant.set_suspended(*change.suspended);
   const bool has_changed =
       change.rotate_credential ||
       !google::protobuf::util::MessageDifferencer::Equals(tenant, record.tenant());

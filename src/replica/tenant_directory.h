@@ -36,6 +36,7 @@ struct TenantChange {
   requests::HistoryEntry request{};
   proto::TenantLimits limits{};
   bool rotate_credential = false;
+  std::optional<bool> suspended{};
   // kDelete: the tenant that had the name when its allocations were counted (0: none), and why it
   // may not be deleted.
   uint32_t checked_tenant_id = 0;

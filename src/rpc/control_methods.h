@@ -31,6 +31,7 @@ CAPSULE_CONTROL_METHOD(CreateTenant, CreateTenantRequest, TenantCredential);
 CAPSULE_CONTROL_METHOD(UpdateTenant, UpdateTenantRequest, TenantCredential);
 CAPSULE_CONTROL_METHOD(PutTenant, PutTenantRequest, TenantCredential);
 CAPSULE_CONTROL_METHOD(DeleteTenant, DeleteTenantRequest, Empty);
+CAPSULE_CONTROL_METHOD(GetTenant, GetTenantRequest, Tenant);
 CAPSULE_CONTROL_METHOD(ListTenants, Empty, TenantList);
 CAPSULE_CONTROL_METHOD(ChangeSwitch, ChangeSwitchRequest, SwitchStatus);
 CAPSULE_CONTROL_METHOD(GetFleetStatus, GetFleetStatusRequest, FleetStatus);

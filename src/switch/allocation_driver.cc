@@ -177,7 +177,9 @@ void AllocationDriver::StartRemoval() {
   std::span<const uint32_t> blocks_to_zero = blocks;
   if (std::exchange(are_blocks_zeroed_, false)) blocks_to_zero = {};
   StartJob(std::make_unique<memory::RemoveJob>(status_.allocation_id(), blocks_to_zero, redirect),
-           [this, blocks](auto /*job*/) {
+           [this, blocks](auto job) {
+             context_.tenant_counters.AddRemovedAllocation(bounds_.tenant_id,
+                                                           job->executed_count());
              context_.block_owners.Release(status_.allocation_id(), blocks);
              is_installed_ = false;
              is_revoked_ = false;

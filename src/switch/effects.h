@@ -15,6 +15,7 @@
 #include "capsule/node.pb.h"
 #include "pipeline/job.h"
 #include "switch/block_owners.h"
+#include "switch/tenant_counters.h"
 
 namespace capsule::control {
 
@@ -75,6 +76,7 @@ struct SwitchContext {
   TimePoint lease_deadline = TimePoint::min();
   EffectQueue effects = {};
   BlockOwners block_owners = {};
+  TenantCounters tenant_counters = {};
   // The match-table entries that only redirect the clients of an allocation that has left.
   uint32_t redirect_count = 0;
 

@@ -111,7 +111,7 @@ std::optional<absl::StatusOr<proto::AccessMemoryResult>> MemoryCommands::AnswerW
     return *last_result_;
   }
   if (call.request.snapshot()) {
-    return absl::FailedPreconditionError(
+    return absl::UnknownError(
         "the request has already changed the memory, and its snapshot is no longer stored");
   }
   proto::AccessMemoryResult result;

@@ -159,6 +159,7 @@ TimePoint SwitchCore::PollTraffic() {
     report_recipients_.erase(*leader_);
     proto::Report& report = AddReport(*leader_);
     *report.mutable_counters() = ConvertCounters(survey->switch_counters());
+    context_.tenant_counters.FinishReport(survey->entries(), report);
     for (const memory::SurveyJob::Entry& entry : survey->entries()) {
       proto::AllocationTraffic& traffic = *report.add_traffic();
       traffic.set_allocation_id(entry.bounds.allocation_id);
@@ -167,6 +168,7 @@ TimePoint SwitchCore::PollTraffic() {
   }
   if (context_.now + kTrafficAdvance >= next_traffic_time_) {
     next_traffic_time_ = TimePoint::max();
+    context_.tenant_counters.StartReport();
     context_.effects.AddJob(MakeSurveyJob(), [this](std::unique_ptr<memory::SurveyJob> survey) {
       traffic_survey_ = std::move(survey);
       next_traffic_time_ = context_.now + kTrafficInterval;

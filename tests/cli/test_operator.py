@@ -1,6 +1,6 @@
 """capsule tenant, switch, verify and recover."""
 
-from cli_runner import CliRunner
+from cli_runner import CliRunner, wait_until
 
 
 def test_tenant_is_confined_to_its_allocations_and_quota(cluster: CliRunner) -> None:
@@ -24,6 +24,53 @@ def test_tenant_is_confined_to_its_allocations_and_quota(cluster: CliRunner) -> 
     cluster.run("tenant delete acme")
     assert "acme" not in cluster.run("tenant list")[0]
     assert "not_found" in cluster.run_failing("tenant delete acme")
+
+
+def test_usage_survives_moves_deletion_and_failover(own_cluster: CliRunner) -> None:
+    cli = own_cluster
+    cli.run("alloc create hits")
+    for _ in range(3):
+        cli.run("run count.asm -a hits 0 1 --count 100")
+        cli.run("alloc move hits")
+    cli.run("alloc delete hits")
+    wait_until(lambda: cli.run_json("tenant show default")["usage"]["capsule_count"] == 300)
+    usage = cli.run_json("tenant show default")["usage"]
+    assert usage["word_hours"] > 0 and usage["word_count"] == 0
+    cli.run("fault kill allocator:leader")
+    assert cli.run_json("tenant delete default")["usage"] == usage
+
+
+def test_suspended_tenant_can_only_read(cluster: CliRunner) -> None:
+    cluster.run("tenant create debtor --output-profile debtor.toml")
+    cluster.run("--profile debtor.toml alloc create debts")
+    assert cluster.run_json("tenant suspend debtor")["suspended"]
+    cluster.run("tenant update debtor --max-rate 5000")
+    assert "suspended" in cluster.run("tenant show debtor")[0]
+    assert "suspended" in cluster.run_failing("--profile debtor.toml alloc delete debts")
+    assert "debts" in cluster.run("--profile debtor.toml alloc list")[0]
+    cluster.run("tenant resume debtor")
+    cluster.run("--profile debtor.toml alloc delete debts")
+
+
+def test_control_and_direction_characters_in_names_are_escaped(cluster: CliRunner) -> None:
+    controls = "\x9b\u061c\u200f\u202e\u2066"
+    name = f"\u00e9{controls}"
+    allocation = f"{name}\x1b\x7f"
+    outputs = [
+        cluster.run(command)[0]
+        for command in [
+            f"tenant create {name}",
+            f"alloc create {allocation} --tenant {name} --table name={allocation}",
+            f"alloc show {allocation}",
+            f"alloc snapshot {allocation}",
+            "--json alloc list",
+            f"alloc delete {allocation}",
+            f"tenant delete {name}",
+        ]
+    ]
+    outputs.append(cluster.run(f"tenant show {name}", exit_code=1)[1])
+    assert not set("".join(outputs)) & set(controls + "\x1b\x7f")
+    assert "\u00e9\\xc2\\x9b" in outputs[0]
 
 
 def test_tenant_profile_cannot_replace_the_operator_profile(cluster: CliRunner) -> None:

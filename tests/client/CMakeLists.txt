@@ -23,3 +23,4 @@ capsule_add_test(client_cluster_test
   LABEL cluster)
 
 capsule_add_test(replica_chooser_test SOURCES replica_chooser_test.cc DEPENDS capsule_base)
+capsule_add_test(rpc_loop_test SOURCES rpc_loop_test.cc DEPENDS capsule_client capsule_grpc)

@@ -25,6 +25,9 @@ def test_metrics_count_capsules_and_pass_promtool(cluster):
     labels = f'tenant={json.dumps(MARKUP_NAME)},allocation="{created["id"]}"'
     counted = f'capsule_allocation_capsules_total{{{labels},outcome="executed"}} 7\n'
     wait_until(lambda: counted in fetch_path(cluster, "/metrics")[1])
+    assert cluster.run_json(f"tenant show {MARKUP_NAME}")["usage"]["capsule_count"] == 7
+    total = f"capsule_tenant_capsules_total{{tenant={json.dumps(MARKUP_NAME)}}} 7\n"
+    wait_until(lambda: total in fetch_path(cluster, "/metrics")[1])
 
     metrics = fetch_path(cluster, "/metrics")[1]
     assert f"capsule_allocation_words{{{labels}}} 300\n" in metrics

@@ -143,3 +143,19 @@ print(capsule.Cache(allocation, timeout=10).get("key"))
 """
     result = subprocess.run([sys.executable, "-c", script], capture_output=True, timeout=60)
     assert (result.returncode, result.stdout, result.stderr) == (0, b"b'value'\n", b"")
+
+
+def test_tenant_calls(client: capsule.Client) -> None:
+    created = client.create_tenant("metered", quota_words=4096)
+    request_id = client.fetch_request_id()
+    allocation, repeated = (
+        client.create_allocation([capsule.Table(128)], tenant="metered", request_id=request_id)
+        for _ in range(2)
+    )
+    assert repeated.id == allocation.id
+    assert client.get_tenant("metered").usage.word_count == 128
+    updated = client.update_tenant("metered", suspended=True)
+    assert updated == (created.tenant._replace(suspended=True), created.credential)
+    client.delete_allocation(allocation)
+    client.delete_tenant("metered")
+    assert "metered" not in [tenant.name for tenant in client.list_tenants()]

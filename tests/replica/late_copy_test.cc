@@ -89,9 +89,15 @@ TEST_F(LateCopyTest, ARequestThatOneReplicaRefusedDoesNotRunLater) {
   table.set_array_count(1);
   const auto send_creation = MakeSender(&Stub::CreateAllocation, creation);
   EXPECT_EQ(send_creation(), StatusCode::kNotFound);
-  ASSERT_OK(client().CreateTenant("alpha"));
+  ASSERT_OK(client().CreateTenant("alpha", {.quota_words = 1000}));
   EXPECT_EQ(send_creation(), StatusCode::kCancelled);
   EXPECT_THAT(client().ListAllocations().value(), IsEmpty());
+
+  const CallOptions refused{.tenant = "alpha", .request_id = GenerateRequestId()};
+  EXPECT_THAT(client().CreateAllocation(MakeSpec(2000), refused),
+              HasCode(StatusCode::kResourceExhausted));
+  EXPECT_THAT(client().CancelRequest(refused.request_id, refused),
+              HasCode(StatusCode::kFailedPrecondition));
 
   const AllocationId id =
       client().CreateAllocation(MakeSpec(1), {.tenant = "alpha"}).value().GetId();

@@ -198,5 +198,24 @@ TEST_F(WatchTest, SendsNothingMoreToARevokedCredential) {
   EXPECT_THAT(watcher.row_counts(), IsEmpty());
 }
 
+TEST_F(WatchTest, ARevokedCredentialFollowsOnlyTheAllocationsWhoseTokensItHas) {
+  const auto tenant = Connect(CreateTenant({.name = "alpha"}));
+  const Allocation followed = tenant->CreateAllocation(MakeSpec(1)).value();
+  const Allocation rotated = tenant->CreateAllocation(MakeSpec(1)).value();
+  const auto old_token = rotated.GetInfo().token;
+  ASSERT_OK(client().UpdateTenant("alpha", {.rotate_credential = true}));
+  const auto move_and_wait = [&] {
+    const AllocationInfo moved = client().MoveAllocation(followed.GetId()).value().info;
+    ASSERT_TRUE(WaitUntil([&] { return followed.GetInfo().revision >= moved.revision; }));
+  };
+  move_and_wait();
+  ASSERT_OK(client().UpdateAllocation(rotated.GetId(), {.rotate_token = true}));
+  move_and_wait();
+
+  InjectFault(FaultKind::kKill, fmt::format("switch:{}", followed.GetInfo().switch_id));
+  EXPECT_TRUE(WaitUntil([&] { return followed.IsLost(); }));
+  EXPECT_EQ(rotated.GetInfo().token, old_token);
+}
+
 }  // namespace
 }  // namespace capsule

@@ -22,13 +22,13 @@ inline constexpr Method<proto::ListAllocationsRequest, proto::AllocationList> kW
 // Reserved, so that no other process takes the port of a stopped server.
 inline uint32_t GetServerIp() { return GetReservedIp(0); }
 
-// For kServerName and GetServerIp(), under a new CA.
-inline TlsIdentity CreateServerIdentity() {
+// For `server_name` and GetServerIp(), under a new CA.
+inline TlsIdentity CreateServerIdentity(const std::string& server_name = kServerName) {
   CertificateAuthority authority{{}, GeneratePrivateKey().value()};
   authority.certificate = CreateCaCertificate("test CA", authority.private_key).value();
   const std::string key = GeneratePrivateKey().value();
   return {authority.certificate,
-          IssueCertificate(authority, {kServerName, {kServerName}, {GetServerIp()}}, key).value(),
+          IssueCertificate(authority, {server_name, {server_name}, {GetServerIp()}}, key).value(),
           key};
 }
 

@@ -145,7 +145,7 @@ TEST_F(MemoryCommandTest, DoesNotClearAgainForARetryAfterAMove) {
   node_ = &fleet_.GetSwitch(2);
   node_->Configure({{move_.serve}});
   EXPECT_TRUE(RunCommand(MakeRequest("clear", false, true)).ok());
-  EXPECT_TRUE(absl::IsFailedPrecondition(RunCommand(MakeRequest("reset", true, true)).status()));
+  EXPECT_TRUE(absl::IsUnknown(RunCommand(MakeRequest("reset", true, true)).status()));
   EXPECT_THAT(AddToCounters().results, Each(2));
 }
 

@@ -1,0 +1,115 @@
+#include "allocator/usage_meter.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace capsule::allocator {
+namespace {
+
+// A tenant takes about 20 bytes for each switch that it has used.
+constexpr uint32_t kTenantsPerPage = 16;
+
+}  // namespace
+
+void UsageMeter::Load(const LedgerSnapshot& snapshot) {
+  const int64_t now_unix_ms = context_.options.get_unix_time_ms();
+  for (const proto::UsagePage& page : snapshot.usage_pages) {
+    const std::chrono::milliseconds age(std::max<int64_t>(now_unix_ms - page.unix_time_ms(), 0));
+    for (const proto::UsagePage::Entry& entry : page.entries()) {
+      const proto::TenantUsage& usage = entry.usage();
+      Totals& totals = GetTotals(usage.tenant_id());
+      totals = {usage.capsule_count(),
+                usage.word_hours(),
+                usage.word_count(),
+                context_.now - age,
+                {},
+                usage};
+      for (const proto::UsagePage::SwitchCount& count : entry.switches()) {
+        totals.switches[count.switch_id()] = {count.incarnation(), count.executed_count()};
+      }
+      if (usage.word_count() > 0) ScheduleWrite(usage.tenant_id() / kTenantsPerPage);
+    }
+  }
+}
+
+void UsageMeter::HandleReport(const proto::Report& report) {
+  for (const proto::TenantTraffic& traffic : report.tenant_traffic()) {
+    Totals& totals = GetTotals(traffic.tenant_id());
+    SwitchCount& included = totals.switches[report.switch_id()];
+    if (included.incarnation != report.incarnation()) included = {report.incarnation(), 0};
+    if (traffic.executed_count() <= included.executed_count) continue;
+    totals.capsule_count += traffic.executed_count() - included.executed_count;
+    included.executed_count = traffic.executed_count();
+    ScheduleWrite(traffic.tenant_id() / kTenantsPerPage);
+  }
+}
+
+void UsageMeter::Tick() {
+  for (const uint32_t tenant_id : state_.TakeChangedTenantIds()) {
+    AccrueMemory(tenant_id, GetTotals(tenant_id));
+    ScheduleWrite(tenant_id / kTenantsPerPage);
+  }
+  if (scheduled_writes_.empty() || context_.now < scheduled_writes_.front().first) return;
+  const uint32_t page_number = scheduled_writes_.front().second;
+  scheduled_writes_.pop_front();
+  pages_.at(page_number).is_scheduled = false;
+  WritePage(page_number);
+}
+
+void UsageMeter::Respond(RequestHandle handle, uint32_t tenant_id) {
+  proto::CellResponse response;
+  if (tenant_id != 0) {
+    const Totals& totals = GetTotals(tenant_id);
+    WritePage(tenant_id / kTenantsPerPage);
+    *response.add_tenant_usage() = totals.stored;
+  } else {
+    for (const auto& [page_number, page] : pages_) {
+      for (const auto& [id, totals] : page.tenants) *response.add_tenant_usage() = totals.stored;
+    }
+  }
+  ledger_.RespondAfterCommit(handle, std::move(response));
+}
+
+UsageMeter::Totals& UsageMeter::GetTotals(uint32_t tenant_id) {
+  return pages_[tenant_id / kTenantsPerPage].tenants[tenant_id];
+}
+
+void UsageMeter::AccrueMemory(uint32_t tenant_id, Totals& totals) {
+  const std::chrono::duration<double, std::ratio<3600>> hours = context_.now - totals.accrual_time;
+  totals.word_hours += static_cast<double>(totals.word_count) * hours.count();
+  totals.word_count = state_.allocations().GetTenantUsage(tenant_id).word_count;
+  totals.accrual_time = context_.now;
+}
+
+void UsageMeter::ScheduleWrite(uint32_t page_number) {
+  if (std::exchange(pages_.at(page_number).is_scheduled, true)) return;
+  scheduled_writes_.emplace_back(context_.now + kUsageWriteDelay, page_number);
+}
+
+void UsageMeter::WritePage(uint32_t page_number) {
+  proto::UsagePage page;
+  page.set_unix_time_ms(context_.options.get_unix_time_ms());
+  for (auto& [tenant_id, totals] : pages_.at(page_number).tenants) {
+    AccrueMemory(tenant_id, totals);
+    if (totals.word_count > 0) ScheduleWrite(page_number);
+    totals.stored.set_tenant_id(tenant_id);
+    totals.stored.set_capsule_count(totals.capsule_count);
+    totals.stored.set_word_hours(totals.word_hours);
+    totals.stored.set_word_count(totals.word_count);
+    proto::UsagePage::Entry& entry = *page.add_entries();
+    *entry.mutable_usage() = totals.stored;
+    for (const auto& [switch_id, included] : totals.switches) {
+      proto::UsagePage::SwitchCount& count = *entry.add_switches();
+      count.set_switch_id(switch_id);
+      count.set_incarnation(included.incarnation);
+      count.set_executed_count(included.executed_count);
+    }
+  }
+  Mutation mutation;
+  mutation.writes.push_back(
+      {GetUsagePageKey(context_.options.cell, page_number), page.SerializeAsString()});
+  mutation.is_deferrable = true;
+  ledger_.Append(std::move(mutation));
+}
+
+}  // namespace capsule::allocator

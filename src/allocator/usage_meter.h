@@ -1,0 +1,65 @@
+// Each tenant's totals of executed capsules and of memory held over time in this cell.
+//
+// A switch reports a tenant's capsules since its own start. The ledger stores each total together
+// with the counts that it includes, so a new leader adds exactly the capsules that are missing.
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include <deque>
+#include <map>
+
+#include "allocator/cell_state.h"
+
+namespace capsule::allocator {
+
+// A total that changes is stored this much later.
+inline constexpr Duration kUsageWriteDelay = std::chrono::seconds(5);
+
+class UsageMeter {
+ public:
+  UsageMeter(Context& context, Ledger& ledger, CellState& state)
+      : context_(context), ledger_(ledger), state_(state) {}
+
+  void Load(const LedgerSnapshot& snapshot);
+  void HandleReport(const proto::Report& report);
+  // Stores at most one page.
+  void Tick();
+
+  // Answers with stored totals only, so that no later answer has lower ones. Those of one tenant
+  // are first brought up to date. `tenant_id` 0: every tenant.
+  void Respond(RequestHandle handle, uint32_t tenant_id);
+
+ private:
+  struct SwitchCount {
+    uint64_t incarnation = 0;
+    uint64_t executed_count = 0;
+  };
+  struct Totals {
+    uint64_t capsule_count = 0;
+    // Up to `accrual_time`, since when the tenant has held `word_count`.
+    double word_hours = 0;
+    uint64_t word_count = 0;
+    TimePoint accrual_time;
+    absl::btree_map<SwitchId, SwitchCount> switches;
+    proto::TenantUsage stored;
+  };
+  struct Page {
+    std::map<uint32_t, Totals> tenants;
+    bool is_scheduled = false;
+  };
+
+  Totals& GetTotals(uint32_t tenant_id);
+  void AccrueMemory(uint32_t tenant_id, Totals& totals);
+  void ScheduleWrite(uint32_t page_number);
+  void WritePage(uint32_t page_number);
+
+  Context& context_;
+  Ledger& ledger_;
+  CellState& state_;
+  std::map<uint32_t, Page> pages_;
+  // The due times and numbers of the pages with `is_scheduled`, earliest first.
+  std::deque<std::pair<TimePoint, uint32_t>> scheduled_writes_;
+};
+
+}  // namespace capsule::allocator

@@ -1,0 +1,101 @@
+// Usage totals and suspension.
+#include "allocator/fleet_fixture.h"
+#include "allocator/usage_meter.h"
+
+namespace capsule::allocator {
+namespace {
+
+// Exceeds the time between two periodic reports of a switch.
+constexpr milliseconds kReportDelay{1100};
+
+// Of tenant 1, summed over the cells.
+proto::TenantUsage GetUsage(RunningFleet& fleet) {
+  proto::CellRequest request;
+  request.set_is_operator(true);
+  request.mutable_tenant()->set_id(1);
+  request.mutable_usage();
+  proto::TenantUsage total;
+  for (uint32_t cell = 0; cell < fleet.shape().cell_count; ++cell) {
+    request.set_cell(cell);
+    const proto::TenantUsage usage = fleet.Run(request).tenant_usage(0);
+    total.set_capsule_count(total.capsule_count() + usage.capsule_count());
+    total.set_word_hours(total.word_hours() + usage.word_hours());
+  }
+  return total;
+}
+
+TEST(UsageTest, CountsEachCapsuleOnceAcrossMovesFailoversAndDeletion) {
+  RunningFleet fleet({.switches_per_cell = 3, .cell_count = 2});
+  proto::Allocation allocation = fleet.Create(100);
+  const proto::Allocation foreign = fleet.Create(100, 1, /*tenant_id=*/2);
+  std::mt19937 random(1);
+  uint64_t executed_count = 0;
+  for (int round = 0; round < 40; ++round) {
+    proto::CellRequest move = MakeMove(allocation);
+    move.set_destination_cell(random() % 2);
+    const auto call = fleet.Submit(move);
+    for (uint32_t step_count = random() % 700; step_count > 0; --step_count) {
+      executed_count += fleet.Increment(allocation, 1 + random() % 6).has_value();
+      fleet.Increment(foreign);
+      fleet.Step();
+    }
+    if (round % 4 == 0) fleet.RestartReplica(fleet.FindLeader(random() % 2).value_or(1));
+    ASSERT_OK(GetStatus(fleet.Wait(call)));
+  }
+  fleet.RunChange(MakeDelete(allocation));
+  fleet.RestartReplica(*fleet.FindLeader());
+  fleet.RunFor(kReportDelay * (control::TenantCounters::kFullReportPeriod + 1));
+  EXPECT_GT(executed_count, 1000);
+  EXPECT_EQ(GetUsage(fleet).capsule_count(), executed_count);
+}
+
+TEST(UsageTest, KeepsTheCapsulesOfARestartedSwitch) {
+  RunningFleet fleet({.switches_per_cell = 1});
+  const proto::Allocation allocation = fleet.Create(100);
+  for (int index = 0; index < 5; ++index) fleet.Increment(allocation);
+  fleet.RunFor(kUsageWriteDelay + 2 * kReportDelay);
+  fleet.RestartReplica(*fleet.FindLeader());
+  fleet.RestartSwitch(1);
+  ASSERT_EQ(fleet.Increment(fleet.WaitUntilServing(allocation, 2)), 1);
+  fleet.RunFor(kReportDelay);
+  EXPECT_EQ(GetUsage(fleet).capsule_count(), 6);
+}
+
+TEST(UsageTest, IntegratesMemoryAcrossResizesAndAnOutageOfEveryAllocator) {
+  RunningFleet fleet({.switches_per_cell = 1});
+  const proto::Allocation allocation = fleet.Create(1280);
+  fleet.RunFor(seconds(8));
+  for (uint32_t id = 1; id <= 3; ++id) fleet.KillReplica(id);
+  fleet.RunFor(seconds(9));
+  for (uint32_t id = 1; id <= 3; ++id) fleet.RestartReplica(id);
+  fleet.RunFor(seconds(3));
+  fleet.RunChange(MakeResize(allocation, {2560}));
+  fleet.RunFor(seconds(2));
+  fleet.RunChange(MakeDelete(allocation));
+  fleet.RunFor(seconds(10));
+  EXPECT_NEAR(GetUsage(fleet).word_hours() * 3600, 1280 * 20 + 2560 * 2, 100);
+}
+
+TEST(SuspensionTest, RefusesCapsulesAndKeepsTheContentsBeyondTheTtl) {
+  RunningFleet fleet({.switches_per_cell = 1});
+  proto::CellRequest request = MakeCreate(100);
+  request.mutable_create()->mutable_spec()->set_ttl_s(2);
+  const proto::Allocation allocation = fleet.RunChange(request).allocation();
+  EXPECT_EQ(fleet.Increment(allocation), 1);
+  const auto set_suspension = [&](bool suspended) {
+    request.set_is_operator(true);
+    request.mutable_apply_tenant();
+    request.mutable_tenant()->set_suspended(suspended);
+    request.set_tenant_revision(request.tenant_revision() + 1);
+    EXPECT_OK(GetStatus(fleet.Run(request)));
+    fleet.RunFor(milliseconds(20));
+  };
+  set_suspension(true);
+  EXPECT_EQ(fleet.Increment(allocation), std::nullopt);
+  fleet.RunFor(seconds(5));
+  set_suspension(false);
+  EXPECT_EQ(fleet.Increment(allocation), 2);
+}
+
+}  // namespace
+}  // namespace capsule::allocator

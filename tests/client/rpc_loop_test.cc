@@ -1,0 +1,116 @@
+// The client's retries and discovery, against scripted replicas.
+#include <gmock/gmock.h>
+
+#include <latch>
+
+#include "capsule/client.h"
+#include "requests/request_id.h"
+#include "requests/retry_budget.h"
+#include "rpc/rpc_fixture.h"
+#include "security/secrets.h"
+
+namespace capsule {
+namespace {
+
+constexpr int64_t kFleetTimeMs = 1'000'000;
+
+struct ScriptedReplica final : proto::Control::Service {
+  explicit ScriptedReplica(const TlsIdentity& identity) {
+    grpc::SslServerCredentialsOptions tls;
+    tls.pem_key_cert_pairs.push_back({identity.private_key, identity.certificate});
+    int port = 0;
+    server = grpc::ServerBuilder()
+                 .AddListeningPort(Address{rpc::GetServerIp(), 0}.ToString(),
+                                   grpc::SslServerCredentials(tls), &port)
+                 .RegisterService(this)
+                 .BuildAndStart();
+    address = Address{rpc::GetServerIp(), static_cast<uint16_t>(port)}.ToString();
+  }
+
+  grpc::Status GetAllocators(grpc::ServerContext* /*context*/, const proto::Empty* /*request*/,
+                             proto::AllocatorList* list) override {
+    list->add_addresses(address);
+    if (const ScriptedReplica* other = peer) list->add_addresses(other->address);
+    list->set_time_ms(kFleetTimeMs);
+    return grpc::Status::OK;
+  }
+
+  // Answers with the request ID as the credential.
+  grpc::Status PutTenant(grpc::ServerContext* /*context*/, const proto::PutTenantRequest* request,
+                         proto::TenantCredential* response) override {
+    response->set_credential(request->request_id());
+    return {++call_count <= unavailable_count ? grpc::StatusCode::UNAVAILABLE : status_code.load(),
+            "scripted"};
+  }
+
+  std::string address;
+  std::atomic<const ScriptedReplica*> peer = nullptr;
+  std::atomic<int> call_count = 0;
+  // The first so many calls get UNAVAILABLE, and later ones `status_code`.
+  std::atomic<int> unavailable_count = 0;
+  std::atomic<grpc::StatusCode> status_code = grpc::StatusCode::OK;
+  std::unique_ptr<grpc::Server> server;
+};
+
+class RpcLoopTest : public testing::Test {
+ protected:
+  std::unique_ptr<Client> Connect() {
+    return Client::Connect({{replica_.address},
+                            identity_.ca_certificate,
+                            "credential",
+                            std::chrono::seconds(60)})
+        .value();
+  }
+
+  const TlsIdentity identity_ = rpc::CreateServerIdentity(kAllocatorServerName);
+  ScriptedReplica replica_{identity_};
+};
+
+TEST_F(RpcLoopTest, TakesTheTimeOfRequestIdsFromTheFleet) {
+  EXPECT_THAT(requests::ParseRequestTime(Connect()->PutTenant({}).value().credential),
+              testing::Optional(testing::AllOf(testing::Ge(kFleetTimeMs - 1),
+                                               testing::Le(kFleetTimeMs + 60'000))));
+}
+
+TEST_F(RpcLoopTest, FollowsTheReplacementOfEveryKnownAllocator) {
+  ScriptedReplica second(identity_);
+  ScriptedReplica third(identity_);
+  replica_.peer = &second;
+  second.peer = &third;
+  const auto client = Connect();
+  ASSERT_OK(client->PutTenant({}));
+  replica_.server.reset();
+  second.status_code = grpc::StatusCode::UNAVAILABLE;
+  ASSERT_OK(client->PutTenant({}));
+  EXPECT_EQ(third.call_count, 1);
+}
+
+TEST_F(RpcLoopTest, ADenialIsDefiniteOnlyForTheFirstAttempt) {
+  replica_.unavailable_count = 1;
+  replica_.status_code = grpc::StatusCode::UNAUTHENTICATED;
+  const auto client = Connect();
+  EXPECT_TRUE(absl::IsUnknown(client->PutTenant({}).status()));
+  EXPECT_TRUE(absl::IsUnauthenticated(client->PutTenant({}).status()));
+}
+
+TEST_F(RpcLoopTest, StalledCallsShareOneBudgetAndAllSucceedAfterwards) {
+  using requests::RetryBudget;
+  constexpr int kCallCount = 200;
+  constexpr int kPacedRetryCount = 100;
+  replica_.unavailable_count = kCallCount + RetryBudget::kBurstCount + kPacedRetryCount;
+  const auto client = Connect();
+  const TimePoint start_time = Clock::now();
+  std::latch done(kCallCount);
+  for (int index = 0; index < kCallCount; ++index) {
+    client->PutTenantAsync({}, false, [&](const auto& result) {
+      EXPECT_OK(result);
+      done.count_down();
+    });
+  }
+  done.wait();
+  // A lower bound, which a slow machine cannot break.
+  EXPECT_GE(Clock::now() - start_time, kPacedRetryCount * RetryBudget::kRefillInterval);
+}
+
+}  // namespace
+}  // namespace capsule
