@@ -164,6 +164,9 @@ class Allocation {
   uint32_t GetEpoch() const;
   // Whether the adopted epoch is known to be lost. Lock-free.
   bool IsLost() const;
+  // True in a child process that got the handle through fork. It then sends no capsules and gets no
+  // updates: open the allocation again, with a new Client.
+  bool IsInherited() const;
   // False while the handle is lost, has no switch, or its switch left the latest probe unanswered.
   // A service that can work without its switch then need not wait for it. Lock-free.
   bool IsSwitchAvailable() const;

@@ -41,6 +41,8 @@ enum class Outcome : uint8_t {
   kRejected,
   // Not executed: the capsule is too large, or the program does not fit the allocation.
   kInvalid,
+  // Not executed: the process inherited the channel or the allocation handle through fork.
+  kInherited,
 };
 
 // Returns a snake_case name, such as "endpoint_replied".
@@ -170,6 +172,7 @@ class Channel {
   void PrefetchPoll() const;
 
   // For an event loop: call Poll when the descriptor is readable and at the deadline.
+  // It is -1 in a process that inherited the channel through fork.
   int GetFileDescriptor() const;
   // When Poll may next have work without a reply. Absent when no capsule is pending.
   std::optional<TimePoint> GetNextDeadline() const;

@@ -60,6 +60,7 @@ struct EndpointCounters {
 // One UDP socket that receives forwards and answers the clients, in batches. It delivers each
 // forward at most once, also across restarts on its address, and repeats a reply that the network
 // has lost while Poll or Receive is being called. Only Accept and Remove are thread-safe.
+// A process that inherited it through fork may only destroy it: any use aborts with a message.
 class Endpoint {
  public:
   // Port 0 selects a free port. Register GetAddress() in AllocationSpec::endpoints.

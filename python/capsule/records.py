@@ -18,6 +18,7 @@ Outcome = Literal[
     "unavailable",
     "rejected",
     "invalid",
+    "inherited",
 ]
 
 

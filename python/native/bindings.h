@@ -41,7 +41,7 @@ struct LockedEndpoint {
   // Calls reply(endpoint) with the lock held, and throws when it returns false.
   void QueueReply(const std::function<bool(Endpoint&)>& reply);
 
-  std::mutex mutex;
+  OwnerMutex mutex;
   const std::unique_ptr<Endpoint> endpoint;
 };
 

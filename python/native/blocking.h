@@ -6,6 +6,7 @@
 #include <memory>
 #include <mutex>
 
+#include "base/fork.h"
 #include "base/status.h"
 #include "base/timing.h"
 #include "capsule/channel.h"
@@ -28,8 +29,27 @@ class GilRelease {
   PyThreadState* const thread_state_ = PyEval_SaveThread();
 };
 
+// Guards an object that owns a socket. In a forked child, where it may be locked forever, taking it
+// throws.
+class OwnerMutex {
+ public:
+  void ThrowIfInherited() const {
+    if (owner_.IsInherited()) throw StatusError{MakeInheritedError("object")};
+  }
+  void lock() {
+    ThrowIfInherited();
+    mutex_.lock();
+  }
+  bool try_lock() { return !owner_.IsInherited() && mutex_.try_lock(); }
+  void unlock() { mutex_.unlock(); }
+
+ private:
+  const ProcessOwner owner_;
+  std::mutex mutex_;
+};
+
 // Never blocks while it holds the GIL, so the owner of `mutex` may take the GIL.
-inline std::unique_lock<std::mutex> LockMutex(std::mutex& mutex) {
+inline std::unique_lock<OwnerMutex> LockMutex(OwnerMutex& mutex) {
   std::unique_lock lock(mutex, std::try_to_lock);
   if (!lock.owns_lock()) {
     const GilRelease release;
@@ -65,6 +85,7 @@ class Closable {
   // Calls function(object) without the GIL.
   template <typename Function>
   auto Run(const Function& function) {
+    if (owner_.IsInherited()) throw StatusError{MakeInheritedError("object")};
     std::shared_ptr<Object> object = object_;
     if (!object) throw StatusError{absl::FailedPreconditionError("the object is closed")};
     const GilRelease release;
@@ -79,6 +100,7 @@ class Closable {
   }
 
  private:
+  const ProcessOwner owner_;
   // Guarded by the GIL.
   std::shared_ptr<Object> object_;
 };
@@ -116,7 +138,7 @@ class BlockingChannel {
   void RunBatch(size_t count, const SubmitFunction& submit, const CompleteFunction& complete);
 
  private:
-  std::mutex mutex_;
+  OwnerMutex mutex_;
   const std::unique_ptr<Channel> channel_;
   const Duration timeout_;
 };

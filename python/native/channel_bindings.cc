@@ -137,7 +137,10 @@ class PythonChannel {
     return replies;
   }
 
-  int GetFileDescriptor() const { return channel_->GetFileDescriptor(); }
+  int GetFileDescriptor() const {
+    mutex_.ThrowIfInherited();
+    return channel_->GetFileDescriptor();
+  }
   size_t GetPendingCount() const { return pending_.size() - free_indexes_.size(); }
 
  private:
@@ -150,7 +153,7 @@ class PythonChannel {
 
   BlockingChannel blocking_;
   // Guards channel_. The other members change only with both this and the GIL.
-  std::mutex mutex_;
+  OwnerMutex mutex_;
   const std::unique_ptr<Channel> channel_;
   // Indexed by the tag in channel_.
   std::vector<PendingCapsule> pending_;

@@ -42,8 +42,9 @@ LockedEndpoint::LockedEndpoint(const std::string& address)
 void LockedEndpoint::QueueReply(const std::function<bool(Endpoint&)>& reply) {
   const auto lock = LockMutex(mutex);
   if (reply(*endpoint)) return;
-  throw StatusError{MakeInvalidArgument("a reply must have at most {} words and fit {} bytes",
-                                        kMaxResultWords, kMaxDatagramBytes)};
+  throw StatusError{
+      MakeInvalidArgument("a reply must have at most {} words and a payload of {} bytes",
+                          kMaxResultWords, kMaxPayloadBytes)};
 }
 
 void BindEndpoint(py::module_& module) {
@@ -64,11 +65,16 @@ void BindEndpoint(py::module_& module) {
           "address", [](const Self& self) { return self.endpoint->GetAddress().ToString(); })
       .def(
           "accept",
-          [](Self& self, const Allocation& allocation) { self.endpoint->Accept(allocation); },
+          [](Self& self, const Allocation& allocation) {
+            self.mutex.ThrowIfInherited();
+            if (allocation.IsInherited()) throw StatusError{MakeInheritedError("Allocation")};
+            self.endpoint->Accept(allocation);
+          },
           "allocation"_a, "Delivers the forwards of `allocation`. All others are dropped.")
       .def(
           "remove",
           [](Self& self, const Allocation& allocation) {
+            self.mutex.ThrowIfInherited();
             self.endpoint->Remove(allocation.GetId());
           },
           "allocation"_a)
@@ -77,7 +83,10 @@ void BindEndpoint(py::module_& module) {
       .def("reply", Reply, "forward"_a, "results"_a = py::tuple(), "payload"_a = py::bytes(),
            "Queues a reply for the next `poll` or `flush`.")
       .def("flush", Flush)
-      .def("fileno", [](const Self& self) { return self.endpoint->GetFileDescriptor(); });
+      .def("fileno", [](const Self& self) {
+        self.mutex.ThrowIfInherited();
+        return self.endpoint->GetFileDescriptor();
+      });
 }
 
 }  // namespace capsule::python

@@ -58,6 +58,8 @@ bool Allocation::IsLost() const {
   return state.adopted_epoch < state.latest_epoch;
 }
 
+bool Allocation::IsInherited() const { return route_->owner().IsInherited(); }
+
 bool Allocation::IsSwitchAvailable() const { return route_->IsSwitchAvailable(); }
 
 std::optional<Notice> Allocation::GetNotice() const { return tracker_->GetNotice(); }
@@ -67,6 +69,7 @@ void Allocation::AdoptEpoch(uint32_t epoch) const { tracker_->AdoptEpoch(epoch);
 void Allocation::Update(const AllocationInfo& info) const { tracker_->Update(info); }
 
 void Allocation::RequestUpdate(const AllocationUpdate& update, StatusCallback callback) const {
+  if (IsInherited()) return callback(MakeInheritedError("Allocation"));
   const client::UpdateFunction update_function = tracker_->GetUpdateFunction();
   if (update_function) return update_function(GetId(), update, std::move(callback));
   callback(absl::FailedPreconditionError(

@@ -169,7 +169,7 @@ Notice AllocationTracker::MakeNotice(NoticeKind kind) const {
 }
 
 void AllocationTracker::EmitNotice(NoticeKind kind) const {
-  if (sink_) sink_(MakeNotice(kind));
+  if (sink_ && !route_->owner().IsInherited()) sink_(MakeNotice(kind));
 }
 
 }  // namespace capsule::client

@@ -7,6 +7,7 @@
 #include <optional>
 #include <string>
 
+#include "base/fork.h"
 #include "capsule/allocation.h"
 #include "client/route.h"
 
@@ -67,7 +68,7 @@ class AllocationTracker {
   const NoticeSink sink_;
   Route* route_ = nullptr;
 
-  mutable std::mutex mutex_;
+  mutable ForkSafeMutex mutex_;
   AllocationInfo info_;
   UpdateFunction update_function_;
   // The last value stored in route_.

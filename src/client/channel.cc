@@ -139,30 +139,46 @@ absl::StatusOr<std::unique_ptr<Channel>> Channel::Open(const ChannelOptions& opt
 
 Channel::Channel(std::unique_ptr<Impl> impl) : impl_(std::move(impl)) {}
 
-Channel::~Channel() = default;
+Channel::~Channel() {
+  if (impl_->IsInherited()) LeakObject(std::move(impl_));
+}
 
-void Channel::PrefetchPoll() const { impl_->socket().PrefetchInput(); }
+void Channel::PrefetchPoll() const {
+  if (impl_->IsInherited()) return;
+  impl_->socket().PrefetchInput();
+}
 
-void Channel::Flush() { impl_->Flush(); }
+void Channel::Flush() {
+  if (impl_->IsInherited()) return;
+  impl_->Flush();
+}
 
 std::span<const Completion> Channel::Poll(std::chrono::nanoseconds timeout) {
+  if (impl_->IsInherited()) [[unlikely]] {
+    return impl_->inherited().delivered = std::exchange(impl_->inherited().pending, {});
+  }
   return impl_->Poll(timeout);
 }
 
 Completion Channel::Call(const Allocation& allocation, const Program& program,
                          const Request& request) {
   CAPSULE_CHECK(allocation, "the allocation handle is null");
+  if (impl_->IsInherited()) return {.tag = request.tag, .outcome = Outcome::kInherited};
   return impl_->Call(*allocation.route_, program, request);
 }
 
-int Channel::GetFileDescriptor() const { return impl_->socket().GetDescriptor(); }
-
-std::optional<Channel::TimePoint> Channel::GetNextDeadline() const {
-  if (impl_->pending_count() == 0) return std::nullopt;
-  return impl_->HasCompletions() ? TimePoint() : impl_->GetNextDeadline();
+int Channel::GetFileDescriptor() const {
+  return impl_->IsInherited() ? -1 : impl_->socket().GetDescriptor();
 }
 
-size_t Channel::GetPendingCount() const { return impl_->pending_count(); }
+std::optional<Channel::TimePoint> Channel::GetNextDeadline() const {
+  if (GetPendingCount() == 0) return std::nullopt;
+  return impl_->IsInherited() || impl_->HasCompletions() ? TimePoint() : impl_->GetNextDeadline();
+}
+
+size_t Channel::GetPendingCount() const {
+  return impl_->IsInherited() ? impl_->inherited().pending.size() : impl_->pending_count();
+}
 
 const ChannelCounters& Channel::GetCounters() const { return impl_->counters(); }
 

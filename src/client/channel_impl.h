@@ -14,6 +14,7 @@
 #include <memory>
 #include <vector>
 
+#include "base/fork.h"
 #include "base/indexed_pool.h"
 #include "capsule/channel.h"
 #include "client/bypass_queue.h"
@@ -49,6 +50,15 @@ class alignas(64) Channel::Impl {
   Completion Call(client::Route& route, const Program& program, const Request& request);
   // May be early. TimePoint::max() when there is none.
   TimePoint GetNextDeadline() const { return std::min(next_batch_deadline_, next_timer_deadline_); }
+
+  bool IsInherited() const { return owner_.IsInherited(); }
+  // All that a forked child uses. The rest is the parent's, and may be in the middle of a change.
+  struct InheritedCompletions {
+    std::vector<Completion> pending;
+    std::vector<Completion> delivered;
+  };
+  InheritedCompletions& inherited() { return inherited_; }
+  bool SubmitInChild(const Request& request);
 
   bool HasCompletions() const { return completed_count_ > 0; }
   size_t pending_count() const { return slots_.used_count(); }
@@ -213,6 +223,8 @@ class alignas(64) Channel::Impl {
   TimePoint sender_id_deadline_;
   // Null until a fragment arrives.
   std::unique_ptr<wire::Reassembler> reassembler_;
+  const ProcessOwner owner_;
+  InheritedCompletions inherited_;
   // Scratch space.
   std::vector<client::ParkedCapsules::Entry> due_entries_;
 };

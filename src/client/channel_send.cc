@@ -34,6 +34,10 @@ uint32_t Channel::Impl::Submit(client::Route& route, const Program& program,
   slot.tag = request.tag;
   slot.route = &route;
   slot.program = &program;
+  if (route.owner().IsInherited()) [[unlikely]] {
+    CompleteWithoutReply(slot_index, Outcome::kInherited);
+    return slot_index;
+  }
   if (request.arguments.size() <= slot.arguments.size() && request.payload.empty() &&
       request.bypass_endpoint_index == 0 && request.bypass_words.empty()) {
     // Word by word: a wider load of what the caller has just stored stalls on store forwarding.
@@ -68,8 +72,17 @@ uint32_t Channel::Impl::Submit(client::Route& route, const Program& program,
 
 bool Channel::Submit(const Allocation& allocation, const Program& program, const Request& request) {
   CAPSULE_CHECK(allocation, "the allocation handle is null");
+  if (impl_->IsInherited()) [[unlikely]] {
+    return impl_->SubmitInChild(request);
+  }
   if (impl_->IsFull(*allocation.route_)) return false;
   impl_->Submit(*allocation.route_, program, request);
+  return true;
+}
+
+[[gnu::noinline]] bool Channel::Impl::SubmitInChild(const Request& request) {
+  if (inherited_.pending.size() == options_.max_pending) return false;
+  inherited_.pending.push_back({.tag = request.tag, .outcome = Outcome::kInherited});
   return true;
 }
 

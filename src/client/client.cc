@@ -129,7 +129,13 @@ Client::Client(std::unique_ptr<Impl> impl) : impl_(std::move(impl)) {
 }
 
 // Callbacks that are still running use impl_, so they must end before it is destroyed.
-Client::~Client() { impl_->Stop(); }
+Client::~Client() {
+  if (impl_->loop.owner().IsInherited()) {
+    LeakObject(std::move(impl_));
+  } else {
+    impl_->Stop();
+  }
+}
 
 void Client::CreateAllocationAsync(const AllocationSpec& spec, const CallOptions& options,
                                    ChangeCallback callback) {
@@ -255,7 +261,10 @@ absl::StatusOr<Allocation> Client::OpenAllocation(AllocationId id) {
   return impl_->Open(info);
 }
 
-Allocation Client::OpenAllocation(const AllocationInfo& info) { return impl_->Open(info); }
+Allocation Client::OpenAllocation(const AllocationInfo& info) {
+  impl_->loop.owner().AbortIfInherited("Client");
+  return impl_->Open(info);
+}
 
 absl::StatusOr<std::string> Client::FetchRequestId() {
   CAPSULE_ASSIGN_OR_RETURN(const auto list, impl_->Call(rpc::kGetAllocators, proto::Empty()));
@@ -294,6 +303,7 @@ absl::StatusOr<std::vector<AllocationInfo>> Client::ListAllocations(const CallOp
 
 void Client::WatchAllocations(std::function<void(const AllocationInfo&)> callback,
                               const CallOptions& options) {
+  impl_->loop.owner().AbortIfInherited("Client");
   auto subscriber = [options, callback = std::move(callback)](const AllocationInfo& info) {
     if ((options.tenant.empty() || info.tenant == options.tenant) &&
         info.tenant.starts_with(options.tenant_prefix)) {
@@ -308,6 +318,7 @@ void Client::WatchAllocations(std::function<void(const AllocationInfo&)> callbac
 }
 
 std::optional<Notice> Client::WaitForNotice(std::chrono::milliseconds timeout) {
+  impl_->loop.owner().AbortIfInherited("Client");
   return impl_->notices->Pop(std::chrono::milliseconds(ClampMilliseconds(timeout)));
 }
 

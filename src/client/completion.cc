@@ -39,8 +39,11 @@ constexpr auto kOutcomeDescriptions = std::to_array<OutcomeDescription>({
     {"invalid", Code::kInvalidArgument,
      "the capsule was not executed; check the payload size, the argument count and the arrays of "
      "the program against the allocation"},
+    {"inherited", Code::kFailedPrecondition,
+     "the capsule was not executed because its Channel or Allocation was inherited through fork "
+     "and belongs to the parent process; open new ones in the child"},
 });
-static_assert(kOutcomeDescriptions.size() == static_cast<size_t>(Outcome::kInvalid) + 1);
+static_assert(kOutcomeDescriptions.size() == static_cast<size_t>(Outcome::kInherited) + 1);
 
 }  // namespace
 

@@ -100,36 +100,58 @@ absl::StatusOr<std::unique_ptr<Endpoint>> Endpoint::Open(Address local_address) 
 
 Endpoint::Endpoint(std::unique_ptr<Impl> impl) : impl_(std::move(impl)) {}
 
-Endpoint::~Endpoint() { impl_->Flush(); }
+Endpoint::~Endpoint() {
+  if (impl_->owner().IsInherited()) {
+    LeakObject(std::move(impl_));
+  } else {
+    impl_->Flush();
+  }
+}
 
 void Endpoint::Accept(const Allocation& allocation, uint64_t tag) {
+  impl_->owner().AbortIfInherited("Endpoint");
   CAPSULE_CHECK(allocation, "the allocation handle is null");
+  allocation.route_->owner().AbortIfInherited("Allocation");
   impl_->Accept(allocation, tag);
 }
 
-void Endpoint::Remove(AllocationId id) { impl_->Remove(id); }
+void Endpoint::Remove(AllocationId id) {
+  impl_->owner().AbortIfInherited("Endpoint");
+  impl_->Remove(id);
+}
 
 std::span<const Forward> Endpoint::Poll(std::chrono::nanoseconds timeout) {
+  impl_->owner().AbortIfInherited("Endpoint");
   impl_->Flush();
   return impl_->Receive(timeout);
 }
 
-std::span<const Forward> Endpoint::Receive() { return impl_->Receive({}); }
+std::span<const Forward> Endpoint::Receive() {
+  impl_->owner().AbortIfInherited("Endpoint");
+  return impl_->Receive({});
+}
 
 bool Endpoint::MayHaveMoreForwards() const { return impl_->MayHaveMoreForwards(); }
 
 bool Endpoint::Reply(const ReplyTarget& target, std::span<const Word> results,
                      std::string_view payload) {
+  impl_->owner().AbortIfInherited("Endpoint");
   return impl_->Reply(target, results, payload);
 }
 
-void Endpoint::Flush() { impl_->Flush(); }
+void Endpoint::Flush() {
+  impl_->owner().AbortIfInherited("Endpoint");
+  impl_->Flush();
+}
 
 void Endpoint::PrefetchPoll() const { impl_->socket().PrefetchInput(); }
 
 Address Endpoint::GetAddress() const { return impl_->socket().local_address(); }
 
-int Endpoint::GetFileDescriptor() const { return impl_->socket().GetDescriptor(); }
+int Endpoint::GetFileDescriptor() const {
+  impl_->owner().AbortIfInherited("Endpoint");
+  return impl_->socket().GetDescriptor();
+}
 
 const EndpointCounters& Endpoint::GetCounters() const { return impl_->counters(); }
 

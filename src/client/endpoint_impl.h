@@ -8,6 +8,7 @@
 #include <optional>
 #include <vector>
 
+#include "base/fork.h"
 #include "capsule/endpoint.h"
 #include "client/forward_filter.h"
 #include "client/reply_arena.h"
@@ -28,6 +29,7 @@ class Endpoint::Impl {
   bool Reply(const ReplyTarget& target, std::span<const Word> results, std::string_view payload);
   void Flush() { outbox_.Flush(); }
 
+  const ProcessOwner& owner() const { return owner_; }
   bool MayHaveMoreForwards() const { return receive_buffer_.IsFull(); }
   port::Socket& socket() const { return *socket_; }
   const EndpointCounters& counters() const { return counters_; }
@@ -101,6 +103,7 @@ class Endpoint::Impl {
   TimePoint next_hold_expiry_time_;
   // XORed with the time of a clock query, it gives the request ID.
   const uint64_t query_mask_ = wire::IdGenerator().GenerateId();
+  const ProcessOwner owner_;
   // Null until a fragment arrives.
   std::unique_ptr<wire::Reassembler> reassembler_;
   // Scratch space for a stored reply: its two sizes in one word, the results and the payload.

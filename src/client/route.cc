@@ -12,7 +12,7 @@ namespace {
 constexpr size_t kQuarantinedRouteCount = 1024;
 
 struct RoutePool {
-  std::mutex mutex;
+  ForkSafeMutex mutex;
   std::deque<Route> routes;
   std::deque<Route*> released;
 };
@@ -37,12 +37,14 @@ Route* Route::Acquire(std::weak_ptr<AllocationTracker> tracker) {
   }
   const std::scoped_lock tracker_lock(route->tracker_mutex_);
   route->tracker_ = std::move(tracker);
+  if (route->owner_.IsInherited()) route->owner_ = {};
   return route;
 }
 
 void Route::Release() {
   RoutePool& pool = GetRoutePool();
-  const std::scoped_lock lock(pool.mutex, tracker_mutex_);
+  const std::scoped_lock pool_lock(pool.mutex);
+  const std::scoped_lock tracker_lock(tracker_mutex_);
   tracker_.reset();
   pool.released.push_back(this);
 }

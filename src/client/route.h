@@ -8,6 +8,7 @@
 #include <memory>
 #include <mutex>
 
+#include "base/fork.h"
 #include "capsule/address.h"
 #include "capsule/limits.h"
 #include "wire/format.h"
@@ -73,6 +74,8 @@ class alignas(64) Route {
   void Release();
 
   RouteState Load() const;
+  // The caller must hold a handle of the allocation.
+  const ProcessOwner& owner() const { return owner_; }
 
   // What a new capsule needs, without the sequence lock. The switch checks the epoch, so a mix of
   // two states is as harmless as an outdated one. The caller must hold a handle of the allocation.
@@ -125,7 +128,8 @@ class alignas(64) Route {
   std::atomic<Word> usable_address_ = 0;
   // Accessed through std::atomic_ref only. What each capsule reads is in the first cache line.
   mutable RouteState state_;
-  std::mutex tracker_mutex_;
+  ProcessOwner owner_;
+  ForkSafeMutex tracker_mutex_;
   std::weak_ptr<AllocationTracker> tracker_;
 };
 

@@ -140,6 +140,7 @@ void RpcLoop::FinishDiscovery(const absl::StatusOr<proto::AllocatorList>& list) 
 }
 
 void RpcLoop::StartCall(const CallPointer& call, Duration timeout) {
+  if (owner_.IsInherited()) return call->finish({MakeInheritedError("Client")});
   call->deadline = Clock::now() + timeout;
   call->slow_report_time = Clock::now() + kSlowCallThreshold;
   std::unique_lock lock(mutex_);

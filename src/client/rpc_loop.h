@@ -14,6 +14,7 @@
 #include <vector>
 
 #include "allocator/cell_options.h"
+#include "base/fork.h"
 #include "base/timing.h"
 #include "capsule/client.h"
 #include "client/replica_chooser.h"
@@ -33,7 +34,11 @@ class RpcLoop {
   // Cancels every call and joins the thread. Later calls fail at once, on the caller's thread.
   void Stop();
   bool IsStopping() const;
-  bool IsLoopThread() const { return std::this_thread::get_id() == thread_id_; }
+  // In a forked child every call fails at once.
+  const ProcessOwner& owner() const { return owner_; }
+  bool IsLoopThread() const {
+    return std::this_thread::get_id() == thread_id_ && !owner_.IsInherited();
+  }
 
   // Runs `task` after `delay`, unless the loop stops first.
   void RunAfter(Duration delay, std::function<void()> task);
@@ -146,6 +151,7 @@ class RpcLoop {
   void FinishAttempt(const CallPointer& call, size_t replica, const Answer& answer);
   void FinishCall(const CallPointer& call, const Answer& answer);
 
+  const ProcessOwner owner_;
   const Duration timeout_;
   const bool discovers_allocators_;
   const std::function<void(const std::string&)> on_slow_call_;

@@ -1,8 +1,7 @@
 #include "services/cache_generation.h"
 
-#include <absl/random/random.h>
-
 #include <array>
+#include <random>
 #include <thread>
 
 #include "base/status.h"
@@ -38,14 +37,17 @@ const Program& GetClaimProgram(std::string_view last_instruction) {
 absl::StatusOr<CacheGeneration> CacheGeneration::Claim(const Allocation& allocation,
                                                        uint32_t local_ip) {
   CAPSULE_ASSIGN_OR_RETURN(const auto channel, Channel::Open({.local_address = {local_ip, 0}}));
-  const Word increment = kGenerationStep + absl::BitGen()() % kMaxRandomAddend;
+  // Forked processes would draw equal numbers from absl::BitGen.
+  std::random_device random;
+  const Word increment =
+      kGenerationStep + std::uniform_int_distribution<Word>(0, kMaxRandomAddend - 1)(random);
   const TimePoint deadline = Clock::now() + kClaimTimeout;
   for (Word expected = 0; expected < kMaxGeneration;) {
     const std::array arguments = {expected, expected + increment};
     const Completion completion = channel->Call(allocation, GetClaimProgram("reply"),
                                                 {.arguments = arguments, .idempotent = true});
     if (!completion.IsOk()) {
-      if (completion.outcome == Outcome::kRejected || Clock::now() > deadline) {
+      if (completion.outcome >= Outcome::kRejected || Clock::now() > deadline) {
         return ToStatus(completion);
       }
       std::this_thread::sleep_for(kClaimRetryDelay);

@@ -7,6 +7,7 @@
 #include <string>
 
 #include "base/check.h"
+#include "base/fork.h"
 #include "services/cache_chunks.h"
 #include "services/tables.h"
 
@@ -183,7 +184,7 @@ const Program* AssembleRead(const CacheShape& shape, ReadMode mode, bool admit, 
 }  // namespace
 
 const CachePrograms& CachePrograms::Get(const CacheShape& shape) {
-  static std::mutex mutex;
+  static ForkSafeMutex mutex;
   static auto& programs = *new std::map<std::pair<uint32_t, uint32_t>, CachePrograms>;
   const std::scoped_lock lock(mutex);
   const std::pair widths(shape.key_bytes, shape.value_bytes);

@@ -7,6 +7,7 @@
 #include <atomic>
 #include <thread>
 
+#include "base/fork.h"
 #include "base/status.h"
 #include "base/timing.h"
 #include "capsule/services/cache_origin.h"
@@ -54,6 +55,7 @@ class CacheServer::Impl {
   }
 
   Address address() const { return address_; }
+  const ProcessOwner& owner() const { return owner_; }
 
  private:
   struct ServedCache {
@@ -100,6 +102,7 @@ class CacheServer::Impl {
   const std::unique_ptr<Endpoint> endpoint_;
   const std::unique_ptr<Channel> channel_;
   const Address address_;
+  const ProcessOwner owner_;
   std::atomic<uint64_t> next_tag_prefix_ = 0;
   // Guards the maps and the origins. Unlike std::mutex it does not starve a waiter under load.
   absl::Mutex mutex_;
@@ -118,16 +121,20 @@ absl::StatusOr<std::unique_ptr<CacheServer>> CacheServer::Start(Address local_ad
 }
 
 CacheServer::CacheServer(std::unique_ptr<Impl> impl) : impl_(std::move(impl)) {}
-CacheServer::~CacheServer() = default;
+CacheServer::~CacheServer() {
+  if (impl_->owner().IsInherited()) LeakObject(std::move(impl_));
+}
 
 absl::Status CacheServer::Serve(const Allocation& allocation, std::shared_ptr<CacheStore> store,
                                 const CacheOriginOptions& options) {
+  if (impl_->owner().IsInherited()) return MakeInheritedError("CacheServer");
   return impl_->Serve(allocation, std::move(store), options);
 }
 
 Address CacheServer::GetAddress() const { return impl_->address(); }
 
 CacheOriginCounters CacheServer::GetCounters(AllocationId id) const {
+  impl_->owner().AbortIfInherited("CacheServer");
   return impl_->GetCounters(id);
 }
 

@@ -5,6 +5,7 @@
 #include <mutex>
 #include <optional>
 
+#include "base/fork.h"
 #include "capsule/services/load_balancer.h"
 #include "services/pool_assignment.h"
 
@@ -16,7 +17,7 @@ struct LoadBalancer::PoolState {
   std::atomic<bool> is_restoring = false;
 
   // Guards the fields below: the pool at `revision`, for packets that bypass the switch.
-  std::mutex mutex;
+  ForkSafeMutex mutex;
   uint64_t revision = 0;
   std::string metadata;
   std::optional<PoolSlots> slots;

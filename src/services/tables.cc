@@ -6,6 +6,7 @@
 #include <mutex>
 
 #include "base/check.h"
+#include "base/fork.h"
 #include "base/status.h"
 #include "capsule/services/heavy_hitters.h"
 #include "capsule/services/load_balancer.h"
@@ -168,7 +169,7 @@ absl::Status MakeChannelFullError() {
 }
 
 const Program& GetSharedProgram(const std::string& source) {
-  static std::mutex mutex;
+  static ForkSafeMutex mutex;
   // Never destroyed: a channel on another thread may use a program during exit.
   static auto& programs = *new std::map<std::string, Program>;
   const std::scoped_lock lock(mutex);

@@ -18,8 +18,8 @@ if(NOT CAPSULE_SANITIZERS)
 endif()
 
 capsule_add_test(client_cluster_test
-  SOURCES cluster_test.cc
-  DEPENDS capsule_test_support
+  SOURCES cluster_test.cc fork_test.cc
+  DEPENDS capsule_services capsule_test_support
   LABEL cluster)
 
 capsule_add_test(replica_chooser_test SOURCES replica_chooser_test.cc DEPENDS capsule_base)

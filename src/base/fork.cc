@@ -1,0 +1,67 @@
+#include "base/fork.h"
+
+#include <pthread.h>
+
+#include <atomic>
+
+#include "base/check.h"
+#include "base/status.h"
+
+namespace capsule {
+namespace {
+
+// Held for reading with each ForkSafeMutex, and for writing during a fork. It prefers readers, so
+// the mutexes may nest.
+pthread_rwlock_t fork_lock = PTHREAD_RWLOCK_INITIALIZER;
+
+}  // namespace
+
+class ForkHandlers {
+ public:
+  ForkHandlers() noexcept {
+    pthread_atfork([] { pthread_rwlock_wrlock(&fork_lock); },
+                   [] { pthread_rwlock_unlock(&fork_lock); },
+                   [] {
+                     pthread_rwlock_init(&fork_lock, nullptr);
+                     ++ProcessOwner::current_fork_depth;
+                   });
+  }
+};
+
+uint32_t ProcessOwner::current_fork_depth = 0;
+const ForkHandlers kForkHandlers;
+
+void ProcessOwner::AbortAsInherited(std::string_view class_name) {
+  AbortOnFailedCheck(__FILE__, __LINE__, "!IsInherited()",
+                     GetMessage(MakeInheritedError(class_name)));
+}
+
+absl::Status MakeInheritedError(std::string_view class_name) {
+  return MakeError(absl::StatusCode::kFailedPrecondition,
+                   "the {} was inherited through fork and belongs to the parent process; open a "
+                   "new one in the child",
+                   class_name);
+}
+
+void LeakPointer(const void* pointer) {
+  // Keeps it reachable for leak checkers.
+  struct Node {
+    const void* pointer;
+    const Node* next;
+  };
+  static std::atomic<const Node*> head = nullptr;
+  auto* node = new Node{pointer, nullptr};
+  node->next = head.exchange(node);
+}
+
+void ForkSafeMutex::lock() {
+  pthread_rwlock_rdlock(&fork_lock);
+  mutex_.lock();
+}
+
+void ForkSafeMutex::unlock() {
+  mutex_.unlock();
+  pthread_rwlock_unlock(&fork_lock);
+}
+
+}  // namespace capsule
