@@ -100,17 +100,22 @@ class Workload {
       CAPSULE_CHECK(is_accepted, "the channel is full");
     }
     for (const auto& channel : used) channel->Flush();
-    const TimePoint sent = Clock::now();
-    server.Serve();
-    const TimePoint served = Clock::now();
-    size_t verified_count = 0;
-    for (const auto& channel : used) {
-      for (const Completion& completion : channel->Poll()) {
-        verified_count += completion.IsOk() && completion.results[0] == completion.tag;
+    Duration server_time{};
+    size_t completed_count = 0;
+    // More than once only while the congestion window is below a round's datagrams.
+    while (completed_count < kCapsulesPerRound) {
+      const TimePoint serve_start = Clock::now();
+      server.Serve();
+      server_time += Clock::now() - serve_start;
+      for (const auto& channel : used) {
+        for (const Completion& completion : channel->Poll()) {
+          CAPSULE_CHECK(completion.IsOk() && completion.results[0] == completion.tag,
+                        "capsule {} got no correct reply", completion.tag);
+          ++completed_count;
+        }
       }
     }
-    CAPSULE_CHECK(verified_count == kCapsulesPerRound, "{} correct replies", verified_count);
-    return (sent - start) + (Clock::now() - served);
+    return Clock::now() - start - server_time;
   }
 
   EchoServer server;
