@@ -13,6 +13,8 @@ namespace {
 // at least kMinBlockedBatchSize capsules.
 constexpr int kBacklogTimeoutDivisor = 8;
 constexpr uint32_t kMinBlockedBatchSize = 256;
+// A ring loses nothing, so the window would grow until it overflows to UDP, at ten times the cost.
+constexpr uint32_t kRingWindow = port::kChunkCount / 2;
 // For Channel::Flush.
 constexpr Duration kMaxSenderIdWait = std::chrono::milliseconds(50);
 
@@ -169,9 +171,11 @@ void Channel::Impl::SendDueBatches(TimePoint limit, TimePoint now) {
 }
 
 void Channel::Impl::SendBatch(Destination& destination, client::StagedSend& send, TimePoint now) {
-  socket_->ConfirmPeer(wire::UnpackAddress(destination.packed_address));
-  while (destination.batch.size() > 0 && destination.GetFreeWindow() > 0) {
-    wire::SendBuffer& buffer = send.OpenBuffer(wire::UnpackAddress(destination.packed_address));
+  const Address address = wire::UnpackAddress(destination.packed_address);
+  socket_->ConfirmPeer(address);
+  while (destination.batch.size() > 0 && destination.GetFreeWindow() > 0 &&
+         (destination.in_flight_count < kRingWindow || !socket_->HasRingTo(address))) {
+    wire::SendBuffer& buffer = send.OpenBuffer(address);
     const size_t count = FillBuffer(destination, buffer, now);
     destination.batch.PopFront(count);
     if (destination.is_blocked) destination.interval_sent_count += count;

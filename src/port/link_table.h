@@ -60,6 +60,7 @@ class LinkTable {
   // Takes an acceptance or a doorbell from the UDP socket.
   void HandleMessage(Address source, const LinkMessage& message, TimePoint now);
 
+  bool HasWritableLink(Address peer) const { return FindWritableLink(MakeKey(peer, 0)) != nullptr; }
   bool HasRoom(uint32_t tenant_id) const;
   // A writable link replaces the one with the same key.
   void AddLink(std::unique_ptr<Link> link);

@@ -48,6 +48,7 @@ class Socket final : public wire::DatagramSink {
   }
 
   Address local_address() const { return udp_socket_->local_address(); }
+  bool HasRingTo(Address peer) const { return links_.HasWritableLink(peer); }
   size_t link_count() const { return links_.link_count(); }
   // Of the last send that no ring took.
   TimePoint udp_send_time() const { return links_.udp_send_time(); }
