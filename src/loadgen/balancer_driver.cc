@@ -14,7 +14,9 @@ constexpr std::chrono::milliseconds kIdleTimeout{4000};
 // Leaves room for the difference between the clocks of two switches.
 constexpr uint32_t kMinIdleMs = kIdleTimeout.count() * 9 / 10;
 
-uint32_t ToMilliseconds(int64_t time_ns) { return time_ns / 1'000'000; }
+uint32_t ToMilliseconds(int64_t time_ns) {
+  return (time_ns + kMaxWarmupS * std::nano::den) / 1'000'000;
+}
 
 BalancerModel::Pin ToModelPin(PinState state) {
   if (state == PinState::kPinned) return BalancerModel::Pin::kExisting;

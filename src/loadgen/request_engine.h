@@ -73,6 +73,11 @@ class RequestEngine {
 
   bool HasPendingRequests() const { return requests_.used_count() > 0; }
   uint64_t GetVerifiedCount() const { return verified_count_; }
+  void ResetStatistics() {
+    phase_stats_[0] = {};
+    verified_count_ = 0;
+    gaps_ = ServiceGaps(state_.workload);
+  }
   const std::vector<TrafficStats>& GetPhaseStats() const { return phase_stats_; }
   const ServiceGaps& GetServiceGaps() const { return gaps_; }
   // By phase, of the tenants that have no samples of their own.

@@ -90,7 +90,8 @@ double RunState::GetProcessShare(double zipf_exponent) const {
 double RunState::ScheduleStart(double requested_unix_s, double min_delay_s) {
   using Seconds = std::chrono::duration<double>;
   const double now_unix_s = Seconds(std::chrono::system_clock::now().time_since_epoch()).count();
-  const double start_unix_s = std::max(requested_unix_s, now_unix_s + min_delay_s);
+  const double start_unix_s =
+      std::max(requested_unix_s, now_unix_s + min_delay_s + workload.generator.warmup_s);
   start_.store(Clock::now() + duration_cast<Duration>(Seconds(start_unix_s - now_unix_s)));
   if (requested_unix_s > 0 && now_unix_s > requested_unix_s) {
     warnings.Add("the tenants were not ready at the time of --start-at");

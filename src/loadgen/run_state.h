@@ -106,6 +106,7 @@ class RunState {
   int64_t ToRunTime(TimePoint time) const { return (time - start_.load()).count(); }
   // Returns early once the run is cancelled.
   void SleepUntil(int64_t time_ns) const;
+  int64_t GetWarmupStartNs() const { return -ToNanoseconds(workload.generator.warmup_s); }
   int64_t GetEndNs() const { return ToNanoseconds(workload.duration_s); }
   // Of this process.
   double GetTotalRate(size_t phase_index) const { return total_rates_[phase_index]; }

@@ -10,6 +10,7 @@
 namespace capsule::loadgen {
 namespace {
 
+constexpr double kWarmupRateFraction = 0.2;
 // Capsules later than these, during the run and at its end, count as not sent.
 constexpr int64_t kMaxLagNs = 1'000'000'000;
 constexpr int64_t kMaxFinalLagNs = 100'000'000;
@@ -78,13 +79,18 @@ void Worker::PrepareThread(std::optional<int> dedicated_core) {
 void Worker::Run(const std::stop_token& stop_token) {
   const std::stop_callback wake_on_stop(stop_token, [this] { sockets_->Wake(); });
   UpdateRate(false);
-  state_.SleepUntil(0);
-  int64_t round_start_ns = 0;
+  int64_t round_start_ns = state_.GetWarmupStartNs();
+  state_.SleepUntil(round_start_ns);
   bool is_behind = true;
   while (!stop_token.stop_requested()) {
     const auto readable_endpoints =
         sockets_->WaitForEvents(is_behind ? Duration::zero() : WaitForNextRound(round_start_ns));
     round_start_ns = state_.GetNowNs();
+    if (is_warming_up_ && round_start_ns >= 0) {
+      is_warming_up_ = false;
+      requests_.ResetStatistics();
+      busy_ns_ = schedule_ns_ = 0;
+    }
     for (const EndpointSocket* socket : readable_endpoints) socket->endpoint->PrefetchPoll();
     for (EndpointSocket* socket : readable_endpoints) ServeEndpoint(*socket);
     // Also the acknowledgements of writes, which the last round's completions have queued.
@@ -112,6 +118,7 @@ Duration Worker::WaitForNextRound(int64_t round_start_ns) const {
   }
   int64_t wake_ns = std::min<double>(GetNextArrivalNs(), now_ns + kMaxWaitNs);
   if (schedule_ns_ < phase_end_ns_) wake_ns = std::min(wake_ns, phase_end_ns_);
+  if (is_warming_up_) wake_ns = std::min<int64_t>(wake_ns, 0);
   if (const TimePoint deadline = sockets_->GetNextDeadline(); deadline != TimePoint::max()) {
     wake_ns = std::min(wake_ns, state_.ToRunTime(deadline));
   }
@@ -151,6 +158,7 @@ void Worker::UpdateRate(bool force) {
   const double weight = tenant_set_->weight;
   const double share = weight > 0 ? weight / std::max(weight, state_.total_weight.load()) : 0;
   double rate = tenant_set_->fixed_rate.value_or(share * state_.GetTotalRate(phase_index_));
+  if (is_warming_up_) rate *= kWarmupRateFraction;
   if (schedule_ns_ == state_.GetEndNs()) rate = 0;
   if (rate == rate_ && !force) return;
   rate_ = rate;

@@ -73,7 +73,8 @@ class Worker {
   MergedArrivals client_arrivals_;
   double rate_ = 0;
   // Every arrival before this time has been taken from arrivals_.
-  int64_t schedule_ns_ = 0;
+  int64_t schedule_ns_ = state_.GetWarmupStartNs();
+  bool is_warming_up_ = schedule_ns_ < 0;
   std::shared_ptr<const TenantSet> tenant_set_ = std::make_shared<TenantSet>();
 
   // Their size is the most that one round sends.

@@ -274,6 +274,8 @@ absl::StatusOr<Workload> ReadWorkload(const TomlReader& root) {
   generator.process_count =
       table.GetInteger("processes", 0U, 1, std::min(workload.tenants.count, kMaxProcessCount));
   if (generator.process_count > 0) generator.poll_interval_us = 0;
+  const bool opens_many_sockets = !workload.sockets.AreShared() && generator.process_count == 0;
+  generator.warmup_s = table.GetDouble("warmup_s", opens_many_sockets ? 1 : 0, 0, kMaxWarmupS);
   generator.timeout_ms = table.GetInteger("timeout_ms", generator.timeout_ms, 10, 10'000);
   generator.dedicate_cores = table.GetBool("dedicate_cores", generator.dedicate_cores);
   generator.separate_control_cores =

@@ -139,6 +139,8 @@ struct FaultConfig {
   std::optional<double> duration_s;
 };
 
+inline constexpr int kMaxWarmupS = 60;
+
 struct GeneratorConfig {
   // 0: chosen from the rate and the number of cores.
   uint32_t thread_count = 0;
@@ -146,6 +148,8 @@ struct GeneratorConfig {
   uint32_t process_count = 0;
   WaitMode wait = WaitMode::kAuto;
   uint32_t timeout_ms = 1000;
+  // Of reduced traffic before time 0. Its answers are checked, and not counted.
+  double warmup_s = 0;
   // Under a high load, each thread gets a core that nothing else of the run uses.
   bool dedicate_cores = true;
   // Under a high load, the control plane shares no core with the switches.
