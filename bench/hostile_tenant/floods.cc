@@ -48,8 +48,9 @@ proto::CreateAllocationRequest MakeLargestCreate() {
 
 // `complete` gets a copy of `request` and the call's index.
 template <typename Request, typename Response>
-Flood MakeFlood(std::string name, rpc::Method<Request, Response> method, Request request,
-                std::type_identity_t<std::function<void(Request&, uint64_t)>> complete = nullptr) {
+Flood MakeFlood(
+    std::string name, rpc::Method<Request, Response> method, Request request,
+    const std::type_identity_t<std::function<void(Request&, uint64_t)>>& complete = nullptr) {
   return {std::move(name), method.path, [request, complete](uint64_t call_index) mutable {
             if constexpr (requires { request.request_id(); }) {
               request.set_request_id(GenerateRequestId());
@@ -69,7 +70,7 @@ Flood MakeCreateFlood() {
 
 std::vector<Flood> ListFloods(const FloodTargets& targets) {
   std::vector<Flood> floods;
-  const auto add = [&](auto... arguments) -> Flood& {
+  const auto add = [&](const auto&... arguments) -> Flood& {
     return floods.emplace_back(MakeFlood(arguments...));
   };
   const auto for_large = [&](auto request) {

@@ -99,7 +99,11 @@ class Benchmark {
     return options;
   }
 
-  uint64_t GetTerm() { return operator_->GetFleetStatus().value().cells.at(0).term; }
+  uint64_t GetTerm() {
+    CellInfo cell;
+    while (!cell.leader_id) cell = operator_->GetFleetStatus().value().cells.at(0);
+    return cell.term;
+  }
 
   // A flood can leave 1,024 changes queued for the large allocation.
   ClientOptions GetOperatorOptions() const {
@@ -133,9 +137,9 @@ class Benchmark {
   }
 
   bool MeasureFlood(const Flood& flood, Duration duration) {
+    const uint64_t term = GetTerm();
     if (flood.needs_full_quota) FillQuota();
     ResetTargets();
-    const uint64_t term = GetTerm();
     uint32_t resize_count = 0;
     const auto resize_neighbor = [&] {
       return neighbor_->ResizeAllocation(neighbor_id_, {1024U << (++resize_count % 2)}).status();

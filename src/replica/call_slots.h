@@ -9,6 +9,7 @@
 #include <algorithm>
 #include <memory>
 #include <optional>
+#include <vector>
 
 #include "replica/task.h"
 
@@ -28,11 +29,11 @@ struct SlotLimits {
   }
 };
 
-// Changes and gets: 2 MB/s in all, because the store writes a record several times. A call that
+// Changes and gets: 500 KB/s in all, because the store writes a record several times. A call that
 // waits for memory, a busy allocation or a dead switch costs nothing meanwhile, and must not block
 // the tenant's others.
 inline constexpr SlotLimits kSmallCallSlots{.slot_count = 8,
-                                            .hold_time_per_kib = std::chrono::milliseconds(4),
+                                            .hold_time_per_kib = std::chrono::milliseconds(16),
                                             .max_hold_time = std::chrono::milliseconds(25)};
 // 64 MB/s in all.
 inline constexpr SlotLimits kMemorySlots{4, std::chrono::microseconds(64)};
@@ -45,6 +46,15 @@ inline constexpr SlotLimits kListSlots{1, std::chrono::microseconds(128)};
 inline constexpr SlotLimits kWatchSlots{1, std::chrono::microseconds(32),
                                         std::chrono::microseconds(100)};
 
+// The slots of one tenant for one kind of call.
+struct SlotPool {
+  explicit SlotPool(size_t slot_count) : semaphore(slot_count) {}
+
+  Semaphore semaphore;
+  // Of calls that had lost their slot when they ended. Each is waited out by one later call.
+  std::vector<Duration> unpaid_hold_times;
+};
+
 // Taken until the last pointer to it is destroyed.
 class CallSlot : public std::enable_shared_from_this<CallSlot> {
  public:
@@ -54,7 +64,8 @@ class CallSlot : public std::enable_shared_from_this<CallSlot> {
   // Keeps the slot taken for the time that `byte_count` costs. Call it at most once.
   void ChargeBytes(size_t byte_count) {
     const Duration hold_time = limits_.ComputeHoldTime(byte_count);
-    if (!permit_ || hold_time == Duration::zero()) return;
+    if (!pool_ || hold_time == Duration::zero()) return;
+    if (!permit_) return pool_->unpaid_hold_times.push_back(hold_time);
     timer_.expires_after(hold_time);
     timer_.async_wait([self = shared_from_this()](const asio::error_code&) {});
   }
@@ -72,7 +83,7 @@ class CallSlot : public std::enable_shared_from_this<CallSlot> {
   const SlotLimits& limits_;
   asio::steady_timer timer_;
   // Both are null for the operator.
-  std::shared_ptr<Semaphore> semaphore_;
+  std::shared_ptr<SlotPool> pool_;
   Semaphore::Permit permit_;
 };
 
@@ -86,26 +97,30 @@ class CallSlots {
     const auto executor = co_await asio::this_coro::executor;
     auto slot = std::make_shared<CallSlot>(executor, limits);
     if (!tenant_id) co_return slot;
-    slot->semaphore_ = GetSemaphore(*tenant_id, limits);
-    slot->permit_ = co_await slot->semaphore_->Acquire();
+    slot->pool_ = GetPool(*tenant_id, limits);
+    slot->permit_ = co_await slot->pool_->semaphore.Acquire();
+    if (std::vector<Duration>& unpaid = slot->pool_->unpaid_hold_times; !unpaid.empty()) {
+      const Duration hold_time = unpaid.back();
+      unpaid.pop_back();
+      co_await SleepFor(hold_time);
+    }
     if (limits.max_hold_time != Duration::zero()) slot->ScheduleRelease();
     co_return slot;
   }
 
   // Forgets the tenants that are idle.
   void Prune() {
-    absl::erase_if(semaphores_, [](const auto& entry) { return entry.second.use_count() == 1; });
+    absl::erase_if(pools_, [](const auto& entry) { return entry.second.use_count() == 1; });
   }
 
  private:
-  std::shared_ptr<Semaphore> GetSemaphore(uint32_t tenant_id, const SlotLimits& limits) {
-    std::shared_ptr<Semaphore>& semaphore = semaphores_[{tenant_id, &limits}];
-    if (!semaphore) semaphore = std::make_shared<Semaphore>(limits.slot_count);
-    return semaphore;
+  std::shared_ptr<SlotPool> GetPool(uint32_t tenant_id, const SlotLimits& limits) {
+    std::shared_ptr<SlotPool>& pool = pools_[{tenant_id, &limits}];
+    if (!pool) pool = std::make_shared<SlotPool>(limits.slot_count);
+    return pool;
   }
 
-  absl::flat_hash_map<std::pair<uint32_t, const SlotLimits*>, std::shared_ptr<Semaphore>>
-      semaphores_;
+  absl::flat_hash_map<std::pair<uint32_t, const SlotLimits*>, std::shared_ptr<SlotPool>> pools_;
 };
 
 }  // namespace capsule::replica

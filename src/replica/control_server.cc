@@ -20,6 +20,8 @@ constexpr size_t kMaxRequestBytes = 15 << 20;
 constexpr size_t kMaxRequestIdBytes = 128;
 constexpr Duration kLimiterPruneInterval = std::chrono::seconds(10);
 constexpr size_t kMaxSmallUpdateCount = 256;
+// Pays for counting a first list that turns out to be too long.
+constexpr size_t kFailedUpdateChargeBytes = size_t{256} << 10;
 
 enum class Audit { kDenials, kAllCalls };
 
@@ -375,7 +377,9 @@ ResultTask<bool> ControlServer::SendWatchUpdate(rpc::ServerCall& call, const Cal
   if (subscription.HasChanges())
     slot = co_await slots_.Acquire(GetLimitedTenantId(caller), kWatchSlots);
   if (call.IsClosed()) co_return MakeClosedStreamError();
-  CAPSULE_CO_ASSIGN_OR_RETURN(WatchUpdate update, subscription.TakeChanges());
+  absl::StatusOr<WatchUpdate> changes = subscription.TakeChanges();
+  if (!changes.ok() && slot) slot->ChargeBytes(kFailedUpdateChargeBytes);
+  CAPSULE_CO_ASSIGN_OR_RETURN(WatchUpdate update, std::move(changes));
   // Updates carry tokens, so a revoked credential must end the stream, unless the caller has them.
   if (!update.allocations.empty() && !caller.is_revoked) {
     std::optional<Identity> identity;

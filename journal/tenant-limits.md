@@ -1,0 +1,73 @@
+# What one tenant can cost the others in the control plane
+
+Every number below the first table comes from a 32-core machine with a load average of 26 to 160, with
+the cluster and both tenants on six cores that other work shared, and from one run of 2 to 6 s. They
+show the direction of a change, not its size. The targets are not yet confirmed on a quiet machine.
+
+## Problem
+
+| One tenant or client | Before | After |
+|---|---|---|
+| Sends millions of repeated fields | 9 to 12 elections, 1.8 GiB in each allocator | Refused unparsed; 51 MiB |
+| Opens 4,096 watches of 3,000 long records and does not read | 8 GiB in 8 s | 125 MiB |
+| The same with 8 MB snapshots | 8 GiB | 56 MiB |
+| Opens 20,000 idle connections to each allocator | New clients and the operator are locked out | 1,064 descriptors, 81 MiB; both get in |
+| Creates one-word allocations under a quota of 10,240 words | They take every block | 80 blocks |
+| Moves between two switches that allow 50,000 capsules/s each | Ten times the limit | 101,841/s on both together |
+
+`build/bin/hostile_tenant_bench` floods each method in turn. Its targets are no election, allocators
+under 512 MiB, and a neighbor's resize and snapshot p99 under 50 ms.
+
+## Choices
+
+| Subject | Chosen | Rejected without building |
+|---|---|---|
+| Counts | One scan of the wire format, guided by the descriptor | Checks after parsing, which is itself the cost. A smaller size limit, which a load of a whole switch rules out |
+| Shared queues | A few slots for each tenant at the first hop, so that every later FIFO queue is short | A fair queue in each of the bus, the cell and the switch |
+| Connections and buffers | At a limit, close a connection of the client that holds the most | Refusing new connections, which locks out the operator before it can authenticate. A short timeout for unauthenticated ones, which clients keep open for failover |
+| Lists | Pages by allocation ID, in the cell and for the client. They replace the sliced list of one instant, whose answer the bus dropped above its message limit | A larger message limit |
+| Default quota | One switch's memory in each cell | A fleet-wide one, which confines the tenant to one cell and so blocks drains |
+| Rate limiter | It outlives the tenant's last allocation on the switch | Starting empty, which would throttle the backlog of every move |
+
+The bus's message limit did rise, from 16 to 24 MiB, for another reason: by calculation, 10,240
+allocations with 64 endpoints each make a complete `Configure` of 19 MB, which could never be sent.
+
+## What each change gained
+
+The worse of the neighbor's two p99 figures, in ms.
+
+| Flood | Change | Before | After |
+|---|---|---|---|
+| `create` | Charge a change 4 ms for each KiB, not only for its number | 51 | 16 |
+| `update`, `delete` | 16 ms for each KiB, also for a call that has lost its slot | 276, 150 | 38, 99 |
+| `snapshot`, `load` | One large command at a time at 16 MB/s, instead of two at 32 MB/s each | 76, 64 | 55, 54 |
+| `snapshot`, `load` | The bus encrypts a large frame in pieces, without a copy of the whole | 55, 54 | 78, 41: within the noise |
+
+The last came with the shared TLS class, and stays because it removes a buffer.
+
+A wrong guess: a change frees its slot after 25 ms, so that one that waits for memory blocks no other.
+At first such a call was not charged for its bytes. So once long records had made commits slower than
+25 ms, the limit stopped applying, and 800 updates a second got through instead of 190.
+
+## Current figures
+
+| Flood | p99 in ms | Peak MiB |
+|---|---|---|
+| `oversized` | 8, 102, 58 | 51 |
+| `snapshot`; `unread-snapshot`; `load` | 78, 572, 139; 244, 60; 41, 916, 36 | 107 |
+| `resize`; `move`; `get`; `cancel` | 11, 924, 35; 24, 404, 28; 32; 36 | 98 |
+| `connect`; `create` | 8, 2,415, 21; 291, 32 | 100 |
+| With 11,000 records of 8 KB: `update`; `delete` | 38; 99 | 441 |
+| `list`; `watch`; `unread-watch`; `unpaged-list`; `unpaged-watch` | 24; 22; 42; 28; 25 | 441 |
+
+Commas separate runs. The figures over 100 ms, except 139, are from one run beside process tests. In
+it the cluster stalled for 5 s during `create` and had one election, whose cause is not known. No other run
+counted one.
+
+## Open
+
+- A 10 MB snapshot is one message. The switch's control thread and its connection to the leader are
+  busy with it for as long as it takes, and a neighbor's call waits. Sending it in chunks would end that.
+- TLS handshakes are not charged to anyone, since the caller is not known yet. The `connect` flood
+  understates their cost: its one thread completes few of its 4,500 handshakes in a short run.
+- An operator's change of an allocation waits behind the tenant's own changes of it, up to 1,024.
