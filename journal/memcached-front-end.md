@@ -100,11 +100,35 @@ on because a host with a spare core is the usual case.
 |---|---|
 | Make two coherent through the switch | A write would have to block the other's fills, and fail while the switch is down |
 | A lock in the allocator, by origin address | Misses other tenants, other clusters and a second address of one origin |
-| A lock item in the origin (chosen) | |
+| A lock item in the origin (the first choice) | Any client could stop the front end by overwriting it. Its renewals showed in `get_hits` and `cmd_touch`, it took cas values and a slab page, and an origin without free memory refused it |
+| A connection in a state that `stats conns` shows (chosen) | |
 
-The origin can drop the item at any time, by eviction, `flush_all` or a restart, so finding it absent proves
-nothing. Hence the 1 s lease, and the wait of one lease before a new holder serves. As with any lease, a write
-that a holder has already sent is not fenced.
+The holder sends `ms KEY 0 !`. The flag is invalid, so the origin touches nothing, but it waits to discard the two
+bytes of the data block, in the state `conn_swallow`. Each renewal sends those bytes and the command again. A holder
+never looks for other marks, so no client can make it stop. A kill closes the connection, so a successor starts in
+1 s instead of 6.
+
+The origin can close the connection at any time, so finding no mark proves nothing. Hence the 1 s lease, and the wait
+of one lease before a new holder serves. As with any lease, a write that a holder has already sent is not fenced.
+
+## memcached's own tests
+
+The first parser validated each command and expected one reply line for it. Wherever it was stricter or more lenient
+than memcached, replies differed. It now finds only a command's end and key, and passes the bytes on, followed by a
+no-op whose reply ends the batch. Meta commands then needed only their key, and the binary protocol a connection
+for each client.
+
+60 files of memcached 1.6.18's `t/` directory apply to a packaged binary over TCP. Debian's memcached passes 58 of them
+within 70 s each (not `expirations` and `maxconns`). Through the first parser and the lock item 35 passed, and now 52 do:
+
+| Fails | Because |
+|---|---|
+| `ascii-auth`, `issue_50` | The origin requires authentication, or speaks only the binary protocol. The front end refuses to start |
+| `conn-limits`, `idle-timeout`, `maxconns`, `stats-conns`, `watcher` | They test the origin's connections, which clients share. `watcher` passes without its block on connection events |
+| `lru-crawler` | It expects an error for a pipelined `metadump`, which the front end executes. It passes without that block |
+
+A connection to the origin for each client would pass the second group, and give up the shared round trips of the
+second design.
 
 ## An unreliable reference
 
@@ -114,5 +138,4 @@ reference one command at a time did not remove the difference; also turning off 
 both servers did.
 
 That change first turned the thread off for the origins of all tests, and dropped the `noreply` write and read
-that ended each batch. Both are restored. The lock item takes one cas value at the start and one after each
-flush, so the test takes one from the reference at the same points.
+that ended each batch. Both are restored.

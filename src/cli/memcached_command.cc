@@ -1,16 +1,11 @@
 // `capsule memcached`.
 #include "base/process.h"
 #include "base/status.h"
-#include "capsule/program.h"
 #include "cli/commands.h"
-#include "memcached/front_end.h"
+#include "memcached/allocation_keeper.h"
 
 namespace capsule::cli {
 namespace {
-
-// The allocation of a front end that was killed is reclaimed after this long.
-constexpr uint32_t kAllocationTtlS = 600;
-constexpr std::chrono::seconds kKeepAliveInterval{30};
 
 struct MemcachedArguments {
   std::string listen_address = "127.0.0.1:11212";
@@ -22,34 +17,22 @@ struct MemcachedArguments {
   memcached::FrontEndOptions options;
 };
 
-// A cache holds no data of its own, so every new epoch is adopted.
-void HandleNotices(Client& client, const Allocation& allocation, const Context& context) {
-  while (const std::optional<Notice> notice = client.WaitForNotice({})) {
-    context.PrintProgress(fmt::format("cache {} in epoch {}: {}", GetNoticeKindName(notice->kind),
-                                      notice->epoch, EscapeControlCharacters(notice->reason)));
-    if (notice->kind == NoticeKind::kLost) allocation.AdoptEpoch(notice->epoch);
+absl::Status Serve(const memcached::FrontEnd& front_end, memcached::AllocationKeeper& keeper,
+                   const sigset_t& stop_signals, Context& context) {
+  keeper.Maintain();
+  const std::string address = front_end.address().ToString();
+  Json result = {{"address", address}, {"allocation_id", nullptr}};
+  std::string cache_text = "no cache yet";
+  if (keeper.allocation()) {
+    const std::string id = FormatAllocationId(keeper.allocation().GetId());
+    result["allocation_id"] = id;
+    cache_text = "cache in allocation " + id;
   }
-}
-
-absl::Status Serve(Client& client, const Allocation& allocation,
-                   const memcached::FrontEndOptions& options, const sigset_t& stop_signals,
-                   Context& context) {
-  CAPSULE_ASSIGN_OR_RETURN(const auto channel, Channel::Open());
-  context.PrintProgress("Locking the origin, which takes 1 s, or 6 s after a killed front end");
-  CAPSULE_ASSIGN_OR_RETURN(const auto front_end, memcached::FrontEnd::Start(allocation, options));
-  const std::string address = front_end->address().ToString();
-  const std::string id = FormatAllocationId(allocation.GetId());
-  context.PrintResult({{"address", address}, {"allocation_id", id}},
-                      fmt::format("listening on {}, cache in allocation {}", address, id));
-  const Program empty_program;
-  constexpr timespec kNoticeInterval = {.tv_sec = 0, .tv_nsec = 50'000'000};
-  TimePoint next_keep_alive = Clock::now();
-  while (sigtimedwait(&stop_signals, nullptr, &kNoticeInterval) < 0) {
-    CAPSULE_RETURN_IF_ERROR(front_end->GetStatus());
-    HandleNotices(client, allocation, context);
-    if (Clock::now() < next_keep_alive) continue;
-    channel->Call(allocation, empty_program, {});
-    next_keep_alive = Clock::now() + kKeepAliveInterval;
+  context.PrintResult(result, fmt::format("listening on {}, {}", address, cache_text));
+  constexpr timespec kMaintenanceInterval = {.tv_sec = 0, .tv_nsec = 50'000'000};
+  while (sigtimedwait(&stop_signals, nullptr, &kMaintenanceInterval) < 0) {
+    CAPSULE_RETURN_IF_ERROR(front_end.GetStatus());
+    keeper.Maintain();
   }
   return absl::OkStatus();
 }
@@ -61,23 +44,19 @@ absl::Status RunMemcached(const MemcachedArguments& arguments, Context& context)
   options.max_age = std::chrono::seconds(arguments.max_age_s);
   CAPSULE_ASSIGN_OR_RETURN(options.listen_address, Address::Parse(arguments.listen_address));
   CAPSULE_ASSIGN_OR_RETURN(options.origin_address, Address::Parse(arguments.origin_address));
-  const uint32_t value_bytes = arguments.item_bytes + sizeof(memcached::ItemHeader);
-  CAPSULE_ASSIGN_OR_RETURN(
-      const auto tables,
-      services::Cache::MakeTables(arguments.word_count, {.value_bytes = value_bytes}));
-  CAPSULE_RETURN_IF_ERROR(memcached::FrontEnd::CheckOrigin(options.origin_address));
-  CAPSULE_ASSIGN_OR_RETURN(const auto client, context.Connect());
-  CAPSULE_ASSIGN_OR_RETURN(
-      const Allocation allocation,
-      client->CreateAllocation({.name = "memcached " + arguments.origin_address,
-                                .tables = tables,
-                                .ttl_s = kAllocationTtlS},
-                               {.tenant = arguments.tenant}));
-  absl::Status status = Serve(*client, allocation, options, stop_signals, context);
-  if (const absl::Status deletion = client->DeleteAllocation(allocation.GetId());
-      !absl::IsNotFound(deletion)) {
-    status.Update(deletion);
-  }
+  const uint32_t value_bytes = std::min<uint32_t>(
+      arguments.item_bytes + sizeof(memcached::ItemHeader), services::kMaxCacheValueBytes);
+  CAPSULE_ASSIGN_OR_RETURN(options.tables, services::Cache::MakeTables(
+                                               arguments.word_count, {.value_bytes = value_bytes}));
+  context.PrintProgress("Locking the origin, which takes 1 s");
+  CAPSULE_ASSIGN_OR_RETURN(const auto front_end, memcached::FrontEnd::Start(options));
+  memcached::AllocationKeeper keeper(
+      *front_end,
+      {options.origin_address, options.tables, arguments.tenant,
+       [&] { return context.LoadClientOptions(); },
+       [&](const std::string& line) { context.PrintProgress(EscapeControlCharacters(line)); }});
+  absl::Status status = Serve(*front_end, keeper, stop_signals, context);
+  status.Update(keeper.DeleteAllocation());
   return status;
 }
 
@@ -88,7 +67,8 @@ void AddMemcachedCommand(CLI::App& app, Context& context) {
   CLI::App& command = *app.add_subcommand(
       "memcached", "Serve the memcached protocol from a switch cache in front of a memcached");
   command.option_defaults()->always_capture_default();
-  command.add_option("--origin", arguments->origin_address, "IPv4:port of memcached 1.6 or later")
+  command
+      .add_option("--origin", arguments->origin_address, "IPv4:port of memcached 1.6.10 or later")
       ->required();
   command.add_option("--listen", arguments->listen_address, "IPv4:port for clients");
   command.add_option("--tenant", arguments->tenant, "Owner of the cache, for an operator profile");

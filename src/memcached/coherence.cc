@@ -23,6 +23,12 @@ void Coherence::SuspendFills(TimePoint deadline) {
   ++generation_;
 }
 
+void Coherence::ScheduleFlush(TimePoint now, TimePoint start, TimePoint end) {
+  const std::scoped_lock lock(mutex_);
+  flush_start_ = std::min(start, GetDeadline(now));
+  flush_end_ = std::max(end, flush_end_.load());
+}
+
 std::optional<uint32_t> Coherence::GetFillGeneration(Word key_hash, TimePoint now) const {
   const uint32_t generation = GetGeneration(key_hash);
   if (stripes_[key_hash % kStripeCount].write_count != 0 || flush_count_ != 0 ||

@@ -4,6 +4,7 @@
 #include <array>
 #include <atomic>
 #include <cstdint>
+#include <mutex>
 #include <optional>
 
 #include "base/timing.h"
@@ -27,6 +28,13 @@ class Coherence {
   // Discards the cache and prevents fills before `deadline`, while the origin may change by itself.
   void SuspendFills(TimePoint deadline);
 
+  // The origin may drop every item between `start` and `end`. Call between BeginFlush and EndFlush.
+  void ScheduleFlush(TimePoint now, TimePoint start, TimePoint end);
+  // An item whose origin read started after `read_time` must not be served from the result on.
+  TimePoint GetDeadline(TimePoint read_time) const {
+    return read_time < flush_end_.load() ? flush_start_.load() : TimePoint::max();
+  }
+
   // The generation for a fill from an origin read that starts after this call. Absent when the key
   // must not be filled.
   std::optional<uint32_t> GetFillGeneration(Word key_hash, TimePoint now) const;
@@ -46,6 +54,10 @@ class Coherence {
   std::atomic<uint32_t> generation_ = 0;
   std::atomic<uint32_t> flush_count_ = 0;
   std::atomic<TimePoint> suspension_deadline_;
+  // Serializes ScheduleFlush. The interval covers every scheduled flush that has not ended.
+  std::mutex mutex_;
+  std::atomic<TimePoint> flush_start_;
+  std::atomic<TimePoint> flush_end_;
   std::array<Stripe, kStripeCount> stripes_{};
 };
 

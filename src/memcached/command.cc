@@ -1,7 +1,10 @@
 #include "memcached/command.h"
 
+#include <absl/strings/escaping.h>
+
 #include <algorithm>
 #include <array>
+#include <span>
 
 #include "base/status.h"
 
@@ -10,17 +13,20 @@ namespace {
 
 constexpr std::string_view kUnknownCommand = "ERROR";
 constexpr std::string_view kBadFormat = "CLIENT_ERROR bad command line format";
-// The origin closes its connection, which other clients share, at a longer line.
-constexpr size_t kMaxRelayedLineBytes = 1024;
-constexpr char kBinaryProtocolMagic = '\x80';
+// The origin closes a connection when it has this much of a line that is not a read, without its
+// end.
+constexpr size_t kMaxRelayedLineBytes = 2048;
+constexpr size_t kMaxMetaTokenCount = 19;
 
-// The first tokens of a line. No command but a read has more.
+// The first tokens of a line. No valid command but a read has as many.
 struct Tokens {
   explicit Tokens(std::string_view line) {
     while (count < items.size() && !(items[count] = TakeToken(line)).empty()) ++count;
   }
 
-  std::array<std::string_view, 8> items{};
+  bool HasNoreply() const { return items[count - 1] == "noreply"; }
+
+  std::array<std::string_view, kMaxMetaTokenCount + 1> items;
   size_t count = 0;
 };
 
@@ -28,100 +34,133 @@ bool IsOneOf(std::string_view name, std::initializer_list<std::string_view> name
   return std::ranges::find(names, name) != names.end();
 }
 
-Command MakeInvalid(std::string_view error) { return {.error = error}; }
-Command MakeClose(std::string_view error) { return {.kind = CommandKind::kClose, .error = error}; }
+bool IsRead(std::string_view line) {
+  return IsOneOf(TakeToken(line), {"get", "gets", "gat", "gats", "bget"});
+}
 
-// Sets the kind of a command that has from `min_count` to `max_count` tokens before "noreply", and
-// removes that from `tokens`.
-Command MakeCommand(CommandKind kind, Tokens& tokens, size_t min_count, size_t max_count) {
-  const bool noreply = tokens.count > min_count && tokens.items[tokens.count - 1] == "noreply";
-  if (noreply) --tokens.count;
-  if (tokens.count < min_count || tokens.count > max_count) return MakeInvalid(kUnknownCommand);
-  const std::string_view last = tokens.items[tokens.count - 1];
-  // The origin would take this argument for the option, and not send the line that a batch expects.
-  if (last == "noreply" && tokens.count > (kind == CommandKind::kWrite ? 2 : 1)) {
-    return {.error = kBadFormat, .noreply = true};
-  }
-  Command command = {
-      .kind = kind, .line = {tokens.items[0].begin(), last.end()}, .noreply = noreply};
-  if (kind == CommandKind::kWrite) command.keys = tokens.items[1];
-  if (command.keys.size() > kMaxKeyBytes) return {.error = kBadFormat, .noreply = noreply};
-  return command;
+// The origin also accepts a plus sign.
+template <typename Integer>
+std::optional<Integer> ParseArgument(std::string_view token) {
+  if (token.starts_with('+') && !token.starts_with("+-")) token.remove_prefix(1);
+  return ParseInteger<Integer>(token);
+}
+
+Command MakeLocal(std::string_view reply, bool noreply = false) {
+  return {.reply = noreply ? "" : reply};
+}
+
+Command MakeRelay(ReplyFormat reply_format) {
+  return {.kind = CommandKind::kRelay, .reply_format = reply_format, .is_alone = true};
 }
 
 Command ParseRead(std::string_view line) {
   std::string_view keys = line;
   const std::string_view name = TakeToken(keys);
+  if (keys.find_first_not_of(' ') == std::string_view::npos) return MakeLocal(kUnknownCommand);
   const bool touches = name.starts_with("gat");
   const std::string_view exptime = touches ? TakeToken(keys) : "";
-  if (touches && (exptime.size() > kMaxKeyBytes || !ParseInteger<int32_t>(exptime))) {
-    return MakeInvalid("CLIENT_ERROR invalid exptime argument");
+  if (touches && (exptime.size() > kMaxKeyBytes || !ParseArgument<int64_t>(exptime))) {
+    return MakeLocal("CLIENT_ERROR invalid exptime argument");
   }
   size_t longest = 0;
   for (std::string_view rest = keys; !rest.empty();) {
     longest = std::max(longest, TakeToken(rest).size());
   }
-  if (longest == 0) return MakeInvalid(kUnknownCommand);
-  if (longest > kMaxKeyBytes) return MakeInvalid(kBadFormat);
+  if (longest == 0) return MakeLocal("END");
+  if (longest > kMaxKeyBytes) return MakeLocal(kBadFormat);
   return {.kind = touches ? CommandKind::kReadAndTouch : CommandKind::kRead,
-          .line = line,
           .keys = keys.substr(0, keys.find_last_not_of(' ') + 1),
           .exptime = exptime,
           .with_cas = name.ends_with('s')};
 }
 
-// The origin skips the data block only after a valid line, so every field is checked here.
-std::optional<Command> ParseStore(Tokens tokens, std::string_view& rest) {
-  const size_t count = tokens.items[0] == "cas" ? 6 : 5;
-  Command command = MakeCommand(CommandKind::kWrite, tokens, count, count);
-  if (command.error == kUnknownCommand) return command;
-  const std::optional<uint32_t> byte_count = ParseInteger<uint32_t>(tokens.items[4]);
-  if (!byte_count) return Command{.error = kBadFormat, .noreply = command.noreply};
-  if (*byte_count > kMaxItemBytes) return MakeClose("SERVER_ERROR object too large for cache");
-  if (rest.size() < *byte_count + 2) return std::nullopt;
-  command.data = rest.substr(0, *byte_count + 2);
-  rest.remove_prefix(command.data.size());
-  if (!ParseInteger<uint32_t>(tokens.items[2]) || !ParseInteger<int64_t>(tokens.items[3]) ||
-      (count == 6 && !ParseInteger<uint64_t>(tokens.items[5]))) {
-    return Command{.error = kBadFormat, .noreply = command.noreply};
+// Completes `command`, whose line is valid up to `size_token`, with its data block from `rest`.
+// After an invalid line the origin takes the data for further commands, and so does this.
+std::optional<Command> TakeDataBlock(Command command, const Tokens& tokens,
+                                     std::string_view size_token, std::string_view& rest) {
+  const bool noreply = tokens.items[0] != "ms" && tokens.HasNoreply();
+  const int32_t data_size = ParseArgument<int32_t>(size_token).value_or(-1);
+  if (data_size < 0 || data_size > INT32_MAX - 2 || command.keys.size() > kMaxKeyBytes) {
+    return MakeLocal(kBadFormat, noreply);
   }
-  if (!command.data.ends_with("\r\n")) {
-    return Command{.error = "CLIENT_ERROR bad data chunk", .noreply = command.noreply};
+  const size_t block_size = static_cast<size_t>(data_size) + 2;
+  if (block_size > kMaxItemBytes + 2) {
+    const bool deletes_item = IsOneOf(tokens.items[0], {"set", "ms"});
+    return Command{.kind = CommandKind::kOversizedStore,
+                   .keys = deletes_item && command.kind == CommandKind::kRelay ? command.keys : "",
+                   .reply = noreply ? "" : "SERVER_ERROR object too large for cache",
+                   .is_key_base64 = command.is_key_base64,
+                   .skipped_byte_count = block_size};
   }
+  if (rest.size() < block_size) return std::nullopt;
+  rest.remove_prefix(block_size);
   return command;
 }
 
-Command ParseFlush(Tokens tokens) {
-  Command command = MakeCommand(CommandKind::kFlush, tokens, 1, 2);
-  if (command.kind != CommandKind::kFlush || tokens.count == 1) return command;
-  const std::optional<int32_t> time = ParseInteger<int32_t>(tokens.items[1]);
-  if (!time) return {.error = "CLIENT_ERROR invalid exptime argument", .noreply = command.noreply};
-  command.flush_time = *time;
+std::optional<Command> ParseStore(const Tokens& tokens, std::string_view& rest) {
+  const size_t count = tokens.items[0] == "cas" ? 6 : 5;
+  if (tokens.count != count && tokens.count != count + 1) return MakeLocal(kUnknownCommand);
+  if (!ParseArgument<uint64_t>(tokens.items[2]) || !ParseArgument<int64_t>(tokens.items[3]) ||
+      (count == 6 && !ParseArgument<uint64_t>(tokens.items[5]))) {
+    return MakeLocal(kBadFormat, tokens.HasNoreply());
+  }
+  return TakeDataBlock({.kind = CommandKind::kRelay, .keys = tokens.items[1]}, tokens,
+                       tokens.items[4], rest);
+}
+
+std::optional<Command> ParseMeta(const Tokens& tokens, std::string_view& rest) {
+  Command command = {.kind = CommandKind::kRelay, .keys = tokens.items[1]};
+  if (std::ranges::any_of(std::span(tokens.items).subspan(2),
+                          [](std::string_view flag) { return flag.starts_with('b'); })) {
+    const std::string encoded(command.keys);
+    std::string key;
+    command.is_key_base64 =
+        absl::Base64Unescape(encoded, &key) && absl::Base64Escape(key) == encoded;
+    // The origin's decoder is more tolerant, so the key is unknown.
+    if (!command.is_key_base64) command.kind = CommandKind::kFlush;
+  }
+  if (tokens.items[0] != "ms" || tokens.count == 1) return command;
+  if (tokens.count > kMaxMetaTokenCount) return MakeLocal("CLIENT_ERROR options flags too long");
+  return TakeDataBlock(command, tokens, tokens.items[2], rest);
+}
+
+Command ParseStats(const Tokens& tokens) {
+  if (tokens.items[1] == "capsule") return {.kind = CommandKind::kCacheStats};
+  const bool has_keys = IsOneOf(tokens.items[1], {"cachedump", "detail"});
+  Command command = MakeRelay(has_keys ? ReplyFormat::kText : ReplyFormat::kSharedText);
+  command.resets_stats = tokens.items[1] == "reset";
   return command;
 }
 
 std::optional<Command> ParseLine(std::string_view line, std::string_view& rest) {
-  // The origin ends a line at a NUL, so it would see another key than the cache does.
-  if (line.find('\0') != std::string_view::npos) return MakeClose(kBadFormat);
-  std::string_view arguments = line;
-  const std::string_view name = TakeToken(arguments);
-  if (IsOneOf(name, {"get", "gets", "gat", "gats"})) return ParseRead(line);
-  if (line.size() > kMaxRelayedLineBytes) return MakeClose("CLIENT_ERROR line too long");
-  Tokens tokens(line);
+  const Tokens tokens(line);
+  const std::string_view name = tokens.items[0];
   if (IsOneOf(name, {"set", "add", "replace", "append", "prepend", "cas"})) {
     return ParseStore(tokens, rest);
   }
-  if (name == "delete") return MakeCommand(CommandKind::kWrite, tokens, 2, 3);
-  if (IsOneOf(name, {"incr", "decr", "touch"})) {
-    return MakeCommand(CommandKind::kWrite, tokens, 3, 3);
+  if (IsOneOf(name, {"delete", "incr", "decr", "touch"})) {
+    return Command{.kind = CommandKind::kRelay, .keys = tokens.items[1]};
   }
-  if (name == "flush_all") return ParseFlush(tokens);
-  if (name == "verbosity") return MakeCommand(CommandKind::kPassThrough, tokens, 1, 2);
-  if (name == "version") return Command{.kind = CommandKind::kPassThrough, .line = name};
-  if (name == "stats") return Command{.kind = CommandKind::kStats, .line = line};
-  if (name == "quit") return MakeClose("");
-  if (name == "ms") return MakeClose("CLIENT_ERROR meta commands are not supported");
-  return MakeInvalid(kUnknownCommand);
+  if (IsOneOf(name, {"mg", "ms", "md", "ma", "me"})) return ParseMeta(tokens, rest);
+  if (name == "mn") return MakeLocal("MN");
+  if (name == "flush_all") {
+    // The origin converts it like this.
+    const int64_t time = std::strtol(std::string(tokens.items[1]).c_str(), nullptr, 10);
+    return Command{.kind = CommandKind::kFlush, .flush_time = static_cast<int32_t>(time)};
+  }
+  if (name == "stats") return ParseStats(tokens);
+  if (name == "lru_crawler" && tokens.items[1] == "metadump") return MakeRelay(ReplyFormat::kDump);
+  if (name == "watch") return MakeRelay(ReplyFormat::kStream);
+  if (IsOneOf(name, {"version", "verbosity"})) return MakeRelay(ReplyFormat::kSharedText);
+  if (IsOneOf(name, {"cache_memlimit", "extstore", "lru", "lru_crawler", "refresh_certs",
+                     "shutdown", "slabs"})) {
+    return MakeRelay(ReplyFormat::kText);
+  }
+  // A web page must not be able to send commands in the body of a request.
+  if (name == "quit" || line.substr(line.rfind(' ') + 1).starts_with("HTTP/")) {
+    return Command{.kind = CommandKind::kClose};
+  }
+  return MakeLocal(kUnknownCommand);
 }
 
 }  // namespace
@@ -132,19 +171,29 @@ absl::Status MakeReplyError(std::string_view line) {
 }
 
 std::optional<Command> ParseCommand(std::string_view& input) {
-  if (input.starts_with(kBinaryProtocolMagic)) {
-    return MakeClose("CLIENT_ERROR the binary protocol is not supported");
-  }
   const size_t length = input.substr(0, kMaxLineBytes).find('\n');
   if (length == std::string_view::npos) {
-    if (input.size() >= kMaxLineBytes) return MakeClose("CLIENT_ERROR line too long");
-    return std::nullopt;
+    if (input.size() <= (IsRead(input) ? kMaxLineBytes : kMaxRelayedLineBytes)) return std::nullopt;
+    return Command{.kind = CommandKind::kClose};
   }
   std::string_view line = input.substr(0, length);
   if (line.ends_with('\r')) line.remove_suffix(1);
+  // The origin ends a line at a NUL.
+  line = line.substr(0, line.find('\0'));
   std::string_view rest = input.substr(length + 1);
-  std::optional<Command> command = ParseLine(line, rest);
-  if (command) input = rest;
+  std::optional<Command> command;
+  if (IsRead(line)) {
+    command = ParseRead(line);
+  } else if (length <= kMaxRelayedLineBytes) {
+    command = ParseLine(line, rest);
+  } else {
+    std::string_view no_data;
+    command = ParseLine(line, no_data);
+    if (!command || command->kind < CommandKind::kCacheStats) command = MakeLocal(kBadFormat);
+  }
+  if (!command) return std::nullopt;
+  command->bytes = input.substr(0, input.size() - rest.size());
+  input = rest;
   return command;
 }
 

@@ -1,4 +1,7 @@
-// The parser of the memcached text protocol. It does no I/O.
+// Finds where each memcached command ends and which items it may change. It does no I/O.
+//
+// The origin decides what a command means, so most commands reach it unchanged. Clients share
+// origin connections, so a command that the origin might end elsewhere is answered here instead.
 #pragma once
 
 #include <absl/status/status.h>
@@ -17,40 +20,63 @@ inline constexpr size_t kMaxItemBytes = size_t{64} << 20;
 enum class CommandKind : uint8_t {
   // get and gets.
   kRead,
-  // set, add, replace, append, prepend, cas, delete, incr, decr and touch.
-  kWrite,
   // gat and gats.
   kReadAndTouch,
+  // Passed to the origin. It may change the item of `keys`.
+  kRelay,
+  // Passed to the origin. It may change every item, now and at `flush_time`.
   kFlush,
-  // version and verbosity, which change no item.
-  kPassThrough,
-  kStats,
-  // Answered with `error`, and not passed to the origin.
-  kInvalid,
-  // Ends the connection, after `error` if there is one. The rest of the input cannot be framed.
+  // A store command whose data is not buffered but skipped. It is answered with `reply`, and the
+  // item
+  // of `keys` is deleted, as at the origin.
+  kOversizedStore,
+  // stats capsule.
+  kCacheStats,
+  // Answered with `reply`, and not passed to the origin.
+  kLocal,
+  // Ends the connection.
   kClose,
 };
 
-// The views point into the parser's input. The origin answers `line` and `data` of a kWrite, kFlush
-// or kPassThrough command with exactly one line.
+// How the origin answers a command that is passed to it. All but kSharedText need a connection that
+// no other client uses.
+enum class ReplyFormat : uint8_t {
+  // Lines and data blocks.
+  kSharedText,
+  // The same, but the lines may quote binary keys, or the connection may end.
+  kText,
+  // Lines that start with "key=", and one more.
+  kDump,
+  // Lines for as long as the connection lasts, unless the first is an error.
+  kStream,
+  kBinary,
+};
+
+// The views point into the parser's input.
 struct Command {
-  CommandKind kind = CommandKind::kInvalid;
-  // Without "noreply" and the line ending.
-  std::string_view line{};
-  // The data block with its CRLF.
-  std::string_view data{};
-  // The keys that the command reads or changes, separated by spaces. It ends with a key.
+  CommandKind kind = CommandKind::kLocal;
+  ReplyFormat reply_format = ReplyFormat::kSharedText;
+  // The whole command, with its line ending and data block.
+  std::string_view bytes{};
+  // The keys of a read, separated by spaces and ending with a key. For other commands one key or
+  // none.
   std::string_view keys{};
   // The first argument of gat and gats.
   std::string_view exptime{};
-  std::string_view error{};
+  // A line without its ending. Empty for a command with "noreply".
+  std::string_view reply{};
   bool with_cas = false;
-  bool noreply = false;
-  // The argument of flush_all.
+  bool is_key_base64 = false;
+  // It is sent to the origin without other commands.
+  bool is_alone = false;
+  bool resets_stats = false;
   int64_t flush_time = 0;
+  // Of the data block of kOversizedStore, which follows `bytes`.
+  size_t skipped_byte_count = 0;
 };
 
-// Removes the first command from `input`. Returns nothing, and leaves `input`, if it is incomplete.
+// Removes the first command of the text protocol from `input`. Returns nothing, and leaves `input`,
+// if it is incomplete.
 std::optional<Command> ParseCommand(std::string_view& input);
 
 // Removes the first token from `text`. Empty when only spaces remain.

@@ -6,11 +6,11 @@
 #include <functional>
 
 #include "base/status.h"
+#include "services/tables.h"
 
 namespace capsule::memcached {
 namespace {
 
-constexpr std::chrono::seconds kOriginCheckTimeout{3};
 // After a failed accept, such as at the limit of open files.
 constexpr std::chrono::milliseconds kAcceptRetryDelay{10};
 constexpr std::chrono::hours kMaxAgeLimit{24};
@@ -34,18 +34,11 @@ absl::StatusOr<FileDescriptor> Listen(Address& address) {
 
 }  // namespace
 
-absl::Status FrontEnd::CheckOrigin(Address address) {
-  CAPSULE_ASSIGN_OR_RETURN(const auto origin, TcpStream::Connect(address));
-  origin->SetReceiveTimeout(kOriginCheckTimeout);
-  if (origin->Exchange("mn\r\n").value_or("") == "MN") return absl::OkStatus();
-  return MakeError(absl::StatusCode::kFailedPrecondition,
-                   "{} does not answer meta commands; the origin must be memcached 1.6 or later",
-                   address.ToString());
-}
-
-absl::StatusOr<std::unique_ptr<FrontEnd>> FrontEnd::Start(const Allocation& allocation,
-                                                          const FrontEndOptions& options) {
-  CAPSULE_ASSIGN_OR_RETURN(const auto cache, services::Cache::Open(allocation, options.cache));
+absl::StatusOr<std::unique_ptr<FrontEnd>> FrontEnd::Start(const FrontEndOptions& options) {
+  const std::optional<services::CacheShape> shape = services::FindCacheShape(options.tables);
+  if (!shape || shape->key_bytes < kMaxKeyBytes) {
+    return MakeInvalidArgument("tables must be those of a cache with key_bytes {}", kMaxKeyBytes);
+  }
   if (options.max_age.count() < 1 || options.max_age > kMaxAgeLimit) {
     return MakeInvalidArgument("max_age is {} s, but must be from 1 s to {} hours",
                                options.max_age.count(), kMaxAgeLimit.count());
@@ -57,11 +50,11 @@ absl::StatusOr<std::unique_ptr<FrontEnd>> FrontEnd::Start(const Allocation& allo
   std::unique_ptr<FrontEnd> server(new FrontEnd);
   server->address_ = options.listen_address;
   CAPSULE_ASSIGN_OR_RETURN(server->listener_, Listen(server->address_));
-  server->shared_.reset(new SharedCache{allocation, services::CachePrograms::Get(cache.GetShape()),
-                                        options.cache, options.max_age});
+  server->shared_.reset(
+      new SharedCache{services::CachePrograms::Get(*shape), options.cache, options.max_age});
+  server->shared_->statistics.Add(kMaxConnections, options.max_connection_count);
   CAPSULE_ASSIGN_OR_RETURN(server->lock_,
-                           OriginLock::Acquire(options.origin_address, server->address_.ToString(),
-                                               server->shared_->coherence));
+                           OriginLock::Acquire(options.origin_address, server->shared_->coherence));
   while (server->workers_.size() < options.thread_count) {
     CAPSULE_ASSIGN_OR_RETURN(server->workers_.emplace_back(),
                              Worker::Start(options.origin_address, *server->shared_, *server->lock_,
@@ -84,9 +77,8 @@ void FrontEnd::AcceptConnections(const std::stop_token& stop, uint32_t max_conne
       std::this_thread::sleep_for(kAcceptRetryDelay);
       continue;
     }
-    uint32_t connection_count = 0;
-    for (const auto& worker : workers_) connection_count += worker->GetConnectionCount();
-    if (connection_count >= max_connection_count) {
+    if (shared_->statistics.Get(kOpenConnections) >= max_connection_count) {
+      shared_->statistics.Add(kRejectedConnections, 1);
       RefuseConnection(std::move(socket), "ERROR Too many open connections");
     } else {
       const auto worker = std::ranges::min_element(workers_, {}, &Worker::GetConnectionCount);

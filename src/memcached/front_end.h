@@ -1,4 +1,4 @@
-// A server of the memcached text protocol that answers reads from a switch cache and passes
+// A server of the memcached protocols that answers reads from a switch cache and passes
 // everything else to a memcached origin. See docs/memcached.md.
 #pragma once
 
@@ -21,8 +21,10 @@ namespace capsule::memcached {
 struct FrontEndOptions {
   // Port 0 selects a free port.
   Address listen_address{};
-  // memcached 1.6 or later. Its items must change only through this front end.
+  // memcached 1.6.10 or later. Its items must change only through this front end.
   Address origin_address{};
+  // Those of every allocation that the front end gets. Row counts do not matter.
+  std::vector<TableSpec> tables{};
   services::CacheOptions cache{};
   // An item is read again from the origin after this long, which also keeps it in the origin's LRU.
   std::chrono::seconds max_age{60};
@@ -37,17 +39,17 @@ struct FrontEndOptions {
 // Thread-safe.
 class FrontEnd {
  public:
-  // Fails unless memcached 1.6 or later answers at `address`.
-  static absl::Status CheckOrigin(Address address);
-
-  // `allocation` must be an empty cache that nothing else uses. The caller adopts its new epochs;
-  // until then every request goes to the origin. Fails if the origin has another front end.
-  static absl::StatusOr<std::unique_ptr<FrontEnd>> Start(const Allocation& allocation,
-                                                         const FrontEndOptions& options);
+  // Every request goes to the origin until SetAllocation. Fails if the origin has another front
+  // end.
+  static absl::StatusOr<std::unique_ptr<FrontEnd>> Start(const FrontEndOptions& options);
   // Closes every connection.
   ~FrontEnd();
 
+  // `allocation` must be an empty cache that nothing else uses. The caller adopts its new epochs.
+  void SetAllocation(Allocation allocation) { shared_->allocation.Set(std::move(allocation)); }
+
   Address address() const { return address_; }
+  bool HoldsLock() const { return lock_->IsHeld(Clock::now()); }
   // An error once another front end has taken the origin. Every request then fails.
   absl::Status GetStatus() const { return lock_->GetStatus(); }
 

@@ -47,13 +47,10 @@ void ItemCache::Refresh() {
   now_ = Clock::now();
   if (now_ < next_allocation_check_) return;
   next_allocation_check_ = now_ + kAllocationCheckInterval;
-  is_switch_available_ = !shared_.allocation.GetNotice().has_value();
-  row_count_ = std::clamp(shared_.allocation.GetInfo().spec.tables[0].row_count, 1U, kStageWords);
-}
-
-std::optional<services::CacheKey> ItemCache::EncodeKey(std::string_view key) const {
-  if (key.size() > shared_.programs.GetShape().key_bytes) return std::nullopt;
-  return shared_.programs.EncodeKey(key, shared_.salt);
+  allocation_ = shared_.allocation.Get();
+  is_switch_available_ = allocation_ && allocation_.IsSwitchAvailable();
+  if (!allocation_) return;
+  row_count_ = std::clamp(allocation_.GetInfo().spec.tables.back().row_count, 1U, kStageWords);
 }
 
 std::atomic<uint16_t>& ItemCache::GetDirectoryEntry(Word key_hash) const {
@@ -61,33 +58,39 @@ std::atomic<uint16_t>& ItemCache::GetDirectoryEntry(Word key_hash) const {
 }
 
 void ItemCache::PrepareLookup(Lookup& lookup) const {
-  const std::optional<services::CacheKey> key = EncodeKey(lookup.key);
-  if (!key || !is_switch_available_) return;
-  lookup.cache_key = *key;
-  shared_.coherence.Prefetch(key->hash);
-  __builtin_prefetch(&GetDirectoryEntry(key->hash));
+  if (!is_switch_available_) return;
+  lookup.cache_key = EncodeKey(lookup.key);
+  shared_.coherence.Prefetch(lookup.cache_key.hash);
+  __builtin_prefetch(&GetDirectoryEntry(lookup.cache_key.hash));
 }
 
 bool ItemCache::StartLookup(Lookup& lookup) {
-  if (const Word hash = lookup.cache_key.hash; hash != 0) {
-    lookup.is_admitted = admission_policy_.ShouldAdmit(hash, random_state_);
-    if (GetDirectoryEntry(hash).load(std::memory_order_relaxed) ==
-            MakeFingerprint(hash, shared_.coherence.GetGeneration(hash)) &&
-        shared_.programs.MakeLookup(lookup.cache_key)
-            .Submit(*channel_, shared_.allocation, std::bit_cast<uint64_t>(&lookup))) {
-      return true;
-    }
+  if (!is_switch_available_) {
+    ++counts_[kUnavailableMisses];
+    return false;
+  }
+  const Word hash = lookup.cache_key.hash;
+  lookup.is_admitted = admission_policy_.ShouldAdmit(hash, random_state_);
+  if (GetDirectoryEntry(hash).load(std::memory_order_relaxed) ==
+          MakeFingerprint(hash, shared_.coherence.GetGeneration(hash)) &&
+      shared_.programs.MakeLookup(lookup.cache_key)
+          .Submit(*channel_, allocation_, std::bit_cast<uint64_t>(&lookup))) {
+    return true;
   }
   RecordMiss(lookup);
   return false;
 }
 
+// Fill counts the misses that stay admitted.
 void ItemCache::RecordMiss(Lookup& lookup) {
-  ++miss_count_;
-  if (!lookup.is_admitted) return;
+  if (!lookup.is_admitted) {
+    ++counts_[kUnadmittedMisses];
+    return;
+  }
   const std::optional<uint32_t> generation =
       shared_.coherence.GetFillGeneration(lookup.cache_key.hash, now_);
   lookup.is_admitted = generation.has_value();
+  if (!generation) ++counts_[kContendedMisses];
   // Fill adds the item's lifetime.
   lookup.header = {.generation = generation.value_or(0),
                    .deadline_s = static_cast<uint32_t>(ToSeconds(now_))};
@@ -97,68 +100,94 @@ void ItemCache::Poll() {
   const std::span<const Completion> completions = channel_->Poll();
   // Later than the start of each of these reads, so an item that is valid now is a correct answer.
   now_ = Clock::now();
-  const bool is_locked = lock_.IsHeld(now_);
   for (const Completion& completion : completions) {
     if (completion.tag == kFillTag) continue;
-    Lookup& lookup = *std::bit_cast<Lookup*>(completion.tag);
-    const bool has_reply = is_locked && completion.outcome == Outcome::kReplied;
-    if (const auto data = has_reply ? AcceptHit(completion, lookup) : std::nullopt) {
-      ++hit_count_;
-      lookup.session->CompleteLookup(lookup, *data);
-      continue;
-    }
-    if (has_reply) {
-      GetDirectoryEntry(lookup.cache_key.hash).store(0, std::memory_order_relaxed);
-    } else {
-      // A switch that throttles or does not answer would not store the item either.
-      lookup.is_admitted = false;
-    }
-    RecordMiss(lookup);
-    lookup.session->ReadFromOrigin(lookup);
+    HandleCompletion(completion, *std::bit_cast<Lookup*>(completion.tag));
   }
 }
 
-std::optional<std::string_view> ItemCache::AcceptHit(const Completion& completion,
-                                                     Lookup& lookup) const {
-  const auto row = services::CacheRow::Parse(completion);
-  const std::string_view value = row ? row->bytes.substr(0, row->GetValueSize()) : "";
-  if (value.size() < sizeof(ItemHeader)) return std::nullopt;
-  std::memcpy(&lookup.header, value.data(), sizeof(ItemHeader));
-  if (lookup.header.generation != shared_.coherence.GetGeneration(lookup.cache_key.hash) ||
-      ToSeconds(now_) >= lookup.header.deadline_s) {
-    return std::nullopt;
+void ItemCache::HandleCompletion(const Completion& completion, Lookup& lookup) {
+  if (const auto entry = wide_lookups_.find(&lookup); entry != wide_lookups_.end()) {
+    auto& [assembler, pending_count] = entry->second;
+    assembler.AddChunk(completion);
+    if (--pending_count > 0) return;
+    FinishLookup(lookup, assembler.IsComplete() ? assembler.value() : std::string_view());
+    wide_lookups_.erase(entry);
+  } else if (completion.outcome != Outcome::kReplied) {
+    // A switch that throttles or does not answer would not store the item either.
+    lookup.is_admitted = false;
+    ++counts_[kUnavailableMisses];
+    lookup.session->ReadFromOrigin(lookup);
+  } else if (const auto row = services::CacheRow::Parse(completion); row && row->IsHead()) {
+    StartChunkLookups(lookup, *row);
+  } else {
+    FinishLookup(lookup, row ? row->bytes.substr(0, row->GetValueSize()) : "");
   }
-  return value.substr(sizeof(ItemHeader));
+}
+
+void ItemCache::StartChunkLookups(Lookup& lookup, const services::CacheRow& head) {
+  WideLookup wide;
+  wide.assembler.Start(lookup.cache_key.hash, head);
+  while (wide.pending_count < wide.assembler.GetChunkCount() &&
+         shared_.programs.MakeLookup(wide.assembler.GetChunkKey(wide.pending_count))
+             .Submit(*channel_, allocation_, std::bit_cast<uint64_t>(&lookup))) {
+    ++wide.pending_count;
+  }
+  if (wide.pending_count == 0) return FinishLookup(lookup, "");
+  wide_lookups_.emplace(&lookup, std::move(wide));
+}
+
+void ItemCache::FinishLookup(Lookup& lookup, std::string_view value) {
+  if (value.size() >= sizeof(ItemHeader) && lock_.IsHeld(now_)) {
+    std::memcpy(&lookup.header, value.data(), sizeof(ItemHeader));
+    if (lookup.header.generation == shared_.coherence.GetGeneration(lookup.cache_key.hash) &&
+        ToSeconds(now_) < lookup.header.deadline_s) {
+      ++counts_[lookup.header.exists != 0 ? kItemHits : kAbsenceHits];
+      return lookup.session->CompleteLookup(lookup, value.substr(sizeof(ItemHeader)));
+    }
+  }
+  GetDirectoryEntry(lookup.cache_key.hash).store(0, std::memory_order_relaxed);
+  RecordMiss(lookup);
+  lookup.session->ReadFromOrigin(lookup);
 }
 
 void ItemCache::Fill(const Lookup& lookup, std::string_view data, int64_t ttl_s) {
-  const int64_t max_age_s = shared_.max_age.count();
-  const int64_t lifetime_s = ttl_s < 0 ? max_age_s : std::min(max_age_s, ttl_s - kExpiryMarginS);
+  if (lookup.is_admitted) ++counts_[SubmitFill(lookup, data, ttl_s)];
+}
+
+Counter ItemCache::SubmitFill(const Lookup& lookup, std::string_view data, int64_t ttl_s) {
+  const uint32_t value_bytes = shared_.programs.GetShape().value_bytes;
   const size_t byte_count = sizeof(ItemHeader) + data.size();
-  if (!lookup.is_admitted || lifetime_s <= 0 ||
-      byte_count > shared_.programs.GetShape().value_bytes) {
-    return;
+  if ((value_bytes > services::kMaxCacheRowBytes ? data.size() : byte_count) > value_bytes) {
+    return kOversizedMisses;
   }
   ItemHeader header = lookup.header;
+  const std::chrono::seconds read_time(int64_t{header.deadline_s});
+  const int64_t max_age_s = shared_.max_age.count();
+  const int64_t lifetime_s =
+      std::min({max_age_s, ttl_s < 0 ? max_age_s : ttl_s - kExpiryMarginS,
+                ToSeconds(shared_.coherence.GetDeadline(TimePoint(read_time)) - read_time)});
+  if (lifetime_s <= 0) return kExpiringMisses;
   header.deadline_s += lifetime_s;
-  std::array<char, services::kMaxCacheValueBytes> value;
+  std::array<char, sizeof(ItemHeader) + kMaxCachedDataBytes> value;
   std::memcpy(value.data(), &header, sizeof(header));
   data.copy(value.data() + sizeof(header), data.size());
-  if (!shared_.programs.SubmitStore(*channel_, shared_.allocation, lookup.cache_key,
+  if (!shared_.programs.SubmitStore(*channel_, allocation_, lookup.cache_key,
                                     std::string_view(value.data(), byte_count), shared_.salt,
                                     kFillTag)) {
-    return;
+    return kUnavailableMisses;
   }
   const Word hash = lookup.cache_key.hash;
   GetDirectoryEntry(hash).store(MakeFingerprint(hash, header.generation),
                                 std::memory_order_relaxed);
-  ++shared_.fill_count;
+  return kFills;
 }
 
-void ItemCache::Flush() {
-  channel_->Flush();
-  if (hit_count_ > 0) shared_.hit_count += std::exchange(hit_count_, 0);
-  if (miss_count_ > 0) shared_.miss_count += std::exchange(miss_count_, 0);
+void ItemCache::PublishCounts() {
+  for (size_t index = 0; index < counts_.size(); ++index) {
+    if (counts_[index] == 0) continue;
+    shared_.statistics.Add(static_cast<Counter>(index), std::exchange(counts_[index], 0));
+  }
 }
 
 }  // namespace capsule::memcached

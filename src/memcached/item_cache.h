@@ -1,18 +1,21 @@
 // One worker's access to the memcached items in the switch cache.
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
 #include <absl/random/random.h>
 #include <absl/status/statusor.h>
 
 #include <atomic>
 #include <memory>
+#include <mutex>
 #include <optional>
 #include <string_view>
 
 #include "capsule/channel.h"
 #include "memcached/coherence.h"
+#include "memcached/statistics.h"
 #include "services/admission_policy.h"
-#include "services/cache_protocol.h"
+#include "services/cache_chunks.h"
 
 namespace capsule::memcached {
 
@@ -30,22 +33,37 @@ struct [[gnu::packed]] ItemHeader {
 };
 static_assert(sizeof(ItemHeader) == 20);
 
-inline constexpr uint32_t kMaxCachedDataBytes = services::kMaxCacheRowBytes - sizeof(ItemHeader);
+inline constexpr uint32_t kMaxCachedDataBytes = services::kMaxCacheValueBytes;
+
+// The allocation of a front end, which is null until it has one. Thread-safe.
+class AllocationSlot {
+ public:
+  Allocation Get() const {
+    const std::scoped_lock lock(mutex_);
+    return allocation_;
+  }
+  void Set(Allocation allocation) {
+    const std::scoped_lock lock(mutex_);
+    allocation_ = std::move(allocation);
+  }
+
+ private:
+  mutable std::mutex mutex_;
+  Allocation allocation_;
+};
 
 // What the workers of a front end share.
 struct SharedCache {
-  Allocation allocation;
   const services::CachePrograms& programs;
   const services::CacheOptions options;
   const std::chrono::seconds max_age;
   const Word salt = absl::BitGen()();
+  AllocationSlot allocation{};
   Coherence coherence{};
   // By row: a fingerprint of the key and generation that were last stored there. A read that does
   // not match skips the switch. A wrong entry costs time, never a wrong answer.
   std::array<std::atomic<uint16_t>, kStageWords> directory{};
-  std::atomic<uint64_t> hit_count = 0;
-  std::atomic<uint64_t> miss_count = 0;
-  std::atomic<uint64_t> fill_count = 0;
+  Statistics statistics{};
 };
 
 // One key of a read command.
@@ -58,7 +76,6 @@ struct Lookup {
   // The origin's answer is to be cached.
   bool is_admitted = false;
   ItemHeader header{};
-  // Its hash is 0 when the key bypasses the switch.
   services::CacheKey cache_key{};
   // The item's data, in a buffer of the session.
   uint32_t data_size = 0;
@@ -87,16 +104,29 @@ class ItemCache {
   // Call when the descriptor of the channel is readable, and at its deadline.
   void Poll();
   // Sends the queued capsules.
-  void Flush();
+  void Flush() { channel_->Flush(); }
+  // Call before clients get their replies, so that a later `stats` on any worker counts them.
+  void PublishCounts();
 
-  // Absent for a key that is never cached.
-  std::optional<services::CacheKey> EncodeKey(std::string_view key) const;
+  services::CacheKey EncodeKey(std::string_view key) const {
+    return shared_.programs.EncodeKey(key, shared_.salt);
+  }
   const Channel& channel() const { return *channel_; }
 
  private:
+  struct WideLookup {
+    services::ChunkAssembler assembler;
+    uint32_t pending_count = 0;
+  };
+
   std::atomic<uint16_t>& GetDirectoryEntry(Word key_hash) const;
-  // Returns the item's data, or nothing for an item that is missing, expired or discarded.
-  std::optional<std::string_view> AcceptHit(const Completion& completion, Lookup& lookup) const;
+  void HandleCompletion(const Completion& completion, Lookup& lookup);
+  void StartChunkLookups(Lookup& lookup, const services::CacheRow& head);
+  // Passes `lookup` to its session. `value` is the header and data, or empty if the switch lacks
+  // them.
+  void FinishLookup(Lookup& lookup, std::string_view value);
+  // Returns the counter of the miss.
+  Counter SubmitFill(const Lookup& lookup, std::string_view data, int64_t ttl_s);
   void RecordMiss(Lookup& lookup);
 
   SharedCache& shared_;
@@ -105,13 +135,15 @@ class ItemCache {
   services::AdmissionPolicy admission_policy_;
   uint64_t random_state_;
 
+  absl::flat_hash_map<Lookup*, WideLookup> wide_lookups_;
+
+  Allocation allocation_;
   TimePoint now_;
   TimePoint next_allocation_check_;
   uint32_t row_count_ = 1;
   bool is_switch_available_ = false;
-  // Not yet added to the counts of shared_.
-  uint64_t hit_count_ = 0;
-  uint64_t miss_count_ = 0;
+  // Not yet added to the statistics of shared_.
+  std::array<uint64_t, kCounterCount> counts_{};
 };
 
 }  // namespace capsule::memcached

@@ -1,60 +1,48 @@
 #include "memcached/origin_lock.h"
 
-#include <absl/random/random.h>
 #include <fmt/format.h>
 
 #include "base/status.h"
+#include "memcached/command.h"
 
 namespace capsule::memcached {
 namespace {
 
-// Longer than any key that the switch holds.
-constexpr std::string_view kLockKey = "capsule:front-end-lock";
+// The flag is invalid, so the origin touches no item or counter. It waits for the two bytes of the
+// empty data block, which the next renewal sends.
+constexpr std::string_view kMarkCommand = "ms capsule-front-end 0 !\r\n";
 constexpr std::chrono::milliseconds kRenewalInterval{100};
 constexpr std::chrono::seconds kLeaseDuration{1};
-constexpr std::chrono::seconds kItemTtl{5};
-constexpr std::chrono::seconds kAcquireTimeout = kItemTtl + std::chrono::seconds(2);
+// Others ignore a mark of this age on the origin's clock, which may be 2 s ahead of real time.
+constexpr std::chrono::seconds kMarkLifetime{4};
+constexpr std::chrono::seconds kMaxRenewalGap = kMarkLifetime - std::chrono::seconds(2);
+constexpr std::chrono::seconds kConflictTimeout = kMarkLifetime + std::chrono::seconds(2);
 constexpr std::chrono::seconds kReplyTimeout{3};
-constexpr size_t kMaxHolderNameBytes = 128;
 
 }  // namespace
 
 absl::StatusOr<std::unique_ptr<OriginLock>> OriginLock::Acquire(Address origin_address,
-                                                                std::string_view holder_name,
                                                                 Coherence& coherence) {
-  std::unique_ptr<OriginLock> lock(new OriginLock(origin_address, holder_name, coherence));
-  const TimePoint deadline = Clock::now() + kAcquireTimeout;
+  std::unique_ptr<OriginLock> lock(new OriginLock(origin_address, coherence));
   while (true) {
-    absl::Status status = lock->Renew();
+    CAPSULE_RETURN_IF_ERROR(lock->Renew());
     if (lock->IsHeld(Clock::now())) break;
-    if (!status.ok() && (!absl::IsAlreadyExists(status) || Clock::now() > deadline)) return status;
     std::this_thread::sleep_for(kRenewalInterval);
   }
   lock->thread_ = std::thread(&OriginLock::RenewUntilStopped, lock.get());
   return lock;
 }
 
-OriginLock::OriginLock(Address origin_address, std::string_view holder_name, Coherence& coherence)
-    : origin_address_(origin_address),
-      coherence_(coherence),
-      data_(fmt::format("{} ({:016x})\r\n", holder_name, absl::BitGen()())),
-      add_line_(fmt::format("add {} 0 {} {}", kLockKey, kItemTtl.count(), data_.size() - 2)) {}
-
 OriginLock::~OriginLock() {
   stop_.Notify();
   if (thread_.joinable()) thread_.join();
-  if (origin_ == nullptr || !IsHeld(Clock::now())) return;
-  origin_->Exchange(fmt::format("delete {}\r\n", kLockKey)).IgnoreError();
-}
-
-Command OriginLock::GetRestoreCommand() const {
-  return {.kind = CommandKind::kWrite, .line = add_line_, .data = data_, .noreply = true};
 }
 
 void OriginLock::RenewUntilStopped() {
   while (!stop_.WaitForNotificationWithTimeout(absl::FromChrono(kRenewalInterval))) {
-    if (const absl::Status status = Renew(); absl::IsAlreadyExists(status)) {
-      lease_deadline_ = TimePoint();
+    const absl::Status status = Renew();
+    if (!status.ok()) marked_stream_.reset();
+    if (absl::IsAlreadyExists(status)) {
       loss_status_ = status;
       is_lost_ = true;
       return;
@@ -62,51 +50,92 @@ void OriginLock::RenewUntilStopped() {
   }
 }
 
+absl::StatusOr<std::unique_ptr<TcpStream>> OriginLock::Connect() const {
+  CAPSULE_ASSIGN_OR_RETURN(auto stream, TcpStream::Connect(origin_address_));
+  stream->SetReceiveTimeout(kReplyTimeout);
+  return stream;
+}
+
 absl::Status OriginLock::Renew() {
-  if (origin_ == nullptr) {
-    CAPSULE_ASSIGN_OR_RETURN(origin_, TcpStream::Connect(origin_address_));
-    origin_->SetReceiveTimeout(kReplyTimeout);
+  const bool was_marked = marked_stream_ != nullptr;
+  bool is_held = was_marked && query_stream_ == nullptr;
+  // Before the renewal, after which the origin may not show this mark yet.
+  if (was_marked && !is_held) {
+    CAPSULE_ASSIGN_OR_RETURN(is_held, CheckOtherMarks());
   }
-  absl::Status status = ExchangeRenewal();
-  if (!status.ok()) origin_.reset();
-  return status;
-}
-
-absl::StatusOr<std::optional<std::string_view>> OriginLock::ReadItem() {
-  CAPSULE_ASSIGN_OR_RETURN(const std::string_view line,
-                           origin_->Exchange(fmt::format("mg {} v\r\n", kLockKey)));
-  std::string_view fields = line;
-  const std::string_view code = TakeToken(fields);
-  if (code == "EN") return std::nullopt;
-  const auto byte_count = ParseInteger<uint32_t>(TakeToken(fields));
-  if (code != "VA" || !byte_count) return MakeReplyError(line);
-  return origin_->ReadBytes(size_t{*byte_count} + 2);
-}
-
-absl::Status OriginLock::ExchangeRenewal() {
-  const TimePoint start_time = Clock::now();
-  CAPSULE_ASSIGN_OR_RETURN(const std::optional<std::string_view> data, ReadItem());
-  if (data && *data != data_) {
-    return MakeError(
-        absl::StatusCode::kAlreadyExists,
-        "the origin {} already has the front end {:?}; two front ends would serve stale "
-        "items, so stop that one or give each its own memcached",
-        origin_address_.ToString(),
-        data->substr(0, std::min(data->size() - 2, kMaxHolderNameBytes)));
+  const TimePoint previous_mark_time = std::exchange(mark_time_, Clock::now());
+  CAPSULE_RETURN_IF_ERROR(RenewMark());
+  if (!was_marked || Clock::now() > previous_mark_time + kMaxRenewalGap) {
+    // The origin may have restarted, or another front end may have served meanwhile.
+    lease_deadline_ = TimePoint();
+    conflict_start_time_ = vacancy_start_time_ = std::nullopt;
+    CAPSULE_ASSIGN_OR_RETURN(query_stream_, Connect());
+  } else if (is_held) {
+    if (std::exchange(query_stream_, nullptr) != nullptr) coherence_.SuspendFills(Clock::now());
+    lease_deadline_ = mark_time_ + kLeaseDuration;
   }
-  const std::string request = data ? fmt::format("touch {} {}\r\n", kLockKey, kItemTtl.count())
-                                   : fmt::format("{}\r\n{}", add_line_, data_);
-  CAPSULE_ASSIGN_OR_RETURN(const std::string_view reply, origin_->Exchange(request));
-  // The item changed between the two commands. The next renewal sees how.
-  if (reply == "NOT_FOUND" || reply == "NOT_STORED") return absl::OkStatus();
-  if (reply != "TOUCHED" && reply != "STORED") return MakeReplyError(reply);
-  if (const TimePoint now = Clock::now(); !data && !IsHeld(now)) {
-    // Another front end may have served since the lease ended, and may still have a lease.
-    takeover_time_ = now + kLeaseDuration;
-    coherence_.SuspendFills(now);
-  }
-  if (start_time >= takeover_time_) lease_deadline_ = start_time + kLeaseDuration;
   return absl::OkStatus();
+}
+
+absl::Status OriginLock::RenewMark() {
+  const bool is_first = marked_stream_ == nullptr;
+  if (is_first) {
+    CAPSULE_ASSIGN_OR_RETURN(marked_stream_, Connect());
+  }
+  const std::string request = fmt::format("{}mn\r\n{}", is_first ? "" : "\r\n", kMarkCommand);
+  CAPSULE_ASSIGN_OR_RETURN(std::string_view line, marked_stream_->Exchange(request));
+  if (!is_first) {
+    // The first line was the error of the previous mark.
+    CAPSULE_ASSIGN_OR_RETURN(line, marked_stream_->ReadLine());
+  }
+  if (line == "MN") return absl::OkStatus();
+  return MakeError(absl::StatusCode::kFailedPrecondition,
+                   "{} answered {:?} to a meta command; the origin must be memcached 1.6.10 or "
+                   "later, without authentication",
+                   origin_address_.ToString(), line.substr(0, 80));
+}
+
+absl::StatusOr<bool> OriginLock::CheckOtherMarks() {
+  const TimePoint start_time = Clock::now();
+  CAPSULE_ASSIGN_OR_RETURN(const std::vector<std::string> addresses, ListMarks());
+  // A mark is briefly absent during its renewal, so one list decides nothing.
+  if (addresses.size() == 1) {
+    if (!vacancy_start_time_) vacancy_start_time_ = Clock::now();
+    return start_time >= *vacancy_start_time_ + kLeaseDuration;
+  }
+  vacancy_start_time_.reset();
+  if (!conflict_start_time_) conflict_start_time_ = start_time;
+  if (start_time < *conflict_start_time_ + kConflictTimeout) return false;
+  return MakeError(
+      absl::StatusCode::kAlreadyExists,
+      "the origin {} already has a front end: it is locked from {}, of which one is "
+      "this process. Two front ends would serve stale items, so stop the other or give "
+      "each its own memcached",
+      origin_address_.ToString(), fmt::join(addresses, " and "));
+}
+
+absl::StatusOr<std::vector<std::string>> OriginLock::ListMarks() {
+  std::vector<std::string> addresses;
+  std::string address;
+  bool is_marked = false;
+  // Each connection has the lines "STAT <descriptor>:<name> <value>", in the order of the branches.
+  CAPSULE_ASSIGN_OR_RETURN(std::string_view line, query_stream_->Exchange("stats conns\r\n"));
+  while (line != "END") {
+    std::string_view fields = line;
+    if (TakeToken(fields) != "STAT") return MakeReplyError(line);
+    const std::string_view name = TakeToken(fields);
+    const std::string_view value = TakeToken(fields);
+    if (name.ends_with(":addr")) {
+      address = fmt::format("{:?}", value);
+    } else if (name.ends_with(":state")) {
+      is_marked = value == "conn_swallow";
+    } else if (name.ends_with(":secs_since_last_cmd") && is_marked &&
+               ParseInteger<int64_t>(value).value_or(0) < kMarkLifetime.count()) {
+      addresses.push_back(address);
+    }
+    CAPSULE_ASSIGN_OR_RETURN(line, query_stream_->ReadLine());
+  }
+  return addresses;
 }
 
 }  // namespace capsule::memcached

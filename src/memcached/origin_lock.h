@@ -8,22 +8,25 @@
 #include <memory>
 #include <string>
 #include <thread>
+#include <vector>
 
 #include "memcached/coherence.h"
-#include "memcached/command.h"
 #include "memcached/tcp_stream.h"
 
 namespace capsule::memcached {
 
-// The lock is an item in the origin that names its holder and expires unless it is renewed. The
-// origin may also drop it at any time. So it is valid only for a short lease after each renewal,
-// and a new holder waits for that long before it serves. Thread-safe.
+// The lock is a connection to the origin, because an item would change the origin's counters and
+// cas values, and clients could overwrite, flush or evict it. The holder marks its connection by
+// leaving it in the data block of an invalid command, which `stats conns` shows as conn_swallow,
+// and renews the mark continually.
+//
+// The origin may close the connection at any time. So the lock is valid only for a short lease
+// after each renewal, and a new holder must see no other recent mark for that long. Thread-safe.
 class OriginLock {
  public:
-  // Waits for the item of a holder that was killed to expire. `holder_name` is for the error that
-  // another front end reports. `coherence` must outlive the lock.
+  // Waits for the mark of a holder that is paused or cut off to age. `coherence` must outlive the
+  // lock.
   static absl::StatusOr<std::unique_ptr<OriginLock>> Acquire(Address origin_address,
-                                                             std::string_view holder_name,
                                                              Coherence& coherence);
   // Releases the lock.
   ~OriginLock();
@@ -32,28 +35,32 @@ class OriginLock {
   bool IsHeld(TimePoint now) const { return now < lease_deadline_.load(); }
   // An error once another front end has taken the lock. That is final.
   absl::Status GetStatus() const { return is_lost_ ? loss_status_ : absl::OkStatus(); }
-  // Must follow a flush_all, which deletes the item.
-  Command GetRestoreCommand() const;
 
  private:
-  OriginLock(Address origin_address, std::string_view holder_name, Coherence& coherence);
+  OriginLock(Address origin_address, Coherence& coherence)
+      : origin_address_(origin_address), coherence_(coherence) {}
 
   // kAlreadyExists: another front end holds the lock.
   absl::Status Renew();
-  absl::Status ExchangeRenewal();
-  // Absent when the item does not exist.
-  absl::StatusOr<std::optional<std::string_view>> ReadItem();
+  absl::Status RenewMark();
+  // Returns whether every other holder's lease has ended.
+  absl::StatusOr<bool> CheckOtherMarks();
+  // The addresses of the connections with a recent mark, this one included.
+  absl::StatusOr<std::vector<std::string>> ListMarks();
+  absl::StatusOr<std::unique_ptr<TcpStream>> Connect() const;
   void RenewUntilStopped();
 
   const Address origin_address_;
   Coherence& coherence_;
-  // The item's data, with its CRLF, and the command line that creates it.
-  const std::string data_;
-  const std::string add_line_;
 
-  std::unique_ptr<TcpStream> origin_;
-  // When the lease of any previous holder has ended.
-  TimePoint takeover_time_;
+  std::unique_ptr<TcpStream> marked_stream_;
+  // Open while the lock is being acquired.
+  std::unique_ptr<TcpStream> query_stream_;
+  // When the last renewal of the mark started.
+  TimePoint mark_time_;
+  // While the lock is being acquired: since when the origin has shown another mark, or none.
+  std::optional<TimePoint> conflict_start_time_;
+  std::optional<TimePoint> vacancy_start_time_;
   std::atomic<TimePoint> lease_deadline_;
   // Written once, before is_lost_.
   absl::Status loss_status_;

@@ -10,6 +10,13 @@
 
 namespace capsule::memcached {
 
+// The owner of a stream of a worker.
+class EventHandler {
+ public:
+  virtual ~EventHandler() = default;
+  virtual void HandleEvents(uint32_t events) = 0;
+};
+
 // Closing a descriptor removes it. Each event has the descriptor's `owner` in data.ptr.
 class Poller {
  public:

@@ -1,11 +1,13 @@
 #include "memcached/session.h"
 
+#include <absl/strings/escaping.h>
 #include <fmt/format.h>
 
 #include <algorithm>
 #include <ctime>
 
 #include "base/status.h"
+#include "memcached/binary_protocol.h"
 
 namespace capsule::memcached {
 namespace {
@@ -19,7 +21,9 @@ constexpr int64_t kMaxRelativeTimeS = int64_t{30} * 24 * 3600;
 // A space and the digits of a 64-bit number.
 constexpr size_t kMaxFieldBytes = 21;
 
-void AppendLine(std::string& output, std::string_view line) { output.append(line).append("\r\n"); }
+void AppendReply(std::string& output, std::string_view line) {
+  if (!line.empty()) output.append(line).append("\r\n");
+}
 
 char* WriteText(char* cursor, std::string_view text) {
   return std::copy(text.begin(), text.end(), cursor);
@@ -34,7 +38,13 @@ char* WriteField(char* cursor, uint64_t number) {
 
 void Session::HandleEvents(uint32_t events) {
   client_.RecordEvents(events);
-  if (pending_count_ == 0) Schedule();
+  if (pending_count_ == 0) return Schedule();
+  if (relay_.reply_format == ReplyFormat::kStream && client_.has_peer_closed()) {
+    own_origin_->Close(absl::CancelledError());
+  } else if (own_origin_ != nullptr) {
+    // It may have stopped receiving until the client has room.
+    own_origin_->HandleEvents(0);
+  }
 }
 
 void Session::Schedule() {
@@ -46,12 +56,11 @@ bool Session::Advance() {
   FinishBatch();
   for (bool has_received = false; !is_closing_;) {
     if (client_.GetUnsentByteCount() >= kMaxUnsentBytes) {
-      Send();
-      if (client_.GetUnsentByteCount() >= kMaxUnsentBytes) return true;
+      if (!SendOutput()) return true;
     } else if (StartBatch()) {
       if (pending_count_ > 0) return true;
     } else {
-      Send();
+      SendOutput();
       if (is_closing_) break;
       if (!client_.is_readable()) return true;
       // One receive for each turn, so that a fast client does not starve the others.
@@ -59,15 +68,33 @@ bool Session::Advance() {
         Schedule();
         return true;
       }
-      is_closing_ = !client_.ReceiveWithoutWaiting().ok();
+      Receive();
     }
   }
-  Send();
+  SendOutput();
   return client_.GetUnsentByteCount() > 0;
 }
 
-void Session::Send() {
+void Session::Receive() {
+  const size_t earlier_size = client_.GetInput().size();
+  is_closing_ = !client_.ReceiveWithoutWaiting().ok();
+  context_.shared.statistics.Add(kBytesRead, client_.GetInput().size() - earlier_size);
+}
+
+bool Session::SendOutput() {
+  if (const size_t count = client_.GetUnsentByteCount() - counted_byte_count_; count > 0) {
+    context_.shared.statistics.Add(kBytesWritten, count);
+  }
   if (!client_.SendWithoutWaiting().ok()) is_closing_ = true;
+  counted_byte_count_ = client_.GetUnsentByteCount();
+  return client_.GetUnsentByteCount() < kMaxUnsentBytes;
+}
+
+std::optional<Command> Session::PeekCommand() {
+  std::string_view input = client_.GetInput();
+  if (input.empty()) return std::nullopt;
+  if (!is_binary_.has_value()) is_binary_ = input.starts_with(kBinaryRequestMagic);
+  return *is_binary_ ? ParseBinaryCommand(input) : ParseCommand(input);
 }
 
 bool Session::StartBatch() {
@@ -75,46 +102,39 @@ bool Session::StartBatch() {
     StartReads();
     return true;
   }
-  std::string_view input = client_.GetInput();
-  const std::optional<Command> command = ParseCommand(input);
+  const size_t skipped_count = std::min(skipped_byte_count_, client_.GetInput().size());
+  client_.Consume(skipped_count);
+  skipped_byte_count_ -= skipped_count;
+  const std::optional<Command> command = PeekCommand();
   if (!command) return false;
-  client_.Consume(client_.GetInput().size() - input.size());
+  client_.Consume(command->bytes.size());
   switch (command->kind) {
     case CommandKind::kRead:
     case CommandKind::kReadAndTouch:
       read_ = *command;
       StartReads();
       break;
-    case CommandKind::kWrite:
-      StartWrites(*command);
-      break;
     case CommandKind::kFlush:
-      StartFlush(*command);
+      context_.shared.coherence.BeginFlush();
+      flush_start_time_ = Clock::now();
+      [[fallthrough]];
+    case CommandKind::kRelay:
+      StartRelay(*command);
       break;
-    case CommandKind::kPassThrough:
-      commands_ = {*command};
-      QueueCommands();
+    case CommandKind::kOversizedStore:
+      StartOversizedStore(*command);
       break;
-    case CommandKind::kStats:
-      StartStats(*command);
+    case CommandKind::kCacheStats:
+      Relay(context_.shared.statistics.FormatCacheStats(context_.shared.allocation.Get()));
       break;
-    case CommandKind::kInvalid:
+    case CommandKind::kLocal:
+      AppendReply(client_.output(), command->reply);
+      break;
     case CommandKind::kClose:
-      is_closing_ = command->kind == CommandKind::kClose;
-      if (!command->noreply && !command->error.empty()) {
-        AppendLine(client_.output(), command->error);
-      }
+      is_closing_ = true;
       break;
   }
   return true;
-}
-
-std::optional<Command> Session::TakeCommand(CommandKind kind) {
-  std::string_view input = client_.GetInput();
-  const std::optional<Command> command = ParseCommand(input);
-  if (!command || command->kind != kind) return std::nullopt;
-  client_.Consume(client_.GetInput().size() - input.size());
-  return command;
 }
 
 void Session::StartReads() {
@@ -125,60 +145,60 @@ void Session::StartReads() {
         {.session = this, .key = key, .with_cas = read_.with_cas, .is_last = read_.keys.empty()});
     context_.cache.PrepareLookup(lookups_.back());
     if (read_.keys.empty() && exptime.empty()) {
-      read_ = TakeCommand(CommandKind::kRead).value_or(Command{});
+      const std::optional<Command> next = PeekCommand();
+      if (!next || next->kind != CommandKind::kRead) break;
+      client_.Consume(next->bytes.size());
+      read_ = *next;
     }
   }
   pending_count_ = lookups_.size();
   for (Lookup& lookup : lookups_) {
     if (!exptime.empty()) RegisterWrite(lookup.key);
     if (!exptime.empty() || !context_.cache.StartLookup(lookup)) {
-      context_.origin.QueueRead(lookup, exptime);
+      shared_origin_.QueueRead(lookup, exptime);
     }
   }
 }
 
-void Session::StartWrites(const Command& first) {
-  for (std::optional<Command> command = first; command;) {
-    RegisterWrite(command->keys);
-    commands_.push_back(*command);
-    command = commands_.size() < kMaxBatchSize ? TakeCommand(CommandKind::kWrite) : std::nullopt;
+void Session::StartRelay(const Command& first) {
+  const auto can_share_batch = [](const Command& command) {
+    return command.kind == CommandKind::kRelay && !command.is_alone;
+  };
+  relay_ = first;
+  RegisterWrite(first.keys, first.is_key_base64);
+  if (first.resets_stats) context_.shared.statistics.Reset();
+  std::string_view commands = first.bytes;
+  for (size_t count = 1; count < kMaxBatchSize && can_share_batch(first); ++count) {
+    const std::optional<Command> next = PeekCommand();
+    if (!next || !can_share_batch(*next)) break;
+    client_.Consume(next->bytes.size());
+    RegisterWrite(next->keys, next->is_key_base64);
+    commands = {commands.begin(), next->bytes.end()};
   }
-  QueueCommands();
-}
-
-void Session::StartFlush(const Command& command) {
-  context_.shared.coherence.BeginFlush();
-  commands_ = {command, context_.lock.GetRestoreCommand()};
-  QueueCommands();
-}
-
-void Session::StartStats(const Command& command) {
-  std::string_view arguments = command.line;
-  TakeToken(arguments);
-  if (TakeToken(arguments) != "capsule") {
-    commands_ = {command};
-    QueueCommands();
-    return;
-  }
-  context_.cache.Flush();
-  const SharedCache& shared = context_.shared;
-  fmt::format_to(std::back_inserter(client_.output()),
-                 "STAT allocation {}\r\nSTAT epoch {}\r\nSTAT switch_hits {}\r\n"
-                 "STAT switch_misses {}\r\nSTAT switch_fills {}\r\nEND\r\n",
-                 FormatAllocationId(shared.allocation.GetId()), shared.allocation.GetEpoch(),
-                 shared.hit_count.load(), shared.miss_count.load(), shared.fill_count.load());
-}
-
-void Session::RegisterWrite(std::string_view key) {
-  if (const auto cache_key = context_.cache.EncodeKey(key)) {
-    context_.shared.coherence.BeginWrite(written_hashes_.emplace_back(cache_key->hash));
-  }
-}
-
-void Session::QueueCommands() {
   pending_count_ = 1;
-  relayed_line_count_ = 0;
-  context_.origin.QueueCommands(*this, commands_);
+  if (first.reply_format == ReplyFormat::kSharedText) {
+    return shared_origin_.QueueCommands(*this, commands, first.reply_format);
+  }
+  if (own_origin_ == nullptr) own_origin_ = std::make_unique<OriginConnection>(context_, this);
+  own_origin_->QueueCommands(*this, commands, first.reply_format);
+}
+
+void Session::StartOversizedStore(const Command& command) {
+  skipped_byte_count_ = command.skipped_byte_count;
+  if (command.keys.empty()) return AppendReply(client_.output(), command.reply);
+  const std::string deletion =
+      fmt::format("md {} q{}\r\n", command.keys, command.is_key_base64 ? " b" : "");
+  Command relay = command;
+  relay.bytes = deletion;
+  StartRelay(relay);
+}
+
+void Session::RegisterWrite(std::string_view key, bool is_base64) {
+  std::string decoded;
+  if (is_base64 && absl::Base64Unescape({key.data(), key.size()}, &decoded)) key = decoded;
+  if (key.empty() || key.size() > kMaxKeyBytes) return;
+  written_hashes_.push_back(context_.cache.EncodeKey(key).hash);
+  context_.shared.coherence.BeginWrite(written_hashes_.back());
 }
 
 void Session::CompleteLookup(Lookup& lookup, std::string_view data) {
@@ -186,12 +206,6 @@ void Session::CompleteLookup(Lookup& lookup, std::string_view data) {
   lookup.data_size = data.size();
   item_data_.append(data);
   CompleteRequest();
-}
-
-// Only stats, which is alone in its batch, has more than one line.
-void Session::RelayLine(std::string_view line) {
-  const size_t index = std::min(relayed_line_count_++, commands_.size() - 1);
-  if (!commands_[index].noreply) AppendLine(client_.output(), line);
 }
 
 void Session::CompleteRequest() {
@@ -206,23 +220,29 @@ void Session::FailRequest(const absl::Status& status) {
 void Session::FinishBatch() {
   Coherence& coherence = context_.shared.coherence;
   for (const Word hash : written_hashes_) coherence.EndWrite(hash);
-  if (!commands_.empty() && commands_[0].kind == CommandKind::kFlush) {
-    if (const int64_t time_s = commands_[0].flush_time; time_s > 0) {
+  if (relay_.kind == CommandKind::kFlush) {
+    if (const int64_t time_s = relay_.flush_time; time_s > 0) {
       const int64_t start_s = time_s > kMaxRelativeTimeS ? std::time(nullptr) : 0;
       const std::chrono::seconds delay(std::max<int64_t>(time_s - start_s, 0));
-      coherence.SuspendFills(Clock::now() + delay + kSuspensionMargin);
+      const TimePoint now = Clock::now();
+      coherence.ScheduleFlush(now, flush_start_time_ + delay - kSuspensionMargin,
+                              now + delay + kSuspensionMargin);
     }
     coherence.EndFlush();
   }
   if (status_.ok()) {
     for (const Lookup& lookup : lookups_) AppendItem(lookup);
+    AppendReply(client_.output(), relay_.reply);
   } else {
-    AppendLine(client_.output(), fmt::format("SERVER_ERROR {}", GetMessage(status_)));
+    // A client with a connection of its own sees that connection end.
+    if (relay_.reply_format == ReplyFormat::kSharedText) {
+      AppendReply(client_.output(), fmt::format("SERVER_ERROR {}", GetMessage(status_)));
+    }
     status_ = absl::OkStatus();
     is_closing_ = true;
   }
   written_hashes_.clear();
-  commands_.clear();
+  relay_ = {};
   lookups_.clear();
   ClearBuffer(item_data_);
 }
@@ -235,7 +255,7 @@ void Session::AppendItem(const Lookup& lookup) {
     cursor = WriteField(WriteField(cursor, lookup.header.flags), lookup.data_size);
     if (lookup.with_cas) cursor = WriteField(cursor, lookup.header.cas);
     output.append(line.data(), WriteText(cursor, "\r\n") - line.data());
-    AppendLine(output, {item_data_.data() + lookup.data_offset, lookup.data_size});
+    output.append(item_data_, lookup.data_offset, lookup.data_size).append("\r\n");
   }
   if (lookup.is_last) output.append("END\r\n");
 }

@@ -14,56 +14,58 @@
 
 namespace capsule::memcached {
 
-// What the sessions of one worker share.
-struct SessionContext {
-  SharedCache& shared;
-  const OriginLock& lock;
-  ItemCache& cache;
-  OriginConnection& origin;
-  // The worker calls Advance on each of these.
-  std::vector<Session*> ready_sessions{};
-};
-
-// Executes one batch at a time: adjacent reads, adjacent writes, or one other command. So commands
-// take effect in order. No method blocks. Not thread-safe.
-class Session {
+// Executes one batch at a time: adjacent reads, adjacent commands on single items, or one other
+// command. So commands take effect in order. No method blocks. Not thread-safe.
+class Session final : public EventHandler {
  public:
-  // `context` must outlive the session.
-  Session(FileDescriptor socket, SessionContext& context)
-      : client_(std::move(socket)), context_(context) {}
+  // `context` and `shared_origin` must outlive the session.
+  Session(FileDescriptor socket, WorkerContext& context, OriginConnection& shared_origin)
+      : client_(std::move(socket)), context_(context), shared_origin_(shared_origin) {}
 
-  void HandleEvents(uint32_t events);
+  void HandleEvents(uint32_t events) override;
   // Does everything that needs no waiting. Returns false when the session has ended and nothing
   // refers to it any more.
   bool Advance();
 
   // The results of the requests of the current batch.
-  void ReadFromOrigin(Lookup& lookup) { context_.origin.QueueRead(lookup); }
+  void ReadFromOrigin(Lookup& lookup) { shared_origin_.QueueRead(lookup); }
   void CompleteLookup(Lookup& lookup, std::string_view data);
-  void RelayLine(std::string_view line);
+  void Relay(std::string_view bytes) { client_.output().append(bytes); }
   void CompleteRequest();
   void FailRequest(const absl::Status& status);
 
+  // Sends what the socket takes. Returns false if so much remains that no more should be added.
+  bool SendOutput();
+  // The current batch may change items.
+  bool IsWriting() const { return !written_hashes_.empty() || relay_.kind == CommandKind::kFlush; }
+
  private:
   void Schedule();
-  void Send();
+  void Receive();
 
   // Returns false when the input has no complete command.
   bool StartBatch();
-  // Consumes the next command if it is complete and of `kind`.
-  std::optional<Command> TakeCommand(CommandKind kind);
+  // The next command if it is complete. It is not consumed.
+  std::optional<Command> PeekCommand();
   void StartReads();
-  void StartWrites(const Command& first);
-  void StartFlush(const Command& command);
-  void StartStats(const Command& command);
-  void RegisterWrite(std::string_view key);
-  void QueueCommands();
+  void StartRelay(const Command& first);
+  void StartOversizedStore(const Command& command);
+  void RegisterWrite(std::string_view key, bool is_base64 = false);
   void FinishBatch();
   void AppendItem(const Lookup& lookup);
 
   // Receives only between batches, because commands and lookups point into its input.
   TcpStream client_;
-  SessionContext& context_;
+  WorkerContext& context_;
+  OriginConnection& shared_origin_;
+  // Null until a command needs it.
+  std::unique_ptr<OriginConnection> own_origin_;
+  // The first byte of a connection selects its protocol.
+  std::optional<bool> is_binary_;
+  // Of the data block of an oversized item.
+  size_t skipped_byte_count_ = 0;
+  // The start of the unsent output that the statistics include.
+  size_t counted_byte_count_ = 0;
   bool is_scheduled_ = false;
   // No more commands are executed. The session ends once its output is sent.
   bool is_closing_ = false;
@@ -75,8 +77,9 @@ class Session {
   absl::Status status_;
   std::vector<Lookup> lookups_;
   std::string item_data_;
-  std::vector<Command> commands_;
-  size_t relayed_line_count_ = 0;
+  // The first command of a batch that is passed to the origin.
+  Command relay_;
+  TimePoint flush_start_time_;
   std::vector<Word> written_hashes_;
 };
 

@@ -40,6 +40,7 @@ class TcpStream {
   // For an event loop with edge-triggered epoll `events`. End of stream is kUnavailable.
   void RecordEvents(uint32_t events);
   bool is_readable() const { return is_readable_; }
+  bool has_peer_closed() const { return has_peer_closed_; }
   absl::Status ReceiveWithoutWaiting();
   // A failure discards the output.
   absl::Status SendWithoutWaiting();

@@ -3,6 +3,7 @@
 #include <sys/eventfd.h>
 
 #include <algorithm>
+#include <functional>
 
 #include "base/status.h"
 
@@ -44,8 +45,8 @@ Worker::Worker(Address origin_address, SharedCache& shared, const OriginLock& lo
                std::unique_ptr<Channel> channel, Duration busy_poll_time)
     : busy_poll_time_(busy_poll_time),
       cache_(shared, lock, std::move(channel)),
-      origin_(origin_address, lock, shared.coherence, cache_, poller_),
-      context_{shared, lock, cache_, origin_},
+      context_{origin_address, shared, lock, cache_, poller_},
+      origin_(context_),
       wakeup_(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK)) {}
 
 Worker::~Worker() {
@@ -55,19 +56,30 @@ Worker::~Worker() {
 
 void Worker::AddConnection(FileDescriptor socket) {
   ++connection_count_;
+  context_.shared.statistics.Add(kOpenConnections, 1);
+  context_.shared.statistics.Add(kAcceptedConnections, 1);
   const std::scoped_lock lock(mutex_);
   new_sockets_.push_back(std::move(socket));
   eventfd_write(wakeup_.get(), 1);
+}
+
+void Worker::RemoveConnection() {
+  --connection_count_;
+  context_.shared.statistics.Add(kOpenConnections, -1);
 }
 
 void Worker::Run() {
   TimePoint deadline = TimePoint::max();
   while (!is_stopping_) {
     DispatchEvents(GetTimeoutMs(deadline));
+    cache_.PublishCounts();
     AdvanceSessions();
     cache_.Flush();
     deadline = cache_.channel().GetNextDeadline().value_or(TimePoint::max());
-    if (!origin_.Flush()) deadline = std::min(deadline, Clock::now() + kLockPollInterval);
+    absl::erase_if(context_.unflushed_connections, std::mem_fn(&OriginConnection::Flush));
+    if (!context_.unflushed_connections.empty()) {
+      deadline = std::min(deadline, Clock::now() + kLockPollInterval);
+    }
     if (!context_.ready_sessions.empty()) deadline = TimePoint();
   }
 }
@@ -103,10 +115,8 @@ void Worker::DispatchEvents(int timeout_ms) {
       has_capsule_work = true;
     } else if (event.data.ptr == &wakeup_) {
       has_new_sockets = true;
-    } else if (event.data.ptr == &origin_) {
-      origin_.HandleEvents(event.events);
     } else {
-      static_cast<Session*>(event.data.ptr)->HandleEvents(event.events);
+      static_cast<EventHandler*>(event.data.ptr)->HandleEvents(event.events);
     }
   }
   if (has_capsule_work) cache_.Poll();
@@ -126,15 +136,16 @@ void Worker::StartSessions() {
   for (FileDescriptor& socket : sockets) {
     if (status.ok()) {
       const int descriptor = socket.get();
-      auto session = std::make_unique<Session>(std::move(socket), context_);
-      if (Session* owner = session.get(); poller_.AddStream(descriptor, owner).ok()) {
+      auto session = std::make_unique<Session>(std::move(socket), context_, origin_);
+      if (Session* owner = session.get();
+          poller_.AddStream(descriptor, static_cast<EventHandler*>(owner)).ok()) {
         sessions_.emplace(owner, std::move(session));
         continue;
       }
     } else {
       RefuseConnection(std::move(socket), fmt::format("SERVER_ERROR {}", GetMessage(status)));
     }
-    --connection_count_;
+    RemoveConnection();
   }
 }
 
@@ -142,8 +153,8 @@ void Worker::AdvanceSessions() {
   advancing_sessions_.swap(context_.ready_sessions);
   for (Session* session : advancing_sessions_) {
     if (session->Advance()) continue;
+    RemoveConnection();
     sessions_.erase(session);
-    --connection_count_;
   }
   advancing_sessions_.clear();
 }

@@ -38,6 +38,7 @@ class Worker {
   void DispatchEvents(int timeout_ms);
   void StartSessions();
   void AdvanceSessions();
+  void RemoveConnection();
 
   const Duration busy_poll_time_;
   // Whether the last wait ended within busy_poll_time_: [0] for a client, and [1] for a reply.
@@ -46,8 +47,8 @@ class Worker {
   TimePoint poll_resume_time_;
   Poller poller_;
   ItemCache cache_;
+  WorkerContext context_;
   OriginConnection origin_;
-  SessionContext context_;
   absl::flat_hash_map<Session*, std::unique_ptr<Session>> sessions_;
   std::vector<Session*> advancing_sessions_;
 

@@ -4,6 +4,7 @@
 
 #include <string>
 
+#include "memcached/binary_protocol.h"
 #include "memcached/coherence.h"
 
 namespace capsule::memcached {
@@ -14,10 +15,8 @@ using namespace std::string_literals;
 struct Case {
   std::string input;
   CommandKind kind;
-  std::string line{};
   std::string keys{};
-  std::string error{};
-  bool noreply = false;
+  std::string reply{};
 };
 
 TEST(ParseCommandTest, ParsesACommandOnlyWhenItIsComplete) {
@@ -25,29 +24,33 @@ TEST(ParseCommandTest, ParsesACommandOnlyWhenItIsComplete) {
   const std::string long_key(251, 'k');
   const std::string bad_format = "CLIENT_ERROR bad command line format";
   const std::vector<Case> cases = {
-      {"get a  b\r\n", kRead, "get a  b", " a  b"},
-      {"gats 5 a\n", kReadAndTouch, "gats 5 a", " a"},
-      {"set k 1 -1 4 noreply\r\n\r\n\r\n\r\n", kWrite, "set k 1 -1 4", "k", "", true},
-      {"cas k 1 0 0 9\r\n\r\n", kWrite, "cas k 1 0 0 9", "k"},
-      {"delete noreply\r\n", kWrite, "delete noreply", "noreply"},
-      {"delete k 0 noreply\r\n", kWrite, "delete k 0", "k", "", true},
-      {" incr k 1 \r\n", kWrite, "incr k 1", "k"},
-      {"flush_all 10 noreply\r\n", kFlush, "flush_all 10", "", "", true},
-      {"get\r\n", kInvalid, "", "", "ERROR"},
-      {"\r\n", kInvalid, "", "", "ERROR"},
-      {"mg k v\r\n", kInvalid, "", "", "ERROR"},
-      {"set k 0 0\r\n", kInvalid, "", "", "ERROR"},
-      {"set k 0 0 1 a b c d e\r\n", kInvalid, "", "", "ERROR"},
-      {"get a " + long_key + "\r\n", kInvalid, "", "", bad_format},
-      {"set " + long_key + " 0 0 1\r\nx\r\n", kInvalid, "", "", bad_format},
-      {"set k -1 0 1\r\nx\r\n", kInvalid, "", "", bad_format},
-      {"set k 0 0 -1\r\n", kInvalid, "", "", bad_format},
-      {"set k 0 0 1\r\nxyz", kInvalid, "", "", "CLIENT_ERROR bad data chunk"},
-      {"set k 0 0 4294967295\r\n", kClose, "", "", "SERVER_ERROR object too large for cache"},
-      {"delete a\0b\r\n"s, kClose, "", "", bad_format},
-      {"incr k noreply\r\n", kInvalid, "", "", bad_format, true},
-      {"delete k noreply noreply\r\n", kInvalid, "", "", bad_format, true},
-      {"delete" + std::string(1024, ' ') + "k\r\n", kClose, "", "", "CLIENT_ERROR line too long"},
+      {"get a  b\r\n", kRead, " a  b"},
+      {"gats 5 a\n", kReadAndTouch, " a"},
+      {"set k 1 -1 4 noreply\r\n\r\n\r\n\r\n", kRelay, "k"},
+      {"cas k 1 0 +0 9\r\n\r\n", kRelay, "k"},
+      {"delete noreply\r\n", kRelay, "noreply"},
+      {" incr k 1 \r\n", kRelay, "k"},
+      {"set k 0 0 1\r\nxyz", kRelay, "k"},
+      {"delete a\0b\r\n"s, kRelay, "a"},
+      {"mg k v\r\n", kRelay, "k"},
+      {"ms k 2 T5\r\nmn\r\n", kRelay, "k"},
+      {"md aw== b\r\n", kRelay, "aw=="},
+      {"md a*w== b\r\n", kFlush, "a*w=="},
+      {"flush_all 10 noreply\r\n", kFlush},
+      {"mn\r\n", kLocal, "", "MN"},
+      {"get\r\n", kLocal, "", "ERROR"},
+      {"\r\n", kLocal, "", "ERROR"},
+      {"set k 0 0\r\n", kLocal, "", "ERROR"},
+      {"set k 0 0 1 a b c d e\r\n", kLocal, "", "ERROR"},
+      {"get a " + long_key + "\r\n", kLocal, "", bad_format},
+      {"set " + long_key + " 0 0 1\r\n", kLocal, "", bad_format},
+      {"set k -1 0 1\r\n", kLocal, "", bad_format},
+      {"set k 0 0 -1\r\n", kLocal, "", bad_format},
+      {"set k 0 0 -1 noreply\r\n", kLocal},
+      {"set k 0 0 4294967297\r\n", kLocal, "", bad_format},
+      {"ms k\r\n", kLocal, "", bad_format},
+      {"set k 0 0 2000000000\r\n", kOversizedStore, "k", "SERVER_ERROR object too large for cache"},
+      {"GET / HTTP/1.1\r\n", kClose},
       {"quit\r\n", kClose},
   };
   for (const Case& expected : cases) {
@@ -59,21 +62,46 @@ TEST(ParseCommandTest, ParsesACommandOnlyWhenItIsComplete) {
     }
     const std::string text = expected.input + "next";
     std::string_view input = text;
-    const Command command = ParseCommand(input).value_or(Command{.error = "incomplete"});
+    const Command command = ParseCommand(input).value_or(Command{.reply = "incomplete"});
     EXPECT_EQ(input, "next");
     EXPECT_EQ(command.kind, expected.kind);
-    EXPECT_EQ(command.line, expected.line);
+    EXPECT_EQ(command.bytes, expected.input);
     EXPECT_EQ(command.keys, expected.keys);
-    EXPECT_EQ(command.error, expected.error);
-    EXPECT_EQ(command.noreply, expected.noreply);
+    EXPECT_EQ(command.reply, expected.reply);
   }
 }
 
-TEST(ParseCommandTest, ClosesOnAnEndlessLineAndOnTheBinaryProtocol) {
-  for (const std::string& text : {std::string(kMaxLineBytes, 'x'), "\x80"s}) {
+TEST(ParseCommandTest, RelaysNoLineThatCouldMakeTheOriginDisconnect) {
+  const std::string long_line = "delete" + std::string(3000, ' ');
+  for (const auto& [text, kind] :
+       {std::pair(long_line, CommandKind::kClose),
+        {long_line + "k\r\n", CommandKind::kLocal},
+        {"get " + std::string(kMaxLineBytes, 'x'), CommandKind::kClose}}) {
     std::string_view input = text;
-    EXPECT_EQ(ParseCommand(input).value_or(Command{}).kind, CommandKind::kClose);
+    EXPECT_EQ(ParseCommand(input).value().kind, kind);
   }
+}
+
+TEST(ParseBinaryCommandTest, FindsTheKeyOfACompletePacket) {
+  // A set with 8 bytes of extras, the key "key" and the value "v".
+  const std::string packet = "\x80\x01\0\3\x08\0\0\0\0\0\0\x0c"s + std::string(20, '\0') + "keyv";
+  for (size_t length = 1; length < packet.size(); ++length) {
+    EXPECT_FALSE(ParseBinaryCommand(std::string_view(packet).substr(0, length)));
+  }
+  EXPECT_EQ(ParseBinaryCommand(packet + packet).value().bytes.size(), packet.size());
+  EXPECT_EQ(ParseBinaryCommand(packet).value().keys, "key");
+  EXPECT_EQ(ParseBinaryCommand("get").value().kind, CommandKind::kClose);
+}
+
+TEST(CoherenceTest, ScheduledFlushLimitsOnlyItemsThatWereReadBeforeItsEnd) {
+  Coherence coherence;
+  const auto make_time = [](int time_s) { return TimePoint(std::chrono::seconds(time_s)); };
+  coherence.ScheduleFlush(make_time(1), make_time(50), make_time(56));
+  coherence.ScheduleFlush(make_time(2), make_time(20), make_time(26));
+  EXPECT_EQ(coherence.GetDeadline(make_time(55)), make_time(20));
+  EXPECT_EQ(coherence.GetDeadline(make_time(56)), TimePoint::max());
+  coherence.ScheduleFlush(make_time(60), make_time(90), make_time(96));
+  EXPECT_EQ(coherence.GetDeadline(make_time(61)), make_time(90));
 }
 
 TEST(CoherenceTest, WritesFlushesAndSuspensionsPreventFills) {

@@ -26,10 +26,11 @@ TEST(PartitionedSwitchTest, ReplacedItemIsNotServedWhileTheSwitchStillHoldsIt) {
   const std::unique_ptr<ServerProcess> origin = ServerProcess::StartMemcached();
   services::SimulatedSwitch simulated(
       services::Cache::MakeTables(20, {.value_bytes = 128}).value());
-  ASSERT_OK_AND_ASSIGN(
-      const auto front_end,
-      FrontEnd::Start(simulated.allocation(), {Address::Parse("127.0.0.1:0").value(),
-                                               Address::Parse(origin->GetAddress()).value()}));
+  ASSERT_OK_AND_ASSIGN(const auto front_end,
+                       FrontEnd::Start({Address::Parse("127.0.0.1:0").value(),
+                                        Address::Parse(origin->GetAddress()).value(),
+                                        simulated.allocation().GetInfo().spec.tables}));
+  front_end->SetAllocation(simulated.allocation());
   ASSERT_OK_AND_ASSIGN(const auto stream, TcpStream::Connect(front_end->address()));
   // Waits for the switch to hold the item: its state word is then its tag plus a length.
   const auto read_until_cached = [&](const std::string& expected) {
@@ -64,12 +65,12 @@ class FrontEndTest : public ClusterTest {
     ASSERT_FALSE(HasFailure());
   }
 
-  std::unique_ptr<ServerProcess> StartFrontEnd() {
+  std::unique_ptr<ServerProcess> StartFrontEnd(const std::string& tenant = "default") {
     return std::make_unique<ServerProcess>(
         std::vector<std::string>{(CAPSULE_BINARY_DIRECTORY "/capsule"), "memcached", "--profile",
                                  cluster().state_directory() / "profile.toml", "--listen",
                                  "127.0.0.1:0", "--origin", origin_->GetAddress(),
-                                 "--max-connections", "16"},
+                                 "--max-connections", "16", "--tenant", tenant},
         std::vector<std::string>{});
   }
 
@@ -107,6 +108,21 @@ class FrontEndTest : public ClusterTest {
     ASSERT_TRUE(WaitUntil([&] {
       return GetHitCount() >= target || checker.process().WaitForExit({}).has_value();
     })) << front_end_->ReadLog();
+  }
+
+  // Reads an item of the largest key and size until the switch has served it.
+  void WaitForWideHit() {
+    const std::string key(kMaxKeyBytes, 'k');
+    const std::string data = std::string(kMaxCachedDataBytes - 1, 'v') + "!\r\n";
+    const std::unique_ptr<TcpStream> stream = Connect();
+    ASSERT_EQ(Exchange(*stream, fmt::format("set {} 7 0 1024\r\n{}", key, data)), "STORED");
+    const uint64_t hit_count = GetHitCount();
+    ASSERT_TRUE(WaitUntil([&] {
+      EXPECT_EQ(Exchange(*stream, "get " + key + "\r\n"), "VALUE " + key + " 7 1024");
+      EXPECT_EQ(stream->ReadBytes(data.size() + 5).value(), data + "END\r\n");
+      return GetHitCount() > hit_count;
+    })) << front_end_->ReadLog();
+    EXPECT_EQ(GetHitCount(), hit_count + 1);
   }
 
   AllocationInfo GetCache() { return client().ListAllocations().value().at(0); }
@@ -205,10 +221,39 @@ TEST_F(FrontEndTest, RefusesASecondFrontEndUntilTheFirstIsKilled) {
   const CommandResult result =
       RunCli({"memcached", "--listen", "127.0.0.1:0", "--origin", origin_->GetAddress()});
   EXPECT_NE(result.exit_code, 0);
-  EXPECT_THAT(result.output, HasSubstr("already has the front end \"" + front_end_->GetAddress()));
+  EXPECT_THAT(result.output, HasSubstr("already has a front end"));
   EXPECT_EQ(Exchange(*Connect(), "set k 0 0 1\r\nv\r\n"), "STORED");
   front_end_->process().Kill();
   front_end_ = StartFrontEnd();
+  EXPECT_EQ(Exchange(*Connect(), "get k\r\n"), "VALUE k 0 1");
+}
+
+TEST_F(FrontEndTest, ReplacesADeletedCacheAndOneThatAKillLeftUnderAQuota) {
+  front_end_->process().SendSignal(SIGTERM);
+  ASSERT_EQ(front_end_->process().WaitForExit(seconds(15)), 0);
+  // The tenant does not exist yet, so the fleet refuses the cache.
+  front_end_ = StartFrontEnd("limited");
+  EXPECT_EQ(Exchange(*Connect(), "set k 0 0 1\r\nv\r\n"), "STORED");
+  EXPECT_EQ(Exchange(*Connect(), "stats capsule\r\n"), "STAT allocation none");
+  ASSERT_EQ(RunCli({"tenant", "create", "limited", "--quota-words", "300000"}).exit_code, 0);
+  WaitForWideHit();
+
+  const AllocationId deleted_id = GetCache().id;
+  ASSERT_OK(client().DeleteAllocation(deleted_id));
+  WaitForWideHit();
+  EXPECT_NE(GetCache().id, deleted_id);
+
+  front_end_->process().Kill();
+  front_end_ = StartFrontEnd("limited");
+  WaitForWideHit();
+  EXPECT_THAT(client().ListAllocations().value(), testing::SizeIs(1));
+}
+
+TEST_F(FrontEndTest, StartsWhileEveryAllocatorIsDown) {
+  front_end_->process().Kill();
+  InjectFault(FaultKind::kKill, "allocator:all");
+  front_end_ = StartFrontEnd();
+  EXPECT_EQ(Exchange(*Connect(), "set k 0 0 1\r\nv\r\n"), "STORED");
   EXPECT_EQ(Exchange(*Connect(), "get k\r\n"), "VALUE k 0 1");
 }
 
@@ -228,7 +273,7 @@ TEST_F(FrontEndTest, PausedFrontEndServesNothingAfterAnotherTookItsOrigin) {
   paused->process().SendSignal(SIGCONT);
   EXPECT_THAT(Exchange(*stream, ""), testing::AnyOf("closed", HasSubstr("SERVER_ERROR")));
   EXPECT_THAT(paused->process().WaitForExit(seconds(15)), testing::Optional(testing::Ne(0)));
-  EXPECT_THAT(paused->ReadLog(), HasSubstr("already has the front end"));
+  EXPECT_THAT(paused->ReadLog(), HasSubstr("already has a front end"));
 }
 
 TEST_F(FrontEndTest, ClientThatStopsReceivingOrDisconnectsDelaysNoOther) {
