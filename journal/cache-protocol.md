@@ -19,9 +19,9 @@ That saves one access for every read, and a row of an 8-byte key has no key arra
 
 ## Duplicates of a write
 
-`put 1`, `put 2`, then a duplicate of `put 1` is not linearizable. A set of recent request IDs would grow
-with the write rate and depend on a time limit. A sliding window of sequence numbers for each writer takes
-520 bytes and no clock. Writes are never resent, because a restarted origin has lost the windows.
+`put 1`, `put 2`, then a duplicate of `put 1` is not linearizable. The origin first kept a window of sequence
+numbers, 520 bytes for each of 16,384 writers, and forgot them at a restart. It went when switches and endpoints
+began to deliver every capsule at most once, which also took a write from six argument words to one.
 
 ## A new origin
 

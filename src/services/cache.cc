@@ -23,12 +23,12 @@ absl::Status SubmitCapsule(const CacheCapsule& capsule, Channel& channel,
 }
 
 using WritePayload = std::array<char, kMaxCacheKeyBytes + kMaxOriginValueBytes>;
+static_assert(sizeof(WritePayload) <= kMaxPayloadBytes);
 
 // `key` must fit the shape. The result points into `payload`.
 absl::StatusOr<CacheCapsule> MakeWrite(const CachePrograms& programs, std::string_view key,
                                        std::optional<std::string_view> value,
-                                       std::chrono::milliseconds ttl, Word writer_id, Word sequence,
-                                       WritePayload& payload) {
+                                       std::chrono::milliseconds ttl, WritePayload& payload) {
   if (ttl.count() < 0 || ttl > kMaxCacheTtl) {
     return MakeInvalidArgument("ttl is {} ms, but must be from 0 to {} days", ttl.count(),
                                kMaxCacheTtl.count());
@@ -37,7 +37,7 @@ absl::StatusOr<CacheCapsule> MakeWrite(const CachePrograms& programs, std::strin
   size_t size = key.copy(payload.data(), kMaxCacheKeyBytes);
   if (value) size += value->copy(payload.data() + size, kMaxOriginValueBytes);
   const WriteHeader header = {value.has_value(), key.size(), static_cast<Word>(ttl.count())};
-  return programs.MakeWrite(header, {payload.data(), size}, writer_id, sequence);
+  return programs.MakeWrite(header, {payload.data(), size});
 }
 
 bool IsOriginReply(const Completion& completion) {
@@ -84,8 +84,7 @@ Cache::Cache(Allocation allocation, const CachePrograms& programs, const CacheOp
       allocation_id_(allocation_.GetId()),
       programs_(&programs),
       admission_policy_(std::make_shared<AdmissionPolicy>(options)),
-      writer_id_(absl::BitGen()()),
-      random_state_(writer_id_) {}
+      random_state_(absl::BitGen()()) {}
 
 CacheShape Cache::GetShape() const { return programs_->GetShape(); }
 
@@ -116,9 +115,8 @@ absl::Status Cache::Write(Channel& channel, std::string_view key,
                           std::optional<std::string_view> value, std::chrono::milliseconds ttl) {
   CAPSULE_RETURN_IF_ERROR(CheckKey(key));
   WritePayload payload;
-  CAPSULE_ASSIGN_OR_RETURN(
-      const CacheCapsule capsule,
-      MakeWrite(*programs_, key, value, ttl, writer_id_, ++write_sequence_, payload));
+  CAPSULE_ASSIGN_OR_RETURN(const CacheCapsule capsule,
+                           MakeWrite(*programs_, key, value, ttl, payload));
   return ParseWrite(capsule.Call(channel, allocation_));
 }
 
@@ -156,9 +154,8 @@ absl::Status Cache::SubmitWrite(Channel& channel, std::string_view key,
                                 std::chrono::milliseconds ttl) {
   CAPSULE_RETURN_IF_ERROR(CheckKey(key));
   WritePayload payload;
-  CAPSULE_ASSIGN_OR_RETURN(
-      const CacheCapsule capsule,
-      MakeWrite(*programs_, key, value, ttl, writer_id_, ++write_sequence_, payload));
+  CAPSULE_ASSIGN_OR_RETURN(const CacheCapsule capsule,
+                           MakeWrite(*programs_, key, value, ttl, payload));
   return SubmitCapsule(capsule, channel, allocation_, tag);
 }
 

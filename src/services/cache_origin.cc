@@ -8,7 +8,6 @@
 #include "base/status.h"
 #include "services/cache_generation.h"
 #include "services/cache_protocol.h"
-#include "services/duplicate_filter.h"
 #include "services/tables.h"
 
 namespace capsule::services {
@@ -190,17 +189,13 @@ class alignas(64) CacheOrigin::Impl {
   }
 
   bool HandleWrite(const Forward& forward, Endpoint& endpoint, Channel& channel) {
-    if (forward.arguments.size() != kWriteArgumentCount) return false;
+    if (forward.arguments.size() != 1) return false;
     if (first_free_index_ != kNoIndex) PrefetchWrite(writes_[first_free_index_]);
     const auto header = std::bit_cast<WriteHeader>(forward.arguments[0]);
     const std::chrono::milliseconds ttl(Word{header.ttl_ms});
     if (header.key_size > programs_.GetShape().key_bytes ||
         header.key_size > forward.payload.size() || ttl > kMaxCacheTtl) {
       return false;
-    }
-    if (!duplicate_filter_.Accept(forward.arguments[1], forward.arguments[2])) {
-      ++counters_.duplicate_writes;
-      return true;
     }
     // The other origin may have applied another copy, so the outcome is unknown.
     if (!generation_.Observe(forward.words[0], forward.target.epoch)) {
@@ -321,7 +316,6 @@ class alignas(64) CacheOrigin::Impl {
   // Entries are reused, with the capacity of their strings.
   std::vector<PendingWrite> writes_;
   uint32_t first_free_index_ = kNoIndex;
-  DuplicateFilter duplicate_filter_;
 };
 
 absl::StatusOr<std::unique_ptr<CacheOrigin>> CacheOrigin::Open(const Allocation& allocation,

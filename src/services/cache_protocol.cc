@@ -74,7 +74,7 @@ constexpr std::string_view kAdmittedRefetch = R"(
 
 constexpr std::string_view kWriteSource = R"(
     .array    generations
-    .argument words[{}]
+    .argument header
     .result   generation
     .local    zero
       read  generation, generations[zero]
@@ -195,7 +195,7 @@ const CachePrograms& CachePrograms::Get(const CacheShape& shape) {
 CachePrograms::CachePrograms(const CacheShape& shape)
     : shape_(shape),
       key_word_count_(shape.key_bytes > sizeof(Word) ? 2 : 1),
-      write_program_(&GetSharedProgram(fmt::format(kWriteSource, kWriteArgumentCount))),
+      write_program_(&GetSharedProgram(std::string(kWriteSource))),
       // One program for every value width, because each distinct program of a batch has a cost.
       invalidation_program_(AssembleForShape({shape.key_bytes, sizeof(Word)}, kInvalidationSource)),
       fill_program_(AssembleForShape(shape, kFillSource)),

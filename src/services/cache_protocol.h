@@ -53,7 +53,7 @@ enum MissWord : uint8_t {
 };
 inline constexpr Word kMissingChunkState = 1;
 
-// The first argument of a write. The payload is the key and then the value. The switch forwards the
+// The argument of a write. The payload is the key and then the value. The switch forwards the
 // generation.
 struct WriteHeader {
   Word has_value : 8;
@@ -61,8 +61,6 @@ struct WriteHeader {
   // 0: the value does not expire.
   Word ttl_ms : 48;
 };
-// The header, a random writer ID and the writer's sequence number.
-inline constexpr size_t kWriteArgumentCount = 3;
 
 // The only result word of an origin's reply. The payload is the value or an error message.
 enum OriginCode : uint8_t { kOriginOk, kOriginAbsent, kOriginAborted, kOriginFailed };
@@ -148,13 +146,8 @@ class CachePrograms {
             key_word_count_ + size_t{has_tag},
             key.tag == kDigestKeyTag ? key_text : std::string_view()};
   }
-  CacheCapsule MakeWrite(WriteHeader header, std::string_view payload, Word writer_id,
-                         Word sequence) const {
-    return {write_program_,
-            {std::bit_cast<Word>(header), writer_id, sequence},
-            kWriteArgumentCount,
-            payload,
-            /*idempotent=*/false};
+  CacheCapsule MakeWrite(WriteHeader header, std::string_view payload) const {
+    return {write_program_, {std::bit_cast<Word>(header)}, 1, payload, /*idempotent=*/false};
   }
   // Also replaces a generation of 0 by `generation`. The reply has the new lease or 0, the
   // generation that it found, and the time.

@@ -5,7 +5,6 @@
 #include "capsule/services/sizing.h"
 #include "services/cache_fixture.h"
 #include "services/cache_protocol.h"
-#include "services/duplicate_filter.h"
 
 namespace capsule::services {
 namespace {
@@ -38,31 +37,6 @@ TEST(CacheProgramsTest, ReadOfASmallItemHasThirteenWordsOfCodeAndArguments) {
   const CacheCapsule read =
       programs.MakeRead(programs.EncodeKey("12345678", 0), "", ReadMode::kSingleRow, false);
   EXPECT_EQ(read.program->bytes().size() / sizeof(Word) - 1 + read.argument_count, 13);
-}
-
-TEST(DuplicateFilterTest, AcceptsEachSequenceNumberOnceWithinTheWindow) {
-  DuplicateFilter filter;
-  std::mt19937_64 random(1);
-  std::set<uint64_t> seen;
-  uint64_t highest = 10000;
-  ASSERT_TRUE(filter.Accept(1, highest));
-  seen.insert(highest);
-  for (int iteration = 0; iteration < 50000; ++iteration) {
-    const uint64_t sequence =
-        iteration % 5000 == 4999 ? highest + 9000 : highest + 20 - random() % 4200;
-    highest = std::max(highest, sequence);
-    const bool expected =
-        seen.insert(sequence).second && highest - sequence < DuplicateFilter::kWindowSize;
-    ASSERT_EQ(filter.Accept(1, sequence), expected) << sequence;
-  }
-}
-
-TEST(DuplicateFilterTest, RemembersTheMostRecentWriters) {
-  DuplicateFilter filter;
-  constexpr uint64_t kCount = DuplicateFilter::kWriterCount;
-  for (uint64_t writer = 0; writer < kCount * 3 / 2; ++writer)
-    ASSERT_TRUE(filter.Accept(writer, 1));
-  EXPECT_FALSE(filter.Accept(kCount / 2, 1));
 }
 
 TEST(CacheTablesTest, RowCountsFollowTheBudgetAndShape) {
@@ -251,8 +225,6 @@ TEST_P(CacheTest, StaysLinearizableUnderNetworkFaultsResizesAndLosses) {
   // Progress counts capsules, and a wide hit takes several.
   const bool has_chunks = GetParam().value_bytes > kMaxCacheRowBytes;
   EXPECT_GT(has_chunks ? workload.wide_hit_count() : workload.hit_count(), has_chunks ? 500 : 3000);
-  // The endpoint has dropped them.
-  EXPECT_EQ(GetCounters().duplicate_writes, 0);
 }
 
 }  // namespace

@@ -99,10 +99,6 @@ class Cache {
   // Fails unless the tables of `allocation` came from MakeTables.
   static absl::StatusOr<Cache> Open(const Allocation& allocation, const CacheOptions& options = {});
 
-  // A copy would reuse the sequence numbers of writes.
-  Cache(Cache&&) = default;
-  Cache& operator=(Cache&&) = default;
-
   // Returns nothing when the key does not exist.
   absl::StatusOr<std::optional<std::string>> Get(Channel& channel, std::string_view key);
   // The key expires after `ttl`; 0 means never. The errors are those of ParseWrite.
@@ -149,9 +145,6 @@ class Cache {
   AllocationId allocation_id_;
   const CachePrograms* programs_;
   std::shared_ptr<AdmissionPolicy> admission_policy_;
-  // Random. With the sequence number it lets the origin drop duplicates of a write.
-  uint64_t writer_id_;
-  uint64_t write_sequence_ = 0;
   uint64_t random_state_;
 };
 

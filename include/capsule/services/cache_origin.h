@@ -103,7 +103,6 @@ struct CacheOriginCounters {
   uint64_t applied_writes = 0;
   // Not applied, because the switch did not acknowledge the invalidation.
   uint64_t aborted_writes = 0;
-  uint64_t duplicate_writes = 0;
   // Not applied, because the switch had forwarded them to an earlier or a later origin.
   uint64_t fenced_writes = 0;
   uint64_t malformed_forwards = 0;
