@@ -94,6 +94,15 @@ through a real switch, and checks every value. The share of reads that the origi
 Half a switch spares the origin over 70% of the cache's reads. The default window stays, since a larger one helps only
 the largest caches.
 
+## Reads without the switch
+
+After a crash, tenants got no answer for 2.1 s although their origins were up. The store changes only while the key's
+row is invalid, so a read of the store is linearizable at any time, and a read may skip the switch for any reason.
+A write may not: `lost` can arrive while a partitioned switch still holds its lease. The origin's rule needed no
+change, since only the current epoch acknowledges an invalidation, and it starts after the old one is fenced.
+
+GAPS
+
 ## The memcached front end does not wait for the switch
 
 `CacheOrigin` must refuse writes while the switch is unreachable, since other clients might still read from

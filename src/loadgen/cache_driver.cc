@@ -94,8 +94,9 @@ class CacheDriver : public Driver {
     if (operation.is_write) return CheckWrite(completion, operation);
     const absl::StatusOr<services::CacheRead> read = services::Cache::ParseRead(completion);
     if (!read.ok()) return MakeJudgement("a read faulted or has a malformed reply");
+    const Verdict verdict = read->hit ? Verdict::kCacheHit : Verdict::kCacheMiss;
     return MakeJudgement(model_.CheckRead(operation.key, operation.version, read->value),
-                         read->hit ? Verdict::kCacheHit : Verdict::kCacheMiss);
+                         completion.bypassed ? Verdict::kBypassed : verdict);
   }
 
   void HandleForward(const Forward& forward, uint32_t /*socket_index*/, Endpoint& endpoint,

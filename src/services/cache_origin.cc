@@ -122,6 +122,10 @@ class alignas(64) CacheOrigin::Impl {
     CacheKey::Bytes buffer;
     const std::optional<std::string_view> key_text = programs_.ParseKey(forward, key, buffer);
     const std::span<const Word> words = forward.words;
+    if (key.tag == kChunkKeyTag) {
+      SendReply(endpoint, forward.target, kOriginFailed, "only the switch holds chunks");
+      return true;
+    }
     if (!key_text || (!words.empty() && words.size() < kMissNewLease)) return false;
     ++counters_.reads;
     if (!words.empty()) generation_.Observe(words[kMissGeneration], forward.target.epoch);

@@ -97,7 +97,8 @@ struct CacheCapsule {
     return {.arguments = std::span(arguments).first(argument_count),
             .payload = payload,
             .tag = tag,
-            .idempotent = idempotent};
+            .idempotent = idempotent,
+            .bypass = bypass};
   }
   [[nodiscard]] bool Submit(Channel& channel, const Allocation& allocation, uint64_t tag) const {
     return channel.Submit(allocation, *program, MakeRequest(tag));
@@ -111,6 +112,7 @@ struct CacheCapsule {
   size_t argument_count = 0;
   std::string_view payload{};
   bool idempotent = true;
+  Bypass bypass = Bypass::kNever;
 };
 
 enum class ReadMode : uint8_t {
@@ -139,12 +141,16 @@ class CachePrograms {
                                            CacheKey::Bytes& buffer) const;
 
   // With `admit` a miss takes the row from another key. A miss is forwarded with the MissWords.
+  // Without the switch the origin gets no words. Its store is never behind the switch.
   CacheCapsule MakeRead(const CacheKey& key, std::string_view key_text, ReadMode mode,
                         bool admit) const {
     const bool has_tag = key.tag != kFullKeyTag;
-    return {read_programs_[GetReadIndex(mode, admit, has_tag)], GetKeyWords(key, key.tag),
+    return {read_programs_[GetReadIndex(mode, admit, has_tag)],
+            GetKeyWords(key, key.tag),
             key_word_count_ + size_t{has_tag},
-            key.tag == kDigestKeyTag ? key_text : std::string_view()};
+            key.tag == kDigestKeyTag ? key_text : std::string_view(),
+            /*idempotent=*/true,
+            Bypass::kIfUnavailable};
   }
   CacheCapsule MakeWrite(WriteHeader header, std::string_view payload) const {
     return {write_program_, {std::bit_cast<Word>(header)}, 1, payload, /*idempotent=*/false};

@@ -11,7 +11,12 @@ struct CacheReadOperation::Impl {
   enum class Step : uint8_t { kReadHead, kReadChunks, kRefetch, kEnded };
 
   CacheCapsule MakeCapsule(uint32_t index) const {
-    if (step == Step::kReadChunks) return programs.MakeLookup(assembler.GetChunkKey(index));
+    if (step == Step::kReadChunks) {
+      CacheCapsule lookup = programs.MakeLookup(assembler.GetChunkKey(index));
+      // The origin's error ends the wait for a silent switch.
+      lookup.bypass = Bypass::kIfUnavailable;
+      return lookup;
+    }
     const ReadMode mode = step == Step::kReadHead ? ReadMode::kHead : ReadMode::kRefetch;
     return programs.MakeRead(key, key_text, mode, admit);
   }

@@ -11,7 +11,7 @@
 namespace capsule::history {
 namespace {
 
-bool IsCacheReadOperation(const Capsule& capsule) {
+bool IsCacheOperation(const Capsule& capsule) {
   return capsule.kind == CapsuleKind::kCacheGet || capsule.kind == CapsuleKind::kCachePut;
 }
 
@@ -100,7 +100,7 @@ class ResultChecker {
     if (capsule.effect == Effect::kExecuted) {
       operation.completed = capsule.completed;
       if (capsule.kind == CapsuleKind::kCacheGet) operation.observed = capsule.words.at(0);
-      if (!IsCacheReadOperation(capsule)) {
+      if (!IsCacheOperation(capsule)) {
         operation.observed = DecodeRow(capsule.words, 0, capsule.row, capsule);
       }
     }
@@ -149,7 +149,7 @@ class ResultChecker {
   // Allocation, epoch and row. A cache outlives epochs, so its keys have epoch 0.
   using RegisterKey = std::tuple<uint64_t, uint32_t, uint32_t>;
   static RegisterKey GetKey(const Capsule& capsule) {
-    return {capsule.allocation, IsCacheReadOperation(capsule) ? 0 : capsule.epoch, capsule.row};
+    return {capsule.allocation, IsCacheOperation(capsule) ? 0 : capsule.epoch, capsule.row};
   }
 
   CheckContext& context_;
@@ -213,7 +213,7 @@ void CheckSupersededEpochs(CheckContext& context) {
       if (first && first->completed < capsule.invoked) successor = first;
     }
     if (successor) context.Count("superseded_capsules");
-    if (!HasRun(capsule)) continue;
+    if (!HasRun(capsule) || capsule.IsDirectCacheRead()) continue;
     if (successor) {
       context.AddViolation("fencing", fmt::format("a superseded epoch answered: {} after {}",
                                                   FormatEvent(capsule), FormatEvent(*successor)));

@@ -55,6 +55,7 @@ CheckContext::CheckContext(const History& checked_history) : history(checked_his
   for (auto& [id, facts] : allocations) std::ranges::stable_sort(facts.calls, {}, &Call::invoked);
   for (const Capsule& capsule : history.capsules) {
     if (capsule.effect != Effect::kExecuted && capsule.effect != Effect::kFaulted) continue;
+    if (capsule.IsDirectCacheRead()) continue;
     EpochFacts& facts = epochs[{capsule.allocation, capsule.reply_epoch}];
     if (!facts.first_completed || capsule.completed < facts.first_completed->completed) {
       facts.first_completed = &capsule;

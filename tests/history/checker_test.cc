@@ -55,6 +55,20 @@ TEST_F(CheckerTest, RejectsAStaleCacheValueInALaterEpoch) {
   EXPECT_THAT(GetFailedChecks(), ElementsAre("cache"));
 }
 
+TEST_F(CheckerTest, DirectCacheReadMayUseALostEpochButNotAStaleValue) {
+  AddSwap(300, 4, 0).kind = CapsuleKind::kCachePut;
+  AddSwap(400, 5, 0).kind = CapsuleKind::kCachePut;
+  Capsule& get = AddSwap(3100, 0, 0);
+  get.kind = CapsuleKind::kCacheGet;
+  get.epoch = get.reply_epoch = 1;
+  get.words = {5};
+  EXPECT_THAT(GetFailedChecks(), ElementsAre("fencing"));
+  get.status = "bypassed";
+  EXPECT_THAT(GetFailedChecks(), IsEmpty());
+  get.words = {4};
+  EXPECT_THAT(GetFailedChecks(), ElementsAre("cache"));
+}
+
 TEST_F(CheckerTest, RejectsArraysFromDifferentWrites) {
   AddSwap(300, 4, 2).words[2] = MakeWord(1, 2, 0);
   EXPECT_THAT(GetFailedChecks(), ElementsAre("atomicity"));

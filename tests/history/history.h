@@ -84,6 +84,9 @@ struct Capsule {
   uint32_t reply_epoch = 0;
   uint32_t version = 0;
   std::vector<uint64_t> words{};
+
+  // The origin answered without a switch, so the answer belongs to no epoch.
+  bool IsDirectCacheRead() const { return kind == CapsuleKind::kCacheGet && status == "bypassed"; }
 };
 inline constexpr uint32_t kRawClient = 0;
 

@@ -158,7 +158,7 @@ class LibraryClient {
     Capsule& capsule = entry.mapped();
     capsule.completed = recording_.GetTime();
     capsule.effect = GetEffect(completion.outcome);
-    capsule.status = GetOutcomeName(completion.outcome);
+    capsule.status = completion.bypassed ? "bypassed" : GetOutcomeName(completion.outcome);
     capsule.reply_epoch = completion.epoch;
     capsule.version = completion.version;
     if (capsule.kind >= CapsuleKind::kCacheGet) {

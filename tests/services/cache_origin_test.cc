@@ -166,6 +166,32 @@ TEST_P(CacheTest, SwitchStopsServingAValueAtItsTtlOrMaxAge) {
   ReadUntilHit("plain", value);
 }
 
+TEST_P(CacheTest, ReadsButNoWritesSucceedWhileTheSwitchIsSilentOrLost) {
+  const std::string key(GetParam().key_bytes, 'k');
+  const std::string value(GetParam().value_bytes, 'v');
+  ASSERT_OK(cache_.Put(*channel_, key, value));
+  ReadUntilHit(key, value);
+  // The switch fails between the two steps of a wide read.
+  CacheReadOperation interrupted = cache_.PrepareRead(key).value();
+  ASSERT_OK(interrupted.SubmitCapsule(*channel_, 0, 0));
+  interrupted.HandleCompletion(channel_->Poll(seconds(5))[0]);
+  switch_.SetFaults({.loss = 1});
+  interrupted.Run(*channel_);
+  EXPECT_EQ(interrupted.GetResult().value().value, value);
+
+  const auto write_channel = Channel::Open({.timeout = std::chrono::milliseconds(150)}).value();
+  for (const bool is_lost : {false, true}) {
+    if (is_lost) switch_.LoseContents();
+    const uint64_t direct_count = GetCounters().direct_reads;
+    EXPECT_FALSE(Read(key, value));
+    EXPECT_GT(GetCounters().direct_reads, direct_count);
+    EXPECT_FALSE(cache_.Put(*write_channel, key, "new").ok());
+    EXPECT_FALSE(cache_.Invalidate(*write_channel, key).ok());
+  }
+  EXPECT_EQ(store_->GetVersion(key), 1);
+  EXPECT_EQ(GetCounters().malformed_forwards, 0);
+}
+
 TEST(MemoryStoreTest, KeyExpiresUnlessItIsWrittenAgain) {
   MemoryStore store;
   ASSERT_OK(store.WriteWithTtl("rewritten", "old", std::chrono::milliseconds(1)));
