@@ -101,7 +101,9 @@ row is invalid, so a read of the store is linearizable at any time, and a read m
 A write may not: `lost` can arrive while a partitioned switch still holds its lease. The origin's rule needed no
 change, since only the current epoch acknowledges an invalidation, and it starts after the old one is fenced.
 
-GAPS
+With 20 caches on 4 switches at 40,000 operations/s, on a busy machine (load average 60 to 85 on 32 cores, one run
+each), the longest gap of reads was 149 ms after a kill and 112 ms in a partition, and that of writes 2.2 and 1.6 s.
+No answer was wrong.
 
 ## The memcached front end does not wait for the switch
 

@@ -69,8 +69,6 @@ With one connection, 93% of the front end's profile is in the kernel, 61% in the
 paths, and 3% in its own code. Not tried:
 
 - Keeping values in the front end would remove the second hop, and the switch with it.
-- A miss is one meta get, because only that returns the lifetime. Misses that will not be cached could share
-  one `gets`, which is cheaper for the origin.
 
 The shared origin connection has two costs. A large item delays the other misses of its worker. And a reply
 cannot wait for its client, so a client that does not receive holds up to 128 items.
@@ -126,6 +124,10 @@ within 70 s each (not `expirations` and `maxconns`). Through the first parser an
 | `ascii-auth`, `issue_50` | The origin requires authentication, or speaks only the binary protocol. The front end refuses to start |
 | `conn-limits`, `idle-timeout`, `maxconns`, `stats-conns`, `watcher` | They test the origin's connections, which clients share. `watcher` passes without its block on connection events |
 | `lru-crawler` | It expects an error for a pipelined `metadump`, which the front end executes. It passes without that block |
+
+A miss that will be cached is a meta get, because only that returns the lifetime. Other misses use `gets`, which
+`stats detail` counts. The origin sends once for each `gets`, so adjacent misses share one. With 32 connections and 100
+keys that took the rate from 0.95 to 1.57 M keys/s, against memcached's 1.77 M (six cores of a busy machine).
 
 A connection to the origin for each client would pass the second group, and give up the shared round trips of the
 second design.

@@ -7,6 +7,9 @@
 namespace capsule::memcached {
 namespace {
 
+// The origin sends once for each gets, so adjacent misses share one.
+constexpr size_t kMaxKeysPerGets = 128;
+
 // Parses a token such as "f5".
 template <typename Integer>
 std::optional<Integer> TakeMetaFlag(std::string_view& line, char flag) {
@@ -14,18 +17,18 @@ std::optional<Integer> TakeMetaFlag(std::string_view& line, char flag) {
   return token.starts_with(flag) ? ParseInteger<Integer>(token.substr(1)) : std::nullopt;
 }
 
-// The first line of the reply to `gets KEY` or `mg KEY f c t v`.
+// The next line of the reply to a gets, a gats or `mg KEY f c t v`.
 struct ItemLine {
-  static std::optional<ItemLine> Parse(std::string_view fields) {
+  static std::optional<ItemLine> Parse(std::string_view fields, std::string_view key) {
     const std::string_view code = TakeToken(fields);
     if (code == "END" || code == "EN") return ItemLine{};
     if (code == "VALUE") {
-      TakeToken(fields);
+      if (TakeToken(fields) != key) return ItemLine{};
       const auto flags = ParseInteger<uint32_t>(TakeToken(fields));
       const auto data_size = ParseInteger<uint32_t>(TakeToken(fields));
       const auto cas = ParseInteger<uint64_t>(TakeToken(fields));
       if (!flags || !data_size || !cas) return std::nullopt;
-      return ItemLine{true, *flags, *data_size, *cas, 0, std::string_view("\r\nEND\r\n").size()};
+      return ItemLine{true, *flags, *data_size, *cas, 0};
     }
     const auto data_size = ParseInteger<uint32_t>(TakeToken(fields));
     const auto flags = TakeMetaFlag<uint32_t>(fields, 'f');
@@ -33,7 +36,7 @@ struct ItemLine {
     const auto ttl_s = TakeMetaFlag<int64_t>(fields, 't');
     if (code != "VA" || !data_size || !flags || !cas || !ttl_s) return std::nullopt;
     // The origin computes an unsigned difference, which wraps if the item expires during the call.
-    return ItemLine{true, *flags, *data_size, *cas, *ttl_s > INT32_MAX ? 0 : *ttl_s, 2};
+    return ItemLine{true, *flags, *data_size, *cas, *ttl_s > INT32_MAX ? 0 : *ttl_s};
   }
 
   bool exists = false;
@@ -41,8 +44,6 @@ struct ItemLine {
   uint32_t data_size = 0;
   uint64_t cas = 0;
   int64_t ttl_s = -1;
-  // Of what follows the data.
-  size_t trailer_size = 0;
 };
 
 }  // namespace
@@ -60,18 +61,27 @@ absl::Status OriginConnection::EnsureConnected() {
 void OriginConnection::AddRequest(const Request& request) {
   if (stream_.GetUnsentByteCount() == 0) context_.unflushed_connections.insert(this);
   requests_.push_back(request);
+  open_key_count_ = 0;
 }
 
 void OriginConnection::QueueRead(Lookup& lookup, std::string_view exptime) {
-  AddRequest({lookup.session, &lookup});
   std::string& output = stream_.output();
   if (lookup.is_admitted) {
+    AddRequest({lookup.session, &lookup});
     // Only a meta get returns the remaining lifetime.
     output.append("mg ").append(lookup.key).append(" f c t v\r\n");
     return;
   }
-  output.append(exptime.empty() ? "gets" : "gats ").append(exptime);
+  if (exptime.empty() && open_key_count_ > 0 && open_key_count_ < kMaxKeysPerGets) {
+    requests_.back() = {lookup.session, &lookup};
+    output.resize(output.size() - 2);
+  } else {
+    AddRequest({lookup.session, &lookup});
+    output.append(exptime.empty() ? "gets" : "gats ").append(exptime);
+  }
   output.append(" ").append(lookup.key).append("\r\n");
+  requests_.emplace_back();
+  if (exptime.empty()) ++open_key_count_;
 }
 
 void OriginConnection::QueueCommands(Session& session, std::string_view commands,
@@ -84,6 +94,7 @@ void OriginConnection::QueueCommands(Session& session, std::string_view commands
 }
 
 bool OriginConnection::Flush() {
+  open_key_count_ = 0;
   if (stream_.GetUnsentByteCount() == 0) return true;
   absl::Status status = context_.lock.GetStatus();
   if (status.ok()) status = EnsureConnected();
@@ -120,21 +131,29 @@ absl::StatusOr<bool> OriginConnection::ConsumeReply() {
     return false;
   }
   const std::string_view line = input.substr(0, length + 1);
+  if (request.session == nullptr) {
+    if (line.starts_with("VALUE")) return MakeReplyError("VALUE for a key that was not requested");
+    stream_.Consume(line.size());
+    requests_.pop_front();
+    return true;
+  }
   return request.lookup != nullptr ? ConsumeItem(line, *request.lookup) : ConsumeText(line);
 }
 
 absl::StatusOr<bool> OriginConnection::ConsumeItem(std::string_view line, Lookup& lookup) {
   const std::string_view fields = line.substr(0, line.size() - 2);
+  // Without an item, the line of a gets belongs to a later key or ends the reply.
+  size_t reply_size = lookup.is_admitted ? line.size() : 0;
   if (constexpr std::string_view kError = "SERVER_ERROR "; fields.starts_with(kError)) {
     // The origin refused this read only, for example for lack of memory.
-    stream_.Consume(line.size());
+    stream_.Consume(reply_size);
     requests_.pop_front();
     lookup.session->FailRequest(absl::UnavailableError(std::string(fields.substr(kError.size()))));
     return true;
   }
-  const std::optional<ItemLine> item = ItemLine::Parse(fields);
+  const std::optional<ItemLine> item = ItemLine::Parse(fields, lookup.key);
   if (!item) return MakeReplyError(fields);
-  const size_t reply_size = line.size() + item->data_size + item->trailer_size;
+  if (item->exists) reply_size = line.size() + item->data_size + 2;
   if (stream_.GetInput().size() < reply_size) return false;
   const std::string_view data = stream_.GetInput().substr(line.size(), item->data_size);
   lookup.header.exists = item->exists ? 1 : 0;
@@ -206,7 +225,10 @@ void OriginConnection::Close(const absl::Status& status) {
     context_.shared.coherence.SuspendFills(Clock::now() + kSuspensionMargin);
   }
   stream_ = TcpStream(FileDescriptor());
-  for (const Request& request : std::exchange(requests_, {})) request.session->FailRequest(status);
+  open_key_count_ = 0;
+  for (const Request& request : std::exchange(requests_, {})) {
+    if (request.session != nullptr) request.session->FailRequest(status);
+  }
 }
 
 }  // namespace capsule::memcached

@@ -61,6 +61,7 @@ class OriginConnection final : public EventHandler {
 
  private:
   struct Request {
+    // Null for the last line of a gets or gats.
     Session* session = nullptr;
     // Null for commands.
     Lookup* lookup = nullptr;
@@ -81,6 +82,8 @@ class OriginConnection final : public EventHandler {
   Session* const owner_;
   TcpStream stream_{FileDescriptor()};
   std::deque<Request> requests_;
+  // Of the gets at the end of the output. 0 if there is none, or if sending it has begun.
+  size_t open_key_count_ = 0;
 };
 
 }  // namespace capsule::memcached

@@ -185,9 +185,10 @@ void Session::StartRelay(const Command& first) {
 
 void Session::StartOversizedStore(const Command& command) {
   skipped_byte_count_ = command.skipped_byte_count;
+  context_.shared.statistics.Add(kOversizedStores, 1);
   if (command.keys.empty()) return AppendReply(client_.output(), command.reply);
   const std::string deletion =
-      fmt::format("md {} q{}\r\n", command.keys, command.is_key_base64 ? " b" : "");
+      fmt::format("md {}{}\r\n", command.keys, command.is_key_base64 ? " b" : "");
   Command relay = command;
   relay.bytes = deletion;
   StartRelay(relay);
@@ -206,6 +207,14 @@ void Session::CompleteLookup(Lookup& lookup, std::string_view data) {
   lookup.data_size = data.size();
   item_data_.append(data);
   CompleteRequest();
+}
+
+void Session::Relay(std::string_view bytes) {
+  if (relay_.kind == CommandKind::kOversizedStore) {
+    context_.shared.statistics.Add(bytes.starts_with("HD") ? kOwnDeleteHits : kOwnDeleteMisses, 1);
+  } else {
+    client_.output().append(bytes);
+  }
 }
 
 void Session::CompleteRequest() {

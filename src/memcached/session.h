@@ -30,7 +30,7 @@ class Session final : public EventHandler {
   // The results of the requests of the current batch.
   void ReadFromOrigin(Lookup& lookup) { shared_origin_.QueueRead(lookup); }
   void CompleteLookup(Lookup& lookup, std::string_view data);
-  void Relay(std::string_view bytes) { client_.output().append(bytes); }
+  void Relay(std::string_view bytes);
   void CompleteRequest();
   void FailRequest(const absl::Status& status);
 

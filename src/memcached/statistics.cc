@@ -17,6 +17,9 @@ std::optional<uint64_t> Statistics::Adjust(std::string_view name,
   if (name == "cmd_get") return *value + Get(kItemHits) + Get(kAbsenceHits);
   if (name == "get_hits") return *value + Get(kItemHits);
   if (name == "get_misses") return *value + Get(kAbsenceHits);
+  if (name == "store_too_large") return *value + Get(kOversizedStores);
+  if (name == "delete_hits") return *value - std::min(*value, Get(kOwnDeleteHits));
+  if (name == "delete_misses") return *value - std::min(*value, Get(kOwnDeleteMisses));
   if (name == "bytes_read") return Get(kBytesRead);
   if (name == "bytes_written") return Get(kBytesWritten);
   if (name == "total_connections") return Get(kAcceptedConnections);

@@ -23,6 +23,11 @@ enum Counter : uint8_t {
   kExpiringMisses,
   kUnavailableMisses,
 
+  // Stores that the origin never saw, and the deletes that it got in their place.
+  kOversizedStores,
+  kOwnDeleteHits,
+  kOwnDeleteMisses,
+
   kBytesRead,
   kBytesWritten,
   kAcceptedConnections,

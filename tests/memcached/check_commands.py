@@ -137,7 +137,8 @@ def compare_rare_commands(front_end_address: str, reference_address: str) -> Non
         b"set other x 0 12\r\ndelete other\r\nget other\r\n",
         b"set other 0 0 1\r\nlong\r\n",
         b"set other 0 0 1 ignored\r\n9\r\ndelete other\0ignored\r\n",
-        b"flush_all x\r\nlru_crawler sleep 100\r\nslabs x\r\nshutdown\r\nwatch x\r\n",
+        b"flush_all x\r\nlru_crawler sleep 100\r\nslabs x\r\nshutdown\r\n",
+        b"watch x\r\n",
         b"set other 0 0 1\r\n9\r\nset other 0 0 70000000\r\n" + bytes(70_000_002),
         b"get other\r\n",
     ]
@@ -204,13 +205,13 @@ def check_pymemcache(address: str) -> None:
     assert client.get_many(["x", "y", "z"]) == {"x": b"5", "y": b"2"}
     assert client.version().startswith(b"1.")
     assert client.stats()[b"curr_items"] >= 2
-    assert client.stats("capsule")[b"switch_hits"] > 1000
 
 
 if __name__ == "__main__":
     compare_replies(sys.argv[1], sys.argv[2])
     compare_rare_commands(sys.argv[1], sys.argv[2])
     assert run_binary_commands(sys.argv[1]) == run_binary_commands(sys.argv[2])
+    assert Client(sys.argv[1], timeout=20).stats("capsule")[b"switch_hits"] > 1000
     compare_counters(sys.argv[1], sys.argv[2])
     check_streams(sys.argv[1])
     check_pymemcache(sys.argv[1])

@@ -206,7 +206,10 @@ TEST_F(FrontEndTest, NeverServesAStaleItemAcrossResizesMovesPausesAndACrash) {
 TEST_F(FrontEndTest, ReportsAFailedOriginAndDeletesItsCacheOnExit) {
   const std::unique_ptr<TcpStream> stream = Connect();
   EXPECT_EQ(Exchange(*stream, "set k 0 0 1\r\nv\r\n"), "STORED");
+  const std::unique_ptr<TcpStream> reader = Connect();
+  EXPECT_EQ(Exchange(*reader, "get a\r\n"), "END");
   origin_->process().Kill();
+  EXPECT_THAT(Exchange(*reader, "get b c\r\n"), HasSubstr("SERVER_ERROR"));
   EXPECT_THAT(Exchange(*stream, "delete k\r\n"), HasSubstr("SERVER_ERROR"));
   EXPECT_THAT(Exchange(*Connect(), ""), HasSubstr("SERVER_ERROR cannot connect"));
   const CommandResult result = RunCli({"memcached", "--origin", origin_->GetAddress()});

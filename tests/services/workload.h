@@ -28,7 +28,7 @@ class Workload {
  public:
   virtual ~Workload() = default;
 
-  // Waits for `count` more successful capsules.
+  // Waits for `count` more successful capsules through the switch.
   void WaitForProgress(uint64_t count) const {
     const uint64_t target = success_count_ + count;
     ASSERT_TRUE(WaitUntil([&] { return success_count_ >= target; }));
@@ -49,7 +49,7 @@ class Workload {
         while (!stop.stop_requested() && channel->GetPendingCount() < kWindowSize) Submit(*channel);
         for (const Completion& completion : channel->Poll(std::chrono::milliseconds(10))) {
           CheckCompletion(completion);
-          if (completion.IsOk()) ++success_count_;
+          if (completion.IsOk() && !completion.bypassed) ++success_count_;
         }
       }
     });
