@@ -100,6 +100,7 @@ class RpcLoop {
   using CallPointer = std::shared_ptr<RetriedCall>;
 
   template <typename RequestProto, typename ResponseProto>
+  // NOLINTNEXTLINE(performance-unnecessary-value-param): a request that needs an ID is moved.
   CallPointer MakeCall(rpc::Method<RequestProto, ResponseProto> method, RequestProto request,
                        std::type_identity_t<Client::Callback<ResponseProto>> callback) {
     constexpr bool kReturnsChange = std::is_same_v<ResponseProto, proto::ChangeResult>;

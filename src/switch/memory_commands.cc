@@ -98,7 +98,7 @@ std::optional<absl::StatusOr<proto::AccessMemoryResult>> MemoryCommands::AnswerW
   CAPSULE_ASSIGN_OR_RETURN(const requests::HistoryEntry* earlier,
                            requests::FindEarlierCopy(history_, call.history_entry));
   if (earlier == nullptr) {
-    const absl::Status status = memory::ValidateLoad(call.request, layout);
+    absl::Status status = memory::ValidateLoad(call.request, layout);
     if (status.ok()) return std::nullopt;
     // After a resize, a late copy might fit.
     requests::SetError(status, call.history_entry);

@@ -194,6 +194,22 @@ TEST_F(MultiCellTest, EnforcesAQuotaOverEveryCell) {
               HasCode(StatusCode::kFailedPrecondition));
 }
 
+TEST_F(MultiCellTest, AChangedQuotaDoesNotChangeTheOutcomeOfARepeatedCreate) {
+  constexpr uint64_t kQuotaWords = uint64_t{1} << 40;
+  const auto tenant = Connect(CreateTenant({.name = "alpha", .quota_words = kQuotaWords}));
+  const auto create = [&](const std::string& request_id) {
+    return tenant->CreateAllocation(MakeWholeSwitchSpec(), {.request_id = request_id});
+  };
+  for (uint32_t index = 0; index < kSwitchesPerCell; ++index) ASSERT_OK(create(""));
+  EXPECT_THAT(create("refused"), HasCode(StatusCode::kResourceExhausted));
+  ASSERT_OK(client().UpdateTenant("alpha", {.limits = {.quota_words = 0}}));
+  EXPECT_THAT(create("refused"), HasCode(StatusCode::kResourceExhausted));
+
+  EXPECT_OK(create("granted in another cell"));
+  ASSERT_OK(client().UpdateTenant("alpha", {.limits = {.quota_words = kQuotaWords}}));
+  EXPECT_THAT(create("granted in another cell"), HasCode(StatusCode::kUnknown));
+}
+
 TEST_F(MultiCellTest, RoutesSwitchChangesAndRefusesAnIdOfAnotherCell) {
   ASSERT_OK_AND_ASSIGN(const SwitchInfo drained,
                        client().ChangeSwitch(SwitchAction::kDrain, {.id = 5}));

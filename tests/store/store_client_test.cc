@@ -28,6 +28,22 @@ TEST_F(StoreClientTest, AppliesATransactionOnlyUnderItsGuard) {
   EXPECT_EQ(Read("b").value(), std::nullopt);
 }
 
+TEST_F(StoreClientTest, ReadsThroughTheLogAddRaftEntries) {
+  constexpr uint64_t kRoundCount = 10;
+  CommitOrFail({"a/1", std::nullopt, {{"a/1", "x"}}, {}});
+  const auto get_last_index = [&] {
+    return ScanRaftLog(GetDataDirectory(1) / "etcd").value().position.index;
+  };
+  const uint64_t start_index = get_last_index();
+  for (uint64_t round = 0; round < kRoundCount; ++round) {
+    const auto read_key = [&](auto callback) { client_->ReadThroughLog("a/1", callback); };
+    const auto read_prefix = [&](auto callback) { client_->ReadPrefixThroughLog("a/", callback); };
+    EXPECT_EQ(RunCall<ReadResult>(read_key).value(), "x");
+    EXPECT_EQ(RunCall<absl::StatusOr<KeyRange>>(read_prefix).value().entries.size(), 1);
+  }
+  EXPECT_TRUE(WaitUntil([&] { return get_last_index() >= start_index + 2 * kRoundCount; }));
+}
+
 // The batches reach etcd's limit on operations.
 TEST_F(StoreClientTest, DecidesMergedTransactionsSeparately) {
   constexpr int kTransactionCount = 300;
