@@ -146,7 +146,10 @@ void LinkTable::HandleMessage(Address source, const LinkMessage& message, TimePo
     const std::optional<LinkOffers::Offer> offer = offers_->TakeOffer(message.cookie);
     if (!offer || !HasRoom(offer->key.tenant_id)) return;
     const Link* existing = FindWritableLink(offer->key);
-    if (existing != nullptr && existing->doorbell_address == message.local_address) return;
+    if (existing != nullptr && existing->doorbell_address == message.local_address &&
+        (existing->is_readable || !offer->is_duplex)) {
+      return;
+    }
     if (!doorbell_socket_.is_open()) doorbell_socket_ = LocalSocket::OpenSender();
     if (auto link = CreateLink(*offer, message.local_address, now)) AddLink(std::move(link));
   }

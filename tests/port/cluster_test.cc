@@ -53,6 +53,21 @@ TEST_F(RingClusterTest, ChannelFollowsMovesOntoNewLinks) {
   }
 }
 
+TEST_F(RingClusterTest, LinkForTheSwitchsOutputGivesWayToADuplexOne) {
+  // Forwards to the channel's own address stand for relayed replies.
+  const Address address{INADDR_LOOPBACK, channel_->GetLocalAddress().port};
+  ASSERT_OK(client().UpdateAllocation(allocation_.GetId(), {.endpoints = {{address.ToString()}}}));
+  const Program forward = *Program::Assemble("forward 0");
+  setenv("CAPSULE_TRANSPORT", "udp", /*replace=*/1);
+  const std::unique_ptr<Channel> sender = *Channel::Open();
+  unsetenv("CAPSULE_TRANSPORT");
+  while (ListLinkMappings().empty()) {
+    for (int count = 0; count < 20; ++count) sender->Call(allocation_, forward, {.trace = true});
+    ASSERT_NO_FATAL_FAILURE(ExpectIncrements(1));
+  }
+  EXPECT_TRUE(WaitForRingTraffic());
+}
+
 class OneSwitchTest : public RingClusterTest, public testing::WithParamInterface<const char*> {
   LocalClusterOptions GetClusterOptions() const override {
     return {.switch_count = 1, .allocator_count = 1};
