@@ -79,8 +79,11 @@ struct TestReplica {
     }
     host.emplace(fleet, bus_loop.io_context(), *bus, threads,
                  [](const proto::EncodedChangeBatch& /*batch*/) {});
-    balancer.emplace(bus_loop.io_context(), fleet, *bus, *host,
-                     [this] { return is_member_serving.load(); });
+    balancer.emplace(bus_loop.io_context(), fleet, *bus, *host, [this] {
+      proto::ReplicaHeartbeat heartbeat;
+      heartbeat.set_is_ready_to_lead(is_member_serving);
+      return heartbeat;
+    });
     router.emplace(front_loop.io_context(), fleet, *host, *bus);
     host->Start();
     front_loop.Start();
