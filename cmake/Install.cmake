@@ -20,7 +20,7 @@ set_target_properties(capsule_shared PROPERTIES
   SOVERSION ${PROJECT_VERSION_MAJOR}.${PROJECT_VERSION_MINOR})
 
 set(package_directory ${CMAKE_INSTALL_LIBDIR}/cmake/Capsule)
-install(TARGETS capsule capsule-allocator capsule-switch)
+install(TARGETS capsule capsule-agent capsule-allocator capsule-switch)
 install(TARGETS capsule_shared EXPORT CapsuleTargets INCLUDES DESTINATION ${CMAKE_INSTALL_INCLUDEDIR})
 install(DIRECTORY include/capsule TYPE INCLUDE)
 install(EXPORT CapsuleTargets NAMESPACE Capsule:: DESTINATION ${package_directory})
@@ -38,7 +38,7 @@ set(CPACK_PACKAGE_NAME capsule)
 set(CPACK_PACKAGE_CONTACT "Capsule maintainers")
 set(CPACK_PACKAGE_DESCRIPTION_SUMMARY "Programmable switch memory for many tenants")
 set(CPACK_PACKAGE_DESCRIPTION
-    "The switch, the replicated allocator, the capsule command and the C++ client library.")
+    "The switch, the allocator, the host agent, the capsule command and the C++ client library.")
 set(CPACK_STRIP_FILES ON)
 set(CPACK_DEBIAN_FILE_NAME DEB-DEFAULT)
 set(CPACK_DEBIAN_PACKAGE_SECTION net)

@@ -1,4 +1,4 @@
 capsule_add_library(capsule_dataplane
-  SOURCES batch.cc fair_scheduler.cc flood_detector.cc flood_filter.cc flood_queues.cc
+  SOURCES agent_port.cc batch.cc fair_scheduler.cc flood_detector.cc flood_filter.cc flood_queues.cc
           io_threads.cc packet_thread.cc polling_policy.cc ring_port.cc traffic_server.cc
   DEPENDS capsule_pipeline capsule_port absl::inlined_vector spdlog::spdlog)

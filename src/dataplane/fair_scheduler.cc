@@ -17,7 +17,9 @@ void FairScheduler::EnqueueDatagram(uint32_t tenant_id, const wire::Datagram& da
     pool_.PopFront(accounts_[longest_id].queue);
     ++drop_count_;
   }
-  pool_.PushBack(accounts_[tenant_id].queue, datagram);
+  Account& account = accounts_[tenant_id];
+  MarkBacklogged(tenant_id, account);
+  pool_.PushBack(account.queue, datagram);
 }
 
 void FairScheduler::EndTurn(Duration shared_cost) {

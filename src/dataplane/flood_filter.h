@@ -49,7 +49,7 @@ const wire::Target* FindFirstTarget(std::span<const std::byte> datagram);
 
 // Allocates nothing for up to kMaxFloodClassCount classes.
 using FloodFilter =
-    absl::InlinedVector<sock_filter, 16 + kMaxFloodClassCount*(kMaxTokensPerClass + 5) +
+    absl::InlinedVector<sock_filter, 18 + kMaxFloodClassCount*(kMaxTokensPerClass + 5) +
                                          2 * kMaxKnownTokenCount>;
 
 // A classic BPF program for SO_ATTACH_REUSEPORT_CBPF. It returns i + 1 for a message of classes[i],

@@ -12,8 +12,9 @@ namespace capsule::dataplane {
 class RingPort final : public wire::DatagramSink {
  public:
   // The arguments must outlive the port.
-  RingPort(wire::UdpSocket& socket, FairScheduler& scheduler)
-      : links_(socket, port::Role::kSwitch), scheduler_(scheduler) {}
+  RingPort(wire::UdpSocket& socket, FairScheduler& scheduler, port::Role role,
+           port::TunnelRoutes* tunnel_routes)
+      : links_(socket, role, tunnel_routes), scheduler_(scheduler) {}
 
   // Adds the frames that the scheduler admits to the shared batch. The others stay in their rings.
   void ReceiveSharedBatch(wire::ReceiveBuffer& buffer);

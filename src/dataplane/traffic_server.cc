@@ -17,6 +17,7 @@ TrafficServer::TrafficServer(pipeline::Pipeline& pipeline, wire::UdpSocket& sock
                              const std::atomic<TimePoint>& lease_deadline)
     : pipeline_(pipeline),
       socket_(socket),
+      agents_(socket, lease_deadline),
       shared_batch_(lease_deadline, rings_),
       slice_batch_(lease_deadline, rings_, /*max_message_count=*/1) {
   shared_batch_.PrefaultForBatchedTraffic();
@@ -31,6 +32,7 @@ TimePoint TrafficServer::ServeTurn(absl::FunctionRef<void()> interleaved_functio
   wire::ReceiveBuffer& input = shared_batch_.input();
   FilterSocketInput(input);
   const size_t socket_datagram_count = input.datagrams().size();
+  SplitBundles(&input);
   rings_.ReceiveSharedBatch(input);
   const Duration shared_cost =
       input.datagrams().empty() ? Duration::zero() : MeasureExecution(shared_batch_);
@@ -58,6 +60,7 @@ TimePoint TrafficServer::ServeTurn(absl::FunctionRef<void()> interleaved_functio
     slice_time_ = now;
   }
 
+  agents_.SendDueOutput(now);
   rings_.links().CheckLinks(now);
   if (now >= next_account_removal_time_) {
     next_account_removal_time_ = now + kAccountRemovalInterval;
@@ -76,7 +79,7 @@ void TrafficServer::ServeSlice() {
   const size_t ring_bytes = rings_.ReceiveSlice(slice, input);
   const Duration earlier_send_time = rings_.charged_send_time();
   const Duration cost = MeasureExecution(slice_batch_);
-  if (ring_bytes > 0) slice_batch_.SendOutput();
+  if (ring_bytes > 0 || agents_.HasAgents()) slice_batch_.SendOutput();
   scheduler_.ChargeTenant(slice.tenant_id, cost);
   scheduler_.EndSlice(slice, queued_bytes + ring_bytes,
                       cost + rings_.charged_send_time() - earlier_send_time);
@@ -84,6 +87,8 @@ void TrafficServer::ServeSlice() {
 
 void TrafficServer::ExecuteBatch(Batch& batch) {
   FilterSocketInput(batch.input());
+  // An I/O thread would send each answer alone.
+  SplitBundles(nullptr);
   batch.Execute(pipeline_);
   residence_histogram_.Record(batch.input().datagrams(), Clock::now());
 }
@@ -96,17 +101,37 @@ Duration TrafficServer::MeasureExecution(Batch& batch) {
 
 void TrafficServer::FilterSocketInput(wire::ReceiveBuffer& input) {
   if (input.IsEmpty()) return;
-  const bool were_received_alone = HasMostlySingleDatagrams(input);
+  const Admission admission =
+      HasMostlySingleDatagrams(input) ? Admission::kAlwaysIfOneRequest : Admission::kByScheduler;
   const TimePoint now = Clock::now();
   input.RemoveDatagrams([&](const wire::Datagram& datagram) {
+    if (port::IsBundle(datagram.bytes)) {
+      bundles_.push_back(datagram);
+      return false;
+    }
     const std::optional<port::LinkMessage> message = port::ParseLinkMessage(datagram.bytes);
     if (message) rings_.links().HandleMessage(datagram.peer, *message, now);
-    return message || !AdmitDatagram(datagram, were_received_alone, now);
+    return message || !AdmitDatagram(datagram, admission, now);
   });
 }
 
+void TrafficServer::SplitBundles(wire::ReceiveBuffer* input) {
+  if (bundles_.empty()) return;
+  const TimePoint now = Clock::now();
+  for (const wire::Datagram& bundle : bundles_) {
+    agents_.SplitBundle(bundle, [&](const wire::Datagram& datagram) {
+      if (input == nullptr || !input->CanAddCopy()) {
+        AdmitDatagram(datagram, Admission::kNever, now);
+      } else if (AdmitDatagram(datagram, Admission::kByScheduler, now)) {
+        input->AddCopy(datagram);
+      }
+    });
+  }
+  bundles_.clear();
+}
+
 // The tenant of the first request pays for a datagram.
-bool TrafficServer::AdmitDatagram(const wire::Datagram& datagram, bool was_received_alone,
+bool TrafficServer::AdmitDatagram(const wire::Datagram& datagram, Admission admission,
                                   TimePoint now) {
   // The pipeline counts it as malformed.
   if (datagram.bytes.size() > kMaxDatagramBytes) return true;
@@ -127,8 +152,9 @@ bool TrafficServer::AdmitDatagram(const wire::Datagram& datagram, bool was_recei
     }
   }
   // A lone request costs little more than its receive did. The flood queues deal with those.
-  if ((was_received_alone && reader.IsComplete()) ||
-      scheduler_.AdmitToSharedBatch(tenant_id, datagram.bytes.size())) {
+  if ((admission == Admission::kAlwaysIfOneRequest && reader.IsComplete()) ||
+      (admission != Admission::kNever &&
+       scheduler_.AdmitToSharedBatch(tenant_id, datagram.bytes.size()))) {
     return true;
   }
   scheduler_.EnqueueDatagram(tenant_id, datagram);
@@ -138,6 +164,7 @@ bool TrafficServer::AdmitDatagram(const wire::Datagram& datagram, bool was_recei
 void TrafficServer::SendAllOutput() {
   shared_batch_.SendOutput();
   slice_batch_.SendOutput();
+  agents_.SendAllOutput();
 }
 
 }  // namespace capsule::dataplane

@@ -4,6 +4,7 @@
 
 #include <absl/functional/function_ref.h>
 
+#include "dataplane/agent_port.h"
 #include "dataplane/batch.h"
 #include "dataplane/fair_scheduler.h"
 #include "dataplane/residence_histogram.h"
@@ -28,7 +29,7 @@ class TrafficServer {
 
   void SendAllOutput();
   // True if the next turn has work even if nothing arrives.
-  bool HasWork() const { return HasOutput() || scheduler_.HasBacklog(); }
+  bool HasWork() const { return HasOutput() || scheduler_.HasBacklog() || agents_.HasOutput(); }
   bool HasOutput() const { return shared_batch_.HasOutput() || slice_batch_.HasOutput(); }
   // Asks the rings' writers to wake the data socket. Returns false if a ring has input.
   bool PrepareToSleep() { return rings_.links().RequestDoorbells(); }
@@ -40,10 +41,15 @@ class TrafficServer {
   uint32_t link_count() const { return link_count_; }
 
  private:
-  // Removes link messages from `input`, and the datagrams that must wait for their tenant's slice.
+  enum class Admission : uint8_t { kByScheduler, kAlwaysIfOneRequest, kNever };
+
+  // Removes link messages and bundles from `input`, and the datagrams that must wait for their
+  // tenant's slice.
   void FilterSocketInput(wire::ReceiveBuffer& input);
+  // Adds the bundles' datagrams to `input`, or queues them for slices. With null it queues all.
+  void SplitBundles(wire::ReceiveBuffer* input);
   // Returns false if the datagram has been queued for a slice.
-  bool AdmitDatagram(const wire::Datagram& datagram, bool was_received_alone, TimePoint now);
+  bool AdmitDatagram(const wire::Datagram& datagram, Admission admission, TimePoint now);
   // Returns the time without that of the sends, which the port charges.
   Duration MeasureExecution(Batch& batch);
   void ServeSlice();
@@ -51,7 +57,10 @@ class TrafficServer {
   pipeline::Pipeline& pipeline_;
   wire::UdpSocket& socket_;
   FairScheduler scheduler_;
-  RingPort rings_{socket_, scheduler_};
+  AgentPort agents_;
+  RingPort rings_{socket_, scheduler_, port::Role::kSwitch, &agents_};
+  // What FilterSocketInput has set aside for SplitBundles.
+  std::vector<wire::Datagram> bundles_;
   // Each has an outbox, so that the answers of the shared batch never wait behind those of slices.
   Batch shared_batch_;
   Batch slice_batch_;

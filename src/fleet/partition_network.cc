@@ -34,7 +34,9 @@ absl::Status RunScript(std::vector<std::string> arguments, const std::string& sc
                    result.exit_code, result.output);
 }
 
-absl::Status RunIpScript(const std::string& script, int network_namespace = -1) {
+}  // namespace
+
+absl::Status RunIpScript(const std::string& script, int network_namespace) {
   return RunScript({"ip", "-force", "-batch"}, script, network_namespace);
 }
 
@@ -48,8 +50,6 @@ absl::StatusOr<FileDescriptor> CreateNetworkNamespace() {
   };
   return std::async(std::launch::async, create).get();
 }
-
-}  // namespace
 
 absl::StatusOr<std::unique_ptr<PartitionNetwork>> PartitionNetwork::Create(const Fleet& fleet) {
   std::unique_ptr<PartitionNetwork> network(new PartitionNetwork(GetNodeSubnet(fleet)));

@@ -17,6 +17,10 @@
 
 namespace capsule {
 
+// Runs `ip -batch`. A negative `network_namespace` is that of this process, which must be private.
+absl::Status RunIpScript(const std::string& script, int network_namespace = -1);
+absl::StatusOr<FileDescriptor> CreateNetworkNamespace();
+
 class PartitionNetwork {
  public:
   // Requires IsPartitionable(fleet). Fails unless IsInPrivateNetwork().

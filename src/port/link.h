@@ -61,7 +61,7 @@ struct alignas(kCacheLineBytes) Link {
   State state = State::kOpen;
   // In LinkTable::polled_links().
   bool is_polled = false;
-  const bool is_readable;
+  bool is_readable;
   const bool is_writable;
   TimePoint write_time;
   RingWriter writer;

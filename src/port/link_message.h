@@ -15,7 +15,16 @@
 namespace capsule::port {
 
 struct LinkMessage {
-  enum class Type : uint16_t { kOffer = 1, kAccept = 2, kDoorbell = 3 };
+  enum class Type : uint16_t {
+    kOffer = 1,
+    kAccept = 2,
+    kDoorbell = 3,
+    // From a socket to its host agent, which answers with kOffer.
+    kLinkRequest = 4,
+    // From another host. The socket returns the tenant ID and the cookie through its agent.
+    kSwitchRouteOffer = 5,
+    kEndpointRouteOffer = 6,
+  };
 
   wire::DatagramHeader header{.size = sizeof(wire::DatagramHeader)};
   Type type = Type::kDoorbell;

@@ -1,21 +1,13 @@
 #include "port/link_offers.h"
 
 #include <sodium/crypto_shorthash.h>
-#include <sys/socket.h>
 
 #include <algorithm>
 #include <bit>
 
+#include "port/host_addresses.h"
+
 namespace capsule::port {
-namespace {
-
-bool IsLocalIp(uint32_t ip) {
-  const FileDescriptor probe(socket(AF_INET, SOCK_DGRAM | SOCK_CLOEXEC, 0));
-  const sockaddr_in address = Address{ip, 0}.ToSockaddr();
-  return bind(probe.get(), reinterpret_cast<const sockaddr*>(&address), sizeof(address)) == 0;
-}
-
-}  // namespace
 
 uint64_t GetOfferId(uint64_t cookie) {
   const std::array<uint64_t, 2> key = {cookie, 0};

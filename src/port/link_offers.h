@@ -10,6 +10,18 @@
 
 namespace capsule::port {
 
+enum class Role : uint8_t {
+  // Offers duplex links to clients. A tenant chooses its endpoints freely, so their links carry no
+  // requests.
+  kSwitch,
+  // Offers links for its replies.
+  kEndpoint,
+  // Offers none.
+  kClient,
+  // Offers a duplex link to each socket that asks. Its tenant IDs are user IDs.
+  kAgent,
+};
+
 // Identifies an offer on the Unix socket, without revealing its cookie.
 uint64_t GetOfferId(uint64_t cookie);
 

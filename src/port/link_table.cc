@@ -1,6 +1,7 @@
 #include "port/link_table.h"
 
 #include <algorithm>
+#include <bitset>
 
 #include "base/check.h"
 
@@ -26,8 +27,9 @@ bool HasOneTenant(std::span<const std::byte> datagram, uint32_t tenant_id) {
 
 }  // namespace
 
-LinkTable::LinkTable(wire::UdpSocket& socket, Role role)
+LinkTable::LinkTable(wire::UdpSocket& socket, Role role, TunnelRoutes* tunnel_routes)
     : role_(role),
+      tunnel_routes_(tunnel_routes),
       socket_(socket),
       offers_(role == Role::kClient ? nullptr : std::make_unique<LinkOffers>()) {
   if (role == Role::kSwitch) system_call_tenant_ids_.reserve(kMaxBufferCount);
@@ -42,7 +44,7 @@ std::span<const uint32_t> LinkTable::Send(std::span<const wire::SendBuffer> buff
                                           TimePoint now) {
   CAPSULE_CHECK(buffers.size() <= kMaxBufferCount, "{} buffers", buffers.size());
   system_call_tenant_ids_.clear();
-  // By buffer. Null for one that is empty or goes by UDP.
+  // By buffer. Null for one that is empty or has no link.
   std::array<Link*, kMaxBufferCount> links;
   for (size_t index = 0; index < buffers.size(); ++index) {
     links[index] = SelectLink(buffers[index]);
@@ -50,20 +52,24 @@ std::span<const uint32_t> LinkTable::Send(std::span<const wire::SendBuffer> buff
       links[index]->writer.PrefetchFrame(buffers[index].GetDatagram(0).size());
     }
   }
-  bool has_udp_output = false;
+  std::bitset<kMaxBufferCount> uses_udp;
   for (size_t index = 0; index < buffers.size(); ++index) {
     const wire::SendBuffer& buffer = buffers[index];
     if (buffer.empty() || (links[index] != nullptr && SendByRing(*links[index], buffer, now)))
       continue;
-    links[index] = nullptr;
-    has_udp_output = true;
+    if (tunnel_routes_ != nullptr &&
+        tunnel_routes_->SendByTunnel(MakeKey(buffer.destination(), buffer.tenant_id()), buffer,
+                                     now)) {
+      continue;
+    }
+    uses_udp[index] = true;
     system_call_tenant_ids_.push_back(buffer.tenant_id());
     RecordUdpOutput(buffer, now);
   }
-  if (!has_udp_output) return system_call_tenant_ids_;
+  if (uses_udp.none()) return system_call_tenant_ids_;
   udp_send_time_ = now;
   for (size_t first = 0, end = 0; first < buffers.size(); first = ++end) {
-    while (end < buffers.size() && links[end] == nullptr) ++end;
+    while (end < buffers.size() && uses_udp[end]) ++end;
     socket_.Send(buffers.subspan(first, end - first));
   }
   return system_call_tenant_ids_;
@@ -103,6 +109,28 @@ inline bool LinkTable::SendByRing(Link& link, const wire::SendBuffer& buffer, Ti
   }
   ring_send_time_ = now;
   return true;
+}
+
+bool LinkTable::WriteFrame(Link& link, std::span<const std::byte> frame, TimePoint now) {
+  const RingWriter::Result result = link.writer.Write(frame, wire::TruncateTime(now));
+  if (result == RingWriter::Result::kNeedsDoorbell) {
+    // Only Send reports system calls.
+    SendDoorbell(link);
+    system_call_tenant_ids_.pop_back();
+  }
+  if (result == RingWriter::Result::kRefused && link.writer.IsClosed()) CloseLink(link);
+  return result != RingWriter::Result::kRefused;
+}
+
+void LinkTable::RevokeLinks(const LinkKey& key) {
+  for (const std::unique_ptr<Link>& link : links_) {
+    if (MakeKey(link->peer, link->tenant_id) != key) continue;
+    CloseLink(*link);
+    link->is_readable = false;
+    if (std::exchange(link->is_polled, false)) {
+      polled_links_.erase(std::ranges::find(polled_links_, link.get()));
+    }
+  }
 }
 
 void LinkTable::RecordUdpOutput(const wire::SendBuffer& buffer, TimePoint now) {
@@ -145,6 +173,8 @@ void LinkTable::HandleMessage(Address source, const LinkMessage& message, TimePo
   } else if (message.type == LinkMessage::Type::kAccept && offers_ != nullptr) {
     const std::optional<LinkOffers::Offer> offer = offers_->TakeOffer(message.cookie);
     if (!offer || !HasRoom(offer->key.tenant_id)) return;
+    // An agent sends in the name of the offer's address, so the acceptor must still have it.
+    if (role_ == Role::kAgent && offer->key != MakeKey(source, message.tenant_id)) return;
     const Link* existing = FindWritableLink(offer->key);
     if (existing != nullptr && existing->doorbell_address == message.local_address &&
         (existing->is_readable || !offer->is_duplex)) {
@@ -157,8 +187,8 @@ void LinkTable::HandleMessage(Address source, const LinkMessage& message, TimePo
 
 bool LinkTable::HasRoom(uint32_t tenant_id) const {
   const auto count = link_counts_.find(tenant_id);
-  return links_.size() < kMaxLinkCount &&
-         (count == link_counts_.end() || count->second < kMaxLinksPerTenant);
+  const uint32_t limit = role_ == Role::kAgent ? kMaxAgentLinksPerUser : kMaxLinksPerTenant;
+  return links_.size() < kMaxLinkCount && (count == link_counts_.end() || count->second < limit);
 }
 
 void LinkTable::AddLink(std::unique_ptr<Link> link) {
@@ -194,12 +224,12 @@ void LinkTable::StopPollingIdleLinks() {
 
 void LinkTable::CheckEveryLink(TimePoint now) {
   next_check_time_ = now + kCheckInterval;
-  // Only a UDP doorbell names its link, and only a switch always gets those.
-  if (role_ == Role::kSwitch) StopPollingIdleLinks();
+  // Only a UDP doorbell names its link, and a tenant usually gets the other kind.
+  if (ServesTenants()) StopPollingIdleLinks();
   uint32_t removal_count = 0;
   std::erase_if(links_, [&](const std::unique_ptr<Link>& link) {
     if (!CheckLink(*link, now) || ++removal_count > kMaxRemovalsPerCheck) return false;
-    if (role_ == Role::kSwitch) link->DiscardFrames();
+    if (ServesTenants()) link->DiscardFrames();
     if (link->is_polled) polled_links_.erase(std::ranges::find(polled_links_, link.get()));
     if (--link_counts_[link->tenant_id] == 0) link_counts_.erase(link->tenant_id);
     return true;

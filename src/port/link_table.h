@@ -16,25 +16,17 @@
 
 #include "port/link.h"
 #include "port/link_offers.h"
+#include "port/tunnel_routes.h"
 #include "wire/udp_socket.h"
 
 namespace capsule::port {
-
-enum class Role : uint8_t {
-  // Offers duplex links to clients. A tenant chooses its endpoints freely, so their links carry no
-  // requests.
-  kSwitch,
-  // Offers links for its replies.
-  kEndpoint,
-  // Offers none.
-  kClient,
-};
 
 // Not thread-safe.
 class LinkTable {
  public:
   static constexpr uint32_t kMaxLinkCount = 8192;
   static constexpr uint32_t kMaxLinksPerTenant = 256;
+  static constexpr uint32_t kMaxAgentLinksPerUser = 2048;
   // A frame that stays unread from one check to the next stalls its link, and a switch stops
   // polling a link that was idle for as long.
   static constexpr Duration kCheckInterval = std::chrono::milliseconds(50);
@@ -46,14 +38,24 @@ class LinkTable {
   // A closed link counts against the limits for this long after its creation.
   static constexpr Duration kMinLifetime = std::chrono::seconds(1);
 
-  // `socket` must outlive the table.
-  LinkTable(wire::UdpSocket& socket, Role role);
+  // `socket` must outlive the table. Send tries `tunnel_routes`, if any, before UDP.
+  LinkTable(wire::UdpSocket& socket, Role role, TunnelRoutes* tunnel_routes = nullptr);
   // Closes the links, unless the process has inherited them by a fork.
   ~LinkTable();
 
   // Returns a tenant ID for each system call that a buffer needed, valid until the next Send.
   // Requires at most 128 buffers.
   std::span<const uint32_t> Send(std::span<const wire::SendBuffer> buffers, TimePoint now);
+
+  Link* FindWritableLink(const LinkKey& key) const {
+    const auto entry = writable_links_.find(key);
+    return entry == writable_links_.end() ? nullptr : entry->second;
+  }
+  // For the link between a socket and its agent. Returns false if the ring is full or closed.
+  bool WriteFrame(Link& link, std::span<const std::byte> frame, TimePoint now);
+  // Closes the links with `key`, and reads no further frame of theirs.
+  void RevokeLinks(const LinkKey& key);
+  void OfferLink(const LinkKey& key, bool is_duplex);
 
   // For a switch: takes a UDP datagram whose first capsule has a valid token of the tenant.
   void RecordUdpRequest(const wire::Datagram& datagram, uint32_t tenant_id, TimePoint now);
@@ -87,19 +89,15 @@ class LinkTable {
   TimePoint ring_send_time() const { return ring_send_time_; }
 
  private:
+  bool ServesTenants() const { return role_ == Role::kSwitch || role_ == Role::kAgent; }
   LinkKey MakeKey(Address peer, uint32_t tenant_id) const {
-    return {wire::PackAddress(peer), role_ == Role::kSwitch ? tenant_id : 0};
-  }
-  Link* FindWritableLink(const LinkKey& key) const {
-    const auto entry = writable_links_.find(key);
-    return entry == writable_links_.end() ? nullptr : entry->second;
+    return {wire::PackAddress(peer), ServesTenants() ? tenant_id : 0};
   }
   // Returns null if the caller must send `buffer` by UDP.
   Link* SelectLink(const wire::SendBuffer& buffer);
   // Returns false if the caller must send `buffer` by UDP.
   bool SendByRing(Link& link, const wire::SendBuffer& buffer, TimePoint now);
   void RecordUdpOutput(const wire::SendBuffer& buffer, TimePoint now);
-  void OfferLink(const LinkKey& key, bool is_duplex);
   void SendDoorbell(Link& link);
   void StartPolling(Link& link);
   void StopPollingIdleLinks();
@@ -118,6 +116,7 @@ class LinkTable {
   absl::flat_hash_map<LinkKey, Link*, LinkKeyHash> writable_links_;
   std::vector<uint32_t> system_call_tenant_ids_;
 
+  TunnelRoutes* const tunnel_routes_;
   wire::UdpSocket& socket_;
   const pid_t process_id_ = getpid();
   std::vector<std::unique_ptr<Link>> links_;

@@ -49,7 +49,8 @@ absl::StatusOr<std::unique_ptr<Socket>> Socket::Open(Address address, Role role)
 
 Socket::Socket(std::unique_ptr<wire::UdpSocket> udp_socket, Role role, FileDescriptor epoll)
     : udp_socket_(std::move(udp_socket)),
-      links_(*udp_socket_, role),
+      links_(*udp_socket_, role, epoll.is_open() ? &agent_link_ : nullptr),
+      agent_link_(*udp_socket_, links_, role),
       epoll_(std::move(epoll)),
       is_client_(role == Role::kClient) {}
 
@@ -67,7 +68,11 @@ inline void Socket::ReceiveFrames(wire::ReceiveBuffer& buffer) {
         return;
       }
       link.reader.PrefetchFrame();
-      ReceiveFrame(link, link.reader.GetFrame(), buffer);
+      if (link.peer.port == kAgentPort && agent_link_.IsAgent(link.peer)) {
+        agent_link_.ReceiveMessage(link, buffer);
+      } else {
+        ReceiveFrame(link, link.reader.GetFrame(), buffer);
+      }
     }
   }
 }
@@ -105,15 +110,22 @@ void Socket::ReceiveUdp(wire::ReceiveBuffer& buffer, TimePoint now) {
   is_udp_readable_ = false;
   buffer.RemoveDatagrams([&](const wire::Datagram& datagram) {
     const std::optional<LinkMessage> message = ParseLinkMessage(datagram.bytes);
-    if (!message) return false;
-    if (message->type != LinkMessage::Type::kOffer) {
-      links_.HandleMessage(datagram.peer, *message, now);
-    } else if (epoll_.is_open()) {
-      offers_[offer_count_++ % offers_.size()] = {datagram.peer, message->cookie};
-      has_pending_offer_ = true;
-    }
-    return true;
+    if (message && epoll_.is_open()) HandleLinkMessage(datagram.peer, *message, now);
+    return message.has_value();
   });
+}
+
+void Socket::HandleLinkMessage(Address source, const LinkMessage& message, TimePoint now) {
+  if (message.type == LinkMessage::Type::kOffer) {
+    offers_[offer_count_++ % offers_.size()] = {source, message.cookie};
+    has_pending_offer_ = true;
+    if (agent_link_.IsAgent(source)) AcceptOffers(source);
+  } else if (message.type == LinkMessage::Type::kSwitchRouteOffer ||
+             message.type == LinkMessage::Type::kEndpointRouteOffer) {
+    agent_link_.AcceptRoute(source, message, now);
+  } else {
+    links_.HandleMessage(source, message, now);
+  }
 }
 
 void Socket::ReceiveLocal(TimePoint now) {

@@ -1,4 +1,5 @@
-// The socket of a channel or an endpoint: UDP, and rings to the peers on the same host.
+// The socket of a channel or an endpoint: UDP, rings to the peers on the same host, and the host
+// agent for those on other hosts.
 #pragma once
 
 #include <absl/status/statusor.h>
@@ -6,6 +7,7 @@
 #include <array>
 #include <memory>
 
+#include "port/agent_link.h"
 #include "port/kernel_watch.h"
 #include "port/link_table.h"
 
@@ -66,6 +68,7 @@ class Socket final : public wire::DatagramSink {
   // Sets is_udp_readable_ and is_local_readable_.
   void CheckKernel(TimePoint now);
   void ReceiveUdp(wire::ReceiveBuffer& buffer, TimePoint now);
+  void HandleLinkMessage(Address source, const LinkMessage& message, TimePoint now);
   void ReceiveLocal(TimePoint now);
   void ReceiveFrames(wire::ReceiveBuffer& buffer);
   void AcceptOffers(Address peer);
@@ -86,6 +89,7 @@ class Socket final : public wire::DatagramSink {
   // Opened with the first accepted offer.
   LocalSocket local_socket_;
   LinkTable links_;
+  AgentLink agent_link_;
 
   // Watches both sockets. Closed if the socket uses no rings.
   const FileDescriptor epoll_;

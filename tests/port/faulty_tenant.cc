@@ -62,8 +62,10 @@ void Run(ClientOptions options, std::string_view fault) {
   const auto channel = Channel::Open().value();
   const Program program = Program::Assemble(".result words[32]\nmov words.0, 1").value();
   while (ListLinkMappings().empty()) channel->Call(allocation, program, {});
-  channel->Call(allocation, program, {});
   LinkMemory& memory = *ListLinkMappings().front();
+  do {
+    channel->Call(allocation, program, {});
+  } while (RingMemory{memory.data[1], 0}.control().read_count == 0);
   FrameForger forger(memory);
   std::mt19937_64 random;
   for (int count = 1;; ++count) {

@@ -1,0 +1,122 @@
+#include "agent/agent.h"
+
+#include <thread>
+
+#include "base/status.h"
+#include "port/agent_link.h"
+
+namespace capsule::agent {
+
+using port::MessageType;
+
+absl::StatusOr<std::unique_ptr<Agent>> Agent::Open(Duration busy_poll_duration) {
+  CAPSULE_RETURN_IF_ERROR(port::CheckAgentPortIsPrivileged());
+  CAPSULE_ASSIGN_OR_RETURN(auto socket, wire::UdpSocket::Bind({0, port::kAgentPort}));
+  std::unique_ptr<Agent> agent(new Agent(std::move(socket), busy_poll_duration));
+  if (agent->sockets_.QueryOwner({INADDR_LOOPBACK, port::kAgentPort})) return agent;
+  return absl::FailedPreconditionError(
+      "the kernel does not report the owners of UDP sockets; load the module udp_diag");
+}
+
+void Agent::Run(const std::stop_token& stop_token) {
+  while (!stop_token.stop_requested()) {
+    const TimePoint now = ServeTurn();
+    tunnel_.SendDueOutput(now);
+    rings_.links().CheckLinks(now);
+    polling_policy_.RecordTurn(now, std::exchange(message_count_, 0));
+    if (input_.IsFull() || scheduler_.HasBacklog()) continue;
+    if (polling_policy_.ShouldPoll(now)) {
+      const TimePoint start = Clock::now();
+      std::this_thread::yield();
+      polling_policy_.RecordYield(start, Clock::now());
+    } else if (rings_.links().RequestDoorbells()) {
+      WaitForWork(now);
+    }
+  }
+}
+
+TimePoint Agent::ServeTurn() {
+  socket_->Receive(input_);
+  sockets_.CheckOwners(Clock::now());
+  const TimePoint start = Clock::now();
+  for (const wire::Datagram& datagram : input_.datagrams()) {
+    if (port::IsBundle(datagram.bytes)) {
+      tunnel_.SplitBundle(datagram, [&](const port::TunnelMessage& message) {
+        HandleIncomingMessage(datagram.peer, message, start);
+      });
+    } else if (const auto message = port::ParseLinkMessage(datagram.bytes)) {
+      sockets_.HandleMessage(datagram.peer, *message, start);
+    }
+  }
+  frames_.Clear();
+  rings_.ReceiveSharedBatch(frames_);
+  SendFrames();
+  TimePoint now = Clock::now();
+  scheduler_.EndTurn(now - start);
+  // Slices get as much time as the shared batch took, and at least one runs.
+  for (const TimePoint end = now + (now - start); scheduler_.HasBacklog() && now <= end;) {
+    now = ServeSlice(now);
+  }
+  return now;
+}
+
+TimePoint Agent::ServeSlice(TimePoint start) {
+  const dataplane::FairScheduler::Slice slice = scheduler_.StartSlice();
+  frames_.Clear();
+  size_t byte_count = scheduler_.DequeueDatagrams(slice, frames_);
+  for (const wire::Datagram& frame : frames_.datagrams()) {
+    port::Link* link = sockets_.FindLink(frame.peer);
+    if (link != nullptr && link->tenant_id == slice.tenant_id) {
+      rings_.links().WriteFrame(*link, frame.bytes, start);
+    }
+  }
+  frames_.Clear();
+  byte_count += rings_.ReceiveSlice(slice, frames_);
+  SendFrames();
+  const TimePoint end = Clock::now();
+  scheduler_.ChargeTenant(slice.tenant_id, end - start);
+  scheduler_.EndSlice(slice, byte_count, end - start);
+  return end;
+}
+
+void Agent::HandleIncomingMessage(Address peer, const port::TunnelMessage& message, TimePoint now) {
+  port::Link* link = sockets_.FindLink(message.destination);
+  if (link == nullptr) return;
+  ++message_count_;
+  if (message.type == MessageType::kQuery) {
+    return tunnel_.AddMessage(
+        peer, {MessageType::kConfirm, message.destination, message.source, message.body});
+  }
+  port::MessageBuffer buffer;
+  const std::span<const std::byte> frame =
+      buffer.MakeFrame({message.source.ip, message.source.port, message.type}, message.body);
+  if (scheduler_.AdmitToSharedBatch(link->tenant_id, frame.size())) {
+    rings_.links().WriteFrame(*link, frame, now);
+  } else {
+    scheduler_.EnqueueDatagram(link->tenant_id, {link->peer, frame});
+  }
+}
+
+void Agent::SendFrames() {
+  for (const wire::Datagram& frame : frames_.datagrams()) {
+    std::span<const std::byte> body = frame.bytes;
+    const std::optional<port::Envelope> envelope = port::ConsumeEnvelope(body);
+    if (!envelope) continue;
+    const Address peer{envelope->ip, envelope->is_switch != 0 ? envelope->port : port::kAgentPort};
+    if (envelope->type != MessageType::kDatagram) {
+      if (const port::Link* link = sockets_.FindLink(frame.peer)) {
+        tunnel_.AddPeer(peer, link->tenant_id);
+      }
+    }
+    tunnel_.AddMessage(peer, {envelope->type, frame.peer, envelope->address(), body});
+  }
+  message_count_ += frames_.datagrams().size();
+}
+
+void Agent::WaitForWork(TimePoint now) {
+  TimePoint deadline = std::min(now + port::LinkTable::kCheckInterval, sockets_.GetNextCheckTime());
+  if (tunnel_.HasOutput()) deadline = std::min(deadline, tunnel_.next_send_time());
+  socket_->WaitUntilReadable(deadline - now);
+}
+
+}  // namespace capsule::agent

@@ -1,0 +1,50 @@
+// The host agent: merges the datagrams of this host's tenants for each remote switch or host, and
+// hands out those that arrive merged. It holds no secret and no state that matters after a crash.
+// docs/agent.md describes it.
+#pragma once
+
+#include <absl/status/statusor.h>
+
+#include <stop_token>
+
+#include "agent/socket_registry.h"
+#include "dataplane/polling_policy.h"
+#include "dataplane/ring_port.h"
+#include "port/tunnel.h"
+
+namespace capsule::agent {
+
+// Divides its time among the host's users as a switch does among tenants. Not thread-safe.
+class Agent {
+ public:
+  // Binds port::kAgentPort. Fails on a host where any user could.
+  static absl::StatusOr<std::unique_ptr<Agent>> Open(Duration busy_poll_duration);
+
+  void Run(const std::stop_token& stop_token);
+
+ private:
+  Agent(std::unique_ptr<wire::UdpSocket> socket, Duration busy_poll_duration)
+      : socket_(std::move(socket)), polling_policy_(busy_poll_duration) {}
+
+  // Returns the current time.
+  TimePoint ServeTurn();
+  TimePoint ServeSlice(TimePoint start);
+  void HandleIncomingMessage(Address peer, const port::TunnelMessage& message, TimePoint now);
+  // Passes the contents of `frames_` to the tunnel.
+  void SendFrames();
+  void WaitForWork(TimePoint now);
+
+  const std::unique_ptr<wire::UdpSocket> socket_;
+  dataplane::PollingPolicy polling_policy_;
+  dataplane::FairScheduler scheduler_;
+  dataplane::RingPort rings_{*socket_, scheduler_, port::Role::kAgent, /*tunnel_routes=*/nullptr};
+  SocketRegistry sockets_{rings_.links()};
+  port::Tunnel tunnel_{*socket_, port::Tunnel::Side::kAgent};
+  wire::ReceiveBuffer input_;
+  // Each has an envelope, and the address of the local socket.
+  wire::ReceiveBuffer frames_{/*max_message_count=*/1};
+  // In this turn.
+  uint64_t message_count_ = 0;
+};
+
+}  // namespace capsule::agent

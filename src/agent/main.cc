@@ -1,0 +1,37 @@
+// capsule-agent: merges the traffic of a host's tenants.
+#include <spdlog/sinks/stdout_color_sinks.h>
+#include <spdlog/spdlog.h>
+
+#include <CLI/CLI.hpp>
+#include <thread>
+
+#include "agent/agent.h"
+#include "base/process.h"
+#include "base/status.h"
+
+int main(int argc, char** argv) {
+  CLI::App app(
+      "Merges the datagrams of this host's tenants until SIGTERM or SIGINT. Needs root or "
+      "CAP_NET_BIND_SERVICE.",
+      "capsule-agent");
+  uint32_t busy_poll_us = 1000;
+  app.add_option("--busy-poll-us", busy_poll_us, "As for capsule-switch")
+      ->capture_default_str()
+      ->check(CLI::Range(0, 50'000));
+  CLI11_PARSE(app, argc, argv);
+
+  capsule::ReserveFileDescriptors();
+  spdlog::set_default_logger(spdlog::stderr_color_mt("agent"));
+  const sigset_t stop_signals = capsule::BlockStopSignals();
+  const auto agent = capsule::agent::Agent::Open(std::chrono::microseconds(busy_poll_us));
+  if (!agent.ok()) {
+    spdlog::error("{}", capsule::GetMessage(agent.status()));
+    return 1;
+  }
+  spdlog::info("listening on UDP port {}", capsule::port::kAgentPort);
+  const std::jthread thread([&](const std::stop_token& token) { (*agent)->Run(token); });
+  int signal_number = 0;
+  sigwait(&stop_signals, &signal_number);
+  spdlog::info("stopping on signal {}", signal_number);
+  return 0;
+}

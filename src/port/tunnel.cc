@@ -1,0 +1,147 @@
+#include "port/tunnel.h"
+
+#include <algorithm>
+#include <bit>
+
+#include "port/host_addresses.h"
+
+namespace capsule::port {
+namespace {
+
+constexpr size_t kMaxBundlesPerSend = 16;
+// Owns the agents that made contact by themselves. No user has this ID.
+constexpr uint32_t kRemoteOwnerId = UINT32_MAX;
+
+uint32_t GetAddressChecksum(uint32_t source_ip, uint32_t destination_ip) {
+  return source_ip ^ std::rotl(destination_ip, 16);
+}
+
+void AppendEntry(wire::SendBuffer& output, const TunnelMessage& message, const EncodedBody& body) {
+  const uint16_t size = body.references.size() + body.bytes.size();
+  const size_t entry_bytes = sizeof(EntryHeader) + size;
+  if (!output.HasRoom(entry_bytes)) {
+    output.MakeRoom(sizeof(BundleHeader) + entry_bytes);
+    output.AppendUnfilledRecord<BundleHeader>(0, {})->address_checksum =
+        GetAddressChecksum(message.source.ip, message.destination.ip);
+  }
+  auto* header = output.AppendUnfilledRecord<EntryHeader>(size / sizeof(Word), {});
+  *header = {message.source.port, message.destination.port, message.type,
+             static_cast<uint8_t>(body.references.size() / sizeof(ProgramReference)), size};
+  std::ranges::copy(
+      body.bytes, std::ranges::copy(body.references, reinterpret_cast<std::byte*>(header + 1)).out);
+}
+
+}  // namespace
+
+Tunnel::Peer* Tunnel::FindPeer(Address address) const {
+  const auto entry = peers_.find(wire::PackAddress(address));
+  return entry == peers_.end() ? nullptr : entry->second.get();
+}
+
+void Tunnel::AddPeer(Address address, uint32_t owner_id) {
+  if (FindPeer(address) != nullptr || peer_counts_[owner_id] == kMaxPeersPerOwner) return;
+  ++peer_counts_[owner_id];
+  peers_[wire::PackAddress(address)] =
+      std::make_unique<Peer>(Peer{.output = wire::SendBuffer(address, kMaxBundlesPerSend),
+                                  .local_ip = FindSourceIp(socket_.local_address().ip, address),
+                                  .owner_id = owner_id});
+}
+
+void Tunnel::AddMessage(Address peer_address, const TunnelMessage& message) {
+  Peer* peer = FindPeer(peer_address);
+  if (peer == nullptr || peer->local_ip != message.source.ip) return;
+  EncodedBody body{{}, message.body};
+  if (message.type == MessageType::kDatagram) {
+    if (!peer->has_sent_bundle) return;
+    if (peer_address.port != kAgentPort) {
+      MessageBuffer buffer;
+      body = encoder_.EncodeDatagram(buffer.MakeDatagram(message.body), peer->defined_programs);
+    }
+  }
+  AppendEntry(peer->output, message, body);
+  // So the next entry always has room.
+  if (peer->output.datagram_count() == kMaxBundlesPerSend) {
+    socket_.Send(peer->output);
+    peer->output.Clear();
+  }
+  if (std::exchange(peer->is_pending, true)) return;
+  if (pending_peers_.size() == kMaxPendingPeerCount) SendOldestOutput();
+  pending_peers_.push_back(peer);
+}
+
+void Tunnel::SplitBundle(const wire::Datagram& bundle,
+                         absl::FunctionRef<void(const TunnelMessage&)> handle) {
+  const bool is_from_agent = bundle.peer.port == kAgentPort;
+  if (is_from_agent) AddPeer(bundle.peer, kRemoteOwnerId);
+  Peer* peer = FindPeer(bundle.peer);
+  std::span<const std::byte> rest = bundle.bytes.first(wire::FindDatagramHeader(bundle.bytes)->size)
+                                        .subspan(sizeof(wire::DatagramHeader));
+  const auto header = ConsumeValue<BundleHeader>(rest);
+  if (peer == nullptr || !header ||
+      header->address_checksum != GetAddressChecksum(bundle.peer.ip, peer->local_ip)) {
+    return;
+  }
+  peer->has_sent_bundle = true;
+  peer->is_idle = false;
+  while (const auto entry = ConsumeValue<EntryHeader>(rest)) {
+    const size_t size = entry->payload_size;
+    const size_t reference_bytes = entry->reference_count * sizeof(ProgramReference);
+    // Only an agent may name another port than its own.
+    if (size > rest.size() || size % sizeof(Word) != 0 || reference_bytes > size ||
+        size - reference_bytes > kMaxBodyBytes || (reference_bytes > 0 && side_ == Side::kAgent) ||
+        (!is_from_agent && entry->source_port != bundle.peer.port)) {
+      return;
+    }
+    std::span<const std::byte> body = rest.first(size);
+    rest = rest.subspan(size);
+    if (reference_bytes > 0) {
+      if (peer->decoder == nullptr) peer->decoder = std::make_unique<ProgramDecoder>();
+      body =
+          peer->decoder->DecodeBody({body.first(reference_bytes), body.subspan(reference_bytes)});
+    }
+    if (body.empty()) continue;
+    handle({entry->type,
+            {bundle.peer.ip, entry->source_port},
+            {peer->local_ip, entry->destination_port},
+            body});
+  }
+}
+
+void Tunnel::SendDueOutput(TimePoint now) {
+  while (HasOutput() && now >= next_send_time_) {
+    next_send_time_ =
+        std::max(next_send_time_, now - kMaxSendBurst * kSendInterval) + kSendInterval;
+    SendOldestOutput();
+  }
+  if (now < next_removal_time_) return;
+  next_removal_time_ = now + kIdleTimeout;
+  RemoveIdlePeers();
+}
+
+void Tunnel::SendAllOutput() {
+  while (HasOutput()) SendOldestOutput();
+}
+
+void Tunnel::DiscardOutput() {
+  for (Peer* peer : pending_peers_) peer->output.Clear();
+  SendAllOutput();
+}
+
+void Tunnel::SendOldestOutput() {
+  Peer& peer = *pending_peers_.front();
+  pending_peers_.erase(pending_peers_.begin());
+  socket_.Send(peer.output);
+  peer.output.Clear();
+  peer.is_pending = false;
+}
+
+void Tunnel::RemoveIdlePeers() {
+  absl::erase_if(peers_, [&](const auto& entry) {
+    Peer& peer = *entry.second;
+    if (!std::exchange(peer.is_idle, true) || peer.is_pending) return false;
+    if (--peer_counts_[peer.owner_id] == 0) peer_counts_.erase(peer.owner_id);
+    return true;
+  });
+}
+
+}  // namespace capsule::port

@@ -1,0 +1,85 @@
+// The bundles of an agent or a switch: merges messages for each peer, and splits those that arrive.
+// A peer is an agent's port or a switch's data port. See journal/host-agent.md.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+#include <absl/functional/function_ref.h>
+
+#include <memory>
+#include <vector>
+
+#include "port/program_dictionary.h"
+#include "wire/udp_socket.h"
+
+namespace capsule::port {
+
+// Allocates only for a new peer. Not thread-safe.
+class Tunnel {
+ public:
+  // Up to this mean rate of sends no message waits. Above it the peers take turns, and messages
+  // merge while they wait.
+  static constexpr Duration kSendInterval = std::chrono::microseconds(40);
+  static constexpr int kMaxSendBurst = 16;
+  // With kSendInterval, this bounds the wait.
+  static constexpr size_t kMaxPendingPeerCount = 64;
+  static constexpr uint32_t kMaxPeersPerOwner = 2048;
+  static constexpr Duration kIdleTimeout = std::chrono::seconds(10);
+
+  enum class Side : uint8_t { kAgent, kSwitch };
+
+  // `socket` must outlive the tunnel.
+  Tunnel(wire::UdpSocket& socket, Side side) : socket_(socket), side_(side) {}
+
+  // Does nothing if the peer exists or `owner_id` has its limit.
+  void AddPeer(Address address, uint32_t owner_id);
+  // Drops the message if the peer is unknown or is reached from another IP than the source's. A
+  // peer that has never sent a bundle gets no kDatagram.
+  void AddMessage(Address peer_address, const TunnelMessage& message);
+
+  // Requires IsBundle(bundle.bytes). Its source must be an agent or a known peer. A
+  // message is valid during the call of `handle`, which may add messages.
+  void SplitBundle(const wire::Datagram& bundle,
+                   absl::FunctionRef<void(const TunnelMessage&)> handle);
+
+  // Also removes idle peers.
+  void SendDueOutput(TimePoint now);
+  void SendAllOutput();
+  void DiscardOutput();
+
+  bool HasPeers() const { return !peers_.empty(); }
+  bool HasOutput() const { return !pending_peers_.empty(); }
+  TimePoint next_send_time() const { return next_send_time_; }
+
+ private:
+  struct Peer {
+    wire::SendBuffer output;
+    uint32_t local_ip = 0;
+    uint32_t owner_id = 0;
+    bool has_sent_bundle = false;
+    // In `pending_peers_`.
+    bool is_pending = false;
+    bool is_idle = false;
+    // Of an agent.
+    DefinedPrograms defined_programs = {};
+    // Of a switch. Null before the first reference.
+    std::unique_ptr<ProgramDecoder> decoder = nullptr;
+  };
+
+  Peer* FindPeer(Address address) const;
+  void SendOldestOutput();
+  void RemoveIdlePeers();
+
+  wire::UdpSocket& socket_;
+  const Side side_;
+  // By wire::PackAddress.
+  absl::flat_hash_map<Word, std::unique_ptr<Peer>> peers_;
+  // By owner ID.
+  absl::flat_hash_map<uint32_t, uint32_t> peer_counts_;
+  // The peers that have output, oldest first.
+  std::vector<Peer*> pending_peers_;
+  TimePoint next_send_time_;
+  TimePoint next_removal_time_;
+  ProgramEncoder encoder_;
+};
+
+}  // namespace capsule::port

@@ -1,0 +1,99 @@
+#include "port/tunnel_routes.h"
+
+#include <netinet/in.h>
+
+#include <algorithm>
+
+#include "port/host_addresses.h"
+
+namespace capsule::port {
+namespace {
+
+// After this many queries or offers without an answer, the destination must accept again, and the
+// interval doubles, up to 1.6 s.
+constexpr int kUnansweredCountBeforeBackoff = 6;
+constexpr int kMaxUnansweredCount = kUnansweredCountBeforeBackoff + 6;
+
+}  // namespace
+
+bool TunnelRoutes::SendByTunnel(const LinkKey& key, const wire::SendBuffer& buffer, TimePoint now) {
+  if (buffer.destination().ip >> IN_CLASSA_NSHIFT == IN_LOOPBACKNET) return false;
+  const std::span<const std::byte> body = buffer.bytes().subspan(sizeof(wire::DatagramHeader));
+  // A full datagram gains nothing from a bundle. Only capsules show that a client's peer is a
+  // switch.
+  if (body.size() > kMaxBodyBytes || buffer.has_several_tenants() ||
+      (role_ == Role::kSwitch && key.tenant_id == 0) ||
+      (role_ == Role::kClient &&
+       static_cast<wire::RecordType>(body[0]) != wire::RecordType::kSender)) {
+    return false;
+  }
+  Route* route = FindOrAddRoute(key, now);
+  if (route == nullptr) return false;
+  const int backoff_exponent = std::max(route->unanswered_count - kUnansweredCountBeforeBackoff, 0);
+  if (++route->datagram_count >= kMinDatagramsPerQuery &&
+      now >= route->query_time + kQueryInterval * (1 << backoff_exponent)) [[unlikely]] {
+    QueryRoute(key, *route, now);
+  }
+  return now < route->close_time &&
+         SendMessage(MakeEnvelope(key, MessageType::kDatagram), body, now);
+}
+
+TunnelRoutes::Route* TunnelRoutes::FindOrAddRoute(const LinkKey& key, TimePoint now) {
+  if (const auto entry = routes_.find(key); entry != routes_.end()) return &entry->second;
+  if (now >= next_removal_time_) {
+    next_removal_time_ = now + kIdleTimeout;
+    absl::erase_if(routes_, [&](const auto& entry) {
+      if (now < entry.second.query_time + kIdleTimeout) return false;
+      if (--route_counts_[entry.first.tenant_id] == 0) route_counts_.erase(entry.first.tenant_id);
+      return true;
+    });
+  }
+  uint32_t& route_count = route_counts_[key.tenant_id];
+  if (route_count == kMaxRoutesPerTenant) return nullptr;
+  ++route_count;
+  Route& route = routes_[key];
+  route.query_time = now;
+  return &route;
+}
+
+void TunnelRoutes::QueryRoute(const LinkKey& key, Route& route, TimePoint now) {
+  const Duration mean_gap =
+      (now - std::exchange(route.query_time, now)) / std::exchange(route.datagram_count, 0);
+  if (mean_gap > kRouteLifetime / kMinDatagramsPerQuery) return;
+  const Address destination = wire::UnpackAddress(key.peer);
+  if (route.secret == 0) {
+    route.secret = GenerateSecret() | 1;
+    route.is_local = IsLocalIp(destination.ip);
+  }
+  if (route.is_local) return;
+  if (route.unanswered_count < kMaxUnansweredCount) ++route.unanswered_count;
+  if (route.unanswered_count > kUnansweredCountBeforeBackoff) route.is_accepted = false;
+  if (route.is_accepted || role_ == Role::kClient) {
+    const Cookie cookie{route.secret, key.tenant_id};
+    SendMessage(MakeEnvelope(key, MessageType::kQuery), std::as_bytes(std::span(&cookie, 1)), now);
+  } else if (PrepareTunnel(destination, now)) {
+    SendLinkMessage(socket_, destination,
+                    {.type = role_ == Role::kSwitch ? LinkMessage::Type::kSwitchRouteOffer
+                                                    : LinkMessage::Type::kEndpointRouteOffer,
+                     .tenant_id = key.tenant_id,
+                     .cookie = route.secret});
+  }
+}
+
+void TunnelRoutes::HandleAnswer(MessageType type, Address source, std::span<const std::byte> body) {
+  const Cookie cookie = ConsumeValue<Cookie>(body).value_or(Cookie());
+  const auto entry =
+      routes_.find(LinkKey{wire::PackAddress(source), static_cast<uint32_t>(cookie.tenant_id)});
+  if (entry == routes_.end() || cookie.secret == 0 || cookie.secret != entry->second.secret) return;
+  Route& route = entry->second;
+  route.unanswered_count = 0;
+  if (type == MessageType::kAccept) route.is_accepted = true;
+  if (type == MessageType::kConfirm) route.close_time = route.query_time + kRouteLifetime;
+}
+
+Envelope TunnelRoutes::MakeEnvelope(const LinkKey& key, MessageType type) const {
+  const Address destination = wire::UnpackAddress(key.peer);
+  return {destination.ip, destination.port, type, role_ == Role::kClient};
+}
+
+}  // namespace capsule::port

@@ -1,0 +1,233 @@
+// Bundles, the program dictionary and the agent's registry, on the loopback interface of a private
+// network.
+#include "port/tunnel.h"
+
+#include <gmock/gmock.h>
+
+#include <random>
+
+#include "agent/socket_registry.h"
+#include "fleet/private_network.h"
+#include "support/test_helpers.h"
+
+namespace capsule::port {
+namespace {
+
+using Bytes = std::vector<std::byte>;
+using testing::ElementsAre;
+using testing::IsEmpty;
+
+constexpr Address kAgent = {0x7f000002, kAgentPort};
+constexpr Address kClient = {kAgent.ip, 5000};
+constexpr Address kSwitch = {0x7f000003, 7410};
+
+std::unique_ptr<wire::UdpSocket> BindSocket(Address address) {
+  return wire::UdpSocket::Bind(address).value();
+}
+
+// Has a capsule for each constant, with a program that returns it.
+Bytes MakeRequestBody(const std::vector<int>& constants, uint8_t flags = 0) {
+  wire::SendBuffer buffer;
+  for (const int constant : constants) {
+    buffer.AppendCapsule({}, 1, *Program::Assemble(fmt::format(".result x\nmov x, {}", constant)),
+                         {}, {}, flags);
+  }
+  return {buffer.bytes().begin() + sizeof(wire::DatagramHeader), buffer.bytes().end()};
+}
+
+class PrivateNetworkTest : public testing::Test {
+ protected:
+  void SetUp() override {
+    if (const absl::Status status = EnterPrivateNetwork(); !status.ok()) GTEST_SKIP() << status;
+    agent_socket_ = BindSocket(kAgent);
+  }
+
+  // Returns what has been sent to `socket`. An empty datagram marks the end.
+  static std::vector<Bytes> ReceiveDatagrams(wire::UdpSocket& socket) {
+    socket.SendDatagram({socket.local_address(), {}});
+    std::vector<Bytes> datagrams;
+    for (wire::ReceiveBuffer buffer(1); socket.WaitUntilReadable(std::chrono::seconds(20));) {
+      for (const wire::Datagram& datagram : socket.Receive(buffer)) {
+        if (datagram.bytes.empty()) return datagrams;
+        datagrams.emplace_back(datagram.bytes.begin(), datagram.bytes.end());
+      }
+    }
+    return datagrams;
+  }
+
+  std::unique_ptr<wire::UdpSocket> agent_socket_;
+  TimePoint now_ = Clock::now();
+};
+
+class TunnelTest : public PrivateNetworkTest {
+ protected:
+  void SetUp() override {
+    PrivateNetworkTest::SetUp();
+    if (IsSkipped()) return;
+    switch_socket_ = BindSocket(kSwitch);
+    agent_ = std::make_unique<Tunnel>(*agent_socket_, Tunnel::Side::kAgent);
+    switch_ = std::make_unique<Tunnel>(*switch_socket_, Tunnel::Side::kSwitch);
+    agent_->AddPeer(kSwitch, 0);
+    switch_->AddPeer(kAgent, 0);
+    ASSERT_THAT(SendBodies({body_}), IsEmpty()) << "the peer has not shown that it takes bundles";
+    ASSERT_THAT(SendToAgent(kSwitch), ElementsAre(kSwitch));
+  }
+
+  // Returns the sources that the agent accepts.
+  std::vector<Address> SendToAgent(Address source) {
+    switch_->AddMessage(kAgent, {MessageType::kConfirm, source, kClient, body_});
+    switch_->SendAllOutput();
+    std::vector<Address> sources;
+    for (const Bytes& bundle : ReceiveDatagrams(*agent_socket_)) {
+      agent_->SplitBundle({kSwitch, bundle},
+                          [&](const TunnelMessage& message) { sources.push_back(message.source); });
+    }
+    return sources;
+  }
+
+  // Returns the bundles.
+  std::vector<Bytes> SendBodies(const std::vector<Bytes>& bodies, Address source = kClient) {
+    for (const Bytes& body : bodies)
+      agent_->AddMessage(kSwitch, {MessageType::kDatagram, source, kSwitch, body});
+    agent_->SendAllOutput();
+    return ReceiveDatagrams(*switch_socket_);
+  }
+
+  std::vector<Bytes> SplitBundles(const std::vector<Bytes>& bundles, Address source = kAgent) {
+    std::vector<Bytes> bodies;
+    for (const Bytes& bundle : bundles) {
+      if (!IsBundle(bundle)) continue;
+      switch_->SplitBundle({source, bundle}, [&](const TunnelMessage& message) {
+        EXPECT_EQ(message.source.ip, source.ip);
+        EXPECT_LE(message.body.size(), kMaxBodyBytes);
+        bodies.emplace_back(message.body.begin(), message.body.end());
+      });
+    }
+    return bodies;
+  }
+
+  const Bytes body_ = MakeRequestBody({7});
+  std::unique_ptr<wire::UdpSocket> switch_socket_;
+  std::unique_ptr<Tunnel> agent_;
+  std::unique_ptr<Tunnel> switch_;
+};
+
+TEST_F(TunnelTest, OmitsKnownProgramsAndFillsBundles) {
+  const std::vector<Bytes> bodies(13, body_);
+  EXPECT_THAT(SplitBundles(SendBodies({body_})), ElementsAre(body_));
+  const std::vector<Bytes> bundles = SendBodies(bodies);
+  EXPECT_THAT(bundles, ElementsAre(testing::SizeIs(16 + 13 * 88)));
+  EXPECT_EQ(SplitBundles(bundles), bodies);
+}
+
+TEST_F(TunnelTest, RestoresDatagramsWhileProgramsAreEvicted) {
+  std::mt19937 random(1);
+  for (int round = 0; round < 40; ++round) {
+    std::vector<Bytes> bodies(100);
+    for (Bytes& body : bodies) {
+      std::vector<int> constants(1 + random() % (kMaxReferenceCount + 2));
+      for (int& constant : constants) constant = random() % (2 * kDictionarySize);
+      body = MakeRequestBody(constants);
+    }
+    ASSERT_EQ(SplitBundles(SendBodies(bodies)), bodies);
+  }
+}
+
+TEST_F(TunnelTest, RetransmissionReplacesALostDefinition) {
+  SendBodies({body_});
+  const Bytes resent_body = MakeRequestBody({7}, wire::kResentFlag);
+  EXPECT_THAT(SplitBundles(SendBodies({body_, resent_body, body_})),
+              ElementsAre(resent_body, body_));
+}
+
+TEST_F(TunnelTest, RestartedAgentNeverRefersToAnEarlierProgram) {
+  SplitBundles(SendBodies({MakeRequestBody({8})}));
+  agent_ = std::make_unique<Tunnel>(*agent_socket_, Tunnel::Side::kAgent);
+  agent_->AddPeer(kSwitch, 0);
+  SendToAgent(kSwitch);
+  ASSERT_EQ(SendBodies({body_}).size(), 1);
+  EXPECT_THAT(SplitBundles(SendBodies({body_})), IsEmpty());
+}
+
+TEST_F(TunnelTest, OnlyAnAgentNamesOtherPorts) {
+  EXPECT_THAT(SplitBundles(SendBodies({body_}), {kAgent.ip, 5001}), IsEmpty());
+  EXPECT_THAT(SendToAgent({kSwitch.ip, 7412}), IsEmpty());
+}
+
+TEST_F(TunnelTest, RefusesOtherAndTranslatedIps) {
+  EXPECT_THAT(SendBodies({body_}, {kAgent.ip + 5, kClient.port}), IsEmpty());
+  EXPECT_THAT(SplitBundles(SendBodies({body_}), {kAgent.ip + 5, kAgentPort}), IsEmpty());
+}
+
+TEST_F(TunnelTest, DelaysOutputOnlyAboveTheSendRate) {
+  const auto is_delayed = [&] {
+    agent_->AddMessage(kSwitch, {MessageType::kDatagram, kClient, kSwitch, body_});
+    agent_->SendDueOutput(now_);
+    return agent_->HasOutput();
+  };
+  for (int count = 0; count <= Tunnel::kMaxSendBurst; ++count) ASSERT_FALSE(is_delayed());
+  EXPECT_TRUE(is_delayed());
+  now_ += Tunnel::kSendInterval;
+  EXPECT_FALSE(is_delayed());
+}
+
+TEST_F(TunnelTest, BoundsTheMessagesOfCorruptBundles) {
+  const Bytes bundle = SendBodies({MakeRequestBody({1, 2}), MakeRequestBody({2, 1, 3})}).at(0);
+  std::mt19937 random(1);
+  size_t message_count = 0;
+  for (int round = 0; round < 50'000; ++round) {
+    Bytes corrupt_bundle = bundle;
+    for (int count = 0; count < 4; ++count)
+      corrupt_bundle[random() % bundle.size()] = static_cast<std::byte>(random());
+    message_count += SplitBundles({corrupt_bundle}).size();
+  }
+  EXPECT_GT(message_count, 0);
+}
+
+class SocketRegistryTest : public PrivateNetworkTest {
+ protected:
+  void SetUp() override {
+    PrivateNetworkTest::SetUp();
+    if (IsSkipped()) return;
+    client_ = BindSocket(kClient);
+    receiver_ = LocalSocket::OpenReceiver();
+    links_ = std::make_unique<LinkTable>(*agent_socket_, Role::kAgent);
+    registry_ = std::make_unique<agent::SocketRegistry>(*links_);
+    registry_->HandleMessage(kClient, {.type = LinkMessage::Type::kLinkRequest}, now_);
+    cookie_ = ParseLinkMessage(ReceiveDatagrams(*client_).at(0)).value().cookie;
+  }
+
+  // Returns whether kClient has a link afterwards.
+  bool AcceptOffer(Address source) {
+    registry_->HandleMessage(source,
+                             {.type = LinkMessage::Type::kAccept,
+                              .cookie = cookie_,
+                              .local_address = receiver_.address()},
+                             now_);
+    return registry_->FindLink(kClient) != nullptr;
+  }
+
+  std::unique_ptr<wire::UdpSocket> client_;
+  LocalSocket receiver_;
+  std::unique_ptr<LinkTable> links_;
+  std::unique_ptr<agent::SocketRegistry> registry_;
+  uint64_t cookie_ = 0;
+};
+
+TEST_F(SocketRegistryTest, RefusesAnAcceptanceFromAnotherSocket) {
+  EXPECT_FALSE(AcceptOffer(BindSocket({kClient.ip, 0})->local_address()));
+}
+
+TEST_F(SocketRegistryTest, RevokesTheLinkWhenAnotherSocketTakesTheAddress) {
+  ASSERT_TRUE(AcceptOffer(kClient));
+  registry_->CheckOwners(now_ += agent::SocketRegistry::kCheckInterval);
+  ASSERT_EQ(links_->polled_links().size(), 1);
+  client_.reset();
+  client_ = BindSocket(kClient);
+  registry_->CheckOwners(now_ += agent::SocketRegistry::kCheckInterval);
+  EXPECT_EQ(registry_->FindLink(kClient), nullptr);
+  EXPECT_TRUE(links_->polled_links().empty());
+}
+
+}  // namespace
+}  // namespace capsule::port
