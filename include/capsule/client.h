@@ -184,6 +184,9 @@ class Client {
   // Only `spec.id` is needed for a registered switch.
   absl::StatusOr<SwitchInfo> ChangeSwitch(SwitchAction action, const SwitchRegistration& spec);
   absl::StatusOr<FleetInfo> GetFleetStatus(bool include_events = false);
+  // The same with totals and alarms, for which the allocator reads every allocation. A cell without
+  // a leader has its last known switches.
+  absl::StatusOr<FleetInfo> GetFleetHealth(bool include_events = false);
   absl::StatusOr<VerifyReport> VerifyFleet();
   // Resumes the cells that halted because their store is older than their switches, as after a
   // restore from a backup. Their allocations get a new epoch. Returns those cells.

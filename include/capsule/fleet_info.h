@@ -79,6 +79,20 @@ enum class SwitchAction : uint8_t {
 
 enum class SwitchHealth : uint8_t { kJoining, kUp, kDown };
 
+// What an operator is told about a switch. The last one that applies is used.
+enum class SwitchCondition : uint8_t {
+  kUnknown,
+  kUp,
+  kDraining,
+  // Draining and empty, so it can be stopped.
+  kDrained,
+  kDrainBlocked,
+  kJoining,
+  // It does not answer the leader, which has not declared it down.
+  kSilent,
+  kDown,
+};
+
 struct SwitchInfo {
   SwitchRegistration spec{};
   SwitchHealth state = SwitchHealth::kJoining;
@@ -95,6 +109,17 @@ struct SwitchInfo {
   // Request datagrams since the switch started, by their time in the switch. The first eight
   // buckets are 1.024 us wide, and after that the width doubles every four buckets.
   std::vector<uint64_t> residence_counts{};
+  SwitchCondition condition = SwitchCondition::kUnknown;
+};
+
+struct SwitchTotals {
+  uint32_t switch_count = 0;
+  uint32_t up_switch_count = 0;
+  // The rest covers only the switches that are up.
+  uint32_t allocation_count = 0;
+  // The share of their blocks that is granted. Absent when none is up.
+  std::optional<double> utilization{};
+  double packets_per_s = 0;
 };
 
 struct FleetEventInfo {
@@ -116,6 +141,8 @@ struct CellInfo {
   std::vector<FleetEventInfo> recent_events{};
   // Not empty while the leader waits for its switches after a cold start of the store.
   std::string wait_reason{};
+  // From GetFleetHealth only.
+  SwitchTotals totals{};
 };
 
 // Why an allocator's etcd member does not serve, or why its calls to the store fail.
@@ -124,9 +151,36 @@ struct StoreProblemInfo {
   std::string description{};
 };
 
+struct Alarm {
+  // docs/monitoring.md lists the kinds.
+  std::string kind{};
+  // False: a warning.
+  bool is_fault = false;
+  std::string description{};
+};
+
+struct FleetHealth {
+  // Faults first.
+  std::vector<Alarm> alarms{};
+  // Of the oldest data behind the figures.
+  uint64_t data_age_ms = 0;
+  // Some data could not be read, so the figures use its last known value, if there is one.
+  bool is_stale = false;
+  // False: some data has never been read, so `switches` and the counts after it are too low.
+  bool is_complete = false;
+  uint32_t allocator_count = 0;
+  uint32_t up_allocator_count = 0;
+  SwitchTotals switches{};
+  uint32_t allocation_count = 0;
+  uint32_t lost_allocation_count = 0;
+  double throttled_per_s = 0;
+};
+
 struct FleetInfo {
   std::vector<CellInfo> cells{};
   std::vector<StoreProblemInfo> store_problems{};
+  // From GetFleetHealth only.
+  FleetHealth health{};
 };
 
 // The ledger compared with the bounds that the switches have installed.

@@ -39,9 +39,7 @@ groups:
         annotations:
           summary: Allocation {{ $labels.allocation }} was lost and has no new switch.
       - alert: CapsuleMemoryNearlyFull
-        expr: >
-          sum(max by (switch, stage) (capsule_stage_granted_words))
-          / sum(max by (switch) (capsule_switch_capacity_words and capsule_switch_up == 1)) > 0.9
+        expr: max(capsule_memory_utilization_ratio) > 0.9
         for: 10m
         labels: {severity: warning}
         annotations:
@@ -53,3 +51,14 @@ groups:
         labels: {severity: info}
         annotations:
           summary: Tenant {{ $labels.tenant }} sends above its rate limit.
+      - alert: CapsuleFault
+        expr: max by (kind) (capsule_alarms{kind=~"store_problem|cell_waiting|drain_blocked"}) > 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: The fleet has the fault {{ $labels.kind }}. `capsule status` describes it.
+      - alert: CapsuleCertificateExpiring
+        expr: max by (node) (capsule_certificate_expiry_timestamp_seconds) - time() < 90 * 86400
+        labels: {severity: warning}
+        annotations:
+          summary: A certificate of {{ $labels.node }} expires within 90 days.

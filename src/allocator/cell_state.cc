@@ -297,6 +297,7 @@ void CellState::RecordTraffic(const proto::Report& report) {
   const uint64_t generation = switches_.at(switch_id).generation();
   switch_traffic_[switch_id].AddSample(context_.now, generation, report.counters());
   switch_traffic_[switch_id].residence_counts = report.residence_counts();
+  switch_traffic_[switch_id].certificate_expiry_unix_s = report.certificate_expiry_unix_s();
   for (const auto& sample : report.traffic()) allocation_traffic_.prefetch(sample.allocation_id());
   for (const proto::AllocationTraffic& sample : report.traffic()) {
     const auto entry = allocation_traffic_.find(sample.allocation_id());

@@ -4,11 +4,6 @@
 #include "base/status.h"
 
 namespace capsule::allocator {
-namespace {
-
-constexpr size_t kMaxRecentEvents = 256;
-
-}  // namespace
 
 uint64_t Context::StartRead(std::string key, bool is_prefix, bool allows_stale) {
   effects.store_reads.push_back({++last_call_id, std::move(key), is_prefix, allows_stale});
@@ -46,8 +41,7 @@ void Context::AppendEvent(std::string_view kind, std::string description) {
   event.set_unix_time_ms(options.get_unix_time_ms());
   event.set_kind(std::string(kind));
   event.set_description(std::move(description));
-  if (recent_events.size() == kMaxRecentEvents) recent_events.pop_front();
-  recent_events.push_back(event);
+  event.set_cell(options.cell);
 }
 
 proto::CellResponse MakeResponse(const absl::Status& status) {

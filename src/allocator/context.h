@@ -5,7 +5,6 @@
 #include <absl/status/status.h>
 #include <fmt/core.h>
 
-#include <deque>
 #include <string>
 #include <string_view>
 #include <utility>
@@ -25,8 +24,6 @@ struct Context {
   Effects effects;
   uint64_t last_call_id = 0;
   absl::btree_set<RequestHandle> unanswered_handles;
-  // Oldest first, bounded.
-  std::deque<proto::FleetEvent> recent_events;
 
   // Return the call ID.
   uint64_t StartRead(std::string key, bool is_prefix, bool allows_stale = false);

@@ -229,7 +229,7 @@ std::optional<proto::CellResponse> Leader::Dispatch(RequestHandle handle, Reques
   }
   if (request.has_list()) return ListAllocations(state_, request, ledger_.head().sequence());
   if (request.has_get()) return GetAllocation(state_, request);
-  if (request.has_status()) return DescribeCell(request.status().include_events());
+  if (request.has_status()) return DescribeCell();
   if (request.has_cancel()) return MakeResponse(scheduler_.Cancel(request));
   if (request.has_usage()) {
     usage_.Respond(handle, request.tenant().id());
@@ -273,7 +273,7 @@ absl::Status Leader::DescribeHalt() const {
                    context_.options.cell, state_.cell().halt_reason());
 }
 
-proto::CellResponse Leader::DescribeCell(bool include_events) {
+proto::CellResponse Leader::DescribeCell() {
   proto::CellResponse response;
   proto::CellStatus& status = *response.mutable_cell_status();
   status.set_cell(context_.options.cell);
@@ -284,12 +284,8 @@ proto::CellResponse Leader::DescribeCell(bool include_events) {
   status.set_halt_reason(state_.cell().halt_reason());
   status.set_wait_reason(detector_.DescribeWait());
   for (const auto& [switch_id, record] : state_.switches()) {
-    proto::SwitchStatus& switch_status = *status.add_switches() = DescribeSwitch(state_, record);
-    switch_status.set_drain_blocked_reason(relocator_.DescribeBlockedDrain(switch_id));
-  }
-  if (include_events) {
-    status.mutable_recent_events()->Add(context_.recent_events.begin(),
-                                        context_.recent_events.end());
+    *status.add_switches() = DescribeSwitch(state_, record, !monitor_.IsResponsive(switch_id),
+                                            relocator_.DescribeBlockedDrain(switch_id));
   }
   return response;
 }

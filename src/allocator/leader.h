@@ -57,7 +57,7 @@ class Leader {
   std::optional<proto::CellResponse> Dispatch(RequestHandle handle, proto::CellRequest request);
   void StartChange(RequestIdentity identity, proto::CellRequest request);
   absl::Status DescribeHalt() const;
-  proto::CellResponse DescribeCell(bool include_events);
+  proto::CellResponse DescribeCell();
 
   Context& context_;
   Ledger ledger_;

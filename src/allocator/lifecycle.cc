@@ -53,6 +53,7 @@ void Lifecycle::DeclareLost(Record record, std::string reason, uint32_t min_epoc
   record.set_state(proto::ALLOCATION_STATE_LOST);
   record.set_epoch(std::max(record.epoch() + 1, min_epoch));
   record.set_loss_reason(std::move(reason));
+  record.set_loss_unix_ms(context_.options.get_unix_time_ms());
   AnnounceToken(record, context_.options.get_unix_time_ms());
   record.set_revision(CellState::GetNextRevision(record));
 

@@ -5,12 +5,26 @@
 #include "base/status.h"
 
 namespace capsule::allocator {
+namespace {
+
+proto::SwitchCondition ClassifySwitch(const proto::SwitchStatus& status, bool is_silent) {
+  if (status.state() == proto::SWITCH_STATE_DOWN) return proto::SWITCH_CONDITION_DOWN;
+  if (is_silent) return proto::SWITCH_CONDITION_SILENT;
+  if (status.state() == proto::SWITCH_STATE_JOINING) return proto::SWITCH_CONDITION_JOINING;
+  if (!status.draining()) return proto::SWITCH_CONDITION_UP;
+  if (status.allocation_count() == 0) return proto::SWITCH_CONDITION_DRAINED;
+  return status.drain_blocked_reason().empty() ? proto::SWITCH_CONDITION_DRAINING
+                                               : proto::SWITCH_CONDITION_DRAIN_BLOCKED;
+}
+
+}  // namespace
 
 proto::Allocation DescribeInFull(CellState& state, const Record& record, bool include_layout) {
   proto::Allocation allocation = DescribeAllocation(record);
   const Traffic& traffic = state.GetAllocationTraffic(record.id());
   *allocation.mutable_counters() = traffic.counters;
   allocation.set_packets_per_s(traffic.packets_per_s.value_or(0));
+  allocation.set_throttled_per_s(traffic.throttled_per_s.value_or(0));
   // The source of an undecided move may have failed, and its blocks may be another's already.
   if (include_layout && record.has_primary() && state.IsLive(record.primary())) {
     *allocation.mutable_layout() = DecodeLayout(record.primary().layout());
@@ -77,7 +91,8 @@ proto::CellResponse ListAllocations(CellState& state, const proto::CellRequest& 
   return response;
 }
 
-proto::SwitchStatus DescribeSwitch(CellState& state, const proto::SwitchRecord& record) {
+proto::SwitchStatus DescribeSwitch(CellState& state, const proto::SwitchRecord& record,
+                                   bool is_silent, std::string drain_blocked_reason) {
   const SwitchId switch_id = record.spec().id();
   proto::SwitchStatus status;
   *status.mutable_spec() = record.spec();
@@ -103,6 +118,9 @@ proto::SwitchStatus DescribeSwitch(CellState& state, const proto::SwitchRecord& 
   status.set_packets_per_s(traffic.packets_per_s.value_or(0));
   *status.mutable_counters() = traffic.counters;
   *status.mutable_residence_counts() = traffic.residence_counts;
+  status.set_certificate_expiry_unix_s(traffic.certificate_expiry_unix_s);
+  status.set_drain_blocked_reason(std::move(drain_blocked_reason));
+  status.set_condition(ClassifySwitch(status, is_silent));
   return status;
 }
 

@@ -28,6 +28,7 @@ inline constexpr size_t kMaxPageBytes = size_t{256} << 10;
 proto::CellResponse ListAllocations(CellState& state, const proto::CellRequest& request,
                                     uint64_t sequence);
 
-proto::SwitchStatus DescribeSwitch(CellState& state, const proto::SwitchRecord& record);
+proto::SwitchStatus DescribeSwitch(CellState& state, const proto::SwitchRecord& record,
+                                   bool is_silent = false, std::string drain_blocked_reason = "");
 
 }  // namespace capsule::allocator

@@ -16,19 +16,26 @@ uint64_t CountCapsules(const proto::TrafficCounters& counters) {
   return counters.executed() + counters.faulted() + counters.throttled() + counters.deferred();
 }
 
+double SmoothRate(std::optional<double> previous_rate, uint64_t count, double interval_s) {
+  const double rate = static_cast<double>(count) / interval_s;
+  const double previous = previous_rate.value_or(rate);
+  const double smoothed = previous + (rate - previous) * std::min(1.0, interval_s / kSmoothingS);
+  return count == 0 && smoothed < kIdlePacketsPerS ? 0 : smoothed;
+}
+
 }  // namespace
 
 void Traffic::AddSample(TimePoint now, uint64_t sample_generation,
                         const proto::TrafficCounters& sample) {
-  const bool is_comparable =
-      sample_generation == generation && sample.executed() >= counters.executed();
+  const bool is_comparable = sample_generation == generation &&
+                             sample.executed() >= counters.executed() &&
+                             sample.throttled() >= counters.throttled();
   if (!is_comparable || CountCapsules(sample) != CountCapsules(counters)) activity_time = now;
   const double interval_s = std::chrono::duration<double>(now - sample_time).count();
   if (is_comparable && interval_s >= kMinSampleIntervalS) {
-    const double rate = static_cast<double>(sample.executed() - counters.executed()) / interval_s;
-    const double previous = packets_per_s.value_or(rate);
-    packets_per_s = previous + (rate - previous) * std::min(1.0, interval_s / kSmoothingS);
-    if (rate == 0 && *packets_per_s < kIdlePacketsPerS) packets_per_s = 0;
+    packets_per_s = SmoothRate(packets_per_s, sample.executed() - counters.executed(), interval_s);
+    throttled_per_s =
+        SmoothRate(throttled_per_s, sample.throttled() - counters.throttled(), interval_s);
   }
   counters = sample;
   sample_time = now;

@@ -14,8 +14,10 @@ struct Traffic {
   proto::TrafficCounters counters;
   // Only of a switch.
   google::protobuf::RepeatedField<uint64_t> residence_counts;
+  int64_t certificate_expiry_unix_s = 0;
   // Smoothed. Absent before the second sample.
   std::optional<double> packets_per_s;
+  std::optional<double> throttled_per_s;
   // No earlier than the last capsule, or the last change of the allocation.
   TimePoint activity_time;
   // Of the last sample. Counters of different generations cannot be compared.

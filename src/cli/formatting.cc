@@ -15,6 +15,12 @@ const char* GetHealthName(SwitchHealth health) {
   return kNames.at(static_cast<size_t>(health));
 }
 
+const char* GetConditionName(SwitchCondition condition) {
+  constexpr std::array kNames = {"unknown",       "up",      "draining", "drained",
+                                 "drain_blocked", "joining", "silent",   "down"};
+  return kNames.at(static_cast<size_t>(condition));
+}
+
 double GetUtilization(const SwitchInfo& info) {
   return std::accumulate(info.used_blocks.begin(), info.used_blocks.end(), 0.0) / kBlocksPerSwitch;
 }
@@ -101,6 +107,7 @@ Json ToJson(const SwitchInfo& info) {
           {"data_address", info.spec.data_address},
           {"node_address", info.spec.node_address},
           {"state", GetHealthName(info.state)},
+          {"condition", GetConditionName(info.condition)},
           {"draining", info.draining},
           {"drain_blocked_reason", info.drain_blocked_reason},
           {"incarnation", fmt::format("{:016x}", info.incarnation)},
@@ -138,7 +145,9 @@ std::string FormatSwitches(const std::vector<SwitchInfo>& switches) {
   for (const SwitchInfo& info : switches) {
     rows.push_back(
         {to_string(info.spec.id), to_string(info.spec.cell), to_string(info.spec.rack),
-         fmt::format("{}{}", GetHealthName(info.state), info.draining ? ",draining" : ""),
+         fmt::format(
+             "{}{}", GetConditionName(info.condition),
+             info.draining && info.condition >= SwitchCondition::kJoining ? ",draining" : ""),
          info.spec.data_address, to_string(info.allocation_count),
          fmt::format("{:.1f}%", 100 * GetUtilization(info)),
          fmt::format("{:.0f}", info.packets_per_s)});

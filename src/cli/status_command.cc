@@ -1,5 +1,7 @@
-// capsule status: the fleet as its leaders see it, and the processes of a cluster on this machine.
+// capsule status: the fleet's figures and alarms, and the processes of a cluster on this machine.
 #include <absl/time/time.h>
+
+#include <cmath>
 
 #include "cli/commands.h"
 #include "cli/formatting.h"
@@ -12,7 +14,30 @@ namespace {
 
 using Rows = std::vector<std::vector<std::string>>;
 
-constexpr double kSwitchWords = double{kStageCount} * kStageWords;
+Json ConvertTotals(const SwitchTotals& totals) {
+  return {{"switch_count", totals.switch_count},
+          {"up_switch_count", totals.up_switch_count},
+          {"allocation_count", totals.allocation_count},
+          {"utilization", totals.utilization ? Json(*totals.utilization) : Json()},
+          {"packets_per_s", totals.packets_per_s}};
+}
+
+Json ConvertHealth(const FleetHealth& health) {
+  Json alarms = Json::array();
+  for (const auto& [kind, is_fault, description] : health.alarms) {
+    alarms.push_back({{"kind", kind}, {"is_fault", is_fault}, {"description", description}});
+  }
+  return {{"alarms", alarms},
+          {"data_age_ms", health.data_age_ms},
+          {"is_stale", health.is_stale},
+          {"is_complete", health.is_complete},
+          {"allocator_count", health.allocator_count},
+          {"up_allocator_count", health.up_allocator_count},
+          {"allocation_count", health.allocation_count},
+          {"lost_allocation_count", health.lost_allocation_count},
+          {"throttled_per_s", health.throttled_per_s},
+          {"switches", ConvertTotals(health.switches)}};
+}
 
 Json ConvertCell(const CellInfo& cell) {
   Json events = Json::array();
@@ -28,69 +53,89 @@ Json ConvertCell(const CellInfo& cell) {
           {"queued_request_count", cell.queued_request_count},
           {"halt_reason", cell.halt_reason},
           {"wait_reason", cell.wait_reason},
+          {"totals", ConvertTotals(cell.totals)},
           {"switches", ToJson(cell.switches)},
           {"events", events}};
+}
+
+// `row` has the columns before SWITCHES UP.
+std::vector<std::string> AppendTotals(std::vector<std::string> row, const SwitchTotals& totals,
+                                      uint32_t queued_request_count, bool is_known) {
+  if (!is_known) {
+    row.emplace_back("unknown");
+    return row;
+  }
+  row.insert(
+      row.end(),
+      {fmt::format("{}/{}", totals.up_switch_count, totals.switch_count),
+       std::to_string(totals.allocation_count),
+       totals.utilization ? fmt::format("{:.1f}%", std::round(1000 * *totals.utilization) / 10)
+                          : "-",
+       fmt::format("{:.0f}", totals.packets_per_s), std::to_string(queued_request_count)});
+  return row;
 }
 
 std::string FormatCells(const FleetInfo& fleet) {
   Rows rows = {
       {"CELL", "LEADER", "TERM", "SWITCHES UP", "ALLOCATIONS", "MEMORY", "CAPSULES/S", "QUEUED"}};
-  Rows problems;
-  Rows events;
+  uint32_t queued_request_count = 0;
   for (const CellInfo& cell : fleet.cells) {
-    SwitchInfo sum;
-    size_t up_count = 0;
-    double used_words = 0;
-    for (const SwitchInfo& entry : cell.switches) {
-      sum.allocation_count += entry.allocation_count;
-      for (const uint32_t block_count : entry.used_blocks) used_words += block_count * kBlockWords;
-      sum.packets_per_s += entry.packets_per_s;
-      const std::string name = fmt::format("switch {}", entry.spec.id);
-      if (entry.state == SwitchHealth::kUp) ++up_count;
-      if (entry.state == SwitchHealth::kDown) problems.push_back({name, "is down"});
-      if (entry.state == SwitchHealth::kJoining) problems.push_back({name, "is joining"});
-      if (entry.draining) problems.push_back({name, "is draining"});
-    }
-    const double capacity_words = kSwitchWords * static_cast<double>(std::max<size_t>(up_count, 1));
-    rows.push_back({std::to_string(cell.cell),
-                    cell.leader_id ? fmt::format("allocator {}", *cell.leader_id) : "none",
-                    std::to_string(cell.term), fmt::format("{}/{}", up_count, cell.switches.size()),
-                    std::to_string(sum.allocation_count),
-                    fmt::format("{:.1f}%", 100.0 * used_words / capacity_words),
-                    fmt::format("{:.0f}", sum.packets_per_s),
-                    std::to_string(cell.queued_request_count)});
-    if (!cell.halt_reason.empty()) {
-      problems.push_back({fmt::format("cell {}", cell.cell), "is halted: " + cell.halt_reason});
-    }
-    if (!cell.wait_reason.empty()) {
-      problems.push_back({fmt::format("cell {}", cell.cell), "is waiting: " + cell.wait_reason});
-    }
-    for (const FleetEventInfo& event : cell.recent_events) {
-      events.push_back({absl::FormatTime("%FT%H:%M:%E3SZ", absl::FromUnixMillis(event.unix_time_ms),
-                                         absl::UTCTimeZone()),
-                        event.kind, event.description});
-    }
+    queued_request_count += cell.queued_request_count;
+    rows.push_back(
+        AppendTotals({std::to_string(cell.cell),
+                      cell.leader_id ? fmt::format("allocator {}", *cell.leader_id) : "none",
+                      std::to_string(cell.term)},
+                     cell.totals, cell.queued_request_count, cell.term > 0));
   }
-  for (const auto& [allocator_id, description] : fleet.store_problems) {
-    problems.push_back({fmt::format("allocator {}", allocator_id), description});
+  if (fleet.cells.size() > 1) {
+    rows.push_back(AppendTotals({"all", "", ""}, fleet.health.switches, queued_request_count,
+                                fleet.health.is_complete));
   }
-  std::ranges::stable_sort(events, {}, [](const auto& row) { return row.front(); });
-  return FormatColumns(rows) + FormatColumns(problems) + FormatColumns(events);
+  return FormatColumns(rows);
 }
+
+std::string FormatHealth(const FleetHealth& health) {
+  std::string text =
+      fmt::format("{} of {} allocators up; ", health.up_allocator_count, health.allocator_count);
+  text += health.is_complete
+              ? fmt::format("{} of {} allocations lost; {}data from {:.1f} s ago\n",
+                            health.lost_allocation_count, health.allocation_count,
+                            health.is_stale ? "STALE " : "", health.data_age_ms / 1e3)
+              : "incomplete data\n";
+  Rows rows;
+  for (const Alarm& alarm : health.alarms) {
+    rows.push_back({alarm.is_fault ? "FAULT" : "warning", alarm.description});
+  }
+  return text + (rows.empty() ? "no alarms\n" : FormatColumns(rows));
+}
+
+std::string FormatEvents(const FleetInfo& fleet) {
+  Rows rows;
+  for (const CellInfo& cell : fleet.cells) {
+    for (const FleetEventInfo& event : cell.recent_events) {
+      rows.push_back({absl::FormatTime("%FT%H:%M:%E3SZ", absl::FromUnixMillis(event.unix_time_ms),
+                                       absl::UTCTimeZone()),
+                      event.kind, event.description});
+    }
+  }
+  std::ranges::stable_sort(rows, {}, [](const auto& row) { return row.front(); });
+  return FormatColumns(rows);
+}
+
+bool IsRunning(const Json& node) { return node["state"] == "running" && !node["partitioned"]; }
 
 // Lists every process with `show_all`, and otherwise those with a fault.
 std::string FormatProcesses(const Json& nodes, bool show_all) {
   Rows rows = {{"PROCESS", "STATE", "PID", "LOG"}};
-  size_t healthy_count = 0;
   for (const Json& node : nodes) {
     std::string state = node["state"];
     if (node["partitioned"]) state += ", partitioned";
-    if (state == "running") ++healthy_count;
-    if (state == "running" && !show_all) continue;
+    if (IsRunning(node) && !show_all) continue;
     rows.push_back({node["name"], state, node["pid"] == 0 ? "-" : node["pid"].dump(), node["log"]});
   }
-  return fmt::format("{} of {} local processes run without a fault\n{}", healthy_count,
-                     nodes.size(), rows.size() > 1 ? FormatColumns(rows) : "");
+  return fmt::format("{} of {} local processes are running\n{}",
+                     std::count_if(nodes.begin(), nodes.end(), IsRunning), nodes.size(),
+                     rows.size() > 1 ? FormatColumns(rows) : "");
 }
 
 absl::Status PrintStatus(Context& context, bool include_events, bool show_processes) {
@@ -98,7 +143,7 @@ absl::Status PrintStatus(Context& context, bool include_events, bool show_proces
   const absl::StatusOr<Json> nodes = CallLauncher(directory, {{"command", "list_nodes"}});
   if (!nodes.ok() && IsStateDirectory(directory)) return nodes.status();
   CAPSULE_ASSIGN_OR_RETURN(const auto client, context.Connect());
-  const absl::StatusOr<FleetInfo> fleet = client->GetFleetStatus(include_events);
+  const absl::StatusOr<FleetInfo> fleet = client->GetFleetHealth(include_events);
   if (!nodes.ok()) CAPSULE_RETURN_IF_ERROR(fleet.status());
 
   Json result = {{"cells", Json::array()}, {"store_problems", Json::array()}};
@@ -109,20 +154,26 @@ absl::Status PrintStatus(Context& context, bool include_events, bool show_proces
       result["store_problems"].push_back(
           {{"allocator_id", allocator_id}, {"description", description}});
     }
-    text = FormatCells(*fleet);
+    result["health"] = ConvertHealth(fleet->health);
+    text = FormatCells(*fleet) + FormatHealth(fleet->health) + FormatEvents(*fleet);
   }
   if (nodes.ok()) {
     result["processes"] = *nodes;
     text += FormatProcesses(*nodes, show_processes);
   }
   context.PrintResult(result, text);
-  return fleet.status();
+  CAPSULE_RETURN_IF_ERROR(fleet.status());
+  if (std::ranges::any_of(fleet->health.alarms, &Alarm::is_fault) ||
+      (nodes.ok() && !std::all_of(nodes->begin(), nodes->end(), IsRunning))) {
+    return absl::FailedPreconditionError("the fleet has a fault");
+  }
+  return absl::OkStatus();
 }
 
 }  // namespace
 
 void AddStatusCommand(CLI::App& app, Context& context) {
-  CLI::App* command = app.add_subcommand("status", "Show cells, leaders and nodes with a problem");
+  CLI::App* command = app.add_subcommand("status", "Show cells and alarms; fail on a fault");
   const CLI::Option* events = command->add_flag("--events")->description("Also show recent events");
   const CLI::Option* processes =
       command->add_flag("--processes")->description("Show every local process");

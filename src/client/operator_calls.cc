@@ -90,6 +90,15 @@ absl::StatusOr<FleetInfo> Client::GetFleetStatus(bool include_events) {
   return ConvertResponse(impl_->Call(rpc::kGetFleetStatus, request));
 }
 
+absl::StatusOr<FleetInfo> Client::GetFleetHealth(bool include_events) {
+  proto::GetFleetStatusRequest request;
+  request.set_include_events(include_events);
+  request.set_include_health(true);
+  CAPSULE_ASSIGN_OR_RETURN(const auto status, impl_->Call(rpc::kGetFleetStatus, request));
+  if (status.has_health()) return client::FromProto(status);
+  return absl::UnimplementedError("the allocator reports no health; upgrade the allocators first");
+}
+
 absl::StatusOr<VerifyReport> Client::VerifyFleet() {
   return ConvertResponse(impl_->Call(rpc::kVerifyFleet, proto::Empty()));
 }

@@ -47,6 +47,28 @@ CapsuleCounts ConvertCounters(const proto::TrafficCounters& counters) {
           counters.rejected(), counters.malformed(), counters.deferred()};
 }
 
+SwitchTotals ConvertTotals(const proto::SwitchTotals& totals) {
+  return {totals.switch_count(), totals.up_switch_count(), totals.allocation_count(),
+          totals.has_utilization() ? std::optional(totals.utilization()) : std::nullopt,
+          totals.packets_per_s()};
+}
+
+FleetHealth ConvertHealth(const proto::FleetHealth& health) {
+  const auto convert_alarm = [](const proto::Alarm& alarm) {
+    return Alarm{alarm.kind(), alarm.is_fault(), alarm.description()};
+  };
+  return {.alarms = ConvertEach(health.alarms(), convert_alarm),
+          .data_age_ms = health.data_age_ms(),
+          .is_stale = health.is_stale(),
+          .is_complete = health.is_complete(),
+          .allocator_count = health.allocator_count(),
+          .up_allocator_count = health.up_allocator_count(),
+          .switches = ConvertTotals(health.switches()),
+          .allocation_count = health.allocation_count(),
+          .lost_allocation_count = health.lost_allocation_count(),
+          .throttled_per_s = health.throttled_per_s()};
+}
+
 CellInfo ConvertCell(const proto::CellStatus& cell) {
   const auto convert_event = [](const proto::FleetEvent& event) {
     return FleetEventInfo{event.unix_time_ms(), event.kind(), event.description()};
@@ -59,7 +81,8 @@ CellInfo ConvertCell(const proto::CellStatus& cell) {
           .halt_reason = cell.halt_reason(),
           .switches = ConvertEach(cell.switches(), [](const auto& one) { return FromProto(one); }),
           .recent_events = ConvertEach(cell.recent_events(), convert_event),
-          .wait_reason = cell.wait_reason()};
+          .wait_reason = cell.wait_reason(),
+          .totals = ConvertTotals(cell.totals())};
 }
 
 }  // namespace
@@ -189,7 +212,8 @@ SwitchInfo FromProto(const proto::SwitchStatus& status) {
           .packets_per_s = status.packets_per_s(),
           .counters = ConvertCounters(status.counters()),
           .drain_blocked_reason = status.drain_blocked_reason(),
-          .residence_counts = CopyToVector(status.residence_counts())};
+          .residence_counts = CopyToVector(status.residence_counts()),
+          .condition = static_cast<SwitchCondition>(status.condition())};
 }
 
 FleetInfo FromProto(const proto::FleetStatus& status) {
@@ -197,7 +221,7 @@ FleetInfo FromProto(const proto::FleetStatus& status) {
     return StoreProblemInfo{problem.allocator_id(), problem.description()};
   };
   return {ConvertEach(status.cells(), ConvertCell),
-          ConvertEach(status.store_problems(), convert_problem)};
+          ConvertEach(status.store_problems(), convert_problem), ConvertHealth(status.health())};
 }
 
 VerifyReport FromProto(const proto::VerifyResult& result) {

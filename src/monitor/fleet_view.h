@@ -1,33 +1,93 @@
-// What metrics and the dashboard know about the fleet.
+// What an allocator knows about the fleet. `capsule status`, the dashboard and the metrics all
+// display a FleetView, and compute no figure or alarm of their own.
 #pragma once
 
-#include <absl/status/statusor.h>
+#include <deque>
+#include <map>
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
 
-#include <functional>
-
+#include "base/timing.h"
 #include "capsule/control.pb.h"
 
 namespace capsule::monitor {
 
-// The control API of this replica, as the operator. Called on HTTP threads; the calls may block.
-struct FleetSource {
-  std::function<proto::FleetStatus(const proto::GetFleetStatusRequest&)> get_fleet_status;
-  std::function<absl::StatusOr<proto::AllocationList>(const proto::ListAllocationsRequest&)>
-      list_allocations;
-  std::function<absl::StatusOr<proto::Allocation>(const proto::GetAllocationRequest&)>
-      get_allocation;
-  std::function<absl::StatusOr<proto::TenantList>()> list_tenants;
-  // False while this replica's etcd member is held back or down. True with an external etcd.
-  std::function<bool()> is_store_member_serving;
+struct AllocatorState {
+  uint32_t id = 0;
+  // Its heartbeats arrive.
+  bool is_up = false;
+  // The earliest among the certificates that it has loaded. 0: unknown.
+  int64_t certificate_expiry_unix_s = 0;
 };
 
-struct FleetView {
+// The result of one attempt to read the fleet.
+struct Observation {
+  TimePoint time;
+  int64_t unix_time_ms = 0;
   proto::FleetStatus status;
-  // Without tokens. Empty, with `complete` false, when a cell has no leader.
-  proto::AllocationList allocations;
-  // Empty when a cell has no leader.
-  proto::TenantList tenants;
+  std::vector<AllocatorState> allocators;
+  // The latest lists, without tokens. Never null.
+  std::shared_ptr<const proto::AllocationList> allocations =
+      std::make_shared<proto::AllocationList>();
+  std::shared_ptr<const proto::TenantList> tenants = std::make_shared<proto::TenantList>();
+  // When `allocations` was read. Absent: never.
+  std::optional<TimePoint> list_time;
+  // This attempt read `allocations`.
+  bool is_list_current = false;
+  // False while this replica's etcd member is held back or down. True with an external etcd.
   bool is_store_member_serving = false;
 };
+
+// Sums over one or more allocations.
+struct AllocationTotals {
+  uint32_t allocation_count = 0;
+  uint64_t word_count = 0;
+  double packets_per_s = 0;
+  double throttled_per_s = 0;
+  // Allocations whose new epoch does not serve yet.
+  uint32_t lost_count = 0;
+  // Allocations that are not declared lost, on a switch that is silent or down.
+  uint32_t unreachable_count = 0;
+  // Allocations that serve again after a loss within kLossWarningPeriod.
+  uint32_t recently_lost_count = 0;
+  // Losses since the allocations were created.
+  uint64_t loss_count = 0;
+
+  AllocationTotals& operator+=(const AllocationTotals& other);
+  // At least one capsule a second and 1% of the capsules are throttled.
+  bool IsThrottled() const;
+};
+
+inline constexpr std::chrono::minutes kLossWarningPeriod{15};
+
+struct CompletedMove {
+  // When the move was noticed.
+  int64_t unix_time_ms = 0;
+  uint32_t source_switch_id = 0;
+  proto::Allocation allocation;
+};
+
+// In `status`, a cell without a leader has its last known switches, and `health` and each cell's
+// `totals` are set.
+struct FleetView : Observation {
+  // When each cell's leader last answered. Absent: never.
+  std::map<uint32_t, std::optional<TimePoint>> cell_times;
+  // One for each entry of `allocations`.
+  std::vector<AllocationTotals> allocation_totals;
+  // By name, including the tenants that have no allocation.
+  std::map<std::string, AllocationTotals> tenant_totals;
+  // Newest first, bounded.
+  std::deque<CompletedMove> completed_moves;
+};
+
+// `previous` supplies what `observation` lacks. It is empty for the first view.
+FleetView BuildView(const FleetView& previous, Observation observation);
+
+bool IsServing(const proto::SwitchStatus& status);
+
+// Of every cell. The pointers are valid as long as `view` is.
+std::vector<const proto::SwitchStatus*> ListSwitches(const FleetView& view);
 
 }  // namespace capsule::monitor

@@ -77,12 +77,43 @@ class Exposition {
   std::map<std::string, prometheus::MetricFamily> families_;
 };
 
+void AddCertificateExpiry(Exposition& exposition, const char* role, uint32_t id,
+                          int64_t expiry_unix_s) {
+  if (expiry_unix_s == 0) return;
+  exposition.Add("certificate_expiry_timestamp_seconds",
+                 "When the first certificate that the node has loaded expires.",
+                 {{"node", fmt::format("{}:{}", role, id)}}, expiry_unix_s);
+}
+
+void AddHealth(Exposition& exposition, const FleetView& view) {
+  const proto::FleetHealth& health = view.status.health();
+  std::map<std::pair<std::string, bool>, int> alarm_counts;
+  for (const proto::Alarm& alarm : health.alarms())
+    ++alarm_counts[{alarm.kind(), alarm.is_fault()}];
+  for (const auto& [key, count] : alarm_counts) {
+    exposition.Add("alarms", "The alarms that `capsule status` shows.",
+                   {{"kind", key.first}, {"level", key.second ? "fault" : "warning"}}, count);
+  }
+  if (!health.is_stale() && health.switches().has_utilization()) {
+    exposition.Add("memory_utilization_ratio",
+                   "Granted share of the memory of the switches that are up.", {},
+                   health.switches().utilization());
+  }
+  for (const AllocatorState& allocator : view.allocators) {
+    exposition.Add("allocator_up", "1 while this replica receives the allocator's heartbeats.",
+                   {{"allocator", std::to_string(allocator.id)}}, allocator.is_up);
+    AddCertificateExpiry(exposition, "allocator", allocator.id,
+                         allocator.certificate_expiry_unix_s);
+  }
+}
+
 void AddSwitch(Exposition& exposition, const proto::SwitchStatus& status) {
   const Labels labels = {{"switch", std::to_string(status.spec().id())},
                          {"rack", std::to_string(status.spec().rack())},
                          {"cell", std::to_string(status.spec().cell())}};
-  exposition.Add("switch_up", "1 while the switch serves.", labels,
-                 status.state() == proto::SWITCH_STATE_UP);
+  exposition.Add("switch_up", "1 while the switch serves.", labels, IsServing(status));
+  AddCertificateExpiry(exposition, "switch", status.spec().id(),
+                       status.certificate_expiry_unix_s());
   exposition.Add("switch_draining", "1 while the switch is draining.", labels, status.draining());
   exposition.Add("switch_allocations", "Allocations on the switch.", labels,
                  status.allocation_count());
@@ -116,18 +147,15 @@ void AddCell(Exposition& exposition, const proto::CellStatus& cell) {
 
 // Counters restart when an allocation moves. A sum over a tenant would then fall without reaching
 // zero, which rate() misreads, so each allocation has its own series.
-void AddAllocation(Exposition& exposition, const proto::Allocation& allocation) {
+void AddAllocation(Exposition& exposition, const proto::Allocation& allocation,
+                   const AllocationTotals& totals) {
   const Labels labels = {{"tenant", allocation.tenant()},
                          {"allocation", fmt::format("{:016x}", allocation.id())}};
-  double word_count = 0;
-  for (const proto::Table& table : allocation.spec().tables()) {
-    word_count += table.row_count() * table.array_count();
-  }
-  exposition.Add("allocation_words", "Memory of the allocation.", labels, word_count);
+  exposition.Add("allocation_words", "Memory of the allocation.", labels, totals.word_count);
   exposition.Add("allocation_lost", "1 while a lost allocation waits for its new epoch to serve.",
-                 labels, allocation.state() == proto::ALLOCATION_STATE_LOST);
+                 labels, totals.lost_count);
   exposition.Add("allocation_losses_total", "Times that the contents were lost.", labels,
-                 allocation.epoch() - 1);
+                 totals.loss_count);
   exposition.AddTraffic("allocation_capsules_total", labels, allocation.counters());
 }
 
@@ -149,12 +177,16 @@ std::string FormatMetrics(const FleetView& view) {
   exposition.Add("store_member_up", "0 while this replica's etcd member is held back or down.", {},
                  view.is_store_member_serving);
   for (const proto::CellStatus& cell : view.status.cells()) AddCell(exposition, cell);
+  AddHealth(exposition, view);
   exposition.Add("allocations_listed", "0 if the allocation series are absent for lack of a list.",
-                 {}, view.allocations.complete());
-  for (const auto& allocation : view.allocations.allocations()) {
-    AddAllocation(exposition, allocation);
+                 {}, view.is_list_current);
+  // Prometheus would take a last known value for a current one.
+  if (view.is_list_current) {
+    for (size_t index = 0; const auto& allocation : view.allocations->allocations()) {
+      AddAllocation(exposition, allocation, view.allocation_totals[index++]);
+    }
+    for (const proto::Tenant& tenant : view.tenants->tenants()) AddTenant(exposition, tenant);
   }
-  for (const proto::Tenant& tenant : view.tenants.tenants()) AddTenant(exposition, tenant);
   return std::move(exposition).Format();
 }
 

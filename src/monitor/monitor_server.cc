@@ -1,18 +1,19 @@
 #include "monitor/monitor_server.h"
 
 #include <absl/strings/escaping.h>
-#include <google/protobuf/util/json_util.h>
+#include <absl/strings/numbers.h>
 #include <httplib.h>
 #include <openssl/pem.h>
+#include <spdlog/spdlog.h>
 
 #include <algorithm>
-#include <mutex>
+#include <atomic>
 #include <thread>
 
-#include "base/check.h"
 #include "base/status.h"
 #include "base/timing.h"
 #include "capsule/limits.h"
+#include "monitor/dashboard_api.h"
 #include "monitor/dashboard_files.h"
 #include "monitor/metrics.h"
 #include "security/crypto.h"
@@ -25,11 +26,11 @@ using httplib::Response;
 using HandlerResponse = httplib::Server::HandlerResponse;
 
 constexpr size_t kThreadCount = 8;
-// Bounds the load that any number of viewers put on the cell leaders.
-constexpr Duration kViewLifetime = std::chrono::milliseconds(500);
+constexpr Duration kRebindInterval = std::chrono::milliseconds(100);
 // One list of the whole fleet replaces the get calls for a switch's layouts when it has fewer than
 // this many allocations for each call that it saves.
 constexpr int64_t kListedAllocationsPerGet = 16;
+constexpr char kJson[] = "application/json";
 constexpr char kText[] = "text/plain; charset=utf-8";
 
 bool IsLoopback(uint32_t ip) { return ip >> 24 == 127; }
@@ -56,14 +57,16 @@ std::unique_ptr<httplib::Server> CreateTlsServer(const TlsIdentity& tls) {
   return std::make_unique<httplib::SSLServer>(certificate.get(), key.get());
 }
 
-std::string FormatJson(const google::protobuf::Message& message) {
-  google::protobuf::util::JsonPrintOptions options;
-  options.always_print_primitive_fields = true;
-  options.preserve_proto_field_names = true;
-  std::string json;
-  CAPSULE_CHECK(google::protobuf::util::MessageToJsonString(message, &json, options).ok(),
-                "{} has no JSON form", message.GetTypeName());
-  return json;
+// httplib would compress a body that is set directly, at Brotli's slowest level.
+void SendUncompressed(Response& response, std::string body, const char* content_type) {
+  const size_t byte_count = body.size();
+  response.set_content_provider(
+      byte_count, content_type,
+      [body = std::move(body)](size_t offset, size_t length, httplib::DataSink& sink) {
+        // httplib passes the values of a Range header unchecked.
+        return offset <= body.size() && length <= body.size() - offset &&
+               sink.write(body.data() + offset, length);
+      });
 }
 
 void SendText(Response& response, int status, const std::string& text) {
@@ -91,8 +94,12 @@ class HttpMonitorServer final : public MonitorServer {
   }
 
   ~HttpMonitorServer() override {
+    if (!thread_.joinable()) return;
+    is_stopping_ = true;
+    // stop() does nothing before the accept loop runs.
+    while (!server_->is_running() && !has_stopped_) std::this_thread::yield();
     server_->stop();
-    if (thread_.joinable()) thread_.join();
+    thread_.join();
   }
 
   absl::Status Listen(Address address, const std::string& password) {
@@ -120,17 +127,27 @@ class HttpMonitorServer final : public MonitorServer {
       return MakeError(absl::StatusCode::kUnavailable, "cannot serve HTTP on {}: is it in use?",
                        address.ToString());
     }
-    thread_ = std::thread([this] { server_->listen_after_bind(); });
-    // stop() does nothing before the accept loop runs.
-    while (!server_->is_running()) std::this_thread::yield();
+    thread_ = std::thread(&HttpMonitorServer::ServeUntilStopped, this, address);
     return absl::OkStatus();
   }
 
  private:
+  // httplib closes the socket and returns after most errors of accept(), including transient ones.
+  void ServeUntilStopped(Address address) {
+    while (!server_->listen_after_bind() && !is_stopping_) {
+      spdlog::warn("accept() failed on {}; reopening the HTTP port", address.ToString());
+      do {
+        std::this_thread::sleep_for(kRebindInterval);
+      } while (!is_stopping_ && !server_->bind_to_port(address.FormatIp(), address.port));
+      if (is_stopping_) break;
+    }
+    has_stopped_ = true;
+  }
+
   void AddRoutes() {
     for (const DashboardFile& file : kDashboardFiles) {
       server_->Get(file.path, [&file](const Request&, Response& response) {
-        response.set_content(file.contents, file.content_type);
+        SendUncompressed(response, file.contents, file.content_type);
       });
     }
     server_->Get("/healthz",
@@ -139,37 +156,19 @@ class HttpMonitorServer final : public MonitorServer {
     server_->Get(R"(/switches/(\d{1,9})/healthz)",
                  std::bind_front(&HttpMonitorServer::SendSwitchHealth, this));
     server_->Get("/metrics", [this](const Request&, Response& response) {
-      response.set_content(FormatMetrics(*GetView()), "text/plain; version=0.0.4");
+      response.set_content(FormatMetrics(*source_.get_view()), "text/plain; version=0.0.4");
     });
     server_->Get("/api/fleet", std::bind_front(&HttpMonitorServer::SendFleet, this));
+    server_->Get("/api/tenants",
+                 std::bind_front(&HttpMonitorServer::SendTable, this, FormatTenants));
+    server_->Get("/api/allocations",
+                 std::bind_front(&HttpMonitorServer::SendTable, this, FormatAllocations));
     server_->Get(R"(/api/switches/(\d{1,9}))",
                  std::bind_front(&HttpMonitorServer::SendLayouts, this));
   }
 
-  std::shared_ptr<const FleetView> GetView() {
-    const std::scoped_lock lock(view_mutex_);
-    if (view_ && Clock::now() < view_expiry_) return view_;
-    auto view = std::make_shared<FleetView>();
-    proto::GetFleetStatusRequest request;
-    request.set_include_events(true);
-    view->status = source_.get_fleet_status(request);
-    view->is_store_member_serving = source_.is_store_member_serving();
-    // Listing would wait for an election.
-    if (std::ranges::all_of(view->status.cells(), &proto::CellStatus::has_leader_id)) {
-      view->tenants = source_.list_tenants().value_or(proto::TenantList());
-      if (auto list = source_.list_allocations({}); list.ok()) {
-        view->allocations = *std::move(list);
-        view->allocations.set_complete(true);
-      }
-    }
-    for (auto& allocation : *view->allocations.mutable_allocations()) allocation.clear_token();
-    view_ = std::move(view);
-    view_expiry_ = Clock::now() + kViewLifetime;
-    return view_;
-  }
-
   void SendReadiness(const Request& /*request*/, Response& response) {
-    const auto view = GetView();
+    const auto view = source_.get_view();
     if (!view->is_store_member_serving)
       return SendText(response, 503, "the etcd member is not serving");
     for (const proto::CellStatus& cell : view->status.cells()) {
@@ -187,11 +186,11 @@ class HttpMonitorServer final : public MonitorServer {
 
   void SendSwitchHealth(const Request& request, Response& response) {
     const SwitchId id = std::stoul(request.matches[1]);
-    const auto view = GetView();
+    const auto view = source_.get_view();
     for (const proto::CellStatus& cell : view->status.cells()) {
       for (const proto::SwitchStatus& status : cell.switches()) {
-        if (status.spec().id() != id) continue;
-        const bool is_up = status.state() == proto::SWITCH_STATE_UP;
+        if (status.spec().id() != id || !cell.has_leader_id()) continue;
+        const bool is_up = IsServing(status);
         return SendText(response, is_up ? 200 : 503, is_up ? "ok" : "the switch is not serving");
       }
     }
@@ -199,19 +198,28 @@ class HttpMonitorServer final : public MonitorServer {
   }
 
   void SendFleet(const Request& /*request*/, Response& response) {
-    const auto view = GetView();
-    response.set_content(
-        fmt::format(
-            R"({{"stage_words":{},"block_words":{},"stage_count":{},"status":{},"list":{}}})",
-            kStageWords, kBlockWords, kStageCount, FormatJson(view->status),
-            FormatJson(view->allocations)),
-        "application/json");
+    const auto view = source_.get_view();
+    SendUncompressed(response, FormatFleet(*view, Clock::now() - view->time), kJson);
+  }
+
+  void SendTable(decltype(&FormatTenants) format_table, const Request& request,
+                 Response& response) {
+    TableQuery query{request.get_param_value("filter"), request.get_param_value("sort"),
+                     request.get_param_value("order") == "descending"};
+    if (request.has_param("page") &&
+        !absl::SimpleAtoi(request.get_param_value("page"), &query.page_index)) {
+      return SendText(response, 400, "page must be an unsigned integer");
+    }
+    absl::StatusOr<std::string> page = format_table(*source_.get_view(), query);
+    if (!page.ok()) return SendText(response, 400, GetMessage(page.status()));
+    SendUncompressed(response, *std::move(page), kJson);
   }
 
   // The allocations of a switch with their layouts, and possibly others.
   absl::StatusOr<proto::AllocationList> FetchLayouts(SwitchId switch_id) {
-    const auto view = GetView();
-    const auto& allocations = view->allocations.allocations();
+    const auto view = source_.get_view();
+    if (!view->is_list_current) return absl::UnavailableError("the allocations cannot be listed");
+    const auto& allocations = view->allocations->allocations();
     const auto count = std::ranges::count(allocations, switch_id, &proto::Allocation::switch_id);
     if (count * kListedAllocationsPerGet > allocations.size()) {
       proto::ListAllocationsRequest request;
@@ -239,16 +247,16 @@ class HttpMonitorServer final : public MonitorServer {
     for (proto::Allocation& allocation : *fetched->mutable_allocations()) {
       if (allocation.switch_id() != id) continue;
       allocation.clear_token();
+      allocation.mutable_spec()->clear_metadata();
       *list.add_allocations() = std::move(allocation);
     }
-    response.set_content(FormatJson(list), "application/json");
+    SendUncompressed(response, FormatJson(list), kJson);
   }
 
   const std::unique_ptr<httplib::Server> server_;
   const FleetSource source_;
-  std::mutex view_mutex_;
-  std::shared_ptr<const FleetView> view_;  // Guarded by view_mutex_.
-  TimePoint view_expiry_;                  // Guarded by view_mutex_.
+  std::atomic<bool> is_stopping_ = false;
+  std::atomic<bool> has_stopped_ = false;
   std::thread thread_;
 };
 

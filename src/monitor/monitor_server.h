@@ -4,6 +4,7 @@
 // everything but the health checks needs the monitor password.
 #pragma once
 
+#include <functional>
 #include <memory>
 #include <string>
 
@@ -12,6 +13,15 @@
 #include "security/secrets.h"
 
 namespace capsule::monitor {
+
+// The control API of this replica, as the operator. Called on HTTP threads; the calls may block.
+struct FleetSource {
+  std::function<std::shared_ptr<const FleetView>()> get_view;
+  std::function<absl::StatusOr<proto::AllocationList>(const proto::ListAllocationsRequest&)>
+      list_allocations;
+  std::function<absl::StatusOr<proto::Allocation>(const proto::GetAllocationRequest&)>
+      get_allocation;
+};
 
 // The password of the HTTP user "monitor". It gives no access to the control API.
 std::string DeriveMonitorPassword(const AllocatorSecrets& secrets);

@@ -1,13 +1,14 @@
 # The code that several threads use. Its tests run under TSan.
 capsule_add_library(capsule_cell_host
-  SOURCES cell_host.cc cell_router.cc cell_runner.cc leader_balancer.cc store_confirmation.cc
+  SOURCES cell_host.cc cell_router.cc cell_runner.cc event_log.cc leader_balancer.cc
+          store_confirmation.cc
   DEPENDS capsule_allocator capsule_fleet capsule_net absl::time)
 
 capsule_add_library(capsule_replica
   SOURCES allocation_api.cc allocation_mirror.cc audit_log.cc backup.cc control_server.cc
           credentials.cc etcd_cell_store.cc fleet_clock.cc member_report_exchange.cc memory_relay.cc
           operator_api.cc orphan_collector.cc replica.cc request_scan.cc request_times.cc
-          switch_directory.cc tenant_directory.cc
+          fleet_observer.cc switch_directory.cc tenant_directory.cc
   DEPENDS capsule_cell_host capsule_monitor capsule_rpc capsule_store nlohmann_json::nlohmann_json)
 
 capsule_add_executable(capsule-allocator SOURCES main.cc DEPENDS capsule_replica CLI11::CLI11)

@@ -22,6 +22,11 @@ struct Caller {
   }
 };
 
+// For the calls that a replica makes to its own control API.
+inline Caller MakeOperatorCaller() {
+  return {true, nullptr, Clock::now() + std::chrono::seconds(2)};
+}
+
 // A request without a cell or a body, on behalf of `caller`.
 inline proto::CellRequest MakeCellRequest(const Caller& caller) {
   proto::CellRequest request;

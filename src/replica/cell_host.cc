@@ -123,6 +123,23 @@ void CellHost::SendCellMessage(proto::CellMessage message) {
   bus_.SendToReplica(*leader_id, std::move(wrapped));
 }
 
+void CellHost::PublishEvents(const std::vector<proto::FleetEvent>& events) {
+  proto::ReplicaMessage message;
+  message.mutable_events()->mutable_events()->Assign(events.begin(), events.end());
+  event_log_.AddEvents(message.events());
+  bus_.SendToOtherReplicas(message);
+}
+
+void CellHost::HandleEventDigest(uint32_t replica_id, uint64_t digest) {
+  constexpr Duration kMinEventLogInterval = std::chrono::seconds(2);
+  TimePoint& next_time = next_event_log_times_[replica_id];
+  if (digest == event_log_.GetDigest() || Clock::now() < next_time) return;
+  next_time = Clock::now() + kMinEventLogInterval;
+  proto::ReplicaMessage message;
+  *message.mutable_events() = event_log_.ListEvents();
+  bus_.SendToReplica(replica_id, std::move(message));
+}
+
 void CellHost::AnnounceHead(proto::HeadAnnouncement announcement) {
   proto::ReplicaMessage message;
   *message.mutable_head_announcement() = std::move(announcement);

@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "replica/cell_runner.h"
+#include "replica/event_log.h"
 #include "replica/replica_bus.h"
 
 namespace capsule::replica {
@@ -46,11 +47,16 @@ class CellHost final : private CellRunner::Output {
   // On the thread of the bus only. Takes a message from a switch.
   void HandleNodeMessage(Address sender, proto::NodeMessage message);
 
+  EventLog& event_log() { return event_log_; }
+  // On the thread of the bus only. Sends the events to a replica whose log has another digest.
+  void HandleEventDigest(uint32_t replica_id, uint64_t digest);
+
  private:
   void SendToSwitches(uint32_t cell, std::vector<allocator::OutgoingMessage> messages) override;
   void SendCellMessage(proto::CellMessage message) override;
   void AnnounceHead(proto::HeadAnnouncement announcement) override;
   void PublishChanges(proto::EncodedChangeBatch batch) override;
+  void PublishEvents(const std::vector<proto::FleetEvent>& events) override;
 
   asio::io_context& bus_context_;
   const ReplicaBus& bus_;
@@ -59,6 +65,9 @@ class CellHost final : private CellRunner::Output {
   // The cell that last sent to a node address. A cell needs no message from a switch that it has
   // not probed. Thread of the bus only.
   absl::flat_hash_map<Address, uint32_t> cells_by_address_;
+  EventLog event_log_;
+  // When each replica may be sent the whole event log again. Thread of the bus only.
+  absl::flat_hash_map<uint32_t, TimePoint> next_event_log_times_;
 };
 
 // The position of a replica in a cell's order of preferred leaders, from 0.

@@ -208,6 +208,7 @@ void CellRunner::PerformEffects() {
   for (const proto::FleetEvent& event : effects.events) {
     spdlog::info("cell {}: {}: {}", cell_index_, event.kind(), event.description());
   }
+  if (!effects.events.empty()) output_.PublishEvents(effects.events);
 }
 
 void CellRunner::PublishState() {

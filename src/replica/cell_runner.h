@@ -44,6 +44,7 @@ class CellRunner {
     virtual void SendCellMessage(proto::CellMessage message) = 0;
     virtual void AnnounceHead(proto::HeadAnnouncement announcement) = 0;
     virtual void PublishChanges(proto::EncodedChangeBatch batch) = 0;
+    virtual void PublishEvents(const std::vector<proto::FleetEvent>& events) = 0;
 
    protected:
     ~Output() = default;

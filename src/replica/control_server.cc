@@ -163,7 +163,7 @@ class ControlServer {
     const TimePoint deadline = ComputeDeadline(call, proto::Empty());
     CAPSULE_CO_ASSIGN_OR_RETURN(Caller caller,
                                 co_await Authenticate(call, deadline, record.identity));
-    if (std::is_same_v<Api, OperatorApi> && !caller.is_operator) {
+    if (!std::is_same_v<Api, AllocationApi> && !caller.is_operator) {
       co_return MakeError(absl::StatusCode::kPermissionDenied, "{} needs the operator's credential",
                           GetMethodName(call));
     }
@@ -266,7 +266,7 @@ void ControlServer::AddMethods() {
   AddUnary(rpc::kGetTenant, fleet, &OperatorApi::GetTenant, kDenials);
   AddUnary(rpc::kListTenants, fleet, &OperatorApi::ListTenants, kDenials);
   AddUnary(rpc::kChangeSwitch, fleet, &OperatorApi::ChangeSwitch, kAllCalls);
-  AddUnary(rpc::kGetFleetStatus, fleet, &OperatorApi::GetFleetStatus, kDenials);
+  AddUnary(rpc::kGetFleetStatus, parts_.observer, &FleetObserver::GetFleetStatus, kDenials);
   AddUnary(rpc::kVerifyFleet, fleet, &OperatorApi::VerifyFleet, kDenials);
   AddUnary(rpc::kRecoverFleet, fleet, &OperatorApi::RecoverFleet, kAllCalls);
   handlers_[rpc::kGetAllocators.path] = std::bind_front(&ControlServer::ServeGetAllocators, this);

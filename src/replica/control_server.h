@@ -4,6 +4,7 @@
 
 #include "replica/allocation_api.h"
 #include "replica/audit_log.h"
+#include "replica/fleet_observer.h"
 #include "replica/operator_api.h"
 #include "replica/request_times.h"
 
@@ -19,6 +20,7 @@ struct ControlServerParts {
   TenantDirectory& tenants;
   AllocationApi& allocation_api;
   OperatorApi& operator_api;
+  FleetObserver& observer;
   AuditLog& audit_log;
   const Fleet& fleet;
   FleetClock& clock;

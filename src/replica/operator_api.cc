@@ -8,9 +8,6 @@
 namespace capsule::replica {
 namespace {
 
-// Longer than a client waits before it asks another replica too, which may have a full answer.
-constexpr Duration kStatusTimeout = std::chrono::milliseconds(600);
-
 template <typename Request>
 TenantChange MakeTenantChange(TenantChange::Kind kind, std::string name, const Caller& caller,
                               const Request& request) {
@@ -185,23 +182,6 @@ ResultTask<proto::SwitchStatus> OperatorApi::ChangeSwitch(Caller caller,
   *change.mutable_change_switch() = std::move(request);
   CAPSULE_CO_ASSIGN_OR_RETURN(auto response, co_await router_.Call(change, caller.deadline));
   co_return std::move(*response.mutable_switch_status());
-}
-
-ResultTask<proto::FleetStatus> OperatorApi::GetFleetStatus(Caller caller,
-                                                           proto::GetFleetStatusRequest request) {
-  proto::CellRequest lookup = MakeCellRequest(caller);
-  *lookup.mutable_status() = std::move(request);
-  const TimePoint now = Clock::now();
-  const TimePoint deadline = now + std::min(kStatusTimeout, (caller.deadline - now) * 3 / 4);
-  auto responses = co_await router_.CallEveryCell(lookup, deadline);
-  proto::FleetStatus status;
-  store_problems_.AddToStatus(status);
-  for (uint32_t cell = 0; cell < responses.size(); ++cell) {
-    proto::CellStatus& cell_status = *status.add_cells();
-    if (responses[cell].ok()) cell_status = std::move(*responses[cell]->mutable_cell_status());
-    cell_status.set_cell(cell);
-  }
-  co_return status;
 }
 
 ResultTask<proto::VerifyResult> OperatorApi::VerifyFleet(Caller caller, proto::Empty /*request*/) {

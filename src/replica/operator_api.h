@@ -3,22 +3,22 @@
 
 #include "replica/allocation_mirror.h"
 #include "replica/caller.h"
-#include "replica/store_problems.h"
 #include "replica/switch_directory.h"
 
 namespace capsule::replica {
+
+// Longer than a client waits before it asks another replica too, which may have a full answer.
+inline constexpr Duration kStatusTimeout = std::chrono::milliseconds(600);
 
 // Front-end thread only. control.proto documents the calls.
 class OperatorApi {
  public:
   OperatorApi(CellRouter& router, TenantDirectory& tenants, SwitchDirectory& switches,
-              AllocationMirror& mirror, const StoreProblems& store_problems,
-              const AllocatorSecrets& secrets)
+              AllocationMirror& mirror, const AllocatorSecrets& secrets)
       : router_(router),
         tenants_(tenants),
         switches_(switches),
         mirror_(mirror),
-        store_problems_(store_problems),
         secrets_(secrets) {}
 
   ResultTask<proto::TenantCredential> CreateTenant(Caller caller,
@@ -30,9 +30,6 @@ class OperatorApi {
   ResultTask<proto::Tenant> GetTenant(Caller caller, proto::GetTenantRequest request);
   ResultTask<proto::TenantList> ListTenants(Caller caller, proto::Empty request);
   ResultTask<proto::SwitchStatus> ChangeSwitch(Caller caller, proto::ChangeSwitchRequest request);
-  // Never fails. A cell whose leader does not answer promptly has no leader_id.
-  ResultTask<proto::FleetStatus> GetFleetStatus(Caller caller,
-                                                proto::GetFleetStatusRequest request);
   ResultTask<proto::VerifyResult> VerifyFleet(Caller caller, proto::Empty request);
   ResultTask<proto::RecoverResult> RecoverFleet(Caller caller, proto::RecoverFleetRequest request);
 
@@ -47,7 +44,6 @@ class OperatorApi {
   TenantDirectory& tenants_;
   SwitchDirectory& switches_;
   AllocationMirror& mirror_;
-  const StoreProblems& store_problems_;
   const AllocatorSecrets& secrets_;
 };
 

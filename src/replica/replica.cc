@@ -20,9 +20,6 @@ constexpr Duration kStoreLeaderInterval = std::chrono::seconds(1);
 // Not a multiple of 3 or 5, so that the cells that one replica leads use every thread.
 constexpr uint32_t kMaxCellThreadCount = 4;
 constexpr uint32_t kMultiCellEtcdProcessorCount = 4;
-constexpr Duration kInProcessCallTimeout = std::chrono::seconds(2);
-
-Caller MakeOperatorCaller() { return {true, nullptr, Clock::now() + kInProcessCallTimeout}; }
 
 }  // namespace
 
@@ -54,6 +51,11 @@ absl::Status Replica::Start() {
   CAPSULE_ASSIGN_OR_RETURN(const NodeSecrets node_secrets,
                            LoadNodeSecrets(fleet.secrets_directory, NodeRole::kAllocator));
   CAPSULE_ASSIGN_OR_RETURN(secrets_, LoadAllocatorSecrets(fleet.secrets_directory));
+  certificate_expiry_unix_s_ = node_secrets.tls.expiry_unix_s;
+  if (!fleet.external_etcd) {
+    CAPSULE_ASSIGN_OR_RETURN(const TlsIdentity etcd_identity, LoadTlsIdentity(secrets_.etcd));
+    certificate_expiry_unix_s_ = std::min(certificate_expiry_unix_s_, etcd_identity.expiry_unix_s);
+  }
   std::optional<BackupFile> backup;
   if (!options_.restore_path.empty()) {
     CAPSULE_ASSIGN_OR_RETURN(backup, LoadBackup(options_.restore_path));
@@ -74,11 +76,11 @@ absl::Status Replica::Start() {
                                           options_.data_directory));
   store_ = std::make_unique<store::StoreClient>(io_context_, *store);
   CreateComponents();
-  CAPSULE_ASSIGN_OR_RETURN(
-      start_server_shutdown_,
-      StartControlServer(config.api_address, node_secrets.tls,
-                         {io_context_, pool_, secrets_, *router_, *tenants_, *allocation_api_,
-                          *operator_api_, *audit_log_, fleet, *clock_, *request_times_}));
+  CAPSULE_ASSIGN_OR_RETURN(start_server_shutdown_,
+                           StartControlServer(config.api_address, node_secrets.tls,
+                                              {io_context_, pool_, secrets_, *router_, *tenants_,
+                                               *allocation_api_, *operator_api_, *observer_,
+                                               *audit_log_, fleet, *clock_, *request_times_}));
   if (!fleet.external_etcd) CAPSULE_RETURN_IF_ERROR(StartSupervisor());
   CAPSULE_ASSIGN_OR_RETURN(
       monitor_server_,
@@ -130,7 +132,10 @@ void Replica::CreateComponents() {
   switches_.emplace(fleet, *router_);
   relay_.emplace(*router_, *bus_);
   allocation_api_.emplace(*router_, *tenants_, *switches_, *mirror_, *relay_, pool_);
-  operator_api_.emplace(*router_, *tenants_, *switches_, *mirror_, store_problems_, secrets_);
+  operator_api_.emplace(*router_, *tenants_, *switches_, *mirror_, secrets_);
+  observer_.emplace(FleetObserver::Dependencies{
+      io_context_, pool_, *router_, *allocation_api_, *operator_api_, heartbeats_,
+      host_->event_log(), std::bind_front(&Replica::IsStoreMemberServing, this)});
 }
 
 absl::Status Replica::StartSupervisor() {
@@ -161,6 +166,7 @@ Task<void> Replica::StartCells(std::optional<BackupFile> backup) {
   tenants_->Start([this] { return CheckStoreConfirmation(options_.fleet, *host_); });
   request_times_->Start();
   SpawnTask(io_context_, clock_->SynchronizeForever());
+  SpawnTask(io_context_, observer_->RefreshForever());
   SpawnTask(bus_loop_.io_context(),
             MaintainStandbyConnections(options_.fleet, options_.id, *message_bus_));
   for (const AllocatorConfig& other : options_.fleet.allocators) {
@@ -234,7 +240,9 @@ proto::ReplicaHeartbeat Replica::MakeHeartbeat() {
         "calls to the store fail ({}); a majority of its members must run and have space",
         GetMessage(error)));
   }
-  store_problems_.Record(options_.id, heartbeat.store_problem());
+  heartbeat.set_certificate_expiry_unix_s(certificate_expiry_unix_s_);
+  heartbeat.set_event_digest(host_->event_log().GetDigest());
+  heartbeats_.RecordHeartbeat(options_.id, heartbeat);
   return heartbeat;
 }
 
@@ -271,10 +279,15 @@ void Replica::HandleReplicaMessage(proto::ReplicaMessage message) {
     case proto::ReplicaMessage::kMemberReport:
       return member_reports_->HandleReport(message);
     case proto::ReplicaMessage::kHeartbeat:
-      store_problems_.Record(message.sender_id(), message.heartbeat().store_problem());
+      heartbeats_.RecordHeartbeat(message.sender_id(), message.heartbeat());
+      if (message.heartbeat().has_event_digest()) {
+        host_->HandleEventDigest(message.sender_id(), message.heartbeat().event_digest());
+      }
       return balancer_->HandleHeartbeat(message.sender_id(), message.heartbeat());
     case proto::ReplicaMessage::kHeadAnnouncement:
       return host_->HandleHeadAnnouncement(message.head_announcement());
+    case proto::ReplicaMessage::kEvents:
+      return host_->event_log().AddEvents(message.events());
     case proto::ReplicaMessage::BODY_NOT_SET:
       return;
   }
@@ -285,19 +298,13 @@ monitor::FleetSource Replica::MakeFleetSource() {
     return asio::co_spawn(io_context_, std::move(task), asio::use_future).get();
   };
   monitor::FleetSource source;
-  source.get_fleet_status = [this, run_task](const proto::GetFleetStatusRequest& request) {
-    return *run_task(operator_api_->GetFleetStatus(MakeOperatorCaller(), request));
-  };
+  source.get_view = [this, run_task] { return run_task(observer_->GetMonitorView()); };
   source.list_allocations = [this, run_task](const proto::ListAllocationsRequest& request) {
     return run_task(allocation_api_->List(MakeOperatorCaller(), request));
-  };
-  source.list_tenants = [this, run_task] {
-    return run_task(operator_api_->ListTenants(MakeOperatorCaller(), {}));
   };
   source.get_allocation = [this, run_task](const proto::GetAllocationRequest& request) {
     return run_task(allocation_api_->Get(MakeOperatorCaller(), request));
   };
-  source.is_store_member_serving = std::bind_front(&Replica::IsStoreMemberServing, this);
   return source;
 }
 

@@ -93,7 +93,8 @@ class Replica {
   std::unique_ptr<monitor::MonitorServer> monitor_server_;
   std::optional<ReplicaBus> bus_;
   std::optional<MemberReportExchange> member_reports_;
-  StoreProblems store_problems_;
+  HeartbeatTable heartbeats_{options_.fleet};
+  int64_t certificate_expiry_unix_s_ = 0;
   std::optional<CellHost> host_;
   std::optional<LeaderBalancer> balancer_;
   std::optional<CellRouter> router_;
@@ -106,6 +107,7 @@ class Replica {
   std::optional<MemoryRelay> relay_;
   std::optional<AllocationApi> allocation_api_;
   std::optional<OperatorApi> operator_api_;
+  std::optional<FleetObserver> observer_;
   std::function<void()> start_server_shutdown_;
 };
 

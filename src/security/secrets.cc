@@ -151,6 +151,8 @@ absl::StatusOr<TlsIdentity> LoadTlsIdentity(const TlsFiles& files) {
   CAPSULE_ASSIGN_OR_RETURN(identity.private_key, ReadPrivateFile(files.private_key));
   CAPSULE_ASSIGN_OR_RETURN(identity.certificate, ReadFile(files.certificate));
   CAPSULE_ASSIGN_OR_RETURN(identity.ca_certificate, ReadFile(files.ca_certificate));
+  CAPSULE_ASSIGN_OR_RETURN(identity.expiry_unix_s,
+                           FindFirstExpiry({identity.certificate, identity.ca_certificate}));
   return identity;
 }
 

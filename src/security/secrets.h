@@ -28,6 +28,8 @@ struct TlsIdentity {
   std::string ca_certificate;
   std::string certificate;
   std::string private_key;
+  // The earlier of the two certificates' ends of validity.
+  int64_t expiry_unix_s = 0;
 };
 
 // Paths of PEM files.

@@ -18,6 +18,7 @@ absl::StatusOr<std::unique_ptr<SwitchNode>> SwitchNode::Start(asio::io_context& 
                            dataplane::PacketThread::Start(options.packet_thread));
   std::unique_ptr<SwitchNode> node(
       new SwitchNode(io_context, options.switch_id, std::move(packet_thread)));
+  node->certificate_expiry_unix_s_ = secrets.tls.expiry_unix_s;
   CAPSULE_ASSIGN_OR_RETURN(
       node->bus_, MessageBus::Create(io_context, options.node_address, secrets,
                                      std::bind_front(&SwitchNode::HandleMessage, node.get()),
@@ -121,6 +122,7 @@ void SwitchNode::SendMessages(std::vector<OutgoingMessage> messages, bool holds_
 void SwitchNode::PublishTraffic(proto::Report& report) const {
   const dataplane::ResidenceHistogram::Counts counts = packet_thread_->GetResidenceHistogram();
   report.mutable_residence_counts()->Assign(counts.begin(), counts.end());
+  report.set_certificate_expiry_unix_s(certificate_expiry_unix_s_);
   if (load_file_.is_open()) {
     WriteLoadSample(load_file_, report.switch_id(), {Clock::now(), report.counters().executed()});
   }

@@ -56,6 +56,7 @@ class SwitchNode {
 
   const uint64_t incarnation_;
   FileDescriptor load_file_;
+  int64_t certificate_expiry_unix_s_ = 0;
   std::unique_ptr<MessageBus> bus_;
   std::unique_ptr<dataplane::PacketThread> packet_thread_;
   SwitchCore core_;

@@ -73,7 +73,7 @@ proto::AllocationList RunningFleet::List(uint32_t cell) {
 
 proto::CellStatus RunningFleet::GetCellStatus(uint32_t cell) {
   proto::CellRequest request = MakeOperatorRequest(cell);
-  request.mutable_status()->set_include_events(true);
+  request.mutable_status();
   return Run(request).cell_status();
 }
 

@@ -16,9 +16,6 @@ namespace capsule::proto {
 inline void PrintTo(const CellResponse& response, std::ostream* stream) {
   *stream << response.ShortDebugString();
 }
-inline void PrintTo(const FleetEvent& event, std::ostream* stream) {
-  *stream << event.description();
-}
 
 }  // namespace capsule::proto
 

@@ -5,9 +5,7 @@ namespace capsule::allocator {
 namespace {
 
 using Change = proto::ChangeSwitchRequest;
-using testing::Contains;
 using testing::HasSubstr;
-using testing::Property;
 
 TEST(OperationsTest, ADrainMovesEverythingIntactAndSurvivesAFailover) {
   RunningFleet fleet({.switches_per_cell = 3});
@@ -69,8 +67,7 @@ TEST(OperationsTest, ABlockedDrainSaysWhy) {
   fleet.CreateInRack(0, 100);
   fleet.Run(MakeSwitchChange(Change::ACTION_DRAIN, 1));
   fleet.RunFor(milliseconds(100));
-  EXPECT_THAT(fleet.GetCellStatus().recent_events(),
-              Contains(Property(&proto::FleetEvent::description, HasSubstr("rack constraints"))));
+  EXPECT_THAT(fleet.last_event_descriptions["drain_blocked"], HasSubstr("rack constraints"));
   EXPECT_FALSE(fleet.Run(MakeSwitchChange(Change::ACTION_ADD, 1)).switch_status().draining());
 }
 
@@ -183,8 +180,7 @@ TEST(OperationsTest, SustainedLoadIsRebalancedOnceAndABurstIsNot) {
           return false;
         },
         duration);
-    return std::ranges::count(fleet.GetCellStatus().recent_events(), "rebalance",
-                              &proto::FleetEvent::kind);
+    return fleet.event_counts["rebalance"];
   };
   count_moves_under_load(seconds(3), false);
   count_moves_under_load(seconds(2), true);

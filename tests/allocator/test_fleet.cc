@@ -287,7 +287,10 @@ void TestFleet::PerformEffects(uint32_t replica_id, uint32_t cell, Effects effec
     broadcast_byte_count += batch.ByteSizeLong();
     for (const proto::Allocation& allocation : batch.allocations()) Watch(allocation);
   }
-  for (const proto::FleetEvent& event : effects.events) ++event_counts[event.kind()];
+  for (const proto::FleetEvent& event : effects.events) {
+    ++event_counts[event.kind()];
+    last_event_descriptions[event.kind()] = event.description();
+  }
   for (Response& response : effects.responses) HandleResponse(std::move(response));
 }
 

@@ -103,6 +103,7 @@ class TestFleet {
   uint64_t broadcast_byte_count = 0;
   // Of the events that the leaders have recorded, by kind.
   std::map<std::string, uint64_t> event_counts;
+  std::map<std::string, std::string> last_event_descriptions;
   // What a watcher has seen: the highest revision of each allocation.
   std::map<AllocationId, proto::Allocation> watched_allocations;
   // Return false to drop a message.

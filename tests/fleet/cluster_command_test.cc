@@ -35,7 +35,9 @@ class ClusterCommandTest : public testing::Test {
     arguments.emplace_back("--json");
     const CommandResult result = Run(arguments);
     EXPECT_EQ(result.exit_code, 0) << result.output;
-    return json::parse(result.output.substr(result.output.find("{\"")));
+    // The output includes standard error.
+    const size_t start = result.output.find("{\"");
+    return json::parse(result.output.substr(start, result.output.find('\n', start) - start));
   }
 
   std::string RunForError(const std::vector<std::string>& arguments) {
@@ -108,7 +110,7 @@ TEST_F(ClusterCommandTest, ARestoredClusterStartsHaltedAndCanBeRecovered) {
 TEST_F(ClusterCommandTest, FaultsShowInTheStatusUntilRecovery) {
   RunForJson({"up"});
   EXPECT_EQ(RunForJson({"fault", "kill", "rack:1"})["nodes"], json({"switch:2"}));
-  EXPECT_THAT(Run({"status"}).output, testing::ContainsRegex("switch-2 +killed"));
+  EXPECT_THAT(RunForError({"status"}), testing::ContainsRegex("switch-2 +killed"));
   EXPECT_THAT(RunForError({"fault", "partition", "switch:1"}), HasSubstr("--partitionable"));
   EXPECT_THAT(RunForError({"fault", "kill", "switch:9"}), HasSubstr("matches no node"));
   EXPECT_EQ(RunForJson({"fault", "pause", "allocator:leader", "--duration", "0.1"})["recovered"],
@@ -123,7 +125,7 @@ TEST_F(ClusterCommandTest, CommandsReachAPartitionableCluster) {
   RunForJson({"up", "--partitionable"});
   RunForJson({"fault", "partition", "switch:3"});
   EXPECT_TRUE(WaitUntil(
-      [&] { return RunForJson({"status"})["cells"][0]["switches"][2]["state"] == "down"; }));
+      [&] { return RunForJson({"switch", "list"})["switches"][2]["state"] == "down"; }));
   EXPECT_THAT(Run({"exec", "--", "cat", "/proc/net/dev"}).output, HasSubstr("cap"));
   EXPECT_THAT(*ReadFile("/proc/self/net/dev"), testing::Not(HasSubstr("cap")));
   RunForJson({"fault", "recover", "switch:3"});

@@ -13,9 +13,9 @@ def get_http_address(cluster, allocator_index=0):
     return f"{host}:{int(api_port) + 2}"
 
 
-def fetch_path(cluster, path, headers=None, method="GET"):
+def fetch_path(cluster, path, headers=None, method="GET", allocator_index=0):
     """Returns the status code and the body."""
-    connection = http.client.HTTPConnection(get_http_address(cluster), timeout=30)
+    connection = http.client.HTTPConnection(get_http_address(cluster, allocator_index), timeout=30)
     connection.request(method, path, headers=headers or {})
     response = connection.getresponse()
     return response.status, response.read().decode()

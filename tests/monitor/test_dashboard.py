@@ -8,6 +8,7 @@ from cli_runner import wait_until
 from monitor_client import MARKUP_NAME, get_http_address
 from selenium import webdriver
 from selenium.webdriver.chrome.service import Service
+from selenium.webdriver.common.action_chains import ActionChains
 
 
 @pytest.fixture
@@ -49,10 +50,37 @@ def test_page_follows_moves_and_failures(own_cluster, browser):
     assert painted_share == pytest.approx(0.25 * 0.9)
 
     browser.find_element("id", "filter").send_keys("absent")
-    wait_for_text(browser, "#allocation-count", "0 of 0")
+    wait_for_text(browser, "#allocations tfoot", "Total of 0")
 
     own_cluster.run(f"fault kill switch:{source}")
     wait_for_text(browser, f"#switch-{source}", "down")
     wait_for_text(browser, "#events", f"switch {source} stopped answering")
-    own_cluster.run("fault kill allocator:1")
-    wait_for_text(browser, "#problem", "out of date")
+    own_cluster.run("fault pause allocator:1")
+    wait_for_text(browser, "#alarms", "out of date")
+    wait_for_text(browser, "#data-age", "Stale")
+
+
+def test_tenants_are_sorted_and_paged_while_the_page_refreshes(own_cluster, browser):
+    for index in range(22):
+        own_cluster.run(f"tenant create t{index:02}")
+    own_cluster.run("alloc create --tenant t21 --rows 300")
+    own_cluster.run("alloc create --tenant t07 --rows 200")
+    browser.get(f"http://{get_http_address(own_cluster)}/")
+    wait_for_text(browser, "#tenants tfoot", "Total of 22\t\t2\t500")
+
+    # The page refreshes between the press and the release.
+    heading = browser.find_element("xpath", "//*[@id='tenants']//button[.='Words']")
+    ActionChains(browser).click_and_hold(heading).perform()
+    own_cluster.run("alloc create --tenant t07 --rows 50")
+    wait_for_text(browser, "#tenants tfoot", "550")
+    ActionChains(browser).release().perform()
+    wait_for_text(browser, "#tenants tbody tr", "t21")
+    wait_for_text(browser, "#tenants tbody tr:nth-child(2)", "t07\tserving\t2\t250")
+    browser.find_element("xpath", "//*[@id='tenants']//button[.='Next']").click()
+    wait_for_text(browser, "#tenants nav", "Page 2 of 2")
+
+    ActionChains(browser).click_and_hold(browser.find_element("id", "switch-3")).perform()
+    own_cluster.run("switch drain 3")
+    wait_for_text(browser, "#switch-3", "drained")
+    ActionChains(browser).release().perform()
+    wait_for_text(browser, "#map-title", "switch 3")

@@ -29,7 +29,12 @@ def test_metrics_count_capsules_and_pass_promtool(cluster):
     total = f"capsule_tenant_capsules_total{{tenant={json.dumps(MARKUP_NAME)}}} 7\n"
     wait_until(lambda: total in fetch_path(cluster, "/metrics")[1])
 
+    # capsule_alarms has a series only during an alarm.
+    drained_id = created["switch_id"] % 4 + 1
+    cluster.run(f"switch drain {drained_id}")
+    wait_until(lambda: "switch_drained" in fetch_path(cluster, "/metrics")[1])
     metrics = fetch_path(cluster, "/metrics")[1]
+    cluster.run(f"switch add {drained_id}")
     assert f"capsule_allocation_words{{{labels}}} 300\n" in metrics
     assert len(re.findall(r"^capsule_switch_up\{.*\} 1$", metrics, re.MULTILINE)) == 4
     assert subprocess.run(["promtool", "check", "metrics"], input=metrics.encode()).returncode == 0
@@ -39,9 +44,9 @@ def test_metrics_count_capsules_and_pass_promtool(cluster):
 
 def test_interface_is_read_only_and_hides_tokens(cluster):
     created = cluster.run_json("alloc create hidden")
-    for path in ["/api/fleet", f"/api/switches/{created['switch_id']}"]:
+    for path in ["/api/allocations", f"/api/switches/{created['switch_id']}"]:
         wait_until(lambda path=path: '"hidden"' in fetch_path(cluster, path)[1])
-        assert set(re.findall(r'"token":"(.*?)"', fetch_path(cluster, path)[1])) == {""}
+        assert set(re.findall(r'"token":"(.*?)"', fetch_path(cluster, path)[1])) <= {""}
     assert fetch_path(cluster, "/api/fleet", method="POST")[0] >= 400
     assert fetch_path(cluster, "/api/fleet", {"Host": "capsule.example"})[0] == 403
 

@@ -17,3 +17,4 @@ foreach(name control_api_test watch_test multi_cell_test rolling_upgrade_test te
   capsule_add_test(${name} SOURCES ${name}.cc LABEL cluster
                    DEPENDS capsule_control_fixture capsule_store nlohmann_json::nlohmann_json)
 endforeach()
+capsule_add_test(event_log_test SOURCES event_log_test.cc DEPENDS capsule_cell_host)

@@ -1,43 +1,35 @@
-// Polls the allocator and draws the fleet. Server strings reach the page only as text nodes.
+// Polls the allocator and draws the fleet. The allocator computes every figure and alarm.
+import { createElement, formatCount, getElement, getSeverity, setText, updateChildren } from "./elements.js";
+import { PagedTable } from "./table.js";
+
 const POLL_INTERVAL_MS = 1000;
-const MAX_ALLOCATION_ROWS = 25;
-const MAX_LOG_ROWS = 10;
+const SILENCE_TIMEOUT_MS = 4000;
+const FETCH_TIMEOUT_MS = 10000;
 const RATE_HISTORY_LENGTH = 120;
 const ACCENT_COLOR = "#2f7de1";
 
 let fleet = null;
+let answerTimeMs = performance.now();
+// When the oldest unanswered poll started. Null: the last poll was answered.
+let unansweredTimeMs = null;
 let blockOwners = new Map();
-let lastSwitchIds = new Map();
-const completedMoves = [];
 const rateHistory = [];
 
-const getElement = (id) => document.getElementById(id);
-const formatCount = new Intl.NumberFormat("en", { notation: "compact", maximumSignificantDigits: 3 }).format;
-const formatTime = (unixMs) => new Date(Number(unixMs)).toLocaleTimeString("en-GB");
+const formatTime = new Intl.DateTimeFormat("en-GB", { month: "short", day: "numeric", hour: "2-digit", minute: "2-digit", second: "2-digit" }).format;
 const formatId = (id) => BigInt(id).toString(16).padStart(16, "0");
-const formatState = (state) => state.split("_").pop().toLowerCase();
 const formatOwner = (allocation) => `${allocation.tenant}/${allocation.spec.name || formatId(allocation.id)}`;
-const sumValues = (items, getValue) => items.reduce((total, item) => total + Number(getValue(item)), 0);
-const countWords = (allocation) => sumValues(allocation.spec.tables, (table) => table.row_count * table.array_count);
-const listSwitches = () => fleet.status.cells.flatMap((cell) => cell.switches);
-const getSelectedSwitchId = () => Number(location.hash.slice(1)) || listSwitches()[0]?.spec.id;
+const getSelectedSwitchId = () => Number(location.hash.slice(1)) || (fleet.switches[0]?.id ?? 0);
 // The golden angle separates the hues of consecutive IDs.
 const getColor = (allocation) => `hsl(${Number(BigInt(allocation.id) % 3600n) * 137.5} 60% 55%)`;
 
-function createElement(tag, properties, ...children) {
-  const element = Object.assign(document.createElement(tag), properties);
-  element.append(...children);
-  return element;
-}
-
-function fillTable(id, headings, rows) {
-  const createRow = (tag, cells) => createElement("tr", {}, ...cells.map((cell) => createElement(tag, {}, cell)));
-  const content = rows.length ? [createRow("th", headings), ...rows.map((row) => createRow("td", row))] : [createRow("th", ["None"])];
-  getElement(id).replaceChildren(...content);
+function fillTable(id, rows) {
+  updateChildren(getElement(id), "tr", rows.length ? rows : [["None"]], (element, row) => updateChildren(element, "td", row, setText));
 }
 
 // `fractions` are bar heights from 0 to 1, drawn in `slotCount` slots.
 function drawBars(canvas, fractions, slotCount, gap) {
+  if (canvas.dataset.fractions === String(fractions)) return;
+  canvas.dataset.fractions = fractions;
   const context = canvas.getContext("2d");
   const width = canvas.width / slotCount;
   context.clearRect(0, 0, canvas.width, canvas.height);
@@ -49,148 +41,146 @@ function drawBars(canvas, fractions, slotCount, gap) {
   });
 }
 
-function showProblems(problems) {
-  getElement("problem").textContent = problems.join("\n");
-  getElement("problem").hidden = problems.length === 0;
+// Also runs on a timer, because an allocator that hangs reports nothing.
+function drawAlarms() {
+  const isSilent = unansweredTimeMs !== null && performance.now() - unansweredTimeMs > SILENCE_TIMEOUT_MS;
+  const isStale = isSilent || Boolean(fleet?.health.is_stale);
+  const alarms = [...fleet?.health.alarms ?? []];
+  if (isSilent) alarms.unshift({ is_fault: true, description: "This allocator does not answer, so the page is out of date. Open the page of another allocator." });
+  if (fleet && alarms.length === 0) alarms.push({ className: "", description: "No alarms" });
+  updateChildren(getElement("alarms"), "p", alarms, (element, alarm) => {
+    element.className = alarm.className ?? (alarm.is_fault ? "fault" : "warning");
+    setText(element, alarm.description);
+  });
+  document.body.classList.toggle("stale", isStale);
+  setText(document.querySelector("title"), `${alarms.some((alarm) => alarm.is_fault) ? "Fault: " : ""}Capsule fleet`);
+  if (!fleet) return;
+  const ageS = Math.round((Number(fleet.health.data_age_ms) + performance.now() - answerTimeMs) / 1000);
+  setText(getElement("data-age"), fleet.health.is_complete ? `${isStale ? "Stale: data" : "Data"} from ${ageS} s ago` : "Incomplete data");
 }
 
 function drawSummary() {
-  const switches = listSwitches();
-  const capacity = switches.length * fleet.stage_count * fleet.stage_words;
-  const rate = sumValues(switches, (entry) => entry.packets_per_s);
-  const allocations = fleet.list.allocations;
+  const { health } = fleet;
+  const { switch_count, up_switch_count, utilization, packets_per_s } = health.switches;
   const figures = {
-    "Switches up": `${switches.filter((entry) => entry.state === "SWITCH_STATE_UP").length} / ${switches.length}`,
-    "Tenants": fleet.list.complete ? new Set(allocations.map((entry) => entry.tenant)).size : "unknown",
-    "Memory in use": `${Math.round((100 * sumValues(switches, (entry) => fleet.block_words * sumValues(entry.used_blocks, Number))) / (capacity || 1))}%`,
-    "Queued requests": sumValues(fleet.status.cells, (cell) => cell.queued_request_count),
-    "Capsules/s": formatCount(rate),
+    "Switches up": `${up_switch_count} / ${switch_count}`,
+    "Memory in use": utilization === undefined ? "-" : `${(Math.round(1000 * utilization) / 10).toFixed(1)}%`,
+    "Tenants": fleet.tenant_count,
+    "Allocations": health.allocation_count,
+    "Lost": health.lost_allocation_count,
+    "Queued": fleet.queued_request_count,
+    "Throttled/s": formatCount(health.throttled_per_s),
+    "Capsules/s": formatCount(packets_per_s),
   };
-  getElement("summary").replaceChildren(...Object.entries(figures).map(([name, value]) =>
-    createElement("div", {}, createElement("dt", {}, name), createElement("dd", {}, value))));
-  rateHistory.push(rate);
+  const entries = Object.entries(figures).map(([name, value]) => [name, health.is_complete ? value : "unknown"]);
+  entries.unshift(["Allocators up", `${health.up_allocator_count} / ${health.allocator_count}`]);
+  updateChildren(getElement("summary"), "div", entries, (element, [name, value]) => {
+    if (!element.firstChild) element.append(createElement("dt", {}, name), createElement("dd"));
+    setText(element.lastChild, value);
+  });
+  rateHistory.push(health.is_stale ? 0 : packets_per_s);
   rateHistory.splice(0, rateHistory.length - RATE_HISTORY_LENGTH);
   const peak = Math.max(...rateHistory, 1);
   drawBars(getElement("rate-history"), rateHistory.map((value) => value / peak), RATE_HISTORY_LENGTH, 0);
-  showProblems(fleet.status.cells.flatMap((cell) => {
-    if (cell.leader_id === undefined) return `Cell ${cell.cell} has no leader. Its switches keep serving, but are not shown.`;
-    return cell.halt_reason ? `Cell ${cell.cell} is halted: ${cell.halt_reason}` : [];
-  }));
 }
 
-function createSwitchTile(entry, selectedId) {
-  const state = entry.draining && entry.state === "SWITCH_STATE_UP" ? "draining" : formatState(entry.state);
-  const canvas = createElement("canvas", { width: 120, height: 20 });
-  drawBars(canvas, entry.used_blocks.map((count) => (count * fleet.block_words) / fleet.stage_words), fleet.stage_count, 1);
-  const className = `switch ${state}${entry.spec.id === selectedId ? " selected" : ""}`;
-  const note = state === "up" ? `${formatCount(entry.packets_per_s)}/s` : state;
-  return createElement("a", { className, href: `#${entry.spec.id}`, id: `switch-${entry.spec.id}` },
-    `#${entry.spec.id}`, createElement("span", {}, note), canvas);
+function updateSwitchTile(tile, { id, condition, packets_per_s, used_blocks }) {
+  if (!tile.firstChild) tile.append(createElement("b"), createElement("span"), createElement("canvas", { width: 120, height: 20 }));
+  const [label, note, canvas] = tile.children;
+  Object.assign(tile, { id: `switch-${id}`, href: `#${id}`, className: `switch ${getSeverity(condition)} ${id === getSelectedSwitchId() ? "selected" : ""}` });
+  setText(label, `#${id}`);
+  setText(note, condition === "up" ? `${formatCount(packets_per_s)}/s` : condition.replace("drain_", ""));
+  drawBars(canvas, used_blocks.map((count) => count / fleet.blocks_per_stage), fleet.stage_count, 1);
 }
 
 function drawRacks() {
-  const selectedId = getSelectedSwitchId();
-  const focusedId = document.activeElement.id;
-  const racks = [...Map.groupBy(listSwitches(), (entry) => entry.spec.rack)].sort((left, right) => left[0] - right[0]);
-  getElement("racks").replaceChildren(...racks.map(([rack, switches]) =>
-    createElement("div", {}, createElement("h3", {}, `Rack ${rack}`), ...switches.map((entry) => createSwitchTile(entry, selectedId)))));
-  if (focusedId.startsWith("switch-")) getElement(focusedId)?.focus({ preventScroll: true });
+  const racks = [...Map.groupBy(fleet.switches, (entry) => entry.rack)].sort((left, right) => left[0] - right[0]);
+  updateChildren(getElement("racks"), "div", racks, (element, [rack, switches]) => {
+    if (!element.firstChild) element.append(createElement("h3"), createElement("div"));
+    setText(element.firstChild, `Rack ${rack}`);
+    updateChildren(element.lastChild, "a", switches, updateSwitchTile);
+  });
 }
 
-function drawAllocations() {
-  const filter = getElement("filter").value.toLowerCase();
-  const matches = fleet.list.allocations
-    .filter((entry) => `${formatOwner(entry)} ${formatId(entry.id)}`.toLowerCase().includes(filter))
-    .sort((left, right) => right.packets_per_s - left.packets_per_s);
-  const shown = matches.slice(0, MAX_ALLOCATION_ROWS);
-  getElement("allocation-count").textContent = `${shown.length} of ${matches.length}, busiest first`;
-  fillTable("allocations", ["Tenant", "Name", "ID", "State", "Switch", "Words", "Epoch", "Capsules/s"], shown.map((entry) => [
-    entry.tenant, entry.spec.name, formatId(entry.id), formatState(entry.state),
-    entry.switch_id ? createElement("a", { href: `#${entry.switch_id}` }, `#${entry.switch_id}`) : "none",
-    formatCount(countWords(entry)), entry.epoch, formatCount(entry.packets_per_s),
-  ]));
+function drawFleet(answer) {
+  fleet = answer;
+  answerTimeMs = performance.now();
+  unansweredTimeMs = null;
+  for (const drawPart of [drawAlarms, drawSummary, drawRacks]) drawPart();
+  fillTable("moves", fleet.moves.map((move) =>
+    [move.unix_time_ms ? formatTime(move.unix_time_ms) : "in progress", `${move.tenant}/${move.name}`, `#${move.source} → #${move.destination}`]));
+  fillTable("events", fleet.events.map((event) => [formatTime(event.unix_time_ms), event.description]));
 }
 
-// Most moves finish between two polls, so a new switch in the same epoch also counts as one.
-function drawMoves() {
-  const getKey = (entry) => `${entry.id}/${entry.epoch}`;
-  const formatMove = (time, entry, source, destination) => [time, formatOwner(entry), `#${source} → #${destination}`, formatCount(countWords(entry))];
-  const allocations = fleet.list.allocations;
-  for (const entry of allocations) {
-    const source = lastSwitchIds.get(getKey(entry));
-    if (source && entry.switch_id && source !== entry.switch_id) {
-      completedMoves.unshift(formatMove(formatTime(Date.now()), entry, source, entry.switch_id));
-    }
-  }
-  completedMoves.splice(MAX_LOG_ROWS);
-  lastSwitchIds = new Map(allocations.filter((entry) => entry.state !== "ALLOCATION_STATE_LOST").map((entry) => [getKey(entry), entry.switch_id]));
-  const activeMoves = allocations.filter((entry) => entry.move_destination_switch_id)
-    .map((entry) => formatMove("in progress", entry, entry.switch_id, entry.move_destination_switch_id));
-  fillTable("moves", ["Time", "Allocation", "Switches", "Words"], [...activeMoves, ...completedMoves].slice(0, MAX_LOG_ROWS));
-}
-
-function drawEvents() {
-  const events = fleet.status.cells.flatMap((cell) => cell.recent_events).sort((left, right) => left.unix_time_ms - right.unix_time_ms);
-  fillTable("events", ["Time", "Event"], events.slice(-MAX_LOG_ROWS).reverse().map((event) => [formatTime(event.unix_time_ms), event.description]));
-}
-
-async function fetchJson(path) {
-  const response = await fetch(path);
-  if (!response.ok) throw new Error(await response.text());
-  return response.json();
-}
-
-async function drawMemoryMap() {
-  const switchId = getSelectedSwitchId();
-  const allocations = switchId ? (await fetchJson(`api/switches/${switchId}`)).allocations : [];
-  if (switchId !== getSelectedSwitchId()) return;
+function drawMemoryMap({ allocations }, titleSuffix = "") {
   const canvas = getElement("memory-map");
   const context = canvas.getContext("2d");
-  const blocksPerStage = fleet.stage_words / fleet.block_words;
-  const width = canvas.width / blocksPerStage;
+  const width = canvas.width / fleet.blocks_per_stage;
   const height = canvas.height / fleet.stage_count;
   context.clearRect(0, 0, canvas.width, canvas.height);
   blockOwners = new Map();
-  getElement("map-legend").replaceChildren(...allocations.map((allocation) => {
-    context.fillStyle = getColor(allocation);
-    allocation.layout?.arrays.forEach(({ blocks }, array) => blocks.forEach((block) => {
-      blockOwners.set(block, `${formatOwner(allocation)}, array ${array}`);
-      context.fillRect((block % blocksPerStage) * width, Math.floor(block / blocksPerStage) * height, width, height - 2);
-    }));
-    const item = createElement("li", {}, formatOwner(allocation));
-    item.style.borderColor = context.fillStyle;
-    return item;
-  }));
-  getElement("map-title").textContent = switchId ? `Memory map of switch ${switchId}` : "Memory map";
+  updateChildren(getElement("map-legend"), "li", allocations, (item, allocation) => {
+    context.fillStyle = item.style.borderColor = getColor(allocation);
+    setText(item, formatOwner(allocation));
+    allocation.layout?.arrays.forEach(({ blocks }, array) => {
+      const owner = `${formatOwner(allocation)}, array ${array}`;
+      for (const block of blocks) {
+        blockOwners.set(block, owner);
+        context.fillRect((block % fleet.blocks_per_stage) * width, Math.floor(block / fleet.blocks_per_stage) * height, width, height - 2);
+      }
+    });
+  });
+  setText(getElement("map-title"), `Memory map of switch ${getSelectedSwitchId()}${titleSuffix}`);
 }
 
 function describeBlock(event) {
-  const blocksPerStage = fleet.stage_words / fleet.block_words;
   const stage = Math.floor((event.offsetY / event.target.clientHeight) * fleet.stage_count);
-  const index = Math.floor((event.offsetX / event.target.clientWidth) * blocksPerStage);
-  getElement("map-detail").textContent = `Stage ${stage}, block ${index}: ${blockOwners.get(stage * blocksPerStage + index) ?? "free"}`;
+  const index = Math.floor((event.offsetX / event.target.clientWidth) * fleet.blocks_per_stage);
+  setText(getElement("map-detail"), `Stage ${stage}, block ${index}: ${blockOwners.get(stage * fleet.blocks_per_stage + index) ?? "free"}`);
 }
 
-function showFetchError(error) {
-  showProblems([`The allocator did not answer, so this page is out of date: ${error.message}`]);
+// Drops the answer if `getPath` has changed meanwhile, because another request has then started.
+async function loadDocument(getPath, onAnswer, onFailure = () => {}) {
+  const path = getPath();
+  const answer = await fetch(path, { signal: AbortSignal.timeout(FETCH_TIMEOUT_MS) })
+    .then((response) => response.ok ? response.json() : null).catch(() => null);
+  if (path !== getPath()) return;
+  if (answer) onAnswer(answer);
+  else onFailure();
 }
+
+const loadMemoryMap = () => loadDocument(() => `api/switches/${getSelectedSwitchId()}`, drawMemoryMap,
+  () => drawMemoryMap({ allocations: [] }, " is unavailable"));
+
+function createTableLoader(name, columns) {
+  const loadTable = () => loadDocument(() => table.getPath(), (page) => table.drawPage(page));
+  const table = new PagedTable(name, columns, loadTable);
+  return loadTable;
+}
+
+const loadTenants = createTableLoader("tenants",
+  ["tenant", "state", "allocation_count", "word_count", "packets_per_s", "throttled_per_s", "lost_count", "loss_count", "capsule_count", "word_hours"]);
+const loadAllocations = createTableLoader("allocations",
+  ["tenant", "name", "id", "state", "switch_id", "word_count", "packets_per_s", "throttled_per_s", "loss_count"]);
 
 async function pollFleet() {
   try {
-    fleet = await fetchJson("api/fleet");
-    for (const draw of [drawSummary, drawRacks, drawAllocations, drawMoves, drawEvents]) draw();
-    await drawMemoryMap();
-  } catch (error) {
-    showFetchError(error);
+    unansweredTimeMs ??= performance.now();
+    await loadDocument(() => "api/fleet", drawFleet);
+    if (unansweredTimeMs !== null || document.hidden) return;
+    unansweredTimeMs = performance.now();
+    await Promise.all([loadTenants(), loadAllocations(), loadMemoryMap()]);
+    if (performance.now() - unansweredTimeMs < FETCH_TIMEOUT_MS) unansweredTimeMs = null;
+  } finally {
+    setTimeout(pollFleet, POLL_INTERVAL_MS);
   }
-  setTimeout(pollFleet, POLL_INTERVAL_MS);
 }
 
-getElement("filter").addEventListener("input", () => fleet && drawAllocations());
 getElement("memory-map").addEventListener("mousemove", (event) => fleet && describeBlock(event));
 addEventListener("hashchange", () => {
   if (!fleet) return;
   drawRacks();
-  drawMemoryMap().catch(showFetchError);
+  loadMemoryMap();
 });
+setInterval(drawAlarms, POLL_INTERVAL_MS);
 pollFleet();

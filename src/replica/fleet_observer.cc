@@ -1,0 +1,136 @@
+#include "replica/fleet_observer.h"
+
+#include <absl/time/clock.h>
+
+#include <asio/redirect_error.hpp>
+
+namespace capsule::replica {
+namespace {
+
+// A list waits for an election. A view does not, and uses the previous list after this time.
+constexpr Duration kListWaitTimeout = std::chrono::milliseconds(1500);
+// The interval between background reads grows with their cost.
+constexpr Duration kMinRefreshInterval = std::chrono::seconds(3);
+constexpr Duration kRefreshIntervalPerRecord = std::chrono::milliseconds(2);
+// These bound the load that any number of viewers put on the cell leaders and on the store.
+constexpr Duration kMonitorViewLifetime = std::chrono::milliseconds(500);
+constexpr Duration kTenantListIntervalPerTenant = std::chrono::milliseconds(10);
+
+}  // namespace
+
+Task<proto::FleetStatus> FleetObserver::ReadStatus(Duration timeout, bool include_events) {
+  proto::CellRequest request = MakeCellRequest(MakeOperatorCaller());
+  request.mutable_status();
+  auto responses = co_await dependencies_.router.CallEveryCell(request, Clock::now() + timeout);
+  proto::FleetStatus status;
+  dependencies_.heartbeats.AddStoreProblems(status);
+  for (uint32_t cell = 0; cell < responses.size(); ++cell) {
+    proto::CellStatus& cell_status = *status.add_cells();
+    if (responses[cell].ok()) cell_status = std::move(*responses[cell]->mutable_cell_status());
+    cell_status.set_cell(cell);
+  }
+  if (!include_events) co_return status;
+  proto::EventList list = dependencies_.events.ListEvents();
+  for (proto::FleetEvent& event : *list.mutable_events()) {
+    // Another replica may have a fleet file with more cells.
+    if (event.cell() >= responses.size()) continue;
+    status.mutable_cells(static_cast<int>(event.cell()))->add_recent_events()->Swap(&event);
+  }
+  co_return status;
+}
+
+ResultTask<proto::FleetStatus> FleetObserver::GetFleetStatus(Caller caller,
+                                                             proto::GetFleetStatusRequest request) {
+  if (!request.include_health()) {
+    const Duration timeout = std::min(kStatusTimeout, (caller.deadline - Clock::now()) * 3 / 4);
+    co_return co_await ReadStatus(timeout, request.include_events());
+  }
+  const ViewPointer view = co_await GetView(Duration::zero());
+  proto::FleetStatus status = view->status;
+  if (!request.include_events()) {
+    for (proto::CellStatus& cell : *status.mutable_cells()) cell.clear_recent_events();
+  }
+  co_return status;
+}
+
+Task<void> FleetObserver::ListAllocations() {
+  if (std::exchange(is_tenant_list_due_, false)) co_await ListTenants();
+  const proto::ListAllocationsRequest request;
+  auto list = co_await dependencies_.allocation_api.List(MakeOperatorCaller(), request);
+  if (list.ok()) {
+    // A view is kept until the next, so it holds only what is displayed.
+    const auto strip_list = [&list] {
+      for (proto::Allocation& allocation : *list->mutable_allocations()) {
+        allocation.clear_token();
+        const std::unique_ptr<proto::AllocationSpec> spec(allocation.release_spec());
+        allocation.mutable_spec()->set_name(spec->name());
+        allocation.mutable_spec()->mutable_tables()->Swap(spec->mutable_tables());
+      }
+      return std::make_shared<const proto::AllocationList>(*std::move(list));
+    };
+    lists_.allocations = co_await RunOnPool(dependencies_.pool, strip_list);
+    lists_.list_time = Clock::now();
+  }
+  is_listing_ = false;
+  list_timer_.cancel();
+}
+
+Task<void> FleetObserver::ListTenants() {
+  const proto::Empty request;
+  auto list = co_await dependencies_.operator_api.ListTenants(MakeOperatorCaller(), request);
+  if (list.ok() && std::ranges::all_of(list->tenants(), &proto::Tenant::has_usage)) {
+    lists_.tenants = std::make_shared<const proto::TenantList>(*std::move(list));
+  }
+}
+
+Task<FleetObserver::ViewPointer> FleetObserver::RefreshView() {
+  proto::FleetStatus status = co_await ReadStatus(kStatusTimeout, /*include_events=*/true);
+  const TimePoint status_time = Clock::now();
+  if (std::ranges::all_of(status.cells(), &proto::CellStatus::has_leader_id)) {
+    if (!std::exchange(is_listing_, true)) SpawnTask(dependencies_.io_context, ListAllocations());
+    list_timer_.expires_after(kListWaitTimeout);
+    asio::error_code cancellation;
+    co_await list_timer_.async_wait(asio::redirect_error(asio::use_awaitable, cancellation));
+  }
+  monitor::Observation observation = lists_;
+  observation.time = Clock::now();
+  observation.unix_time_ms = absl::ToUnixMillis(absl::Now());
+  observation.status = std::move(status);
+  observation.allocators = dependencies_.heartbeats.ListAllocators();
+  observation.is_list_current = lists_.list_time >= status_time;
+  observation.is_store_member_serving = dependencies_.is_store_member_serving();
+  const auto build_view = [&previous = *view_, &observation] {
+    return std::make_shared<const monitor::FleetView>(
+        monitor::BuildView(previous, std::move(observation)));
+  };
+  const ViewPointer view = co_await RunOnPool(dependencies_.pool, build_view);
+  // Freeing a large list would stall the event loop.
+  asio::post(dependencies_.pool, [previous = std::exchange(view_, view)] {});
+  co_return view;
+}
+
+Task<FleetObserver::ViewPointer> FleetObserver::GetView(Duration max_age) {
+  if (view_->status.has_health() && Clock::now() - view_->time < max_age) co_return view_;
+  const std::function<Task<ViewPointer>()> refresh_view = [this] { return RefreshView(); };
+  const auto view = co_await refresh_.Get(refresh_view);
+  co_return *view;
+}
+
+Task<FleetObserver::ViewPointer> FleetObserver::GetMonitorView() {
+  if (Clock::now() < next_tenant_list_time_) return GetView(kMonitorViewLifetime);
+  is_tenant_list_due_ = true;
+  next_tenant_list_time_ = Clock::now() + 2 * kMonitorViewLifetime +
+                           lists_.tenants->tenants_size() * kTenantListIntervalPerTenant;
+  return GetView(Duration::zero());
+}
+
+Task<void> FleetObserver::RefreshForever() {
+  for (Duration interval = kMinRefreshInterval;;) {
+    co_await SleepFor(interval);
+    co_await GetView(interval / 2);
+    const size_t record_count = view_->allocation_totals.size() + view_->tenant_totals.size();
+    interval = kMinRefreshInterval + record_count * kRefreshIntervalPerRecord;
+  }
+}
+
+}  // namespace capsule::replica

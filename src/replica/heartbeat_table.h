@@ -1,0 +1,58 @@
+// The latest heartbeat of each allocator, this one included.
+#pragma once
+
+#include <map>
+#include <mutex>
+
+#include "capsule/ledger.pb.h"
+#include "fleet/fleet_file.h"
+#include "monitor/fleet_view.h"
+
+namespace capsule::replica {
+
+// Thread-safe.
+class HeartbeatTable {
+ public:
+  explicit HeartbeatTable(const Fleet& fleet) {
+    for (const AllocatorConfig& allocator : fleet.allocators) entries_[allocator.id];
+  }
+
+  void RecordHeartbeat(uint32_t allocator_id, const proto::ReplicaHeartbeat& heartbeat) {
+    const std::lock_guard lock(mutex_);
+    entries_[allocator_id] = {heartbeat, Clock::now() + kLifetime};
+  }
+
+  void AddStoreProblems(proto::FleetStatus& status) const {
+    const std::lock_guard lock(mutex_);
+    for (const auto& [allocator_id, entry] : entries_) {
+      if (entry.heartbeat.store_problem().empty() || Clock::now() >= entry.expiry) continue;
+      proto::StoreProblem& problem = *status.add_store_problems();
+      problem.set_allocator_id(allocator_id);
+      problem.set_description(entry.heartbeat.store_problem());
+    }
+  }
+
+  std::vector<monitor::AllocatorState> ListAllocators() const {
+    const std::lock_guard lock(mutex_);
+    std::vector<monitor::AllocatorState> allocators;
+    allocators.reserve(entries_.size());
+    for (const auto& [allocator_id, entry] : entries_) {
+      allocators.push_back(
+          {allocator_id, Clock::now() < entry.expiry, entry.heartbeat.certificate_expiry_unix_s()});
+    }
+    return allocators;
+  }
+
+ private:
+  static constexpr Duration kLifetime = 10 * kHeartbeatInterval;
+
+  struct Entry {
+    proto::ReplicaHeartbeat heartbeat;
+    TimePoint expiry;
+  };
+
+  mutable std::mutex mutex_;
+  std::map<uint32_t, Entry> entries_;  // Guarded by mutex_.
+};
+
+}  // namespace capsule::replica
