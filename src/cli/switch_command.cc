@@ -11,18 +11,21 @@
 #include "cli/arguments.h"
 #include "cli/commands.h"
 #include "cli/formatting.h"
+#include "cli/rack_filler.h"
 #include "fleet/fleet_file.h"
 
 namespace capsule::cli {
 namespace {
 
-constexpr std::chrono::milliseconds kDrainPollInterval{100};
+constexpr std::chrono::milliseconds kPollInterval{100};
+constexpr std::chrono::seconds kJoinTimeout{10};
 
 struct SwitchOptions {
   SwitchRegistration spec;
   std::string fleet_path;
   bool force = false;
   bool no_wait = false;
+  bool no_fill = false;
   std::chrono::milliseconds stall_timeout{30'000};
 };
 
@@ -82,7 +85,7 @@ absl::Status WaitUntilEmpty(Context& context, Client& client, std::span<SwitchIn
           "they can use, or end the drain with `capsule {0} add {1}`",
           noun, number, allocation_count, reason);
     }
-    std::this_thread::sleep_for(kDrainPollInterval);
+    std::this_thread::sleep_for(kPollInterval);
     std::vector<uint32_t> leaderless_cells;
     CAPSULE_ASSIGN_OR_RETURN(const auto switches, ListSwitches(client, leaderless_cells));
     for (SwitchInfo& info : draining) {
@@ -128,29 +131,50 @@ absl::Status ChangeSwitch(Context& context, SwitchAction action, const SwitchOpt
 }
 
 // From the fleet file if there is one, and otherwise the registered switches.
-absl::StatusOr<std::vector<SwitchInfo>> ListRack(Client& client, const SwitchOptions& options) {
+absl::StatusOr<std::vector<SwitchInfo>> ListRack(Client& client, uint32_t rack,
+                                                 const std::string& fleet_path) {
   std::vector<SwitchInfo> switches;
-  if (options.fleet_path.empty()) {
+  if (fleet_path.empty()) {
     std::vector<uint32_t> leaderless_cells;
     CAPSULE_ASSIGN_OR_RETURN(switches, ListSwitches(client, leaderless_cells));
     CAPSULE_RETURN_IF_ERROR(CheckListIsComplete(leaderless_cells));
   } else {
-    CAPSULE_ASSIGN_OR_RETURN(const Fleet fleet, LoadFleet(options.fleet_path));
+    CAPSULE_ASSIGN_OR_RETURN(const Fleet fleet, LoadFleet(fleet_path));
     for (const auto& config : fleet.switches) switches.push_back({MakeRegistration(config)});
   }
-  const uint32_t rack = options.spec.rack;
   std::erase_if(switches, [rack](const SwitchInfo& info) { return info.spec.rack != rack; });
   if (!switches.empty()) return switches;
   return MakeError(absl::StatusCode::kNotFound, "rack {} has no {}", rack,
-                   options.fleet_path.empty()
+                   fleet_path.empty()
                        ? "registered switch; `capsule rack add` with --fleet FILE registers a rack"
-                       : "switch in " + options.fleet_path);
+                       : "switch in " + fleet_path);
+}
+
+// Returns the whole fleet.
+absl::StatusOr<std::vector<SwitchInfo>> WaitUntilRackIsUp(Client& client, uint32_t rack) {
+  for (const TimePoint deadline = Clock::now() + kJoinTimeout;;) {
+    std::vector<uint32_t> leaderless_cells;
+    CAPSULE_ASSIGN_OR_RETURN(auto switches, ListSwitches(client, leaderless_cells));
+    const auto absent = std::ranges::find_if(switches, [rack](const SwitchInfo& info) {
+      return info.spec.rack == rack && info.condition != SwitchCondition::kUp;
+    });
+    if (absent == switches.end() && leaderless_cells.empty()) return switches;
+    if (Clock::now() > deadline) {
+      CAPSULE_RETURN_IF_ERROR(CheckListIsComplete(leaderless_cells));
+      return MakeError(absl::StatusCode::kDeadlineExceeded,
+                       "switch {} is registered but not up; start it, and run `capsule rack add "
+                       "{}` to fill the rack",
+                       absent->spec.id, rack);
+    }
+    std::this_thread::sleep_for(kPollInterval);
+  }
 }
 
 absl::Status ChangeRack(Context& context, SwitchAction action, const SwitchOptions& options) {
   const uint32_t rack = options.spec.rack;
   CAPSULE_ASSIGN_OR_RETURN(const auto client, context.Connect());
-  CAPSULE_ASSIGN_OR_RETURN(std::vector<SwitchInfo> switches, ListRack(*client, options));
+  CAPSULE_ASSIGN_OR_RETURN(std::vector<SwitchInfo> switches,
+                           ListRack(*client, rack, options.fleet_path));
   std::vector<SwitchId> ids;
   for (const SwitchInfo& info : switches) {
     ids.push_back(info.spec.id);
@@ -173,7 +197,16 @@ absl::Status ChangeRack(Context& context, SwitchAction action, const SwitchOptio
     CAPSULE_RETURN_IF_ERROR(
         WaitUntilEmpty(context, *client, switches, "rack", rack, options.stall_timeout));
   }
-  context.PrintResult({{"rack", rack}, {"switches", ToJson(switches)}}, FormatSwitches(switches));
+  Json result = {{"rack", rack}};
+  if (action == SwitchAction::kAdd) result["move_count"] = 0;
+  if (action == SwitchAction::kAdd && !options.no_fill) {
+    CAPSULE_ASSIGN_OR_RETURN(const auto fleet_switches, WaitUntilRackIsUp(*client, rack));
+    context.PrintProgress(fmt::format("rack {}: moving allocations to it", rack));
+    CAPSULE_ASSIGN_OR_RETURN(result["move_count"], FillRack(*client, fleet_switches, rack));
+    CAPSULE_ASSIGN_OR_RETURN(switches, ListRack(*client, rack, /*fleet_path=*/""));
+  }
+  result["switches"] = ToJson(switches);
+  context.PrintResult(result, FormatSwitches(switches));
   return absl::OkStatus();
 }
 
@@ -259,7 +292,8 @@ void AddSwitchCommands(CLI::App& app, Context& context) {
 
   CLI::App& rack = *app.add_subcommand("rack", "Register, drain and remove all switches of a rack");
   rack.require_subcommand(1);
-  AddChangeCommands(rack, context, options, options->spec.rack, ChangeRack);
+  AddChangeCommands(rack, context, options, options->spec.rack, ChangeRack)
+      ->add_flag("--no-fill", options->no_fill, "Do not move allocations to the rack");
 }
 
 void AddLedgerCommands(CLI::App& app, Context& context) {
