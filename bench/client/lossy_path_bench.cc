@@ -15,6 +15,7 @@ using namespace std::chrono_literals;
 
 constexpr Duration kRoundTrip = 1ms;
 constexpr std::chrono::seconds kRunDuration = 3s;
+constexpr Duration kStallInterval = 50ms;
 // Goodput is measured after it.
 constexpr std::chrono::seconds kWarmUpDuration = 1s;
 
@@ -26,6 +27,8 @@ struct Scenario {
   // Every second capsule goes to the endpoint.
   bool has_forwards = false;
   Duration move_interval = 1h;
+  // The switches do not run for this long in each kStallInterval.
+  Duration stall_duration{};
 };
 
 class Run {
@@ -44,7 +47,9 @@ class Run {
         network_.MoveAllocation();
         move_time += scenario_.move_interval;
       }
-      network_.RunTurn();
+      if ((now - start_) % kStallInterval < kStallInterval - scenario_.stall_duration) {
+        network_.RunTurn();
+      }
       for (const Forward& forward : endpoint_->Receive()) endpoint_->Reply(forward.target, {});
       endpoint_->Flush();
       for (const auto& channel : channels_) RecordCompletions(channel->Poll());
@@ -133,6 +138,7 @@ std::vector<Scenario> MakeScenarios() {
     return NetworkConditions{.loss = loss, .bytes_per_s = kBytesPerS, .max_queueing_delay = queue};
   };
   return {{"lossless", {}, 5'000, 1, true},
+          {"stalls", {}, 20'000, 1, true, 1h, 10ms},
           {"lossy", kLossy, 5'000, 1, true},
           {"lossy_fast", kLossy, 20'000, 1, true},
           {"lossy_moves", kLossy, 5'000, 1, true, 100ms},

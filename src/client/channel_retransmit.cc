@@ -17,6 +17,8 @@ constexpr size_t kChecksPerCapsule = 8;
 // least to kMinBackoffLimit.
 constexpr int kBackoffTimeoutDivisor = 8;
 constexpr Duration kMinBackoffLimit = std::chrono::milliseconds(125);
+// A full queue can drop three in four retransmissions, and this gives about 50 in a second.
+constexpr int kLossyBackoffDivisor = 16;
 // Long enough for the loss of several retransmissions in a row.
 constexpr int kSilentRoundTripCount = 40;
 constexpr Duration kMinSilenceDuration = std::chrono::milliseconds(50);
@@ -70,7 +72,14 @@ void Channel::Impl::RunTimers(TimePoint now) {
 void Channel::Impl::ParkBlockedCapsules(Destination& destination, size_t max_count, TimePoint now) {
   const size_t count = std::min(destination.batch.size(), max_count);
   for (const auto entry : destination.batch.GetFront(count)) {
-    Park(client::Batch::GetSlotIndex(entry));
+    const uint32_t slot_index = client::Batch::GetSlotIndex(entry);
+    CapsuleSlot& slot = slots_[slot_index];
+    // An earlier silence, which has ended, does not count against a capsule that was never sent.
+    if (slot.progress.attempt_count == 0 && slot.progress.status == ReplyStatus::kOk &&
+        slot.start_time.Expand(now) < destination.latest_answered_send_time) {
+      slot.progress.has_start_time = false;
+    }
+    Park(slot_index);
   }
   destination.batch.PopFront(count);
   destination.max_batch_size = UINT32_MAX;
@@ -96,11 +105,17 @@ size_t Channel::Impl::CheckOverdueDatagram(uint32_t index, TimePoint now) {
   const SentDatagram& datagram = sent_[index];
   Destination& destination = *datagram.destination;
   const Duration timeout = GetRetransmissionTimeout(destination);
-  // Retransmissions follow 1, 2, 3, 6, 18, 66, ... timeouts after `start_time`.
+  // Retransmissions follow 1, 2, 3, 6, 18, 66, ... timeouts after `start_time`. On a path that
+  // loses datagrams, that leaves too few before the capsule's timeout, so the interval grows
+  // slowly.
+  const bool is_probably_lost = datagram.is_in_flight && destination.window.has_seen_loss();
   const auto get_backoff = [&](TimePoint start_time) {
     const Duration limit =
         std::max(kMinBackoffLimit, Duration(options_.timeout) / kBackoffTimeoutDivisor);
-    return std::max(timeout, std::min(3 * (now - start_time - 2 * timeout), limit));
+    const Duration age = now - start_time;
+    return std::max(
+        timeout,
+        std::min(is_probably_lost ? age / kLossyBackoffDivisor : 3 * (age - 2 * timeout), limit));
   };
   // If the switch has answered a datagram that was sent no earlier, this one was probably dropped.
   // If not, the switch is dead, descheduled or has a queue, and one datagram at a time suffices to

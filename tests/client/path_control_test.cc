@@ -38,8 +38,8 @@ void RunRoundTrip(CongestionWindow& window, uint32_t capacity) {
 
 TEST(CongestionWindowTest, FollowsTheCapacityOfThePath) {
   CongestionWindow window;
-  for (const uint32_t capacity : {1000, 10, 300}) {
-    for (int count = 0; count < 30; ++count) RunRoundTrip(window, capacity);
+  for (const auto& [capacity, round_trip_count] : {std::pair(1000, 6), {10, 3}, {300, 310}}) {
+    for (int count = 0; count < round_trip_count; ++count) RunRoundTrip(window, capacity);
     EXPECT_NEAR(window.size(), capacity + 1, 1);
   }
 }
