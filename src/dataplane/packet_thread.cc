@@ -66,6 +66,7 @@ class PacketThread::Loop {
  public:
   Loop(std::unique_ptr<wire::UdpSocket> socket, const Options& options)
       : socket_(std::move(socket)),
+        device_(options.device),
         overflow_threads_({"overflow", options.overflow_thread_count, /*has_low_priority=*/false,
                            shared_queue_, *socket_, lease_deadline_, wakeup_}),
         flood_threads_({"flood", options.flood_thread_count, /*has_low_priority=*/true,
@@ -90,6 +91,7 @@ class PacketThread::Loop {
 
   void Run() {
     pthread_setname_np(pthread_self(), "packet");
+    if (device_ != nullptr) device_->AttachThread();
     TimePoint yield_time;
     while (!is_stopping_.load(std::memory_order_relaxed)) {
       const wire::ReceiveBuffer& input = traffic_.ReceiveFromSocket();
@@ -102,6 +104,11 @@ class PacketThread::Loop {
       flood_queues_.ReleaseQuietQueues(now);
       RunJobs();
       turn_time_.store(now, std::memory_order_relaxed);
+      if (device_ != nullptr) {
+        // A device cannot wake the thread.
+        if (input.datagrams().empty() && !traffic_.HasWork()) std::this_thread::yield();
+        continue;
+      }
       UpdatePollingPolicy(now);
       if (traffic_.HasWork() && now < yield_time + kMaxTimeBetweenYields) continue;
       if (polling_policy_.ShouldPoll(now)) {
@@ -181,6 +188,7 @@ class PacketThread::Loop {
 
   // Shared by the threads.
   const std::unique_ptr<wire::UdpSocket> socket_;
+  DevicePort* const device_;
   std::atomic<TimePoint> lease_deadline_ = TimePoint::min();
   Notifier wakeup_;
   const EventDescriptor job_finished_;
@@ -196,7 +204,7 @@ class PacketThread::Loop {
 
   // The packet thread's.
   pipeline::Pipeline pipeline_{*socket_, {.nonce_seed = GenerateNonceSeed()}};
-  TrafficServer traffic_{pipeline_, *socket_, lease_deadline_};
+  TrafficServer traffic_{pipeline_, *socket_, lease_deadline_, device_};
   FloodDetector flood_detector_;
   const bool can_isolate_floods_;
   JobList running_jobs_;
@@ -253,7 +261,8 @@ Address PacketThread::local_address() const { return loop_->socket_->local_addre
 uint32_t PacketThread::GetFloodClassCount() const { return loop_->flood_queues_.class_count(); }
 
 uint64_t PacketThread::GetReceiveDropCount() const {
-  return loop_->socket_->GetReceiveDropCount() + loop_->traffic_.drop_count();
+  return loop_->socket_->GetReceiveDropCount() + loop_->traffic_.drop_count() +
+         (loop_->device_ == nullptr ? 0 : loop_->device_->GetDropCount());
 }
 
 uint32_t PacketThread::GetLinkCount() const { return loop_->traffic_.link_count(); }

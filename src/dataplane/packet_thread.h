@@ -16,6 +16,7 @@
 
 #include "base/timing.h"
 #include "capsule/address.h"
+#include "dataplane/device_port.h"
 #include "dataplane/residence_histogram.h"
 #include "pipeline/job.h"
 
@@ -33,6 +34,8 @@ class PacketThread {
     // Under load, the thread polls for this long after each batch, yielding its core, before it
     // sleeps. PollingPolicy defines that load. With 0 it always sleeps.
     Duration busy_poll_duration = std::chrono::milliseconds(1);
+    // If not null, the thread polls it too and never sleeps. It must outlive the thread.
+    DevicePort* device = nullptr;
   };
 
   // Binds the socket and starts the thread, without a lease.

@@ -14,17 +14,19 @@ constexpr uint32_t kUnauthenticatedTenantId = 0;
 }  // namespace
 
 TrafficServer::TrafficServer(pipeline::Pipeline& pipeline, wire::UdpSocket& socket,
-                             const std::atomic<TimePoint>& lease_deadline)
+                             const std::atomic<TimePoint>& lease_deadline, DevicePort* device)
     : pipeline_(pipeline),
       socket_(socket),
+      device_(device),
       agents_(socket, lease_deadline),
-      shared_batch_(lease_deadline, rings_),
-      slice_batch_(lease_deadline, rings_, /*max_message_count=*/1) {
+      shared_batch_(lease_deadline, sink_),
+      slice_batch_(lease_deadline, sink_, /*max_message_count=*/1) {
   shared_batch_.PrefaultForBatchedTraffic();
 }
 
 const wire::ReceiveBuffer& TrafficServer::ReceiveFromSocket() {
   socket_.Receive(shared_batch_.input());
+  if (device_ != nullptr) device_->Receive(shared_batch_.input());
   return shared_batch_.input();
 }
 
@@ -38,7 +40,7 @@ TimePoint TrafficServer::ServeTurn(absl::FunctionRef<void()> interleaved_functio
       input.datagrams().empty() ? Duration::zero() : MeasureExecution(shared_batch_);
   if (IsUnbatched(input)) {
     shared_batch_.SendOutputInterleaved(interleaved_function);
-  } else if (input.datagrams().size() > socket_datagram_count) {
+  } else if (input.datagrams().size() > socket_datagram_count || device_ != nullptr) {
     shared_batch_.SendOutput();
   } else {
     // Requests that arrive meanwhile share the remaining sends; see journal/send-scheduling.md.
@@ -79,7 +81,7 @@ void TrafficServer::ServeSlice() {
   const size_t ring_bytes = rings_.ReceiveSlice(slice, input);
   const Duration earlier_send_time = rings_.charged_send_time();
   const Duration cost = MeasureExecution(slice_batch_);
-  if (ring_bytes > 0 || agents_.HasAgents()) slice_batch_.SendOutput();
+  if (ring_bytes > 0 || device_ != nullptr || agents_.HasAgents()) slice_batch_.SendOutput();
   scheduler_.ChargeTenant(slice.tenant_id, cost);
   scheduler_.EndSlice(slice, queued_bytes + ring_bytes,
                       cost + rings_.charged_send_time() - earlier_send_time);
@@ -100,9 +102,11 @@ Duration TrafficServer::MeasureExecution(Batch& batch) {
 }
 
 void TrafficServer::FilterSocketInput(wire::ReceiveBuffer& input) {
-  if (input.IsEmpty()) return;
-  const Admission admission =
-      HasMostlySingleDatagrams(input) ? Admission::kAlwaysIfOneRequest : Admission::kByScheduler;
+  if (input.datagrams().empty()) return;
+  const bool has_device_input = input.datagrams().size() > input.datagram_count();
+  const Admission admission = !has_device_input && HasMostlySingleDatagrams(input)
+                                  ? Admission::kAlwaysIfOneRequest
+                                  : Admission::kByScheduler;
   const TimePoint now = Clock::now();
   input.RemoveDatagrams([&](const wire::Datagram& datagram) {
     if (port::IsBundle(datagram.bytes)) {

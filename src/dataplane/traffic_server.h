@@ -6,6 +6,7 @@
 
 #include "dataplane/agent_port.h"
 #include "dataplane/batch.h"
+#include "dataplane/device_port.h"
 #include "dataplane/fair_scheduler.h"
 #include "dataplane/residence_histogram.h"
 #include "dataplane/ring_port.h"
@@ -15,11 +16,11 @@ namespace capsule::dataplane {
 // Not thread-safe, unless a method says so.
 class TrafficServer {
  public:
-  // The arguments must outlive the server.
+  // The arguments must outlive the server. `device` may be null.
   TrafficServer(pipeline::Pipeline& pipeline, wire::UdpSocket& socket,
-                const std::atomic<TimePoint>& lease_deadline);
+                const std::atomic<TimePoint>& lease_deadline, DevicePort* device);
 
-  // Starts a turn with a receive from the data socket.
+  // Starts a turn with a receive from the data socket and the device.
   const wire::ReceiveBuffer& ReceiveFromSocket();
   // Completes the turn. `interleaved_function` is called between the parts of a long send. Returns
   // the current time.
@@ -56,11 +57,13 @@ class TrafficServer {
 
   pipeline::Pipeline& pipeline_;
   wire::UdpSocket& socket_;
+  DevicePort* const device_;
   FairScheduler scheduler_;
   AgentPort agents_;
   RingPort rings_{socket_, scheduler_, port::Role::kSwitch, &agents_};
   // What FilterSocketInput has set aside for SplitBundles.
   std::vector<wire::Datagram> bundles_;
+  DeviceSink sink_{device_, rings_};
   // Each has an outbox, so that the answers of the shared batch never wait behind those of slices.
   Batch shared_batch_;
   Batch slice_batch_;
