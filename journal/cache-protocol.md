@@ -42,7 +42,9 @@ to refuse the writes of its predecessor and to learn of its successor.
 
 A hit executes 11 instructions instead of 8. Its code and arguments are still 13 words, because three were removed: a
 key that fills its row needs no tag argument, the time serves as the bound of the comparison, and an unwritten
-register is the constant 0. An admitted read has 16 words instead of 15.
+register is the constant 0. An admitted read has 16 words instead of 15. In the pipeline, with one capsule in each
+datagram and warm CPU caches, a hit takes 124 ns instead of 122 in batches of 32, and 279 ns instead of 264 alone
+(two alternating runs on a busy machine).
 
 The switch cannot stop a store write whose invalidation it has already acknowledged:
 
@@ -87,12 +89,16 @@ through a real switch, and checks every value. The share of reads that the origi
 | 1,245,185 | 4,096 | 3 | 0.664 | 0.723 | 0.737 | 0.637 | 1.99 |
 | 1,245,185 | 16,384 | 1 | 0.697 | 0.754 | 0.765 | 0.683 | 2.01 |
 | 1,245,185 | 65,536 | 1 | 0.705 | 0.759 | 0.765 | 0.684 | 2.03 |
+| 1,245,185 | Default | 1 | 0.695 | 0.751 | 0.761 | 0.679 | 2.01 |
+| 1,245,185 | Default | 2 | 0.696 | 0.752 | 0.764 | 0.693 | 2.47 |
+| 1,245,185 | Default | 3 | 0.690 | 0.749 | 0.758 | 0.654 | 2.05 |
+| 622,593 | Default | 1 | 0.666 | 0.707 | 0.714 | 0.637 | 1.96 |
 | 622,593 | 4,096 | 1 | 0.656 | 0.702 | 0.714 | 0.637 | 1.94 |
 | 622,593 | 16,384 | 1 | 0.670 | 0.708 | 0.712 | 0.636 | 1.96 |
 | 262,144 | 4,096 | 1 | 0.596 | 0.622 | 0.627 | 0.560 | 1.84 |
 
-Half a switch spares the origin over 70% of the cache's reads. The default window stays, since a larger one helps only
-the largest caches.
+Half a switch spares the origin over 70% of the cache's reads. A window above 4,096 helps only large caches, so
+the default is now one byte for each 64 words, and at least 4,096.
 
 ## Reads without the switch
 

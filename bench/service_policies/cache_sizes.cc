@@ -93,7 +93,9 @@ void Run(const std::string& tenant, uint64_t word_count, uint32_t repeat_window,
                              {.tenant = tenant})
           .value();
   CAPSULE_CHECK(server->Serve(allocation, store).ok(), "the switch does not answer");
-  Cache cache = Cache::Open(allocation, {.repeat_window = repeat_window}).value();
+  CacheOptions options;
+  if (repeat_window > 0) options.repeat_window = repeat_window;
+  Cache cache = Cache::Open(allocation, options).value();
   const auto channel = Channel::Open({.timeout = std::chrono::seconds(5)}).value();
 
   fmt::print("| {} | {} | {} |", word_count, repeat_window, seed);
@@ -122,7 +124,8 @@ int main(int argc, char** argv) {
   if (argc != 5) {
     fmt::print(stderr,
                "Usage: cache-size-study TENANT WORD_COUNT REPEAT_WINDOW SEED\n"
-               "TENANT needs a rate limit that does not throttle. Prints the arguments, the hit "
+               "REPEAT_WINDOW 0 is the default. TENANT needs a rate limit that does not throttle. "
+               "Prints the arguments, the hit "
                "ratio in three intervals, that of the last with values over 1,024 bytes counted as "
                "misses, and the capsules for each read.\n");
     return 2;

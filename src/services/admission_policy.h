@@ -1,6 +1,7 @@
 // Decides which reads take the row of another key on a miss. See journal/cache-admission.md.
 #pragma once
 
+#include <algorithm>
 #include <atomic>
 #include <cstdint>
 #include <vector>
@@ -14,8 +15,11 @@ namespace capsule::services {
 // the square of its frequency. Thread-safe.
 class AdmissionPolicy {
  public:
-  explicit AdmissionPolicy(const CacheOptions& options)
-      : probability_(options.admission_probability), fingerprints_(options.repeat_window) {}
+  // `rows` is the cache's table of rows.
+  explicit AdmissionPolicy(const CacheOptions& options, const TableSpec& rows = {})
+      : probability_(options.admission_probability),
+        fingerprints_(options.repeat_window.value_or(
+            std::max(kMinDefaultWindow, rows.row_count * rows.array_count / kWordsPerRecentKey))) {}
 
   // Records the read. `random_state` belongs to the calling thread.
   bool ShouldAdmit(Word key_hash, uint64_t& random_state) {
@@ -31,6 +35,9 @@ class AdmissionPolicy {
   }
 
  private:
+  static constexpr uint32_t kMinDefaultWindow = 4096;
+  static constexpr uint32_t kWordsPerRecentKey = 64;
+
   size_t GetSlotIndex(Word key_hash) const {
     const uint64_t fraction = static_cast<uint32_t>(key_hash >> 24);
     return fraction * fingerprints_.size() >> 32;

@@ -71,7 +71,7 @@ absl::StatusOr<Cache> Cache::Open(const Allocation& allocation, const CacheOptio
                                options.admission_probability);
   }
   if (options.repeat_window > kMaxRepeatWindow) {
-    return MakeInvalidArgument("repeat_window is {}, but the limit is {}", options.repeat_window,
+    return MakeInvalidArgument("repeat_window is {}, but the limit is {}", *options.repeat_window,
                                kMaxRepeatWindow);
   }
   const std::optional<CacheShape> shape = FindCacheShape(allocation.GetInfo().spec.tables);
@@ -83,7 +83,8 @@ Cache::Cache(Allocation allocation, const CachePrograms& programs, const CacheOp
     : allocation_(std::move(allocation)),
       allocation_id_(allocation_.GetId()),
       programs_(&programs),
-      admission_policy_(std::make_shared<AdmissionPolicy>(options)),
+      admission_policy_(
+          std::make_shared<AdmissionPolicy>(options, allocation_.GetInfo().spec.tables.back())),
       random_state_(absl::BitGen()()) {}
 
 CacheShape Cache::GetShape() const { return programs_->GetShape(); }

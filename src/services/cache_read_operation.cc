@@ -11,14 +11,13 @@ struct CacheReadOperation::Impl {
   enum class Step : uint8_t { kReadHead, kReadChunks, kRefetch, kEnded };
 
   CacheCapsule MakeCapsule(uint32_t index) const {
-    if (step == Step::kReadChunks) {
-      CacheCapsule lookup = programs.MakeLookup(assembler.GetChunkKey(index));
-      // The origin's error ends the wait for a silent switch.
-      lookup.bypass = Bypass::kIfUnavailable;
-      return lookup;
-    }
     const ReadMode mode = step == Step::kReadHead ? ReadMode::kHead : ReadMode::kRefetch;
-    return programs.MakeRead(key, key_text, mode, admit);
+    CacheCapsule capsule = step == Step::kReadChunks
+                               ? programs.MakeLookup(assembler.GetChunkKey(index))
+                               : programs.MakeRead(key, key_text, mode, admit);
+    // For a chunk, the origin's error ends the wait for a silent switch.
+    capsule.bypass = has_bypassed ? Bypass::kAlways : Bypass::kIfUnavailable;
+    return capsule;
   }
 
   // `completion` is the last of the current step. Returns the next step.
@@ -43,6 +42,8 @@ struct CacheReadOperation::Impl {
   const CacheKey key;
   const bool admit;
   Step step = Step::kReadHead;
+  // The operation waits for a silent switch only once.
+  bool has_bypassed = false;
   uint32_t completion_count = 0;
   ChunkAssembler assembler{};
   // Its value is in `assembler`.
@@ -79,6 +80,7 @@ absl::Status CacheReadOperation::SubmitCapsule(Channel& channel, uint32_t index,
 bool CacheReadOperation::HandleCompletion(const Completion& completion) {
   CAPSULE_CHECK(GetCapsuleCount() > 0, "the operation with tag {:#x} has ended", completion.tag);
   if (impl_->step == Impl::Step::kReadChunks) impl_->assembler.AddChunk(completion);
+  impl_->has_bypassed |= completion.bypassed;
   if (++impl_->completion_count < GetCapsuleCount()) return false;
   impl_->completion_count = 0;
   impl_->step = impl_->FinishStep(completion);

@@ -45,8 +45,8 @@ struct CacheOptions {
   // rarely read twice by one client. See journal/cache-admission.md.
   double admission_probability = 0;
   // A read is admitted when its key is among about this many that were read last. One byte each, at
-  // most 2^24. 0 disables it.
-  uint32_t repeat_window = 4096;
+  // most 2^24. 0 disables it. The default is 4,096, or one for each 64 words of a larger cache.
+  std::optional<uint32_t> repeat_window{};
 };
 
 // `value` is valid as long as the Completion or CacheReadOperation that it came from.
