@@ -1,5 +1,7 @@
 #include "agent/agent.h"
 
+#include <net/if_arp.h>
+
 #include <thread>
 
 #include "base/status.h"
@@ -13,9 +15,21 @@ absl::StatusOr<std::unique_ptr<Agent>> Agent::Open(Duration busy_poll_duration) 
   CAPSULE_RETURN_IF_ERROR(port::CheckAgentPortIsPrivileged());
   CAPSULE_ASSIGN_OR_RETURN(auto socket, wire::UdpSocket::Bind({0, port::kAgentPort}));
   std::unique_ptr<Agent> agent(new Agent(std::move(socket), busy_poll_duration));
+  if (!agent->OpenLocalSocket())
+    return MakeErrnoError("cannot open a second socket on port {}", port::kAgentPort);
   if (agent->sockets_.QueryOwner({INADDR_LOOPBACK, port::kAgentPort})) return agent;
   return absl::FailedPreconditionError(
       "the kernel does not report the owners of UDP sockets; load the module udp_diag");
+}
+
+bool Agent::OpenLocalSocket() {
+  constexpr std::array<sock_filter, 4> kSelectByInterface = {{
+      {BPF_LD | BPF_ABS, 0, 0, static_cast<uint32_t>(SKF_AD_OFF + SKF_AD_HATYPE)},
+      {BPF_JMP | BPF_JEQ, 0, 1, ARPHRD_LOOPBACK},
+      {BPF_RET, 0, 0, 1},
+      {BPF_RET, 0, 0, 0},
+  }};
+  return local_socket_.JoinPort(*socket_) && socket_->SetPortFilter(kSelectByInterface);
 }
 
 void Agent::Run(const std::stop_token& stop_token) {
@@ -35,18 +49,25 @@ void Agent::Run(const std::stop_token& stop_token) {
   }
 }
 
+void Agent::ReceiveLinkMessages() {
+  const TimePoint now = Clock::now();
+  for (const wire::Datagram& datagram : local_socket_.Receive(local_input_)) {
+    if (const auto message = port::ParseLinkMessage(datagram.bytes)) {
+      sockets_.HandleMessage(datagram.peer, *message, now);
+    }
+  }
+  sockets_.CheckOwners(now);
+}
+
 TimePoint Agent::ServeTurn() {
+  ReceiveLinkMessages();
   socket_->Receive(input_);
-  sockets_.CheckOwners(Clock::now());
   const TimePoint start = Clock::now();
   for (const wire::Datagram& datagram : input_.datagrams()) {
-    if (port::IsBundle(datagram.bytes)) {
-      tunnel_.SplitBundle(datagram, [&](const port::TunnelMessage& message) {
-        HandleIncomingMessage(datagram.peer, message, start);
-      });
-    } else if (const auto message = port::ParseLinkMessage(datagram.bytes)) {
-      sockets_.HandleMessage(datagram.peer, *message, start);
-    }
+    if (!port::IsBundle(datagram.bytes)) continue;
+    tunnel_.SplitBundle(datagram, [&](const port::TunnelMessage& message) {
+      HandleIncomingMessage(datagram.peer, message, start);
+    });
   }
   frames_.Clear();
   rings_.ReceiveSharedBatch(frames_);
@@ -116,7 +137,9 @@ void Agent::SendFrames() {
 void Agent::WaitForWork(TimePoint now) {
   TimePoint deadline = std::min(now + port::LinkTable::kCheckInterval, sockets_.GetNextCheckTime());
   if (tunnel_.HasOutput()) deadline = std::min(deadline, tunnel_.next_send_time());
-  socket_->WaitUntilReadable(deadline - now);
+  std::array<pollfd, 2> requests = {
+      {{socket_->descriptor(), POLLIN, 0}, {local_socket_.descriptor(), POLLIN, 0}}};
+  wire::WaitForEvents(requests, deadline - now);
 }
 
 }  // namespace capsule::agent

@@ -26,7 +26,10 @@ class Agent {
   Agent(std::unique_ptr<wire::UdpSocket> socket, Duration busy_poll_duration)
       : socket_(std::move(socket)), polling_policy_(busy_poll_duration) {}
 
-  // Returns the current time.
+  // Returns false if the kernel refuses.
+  bool OpenLocalSocket();
+  void ReceiveLinkMessages();
+  // These return the current time.
   TimePoint ServeTurn();
   TimePoint ServeSlice(TimePoint start);
   void HandleIncomingMessage(Address peer, const port::TunnelMessage& message, TimePoint now);
@@ -35,12 +38,17 @@ class Agent {
   void WaitForWork(TimePoint now);
 
   const std::unique_ptr<wire::UdpSocket> socket_;
+  // Receives what this host sends to the same port, so that no local user can fill the queue of
+  // `socket_`.
+  wire::UdpSocket local_socket_;
   dataplane::PollingPolicy polling_policy_;
   dataplane::FairScheduler scheduler_;
   dataplane::RingPort rings_{*socket_, scheduler_, port::Role::kAgent, /*tunnel_routes=*/nullptr};
   SocketRegistry sockets_{rings_.links()};
   port::Tunnel tunnel_{*socket_, port::Tunnel::Side::kAgent};
   wire::ReceiveBuffer input_;
+  // Small, because link messages are not scheduled.
+  wire::ReceiveBuffer local_input_{/*max_message_count=*/8};
   // Each has an envelope, and the address of the local socket.
   wire::ReceiveBuffer frames_{/*max_message_count=*/1};
   // In this turn.

@@ -5,8 +5,6 @@
 #include <linux/netlink.h>
 #include <linux/sock_diag.h>
 
-#include "port/host_addresses.h"
-
 namespace capsule::agent {
 namespace {
 
@@ -46,9 +44,8 @@ std::optional<SocketOwner> SocketRegistry::QueryOwner(Address address) const {
 
 std::optional<SocketOwner> SocketRegistry::UpdateOwner(Address address, TimePoint now) {
   const std::optional<SocketOwner> owner = QueryOwner(address);
+  if (!owner) return std::nullopt;
   const Word key = wire::PackAddress(address);
-  // A socket that is bound to every IP also matches those of other hosts.
-  if (!owner || (!owners_.contains(key) && !port::IsLocalIp(address.ip))) return std::nullopt;
   const auto [entry, is_new] = owners_.try_emplace(key, *owner);
   if (is_new) checks_.push_back({address, now + kCheckInterval});
   if (entry->second != *owner) links_.RevokeLinks({key, entry->second.user_id});

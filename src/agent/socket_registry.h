@@ -31,7 +31,7 @@ class SocketRegistry {
   // Asks the kernel which UDP socket receives at `address`.
   std::optional<SocketOwner> QueryOwner(Address address) const;
 
-  // Takes a link request, an acceptance or a doorbell.
+  // Takes a link request, an acceptance or a doorbell from this host.
   void HandleMessage(Address source, port::LinkMessage message, TimePoint now);
   // Returns null unless the socket at `address` has a link.
   port::Link* FindLink(Address address) const;

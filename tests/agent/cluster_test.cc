@@ -140,26 +140,28 @@ class AgentClusterTest : public testing::Test {
     ASSERT_EQ(forward_count_, total_);
   }
 
+  // By ring of this process.
+  static std::map<std::byte*, uint32_t> GetReadCounts() {
+    std::map<std::byte*, uint32_t> counts;
+    for (port::LinkMemory* link : port::ListLinkMappings()) {
+      for (std::byte* ring : link->data) {
+        // The endpoint's thread may unmap it.
+        const iovec local{&counts[ring], sizeof(uint32_t)};
+        const iovec remote{&port::RingMemory{ring, 0}.control().read_count, sizeof(uint32_t)};
+        process_vm_readv(getpid(), &local, 1, &remote, 1, 0);
+      }
+    }
+    return counts;
+  }
+
   // Sends capsules until each passes four rings: to and from the agents of both hosts.
   bool WaitForAgentTraffic() {
     constexpr size_t kCapsuleCount = 32;
-    const auto get_read_counts = [] {
-      std::map<std::byte*, uint32_t> counts;
-      for (port::LinkMemory* link : port::ListLinkMappings()) {
-        for (std::byte* ring : link->data) {
-          // The endpoint's thread may unmap it.
-          const iovec local{&counts[ring], sizeof(uint32_t)};
-          const iovec remote{&port::RingMemory{ring, 0}.control().read_count, sizeof(uint32_t)};
-          process_vm_readv(getpid(), &local, 1, &remote, 1, 0);
-        }
-      }
-      return counts;
-    };
     return WaitUntil([&] {
-      auto earlier_counts = get_read_counts();
+      auto earlier_counts = GetReadCounts();
       for (size_t count = 0; count < kCapsuleCount; ++count) ExpectIncrements(1);
       return HasFatalFailure() ||
-             std::ranges::count_if(get_read_counts(), [&](const auto& entry) {
+             std::ranges::count_if(GetReadCounts(), [&](const auto& entry) {
                return entry.second >= earlier_counts[entry.first] + kCapsuleCount;
              }) == 4;
     });
@@ -215,6 +217,23 @@ TEST_F(AgentClusterTest, ReturnsToUdpWhenAFirewallBlocksTheAgent) {
                             "udp dport 340 drop; }; }'")
                 .exit_code,
             0);
+  ExpectIncrements(500);
+}
+
+TEST_F(AgentClusterTest, ReturnsToUdpBehindANat) {
+  ASSERT_EQ(
+      RunOnClientHost("ip address add 10.0.0.3/24 dev eth0\n"
+                      "nft 'table ip test { chain output { type nat hook postrouting priority 100; "
+                      "ip protocol udp snat to 10.0.0.3; }; }'")
+          .exit_code,
+      0);
+  ++client_ip_;
+  // Both sockets have links, and the client's agent has passed on several queries.
+  ASSERT_TRUE(WaitUntil([&] {
+    ExpectIncrements(1);
+    return std::ranges::count_if(GetReadCounts(),
+                                 [](const auto& entry) { return entry.second >= 12; }) >= 3;
+  }));
   ExpectIncrements(500);
 }
 
