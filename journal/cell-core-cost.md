@@ -105,3 +105,6 @@ on a machine with a load of 110:
 | For each change at 2,000/s | 52, 85 us | 53, 65 us |
 | For each change, 500 at once | 64, 95 us | 78, 97 us |
 | Takeover | 83, 106 ms | 98, 150 ms |
+
+A change costs the whole process about 450 us, so the difference cannot show there. A takeover of 6,000 allocations is 15 to
+45 ms slower, of a failover's 1 s, because each stored result is now parsed. That was accepted to be rid of a second protobuf codec.

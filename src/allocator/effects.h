@@ -39,8 +39,6 @@ struct StoreWrite {
   std::optional<std::string> expected_value;
   std::vector<KeyValue> puts;
   std::vector<std::string> deletes;
-  // A write that is still in flight sets `expected_value`. This one should not wait for its result.
-  bool is_pipelined = false;
 };
 
 // Every StoreRead and StoreWrite must get exactly one result.

@@ -15,10 +15,6 @@ constexpr Duration kRenewalInterval = std::chrono::milliseconds(100);
 constexpr size_t kMaxTransactionKeys = 120;
 constexpr size_t kMaxTransactionBytes = size_t{768} * 1024;
 constexpr size_t kMaxDeferredMutations = 32;
-constexpr size_t kMaxPutsBeforePipelining = 8;
-// etcd often swaps two calls that arrive together, and the later one must then be repeated.
-constexpr Duration kMinPipeliningGap = std::chrono::microseconds(500);
-constexpr size_t kMaxTransactionsInFlight = 2;
 
 }  // namespace
 
@@ -47,16 +43,8 @@ void Ledger::RespondAfterCommit(RequestHandle handle, proto::CellResponse respon
 }
 
 bool Ledger::IsTransactionDue() const {
-  if (transactions_.empty()) {
-    return urgent_count_ > 0 || mutations_.size() >= kMaxDeferredMutations || successor_id_ ||
-           context_.now >= renewal_time_;
-  }
-  // Several cells, or one with many changes, gain more from sharing calls of the store. See
-  // journal/change-latency.md.
-  return context_.options.cell_count == 1 && urgent_count_ > 0 && !successor_id_ &&
-         transactions_.size() < kMaxTransactionsInFlight &&
-         transactions_.back().write.puts.size() <= kMaxPutsBeforePipelining &&
-         context_.now - attempt_time_ >= kMinPipeliningGap;
+  return !transaction_ && (urgent_count_ > 0 || mutations_.size() >= kMaxDeferredMutations ||
+                           successor_id_ || context_.now >= renewal_time_);
 }
 
 void Ledger::Flush() {
@@ -64,52 +52,32 @@ void Ledger::Flush() {
   renewal_time_ = context_.now + kRenewalInterval;
   // Idle cells renew at the same instants, so that the store client can merge the transactions.
   if (mutations_.empty()) renewal_time_ -= context_.now.time_since_epoch() % kRenewalInterval;
-  transactions_.push_back(BuildTransaction());
-  StartAttempt(transactions_.back());
-}
-
-void Ledger::StartAttempt(Transaction& transaction) {
-  attempt_time_ = context_.now;
-  transaction.write.is_pipelined = &transaction != &transactions_.front();
-  transaction.call_id = context_.StartWrite(transaction.write);
+  transaction_ = BuildTransaction();
+  transaction_->call_id = context_.StartWrite(transaction_->write);
 }
 
 void Ledger::Tick() {
-  if (!transactions_.empty() && transactions_.front().call_id == 0)
-    StartAttempt(transactions_.front());
+  if (transaction_ && !transaction_->call_id) {
+    transaction_->call_id = context_.StartWrite(transaction_->write);
+  }
 }
 
 Ledger::Progress Ledger::HandleStoreResult(const StoreResult& result) {
-  auto applied = std::ranges::find(transactions_, result.call_id, &Transaction::call_id);
-  if (applied == transactions_.end()) return Progress::kNone;
-  applied->call_id = 0;
+  if (!transaction_ || transaction_->call_id != result.call_id) return Progress::kNone;
+  transaction_->call_id.reset();
   if (result.outcome == StoreResult::Outcome::kUnknown) return Progress::kNone;
-  if (result.outcome == StoreResult::Outcome::kConflict) {
-    const bool may_have_arrived_early = applied->write.is_pipelined;
-    // A conflict with the head of a transaction in flight means that an attempt of it was applied.
-    applied = std::ranges::find_if(transactions_, [&](const Transaction& transaction) {
-      return !result.entries.empty() &&
-             result.entries.front().value == transaction.head.SerializeAsString();
-    });
-    if (applied == transactions_.end()) {
-      if (!may_have_arrived_early) return Progress::kDeposed;
-      Tick();
-      return Progress::kNone;
-    }
+  // A conflict with the transaction's own head means that an earlier attempt was applied.
+  if (result.outcome == StoreResult::Outcome::kConflict &&
+      (result.entries.empty() ||
+       result.entries.front().value != transaction_->head.SerializeAsString())) {
+    return Progress::kDeposed;
   }
-  for (auto count = applied - transactions_.begin() + 1; count > 0; --count)
-    ConfirmOldestTransaction();
-  Tick();
-  return head_.has_successor_id() ? Progress::kDeposed : Progress::kCommitted;
-}
-
-void Ledger::ConfirmOldestTransaction() {
-  Transaction committed = std::move(transactions_.front());
-  transactions_.pop_front();
+  Transaction committed = *std::exchange(transaction_, std::nullopt);
   if (committed.head.term() != head_.term()) first_sequence_ = committed.head.sequence();
   head_ = std::move(committed.head);
   last_commit_time_ = context_.now;
   for (const auto& callback : committed.commit_callbacks) callback();
+  return head_.has_successor_id() ? Progress::kDeposed : Progress::kCommitted;
 }
 
 Ledger::Transaction Ledger::BuildTransaction() {
@@ -128,9 +96,7 @@ Ledger::Transaction Ledger::BuildTransaction() {
     mutations_.pop_front();
   }
 
-  const proto::LedgerHead& previous_head =
-      transactions_.empty() ? head_ : transactions_.back().head;
-  proto::LedgerHead& head = transaction.head = previous_head;
+  proto::LedgerHead& head = transaction.head = head_;
   head.set_term(std::max(head.term(), min_position_.term));
   head.set_sequence(std::max(head.sequence() + (values.empty() ? 0 : 1), min_position_.sequence));
   head.set_renewal(std::max(head.renewal() + 1, min_position_.renewal));
@@ -141,7 +107,7 @@ Ledger::Transaction Ledger::BuildTransaction() {
 
   StoreWrite& write = transaction.write;
   write.compare_key = GetHeadKey(context_.options.cell);
-  write.expected_value = previous_head.SerializeAsString();
+  write.expected_value = head_.SerializeAsString();
   write.puts.push_back({write.compare_key, head.SerializeAsString()});
   for (auto& [key, value] : values) {
     if (value) {

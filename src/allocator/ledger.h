@@ -1,8 +1,7 @@
 // The leader's write path: an ordered queue of mutations, committed in groups.
 //
 // Invariants:
-// 1. Each transaction compares the head that the one before it writes, so it applies only after
-// that one, in whichever order the store receives them.
+// 1. One transaction is in flight at a time. It compares the committed head and replaces it.
 // 2. A transaction holds whole mutations, in order. The store always holds a prefix of them.
 // 3. A transaction with an unknown outcome is repeated unchanged until its outcome is known.
 #pragma once
@@ -52,7 +51,7 @@ class Ledger {
   void RunAfterCommit(std::function<void()> callback);
   void RespondAfterCommit(RequestHandle handle, proto::CellResponse response);
 
-  // Starts a transaction if a mutation or a renewal is due and not too many are in flight.
+  // Starts a transaction if a mutation or a renewal is due and none is in flight.
   void Flush();
   // Repeats a transaction whose outcome is unknown.
   void Tick();
@@ -85,14 +84,12 @@ class Ledger {
     StoreWrite write;
     proto::LedgerHead head;
     std::vector<std::function<void()>> commit_callbacks;
-    // 0: the last attempt has ended with an unknown outcome.
-    uint64_t call_id = 0;
+    // Absent: the last attempt has ended with an unknown outcome.
+    std::optional<uint64_t> call_id;
   };
 
   bool IsTransactionDue() const;
   Transaction BuildTransaction();
-  void StartAttempt(Transaction& transaction);
-  void ConfirmOldestTransaction();
 
   Context& context_;
   proto::LedgerHead head_;
@@ -104,10 +101,8 @@ class Ledger {
   std::deque<Mutation> mutations_;
   // Of `mutations_`, those that are not deferrable.
   size_t urgent_count_ = 0;
-  // In flight, oldest first.
-  std::deque<Transaction> transactions_;
-  // Of the latest attempt of any transaction.
-  TimePoint attempt_time_;
+  // In flight.
+  std::optional<Transaction> transaction_;
   TimePoint renewal_time_;
   TimePoint last_commit_time_;
 };

@@ -25,7 +25,7 @@ class CellHost final : private CellRunner::Output {
  public:
   using ChangeCallback = std::function<void(proto::EncodedChangeBatch)>;
 
-  // Cell i runs on threads[i % threads.size()], which may be the loop of the bus. `on_changes`
+  // Cell i runs on threads[i % threads.size()]. `on_changes`
   // receives, on the cell's thread, the changes that this replica commits as a leader.
   CellHost(const Fleet& fleet, asio::io_context& bus_context, const ReplicaBus& bus,
            const std::vector<CellThread>& threads, ChangeCallback on_changes);

@@ -32,11 +32,8 @@ void EtcdCellStore::StartRead(const allocator::StoreRead& read, Callback callbac
 }
 
 void EtcdCellStore::StartWrite(allocator::StoreWrite write, Callback callback) {
-  store::Transaction transaction{write.compare_key,
-                                 std::move(write.expected_value),
-                                 {},
-                                 std::move(write.deletes),
-                                 write.is_pipelined};
+  store::Transaction transaction{
+      write.compare_key, std::move(write.expected_value), {}, std::move(write.deletes)};
   for (auto& [key, value] : write.puts) {
     transaction.puts.push_back({std::move(key), std::move(value)});
   }

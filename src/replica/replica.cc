@@ -19,7 +19,6 @@ constexpr Duration kCompactionInterval = std::chrono::seconds(10);
 constexpr Duration kStoreLeaderInterval = std::chrono::seconds(1);
 // Not a multiple of 3 or 5, so that the cells that one replica leads use every thread.
 constexpr uint32_t kMaxCellThreadCount = 4;
-constexpr uint32_t kMultiCellEtcdProcessorCount = 4;
 
 }  // namespace
 
@@ -69,8 +68,7 @@ absl::Status Replica::Start() {
                                        [this](Address sender, proto::NodeMessage message) {
                                          HandleNodeMessage(sender, std::move(message));
                                        }));
-  // A single cell then reaches etcd without a thread switch.
-  EventLoop& store_loop = fleet.cell_count == 1 ? bus_loop_ : cell_loops_.emplace_back("store");
+  EventLoop& store_loop = cell_loops_.emplace_back("store");
   CAPSULE_ASSIGN_OR_RETURN(const auto store,
                            ConnectToStore(store_loop.io_context(), fleet, secrets_, options_.id,
                                           options_.data_directory));
@@ -105,10 +103,7 @@ std::vector<CellThread> Replica::CreateCellThreads() {
   const Fleet& fleet = options_.fleet;
   std::vector<CellThread> threads;
   for (uint32_t index = 0; index < std::min(fleet.cell_count, kMaxCellThreadCount); ++index) {
-    // A single cell shares the thread of the bus, which saves two wake-ups for each change.
-    EventLoop& loop = fleet.cell_count == 1
-                          ? bus_loop_
-                          : cell_loops_.emplace_back(fmt::format("cells-{}", index));
+    EventLoop& loop = cell_loops_.emplace_back(fmt::format("cells-{}", index));
     threads.push_back({&loop.io_context(), &cell_stores_.emplace_back(loop.io_context(), *store_)});
   }
   return threads;
@@ -146,8 +141,6 @@ absl::Status Replica::StartSupervisor() {
   options.etcd.tls = secrets_.etcd;
   options.etcd.data_directory = options_.data_directory;
   options.etcd.quota_mib = options_.store_quota_mib;
-  if (options_.fleet.cell_count > 1)
-    options.etcd.max_processor_count = kMultiCellEtcdProcessorCount;
   options.trust_data_directory = options_.trust_data_directory;
   options.collect_reports =
       std::bind_front(&MemberReportExchange::CollectReports, &*member_reports_);
@@ -176,21 +169,21 @@ Task<void> Replica::StartCells(std::optional<BackupFile> backup) {
                             std::bind_front(&LeaderBalancer::HandleCrash, &*balancer_, other.id)));
   }
   SpawnTask(io_context_, RepeatForever(kStoreLeaderInterval, [this] { store_->LocateLeader(); }));
-  if (supervisor_ && options_.fleet.cell_count == 1) SpawnTask(io_context_, ColocateStoreLeader());
+  if (supervisor_) SpawnTask(io_context_, ColocateStoreLeader());
   SpawnTask(io_context_, RepeatForever(kCompactionInterval, [this] {
               // Each compaction stalls etcd briefly, so only one replica asks for it.
               if (host_->GetLeader(0).replica_id == options_.id) store_->CompactHistory();
             }));
 }
 
-// Saves a round trip in each commit. A failed attempt pauses writes, so the time between two
-// doubles within a term.
+// A replica that leads every cell asks for the etcd leadership, which saves a round trip in each
+// commit. A failed attempt pauses writes, so the time between two doubles within a term.
 Task<void> Replica::ColocateStoreLeader() {
   for (uint64_t term = 0, interval_count = 0;;) {
     co_await SleepFor(kStoreLeaderInterval);
     const LeaderHint leader = host_->GetLeader(0);
     if (std::exchange(term, leader.term) != leader.term) interval_count = 0;
-    if (leader.replica_id == options_.id && IsStoreMemberServing() &&
+    if (host_->ListLedCells().size() == options_.fleet.cell_count && IsStoreMemberServing() &&
         std::has_single_bit(++interval_count)) {
       store_->MoveLeaderToLocalMember();
     }

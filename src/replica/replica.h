@@ -78,7 +78,7 @@ class Replica {
   // The front end's.
   asio::io_context io_context_{1};
   EventLoop bus_loop_{"bus"};
-  // Those of the cells and the store. Empty with one cell, where both share the bus's.
+  // Those of the cells and the store.
   std::deque<EventLoop> cell_loops_;
   std::deque<EtcdCellStore> cell_stores_;
   asio::thread_pool pool_{2};

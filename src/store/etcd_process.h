@@ -24,9 +24,6 @@ struct EtcdOptions {
   TlsFiles tls;
   // Private to this user. Gets etcd/, etcd.log and kMemberSocketName.
   std::filesystem::path data_directory;
-  // Go's scheduler and garbage collector occupy every processor that etcd may use, so more than it
-  // needs lengthen the tail of a commit. See journal/resize-tail.md.
-  uint32_t max_processor_count = 2;
   // The size of the database file at which etcd refuses writes.
   uint32_t quota_mib = kDefaultQuotaMib;
 

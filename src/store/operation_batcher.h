@@ -36,9 +36,6 @@ class OperationBatcher {
   // compares. Each transaction succeeds or fails by its own comparisons.
   void Add(etcdserverpb::RequestOp operation, Callback callback);
 
-  // Sends the waiting operations now.
-  void SendBatch();
-
  private:
   struct Batch {
     etcdserverpb::TxnRequest request;
@@ -50,6 +47,7 @@ class OperationBatcher {
     size_t byte_count = 0;
   };
 
+  void SendBatch();
   // Stops counting a call as in flight.
   void ReleaseCall(Duration delay);
 

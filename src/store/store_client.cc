@@ -238,11 +238,9 @@ void StoreClient::Commit(const Transaction& transaction,
                  GetMessage(response.status()));
     callback({});
   };
-  asio::dispatch(session_->executor, [&writes = session_->writes, is_urgent = transaction.is_urgent,
-                                      operation = std::move(operation),
+  asio::dispatch(session_->executor, [&writes = session_->writes, operation = std::move(operation),
                                       handle_response = std::move(handle_response)]() mutable {
     writes.Add(std::move(operation), std::move(handle_response));
-    if (is_urgent) writes.SendBatch();
   });
 }
 

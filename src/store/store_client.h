@@ -35,8 +35,6 @@ struct Transaction {
   std::optional<std::string> expected_value;
   std::vector<KeyValue> puts;
   std::vector<std::string> deletes;
-  // It does not wait for the calls in flight, which it otherwise does in order to share the next.
-  bool is_urgent = false;
 };
 
 etcdserverpb::TxnRequest MakeTxnRequest(const Transaction& transaction);

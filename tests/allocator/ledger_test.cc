@@ -1,4 +1,4 @@
-// Two transactions in flight, in every order of arrival and of results.
+// Group commit, with each outcome of a transaction.
 #include "allocator/ledger.h"
 
 #include <gmock/gmock.h>
@@ -38,53 +38,30 @@ class LedgerTest : public testing::Test {
   Ledger ledger_{context_, MakeFirstHead()};
   std::vector<std::string> confirmed_keys_;
   const StoreWrite first_ = AppendAndFlush("a").at(0);
-  const StoreWrite second_ = AppendAndFlush("b").at(0);
 };
 
-TEST_F(LedgerTest, StartsNoThirdTransaction) { EXPECT_THAT(AppendAndFlush("c"), IsEmpty()); }
-
-TEST_F(LedgerTest, SendsAChangeWhileARenewalIsInFlight) {
-  ApplyWrite(first_);
-  ApplyWrite(second_);
-  context_.now += std::chrono::seconds(1);
-  ledger_.Flush();
-  const StoreWrite renewal = TakeWrites().at(0);
-  EXPECT_EQ(ApplyWrite(AppendAndFlush("c").at(0)), Progress::kNone);
-  EXPECT_EQ(ApplyWrite(renewal), Progress::kCommitted);
-  EXPECT_THAT(confirmed_keys_, ElementsAre("a", "b"));
-  EXPECT_EQ(ApplyWrite(TakeWrites().at(0)), Progress::kCommitted);
+TEST_F(LedgerTest, GroupsTheMutationsThatArriveDuringATransaction) {
+  EXPECT_THAT(AppendAndFlush("b"), IsEmpty());
+  EXPECT_EQ(ApplyWrite(first_), Progress::kCommitted);
+  EXPECT_THAT(confirmed_keys_, ElementsAre("a"));
+  EXPECT_EQ(ApplyWrite(AppendAndFlush("c").at(0)), Progress::kCommitted);
   EXPECT_THAT(confirmed_keys_, ElementsAre("a", "b", "c"));
 }
 
-TEST_F(LedgerTest, ConfirmsBothWhenTheSecondResultComesFirst) {
-  const StoreResult first_result = store_.Apply(first_);
-  EXPECT_EQ(ApplyWrite(second_), Progress::kCommitted);
-  EXPECT_EQ(ledger_.HandleStoreResult(first_result), Progress::kNone);
-  EXPECT_THAT(confirmed_keys_, ElementsAre("a", "b"));
-}
-
-TEST_F(LedgerTest, RepeatsTheSecondWhenItReachesTheStoreFirst) {
-  EXPECT_EQ(ApplyWrite(second_), Progress::kNone);
-  EXPECT_FALSE(store_.values.contains("b"));
-  EXPECT_EQ(ApplyWrite(first_), Progress::kCommitted);
-  EXPECT_THAT(confirmed_keys_, ElementsAre("a"));
-  EXPECT_EQ(ApplyWrite(TakeWrites().at(0)), Progress::kCommitted);
-  EXPECT_THAT(confirmed_keys_, ElementsAre("a", "b"));
-}
-
-TEST_F(LedgerTest, ConfirmsBothWhenACopyOfTheFirstFindsTheSecondsHead) {
+TEST_F(LedgerTest, ConfirmsATransactionWhoseRepetitionFindsItsHead) {
   store_.Apply(first_);
-  store_.Apply(second_);
-  EXPECT_EQ(ApplyWrite(first_), Progress::kCommitted);
-  EXPECT_THAT(confirmed_keys_, ElementsAre("a", "b"));
+  EXPECT_EQ(ledger_.HandleStoreResult({first_.call_id, StoreResult::Outcome::kUnknown, {}}),
+            Progress::kNone);
+  EXPECT_THAT(AppendAndFlush("b"), IsEmpty());
+  ledger_.Tick();
+  EXPECT_EQ(ApplyWrite(TakeWrites().at(0)), Progress::kCommitted);
+  EXPECT_THAT(confirmed_keys_, ElementsAre("a"));
 }
 
-TEST_F(LedgerTest, IsDeposedByATakeoverBetweenTheTwo) {
-  EXPECT_EQ(ApplyWrite(first_), Progress::kCommitted);
+TEST_F(LedgerTest, IsDeposedByATakeover) {
   store_.values[GetHeadKey(0)] = "the head of another leader";
-  EXPECT_EQ(ApplyWrite(second_), Progress::kNone);
-  EXPECT_EQ(ApplyWrite(TakeWrites().at(0)), Progress::kDeposed);
-  EXPECT_THAT(confirmed_keys_, ElementsAre("a"));
+  EXPECT_EQ(ApplyWrite(first_), Progress::kDeposed);
+  EXPECT_THAT(confirmed_keys_, IsEmpty());
 }
 
 }  // namespace
