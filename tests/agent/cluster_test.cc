@@ -228,11 +228,11 @@ TEST_F(AgentClusterTest, ReturnsToUdpBehindANat) {
           .exit_code,
       0);
   ++client_ip_;
-  // Both sockets have links, and the client's agent has passed on several queries.
+  // Only two rings are in use: that of the forwards, and that of the client's unconfirmed queries.
   ASSERT_TRUE(WaitUntil([&] {
     ExpectIncrements(1);
     return std::ranges::count_if(GetReadCounts(),
-                                 [](const auto& entry) { return entry.second >= 12; }) >= 3;
+                                 [](const auto& entry) { return entry.second >= 12; }) == 2;
   }));
   ExpectIncrements(500);
 }
