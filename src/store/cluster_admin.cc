@@ -115,7 +115,15 @@ absl::Status ClusterAdmin::RemoveMember(const std::string& peer_url) {
 absl::Status ClusterAdmin::ClearSpaceAlarms(uintmax_t free_disk_bytes) {
   // Listing the alarms costs a write, and the status does not.
   const auto status = CallOwnMember(kStatusMethod);
-  if (!status.ok() || status->leader() == 0 || status->errors().empty()) return absl::OkStatus();
+  if (!status.ok()) {
+    return MakeError(absl::StatusCode::kUnavailable, "the etcd member does not answer ({})",
+                     GetMessage(status.status()));
+  }
+  if (status->leader() == 0) {
+    return absl::UnavailableError(
+        "the etcd member has no leader; a majority of the members must run and reach each other");
+  }
+  if (status->errors().empty()) return absl::OkStatus();
   const auto list = CallOwnMember(kAlarmMethod).value_or(etcdserverpb::AlarmResponse());
   const auto is_space_alarm = [](const auto& alarm) {
     return alarm.type() == etcdserverpb::ALARM_TYPE_NO_SPACE;

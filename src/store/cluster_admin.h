@@ -36,7 +36,8 @@ class ClusterAdmin {
   // A member whose database reaches its quota raises an alarm, and etcd refuses writes until it is
   // cleared. This discards the history, shrinks the own member's file if `free_disk_bytes` allow,
   // and clears the alarms. If the cause remains, the next write raises them again. Returns
-  // RESOURCE_EXHAUSTED if there was an alarm, and otherwise OK.
+  // RESOURCE_EXHAUSTED if there was an alarm, and UNAVAILABLE if the own member does not answer or
+  // has no leader.
   absl::Status ClearSpaceAlarms(uintmax_t free_disk_bytes);
 
  private:

@@ -1,8 +1,10 @@
 """`capsule status` under faults, and its agreement with the dashboard and the metrics."""
 
 import json
+import os
 import re
 import shutil
+import signal
 import time
 
 from cli_runner import CliRunner, wait_until
@@ -66,6 +68,16 @@ def test_drains_throttling_and_losses_raise_alarms(own_cluster):
     cli.run("fault pause switch:2 switch:3 switch:4")
     wait_until(lambda: get_status(cli)["health"]["switches"]["up_switch_count"] == 0)
     wait_for_alarm(cli, "switch_silent", "not answering")
+
+
+def test_hung_store_member_raises_an_alarm(own_cluster):
+    wait_until(lambda: get_alarms(own_cluster) == {})
+    processes = own_cluster.run_json("status")["processes"]
+    etcd_pid = next(entry["etcd_pid"] for entry in processes if entry["name"] == "allocator-3")
+    os.kill(etcd_pid, signal.SIGSTOP)
+    wait_for_alarm(own_cluster, "store_problem", "allocator 3: the etcd member does not answer")
+    os.kill(etcd_pid, signal.SIGCONT)
+    wait_until(lambda: get_alarms(own_cluster) == {})
 
 
 def test_events_and_last_known_data_outlive_the_allocators(own_cluster):
