@@ -37,7 +37,10 @@ background read. Paging and the removal of Brotli were not measured separately.
 | Every switch killed | 1.1 s |
 | The quorum lost | 1.5 s |
 | A tenant throttled | 1.7 s |
+| An etcd member paused | 2.6 s |
 | The serving allocator paused | 4.6 s |
+
+`capsule rack add` took 2.0 s and 100 moves to fill four empty switches to 57.7%, with the fleet at 57.8%.
 
 ## What went wrong first
 
