@@ -38,6 +38,8 @@ class RollbackDetector {
   bool IsWaiting() const { return GetConfirmation() == proto::LedgerHead::CONFIRMATION_PENDING; }
   // The switches have had time to answer one probe.
   bool HasFinishedFirstProbeRound() const { return probe_round_count_ > 1; }
+  // The wait has lasted so long that another replica might reach the switches better.
+  bool IsIsolated() const { return IsWaiting() && probe_round_count_ > kIsolationRoundCount; }
   bool HasAnswered(SwitchId switch_id) const { return answered_ids_.contains(switch_id); }
   // For the operator. Empty unless IsWaiting().
   std::string DescribeWait() const;
@@ -47,6 +49,8 @@ class RollbackDetector {
   void Recover(LedgerPosition minimum);
 
  private:
+  static constexpr uint32_t kIsolationRoundCount = 14;
+
   void HaltIfAhead(SwitchId switch_id, LedgerPosition seen);
   std::vector<SwitchId> ListSilentSwitches() const;
   void ConfirmIfAnswered();

@@ -82,7 +82,7 @@ class Supervisor {
   bool has_served_ = false;
   // Why etcd last ended, until the member serves again.
   EtcdFailure last_failure_;
-  // Of the allocators that were absent when the member started on the operator's word.
+  // Of the allocators that were absent when the member started under trust_data_directory.
   std::set<std::string> absent_peer_urls_;
   // When SetProblem() next writes to the log.
   TimePoint warning_time_;

@@ -254,6 +254,7 @@ TEST(FailoverTest, AnOldStoreAnswersNothingWhileItsSwitchesAreSilent) {
     const auto get = fleet.Submit(MakeGet(forgotten));
     for (int round = 0; round < 3; ++round) {
       fleet.RunFor(seconds(2));
+      ASSERT_TRUE(fleet.RunUntil([&] { return fleet.FindLeader().has_value(); }));
       fleet.RestartReplica(*fleet.FindLeader());
     }
     EXPECT_THAT(fleet.GetCellStatus().wait_reason(),
@@ -279,6 +280,14 @@ TEST(FailoverTest, AColdStartWaitsForHalfOfTheSwitchesThatTheOperatorHasNotRemov
     EXPECT_OK(GetStatus(fleet.Run(removal)));
   }
   EXPECT_EQ(fleet.Wait(get).allocation().epoch(), 1);
+}
+
+TEST(FailoverTest, AColdStartEndsOnAReplicaThatReachesTheSwitches) {
+  RunningFleet fleet;
+  const proto::Allocation allocation = fleet.Create(100);
+  fleet.GetReplica(*fleet.FindLeader()).is_isolated = true;
+  RestartAllReplicas(fleet);
+  EXPECT_EQ(fleet.Get(allocation).epoch(), 1);
 }
 
 TEST(FailoverTest, AnOrdinaryElectionWaitsForNoSwitch) {
