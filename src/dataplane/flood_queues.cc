@@ -24,7 +24,7 @@ bool FloodQueues::AssignQueue(const FloodClass& flood_class, TimePoint now) {
     ++open_count_;
   }
   // Every class gets a whole interval before its review.
-  reviewed_at_ = now;
+  release_check_time_ = now;
   for (Queue& queue : queues_) queue.message_count = 0;
   return SetClasses(classes);
 }
@@ -39,8 +39,8 @@ void FloodQueues::SetKnownTokens(const std::optional<KnownTokens>& known_tokens)
   SetClasses(classes);
 }
 
-void FloodQueues::Review(TimePoint now) {
-  const std::chrono::duration<double> elapsed = now - std::exchange(reviewed_at_, now);
+void FloodQueues::ReleaseIdleClasses(TimePoint now) {
+  const std::chrono::duration<double> elapsed = now - std::exchange(release_check_time_, now);
   Classes classes = classes_;
   for (uint32_t index = 0; index < classes.size(); ++index) {
     if (queues_[index].message_count.exchange(0) < kMinMessagesPerS * elapsed.count()) {

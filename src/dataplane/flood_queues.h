@@ -18,7 +18,7 @@ class FloodQueues final : public DatagramSource {
   // A receive of this many messages shows a backlog.
   static constexpr size_t kMinBacklogMessageCount = 64;
   // A class returns to the shared queue after an interval in which such receives had a lower rate.
-  static constexpr Duration kReviewInterval = std::chrono::seconds(1);
+  static constexpr Duration kReleaseCheckInterval = std::chrono::seconds(1);
   static constexpr uint32_t kMinMessagesPerS = 10'000;
 
   // `shared_socket` must outlive this object.
@@ -31,7 +31,8 @@ class FloodQueues final : public DatagramSource {
   // when kMaxFloodClassCount other classes have all the queues.
   bool AssignQueue(const FloodClass& flood_class, TimePoint now);
   void ReleaseQuietQueues(TimePoint now) {
-    if (class_count_ > 0 && now >= reviewed_at_ + kReviewInterval) Review(now);
+    if (class_count_ > 0 && now >= release_check_time_ + kReleaseCheckInterval)
+      ReleaseIdleClasses(now);
   }
 
   // The class of kUnknownTokensSenderId needs the list, and is released without one.
@@ -53,14 +54,14 @@ class FloodQueues final : public DatagramSource {
     std::atomic<uint64_t> message_count = 0;
   };
 
-  void Review(TimePoint now);
+  void ReleaseIdleClasses(TimePoint now);
   // Returns false, and keeps the previous classes, if the kernel refuses the filter.
   bool SetClasses(const Classes& classes);
 
   wire::UdpSocket& shared_socket_;
   Classes classes_ = {};
   std::optional<KnownTokens> known_tokens_;
-  TimePoint reviewed_at_;
+  TimePoint release_check_time_;
   std::atomic<uint32_t> class_count_ = 0;
   // The sockets of the first `open_count_` queues are open.
   std::atomic<uint32_t> open_count_ = 0;

@@ -318,8 +318,8 @@ absl::Status Benchmark::Report() {
     CheckAllocations(state_, *client_, is_first_shard ? "" : environment_.share.tenant_prefix,
                      population_->ListExpectedAllocations());
   }
-  measurements_.bystanders = population_->CollectBystanders().Judge();
-  measurements_.notices = notices_.Judge(options_.has_external_faults);
+  measurements_.bystanders = population_->CollectBystanders().ComputeVerdicts();
+  measurements_.notices = notices_.ComputeVerdict(options_.has_external_faults);
   CheckMeasurements(state_, measurements_, options_.has_external_faults);
   options_.on_report(BuildReport(state_, measurements_));
   return absl::OkStatus();
@@ -330,7 +330,7 @@ absl::Status Benchmark::ReportToParent() {
   state_.SleepUntil(state_.GetEndNs() + int64_t{state_.workload.generator.timeout_ms} * 1'000'000);
   CheckAllocations(state_, *client_, environment_.share.tenant_prefix,
                    population_->ListExpectedAllocations());
-  measurements_.notices = notices_.Judge(options_.has_external_faults);
+  measurements_.notices = notices_.ComputeVerdict(options_.has_external_faults);
   return ProcessExchange(options_.exchange_directory)
       .SubmitResult(state_, measurements_, population_->CollectBystanders());
 }

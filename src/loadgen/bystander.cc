@@ -123,7 +123,7 @@ void BystanderComparison::AddSummaries(
   }
 }
 
-std::vector<BystanderVerdict> BystanderComparison::Judge() const {
+std::vector<BystanderVerdict> BystanderComparison::ComputeVerdicts() const {
   constexpr const char* kPoolName = "all tenants together";
   std::vector<std::vector<BystanderSummary>> summaries = summaries_;
   std::vector<BystanderVerdict> verdicts;

@@ -109,7 +109,7 @@ class BystanderComparison {
   const std::vector<PooledSamples>& GetPools() const { return pools_; }
 
   // One verdict for each phase, and then one for the whole run.
-  std::vector<BystanderVerdict> Judge() const;
+  std::vector<BystanderVerdict> ComputeVerdicts() const;
 
  private:
   std::span<const Phase> phases_;

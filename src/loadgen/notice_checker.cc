@@ -125,7 +125,7 @@ void NoticeChecker::JudgeHistory(AllocationId id, const History& history, bool h
   }
 }
 
-NoticeVerdict NoticeChecker::Judge(bool has_unknown_faults) const {
+NoticeVerdict NoticeChecker::ComputeVerdict(bool has_unknown_faults) const {
   const std::lock_guard lock(mutex_);
   NoticeVerdict verdict;
   for (const auto& [id, history] : histories_)

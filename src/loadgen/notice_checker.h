@@ -40,7 +40,7 @@ class NoticeChecker {
 
   // Requires that the deadline of the last fault has passed. With `has_unknown_faults` a loss
   // needs no recorded fault.
-  NoticeVerdict Judge(bool has_unknown_faults) const;
+  NoticeVerdict ComputeVerdict(bool has_unknown_faults) const;
 
  private:
   // An allocation had state on a switch during a fault.

@@ -39,7 +39,7 @@ class TenantProcesses {
       CAPSULE_RETURN_IF_ERROR(WaitForProcess(index, &ProcessExchange::HasResult));
       CAPSULE_RETURN_IF_ERROR(exchange_.MergeResult(index, state_, measurements_, bystanders));
     }
-    measurements_.bystanders = bystanders.Judge();
+    measurements_.bystanders = bystanders.ComputeVerdicts();
     options_.on_progress("Verifying the fleet");
     if (options_.environment.shard_index == 0 &&
         CheckFleet(state_, environment_.cluster.get(), *client)) {

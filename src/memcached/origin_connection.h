@@ -29,7 +29,7 @@ struct WorkerContext {
   const OriginLock& lock;
   ItemCache& cache;
   Poller& poller;
-  // The worker calls Advance on each of these.
+  // The worker calls ProcessCommands on each of these.
   std::vector<Session*> ready_sessions{};
   // The worker calls Flush on each of these, and removes it when that returns true.
   absl::flat_hash_set<OriginConnection*> unflushed_connections{};

@@ -51,7 +51,7 @@ void Session::Schedule() {
   if (!std::exchange(is_scheduled_, true)) context_.ready_sessions.push_back(this);
 }
 
-bool Session::Advance() {
+bool Session::ProcessCommands() {
   is_scheduled_ = false;
   FinishBatch();
   for (bool has_received = false; !is_closing_;) {

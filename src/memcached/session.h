@@ -25,7 +25,7 @@ class Session final : public EventHandler {
   void HandleEvents(uint32_t events) override;
   // Does everything that needs no waiting. Returns false when the session has ended and nothing
   // refers to it any more.
-  bool Advance();
+  bool ProcessCommands();
 
   // The results of the requests of the current batch.
   void ReadFromOrigin(Lookup& lookup) { shared_origin_.QueueRead(lookup); }

@@ -152,7 +152,7 @@ void Worker::StartSessions() {
 void Worker::AdvanceSessions() {
   advancing_sessions_.swap(context_.ready_sessions);
   for (Session* session : advancing_sessions_) {
-    if (session->Advance()) continue;
+    if (session->ProcessCommands()) continue;
     RemoveConnection();
     sessions_.erase(session);
   }

@@ -226,10 +226,10 @@ TEST_F(FloodQueuesTest, ClassWithoutABacklogReturnsToTheSharedQueueAndFreesItsOw
     queues_.Receive(backlog);
     ASSERT_TRUE(backlog.IsFull());
   }
-  const TimePoint review_time(FloodQueues::kReviewInterval);
-  queues_.ReleaseQuietQueues(review_time - Duration(1));
+  const TimePoint check_time(FloodQueues::kReleaseCheckInterval);
+  queues_.ReleaseQuietQueues(check_time - Duration(1));
   EXPECT_TRUE(IsSteered(MakeDatagram(1)));
-  queues_.ReleaseQuietQueues(review_time);
+  queues_.ReleaseQuietQueues(check_time);
   EXPECT_FALSE(IsSteered(MakeDatagram(1)));
   ASSERT_TRUE(AssignQueue(MakeDatagram(3)));
   EXPECT_TRUE(IsSteered(MakeDatagram(2)));

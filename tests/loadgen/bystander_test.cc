@@ -93,7 +93,7 @@ TEST(BystanderComparisonTest, FindsAShortStormOnOneRackThatTheWholeRunHides) {
   }
   BystanderComparison comparison(phases);
   comparison.AddPools(pools);
-  const std::vector<BystanderVerdict> verdicts = comparison.Judge();
+  const std::vector<BystanderVerdict> verdicts = comparison.ComputeVerdicts();
   ASSERT_EQ(verdicts.size(), 3);
   EXPECT_EQ(verdicts[0].proven_p99_increase_us, 0);
   EXPECT_GT(verdicts[1].proven_p99_increase_us, 4000);

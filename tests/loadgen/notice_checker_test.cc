@@ -17,7 +17,9 @@ class NoticeCheckerTest : public testing::Test {
   void Notify(NoticeKind kind, int64_t time_ms) {
     checker_.RecordNotice({kind, 1, kind == NoticeKind::kLost ? 2U : 1U}, time_ms * kMs);
   }
-  std::vector<std::string> ListViolations() const { return checker_.Judge(false).violations; }
+  std::vector<std::string> ListViolations() const {
+    return checker_.ComputeVerdict(false).violations;
+  }
 
   NoticeChecker checker_;
 };
@@ -27,7 +29,7 @@ TEST_F(NoticeCheckerTest, MeasuresTimelyNotice) {
   Notify(NoticeKind::kUnreachable, 1400);
   Notify(NoticeKind::kLost, 1800);
   EXPECT_THAT(ListViolations(), IsEmpty());
-  EXPECT_EQ(checker_.Judge(false).max_delay_ms, 800);
+  EXPECT_EQ(checker_.ComputeVerdict(false).max_delay_ms, 800);
 }
 
 TEST_F(NoticeCheckerTest, RejectsMissingAndLateNotices) {
@@ -42,7 +44,7 @@ TEST_F(NoticeCheckerTest, RejectsLossWithoutFaultOfItsSwitch) {
   checker_.BeginSwitchFault({6}, true, 1000 * kMs);
   Notify(NoticeKind::kLost, 1800);
   EXPECT_THAT(ListViolations(), ElementsAre(HasSubstr("P3")));
-  EXPECT_THAT(checker_.Judge(true).violations, IsEmpty());
+  EXPECT_THAT(checker_.ComputeVerdict(true).violations, IsEmpty());
 }
 
 TEST_F(NoticeCheckerTest, AcceptsUnreachableNoticeWithoutQuorum) {
