@@ -4,18 +4,11 @@
 
 #include "allocator/election.h"
 #include "allocator/leader.h"
+#include "allocator/timeouts.h"
 #include "base/check.h"
 #include "base/status.h"
 
 namespace capsule::allocator {
-namespace {
-
-// A leader that hears few switches lets the other replicas try. The switches may really be down, so
-// it does this seldom.
-constexpr Duration kIsolationBackoff = std::chrono::milliseconds(700);
-constexpr Duration kMinIsolationInterval = std::chrono::seconds(30);
-
-}  // namespace
 
 struct Cell::State {
   State(CellOptions options, TimePoint now) : context(std::move(options), now), election(context) {}

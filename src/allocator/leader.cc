@@ -85,6 +85,10 @@ void Leader::HandleNodeMessage(const proto::NodeMessage& message) {
   if (message.has_report()) detector_.HandleReport(message.report());
   if (message.has_heartbeat()) {
     HandleHeartbeat(message.heartbeat());
+  } else if (message.has_probe_request()) {
+    monitor_.HandleProbeRequest(message.probe_request());
+  } else if (message.has_exit_report()) {
+    monitor_.HandleExitReport(message.exit_report());
   } else if (message.has_inspection()) {
     verifier_.HandleInspection(message.inspection());
   } else if (const proto::Report& report = message.report(); message.has_report() &&
@@ -92,7 +96,7 @@ void Leader::HandleNodeMessage(const proto::NodeMessage& message) {
                                                              report.has_counters() && IsActive()) {
     state_.RecordTraffic(report);
     usage_.HandleReport(report);
-    maintenance_.DeleteExpiredAllocations(report.switch_id());
+    maintenance_.HandleTrafficReport(report.switch_id());
   }
   RunWorkList();
 }

@@ -72,9 +72,14 @@ void Lifecycle::DeclareLost(Record record, std::string reason, uint32_t min_epoc
 std::string Lifecycle::DescribeFailure(const proto::Residency& residency) const {
   const SwitchId switch_id = residency.host().switch_id();
   const proto::SwitchRecord* host = state_.FindSwitch(switch_id);
-  const bool has_restarted =
-      host != nullptr && host->incarnation() != residency.host().incarnation();
-  return fmt::format("switch {} {}", switch_id, has_restarted ? "restarted" : "stopped answering");
+  const char* cause = "stopped answering";
+  if (host != nullptr && host->incarnation() != residency.host().incarnation()) {
+    cause = "restarted";
+  } else if (host != nullptr && state_.IsFenced(residency)) {
+    // Only an exit report fences a switch together with its declaration.
+    cause = "exited";
+  }
+  return fmt::format("switch {} {}", switch_id, cause);
 }
 
 void Lifecycle::AdvancePrimary(const Record& record) {

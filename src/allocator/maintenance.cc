@@ -9,17 +9,16 @@ namespace {
 
 using std::chrono::seconds;
 
-// A switch must be overloaded at this many consecutive checks. After a move, the measured rates get
-// time to settle.
-constexpr Duration kRebalanceCheckInterval = seconds(1);
-constexpr uint32_t kMinOverloadedChecks = 3;
-constexpr Duration kRebalanceCooldown = seconds(3);
+// Each move costs its source a share of the packet thread's time.
+constexpr size_t kMaxConcurrentRebalanceMoves = 4;
 
 }  // namespace
 
-void Maintenance::Tick() {
-  if (context_.now >= rebalance_time_) Rebalance();
-  ExpireTokens();
+void Maintenance::Tick() { ExpireTokens(); }
+
+void Maintenance::HandleTrafficReport(SwitchId switch_id) {
+  DeleteExpiredAllocations(switch_id);
+  RebalanceSwitch(switch_id);
 }
 
 void Maintenance::DeleteExpiredAllocations(SwitchId switch_id) {
@@ -51,19 +50,18 @@ void Maintenance::ApplyTenantPolicy(uint32_t tenant_id) {
   }
 }
 
-void Maintenance::Rebalance() {
-  rebalance_time_ = context_.now + kRebalanceCheckInterval;
-  const std::optional<placement::Move> move =
-      placement::PlanRebalance(state_.memory(), context_.options.rebalance_min_packets_per_s);
-  if (!move || move->source != overloaded_switch_id_) overloaded_check_count_ = 0;
-  if (!move) return;
-  overloaded_switch_id_ = move->source;
-  if (++overloaded_check_count_ < kMinOverloadedChecks) return;
-  overloaded_check_count_ = 0;
-  rebalance_time_ = context_.now + kRebalanceCooldown;
-  context_.RecordEvent("rebalance", "allocation {:x} moves from switch {} to switch {}",
-                       move->allocation_id, move->source, move->destination);
-  StartPlannedMove(state_, *move);
+void Maintenance::RebalanceSwitch(SwitchId switch_id) {
+  const double min_rate = context_.options.rebalance_min_packets_per_s;
+  if (state_.GetSwitchTraffic(switch_id).GetSustainedRate() <= min_rate) return;
+  // A moving allocation's rate counts at its destination, so each plan sees the earlier ones.
+  while (state_.allocations().GetSwitchUsage(switch_id).waiting_ids.size() <
+         kMaxConcurrentRebalanceMoves) {
+    const auto move = placement::PlanRebalance(state_.memory(), switch_id, min_rate);
+    if (!move) return;
+    context_.RecordEvent("rebalance", "allocation {:x} moves from switch {} to switch {}",
+                         move->allocation_id, move->source, move->destination);
+    StartPlannedMove(state_, *move);
+  }
 }
 
 void Maintenance::ExpireTokens() {

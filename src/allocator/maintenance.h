@@ -12,21 +12,19 @@ class Maintenance {
 
   void Tick();
 
-  // Call after a traffic report from the switch: only then is its allocations' idle time known.
-  void DeleteExpiredAllocations(SwitchId switch_id);
+  // Call after each traffic report, which updates the switch's packet rates and idle times.
+  void HandleTrafficReport(SwitchId switch_id);
 
   // Gives the tenant's allocations its newest policy.
   void ApplyTenantPolicy(uint32_t tenant_id);
 
  private:
-  void Rebalance();
+  void DeleteExpiredAllocations(SwitchId switch_id);
+  void RebalanceSwitch(SwitchId switch_id);
   void ExpireTokens();
 
   Context& context_;
   CellState& state_;
-  TimePoint rebalance_time_;
-  SwitchId overloaded_switch_id_ = 0;
-  uint32_t overloaded_check_count_ = 0;
 };
 
 }  // namespace capsule::allocator

@@ -3,24 +3,21 @@
 #include <algorithm>
 #include <utility>
 
+#include "allocator/timeouts.h"
+
 namespace capsule::allocator {
 namespace {
 
-// A switch that has been silent this long gets no new allocations, and counts toward a majority of
-// silent switches.
-constexpr Duration kSuspicionTimeout = kSilenceTimeout / 2;
-// The same, for a switch that has never answered this leader.
-constexpr Duration kFirstAnswerTimeout = 2 * kHeartbeatInterval;
-// Silence timeouts for a switch that no witness reports silent: when none of its witnesses answers
-// either, and when some still hear it.
-constexpr Duration kUnwitnessedTimeout = std::chrono::milliseconds(1500);
-constexpr Duration kUnreachableTimeout = std::chrono::seconds(5);
-constexpr Duration kIsolationTimeout = std::chrono::seconds(1);
 constexpr uint32_t kMaxLeaselessHeartbeats = 5;
 constexpr uint64_t kMaxCatchUpProbes = 3;
 // A round's probes are spread over its ticks, because switches that share cores with the allocator
 // would stall it if they all woke at once. The last leaves this long before the next round.
 constexpr Duration kProbeRoundMargin = 2 * kTickInterval;
+
+// No incarnation that the record knows of can answer a capsule.
+bool IsFenced(const proto::SwitchRecord& record) {
+  return record.state() != proto::SWITCH_STATE_UP && record.unfenced_generation() == 0;
+}
 
 }  // namespace
 
@@ -50,13 +47,12 @@ void SwitchMonitor::HandleHeartbeat(const proto::Heartbeat& heartbeat) {
   if (record == nullptr) return;
   Contact& contact = GetContact(switch_id);
   const uint64_t counter = heartbeat.probe().counter();
-  if (heartbeat.probe().term() != ledger_.head().term() || counter <= contact.probe_counter ||
-      counter > probe_counter_) {
-    return;
-  }
   const bool is_new_incarnation = record->state() == proto::SWITCH_STATE_JOINING ||
                                   heartbeat.incarnation() != record->incarnation();
-  if (is_new_incarnation && counter <= contact.incarnation_counter) return;
+  if (!IsProbeAfter(heartbeat.probe(),
+                    is_new_incarnation ? GetSupersededCounter(contact) : contact.probe_counter)) {
+    return;
+  }
   contact.has_answered = true;
   contact.probe_counter = counter;
   contact.time = context_.now;
@@ -80,6 +76,29 @@ void SwitchMonitor::HandleHeartbeat(const proto::Heartbeat& heartbeat) {
   }
   state_.SetHealthy(switch_id, contact.leaseless_heartbeat_count <= kMaxLeaselessHeartbeats &&
                                    (session == nullptr || !session->IsStalled()));
+}
+
+void SwitchMonitor::HandleProbeRequest(const proto::ProbeRequest& request) {
+  SendProbe(request.switch_id());
+}
+
+void SwitchMonitor::HandleExitReport(const proto::ExitReport& report) {
+  const SwitchId switch_id = report.switch_id();
+  const proto::SwitchRecord* record = state_.FindSwitch(switch_id);
+  if (record == nullptr || state_.IsHalted()) return;
+  Contact& contact = GetContact(switch_id);
+  if (!IsProbeAfter(report.probe(), GetSupersededCounter(contact))) return;
+  contact.has_answered = false;
+  contact.probe_counter = report.probe().counter();
+  if (IsFenced(*record)) return;
+  context_.RecordEvent(record->state() == proto::SWITCH_STATE_UP ? "switch_down" : "switch_fenced",
+                       "switch {} exited; it held {} allocations", switch_id,
+                       state_.allocations().GetSwitchUsage(switch_id).allocation_count);
+  proto::SwitchRecord next = *record;
+  next.set_state(proto::SWITCH_STATE_DOWN);
+  next.set_generation(state_.IssueGeneration());
+  next.clear_unfenced_generation();
+  state_.StoreSwitch(std::move(next));
 }
 
 bool SwitchMonitor::HandleReport(const proto::Report& report) {
@@ -110,7 +129,8 @@ bool SwitchMonitor::HasFinishedFirstProbeRound() {
   const auto awaited_state = is_any_up ? proto::SWITCH_STATE_UP : proto::SWITCH_STATE_JOINING;
   has_finished_first_round_ =
       probe_counter_ > 1 || std::ranges::all_of(state_.switches(), [&](const auto& entry) {
-        return entry.second.state() != awaited_state || GetContact(entry.first).has_answered;
+        return entry.second.state() != awaited_state || GetContact(entry.first).has_answered ||
+               (is_any_up && GetSilenceTimeout(entry.second) == Duration::zero());
       });
   return has_finished_first_round_;
 }
@@ -134,6 +154,16 @@ SwitchMonitor::Contact& SwitchMonitor::GetContact(SwitchId switch_id) {
   initial.probe_counter = probe_counter_;
   initial.time = context_.now;
   return contacts_.try_emplace(switch_id, initial).first->second;
+}
+
+bool SwitchMonitor::IsProbeAfter(const proto::Probe& probe, uint64_t counter) const {
+  return probe.term() == ledger_.head().term() && probe.counter() > counter &&
+         probe.counter() <= probe_counter_;
+}
+
+uint64_t SwitchMonitor::GetSupersededCounter(const Contact& contact) {
+  // A process and its successor can answer the same round.
+  return std::max(contact.incarnation_counter + 1, contact.probe_counter) - 1;
 }
 
 bool SwitchMonitor::IsSilentFor(const Contact& contact, Duration duration) const {
@@ -163,6 +193,7 @@ Duration SwitchMonitor::GetSilenceTimeout(const proto::SwitchRecord& record) {
   // The switch asks only one of its witness sets, and the leader cannot know which.
   const SwitchId switch_id = record.spec().id();
   bool has_timed_out = !GetContact(switch_id).has_answered;
+  bool is_unanimous = has_timed_out;
   bool is_witnessed = true;
   bool has_responsive_witnesses = true;
   for (const proto::WitnessSet& set : record.witness_sets()) {
@@ -177,10 +208,13 @@ Duration SwitchMonitor::GetSilenceTimeout(const proto::SwitchRecord& record) {
       timed_out_count += std::ranges::count(witness.heartbeat.timed_out_subject_ids(), switch_id);
     }
     has_timed_out &= timed_out_count > set.switch_ids_size() / 2;
+    is_unanimous &= timed_out_count > 0 && std::cmp_equal(timed_out_count, responsive_count);
     is_witnessed &= reporting_count > 0;
     has_responsive_witnesses &= responsive_count > 0;
   }
-  if (has_timed_out) return kFirstAnswerTimeout;
+  // The witnesses' timeout began before this leader's term.
+  if (has_timed_out) return Duration::zero();
+  if (is_unanimous) return kFirstAnswerTimeout;
   if (is_witnessed) return kSilenceTimeout;
   return has_responsive_witnesses ? kUnreachableTimeout : kUnwitnessedTimeout;
 }
@@ -210,46 +244,56 @@ void SwitchMonitor::SendProbes() {
   const size_t deferred_count = std::ssize(state_.switches()) * remaining_time /
                                 (kHeartbeatInterval - kProbeRoundMargin + kTickInterval);
   for (; unprobed_ids_.size() > deferred_count; unprobed_ids_.pop_back()) {
-    const proto::SwitchRecord* record = state_.FindSwitch(unprobed_ids_.back());
-    if (record == nullptr) continue;
-    proto::NodeMessage message;
-    message.mutable_probe()->set_term(ledger_.head().term());
-    message.mutable_probe()->set_counter(probe_counter_);
-    if (ledger_.is_confirmed()) message.mutable_probe()->set_renewal(ledger_.head().renewal());
-    context_.Send(record->spec().node_address(), std::move(message));
+    SendProbe(unprobed_ids_.back());
   }
+}
+
+void SwitchMonitor::SendProbe(SwitchId switch_id) {
+  const proto::SwitchRecord* record = state_.FindSwitch(switch_id);
+  if (record == nullptr) return;
+  proto::NodeMessage message;
+  proto::Probe& probe = *message.mutable_probe();
+  probe.set_term(ledger_.head().term());
+  probe.set_counter(probe_counter_);
+  if (ledger_.is_confirmed()) probe.set_renewal(ledger_.head().renewal());
+  probe.set_is_fenced(IsFenced(*record) && state_.FindCommittedSession(switch_id) != nullptr);
+  context_.Send(record->spec().node_address(), std::move(message));
 }
 
 void SwitchMonitor::DetectFailures() {
   size_t up_count = 0;
-  std::vector<SwitchId> suspected_ids;
+  size_t suspected_count = 0;
+  std::vector<SwitchId> unresponsive_ids;
   std::vector<WitnessCandidate> candidates;
   for (const auto& [switch_id, record] : state_.switches()) {
     if (record.state() != proto::SWITCH_STATE_UP) continue;
     const Contact& contact = GetContact(switch_id);
     ++up_count;
+    if (!IsResponsive(contact)) unresponsive_ids.push_back(switch_id);
     if (IsSuspected(contact)) {
-      suspected_ids.push_back(switch_id);
+      ++suspected_count;
       state_.SetHealthy(switch_id, false);
     }
-    if (!IsSilentFor(contact, kSilenceTimeout)) {
+    if (!IsSilentFor(contact, kWitnessReplacementTimeout)) {
       candidates.push_back({switch_id, record.spec().rack()});
     }
   }
   witnesses_.SetCandidates(std::move(candidates));
 
-  if (2 * suspected_ids.size() > up_count) {
+  if (2 * suspected_count > up_count) {
     if (!isolation_time_) {
       isolation_time_ = context_.now;
       context_.RecordEvent("switches_silent", "{} of {} switches are silent; none is declared down",
-                           suspected_ids.size(), up_count);
+                           suspected_count, up_count);
     }
     // When a partition heals, the last switches to answer must not be taken for dead.
     last_isolated_time_ = context_.now;
     return;
   }
   isolation_time_.reset();
-  for (const SwitchId switch_id : suspected_ids) {
+  // A new leader that has heard few switches may be on the small side of a partition.
+  if (2 * unresponsive_ids.size() > up_count) return;
+  for (const SwitchId switch_id : unresponsive_ids) {
     const proto::SwitchRecord& record = *state_.FindSwitch(switch_id);
     const Duration timeout = GetSilenceTimeout(record);
     if (!IsSilentFor(GetContact(switch_id), timeout) ||

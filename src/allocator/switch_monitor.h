@@ -2,6 +2,7 @@
 //
 // Declaring a switch down destroys its tenants' state, and the leader's own link may be the cause
 // of a silence. So the short timeout applies only when a witness reports the same silence.
+// An exit report or a new incarnation proves that a process has ended, and needs no timeout.
 #pragma once
 
 #include <absl/container/node_hash_map.h>
@@ -20,13 +21,16 @@ class SwitchMonitor {
 
   void Tick();
   void HandleHeartbeat(const proto::Heartbeat& heartbeat);
+  void HandleProbeRequest(const proto::ProbeRequest& request);
+  void HandleExitReport(const proto::ExitReport& report);
   // Returns false when the report is stale or from an unknown switch.
   bool HandleReport(const proto::Report& report);
 
   // Replaces the switch's generation, which loses its contents.
   void DeclareDown(proto::SwitchRecord record);
 
-  // Every switch that is up has answered this leader, or has had time to.
+  // Every switch that is up has answered this leader, has had time to, or has timed out at most of
+  // its witnesses.
   bool HasFinishedFirstProbeRound();
 
   // Every switch that is up has reported to this leader, or has had time to. Until then the ledger
@@ -47,6 +51,7 @@ class SwitchMonitor {
 
  private:
   struct Contact {
+    // With a heartbeat, and with no exit report since.
     bool has_answered = false;
     // Of the newest answered probe. Before the first, of the start of monitoring.
     uint64_t probe_counter = 0;
@@ -59,6 +64,10 @@ class SwitchMonitor {
   };
 
   Contact& GetContact(SwitchId switch_id);
+  // This leader sent `probe`, in a later round than `counter`.
+  bool IsProbeAfter(const proto::Probe& probe, uint64_t counter) const;
+  // The last round whose answer may be from a predecessor of the recorded incarnation.
+  static uint64_t GetSupersededCounter(const Contact& contact);
   // Counts probes as well as time, so that a stall of the leader is not silence.
   bool IsSilentFor(const Contact& contact, Duration duration) const;
   bool IsSuspected(const Contact& contact) const;
@@ -68,6 +77,7 @@ class SwitchMonitor {
   void StartProbeRound();
   // Those of the current round that are due.
   void SendProbes();
+  void SendProbe(SwitchId switch_id);
   void DetectFailures();
   // Returns true if nothing can fall due before the next probe.
   bool UpdateSwitches();

@@ -67,6 +67,8 @@ bool SwitchSession::HandleReport(const proto::Report& report) {
   progress_.report_number = report.report_number();
   progress_.confirmed_sequence = report.sequence();
   progress_.holds_lease = report.holds_lease();
+  progress_.revoked_grant_time =
+      context_->now - std::chrono::milliseconds(report.revoked_grant_age_ms());
   absl::erase_if(progress_.unconfirmed_changes,
                  [&](const auto& change) { return change.second <= report.sequence(); });
   progress_.statuses.clear();

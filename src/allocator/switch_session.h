@@ -52,6 +52,8 @@ class SwitchSession {
 
   uint64_t last_change_sequence() const { return progress_.last_change_sequence; }
   bool holds_lease() const { return progress_.holds_lease; }
+  // No earlier than the switch's last grant to an incarnation that its confirmed membership omits.
+  TimePoint revoked_grant_time() const { return progress_.revoked_grant_time; }
 
  private:
   // Everything that a new generation discards.
@@ -70,6 +72,7 @@ class SwitchSession {
     // Heartbeats that found the switch behind, since it last made progress.
     uint32_t lagging_heartbeat_count = 0;
     bool holds_lease = false;
+    TimePoint revoked_grant_time;
   };
 
   bool IsSendDue() const;

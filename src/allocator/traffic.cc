@@ -8,7 +8,7 @@ namespace {
 // The time constant of the moving average.
 constexpr double kSmoothingS = 2;
 // Reports that were delayed and arrive together would give absurd rates.
-constexpr double kMinSampleIntervalS = 0.5;
+constexpr double kMinSampleIntervalS = 0.1;
 // A rate that decays below this becomes 0, and then no longer changes.
 constexpr double kIdlePacketsPerS = 0.01;
 
@@ -33,7 +33,13 @@ void Traffic::AddSample(TimePoint now, uint64_t sample_generation,
   if (!is_comparable || CountCapsules(sample) != CountCapsules(counters)) activity_time = now;
   const double interval_s = std::chrono::duration<double>(now - sample_time).count();
   if (is_comparable && interval_s >= kMinSampleIntervalS) {
-    packets_per_s = SmoothRate(packets_per_s, sample.executed() - counters.executed(), interval_s);
+    const uint64_t executed_count = sample.executed() - counters.executed();
+    std::shift_right(recent_rates.begin(), recent_rates.end(), 1);
+    recent_rates[0] = static_cast<double>(executed_count) / interval_s;
+    // The clamp makes the average follow a lasting change at once.
+    const auto [min_rate, max_rate] = std::ranges::minmax(recent_rates);
+    packets_per_s =
+        std::clamp(SmoothRate(packets_per_s, executed_count, interval_s), min_rate, max_rate);
     throttled_per_s =
         SmoothRate(throttled_per_s, sample.throttled() - counters.throttled(), interval_s);
   }

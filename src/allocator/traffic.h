@@ -2,6 +2,8 @@
 // starts again, which can only postpone an expiry.
 #pragma once
 
+#include <algorithm>
+#include <array>
 #include <optional>
 
 #include "base/timing.h"
@@ -18,6 +20,8 @@ struct Traffic {
   // Smoothed. Absent before the second sample.
   std::optional<double> packets_per_s;
   std::optional<double> throttled_per_s;
+  // Of the last sample intervals, newest first.
+  std::array<double, 3> recent_rates{};
   // No earlier than the last capsule, or the last change of the allocation.
   TimePoint activity_time;
   // Of the last sample. Counters of different generations cannot be compared.
@@ -25,6 +29,8 @@ struct Traffic {
   uint64_t generation = 0;
 
   void AddSample(TimePoint now, uint64_t sample_generation, const proto::TrafficCounters& sample);
+  // A burst that is shorter than two sample intervals does not raise it to its own rate.
+  double GetSustainedRate() const { return std::ranges::min(recent_rates); }
 };
 
 }  // namespace capsule::allocator

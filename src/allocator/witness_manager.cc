@@ -66,11 +66,10 @@ void WitnessManager::AdvanceFence(const proto::SwitchRecord& record) {
   const SwitchSession* session = state_.FindCommittedSession(switch_id);
   if (record.unfenced_generation() == 0 || session == nullptr) return;
   Fence& fence = fences_[switch_id];
-  if (fence.generation != record.generation() && HaveWitnessesStopped(record)) {
-    fence = {record.generation(), context_.now + kFenceDelay};
-  }
-  const bool has_lease_expired =
-      fence.generation == record.generation() && context_.now >= fence.end_time;
+  if (fence.generation != record.generation()) fence = {record.generation(), TimePoint::max()};
+  // A witness's bound rises when it drops another subject, but an earlier bound stays true.
+  fence.end_time = std::min(fence.end_time, ComputeLeaseExpiry(record));
+  const bool has_lease_expired = context_.now >= fence.end_time;
   if (!has_lease_expired && !session->IsQuiescent()) return;
   context_.RecordEvent("switch_fenced", "switch {} {}", switch_id,
                        has_lease_expired ? "has no lease left" : "has removed its allocations");
@@ -92,16 +91,22 @@ bool WitnessManager::IsCurrentSetBest(const proto::SwitchRecord& record) {
          std::ranges::equal(record.witness_sets().rbegin()->switch_ids(), GetBestSet(record));
 }
 
-bool WitnessManager::HaveWitnessesStopped(const proto::SwitchRecord& record) {
-  // The switch's record is committed, so no committed membership lists it as a subject.
-  const auto has_stopped = [&](SwitchId witness_id) {
-    const SwitchSession* witness = state_.FindCommittedSession(witness_id);
-    return witness != nullptr && witness->HasConfirmedMembership();
-  };
-  return !record.witness_sets().empty() &&
-         std::ranges::all_of(record.witness_sets(), [&](const proto::WitnessSet& set) {
-           return std::ranges::count_if(set.switch_ids(), has_stopped) > set.switch_ids_size() / 2;
-         });
+TimePoint WitnessManager::ComputeLeaseExpiry(const proto::SwitchRecord& record) {
+  TimePoint expiry = record.witness_sets().empty() ? TimePoint::max() : TimePoint::min();
+  for (const proto::WitnessSet& set : record.witness_sets()) {
+    // The switch's record is committed, so no committed membership lists it as a subject.
+    std::vector<TimePoint> grant_expiries;
+    for (const SwitchId witness_id : set.switch_ids()) {
+      const SwitchSession* witness = state_.FindCommittedSession(witness_id);
+      if (witness == nullptr || !witness->HasConfirmedMembership()) continue;
+      grant_expiries.push_back(witness->revoked_grant_time() + kFenceDelay);
+    }
+    const size_t majority_size = set.switch_ids_size() / 2 + 1;
+    if (grant_expiries.size() < majority_size) return TimePoint::max();
+    std::ranges::sort(grant_expiries);
+    expiry = std::max(expiry, grant_expiries[majority_size - 1]);
+  }
+  return expiry;
 }
 
 }  // namespace capsule::allocator

@@ -46,7 +46,8 @@ class WitnessManager {
 
   const std::vector<SwitchId>& GetBestSet(const proto::SwitchRecord& record);
   bool IsCurrentSetBest(const proto::SwitchRecord& record);
-  bool HaveWitnessesStopped(const proto::SwitchRecord& record);
+  // An upper bound for a switch that is down. TimePoint::max() while it can still be renewed.
+  TimePoint ComputeLeaseExpiry(const proto::SwitchRecord& record);
 
   Context& context_;
   CellState& state_;

@@ -13,10 +13,11 @@ using Duration = Clock::duration;
 // Between probes from a leader, and between lease requests from a switch.
 inline constexpr Duration kHeartbeatInterval = std::chrono::milliseconds(100);
 
-// A leader declares a switch down after this long without a heartbeat.
-inline constexpr Duration kSilenceTimeout = std::chrono::milliseconds(750);
+// A switch that is paused or cut off for less than this keeps its state. allocator/timeouts.h and
+// switch/timeouts.h derive their timeouts from it.
+inline constexpr Duration kMaxPauseDuration = std::chrono::seconds(1);
 
-// Longer than kSilenceTimeout, so that a switch gets new witnesses before dead ones cost its lease.
+// A switch may serve for this long after a request that its witnesses granted.
 inline constexpr Duration kLeaseDuration = std::chrono::milliseconds(1200);
 
 // kLeaseDuration on any clock is less than this on any other, for rates within 5% of real time.

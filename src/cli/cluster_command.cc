@@ -169,8 +169,8 @@ void AddFaultCommand(CLI::App& app, Context& context) {
       ->add_option("kind", arguments->kind,
                    "restore_disk uses the copy from save_disk; recover ends every fault")
       ->required()
-      ->check(CLI::IsMember(
-          {"kill", "pause", "partition", "wipe_disk", "save_disk", "restore_disk", "recover"}));
+      ->check(CLI::IsMember({"kill", "power_off", "pause", "partition", "wipe_disk", "save_disk",
+                             "restore_disk", "recover"}));
   command->add_option("targets", arguments->targets,
                       "switch:ID|any|busiest|all, rack:N, allocator:ID|leader|follower|all, all");
   command->add_option("--duration", arguments->duration_s, "End the fault after this long")

@@ -2,6 +2,7 @@
 #include <fmt/format.h>
 #include <ifaddrs.h>
 
+#include <map>
 #include <set>
 
 #include "cli/commands.h"
@@ -15,7 +16,10 @@ namespace {
 
 using Path = std::filesystem::path;
 
-constexpr Duration kRestartInterval = std::chrono::milliseconds(500);
+constexpr Duration kExitCheckInterval = std::chrono::milliseconds(50);
+// Between two restarts of one node.
+constexpr Duration kMinRestartInterval = std::chrono::milliseconds(500);
+constexpr Duration kPlacementInterval = std::chrono::milliseconds(500);
 
 void AddInitCommand(CLI::App& group, Context& context) {
   auto fleet_path = std::make_shared<std::string>();
@@ -76,6 +80,45 @@ absl::StatusOr<std::vector<NodeId>> SelectHostNodes(const Fleet& fleet,
                    arguments.fleet_path, fmt::join(ips, ", "));
 }
 
+// Returns when `stop_signal` is readable. `placement` may be null.
+void SuperviseNodes(Context& context, std::map<NodeId, NodeProcess>& processes,
+                    CorePlacement* placement, const FileDescriptor& stop_signal) {
+  std::map<NodeId, TimePoint> restart_times;
+  TimePoint placement_time = Clock::now() + kPlacementInterval;
+  while (!WaitUntilReadable(stop_signal, kExitCheckInterval)) {
+    const TimePoint now = Clock::now();
+    for (auto& [node, process] : processes) {
+      if (process.IsAlive() || now < restart_times[node]) continue;
+      restart_times[node] = now + kMinRestartInterval;
+      // The new process may be slow to start, or fail to.
+      process.WaitForExitReport(now + kExitCheckInterval);
+      if (const std::optional<int> exit_code = process.GetUnexpectedExitCode()) {
+        context.PrintProgress(fmt::format("{} exited with code {} and restarts; see {}",
+                                          node.ToString(), *exit_code,
+                                          process.GetLogPath().string()));
+      }
+      const absl::Status status = process.Start();
+      if (!status.ok()) context.PrintProgress("warning: " + GetMessage(status));
+    }
+    if (placement == nullptr || now < placement_time) continue;
+    placement_time = now + kPlacementInterval;
+    std::vector<NodeStatus> statuses;
+    statuses.reserve(processes.size());
+    for (auto& [node, process] : processes) statuses.push_back(process.GetStatus());
+    placement->Update(statuses);
+  }
+}
+
+// The switches stop first, because this host's allocators may have to record their exits.
+void StopNodes(std::map<NodeId, NodeProcess>& processes) {
+  for (auto& [node, process] : processes) {
+    if (node.role == NodeRole::kSwitch) process.Terminate();
+  }
+  const TimePoint deadline = Clock::now() + kExitReportTimeout;
+  for (const auto& [node, process] : processes) process.WaitForExitReport(deadline);
+  for (auto& [node, process] : processes) process.Terminate();
+}
+
 absl::Status RunHostNodes(Context& context, RunArguments arguments) {
   CAPSULE_ASSIGN_OR_RETURN(const Fleet fleet, LoadFleet(arguments.fleet_path));
   CAPSULE_ASSIGN_OR_RETURN(const std::vector<NodeId> nodes, SelectHostNodes(fleet, arguments));
@@ -87,38 +130,26 @@ absl::Status RunHostNodes(Context& context, RunArguments arguments) {
     CAPSULE_ASSIGN_OR_RETURN(placement, CorePlacement::Create(arguments.cores, nodes));
     arguments.switch_arguments.push_back(placement->GetSwitchArgument());
   }
-  std::vector<NodeProcess> processes;
+  std::map<NodeId, NodeProcess> processes;
   Json names = Json::array();
   for (const NodeId node : nodes) {
     CAPSULE_RETURN_IF_ERROR(LoadNodeSecrets(fleet.secrets_directory, node.role).status());
     const bool is_switch = node.role == NodeRole::kSwitch;
-    processes.emplace_back(
-        node,
-        NodeLaunchOptions{arguments.fleet_path, directory, GetProgramDirectory(),
-                          is_switch ? arguments.switch_arguments : arguments.allocator_arguments});
-    CAPSULE_RETURN_IF_ERROR(processes.back().Start());
-    names.push_back({{"name", node.ToString()}, {"pid", processes.back().GetStatus().pid}});
+    NodeLaunchOptions options{
+        arguments.fleet_path, directory, GetProgramDirectory(),
+        is_switch ? arguments.switch_arguments : arguments.allocator_arguments};
+    if (is_switch) {
+      CAPSULE_ASSIGN_OR_RETURN(options.exit_report, LoadExitReportOptions(fleet, node.id));
+    }
+    NodeProcess& process = processes.try_emplace(node, node, options).first->second;
+    CAPSULE_RETURN_IF_ERROR(process.Start());
+    names.push_back({{"name", node.ToString()}, {"pid", process.GetStatus().pid}});
   }
   context.PrintResult({{"nodes", names}, {"state_directory", directory}},
                       fmt::format("Started {} node(s) with logs in {}", nodes.size(),
                                   (directory / "logs").string()));
-  while (!WaitUntilReadable(stop_signal, kRestartInterval)) {
-    for (size_t index = 0; index < nodes.size(); ++index) {
-      NodeProcess& process = processes[index];
-      if (const std::optional<int> exit_code = process.GetUnexpectedExitCode()) {
-        context.PrintProgress(fmt::format("{} exited with code {} and restarts; see {}",
-                                          nodes[index].ToString(), *exit_code,
-                                          process.GetLogPath().string()));
-      }
-      const absl::Status status = process.Start();
-      if (!status.ok()) context.PrintProgress("warning: " + GetMessage(status));
-    }
-    if (!placement) continue;
-    std::vector<NodeStatus> statuses(processes.size());
-    std::ranges::transform(processes, statuses.begin(), &NodeProcess::GetStatus);
-    placement->Update(statuses);
-  }
-  for (NodeProcess& process : processes) process.Terminate();
+  SuperviseNodes(context, processes, placement.get(), stop_signal);
+  StopNodes(processes);
   return absl::OkStatus();
 }
 

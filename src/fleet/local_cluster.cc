@@ -43,7 +43,7 @@ class LocalCluster::Impl {
   ~Impl() {
     placement_thread_ = {};
     client_.reset();
-    for (auto& [node, process] : processes_) process.BeginKill();
+    for (auto& [node, process] : processes_) process.BeginPowerOff();
   }
 
  private:
@@ -121,10 +121,13 @@ class LocalCluster::Impl {
 
   absl::Status AddProcess(NodeId node) {
     const bool is_allocator = node.role == NodeRole::kAllocator;
-    const NodeLaunchOptions options{
+    NodeLaunchOptions options{
         fleet_path_, options_.state_directory, options_.binary_directory,
         is_allocator ? options_.allocator_arguments : options_.switch_arguments,
         is_allocator && network_ ? network_->GetAllocatorNamespace(node.id) : -1};
+    if (!is_allocator) {
+      CAPSULE_ASSIGN_OR_RETURN(options.exit_report, LoadExitReportOptions(fleet_, node.id));
+    }
     return processes_.try_emplace(node, node, options).first->second.Start();
   }
 
@@ -298,12 +301,14 @@ class LocalCluster::Impl {
 
 absl::StatusOr<FaultKind> ParseFaultKind(std::string_view name) {
   if (name == "kill") return FaultKind::kKill;
+  if (name == "power_off") return FaultKind::kPowerOff;
   if (name == "pause") return FaultKind::kPause;
   if (name == "partition") return FaultKind::kPartition;
   if (name == "wipe_disk") return FaultKind::kWipeDisk;
   if (name == "restore_disk") return FaultKind::kRestoreDisk;
   return MakeInvalidArgument(
-      "unknown fault kind '{}'; use kill, pause, partition, wipe_disk or restore_disk", name);
+      "unknown fault kind '{}'; use kill, power_off, pause, partition, wipe_disk or restore_disk",
+      name);
 }
 
 absl::StatusOr<std::unique_ptr<LocalCluster>> LocalCluster::Start(
@@ -359,6 +364,9 @@ absl::Status LocalCluster::InjectFault(FaultKind kind, const std::vector<NodeId>
   const std::lock_guard lock(impl_->mutex_);
   CAPSULE_RETURN_IF_ERROR(impl_->CheckNodesExist(nodes));
   switch (kind) {
+    case FaultKind::kPowerOff:
+      for (const NodeId node : nodes) impl_->processes_.at(node).BeginPowerOff();
+      [[fallthrough]];
     case FaultKind::kKill:
       impl_->Kill(nodes);
       break;

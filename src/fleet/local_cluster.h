@@ -22,8 +22,11 @@
 namespace capsule {
 
 enum class FaultKind {
-  // SIGKILL, with an allocator's etcd member. Recovery restarts the node.
+  // SIGKILL, with an allocator's etcd member. A switch's exit is reported. Recovery restarts the
+  // node.
   kKill,
+  // kKill without an exit report, so that the allocators see only silence.
+  kPowerOff,
   // SIGSTOP, with an allocator's etcd member. Recovery sends SIGCONT.
   kPause,
   // Drops packets between the targets and all other nodes. Clients still reach the targets.
@@ -34,7 +37,7 @@ enum class FaultKind {
   kRestoreDisk,
 };
 
-// "kill", "pause", "partition", "wipe_disk" or "restore_disk".
+// "kill", "power_off", "pause", "partition", "wipe_disk" or "restore_disk".
 absl::StatusOr<FaultKind> ParseFaultKind(std::string_view name);
 
 struct LocalClusterOptions {

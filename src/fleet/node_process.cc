@@ -2,6 +2,7 @@
 
 #include <absl/strings/numbers.h>
 #include <absl/strings/str_join.h>
+#include <sys/wait.h>
 
 #include <csignal>
 #include <deque>
@@ -54,6 +55,15 @@ void WaitUntilStopped(pid_t pid) {
   }
 }
 
+void ReportExitOfProcess(const std::stop_token& stop_token, pid_t pid,
+                         const ExitReportOptions& options) {
+  // ChildProcess reaps the process. If it has done so already, this returns at once.
+  siginfo_t info{};
+  TEMP_FAILURE_RETRY(waitid(P_PID, pid, &info, WEXITED | WNOWAIT));
+  // It fails only when stopped, or when another process runs the switch.
+  ReportSwitchExit(options, TimePoint::max(), stop_token).IgnoreError();
+}
+
 const char* GetRoleName(NodeRole role) {
   return role == NodeRole::kAllocator ? "allocator" : "switch";
 }
@@ -65,9 +75,13 @@ std::string NodeId::ToString() const { return fmt::format("{}-{}", GetRoleName(r
 NodeProcess::NodeProcess(NodeId node, NodeLaunchOptions options)
     : node_(node), options_(std::move(options)) {}
 
+NodeProcess::~NodeProcess() { BeginPowerOff(); }
+
 absl::Status NodeProcess::Start() {
   if (IsAlive()) return absl::OkStatus();
   Kill();
+  // Releases the node address.
+  exit_reporter_ = {};
   const Path directory =
       options_.binary_directory.empty() ? GetProgramDirectory() : options_.binary_directory;
   ProcessOptions options;
@@ -84,6 +98,11 @@ absl::Status NodeProcess::Start() {
   options.network_namespace = options_.network_namespace;
   CAPSULE_RETURN_IF_ERROR(CreatePrivateDirectory(options.log_path.parent_path()));
   CAPSULE_ASSIGN_OR_RETURN(process_, ChildProcess::Start(options));
+  if (options_.exit_report) {
+    std::packaged_task task(ReportExitOfProcess);
+    exit_report_end_ = task.get_future();
+    exit_reporter_ = std::jthread(std::move(task), process_->pid(), *options_.exit_report);
+  }
   return absl::OkStatus();
 }
 
@@ -104,6 +123,15 @@ void NodeProcess::Kill() {
   process_.reset();
   paused_ = false;
   earlier_cpu_seconds_ += std::exchange(current_cpu_seconds_, 0);
+}
+
+void NodeProcess::BeginPowerOff() {
+  exit_reporter_.request_stop();
+  BeginKill();
+}
+
+void NodeProcess::WaitForExitReport(TimePoint deadline) const {
+  if (exit_report_end_.valid()) exit_report_end_.wait_until(deadline);
 }
 
 void NodeProcess::BeginPause() {

@@ -5,12 +5,15 @@
 
 #include <compare>
 #include <filesystem>
+#include <future>
 #include <memory>
 #include <optional>
 #include <string>
+#include <thread>
 #include <vector>
 
 #include "fleet/child_process.h"
+#include "fleet/exit_report.h"
 #include "fleet/fleet_file.h"
 
 namespace capsule {
@@ -47,12 +50,15 @@ struct NodeLaunchOptions {
   std::filesystem::path binary_directory{};
   std::vector<std::string> extra_arguments{};
   int network_namespace = -1;
+  // For a switch: report each exit of the process to the allocators.
+  std::optional<ExitReportOptions> exit_report{};
 };
 
-// Not thread-safe. Destruction kills the process.
+// Not thread-safe. Destruction kills the process, without an exit report.
 class NodeProcess {
  public:
   NodeProcess(NodeId node, NodeLaunchOptions options);
+  ~NodeProcess();
 
   // Does nothing while the node has a process.
   absl::Status Start();
@@ -63,6 +69,10 @@ class NodeProcess {
   void BeginKill();
   // Returns when the node and its etcd member have ended.
   void Kill();
+  // As BeginKill(), but without an exit report, as if the host had lost power.
+  void BeginPowerOff();
+  // Returns when a leader has recorded the exit, or at `deadline`. Without reports, at once.
+  void WaitForExitReport(TimePoint deadline) const;
   // Sends SIGSTOP without waiting.
   void BeginPause();
   // Returns when the node and its etcd member have stopped.
@@ -89,6 +99,9 @@ class NodeProcess {
   pid_t etcd_pid_ = 0;
   double earlier_cpu_seconds_ = 0;
   double current_cpu_seconds_ = 0;
+  // Waits for the process to end, and then reports that until the next Start().
+  std::jthread exit_reporter_;
+  std::future<void> exit_report_end_;
 };
 
 // The directory of the running program.

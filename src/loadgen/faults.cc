@@ -66,8 +66,8 @@ absl::Status FaultInjector::BeginFault(FaultRecord& record) {
   UpdateAvailability();
   const int64_t now_ns = state_.GetNowNs();
   if (const std::vector<SwitchId> switch_ids = ListSwitchIds(record.nodes); !switch_ids.empty()) {
-    notices_.BeginSwitchFault(switch_ids, kind == FaultKind::kKill || kind == FaultKind::kWipeDisk,
-                              now_ns);
+    notices_.BeginSwitchFault(switch_ids,
+                              kind != FaultKind::kPause && kind != FaultKind::kPartition, now_ns);
     const double duration_s = record.config.duration_s.value_or(state_.workload.duration_s);
     on_switch_fault_(switch_ids, now_ns + RunState::ToNanoseconds(duration_s) + kRecoveryNs);
     last_deadline_ns_ = now_ns + kNoticeDeadlineNs + kLateNoticeMarginNs;

@@ -215,7 +215,8 @@ std::vector<FaultConfig> ReadFaults(const TomlReader& root, const Workload& work
     FaultConfig& fault = faults.emplace_back();
     fault.at_s = ReadStartTime(table, workload.duration_s);
     table.Require("kind");
-    fault.kind = table.GetChoice("kind", "kill", {"kill", "pause", "partition", "wipe_disk"});
+    fault.kind =
+        table.GetChoice("kind", "kill", {"kill", "power_off", "pause", "partition", "wipe_disk"});
     table.Require("target");
     fault.target = table.GetString("target", "all");
     if (!IsValidTarget(fault.target, workload.fleet)) {

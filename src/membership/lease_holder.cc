@@ -5,6 +5,8 @@
 #include <optional>
 #include <utility>
 
+#include "base/check.h"
+
 namespace capsule {
 namespace {
 
@@ -33,7 +35,7 @@ void LeaseHolder::SetWitnesses(TimePoint now,
     return;
   }
   expiry_ = std::min(expiry_, now + kLeaseDuration);
-  ExtendExpiry();
+  ExtendExpiry(now);
 }
 
 proto::LeaseRequest LeaseHolder::MakeRequest(TimePoint now) const {
@@ -53,14 +55,19 @@ void LeaseHolder::HandleGrant(TimePoint now, const proto::LeaseGrant& grant) {
     return;
   }
   grant_expiries_[*index] = std::max(grant_expiries_[*index], sent_at + kLeaseDuration);
-  ExtendExpiry();
+  ExtendExpiry(now);
 }
 
-void LeaseHolder::ExtendExpiry() {
+void LeaseHolder::ExtendExpiry(TimePoint now) {
+  CAPSULE_CHECK(!witnesses_.empty() && grant_expiries_.size() == witnesses_.size(),
+                "switch {} has {} witnesses and {} grants", switch_id_, witnesses_.size(),
+                grant_expiries_.size());
   std::vector<TimePoint> newest_first = grant_expiries_;
   std::ranges::sort(newest_first, std::greater{});
   const size_t quorum_size = (newest_first.size() + 1) / 2;
   expiry_ = std::max(expiry_, newest_first[quorum_size - 1]);
+  CAPSULE_CHECK(expiry_ <= now + kLeaseDuration, "switch {} holds a lease for another {} ns",
+                switch_id_, (expiry_ - now).count());
 }
 
 }  // namespace capsule

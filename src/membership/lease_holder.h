@@ -14,7 +14,8 @@ namespace capsule {
 //
 // A lease is measured from the time at which its request was sent, on the holder's own clock, so a
 // delayed grant cannot extend it. ceil(n / 2) of n witnesses must grant; that quorum intersects the
-// floor(n / 2) + 1 witnesses that the allocator uses to fence the incarnation.
+// floor(n / 2) + 1 witnesses that the allocator uses to fence the incarnation. `now` must not
+// decrease between calls.
 class LeaseHolder {
  public:
   LeaseHolder(SwitchId switch_id, uint64_t incarnation)
@@ -42,7 +43,7 @@ class LeaseHolder {
   bool HoldsLease(TimePoint now) const { return now < expiry_; }
 
  private:
-  void ExtendExpiry();
+  void ExtendExpiry(TimePoint now);
 
   const SwitchId switch_id_;
   const uint64_t incarnation_;

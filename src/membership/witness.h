@@ -13,11 +13,9 @@
 
 namespace capsule {
 
-// Shorter than kSilenceTimeout, so that a leader has this evidence when its own timeout ends.
-inline constexpr Duration kSubjectSilenceTimeout = std::chrono::milliseconds(500);
-
-// Grants leases to the incarnations that the allocator last named. Granting needs no clock and
-// nothing durable: the allocator waits out old grants, and a restarted witness has no subjects.
+// Grants leases to the incarnations that the allocator last named. Granting needs nothing durable:
+// the allocator waits out old grants, and a restarted witness has no subjects. `now` must not
+// decrease between calls.
 class Witness {
  public:
   explicit Witness(SwitchId switch_id) : switch_id_(switch_id) {}
@@ -29,13 +27,22 @@ class Witness {
   std::optional<proto::LeaseGrant> HandleRequest(TimePoint now, const proto::LeaseRequest& request);
 
   // The subjects without a request for `timeout`, in ascending order.
-  std::vector<SwitchId> ListSilentSubjects(TimePoint now,
-                                           Duration timeout = kSubjectSilenceTimeout) const;
+  std::vector<SwitchId> ListSilentSubjects(TimePoint now, Duration timeout) const;
+
+  // The witness did not run for `duration` before `now`, so that time is no evidence of silence.
+  void ExcludeOwnPause(TimePoint now, Duration duration);
+
+  // No incarnation that is not a subject has had a grant for this long, from this witness or an
+  // earlier process of its switch.
+  Duration GetRevokedGrantAge(TimePoint now) const;
 
  private:
   const SwitchId switch_id_;
   // By switch ID and incarnation: the latest request, or else when it became a subject.
   std::map<std::pair<SwitchId, uint64_t>, TimePoint> contact_times_;
+  // No earlier than the last grant to an incarnation that is not a subject. Absent before the first
+  // SetSubjects, whose time bounds the grants of earlier processes.
+  std::optional<TimePoint> revoked_grant_time_;
 };
 
 }  // namespace capsule

@@ -42,6 +42,8 @@ Route GetRoute(const NodeMessage& message) {
     case NodeMessage::kHeartbeat:
     case NodeMessage::kLeaseRequest:
     case NodeMessage::kLeaseGrant:
+    case NodeMessage::kProbeRequest:
+    case NodeMessage::kExitReport:
       return {.datagram = true};
     case NodeMessage::kTransfer:
     case NodeMessage::kTransferAck:

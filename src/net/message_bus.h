@@ -1,6 +1,6 @@
 // Carries NodeMessage between nodes.
 //
-// Probe, Heartbeat, LeaseRequest and LeaseGrant travel as authenticated UDP datagrams that only the
+// The messages of probes and of leases travel as authenticated UDP datagrams that only the
 // addressed node accepts. Every other message travels over mutual TLS. Delivery is best effort: a
 // message is dropped when its connection fails or its queue is full, and a datagram can be
 // duplicated or replayed. TLS messages to one recipient arrive in order while a connection lasts.

@@ -11,7 +11,9 @@
 namespace capsule::placement {
 namespace {
 
-// Bound the search for a neighbor to move.
+// Bounds the search for a destination among the neighbors whose departure makes room.
+constexpr size_t kMaxSingleNeighborsTried = 1024;
+// Bound the search for a series of evictions.
 constexpr size_t kMaxSwitchesSearched = 16;
 constexpr size_t kMaxNeighborsTried = 64;
 
@@ -178,14 +180,14 @@ std::vector<SwitchId> ListEmptiestSwitches(const CellMemory& memory, const Deman
 
 std::optional<Plan> PlanNeighborMove(const CellMemory& memory, const Demand& demand,
                                      std::optional<Requester> requester) {
-  std::vector<SwitchId> hosts = ListEmptiestSwitches(memory, demand);
-  if (requester && std::ranges::count(hosts, requester->switch_id) == 0) {
-    hosts.push_back(requester->switch_id);
-  }
   std::vector<Neighbor> neighbors;
-  for (const SwitchId host : hosts) ListNeighbors(memory, host, demand, requester, neighbors);
+  for (const auto& [id, host] : memory.switches()) {
+    if (IsEligible(id, host, demand) || (requester && requester->switch_id == id)) {
+      ListNeighbors(memory, id, demand, requester, neighbors);
+    }
+  }
   std::ranges::sort(neighbors);
-  neighbors.resize(std::min(neighbors.size(), kMaxNeighborsTried));
+  neighbors.resize(std::min(neighbors.size(), kMaxSingleNeighborsTried));
   for (const auto& [copied_block_count, host, id] : neighbors) {
     Demand displaced = GetCurrentDemand(memory.switches().at(host).residents.at(id));
     displaced.spread_min_free_blocks = demand.spread_min_free_blocks;
@@ -325,18 +327,17 @@ std::optional<Eviction> PlanEviction(const CellMemory& memory, const Demand& dem
   return std::move(best->first);
 }
 
-std::optional<Move> PlanRebalance(const CellMemory& memory, double min_packets_per_s) {
-  const auto busiest = std::ranges::max_element(
-      memory.switches(), {}, [](const auto& entry) { return entry.second.packets_per_s; });
-  if (busiest == memory.switches().end()) return std::nullopt;
-  const double peak = busiest->second.packets_per_s;
+std::optional<Move> PlanRebalance(const CellMemory& memory, SwitchId source,
+                                  double min_packets_per_s) {
+  const SwitchMemory& host = memory.switches().at(source);
+  const double peak = host.packets_per_s;
   if (peak <= std::max(min_packets_per_s, kRebalanceThreshold * ComputeMeanRate(memory))) {
     return std::nullopt;
   }
   // Each move lowers the larger rate of the two switches, so no sequence of moves repeats a state.
   double best_peak = kRebalanceMaxPeakRatio * peak;
   std::optional<Move> best;
-  for (const auto& [id, resident] : busiest->second.residents) {
+  for (const auto& [id, resident] : host.residents) {
     if (!resident.movable || peak - resident.packets_per_s > best_peak) continue;
     const Demand demand = GetCurrentDemand(resident);
     for (const auto& [destination, candidate] : memory.switches()) {
@@ -346,11 +347,11 @@ std::optional<Move> PlanRebalance(const CellMemory& memory, double min_packets_p
           new_peak < best_peak || (best && new_peak == best_peak && id < best->allocation_id);
       if (!is_better || !CanReceive(destination, candidate, demand)) continue;
       best_peak = new_peak;
-      best = Move{id, busiest->first, destination, {}};
+      best = Move{id, source, destination, {}};
     }
   }
   if (best) {
-    const Resident& resident = busiest->second.residents.at(best->allocation_id);
+    const Resident& resident = host.residents.at(best->allocation_id);
     best->layout = FitNewLayout(memory, best->destination, GetCurrentDemand(resident));
   }
   return best;

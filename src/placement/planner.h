@@ -73,9 +73,10 @@ struct Eviction {
 std::optional<Eviction> PlanEviction(const CellMemory& memory, const Demand& demand,
                                      bool may_export);
 
-// One move off the busiest switch, if that switch carries more than `min_packets_per_s`, is well
-// above the mean, and the move lowers the peak by a clear margin. Repeated plans never oscillate
-// while rates are steady.
-std::optional<Move> PlanRebalance(const CellMemory& memory, double min_packets_per_s);
+// One move off `source`, if it carries more than `min_packets_per_s`, is well above the mean, and
+// the move leaves both switches clearly below its rate. Repeated plans never oscillate while rates
+// are steady.
+std::optional<Move> PlanRebalance(const CellMemory& memory, SwitchId source,
+                                  double min_packets_per_s);
 
 }  // namespace capsule::placement

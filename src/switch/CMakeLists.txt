@@ -10,4 +10,4 @@ capsule_add_library(capsule_switch_node
 
 capsule_add_executable(capsule-switch
   SOURCES main.cc
-  DEPENDS capsule_switch_node capsule_fleet CLI11::CLI11)
+  DEPENDS capsule_switch_node capsule_exit_report CLI11::CLI11)

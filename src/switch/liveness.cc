@@ -3,22 +3,16 @@
 #include <algorithm>
 #include <utility>
 
+#include "switch/timeouts.h"
+
 namespace capsule::control {
 namespace {
 
-// A probe triggers a renewal that is nearly due, which saves both threads a wake-up. The timer is a
-// little slower than the probes, and takes over when no allocator is up.
-constexpr Duration kRenewalAdvance = kHeartbeatInterval * 7 / 10;
-constexpr Duration kRenewalInterval = kHeartbeatInterval * 6 / 5;
 // A set this large rarely loses its quorum at once, so its lease needs less slack for the
 // replacement of dead witnesses. It is renewed at every second probe, with deferred messages: the
 // witnesses read the requests at the next probe, and the holder reads the grants at the one after.
 // See journal/switch-liveness.md.
 constexpr size_t kRedundantWitnessCount = 5;
-// While the switch has no lease, and so answers no capsule.
-constexpr Duration kRetryInterval = kHeartbeatInterval / 4;
-// While something is due and a thread has shown no progress.
-constexpr Duration kProgressPollInterval = std::chrono::milliseconds(2);
 
 }  // namespace
 
@@ -27,7 +21,7 @@ Liveness::Liveness(SwitchId switch_id, uint64_t incarnation)
 
 void Liveness::SetMembership(TimePoint now, const proto::Membership& membership) {
   const std::lock_guard lock(mutex_);
-  now_ = std::max(now_, now);
+  AdvanceTime(now);
   witness_.SetSubjects(now_, membership.subjects());
   holder_.SetWitnesses(now_, membership.witnesses());
   last_request_time_ = TimePoint::min();
@@ -35,7 +29,7 @@ void Liveness::SetMembership(TimePoint now, const proto::Membership& membership)
 
 bool Liveness::HandleMessage(TimePoint now, Address sender, const proto::NodeMessage& message) {
   const std::lock_guard lock(mutex_);
-  now_ = std::max(now_, now);
+  AdvanceTime(now);
   if (message.has_probe()) {
     unanswered_probes_[{sender, message.probe().term()}] = message.probe();
     max_ledger_renewal_ = std::max(max_ledger_renewal_, message.probe().renewal());
@@ -58,20 +52,37 @@ void Liveness::SetHeartbeat(proto::Heartbeat heartbeat) {
 
 Liveness::Output Liveness::Poll(TimePoint now, bool has_progress) {
   const std::lock_guard lock(mutex_);
-  now_ = std::max(now_, now);
+  AdvanceTime(now);
   if (!unanswered_probes_.empty() || now_ >= GetRenewalTime()) {
-    if (!has_progress) return {std::exchange(messages_, {}), now_ + kProgressPollInterval};
+    if (!has_progress) return TakeOutput(now_ + kProgressPollInterval);
     const bool is_renewal_probe = AnswerProbes() && SkipsProbe();
     const Duration advance = kRenewalAdvance + (is_renewal_probe ? kHeartbeatInterval : Duration{});
     if (now_ + advance >= GetRenewalTime())
       RequestLease(is_renewal_probe && HasRenewed() && last_request_time_ != TimePoint::min());
   }
-  return {std::exchange(messages_, {}), GetRenewalTime()};
+  return TakeOutput(GetRenewalTime());
 }
 
 TimePoint Liveness::GetLeaseDeadline() const {
   const std::lock_guard lock(mutex_);
   return holder_.expiry();
+}
+
+Duration Liveness::GetRevokedGrantAge() const {
+  const std::lock_guard lock(mutex_);
+  return witness_.GetRevokedGrantAge(now_);
+}
+
+void Liveness::AdvanceTime(TimePoint now) {
+  // The subjects may have been paused too, and may resume a moment later.
+  const TimePoint due_time = std::max(now_, next_poll_time_);
+  if (now - kHeartbeatInterval > due_time) witness_.ExcludeOwnPause(now, now - due_time);
+  now_ = std::max(now_, now);
+}
+
+Liveness::Output Liveness::TakeOutput(TimePoint next_poll_time) {
+  next_poll_time_ = next_poll_time;
+  return {std::exchange(messages_, {}), next_poll_time};
 }
 
 proto::NodeMessage& Liveness::AddMessage(Address recipient) {
@@ -88,10 +99,10 @@ bool Liveness::AnswerProbes() {
     answer.set_holds_lease(HoldsLease());
     *answer.mutable_probe() = probe;
     answer.set_max_renewal(max_ledger_renewal_);
-    for (const SwitchId subject_id : witness_.ListSilentSubjects(now_)) {
+    for (const SwitchId subject_id : witness_.ListSilentSubjects(now_, kSubjectSilenceTimeout)) {
       answer.add_silent_subject_ids(subject_id);
     }
-    for (const SwitchId subject_id : witness_.ListSilentSubjects(now_, kSilenceTimeout)) {
+    for (const SwitchId subject_id : witness_.ListSilentSubjects(now_, kSubjectFailureTimeout)) {
       answer.add_timed_out_subject_ids(subject_id);
     }
   }
@@ -114,7 +125,7 @@ void Liveness::RequestLease(bool may_defer) {
 
 TimePoint Liveness::GetRenewalTime() const {
   if (holder_.witnesses().empty()) return TimePoint::max();
-  if (!HoldsLease()) return last_request_time_ + kRetryInterval;
+  if (!HoldsLease()) return last_request_time_ + kLeaseRetryInterval;
   return last_request_time_ + kRenewalInterval + (SkipsProbe() ? kHeartbeatInterval : Duration{});
 }
 

@@ -42,8 +42,13 @@ class Liveness {
   // Capsules may be answered before this time only.
   TimePoint GetLeaseDeadline() const;
 
+  // See Witness::GetRevokedGrantAge.
+  Duration GetRevokedGrantAge() const;
+
  private:
   // These require mutex_. AnswerProbes returns true if one of the probes calls for a renewal.
+  void AdvanceTime(TimePoint now);
+  Output TakeOutput(TimePoint next_poll_time);
   proto::NodeMessage& AddMessage(Address recipient);
   bool AnswerProbes();
   void RequestLease(bool may_defer);
@@ -55,6 +60,7 @@ class Liveness {
   // Guards every other member.
   mutable std::mutex mutex_;
   TimePoint now_;
+  TimePoint next_poll_time_ = TimePoint::max();
   LeaseHolder holder_;
   Witness witness_;
   proto::Heartbeat heartbeat_;

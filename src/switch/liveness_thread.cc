@@ -3,10 +3,10 @@
 #include <asio/post.hpp>
 #include <utility>
 
+#include "switch/timeouts.h"
+
 namespace capsule::control {
 namespace {
-
-constexpr Duration kPingInterval = std::chrono::seconds(1);
 
 // Only makes a sleeping packet thread complete a turn. Nothing waits for it to finish, which can
 // take long behind the tenants' jobs.
@@ -70,7 +70,7 @@ bool LivenessThread::CheckPacketThread() {
 
 bool LivenessThread::CheckControlThread(TimePoint now) {
   if (is_ping_outstanding_) return now - ping_time_ < kControlThreadTimeout;
-  if (now - ping_time_ < kPingInterval) return true;
+  if (now - ping_time_ < kControlThreadPingInterval) return true;
   ping_time_ = now;
   is_ping_outstanding_ = true;
   asio::post(control_context_, [this] {

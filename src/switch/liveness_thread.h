@@ -20,10 +20,6 @@ namespace capsule::control {
 
 class LivenessThread {
  public:
-  // A control thread that runs no posted handler for this long counts as hung. The limits on
-  // requests keep its backlog far shorter.
-  static constexpr Duration kControlThreadTimeout = std::chrono::seconds(5);
-
   // `poll_core` is posted to `control_context` when the lease is gained or lost, and once a second.
   // Destroy the object only after the control and packet threads have stopped for good.
   LivenessThread(Liveness& liveness, dataplane::PacketThread& packet_thread,

@@ -9,6 +9,7 @@
 
 #include "base/process.h"
 #include "base/status.h"
+#include "fleet/exit_report.h"
 #include "fleet/fleet_file.h"
 #include "switch/switch_node.h"
 
@@ -24,6 +25,7 @@ absl::StatusOr<std::unique_ptr<SwitchNode>> StartNode(asio::io_context& io_conte
                            LoadNodeSecrets(fleet.secrets_directory, NodeRole::kSwitch));
   options.node_address = config.node_address;
   options.packet_thread.address = config.data_address;
+  options.allocator_addresses = ListAllocatorAddresses(fleet);
   return SwitchNode::Start(io_context, options, secrets);
 }
 
@@ -40,6 +42,12 @@ absl::Status RunSwitch(const std::filesystem::path& fleet_path,
                node->data_address().ToString());
   io_context.run();
   return absl::OkStatus();
+}
+
+absl::Status ReportExit(const std::filesystem::path& fleet_path, SwitchId switch_id) {
+  CAPSULE_ASSIGN_OR_RETURN(const Fleet fleet, LoadFleet(fleet_path));
+  CAPSULE_ASSIGN_OR_RETURN(const auto options, LoadExitReportOptions(fleet, switch_id));
+  return ReportSwitchExit(options, Clock::now() + kExitReportTimeout);
 }
 
 }  // namespace
@@ -60,6 +68,10 @@ int main(int argc, char** argv) {
       ->check(CLI::Range(0, 50'000));
   app.add_option("--load-file", options.load_file_path,
                  "Set by a launcher that balances cores: publish the capsule count in this file");
+  bool reports_exit = false;
+  app.add_flag("--report-exit", reports_exit,
+               "Do not run the switch: tell the allocators that its process has ended. A "
+               "supervisor runs this after each exit, before the restart");
   CLI11_PARSE(app, argc, argv);
   options.packet_thread.busy_poll_duration = std::chrono::microseconds(busy_poll_us);
 
@@ -67,7 +79,9 @@ int main(int argc, char** argv) {
   // A closed log pipe must not end the switch.
   std::signal(SIGPIPE, SIG_IGN);
   spdlog::set_default_logger(spdlog::stderr_color_mt(fmt::format("switch-{}", options.switch_id)));
-  const absl::Status status = capsule::control::RunSwitch(fleet_path, options);
+  const absl::Status status = reports_exit
+                                  ? capsule::control::ReportExit(fleet_path, options.switch_id)
+                                  : capsule::control::RunSwitch(fleet_path, options);
   if (!status.ok()) spdlog::error("{}", capsule::GetMessage(status));
   return status.ok() ? 0 : 1;
 }

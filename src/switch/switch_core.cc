@@ -9,6 +9,10 @@ namespace capsule::control {
 namespace {
 
 constexpr Duration kTrafficInterval = std::chrono::seconds(1);
+// A switch above kBusyPacketsPerS reports more often, so that a surge is rebalanced within a
+// second.
+constexpr Duration kBusyTrafficInterval = std::chrono::milliseconds(200);
+constexpr double kBusyPacketsPerS = 20'000;
 // A poll this close to a traffic report starts it, which saves a wake-up.
 constexpr Duration kTrafficAdvance = kHeartbeatInterval / 2;
 
@@ -170,8 +174,14 @@ TimePoint SwitchCore::PollTraffic() {
     next_traffic_time_ = TimePoint::max();
     context_.tenant_counters.StartReport();
     context_.effects.AddJob(MakeSurveyJob(), [this](std::unique_ptr<memory::SurveyJob> survey) {
+      const uint64_t executed_count = survey->switch_counters().executed;
+      const std::chrono::duration<double> interval =
+          context_.now - std::exchange(sample_time_, context_.now);
+      const auto added_count = static_cast<double>(
+          executed_count - std::exchange(sampled_executed_count_, executed_count));
+      const bool is_busy = added_count > kBusyPacketsPerS * interval.count();
       traffic_survey_ = std::move(survey);
-      next_traffic_time_ = context_.now + kTrafficInterval;
+      next_traffic_time_ = context_.now + (is_busy ? kBusyTrafficInterval : kTrafficInterval);
     });
   }
   return next_traffic_time_;
@@ -192,6 +202,7 @@ proto::Report& SwitchCore::AddReport(Address recipient) {
   report.set_sequence(sequence_);
   report.set_report_number(++report_number_);
   report.set_holds_lease(context_.HoldsLease());
+  report.set_revoked_grant_age_ms(liveness_.GetRevokedGrantAge() / std::chrono::milliseconds(1));
   if (recipient == leader_) reported_holds_lease_ = report.holds_lease();
   for (const AllocationId allocation_id : active_ids_) {
     const AllocationDriver& driver = drivers_.at(allocation_id);

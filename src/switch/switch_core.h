@@ -73,6 +73,9 @@ class SwitchCore {
   bool reported_holds_lease_ = false;
   // TimePoint::max() while the counters are being read, and before the first Configure.
   TimePoint next_traffic_time_ = TimePoint::max();
+  // Of the last traffic report.
+  TimePoint sample_time_;
+  uint64_t sampled_executed_count_ = 0;
   // Counters that wait for the next poll.
   std::unique_ptr<memory::SurveyJob> traffic_survey_;
 };

@@ -30,6 +30,9 @@ absl::StatusOr<std::unique_ptr<SwitchNode>> SwitchNode::Start(asio::io_context& 
     if (!node->load_file_.is_open()) spdlog::warn("cannot open {}", options.load_file_path);
   }
   node->WaitForFinishedJobs();
+  proto::NodeMessage request;
+  request.mutable_probe_request()->set_switch_id(options.switch_id);
+  for (const Address address : options.allocator_addresses) node->bus_->Send(address, request);
   return node;
 }
 

@@ -28,6 +28,8 @@ class SwitchNode {
     dataplane::PacketThread::Options packet_thread;
     // See fleet/load_file.h. Empty: none.
     std::string load_file_path{};
+    // Each is asked for a probe at the start, so that the switch joins before the next round.
+    std::vector<Address> allocator_addresses{};
   };
 
   // Binds both addresses and starts the packet thread, as a new incarnation.

@@ -3,7 +3,8 @@ capsule_add_library(capsule_allocator_test_support
   DEPENDS capsule_allocator capsule_switch_test_support)
 
 capsule_add_test(allocator_test
-  SOURCES admission_test.cc change_test.cc failover_test.cc failure_test.cc fleet_fixture.cc
+  SOURCES admission_test.cc change_test.cc detection_time_test.cc failover_test.cc
+          failure_test.cc fleet_fixture.cc
           ledger_test.cc move_test.cc operations_test.cc relocation_test.cc
           resize_merger_test.cc stored_format_test.cc usage_test.cc
   DEPENDS capsule_allocator_test_support)

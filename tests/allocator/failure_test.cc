@@ -7,20 +7,23 @@
 namespace capsule::allocator {
 namespace {
 
+constexpr Duration kSilenceNoticeTimeout = kMaxPauseDuration + milliseconds(200);
+
 bool WaitForNotice(TestFleet& fleet, const proto::Allocation& allocation, Duration timeout) {
   return fleet.RunUntil(
       [&] { return fleet.watched_allocations[allocation.id()].epoch() > allocation.epoch(); },
       timeout);
 }
 
-TEST(FailureTest, ACrashIsAnnouncedWithinOneSecondAndANewEpochStartsEmpty) {
+TEST(FailureTest, ASilentCrashIsAnnouncedAfterThePauseLimitAndANewEpochStartsEmpty) {
   for (const bool restarts : {false, true}) {
     RunningFleet fleet;
     const proto::Allocation allocation = fleet.Create(100);
     fleet.Increment(allocation);
     fleet.KillSwitch(allocation.switch_id());
     if (restarts) fleet.RestartSwitch(allocation.switch_id());
-    EXPECT_TRUE(WaitForNotice(fleet, allocation, seconds(1)));
+    EXPECT_TRUE(
+        WaitForNotice(fleet, allocation, restarts ? milliseconds(200) : kSilenceNoticeTimeout));
     const proto::Allocation replaced = fleet.WaitUntilServing(allocation, 2);
     EXPECT_EQ(replaced.epoch(), 2);
     EXPECT_THAT(replaced.loss_reason(), testing::HasSubstr(restarts ? "restarted" : "stopped"));
@@ -68,10 +71,10 @@ TEST(FailureTest, ANewLeaderDoesNotStartTheSilenceTimeoutAgain) {
   RunningFleet fleet;
   const proto::Allocation allocation = fleet.Create(100);
   fleet.KillSwitch(allocation.switch_id());
-  fleet.RunFor(milliseconds(600));
+  fleet.RunFor(kMaxPauseDuration);
   fleet.KillReplica(*fleet.FindLeader());
   ASSERT_TRUE(fleet.RunUntil([&] { return fleet.FindLeader().has_value(); }));
-  EXPECT_TRUE(WaitForNotice(fleet, allocation, milliseconds(200)));
+  EXPECT_TRUE(WaitForNotice(fleet, allocation, milliseconds(20)));
 }
 
 TEST(FailureTest, ANewLeaderOnTheSmallSideOfAPartitionDeclaresNothing) {
@@ -155,18 +158,6 @@ TEST(FailureTest, HeavyLossOnTheLeadersLinkCostsNoState) {
   }
 }
 
-TEST(FailureTest, AShortPauseCostsNoState) {
-  RunningFleet fleet;
-  const proto::Allocation allocation = fleet.Create(100);
-  for (Word expected = 1; expected <= 5; ++expected) {
-    fleet.GetSwitch(allocation.switch_id()).is_paused = true;
-    fleet.RunFor(milliseconds(500));
-    fleet.GetSwitch(allocation.switch_id()).is_paused = false;
-    fleet.RunFor(milliseconds(130));
-    EXPECT_EQ(fleet.Increment(allocation), expected);
-  }
-}
-
 TEST(FailureTest, NothingIsDestroyedWhileMostSwitchesAreSilentOrAsTheyReturn) {
   RunningFleet fleet;
   std::vector<proto::Allocation> allocations(6);
@@ -196,7 +187,7 @@ TEST(FailureTest, WithNoSpareMemoryTheNoticeStillGoesOutAndPlacementWaits) {
   std::vector<proto::Allocation> allocations(3);
   for (auto& allocation : allocations) allocation = fleet.Create(kStageWords, kStageCount);
   fleet.KillSwitch(allocations[0].switch_id());
-  EXPECT_TRUE(WaitForNotice(fleet, allocations[0], seconds(1)));
+  EXPECT_TRUE(WaitForNotice(fleet, allocations[0], kSilenceNoticeTimeout));
   fleet.RunFor(seconds(3));
   EXPECT_EQ(fleet.Get(allocations[0]).state(), proto::ALLOCATION_STATE_LOST);
   EXPECT_THAT(fleet.Run(MakeMove(allocations[0])), FailsWith(StatusCode::kFailedPrecondition, ""));

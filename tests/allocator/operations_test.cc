@@ -190,6 +190,32 @@ TEST(OperationsTest, SustainedLoadIsRebalancedOnceAndABurstIsNot) {
   EXPECT_NEAR(fleet.Get(allocations[0]).packets_per_s(), 1000, 20);
 }
 
+TEST(OperationsTest, SurgesOnTwoSwitchesAreRebalancedWithinASecondAndThenStay) {
+  RunningFleet fleet({.switches_per_cell = 8, .rebalance_min_packets_per_s = 50'000});
+  // The busiest switch has one allocation, which no move would help.
+  std::vector<proto::Allocation> allocations;
+  for (const SwitchId id : {1, 2, 2, 2, 3, 3}) allocations.push_back(fleet.CreateOn(id, 100));
+  const auto run_load = [&](Duration duration, int capsules_per_step) {
+    fleet.RunUntil(
+        [&] {
+          for (const auto& allocation : allocations) {
+            const int count = capsules_per_step * (allocation.switch_id() == 1 ? 4 : 1);
+            for (int index = 0; index < count; ++index) {
+              fleet.Increment(fleet.watched_allocations[allocation.id()]);
+            }
+          }
+          return false;
+        },
+        duration);
+    return fleet.event_counts["rebalance"];
+  };
+  EXPECT_EQ(run_load(seconds(3), 12), 0);
+  run_load(milliseconds(200), 30);
+  EXPECT_EQ(run_load(seconds(1), 12), 0);
+  EXPECT_EQ(run_load(seconds(1), 30), 3);
+  EXPECT_EQ(run_load(seconds(2), 30), 3);
+}
+
 TEST(OperationsTest, ConcurrentVerificationsShareTheirInspections) {
   RunningFleet fleet({.switches_per_cell = 12});
   int inspect_count = 0;

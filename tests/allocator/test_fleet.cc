@@ -154,11 +154,27 @@ void TestFleet::KillSwitch(SwitchId switch_id) {
   node.process.reset();
 }
 
+void TestFleet::KillSupervisedSwitch(SwitchId switch_id) {
+  KillSwitch(switch_id);
+  GetSwitch(switch_id).reports_exit = true;
+  RequestProbes(GetSwitch(switch_id));
+}
+
 void TestFleet::RestartSwitch(SwitchId switch_id) {
   KillSwitch(switch_id);
   Switch& node = GetSwitch(switch_id);
   node.process = std::make_unique<control::SimulatedSwitch>(switch_id, node.now, kSliceWords,
                                                             node.restart_count++);
+  if (std::exchange(node.reports_exit, false)) RequestProbes(node);
+}
+
+void TestFleet::RequestProbes(const Switch& node) {
+  proto::NodeMessage message;
+  message.mutable_probe_request()->set_switch_id(node.spec.id());
+  for (uint32_t replica_id = 1; replica_id <= kReplicaCount; ++replica_id) {
+    SendNodeMessage(node, *Address::Parse(node.spec.node_address()), GetReplicaAddress(replica_id),
+                    message);
+  }
 }
 
 void TestFleet::SendCellMessage(const proto::CellMessage& message, const Node* sender) {
@@ -230,9 +246,9 @@ void TestFleet::SendToOtherReplicas(const Replica& sender, uint32_t cell,
 }
 
 void TestFleet::StepSwitch(Switch& node) {
-  if (!node.process) node.inbox.clear();
-  if (!node.process || node.is_paused) return;
+  if (node.process && node.is_paused) return;
   for (const auto& delivery : std::exchange(node.inbox, {})) delivery();
+  if (!node.process) return;
   node.process->Poll();
   for (uint32_t count = 0; count < max_slices_per_step && node.process->RunSlice(); ++count) {
   }
@@ -324,8 +340,13 @@ void TestFleet::SendNodeMessage(const Node& sender, Address from, Address to,
   } else if (to.ip - kSwitchBaseIp <= switches_.size()) {
     Switch& node = GetSwitch(to.ip - kSwitchBaseIp);
     if (node.is_isolated) return;
-    Transmit(&sender, node, [&node, from, message = std::move(message)]() mutable {
-      node.process->Deliver(from, std::move(message));
+    Transmit(&sender, node, [this, &node, from, to, message = std::move(message)]() mutable {
+      if (node.process) return node.process->Deliver(from, std::move(message));
+      if (!node.reports_exit || !message.has_probe()) return;
+      proto::NodeMessage answer;
+      answer.mutable_exit_report()->set_switch_id(node.spec.id());
+      *answer.mutable_exit_report()->mutable_probe() = message.probe();
+      SendNodeMessage(node, to, from, std::move(answer));
     });
   }
 }

@@ -65,6 +65,8 @@ class TestFleet {
     // Null while the switch is dead.
     std::unique_ptr<control::SimulatedSwitch> process;
     uint64_t restart_count = 0;
+    // Its supervisor answers probes with exit reports.
+    bool reports_exit = false;
   };
 
   explicit TestFleet(FleetShape shape);
@@ -87,7 +89,9 @@ class TestFleet {
   Switch& GetSwitch(SwitchId switch_id) { return switches_.at(switch_id - 1); }
   void KillReplica(uint32_t replica_id);
   void RestartReplica(uint32_t replica_id);
+  // Leaves only silence, as a loss of power does.
   void KillSwitch(SwitchId switch_id);
+  void KillSupervisedSwitch(SwitchId switch_id);
   void RestartSwitch(SwitchId switch_id);
 
   const FleetShape& shape() const { return shape_; }
@@ -136,6 +140,7 @@ class TestFleet {
   void SendToOtherReplicas(const Replica& sender, uint32_t cell,
                            const std::function<void(Cell&, TimePoint)>& deliver);
   void StepSwitch(Switch& node);
+  void RequestProbes(const Switch& node);
   void PerformEffects(uint32_t replica_id, uint32_t cell, Effects effects);
   template <typename StoreCall>
   void CallStore(Replica& replica, uint32_t cell, const StoreCall& call);

@@ -105,7 +105,7 @@ TEST_F(ClientClusterTest, IdleClientIsToldOfASwitchCrash) {
   const Allocation allocation = Create();
   ASSERT_OK(ToStatus(Add(allocation, 5)));
   const TimePoint deadline = Clock::now() + kNoticeTimeout;
-  InjectSwitchFault(FaultKind::kKill, allocation);
+  InjectSwitchFault(FaultKind::kPowerOff, allocation);
   const std::optional<Notice> notice = AwaitNotice(NoticeKind::kLost, deadline);
   ASSERT_TRUE(notice);
   EXPECT_EQ(notice->allocation_id, allocation.GetId());
@@ -125,7 +125,7 @@ TEST_F(ClientClusterTest, CrashWithoutAllocatorsIsUnreachableAndThenLost) {
   EXPECT_OK(ToStatus(Add(allocation, 1)));
 
   const TimePoint deadline = Clock::now() + kNoticeTimeout;
-  InjectSwitchFault(FaultKind::kKill, allocation);
+  InjectSwitchFault(FaultKind::kPowerOff, allocation);
   EXPECT_TRUE(AwaitNotice(NoticeKind::kUnreachable, deadline));
   EXPECT_FALSE(allocation.IsLost());
   ASSERT_OK(cluster().RecoverFromFault(FaultKind::kKill, allocators));

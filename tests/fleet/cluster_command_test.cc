@@ -172,10 +172,11 @@ TEST_F(ClusterCommandTest, TwoHostsRunAHandWrittenFleetFile) {
   EXPECT_TRUE(WaitUntil([&] {
     return Run({"status", "--events"}).output.find("switch 3 restarted") != std::string::npos;
   }));
-  for (const auto& runner : runners) {
-    runner->SendSignal(SIGTERM);
-    EXPECT_EQ(runner->WaitForExit(std::chrono::seconds(30)), 0);
-  }
+  runners[1]->SendSignal(SIGTERM);
+  EXPECT_EQ(runners[1]->WaitForExit(std::chrono::seconds(30)), 0);
+  EXPECT_THAT(Run({"status", "--events"}).output, HasSubstr("switch 4 exited"));
+  runners[0]->SendSignal(SIGTERM);
+  EXPECT_EQ(runners[0]->WaitForExit(std::chrono::seconds(30)), 0);
 }
 
 }  // namespace

@@ -1,4 +1,5 @@
 // Each fault kind against real processes, judged by what a client sees.
+#include <gmock/gmock.h>
 #include <sys/socket.h>
 
 #include <csignal>
@@ -75,13 +76,39 @@ class FaultTest : public ClusterTest {
 };
 
 TEST_F(FaultTest, KilledSwitchLosesItsContentsAndRejoins) {
-  const std::vector<NodeId> nodes = InjectFault(FaultKind::kKill, GetOwnSwitch());
+  const std::vector<NodeId> nodes = InjectFault(FaultKind::kPowerOff, GetOwnSwitch());
   EXPECT_EQ(GetNodeStatus(nodes.at(0)).pid, 0);
   EXPECT_GT(GetNodeStatus(nodes.at(0)).cpu_seconds, 0);
   ExpectEmptyContentsInNextEpoch();
-  Recover(FaultKind::kKill, nodes);
+  EXPECT_THAT(allocation_.GetInfo().loss_reason, testing::EndsWith("stopped answering"));
+  Recover(FaultKind::kPowerOff, nodes);
   EXPECT_OK(client().MoveAllocation(allocation_.GetId(), nodes.at(0).id));
   EXPECT_EQ(Increment(), 2);
+}
+
+TEST_F(FaultTest, CrashesOfAllSwitchesAreReportedWithoutARestart) {
+  std::vector<NodeId> nodes;
+  for (const NodeStatus& status : cluster().ListNodes()) {
+    if (status.node.role != NodeRole::kSwitch) continue;
+    ASSERT_EQ(kill(status.pid, SIGKILL), 0);
+    nodes.push_back(status.node);
+  }
+  ASSERT_TRUE(WaitUntil([&] { return allocation_.IsLost(); }));
+  EXPECT_THAT(allocation_.GetInfo().loss_reason, testing::EndsWith("exited"));
+  ASSERT_OK(cluster().InjectFault(FaultKind::kKill, nodes));
+  Recover(FaultKind::kKill, nodes);
+}
+
+TEST_F(FaultTest, TheReportCommandWorksOnlyForASwitchThatHasEnded) {
+  ProcessOptions options;
+  options.arguments = {CAPSULE_BINARY_DIRECTORY "/capsule-switch",      "--fleet",
+                       cluster().state_directory() / "fleet.toml",      "--id",
+                       std::to_string(allocation_.GetInfo().switch_id), "--report-exit"};
+  EXPECT_THAT(RunCommand(options)->output, testing::HasSubstr("is running"));
+  EXPECT_EQ(Increment(), 2);
+  InjectFault(FaultKind::kPowerOff, "switch:all");
+  ASSERT_TRUE(WaitUntil([&] { return RunCommand(options)->exit_code == 0; }));
+  EXPECT_EQ(client().GetAllocation(allocation_.GetId())->epoch, 2);
 }
 
 TEST_F(FaultTest, InstantRestartOfASwitchIsALoss) {

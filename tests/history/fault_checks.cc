@@ -10,12 +10,13 @@ namespace {
 
 constexpr Micros kNoticeLimit = 2000 * kMillisecond;
 constexpr Micros kFailoverLimit = 1000 * kMillisecond;
-// The promise is for 200 ms. The rest is for the delay between the recorder's two signals.
-constexpr Micros kHarmlessPause = 500 * kMillisecond;
+constexpr Micros kHarmlessPause = 1000 * kMillisecond;
 // How long a healthy switch may queue a capsule or answer it with "busy".
 constexpr Micros kMaxExecutionDelay = 200 * kMillisecond;
 // Three silent peers are a majority of a switch's five witnesses.
 constexpr size_t kWitnessMajority = 3;
+
+bool EndsProcess(const Fault& fault) { return fault.kind == "power_off" || fault.kind == "kill"; }
 
 bool CanLoseState(const Fault& fault) {
   return fault.is_switch &&
@@ -95,7 +96,7 @@ bool EndedOnFaultySwitch(const Fault& fault, const EpochFacts& facts) {
   if (GetArrivalTime(facts) > fault.started) return false;
   const bool answered_elsewhere =
       facts.last_invoked && facts.last_invoked->invoked > fault.injected &&
-      (fault.kind == "kill" || facts.last_invoked->completed < fault.recovered);
+      (EndsProcess(fault) || facts.last_invoked->completed < fault.recovered);
   return !answered_elsewhere || facts.last_installed->state != "moving";
 }
 
@@ -131,11 +132,12 @@ bool IsVictim(const CheckContext& context, const Fault& fault, EpochKey key,
 void CheckClientNotices(CheckContext& context, const Fault& fault, EpochKey key,
                         const std::vector<const ClientNotice*>& notices) {
   if (notices.front()->time > fault.started || notices.front()->epoch > key.second) return;
-  // Without a quorum, or with most of the cell silent, nobody can tell a crash from a partition.
+  // With most of the cell silent, only an exit report tells a crash from a partition.
   const Micros deadline = fault.started + kNoticeLimit;
   const CellHealth health = GetCellHealth(context, fault.node_id, fault.started, deadline);
   const bool requires_loss =
-      HasQuorum(context, fault.started, deadline) && 2 * health.faulty_count <= health.switch_count;
+      HasQuorum(context, fault.started, deadline) &&
+      (fault.kind == "kill" || 2 * health.faulty_count <= health.switch_count);
   Micros notice_time = kNever;
   for (const ClientNotice* notice : notices) {
     if (notice->kind == "reachable" && notice->time < fault.injected) notice_time = kNever;
@@ -269,8 +271,8 @@ void CheckNotices(CheckContext& context) {
     }
   }
   for (const Fault& fault : context.history.faults) {
-    const bool is_crash = fault.kind == "kill" || (fault.kind != "partition" &&
-                                                   fault.recovered - fault.started > kNoticeLimit);
+    const bool is_crash = EndsProcess(fault) || (fault.kind != "partition" &&
+                                                 fault.recovered - fault.started > kNoticeLimit);
     if (!fault.is_switch || !is_crash) continue;
     for (const auto& [key, facts] : context.epochs) {
       if (!IsVictim(context, fault, key, facts)) continue;

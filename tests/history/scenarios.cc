@@ -30,26 +30,36 @@ std::vector<Episode> MakeRandomEpisodes(uint64_t seed) {
   };
   std::vector<Episode> episodes(kRandomEpisodeCount);
   for (Episode& episode : episodes) {
-    const char* kind = draw({"kill", "pause", "partition", "hang"});
+    const char* kind = draw({"power_off", "pause", "partition", "hang"});
     episode.push_back(draw_step(kind, draw({"switch:any", "rack:1", "move:destination"})));
     kind = draw({"kill", "pause", "partition", "wipe_disk"});
     episode.push_back(draw_step(kind, draw({"allocator:leader", "allocator:follower"})));
-    if (DrawIndex(random, 3) == 0) episode.push_back(draw_step("kill", "switch:any"));
+    if (DrawIndex(random, 3) == 0) episode.push_back(draw_step("power_off", "switch:any"));
   }
   return episodes;
 }
 
 std::vector<Scenario> MakeSingleCellScenarios() {
-  const FaultStep switch_kill = MakeLongFault("kill", "switch:any");
+  const FaultStep switch_kill = MakeLongFault("power_off", "switch:any");
   return {
       {"no_fault", {}},
-      {"switch_kill", {{switch_kill}, {{"kill", "switch:any", 0, 0}}}},
-      {"rack_kill", {{MakeLongFault("kill", "rack:1")}}},
+      {"switch_kill", {{switch_kill}, {{"power_off", "switch:any", 0, 0}}}},
+      {"rack_kill", {{MakeLongFault("power_off", "rack:1")}}},
+      // With exit reports: one switch, most of the cell, and one switch together with the leader.
+      {"switch_exit",
+       {{{"kill", "switch:any", 0, 0}},
+        {MakeLongFault("kill", "rack:0+rack:1+rack:2")},
+        {{"kill", "allocator:leader", 0, 1200}, {"kill", "switch:any", 0, 1200}}}},
       {"short_pause",
        {{{"pause", "switch:any", 0, 200}},
         {{"pause", "rack:2", 0, 200}},
         {{"pause", "allocator:leader", 0, 200}},
         {{"pause", "all", 0, 200}}}},
+      {"near_limit_pause",
+       {{{"pause", "switch:any", 0, 900}},
+        {{"pause", "rack:2", 0, 900}},
+        {{"pause", "switch:any", 0, 900}, {"kill", "allocator:leader", 300, 1500}},
+        {{"pause", "all", 0, 900}}}},
       {"long_pause", {{MakeLongFault("pause", "switch:any")}}},
       {"hung_packet_thread", {{MakeLongFault("hang", "switch:any")}}},
       {"switch_partition", {{MakeLongFault("partition", "switch:any")}}},
@@ -58,16 +68,19 @@ std::vector<Scenario> MakeSingleCellScenarios() {
       {"leader_partition", {{MakeLongFault("partition", "allocator:leader"), switch_kill}}},
       {"minority_partition", {{{"partition", "allocator:leader+rack:1", 0, 4500}}}},
       // The leader dies just before it would declare the switch down.
-      {"late_leader_kill", {{switch_kill, {"kill", "allocator:leader", 600, 3000}}}},
+      {"late_leader_kill",
+       {{switch_kill, {"kill", "allocator:leader", 600, 3000}},
+        {switch_kill, {"kill", "allocator:leader", 1030, 3000}},
+        {switch_kill, {"pause", "allocator:leader", 1030, 3000}}}},
       {"no_quorum",
        {{MakeLongFault("kill", "allocator:1"),
          MakeLongFault("pause", "allocator:2"),
-         {"kill", "switch:2", 300, 3000},
-         {"kill", "switch:5", 300, 300}}}},
+         {"power_off", "switch:2", 300, 3000},
+         {"power_off", "switch:5", 300, 300}}}},
       {"all_allocators_down", {{MakeLongFault("kill", "allocator:all")}}},
       {"wiped_disk", {MakeStaleMajorityEpisode("wipe_disk")}},
       {"old_disk", {{{"save_disk", "allocator:1"}}, MakeStaleMajorityEpisode("restore_disk")}},
-      {"cluster_kill", {{{"kill", "all", 0, 1500}}}},
+      {"cluster_kill", {{{"power_off", "all", 0, 1500}}}},
       {.name = "full_memory",
        .episodes = {{switch_kill}},
        .switch_count = 4,
@@ -82,7 +95,7 @@ std::vector<Scenario> MakeAdmissionScenarios(uint64_t seed,
   const Workload cell_drains = {.move_weight = 0, .drain_scope = DrainScope::kCell};
   const std::vector<Episode> failovers = {
       {{"kill", "allocator:leader", 0, 1200}},
-      {{"pause", "allocator:leader", 0, 1200}, MakeLongFault("kill", "switch:any")}};
+      {{"pause", "allocator:leader", 0, 1200}, MakeLongFault("power_off", "switch:any")}};
   // Racks 3 to 5 are the second cell.
   const char* second_cell = "rack:3+rack:4+rack:5";
   return {
@@ -102,7 +115,7 @@ std::vector<Scenario> MakeAdmissionScenarios(uint64_t seed,
        .switch_count = 4,
        .workload = {.flood_thread_count = 3}},
       {"cell_kill",
-       {{MakeLongFault("kill", second_cell)}},
+       {{MakeLongFault("power_off", second_cell)}},
        12,
        6,
        2,
@@ -136,7 +149,7 @@ std::vector<Scenario> MakeAtMostOnceScenarios() {
       // Moves and a restart put a copy's switch in another state than that of its original. The raw
       // client would take the reply to a copy for a second answer.
       {.name = "duplicates",
-       .episodes = {{{"kill", "switch:any", 0, 0}}},
+       .episodes = {{{"power_off", "switch:any", 0, 0}}},
        .switch_count = 4,
        .workload = {.raw_capsules_per_s = 0,
                     .move_weight = 15,
@@ -166,7 +179,7 @@ std::vector<Scenario> MakeRollbackScenarios() {
   const Episode saves = {
       {"save_disk", "allocator:1"}, {"save_disk", "allocator:2"}, {"save_disk", "allocator:3"}};
   Episode restart = MakeRollbackEpisode("wipe_disk");
-  restart.push_back({"kill", "rack:0", 1400, 1500});
+  restart.push_back({"power_off", "rack:0", 1400, 1500});
   return {
       {"tenants_wiped_disk", {MakeRollbackEpisode("wipe_disk")}, 4, 4, 1, tenant_calls},
       {"tenants_old_disk", {saves, MakeRollbackEpisode("restore_disk")}, 4, 4, 1, tenant_calls},
@@ -204,14 +217,18 @@ bool Scenario::HasPartition() const {
 
 std::vector<Scenario> MakeScenarios(uint64_t seed) {
   const std::vector<Episode> move_episodes = {
-      {{"kill", "move:source", 0, 0}},
-      {{"kill", "move:destination", 0, 0}},
+      {{"power_off", "move:source", 0, 0}},
+      {{"power_off", "move:destination", 0, 0}},
       {{"pause", "move:destination", 0, 2500}},
       {{"pause", "move:source", 0, 200}, {"kill", "allocator:leader", 0, 1200}}};
   const Workload move_workload = {.max_row_count = 32768, .move_weight = 30};
   std::vector<Scenario> scenarios = MakeSingleCellScenarios();
   scenarios.push_back(
       {.name = "move_faults", .episodes = move_episodes, .workload = move_workload});
+  scenarios.push_back(
+      {.name = "move_exits",
+       .episodes = {{{"kill", "move:source", 0, 500}}, {{"kill", "move:destination", 0, 500}}},
+       .workload = move_workload});
   scenarios.push_back({"random", MakeRandomEpisodes(seed)});
   scenarios.push_back({"cells_move_faults", move_episodes, 12, 6, 2, move_workload});
   scenarios.push_back({"cells_random", MakeRandomEpisodes(~seed), 12, 6, 2});

@@ -127,7 +127,7 @@ TEST(BenchCommandTest, TimesLossNoticesOfKilledSwitch) {
     duration_s = 4
     tenants = { count = 24, target_utilization = 0.3 }
     traffic = { rate_per_switch = 2000 }
-    faults = [{ at_s = 1, kind = "kill", target = "switch:busiest", duration_s = 1.5 }]
+    faults = [{ at_s = 1, kind = "power_off", target = "switch:busiest", duration_s = 1.5 }]
   )");
   ASSERT_EQ(result.exit_code, 0) << result.output;
   EXPECT_GT(result.report["loss_notice_count"], 0);

@@ -150,10 +150,26 @@ TEST(WitnessTest, ListsSubjectsThatHaveStoppedRequesting) {
   witness.HandleRequest(later, LeaseHolder(1, kIncarnation + 1).MakeRequest(later));
   witness.HandleRequest(later, LeaseHolder(2, kIncarnation).MakeRequest(later));
   witness.SetSubjects(later, MakePeers({1, 2, 3}));
-  EXPECT_TRUE(witness.ListSilentSubjects(kStart + kSubjectSilenceTimeout - 1ns).empty());
-  EXPECT_EQ(witness.ListSilentSubjects(kStart + kSubjectSilenceTimeout), std::vector<SwitchId>{1});
-  EXPECT_EQ(witness.ListSilentSubjects(later + kSubjectSilenceTimeout),
-            std::vector<SwitchId>({1, 2, 3}));
+  EXPECT_TRUE(witness.ListSilentSubjects(kStart + 500ms - 1ns, 500ms).empty());
+  EXPECT_EQ(witness.ListSilentSubjects(kStart + 500ms, 500ms), std::vector<SwitchId>{1});
+  EXPECT_EQ(witness.ListSilentSubjects(later + 500ms, 500ms), std::vector<SwitchId>({1, 2, 3}));
+
+  witness.ExcludeOwnPause(later + 5s, 5s);
+  EXPECT_TRUE(witness.ListSilentSubjects(later + 5s, 500ms).empty());
+  EXPECT_EQ(witness.ListSilentSubjects(kStart + 5500ms, 500ms), std::vector<SwitchId>{1});
+}
+
+TEST(WitnessTest, ARevokedGrantIsAsOldAsItsRequestOrAsTheFirstSubjects) {
+  Witness witness(9);
+  EXPECT_EQ(witness.GetRevokedGrantAge(kStart), 0s);
+  witness.SetSubjects(kStart + 1s, MakePeers({1, 2}));
+  witness.HandleRequest(kStart + 2s, LeaseHolder(1, kIncarnation).MakeRequest(kStart));
+  witness.HandleRequest(kStart + 3s, LeaseHolder(2, kIncarnation).MakeRequest(kStart));
+  EXPECT_EQ(witness.GetRevokedGrantAge(kStart + 4s), 3s);
+  witness.SetSubjects(kStart + 4s, MakePeers({2}));
+  EXPECT_EQ(witness.GetRevokedGrantAge(kStart + 4s), 2s);
+  witness.SetSubjects(kStart + 4s, MakePeers({1}));
+  EXPECT_EQ(witness.GetRevokedGrantAge(kStart + 4s), 1s);
 }
 
 }  // namespace

@@ -196,7 +196,7 @@ TEST_F(FrontEndTest, NeverServesAStaleItemAcrossResizesMovesPausesAndACrash) {
   ASSERT_OK(cluster().RecoverFromFault(FaultKind::kPause, paused));
   WaitForHits(checker);
   const uint32_t epoch = GetCache().epoch;
-  InjectSwitchFault(FaultKind::kKill);
+  InjectSwitchFault(FaultKind::kPowerOff);
   WaitForEpoch(epoch + 1);
   WaitForHits(checker);
   checker.process().SendSignal(SIGTERM);

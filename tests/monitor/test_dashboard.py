@@ -52,7 +52,7 @@ def test_page_follows_moves_and_failures(own_cluster, browser):
     browser.find_element("id", "filter").send_keys("absent")
     wait_for_text(browser, "#allocations tfoot", "Total of 0")
 
-    own_cluster.run(f"fault kill switch:{source}")
+    own_cluster.run(f"fault power_off switch:{source}")
     wait_for_text(browser, f"#switch-{source}", "down")
     wait_for_text(browser, "#events", f"switch {source} stopped answering")
     own_cluster.run("fault pause allocator:1")

@@ -78,6 +78,16 @@ TEST_F(PlannerTest, GrowsInPlaceThenMovesTheRequesterThenOneNeighbor) {
   EXPECT_THAT(GetMessage(PlanResize(memory, 1, 1, demand).status()), HasSubstr("no room"));
 }
 
+TEST_F(PlannerTest, FindsTheOnlyUsefulNeighborOnTheFullestOfManySwitches) {
+  for (SwitchId id = 1; id <= 48; ++id) memory.SetSwitch(id, id, true);
+  for (SwitchId id = 1; id < 48; ++id) AddResident(id, id, 60);
+  AddResident(48, 48, 35);
+  AddResident(48, 49, 45);
+  const auto plan = PlanCreate(memory, MakeDemand(50));
+  ASSERT_TRUE(plan.ok() && plan->neighbor_move);
+  EXPECT_EQ(plan->neighbor_move->allocation_id, 48);
+}
+
 TEST_F(PlannerTest, ShrinksOnAFullSwitch) {
   AddResident(1, 1, 100);
   AddResident(2, 2, 100);
@@ -100,10 +110,10 @@ TEST_F(PlannerTest, ExplainsARefusedMove) {
 
 TEST_F(PlannerTest, RebalancesOnlyWhenThePeakFalls) {
   AddResident(1, 1, 10, 500'000);
-  EXPECT_FALSE(PlanRebalance(memory, 100'000));
+  EXPECT_FALSE(PlanRebalance(memory, 1, 100'000));
   AddResident(1, 2, 10, 200'000);
-  EXPECT_FALSE(PlanRebalance(memory, 800'000));
-  const auto move = PlanRebalance(memory, 100'000);
+  EXPECT_FALSE(PlanRebalance(memory, 1, 800'000));
+  const auto move = PlanRebalance(memory, 1, 100'000);
   ASSERT_TRUE(move);
   EXPECT_EQ(move->destination, 2);
 }

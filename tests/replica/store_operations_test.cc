@@ -127,7 +127,7 @@ TEST_F(StoreOperationsTest, GrantsNothingWhenEveryDiskIsLostButTheSwitchesRun) {
 TEST_F(StoreOperationsTest, StartsOnTheOperatorsWordWhenAnAllocatorNeverReturns) {
   const AllocationId id = client().CreateAllocation(MakeSpec(10)).value().GetId();
   WaitForEveryMember();
-  std::vector<NodeId> switches = InjectFault(FaultKind::kKill, "all");
+  std::vector<NodeId> switches = InjectFault(FaultKind::kPowerOff, "all");
   std::erase_if(switches, [](NodeId node) { return node.role == NodeRole::kAllocator; });
   ASSERT_OK(cluster().RecoverFromFault(FaultKind::kKill, switches));
   for (const uint32_t allocator_id : {2, 3})
@@ -139,7 +139,7 @@ TEST_F(StoreOperationsTest, AMemberWithWritesThatTheOperatorGaveUpRejoinsWithout
   WaitForEveryMember();
   InjectFaultInto(FaultKind::kKill, {3});
   CreateTenant({.name = "abandoned"});
-  std::vector<NodeId> switches = InjectFault(FaultKind::kKill, "switch:all");
+  std::vector<NodeId> switches = InjectFault(FaultKind::kPowerOff, "switch:all");
   InjectFaultInto(FaultKind::kKill, {1});
   InjectFaultInto(FaultKind::kWipeDisk, {2});
   ASSERT_OK(cluster().RecoverFromFault(FaultKind::kKill, switches));

@@ -43,7 +43,7 @@ TEST_F(ServicesClusterTest, CacheStaysLinearizableAcrossResizesMovesAndACrash) {
   }
   EXPECT_FALSE(allocation_.IsLost());
 
-  InjectFault(FaultKind::kKill, fmt::format("switch:{}", allocation_.GetInfo().switch_id));
+  InjectFault(FaultKind::kPowerOff, fmt::format("switch:{}", allocation_.GetInfo().switch_id));
   ASSERT_TRUE(WaitUntil([&] { return allocation_.IsLost(); }));
   allocation_.AdoptEpoch(allocation_.GetEpoch() + 1);
   const uint64_t hit_count = workload.hit_count();
@@ -121,7 +121,7 @@ TEST_F(ServicesClusterTest, AnotherClientsPoolChangesSurviveACrash) {
   const std::vector<uint32_t> before = route_flows();
   EXPECT_EQ(std::set(before.begin(), before.end()), (std::set<uint32_t>{1, 2, 3}));
 
-  InjectFault(FaultKind::kKill, fmt::format("switch:{}", allocation_.GetInfo().switch_id));
+  InjectFault(FaultKind::kPowerOff, fmt::format("switch:{}", allocation_.GetInfo().switch_id));
   ASSERT_TRUE(WaitUntil([&] { return allocation_.IsLost(); }));
   EXPECT_EQ(route_flows(), before) << "without the switch";
   allocation_.AdoptEpoch(allocation_.GetEpoch() + 1);

@@ -134,6 +134,9 @@ void FaultInjector::CrashSwitch(SwitchId switch_id, Duration duration) {
   if (world_.random.DrawChance(0.2)) {
     world_.Log("hang the packet thread of switch {}", switch_id);
     node.process->set_packet_thread_hangs(true);
+  } else if (world_.has_supervisors && world_.random.DrawChance(0.7)) {
+    world_.Log("kill switch {} and report its exit", switch_id);
+    world_.fleet.KillSupervisedSwitch(switch_id);
   } else {
     world_.Log("kill switch {}", switch_id);
     world_.fleet.KillSwitch(switch_id);

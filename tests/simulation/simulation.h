@@ -12,6 +12,8 @@ namespace capsule::simulation {
 // From this seed on, half of the runs are rolling upgrades of nearly full cells, and in three
 // quarters the leaders' heartbeats postpone elections.
 inline constexpr uint64_t kFirstUpgradeSeed = 200;
+// With earlier seeds, every switch crash is silent.
+inline constexpr uint64_t kFirstExitReportSeed = 1000;
 
 struct SimulationResult {
   // Empty when every promise held. The run stops at the first.

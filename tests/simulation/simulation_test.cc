@@ -21,6 +21,8 @@ TEST_P(SimulationTest, KeepsEveryPromise) {
 INSTANTIATE_TEST_SUITE_P(Seeds, SimulationTest, testing::Range(0, 48, 4));
 INSTANTIATE_TEST_SUITE_P(UpgradeSeeds, SimulationTest,
                          testing::Range<int>(kFirstUpgradeSeed, kFirstUpgradeSeed + 16, 4));
+INSTANTIATE_TEST_SUITE_P(ExitReportSeeds, SimulationTest,
+                         testing::Range<int>(kFirstExitReportSeed, kFirstExitReportSeed + 8, 4));
 
 TEST(SimulationReplayTest, RepeatsAnUpgradeExactly) {
   const SimulationResult first = RunSimulation(kFirstUpgradeSeed + 2);

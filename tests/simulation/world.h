@@ -52,6 +52,8 @@ struct World {
   FaultProfile profile;
   // The cells are nearly full, and the operator drains switches often.
   bool is_upgrade = false;
+  // Most switch crashes get an exit report.
+  bool has_supervisors = false;
   // Every fault, request and response, in order.
   std::vector<std::string> log{};
   std::vector<std::string> violations{};

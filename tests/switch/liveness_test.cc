@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include "allocator/timeouts.h"
 #include "switch/simulated_fleet.h"
 
 namespace capsule::control {
@@ -89,7 +90,7 @@ TEST_F(LivenessTest, StopsWithinTheLeaseDurationOnceFencedAndResumesIntact) {
 TEST_F(LivenessTest, ServesThroughTheReplacementOfDeadWitnesses) {
   ConfigureWitness(2, false);
   ConfigureWitness(3, false);
-  fleet_.RunFor(kSilenceTimeout + kHeartbeatInterval);
+  fleet_.RunFor(allocator::kWitnessReplacementTimeout + kHeartbeatInterval);
   ConfigureSubject({4, 5});
   for (int step = 0; step < 300; ++step) {
     ASSERT_EQ(AddToCounter().status, ReplyStatus::kOk);
@@ -120,7 +121,7 @@ TEST_F(LivenessTest, RenewsHalfAsOftenWithFiveWitnessesUnlessARenewalFails) {
 
   // The lease that remains outlasts the replacement of a dead quorum.
   for (const SwitchId witness_id : {4, 5, 6}) ConfigureWitness(witness_id, false);
-  fleet_.RunFor(kSilenceTimeout + 2 * kHeartbeatInterval);
+  fleet_.RunFor(allocator::kWitnessReplacementTimeout + 2 * kHeartbeatInterval);
   EXPECT_EQ(AddToCounter().status, ReplyStatus::kOk);
   EXPECT_GT(count_renewals_over_20_probes(), 20);
 }

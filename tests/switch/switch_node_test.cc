@@ -214,7 +214,7 @@ TEST_F(SwitchNodeTest, KeepsItsLeaseWhileTheControlThreadsAreBusyAndFallsSilentI
   const TimePoint first_lease_expiry = Clock::now() + kFenceDelay;
   ASSERT_TRUE(WaitUntil([&] { return GetAnsweredProbeTime() > first_lease_expiry; }));
   EXPECT_TRUE(WaitUntil([&] { return ProbeFirstSwitch().holds_lease(); }));
-  EXPECT_TRUE(WaitUntil([&] { return Clock::now() - GetAnsweredProbeTime() > kSilenceTimeout; }));
+  EXPECT_TRUE(WaitUntil([&] { return Clock::now() - GetAnsweredProbeTime() > kMaxPauseDuration; }));
 
   const TimePoint release_time = Clock::now();
   release.set_value();

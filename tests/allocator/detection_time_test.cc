@@ -1,0 +1,132 @@
+// How soon a crash and a silence are announced, and which pauses cost no state.
+#include <vector>
+
+#include "allocator/fleet_fixture.h"
+
+namespace capsule::allocator {
+namespace {
+
+const FleetShape kRackShape{
+    .switches_per_cell = 12, .switches_per_rack = 2, .has_replica_heartbeats = true};
+
+uint32_t GetWatchedEpoch(TestFleet& fleet, const proto::Allocation& allocation) {
+  return fleet.watched_allocations[allocation.id()].epoch();
+}
+
+bool IsNextEpochServing(TestFleet& fleet, const proto::Allocation& allocation) {
+  return GetWatchedEpoch(fleet, allocation) > allocation.epoch() &&
+         fleet.watched_allocations[allocation.id()].state() == proto::ALLOCATION_STATE_SERVING;
+}
+
+TEST(DetectionTimeTest, ExitsAreAnnouncedAndFencedAtOnceHoweverManySwitchesEnd) {
+  for (const auto& [switch_count, killed_count] : {std::pair(1U, 1U), {3U, 2U}, {48U, 25U}}) {
+    SCOPED_TRACE(switch_count);
+    RunningFleet fleet({.switches_per_cell = switch_count});
+    const proto::Allocation first = fleet.CreateInRack(0, 100);
+    const proto::Allocation last = fleet.CreateInRack(switch_count - 1, 100);
+    const proto::Allocation movable = fleet.CreateOn(killed_count, 100);
+    fleet.RunFor(milliseconds(330));
+    for (SwitchId id = 1; id <= killed_count; ++id) fleet.KillSupervisedSwitch(id);
+    fleet.RunFor(milliseconds(30));
+    EXPECT_EQ(GetWatchedEpoch(fleet, first), 2);
+    EXPECT_EQ(fleet.watched_allocations[first.id()].loss_reason(), "switch 1 exited");
+    if (killed_count < switch_count) {
+      EXPECT_TRUE(IsNextEpochServing(fleet, movable));
+      EXPECT_FALSE(fleet.RunUntil([&] { return !fleet.Increment(last); }, seconds(2)));
+    }
+    fleet.RestartSwitch(1);
+    fleet.RunFor(milliseconds(60));
+    EXPECT_TRUE(IsNextEpochServing(fleet, first));
+  }
+}
+
+TEST(DetectionTimeTest, AnExitReportFencesASwitchWhoseWitnessesAreSilent) {
+  RunningFleet fleet({.switches_per_cell = 3});
+  const proto::Allocation allocation = fleet.CreateOn(1, 100);
+  fleet.RunFor(seconds(1));
+  fleet.KillSwitch(1);
+  fleet.RunFor(kMaxPauseDuration);
+  fleet.KillSwitch(2);
+  fleet.RunFor(seconds(4));
+  ASSERT_EQ(fleet.Get(allocation).state(), proto::ALLOCATION_STATE_LOST);
+  fleet.KillSupervisedSwitch(1);
+  EXPECT_EQ(fleet.WaitUntilServing(allocation, 2).switch_id(), 3);
+}
+
+TEST(DetectionTimeTest, ReplayedMessagesOfAnEndedProcessDoNotAffectItsSuccessor) {
+  for (const milliseconds outage : {milliseconds(10), milliseconds(250)}) {
+    RunningFleet fleet({.switches_per_cell = 1});
+    proto::Allocation allocation = fleet.Create(100);
+    std::vector<proto::NodeMessage> messages;
+    fleet.node_message_filter = [&](const proto::NodeMessage& message) {
+      if (message.has_exit_report() || message.has_heartbeat()) messages.push_back(message);
+      return true;
+    };
+    fleet.RunFor(milliseconds(200));
+    fleet.KillSupervisedSwitch(1);
+    fleet.RunFor(outage);
+    ASSERT_TRUE(messages.back().has_exit_report());
+    fleet.node_message_filter = nullptr;
+    fleet.RestartSwitch(1);
+    allocation = fleet.WaitUntilServing(allocation, 2);
+    TestFleet::Replica& leader = fleet.GetReplica(*fleet.FindLeader());
+    for (Word expected = 1; expected <= 5; ++expected) {
+      for (const auto& message : messages) leader.cells[0]->HandleNodeMessage(leader.now, message);
+      fleet.RunFor(milliseconds(50));
+      EXPECT_EQ(fleet.Increment(allocation), expected);
+    }
+    EXPECT_EQ(GetWatchedEpoch(fleet, allocation), 2);
+  }
+}
+
+// The parameter is the time in milliseconds from a switch's fault to the leader's, which falls
+// silent.
+class LeaderFaultOffsetTest : public testing::TestWithParam<int> {
+ protected:
+  // Also varies the phase of the probes and of the lease requests.
+  void SetUp() override { fleet_.RunFor(milliseconds(1500 + GetParam() * 37 / 50 % 200)); }
+
+  void PauseLeader() { fleet_.GetReplica(*fleet_.FindLeader()).is_paused = true; }
+
+  RunningFleet fleet_{kRackShape};
+  const proto::Allocation allocation_ = fleet_.CreateOn(1, 100);
+  const milliseconds offset_{GetParam()};
+};
+
+TEST_P(LeaderFaultOffsetTest, ARackWithoutPowerIsAnnouncedWithTimeToSpare) {
+  const TimePoint start_time = fleet_.now();
+  fleet_.KillSwitch(1);
+  fleet_.KillSwitch(2);
+  fleet_.RunFor(offset_);
+  PauseLeader();
+  ASSERT_TRUE(fleet_.RunUntil([&] { return GetWatchedEpoch(fleet_, allocation_) == 2; }));
+  // The rest of the 2 s is for the store's own election.
+  EXPECT_LE((fleet_.now() - start_time) / milliseconds(1), 1700);
+}
+
+TEST_P(LeaderFaultOffsetTest, APauseOfTheLimitCostsNoState) {
+  fleet_.Increment(allocation_);
+  for (milliseconds time{}; time < seconds(3); time += milliseconds(1)) {
+    fleet_.GetSwitch(1).is_paused = time < kMaxPauseDuration;
+    if (time == offset_) PauseLeader();
+    fleet_.Step();
+  }
+  EXPECT_EQ(fleet_.Increment(allocation_), 2);
+}
+
+INSTANTIATE_TEST_SUITE_P(Sweep, LeaderFaultOffsetTest, testing::Range(0, 1300, 25));
+
+TEST(DetectionTimeTest, TheNextEpochServesWithinOneAndAHalfSecondsOfAPowerLoss) {
+  for (int phase_ms = 0; phase_ms < 200; phase_ms += 15) {
+    RunningFleet fleet(kRackShape);
+    const proto::Allocation allocation = fleet.CreateOn(1, 100);
+    fleet.RunFor(milliseconds(1500 + phase_ms));
+    const TimePoint start_time = fleet.now();
+    fleet.KillSwitch(1);
+    ASSERT_TRUE(fleet.RunUntil([&] { return IsNextEpochServing(fleet, allocation); }));
+    EXPECT_LE((fleet.now() - start_time) / milliseconds(1), 1500) << "phase " << phase_ms;
+  }
+}
+
+}  // namespace
+}  // namespace capsule::allocator
