@@ -73,6 +73,10 @@ void AddBenchCommand(CLI::App& app, Context& context) {
   command.add_option("--shard", arguments->shard, "Drive part I of N of a running fleet's racks")
       ->type_name("I/N");
   command
+      .add_flag("--all-racks", arguments->options.environment.uses_all_racks,
+                "Place the tenants of a shard in any rack")
+      ->needs("--shard");
+  command
       .add_option("--start-at", arguments->options.start_unix_s,
                   "Start the traffic at this time, in seconds since 1970")
       ->check(CLI::Range(0.0, 4e9));

@@ -2,6 +2,7 @@
 #include <fmt/format.h>
 #include <ifaddrs.h>
 
+#include <future>
 #include <map>
 #include <set>
 
@@ -64,6 +65,7 @@ struct RunArguments {
   std::vector<std::string> switch_arguments;
   std::vector<std::string> allocator_arguments;
   CoreOptions cores;
+  bool runs_agent = false;
 };
 
 absl::StatusOr<std::vector<NodeId>> SelectHostNodes(const Fleet& fleet,
@@ -75,7 +77,7 @@ absl::StatusOr<std::vector<NodeId>> SelectHostNodes(const Fleet& fleet,
   std::vector<NodeId> nodes = ListFleetNodes(fleet);
   std::erase_if(nodes,
                 [&](NodeId node) { return !ips.contains(GetNodeAddress(fleet, node).FormatIp()); });
-  if (!nodes.empty()) return nodes;
+  if (!nodes.empty() || arguments.runs_agent) return nodes;
   return MakeError(absl::StatusCode::kNotFound, "{} has no node on {}; choose one with --host",
                    arguments.fleet_path, fmt::join(ips, ", "));
 }
@@ -107,6 +109,23 @@ void SuperviseNodes(Context& context, std::map<NodeId, NodeProcess>& processes,
     for (auto& [node, process] : processes) statuses.push_back(process.GetStatus());
     placement->Update(statuses);
   }
+}
+
+// Restarts the host agent after a crash. Returns when `stop_signal` is readable or the agent
+// refuses to start.
+absl::Status SuperviseAgent(const FileDescriptor& stop_signal) {
+  std::unique_ptr<ChildProcess> agent;
+  do {
+    if (agent != nullptr) {
+      const std::optional<int> exit_code = agent->WaitForExit(Duration::zero());
+      if (!exit_code) continue;
+      if (exit_code == EXIT_FAILURE)
+        return absl::FailedPreconditionError("capsule-agent cannot start");
+    }
+    CAPSULE_ASSIGN_OR_RETURN(
+        agent, ChildProcess::Start({{GetProgramDirectory() / "capsule-agent"}, {}, {}}));
+  } while (!WaitUntilReadable(stop_signal, kMinRestartInterval));
+  return absl::OkStatus();
 }
 
 // The switches stop first, because this host's allocators may have to record their exits.
@@ -148,9 +167,13 @@ absl::Status RunHostNodes(Context& context, RunArguments arguments) {
   context.PrintResult({{"nodes", names}, {"state_directory", directory}},
                       fmt::format("Started {} node(s) with logs in {}", nodes.size(),
                                   (directory / "logs").string()));
-  SuperviseNodes(context, processes, placement.get(), stop_signal);
+  // The nodes outlast an agent that cannot start.
+  std::future<absl::Status> agent_status = std::async(std::launch::async, [&] {
+    return arguments.runs_agent ? SuperviseAgent(stop_signal) : absl::OkStatus();
+  });
+  if (!nodes.empty()) SuperviseNodes(context, processes, placement.get(), stop_signal);
   StopNodes(processes);
-  return absl::OkStatus();
+  return agent_status.get();
 }
 
 void AddFleetRunCommand(CLI::App& group, Context& context) {
@@ -166,6 +189,8 @@ void AddFleetRunCommand(CLI::App& group, Context& context) {
   command->add_option("--state-directory", arguments->state_directory, "For logs and etcd data")
       ->type_name("DIRECTORY")
       ->capture_default_str();
+  command->add_flag("--agent", arguments->runs_agent,
+                    "Also run the host agent for this host's tenants. The host then needs no node");
   AddCoreOptions(*command, arguments->cores);
   AddNodeArgumentOptions(*command, arguments->switch_arguments, arguments->allocator_arguments);
   context.SetAction(*command, [&context, arguments] { return RunHostNodes(context, *arguments); });

@@ -78,7 +78,7 @@ absl::Status FindShare(const EnvironmentOptions& options, Environment& environme
   for (const auto& [rack, switches] : racks) {
     if (position++ % options.shard_count != options.shard_index) continue;
     share.switches.insert(share.switches.end(), switches.begin(), switches.end());
-    if (options.shard_count > 1) share.allowed_racks.push_back(rack);
+    if (options.shard_count > 1 && !options.uses_all_racks) share.allowed_racks.push_back(rack);
   }
   environment.share_fraction = static_cast<double>(share.switches.size()) / switch_count;
   share.tenant_prefix = fmt::format("bench-{:08x}-", std::random_device()());

@@ -22,6 +22,8 @@ struct EnvironmentOptions {
   // Of a running fleet, drive the racks whose position modulo shard_count is shard_index.
   uint32_t shard_index = 0;
   uint32_t shard_count = 1;
+  // The shard has the load of those racks, but its tenants may be in any rack.
+  bool uses_all_racks = false;
   // Empty: a temporary directory.
   std::filesystem::path state_directory;
   // Present in a tenant process, which drives some tenants of the shard.

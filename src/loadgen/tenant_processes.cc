@@ -80,6 +80,7 @@ class TenantProcesses {
         fmt::format("--process-index={}", index),
         "--exchange-directory=" + directory_.path().string()};
     if (options_.has_external_faults) options.arguments.emplace_back("--external-faults");
+    if (shard.uses_all_racks) options.arguments.emplace_back("--all-racks");
     options.log_path = GetLogPath(index);
     CAPSULE_ASSIGN_OR_RETURN(auto process, ChildProcess::Start(options));
     processes_[index] = std::move(process);

@@ -5,6 +5,7 @@
 #include <sys/uio.h>
 
 #include <csignal>
+#include <deque>
 #include <future>
 #include <set>
 
@@ -174,7 +175,7 @@ class AgentClusterTest : public testing::Test {
   const std::filesystem::path fleet_path_ = directory_.path() / "fleet.toml";
   const std::filesystem::path profile_path_ = directory_.path() / kProfileFileName;
   std::array<Host, 2> hosts_;
-  std::vector<NodeProcess> nodes_;
+  std::deque<NodeProcess> nodes_;
   std::unique_ptr<Client> client_;
   Allocation allocation_;
   const Program increment_ =
@@ -235,6 +236,21 @@ TEST_F(AgentClusterTest, ReturnsToUdpBehindANat) {
                                  [](const auto& entry) { return entry.second >= 12; }) == 2;
   }));
   ExpectIncrements(500);
+}
+
+TEST_F(AgentClusterTest, FleetRunStartsAnAgentOnlyOnAPrivilegedPort) {
+  const ProcessOptions command =
+      MakeHostCommand(kClientHost, {kCliPath, "fleet", "run", fleet_path_, "--agent",
+                                    "--state-directory", directory_.path() / "client"});
+  hosts_[kClientHost].agent.reset();
+  RunOnClientHost("echo 340 >/proc/sys/net/ipv4/ip_unprivileged_port_start");
+  const CommandResult refusal = RunCommand(command).value();
+  EXPECT_NE(refusal.exit_code, 0);
+  EXPECT_THAT(refusal.output, testing::HasSubstr("ip_unprivileged_port_start is 340"));
+
+  RunOnClientHost("echo 341 >/proc/sys/net/ipv4/ip_unprivileged_port_start");
+  hosts_[kClientHost].agent = ChildProcess::Start(command).value();
+  EXPECT_TRUE(WaitForAgentTraffic());
 }
 
 TEST_F(AgentClusterTest, FaultyTenantCostsItsNeighborNoCapsule) {
