@@ -23,7 +23,7 @@ bool FloodQueues::AssignQueue(const FloodClass& flood_class, TimePoint now) {
     queues_[index].socket.EnableArrivalTimes();
     ++open_count_;
   }
-  // Every class gets a whole interval before its review.
+  // Every class gets a whole interval before it may be released.
   release_check_time_ = now;
   for (Queue& queue : queues_) queue.message_count = 0;
   return SetClasses(classes);

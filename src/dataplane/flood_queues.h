@@ -50,7 +50,7 @@ class FloodQueues final : public DatagramSource {
 
   struct Queue {
     wire::UdpSocket socket;
-    // Received during a backlog, since the last review.
+    // Received during a backlog, since the last release check.
     std::atomic<uint64_t> message_count = 0;
   };
 
