@@ -75,7 +75,7 @@ std::vector<Scenario> ListScenarios() {
 void ResetMemory(pipeline::Memory& memory, const pipeline::Bounds& bounds) {
   const uint32_t row_count = bounds.row_counts[0];
   std::fill_n(&memory.GetWord(0, 0), kBlocksPerSwitch * kBlockWords, 0);
-  for (BlockCursor cursor; !cursor.IsAtEnd(bounds); cursor.Advance(bounds)) {
+  for (BlockCursor cursor; !cursor.IsAtEnd(bounds); cursor.MoveToNextBlock(bounds)) {
     const pipeline::BlockWords words = cursor.GetWords(memory, bounds);
     for (uint32_t offset = 0; offset < words.size(); ++offset) {
       const uint32_t row = cursor.first_row + offset;

@@ -96,10 +96,11 @@ bool Channel::Impl::IsBatchFull(const client::Route& route) {
 }
 
 [[gnu::noinline]] bool Channel::Impl::ExtendSlot(CapsuleSlot& slot, const Request& request) {
-  if (request.arguments.size() > kMaxArgumentWords || request.payload.size() > kMaxPayloadBytes ||
+  if (request.arguments.size() > kMaxArgumentWords ||
       request.bypass_words.size() > kMaxResultWords ||
-      slot.program->bytes().size() + request.arguments.size_bytes() + request.payload.size() >
-          kMaxCapsuleBytes) {
+      (!request.payload.empty() &&
+       request.payload.size() >
+           wire::GetMaxPayloadBytes(*slot.program, request.arguments.size()))) {
     return false;
   }
   slot.progress.has_extension = true;

@@ -41,8 +41,8 @@ AccessJob::AccessJob(pipeline::Bounds bounds, const proto::Layout& layout,
   }
 }
 
-bool AccessJob::Advance(pipeline::Pipeline& pipeline, SliceBudget& budget) {
-  for (; !cursor_.IsAtEnd(bounds_) && !budget.IsSpent(); cursor_.Advance(bounds_)) {
+bool AccessJob::RunWithinBudget(pipeline::Pipeline& pipeline, SliceBudget& budget) {
+  for (; !cursor_.IsAtEnd(bounds_) && !budget.IsSpent(); cursor_.MoveToNextBlock(bounds_)) {
     const pipeline::BlockWords words = cursor_.GetWords(pipeline.memory(), bounds_);
     if (request_.snapshot()) {
       Word* snapshot = result_.mutable_arrays(cursor_.array)->mutable_words()->mutable_data();

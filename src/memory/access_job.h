@@ -24,7 +24,7 @@ class AccessJob final : public SlicedJob {
   proto::AccessMemoryResult& result() { return result_; }
 
  private:
-  bool Advance(pipeline::Pipeline& pipeline, SliceBudget& budget) override;
+  bool RunWithinBudget(pipeline::Pipeline& pipeline, SliceBudget& budget) override;
 
   pipeline::Bounds bounds_;
   const proto::AccessMemoryRequest request_;

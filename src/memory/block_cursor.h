@@ -29,7 +29,7 @@ struct BlockCursor {
     return memory.GetBlock(GetBlock(bounds))
         .first(std::min(kBlockWords, GetRowCount(bounds) - first_row));
   }
-  void Advance(const pipeline::Bounds& bounds) {
+  void MoveToNextBlock(const pipeline::Bounds& bounds) {
     const uint32_t table = bounds.blocks->GetTable(array);
     if (++array < bounds.blocks->GetEndArray(table)) return;
     first_row += kBlockWords;

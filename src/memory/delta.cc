@@ -41,11 +41,11 @@ std::optional<wire::Datagram> CollectJob::GetDatagram() const {
   return wire::Datagram{destination_, handover_->GetBytes()};
 }
 
-bool CollectJob::Advance(pipeline::Pipeline& pipeline, SliceBudget& budget) {
+bool CollectJob::RunWithinBudget(pipeline::Pipeline& pipeline, SliceBudget& budget) {
   if (finished_pass_count_ > 0 && IsBetweenPasses()) SealIfConverged(pipeline);
   while (!budget.IsSpent()) {
     CollectBlock(pipeline.memory(), budget);
-    cursor_.Advance(bounds_);
+    cursor_.MoveToNextBlock(bounds_);
     if (cursor_.IsAtEnd(bounds_)) {
       cursor_ = {};
       ++finished_pass_count_;
@@ -65,7 +65,7 @@ bool CollectJob::Advance(pipeline::Pipeline& pipeline, SliceBudget& budget) {
 void CollectJob::SealIfConverged(pipeline::Pipeline& pipeline) {
   const uint64_t max_word_count = kInitialSealWords << (finished_pass_count_ - 1) / 2;
   uint64_t word_count = 0;
-  for (BlockCursor cursor; !cursor.IsAtEnd(bounds_); cursor.Advance(bounds_)) {
+  for (BlockCursor cursor; !cursor.IsAtEnd(bounds_); cursor.MoveToNextBlock(bounds_)) {
     for (const uint64_t mask : pipeline.memory().GetDirtyMask(cursor.GetBlock(bounds_))) {
       if (mask != 0) word_count += std::popcount(mask);
     }

@@ -56,7 +56,7 @@ class CollectJob final : public SlicedJob {
   uint32_t finished_pass_count() const { return finished_pass_count_; }
 
  private:
-  bool Advance(pipeline::Pipeline& pipeline, SliceBudget& budget) override;
+  bool RunWithinBudget(pipeline::Pipeline& pipeline, SliceBudget& budget) override;
   bool IsUrgent() const override { return IsSealed(); }
   void SealIfConverged(pipeline::Pipeline& pipeline);
   void CollectBlock(pipeline::Memory& memory, SliceBudget& budget);

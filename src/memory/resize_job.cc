@@ -49,10 +49,10 @@ ResizeJob::ResizeJob(pipeline::Bounds bounds, const proto::Layout& before,
   zero_list_.AddBlocks(released_blocks);
 }
 
-bool ResizeJob::Advance(pipeline::Pipeline& pipeline, SliceBudget& budget) {
+bool ResizeJob::RunWithinBudget(pipeline::Pipeline& pipeline, SliceBudget& budget) {
   pipeline::Memory& memory = pipeline.memory();
   const bool is_finished = ShrinkTables(memory, budget) && RelocateBlocks(memory, budget) &&
-                           GrowTables(memory, budget) && zero_list_.Advance(memory, budget);
+                           GrowTables(memory, budget) && zero_list_.ZeroRanges(memory, budget);
   pipeline.Publish(bounds_);
   return is_finished;
 }

@@ -28,7 +28,7 @@ class ResizeJob final : public SlicedJob {
   proto::Evictions GetEvictions() const { return evictions_.ToProto(); }
 
  private:
-  bool Advance(pipeline::Pipeline& pipeline, SliceBudget& budget) override;
+  bool RunWithinBudget(pipeline::Pipeline& pipeline, SliceBudget& budget) override;
 
   // Each returns true when its phase is complete, and does nothing from then on.
   bool ShrinkTables(pipeline::Memory& memory, SliceBudget& budget);

@@ -19,7 +19,7 @@ void ZeroList::AddBlocks(std::span<const uint32_t> blocks) {
   std::ranges::stable_sort(ranges_, {}, [](Range range) { return range.block % kBlocksPerStage; });
 }
 
-bool ZeroList::Advance(pipeline::Memory& memory, SliceBudget& budget) {
+bool ZeroList::ZeroRanges(pipeline::Memory& memory, SliceBudget& budget) {
   for (; !ranges_.empty() && !budget.IsSpent(); ranges_.pop_back()) {
     ZeroWords(memory.GetBlock(ranges_.back().block).subspan(ranges_.back().first_offset));
     budget.Spend(kBlockWords);
@@ -27,7 +27,7 @@ bool ZeroList::Advance(pipeline::Memory& memory, SliceBudget& budget) {
   return ranges_.empty();
 }
 
-bool PublishJob::Advance(pipeline::Pipeline& pipeline, SliceBudget& /*budget*/) {
+bool PublishJob::RunWithinBudget(pipeline::Pipeline& pipeline, SliceBudget& /*budget*/) {
   pipeline.Publish(bounds_);
   return true;
 }
@@ -38,7 +38,7 @@ RemoveJob::RemoveJob(AllocationId allocation_id, std::span<const uint32_t> block
   zero_list_.AddBlocks(blocks);
 }
 
-bool RemoveJob::Advance(pipeline::Pipeline& pipeline, SliceBudget& budget) {
+bool RemoveJob::RunWithinBudget(pipeline::Pipeline& pipeline, SliceBudget& budget) {
   if (!std::exchange(revoked_, true)) {
     if (const CapsuleCounts* counters = pipeline.FindCounters(allocation_id_)) {
       executed_count_ = counters->executed;
@@ -47,7 +47,7 @@ bool RemoveJob::Advance(pipeline::Pipeline& pipeline, SliceBudget& budget) {
     pipeline.Remove(allocation_id_);
     if (redirect_) pipeline.Publish(*redirect_);
   }
-  return zero_list_.Advance(pipeline.memory(), budget);
+  return zero_list_.ZeroRanges(pipeline.memory(), budget);
 }
 
 SurveyJob::SurveyJob(std::vector<AllocationId> allocation_ids)
@@ -55,7 +55,7 @@ SurveyJob::SurveyJob(std::vector<AllocationId> allocation_ids)
   entries_.reserve(allocation_ids_.size());
 }
 
-bool SurveyJob::Advance(pipeline::Pipeline& pipeline, SliceBudget& budget) {
+bool SurveyJob::RunWithinBudget(pipeline::Pipeline& pipeline, SliceBudget& budget) {
   for (; next_index_ < allocation_ids_.size() && !budget.IsSpent(); ++next_index_) {
     const AllocationId allocation_id = allocation_ids_[next_index_];
     const pipeline::Bounds* bounds = pipeline.FindBounds(allocation_id);

@@ -23,7 +23,7 @@ class ZeroList {
   void AddBlocks(std::span<const uint32_t> blocks);
 
   // Returns true when every range is zero.
-  bool Advance(pipeline::Memory& memory, SliceBudget& budget);
+  bool ZeroRanges(pipeline::Memory& memory, SliceBudget& budget);
 
  private:
   struct Range {
@@ -42,7 +42,7 @@ class PublishJob final : public SlicedJob {
   const pipeline::Bounds& bounds() const { return bounds_; }
 
  private:
-  bool Advance(pipeline::Pipeline& pipeline, SliceBudget& budget) override;
+  bool RunWithinBudget(pipeline::Pipeline& pipeline, SliceBudget& budget) override;
 
   pipeline::Bounds bounds_;
 };
@@ -53,8 +53,8 @@ class ZeroJob final : public SlicedJob {
   explicit ZeroJob(std::span<const uint32_t> blocks) { zero_list_.AddBlocks(blocks); }
 
  private:
-  bool Advance(pipeline::Pipeline& pipeline, SliceBudget& budget) override {
-    return zero_list_.Advance(pipeline.memory(), budget);
+  bool RunWithinBudget(pipeline::Pipeline& pipeline, SliceBudget& budget) override {
+    return zero_list_.ZeroRanges(pipeline.memory(), budget);
   }
 
   ZeroList zero_list_;
@@ -72,7 +72,7 @@ class RemoveJob final : public SlicedJob {
   uint64_t executed_count() const { return executed_count_; }
 
  private:
-  bool Advance(pipeline::Pipeline& pipeline, SliceBudget& budget) override;
+  bool RunWithinBudget(pipeline::Pipeline& pipeline, SliceBudget& budget) override;
 
   AllocationId allocation_id_;
   std::optional<pipeline::Bounds> redirect_;
@@ -96,7 +96,7 @@ class SurveyJob final : public SlicedJob {
   const std::vector<Entry>& entries() const { return entries_; }
 
  private:
-  bool Advance(pipeline::Pipeline& pipeline, SliceBudget& budget) override;
+  bool RunWithinBudget(pipeline::Pipeline& pipeline, SliceBudget& budget) override;
 
   std::vector<AllocationId> allocation_ids_;
   size_t next_index_ = 0;

@@ -32,7 +32,7 @@ class SlicedJob : public pipeline::Job {
   Progress RunSlice(pipeline::Pipeline& pipeline) final {
     pipeline.Drain();
     SliceBudget budget(slice_words_);
-    if (Advance(pipeline, budget)) return Progress::kFinished;
+    if (RunWithinBudget(pipeline, budget)) return Progress::kFinished;
     return IsUrgent() ? Progress::kUrgent : Progress::kUnfinished;
   }
 
@@ -41,7 +41,7 @@ class SlicedJob : public pipeline::Job {
 
  private:
   // Works until `budget` is spent, with no capsule in flight. Returns true when the job is done.
-  virtual bool Advance(pipeline::Pipeline& pipeline, SliceBudget& budget) = 0;
+  virtual bool RunWithinBudget(pipeline::Pipeline& pipeline, SliceBudget& budget) = 0;
   virtual bool IsUrgent() const { return false; }
 
   int64_t slice_words_ = kSliceWords;

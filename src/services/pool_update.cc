@@ -62,7 +62,7 @@ class PoolUpdate::Impl {
         generation_(kFirstGeneration + info.spec.metadata_version * kGenerationUnit) {}
 
   // Returns the result once no capsule is pending and none remains to be sent.
-  std::optional<absl::Status> Advance(Channel& channel) {
+  std::optional<absl::Status> SubmitNextCapsules(Channel& channel) {
     if (status_.ok() && pending_count_ == 0 && next_index_ >= capsule_count_ && !StartNextPass()) {
       return status_;
     }
@@ -192,7 +192,7 @@ absl::StatusOr<std::unique_ptr<PoolUpdate>> PoolUpdate::Start(const LoadBalancer
   if (!pool) return absl::FailedPreconditionError("no pool is stored; call SetBackend or SetPool");
   // A record from before a loss may have an old pool. The first reply then has another epoch.
   auto impl = std::make_unique<Impl>(allocation, *pool, info, tag);
-  if (std::optional<absl::Status> failure = impl->Advance(channel)) return *failure;
+  if (std::optional<absl::Status> failure = impl->SubmitNextCapsules(channel)) return *failure;
   return std::unique_ptr<PoolUpdate>(new PoolUpdate(std::move(impl)));
 }
 
@@ -202,7 +202,7 @@ PoolUpdate::~PoolUpdate() = default;
 std::optional<absl::Status> PoolUpdate::HandleCompletion(const Completion& completion,
                                                          Channel& channel) {
   impl_->RecordCompletion(completion);
-  return impl_->Advance(channel);
+  return impl_->SubmitNextCapsules(channel);
 }
 
 }  // namespace capsule::services

@@ -7,9 +7,9 @@
 
 namespace capsule::wire {
 
-size_t GetMaxPayloadBytes(const Program& program) {
-  return std::min(kMaxPayloadBytes, kMaxCapsuleBytes - program.bytes().size() -
-                                        program.argument_count() * sizeof(Word));
+size_t GetMaxPayloadBytes(const Program& program, size_t argument_count) {
+  return std::min(kMaxPayloadBytes,
+                  kMaxCapsuleBytes - program.bytes().size() - argument_count * sizeof(Word));
 }
 
 SendBuffer::SendBuffer(Address destination, size_t max_datagram_count)

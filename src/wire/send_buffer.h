@@ -17,8 +17,8 @@ namespace capsule::wire {
 // The datagrams that fit in the 65,507-byte limit of one UDP send.
 inline constexpr size_t kMaxDatagramsPerSend = 52;
 
-// The largest payload of a capsule with `program` and its number of arguments.
-size_t GetMaxPayloadBytes(const Program& program);
+// The largest payload of a capsule with `program` and at most kMaxArgumentWords arguments.
+size_t GetMaxPayloadBytes(const Program& program, size_t argument_count);
 
 // What a capsule has in common with the one before it.
 struct SharedFields {

@@ -220,7 +220,7 @@ TEST_F(ChannelTest, SurplusArgumentsWithAFullPayloadAreInvalid) {
   }
   const Program longest = Program::Assemble(source_text).value();
   const std::vector<Word> arguments(kMaxArgumentWords);
-  const std::string payload(wire::GetMaxPayloadBytes(longest), 'x');
+  const std::string payload(wire::GetMaxPayloadBytes(longest, longest.argument_count()), 'x');
   EXPECT_EQ(channel->Call(allocation, longest, {arguments, payload}).outcome, Outcome::kInvalid);
 }
 

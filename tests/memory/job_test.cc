@@ -54,7 +54,7 @@ class JobTest : public testing::Test {
 
   // As capsules do it.
   void WriteEveryWord() {
-    for (BlockCursor cursor; !cursor.IsAtEnd(bounds_); cursor.Advance(bounds_)) {
+    for (BlockCursor cursor; !cursor.IsAtEnd(bounds_); cursor.MoveToNextBlock(bounds_)) {
       const pipeline::BlockWords words = cursor.GetWords(pipeline_.memory(), bounds_);
       for (uint32_t offset = 0; offset < words.size(); ++offset) {
         words[offset] = cursor.first_row + offset + 1;

@@ -193,7 +193,8 @@ TEST_F(IngressTest, PayloadThatCannotBeForwardedIsRefused) {
   const Program program = AssembleOrAbort(".result words[32]\nforward 0");
   for (const size_t excess : {0, 1}) {
     wire::SendBuffer buffer;
-    const std::vector<std::byte> payload(wire::GetMaxPayloadBytes(program) + excess);
+    const std::vector<std::byte> payload(
+        wire::GetMaxPayloadBytes(program, program.argument_count()) + excess);
     buffer.numbering().sender_id = pipeline_.OpenSender(target_.tenant_id);
     buffer.AppendCapsule(target_, 0, program, {}, payload);
     switch_.SubmitBuffer(buffer);

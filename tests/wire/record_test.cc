@@ -79,8 +79,9 @@ TEST(RecordTest, LargestProgramAndPayloadFit) {
   }
   const Program program = AssembleOrAbort(source);
   SendBuffer buffer({}, 2);
-  EXPECT_TRUE(buffer.AppendCapsule({}, 0, program, std::vector<Word>(32),
-                                   std::vector<std::byte>(GetMaxPayloadBytes(program))));
+  EXPECT_TRUE(buffer.AppendCapsule(
+      {}, 0, program, std::vector<Word>(32),
+      std::vector<std::byte>(GetMaxPayloadBytes(program, program.argument_count()))));
   EXPECT_EQ(buffer.bytes().size(), 2 * kMaxDatagramBytes);
   EXPECT_FALSE(buffer.AppendProbe({}, 1));
 }
