@@ -1,6 +1,7 @@
 #include "dataplane/polling_policy.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace capsule::dataplane {
 
@@ -18,7 +19,9 @@ void PollingPolicy::RecordTurn(TimePoint now, uint64_t capsule_count) {
 }
 
 void PollingPolicy::RecordYield(TimePoint start, TimePoint end) {
-  if (end - start < kSlowYieldDuration) return;
+  const Duration own_duration =
+      std::min(start - std::exchange(yield_end_, end), kSlowYieldDuration / 2);
+  if (end - start < kSlowYieldDuration + kMaxOtherSwitchCount * own_duration) return;
   // One stall of the machine is no evidence of a competing thread, however long it is.
   const Duration slow_duration = std::min(end - start, kMaxSlowYieldExcess / 10);
   const Duration leak = (start - slow_yield_time_ + slow_duration) * 3 / 4;

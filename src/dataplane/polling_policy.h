@@ -20,6 +20,8 @@ class PollingPolicy {
   // A longer yield shows that the core is shared with a thread that does not yield in turn. A
   // sleeping switch would preempt that thread, but a polling one waits for it.
   static constexpr Duration kSlowYieldDuration = std::chrono::microseconds(500);
+  // On top of that, this many other switches may take turns as long as this thread's own.
+  static constexpr int kMaxOtherSwitchCount = 8;
   // Polling is suspended once slow yields have taken this much more than three quarters of the
   // time. Polling switches that share a core and a backlog must not reach that.
   static constexpr Duration kMaxSlowYieldExcess = std::chrono::milliseconds(50);
@@ -45,6 +47,7 @@ class PollingPolicy {
   // A leaky bucket, as of `slow_yield_time_`. It leaks only while polling is enabled.
   Duration slow_yield_excess_{0};
   TimePoint slow_yield_time_;
+  TimePoint yield_end_;
   TimePoint suspension_end_;
 };
 

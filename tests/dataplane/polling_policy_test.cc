@@ -13,14 +13,15 @@ class SimulatedLoop {
   explicit SimulatedLoop(Duration poll_duration = 1ms) : policy_(poll_duration) {}
 
   // Returns the fraction of `duration` in which the thread polled.
-  double RunTraffic(double rate_per_s, Duration duration, Duration yield_duration = 200us) {
+  double RunTraffic(double rate_per_s, Duration duration, Duration yield_duration = 200us,
+                    Duration turn_duration = 0us) {
     Duration polling_duration{0};
     for (const TimePoint end = now_ + duration; now_ < end;) {
-      const bool is_polling = policy_.ShouldPoll(now_);
+      const bool is_polling = policy_.ShouldPoll(now_ += turn_duration);
       const Duration step = is_polling ? yield_duration : 200us;
       if (is_polling) {
         policy_.RecordYield(now_, now_ + step);
-        polling_duration += step;
+        polling_duration += turn_duration + step;
       }
       policy_.RecordTurn(now_ += step, rate_per_s * step / 1s);
     }
@@ -62,6 +63,12 @@ TEST(PollingPolicyTest, KeepsPollingWhileOtherSwitchesOfTheCoreDrainABacklog) {
   loop.RunTraffic(300'000, 1s);
   loop.RunTraffic(300'000, 100ms, /*yield_duration=*/1200us);
   EXPECT_EQ(loop.RunTraffic(300'000, 1s), 1);
+}
+
+TEST(PollingPolicyTest, KeepsPollingWhileEightSwitchesOverloadTheCore) {
+  SimulatedLoop loop;
+  loop.RunTraffic(300'000, 1s);
+  EXPECT_EQ(loop.RunTraffic(300'000, 12s, /*yield_duration=*/1050us, /*turn_duration=*/150us), 1);
 }
 
 TEST(PollingPolicyTest, KeepsPollingAfterOccasionalStalls) {
