@@ -167,8 +167,8 @@ class Channel {
   // are kept for the next Poll.
   Completion Call(const Allocation& allocation, const Program& program, const Request& request);
 
-  // A hint for a thread that polls many channels in turn: starts to load the next reply into the
-  // processor's cache. Call it for about a dozen channels, then poll them.
+  // A hint for a thread that polls many channels in turn: starts to load what the next Poll needs
+  // into the processor's cache. Call it for about a dozen channels, then poll them.
   void PrefetchPoll() const;
 
   // For an event loop: call Poll when the descriptor is readable and at the deadline.

@@ -5,6 +5,7 @@
 #include <random>
 
 #include "base/check.h"
+#include "base/polling_clock.h"
 #include "base/status.h"
 #include "client/channel_impl.h"
 
@@ -56,7 +57,7 @@ inline void Channel::Impl::RunDueWork(TimePoint now) {
 void Channel::Impl::Flush() {
   if (GetBypassDeadline() == TimePoint()) SendBypasses(Clock::now());
   if (open_destinations_.empty() && sender_id_request_count_ == 0) return;
-  TimePoint now = Clock::now();
+  TimePoint now = ReadPollingClock();
   SendBatches(TimePoint::max(), now);
   // Nobody need poll a channel that awaits no reply, but its switch may have offered it a link.
   if (sent_.empty() && socket_->udp_send_time() == now &&
@@ -74,7 +75,7 @@ void Channel::Impl::Flush() {
 
 std::span<const Completion> Channel::Impl::Poll(Duration timeout) {
   arena_.Truncate(std::exchange(retained_arena_end_, {}));
-  TimePoint now = Clock::now();
+  TimePoint now = ReadPollingClock();
   const TimePoint end = now + std::min<Duration>(timeout, kMaxDuration);
   for (RunDueWork(now); completed_count_ == 0 && now < end; RunDueWork(now)) {
     socket_->WaitUntilReadable(std::min(end, GetNextDeadline()) - now);
@@ -146,6 +147,7 @@ Channel::~Channel() {
 void Channel::PrefetchPoll() const {
   if (impl_->IsInherited()) return;
   impl_->socket().PrefetchInput();
+  if (impl_->HasOpenBatch()) impl_->socket().PrefetchOutput();
 }
 
 void Channel::Flush() {

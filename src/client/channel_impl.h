@@ -60,6 +60,7 @@ class alignas(64) Channel::Impl {
   InheritedCompletions& inherited() { return inherited_; }
   bool SubmitInChild(const Request& request);
 
+  bool HasOpenBatch() const { return next_batch_deadline_ != TimePoint::max(); }
   bool HasCompletions() const { return completed_count_ > 0; }
   size_t pending_count() const { return slots_.used_count(); }
   const ChannelCounters& counters() const { return counters_; }

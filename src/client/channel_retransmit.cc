@@ -117,12 +117,17 @@ size_t Channel::Impl::CheckOverdueDatagram(uint32_t index, TimePoint now) {
         timeout,
         std::min(is_probably_lost ? age / kLossyBackoffDivisor : 3 * (age - 2 * timeout), limit));
   };
+  const bool is_queued =
+      socket_->CountQueuedDatagrams(wire::UnpackAddress(destination.packed_address)) >=
+      destination.next_sequence - datagram.sequence;
   // If the switch has answered a datagram that was sent no earlier, this one was probably dropped.
   // If not, the switch is dead, descheduled or has a queue, and one datagram at a time suffices to
   // find out when it answers again.
-  bool should_retransmit = destination.latest_answered_send_time >= datagram.last_send_time;
-  if (!should_retransmit && (now >= destination.next_probe_time ||
-                             destination.silence_start_time > destination.last_probe_time)) {
+  bool should_retransmit =
+      !is_queued && destination.latest_answered_send_time >= datagram.last_send_time;
+  if (!is_queued && !should_retransmit &&
+      (now >= destination.next_probe_time ||
+       destination.silence_start_time > destination.last_probe_time)) {
     destination.last_probe_time = now;
     should_retransmit = true;
     destination.next_probe_time = now + get_backoff(destination.silence_start_time);

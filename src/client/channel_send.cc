@@ -13,8 +13,9 @@ namespace {
 // at least kMinBlockedBatchSize capsules.
 constexpr int kBacklogTimeoutDivisor = 8;
 constexpr uint32_t kMinBlockedBatchSize = 256;
-// A ring loses nothing, so the window would grow until it overflows to UDP, at ten times the cost.
-constexpr uint32_t kRingWindow = port::kChunkCount / 2;
+// In datagrams. Further capsules wait in the batch, where they will share datagrams. A ring loses
+// nothing, so the window alone would grow until the ring overflows to UDP.
+constexpr uint32_t kMaxRingBacklog = 4;
 // For Channel::Flush.
 constexpr Duration kMaxSenderIdWait = std::chrono::milliseconds(50);
 
@@ -174,8 +175,11 @@ void Channel::Impl::SendDueBatches(TimePoint limit, TimePoint now) {
 void Channel::Impl::SendBatch(Destination& destination, client::StagedSend& send, TimePoint now) {
   const Address address = wire::UnpackAddress(destination.packed_address);
   socket_->ConfirmPeer(address);
+  const uint64_t first_sequence = destination.next_sequence;
   while (destination.batch.size() > 0 && destination.GetFreeWindow() > 0 &&
-         (destination.in_flight_count < kRingWindow || !socket_->HasRingTo(address))) {
+         (destination.in_flight_count < kMaxRingBacklog ||
+          socket_->CountQueuedDatagrams(address) + destination.next_sequence - first_sequence <
+              kMaxRingBacklog)) {
     wire::SendBuffer& buffer = send.OpenBuffer(address);
     const size_t count = FillBuffer(destination, buffer, now);
     destination.batch.PopFront(count);

@@ -1,4 +1,5 @@
 // The receive path of an Endpoint: authentication, duplicates and the switches' clocks.
+#include "base/polling_clock.h"
 #include "client/endpoint_impl.h"
 
 namespace capsule {
@@ -21,7 +22,7 @@ std::span<const Word> GetForwardWords(const wire::ForwardHeader& header) {
 
 std::span<const Forward> Endpoint::Impl::Receive(Duration timeout) {
   forward_count_ = 0;
-  const TimePoint start = Clock::now();
+  const TimePoint start = ReadPollingClock();
   for (TimePoint now = start;; now = Clock::now()) {
     if (const auto datagrams = socket_->Receive(receive_buffer_, now); !datagrams.empty()) {
       const std::scoped_lock lock(mutex_);

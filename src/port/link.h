@@ -78,6 +78,7 @@ struct alignas(kCacheLineBytes) Link {
   TimePoint activity_time;
   uint64_t checked_read_count = 0;
   uint64_t checked_write_count = 0;
+  uint32_t checked_unread_count = 0;
 };
 
 }  // namespace capsule::port

@@ -246,9 +246,12 @@ bool LinkTable::CheckLink(Link& link, TimePoint now) {
     return !has_frame && !link.delivery_socket.is_open() &&
            now >= link.creation_time + kMinLifetime;
   }
-  if (link.state == Link::State::kOpen && !link.writer.IsConsumed(link.checked_write_count)) {
+  // A reader that is only slow keeps its ring, because UDP would slow it further.
+  if (link.state == Link::State::kOpen && link.checked_unread_count > 0 &&
+      !link.writer.IsConsumed(link.checked_write_count - link.checked_unread_count + 1)) {
     link.state = Link::State::kStalled;
   }
+  link.checked_unread_count = link.writer.CountUnreadFrames();
   const uint64_t checked_count = link.checked_read_count + link.checked_write_count;
   link.checked_read_count = link.reader.read_count();
   link.checked_write_count = link.writer.write_count();

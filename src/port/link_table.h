@@ -27,8 +27,8 @@ class LinkTable {
   static constexpr uint32_t kMaxLinkCount = 8192;
   static constexpr uint32_t kMaxLinksPerTenant = 256;
   static constexpr uint32_t kMaxAgentLinksPerUser = 2048;
-  // A frame that stays unread from one check to the next stalls its link, and a switch stops
-  // polling a link that was idle for as long.
+  // A reader that consumes none of its frames from one check to the next stalls its link, and a
+  // switch stops polling a link that was idle for as long.
   static constexpr Duration kCheckInterval = std::chrono::milliseconds(50);
   // After a longer pause the peer may have been killed and replaced, so the next datagram goes by
   // UDP.
@@ -62,7 +62,12 @@ class LinkTable {
   // Takes an acceptance or a doorbell from the UDP socket.
   void HandleMessage(Address source, const LinkMessage& message, TimePoint now);
 
-  bool HasWritableLink(Address peer) const { return FindWritableLink(MakeKey(peer, 0)) != nullptr; }
+  // In a tenant's open ring to `peer`. 0 without one.
+  uint32_t CountUnreadFrames(Address peer) const {
+    const Link* link = FindWritableLink(MakeKey(peer, 0));
+    return link != nullptr && link->state == Link::State::kOpen ? link->writer.CountUnreadFrames()
+                                                                : 0;
+  }
   bool HasRoom(uint32_t tenant_id) const;
   // A writable link replaces the one with the same key.
   void AddLink(std::unique_ptr<Link> link);
@@ -81,6 +86,12 @@ class LinkTable {
     if (now >= next_check_time_) [[unlikely]] {
       CheckEveryLink(now);
     }
+  }
+
+  // Prefetches the frame of a typical request that goes where the last datagram went.
+  void PrefetchLastLink() const {
+    constexpr size_t kTypicalRequestBytes = 240;
+    if (last_link_ != nullptr) last_link_->writer.PrefetchFrame(kTypicalRequestBytes);
   }
 
   size_t link_count() const { return links_.size(); }

@@ -96,11 +96,12 @@ class RingWriter {
   }
 
   bool IsClosed() const { return memory_.control().is_closed.load(std::memory_order_relaxed) != 0; }
-  // Whether the reader claims to have consumed the first `frame_count` frames.
+  // As the reader claims.
+  uint32_t CountUnreadFrames() const {
+    return write_count_ - memory_.control().read_count.load(std::memory_order_acquire);
+  }
   bool IsConsumed(uint32_t frame_count) const {
-    const uint32_t read_count = memory_.control().read_count.load(std::memory_order_acquire);
-    return static_cast<uint32_t>(write_count_ - read_count) <=
-           static_cast<uint32_t>(write_count_ - frame_count);
+    return CountUnreadFrames() <= static_cast<uint32_t>(write_count_ - frame_count);
   }
   uint64_t write_count() const { return write_count_; }
 

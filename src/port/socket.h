@@ -7,6 +7,7 @@
 #include <array>
 #include <memory>
 
+#include "base/polling_clock.h"
 #include "port/agent_link.h"
 #include "port/kernel_watch.h"
 #include "port/link_table.h"
@@ -19,7 +20,9 @@ class Socket final : public wire::DatagramSink {
   // With CAPSULE_TRANSPORT=udp in the environment, the socket uses no rings.
   static absl::StatusOr<std::unique_ptr<Socket>> Open(Address address, Role role);
 
-  void Send(std::span<const wire::SendBuffer> buffers) override { Send(buffers, Clock::now()); }
+  void Send(std::span<const wire::SendBuffer> buffers) override {
+    Send(buffers, ReadPollingClock());
+  }
   void Send(std::span<const wire::SendBuffer> buffers, TimePoint now) {
     links_.CheckLinks(now);
     links_.Send(buffers, now);
@@ -45,12 +48,14 @@ class Socket final : public wire::DatagramSink {
   // send a doorbell for the first datagram after each Receive.
   int GetDescriptor();
 
+  void PrefetchOutput() const { links_.PrefetchLastLink(); }
   void PrefetchInput() const {
     for (const Link* link : links_.polled_links()) link->reader.PrefetchHeader();
   }
 
   Address local_address() const { return udp_socket_->local_address(); }
-  bool HasRingTo(Address peer) const { return links_.HasWritableLink(peer); }
+  // How many of the latest datagrams to `peer` still wait in a ring.
+  uint32_t CountQueuedDatagrams(Address peer) const { return links_.CountUnreadFrames(peer); }
   size_t link_count() const { return links_.link_count(); }
   // Of the last send that no ring took.
   TimePoint udp_send_time() const { return links_.udp_send_time(); }

@@ -130,6 +130,18 @@ TEST_F(SocketTest, StalledLinkUsesUdpUntilItsReaderCatchesUp) {
   EXPECT_TRUE(ExchangeReply());
 }
 
+TEST_F(SocketTest, SlowReaderKeepsItsRing) {
+  ASSERT_TRUE(EstablishLink());
+  // More than one Receive takes.
+  for (int count = 0; count < 2400; ++count) SendReply(1);
+  EXPECT_EQ(endpoint_->CountQueuedDatagrams(client_address_), 2400);
+  RunLinkChecks(LinkTable::kCheckInterval);
+  const size_t unread_count = 2400 - ReceiveReplies().size();
+  RunLinkChecks(LinkTable::kCheckInterval);
+  EXPECT_GT(unread_count, 0);
+  EXPECT_EQ(endpoint_->CountQueuedDatagrams(client_address_), unread_count);
+}
+
 TEST_F(SocketTest, FirstDatagramAfterAPauseUsesUdp) {
   ASSERT_TRUE(EstablishLink());
   now_ += LinkTable::kSilenceBeforeProbe;
