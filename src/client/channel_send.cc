@@ -176,10 +176,12 @@ void Channel::Impl::SendBatch(Destination& destination, client::StagedSend& send
   const Address address = wire::UnpackAddress(destination.packed_address);
   socket_->ConfirmPeer(address);
   const uint64_t first_sequence = destination.next_sequence;
-  while (destination.batch.size() > 0 && destination.GetFreeWindow() > 0 &&
-         (destination.in_flight_count < kMaxRingBacklog ||
-          socket_->CountQueuedDatagrams(address) + destination.next_sequence - first_sequence <
-              kMaxRingBacklog)) {
+  const auto has_ring_backlog = [&] {
+    if (destination.in_flight_count < kMaxRingBacklog) return false;
+    const std::optional<uint32_t> count = socket_->CountQueuedDatagrams(address);
+    return count && *count + destination.next_sequence - first_sequence >= kMaxRingBacklog;
+  };
+  while (destination.batch.size() > 0 && destination.GetFreeWindow() > 0 && !has_ring_backlog()) {
     wire::SendBuffer& buffer = send.OpenBuffer(address);
     const size_t count = FillBuffer(destination, buffer, now);
     destination.batch.PopFront(count);

@@ -62,11 +62,11 @@ class LinkTable {
   // Takes an acceptance or a doorbell from the UDP socket.
   void HandleMessage(Address source, const LinkMessage& message, TimePoint now);
 
-  // In a tenant's open ring to `peer`. 0 without one.
-  uint32_t CountUnreadFrames(Address peer) const {
+  // In a tenant's open ring to `peer`. Absent without one.
+  std::optional<uint32_t> CountUnreadFrames(Address peer) const {
     const Link* link = FindWritableLink(MakeKey(peer, 0));
-    return link != nullptr && link->state == Link::State::kOpen ? link->writer.CountUnreadFrames()
-                                                                : 0;
+    if (link == nullptr || link->state != Link::State::kOpen) return std::nullopt;
+    return link->writer.CountUnreadFrames();
   }
   bool HasRoom(uint32_t tenant_id) const;
   // A writable link replaces the one with the same key.

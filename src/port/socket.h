@@ -54,8 +54,10 @@ class Socket final : public wire::DatagramSink {
   }
 
   Address local_address() const { return udp_socket_->local_address(); }
-  // How many of the latest datagrams to `peer` still wait in a ring.
-  uint32_t CountQueuedDatagrams(Address peer) const { return links_.CountUnreadFrames(peer); }
+  // How many of the latest datagrams to `peer` still wait in its ring. Absent without a ring.
+  std::optional<uint32_t> CountQueuedDatagrams(Address peer) const {
+    return links_.CountUnreadFrames(peer);
+  }
   size_t link_count() const { return links_.link_count(); }
   // Of the last send that no ring took.
   TimePoint udp_send_time() const { return links_.udp_send_time(); }
