@@ -53,7 +53,11 @@ The scripted fleet sweeps the offset in steps of 25 ms, for both the notice and 
 The leader used to wait 1.34 s from the witnesses' confirmation, which would now end at 2.5 s. Each witness
 now reports the age of its last grant to anything that is no longer its subject, and the wait counts from there.
 The next epoch answered after 1,240 to 1,350 ms. It is one number and not a list of former subjects, because a
-restarted witness knows none: it counts from its first membership. A failover no longer restarts the wait.
+restarted witness knows none: it counts from its first membership.
+
+The first version passed 400 simulator seeds and was wrong, as the Spin model showed: a switch keeps the lease from
+a replaced witness set, of which the new set knows nothing. So the wait also counts from the retirement of the last
+set. The ledger does not hold that time, and a new leader counts from its takeover.
 
 The lease stays at 1.2 s, so silent witnesses are still replaced after 750 ms, before they are declared down.
 A lease that ends during a pause costs one round trip and no state.

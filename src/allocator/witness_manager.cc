@@ -54,6 +54,7 @@ bool WitnessManager::UpdateWitnesses(const proto::SwitchRecord& record) {
   if (record.witness_sets_size() == 1 && IsCurrentSetBest(record)) return true;
   const SwitchSession* session = state_.FindCommittedSession(record.spec().id());
   if (session == nullptr || !session->HasConfirmedMembership()) return false;
+  if (record.witness_sets_size() > 1) retirement_times_[record.spec().id()] = context_.now;
   proto::SwitchRecord next = record;
   next.mutable_witness_sets()->DeleteSubrange(0, std::max(0, next.witness_sets_size() - 1));
   AppendWitnessSet(next);
@@ -92,7 +93,11 @@ bool WitnessManager::IsCurrentSetBest(const proto::SwitchRecord& record) {
 }
 
 TimePoint WitnessManager::ComputeLeaseExpiry(const proto::SwitchRecord& record) {
-  TimePoint expiry = record.witness_sets().empty() ? TimePoint::max() : TimePoint::min();
+  if (record.witness_sets().empty()) return TimePoint::max();
+  // A lease outlasts the replacement of the set that granted it.
+  const auto retirement = retirement_times_.find(record.spec().id());
+  TimePoint expiry =
+      kFenceDelay + (retirement == retirement_times_.end() ? start_time_ : retirement->second);
   for (const proto::WitnessSet& set : record.witness_sets()) {
     // The switch's record is committed, so no committed membership lists it as a subject.
     std::vector<TimePoint> grant_expiries;

@@ -23,7 +23,8 @@ std::vector<SwitchId> ChooseWitnesses(WitnessCandidate subject,
 
 class WitnessManager {
  public:
-  WitnessManager(Context& context, CellState& state) : context_(context), state_(state) {}
+  WitnessManager(Context& context, CellState& state)
+      : context_(context), state_(state), start_time_(context.now) {}
 
   // `candidates` are the switches that are up and not silent.
   void SetCandidates(std::vector<WitnessCandidate> candidates);
@@ -51,6 +52,10 @@ class WitnessManager {
 
   Context& context_;
   CellState& state_;
+  const TimePoint start_time_;
+  // When this leader last dropped a witness set of each switch. Earlier leaders did so before
+  // `start_time_`.
+  std::map<SwitchId, TimePoint> retirement_times_;
   std::vector<WitnessCandidate> candidates_;
   // A cache of ChooseWitnesses for `candidates_`.
   placement::SwitchTable<std::vector<SwitchId>> best_sets_;

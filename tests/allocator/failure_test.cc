@@ -110,6 +110,31 @@ TEST(FailureTest, AnIsolatedSwitchNeverAnswersOnceTheNextEpochServes) {
   }
 }
 
+TEST(FailureTest, ALeaseFromAReplacedWitnessSetEndsBeforeTheNextEpochServes) {
+  RunningFleet fleet({.switches_per_cell = 2});
+  const proto::Allocation allocation = fleet.CreateOn(1, 100);
+  fleet.KillSupervisedSwitch(2);
+  fleet.RunFor(seconds(2));
+  // Switch 2 becomes the witness long before switch 1 hears of that, and never gets a request.
+  const uint64_t incarnation = fleet.GetSwitch(1).process->peer().incarnation();
+  proto::NodeMessage configure;
+  const TimePoint silence_time = fleet.now() + seconds(1);
+  fleet.node_message_filter = [&](const proto::NodeMessage& message) {
+    if (message.configure().incarnation() == incarnation &&
+        !message.configure().membership().witnesses().empty()) {
+      configure = message;
+      return false;
+    }
+    return message.lease_request().switch_id() != 1 &&
+           (message.heartbeat().switch_id() != 1 || fleet.now() < silence_time);
+  };
+  fleet.RestartSwitch(2);
+  fleet.RunFor(milliseconds(1200));
+  fleet.GetSwitch(1).process->Deliver(*Address::Parse(configure.sender()), configure);
+  ASSERT_EQ(fleet.WaitUntilServing(allocation, 2).switch_id(), 2);
+  EXPECT_EQ(fleet.Increment(allocation), std::nullopt);
+}
+
 TEST(FailureTest, ASwitchThatOnlyTheAllocatorCannotReachIsFencedByItsWitnesses) {
   RunningFleet fleet;
   const proto::Allocation allocation = fleet.Create(100);
