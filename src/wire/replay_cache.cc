@@ -43,7 +43,13 @@ inline uint32_t ReplayCache::AcquireChunk(Window& window) {
   ++accounts_[window.account_index].usage.chunk_count;
   ++total_.chunk_count;
   if (free_chunk_ != kNone) [[likely]] {
-    return std::exchange(free_chunk_, chunks_[free_chunk_].next_chunk);
+    const uint32_t next_index = chunks_[free_chunk_].next_chunk;
+    if (next_index != kNone) {
+      const auto* next = reinterpret_cast<const std::byte*>(&chunks_[next_index]);
+      for (size_t offset = 0; offset < sizeof(Chunk); offset += alignof(Chunk))
+        Prefetch(next + offset);
+    }
+    return std::exchange(free_chunk_, next_index);
   }
   chunks_.emplace_back();
   return chunks_.size() - 1;
