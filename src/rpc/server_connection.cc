@@ -38,6 +38,19 @@ bool HasGrpcContentType(const ServerCall& call) {
 // Assigning an empty string would keep the capacity.
 void FreeBuffer(std::string& buffer) { std::string().swap(buffer); }
 
+// One step for each turn of the event loop, so that established connections are served in between.
+void PostHandshakeStep(const asio::any_io_executor& executor,
+                       const std::shared_ptr<ServerState>& state) {
+  if (std::exchange(state->is_handshake_step_posted, true)) return;
+  asio::post(executor, [executor, state] {
+    state->is_handshake_step_posted = false;
+    if (const HandshakeQueue::Step step = state->handshakes.TakeNext()) {
+      step();
+      PostHandshakeStep(executor, state);
+    }
+  });
+}
+
 }  // namespace
 
 ServerConnection::ServerConnection(asio::ip::tcp::socket socket, Address peer,
@@ -285,12 +298,18 @@ void ServerConnection::DeliverEvents() {
 }
 
 void ServerConnection::HandleRead(size_t byte_count) {
-  // Handshakes are free, so that a flood from an address cannot keep others there from connecting.
-  const bool is_charged = is_established();
+  // Handshakes take turns instead of being charged, so that a flood from an address leaves no debt
+  // for others there.
+  if (!is_established()) {
+    state_->handshakes.Add(peer_.ip, id_, [this, weak = weak_from_this(), byte_count] {
+      const auto self = weak.lock();
+      if (self) Http2Connection::HandleRead(byte_count);
+    });
+    return PostHandshakeStep(socket_.get_executor(), state_);
+  }
   const Duration start_cpu_time = GetThreadCpuTime();
   ProcessInput(byte_count);
   if (is_closed()) return;
-  if (!is_charged) return StartRead();
   const Duration delay =
       state_->table.ChargeReadTime(id_, Clock::now(), GetThreadCpuTime() - start_cpu_time);
   if (delay == Duration::zero()) return StartRead();
@@ -303,6 +322,7 @@ void ServerConnection::HandleRead(size_t byte_count) {
 void ServerConnection::HandleClose(const std::string& /*reason*/) {
   for (const auto& [stream_id, call] : std::exchange(calls_, {})) DetachCall(*call);
   read_timer_.cancel();
+  state_->handshakes.Remove(peer_.ip, id_);
   state_->table.Remove(id_);
   state_->connections.erase(id_);
 }

@@ -6,6 +6,7 @@
 #include <memory>
 #include <vector>
 
+#include "rpc/handshake_queue.h"
 #include "rpc/http2_connection.h"
 #include "rpc/server.h"
 
@@ -22,6 +23,8 @@ struct ServerState {
   ConnectionTable table;
   absl::flat_hash_map<ConnectionId, std::weak_ptr<ServerConnection>> connections;
   ConnectionId last_connection_id = 0;
+  HandshakeQueue handshakes;
+  bool is_handshake_step_posted = false;
 };
 
 class ServerConnection final : public Http2Connection {
