@@ -56,8 +56,28 @@ deleted in the transaction that deletes the tenant.
 | Revoked credential | Another replica had accepted it earlier | The library reports `UNKNOWN` if it has sent another copy |
 
 A tenant name also keeps its home cell when it is created again, since an operator's late create would
-otherwise start in a cell that has no result for it. One case remains: a clear or load that names an epoch or
-allocation ID which does not exist yet is refused without a record. The caller must have guessed the name.
+otherwise start in a cell that has no result for it.
+
+A second reading found two more:
+
+| Refusal | How a late copy ran | Now | Rejected |
+|---|---|---|---|
+| A clear or load names an allocation or epoch that does not exist yet | After it began. Both numbers are sequential | The cell stores the refusal in the step that looks up the allocation | Cancelling after the lookup, which another copy can overtake. `UNKNOWN` for every mistyped ID |
+| The store is halted | After the recovery | Nothing can be stored, so a trailer says so, and the library reports `UNKNOWN` if another copy may exist | `UNAVAILABLE`, with which every call waits for its timeout to learn of the halt |
+
+Counting every attempt as a copy would have made most halts `UNKNOWN`, since they follow a restart. So an attempt
+that sent no byte, or that a replica discarded, does not count.
+
+## Snapshots of clears
+
+A snapshot with clear returns the only copy of the counts. The switch kept the last one of each allocation, so a
+move or another clear between a lost answer and its retry lost them. It was also unbounded: by reading, a tenant
+could clear 10 MiB, shrink the allocation to one block, and repeat that for each block of its quota. One store for
+the switch now has limits in time and bytes, and a move carries what has not expired. Keeping only a count of
+snapshots would have bounded neither memory nor the cost of every later move.
+
+The evicted keys of a shrink are still not stored, since 512 KiB for each result would fill the store. A retry gets
+the exact count, which shows that its list is incomplete.
 
 ## Stale reads of tenants
 

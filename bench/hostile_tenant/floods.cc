@@ -3,6 +3,7 @@
 #include <arpa/inet.h>
 
 #include <deque>
+#include <numeric>
 #include <span>
 #include <thread>
 
@@ -90,7 +91,9 @@ std::vector<Flood> ListFloods(const FloodTargets& targets) {
   add("unread-snapshot", rpc::kAccessMemory, access).reads_responses = false;
   access.set_clear(true);
   for (uint32_t index = 0; index < kMaxArrays; ++index) {
-    access.add_load()->mutable_words()->Resize(kLargeRowCount, 1);
+    auto& words = *access.add_load()->mutable_words();
+    words.Resize(kLargeRowCount, 0);
+    std::iota(words.begin(), words.end(), Word{1} << 32);
   }
   add("load", rpc::kAccessMemory, access).concurrent_call_count = 2;
   add("resize", rpc::kResizeAllocation, for_large(proto::ResizeAllocationRequest()),

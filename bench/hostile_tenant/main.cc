@@ -105,19 +105,12 @@ class Benchmark {
     return cell.term;
   }
 
-  // A flood can leave 1,024 changes queued for the large allocation.
-  ClientOptions GetOperatorOptions() const {
-    ClientOptions options = cluster_->GetClientOptions();
-    options.timeout = std::chrono::minutes(2);
-    return options;
-  }
-
   // With the operator's credential, which is not paced.
   void FillQuota() {
     Flood flood = MakeCreateFlood();
     flood.concurrent_call_count = 16;
     while (!is_quota_full_) {
-      is_quota_full_ = RunFlood(flood, GetOperatorOptions(), std::chrono::seconds(1))
+      is_quota_full_ = RunFlood(flood, cluster_->GetClientOptions(), std::chrono::seconds(1))
                            .contains("RESOURCE_EXHAUSTED");
     }
   }
@@ -167,7 +160,7 @@ class Benchmark {
   }
 
   const std::unique_ptr<LocalCluster> cluster_ = LocalCluster::Start({}).value();
-  const std::unique_ptr<Client> operator_ = Client::Connect(GetOperatorOptions()).value();
+  const std::unique_ptr<Client> operator_ = Client::Connect(cluster_->GetClientOptions()).value();
   const std::unique_ptr<Client> neighbor_ = Client::Connect(CreateTenant("neighbor")).value();
   const ClientOptions hostile_ = CreateTenant(kHostileTenant);
   AllocationId neighbor_id_ = 0;

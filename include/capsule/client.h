@@ -66,6 +66,8 @@ struct AllocationChange {
   AllocationInfo info{};
   // Rows that a shrink of a keyed table dropped.
   uint64_t evicted_row_count = 0;
+  // Complete only if its size is evicted_row_count: it has at most 65,536 entries, and none if the
+  // first answer to the call was lost.
   std::vector<Word> evicted_key_hashes{};
   bool moved = false;
   uint32_t move_pause_us = 0;
@@ -116,7 +118,7 @@ class Client {
 
   // Validates `options`. Connections are made on demand.
   static absl::StatusOr<std::unique_ptr<Client>> Connect(ClientOptions options);
-  // Completes pending calls with kCancelled. Handles stay usable but receive no more updates.
+  // Completes pending calls with kUnknown. Handles stay usable but receive no more updates.
   ~Client();
 
   absl::StatusOr<Allocation> CreateAllocation(const AllocationSpec& spec,

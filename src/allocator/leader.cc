@@ -232,6 +232,7 @@ std::optional<proto::CellResponse> Leader::Dispatch(RequestHandle handle, Reques
         absl::UnavailableError("the new leader is waiting for its switches; retry"));
   }
   if (request.has_list()) return ListAllocations(state_, request, ledger_.head().sequence());
+  if (request.has_memory_change()) return AuthorizeMemoryChange(state_, requests_, request);
   if (request.has_get()) return GetAllocation(state_, request);
   if (request.has_status()) return DescribeCell();
   if (request.has_cancel()) return MakeResponse(scheduler_.Cancel(request));

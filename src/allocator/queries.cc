@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/status.h"
+#include "requests/request_id.h"
 
 namespace capsule::allocator {
 namespace {
@@ -59,6 +60,36 @@ proto::CellResponse GetAllocation(CellState& state, const proto::CellRequest& re
   *response.mutable_allocation() = DescribeInFull(state, record, request.get().include_layout());
   if (record.has_primary()) *response.mutable_peer() = record.primary().host();
   return response;
+}
+
+proto::CellResponse AuthorizeMemoryChange(CellState& state, RequestLog& requests,
+                                          const proto::CellRequest& request) {
+  proto::CellResponse response = GetAllocation(state, request);
+  const uint32_t epoch = request.memory_change().epoch();
+  if (response.has_forwarding_cell() || epoch < response.allocation().epoch()) return response;
+  // The prefix hides the key from a cancellation, since only the switch knows whether it has run.
+  const RequestIdentity identity{
+      .key = fmt::format("memory/{}", MakeRequestKey(request.is_operator(), request,
+                                                     request.memory_change().request_id())),
+      .allocation_id = request.get().allocation_id(),
+      .time_ms = request.request_time_ms()};
+  if (const auto stored = requests.FindResult(identity.key)) return DecodeResult(*stored);
+  if (requests.MayHaveDroppedResult(identity,
+                                    state.allocations().Find(identity.allocation_id).get())) {
+    return MakeResponse(requests::MakeExpiredRequestError());
+  }
+  if (response.has_allocation() && epoch == response.allocation().epoch()) return response;
+  const absl::Status refusal = response.has_allocation()
+                                   ? MakeWrongEpochError(epoch, response.allocation())
+                                   : absl::NotFoundError(response.status_message());
+  const absl::Status status = requests.FailInAdvance(identity, refusal);
+  return MakeResponse(status.ok() ? refusal : status);
+}
+
+absl::Status MakeWrongEpochError(uint32_t epoch, const proto::Allocation& allocation) {
+  return MakeError(absl::StatusCode::kDataLoss,
+                   "the call is for epoch {} but the allocation is in epoch {}", epoch,
+                   allocation.epoch());
 }
 
 proto::CellResponse ListAllocations(CellState& state, const proto::CellRequest& request,

@@ -4,6 +4,7 @@
 #include <absl/status/statusor.h>
 
 #include "allocator/cell_state.h"
+#include "allocator/request_log.h"
 
 namespace capsule::allocator {
 
@@ -19,6 +20,10 @@ proto::CellResponse MakeForwardingResponse(const Record& record);
 proto::Allocation DescribeInFull(CellState& state, const Record& record, bool include_layout);
 
 proto::CellResponse GetAllocation(CellState& state, const proto::CellRequest& request);
+// GetAllocation for a request with `memory_change`. The result holds once the ledger has committed.
+proto::CellResponse AuthorizeMemoryChange(CellState& state, RequestLog& requests,
+                                          const proto::CellRequest& request);
+absl::Status MakeWrongEpochError(uint32_t epoch, const proto::Allocation& allocation);
 
 // A page of a list ends at either limit, which keeps it to about 2 ms of the leader's time.
 inline constexpr size_t kMaxPageRecordCount = 1024;

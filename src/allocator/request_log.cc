@@ -142,12 +142,11 @@ void RequestLog::Fail(const std::string& key, const absl::Status& status) {
   ledger_.Append(std::move(mutation));
 }
 
-absl::Status RequestLog::FailInAdvance(const std::string& key, int64_t time_ms,
+absl::Status RequestLog::FailInAdvance(const RequestIdentity& identity,
                                        const absl::Status& status) {
-  const RequestIdentity identity{.key = key, .time_ms = time_ms};
   if (MayHaveDroppedResult(identity, nullptr)) return requests::MakeExpiredRequestError();
-  in_progress_[key].identity = identity;
-  Fail(key, status);
+  in_progress_[identity.key].identity = identity;
+  Fail(identity.key, status);
   return absl::OkStatus();
 }
 

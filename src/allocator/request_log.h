@@ -64,7 +64,7 @@ class RequestLog {
 
   // Makes `status` the answer to a request that has not arrived, whatever its body. UNKNOWN if it
   // may have run and its result been dropped.
-  absl::Status FailInAdvance(const std::string& key, int64_t time_ms, const absl::Status& status);
+  absl::Status FailInAdvance(const RequestIdentity& identity, const absl::Status& status);
 
   // Like Finish, but answers at once, so that `mutation` can be deferred.
   // For a request whose success or failure follows from committed
@@ -85,6 +85,9 @@ class RequestLog {
   std::optional<proto::RequestResult> FindResult(const std::string& key) const {
     return results_.Find(key);
   }
+  // `record` is as for Begin.
+  bool MayHaveDroppedResult(const RequestIdentity& identity,
+                            const proto::AllocationRecord* record) const;
 
  private:
   struct InProgress {
@@ -93,8 +96,6 @@ class RequestLog {
   };
 
   InProgress TakeInProgress(const std::string& key);
-  bool MayHaveDroppedResult(const RequestIdentity& identity,
-                            const proto::AllocationRecord* record) const;
 
   Context& context_;
   Ledger& ledger_;

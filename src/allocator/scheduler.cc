@@ -51,7 +51,8 @@ absl::Status Scheduler::Cancel(const proto::CellRequest& request) {
     Remove(key, cancellation);
   } else if (!result && !requests_.IsInProgress(key)) {
     // The request may still be on its way.
-    return requests_.FailInAdvance(key, request.request_time_ms(), cancellation);
+    return requests_.FailInAdvance({.key = key, .time_ms = request.request_time_ms()},
+                                   cancellation);
   } else if (!result || result->status_code() == 0) {
     return MakeError(absl::StatusCode::kFailedPrecondition,
                      "request '{}' has already been granted and cannot be cancelled", request_id);
@@ -77,10 +78,15 @@ void Scheduler::Resume(AllocationId id) {
   merger_.FinishMergedResizes(id);
   auto node = waiting_keys_.extract(id);
   if (!node) return;
-  std::vector<std::string>& keys = node.mapped();
+  for (const Priority priority : {kOtherAllocation, kOperator, kOwner}) {
+    ResumeKeys(id, priority, node.mapped()[priority]);
+  }
+}
+
+void Scheduler::ResumeKeys(AllocationId id, Priority priority, std::vector<std::string>& keys) {
   for (auto next = keys.begin(); next != keys.end(); ++next) {
     if (const RecordPointer record = state_.allocations().Find(id); record && IsBusy(*record)) {
-      std::vector<std::string>& waiting = waiting_keys_[id];
+      std::vector<std::string>& waiting = waiting_keys_[id][priority];
       waiting.insert(waiting.end(), std::move_iterator(next), std::move_iterator(keys.end()));
       return;
     }
@@ -128,7 +134,9 @@ void Scheduler::Attempt(const std::string& key) {
   Entry& entry = entries_.at(key);
   const AttemptResult result = handler_.Attempt(entry.change);
   if (result.blocker_id) {
-    std::vector<std::string>& keys = waiting_keys_[*result.blocker_id];
+    Priority priority = entry.change.request.is_operator() ? kOperator : kOwner;
+    if (entry.change.identity.allocation_id != result.blocker_id) priority = kOtherAllocation;
+    std::vector<std::string>& keys = waiting_keys_[*result.blocker_id][priority];
     if (keys.size() >= kMaxWaitersPerAllocation) {
       Remove(key, MakeError(absl::StatusCode::kResourceExhausted,
                             "{} requests already wait for allocation {:x}; send fewer at once",

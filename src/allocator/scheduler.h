@@ -6,6 +6,7 @@
 #include <absl/container/flat_hash_map.h>
 #include <absl/container/node_hash_map.h>
 
+#include <array>
 #include <set>
 #include <string>
 #include <vector>
@@ -37,6 +38,10 @@ class Scheduler {
   size_t queued_count() const { return queue_.size(); }
 
  private:
+  // The order of the changes that wait for an allocation, so that its owner's backlog delays only
+  // the owner. A change of another allocation waits for the memory that this one vacates.
+  enum Priority : uint8_t { kOtherAllocation, kOperator, kOwner, kPriorityCount };
+
   struct Entry {
     PendingChange change;
     // The tenant that the queue charges.
@@ -47,6 +52,8 @@ class Scheduler {
     std::string shortage;
   };
 
+  // Attempts `keys`, which waited for the allocation, until it is busy. The rest wait again.
+  void ResumeKeys(AllocationId id, Priority priority, std::vector<std::string>& keys);
   // `keys` waited for the allocation. Returns how many of the first were merged into the next.
   size_t MergeResizes(AllocationId id, std::span<const std::string> keys);
   void Attempt(const std::string& key);
@@ -63,7 +70,8 @@ class Scheduler {
   // The hash maps are never iterated.
   absl::node_hash_map<std::string, Entry> entries_;
   // May hold the keys of cancelled entries.
-  absl::flat_hash_map<AllocationId, std::vector<std::string>> waiting_keys_;
+  absl::flat_hash_map<AllocationId, std::array<std::vector<std::string>, kPriorityCount>>
+      waiting_keys_;
   AdmissionQueue queue_;
   std::set<std::pair<TimePoint, std::string>> deadlines_;
   uint64_t served_release_count_ = 0;

@@ -40,7 +40,7 @@ absl::Status MakeLateDenialError(const absl::Status& denial) {
 }
 
 absl::Status MakeStoppedError() {
-  return absl::CancelledError("the client was destroyed; the outcome of the call is unknown");
+  return absl::UnknownError("the client was destroyed; the outcome of the call is unknown");
 }
 
 absl::Status MakeTimeoutError(const std::vector<std::string>& addresses, bool is_change,
@@ -234,7 +234,9 @@ void RpcLoop::SendAttempt(const CallPointer& call, size_t replica) {
   attempt.timeout = call->deadline - call->last_attempt_time;
   attempt.on_finish = [this, call, replica](const absl::Status& status, std::string_view message,
                                             const rpc::Metadata& trailers) {
-    FinishAttempt(call, replica, {status, message, FindLeader(replica, trailers)});
+    const bool is_discarded = IsDenial(status) || status.GetPayload(rpc::kDiscardedKey) ||
+                              rpc::FindMetadata(trailers, rpc::kDiscardedKey);
+    FinishAttempt(call, replica, {status, message, FindLeader(replica, trailers), is_discarded});
   };
   ++call->attempt_count;
   ++replicas_[replica].attempt_count;
@@ -247,6 +249,7 @@ void RpcLoop::FinishAttempt(const CallPointer& call, size_t replica, const Answe
   --replicas_[replica].attempt_count;
   if (answer.status.ok() && call->needs_quorum) replicas_[replica].success_time = Clock::now();
   if (!call->finish) return;
+  if (answer.is_discarded) ++call->discarded_attempt_count;
   if (!IsUnknownOutcome(answer.status)) {
     if (call->needs_quorum) retry_budget_.RecordAnswer(Clock::now());
     if (replica != call->first_replica) current_replica_ = replica;
@@ -255,7 +258,8 @@ void RpcLoop::FinishAttempt(const CallPointer& call, size_t replica, const Answe
       chooser_.RecordFailure(call->first_replica, Clock::now());
     }
     // Other refusals are stored, so they hold for every copy of the request.
-    const bool is_ambiguous = call->is_change && call->attempt_count > 1 && IsDenial(answer.status);
+    const bool is_ambiguous = call->is_change && answer.is_discarded &&
+                              call->discarded_attempt_count < call->attempt_count;
     return FinishCall(call, is_ambiguous ? Answer{MakeLateDenialError(answer.status)} : answer);
   }
   call->last_error = GetMessage(answer.status);

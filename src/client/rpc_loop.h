@@ -31,7 +31,8 @@ class RpcLoop {
   RpcLoop(const ClientOptions& options, const rpc::TlsContext& tls_context);
   ~RpcLoop() { Stop(); }
 
-  // Cancels every call and joins the thread. Later calls fail at once, on the caller's thread.
+  // Ends every call with kUnknown and joins the thread. Later calls fail at once, on the caller's
+  // thread.
   void Stop();
   bool IsStopping() const;
   // In a forked child every call fails at once.
@@ -67,6 +68,8 @@ class RpcLoop {
     std::string_view message{};
     // The replica that leads the call's cell, if this client has its address.
     std::optional<size_t> leader{};
+    // See rpc::kDiscardedKey.
+    bool is_discarded = false;
   };
 
   struct RetriedCall {
@@ -84,6 +87,7 @@ class RpcLoop {
     // Only the timer that was set last starts an attempt.
     uint32_t timer_count = 0;
     uint32_t attempt_count = 0;
+    uint32_t discarded_attempt_count = 0;
     uint32_t failure_count = 0;
     std::string last_error;
     size_t first_replica = 0;

@@ -9,11 +9,6 @@ constexpr size_t kSendsPerChunk = 8;
 // A typical batch has a reply and two forwards, which need no receive between them.
 constexpr size_t kSendsPerPart = 3;
 
-uint64_t GetWallTimeUs() {
-  const auto since_epoch = std::chrono::system_clock::now().time_since_epoch();
-  return std::chrono::duration_cast<std::chrono::microseconds>(since_epoch).count();
-}
-
 }  // namespace
 
 Batch::Batch(const std::atomic<TimePoint>& lease_deadline, wire::DatagramSink& sink,
@@ -53,7 +48,7 @@ void Batch::Execute(pipeline::Pipeline& pipeline) {
   if (holds_lease != gate_.batch_holds_lease()) SendOutput();
   gate_.set_batch_holds_lease(holds_lease);
   pipeline.set_holds_lease(holds_lease);
-  pipeline.SetTime(now, GetWallTimeUs());
+  pipeline.SetTime(now, now.time_since_epoch() / std::chrono::microseconds(1));
   const uint64_t previous_count = pipeline.counters().throttled;
   pipeline.ProcessInto(input_.datagrams(), outbox_);
   throttled_count_ = pipeline.counters().throttled - previous_count;

@@ -4,9 +4,27 @@
 #include <utility>
 
 #include "base/status.h"
+#include "capsule/program.h"
 #include "memory/simple_jobs.h"
 
 namespace capsule::memory {
+namespace {
+
+// No program would find a misplaced key, until a shrink moved its outdated row into reach.
+absl::Status ValidateKeyedRows(const proto::ArrayContents& key_hashes, int array) {
+  for (int row = 0; row < key_hashes.words_size(); ++row) {
+    const Word key_hash = key_hashes.words(row);
+    const uint32_t expected_row = GetLinearHashRow(key_hash, key_hashes.words_size());
+    if (key_hash != 0 && std::cmp_not_equal(expected_row, row)) {
+      return MakeInvalidArgument(
+          "load has key hash {:#x} in row {} of array {}, but a keyed table keeps it in row {}",
+          key_hash, row, array, expected_row);
+    }
+  }
+  return absl::OkStatus();
+}
+
+}  // namespace
 
 absl::Status ValidateLoad(const proto::AccessMemoryRequest& request, const proto::Layout& layout) {
   if (request.load().empty()) return absl::OkStatus();
@@ -21,6 +39,9 @@ absl::Status ValidateLoad(const proto::AccessMemoryRequest& request, const proto
       if (word_count != 0 && word_count != table.row_count()) {
         return MakeInvalidArgument("load has {} words for array {}, whose row count is {}",
                                    word_count, array, table.row_count());
+      }
+      if (column == 0 && table.policy() == proto::RESIZE_POLICY_KEYED) {
+        CAPSULE_RETURN_IF_ERROR(ValidateKeyedRows(request.load(array), array));
       }
     }
   }

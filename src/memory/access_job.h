@@ -9,7 +9,8 @@
 
 namespace capsule::memory {
 
-// Checks that `request.load` is empty, or has no words or row_count words for each array.
+// Checks that `request.load` is empty, or has no words or row_count words for each array, and
+// that each key of a keyed table is in its row.
 absl::Status ValidateLoad(const proto::AccessMemoryRequest& request, const proto::Layout& layout);
 
 // Between its slices the allocation answers "busy", so no capsule sees a partial result.

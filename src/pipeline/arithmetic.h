@@ -90,7 +90,8 @@ void ExecuteComputation(CapsuleGroup& group, const isa::Instruction& instruction
       return assign_each(
           [&](uint32_t lane) { return GetLinearHashRow(a[lane], get_row_count(lane)); });
     case kTime:
-      return assign([&](uint32_t lane) { return group.wall_times_us[lane]; });
+      return assign_each(
+          [&](uint32_t lane) { return group.times_us[lane] + group.bounds[lane]->time_offset_us; });
     default:
       return assign([&](uint32_t lane) { return (first_nonce + lane) | Word{1} << 63; });
   }

@@ -124,6 +124,8 @@ struct Bounds {
   std::shared_ptr<const BlockTable> blocks = nullptr;
   // By table: at least 1 and at most the capacity in `blocks`, if the state is kServing.
   std::array<uint32_t, kMaxArrays> row_counts = {};
+  // The `time` instruction adds it to the pipeline's time.
+  int64_t time_offset_us = 0;
 };
 
 }  // namespace capsule::pipeline

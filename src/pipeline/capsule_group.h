@@ -51,10 +51,10 @@ struct CapsuleGroup {
   // Adds a capsule and returns its lane. Requires size < kLaneCount, a program that names only
   // arrays of `lane_bounds`, and exactly its number of arguments.
   size_t Add(const PublishedBounds& lane_bounds, std::span<const Word> arguments,
-             uint64_t wall_time_us) {
+             uint64_t time_us) {
     const size_t lane = size++;
     bounds[lane] = &lane_bounds;
-    wall_times_us[lane] = wall_time_us;
+    times_us[lane] = time_us;
     CopyStridedWords<1, kLaneCount>(arguments.data(), arguments.size(), &frame[0][lane]);
     return lane;
   }
@@ -92,7 +92,7 @@ struct CapsuleGroup {
   // Unchanged until the group has finished.
   std::array<const PublishedBounds*, kLaneCount> bounds;
   // Latched at ingress, so that they follow arrival order under every schedule.
-  LaneWords wall_times_us;
+  LaneWords times_us;
   // The index of the pending access, which is not checked yet.
   LaneWords pending_rows;
   LaneWords last_instruction_indexes;

@@ -152,7 +152,7 @@ Pipeline::InFlightGroup* Pipeline::HandleRequest(const wire::RequestView& reques
   }
   Count(entry, &CapsuleCounts::executed);
   InFlightGroup& group = SelectGroup(*program, *entry, (header.flags & wire::kTraceFlag) != 0);
-  group.Add(header, request.arguments, *entry, client, origin_, wall_time_us_);
+  group.Add(header, request.arguments, *entry, client, origin_, time_us_);
   ++open_capsule_count_;
   return &group;
 }
@@ -177,7 +177,7 @@ Pipeline::InFlightGroup* Pipeline::HandleRequest(const wire::RequestView& reques
       return false;
     }
     ++entry->counters.executed;
-    group.Add(header, {arguments, argument_count}, *entry, client, origin_, wall_time_us_);
+    group.Add(header, {arguments, argument_count}, *entry, client, origin_, time_us_);
     return true;
   };
   reader.ReadRepeats(admitted, kLaneCount - first_lane, accept_target, accept);

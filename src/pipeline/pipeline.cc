@@ -32,10 +32,10 @@ Pipeline::Pipeline(wire::DatagramSink& sink, const PipelineOptions& options)
   repeated_answer_.reserve(UINT16_MAX);
 }
 
-void Pipeline::SetTime(TimePoint now, uint64_t wall_time_us) {
+void Pipeline::SetTime(TimePoint now, uint64_t time_us) {
   now_ = now;
   senders_.RecordStartTime(now);
-  wall_time_us_ = std::max(wall_time_us_, wall_time_us);
+  time_us_ = std::max(time_us_, time_us);
 }
 
 void Pipeline::Drain() {

@@ -66,10 +66,10 @@ class Pipeline {
 
   // Traffic.
 
-  // Sets the clocks for the capsules submitted next: `now` for rate limits, and `wall_time_us` for
-  // the `time` instruction, which ignores a step backwards. `now` must have been read after their
-  // datagrams were received.
-  void SetTime(TimePoint now, uint64_t wall_time_us);
+  // Sets the clocks for the capsules submitted next: `now` for rate limits, and `time_us` for
+  // the `time` instruction, which adds Bounds::time_offset_us and never decreases. `now` must have
+  // been read after their datagrams were received.
+  void SetTime(TimePoint now, uint64_t time_us);
   // Of the latest SetTime.
   TimePoint now() const { return now_; }
   // Without a lease, requests are answered with kNoLease. A new pipeline holds one.
@@ -155,9 +155,9 @@ class Pipeline {
 
   struct InFlightGroup {
     void Add(const wire::RequestHeader& header, std::span<const Word> arguments,
-             AllocationEntry& entry, Address client, const Origin& origin, uint64_t wall_time_us) {
+             AllocationEntry& entry, Address client, const Origin& origin, uint64_t time_us) {
       entry.last_group_number = number;
-      requests[capsules.Add(entry.bounds, arguments, wall_time_us)] = {
+      requests[capsules.Add(entry.bounds, arguments, time_us)] = {
           &header, &entry, wire::PackAddress(client), origin};
     }
 
@@ -260,7 +260,7 @@ class Pipeline {
   // Whether the throttled capsules of the current datagram are answered. Decided by the first.
   std::optional<bool> answers_throttled_;
   TimePoint now_ = {};
-  uint64_t wall_time_us_ = 0;
+  uint64_t time_us_ = 0;
   bool holds_lease_ = true;
   bool is_long_batch_ = true;
   std::array<ParsedProgram, wire::kMaxProgramsPerDatagram> programs_ = {};

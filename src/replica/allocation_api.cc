@@ -309,7 +309,7 @@ Task<AllocationApi::CellLists> AllocationApi::ListCells(Caller caller,
   lookup.mutable_list()->set_paged(true);
   CAPSULE_CO_ASSIGN_OR_RETURN(auto responses,
                               co_await router_.CollectFromEveryCell(lookup, caller.deadline));
-  for (uint32_t cell = 0; cell < responses.size() && !caller.tenant; ++cell) {
+  for (uint32_t cell = 0; cell < responses.size() && !caller.tenant && !request.paged(); ++cell) {
     lookup.set_cell(cell);
     CAPSULE_CO_RETURN_IF_ERROR(
         co_await AppendRemainingPages(router_, lookup, responses[cell], caller.deadline));
@@ -339,12 +339,11 @@ Task<AllocationApi::CellLists> AllocationApi::ListCells(Caller caller,
 
 Task<AllocationApi::CellLists> AllocationApi::ListFleet(proto::ListAllocationsRequest request) {
   const Caller caller{true, nullptr, Clock::now() + kFleetListTimeout};
-  request.clear_after_id();
   CAPSULE_CO_ASSIGN_OR_RETURN(auto responses, co_await ListCells(caller, request));
   int allocation_count = 0;
   for (const auto& response : responses)
     allocation_count += response.allocations().allocations().size();
-  fleet_lists_[request.include_layout()].DelayNextRun(allocation_count * kListPausePerAllocation);
+  GetFleetList(request).DelayNextRun(allocation_count * kListPausePerAllocation);
   co_return responses;
 }
 
@@ -371,7 +370,12 @@ ResultTask<proto::AllocationList> AllocationApi::List(Caller caller,
   CAPSULE_CO_RETURN_IF_ERROR(co_await SelectTenant(caller, request.tenant()));
   if (caller.tenant) co_return co_await ListTenant(std::move(caller), std::move(request));
   const std::function<Task<CellLists>()> read = [this, &request] { return ListFleet(request); };
-  const auto lists = co_await fleet_lists_[request.include_layout()].Get(read);
+  std::shared_ptr<const CellLists> lists;
+  if (request.after_id() == 0) {
+    lists = co_await GetFleetList(request).Get(read);
+  } else {
+    lists = std::make_shared<const CellLists>(co_await ListCells(caller, request));
+  }
   if (!lists->ok()) co_return lists->status();
   const auto merge = [&lists, &request] { return MergeLists(**lists, request); };
   co_return co_await RunOnPool(pool_, merge);
@@ -381,6 +385,10 @@ ResultTask<proto::AccessMemoryResult> AllocationApi::AccessMemory(
     Caller caller, proto::AccessMemoryRequest request) {
   CAPSULE_CO_ASSIGN_OR_RETURN(auto lookup, MakeAllocationRequest(caller, request.allocation_id()));
   lookup.mutable_get()->set_allocation_id(request.allocation_id());
+  if (request.clear() || !request.load().empty()) {
+    lookup.mutable_memory_change()->set_request_id(request.request_id());
+    lookup.mutable_memory_change()->set_epoch(request.epoch());
+  }
   co_return co_await relay_.Access(std::move(lookup), std::move(request), caller.deadline);
 }
 

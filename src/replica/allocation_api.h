@@ -67,10 +67,13 @@ class AllocationApi {
 
   ResultTask<proto::AllocationList> ListTenant(Caller caller,
                                                proto::ListAllocationsRequest request);
-  // Lists the cells: one page of each for a tenant, otherwise all pages. An allocation may appear
-  // twice, and each appears at least once.
+  // Lists the cells: one page of each, or all pages for an unpaged list of every tenant. An
+  // allocation may appear twice, and each appears at least once.
   Task<CellLists> ListCells(Caller caller, proto::ListAllocationsRequest request);
   Task<CellLists> ListFleet(proto::ListAllocationsRequest request);
+  SharedRead<CellLists>& GetFleetList(const proto::ListAllocationsRequest& request) {
+    return fleet_lists_[request.paged()][request.include_layout()];
+  }
 
   Task<absl::Status> CancelInEveryCell(Caller caller, std::string request_id);
   // Sends each of `attempts` in turn until one is not refused for lack of memory.
@@ -83,8 +86,8 @@ class AllocationApi {
   AllocationMirror& mirror_;
   MemoryRelay& relay_;
   asio::thread_pool& pool_;
-  // Of every tenant, without and with layouts.
-  std::array<SharedRead<CellLists>, 2> fleet_lists_;
+  // The lists of every tenant that start at the first allocation.
+  std::array<std::array<SharedRead<CellLists>, 2>, 2> fleet_lists_;
 };
 
 }  // namespace capsule::replica

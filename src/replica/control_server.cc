@@ -133,6 +133,9 @@ class ControlServer {
     absl::StatusOr<Response> response = co_await HandleUnary(method, *call, record, slot);
     if (!response.ok()) {
       if (slot) slot->ChargeBytes(request_bytes);
+      if (response.status().GetPayload(rpc::kDiscardedKey)) {
+        call->AddTrailer(rpc::kDiscardedKey, "1");
+      }
       call->Finish(response.status());
     } else if constexpr (kCanBeLarge<Response>) {
       // Freeing a long list takes as long as encoding it.

@@ -2,6 +2,7 @@
 
 #include <asio/redirect_error.hpp>
 
+#include "allocator/queries.h"
 #include "allocator/records.h"
 #include "security/crypto.h"
 
@@ -28,9 +29,7 @@ ResultTask<proto::AccessMemoryResult> MemoryRelay::Access(proto::CellRequest loo
   while (true) {
     CAPSULE_CO_ASSIGN_OR_RETURN(const auto response, co_await router_.Call(lookup, deadline));
     if (response.allocation().epoch() != request.epoch()) {
-      co_return MakeError(absl::StatusCode::kDataLoss,
-                          "the call is for epoch {} but the allocation is in epoch {}",
-                          request.epoch(), response.allocation().epoch());
+      co_return allocator::MakeWrongEpochError(request.epoch(), response.allocation());
     }
     absl::StatusOr<proto::AccessMemoryResult> result =
         absl::UnavailableError("the allocation has no switch yet");

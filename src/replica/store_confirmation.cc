@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "rpc/grpc_format.h"
+
 namespace capsule::replica {
 
 absl::Status CheckStoreConfirmation(const Fleet& fleet, const CellHost& host) {
@@ -10,8 +12,9 @@ absl::Status CheckStoreConfirmation(const Fleet& fleet, const CellHost& host) {
   for (uint32_t cell = 0; cell < fleet.cell_count; ++cell) {
     const Head::Confirmation confirmation = host.GetCell(cell).GetConfirmation();
     if (confirmation == Head::CONFIRMATION_DENIED) {
-      return MakeError(absl::StatusCode::kFailedPrecondition,
-                       "cell {} is halted: the store has lost writes; see `capsule status`", cell);
+      return rpc::MarkDiscarded(
+          MakeError(absl::StatusCode::kFailedPrecondition,
+                    "cell {} is halted: the store has lost writes; see `capsule status`", cell));
     }
     // A cell without switches confirms any store.
     is_confirmed =
@@ -21,9 +24,9 @@ absl::Status CheckStoreConfirmation(const Fleet& fleet, const CellHost& host) {
           std::ranges::find(fleet.switches, cell, &SwitchConfig::cell) != fleet.switches.end()));
   }
   if (is_confirmed) return absl::OkStatus();
-  return absl::UnavailableError(
+  return rpc::MarkDiscarded(absl::UnavailableError(
       "the store has no quorum, or the switches have not confirmed it since its cold start; see "
-      "`capsule status`");
+      "`capsule status`"));
 }
 
 }  // namespace capsule::replica

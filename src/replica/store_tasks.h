@@ -4,6 +4,7 @@
 #include <string>
 
 #include "replica/task.h"
+#include "rpc/grpc_format.h"
 #include "store/store_client.h"
 
 namespace capsule::replica {
@@ -45,7 +46,8 @@ inline absl::Status MakeStoreUnavailableError(const absl::Status& cause) {
 }
 
 inline absl::Status MakeStoreStartingError() {
-  return absl::UnavailableError("the replica is waiting for the store to start; see its log");
+  return rpc::MarkDiscarded(
+      absl::UnavailableError("the replica is waiting for the store to start; see its log"));
 }
 
 // Repeats ReadKeyThroughLog. UNAVAILABLE after `deadline`.

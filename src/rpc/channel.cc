@@ -72,7 +72,7 @@ class ClientConnection final : public Http2Connection {
     const int32_t stream_id = is_closed() ? 0 : SubmitRequest(options, request);
     if (stream_id < 0) Close(nghttp2_strerror(stream_id));
     if (is_closed()) {
-      PostFailure(request, MakeUnavailableError(close_reason_));
+      PostFailure(request, MarkDiscarded(MakeUnavailableError(close_reason_)));
       return {};
     }
     Call& call =
@@ -215,7 +215,8 @@ class ClientConnection final : public Http2Connection {
   void HandleClose(const std::string& reason) override {
     close_reason_ = reason;
     for (auto& [stream_id, call] : std::exchange(calls_, {})) {
-      PostFailure(call.request, MakeUnavailableError(reason));
+      const absl::Status error = MakeUnavailableError(reason);
+      PostFailure(call.request, call.sent_bytes == 0 ? MarkDiscarded(error) : error);
     }
   }
 

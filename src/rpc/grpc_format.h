@@ -14,6 +14,15 @@
 
 namespace capsule::rpc {
 
+// A trailer, or a payload of a status. This copy of the request will not run, but no refusal is
+// stored, so another copy may.
+inline constexpr char kDiscardedKey[] = "capsule-discarded";
+
+inline absl::Status MarkDiscarded(absl::Status error) {
+  error.SetPayload(kDiscardedKey, {});
+  return error;
+}
+
 inline constexpr std::string_view kContentType = "application/grpc";
 
 // Headers or trailers, by their names in lower case.

@@ -186,6 +186,7 @@ void AllocationDriver::StartRemoval() {
              bounds_.blocks = nullptr;
              evictions_.Clear();
              memory_commands_.ResetHistory();
+             context_.snapshots.Remove(status_.allocation_id());
            });
 }
 
@@ -210,7 +211,8 @@ absl::StatusOr<Status::Phase> AllocationDriver::Install() {
       .version = desired_->GetVersion(),
       .access = desired_->access,
       .blocks = memory::MakeBlockTable(layout_, memory::GetBlockMaps(layout_)),
-      .row_counts = memory::GetRowCounts(layout_)};
+      .row_counts = memory::GetRowCounts(layout_),
+      .time_offset_us = context_.read_wall_offset_us()};
   if (desired.role() == Placement::ROLE_RECEIVE) {
     destination_ = std::make_unique<MoveDestination>(context_, *desired_, bounds.blocks);
     destination_->PrepareBounds(bounds);
@@ -323,7 +325,8 @@ absl::StatusOr<Status::Phase> AllocationDriver::ReconcileReceive() {
 Status::Phase AllocationDriver::ReconcileSend() {
   if (!source_) {
     destination_.reset();
-    source_ = std::make_unique<MoveSource>(context_, *desired_, memory_commands_.history());
+    source_ = std::make_unique<MoveSource>(context_, *desired_, memory_commands_.history(),
+                                           bounds_.time_offset_us);
     if (UpdateBounds()) return Status::PHASE_WORKING;
   }
   if (std::unique_ptr<memory::CollectJob> job = source_->TakeJob(bounds_)) {
@@ -345,7 +348,7 @@ void AllocationDriver::RunMemoryCommand() {
     memory_commands_.FailQueuedCommands("the allocation is moving, or is not on this switch");
   } else if (std::unique_ptr<memory::AccessJob> job = memory_commands_.TakeJob(bounds_, layout_)) {
     StartJob(std::move(job), [this](std::unique_ptr<memory::AccessJob> finished) {
-      memory_commands_.HandleFinishedJob(*finished);
+      memory_commands_.HandleFinishedJob(*finished, bounds_.tenant_id);
     });
   }
 }

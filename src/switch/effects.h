@@ -15,6 +15,7 @@
 #include "capsule/node.pb.h"
 #include "pipeline/job.h"
 #include "switch/block_owners.h"
+#include "switch/snapshot_store.h"
 #include "switch/tenant_counters.h"
 
 namespace capsule::control {
@@ -69,6 +70,8 @@ struct SwitchContext {
   const std::string secret;
   // Only for the packet thread, to time the end of a move's pause.
   const std::function<TimePoint()> read_clock;
+  // The wall clock minus the time that the pipeline is given.
+  const std::function<int64_t()> read_wall_offset_us;
 
   // Of the event being handled.
   TimePoint now = {};
@@ -77,6 +80,7 @@ struct SwitchContext {
   EffectQueue effects = {};
   BlockOwners block_owners = {};
   TenantCounters tenant_counters = {};
+  SnapshotStore snapshots = {};
   // The match-table entries that only redirect the clients of an allocation that has left.
   uint32_t redirect_count = 0;
 

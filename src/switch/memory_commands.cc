@@ -73,11 +73,16 @@ std::unique_ptr<memory::AccessJob> MemoryCommands::TakeJob(const pipeline::Bound
   return nullptr;
 }
 
-void MemoryCommands::HandleFinishedJob(memory::AccessJob& job) {
-  if (ChangesMemory(job.request())) {
-    last_entry_ = calls_.front().history_entry;
-    last_result_ = job.result();
-    requests::AddToHistory(last_entry_, kHistoryCapacity, history_);
+void MemoryCommands::HandleFinishedJob(memory::AccessJob& job, uint32_t tenant_id) {
+  const requests::HistoryEntry& entry = calls_.front().history_entry;
+  if (ChangesMemory(job.request())) requests::AddToHistory(entry, kHistoryCapacity, history_);
+  if (ChangesMemory(job.request()) && job.request().snapshot()) {
+    proto::StoredSnapshot snapshot;
+    snapshot.set_id_digest(entry.id_digest());
+    snapshot.set_lifetime_ms(SnapshotStore::kLifetime.count());
+    *snapshot.mutable_result() = job.result();
+    context_.snapshots.Add(tenant_id, job.request().allocation_id(), std::move(snapshot),
+                           context_.now);
   }
   if (context_.HoldsLease()) {
     AnswerFirstCall(std::move(job.result()));
@@ -85,11 +90,6 @@ void MemoryCommands::HandleFinishedJob(memory::AccessJob& job) {
     AnswerFirstCall(absl::DeadlineExceededError(
         "the switch's lease expired during the command; repeat it with the same request_id"));
   }
-}
-
-void MemoryCommands::ResetHistory(proto::RequestHistory history) {
-  history_ = std::move(history);
-  last_result_.reset();
 }
 
 std::optional<absl::StatusOr<proto::AccessMemoryResult>> MemoryCommands::AnswerWithoutJob(
@@ -106,11 +106,10 @@ std::optional<absl::StatusOr<proto::AccessMemoryResult>> MemoryCommands::AnswerW
     return status;
   }
   CAPSULE_RETURN_IF_ERROR(requests::GetStatus(*earlier));
-  if (last_result_ && earlier->time_ms() == last_entry_.time_ms() &&
-      earlier->id_digest() == last_entry_.id_digest()) {
-    return *last_result_;
-  }
   if (call.request.snapshot()) {
+    if (const auto* stored = context_.snapshots.Find(bounds.allocation_id, earlier->id_digest())) {
+      return *stored;
+    }
     return absl::UnknownError(
         "the request has already changed the memory, and its snapshot is no longer stored");
   }

@@ -19,7 +19,7 @@ void SendMemoryError(SwitchContext& context, Address recipient, uint64_t call_id
                      const absl::Status& error);
 
 // Runs commands one at a time. A command that changes memory runs at most once, and never after it
-// was refused. Only the snapshot of the last such command is kept for a retry.
+// was refused.
 class MemoryCommands {
  public:
   static constexpr size_t kMaxQueuedCommands = 16;
@@ -35,10 +35,10 @@ class MemoryCommands {
   // published, serving bounds of `layout`. Requires that no job is outstanding.
   std::unique_ptr<memory::AccessJob> TakeJob(const pipeline::Bounds& bounds,
                                              const proto::Layout& layout);
-  void HandleFinishedJob(memory::AccessJob& job);
+  void HandleFinishedJob(memory::AccessJob& job, uint32_t tenant_id);
 
   const proto::RequestHistory& history() const { return history_; }
-  void ResetHistory(proto::RequestHistory history = {});
+  void ResetHistory(proto::RequestHistory history = {}) { history_ = std::move(history); }
 
  private:
   struct Call {
@@ -57,9 +57,6 @@ class MemoryCommands {
   // While a job is outstanding it belongs to the first call, and holds its request.
   std::deque<Call> calls_;
   proto::RequestHistory history_;
-  // Of the last command that changed memory on this switch, with its history entry.
-  std::optional<proto::AccessMemoryResult> last_result_;
-  requests::HistoryEntry last_entry_;
 };
 
 }  // namespace capsule::control

@@ -18,6 +18,7 @@ int64_t GetNanoseconds(TimePoint time) {
 MoveDestination::MoveDestination(SwitchContext& context, const ValidPlacement& placement,
                                  std::shared_ptr<const pipeline::BlockTable> blocks)
     : context_(context),
+      tenant_id_(placement.message.tenant_id()),
       source_(placement.peer_node_address),
       tables_(placement.message.layout().tables()),
       blocks_(std::move(blocks)) {
@@ -41,6 +42,7 @@ void MoveDestination::PrepareBounds(pipeline::Bounds& bounds) const {
   bounds.state = pipeline::ServingState::kBusy;
   bounds.activation = activation_;
   bounds.handover_receiver = gate_;
+  bounds.time_offset_us = time_offset_us_;
   for (int table = 0; table < tables_.size(); ++table) {
     if (tables_[table].policy() != proto::RESIZE_POLICY_DIRECT && source_row_counts_[table] != 0) {
       bounds.row_counts[table] = source_row_counts_[table];
@@ -102,6 +104,10 @@ absl::Status MoveDestination::ApplyChunk(const proto::Transfer& chunk) {
     }
     std::ranges::copy(chunk.row_counts(), source_row_counts_.begin());
     command_history_ = chunk.memory_commands();
+    for (const proto::StoredSnapshot& snapshot : chunk.snapshots()) {
+      context_.snapshots.Add(tenant_id_, chunk.allocation_id(), snapshot, context_.now);
+    }
+    time_offset_us_ = context_.read_wall_offset_us() + chunk.clock_skew_us();
     gate_ = std::make_shared<memory::HandoverGate>(ParseCipherKey(ack_.handover_key()).value(),
                                                    blocks_, source_row_counts_, activation_,
                                                    context_.read_clock);

@@ -64,6 +64,7 @@ class MoveDestination {
   void SendAck(bool chunks_missing);
 
   SwitchContext& context_;
+  const uint32_t tenant_id_;
   const Address source_;
   const google::protobuf::RepeatedPtrField<proto::Table> tables_;
   const std::shared_ptr<const pipeline::BlockTable> blocks_;
@@ -76,6 +77,7 @@ class MoveDestination {
   absl::Status error_;
   memory::RowCounts source_row_counts_ = {};
   proto::RequestHistory command_history_;
+  int64_t time_offset_us_ = 0;
 };
 
 }  // namespace capsule::control

@@ -19,7 +19,7 @@ constexpr int kClockDriftDivisor = 1000;
 }  // namespace
 
 MoveSource::MoveSource(SwitchContext& context, const ValidPlacement& placement,
-                       const proto::RequestHistory& command_history)
+                       const proto::RequestHistory& command_history, int64_t time_offset_us)
     : context_(context),
       destination_(placement.peer_node_address),
       query_timeout_(kMinQueryTimeout) {
@@ -38,6 +38,8 @@ MoveSource::MoveSource(SwitchContext& context, const ValidPlacement& placement,
     chunk.add_row_counts(table.row_count());
   }
   *chunk.mutable_memory_commands() = command_history;
+  *chunk.mutable_snapshots() = context.snapshots.Export(message.allocation_id(), context.now);
+  chunk.set_clock_skew_us(time_offset_us - context.read_wall_offset_us());
   SendChunk(std::move(chunk));
 }
 

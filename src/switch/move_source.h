@@ -20,7 +20,7 @@ class MoveSource {
  public:
   // `placement` has the role SEND. Sends chunk 0 unless the move is already cancelled.
   MoveSource(SwitchContext& context, const ValidPlacement& placement,
-             const proto::RequestHistory& command_history);
+             const proto::RequestHistory& command_history, int64_t time_offset_us);
 
   uint32_t move_version() const { return header_.move_version(); }
   // WORKING, SEALED, HANDED_OVER or CANCELLED.

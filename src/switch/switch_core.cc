@@ -19,8 +19,10 @@ constexpr Duration kTrafficAdvance = kHeartbeatInterval / 2;
 }  // namespace
 
 SwitchCore::SwitchCore(SwitchId switch_id, uint64_t incarnation, pipeline::Memory& memory,
-                       std::string secret, std::function<TimePoint()> read_clock)
-    : context_{switch_id, incarnation, memory, std::move(secret), std::move(read_clock)},
+                       std::string secret, std::function<TimePoint()> read_clock,
+                       std::function<int64_t()> read_wall_offset_us)
+    : context_{switch_id,         incarnation,           memory,
+               std::move(secret), std::move(read_clock), std::move(read_wall_offset_us)},
       liveness_(switch_id, incarnation) {
   liveness_.SetHeartbeat(MakeHeartbeat());
 }

@@ -27,9 +27,9 @@ class SwitchCore {
  public:
   // `memory` belongs to the pipeline that runs the jobs. It must be all zero, and outlive the core.
   // `secret` is kMacKeyBytes random bytes. `read_clock` gives the time of `now` to the pipeline's
-  // thread.
+  // thread. `read_wall_offset_us` gives the wall clock minus the time of Pipeline::SetTime.
   SwitchCore(SwitchId switch_id, uint64_t incarnation, pipeline::Memory& memory, std::string secret,
-             std::function<TimePoint()> read_clock);
+             std::function<TimePoint()> read_clock, std::function<int64_t()> read_wall_offset_us);
   SwitchCore(const SwitchCore&) = delete;
   SwitchCore& operator=(const SwitchCore&) = delete;
 

@@ -10,6 +10,14 @@
 #include "security/crypto.h"
 
 namespace capsule::control {
+namespace {
+
+int64_t ReadWallOffsetUs() {
+  const Duration wall_time = std::chrono::system_clock::now().time_since_epoch();
+  return (wall_time - Clock::now().time_since_epoch()) / std::chrono::microseconds(1);
+}
+
+}  // namespace
 
 absl::StatusOr<std::unique_ptr<SwitchNode>> SwitchNode::Start(asio::io_context& io_context,
                                                               const Options& options,
@@ -41,7 +49,7 @@ SwitchNode::SwitchNode(asio::io_context& io_context, SwitchId switch_id,
     : incarnation_(GenerateRandomUint64()),
       packet_thread_(std::move(packet_thread)),
       core_(switch_id, incarnation_, packet_thread_->memory(), GenerateRandomBytes(kMacKeyBytes),
-            Clock::now),
+            Clock::now, ReadWallOffsetUs),
       liveness_thread_(core_.liveness(), *packet_thread_, io_context, [this] { PollCore(); }),
       finished_job_event_(io_context, packet_thread_->finished_job_descriptor()),
       timer_(io_context, [this] { PollCore(); }) {}

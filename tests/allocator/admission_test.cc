@@ -81,6 +81,19 @@ TEST(AdmissionTest, OneNeighborMovesAndItsBlocksGoToTheRequester) {
   fleet.ExpectConsistent();
 }
 
+TEST(AdmissionTest, AGrowthDoesNotWaitBehindTheBacklogOfTheNeighborThatItMoves) {
+  RunningFleet fleet({.switches_per_cell = 2});
+  const proto::Allocation first = fleet.CreateInRack(0, 5 * kTenthRows, kStageCount);
+  const proto::Allocation second = fleet.CreateInRack(0, kTenthRows, kStageCount);
+  const proto::Allocation neighbor = fleet.CreateOn(1, 3 * kTenthRows, kStageCount);
+  fleet.CreateInRack(1, 6 * kTenthRows, kStageCount);
+
+  const auto growth = fleet.Submit(MakeResize(first, {7 * kTenthRows}));
+  for (int index = 0; index < 1100; ++index) fleet.Submit(MakeMove(neighbor));
+  EXPECT_OK(GetStatus(fleet.Run(MakeResize(second, {2 * kTenthRows}))));
+  EXPECT_EQ(fleet.Wait(growth).change().moved_neighbor_count(), 1);
+}
+
 TEST(AdmissionTest, AQuotaCountsRequestsInProgressAndNeverBlocksAShrink) {
   RunningFleet fleet;
   const auto with_quota = [](proto::CellRequest request, uint64_t quota_words) {

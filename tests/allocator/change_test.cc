@@ -275,6 +275,15 @@ TEST(ChangeTest, AResizeInPlaceCostsOneTransaction) {
   EXPECT_LE(fleet.transaction_count - initial_count, 51);
 }
 
+TEST(ChangeTest, AnOperatorDoesNotWaitBehindTheOwnersBacklog) {
+  RunningFleet fleet;
+  const proto::Allocation allocation = fleet.Create(100);
+  for (int index = 0; index < 1100; ++index) fleet.Submit(MakeMove(allocation));
+  proto::CellRequest resize = MakeResize(allocation, {200});
+  resize.set_is_operator(true);
+  EXPECT_LT(fleet.RunChange(resize).allocation().version(), 10);
+}
+
 TEST(ChangeTest, AShrinkOfAKeyedTableReportsItsEvictions) {
   RunningFleet fleet;
   proto::CellRequest create = MakeCreate(2, 2);

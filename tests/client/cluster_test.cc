@@ -180,7 +180,7 @@ TEST_F(ClientClusterTest, RepeatedRequestIdReturnsTheFirstResult) {
   EXPECT_EQ(Create(1, options).GetId(), Create(1, options).GetId());
 }
 
-TEST_F(ClientClusterTest, NoQuorumIsAnUnknownOutcomeAndDestructionCancelsCalls) {
+TEST_F(ClientClusterTest, NoQuorumAndDestructionAreUnknownOutcomes) {
   InjectFault(FaultKind::kKill, "allocator:1");
   InjectFault(FaultKind::kKill, "allocator:2");
   ClientOptions options = cluster().GetClientOptions();
@@ -193,7 +193,7 @@ TEST_F(ClientClusterTest, NoQuorumIsAnUnknownOutcomeAndDestructionCancelsCalls) 
   short_lived->CreateAllocationAsync(spec, {.queue_timeout = 60s},
                                      [&status](const auto& change) { status = change.status(); });
   short_lived.reset();
-  EXPECT_TRUE(absl::IsCancelled(status)) << status;
+  EXPECT_TRUE(absl::IsUnknown(status)) << status;
 }
 
 TEST_F(ClientClusterTest, SynchronousCallFromACallbackFailsInsteadOfDeadlocking) {

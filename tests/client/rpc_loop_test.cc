@@ -36,9 +36,10 @@ struct ScriptedReplica final : proto::Control::Service {
   }
 
   // Answers with the request ID as the credential.
-  grpc::Status PutTenant(grpc::ServerContext* /*context*/, const proto::PutTenantRequest* request,
+  grpc::Status PutTenant(grpc::ServerContext* context, const proto::PutTenantRequest* request,
                          proto::TenantCredential* response) override {
     response->set_credential(request->request_id());
+    if (call_count >= first_discarded_index) context->AddTrailingMetadata(rpc::kDiscardedKey, "1");
     return {++call_count <= unavailable_count ? grpc::StatusCode::UNAVAILABLE : status_code.load(),
             "scripted"};
   }
@@ -49,6 +50,7 @@ struct ScriptedReplica final : proto::Control::Service {
   // The first so many calls get UNAVAILABLE, and later ones `status_code`.
   std::atomic<int> unavailable_count = 0;
   std::atomic<grpc::StatusCode> status_code = grpc::StatusCode::OK;
+  std::atomic<int> first_discarded_index = INT_MAX;
   std::unique_ptr<grpc::Server> server;
 };
 
@@ -91,6 +93,17 @@ TEST_F(RpcLoopTest, ADenialIsDefiniteOnlyForTheFirstAttempt) {
   const auto client = Connect();
   EXPECT_TRUE(absl::IsUnknown(client->PutTenant({}).status()));
   EXPECT_TRUE(absl::IsUnauthenticated(client->PutTenant({}).status()));
+}
+
+TEST_F(RpcLoopTest, AnUnstoredRefusalIsDefiniteOnlyIfEveryCopyWasDiscarded) {
+  replica_.unavailable_count = 1;
+  replica_.first_discarded_index = 1;
+  replica_.status_code = grpc::StatusCode::FAILED_PRECONDITION;
+  const auto client = Connect();
+  EXPECT_TRUE(absl::IsUnknown(client->PutTenant({}).status()));
+  replica_.unavailable_count = 3;
+  EXPECT_TRUE(absl::IsFailedPrecondition(client->PutTenant({}).status()));
+  EXPECT_EQ(replica_.call_count, 4);
 }
 
 TEST_F(RpcLoopTest, StalledCallsShareOneBudgetAndAllSucceedAfterwards) {

@@ -110,6 +110,32 @@ TEST_F(LateCopyTest, ARequestThatOneReplicaRefusedDoesNotRunLater) {
   EXPECT_EQ(client().ListTenants().value().size(), 1);
 }
 
+TEST_F(LateCopyTest, AClearThatPrecededItsAllocationOrEpochDoesNotRunLater) {
+  const AllocationId id = client().CreateAllocation(MakeSpec(1)).value().GetId() + 1;
+  proto::AccessMemoryRequest clear;
+  clear.set_allocation_id(id);
+  clear.set_clear(true);
+  const auto expect_lasting_refusal = [&](uint32_t epoch, StatusCode code,
+                                          const auto& begin_epoch) {
+    clear.set_epoch(epoch);
+    const auto send = MakeSender(&Stub::AccessMemory, clear);
+    EXPECT_EQ(send(), code);
+    begin_epoch();
+    ASSERT_TRUE(WaitUntil([&] { return client().GetAllocation(id).value().epoch == epoch; }));
+    ASSERT_OK(client().AccessMemory(id, {.epoch = epoch, .load = {{42}}}));
+    EXPECT_EQ(send(), code);
+    EXPECT_EQ(client().AccessMemory(id, {.epoch = epoch, .snapshot = true}).value().arrays[0][0],
+              42);
+  };
+  expect_lasting_refusal(1, StatusCode::kNotFound, [&] {
+    ASSERT_EQ(client().CreateAllocation(MakeSpec(1)).value().GetId(), id);
+  });
+  expect_lasting_refusal(2, StatusCode::kDataLoss, [&] {
+    InjectFault(FaultKind::kKill,
+                fmt::format("switch:{}", client().GetAllocation(id).value().switch_id));
+  });
+}
+
 TEST_F(LateCopyTest, ConcurrentTenantCallsAreAtomic) {
   const auto first = Connect("", 1);
   const auto second = Connect("", 2);

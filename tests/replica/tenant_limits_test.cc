@@ -71,6 +71,12 @@ TEST_F(TenantLimitsTest, ListsAndWatchesInPagesAcrossCellsOnEveryReplica) {
               HasSubstr("exceeds the limit of 8388608 bytes; set `paged`"));
   EXPECT_EQ(stub->WatchAllocations(MakeContext(credential).get(), {})->Finish().error_code(),
             grpc::StatusCode::RESOURCE_EXHAUSTED);
+
+  proto::ListAllocationsRequest every_tenant;
+  every_tenant.set_paged(true);
+  ASSERT_TRUE(stub->ListAllocations(MakeContext().get(), every_tenant, &list).ok());
+  EXPECT_NE(list.next_after_id(), 0);
+  EXPECT_LT(list.ByteSizeLong(), 1 << 20);
 }
 
 TEST_F(TenantLimitsTest, TheDefaultQuotaHoldsInEachCellAndAllowsMovesBetweenThem) {

@@ -126,6 +126,24 @@ TEST_F(MemoryCommandTest, RefusesALoadOfTheWrongShapeBeforeClearing) {
   EXPECT_THAT(AddToCounters().results, Each(2));
 }
 
+TEST_F(MemoryCommandTest, RefusesALoadWithAKeyInTheWrongRow) {
+  placement_.mutable_layout()->mutable_tables(0)->set_policy(proto::RESIZE_POLICY_KEYED);
+  placement_.set_epoch(2);
+  node_->Configure({{placement_}});
+  proto::AccessMemoryRequest request = MakeRequest("load", false, false);
+  request.add_load()->mutable_words()->Resize(kRowCount, 0);
+  request.add_load()->mutable_words()->Resize(kRowCount, 9);
+  request.mutable_load(0)->set_words(5, 0x405);
+  EXPECT_TRUE(RunCommand(request).ok());
+  request.set_request_id("second load");
+  request.mutable_load(0)->set_words(5, 0x406);
+  EXPECT_EQ(
+      RunCommand(request).status(),
+      absl::InvalidArgumentError(
+          "load has key hash 0x406 in row 5 of array 0, but a keyed table keeps it in row 6"));
+  EXPECT_EQ(RunCommand(MakeRequest("", true, false))->arrays(0).words(5), 0x405U);
+}
+
 TEST_F(MemoryCommandTest, RepeatsTheFirstResultForARetry) {
   AddToCounters();
   ASSERT_TRUE(RunCommand(MakeRequest("reset", true, true)).ok());
@@ -137,7 +155,9 @@ TEST_F(MemoryCommandTest, RepeatsTheFirstResultForARetry) {
 
 TEST_F(MemoryCommandTest, DoesNotClearAgainForARetryAfterAMove) {
   ASSERT_TRUE(RunCommand(MakeRequest("clear", false, true)).ok());
+  AddToCounters();
   ASSERT_TRUE(RunCommand(MakeRequest("reset", true, true)).ok());
+  ASSERT_TRUE(RunCommand(MakeRequest("later reset", true, true)).ok());
   AddToCounters();
   StartMove();
   EXPECT_TRUE(absl::IsUnavailable(RunCommand(MakeRequest("other", false, true)).status()));
@@ -145,7 +165,7 @@ TEST_F(MemoryCommandTest, DoesNotClearAgainForARetryAfterAMove) {
   node_ = &fleet_.GetSwitch(2);
   node_->Configure({{move_.serve}});
   EXPECT_TRUE(RunCommand(MakeRequest("clear", false, true)).ok());
-  EXPECT_TRUE(absl::IsUnknown(RunCommand(MakeRequest("reset", true, true)).status()));
+  EXPECT_EQ(RunCommand(MakeRequest("reset", true, true)).value().arrays(0).words(0), 1U);
   EXPECT_THAT(AddToCounters().results, Each(2));
 }
 

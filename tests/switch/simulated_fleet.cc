@@ -13,9 +13,10 @@ SimulatedSwitch::SimulatedSwitch(SwitchId switch_id, const TimePoint& now, int64
                                  uint64_t restart_count)
     : now_(now),
       slice_words_(slice_words),
-      core_(switch_id, 1000 * (restart_count + 1) + switch_id, pipeline_.memory(),
-            std::string(kMacKeyBytes, static_cast<char>(switch_id + 16 * restart_count)),
-            [&now] { return now; }) {
+      core_(
+          switch_id, 1000 * (restart_count + 1) + switch_id, pipeline_.memory(),
+          std::string(kMacKeyBytes, static_cast<char>(switch_id + 16 * restart_count)),
+          [&now] { return now; }, [this] { return wall_offset_us_; }) {
   peer_.set_switch_id(switch_id);
   peer_.set_incarnation(1000 * (restart_count + 1) + switch_id);
   peer_.set_node_address(node_address().ToString());

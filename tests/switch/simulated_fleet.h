@@ -54,6 +54,7 @@ class SimulatedSwitch {
   // Runs one slice of one job. Returns false if there is none, or if the packet thread hangs.
   bool RunSlice();
   void set_packet_thread_hangs(bool hangs) { packet_thread_hangs_ = hangs; }
+  void StepWallClock(int64_t step_us) { wall_offset_us_ += step_us; }
 
   TestReply Execute(const wire::Target& target, const Program& program,
                     std::span<const Word> arguments);
@@ -79,6 +80,7 @@ class SimulatedSwitch {
   pipeline::Pipeline pipeline_{recorder_};
   const uint64_t sender_id_ = pipeline_.OpenSender(/*tenant_id=*/0);
   uint64_t datagram_sequence_ = 0;
+  int64_t wall_offset_us_ = 0;
   SwitchCore core_;
   std::deque<std::unique_ptr<pipeline::Job>> jobs_;
   bool packet_thread_hangs_ = false;
