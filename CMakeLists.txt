@@ -12,6 +12,9 @@ if(NOT CMAKE_BUILD_TYPE)
 endif()
 
 option(CAPSULE_BUILD_TESTS "Build the tests and benchmarks" ON)
+# Off because it needs DPDK, a network card and a core of its own. Turn it on for switches that get
+# over 130,000 unbatched capsules a second from other hosts. See journal/dpdk-port.md.
+option(CAPSULE_BUILD_DPDK "Build capsule-switch-dpdk and its package" OFF)
 set(CAPSULE_SANITIZERS "" CACHE STRING "Value for -fsanitize, such as address,undefined or thread")
 
 include(GNUInstallDirs)

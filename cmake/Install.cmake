@@ -1,4 +1,4 @@
-# Install rules, the CMake package and the Debian package (`cpack` in the build directory).
+# Install rules, the CMake package and the Debian packages (`cpack` in the build directory).
 include(CMakePackageConfigHelpers)
 
 # Tenants link one shared library, so Asio, protobuf and the other internals stay out of their build.
@@ -43,12 +43,18 @@ set(CPACK_STRIP_FILES ON)
 set(CPACK_DEBIAN_FILE_NAME DEB-DEFAULT)
 set(CPACK_DEBIAN_PACKAGE_SECTION net)
 set(CPACK_DEBIAN_PACKAGE_SHLIBDEPS ON)
-set(CPACK_DEBIAN_PACKAGE_DEPENDS adduser)
+# The main package holds every file without a component.
+set(CPACK_DEB_COMPONENT_INSTALL ON)
+set(CPACK_DEBIAN_UNSPECIFIED_PACKAGE_NAME capsule)
+set(CPACK_DEBIAN_UNSPECIFIED_PACKAGE_DEPENDS adduser)
 # A host that runs only switches or clients needs none of these.
-set(CPACK_DEBIAN_PACKAGE_RECOMMENDS "etcd-server, etcd-client, iproute2, nftables")
-set(CPACK_DEBIAN_PACKAGE_SUGGESTS libabsl-dev)
-set(CPACK_DEBIAN_PACKAGE_CONTROL_EXTRA ${PROJECT_SOURCE_DIR}/packaging/debian/postinst
+set(CPACK_DEBIAN_UNSPECIFIED_PACKAGE_RECOMMENDS "etcd-server, etcd-client, iproute2, nftables")
+set(CPACK_DEBIAN_UNSPECIFIED_PACKAGE_SUGGESTS libabsl-dev)
+set(CPACK_DEBIAN_UNSPECIFIED_PACKAGE_CONTROL_EXTRA ${PROJECT_SOURCE_DIR}/packaging/debian/postinst
     ${PROJECT_SOURCE_DIR}/packaging/debian/prerm ${PROJECT_SOURCE_DIR}/packaging/debian/postrm
     ${PROJECT_SOURCE_DIR}/packaging/debian/triggers)
-set(CPACK_DEBIAN_PACKAGE_CONTROL_STRICT_PERMISSION ON)
+set(CPACK_DEBIAN_UNSPECIFIED_PACKAGE_CONTROL_STRICT_PERMISSION ON)
+set(CPACK_DEBIAN_DPDK_DESCRIPTION "A switch that receives and sends capsules through DPDK.")
+set(CPACK_DEBIAN_DPDK_PACKAGE_DEPENDS "capsule (= ${PROJECT_VERSION}), librte-mempool-ring23")
+set(CPACK_DEBIAN_DPDK_PACKAGE_RECOMMENDS "dpdk, librte-meta-net")
 include(CPack)

@@ -8,6 +8,8 @@ capsule_add_library(capsule_switch_node
   SOURCES liveness_thread.cc switch_node.cc
   DEPENDS capsule_switch capsule_dataplane capsule_net capsule_security spdlog::spdlog)
 
-capsule_add_executable(capsule-switch
-  SOURCES main.cc
+capsule_add_library(capsule_switch_command
+  SOURCES switch_command.cc
   DEPENDS capsule_switch_node capsule_exit_report CLI11::CLI11)
+
+capsule_add_executable(capsule-switch SOURCES main.cc DEPENDS capsule_switch_command)

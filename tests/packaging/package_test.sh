@@ -13,9 +13,17 @@ trap '"$root/usr/bin/capsule" down || true; rm -rf "$work_directory"' EXIT
 
 cpack --config "$build_directory/CPackConfig.cmake" -B "$work_directory"
 [[ $(dpkg-deb --field capsule_*.deb Depends) == *libnghttp2* ]]
+[[ $(dpkg-deb --field capsule_*.deb) != *@(librte|dpdk)* ]]
 dpkg-deb --raw-extract capsule_*.deb "$root"
 sh -n "$root/DEBIAN/postinst"
 sh -n "$root/DEBIAN/prerm"
+
+[[ ! -e $root/usr/bin/capsule-switch-dpdk ]]
+if grep -q '^CAPSULE_BUILD_DPDK:BOOL=ON' "$build_directory/CMakeCache.txt"; then
+  [[ $(dpkg-deb --field capsule-dpdk_*.deb Depends) == *librte-ethdev* ]]
+  dpkg-deb --extract capsule-dpdk_*.deb "$root"
+  "$root/usr/bin/capsule-switch-dpdk" --help
+fi
 
 # A purge disables the units and deletes empty directories, but keeps the ledger.
 wants_directory=host/etc/systemd/system/multi-user.target.wants
