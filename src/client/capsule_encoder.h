@@ -55,6 +55,9 @@ class CapsuleEncoder {
     return Result::kAppended;
   }
 
+  // Of the last appended capsule.
+  uint32_t tenant_id() const { return credentials_.tenant_id; }
+
  private:
   void SetTarget(uint32_t epoch, wire::Target& target) const {
     target.allocation_id = credentials_.allocation_id;

@@ -251,6 +251,7 @@ size_t Channel::Impl::FillBuffer(Destination& destination, wire::SendBuffer& buf
       CompleteWithoutReply(slot_index, Outcome::kCancelled);
       continue;
     }
+    socket_->RecordTenant(encoder.tenant_id());
     slot.RecordStartTime(now);
     slot.progress.attempt_count = attempt_count;
     if (!slot.progress.expect_reply && can_execute) {

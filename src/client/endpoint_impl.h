@@ -59,7 +59,7 @@ class Endpoint::Impl {
   // endpoint_receive.cc. These require mutex_.
 
   void HandleDatagram(const wire::Datagram& datagram, TimePoint now);
-  static bool IsAuthentic(AcceptedAllocation& accepted, const wire::ForwardHeader& header);
+  bool IsAuthentic(AcceptedAllocation& accepted, const wire::ForwardHeader& header);
   // Returns false if the forward must wait for the switch's clock.
   bool HandleForward(const wire::ForwardView& forward, Address source, TimePoint now);
   void SetReplyTarget(const wire::ForwardHeader& header, Address source,

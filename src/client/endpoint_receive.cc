@@ -71,6 +71,7 @@ inline bool Endpoint::Impl::IsAuthentic(AcceptedAllocation& accepted,
     accepted.route_sequence = sequence;
     accepted.secret = wire::DeriveForwardSecret(state.GetToken());
     accepted.latest_epoch = state.latest_epoch;
+    socket_->RecordTenant(state.tenant_id);
   }
   return header.HasSecret(accepted.secret) &&
          (header.epoch >= accepted.latest_epoch || header.IsBypass());

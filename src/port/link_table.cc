@@ -194,9 +194,7 @@ bool LinkTable::HasRoom(uint32_t tenant_id) const {
 void LinkTable::AddLink(std::unique_ptr<Link> link) {
   if (link->is_writable) {
     const LinkKey key = MakeKey(link->peer, link->tenant_id);
-    // A client of several tenants has a link for each. It reads all and writes the newest.
-    Link* previous = FindWritableLink(key);
-    if (previous != nullptr && previous->tenant_id == link->tenant_id) CloseLink(*previous);
+    if (Link* previous = FindWritableLink(key)) CloseLink(*previous);
     writable_links_[key] = last_link_ = link.get();
   }
   ++link_counts_[link->tenant_id];

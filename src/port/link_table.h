@@ -71,6 +71,8 @@ class LinkTable {
   bool HasRoom(uint32_t tenant_id) const;
   // A writable link replaces the one with the same key.
   void AddLink(std::unique_ptr<Link> link);
+  // The frames that the peer has written stay readable.
+  void CloseLink(Link& link);
 
   // The readable links that may have frames.
   std::span<Link* const> polled_links() const { return polled_links_; }
@@ -115,7 +117,6 @@ class LinkTable {
   void CheckEveryLink(TimePoint now);
   // Returns whether the link can be removed.
   bool CheckLink(Link& link, TimePoint now);
-  void CloseLink(Link& link);
 
   const Role role_;
   TimePoint next_check_time_;

@@ -117,6 +117,7 @@ void Socket::ReceiveUdp(wire::ReceiveBuffer& buffer, TimePoint now) {
 
 void Socket::HandleLinkMessage(Address source, const LinkMessage& message, TimePoint now) {
   if (message.type == LinkMessage::Type::kOffer) {
+    if (!AcceptsLinkFrom(source)) return;
     offers_[offer_count_++ % offers_.size()] = {source, message.cookie};
     has_pending_offer_ = true;
     if (agent_link_.IsAgent(source)) AcceptOffers(source);
@@ -133,6 +134,14 @@ void Socket::ReceiveLocal(TimePoint now) {
   local_socket_.Receive([&](const LinkDescription& description, const FileDescriptor& file) {
     AttachLink(description, file, now);
   });
+}
+
+void Socket::AddTenant(uint32_t tenant_id) {
+  has_several_tenants_ = std::exchange(tenant_id_, tenant_id) != 0;
+  // These are all the accepted links.
+  for (Link* link : links_.polled_links()) {
+    if (!AcceptsLinkFrom(link->peer)) links_.CloseLink(*link);
+  }
 }
 
 void Socket::AcceptOffers(Address peer) {
@@ -159,7 +168,10 @@ void Socket::AttachLink(const LinkDescription& description, const FileDescriptor
   auto* offer = std::ranges::find_if(offers_, [&](const ReceivedOffer& candidate) {
     return candidate.is_accepted && GetOfferId(candidate.cookie) == description.offer_id;
   });
-  if (offer == offers_.end() || !links_.HasRoom(description.tenant_id)) return;
+  if (offer == offers_.end() || !AcceptsLinkFrom(offer->peer) ||
+      !links_.HasRoom(description.tenant_id)) {
+    return;
+  }
   LinkMapping mapping = MapLinkMemory(file);
   if (mapping == nullptr) return;
   mapping->cookie = offer->cookie;

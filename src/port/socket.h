@@ -40,6 +40,14 @@ class Socket final : public wire::DatagramSink {
     }
   }
 
+  // Reports a tenant whose capsules this socket sends or receives. A switch's link belongs to one
+  // tenant, so from the second tenant on the socket uses UDP, where one send carries them all.
+  void RecordTenant(uint32_t tenant_id) {
+    if (!has_several_tenants_ && tenant_id != tenant_id_) [[unlikely]] {
+      AddTenant(tenant_id);
+    }
+  }
+
   // Returns false if nothing arrived within `timeout`. After true, Receive may still return
   // nothing.
   bool WaitUntilReadable(Duration timeout);
@@ -78,6 +86,10 @@ class Socket final : public wire::DatagramSink {
   void HandleLinkMessage(Address source, const LinkMessage& message, TimePoint now);
   void ReceiveLocal(TimePoint now);
   void ReceiveFrames(wire::ReceiveBuffer& buffer);
+  void AddTenant(uint32_t tenant_id);
+  bool AcceptsLinkFrom(Address peer) const {
+    return !has_several_tenants_ || agent_link_.IsAgent(peer);
+  }
   void AcceptOffers(Address peer);
   void AttachLink(const LinkDescription& description, const FileDescriptor& file, TimePoint now);
   // Polls for the answer to a request that has just been sent. Returns whether a frame arrived.
@@ -90,6 +102,9 @@ class Socket final : public wire::DatagramSink {
   bool has_event_loop_ = false;
   // One of `offers_` has not been accepted.
   bool has_pending_offer_ = false;
+  bool has_several_tenants_ = false;
+  // 0 before the first RecordTenant.
+  uint32_t tenant_id_ = 0;
   // Where ReceiveFrames starts, so that a full buffer starves no link.
   uint32_t first_link_index_ = 0;
   KernelWatch kernel_watch_;

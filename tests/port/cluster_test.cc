@@ -84,6 +84,19 @@ TEST_F(OneSwitchTest, ChannelGetsANewLinkAfterTheSwitchIsKilled) {
   EXPECT_TRUE(WaitForRingTraffic());
 }
 
+TEST_F(OneSwitchTest, ChannelOfTwoTenantsReleasesItsLink) {
+  ASSERT_TRUE(WaitForRingTraffic());
+  ASSERT_OK(client().CreateTenant("second"));
+  ASSERT_OK_AND_ASSIGN(
+      const Allocation second,
+      client().CreateAllocation({.tables = {{.row_count = 1}}}, {.tenant = "second"}));
+  EXPECT_TRUE(WaitUntil([&] {
+    EXPECT_OK(ToStatus(channel_->Call(second, increment_, {})));
+    ExpectIncrements(10);
+    return ListLinkMappings().empty();
+  }));
+}
+
 TEST_P(OneSwitchTest, FaultyTenantCostsItsNeighborNoCapsule) {
   ASSERT_TRUE(WaitForRingTraffic());
   const std::filesystem::path log_path = cluster().state_directory() / "faulty.log";

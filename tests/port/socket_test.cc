@@ -87,6 +87,18 @@ TEST_F(SocketTest, IgnoresTheOffersOfAnUnconfirmedPeer) {
   EXPECT_EQ(endpoint_->link_count(), 0);
 }
 
+TEST_F(SocketTest, SecondTenantEndsTheUseOfRingsWithoutLoss) {
+  client_->RecordTenant(1);
+  ASSERT_TRUE(EstablishLink());
+  client_->RecordTenant(1);
+  EXPECT_TRUE(ExchangeReply());
+  SendReply(1);
+  client_->RecordTenant(2);
+  EXPECT_THAT(ReceiveReplies(), ElementsAre(1));
+  RunLinkChecks(LinkTable::kCheckInterval);
+  EXPECT_FALSE(EstablishLink());
+}
+
 TEST_F(SocketTest, EnvironmentSelectsUdp) {
   client_.reset();
   setenv("CAPSULE_TRANSPORT", "udp", /*replace=*/1);
