@@ -207,7 +207,7 @@ class PacketThread::Loop {
   TrafficServer traffic_{pipeline_, *socket_, lease_deadline_, device_};
   FloodDetector flood_detector_;
   const bool can_isolate_floods_;
-  JobList running_jobs_;
+  FairJobList running_jobs_{FairScheduler::kReservedTenantCount};
   JobTimeBudget job_time_budget_;
   PollingPolicy polling_policy_;
   // As of the previous turn.

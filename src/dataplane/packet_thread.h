@@ -44,9 +44,10 @@ class PacketThread {
   // Stops and joins the thread. Unfinished jobs are destroyed.
   ~PacketThread();
 
-  // Never blocks or fails. Jobs get their first slice in the order submitted, and unfinished jobs
-  // then take turns. So a job that depends on one of several slices is submitted after that one
-  // has been taken back. Every slice finds the pipeline drained.
+  // Never blocks or fails. Tenants take turns, a slice each. A tenant's jobs get their first slice
+  // in the order submitted, and its unfinished jobs then take turns. So a job that depends on
+  // another is submitted after that one has been taken back. Every slice finds the pipeline
+  // drained.
   void SubmitJob(std::unique_ptr<pipeline::Job> job);
   // Returns the next finished job, or null.
   std::unique_ptr<pipeline::Job> TakeFinishedJob();

@@ -26,6 +26,13 @@ class Job {
 
   // What the packet thread sends from the data socket as soon as the job has finished.
   virtual std::optional<wire::Datagram> GetDatagram() const { return std::nullopt; }
+
+  // Tenants take turns, however many jobs each has. The switch's own jobs have 0.
+  uint32_t tenant_id() const { return tenant_id_; }
+  void set_tenant_id(uint32_t tenant_id) { tenant_id_ = tenant_id; }
+
+ private:
+  uint32_t tenant_id_ = 0;
 };
 
 }  // namespace capsule::pipeline

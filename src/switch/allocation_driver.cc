@@ -37,6 +37,7 @@ AllocationDriver::AllocationDriver(SwitchContext& context, AllocationId allocati
 template <typename JobType, typename Callback>
 void AllocationDriver::StartJob(std::unique_ptr<JobType> job, const Callback& on_finished) {
   is_job_running_ = true;
+  job->set_tenant_id(bounds_.tenant_id);
   context_.effects.AddJob(std::move(job), [this, on_finished](std::unique_ptr<JobType> finished) {
     is_job_running_ = false;
     on_finished(std::move(finished));
@@ -274,8 +275,8 @@ bool AllocationDriver::UpdateBounds() {
 
 void AllocationDriver::StartPublication(pipeline::Bounds bounds) {
   // The callback keeps the replaced bounds alive, so that the packet thread frees nothing.
-  StartJob(std::make_unique<memory::PublishJob>(bounds), [replaced = bounds_](auto /*job*/) {});
-  bounds_ = std::move(bounds);
+  const pipeline::Bounds replaced = std::exchange(bounds_, std::move(bounds));
+  StartJob(std::make_unique<memory::PublishJob>(bounds_), [replaced](auto /*job*/) {});
 }
 
 absl::StatusOr<Status::Phase> AllocationDriver::ReconcileLayout() {

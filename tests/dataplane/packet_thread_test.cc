@@ -48,8 +48,10 @@ class PacketThreadTest : public testing::Test {
     });
   }
 
-  void SubmitJob(std::function<bool(Pipeline&)> function) {
-    thread_->SubmitJob(std::make_unique<FunctionJob>(std::move(function)));
+  void SubmitJob(std::function<bool(Pipeline&)> function, uint32_t tenant_id = 0) {
+    auto job = std::make_unique<FunctionJob>(std::move(function));
+    job->set_tenant_id(tenant_id);
+    thread_->SubmitJob(std::move(job));
   }
 
   void WaitForJobs(size_t count) {
@@ -203,6 +205,24 @@ TEST_F(PacketThreadTest, UnfinishedJobStarvesNeitherTrafficNorOtherJobs) {
   WaitForJobs(5000);
   EXPECT_EQ(order.size(), 5000);
   EXPECT_TRUE(std::ranges::is_sorted(order));
+}
+
+TEST_F(PacketThreadTest, JobsOfOneTenantGetOneSliceBetweenThoseOfAnother) {
+  constexpr int kJobCount = 300;
+  constexpr int kSliceCount = 10;
+  int slice_count = 0;
+  int competing_slice_count = 0;
+  for (int index = 0; index < kJobCount; ++index) {
+    SubmitJob(
+        [&](Pipeline&) {
+          if (slice_count > 0 && slice_count < kSliceCount) ++competing_slice_count;
+          return slice_count == kSliceCount;
+        },
+        /*tenant_id=*/1);
+  }
+  SubmitJob([&](Pipeline&) { return ++slice_count == kSliceCount; }, /*tenant_id=*/2);
+  WaitForJobs(kJobCount + 1);
+  EXPECT_EQ(competing_slice_count, kSliceCount - 1);
 }
 
 TEST_F(PacketThreadTest, ShowsNoProgressWhileASliceHangs) {
