@@ -1,10 +1,15 @@
 // The latency of one tenant on a switch that other tenants overload, through the public client with
 // default settings. CAPSULE_TRANSPORT selects the transport.
-// Usage: fairness_bench [call] [alone] [fanout] [programs] [flood]
+// The switch, the control plane and that tenant get a core each. Needs at least 4 cores.
+// Usage: fairness_bench [call] [alone] [fanout] [programs] [flood] [merged=RATE] [single=RATE]
+// The last two send RATE datagrams/s by UDP without congestion control: full ones by GSO, or one
+// capsule in each send.
+#include <absl/strings/numbers.h>
 #include <fmt/core.h>
 #include <sys/epoll.h>
 
 #include <algorithm>
+#include <latch>
 #include <random>
 #include <thread>
 
@@ -13,6 +18,7 @@
 #include "capsule/channel.h"
 #include "capsule/endpoint.h"
 #include "fleet/local_cluster.h"
+#include "wire/udp_socket.h"
 
 namespace capsule {
 namespace {
@@ -70,11 +76,15 @@ std::vector<Program> MakeLongPrograms() {
   return programs;
 }
 
+bool IsUncontrolled(std::string_view name) {
+  return name.starts_with("merged=") || name.starts_with("single=");
+}
+
 Load MakeLoad(std::string_view name) {
   if (name == "fanout") return {3, 100'000, 64, {*Program::Assemble(".argument x\nforward x")}};
   if (name == "programs") return {2, 300'000, 0, MakeLongPrograms()};
   if (name == "flood") return {3, 10'000'000, 0, {MakeCounter()}};
-  CAPSULE_CHECK(name == "alone" || name == "call", "unknown case {}", name);
+  CAPSULE_CHECK(name == "alone" || name == "call" || IsUncontrolled(name), "unknown case {}", name);
   return {};
 }
 
@@ -102,6 +112,36 @@ void SendAtRate(Tenant& tenant, const Load& load) {
       RecordLatency(tenant, completion, start + interval * completion.tag, now);
     }
   }
+}
+
+// Returns the number of datagrams sent.
+uint64_t SendUncontrolled(const Allocation& allocation, bool is_merged, uint32_t rate_per_s,
+                          std::latch& start_latch) {
+  const AllocationInfo info = allocation.GetInfo();
+  const wire::Target target{info.id, info.tenant_id, info.epoch, info.token};
+  const Program program = MakeCounter();
+  const Word argument = 0;
+  const auto socket = wire::UdpSocket::Bind({}).value();
+  wire::SendBuffer buffer(info.switch_address, is_merged ? wire::kMaxDatagramsPerSend : 1);
+  buffer.AppendCapsule(target, 0, program, {&argument, 1});
+  socket->Send(buffer);
+  wire::ReceiveBuffer input;
+  CAPSULE_CHECK(socket->WaitUntilReadable(kRunDuration), "the switch sent no sender ID");
+  wire::Numbering& numbering = buffer.numbering();
+  numbering.sender_id = wire::RecordReader(socket->Receive(input)[0].bytes).ReadReply()->results[0];
+  while (is_merged && buffer.AppendCapsule(target, 0, program, {&argument, 1})) {
+  }
+  start_latch.arrive_and_wait();
+  uint64_t count = 0;
+  const TimePoint start = Clock::now();
+  for (Duration elapsed{0}; elapsed < kRunDuration; elapsed = Clock::now() - start) {
+    if (std::cmp_greater(count, elapsed * rate_per_s / std::chrono::seconds(1))) continue;
+    numbering.first_unacknowledged = numbering.next_sequence;
+    buffer.RenumberDatagrams();
+    socket->Send(buffer);
+    count += buffer.datagram_count();
+  }
+  return count;
 }
 
 void SendCalls(Tenant& tenant) {
@@ -132,29 +172,48 @@ void ServeEndpoints(const std::stop_token& stop_token, const Tenant& tenant) {
   }
 }
 
-void RunCase(Client& client, std::string_view name) {
+void RunCase(Client& client, std::string_view name, std::span<const int> cores) {
   const Load load = MakeLoad(name);
   Tenant neighbor(client, 0);
   std::vector<Tenant> others;
   while (others.size() < load.tenant_count) others.emplace_back(client, load.endpoint_count);
+  std::atomic<uint64_t> datagram_count = 0;
+  const uint32_t thread_count = cores.size() - 1;
+  std::latch start_latch(thread_count);
   {
+    ConfineThread(0, cores.subspan(1));
     std::vector<std::jthread> servers;
     std::vector<std::jthread> senders;
     for (Tenant& tenant : others) {
       servers.emplace_back(ServeEndpoints, std::cref(tenant));
       senders.emplace_back(SendAtRate, std::ref(tenant), std::cref(load));
     }
+    if (uint32_t rate_per_s = 0; IsUncontrolled(name)) {
+      CAPSULE_CHECK(absl::SimpleAtoi(std::string(name.substr(name.find('=') + 1)), &rate_per_s),
+                    "{} has no rate", name);
+      const Allocation allocation = Tenant(client, 0).allocation;
+      while (senders.size() < thread_count) {
+        senders.emplace_back([=, &datagram_count, &start_latch] {
+          datagram_count += SendUncontrolled(allocation, name.starts_with("merged"),
+                                             rate_per_s / thread_count, start_latch);
+        });
+      }
+    }
+    ConfineThread(0, cores.first(1));
     name == "call" ? SendCalls(neighbor)
                    : SendAtRate(neighbor, {1, kNeighborRatePerS, 0, {MakeCounter()}});
   }
   std::vector<float>& latencies = neighbor.latencies_us;
   std::ranges::sort(latencies);
-  fmt::print("{}: p50 {:.1f} us, p99 {:.1f} us, lost {} of {}; others answered/s:", name,
-             latencies.at(latencies.size() / 2), latencies.at(latencies.size() * 99 / 100),
-             neighbor.scheduled_count - latencies.size(), neighbor.scheduled_count);
+  fmt::print("{}: p50 {:.1f} us, p90 {:.1f} us, p99 {:.1f} us, lost {} of {}; others answered/s:",
+             name, latencies.at(latencies.size() / 2), latencies.at(latencies.size() * 9 / 10),
+             latencies.at(latencies.size() * 99 / 100), neighbor.scheduled_count - latencies.size(),
+             neighbor.scheduled_count);
   for (const Tenant& tenant : others) {
     fmt::print(" {}", tenant.latencies_us.size() / kRunDuration.count());
   }
+  if (datagram_count > 0)
+    fmt::print(" unknown; datagrams/s: {}", datagram_count / kRunDuration.count());
   fmt::print("\n");
 }
 
@@ -162,8 +221,14 @@ void RunCase(Client& client, std::string_view name) {
 }  // namespace capsule
 
 int main(int argc, char** argv) {
+  const auto tenant_cores = capsule::ReserveCores(capsule::ListAvailableCores().size() - 2);
+  CAPSULE_CHECK(tenant_cores != nullptr && tenant_cores->cores.size() >= 2, "too few free cores");
   const auto cluster =
-      capsule::LocalCluster::Start({.switch_count = 1, .allocator_count = 1}).value();
+      capsule::LocalCluster::Start({.switch_count = 1,
+                                    .allocator_count = 1,
+                                    .cores = {.switch_core_count = 1, .control_core_count = 1}})
+          .value();
   const auto client = capsule::Client::Connect(cluster->GetClientOptions()).value();
-  for (int index = 1; index < argc; ++index) capsule::RunCase(*client, argv[index]);
+  for (int index = 1; index < argc; ++index)
+    capsule::RunCase(*client, argv[index], tenant_cores->cores);
 }

@@ -12,10 +12,10 @@ constexpr size_t kSendsPerPart = 3;
 }  // namespace
 
 Batch::Batch(const std::atomic<TimePoint>& lease_deadline, wire::DatagramSink& sink,
-             size_t max_message_count)
+             size_t max_message_count, size_t min_destination_count)
     : input_(max_message_count),
       gate_(lease_deadline, sink),
-      outbox_(*this, std::max(max_message_count, wire::Outbox::kDefaultDestinations)) {}
+      outbox_(*this, std::max(max_message_count, min_destination_count)) {}
 
 void Batch::PrefaultForBatchedTraffic() {
   // 64 typical capsules, and the answers to a full receive of such messages from one client.

@@ -39,9 +39,10 @@ class Batch final : private wire::DatagramSink {
  public:
   static constexpr size_t kDefaultMessageCount = 32;
 
-  // The references must outlive the batch. Requires max_message_count <= Outbox::kMaxDestinations.
+  // The references must outlive the batch. Neither count may exceed Outbox::kMaxDestinations.
   Batch(const std::atomic<TimePoint>& lease_deadline, wire::DatagramSink& sink,
-        size_t max_message_count = kDefaultMessageCount);
+        size_t max_message_count = kDefaultMessageCount,
+        size_t min_destination_count = wire::Outbox::kDefaultDestinations);
 
   wire::ReceiveBuffer& input() { return input_; }
   // These touch the pages that a backlog needs first, because a page fault in a virtual machine can
@@ -58,6 +59,7 @@ class Batch final : private wire::DatagramSink {
   // Makes a few sends. The rest of the output stays, and that of the next Execute joins it.
   void SendPartOfOutput();
   bool HasOutput() const { return !outbox_.empty(); }
+  std::span<const wire::SendBuffer> open_buffers() const { return outbox_.open_buffers(); }
   // Calls `function` after about every 40 us of sending, and then checks the lease again.
   void SendOutputInterleaved(absl::FunctionRef<void()> function);
 

@@ -30,20 +30,23 @@ void FairScheduler::EndTurn(Duration shared_cost) {
     if (!account.is_backlogged) account.debt = std::max(account.debt - kQuantum, Duration::zero());
     account.debt = std::min(account.debt, kMaxDebt);
     if (account.debt > Duration::zero()) MarkBacklogged(tenant_id, account);
-    account.shared_bytes = 0;
+    account.shared_bytes = account.pending_send_count = 0;
     account.is_in_turn = account.is_idle = false;
   }
   turn_ids_.clear();
   shared_bytes_ = 0;
 }
 
-FairScheduler::Slice FairScheduler::StartSlice() {
+FairScheduler::Slice FairScheduler::StartSlice(bool includes_fanout) {
   while (true) {
     if (next_index_ >= backlogged_ids_.size()) next_index_ = 0;
     const uint32_t tenant_id = backlogged_ids_[next_index_++];
     Account& account = accounts_[tenant_id];
+    if (account.has_fanout && !includes_fanout) continue;
     account.debt = std::clamp(account.debt, Duration::zero(), kMaxDebt) - kQuantum;
-    if (account.debt < Duration::zero()) return {tenant_id, account.quantum_bytes};
+    if (account.debt < Duration::zero()) {
+      return {tenant_id, account.quantum_bytes, account.has_fanout};
+    }
   }
 }
 
@@ -75,6 +78,7 @@ void FairScheduler::EndSlice(const Slice& slice, size_t byte_count, Duration cos
 void FairScheduler::RemoveIdleAccounts() {
   absl::erase_if(accounts_, [](auto& entry) {
     Account& account = entry.second;
+    account.has_fanout = std::exchange(account.has_recent_fanout, false);
     return !account.is_backlogged && !account.is_in_turn && std::exchange(account.is_idle, true);
   });
 }

@@ -6,11 +6,14 @@
 //   the same program run together there, whatever their tenants.
 // - A tenant that has more input, or that cost more, is backlogged: it leaves the shared batch and
 //   gets slices in deficit round robin, until it has no input and no debt.
+// - A tenant with fan-out, whose output takes many turns to send, always waits for a slice. The
+//   caller starts one only after the output of the last such slice has left.
 // So a tenant without a backlog waits for one slice, however many others have one.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
 
+#include <algorithm>
 #include <cstdint>
 #include <optional>
 #include <vector>
@@ -31,12 +34,15 @@ class FairScheduler {
   // A tenant's quantum in bytes of input follows the measured cost of its last slice.
   static constexpr uint32_t kInitialQuantumBytes = 8 << 10;
   static constexpr uint32_t kMaxQuantumBytes = 32 << 10;
+  // These cost about kQuantum. A tenant with more has fan-out.
+  static constexpr uint32_t kMaxPendingSendCount = 8;
   static constexpr uint32_t kReservedTenantCount = 96;
 
   struct Slice {
     uint32_t tenant_id;
     // The last datagram may exceed it.
     uint32_t max_bytes;
+    bool has_fanout;
   };
 
   FairScheduler();
@@ -44,7 +50,8 @@ class FairScheduler {
   // Returns whether a datagram may join the shared batch. If not, the tenant is backlogged.
   bool AdmitToSharedBatch(uint32_t tenant_id, size_t byte_count) {
     Account& account = GetAccountOfTurn(tenant_id);
-    if (account.is_backlogged || account.shared_bytes >= account.quantum_bytes) {
+    if (account.is_backlogged || account.has_fanout ||
+        account.shared_bytes >= account.quantum_bytes) {
       MarkBacklogged(tenant_id, account);
       return false;
     }
@@ -57,18 +64,33 @@ class FairScheduler {
 
   // For time that only this tenant caused, such as a send.
   void ChargeTenant(uint32_t tenant_id, Duration cost) { GetAccountOfTurn(tenant_id).debt += cost; }
+  // For each send that this turn leaves to later ones.
+  void RecordPendingSend(uint32_t tenant_id) {
+    Account& account = GetAccountOfTurn(tenant_id);
+    if (++account.pending_send_count > kMaxPendingSendCount) {
+      account.has_fanout = account.has_recent_fanout = true;
+    }
+  }
+  bool HasFanout(uint32_t tenant_id) const {
+    const auto entry = accounts_.find(tenant_id);
+    return entry != accounts_.end() && entry->second.has_fanout;
+  }
   // Divides `shared_cost` among the tenants of the shared batch by their bytes.
   void EndTurn(Duration shared_cost);
 
-  bool HasBacklog() const { return !backlogged_ids_.empty(); }
-  // Returns the next backlogged tenant without a debt. Requires HasBacklog().
-  Slice StartSlice();
+  bool HasBacklog(bool includes_fanout = true) const {
+    return std::ranges::any_of(backlogged_ids_,
+                               [&](uint32_t id) { return includes_fanout || !HasFanout(id); });
+  }
+  // Returns the next backlogged tenant without a debt. Requires HasBacklog(includes_fanout).
+  Slice StartSlice(bool includes_fanout = true);
   // Moves the tenant's queued datagrams to `buffer`, and returns their charged bytes.
   size_t DequeueDatagrams(const Slice& slice, wire::ReceiveBuffer& buffer);
   // `cost` is that of `byte_count` bytes, sends included. It is not charged here.
   void EndSlice(const Slice& slice, size_t byte_count, Duration cost);
 
-  // Forgets the tenants that have been idle since the last call.
+  // Forgets the tenants that have been idle, and the fan-out that has not recurred, since the last
+  // call.
   void RemoveIdleAccounts();
 
   // A short datagram costs more than its bytes.
@@ -81,11 +103,15 @@ class FairScheduler {
     Duration debt{0};
     uint32_t quantum_bytes = kInitialQuantumBytes;
     uint32_t shared_bytes = 0;
+    uint32_t pending_send_count = 0;
     DatagramPool::Queue queue;
     // In `backlogged_ids_` and in `turn_ids_`.
     bool is_backlogged = false;
     bool is_in_turn = false;
     bool is_idle = false;
+    bool has_fanout = false;
+    // Since the last RemoveIdleAccounts.
+    bool has_recent_fanout = false;
   };
 
   Account& GetAccountOfTurn(uint32_t tenant_id) {

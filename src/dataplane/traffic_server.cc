@@ -8,6 +8,8 @@ namespace {
 constexpr Duration kAccountRemovalInterval = std::chrono::seconds(1);
 // While the socket has a backlog.
 constexpr Duration kMaxSliceDelay = std::chrono::microseconds(500);
+// Below the capacity of an outbox, because a full one makes all its sends at once.
+constexpr int64_t kDestinationsPerSlice = wire::Outbox::kMaxDestinations * 3 / 4;
 // All the senders without a valid token share one account.
 constexpr uint32_t kUnauthenticatedTenantId = 0;
 
@@ -20,7 +22,9 @@ TrafficServer::TrafficServer(pipeline::Pipeline& pipeline, wire::UdpSocket& sock
       device_(device),
       agents_(socket, lease_deadline),
       shared_batch_(lease_deadline, sink_),
-      slice_batch_(lease_deadline, sink_, /*max_message_count=*/1) {
+      slice_batch_(lease_deadline, sink_, /*max_message_count=*/1),
+      fanout_batch_(lease_deadline, sink_, /*max_message_count=*/1,
+                    wire::Outbox::kMaxDestinations) {
   shared_batch_.PrefaultForBatchedTraffic();
 }
 
@@ -53,13 +57,16 @@ TimePoint TrafficServer::ServeTurn(absl::FunctionRef<void()> interleaved_functio
   // The kernel drops any tenant's datagrams from a full socket, so emptying it comes first.
   if (!input.IsFull() || now >= slice_time_ + kMaxSliceDelay) {
     // Slices get as much time as the shared batch took, and at least one runs.
-    for (const TimePoint end = now + shared_cost; scheduler_.HasBacklog() && now <= end;) {
-      ServeSlice();
-      now = Clock::now();
-      residence_histogram_.Record(slice_batch_.input().datagrams(), now);
+    for (const TimePoint end = now + shared_cost;
+         scheduler_.HasBacklog(!fanout_batch_.HasOutput()) && now <= end;) {
+      now = ServeSlice();
     }
     slice_batch_.SendPartOfOutput();
+    fanout_batch_.SendPartOfOutput();
     slice_time_ = now;
+  }
+  for (const Batch* batch : {&shared_batch_, &slice_batch_, &fanout_batch_}) {
+    RecordPendingSends(*batch);
   }
 
   agents_.SendDueOutput(now);
@@ -73,18 +80,34 @@ TimePoint TrafficServer::ServeTurn(absl::FunctionRef<void()> interleaved_functio
   return now;
 }
 
-void TrafficServer::ServeSlice() {
-  const FairScheduler::Slice slice = scheduler_.StartSlice();
-  wire::ReceiveBuffer& input = slice_batch_.input();
+TimePoint TrafficServer::ServeSlice() {
+  const FairScheduler::Slice slice = scheduler_.StartSlice(!fanout_batch_.HasOutput());
+  Batch& batch = slice.has_fanout ? fanout_batch_ : slice_batch_;
+  wire::ReceiveBuffer& input = batch.input();
   input.Clear();
   const size_t queued_bytes = scheduler_.DequeueDatagrams(slice, input);
   const size_t ring_bytes = rings_.ReceiveSlice(slice, input);
   const Duration earlier_send_time = rings_.charged_send_time();
-  const Duration cost = MeasureExecution(slice_batch_);
-  if (ring_bytes > 0 || device_ != nullptr || agents_.HasAgents()) slice_batch_.SendOutput();
+  const Duration cost = MeasureExecution(batch);
+  if (ring_bytes > 0 || device_ != nullptr || agents_.HasAgents()) batch.SendOutput();
+  // Limits the tenant's next slice to about kDestinationsPerSlice.
+  const Duration min_cost =
+      FairScheduler::kQuantum * std::ssize(batch.open_buffers()) / kDestinationsPerSlice;
   scheduler_.ChargeTenant(slice.tenant_id, cost);
   scheduler_.EndSlice(slice, queued_bytes + ring_bytes,
-                      cost + rings_.charged_send_time() - earlier_send_time);
+                      std::max(cost + rings_.charged_send_time() - earlier_send_time, min_cost));
+  const TimePoint now = Clock::now();
+  residence_histogram_.Record(input.datagrams(), now);
+  return now;
+}
+
+void TrafficServer::RecordPendingSends(const Batch& batch) {
+  if (batch.open_buffers().size() <= FairScheduler::kMaxPendingSendCount) return;
+  for (const wire::SendBuffer& buffer : batch.open_buffers()) {
+    if (!buffer.empty() && !buffer.has_several_tenants()) {
+      scheduler_.RecordPendingSend(buffer.tenant_id());
+    }
+  }
 }
 
 void TrafficServer::ExecuteBatch(Batch& batch) {
@@ -156,7 +179,8 @@ bool TrafficServer::AdmitDatagram(const wire::Datagram& datagram, Admission admi
     }
   }
   // A lone request costs little more than its receive did. The flood queues deal with those.
-  if ((admission == Admission::kAlwaysIfOneRequest && reader.IsComplete()) ||
+  if ((admission == Admission::kAlwaysIfOneRequest && reader.IsComplete() &&
+       !scheduler_.HasFanout(tenant_id)) ||
       (admission != Admission::kNever &&
        scheduler_.AdmitToSharedBatch(tenant_id, datagram.bytes.size()))) {
     return true;
@@ -168,6 +192,7 @@ bool TrafficServer::AdmitDatagram(const wire::Datagram& datagram, Admission admi
 void TrafficServer::SendAllOutput() {
   shared_batch_.SendOutput();
   slice_batch_.SendOutput();
+  fanout_batch_.SendOutput();
   agents_.SendAllOutput();
 }
 

@@ -31,7 +31,9 @@ class TrafficServer {
   void SendAllOutput();
   // True if the next turn has work even if nothing arrives.
   bool HasWork() const { return HasOutput() || scheduler_.HasBacklog() || agents_.HasOutput(); }
-  bool HasOutput() const { return shared_batch_.HasOutput() || slice_batch_.HasOutput(); }
+  bool HasOutput() const {
+    return shared_batch_.HasOutput() || slice_batch_.HasOutput() || fanout_batch_.HasOutput();
+  }
   // Asks the rings' writers to wake the data socket. Returns false if a ring has input.
   bool PrepareToSleep() { return rings_.links().RequestDoorbells(); }
 
@@ -53,7 +55,9 @@ class TrafficServer {
   bool AdmitDatagram(const wire::Datagram& datagram, Admission admission, TimePoint now);
   // Returns the time without that of the sends, which the port charges.
   Duration MeasureExecution(Batch& batch);
-  void ServeSlice();
+  // Returns the current time.
+  TimePoint ServeSlice();
+  void RecordPendingSends(const Batch& batch);
 
   pipeline::Pipeline& pipeline_;
   wire::UdpSocket& socket_;
@@ -67,6 +71,8 @@ class TrafficServer {
   // Each has an outbox, so that the answers of the shared batch never wait behind those of slices.
   Batch shared_batch_;
   Batch slice_batch_;
+  // For the slices of tenants with fan-out.
+  Batch fanout_batch_;
   TimePoint slice_time_;
   TimePoint next_account_removal_time_;
   ResidenceHistogram residence_histogram_;

@@ -60,6 +60,10 @@ class Outbox {
   void FlushNext(size_t destination_count);
 
   bool empty() const { return open_count_ == 0; }
+  // One for each destination since the outbox was last empty. FlushNext may have emptied some.
+  std::span<const SendBuffer> open_buffers() const {
+    return std::span(buffers_).first(open_count_);
+  }
   // Calls SendBuffer::Prefault for the first `destination_count` destinations. Requires empty().
   void Prefault(size_t destination_count, size_t byte_count);
 

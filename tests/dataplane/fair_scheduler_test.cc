@@ -91,6 +91,25 @@ TEST_F(FairSchedulerTest, OnlyTheTenantThatCostTooMuchLeavesTheSharedBatch) {
   EXPECT_TRUE(scheduler_.AdmitToSharedBatch(3, 200));
 }
 
+TEST_F(FairSchedulerTest, TenantWithFanoutWaitsAloneUntilItEnds) {
+  for (uint32_t count = 0; count < FairScheduler::kMaxPendingSendCount; ++count) {
+    for (const uint32_t tenant_id : {1, 2}) scheduler_.RecordPendingSend(tenant_id);
+  }
+  scheduler_.RecordPendingSend(1);
+  scheduler_.EndTurn({});
+  EXPECT_EQ(MakeBacklog(1), 0);
+  EXPECT_FALSE(scheduler_.HasBacklog(/*includes_fanout=*/false));
+  EXPECT_GT(MakeBacklog(2), 0);
+  for (int count = 0; count < 3; ++count) {
+    EXPECT_EQ(scheduler_.StartSlice(/*includes_fanout=*/false).tenant_id, 2);
+  }
+  EXPECT_TRUE(scheduler_.StartSlice().has_fanout);
+  scheduler_.RemoveIdleAccounts();
+  EXPECT_TRUE(scheduler_.HasFanout(1));
+  scheduler_.RemoveIdleAccounts();
+  EXPECT_FALSE(scheduler_.HasFanout(1));
+}
+
 TEST_F(FairSchedulerTest, PreemptionCostsATenantABoundedNumberOfRounds) {
   MakeBacklog(1);
   scheduler_.ChargeTenant(2, std::chrono::seconds(1));
