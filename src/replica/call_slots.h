@@ -38,7 +38,7 @@ inline constexpr SlotLimits kSmallCallSlots{.slot_count = 8,
 // 64 MB/s in all.
 inline constexpr SlotLimits kMemorySlots{4, std::chrono::microseconds(64)};
 // Those of them that move over 256 KiB, while they are at the switch: 16 MB/s. The largest occupies
-// the switch's control thread and its connection for about 20 ms.
+// the switch's control thread for about 10 ms.
 inline constexpr SlotLimits kLargeMemorySlots{1, std::chrono::microseconds(64)};
 // 8 MB/s. A byte of a record costs several times as much as a byte of memory contents.
 inline constexpr SlotLimits kListSlots{1, std::chrono::microseconds(128)};

@@ -21,6 +21,13 @@ size_t CountMovedBytes(const proto::AccessMemoryRequest& request,
   return request.ByteSizeLong() + word_count * sizeof(Word);
 }
 
+void AppendPart(const proto::MemoryResult& part, proto::MemoryResult& total) {
+  auto& arrays = *total.mutable_result()->mutable_arrays();
+  for (int index = 0; index < arrays.size(); ++index)
+    arrays[index].MergeFrom(part.result().arrays().at(index));
+  total.set_more_parts_follow(part.more_parts_follow());
+}
+
 }  // namespace
 
 ResultTask<proto::AccessMemoryResult> MemoryRelay::Access(proto::CellRequest lookup,
@@ -44,7 +51,8 @@ ResultTask<proto::AccessMemoryResult> MemoryRelay::Access(proto::CellRequest loo
       permit = co_await large_command_slots_.Acquire();
     }
     if (response.has_peer()) {
-      result = co_await SendCommand(response.peer(), request, lookup.request_time_ms());
+      result =
+          co_await SendCommand(response.peer(), request, lookup.request_time_ms(), slot != nullptr);
     }
     permit.reset();
     if (slot)
@@ -60,7 +68,8 @@ ResultTask<proto::AccessMemoryResult> MemoryRelay::Access(proto::CellRequest loo
 }
 
 ResultTask<proto::AccessMemoryResult> MemoryRelay::SendCommand(
-    const proto::Peer& peer, const proto::AccessMemoryRequest& request, int64_t request_time_ms) {
+    const proto::Peer& peer, const proto::AccessMemoryRequest& request, int64_t request_time_ms,
+    bool is_large) {
   CAPSULE_CO_ASSIGN_OR_RETURN(const Address address, Address::Parse(peer.node_address()));
   const uint64_t call_id = GenerateRandomUint64();
   proto::NodeMessage message;
@@ -68,16 +77,24 @@ ResultTask<proto::AccessMemoryResult> MemoryRelay::SendCommand(
   command.set_call_id(call_id);
   command.set_incarnation(peer.incarnation());
   command.set_request_time_ms(request_time_ms);
+  if (is_large && request.snapshot())
+    command.set_max_part_words(kMaxSmallCommandBytes / sizeof(Word));
   *command.mutable_request() = request;
   bus_.SendToNode(address, std::move(message));
 
   const auto executor = co_await asio::this_coro::executor;
-  PendingCommand pending{asio::steady_timer(executor, kCommandTimeout), std::nullopt};
+  PendingCommand pending{asio::steady_timer(executor), std::nullopt};
   commands_[call_id] = &pending;
   asio::error_code cancellation;
-  co_await pending.timer.async_wait(asio::redirect_error(asio::use_awaitable, cancellation));
+  const auto is_complete = [&] { return pending.result && !pending.result->more_parts_follow(); };
+  for (bool has_new_parts = true; has_new_parts && !is_complete();) {
+    const uint32_t part_count = pending.part_count;
+    pending.timer.expires_after(kCommandTimeout);
+    co_await pending.timer.async_wait(asio::redirect_error(asio::use_awaitable, cancellation));
+    has_new_parts = pending.part_count > part_count;
+  }
   commands_.erase(call_id);
-  if (!pending.result) {
+  if (!is_complete()) {
     co_return MakeError(absl::StatusCode::kUnavailable, "switch {} did not answer",
                         peer.switch_id());
   }
@@ -88,9 +105,15 @@ ResultTask<proto::AccessMemoryResult> MemoryRelay::SendCommand(
 
 void MemoryRelay::HandleResult(proto::MemoryResult result) {
   const auto found = commands_.find(result.call_id());
-  if (found == commands_.end()) return;
-  found->second->result = std::move(result);
-  found->second->timer.cancel();
+  // After a lost part, the command times out.
+  if (found == commands_.end() || result.part_index() != found->second->part_count) return;
+  PendingCommand& pending = *found->second;
+  if (pending.part_count++ == 0) {
+    pending.result = std::move(result);
+  } else {
+    AppendPart(result, *pending.result);
+  }
+  if (!pending.result->more_parts_follow()) pending.timer.cancel();
 }
 
 }  // namespace capsule::replica

@@ -24,13 +24,15 @@ class MemoryRelay {
  private:
   struct PendingCommand {
     asio::steady_timer timer;
+    // The parts so far.
     std::optional<proto::MemoryResult> result;
+    uint32_t part_count = 0;
   };
 
   // UNAVAILABLE when the switch asks for a repeat or does not answer.
   ResultTask<proto::AccessMemoryResult> SendCommand(const proto::Peer& peer,
                                                     const proto::AccessMemoryRequest& request,
-                                                    int64_t request_time_ms);
+                                                    int64_t request_time_ms, bool is_large);
 
   CellRouter& router_;
   const ReplicaBus& bus_;

@@ -46,7 +46,8 @@ void MemoryCommands::Enqueue(Address sender, proto::MemoryCommand command) {
   proto::AccessMemoryRequest& request = *command.mutable_request();
   requests::HistoryEntry entry = requests::MakeHistoryEntry(
       request.request_id(), command.request_time_ms(), ComputeBodyDigest(request));
-  calls_.push_back({sender, command.call_id(), std::move(request), std::move(entry)});
+  calls_.push_back(
+      {sender, command.call_id(), command.max_part_words(), std::move(request), std::move(entry)});
 }
 
 void MemoryCommands::FailQueuedCommands(const std::string& reason) {
@@ -122,7 +123,10 @@ std::optional<absl::StatusOr<proto::AccessMemoryResult>> MemoryCommands::AnswerW
 
 void MemoryCommands::AnswerFirstCall(absl::StatusOr<proto::AccessMemoryResult> result) {
   const Call& call = calls_.front();
-  if (result.ok()) {
+  if (result.ok() && call.max_part_words > 0) {
+    context_.snapshot_sender.Add(call.sender, call.call_id, call.max_part_words,
+                                 *std::move(result));
+  } else if (result.ok()) {
     proto::MemoryResult& answer = *context_.effects.AddMessage(call.sender).mutable_memory_result();
     answer.set_call_id(call.call_id);
     *answer.mutable_result() = *std::move(result);

@@ -44,6 +44,7 @@ class MemoryCommands {
   struct Call {
     Address sender;
     uint64_t call_id;
+    uint32_t max_part_words;
     proto::AccessMemoryRequest request;
     requests::HistoryEntry history_entry;
   };

@@ -70,8 +70,12 @@ Effects SwitchCore::Poll(TimePoint now) {
   for (const Address recipient : std::exchange(report_recipients_, {})) AddReport(recipient);
   liveness_.SetHeartbeat(MakeHeartbeat());
 
+  if (auto part = context_.snapshot_sender.TakePart(now)) {
+    *context_.effects.AddMessage(part->first).mutable_memory_result() = std::move(part->second);
+  }
   Effects effects = context_.effects.TakeEffects();
-  effects.next_poll_time = std::min(driver_time, traffic_time);
+  effects.next_poll_time =
+      std::min({driver_time, traffic_time, context_.snapshot_sender.GetNextPartTime()});
   return effects;
 }
 

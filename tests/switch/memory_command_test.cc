@@ -32,8 +32,9 @@ class MemoryCommandTest : public testing::Test {
     return request;
   }
 
-  void SendCommand(const proto::AccessMemoryRequest& request) {
+  void SendCommand(const proto::AccessMemoryRequest& request, uint32_t max_part_words = 0) {
     proto::NodeMessage message;
+    message.mutable_memory_command()->set_max_part_words(max_part_words);
     message.mutable_memory_command()->set_incarnation(node_->peer().incarnation());
     const auto time =
         request_times_ms_.emplace(request.request_id(), request_times_ms_.size()).first;
@@ -96,6 +97,18 @@ TEST_F(MemoryCommandTest, SnapshotAndClearSplitTheCapsuleOrderAtOnePoint) {
   EXPECT_EQ(snapshot_count, 1U);
   EXPECT_EQ(result.arrays(1).words(kRowCount - 1), snapshot_count);
   EXPECT_THAT(AddToCounters().results, Each(executed_count + 1 - snapshot_count));
+}
+
+TEST_F(MemoryCommandTest, AnotherAnswerPassesBetweenThePartsOfASnapshot) {
+  AddToCounters();
+  SendCommand(MakeRequest("", true, false), /*max_part_words=*/1500);
+  EXPECT_EQ(WaitForResult().value().arrays(1).words_size(), 500);
+  EXPECT_TRUE(RunCommand(MakeRequest("clear", false, true)).value().arrays().empty());
+  fleet_.RunFor(SnapshotSender::kPartInterval);
+  const proto::AccessMemoryResult last_part = WaitForResult().value();
+  EXPECT_TRUE(last_part.arrays(0).words().empty());
+  ASSERT_EQ(last_part.arrays(1).words_size(), 500);
+  EXPECT_EQ(last_part.arrays(1).words(499), 1U);
 }
 
 TEST_F(MemoryCommandTest, LoadsTheGivenArraysAndKeepsTheOthers) {
