@@ -3,7 +3,7 @@
 ## Problem
 
 At b6c482b all 29 history scenarios passed, while short scripts made the same build lose acknowledged
-writes, accept revoked credentials and let one tenant destroy its neighbours' state. The checks were
+writes, accept revoked credentials and let one tenant destroy its neighbors' state. The checks were
 sound. The workload never reached the faults.
 
 | Fault | Why the history check missed it |
@@ -44,7 +44,7 @@ Seed 1, on a shared 32-core machine with a load average of 70 to 135. `no_fault`
 | `tenants_wiped_disk` | 10 `tenants`, 3 `access`, 1 `convergence` | A credential worked 4 s after its tenant's deletion. The third member had not rejoined after 30 s |
 | `tenants_old_disk` | 7 `tenants`, 5 `access`, 1 `convergence` | The same |
 | `restart_wiped_disk` | 4,386 `durability`, 2,850 `access`, 44 `isolation`, 14 others | An acknowledged allocation "does not exist", and a deleted one serves |
-| `oversized_calls` | 11 `needless_loss`, 1 `call_isolation` | Neighbours lost their epoch without a fault |
+| `oversized_calls` | 11 `needless_loss`, 1 `call_isolation` | Neighbors lost their epoch without a fault |
 | `fanout` | 8 `needless_loss`, 151 `availability`, 2 `call_isolation` | The same |
 
 ## First versions that passed on b6c482b
@@ -64,7 +64,7 @@ Each of the eleven scenarios passed once its fix was in, with a load average of 
 
 | Run | Result |
 |---|---|
-| `fanout` over UDP, with every process on two shared cores | Failed in 5 of 5 runs: no epoch was lost, but 37 to 2,203 capsules of neighbours timed out. The last run, at ff8f721, also delayed four calls beyond 1 s. One run with rings passed |
+| `fanout` over UDP, with every process on two shared cores | Failed in 5 of 5 runs: no epoch was lost, but 37 to 2,203 capsules of neighbors timed out. The last run, at ff8f721, also delayed four calls beyond 1 s. One run with rings passed |
 | `queue` | A cancellation that raced with the queue timeout returned OK, but its call was refused instead of cancelled |
 | `old_disk` | Inconclusive: a failover took 1,309 ms, of which the machine stalled for 448 ms |
 | `bystander_latency` | Passed twice and was inconclusive three times. The p99 between changes was 2.6 to 18 ms, so none of these runs says anything about P4 |

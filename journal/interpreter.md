@@ -81,7 +81,7 @@ What it costs:
 
 - Placement must prefer equal block indexes. It does so without changing which stage a block is in, so
   refusals are unchanged. With wide tables filling from the bottom and narrow ones from the top, 88% of
-  neighbouring blocks stay aligned under churn at about 75% full (`KeepsMostRowsAlignedUnderChurn`).
+  neighboring blocks stay aligned under churn at about 75% full (`KeepsMostRowsAlignedUnderChurn`).
 - With no block aligned the cold pipeline takes 266 ns, against 184 aligned.
 - A block is no longer contiguous. For a 492 KiB allocation, in us before and after (shared VM): keyed
   growth 44, 72; relocation 39, 219; zeroing 27, 97; snapshot and clear 46, 267. The longest slice went

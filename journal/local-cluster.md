@@ -22,7 +22,7 @@ compared by reasoning, and only the last was built.
 | Option | Why not |
 |---|---|
 | A drop list in the message bus | A test hook in production code, and etcd would not obey it |
-| A proxy in front of each node | Changes latency and TCP behaviour, and etcd's peer URLs are shared by all members, so a proxy cannot tell who dials |
+| A proxy in front of each node | Changes latency and TCP behavior, and etcd's peer URLs are shared by all members, so a proxy cannot tell who dials |
 | nftables on loopback addresses | Works for the bus, which binds its source address. etcd cannot, so all of its connections come from 127.0.0.1 |
 | nftables by owner or cgroup | An unprivileged user namespace maps one uid and one gid, and cannot create cgroups |
 | A namespace for every node | 1,000 veth pairs, and capsules would take a different path than in other runs |

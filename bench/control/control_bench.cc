@@ -9,7 +9,7 @@
 #include <thread>
 
 #include "base/check.h"
-#include "fleet/local_cluster.h"
+#include "launcher/local_cluster.h"
 #include "replica/etcd_probe.h"
 
 namespace capsule {

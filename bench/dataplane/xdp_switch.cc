@@ -15,7 +15,7 @@
 #include "base/status.h"
 #include "dataplane/servers.h"
 #include "fleet/child_process.h"
-#include "fleet/private_network.h"
+#include "launcher/private_network.h"
 
 namespace capsule::bench {
 namespace {

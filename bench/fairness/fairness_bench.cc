@@ -17,7 +17,7 @@
 #include "base/file.h"
 #include "capsule/channel.h"
 #include "capsule/endpoint.h"
-#include "fleet/local_cluster.h"
+#include "launcher/local_cluster.h"
 #include "wire/udp_socket.h"
 
 namespace capsule {

@@ -9,8 +9,8 @@
 
 #include "base/file.h"
 #include "base/process.h"
-#include "fleet/local_cluster.h"
 #include "floods.h"
+#include "launcher/local_cluster.h"
 
 namespace capsule {
 namespace {

@@ -6,6 +6,7 @@
 #include <functional>
 #include <vector>
 
+#include "base/allocation_id.h"
 #include "base/timing.h"
 #include "capsule/address.h"
 #include "capsule/control.pb.h"
@@ -15,14 +16,6 @@ namespace capsule::allocator {
 
 // The longest that the caller should leave between calls of Cell::Tick.
 inline constexpr Duration kTickInterval = std::chrono::milliseconds(10);
-
-// An allocation ID is the creating cell followed by a number of this many bits.
-inline constexpr int kAllocationNumberBits = 48;
-
-// The cell that created an allocation. It owns the allocation or keeps a forwarding record.
-constexpr uint32_t GetCreatingCell(AllocationId allocation_id) {
-  return static_cast<uint32_t>(allocation_id >> kAllocationNumberBits);
-}
 
 struct CellOptions {
   // Below 65536.

@@ -6,9 +6,9 @@
 #include "cli/commands.h"
 #include "cli/launcher.h"
 #include "cli/launcher_socket.h"
-#include "fleet/local_fleet.h"
 #include "fleet/profile.h"
-#include "fleet/state_directory.h"
+#include "launcher/local_fleet.h"
+#include "launcher/state_directory.h"
 
 namespace capsule::cli {
 namespace {

@@ -10,7 +10,7 @@
 #include "cli/launcher.h"
 #include "cli/launcher_socket.h"
 #include "fleet/profile.h"
-#include "fleet/state_directory.h"
+#include "launcher/state_directory.h"
 
 namespace capsule::cli {
 namespace {

@@ -10,9 +10,9 @@
 #include <set>
 
 #include "cli/launcher_socket.h"
-#include "fleet/local_fleet.h"
 #include "fleet/profile.h"
-#include "fleet/state_directory.h"
+#include "launcher/local_fleet.h"
+#include "launcher/state_directory.h"
 #include "security/crypto.h"
 
 namespace capsule::cli {

@@ -14,7 +14,7 @@
 
 #include "base/file.h"
 #include "cli/context.h"
-#include "fleet/local_cluster.h"
+#include "launcher/local_cluster.h"
 
 namespace capsule::cli {
 

@@ -3,7 +3,7 @@
 #include <sys/socket.h>
 #include <sys/un.h>
 
-#include "fleet/state_directory.h"
+#include "launcher/state_directory.h"
 
 namespace capsule::cli {
 namespace {

@@ -7,7 +7,7 @@
 #include "cli/formatting.h"
 #include "cli/launcher.h"
 #include "cli/launcher_socket.h"
-#include "fleet/state_directory.h"
+#include "launcher/state_directory.h"
 
 namespace capsule::cli {
 namespace {

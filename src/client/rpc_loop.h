@@ -13,10 +13,11 @@
 #include <thread>
 #include <vector>
 
-#include "allocator/cell_options.h"
+#include "base/allocation_id.h"
 #include "base/fork.h"
 #include "base/timing.h"
 #include "capsule/client.h"
+#include "capsule/control.pb.h"
 #include "client/replica_chooser.h"
 #include "client/replica_set.h"
 #include "requests/request_id.h"
@@ -111,7 +112,7 @@ class RpcLoop {
     auto call = std::make_shared<RetriedCall>();
     call->path = method.path;
     if constexpr (requires { request.allocation_id(); }) {
-      call->cell = allocator::GetCreatingCell(request.allocation_id());
+      call->cell = GetCreatingCell(request.allocation_id());
     }
     call->prefers_leader = call->cell || kReturnsChange;
     call->needs_quorum = !std::is_same_v<ResponseProto, proto::FleetStatus> &&
@@ -121,8 +122,7 @@ class RpcLoop {
       absl::StatusOr<ResponseProto> response = rpc::DecodeMessage<ResponseProto>(answer.message);
       if constexpr (kReturnsChange) {
         if (response.ok() && answer.leader) {
-          chooser_.RecordLeader(allocator::GetCreatingCell(response->allocation().id()),
-                                *answer.leader);
+          chooser_.RecordLeader(GetCreatingCell(response->allocation().id()), *answer.leader);
         }
       }
       callback(std::move(response));

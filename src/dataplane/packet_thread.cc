@@ -267,7 +267,7 @@ uint64_t PacketThread::GetReceiveDropCount() const {
 
 uint32_t PacketThread::GetLinkCount() const { return loop_->traffic_.link_count(); }
 
-ResidenceHistogram::Counts PacketThread::GetResidenceHistogram() const {
+port::ResidenceHistogram::Counts PacketThread::GetResidenceHistogram() const {
   return loop_->traffic_.residence_histogram().GetCounts();
 }
 

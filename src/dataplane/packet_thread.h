@@ -17,8 +17,8 @@
 #include "base/timing.h"
 #include "capsule/address.h"
 #include "dataplane/device_port.h"
-#include "dataplane/residence_histogram.h"
 #include "pipeline/job.h"
+#include "port/residence_histogram.h"
 
 namespace capsule::dataplane {
 
@@ -74,7 +74,7 @@ class PacketThread {
   uint64_t GetReceiveDropCount() const;
   // The shared-memory links to clients and endpoints.
   uint32_t GetLinkCount() const;
-  ResidenceHistogram::Counts GetResidenceHistogram() const;
+  port::ResidenceHistogram::Counts GetResidenceHistogram() const;
 
  private:
   class Loop;

@@ -8,8 +8,8 @@
 #include "dataplane/batch.h"
 #include "dataplane/device_port.h"
 #include "dataplane/fair_scheduler.h"
-#include "dataplane/residence_histogram.h"
 #include "dataplane/ring_port.h"
+#include "port/residence_histogram.h"
 
 namespace capsule::dataplane {
 
@@ -39,7 +39,7 @@ class TrafficServer {
 
   FairScheduler& scheduler() { return scheduler_; }
   // These are thread-safe.
-  const ResidenceHistogram& residence_histogram() const { return residence_histogram_; }
+  const port::ResidenceHistogram& residence_histogram() const { return residence_histogram_; }
   uint64_t drop_count() const { return drop_count_; }
   uint32_t link_count() const { return link_count_; }
 
@@ -75,7 +75,7 @@ class TrafficServer {
   Batch fanout_batch_;
   TimePoint slice_time_;
   TimePoint next_account_removal_time_;
-  ResidenceHistogram residence_histogram_;
+  port::ResidenceHistogram residence_histogram_;
   std::atomic<uint64_t> drop_count_ = 0;
   std::atomic<uint32_t> link_count_ = 0;
 };

@@ -8,7 +8,7 @@
 #include <optional>
 
 #include "capsule/client.h"
-#include "fleet/local_cluster.h"
+#include "launcher/local_cluster.h"
 #include "loadgen/population.h"
 #include "loadgen/report.h"
 #include "loadgen/thread_plan.h"

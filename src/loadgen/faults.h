@@ -8,7 +8,7 @@
 #include <thread>
 #include <vector>
 
-#include "fleet/local_cluster.h"
+#include "launcher/local_cluster.h"
 #include "loadgen/notice_checker.h"
 #include "loadgen/run_state.h"
 #include "loadgen/samplers.h"

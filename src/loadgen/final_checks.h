@@ -2,7 +2,7 @@
 #pragma once
 
 #include "capsule/client.h"
-#include "fleet/local_cluster.h"
+#include "launcher/local_cluster.h"
 #include "loadgen/report.h"
 
 namespace capsule::loadgen {

@@ -7,7 +7,7 @@
 #include <string>
 #include <vector>
 
-#include "fleet/core_placement.h"
+#include "launcher/core_placement.h"
 #include "loadgen/bystander.h"
 #include "loadgen/faults.h"
 #include "loadgen/notice_checker.h"

@@ -2,12 +2,12 @@
 
 #include <map>
 
-#include "dataplane/residence_histogram.h"
+#include "port/residence_histogram.h"
 
 namespace capsule::loadgen {
 namespace {
 
-using dataplane::ResidenceHistogram;
+using port::ResidenceHistogram;
 
 // Switches report once a second.
 constexpr double kMaxReportAgeS = 1.1;

@@ -12,7 +12,7 @@
 #include "base/timing.h"
 #include "capsule/channel.h"
 #include "capsule/endpoint.h"
-#include "fleet/switch_assignment.h"
+#include "launcher/switch_assignment.h"
 #include "loadgen/tenant.h"
 #include "loadgen/workload.h"
 

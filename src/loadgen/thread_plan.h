@@ -3,7 +3,7 @@
 
 #include <cstdint>
 
-#include "fleet/core_placement.h"
+#include "launcher/core_placement.h"
 #include "loadgen/workload.h"
 
 namespace capsule::loadgen {

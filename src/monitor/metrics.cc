@@ -9,7 +9,7 @@
 #include <vector>
 
 #include "capsule/limits.h"
-#include "dataplane/residence_histogram.h"
+#include "port/residence_histogram.h"
 
 namespace capsule::monitor {
 namespace {
@@ -51,7 +51,7 @@ class Exposition {
 
   // Each bucket's bound is four times the previous one, which keeps the series few.
   void AddResidence(const Labels& labels, std::span<const uint64_t> counts) {
-    using dataplane::ResidenceHistogram;
+    using port::ResidenceHistogram;
     if (counts.size() != ResidenceHistogram::kBucketCount) return;
     const std::string name = "switch_residence_seconds";
     Add(name, "Time of request datagrams in the switch.", labels, 0);

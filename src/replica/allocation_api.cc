@@ -119,7 +119,7 @@ Task<absl::Status> AllocationApi::SelectOwner(Caller& caller, AllocationId id) {
 absl::StatusOr<proto::CellRequest> AllocationApi::MakeAllocationRequest(const Caller& caller,
                                                                         AllocationId id) const {
   proto::CellRequest request = MakeCellRequest(caller);
-  request.set_cell(allocator::GetCreatingCell(id));
+  request.set_cell(GetCreatingCell(id));
   if (request.cell() < router_.cell_count()) return request;
   return MakeError(absl::StatusCode::kNotFound, "allocation {:016x} does not exist", id);
 }

@@ -270,7 +270,7 @@ void AllocationMirror::ApplyList(uint32_t cell, const proto::CellResponse& respo
 
 Task<void> AllocationMirror::ResolveMissingAllocation(AllocationId id) {
   proto::CellRequest request;
-  request.set_cell(allocator::GetCreatingCell(id));
+  request.set_cell(GetCreatingCell(id));
   request.set_is_operator(true);
   request.mutable_get()->set_allocation_id(id);
   const auto response = co_await router_.Call(request, TimePoint::max());

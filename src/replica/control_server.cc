@@ -334,7 +334,7 @@ void ControlServer::AppendAuditRecord(const rpc::ServerCall& call, const absl::S
 }
 
 void ControlServer::AddLeaderTrailer(rpc::ServerCall& call, AllocationId id) const {
-  if (const auto address = parts_.router.FindRemoteLeader(allocator::GetCreatingCell(id))) {
+  if (const auto address = parts_.router.FindRemoteLeader(GetCreatingCell(id))) {
     call.AddTrailer(rpc::kLeaderKey, address->ToString());
   }
 }

@@ -131,7 +131,7 @@ void SwitchNode::SendMessages(std::vector<OutgoingMessage> messages, bool holds_
 }
 
 void SwitchNode::PublishTraffic(proto::Report& report) const {
-  const dataplane::ResidenceHistogram::Counts counts = packet_thread_->GetResidenceHistogram();
+  const port::ResidenceHistogram::Counts counts = packet_thread_->GetResidenceHistogram();
   report.mutable_residence_counts()->Assign(counts.begin(), counts.end());
   report.set_certificate_expiry_unix_s(certificate_expiry_unix_s_);
   if (load_file_.is_open()) {

@@ -11,8 +11,8 @@
 
 #include "capsule/channel.h"
 #include "capsule/endpoint.h"
-#include "fleet/partition_network.h"
 #include "fleet/profile.h"
+#include "launcher/partition_network.h"
 #include "port/link_mappings.h"
 #include "support/cluster_fixture.h"
 

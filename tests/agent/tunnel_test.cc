@@ -7,7 +7,7 @@
 #include <random>
 
 #include "agent/socket_registry.h"
-#include "fleet/private_network.h"
+#include "launcher/private_network.h"
 #include "support/test_helpers.h"
 
 namespace capsule::port {

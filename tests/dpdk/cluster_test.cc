@@ -12,9 +12,9 @@
 #include "capsule/channel.h"
 #include "capsule/client.h"
 #include "capsule/endpoint.h"
-#include "fleet/node_process.h"
-#include "fleet/private_network.h"
 #include "fleet/profile.h"
+#include "launcher/node_process.h"
+#include "launcher/private_network.h"
 #include "support/test_helpers.h"
 #include "wire/udp_socket.h"
 

@@ -2,9 +2,9 @@
 
 #include <gmock/gmock.h>
 
-#include "fleet/local_fleet.h"
 #include "fleet/profile.h"
-#include "fleet/state_directory.h"
+#include "launcher/local_fleet.h"
+#include "launcher/state_directory.h"
 #include "support/test_helpers.h"
 
 namespace capsule {

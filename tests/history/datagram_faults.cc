@@ -11,7 +11,7 @@
 #include "base/file.h"
 #include "base/status.h"
 #include "fleet/child_process.h"
-#include "fleet/private_network.h"
+#include "launcher/private_network.h"
 
 namespace capsule::history {
 namespace {

@@ -5,8 +5,8 @@
 #include <mutex>
 #include <optional>
 
-#include "fleet/local_cluster.h"
 #include "history/scenarios.h"
+#include "launcher/local_cluster.h"
 
 namespace capsule::history {
 

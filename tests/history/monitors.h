@@ -4,8 +4,8 @@
 #include <filesystem>
 #include <stop_token>
 
-#include "fleet/local_cluster.h"
 #include "history/recording.h"
+#include "launcher/local_cluster.h"
 
 namespace capsule::history {
 

@@ -3,8 +3,8 @@
 
 #include <filesystem>
 
-#include "fleet/local_cluster.h"
 #include "history/scenarios.h"
+#include "launcher/local_cluster.h"
 
 namespace capsule::history {
 

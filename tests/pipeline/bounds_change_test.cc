@@ -85,16 +85,16 @@ TEST_F(BoundsChangeTest, RepeatedWriteKeepsTheLimitThatItFoundAtIngress) {
 }
 
 TEST_F(BoundsChangeTest, RemovedAllocationNeverReachesItsSuccessorInTheMatchTable) {
-  const Bounds neighbour = MakeBounds(2, kMaxArrays, 300, 200);
-  pipeline_.Publish(neighbour);
+  const Bounds neighbor = MakeBounds(2, kMaxArrays, 300, 200);
+  pipeline_.Publish(neighbor);
   switch_.SubmitCapsule(target_, program_, {kRow, 1});
-  switch_.SubmitCapsule(GetTarget(neighbour), program_, {kRow, 2});
+  switch_.SubmitCapsule(GetTarget(neighbor), program_, {kRow, 2});
   pipeline_.Remove(1);
   pipeline_.Publish(MakeBounds(3, kMaxArrays, 300, 300));
 
   EXPECT_EQ(switch_.TakeOutput().replies.size(), 2);
   EXPECT_THAT(GetRow(old_bounds_, kRow), Each(1));
-  EXPECT_THAT(GetRow(neighbour, kRow), Each(2));
+  EXPECT_THAT(GetRow(neighbor, kRow), Each(2));
   EXPECT_EQ(switch_.CountNonzeroWords(), 2 * kMaxArrays);
   EXPECT_EQ(switch_.RunCapsule(target_, program_, {kRow, 1}).header.status,
             ReplyStatus::kUnknownAllocation);

@@ -23,7 +23,7 @@ struct GeneratedAllocation {
   Allocation model;
   pipeline::Bounds bounds;
 };
-// Arrays span stages and have scattered blocks. Allocations 0 and 1 use neighbouring blocks.
+// Arrays span stages and have scattered blocks. Allocations 0 and 1 use neighboring blocks.
 GeneratedAllocation GenerateAllocation(AllocationId allocation_id);
 
 }  // namespace capsule::model

@@ -68,10 +68,10 @@ TEST_F(IngressTest, EveryTokenBitIsChecked) {
 }
 
 TEST_F(IngressTest, ForgedIdentifiersHaveNoEffect) {
-  const Bounds neighbour = MakeBounds(2, 2, kRowCount, 1);
-  pipeline_.Publish(neighbour);
-  EXPECT_EQ(RunWrite({2, neighbour.tenant_id, 7, target_.token}), ReplyStatus::kAccessDenied);
-  EXPECT_EQ(RunWrite({1, neighbour.tenant_id, 7, target_.token}), ReplyStatus::kAccessDenied);
+  const Bounds neighbor = MakeBounds(2, 2, kRowCount, 1);
+  pipeline_.Publish(neighbor);
+  EXPECT_EQ(RunWrite({2, neighbor.tenant_id, 7, target_.token}), ReplyStatus::kAccessDenied);
+  EXPECT_EQ(RunWrite({1, neighbor.tenant_id, 7, target_.token}), ReplyStatus::kAccessDenied);
   EXPECT_EQ(RunWrite({1, target_.tenant_id, 7, {}}), ReplyStatus::kAccessDenied);
   EXPECT_EQ(RunWrite({3, target_.tenant_id, 7, target_.token}), ReplyStatus::kUnknownAllocation);
   const Reply reply = switch_.RunCapsule({1, target_.tenant_id, 6, target_.token}, write_, {0});
@@ -255,12 +255,12 @@ TEST_F(IngressTest, UnauthenticatedSendersGetFewerBytesAtALimitedRate) {
   EXPECT_EQ(RunWrite(target_), ReplyStatus::kOk);
 }
 
-TEST_F(IngressTest, FloodIsThrottledExplicitlyAndSparesNeighbours) {
-  const Bounds neighbour = MakeBounds(2, 2, kRowCount, 1);
-  pipeline_.Publish(neighbour);
+TEST_F(IngressTest, FloodIsThrottledExplicitlyAndSparesNeighbors) {
+  const Bounds neighbor = MakeBounds(2, 2, kRowCount, 1);
+  pipeline_.Publish(neighbor);
   ChangeAccess([](Access& access) { access.max_packets_per_s = 1000; });
   EXPECT_EQ(CountReplies(target_, 300, ReplyStatus::kThrottled), 200);
-  EXPECT_EQ(CountReplies(GetTarget(neighbour), 300, ReplyStatus::kOk), 300);
+  EXPECT_EQ(CountReplies(GetTarget(neighbor), 300, ReplyStatus::kOk), 300);
   // Publishing new bounds refills nothing, and time refills at the configured rate.
   pipeline_.Publish(bounds_);
   pipeline_.SetTime(TimePoint(milliseconds(25)), 0);

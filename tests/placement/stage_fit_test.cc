@@ -96,7 +96,7 @@ TEST(StageFitTest, UsesEveryBlockOfAFragmentedSwitch) {
   EXPECT_FALSE(FitLayout(free_blocks, std::vector{kBlocksPerSwitch / 2 + 1}, {}));
 }
 
-// Returns the share of the neighbouring blocks in `layouts` that have the same index in their
+// Returns the share of the neighboring blocks in `layouts` that have the same index in their
 // stages.
 double GetAlignedShare(std::span<const BlockLayout> layouts) {
   double pair_count = 0;

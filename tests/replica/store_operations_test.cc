@@ -9,7 +9,7 @@
 #include "base/file.h"
 #include "control_fixture.h"
 #include "etcd_probe.h"
-#include "fleet/node_process.h"
+#include "launcher/node_process.h"
 
 namespace capsule {
 namespace {

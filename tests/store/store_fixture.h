@@ -6,8 +6,8 @@
 #include <array>
 #include <asio/executor_work_guard.hpp>
 
-#include "fleet/local_fleet.h"
 #include "fleet/profile.h"
+#include "launcher/local_fleet.h"
 #include "store/store_client.h"
 #include "store/supervisor.h"
 #include "support/test_helpers.h"

@@ -9,7 +9,7 @@
 #include <vector>
 
 #include "fleet/child_process.h"
-#include "fleet/local_cluster.h"
+#include "launcher/local_cluster.h"
 #include "support/test_helpers.h"
 
 namespace capsule {

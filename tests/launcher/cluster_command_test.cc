@@ -5,7 +5,7 @@
 #include <nlohmann/json.hpp>
 
 #include "base/file.h"
-#include "fleet/local_fleet.h"
+#include "launcher/local_fleet.h"
 #include "support/cluster_fixture.h"
 
 namespace capsule {
@@ -124,8 +124,8 @@ TEST_F(ClusterCommandTest, CommandsReachAPartitionableCluster) {
   if (!IsInPrivateNetwork()) GTEST_SKIP() << "the kernel refuses a private network";
   RunForJson({"up", "--partitionable"});
   RunForJson({"fault", "partition", "switch:3"});
-  EXPECT_TRUE(WaitUntil(
-      [&] { return RunForJson({"switch", "list"})["switches"][2]["state"] == "down"; }));
+  EXPECT_TRUE(
+      WaitUntil([&] { return RunForJson({"switch", "list"})["switches"][2]["state"] == "down"; }));
   EXPECT_THAT(Run({"exec", "--", "cat", "/proc/net/dev"}).output, HasSubstr("cap"));
   EXPECT_THAT(*ReadFile("/proc/self/net/dev"), testing::Not(HasSubstr("cap")));
   RunForJson({"fault", "recover", "switch:3"});

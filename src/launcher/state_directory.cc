@@ -1,4 +1,4 @@
-#include "fleet/state_directory.h"
+#include "launcher/state_directory.h"
 
 #include <sys/file.h>
 

@@ -1,4 +1,4 @@
-#include "fleet/switch_assignment.h"
+#include "launcher/switch_assignment.h"
 
 #include <numeric>
 

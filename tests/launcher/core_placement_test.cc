@@ -1,4 +1,4 @@
-#include "fleet/core_placement.h"
+#include "launcher/core_placement.h"
 
 #include <gmock/gmock.h>
 #include <sched.h>
@@ -6,7 +6,7 @@
 #include <numeric>
 #include <sstream>
 
-#include "fleet/local_cluster.h"
+#include "launcher/local_cluster.h"
 #include "support/test_helpers.h"
 
 namespace capsule {

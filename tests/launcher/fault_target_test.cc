@@ -1,8 +1,8 @@
-#include "fleet/fault_target.h"
+#include "launcher/fault_target.h"
 
 #include <absl/strings/str_join.h>
 
-#include "fleet/local_fleet.h"
+#include "launcher/local_fleet.h"
 #include "support/test_helpers.h"
 
 namespace capsule {

@@ -14,10 +14,10 @@
 
 #include "base/timing.h"
 #include "capsule/client.h"
-#include "fleet/core_placement.h"
 #include "fleet/fleet_file.h"
-#include "fleet/node_process.h"
-#include "fleet/private_network.h"
+#include "launcher/core_placement.h"
+#include "launcher/node_process.h"
+#include "launcher/private_network.h"
 
 namespace capsule {
 

@@ -11,7 +11,7 @@
 
 #include "wire/receive_buffer.h"
 
-namespace capsule::dataplane {
+namespace capsule::port {
 
 // One thread records, and any may read.
 class ResidenceHistogram {
@@ -55,4 +55,4 @@ class ResidenceHistogram {
 static_assert(ResidenceHistogram::GetBucketIndex(INT32_MAX) + 1 ==
               ResidenceHistogram::kBucketCount);
 
-}  // namespace capsule::dataplane
+}  // namespace capsule::port

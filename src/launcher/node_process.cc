@@ -1,4 +1,4 @@
-#include "fleet/node_process.h"
+#include "launcher/node_process.h"
 
 #include <absl/strings/numbers.h>
 #include <absl/strings/str_join.h>

@@ -1,4 +1,4 @@
-#include "fleet/local_cluster.h"
+#include "launcher/local_cluster.h"
 
 #include <condition_variable>
 #include <map>
@@ -7,11 +7,11 @@
 #include <thread>
 
 #include "base/temporary_directory.h"
-#include "fleet/fault_target.h"
-#include "fleet/local_fleet.h"
-#include "fleet/partition_network.h"
 #include "fleet/profile.h"
-#include "fleet/state_directory.h"
+#include "launcher/fault_target.h"
+#include "launcher/local_fleet.h"
+#include "launcher/partition_network.h"
+#include "launcher/state_directory.h"
 #include "store/etcd_transport.h"
 
 namespace capsule {

@@ -9,7 +9,7 @@
 #include <vector>
 
 #include "capsule/fleet_info.h"
-#include "fleet/node_process.h"
+#include "launcher/node_process.h"
 
 namespace capsule {
 

@@ -1,4 +1,4 @@
-#include "fleet/partition_network.h"
+#include "launcher/partition_network.h"
 
 #include <absl/strings/str_join.h>
 #include <sched.h>
@@ -7,8 +7,8 @@
 
 #include "base/temporary_directory.h"
 #include "fleet/child_process.h"
-#include "fleet/local_fleet.h"
-#include "fleet/private_network.h"
+#include "launcher/local_fleet.h"
+#include "launcher/private_network.h"
 
 namespace capsule {
 namespace {

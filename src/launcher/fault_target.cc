@@ -1,4 +1,4 @@
-#include "fleet/fault_target.h"
+#include "launcher/fault_target.h"
 
 #include <absl/strings/numbers.h>
 

@@ -1,4 +1,4 @@
-#include "fleet/local_fleet.h"
+#include "launcher/local_fleet.h"
 
 #include <algorithm>
 

@@ -1,4 +1,4 @@
-#include "fleet/core_placement.h"
+#include "launcher/core_placement.h"
 
 #include <sys/mman.h>
 

@@ -13,8 +13,8 @@
 
 #include "fleet/cores.h"
 #include "fleet/load_file.h"
-#include "fleet/node_process.h"
-#include "fleet/switch_assignment.h"
+#include "launcher/node_process.h"
+#include "launcher/switch_assignment.h"
 
 namespace capsule {
 

@@ -1,4 +1,4 @@
-#include "fleet/private_network.h"
+#include "launcher/private_network.h"
 
 #include <net/if.h>
 #include <sched.h>
