@@ -141,3 +141,25 @@ both servers did.
 
 That change first turned the thread off for the origins of all tests, and dropped the `noreply` write and read
 that ended each batch. Both are restored.
+
+## Against memcached, without polling
+
+`bench/memcached_load/compare build/bin/capsule` measures memcached 1.6.18 directly and through the front end,
+alternately: four threads each, default options, no rate limit, loopback. The client runs a closed loop over
+100,000 Zipf 0.99 keys with 32-byte values and checks every reply. Each figure is the median of three 1 s runs.
+Other work saturated the 32-core virtual machine (load average 115 to 160), so rates are low and vary by up to
+a factor of two between runs. The CPU times, in microseconds for each key, are steadier.
+
+| Connections | Requests | memcached: keys/s | CPU | Front end: keys/s | CPU: front end + switch + origin |
+|---|---|---|---|---|---|
+| 1 | `get` | 19,400 | 32 | 6,200 | 77 + 27 + 39 |
+| 1 | `set` | 27,700 | 20 | 6,100 | 84 + 1 + 29 |
+| 1 | `get` of 100 keys | 802,000 | 1.07 | 222,000 | 2.15 + 0.97 + 1.39 |
+| 256 | `get` | 89,000 | 14.7 | 86,000 | 16.6 + 3.0 + 3.1 |
+| 256 | 95% `get`, 5% `set` | 123,000 | 11.2 | 96,000 | 13.6 + 2.2 + 3.1 |
+| 256 | `set` | 112,000 | 13.1 | 83,000 | 12.1 + 0 + 9.7 |
+| 32 | 32 pipelined `get` | 265,000 | 8.6 | 869,000 | 1.48 + 0.54 + 0.83 |
+| 32 | 32 pipelined, 5% `set` | 293,000 | 7.7 | 516,000 | 2.88 + 0.98 + 1.99 |
+| 32 | `get` of 100 keys | 2,700,000 | 1.00 | 1,977,000 | 0.71 + 0.26 + 0.58 |
+| 256 | `get`, 10,000 values of 1 kB | 229,000 | 10.4 | 211,000 | 11.4 + 0 + 3.4 |
+| 32 | `get`, 1,000 values of 100 kB | 86,000 | 33 | 44,000 | 44 + 0 + 27 |
