@@ -28,9 +28,9 @@ class IndexedPool {
 
   void Release(uint32_t index) {
     --used_count_;
-    // A pool with few objects in use keeps using the same ones, which are in the processor's
+    // A pool with few objects in use keeps using the same low ones, which are in the processor's
     // caches.
-    if (used_count_ < kMaxHotCount && index - reserved_base_ < kMaskBits) {
+    if (used_count_ < kMaxHotCount && (index | reserved_base_) < kMaskBits) {
       reserved_mask_ |= uint64_t{1} << index % kMaskBits;
       return;
     }
