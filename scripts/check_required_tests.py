@@ -2,7 +2,8 @@
 """Fails unless ctest ran every test with one of the given name prefixes.
 
 Some tests skip themselves where the kernel refuses ptrace or a network namespace. That suits a
-developer's machine, but in CI it would leave the promises unchecked.
+developer's machine, but in CI it would leave the promises unchecked. A history scenario that ran
+and was inconclusive is only listed.
 """
 
 import argparse
@@ -18,10 +19,16 @@ def main() -> None:
     cases = list(ElementTree.parse(arguments.results).iter("testcase"))
     errors = []
     for prefix in arguments.prefixes:
-        required = [case.attrib for case in cases if case.attrib["name"].startswith(prefix)]
+        required = [case for case in cases if case.attrib["name"].startswith(prefix)]
         if not required:
             errors.append(f"no test name starts with {prefix}")
-        errors += [f"{case['name']} did not run" for case in required if case["status"] != "run"]
+        for case in required:
+            name = case.attrib["name"]
+            skip_by_output = case.find("skipped[@message='SKIP_REGULAR_EXPRESSION_MATCHED']")
+            if name.startswith("History.") and skip_by_output is not None:
+                print(f"{name} was inconclusive: repeat it on an idle machine")
+            elif case.attrib["status"] != "run":
+                errors.append(f"{name} did not run")
     if errors:
         sys.exit("\n".join(errors))
 

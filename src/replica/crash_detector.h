@@ -3,6 +3,8 @@
 // is left to the election timeout.
 #pragma once
 
+#include <spdlog/spdlog.h>
+
 #include "replica/task.h"
 
 #include <asio/redirect_error.hpp>
@@ -32,6 +34,9 @@ inline Task<void> DetectCrashes(Address api_address, std::function<void()> on_cr
     if (was_connected &&
         (error == asio::error::connection_refused || error == asio::error::connection_reset))
       on_crash();
+    if (!was_connected && !error) {
+      spdlog::info("monitoring the allocator at {}", api_address.ToString());
+    }
     was_connected = !error;
     char byte = 0;
     if (was_connected) co_await socket->async_read_some(asio::buffer(&byte, 1), token);

@@ -183,6 +183,18 @@ TEST(FailureTest, HeavyLossOnTheLeadersLinkCostsNoState) {
   }
 }
 
+TEST(FailureTest, RepeatedPausesCostNoState) {
+  RunningFleet fleet;
+  const proto::Allocation allocation = fleet.Create(100);
+  for (Word expected = 1; expected <= 5; ++expected) {
+    fleet.GetSwitch(allocation.switch_id()).is_paused = true;
+    fleet.RunFor(milliseconds(500));
+    fleet.GetSwitch(allocation.switch_id()).is_paused = false;
+    fleet.RunFor(milliseconds(130));
+    EXPECT_EQ(fleet.Increment(allocation), expected);
+  }
+}
+
 TEST(FailureTest, NothingIsDestroyedWhileMostSwitchesAreSilentOrAsTheyReturn) {
   RunningFleet fleet;
   std::vector<proto::Allocation> allocations(6);

@@ -57,7 +57,7 @@ def test_fault_is_reported_with_its_instruction(cli: CliRunner) -> None:
         ("run count.asm 1 18446744073709551616", 1, "unsigned 64-bit"),
         ("run count.asm 1 1 --rows=-1", 2, "not an integer"),
         ("run count.asm 1 1 --table size=3", 1, "unknown key"),
-        ("run count.asm 1 1 --policy lru", 1, "direct, sketch or keyed"),
+        ("run count.asm 1 1 --policy lru", 1, "direct, sketch, keyed, or, sum"),
         ("run count.asm 1 1 --rows 4000000000", 1, "invalid_argument"),
         ("run count.asm 1 1 --snapshot count.asm", 1, "not a valid file"),
         ("run missing.asm", 1, "cannot open missing.asm"),

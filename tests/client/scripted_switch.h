@@ -107,7 +107,7 @@ class ScriptedSwitch {
          .secrets = {wire::DeriveForwardSecret(token), wire::DeriveForwardSecret(previous_token)},
          .stream_id = 1,
          .number = forward_number++,
-         .execution_time_ns = GetClockNs()},
+         .execution_time_ns = kClockNs},
         request.arguments, std::vector<Word>{99}, std::as_bytes(std::span(request.payload)));
     socket_->Send(forward);
   }
@@ -122,7 +122,9 @@ class ScriptedSwitch {
   uint64_t forward_number = 1;
 
  private:
-  static uint64_t GetClockNs() { return Clock::now().time_since_epoch().count(); }
+  // The clock is constant. With a real one, a late answer to a clock query would make a forward
+  // appear older than an endpoint that was opened just before it.
+  static constexpr uint64_t kClockNs = 1'000'000'000;
 
   void Parse(const wire::Datagram& datagram, std::vector<ReceivedRequest>& requests) {
     ++datagram_count_;
@@ -144,7 +146,7 @@ class ScriptedSwitch {
         return Reply(received, ReplyStatus::kUnknownSender, {1});
       }
       if (received.header.type == wire::RecordType::kClockQuery) {
-        Reply(received, ReplyStatus::kOk, {received.arguments.at(0), GetClockNs()});
+        Reply(received, ReplyStatus::kOk, {received.arguments.at(0), kClockNs});
       } else if (reports_retransmissions || (received.header.flags & wire::kResentFlag) == 0) {
         requests.push_back(received);
       }

@@ -18,8 +18,8 @@ capsule_add_test(history_checker_test
   DEPENDS capsule_history_checker)
 
 # The scenarios that ctest runs, on the two transports in turn. `run` without arguments runs all of
-# scenarios.cc. A time limit that the machine's own stalls explain fails no test, since every check
-# of the answers has passed. Only a machine that refuses a fault skips one.
+# scenarios.cc. A scenario is skipped if the machine refuses its faults, or if every answer was right
+# and the machine's own stalls explain each missed time limit.
 set(transports auto udp)
 foreach(scenario IN ITEMS
         switch_kill rack_kill short_pause long_pause hung_packet_thread minority_partition
@@ -31,7 +31,8 @@ foreach(scenario IN ITEMS
   list(REVERSE transports)
   add_test(NAME History.${scenario}
            COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/run --build ${PROJECT_BINARY_DIR}
-                   --transport ${transport} --inconclusive pass ${scenario})
+                   --transport ${transport} ${scenario})
   set_tests_properties(History.${scenario} PROPERTIES
-                       LABELS history RUN_SERIAL TRUE SKIP_RETURN_CODE 77 TIMEOUT 600)
+                       LABELS history RUN_SERIAL TRUE SKIP_RETURN_CODE 77 TIMEOUT 600
+                       SKIP_REGULAR_EXPRESSION "0 passed, 1 inconclusive, 0 unsupported, 0 failed")
 endforeach()

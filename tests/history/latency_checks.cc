@@ -90,8 +90,8 @@ void CheckBystanderLatency(CheckContext& context) {
   for (const Echo& echo : context.history.echoes) add_sample(echoes, echo);
   if (std::min(capsules.during_changes.size(), capsules.between_changes.size()) < kMinSampleCount ||
       echoes.during_changes.empty()) {
-    context.report.inconclusive.push_back(
-        {"latency", "too few capsules during or between changes"});
+    (HadCpuShortage(context.history) ? context.report.inconclusive : context.report.violations)
+        .push_back({"latency", "too few capsules during or between changes"});
     return;
   }
   const Micros changing_p99 = GetP99(capsules.during_changes);

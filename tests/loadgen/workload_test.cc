@@ -57,7 +57,7 @@ TEST(WorkloadTest, OrdersFaultsByTimeThenByPosition) {
 
 TEST(WorkloadTest, NamesTheInvalidKey) {
   const std::vector<std::pair<std::string, std::string>> cases = {
-      {"colour = 1", "colour"},
+      {"color = 1", "color"},
       {"traffic = { rate = 1 }", "rate"},
       {"traffic = { client_sockets = 4097 }", "client_sockets"},
       {"traffic = { max_batch = 0 }", "max_batch"},

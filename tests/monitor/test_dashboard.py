@@ -58,6 +58,10 @@ def test_page_follows_moves_and_failures(own_cluster, browser):
     own_cluster.run("fault pause allocator:1")
     wait_for_text(browser, "#alarms", "out of date")
     wait_for_text(browser, "#data-age", "Stale")
+    own_cluster.run("fault recover allocator:1")
+    wait_until(lambda: "out of date" not in browser.find_element("id", "alarms").text)
+    own_cluster.run("fault kill allocator:1")
+    wait_for_text(browser, "#alarms", "out of date")
 
 
 def test_tenants_are_sorted_and_paged_while_the_page_refreshes(own_cluster, browser):

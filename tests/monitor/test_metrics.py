@@ -1,5 +1,6 @@
 """Metrics, alert rules and health checks."""
 
+import base64
 import json
 import os
 import re
@@ -44,9 +45,15 @@ def test_metrics_count_capsules_and_pass_promtool(cluster):
 
 def test_interface_is_read_only_and_hides_tokens(cluster):
     created = cluster.run_json("alloc create hidden")
-    for path in ["/api/allocations", f"/api/switches/{created['switch_id']}"]:
+    token = bytes.fromhex(cluster.run_json("alloc show hidden --show-token")["token"])
+    assert len(token) == 16
+    paths = ["/api/allocations", f"/api/switches/{created['switch_id']}"]
+    for path in paths:
         wait_until(lambda path=path: '"hidden"' in fetch_path(cluster, path)[1])
-        assert set(re.findall(r'"token":"(.*?)"', fetch_path(cluster, path)[1])) <= {""}
+    for path in [*paths, "/api/fleet", "/metrics"]:
+        body = fetch_path(cluster, path)[1]
+        assert set(re.findall(r'"token":"(.*?)"', body)) <= {""}
+        assert token.hex() not in body and base64.b64encode(token).decode() not in body
     assert fetch_path(cluster, "/api/fleet", method="POST")[0] >= 400
     assert fetch_path(cluster, "/api/fleet", {"Host": "capsule.example"})[0] == 403
 

@@ -95,7 +95,7 @@ def test_endpoint_answers_a_forward(client: capsule.Client) -> None:
     channel.flush()
     (forward,) = endpoint.poll(TIMEOUT_S)
     assert (forward.arguments, forward.payload) == ((8,), b"ping")
-    with pytest.raises(ValueError, match="fit"):
+    with pytest.raises(ValueError, match="at most 32 words"):
         endpoint.reply(forward, payload=bytes(2000))
     endpoint.reply(forward, [9], b"pong")
     endpoint.flush()

@@ -107,6 +107,7 @@ struct TestReplica {
     if (body.has_heartbeat()) balancer->HandleHeartbeat(body.sender_id(), body.heartbeat());
     if (body.has_head_announcement()) host->HandleHeadAnnouncement(body.head_announcement());
     if (body.has_changes()) ++received_batch_count;
+    if (body.has_heartbeat() && !body.heartbeat().is_ready_to_lead()) ++unready_heartbeat_count;
   }
 
   // The replica that answers for `cell`.
@@ -136,6 +137,7 @@ struct TestReplica {
   std::optional<CellRouter> router;
   std::atomic<bool> is_member_serving = true;
   std::atomic<uint32_t> received_batch_count = 0;
+  std::atomic<int> unready_heartbeat_count = 0;
 };
 
 class CellHostTest : public testing::Test {
@@ -184,8 +186,9 @@ TEST_F(CellHostTest, HandsNoCellToAReplicaWhoseStoreMemberLags) {
   const uint32_t leader_id = GetReplica(1).CallLeader(0);
   TestReplica& leader = GetReplica(leader_id);
   for (TestReplica& replica : replicas_) replica.is_member_serving = &replica == &leader;
-  // Until the last ready heartbeats have expired.
-  std::this_thread::sleep_for(std::chrono::seconds(1));
+  // A ready heartbeat expires after four intervals. This waits for ten from each other replica.
+  leader.unready_heartbeat_count = 0;
+  ASSERT_TRUE(WaitUntil([&] { return leader.unready_heartbeat_count >= 20; }));
   asio::co_spawn(leader.bus_loop.io_context(), leader.balancer->HandOverCells(), asio::use_future)
       .get();
   EXPECT_EQ(leader.CallLeader(0), leader_id);

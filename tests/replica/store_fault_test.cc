@@ -73,8 +73,8 @@ TEST_F(StoreFaultTest, FailsOverWithinOneSecondWhenTheEtcdLeaderDiesToo) {
 
 TEST_F(StoreFaultTest, ReportsTheCrashOfAKilledReplicaButNotOfAPausedOne) {
   constexpr std::string_view kCrashReport = "the process of allocator 1 has ended";
-  // Until replica 2 has started its cells and connected.
-  std::this_thread::sleep_for(std::chrono::seconds(1));
+  const Address address = cluster().GetFleet().allocators[0].api_address;
+  ASSERT_TRUE(WaitForLog(2, "monitoring the allocator at " + address.ToString()));
   InjectFaultInto(FaultKind::kPause, {1});
   workload_->WaitForChanges();
   EXPECT_EQ(CountLogMatches(2, kCrashReport), 0);

@@ -11,8 +11,10 @@ add_test(Passed.a true)
 add_test(ByCode.a true)
 add_test(ByCode.b sh -c "exit 77")
 add_test(ByOutput.a echo SKIPPED)
-set_tests_properties(ByCode.b PROPERTIES SKIP_RETURN_CODE 77)
-set_tests_properties(ByOutput.a PROPERTIES SKIP_REGULAR_EXPRESSION SKIPPED)
+add_test(History.inconclusive sh -c "echo SKIPPED && exit 75")
+add_test(History.unsupported sh -c "exit 77")
+set_tests_properties(ByCode.b History.unsupported PROPERTIES SKIP_RETURN_CODE 77)
+set_tests_properties(ByOutput.a History.inconclusive PROPERTIES SKIP_REGULAR_EXPRESSION SKIPPED)
 """
 
 
@@ -22,6 +24,8 @@ set_tests_properties(ByOutput.a PROPERTIES SKIP_REGULAR_EXPRESSION SKIPPED)
         ("Passed.", ""),
         ("ByCode.", "ByCode.b did not run"),
         ("ByOutput.", "ByOutput.a did not run"),
+        ("History.inconclusive", ""),
+        ("History.unsupported", "History.unsupported did not run"),
         ("Renamed.", "no test name starts with Renamed."),
     ],
 )

@@ -85,6 +85,9 @@ def test_flows_keep_their_server_through_pool_changes_a_restart_and_a_crash(own_
         balancer.servers.append(balancer.open_socket())
         balancer.change_server("add", 2)
         balancer.change_server("drain", 0)
+        pool, *flow_tables = own_cluster.run_json(f"alloc show {balancer.name}")["tables"]
+        row_counts = [pool["row_count"], *(table["row_count"] + 9000 for table in flow_tables)]
+        own_cluster.run(f"alloc resize {balancer.name} --rows {','.join(map(str, row_counts))}")
         own_cluster.run(f"alloc move {balancer.name}")
         assert balancer.find_servers() == before
         assert balancer.find_servers_of_new_flows() == {1, 2}
