@@ -26,7 +26,9 @@ TEST(CacheKeyTest, DigestDependsOnEveryByteAndOnTheSalt) {
   const std::string key(kMaxCacheKeyBytes, 'k');
   std::set<Word> words = {CacheKey::Encode(key, 2, 1).hash, CacheKey::Encode(key, 2, 2).hash};
   for (size_t index = 0; index < key.size(); ++index) {
-    const CacheKey encoded = CacheKey::Encode(std::string(key).replace(index, 1, "x"), 2, 1);
+    std::string changed_key = key;
+    changed_key[index] = 'x';
+    const CacheKey encoded = CacheKey::Encode(changed_key, 2, 1);
     words.insert({encoded.hash, encoded.tail});
   }
   EXPECT_EQ(words.size(), 2 + 2 * key.size());
