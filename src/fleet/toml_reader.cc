@@ -160,7 +160,8 @@ double TomlReader::GetDouble(std::string_view key, double fallback, double min, 
   if (node == nullptr) return fallback;
   const std::optional<double> value = node->value<double>();
   if (value && *value >= min && *value <= max) return *value;
-  Fail(key, fmt::format("must be a number from {} to {}", min, max));
+  Fail(key, fmt::format("must be a number from {} to {}{}", min, max,
+                        node->is_string() ? ", without quotes" : ""));
   return fallback;
 }
 
@@ -170,7 +171,8 @@ int64_t TomlReader::GetInt64(std::string_view key, int64_t fallback, int64_t min
   if (node == nullptr) return fallback;
   const std::optional<int64_t> value = node->value_exact<int64_t>();
   if (value && *value >= min && *value <= max) return *value;
-  Fail(key, fmt::format("must be an integer from {} to {}", min, max));
+  Fail(key, fmt::format("must be an integer from {} to {}{}", min, max,
+                        node->is_string() ? ", without quotes" : ""));
   return fallback;
 }
 

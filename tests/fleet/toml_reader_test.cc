@@ -40,6 +40,7 @@ TEST(TomlReaderTest, ErrorsGiveTheLineAndTheCause) {
       {"\ncount = 11", "f.toml:2: 'count' must be an integer from 1 to 10"},
       {"count = -1", "f.toml:1: 'count' must be an integer"},
       {"count = 2.0", "f.toml:1: 'count' must be an integer"},
+      {"count = '2'", "f.toml:1: 'count' must be an integer from 1 to 10, without quotes"},
       {"ratio = nan", "f.toml:1: 'ratio' must be a number from 0 to 1"},
       {"ratio = true", "f.toml:1: 'ratio' must be a number"},
       {"kind = 'c'", "f.toml:1: 'kind' is \"c\" but must be one of: a, b"},
