@@ -289,8 +289,9 @@ proto::CellResponse Leader::DescribeCell() {
   status.set_halt_reason(state_.cell().halt_reason());
   status.set_wait_reason(detector_.DescribeWait());
   for (const auto& [switch_id, record] : state_.switches()) {
-    *status.add_switches() = DescribeSwitch(state_, record, !monitor_.IsResponsive(switch_id),
-                                            relocator_.DescribeBlockedDrain(switch_id));
+    const bool is_silent = !monitor_.IsResponsive(switch_id) && !detector_.HasAnswered(switch_id);
+    *status.add_switches() =
+        DescribeSwitch(state_, record, is_silent, relocator_.DescribeBlockedDrain(switch_id));
   }
   return response;
 }
