@@ -199,6 +199,10 @@ class LocalCluster::Impl {
         incarnations_[id] = entry.incarnation;
       }
     }
+    for (const auto& [id, description] : info.store_problems) {
+      if (!HasFault({NodeRole::kAllocator, id}))
+        return fmt::format("allocator {}: {}", id, description);
+    }
     if (unseen_switches_.empty()) return "";
     return fmt::format("switch {} is not registered", *unseen_switches_.begin());
   }

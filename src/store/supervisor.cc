@@ -230,6 +230,7 @@ void Supervisor::RunMember(const InitialCluster& cluster) {
   const auto process = ChildProcess::Start(command);
   if (!process.ok()) return SetProblem(GetMessage(process.status()));
   is_running_ = true;
+  if (!start_failed_) SetProblem("the etcd member is starting");
   if (const std::optional<int> exit_code = MonitorMember(**process)) {
     std::ifstream output(command.log_path);
     last_failure_ = DiagnoseFailure(output.seekg(static_cast<std::streamoff>(log_offset)));
