@@ -91,10 +91,10 @@ void MergedArrivals::SetRate(ArrivalKind kind, double rate_per_s, std::span<cons
   std::ranges::make_heap(heap_, std::greater());
 }
 
-uint32_t MergedArrivals::Advance(Random& random) {
+uint32_t MergedArrivals::ScheduleNextArrival(Random& random) {
   std::ranges::pop_heap(heap_, std::greater());
   const uint32_t index = heap_.back().second;
-  processes_[index].Advance(random);
+  processes_[index].ScheduleNextArrival(random);
   heap_.back().first = processes_[index].GetNextTime();
   std::ranges::push_heap(heap_, std::greater());
   return index;

@@ -99,7 +99,7 @@ class ArrivalProcess {
 
   double GetNextTime() const { return next_ns_; }
 
-  void Advance(Random& random) {
+  void ScheduleNextArrival(Random& random) {
     next_ns_ += kind_ == ArrivalKind::kConstant ? gap_ns_ : gap_ns_ * random.DrawExponential();
     if (next_ns_ >= burst_end_ns_) [[unlikely]] {
       SkipSilences(random);
@@ -125,7 +125,7 @@ class MergedArrivals {
 
   double GetNextTime() const { return heap_.empty() ? INFINITY : heap_.front().first; }
   // Returns the index of the process that had the arrival at GetNextTime().
-  uint32_t Advance(Random& random);
+  uint32_t ScheduleNextArrival(Random& random);
 
  private:
   std::vector<ArrivalProcess> processes_;

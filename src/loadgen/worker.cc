@@ -217,11 +217,11 @@ std::span<const Arrival> Worker::DrawArrivals(int64_t limit_ns) {
     const uint32_t entry_index = tenant_set_->sampler.DrawIndex(random);
     drawn_arrivals_[count] = {static_cast<int64_t>(process.GetNextTime()), entry_index};
     ++positions[entry_index >> shift];
-    process.Advance(random);
+    process.ScheduleNextArrival(random);
   }
   for (; count < drawn_arrivals_.size() && client_arrivals_.GetNextTime() < limit_ns; ++count) {
     drawn_arrivals_[count] = {static_cast<int64_t>(client_arrivals_.GetNextTime()),
-                              client_arrivals_.Advance(random)};
+                              client_arrivals_.ScheduleNextArrival(random)};
     ++positions[drawn_arrivals_[count].entry_index >> shift];
   }
   if (count == 0) return {};

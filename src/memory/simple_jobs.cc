@@ -6,7 +6,7 @@ namespace capsule::memory {
 namespace {
 
 // A hash lookup and a copy with cold caches take about as long as this many sequential words.
-constexpr int64_t kSurveyEntryCost = 256;
+constexpr int64_t kInspectionEntryCost = 256;
 
 }  // namespace
 
@@ -50,19 +50,19 @@ bool RemoveJob::RunWithinBudget(pipeline::Pipeline& pipeline, SliceBudget& budge
   return zero_list_.ZeroRanges(pipeline.memory(), budget);
 }
 
-SurveyJob::SurveyJob(std::vector<AllocationId> allocation_ids)
+InspectionJob::InspectionJob(std::vector<AllocationId> allocation_ids)
     : allocation_ids_(std::move(allocation_ids)) {
   entries_.reserve(allocation_ids_.size());
 }
 
-bool SurveyJob::RunWithinBudget(pipeline::Pipeline& pipeline, SliceBudget& budget) {
+bool InspectionJob::RunWithinBudget(pipeline::Pipeline& pipeline, SliceBudget& budget) {
   for (; next_index_ < allocation_ids_.size() && !budget.IsSpent(); ++next_index_) {
     const AllocationId allocation_id = allocation_ids_[next_index_];
     const pipeline::Bounds* bounds = pipeline.FindBounds(allocation_id);
     if (bounds != nullptr && bounds->blocks != nullptr) {
       entries_.push_back({*bounds, *pipeline.FindCounters(allocation_id)});
     }
-    budget.Spend(kSurveyEntryCost);
+    budget.Spend(kInspectionEntryCost);
   }
   switch_counters_ = pipeline.counters();
   return next_index_ == allocation_ids_.size();

@@ -83,14 +83,14 @@ class RemoveJob final : public SlicedJob {
 
 // Copies the switch's counters, and the bounds and counters of those of `allocation_ids` that have
 // blocks. With no IDs it only shows that the packet thread makes progress.
-class SurveyJob final : public SlicedJob {
+class InspectionJob final : public SlicedJob {
  public:
   struct Entry {
     pipeline::Bounds bounds;
     CapsuleCounts counters;
   };
 
-  explicit SurveyJob(std::vector<AllocationId> allocation_ids = {});
+  explicit InspectionJob(std::vector<AllocationId> allocation_ids = {});
 
   const CapsuleCounts& switch_counters() const { return switch_counters_; }
   const std::vector<Entry>& entries() const { return entries_; }

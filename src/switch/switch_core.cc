@@ -123,12 +123,12 @@ void SwitchCore::HandleMemoryCommand(Address sender, proto::MemoryCommand comman
 }
 
 void SwitchCore::HandleInspect(Address sender, uint64_t call_id) {
-  const auto send_inspection = [this, sender, call_id](std::unique_ptr<memory::SurveyJob> survey) {
+  const auto send_inspection = [this, sender, call_id](std::unique_ptr<memory::InspectionJob> job) {
     proto::Inspection& inspection = *context_.effects.AddMessage(sender).mutable_inspection();
     inspection.set_call_id(call_id);
     inspection.set_incarnation(context_.incarnation);
     inspection.set_sequence(sequence_);
-    for (const memory::SurveyJob::Entry& entry : survey->entries()) {
+    for (const memory::InspectionJob::Entry& entry : job->entries()) {
       const auto driver = drivers_.find(entry.bounds.allocation_id);
       if (driver == drivers_.end()) continue;
       proto::Placement& placement = *inspection.add_placements();
@@ -138,7 +138,7 @@ void SwitchCore::HandleInspect(Address sender, uint64_t call_id) {
     const std::vector<uint32_t> used_blocks = context_.block_owners.ListUsedBlocks();
     inspection.mutable_used_blocks()->Add(used_blocks.begin(), used_blocks.end());
   };
-  context_.effects.AddJob(MakeSurveyJob(), send_inspection);
+  context_.effects.AddJob(MakeInspectionJob(), send_inspection);
 }
 
 AllocationDriver* SwitchCore::ActivateDriver(AllocationId allocation_id) {
@@ -165,12 +165,12 @@ TimePoint SwitchCore::PollDrivers() {
 }
 
 TimePoint SwitchCore::PollTraffic() {
-  if (const std::unique_ptr<memory::SurveyJob> survey = std::move(traffic_survey_)) {
+  if (const std::unique_ptr<memory::InspectionJob> job = std::move(traffic_job_)) {
     report_recipients_.erase(*leader_);
     proto::Report& report = AddReport(*leader_);
-    *report.mutable_counters() = ConvertCounters(survey->switch_counters());
-    context_.tenant_counters.FinishReport(survey->entries(), report);
-    for (const memory::SurveyJob::Entry& entry : survey->entries()) {
+    *report.mutable_counters() = ConvertCounters(job->switch_counters());
+    context_.tenant_counters.FinishReport(job->entries(), report);
+    for (const memory::InspectionJob::Entry& entry : job->entries()) {
       proto::AllocationTraffic& traffic = *report.add_traffic();
       traffic.set_allocation_id(entry.bounds.allocation_id);
       *traffic.mutable_counters() = ConvertCounters(entry.counters);
@@ -179,25 +179,26 @@ TimePoint SwitchCore::PollTraffic() {
   if (context_.now + kTrafficAdvance >= next_traffic_time_) {
     next_traffic_time_ = TimePoint::max();
     context_.tenant_counters.StartReport();
-    context_.effects.AddJob(MakeSurveyJob(), [this](std::unique_ptr<memory::SurveyJob> survey) {
-      const uint64_t executed_count = survey->switch_counters().executed;
-      const std::chrono::duration<double> interval =
-          context_.now - std::exchange(sample_time_, context_.now);
-      const auto added_count = static_cast<double>(
-          executed_count - std::exchange(sampled_executed_count_, executed_count));
-      const bool is_busy = added_count > kBusyPacketsPerS * interval.count();
-      traffic_survey_ = std::move(survey);
-      next_traffic_time_ = context_.now + (is_busy ? kBusyTrafficInterval : kTrafficInterval);
-    });
+    context_.effects.AddJob(
+        MakeInspectionJob(), [this](std::unique_ptr<memory::InspectionJob> job) {
+          const uint64_t executed_count = job->switch_counters().executed;
+          const std::chrono::duration<double> interval =
+              context_.now - std::exchange(sample_time_, context_.now);
+          const auto added_count = static_cast<double>(
+              executed_count - std::exchange(sampled_executed_count_, executed_count));
+          const bool is_busy = added_count > kBusyPacketsPerS * interval.count();
+          traffic_job_ = std::move(job);
+          next_traffic_time_ = context_.now + (is_busy ? kBusyTrafficInterval : kTrafficInterval);
+        });
   }
   return next_traffic_time_;
 }
 
-std::unique_ptr<memory::SurveyJob> SwitchCore::MakeSurveyJob() const {
+std::unique_ptr<memory::InspectionJob> SwitchCore::MakeInspectionJob() const {
   std::vector<AllocationId> allocation_ids;
   allocation_ids.reserve(drivers_.size());
   for (const auto& [allocation_id, driver] : drivers_) allocation_ids.push_back(allocation_id);
-  return std::make_unique<memory::SurveyJob>(std::move(allocation_ids));
+  return std::make_unique<memory::InspectionJob>(std::move(allocation_ids));
 }
 
 proto::Report& SwitchCore::AddReport(Address recipient) {

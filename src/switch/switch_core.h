@@ -51,7 +51,7 @@ class SwitchCore {
   AllocationDriver* ActivateDriver(AllocationId allocation_id);
   TimePoint PollDrivers();
   TimePoint PollTraffic();
-  std::unique_ptr<memory::SurveyJob> MakeSurveyJob() const;
+  std::unique_ptr<memory::InspectionJob> MakeInspectionJob() const;
   proto::Report& AddReport(Address recipient);
   proto::Heartbeat MakeHeartbeat() const;
 
@@ -77,7 +77,7 @@ class SwitchCore {
   TimePoint sample_time_;
   uint64_t sampled_executed_count_ = 0;
   // Counters that wait for the next poll.
-  std::unique_ptr<memory::SurveyJob> traffic_survey_;
+  std::unique_ptr<memory::InspectionJob> traffic_job_;
 };
 
 }  // namespace capsule::control

@@ -30,7 +30,8 @@ class TenantCounters {
     }
   }
 
-  void FinishReport(std::span<const memory::SurveyJob::Entry> allocations, proto::Report& report) {
+  void FinishReport(std::span<const memory::InspectionJob::Entry> allocations,
+                    proto::Report& report) {
     for (const auto& allocation : allocations) {
       if (allocation.counters.executed == 0) continue;
       tenants_[allocation.bounds.tenant_id].present_count += allocation.counters.executed;

@@ -46,7 +46,8 @@ TEST(ArrivalProcessTest, KeepsMeanRateThroughFrequentRateUpdates) {
     double count = 0;
     for (int millisecond = 0; millisecond < 40'000; ++millisecond) {
       arrivals.SetRate(kind, 50'500, millisecond * 1e6, random);
-      for (; arrivals.GetNextTime() < (millisecond + 1) * 1e6; ++count) arrivals.Advance(random);
+      for (; arrivals.GetNextTime() < (millisecond + 1) * 1e6; ++count)
+        arrivals.ScheduleNextArrival(random);
     }
     EXPECT_NEAR(count / 40, 50'500, 500) << static_cast<int>(kind);
   }
@@ -59,7 +60,7 @@ TEST(ArrivalProcessTest, SendsAtFourTimesTheRateWithinBursts) {
   Histogram gaps;
   for (int draw = 0; draw < kDrawCount; ++draw) {
     const double previous_ns = arrivals.GetNextTime();
-    arrivals.Advance(random);
+    arrivals.ScheduleNextArrival(random);
     // In microseconds, the histogram's resolution.
     gaps.Record(static_cast<int64_t>((arrivals.GetNextTime() - previous_ns) * 1000));
   }
@@ -91,7 +92,7 @@ TEST(MergedArrivalsTest, KeepsTheSpacingOfEachProcess) {
   for (double time_ns = 0; arrivals.GetNextTime() < 1e5;) {
     ASSERT_GE(arrivals.GetNextTime(), time_ns);
     time_ns = arrivals.GetNextTime();
-    times_ns[arrivals.Advance(random)].push_back(time_ns);
+    times_ns[arrivals.ScheduleNextArrival(random)].push_back(time_ns);
   }
   ASSERT_EQ(times_ns[0].size(), 100);
   ASSERT_EQ(times_ns[1].size(), 400);

@@ -159,7 +159,7 @@ TEST_F(JobTest, ApplyDeltaRefusesMalformedRecords) {
   EXPECT_EQ(GetWord(1, 69), 9U);
 }
 
-TEST_F(JobTest, SnapshotSurveyAndRemovalAllocateNothing) {
+TEST_F(JobTest, SnapshotInspectionAndRemovalAllocateNothing) {
   Install({proto::RESIZE_POLICY_DIRECT, 50000, 4});
   WriteEveryWord();
   proto::AccessMemoryRequest request;
@@ -168,9 +168,9 @@ TEST_F(JobTest, SnapshotSurveyAndRemovalAllocateNothing) {
   RunJob(access_job);
   EXPECT_EQ(access_job.result().arrays(3).words(49999), 50000U);
 
-  SurveyJob survey_job({0, 1});
-  RunJob(survey_job);
-  EXPECT_EQ(survey_job.entries().size(), 1U);
+  InspectionJob inspection_job({0, 1});
+  RunJob(inspection_job);
+  EXPECT_EQ(inspection_job.entries().size(), 1U);
 
   RemoveJob remove_job(0, ListBlocks(layout_), std::nullopt);
   RunJob(remove_job);
