@@ -1,7 +1,7 @@
 # When the leader may declare a switch down
 
 A declaration destroys state. It must follow a crash within about a second, and never follow a problem
-on the leader's side.
+on the leader's side. [Exit reports and longer timeouts](crash-and-silence.md) came later.
 
 ## First version: silence alone
 

@@ -22,7 +22,10 @@ Reports alone would wait up to 100 ms for a probe, and so would a restarted swit
 | 1 of 48 | 2 | 14-17 ms | 25-29 ms |
 | 2 of 3 | 4 | 16-29 ms | 27-48 ms |
 | 25 of 48 | 3 | 24-70 ms | 62-114 ms |
-| The only switch, then a restart | 20 | 7-29 ms | 51-148 ms in 19 trials. In one, the first call ran into its timeout |
+| The only switch, then a restart | 20 | 7-29 ms | 51-148 ms in 19 trials. In one, the first call timed out (below) |
+
+In 2 of 106 restarts the first call timed out, and the next succeeded at once. The probable cause is that the refusal
+of its old sender ID took longer than the new process had lived, so the client could not rule out an execution.
 
 When 25 end together, an allocation can be placed on a switch whose report is still on its way, and then loses
 that empty epoch too (epoch 3 or 4 above). A delay before each placement would avoid it, at a cost to every crash.

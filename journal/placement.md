@@ -76,3 +76,17 @@ fullest stage. A test compares the program with exhaustive search.
 A relocation copies into blocks that are free now, never into blocks that the same step vacates. That
 lets the switch copy under traffic and flip once. The target is met without the reuse, so it was not
 built.
+
+## What is refused at 70% full
+
+Of 62,541 joins and growths at a target of 70%, 217 were refused. Once the search below is complete, each refused
+request needs 40% of a switch or more. The peaks are at 60% and 100%: arrays of a whole stage each, which need that many
+empty stages. Spreading leaves about 30% of every stage free, so no single departure makes such room.
+`aged.toml` on a real cluster, with wide cache rows, refused 0.3 to 0.4% as well.
+
+| Change, by itself | Refusals | Words copied per request | Verdict |
+|---|---|---|---|
+| None | 54 / 72 / 91 | 3,500 / 2,600 / 3,900 | |
+| Seek the neighbor on every switch instead of the 16 emptiest, among 1,024 instead of 64 | 50 / 75 / 92 | 3,700 / 2,700 / 3,900 | Kept, although the total is the same: the old search missed moves that fit, as a planner test shows |
+| Also keep the two emptiest switches in reserve | 31 / 56 / 56 | 4,600 / 3,200 / 3,500 | No. Large requests use the reserve up, and it gains little at 85% |
+| Also move several neighbors, as a drain does | 0 / 0 / 0 | 6,000 / 5,500 / 7,400 | No. One request then moves up to 29 other allocations, about 10 at the median |
