@@ -31,7 +31,7 @@ refuses loopback sources.
 
 ## Speed
 
-All numbers are from a shared virtual machine with a load average of 43 to 57 on 32 cores. One binary runs at about
+All numbers are from a shared virtual machine with a load average of 43 to 63 on 32 cores. One binary runs at about
 1.8 or about 3.1 M/s, with the same profile, and SWX and testpmd alternate likewise. The likely cause is a busy
 sibling hyperthread on the host. So variants ran alternately, eight times for 1 s each. The second-lowest rate
 compares them in the slow state. Differences below 3% are noise.
@@ -52,3 +52,28 @@ The last three rows each start from 1.79. memif buffers of 256 bytes instead of 
 
 No part dominates: memif has 23% of the samples, framing and checksums 18%, and the pipeline about 35%, of which the
 ingress checks and the at-most-once record are over half.
+
+Two changes to the pipeline were measured with `pipeline_bench --benchmark_filter=unbatched`, also alternately.
+
+| Change | Median ns per capsule | Kept |
+|---|---|---|
+| One multiplication instead of four and a modulo to find a program in the validation cache | 264 to 258 | Yes |
+| Skip the search for repeated capsules at the end of a datagram | No difference | No |
+
+## Result
+
+Every complete run of `bench/dpdk/run` with the final port, in M verified replies/s. None had a wrong or lost reply.
+The first preceded the change to the validation cache.
+
+| testpmd | SWX | Capsule | Capsule / SWX |
+|---|---|---|---|
+| 4.14 | 1.37 | 1.92 | 1.4 |
+| 4.11 | 1.44 | 1.86 | 1.3 |
+| 4.06 | 2.07 | 2.90 | 1.4 |
+| 5.74 | 1.96 | 2.29 | 1.2 |
+
+Both targets are missed. The rate exceeds 3 M/s only while the core is in its fast state. The comparison favors SWX
+in that its frames are a quarter of the size and it has no checksums, scheduler or at-most-once record. It favors
+Capsule in that SWX is interpreted: its compiled mode needs a header that Debian's package does not install.
+
+Not measured: a physical NIC, latency, and a tenant's share while another floods the device.

@@ -22,8 +22,8 @@ class ValidationCache {
     if (size > sizeof(ProgramWords)) return SummarizeProgram(program);
     const auto* words = reinterpret_cast<const Word*>(&program);
     // Variants of one program tend to differ in their last constant or instruction.
-    std::array<uint8_t, 2>& numbers =
-        entry_numbers_[HashWords(words[0], words[size / sizeof(Word) - 1]) % kSetCount];
+    const Word hash = (words[0] ^ words[size / sizeof(Word) - 1]) * 0x9e3779b97f4a7c15;
+    std::array<uint8_t, 2>& numbers = entry_numbers_[(hash >> 32) * kSetCount >> 32];
     for (const uint8_t number : numbers) {
       // Equal headers imply equal sizes, so the comparison reads only words that were stored.
       if (number != 0 && entries_[number - 1].words[0] == words[0] &&

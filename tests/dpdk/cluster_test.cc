@@ -96,6 +96,7 @@ class DpdkClusterTest : public testing::Test {
   // Returns /proc/net/`name` of each node's namespace.
   std::vector<std::string> ReadNetworkFiles(std::string_view name) {
     std::vector<std::string> texts;
+    texts.reserve(nodes_.size());
     for (NodeProcess& node : nodes_) {
       texts.push_back(ReadFile(fmt::format("/proc/{}/net/{}", node.GetStatus().pid, name)).value());
     }
