@@ -24,7 +24,7 @@ Reports alone would wait up to 100 ms for a probe, and so would a restarted swit
 | 25 of 48 | 3 | 24-70 ms | 62-114 ms |
 | The only switch, then a restart | 20 | 7-29 ms | 51-148 ms in 19 trials. In one, the first call timed out (below) |
 
-In 2 of 106 restarts the first call timed out, and the next succeeded at once. The probable cause is that the refusal
+In 2 of 110 restarts the first call timed out, and the next succeeded at once. The probable cause is that the refusal
 of its old sender ID took longer than the new process had lived, so the client could not rule out an execution.
 
 When 25 end together, an allocation can be placed on a switch whose report is still on its way, and then loses
