@@ -5,7 +5,6 @@
 
 #include "allocator/records.h"
 #include "replica/call_slots.h"
-#include "replica/cell_list.h"
 
 namespace capsule::replica {
 namespace {
@@ -70,6 +69,14 @@ proto::AllocationList MergeLists(const std::vector<proto::CellResponse>& respons
   newest.erase(newest.upper_bound(last_id), newest.end());
   for (const auto& [id, allocation] : newest) *list.add_allocations() = *allocation;
   return list;
+}
+
+void SummarizeAllocation(proto::Allocation& allocation) {
+  allocation.clear_token();
+  // Clearing the other fields would keep their memory.
+  const std::unique_ptr<proto::AllocationSpec> spec(allocation.release_spec());
+  allocation.mutable_spec()->set_name(spec->name());
+  allocation.mutable_spec()->mutable_tables()->Swap(spec->mutable_tables());
 }
 
 // One cell enforces a group, so its allocations stay in the tenant's home cell.
@@ -303,7 +310,8 @@ ResultTask<proto::Allocation> AllocationApi::Get(Caller caller,
 }
 
 Task<AllocationApi::CellLists> AllocationApi::ListCells(Caller caller,
-                                                        proto::ListAllocationsRequest request) {
+                                                        proto::ListAllocationsRequest request,
+                                                        ShortenAllocation shorten) {
   proto::CellRequest lookup = MakeCellRequest(caller);
   *lookup.mutable_list() = request;
   lookup.mutable_list()->set_paged(true);
@@ -312,7 +320,7 @@ Task<AllocationApi::CellLists> AllocationApi::ListCells(Caller caller,
   for (uint32_t cell = 0; cell < responses.size() && !caller.tenant && !request.paged(); ++cell) {
     lookup.set_cell(cell);
     CAPSULE_CO_RETURN_IF_ERROR(
-        co_await AppendRemainingPages(router_, lookup, responses[cell], caller.deadline));
+        co_await AppendRemainingPages(router_, lookup, responses[cell], caller.deadline, shorten));
   }
   // The cells are not listed at one instant, so an allocation that moves can be in neither list.
   absl::btree_set<AllocationId> missing_ids;
@@ -378,6 +386,19 @@ ResultTask<proto::AllocationList> AllocationApi::List(Caller caller,
   }
   if (!lists->ok()) co_return lists->status();
   const auto merge = [&lists, &request] { return MergeLists(**lists, request); };
+  co_return co_await RunOnPool(pool_, merge);
+}
+
+ResultTask<proto::AllocationList> AllocationApi::ListSummaries() {
+  const Caller caller{true, nullptr, Clock::now() + kFleetListTimeout};
+  const proto::ListAllocationsRequest request;
+  CAPSULE_CO_ASSIGN_OR_RETURN(auto responses,
+                              co_await ListCells(caller, request, SummarizeAllocation));
+  const auto merge = [&responses, &request] {
+    proto::AllocationList list = MergeLists(std::exchange(responses, {}), request);
+    std::ranges::for_each(*list.mutable_allocations(), SummarizeAllocation);
+    return list;
+  };
   co_return co_await RunOnPool(pool_, merge);
 }
 

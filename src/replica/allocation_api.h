@@ -9,6 +9,7 @@
 
 #include "replica/allocation_mirror.h"
 #include "replica/caller.h"
+#include "replica/cell_list.h"
 #include "replica/memory_relay.h"
 #include "replica/switch_directory.h"
 
@@ -36,6 +37,9 @@ class AllocationApi {
   ResultTask<proto::AllocationList> List(Caller caller, proto::ListAllocationsRequest request);
   ResultTask<proto::AccessMemoryResult> AccessMemory(Caller caller,
                                                      proto::AccessMemoryRequest request);
+
+  // Every allocation, without its token and with only the name and tables of its spec.
+  ResultTask<proto::AllocationList> ListSummaries();
 
   // Returns the answer to a change of a cell that failed with `error`. If this replica refused it
   // by itself, the request is first cancelled, so that no other copy of it runs later.
@@ -69,7 +73,8 @@ class AllocationApi {
                                                proto::ListAllocationsRequest request);
   // Lists the cells: one page of each, or all pages for an unpaged list of every tenant. An
   // allocation may appear twice, and each appears at least once.
-  Task<CellLists> ListCells(Caller caller, proto::ListAllocationsRequest request);
+  Task<CellLists> ListCells(Caller caller, proto::ListAllocationsRequest request,
+                            ShortenAllocation shorten = nullptr);
   Task<CellLists> ListFleet(proto::ListAllocationsRequest request);
   SharedRead<CellLists>& GetFleetList(const proto::ListAllocationsRequest& request) {
     return fleet_lists_[request.paged()][request.include_layout()];

@@ -5,15 +5,20 @@
 
 namespace capsule::replica {
 
+// Removes the fields that the reader does not need, so that a long list never holds them all.
+using ShortenAllocation = void (*)(proto::Allocation&);
+
 // `response` answers the list request `request`. Appends the pages that follow it. Its sequence
 // stays that of the first page, so the list still has every change up to that sequence.
 inline Task<absl::Status> AppendRemainingPages(CellRouter& router, proto::CellRequest request,
-                                               proto::CellResponse& response, TimePoint deadline) {
+                                               proto::CellResponse& response, TimePoint deadline,
+                                               ShortenAllocation shorten = nullptr) {
   proto::AllocationList& list = *response.mutable_allocations();
   while (list.next_after_id() != 0) {
     request.mutable_list()->set_after_id(list.next_after_id());
     CAPSULE_CO_ASSIGN_OR_RETURN(auto page, co_await router.Call(request, deadline));
     for (proto::Allocation& allocation : *page.mutable_allocations()->mutable_allocations()) {
+      if (shorten != nullptr) shorten(allocation);
       *list.add_allocations() = std::move(allocation);
     }
     list.set_next_after_id(page.allocations().next_after_id());

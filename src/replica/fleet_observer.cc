@@ -55,20 +55,9 @@ ResultTask<proto::FleetStatus> FleetObserver::GetFleetStatus(Caller caller,
 
 Task<void> FleetObserver::ListAllocations() {
   if (std::exchange(is_tenant_list_due_, false)) co_await ListTenants();
-  const proto::ListAllocationsRequest request;
-  auto list = co_await dependencies_.allocation_api.List(MakeOperatorCaller(), request);
+  auto list = co_await dependencies_.allocation_api.ListSummaries();
   if (list.ok()) {
-    // A view is kept until the next, so it holds only what is displayed.
-    const auto strip_list = [&list] {
-      for (proto::Allocation& allocation : *list->mutable_allocations()) {
-        allocation.clear_token();
-        const std::unique_ptr<proto::AllocationSpec> spec(allocation.release_spec());
-        allocation.mutable_spec()->set_name(spec->name());
-        allocation.mutable_spec()->mutable_tables()->Swap(spec->mutable_tables());
-      }
-      return std::make_shared<const proto::AllocationList>(*std::move(list));
-    };
-    lists_.allocations = co_await RunOnPool(dependencies_.pool, strip_list);
+    lists_.allocations = std::make_shared<const proto::AllocationList>(*std::move(list));
     lists_.list_time = Clock::now();
   }
   is_listing_ = false;
