@@ -163,3 +163,17 @@ a factor of two between runs. The CPU times, in microseconds for each key, are s
 | 32 | `get` of 100 keys | 2,700,000 | 1.00 | 1,977,000 | 0.71 + 0.26 + 0.58 |
 | 256 | `get`, 10,000 values of 1 kB | 229,000 | 10.4 | 211,000 | 11.4 + 0 + 3.4 |
 | 32 | `get`, 1,000 values of 100 kB | 86,000 | 33 | 44,000 | 44 + 0 + 27 |
+
+## epoll instead of Asio
+
+The other servers use Asio, while a worker calls `epoll` itself, through 45 lines in `poller.h`. That is worth keeping
+only if it gains something by itself. `build/bin/poller_bench` gives the CPU time to notice and receive one request, in
+microseconds. Medians of 7 interleaved runs, on a busy machine (load average 65), with a deviation of up to 13%:
+
+| Ready connections | Edge-triggered `epoll` | Asio, `async_wait` | Asio, `async_read_some` |
+|---|---|---|---|
+| 8 | 4.5 | 5.2 | 5.1 |
+| 64 | 4.2 | 4.8 | 5.6 |
+
+Asio's operations complete once, and starting the next costs a system call. The poller saves about 0.65 us of the
+16.6 that a `get` costs the front end, or 4%, and stays. The whole front end was not rebuilt on Asio.
