@@ -10,6 +10,8 @@ import pytest
 from cli_runner import CliRunner
 
 SOURCE_DIRECTORY = Path(__file__).resolve().parents[2]
+# A build uses every core, and must not stall the clusters of concurrent tests.
+LOW_PRIORITY = ("nice", "-n", "19")
 CHECK_SCRIPT = """
 import pathlib, sys, capsule
 package = pathlib.Path(capsule.__file__).parent
@@ -47,14 +49,15 @@ def install_and_check(cli: CliRunner, requirement: str | Path, source: Path) -> 
     )
     python = cli.directory / "env" / "bin" / "python"
     options = ("--no-index", "--no-build-isolation", "--no-cache-dir")
-    run(cli.directory, python, "-m", "pip", "install", *options, requirement)
+    run(cli.directory, *LOW_PRIORITY, python, "-m", "pip", "install", *options, requirement)
     shutil.rmtree(source)
     with cli.start_cluster("--switches 1 --allocators 1"):
         run(cli.directory, python, "-c", CHECK_SCRIPT)
 
 
 def test_install_from_a_wheel_built_from_the_sdist(cli: CliRunner, source_copy: Path) -> None:
-    run(cli.directory, sys.executable, "-m", "build", "--no-isolation", "-o", "dist", source_copy)
+    options = ("--no-isolation", "-o", "dist")
+    run(cli.directory, *LOW_PRIORITY, sys.executable, "-m", "build", *options, source_copy)
     (wheel,) = (cli.directory / "dist").glob("*.whl")
     install_and_check(cli, wheel, source_copy)
 

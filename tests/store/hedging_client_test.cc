@@ -15,6 +15,9 @@ class HedgingClientTest : public testing::Test {
     rpc::ServerOptions server_options;
     server_options.address = {rpc::GetServerIp(), 7400};
     server_options.tls_context = rpc::CreateServerTlsContext(identity).value();
+    server_options.authenticate = [](const rpc::ServerCall&) {
+      return rpc::ClientIdentity{"client"};
+    };
     server_options.handle_call = [this, handle_call](std::shared_ptr<rpc::ServerCall> call) {
       handle_call(*calls_.emplace_back(std::move(call)));
     };
