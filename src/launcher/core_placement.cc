@@ -111,11 +111,10 @@ void CorePlacement::Update(std::span<const NodeStatus> nodes) {
 bool CorePlacement::ConfineSwitch(const NodeStatus& status) {
   pid_t packet_thread_id = 0;
   for (const pid_t thread_id : ListThreads(status.pid)) {
-    // The main thread is the control thread.
-    ConfineThread(thread_id,
-                  thread_id == status.pid ? layout_.switch_control_cores : layout_.switch_cores);
-    if (packet_thread_id == 0 && ReadThreadName(status.pid, thread_id) == "packet")
-      packet_thread_id = thread_id;
+    const std::string name = ReadThreadName(status.pid, thread_id);
+    const bool carries_traffic = name == "packet" || name == "overflow" || name == "flood";
+    ConfineThread(thread_id, carries_traffic ? layout_.switch_cores : layout_.switch_control_cores);
+    if (packet_thread_id == 0 && name == "packet") packet_thread_id = thread_id;
   }
   const auto pinned = std::ranges::find(pinned_switches_, status.node.id, &PinnedSwitch::id);
   if (pinned != pinned_switches_.end()) {
