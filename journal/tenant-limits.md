@@ -42,8 +42,17 @@ The worse of the neighbor's two p99 figures, in ms.
 | `update`, `delete` | 16 ms for each KiB, also for a call that has lost its slot | 276, 150 | 38, 99 |
 | `snapshot`, `load` | One large command at a time at 16 MB/s, instead of two at 32 MB/s each | 76, 64 | 55, 54 |
 | `snapshot`, `load` | The bus encrypts a large frame in pieces, without a copy of the whole | 55, 54 | 78, 41: within the noise |
+| `snapshot`, three runs | The switch sends 256 KiB each millisecond instead of one message | 48, 50, 45; at most 201 | 27, 20, 25; at most 98 |
+| `get`, `cancel`, two runs | Read 16 KiB of calls in a turn instead of 64 KiB. Removed | 17, 22; 59, 64 | 22, 28; 64, 74 |
 
-The last came with the shared TLS class, and stays because it removes a buffer.
+Encrypting in pieces came with the shared TLS class, and stays because it removes a buffer.
+
+Each replica's background list for the monitor held two full copies of every record. With 11,000 long records the
+leader reached 710 MiB and a follower 562. Dropping the unused fields of each page as it arrives gave 467 and 169.
+
+Two changes followed from reading, and their gain was not measured. TLS handshakes run one for each turn of the event
+loop, by address; charging them to the address would leave its debt to an operator behind the same NAT. The operator's
+changes, and requests that wait for a neighbor's move, no longer queue behind up to 1,024 changes of the owner.
 
 A wrong guess: a change frees its slot after 25 ms, so that one that waits for memory blocks no other.
 At first such a call was not charged for its bytes. So once long records had made commits slower than
@@ -53,21 +62,22 @@ At first such a call was not charged for its bytes. So once long records had mad
 
 | Flood | p99 in ms | Peak MiB |
 |---|---|---|
-| `oversized` | 8, 102, 58 | 51 |
-| `snapshot`; `unread-snapshot`; `load` | 78, 572, 139; 244, 60; 41, 916, 36 | 107 |
-| `resize`; `move`; `get`; `cancel` | 11, 924, 35; 24, 404, 28; 32; 36 | 98 |
-| `connect`; `create` | 8, 2,415, 21; 291, 32 | 100 |
-| With 11,000 records of 8 KB: `update`; `delete` | 38; 99 | 441 |
-| `list`; `watch`; `unread-watch`; `unpaged-list`; `unpaged-watch` | 24; 22; 42; 28; 25 | 441 |
+| `oversized` | 28, 73 | 52 |
+| `snapshot`; `unread-snapshot`; `load` | 27, 20, 25, 34, 62; 24, 29; 48, 54 | 101 |
+| `resize`; `move` | 54, 54; 42, 45, 20, 21 | 101 |
+| `get`; `cancel` | 58, 571, 14, 17, 59; 127, 142, 23, 22, 64 | 52 |
+| `connect`; `create` | 37, 49; 32, 67 | 101 |
+| With 11,000 records of 8 KB: `update`; `delete`; `list`; `unpaged-watch` | 37; 23; 21; 20 | 467 |
+| Before the monitor's list was shortened: `watch`; `unread-watch`; `unpaged-list`; `list` | 17; 16; 19; 1,424, 14 | 783 |
 
-Commas separate runs. The figures over 100 ms, except 139, are from one run beside process tests. In
-it the cluster stalled for 5 s during `create` and had one election, whose cause is not known. No other run
-counted one.
+Commas separate runs, all at a load average of 50 to 60. The same program varies by a factor of 40, so these figures
+neither confirm nor refute the 50 ms. None of these runs had an election. An earlier one beside process tests had one
+after a stall of 5 s, and one under `perf` with call stacks had two.
 
 ## Open
 
-- A 10 MB snapshot is one message. The switch's control thread and its connection to the leader are
-  busy with it for as long as it takes, and a neighbor's call waits. Sending it in chunks would end that.
-- TLS handshakes are not charged to anyone, since the caller is not known yet. The `connect` flood
-  understates their cost: its one thread completes few of its 4,500 handshakes in a short run.
-- An operator's change of an allocation waits behind the tenant's own changes of it, up to 1,024.
+- A switch zeroes the buffer of a 10 MB snapshot in one step of about 10 ms, and a load is one message.
+- A call that is refused because its tenant has 4,096 in progress is answered at once. Only the limit on read time
+  paces a client that repeats such calls.
+- A new leader reads the whole ledger in one response. With 11,000 long records, that run with two elections reached
+  978 MiB.
