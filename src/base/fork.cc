@@ -10,9 +10,10 @@
 namespace capsule {
 namespace {
 
-// Held for reading with each ForkSafeMutex, and for writing during a fork. It prefers readers, so
-// the mutexes may nest.
+// Held for reading by each thread that holds a ForkSafeMutex, and for writing during a fork. A
+// thread takes it only before its first mutex, so nested ones keep one lock order.
 pthread_rwlock_t fork_lock = PTHREAD_RWLOCK_INITIALIZER;
+thread_local uint32_t held_mutex_count = 0;
 
 }  // namespace
 
@@ -55,13 +56,13 @@ void LeakPointer(const void* pointer) {
 }
 
 void ForkSafeMutex::lock() {
-  pthread_rwlock_rdlock(&fork_lock);
+  if (held_mutex_count++ == 0) pthread_rwlock_rdlock(&fork_lock);
   mutex_.lock();
 }
 
 void ForkSafeMutex::unlock() {
   mutex_.unlock();
-  pthread_rwlock_unlock(&fork_lock);
+  if (--held_mutex_count == 0) pthread_rwlock_unlock(&fork_lock);
 }
 
 }  // namespace capsule
