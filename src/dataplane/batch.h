@@ -7,6 +7,7 @@
 
 #include "base/timing.h"
 #include "pipeline/pipeline.h"
+#include "port/tunnel_format.h"
 #include "wire/udp_socket.h"
 
 namespace capsule::dataplane {
@@ -84,9 +85,12 @@ inline bool IsUnbatched(const wire::ReceiveBuffer& input) {
   return input.message_count() >= kMinMessageCount && HasMostlySingleDatagrams(input);
 }
 
-// True if more such messages are probably queued.
+// True if more such messages are probably queued. An agent's bundles are batches already.
 inline bool IsUnbatchedBacklog(const wire::ReceiveBuffer& input) {
-  return input.IsFull() && IsUnbatched(input);
+  if (!input.IsFull() || !IsUnbatched(input)) return false;
+  const size_t bundle_count =
+      std::ranges::count_if(input.datagrams(), port::IsBundle, &wire::Datagram::bytes);
+  return 2 * bundle_count <= input.datagrams().size();
 }
 
 }  // namespace capsule::dataplane

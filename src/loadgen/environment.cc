@@ -63,10 +63,13 @@ absl::StatusOr<std::unique_ptr<LocalCluster>> StartCluster(const Workload& workl
 absl::Status FindShare(const EnvironmentOptions& options, Environment& environment) {
   CAPSULE_ASSIGN_OR_RETURN(const auto client, Client::Connect(environment.client_options));
   CAPSULE_ASSIGN_OR_RETURN(const FleetInfo fleet, client->GetFleetStatus());
+  // With uses_all_racks, each switch counts as a rack.
   std::map<uint32_t, std::vector<SwitchRegistration>> racks;
   size_t switch_count = 0;
   for (const CellInfo& cell : fleet.cells) {
-    for (const SwitchInfo& info : cell.switches) racks[info.spec.rack].push_back(info.spec);
+    for (const SwitchInfo& info : cell.switches) {
+      racks[options.uses_all_racks ? info.spec.id : info.spec.rack].push_back(info.spec);
+    }
     switch_count += cell.switches.size();
   }
   if (racks.size() < options.shard_count) {

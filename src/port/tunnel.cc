@@ -9,6 +9,10 @@ namespace capsule::port {
 namespace {
 
 constexpr size_t kMaxBundlesPerSend = 16;
+// A send that merged many messages shows that waiting pays. So a round over a few peers takes
+// longer than their send intervals.
+constexpr Duration kRoundDurationPerMessage = std::chrono::microseconds(20);
+constexpr Duration kMaxRoundDuration = std::chrono::microseconds(250);
 // Owns the agents that made contact by themselves. No user has this ID.
 constexpr uint32_t kRemoteOwnerId = UINT32_MAX;
 
@@ -59,6 +63,7 @@ void Tunnel::AddMessage(Address peer_address, const TunnelMessage& message) {
     }
   }
   AppendEntry(peer->output, message, body);
+  ++peer->message_count;
   // So the next entry always has room.
   if (peer->output.datagram_count() == kMaxBundlesPerSend) {
     socket_.Send(peer->output);
@@ -109,8 +114,11 @@ void Tunnel::SplitBundle(const wire::Datagram& bundle,
 
 void Tunnel::SendDueOutput(TimePoint now) {
   while (HasOutput() && now >= next_send_time_) {
-    next_send_time_ =
-        std::max(next_send_time_, now - kMaxSendBurst * kSendInterval) + kSendInterval;
+    const Duration round_duration = std::min(
+        pending_peers_.front()->message_count * kRoundDurationPerMessage, kMaxRoundDuration);
+    const Duration interval =
+        std::max<Duration>(kSendInterval, round_duration / pending_peers_.size());
+    next_send_time_ = std::max(next_send_time_, now - kMaxSendBurst * kSendInterval) + interval;
     SendOldestOutput();
   }
   if (now < next_removal_time_) return;
@@ -133,6 +141,7 @@ void Tunnel::SendOldestOutput() {
   socket_.Send(peer.output);
   peer.output.Clear();
   peer.is_pending = false;
+  peer.message_count = 0;
 }
 
 void Tunnel::RemoveIdlePeers() {

@@ -55,6 +55,8 @@ class Tunnel {
     wire::SendBuffer output;
     uint32_t local_ip = 0;
     uint32_t owner_id = 0;
+    // Since its last turn.
+    uint32_t message_count = 0;
     bool has_sent_bundle = false;
     // In `pending_peers_`.
     bool is_pending = false;

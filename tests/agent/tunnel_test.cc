@@ -171,6 +171,17 @@ TEST_F(TunnelTest, DelaysOutputOnlyAboveTheSendRate) {
   EXPECT_FALSE(is_delayed());
 }
 
+TEST_F(TunnelTest, WaitsLongerAfterSendsThatMergedManyMessages) {
+  const auto send_messages = [&] {
+    for (int count = 0; count < 20; ++count)
+      agent_->AddMessage(kSwitch, {MessageType::kDatagram, kClient, kSwitch, body_});
+    agent_->SendDueOutput(now_);
+    return agent_->next_send_time();
+  };
+  const TimePoint first_time = send_messages();
+  EXPECT_EQ(send_messages() - first_time, std::chrono::microseconds(250));
+}
+
 TEST_F(TunnelTest, BoundsTheMessagesOfCorruptBundles) {
   const Bytes bundle = SendBodies({MakeRequestBody({1, 2}), MakeRequestBody({2, 1, 3})}).at(0);
   std::mt19937 random(1);
