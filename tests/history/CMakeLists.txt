@@ -7,7 +7,7 @@ capsule_add_executable(check_history SOURCES check_main.cc DEPENDS capsule_histo
 
 capsule_add_executable(record_history
   SOURCES datagram_faults.cc drain_driver.cc expensive_tenant.cc fault_injector.cc library_client.cc
-          memory_driver.cc monitors.cc operator_driver.cc raw_client.cc
+          memory_driver.cc monitors.cc operator_driver.cc packet_filter.cc raw_client.cc
           record_main.cc recorder.cc recording.cc scenarios.cc tenant_driver.cc
   DEPENDS capsule_history_checker capsule_launcher capsule_services CLI11::CLI11)
 add_dependencies(record_history capsule-allocator capsule-switch check_history)
@@ -26,7 +26,7 @@ foreach(scenario IN ITEMS
         leader_kill leader_pause no_quorum all_allocators_down wiped_disk old_disk cluster_kill
         full_memory move_faults cells_move_faults cells_random queue
         tenant_races repeated_commands late_tenant_calls late_commands tenants_wiped_disk
-        lossy_network oversized_calls fanout bystander_latency switch_exit)
+        lossy_network oversized_calls fanout bystander_latency switch_exit firewall_reject)
   list(GET transports 0 transport)
   list(REVERSE transports)
   add_test(NAME History.${scenario}

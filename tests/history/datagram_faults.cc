@@ -10,8 +10,7 @@
 
 #include "base/file.h"
 #include "base/status.h"
-#include "fleet/child_process.h"
-#include "launcher/private_network.h"
+#include "history/packet_filter.h"
 
 namespace capsule::history {
 namespace {
@@ -33,15 +32,6 @@ struct Headers {
   udphdr udp;
 };
 using Packet = std::vector<std::byte>;
-
-absl::Status RunNetworkCommand(std::vector<std::string> arguments) {
-  ProcessOptions options;
-  options.arguments = std::move(arguments);
-  CAPSULE_ASSIGN_OR_RETURN(const CommandResult result, RunCommand(options));
-  if (result.exit_code == 0) return absl::OkStatus();
-  return MakeError(absl::StatusCode::kUnimplemented, "{} failed: {}", options.arguments[0],
-                   result.output);
-}
 
 class PacketRepeater {
  public:
@@ -115,11 +105,9 @@ class PacketRepeater {
 }  // namespace
 
 absl::StatusOr<std::jthread> StartDatagramFaults(Recording& recording) {
-  if (!IsInPrivateNetwork()) {
-    return absl::FailedPreconditionError("datagram faults need EnterPrivateNetwork()");
-  }
   // The capture then sees each datagram of a segmentation-offloaded send by itself.
-  CAPSULE_RETURN_IF_ERROR(RunNetworkCommand({"ip", "link", "set", "lo", "gso_max_segs", "1"}));
+  CAPSULE_RETURN_IF_ERROR(
+      RunNetworkCommand({"ip", "link", "set", "lo", "gso_max_segs", "1"}).status());
   if (recording.workload().datagram_faults == DatagramFaults::kDuplicationAndLoss) {
     const std::string rules = fmt::format(R"(table ip datagram_faults {{
           chain mark_packets {{
@@ -132,7 +120,7 @@ absl::StatusOr<std::jthread> StartDatagramFaults(Recording& recording) {
           }}
         }})",
                                           kCopyMark, kDroppedPercent, kDroppedMark);
-    CAPSULE_RETURN_IF_ERROR(RunNetworkCommand({"nft", rules}));
+    CAPSULE_RETURN_IF_ERROR(RunNetworkCommand({"nft", rules}).status());
   }
   auto repeater = std::make_unique<PacketRepeater>(recording);
   if (!repeater->IsOpen()) return absl::UnimplementedError("the kernel refuses a raw socket");

@@ -18,8 +18,11 @@ constexpr size_t kWitnessMajority = 3;
 
 bool EndsProcess(const Fault& fault) { return fault.kind == "power_off" || fault.kind == "kill"; }
 
+// The scenarios reject the traffic of all switches, or that of one for less than kHarmlessPause.
+bool IsRejection(const Fault& fault) { return fault.kind.starts_with("reject"); }
+
 bool CanLoseState(const Fault& fault) {
-  return fault.is_switch &&
+  return fault.is_switch && !IsRejection(fault) &&
          (fault.kind != "pause" || fault.recovered - fault.started > kHarmlessPause);
 }
 
@@ -271,7 +274,7 @@ void CheckNotices(CheckContext& context) {
     }
   }
   for (const Fault& fault : context.history.faults) {
-    const bool is_crash = EndsProcess(fault) || (fault.kind != "partition" &&
+    const bool is_crash = EndsProcess(fault) || (fault.kind != "partition" && !IsRejection(fault) &&
                                                  fault.recovered - fault.started > kNoticeLimit);
     if (!fault.is_switch || !is_crash) continue;
     for (const auto& [key, facts] : context.epochs) {

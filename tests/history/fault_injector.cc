@@ -9,6 +9,7 @@
 #include <set>
 
 #include "base/status.h"
+#include "history/packet_filter.h"
 
 namespace capsule::history {
 namespace {
@@ -101,6 +102,9 @@ absl::Status FaultInjector::Inject(ActiveStep& active) {
       CAPSULE_ASSIGN_OR_RETURN(const pid_t thread_id, StopPacketThread(status.pid));
       active.thread_ids.push_back(thread_id);
     }
+  } else if (active.step.kind.starts_with("reject")) {
+    CAPSULE_RETURN_IF_ERROR(AddRejectRules(cluster_.GetFleet(), active.nodes,
+                                           /*connects_targets=*/active.step.kind == "reject"));
   } else {
     CAPSULE_ASSIGN_OR_RETURN(const FaultKind kind, GetLauncherFault(active.step.kind));
     CAPSULE_RETURN_IF_ERROR(cluster_.InjectFault(kind, active.nodes));
@@ -112,6 +116,7 @@ absl::Status FaultInjector::Inject(ActiveStep& active) {
 
 absl::Status FaultInjector::Recover(ActiveStep& active) {
   for (const pid_t thread_id : active.thread_ids) ptrace(PTRACE_DETACH, thread_id, 0, 0);
+  if (active.step.kind.starts_with("reject")) CAPSULE_RETURN_IF_ERROR(RemoveRejectRules());
   if (const absl::StatusOr<FaultKind> kind = GetLauncherFault(active.step.kind); kind.ok()) {
     CAPSULE_RETURN_IF_ERROR(cluster_.RecoverFromFault(*kind, active.nodes));
   }

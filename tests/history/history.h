@@ -248,7 +248,7 @@ struct ClientNotice {
 };
 
 struct Fault {
-  // A kind of the launcher, or "hang" for a stopped packet thread.
+  // As in FaultStep.
   std::string kind{};
   bool is_switch = true;
   uint32_t node_id = 0;

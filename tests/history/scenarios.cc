@@ -63,6 +63,12 @@ std::vector<Scenario> MakeSingleCellScenarios() {
       {"long_pause", {{MakeLongFault("pause", "switch:any")}}},
       {"hung_packet_thread", {{MakeLongFault("hang", "switch:any")}}},
       {"switch_partition", {{MakeLongFault("partition", "switch:any")}}},
+      // A refused connection is no proof of a crash, so none of these may cost state.
+      {"firewall_reject",
+       {{MakeLongFault("reject", "switch:all")},
+        {MakeLongFault("reject_all", "switch:all")},
+        {MakeLongFault("reject_all", "all")},
+        {{"reject", "switch:any", 0, 600}}}},
       {"leader_kill", {{MakeLongFault("kill", "allocator:leader"), switch_kill}}},
       {"leader_pause", {{MakeLongFault("pause", "allocator:leader"), switch_kill}}},
       {"leader_partition", {{MakeLongFault("partition", "allocator:leader"), switch_kill}}},
@@ -211,7 +217,9 @@ std::vector<Scenario> MakeIsolationScenarios() {
 
 bool Scenario::HasPartition() const {
   return std::ranges::any_of(episodes, [](const Episode& episode) {
-    return std::ranges::count(episode, "partition", &FaultStep::kind) > 0;
+    return std::ranges::any_of(episode, [](const FaultStep& step) {
+      return step.kind == "partition" || step.kind.starts_with("reject");
+    });
   });
 }
 

@@ -9,7 +9,9 @@
 namespace capsule::history {
 
 struct FaultStep {
-  // A kind of the launcher, "save_disk", or "hang", which stops only a switch's packet thread.
+  // A kind of the launcher; "save_disk"; "hang", which stops only a switch's packet thread;
+  // "reject", a partition by a firewall that rejects packets; or "reject_all", which also separates
+  // the targets from each other.
   std::string kind;
   // Targets of the launcher, joined by "+" and resolved when the episode starts, or "move:source"
   // or "move:destination", with which the episode starts when a move does. A step leaves out the
