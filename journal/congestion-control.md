@@ -31,7 +31,8 @@ Over about 20 lossy runs p99.9 was 5.8 to 7.5, and once 10.8 while the benchmark
 | Queue of 5 ms, and 1% loss | 97.4% | 129 ms |
 | Queue of 5 ms, 16 channels | 99.5% | 131 ms |
 
-The latency is the backlog that a channel accepts, an eighth of its timeout. With the 0.5 ms queue, runs whose thread
+The latency is the backlog that a channel accepted in these runs, an eighth of its timeout
+([since shortened](udp-overload.md)). With the 0.5 ms queue, runs whose thread
 was descheduled for 8 ms at a time fell as low as 89%. Sixteen channels, with room for 25 datagrams in all, share the link
 unevenly: their p99 is 0.5 to 2.4 s.
 

@@ -46,7 +46,13 @@ Channel::Impl::Impl(const ChannelOptions& options, std::unique_ptr<port::Socket>
       request_id_mask_(uint64_t{std::random_device("getentropy")()} << client::kGenerationShift) {}
 
 inline void Channel::Impl::RunDueWork(TimePoint now) {
+  const bool was_idle = next_timer_deadline_ == TimePoint::max() && sent_.empty();
   SendBatches(now, now);
+  // No reply can have arrived yet, and asking the kernel costs a system call.
+  if (was_idle && !sent_.empty() && socket_->PrepareToSkipReceive()) {
+    last_poll_time_ = now;
+    return;
+  }
   // Before the timers, so that a stalled caller does not time out replies that are in the socket.
   ReceiveReplies(now);
   if (next_timer_deadline_ <= now) RunTimers(now);

@@ -83,7 +83,7 @@ void Channel::Impl::AbandonAttempt(CapsuleSlot& slot) {
       (datagram.reply_flags & wire::kDeferredFlag) == 0) [[unlikely]] {
     destination.window.RecordDelay();
   } else if (datagram.is_in_flight) {
-    destination.window.RecordDelivery(destination.is_blocked);
+    destination.window.RecordDelivery(destination.is_blocked, queueing_delay);
   }
   RemoveDatagram(index);
 }

@@ -9,9 +9,11 @@
 namespace capsule {
 namespace {
 
-// A blocked batch may hold what the path carried in this fraction of ChannelOptions::timeout, and
-// at least kMinBlockedBatchSize capsules.
+// A batch that has been blocked for this fraction of ChannelOptions::timeout shows an overload. It
+// may then hold the second fraction of what the path carried in that time, and at least
+// kMinBlockedBatchSize capsules. See journal/udp-overload.md.
 constexpr int kBacklogTimeoutDivisor = 8;
+constexpr int kOverloadBacklogDivisor = 8;
 constexpr uint32_t kMinBlockedBatchSize = 256;
 // In datagrams. Further capsules wait in the batch, where they will share datagrams. A ring loses
 // nothing, so the window alone would grow until the ring overflows to UDP.
@@ -199,7 +201,8 @@ void Channel::Impl::SetBlocked(Destination& destination, bool is_blocked, TimePo
     destination.max_batch_size = UINT32_MAX;
   } else if (now - destination.interval_start_time >=
              Duration(options_.timeout) / kBacklogTimeoutDivisor) {
-    destination.max_batch_size = std::max(destination.interval_sent_count, kMinBlockedBatchSize);
+    destination.max_batch_size =
+        std::max(destination.interval_sent_count / kOverloadBacklogDivisor, kMinBlockedBatchSize);
   } else {
     return;
   }

@@ -4,6 +4,8 @@
 #include <algorithm>
 #include <cstdint>
 
+#include "base/timing.h"
+
 namespace capsule::client {
 
 // The window shrinks by one datagram for each that is lost, which is what exceeded the path's
@@ -15,6 +17,9 @@ class CongestionWindow {
   static constexpr float kInitialSize = 64;
   static constexpr float kMinSize = 1;
   static constexpr float kMaxSize = 2048;
+  // Beyond both, growth would only lengthen a queue. See journal/udp-overload.md.
+  static constexpr float kMaxSizeWithQueue = 256;
+  static constexpr Duration kMaxDelayForGrowth = std::chrono::milliseconds(2);
   // A delay may be an endpoint's or the caller's own, so it shrinks the window no further.
   static constexpr float kMinSizeAfterDelay = 16;
 
@@ -22,11 +27,12 @@ class CongestionWindow {
   bool has_seen_loss() const { return has_seen_loss_; }
 
   // `is_limiting`: capsules wait for the window. One that is not in use does not grow.
-  void RecordDelivery(bool is_limiting) {
+  void RecordDelivery(bool is_limiting, Duration queueing_delay = {}) {
     // Many channels with small windows would otherwise lose most of what they send.
     constexpr float kMinDeliveriesPerIncrease = 12;
     undrained_count_ = std::max(undrained_count_ - 1, 0.0F);
     if (!is_limiting && size_ >= kInitialSize) return;
+    if (queueing_delay > kMaxDelayForGrowth && size_ >= kMaxSizeWithQueue) return;
     size_ = std::min(
         kMaxSize, size_ + (!has_seen_loss_ ? 1 : 1 / std::max(size_, kMinDeliveriesPerIncrease)));
   }

@@ -36,6 +36,7 @@ class FairScheduler {
   static constexpr uint32_t kMaxQuantumBytes = 32 << 10;
   // These cost about kQuantum. A tenant with more has fan-out.
   static constexpr uint32_t kMaxPendingSendCount = 8;
+  static constexpr uint32_t kMaxQueueSizeForLoneRequest = 512;
   static constexpr uint32_t kReservedTenantCount = 96;
 
   struct Slice {
@@ -74,6 +75,10 @@ class FairScheduler {
   bool HasFanout(uint32_t tenant_id) const {
     const auto entry = accounts_.find(tenant_id);
     return entry != accounts_.end() && entry->second.has_fanout;
+  }
+  // With fan-out, such requests share their sends in a slice. A long queue shows that they do not.
+  bool ShouldQueueLoneRequest(uint32_t tenant_id) const {
+    return HasFanout(tenant_id) && accounts_.at(tenant_id).queue.size < kMaxQueueSizeForLoneRequest;
   }
   // Divides `shared_cost` among the tenants of the shared batch by their bytes.
   void EndTurn(Duration shared_cost);

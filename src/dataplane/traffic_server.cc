@@ -8,6 +8,8 @@ namespace {
 constexpr Duration kAccountRemovalInterval = std::chrono::seconds(1);
 // While the socket has a backlog.
 constexpr Duration kMaxSliceDelay = std::chrono::microseconds(500);
+// Slices with UDP output continue for this long, to share their sends.
+constexpr Duration kSliceTimePerSend = std::chrono::microseconds(150);
 // Below the capacity of an outbox, because a full one makes all its sends at once.
 constexpr int64_t kDestinationsPerSlice = wire::Outbox::kMaxDestinations * 3 / 4;
 // All the senders without a valid token share one account.
@@ -58,7 +60,8 @@ TimePoint TrafficServer::ServeTurn(absl::FunctionRef<void()> interleaved_functio
   if (!input.IsFull() || now >= slice_time_ + kMaxSliceDelay) {
     // Slices get as much time as the shared batch took, and at least one runs.
     for (const TimePoint end = now + shared_cost;
-         scheduler_.HasBacklog(!fanout_batch_.HasOutput()) && now <= end;) {
+         scheduler_.HasBacklog(!fanout_batch_.HasOutput()) &&
+         now <= (slice_batch_.HasOutput() ? end + kSliceTimePerSend : end);) {
       now = ServeSlice();
     }
     slice_batch_.SendPartOfOutput();
@@ -101,10 +104,12 @@ TimePoint TrafficServer::ServeSlice() {
   return now;
 }
 
+// Only forwards count: replies to many clients share no send, however long they wait.
 void TrafficServer::RecordPendingSends(const Batch& batch) {
   if (batch.open_buffers().size() <= FairScheduler::kMaxPendingSendCount) return;
   for (const wire::SendBuffer& buffer : batch.open_buffers()) {
-    if (!buffer.empty() && !buffer.has_several_tenants()) {
+    if (!buffer.empty() && !buffer.has_several_tenants() &&
+        wire::RecordReader(buffer.GetDatagram(0)).ReadForward()) {
       scheduler_.RecordPendingSend(buffer.tenant_id());
     }
   }
@@ -157,7 +162,8 @@ void TrafficServer::SplitBundles(wire::ReceiveBuffer* input) {
   bundles_.clear();
 }
 
-// The tenant of the first request pays for a datagram.
+// The tenant that got the sender ID pays for a datagram, or else that of its first request. So the
+// datagrams of a channel with several tenants keep their order.
 bool TrafficServer::AdmitDatagram(const wire::Datagram& datagram, Admission admission,
                                   TimePoint now) {
   // The pipeline counts it as malformed.
@@ -176,11 +182,12 @@ bool TrafficServer::AdmitDatagram(const wire::Datagram& datagram, Admission admi
     tenant_id = header->target().tenant_id;
     if (header->type == wire::RecordType::kCapsule) {
       rings_.links().RecordUdpRequest(datagram, tenant_id, now);
+      tenant_id = pipeline_.senders().FindTenantId(reader.sender().sender_id).value_or(tenant_id);
     }
   }
   // A lone request costs little more than its receive did. The flood queues deal with those.
   if ((admission == Admission::kAlwaysIfOneRequest && reader.IsComplete() &&
-       !scheduler_.HasFanout(tenant_id)) ||
+       !scheduler_.ShouldQueueLoneRequest(tenant_id)) ||
       (admission != Admission::kNever &&
        scheduler_.AdmitToSharedBatch(tenant_id, datagram.bytes.size()))) {
     return true;

@@ -15,11 +15,13 @@ struct TrafficCost {
 constexpr TrafficCost kWorkerCost = {0.6e-6, 20e-6};
 constexpr TrafficCost kSwitchCost = {0.3e-6, 23e-6};
 // With sockets for each tenant, a batch holds about one capsule.
-constexpr TrafficCost kUdpCost = {10e-6, 0};
+constexpr TrafficCost kUdpWorkerCost = {18e-6, 0};
+constexpr TrafficCost kUdpSwitchCost = {8e-6, 0};
 constexpr TrafficCost kRingWorkerCost = {1e-6, 0};
 constexpr TrafficCost kRingSwitchCost = {0.5e-6, 0};
-// Each side makes a system call to wake the other.
-constexpr TrafficCost kWakingRingCost = {4e-6, 0};
+// The switch sends doorbells, and the tenants receive those and each other's.
+constexpr TrafficCost kEpollWorkerCost = {8e-6, 0};
+constexpr TrafficCost kEpollSwitchCost = {3e-6, 0};
 
 // Of a switch besides its traffic, in cores: leases, heartbeats, reports and probes.
 constexpr double kIdleSwitchLoad = 0.008;
@@ -45,9 +47,9 @@ std::pair<TrafficCost, TrafficCost> GetTrafficCosts(const Workload& workload,
   if (workload.sockets.AreShared()) return {kWorkerCost, kSwitchCost};
   if (workload.sockets.transport == Transport::kUdp ||
       (!has_local_cluster && workload.generator.wait != WaitMode::kPoll)) {
-    return {kUdpCost, kUdpCost};
+    return {kUdpWorkerCost, kUdpSwitchCost};
   }
-  if (workload.generator.wait == WaitMode::kEpoll) return {kWakingRingCost, kWakingRingCost};
+  if (workload.generator.wait == WaitMode::kEpoll) return {kEpollWorkerCost, kEpollSwitchCost};
   return {kRingWorkerCost, kRingSwitchCost};
 }
 

@@ -103,6 +103,7 @@ class Pipeline {
   const Bounds* FindBounds(AllocationId allocation_id) const;
   // Requires a header with its target.
   bool IsAuthentic(const wire::RequestHeader& header) const;
+  const SenderTable& senders() const { return senders_; }
 
   Memory& memory() { return memory_; }
   const Memory& memory() const { return memory_; }

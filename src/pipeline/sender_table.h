@@ -44,6 +44,12 @@ class SenderTable {
     return Admission{verdict, handle, cache_.GetLabel(index).value};
   }
 
+  std::optional<uint32_t> FindTenantId(uint64_t sender_id) const {
+    const uint32_t index = sender_id % kIndexCount;
+    if (!cache_.IsOpen(index, sender_id)) return std::nullopt;
+    return cache_.GetTenantId(index);
+  }
+
   void PrefetchSender(uint64_t sender_id) const { cache_.PrefetchWindow(sender_id % kIndexCount); }
 
   bool HasIssuedStream(uint64_t stream_id) const {

@@ -32,6 +32,9 @@ class Socket final : public wire::DatagramSink {
   // traffic uses rings, most calls do not ask the kernel.
   std::span<const wire::Datagram> Receive(wire::ReceiveBuffer& buffer, TimePoint now);
 
+  // Returns whether an event loop is sure to see the next datagram without another Receive.
+  bool PrepareToSkipReceive() { return !has_event_loop_ || links_.RequestDoorbells(); }
+
   // Reports that a datagram from `peer` was authentic. Only such a peer's offer
   // is accepted.
   void ConfirmPeer(Address peer) {

@@ -76,6 +76,10 @@ class ReplayCache {
   bool IsOpen(uint32_t window_index, uint64_t id) const {
     return id != 0 && window_index < windows_.size() && windows_[window_index].label.id == id;
   }
+  // Requires an open window.
+  uint32_t GetTenantId(uint32_t window_index) const {
+    return accounts_[windows_[window_index].account_index].tenant_id;
+  }
   // Prefetches what AdmitMessage reads. Any index is allowed.
   void PrefetchWindow(uint32_t window_index) const {
     if (window_index >= windows_.size()) return;

@@ -60,6 +60,14 @@ TEST(CongestionWindowTest, GrowsOnlyWhileItIsTheLimit) {
   EXPECT_EQ(window.size(), CongestionWindow::kMinSizeAfterDelay);
 }
 
+TEST(CongestionWindowTest, StopsGrowingWhileThePathHasAQueue) {
+  CongestionWindow window;
+  for (int count = 0; count < 3000; ++count) window.RecordDelivery(/*is_limiting=*/true, 3ms);
+  EXPECT_EQ(window.size(), CongestionWindow::kMaxSizeWithQueue);
+  for (int count = 0; count < 3000; ++count) window.RecordDelivery(/*is_limiting=*/true, 1ms);
+  EXPECT_EQ(window.size(), CongestionWindow::kMaxSize);
+}
+
 // The switch's clock is an hour ahead of the endpoint's.
 class ForwardFilterTest : public testing::Test {
  protected:

@@ -104,6 +104,11 @@ TEST_F(FairSchedulerTest, TenantWithFanoutWaitsAloneUntilItEnds) {
     EXPECT_EQ(scheduler_.StartSlice(/*includes_fanout=*/false).tenant_id, 2);
   }
   EXPECT_TRUE(scheduler_.StartSlice().has_fanout);
+  for (uint64_t number = 0; number < FairScheduler::kMaxQueueSizeForLoneRequest; ++number) {
+    ASSERT_TRUE(scheduler_.ShouldQueueLoneRequest(1));
+    EnqueueNumber(1, number);
+  }
+  EXPECT_FALSE(scheduler_.ShouldQueueLoneRequest(1));
   scheduler_.RemoveIdleAccounts();
   EXPECT_TRUE(scheduler_.HasFanout(1));
   scheduler_.RemoveIdleAccounts();

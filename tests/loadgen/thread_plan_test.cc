@@ -33,6 +33,17 @@ TEST(ThreadPlanTest, GivesWorkersTheCoresThatTheSwitchesLeave) {
   EXPECT_TRUE(plan.dedicates_cores);
 }
 
+TEST(ThreadPlanTest, GivesTenantsThatMakeSystemCallsMostOfTheCores) {
+  Workload workload = *LoadWorkload(CAPSULE_SOURCE_DIRECTORY "/bench/workloads/tenants.toml");
+  workload.generator.wait = WaitMode::kEpoll;
+  for (const auto& [transport, rate] :
+       {std::pair(Transport::kUdp, 12'500), {Transport::kAuto, 50'000}}) {
+    workload.sockets.transport = transport;
+    workload.phases[0].traffic.rate_per_switch = rate;
+    EXPECT_EQ(PlanThreads(workload, 48, 32, /*has_local_cluster=*/true).worker_core_count, 18);
+  }
+}
+
 TEST(ThreadPlanTest, UsesTheWholeLoadHostForARunningFleet) {
   const ThreadPlan plan = PlanBundledWorkload("tenants", 8, 0, false);
   EXPECT_EQ(plan.worker_core_count, 7);
