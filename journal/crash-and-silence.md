@@ -24,8 +24,11 @@ Reports alone would wait up to 100 ms for a probe, and so would a restarted swit
 | 25 of 48 | 3 | 24-70 ms | 62-114 ms |
 | The only switch, then a restart | 20 | 7-29 ms | 51-148 ms in 19 trials. In one, the first call timed out (below) |
 
-In 2 of 110 restarts the first call timed out, and the next succeeded at once. The probable cause is that the refusal
-of its old sender ID took longer than the new process had lived, so the client could not rule out an execution.
+In 2 of 110 restarts the first call timed out, and the next succeeded at once. The first guess, a slow refusal of the
+old sender ID, was wrong: ten retransmissions failed too. The switch counted the time in which it had executed nothing
+from its first datagram or job. A capsule that overtook the install thus always seemed older than the process, and
+its client could not rule out an execution. The time now counts from the bind. In a loop of instant restarts, 21 of 570
+first calls timed out before, and none of 799 afterwards.
 
 When 25 end together, an allocation can be placed on a switch whose report is still on its way, and then loses
 that empty epoch too (epoch 3 or 4 above). A delay before each placement would avoid it, at a cost to every crash.

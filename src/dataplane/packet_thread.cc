@@ -73,6 +73,9 @@ class PacketThread::Loop {
                         flood_queues_, *socket_, lease_deadline_, wakeup_}),
         can_isolate_floods_(options.flood_thread_count > 0),
         polling_policy_(options.busy_poll_duration) {
+    // No earlier process has the address from now on. The refusals of its sender IDs state that
+    // time, which must precede the first capsule's send.
+    pipeline_.SetTime(Clock::now(), 0);
     pipeline_.memory().MakeResident();
     socket_->EnableArrivalTimes();
     thread_ = std::thread([this] { Run(); });

@@ -116,6 +116,17 @@ TEST_F(PacketThreadTest, ServesOnlyUnderALeaseAndResumesIntact) {
   EXPECT_THAT(Increment().results, testing::ElementsAre(2, 2));
 }
 
+// Otherwise the client cannot rule out that the previous process executed the capsule.
+TEST_F(PacketThreadTest, RefusalOfFirstCapsuleAfterRestartCoversTheTimeSinceStart) {
+  thread_ = *PacketThread::Start({.address = kLoopback});
+  const TimePoint start_time = Clock::now();
+  ASSERT_TRUE(WaitUntil([&] { return Clock::now() >= start_time + std::chrono::milliseconds(1); }));
+  SendCapsules(increment_, 1);
+  const wire::ReplyHeader header = Receive(1).replies.at(0).header;
+  EXPECT_EQ(header.status, ReplyStatus::kUnknownSender);
+  EXPECT_GE(header.version, 1000) << "microseconds without an execution";
+}
+
 TEST_F(PacketThreadTest, SendsAllOutputBeforeAJobRuns) {
   thread_->SetLeaseDeadline(TimePoint::max());
   const Program forward = pipeline::AssembleOrAbort(".argument index\nforward index");
