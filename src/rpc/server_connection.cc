@@ -67,6 +67,11 @@ ServerConnection::ServerConnection(asio::ip::tcp::socket socket, Address peer,
                                  static_cast<uint32_t>(limits_.max_header_bytes)}});
 }
 
+ServerConnection::~ServerConnection() {
+  // Calls remain only if the event loop was destroyed. A write's callback may own its call.
+  for (const auto& [stream_id, call] : calls_) call->on_written_ = nullptr;
+}
+
 void ServerConnection::Start() {
   SetSocketOption(IPPROTO_TCP, TCP_NODELAY, 1);
   SetSocketOption(IPPROTO_TCP, TCP_NOTSENT_LOWAT, kMaxUnsentSocketBytes);

@@ -30,6 +30,7 @@ struct ServerState {
 class ServerConnection final : public Http2Connection {
  public:
   ServerConnection(asio::ip::tcp::socket socket, Address peer, std::shared_ptr<ServerState> state);
+  ~ServerConnection() override;
 
   void Start();
   // Sends what `call` has added to its response.

@@ -101,7 +101,7 @@ TEST_F(FaultTest, CrashesOfAllSwitchesAreReportedWithoutARestart) {
 
 TEST_F(FaultTest, TheReportCommandWorksOnlyForASwitchThatHasEnded) {
   ProcessOptions options;
-  options.arguments = {CAPSULE_BINARY_DIRECTORY "/capsule-switch",      "--fleet",
+  options.arguments = {(CAPSULE_BINARY_DIRECTORY "/capsule-switch"),    "--fleet",
                        cluster().state_directory() / "fleet.toml",      "--id",
                        std::to_string(allocation_.GetInfo().switch_id), "--report-exit"};
   EXPECT_THAT(RunCommand(options)->output, testing::HasSubstr("is running"));
