@@ -22,7 +22,7 @@ include(cmake/Dependencies.cmake)
 include(cmake/Targets.cmake)
 
 add_subdirectory(proto)
-capsule_add_subdirectories(src)
+capsule_add_subdirectories(src/*)
 if(NOT CAPSULE_SANITIZERS)
   add_subdirectory(python)
 endif()

@@ -9,9 +9,11 @@ if(CAPSULE_SANITIZERS)
   add_link_options(-fsanitize=${CAPSULE_SANITIZERS})
   set(CMAKE_CXX_FLAGS_RELEASE "-DNDEBUG")
 endif()
-include_directories(${PROJECT_SOURCE_DIR}/include ${PROJECT_SOURCE_DIR}/src)
+# src/<group>/<component>/x.h is included as "<component>/x.h".
+file(GLOB source_groups CONFIGURE_DEPENDS ${PROJECT_SOURCE_DIR}/src/*)
+include_directories(${PROJECT_SOURCE_DIR}/include ${source_groups})
 
-# Adds each directory directly below `parent` that has a CMakeLists.txt.
+# Adds each directory directly below `parent`, a glob pattern, that has a CMakeLists.txt.
 function(capsule_add_subdirectories parent)
   file(GLOB list_files CONFIGURE_DEPENDS ${PROJECT_SOURCE_DIR}/${parent}/*/CMakeLists.txt)
   foreach(list_file IN LISTS list_files)

@@ -41,16 +41,16 @@ back-to-back calls. So the remedy is to run less code.
 ## gRPC
 
 grpc++ took 0.4 to 0.8 ms for each send or receive, with a thread switch, and a change has six of them.
-`src/rpc` puts gRPC's framing over nghttp2 on the caller's event loop. It is tested against grpc++ at both
+`src/common/rpc` puts gRPC's framing over nghttp2 on the caller's event loop. It is tested against grpc++ at both
 ends, and the API stays standard gRPC.
 
 | Change | Resize p50 before | After | |
 |---|---|---|---|
 | Keep grpc++, and link it, protobuf and OpenSSL statically | 6.9 ms | 6.4 ms | Rejected: OpenSSL would miss Debian's updates |
 | The same, with code and heap on huge pages | 6.9 ms | 6.2 ms | Rejected: it also remaps the running code |
-| `src/rpc` for etcd, with the own member on a Unix socket | 7.3 ms | 6.3 ms | Includes cell threads, calls straight to the cell's leader, and stale polls |
+| `src/common/rpc` for etcd, with the own member on a Unix socket | 7.3 ms | 6.3 ms | Includes cell threads, calls straight to the cell's leader, and stale polls |
 | The Unix socket alone (one run each, in sequence) | 7.2 ms | 6.8 ms | On a TLS port, etcd 3.4 serves gRPC through Go's slower HTTP/2 server |
-| `src/rpc` for the control API and its client | 6.3 ms | 5.1 ms | Includes a cheaper switch control thread |
+| `src/common/rpc` for the control API and its client | 6.3 ms | 5.1 ms | Includes a cheaper switch control thread |
 | Then jemalloc on huge pages | 5.1 ms | 5.0 ms | Rejected |
 
 The socket had a defect that the failover test found: etcd does not replace the file that a killed

@@ -1,6 +1,6 @@
 // Sends datagrams that the client library would not: to switches that an allocation has left, for
 // lost epochs, and with revoked tokens or those of other allocations. The encoding follows
-// docs/wire-format.md and shares no code with src/wire.
+// docs/wire-format.md and shares no code with src/common/wire.
 #pragma once
 
 #include <map>

@@ -11,7 +11,7 @@ IO_FREE_DIRECTORIES = ["allocator", "isa", "membership", "memory", "pipeline", "
 
 
 def list_sources(directories):
-    paths = [path for name in directories for path in (ROOT / name).rglob("*")]
+    paths = [path for pattern in directories for path in ROOT.glob(f"{pattern}/**/*")]
     return [path for path in paths if path.suffix in {".cc", ".h", ".py"}]
 
 
@@ -23,7 +23,8 @@ def test_source_files_are_short():
 
 def test_cores_do_no_io():
     pattern = re.compile(r"#include <(asio|grpc|sys/socket|fstream|thread|spdlog)|Clock::now")
-    paths = list_sources(f"src/{name}" for name in IO_FREE_DIRECTORIES)
+    paths = list_sources(f"src/*/{name}" for name in IO_FREE_DIRECTORIES)
+    assert {path.parent.name for path in paths} == set(IO_FREE_DIRECTORIES)
     assert [path for path in paths if pattern.search(path.read_text())] == []
 
 
