@@ -1,12 +1,16 @@
 # Fairness on UDP, and among memory jobs
 
-All figures are from 12 cores of a busy machine, in runs of 2 s of `fairness_bench` at real-time priority.
+All figures are from 12 cores of a busy machine, in runs of 2 s of `fairness_bench`.
 
 ## Fan-out
 
 Three tenants forward 100,000 capsules/s each to 64 sleeping endpoints. On UDP a neighbor's p99 was 1.3 to 1.5 ms on
 a quiet machine, and 3 ms or more here. A slice was sized by its execution alone, and its sends came later: three in
 a turn, which never add up to a debt, or 64 at once when the outbox was full.
+
+The runs in this table had real-time priority, which was a mistake: the kernel stops such a thread for up to 50 ms each
+second if another wants its core, and that gave the chosen version p99 values up to 34 ms in later runs. At nice -19
+it had 0.26, 0.26 and 0.33 ms.
 
 | Version | Neighbor's p50, us | p99, ms | Others, each |
 |---|---|---|---|
@@ -26,18 +30,15 @@ A tenant that changes abruptly from few destinations to over 128 still overflows
 
 ## Ingress rates
 
-| Datagrams/s | 0.5 M | 1 M | 1.5 M | 2 M | 3 M |
-|---|---|---|---|---|---|
-| Merged by GSO: the neighbor's p99, ms | 0.28 | 0.26 | 0.95 | 3.0 | 3.8 |
+The neighbor's p99 in ms at nice -19, with one core for the switch. It lost nothing.
 
-| Single datagrams/s: p99, ms | 50,000 | 100,000 | 150,000 | 300,000 | 1 M |
-|---|---|---|---|---|---|
-| Everything | 0.11 | 0.25 | 23 | 0.36, 1.1 | 0.29, 0.36 |
-| Without overflow threads | | | | 29 | 0.32 |
-| Without flood queues | | | | 34 | 90% lost |
-| Without both, and every datagram scheduled | | | | 0.15 | 82% lost |
+| Merged by GSO: 1 M/s | 1.5 M | 3 M | Single: 100,000/s | 150,000 | 300,000 | 1 M |
+|---|---|---|---|---|---|---|
+| 0.59, 0.79 | 0.87, 2.7 | 4.8, 4.8 | 0.39, 0.71 | 0.92, 0.97 | 1.2, 1.4 | 0.24, 0.26 |
 
-So the flood queues stay. So do the overflow threads: without them `unbatched.toml` carried 120,000 of 200,000/s.
+The flood queues stay: without them the neighbor lost 90% at 1 M single datagrams/s, and 82% when every datagram was
+scheduled instead. So do the overflow threads: without them `unbatched.toml` carried 120,000 of 200,000/s against
+190,000, both measured before only forwards counted as fan-out.
 
 ## Memory jobs
 

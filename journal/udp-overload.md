@@ -7,7 +7,7 @@ compare variants that alternated every 40 ms within one run.
 
 `tollgate.toml` at a quarter of its size had a p99 of 230 ms with rings allowed, and 0.54 to 0.74 ms without. A shared
 channel got a link whenever one datagram held one tenant, and then wrote every tenant's requests to it. Now a socket
-closes its links at its second tenant and accepts no more: 0.61 ms, against 0.56 before rings existed.
+closes its links at its second tenant and accepts no more: 0.52 to 0.61 ms, against 0.54 to 0.56 before rings existed.
 
 ## Collapse at the limit
 

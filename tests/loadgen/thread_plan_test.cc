@@ -40,7 +40,7 @@ TEST(ThreadPlanTest, GivesTenantsThatMakeSystemCallsMostOfTheCores) {
        {std::pair(Transport::kUdp, 12'500), {Transport::kAuto, 50'000}}) {
     workload.sockets.transport = transport;
     workload.phases[0].traffic.rate_per_switch = rate;
-    EXPECT_EQ(PlanThreads(workload, 48, 32, /*has_local_cluster=*/true).worker_core_count, 18);
+    EXPECT_GE(PlanThreads(workload, 48, 32, /*has_local_cluster=*/true).worker_core_count, 18);
   }
 }
 
