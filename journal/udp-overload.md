@@ -45,3 +45,7 @@ An eventfd for each link would cost 0.7 us for a doorbell instead of 2.3. The re
 edge-triggered epoll instance watches it, and the writer could signal by a read with `RWF_NOWAIT`, which no peer can
 block. It was not built: an endpoint would hold a descriptor for each link, and the last `close` takes a lock of the
 peer's epoll instance.
+
+With a process for each of 175 tenants, rings gained nothing in runs of 3 s. At 48,000 capsules/s the tenants used 5.9
+cores on rings and 5.2 on UDP, and at 120,000/s both had a p99 of 20 to 50 ms. At over 60 us for each capsule, a cheaper
+doorbell would not change that. These runs were not profiled.
