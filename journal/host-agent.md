@@ -66,7 +66,9 @@ Single calls between network namespaces, two runs on a machine with a load avera
 | Back to back | 189, 190 | 79, 74 |
 | 700 calls/s while two processes of another user flood | 307, 232 | 155, 174 |
 
-No datagram waits for a bundle here, but the agent must wake twice.
+No datagram waits for a bundle here, but the agent must wake twice. So queries now report their route's datagrams, and an
+agent opens no route below 40,000 a second. The first two rows then took 165 and 64 us, and 40 busy channels still moved to
+the agents. The figures between machines were taken before that change.
 
 ## Not tried
 

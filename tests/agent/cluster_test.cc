@@ -87,7 +87,8 @@ class AgentClusterTest : public testing::Test {
 
   void StartAgent(HostIndex index) {
     hosts_[index].agent.reset();
-    hosts_[index].agent = ChildProcess::Start(MakeHostCommand(index, {kAgentPath})).value();
+    hosts_[index].agent =
+        ChildProcess::Start(MakeHostCommand(index, {kAgentPath, "--min-rate=0"})).value();
   }
 
   CommandResult RunOnClientHost(const std::string& script) {
@@ -250,7 +251,35 @@ TEST_F(AgentClusterTest, FleetRunStartsAnAgentOnlyOnAPrivilegedPort) {
 
   RunOnClientHost("echo 341 >/proc/sys/net/ipv4/ip_unprivileged_port_start");
   hosts_[kClientHost].agent = ChildProcess::Start(command).value();
-  EXPECT_TRUE(WaitForAgentTraffic());
+  // With the default --min-rate, the client's two rings carry only queries and their answers.
+  const auto count_rings = [](Word min_frame_count) {
+    return std::ranges::count_if(
+        GetReadCounts(), [&](const auto& entry) { return entry.second >= min_frame_count; });
+  };
+  ASSERT_TRUE(WaitUntil([&] {
+    ExpectIncrements(1);
+    return total_ >= 300 && count_rings(30) >= 3;
+  }));
+  EXPECT_EQ(count_rings(total_ / 3), 1) << "only the endpoint's agent carries capsules";
+}
+
+TEST_F(AgentClusterTest, AppliesTheAllowedNetworksOfEachTenant) {
+  const Program program = Program::Assemble(".array a\nwrite a[0], 1\ndrop").value();
+  for (const bool is_allowed : {false, true}) {
+    ClientOptions options = ClientOptions::FromProfile(profile_path_).value();
+    const TenantLimits limits{.allowed_networks = {is_allowed ? "10.0.0.2/32" : "10.0.0.3/32"}};
+    options.credential =
+        client_->CreateTenant(is_allowed ? "inside" : "outside", limits).value().credential;
+    const std::unique_ptr<Client> tenant = Client::Connect(options).value();
+    const Allocation allocation = tenant->CreateAllocation({.tables = {{.row_count = 1}}}).value();
+    ASSERT_TRUE(WaitForAgentTraffic());
+    ASSERT_OK(ToStatus(channel_->Call(allocation, program, {.expect_reply = false})));
+    ASSERT_TRUE(WaitForAgentTraffic());
+    EXPECT_EQ(tenant->AccessMemory(allocation.GetId(), {.epoch = 1, .snapshot = true})
+                  .value()
+                  .arrays[0][0],
+              is_allowed ? 1 : 0);
+  }
 }
 
 TEST_F(AgentClusterTest, FaultyTenantCostsItsNeighborNoCapsule) {

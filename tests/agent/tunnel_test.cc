@@ -6,6 +6,7 @@
 
 #include <random>
 
+#include "agent/merge_policy.h"
 #include "agent/socket_registry.h"
 #include "launcher/private_network.h"
 #include "support/test_helpers.h"
@@ -193,6 +194,23 @@ TEST_F(TunnelTest, BoundsTheMessagesOfCorruptBundles) {
     message_count += SplitBundles({corrupt_bundle}).size();
   }
   EXPECT_GT(message_count, 0);
+}
+
+TEST(MergePolicyTest, StartsAtTheRateAndEndsBelowHalfOfIt) {
+  agent::MergePolicy policy(/*min_rate_per_s=*/40'000);
+  TimePoint now = Clock::now();
+  const auto record_intervals = [&](int interval_count, uint32_t datagram_count) {
+    int merged_count = 0;
+    for (; interval_count > 0; --interval_count) {
+      now += agent::MergePolicy::kRateInterval;
+      if (policy.RecordDatagrams(datagram_count, now)) ++merged_count;
+    }
+    return merged_count;
+  };
+  EXPECT_EQ(record_intervals(100, 1999), 0);
+  EXPECT_EQ(record_intervals(1, 2000), 1);
+  EXPECT_EQ(record_intervals(100, 1000), 100);
+  EXPECT_EQ(record_intervals(100, 999), 19);
 }
 
 class SocketRegistryTest : public PrivateNetworkTest {

@@ -11,10 +11,10 @@ namespace capsule::agent {
 
 using port::MessageType;
 
-absl::StatusOr<std::unique_ptr<Agent>> Agent::Open(Duration busy_poll_duration) {
+absl::StatusOr<std::unique_ptr<Agent>> Agent::Open(const Options& options) {
   CAPSULE_RETURN_IF_ERROR(port::CheckAgentPortIsPrivileged());
   CAPSULE_ASSIGN_OR_RETURN(auto socket, wire::UdpSocket::Bind({0, port::kAgentPort}));
-  std::unique_ptr<Agent> agent(new Agent(std::move(socket), busy_poll_duration));
+  std::unique_ptr<Agent> agent(new Agent(std::move(socket), options));
   if (!agent->OpenLocalSocket())
     return MakeErrnoError("cannot open a second socket on port {}", port::kAgentPort);
   if (agent->sockets_.QueryOwner({INADDR_LOOPBACK, port::kAgentPort})) return agent;
@@ -71,7 +71,7 @@ TimePoint Agent::ServeTurn() {
   }
   frames_.Clear();
   rings_.ReceiveSharedBatch(frames_);
-  SendFrames();
+  SendFrames(start);
   TimePoint now = Clock::now();
   scheduler_.EndTurn(now - start);
   // Slices get as much time as the shared batch took, and at least one runs.
@@ -93,7 +93,7 @@ TimePoint Agent::ServeSlice(TimePoint start) {
   }
   frames_.Clear();
   byte_count += rings_.ReceiveSlice(slice, frames_);
-  SendFrames();
+  SendFrames(start);
   const TimePoint end = Clock::now();
   scheduler_.ChargeTenant(slice.tenant_id, end - start);
   scheduler_.EndSlice(slice, byte_count, end - start);
@@ -105,8 +105,9 @@ void Agent::HandleIncomingMessage(Address peer, const port::TunnelMessage& messa
   if (link == nullptr) return;
   ++message_count_;
   if (message.type == MessageType::kQuery) {
-    return tunnel_.AddMessage(
-        peer, {MessageType::kConfirm, message.destination, message.source, message.body});
+    const MessageType type =
+        AdmitQuery(message.body, now) ? MessageType::kConfirm : MessageType::kAccept;
+    return tunnel_.AddMessage(peer, {type, message.destination, message.source, message.body});
   }
   port::MessageBuffer buffer;
   const std::span<const std::byte> frame =
@@ -118,16 +119,28 @@ void Agent::HandleIncomingMessage(Address peer, const port::TunnelMessage& messa
   }
 }
 
-void Agent::SendFrames() {
+bool Agent::AdmitQuery(std::span<const std::byte> body, TimePoint now) {
+  const port::Cookie cookie = port::ConsumeValue<port::Cookie>(body).value_or(port::Cookie());
+  return merge_policy_.RecordDatagrams(cookie.datagram_count, now);
+}
+
+void Agent::SendFrames(TimePoint now) {
   for (const wire::Datagram& frame : frames_.datagrams()) {
     std::span<const std::byte> body = frame.bytes;
     const std::optional<port::Envelope> envelope = port::ConsumeEnvelope(body);
     if (!envelope) continue;
     const Address peer{envelope->ip, envelope->is_switch != 0 ? envelope->port : port::kAgentPort};
     if (envelope->type != MessageType::kDatagram) {
-      if (const port::Link* link = sockets_.FindLink(frame.peer)) {
-        tunnel_.AddPeer(peer, link->tenant_id);
+      port::Link* link = sockets_.FindLink(frame.peer);
+      if (link == nullptr) continue;
+      if (envelope->type == MessageType::kQuery && !AdmitQuery(body, now)) {
+        port::MessageBuffer answer;
+        rings_.links().WriteFrame(
+            *link, answer.MakeFrame({envelope->ip, envelope->port, MessageType::kAccept}, body),
+            now);
+        continue;
       }
+      tunnel_.AddPeer(peer, link->tenant_id);
     }
     tunnel_.AddMessage(peer, {envelope->type, frame.peer, envelope->address(), body});
   }

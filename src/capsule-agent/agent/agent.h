@@ -7,6 +7,7 @@
 
 #include <stop_token>
 
+#include "agent/merge_policy.h"
 #include "agent/socket_registry.h"
 #include "dataplane/polling_policy.h"
 #include "dataplane/ring_port.h"
@@ -17,14 +18,22 @@ namespace capsule::agent {
 // Divides its time among the host's users as a switch does among tenants. Not thread-safe.
 class Agent {
  public:
+  struct Options {
+    Duration busy_poll_duration = std::chrono::milliseconds(1);
+    // Of datagrams in both directions. The default is above what one sequential caller reaches.
+    uint32_t min_rate_per_s = 40'000;
+  };
+
   // Binds port::kAgentPort. Fails on a host where any user could.
-  static absl::StatusOr<std::unique_ptr<Agent>> Open(Duration busy_poll_duration);
+  static absl::StatusOr<std::unique_ptr<Agent>> Open(const Options& options);
 
   void Run(const std::stop_token& stop_token);
 
  private:
-  Agent(std::unique_ptr<wire::UdpSocket> socket, Duration busy_poll_duration)
-      : socket_(std::move(socket)), polling_policy_(busy_poll_duration) {}
+  Agent(std::unique_ptr<wire::UdpSocket> socket, const Options& options)
+      : socket_(std::move(socket)),
+        merge_policy_(options.min_rate_per_s),
+        polling_policy_(options.busy_poll_duration) {}
 
   // Returns false if the kernel refuses.
   bool OpenLocalSocket();
@@ -34,13 +43,16 @@ class Agent {
   TimePoint ServeSlice(TimePoint start);
   void HandleIncomingMessage(Address peer, const port::TunnelMessage& message, TimePoint now);
   // Passes the contents of `frames_` to the tunnel.
-  void SendFrames();
+  void SendFrames(TimePoint now);
+  // Returns whether the route may open.
+  bool AdmitQuery(std::span<const std::byte> body, TimePoint now);
   void WaitForWork(TimePoint now);
 
   const std::unique_ptr<wire::UdpSocket> socket_;
   // Receives what this host sends to the same port, so that no local user can fill the queue of
   // `socket_`.
   wire::UdpSocket local_socket_;
+  MergePolicy merge_policy_;
   dataplane::PollingPolicy polling_policy_;
   dataplane::FairScheduler scheduler_;
   dataplane::RingPort rings_{*socket_, scheduler_, port::Role::kAgent, /*tunnel_routes=*/nullptr};

@@ -14,16 +14,21 @@ int main(int argc, char** argv) {
       "Merges the datagrams of this host's tenants until SIGTERM or SIGINT. Needs root or "
       "CAP_NET_BIND_SERVICE.",
       "capsule-agent");
-  uint32_t busy_poll_us = 1000;
+  capsule::agent::Agent::Options options;
+  app.add_option("--min-rate", options.min_rate_per_s,
+                 "Leave the traffic on plain UDP below this many datagrams/s, sent and received")
+      ->capture_default_str();
+  uint32_t busy_poll_us = options.busy_poll_duration / std::chrono::microseconds(1);
   app.add_option("--busy-poll-us", busy_poll_us, "As for capsule-switch")
       ->capture_default_str()
       ->check(CLI::Range(0, 50'000));
   CLI11_PARSE(app, argc, argv);
+  options.busy_poll_duration = std::chrono::microseconds(busy_poll_us);
 
   capsule::ReserveFileDescriptors();
   spdlog::set_default_logger(spdlog::stderr_color_mt("agent"));
   const sigset_t stop_signals = capsule::BlockStopSignals();
-  const auto agent = capsule::agent::Agent::Open(std::chrono::microseconds(busy_poll_us));
+  const auto agent = capsule::agent::Agent::Open(options);
   if (!agent.ok()) {
     spdlog::error("{}", capsule::GetMessage(agent.status()));
     return 1;

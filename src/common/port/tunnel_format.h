@@ -16,7 +16,15 @@ namespace capsule::port {
 inline constexpr uint16_t kAgentPort = 340;
 
 // The body of kDatagram is the records of a datagram. That of the others is a route's cookie.
+// kAccept also answers a query without opening the route.
 enum class MessageType : uint8_t { kDatagram, kAccept, kQuery, kConfirm };
+
+struct Cookie {
+  uint64_t secret = 0;
+  uint32_t tenant_id = 0;
+  // In a query: the route's datagrams since the last one, on either path.
+  uint32_t datagram_count = 0;
+};
 
 struct TunnelMessage {
   MessageType type = MessageType::kDatagram;

@@ -57,8 +57,8 @@ TunnelRoutes::Route* TunnelRoutes::FindOrAddRoute(const LinkKey& key, TimePoint 
 }
 
 void TunnelRoutes::QueryRoute(const LinkKey& key, Route& route, TimePoint now) {
-  const Duration mean_gap =
-      (now - std::exchange(route.query_time, now)) / std::exchange(route.datagram_count, 0);
+  const uint32_t datagram_count = std::exchange(route.datagram_count, 0);
+  const Duration mean_gap = (now - std::exchange(route.query_time, now)) / datagram_count;
   if (mean_gap > kRouteLifetime / kMinDatagramsPerQuery) return;
   const Address destination = wire::UnpackAddress(key.peer);
   if (route.secret == 0) {
@@ -69,7 +69,7 @@ void TunnelRoutes::QueryRoute(const LinkKey& key, Route& route, TimePoint now) {
   if (route.unanswered_count < kMaxUnansweredCount) ++route.unanswered_count;
   if (route.unanswered_count > kUnansweredCountBeforeBackoff) route.is_accepted = false;
   if (route.is_accepted || role_ == Role::kClient) {
-    const Cookie cookie{route.secret, key.tenant_id};
+    const Cookie cookie{route.secret, key.tenant_id, datagram_count};
     SendMessage(MakeEnvelope(key, MessageType::kQuery), std::as_bytes(std::span(&cookie, 1)), now);
   } else if (PrepareTunnel(destination, now)) {
     SendLinkMessage(socket_, destination,
@@ -82,8 +82,7 @@ void TunnelRoutes::QueryRoute(const LinkKey& key, Route& route, TimePoint now) {
 
 void TunnelRoutes::HandleAnswer(MessageType type, Address source, std::span<const std::byte> body) {
   const Cookie cookie = ConsumeValue<Cookie>(body).value_or(Cookie());
-  const auto entry =
-      routes_.find(LinkKey{wire::PackAddress(source), static_cast<uint32_t>(cookie.tenant_id)});
+  const auto entry = routes_.find(LinkKey{wire::PackAddress(source), cookie.tenant_id});
   if (entry == routes_.end() || cookie.secret == 0 || cookie.secret != entry->second.secret) return;
   Route& route = entry->second;
   route.unanswered_count = 0;

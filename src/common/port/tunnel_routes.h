@@ -35,12 +35,6 @@ class TunnelRoutes {
   void HandleAnswer(MessageType type, Address source, std::span<const std::byte> body);
   wire::UdpSocket& socket() const { return socket_; }
 
-  // The body of every message but kDatagram.
-  struct Cookie {
-    uint64_t secret = 0;
-    uint64_t tenant_id = 0;
-  };
-
  private:
   struct Route {
     TimePoint close_time;
