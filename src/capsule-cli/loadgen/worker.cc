@@ -10,7 +10,8 @@
 namespace capsule::loadgen {
 namespace {
 
-constexpr double kWarmupRateFraction = 0.2;
+// By third of the warm-up, from the last. Until the links exist, a capsule costs ten times as much.
+constexpr std::array kWarmupRateFractions = {1.0 / 2, 1.0 / 8, 1.0 / 32, 1.0 / 32};
 // Capsules later than these, during the run and at its end, count as not sent.
 constexpr int64_t kMaxLagNs = 1'000'000'000;
 constexpr int64_t kMaxFinalLagNs = 100'000'000;
@@ -158,7 +159,9 @@ void Worker::UpdateRate(bool force) {
   const double weight = tenant_set_->weight;
   const double share = weight > 0 ? weight / std::max(weight, state_.total_weight.load()) : 0;
   double rate = tenant_set_->fixed_rate.value_or(share * state_.GetTotalRate(phase_index_));
-  if (is_warming_up_) rate *= kWarmupRateFraction;
+  if (is_warming_up_)
+    rate *=
+        kWarmupRateFractions[3 * std::min<int64_t>(schedule_ns_, 0) / state_.GetWarmupStartNs()];
   if (schedule_ns_ == state_.GetEndNs()) rate = 0;
   if (rate == rate_ && !force) return;
   rate_ = rate;

@@ -276,7 +276,9 @@ absl::StatusOr<Workload> ReadWorkload(const TomlReader& root) {
       table.GetInteger("processes", 0U, 1, std::min(workload.tenants.count, kMaxProcessCount));
   if (generator.process_count > 0) generator.poll_interval_us = 0;
   const bool opens_many_sockets = !workload.sockets.AreShared() && generator.process_count == 0;
-  generator.warmup_s = table.GetDouble("warmup_s", opens_many_sockets ? 1 : 0, 0, kMaxWarmupS);
+  const double warmup_s = std::clamp(workload.tenants.count / 175.0, 1.0, 6.0);
+  generator.warmup_s =
+      table.GetDouble("warmup_s", opens_many_sockets ? warmup_s : 0, 0, kMaxWarmupS);
   generator.timeout_ms = table.GetInteger("timeout_ms", generator.timeout_ms, 10, 10'000);
   generator.dedicate_cores = table.GetBool("dedicate_cores", generator.dedicate_cores);
   generator.separate_control_cores =
