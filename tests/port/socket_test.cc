@@ -99,6 +99,19 @@ TEST_F(SocketTest, SecondTenantEndsTheUseOfRingsWithoutLoss) {
   EXPECT_FALSE(EstablishLink());
 }
 
+TEST_F(SocketTest, LinkWhoseOfferTheAcceptorForgotIsReplaced) {
+  while (endpoint_->link_count() == 0) ExchangeReply();
+  // These displace the accepted offer before the link's memory is received.
+  const auto stranger = wire::UdpSocket::Bind({GetReservedIp(0), 0}).value();
+  for (uint64_t cookie = 1; cookie <= 20; ++cookie) {
+    SendLinkMessage(*stranger, client_address_,
+                    {.type = LinkMessage::Type::kOffer, .cookie = cookie});
+  }
+  ExchangeReply();
+  EXPECT_EQ(client_->link_count(), 0);
+  EXPECT_TRUE(EstablishLink());
+}
+
 TEST_F(SocketTest, EnvironmentSelectsUdp) {
   client_.reset();
   setenv("CAPSULE_TRANSPORT", "udp", /*replace=*/1);

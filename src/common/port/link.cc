@@ -50,7 +50,7 @@ Link::Link(Side side, Address peer, const LinkDescription& description, LinkMapp
       activity_time(now) {}
 
 void Link::UpdateState() {
-  if (state == State::kUnattached && memory->cookie == cookie) state = State::kOpen;
+  if (state == State::kUnattached && IsAttached()) state = State::kOpen;
   if (state == State::kStalled && writer.IsConsumed(checked_write_count)) state = State::kOpen;
 }
 

@@ -45,6 +45,8 @@ struct alignas(kCacheLineBytes) Link {
     }
     return state == State::kOpen;
   }
+  // For the offerer.
+  bool IsAttached() const { return memory->cookie == cookie; }
   // Opens a link whose reader has attached or caught up.
   void UpdateState();
   // Stalls the link until the peer shows that it is alive, by reading an empty frame.

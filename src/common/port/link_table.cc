@@ -177,7 +177,8 @@ void LinkTable::HandleMessage(Address source, const LinkMessage& message, TimePo
     if (role_ == Role::kAgent && offer->key != MakeKey(source, message.tenant_id)) return;
     const Link* existing = FindWritableLink(offer->key);
     if (existing != nullptr && existing->doorbell_address == message.local_address &&
-        (existing->is_readable || !offer->is_duplex)) {
+        (existing->is_readable || !offer->is_duplex) &&
+        (existing->IsAttached() || now < existing->creation_time + kCheckInterval)) {
       return;
     }
     if (!doorbell_socket_.is_open()) doorbell_socket_ = LocalSocket::OpenSender();
