@@ -40,7 +40,8 @@ TEST(ThreadPlanTest, GivesTenantsThatMakeSystemCallsMostOfTheCores) {
        {std::pair(Transport::kUdp, 12'500), {Transport::kAuto, 50'000}}) {
     workload.sockets.transport = transport;
     workload.phases[0].traffic.rate_per_switch = rate;
-    EXPECT_GE(PlanThreads(workload, 48, 32, /*has_local_cluster=*/true).worker_core_count, 18);
+    EXPECT_THAT(PlanThreads(workload, 48, 32, /*has_local_cluster=*/true).worker_core_count,
+                testing::AnyOf(18, 19));
   }
 }
 

@@ -177,6 +177,14 @@ def test_new_flows_are_served_when_source_addresses_run_out(balancer):
     balancer.wait_for_log("evicted")
 
 
+def test_pool_changes_finish_under_a_low_packet_rate(cluster):
+    cluster.run("tenant create slow --max-rate 5000")
+    cluster.run("balancer create paced --tenant slow --words 8192 127.0.0.1:7001 127.0.0.1:7002")
+    cluster.run("balancer remove paced 127.0.0.1:7001")
+    slots = json.loads(cluster.run("alloc snapshot paced")[0])["arrays"][0][:1024]
+    assert len(set(slots)) == 1 and slots[0] != 0
+
+
 def test_bad_input_changes_nothing(balancer, cluster):
     name, first, second = balancer.name, *map(format_address, balancer.servers)
     before = cluster.run_json(f"balancer drain {name} {first}")

@@ -117,13 +117,17 @@ absl::Status LoadBalancer::RestorePool() const {
   CAPSULE_ASSIGN_OR_RETURN(const auto channel, Channel::Open());
   CAPSULE_ASSIGN_OR_RETURN(const auto update, PoolUpdate::Start(*this, *channel, 0));
   while (true) {
+    bool is_throttled = false;
     for (const Completion& completion : channel->Poll(std::chrono::seconds(1))) {
+      is_throttled |= completion.outcome == Outcome::kThrottled;
       const std::optional<absl::Status> status = update->HandleCompletion(completion, *channel);
       if (!status) continue;
       // An update is aborted only when every slot has a backend.
       if (status->ok() || absl::IsAborted(*status)) state_->ready_epoch = epoch;
       return *status;
     }
+    // Leaves some of the tenant's packet rate to its traffic.
+    if (is_throttled) std::this_thread::sleep_for(std::chrono::milliseconds(1));
   }
 }
 

@@ -1,6 +1,8 @@
 // A pool update has four phases: read the generation of the last complete update, write every slot,
 // scan the rows of both ways for each removed backend, and record completion. The generation comes
 // from the stored pool's version, and makes delayed capsules of an older update harmless.
+#include <absl/container/flat_hash_set.h>
+
 #include <algorithm>
 #include <array>
 
@@ -16,6 +18,7 @@ namespace {
 
 constexpr uint32_t kMaxPendingCapsules = 128;
 constexpr uint32_t kMaxScanRestarts = 50;
+constexpr uint32_t kMaxConsecutiveThrottledCount = 10'000;
 // Slot 0 shows that a later update has started: an update writes it, and awaits the reply, before
 // any other slot.
 constexpr Word kGenerationUnit = kPoolBackendMask + 1;
@@ -25,12 +28,14 @@ constexpr Word kFirstGeneration = Word{1} << 62;
 struct UpdatePrograms {
   const Program& raise_word = Assemble(R"(
     .argument slot, word
-    .result   old
+    .result   old, echoed_slot
+      mov echoed_slot, slot
       fetch_max old, pool[slot], word
       reply)");
   const Program& unpin_row = Assemble(R"(
     .argument index, backend, next_generation
-    .result   first_count, second_count, superseded
+    .result   first_count, second_count, superseded, echoed_index
+      mov  echoed_index, index
       rows first_count, first_flow
       rows second_count, second_claim
       read word, pool[0]
@@ -63,12 +68,24 @@ class PoolUpdate::Impl {
 
   // Returns the result once no capsule is pending and none remains to be sent.
   std::optional<absl::Status> SubmitNextCapsules(Channel& channel) {
-    if (status_.ok() && pending_count_ == 0 && next_index_ >= capsule_count_ && !StartNextPass()) {
+    if (pending_count_ == 0 && window_size_ == 0) {
+      throttled_indexes_.insert(throttled_indexes_.end(), unanswered_indexes_.begin(),
+                                unanswered_indexes_.end());
+      unanswered_indexes_.clear();
+      window_size_ = 1;
+    }
+    if (status_.ok() && pending_count_ == 0 && !HasUnsentCapsules() && !StartNextPass()) {
       return status_;
     }
-    while (status_.ok() && next_index_ < capsule_count_ && pending_count_ < kMaxPendingCapsules &&
-           SubmitCapsule(channel)) {
-      ++next_index_;
+    while (status_.ok() && HasUnsentCapsules() && pending_count_ < window_size_) {
+      const uint32_t index = throttled_indexes_.empty() ? next_index_ : throttled_indexes_.back();
+      if (!SubmitCapsule(channel, index)) break;
+      if (throttled_indexes_.empty()) {
+        ++next_index_;
+      } else {
+        throttled_indexes_.pop_back();
+      }
+      unanswered_indexes_.insert(index);
       ++pending_count_;
     }
     if (pending_count_ > 0) return std::nullopt;
@@ -77,6 +94,16 @@ class PoolUpdate::Impl {
 
   void RecordCompletion(const Completion& completion) {
     --pending_count_;
+    if (completion.outcome == Outcome::kThrottled &&
+        ++consecutive_throttled_count_ <= kMaxConsecutiveThrottledCount) {
+      window_size_ = 0;
+      return;
+    }
+    if (completion.outcome == Outcome::kReplied) {
+      consecutive_throttled_count_ = 0;
+      unanswered_indexes_.erase(completion.results.back());
+      if (window_size_ > 0) window_size_ = std::min(window_size_ + 1, kMaxPendingCapsules);
+    }
     if (completion.outcome != Outcome::kReplied) {
       status_.Update(ToStatus(completion));
     } else if (completion.epoch != epoch_) {
@@ -95,6 +122,10 @@ class PoolUpdate::Impl {
   enum class Phase : uint8_t { kReadGeneration, kWriteSlots, kUnpinRows, kWriteGeneration };
   // The layout version and the row counts of both ways.
   using Layout = std::array<Word, 3>;
+
+  bool HasUnsentCapsules() const {
+    return next_index_ < capsule_count_ || !throttled_indexes_.empty();
+  }
 
   void MarkSuperseded() {
     status_.Update(absl::AbortedError(
@@ -136,7 +167,7 @@ class PoolUpdate::Impl {
     return true;
   }
 
-  bool SubmitCapsule(Channel& channel) const {
+  bool SubmitCapsule(Channel& channel, uint32_t index) const {
     static const UpdatePrograms programs;
     const auto submit = [&](const Program& program, std::initializer_list<Word> arguments) {
       return channel.Submit(allocation_, program,
@@ -149,11 +180,10 @@ class PoolUpdate::Impl {
       return submit(programs.raise_word, {kPoolSlotCount, generation_});
     }
     if (phase_ == Phase::kWriteSlots) {
-      return submit(programs.raise_word,
-                    {next_index_, generation_ + slot_backends_[next_index_] + 1});
+      return submit(programs.raise_word, {index, generation_ + slot_backends_[index] + 1});
     }
     return submit(programs.unpin_row,
-                  {next_index_, removed_backends_.back() + 1, generation_ + kGenerationUnit});
+                  {index, removed_backends_.back() + 1, generation_ + kGenerationUnit});
   }
 
   const Allocation allocation_;
@@ -170,6 +200,13 @@ class PoolUpdate::Impl {
   uint32_t capsule_count_ = 1;
   uint32_t next_index_ = 0;
   uint32_t pending_count_ = 0;
+
+  // A pass can exceed the tenant's packet rate. The window is then 0 until no capsule is pending.
+  // Each reply ends with its capsule's index, so the indexes still unanswered are those to resend.
+  uint32_t window_size_ = kMaxPendingCapsules;
+  absl::flat_hash_set<uint32_t> unanswered_indexes_;
+  std::vector<uint32_t> throttled_indexes_;
+  uint32_t consecutive_throttled_count_ = 0;
 
   std::optional<Layout> scan_layout_;
   bool layout_changed_ = false;
