@@ -211,6 +211,59 @@ The same command on 32 cores, with 1.6% steal. No run was repeated.
 Reading the code shows that d1ef348, which this run includes, fixes the head beyond the true one: 10→11 now discards the
 chain that the failed 11→12 began, so 12→13 extends no chain and that log reports no head instead of 13.
 
+## Repeated with rings, the host agent and exit reports
+
+A reader who wrote none of the product ran the scenarios at load factor 3, four to six at a time on 4 cores each, at a
+load average of 18 to 98. Nothing failed or was inconclusive. d764a38 has the last product change.
+
+| Commit | Seed | Transport | Runs passed | Register operations | Lost epochs | Slowest `lost` notice | Slowest `unreachable` | Slowest failover |
+|---|---|---|---|---|---|---|---|---|
+| 65dd86b | 2101 | `auto` | 44 of 44 | 6,705,629 | 338 | 1,526 ms | 921 ms | 882 ms |
+| 65dd86b | 2101 | `udp` | 44 of 44 | 6,743,633 | 342 | 1,726 ms | 911 ms | 966 ms |
+| dc9e98c | 2101 | Each | 2 of 2: `firewall_reject` | 569,160 | 0 | | | |
+| 279df68 | 2110 to 2117 | Alternating | 24 of 24: the three random scenarios | 6,218,311 | 318 | 1,356 ms | 251 ms | 890 ms |
+| 279df68 | 2118 | `auto` | 1 of 1: `switch_exit` | 167,596 | 41 | 380 ms | | 370 ms |
+| d764a38 | 2301 | `auto` | 45 of 45 | 6,906,292 | 302 | 1,527 ms | 939 ms | 870 ms |
+| d764a38 | 2301 | `udp` | 45 of 45 | 6,981,038 | 298 | 1,508 ms | 912 ms | 812 ms |
+
+- `firewall_reject` is new. The nodes logged refused connections, and no switch was declared down. No mutant has been run against it.
+- In `switch_exit` with seed 2118, `lost` took up to 17 ms for one switch, 43 ms for six of eight, and 380 ms when the
+  leader died too. The checker asserts only 2 s.
+- The passes of `bystander_latency` are weak evidence, because p99 was 5 to 9 ms even between changes. Two more runs of
+  seed 2301, one at a time, passed with 0.9 and 0.7 ms during changes, against 2.6 and 1.1 ms between them.
+- No scenario detects [the timeout of the first capsule after a restart](crash-and-silence.md#evidence-of-a-crash),
+  because `availability` exempts a switch until the fleet is ready. A loop of restarts reproduced it, and 279df68 fixes it.
+
+## On separate machines
+
+Three allocators and eight switches ran on VMs of 2 cores, at an MTU of 1,500 and a round trip of about 2 ms. Two more
+hosts recorded at once at load factor 3, one through the host agent and one over plain UDP. A power loss discarded
+unsynced writes. All 14 histories, with 11.2 million register operations, passed every check of answers.
+
+For all but the last run, the fault times were then added to the histories, which enables the checks of time limits.
+Those times are uncertain by about 0.2 s. `notice`, `availability` and `needless_loss` passed, and **`failover` failed in three runs**.
+
+| Commit | Seeds | Loss, duplication, reordering | Faults | Slowest `lost` | Failover |
+|---|---|---|---|---|---|
+| cc16a4b | 2201, 2202 | 1%, 2%, 3% | None | | |
+| cc16a4b | 2203, 2204 | 1%, 2%, 3% | Power loss of a switch, an allocator and all allocators; pauses; a partition; the agent killed and paused | 1,156 ms | Up to 999 ms |
+| cc16a4b | 2205, 2206 | 4%, 5%, 10% | One-way partitions; clients cut off from four nodes; power loss of every node | | **1,304 ms** |
+| d764a38 | 2207, 2208 | 4%, 5%, 10% | Power loss of a switch and all allocators; a pause; both kinds of partition; the agent killed | 1,412 ms | **1,185 and 1,643 ms** |
+| d764a38 | 2209, 2210 | 1%, 2%, 3% | Power loss and pause of a switch; the agent killed | 1,132 ms | |
+| d764a38 | 2211, 2212 | None | Four one-way partitions of the leader and a rack | | **1,093 to 1,201 ms**, and 1,981 ms after an injection that took 1 s |
+| | The same run | 4%, 5%, 10% | Three pauses of the leader, and one of a follower | | 713, 978 and **1,214 ms** |
+| d764a38 | 2213, 2214 | None | One switch receives nothing from other nodes for 15 s | About 5 s, as documented | |
+
+The first three misses followed a one-way partition in which an allocator and two switches could send but not receive.
+The run with seeds 2211 and 2212 separated the causes, and each suffices:
+
+- Without packet loss, the successor was elected 0.75 to 0.81 s after the injection began, which itself took 0.2 s.
+  The first list completed about 0.35 s later, probably because a new leader waits 200 ms for silent switches.
+  Counted from the end of the injection, the four failovers took 0.89 to 1.00 s, so the limit has no margin.
+- At 4% loss a list took up to 550 ms without any node fault, presumably from TCP's retransmission timeout of 200 ms.
+
+Neither is fixed.
+
 ## Not covered
 
 The load is tens of thousands of capsules a second, because every one is stored. Faults at peak rate are
