@@ -32,7 +32,7 @@ waits one round. A measurement includes preemption, so a debt is capped at 16 qu
 | Three flood | 77, 77, 106 | 140, 167, 148 |
 
 The three flooding tenants got equal rates within 0.5% on rings and 5% on UDP. The miss on UDP came from slices that
-overflowed the outbox, and was fixed later.
+overflowed the outbox, and has [its own entry](udp-fairness.md).
 
 ## Failures
 

@@ -48,6 +48,7 @@ Each of these answered correctly, over UDP.
 | A fifth of the tenants' time in the kernel | A link was offered with replies, and a cache origin's fills get none | Offer on requests, and let `Flush` read offers. 1.8 to 1.4 us for each capsule, in separate runs that also differ in the wire format |
 | 9,700 handshakes/s, and 6% of requests on UDP | Relayed replies had earned the channel a one-way link first | A duplex link replaces it |
 | 250 ms of latency at the start of a run | One process set up 11,000 links at about 0.2 ms each | A warm-up in the benchmark. A real tenant has 14 |
+| With a warm-up of 1 s, 50 to 290 ms in the first 2 s of a full run | Not isolated: either unfinished setup, or a link whose acceptor had forgotten the offer, which kept its peer on UDP for 10 s | A ramp of 4 s, and such a link is replaced. Not seen in 18 runs after both |
 | Packet threads preempted for 200 us | The launcher put the new liveness thread on their cores | Place threads by name |
 
 ## Overload
