@@ -15,3 +15,4 @@ capsule_add_test(switch_node_test
 
 capsule_add_test(switch_program_test SOURCES program_test.cc DEPENDS capsule_fleet LABEL cluster)
 add_dependencies(switch_program_test capsule-switch)
+capsule_add_test(progress_check_test SOURCES progress_check_test.cc DEPENDS capsule_base)

@@ -12,15 +12,15 @@ namespace {
 // take long behind the tenants' jobs.
 class WakeupJob final : public pipeline::Job {
  public:
-  explicit WakeupJob(std::atomic<bool>& is_outstanding) : is_outstanding_(is_outstanding) {}
+  explicit WakeupJob(ProgressCheck& check) : check_(check) {}
 
   Progress RunSlice(pipeline::Pipeline& /*pipeline*/) override {
-    is_outstanding_ = false;
+    check_.RecordWakeup();
     return Progress::kFinished;
   }
 
  private:
-  std::atomic<bool>& is_outstanding_;
+  ProgressCheck& check_;
 };
 
 }  // namespace
@@ -61,11 +61,11 @@ bool LivenessThread::IsOwnJob(const pipeline::Job& job) {
 }
 
 bool LivenessThread::CheckPacketThread() {
-  if (packet_thread_.HasRecentProgress()) return true;
-  if (!is_wakeup_outstanding_.exchange(true)) {
-    packet_thread_.SubmitJob(std::make_unique<WakeupJob>(is_wakeup_outstanding_));
+  const auto verdict = progress_check_.CheckProgress(packet_thread_.HasRecentProgress());
+  if (verdict == ProgressCheck::Verdict::kNeedsWakeup) {
+    packet_thread_.SubmitJob(std::make_unique<WakeupJob>(progress_check_));
   }
-  return false;
+  return verdict == ProgressCheck::Verdict::kAlive;
 }
 
 bool LivenessThread::CheckControlThread(TimePoint now) {

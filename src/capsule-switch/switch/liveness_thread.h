@@ -15,6 +15,7 @@
 #include "net/message_bus.h"
 #include "switch/liveness.h"
 #include "switch/poll_timer.h"
+#include "switch/progress_check.h"
 
 namespace capsule::control {
 
@@ -53,7 +54,7 @@ class LivenessThread {
 
   // Keeps a deadline that one thread has read from overwriting the other's newer one.
   std::mutex publication_mutex_;
-  std::atomic<bool> is_wakeup_outstanding_ = false;
+  ProgressCheck progress_check_;
   std::atomic<bool> is_ping_outstanding_ = false;
   TimePoint ping_time_;
   bool holds_lease_ = false;
