@@ -34,10 +34,11 @@ TEST(MonitorServerTest, ServesAfterAnAcceptError) {
   for (const int error : {ECONNABORTED, ENFILE}) {
     pending_accept_error = error;
     EXPECT_TRUE(WaitUntil([&] {
+      // An accept() that is already waiting serves one more request before the error.
+      const bool has_failed = pending_accept_error == 0;
       const httplib::Result result = client.Get("/healthz");
-      return result && result->status == 200;
+      return has_failed && result && result->status == 200;
     }));
-    EXPECT_EQ(pending_accept_error, 0);
   }
 }
 
