@@ -87,6 +87,16 @@ TEST_F(SocketTest, IgnoresTheOffersOfAnUnconfirmedPeer) {
   EXPECT_EQ(endpoint_->link_count(), 0);
 }
 
+TEST_F(SocketTest, UnconfirmedOfferExpires) {
+  now_ -= 2 * Socket::kOfferLifetime;
+  EXPECT_FALSE(EstablishLink(/*confirms_peer=*/false));
+  // The next offer follows the 128th datagram.
+  for (int count = 0; count < 10; ++count) EXPECT_FALSE(ExchangeReply());
+  EXPECT_EQ(endpoint_->link_count(), 0);
+  now_ = Clock::now();
+  EXPECT_TRUE(EstablishLink());
+}
+
 TEST_F(SocketTest, SecondTenantEndsTheUseOfRingsWithoutLoss) {
   client_->RecordTenant(1);
   ASSERT_TRUE(EstablishLink());

@@ -4,11 +4,12 @@
 #include <bitset>
 
 #include "base/check.h"
+#include "wire/outbox.h"
 
 namespace capsule::port {
 namespace {
 
-constexpr size_t kMaxBufferCount = 128;
+constexpr size_t kMaxBufferCount = wire::Outbox::kMaxDestinations;
 // Each costs about 30 us.
 constexpr uint32_t kMaxRemovalsPerCheck = 4;
 
@@ -88,7 +89,7 @@ inline bool LinkTable::SendByRing(Link& link, const wire::SendBuffer& buffer, Ti
   if (!link.CanWrite()) return false;
   if (now - std::exchange(link.write_time, now) >= kSilenceBeforeProbe) [[unlikely]] {
     link.activity_time = now;
-    if (link.ProbeReader() == RingWriter::Result::kNeedsDoorbell) SendDoorbell(link);
+    if (link.ProbeReader() == RingWriter::Result::kNeedsDoorbell) SendChargedDoorbell(link);
     return false;
   }
   bool needs_doorbell = false;
@@ -102,7 +103,7 @@ inline bool LinkTable::SendByRing(Link& link, const wire::SendBuffer& buffer, Ti
     }
     needs_doorbell |= result == RingWriter::Result::kNeedsDoorbell;
   }
-  if (needs_doorbell) SendDoorbell(link);
+  if (needs_doorbell) SendChargedDoorbell(link);
   for (; index < buffer.datagram_count(); ++index) {
     system_call_tenant_ids_.push_back(link.tenant_id);
     socket_.SendDatagram({link.peer, buffer.GetDatagram(index)});
@@ -113,11 +114,7 @@ inline bool LinkTable::SendByRing(Link& link, const wire::SendBuffer& buffer, Ti
 
 bool LinkTable::WriteFrame(Link& link, std::span<const std::byte> frame, TimePoint now) {
   const RingWriter::Result result = link.writer.Write(frame, wire::TruncateTime(now));
-  if (result == RingWriter::Result::kNeedsDoorbell) {
-    // Only Send reports system calls.
-    SendDoorbell(link);
-    system_call_tenant_ids_.pop_back();
-  }
+  if (result == RingWriter::Result::kNeedsDoorbell) SendDoorbell(link);
   if (result == RingWriter::Result::kRefused && link.writer.IsClosed()) CloseLink(link);
   return result != RingWriter::Result::kRefused;
 }
@@ -127,9 +124,7 @@ void LinkTable::RevokeLinks(const LinkKey& key) {
     if (MakeKey(link->peer, link->tenant_id) != key) continue;
     CloseLink(*link);
     link->is_readable = false;
-    if (std::exchange(link->is_polled, false)) {
-      polled_links_.erase(std::ranges::find(polled_links_, link.get()));
-    }
+    StopPolling(*link);
   }
 }
 
@@ -157,8 +152,12 @@ void LinkTable::OfferLink(const LinkKey& key, bool is_duplex) {
                   {.type = LinkMessage::Type::kOffer, .cookie = offers_->AddOffer(key, is_duplex)});
 }
 
-void LinkTable::SendDoorbell(Link& link) {
+void LinkTable::SendChargedDoorbell(Link& link) {
   system_call_tenant_ids_.push_back(link.tenant_id);
+  SendDoorbell(link);
+}
+
+void LinkTable::SendDoorbell(Link& link) {
   if (link.doorbell_address.name != 0) {
     if (doorbell_socket_.SendDoorbell(link.doorbell_address)) return;
     if (errno == ECONNREFUSED) return CloseLink(link);
@@ -207,6 +206,12 @@ void LinkTable::StartPolling(Link& link) {
   if (link.is_readable && !std::exchange(link.is_polled, true)) polled_links_.push_back(&link);
 }
 
+void LinkTable::StopPolling(Link& link) {
+  if (std::exchange(link.is_polled, false)) {
+    polled_links_.erase(std::ranges::find(polled_links_, &link));
+  }
+}
+
 bool LinkTable::RequestDoorbells() {
   return std::ranges::all_of(polled_links_,
                              [](Link* link) { return link->reader.RequestDoorbell(); });
@@ -229,7 +234,7 @@ void LinkTable::CheckEveryLink(TimePoint now) {
   std::erase_if(links_, [&](const std::unique_ptr<Link>& link) {
     if (!CheckLink(*link, now) || ++removal_count > kMaxRemovalsPerCheck) return false;
     if (ServesTenants()) link->DiscardFrames();
-    if (link->is_polled) polled_links_.erase(std::ranges::find(polled_links_, link.get()));
+    StopPolling(*link);
     if (--link_counts_[link->tenant_id] == 0) link_counts_.erase(link->tenant_id);
     return true;
   });

@@ -111,8 +111,11 @@ class LinkTable {
   // Returns false if the caller must send `buffer` by UDP.
   bool SendByRing(Link& link, const wire::SendBuffer& buffer, TimePoint now);
   void RecordUdpOutput(const wire::SendBuffer& buffer, TimePoint now);
+  // Also adds the system call to the result of Send.
+  void SendChargedDoorbell(Link& link);
   void SendDoorbell(Link& link);
   void StartPolling(Link& link);
+  void StopPolling(Link& link);
   void StopPollingIdleLinks();
   void CheckEveryLink(TimePoint now);
   // Returns whether the link can be removed.

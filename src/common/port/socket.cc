@@ -118,7 +118,7 @@ void Socket::ReceiveUdp(wire::ReceiveBuffer& buffer, TimePoint now) {
 void Socket::HandleLinkMessage(Address source, const LinkMessage& message, TimePoint now) {
   if (message.type == LinkMessage::Type::kOffer) {
     if (!AcceptsLinkFrom(source)) return;
-    offers_[offer_count_++ % offers_.size()] = {source, message.cookie};
+    offers_[offer_count_++ % offers_.size()] = {source, message.cookie, now + kOfferLifetime};
     has_pending_offer_ = true;
     if (agent_link_.IsAgent(source)) AcceptOffers(source);
   } else if (message.type == LinkMessage::Type::kSwitchRouteOffer ||
@@ -146,7 +146,9 @@ void Socket::AddTenant(uint32_t tenant_id) {
 
 void Socket::AcceptOffers(Address peer) {
   has_pending_offer_ = false;
+  const TimePoint now = ReadPollingClock();
   for (ReceivedOffer& offer : offers_) {
+    if (!offer.is_accepted && now >= offer.expiry_time) offer = {};
     if (offer.cookie == 0 || offer.is_accepted) continue;
     offer.is_accepted = offer.peer == peer;
     has_pending_offer_ |= !offer.is_accepted;

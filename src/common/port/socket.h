@@ -17,6 +17,9 @@ namespace capsule::port {
 // Not thread-safe. Only WaitUntilReadable blocks.
 class Socket final : public wire::DatagramSink {
  public:
+  // An offer whose peer is not confirmed within this time is discarded.
+  static constexpr Duration kOfferLifetime = std::chrono::seconds(10);
+
   // With CAPSULE_TRANSPORT=udp in the environment, the socket uses no rings.
   static absl::StatusOr<std::unique_ptr<Socket>> Open(Address address, Role role);
 
@@ -78,6 +81,7 @@ class Socket final : public wire::DatagramSink {
     Address peer;
     // 0: none.
     uint64_t cookie = 0;
+    TimePoint expiry_time{};
     bool is_accepted = false;
   };
 
