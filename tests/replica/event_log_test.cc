@@ -27,7 +27,7 @@ TEST(EventLogTest, FullLogsConvergeAndOneKindDisplacesNoOther) {
   first.AddEvents(second.ListEvents());
   EXPECT_EQ(first.GetDigest(), second.GetDigest());
   const proto::EventList list = second.ListEvents();
-  ASSERT_EQ(list.events_size(), EventLog::kMaxEventsPerKind + 1);
+  ASSERT_EQ(list.events_size(), kMaxEventsPerKind + 1);
   EXPECT_EQ(list.events(0).kind(), "switch_down");
   EXPECT_EQ(list.events().rbegin()->unix_time_ms(), 1099);
 }

@@ -2,7 +2,7 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
-#include "allocator/timeouts.h"
+#include "allocator_limits/limits.h"
 #include "switch/simulated_fleet.h"
 
 namespace capsule::control {

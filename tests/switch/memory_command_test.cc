@@ -104,7 +104,7 @@ TEST_F(MemoryCommandTest, AnotherAnswerPassesBetweenThePartsOfASnapshot) {
   SendCommand(MakeRequest("", true, false), /*max_part_words=*/1500);
   EXPECT_EQ(WaitForResult().value().arrays(1).words_size(), 500);
   EXPECT_TRUE(RunCommand(MakeRequest("clear", false, true)).value().arrays().empty());
-  fleet_.RunFor(SnapshotSender::kPartInterval);
+  fleet_.RunFor(kSnapshotPartInterval);
   const proto::AccessMemoryResult last_part = WaitForResult().value();
   EXPECT_TRUE(last_part.arrays(0).words().empty());
   ASSERT_EQ(last_part.arrays(1).words_size(), 500);
@@ -248,7 +248,7 @@ TEST_F(MemoryCommandTest, GivesNoSnapshotWithoutALease) {
 }
 
 TEST_F(MemoryCommandTest, RefusesCommandsBeyondTheQueueLimit) {
-  for (size_t index = 0; index <= MemoryCommands::kMaxQueuedCommands; ++index) {
+  for (size_t index = 0; index <= kMaxQueuedCommands; ++index) {
     SendCommand(MakeRequest("", true, false));
   }
   const std::vector<proto::NodeMessage> answers = node_->TakeAllocatorMessages();
@@ -256,7 +256,7 @@ TEST_F(MemoryCommandTest, RefusesCommandsBeyondTheQueueLimit) {
   EXPECT_EQ(answers[0].memory_result().status_code(),
             static_cast<int>(absl::StatusCode::kUnavailable));
   fleet_.RunUntilIdle();
-  EXPECT_EQ(node_->TakeAllocatorMessages().size(), MemoryCommands::kMaxQueuedCommands);
+  EXPECT_EQ(node_->TakeAllocatorMessages().size(), kMaxQueuedCommands);
 }
 
 }  // namespace

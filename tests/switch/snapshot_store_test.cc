@@ -36,7 +36,7 @@ TEST(SnapshotStoreTest, OnlyTheLargestTenantLosesSnapshotsAtTheLimit) {
   EXPECT_TRUE(store.Find(1, 1));
   size_t mib_count = 0;
   for (AllocationId id = 1; id < 20; ++id) mib_count += store.Find(id, 1) == nullptr ? 0 : 10;
-  EXPECT_LE(mib_count << 20, SnapshotStore::kMaxBytes);
+  EXPECT_LE(mib_count << 20, kMaxStoredSnapshotBytes);
 }
 
 TEST(SnapshotStoreTest, AMoveDoesNotExtendALifetime) {

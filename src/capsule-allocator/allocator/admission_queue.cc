@@ -5,9 +5,9 @@
 namespace capsule::allocator {
 
 bool AdmissionQueue::Push(uint32_t tenant_id, std::string key) {
-  if (size_ == kMaxSize) return false;
+  if (size_ == kMaxAdmissionQueueSize) return false;
   std::deque<std::string>& keys = keys_by_tenant_[tenant_id];
-  if (keys.size() == kMaxTenantSize) return false;
+  if (keys.size() == kMaxTenantAdmissionQueueSize) return false;
   if (keys.empty()) tenant_order_.push_back(tenant_id);
   keys.push_back(std::move(key));
   ++size_;

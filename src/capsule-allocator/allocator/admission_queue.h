@@ -9,13 +9,12 @@
 #include <optional>
 #include <string>
 
+#include "allocator_limits/limits.h"
+
 namespace capsule::allocator {
 
 class AdmissionQueue {
  public:
-  static constexpr size_t kMaxSize = 4096;
-  static constexpr size_t kMaxTenantSize = 256;
-
   // Returns false when the queue, or the tenant's share of it, is full.
   bool Push(uint32_t tenant_id, std::string key);
   // Does nothing for an unknown key.

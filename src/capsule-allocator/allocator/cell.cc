@@ -4,7 +4,7 @@
 
 #include "allocator/election.h"
 #include "allocator/leader.h"
-#include "allocator/timeouts.h"
+#include "allocator_limits/limits.h"
 #include "base/check.h"
 #include "base/status.h"
 

@@ -6,6 +6,7 @@
 #include <functional>
 #include <vector>
 
+#include "allocator_limits/limits.h"
 #include "base/allocation_id.h"
 #include "base/timing.h"
 #include "capsule/address.h"
@@ -13,9 +14,6 @@
 #include "capsule/limits.h"
 
 namespace capsule::allocator {
-
-// The longest that the caller should leave between calls of Cell::Tick.
-inline constexpr Duration kTickInterval = std::chrono::milliseconds(10);
 
 struct CellOptions {
   // Below 65536.

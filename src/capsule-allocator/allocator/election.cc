@@ -4,30 +4,13 @@
 #include <utility>
 
 #include "allocator/ledger_format.h"
+#include "allocator_limits/limits.h"
 #include "base/status.h"
 
 namespace capsule::allocator {
 namespace {
 
 using Head = proto::LedgerHead;
-using std::chrono::milliseconds;
-
-constexpr Duration kPollInterval = milliseconds(60);
-// Four renewal intervals.
-constexpr Duration kElectionTimeout = milliseconds(400);
-// When the store is back after an outage, a live leader renews, or postpones the election, within
-// this time. Waiting a whole kElectionTimeout instead would add that to the store's own failover.
-// See journal/store-failover.md.
-constexpr Duration kRenewalGrace = milliseconds(60);
-// Less than kElectionTimeout, so that it does not delay the takeover from a dead leader.
-constexpr Duration kPostponement = milliseconds(300);
-// A little more than the interval of a leader's claims.
-constexpr Duration kClaimDuration = kHeartbeatInterval + milliseconds(30);
-constexpr Duration kRankOneDelay = milliseconds(25);
-// Longer than a campaign under load, so that the survivors share a failed replica's cells.
-constexpr Duration kDelayPerLaterRank = milliseconds(100);
-// How long the preferred leader has to start before another replica takes a new cell.
-constexpr Duration kBootstrapTimeout = milliseconds(1000);
 
 Duration GetRankDelay(uint32_t rank) {
   return rank == 0 ? Duration::zero() : kRankOneDelay + (rank - 1) * kDelayPerLaterRank;
@@ -50,7 +33,8 @@ void Election::Tick() {
     StartCampaign();
   } else if (context_.now >= poll_time_) {
     // Every cell polls at the same instants, so that the store client can merge the reads.
-    poll_time_ = context_.now + kPollInterval - context_.now.time_since_epoch() % kPollInterval;
+    poll_time_ = context_.now + kElectionPollInterval -
+                 context_.now.time_since_epoch() % kElectionPollInterval;
     const bool allows_stale = context_.now < claim_end_;
     call_ = {allows_stale ? StoreCall::Kind::kStalePoll : StoreCall::Kind::kLinearizablePoll,
              context_.StartRead(GetHeadKey(context_.options.cell), false, allows_stale)};
@@ -75,7 +59,7 @@ std::optional<Head> Election::HandleStoreResult(const StoreResult& result) {
       crash_deadline_ = context_.now + GetRankDelay(context_.options.election_rank);
     }
     const TimePoint previous_time = std::exchange(observation_time_, context_.now);
-    ObserveHead(result.entries, context_.now - previous_time - kPollInterval);
+    ObserveHead(result.entries, context_.now - previous_time - kElectionPollInterval);
   } else if (IsNewerHead(result.entries)) {
     ObserveHead(result.entries, Duration::zero());
   }
@@ -103,7 +87,7 @@ void Election::Postpone(uint32_t leader_id) {
   claim_end_ = context_.now + kClaimDuration;
   election_deadline_ =
       std::max(election_deadline_,
-               context_.now + kPostponement + GetRankDelay(context_.options.election_rank));
+               context_.now + kElectionPostponement + GetRankDelay(context_.options.election_rank));
 }
 
 void Election::HandleCrash(uint32_t replica_id) {

@@ -4,16 +4,13 @@
 #include <vector>
 
 #include "allocator/queries.h"
+#include "allocator_limits/limits.h"
 #include "base/status.h"
 
 namespace capsule::allocator {
 namespace {
 
 using Request = proto::CellRequest;
-
-// After this long without a commit, waiting clients are better off trying another replica.
-constexpr Duration kCommitTimeout = std::chrono::seconds(2);
-constexpr Duration kDamagedLedgerBackoff = std::chrono::seconds(5);
 
 bool RequiresOperator(const Request& request) {
   return request.has_change_switch() || request.has_status() || request.has_verify() ||

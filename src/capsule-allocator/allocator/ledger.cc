@@ -6,17 +6,9 @@
 #include <utility>
 
 #include "allocator/ledger_format.h"
+#include "allocator_limits/limits.h"
 
 namespace capsule::allocator {
-namespace {
-
-constexpr Duration kRenewalInterval = std::chrono::milliseconds(100);
-// etcd allows 128 operations and 1.5 MiB. The head is one of them.
-constexpr size_t kMaxTransactionKeys = 120;
-constexpr size_t kMaxTransactionBytes = size_t{768} * 1024;
-constexpr size_t kMaxDeferredMutations = 32;
-
-}  // namespace
 
 Ledger::Ledger(Context& context, proto::LedgerHead head)
     : context_(context),

@@ -3,14 +3,12 @@
 #include <utility>
 
 #include "allocator/placer.h"
+#include "allocator_limits/limits.h"
 
 namespace capsule::allocator {
 namespace {
 
 using std::chrono::seconds;
-
-// Each move costs its source a share of the packet thread's time.
-constexpr size_t kMaxConcurrentRebalanceMoves = 4;
 
 }  // namespace
 

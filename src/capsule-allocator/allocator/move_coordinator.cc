@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "allocator_limits/limits.h"
 #include "base/status.h"
 
 namespace capsule::allocator {
@@ -10,15 +11,7 @@ namespace {
 
 using Message = proto::CellMessage;
 using Status = proto::PlacementStatus;
-using std::chrono::milliseconds;
 
-constexpr Duration kOfferTimeout = milliseconds(2000);
-constexpr Duration kCopyTimeout = milliseconds(5000);
-// Neither switch serves during this one.
-constexpr Duration kSealTimeout = milliseconds(1000);
-// The source's report adds only the length of the pause to the result.
-constexpr Duration kSourceReportTimeout = milliseconds(20);
-constexpr Duration kForwardingCheckInterval = milliseconds(1000);
 constexpr size_t kForwardingRecordsPerCheck = 64;
 
 bool HasPhase(const Status* status, Status::Phase phase) {

@@ -2,13 +2,11 @@
 #pragma once
 
 #include "allocator/cell_state.h"
+#include "allocator_limits/limits.h"
 
 namespace capsule::allocator {
 
 using MessageKind = proto::CellMessage::Kind;
-
-// The same as the renewal interval, so that a resend seldom costs a transaction.
-inline constexpr Duration kCellResendInterval = std::chrono::milliseconds(100);
 
 // What is known about `record.move().destination()`, as one of KIND_RECEIVING, KIND_ACTIVATED,
 // KIND_CANCELLED, KIND_DOWN and KIND_FENCED.

@@ -5,6 +5,7 @@
 
 #include "allocator/cell_state.h"
 #include "allocator/request_log.h"
+#include "allocator_limits/limits.h"
 
 namespace capsule::allocator {
 
@@ -24,10 +25,6 @@ proto::CellResponse GetAllocation(CellState& state, const proto::CellRequest& re
 proto::CellResponse AuthorizeMemoryChange(CellState& state, RequestLog& requests,
                                           const proto::CellRequest& request);
 absl::Status MakeWrongEpochError(uint32_t epoch, const proto::Allocation& allocation);
-
-// A page of a list ends at either limit, which keeps it to about 2 ms of the leader's time.
-inline constexpr size_t kMaxPageRecordCount = 1024;
-inline constexpr size_t kMaxPageBytes = size_t{256} << 10;
 
 // Answers a list request in ID order, with one page if it has `paged`.
 proto::CellResponse ListAllocations(CellState& state, const proto::CellRequest& request,

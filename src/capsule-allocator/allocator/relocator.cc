@@ -4,29 +4,11 @@
 #include <utility>
 
 #include "allocator/lifecycle.h"
+#include "allocator_limits/limits.h"
 #include "base/status.h"
 
 namespace capsule::allocator {
 namespace {
-
-using std::chrono::milliseconds;
-using std::chrono::seconds;
-
-constexpr size_t kMaxPlacementsPerTick = 64;
-// A step that fails ends the tick's steps, so a full fleet costs little.
-constexpr size_t kMaxStepsPerTick = 4;
-// Each move costs its source a share of the packet thread's time.
-constexpr size_t kMaxConcurrentDrainMoves = 4;
-// Requests can take the room that the moves make, so one attempt could otherwise go on for ever.
-constexpr uint32_t kMaxNeighborMoves = 64;
-// A restarted switch offers its memory again within this time.
-constexpr Duration kLostAllocationDelay = milliseconds(200);
-// Longer than an unanswered offer lasts. A move that is still undecided waits for the other cell.
-constexpr Duration kExportTimeout = seconds(3);
-constexpr Duration kMinRetryDelay = milliseconds(500);
-constexpr Duration kMaxRetryDelay = seconds(8);
-constexpr Duration kCleanupInterval = seconds(1);
-constexpr Duration kEventInterval = seconds(30);
 
 // Each is one offer to every other cell.
 enum class Round : uint8_t { kOffer, kOfferAndMakeRoom, kOfferNeighbor };
@@ -35,11 +17,11 @@ enum class Round : uint8_t { kOffer, kOfferAndMakeRoom, kOfferNeighbor };
 
 void Relocator::Tick() {
   placement_budget_ = kMaxPlacementsPerTick;
-  step_budget_ = kMaxStepsPerTick;
+  step_budget_ = kMaxRelocationStepsPerTick;
   PlaceLostAllocations();
   for (const SwitchId switch_id : state_.draining_switch_ids()) DrainSwitch(switch_id);
   if (searches_.empty() || context_.now < cleanup_time_) return;
-  cleanup_time_ = context_.now + kCleanupInterval;
+  cleanup_time_ = context_.now + kSearchCleanupInterval;
   absl::erase_if(searches_, [&](const auto& entry) {
     const RecordPointer record = state_.allocations().Find(entry.first);
     return !record || !NeedsRelocation(*record);
@@ -207,7 +189,8 @@ void Relocator::StartExport(Record record, bool may_make_room, Search& search) {
 
 void Relocator::RecordBlockage(const Record& record, const absl::Status& refusal, Search& search) {
   step_budget_ = 0;
-  search.retry_delay = std::clamp(2 * search.retry_delay, kMinRetryDelay, kMaxRetryDelay);
+  search.retry_delay =
+      std::clamp(2 * search.retry_delay, kMinRelocationRetryDelay, kMaxRelocationRetryDelay);
   search.retry_time = context_.now + search.retry_delay;
   search.refused_offer_count = 0;
   search.neighbor_move_count = 0;
@@ -220,7 +203,7 @@ void Relocator::RecordBlockage(const Record& record, const absl::Status& refusal
                                      : fmt::format("; it cannot leave the cell: {}", confinement);
   }
   if (context_.now < next_event_time_) return;
-  next_event_time_ = context_.now + kEventInterval;
+  next_event_time_ = context_.now + kBlockageEventInterval;
   if (record.has_primary()) {
     context_.RecordEvent("drain_blocked", "switch {}: {}", record.primary().host().switch_id(),
                          reason);

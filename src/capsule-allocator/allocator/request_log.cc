@@ -6,13 +6,12 @@
 #include <utility>
 
 #include "allocator/validation.h"
+#include "allocator_limits/limits.h"
 #include "base/status.h"
 #include "requests/request_id.h"
 
 namespace capsule::allocator {
 namespace {
-
-constexpr size_t kMaxExportedResults = 256;
 
 template <typename Body>
 absl::StatusOr<RequestIdentity> IdentifyBody(const proto::CellRequest& request,

@@ -14,14 +14,12 @@
 #include <vector>
 
 #include "allocator/change_handler.h"
+#include "allocator_limits/limits.h"
 
 namespace capsule::allocator {
 
 class ResizeMerger {
  public:
-  // Bounds the planning for one merge.
-  static constexpr size_t kMaxChangeCount = 128;
-
   ResizeMerger(Ledger& ledger, const CellState& state, RequestLog& requests,
                const ChangeHandler& handler)
       : ledger_(ledger), state_(state), requests_(requests), handler_(handler) {}

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "allocator/ledger_format.h"
+#include "allocator_limits/limits.h"
 #include "base/check.h"
 
 namespace capsule::allocator {
@@ -12,11 +13,6 @@ namespace {
 // A page is rewritten by each transaction that adds to it, and a new leader reads every page. One
 // holds about 8 results.
 constexpr size_t kPageBytes = 2048;
-// The cells share the first number, which bounds what a takeover loads and a compaction visits.
-constexpr size_t kMinFleetPageCount = 4096;
-constexpr size_t kMinCellPageCount = 512;
-constexpr size_t kMaxPageCount = 16384;
-constexpr size_t kMaxPagesDroppedPerTick = 32;
 
 }  // namespace
 
@@ -48,7 +44,7 @@ void ResultStore::Add(const proto::RequestResult& result, Mutation& mutation) {
 
 void ResultStore::Tick() {
   const size_t min_page_count =
-      std::max(kMinFleetPageCount / context_.options.cell_count, kMinCellPageCount);
+      std::max(kMinFleetResultPageCount / context_.options.cell_count, kMinCellResultPageCount);
   if (pages_.size() <= min_page_count) return;
   const int64_t now_unix_ms = context_.options.get_unix_time_ms();
   Mutation mutation;
@@ -106,7 +102,7 @@ void ResultStore::StartPage(Mutation& mutation) {
   header.set_max_earlier_request_time_ms(max_time_ms_);
   IndexPage(header);
   header.SerializeToString(&newest_page_);
-  if (pages_.size() > kMaxPageCount) DropOldestPage(mutation);
+  if (pages_.size() > kMaxResultPageCount) DropOldestPage(mutation);
 }
 
 void ResultStore::IndexPage(const proto::ResultPage& page) {

@@ -13,11 +13,9 @@
 #include <vector>
 
 #include "allocator/ledger.h"
+#include "allocator_limits/limits.h"
 
 namespace capsule::allocator {
-
-// Exceeds the default timeout of a client's call with all of its retries.
-inline constexpr std::chrono::milliseconds kRetryWindow{12'000};
 
 class ResultStore {
  public:

@@ -3,13 +3,11 @@
 #include <utility>
 
 #include "allocator/validation.h"
+#include "allocator_limits/limits.h"
 #include "base/status.h"
 
 namespace capsule::allocator {
 namespace {
-
-constexpr size_t kMaxWaitersPerAllocation = 1024;
-constexpr size_t kMaxQueueAttemptsPerTick = 32;
 
 Duration GetQueueTimeout(const proto::CellRequest& request) {
   return std::chrono::milliseconds(request.has_create() ? request.create().queue_timeout_ms()
@@ -97,7 +95,7 @@ void Scheduler::ResumeKeys(AllocationId id, Priority priority, std::vector<std::
 
 size_t Scheduler::MergeResizes(AllocationId id, std::span<const std::string> keys) {
   std::vector<PendingChange*> changes;
-  for (const std::string& key : keys.first(std::min(keys.size(), ResizeMerger::kMaxChangeCount))) {
+  for (const std::string& key : keys.first(std::min(keys.size(), kMaxMergedChangeCount))) {
     const auto entry = entries_.find(key);
     if (entry == entries_.end()) break;
     PendingChange& change = entry->second.change;
@@ -156,10 +154,9 @@ void Scheduler::Attempt(const std::string& key) {
 void Scheduler::Enqueue(const std::string& key, Entry& entry) {
   if (entry.is_queued) return;
   if (!queue_.Push(entry.tenant_id, key)) {
-    Remove(key,
-           MakeError(absl::StatusCode::kResourceExhausted,
-                     "the admission queue is full ({} requests for a tenant, {} in all): {}",
-                     AdmissionQueue::kMaxTenantSize, AdmissionQueue::kMaxSize, entry.shortage));
+    Remove(key, MakeError(absl::StatusCode::kResourceExhausted,
+                          "the admission queue is full ({} requests for a tenant, {} in all): {}",
+                          kMaxTenantAdmissionQueueSize, kMaxAdmissionQueueSize, entry.shortage));
     return;
   }
   entry.is_queued = true;

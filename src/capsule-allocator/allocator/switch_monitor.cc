@@ -3,16 +3,10 @@
 #include <algorithm>
 #include <utility>
 
-#include "allocator/timeouts.h"
+#include "allocator_limits/limits.h"
 
 namespace capsule::allocator {
 namespace {
-
-constexpr uint32_t kMaxLeaselessHeartbeats = 5;
-constexpr uint64_t kMaxCatchUpProbes = 3;
-// A round's probes are spread over its ticks, because switches that share cores with the allocator
-// would stall it if they all woke at once. The last leaves this long before the next round.
-constexpr Duration kProbeRoundMargin = 2 * kTickInterval;
 
 // No incarnation that the record knows of can answer a capsule.
 bool IsFenced(const proto::SwitchRecord& record) {

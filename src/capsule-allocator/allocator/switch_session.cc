@@ -3,13 +3,9 @@
 #include <algorithm>
 #include <utility>
 
+#include "allocator_limits/limits.h"
+
 namespace capsule::allocator {
-namespace {
-
-constexpr Duration kMinResendInterval = std::chrono::milliseconds(50);
-constexpr uint32_t kMaxLaggingHeartbeats = 5;
-
-}  // namespace
 
 void SwitchSession::SetRecord(proto::SwitchRecord record, uint64_t sequence) {
   if (record.generation() != record_.generation()) {
@@ -48,7 +44,7 @@ void SwitchSession::HandleHeartbeat(const proto::Heartbeat& heartbeat) {
   const bool is_behind = progress_.confirmed_sequence < progress_.last_change_sequence ||
                          progress_.report_number < heartbeat.report_number();
   if (is_behind) ++progress_.lagging_heartbeat_count;
-  if (is_behind && context_->now - send_time_ >= kMinResendInterval) {
+  if (is_behind && context_->now - send_time_ >= kMinSwitchResendInterval) {
     is_resend_due_ = true;
     ScheduleFlush();
   }

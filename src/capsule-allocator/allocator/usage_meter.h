@@ -10,11 +10,9 @@
 #include <map>
 
 #include "allocator/cell_state.h"
+#include "allocator_limits/limits.h"
 
 namespace capsule::allocator {
-
-// A total that changes is stored this much later.
-inline constexpr Duration kUsageWriteDelay = std::chrono::seconds(5);
 
 class UsageMeter {
  public:

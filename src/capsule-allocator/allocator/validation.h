@@ -8,11 +8,10 @@
 #include <string_view>
 
 #include "allocator/records.h"
+#include "allocator_limits/limits.h"
 #include "capsule/address.h"
 
 namespace capsule::allocator {
-
-inline constexpr int kMaxAllowedRacks = 1024;
 
 absl::Status ValidateRequestId(const std::string& request_id);
 

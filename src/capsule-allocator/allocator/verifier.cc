@@ -4,12 +4,10 @@
 #include <bitset>
 #include <utility>
 
+#include "allocator_limits/limits.h"
+
 namespace capsule::allocator {
 namespace {
-
-constexpr Duration kInspectionTimeout = std::chrono::seconds(1);
-constexpr uint32_t kMaxRetries = 2;
-constexpr size_t kMaxConcurrentInspections = 4;
 
 void FindOverlaps(SwitchId switch_id, const proto::Inspection& inspection,
                   proto::VerifyResult& result) {
@@ -81,7 +79,7 @@ void Verifier::Tick() {
     if (expired == check_->inspections.end()) break;
     const PendingInspection pending = std::move(check_->inspections.extract(expired).mapped());
     const SwitchId switch_id = pending.expectation.switch_id;
-    if (pending.retry_count < kMaxRetries) {
+    if (pending.retry_count < kMaxInspectionRetries) {
       SendInspect(switch_id, pending.retry_count + 1);
     } else {
       check_->result.add_problems(fmt::format("switch {} did not answer", switch_id));

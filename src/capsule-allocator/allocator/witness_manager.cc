@@ -4,10 +4,10 @@
 #include <set>
 #include <utility>
 
+#include "allocator_limits/limits.h"
+
 namespace capsule::allocator {
 namespace {
-
-constexpr size_t kMaxWitnesses = 5;
 
 // The SplitMix64 finalizer. Every leader must compute the same value.
 uint64_t HashPair(SwitchId subject_id, SwitchId witness_id) {

@@ -6,6 +6,8 @@
 #include <algorithm>
 #include <span>
 
+#include "allocator_limits/limits.h"
+
 namespace capsule::monitor {
 namespace {
 
@@ -13,11 +15,6 @@ using Alarms = std::vector<proto::Alarm>;
 using Names = std::vector<std::string>;
 
 enum class Severity { kWarning, kFault };
-
-constexpr size_t kMaxTenantNameCount = 5;
-constexpr size_t kMaxNodeNameCount = 16;
-constexpr absl::Duration kCertificateWarningPeriod = absl::Hours(90 * 24);
-constexpr absl::Duration kCertificateFaultPeriod = absl::Hours(7 * 24);
 
 struct SwitchAlarm {
   proto::SwitchCondition condition;

@@ -9,6 +9,7 @@
 #include <algorithm>
 #include <nlohmann/json.hpp>
 
+#include "allocator_limits/limits.h"
 #include "base/check.h"
 #include "base/status.h"
 #include "capsule/limits.h"
@@ -18,9 +19,6 @@ namespace {
 
 using Json = nlohmann::json;
 using Row = std::vector<Json>;
-
-constexpr size_t kMaxMoveCount = 10;
-constexpr size_t kMaxEventCount = 100;
 
 // "serving" for ALLOCATION_STATE_SERVING.
 std::string FormatEnumName(const std::string& name, const char* prefix) {
@@ -98,7 +96,7 @@ Json ListMoves(const FleetView& view) {
   Json moves = Json::array();
   const auto add_move = [&](const Json& unix_time_ms, const proto::Allocation& allocation,
                             uint32_t source_id, uint32_t destination_id) {
-    if (moves.size() == kMaxMoveCount) return;
+    if (moves.size() == kMaxShownMoveCount) return;
     const std::string& name = allocation.spec().name();
     moves.push_back({{"unix_time_ms", unix_time_ms},
                      {"tenant", allocation.tenant()},
@@ -123,7 +121,7 @@ Json ListEvents(const FleetView& view) {
     for (const proto::FleetEvent& event : cell.recent_events()) events.push_back(&event);
   }
   std::ranges::stable_sort(events, std::greater(), &proto::FleetEvent::unix_time_ms);
-  events.resize(std::min(events.size(), kMaxEventCount));
+  events.resize(std::min(events.size(), kMaxShownEventCount));
   Json list = Json::array();
   for (const proto::FleetEvent* event : events) {
     list.push_back(

@@ -5,13 +5,12 @@
 
 #include <algorithm>
 
+#include "allocator_limits/limits.h"
 #include "capsule/limits.h"
 #include "monitor/alarms.h"
 
 namespace capsule::monitor {
 namespace {
-
-constexpr size_t kMaxCompletedMoveCount = 10;
 
 proto::SwitchTotals SumSwitches(const std::vector<const proto::SwitchStatus*>& switches) {
   proto::SwitchTotals totals;

@@ -9,6 +9,7 @@
 #include <string>
 #include <vector>
 
+#include "allocator_limits/limits.h"
 #include "base/timing.h"
 #include "capsule/control.pb.h"
 
@@ -59,8 +60,6 @@ struct AllocationTotals {
   // At least one capsule a second and 1% of the capsules are throttled.
   bool IsThrottled() const;
 };
-
-inline constexpr std::chrono::minutes kLossWarningPeriod{15};
 
 struct CompletedMove {
   // When the move was noticed.

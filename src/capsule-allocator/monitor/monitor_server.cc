@@ -10,6 +10,7 @@
 #include <atomic>
 #include <thread>
 
+#include "allocator_limits/limits.h"
 #include "base/status.h"
 #include "base/timing.h"
 #include "capsule/limits.h"
@@ -26,7 +27,6 @@ using httplib::Response;
 using HandlerResponse = httplib::Server::HandlerResponse;
 
 constexpr size_t kThreadCount = 8;
-constexpr Duration kRebindInterval = std::chrono::milliseconds(100);
 // One list of the whole fleet replaces the get calls for a switch's layouts when it has fewer than
 // this many allocations for each call that it saves.
 constexpr int64_t kListedAllocationsPerGet = 16;

@@ -4,6 +4,7 @@
 #include <absl/container/btree_set.h>
 
 #include "allocator/records.h"
+#include "allocator_limits/limits.h"
 #include "replica/call_slots.h"
 
 namespace capsule::replica {
@@ -12,13 +13,6 @@ namespace {
 using Attempts = std::vector<proto::CellRequest>;
 
 constexpr char kDefaultTenantName[] = "default";
-constexpr Duration kWatchHeartbeatInterval = std::chrono::milliseconds(250);
-// Changes that follow an update within this time share the next one.
-constexpr Duration kMinWatchUpdateInterval = std::chrono::milliseconds(10);
-// A list of every tenant is shared, so it does not use the deadline of any one caller.
-constexpr Duration kFleetListTimeout = std::chrono::seconds(10);
-// Leaves the leaders time for other work between two such lists.
-constexpr Duration kListPausePerAllocation = std::chrono::microseconds(15);
 
 // CellRequest.attempt is 0 for the first try in a cell. A growth that its own cell refuses tries
 // kResizeCellCount others. A request that every cell refuses may then wait in the first cell's

@@ -3,6 +3,7 @@
 #include <asio/redirect_error.hpp>
 #include <limits>
 
+#include "allocator_limits/limits.h"
 #include "replica/cell_list.h"
 
 namespace capsule::replica {
@@ -11,19 +12,6 @@ namespace {
 using std::chrono::milliseconds;
 using std::chrono::seconds;
 
-constexpr Duration kMaxSilence = milliseconds(1200);
-constexpr Duration kMaxGapTime = seconds(5);
-constexpr Duration kSynchronizationTimeout = seconds(2);
-// Long, because repeating a list adds to the load that made it slow.
-constexpr Duration kListTimeout = seconds(30);
-constexpr Duration kTombstoneLifetime = seconds(10);
-constexpr size_t kMaxPendingChanges = 8192;
-// The watchers of one tenant share this number equally.
-constexpr size_t kMaxTenantPendingChanges = 128 * kMaxPendingChanges;
-// An update that waits for the watcher does not count toward kMaxPendingChanges, so it is bounded.
-constexpr size_t kMaxChangesPerUpdate = 1024;
-constexpr size_t kMaxUpdateBytes = size_t{32} << 10;
-constexpr size_t kMaxUnpagedListBytes = size_t{8} << 20;
 // Above any revision that a client can have from a response.
 constexpr uint64_t kFinalRevision = std::numeric_limits<uint64_t>::max();
 
@@ -238,7 +226,7 @@ Task<void> AllocationMirror::ListCell(uint32_t cell) {
   request.set_cell(cell);
   request.set_is_operator(true);
   request.mutable_list()->set_paged(true);
-  const TimePoint deadline = Clock::now() + kListTimeout;
+  const TimePoint deadline = Clock::now() + kMirrorListTimeout;
   auto response = co_await router_.Call(request, deadline);
   if (response.ok()) {
     const absl::Status status =
@@ -299,7 +287,7 @@ Task<absl::Status> AllocationMirror::Synchronize() {
 }
 
 Task<absl::Status> AllocationMirror::WaitForCurrentSequences() {
-  const TimePoint deadline = Clock::now() + kSynchronizationTimeout;
+  const TimePoint deadline = Clock::now() + kMirrorSynchronizationTimeout;
   // An allocation that moves between two cells can be missing from both of their first lists, so
   // the sequences are read after those lists.
   const bool was_listed =
@@ -339,8 +327,8 @@ absl::Status AllocationMirror::CheckFreshness() const {
   const TimePoint now = Clock::now();
   for (uint32_t cell = 0; cell < cells_.size(); ++cell) {
     if (!cells_[cell].halt_status.ok()) continue;
-    if (now - cells_[cell].batch_time > kMaxSilence ||
-        now - cells_[cell].complete_time > kMaxGapTime) {
+    if (now - cells_[cell].batch_time > kMaxMirrorSilence ||
+        now - cells_[cell].complete_time > kMaxMirrorGapTime) {
       return MakeError(absl::StatusCode::kUnavailable,
                        "this replica hears no leader of cell {}; watch on another", cell);
     }

@@ -8,19 +8,11 @@
 #include <nlohmann/json.hpp>
 #include <thread>
 
+#include "allocator_limits/limits.h"
 #include "capsule/control.pb.h"
 
 namespace capsule::replica {
 namespace {
-
-constexpr size_t kMaxFileBytes = size_t{64} << 20;
-constexpr size_t kRotatedFileCount = 4;
-constexpr size_t kMaxQueuedLines = 8192;
-// Lines that are formatted and written together cost a fraction of the time.
-constexpr Duration kWriteDelay = std::chrono::milliseconds(20);
-constexpr uint32_t kMaxDenialsPerSecond = 100;
-constexpr size_t kMaxCopiedRequestBytes = 16384;
-constexpr size_t kMaxErrorBytes = 512;
 
 std::string FormatLine(const AuditRecord& record, absl::Time time, uint64_t omitted_count) {
   nlohmann::ordered_json line = {
@@ -33,7 +25,7 @@ std::string FormatLine(const AuditRecord& record, absl::Time time, uint64_t omit
   if (record.identity && !record.identity->is_operator) {
     line["tenant"] = record.identity->tenant_name;
   }
-  if (!record.status.ok()) line["error"] = GetMessage(record.status).substr(0, kMaxErrorBytes);
+  if (!record.status.ok()) line["error"] = GetMessage(record.status).substr(0, kMaxAuditErrorBytes);
   if (record.created_allocation_id != 0) {
     line["created_allocation_id"] = std::to_string(record.created_allocation_id);
   }
@@ -55,7 +47,7 @@ absl::StatusOr<std::unique_ptr<AuditLog>> AuditLog::Open(const std::filesystem::
   std::unique_ptr<AuditLog> log(new AuditLog());
   try {
     log->logger_.emplace("audit", std::make_shared<spdlog::sinks::rotating_file_sink_st>(
-                                      path, kMaxFileBytes, kRotatedFileCount));
+                                      path, kMaxAuditFileBytes, kRotatedAuditFileCount));
   } catch (const spdlog::spdlog_ex& error) {
     return MakeError(absl::StatusCode::kFailedPrecondition, "cannot open the audit log: {}",
                      error.what());
@@ -91,7 +83,7 @@ void AuditLog::Append(AuditRecord record) {
   }
   const std::lock_guard lock(mutex_);
   if ((is_denial && ++denial_count_in_window_ > kMaxDenialsPerSecond) ||
-      queued_lines_.size() >= kMaxQueuedLines) {
+      queued_lines_.size() >= kMaxQueuedAuditLines) {
     ++omitted_count_;
     return;
   }
@@ -100,7 +92,7 @@ void AuditLog::Append(AuditRecord record) {
 }
 
 void AuditLog::WriteQueuedLines() {
-  std::this_thread::sleep_for(kWriteDelay);
+  std::this_thread::sleep_for(kAuditWriteDelay);
   std::vector<QueuedLine> lines;
   {
     const std::lock_guard lock(mutex_);

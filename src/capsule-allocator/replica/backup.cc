@@ -6,6 +6,7 @@
 #include <set>
 
 #include "allocator/ledger_format.h"
+#include "allocator_limits/limits.h"
 #include "base/file.h"
 #include "security/crypto.h"
 
@@ -16,9 +17,6 @@ constexpr uint32_t kFormatVersion = 1;
 constexpr char kKeyPrefix[] = "capsule/";
 constexpr char kFormatKey[] = "capsule/format";
 constexpr std::string_view kFileHeader = "capsule-backup\n";
-// protobuf's limit on a message.
-constexpr size_t kMaxFileBytes = size_t{2} << 30;
-constexpr Duration kRestorePollInterval = std::chrono::milliseconds(500);
 
 std::string ComputeChecksum(std::string_view contents) {
   return ComputeMac(std::string(kMacKeyBytes, '\0'), contents);
@@ -91,7 +89,7 @@ ResultTask<size_t> SaveBackup(store::StoreClient& store, std::filesystem::path p
 }
 
 absl::StatusOr<BackupFile> LoadBackup(const std::filesystem::path& path) {
-  CAPSULE_ASSIGN_OR_RETURN(const std::string contents, ReadFile(path, kMaxFileBytes));
+  CAPSULE_ASSIGN_OR_RETURN(const std::string contents, ReadFile(path, kMaxBackupFileBytes));
   if (!contents.starts_with(kFileHeader) || contents.size() < kFileHeader.size() + kMacBytes) {
     return MakeInvalidArgument("{} is not a Capsule backup", path.string());
   }

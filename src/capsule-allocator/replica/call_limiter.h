@@ -6,16 +6,12 @@
 #include <cstdint>
 #include <memory>
 
+#include "allocator_limits/limits.h"
 #include "base/pacer.h"
 #include "base/status.h"
 #include "base/timing.h"
 
 namespace capsule::replica {
-
-// The limits are for one tenant on one replica.
-inline constexpr uint32_t kMaxCallsInProgress = 4096;
-inline constexpr Duration kCallInterval = std::chrono::milliseconds(1);
-inline constexpr uint32_t kCallBurstCount = 1000;
 
 class CallLimiter {
  public:

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <asio/dispatch.hpp>
 
+#include "allocator_limits/limits.h"
 #include "security/crypto.h"
 
 namespace capsule::replica {
@@ -131,7 +132,6 @@ void CellHost::PublishEvents(const std::vector<proto::FleetEvent>& events) {
 }
 
 void CellHost::HandleEventDigest(uint32_t replica_id, uint64_t digest) {
-  constexpr Duration kMinEventLogInterval = std::chrono::seconds(2);
   TimePoint& next_time = next_event_log_times_[replica_id];
   if (digest == event_log_.GetDigest() || Clock::now() < next_time) return;
   next_time = Clock::now() + kMinEventLogInterval;

@@ -2,21 +2,13 @@
 
 #include <algorithm>
 
+#include "allocator_limits/limits.h"
 #include "security/crypto.h"
 
 namespace capsule::replica {
 namespace {
 
 using Result = absl::StatusOr<proto::CellResponse>;
-
-// The bus loses messages only when a connection breaks.
-constexpr Duration kMinResendInterval = std::chrono::milliseconds(300);
-constexpr Duration kMaxResendInterval = std::chrono::milliseconds(2400);
-// A change of leader ends the delay.
-constexpr Duration kMaxRetryDelay = std::chrono::milliseconds(70);
-// Cells may point at each other during a move. After this many hops a call starts again, a tick
-// later.
-constexpr uint32_t kMaxHopCount = 8;
 
 constexpr char kRefusalPayloadUrl[] = "capsule/stored-refusal";
 constexpr char kFallbackPayload[] = "fallback";
@@ -117,8 +109,8 @@ void CellRouter::SendRequest(uint64_t call_id, PendingCall& call) {
           HandleResponse(call_id, std::move(response));
         });
   }
-  call.resend_interval =
-      std::clamp(2 * call.resend_interval, kMinResendInterval, kMaxResendInterval);
+  call.resend_interval = std::clamp(2 * call.resend_interval, kMinForwardingResendInterval,
+                                    kMaxForwardingResendInterval);
   call.resend_time = Clock::now() + call.resend_interval;
   proto::ReplicaMessage message;
   message.set_call_id(call_id);
@@ -147,7 +139,8 @@ void CellRouter::ApplyResponse(uint64_t call_id, proto::CellResponse response) {
   call.last_error = response.status_message();
   call.resend_interval = {};
   call.resend_time = Clock::now() + call.retry_delay;
-  call.retry_delay = std::min(2 * call.retry_delay + allocator::kTickInterval, kMaxRetryDelay);
+  call.retry_delay =
+      std::min(2 * call.retry_delay + allocator::kTickInterval, kMaxRoutingRetryDelay);
   if (!response.has_forwarding_cell() || response.forwarding_cell() >= cell_count_) return;
   // A new ID, so that a late answer of the previous cell is not taken for one of the next.
   auto node = calls_.extract(found);

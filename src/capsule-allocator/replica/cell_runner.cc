@@ -2,18 +2,11 @@
 
 #include <spdlog/spdlog.h>
 
+#include "allocator_limits/limits.h"
 #include "base/check.h"
 
 namespace capsule::replica {
 namespace {
-
-constexpr Duration kAdmissionSlice = std::chrono::milliseconds(3);
-constexpr Duration kMaxLoadingWait = std::chrono::milliseconds(1000);
-// An answer to a forwarded request that was lost delays its call by this much.
-constexpr Duration kDuplicateSuppressionTime = std::chrono::milliseconds(1000);
-constexpr Duration kMaxStallTime = 2 * kHeartbeatInterval;
-// Bounds the memory that a stalled event loop costs. Heartbeats are datagrams and may be lost.
-constexpr size_t kMaxQueuedHeartbeats = 65536;
 
 constexpr auto kUnavailableCode = static_cast<int32_t>(absl::StatusCode::kUnavailable);
 

@@ -2,6 +2,7 @@
 
 #include <unistd.h>
 
+#include "allocator_limits/limits.h"
 #include "replica/call_limiter.h"
 #include "replica/call_slots.h"
 #include "replica/request_scan.h"
@@ -13,13 +14,6 @@ namespace {
 
 using CallPointer = std::shared_ptr<rpc::ServerCall>;
 
-// For a call whose client set no deadline or a later one. A queue timeout is added to it.
-constexpr Duration kMaxCallDuration = std::chrono::seconds(30);
-// The whole memory of a switch is 10 MiB, and a MemoryCommand must fit a bus message.
-constexpr size_t kMaxRequestBytes = 15 << 20;
-constexpr size_t kMaxRequestIdBytes = 128;
-constexpr Duration kLimiterPruneInterval = std::chrono::seconds(10);
-constexpr size_t kMaxSmallUpdateCount = 256;
 // Pays for counting a first list that turns out to be too long.
 constexpr size_t kFailedUpdateChargeBytes = size_t{256} << 10;
 

@@ -9,6 +9,7 @@
 
 #include <asio/redirect_error.hpp>
 
+#include "allocator_limits/limits.h"
 #include "net/connection.h"
 
 namespace capsule::replica {
@@ -16,16 +17,11 @@ namespace capsule::replica {
 // Runs forever. Calls `on_crash` for each refusal that directly follows a connection to
 // `api_address`.
 inline Task<void> DetectCrashes(Address api_address, std::function<void()> on_crash) {
-  // The server closes a connection without a handshake after 10 s.
-  constexpr Duration kConnectionLifetime = std::chrono::seconds(5);
-  constexpr Duration kRetryDelay = std::chrono::milliseconds(200);
-  // Limits the rate of connections to a proxy that accepts and closes them.
-  constexpr Duration kReconnectDelay = std::chrono::milliseconds(2);
   const auto executor = co_await asio::this_coro::executor;
   bool was_connected = false;
   while (true) {
     const auto socket = std::make_shared<asio::ip::tcp::socket>(executor);
-    asio::steady_timer timer(executor, kConnectionLifetime);
+    asio::steady_timer timer(executor, kCrashProbeLifetime);
     timer.async_wait([socket](const asio::error_code&) { socket->close(); });
     asio::error_code error;
     auto token = asio::redirect_error(asio::use_awaitable, error);
@@ -40,7 +36,7 @@ inline Task<void> DetectCrashes(Address api_address, std::function<void()> on_cr
     was_connected = !error;
     char byte = 0;
     if (was_connected) co_await socket->async_read_some(asio::buffer(&byte, 1), token);
-    co_await SleepFor(was_connected ? kReconnectDelay : kRetryDelay);
+    co_await SleepFor(was_connected ? kCrashProbeReconnectDelay : kCrashProbeRetryDelay);
   }
 }
 

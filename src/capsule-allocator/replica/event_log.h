@@ -11,6 +11,7 @@
 #include <string>
 #include <tuple>
 
+#include "allocator_limits/limits.h"
 #include "capsule/health.pb.h"
 
 namespace capsule::replica {
@@ -18,9 +19,6 @@ namespace capsule::replica {
 // Thread-safe.
 class EventLog {
  public:
-  // By kind, so that events that tenants can cause do not displace those of an incident.
-  static constexpr size_t kMaxEventsPerKind = 256;
-
   // Ignores the events that it already has.
   void AddEvents(const proto::EventList& list);
 

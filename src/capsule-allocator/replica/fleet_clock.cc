@@ -2,6 +2,7 @@
 
 #include <absl/time/clock.h>
 
+#include "allocator_limits/limits.h"
 #include "capsule/store.pb.h"
 
 namespace capsule::replica {
@@ -10,7 +11,6 @@ namespace {
 using std::chrono::milliseconds;
 
 constexpr char kClockKey[] = "capsule/clock";
-constexpr milliseconds kSynchronizationInterval{400};
 
 milliseconds GetMonotonicTime() {
   return std::chrono::floor<milliseconds>(Clock::now().time_since_epoch());
@@ -30,7 +30,7 @@ int64_t FleetClock::GetTimeMs() {
 Task<void> FleetClock::SynchronizeForever() {
   while (true) {
     (co_await Synchronize()).IgnoreError();
-    co_await SleepFor(kSynchronizationInterval);
+    co_await SleepFor(kClockSynchronizationInterval);
   }
 }
 
@@ -41,7 +41,8 @@ Task<absl::Status> FleetClock::Synchronize() {
   CAPSULE_CO_ASSIGN_OR_RETURN(auto record, ParseRecord<proto::FleetClockRecord>(
                                                kClockKey, transaction.expected_value.value_or("")));
   AdvanceTo(record.time_ms());
-  if (GetTimeMs() < record.time_ms() + kSynchronizationInterval.count()) co_return absl::OkStatus();
+  if (GetTimeMs() < record.time_ms() + kClockSynchronizationInterval.count())
+    co_return absl::OkStatus();
   record.set_time_ms(GetTimeMs());
   transaction.puts.push_back({kClockKey, record.SerializeAsString()});
   co_await Commit(store_, transaction);

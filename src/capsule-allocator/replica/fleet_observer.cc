@@ -4,19 +4,9 @@
 
 #include <asio/redirect_error.hpp>
 
+#include "allocator_limits/limits.h"
+
 namespace capsule::replica {
-namespace {
-
-// A list waits for an election. A view does not, and uses the previous list after this time.
-constexpr Duration kListWaitTimeout = std::chrono::milliseconds(1500);
-// The interval between background reads grows with their cost.
-constexpr Duration kMinRefreshInterval = std::chrono::seconds(3);
-constexpr Duration kRefreshIntervalPerRecord = std::chrono::milliseconds(2);
-// These bound the load that any number of viewers put on the cell leaders and on the store.
-constexpr Duration kMonitorViewLifetime = std::chrono::milliseconds(500);
-constexpr Duration kTenantListIntervalPerTenant = std::chrono::milliseconds(10);
-
-}  // namespace
 
 Task<proto::FleetStatus> FleetObserver::ReadStatus(Duration timeout, bool include_events) {
   proto::CellRequest request = MakeCellRequest(MakeOperatorCaller());

@@ -4,6 +4,7 @@
 #include <map>
 #include <mutex>
 
+#include "allocator_limits/limits.h"
 #include "capsule/ledger.pb.h"
 #include "fleet/fleet_file.h"
 #include "monitor/fleet_view.h"
@@ -19,7 +20,7 @@ class HeartbeatTable {
 
   void RecordHeartbeat(uint32_t allocator_id, const proto::ReplicaHeartbeat& heartbeat) {
     const std::lock_guard lock(mutex_);
-    entries_[allocator_id] = {heartbeat, Clock::now() + kLifetime};
+    entries_[allocator_id] = {heartbeat, Clock::now() + kReplicaHeartbeatLifetime};
   }
 
   void AddStoreProblems(proto::FleetStatus& status) const {
@@ -44,8 +45,6 @@ class HeartbeatTable {
   }
 
  private:
-  static constexpr Duration kLifetime = 10 * kHeartbeatInterval;
-
   struct Entry {
     proto::ReplicaHeartbeat heartbeat;
     TimePoint expiry;

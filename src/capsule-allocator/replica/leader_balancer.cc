@@ -2,19 +2,9 @@
 
 #include <spdlog/spdlog.h>
 
+#include "allocator_limits/limits.h"
+
 namespace capsule::replica {
-namespace {
-
-using std::chrono::milliseconds;
-
-constexpr Duration kMaxReadyGap = milliseconds(400);
-// A replica that keeps crashing or losing the store does not get its cells back.
-constexpr Duration kMinStableTime = milliseconds(3000);
-// Cells that load at the same time delay each other.
-constexpr Duration kTransferInterval = milliseconds(500);
-constexpr Duration kHandOverTimeout = milliseconds(1000);
-
-}  // namespace
 
 LeaderBalancer::LeaderBalancer(asio::io_context& io_context, const Fleet& fleet,
                                const ReplicaBus& bus, CellHost& host,
@@ -69,7 +59,7 @@ void LeaderBalancer::Tick() {
   for (uint32_t cell = 0; cell < fleet_.cell_count; ++cell) {
     const std::optional<uint32_t> successor_id = ChooseSuccessor(cell, kMinStableTime);
     if (successor_id && GetElectionRank(fleet_, *successor_id, cell) == 0) {
-      next_transfer_time_ = Clock::now() + kTransferInterval;
+      next_transfer_time_ = Clock::now() + kCellTransferInterval;
       return host_.GetCell(cell).TransferLeadership(*successor_id);
     }
   }

@@ -4,15 +4,11 @@
 
 #include "allocator/queries.h"
 #include "allocator/records.h"
+#include "allocator_limits/limits.h"
 #include "security/crypto.h"
 
 namespace capsule::replica {
 namespace {
-
-constexpr Duration kCommandTimeout = std::chrono::seconds(1);
-constexpr Duration kRetryDelay = std::chrono::milliseconds(10);
-// Such a command takes no slot here, so that it does not wait for large ones.
-constexpr size_t kMaxSmallCommandBytes = size_t{256} << 10;
 
 size_t CountMovedBytes(const proto::AccessMemoryRequest& request,
                        const proto::Allocation& allocation) {
@@ -61,8 +57,8 @@ ResultTask<proto::AccessMemoryResult> MemoryRelay::Access(proto::CellRequest loo
         absl::IsUnavailable(result.status()) || absl::IsDeadlineExceeded(result.status());
     if (!is_unknown) retry_budget_.RecordAnswer(Clock::now());
     do {
-      if (!is_unknown || Clock::now() + kRetryDelay >= deadline) co_return result;
-      co_await SleepFor(kRetryDelay);
+      if (!is_unknown || Clock::now() + kMemoryCommandRetryDelay >= deadline) co_return result;
+      co_await SleepFor(kMemoryCommandRetryDelay);
     } while (!retry_budget_.TryWithdraw(Clock::now()));
   }
 }
@@ -89,7 +85,7 @@ ResultTask<proto::AccessMemoryResult> MemoryRelay::SendCommand(
   const auto is_complete = [&] { return pending.result && !pending.result->more_parts_follow(); };
   for (bool has_new_parts = true; has_new_parts && !is_complete();) {
     const uint32_t part_count = pending.part_count;
-    pending.timer.expires_after(kCommandTimeout);
+    pending.timer.expires_after(kMemoryCommandTimeout);
     co_await pending.timer.async_wait(asio::redirect_error(asio::use_awaitable, cancellation));
     has_new_parts = pending.part_count > part_count;
   }

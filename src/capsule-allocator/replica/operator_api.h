@@ -1,14 +1,12 @@
 // The calls of the control API that need the operator's credential.
 #pragma once
 
+#include "allocator_limits/limits.h"
 #include "replica/allocation_mirror.h"
 #include "replica/caller.h"
 #include "replica/switch_directory.h"
 
 namespace capsule::replica {
-
-// Longer than a client waits before it asks another replica too, which may have a full answer.
-inline constexpr Duration kStatusTimeout = std::chrono::milliseconds(600);
 
 // Front-end thread only. control.proto documents the calls.
 class OperatorApi {

@@ -2,21 +2,14 @@
 
 #include <spdlog/spdlog.h>
 
+#include "allocator_limits/limits.h"
 #include "security/crypto.h"
 
 namespace capsule::replica {
-namespace {
-
-// Half of the TenantDirectory's read slots, so that calls keep the rest.
-constexpr uint32_t kMaxTaskCount = 16;
-constexpr Duration kCheckTimeout = std::chrono::seconds(1);
-constexpr Duration kRetryDelay = std::chrono::milliseconds(500);
-
-}  // namespace
 
 void OrphanCollector::ScheduleCheck(std::shared_ptr<const MirroredAllocation> allocation) {
   unchecked_allocations_.push_back(std::move(allocation));
-  if (task_count_ == kMaxTaskCount) return;
+  if (task_count_ == kMaxOrphanTaskCount) return;
   ++task_count_;
   // Posted, because a task that starts on its own event loop would run inside the mirror's update.
   asio::post(io_context_, [this] { SpawnTask(io_context_, RunChecks()); });
@@ -29,13 +22,13 @@ Task<void> OrphanCollector::RunChecks() {
     const absl::Status status = co_await DeleteIfOrphaned(*allocation);
     if (status.ok()) continue;
     unchecked_allocations_.push_back(std::move(allocation));
-    co_await SleepFor(kRetryDelay);
+    co_await SleepFor(kOrphanCheckRetryDelay);
   }
   --task_count_;
 }
 
 Task<absl::Status> OrphanCollector::DeleteIfOrphaned(const MirroredAllocation& allocation) {
-  const TimePoint deadline = Clock::now() + kCheckTimeout;
+  const TimePoint deadline = Clock::now() + kOrphanCheckTimeout;
   CAPSULE_CO_ASSIGN_OR_RETURN(
       const bool is_deleted,
       co_await tenants_.IsDeleted(allocation.tenant, allocation.tenant_id, deadline));

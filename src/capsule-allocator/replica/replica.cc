@@ -7,20 +7,12 @@
 #include <asio/use_future.hpp>
 #include <bit>
 
+#include "allocator_limits/limits.h"
 #include "replica/crash_detector.h"
 #include "replica/standby_connections.h"
 #include "replica/store_confirmation.h"
 
 namespace capsule::replica {
-namespace {
-
-// The store keeps between one and two intervals of history.
-constexpr Duration kCompactionInterval = std::chrono::seconds(10);
-constexpr Duration kStoreLeaderInterval = std::chrono::seconds(1);
-// Not a multiple of 3 or 5, so that the cells that one replica leads use every thread.
-constexpr uint32_t kMaxCellThreadCount = 4;
-
-}  // namespace
 
 absl::StatusOr<std::unique_ptr<store::StoreClient>> ConnectToStore(
     asio::io_context& io_context, const Fleet& fleet, const AllocatorSecrets& secrets,

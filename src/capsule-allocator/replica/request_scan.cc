@@ -4,6 +4,7 @@
 #include <google/protobuf/wire_format.h>
 
 #include "allocator/validation.h"
+#include "allocator_limits/limits.h"
 #include "base/status.h"
 
 namespace capsule::replica {
@@ -12,10 +13,6 @@ namespace {
 using google::protobuf::Descriptor;
 using google::protobuf::FieldDescriptor;
 using Wire = google::protobuf::internal::WireFormatLite;
-
-// These two include unknown fields, and later values of a field that replace earlier ones.
-constexpr size_t kMaxFieldCount = 4096;
-constexpr size_t kMaxBytesWithoutWords = size_t{64} << 10;
 
 size_t GetMaxEntryCount(const FieldDescriptor& field) {
   const std::string& name = field.name();

@@ -1,15 +1,10 @@
 #include "replica/request_times.h"
 
+#include "allocator_limits/limits.h"
 #include "capsule/store.pb.h"
 #include "requests/request_id.h"
 
 namespace capsule::replica {
-namespace {
-
-// Dropping the result of a request from the future would refuse every request until then.
-constexpr int64_t kMaxClockLeadMs = 1000;
-
-}  // namespace
 
 std::string GetCustomIdBucketKey(uint32_t tenant_id, uint32_t bucket_index) {
   return fmt::format("capsule/custom-request-ids/{}/{}", tenant_id, bucket_index);

@@ -7,13 +7,13 @@
 
 #include <map>
 
+#include "allocator_limits/limits.h"
 #include "replica/fleet_clock.h"
 
 namespace capsule::replica {
 
 // A caller's custom IDs are hashed into buckets, each of which is one key of the store.
 inline constexpr uint32_t kCustomIdBucketCount = 32;
-inline constexpr int kMaxCustomIdsPerBucket = 512;
 
 // The operator has `tenant_id` 0.
 std::string GetCustomIdBucketKey(uint32_t tenant_id, uint32_t bucket_index);

@@ -6,15 +6,13 @@
 #include <algorithm>
 #include <vector>
 
+#include "allocator_limits/limits.h"
 #include "replica/cell_host.h"
 
 namespace capsule::replica {
 
 // Runs forever on the thread of `bus`. The arguments must outlive it.
 inline Task<void> MaintainStandbyConnections(const Fleet& fleet, uint32_t own_id, MessageBus& bus) {
-  // The two handshakes with one switch take about a third of this.
-  constexpr Duration kSwitchInterval = std::chrono::milliseconds(5);
-  constexpr Duration kRoundInterval = std::chrono::seconds(5);
   std::vector<SwitchConfig> switches = fleet.switches;
   // A replica that has restarted gets its own cells back first.
   std::ranges::stable_sort(switches, {}, [&](const SwitchConfig& config) {
@@ -22,9 +20,9 @@ inline Task<void> MaintainStandbyConnections(const Fleet& fleet, uint32_t own_id
   });
   while (true) {
     for (const SwitchConfig& config : switches) {
-      if (bus.ConnectBothWays(config.node_address)) co_await SleepFor(kSwitchInterval);
+      if (bus.ConnectBothWays(config.node_address)) co_await SleepFor(kStandbyConnectInterval);
     }
-    co_await SleepFor(kRoundInterval);
+    co_await SleepFor(kStandbyRoundInterval);
   }
 }
 

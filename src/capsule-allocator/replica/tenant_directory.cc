@@ -6,6 +6,7 @@
 #include <algorithm>
 
 #include "allocator/records.h"
+#include "allocator_limits/limits.h"
 #include "capsule/limits.h"
 #include "replica/request_times.h"
 #include "security/crypto.h"
@@ -14,16 +15,11 @@ namespace capsule::replica {
 namespace {
 
 using Kind = TenantChange::Kind;
-using std::chrono::milliseconds;
 
 constexpr char kTenantKeyPrefix[] = "capsule/tenants/";
 constexpr char kVersionKey[] = "capsule/tenant-version";
 constexpr char kReservationKey[] = "capsule/tenant-ids";
 
-constexpr Duration kPollInterval = milliseconds(150);
-constexpr Duration kCacheLease = milliseconds(250);
-// kCacheLease on any clock is less than this on any other.
-constexpr Duration kCacheLeaseWait = kCacheLease * 112 / 100;
 constexpr size_t kRevocationBatchSize = 16;
 constexpr uint32_t kReservedIdCount = 64;
 constexpr int kRequestHistoryCapacity = 64;
@@ -140,7 +136,7 @@ Task<void> TenantDirectory::PollVersion() {
   while (true) {
     const TimePoint start_time = Clock::now();
     (co_await RefreshCache()).IgnoreError();
-    co_await SleepFor(start_time + kPollInterval - Clock::now());
+    co_await SleepFor(start_time + kTenantPollInterval - Clock::now());
   }
 }
 
@@ -158,7 +154,7 @@ Task<absl::Status> TenantDirectory::ReadVersion() {
     cache_.clear();
     ++cache_generation_;
   }
-  cache_expiry_ = start_time + kCacheLease;
+  cache_expiry_ = start_time + kTenantCacheLease;
   co_return absl::OkStatus();
 }
 
@@ -291,7 +287,7 @@ ResultTask<proto::TenantRecord> TenantDirectory::Apply(TenantChange change, Time
     CAPSULE_CO_ASSIGN_OR_RETURN(record, co_await TryApply(change, deadline));
   }
   // Also for a repeated request, whose first copy may still be waiting.
-  if (record->revision() > 1 || !record->has_tenant()) co_await SleepFor(kCacheLeaseWait);
+  if (record->revision() > 1 || !record->has_tenant()) co_await SleepFor(kTenantCacheLeaseWait);
   co_return *std::move(record);
 }
 
@@ -331,7 +327,7 @@ Task<absl::Status> TenantDirectory::RevokeAllCredentials() {
       co_return absl::UnavailableError("the store did not confirm a revocation; retry");
     }
   }
-  co_await SleepFor(kCacheLeaseWait);
+  co_await SleepFor(kTenantCacheLeaseWait);
   co_return absl::OkStatus();
 }
 

@@ -6,13 +6,14 @@
 #include <algorithm>
 #include <utility>
 
+#include "allocator_limits/limits.h"
+
 namespace capsule::store {
 namespace {
 
 using etcdserverpb::Member;
 
 constexpr char kBarrierKey[] = "/capsule-barrier";
-constexpr Duration kShrinkTimeout = std::chrono::seconds(30);
 
 etcdserverpb::MemberIdRequest MakeMemberIdRequest(const Member& member) {
   etcdserverpb::MemberIdRequest request;

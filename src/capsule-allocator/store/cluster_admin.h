@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "allocator_limits/limits.h"
 #include "store/etcd_transport.h"
 
 namespace capsule::store {
@@ -41,19 +42,17 @@ class ClusterAdmin {
   absl::Status ClearSpaceAlarms(uintmax_t free_disk_bytes);
 
  private:
-  static constexpr Duration kCallTimeout = std::chrono::seconds(2);
-
   template <typename Request, typename Response>
   absl::StatusOr<Response> CallOwnMember(rpc::Method<Request, Response> method,
                                          const Request& request = {},
-                                         Duration timeout = kCallTimeout) {
+                                         Duration timeout = kAdminCallTimeout) {
     return etcd_client_->CallAndWait(own_endpoint_index_, method, request, timeout);
   }
   absl::Status ShrinkDatabase(int64_t revision, uintmax_t free_disk_bytes);
   // Tries each of the other members until one succeeds, starting with the one that last did.
   template <typename Request, typename Response>
   absl::StatusOr<Response> CallPeers(rpc::Method<Request, Response> method, const Request& request,
-                                     Duration timeout = kCallTimeout);
+                                     Duration timeout = kAdminCallTimeout);
   absl::StatusOr<etcdserverpb::MemberListResponse> ListMembers();
   bool HasOwnPeerUrl(const etcdserverpb::Member& member) const;
 

@@ -9,14 +9,13 @@
 #include <charconv>
 #include <nlohmann/json.hpp>
 
+#include "allocator_limits/limits.h"
 #include "base/status.h"
 
 namespace capsule::store {
 namespace {
 
 namespace fs = std::filesystem;
-
-constexpr size_t kMaxMessageBytes = 300;
 
 // Parts of the messages with which etcd rejects its data.
 constexpr std::array kDataErrors = {
@@ -146,7 +145,7 @@ EtcdFailure DiagnoseFailure(std::istream& output) {
   const bool is_data_unusable = std::ranges::any_of(
       kDataErrors, [&](const char* text) { return absl::StrContains(message, text); });
   std::ranges::replace_if(message, [](char byte) { return !absl::ascii_isprint(byte); }, '?');
-  return {message.substr(0, kMaxMessageBytes), is_data_unusable};
+  return {message.substr(0, kMaxExitMessageBytes), is_data_unusable};
 }
 
 }  // namespace capsule::store

@@ -5,6 +5,8 @@
 #include <algorithm>
 #include <asio/steady_timer.hpp>
 
+#include "allocator_limits/limits.h"
+
 namespace capsule::store {
 namespace {
 
@@ -26,10 +28,6 @@ constexpr HedgePolicy kSmallRequestPolicy = {milliseconds(50), milliseconds(1500
 constexpr HedgePolicy kLocalPolicy = {kSmallRequestPolicy.hedge_delay, kSmallRequestPolicy.timeout,
                                       true};
 constexpr HedgePolicy kPagePolicy = {milliseconds(250), milliseconds(5000)};
-// From a failed attempt to the next, once every member has been tried.
-constexpr Duration kRetryDelay = milliseconds(25);
-// The first attempts of a call cover an etcd election. The late ones share the rest of its timeout.
-constexpr size_t kMaxAttemptCount = 20;
 constexpr size_t kLateAttemptCount = 5;
 // A large transaction takes longer, and its duplicates cost more.
 constexpr size_t kBytesPerHedgeMillisecond = 4096;
@@ -99,7 +97,7 @@ class HedgingClient::Call : public std::enable_shared_from_this<Call<Request, Re
     // A refusal, such as for a space alarm, says more than a member that is down.
     if (last_error_.ok() || absl::IsUnavailable(last_error_)) last_error_ = result.status();
     const bool has_untried_member = attempts_.size() < client_.channels_.size();
-    ScheduleAttempt(has_untried_member ? Duration::zero() : kRetryDelay);
+    ScheduleAttempt(has_untried_member ? Duration::zero() : kAttemptRetryDelay);
   }
 
   void Finish(absl::StatusOr<Response> result) {

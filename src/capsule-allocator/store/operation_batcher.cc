@@ -3,17 +3,14 @@
 #include <algorithm>
 #include <asio/steady_timer.hpp>
 
+#include "allocator_limits/limits.h"
+
 namespace capsule::store {
 namespace {
 
 using etcdserverpb::RequestOp;
 using etcdserverpb::TxnRequest;
 using etcdserverpb::TxnResponse;
-
-// Merging more would save little, and make small operations wait for large ones.
-constexpr size_t kMaxBatchBytes = size_t{256} << 10;
-// A batch waits for half the latency of the last call, which follows the load, up to this long.
-constexpr Duration kMaxMergeDelay = std::chrono::milliseconds(3);
 
 const std::string& GetWrittenKey(const RequestOp& write) {
   return write.has_request_put() ? write.request_put().key() : write.request_delete_range().key();

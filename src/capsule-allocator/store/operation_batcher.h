@@ -13,14 +13,11 @@
 #include <string>
 #include <vector>
 
+#include "allocator_limits/limits.h"
 #include "capsule/etcd.pb.h"
 #include "store/hedging_client.h"
 
 namespace capsule::store {
-
-// etcd's default limits on one transaction.
-inline constexpr size_t kMaxTransactionOperations = 128;
-inline constexpr size_t kMaxTransactionBytes = size_t{3} << 19;
 
 // Use it on the thread of the io_context only. It must outlive the calls that it starts.
 class OperationBatcher {

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <asio/dispatch.hpp>
 
+#include "allocator_limits/limits.h"
 #include "base/check.h"
 
 namespace capsule::store {
@@ -18,8 +19,6 @@ using etcdserverpb::TxnRequest;
 using etcdserverpb::TxnResponse;
 
 constexpr int64_t kPageKeyCount = 4000;
-// Longer than the timeout of a call, so that a lasting failure is reported without gaps.
-constexpr Duration kErrorLifetime = std::chrono::seconds(4);
 
 // The status of the last call of one kind. Thread-safe.
 class LastStatus {

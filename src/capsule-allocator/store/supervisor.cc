@@ -6,30 +6,17 @@
 #include <csignal>
 #include <fstream>
 
+#include "allocator_limits/limits.h"
 #include "base/file.h"
 
 namespace capsule::store {
 namespace {
 
 namespace fs = std::filesystem;
-using std::chrono::milliseconds;
-using std::chrono::seconds;
 
-constexpr Duration kPollInterval = milliseconds(50);
-constexpr Duration kMinEvidenceTimeout = milliseconds(100);
-constexpr Duration kMaxEvidenceTimeout = seconds(2);
-constexpr Duration kRestartDelay = milliseconds(500);
-constexpr Duration kShutdownTimeout = seconds(2);
-constexpr Duration kSpaceCheckInterval = seconds(1);
-// A normal start waits briefly, which is not worth a warning.
-constexpr Duration kWaitWarningDelay = seconds(2);
-constexpr Duration kWaitWarningInterval = seconds(10);
-// Members that run and are a majority get this long to pass the barrier, the stronger evidence.
-constexpr Duration kQuorumDelay = seconds(5);
 // etcd preallocates the current log segment and the next.
 constexpr uintmax_t kSegmentBytes = uintmax_t{64} << 20;
 constexpr uintmax_t kDatabaseHeadroomBytes = uintmax_t{32} << 20;
-constexpr uintmax_t kMaxLogFileBytes = uintmax_t{16} << 20;
 // ChildProcess::WaitForExit() adds this to a signal's number.
 constexpr int kSignalExitCodeBase = 128;
 
@@ -136,7 +123,7 @@ void Supervisor::RunLoop() {
     } else {
       SetProblem("holding back the etcd member: " + GetMessage(cluster.status()));
     }
-    delay = cluster.ok() ? kRestartDelay : kPollInterval;
+    delay = cluster.ok() ? kRestartDelay : kSupervisorPollInterval;
   }
 }
 
@@ -250,7 +237,7 @@ void Supervisor::RunMember(const InitialCluster& cluster) {
 std::optional<int> Supervisor::MonitorMember(ChildProcess& process) {
   std::optional<int> exit_code;
   TimePoint space_check_time;
-  while (!(exit_code = process.WaitForExit({})) && SleepUnlessStopping(kPollInterval)) {
+  while (!(exit_code = process.WaitForExit({})) && SleepUnlessStopping(kSupervisorPollInterval)) {
     if (const absl::Status status = is_serving_ ? absl::OkStatus() : CompleteJoin(); !status.ok()) {
       SetProblem(start_failed_ ? last_failure_.message
                                : "the etcd member has not joined a quorum: " + GetMessage(status));

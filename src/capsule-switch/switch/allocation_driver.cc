@@ -7,6 +7,7 @@
 #include "memory/layout.h"
 #include "memory/resize_job.h"
 #include "memory/simple_jobs.h"
+#include "switch_limits/limits.h"
 
 namespace capsule::control {
 namespace {
@@ -14,9 +15,6 @@ namespace {
 using Placement = proto::Placement;
 using Status = proto::PlacementStatus;
 using pipeline::ServingState;
-
-// How long the source of a move goes on redirecting clients after its removal.
-constexpr Duration kRedirectDuration = std::chrono::seconds(5);
 
 // With one entry for each block, this fills the match table.
 constexpr uint32_t kMaxRedirects = pipeline::kMaxAllocations - kBlocksPerSwitch;

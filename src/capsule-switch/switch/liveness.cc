@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <utility>
 
-#include "switch/timeouts.h"
+#include "switch_limits/limits.h"
 
 namespace capsule::control {
 namespace {

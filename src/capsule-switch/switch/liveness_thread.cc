@@ -3,7 +3,7 @@
 #include <asio/post.hpp>
 #include <utility>
 
-#include "switch/timeouts.h"
+#include "switch_limits/limits.h"
 
 namespace capsule::control {
 namespace {

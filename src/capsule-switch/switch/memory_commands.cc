@@ -80,7 +80,7 @@ void MemoryCommands::HandleFinishedJob(memory::AccessJob& job, uint32_t tenant_i
   if (ChangesMemory(job.request()) && job.request().snapshot()) {
     proto::StoredSnapshot snapshot;
     snapshot.set_id_digest(entry.id_digest());
-    snapshot.set_lifetime_ms(SnapshotStore::kLifetime.count());
+    snapshot.set_lifetime_ms(kStoredSnapshotLifetime.count());
     *snapshot.mutable_result() = job.result();
     context_.snapshots.Add(tenant_id, job.request().allocation_id(), std::move(snapshot),
                            context_.now);

@@ -12,6 +12,7 @@
 #include "memory/access_job.h"
 #include "requests/request_history.h"
 #include "switch/effects.h"
+#include "switch_limits/limits.h"
 
 namespace capsule::control {
 
@@ -22,7 +23,6 @@ void SendMemoryError(SwitchContext& context, Address recipient, uint64_t call_id
 // was refused.
 class MemoryCommands {
  public:
-  static constexpr size_t kMaxQueuedCommands = 16;
   static constexpr int kHistoryCapacity = 1024;
 
   explicit MemoryCommands(SwitchContext& context) : context_(context) {}

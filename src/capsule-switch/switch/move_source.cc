@@ -5,14 +5,14 @@
 #include <algorithm>
 #include <utility>
 
+#include "switch_limits/limits.h"
+
 namespace capsule::control {
 namespace {
 
 using Status = proto::PlacementStatus;
 
 constexpr size_t kWindowChunks = 4;
-constexpr Duration kMinQueryTimeout = std::chrono::milliseconds(20);
-constexpr Duration kMaxQueryTimeout = std::chrono::milliseconds(320);
 // The rates of two clocks that NTP disciplines differ by at most one part in this many.
 constexpr int kClockDriftDivisor = 1000;
 

@@ -6,7 +6,7 @@ namespace capsule::control {
 
 void SnapshotSender::Add(Address recipient, uint64_t call_id, uint32_t max_part_words,
                          proto::AccessMemoryResult result) {
-  if (snapshots_.size() == kMaxSnapshotCount) snapshots_.pop_front();
+  if (snapshots_.size() == kMaxOutgoingSnapshotCount) snapshots_.pop_front();
   Snapshot& snapshot = snapshots_.emplace_back(Snapshot{recipient, max_part_words, {}});
   snapshot.arrays.Swap(result.mutable_arrays());
   snapshot.header.set_call_id(call_id);
@@ -15,7 +15,7 @@ void SnapshotSender::Add(Address recipient, uint64_t call_id, uint32_t max_part_
 
 std::optional<std::pair<Address, proto::MemoryResult>> SnapshotSender::TakePart(TimePoint now) {
   if (now < GetNextPartTime()) return std::nullopt;
-  next_part_time_ = now + kPartInterval;
+  next_part_time_ = now + kSnapshotPartInterval;
   Snapshot snapshot = std::move(snapshots_.front());
   snapshots_.pop_front();
   proto::MemoryResult part = snapshot.header;

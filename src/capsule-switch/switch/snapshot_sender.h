@@ -8,15 +8,12 @@
 #include "base/timing.h"
 #include "capsule/address.h"
 #include "capsule/node.pb.h"
+#include "switch_limits/limits.h"
 
 namespace capsule::control {
 
 class SnapshotSender {
  public:
-  static constexpr Duration kPartInterval = std::chrono::milliseconds(1);
-  // Four for each allocator of the largest fleet. Beyond it one is dropped, and its call repeated.
-  static constexpr size_t kMaxSnapshotCount = 36;
-
   // Requires max_part_words > 0.
   void Add(Address recipient, uint64_t call_id, uint32_t max_part_words,
            proto::AccessMemoryResult result);

@@ -6,8 +6,8 @@
 namespace capsule::control {
 namespace {
 
-// Below kMaxBytes, so that a full store is not scanned for each new snapshot.
-constexpr size_t kTargetBytes = SnapshotStore::kMaxBytes - SnapshotStore::kMaxAllocationBytes;
+// Below kMaxStoredSnapshotBytes, so that a full store is not scanned for each new snapshot.
+constexpr size_t kTargetBytes = kMaxStoredSnapshotBytes - kMaxAllocationSnapshotBytes;
 
 }  // namespace
 
@@ -16,12 +16,13 @@ void SnapshotStore::Add(uint32_t tenant_id, AllocationId allocation_id,
   const size_t byte_count = sizeof(Entry) + snapshot.SpaceUsedLong();
   const TimePoint expiry = now + std::chrono::milliseconds(snapshot.lifetime_ms());
   AllocationSnapshots& allocation = allocations_[allocation_id];
-  DropEntries(allocation, kMaxAllocationBytes - std::min(byte_count, kMaxAllocationBytes), now);
+  DropEntries(allocation,
+              kMaxAllocationSnapshotBytes - std::min(byte_count, kMaxAllocationSnapshotBytes), now);
   allocation.tenant_id = tenant_id;
   allocation.entries.push_back({std::move(snapshot), expiry, byte_count});
   allocation.byte_count += byte_count;
   byte_count_ += byte_count;
-  if (byte_count_ > kMaxBytes) DropFromLargestTenants(now);
+  if (byte_count_ > kMaxStoredSnapshotBytes) DropFromLargestTenants(now);
 }
 
 const proto::AccessMemoryResult* SnapshotStore::Find(AllocationId allocation_id,

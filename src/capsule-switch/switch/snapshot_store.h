@@ -9,18 +9,13 @@
 #include "base/timing.h"
 #include "capsule/limits.h"
 #include "capsule/node.pb.h"
+#include "switch_limits/limits.h"
 
 namespace capsule::control {
 
 class SnapshotStore {
  public:
   using Snapshots = google::protobuf::RepeatedPtrField<proto::StoredSnapshot>;
-
-  static constexpr std::chrono::milliseconds kLifetime = std::chrono::seconds(60);
-  // Holds the largest snapshot, and fits a bus message. Beyond it, the oldest are dropped.
-  static constexpr size_t kMaxAllocationBytes = size_t{12} << 20;
-  // Beyond it, the tenant with the most bytes loses snapshots.
-  static constexpr size_t kMaxBytes = size_t{128} << 20;
 
   // An allocation's snapshots must be added in the order of their expiry.
   void Add(uint32_t tenant_id, AllocationId allocation_id, proto::StoredSnapshot snapshot,

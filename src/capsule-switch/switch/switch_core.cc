@@ -4,19 +4,9 @@
 #include <utility>
 
 #include "base/status.h"
+#include "switch_limits/limits.h"
 
 namespace capsule::control {
-namespace {
-
-constexpr Duration kTrafficInterval = std::chrono::seconds(1);
-// A switch above kBusyPacketsPerS reports more often, so that a surge is rebalanced within a
-// second.
-constexpr Duration kBusyTrafficInterval = std::chrono::milliseconds(200);
-constexpr double kBusyPacketsPerS = 20'000;
-// A poll this close to a traffic report starts it, which saves a wake-up.
-constexpr Duration kTrafficAdvance = kHeartbeatInterval / 2;
-
-}  // namespace
 
 SwitchCore::SwitchCore(SwitchId switch_id, uint64_t incarnation, pipeline::Memory& memory,
                        std::string secret, std::function<TimePoint()> read_clock,

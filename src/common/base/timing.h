@@ -13,8 +13,8 @@ using Duration = Clock::duration;
 // Between probes from a leader, and between lease requests from a switch.
 inline constexpr Duration kHeartbeatInterval = std::chrono::milliseconds(100);
 
-// A switch that is paused or cut off for less than this keeps its state. allocator/timeouts.h and
-// switch/timeouts.h derive their timeouts from it.
+// A switch that is paused or cut off for less than this keeps its state. allocator_limits/limits.h
+// and switch_limits/limits.h derive their timeouts from it.
 inline constexpr Duration kMaxPauseDuration = std::chrono::seconds(1);
 
 // A switch may serve for this long after a request that its witnesses granted.

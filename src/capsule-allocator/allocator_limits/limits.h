@@ -1,0 +1,332 @@
+// The limits and timeouts of capsule-allocator, by component. base/timing.h has those that it
+// shares with the switches, and rpc/server_limits.h those of its connections.
+#pragma once
+
+#include <absl/time/time.h>
+
+#include <cstddef>
+#include <cstdint>
+
+#include "base/timing.h"
+
+namespace capsule::allocator {
+
+// ---- Elections ----
+
+// The longest that the caller should leave between calls of Cell::Tick.
+inline constexpr Duration kTickInterval = std::chrono::milliseconds(10);
+inline constexpr Duration kElectionPollInterval = std::chrono::milliseconds(60);
+// Four renewal intervals.
+inline constexpr Duration kElectionTimeout = std::chrono::milliseconds(400);
+// When the store is back after an outage, a live leader renews, or postpones the election, within
+// this time. Waiting a whole kElectionTimeout instead would add that to the store's own failover.
+// See journal/store-failover.md.
+inline constexpr Duration kRenewalGrace = std::chrono::milliseconds(60);
+// Less than kElectionTimeout, so that it does not delay the takeover from a dead leader.
+inline constexpr Duration kElectionPostponement = std::chrono::milliseconds(300);
+// A little more than the interval of a leader's claims.
+inline constexpr Duration kClaimDuration = kHeartbeatInterval + std::chrono::milliseconds(30);
+inline constexpr Duration kRankOneDelay = std::chrono::milliseconds(25);
+// Longer than a campaign under load, so that the survivors share a failed replica's cells.
+inline constexpr Duration kDelayPerLaterRank = std::chrono::milliseconds(100);
+// How long the preferred leader has to start before another replica takes a new cell.
+inline constexpr Duration kBootstrapTimeout = std::chrono::milliseconds(1000);
+// After this long without a commit, waiting clients are better off trying another replica.
+inline constexpr Duration kCommitTimeout = std::chrono::seconds(2);
+inline constexpr Duration kDamagedLedgerBackoff = std::chrono::seconds(5);
+
+// ---- The ledger ----
+
+inline constexpr Duration kRenewalInterval = std::chrono::milliseconds(100);
+// etcd allows 128 operations and 1.5 MiB. The head is one of them.
+inline constexpr size_t kMaxTransactionKeys = 120;
+inline constexpr size_t kMaxTransactionBytes = size_t{768} * 1024;
+inline constexpr size_t kMaxDeferredMutations = 32;
+// A total that changes is stored this much later.
+inline constexpr Duration kUsageWriteDelay = std::chrono::seconds(5);
+
+// ---- Switch failures ----
+// These share the 2 s within which tenants must hear of a loss with one allocator failover; see
+// journal/crash-and-silence.md.
+
+// A switch that has been silent this long gets no new allocations, and counts toward a majority of
+// silent switches.
+inline constexpr Duration kSuspicionTimeout = std::chrono::milliseconds(375);
+// The same, for a switch that has never answered this leader.
+inline constexpr Duration kFirstAnswerTimeout = 2 * kHeartbeatInterval;
+// A witness that has been silent this long is replaced, before its subjects' leases end.
+inline constexpr Duration kWitnessReplacementTimeout = std::chrono::milliseconds(750);
+static_assert(kWitnessReplacementTimeout + 4 * kHeartbeatInterval < kLeaseDuration);
+// A switch is declared down after this long without a heartbeat, if a witness reports the silence
+// too. The last heartbeat can precede a pause by one interval, and the next one can be delayed.
+inline constexpr Duration kSilenceTimeout =
+    kMaxPauseDuration + kHeartbeatInterval + std::chrono::milliseconds(50);
+// The same without such a report: when no witness answers either, and when some hear the switch.
+inline constexpr Duration kUnwitnessedTimeout = std::chrono::milliseconds(1500);
+inline constexpr Duration kUnreachableTimeout = std::chrono::seconds(5);
+// A leader that has suspected most of its switches for kIsolationTimeout steps down, and lets the
+// other replicas try for kIsolationBackoff. The switches may really be down, so it does this at
+// most once in kMinIsolationInterval.
+inline constexpr Duration kIsolationTimeout = std::chrono::seconds(1);
+inline constexpr Duration kIsolationBackoff = std::chrono::milliseconds(700);
+inline constexpr Duration kMinIsolationInterval = std::chrono::seconds(30);
+inline constexpr uint32_t kMaxLeaselessHeartbeats = 5;
+inline constexpr uint64_t kMaxCatchUpProbes = 3;
+// A round's probes are spread over its ticks, because switches that share cores with the allocator
+// would stall it if they all woke at once. The last leaves this long before the next round.
+inline constexpr Duration kProbeRoundMargin = 2 * kTickInterval;
+inline constexpr Duration kMinSwitchResendInterval = std::chrono::milliseconds(50);
+inline constexpr uint32_t kMaxLaggingHeartbeats = 5;
+inline constexpr size_t kMaxWitnesses = 5;
+
+// ---- Requests ----
+
+inline constexpr size_t kMaxAdmissionQueueSize = 4096;
+inline constexpr size_t kMaxTenantAdmissionQueueSize = 256;
+inline constexpr size_t kMaxWaitersPerAllocation = 1024;
+inline constexpr size_t kMaxQueueAttemptsPerTick = 32;
+// Bounds the planning for one merge.
+inline constexpr size_t kMaxMergedChangeCount = 128;
+inline constexpr int kMaxAllowedRacks = 1024;
+// A page of a list ends at either limit, which keeps it to about 2 ms of the leader's time.
+inline constexpr size_t kMaxPageRecordCount = 1024;
+inline constexpr size_t kMaxPageBytes = size_t{256} << 10;
+inline constexpr Duration kInspectionTimeout = std::chrono::seconds(1);
+inline constexpr uint32_t kMaxInspectionRetries = 2;
+inline constexpr size_t kMaxConcurrentInspections = 4;
+
+// ---- Stored results ----
+
+// Exceeds the default timeout of a client's call with all of its retries.
+inline constexpr std::chrono::milliseconds kRetryWindow{12'000};
+// The cells share the first number, which bounds what a takeover loads and a compaction visits.
+inline constexpr size_t kMinFleetResultPageCount = 4096;
+inline constexpr size_t kMinCellResultPageCount = 512;
+inline constexpr size_t kMaxResultPageCount = 16384;
+inline constexpr size_t kMaxPagesDroppedPerTick = 32;
+inline constexpr size_t kMaxExportedResults = 256;
+
+// ---- Moves ----
+
+inline constexpr Duration kOfferTimeout = std::chrono::milliseconds(2000);
+inline constexpr Duration kCopyTimeout = std::chrono::milliseconds(5000);
+// Neither switch serves during this one.
+inline constexpr Duration kSealTimeout = std::chrono::milliseconds(1000);
+// The source's report adds only the length of the pause to the result.
+inline constexpr Duration kSourceReportTimeout = std::chrono::milliseconds(20);
+inline constexpr Duration kForwardingCheckInterval = std::chrono::milliseconds(1000);
+// The same as the renewal interval, so that a resend seldom costs a transaction.
+inline constexpr Duration kCellResendInterval = std::chrono::milliseconds(100);
+// Each move costs its source a share of the packet thread's time.
+inline constexpr size_t kMaxConcurrentRebalanceMoves = 4;
+
+// ---- Drains and lost allocations ----
+
+inline constexpr size_t kMaxPlacementsPerTick = 64;
+// A step that fails ends the tick's steps, so a full fleet costs little.
+inline constexpr size_t kMaxRelocationStepsPerTick = 4;
+// Each move costs its source a share of the packet thread's time.
+inline constexpr size_t kMaxConcurrentDrainMoves = 4;
+// Requests can take the room that the moves make, so one attempt could otherwise go on for ever.
+inline constexpr uint32_t kMaxNeighborMoves = 64;
+// A restarted switch offers its memory again within this time.
+inline constexpr Duration kLostAllocationDelay = std::chrono::milliseconds(200);
+// Longer than an unanswered offer lasts. A move that is still undecided waits for the other cell.
+inline constexpr Duration kExportTimeout = std::chrono::seconds(3);
+inline constexpr Duration kMinRelocationRetryDelay = std::chrono::milliseconds(500);
+inline constexpr Duration kMaxRelocationRetryDelay = std::chrono::seconds(8);
+inline constexpr Duration kSearchCleanupInterval = std::chrono::seconds(1);
+inline constexpr Duration kBlockageEventInterval = std::chrono::seconds(30);
+
+}  // namespace capsule::allocator
+
+namespace capsule::replica {
+
+// ---- Control calls ----
+
+// For a call whose client set no deadline or a later one. A queue timeout is added to it.
+inline constexpr Duration kMaxCallDuration = std::chrono::seconds(30);
+// The whole memory of a switch is 10 MiB, and a MemoryCommand must fit a bus message.
+inline constexpr size_t kMaxRequestBytes = 15 << 20;
+inline constexpr size_t kMaxRequestIdBytes = 128;
+inline constexpr Duration kLimiterPruneInterval = std::chrono::seconds(10);
+inline constexpr size_t kMaxSmallUpdateCount = 256;
+// These three are for one tenant on one replica.
+inline constexpr uint32_t kMaxCallsInProgress = 4096;
+inline constexpr Duration kCallInterval = std::chrono::milliseconds(1);
+inline constexpr uint32_t kCallBurstCount = 1000;
+// These two include unknown fields, and later values of a field that replace earlier ones.
+inline constexpr size_t kMaxFieldCount = 4096;
+inline constexpr size_t kMaxBytesWithoutWords = size_t{64} << 10;
+// Dropping the result of a request from the future would refuse every request until then.
+inline constexpr int64_t kMaxClockLeadMs = 1000;
+inline constexpr int kMaxCustomIdsPerBucket = 512;
+inline constexpr std::chrono::milliseconds kClockSynchronizationInterval{400};
+inline constexpr Duration kMemoryCommandTimeout = std::chrono::seconds(1);
+inline constexpr Duration kMemoryCommandRetryDelay = std::chrono::milliseconds(10);
+// Such a command takes no slot here, so that it does not wait for large ones.
+inline constexpr size_t kMaxSmallCommandBytes = size_t{256} << 10;
+
+// ---- Lists, watches and the mirror of allocations ----
+
+inline constexpr Duration kWatchHeartbeatInterval = std::chrono::milliseconds(250);
+// Changes that follow an update within this time share the next one.
+inline constexpr Duration kMinWatchUpdateInterval = std::chrono::milliseconds(10);
+// A list of every tenant is shared, so it does not use the deadline of any one caller.
+inline constexpr Duration kFleetListTimeout = std::chrono::seconds(10);
+// Leaves the leaders time for other work between two such lists.
+inline constexpr Duration kListPausePerAllocation = std::chrono::microseconds(15);
+inline constexpr Duration kMaxMirrorSilence = std::chrono::milliseconds(1200);
+inline constexpr Duration kMaxMirrorGapTime = std::chrono::seconds(5);
+inline constexpr Duration kMirrorSynchronizationTimeout = std::chrono::seconds(2);
+// Long, because repeating a list adds to the load that made it slow.
+inline constexpr Duration kMirrorListTimeout = std::chrono::seconds(30);
+inline constexpr Duration kTombstoneLifetime = std::chrono::seconds(10);
+inline constexpr size_t kMaxPendingChanges = 8192;
+// The watchers of one tenant share this number equally.
+inline constexpr size_t kMaxTenantPendingChanges = 128 * kMaxPendingChanges;
+// An update that waits for the watcher does not count toward kMaxPendingChanges, so it is bounded.
+inline constexpr size_t kMaxChangesPerUpdate = 1024;
+inline constexpr size_t kMaxUpdateBytes = size_t{32} << 10;
+inline constexpr size_t kMaxUnpagedListBytes = size_t{8} << 20;
+
+// ---- Tenants ----
+
+inline constexpr Duration kTenantPollInterval = std::chrono::milliseconds(150);
+inline constexpr Duration kTenantCacheLease = std::chrono::milliseconds(250);
+// kTenantCacheLease on any clock is less than this on any other.
+inline constexpr Duration kTenantCacheLeaseWait = kTenantCacheLease * 112 / 100;
+// Half of the TenantDirectory's read slots, so that calls keep the rest.
+inline constexpr uint32_t kMaxOrphanTaskCount = 16;
+inline constexpr Duration kOrphanCheckTimeout = std::chrono::seconds(1);
+inline constexpr Duration kOrphanCheckRetryDelay = std::chrono::milliseconds(500);
+
+// ---- Routing to cells ----
+
+// The bus loses messages only when a connection breaks.
+inline constexpr Duration kMinForwardingResendInterval = std::chrono::milliseconds(300);
+inline constexpr Duration kMaxForwardingResendInterval = std::chrono::milliseconds(2400);
+// A change of leader ends the delay.
+inline constexpr Duration kMaxRoutingRetryDelay = std::chrono::milliseconds(70);
+// Cells may point at each other during a move. After this many hops a call starts again, a tick
+// later.
+inline constexpr uint32_t kMaxHopCount = 8;
+inline constexpr Duration kAdmissionSlice = std::chrono::milliseconds(3);
+inline constexpr Duration kMaxLoadingWait = std::chrono::milliseconds(1000);
+// An answer to a forwarded request that was lost delays its call by this much.
+inline constexpr Duration kDuplicateSuppressionTime = std::chrono::milliseconds(1000);
+inline constexpr Duration kMaxStallTime = 2 * kHeartbeatInterval;
+// Bounds the memory that a stalled event loop costs. Heartbeats are datagrams and may be lost.
+inline constexpr size_t kMaxQueuedHeartbeats = 65536;
+
+// ---- Replicas ----
+
+// The store keeps between one and two intervals of history.
+inline constexpr Duration kCompactionInterval = std::chrono::seconds(10);
+inline constexpr Duration kStoreLeaderInterval = std::chrono::seconds(1);
+// Not a multiple of 3 or 5, so that the cells that one replica leads use every thread.
+inline constexpr uint32_t kMaxCellThreadCount = 4;
+inline constexpr Duration kReplicaHeartbeatLifetime = 10 * kHeartbeatInterval;
+inline constexpr Duration kMaxReadyGap = std::chrono::milliseconds(400);
+// A replica that keeps crashing or losing the store does not get its cells back.
+inline constexpr Duration kMinStableTime = std::chrono::milliseconds(3000);
+// Cells that load at the same time delay each other.
+inline constexpr Duration kCellTransferInterval = std::chrono::milliseconds(500);
+inline constexpr Duration kHandOverTimeout = std::chrono::milliseconds(1000);
+// The server closes a connection without a handshake after 10 s.
+inline constexpr Duration kCrashProbeLifetime = std::chrono::seconds(5);
+inline constexpr Duration kCrashProbeRetryDelay = std::chrono::milliseconds(200);
+// Limits the rate of connections to a proxy that accepts and closes them.
+inline constexpr Duration kCrashProbeReconnectDelay = std::chrono::milliseconds(2);
+// The two handshakes with one switch take about a third of this.
+inline constexpr Duration kStandbyConnectInterval = std::chrono::milliseconds(5);
+inline constexpr Duration kStandbyRoundInterval = std::chrono::seconds(5);
+
+// ---- Status and events ----
+
+// Longer than a client waits before it asks another replica too, which may have a full answer.
+inline constexpr Duration kStatusTimeout = std::chrono::milliseconds(600);
+// A list waits for an election. A view does not, and uses the previous list after this time.
+inline constexpr Duration kListWaitTimeout = std::chrono::milliseconds(1500);
+// The interval between background reads grows with their cost.
+inline constexpr Duration kMinRefreshInterval = std::chrono::seconds(3);
+inline constexpr Duration kRefreshIntervalPerRecord = std::chrono::milliseconds(2);
+// These bound the load that any number of viewers put on the cell leaders and on the store.
+inline constexpr Duration kMonitorViewLifetime = std::chrono::milliseconds(500);
+inline constexpr Duration kTenantListIntervalPerTenant = std::chrono::milliseconds(10);
+// By kind, so that events that tenants can cause do not displace those of an incident.
+inline constexpr size_t kMaxEventsPerKind = 256;
+inline constexpr Duration kMinEventLogInterval = std::chrono::seconds(2);
+
+// ---- The audit log ----
+
+inline constexpr size_t kMaxAuditFileBytes = size_t{64} << 20;
+inline constexpr size_t kRotatedAuditFileCount = 4;
+inline constexpr size_t kMaxQueuedAuditLines = 8192;
+// Lines that are formatted and written together cost a fraction of the time.
+inline constexpr Duration kAuditWriteDelay = std::chrono::milliseconds(20);
+inline constexpr uint32_t kMaxDenialsPerSecond = 100;
+inline constexpr size_t kMaxCopiedRequestBytes = 16384;
+inline constexpr size_t kMaxAuditErrorBytes = 512;
+
+// ---- Backups ----
+
+// protobuf's limit on a message.
+inline constexpr size_t kMaxBackupFileBytes = size_t{2} << 30;
+inline constexpr Duration kRestorePollInterval = std::chrono::milliseconds(500);
+
+}  // namespace capsule::replica
+
+namespace capsule::monitor {
+
+// ---- Alarms and the dashboard ----
+
+inline constexpr size_t kMaxTenantNameCount = 5;
+inline constexpr size_t kMaxNodeNameCount = 16;
+inline constexpr absl::Duration kCertificateWarningPeriod = absl::Hours(90 * 24);
+inline constexpr absl::Duration kCertificateFaultPeriod = absl::Hours(7 * 24);
+inline constexpr std::chrono::minutes kLossWarningPeriod{15};
+inline constexpr size_t kMaxCompletedMoveCount = 10;
+inline constexpr size_t kMaxShownMoveCount = 10;
+inline constexpr size_t kMaxShownEventCount = 100;
+inline constexpr Duration kRebindInterval = std::chrono::milliseconds(100);
+
+}  // namespace capsule::monitor
+
+namespace capsule::store {
+
+// ---- Calls to etcd ----
+
+// etcd's default limits on one transaction.
+inline constexpr size_t kMaxTransactionOperations = 128;
+inline constexpr size_t kMaxTransactionBytes = size_t{3} << 19;
+// Merging more would save little, and make small operations wait for large ones.
+inline constexpr size_t kMaxBatchBytes = size_t{256} << 10;
+// A batch waits for half the latency of the last call, which follows the load, up to this long.
+inline constexpr Duration kMaxMergeDelay = std::chrono::milliseconds(3);
+// From a failed attempt to the next, once every member has been tried.
+inline constexpr Duration kAttemptRetryDelay = std::chrono::milliseconds(25);
+// The first attempts of a call cover an etcd election. The late ones share the rest of its timeout.
+inline constexpr size_t kMaxAttemptCount = 20;
+// Longer than the timeout of a call, so that a lasting failure is reported without gaps.
+inline constexpr Duration kErrorLifetime = std::chrono::seconds(4);
+inline constexpr Duration kAdminCallTimeout = std::chrono::seconds(2);
+inline constexpr Duration kShrinkTimeout = std::chrono::seconds(30);
+
+// ---- The supervisor of the etcd member ----
+
+inline constexpr Duration kSupervisorPollInterval = std::chrono::milliseconds(50);
+inline constexpr Duration kMinEvidenceTimeout = std::chrono::milliseconds(100);
+inline constexpr Duration kMaxEvidenceTimeout = std::chrono::seconds(2);
+inline constexpr Duration kRestartDelay = std::chrono::milliseconds(500);
+inline constexpr Duration kShutdownTimeout = std::chrono::seconds(2);
+inline constexpr Duration kSpaceCheckInterval = std::chrono::seconds(1);
+// A normal start waits briefly, which is not worth a warning.
+inline constexpr Duration kWaitWarningDelay = std::chrono::seconds(2);
+inline constexpr Duration kWaitWarningInterval = std::chrono::seconds(10);
+// Members that run and are a majority get this long to pass the barrier, the stronger evidence.
+inline constexpr Duration kQuorumDelay = std::chrono::seconds(5);
+inline constexpr uintmax_t kMaxLogFileBytes = uintmax_t{16} << 20;
+inline constexpr size_t kMaxExitMessageBytes = 300;
+
+}  // namespace capsule::store

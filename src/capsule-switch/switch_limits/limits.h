@@ -1,0 +1,63 @@
+// The limits and timeouts of capsule-switch, by component. base/timing.h has those that it shares
+// with the allocators.
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+
+#include "base/timing.h"
+
+namespace capsule::control {
+
+// ---- Liveness ----
+
+// A probe triggers a renewal that is nearly due, which saves both threads a wake-up. The timer is a
+// little slower than the probes, and takes over when no allocator is up.
+inline constexpr Duration kRenewalAdvance = kHeartbeatInterval * 7 / 10;
+inline constexpr Duration kRenewalInterval = kHeartbeatInterval * 6 / 5;
+// Between requests while the switch has no lease, and so answers no capsule.
+inline constexpr Duration kLeaseRetryInterval = kHeartbeatInterval / 4;
+// A witness reports a subject as silent after this long without a request, so that a leader has
+// this evidence when its own timeout ends.
+inline constexpr Duration kSubjectSilenceTimeout = std::chrono::milliseconds(500);
+// After this long, no pause within the limit explains the silence. Requests can be kRenewalInterval
+// and one skipped probe apart.
+inline constexpr Duration kSubjectFailureTimeout =
+    kMaxPauseDuration + kRenewalInterval + kHeartbeatInterval + std::chrono::milliseconds(30);
+// While a message is due and a thread has shown no progress.
+inline constexpr Duration kProgressPollInterval = std::chrono::milliseconds(2);
+// A control thread counts as hung when a ping has waited for kControlThreadTimeout. The limits on
+// requests keep its backlog far shorter.
+inline constexpr Duration kControlThreadPingInterval = std::chrono::seconds(1);
+inline constexpr Duration kControlThreadTimeout = std::chrono::seconds(5);
+
+// ---- Traffic reports ----
+
+inline constexpr Duration kTrafficInterval = std::chrono::seconds(1);
+// A switch above kBusyPacketsPerS reports more often, so that a surge is rebalanced within a
+// second.
+inline constexpr Duration kBusyTrafficInterval = std::chrono::milliseconds(200);
+inline constexpr double kBusyPacketsPerS = 20'000;
+// A poll this close to a traffic report starts it, which saves a wake-up.
+inline constexpr Duration kTrafficAdvance = kHeartbeatInterval / 2;
+
+// ---- Moves ----
+
+// How long the source of a move goes on redirecting clients after its removal.
+inline constexpr Duration kRedirectDuration = std::chrono::seconds(5);
+inline constexpr Duration kMinQueryTimeout = std::chrono::milliseconds(20);
+inline constexpr Duration kMaxQueryTimeout = std::chrono::milliseconds(320);
+
+// ---- Memory commands and snapshots ----
+
+inline constexpr size_t kMaxQueuedCommands = 16;
+inline constexpr Duration kSnapshotPartInterval = std::chrono::milliseconds(1);
+// Four for each allocator of the largest fleet. Beyond it one is dropped, and its call repeated.
+inline constexpr size_t kMaxOutgoingSnapshotCount = 36;
+inline constexpr std::chrono::milliseconds kStoredSnapshotLifetime = std::chrono::seconds(60);
+// Holds the largest snapshot, and fits a bus message. Beyond it, the oldest are dropped.
+inline constexpr size_t kMaxAllocationSnapshotBytes = size_t{12} << 20;
+// Beyond it, the tenant with the most bytes loses snapshots.
+inline constexpr size_t kMaxStoredSnapshotBytes = size_t{128} << 20;
+
+}  // namespace capsule::control
