@@ -6,7 +6,7 @@ namespace capsule::allocator {
 namespace {
 
 constexpr size_t kMaxOperations = 128;
-constexpr size_t kMaxTransactionBytes = size_t{1536} * 1024;
+constexpr size_t kMaxEtcdTransactionBytes = size_t{1536} * 1024;
 
 }  // namespace
 
@@ -25,7 +25,7 @@ StoreResult MemoryStore::Apply(const StoreWrite& write) {
   size_t byte_count = 0;
   for (const auto& [key, value] : write.puts) byte_count += key.size() + value.size();
   const size_t operation_count = write.puts.size() + write.deletes.size();
-  CAPSULE_CHECK(operation_count < kMaxOperations && byte_count < kMaxTransactionBytes,
+  CAPSULE_CHECK(operation_count < kMaxOperations && byte_count < kMaxEtcdTransactionBytes,
                 "a transaction has {} operations and {} bytes", operation_count, byte_count);
 
   StoreResult result = Apply(StoreRead{write.call_id, write.compare_key, false});
