@@ -248,9 +248,13 @@ std::unique_ptr<pipeline::Job> PacketThread::TakeFinishedJob() {
 }
 
 bool PacketThread::HasRecentProgress() const {
-  const Duration age = Clock::now() - loop_->turn_time_.load(std::memory_order_relaxed);
+  const Duration age = Clock::now() - GetTurnTime();
   return age < kProgressLifetime || (age < kSleepingProgressLifetime && loop_->is_sleeping_ &&
                                      !loop_->socket_->WaitUntilReadable(Duration::zero()));
+}
+
+TimePoint PacketThread::GetTurnTime() const {
+  return loop_->turn_time_.load(std::memory_order_relaxed);
 }
 
 int PacketThread::finished_job_descriptor() const { return loop_->job_finished_.descriptor(); }

@@ -56,8 +56,10 @@ class PacketThread {
   int finished_job_descriptor() const;
 
   // True if the thread has just completed a turn, or has gone to sleep in the last 450 ms and no
-  // datagram waits. If false, only a finished job shows that it does not hang.
+  // datagram waits.
   bool HasRecentProgress() const;
+  // Changes with each completed turn. A job wakes a sleeping thread for one.
+  TimePoint GetTurnTime() const;
 
   // Capsules are executed, and their answers sent, only before `deadline`. It is compared with the
   // clock after each receive and again before each send. TimePoint::max() needs no renewal.
