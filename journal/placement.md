@@ -90,3 +90,26 @@ empty stages. Spreading leaves about 30% of every stage free, so no single depar
 | Seek the neighbor on every switch instead of the 16 emptiest, among 1,024 instead of 64 | 50 / 75 / 92 | 3,700 / 2,700 / 3,900 | Kept, although the total is the same: the old search missed moves that fit, as a planner test shows |
 | Also keep the two emptiest switches in reserve | 31 / 56 / 56 | 4,600 / 3,200 / 3,500 | No. Large requests use the reserve up, and it gains little at 85% |
 | Also move several neighbors, as a drain does | 0 / 0 / 0 | 6,000 / 5,500 / 7,400 | No. One request then moves up to 29 other allocations, about 10 at the median |
+
+## An oracle for refusals
+
+`RefusalOracleTest` shares no code with the planner. For each refusal it tries every resident, every destination and every
+division of the stages. The traces include caches of 20 arrays. Four new seeds, and all three size distributions:
+
+| Target | Joins and growths | Refused | One move would fit | Smallest refused, of a switch | Some switch has the words, in too few stages |
+|---|---|---|---|---|---|
+| 70% | 251,043 | 1,199 | 0 | 42% | 467 |
+| 90% | 250,204 | 2,502 | 0 | 25% | 190 |
+
+With neighbor moves turned off, the oracle finds 40 of 63 refusals avoidable, so it does detect them. It does not try shifting a
+neighbor between the stages of its own switch, which can help only if that neighbor fits on no other switch.
+
+The planner was thus complete, but the leader did not always show it the truth. It refused a request because of changes in
+progress, in three ways:
+
+- Blocks that a shrink or a deletion was freeing counted as used, and a moving allocation counted twice.
+- A neighbor with a change in progress could not be moved, and one with a backlog never.
+- A request waited for one held switch, whichever came first, and was then refused if another was held.
+
+Before a refusal the leader now plans again on a copy of the memory in which those changes have ended. If that fits, the request
+waits for the change in its way. Otherwise it is refused at once, where it used to wait for an unrelated hold.

@@ -1,10 +1,11 @@
 // The allocators under comparison, reduced to bookkeeping.
 #pragma once
 
+#include <functional>
 #include <memory>
 #include <vector>
 
-#include "capsule/limits.h"
+#include "placement/cell_memory.h"
 
 namespace capsule::placement {
 
@@ -24,10 +25,14 @@ class Allocator {
   virtual void Remove(AllocationId id) = 0;
 };
 
+using RefusalObserver =
+    std::function<void(const CellMemory&, AllocationId, const std::vector<uint32_t>& block_counts)>;
+
 // The production planner.
 std::unique_ptr<Allocator> MakeBlockMapAllocator(uint32_t switch_count,
                                                  uint32_t spread_min_free_blocks,
-                                                 bool may_move_neighbor);
+                                                 bool may_move_neighbor,
+                                                 RefusalObserver on_refusal = nullptr);
 
 // Each array is one range of one stage. With `compacts`, neighbors slide to merge holes.
 std::unique_ptr<Allocator> MakeContiguousAllocator(uint32_t switch_count, bool compacts);

@@ -9,7 +9,8 @@ namespace {
 
 class BlockMapAllocator final : public Allocator {
  public:
-  BlockMapAllocator(uint32_t switch_count, Demand settings) : settings_(std::move(settings)) {
+  BlockMapAllocator(uint32_t switch_count, Demand settings, RefusalObserver on_refusal)
+      : settings_(std::move(settings)), on_refusal_(std::move(on_refusal)) {
     for (SwitchId id = 0; id < switch_count; ++id) memory_.SetSwitch(id, 0, true);
   }
 
@@ -18,7 +19,10 @@ class BlockMapAllocator final : public Allocator {
     demand.block_counts = block_counts;
     Outcome outcome;
     auto plan = PlanRequest(id, demand);
-    if (!plan.ok()) return outcome;
+    if (!plan.ok()) {
+      if (on_refusal_) on_refusal_(memory_, id, block_counts);
+      return outcome;
+    }
     if (const auto move = plan->neighbor_move) {
       outcome.moved_neighbor_count = 1;
       outcome.copied_block_count = Install(move->allocation_id, move->destination, move->layout);
@@ -66,6 +70,7 @@ class BlockMapAllocator final : public Allocator {
   }
 
   const Demand settings_;
+  const RefusalObserver on_refusal_;
   CellMemory memory_;
   std::map<AllocationId, SwitchId> hosts_;
 };
@@ -74,11 +79,12 @@ class BlockMapAllocator final : public Allocator {
 
 std::unique_ptr<Allocator> MakeBlockMapAllocator(uint32_t switch_count,
                                                  uint32_t spread_min_free_blocks,
-                                                 bool may_move_neighbor) {
+                                                 bool may_move_neighbor,
+                                                 RefusalObserver on_refusal) {
   Demand settings;
   settings.spread_min_free_blocks = spread_min_free_blocks;
   settings.may_move_neighbor = may_move_neighbor;
-  return std::make_unique<BlockMapAllocator>(switch_count, settings);
+  return std::make_unique<BlockMapAllocator>(switch_count, settings, std::move(on_refusal));
 }
 
 }  // namespace capsule::placement

@@ -94,6 +94,65 @@ TEST(AdmissionTest, AGrowthDoesNotWaitBehindTheBacklogOfTheNeighborThatItMoves) 
   EXPECT_EQ(fleet.Wait(growth).change().moved_neighbor_count(), 1);
 }
 
+TEST(AdmissionTest, ARequestWaitsForTheMemoryThatAnEarlierChangeFrees) {
+  RunningFleet fleet({.switches_per_cell = 1});
+  const proto::Allocation first = fleet.Create(5 * kTenthRows, kStageCount);
+  const proto::Allocation second = fleet.Create(5 * kTenthRows, kStageCount);
+  fleet.Submit(MakeResize(first, {kTenthRows}));
+  const auto growth = fleet.Submit(MakeResize(second, {9 * kTenthRows}));
+  EXPECT_THAT(fleet.Run(MakeCreate(5 * kTenthRows, kStageCount)),
+              FailsWith(StatusCode::kResourceExhausted, "no room"));
+  EXPECT_FALSE(growth->response);
+  EXPECT_OK(GetStatus(fleet.Wait(growth)));
+  fleet.Submit(MakeDelete(second));
+  EXPECT_OK(GetStatus(fleet.Run(MakeCreate(9 * kTenthRows, kStageCount))));
+  fleet.ExpectConsistent();
+}
+
+TEST(AdmissionTest, AGrowthMovesANeighborThatIsAlwaysBusy) {
+  RunningFleet fleet({.switches_per_cell = 2});
+  const proto::Allocation requester = fleet.CreateInRack(0, 5 * kTenthRows, kStageCount);
+  const proto::Allocation neighbor = fleet.CreateOn(1, 3 * kTenthRows, kStageCount);
+  for (int index = 0; index < 200; ++index) fleet.Submit(MakeUpdate(neighbor));
+  EXPECT_EQ(fleet.RunChange(MakeResize(requester, {9 * kTenthRows})).moved_neighbor_count(), 1);
+}
+
+// A neighbor of `requester` is moving off switch 1, and cannot finish while the filter is set.
+class ReservationTest : public testing::Test {
+ protected:
+  ReservationTest() {
+    fleet.CreateOn(1, 3 * kTenthRows, kStageCount);
+    fleet.node_message_filter = [](const auto& message) { return !message.has_transfer(); };
+    growth = fleet.Submit(MakeResize(requester, {7 * kTenthRows}));
+  }
+
+  RunningFleet fleet{{.switches_per_cell = 2}};
+  const proto::Allocation requester = fleet.CreateInRack(0, 3 * kTenthRows, kStageCount);
+  const proto::Allocation competitor = fleet.CreateInRack(0, kTenthRows, kStageCount);
+  std::shared_ptr<Call> growth;
+};
+
+TEST_F(ReservationTest, OnlyAGrowthThatNeedsTheReservedBlocksWaits) {
+  fleet.RunChange(MakeResize(competitor, {3 * kTenthRows}));
+  const auto competing = fleet.Submit(MakeResize(competitor, {4 * kTenthRows}));
+  fleet.RunFor(milliseconds(500));
+  EXPECT_FALSE(growth->response);
+  EXPECT_FALSE(competing->response);
+  fleet.node_message_filter = nullptr;
+  EXPECT_EQ(fleet.Wait(growth).change().moved_neighbor_count(), 1);
+  EXPECT_THAT(fleet.Wait(competing), FailsWith(StatusCode::kResourceExhausted, ""));
+  fleet.ExpectConsistent();
+}
+
+TEST_F(ReservationTest, LaterResizesOfTheRequesterRunAfterItsGrowth) {
+  const auto shrink = fleet.Submit(MakeResize(requester, {kTenthRows}));
+  fleet.RunFor(milliseconds(50));
+  fleet.node_message_filter = nullptr;
+  EXPECT_LT(fleet.Wait(growth).change().allocation().version(),
+            fleet.Wait(shrink).change().allocation().version());
+  EXPECT_EQ(fleet.Get(requester).spec().tables(0).row_count(), kTenthRows);
+}
+
 TEST(AdmissionTest, AQuotaCountsRequestsInProgressAndNeverBlocksAShrink) {
   RunningFleet fleet;
   const auto with_quota = [](proto::CellRequest request, uint64_t quota_words) {

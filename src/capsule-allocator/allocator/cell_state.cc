@@ -176,6 +176,7 @@ size_t CellState::GrantBlocks(const Record& record) {
     placement::Resident resident{.layout = DecodeBlocks(residency->layout()),
                                  .retired_blocks = {retired.begin(), retired.end()},
                                  .movable = residency == &record.primary() && !IsBusy(record),
+                                 .is_leaving = residency != &target,
                                  .may_leave_cell = FindCellConfinement(record) == nullptr,
                                  .racks = GetAutomaticMoveRacks(record, residency->rack()),
                                  .packets_per_s = residency == &target ? GetPacketRate(record) : 0};
@@ -257,20 +258,10 @@ void CellState::SetHealthy(SwitchId switch_id, bool is_healthy) {
   UpdateAdmission(switch_id);
 }
 
-void CellState::SetHold(SwitchId switch_id, std::optional<AllocationId> neighbor_id) {
-  if (neighbor_id) {
-    holds_[switch_id] = *neighbor_id;
-  } else {
-    holds_.erase(switch_id);
-  }
-  if (FindSwitch(switch_id) != nullptr) UpdateAdmission(switch_id);
-}
-
 void CellState::UpdateAdmission(SwitchId switch_id) {
   const proto::SwitchRecord& record = switches_.at(switch_id);
   const bool accepts_placements = record.state() == proto::SWITCH_STATE_UP && !record.draining() &&
-                                  healthy_switch_ids_.contains(switch_id) &&
-                                  !holds_.contains(switch_id);
+                                  healthy_switch_ids_.contains(switch_id);
   memory_.SetSwitch(switch_id, record.spec().rack(), accepts_placements);
   if (accepts_placements) ++release_count_;
   if (record.state() == proto::SWITCH_STATE_UP && record.draining()) {

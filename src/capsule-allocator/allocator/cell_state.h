@@ -6,7 +6,6 @@
 #include <absl/container/flat_hash_map.h>
 #include <absl/container/flat_hash_set.h>
 
-#include <map>
 #include <optional>
 #include <set>
 
@@ -81,11 +80,15 @@ class CellState {
   // A residency on the current generation of a switch.
   proto::Residency MakeResidency(SwitchId switch_id, uint32_t version, std::string layout) const;
 
-  // A switch gets new allocations only while it is healthy and not held.
+  // A switch gets new allocations only while it is healthy.
   void SetHealthy(SwitchId switch_id, bool is_healthy);
-  // Holds the switch for a request until `neighbor_id` has left it. Absent ends the hold.
-  void SetHold(SwitchId switch_id, std::optional<AllocationId> neighbor_id);
-  const std::map<SwitchId, AllocationId>& holds() const { return holds_; }
+  // The reservation lasts while `neighbor_id` moves. Removing an absent one does nothing.
+  void AddReservation(AllocationId neighbor_id, const placement::Reservation& reservation) {
+    memory_.AddReservation(neighbor_id, reservation);
+  }
+  void RemoveReservation(AllocationId neighbor_id) {
+    if (memory_.RemoveReservation(neighbor_id)) ++release_count_;
+  }
   // Rises whenever a request that did not fit may fit now.
   uint64_t release_count() const { return release_count_; }
 
@@ -147,7 +150,6 @@ class CellState {
   absl::flat_hash_map<AllocationId, uint32_t> uncommitted_counts_;
   absl::flat_hash_set<SwitchId> healthy_switch_ids_;
   std::set<SwitchId> draining_switch_ids_;
-  std::map<SwitchId, AllocationId> holds_;
   uint64_t release_count_ = 0;
   AllocationIdSet woken_ids_;
   std::vector<uint32_t> changed_tenant_ids_;

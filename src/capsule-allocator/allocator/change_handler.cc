@@ -12,6 +12,8 @@ namespace {
 
 using Request = proto::CellRequest;
 
+constexpr Duration kPendingReleaseTimeout = std::chrono::milliseconds(100);
+
 AttemptResult WaitFor(AllocationId blocker_id) {
   AttemptResult result;
   result.blocker_id = blocker_id;
@@ -106,7 +108,7 @@ bool ChangeHandler::CanResizeInPlace(const PendingChange& change) const {
   state_.ApplyNewestPolicy(record);
   const SwitchId switch_id = record.primary().host().switch_id();
   const absl::StatusOr<Tables> tables = CheckResize(change.request, record);
-  if (!tables.ok() || state_.holds().contains(switch_id)) return false;
+  if (!tables.ok()) return false;
   absl::StatusOr<placement::Demand> demand = MakeDemand(state_, record, *tables);
   if (!demand.ok()) return false;
   demand->may_move_neighbor = false;
@@ -134,20 +136,19 @@ AttemptResult ChangeHandler::Resize(PendingChange& change, Record record) {
 AttemptResult ChangeHandler::ResizeOnSwitch(PendingChange& change, Record record, Tables tables) {
   const SwitchId switch_id = record.primary().host().switch_id();
   const Tables& current = record.spec().tables();
-  // The blocks that a neighbor is vacating belong to the request that moved it.
-  const auto hold = state_.holds().find(switch_id);
-  if (hold != state_.holds().end() && HasMoreRows(tables, current)) return WaitFor(hold->second);
-
   CAPSULE_ASSIGN_OR_RETURN(placement::Demand demand, MakeDemand(state_, record, tables));
   demand.may_move_neighbor = change.moved_neighbor_count == 0;
-  auto plan = placement::PlanResize(state_.memory(), switch_id, record.id(), demand);
+  const auto plan_resize = [&](const placement::CellMemory& memory) {
+    return placement::PlanResize(memory, switch_id, record.id(), demand);
+  };
+  auto plan = plan_resize(state_.memory());
   if (plan.ok() && plan->switch_id != switch_id && HasMoreRows(current, tables)) {
     // A move cannot shrink a table. The shrink follows on the new switch.
     tables = TakeLargerRowCounts(std::move(tables), current);
     demand.block_counts = CountArrayBlocks(tables);
-    plan = placement::PlanResize(state_.memory(), switch_id, record.id(), demand);
+    plan = plan_resize(state_.memory());
   }
-  if (!IsGranted(plan)) return HandleShortage(change, plan);
+  if (!IsGranted(plan)) return HandleShortage(change, plan, plan_resize);
   if (plan->switch_id == switch_id) {
     BeginResizeInPlace(record, tables, plan->layout);
     state_.StoreAllocation(std::move(record));
@@ -216,8 +217,11 @@ AttemptResult ChangeHandler::Place(PendingChange& change, Record record) {
   CAPSULE_ASSIGN_OR_RETURN(placement::Demand demand,
                            MakeDemand(state_, record, record.spec().tables()));
   demand.may_move_neighbor = change.moved_neighbor_count == 0;
-  const auto plan = placement::PlanCreate(state_.memory(), demand);
-  if (!IsGranted(plan)) return HandleShortage(change, plan);
+  const auto plan_create = [&](const placement::CellMemory& memory) {
+    return placement::PlanCreate(memory, demand);
+  };
+  const auto plan = plan_create(state_.memory());
+  if (!IsGranted(plan)) return HandleShortage(change, plan, plan_create);
   if (record.id() == 0) record.set_id(state_.IssueAllocationId());
   AssignPrimary(state_, record, *plan);
   state_.StoreAllocation(std::move(record));
@@ -244,20 +248,34 @@ AttemptResult ChangeHandler::OfferToCell(const PendingChange& change, Record rec
 }
 
 AttemptResult ChangeHandler::HandleShortage(PendingChange& change,
-                                            const absl::StatusOr<placement::Plan>& plan) {
+                                            const absl::StatusOr<placement::Plan>& plan,
+                                            Planner planner) {
   if (plan.ok()) {
     const placement::Move& move = *plan->neighbor_move;
     ++change.moved_neighbor_count;
     StartPlannedMove(state_, move);
-    state_.SetHold(move.source, move.allocation_id);
+    state_.AddReservation(move.allocation_id, plan->reservation);
     return WaitFor(move.allocation_id);
   }
-  // A switch that is held for another request may have room for this one too.
-  if (!state_.holds().empty() && !std::exchange(change.has_waited_for_hold, true)) {
-    return WaitFor(state_.holds().begin()->second);
-  }
+  if (std::optional<AttemptResult> wait = WaitForRelease(change, planner)) return *std::move(wait);
   AttemptResult result = plan.status();
   result.is_out_of_memory = true;
+  return result;
+}
+
+std::optional<AttemptResult> ChangeHandler::WaitForRelease(PendingChange& change,
+                                                           Planner planner) const {
+  if (!change.release_deadline) change.release_deadline = context_.now + kPendingReleaseTimeout;
+  if (context_.now >= *change.release_deadline) return std::nullopt;
+  const placement::CellMemory& memory = state_.memory();
+  const absl::StatusOr<placement::Plan> settled_plan = planner(memory.CopySettled());
+  if (!settled_plan.ok()) return std::nullopt;
+  const std::optional<AllocationId> blocker_id =
+      placement::FindBlockingChange(memory, *settled_plan);
+  if (!blocker_id) return std::nullopt;
+  AttemptResult result = WaitFor(*blocker_id);
+  // A reservation hides blocks that are free, so it must not cause a refusal however long it lasts.
+  if (!memory.reservations().contains(*blocker_id)) result.retry_time = change.release_deadline;
   return result;
 }
 

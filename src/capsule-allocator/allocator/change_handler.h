@@ -2,6 +2,8 @@
 // takes effect or changes nothing of its own, so the scheduler can repeat it at any time.
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <optional>
 #include <utility>
 
@@ -15,7 +17,8 @@ struct PendingChange {
   RequestIdentity identity;
   proto::CellRequest request;
   uint32_t moved_neighbor_count = 0;
-  bool has_waited_for_hold = false;
+  // Until then it waits for memory that changes in progress free. Set by the first shortage.
+  std::optional<TimePoint> release_deadline = std::nullopt;
   // Of the resizes that are merged into this one. Each takes a version and a revision.
   uint32_t merged_resize_count = 0;
 };
@@ -32,6 +35,8 @@ struct AttemptResult {
   bool is_out_of_memory = false;
   // Attempt again once this allocation is idle.
   std::optional<AllocationId> blocker_id;
+  // Or at this time, if that is earlier.
+  std::optional<TimePoint> retry_time;
 };
 
 class ChangeHandler {
@@ -55,8 +60,12 @@ class ChangeHandler {
   AttemptResult Place(PendingChange& change, Record record);
   AttemptResult OfferToCell(const PendingChange& change, Record record, const Tables& tables);
 
-  // For a plan that is a refusal, or that needs a neighbor to move first.
-  AttemptResult HandleShortage(PendingChange& change, const absl::StatusOr<placement::Plan>& plan);
+  using Planner = absl::FunctionRef<absl::StatusOr<placement::Plan>(const placement::CellMemory&)>;
+  // For a `plan` of `planner` that is a refusal, or that needs a neighbor to move first.
+  AttemptResult HandleShortage(PendingChange& change, const absl::StatusOr<placement::Plan>& plan,
+                               Planner planner);
+  // Absent unless `planner` would grant the request once the changes in progress have ended.
+  std::optional<AttemptResult> WaitForRelease(PendingChange& change, Planner planner) const;
   // For a change that involves no switch.
   AttemptResult FinishInLedger(Record record);
 

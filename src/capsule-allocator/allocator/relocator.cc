@@ -47,7 +47,7 @@ bool Relocator::MakeRoom(const placement::Demand& demand, std::function<void()> 
 void Relocator::Resume(AllocationId id) {
   if (!neighbor_move_ || neighbor_move_->allocation_id != id) return;
   const NeighborMove finished = *std::exchange(neighbor_move_, std::nullopt);
-  state_.SetHold(finished.switch_id, std::nullopt);
+  state_.RemoveReservation(id);
   step_budget_ = std::max<size_t>(step_budget_, 1);
   finished.on_moved();
 }
@@ -134,9 +134,9 @@ bool Relocator::IsSearchDue(Search& search) {
       step_budget_ = std::min<size_t>(step_budget_, 1);
     }
   }
-  // A held switch may have room once its hold ends.
-  return step_budget_ > 0 && context_.now >= search.retry_time && state_.holds().empty() &&
-         !neighbor_move_;
+  // A switch may have room once its reservation ends.
+  return step_budget_ > 0 && context_.now >= search.retry_time &&
+         state_.memory().reservations().empty() && !neighbor_move_;
 }
 
 bool Relocator::StartNextStep(const Record& record, const placement::Demand& demand,
@@ -166,7 +166,7 @@ bool Relocator::StartNextStep(const Record& record, const placement::Demand& dem
   if (eviction->move) {
     StartNeighborMove(*eviction->move, continue_search);
   } else {
-    // Without a hold, which would make this cell's requests wait for another cell.
+    // Without a reservation, which would make this cell's requests wait for another cell.
     StartExport(*state_.allocations().Find(eviction->allocation_id), true, search);
   }
   return true;
@@ -174,8 +174,10 @@ bool Relocator::StartNextStep(const Record& record, const placement::Demand& dem
 
 void Relocator::StartNeighborMove(const placement::Move& move, std::function<void()> on_moved) {
   StartPlannedMove(state_, move);
-  state_.SetHold(move.source, move.allocation_id);
-  neighbor_move_ = {move.source, move.allocation_id, std::move(on_moved)};
+  placement::Reservation reservation{.switch_id = move.source};
+  reservation.block_counts.fill(kBlocksPerStage);
+  state_.AddReservation(move.allocation_id, reservation);
+  neighbor_move_ = {move.allocation_id, std::move(on_moved)};
 }
 
 void Relocator::StartExport(Record record, bool may_make_room, Search& search) {

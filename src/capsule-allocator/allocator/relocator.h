@@ -61,7 +61,6 @@ class Relocator {
     std::string blocked_reason;
   };
   struct NeighborMove {
-    SwitchId switch_id = 0;
     AllocationId allocation_id = 0;
     std::function<void()> on_moved;
   };

@@ -68,11 +68,7 @@ absl::Status Scheduler::Cancel(const proto::CellRequest& request) {
 }
 
 void Scheduler::Resume(AllocationId id) {
-  for (const auto& [switch_id, neighbor_id] : state_.holds()) {
-    if (neighbor_id != id) continue;
-    state_.SetHold(SwitchId{switch_id}, std::nullopt);
-    break;
-  }
+  state_.RemoveReservation(id);
   merger_.FinishMergedResizes(id);
   auto node = waiting_keys_.extract(id);
   if (!node) return;
@@ -83,7 +79,9 @@ void Scheduler::Resume(AllocationId id) {
 
 void Scheduler::ResumeKeys(AllocationId id, Priority priority, std::vector<std::string>& keys) {
   for (auto next = keys.begin(); next != keys.end(); ++next) {
-    if (const RecordPointer record = state_.allocations().Find(id); record && IsBusy(*record)) {
+    const RecordPointer record = state_.allocations().Find(id);
+    if (priority != kOtherAllocation &&
+        ((record && IsBusy(*record)) || blocked_keys_.contains(id))) {
       std::vector<std::string>& waiting = waiting_keys_[id][priority];
       waiting.insert(waiting.end(), std::move_iterator(next), std::move_iterator(keys.end()));
       return;
@@ -121,6 +119,13 @@ void Scheduler::ServeQueue() {
 
 void Scheduler::Tick() {
   attempts_since_tick_ = 0;
+  while (!retry_times_.empty() && retry_times_.begin()->first <= context_.now) {
+    const std::string key = retry_times_.extract(retry_times_.begin()).value().second;
+    const auto entry = entries_.find(key);
+    if (entry == entries_.end() || !entry->second.timed_blocker_id) continue;
+    std::erase(waiting_keys_[*entry->second.timed_blocker_id][kOtherAllocation], key);
+    Attempt(key);
+  }
   while (!deadlines_.empty() && deadlines_.begin()->first <= context_.now) {
     const std::string key = deadlines_.begin()->second;
     Remove(key, MakeError(absl::StatusCode::kResourceExhausted, "the queue timeout expired: {}",
@@ -130,24 +135,57 @@ void Scheduler::Tick() {
 
 void Scheduler::Attempt(const std::string& key) {
   Entry& entry = entries_.at(key);
+  entry.timed_blocker_id.reset();
+  const AllocationId id = entry.change.identity.allocation_id;
+  if (const auto blocked = blocked_keys_.find(id);
+      blocked != blocked_keys_.end() && blocked->second != key) {
+    return AddWaiter(key, entry, id);
+  }
   const AttemptResult result = handler_.Attempt(entry.change);
+  if (result.retry_time) {
+    entry.timed_blocker_id = result.blocker_id;
+    retry_times_.emplace(*result.retry_time, key);
+  }
   if (result.blocker_id) {
-    Priority priority = entry.change.request.is_operator() ? kOperator : kOwner;
-    if (entry.change.identity.allocation_id != result.blocker_id) priority = kOtherAllocation;
-    std::vector<std::string>& keys = waiting_keys_[*result.blocker_id][priority];
-    if (keys.size() >= kMaxWaitersPerAllocation) {
-      Remove(key, MakeError(absl::StatusCode::kResourceExhausted,
-                            "{} requests already wait for allocation {:x}; send fewer at once",
-                            keys.size(), *result.blocker_id));
-      return;
-    }
-    Dequeue(key, entry);
-    keys.push_back(key);
+    AddWaiter(key, entry, *result.blocker_id);
   } else if (result.is_out_of_memory && context_.now < entry.queue_deadline) {
     entry.shortage = GetMessage(result.status);
     Enqueue(key, entry);
+    UnblockAllocation(id, key);
   } else {
     Remove(key, result.status);
+  }
+}
+
+void Scheduler::AddWaiter(const std::string& key, Entry& entry, AllocationId blocker_id) {
+  const AllocationId id = entry.change.identity.allocation_id;
+  Priority priority = entry.change.request.is_operator() ? kOperator : kOwner;
+  if (id != blocker_id) priority = kOtherAllocation;
+  std::vector<std::string>& keys = waiting_keys_[blocker_id][priority];
+  if (keys.size() >= kMaxWaitersPerAllocation) {
+    return Remove(key, MakeError(absl::StatusCode::kResourceExhausted,
+                                 "{} requests already wait for allocation {:x}; send fewer at once",
+                                 keys.size(), blocker_id));
+  }
+  Dequeue(key, entry);
+  // A blocked request whose own allocation has become busy is older than that one's waiters.
+  const bool was_blocked = UnmarkBlocked(id, key);
+  keys.insert(was_blocked && priority != kOtherAllocation ? keys.begin() : keys.end(), key);
+  if (priority == kOtherAllocation && !entry.change.request.has_create()) blocked_keys_[id] = key;
+}
+
+bool Scheduler::UnmarkBlocked(AllocationId id, const std::string& key) {
+  const auto blocked = blocked_keys_.find(id);
+  if (blocked == blocked_keys_.end() || blocked->second != key) return false;
+  blocked_keys_.erase(blocked);
+  return true;
+}
+
+void Scheduler::UnblockAllocation(AllocationId id, const std::string& key) {
+  if (!UnmarkBlocked(id, key)) return;
+  // Otherwise the end of the change in progress resumes them.
+  if (const RecordPointer record = state_.allocations().Find(id); !record || !IsBusy(*record)) {
+    Resume(id);
   }
 }
 
@@ -172,7 +210,9 @@ void Scheduler::Dequeue(const std::string& key, Entry& entry) {
 void Scheduler::Remove(const std::string& key, const absl::Status& status) {
   Dequeue(key, entries_.at(key));
   if (!status.ok()) requests_.Fail(key, status);
+  const AllocationId id = entries_.at(key).change.identity.allocation_id;
   entries_.erase(key);
+  UnblockAllocation(id, key);
 }
 
 }  // namespace capsule::allocator

@@ -1,6 +1,6 @@
-// Holds the changes that cannot start yet: behind another change of the same allocation, behind the
-// move of a neighbor, or in the admission queue. They are in memory only, because they have changed
-// nothing: after a failover the front end sends them again.
+// Holds the changes that cannot start yet: behind another change of the same allocation, behind a
+// change that frees memory, or in the admission queue. They are in memory only, because they have
+// changed nothing: after a failover the front end sends them again.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
@@ -48,15 +48,23 @@ class Scheduler {
     uint32_t tenant_id = 0;
     TimePoint queue_deadline;
     bool is_queued = false;
+    // The allocation that it waits for, if `retry_times_` limits that wait.
+    std::optional<AllocationId> timed_blocker_id;
     // The last refusal.
     std::string shortage;
   };
 
-  // Attempts `keys`, which waited for the allocation, until it is busy. The rest wait again.
+  // Attempts `keys`, which waited for the allocation, until it is busy or blocked. The rest wait
+  // again.
   void ResumeKeys(AllocationId id, Priority priority, std::vector<std::string>& keys);
   // `keys` waited for the allocation. Returns how many of the first were merged into the next.
   size_t MergeResizes(AllocationId id, std::span<const std::string> keys);
   void Attempt(const std::string& key);
+  void AddWaiter(const std::string& key, Entry& entry, AllocationId blocker_id);
+  // Returns whether `key` blocked the allocation.
+  bool UnmarkBlocked(AllocationId id, const std::string& key);
+  // Also attempts the changes that waited behind `key`.
+  void UnblockAllocation(AllocationId id, const std::string& key);
   void Enqueue(const std::string& key, Entry& entry);
   void Dequeue(const std::string& key, Entry& entry);
   // Forgets the entry. An error becomes the answer to its request.
@@ -72,6 +80,11 @@ class Scheduler {
   // May hold the keys of cancelled entries.
   absl::flat_hash_map<AllocationId, std::array<std::vector<std::string>, kPriorityCount>>
       waiting_keys_;
+  // For each allocation whose next change waits for another allocation, the key of that change. Its
+  // later changes wait behind it, so that they run in the order of arrival.
+  absl::flat_hash_map<AllocationId, std::string> blocked_keys_;
+  // May hold the keys of entries that no longer wait.
+  std::set<std::pair<TimePoint, std::string>> retry_times_;
   AdmissionQueue queue_;
   std::set<std::pair<TimePoint, std::string>> deadlines_;
   uint64_t served_release_count_ = 0;

@@ -14,6 +14,12 @@ void BlockLayout::EndArray() {
   offsets_[++array_count_] = blocks_.size();
 }
 
+StageCounts CountByStage(std::span<const BlockId> blocks) {
+  StageCounts counts{};
+  for (const BlockId block : blocks) ++counts[GetStage(block)];
+  return counts;
+}
+
 std::vector<BlockId> ListRetiredBlocks(const BlockLayout& before, const BlockLayout& after) {
   std::bitset<kBlocksPerSwitch> in_use;
   for (const BlockId block : after.blocks()) in_use.set(block);
@@ -46,6 +52,16 @@ void FreeBlocks::Release(BlockId block) {
   masks_[block / kMaskBits] ^= uint64_t{1} << (block % kMaskBits);
   ++stage_counts_[GetStage(block)];
   ++total_count_;
+}
+
+void FreeBlocks::SetReservedCounts(const StageCounts& counts) {
+  total_count_ = 0;
+  for (uint32_t stage = 0; stage < kStageCount; ++stage) {
+    const uint32_t free_count = stage_counts_[stage] + reserved_counts_[stage];
+    reserved_counts_[stage] = std::min(counts[stage], free_count);
+    stage_counts_[stage] = free_count - reserved_counts_[stage];
+    total_count_ += stage_counts_[stage];
+  }
 }
 
 BlockId FreeBlocks::GrantFromStage(uint32_t stage, uint32_t array_count) {

@@ -48,6 +48,8 @@ constexpr uint32_t CountBlocks(uint32_t row_count) {
   return static_cast<uint32_t>((uint64_t{row_count} + kBlockWords - 1) / kBlockWords);
 }
 
+StageCounts CountByStage(std::span<const BlockId> blocks);
+
 // The blocks of `before` that `after` does not use. They stay granted until the switch has zeroed
 // them.
 std::vector<BlockId> ListRetiredBlocks(const BlockLayout& before, const BlockLayout& after);
@@ -69,6 +71,10 @@ class FreeBlocks {
   // index within their stages, so it prefers an index that is free in the following stages too.
   BlockId GrantFromStage(uint32_t stage, uint32_t array_count);
 
+  // Leaves up to `counts` free blocks of each stage out of stage_counts() and total_count(), so
+  // that no plan uses them. Replaces the previous call. Grant() requires a stage count above 0.
+  void SetReservedCounts(const StageCounts& counts);
+
   const StageCounts& stage_counts() const { return stage_counts_; }
   uint32_t total_count() const { return total_count_; }
 
@@ -77,6 +83,7 @@ class FreeBlocks {
 
   uint32_t total_count_ = kBlocksPerSwitch;
   StageCounts stage_counts_;
+  StageCounts reserved_counts_{};
   // A set bit is a free block.
   std::array<uint64_t, kBlocksPerSwitch / kMaskBits> masks_;
 };

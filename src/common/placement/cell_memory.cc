@@ -21,9 +21,11 @@ void CellMemory::RemoveSwitch(SwitchId switch_id) { switches_.Erase(switch_id); 
 void CellMemory::SetResident(SwitchId switch_id, AllocationId allocation_id, Resident resident) {
   RemoveResident(switch_id, allocation_id);
   SwitchMemory& memory = switches_.at(switch_id);
+  memory.free_blocks.SetReservedCounts({});
   resident.ForEachBlock([&](BlockId block) { memory.free_blocks.Grant(block); });
   memory.packets_per_s += resident.packets_per_s;
   memory.residents[allocation_id] = std::move(resident);
+  ApplyReservations(switch_id);
 }
 
 uint32_t CellMemory::RemoveResident(SwitchId switch_id, AllocationId allocation_id) {
@@ -36,6 +38,7 @@ uint32_t CellMemory::RemoveResident(SwitchId switch_id, AllocationId allocation_
   memory->packets_per_s = std::max(0.0, memory->packets_per_s - resident.packets_per_s);
   resident.ForEachBlock([&](BlockId block) { memory->free_blocks.Release(block); });
   memory->residents.erase(entry);
+  ApplyReservations(switch_id);
   return block_count;
 }
 
@@ -47,6 +50,75 @@ void CellMemory::SetPacketRate(SwitchId switch_id, AllocationId allocation_id,
   if (entry == memory->residents.end()) return;
   const double previous = std::exchange(entry->second.packets_per_s, packets_per_s);
   memory->packets_per_s = std::max(0.0, memory->packets_per_s - previous + packets_per_s);
+}
+
+void CellMemory::AddReservation(AllocationId neighbor_id, const Reservation& reservation) {
+  RemoveReservation(neighbor_id);
+  reservations_[neighbor_id] = reservation;
+  ApplyReservations(reservation.switch_id);
+}
+
+bool CellMemory::RemoveReservation(AllocationId neighbor_id) {
+  const auto node = reservations_.extract(neighbor_id);
+  if (node) ApplyReservations(node.mapped().switch_id);
+  return !node.empty();
+}
+
+void CellMemory::ApplyReservations(SwitchId switch_id) {
+  SwitchMemory* memory = switches_.Find(switch_id);
+  if (memory == nullptr) return;
+  StageCounts reserved_counts{};
+  for (const auto& [neighbor_id, reservation] : reservations_) {
+    if (reservation.switch_id != switch_id) continue;
+    const auto neighbor = memory->residents.find(neighbor_id);
+    const StageCounts held_counts = neighbor == memory->residents.end()
+                                        ? StageCounts{}
+                                        : CountByStage(neighbor->second.layout.blocks());
+    for (uint32_t stage = 0; stage < kStageCount; ++stage) {
+      const uint32_t block_count = reservation.block_counts[stage];
+      reserved_counts[stage] += block_count - std::min(block_count, held_counts[stage]);
+    }
+  }
+  memory->free_blocks.SetReservedCounts(reserved_counts);
+}
+
+bool CellMemory::IsMovable(AllocationId allocation_id, const Resident& resident) const {
+  return resident.movable && std::ranges::none_of(reservations_, [&](const auto& entry) {
+           return entry.second.requester_id == allocation_id;
+         });
+}
+
+std::optional<AllocationId> CellMemory::FindPendingRelease(SwitchId switch_id) const {
+  // The largest release, and of equal ones that with the highest ID.
+  std::pair<size_t, AllocationId> largest;
+  for (const auto& [id, resident] : switches_.at(switch_id).residents) {
+    largest = std::max(
+        largest,
+        {resident.is_leaving ? resident.CountBlocks() : resident.retired_blocks.size(), id});
+  }
+  if (largest.first > 0) return largest.second;
+  for (const auto& [neighbor_id, reservation] : reservations_) {
+    if (reservation.switch_id == switch_id) return neighbor_id;
+  }
+  return std::nullopt;
+}
+
+CellMemory CellMemory::CopySettled() const {
+  CellMemory copy;
+  copy.switches_ = switches_;
+  for (auto& [switch_id, memory] : copy.switches_) {
+    memory.free_blocks.SetReservedCounts({});
+    for (const auto& [id, resident] : switches_.at(switch_id).residents) {
+      if (resident.is_leaving) copy.RemoveResident(switch_id, id);
+    }
+    for (auto& [id, resident] : memory.residents) {
+      resident.movable = true;
+      for (const BlockId block : std::exchange(resident.retired_blocks, {})) {
+        memory.free_blocks.Release(block);
+      }
+    }
+  }
+  return copy;
 }
 
 CellMemory CellMemory::CopyWithoutResidents() const {

@@ -5,6 +5,8 @@
 #include <absl/container/flat_hash_map.h>
 
 #include <cstdint>
+#include <map>
+#include <optional>
 #include <vector>
 
 #include "placement/block_layout.h"
@@ -27,6 +29,8 @@ struct Resident {
   std::vector<BlockId> retired_blocks;
   // The planner may choose it as the neighbor to move, or move it to balance load.
   bool movable = false;
+  // The change in progress ends by releasing all of its blocks.
+  bool is_leaving = false;
   // No quota or rack group confines it to this cell.
   bool may_leave_cell = false;
   // Where the planner may move it.
@@ -44,13 +48,24 @@ struct Resident {
 
 struct SwitchMemory {
   uint32_t rack = 0;
-  // False when down, draining or held for a request. Residents may still resize in place.
+  // False when down or draining. Residents may still resize in place.
   bool accepts_placements = false;
   // The sum over `residents`.
   double packets_per_s = 0;
   // The order of iteration varies between processes, so no plan may depend on it.
   absl::flat_hash_map<AllocationId, Resident> residents;
   FreeBlocks free_blocks;
+};
+
+// Keeps the room that the move of a neighbor makes for the request that caused the move.
+struct Reservation {
+  // The switch that the neighbor leaves.
+  SwitchId switch_id = 0;
+  // What the request takes there. The part that the neighbor does not hold is kept from other
+  // plans.
+  StageCounts block_counts{};
+  // The allocation that grows, which no plan moves meanwhile. 0 for a create.
+  AllocationId requester_id = 0;
 };
 
 class CellMemory {
@@ -66,13 +81,27 @@ class CellMemory {
   uint32_t RemoveResident(SwitchId switch_id, AllocationId allocation_id);
   void SetPacketRate(SwitchId switch_id, AllocationId allocation_id, double packets_per_s);
 
+  void AddReservation(AllocationId neighbor_id, const Reservation& reservation);
+  // Returns false if `neighbor_id` has none.
+  bool RemoveReservation(AllocationId neighbor_id);
+  bool IsMovable(AllocationId allocation_id, const Resident& resident) const;
+
+  // An allocation whose change in progress frees or unreserves blocks of the switch when it ends.
+  std::optional<AllocationId> FindPendingRelease(SwitchId switch_id) const;
+  // The memory as it will be if every change in progress succeeds, without the reservations.
+  CellMemory CopySettled() const;
   // For trying out several grants. The residents' blocks stay granted.
   CellMemory CopyWithoutResidents() const;
 
   const SwitchTable<SwitchMemory>& switches() const { return switches_; }
+  // By the ID of the neighbor.
+  const std::map<AllocationId, Reservation>& reservations() const { return reservations_; }
 
  private:
+  void ApplyReservations(SwitchId switch_id);
+
   SwitchTable<SwitchMemory> switches_;
+  std::map<AllocationId, Reservation> reservations_;
 };
 
 }  // namespace capsule::placement

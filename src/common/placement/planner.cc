@@ -141,27 +141,32 @@ uint32_t FindMaxFreeCount(const CellMemory& memory, SwitchId excluded) {
   return max_count;
 }
 
+// The blocks that the requester already has on the switch.
+const BlockLayout& GetCurrentLayout(const CellMemory& memory, SwitchId switch_id,
+                                    std::optional<Requester> requester) {
+  static const BlockLayout kNoLayout;
+  if (!requester || requester->switch_id != switch_id) return kNoLayout;
+  return memory.switches().at(switch_id).residents.at(requester->allocation_id).layout;
+}
+
 void ListNeighbors(const CellMemory& memory, SwitchId switch_id, const Demand& demand,
                    std::optional<Requester> requester, std::vector<Neighbor>& neighbors) {
-  static const BlockLayout kNoLayout;
   const SwitchMemory& host = memory.switches().at(switch_id);
-  const bool in_place = requester && requester->switch_id == switch_id;
-  const BlockLayout& current =
-      in_place ? host.residents.at(requester->allocation_id).layout : kNoLayout;
+  const BlockLayout& current = GetCurrentLayout(memory, switch_id, requester);
   const uint32_t block_count = SumBlocks(demand);
   const size_t available_count = host.free_blocks.total_count() + current.blocks().size();
   const uint32_t max_neighbor_count = FindMaxFreeCount(memory, switch_id);
   if (available_count + max_neighbor_count < block_count) return;
   for (const auto& [id, resident] : host.residents) {
     const uint32_t neighbor_count = resident.CountBlocks();
-    if (!resident.movable || (requester && id == requester->allocation_id) ||
+    if (!memory.IsMovable(id, resident) || (requester && id == requester->allocation_id) ||
         neighbor_count > max_neighbor_count || available_count + neighbor_count < block_count) {
       continue;
     }
     StageCounts free_counts = host.free_blocks.stage_counts();
     resident.ForEachBlock([&](BlockId block) { ++free_counts[GetStage(block)]; });
     if (CanFit(free_counts, demand.block_counts, current)) {
-      neighbors.push_back({neighbor_count + (in_place ? 0 : block_count), switch_id, id});
+      neighbors.push_back({neighbor_count + (current.empty() ? block_count : 0), switch_id, id});
     }
   }
 }
@@ -178,6 +183,19 @@ std::vector<SwitchId> ListEmptiestSwitches(const CellMemory& memory, const Deman
   return ids;
 }
 
+Reservation MakeReservation(const CellMemory& memory, const Demand& demand,
+                            std::optional<Requester> requester, const Move& move) {
+  const SwitchMemory& host = memory.switches().at(move.source);
+  FreeBlocks free_blocks = host.free_blocks;
+  host.residents.at(move.allocation_id).ForEachBlock([&](BlockId block) {
+    free_blocks.Release(block);
+  });
+  const BlockLayout& current = GetCurrentLayout(memory, move.source, requester);
+  const BlockLayout planned = FitLayout(free_blocks, demand.block_counts, current).value();
+  return {move.source, CountByStage(ListRetiredBlocks(planned, current)),
+          requester ? requester->allocation_id : 0};
+}
+
 std::optional<Plan> PlanNeighborMove(const CellMemory& memory, const Demand& demand,
                                      std::optional<Requester> requester) {
   std::vector<Neighbor> neighbors;
@@ -192,8 +210,8 @@ std::optional<Plan> PlanNeighborMove(const CellMemory& memory, const Demand& dem
     Demand displaced = GetCurrentDemand(memory.switches().at(host).residents.at(id));
     displaced.spread_min_free_blocks = demand.spread_min_free_blocks;
     if (const auto destination = ChooseSwitch(memory, displaced, host)) {
-      return Plan{
-          host, {}, Move{id, host, *destination, FitNewLayout(memory, *destination, displaced)}};
+      const Move move{id, host, *destination, FitNewLayout(memory, *destination, displaced)};
+      return Plan{host, {}, move, MakeReservation(memory, demand, requester, move)};
     }
   }
   return std::nullopt;
@@ -283,6 +301,21 @@ absl::StatusOr<Plan> PlanResize(const CellMemory& memory, SwitchId switch_id,
   return PlanOnAnySwitch(memory, demand, Requester{switch_id, allocation_id});
 }
 
+std::optional<AllocationId> FindBlockingChange(const CellMemory& memory, const Plan& settled_plan) {
+  if (const std::optional<Move>& move = settled_plan.neighbor_move) {
+    for (const auto& [neighbor_id, reservation] : memory.reservations()) {
+      if (reservation.requester_id == move->allocation_id) return neighbor_id;
+    }
+    const Resident& neighbor = memory.switches().at(move->source).residents.at(move->allocation_id);
+    if (!neighbor.movable) return move->allocation_id;
+    if (!CanReceive(move->destination, memory.switches().at(move->destination),
+                    GetCurrentDemand(neighbor))) {
+      return memory.FindPendingRelease(move->destination);
+    }
+  }
+  return memory.FindPendingRelease(settled_plan.switch_id);
+}
+
 absl::StatusOr<Move> PlanMove(const CellMemory& memory, SwitchId source, AllocationId allocation_id,
                               const RackFilter& racks, std::optional<SwitchId> destination) {
   Demand demand = GetCurrentDemand(memory.switches().at(source).residents.at(allocation_id));
@@ -338,7 +371,7 @@ std::optional<Move> PlanRebalance(const CellMemory& memory, SwitchId source,
   double best_peak = kRebalanceMaxPeakRatio * peak;
   std::optional<Move> best;
   for (const auto& [id, resident] : host.residents) {
-    if (!resident.movable || peak - resident.packets_per_s > best_peak) continue;
+    if (!memory.IsMovable(id, resident) || peak - resident.packets_per_s > best_peak) continue;
     const Demand demand = GetCurrentDemand(resident);
     for (const auto& [destination, candidate] : memory.switches()) {
       const double new_peak =

@@ -42,8 +42,9 @@ struct Plan {
   // Empty when `neighbor_move` is set.
   BlockLayout layout;
   // The request fits on `switch_id` once this move has finished and its source blocks are free.
-  // The caller runs it, keeps other placements off that switch meanwhile, and plans again.
+  // The caller runs it with `reservation` in force, and plans again.
   std::optional<Move> neighbor_move;
+  Reservation reservation = {};
 };
 
 absl::StatusOr<Plan> PlanCreate(const CellMemory& memory, const Demand& demand);
@@ -52,6 +53,10 @@ absl::StatusOr<Plan> PlanCreate(const CellMemory& memory, const Demand& demand);
 // moving one neighbor. A demand that grows no array always succeeds in place.
 absl::StatusOr<Plan> PlanResize(const CellMemory& memory, SwitchId switch_id,
                                 AllocationId allocation_id, const Demand& demand);
+
+// `settled_plan` is a plan for memory.CopySettled(), of a request that `memory` refuses. Returns an
+// allocation whose change in progress must end before that plan can start.
+std::optional<AllocationId> FindBlockingChange(const CellMemory& memory, const Plan& settled_plan);
 
 // Moves a resident at its current size to `destination`, or to the best other switch in `racks`.
 absl::StatusOr<Move> PlanMove(const CellMemory& memory, SwitchId source, AllocationId allocation_id,
@@ -67,8 +72,8 @@ struct Eviction {
 };
 
 // For a demand that fits nowhere: finds the switch on which the fewest blocks must be copied away,
-// with a destination for each displaced resident. The caller runs the first move, keeps other
-// placements off that switch meanwhile, and plans again. With `may_export`, a resident that may
+// with a destination for each displaced resident. The caller runs the first move, reserves the
+// whole switch meanwhile, and plans again. With `may_export`, a resident that may
 // leave the cell needs no destination.
 std::optional<Eviction> PlanEviction(const CellMemory& memory, const Demand& demand,
                                      bool may_export);

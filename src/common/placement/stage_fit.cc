@@ -30,12 +30,6 @@ std::span<const BlockId> GetSurvivors(const BlockLayout& current, size_t array,
   return blocks.first(std::min<size_t>(block_count, blocks.size()));
 }
 
-StageCounts CountByStage(std::span<const BlockId> blocks) {
-  StageCounts counts{};
-  for (const BlockId block : blocks) ++counts[GetStage(block)];
-  return counts;
-}
-
 // The free counts of a range that grows one stage at a time.
 class RangeLevels {
  public:
