@@ -14,6 +14,7 @@
 #include "loadgen/rebalancer.h"
 #include "loadgen/residence.h"
 #include "loadgen/tenant_processes.h"
+#include "loadgen/tenant_session.h"
 #include "loadgen/thread_plan.h"
 
 namespace capsule::loadgen {
@@ -357,6 +358,8 @@ absl::Status RunBenchmark(const Workload& workload, const BenchmarkOptions& opti
   CAPSULE_ASSIGN_OR_RETURN(Environment environment,
                            Environment::Prepare(shard_workload, options.environment));
   if (!options.environment.process_index) {
+    if (!options.exchange_directory.empty())
+      return RunTenantSession(shard_workload, options, environment);
     if (workload.generator.process_count > 0)
       return RunTenantProcesses(shard_workload, options, environment);
     std::pmr::set_default_resource(HugePageResource::Get());

@@ -102,6 +102,17 @@ bool ProcessExchange::IsReady(uint32_t process_index) const {
   return HasMessage(GetReadyName(process_index));
 }
 
+absl::Status ProcessExchange::AnnounceProcesses(const std::vector<pid_t>& pids) const {
+  return WriteMessage("processes", pids);
+}
+
+bool ProcessExchange::HasProcesses() const { return HasMessage("processes"); }
+
+absl::StatusOr<std::vector<pid_t>> ProcessExchange::ReadProcessIds(const RunState& state) const {
+  CAPSULE_ASSIGN_OR_RETURN(const nlohmann::json pids, WaitForMessage("processes", state));
+  return pids.get<std::vector<pid_t>>();
+}
+
 absl::Status ProcessExchange::AnnounceStart(double start_unix_s) const {
   return WriteMessage("start", start_unix_s);
 }

@@ -10,6 +10,8 @@ namespace capsule::loadgen {
 
 class ProcessExchange {
  public:
+  static constexpr std::chrono::milliseconds kParentPollInterval{5};
+
   explicit ProcessExchange(std::filesystem::path directory) : directory_(std::move(directory)) {}
 
   // For a tenant process.
@@ -19,8 +21,14 @@ class ProcessExchange {
   absl::Status SubmitResult(const RunState& state, const Measurements& measurements,
                             const BystanderComparison& bystanders) const;
 
-  // For the parent, in this order.
+  // For the leader of their session.
   bool IsReady(uint32_t process_index) const;
+  // Announces that all of them are ready.
+  absl::Status AnnounceProcesses(const std::vector<pid_t>& pids) const;
+
+  // For the benchmark, in this order.
+  bool HasProcesses() const;
+  absl::StatusOr<std::vector<pid_t>> ReadProcessIds(const RunState& state) const;
   absl::Status AnnounceStart(double start_unix_s) const;
   bool HasResult(uint32_t process_index) const;
   absl::Status MergeResult(uint32_t process_index, RunState& state, Measurements& measurements,

@@ -1,5 +1,7 @@
 #include "loadgen/tenant_processes.h"
 
+#include <absl/functional/function_ref.h>
+
 #include <csignal>
 #include <thread>
 
@@ -8,15 +10,13 @@
 #include "loadgen/final_checks.h"
 #include "loadgen/process_exchange.h"
 #include "loadgen/residence.h"
+#include "loadgen/tenant_session.h"
 
 namespace capsule::loadgen {
 namespace {
 
-// Tenants that are created together are placed in any order, so they must be a small part of all.
-constexpr size_t kMaxStartingProcessCount = 32;
 // For every process to learn the start time.
 constexpr double kStartDelayS = 0.5;
-constexpr std::chrono::milliseconds kPollInterval{5};
 
 class TenantProcesses {
  public:
@@ -35,8 +35,8 @@ class TenantProcesses {
     CAPSULE_RETURN_IF_ERROR(StartProcesses());
     CAPSULE_RETURN_IF_ERROR(RunTraffic(*client));
     BystanderComparison bystanders(state_.workload.phases);
-    for (const auto& [index, process] : processes_) {
-      CAPSULE_RETURN_IF_ERROR(WaitForProcess(index, &ProcessExchange::HasResult));
+    for (uint32_t index = 0; index < pids_.size(); ++index) {
+      CAPSULE_RETURN_IF_ERROR(WaitUntil([&] { return exchange_.HasResult(index); }));
       CAPSULE_RETURN_IF_ERROR(exchange_.MergeResult(index, state_, measurements_, bystanders));
     }
     measurements_.bystanders = bystanders.ComputeVerdicts();
@@ -53,68 +53,44 @@ class TenantProcesses {
   // Each process deletes its tenants when it is interrupted.
   void DeleteTenants() {
     options_.on_progress("Deleting the tenants");
-    for (const auto& [index, process] : processes_) process->SendSignal(SIGINT);
-    const TimePoint deadline = Clock::now() + 2 * kControlTimeout;
-    for (const auto& [index, process] : processes_) {
-      if (process->WaitForExit(std::max(deadline - Clock::now(), Duration::zero()))) continue;
-      options_.on_progress(fmt::format("The tenants of process {} may remain in the fleet", index));
+    if (session_ == nullptr) return;
+    session_->SendSignal(SIGINT);
+    if (!session_->WaitForExit(2 * kControlTimeout)) {
+      options_.on_progress("Tenants named bench-* may remain in the fleet");
     }
   }
 
  private:
-  std::filesystem::path GetLogPath(uint32_t index) const {
-    return directory_.path() / fmt::format("log-{}", index);
-  }
+  std::filesystem::path GetLogPath() const { return directory_.path() / "log"; }
 
-  absl::Status StartProcess(uint32_t index) {
-    const EnvironmentOptions& shard = options_.environment;
-    ProcessOptions options;
-    options.arguments = {
-        GetProgramDirectory() / "capsule",
-        "bench",
-        options_.workload_path,
-        "--profile=" + (environment_.cluster
-                            ? (environment_.cluster->state_directory() / kProfileFileName).string()
-                            : options_.profile_path),
-        fmt::format("--shard={}/{}", shard.shard_index, shard.shard_count),
-        fmt::format("--process-index={}", index),
-        "--exchange-directory=" + directory_.path().string()};
-    if (options_.has_external_faults) options.arguments.emplace_back("--external-faults");
-    if (shard.uses_all_racks) options.arguments.emplace_back("--all-racks");
-    options.log_path = GetLogPath(index);
-    CAPSULE_ASSIGN_OR_RETURN(auto process, ChildProcess::Start(options));
-    processes_[index] = std::move(process);
-    return absl::OkStatus();
-  }
-
-  absl::Status WaitForProcess(uint32_t index, bool (ProcessExchange::*is_done)(uint32_t) const) {
-    while (!(exchange_.*is_done)(index)) {
-      const std::optional<int> exit_code = processes_[index]->WaitForExit(kPollInterval);
+  absl::Status WaitUntil(absl::FunctionRef<bool()> is_done) {
+    while (!is_done()) {
+      const bool has_exited =
+          session_->WaitForExit(ProcessExchange::kParentPollInterval).has_value();
       if (state_.is_cancelled()) return absl::CancelledError("the run was interrupted");
-      if (!exit_code) continue;
-      return MakeError(absl::StatusCode::kAborted, "tenant process {} exited with code {}: {}",
-                       index, *exit_code, ReadLogTail(GetLogPath(index), 1));
+      if (has_exited) {
+        return absl::AbortedError("the tenant processes ended: " + ReadLogTail(GetLogPath(), 1));
+      }
     }
     return absl::OkStatus();
   }
 
   absl::Status StartProcesses() {
     const TimePoint start = Clock::now();
-    const Workload& workload = state_.workload;
-    Random random(workload.seed, kSizeStream);
-    const TenantSizer sizer(workload, state_.tenant_count, state_.switch_count, random);
-    // The index of a process is the rank of its first tenant.
-    CAPSULE_ASSIGN_OR_RETURN(std::vector<uint32_t> indexes,
-                             sizer.OrderForPlacement(state_.switch_count));
-    std::erase_if(indexes, [&](uint32_t rank) { return rank >= workload.generator.process_count; });
     options_.on_progress(
-        fmt::format("Creating {} tenants in {} processes", state_.tenant_count, indexes.size()));
-    for (size_t ready_count = 0; ready_count < indexes.size(); ++ready_count) {
-      while (processes_.size() < std::min(ready_count + kMaxStartingProcessCount, indexes.size())) {
-        CAPSULE_RETURN_IF_ERROR(StartProcess(indexes[processes_.size()]));
-      }
-      CAPSULE_RETURN_IF_ERROR(WaitForProcess(indexes[ready_count], &ProcessExchange::IsReady));
-    }
+        fmt::format("Creating {} tenants in {} processes", state_.tenant_count,
+                    std::min(state_.tenant_count, state_.workload.generator.process_count)));
+    ProcessOptions options;
+    options.arguments = MakeTenantSessionCommand(
+        options_,
+        environment_.cluster ? (environment_.cluster->state_directory() / kProfileFileName).string()
+                             : options_.profile_path,
+        directory_.path());
+    options.log_path = GetLogPath();
+    options.new_process_group = options.new_session = true;
+    CAPSULE_ASSIGN_OR_RETURN(session_, ChildProcess::Start(options));
+    CAPSULE_RETURN_IF_ERROR(WaitUntil([&] { return exchange_.HasProcesses(); }));
+    CAPSULE_ASSIGN_OR_RETURN(pids_, exchange_.ReadProcessIds(state_));
     measurements_.setup_s = std::chrono::duration<double>(Clock::now() - start).count();
     return absl::OkStatus();
   }
@@ -125,9 +101,6 @@ class TenantProcesses {
     measurements_.start_unix_s = state_.ScheduleStart(options_.start_unix_s, kStartDelayS);
     CAPSULE_RETURN_IF_ERROR(exchange_.AnnounceStart(measurements_.start_unix_s));
     options_.on_progress(fmt::format("Sending for {} s", state_.workload.duration_s));
-    std::vector<pid_t> pids;
-    pids.reserve(processes_.size());
-    for (const auto& [index, process] : processes_) pids.push_back(process->pid());
     const std::jthread residence_thread([&] {
       measurements_.residence_p99s_us =
           MeasureResidenceP99Us(state_, client, environment_.share.switches);
@@ -136,7 +109,7 @@ class TenantProcesses {
     const double stolen_s = ReadStolenCpuSeconds();
     for (size_t index = 0; index < measurements_.resources.size(); ++index) {
       state_.SleepUntil(state_.GetEndNs() * index / 2);
-      measurements_.resources[index] = environment_.SampleResources(pids);
+      measurements_.resources[index] = environment_.SampleResources(pids_);
     }
     measurements_.cpu_steal_ratio = GetStealRatio(stolen_s, state_.workload.duration_s);
     return absl::OkStatus();
@@ -148,7 +121,10 @@ class TenantProcesses {
   Measurements measurements_;
   TemporaryDirectory directory_;
   ProcessExchange exchange_;
-  std::map<uint32_t, std::unique_ptr<ChildProcess>> processes_;
+  // Runs RunTenantSession.
+  std::unique_ptr<ChildProcess> session_;
+  // Of the tenant processes.
+  std::vector<pid_t> pids_;
 };
 
 }  // namespace
