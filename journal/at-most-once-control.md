@@ -76,8 +76,36 @@ could clear 10 MiB, shrink the allocation to one block, and repeat that for each
 the switch now has limits in time and bytes, and a move carries what has not expired. Keeping only a count of
 snapshots would have bounded neither memory nor the cost of every later move.
 
-The evicted keys of a shrink are still not stored, since 512 KiB for each result would fill the store. A retry gets
-the exact count, which shows that its list is incomplete.
+## Evicted keys
+
+A stored result had the number of evicted rows but no keys, so a retry succeeded with an empty list. The library retries
+by itself, so a program could not tell when to expect that.
+
+| Option | Verdict |
+|---|---|
+| Store every list | Up to 512 KiB in the transaction of an unrelated change, and 8 GiB in 16,384 pages |
+| A flag for an incomplete list | Programs that do not read it stay wrong |
+| **The same list, or `UNKNOWN`** | Chosen. It is the rule for every other dropped result |
+
+Up to 128 keys, half a page, are stored and survive a failover. The leader keeps longer lists in 32 MiB of memory. A leader
+that dies before it stores the result leaves the list on the switch, where its successor reads it. So `UNKNOWN` needs a
+lost answer and then a failover, or 4 million newer keys.
+
+## The default tenant
+
+An operator's create makes the tenant `default` if it is missing. Only the create that made it left an entry in the
+tenant's record. A late copy of any other one, and any `CancelRequest`, made the tenant again after its deletion.
+
+| Option | Verdict |
+|---|---|
+| Enter every create in the tenant's record | One more write for each create, all on one key, and `UNKNOWN` past 64 concurrent ones |
+| Compare the request's time with the deletion's | Wrong within the 1 s by which a time may lead, and for an ID that was made in advance |
+| Never make a deleted `default` again | Exact, but it breaks scripts that delete every tenant between runs |
+| **Ask the cells for an earlier result first** | Chosen. It costs 0.3 s, and only the first create after a deletion |
+
+Two races remain after the question, and each has a guard. The tenant may be made, used and deleted again, so the
+creation compares the record's revision. The first copy may reach the cell later than the question, so a copy that finds
+its tenant deleted when it is about to answer enters itself in the record.
 
 ## Stale reads of tenants
 

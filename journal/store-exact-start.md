@@ -60,10 +60,7 @@ tenant until the new switches ran. The first version held a tenant's call for 40
 three restores, a hedged copy that was still held ran after `capsule recover`, although its call had failed. Calls are now
 refused at once, and the leader announces each change of the mark.
 
-**After the recovery** a revoked credential worked again, because its revocation was among the lost writes. Nobody
-knows how far a rollback went, so a recovery from one now revokes every credential. A restore keeps them: its operator
-knows the backup's date, and a backup that locks out 700 tenants would be of little use. Tokens are replaced in both cases,
-since clients must fetch the new epoch anyway.
+[Short rollbacks, and what a recovery brings back](rollback-and-recovery.md), have their own entry.
 
 ## The space alarm
 

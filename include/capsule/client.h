@@ -66,8 +66,7 @@ struct AllocationChange {
   AllocationInfo info{};
   // Rows that a shrink of a keyed table dropped.
   uint64_t evicted_row_count = 0;
-  // Complete only if its size is evicted_row_count: it has at most 65,536 entries, and none if the
-  // first answer to the call was lost.
+  // Of the first 65,536 of those rows. A retry gets the same list, or fails with kUnknown.
   std::vector<Word> evicted_key_hashes{};
   bool moved = false;
   uint32_t move_pause_us = 0;
@@ -191,8 +190,10 @@ class Client {
   absl::StatusOr<FleetInfo> GetFleetHealth(bool include_events = false);
   absl::StatusOr<VerifyReport> VerifyFleet();
   // Resumes the cells that halted because their store is older than their switches, as after a
-  // restore from a backup. Their allocations get a new epoch. Returns those cells.
-  absl::StatusOr<std::vector<uint32_t>> RecoverFleet();
+  // restore from a backup. Their allocations get a new epoch. Returns those cells. If there are
+  // any, it revokes every tenant's credential, unless `keep_credentials` asserts that no revocation
+  // is lost.
+  absl::StatusOr<std::vector<uint32_t>> RecoverFleet(bool keep_credentials = false);
 
  private:
   struct Impl;

@@ -1,6 +1,8 @@
 // Create, resize, update and delete without faults.
+#include "allocator/eviction_cache.h"
 #include "allocator/fleet_fixture.h"
 #include "allocator/request_log.h"
+#include "allocator_limits/limits.h"
 
 namespace capsule::allocator {
 namespace {
@@ -299,6 +301,43 @@ TEST(ChangeTest, AShrinkOfAKeyedTableReportsItsEvictions) {
   const proto::Evictions evictions = fleet.RunChange(MakeResize(allocation, {1})).evictions();
   EXPECT_EQ(evictions.row_count(), 1);
   EXPECT_EQ(evictions.key_hashes_size(), 1);
+}
+
+TEST(ChangeTest, ARetriedShrinkReturnsEveryEvictedKeyOrFails) {
+  for (const int evicted_count : {kMaxStoredEvictedKeys, kMaxStoredEvictedKeys + 1}) {
+    RunningFleet fleet;
+    proto::CellRequest create = MakeCreate(256);
+    create.mutable_create()->mutable_spec()->mutable_tables(0)->set_policy(
+        proto::RESIZE_POLICY_KEYED);
+    const proto::Allocation allocation = fleet.RunChange(create).allocation();
+    wire::Target target{allocation.id(), allocation.tenant_id(), allocation.epoch()};
+    std::ranges::copy(allocation.token(), target.token.begin());
+    for (int row = 0; row <= evicted_count; ++row) {
+      const auto write =
+          Program::Assemble(fmt::format(".array keys\nwrite keys[{}], {}", row, row + 256));
+      fleet.GetSwitch(allocation.switch_id()).process->Execute(target, *write, {});
+    }
+    const proto::CellRequest shrink = MakeResize(allocation, {1});
+    const proto::ChangeResult expected = fleet.RunChange(shrink);
+    ASSERT_EQ(expected.evictions().key_hashes_size(), evicted_count);
+    EXPECT_EQ(fleet.RunChange(shrink).SerializeAsString(), expected.SerializeAsString());
+
+    fleet.KillReplica(*fleet.FindLeader());
+    if (evicted_count == kMaxStoredEvictedKeys) {
+      EXPECT_EQ(fleet.RunChange(shrink).SerializeAsString(), expected.SerializeAsString());
+    } else {
+      EXPECT_THAT(fleet.Run(shrink), FailsWith(StatusCode::kUnknown, "evicted 129 rows"));
+    }
+  }
+}
+
+TEST(EvictionCacheTest, DropsTheOldestListsPastItsLimit) {
+  EvictionCache cache(/*max_key_count=*/4);
+  proto::Evictions evictions;
+  evictions.mutable_key_hashes()->Resize(2, 7);
+  for (const char* key : {"a", "b", "c"}) cache.Add(key, evictions);
+  EXPECT_EQ(cache.Find("a"), nullptr);
+  for (const char* key : {"b", "c"}) EXPECT_THAT(cache.Find(key)->key_hashes(), ElementsAre(7, 7));
 }
 
 }  // namespace

@@ -92,5 +92,18 @@ def test_store_contents(stored_fleet):
 def test_backup(stored_fleet):
     cli = stored_fleet
     with cli.start_cluster(f"--allocator-argument=--restore={FIXTURES / 'ledger.backup'}"):
-        cli.run("recover")
+        cli.run("recover --keep-credentials")
         check_records(cli)
+
+
+def test_backup_with_new_credentials(stored_fleet):
+    cli = stored_fleet
+    with cli.start_cluster(f"--allocator-argument=--restore={FIXTURES / 'ledger.backup'}"):
+        cli.run("recover")
+        assert "unauthenticated" in cli.run_failing("--profile profile.toml alloc list")
+        tenant_id = cli.run_json("tenant create ../outside")["id"]
+        profiles = cli.run_json("tenant export-profiles profiles")["profiles"]
+        expected = {entry["name"]: f"profiles/{entry['name']}.toml" for entry in EXPECTED["tenants"]}
+        assert profiles == expected | {"../outside": f"profiles/_{tenant_id}.toml"}
+        for path in profiles.values():
+            cli.run(f"--profile {path} alloc list")

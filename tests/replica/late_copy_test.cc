@@ -110,6 +110,34 @@ TEST_F(LateCopyTest, ARequestThatOneReplicaRefusedDoesNotRunLater) {
   EXPECT_EQ(client().ListTenants().value().size(), 1);
 }
 
+TEST_F(LateCopyTest, OnlyANewCreateBringsBackTheDeletedDefaultTenant) {
+  // The first call creates the tenant, and the others find it.
+  std::vector<std::pair<CallOptions, AllocationId>> calls;
+  for (const std::string& id : {GenerateRequestId(), GenerateRequestId(), std::string("custom")}) {
+    const CallOptions options{.request_id = id};
+    calls.emplace_back(options, client().CreateAllocation(MakeSpec(1), options).value().GetId());
+    ASSERT_OK(client().DeleteAllocation(calls.back().second));
+  }
+  ASSERT_OK(client().DeleteTenant("default"));
+  ASSERT_OK(client().CancelRequest("cancelled"));
+
+  for (const auto& [options, id] : calls) {
+    EXPECT_EQ(client().CreateAllocation(MakeSpec(1), options).value().GetId(), id);
+  }
+  EXPECT_THAT(client().CreateAllocation(MakeSpec(1), {.request_id = "cancelled"}),
+              HasCode(StatusCode::kCancelled));
+  EXPECT_THAT(client().ListTenants().value(), IsEmpty());
+
+  // More than the tenant's record has room for results.
+  std::vector<std::promise<absl::Status>> creates(100);
+  for (auto& create : creates) {
+    client().CreateAllocationAsync(
+        MakeSpec(1), {}, [&create](const auto& result) { create.set_value(result.status()); });
+  }
+  for (auto& create : creates) EXPECT_OK(create.get_future().get());
+  EXPECT_EQ(client().GetTenant("default").value().quota_words, 0);
+}
+
 TEST_F(LateCopyTest, AClearThatPrecededItsAllocationOrEpochDoesNotRunLater) {
   const AllocationId id = client().CreateAllocation(MakeSpec(1)).value().GetId() + 1;
   proto::AccessMemoryRequest clear;

@@ -41,6 +41,17 @@ class StoreOperationsTest : public ControlTest {
     ASSERT_OK(processes_.emplace_back(MakeAllocatorId(id), options).Start());
   }
 
+  std::string SaveBackup() {
+    std::string path = cluster().state_directory() / "backup";
+    EXPECT_EQ(RunAllocator({"--backup", path}).exit_code, 0);
+    return path;
+  }
+
+  void RestoreBackup(const std::string& path) {
+    InjectFaultInto(FaultKind::kWipeDisk, {1, 2, 3});
+    for (uint32_t id = 1; id <= 3; ++id) StartAllocator(id, {"--restore", path});
+  }
+
   void SaveFleet(const Fleet& fleet) {
     ASSERT_OK(WriteFileAtomically(GetFleetPath(), FormatFleet(fleet, GetFleetPath())));
   }
@@ -50,18 +61,18 @@ class StoreOperationsTest : public ControlTest {
 
 TEST_F(StoreOperationsTest, RestoresABackupWithNewEpochsAndUnusedIds) {
   const std::string credential = CreateTenant({.name = "alpha"});
-  const auto tenant = Connect(credential);
+  auto tenant = Connect(credential);
   std::vector<AllocationId> saved_ids(300);
   for (AllocationId& id : saved_ids) id = tenant->CreateAllocation(MakeSpec(10)).value().GetId();
-  const std::string path = cluster().state_directory() / "backup";
-  ASSERT_EQ(RunAllocator({"--backup", path}).exit_code, 0);
+  const std::string path = SaveBackup();
   const AllocationId later_id = tenant->CreateAllocation(MakeSpec(10)).value().GetId();
 
-  InjectFaultInto(FaultKind::kWipeDisk, {1, 2, 3});
-  for (uint32_t id = 1; id <= 3; ++id) StartAllocator(id, {"--restore", path});
+  RestoreBackup(path);
   EXPECT_THAT(tenant->CreateAllocation(MakeSpec(10)), HasCode(StatusCode::kFailedPrecondition));
   EXPECT_THAT(client().RecoverFleet().value(), ElementsAre(0));
   EXPECT_THAT(client().RecoverFleet().value(), ElementsAre());
+  EXPECT_THAT(tenant->ListAllocations(), HasCode(StatusCode::kUnauthenticated));
+  tenant = Connect(client().UpdateTenant("alpha", {}).value().credential);
 
   ASSERT_TRUE(WaitUntil([&] {
     return std::ranges::count(tenant->ListAllocations().value(), AllocationState::kServing,
@@ -73,15 +84,50 @@ TEST_F(StoreOperationsTest, RestoresABackupWithNewEpochsAndUnusedIds) {
   EXPECT_THAT(client().VerifyFleet().value().problems, ElementsAre());
 }
 
+TEST_F(StoreOperationsTest, ARestoreRevivesNoCredentialOrTokenAlthoughTheSwitchesRestarted) {
+  const std::string revoked = CreateTenant({.name = "alpha"});
+  const AllocationId id = Connect(revoked)->CreateAllocation(MakeSpec(10)).value().GetId();
+  const auto revoked_token = client().GetAllocation(id).value().token;
+  const std::string path = SaveBackup();
+  ASSERT_OK(client().UpdateTenant("alpha", {.rotate_credential = true}));
+  const std::vector<NodeId> switches = InjectFault(FaultKind::kPowerOff, "switch:all");
+  RestoreBackup(path);
+  ASSERT_OK(cluster().RecoverFromFault(FaultKind::kPowerOff, switches));
+  EXPECT_THAT(Connect(revoked)->ListAllocations(), HasCode(StatusCode::kFailedPrecondition));
+  ASSERT_OK(client().RecoverFleet());
+  EXPECT_THAT(Connect(revoked)->ListAllocations(), HasCode(StatusCode::kUnauthenticated));
+  EXPECT_NE(client().GetAllocation(id).value().token, revoked_token);
+}
+
+TEST_F(StoreOperationsTest, ARecoveryRepeatsTheTenantChangesThatTheSwitchesRemember) {
+  const auto rotated = Connect(CreateTenant({.name = "rotated"}));
+  const auto suspended = Connect(CreateTenant({.name = "suspended"}));
+  const auto deleted = Connect(CreateTenant({.name = "deleted"}));
+  const AllocationId id = deleted->CreateAllocation(MakeSpec(10)).value().GetId();
+  const std::string path = SaveBackup();
+  ASSERT_OK(client().UpdateTenant("rotated", {.rotate_credential = true}));
+  ASSERT_OK(client().UpdateTenant("suspended", {.suspended = true}));
+  const auto added = Connect(CreateTenant({.name = "added", .quota_words = 1024}));
+  ASSERT_OK(deleted->DeleteAllocation(id));
+  ASSERT_OK(client().DeleteTenant("deleted"));
+
+  RestoreBackup(path);
+  ASSERT_OK(client().RecoverFleet(/*keep_credentials=*/true));
+  EXPECT_THAT(rotated->ListAllocations(), HasCode(StatusCode::kUnauthenticated));
+  EXPECT_THAT(suspended->CreateAllocation(MakeSpec(10)), HasCode(StatusCode::kPermissionDenied));
+  EXPECT_THAT(client().GetTenant("deleted"), HasCode(StatusCode::kNotFound));
+  EXPECT_THAT(added->ListAllocations().value(), ElementsAre());
+  EXPECT_EQ(client().GetTenant("added").value().quota_words, 1024);
+  EXPECT_TRUE(WaitUntil([&] { return absl::IsNotFound(client().GetAllocation(id).status()); }));
+}
+
 TEST_F(StoreOperationsTest, AHaltedCellClaimsNoCompleteListOfItsAllocations) {
   CreateTenant({.name = "alpha"});
-  const std::string path = cluster().state_directory() / "backup";
-  ASSERT_EQ(RunAllocator({"--backup", path}).exit_code, 0);
+  const std::string path = SaveBackup();
   for (int index = 0; index < 20; ++index) {
     ASSERT_OK(client().CreateAllocation(MakeSpec(10), {.tenant = "alpha"}));
   }
-  InjectFaultInto(FaultKind::kWipeDisk, {1, 2, 3});
-  for (uint32_t id = 1; id <= 3; ++id) StartAllocator(id, {"--restore", path});
+  RestoreBackup(path);
   EXPECT_THAT(client().ListAllocations(), HasCode(StatusCode::kFailedPrecondition));
   EXPECT_THAT(client().DeleteTenant("alpha"), HasCode(StatusCode::kFailedPrecondition));
 
@@ -102,8 +148,7 @@ TEST_F(StoreOperationsTest, AHaltedCellClaimsNoCompleteListOfItsAllocations) {
 }
 
 TEST_F(StoreOperationsTest, RefusesADamagedBackupAndARestoreIntoAStoreInUse) {
-  const std::string path = cluster().state_directory() / "backup";
-  ASSERT_EQ(RunAllocator({"--backup", path}).exit_code, 0);
+  const std::string path = SaveBackup();
   EXPECT_THAT(RunAllocator({"--id", "1", "--data-directory", GetDataDirectory(1)}).output,
               HasSubstr("another allocator uses"));
   WaitForEveryMember();

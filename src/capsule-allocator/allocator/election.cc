@@ -199,6 +199,7 @@ void Election::StartCampaign() {
       confirmation != head.confirmation()) {
     head.set_confirmation(confirmation);
     head.set_cold_start_renewal(head.renewal());
+    head.set_cold_start_sequence(head.sequence());
   }
   head.set_format_version(kLedgerFormatVersion);
   head.set_term(head.term() + 1);

@@ -14,7 +14,8 @@ using Request = proto::CellRequest;
 
 bool RequiresOperator(const Request& request) {
   return request.has_change_switch() || request.has_status() || request.has_verify() ||
-         request.has_apply_tenant() || request.has_usage() || request.has_recover();
+         request.has_apply_tenant() || request.has_usage() || request.has_recover() ||
+         request.has_report_barrier();
 }
 
 bool IsAllowedBeforeConfirmation(const Request& request) {
@@ -30,8 +31,9 @@ Leader::Leader(Context& context, proto::LedgerHead head)
       ledger_(context, std::move(head)),
       publisher_(context, ledger_),
       state_(context, ledger_, publisher_),
-      requests_(context, ledger_),
       monitor_(context, ledger_, publisher_, state_),
+      barrier_(ledger_, publisher_, state_, monitor_),
+      requests_(context, ledger_, barrier_),
       detector_(context, ledger_, state_),
       lifecycle_(context, state_, requests_),
       moves_(context, ledger_, state_, requests_, lifecycle_),
@@ -58,6 +60,7 @@ void Leader::Tick() {
   ProbeSwitches();
   scheduler_.Tick();
   requests_.Tick();
+  barrier_.Tick();
   verifier_.Tick();
   // The Relocator must not see an allocation whose switch has just been declared down.
   RunWorkList();
@@ -79,7 +82,10 @@ void Leader::HandleRequest(RequestHandle handle, Request request) {
 
 void Leader::HandleNodeMessage(const proto::NodeMessage& message) {
   if (!ledger_.is_loaded()) return;
-  if (message.has_report()) detector_.HandleReport(message.report());
+  if (message.has_report()) {
+    detector_.HandleReport(message.report());
+    barrier_.HandleReport(message.report());
+  }
   if (message.has_heartbeat()) {
     HandleHeartbeat(message.heartbeat());
   } else if (message.has_probe_request()) {
@@ -142,7 +148,8 @@ void Leader::HandleStoreResult(const StoreResult& result) {
 void Leader::Flush() {
   if (ledger_.is_loaded()) ledger_.SetConfirmation(detector_.GetConfirmation());
   ledger_.Flush();
-  if (IsActive()) publisher_.Flush();
+  // The next leader of an unconfirmed head would take a new sequence on a switch for a lost write.
+  if (IsActive() && ledger_.is_confirmed()) publisher_.Flush();
 }
 
 void Leader::StartLoad() {
@@ -241,6 +248,13 @@ std::optional<proto::CellResponse> Leader::Dispatch(RequestHandle handle, Reques
     verifier_.Start(handle);
     return std::nullopt;
   }
+  if (request.has_report_barrier()) {
+    state_.StoreCell(state_.cell());
+    ledger_.RunAfterCommit([this, handle] {
+      barrier_.RunAfterReport([this, handle] { context_.Respond(handle, {}); });
+    });
+    return std::nullopt;
+  }
   if (request.has_tenant()) state_.ObservePolicy(request.tenant(), request.tenant_revision());
   if (request.has_apply_tenant()) {
     maintenance_.ApplyTenantPolicy(request.tenant().id());
@@ -261,6 +275,8 @@ std::optional<proto::CellResponse> Leader::Dispatch(RequestHandle handle, Reques
 void Leader::StartChange(RequestIdentity identity, Request request) {
   if (request.has_recover()) {
     administration_.Recover(identity.key);
+  } else if (request.has_create() && !request.has_tenant()) {
+    requests_.Abandon(identity.key, MakeResponse(absl::NotFoundError("the request has no tenant")));
   } else if (state_.IsHalted()) {
     requests_.Fail(identity.key, DescribeHalt());
   } else if (request.has_change_switch()) {

@@ -63,8 +63,9 @@ class Leader {
   Ledger ledger_;
   Publisher publisher_;
   CellState state_;
-  RequestLog requests_;
   SwitchMonitor monitor_;
+  ReportBarrier barrier_;
+  RequestLog requests_;
   RollbackDetector detector_;
   Lifecycle lifecycle_;
   MoveCoordinator moves_;

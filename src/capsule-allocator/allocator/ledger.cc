@@ -93,7 +93,10 @@ Ledger::Transaction Ledger::BuildTransaction() {
   head.set_sequence(std::max(head.sequence() + (values.empty() ? 0 : 1), min_position_.sequence));
   head.set_renewal(std::max(head.renewal() + 1, min_position_.renewal));
   head.set_confirmation(confirmation_);
-  if (confirmation_ == proto::LedgerHead::CONFIRMATION_GIVEN) head.clear_cold_start_renewal();
+  if (confirmation_ == proto::LedgerHead::CONFIRMATION_GIVEN) {
+    head.clear_cold_start_renewal();
+    head.clear_cold_start_sequence();
+  }
   if (is_loaded_) head.clear_loading_term_count();
   if (successor_id_) head.set_successor_id(*successor_id_);
 

@@ -27,8 +27,11 @@ void Lifecycle::AdvanceAllocation(const Record& record) {
   if (!state_.IsCommitted(record.id()) || !state_.AreRevocationsComplete(record)) return;
   if (IsOwned(record) ? !IsVisible(record) : !record.has_forwarding_cell()) {
     Mutation mutation;
-    requests_.FinishImmediately(record.operation().request_key(),
-                                DescribeResult(record.operation(), record), mutation);
+    const bool is_reported =
+        std::ranges::any_of(record.revoked(), std::bind_front(&CellState::IsLive, &state_));
+    std::invoke(is_reported ? &RequestLog::FinishImmediately : &RequestLog::Finish, requests_,
+                record.operation().request_key(), DescribeResult(record.operation(), record),
+                mutation);
     state_.EraseAllocation(record.id(), std::move(mutation));
   } else if (!record.revoked().empty()) {
     Record next = record;

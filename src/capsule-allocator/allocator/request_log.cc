@@ -73,7 +73,7 @@ proto::RequestResult EncodeResult(const RequestIdentity& identity,
   result.set_request_digest(identity.digest);
   result.set_allocation_id(identity.allocation_id);
   result.set_request_time_ms(identity.time_ms);
-  if (response.change().evictions().key_hashes().empty()) {
+  if (response.change().evictions().key_hashes_size() <= kMaxStoredEvictedKeys) {
     response.SerializeToString(result.mutable_response());
   } else {
     proto::CellResponse shortened = response;
@@ -88,6 +88,13 @@ proto::CellResponse DecodeResult(const proto::RequestResult& result) {
   if (response.ParseFromString(result.response())) return response;
   return MakeResponse(absl::DataLossError("the stored result of the request is damaged"));
 }
+
+RequestLog::RequestLog(Context& context, Ledger& ledger, ReportBarrier& barrier)
+    : context_(context),
+      ledger_(ledger),
+      barrier_(barrier),
+      results_(context, ledger),
+      evictions_(kMaxCachedEvictedKeys / context.options.cell_count) {}
 
 absl::Status RequestLog::Load(LedgerSnapshot& snapshot) {
   for (const proto::AllocationRecord& record : snapshot.allocations) {
@@ -113,7 +120,7 @@ bool RequestLog::Begin(RequestHandle handle, const RequestIdentity& identity,
   if (digest != 0 && digest != identity.digest) {
     ledger_.RespondAfterCommit(handle, MakeResponse(requests::MakeReusedIdError()));
   } else if (result) {
-    ledger_.RespondAfterCommit(handle, DecodeResult(*result));
+    ledger_.RunAfterCommit(MakeResponder({handle}, RestoreResponse(*result)));
   } else {
     running->second.handles.push_back(handle);
   }
@@ -124,11 +131,10 @@ void RequestLog::Finish(const std::string& key, proto::CellResponse response, Mu
   if (key.empty()) return;
   InProgress request = TakeInProgress(key);
   if (response.status_code() != 0) response.set_has_fallback(request.identity.has_fallback);
-  results_.Add(EncodeResult(request.identity, response), mutation);
-  mutation.commit_callbacks.emplace_back(
-      [this, handles = std::move(request.handles), response = std::move(response)] {
-        for (const RequestHandle handle : handles) context_.Respond(handle, response);
-      });
+  StoreResponse(request.identity, response, mutation);
+  if (request.handles.empty()) return;
+  mutation.commit_callbacks.push_back(
+      MakeResponder(std::move(request.handles), std::move(response)));
 }
 
 void RequestLog::Fail(const std::string& key, const absl::Status& status) {
@@ -153,7 +159,7 @@ void RequestLog::FinishImmediately(const std::string& key, proto::CellResponse r
                                    Mutation& mutation) {
   if (key.empty()) return;
   const InProgress request = TakeInProgress(key);
-  results_.Add(EncodeResult(request.identity, response), mutation);
+  StoreResponse(request.identity, response, mutation);
   if (request.handles.empty()) return;
   mutation.is_deferrable = true;
   for (size_t index = 0; index + 1 < request.handles.size(); ++index) {
@@ -189,6 +195,39 @@ void RequestLog::ImportResult(const proto::RequestResult& result, Mutation& muta
 RequestLog::InProgress RequestLog::TakeInProgress(const std::string& key) {
   auto node = in_progress_.extract(key);
   return node ? std::move(node.mapped()) : InProgress{{.key = key}, {}};
+}
+
+void RequestLog::StoreResponse(const RequestIdentity& identity, const proto::CellResponse& response,
+                               Mutation& mutation) {
+  results_.Add(EncodeResult(identity, response), mutation);
+  const proto::Evictions& evictions = response.change().evictions();
+  if (evictions.key_hashes_size() > kMaxStoredEvictedKeys) evictions_.Add(identity.key, evictions);
+}
+
+proto::CellResponse RequestLog::RestoreResponse(const proto::RequestResult& result) const {
+  proto::CellResponse response = DecodeResult(result);
+  const proto::Evictions& stored = response.change().evictions();
+  if (stored.row_count() == 0 || !stored.key_hashes().empty()) return response;
+  const proto::Evictions* cached = evictions_.Find(result.request_key());
+  if (cached == nullptr) {
+    return MakeResponse(MakeError(absl::StatusCode::kUnknown,
+                                  "an earlier copy of the request has resized the allocation and "
+                                  "evicted {} rows, whose keys are no longer stored",
+                                  stored.row_count()));
+  }
+  *response.mutable_change()->mutable_evictions() = *cached;
+  return response;
+}
+
+std::function<void()> RequestLog::MakeResponder(Handles handles, proto::CellResponse response) {
+  const bool is_refusal = response.status_code() != 0;
+  auto respond = [this, handles = std::move(handles), response = std::move(response)] {
+    for (const RequestHandle handle : handles) context_.Respond(handle, response);
+  };
+  if (is_refusal) return respond;
+  return [this, respond = std::move(respond)]() mutable {
+    barrier_.RunAfterReport(std::move(respond));
+  };
 }
 
 bool RequestLog::MayHaveDroppedResult(const RequestIdentity& identity,

@@ -9,8 +9,10 @@
 #include <optional>
 #include <string>
 
+#include "allocator/eviction_cache.h"
 #include "allocator/ledger.h"
 #include "allocator/ledger_format.h"
+#include "allocator/report_barrier.h"
 #include "allocator/result_store.h"
 
 namespace capsule::allocator {
@@ -41,8 +43,7 @@ proto::CellResponse DecodeResult(const proto::RequestResult& result);
 
 class RequestLog {
  public:
-  RequestLog(Context& context, Ledger& ledger)
-      : context_(context), ledger_(ledger), results_(context, ledger) {}
+  RequestLog(Context& context, Ledger& ledger, ReportBarrier& barrier);
 
   // Takes the result pages out of `snapshot`, and notes the operations in progress.
   absl::Status Load(LedgerSnapshot& snapshot);
@@ -55,8 +56,8 @@ class RequestLog {
   bool Begin(RequestHandle handle, const RequestIdentity& identity,
              const proto::AllocationRecord* record);
 
-  // Adds the result to `mutation`, and answers once that is committed. Does nothing for an empty
-  // key.
+  // Adds the result to `mutation`, and answers once that is committed and, for a success, has
+  // passed the ReportBarrier. Does nothing for an empty key.
   void Finish(const std::string& key, proto::CellResponse response, Mutation& mutation);
 
   // Finishes a request that changed nothing. UNAVAILABLE abandons it instead.
@@ -90,16 +91,25 @@ class RequestLog {
                             const proto::AllocationRecord* record) const;
 
  private:
+  using Handles = absl::InlinedVector<RequestHandle, 2>;
   struct InProgress {
     RequestIdentity identity;
-    absl::InlinedVector<RequestHandle, 2> handles;
+    Handles handles;
   };
 
   InProgress TakeInProgress(const std::string& key);
+  void StoreResponse(const RequestIdentity& identity, const proto::CellResponse& response,
+                     Mutation& mutation);
+  // The first answer to the request, or UNKNOWN if its evicted keys are gone.
+  proto::CellResponse RestoreResponse(const proto::RequestResult& result) const;
+  // Returns the commit callback that answers `handles`.
+  std::function<void()> MakeResponder(Handles handles, proto::CellResponse response);
 
   Context& context_;
   Ledger& ledger_;
+  ReportBarrier& barrier_;
   ResultStore results_;
+  EvictionCache evictions_;
   // Never iterated.
   absl::flat_hash_map<std::string, InProgress> in_progress_;
 };

@@ -40,7 +40,9 @@ void RollbackDetector::HandleHeartbeat(const proto::Heartbeat& heartbeat) {
   const SwitchId switch_id = heartbeat.switch_id();
   if (state_.FindSwitch(switch_id) == nullptr) return;
   HaltIfAhead(switch_id, {heartbeat.term(), heartbeat.sequence(), heartbeat.max_renewal()});
-  if (!IsWaiting() || heartbeat.probe().term() != ledger_.head().term()) return;
+  if (state_.IsHalted() || heartbeat.probe().term() != ledger_.head().term()) return;
+  ClearColdStartSequence(*state_.FindSwitch(switch_id));
+  if (!IsWaiting()) return;
   answered_ids_.insert(switch_id);
   // With fewer than all, the others get the rest of the round.
   if (ListSilentSwitches().empty()) ConfirmIfAnswered();
@@ -70,6 +72,7 @@ void RollbackDetector::Recover(LedgerPosition minimum) {
   const auto [term, sequence, renewal] =
       TakeMaxima(TakeMaxima(minimum, max_seen_), {head.term(), head.sequence(), head.renewal()});
   ledger_.RaiseHead({term + 1, sequence + 1, renewal + 1});
+  for (const auto& [switch_id, record] : state_.switches()) ClearColdStartSequence(record);
   EndWait();
 }
 
@@ -82,10 +85,33 @@ std::vector<SwitchId> RollbackDetector::ListSilentSwitches() const {
 }
 
 void RollbackDetector::ConfirmIfAnswered() {
-  if (2 * ListSilentSwitches().size() > state_.switches().size()) return;
+  const std::vector<SwitchId> silent_ids = ListSilentSwitches();
+  if (2 * silent_ids.size() > state_.switches().size()) return;
+  bool is_committed = true;
+  for (const SwitchId switch_id : silent_ids) {
+    if (proto::SwitchRecord record = *state_.FindSwitch(switch_id);
+        !record.has_cold_start_sequence()) {
+      record.set_cold_start_sequence(ledger_.head().cold_start_sequence());
+      state_.StoreSwitch(std::move(record));
+    }
+    is_committed &= state_.FindCommittedSession(switch_id) != nullptr;
+  }
+  // The records can take several transactions, and the confirmation must not precede any of them.
+  if (!is_committed) {
+    return ledger_.RunAfterCommit([this] {
+      if (IsWaiting()) ConfirmIfAnswered();
+    });
+  }
   EndWait();
   // Starts a transaction, from which the followers learn of it.
   ledger_.Append({});
+}
+
+void RollbackDetector::ClearColdStartSequence(const proto::SwitchRecord& record) {
+  if (!record.has_cold_start_sequence()) return;
+  proto::SwitchRecord next = record;
+  next.clear_cold_start_sequence();
+  state_.StoreSwitch(std::move(next));
 }
 
 void RollbackDetector::EndWait() {
@@ -96,22 +122,26 @@ void RollbackDetector::EndWait() {
 void RollbackDetector::HaltIfAhead(SwitchId switch_id, LedgerPosition seen) {
   max_seen_ = TakeMaxima(max_seen_, seen);
   const Head& head = ledger_.head();
-  const uint64_t max_sequence =
-      seen.term == head.term() ? head.sequence() : ledger_.first_sequence() - 1;
-  // The renewals during the wait would hide a rollback.
-  const uint64_t max_renewal =
-      head.confirmation() == Head::CONFIRMATION_GIVEN ? head.renewal() : head.cold_start_renewal();
+  uint64_t max_sequence = seen.term == head.term() ? head.sequence() : ledger_.first_sequence() - 1;
+  uint64_t max_renewal = head.renewal();
+  // The transactions since a cold start would hide a rollback.
+  if (!ledger_.is_confirmed()) {
+    max_sequence = head.cold_start_sequence();
+    max_renewal = head.cold_start_renewal();
+  }
+  const proto::SwitchRecord& record = *state_.FindSwitch(switch_id);
+  if (record.has_cold_start_sequence()) max_sequence = record.cold_start_sequence();
   const bool is_ahead =
       seen.term > head.term() || seen.sequence > max_sequence || seen.renewal > max_renewal;
   if (!is_ahead || state_.IsHalted() || state_.cell().recovering()) return;
   // If the explanation is a newer leader, this write fails and nothing is halted.
   proto::CellRecord cell = state_.cell();
   cell.set_halt_reason(fmt::format(
-      "{}: switch {} is at term {}, sequence {}, renewal {}, ahead of the store at term {}, "
+      "the store has lost writes: switch {} is at term {}, sequence {}, renewal {}, ahead of the "
+      "store at term {}, "
       "sequence {}, renewal {}. Bring back its newest data, or run `capsule recover`, which "
       "empties every allocation and revokes every tenant's credential",
-      kRollbackHaltReason, switch_id, seen.term, seen.sequence, seen.renewal, head.term(),
-      max_sequence, max_renewal));
+      switch_id, seen.term, seen.sequence, seen.renewal, head.term(), max_sequence, max_renewal));
   Mutation mutation;
   mutation.commit_callbacks.emplace_back(
       [this, reason = cell.halt_reason()] { context_.AppendEvent("halted", reason); });

@@ -1,26 +1,24 @@
 // Notices that the store has lost writes, by comparing it with what the switches remember.
 //
 // A switch remembers the term and sequence of its last Configure, and the highest renewal count in
-// a probe. That count rises at least ten times a second, so it also dates the records that no
-// switch hears of, such as tenants. If a switch is ahead of the store, the cell halts.
+// a probe. One switch has a change's sequence before the change is answered (see ReportBarrier),
+// and every switch has a later count after 200 ms. If a switch is ahead of the store, the cell
+// halts.
 //
 // A replica that has seen the ledger advance remembers the count too, so its elections need no
 // switch. Any other campaign is a cold start: it marks the head CONFIRMATION_PENDING, and the
-// leaders of that head do nothing but ask the switches until half of them have answered.
+// leaders of that head do nothing but ask the switches until half of them have answered. The
+// record of each other switch keeps the cold start's sequence until that switch answers.
 #pragma once
 
 #include <absl/container/btree_set.h>
 
 #include <string>
-#include <string_view>
 #include <vector>
 
 #include "allocator/cell_state.h"
 
 namespace capsule::allocator {
-
-// The start of the halt reason. A cell that was restored from a backup has another.
-inline constexpr std::string_view kRollbackHaltReason = "the store has lost writes";
 
 class RollbackDetector {
  public:
@@ -54,6 +52,7 @@ class RollbackDetector {
   void HaltIfAhead(SwitchId switch_id, LedgerPosition seen);
   std::vector<SwitchId> ListSilentSwitches() const;
   void ConfirmIfAnswered();
+  void ClearColdStartSequence(const proto::SwitchRecord& record);
   void EndWait();
 
   Context& context_;

@@ -37,6 +37,11 @@ void SwitchSession::RemovePlacement(AllocationId id, uint64_t sequence) {
   ScheduleFlush();
 }
 
+void SwitchSession::RequireSequence(uint64_t sequence) {
+  progress_.last_change_sequence = std::max(progress_.last_change_sequence, sequence);
+  ScheduleFlush();
+}
+
 void SwitchSession::HandleHeartbeat(const proto::Heartbeat& heartbeat) {
   if (!std::exchange(has_heartbeat_, true)) ScheduleFlush();
   if (heartbeat.incarnation() != record_.incarnation()) return;
@@ -151,7 +156,7 @@ bool SwitchSession::IsSendDue() const {
                                       ? progress_.sent_sequence == 0
                                       : progress_.sent_sequence < progress_.last_change_sequence;
   return has_heartbeat_ && record_.state() != proto::SWITCH_STATE_JOINING &&
-         (has_unsent_changes || is_resend_due_);
+         !record_.has_cold_start_sequence() && (has_unsent_changes || is_resend_due_);
 }
 
 void SwitchSession::ScheduleFlush() {

@@ -105,6 +105,10 @@ inline constexpr size_t kMinCellResultPageCount = 512;
 inline constexpr size_t kMaxResultPageCount = 16384;
 inline constexpr size_t kMaxPagesDroppedPerTick = 32;
 inline constexpr size_t kMaxExportedResults = 256;
+// A list of evicted keys that fits half a page is stored. The cells share the memory for longer
+// ones.
+inline constexpr int kMaxStoredEvictedKeys = 128;
+inline constexpr size_t kMaxCachedEvictedKeys = size_t{4} << 20;
 
 // ---- Moves ----
 
@@ -196,6 +200,9 @@ inline constexpr Duration kTenantPollInterval = std::chrono::milliseconds(150);
 inline constexpr Duration kTenantCacheLease = std::chrono::milliseconds(250);
 // kTenantCacheLease on any clock is less than this on any other.
 inline constexpr Duration kTenantCacheLeaseWait = kTenantCacheLease * 112 / 100;
+// The number of switches that get a copy of each changed tenant record.
+inline constexpr size_t kTenantLogCopyCount = 12;
+inline constexpr Duration kTenantLogReadTimeout = std::chrono::seconds(2);
 // Half of the TenantDirectory's read slots, so that calls keep the rest.
 inline constexpr uint32_t kMaxOrphanTaskCount = 16;
 inline constexpr Duration kOrphanCheckTimeout = std::chrono::seconds(1);

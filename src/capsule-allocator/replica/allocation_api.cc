@@ -6,13 +6,12 @@
 #include "allocator/records.h"
 #include "allocator_limits/limits.h"
 #include "replica/call_slots.h"
+#include "replica/default_tenant.h"
 
 namespace capsule::replica {
 namespace {
 
 using Attempts = std::vector<proto::CellRequest>;
-
-constexpr char kDefaultTenantName[] = "default";
 
 // CellRequest.attempt is 0 for the first try in a cell. A growth that its own cell refuses tries
 // kResizeCellCount others. A request that every cell refuses may then wait in the first cell's
@@ -73,6 +72,10 @@ void SummarizeAllocation(proto::Allocation& allocation) {
   allocation.mutable_spec()->mutable_tables()->Swap(spec->mutable_tables());
 }
 
+bool NamesDefaultTenant(const Caller& caller, const std::string& tenant_name) {
+  return caller.is_operator && (tenant_name.empty() || tenant_name == kDefaultTenantName);
+}
+
 // One cell enforces a group, so its allocations stay in the tenant's home cell.
 bool HasGroup(const proto::AllocationSpec& spec) {
   return !spec.racks().affinity_group().empty() || !spec.racks().anti_affinity_group().empty();
@@ -90,16 +93,6 @@ Task<absl::Status> AllocationApi::SelectTenant(Caller& caller, std::string tenan
                         "the credential of tenant '{}' cannot act for another tenant",
                         caller.tenant->tenant().name());
   }
-  co_return absl::OkStatus();
-}
-
-Task<absl::Status> AllocationApi::SelectTenantOrDefault(Caller& caller, std::string tenant_name) {
-  if (!caller.is_operator || !(tenant_name.empty() || tenant_name == kDefaultTenantName)) {
-    co_return co_await SelectTenant(caller, tenant_name);
-  }
-  CAPSULE_CO_ASSIGN_OR_RETURN(
-      caller.tenant,
-      co_await tenants_.FindOrCreate(kDefaultTenantName, caller.request_time_ms, caller.deadline));
   co_return absl::OkStatus();
 }
 
@@ -195,7 +188,16 @@ ResultTask<proto::ChangeResult> AllocationApi::SendChange(Attempts attempts, Tim
 
 ResultTask<proto::ChangeResult> AllocationApi::Create(Caller caller,
                                                       proto::CreateAllocationRequest request) {
-  CAPSULE_CO_RETURN_IF_ERROR(co_await SelectTenantOrDefault(caller, request.tenant()));
+  if (NamesDefaultTenant(caller, request.tenant())) {
+    const SendCreate send_create = std::bind_front(&AllocationApi::CreateInCells, this, request);
+    co_return co_await CreateForDefaultTenant(tenants_, caller, request.request_id(), send_create);
+  }
+  CAPSULE_CO_RETURN_IF_ERROR(co_await SelectTenant(caller, request.tenant()));
+  co_return co_await CreateInCells(std::move(request), std::move(caller));
+}
+
+ResultTask<proto::ChangeResult> AllocationApi::CreateInCells(proto::CreateAllocationRequest request,
+                                                             Caller caller) {
   CAPSULE_CO_ASSIGN_OR_RETURN(const uint64_t word_count,
                               co_await CountWordsOutsideHomeCell(caller));
   const bool is_confined_to_home_cell = IsConfinedToHomeCell(caller) || HasGroup(request.spec());
@@ -260,7 +262,11 @@ ResultTask<proto::ChangeResult> AllocationApi::Delete(Caller caller,
 }
 
 ResultTask<proto::Empty> AllocationApi::Cancel(Caller caller, proto::CancelRequestRequest request) {
-  CAPSULE_CO_RETURN_IF_ERROR(co_await SelectTenantOrDefault(caller, request.tenant()));
+  const bool is_default = NamesDefaultTenant(caller, request.tenant());
+  if (is_default) request.set_tenant(kDefaultTenantName);
+  const absl::Status status = co_await SelectTenant(caller, request.tenant());
+  // The operator's own requests are cancelled without a tenant.
+  if (!is_default || !absl::IsNotFound(status)) CAPSULE_CO_RETURN_IF_ERROR(status);
   CAPSULE_CO_RETURN_IF_ERROR(co_await CancelInEveryCell(caller, request.request_id()));
   co_return proto::Empty();
 }

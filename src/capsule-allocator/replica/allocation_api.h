@@ -57,7 +57,6 @@ class AllocationApi {
 
   // Sets caller.tenant for an operator who names a tenant. A tenant may name only itself.
   Task<absl::Status> SelectTenant(Caller& caller, std::string tenant_name);
-  Task<absl::Status> SelectTenantOrDefault(Caller& caller, std::string tenant_name);
   // Sets caller.tenant for an operator, where the owner's quota affects the choice of cell.
   Task<absl::Status> SelectOwner(Caller& caller, AllocationId id);
 
@@ -80,6 +79,8 @@ class AllocationApi {
     return fleet_lists_[request.paged()][request.include_layout()];
   }
 
+  ResultTask<proto::ChangeResult> CreateInCells(proto::CreateAllocationRequest request,
+                                                Caller caller);
   Task<absl::Status> CancelInEveryCell(Caller caller, std::string request_id);
   // Sends each of `attempts` in turn until one is not refused for lack of memory.
   ResultTask<proto::ChangeResult> SendChange(std::vector<proto::CellRequest> attempts,

@@ -32,15 +32,24 @@ absl::Status CheckVersion(std::string_view subject, uint32_t version) {
 // The ledger is older than what clients and switches have seen, so no cell may act on it until a
 // recovery has moved its IDs and epochs past those.
 void HaltCells(proto::StoreBackup& backup) {
-  std::set<std::string> keys;
+  std::set<std::string> cell_keys;
+  std::set<std::string> head_keys;
   for (uint32_t cell = 0; cell < backup.cell_count(); ++cell) {
-    keys.insert(allocator::GetCellRecordKey(cell));
+    cell_keys.insert(allocator::GetCellRecordKey(cell));
+    head_keys.insert(allocator::GetHeadKey(cell));
   }
   for (proto::StoreBackup::Entry& entry : *backup.mutable_entries()) {
-    proto::CellRecord record;
-    if (!keys.contains(entry.key()) || !record.ParseFromString(entry.value())) continue;
-    record.set_halt_reason("the store was restored from a backup; run `capsule recover`");
-    record.SerializeToString(entry.mutable_value());
+    if (proto::CellRecord record;
+        cell_keys.contains(entry.key()) && record.ParseFromString(entry.value())) {
+      record.set_halt_reason("the store was restored from a backup; run `capsule recover`");
+      record.SerializeToString(entry.mutable_value());
+    }
+    // Otherwise a cell that the backup lacks could confirm its credentials before the others load.
+    if (proto::LedgerHead head;
+        head_keys.contains(entry.key()) && head.ParseFromString(entry.value())) {
+      head.set_confirmation(proto::LedgerHead::CONFIRMATION_DENIED);
+      head.SerializeToString(entry.mutable_value());
+    }
   }
 }
 

@@ -32,7 +32,7 @@ inline proto::CellRequest MakeCellRequest(const Caller& caller) {
   proto::CellRequest request;
   request.set_is_operator(caller.is_operator);
   request.set_request_time_ms(caller.request_time_ms);
-  if (caller.tenant) {
+  if (caller.tenant && caller.tenant->has_tenant()) {
     *request.mutable_tenant() = caller.tenant->tenant();
     request.set_tenant_revision(caller.tenant->revision());
   }

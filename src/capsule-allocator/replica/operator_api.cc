@@ -1,6 +1,5 @@
 #include "replica/operator_api.h"
 
-#include "allocator/rollback_detector.h"
 #include "replica/credentials.h"
 #include "replica/orphan_collector.h"
 #include "requests/request_id.h"
@@ -76,18 +75,21 @@ ResultTask<proto::TenantCredential> OperatorApi::PutTenant(Caller caller,
 ResultTask<proto::TenantCredential> OperatorApi::ChangeTenant(Caller caller, TenantChange change) {
   CAPSULE_CO_ASSIGN_OR_RETURN(const proto::TenantRecord record,
                               co_await tenants_.Apply(std::move(change), caller.deadline));
-  if (record.revision() > 1) {
-    caller.tenant = std::make_shared<const proto::TenantRecord>(record);
-    proto::CellRequest apply = MakeCellRequest(caller);
-    apply.mutable_apply_tenant();
-    const auto responses = co_await router_.CollectFromEveryCell(apply, caller.deadline);
-    if (!responses.ok()) co_return responses.status();
-  }
+  CAPSULE_CO_RETURN_IF_ERROR(co_await ApplyTenantPolicy(caller, record));
   proto::TenantCredential result;
   *result.mutable_tenant() = record.tenant();
   result.set_credential(
       MakeTenantCredential(secrets_, record.tenant().name(), record.credential_nonce()));
   co_return result;
+}
+
+Task<absl::Status> OperatorApi::ApplyTenantPolicy(Caller caller, proto::TenantRecord record) {
+  if (!record.has_tenant() || record.revision() == 1) co_return absl::OkStatus();
+  caller.tenant = std::make_shared<const proto::TenantRecord>(std::move(record));
+  proto::CellRequest request = MakeCellRequest(caller);
+  request.mutable_apply_tenant();
+  const auto responses = co_await router_.CollectFromEveryCell(request, caller.deadline);
+  co_return responses.status();
 }
 
 // From the mirror, so that concurrent calls share one read of each cell.
@@ -200,16 +202,35 @@ ResultTask<proto::VerifyResult> OperatorApi::VerifyFleet(Caller caller, proto::E
   co_return total;
 }
 
+Task<absl::Status> OperatorApi::ReplayTenantChanges(Caller caller) {
+  CAPSULE_CO_ASSIGN_OR_RETURN(const auto switches, co_await switches_.Refresh(caller.deadline));
+  std::vector<Address> node_addresses;
+  for (const proto::SwitchSpec& spec : switches) {
+    CAPSULE_CO_ASSIGN_OR_RETURN(node_addresses.emplace_back(), Address::Parse(spec.node_address()));
+  }
+  const TenantChangeLog::Records copies = co_await tenant_log_.Read(node_addresses);
+  tenants_.DiscardReservedIds();
+  for (const auto& [name, copy] : copies) {
+    CAPSULE_CO_ASSIGN_OR_RETURN(const auto record,
+                                co_await tenants_.Replay(name, copy, caller.deadline));
+    CAPSULE_CO_RETURN_IF_ERROR(co_await ApplyTenantPolicy(caller, record));
+  }
+  co_return absl::OkStatus();
+}
+
 ResultTask<proto::RecoverResult> OperatorApi::RecoverFleet(Caller caller,
                                                            proto::RecoverFleetRequest recovery) {
   proto::CellRequest request = MakeCellRequest(caller);
   request.mutable_status();
   CAPSULE_CO_ASSIGN_OR_RETURN(const auto statuses,
                               co_await router_.CollectFromEveryCell(request, caller.deadline));
-  const bool has_rolled_back = std::ranges::any_of(statuses, [](const proto::CellResponse& status) {
-    return status.cell_status().halt_reason().starts_with(allocator::kRollbackHaltReason);
+  const bool is_halted = std::ranges::any_of(statuses, [](const proto::CellResponse& status) {
+    return !status.cell_status().halt_reason().empty();
   });
-  if (has_rolled_back) CAPSULE_CO_RETURN_IF_ERROR(co_await tenants_.RevokeAllCredentials());
+  if (is_halted) CAPSULE_CO_RETURN_IF_ERROR(co_await ReplayTenantChanges(caller));
+  if (is_halted && !recovery.keep_credentials()) {
+    CAPSULE_CO_RETURN_IF_ERROR(co_await tenants_.RevokeAllCredentials());
+  }
   proto::RecoverResult result;
   for (uint32_t cell = 0; cell < statuses.size(); ++cell) {
     request.set_cell(cell);

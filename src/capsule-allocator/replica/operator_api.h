@@ -5,16 +5,18 @@
 #include "replica/allocation_mirror.h"
 #include "replica/caller.h"
 #include "replica/switch_directory.h"
+#include "replica/tenant_change_log.h"
 
 namespace capsule::replica {
 
 // Front-end thread only. control.proto documents the calls.
 class OperatorApi {
  public:
-  OperatorApi(CellRouter& router, TenantDirectory& tenants, SwitchDirectory& switches,
-              AllocationMirror& mirror, const AllocatorSecrets& secrets)
+  OperatorApi(CellRouter& router, TenantDirectory& tenants, TenantChangeLog& tenant_log,
+              SwitchDirectory& switches, AllocationMirror& mirror, const AllocatorSecrets& secrets)
       : router_(router),
         tenants_(tenants),
+        tenant_log_(tenant_log),
         switches_(switches),
         mirror_(mirror),
         secrets_(secrets) {}
@@ -37,9 +39,14 @@ class OperatorApi {
   Task<absl::Status> CheckDeletion(TenantChange& change, TimePoint deadline);
   ResultTask<uint32_t> ChooseCellForSwitch(const proto::ChangeSwitchRequest& request,
                                            TimePoint deadline);
+  // Brings the tenant records, and their allocations, up to date with the switches' copies.
+  Task<absl::Status> ReplayTenantChanges(Caller caller);
+  // Applies the networks, rate limit and suspension of `record` to the tenant's allocations.
+  Task<absl::Status> ApplyTenantPolicy(Caller caller, proto::TenantRecord record);
 
   CellRouter& router_;
   TenantDirectory& tenants_;
+  TenantChangeLog& tenant_log_;
   SwitchDirectory& switches_;
   AllocationMirror& mirror_;
   const AllocatorSecrets& secrets_;

@@ -112,6 +112,7 @@ void Replica::CreateComponents() {
   router_.emplace(io_context_, fleet, *host_, *bus_);
   clock_.emplace(*store_);
   request_times_.emplace(*store_, *clock_);
+  tenant_log_.emplace(fleet, secrets_, *bus_, *host_, *router_);
   tenants_.emplace(io_context_, *store_, fleet);
   orphan_collector_.emplace(io_context_, *router_, *tenants_);
   mirror_.emplace(io_context_, *router_,
@@ -119,7 +120,7 @@ void Replica::CreateComponents() {
   switches_.emplace(fleet, *router_);
   relay_.emplace(*router_, *bus_);
   allocation_api_.emplace(*router_, *tenants_, *switches_, *mirror_, *relay_, pool_);
-  operator_api_.emplace(*router_, *tenants_, *switches_, *mirror_, secrets_);
+  operator_api_.emplace(*router_, *tenants_, *tenant_log_, *switches_, *mirror_, secrets_);
   observer_.emplace(FleetObserver::Dependencies{
       io_context_, pool_, *router_, *allocation_api_, *operator_api_, heartbeats_,
       host_->event_log(), std::bind_front(&Replica::IsStoreMemberServing, this)});
@@ -148,7 +149,8 @@ Task<void> Replica::StartCells(std::optional<BackupFile> backup) {
   }
   spdlog::info("the store is ready; starting {} cells", options_.fleet.cell_count);
   host_->Start();
-  tenants_->Start([this] { return CheckStoreConfirmation(options_.fleet, *host_); });
+  tenants_->Start([this] { return FindConfirmedCell(options_.fleet, *host_).status(); },
+                  std::bind_front(&TenantChangeLog::Append, &*tenant_log_));
   request_times_->Start();
   SpawnTask(io_context_, clock_->SynchronizeForever());
   SpawnTask(io_context_, observer_->RefreshForever());
@@ -240,6 +242,10 @@ void Replica::HandleNodeMessage(Address sender, proto::NodeMessage message) {
   } else if (message.has_memory_result()) {
     asio::post(io_context_, [this, message = std::move(message)]() mutable {
       relay_->HandleResult(std::move(*message.mutable_memory_result()));
+    });
+  } else if (message.has_tenant_log()) {
+    asio::post(io_context_, [this, message = std::move(message)] {
+      tenant_log_->HandleLog(message.tenant_log());
     });
   } else {
     host_->HandleNodeMessage(sender, std::move(message));

@@ -102,6 +102,7 @@ class Replica {
   std::optional<AllocationMirror> mirror_;
   std::optional<FleetClock> clock_;
   std::optional<RequestTimes> request_times_;
+  std::optional<TenantChangeLog> tenant_log_;
   std::optional<TenantDirectory> tenants_;
   std::optional<SwitchDirectory> switches_;
   std::optional<MemoryRelay> relay_;

@@ -6,9 +6,9 @@
 
 namespace capsule::replica {
 
-absl::Status CheckStoreConfirmation(const Fleet& fleet, const CellHost& host) {
+absl::StatusOr<uint32_t> FindConfirmedCell(const Fleet& fleet, const CellHost& host) {
   using Head = proto::LedgerHead;
-  bool is_confirmed = false;
+  std::optional<uint32_t> confirmed_cell;
   for (uint32_t cell = 0; cell < fleet.cell_count; ++cell) {
     const Head::Confirmation confirmation = host.GetCell(cell).GetConfirmation();
     if (confirmation == Head::CONFIRMATION_DENIED) {
@@ -17,13 +17,13 @@ absl::Status CheckStoreConfirmation(const Fleet& fleet, const CellHost& host) {
                     "cell {} is halted: the store has lost writes; see `capsule status`", cell));
     }
     // A cell without switches confirms any store.
-    is_confirmed =
-        is_confirmed ||
-        (confirmation == Head::CONFIRMATION_GIVEN &&
-         (fleet.switches.empty() ||
-          std::ranges::find(fleet.switches, cell, &SwitchConfig::cell) != fleet.switches.end()));
+    if (!confirmed_cell && confirmation == Head::CONFIRMATION_GIVEN &&
+        (fleet.switches.empty() ||
+         std::ranges::find(fleet.switches, cell, &SwitchConfig::cell) != fleet.switches.end())) {
+      confirmed_cell = cell;
+    }
   }
-  if (is_confirmed) return absl::OkStatus();
+  if (confirmed_cell) return *confirmed_cell;
   return rpc::MarkDiscarded(absl::UnavailableError(
       "the store has no quorum, or the switches have not confirmed it since its cold start; see "
       "`capsule status`"));

@@ -6,8 +6,8 @@
 
 namespace capsule::replica {
 
-// OK if some cell has confirmed the store and none is halted. One is enough, because a rollback
+// Returns a cell that has confirmed the store, if none is halted. One is enough, because a rollback
 // sets every cell back. Otherwise FAILED_PRECONDITION for a halt, or else UNAVAILABLE. Thread-safe.
-absl::Status CheckStoreConfirmation(const Fleet& fleet, const CellHost& host);
+absl::StatusOr<uint32_t> FindConfirmedCell(const Fleet& fleet, const CellHost& host);
 
 }  // namespace capsule::replica

@@ -1,6 +1,7 @@
 #include "replica/tenant_directory.h"
 
 #include <absl/strings/ascii.h>
+#include <absl/time/clock.h>
 #include <google/protobuf/util/message_differencer.h>
 
 #include <algorithm>
@@ -56,6 +57,9 @@ absl::Status MakeNotFoundError(const std::string& name) {
 }
 
 absl::Status CheckPrecondition(const TenantChange& change, const proto::TenantRecord& record) {
+  if (change.expected_revision.value_or(record.revision()) != record.revision()) {
+    return absl::AbortedError("the tenant was changed during the call");
+  }
   if (!record.has_tenant()) {
     const bool has_never_existed = record.revision() == 0;
     const bool is_missing =
@@ -127,7 +131,8 @@ TenantDirectory::TenantDirectory(asio::io_context& io_context, store::StoreClien
                                  const Fleet& fleet)
     : io_context_(io_context), store_(store), fleet_(fleet), check_store_(MakeStoreStartingError) {}
 
-void TenantDirectory::Start(std::function<absl::Status()> check_store) {
+void TenantDirectory::Start(std::function<absl::Status()> check_store, LogChange log_change) {
+  log_change_ = std::move(log_change);
   check_store_ = std::move(check_store);
   SpawnTask(io_context_, PollVersion());
 }
@@ -136,6 +141,7 @@ Task<void> TenantDirectory::PollVersion() {
   while (true) {
     const TimePoint start_time = Clock::now();
     (co_await RefreshCache()).IgnoreError();
+    if (absl::IsFailedPrecondition(check_store_())) DiscardReservedIds();
     co_await SleepFor(start_time + kTenantPollInterval - Clock::now());
   }
 }
@@ -196,16 +202,13 @@ ResultTask<bool> TenantDirectory::IsDeleted(std::string name, uint32_t tenant_id
   co_return tenant_id <= record.deleted_tenant_id() && tenant_id != record.tenant().id();
 }
 
-ResultTask<TenantRecordPointer> TenantDirectory::FindOrCreate(std::string name,
-                                                              int64_t request_time_ms,
-                                                              TimePoint deadline) {
-  const auto found = co_await Find(name, deadline);
-  if (!absl::IsNotFound(found.status())) co_return found;
-  TenantChange change{Kind::kCreate, name, requests::MakeHistoryEntry("", request_time_ms, 0)};
-  change.limits.set_quota_words(0);
-  const auto created = co_await Apply(change, deadline);
-  if (!absl::IsAlreadyExists(created.status())) CAPSULE_CO_RETURN_IF_ERROR(created.status());
-  co_return co_await Find(name, deadline);
+ResultTask<proto::TenantRecord> TenantDirectory::ReadRecord(std::string name, TimePoint deadline) {
+  const std::string key = kTenantKeyPrefix + name;
+  CAPSULE_CO_ASSIGN_OR_RETURN(const auto value, co_await ReadUntilDeadline(key, deadline));
+  CAPSULE_CO_ASSIGN_OR_RETURN(auto record,
+                              ParseRecord<proto::TenantRecord>(key, value.value_or("")));
+  if (!record.has_tenant() && record.revision() > 0) co_await SleepFor(kTenantCacheLeaseWait);
+  co_return record;
 }
 
 ResultTask<uint32_t> TenantDirectory::TakeTenantId(uint32_t deleted_tenant_id, TimePoint deadline) {
@@ -214,7 +217,7 @@ ResultTask<uint32_t> TenantDirectory::TakeTenantId(uint32_t deleted_tenant_id, T
     store::Transaction transaction;
     transaction.guard_key = kReservationKey;
     CAPSULE_CO_ASSIGN_OR_RETURN(transaction.expected_value,
-                                co_await ReadUntilDeadline(kReservationKey, deadline));
+                                co_await ReadKeyUntil(store_, kReservationKey, deadline));
     CAPSULE_CO_ASSIGN_OR_RETURN(auto reservation,
                                 ParseRecord<proto::TenantIdReservation>(
                                     kReservationKey, transaction.expected_value.value_or("")));
@@ -229,6 +232,16 @@ ResultTask<uint32_t> TenantDirectory::TakeTenantId(uint32_t deleted_tenant_id, T
     }
   }
   co_return ++last_used_id_;
+}
+
+Task<absl::Status> TenantDirectory::AssignTenantId(proto::TenantRecord& record,
+                                                   TimePoint deadline) {
+  if (record.has_tenant()) co_return absl::OkStatus();
+  CAPSULE_CO_ASSIGN_OR_RETURN(const uint32_t id,
+                              co_await TakeTenantId(record.deleted_tenant_id(), deadline));
+  record.mutable_tenant()->set_id(id);
+  if (record.revision() == 0) record.set_home_cell((id - 1) % fleet_.cell_count);
+  co_return absl::OkStatus();
 }
 
 ResultTask<std::optional<proto::TenantRecord>> TenantDirectory::TryApply(const TenantChange& change,
@@ -254,16 +267,15 @@ ResultTask<std::optional<proto::TenantRecord>> TenantDirectory::TryApply(const T
   const absl::Status status = CheckPrecondition(change, record);
   if (absl::IsAborted(status)) co_return status;
   if (status.ok() && change.kind != Kind::kDelete) {
-    if (!record.has_tenant()) {
-      CAPSULE_CO_ASSIGN_OR_RETURN(const uint32_t id,
-                                  co_await TakeTenantId(record.deleted_tenant_id(), deadline));
-      record.mutable_tenant()->set_id(id);
-      if (record.revision() == 0) record.set_home_cell((id - 1) % fleet_.cell_count);
-    }
+    CAPSULE_CO_RETURN_IF_ERROR(co_await AssignTenantId(record, deadline));
     if (ChangeTenant(change, fleet_, record)) transaction.puts.push_back(MakeNewVersion());
   } else if (status.ok() && record.has_tenant()) {
     RemoveTenant(record, transaction);
     transaction.puts.push_back(MakeNewVersion());
+  }
+  if (status.ok()) {
+    record.set_change_unix_us(
+        std::max(absl::ToUnixMicros(absl::Now()), record.change_unix_us() + 1));
   }
 
   requests::HistoryEntry entry = change.request;
@@ -286,7 +298,8 @@ ResultTask<proto::TenantRecord> TenantDirectory::Apply(TenantChange change, Time
   while (!record) {
     CAPSULE_CO_ASSIGN_OR_RETURN(record, co_await TryApply(change, deadline));
   }
-  // Also for a repeated request, whose first copy may still be waiting.
+  // Both also for a repeated request, whose first copy may still be waiting.
+  if (log_change_) CAPSULE_CO_RETURN_IF_ERROR(co_await log_change_(change.name, *record, deadline));
   if (record->revision() > 1 || !record->has_tenant()) co_await SleepFor(kTenantCacheLeaseWait);
   co_return *std::move(record);
 }
@@ -303,6 +316,35 @@ ResultTask<proto::TenantList> TenantDirectory::List() {
     if (record.has_tenant()) *list.add_tenants() = std::move(*record.mutable_tenant());
   }
   co_return list;
+}
+
+ResultTask<proto::TenantRecord> TenantDirectory::Replay(std::string name, proto::TenantRecord copy,
+                                                        TimePoint deadline) {
+  const std::string key = kTenantKeyPrefix + name;
+  while (true) {
+    CAPSULE_CO_ASSIGN_OR_RETURN(const auto value, co_await ReadKeyUntil(store_, key, deadline));
+    CAPSULE_CO_ASSIGN_OR_RETURN(auto record,
+                                ParseRecord<proto::TenantRecord>(key, value.value_or("")));
+    if (record.change_unix_us() >= copy.change_unix_us()) co_return record;
+    store::Transaction transaction{key, value, {MakeNewVersion()}, {}};
+    if (record.has_tenant() && record.tenant().id() != copy.tenant().id())
+      RemoveTenant(record, transaction);
+    if (copy.has_tenant()) {
+      // The reservation of the copy's own ID may be lost too.
+      CAPSULE_CO_RETURN_IF_ERROR(co_await AssignTenantId(record, deadline));
+      const uint32_t id = record.tenant().id();
+      *record.mutable_tenant() = copy.tenant();
+      record.mutable_tenant()->set_id(id);
+      record.set_credential_nonce(copy.credential_nonce());
+      record.set_may_span_cells(copy.may_span_cells());
+    }
+    record.set_home_cell(copy.home_cell());
+    record.set_revision(std::max(record.revision() + 1, copy.revision()));
+    record.set_change_unix_us(copy.change_unix_us());
+    transaction.puts.push_back({key, record.SerializeAsString()});
+    const store::CommitResult result = co_await Commit(store_, transaction);
+    if (result.outcome == store::CommitOutcome::kCommitted) co_return record;
+  }
 }
 
 Task<absl::Status> TenantDirectory::RevokeAllCredentials() {

@@ -41,31 +41,42 @@ struct TenantChange {
   // may not be deleted.
   uint32_t checked_tenant_id = 0;
   absl::Status check_status{};
+  // The revision that the record must have.
+  std::optional<uint64_t> expected_revision{};
 };
 
 // Front-end thread only. Every call fails with UNAVAILABLE when the store does not answer by
 // `deadline`.
 class TenantDirectory {
  public:
+  // See TenantChangeLog::Append.
+  using LogChange = std::function<Task<absl::Status>(std::string, proto::TenantRecord, TimePoint)>;
+
   TenantDirectory(asio::io_context& io_context, store::StoreClient& store, const Fleet& fleet);
 
   // Call it once the store is initialized. Until then a missing record proves nothing. No
   // record is read or written while `check_store` returns an error.
-  void Start(std::function<absl::Status()> check_store);
+  void Start(std::function<absl::Status()> check_store, LogChange log_change = nullptr);
 
   // NOT_FOUND when there is no such tenant.
   ResultTask<TenantRecordPointer> Find(std::string name, TimePoint deadline);
   // The tenants of one name have ascending IDs, so a record proves the deletion of all up to its
   // deleted_tenant_id, and a stale one never that of a later tenant.
   ResultTask<bool> IsDeleted(std::string name, uint32_t tenant_id, TimePoint deadline);
-  // Creates a missing tenant with the default limits, at most once for each `request_time_ms`.
-  ResultTask<TenantRecordPointer> FindOrCreate(std::string name, int64_t request_time_ms,
-                                               TimePoint deadline);
+  // Bypasses the cache. The record of an unused name is empty, and that of a deleted tenant is
+  // returned once no replica caches the tenant.
+  ResultTask<proto::TenantRecord> ReadRecord(std::string name, TimePoint deadline);
   // Returns the record as the first copy of the request left it, once no replica caches an older
-  // one. ABORTED, which is not stored: `checked_tenant_id` is not the current tenant's.
+  // one. ABORTED, which is not stored: `checked_tenant_id` or `expected_revision` is outdated.
   ResultTask<proto::TenantRecord> Apply(TenantChange change, TimePoint deadline);
   // In name order.
   ResultTask<proto::TenantList> List();
+  // For a store that has lost writes: another replica may reserve this replica's IDs again.
+  void DiscardReservedIds() { last_used_id_ = last_reserved_id_; }
+  // Gives the tenant the state in `copy`, unless the store has a later one. Returns the stored
+  // record. It also works while a cell is halted.
+  ResultTask<proto::TenantRecord> Replay(std::string name, proto::TenantRecord copy,
+                                         TimePoint deadline);
   // For a store that has lost writes, among which may be revocations. Requires a halted cell, so
   // that a late copy of a recovery revokes nothing.
   Task<absl::Status> RevokeAllCredentials();
@@ -78,6 +89,8 @@ class TenantDirectory {
   Task<store::ReadResult> ReadUntilDeadline(std::string key, TimePoint deadline);
   // Returns an unused ID above `deleted_tenant_id`.
   ResultTask<uint32_t> TakeTenantId(uint32_t deleted_tenant_id, TimePoint deadline);
+  // Gives a record without a tenant an ID and a home cell.
+  Task<absl::Status> AssignTenantId(proto::TenantRecord& record, TimePoint deadline);
   // Returns nothing when the write conflicted or its outcome is unknown.
   ResultTask<std::optional<proto::TenantRecord>> TryApply(const TenantChange& change,
                                                           TimePoint deadline);
@@ -86,6 +99,7 @@ class TenantDirectory {
   store::StoreClient& store_;
   const Fleet& fleet_;
   std::function<absl::Status()> check_store_;
+  LogChange log_change_;
 
   absl::flat_hash_map<std::string, TenantRecordPointer> cache_;
   // The version key at the last poll.

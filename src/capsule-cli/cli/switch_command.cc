@@ -259,18 +259,21 @@ absl::Status Verify(Context& context) {
       "the switches could not all be shown to match the ledger; see `capsule status`");
 }
 
-absl::Status Recover(Context& context) {
+absl::Status Recover(Context& context, bool keep_credentials) {
   CAPSULE_ASSIGN_OR_RETURN(const auto client, context.Connect());
-  CAPSULE_ASSIGN_OR_RETURN(const std::vector<uint32_t> cells, client->RecoverFleet());
+  CAPSULE_ASSIGN_OR_RETURN(const std::vector<uint32_t> cells,
+                           client->RecoverFleet(keep_credentials));
   context.PrintResult({{"recovered_cells", cells}},
                       cells.empty() ? "no cell is halted"
                                     : fmt::format("recovered cells {}", fmt::join(cells, ", ")));
   if (cells.empty()) return absl::OkStatus();
   context.PrintProgress(
-      "Repeat the tenant changes that the store has lost, above all deletions and credential "
-      "rotations. "
-      "Unless you restored a backup, each tenant needs `capsule tenant update NAME "
-      "--rotate-credential`.");
+      "Check `capsule tenant list`: it lacks the changes that no running switch remembers.");
+  if (!keep_credentials) {
+    context.PrintProgress(
+        "Every tenant's credential is revoked. Write the new ones with `capsule tenant "
+        "export-profiles DIRECTORY`.");
+  }
   return absl::OkStatus();
 }
 
@@ -299,9 +302,13 @@ void AddSwitchCommands(CLI::App& app, Context& context) {
 void AddLedgerCommands(CLI::App& app, Context& context) {
   context.SetAction(*app.add_subcommand("verify", "Compare the ledger with the switches' bounds"),
                     [&context] { return Verify(context); });
-  context.SetAction(
-      *app.add_subcommand("recover", "Resume halted cells, discarding their contents"),
-      [&context] { return Recover(context); });
+  CLI::App& recover = *app.add_subcommand(
+      "recover", "Resume halted cells, discarding their contents and every credential");
+  auto keep_credentials = std::make_shared<bool>(false);
+  recover.add_flag("--keep-credentials", *keep_credentials,
+                   "Only if no rotation or deletion of a tenant can be lost");
+  context.SetAction(recover,
+                    [&context, keep_credentials] { return Recover(context, *keep_credentials); });
 }
 
 }  // namespace capsule::cli

@@ -1,8 +1,11 @@
-// capsule tenant create|update|suspend|resume|delete|show|list.
+// capsule tenant create|update|suspend|resume|delete|show|list|export-profiles.
+#include <absl/strings/ascii.h>
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <future>
 
+#include "base/file.h"
 #include "base/status.h"
 #include "cli/arguments.h"
 #include "cli/commands.h"
@@ -11,6 +14,9 @@
 
 namespace capsule::cli {
 namespace {
+
+// An update of a tenant takes about 0.3 s.
+constexpr size_t kMaxConcurrentExports = 64;
 
 struct TenantOptions {
   std::string name;
@@ -40,14 +46,57 @@ std::string FormatTenants(const std::vector<TenantInfo>& tenants) {
   return FormatColumns(rows);
 }
 
-absl::Status ChangeTenant(Context& context, const TenantOptions& options, bool is_new) {
-  CAPSULE_ASSIGN_OR_RETURN(const ClientOptions client_options, context.LoadClientOptions());
-  CAPSULE_ASSIGN_OR_RETURN(const auto client, context.Connect());
+absl::Status CheckOutputPath(Context& context, const std::string& path) {
   std::error_code ignored;
-  if (std::filesystem::equivalent(options.output_profile_path,
-                                  ResolveProfilePath(context.GetProfilePath()), ignored)) {
-    return MakeInvalidArgument("--output-profile is the operator's profile; choose another path");
+  if (std::filesystem::equivalent(path, ResolveProfilePath(context.GetProfilePath()), ignored)) {
+    return MakeInvalidArgument("{} is the operator's profile; choose another path", path);
   }
+  return absl::OkStatus();
+}
+
+absl::Status SaveTenantProfile(Context& context, const std::string& credential,
+                               const std::string& path) {
+  CAPSULE_ASSIGN_OR_RETURN(const ClientOptions options, context.LoadClientOptions());
+  return SaveProfile({options.allocator_addresses, options.ca_certificate_pem, credential}, path);
+}
+
+// A tenant's name may contain any character, so one that is no portable file name is not used.
+std::string GetProfileFileName(const TenantInfo& tenant) {
+  const auto is_portable = [](char character) {
+    return absl::ascii_isalnum(character) || character == '-' || character == '_' ||
+           character == '.';
+  };
+  const bool uses_name =
+      absl::ascii_isalnum(tenant.name[0]) && std::ranges::all_of(tenant.name, is_portable);
+  return uses_name ? tenant.name + ".toml" : fmt::format("_{}.toml", tenant.id);
+}
+
+absl::Status ExportProfiles(Context& context, const std::filesystem::path& directory) {
+  CAPSULE_ASSIGN_OR_RETURN(const auto client, context.Connect());
+  CAPSULE_ASSIGN_OR_RETURN(const auto tenants, client->ListTenants());
+  CAPSULE_RETURN_IF_ERROR(CreatePrivateDirectory(directory));
+  std::vector<std::future<absl::StatusOr<TenantCredential>>> calls;
+  Json paths = Json::object();
+  for (size_t index = 0; index < tenants.size(); ++index) {
+    while (calls.size() < std::min(index + kMaxConcurrentExports, tenants.size())) {
+      const std::string& name = tenants[calls.size()].name;
+      calls.push_back(std::async(std::launch::async,
+                                 [&client, &name] { return client->UpdateTenant(name, {}); }));
+    }
+    CAPSULE_ASSIGN_OR_RETURN(const TenantCredential result, calls[index].get());
+    const std::string path = directory / GetProfileFileName(result.tenant);
+    CAPSULE_RETURN_IF_ERROR(CheckOutputPath(context, path));
+    CAPSULE_RETURN_IF_ERROR(SaveTenantProfile(context, result.credential, path));
+    paths[result.tenant.name] = path;
+  }
+  context.PrintResult({{"profiles", paths}},
+                      fmt::format("wrote {} profiles to {}", tenants.size(), directory.string()));
+  return absl::OkStatus();
+}
+
+absl::Status ChangeTenant(Context& context, const TenantOptions& options, bool is_new) {
+  CAPSULE_ASSIGN_OR_RETURN(const auto client, context.Connect());
+  CAPSULE_RETURN_IF_ERROR(CheckOutputPath(context, options.output_profile_path));
   CAPSULE_ASSIGN_OR_RETURN(const TenantCredential result,
                            is_new ? client->CreateTenant(options.name, options.update.limits)
                                   : client->UpdateTenant(options.name, options.update));
@@ -55,9 +104,8 @@ absl::Status ChangeTenant(Context& context, const TenantOptions& options, bool i
   Json object = ToJson(result.tenant);
   std::string text = FormatTenants({result.tenant});
   if (!options.output_profile_path.empty()) {
-    const absl::Status saved = SaveProfile(
-        {client_options.allocator_addresses, client_options.ca_certificate_pem, result.credential},
-        options.output_profile_path);
+    const absl::Status saved =
+        SaveTenantProfile(context, result.credential, options.output_profile_path);
     if (!saved.ok()) {
       return MakeError(saved.code(),
                        "{}; the tenant is stored, so run `capsule tenant update --output-profile`",
@@ -151,6 +199,14 @@ void AddTenantCommands(CLI::App& app, Context& context) {
   AddNamedCommand(tenant, context, "delete", "Delete a tenant that has no allocations",
                   DeleteTenant);
   AddNamedCommand(tenant, context, "show", "Show a tenant's limits and usage", ShowTenant);
+
+  CLI::App& export_command = *tenant.add_subcommand(
+      "export-profiles", "Write each tenant's profile, with its current credential");
+  const CLI::Option* directory =
+      export_command.add_option("DIRECTORY", "For the files NAME.toml")->required();
+  context.SetAction(export_command, [&context, directory] {
+    return ExportProfiles(context, directory->as<std::string>());
+  });
 
   context.SetAction(*tenant.add_subcommand("list", "List tenants"), [&context]() -> absl::Status {
     CAPSULE_ASSIGN_OR_RETURN(const auto client, context.Connect());

@@ -41,6 +41,11 @@ void SwitchCore::HandleMessage(TimePoint now, Address sender, proto::NodeMessage
       return HandleMemoryCommand(sender, std::move(*message.mutable_memory_command()));
     case proto::NodeMessage::kInspect:
       return HandleInspect(sender, message.inspect().call_id());
+    case proto::NodeMessage::kTenantLogEntry:
+      if (tenant_log_.size() == kMaxTenantLogEntries) tenant_log_.pop_front();
+      return tenant_log_.push_back(message.tenant_log_entry());
+    case proto::NodeMessage::kReadTenantLog:
+      return SendTenantLog(sender, message.read_tenant_log());
     default:
       return;
   }
@@ -129,6 +134,12 @@ void SwitchCore::HandleInspect(Address sender, uint64_t call_id) {
     inspection.mutable_used_blocks()->Add(used_blocks.begin(), used_blocks.end());
   };
   context_.effects.AddJob(MakeInspectionJob(), send_inspection);
+}
+
+void SwitchCore::SendTenantLog(Address recipient, uint64_t call_id) {
+  proto::TenantLog& log = *context_.effects.AddMessage(recipient).mutable_tenant_log();
+  log.set_call_id(call_id);
+  log.mutable_entries()->Add(tenant_log_.begin(), tenant_log_.end());
 }
 
 AllocationDriver* SwitchCore::ActivateDriver(AllocationId allocation_id) {

@@ -7,6 +7,7 @@
 #pragma once
 
 #include <cstdint>
+#include <deque>
 #include <functional>
 #include <map>
 #include <memory>
@@ -46,6 +47,7 @@ class SwitchCore {
   void HandleConfigure(Address sender, const proto::Configure& configure);
   void HandleMemoryCommand(Address sender, proto::MemoryCommand command);
   void HandleInspect(Address sender, uint64_t call_id);
+  void SendTenantLog(Address recipient, uint64_t call_id);
 
   // Returns the allocation's driver, marked for polling, or null if it has none.
   AllocationDriver* ActivateDriver(AllocationId allocation_id);
@@ -66,6 +68,9 @@ class SwitchCore {
   std::map<AllocationId, AllocationDriver> drivers_;
   // The drivers to poll. The others serve and wait for nothing.
   std::set<AllocationId> active_ids_;
+
+  // The newest values of NodeMessage.tenant_log_entry.
+  std::deque<std::string> tenant_log_;
 
   // Who gets a Report at the next poll.
   std::set<Address> report_recipients_;

@@ -60,4 +60,9 @@ inline constexpr size_t kMaxAllocationSnapshotBytes = size_t{12} << 20;
 // Beyond it, the tenant with the most bytes loses snapshots.
 inline constexpr size_t kMaxStoredSnapshotBytes = size_t{128} << 20;
 
+// ---- Copies of changed tenant records ----
+
+// An entry has at most 600 bytes, so all of them fit one bus message.
+inline constexpr size_t kMaxTenantLogEntries = 16384;
+
 }  // namespace capsule::control

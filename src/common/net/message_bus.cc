@@ -51,11 +51,14 @@ Route GetRoute(const NodeMessage& message) {
     case NodeMessage::kConfigure:
     case NodeMessage::kMemoryCommand:
     case NodeMessage::kInspect:
+    case NodeMessage::kTenantLogEntry:
+    case NodeMessage::kReadTenantLog:
     case NodeMessage::kConnectBack:
       return {.from_allocator = true};
     case NodeMessage::kReport:
     case NodeMessage::kMemoryResult:
     case NodeMessage::kInspection:
+    case NodeMessage::kTenantLog:
       return {.to_allocator = true};
     case NodeMessage::kReplicaMessage:
     case NodeMessage::BODY_NOT_SET:

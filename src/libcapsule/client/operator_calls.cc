@@ -103,9 +103,10 @@ absl::StatusOr<VerifyReport> Client::VerifyFleet() {
   return ConvertResponse(impl_->Call(rpc::kVerifyFleet, proto::Empty()));
 }
 
-absl::StatusOr<std::vector<uint32_t>> Client::RecoverFleet() {
-  CAPSULE_ASSIGN_OR_RETURN(const auto result,
-                           impl_->Call(rpc::kRecoverFleet, proto::RecoverFleetRequest()));
+absl::StatusOr<std::vector<uint32_t>> Client::RecoverFleet(bool keep_credentials) {
+  proto::RecoverFleetRequest request;
+  request.set_keep_credentials(keep_credentials);
+  CAPSULE_ASSIGN_OR_RETURN(const auto result, impl_->Call(rpc::kRecoverFleet, request));
   return std::vector(result.recovered_cells().begin(), result.recovered_cells().end());
 }
 
