@@ -46,18 +46,8 @@ register is the constant 0. An admitted read has 16 words instead of 15. In the 
 datagram and warm CPU caches, a hit takes 124 ns instead of 122 in batches of 32, and 279 ns instead of 264 alone
 (two alternating runs on a busy machine).
 
-The switch cannot stop a store write whose invalidation it has already acknowledged:
-
-| Option | Why not |
-|---|---|
-| A fencing token in the store | Exact, but few stores can check one |
-| A second invalidation after every write | A round trip for each write, and a crash between the two leaves the stale row |
-| Record writes in progress in the switch | A killed origin blocks its keys for good, and a new epoch forgets the record |
-| The successor sends no fill for 1 s; a write that ends later than 850 ms invalidates again before its reply (chosen) | |
-
-So an acknowledged write never leaves a stale row, whatever the pause. What remains is a replaced origin whose store
-write takes over 1 s: reads can return either value until it has invalidated, and the old one until `max_age` if it
-dies first.
+The switch cannot stop a store write whose invalidation it has already acknowledged.
+[cache-takeover.md](cache-takeover.md) deals with that.
 
 Ownership could also follow endpoint 0, so that a standby needs no second `Serve`. But the switch serves hits without
 consulting the endpoint, so the old store's values would outlive the change. The last `Serve` wins instead.

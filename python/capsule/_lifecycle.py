@@ -96,6 +96,9 @@ class CacheServer(_native.CacheServer):
         A store whose keys expire also has `get_ttl(key)`, which returns the seconds that remain or
         None, and `set_with_ttl(key, value, seconds)`. The switch serves no value for longer than
         `max_age` seconds.
+
+        Keys that a killed origin was writing are not cached until the store's optional
+        `fence_earlier_origins()` returns True, which says that those writes cannot take effect.
         """
         self._serve(allocation, store, max_age)
 

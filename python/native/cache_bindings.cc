@@ -131,7 +131,8 @@ class MappingStore final : public services::CacheStore {
   explicit MappingStore(py::object mapping)
       : mapping_(std::move(mapping)),
         has_get_ttl_(py::hasattr(mapping_, "get_ttl")),
-        has_set_with_ttl_(py::hasattr(mapping_, "set_with_ttl")) {}
+        has_set_with_ttl_(py::hasattr(mapping_, "set_with_ttl")),
+        has_fence_(py::hasattr(mapping_, "fence_earlier_origins")) {}
   ~MappingStore() override {
     const py::gil_scoped_acquire acquire;
     mapping_ = {};
@@ -177,6 +178,15 @@ class MappingStore final : public services::CacheStore {
     });
   }
 
+  bool FenceEarlierOrigins() override {
+    if (!has_fence_) return false;
+    bool is_fenced = false;
+    CallMapping([&] {
+      is_fenced = mapping_.attr("fence_earlier_origins")().cast<bool>();
+    }).IgnoreError();
+    return is_fenced;
+  }
+
  private:
   // Reports an exception through sys.unraisablehook, because it has no Python caller.
   absl::Status CallMapping(const std::function<void()>& call) {
@@ -196,6 +206,7 @@ class MappingStore final : public services::CacheStore {
   py::object mapping_;
   const bool has_get_ttl_;
   const bool has_set_with_ttl_;
+  const bool has_fence_;
   OptionalValue value_;
 };
 

@@ -160,7 +160,7 @@ bool TenantDriver::CreateBystander(uint32_t fill_row_count, bool has_traffic) {
 }
 
 void TenantDriver::CreateCache(services::CacheServer& server) {
-  const Owned* owned = Create({.tables = services::Cache::MakeTables(256, {8, 16}).value(),
+  const Owned* owned = Create({.tables = services::Cache::MakeTables(383, {8, 16}).value(),
                                .endpoints = {server.GetAddress().ToString()}},
                               Role::kCache);
   if (!owned || !server.Serve(owned->handle, std::make_shared<services::MemoryStore>()).ok()) {
@@ -175,9 +175,9 @@ uint32_t TenantDriver::DrawRowCount() {
 
 void TenantDriver::Resize(Owned& owned) {
   // A cache gets so few rows that keys share them.
-  const std::vector<uint32_t> row_counts = owned.role == Role::kCache
-                                               ? std::vector{1U, 1 + DrawIndex(random_, 40)}
-                                               : std::vector{DrawRowCount(), DrawRowCount()};
+  const std::vector<uint32_t> row_counts =
+      owned.role == Role::kCache ? std::vector{kBlockWords, 1 + DrawIndex(random_, 40)}
+                                 : std::vector{DrawRowCount(), DrawRowCount()};
   InvokeChange(owned,
                {.kind = CallKind::kResize,
                 .row_counts = row_counts,

@@ -1,5 +1,4 @@
 // Restarts and replacements of the origin, expiry and invalidation.
-#include <absl/synchronization/notification.h>
 #include <gmock/gmock.h>
 
 #include "base/status.h"
@@ -10,59 +9,6 @@ namespace {
 
 using std::chrono::seconds;
 using testing::HasSubstr;
-
-// An origin whose every step the test runs, on a switch of its own.
-struct ManualOrigin {
-  ManualOrigin(const CacheShape& shape, CacheStore& store)
-      : simulated(Cache::MakeTables(1000, shape).value(), {endpoint->GetAddress()}),
-        origin(Open(store)) {
-    endpoint->Accept(simulated.allocation());
-  }
-
-  std::unique_ptr<CacheOrigin> Open(CacheStore& store) const {
-    return CacheOrigin::Open(simulated.allocation(), store, 0).value();
-  }
-  Forward ReceiveWrite(Channel& client_channel, std::string_view value) {
-    EXPECT_OK(cache.SubmitWrite(client_channel, "k", value, 0));
-    std::span<const Forward> forwards;
-    EXPECT_TRUE(WaitUntil([&] {
-      client_channel.Poll();
-      return !(forwards = endpoint->Poll()).empty();
-    }));
-    return forwards[0];
-  }
-  void HandleInvalidation() const {
-    origin->HandleCompletion(channel->Poll(seconds(5))[0], *endpoint, *channel);
-    endpoint->Flush();
-  }
-
-  const std::unique_ptr<Endpoint> endpoint = Endpoint::Open(kAnyLoopbackPort).value();
-  const std::unique_ptr<Channel> channel = Channel::Open().value();
-  SimulatedSwitch simulated;
-  std::unique_ptr<CacheOrigin> origin;
-  Cache cache = Cache::Open(simulated.allocation()).value();
-};
-
-// Holds its first write until the test releases it.
-class BlockingStore : public CacheStore {
- public:
-  explicit BlockingStore(CacheStore& store) : store_(store) {}
-
-  absl::StatusOr<std::optional<std::string_view>> Read(std::string_view key) override {
-    return store_.Read(key);
-  }
-  absl::Status Write(std::string_view key, std::optional<std::string_view> value) override {
-    entered.Notify();
-    released.WaitForNotification();
-    return store_.Write(key, value);
-  }
-
-  absl::Notification entered;
-  absl::Notification released;
-
- private:
-  CacheStore& store_;
-};
 
 TEST_P(CacheTest, NewOriginDiscardsEveryValueOfItsPredecessor) {
   const std::string value(GetParam().value_bytes, 'v');
@@ -92,23 +38,9 @@ TEST_P(CacheTest, ReplacedOriginAbortsAWriteThatItHadReceived) {
   const Forward forward = manual.ReceiveWrite(*channel_, "v");
   const std::unique_ptr<CacheOrigin> successor = manual.Open(*store_);
   manual.origin->HandleForward(forward, *manual.endpoint, *manual.channel);
-  manual.HandleInvalidation();
+  while (manual.channel->GetPendingCount() > 0) manual.HandleInvalidation();
   EXPECT_TRUE(absl::IsAborted(Cache::ParseWrite(channel_->Poll(seconds(5))[0])));
   EXPECT_EQ(store_->GetVersion("k"), 0);
-}
-
-TEST_P(CacheTest, ReplacedOriginAnswersNothingUntilItServesAgain) {
-  MemoryStore other_store;
-  ASSERT_OK(CacheOrigin::Open(switch_.allocation(), other_store, 0));
-  for (uint32_t epoch = 2; epoch <= 3; ++epoch) {
-    EXPECT_THAT(GetMessage(cache_.Get(*channel_, "k").status()), HasSubstr("has replaced"));
-    EXPECT_THAT(GetMessage(cache_.Put(*channel_, "k", "v")), HasSubstr("has replaced"));
-    switch_.LoseContents();
-    switch_.allocation().AdoptEpoch(epoch);
-  }
-  EXPECT_EQ(store_->GetVersion("k"), 0);
-  ASSERT_OK(server_->Serve(switch_.allocation(), store_));
-  EXPECT_OK(cache_.Put(*channel_, "k", "v"));
 }
 
 TEST_P(CacheTest, OriginKeepsItsCacheInANewEpoch) {
@@ -118,29 +50,6 @@ TEST_P(CacheTest, OriginKeepsItsCacheInANewEpoch) {
   switch_.LoseContents();
   switch_.allocation().AdoptEpoch(3);
   ReadUntilHit("k", "v");
-}
-
-TEST_P(CacheTest, StoreWriteThatOutlastsTheTakeoverLeavesNoStaleValue) {
-  BlockingStore blocking_store(*store_);
-  ManualOrigin manual(GetParam(), blocking_store);
-  const auto write_channel = Channel::Open({.timeout = seconds(20)}).value();
-  manual.origin->HandleForward(manual.ReceiveWrite(*write_channel, "new"), *manual.endpoint,
-                               *manual.channel);
-  std::jthread old_origin([&] {
-    while (manual.channel->GetPendingCount() > 0) manual.HandleInvalidation();
-  });
-  blocking_store.entered.WaitForNotification();
-
-  const Allocation& allocation = manual.simulated.allocation();
-  manual.simulated.SetEndpoints({server_->GetAddress()});
-  const auto start_time = std::chrono::steady_clock::now();
-  ASSERT_OK(server_->Serve(allocation, store_));
-  cache_ = Cache::Open(allocation, {.admission_probability = 1}).value();
-  ReadUntilHit("k", std::nullopt);
-  EXPECT_GE(std::chrono::steady_clock::now() - start_time, seconds(1));
-  blocking_store.released.Notify();
-  old_origin.join();
-  Read("k", "new");
 }
 
 TEST_P(CacheTest, SwitchStopsServingAValueAtItsTtlOrMaxAge) {

@@ -42,11 +42,11 @@ TEST(CacheProgramsTest, ReadOfASmallItemHasThirteenWordsOfCodeAndArguments) {
 }
 
 TEST(CacheTablesTest, RowCountsFollowTheBudgetAndShape) {
-  ASSERT_OK_AND_ASSIGN(const auto tables, Cache::MakeTables(601, {8, 30}));
+  ASSERT_OK_AND_ASSIGN(const auto tables, Cache::MakeTables(728, {8, 30}));
   EXPECT_EQ(tables[1].array_count, 6);
   EXPECT_EQ(tables[1].row_count, 100);
-  EXPECT_THAT(GetRowCounts(tables, 1205).value(), testing::ElementsAre(1, 200));
-  EXPECT_THAT(GetRowCounts(tables, 0).value(), testing::ElementsAre(1, 1));
+  EXPECT_THAT(GetRowCounts(tables, 1332).value(), testing::ElementsAre(128, 200));
+  EXPECT_THAT(GetRowCounts(tables, 0).value(), testing::ElementsAre(128, 1));
   EXPECT_FALSE(GetRowCounts({{"other", TablePolicy::kKeyed, 1, 6}}, 100).ok());
   EXPECT_THAT(GetMessage(Cache::MakeTables(600, {251, 8}).status()), HasSubstr("key_bytes is 251"));
   EXPECT_THAT(GetMessage(Cache::MakeTables(600, {8, 1025}).status()), HasSubstr("value_bytes"));
@@ -142,8 +142,7 @@ TEST_P(CacheTest, FillWithAnInvalidatedLeaseHasNoEffect) {
   const CachePrograms& programs = CachePrograms::Get(GetParam());
   const CacheKey key = programs.EncodeKey("k", 0);
   ReadUntilHit("k", std::nullopt);
-  const auto words =
-      programs.MakeInvalidation(key, 0).Call(*channel_, switch_.allocation()).results;
+  const auto words = programs.MakeInvalidation(key).Call(*channel_, switch_.allocation()).results;
   const Word lease = words[kMissState];
   const Word deadline = words[kMissGeneration] + words[kMissTime] + 1'000'000;
   ASSERT_TRUE(IsLease(lease));

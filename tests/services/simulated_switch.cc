@@ -118,6 +118,10 @@ void SimulatedSwitch::SetEndpoints(std::vector<Address> endpoints) {
   const std::scoped_lock lock(mutex_);
   pipeline::Bounds bounds = *pipeline_.FindBounds(info_.id);
   auto access = std::make_shared<pipeline::Access>(*bounds.access);
+  info_.spec.endpoints.clear();
+  for (const Address& endpoint : endpoints) info_.spec.endpoints.push_back(endpoint.ToString());
+  ++info_.revision;
+  allocation_.Update(info_);
   access->endpoints = std::move(endpoints);
   bounds.access = std::move(access);
   pipeline_.Publish(bounds);

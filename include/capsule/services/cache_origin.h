@@ -44,6 +44,12 @@ class CacheStore {
   // Write for a value that expires after `ttl`. The default returns kUnimplemented.
   virtual absl::Status WriteWithTtl(std::string_view key, std::string_view value,
                                     std::chrono::milliseconds ttl);
+
+  // Returns true once no write that an earlier origin began can still take effect, for example
+  // after closing that origin's database connections. After an origin has died, its successor calls
+  // this periodically, and until then does not cache the keys that were being written. The default
+  // returns false.
+  virtual bool FenceEarlierOrigins();
 };
 
 class MemoryStore : public CacheStore {
@@ -53,6 +59,7 @@ class MemoryStore : public CacheStore {
   std::chrono::milliseconds GetTtl(std::string_view key) override;
   absl::Status WriteWithTtl(std::string_view key, std::string_view value,
                             std::chrono::milliseconds ttl) override;
+  bool FenceEarlierOrigins() override;
 
  private:
   using TimePoint = std::chrono::steady_clock::time_point;
@@ -91,11 +98,11 @@ struct CacheOriginCounters {
   uint64_t contended_reads = 0;
   // The value was about to expire.
   uint64_t expiring_reads = 0;
-  // The origin had just replaced another, or the epoch had just begun.
+  // An earlier origin has not finished a write of the key, or the epoch had just begun.
   uint64_t takeover_reads = 0;
   // The client came directly, because the switch was silent or lost.
   uint64_t direct_reads = 0;
-  // The store failed, the channel was full, or the origin has been replaced.
+  // The store failed, the channel was full, or the origin has been replaced or has no lease.
   uint64_t failed_reads = 0;
 
   // After reads and after writes.
@@ -116,20 +123,27 @@ class CacheOrigin {
  public:
   // The origin uses these bits of the tags of its capsules. The rest are those of `tag_prefix`.
   static constexpr uint64_t kTagMask = 0xffff;
+  static constexpr std::chrono::milliseconds kMaintenanceInterval{250};
 
-  // Replaces any earlier origin and discards what the switch holds. Waits for the switch, from a
-  // socket at `local_ip`, and fails if that has not answered within 5 s. `store` must outlive the
+  // Replaces any earlier origin and discards what the switch holds. Waits for the switch, and fails
+  // if that has not answered within 5 s. Also waits up to 5.6 s for the lease of an earlier origin,
+  // unless both have the same `endpoint_address`, that of their Endpoint. `store` must outlive the
   // origin.
   static absl::StatusOr<std::unique_ptr<CacheOrigin>> Open(const Allocation& allocation,
                                                            CacheStore& store, uint64_t tag_prefix,
                                                            const CacheOriginOptions& options = {},
-                                                           uint32_t local_ip = 0);
+                                                           Address endpoint_address = {});
   ~CacheOrigin();
 
   // Replies through `endpoint` and submits fills and invalidations to `channel`.
   void HandleForward(const Forward& forward, Endpoint& endpoint, Channel& channel);
   // Must receive every completion whose tag has the origin's prefix.
   void HandleCompletion(const Completion& completion, Endpoint& endpoint, Channel& channel);
+  // Renews the lease and notices a successor. Call it at least every kMaintenanceInterval. Requests
+  // call it too, so without a timer only an idle origin loses its lease.
+  void Maintain(Channel& channel);
+  // Lets a successor start at once. Flush `channel` afterwards. Every later write fails.
+  void Close(Channel& channel);
 
   const CacheOriginCounters& GetCounters() const;
 
@@ -145,7 +159,7 @@ class CacheServer {
  public:
   // Port 0 selects a free port. Register GetAddress() as endpoint 0 of each cache.
   static absl::StatusOr<std::unique_ptr<CacheServer>> Start(Address local_address);
-  // Joins the thread.
+  // Closes the origins and joins the thread.
   ~CacheServer();
 
   // Becomes the origin of `allocation` as CacheOrigin::Open does, also if it was so before. The

@@ -124,13 +124,13 @@ absl::Status Cache::Write(Channel& channel, std::string_view key,
 absl::Status Cache::Invalidate(Channel& channel, std::string_view key) const {
   CAPSULE_RETURN_IF_ERROR(CheckKey(key));
   const CacheKey encoded = programs_->EncodeKey(key, allocation_id_);
-  return ToStatus(programs_->MakeInvalidation(encoded, 0).Call(channel, allocation_));
+  return ToStatus(programs_->MakeInvalidation(encoded).Call(channel, allocation_));
 }
 
 absl::Status Cache::SubmitInvalidation(Channel& channel, std::string_view key, uint64_t tag) const {
   CAPSULE_RETURN_IF_ERROR(CheckKey(key));
   const CacheKey encoded = programs_->EncodeKey(key, allocation_id_);
-  return SubmitCapsule(programs_->MakeInvalidation(encoded, 0), channel, allocation_, tag);
+  return SubmitCapsule(programs_->MakeInvalidation(encoded), channel, allocation_, tag);
 }
 
 void Cache::PrefetchRead(std::string_view key) const {

@@ -1,25 +1,26 @@
 #include "capsule/services/cache_origin.h"
 
-#include <absl/container/flat_hash_map.h>
+#include <deque>
 
-#include <vector>
-
-#include "base/check.h"
 #include "base/status.h"
-#include "services/cache_generation.h"
+#include "services/cache_operations.h"
+#include "services/cache_ownership.h"
 #include "services/cache_protocol.h"
+#include "services/cache_value_digests.h"
 #include "services/tables.h"
 
 namespace capsule::services {
 namespace {
 
-// The low bits of an invalidation's tag are the index of its write. Other capsules have this one.
-constexpr uint64_t kNoReplyIndex = CacheOrigin::kTagMask;
-constexpr uint32_t kNoIndex = UINT32_MAX;
+// The low bits of an invalidation's tag are the index of its operation. Fills have this one.
+constexpr uint64_t kFillTag = CacheOrigin::kTagMask;
 constexpr size_t kMaxErrorBytes = 256;
-// Before a store write, and again after one that ended late.
+// After a store write that ended without the lease.
 constexpr uint8_t kMaxInvalidationCount = 32;
+// Maintenance needs no timer while this many reads arrive in each of its intervals.
+constexpr uint64_t kReadsPerMaintenanceCheck = 64;
 
+using StoreResult = absl::StatusOr<std::optional<std::string_view>>;
 using Counter = uint64_t CacheOriginCounters::*;
 
 void SendReply(Endpoint& endpoint, const ReplyTarget& target, OriginCode code,
@@ -33,24 +34,25 @@ void SendError(Endpoint& endpoint, const ReplyTarget& target, OriginCode code,
   SendReply(endpoint, target, code, GetMessage(status).substr(0, kMaxErrorBytes));
 }
 
-absl::Status MakeReplacedError() {
-  return absl::FailedPreconditionError(
-      "another origin has replaced the one at endpoint 0; register the new one, or serve again");
+absl::Status MakeLeaseError() {
+  return absl::UnavailableError(
+      "without the switch, the origin cannot tell that its value is current");
 }
 
 }  // namespace
 
-// Follows the two rules of cache_protocol.h and the time limits of cache_generation.h.
+// Follows the two rules of cache_protocol.h. A write of an earlier origin can change the store at
+// any time, so its key is not filled. If its key is unknown, a value is returned only once the
+// switch is known to hold no other, and that origin invalidates again before it replies.
 class alignas(64) CacheOrigin::Impl {
  public:
-  Impl(Allocation allocation, const CacheShape& shape, const CacheGeneration& generation,
-       CacheStore& store, uint64_t tag_prefix, const CacheOriginOptions& options)
+  Impl(Allocation allocation, const CacheShape& shape, Takeover takeover, CacheStore& store,
+       uint64_t tag_prefix, const CacheOriginOptions& options)
       : programs_(CachePrograms::Get(shape)),
         store_(store),
-        generation_(generation),
+        ownership_(std::move(allocation), std::move(takeover), tag_prefix),
         tag_prefix_(tag_prefix),
-        max_age_(options.max_age),
-        allocation_(std::move(allocation)) {}
+        max_age_(options.max_age) {}
 
   void HandleForward(const Forward& forward, Endpoint& endpoint, Channel& channel) {
     const bool is_valid = forward.words.size() == 1 ? HandleWrite(forward, endpoint, channel)
@@ -60,62 +62,37 @@ class alignas(64) CacheOrigin::Impl {
 
   void HandleCompletion(const Completion& completion, Endpoint& endpoint, Channel& channel) {
     const uint64_t index = completion.tag & kTagMask;
-    if (index == kNoReplyIndex) return;
-    CAPSULE_CHECK(index < writes_.size(), "tag {:#x} is not the origin's", completion.tag);
-    PendingWrite& write = writes_[index];
-    PrefetchWrite(write);
-    if (write.is_applied) return ConfirmLateWrite(index, completion, endpoint, channel);
-
-    const std::span<const Word> words = completion.results;
-    if (completion.outcome != Outcome::kReplied || words.size() != kMissNewLease) {
-      return AbortWrite(index, ToStatus(completion), endpoint);
+    if (index == kFillTag) return;
+    absl::Status status;
+    if (index >= CacheOwnership::kFirstTag) {
+      status = ownership_.HandleCompletion(completion, channel);
+    } else {
+      HandleInvalidation(index, completion, endpoint, channel);
     }
-    // The invalidation has replaced a generation of 0 by this origin's.
-    if (words[kMissGeneration] != 0 &&
-        !generation_.Observe(words[kMissGeneration], completion.epoch)) {
-      return AbortWrite(index, MakeReplacedError(), endpoint);
-    }
-    if (Clock::now() > write.invalidation_time + kWriteStartLimit) {
-      return InvalidateOrAbort(index, endpoint, channel);
-    }
-    ApplyWrite(write);
-    if (Clock::now() > write.invalidation_time + kWriteEndLimit) {
-      write.invalidation_count = 0;
-      return ConfirmLateWrite(index, Completion{}, endpoint, channel);
-    }
-    FinishWrite(index, endpoint);
-    // A key that has a row is refilled at once. The store may have kept another value than `value`.
-    if (FindSkipReason(write.key, words[kMissState]) != nullptr) return;
-    if (const auto stored = store_.Read(write.key_text); stored.ok() && FitsShape(*stored)) {
-      Fill(channel, write.key, write.key_text, words[kMissState], words[kMissTime], *stored);
+    while (!waiting_indexes_.empty()) {
+      if (!status.ok()) {
+        AbortOperation(waiting_indexes_.front(), status, endpoint);
+      } else if (!RegisterOrAbort(waiting_indexes_.front(), endpoint, channel)) {
+        break;
+      }
+      waiting_indexes_.pop_front();
     }
   }
+
+  void Maintain(TimePoint now, Channel& channel) {
+    if (ownership_.Maintain(now, channel) && ownership_.has_earlier_writes() && !is_store_fenced_ &&
+        store_.FenceEarlierOrigins()) {
+      is_store_fenced_ = true;
+      ownership_.ForgetEarlierWrites(counters_.fills > 0, channel);
+    }
+  }
+
+  void Close(Channel& channel) { ownership_.Resign(channel); }
 
   const CacheOriginCounters& counters() const { return counters_; }
 
  private:
-  struct PendingWrite {
-    ReplyTarget target;
-    CacheKey key;
-    std::string key_text;
-    std::string value;
-    std::chrono::milliseconds ttl{};
-    // When the latest invalidation was submitted.
-    TimePoint invalidation_time;
-    // Of the store, once is_applied is set.
-    absl::Status status;
-    uint32_t next_free_index = kNoIndex;
-    uint8_t invalidation_count = 0;
-    bool has_value = false;
-    bool is_applied = false;
-  };
-
-  // Writes are rare, so their state is not in the CPU cache. This overlaps the misses.
-  [[gnu::always_inline]] void PrefetchWrite(const PendingWrite& write) const {
-    __builtin_prefetch(&write.target);
-    __builtin_prefetch(&write.value);
-    __builtin_prefetch(&write.next_free_index);
-  }
+  using Operation = CacheOperation;
 
   bool HandleRead(const Forward& forward, Endpoint& endpoint, Channel& channel) {
     CacheKey key;
@@ -127,23 +104,49 @@ class alignas(64) CacheOrigin::Impl {
       return true;
     }
     if (!key_text || (!words.empty() && words.size() < kMissNewLease)) return false;
-    ++counters_.reads;
-    if (!words.empty()) generation_.Observe(words[kMissGeneration], forward.target.epoch);
-    const absl::StatusOr<std::optional<std::string_view>> value = ReadStore(*key_text);
-    if (!value.ok()) {
-      ++counters_.failed_reads;
-      SendError(endpoint, forward.target, kOriginFailed, value.status());
-      return true;
+    if (!words.empty()) ownership_.Observe(words[kMissGeneration], forward.target.epoch, channel);
+    if (words.empty() || counters_.reads % kReadsPerMaintenanceCheck == 0) {
+      Maintain(Clock::now(), channel);
     }
-    SendReply(endpoint, forward.target, value->has_value() ? kOriginOk : kOriginAbsent,
-              value->value_or(""));
-    ++(counters_.*FillAfterMiss(channel, key, *key_text, words, *value));
+    // A read with this origin's generation began before a successor's takeover ended.
+    const bool is_fenced = ownership_.is_replaced() &&
+                           (words.empty() || words[kMissGeneration] != ownership_.generation());
+    const StoreResult value = is_fenced ? MakeReplacedError() : ReadStore(*key_text);
+    if (value.ok() && (words.empty() || ownership_.may_overlap_writes()) && !MayReturn(key, *value))
+        [[unlikely]] {
+      if (words.empty() && !ownership_.allocation().IsSwitchAvailable()) {
+        AnswerRead(forward.target, MakeLeaseError(), endpoint);
+      } else if (const auto index =
+                     AddOperation(forward.target, *key_text, /*is_read=*/true, endpoint)) {
+        StartOperation(*index, endpoint, channel);
+      }
+    } else if (AnswerRead(forward.target, value, endpoint)) {
+      ++(counters_.*FillAfterMiss(channel, key, *key_text, words, *value));
+    }
     return true;
   }
 
-  absl::StatusOr<std::optional<std::string_view>> ReadStore(std::string_view key) {
-    if (generation_.is_replaced()) return MakeReplacedError();
-    absl::StatusOr<std::optional<std::string_view>> value = store_.Read(key);
+  // Call after reading `value` from the store.
+  bool MayReturn(const CacheKey& key, std::optional<std::string_view> value) const {
+    return ownership_.HoldsLease(Clock::now()) &&
+           (!ownership_.has_unregistered_writes() || value_digests_.Contains(key, value));
+  }
+
+  // Returns whether the read succeeded. The caller then counts it in its class.
+  bool AnswerRead(const ReplyTarget& target, const StoreResult& value, Endpoint& endpoint) {
+    ++counters_.reads;
+    if (value.ok()) {
+      SendReply(endpoint, target, value->has_value() ? kOriginOk : kOriginAbsent,
+                value->value_or(""));
+    } else {
+      ++counters_.failed_reads;
+      SendError(endpoint, target, kOriginFailed, value.status());
+    }
+    return value.ok();
+  }
+
+  StoreResult ReadStore(std::string_view key) {
+    StoreResult value = store_.Read(key);
     if (value.ok()) CAPSULE_RETURN_IF_ERROR(CheckValueSize(value->value_or("")));
     return value;
   }
@@ -152,8 +155,7 @@ class alignas(64) CacheOrigin::Impl {
   Counter FillAfterMiss(Channel& channel, const CacheKey& key, std::string_view key_text,
                         std::span<const Word> words, std::optional<std::string_view> value) {
     if (words.empty()) return &CacheOriginCounters::direct_reads;
-    if (words[kMissGeneration] != generation_.value()) {
-      generation_.SubmitRestoration(channel, allocation_, tag_prefix_ | kNoReplyIndex);
+    if (words[kMissGeneration] != ownership_.generation()) {
       return &CacheOriginCounters::takeover_reads;
     }
     if (!FitsShape(value)) return &CacheOriginCounters::oversized_reads;
@@ -172,8 +174,10 @@ class alignas(64) CacheOrigin::Impl {
   // Why the row of `key`, which has `state`, must not be filled. Null if it may.
   Counter FindSkipReason(const CacheKey& key, Word state) {
     if (!IsLease(state)) return &CacheOriginCounters::unadmitted_reads;
-    if (generation_.IsTakingOver()) return &CacheOriginCounters::takeover_reads;
-    if (write_counts_.empty() || !write_counts_.contains(key.hash)) return nullptr;
+    if (ownership_.has_earlier_writes() && ownership_.HasEarlierWrite(key.hash)) {
+      return &CacheOriginCounters::takeover_reads;
+    }
+    if (!operations_.ContainsKey(key.hash)) return nullptr;
     return &CacheOriginCounters::contended_reads;
   }
 
@@ -183,9 +187,9 @@ class alignas(64) CacheOrigin::Impl {
                Word time_us, std::optional<std::string_view> value) {
     const std::chrono::microseconds lifetime = std::clamp(store_.GetTtl(key_text), {}, max_age_);
     if (lifetime.count() <= int64_t{kStateCodeMask}) return &CacheOriginCounters::expiring_reads;
-    const Word deadline = generation_.value() + time_us + lifetime.count();
-    if (!programs_.SubmitFill(channel, allocation_, key, lease, deadline, value,
-                              tag_prefix_ | kNoReplyIndex)) {
+    const Word deadline = ownership_.generation() + time_us + lifetime.count();
+    if (!programs_.SubmitFill(channel, ownership_.allocation(), key, lease, deadline, value,
+                              tag_prefix_ | kFillTag)) {
       return &CacheOriginCounters::failed_reads;
     }
     ++counters_.fills;
@@ -194,7 +198,6 @@ class alignas(64) CacheOrigin::Impl {
 
   bool HandleWrite(const Forward& forward, Endpoint& endpoint, Channel& channel) {
     if (forward.arguments.size() != 1) return false;
-    if (first_free_index_ != kNoIndex) PrefetchWrite(writes_[first_free_index_]);
     const auto header = std::bit_cast<WriteHeader>(forward.arguments[0]);
     const std::chrono::milliseconds ttl(Word{header.ttl_ms});
     if (header.key_size > programs_.GetShape().key_bytes ||
@@ -202,131 +205,192 @@ class alignas(64) CacheOrigin::Impl {
       return false;
     }
     // The other origin may have applied another copy, so the outcome is unknown.
-    if (!generation_.Observe(forward.words[0], forward.target.epoch)) {
+    if (!ownership_.Observe(forward.words[0], forward.target.epoch, channel)) {
       ++counters_.fenced_writes;
       SendError(endpoint, forward.target, kOriginFailed,
-                generation_.is_replaced()
+                ownership_.is_replaced()
                     ? MakeReplacedError()
                     : absl::UnavailableError("the write was sent before this origin started"));
       return true;
     }
-    std::optional<std::string_view> value;
-    if (header.has_value != 0) value = forward.payload.substr(header.key_size);
-    StartWrite(forward.target, forward.payload.substr(0, header.key_size), value, ttl, endpoint,
-               channel);
+    const std::string_view key_text = forward.payload.substr(0, header.key_size);
+    if (const auto index = AddOperation(forward.target, key_text, /*is_read=*/false, endpoint)) {
+      Operation& write = operations_[*index];
+      write.value = forward.payload.substr(header.key_size);
+      write.has_value = header.has_value != 0;
+      write.ttl = ttl;
+      StartOperation(*index, endpoint, channel);
+    }
     return true;
   }
 
-  void StartWrite(const ReplyTarget& target, std::string_view key_text,
-                  std::optional<std::string_view> value, std::chrono::milliseconds ttl,
-                  Endpoint& endpoint, Channel& channel) {
-    if (first_free_index_ == kNoIndex) {
-      if (writes_.size() == kNoReplyIndex) {
-        return SendAbort(endpoint, target,
-                         absl::ResourceExhaustedError("the origin has too many pending writes"));
-      }
-      first_free_index_ = writes_.size();
-      writes_.emplace_back();
+  // Returns the operation's index, or refuses it.
+  std::optional<uint32_t> AddOperation(const ReplyTarget& target, std::string_view key_text,
+                                       bool is_read, Endpoint& endpoint) {
+    const std::optional<uint32_t> index = operations_.Add(
+        programs_.EncodeKey(key_text, target.allocation_id), CacheOwnership::kFirstTag);
+    if (index) {
+      Operation& operation = operations_[*index];
+      operation.target = target;
+      operation.key_text = key_text;
+      operation.invalidation_count = 0;
+      operation.is_read = is_read;
+    } else {
+      RefuseRequest(target, is_read,
+                    absl::ResourceExhaustedError("the origin has too many pending writes"),
+                    endpoint);
     }
-    const uint32_t index = first_free_index_;
-    PendingWrite& write = writes_[index];
-    first_free_index_ = write.next_free_index;
-    write.target = target;
-    write.key = programs_.EncodeKey(key_text, target.allocation_id);
-    write_counts_.prefetch(write.key.hash);
-    write.key_text = key_text;
-    write.value = value.value_or("");
-    write.has_value = value.has_value();
-    write.ttl = ttl;
-    write.invalidation_count = 0;
-    write.is_applied = false;
-    ++write_counts_[write.key.hash];
-    InvalidateOrAbort(index, endpoint, channel);
+    return index;
   }
 
-  absl::Status SubmitInvalidation(uint32_t index, Channel& channel) {
-    PendingWrite& write = writes_[index];
-    if (++write.invalidation_count > kMaxInvalidationCount) {
-      return absl::UnavailableError("the switch did not acknowledge the invalidation in time");
-    }
-    write.invalidation_time = Clock::now();
-    const CacheCapsule capsule = programs_.MakeInvalidation(write.key, generation_.value());
-    if (capsule.Submit(channel, allocation_, tag_prefix_ | index)) return absl::OkStatus();
-    return absl::ResourceExhaustedError("the origin has too many pending capsules");
-  }
-
-  void InvalidateOrAbort(uint32_t index, Endpoint& endpoint, Channel& channel) {
-    if (const absl::Status status = SubmitInvalidation(index, channel); !status.ok()) {
-      AbortWrite(index, status, endpoint);
+  void StartOperation(uint32_t index, Endpoint& endpoint, Channel& channel) {
+    if (!waiting_indexes_.empty() || !RegisterOrAbort(index, endpoint, channel)) {
+      waiting_indexes_.push_back(index);
     }
   }
 
-  void ApplyWrite(PendingWrite& write) {
+  // Sends the operation's first invalidation. Returns false if it must wait for a slot.
+  bool RegisterOrAbort(uint32_t index, Endpoint& endpoint, Channel& channel) {
+    const absl::StatusOr<std::optional<uint32_t>> slot_index = ownership_.AcquireSlot(channel);
+    if (!slot_index.ok()) {
+      AbortOperation(index, slot_index.status(), endpoint);
+      return true;
+    }
+    if (!slot_index->has_value()) return false;
+    Operation& operation = operations_[index];
+    operation.slot_index = **slot_index;
+    const ControlSwap swap = ownership_.ProposeSwap(
+        operation.slot_index, operation.is_read ? 0 : ComputeFingerprint(operation.key.hash),
+        Clock::now());
+    if (!programs_.SubmitRegistration(channel, ownership_.allocation(), operation.key, swap,
+                                      tag_prefix_ | index)) {
+      ownership_.ReleaseSlot(operation.slot_index);
+      AbortOperation(index,
+                     absl::ResourceExhaustedError("the origin has too many pending capsules"),
+                     endpoint);
+    }
+    return true;
+  }
+
+  void HandleInvalidation(uint32_t index, const Completion& completion, Endpoint& endpoint,
+                          Channel& channel) {
+    Operation& operation = operations_[index];
+    operation.Prefetch();
+    if (operation.invalidation_count > 0)
+      return ConfirmLateWrite(index, completion, endpoint, channel);
+
+    const std::span<const Word> words = completion.results;
+    if (completion.outcome != Outcome::kReplied || words.size() != kMissNewLease) {
+      ownership_.ReleaseSlot(operation.slot_index);
+      return AbortOperation(index, ToStatus(completion), endpoint);
+    }
+    if (!ownership_.FinishSwap(operation.slot_index, words[kMissGeneration], completion.epoch,
+                               channel)) {
+      return waiting_indexes_.push_front(index);
+    }
+    if (!operation.is_read) ApplyWrite(operation);
+    ownership_.ReleaseSlot(operation.slot_index);
+    const TimePoint now = Clock::now();
+    Maintain(now, channel);
+    if (operation.is_read) return FinishRead(index, words, endpoint, channel);
+    if (!ownership_.HoldsLease(now)) {
+      ownership_.RecordLateWrite();
+      return ConfirmLateWrite(index, Completion{}, endpoint, channel);
+    }
+    FinishWrite(index, endpoint);
+    // A key that has a row is refilled at once. The store may have kept another value than `value`.
+    if (FindSkipReason(operation.key, words[kMissState]) != nullptr) return;
+    if (const StoreResult value = store_.Read(operation.key_text); value.ok()) {
+      FillAfterInvalidation(channel, operation, words, *value);
+    }
+  }
+
+  // `words` answered the invalidation. Returns the counter for a read.
+  Counter FillAfterInvalidation(Channel& channel, const Operation& operation,
+                                std::span<const Word> words,
+                                std::optional<std::string_view> value) {
+    if (ownership_.has_unregistered_writes()) value_digests_.Insert(operation.key, value);
+    if (!FitsShape(value)) return &CacheOriginCounters::oversized_reads;
+    if (const Counter counter = FindSkipReason(operation.key, words[kMissState])) return counter;
+    return Fill(channel, operation.key, operation.key_text, words[kMissState], words[kMissTime],
+                value);
+  }
+
+  void FinishRead(uint32_t index, std::span<const Word> words, Endpoint& endpoint,
+                  Channel& channel) {
+    const Operation& read = operations_.Release(index);
+    StoreResult value = ReadStore(read.key_text);
+    if (!ownership_.HoldsLease(Clock::now())) value = MakeLeaseError();
+    if (AnswerRead(read.target, value, endpoint)) {
+      ++(counters_.*FillAfterInvalidation(channel, read, words, *value));
+    }
+  }
+
+  void ApplyWrite(Operation& write) {
     std::optional<std::string_view> value;
     if (write.has_value) value = write.value;
     write.status = value && write.ttl.count() > 0
                        ? store_.WriteWithTtl(write.key_text, *value, write.ttl)
                        : store_.Write(write.key_text, value);
-    write.is_applied = true;
     if (write.status.ok()) ++counters_.applied_writes;
   }
 
-  // Invalidates until `completion` is an acknowledgement. See kWriteEndLimit.
+  // Invalidates until `completion` is an acknowledgement. A successor that did not find the write's
+  // registration may have filled the old value.
   void ConfirmLateWrite(uint32_t index, const Completion& completion, Endpoint& endpoint,
                         Channel& channel) {
-    if (completion.outcome != Outcome::kReplied) {
-      const absl::Status status = SubmitInvalidation(index, channel);
-      if (status.ok()) return;
-      writes_[index].status.Update(status);
+    if (Operation& write = operations_[index]; completion.outcome != Outcome::kReplied) {
+      if (++write.invalidation_count <= kMaxInvalidationCount &&
+          programs_.MakeInvalidation(write.key).Submit(channel, ownership_.allocation(),
+                                                       tag_prefix_ | index)) {
+        return;
+      }
+      write.status.Update(
+          absl::UnavailableError("the switch did not acknowledge the invalidation in time"));
     }
     FinishWrite(index, endpoint);
   }
 
   void FinishWrite(uint32_t index, Endpoint& endpoint) {
-    const PendingWrite& write = ReleaseWrite(index);
+    const Operation& write = operations_.Release(index);
     if (write.status.ok()) return SendReply(endpoint, write.target, kOriginOk);
     SendError(endpoint, write.target, kOriginFailed, write.status);
   }
 
-  void AbortWrite(uint32_t index, const absl::Status& reason, Endpoint& endpoint) {
-    SendAbort(endpoint, ReleaseWrite(index).target, reason);
+  void AbortOperation(uint32_t index, const absl::Status& reason, Endpoint& endpoint) {
+    const Operation& operation = operations_.Release(index);
+    RefuseRequest(operation.target, operation.is_read, reason, endpoint);
   }
 
-  void SendAbort(Endpoint& endpoint, const ReplyTarget& target, const absl::Status& reason) {
-    ++counters_.aborted_writes;
-    SendError(endpoint, target, kOriginAborted, reason);
+  void RefuseRequest(const ReplyTarget& target, bool is_read, const absl::Status& reason,
+                     Endpoint& endpoint) {
+    if (is_read) {
+      AnswerRead(target, reason, endpoint);
+    } else {
+      ++counters_.aborted_writes;
+      SendError(endpoint, target, kOriginAborted, reason);
+    }
   }
 
-  // Deregisters the key. The entry stays intact until the next write starts.
-  const PendingWrite& ReleaseWrite(uint32_t index) {
-    PendingWrite& write = writes_[index];
-    const auto count = write_counts_.find(write.key.hash);
-    CAPSULE_CHECK(count != write_counts_.end(), "write {} completed twice", index);
-    if (--count->second == 0) write_counts_.erase(count);
-    write.next_free_index = std::exchange(first_free_index_, index);
-    return write;
-  }
-
-  // A miss without a fill uses only the first 64 bytes.
+  // A miss without a fill uses only the first counters and the start of ownership_.
   const CachePrograms& programs_;
   CacheStore& store_;
-  CacheGeneration generation_;
   CacheOriginCounters counters_;
+  CacheOwnership ownership_;
   const uint64_t tag_prefix_;
   const std::chrono::milliseconds max_age_;
-  const Allocation allocation_;
-  // The pending writes of each key hash.
-  absl::flat_hash_map<Word, uint32_t> write_counts_;
-  // Entries are reused, with the capacity of their strings.
-  std::vector<PendingWrite> writes_;
-  uint32_t first_free_index_ = kNoIndex;
+  CacheOperations operations_;
+  // Operations that wait for a slot.
+  std::deque<uint32_t> waiting_indexes_;
+  ValueDigests value_digests_;
+  bool is_store_fenced_ = false;
 };
 
 absl::StatusOr<std::unique_ptr<CacheOrigin>> CacheOrigin::Open(const Allocation& allocation,
                                                                CacheStore& store,
                                                                uint64_t tag_prefix,
                                                                const CacheOriginOptions& options,
-                                                               uint32_t local_ip) {
+                                                               Address endpoint_address) {
   if ((tag_prefix & kTagMask) != 0) {
     return MakeInvalidArgument("tag_prefix is {:#x}, but its bits {:#x} must be zero", tag_prefix,
                                kTagMask);
@@ -337,9 +401,9 @@ absl::StatusOr<std::unique_ptr<CacheOrigin>> CacheOrigin::Open(const Allocation&
   }
   const std::optional<CacheShape> shape = FindCacheShape(allocation.GetInfo().spec.tables);
   if (!shape) return MakeWrongTablesError(allocation, "Cache");
-  CAPSULE_ASSIGN_OR_RETURN(const auto generation, CacheGeneration::Claim(allocation, local_ip));
+  CAPSULE_ASSIGN_OR_RETURN(Takeover takeover, TakeOverCache(allocation, endpoint_address));
   return std::unique_ptr<CacheOrigin>(new CacheOrigin(
-      std::make_unique<Impl>(allocation, *shape, generation, store, tag_prefix, options)));
+      std::make_unique<Impl>(allocation, *shape, std::move(takeover), store, tag_prefix, options)));
 }
 
 CacheOrigin::CacheOrigin(std::unique_ptr<Impl> impl) : impl_(std::move(impl)) {}
@@ -353,6 +417,10 @@ void CacheOrigin::HandleCompletion(const Completion& completion, Endpoint& endpo
                                    Channel& channel) {
   impl_->HandleCompletion(completion, endpoint, channel);
 }
+
+void CacheOrigin::Maintain(Channel& channel) { impl_->Maintain(Clock::now(), channel); }
+
+void CacheOrigin::Close(Channel& channel) { impl_->Close(channel); }
 
 const CacheOriginCounters& CacheOrigin::GetCounters() const { return impl_->counters(); }
 

@@ -23,7 +23,7 @@ constexpr std::string_view kReadPrologue = R"(
     .local    zero
       row   index, stored_hash, key_hash
       time  value.1
-      read  value.0, generations[zero]
+      read  value.0, control[zero]
       add   limit, value.0, value.1
       add   limit, limit, key_tag)";
 
@@ -73,22 +73,24 @@ constexpr std::string_view kAdmittedRefetch = R"(
       forward zero, value.2)";
 
 constexpr std::string_view kWriteSource = R"(
-    .array    generations
+    .array    control
     .argument header
     .result   generation
     .local    zero
-      read  generation, generations[zero]
+      read  generation, control[zero]
       forward zero)";
 
+// An invalidation omits the lines with "slot", and a registration those with "zero".
 constexpr std::string_view kInvalidationSource = R"(
+    .argument slot_index, expected_slot, desired_slot
     .argument key_hash
     .argument key_tail
-    .argument generation
-    .result   lease, found_generation, now
+    .result   lease, control_word, now
     .local    zero
       row   index, stored_hash, key_hash
       time  now
-      cas   found_generation, generations[zero], zero, generation
+      read  control_word, control[zero]
+      cas   control_word, control[slot_index], expected_slot, desired_slot
       read  found, stored_hash[index]
       jne   found, key_hash, done
       read  found_tail, stored_tail[index]
@@ -144,7 +146,7 @@ size_t CountValueWords(const CacheShape& shape) {
 const Program* AssembleForShape(const CacheShape& shape, std::string_view source,
                                 std::vector<std::string_view> omitted_names = {}) {
   constexpr std::string_view kArrays = R"(
-    .array generations, stored_hash
+    .array control, stored_hash
     .array stored_tail
     .array stored_state, stored_value[{word_count}])";
   const size_t word_count = CountValueWords(shape);
@@ -197,7 +199,10 @@ CachePrograms::CachePrograms(const CacheShape& shape)
       key_word_count_(shape.key_bytes > sizeof(Word) ? 2 : 1),
       write_program_(&GetSharedProgram(std::string(kWriteSource))),
       // One program for every value width, because each distinct program of a batch has a cost.
-      invalidation_program_(AssembleForShape({shape.key_bytes, sizeof(Word)}, kInvalidationSource)),
+      invalidation_program_(
+          AssembleForShape({shape.key_bytes, sizeof(Word)}, kInvalidationSource, {"slot"})),
+      registration_program_(
+          AssembleForShape({shape.key_bytes, sizeof(Word)}, kInvalidationSource, {"zero"})),
       fill_program_(AssembleForShape(shape, kFillSource)),
       lookup_program_(AssembleForShape(shape, kLookupSource)),
       store_program_(AssembleForShape(shape, kStoreSource)) {
@@ -223,6 +228,17 @@ std::optional<std::string_view> CachePrograms::ParseKey(const Forward& forward, 
     return std::nullopt;
   }
   return text;
+}
+
+bool CachePrograms::SubmitRegistration(Channel& channel, const Allocation& allocation,
+                                       const CacheKey& key, const ControlSwap& swap,
+                                       uint64_t tag) const {
+  const std::array<Word, 5> arguments = {swap.index, swap.expected, swap.desired, key.hash,
+                                         key.tail};
+  return channel.Submit(allocation, *registration_program_,
+                        {.arguments = std::span(arguments).first(3 + key_word_count_),
+                         .tag = tag,
+                         .idempotent = true});
 }
 
 bool CachePrograms::SubmitFill(Channel& channel, const Allocation& allocation, const CacheKey& key,

@@ -1,6 +1,6 @@
 // The capsules of the key cache.
 //
-// The first table is one word, the generation of the current origin (cache_generation.h). A row of
+// The first table starts with the generation of the current origin (cache_control.h). A row of
 // the second is [key hash, key tail (two key words only), state, value words]. The state is either
 //
 //   a lease: a nonce from the switch, or
@@ -115,6 +115,13 @@ struct CacheCapsule {
   Bypass bypass = Bypass::kNever;
 };
 
+// A compare-and-swap of one word of the first table.
+struct ControlSwap {
+  uint32_t index = 0;
+  Word expected = 0;
+  Word desired = 0;
+};
+
 enum class ReadMode : uint8_t {
   // The head of a wide value is a miss.
   kSingleRow,
@@ -155,11 +162,15 @@ class CachePrograms {
   CacheCapsule MakeWrite(WriteHeader header, std::string_view payload) const {
     return {write_program_, {std::bit_cast<Word>(header)}, 1, payload, /*idempotent=*/false};
   }
-  // Also replaces a generation of 0 by `generation`. The reply has the new lease or 0, the
-  // generation that it found, and the time.
-  CacheCapsule MakeInvalidation(const CacheKey& key, Word generation) const {
-    return {invalidation_program_, GetKeyWords(key, generation), key_word_count_ + 1};
+  // The reply has the new lease or 0, the generation, and the time.
+  CacheCapsule MakeInvalidation(const CacheKey& key) const {
+    return {invalidation_program_, {key.hash, key.tail}, key_word_count_};
   }
+  // An invalidation that also executes `swap`, and returns the word that it found instead of the
+  // generation.
+  [[nodiscard]] bool SubmitRegistration(Channel& channel, const Allocation& allocation,
+                                        const CacheKey& key, const ControlSwap& swap,
+                                        uint64_t tag) const;
   // `deadline` is the generation + the expiry time. `value` must fit the shape; absent: the key
   // does not exist. Each capsule completes with Outcome::kSent.
   [[nodiscard]] bool SubmitFill(Channel& channel, const Allocation& allocation, const CacheKey& key,
@@ -198,6 +209,7 @@ class CachePrograms {
   std::array<const Program*, 12> read_programs_{};
   const Program* write_program_;
   const Program* invalidation_program_;
+  const Program* registration_program_;
   const Program* fill_program_;
   const Program* lookup_program_;
   const Program* store_program_;

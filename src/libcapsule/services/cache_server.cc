@@ -17,6 +17,8 @@ namespace {
 
 // The longest that the destructor waits for an idle thread.
 constexpr std::chrono::milliseconds kStopCheckInterval{50};
+// The longest that the destructor waits for a switch.
+constexpr std::chrono::milliseconds kCloseTimeout{100};
 // Below the default timeout of a client, which thus learns that its write was not applied.
 constexpr std::chrono::milliseconds kInvalidationTimeout{800};
 
@@ -32,16 +34,19 @@ class CacheServer::Impl {
           while (!stop.stop_requested()) {
             if (!HandleEvents()) WaitForEvents();
           }
+          CloseOrigins();
         }) {}
 
   absl::Status Serve(const Allocation& allocation, std::shared_ptr<CacheStore> store,
                      const CacheOriginOptions& options) {
     if (store == nullptr) return MakeInvalidArgument("store is null");
     const uint64_t tag_prefix = next_tag_prefix_ += CacheOrigin::kTagMask + 1;
-    CAPSULE_ASSIGN_OR_RETURN(
-        auto origin, CacheOrigin::Open(allocation, *store, tag_prefix, options, address_.ip));
+    CAPSULE_ASSIGN_OR_RETURN(auto origin,
+                             CacheOrigin::Open(allocation, *store, tag_prefix, options, address_));
     const absl::MutexLock lock(&mutex_);
-    caches_.erase(std::exchange(tag_prefixes_[allocation.GetId()], tag_prefix));
+    const uint64_t earlier_prefix = std::exchange(tag_prefixes_[allocation.GetId()], tag_prefix);
+    if (auto node = caches_.extract(earlier_prefix))
+      replaced_origins_.push_back(std::move(node.mapped().origin));
     caches_[tag_prefix] = {std::move(store), std::move(origin)};
     endpoint_->Accept(allocation, tag_prefix);
     return absl::OkStatus();
@@ -69,9 +74,30 @@ class CacheServer::Impl {
     return cache == caches_.end() ? nullptr : cache->second.origin.get();
   }
 
+  // Needs mutex_.
+  void MaintainOrigins() {
+    for (const auto& origin : replaced_origins_) origin->Close(*channel_);
+    replaced_origins_.clear();
+    if (const TimePoint now = Clock::now(); now >= next_maintenance_time_) {
+      next_maintenance_time_ = now + kStopCheckInterval;
+      for (const auto& [tag_prefix, cache] : caches_) cache.origin->Maintain(*channel_);
+    }
+  }
+
+  void CloseOrigins() {
+    const absl::MutexLock lock(&mutex_);
+    for (const auto& [tag_prefix, cache] : caches_) cache.origin->Close(*channel_);
+    MaintainOrigins();
+    const TimePoint deadline = Clock::now() + kCloseTimeout;
+    while (channel_->GetPendingCount() > 0 && Clock::now() < deadline) {
+      channel_->Poll(deadline - Clock::now());
+    }
+  }
+
   // Returns false if there was nothing to do.
   bool HandleEvents() {
     const absl::MutexLock lock(&mutex_);
+    MaintainOrigins();
     const std::span<const Forward> forwards = endpoint_->Poll();
     for (const Forward& forward : forwards) {
       if (CacheOrigin* origin = FindOrigin(forward.tag)) {
@@ -109,6 +135,9 @@ class CacheServer::Impl {
   absl::flat_hash_map<AllocationId, uint64_t> tag_prefixes_;
   // By tag prefix.
   absl::flat_hash_map<uint64_t, ServedCache> caches_;
+  // Serve has replaced these, and the thread closes them.
+  std::vector<std::unique_ptr<CacheOrigin>> replaced_origins_;
+  TimePoint next_maintenance_time_;
   std::jthread thread_;
 };
 

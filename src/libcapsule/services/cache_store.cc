@@ -1,4 +1,6 @@
 // CacheStore and MemoryStore.
+#include <typeinfo>
+
 #include "base/timing.h"
 #include "capsule/services/cache_origin.h"
 
@@ -10,6 +12,11 @@ absl::Status CacheStore::WriteWithTtl(std::string_view /*key*/, std::string_view
                                       std::chrono::milliseconds /*ttl*/) {
   return absl::UnimplementedError("the origin's store does not support a ttl");
 }
+
+bool CacheStore::FenceEarlierOrigins() { return false; }
+
+// It is not thread-safe, so no other call is in progress. A subclass may be.
+bool MemoryStore::FenceEarlierOrigins() { return typeid(*this) == typeid(MemoryStore); }
 
 absl::StatusOr<std::optional<std::string_view>> MemoryStore::Read(std::string_view key) {
   EraseExpiredItems();

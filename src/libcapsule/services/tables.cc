@@ -70,10 +70,11 @@ absl::StatusOr<std::vector<TableSpec>> Cache::MakeTables(uint64_t word_count,
   const uint32_t key_word_count = has_chunks || shape.key_bytes > sizeof(Word) ? 2 : 1;
   const uint32_t array_count =
       key_word_count + 1 + CountWords(std::min(shape.value_bytes, kMaxCacheRowBytes));
-  CAPSULE_ASSIGN_OR_RETURN(const uint32_t row_count, CountRows(word_count, 1, array_count));
+  CAPSULE_ASSIGN_OR_RETURN(const uint32_t row_count,
+                           CountRows(word_count, kCacheControlWordCount, array_count));
   const std::string name =
       fmt::format("cache{}{}", key_word_count * sizeof(Word), has_chunks ? "_chunked" : "");
-  return std::vector<TableSpec>{{"generation", TablePolicy::kDirect, 1, 1},
+  return std::vector<TableSpec>{{"control", TablePolicy::kDirect, kCacheControlWordCount, 1},
                                 {name, TablePolicy::kKeyed, row_count, array_count}};
 }
 
@@ -128,7 +129,10 @@ absl::StatusOr<uint64_t> HeavyHitters::GetWordCount(double error_fraction, uint3
 }
 
 std::optional<CacheShape> FindCacheShape(const std::vector<TableSpec>& tables) {
-  if (tables.size() != 2 || tables[1].array_count > kMaxArrays) return std::nullopt;
+  if (tables.size() != 2 || tables[0].row_count < kCacheControlWordCount ||
+      tables[1].array_count > kMaxArrays) {
+    return std::nullopt;
+  }
   const uint32_t row_bytes = tables[1].array_count * sizeof(Word);
   for (const CacheShape shape :
        {CacheShape{}, CacheShape{8, row_bytes - 16}, CacheShape{.value_bytes = row_bytes - 24}}) {

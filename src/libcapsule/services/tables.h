@@ -15,6 +15,9 @@
 
 namespace capsule::services {
 
+// The rows of a cache's first table, which cache_control.h describes.
+inline constexpr uint32_t kCacheControlWordCount = kBlockWords;
+
 struct SketchShape {
   uint32_t depth;
   uint32_t key_word_count;

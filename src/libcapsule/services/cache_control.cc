@@ -1,0 +1,233 @@
+#include "services/cache_control.h"
+
+#include <absl/functional/function_ref.h>
+
+#include <array>
+#include <numeric>
+#include <random>
+#include <thread>
+
+#include "base/status.h"
+#include "capsule/services/cache_origin.h"
+#include "services/tables.h"
+
+namespace capsule::services {
+namespace {
+
+// In microseconds, 12.7 days.
+constexpr Word kGenerationStep = Word{1} << 40;
+static_assert(std::chrono::microseconds(kGenerationStep) > 11 * kMaxCacheAge);
+// A random addend tells apart the origins that claimed the same step in different epochs.
+constexpr Word kMaxRandomAddend = kGenerationStep / 8;
+// Keeps a state below the key tags.
+constexpr Word kMaxGeneration = Word{1} << 60;
+// For each step. Covers the start of a new epoch.
+constexpr std::chrono::seconds kSwitchTimeout{5};
+constexpr std::chrono::milliseconds kRetryDelay{10};
+// Clock rates may be 5% off.
+constexpr Duration kLeaseExpiryDelay = kOriginLeaseDuration * 112 / 100;
+// With more inherited slots, an origin frees them and treats their writes as unregistered.
+constexpr uint32_t kMaxInheritedSlotCount = kCacheControlWordCount - kFirstSlotIndex - 16;
+
+bool IsRegistration(Word slot_word) { return (slot_word & kFingerprintMask) != 0; }
+
+// The steps of TakeOverCache.
+class TakeoverRun {
+ public:
+  TakeoverRun(const Allocation& allocation, Channel& channel, Address endpoint_address)
+      : allocation_(allocation), channel_(channel) {
+    if (IsFirstEndpoint(allocation, endpoint_address)) {
+      result_.registered_address = endpoint_address;
+      packed_address_ = Word{endpoint_address.ip} << 16 | endpoint_address.port;
+    }
+  }
+
+  absl::StatusOr<Takeover> Run() {
+    CAPSULE_ASSIGN_OR_RETURN(const Word predecessor, ClaimOwnership());
+    if (predecessor != 0 || result_.epoch > 1) {
+      CAPSULE_RETURN_IF_ERROR(FenceSlots(/*keep_registrations=*/true));
+      CAPSULE_RETURN_IF_ERROR(WaitForLease());
+      // Frees the slots that the predecessor has cleared meanwhile.
+      CAPSULE_RETURN_IF_ERROR(FenceSlots(/*keep_registrations=*/true));
+    }
+    const bool lacks_slots = CountRegistrations() > kMaxInheritedSlotCount;
+    CAPSULE_RETURN_IF_ERROR(PublishGeneration(lacks_slots));
+    if (lacks_slots) CAPSULE_RETURN_IF_ERROR(FenceSlots(/*keep_registrations=*/false));
+    result_.lease_start_time = Clock::now();
+    CAPSULE_RETURN_IF_ERROR(CheckOwnership());
+
+    const uint32_t free_count = kCacheControlWordCount - kFirstSlotIndex - CountRegistrations();
+    for (uint32_t index = kFirstSlotIndex; index < kCacheControlWordCount; ++index) {
+      auto& slots = IsRegistration(words_[index]) ? result_.inherited_slots : result_.own_slots;
+      slots.push_back({index, words_[index]});
+    }
+    result_.own_slots.resize(free_count / 2);
+    result_.has_unregistered_writes = words_[kCompletenessIndex] != kAllWritesRegistered;
+    return result_;
+  }
+
+ private:
+  // OK, after a delay, if the capsule of the failed `completion` is to be sent again.
+  static absl::Status WaitForRetry(const Completion& completion, TimePoint deadline) {
+    if (completion.outcome == Outcome::kFaulted || completion.outcome >= Outcome::kRejected ||
+        Clock::now() > deadline) {
+      return ToStatus(completion);
+    }
+    std::this_thread::sleep_for(kRetryDelay);
+    return absl::OkStatus();
+  }
+
+  absl::StatusOr<Completion> SwapWord(uint32_t index, Word expected, Word desired) {
+    const TimePoint deadline = Clock::now() + kSwitchTimeout;
+    while (true) {
+      const Completion completion =
+          MakeControlSwap({index, expected, desired}).Call(channel_, allocation_);
+      if (completion.IsOk()) return completion;
+      CAPSULE_RETURN_IF_ERROR(WaitForRetry(completion, deadline));
+    }
+  }
+
+  // Returns the previous owner.
+  absl::StatusOr<Word> ClaimOwnership() {
+    // Forked processes would draw equal numbers from absl::BitGen.
+    std::random_device random;
+    std::uniform_int_distribution<Word> addends(1, kMaxRandomAddend);
+    const Word increment = kGenerationStep + addends(random);
+    result_.slot_sequence = addends(random);
+    for (Word expected = 0; expected < kMaxGeneration;) {
+      result_.generation = expected + increment;
+      CAPSULE_ASSIGN_OR_RETURN(const Completion completion,
+                               SwapWord(kOwnerIndex, expected, result_.generation));
+      result_.epoch = completion.epoch;
+      // An attempt that got no answer may have written the new generation already.
+      const Word found = completion.results[0];
+      if (found == expected || found == result_.generation) return expected;
+      expected = found;
+    }
+    return MakeError(absl::StatusCode::kOutOfRange,
+                     "allocation {} has had about {} origins, which is the limit; create a new "
+                     "cache",
+                     FormatAllocationId(allocation_.GetId()), kMaxGeneration / kGenerationStep);
+  }
+
+  absl::Status CheckOwnership() {
+    CAPSULE_ASSIGN_OR_RETURN(const Completion completion, SwapWord(kOwnerIndex, 0, 0));
+    if (completion.results[0] == result_.generation) return absl::OkStatus();
+    return MakeError(absl::StatusCode::kAborted, "allocation {} got {} while this origin started",
+                     FormatAllocationId(allocation_.GetId()),
+                     completion.epoch == result_.epoch ? "another origin" : "a new epoch");
+  }
+
+  // Atomically replaces each word from `begin_index` up to `end_index` by `update(index, word)`,
+  // which must be idempotent.
+  absl::Status UpdateWords(uint32_t begin_index, uint32_t end_index,
+                           absl::FunctionRef<Word(uint32_t, Word)> update) {
+    std::vector<uint32_t> indexes(end_index - begin_index);
+    std::iota(indexes.begin(), indexes.end(), begin_index);
+    const TimePoint deadline = Clock::now() + kSwitchTimeout;
+    while (!indexes.empty()) {
+      std::erase_if(indexes, [&](uint32_t index) {
+        return MakeControlSwap({index, words_[index], update(index, words_[index])})
+            .Submit(channel_, allocation_, index);
+      });
+      std::optional<Completion> failure;
+      while (channel_.GetPendingCount() > 0) {
+        for (const Completion& completion : channel_.Poll(kSwitchTimeout)) {
+          const uint32_t index = completion.tag;
+          if (!completion.IsOk()) {
+            failure = completion;
+          } else if (std::exchange(words_[index], completion.results[0]) == completion.results[0]) {
+            words_[index] = update(index, words_[index]);
+            continue;
+          }
+          indexes.push_back(index);
+        }
+      }
+      if (failure) CAPSULE_RETURN_IF_ERROR(WaitForRetry(*failure, deadline));
+      // A word that a successor wrote must never become the expected value of a swap.
+      CAPSULE_RETURN_IF_ERROR(CheckOwnership());
+    }
+    return absl::OkStatus();
+  }
+
+  absl::Status FenceSlots(bool keep_registrations) {
+    return UpdateWords(kFirstSlotIndex, kCacheControlWordCount, [&](uint32_t, Word word) {
+      return keep_registrations && IsRegistration(word) ? word | kInheritedBit
+                                                        : MakeSlotWord(result_.slot_sequence, 0);
+    });
+  }
+
+  uint32_t CountRegistrations() const {
+    return std::ranges::count_if(std::span(words_).subspan(kFirstSlotIndex), IsRegistration);
+  }
+
+  // Requires that the slots are fenced, because a registration renews the lease.
+  absl::Status WaitForLease() {
+    for (const TimePoint end_time = Clock::now() + kLeaseExpiryDelay; Clock::now() < end_time;
+         std::this_thread::sleep_for(kRetryDelay)) {
+      CAPSULE_RETURN_IF_ERROR(
+          UpdateWords(kHolderIndex, kAddressIndex + 1, [](uint32_t, Word word) { return word; }));
+      const Word holder = words_[kHolderIndex];
+      const bool is_vacant = holder == 0 ? result_.epoch == 1 : (holder & kReleasedBit) != 0;
+      // No new read reaches a holder whose address this origin has.
+      if (is_vacant || (packed_address_ != 0 && GetHolderAddress() == result_.registered_address)) {
+        return absl::OkStatus();
+      }
+    }
+    // Endpoint 0 can renew its lease at the allocator.
+    if (!IsFirstEndpoint(allocation_, GetHolderAddress())) return absl::OkStatus();
+    return MakeError(absl::StatusCode::kFailedPrecondition,
+                     "the earlier origin at {} does not answer and is still endpoint 0; register "
+                     "the new origin as endpoint 0, then serve again",
+                     GetHolderAddress().ToString());
+  }
+
+  Address GetHolderAddress() const {
+    const Word packed_address = words_[kAddressIndex] ^ words_[kHolderIndex];
+    return {static_cast<uint32_t>(packed_address >> 16), static_cast<uint16_t>(packed_address)};
+  }
+
+  absl::Status PublishGeneration(bool lacks_slots) {
+    result_.address_word = result_.generation ^ packed_address_;
+    return UpdateWords(0, kFirstSlotIndex, [&](uint32_t index, Word word) {
+      if (index == kOwnerIndex) return word;
+      if (index == kAddressIndex) return result_.address_word;
+      const bool is_complete = index == kCompletenessIndex && !lacks_slots &&
+                               (word == kAllWritesRegistered || (word == 0 && result_.epoch == 1));
+      return is_complete ? kAllWritesRegistered : result_.generation;
+    });
+  }
+
+  const Allocation& allocation_;
+  Channel& channel_;
+  // 0 unless the origin is endpoint 0.
+  Word packed_address_ = 0;
+  // What the switch is expected to hold.
+  std::array<Word, kCacheControlWordCount> words_{};
+  Takeover result_;
+};
+
+}  // namespace
+
+CacheCapsule MakeControlSwap(const ControlSwap& swap) {
+  static const Program& program = GetSharedProgram(R"(
+    .array    control
+    .argument index, expected, desired
+    .result   found
+      cas found, control[index], expected, desired
+      reply)");
+  return {&program, {swap.index, swap.expected, swap.desired}, 3};
+}
+
+bool IsFirstEndpoint(const Allocation& allocation, Address address) {
+  const std::vector<std::string> endpoints = allocation.GetInfo().spec.endpoints;
+  return !endpoints.empty() && endpoints[0] == address.ToString();
+}
+
+absl::StatusOr<Takeover> TakeOverCache(const Allocation& allocation, Address endpoint_address) {
+  CAPSULE_ASSIGN_OR_RETURN(const auto channel,
+                           Channel::Open({.local_address = {endpoint_address.ip, 0}}));
+  return TakeoverRun(allocation, *channel, endpoint_address).Run();
+}
+
+}  // namespace capsule::services

@@ -1,0 +1,78 @@
+// The first table of a cache, in which origins record who serves it and which keys are being
+// written. Origins change its words only by compare-and-swap. See journal/cache-takeover.md.
+#pragma once
+
+#include <absl/status/statusor.h>
+
+#include <chrono>
+#include <vector>
+
+#include "base/timing.h"
+#include "capsule/allocation.h"
+#include "services/cache_protocol.h"
+
+namespace capsule::services {
+
+// A generation identifies an origin. Every word is 0 in a new epoch.
+enum ControlIndex : uint8_t {
+  // The generation whose rows are valid. Reads add it to the time, and each exceeds the last by
+  // more than any lifetime, so raising it expires every row.
+  kGenerationIndex,
+  // The generation of the origin that began a takeover last.
+  kOwnerIndex,
+  // The generation that may hold the origin lease, with kReleasedBit once it has given that up.
+  kHolderIndex,
+  // The holder's generation XOR its endpoint address.
+  kAddressIndex,
+  // kAllWritesRegistered, or the generation of an origin that found registrations missing.
+  kCompletenessIndex,
+  // The remaining words are slots.
+  kFirstSlotIndex,
+};
+inline constexpr Word kReleasedBit = Word{1} << 63;
+inline constexpr Word kAllWritesRegistered = 1;
+
+// A slot registers one write: [kInheritedBit, a sequence number, the key's fingerprint or 0]. A new
+// origin changes every slot, after which its predecessor can register nothing.
+inline constexpr Word kInheritedBit = Word{1} << 63;
+inline constexpr Word kFingerprintMask = 0xffffff;
+
+constexpr Word ComputeFingerprint(Word key_hash) { return std::max<Word>(key_hash >> 40, 1); }
+constexpr Word MakeSlotWord(Word sequence, Word fingerprint) {
+  return (sequence * (kFingerprintMask + 1) & ~kInheritedBit) | fingerprint;
+}
+
+// For this long after a proof that it is the owner, an origin may answer without the switch.
+inline constexpr Duration kOriginLeaseDuration = std::chrono::seconds(5);
+
+struct ControlWord {
+  uint32_t index = 0;
+  Word value = 0;
+};
+
+// A compare-and-swap of one control word. Its result is the value that it found.
+CacheCapsule MakeControlSwap(const ControlSwap& swap);
+
+// The state with which an origin starts.
+struct Takeover {
+  Word generation = 0;
+  uint32_t epoch = 0;
+  TimePoint lease_start_time{};
+  // The origin's address if that is endpoint 0, else the default value.
+  Address registered_address{};
+  Word address_word = 0;
+  Word slot_sequence = 0;
+  // Half of the free slots, which leaves the rest to a successor if this origin dies.
+  std::vector<ControlWord> own_slots{};
+  // Writes of earlier origins that may still reach the store.
+  std::vector<ControlWord> inherited_slots{};
+  // There may be other such writes, of any key.
+  bool has_unregistered_writes = false;
+};
+
+bool IsFirstEndpoint(const Allocation& allocation, Address address);
+
+// Fences every earlier origin, waits until none holds the lease, and expires every row. Blocks.
+absl::StatusOr<Takeover> TakeOverCache(const Allocation& allocation, Address endpoint_address);
+
+}  // namespace capsule::services

@@ -1,0 +1,284 @@
+#include "services/cache_ownership.h"
+
+#include <algorithm>
+
+#include "capsule/client.h"
+#include "capsule/services/cache_origin.h"
+#include "services/tables.h"
+
+namespace capsule::services {
+namespace {
+
+// Lower tags, from kFirstTag on, are those of the swaps that clear the origin's slots.
+enum Tag : uint16_t {
+  kOwnerCheckTag = CacheOwnership::kFirstTag + kCacheControlWordCount,
+  kRestorationTag,
+  kInheritedSlotTag,
+  kResignationTag,
+  kIgnoredTag,
+};
+
+}  // namespace
+
+absl::Status MakeReplacedError() {
+  return absl::FailedPreconditionError(
+      "another origin has replaced the one at endpoint 0; register the new one, or serve again");
+}
+
+void CacheOwnership::Lease::Renew(TimePoint start_time) {
+  // A race between two renewals can only shorten the lease.
+  end_time.store(std::max(end_time.load(), start_time + kOriginLeaseDuration),
+                 std::memory_order_release);
+}
+
+CacheOwnership::CacheOwnership(Allocation allocation, Takeover takeover, uint64_t tag_prefix)
+    : generation_(takeover.generation),
+      epoch_(takeover.epoch),
+      next_maintenance_time_(takeover.lease_start_time),
+      slot_sequence_(takeover.slot_sequence),
+      allocation_(std::move(allocation)),
+      tag_prefix_(tag_prefix),
+      takeover_(std::move(takeover)) {
+  lease_->Renew(takeover_.lease_start_time);
+  for (const ControlWord& word : std::exchange(takeover_.own_slots, {})) {
+    ReleaseSlot(slots_.size());
+    slots_.push_back({word.index, word.value});
+  }
+  UpdateHasEarlierWrites();
+  if (!has_earlier_writes_) next_maintenance_time_ += CacheOrigin::kMaintenanceInterval;
+}
+
+bool CacheOwnership::ObserveOtherGeneration(Word found, uint32_t epoch, Channel& channel) {
+  if (is_replaced_ || epoch < takeover_.epoch) return false;
+  if (found == 0) {
+    // The forward shows that this origin is endpoint 0.
+    restorable_epoch_ = std::max(restorable_epoch_, epoch);
+    StartOwnerCheck(channel);
+    return epoch > takeover_.epoch;
+  }
+  if (epoch > takeover_.epoch || found > generation_) Resign(channel);
+  return false;
+}
+
+bool CacheOwnership::HasEarlierWrite(Word key_hash) const {
+  return std::ranges::any_of(takeover_.inherited_slots, [&](const ControlWord& slot) {
+    return (slot.value & kFingerprintMask) == ComputeFingerprint(key_hash);
+  });
+}
+
+void CacheOwnership::ForgetEarlierWrites(bool has_filled, Channel& channel) {
+  // If one of these is lost, the next origin asks its store again.
+  for (const ControlWord& slot : std::exchange(takeover_.inherited_slots, {})) {
+    SubmitSwap({slot.index, slot.value, slot.value & ~kFingerprintMask}, kIgnoredTag, channel);
+  }
+  SubmitSwap({kCompletenessIndex, generation_, kAllWritesRegistered}, kIgnoredTag, channel);
+  takeover_.has_unregistered_writes &= has_filled;
+  UpdateHasEarlierWrites();
+}
+
+void CacheOwnership::UpdateHasEarlierWrites() {
+  has_earlier_writes_ = takeover_.has_unregistered_writes || !takeover_.inherited_slots.empty();
+}
+
+absl::StatusOr<std::optional<uint32_t>> CacheOwnership::AcquireSlot(Channel& channel) {
+  if (is_replaced_) return MakeReplacedError();
+  const bool has_table = allocation_.GetEpoch() == epoch_;
+  if (has_table && !free_slot_indexes_.empty()) {
+    const uint32_t slot_index = free_slot_indexes_.back();
+    free_slot_indexes_.pop_back();
+    return slot_index;
+  }
+  if (!has_table || !failed_slot_indexes_.empty()) {
+    StartOwnerCheck(channel);
+    if (!is_check_pending_) return MakeChannelFullError();
+  }
+  return std::nullopt;
+}
+
+ControlSwap CacheOwnership::ProposeSwap(uint32_t slot_index, Word fingerprint, TimePoint now) {
+  Slot& slot = slots_[slot_index];
+  slot.proposed = MakeSlotWord(++slot_sequence_, fingerprint);
+  slot.proposal_time = now;
+  return {slot.index, slot.expected, slot.proposed};
+}
+
+bool CacheOwnership::FinishSwap(uint32_t slot_index, Word found, uint32_t epoch, Channel& channel) {
+  if (is_replaced_) {
+    // The swap may have followed those of Resign.
+    must_resign_again_ = true;
+    return false;
+  }
+  Slot& slot = slots_[slot_index];
+  if (epoch == epoch_ && (found == slot.expected || found == slot.proposed)) {
+    slot.expected = slot.proposed;
+    lease_->Renew(slot.proposal_time);
+    return true;
+  }
+  slot.found = found;
+  failed_slot_indexes_.push_back(slot_index);
+  StartOwnerCheck(channel);
+  return false;
+}
+
+bool CacheOwnership::SubmitSwap(const ControlSwap& swap, uint64_t tag, Channel& channel) {
+  return MakeControlSwap(swap).Submit(channel, allocation_, tag_prefix_ | tag);
+}
+
+bool CacheOwnership::Maintain(TimePoint now, Channel& channel) {
+  if (now < next_maintenance_time_) return false;
+  next_maintenance_time_ = now + CacheOrigin::kMaintenanceInterval;
+  if (is_replaced_) {
+    if (must_resign_again_) Resign(channel);
+    return false;
+  }
+  StartOwnerCheck(channel);
+  RenewLeaseAtAllocator(now);
+  if (allocation_.GetEpoch() != epoch_) return true;
+  ClearFreeSlots(now, channel);
+  for (const ControlWord& slot : takeover_.inherited_slots) {
+    SubmitSwap({slot.index, 0, 0}, kInheritedSlotTag, channel);
+  }
+  return true;
+}
+
+void CacheOwnership::ClearFreeSlots(TimePoint now, Channel& channel) {
+  std::erase_if(free_slot_indexes_, [&](uint32_t slot_index) {
+    const Slot& slot = slots_[slot_index];
+    const bool is_clear = (slot.expected & kFingerprintMask) == 0 &&
+                          (slot.proposed == 0 || slot.proposed == slot.expected);
+    return !is_clear &&
+           SubmitSwap(ProposeSwap(slot_index, 0, now), kFirstTag + slot_index, channel);
+  });
+}
+
+// Keeps reads working while the cache has no switch for long. A successor at another address gets
+// requests only as endpoint 0, and waits for the lease after it has become that.
+void CacheOwnership::RenewLeaseAtAllocator(TimePoint now) {
+  if (takeover_.registered_address == Address() || !HoldsLease(now) ||
+      HoldsLease(now + kOriginLeaseDuration / 2) || lease_->is_call_pending.exchange(true)) {
+    return;
+  }
+  // An update that changes only the version brings the current record to the handle.
+  const AllocationSpec spec = allocation_.GetInfo().spec;
+  allocation_.RequestUpdate(
+      {.metadata = spec.metadata, .expected_metadata_version = spec.metadata_version},
+      [lease = lease_, allocation = allocation_, address = takeover_.registered_address,
+       now](const absl::Status& status) {
+        if (status.ok() && IsFirstEndpoint(allocation, address)) lease->Renew(now);
+        lease->is_call_pending = false;
+      });
+}
+
+void CacheOwnership::StartOwnerCheck(Channel& channel) {
+  if (is_check_pending_) return;
+  check_time_ = Clock::now();
+  checked_slot_count_ = failed_slot_indexes_.size();
+  check_restores_ = allocation_.GetEpoch() == restorable_epoch_;
+  is_check_pending_ =
+      SubmitSwap({kOwnerIndex, 0, check_restores_ ? generation_ : 0}, kOwnerCheckTag, channel);
+}
+
+absl::Status CacheOwnership::FinishOwnerCheck(Word owner, uint32_t epoch, Channel& channel) {
+  if (owner == 0 && !check_restores_) {
+    // Under the lease, no successor can have finished a takeover in an earlier epoch.
+    if (HoldsLease(Clock::now())) restorable_epoch_ = std::max(restorable_epoch_, epoch);
+    if (restorable_epoch_ != epoch) {
+      return MakeError(absl::StatusCode::kUnavailable, "epoch {} has no origin yet", epoch);
+    }
+    StartOwnerCheck(channel);
+    return absl::OkStatus();
+  }
+  if (owner != 0 && owner != generation_) {
+    Resign(channel);
+    return MakeReplacedError();
+  }
+  lease_->Renew(check_time_);
+  for (const uint32_t slot_index : std::span(failed_slot_indexes_).first(checked_slot_count_)) {
+    slots_[slot_index].expected = slots_[slot_index].found;
+    ReleaseSlot(slot_index);
+  }
+  failed_slot_indexes_.erase(
+      failed_slot_indexes_.begin(),
+      failed_slot_indexes_.begin() + static_cast<ptrdiff_t>(checked_slot_count_));
+  if (owner == 0 || epoch != epoch_) StartRestoration(epoch, channel);
+  return absl::OkStatus();
+}
+
+// The words are written one at a time, and the completeness last. So a successor that interrupts
+// the restoration finds every inherited slot or knows that some are missing.
+void CacheOwnership::StartRestoration(uint32_t epoch, Channel& channel) {
+  epoch_ = 0;
+  restoration_epoch_ = epoch;
+  unrestored_words_ = {
+      {kCompletenessIndex, has_unregistered_writes() ? generation_ : kAllWritesRegistered},
+      {kAddressIndex, takeover_.address_word},
+      {kHolderIndex, generation_}};
+  std::ranges::copy(takeover_.inherited_slots, std::back_inserter(unrestored_words_));
+  unrestored_words_.push_back({kGenerationIndex, generation_});
+  SubmitRestoration(channel);
+}
+
+void CacheOwnership::ContinueRestoration(Word found, uint32_t epoch, Channel& channel) {
+  if (epoch != restoration_epoch_) return;
+  const bool has_conflict = found != 0 && found != unrestored_words_.back().value;
+  unrestored_words_.pop_back();
+  if (has_conflict || unrestored_words_.empty()) {
+    epoch_ = epoch;
+  } else {
+    SubmitRestoration(channel);
+  }
+}
+
+void CacheOwnership::SubmitRestoration(Channel& channel) {
+  const ControlWord& word = unrestored_words_.back();
+  is_check_pending_ = allocation_.GetEpoch() == restoration_epoch_ &&
+                      SubmitSwap({word.index, 0, word.value}, kRestorationTag, channel);
+}
+
+absl::Status CacheOwnership::HandleCompletion(const Completion& completion, Channel& channel) {
+  const uint64_t tag = completion.tag & CacheOrigin::kTagMask;
+  const bool has_reply = completion.outcome == Outcome::kReplied && completion.results.size() == 1;
+  const Word found = has_reply ? completion.results[0] : 0;
+  if (tag < kOwnerCheckTag) {
+    const uint32_t slot_index = tag - kFirstTag;
+    if (!has_reply || FinishSwap(slot_index, found, completion.epoch, channel)) {
+      ReleaseSlot(slot_index);
+    }
+  } else if (tag == kInheritedSlotTag) {
+    std::erase_if(takeover_.inherited_slots, [&](const ControlWord& slot) {
+      return found == (slot.value & ~kFingerprintMask);
+    });
+    UpdateHasEarlierWrites();
+  } else if (tag == kResignationTag) {
+    must_resign_again_ |= !has_reply;
+  } else if (tag != kIgnoredTag) {
+    is_check_pending_ = false;
+    if (is_replaced_) return MakeReplacedError();
+    // AcquireSlot checks again in the epoch that has been adopted since.
+    if (completion.outcome == Outcome::kLost && !allocation_.IsLost()) return absl::OkStatus();
+    if (!has_reply) return ToStatus(completion);
+    if (tag == kOwnerCheckTag) return FinishOwnerCheck(found, completion.epoch, channel);
+    ContinueRestoration(found, completion.epoch, channel);
+  }
+  return absl::OkStatus();
+}
+
+void CacheOwnership::Resign(Channel& channel) {
+  is_replaced_ = true;
+  must_resign_again_ = false;
+  const auto submit_swap = [&](const ControlSwap& swap) {
+    must_resign_again_ |= !SubmitSwap(swap, kResignationTag, channel);
+  };
+  for (const Slot& slot : slots_) {
+    // The slot holds one of two registrations, which a successor may mark at any time.
+    for (const Word word : {slot.expected, slot.proposed == slot.expected ? 0 : slot.proposed}) {
+      if ((word & kFingerprintMask) == 0) continue;
+      for (const Word expected : {word, word | kInheritedBit}) {
+        submit_swap({slot.index, expected, expected & ~kFingerprintMask});
+      }
+    }
+  }
+  submit_swap({kHolderIndex, generation_, generation_ | kReleasedBit});
+}
+
+}  // namespace capsule::services

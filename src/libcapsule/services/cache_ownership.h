@@ -1,0 +1,135 @@
+// An origin's share of the control table (cache_control.h) after its takeover: it renews the lease,
+// registers writes, restores the table in a new epoch, and hands over to a successor.
+#pragma once
+
+#include <atomic>
+#include <memory>
+#include <vector>
+
+#include "services/cache_control.h"
+
+namespace capsule::services {
+
+absl::Status MakeReplacedError();
+
+// Not thread-safe. No method blocks.
+class CacheOwnership {
+ public:
+  // The low bits of the tags of its capsules are at least this.
+  static constexpr uint64_t kFirstTag = 0xff00;
+
+  CacheOwnership(Allocation allocation, Takeover takeover, uint64_t tag_prefix);
+
+  const Allocation& allocation() const { return allocation_; }
+  Word generation() const { return generation_; }
+  // Final.
+  bool is_replaced() const { return is_replaced_; }
+  bool HoldsLease(TimePoint now) const { return !is_replaced_ && now < lease_->end_time.load(); }
+
+  // Records that a forward carried the generation `found` in `epoch`. Returns whether that makes it
+  // this origin's: it is its own, or 0 in an epoch that began after the takeover.
+  bool Observe(Word found, uint32_t epoch, Channel& channel) {
+    if (found != generation_) [[unlikely]] {
+      return ObserveOtherGeneration(found, epoch, channel);
+    }
+    return !is_replaced_;
+  }
+
+  // Whether a write of an earlier origin may still reach the store.
+  bool has_earlier_writes() const { return has_earlier_writes_; }
+  // The same for a write whose key is unknown.
+  bool has_unregistered_writes() const { return takeover_.has_unregistered_writes; }
+  // The same for a registered write of this key.
+  bool HasEarlierWrite(Word key_hash) const;
+  // Whether the store may have changed outside the lease of the origin that wrote to it. Every
+  // read then needs the lease, because a successor may have cached the earlier value.
+  bool may_overlap_writes() const { return has_earlier_writes_ || has_late_write_; }
+  void RecordLateWrite() { has_late_write_ = true; }
+  // Call when the store has ruled out the writes of earlier origins. If `has_filled`, rows may
+  // predate an unregistered write, so only the next origin can forget those.
+  void ForgetEarlierWrites(bool has_filled, Channel& channel);
+
+  // Returns a slot for ProposeSwap. If there is none, one becomes free with a later completion, or
+  // HandleCompletion returns the reason why it cannot.
+  absl::StatusOr<std::optional<uint32_t>> AcquireSlot(Channel& channel);
+  // The swap that registers `fingerprint` in an acquired slot. 0 registers nothing.
+  ControlSwap ProposeSwap(uint32_t slot_index, Word fingerprint, TimePoint now);
+  // Returns whether the swap succeeded, which also renews the lease. Otherwise releases the slot.
+  bool FinishSwap(uint32_t slot_index, Word found, uint32_t epoch, Channel& channel);
+  // The registration stays until the slot's next use or the next maintenance, which saves a capsule
+  // for each write.
+  void ReleaseSlot(uint32_t slot_index) { free_slot_indexes_.push_back(slot_index); }
+
+  // Does the periodic work if that is due, and returns whether it was.
+  bool Maintain(TimePoint now, Channel& channel);
+  // An error means that no slot can be acquired now.
+  absl::Status HandleCompletion(const Completion& completion, Channel& channel);
+  // Gives up the cache, the lease and the registrations. No store write may be in progress.
+  void Resign(Channel& channel);
+
+ private:
+  // Shared with the callback of a renewal by the allocator.
+  struct Lease {
+    void Renew(TimePoint start_time);
+
+    std::atomic<TimePoint> end_time;
+    std::atomic<bool> is_call_pending = false;
+  };
+
+  struct Slot {
+    uint32_t index = 0;
+    // Never a value that a successor wrote, so a swap succeeds only before the successor's.
+    Word expected = 0;
+    // Of the latest swap.
+    Word proposed = 0;
+    TimePoint proposal_time{};
+    // After a failed swap. It becomes `expected` once a later check finds this origin the owner.
+    Word found = 0;
+  };
+
+  bool ObserveOtherGeneration(Word found, uint32_t epoch, Channel& channel);
+  bool SubmitSwap(const ControlSwap& swap, uint64_t tag, Channel& channel);
+  // Does nothing while a check or a restoration is in progress.
+  void StartOwnerCheck(Channel& channel);
+  absl::Status FinishOwnerCheck(Word owner, uint32_t epoch, Channel& channel);
+  void StartRestoration(uint32_t epoch, Channel& channel);
+  void ContinueRestoration(Word found, uint32_t epoch, Channel& channel);
+  void SubmitRestoration(Channel& channel);
+  void ClearFreeSlots(TimePoint now, Channel& channel);
+  void RenewLeaseAtAllocator(TimePoint now);
+  void UpdateHasEarlierWrites();
+
+  // A read uses only these four.
+  const Word generation_;
+  bool is_replaced_ = false;
+  bool has_earlier_writes_ = false;
+  bool has_late_write_ = false;
+
+  bool is_check_pending_ = false;
+  // The pending check makes this origin the owner of an empty table.
+  bool check_restores_ = false;
+  bool must_resign_again_ = false;
+  // The epoch whose table is this origin's. 0 during a restoration.
+  uint32_t epoch_;
+  // The latest epoch whose empty table this origin is entitled to.
+  uint32_t restorable_epoch_ = 0;
+  uint32_t restoration_epoch_ = 0;
+  TimePoint next_maintenance_time_;
+  const std::shared_ptr<Lease> lease_ = std::make_shared<Lease>();
+  Word slot_sequence_;
+  std::vector<Slot> slots_;
+  // A stack, so that few slots are in use.
+  std::vector<uint8_t> free_slot_indexes_;
+  const Allocation allocation_;
+  const uint64_t tag_prefix_;
+
+  // Slots whose swap failed. The pending check started after the first `checked_slot_count_` did.
+  std::vector<uint8_t> failed_slot_indexes_;
+  size_t checked_slot_count_ = 0;
+  TimePoint check_time_;
+  // The words that remain to be restored, last first.
+  std::vector<ControlWord> unrestored_words_;
+  Takeover takeover_;
+};
+
+}  // namespace capsule::services

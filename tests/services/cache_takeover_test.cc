@@ -1,0 +1,206 @@
+// Replacements of an origin that is slow, dead or cut off.
+#include <absl/synchronization/notification.h>
+#include <gmock/gmock.h>
+
+#include "base/status.h"
+#include "services/cache_control.h"
+#include "services/cache_fixture.h"
+
+namespace capsule::services {
+namespace {
+
+using testing::HasSubstr;
+
+// Its write returns when the test says so. The test applies the write itself, at any time.
+class BlockingStore : public MemoryStore {
+ public:
+  absl::Status Write(std::string_view /*key*/, std::optional<std::string_view> /*value*/) override {
+    entered.Notify();
+    released.WaitForNotification();
+    return absl::OkStatus();
+  }
+
+  absl::Notification entered;
+  absl::Notification released;
+};
+
+class FencingStore : public HistoryStore {
+ public:
+  bool FenceEarlierOrigins() override { return is_fenced; }
+
+  std::atomic<bool> is_fenced = false;
+};
+
+class CacheTakeoverTest : public CacheTest {
+ protected:
+  void TearDown() override {
+    if (!blocking_store_->released.HasBeenNotified()) blocking_store_->released.Notify();
+  }
+
+  // Leaves server_ inside the store write of "k".
+  void StartBlockedWrite() {
+    ASSERT_OK(server_->Serve(switch_.allocation(), blocking_store_));
+    ASSERT_OK(cache_.SubmitWrite(*write_channel_, "k", "new", 0));
+    ASSERT_TRUE(WaitUntil([&] {
+      write_channel_->Poll();
+      return blocking_store_->entered.HasBeenNotified();
+    }));
+  }
+
+  void ReplaceOrigin(CacheServer& server, std::shared_ptr<CacheStore> store) {
+    switch_.SetEndpoints({server.GetAddress()});
+    ASSERT_OK(server.Serve(switch_.allocation(), std::move(store)));
+  }
+
+  void StartNextEpoch() {
+    switch_.LoseContents();
+    switch_.allocation().AdoptEpoch(switch_.allocation().GetEpoch() + 1);
+  }
+
+  void ExpectMisses(const std::string& key, const std::optional<std::string>& expected) {
+    for (int iteration = 0; iteration < 20; ++iteration) EXPECT_FALSE(Read(key, expected));
+  }
+
+  Word GetControlWord(uint32_t index) { return switch_.TakeSnapshot().arrays[0][index]; }
+
+  const std::shared_ptr<BlockingStore> blocking_store_ = std::make_shared<BlockingStore>();
+  const std::unique_ptr<CacheServer> successor_ = CacheServer::Start(kAnyLoopbackPort).value();
+  const std::unique_ptr<Channel> write_channel_ =
+      Channel::Open({.timeout = std::chrono::seconds(30)}).value();
+};
+
+INSTANTIATE_TEST_SUITE_P(DefaultShape, CacheTakeoverTest, testing::Values(CacheShape{}),
+                         [](const auto& info) { return std::to_string(info.param.value_bytes); });
+
+TEST_P(CacheTakeoverTest, ReplacedOriginAnswersNothingUntilItServesAgain) {
+  MemoryStore other_store;
+  ASSERT_OK(CacheOrigin::Open(switch_.allocation(), other_store, 0));
+  for (uint32_t epoch = 2; epoch <= 3; ++epoch) {
+    EXPECT_THAT(GetMessage(cache_.Get(*channel_, "k").status()), HasSubstr("has replaced"));
+    EXPECT_THAT(GetMessage(cache_.Put(*channel_, "k", "v")), HasSubstr("has replaced"));
+    switch_.LoseContents();
+    switch_.allocation().AdoptEpoch(epoch);
+  }
+  EXPECT_EQ(store_->GetVersion("k"), 0);
+  ASSERT_OK(server_->Serve(switch_.allocation(), store_));
+  EXPECT_OK(cache_.Put(*channel_, "k", "v"));
+}
+
+TEST_P(CacheTakeoverTest, KeyIsNotCachedUntilTheEarlierOriginsWriteEnds) {
+  StartBlockedWrite();
+  ReplaceOrigin(*successor_, store_);
+  ExpectMisses("k", std::nullopt);
+  ReadUntilHit("other", std::nullopt);
+
+  // The registration survives a new epoch and a further origin.
+  StartNextEpoch();
+  ASSERT_TRUE(WaitUntil([&] { return GetControlWord(kCompletenessIndex) != 0; }));
+  ASSERT_OK(successor_->Serve(switch_.allocation(), store_));
+  ExpectMisses("k", std::nullopt);
+  ASSERT_OK(store_->Write("k", "new"));
+  ExpectMisses("k", "new");
+  blocking_store_->released.Notify();
+  ReadUntilHit("k", "new");
+}
+
+TEST_P(CacheTakeoverTest, WriteWhoseRegistrationIsLostStaysLinearizable) {
+  StartBlockedWrite();
+  StartNextEpoch();
+  ReplaceOrigin(*successor_, store_);
+  ReadUntilHit("k", std::nullopt);
+  ReadUntilHit("other", std::nullopt);
+  ASSERT_OK(store_->Write("k", "new"));
+  ASSERT_OK(store_->Write("other", "new"));
+
+  // Once one read has returned a late write's value, every read does.
+  const CachePrograms& programs = CachePrograms::Get(GetParam());
+  CacheCapsule read = programs.MakeRead(programs.EncodeKey("other", 0), "", ReadMode::kHead, false);
+  read.bypass = Bypass::kAlways;
+  EXPECT_EQ(Cache::ParseRead(read.Call(*channel_, switch_.allocation())).value().value, "new");
+  Read("other", "new");
+
+  blocking_store_->released.Notify();
+  EXPECT_TRUE(WaitUntil([&] { return cache_.Get(*channel_, "k").value() == "new"; }));
+}
+
+TEST_P(CacheTakeoverTest, EarlierOriginWithAnotherStoreAnswersNoDirectRead) {
+  ASSERT_OK(store_->Write("k", "old"));
+  ManualOrigin manual(GetParam(), *store_);
+  // This client never hears of the new endpoint.
+  AllocationInfo info = manual.simulated.allocation().GetInfo();
+  info.switch_address = {};
+  Cache cache = Cache::Open(Allocation(info)).value();
+  const auto read_directly = [&] {
+    EXPECT_OK(cache.SubmitRead(*channel_, "k", 0));
+    manual.origin->HandleForward(manual.ReceiveForward(*channel_), *manual.endpoint,
+                                 *manual.channel);
+    manual.endpoint->Flush();
+    return Cache::ParseRead(channel_->Poll(std::chrono::seconds(5))[0]);
+  };
+  EXPECT_EQ(read_directly().value().value, "old");
+  manual.simulated.SetEndpoints({successor_->GetAddress()});
+  ASSERT_OK(successor_->Serve(manual.simulated.allocation(), std::make_shared<MemoryStore>()));
+  manual.simulated.LoseContents();
+  EXPECT_THAT(GetMessage(read_directly().status()), HasSubstr("cannot tell"));
+}
+
+TEST_P(CacheTakeoverTest, AllocatorRenewsTheLeaseWhileThereIsNoSwitch) {
+  switch_.LoseContents();
+  const TimePoint end_time = Clock::now() + kOriginLeaseDuration;
+  ASSERT_TRUE(WaitUntil([&] {
+    const bool has_ended = Clock::now() > end_time;
+    Read("k", std::nullopt);
+    return has_ended;
+  }));
+}
+
+TEST_P(CacheTakeoverTest, StoreReleasesTheKeysOfAKilledOrigin) {
+  ManualOrigin manual(GetParam(), *store_);
+  manual.origin->HandleForward(manual.ReceiveWrite(*write_channel_, "v"), *manual.endpoint,
+                               *manual.channel);
+  ASSERT_EQ(manual.channel->Poll(std::chrono::seconds(5))[0].outcome, Outcome::kReplied);
+  const Address address = manual.endpoint->GetAddress();
+  manual.endpoint.reset();
+
+  const auto store = std::make_shared<FencingStore>();
+  const auto server = CacheServer::Start(address).value();
+  ASSERT_OK(server->Serve(manual.simulated.allocation(), store));
+  cache_ = Cache::Open(manual.simulated.allocation(), {.admission_probability = 1}).value();
+  ExpectMisses("k", std::nullopt);
+  EXPECT_GE(server->GetCounters(manual.simulated.allocation().GetId()).takeover_reads, 20);
+  store->is_fenced = true;
+  ReadUntilHit("k", std::nullopt);
+}
+
+TEST_P(CacheTakeoverTest, WritesSucceedAfterDeadOriginsHaveTakenEverySlot) {
+  for (uint32_t index = kFirstSlotIndex; index < kCacheControlWordCount; ++index) {
+    const CacheCapsule swap = MakeControlSwap({index, 0, MakeSlotWord(index, index)});
+    ASSERT_TRUE(swap.Call(*channel_, switch_.allocation()).IsOk());
+  }
+  ASSERT_OK(server_->Serve(switch_.allocation(), store_));
+  EXPECT_NE(GetControlWord(kCompletenessIndex), kAllWritesRegistered);
+  switch_.SetFaults({.loss = 0.005, .duplication = 0.05, .delay = 0.1});
+  CacheWorkload workload(switch_.allocation(), *store_, 20);
+  workload.WaitForProgress(5000);
+  EXPECT_GT(GetCounters().applied_writes, 100);
+  EXPECT_GT(workload.hit_count(), 100);
+}
+
+TEST_P(CacheTakeoverTest, StaysLinearizableWhileOriginsAreReplacedUnderNetworkFaults) {
+  std::vector<std::unique_ptr<CacheServer>> servers;
+  switch_.SetFaults({.loss = 0.005, .duplication = 0.05, .delay = 0.1});
+  {
+    CacheWorkload workload(switch_.allocation(), *store_, 20);
+    for (int round = 0; round < 6; ++round) {
+      ReplaceOrigin(*servers.emplace_back(CacheServer::Start(kAnyLoopbackPort).value()), store_);
+      workload.WaitForProgress(1500);
+    }
+    EXPECT_GT(workload.hit_count(), 200);
+  }
+  for (uint32_t index = kFirstSlotIndex; index < kCacheControlWordCount; ++index) {
+    ASSERT_TRUE(WaitUntil([&] { return (GetControlWord(index) & kFingerprintMask) == 0; }));
+  }
+}
+
+}  // namespace
+}  // namespace capsule::services
