@@ -54,12 +54,4 @@ messages would help, and probing every 200 ms or asking three witnesses of five 
 
 An idle switch has 14.6 MB of private memory, 12 MiB of which are its registers.
 
-## A starved switch
-
-700 tenant processes that overloaded a 32-vCPU machine made healthy switches lose their state, on both transports. A
-heartbeat needed a turn of the packet thread in the last 10 ms. When both threads wait long for a core, the liveness
-thread can miss that window again and again. A wake-up job that has run since the last failed check now counts too.
-
-In two alternating pairs of `bench/separate_tenants processes:12500:10` on a busy machine, the violations fell from 100 and
-128 to 12 and 0. The cause of the remaining 12 is not known. A thread that gets no CPU time for a second looks like a
-paused switch, and the launcher gives the control and liveness threads of 48 switches one core, which tenants may use too.
+[overloaded-hosts.md](overloaded-hosts.md) covers threads that wait for a core.

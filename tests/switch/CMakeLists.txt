@@ -10,7 +10,7 @@ capsule_add_test(switch_test
 
 capsule_add_test(switch_node_test
   SOURCES switch_node_test.cc
-  DEPENDS capsule_switch_test_support capsule_switch_node
+  DEPENDS capsule_switch_test_support capsule_switch_node capsule_fleet
   LABEL threads)
 
 capsule_add_test(switch_program_test SOURCES program_test.cc DEPENDS capsule_fleet LABEL cluster)

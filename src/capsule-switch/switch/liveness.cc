@@ -50,10 +50,15 @@ void Liveness::SetHeartbeat(proto::Heartbeat heartbeat) {
   heartbeat_ = std::move(heartbeat);
 }
 
+bool Liveness::IsMessageDue(TimePoint now) const {
+  const std::lock_guard lock(mutex_);
+  return std::max(now, now_) >= GetDueTime();
+}
+
 Liveness::Output Liveness::Poll(TimePoint now, bool has_progress) {
   const std::lock_guard lock(mutex_);
   AdvanceTime(now);
-  if (!unanswered_probes_.empty() || now_ >= GetRenewalTime()) {
+  if (now_ >= GetDueTime()) {
     if (!has_progress) return TakeOutput(now_ + kProgressPollInterval);
     const bool is_renewal_probe = AnswerProbes() && SkipsProbe();
     const Duration advance = kRenewalAdvance + (is_renewal_probe ? kHeartbeatInterval : Duration{});

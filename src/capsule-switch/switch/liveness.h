@@ -35,6 +35,9 @@ class Liveness {
   // The answer to later probes. It lacks only the probe, holds_lease and the silent subjects.
   void SetHeartbeat(proto::Heartbeat heartbeat);
 
+  // Whether Poll has a heartbeat or a lease request to send.
+  bool IsMessageDue(TimePoint now) const;
+
   // Returns what is due. Without `has_progress` no heartbeat and no lease request leaves, so a
   // switch with a hung thread falls silent and loses its lease.
   Output Poll(TimePoint now, bool has_progress);
@@ -53,6 +56,7 @@ class Liveness {
   bool AnswerProbes();
   void RequestLease(bool may_defer);
   TimePoint GetRenewalTime() const;
+  TimePoint GetDueTime() const { return unanswered_probes_.empty() ? GetRenewalTime() : now_; }
   bool HoldsLease() const { return now_ < holder_.expiry(); }
   bool HasRenewed() const;
   bool SkipsProbe() const;

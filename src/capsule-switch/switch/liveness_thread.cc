@@ -1,9 +1,9 @@
 #include "switch/liveness_thread.h"
 
+#include <sys/resource.h>
+
 #include <asio/post.hpp>
 #include <utility>
-
-#include "switch_limits/limits.h"
 
 namespace capsule::control {
 namespace {
@@ -12,15 +12,18 @@ namespace {
 // take long behind the tenants' jobs.
 class WakeupJob final : public pipeline::Job {
  public:
-  explicit WakeupJob(ProgressCheck& check) : check_(check) {}
+  WakeupJob(ThreadObserver& observer, std::atomic<bool>& is_outstanding)
+      : observer_(observer), is_outstanding_(is_outstanding) {}
 
   Progress RunSlice(pipeline::Pipeline& /*pipeline*/) override {
-    check_.RecordWakeup();
+    observer_.ObserveCallingThread();
+    is_outstanding_ = false;
     return Progress::kFinished;
   }
 
  private:
-  ProgressCheck& check_;
+  ThreadObserver& observer_;
+  std::atomic<bool>& is_outstanding_;
 };
 
 }  // namespace
@@ -34,6 +37,9 @@ LivenessThread::LivenessThread(Liveness& liveness, dataplane::PacketThread& pack
 
 void LivenessThread::Start(MessageBus& bus) {
   bus_ = &bus;
+  WakePacketThread();
+  // Refused unless RLIMIT_NICE allows it, as under the systemd unit.
+  asio::post(loop_.io_context(), [] { setpriority(PRIO_PROCESS, 0, PRIO_MIN); });
   loop_.Start();
 }
 
@@ -44,7 +50,9 @@ void LivenessThread::Poll() {
   if (std::exchange(holds_lease_, holds_lease) != holds_lease) {
     asio::post(control_context_, poll_core_);
   }
-  Liveness::Output output = liveness_.Poll(now, CheckControlThread(now) && CheckPacketThread());
+  const bool needs_packet_check = CheckControlThread(now) && liveness_.IsMessageDue(now);
+  if (!needs_packet_check) packet_check_.EndWait();
+  Liveness::Output output = liveness_.Poll(now, needs_packet_check && CheckPacketThread());
   for (auto& [recipient, message] : output.messages) bus_->Send(recipient, std::move(message));
   timer_.Schedule(output.next_poll_time);
 }
@@ -60,20 +68,32 @@ bool LivenessThread::IsOwnJob(const pipeline::Job& job) {
   return dynamic_cast<const WakeupJob*>(&job) != nullptr;
 }
 
+void LivenessThread::WakePacketThread() {
+  if (is_wakeup_outstanding_.exchange(true)) return;
+  packet_thread_.SubmitJob(std::make_unique<WakeupJob>(packet_observer_, is_wakeup_outstanding_));
+}
+
 bool LivenessThread::CheckPacketThread() {
-  const auto verdict = progress_check_.CheckProgress(packet_thread_.HasRecentProgress());
-  if (verdict == ProgressCheck::Verdict::kNeedsWakeup) {
-    packet_thread_.SubmitJob(std::make_unique<WakeupJob>(progress_check_));
+  if (packet_thread_.HasRecentProgress()) {
+    packet_check_.EndWait();
+    return true;
   }
-  return verdict == ProgressCheck::Verdict::kAlive;
+  // Read first, so that the turn which the wake-up causes changes it.
+  const TimePoint turn_time = packet_thread_.GetTurnTime();
+  WakePacketThread();
+  return packet_check_.CheckProgress(turn_time, packet_observer_.ReadState());
 }
 
 bool LivenessThread::CheckControlThread(TimePoint now) {
-  if (is_ping_outstanding_) return now - ping_time_ < kControlThreadTimeout;
+  if (is_ping_outstanding_) {
+    return control_check_.CheckProgress(ping_time_, control_observer_.ReadState()) ||
+           now - ping_time_ < kControlThreadTimeout;
+  }
   if (now - ping_time_ < kControlThreadPingInterval) return true;
   ping_time_ = now;
   is_ping_outstanding_ = true;
   asio::post(control_context_, [this] {
+    control_observer_.ObserveCallingThread();
     is_ping_outstanding_ = false;
     poll_core_();
   });

@@ -2,7 +2,7 @@
 //
 // It handles only the bus's datagrams, whose number and size no tenant controls. A backlog on the
 // control thread or the packet thread therefore cannot make the switch look dead. It stays silent
-// while either of them hangs.
+// while either of them hangs, but not while they wait for a core.
 #pragma once
 
 #include <asio/io_context.hpp>
@@ -16,6 +16,8 @@
 #include "switch/liveness.h"
 #include "switch/poll_timer.h"
 #include "switch/progress_check.h"
+#include "switch/thread_observer.h"
+#include "switch_limits/limits.h"
 
 namespace capsule::control {
 
@@ -42,7 +44,8 @@ class LivenessThread {
   static bool IsOwnJob(const pipeline::Job& job);
 
  private:
-  // Each returns whether the thread has made progress recently, and prompts it to show more.
+  void WakePacketThread();
+  // Each returns whether the thread is known not to hang, and prompts it to show progress.
   bool CheckPacketThread();
   bool CheckControlThread(TimePoint now);
 
@@ -54,7 +57,11 @@ class LivenessThread {
 
   // Keeps a deadline that one thread has read from overwriting the other's newer one.
   std::mutex publication_mutex_;
-  ProgressCheck progress_check_;
+  ThreadObserver packet_observer_;
+  ProgressCheck packet_check_{kMaxTurnCpuTime};
+  std::atomic<bool> is_wakeup_outstanding_ = false;
+  ThreadObserver control_observer_;
+  ProgressCheck control_check_{kControlThreadTimeout};
   std::atomic<bool> is_ping_outstanding_ = false;
   TimePoint ping_time_;
   bool holds_lease_ = false;

@@ -26,8 +26,12 @@ inline constexpr Duration kSubjectFailureTimeout =
     kMaxPauseDuration + kRenewalInterval + kHeartbeatInterval + std::chrono::milliseconds(30);
 // While a message is due and a thread has shown no progress.
 inline constexpr Duration kProgressPollInterval = std::chrono::milliseconds(2);
-// A control thread counts as hung when a ping has waited for kControlThreadTimeout. The limits on
-// requests keep its backlog far shorter.
+// A packet thread that has used this much CPU time in one turn counts as hung also while it waits
+// for a core.
+inline constexpr Duration kMaxTurnCpuTime = std::chrono::milliseconds(50);
+// A control thread counts as hung when a ping has waited for kControlThreadTimeout, unless the
+// thread waits for a core and has used less CPU time than that. The limits on requests keep its
+// backlog far shorter.
 inline constexpr Duration kControlThreadPingInterval = std::chrono::seconds(1);
 inline constexpr Duration kControlThreadTimeout = std::chrono::seconds(5);
 
