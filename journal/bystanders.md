@@ -119,3 +119,23 @@ With half of the traffic it has 65 to 77 us, so the rest probably comes from a m
 
 A change also sent two Reports, and the first only said that work had begun. The switch now drops that one when the
 job's own Report follows. Its gain alone was within the noise.
+
+## Bulk work leaves the packet thread
+
+In a storm the credit for long rounds is always spent, and jobs then queue for their rounds of 60 us. Most of that work never
+needed the packet thread:
+
+- **Zeroing** touches only words that no capsule can reach, once a job has published bounds without them.
+- **The first pass of a move** may read while capsules write. A word that changes is marked, and a later pass sends it again.
+  The pass no longer clears the marks, so a later one ignores those that a cancelled move left past the last row.
+
+The control thread now does both. The credit is gone too: a round is a third of the time since the last one, from 30 to 100 us,
+and is charged to its tenant. Rounds were timed in the thread's CPU time, interrupts and the wake-up of the control thread
+included, because the machine was busy. 18 switches on 3 cores, 6 s with 500 changes/s in one rack, one run each:
+
+| | Rounds | Total, ms | p50, us | p99 | p99.9 | Longest | Over 150 us |
+|---|---|---|---|---|---|---|---|
+| Before | 18,919 | 1,119 | 63 | 146 | 412 | 508 | 154 |
+| **After** | 11,985 | 407 | 34 | 99 | 153 | 237 | 12 |
+
+The move to the control thread accounts for the total, and the bound on a round for the tail.

@@ -9,7 +9,7 @@
 
 #include "capsule/program.h"
 #include "memory/access_job.h"
-#include "memory/delta.h"
+#include "memory/block_cursor.h"
 #include "memory/resize_job.h"
 #include "pipeline/datagram_recorder.h"
 #include "switch/placement_builder.h"
@@ -44,19 +44,11 @@ auto MakeResize(double factor, uint32_t first_block_index = 0) {
 }
 
 std::vector<Scenario> ListScenarios() {
-  const auto make_removal = [](const pipeline::Bounds& bounds, const proto::Layout& layout) {
-    return std::make_unique<RemoveJob>(bounds.allocation_id, ListBlocks(layout), std::nullopt);
-  };
   const auto make_reset = [](const pipeline::Bounds& bounds, const proto::Layout& layout) {
     proto::AccessMemoryRequest request;
     request.set_snapshot(true);
     request.set_clear(true);
     return std::make_unique<AccessJob>(bounds, layout, request);
-  };
-  const auto make_collection = [](const pipeline::Bounds& bounds, const proto::Layout&) {
-    auto job = std::make_unique<CollectJob>(Address{});
-    job->Prepare(bounds);
-    return job;
   };
   return {
       {"keyed, x1.5", proto::RESIZE_POLICY_KEYED, MakeResize(1.5)},
@@ -65,9 +57,7 @@ std::vector<Scenario> ListScenarios() {
       {"sketch, /1.5", proto::RESIZE_POLICY_SKETCH, MakeResize(1 / 1.5)},
       {"direct, x1.5", proto::RESIZE_POLICY_DIRECT, MakeResize(1.5)},
       {"relocate every block", proto::RESIZE_POLICY_KEYED, MakeResize(1, 100), 100 * kBlockWords},
-      {"remove", proto::RESIZE_POLICY_KEYED, make_removal},
-      {"snapshot and clear", proto::RESIZE_POLICY_KEYED, make_reset},
-      {"collect one chunk", proto::RESIZE_POLICY_KEYED, make_collection}};
+      {"snapshot and clear", proto::RESIZE_POLICY_KEYED, make_reset}};
 }
 
 // Fills two rows in three with a key that hashes to the row, zeroes everything else, and evicts the

@@ -10,10 +10,10 @@ using namespace std::chrono_literals;
 class JobTimeBudgetTest : public testing::Test {
  protected:
   // Uses all the time of a round, and returns it.
-  Duration RunRound(bool needs_more_time = true) {
+  Duration RunRound(bool has_unfinished_job = true) {
     const TimePoint start = now_;
     now_ = budget_.StartRound(start);
-    budget_.EndRound(now_, needs_more_time);
+    budget_.EndRound(now_, has_unfinished_job);
     return now_ - start;
   }
 
@@ -21,29 +21,19 @@ class JobTimeBudgetTest : public testing::Test {
   TimePoint now_;
 };
 
-TEST_F(JobTimeBudgetTest, LengthensRoundsUntilNoJobRemains) {
+TEST_F(JobTimeBudgetTest, GivesAnUnfinishedJobAThirdOfTheGapWithinFixedBounds) {
   EXPECT_EQ(RunRound(), 30us);
-  EXPECT_EQ(RunRound(), 120us);
-  EXPECT_EQ(RunRound(), 480us);
-  EXPECT_EQ(RunRound(/*needs_more_time=*/false), 480us);
   EXPECT_EQ(RunRound(), 30us);
-}
-
-TEST_F(JobTimeBudgetTest, KeepsRoundsShortUnderContinuousJobs) {
-  while (now_ < TimePoint(10ms)) RunRound();
-  while (now_ < TimePoint(1s)) {
-    const Duration duration = RunRound();
-    ASSERT_GE(duration, 60us);
-    ASSERT_LT(duration, 61us);
-  }
-}
-
-TEST_F(JobTimeBudgetTest, SavesBoundedCreditWhileThereAreNoJobs) {
-  while (now_ < TimePoint(10ms)) RunRound();
+  now_ += 180us;
+  EXPECT_EQ(RunRound(), 60us);
   now_ += 1h;
-  int long_round_count = 0;
-  while (RunRound() == 480us) ++long_round_count;
-  EXPECT_EQ(long_round_count, 7);
+  EXPECT_EQ(RunRound(), 100us);
+}
+
+TEST_F(JobTimeBudgetTest, StartsANewJobWithTheShortestRound) {
+  RunRound(/*has_unfinished_job=*/false);
+  now_ += 1s;
+  EXPECT_EQ(RunRound(), 30us);
 }
 
 }  // namespace

@@ -42,6 +42,7 @@ class JobTest : public testing::Test {
     const proto::Layout after = MakeLayout({{table_}}, 0, first_stage);
     ResizeJob job(bounds_, layout_, after, bounds_.version + 1);
     const uint32_t slice_count = RunJob(job);
+    job.ZeroReleasedWords(pipeline_.memory());
     layout_ = after;
     bounds_ = job.bounds();
     evictions_ = job.GetEvictions();
@@ -68,7 +69,11 @@ class JobTest : public testing::Test {
     size_t word_count = 0;
     do {
       job.Prepare(bounds_);
-      RunJob(job);
+      if (job.finished_pass_count() == 0) {
+        job.CollectFirstPassChunk(pipeline_.memory());
+      } else {
+        RunJob(job);
+      }
       bounds_ = job.bounds();
       word_count += job.GetDelta().size();
     } while (!job.IsBetweenPasses());
@@ -130,6 +135,16 @@ TEST_F(JobTest, MoveSkipsZeroWordsButSendsAWordThatBecomesZero) {
   EXPECT_EQ(pipeline_.FindBounds(0)->state, pipeline::ServingState::kMoved);
 }
 
+TEST_F(JobTest, MoveIgnoresMarksPastTheLastRow) {
+  Install({proto::RESIZE_POLICY_DIRECT, kBlockWords, 1});
+  WriteEveryWord();
+  Resize(2);
+  CollectJob job({});
+  CollectPass(job);
+  CollectPass(job);
+  EXPECT_THAT(job.GetDelta(), ElementsAre(0, 0b11, 1, 2));
+}
+
 TEST_F(JobTest, MoveEndsEvenIfEveryWordIsRewrittenDuringEachPass) {
   Install({proto::RESIZE_POLICY_DIRECT, kStageWords, kMaxArrays});
   CollectJob job({});
@@ -172,9 +187,10 @@ TEST_F(JobTest, SnapshotInspectionAndRemovalAllocateNothing) {
   RunJob(inspection_job);
   EXPECT_EQ(inspection_job.entries().size(), 1U);
 
-  RemoveJob remove_job(0, ListBlocks(layout_), std::nullopt);
+  RemoveJob remove_job(0, std::nullopt);
   RunJob(remove_job);
   EXPECT_EQ(pipeline_.FindBounds(0), nullptr);
+  ZeroBlocks(pipeline_.memory(), ListBlocks(layout_));
   EXPECT_EQ(GetWord(3, 49999), 0U);
 }
 

@@ -5,14 +5,13 @@
 #include "allocator/lifecycle.h"
 #include "allocator/queries.h"
 #include "allocator/validation.h"
+#include "allocator_limits/limits.h"
 #include "base/status.h"
 
 namespace capsule::allocator {
 namespace {
 
 using Request = proto::CellRequest;
-
-constexpr Duration kPendingReleaseTimeout = std::chrono::milliseconds(100);
 
 AttemptResult WaitFor(AllocationId blocker_id) {
   AttemptResult result;

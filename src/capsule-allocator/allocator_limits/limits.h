@@ -85,6 +85,8 @@ inline constexpr size_t kMaxAdmissionQueueSize = 4096;
 inline constexpr size_t kMaxTenantAdmissionQueueSize = 256;
 inline constexpr size_t kMaxWaitersPerAllocation = 1024;
 inline constexpr size_t kMaxQueueAttemptsPerTick = 32;
+// How long a request waits for the memory that changes in progress free.
+inline constexpr Duration kPendingReleaseTimeout = std::chrono::milliseconds(100);
 // Bounds the planning for one merge.
 inline constexpr size_t kMaxMergedChangeCount = 128;
 inline constexpr int kMaxAllowedRacks = 1024;

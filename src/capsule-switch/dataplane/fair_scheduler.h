@@ -65,6 +65,8 @@ class FairScheduler {
 
   // For time that only this tenant caused, such as a send.
   void ChargeTenant(uint32_t tenant_id, Duration cost) { GetAccountOfTurn(tenant_id).debt += cost; }
+  // For a slice of a memory job. The tenant's capsules get that much less time.
+  void ChargeJob(uint32_t tenant_id, Duration cost) { GetAccountOfTurn(tenant_id).debt += cost; }
   // For each send that this turn leaves to later ones.
   void RecordPendingSend(uint32_t tenant_id) {
     Account& account = GetAccountOfTurn(tenant_id);

@@ -159,19 +159,23 @@ class PacketThread::Loop {
     pipeline_.SetTime(Clock::now(), 0);
     const TimePoint deadline = job_time_budget_.StartRound(pipeline_.now());
     bool has_finished_job = false;
-    bool needs_more_time = false;
+    TimePoint now = pipeline_.now();
     do {
       std::unique_ptr<JobNode> node = running_jobs_.PopFront();
-      if (RunTurn(*node->job) == pipeline::Job::Progress::kFinished) {
+      const pipeline::Job::Progress progress = RunTurn(*node->job);
+      const TimePoint start_time = std::exchange(now, Clock::now());
+      if (const uint32_t tenant_id = node->job->tenant_id(); tenant_id != 0) {
+        traffic_.scheduler().ChargeJob(tenant_id, now - start_time);
+      }
+      if (progress == pipeline::Job::Progress::kFinished) {
         if (const auto datagram = node->job->GetDatagram()) socket_->SendDatagram(*datagram);
         finished_jobs_.Push(std::move(node));
         has_finished_job = true;
       } else {
-        needs_more_time |= !node->job->HasLowPriority();
         running_jobs_.PushBack(std::move(node));
       }
-    } while (!running_jobs_.empty() && Clock::now() < deadline);
-    job_time_budget_.EndRound(Clock::now(), needs_more_time && !running_jobs_.empty());
+    } while (!running_jobs_.empty() && now < deadline);
+    job_time_budget_.EndRound(now, !running_jobs_.empty());
     if (flood_queues_.class_count() > 0) flood_queues_.SetKnownTokens(ListKnownTokens(pipeline_));
     if (has_finished_job) job_finished_.Signal();
   }

@@ -65,7 +65,7 @@ class PacketThread {
   // clock after each receive and again before each send. TimePoint::max() needs no renewal.
   void SetLeaseDeadline(TimePoint deadline);
 
-  // The control thread may use GetBlock on blocks that no capsule and no job can reach.
+  // The control thread may write words that no capsule and no job can reach. See also CollectJob.
   pipeline::Memory& memory();
 
   Address local_address() const;

@@ -16,12 +16,19 @@ constexpr size_t kMaxBlockDeltaWords = kRecordsPerBlock * (kRecordHeaderWords + 
 // the memory of a switch after 24.
 constexpr uint64_t kInitialSealWords = 512;
 
-uint64_t MaskNonzeroWords(pipeline::BlockWords words) {
-  uint64_t mask = 0;
-  for (uint32_t index = 0; index < kRecordRows; ++index) {
-    mask |= uint64_t{words[index] != 0} << index;
+// The packet thread may be writing `word`; see CollectJob.
+[[gnu::no_sanitize_thread]] Word LoadWord(const volatile Word& word) { return word; }
+
+pipeline::DirtyMask MaskNonzeroWords(pipeline::BlockWords words) {
+  pipeline::DirtyMask masks;
+  for (uint32_t record_index = 0; record_index < kRecordsPerBlock; ++record_index) {
+    uint64_t mask = 0;
+    for (uint32_t index = 0; index < kRecordRows; ++index) {
+      mask |= uint64_t{LoadWord(words[record_index * kRecordRows + index]) != 0} << index;
+    }
+    masks[record_index] = mask;
   }
-  return mask;
+  return masks;
 }
 
 }  // namespace
@@ -41,24 +48,36 @@ std::optional<wire::Datagram> CollectJob::GetDatagram() const {
   return wire::Datagram{destination_, handover_->GetBytes()};
 }
 
+void CollectJob::CollectFirstPassChunk(const pipeline::Memory& memory) {
+  do {
+    const pipeline::BlockWords words = memory.GetBlock(cursor_.GetBlock(bounds_));
+    AppendRecords(words, MaskNonzeroWords(words));
+  } while (AdvanceCursor());
+}
+
 bool CollectJob::RunWithinBudget(pipeline::Pipeline& pipeline, SliceBudget& budget) {
-  if (finished_pass_count_ > 0 && IsBetweenPasses()) SealIfConverged(pipeline);
-  while (!budget.IsSpent()) {
-    CollectBlock(pipeline.memory(), budget);
-    cursor_.MoveToNextBlock(bounds_);
-    if (cursor_.IsAtEnd(bounds_)) {
-      cursor_ = {};
-      ++finished_pass_count_;
-      if (IsSealed() && handover_) {
-        handover_->Encode({.allocation_id = bounds_.allocation_id,
-                           .chunk_index = chunk_index_,
-                           .tenant_id = bounds_.tenant_id},
-                          GetDelta());
-      }
-      return true;
-    }
-    if (delta_size_ + kMaxBlockDeltaWords > buffer_.size()) return true;
+  if (IsBetweenPasses()) SealIfConverged(pipeline);
+  do {
+    if (budget.IsSpent()) return false;
+    const pipeline::BlockNumber block = cursor_.GetBlock(bounds_);
+    const size_t start_size = delta_size_;
+    AppendRecords(pipeline.memory().GetBlock(block), pipeline.memory().TakeDirtyMask(block));
+    budget.Spend(static_cast<int64_t>(kRecordsPerBlock + 2 * (delta_size_ - start_size)));
+  } while (AdvanceCursor());
+  if (IsComplete() && handover_) {
+    handover_->Encode({.allocation_id = bounds_.allocation_id,
+                       .chunk_index = chunk_index_,
+                       .tenant_id = bounds_.tenant_id},
+                      GetDelta());
   }
+  return true;
+}
+
+bool CollectJob::AdvanceCursor() {
+  cursor_.MoveToNextBlock(bounds_);
+  if (!cursor_.IsAtEnd(bounds_)) return delta_size_ + kMaxBlockDeltaWords <= buffer_.size();
+  cursor_ = {};
+  ++finished_pass_count_;
   return false;
 }
 
@@ -77,24 +96,21 @@ void CollectJob::SealIfConverged(pipeline::Pipeline& pipeline) {
   pipeline.Publish(bounds_);
 }
 
-void CollectJob::CollectBlock(pipeline::Memory& memory, SliceBudget& budget) {
-  const pipeline::BlockNumber block = cursor_.GetBlock(bounds_);
-  const pipeline::DirtyMask dirty_masks = memory.TakeDirtyMask(block);
-  const bool is_first_pass = finished_pass_count_ == 0;
-  Word* const begin = buffer_.data() + delta_size_;
-  Word* end = begin;
+void CollectJob::AppendRecords(pipeline::BlockWords words, const pipeline::DirtyMask& masks) {
+  Word* end = buffer_.data() + delta_size_;
   for (uint32_t record_index = 0; record_index < kRecordsPerBlock; ++record_index) {
+    uint64_t mask = masks[record_index];
+    if (mask == 0) continue;
     const uint32_t offset = record_index * kRecordRows;
-    // The words past the last row are zero and never written.
-    const pipeline::BlockWords words = memory.GetBlock(block).subspan(offset);
-    uint64_t mask = is_first_pass ? MaskNonzeroWords(words) : dirty_masks[record_index];
+    // A cancelled move can leave marks on rows that the block's present table does not have.
+    const int64_t row_count = int64_t{cursor_.GetRowCount(bounds_)} - cursor_.first_row - offset;
+    if (row_count < kRecordRows) mask &= (uint64_t{1} << std::max<int64_t>(row_count, 0)) - 1;
     if (mask == 0) continue;
     *end++ = Word{cursor_.array} << 32 | (cursor_.first_row + offset);
     *end++ = mask;
-    for (; mask != 0; mask &= mask - 1) *end++ = words[std::countr_zero(mask)];
+    for (; mask != 0; mask &= mask - 1) *end++ = LoadWord(words[offset + std::countr_zero(mask)]);
   }
-  delta_size_ += end - begin;
-  budget.Spend((is_first_pass ? kBlockWords : kRecordsPerBlock) + 2 * (end - begin));
+  delta_size_ = end - buffer_.data();
 }
 
 absl::Status ValidateDelta(std::span<const Word> delta, const pipeline::BlockTable& blocks,

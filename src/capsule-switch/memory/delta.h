@@ -26,8 +26,12 @@ namespace capsule::memory {
 // word that is not zero, and each later one the words written since the pass before it read their
 // block. One object serves a whole move: each run fills one chunk, or ends at the end of a pass.
 //
-// A later pass begins by counting the written words. If they are few enough it seals the allocation
-// in the same slice, and is the last. The limit rises with each pass, so every move ends.
+// The first pass runs on the control thread, while capsules write: whatever it reads of a word that
+// changes, the word is marked and a later pass sends it again.
+//
+// A later pass runs as a job. It begins by counting the written words. If they are few enough it
+// seals the allocation in the same slice, and is the last. The limit rises with each pass, so every
+// move ends.
 class CollectJob final : public SlicedJob {
  public:
   static constexpr size_t kChunkWords = 16384;
@@ -41,6 +45,8 @@ class CollectJob final : public SlicedJob {
   // Call before each run, with the published bounds and the index of the chunk that the run fills.
   // Requires !IsComplete().
   void Prepare(const pipeline::Bounds& bounds, uint32_t chunk_index = 0);
+  // Takes the place of a run while finished_pass_count() is 0.
+  void CollectFirstPassChunk(const pipeline::Memory& memory);
 
   std::optional<wire::Datagram> GetDatagram() const override;
 
@@ -59,7 +65,10 @@ class CollectJob final : public SlicedJob {
   bool RunWithinBudget(pipeline::Pipeline& pipeline, SliceBudget& budget) override;
   bool IsUrgent() const override { return IsSealed(); }
   void SealIfConverged(pipeline::Pipeline& pipeline);
-  void CollectBlock(pipeline::Memory& memory, SliceBudget& budget);
+  // Appends the words of the cursor's block that `masks` select.
+  void AppendRecords(pipeline::BlockWords words, const pipeline::DirtyMask& masks);
+  // Returns false at the end of a pass or of a chunk.
+  bool AdvanceCursor();
 
   const Address destination_;
   pipeline::Bounds bounds_;

@@ -6,7 +6,6 @@
 #include <utility>
 
 #include "capsule/program.h"
-#include "memory/simple_jobs.h"
 
 namespace capsule::memory {
 namespace {
@@ -64,9 +63,6 @@ uint32_t HashedTable::MergeRows(uint32_t row_count, uint32_t target_row_count, S
         {target_row_count, std::bit_floor(last_row), last_row / kMaxRunRows * kMaxRunRows});
     const RowRun run{first_row, row_count - first_row};
     MergeRun(run, evictions);
-    for (uint32_t array = first_array_; array < end_array_; ++array) {
-      ZeroWords(GetChildren(array, run));
-    }
     budget.Spend(GetCost(run));
     row_count = first_row;
   }

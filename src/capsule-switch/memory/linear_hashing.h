@@ -40,8 +40,8 @@ class HashedTable {
               proto::ResizePolicy policy);
 
   // Each goes from `row_count` toward `target_row_count` until `budget` is spent, and returns the
-  // row count reached. SplitRows requires the new rows to be zero. MergeRows zeroes the dropped
-  // rows, while they are in the cache.
+  // row count reached. SplitRows requires the new rows to be zero. MergeRows leaves the dropped
+  // rows as they are.
   uint32_t SplitRows(uint32_t row_count, uint32_t target_row_count, SliceBudget& budget);
   uint32_t MergeRows(uint32_t row_count, uint32_t target_row_count, SliceBudget& budget,
                      EvictionList& evictions);

@@ -23,36 +23,31 @@ ResizeJob::ResizeJob(pipeline::Bounds bounds, const proto::Layout& before,
                      const proto::Layout& after, uint32_t new_version)
     : bounds_(std::move(bounds)),
       new_version_(new_version),
+      old_row_counts_(bounds_.row_counts),
       new_row_counts_(GetRowCounts(after)),
       new_blocks_(MakeBlockTable(after, GetBlockMaps(after))),
       old_blocks_(bounds_.blocks),
       relocation_steps_(PlanRelocation(before, after)),
+      released_blocks_(ListBlocks(before, after)),
       evictions_(CountDroppedKeyedRows(bounds_.row_counts, after)) {
   for (const proto::Table& table : after.tables()) policies_.push_back(table.policy());
-  std::vector<uint32_t> released_blocks;
+}
+
+void ResizeJob::ZeroReleasedWords(pipeline::Memory& memory) const {
+  ZeroBlocks(memory, released_blocks_);
   for (uint32_t array = 0; array < new_blocks_->array_count(); ++array) {
     const uint32_t table = new_blocks_->GetTable(array);
-    // The rows that the other tables drop are zeroed as they merge.
-    const bool is_direct = policies_[table] == proto::RESIZE_POLICY_DIRECT;
-    const auto& old_map = before.arrays(array).blocks();
-    const auto& new_map = after.arrays(array).blocks();
-    for (int index = 0; index < old_map.size(); ++index) {
-      if (index < new_map.size() ? old_map[index] != new_map[index] : is_direct) {
-        released_blocks.push_back(old_map[index]);
-      }
-    }
     const uint32_t end_row = new_row_counts_[table];
-    if (is_direct && end_row < bounds_.row_counts[table] && end_row % kBlockWords != 0) {
-      zero_list_.Add(new_map[end_row / kBlockWords], end_row % kBlockWords);
+    if (end_row < old_row_counts_[table] && end_row % kBlockWords != 0) {
+      ZeroWords(GetWordsFromRow(memory, *new_blocks_, array, end_row));
     }
   }
-  zero_list_.AddBlocks(released_blocks);
 }
 
 bool ResizeJob::RunWithinBudget(pipeline::Pipeline& pipeline, SliceBudget& budget) {
   pipeline::Memory& memory = pipeline.memory();
-  const bool is_finished = ShrinkTables(memory, budget) && RelocateBlocks(memory, budget) &&
-                           GrowTables(memory, budget) && zero_list_.ZeroRanges(memory, budget);
+  const bool is_finished =
+      ShrinkTables(memory, budget) && RelocateBlocks(memory, budget) && GrowTables(memory, budget);
   pipeline.Publish(bounds_);
   return is_finished;
 }

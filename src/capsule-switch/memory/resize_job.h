@@ -13,9 +13,9 @@
 
 namespace capsule::memory {
 
-// In order: merges and zeroes the rows that shrinks drop, relocates blocks, publishes the new
-// version, splits rows for growth, and zeroes what else was given up. Each slice publishes
-// consistent bounds, and no table ever has more rows than the published version gives it.
+// In order: merges the rows that shrinks drop, relocates blocks, publishes the new version, and
+// splits rows for growth. Each slice publishes consistent bounds, and no table ever has more rows
+// than the published version gives it.
 class ResizeJob final : public SlicedJob {
  public:
   // `bounds` are the published bounds, and `before` has their blocks. Requires
@@ -26,6 +26,9 @@ class ResizeJob final : public SlicedJob {
   // Valid once the job has finished.
   const pipeline::Bounds& bounds() const { return bounds_; }
   proto::Evictions GetEvictions() const { return evictions_.ToProto(); }
+  // Zeroes the words that the allocation has given up. No capsule can reach them, so the control
+  // thread calls it.
+  void ZeroReleasedWords(pipeline::Memory& memory) const;
 
  private:
   bool RunWithinBudget(pipeline::Pipeline& pipeline, SliceBudget& budget) override;
@@ -37,6 +40,7 @@ class ResizeJob final : public SlicedJob {
 
   pipeline::Bounds bounds_;
   const uint32_t new_version_;
+  const RowCounts old_row_counts_;
   const RowCounts new_row_counts_;
   const std::shared_ptr<const pipeline::BlockTable> new_blocks_;
   // Keeps the packet thread from dropping the last reference.
@@ -44,7 +48,7 @@ class ResizeJob final : public SlicedJob {
   std::vector<proto::ResizePolicy> policies_;
   const std::vector<RelocationStep> relocation_steps_;
   size_t next_step_index_ = 0;
-  ZeroList zero_list_;
+  std::vector<uint32_t> released_blocks_;
   EvictionList evictions_;
 };
 

@@ -14,17 +14,10 @@ void ZeroWords(pipeline::BlockWords words) {
   std::fill(std::ranges::find_if(words, [](Word word) { return word != 0; }), words.end(), 0);
 }
 
-void ZeroList::AddBlocks(std::span<const uint32_t> blocks) {
-  for (const uint32_t block : blocks) Add(block);
-  std::ranges::stable_sort(ranges_, {}, [](Range range) { return range.block % kBlocksPerStage; });
-}
-
-bool ZeroList::ZeroRanges(pipeline::Memory& memory, SliceBudget& budget) {
-  for (; !ranges_.empty() && !budget.IsSpent(); ranges_.pop_back()) {
-    ZeroWords(memory.GetBlock(ranges_.back().block).subspan(ranges_.back().first_offset));
-    budget.Spend(kBlockWords);
-  }
-  return ranges_.empty();
+void ZeroBlocks(pipeline::Memory& memory, std::vector<uint32_t> blocks) {
+  // Blocks with the same index share cache lines.
+  std::ranges::sort(blocks, {}, [](uint32_t block) { return block % kBlocksPerStage; });
+  for (const uint32_t block : blocks) ZeroWords(memory.GetBlock(block));
 }
 
 bool PublishJob::RunWithinBudget(pipeline::Pipeline& pipeline, SliceBudget& /*budget*/) {
@@ -32,22 +25,14 @@ bool PublishJob::RunWithinBudget(pipeline::Pipeline& pipeline, SliceBudget& /*bu
   return true;
 }
 
-RemoveJob::RemoveJob(AllocationId allocation_id, std::span<const uint32_t> blocks,
-                     std::optional<pipeline::Bounds> redirect)
-    : allocation_id_(allocation_id), redirect_(std::move(redirect)) {
-  zero_list_.AddBlocks(blocks);
-}
-
-bool RemoveJob::RunWithinBudget(pipeline::Pipeline& pipeline, SliceBudget& budget) {
-  if (!std::exchange(revoked_, true)) {
-    if (const CapsuleCounts* counters = pipeline.FindCounters(allocation_id_)) {
-      executed_count_ = counters->executed;
-    }
-    // Removing first resets the counters, which count from the allocation's arrival.
-    pipeline.Remove(allocation_id_);
-    if (redirect_) pipeline.Publish(*redirect_);
+bool RemoveJob::RunWithinBudget(pipeline::Pipeline& pipeline, SliceBudget& /*budget*/) {
+  if (const CapsuleCounts* counters = pipeline.FindCounters(allocation_id_)) {
+    executed_count_ = counters->executed;
   }
-  return zero_list_.ZeroRanges(pipeline.memory(), budget);
+  // Removing first resets the counters, which count from the allocation's arrival.
+  pipeline.Remove(allocation_id_);
+  if (redirect_) pipeline.Publish(*redirect_);
+  return true;
 }
 
 InspectionJob::InspectionJob(std::vector<AllocationId> allocation_ids)

@@ -14,25 +14,8 @@ namespace capsule::memory {
 // Writes nothing if all words are zero, so that an untouched page does not become resident.
 void ZeroWords(pipeline::BlockWords words);
 
-// Blocks, and tails of blocks, to zero over several slices.
-class ZeroList {
- public:
-  void Add(uint32_t block, uint32_t first_offset = 0) { ranges_.push_back({block, first_offset}); }
-
-  // Adds whole blocks, ordered so that those that share cache lines are zeroed together.
-  void AddBlocks(std::span<const uint32_t> blocks);
-
-  // Returns true when every range is zero.
-  bool ZeroRanges(pipeline::Memory& memory, SliceBudget& budget);
-
- private:
-  struct Range {
-    uint32_t block;
-    uint32_t first_offset;
-  };
-
-  std::vector<Range> ranges_;
-};
+// For the control thread. No capsule and no job may be able to reach `blocks`.
+void ZeroBlocks(pipeline::Memory& memory, std::vector<uint32_t> blocks);
 
 // When it finishes, no capsule holds earlier bounds.
 class PublishJob final : public SlicedJob {
@@ -47,27 +30,13 @@ class PublishJob final : public SlicedJob {
   pipeline::Bounds bounds_;
 };
 
-// Zeroes `blocks`, which no capsule may be using.
-class ZeroJob final : public SlicedJob {
- public:
-  explicit ZeroJob(std::span<const uint32_t> blocks) { zero_list_.AddBlocks(blocks); }
-
- private:
-  bool RunWithinBudget(pipeline::Pipeline& pipeline, SliceBudget& budget) override {
-    return zero_list_.ZeroRanges(pipeline.memory(), budget);
-  }
-
-  ZeroList zero_list_;
-};
-
-// Revokes an allocation's bounds, then zeroes `blocks`.
+// Revokes an allocation's bounds. When it finishes, no capsule can reach their blocks.
 class RemoveJob final : public SlicedJob {
  public:
   // `redirect`, if present, takes the place of the bounds and must name no blocks.
-  RemoveJob(AllocationId allocation_id, std::span<const uint32_t> blocks,
-            std::optional<pipeline::Bounds> redirect);
+  RemoveJob(AllocationId allocation_id, std::optional<pipeline::Bounds> redirect)
+      : allocation_id_(allocation_id), redirect_(std::move(redirect)) {}
 
-  bool HasLowPriority() const override { return true; }
   // The allocation's final count on this switch.
   uint64_t executed_count() const { return executed_count_; }
 
@@ -76,9 +45,7 @@ class RemoveJob final : public SlicedJob {
 
   AllocationId allocation_id_;
   std::optional<pipeline::Bounds> redirect_;
-  bool revoked_ = false;
   uint64_t executed_count_ = 0;
-  ZeroList zero_list_;
 };
 
 // Copies the switch's counters, and the bounds and counters of those of `allocation_ids` that have

@@ -153,8 +153,7 @@ Status::Phase AllocationDriver::ReconcileRemoval() {
   if (is_installed_) {
     StartRemoval();
   } else if (redirect_expiry_ && context_.now >= *redirect_expiry_) {
-    StartJob(std::make_unique<memory::RemoveJob>(status_.allocation_id(),
-                                                 std::span<const uint32_t>(), std::nullopt),
+    StartJob(std::make_unique<memory::RemoveJob>(status_.allocation_id(), std::nullopt),
              [this](auto /*job*/) {
                redirect_expiry_.reset();
                --context_.redirect_count;
@@ -172,21 +171,19 @@ void AllocationDriver::StartRemoval() {
     ++context_.redirect_count;
   }
   source_.reset();
-  const std::vector<uint32_t> blocks = memory::ListBlocks(layout_);
-  std::span<const uint32_t> blocks_to_zero = blocks;
-  if (std::exchange(are_blocks_zeroed_, false)) blocks_to_zero = {};
-  StartJob(std::make_unique<memory::RemoveJob>(status_.allocation_id(), blocks_to_zero, redirect),
-           [this, blocks](auto job) {
-             context_.tenant_counters.AddRemovedAllocation(bounds_.tenant_id,
-                                                           job->executed_count());
-             context_.block_owners.Release(status_.allocation_id(), blocks);
-             is_installed_ = false;
-             is_revoked_ = false;
-             bounds_.blocks = nullptr;
-             evictions_.Clear();
-             memory_commands_.ResetHistory();
-             context_.snapshots.Remove(status_.allocation_id());
-           });
+  StartJob(
+      std::make_unique<memory::RemoveJob>(status_.allocation_id(), redirect), [this](auto job) {
+        const std::vector<uint32_t> blocks = memory::ListBlocks(layout_);
+        if (!std::exchange(are_blocks_zeroed_, false)) memory::ZeroBlocks(context_.memory, blocks);
+        context_.tenant_counters.AddRemovedAllocation(bounds_.tenant_id, job->executed_count());
+        context_.block_owners.Release(status_.allocation_id(), blocks);
+        is_installed_ = false;
+        is_revoked_ = false;
+        bounds_.blocks = nullptr;
+        evictions_.Clear();
+        memory_commands_.ResetHistory();
+        context_.snapshots.Remove(status_.allocation_id());
+      });
 }
 
 absl::StatusOr<Status::Phase> AllocationDriver::Install() {
@@ -303,6 +300,7 @@ void AllocationDriver::StartResize(const proto::Layout& layout, uint32_t version
   context_.block_owners.Retire(status_.allocation_id(), retired_blocks);
   StartJob(std::make_unique<memory::ResizeJob>(bounds_, layout_, layout, version),
            [this, retired_blocks](std::unique_ptr<memory::ResizeJob> job) {
+             job->ZeroReleasedWords(context_.memory);
              context_.block_owners.Release(status_.allocation_id(), retired_blocks);
              bounds_ = job->bounds();
              evictions_ = job->GetEvictions();
@@ -335,8 +333,11 @@ Status::Phase AllocationDriver::ReconcileSend() {
     });
   } else if (source_->phase() == Status::PHASE_HANDED_OVER && !are_blocks_zeroed_) {
     // Only a removal can follow, so the zeroing overlaps the allocator's commit of the move.
-    StartJob(std::make_unique<memory::ZeroJob>(memory::ListBlocks(layout_)),
-             [this](auto /*job*/) { are_blocks_zeroed_ = true; });
+    // The job changes nothing. It lets the Report of the handover leave first.
+    StartJob(std::make_unique<memory::PublishJob>(bounds_), [this](auto /*job*/) {
+      memory::ZeroBlocks(context_.memory, memory::ListBlocks(layout_));
+      are_blocks_zeroed_ = true;
+    });
   }
   return source_->phase();
 }

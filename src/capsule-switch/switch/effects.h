@@ -65,7 +65,7 @@ class EffectQueue {
 struct SwitchContext {
   const SwitchId switch_id;
   const uint64_t incarnation;
-  // The control thread touches only blocks that no capsule and no job can reach.
+  // The control thread writes only words that no capsule and no job can reach.
   pipeline::Memory& memory;
   // The keys of moves are derived from it.
   const std::string secret;

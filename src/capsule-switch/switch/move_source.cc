@@ -51,13 +51,15 @@ void MoveSource::Cancel() {
 }
 
 std::unique_ptr<memory::CollectJob> MoveSource::TakeJob(const pipeline::Bounds& bounds) {
-  if (job_ == nullptr || job_->IsComplete() ||
-      unacknowledged_chunks_.size() >= (job_->IsBetweenPasses() ? 1 : kWindowChunks)) {
-    return nullptr;
+  while (job_ != nullptr && !job_->IsComplete() &&
+         unacknowledged_chunks_.size() < (job_->IsBetweenPasses() ? 1 : kWindowChunks)) {
+    if (handover_key_) job_->EnableHandover(*handover_key_);
+    job_->Prepare(bounds, next_chunk_index_);
+    if (job_->finished_pass_count() > 0) return std::move(job_);
+    job_->CollectFirstPassChunk(context_.memory);
+    HandleFinishedJob(std::move(job_));
   }
-  if (handover_key_) job_->EnableHandover(*handover_key_);
-  job_->Prepare(bounds, next_chunk_index_);
-  return std::move(job_);
+  return nullptr;
 }
 
 void MoveSource::HandleFinishedJob(std::unique_ptr<memory::CollectJob> job) {

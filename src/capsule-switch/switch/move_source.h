@@ -36,8 +36,8 @@ class MoveSource {
   // Does nothing once sealed. Requires that no job is outstanding, because that job might seal.
   void Cancel();
 
-  // Returns the job to run next, or null if there is nothing to collect now. `bounds` are the
-  // published bounds, with track_writes set.
+  // Sends what the window allows of the first pass. Returns the job to run next, or null if there
+  // is nothing to collect now. `bounds` are the published bounds, with track_writes set.
   std::unique_ptr<memory::CollectJob> TakeJob(const pipeline::Bounds& bounds);
   void HandleFinishedJob(std::unique_ptr<memory::CollectJob> job);
 

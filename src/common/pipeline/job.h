@@ -21,9 +21,6 @@ class Job {
   // A slice that reads or writes an allocation's words first calls pipeline.Drain().
   virtual Progress RunSlice(Pipeline& pipeline) = 0;
 
-  // Whether the job should finish late rather than delay the traffic.
-  virtual bool HasLowPriority() const { return false; }
-
   // What the packet thread sends from the data socket as soon as the job has finished.
   virtual std::optional<wire::Datagram> GetDatagram() const { return std::nullopt; }
 
