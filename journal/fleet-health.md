@@ -14,6 +14,7 @@ lived in the leader's memory.
 | Where figures are computed | A library in the command and in the allocator; the allocator alone | The allocator. A short-lived command has no last known state, and does not hear the allocators' heartbeats |
 | Where the last known state comes from | The last viewer's read; a background read | Background, because nobody looks before an outage. Its interval is 3 s plus 2 ms for each allocation and tenant. Tenant records are read only for a viewer, since that read passes through etcd's log |
 | Where events are kept | The ledger; polled from the leader; copied between allocators | Copied. The ledger cannot record or serve them without a quorum, and polling misses a leader's last second. Heartbeats carry a digest, and a mismatch sends the whole log |
+| How events outlive all allocators | Also in the store; an appended file; a file that is replaced | Replaced, at most twice a second and only after a change. The events before a total outage are those that a store without a quorum cannot take, and the log is bounded, so the file needs no rotation and no torn-record recovery |
 | Where tables are sorted | The browser; the allocator | The allocator, so a document has 20 rows at any fleet size |
 | What fills a new rack | A rebalancer of memory in the leader; `capsule rack add` | The command. Placement packs nearly full switches on purpose, and a standing rebalancer would undo that |
 

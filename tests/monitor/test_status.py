@@ -80,6 +80,23 @@ def test_hung_store_member_raises_an_alarm(own_cluster):
     wait_until(lambda: get_alarms(own_cluster) == {})
 
 
+def test_events_outlive_a_crash_of_every_allocator(own_cluster):
+    cli = own_cluster
+    cli.run("fault kill switch:4")
+    wait_for_alarm(cli, "switch_down", "switch 4 is down")
+    events = get_status(cli)["cells"][0]["events"]
+    event = next(event for event in events if event["kind"] == "switch_down")
+
+    def is_event_stored():
+        paths = (cli.directory / ".capsule/data").glob("*/events.pb")
+        return any(event["description"].encode() in path.read_bytes() for path in paths)
+
+    wait_until(is_event_stored)
+    cli.run("fault kill allocator:1 allocator:2 allocator:3")
+    cli.run("fault recover allocator:1 allocator:2 allocator:3")
+    wait_until(lambda: event in get_status(cli)["cells"][0]["events"])
+
+
 def test_events_and_last_known_data_outlive_the_allocators(own_cluster):
     cli = own_cluster
     cli.run("alloc create --rack 0 --rows 65536 --arrays 6")

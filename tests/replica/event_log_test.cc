@@ -2,6 +2,10 @@
 
 #include <gtest/gtest.h>
 
+#include "base/file.h"
+#include "replica/event_file.h"
+#include "support/test_helpers.h"
+
 namespace capsule::replica {
 namespace {
 
@@ -30,6 +34,24 @@ TEST(EventLogTest, FullLogsConvergeAndOneKindDisplacesNoOther) {
   ASSERT_EQ(list.events_size(), kMaxEventsPerKind + 1);
   EXPECT_EQ(list.events(0).kind(), "switch_down");
   EXPECT_EQ(list.events().rbegin()->unix_time_ms(), 1099);
+}
+
+TEST(EventFileTest, RestoresTheEventsAndReplacesADamagedFile) {
+  const TemporaryDirectory directory;
+  const std::filesystem::path path = directory.path() / "data" / "events.pb";
+  EventLog log;
+  EventFile file(path, log);
+  EXPECT_OK(file.LoadEvents());
+  log.AddEvents(MakeEvents("switch_down", 1, 3));
+  EXPECT_FALSE(file.StoreEvents().ok());
+
+  ASSERT_OK(CreatePrivateDirectory(path.parent_path()));
+  ASSERT_OK(WriteFileAtomically(path, "\xff"));
+  EXPECT_TRUE(absl::IsDataLoss(file.LoadEvents()));
+  ASSERT_OK(file.StoreEvents());
+  EventLog restored;
+  ASSERT_OK(EventFile(path, restored).LoadEvents());
+  EXPECT_EQ(restored.ListEvents().DebugString(), MakeEvents("switch_down", 1, 3).DebugString());
 }
 
 }  // namespace

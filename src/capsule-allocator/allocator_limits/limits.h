@@ -265,6 +265,9 @@ inline constexpr Duration kMonitorViewLifetime = std::chrono::milliseconds(500);
 inline constexpr Duration kTenantListIntervalPerTenant = std::chrono::milliseconds(10);
 // By kind, so that events that tenants can cause do not displace those of an incident.
 inline constexpr size_t kMaxEventsPerKind = 256;
+// A crash of every replica loses the events of this long.
+inline constexpr Duration kEventWriteInterval = std::chrono::milliseconds(500);
+// Between two transfers of the whole event log to one replica.
 inline constexpr Duration kMinEventLogInterval = std::chrono::seconds(2);
 
 // ---- The audit log ----

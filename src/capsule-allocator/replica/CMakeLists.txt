@@ -1,7 +1,7 @@
 # The code that several threads use. Its tests run under TSan.
 capsule_add_library(capsule_cell_host
-  SOURCES cell_host.cc cell_router.cc cell_runner.cc event_log.cc leader_balancer.cc
-          store_confirmation.cc
+  SOURCES cell_host.cc cell_router.cc cell_runner.cc event_file.cc event_log.cc
+          leader_balancer.cc store_confirmation.cc
   DEPENDS capsule_allocator capsule_fleet capsule_net absl::time)
 
 capsule_add_library(capsule_replica

@@ -66,6 +66,7 @@ absl::Status Replica::Start() {
                                           options_.data_directory));
   store_ = std::make_unique<store::StoreClient>(io_context_, *store);
   CreateComponents();
+  OpenEventFile();
   CAPSULE_ASSIGN_OR_RETURN(start_server_shutdown_,
                            StartControlServer(config.api_address, node_secrets.tls,
                                               {io_context_, pool_, secrets_, *router_, *tenants_,
@@ -124,6 +125,23 @@ void Replica::CreateComponents() {
   observer_.emplace(FleetObserver::Dependencies{
       io_context_, pool_, *router_, *allocation_api_, *operator_api_, heartbeats_,
       host_->event_log(), std::bind_front(&Replica::IsStoreMemberServing, this)});
+}
+
+// A fault of the file does not stop the replica, because the other replicas have the events too.
+void Replica::OpenEventFile() {
+  event_file_.emplace(options_.data_directory / "events.pb", host_->event_log());
+  if (const absl::Status status = event_file_->LoadEvents(); !status.ok()) {
+    spdlog::warn("starting without the stored events: {}", GetMessage(status));
+  }
+  SpawnTask(event_file_loop_.io_context(),
+            RepeatForever(kEventWriteInterval, [this] { StoreEvents(); }));
+}
+
+void Replica::StoreEvents() {
+  const bool was_ok = std::exchange(event_file_status_, event_file_->StoreEvents()).ok();
+  if (was_ok && !event_file_status_.ok()) {
+    spdlog::warn("cannot store the events: {}", GetMessage(event_file_status_));
+  }
 }
 
 absl::Status Replica::StartSupervisor() {
@@ -202,10 +220,13 @@ Task<void> Replica::StopOnSignal() {
 absl::Status Replica::Run() {
   SpawnTask(io_context_, StopOnSignal());
   bus_loop_.Start();
+  event_file_loop_.Start();
   for (EventLoop& loop : cell_loops_) loop.Start();
   io_context_.run();
   for (EventLoop& loop : cell_loops_) loop.Stop();
   bus_loop_.Stop();
+  event_file_loop_.Stop();
+  StoreEvents();
   audit_log_.reset();
   if (supervisor_) supervisor_->Stop();
   return exit_status_;

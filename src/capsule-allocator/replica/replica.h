@@ -21,6 +21,7 @@
 #include "replica/backup.h"
 #include "replica/control_server.h"
 #include "replica/etcd_cell_store.h"
+#include "replica/event_file.h"
 #include "replica/leader_balancer.h"
 #include "replica/member_report_exchange.h"
 #include "replica/orphan_collector.h"
@@ -61,6 +62,9 @@ class Replica {
   std::vector<CellThread> CreateCellThreads();
   void CreateComponents();
   absl::Status StartSupervisor();
+  void OpenEventFile();
+  // Runs on `event_file_loop_`, or after it has stopped.
+  void StoreEvents();
   // The control API in process, as the operator. Its functions block until the event loop answers.
   monitor::FleetSource MakeFleetSource();
   Task<void> StartCells(std::optional<BackupFile> backup);
@@ -78,6 +82,8 @@ class Replica {
   // The front end's.
   asio::io_context io_context_{1};
   EventLoop bus_loop_{"bus"};
+  // Waits for the disk, so it runs nothing else.
+  EventLoop event_file_loop_{"events"};
   // Those of the cells and the store.
   std::deque<EventLoop> cell_loops_;
   std::deque<EtcdCellStore> cell_stores_;
@@ -96,6 +102,8 @@ class Replica {
   HeartbeatTable heartbeats_{options_.fleet};
   int64_t certificate_expiry_unix_s_ = 0;
   std::optional<CellHost> host_;
+  std::optional<EventFile> event_file_;
+  absl::Status event_file_status_;
   std::optional<LeaderBalancer> balancer_;
   std::optional<CellRouter> router_;
   std::optional<OrphanCollector> orphan_collector_;
