@@ -16,7 +16,7 @@ lived in the leader's memory.
 | Where events are kept | The ledger; polled from the leader; copied between allocators | Copied. The ledger cannot record or serve them without a quorum, and polling misses a leader's last second. Heartbeats carry a digest, and a mismatch sends the whole log |
 | How events outlive all allocators | Also in the store; an appended file; a file that is replaced | Replaced, at most twice a second and only after a change. The events before a total outage are those that a store without a quorum cannot take, and the log is bounded, so the file needs no rotation and no torn-record recovery |
 | Where tables are sorted | The browser; the allocator | The allocator, so a document has 20 rows at any fleet size |
-| What fills a new rack | A rebalancer of memory in the leader; `capsule rack add` | The command. Placement packs nearly full switches on purpose, and a standing rebalancer would undo that |
+| What fills a new rack | A standing rebalancer of memory; `capsule rack add`; the leader, once for each addition | The leader, with a mark in the ledger. Placement packs nearly full switches on purpose, and a standing rebalancer would undo that. The command came first, and left a rack empty that joined by `switch add`, by the API or by starting late. It could take allocations from other cells, which the leader does not |
 
 ## Measurements
 

@@ -67,7 +67,7 @@ struct SwitchRegistration {
 };
 
 enum class SwitchAction : uint8_t {
-  // Registers the switch, or ends its drain.
+  // Registers the switch, or ends its drain. Once it is up, it gets its share of the allocations.
   kAdd = 1,
   // Stops placements and starts moving every allocation away.
   kDrain,
@@ -75,6 +75,8 @@ enum class SwitchAction : uint8_t {
   kRemove,
   // Also removes a switch that is down and cannot be fenced. The operator must have powered it off.
   kForceRemove,
+  // As kAdd, but no allocation is moved to fill the switch.
+  kAddWithoutFill,
 };
 
 enum class SwitchHealth : uint8_t { kJoining, kUp, kDown };
@@ -110,6 +112,8 @@ struct SwitchInfo {
   // buckets are 1.024 us wide, and after that the width doubles every four buckets.
   std::vector<uint64_t> residence_counts{};
   SwitchCondition condition = SwitchCondition::kUnknown;
+  // It was added, and has not received its share of the allocations yet.
+  bool filling = false;
 };
 
 struct SwitchTotals {

@@ -37,10 +37,13 @@ def test_added_rack_gets_its_share_of_the_allocations(own_cluster):
         constraint = "--rack 0" if index < 4 else ""
         cli.run(f"alloc create table{index} --rows 4096 {constraint}")
         cli.run(f"run count.asm -a table{index} 0 7")
-    assert cli.run_json("rack add 3 --fleet .capsule/fleet.toml --no-fill")["move_count"] == 0
+    [info] = cli.run_json("rack add 3 --fleet .capsule/fleet.toml --no-fill")["switches"]
+    assert (info["filling"], info["allocation_count"]) == (False, 0)
     added = cli.run_json("rack add 3 --fleet .capsule/fleet.toml")
     # Rack 0 must keep its four, which leaves 3, 3 and 2.
-    assert added["move_count"] == added["switches"][0]["allocation_count"] == 2
+    assert added["switches"][0]["allocation_count"] == 2
+    versions = [info["version"] for info in cli.run_json("alloc list")["allocations"]]
+    assert sorted(versions) == [1] * 10 + [2] * 2
     for index in range(12):
         assert cli.run_json(f"run count.asm -a table{index} 0 1")["results"] == {"total": 8}
     assert {cli.run_json(f"alloc show table{index}")["rack"] for index in range(4)} == {0}

@@ -79,11 +79,13 @@ void Administration::ApplySwitchChange(const std::string& key, const Request& re
   absl::StatusOr<proto::SwitchRecord> record = MakeInvalidArgument("the request has no action");
   if (request.action() == Request::ACTION_ADD) {
     record = PrepareAddition(request.spec());
+    if (record.ok()) record->set_filling(!request.skip_fill());
   } else if (current == nullptr) {
     record = MakeError(absl::StatusCode::kNotFound, "switch {} is not registered", switch_id);
   } else if (request.action() == Request::ACTION_DRAIN) {
     record = *current;
     record->set_draining(true);
+    record->set_filling(false);
   } else if (request.action() == Request::ACTION_REMOVE) {
     record = *current;
     if (auto status = CheckRemoval(*current, request.force()); !status.ok()) record = status;

@@ -41,6 +41,7 @@ Leader::Leader(Context& context, proto::LedgerHead head)
       importer_(context, ledger_, state_, requests_, relocator_),
       scheduler_(context, ledger_, state_, requests_),
       maintenance_(context, state_),
+      filler_(context, state_),
       usage_(context, ledger_, state_),
       administration_(context, ledger_, state_, requests_, monitor_, detector_, lifecycle_),
       verifier_(context, ledger_, state_) {
@@ -68,6 +69,7 @@ void Leader::Tick() {
   administration_.Tick();
   relocator_.Tick();
   maintenance_.Tick();
+  filler_.Tick();
   usage_.Tick();
   moves_.Tick();
   RunWorkList();

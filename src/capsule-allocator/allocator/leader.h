@@ -10,6 +10,7 @@
 #include "allocator/maintenance.h"
 #include "allocator/move_coordinator.h"
 #include "allocator/scheduler.h"
+#include "allocator/switch_filler.h"
 #include "allocator/usage_meter.h"
 #include "allocator/verifier.h"
 
@@ -73,6 +74,7 @@ class Leader {
   Importer importer_;
   Scheduler scheduler_;
   Maintenance maintenance_;
+  SwitchFiller filler_;
   UsageMeter usage_;
   Administration administration_;
   Verifier verifier_;

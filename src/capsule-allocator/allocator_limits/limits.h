@@ -126,6 +126,13 @@ inline constexpr Duration kCellResendInterval = std::chrono::milliseconds(100);
 // Each move costs its source a share of the packet thread's time.
 inline constexpr size_t kMaxConcurrentRebalanceMoves = 4;
 
+// ---- Filling an added switch ----
+
+inline constexpr Duration kFillCheckInterval = std::chrono::milliseconds(100);
+// Lost allocations, queued requests and drains get the new memory first. A rolling upgrade starts
+// its next drain within this time, so it moves no allocation twice.
+inline constexpr Duration kFillDelay = std::chrono::seconds(1);
+
 // ---- Drains and lost allocations ----
 
 inline constexpr size_t kMaxPlacementsPerTick = 64;

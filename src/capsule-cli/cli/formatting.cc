@@ -109,6 +109,7 @@ Json ToJson(const SwitchInfo& info) {
           {"state", GetHealthName(info.state)},
           {"condition", GetConditionName(info.condition)},
           {"draining", info.draining},
+          {"filling", info.filling},
           {"drain_blocked_reason", info.drain_blocked_reason},
           {"incarnation", fmt::format("{:016x}", info.incarnation)},
           {"allocation_count", info.allocation_count},

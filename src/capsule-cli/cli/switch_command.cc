@@ -11,7 +11,6 @@
 #include "cli/arguments.h"
 #include "cli/commands.h"
 #include "cli/formatting.h"
-#include "cli/rack_filler.h"
 #include "fleet/fleet_file.h"
 
 namespace capsule::cli {
@@ -28,6 +27,11 @@ struct SwitchOptions {
   bool no_fill = false;
   std::chrono::milliseconds stall_timeout{30'000};
 };
+
+SwitchAction ApplyFlags(SwitchAction action, const SwitchOptions& options) {
+  if (options.force) return SwitchAction::kForceRemove;
+  return options.no_fill ? SwitchAction::kAddWithoutFill : action;
+}
 
 SwitchId GetSwitchId(const SwitchInfo& info) { return info.spec.id; }
 
@@ -108,8 +112,7 @@ absl::Status ChangeSwitch(Context& context, SwitchAction action, const SwitchOpt
     spec = MakeRegistration(config);
   }
   CAPSULE_ASSIGN_OR_RETURN(const auto client, context.Connect());
-  const absl::StatusOr<SwitchInfo> result =
-      client->ChangeSwitch(options.force ? SwitchAction::kForceRemove : action, spec);
+  const absl::StatusOr<SwitchInfo> result = client->ChangeSwitch(ApplyFlags(action, options), spec);
   if (action == SwitchAction::kAdd && spec.data_address.empty() &&
       absl::IsInvalidArgument(result.status())) {
     return MakeInvalidArgument(
@@ -150,22 +153,24 @@ absl::StatusOr<std::vector<SwitchInfo>> ListRack(Client& client, uint32_t rack,
                        : "switch in " + fleet_path);
 }
 
-// Returns the whole fleet.
-absl::StatusOr<std::vector<SwitchInfo>> WaitUntilRackIsUp(Client& client, uint32_t rack) {
-  for (const TimePoint deadline = Clock::now() + kJoinTimeout;;) {
-    std::vector<uint32_t> leaderless_cells;
-    CAPSULE_ASSIGN_OR_RETURN(auto switches, ListSwitches(client, leaderless_cells));
-    const auto absent = std::ranges::find_if(switches, [rack](const SwitchInfo& info) {
-      return info.spec.rack == rack && info.condition != SwitchCondition::kUp;
-    });
-    if (absent == switches.end() && leaderless_cells.empty()) return switches;
-    if (Clock::now() > deadline) {
-      CAPSULE_RETURN_IF_ERROR(CheckListIsComplete(leaderless_cells));
-      return MakeError(absl::StatusCode::kDeadlineExceeded,
-                       "switch {} is registered but not up; start it, and run `capsule rack add "
-                       "{}` to fill the rack",
-                       absent->spec.id, rack);
+// Returns the switches of the rack.
+absl::StatusOr<std::vector<SwitchInfo>> WaitUntilRackIsFilled(Client& client, uint32_t rack) {
+  for (TimePoint deadline = Clock::now() + kJoinTimeout;;) {
+    auto switches = ListRack(client, rack, /*fleet_path=*/"");
+    if (switches.ok()) {
+      if (std::ranges::none_of(*switches, &SwitchInfo::filling)) return switches;
+      const auto absent = std::ranges::find_if(*switches, [](const SwitchInfo& info) {
+        return info.filling && info.condition != SwitchCondition::kUp;
+      });
+      if (absent == switches->end()) {
+        deadline = Clock::now() + kJoinTimeout;
+      } else {
+        switches = MakeError(absl::StatusCode::kDeadlineExceeded,
+                             "switch {} is registered but not up; it is filled once it has started",
+                             absent->spec.id);
+      }
     }
+    if (Clock::now() > deadline) return switches;
     std::this_thread::sleep_for(kPollInterval);
   }
 }
@@ -185,8 +190,7 @@ absl::Status ChangeRack(Context& context, SwitchAction action, const SwitchOptio
     }
   }
   for (SwitchInfo& info : switches) {
-    CAPSULE_ASSIGN_OR_RETURN(
-        info, client->ChangeSwitch(options.force ? SwitchAction::kForceRemove : action, info.spec));
+    CAPSULE_ASSIGN_OR_RETURN(info, client->ChangeSwitch(ApplyFlags(action, options), info.spec));
   }
   if (action == SwitchAction::kRemove) {
     context.PrintResult({{"rack", rack}, {"removed_switch_ids", ids}},
@@ -197,16 +201,11 @@ absl::Status ChangeRack(Context& context, SwitchAction action, const SwitchOptio
     CAPSULE_RETURN_IF_ERROR(
         WaitUntilEmpty(context, *client, switches, "rack", rack, options.stall_timeout));
   }
-  Json result = {{"rack", rack}};
-  if (action == SwitchAction::kAdd) result["move_count"] = 0;
   if (action == SwitchAction::kAdd && !options.no_fill) {
-    CAPSULE_ASSIGN_OR_RETURN(const auto fleet_switches, WaitUntilRackIsUp(*client, rack));
-    context.PrintProgress(fmt::format("rack {}: moving allocations to it", rack));
-    CAPSULE_ASSIGN_OR_RETURN(result["move_count"], FillRack(*client, fleet_switches, rack));
-    CAPSULE_ASSIGN_OR_RETURN(switches, ListRack(*client, rack, /*fleet_path=*/""));
+    context.PrintProgress(fmt::format("rack {}: waiting for its share of the allocations", rack));
+    CAPSULE_ASSIGN_OR_RETURN(switches, WaitUntilRackIsFilled(*client, rack));
   }
-  result["switches"] = ToJson(switches);
-  context.PrintResult(result, FormatSwitches(switches));
+  context.PrintResult({{"rack", rack}, {"switches", ToJson(switches)}}, FormatSwitches(switches));
   return absl::OkStatus();
 }
 
@@ -227,6 +226,7 @@ CLI::App* AddChangeCommands(CLI::App& parent, Context& context,
   CLI::App* add = add_command("add", "Register it, or end its drain", SwitchAction::kAdd);
   add->add_option("--fleet", options->fleet_path, "Take cell, rack and addresses from a fleet file")
       ->type_name("FILE");
+  add->add_flag("--no-fill", options->no_fill, "Do not move allocations to it");
 
   CLI::App* drain = add_command("drain", "Move every allocation away", SwitchAction::kDrain);
   drain->add_flag("--no-wait", options->no_wait, "Return as soon as the drain has started");
@@ -295,8 +295,7 @@ void AddSwitchCommands(CLI::App& app, Context& context) {
 
   CLI::App& rack = *app.add_subcommand("rack", "Register, drain and remove all switches of a rack");
   rack.require_subcommand(1);
-  AddChangeCommands(rack, context, options, options->spec.rack, ChangeRack)
-      ->add_flag("--no-fill", options->no_fill, "Do not move allocations to the rack");
+  AddChangeCommands(rack, context, options, options->spec.rack, ChangeRack);
 }
 
 void AddLedgerCommands(CLI::App& app, Context& context) {

@@ -78,6 +78,9 @@ absl::StatusOr<SwitchInfo> Client::ChangeSwitch(SwitchAction action,
   if (action == SwitchAction::kForceRemove) {
     request.set_force(true);
     action = SwitchAction::kRemove;
+  } else if (action == SwitchAction::kAddWithoutFill) {
+    request.set_skip_fill(true);
+    action = SwitchAction::kAdd;
   }
   request.set_action(static_cast<proto::ChangeSwitchRequest::Action>(action));
   *request.mutable_spec() = client::ToProto(spec);

@@ -213,7 +213,8 @@ SwitchInfo FromProto(const proto::SwitchStatus& status) {
           .counters = ConvertCounters(status.counters()),
           .drain_blocked_reason = status.drain_blocked_reason(),
           .residence_counts = CopyToVector(status.residence_counts()),
-          .condition = static_cast<SwitchCondition>(status.condition())};
+          .condition = static_cast<SwitchCondition>(status.condition()),
+          .filling = status.filling()};
 }
 
 FleetInfo FromProto(const proto::FleetStatus& status) {
