@@ -1,8 +1,11 @@
 #include "port/socket.h"
 
+#include <fcntl.h>
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 #include <sys/epoll.h>
+#include <sys/eventfd.h>
+#include <sys/resource.h>
 
 #include <cstdlib>
 #include <set>
@@ -16,6 +19,21 @@ namespace {
 using testing::ElementsAre;
 
 constexpr auto kTimeout = std::chrono::seconds(20);
+
+class ScopedDescriptorLimit {
+ public:
+  explicit ScopedDescriptorLimit(int free_count) {
+    getrlimit(RLIMIT_NOFILE, &original_);
+    rlimit limit{0, original_.rlim_max};
+    for (; free_count > 0; ++limit.rlim_cur)
+      free_count -= fcntl(limit.rlim_cur, F_GETFD) < 0 ? 1 : 0;
+    setrlimit(RLIMIT_NOFILE, &limit);
+  }
+  ~ScopedDescriptorLimit() { setrlimit(RLIMIT_NOFILE, &original_); }
+
+ private:
+  rlimit original_ = {};
+};
 
 // An endpoint sends replies to a client. The sockets get the time from `now_`.
 class SocketTest : public testing::Test {
@@ -57,6 +75,21 @@ class SocketTest : public testing::Test {
       if (ExchangeReply(confirms_peer)) return true;
     }
     return false;
+  }
+
+  bool IsClientReadable() {
+    pollfd request{client_->GetDescriptor(), POLLIN, 0};
+    return poll(&request, 1, 0) == 1;
+  }
+
+  void ExpectDoorbellForEachReply() {
+    for (uint64_t request_id = 0; request_id < 3; ++request_id) {
+      EXPECT_FALSE(IsClientReadable());
+      SendReply(request_id);
+      EXPECT_TRUE(IsClientReadable());
+      EXPECT_TRUE(IsClientReadable()) << "the descriptor must be level-triggered";
+      EXPECT_THAT(ReceiveReplies(), ElementsAre(request_id));
+    }
   }
 
   void RunLinkChecks(Duration duration) {
@@ -233,6 +266,48 @@ TEST_F(SocketTest, DescriptorShowsAFrameThatPrecedesItsFirstUse) {
   SendReply(2);
   pollfd request{client_->GetDescriptor(), POLLIN, 0};
   EXPECT_EQ(poll(&request, 1, 0), 1);
+}
+
+TEST_F(SocketTest, DescriptorIsReadableFromEachReplyUntilItsReceive) {
+  ASSERT_TRUE(EstablishLink());
+  ExpectDoorbellForEachReply();
+}
+
+TEST_F(SocketTest, DatagramsReplaceEventDoorbellsBeyondTheDescriptorBudget) {
+  const ScopedDescriptorLimit limit(/*free_count=*/32);
+  std::array<EventDoorbell, 16> doorbells;
+  for (EventDoorbell& doorbell : doorbells) doorbell.Open();
+  ASSERT_EQ(doorbells.back().descriptor(), -1);
+  ASSERT_TRUE(EstablishLink());
+  ExpectDoorbellForEachReply();
+}
+
+TEST_F(SocketTest, RejectsALinkWhoseDoorbellExceedsTheDescriptorLimit) {
+  while (endpoint_->link_count() == 0) ExchangeReply();
+  {
+    const ScopedDescriptorLimit limit(/*free_count=*/1);
+    client_->WaitUntilReadable({});
+    client_->Receive(client_buffer_, now_);
+  }
+  EXPECT_EQ(client_->link_count(), 0);
+  ASSERT_TRUE(EstablishLink());
+  ExpectDoorbellForEachReply();
+}
+
+TEST_F(SocketTest, DoorbellOutlivesItsSender) {
+  ASSERT_TRUE(EstablishLink());
+  EXPECT_FALSE(IsClientReadable());
+  SendReply(1);
+  endpoint_.reset();
+  EXPECT_TRUE(IsClientReadable());
+}
+
+TEST(EventDoorbellTest, PeerCannotBlockASignalByFillingTheCount) {
+  EventDoorbell doorbell;
+  doorbell.Open();
+  ASSERT_EQ(fcntl(doorbell.descriptor(), F_SETFL, 0), 0);
+  ASSERT_EQ(eventfd_write(doorbell.descriptor(), INT64_MAX - 1), 0);
+  EXPECT_TRUE(doorbell.Signal());
 }
 
 TEST_F(SocketTest, SleepingReaderMissesNoWakeup) {

@@ -6,6 +6,7 @@
 #include "base/file.h"
 #include "base/timing.h"
 #include "capsule/address.h"
+#include "port/event_doorbell.h"
 #include "port/local_socket.h"
 #include "port/ring.h"
 
@@ -69,7 +70,9 @@ struct alignas(kCacheLineBytes) Link {
   RingWriter writer;
 
   const LinkMapping memory;
-  // Of the peer. Without one, doorbells go by UDP.
+  // Open only for the offerer.
+  EventDoorbell doorbell;
+  // Of the peer, for when `doorbell` fails. Without one, doorbells go by UDP.
   LocalAddress doorbell_address;
   // For kUnattached.
   uint64_t cookie = 0;

@@ -49,14 +49,18 @@ std::unique_ptr<Link> CreateLink(const LinkOffers::Offer& offer, const LocalAddr
                                     .is_duplex = offer.is_duplex};
   const FileDescriptor file = CreateLinkMemory();
   LinkMapping mapping = MapLinkMemory(file);
-  LocalSocket socket = LocalSocket::OpenSender();
-  if (mapping == nullptr || !socket.SendLink(acceptor, description, file)) return nullptr;
+  if (mapping == nullptr) return nullptr;
   auto link = std::make_unique<Link>(Link::Side::kOfferer, wire::UnpackAddress(offer.key.peer),
                                      description, std::move(mapping), now);
   link->state = Link::State::kUnattached;
   link->doorbell_address = acceptor;
   link->cookie = offer.cookie;
-  link->delivery_socket = std::move(socket);
+  link->delivery_socket = LocalSocket::OpenSender();
+  link->doorbell.Open();
+  if (!link->delivery_socket.SendLink(acceptor, description, file.get(),
+                                      link->doorbell.descriptor())) {
+    return nullptr;
+  }
   return link;
 }
 

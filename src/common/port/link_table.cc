@@ -4,14 +4,15 @@
 #include <bitset>
 
 #include "base/check.h"
+#include "port/link_reclaimer.h"
 #include "wire/outbox.h"
 
 namespace capsule::port {
 namespace {
 
 constexpr size_t kMaxBufferCount = wire::Outbox::kMaxDestinations;
-// Each costs about 30 us.
-constexpr uint32_t kMaxRemovalsPerCheck = 4;
+// For each check in a tenant. Each costs about 30 us.
+constexpr size_t kMaxInlineRemovalCount = 4;
 
 bool StartsWithSwitchReply(const wire::SendBuffer& buffer) {
   const auto reply = wire::RecordReader(buffer.GetDatagram(0)).ReadReply();
@@ -32,13 +33,17 @@ LinkTable::LinkTable(wire::UdpSocket& socket, Role role, TunnelRoutes* tunnel_ro
     : role_(role),
       tunnel_routes_(tunnel_routes),
       socket_(socket),
-      offers_(role == Role::kClient ? nullptr : std::make_unique<LinkOffers>()) {
+      offers_(role == Role::kClient ? nullptr : std::make_unique<LinkOffers>()),
+      reclaimer_(ServesTenants() ? std::make_unique<LinkReclaimer>() : nullptr) {
   if (role == Role::kSwitch) system_call_tenant_ids_.reserve(kMaxBufferCount);
 }
 
 LinkTable::~LinkTable() {
   if (getpid() != process_id_) return;
-  for (const std::unique_ptr<Link>& link : links_) link->Close();
+  for (const std::unique_ptr<Link>& link : links_) {
+    link->Close();
+    RepeatDoorbell(*link);
+  }
 }
 
 std::span<const uint32_t> LinkTable::Send(std::span<const wire::SendBuffer> buffers,
@@ -158,6 +163,15 @@ void LinkTable::SendChargedDoorbell(Link& link) {
 }
 
 void LinkTable::SendDoorbell(Link& link) {
+  if (!link.doorbell.Signal()) SendDoorbellDatagram(link);
+}
+
+void LinkTable::RepeatDoorbell(Link& link) {
+  if (link.doorbell.descriptor() >= 0 && link.writer.CountUnreadFrames() > 0)
+    SendDoorbellDatagram(link);
+}
+
+void LinkTable::SendDoorbellDatagram(Link& link) {
   if (link.doorbell_address.name != 0) {
     if (doorbell_socket_.SendDoorbell(link.doorbell_address)) return;
     if (errno == ECONNREFUSED) return CloseLink(link);
@@ -230,14 +244,20 @@ void LinkTable::CheckEveryLink(TimePoint now) {
   next_check_time_ = now + kCheckInterval;
   // Only a UDP doorbell names its link, and a tenant usually gets the other kind.
   if (ServesTenants()) StopPollingIdleLinks();
-  uint32_t removal_count = 0;
-  std::erase_if(links_, [&](const std::unique_ptr<Link>& link) {
-    if (!CheckLink(*link, now) || ++removal_count > kMaxRemovalsPerCheck) return false;
-    if (ServesTenants()) link->DiscardFrames();
+  const size_t limit = reclaimer_ == nullptr  ? kMaxInlineRemovalCount
+                       : reclaimer_->IsBusy() ? 0
+                                              : kMaxLinkCount;
+  std::vector<std::unique_ptr<Link>> removed_links;
+  for (std::unique_ptr<Link>& link : links_) {
+    if (!CheckLink(*link, now) || removed_links.size() == limit) continue;
+    RepeatDoorbell(*link);
     StopPolling(*link);
     if (--link_counts_[link->tenant_id] == 0) link_counts_.erase(link->tenant_id);
-    return true;
-  });
+    removed_links.push_back(std::move(link));
+  }
+  if (removed_links.empty()) return;
+  std::erase(links_, nullptr);
+  if (reclaimer_ != nullptr) reclaimer_->DestroyLinks(std::move(removed_links));
 }
 
 bool LinkTable::CheckLink(Link& link, TimePoint now) {

@@ -21,6 +21,8 @@
 
 namespace capsule::port {
 
+class LinkReclaimer;
+
 // Not thread-safe.
 class LinkTable {
  public:
@@ -114,6 +116,9 @@ class LinkTable {
   // Also adds the system call to the result of Send.
   void SendChargedDoorbell(Link& link);
   void SendDoorbell(Link& link);
+  // For a link that is about to be destroyed, and with it the signal of its event doorbell.
+  void RepeatDoorbell(Link& link);
+  void SendDoorbellDatagram(Link& link);
   void StartPolling(Link& link);
   void StopPolling(Link& link);
   void StopPollingIdleLinks();
@@ -139,6 +144,8 @@ class LinkTable {
   absl::flat_hash_map<uint32_t, uint32_t> link_counts_;
   // Null for a client.
   const std::unique_ptr<LinkOffers> offers_;
+  // Null in a tenant.
+  const std::unique_ptr<LinkReclaimer> reclaimer_;
   // Opened with the first offered link.
   LocalSocket doorbell_socket_;
 };

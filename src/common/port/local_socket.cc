@@ -31,11 +31,14 @@ struct SocketName {
   socklen_t size;
 };
 
+// Of the memory and the doorbell.
+using LinkDescriptors = std::array<int, 2>;
+
 // A doorbell has only the secret.
 struct Message {
   msghdr Describe() {
     data = {&body, sizeof(body)};
-    return {nullptr, 0, &data, 1, control, CMSG_LEN(sizeof(int)), 0};
+    return {nullptr, 0, &data, 1, control, CMSG_LEN(sizeof(LinkDescriptors)), 0};
   }
 
   struct {
@@ -43,7 +46,7 @@ struct Message {
     LinkDescription description;
   } body;
   iovec data;
-  alignas(cmsghdr) std::byte control[CMSG_SPACE(sizeof(int))];
+  alignas(cmsghdr) std::byte control[CMSG_SPACE(sizeof(LinkDescriptors))];
 };
 
 bool AttachSecretFilter(int descriptor, uint64_t secret) {
@@ -93,23 +96,23 @@ bool LocalSocket::SendDoorbell(const LocalAddress& destination) const {
 }
 
 bool LocalSocket::SendLink(const LocalAddress& destination, const LinkDescription& description,
-                           const FileDescriptor& memory) const {
+                           int memory_descriptor, int doorbell_descriptor) const {
   SocketName name(destination);
   Message message{{destination.secret, description}, {}, {}};
   msghdr header = message.Describe();
   header.msg_name = name.get();
   header.msg_namelen = name.size;
   cmsghdr* rights = CMSG_FIRSTHDR(&header);
-  rights->cmsg_len = CMSG_LEN(sizeof(int));
+  header.msg_controllen = rights->cmsg_len =
+      CMSG_LEN((doorbell_descriptor < 0 ? 1 : 2) * sizeof(int));
   rights->cmsg_level = SOL_SOCKET;
   rights->cmsg_type = SCM_RIGHTS;
-  const int value = memory.get();
-  std::memcpy(CMSG_DATA(rights), &value, sizeof(value));
+  const LinkDescriptors descriptors = {memory_descriptor, doorbell_descriptor};
+  std::memcpy(CMSG_DATA(rights), descriptors.data(), sizeof(descriptors));
   return sendmsg(descriptor(), &header, MSG_NOSIGNAL) > 0;
 }
 
-void LocalSocket::Receive(
-    absl::FunctionRef<void(const LinkDescription&, const FileDescriptor&)> attach) const {
+void LocalSocket::Receive(absl::FunctionRef<void(const ReceivedLink&)> attach) const {
   constexpr int kMessageCount = 4;
   std::array<Message, kMessageCount> messages;
   std::array<mmsghdr, kMessageCount> headers;
@@ -120,11 +123,15 @@ void LocalSocket::Receive(
     for (int index = 0; index < count; ++index) {
       const cmsghdr* rights = CMSG_FIRSTHDR(&headers[index].msg_hdr);
       if (rights == nullptr || rights->cmsg_type != SCM_RIGHTS) continue;
-      int value = -1;
-      std::memcpy(&value, CMSG_DATA(rights), sizeof(value));
-      const FileDescriptor memory(value);
-      if (headers[index].msg_len == sizeof(Message::body)) {
-        attach(messages[index].body.description, memory);
+      LinkDescriptors descriptors = {-1, -1};
+      std::memcpy(descriptors.data(), CMSG_DATA(rights), rights->cmsg_len - CMSG_LEN(0));
+      const ReceivedLink link{messages[index].body.description, FileDescriptor(descriptors[0]),
+                              FileDescriptor(descriptors[1])};
+      // At the limit of descriptors the kernel drops the doorbell, which the writer would still
+      // use.
+      if (headers[index].msg_len == sizeof(Message::body) &&
+          (headers[index].msg_hdr.msg_flags & MSG_CTRUNC) == 0) {
+        attach(link);
       }
     }
   }

@@ -31,6 +31,13 @@ struct LinkDescription {
   uint32_t is_duplex = 0;
 };
 
+struct ReceivedLink {
+  LinkDescription description;
+  FileDescriptor memory;
+  // Of an EventDoorbell. May be closed.
+  FileDescriptor doorbell;
+};
+
 // No method blocks. Not thread-safe.
 class LocalSocket {
  public:
@@ -44,11 +51,12 @@ class LocalSocket {
 
   // These return false, and set errno, on failure.
   bool SendDoorbell(const LocalAddress& destination) const;
+  // `doorbell_descriptor` may be -1.
   bool SendLink(const LocalAddress& destination, const LinkDescription& description,
-                const FileDescriptor& memory) const;
+                int memory_descriptor, int doorbell_descriptor) const;
 
   // Empties the queue. Doorbells are discarded.
-  void Receive(absl::FunctionRef<void(const LinkDescription&, const FileDescriptor&)> attach) const;
+  void Receive(absl::FunctionRef<void(const ReceivedLink&)> attach) const;
 
   // True while a message of this socket waits in a receiver's queue.
   bool HasUnreadOutput() const;

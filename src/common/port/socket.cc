@@ -29,8 +29,10 @@ absl::StatusOr<bool> AreRingsEnabled() {
   return MakeInvalidArgument("CAPSULE_TRANSPORT is {:?}; it must be auto or udp", transport);
 }
 
-bool WatchDescriptor(const FileDescriptor& epoll, int descriptor) {
-  epoll_event event{EPOLLIN, {.fd = descriptor}};
+enum EventSource : uint8_t { kUdpSource, kLocalSource, kDoorbellSource };
+
+bool WatchDescriptor(const FileDescriptor& epoll, int descriptor, EventSource source) {
+  epoll_event event{source == kDoorbellSource ? EPOLLOUT | EPOLLET : EPOLLIN, {.u32 = source}};
   return epoll_ctl(epoll.get(), EPOLL_CTL_ADD, descriptor, &event) == 0;
 }
 
@@ -40,7 +42,8 @@ absl::StatusOr<std::unique_ptr<Socket>> Socket::Open(Address address, Role role)
   CAPSULE_ASSIGN_OR_RETURN(const bool uses_rings, AreRingsEnabled());
   CAPSULE_ASSIGN_OR_RETURN(auto udp_socket, wire::UdpSocket::Bind(address));
   FileDescriptor epoll(uses_rings ? epoll_create1(EPOLL_CLOEXEC) : -1);
-  if (uses_rings && (!epoll.is_open() || !WatchDescriptor(epoll, udp_socket->descriptor()))) {
+  if (uses_rings &&
+      (!epoll.is_open() || !WatchDescriptor(epoll, udp_socket->descriptor(), kUdpSource))) {
     return MakeErrnoError("cannot create an epoll instance for {}", address.ToString());
   }
   return std::unique_ptr<Socket>(
@@ -92,14 +95,21 @@ std::span<const wire::Datagram> Socket::Receive(wire::ReceiveBuffer& buffer, Tim
   return buffer.datagrams();
 }
 
-void Socket::CheckKernel(TimePoint now) {
-  std::array<epoll_event, 2> events;
-  const int count = epoll_wait(epoll_.get(), events.data(), events.size(), /*timeout=*/0);
-  for (int index = 0; index < count; ++index) {
-    const bool is_local = events[index].data.fd == local_socket_.descriptor();
-    (is_local ? is_local_readable_ : is_udp_readable_) = true;
+bool Socket::ReadEvents() {
+  std::array<epoll_event, 64> events;
+  bool has_event = false;
+  for (int count = events.size(); count == std::ssize(events); has_event |= count > 0) {
+    count = epoll_wait(epoll_.get(), events.data(), events.size(), /*timeout=*/0);
+    for (int index = 0; index < count; ++index) {
+      is_udp_readable_ |= events[index].data.u32 == kUdpSource;
+      is_local_readable_ |= events[index].data.u32 == kLocalSource;
+    }
   }
-  if (count == 0 && !has_event_loop_ &&
+  return has_event;
+}
+
+void Socket::CheckKernel(TimePoint now) {
+  if (!ReadEvents() && !has_event_loop_ &&
       now - std::max(kernel_activity_time_, links_.udp_send_time()) >= kSilenceBeforeWatch) {
     kernel_watch_.Start({{udp_socket_->descriptor(), local_socket_.descriptor()}});
   }
@@ -131,9 +141,7 @@ void Socket::HandleLinkMessage(Address source, const LinkMessage& message, TimeP
 
 void Socket::ReceiveLocal(TimePoint now) {
   is_local_readable_ = false;
-  local_socket_.Receive([&](const LinkDescription& description, const FileDescriptor& file) {
-    AttachLink(description, file, now);
-  });
+  local_socket_.Receive([&](const ReceivedLink& link) { AttachLink(link, now); });
 }
 
 void Socket::AddTenant(uint32_t tenant_id) {
@@ -155,7 +163,7 @@ void Socket::AcceptOffers(Address peer) {
     if (!offer.is_accepted) continue;
     if (!local_socket_.is_open()) {
       LocalSocket socket = LocalSocket::OpenReceiver();
-      if (!WatchDescriptor(epoll_, socket.descriptor())) return;
+      if (!WatchDescriptor(epoll_, socket.descriptor(), kLocalSource)) return;
       local_socket_ = std::move(socket);
     }
     SendLinkMessage(*udp_socket_, peer,
@@ -165,8 +173,8 @@ void Socket::AcceptOffers(Address peer) {
   }
 }
 
-void Socket::AttachLink(const LinkDescription& description, const FileDescriptor& file,
-                        TimePoint now) {
+void Socket::AttachLink(const ReceivedLink& link, TimePoint now) {
+  const LinkDescription& description = link.description;
   auto* offer = std::ranges::find_if(offers_, [&](const ReceivedOffer& candidate) {
     return candidate.is_accepted && GetOfferId(candidate.cookie) == description.offer_id;
   });
@@ -174,8 +182,11 @@ void Socket::AttachLink(const LinkDescription& description, const FileDescriptor
       !links_.HasRoom(description.tenant_id)) {
     return;
   }
-  LinkMapping mapping = MapLinkMemory(file);
-  if (mapping == nullptr) return;
+  LinkMapping mapping = MapLinkMemory(link.memory);
+  if (mapping == nullptr ||
+      (link.doorbell.is_open() && !WatchDescriptor(epoll_, link.doorbell.get(), kDoorbellSource))) {
+    return;
+  }
   mapping->cookie = offer->cookie;
   links_.AddLink(std::make_unique<Link>(Link::Side::kAcceptor, offer->peer, description,
                                         std::move(mapping), now));
@@ -202,12 +213,10 @@ bool Socket::WaitUntilReadable(Duration timeout) {
   const TimePoint start = Clock::now();
   const TimePoint deadline = start + std::min(timeout, TimePoint::max() - start);
   if (SpinUntilReadable(start, deadline) || !links_.RequestDoorbells()) return true;
-  std::array<pollfd, 2> requests = {
-      {{udp_socket_->descriptor(), POLLIN, 0}, {local_socket_.descriptor(), POLLIN, 0}}};
-  const bool is_readable = wire::WaitForEvents(requests, deadline - Clock::now());
+  pollfd request{epoll_.get(), POLLIN, 0};
+  const bool is_readable = wire::WaitForEvents({&request, 1}, deadline - Clock::now());
+  if (is_readable) ReadEvents();
   kernel_activity_time_ = Clock::now();
-  is_udp_readable_ = requests[0].revents != 0;
-  is_local_readable_ = requests[1].revents != 0;
   return is_readable;
 }
 

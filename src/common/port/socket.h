@@ -87,7 +87,9 @@ class Socket final : public wire::DatagramSink {
 
   Socket(std::unique_ptr<wire::UdpSocket> udp_socket, Role role, FileDescriptor epoll);
 
-  // Sets is_udp_readable_ and is_local_readable_.
+  // Sets is_udp_readable_ and is_local_readable_, and consumes the signals of event doorbells.
+  // Returns whether there was any event.
+  bool ReadEvents();
   void CheckKernel(TimePoint now);
   void ReceiveUdp(wire::ReceiveBuffer& buffer, TimePoint now);
   void HandleLinkMessage(Address source, const LinkMessage& message, TimePoint now);
@@ -98,7 +100,7 @@ class Socket final : public wire::DatagramSink {
     return !has_several_tenants_ || agent_link_.IsAgent(peer);
   }
   void AcceptOffers(Address peer);
-  void AttachLink(const LinkDescription& description, const FileDescriptor& file, TimePoint now);
+  void AttachLink(const ReceivedLink& link, TimePoint now);
   // Polls for the answer to a request that has just been sent. Returns whether a frame arrived.
   bool SpinUntilReadable(TimePoint start, TimePoint deadline);
 
@@ -120,7 +122,7 @@ class Socket final : public wire::DatagramSink {
   LinkTable links_;
   AgentLink agent_link_;
 
-  // Watches both sockets. Closed if the socket uses no rings.
+  // Watches both sockets and the event doorbells. Closed if the socket uses no rings.
   const FileDescriptor epoll_;
   const bool is_client_;
   // Of the last UDP datagram or sleep.
