@@ -39,19 +39,24 @@ endfunction()
 # capsule_add_test(<name> SOURCES ... DEPENDS ... [LABEL unit|threads|cluster])
 #
 # `unit` (the default) also runs under ASan and UBSan. `threads` runs under those and TSan, and must
-# not link gRPC. `cluster` starts node processes and counts as two processors. The target
-# <label>_tests builds every test with that label.
+# not link gRPC. `cluster` starts node processes and counts as two processors. `realtime` must also
+# keep up with a clock, and gets cores of its own. The target <label>_tests builds every test with
+# that label.
+set(CAPSULE_REALTIME_PROPERTIES PROCESSORS 10 PROCESSOR_AFFINITY TRUE)
 add_custom_target(unit_tests)
 add_custom_target(threads_tests)
 add_custom_target(cluster_tests)
+add_custom_target(realtime_tests)
 function(capsule_add_test name)
   cmake_parse_arguments(ARG "SERIAL" "LABEL" "SOURCES;DEPENDS" ${ARGN})
   if(NOT ARG_LABEL)
     set(ARG_LABEL unit)
   endif()
-  set(processor_count 1)
+  set(processor_properties PROCESSORS 1)
   if(ARG_LABEL STREQUAL cluster)
-    set(processor_count 2)
+    set(processor_properties PROCESSORS 2)
+  elseif(ARG_LABEL STREQUAL realtime)
+    set(processor_properties ${CAPSULE_REALTIME_PROPERTIES})
   elseif(ARG_LABEL STREQUAL threads)
     list(APPEND ARG_SOURCES ${PROJECT_SOURCE_DIR}/tests/support/initialize_logger.cc)
     list(APPEND ARG_DEPENDS spdlog::spdlog)
@@ -64,6 +69,6 @@ function(capsule_add_test name)
                              CAPSULE_BINARY_DIRECTORY="${PROJECT_BINARY_DIR}/bin")
   add_dependencies(${ARG_LABEL}_tests ${name})
   gtest_discover_tests(${name} DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 60
-                       PROPERTIES LABELS ${ARG_LABEL} TIMEOUT 600 PROCESSORS ${processor_count}
+                       PROPERTIES LABELS ${ARG_LABEL} TIMEOUT 600 ${processor_properties}
                                   RUN_SERIAL ${ARG_SERIAL})
 endfunction()

@@ -33,6 +33,8 @@ foreach(scenario IN ITEMS
            COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/run --build ${PROJECT_BINARY_DIR}
                    --transport ${transport} ${scenario})
   set_tests_properties(History.${scenario} PROPERTIES
-                       LABELS history RUN_SERIAL TRUE SKIP_RETURN_CODE 77 TIMEOUT 600
+                       LABELS history ${CAPSULE_REALTIME_PROPERTIES} SKIP_RETURN_CODE 77 TIMEOUT 600
                        SKIP_REGULAR_EXPRESSION "0 passed, 1 inconclusive, 0 unsupported, 0 failed")
 endforeach()
+# It resolves 1 ms, which a neighbor on other cores can still disturb.
+set_tests_properties(History.bystander_latency PROPERTIES RUN_SERIAL TRUE)

@@ -6,7 +6,7 @@ capsule_add_test(loadgen_core_test
 capsule_add_test(bench_command_test
   SOURCES bench_command_test.cc
   DEPENDS capsule_services capsule_test_support nlohmann_json::nlohmann_json
-  LABEL cluster)
+  LABEL realtime)
 add_dependencies(bench_command_test capsule)
 
 capsule_add_test(biased_lock_test SOURCES biased_lock_test.cc LABEL threads)

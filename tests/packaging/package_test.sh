@@ -35,9 +35,9 @@ DPKG_ROOT=$PWD/host "$root/DEBIAN/postrm" purge
 
 # verify requires the programs to exist, and only warns about a setting that it does not know.
 sed -i "s|=/usr/bin/|=$root/usr/bin/|" "$root"/usr/lib/systemd/system/*.service
-for role in switch allocator; do
+for unit in switch@1 allocator@1 agent; do
   warnings=$(SYSTEMD_UNIT_PATH="$root/usr/lib/systemd/system:" \
-    systemd-analyze verify --man=no "capsule-$role@1.service" 2>&1)
+    systemd-analyze verify --man=no "capsule-$unit.service" 2>&1)
   [[ $warnings != *capsule* ]]
 done
 

@@ -3,3 +3,7 @@ capsule_add_pytest(cluster test_client.py test_fork.py
                    test_services.py test_simulator.py test_stubs.py)
 # Compiles the library twice, so it takes minutes on two cores.
 capsule_add_pytest(package test_install.py)
+if(TEST python/test_install.py)
+  # ctest starts the costliest tests first.
+  set_tests_properties(python/test_install.py PROPERTIES COST 100)
+endif()
