@@ -23,7 +23,7 @@ TEST(ReplicaChooserTest, AvoidsASilentLeaderThoughOtherReplicasStillReportIt) {
   chooser.RecordFailure(1, kNow);
   chooser.RecordLeader(4, 1);
   EXPECT_EQ(chooser.FindLeader(4, kNow), std::nullopt);
-  EXPECT_EQ(chooser.FindLeader(4, kNow + ReplicaChooser::kAvoidanceTime), 1);
+  EXPECT_EQ(chooser.FindLeader(4, kNow + kLeaderAvoidanceTime), 1);
 }
 
 TEST(ReplicaChooserTest, DoesNotTakeASilentReplicaForTheLeastBusy) {

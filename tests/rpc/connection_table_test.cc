@@ -68,7 +68,7 @@ TEST_F(ConnectionTableTest, CountsBytesForEachClientAndInTotal) {
 TEST_F(ConnectionTableTest, DelaysTheReadsOfAClientThatUsesMoreThanItsShareOfTime) {
   AddConnections("a", 2);
   AddConnections("b", 1);
-  constexpr Duration kBurst = ConnectionTable::kReadTimeBurst;
+  constexpr Duration kBurst = kReadTimeBurst;
   EXPECT_EQ(table_.ChargeReadTime(1, {}, kBurst), Duration::zero());
   EXPECT_EQ(table_.ChargeReadTime(2, {}, kBurst), kBurst * ConnectionTable::kReadTimeDivisor);
   EXPECT_EQ(table_.ChargeReadTime(3, {}, kBurst), Duration::zero());

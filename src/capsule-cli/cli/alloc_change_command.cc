@@ -8,14 +8,13 @@
 #include "cli/alloc_command.h"
 #include "cli/arguments.h"
 #include "cli/formatting.h"
+#include "cli_limits/limits.h"
 
 namespace capsule::cli {
 namespace {
 
-using std::chrono::milliseconds;
 using StartFunction = std::function<void(const CallOptions&, Client::ChangeCallback)>;
 
-constexpr milliseconds kInterruptCheckInterval{100};
 constexpr int kChecksPerProgressLine = 20;
 
 volatile std::sig_atomic_t is_interrupted = 0;

@@ -1,6 +1,8 @@
 // capsule alloc, and its subcommands list, show and watch.
 #include "cli/alloc_command.h"
 
+#include "cli_limits/limits.h"
+
 #include <fmt/chrono.h>
 #include <fmt/format.h>
 #include <poll.h>
@@ -165,7 +167,7 @@ absl::Status Watch(Context& context, const WatchOptions& options) {
   const TimePoint end = Clock::now() + options.duration;
   while ((options.duration.count() == 0 || Clock::now() < end) && !IsOutputClosed()) {
     CAPSULE_RETURN_IF_ERROR(context.GetOutputStatus());
-    const auto notice = client->WaitForNotice(std::chrono::milliseconds(50));
+    const auto notice = client->WaitForNotice(kInterruptCheckInterval);
     if (notice && notice->kind != NoticeKind::kDeleted) printer.PrintNotice(*notice);
   }
   return absl::OkStatus();

@@ -6,14 +6,13 @@
 
 #include "base/file.h"
 #include "base/status.h"
+#include "cli_limits/limits.h"
 #include "isa/encoding.h"
 
 namespace capsule::cli {
 namespace {
 
 constexpr uint32_t kDefaultRowCount = 1024;
-constexpr size_t kMaxProgramFileBytes = 1 << 20;
-constexpr double kMaxSeconds = 86400;
 
 std::optional<Word> ParseDigits(std::string_view text, int base) {
   Word value = 0;

@@ -9,6 +9,7 @@
 #include "base/status.h"
 #include "cli/arguments.h"
 #include "cli/commands.h"
+#include "cli_limits/limits.h"
 #include "services/stored_pool.h"
 #include "udp_proxy/proxy.h"
 
@@ -19,8 +20,6 @@ using services::LoadBalancer;
 
 // For the control client, the channels and the standard streams.
 constexpr rlim_t kReservedDescriptorCount = 64;
-// A /16.
-constexpr uint32_t kMaxSourceHostMask = 0xffff;
 
 struct BalancerArguments {
   AllocationArgument allocation;

@@ -9,6 +9,7 @@
 #include "cli/commands.h"
 #include "cli/launcher.h"
 #include "cli/launcher_socket.h"
+#include "cli_limits/limits.h"
 #include "fleet/profile.h"
 #include "launcher/state_directory.h"
 
@@ -16,11 +17,6 @@ namespace capsule::cli {
 namespace {
 
 using Path = std::filesystem::path;
-
-constexpr Duration kExitCheckInterval = std::chrono::milliseconds(50);
-// Between two restarts of one node.
-constexpr Duration kMinRestartInterval = std::chrono::milliseconds(500);
-constexpr Duration kPlacementInterval = std::chrono::milliseconds(500);
 
 void AddInitCommand(CLI::App& group, Context& context) {
   auto fleet_path = std::make_shared<std::string>();
@@ -86,7 +82,7 @@ absl::StatusOr<std::vector<NodeId>> SelectHostNodes(const Fleet& fleet,
 void SuperviseNodes(Context& context, std::map<NodeId, NodeProcess>& processes,
                     CorePlacement* placement, const FileDescriptor& stop_signal) {
   std::map<NodeId, TimePoint> restart_times;
-  TimePoint placement_time = Clock::now() + kPlacementInterval;
+  TimePoint placement_time = Clock::now() + kHostPlacementInterval;
   while (!WaitUntilReadable(stop_signal, kExitCheckInterval)) {
     const TimePoint now = Clock::now();
     for (auto& [node, process] : processes) {
@@ -103,7 +99,7 @@ void SuperviseNodes(Context& context, std::map<NodeId, NodeProcess>& processes,
       if (!status.ok()) context.PrintProgress("warning: " + GetMessage(status));
     }
     if (placement == nullptr || now < placement_time) continue;
-    placement_time = now + kPlacementInterval;
+    placement_time = now + kHostPlacementInterval;
     std::vector<NodeStatus> statuses;
     statuses.reserve(processes.size());
     for (auto& [node, process] : processes) statuses.push_back(process.GetStatus());

@@ -10,6 +10,7 @@
 #include <set>
 
 #include "cli/launcher_socket.h"
+#include "cli_limits/limits.h"
 #include "fleet/profile.h"
 #include "launcher/local_fleet.h"
 #include "launcher/state_directory.h"
@@ -19,9 +20,6 @@ namespace capsule::cli {
 namespace {
 
 using Path = std::filesystem::path;
-
-constexpr Duration kRecoveryTimeout = std::chrono::seconds(20);
-constexpr Duration kStopTimeout = std::chrono::seconds(30);
 
 const char* GetStateName(const NodeStatus& status) {
   if (status.unexpected_exit_code) return "crashed";
@@ -187,7 +185,7 @@ absl::Status StopLauncher(const Path& state_directory) {
   for (const int signal_number : {SIGTERM, SIGKILL}) {
     send_signal(signal_number);
     send_signal(SIGCONT);
-    if (WaitUntilReadable(process, kStopTimeout)) return absl::OkStatus();
+    if (WaitUntilReadable(process, kLauncherStopTimeout)) return absl::OkStatus();
   }
   return MakeError(absl::StatusCode::kDeadlineExceeded, "launcher process {} did not end", pid);
 }

@@ -3,6 +3,7 @@
 #include <sys/socket.h>
 #include <sys/un.h>
 
+#include "cli_limits/limits.h"
 #include "launcher/state_directory.h"
 
 namespace capsule::cli {
@@ -10,7 +11,6 @@ namespace {
 
 using Path = std::filesystem::path;
 
-constexpr size_t kMaxMessageBytes = size_t{16} << 20;
 constexpr timeval kRequestTimeout{.tv_sec = 2, .tv_usec = 0};
 constexpr timeval kResponseTimeout{.tv_sec = 90, .tv_usec = 0};
 
@@ -45,7 +45,7 @@ bool SendJson(int socket, const Json& value) {
 
 absl::StatusOr<Json> ReceiveJson(int socket) {
   CAPSULE_ASSIGN_OR_RETURN(const std::string text,
-                           ReadToEnd(socket, "the launcher's socket", kMaxMessageBytes));
+                           ReadToEnd(socket, "the launcher's socket", kMaxLauncherMessageBytes));
   Json value = Json::parse(text, nullptr, /*allow_exceptions=*/false);
   if (value.is_object()) return value;
   return absl::UnavailableError("the launcher ended without an answer; see logs/launcher.log");

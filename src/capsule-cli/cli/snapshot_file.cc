@@ -5,14 +5,12 @@
 #include "base/status.h"
 #include "cli/arguments.h"
 #include "cli/formatting.h"
+#include "cli_limits/limits.h"
 
 namespace capsule::cli {
 namespace {
 
 constexpr int kSnapshotFormatVersion = 1;
-// A whole switch, with indentation.
-constexpr size_t kMaxSnapshotFileBytes = 64 << 20;
-constexpr int kMaxNestingDepth = 8;
 
 absl::StatusOr<TableSpec> ParseTable(const Json& object) {
   for (const char* key : {"row_count", "array_count"}) {
@@ -47,11 +45,12 @@ absl::StatusOr<std::vector<Word>> ParseArray(const Json& array, size_t index, ui
 absl::StatusOr<MemorySnapshot> ParseSnapshot(const std::string& text) {
   bool is_too_deep = false;
   const Json object = Json::parse(text, [&](int depth, Json::parse_event_t, const Json&) {
-    is_too_deep |= depth > kMaxNestingDepth;
-    return depth <= kMaxNestingDepth;
+    is_too_deep |= depth > kMaxSnapshotNestingDepth;
+    return depth <= kMaxSnapshotNestingDepth;
   });
   if (is_too_deep) {
-    return MakeInvalidArgument("the nesting exceeds the limit of {} levels", kMaxNestingDepth);
+    return MakeInvalidArgument("the nesting exceeds the limit of {} levels",
+                               kMaxSnapshotNestingDepth);
   }
   if (object.at("snapshot_format") != kSnapshotFormatVersion) {
     return MakeInvalidArgument("snapshot_format is {}; this program reads version {}",

@@ -11,13 +11,11 @@
 #include "cli/arguments.h"
 #include "cli/commands.h"
 #include "cli/formatting.h"
+#include "cli_limits/limits.h"
 #include "fleet/fleet_file.h"
 
 namespace capsule::cli {
 namespace {
-
-constexpr std::chrono::milliseconds kPollInterval{100};
-constexpr std::chrono::seconds kJoinTimeout{10};
 
 struct SwitchOptions {
   SwitchRegistration spec;
@@ -89,7 +87,7 @@ absl::Status WaitUntilEmpty(Context& context, Client& client, std::span<SwitchIn
           "they can use, or end the drain with `capsule {0} add {1}`",
           noun, number, allocation_count, reason);
     }
-    std::this_thread::sleep_for(kPollInterval);
+    std::this_thread::sleep_for(kSwitchPollInterval);
     std::vector<uint32_t> leaderless_cells;
     CAPSULE_ASSIGN_OR_RETURN(const auto switches, ListSwitches(client, leaderless_cells));
     for (SwitchInfo& info : draining) {
@@ -171,7 +169,7 @@ absl::StatusOr<std::vector<SwitchInfo>> WaitUntilRackIsFilled(Client& client, ui
       }
     }
     if (Clock::now() > deadline) return switches;
-    std::this_thread::sleep_for(kPollInterval);
+    std::this_thread::sleep_for(kSwitchPollInterval);
   }
 }
 

@@ -7,6 +7,7 @@
 #include <thread>
 
 #include "base/temporary_directory.h"
+#include "cli_limits/limits.h"
 #include "fleet/profile.h"
 #include "launcher/fault_target.h"
 #include "launcher/local_fleet.h"
@@ -19,10 +20,6 @@ namespace {
 
 using Path = std::filesystem::path;
 
-constexpr Duration kReadyPollInterval = std::chrono::milliseconds(25);
-constexpr auto kStatusTimeout = std::chrono::seconds(3);
-constexpr Duration kEtcdReadTimeout = std::chrono::milliseconds(500);
-constexpr Duration kPlacementInterval = std::chrono::milliseconds(200);
 constexpr size_t kLogTailLineCount = 5;
 
 Path GetSavedDiskPath(const NodeProcess& process) { return process.GetDataDirectory() += ".saved"; }
@@ -65,7 +62,7 @@ class LocalCluster::Impl {
     for (const NodeId node : ListFleetNodes(fleet_)) CAPSULE_RETURN_IF_ERROR(AddProcess(node));
     CAPSULE_ASSIGN_OR_RETURN(client_options_, ClientOptions::FromProfile(profile_path));
     ClientOptions status_options = client_options_;
-    status_options.timeout = kStatusTimeout;
+    status_options.timeout = kReadyStatusTimeout;
     CAPSULE_ASSIGN_OR_RETURN(client_, Client::Connect(status_options));
     return fleet_.external_etcd ? absl::OkStatus() : ConnectToEtcdMembers();
   }
@@ -145,7 +142,7 @@ class LocalCluster::Impl {
     std::condition_variable_any stop_condition;
     for (std::unique_lock lock(mutex_); !token.stop_requested();) {
       placement_->Update(ListNodes());
-      stop_condition.wait_for(lock, token, kPlacementInterval, [] { return false; });
+      stop_condition.wait_for(lock, token, kLocalPlacementInterval, [] { return false; });
     }
   }
 

@@ -11,14 +11,12 @@
 #include <thread>
 
 #include "base/file.h"
+#include "cli_limits/limits.h"
 
 namespace capsule {
 namespace {
 
 using Path = std::filesystem::path;
-
-constexpr Duration kStopTimeout = std::chrono::seconds(5);
-constexpr Duration kStopPollInterval = std::chrono::microseconds(200);
 
 struct ProcessState {
   // As in ps. 'X' when there is no such process.
@@ -48,10 +46,10 @@ uint64_t ReadResidentBytes(pid_t pid) {
 }
 
 void WaitUntilStopped(pid_t pid) {
-  const TimePoint deadline = Clock::now() + kStopTimeout;
+  const TimePoint deadline = Clock::now() + kNodeStopTimeout;
   while (std::string_view("TtZX").find(ReadProcessState(pid).code) == std::string_view::npos &&
          Clock::now() < deadline) {
-    std::this_thread::sleep_for(kStopPollInterval);
+    std::this_thread::sleep_for(kNodeStopPollInterval);
   }
 }
 
@@ -107,7 +105,7 @@ absl::Status NodeProcess::Start() {
 }
 
 void NodeProcess::Terminate() {
-  if (IsAlive() && kill(process_->pid(), SIGTERM) == 0) process_->WaitForExit(kStopTimeout);
+  if (IsAlive() && kill(process_->pid(), SIGTERM) == 0) process_->WaitForExit(kNodeStopTimeout);
   Kill();
 }
 

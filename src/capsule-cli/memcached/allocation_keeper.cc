@@ -4,17 +4,13 @@
 #include <sys/utsname.h>
 
 #include "base/status.h"
+#include "cli_limits/limits.h"
 
 namespace capsule::memcached {
 namespace {
 
 // The allocation of a killed front end without a successor is reclaimed after this long.
 constexpr uint32_t kAllocationTtlS = 600;
-constexpr std::chrono::seconds kKeepAliveInterval{30};
-// Longer than the start of a new epoch.
-constexpr std::chrono::seconds kKeepAliveTimeout{3};
-constexpr std::chrono::seconds kCreateRetryDelay{1};
-constexpr std::chrono::milliseconds kMaxCallTimeout{3000};
 
 std::string MakeAllocationName(Address origin_address) {
   std::string name = "memcached " + origin_address.ToString();

@@ -6,15 +6,11 @@
 #include <functional>
 
 #include "base/status.h"
+#include "cli_limits/limits.h"
 #include "services/tables.h"
 
 namespace capsule::memcached {
 namespace {
-
-// After a failed accept, such as at the limit of open files.
-constexpr std::chrono::milliseconds kAcceptRetryDelay{10};
-constexpr std::chrono::hours kMaxAgeLimit{24};
-constexpr uint32_t kMaxThreadCount = 64;
 
 // Sets the port of `address`.
 absl::StatusOr<FileDescriptor> Listen(Address& address) {

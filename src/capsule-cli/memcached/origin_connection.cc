@@ -1,14 +1,12 @@
 #include "memcached/origin_connection.h"
 
 #include "base/status.h"
+#include "cli_limits/limits.h"
 #include "memcached/binary_protocol.h"
 #include "memcached/session.h"
 
 namespace capsule::memcached {
 namespace {
-
-// The origin sends once for each gets, so adjacent misses share one.
-constexpr size_t kMaxKeysPerGets = 128;
 
 // Parses a token such as "f5".
 template <typename Integer>

@@ -9,6 +9,7 @@
 #include <memory>
 #include <vector>
 
+#include "cli_limits/limits.h"
 #include "memcached/command.h"
 #include "memcached/item_cache.h"
 #include "memcached/origin_lock.h"
@@ -16,9 +17,6 @@
 #include "memcached/tcp_stream.h"
 
 namespace capsule::memcached {
-
-// Covers the origin's coarse clock, and commands that it still executes after a connection failed.
-inline constexpr std::chrono::seconds kSuspensionMargin{3};
 
 class OriginConnection;
 

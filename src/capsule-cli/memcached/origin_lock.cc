@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "base/status.h"
+#include "cli_limits/limits.h"
 #include "memcached/command.h"
 
 namespace capsule::memcached {
@@ -11,13 +12,6 @@ namespace {
 // The flag is invalid, so the origin touches no item or counter. It waits for the two bytes of the
 // empty data block, which the next renewal sends.
 constexpr std::string_view kMarkCommand = "ms capsule-front-end 0 !\r\n";
-constexpr std::chrono::milliseconds kRenewalInterval{100};
-constexpr std::chrono::seconds kLeaseDuration{1};
-// Others ignore a mark of this age on the origin's clock, which may be 2 s ahead of real time.
-constexpr std::chrono::seconds kMarkLifetime{4};
-constexpr std::chrono::seconds kMaxRenewalGap = kMarkLifetime - std::chrono::seconds(2);
-constexpr std::chrono::seconds kConflictTimeout = kMarkLifetime + std::chrono::seconds(2);
-constexpr std::chrono::seconds kReplyTimeout{3};
 
 }  // namespace
 
@@ -27,7 +21,7 @@ absl::StatusOr<std::unique_ptr<OriginLock>> OriginLock::Acquire(Address origin_a
   while (true) {
     CAPSULE_RETURN_IF_ERROR(lock->Renew());
     if (lock->IsHeld(Clock::now())) break;
-    std::this_thread::sleep_for(kRenewalInterval);
+    std::this_thread::sleep_for(kLockRenewalInterval);
   }
   lock->thread_ = std::thread(&OriginLock::RenewUntilStopped, lock.get());
   return lock;
@@ -39,7 +33,7 @@ OriginLock::~OriginLock() {
 }
 
 void OriginLock::RenewUntilStopped() {
-  while (!stop_.WaitForNotificationWithTimeout(absl::FromChrono(kRenewalInterval))) {
+  while (!stop_.WaitForNotificationWithTimeout(absl::FromChrono(kLockRenewalInterval))) {
     const absl::Status status = Renew();
     if (!status.ok()) marked_stream_.reset();
     if (absl::IsAlreadyExists(status)) {
@@ -52,7 +46,7 @@ void OriginLock::RenewUntilStopped() {
 
 absl::StatusOr<std::unique_ptr<TcpStream>> OriginLock::Connect() const {
   CAPSULE_ASSIGN_OR_RETURN(auto stream, TcpStream::Connect(origin_address_));
-  stream->SetReceiveTimeout(kReplyTimeout);
+  stream->SetReceiveTimeout(kLockReplyTimeout);
   return stream;
 }
 
@@ -72,7 +66,7 @@ absl::Status OriginLock::Renew() {
     CAPSULE_ASSIGN_OR_RETURN(query_stream_, Connect());
   } else if (is_held) {
     if (std::exchange(query_stream_, nullptr) != nullptr) coherence_.SuspendFills(Clock::now());
-    lease_deadline_ = mark_time_ + kLeaseDuration;
+    lease_deadline_ = mark_time_ + kLockLeaseDuration;
   }
   return absl::OkStatus();
 }
@@ -101,7 +95,7 @@ absl::StatusOr<bool> OriginLock::CheckOtherMarks() {
   // A mark is briefly absent during its renewal, so one list decides nothing.
   if (addresses.size() == 1) {
     if (!vacancy_start_time_) vacancy_start_time_ = Clock::now();
-    return start_time >= *vacancy_start_time_ + kLeaseDuration;
+    return start_time >= *vacancy_start_time_ + kLockLeaseDuration;
   }
   vacancy_start_time_.reset();
   if (!conflict_start_time_) conflict_start_time_ = start_time;

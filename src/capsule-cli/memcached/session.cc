@@ -7,15 +7,12 @@
 #include <ctime>
 
 #include "base/status.h"
+#include "cli_limits/limits.h"
 #include "memcached/binary_protocol.h"
 
 namespace capsule::memcached {
 namespace {
 
-// Bounds the memory of a client that does not receive its replies, to this many items.
-constexpr size_t kMaxBatchSize = 128;
-// No batch starts while this much output is unsent.
-constexpr size_t kMaxUnsentBytes = size_t{256} << 10;
 // memcached takes a larger time for a Unix time.
 constexpr int64_t kMaxRelativeTimeS = int64_t{30} * 24 * 3600;
 // A space and the digits of a 64-bit number.

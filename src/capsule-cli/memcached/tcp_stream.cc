@@ -7,14 +7,11 @@
 #include <cstring>
 
 #include "base/status.h"
+#include "cli_limits/limits.h"
 
 namespace capsule::memcached {
 namespace {
 
-constexpr size_t kMinReceiveBytes = 16384;
-// A buffer that a large item grew past this size is released when it is empty.
-constexpr size_t kMaxIdleBufferBytes = size_t{1} << 20;
-constexpr size_t kMaxReplyLineBytes = 8192;
 // Three SYN packets, which is 7 s.
 constexpr int kSynRetryCount = 2;
 

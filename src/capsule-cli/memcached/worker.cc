@@ -6,13 +6,10 @@
 #include <functional>
 
 #include "base/status.h"
+#include "cli_limits/limits.h"
 
 namespace capsule::memcached {
 namespace {
-
-constexpr std::chrono::milliseconds kLockPollInterval{10};
-constexpr std::chrono::milliseconds kMaxYieldTime{1};
-constexpr std::chrono::milliseconds kPollSuspensionTime{200};
 
 int GetTimeoutMs(TimePoint deadline) {
   if (deadline == TimePoint::max()) return -1;

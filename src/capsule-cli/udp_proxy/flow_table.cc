@@ -3,12 +3,12 @@
 #include <asio/io_context.hpp>
 #include <numeric>
 
+#include "cli_limits/limits.h"
+
 namespace capsule::udp_proxy {
 namespace {
 
 constexpr uint32_t kLoopbackSourceCount = 254;
-// Source addresses are drawn at random. With 95% of them in use, 2 flows in a million find none.
-constexpr int kMaxDrawCount = 256;
 // The first draws keep to the first source IP.
 constexpr int kFirstIpDrawCount = 4;
 // ReplacePort takes the least recently used of this many.

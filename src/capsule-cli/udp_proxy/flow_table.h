@@ -11,11 +11,10 @@
 #include <vector>
 
 #include "base/timing.h"
+#include "cli_limits/limits.h"
 #include "udp_proxy/packet_socket.h"
 
 namespace capsule::udp_proxy {
-
-inline constexpr size_t kMaxFlowCount = 1'000'000;
 
 struct FlowTableOptions {
   uint32_t max_port_count = 16384;

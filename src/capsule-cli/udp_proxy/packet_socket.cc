@@ -7,12 +7,11 @@
 #include <cstring>
 
 #include "base/status.h"
+#include "cli_limits/limits.h"
 
 namespace capsule::udp_proxy {
 namespace {
 
-// Then the other sockets have their turn.
-constexpr int kMaxMessagesPerTurn = 64;
 constexpr int kReceiveBufferBytes = 4 << 20;
 
 template <typename Value>

@@ -3,6 +3,7 @@
 #include <asio/io_context.hpp>
 
 #include "base/status.h"
+#include "cli_limits/limits.h"
 
 namespace capsule::udp_proxy {
 namespace {
@@ -10,15 +11,9 @@ namespace {
 using services::Backend;
 using services::LoadBalancer;
 
-// A new flow waits this long for the switch, and then follows its hash.
-constexpr std::chrono::milliseconds kLookupTimeout{100};
-constexpr std::chrono::milliseconds kLookupRetryInterval{25};
-constexpr size_t kMaxQueuedBytes = 32 << 20;
 // The reply to a lookup that only renews a pin is not used.
 constexpr uint64_t kRenewalTag = 0;
-constexpr std::chrono::milliseconds kPeriodicTaskInterval{10};
 constexpr size_t kPeriodsPerIdleScan = 200;
-constexpr std::chrono::seconds kReportInterval{10};
 
 uint64_t GetFlowId(const Path& client) { return uint64_t{client.peer.ip} << 16 | client.peer.port; }
 

@@ -9,6 +9,7 @@
 
 #include "base/check.h"
 #include "base/status.h"
+#include "net/limits.h"
 #include "net/message_bus.h"
 
 namespace capsule::net {
@@ -18,18 +19,9 @@ using asio::ip::tcp;
 using FrameLength = uint32_t;
 static_assert(std::endian::native == std::endian::little);
 
-// These two replace TCP's exponential backoff, which would keep a link idle for seconds after a
-// partition heals: the connection is abandoned and the next message dials again.
-constexpr Duration kConnectTimeout = std::chrono::milliseconds(300);
 constexpr int kUnacknowledgedTimeoutMs = 1000;
 
-constexpr Duration kHandshakeTimeout = std::chrono::seconds(3);
 constexpr int kKeepaliveIdleSeconds = 15;
-// Switches exchange frames only during a move, so they do not keep a connection to every peer.
-constexpr Duration kSwitchIdleTimeout = std::chrono::seconds(30);
-// What one connection may use of a turn of the event loop.
-constexpr size_t kMaxBytesPerTurn = size_t{256} << 10;
-constexpr Duration kMaxDeliveryTimePerTurn = std::chrono::milliseconds(2);
 constexpr size_t kScratchBytes = size_t{64} << 10;
 
 void SetSocketOption(tcp::socket& socket, int level, int name, int value) {

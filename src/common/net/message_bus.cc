@@ -11,6 +11,7 @@
 #include "base/status.h"
 #include "net/connection.h"
 #include "net/datagram_socket.h"
+#include "net/limits.h"
 
 namespace capsule {
 namespace {
@@ -20,14 +21,6 @@ using net::Connection;
 using net::DatagramSocket;
 using net::MakeEndpoint;
 using proto::NodeMessage;
-
-// One datagram in each turn of a busy event loop would not keep up with the heartbeats.
-constexpr size_t kMaxDatagramsPerTurn = 1024;
-// The oldest handshake is abandoned beyond this, which bounds what unauthenticated peers can make a
-// node hold.
-constexpr size_t kMaxInboundHandshakes = 1024;
-constexpr Duration kAcceptRetryDelay = std::chrono::milliseconds(50);
-constexpr Duration kWarningInterval = std::chrono::seconds(5);
 
 // How a kind of message travels, and which of its ends must hold the allocator certificate.
 struct Route {
@@ -221,7 +214,7 @@ class MessageBus::Impl final : public std::enable_shared_from_this<Impl>,
             return StartAccept();
           }
           Warn("cannot accept a connection: " + error.message());
-          accept_timer_.expires_after(kAcceptRetryDelay);
+          accept_timer_.expires_after(kBusAcceptRetryDelay);
           accept_timer_.async_wait([this, self](const std::error_code&) {
             if (!stopped_) StartAccept();
           });
@@ -287,7 +280,7 @@ class MessageBus::Impl final : public std::enable_shared_from_this<Impl>,
   void Warn(std::string_view text) {
     const TimePoint now = Clock::now();
     if (now < next_warning_time_.load()) return;
-    next_warning_time_ = now + kWarningInterval;
+    next_warning_time_ = now + kBusWarningInterval;
     spdlog::warn("message bus: {}", text);
   }
 

@@ -11,12 +11,11 @@
 #include "base/file.h"
 #include "base/status.h"
 #include "rpc/http2_connection.h"
+#include "rpc/limits.h"
 
 namespace capsule::rpc {
 namespace {
 
-constexpr Duration kReconnectDelay = std::chrono::milliseconds(100);
-constexpr Duration kConnectTimeout = std::chrono::seconds(3);
 // Replaces TCP's exponential backoff, which would keep a link idle after a partition heals.
 constexpr int kUnacknowledgedTimeoutMs = 3000;
 

@@ -14,6 +14,7 @@
 #include <string>
 
 #include "base/pacer.h"
+#include "rpc/limits.h"
 #include "rpc/server_limits.h"
 
 namespace capsule::rpc {
@@ -39,7 +40,6 @@ class ConnectionTable {
 
   // Beyond a burst, reading one client's input may take 1 / kReadTimeDivisor of the thread.
   static constexpr int kReadTimeDivisor = 4;
-  static constexpr Duration kReadTimeBurst = std::chrono::milliseconds(50);
 
   explicit ConnectionTable(const ServerLimits& limits) : limits_(limits) {}
 

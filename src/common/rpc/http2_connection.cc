@@ -2,14 +2,11 @@
 
 #include "base/check.h"
 #include "base/status.h"
+#include "rpc/limits.h"
 
 namespace capsule::rpc {
 namespace {
 
-// Bounds the frames that wait for a peer that has stopped reading.
-constexpr Duration kWriteTimeout = std::chrono::seconds(10);
-// What one connection may read, and write, in one turn of the event loop.
-constexpr size_t kMaxBytesPerTurn = size_t{64} << 10;
 // Both ends read whatever arrives, so flow control would only add round trips.
 constexpr int32_t kWindowBytes = 1 << 30;
 

@@ -4,6 +4,7 @@
 
 #include "base/check.h"
 #include "base/status.h"
+#include "rpc/limits.h"
 #include "rpc/server_connection.h"
 
 namespace capsule::rpc {
@@ -11,8 +12,6 @@ namespace {
 
 using asio::ip::tcp;
 
-// After an error such as a lack of file descriptors.
-constexpr Duration kAcceptRetryDelay = std::chrono::milliseconds(100);
 constexpr int kChecksPerTransferTimeout = 10;
 
 Address ToAddress(const tcp::endpoint& endpoint) {

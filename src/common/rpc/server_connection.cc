@@ -6,19 +6,15 @@
 #include <ctime>
 
 #include "base/status.h"
+#include "rpc/limits.h"
 
 namespace capsule::rpc {
 namespace {
 
-constexpr Duration kHandshakeTimeout = std::chrono::seconds(10);
 // These end the connection of a client whose host has vanished.
 constexpr int kKeepaliveIdleSeconds = 30;
 constexpr int kKeepaliveIntervalSeconds = 5;
 constexpr int kUnacknowledgedTimeoutMs = 50'000;
-// Keeps the kernel from buffering megabytes for each client that does not read.
-constexpr int kMaxUnsentSocketBytes = 128 << 10;
-// Such a request is accepted even while its client has no room for larger ones.
-constexpr size_t kMaxSmallRequestBytes = 16384;
 // As HTTP/2 counts the size of a header list.
 constexpr size_t kHeaderOverheadBytes = 32;
 // An estimate of a call's objects, here and in nghttp2.

@@ -10,6 +10,7 @@
 
 #include "base/status.h"
 #include "client/staged_send.h"
+#include "client_limits/limits.h"
 #include "wire/udp_socket.h"
 
 namespace capsule::client {
@@ -21,10 +22,6 @@ constexpr uint32_t kRoundsPerRefresh = 10;
 // An unanswered probe is sent this often in its round, so that packet loss does not look like
 // silence.
 constexpr int kSendsPerRound = 5;
-// Bounds the replies that can be queued in the socket.
-constexpr size_t kMaxProbesPerSend = 512;
-// How long the thread reads replies before it checks for a stop request.
-constexpr Duration kMaxReceiveWait = std::chrono::milliseconds(5);
 
 }  // namespace
 
@@ -61,7 +58,7 @@ class Prober::Impl {
         const TimePoint resend_time = Clock::now() + interval_ / kSendsPerRound;
         while (unanswered_count_ > 0 && Clock::now() < resend_time && !stop.stop_requested()) {
           socket_->WaitUntilReadable(
-              std::clamp<Duration>(resend_time - Clock::now(), {}, kMaxReceiveWait));
+              std::clamp<Duration>(resend_time - Clock::now(), {}, kMaxProbeReceiveWait));
           ReceiveReplies();
         }
       }

@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "base/timing.h"
+#include "client_limits/limits.h"
 
 namespace capsule::client {
 
@@ -16,9 +17,6 @@ namespace capsule::client {
 // Replicas are indexes into the client's addresses.
 class ReplicaChooser {
  public:
-  // A leader that this client cannot reach delays one burst of calls in this time.
-  static constexpr Duration kAvoidanceTime = std::chrono::seconds(30);
-
   explicit ReplicaChooser(size_t replica_count) : avoidance_ends_(replica_count) {}
 
   void SetReplicaCount(size_t replica_count) { avoidance_ends_.resize(replica_count); }
@@ -30,7 +28,7 @@ class ReplicaChooser {
 
   // Another replica answered a call that `replica` got first.
   void RecordFailure(size_t replica, TimePoint now) {
-    avoidance_ends_[replica] = now + kAvoidanceTime;
+    avoidance_ends_[replica] = now + kLeaderAvoidanceTime;
   }
 
   // Among `current` and the replicas that `is_connected` accepts. A silent replica is excluded: it

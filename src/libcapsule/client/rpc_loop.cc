@@ -8,22 +8,12 @@
 #include <random>
 
 #include "base/status.h"
+#include "client_limits/limits.h"
 
 namespace capsule::client {
 namespace {
 
 using std::chrono::milliseconds;
-
-// A paused or partitioned replica never answers. After this long the next one gets the call too.
-constexpr Duration kHedgeDelay = milliseconds(400);
-// A replica that answers other calls is only busy, and hedging would multiply its load.
-constexpr Duration kBusyHedgeDelay = milliseconds(4000);
-// With this many attempts outstanding on the current replica, calls go to the least busy one.
-constexpr uint32_t kMinSpreadAttemptCount = 16;
-constexpr Duration kSlowCallThreshold = milliseconds(1000);
-constexpr Duration kRetryDelayStep = milliseconds(10);
-constexpr Duration kMaxRetryDelay = milliseconds(100);
-constexpr Duration kDiscoveryInterval = milliseconds(2000);
 
 bool IsUnknownOutcome(const absl::Status& status) {
   return absl::IsUnavailable(status) || absl::IsDeadlineExceeded(status);
@@ -107,7 +97,7 @@ rpc::Channel& RpcLoop::GetChannel(size_t replica) {
 Duration RpcLoop::ReportFailure(size_t replica, uint32_t failure_count) {
   if (current_replica_ == replica) current_replica_ = replicas_.GetNextIndex(replica);
   const auto round_count = static_cast<int64_t>(failure_count / replicas_.CountMembers());
-  return std::min(kMaxRetryDelay, kRetryDelayStep * round_count);
+  return std::min(kMaxCallRetryDelay, kCallRetryDelayStep * round_count);
 }
 
 void RpcLoop::StartDiscovery(Duration timeout) {
@@ -134,7 +124,7 @@ void RpcLoop::FinishDiscovery(const absl::StatusOr<proto::AllocatorList>& list) 
   }
   for (const CallPointer& call : std::exchange(calls_awaiting_clock_, {})) {
     const bool can_retry = IsUnknownOutcome(list.status()) &&
-                           Clock::now() + kMaxRetryDelay + kRetryDelayStep < call->deadline;
+                           Clock::now() + kMaxCallRetryDelay + kCallRetryDelayStep < call->deadline;
     list.ok() || can_retry ? StartAttempt(call) : FinishCall(call, {list.status()});
   }
 }
@@ -220,7 +210,7 @@ void RpcLoop::StartAttempt(const CallPointer& call) {
   if (call->attempt_count < replicas_.CountMembers() || retry_budget_.TryWithdraw(now)) {
     return SendAttempt(call, replica);
   }
-  if (now + kMaxRetryDelay < call->deadline) return ScheduleAttempt(call, kMaxRetryDelay);
+  if (now + kMaxCallRetryDelay < call->deadline) return ScheduleAttempt(call, kMaxCallRetryDelay);
   FinishCall(call,
              {MakeTimeoutError(replicas_.ListAddresses(), call->is_change, call->last_error)});
 }
@@ -268,7 +258,8 @@ void RpcLoop::FinishAttempt(const CallPointer& call, size_t replica, const Answe
     on_slow_call_(call->last_error);
   }
   const Duration delay = ReportFailure(replica, ++call->failure_count);
-  if (Clock::now() + delay + kRetryDelayStep < call->deadline) return ScheduleAttempt(call, delay);
+  if (Clock::now() + delay + kCallRetryDelayStep < call->deadline)
+    return ScheduleAttempt(call, delay);
   FinishCall(call,
              {MakeTimeoutError(replicas_.ListAddresses(), call->is_change, call->last_error)});
 }

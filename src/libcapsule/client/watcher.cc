@@ -3,24 +3,10 @@
 #include <algorithm>
 
 #include "client/proto_conversion.h"
+#include "client_limits/limits.h"
 
 namespace capsule::client {
 namespace {
-
-using std::chrono::milliseconds;
-
-// A replica sends at least an empty message every 250 ms. The client must leave a dead one within
-// the time of a failover, or a loss notice would be late.
-constexpr Duration kStreamSilenceTimeout = milliseconds(500);
-constexpr Duration kSilenceCheckInterval = milliseconds(100);
-// The first message holds every record, and can be slow on a loaded host.
-constexpr uint32_t kMaxSilenceTimeoutFactor = 6;
-// After an error that another replica would repeat, such as a revoked credential.
-constexpr Duration kPermanentErrorDelay = milliseconds(1000);
-// When a whole fleet is unreachable, thousands of allocations ask for a refresh at once.
-constexpr uint32_t kMaxRefreshCallCount = 16;
-// The limit of ListAllocationsRequest.tokens.
-constexpr size_t kMaxTokenCount = 4000;
 
 std::string ConcatenateTokens(AllocationRegistry& registry) {
   std::string tokens;

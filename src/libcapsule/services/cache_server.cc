@@ -11,18 +11,9 @@
 #include "base/status.h"
 #include "base/timing.h"
 #include "capsule/services/cache_origin.h"
+#include "client_limits/limits.h"
 
 namespace capsule::services {
-namespace {
-
-// The longest that the destructor waits for an idle thread.
-constexpr std::chrono::milliseconds kStopCheckInterval{50};
-// The longest that the destructor waits for a switch.
-constexpr std::chrono::milliseconds kCloseTimeout{100};
-// Below the default timeout of a client, which thus learns that its write was not applied.
-constexpr std::chrono::milliseconds kInvalidationTimeout{800};
-
-}  // namespace
 
 class CacheServer::Impl {
  public:

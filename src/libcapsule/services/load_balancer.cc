@@ -4,6 +4,7 @@
 #include <thread>
 
 #include "base/status.h"
+#include "client_limits/limits.h"
 #include "services/hash.h"
 #include "services/load_balancer_layout.h"
 #include "services/pool_state.h"
@@ -12,10 +13,6 @@
 
 namespace capsule::services {
 namespace {
-
-constexpr std::chrono::milliseconds kMaxIdleTimeout = std::chrono::hours(24);
-// After a failure to restore the pool.
-constexpr std::chrono::milliseconds kRestoreRetryInterval{50};
 
 // The second way uses bits of the flow hash that select neither the first row nor the pool slot.
 constexpr int kSecondHashShift = 22;

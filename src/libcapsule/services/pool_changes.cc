@@ -5,15 +5,12 @@
 #include "base/status.h"
 #include "base/timing.h"
 #include "capsule/services/load_balancer.h"
+#include "client_limits/limits.h"
 #include "services/pool_state.h"
 #include "services/stored_pool.h"
 
 namespace capsule::services {
 namespace {
-
-// For a change that conflicts with those of other processes.
-constexpr std::chrono::seconds kConflictTimeout{10};
-constexpr std::chrono::milliseconds kConflictRetryInterval{10};
 
 // `weights` and `endpoints` have equal sizes.
 struct Backends : Pool {

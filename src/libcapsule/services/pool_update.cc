@@ -8,6 +8,7 @@
 
 #include "base/status.h"
 #include "capsule/services/load_balancer.h"
+#include "client_limits/limits.h"
 #include "services/load_balancer_layout.h"
 #include "services/pool_assignment.h"
 #include "services/stored_pool.h"
@@ -16,9 +17,6 @@
 namespace capsule::services {
 namespace {
 
-constexpr uint32_t kMaxPendingCapsules = 128;
-constexpr uint32_t kMaxScanRestarts = 50;
-constexpr uint32_t kMaxConsecutiveThrottledCount = 10'000;
 // Slot 0 shows that a later update has started: an update writes it, and awaits the reply, before
 // any other slot.
 constexpr Word kGenerationUnit = kPoolBackendMask + 1;

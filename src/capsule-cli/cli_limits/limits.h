@@ -1,0 +1,109 @@
+// The limits and timeouts of the `capsule` command, by component.
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+
+#include "base/timing.h"
+
+namespace capsule::cli {
+
+// ---- Input ----
+
+inline constexpr size_t kMaxProgramFileBytes = 1 << 20;
+inline constexpr double kMaxSeconds = 86400;
+// A whole switch, with indentation.
+inline constexpr size_t kMaxSnapshotFileBytes = 64 << 20;
+inline constexpr int kMaxSnapshotNestingDepth = 8;
+// A /16.
+inline constexpr uint32_t kMaxSourceHostMask = 0xffff;
+
+// ---- Commands that wait ----
+
+inline constexpr std::chrono::milliseconds kInterruptCheckInterval{100};
+inline constexpr std::chrono::milliseconds kSwitchPollInterval{100};
+inline constexpr std::chrono::seconds kJoinTimeout{10};
+
+// ---- Supervising nodes ----
+
+inline constexpr Duration kExitCheckInterval = std::chrono::milliseconds(50);
+// Between two restarts of one node.
+inline constexpr Duration kMinRestartInterval = std::chrono::milliseconds(500);
+inline constexpr Duration kHostPlacementInterval = std::chrono::milliseconds(500);
+inline constexpr Duration kRecoveryTimeout = std::chrono::seconds(20);
+inline constexpr Duration kLauncherStopTimeout = std::chrono::seconds(30);
+inline constexpr size_t kMaxLauncherMessageBytes = size_t{16} << 20;
+
+}  // namespace capsule::cli
+
+namespace capsule::udp_proxy {
+
+// ---- The UDP balancer ----
+
+inline constexpr size_t kMaxFlowCount = 1'000'000;
+// Source addresses are drawn at random. With 95% of them in use, 2 flows in a million find none.
+inline constexpr int kMaxDrawCount = 256;
+// Then the other sockets have their turn.
+inline constexpr int kMaxMessagesPerTurn = 64;
+// A new flow waits this long for the switch, and then follows its hash.
+inline constexpr std::chrono::milliseconds kLookupTimeout{100};
+inline constexpr std::chrono::milliseconds kLookupRetryInterval{25};
+inline constexpr size_t kMaxQueuedBytes = 32 << 20;
+inline constexpr std::chrono::milliseconds kPeriodicTaskInterval{10};
+inline constexpr std::chrono::seconds kReportInterval{10};
+
+}  // namespace capsule::udp_proxy
+
+namespace capsule::memcached {
+
+// ---- The memcached front end ----
+
+// After a failed accept, such as at the limit of open files.
+inline constexpr std::chrono::milliseconds kAcceptRetryDelay{10};
+inline constexpr std::chrono::hours kMaxAgeLimit{24};
+inline constexpr uint32_t kMaxThreadCount = 64;
+inline constexpr std::chrono::milliseconds kLockPollInterval{10};
+inline constexpr std::chrono::milliseconds kMaxYieldTime{1};
+inline constexpr std::chrono::milliseconds kPollSuspensionTime{200};
+// Bounds the memory of a client that does not receive its replies, to this many items.
+inline constexpr size_t kMaxBatchSize = 128;
+// No batch starts while this much output is unsent.
+inline constexpr size_t kMaxUnsentBytes = size_t{256} << 10;
+// Covers the origin's coarse clock, and commands that it still executes after a connection failed.
+inline constexpr std::chrono::seconds kSuspensionMargin{3};
+// The origin sends once for each gets, so adjacent misses share one.
+inline constexpr size_t kMaxKeysPerGets = 128;
+inline constexpr size_t kMinReceiveBytes = 16384;
+// A buffer that a large item grew past this size is released when it is empty.
+inline constexpr size_t kMaxIdleBufferBytes = size_t{1} << 20;
+inline constexpr size_t kMaxReplyLineBytes = 8192;
+inline constexpr std::chrono::seconds kKeepAliveInterval{30};
+// Longer than the start of a new epoch.
+inline constexpr std::chrono::seconds kKeepAliveTimeout{3};
+inline constexpr std::chrono::seconds kCreateRetryDelay{1};
+inline constexpr std::chrono::milliseconds kMaxCallTimeout{3000};
+
+// ---- Its lock on the origin ----
+
+inline constexpr std::chrono::milliseconds kLockRenewalInterval{100};
+inline constexpr std::chrono::seconds kLockLeaseDuration{1};
+// Others ignore a mark of this age on the origin's clock, which may be 2 s ahead of real time.
+inline constexpr std::chrono::seconds kMarkLifetime{4};
+inline constexpr std::chrono::seconds kMaxRenewalGap = kMarkLifetime - std::chrono::seconds(2);
+inline constexpr std::chrono::seconds kConflictTimeout = kMarkLifetime + std::chrono::seconds(2);
+inline constexpr std::chrono::seconds kLockReplyTimeout{3};
+
+}  // namespace capsule::memcached
+
+namespace capsule {
+
+// ---- A local cluster ----
+
+inline constexpr Duration kReadyPollInterval = std::chrono::milliseconds(25);
+inline constexpr auto kReadyStatusTimeout = std::chrono::seconds(3);
+inline constexpr Duration kEtcdReadTimeout = std::chrono::milliseconds(500);
+inline constexpr Duration kLocalPlacementInterval = std::chrono::milliseconds(200);
+inline constexpr Duration kNodeStopTimeout = std::chrono::seconds(5);
+inline constexpr Duration kNodeStopPollInterval = std::chrono::microseconds(200);
+
+}  // namespace capsule

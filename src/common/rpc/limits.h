@@ -1,0 +1,33 @@
+// The fixed limits and timeouts of gRPC connections. server_limits.h has those that a server sets.
+#pragma once
+
+#include <cstddef>
+
+#include "base/timing.h"
+
+namespace capsule::rpc {
+
+// ---- Both ends ----
+
+// Bounds the frames that wait for a peer that has stopped reading.
+inline constexpr Duration kWriteTimeout = std::chrono::seconds(10);
+// What one connection may read, and write, in one turn of the event loop.
+inline constexpr size_t kMaxBytesPerTurn = size_t{64} << 10;
+
+// ---- Clients ----
+
+inline constexpr Duration kReconnectDelay = std::chrono::milliseconds(100);
+inline constexpr Duration kConnectTimeout = std::chrono::seconds(3);
+
+// ---- Servers ----
+
+// After an error such as a lack of file descriptors.
+inline constexpr Duration kAcceptRetryDelay = std::chrono::milliseconds(100);
+inline constexpr Duration kHandshakeTimeout = std::chrono::seconds(10);
+// Keeps the kernel from buffering megabytes for each client that does not read.
+inline constexpr int kMaxUnsentSocketBytes = 128 << 10;
+// Such a request is accepted even while its client has no room for larger ones.
+inline constexpr size_t kMaxSmallRequestBytes = 16384;
+inline constexpr Duration kReadTimeBurst = std::chrono::milliseconds(50);
+
+}  // namespace capsule::rpc

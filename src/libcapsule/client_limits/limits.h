@@ -1,0 +1,70 @@
+// The internal limits and timeouts of libcapsule. Those that callers see are in include/capsule.
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+
+#include "base/timing.h"
+
+namespace capsule::client {
+
+// ---- Control calls ----
+
+// A paused or partitioned replica never answers. After this long the next one gets the call too.
+inline constexpr Duration kHedgeDelay = std::chrono::milliseconds(400);
+// A replica that answers other calls is only busy, and hedging would multiply its load.
+inline constexpr Duration kBusyHedgeDelay = std::chrono::milliseconds(4000);
+// With this many attempts outstanding on the current replica, calls go to the least busy one.
+inline constexpr uint32_t kMinSpreadAttemptCount = 16;
+inline constexpr Duration kSlowCallThreshold = std::chrono::milliseconds(1000);
+inline constexpr Duration kCallRetryDelayStep = std::chrono::milliseconds(10);
+inline constexpr Duration kMaxCallRetryDelay = std::chrono::milliseconds(100);
+inline constexpr Duration kDiscoveryInterval = std::chrono::milliseconds(2000);
+// A leader that this client cannot reach delays one burst of calls in this time.
+inline constexpr Duration kLeaderAvoidanceTime = std::chrono::seconds(30);
+
+// ---- Watches and probes ----
+
+// A replica sends at least an empty message every 250 ms. The client must leave a dead one within
+// the time of a failover, or a loss notice would be late.
+inline constexpr Duration kStreamSilenceTimeout = std::chrono::milliseconds(500);
+inline constexpr Duration kSilenceCheckInterval = std::chrono::milliseconds(100);
+// The first message holds every record, and can be slow on a loaded host.
+inline constexpr uint32_t kMaxSilenceTimeoutFactor = 6;
+// After an error that another replica would repeat, such as a revoked credential.
+inline constexpr Duration kPermanentErrorDelay = std::chrono::milliseconds(1000);
+// When a whole fleet is unreachable, thousands of allocations ask for a refresh at once.
+inline constexpr uint32_t kMaxRefreshCallCount = 16;
+// The limit of ListAllocationsRequest.tokens.
+inline constexpr size_t kMaxTokenCount = 4000;
+// Bounds the replies that can be queued in the socket.
+inline constexpr size_t kMaxProbesPerSend = 512;
+// How long the thread reads replies before it checks for a stop request.
+inline constexpr Duration kMaxProbeReceiveWait = std::chrono::milliseconds(5);
+
+}  // namespace capsule::client
+
+namespace capsule::services {
+
+// ---- The cache ----
+
+// The longest that the destructor waits for an idle thread.
+inline constexpr std::chrono::milliseconds kStopCheckInterval{50};
+// The longest that the destructor waits for a switch.
+inline constexpr std::chrono::milliseconds kCloseTimeout{100};
+// Below the default timeout of a client, which thus learns that its write was not applied.
+inline constexpr std::chrono::milliseconds kInvalidationTimeout{800};
+
+// ---- The load balancer ----
+
+inline constexpr std::chrono::milliseconds kMaxIdleTimeout = std::chrono::hours(24);
+// After a failure to restore the pool.
+inline constexpr std::chrono::milliseconds kRestoreRetryInterval{50};
+// For a change that conflicts with those of other processes.
+inline constexpr std::chrono::seconds kConflictTimeout{10};
+inline constexpr std::chrono::milliseconds kConflictRetryInterval{10};
+inline constexpr uint32_t kMaxPendingCapsules = 128;
+inline constexpr uint32_t kMaxScanRestarts = 50;
+inline constexpr uint32_t kMaxConsecutiveThrottledCount = 10'000;
+
+}  // namespace capsule::services
