@@ -71,3 +71,52 @@ Repeat 4096. It costs 4 KiB for each client and one byte access for each read. I
 everywhere. At worst, 60,000 rows warm more slowly at Zipf 0.7 (0.170 against 0.198 up to 1 M reads), and
 1,000 rows at Zipf 1.2 need twice the fills. A client that reads too little to see a key twice admits only
 through false positives, 1 in 256; `admission_probability` remains for that case.
+
+## Wide values: admission by the origin
+
+With realistic sizes, the largest cache spared the store 65 to 69% of all reads, and the target is 70%. Values over
+1,024 bytes are 9 to 14% of the reads, so the rest needs a hit ratio of 77 to 81%.
+
+A throwaway model of `cache-size-study` compared policies. Share of all reads that hit, from read 600,000 to 900,000,
+seed 1:
+
+| Policy | 622,593 words | 1,245,185 words |
+|---|---|---|
+| Repeat window | 0.639 | 0.683 |
+| And take an empty row on the first read | 0.645 | 0.697 |
+| And put chunks in new random rows at each fill | 0.631 | 0.680 |
+| And fill a value of n rows with probability 1/n | 0.628 | 0.672 |
+| A reference counter for each row, in one client | 0.684 | 0.733 |
+| The origin compares miss counts with the victims' | 0.665 | 0.714 |
+| And picks the best of 16 positions for the chunks | 0.690 | 0.742 |
+| And learns of one hit in 4 | 0.714 | 0.760 |
+| The best static choice of items, without collisions | 0.772 | 0.825 |
+
+The first guesses, random positions and a bias towards small values, both lost. The loss is not in the packing: a cold
+value of nine rows evicts hot ones, and only a comparison with the victims prevents that. A client can compare too, but
+each of many clients sees little. The origin sees every miss and every size.
+
+It does not see hits. A capsule for each sampled hit would give back part of the gain, so each read carries the hash
+of the client's previous key, and those that miss deliver the sample. That adds one argument word and removes the
+client's table.
+
+A fill needs a lease from before the store was read. Fetching one would cost a round trip before the reply, or a second
+store read. So the origin only gives the key its row, and the next miss fills it. That delay is one reason why the real
+cache is below the model. `cache-size-study`, the same interval, seeds 1, 2 and 3:
+
+| | 622,720 words | 1,245,312 words |
+|---|---|---|
+| Repeat window | 0.637 | 0.681, 0.697, 0.656 |
+| Miss counts, 32 positions | 0.666, 0.676, 0.637 | 0.718, 0.731, 0.687 |
+| And samples | 0.700, 0.710, 0.669 | 0.739, 0.752, 0.710 |
+
+The costs:
+
+- When all hot keys change at once, the next 300,000 cacheable reads hit 0.70 instead of 0.72, then 0.78 against 0.77.
+- The origin keeps 32 bytes for each row.
+- The position takes 5 bits of the fill ID, which leaves 59 for the digest.
+
+Narrow shapes keep the repeat window. They have no chunks to place, and their origin would touch two more cache lines
+for each miss.
+
+At 262,144 words even the static choice reaches only 0.68 to 0.72, so there 70% is out of reach.

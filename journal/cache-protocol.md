@@ -65,7 +65,7 @@ of both keys.
 A wide value is a head and up to eight chunks, whose keys contain a fill ID. Chunks never change, so they need no
 lease and no invalidation. A counter is the obvious ID and does not work: concurrent misses share a lease, the first
 fill wins the head, and each later one replaces its chunks, so the hottest keys would never be whole. The ID is
-a digest of the lease and the value. Chunks take the rows after their head. Two items of 9 rows then collide in 17 of
+a digest of the lease and the value. Chunks take adjacent rows. Two items of 9 rows then collide in 17 of
 all placements, where independent hashes give 81.
 
 `cache-size-study` (bench/service_policies) reads 100,000 Zipf 0.99 keys of 20 to 250 bytes, with those value sizes,
@@ -88,7 +88,8 @@ through a real switch, and checks every value. The share of reads that the origi
 | 262,144 | 4,096 | 1 | 0.596 | 0.622 | 0.627 | 0.560 | 1.84 |
 
 Half a switch spares the origin over 70% of the cache's reads. A window above 4,096 helps only large caches, so
-the default is now one byte for each 64 words, and at least 4,096.
+the default is now one byte for each 64 words, and at least 4,096. Wide shapes have since changed to
+[admission by the origin](cache-admission.md#wide-values-admission-by-the-origin).
 
 ## Reads without the switch
 

@@ -99,10 +99,13 @@ void Run(const std::string& tenant, uint64_t word_count, uint32_t repeat_window,
   const auto channel = Channel::Open({.timeout = std::chrono::seconds(5)}).value();
 
   fmt::print("| {} | {} | {} |", word_count, repeat_window, seed);
-  for (size_t interval = 0; interval < kIntervalCount; ++interval) {
+  for (size_t interval = 0; interval < 2 * kIntervalCount; ++interval) {
+    // In the second half other keys are hot.
+    const uint32_t rank_offset = interval < kIntervalCount ? 0 : kKeyCount / 2;
     std::vector<const Item*> trace;
     for (size_t index = 0; index < kReadsPerInterval; ++index) {
-      if (const Item& item = items[ranks(random)]; !item.value.empty()) trace.push_back(&item);
+      const Item& item = items[(ranks(random) + rank_offset) % kKeyCount];
+      if (!item.value.empty()) trace.push_back(&item);
     }
     const uint64_t earlier_miss_count = server->GetCounters(allocation.GetId()).reads;
     const auto capsule_count = static_cast<double>(ReadItems(cache, *channel, trace));
@@ -111,9 +114,10 @@ void Run(const std::string& tenant, uint64_t word_count, uint32_t repeat_window,
         read_count -
         static_cast<double>(server->GetCounters(allocation.GetId()).reads - earlier_miss_count);
     fmt::print(" {:.3f} |", hit_count / read_count);
-    if (interval + 1 < kIntervalCount) continue;
-    fmt::print(" {:.3f} | {:.2f} |\n", hit_count / kReadsPerInterval, capsule_count / read_count);
+    if (interval + 1 != kIntervalCount) continue;
+    fmt::print(" {:.3f} | {:.2f} |", hit_count / kReadsPerInterval, capsule_count / read_count);
   }
+  fmt::print("\n");
   client->DeleteAllocation(allocation.GetId()).IgnoreError();
 }
 
@@ -127,7 +131,8 @@ int main(int argc, char** argv) {
                "REPEAT_WINDOW 0 is the default. TENANT needs a rate limit that does not throttle. "
                "Prints the arguments, the hit "
                "ratio in three intervals, that of the last with values over 1,024 bytes counted as "
-               "misses, and the capsules for each read.\n");
+               "misses, the capsules for each read, and the hit ratio in three intervals with "
+               "other hot keys.\n");
     return 2;
   }
   capsule::services::Run(argv[1], std::stoull(argv[2]), std::stoul(argv[3]), std::stoull(argv[4]));

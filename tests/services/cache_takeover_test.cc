@@ -114,7 +114,8 @@ TEST_P(CacheTakeoverTest, WriteWhoseRegistrationIsLostStaysLinearizable) {
 
   // Once one read has returned a late write's value, every read does.
   const CachePrograms& programs = CachePrograms::Get(GetParam());
-  CacheCapsule read = programs.MakeRead(programs.EncodeKey("other", 0), "", ReadMode::kHead, false);
+  CacheCapsule read =
+      programs.MakeRead(programs.EncodeKey("other", 0), "", ReadMode::kHead, Admission::kNone);
   read.bypass = Bypass::kAlways;
   EXPECT_EQ(Cache::ParseRead(read.Call(*channel_, switch_.allocation())).value().value, "new");
   Read("other", "new");
@@ -190,7 +191,7 @@ TEST_P(CacheTakeoverTest, StaysLinearizableWhileOriginsAreReplacedUnderNetworkFa
   std::vector<std::unique_ptr<CacheServer>> servers;
   switch_.SetFaults({.loss = 0.005, .duplication = 0.05, .delay = 0.1});
   {
-    CacheWorkload workload(switch_.allocation(), *store_, 20);
+    CacheWorkload workload(switch_.allocation(), *store_, 20, /*options=*/{});
     for (int round = 0; round < 6; ++round) {
       ReplaceOrigin(*servers.emplace_back(CacheServer::Start(kAnyLoopbackPort).value()), store_);
       workload.WaitForProgress(1500);

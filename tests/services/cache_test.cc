@@ -5,6 +5,7 @@
 #include "capsule/services/sizing.h"
 #include "services/cache_fixture.h"
 #include "services/cache_protocol.h"
+#include "services/cache_row_planner.h"
 
 namespace capsule::services {
 namespace {
@@ -36,8 +37,8 @@ TEST(CacheKeyTest, DigestDependsOnEveryByteAndOnTheSalt) {
 
 TEST(CacheProgramsTest, ReadOfASmallItemHasThirteenWordsOfCodeAndArguments) {
   const CachePrograms& programs = CachePrograms::Get({8, 64});
-  const CacheCapsule read =
-      programs.MakeRead(programs.EncodeKey("12345678", 0), "", ReadMode::kSingleRow, false);
+  const CacheCapsule read = programs.MakeRead(programs.EncodeKey("12345678", 0), "",
+                                              ReadMode::kSingleRow, Admission::kNone);
   EXPECT_EQ(read.program->bytes().size() / sizeof(Word) - 1 + read.argument_count, 13);
 }
 
@@ -51,6 +52,35 @@ TEST(CacheTablesTest, RowCountsFollowTheBudgetAndShape) {
   EXPECT_THAT(GetMessage(Cache::MakeTables(600, {251, 8}).status()), HasSubstr("key_bytes is 251"));
   EXPECT_THAT(GetMessage(Cache::MakeTables(600, {8, 1025}).status()), HasSubstr("value_bytes"));
   EXPECT_THAT(GetMessage(Cache::MakeTables(UINT64_MAX).status()), HasSubstr("word_count"));
+}
+
+TEST(RowPlannerTest, AdmitsOnlyAKeyThatIsReadMoreOftenAlsoAfterGrowth) {
+  constexpr Word kResidentHash = Word{1} << 50;
+  constexpr Word kOtherHash = Word{2} << 50;
+  RowPlanner planner;
+  planner.SetRowCount(64);
+  planner.RecordMiss(kResidentHash, false);
+  planner.PlaceItem(kResidentHash, 8);
+  planner.RecordSample(kResidentHash);
+  planner.SetRowCount(100);
+  for (const bool expected : {false, false, true}) {
+    planner.RecordMiss(kOtherHash, false);
+    EXPECT_EQ(planner.ShouldAdmit(kOtherHash, 8), expected);
+  }
+}
+
+TEST(RowPlannerTest, ChunksAvoidTheRowsOfOtherItems) {
+  constexpr Word kWideHash = Word{20} << 24;
+  RowPlanner planner;
+  planner.SetRowCount(64);
+  planner.RecordMiss(3, false);
+  planner.PlaceItem(3, 8);
+  planner.RecordMiss(kWideHash, false);
+  EXPECT_TRUE(planner.ShouldAdmit(kWideHash, 1024));
+  EXPECT_EQ(planner.PlaceItem(kWideHash, 1024), 1);
+  EXPECT_TRUE(planner.RecordHits(3, 1));
+  planner.RecordMiss(3, false);
+  EXPECT_EQ(planner.PlaceItem(kWideHash, 1024), 1);
 }
 
 INSTANTIATE_TEST_SUITE_P(Shapes, CacheTest,
@@ -138,6 +168,16 @@ TEST_P(CacheTest, DefaultPolicyAdmitsAKeyOnItsSecondRead) {
   EXPECT_EQ(GetCounters().fills, 1);
 }
 
+TEST_P(CacheTest, DefaultPolicyCachesEachKeyThatBecomesHot) {
+  cache_ = Cache::Open(switch_.allocation()).value();
+  for (uint32_t index = 0; index < 30; ++index) {
+    const std::string key = std::to_string(index).append(index % (GetParam().key_bytes - 1), 'k');
+    const std::string value(GetParam().value_bytes, static_cast<char>(index));
+    ASSERT_OK(cache_.Put(*channel_, key, value));
+    ReadUntilHit(key, value);
+  }
+}
+
 TEST_P(CacheTest, FillWithAnInvalidatedLeaseHasNoEffect) {
   const CachePrograms& programs = CachePrograms::Get(GetParam());
   const CacheKey key = programs.EncodeKey("k", 0);
@@ -148,7 +188,8 @@ TEST_P(CacheTest, FillWithAnInvalidatedLeaseHasNoEffect) {
   ASSERT_TRUE(IsLease(lease));
   ASSERT_OK(store_->Write("k", "new"));
   ASSERT_OK(cache_.Invalidate(*channel_, "k"));
-  ASSERT_TRUE(programs.SubmitFill(*channel_, switch_.allocation(), key, lease, deadline, "old", 0));
+  ASSERT_TRUE(
+      programs.SubmitFill(*channel_, switch_.allocation(), key, lease, deadline, "old", 0, 0));
   ASSERT_EQ(channel_->Poll(std::chrono::seconds(5))[0].outcome, Outcome::kSent);
   EXPECT_FALSE(Read("k", "new"));
 }

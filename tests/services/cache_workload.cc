@@ -31,10 +31,9 @@ size_t HistoryStore::CountValues(const std::string& key, size_t first_version,
   return std::ranges::count(std::span(GetHistory(key)).subspan(first_version), value);
 }
 
-CacheWorkload::CacheWorkload(const Allocation& allocation, HistoryStore& store, uint32_t key_count)
-    : cache_(Cache::Open(allocation, {.admission_probability = 0.5}).value()),
-      store_(store),
-      key_count_(key_count) {
+CacheWorkload::CacheWorkload(const Allocation& allocation, HistoryStore& store, uint32_t key_count,
+                             const CacheOptions& options)
+    : cache_(Cache::Open(allocation, options).value()), store_(store), key_count_(key_count) {
   Start();
 }
 

@@ -37,7 +37,8 @@ class HistoryStore : public CacheStore {
 // write must be applied exactly once, an aborted one never, and any other at most once.
 class CacheWorkload : public Workload {
  public:
-  CacheWorkload(const Allocation& allocation, HistoryStore& store, uint32_t key_count);
+  CacheWorkload(const Allocation& allocation, HistoryStore& store, uint32_t key_count,
+                const CacheOptions& options = {.admission_probability = 0.5});
   ~CacheWorkload() override;
 
   uint64_t hit_count() const { return hit_count_; }

@@ -38,7 +38,9 @@ struct CacheShape {
   bool operator==(const CacheShape&) const = default;
 };
 
-// On a miss, a read that is admitted takes the row from its current key.
+// On a miss, a read that is admitted takes the row from its current key. If value_bytes exceeds
+// kMaxCacheRowBytes and neither option is set, the origin admits keys instead, by their reads and
+// sizes.
 struct CacheOptions {
   // Also admits this fraction of all reads. It warms a cold cache sooner, but is off because it
   // costs fills and lowers the final hit ratio. Raise it for a short-lived client, or when keys are
@@ -57,6 +59,7 @@ struct CacheRead {
   bool hit = false;
 };
 
+enum class Admission : uint8_t;
 class AdmissionPolicy;
 class CachePrograms;
 
@@ -137,6 +140,8 @@ class Cache {
   Cache(Allocation allocation, const CachePrograms& programs, const CacheOptions& options);
 
   absl::Status CheckKey(std::string_view key) const;
+  // Also returns the hash of the previous key, if the origin admits keys.
+  std::pair<Admission, Word> ChooseAdmission(Word key_hash);
   absl::Status Write(Channel& channel, std::string_view key, std::optional<std::string_view> value,
                      std::chrono::milliseconds ttl);
 
@@ -144,8 +149,10 @@ class Cache {
   // Salts the digests of long keys.
   AllocationId allocation_id_;
   const CachePrograms* programs_;
+  // Null if the origin admits keys.
   std::shared_ptr<AdmissionPolicy> admission_policy_;
-  uint64_t random_state_;
+  // The random state of the policy, or without one the hash of the last key that was read.
+  uint64_t admission_state_;
 };
 
 }  // namespace capsule::services

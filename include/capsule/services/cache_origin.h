@@ -88,7 +88,7 @@ struct CacheOriginCounters {
   uint64_t reads = 0;
   // The value was sent to the switch.
   uint64_t filled_reads = 0;
-  // The client had not read the key recently. See CacheOptions.
+  // The key had not been admitted. See CacheOptions.
   uint64_t unadmitted_reads = 0;
   // The value is wider than CacheShape::value_bytes.
   uint64_t oversized_reads = 0;

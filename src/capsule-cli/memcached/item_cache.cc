@@ -174,7 +174,7 @@ Counter ItemCache::SubmitFill(const Lookup& lookup, std::string_view data, int64
   data.copy(value.data() + sizeof(header), data.size());
   if (!shared_.programs.SubmitStore(*channel_, allocation_, lookup.cache_key,
                                     std::string_view(value.data(), byte_count), shared_.salt,
-                                    kFillTag)) {
+                                    /*placement=*/0, kFillTag)) {
     return kUnavailableMisses;
   }
   const Word hash = lookup.cache_key.hash;

@@ -83,9 +83,21 @@ Cache::Cache(Allocation allocation, const CachePrograms& programs, const CacheOp
     : allocation_(std::move(allocation)),
       allocation_id_(allocation_.GetId()),
       programs_(&programs),
-      admission_policy_(
-          std::make_shared<AdmissionPolicy>(options, allocation_.GetInfo().spec.tables.back())),
-      random_state_(absl::BitGen()()) {}
+      admission_state_(absl::BitGen()()) {
+  if (programs.GetShape().value_bytes <= kMaxCacheRowBytes || options.repeat_window ||
+      options.admission_probability > 0) {
+    admission_policy_ =
+        std::make_shared<AdmissionPolicy>(options, allocation_.GetInfo().spec.tables.back());
+  }
+}
+
+std::pair<Admission, Word> Cache::ChooseAdmission(Word key_hash) {
+  if (admission_policy_ == nullptr) {
+    return {Admission::kByOrigin, std::exchange(admission_state_, key_hash)};
+  }
+  const bool admit = admission_policy_->ShouldAdmit(key_hash, admission_state_);
+  return {admit ? Admission::kImmediate : Admission::kNone, 0};
+}
 
 CacheShape Cache::GetShape() const { return programs_->GetShape(); }
 
@@ -135,7 +147,8 @@ absl::Status Cache::SubmitInvalidation(Channel& channel, std::string_view key, u
 
 void Cache::PrefetchRead(std::string_view key) const {
   // A digest costs more than the CPU cache miss.
-  if (key.size() > std::min<size_t>(programs_->GetShape().key_bytes, sizeof(CacheKey::Bytes))) {
+  if (admission_policy_ == nullptr ||
+      key.size() > std::min<size_t>(programs_->GetShape().key_bytes, sizeof(CacheKey::Bytes))) {
     return;
   }
   admission_policy_->Prefetch(programs_->EncodeKey(key, allocation_id_).hash);
@@ -145,9 +158,10 @@ void Cache::PrefetchRead(std::string_view key) const {
                                                 uint64_t tag) {
   CAPSULE_RETURN_IF_ERROR(CheckKey(key));
   const CacheKey encoded = programs_->EncodeKey(key, allocation_id_);
-  const bool admit = admission_policy_->ShouldAdmit(encoded.hash, random_state_);
-  return SubmitCapsule(programs_->MakeRead(encoded, key, ReadMode::kSingleRow, admit), channel,
-                       allocation_, tag);
+  const auto [admission, previous_key_hash] = ChooseAdmission(encoded.hash);
+  return SubmitCapsule(
+      programs_->MakeRead(encoded, key, ReadMode::kSingleRow, admission, previous_key_hash),
+      channel, allocation_, tag);
 }
 
 absl::Status Cache::SubmitWrite(Channel& channel, std::string_view key,

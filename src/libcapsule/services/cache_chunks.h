@@ -25,10 +25,14 @@ constexpr size_t GetChunkOffset(uint32_t index) {
   return kHeadValueBytes + size_t{index} * kMaxCacheRowBytes;
 }
 
-// Chunks take the rows after their head, so two values of a and b rows overlap in a + b - 1 of all
-// placements instead of a * b.
+// The low bits of a fill ID are its placement, which selects the rows of its chunks.
+inline constexpr uint32_t kPlacementCount = 32;
+
+// Chunks take adjacent rows, so two values of a and b rows overlap in a + b - 1 of all positions
+// instead of a * b. Those of placement 0 follow the head.
 constexpr CacheKey MakeChunkKey(Word key_hash, Word fill_id, uint32_t index) {
-  return {key_hash + 1 + index, fill_id, kChunkKeyTag};
+  const Word offset = fill_id % kPlacementCount * (key_hash >> 24 | 1);
+  return {key_hash + offset + 1 + index, fill_id, kChunkKeyTag};
 }
 
 // Collects the rows of one value.

@@ -6,6 +6,7 @@
 #include "services/cache_operations.h"
 #include "services/cache_ownership.h"
 #include "services/cache_protocol.h"
+#include "services/cache_row_planner.h"
 #include "services/cache_value_digests.h"
 #include "services/tables.h"
 
@@ -14,7 +15,6 @@ namespace {
 
 // The low bits of an invalidation's tag are the index of its operation. Fills have this one.
 constexpr uint64_t kFillTag = CacheOrigin::kTagMask;
-constexpr size_t kMaxErrorBytes = 256;
 // After a store write that ended without the lease.
 constexpr uint8_t kMaxInvalidationCount = 32;
 // Maintenance needs no timer while this many reads arrive in each of its intervals.
@@ -22,17 +22,6 @@ constexpr uint64_t kReadsPerMaintenanceCheck = 64;
 
 using StoreResult = absl::StatusOr<std::optional<std::string_view>>;
 using Counter = uint64_t CacheOriginCounters::*;
-
-void SendReply(Endpoint& endpoint, const ReplyTarget& target, OriginCode code,
-               std::string_view payload = {}) {
-  const Word word = code;
-  endpoint.Reply(target, {&word, 1}, payload);
-}
-
-void SendError(Endpoint& endpoint, const ReplyTarget& target, OriginCode code,
-               const absl::Status& status) {
-  SendReply(endpoint, target, code, GetMessage(status).substr(0, kMaxErrorBytes));
-}
 
 absl::Status MakeLeaseError() {
   return absl::UnavailableError(
@@ -162,9 +151,31 @@ class alignas(64) CacheOrigin::Impl {
     const Word limit = key.tag + words[kMissGeneration] + words[kMissTime];
     Word state = words[kMissState];
     if (state - limit <= words[kMissTime]) return &CacheOriginCounters::single_capsule_reads;
-    if (state < limit && words.size() > kMissNewLease) state = words[kMissNewLease];
+    if (words.size() > kMissNewLease && !IsLease(words[kMissNewLease])) {
+      PlanAdmission(channel, key, value.value_or("").size(), words);
+    } else if (words.size() > kMissNewLease && state < limit) {
+      state = words[kMissNewLease];
+    }
     if (const Counter counter = FindSkipReason(key, state)) return counter;
     return Fill(channel, key, key_text, state, words[kMissTime], value);
+  }
+
+  // Filling needs a lease from before the store was read, so an admitted key is filled on its next
+  // miss.
+  void PlanAdmission(Channel& channel, const CacheKey& key, size_t value_size,
+                     std::span<const Word> words) {
+    const Allocation& allocation = ownership_.allocation();
+    if (const uint64_t revision = allocation.GetRevision(); revision != planned_revision_) {
+      planned_revision_ = revision;
+      row_planner_.SetRowCount(allocation.GetInfo().spec.tables.back().row_count);
+    }
+    const bool has_lease = IsLease(words[kMissState]);
+    row_planner_.RecordSample(words[kMissNewLease]);
+    row_planner_.RecordMiss(key.hash, has_lease);
+    if (!has_lease && row_planner_.ShouldAdmit(key.hash, value_size) &&
+        programs_.SubmitAdmission(channel, allocation, key, tag_prefix_ | kFillTag)) {
+      row_planner_.PlaceItem(key.hash, value_size);
+    }
   }
 
   bool FitsShape(std::optional<std::string_view> value) const {
@@ -188,8 +199,10 @@ class alignas(64) CacheOrigin::Impl {
     const std::chrono::microseconds lifetime = std::clamp(store_.GetTtl(key_text), {}, max_age_);
     if (lifetime.count() <= int64_t{kStateCodeMask}) return &CacheOriginCounters::expiring_reads;
     const Word deadline = ownership_.generation() + time_us + lifetime.count();
+    const uint32_t placement =
+        planned_revision_ ? row_planner_.PlaceItem(key.hash, value.value_or("").size()) : 0;
     if (!programs_.SubmitFill(channel, ownership_.allocation(), key, lease, deadline, value,
-                              tag_prefix_ | kFillTag)) {
+                              placement, tag_prefix_ | kFillTag)) {
       return &CacheOriginCounters::failed_reads;
     }
     ++counters_.fills;
@@ -379,7 +392,10 @@ class alignas(64) CacheOrigin::Impl {
   CacheOwnership ownership_;
   const uint64_t tag_prefix_;
   const std::chrono::milliseconds max_age_;
+  // Of the allocation, when row_planner_ got its row count. Absent while no client has used it.
+  std::optional<uint64_t> planned_revision_;
   CacheOperations operations_;
+  RowPlanner row_planner_;
   // Operations that wait for a slot.
   std::deque<uint32_t> waiting_indexes_;
   ValueDigests value_digests_;

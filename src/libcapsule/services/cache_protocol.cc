@@ -18,6 +18,7 @@ namespace {
 constexpr std::string_view kReadPrologue = R"(
     .argument key_hash
     .argument key_tail
+    .argument sample
     .argument key_tag
     .result   state, value[{register_count}]
     .local    zero
@@ -35,7 +36,8 @@ constexpr std::string_view kPlainRead = R"(
       read  state, stored_state[index]
       {}
     miss:
-      forward zero, value.1)";
+      mov   value.2, sample
+      forward zero, value.{})";
 
 constexpr std::string_view kAdmittedRead = R"(
       nonce value.2
@@ -61,8 +63,9 @@ constexpr std::string_view kReplyIfValid = R"(
       reply value.{last_word_index})";
 
 constexpr std::string_view kPlainRefetch = R"(
-      mov   state, {missing_chunk_state}
-      forward zero, value.1)";
+      mov   state, {{missing_chunk_state}}
+      mov   value.2, sample
+      forward zero, value.{})";
 
 constexpr std::string_view kAdmittedRefetch = R"(
       mov   state, {missing_chunk_state}
@@ -99,6 +102,15 @@ constexpr std::string_view kInvalidationSource = R"(
       write stored_state[index], lease
     done:
       reply)";
+
+constexpr std::string_view kAdmissionSource = R"(
+    .argument key_hash, last_key_word
+      row   index, stored_hash, key_hash
+      nonce lease
+      write stored_hash[index], key_hash
+      write stored_tail[index], last_key_word
+      write stored_state[index], lease
+      drop)";
 
 // A lease is unique, so the row that holds it is the key's.
 constexpr std::string_view kFillSource = R"(
@@ -168,17 +180,22 @@ const Program* AssembleForShape(const CacheShape& shape, std::string_view source
   return &GetSharedProgram(kept);
 }
 
-const Program* AssembleRead(const CacheShape& shape, ReadMode mode, bool admit, bool has_tag) {
+const Program* AssembleRead(const CacheShape& shape, ReadMode mode, Admission admission,
+                            bool has_tag) {
   std::vector<std::string_view> omitted_names;
   if (!has_tag) omitted_names.emplace_back("key_tag");
+  if (admission != Admission::kByOrigin) omitted_names.emplace_back("sample");
   if (mode != ReadMode::kSingleRow || shape.value_bytes <= kMaxCacheRowBytes) {
     omitted_names.emplace_back("head_code");
   }
+  const bool admit = admission == Admission::kImmediate;
+  const int last_value_index = admission == Admission::kNone ? 1 : 2;
   std::string source(kReadPrologue);
   if (mode == ReadMode::kRefetch) {
-    source += admit ? kAdmittedRefetch : kPlainRefetch;
+    source += admit ? std::string(kAdmittedRefetch) : fmt::format(kPlainRefetch, last_value_index);
   } else {
-    source += fmt::format(fmt::runtime(admit ? kAdmittedRead : kPlainRead), kReplyIfValid);
+    source += fmt::format(fmt::runtime(admit ? kAdmittedRead : kPlainRead), kReplyIfValid,
+                          last_value_index);
   }
   return AssembleForShape(shape, source, omitted_names);
 }
@@ -203,14 +220,16 @@ CachePrograms::CachePrograms(const CacheShape& shape)
           AssembleForShape({shape.key_bytes, sizeof(Word)}, kInvalidationSource, {"slot"})),
       registration_program_(
           AssembleForShape({shape.key_bytes, sizeof(Word)}, kInvalidationSource, {"zero"})),
+      admission_program_(AssembleForShape(shape, kAdmissionSource)),
       fill_program_(AssembleForShape(shape, kFillSource)),
       lookup_program_(AssembleForShape(shape, kLookupSource)),
       store_program_(AssembleForShape(shape, kStoreSource)) {
   for (const ReadMode mode : {ReadMode::kSingleRow, ReadMode::kHead, ReadMode::kRefetch}) {
-    for (const bool admit : {false, true}) {
+    for (const Admission admission :
+         {Admission::kNone, Admission::kImmediate, Admission::kByOrigin}) {
       for (const bool has_tag : {false, true}) {
-        read_programs_[GetReadIndex(mode, admit, has_tag)] =
-            AssembleRead(shape, mode, admit, has_tag);
+        read_programs_[GetReadIndex(mode, admission, has_tag)] =
+            AssembleRead(shape, mode, admission, has_tag);
       }
     }
   }
@@ -243,23 +262,32 @@ bool CachePrograms::SubmitRegistration(Channel& channel, const Allocation& alloc
 
 bool CachePrograms::SubmitFill(Channel& channel, const Allocation& allocation, const CacheKey& key,
                                Word lease, Word deadline, std::optional<std::string_view> value,
-                               uint64_t tag) const {
+                               uint32_t placement, uint64_t tag) const {
   // Rounded so that the state with any code is not above the deadline.
   const Word state = key.tag + ((deadline - kStateCodeMask) & ~kStateCodeMask);
   return SubmitValue(channel, allocation, *fill_program_,
                      {key.hash, lease, state + (value ? value->size() + 1 : 0)}, value.value_or(""),
-                     /*salt=*/lease, tag);
+                     /*salt=*/lease, placement, tag);
+}
+
+bool CachePrograms::SubmitAdmission(Channel& channel, const Allocation& allocation,
+                                    const CacheKey& key, uint64_t tag) const {
+  return channel.Submit(
+      allocation, *admission_program_,
+      {.arguments = std::array{key.hash, key.tail}, .tag = tag, .expect_reply = false});
 }
 
 bool CachePrograms::SubmitStore(Channel& channel, const Allocation& allocation, const CacheKey& key,
-                                std::string_view value, Word salt, uint64_t tag) const {
+                                std::string_view value, Word salt, uint32_t placement,
+                                uint64_t tag) const {
   return SubmitValue(channel, allocation, *store_program_,
-                     {key.hash, key.tail, key.tag + value.size() + 1}, value, salt, tag);
+                     {key.hash, key.tail, key.tag + value.size() + 1}, value, salt, placement, tag);
 }
 
 bool CachePrograms::SubmitValue(Channel& channel, const Allocation& allocation,
                                 const Program& program, const RowHeader& header,
-                                std::string_view value, Word salt, uint64_t tag) const {
+                                std::string_view value, Word salt, uint32_t placement,
+                                uint64_t tag) const {
   const size_t word_count = CountValueWords(shape_);
   const auto submit_row = [&](const Program& row_program, const RowHeader& row_header,
                               std::string_view bytes) {
@@ -277,7 +305,7 @@ bool CachePrograms::SubmitValue(Channel& channel, const Allocation& allocation,
 
   // Concurrent misses share a lease. With distinct IDs, each of their fills would replace the
   // chunks of the one head that succeeded.
-  const Word fill_id = ComputeDigest(value, salt ^ header[0])[0];
+  const Word fill_id = ComputeDigest(value, salt ^ header[0])[0] * kPlacementCount + placement;
   for (uint32_t index = 0; index < CountChunks(value.size()); ++index) {
     const CacheKey key = MakeChunkKey(header[0], fill_id, index);
     if (!submit_row(*store_program_, {key.hash, key.tail, key.tag + index},

@@ -48,7 +48,8 @@ enum MissWord : uint8_t {
   // The switch's time in microseconds.
   kMissTime,
   // Admitted reads only. It has replaced the state if that was below the key's tag + the generation
-  // + the time.
+  // + the time. For Admission::kByOrigin it is no lease, but the low 63 bits of the hash of the
+  // client's previous key.
   kMissNewLease,
 };
 inline constexpr Word kMissingChunkState = 1;
@@ -64,6 +65,19 @@ struct WriteHeader {
 
 // The only result word of an origin's reply. The payload is the value or an error message.
 enum OriginCode : uint8_t { kOriginOk, kOriginAbsent, kOriginAborted, kOriginFailed };
+
+inline constexpr size_t kMaxErrorBytes = 256;
+
+inline void SendReply(Endpoint& endpoint, const ReplyTarget& target, OriginCode code,
+                      std::string_view payload = {}) {
+  const Word word = code;
+  endpoint.Reply(target, {&word, 1}, payload);
+}
+
+inline void SendError(Endpoint& endpoint, const ReplyTarget& target, OriginCode code,
+                      const absl::Status& status) {
+  SendReply(endpoint, target, code, GetMessage(status).substr(0, kMaxErrorBytes));
+}
 
 inline absl::Status CheckValueSize(std::string_view value) {
   if (value.size() <= kMaxOriginValueBytes) return absl::OkStatus();
@@ -108,7 +122,7 @@ struct CacheCapsule {
   }
 
   const Program* program = nullptr;
-  std::array<Word, 3> arguments{};
+  std::array<Word, 4> arguments{};
   size_t argument_count = 0;
   std::string_view payload{};
   bool idempotent = true;
@@ -131,6 +145,14 @@ enum class ReadMode : uint8_t {
   kRefetch,
 };
 
+enum class Admission : uint8_t {
+  kNone,
+  // A miss takes the row from another key.
+  kImmediate,
+  // After a miss the origin may give the row to the key.
+  kByOrigin,
+};
+
 // The programs of one shape. Each Submit method returns false when the channel is full.
 class CachePrograms {
  public:
@@ -147,14 +169,17 @@ class CachePrograms {
   std::optional<std::string_view> ParseKey(const Forward& forward, CacheKey& key,
                                            CacheKey::Bytes& buffer) const;
 
-  // With `admit` a miss takes the row from another key. A miss is forwarded with the MissWords.
+  // A miss is forwarded with the MissWords.
   // Without the switch the origin gets no words. Its store is never behind the switch.
+  // Admission::kByOrigin requires two key words.
   CacheCapsule MakeRead(const CacheKey& key, std::string_view key_text, ReadMode mode,
-                        bool admit) const {
-    const bool has_tag = key.tag != kFullKeyTag;
-    return {read_programs_[GetReadIndex(mode, admit, has_tag)],
-            GetKeyWords(key, key.tag),
-            key_word_count_ + size_t{has_tag},
+                        Admission admission, Word previous_key_hash = 0) const {
+    const bool has_sample = admission == Admission::kByOrigin;
+    const bool has_tag = key.tag != kFullKeyTag || has_sample;
+    const Word sample = previous_key_hash << 1 >> 1;
+    return {read_programs_[GetReadIndex(mode, admission, has_tag)],
+            has_sample ? std::array{key.hash, key.tail, sample, key.tag} : GetKeyWords(key),
+            key_word_count_ + size_t{has_tag} + size_t{has_sample},
             key.tag == kDigestKeyTag ? key_text : std::string_view(),
             /*idempotent=*/true,
             Bypass::kIfUnavailable};
@@ -175,17 +200,21 @@ class CachePrograms {
   // does not exist. Each capsule completes with Outcome::kSent.
   [[nodiscard]] bool SubmitFill(Channel& channel, const Allocation& allocation, const CacheKey& key,
                                 Word lease, Word deadline, std::optional<std::string_view> value,
-                                uint64_t tag) const;
+                                uint32_t placement, uint64_t tag) const;
+  // Gives `key` its row with a new lease, which its next miss brings to the origin. Completes like
+  // a fill.
+  [[nodiscard]] bool SubmitAdmission(Channel& channel, const Allocation& allocation,
+                                     const CacheKey& key, uint64_t tag) const;
 
   // Entries without a lease, a generation or an expiry time: chunks, and the values of a client
   // that is the only user of its cache and validates them itself. A lookup that misses returns no
   // row. A store takes the key's row, and completes like a fill.
   CacheCapsule MakeLookup(const CacheKey& key) const {
-    return {lookup_program_, GetKeyWords(key, key.tag), key_word_count_ + 1};
+    return {lookup_program_, GetKeyWords(key), key_word_count_ + 1};
   }
   [[nodiscard]] bool SubmitStore(Channel& channel, const Allocation& allocation,
                                  const CacheKey& key, std::string_view value, Word salt,
-                                 uint64_t tag) const;
+                                 uint32_t placement, uint64_t tag) const;
 
  private:
   // The arguments of a fill or store that precede the value: the key's hash, the lease or the key's
@@ -194,22 +223,24 @@ class CachePrograms {
 
   explicit CachePrograms(const CacheShape& shape);
 
-  static constexpr size_t GetReadIndex(ReadMode mode, bool admit, bool has_tag) {
-    return static_cast<size_t>(mode) * 4 + size_t{has_tag} * 2 + size_t{admit};
+  static constexpr size_t GetReadIndex(ReadMode mode, Admission admission, bool has_tag) {
+    return static_cast<size_t>(mode) * 6 + size_t{has_tag} * 3 + static_cast<size_t>(admission);
   }
-  std::array<Word, 3> GetKeyWords(const CacheKey& key, Word last_word) const {
-    return {key.hash, key_word_count_ == 1 ? last_word : key.tail, last_word};
+  std::array<Word, 4> GetKeyWords(const CacheKey& key) const {
+    return {key.hash, key_word_count_ == 1 ? key.tag : key.tail, key.tag};
   }
   // Sends any chunks of `value`, and then its first row with `program`.
   bool SubmitValue(Channel& channel, const Allocation& allocation, const Program& program,
-                   const RowHeader& header, std::string_view value, Word salt, uint64_t tag) const;
+                   const RowHeader& header, std::string_view value, Word salt, uint32_t placement,
+                   uint64_t tag) const;
 
   CacheShape shape_;
   size_t key_word_count_;
-  std::array<const Program*, 12> read_programs_{};
+  std::array<const Program*, 18> read_programs_{};
   const Program* write_program_;
   const Program* invalidation_program_;
   const Program* registration_program_;
+  const Program* admission_program_;
   const Program* fill_program_;
   const Program* lookup_program_;
   const Program* store_program_;

@@ -12,9 +12,10 @@ struct CacheReadOperation::Impl {
 
   CacheCapsule MakeCapsule(uint32_t index) const {
     const ReadMode mode = step == Step::kReadHead ? ReadMode::kHead : ReadMode::kRefetch;
-    CacheCapsule capsule = step == Step::kReadChunks
-                               ? programs.MakeLookup(assembler.GetChunkKey(index))
-                               : programs.MakeRead(key, key_text, mode, admit);
+    CacheCapsule capsule =
+        step == Step::kReadChunks
+            ? programs.MakeLookup(assembler.GetChunkKey(index))
+            : programs.MakeRead(key, key_text, mode, admission, previous_key_hash);
     // For a chunk, the origin's error ends the wait for a silent switch.
     capsule.bypass = has_bypassed ? Bypass::kAlways : Bypass::kIfUnavailable;
     return capsule;
@@ -40,7 +41,8 @@ struct CacheReadOperation::Impl {
   const CachePrograms& programs;
   const std::string key_text;
   const CacheKey key;
-  const bool admit;
+  const Admission admission;
+  const Word previous_key_hash;
   Step step = Step::kReadHead;
   // The operation waits for a silent switch only once.
   bool has_bypassed = false;
@@ -53,10 +55,10 @@ struct CacheReadOperation::Impl {
 absl::StatusOr<CacheReadOperation> Cache::PrepareRead(std::string_view key) {
   CAPSULE_RETURN_IF_ERROR(CheckKey(key));
   const CacheKey encoded = programs_->EncodeKey(key, allocation_id_);
-  const bool admit = admission_policy_->ShouldAdmit(encoded.hash, random_state_);
+  const auto [admission, previous_key_hash] = ChooseAdmission(encoded.hash);
   using Impl = CacheReadOperation::Impl;
-  return CacheReadOperation(
-      std::unique_ptr<Impl>(new Impl{allocation_, *programs_, std::string(key), encoded, admit}));
+  return CacheReadOperation(std::unique_ptr<Impl>(
+      new Impl{allocation_, *programs_, std::string(key), encoded, admission, previous_key_hash}));
 }
 
 CacheReadOperation::CacheReadOperation(std::unique_ptr<Impl> impl) : impl_(std::move(impl)) {}

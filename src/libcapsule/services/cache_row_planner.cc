@@ -1,0 +1,141 @@
+#include "services/cache_row_planner.h"
+
+#include <algorithm>
+#include <cmath>
+#include <limits>
+#include <utility>
+
+#include "services/cache_chunks.h"
+
+namespace capsule::services {
+namespace {
+
+// Every count halves once in this many misses for each row, so that keys which were hot make room.
+constexpr uint64_t kMissesPerHalving = 16;
+// Bounds the time for which a key that was hot keeps its rows.
+constexpr uint32_t kMaxReadCount = 1023;
+constexpr float kMinMissRatio = 1.0F / 64;
+constexpr float kSampleWeight = 1.0F / 1024;
+
+uint16_t MakeFingerprint(Word key_hash) { return key_hash >> 47; }
+
+uint8_t CountRows(size_t value_size) {
+  return value_size <= kMaxCacheRowBytes ? 1 : 1 + CountChunks(value_size);
+}
+
+}  // namespace
+
+void RowPlanner::SetRowCount(uint32_t row_count) {
+  if (row_count == rows_.size()) return;
+  const std::vector<Row> old_rows = std::exchange(rows_, std::vector<Row>(row_count));
+  for (uint32_t index = 0; index < row_count && !old_rows.empty(); ++index) {
+    rows_[index].counters = old_rows[GetLinearHashRow(index, old_rows.size())].counters;
+  }
+  for (uint32_t index = 0; index < old_rows.size(); ++index) {
+    const Item& item = old_rows[index].item;
+    if (GetLinearHashRow(item.key_hash, old_rows.size()) == index) InsertItem(item);
+  }
+}
+
+uint32_t RowPlanner::GetRowIndex(const Item& item, uint32_t position) const {
+  const Word hash = position == 0 ? item.key_hash
+                                  : MakeChunkKey(item.key_hash, item.placement, position - 1).hash;
+  return GetLinearHashRow(hash, rows_.size());
+}
+
+void RowPlanner::RecordMiss(Word key_hash, bool has_lease) {
+  const uint32_t row_index = GetRowIndex({key_hash}, 0);
+  if (rows_[row_index].item.key_hash == key_hash && !has_lease) EvictItem(row_index);
+  AddReads(key_hash, 1);
+  if (++miss_count_ % kMissesPerHalving != 0) return;
+  Row& aged_row = rows_[miss_count_ / kMissesPerHalving % rows_.size()];
+  aged_row.item.weight /= 2;
+  for (ReadCounter& aged_counter : aged_row.counters) aged_counter.count /= 2;
+}
+
+void RowPlanner::RecordSample(Word key_hash) {
+  const bool is_hit = RecordHits(key_hash, std::lround(1 / std::max(miss_ratio_, kMinMissRatio)));
+  miss_ratio_ = std::lerp(miss_ratio_, is_hit ? 0.0F : 1.0F, kSampleWeight);
+}
+
+bool RowPlanner::RecordHits(Word key_hash, uint32_t hit_count) {
+  const Item item = rows_[GetRowIndex({key_hash}, 0)].item;
+  if (item.row_count == 0 || (item.key_hash ^ key_hash) << 1 != 0) return false;
+  AddReads(key_hash, hit_count);
+  InsertItem(item);
+  return true;
+}
+
+void RowPlanner::AddReads(Word key_hash, uint32_t read_count) {
+  auto& counters = rows_[GetRowIndex({key_hash}, 0)].counters;
+  auto* counter = std::ranges::find(counters, MakeFingerprint(key_hash), &ReadCounter::fingerprint);
+  if (counter == counters.end()) {
+    counter = std::ranges::min_element(counters, {}, &ReadCounter::count);
+    *counter = {MakeFingerprint(key_hash)};
+  }
+  counter->count = std::min<uint32_t>(counter->count + read_count, kMaxReadCount);
+}
+
+uint32_t RowPlanner::GetReadCount(Word key_hash) const {
+  for (const ReadCounter& counter : rows_[GetRowIndex({key_hash}, 0)].counters) {
+    if (counter.fingerprint == MakeFingerprint(key_hash)) return counter.count;
+  }
+  return 0;
+}
+
+RowPlanner::Item RowPlanner::FindPlacement(Word key_hash, size_t value_size) const {
+  Item best = {key_hash, CountRows(value_size), 0, std::numeric_limits<float>::infinity()};
+  const uint32_t head_index = GetRowIndex(best, 0);
+  const float head_weight = rows_[head_index].item.weight;
+  for (Item item = best; item.placement < kPlacementCount && best.weight > head_weight;
+       ++item.placement) {
+    item.weight = head_weight;
+    for (uint32_t position = 1; position < item.row_count && item.weight < best.weight;
+         ++position) {
+      const uint32_t row_index = GetRowIndex(item, position);
+      item.weight =
+          row_index == head_index ? best.weight : item.weight + rows_[row_index].item.weight;
+    }
+    if (item.weight < best.weight) best = item;
+  }
+  return best;
+}
+
+bool RowPlanner::ShouldAdmit(Word key_hash, size_t value_size) const {
+  const auto read_count = static_cast<float>(GetReadCount(key_hash));
+  return read_count > rows_[GetRowIndex({key_hash}, 0)].item.weight &&
+         read_count > FindPlacement(key_hash, value_size).weight;
+}
+
+uint32_t RowPlanner::PlaceItem(Word key_hash, size_t value_size) {
+  const uint32_t head_index = GetRowIndex({key_hash}, 0);
+  Item item = rows_[head_index].item;
+  // Fills that share a lease must agree on their chunks.
+  if (item.key_hash != key_hash || item.row_count != CountRows(value_size)) {
+    EvictItem(head_index);
+    item = FindPlacement(key_hash, value_size);
+  }
+  InsertItem(item);
+  return item.placement;
+}
+
+void RowPlanner::InsertItem(Item item) {
+  if (item.row_count == 0) return;
+  item.weight =
+      static_cast<float>(GetReadCount(item.key_hash)) / static_cast<float>(item.row_count);
+  for (uint32_t position = 0; position < item.row_count; ++position) {
+    EvictItem(GetRowIndex(item, position));
+  }
+  for (uint32_t position = 0; position < item.row_count; ++position) {
+    rows_[GetRowIndex(item, position)].item = item;
+  }
+}
+
+void RowPlanner::EvictItem(uint32_t row_index) {
+  const Item item = rows_[row_index].item;
+  for (uint32_t position = 0; position < item.row_count; ++position) {
+    rows_[GetRowIndex(item, position)].item = {};
+  }
+}
+
+}  // namespace capsule::services
