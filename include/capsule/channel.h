@@ -167,9 +167,11 @@ class Channel {
   // are kept for the next Poll.
   Completion Call(const Allocation& allocation, const Program& program, const Request& request);
 
-  // A hint for a thread that polls many channels in turn: starts to load what the next Poll needs
-  // into the processor's cache. Call it for about a dozen channels, then poll them.
+  // For a thread that polls many channels in turn. Call PrefetchPoll for all of them, then
+  // NeedsPoll for all, then Poll for those that need it. Their cache misses then overlap.
   void PrefetchPoll() const;
+  // Returns false if Poll would do nothing at `now`, a recent reading of the clock.
+  bool NeedsPoll(TimePoint now);
 
   // For an event loop: call Poll when the descriptor is readable and at the deadline.
   // It is -1 in a process that inherited the channel through fork.

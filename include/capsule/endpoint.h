@@ -85,8 +85,9 @@ class Endpoint {
   // Sends queued replies.
   void Flush();
 
-  // Like Channel::PrefetchPoll.
+  // As in Channel. Queued replies do not count for NeedsPoll.
   void PrefetchPoll() const;
+  bool NeedsPoll(std::chrono::steady_clock::time_point now);
 
   Address GetAddress() const;
   int GetFileDescriptor() const;

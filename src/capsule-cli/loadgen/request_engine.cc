@@ -11,8 +11,8 @@ constexpr int kOwnTagShift = 16 - std::countr_zero(alignof(Peer));
 
 // Requests are handled in groups of this size, step by step, so that their cache misses overlap.
 constexpr size_t kGroupSize = 64;
-// The same for channels, which have few completions each when tenants do not share them.
-constexpr size_t kChannelGroupSize = 16;
+// The same for the completions of several channels.
+constexpr size_t kPollGroupSize = 32;
 
 Peer& ToPeer(uint64_t address) {
   return *reinterpret_cast<Peer*>(address);  // NOLINT(performance-no-int-to-ptr)
@@ -145,22 +145,18 @@ void RequestEngine::PrefetchRequests(std::span<const Completion> completions) co
 }
 
 void RequestEngine::PollChannels(std::span<Channel* const> channels) {
-  std::array<std::pair<Channel*, std::span<const Completion>>, kChannelGroupSize> results;
   for (size_t index = 0; index < channels.size();) {
-    size_t result_count = 0;
-    size_t completion_count = 0;
-    const size_t end = std::min(index + kChannelGroupSize, channels.size());
-    for (const Channel* channel : channels.first(end).subspan(index)) channel->PrefetchPoll();
-    for (; index < end && completion_count < kChannelGroupSize; ++index) {
+    poll_results_.clear();
+    for (size_t count = 0; index < channels.size() && count < kPollGroupSize; ++index) {
       const std::span<const Completion> completions = channels[index]->Poll();
       if (completions.empty()) continue;
       PrefetchRequests(completions);
-      results[result_count++] = {channels[index], completions};
-      completion_count += completions.size();
+      poll_results_.emplace_back(channels[index], completions);
+      count += completions.size();
     }
-    if (result_count == 0) continue;
+    if (poll_results_.empty()) return;
     const int64_t now_ns = state_.GetNowNs();
-    for (const auto& [channel, completions] : std::span(results).first(result_count)) {
+    for (const auto& [channel, completions] : poll_results_) {
       for (size_t offset = 0; offset < completions.size(); ++offset) {
         if (offset > 0 && offset % kGroupSize == 0) PrefetchRequests(completions.subspan(offset));
         HandleCompletion(completions[offset], *channel, now_ns);

@@ -118,6 +118,8 @@ class RequestEngine {
 
   // A request's index is the tag of its capsule.
   IndexedPool<PendingRequest> requests_;
+  // Scratch space.
+  std::vector<std::pair<Channel*, std::span<const Completion>>> poll_results_;
 
   std::vector<TrafficStats> phase_stats_;
   std::vector<PooledSamples> samples_;

@@ -101,7 +101,7 @@ absl::Status SocketGroup::ControlEpoll(int operation, int descriptor, Socket& so
 }
 
 absl::Status SocketGroup::AddEndpoint(EndpointSocket& socket) {
-  readable_endpoints_.push_back(&socket);
+  attached_endpoints_.push_back(&socket);
   return ControlEpoll(EPOLL_CTL_ADD, socket);
 }
 
@@ -115,7 +115,7 @@ absl::Status SocketGroup::AttachPeer(Peer& peer) {
 void SocketGroup::DetachPeer(Peer& peer) {
   if (peer.own_endpoint.endpoint) {
     ControlEpoll(EPOLL_CTL_DEL, peer.own_endpoint).IgnoreError();
-    std::erase(readable_endpoints_, &peer.own_endpoint);
+    std::erase(attached_endpoints_, &peer.own_endpoint);
     std::erase(answering_endpoints_, &peer.own_endpoint);
   }
   if (!peer.own_channel.channel) return;
@@ -152,8 +152,18 @@ void SocketGroup::FlushAnswers() {
   if (clients_.size() == 1) MarkReadable(*clients_.front());
 }
 
+std::span<EndpointSocket* const> SocketGroup::CollectReadableEndpoints() {
+  const TimePoint now = Clock::now();
+  for (const EndpointSocket* socket : attached_endpoints_) socket->endpoint->PrefetchPoll();
+  readable_endpoints_.clear();
+  for (EndpointSocket* socket : attached_endpoints_) {
+    if (socket->endpoint->NeedsPoll(now)) readable_endpoints_.push_back(socket);
+  }
+  return readable_endpoints_;
+}
+
 std::span<EndpointSocket* const> SocketGroup::WaitForEvents(Duration timeout) {
-  if (!epoll_.is_open()) return readable_endpoints_;
+  if (!epoll_.is_open()) return CollectReadableEndpoints();
   if (timeout > Duration::zero()) {
     // epoll_wait has only millisecond resolution, and epoll_pwait2 needs Linux 5.11.
     std::array<pollfd, 2> descriptors = {
@@ -192,6 +202,9 @@ std::span<Channel* const> SocketGroup::CollectDueChannels(TimePoint now) {
     if (is_due) due_channels_.push_back(channel);
     return !socket->is_active;
   });
+  for (const Channel* channel : due_channels_) channel->PrefetchPoll();
+  if (!epoll_.is_open())
+    std::erase_if(due_channels_, [now](Channel* channel) { return !channel->NeedsPoll(now); });
   return due_channels_;
 }
 

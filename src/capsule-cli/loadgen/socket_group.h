@@ -111,6 +111,7 @@ class SocketGroup {
     return *socket.channel;
   }
   void MarkReadable(ChannelSocket& socket);
+  std::span<EndpointSocket* const> CollectReadableEndpoints();
 
   bool is_polling_ = false;
   // Closed when the worker reads every endpoint and every active channel in each round.
@@ -125,6 +126,7 @@ class SocketGroup {
 
   // With those of the attached peers.
   std::vector<const Channel*> channels_;
+  std::vector<EndpointSocket*> attached_endpoints_;
   ChannelCounters detached_counters_;
   std::vector<ChannelSocket*> active_channels_;
   std::vector<EndpointSocket*> answering_endpoints_;

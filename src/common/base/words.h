@@ -21,6 +21,13 @@ inline Word* CopyWords(std::span<const Word> source, Word* destination) {
   return destination + source.size();
 }
 
+// A call to memcpy. For a size with a known bound GCC would emit the slower `rep movsq`.
+inline void CopyBytes(std::span<const std::byte> source, void* destination) {
+  size_t size = source.size();
+  asm("" : "+r"(size));
+  std::memcpy(destination, source.data(), size);
+}
+
 // Copies `count` words between sequences whose elements are the given numbers of words apart.
 template <size_t kSourceStride, size_t kDestinationStride>
 [[gnu::always_inline]] inline void CopyStridedWords(const Word* source, size_t count,

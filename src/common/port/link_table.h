@@ -53,8 +53,19 @@ class LinkTable {
     const auto entry = writable_links_.find(key);
     return entry == writable_links_.end() ? nullptr : entry->second;
   }
-  // For the link between a socket and its agent. Returns false if the ring is full or closed.
+  // Returns false if the ring is full or closed.
   bool WriteFrame(Link& link, std::span<const std::byte> frame, TimePoint now);
+  // For a tenant's socket: a faster Send of a datagram that goes where the last one went. Returns
+  // false if the caller must use Send.
+  bool SendByLastLink(Address peer, std::span<const std::byte> datagram, TimePoint now) {
+    Link* const link = last_link_;
+    if (link == nullptr || link->peer != peer || link->state != Link::State::kOpen ||
+        now - link->write_time >= kSilenceBeforeProbe || datagram.size() > kMaxDatagramBytes) {
+      return false;
+    }
+    ring_send_time_ = link->write_time = now;
+    return WriteFrame(*link, datagram, now);
+  }
   // Closes the links with `key`, and reads no further frame of theirs.
   void RevokeLinks(const LinkKey& key);
   void OfferLink(const LinkKey& key, bool is_duplex);
@@ -86,8 +97,9 @@ class LinkTable {
   bool RequestDoorbells();
 
   // Detects stalled and idle links, and removes closed ones. Send does not call it.
+  bool IsCheckDue(TimePoint now) const { return now >= next_check_time_; }
   void CheckLinks(TimePoint now) {
-    if (now >= next_check_time_) [[unlikely]] {
+    if (IsCheckDue(now)) [[unlikely]] {
       CheckEveryLink(now);
     }
   }

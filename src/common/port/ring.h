@@ -18,6 +18,7 @@
 #include <span>
 
 #include "base/prefetch.h"
+#include "base/words.h"
 #include "capsule/limits.h"
 
 namespace capsule::port {
@@ -115,7 +116,7 @@ class RingWriter {
   Result PublishFrame(std::span<const std::byte> datagram, uint32_t next_offset,
                       uint32_t send_time_ns) {
     auto* header = reinterpret_cast<FrameHeader*>(memory_.data + offset_);
-    std::ranges::copy(datagram, reinterpret_cast<std::byte*>(header + 1));
+    if (!datagram.empty()) CopyBytes(datagram, header + 1);
     header->send_time_ns.store(send_time_ns, std::memory_order_relaxed);
     header->size.store(datagram.size(), std::memory_order_relaxed);
     header->next_line.store(next_offset / kCacheLineBytes, std::memory_order_relaxed);

@@ -31,6 +31,24 @@ class Socket final : public wire::DatagramSink {
     links_.Send(buffers, now);
   }
 
+  // Returns false if the caller must use Send.
+  bool SendByRing(Address peer, std::span<const std::byte> datagram, TimePoint now) {
+    links_.CheckLinks(now);
+    return links_.SendByLastLink(peer, datagram, now);
+  }
+
+  // Returns false if Receive would do nothing. Prefetches the frames that it finds.
+  bool NeedsReceive(TimePoint now) {
+    bool has_frame = false;
+    for (const Link* link : links_.polled_links()) {
+      if (!link->reader.HasFrame()) continue;
+      link->reader.PrefetchFrame();
+      has_frame = true;
+    }
+    return has_frame || has_event_loop_ || is_udp_readable_ || is_local_readable_ ||
+           links_.IsCheckDue(now) || !kernel_watch_.IsQuiet(now);
+  }
+
   // Returns the queued datagrams, or none. They stay valid until `buffer` is used again. While all
   // traffic uses rings, most calls do not ask the kernel.
   std::span<const wire::Datagram> Receive(wire::ReceiveBuffer& buffer, TimePoint now);
@@ -63,6 +81,10 @@ class Socket final : public wire::DatagramSink {
   int GetDescriptor();
 
   void PrefetchOutput() const { links_.PrefetchLastLink(); }
+  void PrefetchOutput(Address peer, size_t datagram_bytes) const {
+    if (const Link* link = links_.FindWritableLink({wire::PackAddress(peer)}))
+      link->writer.PrefetchFrame(datagram_bytes);
+  }
   void PrefetchInput() const {
     for (const Link* link : links_.polled_links()) link->reader.PrefetchHeader();
   }

@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "base/timing.h"
+#include "base/words.h"
 #include "wire/reader.h"
 
 namespace capsule::wire {
@@ -41,7 +42,7 @@ class ReceiveBuffer {
   void AddCopy(const Datagram& datagram) {
     std::byte* copy = storage_.get() + copied_bytes_;
     const size_t size = datagram.bytes.size();
-    std::memcpy(copy, datagram.bytes.data(), size);
+    CopyBytes(datagram.bytes, copy);
     datagrams_.push_back({datagram.peer, {copy, size}, datagram.arrival_time_ns});
     copied_bytes_ += (size / kCopyAlignment + 1) * kCopyAlignment;
   }

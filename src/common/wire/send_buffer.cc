@@ -60,6 +60,14 @@ RequestHeader* SendBuffer::AppendRequestOfAnyProgram(const Program& program,
   return header;
 }
 
+bool SendBuffer::AppendDatagram(std::span<const std::byte> datagram) {
+  const std::span<const std::byte> records = datagram.subspan(sizeof(DatagramHeader));
+  if (!StartDatagram(records.size(), /*has_sender=*/false)) return false;
+  CopyBytes(records, Extend(records.size()));
+  SplitIfOversized();
+  return true;
+}
+
 bool SendBuffer::AppendControlRequest(const RequestHeader& header, const Target& target,
                                       std::span<const Word> arguments,
                                       std::span<const std::byte> payload) {
@@ -88,8 +96,8 @@ std::span<const std::byte> SendBuffer::GetDatagram(size_t index) const {
 }
 
 bool SendBuffer::StartDatagram(size_t record_bytes, bool has_sender) {
-  CAPSULE_CHECK(record_bytes <= kMaxRecordBytes, "a record of {} bytes exceeds the limit of {}",
-                record_bytes, kMaxRecordBytes);
+  CAPSULE_CHECK(record_bytes <= 2 * kMaxFragmentBodyBytes,
+                "a record of {} bytes exceeds the limit of {}", record_bytes, kMaxRecordBytes);
   const size_t body_bytes = record_bytes + (has_sender ? sizeof(SenderRecord) : 0);
   const bool is_oversized = sizeof(DatagramHeader) + body_bytes > kMaxDatagramBytes;
   const size_t padded_bytes = (is_oversized ? 2 : 1) * kMaxDatagramBytes;
@@ -128,12 +136,6 @@ void SendBuffer::SplitIfOversized() {
   new (second_start)
       FragmentHeader{{.part = DatagramPart::kSecondFragment, .size = second_size}, id};
   datagram_start_ = second_start;
-}
-
-void SendBuffer::CopyPayload(std::span<const std::byte> payload, std::byte* destination) {
-  const size_t last_word_offset = (payload.size() - 1) / kRecordAlignment * kRecordAlignment;
-  std::memset(destination + last_word_offset, 0, kRecordAlignment);
-  std::memcpy(destination, payload.data(), payload.size());
 }
 
 uint32_t SendBuffer::FindProgram(std::span<const std::byte> program) const {

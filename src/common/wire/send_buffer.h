@@ -10,7 +10,7 @@
 
 #include "base/words.h"
 #include "capsule/program.h"
-#include "wire/format.h"
+#include "wire/request_writer.h"
 
 namespace capsule::wire {
 
@@ -73,6 +73,8 @@ class SendBuffer {
     }
     return header != nullptr ? header : AppendRequestOfAnyProgram(program, arguments, payload);
   }
+  // Takes the result of a RequestWriter, as a datagram of its own.
+  bool AppendDatagram(std::span<const std::byte> datagram);
   bool AppendProbe(const Target& target, uint64_t request_id) {
     return AppendControlRequest({.type = RecordType::kProbe, .request_id = request_id}, target, {});
   }
@@ -190,9 +192,6 @@ class SendBuffer {
   void SplitIfOversized();
   // Returns program_count_ if the current datagram does not hold `program`.
   uint32_t FindProgram(std::span<const std::byte> program) const;
-
-  // Also zeroes the padding, which must not reveal what the buffer held before.
-  static void CopyPayload(std::span<const std::byte> payload, std::byte* destination);
 
   // Requires HasRoom(record_bytes).
   std::byte* Extend(size_t record_bytes) {

@@ -1,8 +1,6 @@
 // The capsules that wait to be sent to one switch.
 #pragma once
 
-#include <absl/container/inlined_vector.h>
-
 #include <algorithm>
 #include <array>
 #include <cstdint>
@@ -36,14 +34,30 @@ class Batch {
   // Requires count <= size().
   std::span<Entry> GetFront(size_t count) { return {entries_.data() + first_index_, count}; }
   void PopFront(size_t count) {
+    if (count == size()) [[likely]] {
+      first_index_ = 0;
+      return entries_.clear();
+    }
     first_index_ += count;
     if (first_index_ < size()) return;
     entries_.erase(entries_.begin(), entries_.begin() + std::exchange(first_index_, 0));
   }
 
-  // A counting sort, which keeps the capsules of one program in submission order.
+  // Keeps the capsules of one program in submission order.
   static void GroupByProgram(std::span<Entry> entries) {
-    if (entries.size() <= 2) return;
+    // Fewer share one datagram, which holds each program once in any order.
+    constexpr size_t kMinCount = 5;
+    if (entries.size() >= kMinCount) SortByBucket(entries);
+  }
+
+  size_t size() const { return entries_.size() - first_index_; }
+
+ private:
+  // Programs that share a bucket stay interleaved, which costs only bytes.
+  static constexpr uint32_t kBucketBits = 8;
+
+  // A counting sort.
+  [[gnu::noinline]] static void SortByBucket(std::span<Entry> entries) {
     thread_local std::vector<Entry> unsorted;
     unsorted.assign(entries.begin(), entries.end());
     std::array<uint32_t, 1 << kBucketBits> positions{};
@@ -60,13 +74,7 @@ class Batch {
     for (const Entry entry : unsorted) entries[positions[entry >> kSlotIndexBits]++] = entry;
   }
 
-  size_t size() const { return entries_.size() - first_index_; }
-
- private:
-  // Programs that share a bucket stay interleaved, which costs only bytes.
-  static constexpr uint32_t kBucketBits = 8;
-
-  absl::InlinedVector<Entry, 4> entries_;
+  std::vector<Entry> entries_;
   // The entries before it have been removed.
   size_t first_index_ = 0;
 };

@@ -1,11 +1,11 @@
-// Turns the slots of pending capsules into records.
+// Turns the slots of pending capsules into a datagram.
 #pragma once
 
 #include <cstring>
 
 #include "base/indexed_pool.h"
 #include "client/capsule_slot.h"
-#include "wire/send_buffer.h"
+#include "wire/request_writer.h"
 
 namespace capsule::client {
 
@@ -24,37 +24,37 @@ inline CapsuleContents GetCapsuleContents(const CapsuleSlot& slot,
 
 class CapsuleEncoder {
  public:
-  // Nothing else may append to `buffer` while the encoder is in use.
-  CapsuleEncoder(wire::SendBuffer& buffer, const IndexedPool<SlotExtension>& extensions)
-      : buffer_(buffer), extensions_(extensions) {}
+  CapsuleEncoder(wire::RequestWriter::Storage& storage, const wire::SenderRecord& sender,
+                 const IndexedPool<SlotExtension>& extensions)
+      : writer_(storage, sender), extensions_(extensions) {}
 
-  enum class Result { kAppended, kBufferFull, kAllocationReleased };
+  enum class Result { kAppended, kDatagramFull, kAllocationReleased };
 
   [[gnu::always_inline]] Result AppendCapsule(const CapsuleSlot& slot, uint64_t request_id,
                                               uint8_t flags) {
-    const auto [arguments, payload] = GetCapsuleContents(slot, extensions_);
-    wire::SharedFields shared;
-    if (previous_ != nullptr) {
-      shared = {.program = previous_->program == slot.program,
-                .target = previous_->route == slot.route && previous_->epoch == slot.epoch &&
-                          previous_->route_generation == slot.route_generation};
-    }
-    if (!shared.target) {
+    const bool shares_target = previous_ != nullptr && previous_->route == slot.route &&
+                               previous_->epoch == slot.epoch &&
+                               previous_->route_generation == slot.route_generation;
+    if (!shares_target) {
       credentials_ = slot.route->LoadCredentials();
       if (credentials_.generation != slot.route_generation) [[unlikely]] {
         previous_ = nullptr;
         return Result::kAllocationReleased;
       }
     }
-    wire::RequestHeader* header = buffer_.AppendRequest(*slot.program, arguments, payload, shared);
-    if (header == nullptr) return Result::kBufferFull;
-    if (header->type == wire::RecordType::kCapsule) SetTarget(slot.epoch, header->target());
+    const auto [arguments, payload] = GetCapsuleContents(slot, extensions_);
+    wire::RequestHeader* header =
+        writer_.AppendCapsule(slot.program->bytes(), arguments, payload, shares_target);
+    if (header == nullptr) return Result::kDatagramFull;
+    if (header->HasTarget()) SetTarget(slot.epoch, header->target());
     header->flags = flags | (slot.progress.trace ? wire::kTraceFlag : 0);
     header->request_id = request_id;
     previous_ = &slot;
     return Result::kAppended;
   }
 
+  bool empty() const { return writer_.empty(); }
+  std::span<const std::byte> FinishDatagram() const { return writer_.FinishDatagram(); }
   // Of the last appended capsule.
   uint32_t tenant_id() const { return credentials_.tenant_id; }
 
@@ -67,7 +67,7 @@ class CapsuleEncoder {
     std::memcpy(target.token.data() + sizeof(Word), &credentials_.token_high, sizeof(Word));
   }
 
-  wire::SendBuffer& buffer_;
+  wire::RequestWriter writer_;
   const IndexedPool<SlotExtension>& extensions_;
   const CapsuleSlot* previous_ = nullptr;
   Credentials credentials_{};

@@ -62,25 +62,28 @@ inline void Channel::Impl::RunDueWork(TimePoint now) {
 
 void Channel::Impl::Flush() {
   if (GetBypassDeadline() == TimePoint()) SendBypasses(Clock::now());
-  if (open_destinations_.empty() && sender_id_request_count_ == 0) return;
+  if (first_open_ == nullptr && sender_id_request_count_ == 0) return;
   TimePoint now = ReadPollingClock();
   SendBatches(TimePoint::max(), now);
   // Nobody need poll a channel that awaits no reply, but its switch may have offered it a link.
   if (sent_.empty() && socket_->udp_send_time() == now &&
       now >= last_poll_time_ + kOfferCheckInterval) {
     RunDueWork(now);
-    retained_arena_end_ = arena_.end();
+    RetainReplies();
   }
   while (sender_id_request_count_ > 0 && now < sender_id_deadline_) {
     socket_->WaitUntilReadable(std::min(sender_id_deadline_, GetNextDeadline()) - now);
     now = Clock::now();
     RunDueWork(now);
-    retained_arena_end_ = arena_.end();
+    RetainReplies();
   }
 }
 
 std::span<const Completion> Channel::Impl::Poll(Duration timeout) {
-  arena_.Truncate(std::exchange(retained_arena_end_, {}));
+  FreeDeliveredReplies();
+  // Uses the entries that the last Poll used, which are in the processor's cache.
+  if (completed_count_ == 0 && std::exchange(has_delivered_, false))
+    delivered_completions_.swap(completions_);
   TimePoint now = ReadPollingClock();
   const TimePoint end = now + std::min<Duration>(timeout, kMaxDuration);
   for (RunDueWork(now); completed_count_ == 0 && now < end; RunDueWork(now)) {
@@ -93,6 +96,8 @@ std::span<const Completion> Channel::Impl::Poll(Duration timeout) {
     Deliver(completed_slots_[index], completions_[index]);
   }
   delivered_completions_.swap(completions_);
+  has_delivered_ = true;
+  has_retained_replies_ = false;
   return std::span(delivered_completions_).first(count);
 }
 
@@ -100,7 +105,7 @@ Completion Channel::Impl::Call(client::Route& route, const Program& program,
                                const Request& request) {
   const size_t earlier_count = completed_count_;
   const uint32_t slot_index = Submit(route, program, request);
-  arena_.Truncate(retained_arena_end_);
+  FreeDeliveredReplies();
   SendBatches(TimePoint::max(), Clock::now());
   size_t position = earlier_count;
   while (position == completed_count_ || completed_slots_[position] != slot_index) {
@@ -117,7 +122,7 @@ Completion Channel::Impl::Call(client::Route& route, const Program& program,
   std::shift_left(completed_slots_.begin() + position, completed_slots_.begin() + completed_count_,
                   1);
   --completed_count_;
-  if (completed_count_ > earlier_count) retained_arena_end_ = arena_.end();
+  if (completed_count_ > earlier_count) RetainReplies();
   return completion;
 }
 
@@ -154,6 +159,11 @@ void Channel::PrefetchPoll() const {
   if (impl_->IsInherited()) return;
   impl_->socket().PrefetchInput();
   if (impl_->HasOpenBatch()) impl_->socket().PrefetchOutput();
+}
+
+bool Channel::NeedsPoll(TimePoint now) {
+  return impl_->IsInherited() || impl_->socket().NeedsReceive(now) ||
+         impl_->GetNextDeadline() <= now || impl_->HasCompletions();
 }
 
 void Channel::Flush() {

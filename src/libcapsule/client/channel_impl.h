@@ -73,6 +73,14 @@ class alignas(64) Channel::Impl {
 
   // Does the sends, receives and timers that are due at `now`.
   void RunDueWork(TimePoint now);
+  // Keeps the replies that a Call or a Flush has received for the next Poll.
+  void RetainReplies() {
+    has_retained_replies_ = completed_count_ > 0;
+    retained_arena_end_ = arena_.end();
+  }
+  void FreeDeliveredReplies() {
+    has_retained_replies_ ? arena_.Truncate(retained_arena_end_) : arena_.Clear();
+  }
   // Frees the slot of `completion`, which the caller is about to get.
   void Deliver(uint32_t slot_index, Completion& completion);
 
@@ -83,8 +91,7 @@ class alignas(64) Channel::Impl {
   bool ExtendSlot(CapsuleSlot& slot, const Request& request);
   // Queues the next attempt of a capsule, or completes or parks it. Sends nothing.
   void Dispatch(uint32_t slot_index);
-  // For a batch that has just received its first capsule, or is full.
-  void ScheduleOrSendBatch(Destination& destination);
+  void SendFullBatch(Destination& destination);
   void SetBatchDeadline(Destination& destination, TimePoint deadline);
   // Sends each batch whose deadline is not after `limit`.
   void SendBatches(TimePoint limit, TimePoint now) {
@@ -93,8 +100,16 @@ class alignas(64) Channel::Impl {
   void SendDueBatches(TimePoint limit, TimePoint now);
   // Sends as much of the batch as the window allows, and leaves the rest blocked.
   void SendBatch(Destination& destination, client::StagedSend& send, TimePoint now);
-  // Moves capsules from the front of the batch into `buffer`, and returns their number.
-  size_t FillBuffer(Destination& destination, wire::SendBuffer& buffer, TimePoint now);
+  bool HasRingBacklog(Address address) const;
+  struct EncodedDatagram {
+    // Empty if every capsule was cancelled.
+    std::span<const std::byte> bytes;
+    size_t capsule_count;
+  };
+  // Starts an attempt of as many of `entries` as fit one datagram.
+  EncodedDatagram EncodeDatagram(Destination& destination,
+                                 std::span<const client::Batch::Entry> entries,
+                                 wire::RequestWriter::Storage& storage, TimePoint now);
   uint32_t TrackDatagram(Destination& destination, uint64_t sequence, TimePoint now);
   void SetBlocked(Destination& destination, bool is_blocked, TimePoint now);
 
@@ -188,22 +203,21 @@ class alignas(64) Channel::Impl {
   TimePoint next_batch_deadline_ = TimePoint::max();
   TimePoint next_timer_deadline_ = TimePoint::max();
   TimePoint last_poll_time_ = Clock::now();
-  // The completions that a Call or a Flush has left for the next Poll point below this position.
-  client::ReplyArena::Position retained_arena_end_;
   // The first completed_count_ entries of completed_slots_ and completions_ have not been returned
   // to the caller. Entries are reused, because zeroing a new one costs as much as filling it.
   uint32_t completed_count_ = 0;
   // Of destinations.
   uint32_t blocked_count_ = 0;
-  client::ReplyArena arena_;
+  bool has_delivered_ = false;
+  bool has_retained_replies_ = false;
 
   const ChannelOptions options_;
   // XORed into each request ID, so that replies to an earlier socket on the same port do not match.
   const uint64_t request_id_mask_;
   ChannelCounters counters_;
 
-  // Includes every destination whose batch is neither empty nor blocked.
-  absl::InlinedVector<Destination*, 2> open_destinations_;
+  // A list that includes every destination whose batch is neither empty nor blocked.
+  Destination* first_open_ = nullptr;
   absl::InlinedVector<uint32_t, 4> completed_slots_;
   std::vector<Completion> completions_;
   // Returned by the last Poll.
@@ -214,14 +228,20 @@ class alignas(64) Channel::Impl {
   // Null until a capsule bypasses its switch.
   std::unique_ptr<client::BypassQueue> bypass_;
   client::ParkedCapsules parked_;
+  client::ReplyArena arena_;
   client::DestinationTable destinations_;
 
+  // With has_retained_replies_, the completions that wait for the next Poll point below it.
+  client::ReplyArena::Position retained_arena_end_;
   IndexedPool<client::SlotExtension> extensions_;
   // Includes every destination that is blocked, or has a datagram that is not overdue.
   std::vector<Destination*> timed_destinations_;
   // The datagrams that ask for a sender ID, and until when Flush waits for their answers.
   uint32_t sender_id_request_count_ = 0;
   TimePoint sender_id_deadline_;
+  // Of the last reply that an endpoint sent both directly and through the switch.
+  Destination* relay_destination_ = nullptr;
+  uint64_t relayed_request_id_ = 0;
   // Null until a fragment arrives.
   std::unique_ptr<wire::Reassembler> reassembler_;
   const ProcessOwner owner_;

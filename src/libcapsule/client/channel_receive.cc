@@ -11,6 +11,9 @@ constexpr uint32_t kMaxReceiveCallCount = 256;
 // A round trip that exceeds the shortest by this fraction of ChannelOptions::timeout shows a queue.
 constexpr int kQueueingTimeoutDivisor = 10;
 
+// Fewer slots are in the processor's cache.
+constexpr size_t kMinPendingCountToPrefetch = 16;
+
 }  // namespace
 
 inline Completion& Channel::Impl::AddCompletion(uint32_t slot_index, const CapsuleSlot& slot) {
@@ -99,6 +102,12 @@ void Channel::Impl::AbandonAttempt(CapsuleSlot& slot) {
     if ((header.flags & wire::kRelayFlag) == 0 && header.status != ReplyStatus::kUnknownSender) {
       ++counters_.duplicate_replies;
     }
+    // The direct copy of a reply may arrive after the relayed one.
+    if (Destination* destination = relay_destination_; destination != nullptr &&
+                                                       header.request_id == relayed_request_id_ &&
+                                                       source != destination->packed_address) {
+      destination->RecordEndpointReply(/*was_relayed=*/false);
+    }
     return;
   }
   CapsuleSlot& slot = slots_[slot_index];
@@ -108,6 +117,8 @@ void Channel::Impl::AbandonAttempt(CapsuleSlot& slot) {
         [[unlikely]] {
       Destination& destination = *sent_[slot.datagram_index].destination;
       destination.RecordEndpointReply(source == destination.packed_address);
+      relay_destination_ = &destination;
+      relayed_request_id_ = header.request_id;
     }
     EndAnsweredAttempt(slot, header.flags, now);
   } else if (!HandleRefusalOrEarlierReply(slot_index, reply, source, now)) {
@@ -142,7 +153,8 @@ void Channel::Impl::PrefetchSlots(const wire::Datagram& datagram) {
   }
 }
 
-void Channel::Impl::HandleDatagram(const wire::Datagram& datagram, TimePoint now) {
+[[gnu::always_inline]] inline void Channel::Impl::HandleDatagram(const wire::Datagram& datagram,
+                                                                 TimePoint now) {
   std::span<const std::byte> bytes = datagram.bytes;
   if (wire::IsFragment(bytes)) [[unlikely]] {
     if (reassembler_ == nullptr) reassembler_ = std::make_unique<wire::Reassembler>();
@@ -171,7 +183,9 @@ void Channel::Impl::ReceiveReplies(TimePoint now) {
   thread_local wire::ReceiveBuffer buffer;
   for (uint32_t call_count = 0; call_count < kMaxReceiveCallCount; ++call_count) {
     const std::span<const wire::Datagram> datagrams = socket_->Receive(buffer, now);
-    for (const wire::Datagram& datagram : datagrams) PrefetchSlots(datagram);
+    if (slots_.used_count() >= kMinPendingCountToPrefetch) {
+      for (const wire::Datagram& datagram : datagrams) PrefetchSlots(datagram);
+    }
     for (const wire::Datagram& datagram : datagrams) HandleDatagram(datagram, now);
     if (!buffer.IsFull()) break;
   }

@@ -181,22 +181,22 @@ void Channel::Impl::Retransmit(uint32_t index, TimePoint now) {
   datagram.last_send_time = now;
   if (datagram.retransmission_count < UINT8_MAX) ++datagram.retransmission_count;
   ++counters_.retransmitted_datagrams;
-  client::TimedSink sink(*socket_, now);
-  client::StagedSend send(sink);
-  wire::SendBuffer& buffer = send.OpenBuffer(wire::UnpackAddress(destination.packed_address));
-  buffer.numbering() = {.sender_id = datagram.sender_id,
-                        .next_sequence = datagram.sequence,
-                        .first_unacknowledged = sent_[destination.oldest].sequence,
-                        .end_sequence = datagram.sequence + 1};
+  const wire::SenderRecord sender = wire::MakeSenderRecord(datagram.sender_id, datagram.sequence,
+                                                           sent_[destination.oldest].sequence);
+  wire::RequestWriter::Storage storage;
   // The capsules that still wait take no more room than all of them did. An endpoint's reply may
   // have been lost at a NAT, so this one is asked for both ways.
-  client::CapsuleEncoder encoder(buffer, extensions_);
+  client::CapsuleEncoder encoder(storage, sender, extensions_);
   for (const uint32_t slot_index : ListWaitingSlots(index)) {
     const CapsuleSlot& slot = slots_[slot_index];
     const uint64_t request_id = slot.GetRequestId(slot_index, slot.progress.attempt_count);
     encoder.AppendCapsule(slot, request_id ^ request_id_mask_,
                           wire::kResentFlag | wire::kRelayFlag);
   }
+  if (encoder.empty()) return;
+  client::StagedSend(*socket_)
+      .OpenBuffer(wire::UnpackAddress(destination.packed_address))
+      .AppendDatagram(encoder.FinishDatagram());
 }
 
 }  // namespace capsule

@@ -2,6 +2,7 @@
 #include <algorithm>
 
 #include "base/check.h"
+#include "base/polling_clock.h"
 #include "base/words.h"
 #include "client/capsule_encoder.h"
 #include "client/channel_impl.h"
@@ -71,11 +72,17 @@ uint32_t Channel::Impl::Submit(client::Route& route, const Program& program,
   Destination& destination = destinations_.GetDestination(address);
   destination.batch.PushBack(client::Batch::MakeEntry(slot_index, &program));
   const size_t size = destination.batch.size();
-  if (size == 1 || size >= options_.max_batch) ScheduleOrSendBatch(destination);
+  if (size >= options_.max_batch) [[unlikely]] {
+    SendFullBatch(destination);
+  } else if (size == 1 && !destination.is_blocked) {
+    const bool is_due = options_.max_fill_delay.count() == 0;
+    SetBatchDeadline(destination, is_due ? TimePoint() : Clock::now() + options_.max_fill_delay);
+  }
   return slot_index;
 }
 
-bool Channel::Submit(const Allocation& allocation, const Program& program, const Request& request) {
+[[gnu::flatten]] bool Channel::Submit(const Allocation& allocation, const Program& program,
+                                      const Request& request) {
   CAPSULE_CHECK(allocation, "the allocation handle is null");
   if (impl_->IsInherited()) [[unlikely]] {
     return impl_->SubmitInChild(request);
@@ -91,7 +98,7 @@ bool Channel::Submit(const Allocation& allocation, const Program& program, const
   return true;
 }
 
-bool Channel::Impl::IsBatchFull(const client::Route& route) {
+[[gnu::noinline]] bool Channel::Impl::IsBatchFull(const client::Route& route) {
   const Word address = route.GetUsableAddress();
   if (address == 0 || !route.IsSwitchAvailable()) return false;
   const Destination& destination = destinations_.GetDestination(address);
@@ -138,63 +145,82 @@ bool Channel::Impl::IsBatchFull(const client::Route& route) {
   }
 }
 
-[[gnu::noinline]] void Channel::Impl::ScheduleOrSendBatch(Destination& destination) {
+[[gnu::noinline]] void Channel::Impl::SendFullBatch(Destination& destination) {
   if (destination.is_blocked) return;
-  if (destination.batch.size() >= options_.max_batch) {
-    const TimePoint now = Clock::now();
-    client::TimedSink sink(*socket_, now);
-    client::StagedSend send(sink);
-    return SendBatch(destination, send, now);
-  }
-  const bool is_due = options_.max_fill_delay.count() == 0;
-  SetBatchDeadline(destination, is_due ? TimePoint() : Clock::now() + options_.max_fill_delay);
+  client::StagedSend send(*socket_);
+  SendBatch(destination, send, ReadPollingClock());
 }
 
 void Channel::Impl::SetBatchDeadline(Destination& destination, TimePoint deadline) {
   destination.batch_deadline = deadline;
   next_batch_deadline_ = std::min(next_batch_deadline_, deadline);
-  if (!std::exchange(destination.is_open, true)) open_destinations_.push_back(&destination);
+  if (std::exchange(destination.is_open, true)) return;
+  destination.next_open = std::exchange(first_open_, &destination);
 }
 
 void Channel::Impl::SendDueBatches(TimePoint limit, TimePoint now) {
   next_batch_deadline_ = TimePoint::max();
-  if (open_destinations_.empty()) return;
-  client::TimedSink sink(*socket_, now);
-  client::StagedSend send(sink);
-  size_t open_count = 0;
-  for (Destination* destination : open_destinations_) {
-    destination->is_open = destination->batch.size() > 0 && destination->batch_deadline > limit;
-    if (destination->is_open) {
-      next_batch_deadline_ = std::min(next_batch_deadline_, destination->batch_deadline);
-      open_destinations_[open_count++] = destination;
+  client::StagedSend send(*socket_);
+  for (Destination** position = &first_open_; *position != nullptr;) {
+    Destination& destination = **position;
+    if (destination.batch_deadline > limit && destination.batch.size() > 0) {
+      next_batch_deadline_ = std::min(next_batch_deadline_, destination.batch_deadline);
+      position = &destination.next_open;
     } else {
-      SendBatch(*destination, send, now);
+      destination.is_open = false;
+      *position = destination.next_open;
+      SendBatch(destination, send, now);
     }
   }
-  open_destinations_.resize(open_count);
 }
 
-void Channel::Impl::SendBatch(Destination& destination, client::StagedSend& send, TimePoint now) {
+[[gnu::noinline]] bool Channel::Impl::HasRingBacklog(Address address) const {
+  return socket_->CountQueuedDatagrams(address) >= kMaxRingBacklog;
+}
+
+[[gnu::flatten, gnu::noinline]] void Channel::Impl::SendBatch(Destination& destination,
+                                                              client::StagedSend& send,
+                                                              TimePoint now) {
   const Address address = wire::UnpackAddress(destination.packed_address);
   socket_->ConfirmPeer(address);
-  const uint64_t first_sequence = destination.next_sequence;
-  const auto has_ring_backlog = [&] {
-    if (destination.in_flight_count < kMaxRingBacklog) return false;
-    const std::optional<uint32_t> count = socket_->CountQueuedDatagrams(address);
-    return count && *count + destination.next_sequence - first_sequence >= kMaxRingBacklog;
-  };
-  while (destination.batch.size() > 0 && destination.GetFreeWindow() > 0 && !has_ring_backlog()) {
-    wire::SendBuffer& buffer = send.OpenBuffer(address);
-    const size_t count = FillBuffer(destination, buffer, now);
-    destination.batch.PopFront(count);
+  client::Batch& batch = destination.batch;
+  while (batch.size() > 0 && destination.GetFreeWindow() > 0 &&
+         (destination.in_flight_count < kMaxRingBacklog || !HasRingBacklog(address))) {
+    std::span entries = batch.GetFront(batch.size());
+    if (entries.size() > 1) {
+      entries = entries.first(
+          std::min<size_t>({entries.size(), options_.max_batch,
+                            destination.GetFreeWindow() * SentDatagram::kMaxCapsuleCount}));
+      client::Batch::GroupByProgram(entries);
+      for (const auto entry : entries)
+        __builtin_prefetch(&slots_[client::Batch::GetSlotIndex(entry)]);
+    }
+    wire::SendBuffer* buffer = nullptr;
+    size_t count = 0;
+    do {
+      wire::RequestWriter::Storage storage;
+      const auto [datagram, capsule_count] =
+          EncodeDatagram(destination, entries.subspan(count), storage, now);
+      count += capsule_count;
+      if (datagram.empty() || (buffer == nullptr && socket_->SendByRing(address, datagram, now)))
+        continue;
+      while (buffer == nullptr || !buffer->AppendDatagram(datagram))
+        buffer = &send.OpenBuffer(address);
+    } while (count < entries.size() && destination.GetFreeWindow() > 0);
+    batch.PopFront(count);
+    if (destination.sender_id != 0) {
+      counters_.sent += count;
+      ++counters_.batches;
+    }
     if (destination.is_blocked) destination.interval_sent_count += count;
   }
-  if (destination.is_blocked || destination.batch.size() > 0) [[unlikely]] {
-    SetBlocked(destination, destination.batch.size() > 0, now);
+  if (destination.is_blocked || batch.size() > 0) [[unlikely]] {
+    SetBlocked(destination, batch.size() > 0, now);
   }
 }
 
-void Channel::Impl::SetBlocked(Destination& destination, bool is_blocked, TimePoint now) {
+[[gnu::noinline]] void Channel::Impl::SetBlocked(Destination& destination, bool is_blocked,
+                                                 TimePoint now) {
   if (is_blocked) ScheduleTimers(destination, GetSilenceDeadline(destination));
   if (is_blocked != std::exchange(destination.is_blocked, is_blocked)) {
     blocked_count_ += is_blocked ? 1 : -1;
@@ -222,25 +248,18 @@ inline uint32_t Channel::Impl::TrackDatagram(Destination& destination, uint64_t 
   return sent_.Add(destination, sequence, now);
 }
 
-size_t Channel::Impl::FillBuffer(Destination& destination, wire::SendBuffer& buffer,
-                                 TimePoint now) {
-  const uint32_t free_window = destination.GetFreeWindow();
-  const std::span entries =
-      destination.batch.GetFront(std::min<size_t>({destination.batch.size(), options_.max_batch,
-                                                   free_window * SentDatagram::kMaxCapsuleCount}));
-  client::Batch::GroupByProgram(entries);
-  for (const auto entry : entries) __builtin_prefetch(&slots_[client::Batch::GetSlotIndex(entry)]);
-  const wire::Numbering& numbering =
-      buffer.numbering() = {.sender_id = destination.sender_id,
-                            .next_sequence = destination.next_sequence,
-                            .first_unacknowledged = destination.oldest == client::kNoDatagram
-                                                        ? destination.next_sequence
-                                                        : sent_[destination.oldest].sequence,
-                            .end_sequence = destination.next_sequence + free_window};
+inline Channel::Impl::EncodedDatagram Channel::Impl::EncodeDatagram(
+    Destination& destination, std::span<const client::Batch::Entry> entries,
+    wire::RequestWriter::Storage& storage, TimePoint now) {
+  const uint64_t sequence = destination.next_sequence;
+  const uint64_t first_unacknowledged =
+      destination.oldest == client::kNoDatagram ? sequence : sent_[destination.oldest].sequence;
   // Without a sender ID the capsules only ask for one, which does not count as an attempt.
   const bool can_execute = destination.sender_id != 0;
   const uint8_t flags = destination.GetRelayFlags();
-  client::CapsuleEncoder encoder(buffer, extensions_);
+  client::CapsuleEncoder encoder(
+      storage, wire::MakeSenderRecord(destination.sender_id, sequence, first_unacknowledged),
+      extensions_);
   uint32_t datagram_index = client::kNoDatagram;
   size_t count = 0;
   for (; count < entries.size(); ++count) {
@@ -250,7 +269,7 @@ size_t Channel::Impl::FillBuffer(Destination& destination, wire::SendBuffer& buf
     const auto result = encoder.AppendCapsule(
         slot, slot.GetRequestId(slot_index, attempt_count) ^ request_id_mask_, flags);
     if (result != client::CapsuleEncoder::Result::kAppended) [[unlikely]] {
-      if (result == client::CapsuleEncoder::Result::kBufferFull) break;
+      if (result == client::CapsuleEncoder::Result::kDatagramFull) break;
       CompleteWithoutReply(slot_index, Outcome::kCancelled);
       continue;
     }
@@ -261,21 +280,16 @@ size_t Channel::Impl::FillBuffer(Destination& destination, wire::SendBuffer& buf
       CompleteWithoutReply(slot_index, Outcome::kSent);
       continue;
     }
-    if (destination.next_sequence != numbering.next_sequence) {
-      destination.next_sequence = numbering.next_sequence;
-      datagram_index = TrackDatagram(destination, numbering.next_sequence - 1, now);
-    }
+    if (datagram_index == client::kNoDatagram)
+      datagram_index = TrackDatagram(destination, sequence, now);
     SentDatagram& datagram = sent_[datagram_index];
     datagram.slot_indexes[datagram.size] = slot_index;
     datagram.waiting_count = ++datagram.size;
     slot.datagram_index = datagram_index;
   }
-  destination.next_sequence = numbering.next_sequence;
-  if (can_execute) {
-    counters_.sent += count;
-    ++counters_.batches;
-  }
-  return count;
+  if (encoder.empty()) return {{}, count};
+  ++destination.next_sequence;
+  return {encoder.FinishDatagram(), count};
 }
 
 }  // namespace capsule

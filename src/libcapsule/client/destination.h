@@ -57,6 +57,8 @@ struct alignas(64) Destination {
   Batch batch;
   // When the batch is sent even if it is not full. Meaningless while it is empty.
   TimePoint batch_deadline;
+  // In the channel's list of open batches.
+  Destination* next_open = nullptr;
   // Submit refuses capsules beyond this many in the batch.
   uint32_t max_batch_size = UINT32_MAX;
   // Whether the channel's lists of open batches and of running timers have this destination.

@@ -15,12 +15,14 @@ constexpr int kResultCountBits = 8;
 
 void Endpoint::Impl::Accept(const Allocation& allocation, uint64_t tag) {
   const std::scoped_lock lock(mutex_);
-  allocations_[allocation.GetId()] = {allocation, tag};
+  allocations_[allocation.GetId()] = {allocation, {allocation.GetId(), &*allocation.route_, tag}};
+  ++change_count_;
 }
 
 void Endpoint::Impl::Remove(AllocationId id) {
   const std::scoped_lock lock(mutex_);
   allocations_.erase(id);
+  ++change_count_;
 }
 
 std::optional<wire::Target> Endpoint::Impl::FindTarget(AllocationId id) {
@@ -29,7 +31,7 @@ std::optional<wire::Target> Endpoint::Impl::FindTarget(AllocationId id) {
   if (accepted == allocations_.end()) return std::nullopt;
   const client::RouteState route = accepted->second.allocation.route_->Load();
   return wire::Target{id, route.tenant_id, route.latest_epoch,
-                      wire::MakeEndpointToken(route.GetToken(), accepted->second.secret)};
+                      wire::MakeEndpointToken(route.GetToken(), accepted->second.admission.secret)};
 }
 
 bool Endpoint::Impl::Reply(const ReplyTarget& target, std::span<const Word> results,
@@ -49,6 +51,8 @@ bool Endpoint::Impl::Reply(const ReplyTarget& target, std::span<const Word> resu
     }
     filter_.cache().AppendAnswer(answer, {words.data(), end});
   }
+  socket_->PrefetchOutput(
+      target.client, wire::GetRecordBytes<wire::ReplyHeader>(results.size() + 1, payload.size()));
   SendReply(target, results, std::as_bytes(std::span(payload)));
   ++counters_.replies;
   return true;
@@ -145,6 +149,11 @@ void Endpoint::Flush() {
 }
 
 void Endpoint::PrefetchPoll() const { impl_->socket().PrefetchInput(); }
+
+bool Endpoint::NeedsPoll(TimePoint now) {
+  impl_->owner().AbortIfInherited("Endpoint");
+  return impl_->socket().NeedsReceive(now);
+}
 
 Address Endpoint::GetAddress() const { return impl_->socket().local_address(); }
 

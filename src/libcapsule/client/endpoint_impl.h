@@ -4,6 +4,7 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include <atomic>
 #include <mutex>
 #include <optional>
 #include <vector>
@@ -35,13 +36,23 @@ class Endpoint::Impl {
   const EndpointCounters& counters() const { return counters_; }
 
  private:
-  struct AcceptedAllocation {
-    Allocation allocation;
+  // What each forward of an allocation needs.
+  struct Admission {
+    AllocationId allocation_id = 0;
+    // Never freed. Another allocation gives it another sequence number.
+    const client::Route* route = nullptr;
     uint64_t tag = 0;
     // The fields below are from the route as of this sequence number. A route in use is past 0.
     uint64_t route_sequence = 0;
     uint64_t secret = 0;
     uint32_t latest_epoch = 0;
+    // Of change_count_.
+    uint32_t change_count = 0;
+  };
+
+  struct AcceptedAllocation {
+    Allocation allocation;
+    Admission admission;
   };
 
   // The forwards of one stream that wait for its switch's clock.
@@ -56,10 +67,12 @@ class Endpoint::Impl {
     TimePoint round_start_time;
   };
 
-  // endpoint_receive.cc. These require mutex_.
+  // endpoint_receive.cc.
 
   void HandleDatagram(const wire::Datagram& datagram, TimePoint now);
-  bool IsAuthentic(AcceptedAllocation& accepted, const wire::ForwardHeader& header);
+  // Sets last_admission_. Returns false unless the allocation is accepted.
+  bool LoadAdmission(AllocationId id);
+  bool IsAuthentic(const wire::ForwardHeader& header);
   // Returns false if the forward must wait for the switch's clock.
   bool HandleForward(const wire::ForwardView& forward, Address source, TimePoint now);
   void SetReplyTarget(const wire::ForwardHeader& header, Address source,
@@ -88,15 +101,20 @@ class Endpoint::Impl {
   // The outbox has a query or a repeated reply, which must not wait for the caller's Flush.
   bool has_urgent_output_ = false;
   EndpointCounters counters_;
-
-  // Taken once for each batch of datagrams, and again within it for a relay or a query.
-  std::recursive_mutex mutex_;
-  absl::flat_hash_map<AllocationId, AcceptedAllocation> allocations_;
+  // Counts the calls of Accept and Remove, from 1.
+  std::atomic<uint32_t> change_count_ = 1;
+  // A copy, with which an endpoint of one allocation takes no lock.
+  Admission last_admission_;
+  // Held from a LoadAdmission until the end of its batch of datagrams.
+  std::unique_lock<std::recursive_mutex> batch_lock_;
   client::ForwardFilter filter_{Clock::now()};
-  // Holds the forwards of the last Receive that are not in receive_buffer_.
-  client::ReplyArena arena_;
   wire::Outbox outbox_{*socket_};
 
+  // Guards allocations_.
+  std::recursive_mutex mutex_;
+  absl::flat_hash_map<AllocationId, AcceptedAllocation> allocations_;
+  // Holds the forwards of the last Receive that are not in receive_buffer_.
+  client::ReplyArena arena_;
   // By stream ID.
   absl::flat_hash_map<uint64_t, HeldForwards> held_forwards_;
   size_t held_word_count_ = 0;

@@ -25,11 +25,11 @@ std::span<const Forward> Endpoint::Impl::Receive(Duration timeout) {
   const TimePoint start = ReadPollingClock();
   for (TimePoint now = start;; now = Clock::now()) {
     if (const auto datagrams = socket_->Receive(receive_buffer_, now); !datagrams.empty()) {
-      const std::scoped_lock lock(mutex_);
       now = Clock::now();
       ++receive_number_;
-      arena_.Truncate({});
+      arena_.Clear();
       for (const wire::Datagram& datagram : datagrams) HandleDatagram(datagram, now);
+      if (batch_lock_) batch_lock_.unlock();
       if (std::exchange(has_urgent_output_, false)) outbox_.Flush();
     }
     if (forward_count_ > 0 || now - start >= timeout ||
@@ -62,19 +62,31 @@ void Endpoint::Impl::HandleDatagram(const wire::Datagram& datagram, TimePoint no
   }
 }
 
-inline bool Endpoint::Impl::IsAuthentic(AcceptedAllocation& accepted,
-                                        const wire::ForwardHeader& header) {
-  const client::Route& route = *accepted.allocation.route_;
-  if (const uint64_t sequence = route.GetSequence(); sequence != accepted.route_sequence)
-      [[unlikely]] {
-    const client::RouteState state = route.Load();
-    accepted.route_sequence = sequence;
-    accepted.secret = wire::DeriveForwardSecret(state.GetToken());
-    accepted.latest_epoch = state.latest_epoch;
+[[gnu::noinline]] bool Endpoint::Impl::LoadAdmission(AllocationId id) {
+  if (!batch_lock_) batch_lock_ = std::unique_lock(mutex_);
+  const auto accepted = allocations_.find(id);
+  if (accepted == allocations_.end()) return false;
+  Admission& admission = accepted->second.admission;
+  if (const uint64_t sequence = admission.route->GetSequence();
+      sequence != admission.route_sequence) [[unlikely]] {
+    const client::RouteState state = admission.route->Load();
+    admission.route_sequence = sequence;
+    admission.secret = wire::DeriveForwardSecret(state.GetToken());
+    admission.latest_epoch = state.latest_epoch;
     socket_->RecordTenant(state.tenant_id);
   }
-  return header.HasSecret(accepted.secret) &&
-         (header.epoch >= accepted.latest_epoch || header.IsBypass());
+  last_admission_ = admission;
+  last_admission_.change_count = change_count_;
+  return true;
+}
+
+inline bool Endpoint::Impl::IsAuthentic(const wire::ForwardHeader& header) {
+  const Admission& admission = last_admission_;
+  const bool is_loaded = admission.change_count == change_count_ &&
+                         admission.allocation_id == header.allocation_id &&
+                         admission.route_sequence == admission.route->GetSequence();
+  return (is_loaded || LoadAdmission(header.allocation_id)) && header.HasSecret(admission.secret) &&
+         (header.epoch >= admission.latest_epoch || header.IsBypass());
 }
 
 inline void Endpoint::Impl::SetReplyTarget(const wire::ForwardHeader& header, Address source,
@@ -97,8 +109,7 @@ bool Endpoint::Impl::HandleForward(const wire::ForwardView& forward, Address sou
                                    TimePoint now) {
   using Verdict = client::ForwardFilter::Verdict;
   const wire::ForwardHeader& header = *forward.header;
-  const auto accepted = allocations_.find(header.allocation_id);
-  if (accepted == allocations_.end() || !IsAuthentic(accepted->second, header)) {
+  if (!IsAuthentic(header)) [[unlikely]] {
     ++counters_.rejected;
     return true;
   }
@@ -116,7 +127,7 @@ bool Endpoint::Impl::HandleForward(const wire::ForwardView& forward, Address sou
   if (forward_count_ == forwards_.size()) forwards_.emplace_back();
   Forward& entry = forwards_[forward_count_++];
   SetReplyTarget(header, source, answer, entry.target);
-  entry.tag = accepted->second.tag;
+  entry.tag = last_admission_.tag;
   entry.arguments = forward.arguments;
   entry.words = forward.results;
   entry.bypassed = header.IsBypass();

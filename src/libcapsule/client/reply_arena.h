@@ -2,11 +2,13 @@
 #pragma once
 
 #include <algorithm>
-#include <cstring>
+#include <array>
 #include <memory>
 #include <span>
+#include <utility>
 #include <vector>
 
+#include "base/words.h"
 #include "wire/format.h"
 
 namespace capsule::client {
@@ -15,37 +17,49 @@ namespace capsule::client {
 class ReplyArena {
  public:
   struct Position {
-    uint32_t block_index = 0;
-    uint32_t word_offset = 0;
+    // The free part of the last block in use.
+    std::byte* next = nullptr;
+    uint32_t free_bytes = 0;
+    uint32_t block_count = 0;
   };
+
+  ReplyArena() { Clear(); }
+  ReplyArena(const ReplyArena&) = delete;
+  ReplyArena& operator=(const ReplyArena&) = delete;
 
   // Requires from 1 to wire::kMaxReassembledBytes bytes. The copy is aligned to a word.
   std::span<const std::byte> Add(std::span<const std::byte> bytes) {
-    const size_t word_count = (bytes.size() + sizeof(Word) - 1) / sizeof(Word);
-    if (end_.word_offset + word_count > GetBlockWordCount(end_.block_index)) {
-      end_ = {end_.block_index + 1, 0};
+    const uint32_t padded_bytes = (bytes.size() + sizeof(Word) - 1) / sizeof(Word) * sizeof(Word);
+    if (padded_bytes > end_.free_bytes) [[unlikely]] {
+      StartBlock();
     }
-    if (end_.block_index == blocks_.size()) {
-      blocks_.push_back(std::make_unique_for_overwrite<Word[]>(GetBlockWordCount(blocks_.size())));
-    }
-    void* copy = &blocks_[end_.block_index][end_.word_offset];
-    end_.word_offset += word_count;
-    std::memcpy(copy, bytes.data(), bytes.size());
-    return {static_cast<const std::byte*>(copy), bytes.size()};
+    end_.free_bytes -= padded_bytes;
+    std::byte* const copy = std::exchange(end_.next, end_.next + padded_bytes);
+    CopyBytes(bytes, copy);
+    return {copy, bytes.size()};
   }
 
   Position end() const { return end_; }
   // Frees the copies that were added since end() returned `position`.
   void Truncate(Position position) { end_ = position; }
+  void Clear() { end_ = {first_block_.data(), kFirstBlockBytes, 0}; }
 
  private:
-  // The first blocks are small, because a process may have thousands of quiet channels.
-  static size_t GetBlockWordCount(size_t block_index) {
-    return wire::kMaxReassembledBytes / sizeof(Word) << std::min<size_t>(block_index, 6);
+  // Small, because a process may have thousands of quiet channels.
+  static constexpr uint32_t kFirstBlockBytes = 480;
+
+  [[gnu::noinline]] void StartBlock() {
+    const uint32_t index = end_.block_count;
+    const uint32_t byte_count = wire::kMaxReassembledBytes << std::min(index, 6U);
+    if (index == blocks_.size()) {
+      blocks_.push_back(std::make_unique_for_overwrite<std::byte[]>(byte_count));
+    }
+    end_ = {blocks_[index].get(), byte_count, index + 1};
   }
 
   Position end_;
-  std::vector<std::unique_ptr<Word[]>> blocks_;
+  alignas(Word) std::array<std::byte, kFirstBlockBytes> first_block_;
+  std::vector<std::unique_ptr<std::byte[]>> blocks_;
 };
 
 }  // namespace capsule::client
