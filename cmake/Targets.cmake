@@ -72,3 +72,11 @@ function(capsule_add_test name)
                        PROPERTIES LABELS ${ARG_LABEL} TIMEOUT 600 ${processor_properties}
                                   RUN_SERIAL ${ARG_SERIAL})
 endfunction()
+
+# The sanitizers replace malloc themselves.
+function(capsule_link_jemalloc target)
+  if(NOT CAPSULE_SANITIZERS)
+    pkg_check_modules(jemalloc REQUIRED IMPORTED_TARGET jemalloc)
+    target_link_libraries(${target} PRIVATE PkgConfig::jemalloc)
+  endif()
+endfunction()

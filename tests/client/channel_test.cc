@@ -11,6 +11,8 @@ namespace {
 using namespace std::chrono_literals;
 using testing::ElementsAre;
 
+constexpr std::string_view kWriteSource = ".array words\n.argument key\nwrite words[0], key\nreply";
+
 class ChannelTest : public testing::Test {
  protected:
   ChannelTest() { Reopen({.timeout = 60s, .retry_interval = 30s}); }
@@ -43,7 +45,7 @@ class ChannelTest : public testing::Test {
   ScriptedSwitch source;
   ScriptedSwitch destination;
   Allocation allocation{source.MakeInfo()};
-  const Program program = Program::Assemble(".argument key\nreply").value();
+  Program program = Program::Assemble(".argument key\nreply").value();
   std::unique_ptr<Channel> channel;
 };
 
@@ -238,6 +240,38 @@ TEST_F(ChannelTest, EndpointsReplyToAResentCapsuleIsNotTakenForASwitchsReply) {
   ScriptedSwitch endpoint;
   endpoint.Reply(first_attempt, ReplyStatus::kOk, {}, /*epoch=*/0, wire::kEndpointFlag);
   EXPECT_EQ(AwaitCompletion(*channel).outcome, Outcome::kEndpointReplied);
+}
+
+TEST_F(ChannelTest, IdempotentWriteDoesNotCompleteWhileAnAttemptCanStillExecute) {
+  program = Program::Assemble(kWriteSource).value();
+  const ReceivedRequest first_attempt = LoseFirstAttempt();
+  const ReceivedRequest second_attempt = source.ReceiveOne(*channel);
+  source.Reply(first_attempt, ReplyStatus::kOk, {1});
+  source.Reply(second_attempt, ReplyStatus::kOk, {2});
+  EXPECT_THAT(AwaitCompletion(*channel).results, ElementsAre(2));
+}
+
+TEST_F(ChannelTest, IdempotentWriteDoesNotAbandonAnAttemptThatCanStillExecute) {
+  program = Program::Assemble(kWriteSource).value();
+  Reopen({.timeout = 300ms, .retry_interval = 5ms});
+  SubmitAndReceive(1, /*idempotent=*/true);
+  AllocationInfo info = destination.MakeInfo();
+  ++info.revision;
+  allocation.Update(info);
+  EXPECT_EQ(AwaitCompletion(*channel).outcome, Outcome::kTimeout);
+  EXPECT_TRUE(destination.Receive().empty());
+}
+
+TEST_F(ChannelTest, DirectReplyThatFollowsItsRelayedCopyEndsTheRelaying) {
+  const ReceivedRequest request = SubmitAndReceive(1);
+  EXPECT_EQ(request.header.flags, wire::kRelayFlag);
+  ScriptedSwitch endpoint;
+  for (ScriptedSwitch* sender : {&source, &endpoint}) {
+    sender->Reply(request, ReplyStatus::kOk, {}, /*epoch=*/0,
+                  wire::kEndpointFlag | wire::kRelayFlag);
+  }
+  AwaitCompletion(*channel);
+  EXPECT_EQ(SubmitAndReceive(2).header.flags, 0);
 }
 
 TEST_F(ChannelTest, RefusalAfterAnUnansweredAttemptIsAnUnknownOutcome) {

@@ -18,7 +18,4 @@ capsule_add_executable(capsule-allocator SOURCES main.cc DEPENDS capsule_replica
 target_compile_definitions(capsule_cell_host PUBLIC ASIO_HAS_CO_AWAIT=1 ASIO_HAS_STD_COROUTINE=1)
 
 # glibc's malloc took a quarter of a busy leader's event loop. See journal/control-front-end.md.
-if(NOT CAPSULE_SANITIZERS)
-  pkg_check_modules(jemalloc REQUIRED IMPORTED_TARGET jemalloc)
-  target_link_libraries(capsule-allocator PRIVATE PkgConfig::jemalloc)
-endif()
+capsule_link_jemalloc(capsule-allocator)

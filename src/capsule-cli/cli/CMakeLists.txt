@@ -14,3 +14,6 @@ capsule_add_executable(capsule
           capsule_loadgen
 )
 target_compile_definitions(capsule PRIVATE CAPSULE_VERSION="${PROJECT_VERSION}")
+
+# It packs small objects into fewer pages than glibc's malloc. See journal/tenant-cost.md.
+capsule_link_jemalloc(capsule)

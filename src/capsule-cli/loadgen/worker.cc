@@ -1,7 +1,5 @@
 #include "loadgen/worker.h"
 
-#include <malloc.h>
-#include <sys/mman.h>
 #include <sys/prctl.h>
 
 #include "base/status.h"
@@ -16,25 +14,6 @@ constexpr std::array kWarmupRateFractions = {1.0 / 2, 1.0 / 8, 1.0 / 32, 1.0 / 3
 constexpr int64_t kMaxLagNs = 1'000'000'000;
 constexpr int64_t kMaxFinalLagNs = 100'000'000;
 constexpr int64_t kMaxWaitNs = 100'000'000;
-
-// Pools and buffers grow just when a worker is behind, and in a virtual machine a page fault can
-// take 100 us. This leaves touched memory in the calling thread's malloc arena.
-void PrefaultThreadHeap() {
-  constexpr size_t kByteCount = 16 << 20;
-  constexpr size_t kPageBytes = 4096;
-  // NOLINTBEGIN(concurrency-mt-unsafe): glibc locks the arena.
-  mallopt(M_MMAP_THRESHOLD, 2 * kByteCount);
-  mallopt(M_TRIM_THRESHOLD, 4 * kByteCount);
-  // NOLINTEND(concurrency-mt-unsafe)
-  void* block = std::aligned_alloc(kPageBytes, kByteCount);
-  if (block == nullptr) return;
-  // A refusal costs only speed.
-  madvise(block, kByteCount, MADV_HUGEPAGE);
-  for (size_t offset = 0; offset < kByteCount; offset += kPageBytes) {
-    static_cast<volatile char*>(block)[offset] = 0;
-  }
-  std::free(block);
-}
 
 }  // namespace
 
@@ -72,9 +51,7 @@ void Worker::DetachPeer(Peer& peer) {
 void Worker::PrepareThread(std::optional<int> dedicated_core) {
   // The default of 50 us would be added to every sleep.
   prctl(PR_SET_TIMERSLACK, 1000);
-  if (!dedicated_core) return;
-  ConfineThread(0, {&*dedicated_core, 1});
-  PrefaultThreadHeap();
+  if (dedicated_core) ConfineThread(0, {&*dedicated_core, 1});
 }
 
 void Worker::Run(const std::stop_token& stop_token) {

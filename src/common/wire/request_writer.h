@@ -23,6 +23,20 @@ inline void CopyPayload(std::span<const std::byte> payload, std::byte* destinati
   CopyBytes(payload, destination);
 }
 
+// The caller sets the flags, the request ID and, unless `is_short`, the target.
+inline RequestHeader* WriteCapsuleRecord(std::byte* record, bool is_short, uint8_t program_index,
+                                         std::span<const Word> arguments,
+                                         std::span<const std::byte> payload) {
+  Word* const end = CopyWords(arguments, reinterpret_cast<Word*>(record + sizeof(RequestHeader)) +
+                                             (is_short ? 0 : kTargetWords));
+  if (!payload.empty()) CopyPayload(payload, reinterpret_cast<std::byte*>(end));
+  return new (record)
+      RequestHeader{.type = is_short ? RecordType::kShortCapsule : RecordType::kCapsule,
+                    .argument_count = static_cast<uint8_t>(arguments.size()),
+                    .program_index = program_index,
+                    .payload_size = static_cast<uint16_t>(payload.size())};
+}
+
 // Has no array of its own, so that the compiler keeps a local one in registers.
 class RequestWriter {
  public:
@@ -61,15 +75,7 @@ class RequestWriter {
       CopyBytes(program, &storage_.bytes[size_]);
     }
     size_ = end;
-    std::byte* const record = &storage_.bytes[offset];
-    Word* const arguments_end = CopyWords(
-        arguments, reinterpret_cast<Word*>(record + sizeof(RequestHeader) + target_bytes));
-    if (!payload.empty()) CopyPayload(payload, reinterpret_cast<std::byte*>(arguments_end));
-    return new (record)
-        RequestHeader{.type = is_short ? RecordType::kShortCapsule : RecordType::kCapsule,
-                      .argument_count = static_cast<uint8_t>(arguments.size()),
-                      .program_index = static_cast<uint8_t>(program_index),
-                      .payload_size = static_cast<uint16_t>(payload.size())};
+    return WriteCapsuleRecord(&storage_.bytes[offset], is_short, program_index, arguments, payload);
   }
 
   bool empty() const { return program_count_ == 0; }

@@ -23,41 +23,31 @@ SendBuffer::SendBuffer(Address destination, size_t max_datagram_count)
 bool SendBuffer::AppendCapsule(const Target& target, uint64_t request_id, const Program& program,
                                std::span<const Word> arguments, std::span<const std::byte> payload,
                                uint8_t flags) {
-  SharedFields shared;
-  if (last_capsule_end_ == next_) {
-    shared = {.program = FindProgram(program.bytes()) == last_program_index_,
-              .target = *last_target_ == target};
-  }
-  RequestHeader* header = AppendRequest(program, arguments, payload, shared);
-  if (header == nullptr) return false;
-  if (header->type == RecordType::kCapsule) last_target_ = &(header->target() = target);
-  header->flags = flags;
-  header->request_id = request_id;
-  last_capsule_end_ = next_;
-  return true;
-}
-
-RequestHeader* SendBuffer::AppendRequestOfAnyProgram(const Program& program,
-                                                     std::span<const Word> arguments,
-                                                     std::span<const std::byte> payload) {
   const std::span<const std::byte> code = program.bytes();
-  const size_t capsule_bytes =
-      GetRecordBytes<RequestHeader>(kTargetWords + arguments.size(), payload.size());
+  const size_t short_bytes = GetRecordBytes<RequestHeader>(arguments.size(), payload.size());
+  bool is_short =
+      last_capsule_end_ == next_ && *last_target_ == target && short_bytes >= kMinRequestBytes;
+  const auto get_capsule_bytes = [&] { return short_bytes + (is_short ? 0 : sizeof(Target)); };
   uint32_t program_index = FindProgram(code);
-  const size_t required_bytes = capsule_bytes + (program_index < program_count_ ? 0 : code.size());
-  if (!HasRoom(required_bytes) || program_count_ == 0 || program_index == kMaxProgramsPerDatagram) {
-    if (!StartDatagram(code.size() + capsule_bytes, /*has_sender=*/true)) return nullptr;
+  if (!HasRoom(get_capsule_bytes() + (program_index < program_count_ ? 0 : code.size())) ||
+      program_count_ == 0 || program_index == kMaxProgramsPerDatagram) {
+    is_short = false;
     program_index = 0;
+    if (!StartDatagram(code.size() + get_capsule_bytes(), /*has_sender=*/true)) return false;
   }
   if (program_index == program_count_) {
     program_offsets_[program_count_++] = bytes().size();
-    std::memcpy(Extend(code.size()), code.data(), code.size());
+    CopyBytes(code, Extend(code.size()));
   }
-  last_program_index_ = program_index;
-  RequestHeader* header = AppendRequestOfSameProgram<RecordType::kCapsule>(arguments, payload);
+  RequestHeader* header =
+      WriteCapsuleRecord(Extend(get_capsule_bytes()), is_short, program_index, arguments, payload);
+  if (!is_short) last_target_ = &(header->target() = target);
+  header->flags = flags;
+  header->request_id = request_id;
   // The header and the target follow the longest program within the first fragment.
   SplitIfOversized();
-  return header;
+  last_capsule_end_ = next_;
+  return true;
 }
 
 bool SendBuffer::AppendDatagram(std::span<const std::byte> datagram) {
@@ -97,7 +87,8 @@ std::span<const std::byte> SendBuffer::GetDatagram(size_t index) const {
 
 bool SendBuffer::StartDatagram(size_t record_bytes, bool has_sender) {
   CAPSULE_CHECK(record_bytes <= 2 * kMaxFragmentBodyBytes,
-                "a record of {} bytes exceeds the limit of {}", record_bytes, kMaxRecordBytes);
+                "a record of {} bytes exceeds the limit of {}", record_bytes,
+                2 * kMaxFragmentBodyBytes);
   const size_t body_bytes = record_bytes + (has_sender ? sizeof(SenderRecord) : 0);
   const bool is_oversized = sizeof(DatagramHeader) + body_bytes > kMaxDatagramBytes;
   const size_t padded_bytes = (is_oversized ? 2 : 1) * kMaxDatagramBytes;
@@ -117,10 +108,8 @@ bool SendBuffer::StartDatagram(size_t record_bytes, bool has_sender) {
 }
 
 void SendBuffer::WriteSenderRecord(std::byte* position) {
-  const uint64_t sequence = numbering_.next_sequence++;
-  const uint32_t count = std::min<uint64_t>(sequence - numbering_.first_unacknowledged, UINT32_MAX);
-  new (position) SenderRecord{
-      .unacknowledged_count = count, .sender_id = numbering_.sender_id, .sequence = sequence};
+  new (position) SenderRecord(MakeSenderRecord(numbering_.sender_id, numbering_.next_sequence++,
+                                               numbering_.first_unacknowledged));
 }
 
 void SendBuffer::SplitIfOversized() {

@@ -20,12 +20,6 @@ inline constexpr size_t kMaxDatagramsPerSend = 52;
 // The largest payload of a capsule with `program` and at most kMaxArgumentWords arguments.
 size_t GetMaxPayloadBytes(const Program& program, size_t argument_count);
 
-// What a capsule has in common with the one before it.
-struct SharedFields {
-  bool program = false;
-  bool target = false;
-};
-
 // What goes into the sender records of the next datagrams with capsules.
 struct Numbering {
   uint64_t sender_id = 0;
@@ -54,25 +48,11 @@ class SendBuffer {
   SendBuffer& operator=(SendBuffer&&) = default;
 
   // Copies the program too, unless the current datagram already holds it. Omits the target
-  // after a capsule with the same target and program.
+  // after a capsule with the same target.
   // Requires payload.size() <= GetMaxPayloadBytes(program) and at most kMaxArgumentWords arguments.
   bool AppendCapsule(const Target& target, uint64_t request_id, const Program& program,
                      std::span<const Word> arguments, std::span<const std::byte> payload = {},
                      uint8_t flags = 0);
-  // A faster AppendCapsule for a caller that knows what the capsule shares with the last record,
-  // which must then be a capsule. The caller sets the flags, the request ID and, if the type is
-  // kCapsule, the target. Null if the buffer is full.
-  RequestHeader* AppendRequest(const Program& program, std::span<const Word> arguments,
-                               std::span<const std::byte> payload, SharedFields shared) {
-    RequestHeader* header = nullptr;
-    if (shared.program && shared.target) {
-      header = AppendRequestOfSameProgram<RecordType::kShortCapsule>(arguments, payload);
-    }
-    if (shared.program && header == nullptr) {
-      header = AppendRequestOfSameProgram<RecordType::kCapsule>(arguments, payload);
-    }
-    return header != nullptr ? header : AppendRequestOfAnyProgram(program, arguments, payload);
-  }
   // Takes the result of a RequestWriter, as a datagram of its own.
   bool AppendDatagram(std::span<const std::byte> datagram);
   bool AppendProbe(const Target& target, uint64_t request_id) {
@@ -163,28 +143,6 @@ class SendBuffer {
   std::span<const std::byte> GetDatagram(size_t index) const;
 
  private:
-  RequestHeader* AppendRequestOfAnyProgram(const Program& program, std::span<const Word> arguments,
-                                           std::span<const std::byte> payload);
-  // Null if the current datagram is full, or the record would be below kMinRequestBytes.
-  template <RecordType kType>
-  RequestHeader* AppendRequestOfSameProgram(std::span<const Word> arguments,
-                                            std::span<const std::byte> payload) {
-    constexpr size_t kFirstArgument = RequestHeader{.type = kType}.GetTargetWordCount();
-    const size_t word_count = kFirstArgument + arguments.size();
-    const size_t record_bytes = GetRecordBytes<RequestHeader>(word_count, payload.size());
-    if (!HasRoom(record_bytes) || record_bytes < kMinRequestBytes) return nullptr;
-    auto* header = new (Extend(record_bytes)) RequestHeader();
-    Word* end = CopyWords(arguments, reinterpret_cast<Word*>(header + 1) + kFirstArgument);
-    if (!payload.empty()) [[unlikely]] {
-      header->payload_size = payload.size();
-      CopyPayload(payload, reinterpret_cast<std::byte*>(end));
-    }
-    header->type = kType;
-    header->argument_count = arguments.size();
-    header->program_index = last_program_index_;
-    return header;
-  }
-
   // Pads the current datagram and starts one with room for `record_bytes`, unless it is the last.
   bool StartDatagram(size_t record_bytes, bool has_sender);
   void WriteSenderRecord(std::byte* position);
@@ -230,7 +188,6 @@ class SendBuffer {
   const std::byte* last_capsule_end_ = nullptr;
   // The program records of the current datagram. It has a sender record if it has any.
   uint32_t program_count_ = 0;
-  uint8_t last_program_index_ = 0;
   std::array<uint16_t, kMaxProgramsPerDatagram> program_offsets_ = {};
 };
 

@@ -1,6 +1,7 @@
 // The record of one pending capsule, and the request IDs that name it.
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <cstdint>
 #include <string>
@@ -100,6 +101,14 @@ struct alignas(64) CapsuleSlot {
   uint32_t GetAttemptCountAfter(uint32_t added_count) const {
     constexpr uint32_t kOverflowBit = 1 << kAttemptBits;
     return (progress.attempt_count + added_count) | (progress.attempt_count & kOverflowBit);
+  }
+
+  bool WritesMemory() const {
+    const auto& header = *reinterpret_cast<const isa::ProgramHeader*>(program->bytes().data());
+    return std::ranges::any_of(std::span(header.instructions(), header.instruction_count),
+                               [](const isa::Instruction& instruction) {
+                                 return instruction.opcode >= isa::Opcode::kWrite;
+                               });
   }
 
   // Only the first call for a capsule counts.

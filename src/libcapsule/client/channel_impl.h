@@ -6,7 +6,9 @@
 // Each stay in a SentDatagram is an attempt. A retransmission repeats the datagram's sender ID and
 // sequence number, to the same switch, so all the copies of an attempt execute at most once.
 // Invariant: unless it is idempotent, a capsule starts another attempt only after the switch has
-// stated that no copy of the last one was or will be executed.
+// stated that no copy of the last one was or will be executed. An idempotent one that writes
+// memory neither starts another attempt nor completes with a reply while a copy can still execute,
+// unless it bypasses the switch.
 #pragma once
 
 #include <absl/container/inlined_vector.h>

@@ -156,7 +156,8 @@ bool Channel::Impl::CheckOverdueCapsule(uint32_t slot_index, TimePoint now) {
   const Duration retry_interval =
       options_.retry_interval * (1 << std::min<int>(progress.unanswered_count, 2));
   const bool needs_new_attempt =
-      may_have_executed ? progress.idempotent && (has_moved || !datagram.is_in_flight) &&
+      may_have_executed ? progress.idempotent &&
+                              (!datagram.is_in_flight || (has_moved && !slot.WritesMemory())) &&
                               now >= datagram.first_send_time + retry_interval
                         : has_moved;
   const bool bypasses = ShouldBypass(slot);
