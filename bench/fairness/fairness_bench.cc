@@ -4,6 +4,7 @@
 // Usage: fairness_bench [call] [alone] [fanout] [programs] [flood] [merged=RATE] [single=RATE]
 // The last two send RATE datagrams/s by UDP without congestion control: full ones by GSO, or one
 // capsule in each send.
+// `fairness_bench rebalance` instead times the relief of a switch that long programs saturate.
 #include <absl/strings/numbers.h>
 #include <fmt/core.h>
 #include <sys/epoll.h>
@@ -217,10 +218,46 @@ void RunCase(Client& client, std::string_view name, std::span<const int> cores) 
   fmt::print("\n");
 }
 
+// Two tenants on one of two idle switches start to send, together under 500,000 capsules/s.
+void MeasureRebalancing() {
+  const auto cluster = LocalCluster::Start({.switch_count = 2, .allocator_count = 1}).value();
+  const auto client = Client::Connect(cluster->GetClientOptions()).value();
+  for (const uint32_t rate_per_s : {20'000, 100'000, 240'000}) {
+    const Load load{2, rate_per_s, 0, MakeLongPrograms()};
+    Tenant first(*client, 0);
+    Tenant second(*client, 0);
+    const auto get_switch_id = [](const Tenant& tenant) {
+      return tenant.allocation.GetInfo().switch_id;
+    };
+    CAPSULE_CHECK(client->MoveAllocation(second.allocation.GetInfo().id, get_switch_id(first)).ok(),
+                  "the move failed");
+    std::this_thread::sleep_for(kRunDuration);
+    const TimePoint start = Clock::now();
+    std::jthread first_sender(SendAtRate, std::ref(first), std::cref(load));
+    std::jthread second_sender(SendAtRate, std::ref(second), std::cref(load));
+    while (get_switch_id(first) == get_switch_id(second) && Clock::now() < start + kRunDuration) {
+      std::this_thread::sleep_for(std::chrono::milliseconds(1));
+    }
+    fmt::print("2 x {} capsules/s: {} after {} ms; ", rate_per_s,
+               get_switch_id(first) == get_switch_id(second) ? "no move" : "moved",
+               (Clock::now() - start) / std::chrono::milliseconds(1));
+    first_sender.join();
+    second_sender.join();
+    std::ranges::sort(first.latencies_us);
+    fmt::print("{} answered/s, p50 {:.0f} us\n",
+               (first.latencies_us.size() + second.latencies_us.size()) / kRunDuration.count(),
+               first.latencies_us.at(first.latencies_us.size() / 2));
+  }
+}
+
 }  // namespace
 }  // namespace capsule
 
 int main(int argc, char** argv) {
+  if (argc == 2 && std::string_view(argv[1]) == "rebalance") {
+    capsule::MeasureRebalancing();
+    return 0;
+  }
   const auto tenant_cores = capsule::ReserveCores(capsule::ListAvailableCores().size() - 2);
   CAPSULE_CHECK(tenant_cores != nullptr && tenant_cores->cores.size() >= 2, "too few free cores");
   const auto cluster =

@@ -6,6 +6,6 @@ capsule_add_test(allocator_test
   SOURCES admission_test.cc change_test.cc detection_time_test.cc failover_test.cc
           failure_test.cc fleet_fixture.cc
           ledger_test.cc move_test.cc operations_test.cc relocation_test.cc
-          resize_merger_test.cc rollback_test.cc stored_format_test.cc switch_filler_test.cc
+          rebalancing_test.cc resize_merger_test.cc rollback_test.cc stored_format_test.cc switch_filler_test.cc
           usage_test.cc
   DEPENDS capsule_allocator_test_support)

@@ -136,5 +136,19 @@ TEST_F(FairSchedulerTest, FullPoolDropsTheOldestDatagramsOfTheLongestQueue) {
   EXPECT_TRUE(std::ranges::is_sorted(numbers.at(1)));
 }
 
+TEST_F(FairSchedulerTest, ReportsTheTimeOfCapsulesOnceAndChargesJobsOnlyAsDebt) {
+  for (const uint32_t tenant_id : {1, 1, 2})
+    scheduler_.AdmitToSharedBatch(tenant_id, kDatagramBytes);
+  scheduler_.ChargeTenant(1, microseconds(5));
+  scheduler_.ChargeJob(2, microseconds(100));
+  scheduler_.EndTurn(microseconds(30));
+  EXPECT_EQ(scheduler_.recent_used_time(), microseconds(35));
+  EXPECT_EQ(scheduler_.TakeUsedTime(1), microseconds(25));
+  EXPECT_EQ(scheduler_.TakeUsedTime(2), microseconds(10));
+  EXPECT_EQ(scheduler_.TakeUsedTime(2), Duration::zero());
+  EXPECT_TRUE(scheduler_.AdmitToSharedBatch(1, kDatagramBytes));
+  EXPECT_FALSE(scheduler_.AdmitToSharedBatch(2, kDatagramBytes));
+}
+
 }  // namespace
 }  // namespace capsule::dataplane

@@ -97,6 +97,7 @@ bool SimulatedSwitch::RunSlice() {
       outgoing.recipient = {datagram->peer.ip, node_address().port};
       outgoing.message.set_replica_message(datagram->bytes.data(), datagram->bytes.size());
     }
+    job->TakeUsedTimes([this](uint32_t id) { return std::exchange(used_times_[id], {}); });
     core_.HandleFinishedJob(now_, std::move(job));
     Poll();
   } else {
@@ -109,6 +110,7 @@ TestReply SimulatedSwitch::Execute(const wire::Target& target, const Program& pr
                                    std::span<const Word> arguments) {
   wire::SendBuffer request({}, 1);
   ++datagram_sequence_;
+  used_times_[target.tenant_id] += capsule_cost_;
   request.numbering() = {sender_id_, datagram_sequence_,
                          /*first_unacknowledged=*/datagram_sequence_};
   request.AppendCapsule(target, 1, program, arguments);

@@ -54,6 +54,12 @@ class SimulatedSwitch {
   // Runs one slice of one job. Returns false if there is none, or if the packet thread hangs.
   bool RunSlice();
   void set_packet_thread_hangs(bool hangs) { packet_thread_hangs_ = hangs; }
+  // What each capsule counts as in the tenant's used time.
+  void set_capsule_cost(Duration cost) { capsule_cost_ = cost; }
+  void SignalLoad() {
+    core_.HandleLoad();
+    Poll();
+  }
   void StepWallClock(int64_t step_us) { wall_offset_us_ += step_us; }
 
   TestReply Execute(const wire::Target& target, const Program& program,
@@ -81,6 +87,8 @@ class SimulatedSwitch {
   const uint64_t sender_id_ = pipeline_.OpenSender(/*tenant_id=*/0);
   uint64_t datagram_sequence_ = 0;
   int64_t wall_offset_us_ = 0;
+  Duration capsule_cost_{0};
+  std::map<uint32_t, Duration> used_times_;
   SwitchCore core_;
   std::deque<std::unique_ptr<pipeline::Job>> jobs_;
   bool packet_thread_hangs_ = false;

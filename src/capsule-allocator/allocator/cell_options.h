@@ -32,7 +32,7 @@ struct CellOptions {
   std::function<uint64_t()> generate_random;
   // The wall clock, in milliseconds since 1970. Used for events, token expiry and recovery.
   std::function<int64_t()> get_unix_time_ms;
-  // A switch below this packet rate is never relieved by rebalancing. Infinity turns it off.
+  // A switch above this packet rate is relieved by rebalancing even if it is not saturated.
   double rebalance_min_packets_per_s = 500'000;
 };
 

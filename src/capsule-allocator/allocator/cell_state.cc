@@ -180,6 +180,8 @@ size_t CellState::GrantBlocks(const Record& record) {
                                  .may_leave_cell = FindCellConfinement(record) == nullptr,
                                  .racks = GetAutomaticMoveRacks(record, residency->rack()),
                                  .packets_per_s = residency == &target ? GetPacketRate(record) : 0};
+    if (residency == &target)
+      resident.core_share = GetAllocationTraffic(record.id()).core_share.value_or(0);
     block_count += resident.CountBlocks();
     memory_.SetResident(residency->host().switch_id(), record.id(), std::move(resident));
   }
@@ -286,19 +288,19 @@ void CellState::ApplyNewestPolicy(Record& record) const {
 void CellState::RecordTraffic(const proto::Report& report) {
   const SwitchId switch_id = report.switch_id();
   const uint64_t generation = switches_.at(switch_id).generation();
-  switch_traffic_[switch_id].AddSample(context_.now, generation, report.counters());
-  switch_traffic_[switch_id].residence_counts = report.residence_counts();
-  switch_traffic_[switch_id].certificate_expiry_unix_s = report.certificate_expiry_unix_s();
+  switch_traffic_[switch_id].AddSwitchSample(context_.now, generation, report);
+  memory_.SetHasDelays(switch_id, switch_traffic_[switch_id].has_delays);
   for (const auto& sample : report.traffic()) allocation_traffic_.prefetch(sample.allocation_id());
   for (const proto::AllocationTraffic& sample : report.traffic()) {
     const auto entry = allocation_traffic_.find(sample.allocation_id());
     if (entry == allocation_traffic_.end()) continue;
     auto& [primary_generation, is_moving, traffic] = entry->second;
     if (primary_generation != generation) continue;
-    const std::optional<double> previous_rate = traffic.packets_per_s;
-    traffic.AddSample(context_.now, generation, sample.counters());
-    if (!is_moving && traffic.packets_per_s != previous_rate) {
-      memory_.SetPacketRate(switch_id, entry->first, traffic.packets_per_s.value_or(0));
+    const std::pair previous_load(traffic.packets_per_s, traffic.core_share);
+    traffic.AddSample(context_.now, generation, sample.counters(), sample.core_share());
+    if (!is_moving && std::pair(traffic.packets_per_s, traffic.core_share) != previous_load) {
+      memory_.SetLoad(switch_id, entry->first, traffic.packets_per_s.value_or(0),
+                      traffic.core_share.value_or(0));
     }
   }
 }

@@ -49,12 +49,20 @@ void Maintenance::ApplyTenantPolicy(uint32_t tenant_id) {
 }
 
 void Maintenance::RebalanceSwitch(SwitchId switch_id) {
-  const double min_rate = context_.options.rebalance_min_packets_per_s;
-  if (state_.GetSwitchTraffic(switch_id).GetSustainedRate() <= min_rate) return;
-  // A moving allocation's rate counts at its destination, so each plan sees the earlier ones.
+  const Traffic& traffic = state_.GetSwitchTraffic(switch_id);
+  if (traffic.saturated_report_count >= kSaturatedReportCount) {
+    MoveLoadAway(switch_id, kMinSaturatedCoreShare, placement::LoadMetric::kCoreShare);
+  } else if (const double min_rate = context_.options.rebalance_min_packets_per_s;
+             traffic.GetSustainedRate() > min_rate) {
+    MoveLoadAway(switch_id, min_rate, placement::LoadMetric::kPacketRate);
+  }
+}
+
+void Maintenance::MoveLoadAway(SwitchId switch_id, double min_load, placement::LoadMetric metric) {
+  // A moving allocation's load counts at its destination, so each plan sees the earlier ones.
   while (state_.allocations().GetSwitchUsage(switch_id).waiting_ids.size() <
          kMaxConcurrentRebalanceMoves) {
-    const auto move = placement::PlanRebalance(state_.memory(), switch_id, min_rate);
+    const auto move = placement::PlanRebalance(state_.memory(), switch_id, min_load, metric);
     if (!move) return;
     context_.RecordEvent("rebalance", "allocation {:x} moves from switch {} to switch {}",
                          move->allocation_id, move->source, move->destination);

@@ -3,6 +3,7 @@
 #pragma once
 
 #include "allocator/cell_state.h"
+#include "placement/planner.h"
 
 namespace capsule::allocator {
 
@@ -21,6 +22,7 @@ class Maintenance {
  private:
   void DeleteExpiredAllocations(SwitchId switch_id);
   void RebalanceSwitch(SwitchId switch_id);
+  void MoveLoadAway(SwitchId switch_id, double min_load, placement::LoadMetric metric);
   void ExpireTokens();
 
   Context& context_;

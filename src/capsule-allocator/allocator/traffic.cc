@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "allocator_limits/limits.h"
+
 namespace capsule::allocator {
 namespace {
 
@@ -9,43 +11,59 @@ namespace {
 constexpr double kSmoothingS = 2;
 // Reports that were delayed and arrive together would give absurd rates.
 constexpr double kMinSampleIntervalS = 0.1;
-// A rate that decays below this becomes 0, and then no longer changes.
-constexpr double kIdlePacketsPerS = 0.01;
+// A value that decays below this becomes 0, and then no longer changes.
+constexpr double kIdleValue = 0.01;
 
 uint64_t CountCapsules(const proto::TrafficCounters& counters) {
   return counters.executed() + counters.faulted() + counters.throttled() + counters.deferred();
 }
 
-double SmoothRate(std::optional<double> previous_rate, uint64_t count, double interval_s) {
-  const double rate = static_cast<double>(count) / interval_s;
-  const double previous = previous_rate.value_or(rate);
-  const double smoothed = previous + (rate - previous) * std::min(1.0, interval_s / kSmoothingS);
-  return count == 0 && smoothed < kIdlePacketsPerS ? 0 : smoothed;
+double SmoothValue(std::optional<double> previous_value, double value, double interval_s) {
+  const double previous = previous_value.value_or(value);
+  const double smoothed = previous + (value - previous) * std::min(1.0, interval_s / kSmoothingS);
+  return value == 0 && smoothed < kIdleValue ? 0 : smoothed;
+}
+
+// The clamp makes the average follow a lasting change at once.
+void UpdateEstimate(std::optional<double>& estimate, std::array<double, 3>& recent_values,
+                    double value, double interval_s) {
+  std::shift_right(recent_values.begin(), recent_values.end(), 1);
+  recent_values[0] = value;
+  const auto [min_value, max_value] = std::ranges::minmax(recent_values);
+  estimate = std::clamp(SmoothValue(estimate, value, interval_s), min_value, max_value);
 }
 
 }  // namespace
 
 void Traffic::AddSample(TimePoint now, uint64_t sample_generation,
-                        const proto::TrafficCounters& sample) {
+                        const proto::TrafficCounters& sample, double sample_core_share) {
   const bool is_comparable = sample_generation == generation &&
                              sample.executed() >= counters.executed() &&
                              sample.throttled() >= counters.throttled();
   if (!is_comparable || CountCapsules(sample) != CountCapsules(counters)) activity_time = now;
   const double interval_s = std::chrono::duration<double>(now - sample_time).count();
   if (is_comparable && interval_s >= kMinSampleIntervalS) {
-    const uint64_t executed_count = sample.executed() - counters.executed();
-    std::shift_right(recent_rates.begin(), recent_rates.end(), 1);
-    recent_rates[0] = static_cast<double>(executed_count) / interval_s;
-    // The clamp makes the average follow a lasting change at once.
-    const auto [min_rate, max_rate] = std::ranges::minmax(recent_rates);
-    packets_per_s =
-        std::clamp(SmoothRate(packets_per_s, executed_count, interval_s), min_rate, max_rate);
-    throttled_per_s =
-        SmoothRate(throttled_per_s, sample.throttled() - counters.throttled(), interval_s);
+    const auto executed_count = static_cast<double>(sample.executed() - counters.executed());
+    const auto throttled_count = static_cast<double>(sample.throttled() - counters.throttled());
+    UpdateEstimate(packets_per_s, recent_rates, executed_count / interval_s, interval_s);
+    UpdateEstimate(core_share, recent_core_shares, sample_core_share, interval_s);
+    throttled_per_s = SmoothValue(throttled_per_s, throttled_count / interval_s, interval_s);
   }
   counters = sample;
   sample_time = now;
   generation = sample_generation;
+}
+
+void Traffic::AddSwitchSample(TimePoint now, uint64_t sample_generation,
+                              const proto::Report& report) {
+  double share = 0;
+  for (const proto::AllocationTraffic& sample : report.traffic()) share += sample.core_share();
+  AddSample(now, sample_generation, report.counters(), share);
+  residence_counts = report.residence_counts();
+  certificate_expiry_unix_s = report.certificate_expiry_unix_s();
+  has_delays = report.delayed_fraction() >= kSaturatedDelayedFraction;
+  const bool is_saturated = share >= (has_delays ? kMinSaturatedCoreShare : kSaturatedCoreShare);
+  saturated_report_count = is_saturated ? saturated_report_count + 1 : 0;
 }
 
 }  // namespace capsule::allocator

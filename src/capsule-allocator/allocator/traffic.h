@@ -7,7 +7,7 @@
 #include <optional>
 
 #include "base/timing.h"
-#include "capsule/types.pb.h"
+#include "capsule/node.pb.h"
 
 namespace capsule::allocator {
 
@@ -17,18 +17,25 @@ struct Traffic {
   // Only of a switch.
   google::protobuf::RepeatedField<uint64_t> residence_counts;
   int64_t certificate_expiry_unix_s = 0;
+  bool has_delays = false;
+  // Of the last reports in a row.
+  uint32_t saturated_report_count = 0;
   // Smoothed. Absent before the second sample.
   std::optional<double> packets_per_s;
   std::optional<double> throttled_per_s;
+  std::optional<double> core_share;
   // Of the last sample intervals, newest first.
   std::array<double, 3> recent_rates{};
+  std::array<double, 3> recent_core_shares{};
   // No earlier than the last capsule, or the last change of the allocation.
   TimePoint activity_time;
   // Of the last sample. Counters of different generations cannot be compared.
   TimePoint sample_time;
   uint64_t generation = 0;
 
-  void AddSample(TimePoint now, uint64_t sample_generation, const proto::TrafficCounters& sample);
+  void AddSample(TimePoint now, uint64_t sample_generation, const proto::TrafficCounters& sample,
+                 double sample_core_share);
+  void AddSwitchSample(TimePoint now, uint64_t sample_generation, const proto::Report& report);
   // A burst that is shorter than two sample intervals does not raise it to its own rate.
   double GetSustainedRate() const { return std::ranges::min(recent_rates); }
 };

@@ -125,6 +125,14 @@ inline constexpr Duration kForwardingCheckInterval = std::chrono::milliseconds(1
 inline constexpr Duration kCellResendInterval = std::chrono::milliseconds(100);
 // Each move costs its source a share of the packet thread's time.
 inline constexpr size_t kMaxConcurrentRebalanceMoves = 4;
+// A switch is saturated if its capsules take kSaturatedCoreShare of a core. On a shared core it is
+// saturated from kMinSaturatedCoreShare on, if it delays kSaturatedDelayedFraction of its
+// datagrams.
+inline constexpr double kSaturatedCoreShare = 0.85;
+inline constexpr double kMinSaturatedCoreShare = 0.2;
+inline constexpr double kSaturatedDelayedFraction = 0.05;
+// The consecutive reports of saturation that start rebalancing. One burst can span two.
+inline constexpr uint32_t kSaturatedReportCount = 3;
 
 // ---- Filling an added switch ----
 

@@ -26,7 +26,7 @@ void FairScheduler::EndTurn(Duration shared_cost) {
   for (const uint32_t tenant_id : turn_ids_) {
     Account& account = accounts_[tenant_id];
     if (account.shared_bytes > 0)
-      account.debt += shared_cost * account.shared_bytes / shared_bytes_;
+      ChargeAccount(account, shared_cost * account.shared_bytes / shared_bytes_);
     if (!account.is_backlogged) account.debt = std::max(account.debt - kQuantum, Duration::zero());
     account.debt = std::min(account.debt, kMaxDebt);
     if (account.debt > Duration::zero()) MarkBacklogged(tenant_id, account);
@@ -73,6 +73,12 @@ void FairScheduler::EndSlice(const Slice& slice, size_t byte_count, Duration cos
   account.is_backlogged = false;
   account.debt = Duration::zero();
   backlogged_ids_.erase(backlogged_ids_.begin() + --next_index_);
+}
+
+Duration FairScheduler::TakeUsedTime(uint32_t tenant_id) {
+  recent_used_time_ = {};
+  const auto entry = accounts_.find(tenant_id);
+  return entry == accounts_.end() ? Duration::zero() : std::exchange(entry->second.used_time, {});
 }
 
 void FairScheduler::RemoveIdleAccounts() {

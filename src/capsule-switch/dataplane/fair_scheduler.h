@@ -64,7 +64,9 @@ class FairScheduler {
   void EnqueueDatagram(uint32_t tenant_id, const wire::Datagram& datagram);
 
   // For time that only this tenant caused, such as a send.
-  void ChargeTenant(uint32_t tenant_id, Duration cost) { GetAccountOfTurn(tenant_id).debt += cost; }
+  void ChargeTenant(uint32_t tenant_id, Duration cost) {
+    ChargeAccount(GetAccountOfTurn(tenant_id), cost);
+  }
   // For a slice of a memory job. The tenant's capsules get that much less time.
   void ChargeJob(uint32_t tenant_id, Duration cost) { GetAccountOfTurn(tenant_id).debt += cost; }
   // For each send that this turn leaves to later ones.
@@ -100,6 +102,11 @@ class FairScheduler {
   // call.
   void RemoveIdleAccounts();
 
+  // Returns what the tenant's capsules have been charged since the last call for that tenant.
+  Duration TakeUsedTime(uint32_t tenant_id);
+  // What all capsules have been charged since the last call of TakeUsedTime.
+  Duration recent_used_time() const { return recent_used_time_; }
+
   // A short datagram costs more than its bytes.
   static size_t GetChargedBytes(size_t byte_count) { return byte_count + 32; }
   uint64_t drop_count() const { return drop_count_; }
@@ -108,6 +115,7 @@ class FairScheduler {
   struct Account {
     // The time that the tenant has used beyond its quanta.
     Duration debt{0};
+    Duration used_time{0};
     uint32_t quantum_bytes = kInitialQuantumBytes;
     uint32_t shared_bytes = 0;
     uint32_t pending_send_count = 0;
@@ -126,6 +134,11 @@ class FairScheduler {
     if (!std::exchange(account.is_in_turn, true)) turn_ids_.push_back(tenant_id);
     return account;
   }
+  void ChargeAccount(Account& account, Duration cost) {
+    account.debt += cost;
+    account.used_time += cost;
+    recent_used_time_ += cost;
+  }
   void MarkBacklogged(uint32_t tenant_id, Account& account) {
     if (!std::exchange(account.is_backlogged, true)) backlogged_ids_.push_back(tenant_id);
   }
@@ -134,6 +147,7 @@ class FairScheduler {
   // The tenants that were admitted or charged in this turn.
   std::vector<uint32_t> turn_ids_;
   uint64_t shared_bytes_ = 0;
+  Duration recent_used_time_{0};
   // In round-robin order, which continues at `next_index_`.
   std::vector<uint32_t> backlogged_ids_;
   size_t next_index_ = 0;

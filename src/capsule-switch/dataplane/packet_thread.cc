@@ -32,6 +32,8 @@ constexpr Duration kMaxTimeBetweenYields = std::chrono::microseconds(150);
 // slept with nothing to do.
 constexpr Duration kProgressLifetime = std::chrono::milliseconds(10);
 constexpr Duration kSleepingProgressLifetime = std::chrono::milliseconds(450);
+// See HasUnreportedLoad.
+constexpr Duration kSignaledUsedTime = std::chrono::milliseconds(30);
 
 uint64_t GenerateNonceSeed() {
   std::random_device device;
@@ -106,6 +108,7 @@ class PacketThread::Loop {
       flood_threads_.ExecuteSubmitted([this](Batch& batch) { traffic_.ExecuteBatch(batch); });
       flood_queues_.ReleaseQuietQueues(now);
       RunJobs();
+      SignalLoad();
       turn_time_.store(now, std::memory_order_relaxed);
       if (device_ != nullptr) {
         // A device cannot wake the thread.
@@ -169,6 +172,8 @@ class PacketThread::Loop {
       }
       if (progress == pipeline::Job::Progress::kFinished) {
         if (const auto datagram = node->job->GetDatagram()) socket_->SendDatagram(*datagram);
+        node->job->TakeUsedTimes(
+            [this](uint32_t id) { return traffic_.scheduler().TakeUsedTime(id); });
         finished_jobs_.Push(std::move(node));
         has_finished_job = true;
       } else {
@@ -178,6 +183,13 @@ class PacketThread::Loop {
     job_time_budget_.EndRound(now, !running_jobs_.empty());
     if (flood_queues_.class_count() > 0) flood_queues_.SetKnownTokens(ListKnownTokens(pipeline_));
     if (has_finished_job) job_finished_.Signal();
+  }
+
+  void SignalLoad() {
+    const bool is_loaded = traffic_.scheduler().recent_used_time() >= kSignaledUsedTime;
+    if (is_loaded == has_unreported_load_.load(std::memory_order_relaxed)) return;
+    has_unreported_load_ = is_loaded;
+    if (is_loaded) job_finished_.Signal();
   }
 
   pipeline::Job::Progress RunTurn(pipeline::Job& job) {
@@ -201,6 +213,7 @@ class PacketThread::Loop {
   const EventDescriptor job_finished_;
   JobQueue submitted_jobs_;
   JobQueue finished_jobs_;
+  std::atomic<bool> has_unreported_load_ = false;
   std::atomic<bool> is_stopping_ = false;
   std::atomic<bool> is_sleeping_ = false;
   std::atomic<TimePoint> turn_time_ = TimePoint();
@@ -262,6 +275,8 @@ TimePoint PacketThread::GetTurnTime() const {
 }
 
 int PacketThread::finished_job_descriptor() const { return loop_->job_finished_.descriptor(); }
+
+bool PacketThread::HasUnreportedLoad() const { return loop_->has_unreported_load_; }
 
 void PacketThread::SetLeaseDeadline(TimePoint deadline) { loop_->lease_deadline_ = deadline; }
 

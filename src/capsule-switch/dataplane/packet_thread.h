@@ -54,6 +54,9 @@ class PacketThread {
   // An eventfd that becomes readable when a job finishes. Call TakeFinishedJob until it returns
   // null, which also resets the descriptor.
   int finished_job_descriptor() const;
+  // Capsules have taken 30 ms since a job last took the used times. That signals the descriptor
+  // too.
+  bool HasUnreportedLoad() const;
 
   // True if the thread has just completed a turn, or has gone to sleep in the last 450 ms and no
   // datagram waits.

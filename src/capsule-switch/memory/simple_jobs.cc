@@ -35,9 +35,14 @@ bool RemoveJob::RunWithinBudget(pipeline::Pipeline& pipeline, SliceBudget& /*bud
   return true;
 }
 
-InspectionJob::InspectionJob(std::vector<AllocationId> allocation_ids)
-    : allocation_ids_(std::move(allocation_ids)) {
+InspectionJob::InspectionJob(std::vector<AllocationId> allocation_ids, bool takes_used_times)
+    : allocation_ids_(std::move(allocation_ids)), takes_used_times_(takes_used_times) {
   entries_.reserve(allocation_ids_.size());
+}
+
+void InspectionJob::TakeUsedTimes(UsedTimeSource take_used_time) {
+  if (!takes_used_times_) return;
+  for (Entry& entry : entries_) entry.tenant_used_time = take_used_time(entry.bounds.tenant_id);
 }
 
 bool InspectionJob::RunWithinBudget(pipeline::Pipeline& pipeline, SliceBudget& budget) {

@@ -55,9 +55,14 @@ class InspectionJob final : public SlicedJob {
   struct Entry {
     pipeline::Bounds bounds;
     CapsuleCounts counters;
+    // The tenant's first entry has all of its time.
+    Duration tenant_used_time{0};
   };
 
-  explicit InspectionJob(std::vector<AllocationId> allocation_ids = {});
+  explicit InspectionJob(std::vector<AllocationId> allocation_ids = {},
+                         bool takes_used_times = false);
+
+  void TakeUsedTimes(UsedTimeSource take_used_time) override;
 
   const CapsuleCounts& switch_counters() const { return switch_counters_; }
   const std::vector<Entry>& entries() const { return entries_; }
@@ -66,6 +71,7 @@ class InspectionJob final : public SlicedJob {
   bool RunWithinBudget(pipeline::Pipeline& pipeline, SliceBudget& budget) override;
 
   std::vector<AllocationId> allocation_ids_;
+  const bool takes_used_times_;
   size_t next_index_ = 0;
   CapsuleCounts switch_counters_;
   std::vector<Entry> entries_;

@@ -56,6 +56,11 @@ void SwitchCore::HandleFinishedJob(TimePoint now, std::unique_ptr<pipeline::Job>
   context_.effects.FinishJob(std::move(job));
 }
 
+void SwitchCore::HandleLoad() {
+  if (next_traffic_time_ == TimePoint::max()) return;
+  next_traffic_time_ = std::min(next_traffic_time_, sample_time_ + kBusyTrafficInterval);
+}
+
 Effects SwitchCore::Poll(TimePoint now) {
   SetTime(now);
   const TimePoint driver_time = PollDrivers();
@@ -133,7 +138,7 @@ void SwitchCore::HandleInspect(Address sender, uint64_t call_id) {
     const std::vector<uint32_t> used_blocks = context_.block_owners.ListUsedBlocks();
     inspection.mutable_used_blocks()->Add(used_blocks.begin(), used_blocks.end());
   };
-  context_.effects.AddJob(MakeInspectionJob(), send_inspection);
+  context_.effects.AddJob(MakeInspectionJob(/*takes_used_times=*/false), send_inspection);
 }
 
 void SwitchCore::SendTenantLog(Address recipient, uint64_t call_id) {
@@ -171,20 +176,24 @@ TimePoint SwitchCore::PollTraffic() {
     proto::Report& report = AddReport(*leader_);
     *report.mutable_counters() = ConvertCounters(job->switch_counters());
     context_.tenant_counters.FinishReport(job->entries(), report);
-    for (const memory::InspectionJob::Entry& entry : job->entries()) {
+    const std::vector<float> shares =
+        load_meter_.ComputeCoreShares(job->entries(), sample_interval_);
+    for (auto share = shares.begin(); const memory::InspectionJob::Entry& entry : job->entries()) {
       proto::AllocationTraffic& traffic = *report.add_traffic();
       traffic.set_allocation_id(entry.bounds.allocation_id);
       *traffic.mutable_counters() = ConvertCounters(entry.counters);
+      traffic.set_core_share(*share++);
     }
   }
   if (context_.now + kTrafficAdvance >= next_traffic_time_) {
     next_traffic_time_ = TimePoint::max();
     context_.tenant_counters.StartReport();
     context_.effects.AddJob(
-        MakeInspectionJob(), [this](std::unique_ptr<memory::InspectionJob> job) {
+        MakeInspectionJob(/*takes_used_times=*/true),
+        [this](std::unique_ptr<memory::InspectionJob> job) {
           const uint64_t executed_count = job->switch_counters().executed;
-          const std::chrono::duration<double> interval =
-              context_.now - std::exchange(sample_time_, context_.now);
+          sample_interval_ = context_.now - std::exchange(sample_time_, context_.now);
+          const std::chrono::duration<double> interval = sample_interval_;
           const auto added_count = static_cast<double>(
               executed_count - std::exchange(sampled_executed_count_, executed_count));
           const bool is_busy = added_count > kBusyPacketsPerS * interval.count();
@@ -195,11 +204,11 @@ TimePoint SwitchCore::PollTraffic() {
   return next_traffic_time_;
 }
 
-std::unique_ptr<memory::InspectionJob> SwitchCore::MakeInspectionJob() const {
+std::unique_ptr<memory::InspectionJob> SwitchCore::MakeInspectionJob(bool takes_used_times) const {
   std::vector<AllocationId> allocation_ids;
   allocation_ids.reserve(drivers_.size());
   for (const auto& [allocation_id, driver] : drivers_) allocation_ids.push_back(allocation_id);
-  return std::make_unique<memory::InspectionJob>(std::move(allocation_ids));
+  return std::make_unique<memory::InspectionJob>(std::move(allocation_ids), takes_used_times);
 }
 
 proto::Report& SwitchCore::AddReport(Address recipient) {

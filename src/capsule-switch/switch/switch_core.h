@@ -20,6 +20,7 @@
 #include "switch/allocation_driver.h"
 #include "switch/effects.h"
 #include "switch/liveness.h"
+#include "switch/load_meter.h"
 
 namespace capsule::control {
 
@@ -36,6 +37,8 @@ class SwitchCore {
 
   void HandleMessage(TimePoint now, Address sender, proto::NodeMessage message);
   void HandleFinishedJob(TimePoint now, std::unique_ptr<pipeline::Job> job);
+  // The packet thread is loaded, so the next traffic report is due as on a busy switch.
+  void HandleLoad();
 
   Effects Poll(TimePoint now);
 
@@ -53,7 +56,7 @@ class SwitchCore {
   AllocationDriver* ActivateDriver(AllocationId allocation_id);
   TimePoint PollDrivers();
   TimePoint PollTraffic();
-  std::unique_ptr<memory::InspectionJob> MakeInspectionJob() const;
+  std::unique_ptr<memory::InspectionJob> MakeInspectionJob(bool takes_used_times) const;
   proto::Report& AddReport(Address recipient);
   proto::Heartbeat MakeHeartbeat() const;
 
@@ -80,7 +83,9 @@ class SwitchCore {
   TimePoint next_traffic_time_ = TimePoint::max();
   // Of the last traffic report.
   TimePoint sample_time_;
+  Duration sample_interval_{0};
   uint64_t sampled_executed_count_ = 0;
+  LoadMeter load_meter_;
   // Counters that wait for the next poll.
   std::unique_ptr<memory::InspectionJob> traffic_job_;
 };

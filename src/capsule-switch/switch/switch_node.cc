@@ -8,6 +8,7 @@
 
 #include "base/status.h"
 #include "security/crypto.h"
+#include "switch_limits/limits.h"
 
 namespace capsule::control {
 namespace {
@@ -15,6 +16,19 @@ namespace {
 int64_t ReadWallOffsetUs() {
   const Duration wall_time = std::chrono::system_clock::now().time_since_epoch();
   return (wall_time - Clock::now().time_since_epoch()) / std::chrono::microseconds(1);
+}
+
+float ComputeDelayedFraction(const port::ResidenceHistogram::Counts& before,
+                             const port::ResidenceHistogram::Counts& after) {
+  float total_count = 0;
+  float delayed_count = 0;
+  for (uint32_t index = 0; index < after.size(); ++index) {
+    const auto count = static_cast<float>(after[index] - before[index]);
+    total_count += count;
+    if (index > port::ResidenceHistogram::GetBucketIndex(kDelayedResidence.count()))
+      delayed_count += count;
+  }
+  return delayed_count / std::max(total_count, 1.F);
 }
 
 }  // namespace
@@ -90,6 +104,7 @@ void SwitchNode::WaitForFinishedJobs() {
           if (LivenessThread::IsOwnJob(*job)) continue;
           core_.HandleFinishedJob(Clock::now(), std::move(job));
         }
+        if (packet_thread_->HasUnreportedLoad()) core_.HandleLoad();
         PollCore();
       });
 }
@@ -130,9 +145,11 @@ void SwitchNode::SendMessages(std::vector<OutgoingMessage> messages, bool holds_
   }
 }
 
-void SwitchNode::PublishTraffic(proto::Report& report) const {
+void SwitchNode::PublishTraffic(proto::Report& report) {
   const port::ResidenceHistogram::Counts counts = packet_thread_->GetResidenceHistogram();
   report.mutable_residence_counts()->Assign(counts.begin(), counts.end());
+  report.set_delayed_fraction(
+      ComputeDelayedFraction(std::exchange(residence_counts_, counts), counts));
   report.set_certificate_expiry_unix_s(certificate_expiry_unix_s_);
   if (load_file_.is_open()) {
     WriteLoadSample(load_file_, report.switch_id(), {Clock::now(), report.counters().executed()});

@@ -53,12 +53,14 @@ class SwitchNode {
   void PollCore();
   void SendMessages(std::vector<OutgoingMessage> messages, bool holds_report);
   // Completes a periodic report, and tells the launcher the load.
-  void PublishTraffic(proto::Report& report) const;
+  void PublishTraffic(proto::Report& report);
   void LogReport(const proto::Report& report);
 
   const uint64_t incarnation_;
   FileDescriptor load_file_;
   int64_t certificate_expiry_unix_s_ = 0;
+  // At the last periodic report.
+  port::ResidenceHistogram::Counts residence_counts_{};
   std::unique_ptr<MessageBus> bus_;
   std::unique_ptr<dataplane::PacketThread> packet_thread_;
   SwitchCore core_;

@@ -1,6 +1,8 @@
 // Control work that runs on the packet thread, in slices between batches of capsules.
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <optional>
 
 #include "pipeline/pipeline.h"
@@ -23,6 +25,11 @@ class Job {
 
   // What the packet thread sends from the data socket as soon as the job has finished.
   virtual std::optional<wire::Datagram> GetDatagram() const { return std::nullopt; }
+
+  // Returns the time that the tenant's capsules have taken since the last call for that tenant.
+  using UsedTimeSource = absl::FunctionRef<Duration(uint32_t tenant_id)>;
+  // The packet thread calls it as soon as the job has finished.
+  virtual void TakeUsedTimes(UsedTimeSource /*take_used_time*/) {}
 
   // Tenants take turns, however many jobs each has. The switch's own jobs have 0.
   uint32_t tenant_id() const { return tenant_id_; }

@@ -4,6 +4,15 @@
 #include <utility>
 
 namespace capsule::placement {
+namespace {
+
+// `sign` is 1 or -1.
+void AddLoad(SwitchMemory& memory, const Resident& resident, double sign) {
+  memory.packets_per_s = std::max(0.0, memory.packets_per_s + sign * resident.packets_per_s);
+  memory.core_share = std::max(0.0, memory.core_share + sign * resident.core_share);
+}
+
+}  // namespace
 
 bool RackFilter::Accepts(uint32_t rack) const {
   return (allowed.empty() || std::ranges::count(allowed, rack) > 0) &&
@@ -23,7 +32,7 @@ void CellMemory::SetResident(SwitchId switch_id, AllocationId allocation_id, Res
   SwitchMemory& memory = switches_.at(switch_id);
   memory.free_blocks.SetReservedCounts({});
   resident.ForEachBlock([&](BlockId block) { memory.free_blocks.Grant(block); });
-  memory.packets_per_s += resident.packets_per_s;
+  AddLoad(memory, resident, 1);
   memory.residents[allocation_id] = std::move(resident);
   ApplyReservations(switch_id);
 }
@@ -35,21 +44,23 @@ uint32_t CellMemory::RemoveResident(SwitchId switch_id, AllocationId allocation_
   if (entry == memory->residents.end()) return 0;
   const Resident& resident = entry->second;
   const uint32_t block_count = resident.CountBlocks();
-  memory->packets_per_s = std::max(0.0, memory->packets_per_s - resident.packets_per_s);
+  AddLoad(*memory, resident, -1);
   resident.ForEachBlock([&](BlockId block) { memory->free_blocks.Release(block); });
   memory->residents.erase(entry);
   ApplyReservations(switch_id);
   return block_count;
 }
 
-void CellMemory::SetPacketRate(SwitchId switch_id, AllocationId allocation_id,
-                               double packets_per_s) {
+void CellMemory::SetLoad(SwitchId switch_id, AllocationId allocation_id, double packets_per_s,
+                         double core_share) {
   SwitchMemory* memory = switches_.Find(switch_id);
   if (memory == nullptr) return;
   const auto entry = memory->residents.find(allocation_id);
   if (entry == memory->residents.end()) return;
-  const double previous = std::exchange(entry->second.packets_per_s, packets_per_s);
-  memory->packets_per_s = std::max(0.0, memory->packets_per_s - previous + packets_per_s);
+  AddLoad(*memory, entry->second, -1);
+  entry->second.packets_per_s = packets_per_s;
+  entry->second.core_share = core_share;
+  AddLoad(*memory, entry->second, 1);
 }
 
 void CellMemory::AddReservation(AllocationId neighbor_id, const Reservation& reservation) {
@@ -124,8 +135,10 @@ CellMemory CellMemory::CopySettled() const {
 CellMemory CellMemory::CopyWithoutResidents() const {
   CellMemory copy;
   for (const auto& [id, memory] : switches_) {
-    copy.switches_.FindOrInsert(id) = {
-        memory.rack, memory.accepts_placements, memory.packets_per_s, {}, memory.free_blocks};
+    copy.switches_.FindOrInsert(id) = {memory.rack,          memory.accepts_placements,
+                                       memory.packets_per_s, memory.core_share,
+                                       memory.has_delays,    {},
+                                       memory.free_blocks};
   }
   return copy;
 }

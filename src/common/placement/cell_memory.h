@@ -36,6 +36,8 @@ struct Resident {
   // Where the planner may move it.
   RackFilter racks;
   double packets_per_s = 0;
+  // The fraction of a core that its capsules take.
+  double core_share = 0;
 
   uint32_t CountBlocks() const { return layout.blocks().size() + retired_blocks.size(); }
 
@@ -50,8 +52,11 @@ struct SwitchMemory {
   uint32_t rack = 0;
   // False when down or draining. Residents may still resize in place.
   bool accepts_placements = false;
-  // The sum over `residents`.
+  // The sums over `residents`.
   double packets_per_s = 0;
+  double core_share = 0;
+  // Its capsules wait, whether for its own tenants or for other work on its core.
+  bool has_delays = false;
   // The order of iteration varies between processes, so no plan may depend on it.
   absl::flat_hash_map<AllocationId, Resident> residents;
   FreeBlocks free_blocks;
@@ -79,7 +84,11 @@ class CellMemory {
   void SetResident(SwitchId switch_id, AllocationId allocation_id, Resident resident);
   // The next two do nothing for an unknown resident. This one returns the blocks released.
   uint32_t RemoveResident(SwitchId switch_id, AllocationId allocation_id);
-  void SetPacketRate(SwitchId switch_id, AllocationId allocation_id, double packets_per_s);
+  void SetLoad(SwitchId switch_id, AllocationId allocation_id, double packets_per_s,
+               double core_share);
+  void SetHasDelays(SwitchId switch_id, bool has_delays) {
+    switches_.at(switch_id).has_delays = has_delays;
+  }
 
   void AddReservation(AllocationId neighbor_id, const Reservation& reservation);
   // Returns false if `neighbor_id` has none.

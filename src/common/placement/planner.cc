@@ -23,7 +23,7 @@ constexpr double kNegligiblePacketsPerS = 10'000;
 // mean.
 constexpr double kRateWeight = 0.25;
 
-// Rebalancing starts above this multiple of the mean rate, and must cut the peak to this fraction.
+// Rebalancing starts above this multiple of the mean load, and must cut the peak to this fraction.
 constexpr double kRebalanceThreshold = 1.25;
 constexpr double kRebalanceMaxPeakRatio = 0.95;
 
@@ -51,11 +51,16 @@ bool CanReceive(SwitchId id, const SwitchMemory& candidate, const Demand& demand
          CanFit(candidate.free_blocks.stage_counts(), demand.block_counts, {});
 }
 
-double ComputeMeanRate(const CellMemory& memory) {
+// Of a switch or a resident.
+double GetLoad(const auto& subject, LoadMetric metric) {
+  return metric == LoadMetric::kPacketRate ? subject.packets_per_s : subject.core_share;
+}
+
+double ComputeMeanLoad(const CellMemory& memory, LoadMetric metric) {
   double total = 0;
   double count = 0;
   for (const auto& [id, candidate] : memory.switches()) {
-    total += candidate.packets_per_s;
+    total += GetLoad(candidate, metric);
     count += candidate.accepts_placements ? 1 : 0;
   }
   return total / std::max(count, 1.0);
@@ -64,7 +69,8 @@ double ComputeMeanRate(const CellMemory& memory) {
 // The best switch, other than `excluded`, that has room for the whole of `demand`.
 std::optional<SwitchId> ChooseSwitch(const CellMemory& memory, const Demand& demand,
                                      std::optional<SwitchId> excluded) {
-  const double rate_unit = std::max(ComputeMeanRate(memory), kNegligiblePacketsPerS);
+  const double rate_unit =
+      std::max(ComputeMeanLoad(memory, LoadMetric::kPacketRate), kNegligiblePacketsPerS);
   // A busy request weighs the rate of a switch more than an idle one does.
   const double rate_weight = kRateWeight * (1 + 4 * demand.packets_per_s / rate_unit);
   const uint32_t block_count = SumBlocks(demand);
@@ -360,22 +366,23 @@ std::optional<Eviction> PlanEviction(const CellMemory& memory, const Demand& dem
   return std::move(best->first);
 }
 
-std::optional<Move> PlanRebalance(const CellMemory& memory, SwitchId source,
-                                  double min_packets_per_s) {
+std::optional<Move> PlanRebalance(const CellMemory& memory, SwitchId source, double min_load,
+                                  LoadMetric metric) {
   const SwitchMemory& host = memory.switches().at(source);
-  const double peak = host.packets_per_s;
-  if (peak <= std::max(min_packets_per_s, kRebalanceThreshold * ComputeMeanRate(memory))) {
+  const double peak = GetLoad(host, metric);
+  if (peak <= std::max(min_load, kRebalanceThreshold * ComputeMeanLoad(memory, metric))) {
     return std::nullopt;
   }
-  // Each move lowers the larger rate of the two switches, so no sequence of moves repeats a state.
+  // Each move lowers the larger load of the two switches, so no sequence of moves repeats a state.
   double best_peak = kRebalanceMaxPeakRatio * peak;
   std::optional<Move> best;
   for (const auto& [id, resident] : host.residents) {
-    if (!memory.IsMovable(id, resident) || peak - resident.packets_per_s > best_peak) continue;
+    const double load = GetLoad(resident, metric);
+    if (!memory.IsMovable(id, resident) || peak - load > best_peak) continue;
     const Demand demand = GetCurrentDemand(resident);
     for (const auto& [destination, candidate] : memory.switches()) {
-      const double new_peak =
-          std::max(peak - resident.packets_per_s, candidate.packets_per_s + resident.packets_per_s);
+      if (metric == LoadMetric::kCoreShare && candidate.has_delays) continue;
+      const double new_peak = std::max(peak - load, GetLoad(candidate, metric) + load);
       const bool is_better =
           new_peak < best_peak || (best && new_peak == best_peak && id < best->allocation_id);
       if (!is_better || !CanReceive(destination, candidate, demand)) continue;

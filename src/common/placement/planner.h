@@ -78,10 +78,12 @@ struct Eviction {
 std::optional<Eviction> PlanEviction(const CellMemory& memory, const Demand& demand,
                                      bool may_export);
 
-// One move off `source`, if it carries more than `min_packets_per_s`, is well above the mean, and
-// the move leaves both switches clearly below its rate. Repeated plans never oscillate while rates
-// are steady.
-std::optional<Move> PlanRebalance(const CellMemory& memory, SwitchId source,
-                                  double min_packets_per_s);
+enum class LoadMetric : uint8_t { kPacketRate, kCoreShare };
+
+// One move off `source`, if its load exceeds `min_load`, is well above the mean, and the move
+// leaves both switches clearly below that load. Repeated plans never oscillate while loads are
+// steady. With kCoreShare, a switch that has delays receives nothing.
+std::optional<Move> PlanRebalance(const CellMemory& memory, SwitchId source, double min_load,
+                                  LoadMetric metric = LoadMetric::kPacketRate);
 
 }  // namespace capsule::placement
