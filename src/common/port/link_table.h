@@ -104,10 +104,9 @@ class LinkTable {
     }
   }
 
-  // Prefetches the frame of a typical request that goes where the last datagram went.
-  void PrefetchLastLink() const {
-    constexpr size_t kTypicalRequestBytes = 240;
-    if (last_link_ != nullptr) last_link_->writer.PrefetchFrame(kTypicalRequestBytes);
+  // Prefetches the frame of a datagram that goes where the last one went.
+  void PrefetchLastLink(size_t datagram_bytes) const {
+    if (last_link_ != nullptr) last_link_->writer.PrefetchFrame(datagram_bytes);
   }
 
   size_t link_count() const { return links_.size(); }

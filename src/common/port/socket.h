@@ -80,7 +80,7 @@ class Socket final : public wire::DatagramSink {
   // send a doorbell for the first datagram after each Receive.
   int GetDescriptor();
 
-  void PrefetchOutput() const { links_.PrefetchLastLink(); }
+  void PrefetchOutput(size_t datagram_bytes) const { links_.PrefetchLastLink(datagram_bytes); }
   void PrefetchOutput(Address peer, size_t datagram_bytes) const {
     if (const Link* link = links_.FindWritableLink({wire::PackAddress(peer)}))
       link->writer.PrefetchFrame(datagram_bytes);

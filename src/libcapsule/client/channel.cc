@@ -158,7 +158,7 @@ Channel::~Channel() {
 void Channel::PrefetchPoll() const {
   if (impl_->IsInherited()) return;
   impl_->socket().PrefetchInput();
-  if (impl_->HasOpenBatch()) impl_->socket().PrefetchOutput();
+  if (impl_->HasOpenBatch()) impl_->socket().PrefetchOutput(impl_->EstimateDatagramBytes());
 }
 
 bool Channel::NeedsPoll(TimePoint now) {

@@ -63,6 +63,10 @@ class alignas(64) Channel::Impl {
   bool SubmitInChild(const Request& request);
 
   bool HasOpenBatch() const { return next_batch_deadline_ != TimePoint::max(); }
+  size_t EstimateDatagramBytes() const {
+    constexpr size_t kTypicalRecordBytes = 112;
+    return kTypicalRecordBytes + last_program_bytes_;
+  }
   bool HasCompletions() const { return completed_count_ > 0; }
   size_t pending_count() const { return slots_.used_count(); }
   const ChannelCounters& counters() const { return counters_; }
@@ -210,6 +214,8 @@ class alignas(64) Channel::Impl {
   uint32_t completed_count_ = 0;
   // Of destinations.
   uint32_t blocked_count_ = 0;
+  uint16_t last_program_bytes_ = 0;
+  // delivered_completions_ has been used more recently than completions_.
   bool has_delivered_ = false;
   bool has_retained_replies_ = false;
 

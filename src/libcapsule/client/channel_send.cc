@@ -40,6 +40,7 @@ uint32_t Channel::Impl::Submit(client::Route& route, const Program& program,
   slot.tag = request.tag;
   slot.route = &route;
   slot.program = &program;
+  last_program_bytes_ = program.bytes().size();
   if (route.owner().IsInherited()) [[unlikely]] {
     CompleteWithoutReply(slot_index, Outcome::kInherited);
     return slot_index;
