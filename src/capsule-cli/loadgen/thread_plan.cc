@@ -17,7 +17,7 @@ constexpr TrafficCost kSwitchCost = {0.3e-6, 23e-6};
 // With sockets for each tenant, a batch holds about one capsule.
 constexpr TrafficCost kUdpWorkerCost = {18e-6, 0};
 constexpr TrafficCost kUdpSwitchCost = {8e-6, 0};
-constexpr TrafficCost kRingWorkerCost = {1e-6, 0};
+constexpr TrafficCost kRingWorkerCost = {1.4e-6, 0};
 constexpr TrafficCost kRingSwitchCost = {0.5e-6, 0};
 // The switch sends doorbells, and the tenants receive those and each other's.
 constexpr TrafficCost kEpollWorkerCost = {8e-6, 0};
@@ -70,6 +70,8 @@ double EstimatePeakLoad(const Workload& workload, uint32_t switch_count, Traffic
 // allocators. 0: the control plane shares the switches' cores.
 size_t CountControlCores(const Workload& workload, double worker_load, double switch_load,
                          size_t core_count) {
+  // One more for the generator's control calls.
+  if (workload.fleet.control_core_count > 0) return workload.fleet.control_core_count + 1;
   if (!workload.generator.separate_control_cores) return 0;
   if (core_count <= kMaxSmallMachineCoreCount) {
     return worker_load <= kMaxLoadForSmallMachineSplit ? core_count / 2 : 0;
@@ -153,8 +155,10 @@ ThreadPlan PlanThreads(const Workload& workload, uint32_t switch_count, uint32_t
   const uint32_t fixed_count = workload.fleet.switch_core_count;
   const uint32_t control_count =
       std::min<uint32_t>(CountControlCores(workload, load, switch_load, free_count),
-                         free_count - std::min(fixed_count, free_count));
-  plan.client_core_count = std::lround(control_count * kClientCoreFraction);
+                         free_count - std::min(std::max(fixed_count, 1U), free_count));
+  plan.client_core_count = workload.fleet.control_core_count > 0
+                               ? std::min(control_count, 1U)
+                               : std::lround(control_count * kClientCoreFraction);
   free_count -= control_count;
   // For the workers and at least one switch core.
   const uint32_t usable_count =

@@ -55,6 +55,7 @@ FleetConfig ReadFleet(const TomlReader& table) {
       table.GetInteger("allocators", fleet.allocator_count, 1, kMaxAllocatorCount);
   fleet.cell_count = table.GetInteger("cells", fleet.cell_count, 1, fleet.rack_count);
   fleet.switch_core_count = table.GetInteger("switch_cores", 0U, 1, 1024);
+  fleet.control_core_count = table.GetInteger("control_cores", 0U, 1, 1024);
   fleet.switch_arguments = table.GetStrings("switch_arguments");
   return fleet;
 }

@@ -47,6 +47,7 @@ struct FleetConfig {
   uint32_t cell_count = 0;
   // 0: chosen from the rate and the number of cores.
   uint32_t switch_core_count = 0;
+  uint32_t control_core_count = 0;
   std::vector<std::string> switch_arguments;
 };
 
