@@ -107,6 +107,16 @@ Two races remain after the question, and each has a guard. The tenant may be mad
 creation compares the record's revision. The first copy may reach the cell later than the question, so a copy that finds
 its tenant deleted when it is about to answer enters itself in the record.
 
+## Updates that stopped halfway
+
+A tenant update is atomic in the tenant's record, but allocations have a copy of the policy, which the call then sent to the
+cells. Rereading that path found two faults:
+
+| Fault | Now | Rejected |
+|---|---|---|
+| If the replica died in between, `tenant show` said `suspended` while the tenant's capsules ran, until the next update | The leader of each cell sends it the changed records once a second, and all updated ones in each new term | One transaction over the record and every cell, which would bypass the cells' leaders |
+| The call returned at the cell's commit, so a capsule sent after `tenant suspend` could run | It waits for the switches that answer | Waiting for silent ones too, which would keep a credential rotation from returning |
+
 ## Stale reads of tenants
 
 etcd 3.4.23 can answer a linearizable read with old data after a pause (etcd issue 20418), which would let a

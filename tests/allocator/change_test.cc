@@ -286,6 +286,21 @@ TEST(ChangeTest, AnOperatorDoesNotWaitBehindTheOwnersBacklog) {
   EXPECT_LT(fleet.RunChange(resize).allocation().version(), 10);
 }
 
+TEST(ChangeTest, ASuspensionIsAnsweredOnceTheSwitchEnforcesIt) {
+  RunningFleet fleet;
+  const proto::Allocation allocation = fleet.Create(100);
+  fleet.draw_link_delays = [](const auto&, const auto&) {
+    return std::vector<Duration>{milliseconds(20)};
+  };
+  proto::CellRequest suspension = MakeOperatorRequest();
+  *suspension.mutable_tenant() = MakeTenant(1);
+  suspension.mutable_tenant()->set_suspended(true);
+  suspension.set_tenant_revision(2);
+  suspension.mutable_apply_tenant();
+  EXPECT_OK(GetStatus(fleet.Run(suspension)));
+  EXPECT_EQ(fleet.Increment(allocation), std::nullopt);
+}
+
 TEST(ChangeTest, AShrinkOfAKeyedTableReportsItsEvictions) {
   RunningFleet fleet;
   proto::CellRequest create = MakeCreate(2, 2);

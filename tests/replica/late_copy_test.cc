@@ -164,6 +164,26 @@ TEST_F(LateCopyTest, AClearThatPrecededItsAllocationOrEpochDoesNotRunLater) {
   });
 }
 
+TEST_F(LateCopyTest, AStoredUpdateReachesTheSwitchesAlthoughItsReplicaCrashed) {
+  const Allocation allocation = client().CreateAllocation(MakeSpec(1)).value();
+  WaitForEveryMember();
+  const uint32_t follower_id = cluster().ResolveTarget("allocator:leader").value().at(0).id % 3 + 1;
+  const auto stub = MakeStub(follower_id);
+  const std::jthread caller([&] {
+    proto::UpdateTenantRequest request;
+    request.set_request_id(GenerateRequestId());
+    request.set_name("default");
+    request.set_suspended(true);
+    proto::TenantCredential response;
+    stub->UpdateTenant(MakeContext().get(), request, &response);
+  });
+  // The replica tells the cells only after it has waited for the other replicas' caches.
+  ASSERT_TRUE(WaitUntil([&] { return client().ListTenants().value().at(0).suspended; }));
+  InjectFaultInto(FaultKind::kKill, {follower_id});
+  const std::optional<Notice> notice = client().WaitForNotice(std::chrono::seconds(15));
+  EXPECT_THAT(notice, testing::Optional(testing::Field(&Notice::kind, NoticeKind::kUnreachable)));
+}
+
 TEST_F(LateCopyTest, ConcurrentTenantCallsAreAtomic) {
   const auto first = Connect("", 1);
   const auto second = Connect("", 2);

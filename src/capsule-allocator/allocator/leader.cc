@@ -259,11 +259,8 @@ std::optional<proto::CellResponse> Leader::Dispatch(RequestHandle handle, Reques
   }
   if (request.has_tenant()) state_.ObservePolicy(request.tenant(), request.tenant_revision());
   if (request.has_apply_tenant()) {
-    maintenance_.ApplyTenantPolicy(request.tenant().id());
-    proto::CellResponse response;
-    response.set_tenant_words(
-        state_.allocations().GetTenantUsage(request.tenant().id()).word_count);
-    return response;
+    ApplyTenantPolicy(handle, request.tenant().id());
+    return std::nullopt;
   }
   absl::StatusOr<RequestIdentity> identity = IdentifyRequest(request);
   if (!identity.ok()) return MakeResponse(identity.status());
@@ -272,6 +269,20 @@ std::optional<proto::CellResponse> Leader::Dispatch(RequestHandle handle, Reques
     StartChange(*std::move(identity), std::move(request));
   }
   return std::nullopt;
+}
+
+void Leader::ApplyTenantPolicy(RequestHandle handle, uint32_t tenant_id) {
+  maintenance_.ApplyTenantPolicy(tenant_id);
+  std::set<SwitchId> switch_ids;
+  for (const AllocationId id : state_.allocations().GetTenantUsage(tenant_id).ids) {
+    const RecordPointer record = state_.allocations().Find(id);
+    for (const proto::Residency* residency : ListResidencies(*record)) {
+      switch_ids.insert(residency->host().switch_id());
+    }
+  }
+  ledger_.RunAfterCommit([this, handle, switch_ids = std::move(switch_ids)] {
+    barrier_.RunAfterConfirmations(switch_ids, [this, handle] { context_.Respond(handle, {}); });
+  });
 }
 
 void Leader::StartChange(RequestIdentity identity, Request request) {

@@ -56,6 +56,7 @@ class Leader {
   void AdvanceAllocation(AllocationId id);
   // Absent for a request that is answered later.
   std::optional<proto::CellResponse> Dispatch(RequestHandle handle, proto::CellRequest request);
+  void ApplyTenantPolicy(RequestHandle handle, uint32_t tenant_id);
   void StartChange(RequestIdentity identity, proto::CellRequest request);
   absl::Status DescribeHalt() const;
   proto::CellResponse DescribeCell();

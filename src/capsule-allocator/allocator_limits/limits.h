@@ -217,6 +217,7 @@ inline constexpr Duration kTenantPollInterval = std::chrono::milliseconds(150);
 inline constexpr Duration kTenantCacheLease = std::chrono::milliseconds(250);
 // kTenantCacheLease on any clock is less than this on any other.
 inline constexpr Duration kTenantCacheLeaseWait = kTenantCacheLease * 112 / 100;
+inline constexpr Duration kPolicyReconciliationInterval = std::chrono::seconds(1);
 // The number of switches that get a copy of each changed tenant record.
 inline constexpr size_t kTenantLogCopyCount = 12;
 inline constexpr Duration kTenantLogReadTimeout = std::chrono::seconds(2);

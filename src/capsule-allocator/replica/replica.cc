@@ -115,6 +115,7 @@ void Replica::CreateComponents() {
   request_times_.emplace(*store_, *clock_);
   tenant_log_.emplace(fleet, secrets_, *bus_, *host_, *router_);
   tenants_.emplace(io_context_, *store_, fleet);
+  policy_reconciler_.emplace(*host_, *router_, *tenants_);
   orphan_collector_.emplace(io_context_, *router_, *tenants_);
   mirror_.emplace(io_context_, *router_,
                   std::bind_front(&OrphanCollector::ScheduleCheck, &*orphan_collector_));
@@ -171,6 +172,7 @@ Task<void> Replica::StartCells(std::optional<BackupFile> backup) {
                   std::bind_front(&TenantChangeLog::Append, &*tenant_log_));
   request_times_->Start();
   SpawnTask(io_context_, clock_->SynchronizeForever());
+  SpawnTask(io_context_, policy_reconciler_->RunForever());
   SpawnTask(io_context_, observer_->RefreshForever());
   SpawnTask(bus_loop_.io_context(),
             MaintainStandbyConnections(options_.fleet, options_.id, *message_bus_));

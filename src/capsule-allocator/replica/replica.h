@@ -25,6 +25,7 @@
 #include "replica/leader_balancer.h"
 #include "replica/member_report_exchange.h"
 #include "replica/orphan_collector.h"
+#include "replica/policy_reconciler.h"
 
 namespace capsule::replica {
 
@@ -112,6 +113,7 @@ class Replica {
   std::optional<RequestTimes> request_times_;
   std::optional<TenantChangeLog> tenant_log_;
   std::optional<TenantDirectory> tenants_;
+  std::optional<PolicyReconciler> policy_reconciler_;
   std::optional<SwitchDirectory> switches_;
   std::optional<MemoryRelay> relay_;
   std::optional<AllocationApi> allocation_api_;

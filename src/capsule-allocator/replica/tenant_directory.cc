@@ -304,17 +304,26 @@ ResultTask<proto::TenantRecord> TenantDirectory::Apply(TenantChange change, Time
   co_return *std::move(record);
 }
 
-ResultTask<proto::TenantList> TenantDirectory::List() {
+ResultTask<std::vector<TenantRecordPointer>> TenantDirectory::ListRecords() {
   CAPSULE_CO_RETURN_IF_ERROR(check_store_());
   const absl::StatusOr<store::KeyRange> range =
       co_await ReadPrefixThroughLog(store_, kTenantKeyPrefix);
   if (!range.ok()) co_return MakeStoreUnavailableError(range.status());
-  proto::TenantList list;
+  std::vector<TenantRecordPointer> records;
   for (const store::KeyValue& entry : range->entries) {
     CAPSULE_CO_ASSIGN_OR_RETURN(auto record,
                                 ParseRecord<proto::TenantRecord>(entry.key, entry.value));
-    if (record.has_tenant()) *list.add_tenants() = std::move(*record.mutable_tenant());
+    if (!record.has_tenant()) continue;
+    record.clear_requests();
+    records.push_back(std::make_shared<const proto::TenantRecord>(std::move(record)));
   }
+  co_return records;
+}
+
+ResultTask<proto::TenantList> TenantDirectory::List() {
+  CAPSULE_CO_ASSIGN_OR_RETURN(const auto records, co_await ListRecords());
+  proto::TenantList list;
+  for (const TenantRecordPointer& record : records) *list.add_tenants() = record->tenant();
   co_return list;
 }
 

@@ -69,7 +69,10 @@ class TenantDirectory {
   // Returns the record as the first copy of the request left it, once no replica caches an older
   // one. ABORTED, which is not stored: `checked_tenant_id` or `expected_revision` is outdated.
   ResultTask<proto::TenantRecord> Apply(TenantChange change, TimePoint deadline);
-  // In name order.
+  // Rises within kTenantPollInterval of each update or deletion of a tenant. 0 before the first.
+  uint64_t cache_generation() const { return cache_generation_; }
+  // Both are in name order.
+  ResultTask<std::vector<TenantRecordPointer>> ListRecords();
   ResultTask<proto::TenantList> List();
   // For a store that has lost writes: another replica may reserve this replica's IDs again.
   void DiscardReservedIds() { last_used_id_ = last_reserved_id_; }

@@ -1,0 +1,78 @@
+// Brings the allocations of the cells that this replica leads in line with their tenants' records.
+//
+// A tenant update stores the record and then tells the cells, and its replica can crash in between.
+// A new leader also knows only the policies in its allocations, so it can grant a create that was
+// authorized before the update.
+#pragma once
+
+#include <map>
+
+#include "allocator_limits/limits.h"
+#include "replica/caller.h"
+#include "replica/cell_router.h"
+
+namespace capsule::replica {
+
+// Front-end thread only.
+class PolicyReconciler {
+ public:
+  PolicyReconciler(const CellHost& host, CellRouter& router, TenantDirectory& tenants)
+      : host_(host), router_(router), tenants_(tenants) {}
+
+  Task<void> RunForever() {
+    while (true) {
+      co_await SleepFor(kPolicyReconciliationInterval);
+      const absl::Status status = co_await RefreshRecords();
+      if (!status.ok()) continue;
+      const std::vector<uint32_t> cells = host_.ListLedCells();
+      for (const uint32_t cell : cells) co_await ReconcileCell(cell);
+    }
+  }
+
+ private:
+  // What one term of a cell has been told.
+  struct Progress {
+    uint64_t term = 0;
+    // By tenant ID.
+    std::map<uint32_t, uint64_t> revisions{};
+  };
+
+  Task<absl::Status> RefreshRecords() {
+    const uint64_t generation = tenants_.cache_generation();
+    if (generation == generation_ || host_.ListLedCells().empty()) co_return absl::OkStatus();
+    CAPSULE_CO_ASSIGN_OR_RETURN(records_, co_await tenants_.ListRecords());
+    generation_ = generation;
+    std::erase_if(records_,
+                  [](const TenantRecordPointer& record) { return record->revision() == 1; });
+    co_return absl::OkStatus();
+  }
+
+  Task<void> ReconcileCell(uint32_t cell) {
+    Progress& progress = progress_[cell];
+    if (const uint64_t term = host_.GetLeader(cell).term; term != progress.term) progress = {term};
+    for (const TenantRecordPointer& record : records_) {
+      uint64_t& revision = progress.revisions[record->tenant().id()];
+      if (revision == record->revision()) continue;
+      Caller caller = MakeOperatorCaller();
+      caller.tenant = record;
+      proto::CellRequest request = MakeCellRequest(caller);
+      request.set_cell(cell);
+      request.mutable_apply_tenant();
+      const auto response = co_await router_.Call(request, caller.deadline);
+      if (!response.ok()) co_return;
+      revision = record->revision();
+    }
+  }
+
+  const CellHost& host_;
+  CellRouter& router_;
+  TenantDirectory& tenants_;
+  // Of the tenants that have ever been updated, as of the directory's cache generation
+  // `generation_`.
+  std::vector<TenantRecordPointer> records_;
+  uint64_t generation_ = 0;
+  // By cell.
+  std::map<uint32_t, Progress> progress_;
+};
+
+}  // namespace capsule::replica
