@@ -12,7 +12,7 @@ show the direction of a change, not its size. The targets are not yet confirmed 
 | Opens 4,096 watches of 3,000 long records and does not read | 8 GiB in 8 s | 125 MiB |
 | The same with 8 MB snapshots | 8 GiB | 56 MiB |
 | Opens 20,000 idle connections to each allocator | New clients and the operator are locked out | 1,064 descriptors, 81 MiB; both get in |
-| Creates one-word allocations under a quota of 10,240 words | They take every block | 80 blocks |
+| Creates one-word allocations under a quota of 10,240 words | They take every block | 592 blocks |
 | Moves between two switches that allow 50,000 capsules/s each | Ten times the limit | 101,841/s on both together |
 
 `build/bin/hostile_tenant_bench` floods each method in turn. Its targets are no election, allocators
@@ -31,6 +31,19 @@ under 512 MiB, and a neighbor's resize and snapshot p99 under 50 ms.
 
 The bus's message limit did rise, from 16 to 24 MiB, for another reason: by calculation, 10,240
 allocations with 64 endpoints each make a complete `Configure` of 19 MB, which could never be sent.
+
+### What a quota counts
+
+The first fix counted whole blocks. That broke programs written for quotas in requested words: under a quota of 1,000 words,
+an array of 1,000 was refused, and under one of 10 every array was.
+
+| A quota counts | Blocks for one-word arrays under a quota of 10,240 | Refuses what the first release granted |
+|---|---|---|
+| Requested words | 10,240, a whole switch | Never |
+| Whole blocks | 80 | Whenever a tenant fills its quota with sizes that are no multiples of 128 |
+| **Requested words, and padding beyond 65,536 words** | 592 | Only with over 516 arrays |
+
+The allowance is 0.1% of a cell of 48 switches. Billing still counts whole blocks.
 
 ## What each change gained
 

@@ -24,7 +24,7 @@ struct TenantInfo {
   std::string name{};
   // Assigned by the allocator.
   uint32_t id = 0;
-  // Sum over the tenant's allocations, with each array rounded up to whole blocks. 0: unlimited,
+  // Sum over the tenant's allocations, in requested words; see docs/limits.md. 0: unlimited,
   // but PutTenant then gives a new tenant kDefaultQuotaWords, and leaves that default in force.
   uint64_t quota_words = 0;
   // On each switch, for all the tenant's allocations there. 0: the allocator's default.

@@ -163,26 +163,32 @@ TEST(AdmissionTest, AQuotaCountsRequestsInProgressAndNeverBlocksAShrink) {
   const auto second = fleet.Submit(with_quota(MakeCreate(600), 1024));
   const proto::Allocation allocation = fleet.Wait(first).change().allocation();
   EXPECT_THAT(fleet.Wait(second),
-              FailsWith(StatusCode::kResourceExhausted, "quota of 1024 words, uses 640"));
+              FailsWith(StatusCode::kResourceExhausted, "quota of 1024 words, uses 600"));
   fleet.RunChange(with_quota(MakeResize(allocation, {1024}), 1024));
   EXPECT_THAT(fleet.Run(with_quota(MakeResize(allocation, {1025}), 1024)),
               FailsWith(StatusCode::kResourceExhausted, "quota"));
   fleet.RunChange(with_quota(MakeResize(allocation, {500}), 10));
 
-  proto::CellRequest spread = with_quota(MakeCreate(300), 1024);
+  proto::CellRequest spread = with_quota(MakeCreate(324), 1024);
   spread.set_words_in_other_cells(201);
-  EXPECT_THAT(fleet.Run(spread), FailsWith(StatusCode::kResourceExhausted, "uses 713"));
+  EXPECT_THAT(fleet.Run(spread), FailsWith(StatusCode::kResourceExhausted, "uses 701"));
 }
 
-TEST(AdmissionTest, AQuotaCountsAWholeBlockForEachArray) {
+TEST(AdmissionTest, AQuotaCountsRequestedWordsAndLimitsThePaddingOfBlocks) {
   RunningFleet fleet;
-  const auto create = [&](uint32_t array_count) {
+  const auto create = [&](uint32_t array_count, uint64_t quota_words) {
     proto::CellRequest request = MakeCreate(1, array_count);
-    request.mutable_tenant()->set_quota_words(4 * kBlockWords - 1);
+    request.mutable_tenant()->set_quota_words(quota_words);
     return fleet.Run(request);
   };
-  EXPECT_TRUE(create(3).has_change());
-  EXPECT_THAT(create(1), FailsWith(StatusCode::kResourceExhausted, "uses 384 and asks for 128"));
+  EXPECT_TRUE(create(3, 3).has_change());
+  EXPECT_THAT(create(1, 3), FailsWith(StatusCode::kResourceExhausted, "uses 3 and asks for 1 "));
+  // The quota pays for 4 blocks, and the allowance for padding for 512.
+  constexpr uint64_t kQuotaWords = 5 * kBlockWords - 1;
+  for (int block_count = 3; block_count < 516; block_count += 19)
+    EXPECT_TRUE(create(19, kQuotaWords).has_change());
+  EXPECT_THAT(create(1, kQuotaWords),
+              FailsWith(StatusCode::kResourceExhausted, "uses 516 and asks for 124"));
 }
 
 TEST(AdmissionTest, TheQueueAlternatesBetweenTenants) {

@@ -183,7 +183,7 @@ TEST(ChangeTest, ANewPolicyReachesExistingAllocationsAndAStaleOneDoesNotUndoIt) 
   request.mutable_tenant()->set_allowed_networks(0, "192.0.2.0/24");
   request.set_tenant_revision(5);
   request.mutable_apply_tenant();
-  EXPECT_EQ(fleet.Run(request).tenant_words(), kBlockWords);
+  EXPECT_EQ(fleet.Run(request).tenant_words(), 100);
   fleet.RunFor(milliseconds(10));
   EXPECT_EQ(fleet.Increment(allocation), std::nullopt);
   fleet.RunChange(MakeResize(allocation, {200}));

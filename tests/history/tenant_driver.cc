@@ -22,12 +22,10 @@ std::vector<uint32_t> GetRowCounts(const std::vector<TableSpec>& tables) {
   return row_counts;
 }
 
-// A quota counts whole blocks.
 uint64_t CountWords(const std::vector<TableSpec>& tables, const std::vector<uint32_t>& row_counts) {
   uint64_t word_count = 0;
   for (size_t index = 0; index < tables.size(); ++index) {
-    const uint64_t block_count = (row_counts[index] + kBlockWords - 1) / kBlockWords;
-    word_count += block_count * kBlockWords * tables[index].array_count;
+    word_count += uint64_t{row_counts[index]} * tables[index].array_count;
   }
   return word_count;
 }

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "allocator_limits/limits.h"
+
 namespace capsule::allocator {
 namespace {
 
@@ -34,6 +36,13 @@ bool HaveSameTenantAndSwitches(const Record& left, const Record& right) {
 }
 
 }  // namespace
+
+uint64_t AllocationIndex::Usage::CountQuotaWords(const Tables& removed, const Tables& added) const {
+  const uint64_t granted_word_count =
+      word_count + CountGrantedWords(added) - CountGrantedWords(removed);
+  return std::max(requested_word_count + CountWords(added) - CountWords(removed),
+                  granted_word_count - std::min(granted_word_count, kQuotaPaddingWords));
+}
 
 std::vector<AllocationId> TakeNextIds(const AllocationIdSet& ids, AllocationId& cursor,
                                       size_t max_count) {
@@ -89,7 +98,9 @@ void AllocationIndex::UpdateIndexes(const Record& record, bool is_added, bool ke
   const uint32_t tenant_id = record.tenant().id();
   Usage& tenant = tenants_[tenant_id];
   if (!keeps_ids) UpdateSet(tenant.ids, id, is_added);
-  UpdateCounts(tenant, CountChargedWords(record), is_added);
+  UpdateCounts(tenant, CountChargedWords(record, CountGrantedWords), is_added);
+  const uint64_t requested_word_count = CountChargedWords(record, CountWords);
+  tenant.requested_word_count += is_added ? requested_word_count : -requested_word_count;
   if (tenant.ids.empty()) tenants_.erase(tenant_id);
 
   const bool is_waiting = !IsSettled(record);

@@ -34,7 +34,13 @@ class AllocationIndex {
     AllocationIdSet expiring_ids;
     // For a switch, these two cover the allocations that it is the primary of.
     uint32_t allocation_count = 0;
+    // Requested words for a switch, and granted words for a tenant.
     uint64_t word_count = 0;
+    // Tenant only.
+    uint64_t requested_word_count = 0;
+
+    // What counts toward the tenant's quota, after replacing tables `removed` by tables `added`.
+    uint64_t CountQuotaWords(const Tables& removed = {}, const Tables& added = {}) const;
   };
   enum class GroupKind { kAffinity, kAntiAffinity };
 

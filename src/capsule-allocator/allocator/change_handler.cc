@@ -72,8 +72,7 @@ AttemptResult ChangeHandler::Create(PendingChange& change, Record record) {
   record.set_tenant_revision(request.tenant_revision());
   state_.ApplyNewestPolicy(record);
   CAPSULE_RETURN_IF_ERROR(CheckEndpoints(record));
-  CAPSULE_RETURN_IF_ERROR(
-      CheckQuota(request, record.tenant(), CountGrantedWords(record.spec().tables())));
+  CAPSULE_RETURN_IF_ERROR(CheckQuota(request, record.tenant(), {}, record.spec().tables()));
   record.mutable_operation()->set_creating_term(state_.GetTerm());
   record.set_state(proto::ALLOCATION_STATE_INSTALLING);
   record.set_epoch(1);
@@ -91,10 +90,7 @@ absl::StatusOr<Tables> ChangeHandler::CheckResize(const Request& request,
   }
   Tables tables = ReplaceRowCounts(current, row_counts);
   CAPSULE_RETURN_IF_ERROR(ValidateTables(tables));
-  if (CountGrantedWords(tables) > CountGrantedWords(current)) {
-    CAPSULE_RETURN_IF_ERROR(CheckQuota(request, record.tenant(),
-                                       CountGrantedWords(tables) - CountGrantedWords(current)));
-  }
+  CAPSULE_RETURN_IF_ERROR(CheckQuota(request, record.tenant(), current, tables));
   return tables;
 }
 
@@ -284,16 +280,18 @@ AttemptResult ChangeHandler::FinishInLedger(Record record) {
 }
 
 absl::Status ChangeHandler::CheckQuota(const Request& request, const proto::Tenant& tenant,
-                                       uint64_t added_words) const {
+                                       const Tables& current, const Tables& target) const {
   const uint64_t quota = tenant.quota_words();
-  const uint64_t used_words = state_.allocations().GetTenantUsage(tenant.id()).word_count +
-                              std::min(request.words_in_other_cells(), UINT64_MAX / 2);
-  if (quota == 0 || used_words + added_words <= quota) return absl::OkStatus();
+  const AllocationIndex::Usage& usage = state_.allocations().GetTenantUsage(tenant.id());
+  const uint64_t other_words = std::min(request.words_in_other_cells(), UINT64_MAX / 2);
+  const uint64_t used_words = other_words + usage.CountQuotaWords();
+  const uint64_t target_words = other_words + usage.CountQuotaWords(current, target);
+  if (quota == 0 || target_words <= std::max(quota, used_words)) return absl::OkStatus();
   return MakeError(absl::StatusCode::kResourceExhausted,
-                   "tenant '{}' has a quota of {} words, uses {} and asks for {} more, in blocks "
-                   "of {}; shrink or "
-                   "delete an allocation, or ask the operator for a larger quota",
-                   tenant.name(), quota, used_words, added_words, kBlockWords);
+                   "tenant '{}' has a quota of {} words, uses {} and asks for {} more, including "
+                   "block padding beyond {} words; shrink or delete an allocation, or ask the "
+                   "operator for a larger quota",
+                   tenant.name(), quota, used_words, target_words - used_words, kQuotaPaddingWords);
 }
 
 absl::Status ChangeHandler::CheckEndpoints(const Record& record) const {

@@ -280,8 +280,11 @@ void Leader::ApplyTenantPolicy(RequestHandle handle, uint32_t tenant_id) {
       switch_ids.insert(residency->host().switch_id());
     }
   }
-  ledger_.RunAfterCommit([this, handle, switch_ids = std::move(switch_ids)] {
-    barrier_.RunAfterConfirmations(switch_ids, [this, handle] { context_.Respond(handle, {}); });
+  proto::CellResponse response;
+  response.set_tenant_words(state_.allocations().GetTenantUsage(tenant_id).CountQuotaWords());
+  ledger_.RunAfterCommit([this, handle, response, switch_ids = std::move(switch_ids)] {
+    barrier_.RunAfterConfirmations(
+        switch_ids, [this, handle, response] { context_.Respond(handle, response); });
   });
 }
 

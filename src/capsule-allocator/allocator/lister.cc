@@ -25,7 +25,7 @@ void Lister::Start(RequestHandle handle, const proto::CellRequest& request) {
   } else {
     const AllocationIndex::Usage& usage = index.GetTenantUsage(request.tenant().id());
     for (const AllocationId id : usage.ids) list.records.push_back(index.Find(id));
-    list.response.set_tenant_words(usage.word_count);
+    list.response.set_tenant_words(usage.CountQuotaWords());
   }
   if (list.records.size() > kRecordsPerSlice || !BuildSlice(list))
     lists_.push_back(std::move(list));

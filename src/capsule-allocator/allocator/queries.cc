@@ -100,7 +100,7 @@ proto::CellResponse ListAllocations(CellState& state, const proto::CellRequest& 
       request.is_operator() && !request.has_tenant() ? index.ids() : usage.ids;
   proto::CellResponse response;
   response.set_sequence(sequence);
-  response.set_tenant_words(usage.word_count);
+  response.set_tenant_words(usage.CountQuotaWords());
   proto::AllocationList& list = *response.mutable_allocations();
   size_t record_count = 0;
   size_t byte_count = 0;

@@ -24,10 +24,6 @@ proto::Access MakeAccess(const Record& record) {
   return access;
 }
 
-uint64_t CountGrantedWords(const proto::Table& table, uint32_t row_count) {
-  return uint64_t{placement::CountBlocks(row_count)} * kBlockWords * table.array_count();
-}
-
 }  // namespace
 
 bool IsVisible(const Record& record) {
@@ -89,20 +85,19 @@ uint64_t CountWords(const Tables& tables) {
 
 uint64_t CountGrantedWords(const Tables& tables) {
   uint64_t word_count = 0;
-  for (const proto::Table& table : tables)
-    word_count += CountGrantedWords(table, table.row_count());
+  for (const proto::Table& table : tables) {
+    word_count +=
+        uint64_t{placement::CountBlocks(table.row_count())} * kBlockWords * table.array_count();
+  }
   return word_count;
 }
 
-uint64_t CountChargedWords(const Record& record) {
+uint64_t CountChargedWords(const Record& record, uint64_t (*count_words)(const Tables&)) {
   if (!IsVisible(record) && record.ownership() != Record::OWNERSHIP_IMPORTING) return 0;
-  const uint64_t word_count = CountGrantedWords(record.spec().tables());
+  const Tables& tables = record.spec().tables();
   const RowCounts& target = record.operation().row_counts();
-  uint64_t target_word_count = 0;
-  for (int index = 0; index < target.size(); ++index) {
-    target_word_count += CountGrantedWords(record.spec().tables(index), target[index]);
-  }
-  return std::max(word_count, target_word_count);
+  return std::max(count_words(tables),
+                  target.empty() ? 0 : count_words(ReplaceRowCounts(tables, target)));
 }
 
 std::vector<uint32_t> CountArrayBlocks(const Tables& tables) {

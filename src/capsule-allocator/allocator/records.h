@@ -52,8 +52,8 @@ void CheckRecord(const Record& record);
 uint64_t CountWords(const Tables& tables);
 // With each array rounded up to whole blocks.
 uint64_t CountGrantedWords(const Tables& tables);
-// For the tenant's quota: a resize in progress counts at the larger of its two sizes.
-uint64_t CountChargedWords(const Record& record);
+// Applies one of those two. A resize in progress counts at the larger of its two sizes.
+uint64_t CountChargedWords(const Record& record, uint64_t (*count_words)(const Tables&));
 // One count for each array.
 std::vector<uint32_t> CountArrayBlocks(const Tables& tables);
 

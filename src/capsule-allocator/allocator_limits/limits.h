@@ -89,6 +89,8 @@ inline constexpr size_t kMaxQueueAttemptsPerTick = 32;
 inline constexpr Duration kPendingReleaseTimeout = std::chrono::milliseconds(100);
 // Bounds the planning for one merge.
 inline constexpr size_t kMaxMergedChangeCount = 128;
+// How far the blocks of a tenant in one cell may exceed its quota, which counts requested words.
+inline constexpr uint64_t kQuotaPaddingWords = 65'536;
 inline constexpr int kMaxAllowedRacks = 1024;
 // A page of a list ends at either limit, which keeps it to about 2 ms of the leader's time.
 inline constexpr size_t kMaxPageRecordCount = 1024;

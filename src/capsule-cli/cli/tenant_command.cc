@@ -129,7 +129,7 @@ void AddChangeCommand(CLI::App& parent, Context& context, const char* name, cons
   command.add_option("NAME", options->name, "Tenant name")->check(MakeUtf8Validator())->required();
   command
       .add_option("--quota-words", limits.quota_words,
-                  "Limit on all allocations, with arrays rounded up to blocks; 0: none. A new "
+                  "Limit on all allocations; 0: none. A new "
                   "tenant's default is the memory of one switch")
       ->transform(MakeUnsignedTransform(UINT64_MAX));
   command.add_option("--max-rate", limits.max_packets_per_s, "Capsules/s on each switch")
