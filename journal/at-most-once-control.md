@@ -34,7 +34,9 @@ and three things prevent that:
   allocator that was a year ahead for a minute would have left marks that refuse every call for a year.
 
 Switches and tenant records drop the request with the lowest time, not the one that ran first. A new request
-is then refused only if 1,024 (or 64) newer ones have overtaken it.
+is then refused only if 1,024 (or 64) newer ones have overtaken it. The operator's 1,100 concurrent loads did that to
+each other in about a third of the runs on a busy machine, because the switch queues 16 and the rest were repeated in random
+order. They now wait their turn at the replica, as a tenant's do.
 
 ## IDs without a time
 

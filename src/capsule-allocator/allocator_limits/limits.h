@@ -187,6 +187,9 @@ inline constexpr int kMaxCustomIdsPerBucket = 512;
 inline constexpr std::chrono::milliseconds kClockSynchronizationInterval{400};
 inline constexpr Duration kMemoryCommandTimeout = std::chrono::seconds(1);
 inline constexpr Duration kMemoryCommandRetryDelay = std::chrono::milliseconds(10);
+inline constexpr uint64_t kOperatorCommandQueueCount = 1024;
+// In each queue. As many as a tenant has.
+inline constexpr size_t kOperatorCommandSlotCount = 4;
 // Such a command takes no slot here, so that it does not wait for large ones.
 inline constexpr size_t kMaxSmallCommandBytes = size_t{256} << 10;
 
