@@ -248,8 +248,8 @@ TEST(OperationsTest, VerifyFindsASwitchThatDiffersFromTheLedger) {
   proto::CellRequest request = MakeOperatorRequest();
   request.mutable_verify();
   EXPECT_THAT(fleet.Run(request).verify_result().problems(),
-              testing::ElementsAre(HasSubstr("allocation 1 is not installed"),
-                                   HasSubstr("allocation 4d is not in the ledger"),
+              testing::ElementsAre(HasSubstr("allocation 0000000000000001 is not installed"),
+                                   HasSubstr("allocation 000000000000004d is not in the ledger"),
                                    HasSubstr("used blocks")));
 }
 

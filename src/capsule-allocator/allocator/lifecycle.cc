@@ -107,7 +107,7 @@ void Lifecycle::AdvancePrimary(const Record& record) {
 }
 
 void Lifecycle::HandleRejection(Record record, const std::string& error) {
-  std::string reason = fmt::format("switch {} rejected allocation {:x}: {}",
+  std::string reason = fmt::format("switch {} rejected allocation {:016x}: {}",
                                    record.primary().host().switch_id(), record.id(), error);
   context_.AppendEvent("placement_rejected", reason);
   if (state_.IsUnansweredCreate(record.operation())) {
@@ -133,7 +133,7 @@ void Lifecycle::Complete(Record record, const proto::PlacementStatus& status) {
       const SwitchId switch_id = record.primary().host().switch_id();
       const auto plan = placement::PlanResize(state_.memory(), switch_id, record.id(), demand);
       CAPSULE_CHECK(plan.ok() && plan->switch_id == switch_id && !plan->neighbor_move,
-                    "allocation {:x} cannot shrink on switch {}", record.id(), switch_id);
+                    "allocation {:016x} cannot shrink on switch {}", record.id(), switch_id);
       BeginResizeInPlace(record, target, plan->layout);
       state_.StoreAllocation(std::move(record));
       return;

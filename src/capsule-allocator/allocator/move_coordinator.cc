@@ -197,7 +197,7 @@ void MoveCoordinator::Commit(Record record, uint32_t pause_us) {
 void MoveCoordinator::Resume(Record record, const absl::Status& status) {
   // The Relocator asks one cell after another, and reports only if all refuse.
   if (record.has_primary() && (record.has_operation() || !absl::IsResourceExhausted(status))) {
-    context_.RecordEvent("move_aborted", "allocation {:x} stays on switch {}: {}", record.id(),
+    context_.RecordEvent("move_aborted", "allocation {:016x} stays on switch {}: {}", record.id(),
                          record.primary().host().switch_id(), GetMessage(status));
   }
   RevokeDestination(record, false);

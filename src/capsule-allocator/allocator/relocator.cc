@@ -198,8 +198,9 @@ void Relocator::RecordBlockage(const Record& record, const absl::Status& refusal
   search.neighbor_move_count = 0;
 
   std::string& reason = search.blocked_reason;
-  reason = fmt::format("allocation {:x} fits nowhere: {}; moving other allocations makes no room",
-                       record.id(), GetMessage(refusal));
+  reason =
+      fmt::format("allocation {:016x} fits nowhere: {}; moving other allocations makes no room",
+                  record.id(), GetMessage(refusal));
   if (const char* confinement = FindCellConfinement(record); context_.options.cell_count > 1) {
     reason += confinement == nullptr ? "; no other cell accepts it"
                                      : fmt::format("; it cannot leave the cell: {}", confinement);

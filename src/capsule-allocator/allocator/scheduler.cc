@@ -163,9 +163,10 @@ void Scheduler::AddWaiter(const std::string& key, Entry& entry, AllocationId blo
   if (id != blocker_id) priority = kOtherAllocation;
   std::vector<std::string>& keys = waiting_keys_[blocker_id][priority];
   if (keys.size() >= kMaxWaitersPerAllocation) {
-    return Remove(key, MakeError(absl::StatusCode::kResourceExhausted,
-                                 "{} requests already wait for allocation {:x}; send fewer at once",
-                                 keys.size(), blocker_id));
+    return Remove(key,
+                  MakeError(absl::StatusCode::kResourceExhausted,
+                            "{} requests already wait for allocation {:016x}; send fewer at once",
+                            keys.size(), blocker_id));
   }
   Dequeue(key, entry);
   // A blocked request whose own allocation has become busy is older than that one's waiters.

@@ -166,8 +166,8 @@ void Verifier::CompareAllocations(const Expectation& expectation,
     } else {
       continue;
     }
-    result.add_problems(
-        fmt::format("switch {}: allocation {:x} {}", expectation.switch_id, record->id(), problem));
+    result.add_problems(fmt::format("switch {}: allocation {:016x} {}", expectation.switch_id,
+                                    record->id(), problem));
   }
 }
 
@@ -187,7 +187,7 @@ void Verifier::FindLeaks(const Expectation& expectation, const proto::Inspection
   }
   for (const proto::Placement& placement : inspection.placements()) {
     if (placed_ids.contains(placement.allocation_id())) continue;
-    result.add_problems(fmt::format("switch {}: allocation {:x} is not in the ledger",
+    result.add_problems(fmt::format("switch {}: allocation {:016x} is not in the ledger",
                                     expectation.switch_id, placement.allocation_id()));
   }
   BlockSet used;

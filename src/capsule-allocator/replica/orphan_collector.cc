@@ -34,7 +34,7 @@ Task<absl::Status> OrphanCollector::DeleteIfOrphaned(const MirroredAllocation& a
       co_await tenants_.IsDeleted(allocation.tenant, allocation.tenant_id, deadline));
   if (!is_deleted) co_return absl::OkStatus();
   CAPSULE_CO_RETURN_IF_ERROR(co_await DeleteOrphan(router_, allocation.id, deadline));
-  spdlog::info("deleted allocation {:x} of the deleted tenant '{}'", allocation.id,
+  spdlog::info("deleted allocation {:016x} of the deleted tenant '{}'", allocation.id,
                allocation.tenant);
   co_return absl::OkStatus();
 }

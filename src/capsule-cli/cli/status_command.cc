@@ -76,8 +76,8 @@ std::vector<std::string> AppendTotals(std::vector<std::string> row, const Switch
 }
 
 std::string FormatCells(const FleetInfo& fleet) {
-  Rows rows = {
-      {"CELL", "LEADER", "TERM", "SWITCHES UP", "ALLOCATIONS", "MEMORY", "CAPSULES/S", "QUEUED"}};
+  Rows rows = {{"CELL", "LEADER", "TERM", "SWITCHES UP", "ALLOCATIONS UP", "MEMORY", "CAPSULES/S",
+                "QUEUED"}};
   uint32_t queued_request_count = 0;
   for (const CellInfo& cell : fleet.cells) {
     queued_request_count += cell.queued_request_count;

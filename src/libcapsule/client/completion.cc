@@ -23,7 +23,7 @@ constexpr auto kOutcomeDescriptions = std::to_array<OutcomeDescription>({
     {"sent", Code::kOk, ""},
     {"timeout", Code::kDeadlineExceeded,
      "no reply arrived within the timeout, so the capsule may or may not have executed; check the "
-     "switch, the endpoints and the tenant's allowed networks"},
+     "switch, the endpoints, the tenant's allowed networks and that it is not suspended"},
     {"cancelled", Code::kCancelled,
      "every handle of the allocation was destroyed before the capsule completed"},
     {"lost", Code::kDataLoss,
