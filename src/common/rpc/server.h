@@ -1,5 +1,5 @@
 // A gRPC server that runs on its caller's event loop. It serves unary and server-streaming methods
-// over TLS, without compression.
+// over TLS, without compression. journal/grpc-server.md compares it with grpc++.
 //
 // Use everything here on the thread of the io_context only.
 #pragma once

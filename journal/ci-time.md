@@ -1,0 +1,30 @@
+# The time of CI
+
+`.ci/run` took 1,184 s on 32 idle cores. The aim is 900 s.
+
+| Stage | Seconds | Use of the cores |
+|---|---|---|
+| Release build | 130 | Full |
+| Tests but for the history scenarios | 92 | The longest, 68 s, started last |
+| History scenarios, one at a time | 311 | A few cores |
+| ASan and TSan builds and tests | 244 | 6,400 core-seconds |
+| Safeguard check, then clang-tidy | 400 | The first builds and runs one mutant at a time |
+
+| Option | Estimated gain | Choice |
+|---|---|---|
+| One history scenario for each 10 cores, by ctest's processor affinity | 200 s | Taken. Each has a network namespace or addresses of its own. They still share the disk, and `bystander_latency` runs alone |
+| Safeguards and clang-tidy beside the sanitizers | 150 s | Taken. The linter has the lowest priority |
+| The longest test first | 20 s | Taken |
+| Compile or lint beside the history scenarios | Up to 150 s | Rejected: a time limit that is missed on a loaded machine is inconclusive, which checks less |
+| Lint only changed files | 280 s | Rejected: a header changes the result of files that include it |
+
+The gains are computed from the stages above, not measured.
+
+## Tests of `capsule bench` on a starved host
+
+Two tests require that every scheduled capsule is verified. With six copies of one's workload on two busy cores, five
+failed, in four ways: capsules that were sent too late or that a congested channel refused, timeouts, unavailable
+switches, and bypasses after 100 ms. Most of these are the product's intended answers to delay, so no setting of the
+generator makes the assertion independent of speed, and accepting them would also accept a switch that drops capsules.
+These tests now get cores of their own too, for about 15 s more. Other tests can no longer starve them, but other
+programs can.
