@@ -2,7 +2,7 @@
 
 ## Problem
 
-The control API's server is about 1,000 lines of our own on nghttp2. It was only
+The control API's server is about 900 lines of our own on nghttp2. It was only
 [measured together](change-latency.md#grpc) with a new client and a cheaper switch thread, so nothing showed that it
 was worth keeping in place of the library.
 
@@ -44,6 +44,6 @@ isolation decides:
   know whose connection to sacrifice. `rpc` refuses a request by the size in its prefix, and so served almost none of them.
 - `rpc` reads each connection in turn, so the probe does not wait behind the 128 calls.
 
-An idle connection costs about the same in both. `rpc` has half the memory only because it keeps 1,024 for each client, and
-needs less at the start. The call rate says little: the client is one thread, and `rpc` used half a core. Later versions of
+An idle connection costs about 60 KiB against 90; the rest of that row's difference is that `rpc` keeps only 1,024 for each
+client. The call rate says little: the client is one thread, and `rpc` used half a core. Later versions of
 grpc++ and its completion-queue API were not measured.
