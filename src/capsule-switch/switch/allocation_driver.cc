@@ -52,6 +52,7 @@ void AllocationDriver::SetPlacement(const Placement& placement) {
   if (is_installed_ && placement.epoch() > bounds_.epoch) Remove();
   is_desired_ = true;
   desired_ = std::move(desired);
+  has_desired_layout_ = desired_.ok() && memory::AreLayoutsEqual(placement.layout(), layout_);
   status_.set_epoch(placement.epoch());
   status_.set_version(desired_.ok() ? desired_->GetVersion() : placement.version());
   status_.set_move_version(placement.move_version());
@@ -200,6 +201,7 @@ absl::StatusOr<Status::Phase> AllocationDriver::Install() {
   if (std::exchange(redirect_expiry_, std::nullopt)) --context_.redirect_count;
   is_installed_ = true;
   layout_ = desired.layout();
+  has_desired_layout_ = true;
   pipeline::Bounds bounds = {
       .allocation_id = desired.allocation_id(),
       .tenant_id = desired.tenant_id(),
@@ -224,8 +226,7 @@ absl::Status AllocationDriver::CheckTransition() const {
     return MakeRejection("the switch holds tenant {}, epoch {}, version {}", bounds_.tenant_id,
                          bounds_.epoch, bounds_.version);
   }
-  if (desired_->GetVersion() == bounds_.version &&
-      !memory::AreLayoutsEqual(desired.layout(), layout_)) {
+  if (desired_->GetVersion() == bounds_.version && !has_desired_layout_) {
     return MakeRejection("version {} is installed with another layout", bounds_.version);
   }
   if (desired.role() == Placement::ROLE_RECEIVE) {
@@ -292,6 +293,7 @@ absl::StatusOr<Status::Phase> AllocationDriver::ReconcileLayout() {
   if (absl::IsUnavailable(claim)) return Status::PHASE_WORKING;
   CAPSULE_RETURN_IF_ERROR(claim);
   StartResize(desired.layout(), desired_->GetVersion());
+  has_desired_layout_ = true;
   return Status::PHASE_WORKING;
 }
 

@@ -85,6 +85,8 @@ class AllocationDriver {
   // The allocation holds the blocks of layout_. Both change when a job starts.
   bool is_installed_ = false;
   proto::Layout layout_;
+  // Spares each Poll a comparison of the block maps.
+  bool has_desired_layout_ = false;
   // The installed contents must go, whatever is desired by the time that no job is outstanding.
   bool is_revoked_ = false;
   // A move has handed the contents over, and the blocks await their removal.

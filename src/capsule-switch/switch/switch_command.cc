@@ -1,5 +1,6 @@
 #include "switch/switch_command.h"
 
+#include <malloc.h>
 #include <spdlog/sinks/stdout_color_sinks.h>
 #include <spdlog/spdlog.h>
 
@@ -12,6 +13,7 @@
 #include "fleet/exit_report.h"
 #include "fleet/fleet_file.h"
 #include "switch/switch_node.h"
+#include "switch_limits/limits.h"
 
 namespace capsule::control {
 namespace {
@@ -73,6 +75,10 @@ int RunSwitchCommand(CLI::App& app, int argc, char** argv, const DeviceFactory& 
   options.packet_thread.busy_poll_duration = std::chrono::microseconds(busy_poll_us);
 
   ReserveFileDescriptors();
+  // Memory that returns to the kernel interrupts the packet thread, and faults in again for the
+  // next move.
+  mallopt(M_MMAP_THRESHOLD, kMaxHeapBufferBytes);
+  mallopt(M_TRIM_THRESHOLD, kMaxIdleHeapBytes);
   // A closed log pipe must not end the switch.
   std::signal(SIGPIPE, SIG_IGN);
   spdlog::set_default_logger(spdlog::stderr_color_mt(fmt::format("switch-{}", options.switch_id)));

@@ -90,8 +90,12 @@ void SwitchNode::HandleMessage(Address sender, proto::NodeMessage message) {
 void SwitchNode::HandleBatchEnd() {
   if (liveness_thread_.io_context().get_executor().running_in_this_thread()) {
     liveness_thread_.Poll();
-  } else {
-    PollCore();
+  } else if (!std::exchange(is_poll_posted_, true)) {
+    // The messages that have arrived together share one poll, and so one Report.
+    asio::post(finished_job_event_.get_executor(), [this] {
+      is_poll_posted_ = false;
+      PollCore();
+    });
   }
 }
 
@@ -105,6 +109,8 @@ void SwitchNode::WaitForFinishedJobs() {
           core_.HandleFinishedJob(Clock::now(), std::move(job));
         }
         if (packet_thread_->HasUnreportedLoad()) core_.HandleLoad();
+        // The Report of a finished job is never held.
+        is_configure_new_ = false;
         PollCore();
       });
 }

@@ -69,6 +69,7 @@ class SwitchNode {
   PollTimer timer_;
   // A Configure has arrived since the last poll.
   bool is_configure_new_ = false;
+  bool is_poll_posted_ = false;
   std::optional<OutgoingMessage> held_report_;
   // The latest Report, reduced to what the log mentions.
   proto::Report logged_report_;

@@ -35,6 +35,12 @@ inline constexpr Duration kMaxTurnCpuTime = std::chrono::milliseconds(50);
 inline constexpr Duration kControlThreadPingInterval = std::chrono::seconds(1);
 inline constexpr Duration kControlThreadTimeout = std::chrono::seconds(5);
 
+// ---- The heap ----
+
+// A larger buffer is mapped and unmapped by itself.
+inline constexpr int kMaxHeapBufferBytes = 4 << 20;
+inline constexpr int kMaxIdleHeapBytes = 16 << 20;
+
 // ---- Traffic reports ----
 
 inline constexpr Duration kTrafficInterval = std::chrono::seconds(1);
