@@ -26,6 +26,8 @@ struct Options {
   uint32_t tenant_count = 700;
   double changes_per_s = 400;
   double duration_s = 10;
+  bool is_keyed = false;
+  uint32_t move_percent = 0;
   uint32_t observer_count = 0;
   uint32_t fault_count = 0;
   std::string fault_name = "kill";
@@ -60,14 +62,16 @@ void RunCalls(std::string_view name, uint32_t count, Start start) {
   fmt::print("{}: {} in {:.0f} ms\n", name, count, ToMilliseconds(Clock::now() - start_time));
 }
 
-std::vector<AllocationId> CreateTenants(Client& client, uint32_t count) {
+std::vector<AllocationId> CreateTenants(Client& client, const Options& options) {
+  const uint32_t count = options.tenant_count;
+  const TablePolicy policy = options.is_keyed ? TablePolicy::kKeyed : TablePolicy::kSketch;
   RunCalls("create tenants", count, [&](uint32_t index, auto done) {
     client.PutTenantAsync({.name = std::to_string(index)}, false,
                           [done](const auto& result) { done(result.status()); });
   });
   std::vector<AllocationId> ids(count);
   RunCalls("create allocations", count, [&](uint32_t index, auto done) {
-    client.CreateAllocationAsync({.tables = {{"table", TablePolicy::kSketch, kMaxRowCount / 2, 4}}},
+    client.CreateAllocationAsync({.tables = {{"table", policy, kMaxRowCount / 2, 4}}},
                                  {.tenant = std::to_string(index)},
                                  [&ids, index, done](const auto& result) {
                                    if (result.ok()) ids[index] = result->info.id;
@@ -80,10 +84,11 @@ std::vector<AllocationId> CreateTenants(Client& client, uint32_t count) {
 // Resizes random allocations in an open loop. Latency counts from the scheduled time.
 class ResizeLoad {
  public:
-  ResizeLoad(Client& client, std::vector<AllocationId> ids, double changes_per_s)
+  ResizeLoad(Client& client, std::vector<AllocationId> ids, const Options& options)
       : client_(client),
         ids_(std::move(ids)),
-        interval_(static_cast<Duration::rep>(1e9 / changes_per_s)),
+        interval_(static_cast<Duration::rep>(1e9 / options.changes_per_s)),
+        move_percent_(options.move_percent),
         thread_([this](const std::stop_token& stop) { SendCalls(stop); }) {}
 
   ~ResizeLoad() {
@@ -106,21 +111,27 @@ class ResizeLoad {
       std::this_thread::sleep_until(due);
       ++pending_count_;
       const auto row_count = static_cast<uint32_t>(1 + random() % kMaxRowCount);
-      client_.ResizeAllocationAsync(
-          ids_[random() % ids_.size()], {row_count}, {}, [this, due](const auto& result) {
-            if (!result.ok() && failure_count_++ == 0) {
-              fmt::print("first failure: {}\n", result.status().ToString());
-            }
-            const std::lock_guard lock(mutex_);
-            latencies_.push_back(ToMilliseconds(Clock::now() - due));
-            --pending_count_;
-          });
+      const AllocationId id = ids_[random() % ids_.size()];
+      if (move_percent_ > 0 && random() % 100 < move_percent_) {
+        client_.MoveAllocationAsync(id, std::nullopt, {},
+                                    [this](const auto&) { --pending_count_; });
+        continue;
+      }
+      client_.ResizeAllocationAsync(id, {row_count}, {}, [this, due](const auto& result) {
+        if (!result.ok() && failure_count_++ == 0) {
+          fmt::print("first failure: {}\n", result.status().ToString());
+        }
+        const std::lock_guard lock(mutex_);
+        latencies_.push_back(ToMilliseconds(Clock::now() - due));
+        --pending_count_;
+      });
     }
   }
 
   Client& client_;
   const std::vector<AllocationId> ids_;
   const Duration interval_;
+  const uint32_t move_percent_;
   std::atomic<uint64_t> pending_count_ = 0;
   std::atomic<uint64_t> failure_count_ = 0;
   std::mutex mutex_;
@@ -215,7 +226,7 @@ absl::Status RunBenchmark(const Options& options) {
   // Allocator 1 is the first leader of cell 0.
   CAPSULE_RETURN_IF_ERROR(MoveEtcdLeader(cluster->GetFleet(), 1));
   {
-    ResizeLoad load(*client, CreateTenants(*client, options.tenant_count), options.changes_per_s);
+    ResizeLoad load(*client, CreateTenants(*client, options), options);
     std::vector<std::jthread> observers(options.observer_count);
     for (std::jthread& observer : observers) observer = std::jthread(ObserveFleet, client_options);
     MeasureSteadyState(*cluster, load, options);
@@ -243,6 +254,8 @@ int main(int argc, char** argv) {
   app.add_option("--rate", options.changes_per_s, "Resizes per second")->check(CLI::PositiveNumber);
   app.add_option("--duration", options.duration_s, "Seconds without faults")
       ->check(CLI::PositiveNumber);
+  app.add_flag("--keyed", options.is_keyed, "Keyed tables, whose shrinks are never merged");
+  app.add_option("--move-percent", options.move_percent, "Of the changes, those that are moves");
   app.add_option("--observers", options.observer_count,
                  "Clients that watch and keep listing everything");
   app.add_option("--faults", options.fault_count, "How often the leader of cell 0 fails");

@@ -135,7 +135,11 @@ void MoveCoordinator::AdvanceHandover(const Record& record, MessageKind destinat
                                       Progress& progress) {
   const bool is_source_live = state_.IsLive(record.primary());
   const Status* source = state_.FindStatus(record.id(), record.primary());
-  if (destination == Message::KIND_ACTIVATED) {
+  // The destination reports only once it has split the rows of a growth. The source knows of the
+  // activation earlier, so the commit overlaps that work.
+  if (destination == Message::KIND_ACTIVATED ||
+      (destination == Message::KIND_RECEIVING && record.move().has_destination() &&
+       HasPhase(source, Status::PHASE_HANDED_OVER))) {
     if (!progress.activation_time) progress.activation_time = context_.now;
     if (!is_source_live || HasPhase(source, Status::PHASE_HANDED_OVER) ||
         context_.now - *progress.activation_time >= kSourceReportTimeout) {
