@@ -25,7 +25,7 @@ class GroupTest : public testing::Test {
 
   const Bounds bounds_ = MakeBounds(1, 4, 100);
   const wire::Target target_ = GetTarget(bounds_);
-  TestSwitch switch_{{.max_in_flight = 1}};
+  TestSwitch switch_{{.max_in_flight = 1, .min_group_size = 1}};
 };
 
 TEST_F(GroupTest, BranchesAccessOneWordInArrivalOrder) {
@@ -129,8 +129,26 @@ TEST_F(GroupTest, ProgramsThatShareACacheEntryRunTheirOwnInstructions) {
   EXPECT_THAT(TakeResults(), ElementsAre(8, 15, 8, 2, 8, 15));
 }
 
-TEST(OpenGroupsTest, CapsuleJoinsAnOlderGroupOnlyIfItsAllocationKeepsItsOrder) {
+TEST(LoneCapsuleTest, SeesNoRegisterOfAnEarlierOneAndGetsDistinctNonces) {
   TestSwitch test_switch;
+  const Bounds bounds = MakeBounds(1, 1, 10);
+  test_switch.pipeline().Publish(bounds);
+  const Program fill = AssembleOrAbort(".argument secret[32]\ndrop");
+  const Program peek = AssembleOrAbort(".result a, b, unwritten\nnonce a\nnonce b");
+  for (int count = 0; count < 100; ++count) {
+    test_switch.SubmitCapsule(GetTarget(bounds), fill, std::vector<Word>(32, 0x5ec2e7));
+  }
+  for (int count = 0; count < 100; ++count) test_switch.SubmitCapsule(GetTarget(bounds), peek);
+  std::set<Word> nonces;
+  for (const Reply& reply : test_switch.TakeOutput().replies) {
+    nonces.insert({reply.results.at(0), reply.results.at(1)});
+    EXPECT_EQ(reply.results.at(2), 0);
+  }
+  EXPECT_EQ(nonces.size(), 200);
+}
+
+TEST(OpenGroupsTest, CapsuleJoinsAnOlderGroupOnlyIfItsAllocationKeepsItsOrder) {
+  TestSwitch test_switch({.min_group_size = 1});
   const std::array bounds = {MakeBounds(1, 1, 10), MakeBounds(2, 1, 10, 1)};
   for (const Bounds& entry : bounds) test_switch.pipeline().Publish(entry);
   const Program add = AssembleOrAbort(".array data\n.result word\nadd_fetch word, data[0], 1");

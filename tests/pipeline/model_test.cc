@@ -51,7 +51,8 @@ void CheckMemory(TestSwitch& test_switch, std::span<const model::GeneratedAlloca
 }
 
 RC_GTEST_PROP(ModelTest, EveryScheduleEqualsSerialExecution, ()) {
-  TestSwitch test_switch({.max_in_flight = 0U + GenerateInteger(1, Pipeline::kMaxInFlight)});
+  TestSwitch test_switch({.max_in_flight = 0U + GenerateInteger(1, Pipeline::kMaxInFlight),
+                          .min_group_size = 0U + GenerateInteger(1, 2)});
   std::vector allocations = {model::GenerateAllocation(0), model::GenerateAllocation(1)};
   for (const auto& allocation : allocations) test_switch.pipeline().Publish(allocation.bounds);
 
@@ -86,8 +87,9 @@ std::vector<Word> GenerateConflictingArguments() {
 
 // Capsules of one program run together, whatever their allocations, branches and rows.
 void CheckGroupsAgainstModel(VectorExtension extension) {
-  TestSwitch test_switch(
-      {.max_in_flight = 0U + GenerateInteger(1, 4), .vector_extension = extension});
+  TestSwitch test_switch({.max_in_flight = 0U + GenerateInteger(1, 4),
+                          .min_group_size = 1,
+                          .vector_extension = extension});
   Pipeline& pipeline = test_switch.pipeline();
   std::vector allocations = {model::GenerateAllocation(0), model::GenerateAllocation(1)};
   for (const auto& allocation : allocations) pipeline.Publish(allocation.bounds);
@@ -133,8 +135,10 @@ TEST(ModelTest, GroupsEqualSerialExecutionWithAvx512) {
   CheckGroupsOrSkip(VectorExtension::kAvx512);
 }
 
-RC_GTEST_PROP(ModelTest, InterleavedProgramsEqualSerialExecution, ()) {
-  TestSwitch test_switch({.max_in_flight = 0U + GenerateInteger(1, 8)});
+// Up to `max_run_length` capsules in a row have the same program.
+void CheckInterleavedPrograms(uint32_t min_group_size, int max_run_length) {
+  TestSwitch test_switch(
+      {.max_in_flight = 0U + GenerateInteger(1, 8), .min_group_size = min_group_size});
   std::vector allocations = {model::GenerateAllocation(0), model::GenerateAllocation(1)};
   for (const auto& allocation : allocations) test_switch.pipeline().Publish(allocation.bounds);
   const int array_count =
@@ -147,9 +151,13 @@ RC_GTEST_PROP(ModelTest, InterleavedProgramsEqualSerialExecution, ()) {
 
   std::vector<model::Outcome> expected;
   wire::SendBuffer batch({}, /*max_datagram_count=*/16);
-  while (true) {
+  for (int program_index = 0, run_length = 0;; --run_length) {
+    if (run_length == 0) {
+      program_index = GenerateInteger(0, 2);
+      run_length = GenerateInteger(1, max_run_length);
+    }
     auto& [allocation, bounds] = allocations[GenerateInteger(0, 1)];
-    const auto& [code, program] = programs[GenerateInteger(0, 2)];
+    const auto& [code, program] = programs[program_index];
     const std::vector<Word> arguments = GenerateConflictingArguments();
     if (!batch.AppendCapsule(GetTarget(bounds), expected.size(), program, arguments)) break;
     expected.push_back(model::Execute(code, arguments, /*time_us=*/0, allocation));
@@ -160,6 +168,14 @@ RC_GTEST_PROP(ModelTest, InterleavedProgramsEqualSerialExecution, ()) {
   }
   CheckOutcomes(test_switch, expected);
   CheckMemory(test_switch, allocations);
+}
+
+RC_GTEST_PROP(ModelTest, InterleavedProgramsEqualSerialExecution, ()) {
+  CheckInterleavedPrograms(/*min_group_size=*/1, /*max_run_length=*/1);
+}
+
+RC_GTEST_PROP(ModelTest, LoneCapsulesBetweenGroupsEqualSerialExecution, ()) {
+  CheckInterleavedPrograms(GenerateInteger(2, 8), /*max_run_length=*/GenerateInteger(1, 6));
 }
 
 RC_GTEST_PROP(ModelTest, ValidatorAgreesWithPathEnumeration, ()) {

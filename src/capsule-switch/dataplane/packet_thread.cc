@@ -23,8 +23,10 @@ namespace capsule::dataplane {
 namespace {
 
 // Yielding forfeits the rest of a time slice, so with the default one any other thread on a polling
-// switch's core would run for 3 ms in each turn. See journal/bystanders.md.
-constexpr Duration kPollingTimeSlice = std::chrono::microseconds(200);
+// switch's core would run for 3 ms in each turn. See journal/bystanders.md. With a slice that is
+// not well above a turn, the kernel gives polling switches equal time instead of equal turns, which
+// doubles p99. See journal/switch-turn-cost.md.
+constexpr Duration kPollingTimeSlice = std::chrono::microseconds(500);
 constexpr Duration kDefaultTimeSlice = Duration::zero();
 // A polling switch with a backlog yields after this time.
 constexpr Duration kMaxTimeBetweenYields = std::chrono::microseconds(150);

@@ -1,6 +1,8 @@
 // A prefetch that the compiler keeps.
 #pragma once
 
+#include <cstddef>
+
 namespace capsule {
 
 // Returns `address`.
@@ -9,6 +11,14 @@ inline const void* Prefetch(const void* address) {
   // GCC deletes a call or a loop that only prefetches.
   asm volatile("");
   return address;
+}
+
+// If `start` is not aligned to a cache line, it may omit the last one.
+inline void PrefetchBytes(const void* start, size_t byte_count) {
+  constexpr size_t kLineBytes = 64;
+  for (size_t offset = 0; offset < byte_count; offset += kLineBytes) {
+    Prefetch(static_cast<const std::byte*>(start) + offset);
+  }
 }
 
 // Also takes the line from the caches of other cores.

@@ -19,14 +19,15 @@ AllocationEntry& AllocationTable::FindOrInsert(AllocationId allocation_id) {
 void AllocationTable::Prefetch() const {
   constexpr size_t kMaxEntryCount = 32;
   if (entries_.size() > kMaxEntryCount) return;
-  const std::span<const std::byte> bytes = std::as_bytes(entries());
-  for (size_t offset = 0; offset < bytes.size(); offset += alignof(AllocationEntry)) {
-    __builtin_prefetch(&bytes[offset]);
-  }
+  PrefetchBytes(&recent_numbers_, sizeof(recent_numbers_));
   for (const AllocationEntry& entry : entries_) {
-    __builtin_prefetch(&slots_[GetHomeSlot(entry.bounds.allocation_id)]);
-    __builtin_prefetch(entry.rate_limiter);
-    __builtin_prefetch(entry.bounds.endpoints.data());
+    const PublishedBounds& bounds = entry.bounds;
+    // Skips the shared pointers and row counts of the base class, and all but the first endpoints.
+    capsule::Prefetch(&entry);
+    capsule::Prefetch(&bounds);
+    PrefetchBytes(&bounds.token, sizeof(bounds) - sizeof(Bounds) - sizeof(bounds.endpoints));
+    capsule::Prefetch(&bounds.endpoints);
+    capsule::Prefetch(entry.rate_limiter);
   }
 }
 
@@ -34,6 +35,7 @@ void AllocationTable::Erase(AllocationId allocation_id) {
   uint32_t gap = FindSlot(allocation_id);
   const uint16_t number = slots_[gap];
   if (number == 0) return;
+  recent_numbers_ = {};
   if (number != entries_.size()) {
     slots_[FindSlot(entries_.back().bounds.allocation_id)] = number;
     entries_[number - 1] = std::move(entries_.back());

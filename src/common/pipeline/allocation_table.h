@@ -31,7 +31,10 @@ class AllocationTable {
 
   // Returns null if absent. Pointers stay valid until the next Erase.
   const AllocationEntry* Find(AllocationId allocation_id) const {
-    const uint16_t number = slots_[FindSlot(allocation_id)];
+    uint16_t& number = GetRecentNumber(allocation_id);
+    if (number == 0 || entries_[number - 1].bounds.allocation_id != allocation_id) [[unlikely]] {
+      number = slots_[FindSlot(allocation_id)];
+    }
     return number == 0 ? nullptr : &entries_[number - 1];
   }
   AllocationEntry* Find(AllocationId allocation_id) {
@@ -55,6 +58,9 @@ class AllocationTable {
   static uint32_t GetHomeSlot(AllocationId allocation_id) {
     return allocation_id * 0x9e3779b97f4a7c15 >> (64 - kSlotBits);
   }
+  uint16_t& GetRecentNumber(AllocationId allocation_id) const {
+    return recent_numbers_[GetHomeSlot(allocation_id) * recent_numbers_.size() / kSlotCount];
+  }
   // Returns the slot of the allocation, or the empty slot that ends its probe sequence.
   uint32_t FindSlot(AllocationId allocation_id) const {
     uint32_t slot = GetHomeSlot(allocation_id);
@@ -67,6 +73,8 @@ class AllocationTable {
   std::vector<AllocationEntry> entries_;
   // Linear probing: an entry's index plus one, or 0.
   std::vector<uint16_t> slots_;
+  // A direct-mapped cache of the slots, which would take a page for each allocation.
+  mutable std::array<uint16_t, 256> recent_numbers_ = {};
 };
 
 }  // namespace capsule::pipeline

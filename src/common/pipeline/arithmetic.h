@@ -1,24 +1,27 @@
 // The instructions that use only registers, for some lanes of a group. Part of the interpreter.
+//
+// `Group` and `Lanes` are CapsuleGroup and LaneMask, or LoneCapsule and OneLane. `opcode` is that
+// of the instruction, and may be a constant.
 #pragma once
 
 #include <cstdint>
 #include <functional>
 
-#include "pipeline/capsule_group.h"
+#include "pipeline/lanes.h"
 #include "pipeline/operations.h"
 
 namespace capsule::pipeline {
 
 // Returns those of `lanes` that take the jump `instruction`.
-template <uint32_t kWidth>
-LaneMask FindJumpingLanes(const CapsuleGroup& group, const isa::Instruction& instruction,
-                          LaneMask lanes) {
-  const LaneWords& a = group.frame[instruction.sources[0]];
-  const LaneWords& b = group.frame[instruction.sources[1]];
+template <uint32_t kWidth, typename Group, typename Lanes>
+LaneMask FindJumpingLanes(const Group& group, isa::Opcode opcode,
+                          const isa::Instruction& instruction, Lanes lanes) {
+  const auto& a = group.frame[instruction.sources[0]];
+  const auto& b = group.frame[instruction.sources[1]];
   const auto filter = [&](auto compare) {
     return FilterLanes<kWidth>(lanes, [&](uint32_t lane) { return compare(a[lane], b[lane]); });
   };
-  switch (instruction.opcode) {
+  switch (opcode) {
     using enum isa::Opcode;
       // clang-format off
     case kJumpEqual:        return filter(std::equal_to());
@@ -27,19 +30,19 @@ LaneMask FindJumpingLanes(const CapsuleGroup& group, const isa::Instruction& ins
     case kJumpLessEqual:    return filter(std::less_equal());
     case kJumpGreater:      return filter(std::greater());
     case kJumpGreaterEqual: return filter(std::greater_equal());
-    default:                return lanes;
+    default:                return filter([](Word, Word) { return true; });
       // clang-format on
   }
 }
 
 // Requires an opcode from kMove to kNonce, and its `index` in the program.
-template <uint32_t kWidth>
-void ExecuteComputation(CapsuleGroup& group, const isa::Instruction& instruction, uint32_t index,
-                        LaneMask lanes) {
-  LaneWords& destination = group.frame[instruction.destination];
-  const LaneWords& a = group.frame[instruction.sources[0]];
-  const LaneWords& b = group.frame[instruction.sources[1]];
-  const LaneWords& c = group.frame[instruction.sources[2]];
+template <uint32_t kWidth, typename Group, typename Lanes>
+void ExecuteComputation(Group& group, isa::Opcode opcode, const isa::Instruction& instruction,
+                        uint32_t index, Lanes lanes) {
+  auto& destination = group.frame[instruction.destination];
+  const auto& a = group.frame[instruction.sources[0]];
+  const auto& b = group.frame[instruction.sources[1]];
+  const auto& c = group.frame[instruction.sources[2]];
   const auto assign = [&](auto compute) { AssignLanes<kWidth>(destination, lanes, compute); };
   const auto apply = [&](auto operation) {
     assign([&](uint32_t lane) -> Word { return operation(a[lane], b[lane]); });
@@ -55,7 +58,7 @@ void ExecuteComputation(CapsuleGroup& group, const isa::Instruction& instruction
     return group.bounds[lane]->arrays[array].row_count;
   };
   const Word first_nonce = group.nonce_base + index * group.size;
-  switch (instruction.opcode) {
+  switch (opcode) {
     using enum isa::Opcode;
       // clang-format off
     case kMove:               return assign([&](uint32_t lane) { return a[lane]; });

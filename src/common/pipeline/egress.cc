@@ -8,15 +8,17 @@ namespace capsule::pipeline {
   const CapsuleGroup& capsules = group.capsules;
   LaneMask endpoint_fault_lanes = 0;
   ForEachLane(capsules.forwarding_lanes, [&](size_t lane) {
-    if (!EmitForward(group, lane)) endpoint_fault_lanes |= GetLaneBit(lane);
+    if (!EmitForward(group.requests[lane], capsules, lane))
+      endpoint_fault_lanes |= GetLaneBit(lane);
   });
   const LaneMask fault_lanes =
       endpoint_fault_lanes | capsules.index_fault_lanes | capsules.repeat_fault_lanes;
   if (fault_lanes != 0 || group.is_traced) [[unlikely]] {
     return EmitRepliesOfAnyStatus(group, endpoint_fault_lanes);
   }
-  ForEachLane(capsules.replying_lanes,
-              [&](size_t lane) { EmitReply(group, lane, ReplyStatus::kOk, {}); });
+  ForEachLane(capsules.replying_lanes, [&](size_t lane) {
+    EmitReply(group.requests[lane], capsules, lane, ReplyStatus::kOk, {});
+  });
 }
 
 [[gnu::noinline]] void Pipeline::EmitRepliesOfAnyStatus(const InFlightGroup& group,
@@ -35,20 +37,32 @@ namespace capsule::pipeline {
     } else if (status != ReplyStatus::kOk) {
       Count(group.requests[lane].entry, &CapsuleCounts::faulted);
     }
-    EmitReply(group, lane, status, std::span(group.trace).first(group.trace_size));
+    EmitReply(group.requests[lane], capsules, lane, status,
+              std::span(group.trace).first(group.trace_size));
   });
 }
 
-bool Pipeline::EmitForward(const InFlightGroup& group, size_t lane) {
-  const CapsuleGroup& capsules = group.capsules;
+[[gnu::flatten]] void Pipeline::Emit(const LoneCapsules::Element& element, ReplyStatus status) {
+  const auto& [request, capsule] = element;
+  if (status == ReplyStatus::kDropped) return;
+  if (status == ReplyStatus::kForwarded) {
+    if (EmitForward(request, capsule, 0)) return;
+    status = ReplyStatus::kEndpointOutOfRange;
+  }
+  if (status != ReplyStatus::kOk) Count(request.entry, &CapsuleCounts::faulted);
+  EmitReply(request, capsule, 0, status, {});
+}
+
+template <typename Capsules>
+bool Pipeline::EmitForward(const AdmittedRequest& request, const Capsules& capsules, size_t lane) {
   const PublishedBounds& bounds = *capsules.bounds[lane];
   const isa::Instruction& instruction = capsules.GetLastInstruction(lane);
   const Word index = capsules.frame[instruction.sources[0]][lane];
   if (index >= bounds.endpoints.size() || bounds.endpoints[index] == Address{}) [[unlikely]] {
     return false;
   }
-  Count(group.requests[lane].entry, &CapsuleCounts::forwarded);
-  const auto& [header, entry, client, origin] = group.requests[lane];
+  Count(request.entry, &CapsuleCounts::forwarded);
+  const auto& [header, entry, client, origin] = request;
   // Requests are at least kMinRequestBytes apart, so this is unique in the datagram.
   const size_t position = (reinterpret_cast<const std::byte*>(header) -
                            reinterpret_cast<const std::byte*>(origin.sender)) /
@@ -96,11 +110,11 @@ Word* Pipeline::AddForward(const StoredForward& stored, const wire::RequestHeade
   return CopyWords(arguments, words);
 }
 
-void Pipeline::EmitReply(const InFlightGroup& group, size_t lane, ReplyStatus status,
-                         std::span<const TraceStep> trace) {
-  const CapsuleGroup& capsules = group.capsules;
+template <typename Capsules>
+void Pipeline::EmitReply(const AdmittedRequest& request, const Capsules& capsules, size_t lane,
+                         ReplyStatus status, std::span<const TraceStep> trace) {
   const PublishedBounds& bounds = *capsules.bounds[lane];
-  const auto& [header, entry, client, origin] = group.requests[lane];
+  const auto& [header, entry, client, origin] = request;
   const bool has_results = status == ReplyStatus::kOk || status == ReplyStatus::kForwarded;
   const uint32_t result_count = has_results ? capsules.GetLastInstruction(lane).immediate : 0;
   const auto [reply, words] = outbox_->AddRecord<wire::ReplyHeader>(
@@ -108,7 +122,7 @@ void Pipeline::EmitReply(const InFlightGroup& group, size_t lane, ReplyStatus st
   reply.flags = header->flags & (wire::kTraceFlag | wire::kResentFlag);
   reply.result_count = result_count;
   reply.status = status;
-  reply.instruction_index = capsules.last_instruction_indexes[lane];
+  reply.instruction_index = &capsules.GetLastInstruction(lane) - capsules.program->instructions();
   reply.request_id = header->request_id;
   reply.epoch = bounds.epoch;
   reply.version = bounds.version;

@@ -60,10 +60,18 @@ bool Pipeline::IsAuthentic(const wire::RequestHeader& header) const {
     if (const std::optional<wire::RequestView> request = reader.ReadRequest()) {
       const uint32_t index = request->header->program_index;
       ParsedProgram* program = index < program_count ? &programs_[index] : nullptr;
-      InFlightGroup* group = HandleRequest(*request, program, datagram.peer);
-      if (group != nullptr && !group->is_traced) {
-        AdmitRepeats(reader, *group, datagram.peer);
+      AllocationEntry* entry = HandleRequest(*request, program, datagram.peer);
+      if (entry == nullptr) continue;
+      const bool is_traced = (request->header->flags & wire::kTraceFlag) != 0;
+      if (!is_traced && entry->last_group_number < completed_count_ &&
+          !reader.HasRepeats(*request->header, min_group_size_ - 1)) {
+        AdmitLoneCapsule(*request, *program, *entry, datagram.peer);
+        continue;
       }
+      InFlightGroup& group = SelectGroup(*program, *entry, is_traced);
+      group.Add(*request->header, request->arguments, *entry, datagram.peer, origin_, time_us_);
+      ++open_capsule_count_;
+      if (!is_traced) AdmitRepeats(reader, group, datagram.peer);
       continue;
     }
     if (program_count == programs_.size()) break;
@@ -119,8 +127,8 @@ void Pipeline::AdmitDatagram(const wire::SenderRecord& sender) {
   }
 }
 
-Pipeline::InFlightGroup* Pipeline::HandleRequest(const wire::RequestView& request,
-                                                 ParsedProgram* program, Address client) {
+AllocationEntry* Pipeline::HandleRequest(const wire::RequestView& request, ParsedProgram* program,
+                                         Address client) {
   const wire::RequestHeader& header = *request.header;
   AllocationEntry* entry = allocations_.Find(request.target->allocation_id);
   if (entry == nullptr) [[unlikely]] {
@@ -151,10 +159,24 @@ Pipeline::InFlightGroup* Pipeline::HandleRequest(const wire::RequestView& reques
     return nullptr;
   }
   Count(entry, &CapsuleCounts::executed);
-  InFlightGroup& group = SelectGroup(*program, *entry, (header.flags & wire::kTraceFlag) != 0);
-  group.Add(header, request.arguments, *entry, client, origin_, time_us_);
-  ++open_capsule_count_;
-  return &group;
+  return entry;
+}
+
+void Pipeline::AdmitLoneCapsule(const wire::RequestView& request, const ParsedProgram& program,
+                                AllocationEntry& entry, Address client) {
+  LoneCapsules& lone = lone_capsules_;
+  auto& [admitted, capsule] = lone.elements[lone.size++];
+  admitted = {request.header, &entry, wire::PackAddress(client), origin_};
+  capsule.program = program.header;
+  capsule.bounds = {&entry.bounds};
+  capsule.frame = &lone.registers[lone.register_count];
+  capsule.times_us = {time_us_};
+  capsule.nonce_base = interpreter_.ReserveNonces(program.header->instruction_count);
+  lone.register_count += LoneCapsule::CountFrameWords(*program.header);
+  lone.row_count =
+      RunIngress(capsule, program.summary, request.arguments, &lone.rows[lone.row_count]) -
+      lone.rows.data();
+  if (lone.size == LoneCapsules::kCapacity) CompleteLoneCapsules();
 }
 
 // The checks that depend only on the datagram, the program and the first word of the header have

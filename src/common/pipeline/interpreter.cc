@@ -159,9 +159,11 @@ void Run(bool is_ingress, CapsuleGroup& group, Memory& memory, uint32_t block_li
     } else if (instruction.opcode == Opcode::kRow && is_ingress) {
       ExecuteRowAtIngress(group, instruction, path.instruction_index, path.lanes);
     } else if (instruction.opcode >= Opcode::kMove) {
-      ExecuteComputation<kWidth>(group, instruction, path.instruction_index, path.lanes);
+      ExecuteComputation<kWidth>(group, instruction.opcode, instruction, path.instruction_index,
+                                 path.lanes);
     } else if (instruction.opcode >= Opcode::kJump) {
-      const LaneMask taken = FindJumpingLanes<kWidth>(group, instruction, path.lanes);
+      const LaneMask taken =
+          FindJumpingLanes<kWidth>(group, instruction.opcode, instruction, path.lanes);
       branches[branch_count] = {taken, instruction.immediate};
       branch_count += taken != 0 ? 1 : 0;
       path.lanes &= ~taken;
@@ -232,8 +234,7 @@ Interpreter::Interpreter(Memory& memory, uint64_t nonce_seed, VectorExtension ex
 }
 
 void Interpreter::Start(CapsuleGroup& group) {
-  group.nonce_base = next_nonce_;
-  next_nonce_ += group.size * group.program->instruction_count;
+  group.nonce_base = ReserveNonces(group.size * group.program->instruction_count);
   Run(/*is_ingress=*/true, group, 0);
 }
 

@@ -33,6 +33,9 @@ class Interpreter {
     Run(/*is_ingress=*/false, group, stage_count * kBlocksPerStage);
   }
 
+  // Returns the first of `count` new nonces.
+  uint64_t ReserveNonces(uint32_t count) { return std::exchange(next_nonce_, next_nonce_ + count); }
+
  private:
   // `block_limit` is the first block of the first stage that is not open.
   using RunFunction = void (*)(bool is_ingress, CapsuleGroup& group, Memory& memory,

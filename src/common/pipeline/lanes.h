@@ -82,4 +82,20 @@ LaneMask FilterLanes(LaneMask lanes, Predicate predicate) {
   return matches & lanes;
 }
 
+// Stands for the lanes of a LoneCapsule, so that the functions above need no loop.
+struct OneLane {};
+
+template <typename Visitor>
+void ForEachLane(OneLane /*lanes*/, Visitor visit) {
+  visit(0);
+}
+template <uint32_t kWidth, typename Function>
+void AssignLanes(std::array<Word, 1>& destination, OneLane /*lanes*/, Function compute) {
+  destination[0] = compute(0);
+}
+template <uint32_t kWidth, typename Predicate>
+LaneMask FilterLanes(OneLane /*lanes*/, Predicate predicate) {
+  return predicate(0) ? 1 : 0;
+}
+
 }  // namespace capsule::pipeline

@@ -4,6 +4,7 @@
 #include <algorithm>
 #include <functional>
 #include <limits>
+#include <tuple>
 
 #include "capsule/program.h"
 #include "isa/encoding.h"
@@ -45,5 +46,26 @@ inline constexpr auto kClaim = [](Word word, Word limit, Word replacement, Word 
 inline constexpr auto kMeter = [](Word word, Word limit, Word floor, Word cost) {
   return Select(word <= limit, kAddSaturating(std::max(word, floor), cost), word);
 };
+
+// Indexed by Opcode, from kFirstUpdateOpcode.
+inline constexpr std::tuple kUpdates = {
+    kReplace,
+    kUpdateWith<kAddSaturating>,
+    kUpdateWith<kSubtractSaturating>,
+    kUpdateWith<kAddSaturating>,
+    kUpdateWith<kMin>,
+    kUpdateWith<kMax>,
+    kUpdateWith<std::bit_and{}>,
+    kUpdateWith<std::bit_or{}>,
+    kUpdateWith<std::bit_xor{}>,
+    kReplaceIf<std::equal_to<>>,
+    kReplaceIf<std::less<>>,
+    kReplaceIf<std::greater_equal<>>,
+    kClaim,
+    kMeter,
+};
+inline constexpr size_t kFirstUpdateOpcode = static_cast<size_t>(isa::Opcode::kSwap);
+inline constexpr size_t kUpdateCount = std::tuple_size_v<decltype(kUpdates)>;
+static_assert(kFirstUpdateOpcode + kUpdateCount == isa::kOpcodeCount);
 
 }  // namespace capsule::pipeline::operations

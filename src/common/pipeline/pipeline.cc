@@ -22,6 +22,7 @@ constexpr size_t kMinLongBatchDatagramCount = 12;
 
 Pipeline::Pipeline(wire::DatagramSink& sink, const PipelineOptions& options)
     : max_in_flight_(options.max_in_flight),
+      min_group_size_(options.min_group_size),
       own_outbox_(sink),
       interpreter_(memory_, options.nonce_seed, options.vector_extension),
       senders_(options.sender_limits),
@@ -40,6 +41,7 @@ void Pipeline::SetTime(TimePoint now, uint64_t time_us) {
 
 void Pipeline::Drain() {
   RotateGroups();
+  CompleteLoneCapsules();
   CompleteGroupsBefore(admitted_count_);
 }
 
@@ -51,14 +53,21 @@ void Pipeline::Process(std::span<const wire::Datagram> datagrams) {
 void Pipeline::ProcessInto(std::span<const wire::Datagram> datagrams, wire::Outbox& outbox) {
   outbox_ = &outbox;
   is_long_batch_ = datagrams.size() >= kMinLongBatchDatagramCount;
-  if (datagrams.size() > 1) allocations_.Prefetch();
-  for (const wire::Datagram& datagram : datagrams) {
-    const wire::RecordReader reader(datagram.bytes);
-    if (reader.HasValidHeader()) senders_.PrefetchSender(reader.sender().sender_id);
-  }
+  if (datagrams.size() > 1) PrefetchState(datagrams);
   for (const wire::Datagram& datagram : datagrams) Submit(datagram);
   Drain();
   outbox_ = &own_outbox_;
+}
+
+// Other processes may have used the core since the last batch. Taken one at a time, the cache
+// misses would cost more than the capsules.
+void Pipeline::PrefetchState(std::span<const wire::Datagram> datagrams) const {
+  for (const wire::Datagram& datagram : datagrams)
+    senders_.PrefetchSender(wire::GuessSenderId(datagram.bytes));
+  allocations_.Prefetch();
+  validation_cache_.PrefetchEntries();
+  for (const wire::Datagram& datagram : datagrams)
+    senders_.PrefetchAnswers(wire::GuessSenderId(datagram.bytes));
 }
 
 void Pipeline::Publish(const Bounds& bounds) {
@@ -145,7 +154,19 @@ void Pipeline::TraceAccesses(InFlightGroup& group) {
   }
 }
 
+void Pipeline::CompleteLoneCapsules() {
+  LoneCapsules& lone = lone_capsules_;
+  for (const auto& [bounds, row, arrays] : std::span(lone.rows).first(lone.row_count)) {
+    PrefetchRow(memory_, *bounds, row, arrays);
+  }
+  for (LoneCapsules::Element& element : std::span(lone.elements).first(lone.size)) {
+    Emit(element, RunStages(element.capsule, memory_));
+  }
+  lone.size = lone.register_count = lone.row_count = 0;
+}
+
 void Pipeline::CompleteOldest() {
+  CompleteLoneCapsules();
   InFlightGroup& group = GetInFlight(completed_count_++);
   if (group.is_traced) [[unlikely]] {
     TraceAccesses(group);

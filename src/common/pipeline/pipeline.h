@@ -7,7 +7,9 @@
 // 2. Capsules with the same program form a group. A capsule joins no group older than that of its
 //    allocation's previous capsule, and allocations share no word. No group overtakes another, and
 //    each capsule accesses stages in ascending order. The interpreter keeps the order within a
-//    group. So the results equal those of serial execution in arrival order.
+//    group. A capsule with too few like it stays alone, unless its allocation has one in a group
+//    in flight. Lone capsules complete in order, and before any group. So the results equal those
+//    of serial execution in arrival order.
 // 3. A datagram's capsules execute only if the sender table admits it, which it does at most once.
 //    Their output is stored there, and another copy of the datagram gets the same output.
 // 4. Nothing is allocated after construction.
@@ -27,6 +29,7 @@
 #include "pipeline/allocation_table.h"
 #include "pipeline/bounds.h"
 #include "pipeline/interpreter.h"
+#include "pipeline/lone_capsule.h"
 #include "pipeline/memory.h"
 #include "pipeline/rate_limiter.h"
 #include "pipeline/sender_table.h"
@@ -43,6 +46,8 @@ struct PipelineOptions {
   uint64_t nonce_seed = 0;
   // Submit completes groups to stay within this number of them, 1 to Pipeline::kMaxInFlight.
   uint32_t max_in_flight = 4;
+  // A group starts with at least this many like capsules in a row of one datagram. At least 1.
+  uint32_t min_group_size = 6;
   // At most DetectVectorExtension().
   VectorExtension vector_extension = DetectVectorExtension();
   wire::ReplayCache::Limits sender_limits{};
@@ -172,14 +177,35 @@ class Pipeline {
     std::array<TraceStep, kStageCount> trace;
   };
 
+  // The lone capsules in flight. They have run ingress.
+  struct LoneCapsules {
+    // Their rows are prefetched together, so that the page walks overlap.
+    static constexpr size_t kCapacity = 16;
+
+    struct Element {
+      AdmittedRequest request;
+      LoneCapsule capsule;
+    };
+
+    uint32_t size = 0;
+    uint32_t register_count = 0;
+    uint32_t row_count = 0;
+    std::array<Element, kCapacity> elements;
+    std::array<LikelyRow, kCapacity * kMaxLikelyRowsPerCapsule> rows;
+    // The frames, back to back, and an element for their end.
+    std::array<LoneCapsule::Register, kCapacity * isa::kMaxFrameWords + 1> registers;
+  };
+
+  void PrefetchState(std::span<const wire::Datagram> datagrams) const;
   void ParseDatagram(const wire::Datagram& datagram);
   // Sets origin_ and datagram_status_.
   void AdmitDatagram(const wire::SenderRecord& sender);
   // For a fragment, a handover, another version or garbage.
   void HandleUnreadableDatagram(const wire::Datagram& datagram);
-  // `program` is null if the request names none. Returns the capsule's group, if it is admitted.
-  InFlightGroup* HandleRequest(const wire::RequestView& request, ParsedProgram* program,
-                               Address client);
+  // `program` is null if the request names none. Returns the entry if the request is a capsule
+  // that the caller must execute.
+  AllocationEntry* HandleRequest(const wire::RequestView& request, ParsedProgram* program,
+                                 Address client);
   // Returns kOk if the authenticated request may proceed.
   ReplyStatus CheckRequest(const wire::RequestView& request, ParsedProgram* program,
                            AllocationEntry& entry);
@@ -203,6 +229,10 @@ class Pipeline {
                  std::span<const std::byte> payload = {});
   void StoreRefusal(wire::ReplyHeader reply, std::span<const Word> results);
 
+  void AdmitLoneCapsule(const wire::RequestView& request, const ParsedProgram& program,
+                        AllocationEntry& entry, Address client);
+  void CompleteLoneCapsules();
+
   // Returns an open group that can take the next capsule of `entry`.
   InFlightGroup& SelectGroup(const ParsedProgram& program, const AllocationEntry& entry,
                              bool is_traced);
@@ -221,15 +251,19 @@ class Pipeline {
   }
 
   void Emit(const InFlightGroup& group);
+  void Emit(const LoneCapsules::Element& element, ReplyStatus status);
+  // In these, `Capsules` is CapsuleGroup or LoneCapsule.
   // Returns false if the endpoint is not registered.
-  bool EmitForward(const InFlightGroup& group, size_t lane);
+  template <typename Capsules>
+  bool EmitForward(const AdmittedRequest& request, const Capsules& capsules, size_t lane);
+  template <typename Capsules>
+  void EmitReply(const AdmittedRequest& request, const Capsules& capsules, size_t lane,
+                 ReplyStatus status, std::span<const TraceStep> trace);
   // Returns where the caller writes the results.
   Word* AddForward(const StoredForward& stored, const wire::RequestHeader& request,
                    const Origin& origin, const PublishedBounds& bounds, Word client);
   uint64_t GetClockNs() const { return std::chrono::nanoseconds(now_.time_since_epoch()).count(); }
   void EmitRepliesOfAnyStatus(const InFlightGroup& group, LaneMask endpoint_fault_lanes);
-  void EmitReply(const InFlightGroup& group, size_t lane, ReplyStatus status,
-                 std::span<const TraceStep> trace);
   // Adds one to `counter`, for the switch and for the allocation.
   void Count(AllocationEntry* entry, uint64_t CapsuleCounts::* counter) {
     ++(counters_.*counter);
@@ -240,6 +274,7 @@ class Pipeline {
   uint32_t CountInFlightGroups() const { return admitted_count_ - completed_count_; }
 
   const uint32_t max_in_flight_;
+  const uint32_t min_group_size_;
   Memory memory_;
   AllocationTable allocations_;
   TenantLimiters tenant_limiters_{kMaxAllocations};
@@ -269,14 +304,16 @@ class Pipeline {
   // A stack, so that the groups in use are those in the processor's caches.
   std::vector<InFlightGroup*> free_groups_;
   // A ring that holds the groups numbered [completed_count_, admitted_count_). Those from
-  // closed_count_ on are open: they accept capsules and have not run ingress.
+  // closed_count_ on are open: they accept capsules and have not run ingress. No group has number
+  // 0.
   std::array<InFlightGroup*, kMaxInFlight> in_flight_ = {};
-  uint64_t completed_count_ = 0;
-  uint64_t closed_count_ = 0;
-  uint64_t admitted_count_ = 0;
+  uint64_t completed_count_ = 1;
+  uint64_t closed_count_ = 1;
+  uint64_t admitted_count_ = 1;
   uint32_t open_capsule_count_ = 0;
   // The number of the youngest group for each program identity, modulo the size.
   std::array<uint64_t, 32> youngest_group_numbers_ = {};
+  LoneCapsules lone_capsules_;
 };
 
 }  // namespace capsule::pipeline

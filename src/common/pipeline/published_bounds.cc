@@ -24,7 +24,8 @@ PublishedBounds::PublishedBounds(const Bounds& bounds) : Bounds(bounds) {
   CAPSULE_CHECK(access != nullptr, "allocation {:x} has no access", allocation_id);
   token = access->token;
   if (!access->allowed_networks.empty()) first_network = access->allowed_networks.front();
-  endpoints = access->endpoints;
+  std::copy_n(access->endpoints.begin(), std::min(access->endpoints.size(), endpoints.size()),
+              endpoints.begin());
   max_packets_per_s = access->max_packets_per_s;
   forward_secrets = {wire::DeriveForwardSecret(token),
                      wire::DeriveForwardSecret(access->previous_token.value_or(token))};

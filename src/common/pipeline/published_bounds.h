@@ -5,6 +5,7 @@
 #include <cstdint>
 #include <span>
 
+#include "base/prefetch.h"
 #include "pipeline/bounds.h"
 
 namespace capsule::pipeline {
@@ -25,6 +26,11 @@ struct PublishedBounds : Bounds {
   const BlockNumber* GetRowBlocks(uint32_t row) const {
     return block_map + row / kBlockWords * row_stride;
   }
+  // Prefetches the shape of `row` and its blocks up to that of `last_array`.
+  void PrefetchRowBlocks(uint32_t row, size_t last_array) const {
+    Prefetch(reinterpret_cast<const std::byte*>(GetRowBlocks(row)) - sizeof(RowShape));
+    Prefetch(GetRowBlocks(row) + last_array);
+  }
 
   bool IsAllowedAddress(Address address) const {
     if (first_network.Contains(address.ip)) [[likely]] {
@@ -40,12 +46,13 @@ struct PublishedBounds : Bounds {
   Network first_network = {1, 0};
   uint32_t max_packets_per_s = 0;
   std::array<uint64_t, 2> forward_secrets = {};
-  std::span<const Address> endpoints;
-  // The rest are empty unless capsules can execute.
+  // These four are empty unless capsules can execute.
   uint32_t array_count = 0;
   uint32_t row_stride = 0;
   const BlockNumber* block_map = nullptr;
   std::array<ArrayBounds, kMaxArrays> arrays = {};
+  // Address{} is an unused index.
+  std::array<Address, kMaxEndpoints> endpoints = {};
 };
 
 }  // namespace capsule::pipeline

@@ -37,9 +37,7 @@ void ExecuteRowAtIngress(CapsuleGroup& group, isa::Instruction instruction, uint
     const PublishedBounds& bounds = *group.bounds[lane];
     const uint32_t row = GetLinearHashRow(hashes[lane], bounds.arrays[array].row_count);
     destination[lane] = prefetch.rows[lane] = row;
-    const BlockNumber* row_blocks = bounds.GetRowBlocks(row);
-    __builtin_prefetch(reinterpret_cast<const std::byte*>(row_blocks) - sizeof(RowShape));
-    __builtin_prefetch(row_blocks + last_array);
+    bounds.PrefetchRowBlocks(row, last_array);
   });
 }
 

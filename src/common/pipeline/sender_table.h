@@ -51,6 +51,9 @@ class SenderTable {
   }
 
   void PrefetchSender(uint64_t sender_id) const { cache_.PrefetchWindow(sender_id % kIndexCount); }
+  void PrefetchAnswers(uint64_t sender_id) const {
+    cache_.PrefetchEntries(sender_id % kIndexCount);
+  }
 
   bool HasIssuedStream(uint64_t stream_id) const {
     return stream_id >= first_stream_id_ && stream_id < next_stream_id_;

@@ -6,6 +6,7 @@
 #include <cstring>
 #include <vector>
 
+#include "base/prefetch.h"
 #include "pipeline/program_summary.h"
 
 namespace capsule::pipeline {
@@ -43,12 +44,21 @@ class ValidationCache {
     return entry.summary;
   }
 
+  // Does nothing if there are too many.
+  void PrefetchEntries() const {
+    constexpr size_t kMaxEntryCount = 48;
+    constexpr size_t kTypicalEntryBytes = 256;
+    if (entries_.size() > kMaxEntryCount) return;
+    PrefetchBytes(&entry_numbers_, sizeof(entry_numbers_));
+    for (const Entry& entry : entries_) PrefetchBytes(&entry, kTypicalEntryBytes);
+  }
+
  private:
   static constexpr size_t kSetCount = 127;
 
   using ProgramWords = std::array<Word, 1 + isa::kMaxInstructions + isa::kMaxConstants>;
 
-  struct Entry {
+  struct alignas(64) Entry {
     ProgramSummary summary;
     ProgramWords words;
   };

@@ -88,6 +88,16 @@ inline const DatagramHeader* FindDatagramHeader(std::span<const std::byte> datag
   return is_valid ? header : nullptr;
 }
 
+// Returns the sender ID if `datagram` has a sender record, and otherwise any value.
+inline uint64_t GuessSenderId(std::span<const std::byte> datagram) {
+  constexpr size_t kOffset = sizeof(DatagramHeader) + offsetof(SenderRecord, sender_id);
+  uint64_t sender_id = 0;
+  if (datagram.size() >= kOffset + sizeof(sender_id)) {
+    std::memcpy(&sender_id, &datagram[kOffset], sizeof(sender_id));
+  }
+  return sender_id;
+}
+
 // Each Read method consumes the next record if it has that type and is well formed. Otherwise it
 // returns nothing and consumes nothing.
 class RecordReader {
@@ -136,25 +146,34 @@ class RecordReader {
     return RequestView{header, target_, GetArguments(*header), GetPayload(*header)};
   }
 
+  // True if at least `count` records follow that look like `previous`, the last record read. It
+  // does not check that they are well formed.
+  bool HasRepeats(const RequestHeader& previous, size_t count) const {
+    const size_t short_size =
+        GetRecordBytes<RequestHeader>(previous.argument_count, previous.payload_size);
+    for (size_t offset = 0; count > 0; --count) {
+      if (offset + short_size > remaining_bytes_) return false;
+      const auto* header = reinterpret_cast<const RequestHeader*>(next_ + offset);
+      if ((GetFirstWord(header) ^ GetFirstWord(&previous)) > UINT8_MAX) return false;
+      offset += short_size + header->GetTargetWordCount() * sizeof(Word);
+    }
+    return true;
+  }
+
   // Consumes up to `max_count` capsules whose flags, program and sizes equal those of `previous`,
   // the last record read, while the functions return true. `accept_target(target)` is called for
   // each that is not short, and then `accept(header, arguments)`.
   template <typename TargetFunction, typename Function>
   void ReadRepeats(const RequestHeader& previous, size_t max_count, TargetFunction accept_target,
                    Function accept) {
-    const auto get_first_word = [](const void* header) {
-      Word word;
-      std::memcpy(&word, header, sizeof(word));
-      return word;
-    };
-    const Word fields = get_first_word(&previous) & ~Word{UINT8_MAX};
+    const Word fields = GetFirstWord(&previous) & ~Word{UINT8_MAX};
     const size_t short_size =
         GetRecordBytes<RequestHeader>(previous.argument_count, previous.payload_size);
     const std::byte* next = next_;
     const std::byte* const end = next + remaining_bytes_;
     for (; max_count > 0 && static_cast<size_t>(end - next) >= short_size; --max_count) {
       const auto& header = *reinterpret_cast<const RequestHeader*>(next);
-      const Word type = get_first_word(next) ^ fields;
+      const Word type = GetFirstWord(next) ^ fields;
       const std::byte* rest = next;
       if (type == static_cast<Word>(RecordType::kCapsule)) {
         if (static_cast<size_t>(end - next) < short_size + sizeof(Target) ||
@@ -198,6 +217,12 @@ class RecordReader {
   }
 
  private:
+  static Word GetFirstWord(const void* record) {
+    Word word;
+    std::memcpy(&word, record, sizeof(word));
+    return word;
+  }
+
   template <typename Header>
   const Header* Peek() const {
     return remaining_bytes_ < sizeof(Header) ? nullptr : reinterpret_cast<const Header*>(next_);

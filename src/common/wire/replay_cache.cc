@@ -44,19 +44,17 @@ inline uint32_t ReplayCache::AcquireChunk(Window& window) {
   ++total_.chunk_count;
   if (free_chunk_ != kNone) [[likely]] {
     const uint32_t next_index = chunks_[free_chunk_].next_chunk;
-    if (next_index != kNone) {
-      const auto* next = reinterpret_cast<const std::byte*>(&chunks_[next_index]);
-      for (size_t offset = 0; offset < sizeof(Chunk); offset += alignof(Chunk))
-        Prefetch(next + offset);
-    }
+    if (next_index != kNone) PrefetchChunk(next_index);
     return std::exchange(free_chunk_, next_index);
   }
   chunks_.emplace_back();
   return chunks_.size() - 1;
 }
 
-ReplayCache::Admission ReplayCache::AdmitMessage(uint32_t window_index, uint64_t number,
-                                                 uint64_t first_unacknowledged, TimePoint now) {
+[[gnu::flatten]] ReplayCache::Admission ReplayCache::AdmitMessage(uint32_t window_index,
+                                                                  uint64_t number,
+                                                                  uint64_t first_unacknowledged,
+                                                                  TimePoint now) {
   Window& window = windows_[window_index];
   while (window.entry_count > 0 && chunks_[window.oldest_entry].number < first_unacknowledged) {
     ReleaseOldestEntry(window_index);
@@ -104,16 +102,33 @@ ReplayCache::Admission ReplayCache::AdmitMessage(uint32_t window_index, uint64_t
   return {is_too_old ? Verdict::kTooOld : Verdict::kNew};
 }
 
-void ReplayCache::ReleaseOldestEntry(uint32_t window_index) {
+[[gnu::noinline]] void ReplayCache::RecordRecentNumber(uint32_t window_index, uint64_t number) {
   Window& window = windows_[window_index];
-  const uint32_t index = window.oldest_entry;
-  Chunk& entry = chunks_[index];
-  const uint32_t displaced_low_half = std::exchange(
-      recent_numbers_[window_index][window.recent_index++], static_cast<uint32_t>(entry.number));
+  std::array<uint32_t, kRecentCount>& low_halves = recent_numbers_[window_index];
+  if (low_halves[static_cast<uint8_t>(window.recent_index - 1)] !=
+      static_cast<uint32_t>(number - 1)) {
+    window.consecutive_count = 0;
+  } else if (++window.consecutive_count == 0) {
+    // Every missing lower number has been overtaken by more than kRecentCount.
+    window.highest_forgotten = std::max(window.highest_forgotten, number);
+  }
+  const uint32_t displaced_low_half = std::exchange(low_halves[window.recent_index++], number);
   // The highest admitted number that can have this low half.
   const uint64_t displaced_number =
       window.highest_admitted - static_cast<uint32_t>(window.highest_admitted - displaced_low_half);
   window.highest_forgotten = std::max(window.highest_forgotten, displaced_number);
+}
+
+void ReplayCache::ReleaseOldestEntry(uint32_t window_index) {
+  Window& window = windows_[window_index];
+  const uint32_t index = window.oldest_entry;
+  Chunk& entry = chunks_[index];
+  // A peer whose numbers have no gap never touches its recent numbers.
+  if (entry.number == window.highest_forgotten + 1) {
+    window.highest_forgotten = entry.number;
+  } else {
+    RecordRecentNumber(window_index, entry.number);
+  }
 
   if (entry.next_in_bucket != kNotHashed) UnhashEntry(index);
   window.oldest_entry = entry.next_entry;

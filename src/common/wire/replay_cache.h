@@ -80,12 +80,14 @@ class ReplayCache {
   uint32_t GetTenantId(uint32_t window_index) const {
     return accounts_[windows_[window_index].account_index].tenant_id;
   }
-  // Prefetches what AdmitMessage reads. Any index is allowed.
+  // These prefetch what AdmitMessage reads, and the second reads the window. Any index is allowed.
   void PrefetchWindow(uint32_t window_index) const {
-    if (window_index >= windows_.size()) return;
-    const Window& window = windows_[window_index];
-    Prefetch(chunks_.data() + (window.entry_count > 0 ? window.oldest_entry : 0));
-    Prefetch(&recent_numbers_[window_index][window.recent_index]);
+    if (window_index < windows_.size()) Prefetch(&windows_[window_index]);
+  }
+  void PrefetchEntries(uint32_t window_index) const {
+    if (window_index >= windows_.size() || windows_[window_index].entry_count == 0) return;
+    PrefetchChunk(windows_[window_index].oldest_entry);
+    PrefetchChunk(windows_[window_index].newest_entry);
   }
   // No window that has been closed admitted a message after this time.
   TimePoint latest_forgotten_time() const { return latest_forgotten_time_; }
@@ -137,6 +139,8 @@ class ReplayCache {
     uint16_t account_index = 0;
     // Where the next released number goes. It wraps at kRecentCount.
     uint8_t recent_index = 0;
+    // How many of the latest released numbers each followed the one before.
+    uint8_t consecutive_count = 0;
   };
   static_assert(sizeof(Window) == 64 && kRecentCount == UINT8_MAX + 1);
 
@@ -173,6 +177,11 @@ class ReplayCache {
   static uint32_t GetChunkCount(size_t word_count) {
     return word_count <= kChunkWords ? 1 : (word_count + kChunkWords - 1) / kChunkWords;
   }
+  // A typical answer ends in the second cache line.
+  void PrefetchChunk(uint32_t index) const {
+    Prefetch(&chunks_[index]);
+    Prefetch(reinterpret_cast<const std::byte*>(&chunks_[index]) + alignof(Chunk));
+  }
   bool IsPresent(Handle handle) const {
     return handle.index < chunks_.size() && chunks_[handle.index].generation == handle.generation;
   }
@@ -182,6 +191,7 @@ class ReplayCache {
   // Requires number <= highest_admitted. The handle is set for kDuplicate only.
   Admission ClassifyEarlierNumber(uint32_t window_index, uint64_t number);
   void ReleaseOldestEntry(uint32_t window_index);
+  void RecordRecentNumber(uint32_t window_index, uint64_t number);
   void AppendAcrossChunks(Handle handle, std::span<const Word> words);
   // Evicts entries until the account of `window` may take a chunk.
   void MakeRoomForChunk(const Window& window);
