@@ -36,7 +36,8 @@ and three things prevent that:
 Switches and tenant records drop the request with the lowest time, not the one that ran first. A new request
 is then refused only if 1,024 (or 64) newer ones have overtaken it. The operator's 1,100 concurrent loads did that to
 each other in about a third of the runs on a busy machine, because the switch queues 16 and the rest were repeated in random
-order. They now wait their turn at the replica, as a tenant's do.
+order. They now wait their turn at the replica, after the lookup of the allocation. Queueing before the lookup was a wrong
+guess: each lookup waits for a commit, so 15 of 24 runs on a starved machine timed out. After it, none of 24 failed.
 
 ## IDs without a time
 

@@ -103,7 +103,9 @@ def test_backup_with_new_credentials(stored_fleet):
         assert "unauthenticated" in cli.run_failing("--profile profile.toml alloc list")
         tenant_id = cli.run_json("tenant create ../outside")["id"]
         profiles = cli.run_json("tenant export-profiles profiles")["profiles"]
-        expected = {entry["name"]: f"profiles/{entry['name']}.toml" for entry in EXPECTED["tenants"]}
+        expected = {
+            entry["name"]: f"profiles/{entry['name']}.toml" for entry in EXPECTED["tenants"]
+        }
         assert profiles == expected | {"../outside": f"profiles/_{tenant_id}.toml"}
         for path in profiles.values():
             cli.run(f"--profile {path} alloc list")

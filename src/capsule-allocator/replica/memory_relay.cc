@@ -29,13 +29,6 @@ void AppendPart(const proto::MemoryResult& part, proto::MemoryResult& total) {
 ResultTask<proto::AccessMemoryResult> MemoryRelay::Access(proto::CellRequest lookup,
                                                           proto::AccessMemoryRequest request,
                                                           TimePoint deadline) {
-  Semaphore::Permit operator_permit;
-  if (lookup.is_operator() && lookup.has_memory_change()) {
-    const uint64_t queue_index = request.allocation_id() % kOperatorCommandQueueCount;
-    Semaphore& slots =
-        operator_slots_.try_emplace(queue_index, kOperatorCommandSlotCount).first->second;
-    operator_permit = co_await slots.Acquire();
-  }
   while (true) {
     CAPSULE_CO_ASSIGN_OR_RETURN(const auto response, co_await router_.Call(lookup, deadline));
     if (response.allocation().epoch() != request.epoch()) {
@@ -52,6 +45,14 @@ ResultTask<proto::AccessMemoryResult> MemoryRelay::Access(proto::CellRequest loo
       tenant_slots_.Prune();
       slot = co_await tenant_slots_.Acquire(tenant_id, kLargeMemorySlots);
       permit = co_await large_command_slots_.Acquire();
+    } else if (lookup.is_operator()) {
+      const uint64_t queue_index = request.allocation_id() % kOperatorCommandQueueCount;
+      Semaphore& slots =
+          operator_slots_.try_emplace(queue_index, kOperatorCommandSlotCount).first->second;
+      permit = co_await slots.Acquire();
+    }
+    if (Clock::now() >= deadline) {
+      co_return absl::UnavailableError("the deadline passed while earlier memory commands ran");
     }
     if (response.has_peer()) {
       result =

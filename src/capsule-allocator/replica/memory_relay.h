@@ -3,6 +3,8 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include <map>
+
 #include "replica/call_slots.h"
 #include "replica/cell_router.h"
 
@@ -40,8 +42,8 @@ class MemoryRelay {
   requests::RetryBudget retry_budget_;
   // Each command or result can take 10 MiB of the bus's queue. A tenant has at most
   // one command here, so tenants take turns.
-  // The operator's commands, by the remainder of the allocation's ID. Beyond the switch's queue
-  // they would be repeated in random order, and one that 1,024 others overtake gets UNKNOWN.
+  // The operator's small commands, by the remainder of the allocation's ID. Beyond the switch's
+  // queue they would be repeated in random order, and one that 1,024 others overtake gets UNKNOWN.
   std::map<uint64_t, Semaphore> operator_slots_;
   Semaphore large_command_slots_{4};
   CallSlots tenant_slots_;
