@@ -10,6 +10,8 @@ namespace {
 struct TrafficCost {
   double per_capsule;
   double per_batch;
+  // Replaces the others for a capsule that wakes its switch.
+  double per_wakeup = 0;
 };
 // With the origins and backends.
 constexpr TrafficCost kWorkerCost = {0.6e-6, 20e-6};
@@ -20,8 +22,10 @@ constexpr TrafficCost kUdpSwitchCost = {8e-6, 0};
 constexpr TrafficCost kRingWorkerCost = {1.4e-6, 0};
 constexpr TrafficCost kRingSwitchCost = {0.5e-6, 0};
 // The switch sends doorbells, and the tenants receive those and each other's.
-constexpr TrafficCost kEpollWorkerCost = {8e-6, 0};
-constexpr TrafficCost kEpollSwitchCost = {3e-6, 0};
+constexpr TrafficCost kEpollWorkerCost = {8e-6, 0, 35e-6};
+constexpr TrafficCost kEpollSwitchCost = {3e-6, 0, 14e-6};
+// Above it a pinned switch with rings polls.
+constexpr double kMaxSleepingSwitchRate = 5000;
 
 // Of a switch besides its traffic, in cores: leases, heartbeats, reports and probes.
 constexpr double kIdleSwitchLoad = 0.008;
@@ -61,7 +65,9 @@ double EstimatePeakLoad(const Workload& workload, uint32_t switch_count, Traffic
     const double batch = std::min<double>(traffic.max_batch,
                                           1 + traffic.rate_per_switch * traffic.max_fill_us / 1e6);
     load = std::max(
-        load, traffic.rate_per_switch * switch_count * (cost.per_capsule + cost.per_batch / batch));
+        {load, traffic.rate_per_switch * switch_count * (cost.per_capsule + cost.per_batch / batch),
+         std::min(traffic.rate_per_switch, kMaxSleepingSwitchRate) * switch_count *
+             cost.per_wakeup});
   }
   return load;
 }

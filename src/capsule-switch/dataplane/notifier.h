@@ -4,9 +4,11 @@
 #include <poll.h>
 
 #include <atomic>
+#include <optional>
 #include <span>
 
 #include "dataplane/event_descriptor.h"
+#include "wire/udp_socket.h"
 
 namespace capsule::dataplane {
 
@@ -18,11 +20,16 @@ class Notifier {
     if (state_.exchange(State::kNotified) == State::kWaiting) event_.Signal();
   }
 
-  // Returns on a notification or on an event in `requests`, the first of which it overwrites.
-  void Wait(std::span<pollfd> requests) {
+  // Returns on a notification, after `timeout` or on an event in `requests`, the first of which it
+  // overwrites.
+  void Wait(std::span<pollfd> requests, std::optional<Duration> timeout = std::nullopt) {
     if (state_.exchange(State::kWaiting) != State::kNotified) {
       requests[0] = {event_.descriptor(), POLLIN, 0};
-      poll(requests.data(), requests.size(), /*timeout=*/-1);
+      if (timeout) {
+        wire::WaitForEvents(requests, *timeout);
+      } else {
+        poll(requests.data(), requests.size(), /*timeout=*/-1);
+      }
       if (requests[0].revents != 0) event_.Reset();
     }
     // Not a store, so that the caller sees the writes that preceded a notification.

@@ -76,7 +76,7 @@ class PacketThread::Loop {
         flood_threads_({"flood", options.flood_thread_count, /*has_low_priority=*/true,
                         flood_queues_, *socket_, lease_deadline_, wakeup_}),
         can_isolate_floods_(options.flood_thread_count > 0),
-        polling_policy_(options.busy_poll_duration) {
+        polling_policy_(options.busy_poll_duration, ReadCoreConditions) {
     // No earlier process has the address from now on. The refusals of its sender IDs state that
     // time, which must precede the first capsule's send.
     pipeline_.SetTime(Clock::now(), 0);
@@ -124,17 +124,16 @@ class PacketThread::Loop {
         std::this_thread::yield();
         yield_time = Clock::now();
         polling_policy_.RecordYield(now, yield_time);
-      } else if (!input.IsFull() && !traffic_.HasWork() && running_jobs_.empty() &&
-                 traffic_.PrepareToSleep()) {
-        WaitForWork();
+      } else if (!input.IsFull() && !traffic_.HasWork() && running_jobs_.empty()) {
+        WaitForWork(now);
       }
     }
   }
 
   void UpdatePollingPolicy(TimePoint now) {
     const uint64_t executed_count = pipeline_.counters().executed;
-    polling_policy_.RecordTurn(now,
-                               executed_count - std::exchange(executed_count_, executed_count));
+    polling_policy_.RecordTurn(now, executed_count - std::exchange(executed_count_, executed_count),
+                               traffic_.GetPolledRingCount());
     if (has_polling_time_slice_ == polling_policy_.is_enabled()) return;
     has_polling_time_slice_ = polling_policy_.is_enabled();
     SetTimeSlice(has_polling_time_slice_ ? kPollingTimeSlice : kDefaultTimeSlice);
@@ -200,8 +199,12 @@ class PacketThread::Loop {
     return progress;
   }
 
-  void WaitForWork() {
+  void WaitForWork(TimePoint now) {
+    using enum PollingPolicy::IdleAction;
+    const PollingPolicy::IdleAction action = polling_policy_.SelectIdleAction(now);
     pollfd requests[] = {{}, {socket_->descriptor(), POLLIN, 0}};
+    if (action == kTimedSleep) return wakeup_.Wait(requests, PollingPolicy::kTimedSleepDuration);
+    if (action == kSpin || !traffic_.PrepareToSleep()) return;
     is_sleeping_.store(true, std::memory_order_relaxed);
     wakeup_.Wait(requests);
     is_sleeping_.store(false, std::memory_order_relaxed);

@@ -4,18 +4,66 @@
 #include <utility>
 
 namespace capsule::dataplane {
+namespace {
 
-void PollingPolicy::RecordTurn(TimePoint now, uint64_t capsule_count) {
-  if (capsule_count > 0) batch_time_ = now;
+// With hysteresis: once reached, a threshold is halved.
+bool ReachesThreshold(double value, double threshold, bool was_reached) {
+  return value >= (was_reached ? threshold / 2 : threshold);
+}
+
+}  // namespace
+
+void PollingPolicy::RecordTurn(TimePoint now, uint64_t capsule_count, size_t ring_count) {
+  has_rings_ = ring_count > 0 && poll_duration_ > Duration::zero();
+  if (capsule_count > 0) {
+    batch_time_ = now;
+    if (spin_start_) EndSpin(kWakeupCost - std::min(now - *spin_start_, kMaxSpinDuration));
+  }
   interval_capsule_count_ += capsule_count;
-  const std::chrono::duration<double> elapsed = now - interval_start_;
-  if (elapsed < kRateInterval) return;
+  if (now - interval_start_ >= kRateInterval) EndRateInterval(now, ring_count);
+}
+
+void PollingPolicy::EndRateInterval(TimePoint now, size_t ring_count) {
+  const Duration elapsed = now - std::exchange(interval_start_, now);
+  const double rate_per_s =
+      std::exchange(interval_capsule_count_, 0) / std::chrono::duration<double>(elapsed).count();
+  spin_budget_ = std::min(spin_budget_ + elapsed / kSpinTimeDivisor, kMaxSpinBudget);
+  has_ring_load_ = has_rings_ && ReachesThreshold(rate_per_s, kMinRingCapsulesPerS, has_ring_load_);
+  if (has_ring_load_ && now >= conditions_time_ + kConditionsInterval) UpdateConditions(now);
+  uses_timed_sleep_ =
+      has_ring_load_ && !is_pinned_ && is_contended_ && ring_count >= kMinRingCountForTimedSleep;
   if (!is_enabled_) slow_yield_time_ = now;
-  const double min_rate_per_s = is_enabled_ ? kMinCapsulesPerS / 2 : kMinCapsulesPerS;
-  is_enabled_ = poll_duration_ > Duration::zero() && now >= suspension_end_ &&
-                interval_capsule_count_ >= min_rate_per_s * elapsed.count();
-  interval_start_ = now;
-  interval_capsule_count_ = 0;
+  is_enabled_ = poll_duration_ > Duration::zero() && now >= suspension_end_ && !uses_timed_sleep_ &&
+                ((has_ring_load_ && is_pinned_) ||
+                 ReachesThreshold(rate_per_s, kMinCapsulesPerS, is_enabled_));
+}
+
+void PollingPolicy::UpdateConditions(TimePoint now) {
+  const CoreConditions conditions = read_conditions_();
+  is_pinned_ = conditions.is_pinned;
+  const double fraction = 1.0 *
+                          (conditions.run_delay - std::exchange(run_delay_, conditions.run_delay)) /
+                          (now - std::exchange(conditions_time_, now));
+  is_contended_ = ReachesThreshold(fraction, kMinRunDelayFraction, is_contended_);
+}
+
+PollingPolicy::IdleAction PollingPolicy::SelectIdleAction(TimePoint now) {
+  if (spin_start_) {
+    if (now < *spin_start_ + kMaxSpinDuration) return IdleAction::kSpin;
+    EndSpin(-kMaxSpinDuration);
+  }
+  if (uses_timed_sleep_ && now < batch_time_ + poll_duration_) return IdleAction::kTimedSleep;
+  if (!has_rings_ || now != batch_time_ || spin_budget_ < kMaxSpinDuration ||
+      now < suspension_end_) {
+    return IdleAction::kSleepUntilWoken;
+  }
+  spin_start_ = now;
+  return IdleAction::kSpin;
+}
+
+void PollingPolicy::EndSpin(Duration budget_change) {
+  spin_start_.reset();
+  spin_budget_ = std::min(spin_budget_ + budget_change, kMaxSpinBudget);
 }
 
 void PollingPolicy::RecordYield(TimePoint start, TimePoint end) {

@@ -36,6 +36,7 @@ class TrafficServer {
   }
   // Asks the rings' writers to wake the data socket. Returns false if a ring has input.
   bool PrepareToSleep() { return rings_.links().RequestDoorbells(); }
+  size_t GetPolledRingCount() { return rings_.links().polled_links().size(); }
 
   FairScheduler& scheduler() { return scheduler_; }
   // These are thread-safe.
