@@ -202,7 +202,7 @@ TEST(MergePolicyTest, StartsAtTheRateAndEndsBelowHalfOfIt) {
   const auto record_intervals = [&](int interval_count, uint32_t datagram_count) {
     int merged_count = 0;
     for (; interval_count > 0; --interval_count) {
-      now += agent::MergePolicy::kRateInterval;
+      now += agent::kMergeRateInterval;
       if (policy.RecordDatagrams(datagram_count, now)) ++merged_count;
     }
     return merged_count;
@@ -249,11 +249,11 @@ TEST_F(SocketRegistryTest, RefusesAnAcceptanceFromAnotherSocket) {
 
 TEST_F(SocketRegistryTest, RevokesTheLinkWhenAnotherSocketTakesTheAddress) {
   ASSERT_TRUE(AcceptOffer(kClient));
-  registry_->CheckOwners(now_ += agent::SocketRegistry::kCheckInterval);
+  registry_->CheckOwners(now_ += agent::kOwnerCheckInterval);
   ASSERT_EQ(links_->polled_links().size(), 1);
   client_.reset();
   client_ = BindSocket(kClient);
-  registry_->CheckOwners(now_ += agent::SocketRegistry::kCheckInterval);
+  registry_->CheckOwners(now_ += agent::kOwnerCheckInterval);
   EXPECT_EQ(registry_->FindLink(kClient), nullptr);
   EXPECT_TRUE(links_->polled_links().empty());
 }

@@ -84,12 +84,12 @@ TEST(NextHopCacheTest, RefreshesAnEntryWithOneSendAndExpiresItWithoutAnAnswer) {
   EXPECT_EQ(cache.SelectNextHop(1, now), nullptr);
   cache.RecordNextHop(1, kSource.mac, now);
   EXPECT_THAT(cache.SelectNextHop(1, now), testing::Pointee(kSource.mac));
-  now += NextHopCache::kRefreshInterval;
+  now += kNextHopRefreshInterval;
   EXPECT_EQ(cache.SelectNextHop(1, now), nullptr);
   EXPECT_THAT(cache.SelectNextHop(1, now), testing::Pointee(kSource.mac));
   cache.RecordNextHop(1, kDestination.mac, now);
   EXPECT_THAT(cache.SelectNextHop(1, now), testing::Pointee(kDestination.mac));
-  now += NextHopCache::kLifetime;
+  now += kNextHopLifetime;
   EXPECT_EQ(cache.SelectNextHop(1, now), nullptr);
   EXPECT_EQ(cache.SelectNextHop(1, now), nullptr);
 }

@@ -6,27 +6,26 @@
 
 #include "base/timing.h"
 
+#include "agent/limits.h"
+
 namespace capsule::agent {
 
 class MergePolicy {
  public:
-  static constexpr Duration kRateInterval = std::chrono::milliseconds(50);
-  static constexpr Duration kHoldDuration = std::chrono::seconds(1);
-
   // Merging starts as soon as an interval has the datagrams of `min_rate_per_s`, and ends
-  // kHoldDuration after the last interval with half of them.
+  // kMergeHoldDuration after the last interval with half of them.
   explicit MergePolicy(uint32_t min_rate_per_s)
-      : min_count_(min_rate_per_s * kRateInterval / std::chrono::seconds(1)) {}
+      : min_count_(min_rate_per_s * kMergeRateInterval / std::chrono::seconds(1)) {}
 
   // Returns whether to merge.
   bool RecordDatagrams(uint32_t count, TimePoint now) {
     if (now >= interval_end_) {
-      interval_end_ = now + kRateInterval;
+      interval_end_ = now + kMergeRateInterval;
       count_ = 0;
     }
     count_ += count;
     if (count_ >= (now < merge_end_ ? min_count_ / 2 : min_count_))
-      merge_end_ = now + kHoldDuration;
+      merge_end_ = now + kMergeHoldDuration;
     return now < merge_end_;
   }
 

@@ -47,7 +47,7 @@ std::optional<SocketOwner> SocketRegistry::UpdateOwner(Address address, TimePoin
   if (!owner) return std::nullopt;
   const Word key = wire::PackAddress(address);
   const auto [entry, is_new] = owners_.try_emplace(key, *owner);
-  if (is_new) checks_.push_back({address, now + kCheckInterval});
+  if (is_new) checks_.push_back({address, now + kOwnerCheckInterval});
   if (entry->second != *owner) links_.RevokeLinks({key, entry->second.user_id});
   return entry->second = *owner;
 }
@@ -78,7 +78,7 @@ void SocketRegistry::CheckOwners(TimePoint now) {
     checks_.pop_front();
     const auto entry = owners_.find(wire::PackAddress(address));
     if (QueryOwner(address) == entry->second) {
-      checks_.push_back({address, now + kCheckInterval});
+      checks_.push_back({address, now + kOwnerCheckInterval});
     } else {
       links_.RevokeLinks({entry->first, entry->second.user_id});
       owners_.erase(entry);

@@ -9,6 +9,8 @@
 
 #include "port/link_table.h"
 
+#include "agent/limits.h"
+
 namespace capsule::agent {
 
 struct SocketOwner {
@@ -22,9 +24,6 @@ struct SocketOwner {
 // Not thread-safe.
 class SocketRegistry {
  public:
-  // Each socket's owner is looked up this often, for about 2 us.
-  static constexpr Duration kCheckInterval = std::chrono::milliseconds(100);
-
   // `links` must outlive the registry.
   explicit SocketRegistry(port::LinkTable& links);
 

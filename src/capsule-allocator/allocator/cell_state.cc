@@ -26,7 +26,7 @@ void CheckTransition(const Record& before, const Record& after) {
   CAPSULE_CHECK(after.revision() > before.revision() && after.epoch() >= before.epoch() &&
                     after.version() >= before.version() &&
                     after.tenant().id() == before.tenant().id(),
-                "allocation {:x} goes from revision {}, epoch {}, version {} to {}, {}, {}",
+                "allocation {:016x} goes from revision {}, epoch {}, version {} to {}, {}, {}",
                 after.id(), before.revision(), before.epoch(), before.version(), after.revision(),
                 after.epoch(), after.version());
 }

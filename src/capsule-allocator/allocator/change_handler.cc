@@ -85,7 +85,7 @@ absl::StatusOr<Tables> ChangeHandler::CheckResize(const Request& request,
   const RowCounts& row_counts = request.resize().row_counts();
   const Tables& current = record.spec().tables();
   if (row_counts.size() != current.size()) {
-    return MakeInvalidArgument("row_counts has {} entries and allocation {:x} has {} tables",
+    return MakeInvalidArgument("row_counts has {} entries and allocation {:016x} has {} tables",
                                row_counts.size(), record.id(), current.size());
   }
   Tables tables = ReplaceRowCounts(current, row_counts);
@@ -156,7 +156,7 @@ AttemptResult ChangeHandler::ResizeOnSwitch(PendingChange& change, Record record
 AttemptResult ChangeHandler::Move(const PendingChange& change, Record record) {
   if (!record.has_primary()) {
     return MakeError(absl::StatusCode::kFailedPrecondition,
-                     "allocation {:x} is lost and has no switch yet; move it once it serves",
+                     "allocation {:016x} is lost and has no switch yet; move it once it serves",
                      record.id());
   }
   if (LeavesCell(change.request)) {
@@ -231,7 +231,7 @@ AttemptResult ChangeHandler::OfferToCell(const PendingChange& change, Record rec
   }
   if (refusal_reason != nullptr) {
     return MakeError(absl::StatusCode::kResourceExhausted,
-                     "allocation {:x} cannot move to cell {}: {}", record.id(),
+                     "allocation {:016x} cannot move to cell {}: {}", record.id(),
                      change.request.destination_cell(), refusal_reason);
   }
   proto::MoveRecord& move = BeginExport(record, change.request.destination_cell(), tables);

@@ -28,7 +28,7 @@ void Maintenance::DeleteExpiredAllocations(SwitchId switch_id) {
         context_.now - state_.GetAllocationTraffic(id).activity_time < seconds(ttl_s)) {
       continue;
     }
-    context_.RecordEvent("allocation_expired", "allocation {:x} was idle for {} s", id, ttl_s);
+    context_.RecordEvent("allocation_expired", "allocation {:016x} was idle for {} s", id, ttl_s);
     Record next = *record;
     BeginDeletion(next);
     state_.StoreAllocation(std::move(next));
@@ -64,7 +64,7 @@ void Maintenance::MoveLoadAway(SwitchId switch_id, double min_load, placement::L
          kMaxConcurrentRebalanceMoves) {
     const auto move = placement::PlanRebalance(state_.memory(), switch_id, min_load, metric);
     if (!move) return;
-    context_.RecordEvent("rebalance", "allocation {:x} moves from switch {} to switch {}",
+    context_.RecordEvent("rebalance", "allocation {:016x} moves from switch {} to switch {}",
                          move->allocation_id, move->source, move->destination);
     StartPlannedMove(state_, *move);
   }

@@ -40,13 +40,13 @@ absl::StatusOr<RecordPointer> FindAllocation(const CellState& state,
       (IsVisible(*record) || record->has_forwarding_cell() || record->has_move())) {
     return record;
   }
-  return MakeError(absl::StatusCode::kNotFound, "allocation {:x} does not exist", id);
+  return MakeError(absl::StatusCode::kNotFound, "allocation {:016x} does not exist", id);
 }
 
 proto::CellResponse MakeForwardingResponse(const Record& record) {
   const uint32_t cell = record.has_move() ? record.move().peer_cell() : record.forwarding_cell();
   proto::CellResponse response = MakeResponse(MakeError(
-      absl::StatusCode::kUnavailable, "allocation {:x} is in cell {}", record.id(), cell));
+      absl::StatusCode::kUnavailable, "allocation {:016x} is in cell {}", record.id(), cell));
   response.set_forwarding_cell(cell);
   return response;
 }

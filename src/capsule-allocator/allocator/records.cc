@@ -66,12 +66,13 @@ void CheckRecord(const Record& record) {
   const auto get_switch_id = [](const auto* residency) { return residency->host().switch_id(); };
   for (const proto::Residency* residency : residencies) {
     CAPSULE_CHECK(std::ranges::count(residencies, get_switch_id(residency), get_switch_id) == 1,
-                  "allocation {:x} is on switch {} twice", record.id(), get_switch_id(residency));
+                  "allocation {:016x} is on switch {} twice", record.id(),
+                  get_switch_id(residency));
   }
   const bool has_unfenced_epoch =
       std::ranges::any_of(record.revoked(), &proto::Residency::may_serve);
   CAPSULE_CHECK(!record.has_primary() || !has_unfenced_epoch,
-                "epoch {} of allocation {:x} has a switch before the last epoch is fenced",
+                "epoch {} of allocation {:016x} has a switch before the last epoch is fenced",
                 record.epoch(), record.id());
 }
 

@@ -9,6 +9,8 @@
 #include "dpdk/tap_interface.h"
 #include "pipeline/rate_limiter.h"
 
+#include "switch_limits/limits.h"
+
 namespace capsule::dpdk {
 namespace {
 
@@ -17,7 +19,6 @@ namespace {
 constexpr uint32_t kMaxKernelFramesPerS = 10'000;
 // In each direction. It bounds a turn also if no frame is a capsule datagram.
 constexpr size_t kMaxFramesPerTurn = 2048;
-constexpr Duration kStatisticsInterval = std::chrono::seconds(1);
 
 bool IsArpFrame(std::span<const std::byte> bytes) {
   return bytes.size() >= sizeof(rte_ether_hdr) &&

@@ -7,14 +7,14 @@
 #include "base/timing.h"
 #include "dpdk/frame.h"
 
+#include "switch_limits/limits.h"
+
 namespace capsule::dpdk {
 
 // Allocates nothing after construction. Not thread-safe.
 class NextHopCache {
  public:
   static constexpr size_t kMaxEntryCount = 16'384;
-  static constexpr Duration kRefreshInterval = std::chrono::seconds(1);
-  static constexpr Duration kLifetime = 3 * kRefreshInterval;
 
   NextHopCache() { entries_.reserve(kMaxEntryCount); }
 
@@ -22,7 +22,7 @@ class NextHopCache {
   void RecordNextHop(uint32_t ip, const MacAddress& mac, TimePoint now) {
     // clear() would free the table.
     if (entries_.size() == kMaxEntryCount) absl::erase_if(entries_, [](auto&) { return true; });
-    entries_[ip] = {mac, now + kRefreshInterval, now + kLifetime};
+    entries_[ip] = {mac, now + kNextHopRefreshInterval, now + kNextHopLifetime};
   }
 
   // Returns null if the caller must send through the kernel, which refreshes the entry.
@@ -31,7 +31,7 @@ class NextHopCache {
     if (found == entries_.end() || now >= found->second.expiry_time) return nullptr;
     Entry& entry = found->second;
     if (now < entry.refresh_time) return &entry.mac;
-    entry.refresh_time = now + kRefreshInterval;
+    entry.refresh_time = now + kNextHopRefreshInterval;
     return nullptr;
   }
 

@@ -78,3 +78,16 @@ inline constexpr size_t kMaxStoredSnapshotBytes = size_t{128} << 20;
 inline constexpr size_t kMaxTenantLogEntries = 16384;
 
 }  // namespace capsule::control
+
+namespace capsule::dpdk {
+
+// ---- DPDK port ----
+
+inline constexpr Duration kStatisticsInterval = std::chrono::seconds(1);
+
+// ---- Next hop cache ----
+
+inline constexpr Duration kNextHopRefreshInterval = std::chrono::seconds(1);
+inline constexpr Duration kNextHopLifetime = 3 * kNextHopRefreshInterval;
+
+}  // namespace capsule::dpdk

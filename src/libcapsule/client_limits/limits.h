@@ -67,4 +67,17 @@ inline constexpr uint32_t kMaxPendingCapsules = 128;
 inline constexpr uint32_t kMaxScanRestarts = 50;
 inline constexpr uint32_t kMaxConsecutiveThrottledCount = 10'000;
 
+// ---- Cache control ----
+
+// For this long after a proof that it is the owner, an origin may answer without the switch.
+inline constexpr Duration kOriginLeaseDuration = std::chrono::seconds(5);
+
+// ---- Cache control ----
+
+// For each step. Covers the start of a new epoch.
+inline constexpr std::chrono::seconds kCacheControlTimeout{5};
+inline constexpr std::chrono::milliseconds kCacheControlRetryDelay{10};
+// Clock rates may be 5% off.
+inline constexpr Duration kLeaseExpiryDelay = kOriginLeaseDuration * 112 / 100;
+
 }  // namespace capsule::services

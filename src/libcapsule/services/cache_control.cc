@@ -11,6 +11,8 @@
 #include "capsule/services/cache_origin.h"
 #include "services/tables.h"
 
+#include "client_limits/limits.h"
+
 namespace capsule::services {
 namespace {
 
@@ -21,11 +23,6 @@ static_assert(std::chrono::microseconds(kGenerationStep) > 11 * kMaxCacheAge);
 constexpr Word kMaxRandomAddend = kGenerationStep / 8;
 // Keeps a state below the key tags.
 constexpr Word kMaxGeneration = Word{1} << 60;
-// For each step. Covers the start of a new epoch.
-constexpr std::chrono::seconds kSwitchTimeout{5};
-constexpr std::chrono::milliseconds kRetryDelay{10};
-// Clock rates may be 5% off.
-constexpr Duration kLeaseExpiryDelay = kOriginLeaseDuration * 112 / 100;
 // With more inherited slots, an origin frees them and treats their writes as unregistered.
 constexpr uint32_t kMaxInheritedSlotCount = kCacheControlWordCount - kFirstSlotIndex - 16;
 
@@ -73,12 +70,12 @@ class TakeoverRun {
         Clock::now() > deadline) {
       return ToStatus(completion);
     }
-    std::this_thread::sleep_for(kRetryDelay);
+    std::this_thread::sleep_for(kCacheControlRetryDelay);
     return absl::OkStatus();
   }
 
   absl::StatusOr<Completion> SwapWord(uint32_t index, Word expected, Word desired) {
-    const TimePoint deadline = Clock::now() + kSwitchTimeout;
+    const TimePoint deadline = Clock::now() + kCacheControlTimeout;
     while (true) {
       const Completion completion =
           MakeControlSwap({index, expected, desired}).Call(channel_, allocation_);
@@ -124,7 +121,7 @@ class TakeoverRun {
                            absl::FunctionRef<Word(uint32_t, Word)> update) {
     std::vector<uint32_t> indexes(end_index - begin_index);
     std::iota(indexes.begin(), indexes.end(), begin_index);
-    const TimePoint deadline = Clock::now() + kSwitchTimeout;
+    const TimePoint deadline = Clock::now() + kCacheControlTimeout;
     while (!indexes.empty()) {
       std::erase_if(indexes, [&](uint32_t index) {
         return MakeControlSwap({index, words_[index], update(index, words_[index])})
@@ -132,7 +129,7 @@ class TakeoverRun {
       });
       std::optional<Completion> failure;
       while (channel_.GetPendingCount() > 0) {
-        for (const Completion& completion : channel_.Poll(kSwitchTimeout)) {
+        for (const Completion& completion : channel_.Poll(kCacheControlTimeout)) {
           const uint32_t index = completion.tag;
           if (!completion.IsOk()) {
             failure = completion;
@@ -164,7 +161,7 @@ class TakeoverRun {
   // Requires that the slots are fenced, because a registration renews the lease.
   absl::Status WaitForLease() {
     for (const TimePoint end_time = Clock::now() + kLeaseExpiryDelay; Clock::now() < end_time;
-         std::this_thread::sleep_for(kRetryDelay)) {
+         std::this_thread::sleep_for(kCacheControlRetryDelay)) {
       CAPSULE_RETURN_IF_ERROR(
           UpdateWords(kHolderIndex, kAddressIndex + 1, [](uint32_t, Word word) { return word; }));
       const Word holder = words_[kHolderIndex];

@@ -11,6 +11,8 @@
 #include "capsule/allocation.h"
 #include "services/cache_protocol.h"
 
+#include "client_limits/limits.h"
+
 namespace capsule::services {
 
 // A generation identifies an origin. Every word is 0 in a new epoch.
@@ -41,9 +43,6 @@ constexpr Word ComputeFingerprint(Word key_hash) { return std::max<Word>(key_has
 constexpr Word MakeSlotWord(Word sequence, Word fingerprint) {
   return (sequence * (kFingerprintMask + 1) & ~kInheritedBit) | fingerprint;
 }
-
-// For this long after a proof that it is the owner, an origin may answer without the switch.
-inline constexpr Duration kOriginLeaseDuration = std::chrono::seconds(5);
 
 struct ControlWord {
   uint32_t index = 0;
