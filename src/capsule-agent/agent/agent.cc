@@ -37,7 +37,7 @@ void Agent::Run(const std::stop_token& stop_token) {
     const TimePoint now = ServeTurn();
     tunnel_.SendDueOutput(now);
     rings_.links().CheckLinks(now);
-    polling_policy_.RecordTurn(now, std::exchange(message_count_, 0));
+    polling_policy_.RecordTurn(now, std::exchange(message_count_, 0), /*ring_count=*/0);
     if (input_.IsFull() || scheduler_.HasBacklog()) continue;
     if (polling_policy_.ShouldPoll(now)) {
       const TimePoint start = Clock::now();

@@ -33,7 +33,7 @@ class Agent {
   Agent(std::unique_ptr<wire::UdpSocket> socket, const Options& options)
       : socket_(std::move(socket)),
         merge_policy_(options.min_rate_per_s),
-        polling_policy_(options.busy_poll_duration) {}
+        polling_policy_(options.busy_poll_duration, /*read_conditions=*/nullptr) {}
 
   // Returns false if the kernel refuses.
   bool OpenLocalSocket();
