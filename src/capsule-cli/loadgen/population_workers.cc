@@ -10,7 +10,7 @@ namespace {
 
 constexpr std::chrono::milliseconds kPollInterval{1};
 // The work of a tenant's servers, relative to that of its clients.
-constexpr double kServerLoadFactor = 0.5;
+constexpr double kServerLoadFactor = 0.8;
 
 }  // namespace
 
