@@ -26,9 +26,9 @@ BystanderVerdict SimulateRun(uint64_t seed, Effect effect) {
           tenants[tenant].RecordLoss(sample_set);
           continue;
         }
-        tenants[tenant].RecordAnswer(sample_set, 100'000 + random.DrawBelow(200'000) +
-                                                     (is_stalled ? 50'000'000 : 0) +
-                                                     (is_affected ? effect.delay_ns : 0));
+        ++tenants[tenant].GetAnswerCounter(sample_set, 100'000 + random.DrawBelow(200'000) +
+                                                           (is_stalled ? 50'000'000 : 0) +
+                                                           (is_affected ? effect.delay_ns : 0));
       }
     }
   }
@@ -82,13 +82,13 @@ TEST(BystanderComparisonTest, FindsAShortStormOnOneRackThatTheWholeRunHides) {
   std::vector<PooledSamples> pools(phases.size());
   for (uint8_t sample_set = 0; sample_set < 2 * kBlockCount; ++sample_set) {
     for (uint64_t index = 0; index < 200 * kMinSamplesForP99; ++index) {
-      pools[0].Select(phases[0], 3).RecordAnswer(sample_set, 100'000);
-      pools[1].Select(phases[1], 0).RecordAnswer(sample_set, 100'000);
+      ++pools[0].Select(phases[0], 3).GetAnswerCounter(sample_set, 100'000);
+      ++pools[1].Select(phases[1], 0).GetAnswerCounter(sample_set, 100'000);
     }
     for (uint64_t index = 0; index < kMinSamplesForP99; ++index) {
-      pools[1]
-          .Select(phases[1], 3)
-          .RecordAnswer(sample_set, sample_set % 2 == 1 ? 5'000'000 : 100'000);
+      ++pools[1]
+            .Select(phases[1], 3)
+            .GetAnswerCounter(sample_set, sample_set % 2 == 1 ? 5'000'000 : 100'000);
     }
   }
   BystanderComparison comparison(phases);

@@ -47,8 +47,8 @@ class BystanderSamples {
     return window / 2 % kBlockCount * 2 + (IsChurnWindow(seed, window) ? 1 : 0);
   }
 
-  void RecordAnswer(uint8_t sample_set, int64_t latency_ns) {
-    latencies_[sample_set].Record(latency_ns);
+  uint32_t& GetAnswerCounter(uint8_t sample_set, int64_t latency_ns) {
+    return latencies_[sample_set].GetCounter(latency_ns);
   }
   void RecordLoss(uint8_t sample_set) { ++loss_counts_[sample_set]; }
   void Add(const BystanderSamples& other);

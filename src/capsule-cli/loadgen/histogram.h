@@ -20,7 +20,8 @@ class LogHistogram {
     return std::min<uint64_t>((shift << kPrecisionBits) + (units >> shift), kBucketCount - 1);
   }
 
-  void Record(int64_t duration_ns) { ++counts_[GetBucket(duration_ns)]; }
+  Count& GetCounter(int64_t duration_ns) { return counts_[GetBucket(duration_ns)]; }
+  void Record(int64_t duration_ns) { ++GetCounter(duration_ns); }
 
   void Add(const LogHistogram& other) {
     for (uint32_t bucket = 0; bucket < kBucketCount; ++bucket) {

@@ -211,7 +211,7 @@ inline void RequestEngine::HandleCompletion(const Completion& completion, Channe
                   : samples_[request.phase_index].Select(
                         state_.workload.phases[request.phase_index], peer.rack.Load());
   if (result == CapsuleResult::kVerified) {
-    samples.RecordAnswer(request.sample_set, latency_ns);
+    answer_increments_.Add(samples.GetAnswerCounter(request.sample_set, latency_ns));
   } else {
     samples.RecordLoss(request.sample_set);
   }

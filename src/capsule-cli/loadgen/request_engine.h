@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "base/indexed_pool.h"
+#include "loadgen/deferred_increments.h"
 #include "loadgen/run_state.h"
 #include "loadgen/service_gaps.h"
 #include "loadgen/socket_group.h"
@@ -70,6 +71,8 @@ class RequestEngine {
   size_t HandleForwards(EndpointSocket& socket);
   // Polls each channel once and checks its completions.
   void PollChannels(std::span<Channel* const> channels);
+  // Must precede a read of any bystander samples.
+  void FlushSamples() { answer_increments_.Flush(); }
 
   bool HasPendingRequests() const { return requests_.used_count() > 0; }
   uint64_t GetVerifiedCount() const { return verified_count_; }
@@ -125,6 +128,7 @@ class RequestEngine {
   std::vector<PooledSamples> samples_;
   ServiceGaps gaps_;
   uint64_t verified_count_ = 0;
+  DeferredIncrements answer_increments_;
 };
 
 }  // namespace capsule::loadgen

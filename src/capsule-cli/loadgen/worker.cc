@@ -85,6 +85,7 @@ void Worker::Run(const std::stop_token& stop_token) {
       is_drained_ = true;
     }
   }
+  requests_.FlushSamples();
 }
 
 Duration Worker::WaitForNextRound(int64_t round_start_ns) const {

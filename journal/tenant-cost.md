@@ -1,0 +1,63 @@
+# The cost of a capsule on the tenants' side
+
+## Problem
+
+With [rings](shared-memory-rings.md), a capsule of `tenants.toml` cost the tenants 1.8 us and its switch 0.6. At 14.4 M/s that
+is 35 cores of 32, so the tenants' side decided the rate. The profile was flat: no source line had 5%.
+
+## Method
+
+Three generator threads ran 117 tenants at 1.36 M/s with a round every 80 us, on a machine that compilers shared. One binary
+cost 1,100 or 2,000 ns depending on the minute. So up to five builds ran at once on the same cores, in alternating windows of
+67 ms, each with a monotonic clock that stood still outside its windows. Equal builds then agreed within 2%. Compare within
+a row only.
+
+A timer around each phase gave, in ns for each verified capsule:
+
+| Draw and submit | Send | Serve forwards | Send replies | Receive | Check | Look for frames |
+|---|---|---|---|---|---|---|
+| 244 | 275 | 405 | 104 | 354 | 105 | 119 |
+
+A heavy-hitter capsule, which no endpoint sees, cost 794 ns, a cache capsule 1,673 and a balancer's 1,827. Callgrind counted
+about 5,000 instructions for each capsule.
+
+## Changes
+
+| Change | Before, after | Kept |
+|---|---|---|
+| Encode a datagram on the stack and write it straight to its ring; poll only sockets for which `NeedsPoll` is true; `memcpy` instead of `rep movsq`; replies in the channel's own memory. Not measured apart, but for the next row | 1,724, 1,552 | Yes |
+| `NeedsPoll` for endpoints alone, with prefetches | 1,861, 1,776 | Without the prefetches |
+| No mutex for an endpoint with one allocation, and `memcpy` instead of `std::ranges::copy`, which was a loop | 1,572, 1,544 | Yes |
+| `Reply` prefetches its ring frame | 1,544, 1,517 | Yes |
+| jemalloc in `capsule` | 1,519, 1,365 | Yes |
+| Prefetch the whole request frame, not 240 bytes | 1,206, 1,163 | Yes |
+| Increment the bystander histograms 2,048 at a time | Their cost fell from 98 to 14 | Yes |
+| Prefetch all of a channel's state, in four stages, before `Submit` and `Poll` | 1,861, 1,903 and 1,934 | No |
+| Transparent huge pages, with glibc and with jemalloc | 1,519, 1,506; 1,365, 1,377 | No |
+| Profile-guided and link-time optimization | 1,816, 1,647: means of four separate runs each | No: it doubles the build, and users' programs would not get it |
+| One clock read fewer in an endpoint | 1,544, 1,560 | No |
+| Each generator thread opens its own channels | 1,464, 1,425 | No: a join would stall the thread |
+| No fence after a frame | 1,464, 1,407 | No: a wake-up could be lost |
+
+Removing a part shows what is left in it: the endpoints' duplicate filter costs 107 ns of 1,658, the cache model 46 and the
+sketch model 24.
+
+## Wrong guesses
+
+- **Cache misses in the channel's state.** Prefetching them gained what it cost, for the second time. The expensive misses
+  are those of the TLB. A dependent load from one of 8,192 pages takes 58 ns on this machine, and from one of 16,384 pages 237 ns,
+  against 8 and 18 ns for as many adjacent lines. jemalloc and the deferred increments both touch fewer pages. That huge
+  pages gain nothing suggests that the host maps the guest in small ones.
+- **Transfers between cores.** With the switch and the generator on one core, a capsule still cost 1,235 to 2,084 ns, against 2,170
+  to 2,511 on two.
+
+## A fault that the instruction counts showed
+
+Callgrind had one `sendto` for each endpoint reply. A channel first asks for a direct and a relayed copy, and took the order of
+their arrival as its test for a NAT. A slow or sleeping client finds both waiting and reads the switch's ring first. So it had
+every reply relayed from then on, at the switch's expense. A direct copy now counts whenever it arrives.
+
+## Stalls
+
+Pauses of over 300 us took 0.5% of a generator thread's time. The largest part was `AssignPoolSlots`, even with a radix sort
+in place of `std::sort`. Next came the kernel's compilation of the filter for each new Unix socket, and the creation of links.
