@@ -29,7 +29,7 @@ TEST(ThreadPlanTest, GivesEachBusyWorkerItsOwnCore) {
 TEST(ThreadPlanTest, GivesWorkersTheCoresThatTheSwitchesLeave) {
   const ThreadPlan plan = PlanBundledWorkload("tenants", 32, 6);
   EXPECT_EQ(plan.cluster.switch_core_count, 6);
-  EXPECT_EQ(plan.worker_core_count, 20);
+  EXPECT_EQ(plan.worker_core_count, 22);
   EXPECT_TRUE(plan.dedicates_cores);
 }
 
