@@ -176,7 +176,9 @@ class Channel {
   // For an event loop: call Poll when the descriptor is readable and at the deadline.
   // It is -1 in a process that inherited the channel through fork.
   int GetFileDescriptor() const;
-  // When Poll may next have work without a reply. Absent when no capsule is pending.
+  // When Poll may next have work without a reply. Absent when no capsule is pending. A loop that
+  // uses it must do so before each wait: on a busy thread it can be due in place of a readable
+  // descriptor.
   std::optional<TimePoint> GetNextDeadline() const;
   // Submitted capsules whose completion has not been returned.
   size_t GetPendingCount() const;

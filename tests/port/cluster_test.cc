@@ -1,8 +1,10 @@
 // Rings between real processes.
 #include <csignal>
 
+#include <sys/epoll.h>
 #include "capsule/channel.h"
 #include "fleet/profile.h"
+#include "port/busy_thread.h"
 #include "port/link_mappings.h"
 #include "support/cluster_fixture.h"
 
@@ -82,6 +84,33 @@ TEST_F(OneSwitchTest, ChannelGetsANewLinkAfterTheSwitchIsKilled) {
   allocation_.AdoptEpoch(2);
   total_ = 0;
   EXPECT_TRUE(WaitForRingTraffic());
+}
+
+TEST_F(OneSwitchTest, EventLoopMissesNoReplyAsItsLoadChanges) {
+  ASSERT_TRUE(WaitForRingTraffic());
+  for (const uint32_t trigger : {uint32_t{0}, uint32_t{EPOLLET}}) {
+    const FileDescriptor epoll(epoll_create1(EPOLL_CLOEXEC));
+    epoll_event event{EPOLLIN | trigger, {}};
+    ASSERT_EQ(epoll_ctl(epoll.get(), EPOLL_CTL_ADD, channel_->GetFileDescriptor(), &event), 0);
+    for (int count = 0; count < 1200; ++count) {
+      if (count % 400 == 399) {
+        // The thread's credit ends.
+        channel_->Poll(std::chrono::milliseconds(15));
+      } else {
+        MakeThreadBusy(Clock::now());
+      }
+      ASSERT_TRUE(channel_->Submit(allocation_, increment_, {}));
+      if (count % 400 > 300) channel_->Flush();
+      std::span<const Completion> completions;
+      for (; completions.empty(); completions = channel_->Poll()) {
+        // A later deadline is that of a retransmission, which would hide a lost wake-up.
+        if (channel_->GetNextDeadline() <= Clock::now()) continue;
+        ASSERT_EQ(epoll_wait(epoll.get(), &event, 1, /*timeout=*/10'000), 1) << count;
+      }
+      ASSERT_OK(ToStatus(completions[0]));
+      ASSERT_EQ(completions[0].results[0], ++total_);
+    }
+  }
 }
 
 TEST_F(OneSwitchTest, ChannelOfTwoTenantsReleasesItsLink) {

@@ -63,11 +63,11 @@ inline void Socket::ReceiveFrames(wire::ReceiveBuffer& buffer) {
   for (size_t count = 0; count < links.size(); ++count, ++index) {
     if (index >= links.size()) index = 0;
     Link& link = *links[index];
-    while (link.reader.HasFrame() ||
-           (has_event_loop_ && !link.reader.RequestDoorbell() && link.reader.HasFrame())) {
+    while (link.reader.HasFrame() || (event_loop_.NeedsDoorbells() &&
+                                      !link.reader.RequestDoorbell() && link.reader.HasFrame())) {
       if (!buffer.CanAddCopy()) {
         first_link_index_ = index + 1;
-        if (has_event_loop_) local_socket_.SendDoorbell(local_socket_.address());
+        if (event_loop_.is_enabled()) local_socket_.SendDoorbell(local_socket_.address());
         return;
       }
       link.reader.PrefetchFrame();
@@ -85,7 +85,7 @@ std::span<const wire::Datagram> Socket::Receive(wire::ReceiveBuffer& buffer, Tim
   if (!local_socket_.is_open()) {
     is_udp_readable_ = true;
   } else if (!is_udp_readable_ && !is_local_readable_ &&
-             (has_event_loop_ || !kernel_watch_.IsQuiet(now))) {
+             (event_loop_.NeedsEventRead() || !kernel_watch_.IsQuiet(now))) {
     CheckKernel(now);
   }
   if (is_udp_readable_) ReceiveUdp(buffer, now);
@@ -109,7 +109,7 @@ bool Socket::ReadEvents() {
 }
 
 void Socket::CheckKernel(TimePoint now) {
-  if (!ReadEvents() && !has_event_loop_ &&
+  if (!ReadEvents() && !event_loop_.NeedsEventRead() &&
       now - std::max(kernel_activity_time_, links_.udp_send_time()) >= kSilenceBeforeWatch) {
     kernel_watch_.Start({{udp_socket_->descriptor(), local_socket_.descriptor()}});
   }
@@ -222,9 +222,10 @@ bool Socket::WaitUntilReadable(Duration timeout) {
 
 int Socket::GetDescriptor() {
   if (!epoll_.is_open()) return udp_socket_->descriptor();
-  if (!std::exchange(has_event_loop_, true) && !links_.RequestDoorbells()) {
+  if (!event_loop_.is_enabled() && !links_.RequestDoorbells()) {
     local_socket_.SendDoorbell(local_socket_.address());
   }
+  event_loop_.Enable();
   return epoll_.get();
 }
 

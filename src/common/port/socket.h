@@ -9,6 +9,7 @@
 
 #include "base/polling_clock.h"
 #include "port/agent_link.h"
+#include "port/event_loop_policy.h"
 #include "port/kernel_watch.h"
 #include "port/link_table.h"
 
@@ -45,7 +46,7 @@ class Socket final : public wire::DatagramSink {
       link->reader.PrefetchFrame();
       has_frame = true;
     }
-    return has_frame || has_event_loop_ || is_udp_readable_ || is_local_readable_ ||
+    return has_frame || event_loop_.is_enabled() || is_udp_readable_ || is_local_readable_ ||
            links_.IsCheckDue(now) || !kernel_watch_.IsQuiet(now);
   }
 
@@ -54,7 +55,7 @@ class Socket final : public wire::DatagramSink {
   std::span<const wire::Datagram> Receive(wire::ReceiveBuffer& buffer, TimePoint now);
 
   // Returns whether an event loop is sure to see the next datagram without another Receive.
-  bool PrepareToSkipReceive() { return !has_event_loop_ || links_.RequestDoorbells(); }
+  bool PrepareToSkipReceive() { return !event_loop_.NeedsDoorbells() || links_.RequestDoorbells(); }
 
   // Reports that a datagram from `peer` was authentic. Only such a peer's offer
   // is accepted.
@@ -77,8 +78,11 @@ class Socket final : public wire::DatagramSink {
   bool WaitUntilReadable(Duration timeout);
 
   // Returns a descriptor that is readable while Receive has work. From the first call on, peers
-  // send a doorbell for the first datagram after each Receive.
+  // send a doorbell for the first datagram after each Receive, unless event_loop() decides
+  // otherwise.
   int GetDescriptor();
+  EventLoopPolicy& event_loop() { return event_loop_; }
+  bool WasLastSendByRing() const { return links_.ring_send_time() > links_.udp_send_time(); }
 
   void PrefetchOutput(size_t datagram_bytes) const { links_.PrefetchLastLink(datagram_bytes); }
   void PrefetchOutput(Address peer, size_t datagram_bytes) const {
@@ -129,8 +133,7 @@ class Socket final : public wire::DatagramSink {
   const std::unique_ptr<wire::UdpSocket> udp_socket_;
   bool is_udp_readable_ = false;
   bool is_local_readable_ = false;
-  // GetDescriptor has been called.
-  bool has_event_loop_ = false;
+  EventLoopPolicy event_loop_;
   // One of `offers_` has not been accepted.
   bool has_pending_offer_ = false;
   bool has_several_tenants_ = false;

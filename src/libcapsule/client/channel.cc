@@ -86,10 +86,17 @@ std::span<const Completion> Channel::Impl::Poll(Duration timeout) {
     delivered_completions_.swap(completions_);
   TimePoint now = ReadPollingClock();
   const TimePoint end = now + std::min<Duration>(timeout, kMaxDuration);
+  port::EventLoopPolicy& event_loop = socket_->event_loop();
+  if (event_loop.is_enabled()) {
+    event_loop.StartPoll(now, {.uses_rings = socket_->WasLastSendByRing(),
+                               .has_pending_capsules = pending_count() > 0,
+                               .has_due_batch = next_batch_deadline_ <= now});
+  }
   for (RunDueWork(now); completed_count_ == 0 && now < end; RunDueWork(now)) {
     socket_->WaitUntilReadable(std::min(end, GetNextDeadline()) - now);
     now = Clock::now();
   }
+  if (event_loop.is_enabled()) event_loop.EndPoll(now, HasCompletions());
   if (completed_count_ == 0) return {};
   const size_t count = std::exchange(completed_count_, 0);
   for (size_t index = 0; index < count; ++index) {
@@ -191,7 +198,9 @@ int Channel::GetFileDescriptor() const {
 
 std::optional<Channel::TimePoint> Channel::GetNextDeadline() const {
   if (GetPendingCount() == 0) return std::nullopt;
-  return impl_->IsInherited() || impl_->HasCompletions() ? TimePoint() : impl_->GetNextDeadline();
+  const bool is_due = impl_->IsInherited() || impl_->socket().event_loop().HandleDeadlineQuery() ||
+                      impl_->HasCompletions();
+  return is_due ? TimePoint() : impl_->GetNextDeadline();
 }
 
 size_t Channel::GetPendingCount() const {
