@@ -73,4 +73,7 @@ write raises the alarm again.
 
 etcd 3.7 has removed every `--experimental-` flag, and 3.5 knows `--peer-skip-client-san-verification` only with that
 prefix. Dropping the flag would break members behind NAT, so its spelling follows `etcd --version`. `--max-snapshots` is
-deprecated and saved only a few small files. This follows etcd's upgrade guides: no release after 3.4 was run.
+deprecated and saved only a few small files. This follows etcd's upgrade guides: no release after 3.5 was run.
+
+With 3.5.30, one of the store's 46 process tests failed once, and not in 15 repetitions. A returning member voted, but the log
+did not say so. The likely cause is a promotion that took effect although its call failed, so the line no longer needs that call's answer.

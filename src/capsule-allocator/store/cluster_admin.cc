@@ -89,7 +89,10 @@ absl::Status ClusterAdmin::CompleteJoin() {
   if (status.is_learner()) {
     etcdserverpb::MemberIdRequest request;
     request.set_id(status.header().member_id());
+    is_promotion_requested_ = true;
     CAPSULE_RETURN_IF_ERROR(CallPeers(kMemberPromoteMethod, request).status());
+  }
+  if (std::exchange(is_promotion_requested_, false)) {
     spdlog::info("store: the etcd member has caught up and now votes");
   }
   etcdserverpb::RangeRequest request;

@@ -59,6 +59,8 @@ class ClusterAdmin {
   std::unique_ptr<BlockingEtcdClient> etcd_client_;
   size_t own_endpoint_index_;
   size_t peer_endpoint_index_ = 0;
+  // A promotion can take effect although its call fails.
+  bool is_promotion_requested_ = false;
   std::string name_;
   std::string peer_url_;
 };
