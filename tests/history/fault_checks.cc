@@ -274,7 +274,7 @@ void CheckNotices(CheckContext& context) {
     }
   }
   for (const Fault& fault : context.history.faults) {
-    const bool is_crash = EndsProcess(fault) || (fault.kind != "partition" && !IsRejection(fault) &&
+    const bool is_crash = EndsProcess(fault) || (!fault.kind.ends_with("partition") && !IsRejection(fault) &&
                                                  fault.recovered - fault.started > kNoticeLimit);
     if (!fault.is_switch || !is_crash) continue;
     for (const auto& [key, facts] : context.epochs) {

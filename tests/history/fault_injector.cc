@@ -105,6 +105,8 @@ absl::Status FaultInjector::Inject(ActiveStep& active) {
   } else if (active.step.kind.starts_with("reject")) {
     CAPSULE_RETURN_IF_ERROR(AddRejectRules(cluster_.GetFleet(), active.nodes,
                                            /*connects_targets=*/active.step.kind == "reject"));
+  } else if (active.step.kind == "one_way_partition") {
+    CAPSULE_RETURN_IF_ERROR(AddInboundDropRules(cluster_.GetFleet(), active.nodes));
   } else {
     CAPSULE_ASSIGN_OR_RETURN(const FaultKind kind, GetLauncherFault(active.step.kind));
     CAPSULE_RETURN_IF_ERROR(cluster_.InjectFault(kind, active.nodes));
@@ -116,7 +118,7 @@ absl::Status FaultInjector::Inject(ActiveStep& active) {
 
 absl::Status FaultInjector::Recover(ActiveStep& active) {
   for (const pid_t thread_id : active.thread_ids) ptrace(PTRACE_DETACH, thread_id, 0, 0);
-  if (active.step.kind.starts_with("reject")) CAPSULE_RETURN_IF_ERROR(RemoveRejectRules());
+  if (active.step.UsesFirewall()) CAPSULE_RETURN_IF_ERROR(RemoveFirewallRules());
   if (const absl::StatusOr<FaultKind> kind = GetLauncherFault(active.step.kind); kind.ok()) {
     CAPSULE_RETURN_IF_ERROR(cluster_.RecoverFromFault(*kind, active.nodes));
   }

@@ -54,12 +54,40 @@ absl::Status AddRejectRules(const Fleet& fleet, const std::vector<NodeId>& targe
   return RunNetworkCommand({"nft", rules}).status();
 }
 
-absl::Status RemoveRejectRules() {
+absl::Status AddInboundDropRules(const Fleet& fleet, const std::vector<NodeId>& targets) {
+  std::vector<std::string> ips(targets.size());
+  std::ranges::transform(targets, ips.begin(),
+                         [&](NodeId node) { return GetNodeAddress(fleet, node).FormatIp(); });
+  const std::string rules = fmt::format(R"(table ip firewall {{
+        chain filter_packets {{
+          type filter hook prerouting priority 0
+          ip daddr {{ {0} }} ip saddr != {{ {0} }} counter drop
+        }}
+      }})",
+                                        absl::StrJoin(ips, ", "));
+  return RunNetworkCommand({"nft", rules}).status();
+}
+
+absl::Status RemoveFirewallRules() {
   CAPSULE_ASSIGN_OR_RETURN(const std::string rules,
                            RunNetworkCommand({"nft", "list table ip firewall"}));
   CAPSULE_RETURN_IF_ERROR(RunNetworkCommand({"nft", "delete table ip firewall"}).status());
   if (rules.find("counter packets 0 ") == std::string::npos) return absl::OkStatus();
-  return absl::FailedPreconditionError("the firewall rejected no packet");
+  return absl::FailedPreconditionError("the firewall matched no packet");
+}
+
+absl::Status AddPacketLoss(uint32_t percent) {
+  // Otherwise the filter would see up to 64 KiB of a stream as one packet.
+  CAPSULE_RETURN_IF_ERROR(
+      RunNetworkCommand({"ip", "link", "set", "lo", "mtu", "1500", "gso_max_segs", "1"}).status());
+  const std::string rules = fmt::format(R"(table ip packet_loss {{
+        chain drop_packets {{
+          type filter hook prerouting priority 0
+          numgen random mod 100 < {} drop
+        }}
+      }})",
+                                        percent);
+  return RunNetworkCommand({"nft", rules}).status();
 }
 
 }  // namespace capsule::history

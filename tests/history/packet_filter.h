@@ -19,7 +19,12 @@ absl::StatusOr<std::string> RunNetworkCommand(std::vector<std::string> arguments
 // `connects_targets` the targets reach each other.
 absl::Status AddRejectRules(const Fleet& fleet, const std::vector<NodeId>& targets,
                             bool connects_targets);
-// Fails if the rules have rejected no packet.
-absl::Status RemoveRejectRules();
+// Drops each packet to one of `targets` that does not come from one, so that they can only send.
+absl::Status AddInboundDropRules(const Fleet& fleet, const std::vector<NodeId>& targets);
+// Removes the rules of either function. Fails if they have matched no packet.
+absl::Status RemoveFirewallRules();
+
+// Drops `percent` of all packets from now on, at an MTU of 1,500.
+absl::Status AddPacketLoss(uint32_t percent);
 
 }  // namespace capsule::history

@@ -6,6 +6,7 @@
 #include <cstdlib>
 
 #include "base/status.h"
+#include "history/packet_filter.h"
 #include "history/recorder.h"
 
 namespace capsule::history {
@@ -25,7 +26,7 @@ struct Arguments {
 
 absl::StatusOr<History> RecordOnLocalCluster(const RecorderOptions& options) {
   const Scenario& scenario = options.scenario;
-  if (scenario.HasPartition() || scenario.HasDatagramFaults()) {
+  if (scenario.HasPartition() || scenario.HasDatagramFaults() || scenario.packet_loss_percent > 0) {
     const absl::Status status = EnterPrivateNetwork();
     if (!status.ok()) return absl::UnimplementedError(status.message());
   }
@@ -39,6 +40,9 @@ absl::StatusOr<History> RecordOnLocalCluster(const RecorderOptions& options) {
                                                 .rack_count = scenario.rack_count,
                                                 .cell_count = scenario.cell_count,
                                                 .partitionable = scenario.HasPartition()}));
+  if (scenario.packet_loss_percent > 0) {
+    CAPSULE_RETURN_IF_ERROR(AddPacketLoss(scenario.packet_loss_percent));
+  }
   return RecordHistory(options, cluster->GetClientOptions(), cluster.get());
 }
 

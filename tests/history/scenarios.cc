@@ -50,6 +50,7 @@ std::vector<Scenario> MakeSingleCellScenarios() {
        {{{"kill", "switch:any", 0, 0}},
         {MakeLongFault("kill", "rack:0+rack:1+rack:2")},
         {{"kill", "allocator:leader", 0, 1200}, {"kill", "switch:any", 0, 1200}}}},
+      {"rack_and_leader_exit", {{{"kill", "allocator:leader+rack:1", 0, 1200}}}},
       {"short_pause",
        {{{"pause", "switch:any", 0, 200}},
         {{"pause", "rack:2", 0, 200}},
@@ -193,6 +194,16 @@ std::vector<Scenario> MakeRollbackScenarios() {
   };
 }
 
+std::vector<Scenario> MakeFaultyNetworkScenarios() {
+  const Episode partition = {{"one_way_partition", "allocator:leader+rack:1", 0, 2500}};
+  const Episode pause = {{"pause", "allocator:leader", 0, 1500}};
+  return {
+      {"one_way_partition", {partition}},
+      {.name = "lossy_leader_pause", .episodes = {pause, pause, pause}, .packet_loss_percent = 4},
+      {.name = "lossy_one_way_partition", .episodes = {partition}, .packet_loss_percent = 4},
+  };
+}
+
 std::vector<Scenario> MakeIsolationScenarios() {
   return {
       // Up to about 400 resizes and moves a second while the calls run.
@@ -218,7 +229,7 @@ std::vector<Scenario> MakeIsolationScenarios() {
 bool Scenario::HasPartition() const {
   return std::ranges::any_of(episodes, [](const Episode& episode) {
     return std::ranges::any_of(episode, [](const FaultStep& step) {
-      return step.kind == "partition" || step.kind.starts_with("reject");
+      return step.kind == "partition" || step.UsesFirewall();
     });
   });
 }
@@ -242,7 +253,7 @@ std::vector<Scenario> MakeScenarios(uint64_t seed) {
   scenarios.push_back({"cells_random", MakeRandomEpisodes(~seed), 12, 6, 2});
   for (const std::vector<Scenario>& group :
        {MakeAdmissionScenarios(seed, move_episodes), MakeAtMostOnceScenarios(),
-        MakeRollbackScenarios(), MakeIsolationScenarios()}) {
+        MakeRollbackScenarios(), MakeFaultyNetworkScenarios(), MakeIsolationScenarios()}) {
     std::ranges::copy(group, std::back_inserter(scenarios));
   }
   return scenarios;

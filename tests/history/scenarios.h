@@ -10,8 +10,8 @@ namespace capsule::history {
 
 struct FaultStep {
   // A kind of the launcher; "save_disk"; "hang", which stops only a switch's packet thread;
-  // "reject", a partition by a firewall that rejects packets; or "reject_all", which also separates
-  // the targets from each other.
+  // "reject", a partition by a firewall that rejects packets; "reject_all", which also separates
+  // the targets from each other; or "one_way_partition", after which the targets can only send.
   std::string kind;
   // Targets of the launcher, joined by "+" and resolved when the episode starts, or "move:source"
   // or "move:destination", with which the episode starts when a move does. A step leaves out the
@@ -20,6 +20,8 @@ struct FaultStep {
   // From the start of the episode.
   uint32_t start_ms = 0;
   uint32_t end_ms = 0;
+
+  bool UsesFirewall() const { return kind.starts_with("reject") || kind == "one_way_partition"; }
 };
 
 // The faults of an episode may overlap. The fleet becomes ready between episodes.
@@ -34,6 +36,8 @@ struct Scenario {
   Workload workload{};
   // The workload runs for at least this long.
   uint32_t min_duration_ms = 0;
+  // Of every protocol, once the fleet has started.
+  uint32_t packet_loss_percent = 0;
 
   bool HasPartition() const;
   bool HasDatagramFaults() const { return workload.datagram_faults != DatagramFaults::kNone; }
