@@ -106,6 +106,29 @@ TEST(FailoverTest, ASuccessorShowsACompletionThatWasAcknowledgedButNotCommitted)
   EXPECT_EQ(fleet.Get(resized).revision(), resized.revision());
 }
 
+TEST(FailoverTest, ASuccessorShowsAnAcknowledgedCompletionAlthoughItsFirstProbesAreLost) {
+  RunningFleet fleet;
+  const proto::Allocation resized =
+      fleet.RunChange(MakeResize(fleet.Create(100), {200})).allocation();
+  fleet.KillReplica(*fleet.FindLeader());
+  uint32_t probe_count = 0;
+  fleet.node_message_filter = [&](const proto::NodeMessage& message) {
+    return !message.has_probe() || ++probe_count > 2 * fleet.switch_count();
+  };
+  EXPECT_EQ(fleet.Get(resized).revision(), resized.revision());
+}
+
+TEST(FailoverTest, ASilentSwitchDelaysASuccessorsReadsByOneProbeRound) {
+  RunningFleet fleet;
+  const proto::Allocation allocation = fleet.Create(100);
+  SetIsolated(fleet, {allocation.switch_id()}, true);
+  fleet.KillReplica(*fleet.FindLeader());
+  ASSERT_TRUE(fleet.RunUntil([&] { return fleet.event_counts["leader_elected"] == 2; }));
+  const TimePoint election_time = fleet.now();
+  EXPECT_EQ(fleet.Get(allocation).id(), allocation.id());
+  EXPECT_LT(fleet.now() - election_time, milliseconds(150));
+}
+
 TEST(FailoverTest, ASuccessorAnnouncesADeletionThatWasCommittedButNotAnnounced) {
   RunningFleet fleet;
   const proto::Allocation allocation = fleet.Create(100);

@@ -26,7 +26,8 @@ foreach(scenario IN ITEMS
         leader_kill leader_pause no_quorum all_allocators_down wiped_disk old_disk cluster_kill
         full_memory move_faults cells_move_faults cells_random queue
         tenant_races repeated_commands late_tenant_calls late_commands tenants_wiped_disk
-        lossy_network oversized_calls fanout bystander_latency switch_exit firewall_reject)
+        lossy_network oversized_calls fanout bystander_latency switch_exit firewall_reject
+        one_way_partition)
   list(GET transports 0 transport)
   list(REVERSE transports)
   add_test(NAME History.${scenario}

@@ -274,8 +274,9 @@ void CheckNotices(CheckContext& context) {
     }
   }
   for (const Fault& fault : context.history.faults) {
-    const bool is_crash = EndsProcess(fault) || (!fault.kind.ends_with("partition") && !IsRejection(fault) &&
-                                                 fault.recovered - fault.started > kNoticeLimit);
+    const bool is_crash =
+        EndsProcess(fault) || (!fault.kind.ends_with("partition") && !IsRejection(fault) &&
+                               fault.recovered - fault.started > kNoticeLimit);
     if (!fault.is_switch || !is_crash) continue;
     for (const auto& [key, facts] : context.epochs) {
       if (!IsVictim(context, fault, key, facts)) continue;

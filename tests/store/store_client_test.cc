@@ -142,6 +142,26 @@ TEST_F(StoreClientTest, FailsOverAndReportsAnUnknownOutcomeWithoutAQuorum) {
   EXPECT_FALSE(Read("head").ok());
 }
 
+// The leader stays alive, so no election timeout replaces it.
+TEST_F(StoreClientTest, AReportOfTheLeadersCrashStartsAnElectionAndLosesNoWrite) {
+  CommitOrFail({"head", std::nullopt, {{"head", "1"}}, {}});
+  ASSERT_OK_AND_ASSIGN(const auto members, BlockingEtcdClient::Create(endpoints_, secrets_.etcd));
+  const auto is_leader = [&](uint32_t id) {
+    const auto status = members->CallAndWait(id - 1, kStatusMethod, {}, std::chrono::seconds(1));
+    return status.ok() && status->leader() == status->header().member_id();
+  };
+  for (const uint32_t successor_id : {1, 2, 3}) {
+    ASSERT_TRUE(WaitUntil([&] {
+      for (const uint32_t id : {1, 2, 3}) {
+        if (id != successor_id && is_leader(id))
+          supervisors_[successor_id - 1]->HandlePeerCrash(id);
+      }
+      return is_leader(successor_id);
+    }));
+  }
+  CommitOrFail({"head", "1", {{"head", "2"}}, {}});
+}
+
 TEST_F(StoreClientTest, RefusesACertificateOfTheNodeAuthority) {
   const std::filesystem::path directory = directory_.path();
   ASSERT_OK_AND_ASSIGN(const auto node,

@@ -25,6 +25,7 @@ SwitchMonitor::SwitchMonitor(Context& context, const Ledger& ledger, Publisher& 
 
 void SwitchMonitor::Tick() {
   if (context_.now >= probe_time_) StartProbeRound();
+  if (probe_counter_ == 1 && context_.now >= probe_retry_time_) ScheduleProbes();
   SendProbes();
   if (state_.IsHalted() || !HasFinishedFirstProbeRound() ||
       steady_change_count_ == state_.switch_change_count()) {
@@ -134,7 +135,8 @@ bool SwitchMonitor::HasCaughtUp() {
                    std::ranges::all_of(state_.switches(), [&](const auto& entry) {
                      const SwitchSession* session = publisher_.FindSession(entry.first);
                      return entry.second.state() != proto::SWITCH_STATE_UP || session == nullptr ||
-                            session->HasConfirmedMembership();
+                            session->HasConfirmedMembership() ||
+                            (probe_counter_ > 1 && !GetContact(entry.first).has_answered);
                    });
   return has_caught_up_;
 }
@@ -219,13 +221,18 @@ void SwitchMonitor::StartProbeRound() {
     probe_time_ = context_.now + kHeartbeatInterval;
   }
   absl::erase_if(contacts_, [&](const auto& entry) { return !state_.FindSwitch(entry.first); });
+  for (const auto& [switch_id, record] : state_.switches()) GetContact(switch_id);
+  ++probe_counter_;
+  ScheduleProbes();
+  steady_change_count_.reset();
+}
+
+void SwitchMonitor::ScheduleProbes() {
   unprobed_ids_.clear();
   for (const auto& [switch_id, record] : state_.switches()) {
-    GetContact(switch_id);
-    unprobed_ids_.push_back(switch_id);
+    if (GetContact(switch_id).probe_counter < probe_counter_) unprobed_ids_.push_back(switch_id);
   }
-  ++probe_counter_;
-  steady_change_count_.reset();
+  probe_retry_time_ = context_.now + kFirstProbeRetryInterval;
 }
 
 void SwitchMonitor::SendProbes() {

@@ -33,8 +33,9 @@ class SwitchMonitor {
   // its witnesses.
   bool HasFinishedFirstProbeRound();
 
-  // Every switch that is up has reported to this leader, or has had time to. Until then the ledger
-  // may lack completions that the last leader acknowledged.
+  // Every switch that is up has reported to this leader, has had time to, or has answered no probe
+  // of the first round. Until then the ledger may lack completions that the last leader
+  // acknowledged.
   bool HasCaughtUp();
 
   // The switch has answered this leader recently.
@@ -75,6 +76,8 @@ class SwitchMonitor {
   // How long the switch must be silent to be declared down.
   Duration GetSilenceTimeout(const proto::SwitchRecord& record);
   void StartProbeRound();
+  // For each switch that has not answered the current round.
+  void ScheduleProbes();
   // Those of the current round that are due.
   void SendProbes();
   void SendProbe(SwitchId switch_id);
@@ -93,6 +96,8 @@ class SwitchMonitor {
   std::optional<uint64_t> steady_change_count_;
   uint64_t probe_counter_ = 0;
   TimePoint probe_time_;
+  // Used in the first round only.
+  TimePoint probe_retry_time_;
   // The switches that the current round has not probed yet.
   std::vector<SwitchId> unprobed_ids_;
   bool has_finished_first_round_ = false;

@@ -71,6 +71,8 @@ inline constexpr Duration kIsolationTimeout = std::chrono::seconds(1);
 inline constexpr Duration kIsolationBackoff = std::chrono::milliseconds(700);
 inline constexpr Duration kMinIsolationInterval = std::chrono::seconds(30);
 inline constexpr uint32_t kMaxLeaselessHeartbeats = 5;
+// A new leader repeats its first probe this often until the switch answers or the round ends.
+inline constexpr Duration kFirstProbeRetryInterval = std::chrono::milliseconds(25);
 inline constexpr uint64_t kMaxCatchUpProbes = 3;
 // A round's probes are spread over its ticks, because switches that share cores with the allocator
 // would stall it if they all woke at once. The last leaves this long before the next round.
@@ -353,6 +355,12 @@ inline constexpr Duration kMinEvidenceTimeout = std::chrono::milliseconds(100);
 inline constexpr Duration kMaxEvidenceTimeout = std::chrono::seconds(2);
 inline constexpr Duration kRestartDelay = std::chrono::milliseconds(500);
 inline constexpr Duration kShutdownTimeout = std::chrono::seconds(2);
+// After a crash of the Raft leader the members campaign in turn, because the first may lack the
+// newest entry. An election takes one round trip and two disk syncs.
+inline constexpr Duration kRaftCampaignInterval = std::chrono::milliseconds(25);
+inline constexpr Duration kRaftLeaderPollInterval = std::chrono::milliseconds(1);
+// By then etcd's own election timeout takes over.
+inline constexpr Duration kLeaderReplacementTimeout = std::chrono::milliseconds(200);
 inline constexpr Duration kSpaceCheckInterval = std::chrono::seconds(1);
 // A normal start waits briefly, which is not worth a warning.
 inline constexpr Duration kWaitWarningDelay = std::chrono::seconds(2);

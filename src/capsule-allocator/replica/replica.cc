@@ -156,6 +156,7 @@ absl::Status Replica::StartSupervisor() {
   options.trust_data_directory = options_.trust_data_directory;
   options.collect_reports =
       std::bind_front(&MemberReportExchange::CollectReports, &*member_reports_);
+  options.on_live_leader = [this] { store_->RepeatPendingCalls(); };
   CAPSULE_ASSIGN_OR_RETURN(supervisor_, store::Supervisor::Start(std::move(options)));
   return absl::OkStatus();
 }
@@ -178,9 +179,10 @@ Task<void> Replica::StartCells(std::optional<BackupFile> backup) {
             MaintainStandbyConnections(options_.fleet, options_.id, *message_bus_));
   for (const AllocatorConfig& other : options_.fleet.allocators) {
     if (other.id == options_.id) continue;
-    SpawnTask(bus_loop_.io_context(),
-              DetectCrashes(other.api_address,
-                            std::bind_front(&LeaderBalancer::HandleCrash, &*balancer_, other.id)));
+    SpawnTask(bus_loop_.io_context(), DetectCrashes(other.api_address, [this, id = other.id] {
+                if (supervisor_) supervisor_->HandlePeerCrash(id);
+                balancer_->HandleCrash(id);
+              }));
   }
   SpawnTask(io_context_, RepeatForever(kStoreLeaderInterval, [this] { store_->LocateLeader(); }));
   if (supervisor_) SpawnTask(io_context_, ColocateStoreLeader());

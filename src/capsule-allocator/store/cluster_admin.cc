@@ -116,6 +116,17 @@ absl::Status ClusterAdmin::RemoveMember(const std::string& peer_url) {
   return absl::OkStatus();
 }
 
+std::vector<uint64_t> ClusterAdmin::ListLiveMembers(std::optional<size_t> excluded_endpoint_index,
+                                                    Duration timeout_per_member) {
+  std::vector<uint64_t> member_ids;
+  for (size_t index = 0; index < etcd_client_->endpoint_count(); ++index) {
+    if (index == excluded_endpoint_index) continue;
+    const auto status = etcd_client_->CallAndWait(index, kStatusMethod, {}, timeout_per_member);
+    if (status.ok()) member_ids.push_back(status->header().member_id());
+  }
+  return member_ids;
+}
+
 absl::Status ClusterAdmin::ClearSpaceAlarms(uintmax_t free_disk_bytes) {
   // Listing the alarms costs a write, and the status does not.
   const auto status = CallOwnMember(kStatusMethod);

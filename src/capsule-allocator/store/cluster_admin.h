@@ -34,6 +34,13 @@ class ClusterAdmin {
   // Succeeds also if there is no such member.
   absl::Status RemoveMember(const std::string& peer_url);
 
+  // The IDs of the members that answer within `timeout_per_member`, in the order of the endpoints.
+  std::vector<uint64_t> ListLiveMembers(std::optional<size_t> excluded_endpoint_index,
+                                        Duration timeout_per_member);
+  absl::StatusOr<etcdserverpb::StatusResponse> GetOwnStatus() {
+    return CallOwnMember(kStatusMethod);
+  }
+
   // A member whose database reaches its quota raises an alarm, and etcd refuses writes until it is
   // cleared. This discards the history, shrinks the own member's file if `free_disk_bytes` allow,
   // and clears the alarms. If the cause remains, the next write raises them again. Returns

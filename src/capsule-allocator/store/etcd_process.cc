@@ -3,6 +3,7 @@
 #include <absl/strings/ascii.h>
 #include <absl/strings/match.h>
 #include <fmt/format.h>
+#include <sys/syscall.h>
 
 #include <algorithm>
 #include <array>
@@ -10,7 +11,9 @@
 #include <nlohmann/json.hpp>
 
 #include "allocator_limits/limits.h"
+#include "base/file.h"
 #include "base/status.h"
+#include "base/tcp.h"
 
 namespace capsule::store {
 namespace {
@@ -123,6 +126,18 @@ ProcessOptions MakeEtcdCommand(const EtcdOptions& options, int minor_version,
   // etcd takes these as flags, and exits if one repeats a flag of its command line.
   command.excluded_environment_prefix = "ETCD_";
   return command;
+}
+
+void ShortenRetransmissionTimeouts(pid_t pid) {
+  const FileDescriptor process(static_cast<int>(syscall(SYS_pidfd_open, pid, 0)));
+  std::error_code error;
+  for (fs::directory_iterator entry(fmt::format("/proc/{}/fd", pid), error), end; entry != end;
+       entry.increment(error)) {
+    if (!entry->is_socket(error)) continue;
+    const FileDescriptor socket(static_cast<int>(
+        syscall(SYS_pidfd_getfd, process.get(), std::stoi(entry->path().filename()), 0)));
+    ShortenRetransmissionTimeout(socket.get());
+  }
 }
 
 EtcdFailure DiagnoseFailure(std::istream& output) {

@@ -58,4 +58,8 @@ struct EtcdFailure {
 // `output` is that of one run of etcd, which has ended.
 EtcdFailure DiagnoseFailure(std::istream& output);
 
+// Applies ShortenRetransmissionTimeout to each socket of the child process `pid`, because etcd has
+// no flag for it. Raft messages leave through accepted connections, which inherit it.
+void ShortenRetransmissionTimeouts(pid_t pid);
+
 }  // namespace capsule::store

@@ -5,7 +5,8 @@ namespace capsule::store {
 absl::StatusOr<EtcdChannels> CreateEtcdChannels(asio::io_context& io_context,
                                                 const std::vector<Address>& endpoints,
                                                 const TlsFiles& tls,
-                                                const std::optional<LocalMember>& local_member) {
+                                                const std::optional<LocalMember>& local_member,
+                                                bool requires_leader) {
   if (endpoints.empty()) return MakeInvalidArgument("the list of etcd endpoints is empty");
   CAPSULE_ASSIGN_OR_RETURN(const TlsIdentity identity, LoadTlsIdentity(tls));
   CAPSULE_ASSIGN_OR_RETURN(const auto tls_context, rpc::CreateClientTlsContext(identity));
@@ -14,7 +15,7 @@ absl::StatusOr<EtcdChannels> CreateEtcdChannels(asio::io_context& io_context,
     rpc::ChannelOptions options;
     options.address = endpoint;
     options.tls_context = tls_context;
-    options.metadata = {{"hasleader", "true"}};
+    if (requires_leader) options.metadata = {{"hasleader", "true"}};
     if (local_member && local_member->endpoint_index == channels.size()) {
       options.socket_path = local_member->socket_path;
     }
@@ -30,6 +31,9 @@ absl::StatusOr<std::unique_ptr<BlockingEtcdClient>> BlockingEtcdClient::Create(
   std::unique_ptr<BlockingEtcdClient> client(new BlockingEtcdClient);
   CAPSULE_ASSIGN_OR_RETURN(client->channels_,
                            CreateEtcdChannels(client->io_context_, endpoints, tls));
+  CAPSULE_ASSIGN_OR_RETURN(client->status_channels_,
+                           CreateEtcdChannels(client->io_context_, endpoints, tls, std::nullopt,
+                                              /*requires_leader=*/false));
   return client;
 }
 

@@ -46,13 +46,14 @@ struct LocalMember {
   std::filesystem::path socket_path;
 };
 
-// A channel to each endpoint. A member that has no Raft leader refuses a call at once.
+// A channel to each endpoint.
 using EtcdChannels = std::vector<std::unique_ptr<rpc::Channel>>;
 
-// Fails when a TLS file is unreadable.
+// Fails when a TLS file is unreadable. With `requires_leader`, a member that has no Raft leader
+// refuses a call at once.
 absl::StatusOr<EtcdChannels> CreateEtcdChannels(
     asio::io_context& io_context, const std::vector<Address>& endpoints, const TlsFiles& tls,
-    const std::optional<LocalMember>& local_member = std::nullopt);
+    const std::optional<LocalMember>& local_member = std::nullopt, bool requires_leader = true);
 
 // For callers without an event loop. Thread-safe; calls run one at a time.
 class BlockingEtcdClient {
@@ -69,7 +70,8 @@ class BlockingEtcdClient {
     // Notices the connections that were closed since the last call.
     io_context_.poll();
     std::optional<absl::StatusOr<Response>> result;
-    channels_[endpoint_index]->StartCall(
+    constexpr bool kIsStatus = std::is_same_v<Request, etcdserverpb::StatusRequest>;
+    (kIsStatus ? status_channels_ : channels_)[endpoint_index]->StartCall(
         method, request, timeout,
         [&result](absl::StatusOr<Response> response) { result = std::move(response); });
     while (!result) io_context_.run_one();
@@ -83,6 +85,8 @@ class BlockingEtcdClient {
   asio::io_context io_context_;
   asio::executor_work_guard<asio::io_context::executor_type> work_{io_context_.get_executor()};
   EtcdChannels channels_;
+  // A member answers on these without a leader too.
+  EtcdChannels status_channels_;
 };
 
 }  // namespace capsule::store

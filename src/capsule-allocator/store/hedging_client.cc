@@ -50,19 +50,24 @@ class HedgingClient::Call : public std::enable_shared_from_this<Call<Request, Re
         first_endpoint_index_(is_local_ ? client.local_endpoint_index_
                                         : client.preferred_endpoint_index_),
         timer_(client.io_context_),
-        callback_(std::move(callback)) {}
+        callback_(std::move(callback)),
+        repeat_function_(client.repeat_functions_.emplace(client.repeat_functions_.end(), [this] {
+          if (attempts_.size() < kMaxAttemptCount) StartAttemptOn(client_.local_endpoint_index_);
+        })) {}
 
   void StartAttempt() {
-    const TimePoint start_time = Clock::now();
-    const Duration remaining = deadline_ - start_time;
-    if (remaining <= Duration::zero() || attempts_.size() == kMaxAttemptCount) {
+    if (Clock::now() >= deadline_ || attempts_.size() == kMaxAttemptCount) {
       return Finish(last_error_.ok() ? absl::DeadlineExceededError("no etcd member answered")
                                      : last_error_);
     }
-    const size_t endpoint_index =
-        (first_endpoint_index_ + attempts_.size()) % client_.channels_.size();
+    StartAttemptOn((first_endpoint_index_ + attempts_.size()) % client_.channels_.size());
+  }
+
+ private:
+  void StartAttemptOn(size_t endpoint_index) {
+    const TimePoint start_time = Clock::now();
     attempts_.push_back(client_.channels_[endpoint_index]->StartCall(
-        method_, request_, remaining,
+        method_, request_, std::max(deadline_ - start_time, Duration::zero()),
         [self = this->shared_from_this(), endpoint_index,
          start_time](absl::StatusOr<Response> result) {
           self->HandleResult(endpoint_index, Clock::now() - start_time, std::move(result));
@@ -70,7 +75,6 @@ class HedgingClient::Call : public std::enable_shared_from_this<Call<Request, Re
     ScheduleAttempt(hedge_delay_);
   }
 
- private:
   void ScheduleAttempt(Duration delay) {
     const TimePoint now = Clock::now();
     // After the last attempt, this delay ends at the deadline.
@@ -102,6 +106,7 @@ class HedgingClient::Call : public std::enable_shared_from_this<Call<Request, Re
 
   void Finish(absl::StatusOr<Response> result) {
     timer_.cancel();
+    client_.repeat_functions_.erase(repeat_function_);
     for (const rpc::CallHandle& attempt : attempts_) attempt.Cancel();
     std::exchange(callback_, nullptr)(std::move(result), attempts_.size() > 1);
   }
@@ -115,6 +120,7 @@ class HedgingClient::Call : public std::enable_shared_from_this<Call<Request, Re
   const size_t first_endpoint_index_;
   asio::steady_timer timer_;
   Callback<Response> callback_;  // Null once it has run.
+  const std::list<std::function<void()>>::iterator repeat_function_;
   absl::InlinedVector<rpc::CallHandle, 1> attempts_;
   absl::Status last_error_;
 };
@@ -144,6 +150,11 @@ void HedgingClient::ReadPage(RangeRequest request, Callback<RangeResponse> callb
   std::make_shared<Call<RangeRequest, RangeResponse>>(*this, kRangeMethod, std::move(request),
                                                       kPagePolicy, std::move(callback))
       ->StartAttempt();
+}
+
+void HedgingClient::RepeatPendingCalls() {
+  preferred_endpoint_index_ = local_endpoint_index_;
+  for (const auto& repeat_call : repeat_functions_) repeat_call();
 }
 
 void HedgingClient::LocateLeader() {

@@ -9,6 +9,7 @@
 
 #include <cstdint>
 #include <functional>
+#include <list>
 
 #include "store/etcd_transport.h"
 
@@ -33,6 +34,7 @@ class HedgingClient {
   void ReadPage(etcdserverpb::RangeRequest request, Callback<etcdserverpb::RangeResponse> callback);
 
   // See StoreClient.
+  void RepeatPendingCalls();
   void LocateLeader();
   void MoveLeaderToLocalMember();
   void CompactHistory();
@@ -48,6 +50,8 @@ class HedgingClient {
   EtcdChannels channels_;
   const size_t local_endpoint_index_;
   size_t preferred_endpoint_index_;
+  // For each unfinished call, a function that starts an attempt on the local member.
+  std::list<std::function<void()>> repeat_functions_;
   // Of the attempts that answered a call. Hedging waits longer while etcd is merely slow.
   Duration smoothed_latency_{};
   int64_t newest_revision_ = 0;

@@ -249,6 +249,10 @@ absl::Status StoreClient::GetRecentError() const {
   return status;
 }
 
+void StoreClient::RepeatPendingCalls() {
+  asio::dispatch(session_->executor, [&client = session_->client] { client.RepeatPendingCalls(); });
+}
+
 void StoreClient::LocateLeader() {
   asio::dispatch(session_->executor, [&client = session_->client] { client.LocateLeader(); });
 }

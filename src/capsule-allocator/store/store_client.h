@@ -87,6 +87,10 @@ class StoreClient {
   // within the last few seconds. It covers every client that shares the connections. Thread-safe.
   absl::Status GetRecentError() const;
 
+  // Sends each unanswered call to the local member now. etcd drops the requests that it has
+  // forwarded to a dead leader, so call it when that leader has a successor.
+  void RepeatPendingCalls();
+
   // Directs later first attempts to the Raft leader, which saves forwarding them.
   void LocateLeader();
 

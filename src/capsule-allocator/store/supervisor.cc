@@ -8,6 +8,7 @@
 
 #include "allocator_limits/limits.h"
 #include "base/file.h"
+#include "store/raft_campaign.h"
 
 namespace capsule::store {
 namespace {
@@ -77,13 +78,51 @@ void Supervisor::Stop() {
     const std::lock_guard lock(mutex_);
     is_stopping_ = true;
   }
-  stop_condition_.notify_all();
+  wake_condition_.notify_all();
   if (thread_.joinable()) thread_.join();
 }
 
 bool Supervisor::SleepUnlessStopping(Duration duration) {
   std::unique_lock lock(mutex_);
-  return !stop_condition_.wait_for(lock, duration, [this] { return is_stopping_; });
+  wake_condition_.wait_for(lock, duration,
+                           [this] { return is_stopping_ || (is_serving_ && crashed_peer_id_); });
+  return !is_stopping_;
+}
+
+void Supervisor::HandlePeerCrash(uint32_t allocator_id) {
+  const std::lock_guard lock(mutex_);
+  if (is_serving_) crashed_peer_id_ = allocator_id;
+  wake_condition_.notify_all();
+}
+
+std::optional<uint32_t> Supervisor::TakeCrashedPeerId() {
+  const std::lock_guard lock(mutex_);
+  return std::exchange(crashed_peer_id_, std::nullopt);
+}
+
+absl::Status Supervisor::ReplaceCrashedLeader(uint32_t crashed_id) {
+  const TimePoint start_time = Clock::now();
+  const std::vector<AllocatorConfig>& allocators = options_.allocators;
+  const std::vector<uint64_t> live_ids = admin_.ListLiveMembers(
+      std::ranges::find(allocators, crashed_id, &AllocatorConfig::id) - allocators.begin(),
+      kLeaderReplacementTimeout);
+  // A member that is cut off would raise its term, and depose the leader on its return.
+  if (2 * live_ids.size() <= allocators.size()) {
+    return absl::UnavailableError("no majority of the members answers");
+  }
+  for (bool has_campaigned = false; Clock::now() < start_time + kLeaderReplacementTimeout;) {
+    CAPSULE_ASSIGN_OR_RETURN(const auto status, admin_.GetOwnStatus());
+    if (std::ranges::count(live_ids, status.leader()) > 0) return absl::OkStatus();
+    const auto rank = std::ranges::find(live_ids, status.header().member_id()) - live_ids.begin();
+    if (Clock::now() >= start_time + rank * kRaftCampaignInterval &&
+        !std::exchange(has_campaigned, true)) {
+      CAPSULE_RETURN_IF_ERROR(
+          StartRaftCampaign(own_config_.etcd_peer_address, options_.etcd.tls, status));
+      spdlog::info("store: the etcd member campaigns to replace that of allocator {}", crashed_id);
+    }
+    std::this_thread::sleep_for(kRaftLeaderPollInterval);
+  }
+  return absl::DeadlineExceededError("no member has won the election");
 }
 
 std::string Supervisor::GetProblem() const {
@@ -238,13 +277,28 @@ std::optional<int> Supervisor::MonitorMember(ChildProcess& process) {
   std::optional<int> exit_code;
   TimePoint space_check_time;
   while (!(exit_code = process.WaitForExit({})) && SleepUnlessStopping(kSupervisorPollInterval)) {
-    if (const absl::Status status = is_serving_ ? absl::OkStatus() : CompleteJoin(); !status.ok()) {
+    if (const std::optional<uint32_t> crashed_id = TakeCrashedPeerId()) {
+      if (const absl::Status status = ReplaceCrashedLeader(*crashed_id); status.ok()) {
+        spdlog::info("store: the etcd member follows a live leader");
+        options_.on_live_leader();
+      } else {
+        spdlog::warn("store: leaving the election to etcd's timeout: {}", GetMessage(status));
+      }
+    }
+    absl::Status status;
+    if (!is_serving_) {
+      status = CompleteJoin();
+      ShortenRetransmissionTimeouts(process.pid());
+    }
+    if (!status.ok()) {
       SetProblem(start_failed_ ? last_failure_.message
                                : "the etcd member has not joined a quorum: " + GetMessage(status));
     } else if (Clock::now() >= space_check_time) {
       absl::Status space = CheckFreeSpace();
       space.Update(admin_.ClearSpaceAlarms(GetFreeBytes(options_.etcd.data_directory)));
       SetProblem(GetMessage(space));
+      // So that ReplaceCrashedLeader waits for no TLS handshake.
+      admin_.ListLiveMembers(std::nullopt, kRaftCampaignInterval);
       space_check_time = Clock::now() + kSpaceCheckInterval;
     }
   }

@@ -29,6 +29,8 @@ struct SupervisorOptions {
   bool trust_data_directory = false;
   // Asks the other allocators for their reports. Called on the supervisor's thread.
   std::function<MemberReports(Duration timeout)> collect_reports;
+  // Called on the supervisor's thread when the member follows a live leader after a peer's crash.
+  std::function<void()> on_live_leader = [] {};
 };
 
 class Supervisor {
@@ -39,6 +41,9 @@ class Supervisor {
 
   // Stops the member for good. It first hands over the Raft leadership if it has it.
   void Stop();
+
+  // Starts an election at once if the member of `allocator_id` was the Raft leader. Thread-safe.
+  void HandlePeerCrash(uint32_t allocator_id);
 
   // True from the member's first linearizable read until it ends. Thread-safe.
   bool is_serving() const { return is_serving_; }
@@ -65,8 +70,11 @@ class Supervisor {
   // Returns the exit code, or nothing when the supervisor is stopping.
   std::optional<int> MonitorMember(ChildProcess& process);
   absl::Status CompleteJoin();
+  std::optional<uint32_t> TakeCrashedPeerId();
+  // Succeeds when the member follows a leader other than the member of `crashed_id`.
+  absl::Status ReplaceCrashedLeader(uint32_t crashed_id);
   void SetProblem(std::string problem);
-  // Returns false, early, when the supervisor is stopping.
+  // Returns early after the crash of a peer, and with false when the supervisor is stopping.
   bool SleepUnlessStopping(Duration duration);
 
   const SupervisorOptions options_;
@@ -88,9 +96,10 @@ class Supervisor {
   TimePoint warning_time_;
 
   mutable std::mutex mutex_;
-  std::condition_variable stop_condition_;
+  std::condition_variable wake_condition_;
   // Guarded by mutex_.
   bool is_stopping_ = false;
+  std::optional<uint32_t> crashed_peer_id_;
   std::string problem_;
   std::thread thread_;
 };

@@ -9,6 +9,7 @@
 
 #include "base/check.h"
 #include "base/status.h"
+#include "base/tcp.h"
 #include "net/limits.h"
 #include "net/message_bus.h"
 
@@ -57,6 +58,7 @@ void Connection::Dial(uint32_t source_ip) {
   auto on_connected = BindContinuation([this] { StartHandshake(); });
   try {
     socket_.open(tcp::v4());
+    ShortenRetransmissionTimeout(socket_.native_handle());
     SetSocketOption(socket_, IPPROTO_IP, IP_BIND_ADDRESS_NO_PORT, 1);
     socket_.bind(MakeEndpoint<tcp>({source_ip, 0}));
   } catch (const std::system_error& error) {

@@ -9,6 +9,7 @@
 #include <deque>
 
 #include "base/status.h"
+#include "base/tcp.h"
 #include "net/connection.h"
 #include "net/datagram_socket.h"
 #include "net/limits.h"
@@ -91,6 +92,7 @@ class MessageBus::Impl final : public std::enable_shared_from_this<Impl>,
     } catch (const std::system_error& error) {
       return MakeListenError(address_, error.what());
     }
+    ShortenRetransmissionTimeout(acceptor_.native_handle());
     datagram_event_.emplace(datagram_context_, datagram_socket_.descriptor());
     StartReceive();
     StartAccept();

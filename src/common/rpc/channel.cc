@@ -10,6 +10,7 @@
 #include "base/check.h"
 #include "base/file.h"
 #include "base/status.h"
+#include "base/tcp.h"
 #include "rpc/http2_connection.h"
 #include "rpc/limits.h"
 
@@ -57,6 +58,9 @@ class ClientConnection final : public Http2Connection {
       return socket_.async_connect(endpoint, on_connected);
     }
     const sockaddr_in address = options.address.ToSockaddr();
+    asio::error_code error;
+    if (socket_.open({AF_INET, IPPROTO_TCP}, error)) return Close(error.message());
+    ShortenRetransmissionTimeout(socket_.native_handle());
     socket_.async_connect({&address, sizeof(address), IPPROTO_TCP}, on_connected);
     SetSocketOption(IPPROTO_TCP, TCP_NODELAY, 1);
     SetSocketOption(IPPROTO_TCP, TCP_USER_TIMEOUT, kUnacknowledgedTimeoutMs);

@@ -4,6 +4,7 @@
 
 #include "base/check.h"
 #include "base/status.h"
+#include "base/tcp.h"
 #include "rpc/limits.h"
 #include "rpc/server_connection.h"
 
@@ -64,6 +65,7 @@ absl::StatusOr<std::unique_ptr<Server>> Server::Start(asio::io_context& io_conte
   std::unique_ptr<Server> server(new Server(io_context, std::move(options)));
   try {
     server->acceptor_ = tcp::acceptor(io_context, {asio::ip::address_v4(address.ip), address.port});
+    ShortenRetransmissionTimeout(server->acceptor_.native_handle());
   } catch (const std::system_error& error) {
     return MakeError(absl::StatusCode::kFailedPrecondition, "cannot listen on {}: {}",
                      address.ToString(), error.code().message());
