@@ -19,12 +19,12 @@ void AgentPort::SplitBundle(const wire::Datagram& bundle,
   });
 }
 
-bool AgentPort::SendMessage(const port::Envelope& envelope, std::span<const std::byte> body,
-                            TimePoint now) {
+bool AgentPort::SendMessage(const port::Envelope& envelope, uint32_t tenant_id,
+                            std::span<const std::byte> body, TimePoint now) {
   // The refusals of a switch without a lease must not be discarded.
   if (now >= lease_deadline_.load()) return false;
-  tunnel_.AddMessage({envelope.ip, port::kAgentPort},
-                     {envelope.type, socket().local_address(), envelope.address(), body});
+  tunnel_.AddMessage({envelope.ip, port::kAgentPort}, {envelope.type, socket().local_address(),
+                                                       envelope.address(), body, tenant_id});
   return true;
 }
 

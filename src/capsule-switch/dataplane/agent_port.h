@@ -30,8 +30,8 @@ class AgentPort final : public port::TunnelRoutes {
 
  private:
   bool PrepareTunnel(Address /*destination*/, TimePoint /*now*/) override { return true; }
-  bool SendMessage(const port::Envelope& envelope, std::span<const std::byte> body,
-                   TimePoint now) override;
+  bool SendMessage(const port::Envelope& envelope, uint32_t tenant_id,
+                   std::span<const std::byte> body, TimePoint now) override;
 
   // Output that still waits then is discarded, as by a LeaseGate.
   const std::atomic<TimePoint>& lease_deadline_;

@@ -37,8 +37,8 @@ bool AgentLink::PrepareTunnel(Address destination, TimePoint now) {
   return FindOrRequestLink(destination, now) != nullptr;
 }
 
-bool AgentLink::SendMessage(const Envelope& envelope, std::span<const std::byte> body,
-                            TimePoint now) {
+bool AgentLink::SendMessage(const Envelope& envelope, uint32_t /*tenant_id*/,
+                            std::span<const std::byte> body, TimePoint now) {
   Link* link = FindOrRequestLink(envelope.address(), now);
   MessageBuffer buffer;
   return link != nullptr && links_.WriteFrame(*link, buffer.MakeFrame(envelope, body), now);
@@ -48,7 +48,7 @@ void AgentLink::AcceptRoute(Address source, const LinkMessage& offer, TimePoint 
   const Cookie cookie{offer.cookie, offer.tenant_id};
   SendMessage({source.ip, source.port, MessageType::kAccept,
                offer.type == LinkMessage::Type::kSwitchRouteOffer},
-              std::as_bytes(std::span(&cookie, 1)), now);
+              offer.tenant_id, std::as_bytes(std::span(&cookie, 1)), now);
 }
 
 void AgentLink::ReceiveMessage(Link& link, wire::ReceiveBuffer& buffer) {

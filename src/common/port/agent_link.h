@@ -26,7 +26,7 @@ class AgentLink final : public TunnelRoutes {
 
  private:
   bool PrepareTunnel(Address destination, TimePoint now) override;
-  bool SendMessage(const Envelope& envelope, std::span<const std::byte> body,
+  bool SendMessage(const Envelope& envelope, uint32_t tenant_id, std::span<const std::byte> body,
                    TimePoint now) override;
   // Asks the agent for a link if there is none that it reads.
   Link* FindOrRequestLink(Address destination, TimePoint now);

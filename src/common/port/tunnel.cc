@@ -8,7 +8,10 @@
 namespace capsule::port {
 namespace {
 
-constexpr size_t kMaxBundlesPerSend = 16;
+// A peer with this much output does not wait for its turn.
+constexpr size_t kMaxWaitingWords = 4096;
+// With the tenant ID.
+constexpr size_t kMaxEntryWords = 2 + kMaxReferenceCount + kMaxBodyBytes / sizeof(Word);
 // A send that merged many messages shows that waiting pays. So a round over a few peers takes
 // longer than their send intervals.
 constexpr Duration kRoundDurationPerMessage = std::chrono::microseconds(20);
@@ -20,19 +23,16 @@ uint32_t GetAddressChecksum(uint32_t source_ip, uint32_t destination_ip) {
   return source_ip ^ std::rotl(destination_ip, 16);
 }
 
-void AppendEntry(wire::SendBuffer& output, const TunnelMessage& message, const EncodedBody& body) {
+// Returns the number of words.
+size_t WriteEntry(const TunnelMessage& message, const EncodedBody& body, Word* output) {
   const uint16_t size = body.references.size() + body.bytes.size();
-  const size_t entry_bytes = sizeof(EntryHeader) + size;
-  if (!output.HasRoom(entry_bytes)) {
-    output.MakeRoom(sizeof(BundleHeader) + entry_bytes);
-    output.AppendUnfilledRecord<BundleHeader>(0, {})->address_checksum =
-        GetAddressChecksum(message.source.ip, message.destination.ip);
-  }
-  auto* header = output.AppendUnfilledRecord<EntryHeader>(size / sizeof(Word), {});
-  *header = {message.source.port, message.destination.port, message.type,
-             static_cast<uint8_t>(body.references.size() / sizeof(ProgramReference)), size};
+  output[0] = message.tenant_id;
+  output[1] = std::bit_cast<Word>(
+      EntryHeader{message.source.port, message.destination.port, message.type,
+                  static_cast<uint8_t>(body.references.size() / sizeof(ProgramReference)), size});
   std::ranges::copy(
-      body.bytes, std::ranges::copy(body.references, reinterpret_cast<std::byte*>(header + 1)).out);
+      body.bytes, std::ranges::copy(body.references, reinterpret_cast<std::byte*>(output + 2)).out);
+  return 2 + size / sizeof(Word);
 }
 
 }  // namespace
@@ -45,10 +45,11 @@ Tunnel::Peer* Tunnel::FindPeer(Address address) const {
 void Tunnel::AddPeer(Address address, uint32_t owner_id) {
   if (FindPeer(address) != nullptr || peer_counts_[owner_id] == kMaxPeersPerOwner) return;
   ++peer_counts_[owner_id];
-  peers_[wire::PackAddress(address)] =
-      std::make_unique<Peer>(Peer{.output = wire::SendBuffer(address, kMaxBundlesPerSend),
-                                  .local_ip = FindSourceIp(socket_.local_address().ip, address),
-                                  .owner_id = owner_id});
+  peers_[wire::PackAddress(address)] = std::make_unique<Peer>(
+      Peer{.address = address,
+           .local_ip = FindSourceIp(socket_.local_address().ip, address),
+           .owner_id = owner_id,
+           .entries = std::make_unique_for_overwrite<Word[]>(kMaxWaitingWords + kMaxEntryWords)});
 }
 
 void Tunnel::AddMessage(Address peer_address, const TunnelMessage& message) {
@@ -59,16 +60,13 @@ void Tunnel::AddMessage(Address peer_address, const TunnelMessage& message) {
     if (!peer->has_sent_bundle) return;
     if (peer_address.port != kAgentPort) {
       MessageBuffer buffer;
-      body = encoder_.EncodeDatagram(buffer.MakeDatagram(message.body), peer->defined_programs);
+      body = program_encoder_.EncodeDatagram(buffer.MakeDatagram(message.body),
+                                             peer->defined_programs);
     }
   }
-  AppendEntry(peer->output, message, body);
+  peer->entry_word_count += WriteEntry(message, body, &peer->entries[peer->entry_word_count]);
   ++peer->message_count;
-  // So the next entry always has room.
-  if (peer->output.datagram_count() == kMaxBundlesPerSend) {
-    socket_.Send(peer->output);
-    peer->output.Clear();
-  }
+  if (peer->entry_word_count >= kMaxWaitingWords) SendEntries(*peer);
   if (std::exchange(peer->is_pending, true)) return;
   if (pending_peers_.size() == kMaxPendingPeerCount) SendOldestOutput();
   pending_peers_.push_back(peer);
@@ -82,12 +80,14 @@ void Tunnel::SplitBundle(const wire::Datagram& bundle,
   std::span<const std::byte> rest = bundle.bytes.first(wire::FindDatagramHeader(bundle.bytes)->size)
                                         .subspan(sizeof(wire::DatagramHeader));
   const auto header = ConsumeValue<BundleHeader>(rest);
-  if (peer == nullptr || !header ||
+  if (peer == nullptr || !header || header->payload_size > rest.size() ||
       header->address_checksum != GetAddressChecksum(bundle.peer.ip, peer->local_ip)) {
     return;
   }
   peer->has_sent_bundle = true;
   peer->is_idle = false;
+  std::array<Word, kMaxBundleWords> words;
+  rest = DecodeBundle(rest.first(header->payload_size), words);
   while (const auto entry = ConsumeValue<EntryHeader>(rest)) {
     const size_t size = entry->payload_size;
     const size_t reference_bytes = entry->reference_count * sizeof(ProgramReference);
@@ -131,15 +131,45 @@ void Tunnel::SendAllOutput() {
 }
 
 void Tunnel::DiscardOutput() {
-  for (Peer* peer : pending_peers_) peer->output.Clear();
+  for (Peer* peer : pending_peers_) peer->entry_word_count = 0;
   SendAllOutput();
+}
+
+void Tunnel::SendEntries(Peer& peer) {
+  bundles_.set_destination(peer.address);
+  std::span<const Word> rest(peer.entries.get(), std::exchange(peer.entry_word_count, 0));
+  while (!rest.empty()) {
+    const uint32_t tenant_id = rest[0];
+    const std::span entry =
+        rest.subspan(1, 1 + std::bit_cast<EntryHeader>(rest[1]).payload_size / sizeof(Word));
+    if (!bundle_encoder_.AppendEntry(entry, tenant_id)) {
+      const bool may_fit_next_bundle = !bundle_encoder_.bytes().empty();
+      FinishBundle(peer);
+      if (may_fit_next_bundle) continue;
+    }
+    rest = rest.subspan(1 + entry.size());
+  }
+  FinishBundle(peer);
+  socket_.Send(bundles_);
+  bundles_.Clear();
+}
+
+void Tunnel::FinishBundle(const Peer& peer) {
+  if (!bundle_encoder_.bytes().empty()) {
+    while (!bundles_.MakeRoom(kMaxBodyBytes)) {
+      socket_.Send(bundles_);
+      bundles_.Clear();
+    }
+    bundles_.AppendUnfilledRecord<BundleHeader>(0, bundle_encoder_.bytes())->address_checksum =
+        GetAddressChecksum(peer.local_ip, peer.address.ip);
+  }
+  bundle_encoder_.Clear();
 }
 
 void Tunnel::SendOldestOutput() {
   Peer& peer = *pending_peers_.front();
   pending_peers_.erase(pending_peers_.begin());
-  socket_.Send(peer.output);
-  peer.output.Clear();
+  SendEntries(peer);
   peer.is_pending = false;
   peer.message_count = 0;
 }

@@ -8,6 +8,7 @@
 #include <memory>
 #include <vector>
 
+#include "port/bundle_codec.h"
 #include "port/program_dictionary.h"
 #include "wire/udp_socket.h"
 
@@ -33,7 +34,8 @@ class Tunnel {
   // Does nothing if the peer exists or `owner_id` has its limit.
   void AddPeer(Address address, uint32_t owner_id);
   // Drops the message if the peer is unknown or is reached from another IP than the source's. A
-  // peer that has never sent a bundle gets no kDatagram.
+  // peer that has never sent a bundle gets no kDatagram. A body that fails FitsBundle may be
+  // dropped.
   void AddMessage(Address peer_address, const TunnelMessage& message);
 
   // Requires IsBundle(bundle.bytes). Its source must be an agent or a known peer. A
@@ -52,7 +54,7 @@ class Tunnel {
 
  private:
   struct Peer {
-    wire::SendBuffer output;
+    Address address;
     uint32_t local_ip = 0;
     uint32_t owner_id = 0;
     // Since its last turn.
@@ -61,6 +63,9 @@ class Tunnel {
     // In `pending_peers_`.
     bool is_pending = false;
     bool is_idle = false;
+    // Not yet compressed. Each follows a word with its TunnelMessage::tenant_id.
+    std::unique_ptr<Word[]> entries;
+    uint32_t entry_word_count = 0;
     // Of an agent.
     DefinedPrograms defined_programs = {};
     // Of a switch. Null before the first reference.
@@ -68,6 +73,9 @@ class Tunnel {
   };
 
   Peer* FindPeer(Address address) const;
+  void SendEntries(Peer& peer);
+  // Moves the encoder's bundle to `bundles_`.
+  void FinishBundle(const Peer& peer);
   void SendOldestOutput();
   void RemoveIdlePeers();
 
@@ -81,7 +89,9 @@ class Tunnel {
   std::vector<Peer*> pending_peers_;
   TimePoint next_send_time_;
   TimePoint next_removal_time_;
-  ProgramEncoder encoder_;
+  ProgramEncoder program_encoder_;
+  BundleEncoder bundle_encoder_;
+  wire::SendBuffer bundles_;
 };
 
 }  // namespace capsule::port

@@ -32,15 +32,17 @@ struct TunnelMessage {
   Address destination;
   // A multiple of 8 bytes, and at most kMaxBodyBytes.
   std::span<const std::byte> body;
+  // In a switch, the tenant whose output this is. It is not sent.
+  uint32_t tenant_id = 0;
 };
 
-// The first record of a bundle: a datagram that holds the messages of several sockets.
+// The only record of a bundle: a datagram that holds the messages of several sockets.
 struct BundleHeader {
   static constexpr uint8_t kRecordType = 10;
 
   uint8_t record_type = kRecordType;
   uint8_t reserved = 0;
-  // Always 0.
+  // Of the compressed entries that follow.
   uint16_t payload_size = 0;
   // Of both IP addresses as the sender sees them. Behind a NAT the ports would name other sockets.
   uint32_t address_checksum = 0;
@@ -80,9 +82,7 @@ static_assert(sizeof(BundleHeader) == 8 && sizeof(EntryHeader) == 8 &&
               sizeof(ProgramReference) == 8 && sizeof(Envelope) == sizeof(wire::DatagramHeader));
 
 inline constexpr size_t kMaxReferenceCount = 4;
-inline constexpr size_t kMaxBodyBytes = kMaxDatagramBytes - sizeof(wire::DatagramHeader) -
-                                        sizeof(BundleHeader) - sizeof(EntryHeader) -
-                                        kMaxReferenceCount * sizeof(ProgramReference);
+inline constexpr size_t kMaxBodyBytes = kMaxDatagramBytes - sizeof(wire::DatagramHeader);
 
 inline bool IsBundle(std::span<const std::byte> datagram) {
   if (datagram.size() <= sizeof(wire::DatagramHeader) ||

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "port/bundle_codec.h"
 #include "port/host_addresses.h"
 
 namespace capsule::port {
@@ -14,18 +15,29 @@ namespace {
 constexpr int kUnansweredCountBeforeBackoff = 6;
 constexpr int kMaxUnansweredCount = kUnansweredCountBeforeBackoff + 6;
 
+// Returns the records of a datagram, or nothing for a fragment.
+std::span<const std::byte> GetBody(const wire::SendBuffer& buffer, size_t index) {
+  const std::span<const std::byte> datagram = buffer.GetDatagram(index);
+  const auto& header = *reinterpret_cast<const wire::DatagramHeader*>(datagram.data());
+  if (header.part != wire::DatagramPart::kWhole) return {};
+  return datagram.first(header.size).subspan(sizeof(header));
+}
+
 }  // namespace
 
 bool TunnelRoutes::SendByTunnel(const LinkKey& key, const wire::SendBuffer& buffer, TimePoint now) {
   if (buffer.destination().ip >> IN_CLASSA_NSHIFT == IN_LOOPBACKNET) return false;
-  const std::span<const std::byte> body = buffer.bytes().subspan(sizeof(wire::DatagramHeader));
-  // A full datagram gains nothing from a bundle. Only capsules show that a client's peer is a
-  // switch.
-  if (body.size() > kMaxBodyBytes || buffer.has_several_tenants() ||
-      (role_ == Role::kSwitch && key.tenant_id == 0) ||
+  // Only capsules show that a client's peer is a switch.
+  if (buffer.has_several_tenants() || (role_ == Role::kSwitch && key.tenant_id == 0) ||
       (role_ == Role::kClient &&
-       static_cast<wire::RecordType>(body[0]) != wire::RecordType::kSender)) {
+       static_cast<wire::RecordType>(buffer.bytes()[sizeof(wire::DatagramHeader)]) !=
+           wire::RecordType::kSender)) {
     return false;
+  }
+  const size_t datagram_count = buffer.datagram_count();
+  for (size_t index = 0; index < datagram_count; ++index) {
+    const std::span<const std::byte> body = GetBody(buffer, index);
+    if (body.empty() || !FitsBundle(body)) return false;
   }
   Route* route = FindOrAddRoute(key, now);
   if (route == nullptr) return false;
@@ -34,8 +46,14 @@ bool TunnelRoutes::SendByTunnel(const LinkKey& key, const wire::SendBuffer& buff
       now >= route->query_time + kQueryInterval * (1 << backoff_exponent)) [[unlikely]] {
     QueryRoute(key, *route, now);
   }
-  return now < route->close_time &&
-         SendMessage(MakeEnvelope(key, MessageType::kDatagram), body, now);
+  if (now >= route->close_time) return false;
+  const Envelope envelope = MakeEnvelope(key, MessageType::kDatagram);
+  for (size_t index = 0; index < datagram_count; ++index) {
+    if (SendMessage(envelope, key.tenant_id, GetBody(buffer, index), now)) continue;
+    if (index == 0) return false;
+    socket_.SendDatagram({buffer.destination(), buffer.GetDatagram(index)});
+  }
+  return true;
 }
 
 TunnelRoutes::Route* TunnelRoutes::FindOrAddRoute(const LinkKey& key, TimePoint now) {
@@ -70,7 +88,8 @@ void TunnelRoutes::QueryRoute(const LinkKey& key, Route& route, TimePoint now) {
   if (route.unanswered_count > kUnansweredCountBeforeBackoff) route.is_accepted = false;
   if (route.is_accepted || role_ == Role::kClient) {
     const Cookie cookie{route.secret, key.tenant_id, datagram_count};
-    SendMessage(MakeEnvelope(key, MessageType::kQuery), std::as_bytes(std::span(&cookie, 1)), now);
+    SendMessage(MakeEnvelope(key, MessageType::kQuery), key.tenant_id,
+                std::as_bytes(std::span(&cookie, 1)), now);
   } else if (PrepareTunnel(destination, now)) {
     SendLinkMessage(socket_, destination,
                     {.type = role_ == Role::kSwitch ? LinkMessage::Type::kSwitchRouteOffer

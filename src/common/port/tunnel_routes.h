@@ -51,9 +51,9 @@ class TunnelRoutes {
 
   // Returns whether this side is ready, so that an offer to `destination` can succeed.
   virtual bool PrepareTunnel(Address destination, TimePoint now) = 0;
-  // Returns false if the message cannot enter the tunnel.
-  virtual bool SendMessage(const Envelope& envelope, std::span<const std::byte> body,
-                           TimePoint now) = 0;
+  // Returns false if the message cannot enter the tunnel. `tenant_id` is that of the route's key.
+  virtual bool SendMessage(const Envelope& envelope, uint32_t tenant_id,
+                           std::span<const std::byte> body, TimePoint now) = 0;
 
   Route* FindOrAddRoute(const LinkKey& key, TimePoint now);
   void QueryRoute(const LinkKey& key, Route& route, TimePoint now);
