@@ -204,10 +204,11 @@ TEST(BenchCommandTest, RejectsUnknownKey) {
 
 class RunningFleetTest : public ClusterTest {
  protected:
-  std::future<BenchResult> StartBench(const std::string& workload, const std::string& shard) {
-    const std::string profile = cluster().state_directory() / "profile.toml";
-    return std::async(std::launch::async,
-                      [=] { return RunBench(workload, {"--profile", profile, "--shard", shard}); });
+  std::future<BenchResult> StartBench(const std::string& workload, const std::string& shard,
+                                      std::vector<std::string> arguments = {}) {
+    arguments.insert(arguments.end(),
+                     {"--profile", cluster().state_directory() / "profile.toml", "--shard", shard});
+    return std::async(std::launch::async, [=] { return RunBench(workload, arguments); });
   }
 };
 
@@ -226,6 +227,30 @@ TEST_F(RunningFleetTest, SplitsLoadBetweenShardsAndCleansUp) {
   }
   ASSERT_OK_AND_ASSIGN(const std::vector<AllocationInfo> allocations, client().ListAllocations());
   EXPECT_THAT(allocations, testing::IsEmpty());
+}
+
+TEST_F(RunningFleetTest, ChecksTheAnswersOfBackendsOnAnotherShard) {
+  const std::string workload = R"(
+    duration_s = 1
+    tenants = { count = 12, mix = { cache = 1, load_balancer = 1 }, target_utilization = 0.2 }
+    traffic = { rate_per_switch = 500, clients_per_tenant = 2, write_fraction = 0.3 }
+    churn = { rate = 20, mix = { join = 1, leave = 1 } }
+    generator = { warmup_s = 0, timeout_ms = 2000 }
+  )";
+  // A time in the past starts each shard as soon as it is ready.
+  const std::vector<std::string> arguments = {"--remote-backends", "--start-at=1"};
+  std::array shards = {StartBench(workload, "0/2", arguments),
+                       StartBench(workload, "1/2", arguments)};
+  for (std::future<BenchResult>& shard : shards) {
+    BenchResult result = shard.get();
+    ASSERT_EQ(result.report["wrong_answer_count"], 0) << result.output;
+    EXPECT_EQ(result.report["violation_count"], 0) << result.output;
+    EXPECT_EQ(result.report["capsules"]["timeout"], 0);
+    EXPECT_GT(result.report["capsules"]["verified"], 500);
+    EXPECT_GT(result.report["changes"]["join"]["completed"], 0);
+  }
+  EXPECT_THAT(StartBench("", "0/2", arguments).get().output,
+              testing::HasSubstr("needs traffic.clients_per_tenant"));
 }
 
 TEST_F(RunningFleetTest, MergesTheResultsOfTheTenantProcessesOfAShard) {

@@ -12,6 +12,7 @@ namespace {
 
 struct BenchArguments {
   std::string shard;
+  bool has_remote_backends = false;
   loadgen::BenchmarkOptions options;
 };
 
@@ -41,6 +42,8 @@ absl::Status RunBench(BenchArguments& arguments, Context& context) {
   if (!arguments.shard.empty()) {
     CAPSULE_RETURN_IF_ERROR(ParseShard(arguments.shard, options.environment));
   }
+  if (arguments.has_remote_backends)
+    options.environment.remote_backend_run_id = options.start_unix_s;
   options.on_progress = [&context](const std::string& line) { context.PrintProgress(line); };
   // The signal stays pending, so every thread can see it.
   const sigset_t stop_signals = BlockStopSignals();
@@ -80,6 +83,11 @@ void AddBenchCommand(CLI::App& app, Context& context) {
       .add_option("--start-at", arguments->options.start_unix_s,
                   "Start the traffic at this time, in seconds since 1970")
       ->check(CLI::Range(0.0, 4e9));
+  command
+      .add_flag("--remote-backends", arguments->has_remote_backends,
+                "Run the origins and backends of each shard's tenants on the next shard")
+      ->needs("--shard")
+      ->needs("--start-at");
   command.add_flag("--external-faults", arguments->options.has_external_faults,
                    "Expect loss notices from faults that something else injects");
   // Hidden: the benchmark starts its tenant processes with these.

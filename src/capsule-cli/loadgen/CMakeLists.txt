@@ -5,8 +5,9 @@ capsule_add_library(capsule_loadgen_core
   DEPENDS capsule_base capsule_isa capsule_launcher)
 
 capsule_add_library(capsule_loadgen
-  SOURCES balancer_driver.cc benchmark.cc cache_driver.cc churn.cc counter_drivers.cc
-          environment.cc faults.cc final_checks.cc population.cc population_workers.cc
+  SOURCES backend_host.cc balancer_driver.cc benchmark.cc cache_driver.cc churn.cc
+          counter_drivers.cc environment.cc faults.cc final_checks.cc population.cc
+          population_workers.cc
           process_exchange.cc rebalancer.cc report.cc report_text.cc request_engine.cc
           residence.cc sizing.cc socket_group.cc tenant_processes.cc tenant_session.cc worker.cc
   DEPENDS capsule_loadgen_core capsule_client capsule_launcher capsule_services

@@ -175,7 +175,7 @@ DriverOrError OpenBalancerDriver(const DriverOptions& options) {
   CAPSULE_ASSIGN_OR_RETURN(LoadBalancer balancer,
                            LoadBalancer::Open(options.allocation, {.idle_timeout = kIdleTimeout}));
   auto driver = std::make_unique<BalancerDriver>(options, std::move(balancer));
-  driver->SetFirstPool();
+  if (options.has_clients) driver->SetFirstPool();
   return driver;
 }
 

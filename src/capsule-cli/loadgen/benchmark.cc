@@ -7,6 +7,7 @@
 #include <numeric>
 
 #include "base/status.h"
+#include "loadgen/backend_host.h"
 #include "loadgen/churn.h"
 #include "loadgen/final_checks.h"
 #include "loadgen/huge_page_resource.h"
@@ -79,6 +80,11 @@ class Benchmark {
   void MonitorTraffic();
   // Returns when every thread is prepared. The threads then wait for `start_latch`.
   std::vector<std::jthread> StartWorkerThreads(std::latch& start_latch);
+  // Until then they may wait for their last answers.
+  void WaitForOtherProcesses() const {
+    state_.SleepUntil(state_.GetEndNs() +
+                      int64_t{state_.workload.generator.timeout_ms} * 1'000'000);
+  }
   void CollectWorkerStats();
   absl::Status Report();
   absl::Status ReportToParent();
@@ -95,6 +101,7 @@ class Benchmark {
   // The flooding tenant's workers follow the first threads_.worker_count.
   std::vector<std::unique_ptr<Worker>> workers_;
   std::unique_ptr<Population> population_;
+  std::unique_ptr<BackendHost> backend_host_;
   // Last, so that its callbacks end first.
   std::unique_ptr<Client> client_;
 };
@@ -146,6 +153,11 @@ absl::Status Benchmark::Connect() {
   client_->WatchAllocations(
       [this](const AllocationInfo& info) { population_->HandleAllocation(info); },
       {.tenant_prefix = environment_.share.tenant_prefix});
+  if (environment_.share.HasRemoteBackends()) {
+    CAPSULE_ASSIGN_OR_RETURN(backend_host_,
+                             BackendHost::Start(state_, *population_, environment_.client_options,
+                                                environment_.share.hosted_tenant_prefix));
+  }
   return absl::OkStatus();
 }
 
@@ -259,6 +271,8 @@ absl::Status Benchmark::RunTraffic() {
   while (!std::ranges::all_of(workers_, &Worker::IsDrained) && !state_.is_cancelled()) {
     std::this_thread::sleep_for(milliseconds(5));
   }
+  if (backend_host_) WaitForOtherProcesses();
+  backend_host_.reset();
   worker_threads.clear();
   measurements_.phase_churn = churn.GetPhaseStats();
   measurements_.ageing = churn.GetAgeingCounts();
@@ -327,8 +341,7 @@ absl::Status Benchmark::Report() {
 }
 
 absl::Status Benchmark::ReportToParent() {
-  // The other processes still wait for their last answers.
-  state_.SleepUntil(state_.GetEndNs() + int64_t{state_.workload.generator.timeout_ms} * 1'000'000);
+  WaitForOtherProcesses();
   CheckAllocations(state_, *client_, environment_.share.tenant_prefix,
                    population_->ListExpectedAllocations());
   measurements_.notices = notices_.ComputeVerdict(options_.has_external_faults);

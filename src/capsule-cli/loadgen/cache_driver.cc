@@ -8,6 +8,8 @@
 namespace capsule::loadgen {
 namespace {
 
+constexpr const char* kCorruptWriteError = "the origin received a write that was never sent";
+
 // Keeps the highest version written to each tracked key, and derives the value from it.
 class VersionStore : public services::CacheStore {
  public:
@@ -28,15 +30,10 @@ class VersionStore : public services::CacheStore {
     const std::optional<uint32_t> key = ParseKey(key_bytes);
     const uint32_t version = value && value->size() >= 8 ? CacheValue::ReadVersion(*value) : 0;
     if (!key || !value || !model_.IsValue(*value, *key, version)) {
-      received_corrupt_write_ = true;
-    } else {
-      model_.StoreVersion(*key, version);
+      return absl::DataLossError(kCorruptWriteError);
     }
+    model_.StoreVersion(*key, version);
     return absl::OkStatus();
-  }
-
-  bool TakeCorruptWriteFlag() {
-    return received_corrupt_write_ && received_corrupt_write_.exchange(false);
   }
 
  private:
@@ -48,7 +45,6 @@ class VersionStore : public services::CacheStore {
   }
 
   CacheModel& model_;
-  std::atomic<bool> received_corrupt_write_ = false;
 };
 
 // In a cache line of its own, because each is written by another thread.
@@ -120,9 +116,7 @@ class CacheDriver : public Driver {
   }
 
   Judgement CheckWrite(const Completion& completion, const Operation& operation) {
-    if (store_.TakeCorruptWriteFlag()) {
-      return MakeJudgement("the origin received a write that was never sent");
-    }
+    if (completion.payload.ends_with(kCorruptWriteError)) return MakeJudgement(kCorruptWriteError);
     const absl::Status status = services::Cache::ParseWrite(completion);
     if (absl::IsAborted(status)) return {Verdict::kDeclined};
     if (!status.ok()) return MakeJudgement("a write faulted or has a malformed reply");
@@ -146,7 +140,7 @@ DriverOrError OpenCacheDriver(const DriverOptions& options) {
     clients.push_back({std::move(cache)});
   }
   auto driver = std::make_unique<CacheDriver>(options, std::move(clients));
-  CAPSULE_RETURN_IF_ERROR(driver->OpenOrigin(options));
+  if (options.has_servers) CAPSULE_RETURN_IF_ERROR(driver->OpenOrigin(options));
   return driver;
 }
 

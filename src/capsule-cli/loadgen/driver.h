@@ -102,6 +102,9 @@ struct DriverOptions {
   uint64_t tag_prefix;
   // Differs between tenants.
   uint64_t salt;
+  // Another shard may run either side of the service.
+  bool has_clients;
+  bool has_servers;
 };
 
 using DriverOrError = absl::StatusOr<std::unique_ptr<Driver>>;

@@ -85,6 +85,13 @@ absl::Status FindShare(const EnvironmentOptions& options, Environment& environme
   }
   environment.share_fraction = static_cast<double>(share.switches.size()) / switch_count;
   share.tenant_prefix = fmt::format("bench-{:08x}-", std::random_device()());
+  if (const std::optional<uint32_t> run_id = options.remote_backend_run_id) {
+    const auto make_prefix = [&](uint32_t index) {
+      return fmt::format("bench-{:08x}-{}-", *run_id, index % options.shard_count);
+    };
+    share.tenant_prefix = make_prefix(options.shard_index);
+    share.hosted_tenant_prefix = make_prefix(options.shard_index + options.shard_count - 1);
+  }
   CAPSULE_ASSIGN_OR_RETURN(share.local_ip, FindLocalIp(share.switches.front().data_address));
   return absl::OkStatus();
 }
@@ -123,6 +130,11 @@ double GetStealRatio(double earlier_stolen_s, double duration_s) {
 
 absl::StatusOr<Environment> Environment::Prepare(const Workload& workload,
                                                  const EnvironmentOptions& options) {
+  if (options.remote_backend_run_id &&
+      (workload.sockets.AreShared() || workload.generator.process_count > 0)) {
+    return MakeInvalidArgument(
+        "--remote-backends needs traffic.clients_per_tenant, and no generator.processes");
+  }
   ReserveFileDescriptors();
   Environment environment;
   if (!options.running_fleet) {

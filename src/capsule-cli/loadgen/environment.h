@@ -24,6 +24,8 @@ struct EnvironmentOptions {
   uint32_t shard_count = 1;
   // The shard has the load of those racks, but its tenants may be in any rack.
   bool uses_all_racks = false;
+  // Present, and the same in all shards, if each runs the origins and backends of the previous one.
+  std::optional<uint32_t> remote_backend_run_id;
   // Empty: a temporary directory.
   std::filesystem::path state_directory;
   // Present in a tenant process, which drives some tenants of the shard.

@@ -3,6 +3,7 @@
 #include <condition_variable>
 
 #include "base/status.h"
+#include "loadgen/backend_host.h"
 
 namespace capsule::loadgen {
 namespace {
@@ -37,6 +38,14 @@ absl::Status CallForEach(const Range& items, Start start) {
   }
   condition.wait(lock, [&] { return pending_count == 0; });
   return first_error;
+}
+
+void CreatePeers(Tenant& tenant, ServiceKind service, size_t peer_count) {
+  tenant.peers = std::vector<Peer>(peer_count);
+  for (Peer& peer : tenant.peers) {
+    peer.is_cache = service == ServiceKind::kCache;
+    peer.tenant = &tenant;
+  }
 }
 
 }  // namespace
@@ -94,9 +103,9 @@ absl::Status Population::RegisterTenantName(const std::string& name, uint32_t ma
     const std::lock_guard lock(mutex_);
     if (registered_names_.contains(name)) return absl::OkStatus();
   }
-  const TenantInfo info = {.name = name,
-                           .max_packets_per_s = max_packets_per_s,
-                           .allowed_networks = {Address{share_.local_ip}.FormatIp()}};
+  TenantInfo info = {.name = name, .max_packets_per_s = max_packets_per_s};
+  // Otherwise the fleet's default applies.
+  if (!share_.HasRemoteBackends()) info.allowed_networks = {Address{share_.local_ip}.FormatIp()};
   CAPSULE_RETURN_IF_ERROR(client_.PutTenant(info).status());
   const std::lock_guard lock(mutex_);
   registered_names_.insert(name);
@@ -116,13 +125,11 @@ absl::StatusOr<Tenant*> Population::CreateTenant(const std::string& name,
   const AllocationInfo info = allocation.GetInfo();
   allocation.AdoptEpoch(info.epoch);
   Tenant& tenant = tenants_.emplace_back();
-  tenant.peers = std::vector<Peer>(peer_count);
+  CreatePeers(tenant, shape.service, peer_count);
   for (Peer& peer : tenant.peers) {
     peer.epoch = info.epoch;
     peer.samples.resize(state_.workload.phases.size());
     peer.rack.Store(info.rack);
-    peer.is_cache = shape.service == ServiceKind::kCache;
-    peer.tenant = &tenant;
   }
   tenant.allocation_id = info.id;
   tenant.allocation = allocation;
@@ -136,16 +143,18 @@ absl::StatusOr<Tenant*> Population::CreateTenant(const std::string& name,
   return &tenant;
 }
 
-absl::Status Population::OpenDriver(Tenant& tenant) {
+absl::Status Population::OpenDriver(Tenant& tenant, uint32_t tracked_key_count) {
   constexpr std::array kOpenFunctions = {OpenCacheDriver, OpenBalancerDriver, OpenHeavyHitterDriver,
                                          OpenCustomDriver};
   const Peer& sender = tenant.peers[0].is_cache ? tenant.peers.back() : tenant.peers.front();
   const uint32_t epoch = tenant.allocation.GetEpoch();
-  CAPSULE_ASSIGN_OR_RETURN(
-      tenant.driver,
-      kOpenFunctions[static_cast<size_t>(tenant.shape.service)](
-          {state_.workload, tenant.allocation, tenant.shape.value_bytes, state_.tracked_key_count,
-           MakeTagPrefix(sender), MixBits(MixBits(state_.workload.seed) + tenant.allocation_id)}));
+  // The high half of the seed differs between shards.
+  const uint64_t salt = MixBits(MixBits(state_.workload.seed & UINT32_MAX) + tenant.allocation_id);
+  CAPSULE_ASSIGN_OR_RETURN(tenant.driver,
+                           kOpenFunctions[static_cast<size_t>(tenant.shape.service)](
+                               {state_.workload, tenant.allocation, tenant.shape.value_bytes,
+                                tracked_key_count, MakeTagPrefix(sender), salt, tenant.has_clients,
+                                !tenant.has_clients || !share_.HasRemoteBackends()}));
   const std::lock_guard tenant_lock(tenant);
   if (tenant.peers[0].epoch != epoch) tenant.driver->HandleLoss();
   for (Peer& peer : tenant.peers) peer.driver = tenant.driver.get();
@@ -156,14 +165,17 @@ absl::Status Population::AddTenant(uint32_t rank, const TenantShape& shape,
                                    const std::vector<TableSpec>& tables,
                                    std::optional<uint32_t> rack) {
   const double rate = GetExpectedRate(rank, 0);
+  const size_t peer_count = share_.HasRemoteBackends() ? state_.workload.sockets.GetClientCount()
+                                                       : CountPeers(shape.service);
   const AllocationSpec spec = {
-      .name = kServiceNames[static_cast<size_t>(shape.service)],
+      .name = peer_count < CountPeers(shape.service)
+                  ? DescribeServers(shape, rank, state_.tracked_key_count)
+                  : kServiceNames[static_cast<size_t>(shape.service)],
       .tables = tables,
       .allowed_racks = rack ? std::vector{*rack} : share_.allowed_racks,
       .expected_packets_per_s = static_cast<uint32_t>(std::min(rate, 1e9))};
-  const absl::StatusOr<Tenant*> created =
-      CreateTenant(share_.tenant_prefix + std::to_string(rank), kRateLimit, spec, shape,
-                   CountPeers(shape.service));
+  const absl::StatusOr<Tenant*> created = CreateTenant(share_.tenant_prefix + std::to_string(rank),
+                                                       kRateLimit, spec, shape, peer_count);
   if (!created.ok()) {
     const std::lock_guard lock(mutex_);
     vacant_ranks_.insert(rank);
@@ -201,18 +213,31 @@ absl::Status Population::StartTenant(Tenant& tenant, uint32_t rank) {
   }
   lock.unlock();
   if (!shares_sockets) CAPSULE_RETURN_IF_ERROR(OpenOwnSockets(tenant));
-  // Shared endpoints depend on where the allocator has placed the allocation.
-  if (const std::vector<std::string> endpoints = ListEndpoints(tenant); !endpoints.empty()) {
+  if (tenant.peers.size() < CountPeers(tenant.shape.service)) {
+    CAPSULE_RETURN_IF_ERROR(WaitForServers(tenant.allocation, state_));
+  } else if (const std::vector<std::string> endpoints = ListEndpoints(tenant); !endpoints.empty()) {
+    // Shared endpoints depend on where the allocator has placed the allocation.
     CAPSULE_RETURN_IF_ERROR(
         client_.UpdateAllocation(tenant.allocation_id, {.endpoints = endpoints}).status());
   }
-  CAPSULE_RETURN_IF_ERROR(OpenDriver(tenant));
+  CAPSULE_RETURN_IF_ERROR(OpenDriver(tenant, state_.tracked_key_count));
   lock.lock();
   tenants_by_rank_[rank] = &tenant;
   if (!shares_sockets) SpreadPeers(tenant);
   AddToWorkers(tenant);
   if (shares_sockets && tenant.switch_id != switch_id) FollowMove(tenant);
   return absl::OkStatus();
+}
+
+absl::StatusOr<std::vector<std::string>> Population::StartServers(Tenant& tenant,
+                                                                  uint32_t tracked_key_count) {
+  CreatePeers(tenant, tenant.shape.service,
+              CountPeers(tenant.shape.service) - state_.workload.sockets.GetClientCount());
+  CAPSULE_RETURN_IF_ERROR(OpenOwnSockets(tenant));
+  CAPSULE_RETURN_IF_ERROR(OpenDriver(tenant, tracked_key_count));
+  const std::lock_guard lock(mutex_);
+  SpreadPeers(tenant);
+  return ListEndpoints(tenant);
 }
 
 absl::Status Population::AddFloodingTenant(Worker& worker, const std::vector<TableSpec>& tables) {
@@ -223,7 +248,7 @@ absl::Status Population::AddFloodingTenant(Worker& worker, const std::vector<Tab
                                .expected_packets_per_s = flood.rate_limit / flood.thread_count};
   CAPSULE_ASSIGN_OR_RETURN(Tenant* const tenant, CreateTenant(share_.tenant_prefix + "flood",
                                                               flood.rate_limit, spec, {}, 1));
-  CAPSULE_RETURN_IF_ERROR(OpenDriver(*tenant));
+  CAPSULE_RETURN_IF_ERROR(OpenDriver(*tenant, state_.tracked_key_count));
   worker.SetTenantSet(std::make_shared<TenantSet>(
       TenantSet{.entries = {{tenant->peers.data(), tenant->driver.get()}},
                 .weights = {1.0},

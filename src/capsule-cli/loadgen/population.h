@@ -31,6 +31,10 @@ struct FleetShare {
   uint32_t local_ip = 0;
   // Unique among the processes that drive the fleet.
   std::string tenant_prefix;
+  // Of the shard whose servers this process runs. Empty: every shard runs its own.
+  std::string hosted_tenant_prefix;
+
+  bool HasRemoteBackends() const { return !hosted_tenant_prefix.empty(); }
 };
 
 class Population {
@@ -51,6 +55,10 @@ class Population {
   // Gives the flooding tenant an allocation that `worker` alone sends to, and that takes no part in
   // churn.
   absl::Status AddFloodingTenant(Worker& worker, const std::vector<TableSpec>& tables);
+  // Gives the workers the servers of a tenant without clients, until DetachPeers. Returns the
+  // addresses of its endpoints.
+  absl::StatusOr<std::vector<std::string>> StartServers(Tenant& tenant, uint32_t tracked_key_count);
+  void DetachPeers(Tenant& tenant);
   // Until this call, changes do not reach the workers.
   void SelectPhase(size_t phase_index);
 
@@ -110,10 +118,9 @@ class Population {
   size_t CountPeers(ServiceKind service) const;
   std::span<Peer> GetClients(Tenant& tenant) const;
   absl::Status OpenOwnSockets(Tenant& tenant) const;
-  void DetachPeers(Tenant& tenant);
   // Releases `lock` of mutex_, and waits until every worker has its latest tenant set.
   void WaitForWorkers(std::unique_lock<std::mutex> lock);
-  absl::Status OpenDriver(Tenant& tenant);
+  absl::Status OpenDriver(Tenant& tenant, uint32_t tracked_key_count);
   std::vector<std::string> ListEndpoints(const Tenant& tenant) const;
   // Takes the tenant off its tenant set, and waits until no worker uses it.
   void StopTenant(Tenant& tenant);

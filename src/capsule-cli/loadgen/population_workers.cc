@@ -23,7 +23,8 @@ size_t Population::CountPeers(ServiceKind service) const {
 }
 
 std::span<Peer> Population::GetClients(Tenant& tenant) const {
-  return std::span(tenant.peers).first(state_.workload.sockets.GetClientCount());
+  return std::span(tenant.peers)
+      .first(tenant.has_clients ? state_.workload.sockets.GetClientCount() : 0);
 }
 
 absl::Status Population::OpenOwnSockets(Tenant& tenant) const {
@@ -115,12 +116,13 @@ std::vector<std::string> Population::ListEndpoints(const Tenant& tenant) const {
   std::vector<std::string> addresses;
   if (tenant.shape.service == ServiceKind::kCache) addresses.resize(1);
   if (tenant.shape.service == ServiceKind::kLoadBalancer) addresses.resize(kBackendCount);
+  const size_t client_count = tenant.has_clients ? sockets.clients_per_tenant : 0;
   const auto& shared = workers_[tenant.peers[0].worker_index]->GetSockets().GetSharedEndpoints();
   for (size_t index = 0; index < addresses.size(); ++index) {
     const size_t socket_index = index % sockets.endpoint_count;
     const EndpointSocket& socket =
         sockets.AreShared() ? shared[socket_index]
-                            : tenant.peers[sockets.clients_per_tenant + socket_index].own_endpoint;
+                            : tenant.peers[client_count + socket_index].own_endpoint;
     addresses[index] = socket.endpoint->GetAddress().ToString();
   }
   return addresses;

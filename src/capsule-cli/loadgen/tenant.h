@@ -107,6 +107,8 @@ struct Tenant {
   // Constant once the tenant has joined.
   AllocationId allocation_id = 0;
   uint32_t rank = kNoRank;
+  // False for the tenant of another shard, whose servers a BackendHost runs here.
+  bool has_clients = true;
 
   // Guarded by the mutex of the Population.
   Allocation allocation;
