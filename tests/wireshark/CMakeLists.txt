@@ -1,1 +1,1 @@
-capsule_add_test(dissector_test SOURCES dissector_test.cc DEPENDS capsule_wire capsule_fleet)
+capsule_add_test(dissector_test SOURCES dissector_test.cc DEPENDS capsule_port capsule_fleet)

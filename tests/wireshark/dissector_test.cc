@@ -8,6 +8,7 @@
 #include "base/file.h"
 #include "fleet/child_process.h"
 #include "isa/opcode_table.h"
+#include "port/bundle_codec.h"
 #include "support/test_helpers.h"
 #include "wire/send_buffer.h"
 
@@ -42,6 +43,19 @@ class DissectorTest : public testing::Test {
       AppendBytes(capture_, htons(field));
     }
     capture_.append(reinterpret_cast<const char*>(payload.data()), payload.size());
+  }
+
+  // Copies of `buffer_`, each with `change_count` random bytes.
+  void AddDamagedPackets(int change_count) {
+    std::mt19937 random(1);
+    for (int packet = 0; packet < 1000; ++packet) {
+      std::vector bytes(buffer_.bytes().begin(), buffer_.bytes().end());
+      for (int change = 0; change < change_count; ++change) {
+        bytes[4 + random() % (bytes.size() - 4)] =
+            static_cast<std::byte>(random() >> random() % 32);
+      }
+      AddPacket(bytes);
+    }
   }
 
   std::string RunTshark(const std::vector<std::string>& options) {
@@ -141,6 +155,33 @@ TEST_F(DissectorTest, SplitsASegmentedSend) {
               ElementsAre(fmt::format("{}|", fmt::join(request_ids, ","))));
 }
 
+TEST_F(DissectorTest, DecodesBundlesAndReportsDamagedOnes) {
+  std::vector<std::vector<Word>> entries;
+  for (const uint64_t request_id : {uint64_t{11}, 11 + (uint64_t{1} << 48)}) {
+    buffer_.Clear();
+    buffer_.AppendProbe(kTarget, request_id);
+    std::vector<Word>& entry = entries.emplace_back(1 + buffer_.bytes().size() / sizeof(Word));
+    CopyBytes(buffer_.bytes(), &entry[1]);
+    entry[0] =
+        std::bit_cast<Word>(port::EntryHeader{5000, 7410, port::MessageType::kDatagram, 1, 56});
+    entry[1] = std::bit_cast<Word>(port::ProgramReference{3, 0, 0xabc});
+  }
+  entries.push_back(
+      {std::bit_cast<Word>(port::EntryHeader{5001, 7410, port::MessageType::kQuery, 0, 16}), 0xc0,
+       9});
+  port::BundleEncoder encoder;
+  for (const std::vector<Word>& entry : entries) ASSERT_TRUE(encoder.AppendEntry(entry, 0));
+  buffer_.Clear();
+  buffer_.MakeRoom(port::kMaxBodyBytes);
+  buffer_.AppendUnfilledRecord<port::BundleHeader>(0, encoder.bytes());
+  AddPacket(buffer_.bytes());
+  EXPECT_THAT(GetFields({"entry.source_port", "entry.type", "entry.program_offset", "request_id",
+                         "tenant_id", "entry.cookie", "malformed"}),
+              ElementsAre("5000,5000,5001|0,0,2|3,3|11,281474976710667|7,7,9|0x00000000000000c0|"));
+  AddDamagedPackets(/*change_count=*/1);
+  EXPECT_THAT(RunTshark({"-V"}), HasSubstr("a bundle cannot be decompressed"));
+}
+
 TEST_F(DissectorTest, NamesEveryOpcodeAndStatusAsTheLibraryDoes) {
   std::vector<std::string> expected_lines;
   for (uint8_t value = 0; value < 128; ++value) {
@@ -169,14 +210,7 @@ TEST_F(DissectorTest, ReportsDamagedDatagramsWithoutAnError) {
   buffer_.AppendForward({}, {}, {}, {});
   AddPacket(buffer_.bytes().first(40));
   EXPECT_THAT(RunTshark({"-V"}), HasSubstr("the size exceeds the captured bytes"));
-  std::mt19937 random(1);
-  for (int packet = 0; packet < 1000; ++packet) {
-    std::vector bytes(buffer_.bytes().begin(), buffer_.bytes().end());
-    for (int change = 0; change < 8; ++change) {
-      bytes[4 + random() % (bytes.size() - 4)] = static_cast<std::byte>(random() >> random() % 32);
-    }
-    AddPacket(bytes);
-  }
+  AddDamagedPackets(/*change_count=*/8);
   EXPECT_THAT(RunTshark({"-V"}), HasSubstr("a record exceeds the size"));
 }
 
