@@ -38,8 +38,9 @@ class FairSchedulerTest : public testing::Test {
     return times;
   }
 
-  void EnqueueNumber(uint32_t tenant_id, uint64_t number) {
-    scheduler_.EnqueueDatagram(tenant_id, {{}, std::as_bytes(std::span(&number, 1))});
+  void EnqueueNumber(uint32_t tenant_id, uint64_t number, size_t byte_count = sizeof(Word)) {
+    const std::vector<uint64_t> words(byte_count / sizeof(number), number);
+    scheduler_.EnqueueDatagram(tenant_id, {{}, std::as_bytes(std::span(words))});
   }
 
   std::map<uint32_t, std::vector<uint64_t>> DrainQueues() {
@@ -126,14 +127,28 @@ TEST_F(FairSchedulerTest, PreemptionCostsATenantABoundedNumberOfRounds) {
 TEST_F(FairSchedulerTest, FullPoolDropsTheOldestDatagramsOfTheLongestQueue) {
   MakeBacklog(1);
   MakeBacklog(2);
-  for (uint64_t number = 0; number < DatagramPool::kCapacity; ++number) EnqueueNumber(1, number);
-  for (uint64_t number = 0; number < 100; ++number) EnqueueNumber(2, number);
+  for (uint64_t number = 0; number < DatagramPool::kCapacity; ++number)
+    EnqueueNumber(1, number, kMaxDatagramBytes);
+  for (uint64_t number = 0; number < 100; ++number) EnqueueNumber(2, number, kMaxDatagramBytes);
   EXPECT_EQ(scheduler_.drop_count(), 100);
   const auto numbers = DrainQueues();
   EXPECT_EQ(numbers.at(2).size(), 100);
   EXPECT_EQ(numbers.at(1).size(), DatagramPool::kCapacity - 100);
   EXPECT_EQ(numbers.at(1).front(), 100);
   EXPECT_TRUE(std::ranges::is_sorted(numbers.at(1)));
+}
+
+TEST_F(FairSchedulerTest, PoolAndQueuesAreMeasuredInBytes) {
+  std::vector<uint64_t> expected_numbers(3 * DatagramPool::kCapacity);
+  for (uint64_t number = 0; number < expected_numbers.size(); ++number) {
+    expected_numbers[number] = number;
+    EnqueueNumber(1, number, 8 + number % 200);
+    EnqueueNumber(2, number, kMaxDatagramBytes);
+  }
+  const auto numbers = DrainQueues();
+  EXPECT_EQ(numbers.at(1), expected_numbers);
+  EXPECT_EQ(numbers.at(2).front(), scheduler_.drop_count());
+  EXPECT_GT(numbers.at(2).size(), DatagramPool::kCapacity / 2);
 }
 
 TEST_F(FairSchedulerTest, ReportsTheTimeOfCapsulesOnceAndChargesJobsOnlyAsDebt) {

@@ -11,13 +11,13 @@ FairScheduler::FairScheduler() {
 }
 
 void FairScheduler::EnqueueDatagram(uint32_t tenant_id, const wire::Datagram& datagram) {
-  if (pool_.IsFull()) {
+  Account& account = accounts_[tenant_id];
+  while (!pool_.HasRoom(account.queue, datagram.bytes.size())) {
     const uint32_t longest_id = std::ranges::max(
-        backlogged_ids_, {}, [&](uint32_t id) { return accounts_[id].queue.size; });
+        backlogged_ids_, {}, [&](uint32_t id) { return accounts_[id].queue.block_count; });
     pool_.PopFront(accounts_[longest_id].queue);
     ++drop_count_;
   }
-  Account& account = accounts_[tenant_id];
   MarkBacklogged(tenant_id, account);
   pool_.PushBack(account.queue, datagram);
 }
