@@ -7,8 +7,10 @@
 #include <random>
 
 #include "agent/merge_policy.h"
+#include "agent/overflow_queues.h"
 #include "agent/socket_registry.h"
 #include "launcher/private_network.h"
+#include "port/tunnel_routes.h"
 #include "support/test_helpers.h"
 
 namespace capsule::port {
@@ -114,10 +116,10 @@ class TunnelTest : public PrivateNetworkTest {
 };
 
 TEST_F(TunnelTest, OmitsKnownProgramsAndFillsBundles) {
-  const std::vector<Bytes> bodies(13, body_);
+  const std::vector<Bytes> bodies(93, body_);
   EXPECT_THAT(SplitBundles(SendBodies({body_})), ElementsAre(body_));
   const std::vector<Bytes> bundles = SendBodies(bodies);
-  EXPECT_THAT(bundles, ElementsAre(testing::SizeIs(16 + 13 * 88)));
+  EXPECT_THAT(bundles, ElementsAre(testing::SizeIs(testing::Le(16 + 24 + 93 * 10))));
   EXPECT_EQ(SplitBundles(bundles), bodies);
 }
 
@@ -132,6 +134,57 @@ TEST_F(TunnelTest, RestoresDatagramsWhileProgramsAreEvicted) {
     }
     ASSERT_EQ(SplitBundles(SendBodies(bodies)), bodies);
   }
+}
+
+TEST_F(TunnelTest, RestoresArbitraryBodiesThatFitABundle) {
+  std::mt19937_64 random(1);
+  size_t full_body_count = 0;
+  for (int round = 0; round < 300; ++round) {
+    std::vector<Bytes> bodies;
+    while (bodies.size() < 30) {
+      const bool is_full = random() % 4 == 0;
+      std::vector<Word> words(is_full ? kMaxBodyBytes / sizeof(Word)
+                                      : 1 + random() % (1 + round / 2));
+      for (Word& word : words)
+        word = random() >> random() % (1 + round % 64) << random() % (1 + round % 61);
+      const std::span body = std::as_bytes(std::span(words));
+      if (!FitsBundle(body)) continue;
+      bodies.emplace_back(body.begin(), body.end());
+      full_body_count += is_full ? 1 : 0;
+    }
+    ASSERT_EQ(SplitBundles(SendBodies(bodies)), bodies);
+  }
+  EXPECT_GT(full_body_count, 1000);
+}
+
+TEST_F(TunnelTest, DropsOnlyTheBodyThatFitsNoBundle) {
+  const Bytes dense_body(kMaxBodyBytes, std::byte{0xff});
+  EXPECT_FALSE(FitsBundle(dense_body));
+  EXPECT_THAT(SplitBundles(SendBodies({body_, dense_body, body_})), ElementsAre(body_, body_));
+}
+
+TEST_F(TunnelTest, BundleSizeDoesNotRevealAnotherTenantsData) {
+  constexpr Word kSecret = 0x1122334455667788;
+  const auto measure_bundles = [&](Word guess) {
+    for (const uint16_t tenant_id : {1, 2}) {
+      const Word word = tenant_id == 1 ? kSecret : guess;
+      wire::SendBuffer buffer;
+      buffer.AppendProbe(
+          {1, 1, 1, std::bit_cast<wire::Token>(std::array<Word, 2>{word, tenant_id})}, word);
+      agent_->AddMessage(
+          kSwitch,
+          {MessageType::kDatagram, {kClient.ip, tenant_id}, kSwitch, buffer.bytes().subspan(8)});
+      buffer.Clear();
+      buffer.AppendReply({}, {&word, 1});
+      switch_->AddMessage(
+          kAgent, {MessageType::kConfirm, kSwitch, kClient, buffer.bytes().subspan(8), tenant_id});
+    }
+    agent_->SendAllOutput();
+    switch_->SendAllOutput();
+    return std::pair(ReceiveDatagrams(*switch_socket_).at(0).size(),
+                     ReceiveDatagrams(*agent_socket_).at(0).size());
+  };
+  EXPECT_EQ(measure_bundles(kSecret), measure_bundles(~kSecret));
 }
 
 TEST_F(TunnelTest, RetransmissionReplacesALostDefinition) {
@@ -196,6 +249,38 @@ TEST_F(TunnelTest, BoundsTheMessagesOfCorruptBundles) {
   EXPECT_GT(message_count, 0);
 }
 
+class FakeRoutes final : public TunnelRoutes {
+ public:
+  explicit FakeRoutes(wire::UdpSocket& socket) : TunnelRoutes(socket, Role::kClient) {}
+
+  bool confirms_queries = true;
+
+ private:
+  bool PrepareTunnel(Address /*destination*/, TimePoint /*now*/) override { return true; }
+  bool SendMessage(const Envelope& envelope, uint32_t /*tenant_id*/,
+                   std::span<const std::byte> body, TimePoint /*now*/) override {
+    if (envelope.type == MessageType::kQuery && confirms_queries)
+      HandleAnswer(MessageType::kConfirm, envelope.address(), body);
+    return true;
+  }
+};
+
+TEST_F(PrivateNetworkTest, RouteSurvivesAPauseOfItsSenderButNotUnconfirmedQueries) {
+  FakeRoutes routes(*agent_socket_);
+  wire::SendBuffer buffer(Address{0xc0000201, 7410});
+  buffer.AppendCapsule({}, 1, *Program::Assemble("reply"), {});
+  const auto send_after = [&](Duration gap) {
+    return routes.SendByTunnel({wire::PackAddress(buffer.destination())}, buffer, now_ += gap);
+  };
+  constexpr std::chrono::milliseconds kGap{1};
+  for (int count = 0; count < 25; ++count) ASSERT_FALSE(send_after(kGap));
+  for (int count = 0; count < 200; ++count) ASSERT_TRUE(send_after(kGap));
+  routes.confirms_queries = false;
+  EXPECT_TRUE(send_after(500 * kGap));
+  for (int count = 1; count < 100; ++count) ASSERT_TRUE(send_after(kGap));
+  EXPECT_FALSE(send_after(kGap));
+}
+
 TEST(MergePolicyTest, StartsAtTheRateAndEndsBelowHalfOfIt) {
   agent::MergePolicy policy(/*min_rate_per_s=*/40'000);
   TimePoint now = Clock::now();
@@ -245,6 +330,37 @@ class SocketRegistryTest : public PrivateNetworkTest {
 
 TEST_F(SocketRegistryTest, RefusesAnAcceptanceFromAnotherSocket) {
   EXPECT_FALSE(AcceptOffer(BindSocket({kClient.ip, 0})->local_address()));
+}
+
+TEST_F(SocketRegistryTest, FramesBeyondAFullRingWaitInOrderUntilTheSocketStalls) {
+  ASSERT_TRUE(AcceptOffer(kClient));
+  std::optional<Link> client_link;
+  receiver_.Receive([&](const ReceivedLink& link) {
+    client_link.emplace(Link::Side::kAcceptor, kAgent, link.description, MapLinkMemory(link.memory),
+                        now_);
+  });
+  RingReader& reader = client_link.value().reader;
+  agent::OverflowQueues queues(*links_, *registry_);
+  const auto write_frames = [&](Word count) {
+    for (Word number = 0; number < count; ++number) {
+      queues.WriteOrEnqueueFrame(*registry_->FindLink(kClient),
+                                 std::as_bytes(std::span(&number, 1)), now_);
+    }
+  };
+  const auto count_frames = [&] {
+    Word count = 0;
+    for (; reader.HasFrame(); reader.ConsumeFrame(), queues.WriteQueuedFrames(now_)) {
+      std::span frame = reader.GetFrame().bytes;
+      EXPECT_EQ(ConsumeValue<Word>(frame), count++);
+    }
+    return count;
+  };
+  write_frames(20'000);
+  EXPECT_EQ(count_frames(), 20'000);
+  write_frames(20'000);
+  queues.WriteQueuedFrames(now_ += agent::OverflowQueues::kStallTimeout);
+  EXPECT_TRUE(queues.empty());
+  EXPECT_LE(count_frames(), kRingBytes / kCacheLineBytes);
 }
 
 TEST_F(SocketRegistryTest, RevokesTheLinkWhenAnotherSocketTakesTheAddress) {

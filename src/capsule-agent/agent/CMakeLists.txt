@@ -1,2 +1,4 @@
-capsule_add_library(capsule_agent SOURCES agent.cc socket_registry.cc DEPENDS capsule_dataplane)
+capsule_add_library(capsule_agent
+  SOURCES agent.cc overflow_queues.cc socket_registry.cc
+  DEPENDS capsule_dataplane)
 capsule_add_executable(capsule-agent SOURCES main.cc DEPENDS capsule_agent CLI11::CLI11)

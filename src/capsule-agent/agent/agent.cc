@@ -35,6 +35,7 @@ bool Agent::OpenLocalSocket() {
 void Agent::Run(const std::stop_token& stop_token) {
   while (!stop_token.stop_requested()) {
     const TimePoint now = ServeTurn();
+    overflow_queues_.WriteQueuedFrames(now);
     tunnel_.SendDueOutput(now);
     rings_.links().CheckLinks(now);
     polling_policy_.RecordTurn(now, std::exchange(message_count_, 0), /*ring_count=*/0);
@@ -88,7 +89,7 @@ TimePoint Agent::ServeSlice(TimePoint start) {
   for (const wire::Datagram& frame : frames_.datagrams()) {
     port::Link* link = sockets_.FindLink(frame.peer);
     if (link != nullptr && link->tenant_id == slice.tenant_id) {
-      rings_.links().WriteFrame(*link, frame.bytes, start);
+      overflow_queues_.WriteOrEnqueueFrame(*link, frame.bytes, start);
     }
   }
   frames_.Clear();
@@ -113,7 +114,7 @@ void Agent::HandleIncomingMessage(Address peer, const port::TunnelMessage& messa
   const std::span<const std::byte> frame =
       buffer.MakeFrame({message.source.ip, message.source.port, message.type}, message.body);
   if (scheduler_.AdmitToSharedBatch(link->tenant_id, frame.size())) {
-    rings_.links().WriteFrame(*link, frame, now);
+    overflow_queues_.WriteOrEnqueueFrame(*link, frame, now);
   } else {
     scheduler_.EnqueueDatagram(link->tenant_id, {link->peer, frame});
   }
@@ -149,6 +150,9 @@ void Agent::SendFrames(TimePoint now) {
 
 void Agent::WaitForWork(TimePoint now) {
   TimePoint deadline = std::min(now + port::LinkTable::kCheckInterval, sockets_.GetNextCheckTime());
+  // A reader does not signal that its ring has room.
+  constexpr Duration kOverflowRetryInterval = std::chrono::microseconds(100);
+  if (!overflow_queues_.empty()) deadline = std::min(deadline, now + kOverflowRetryInterval);
   if (tunnel_.HasOutput()) deadline = std::min(deadline, tunnel_.next_send_time());
   std::array<pollfd, 2> requests = {
       {{socket_->descriptor(), POLLIN, 0}, {local_socket_.descriptor(), POLLIN, 0}}};

@@ -8,6 +8,7 @@
 #include <stop_token>
 
 #include "agent/merge_policy.h"
+#include "agent/overflow_queues.h"
 #include "agent/socket_registry.h"
 #include "dataplane/polling_policy.h"
 #include "dataplane/ring_port.h"
@@ -57,6 +58,7 @@ class Agent {
   dataplane::FairScheduler scheduler_;
   dataplane::RingPort rings_{*socket_, scheduler_, port::Role::kAgent, /*tunnel_routes=*/nullptr};
   SocketRegistry sockets_{rings_.links()};
+  OverflowQueues overflow_queues_{rings_.links(), sockets_};
   port::Tunnel tunnel_{*socket_, port::Tunnel::Side::kAgent};
   wire::ReceiveBuffer input_;
   // Small, because link messages are not scheduled.

@@ -120,9 +120,9 @@ std::vector<std::string> Population::ListEndpoints(const Tenant& tenant) const {
   const auto& shared = workers_[tenant.peers[0].worker_index]->GetSockets().GetSharedEndpoints();
   for (size_t index = 0; index < addresses.size(); ++index) {
     const size_t socket_index = index % sockets.endpoint_count;
-    const EndpointSocket& socket =
-        sockets.AreShared() ? shared[socket_index]
-                            : tenant.peers[client_count + socket_index].own_endpoint;
+    const EndpointSocket& socket = sockets.AreShared()
+                                       ? shared[socket_index]
+                                       : tenant.peers[client_count + socket_index].own_endpoint;
     addresses[index] = socket.endpoint->GetAddress().ToString();
   }
   return addresses;

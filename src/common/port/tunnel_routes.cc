@@ -41,6 +41,8 @@ bool TunnelRoutes::SendByTunnel(const LinkKey& key, const wire::SendBuffer& buff
   }
   Route* route = FindOrAddRoute(key, now);
   if (route == nullptr) return false;
+  if (now >= route->query_time + kQueryInterval)
+    route->close_time = std::min(route->close_time, now + kConfirmationTimeout);
   const int backoff_exponent = std::max(route->unanswered_count - kUnansweredCountBeforeBackoff, 0);
   if (++route->datagram_count >= kMinDatagramsPerQuery &&
       now >= route->query_time + kQueryInterval * (1 << backoff_exponent)) [[unlikely]] {
@@ -77,7 +79,7 @@ TunnelRoutes::Route* TunnelRoutes::FindOrAddRoute(const LinkKey& key, TimePoint 
 void TunnelRoutes::QueryRoute(const LinkKey& key, Route& route, TimePoint now) {
   const uint32_t datagram_count = std::exchange(route.datagram_count, 0);
   const Duration mean_gap = (now - std::exchange(route.query_time, now)) / datagram_count;
-  if (mean_gap > kRouteLifetime / kMinDatagramsPerQuery) return;
+  if (mean_gap > kMaxMeanGap) return;
   const Address destination = wire::UnpackAddress(key.peer);
   if (route.secret == 0) {
     route.secret = GenerateSecret() | 1;
@@ -106,7 +108,7 @@ void TunnelRoutes::HandleAnswer(MessageType type, Address source, std::span<cons
   Route& route = entry->second;
   route.unanswered_count = 0;
   if (type == MessageType::kAccept) route.is_accepted = true;
-  if (type == MessageType::kConfirm) route.close_time = route.query_time + kRouteLifetime;
+  if (type == MessageType::kConfirm) route.close_time = route.query_time + kMaxPauseDuration;
 }
 
 Envelope TunnelRoutes::MakeEnvelope(const LinkKey& key, MessageType type) const {
