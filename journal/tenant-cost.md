@@ -61,3 +61,13 @@ every reply relayed from then on, at the switch's expense. A direct copy now cou
 
 Pauses of over 300 us took 0.5% of a generator thread's time. The largest part was `AssignPoolSlots`, even with a radix sort
 in place of `std::sort`. Next came the kernel's compilation of the filter for each new Unix socket, and the creation of links.
+
+## Tenants that share sockets
+
+With batches of 64 over UDP, the generator was busy 47% of the time, against 38% at commit 04797b1, which has no duplicate filter
+and no retransmission. In an overloaded run the endpoints' filter took 20% of the profile, because a switch emits forwards out
+of order and each of those needs a search. A bitmap of recent positions, with hashing only after a real lookup, removed the
+search from the profile and gained nothing: 46 and 47% busy at 1.6 M/s, and 85% for both at 3.6 M/s. It was not kept.
+
+GCC had deleted the function that prefetches the slots of a datagram's replies. Restoring it cut the receive path from 7.2 to
+3.4% of that profile.

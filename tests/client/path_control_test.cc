@@ -1,6 +1,9 @@
 // The parts of retransmission, congestion control and deduplication that do no I/O.
 #include <gtest/gtest.h>
 
+#include <random>
+#include <set>
+
 #include "client/congestion_window.h"
 #include "client/forward_filter.h"
 #include "client/retransmission_timer.h"
@@ -96,6 +99,23 @@ TEST_F(ForwardFilterTest, AdmitsOnlyWhatWasExecutedAfterItsStart) {
   EXPECT_EQ(Admit(7, 2, 11s, 15s), Verdict::kNew);
   EXPECT_EQ(Admit(7, 2, 11s, 15s), Verdict::kDuplicate);
   EXPECT_EQ(Admit(7, 1, 9999ms, 15s), Verdict::kNeedsClock);
+}
+
+TEST_F(ForwardFilterTest, AdmitsEachOfManyReorderedAndRepeatedForwardsOnce) {
+  QueryClock(7, 12s);
+  std::mt19937 random(1);
+  std::set<uint64_t> numbers;
+  for (uint64_t count = 0, first_sequence = 1; count < 50'000; ++count) {
+    if (random() % 16 == 0) first_sequence += random() % 7;
+    const uint64_t sequence = first_sequence + random() % 6;
+    const wire::ForwardHeader header{
+        .unacknowledged_count = static_cast<uint32_t>(sequence - first_sequence),
+        .stream_id = 7,
+        .number = sequence << wire::kForwardPositionBits | random() % 5 * 16,
+        .execution_time_ns = GetSwitchClockNs(12s)};
+    ASSERT_EQ(filter_.AdmitForward(header, TimePoint(13s)).verdict,
+              numbers.insert(header.number).second ? Verdict::kNew : Verdict::kDuplicate);
+  }
 }
 
 TEST_F(ForwardFilterTest, ForwardOfAnEvictedStreamIsNotAdmittedAgain) {

@@ -22,6 +22,7 @@
 #include <string_view>
 #include <vector>
 
+#include "base/prefetch.h"
 #include "loadgen/samplers.h"
 #include "loadgen/shared_value.h"
 
@@ -144,7 +145,7 @@ class alignas(64) CounterModel {
   // For a new epoch.
   void Reset() { *this = CounterModel(sent_counts_.size()); }
   // Every client writes the model, so it is usually in the cache of another core.
-  void Prefetch() const { __builtin_prefetch(this, 1); }
+  void Prefetch() const { PrefetchForWrite(this); }
 
  private:
   SharedValue<uint64_t> acknowledged_count_;

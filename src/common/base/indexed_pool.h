@@ -7,6 +7,8 @@
 #include <utility>
 #include <vector>
 
+#include "base/prefetch.h"
+
 namespace capsule {
 
 // Grows to the peak number of objects in use. Prefers low indexes, so the working set is dense
@@ -61,7 +63,7 @@ class IndexedPool {
     reserved_mask_ = std::exchange(free_masks_[first_mask_index_], 0);
     reserved_base_ = first_mask_index_ * kMaskBits;
     for (uint64_t mask = reserved_mask_; mask != 0; mask &= mask - 1) {
-      __builtin_prefetch(&objects_[reserved_base_ + std::countr_zero(mask)]);
+      Prefetch(&objects_[reserved_base_ + std::countr_zero(mask)]);
     }
   }
 

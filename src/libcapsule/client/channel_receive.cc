@@ -149,7 +149,7 @@ void Channel::Impl::PrefetchSlots(const wire::Datagram& datagram) {
   wire::RecordReader reader(datagram.bytes);
   while (const auto reply = reader.ReadReply()) {
     const uint32_t slot_index = reply->header->request_id & client::kSlotIndexMask;
-    if (slot_index < slots_.size()) __builtin_prefetch(&slots_[slot_index]);
+    if (slot_index < slots_.size()) Prefetch(&slots_[slot_index]);
   }
 }
 

@@ -88,7 +88,7 @@ void Channel::Impl::ParkBlockedCapsules(Destination& destination, size_t max_cou
 
 Channel::Impl::SlotIndexes Channel::Impl::ListWaitingSlots(uint32_t datagram_index) {
   const std::span slot_indexes = sent_[datagram_index].GetSlotIndexes();
-  for (const uint32_t slot_index : slot_indexes) __builtin_prefetch(&slots_[slot_index]);
+  for (const uint32_t slot_index : slot_indexes) Prefetch(&slots_[slot_index]);
   SlotIndexes waiting_indexes;
   for (const uint32_t slot_index : slot_indexes) {
     if (slots_[slot_index].datagram_index == datagram_index) waiting_indexes.push_back(slot_index);

@@ -193,8 +193,7 @@ void Channel::Impl::SendDueBatches(TimePoint limit, TimePoint now) {
           std::min<size_t>({entries.size(), options_.max_batch,
                             destination.GetFreeWindow() * SentDatagram::kMaxCapsuleCount}));
       client::Batch::GroupByProgram(entries);
-      for (const auto entry : entries)
-        __builtin_prefetch(&slots_[client::Batch::GetSlotIndex(entry)]);
+      for (const auto entry : entries) Prefetch(&slots_[client::Batch::GetSlotIndex(entry)]);
     }
     wire::SendBuffer* buffer = nullptr;
     size_t count = 0;
