@@ -23,7 +23,9 @@ absl::Status Serve(const memcached::FrontEnd& front_end, memcached::AllocationKe
   const std::string address = front_end.address().ToString();
   Json result = {{"address", address}, {"allocation_id", nullptr}};
   std::string cache_text = "no cache yet";
-  if (keeper.allocation()) {
+  if (!front_end.GetTunnelReason().empty()) {
+    cache_text = fmt::format("no cache, because the origin {}", front_end.GetTunnelReason());
+  } else if (keeper.allocation()) {
     const std::string id = FormatAllocationId(keeper.allocation().GetId());
     result["allocation_id"] = id;
     cache_text = "cache in allocation " + id;
@@ -32,6 +34,7 @@ absl::Status Serve(const memcached::FrontEnd& front_end, memcached::AllocationKe
   constexpr timespec kMaintenanceInterval = {.tv_sec = 0, .tv_nsec = 50'000'000};
   while (sigtimedwait(&stop_signals, nullptr, &kMaintenanceInterval) < 0) {
     CAPSULE_RETURN_IF_ERROR(front_end.GetStatus());
+    front_end.CloseIdleClients();
     keeper.Maintain();
   }
   return absl::OkStatus();

@@ -129,6 +129,7 @@ Command ParseStats(const Tokens& tokens) {
   const bool has_keys = IsOneOf(tokens.items[1], {"cachedump", "detail"});
   Command command = MakeRelay(has_keys ? ReplyFormat::kText : ReplyFormat::kSharedText);
   command.resets_stats = tokens.items[1] == "reset";
+  command.shows_connections = tokens.items[1] == "conns";
   return command;
 }
 
@@ -150,7 +151,11 @@ std::optional<Command> ParseLine(std::string_view line, std::string_view& rest) 
   }
   if (name == "stats") return ParseStats(tokens);
   if (name == "lru_crawler" && tokens.items[1] == "metadump") return MakeRelay(ReplyFormat::kDump);
-  if (name == "watch") return MakeRelay(ReplyFormat::kStream);
+  if (name == "watch") {
+    Command command = MakeRelay(ReplyFormat::kStream);
+    command.shows_connections = std::ranges::count(tokens.items, "connevents") > 0;
+    return command;
+  }
   if (IsOneOf(name, {"version", "verbosity"})) return MakeRelay(ReplyFormat::kSharedText);
   if (IsOneOf(name, {"cache_memlimit", "extstore", "lru", "lru_crawler", "refresh_certs",
                      "shutdown", "slabs"})) {

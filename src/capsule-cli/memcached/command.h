@@ -70,6 +70,8 @@ struct Command {
   // It is sent to the origin without other commands.
   bool is_alone = false;
   bool resets_stats = false;
+  // It is `stats conns` or `watch connevents`.
+  bool shows_connections = false;
   int64_t flush_time = 0;
   // Of the data block of kOversizedStore, which follows `bytes`.
   size_t skipped_byte_count = 0;

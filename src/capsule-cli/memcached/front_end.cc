@@ -46,19 +46,35 @@ absl::StatusOr<std::unique_ptr<FrontEnd>> FrontEnd::Start(const FrontEndOptions&
   std::unique_ptr<FrontEnd> server(new FrontEnd);
   server->address_ = options.listen_address;
   CAPSULE_ASSIGN_OR_RETURN(server->listener_, Listen(server->address_));
-  server->shared_.reset(
-      new SharedCache{services::CachePrograms::Get(*shape), options.cache, options.max_age});
+  server->shared_.reset(new SharedCache{services::CachePrograms::Get(*shape), options.cache,
+                                        options.max_age, server->address_});
   server->shared_->statistics.Add(kMaxConnections, options.max_connection_count);
-  CAPSULE_ASSIGN_OR_RETURN(server->lock_,
-                           OriginLock::Acquire(options.origin_address, server->shared_->coherence));
-  while (server->workers_.size() < options.thread_count) {
-    CAPSULE_ASSIGN_OR_RETURN(server->workers_.emplace_back(),
-                             Worker::Start(options.origin_address, *server->shared_, *server->lock_,
-                                           std::chrono::microseconds(options.busy_poll_us)));
+  CAPSULE_ASSIGN_OR_RETURN(server->origin_settings_, ProbeOrigin(options.origin_address));
+  if (server->GetTunnelReason().empty()) {
+    CAPSULE_RETURN_IF_ERROR(server->StartWorkers(options));
+  } else {
+    server->tunnel_server_ =
+        std::make_unique<TunnelServer>(options.origin_address, server->shared_->statistics);
   }
   server->accept_thread_ = std::jthread(std::bind_front(&FrontEnd::AcceptConnections, server.get()),
                                         options.max_connection_count);
   return server;
+}
+
+absl::Status FrontEnd::StartWorkers(const FrontEndOptions& options) {
+  CAPSULE_ASSIGN_OR_RETURN(lock_, OriginLock::Acquire(options.origin_address, shared_->coherence));
+  while (workers_.size() < options.thread_count) {
+    CAPSULE_ASSIGN_OR_RETURN(workers_.emplace_back(),
+                             Worker::Start(options.origin_address, *shared_, *lock_,
+                                           std::chrono::microseconds(options.busy_poll_us)));
+  }
+  return absl::OkStatus();
+}
+
+void FrontEnd::CloseIdleClients() const {
+  if (origin_settings_.idle_timeout.count() == 0) return;
+  shared_->statistics.Add(
+      kIdleKicks, shared_->clients.CloseIdleClients(Clock::now() - origin_settings_.idle_timeout));
 }
 
 FrontEnd::~FrontEnd() {
@@ -76,6 +92,8 @@ void FrontEnd::AcceptConnections(const std::stop_token& stop, uint32_t max_conne
     if (shared_->statistics.Get(kOpenConnections) >= max_connection_count) {
       shared_->statistics.Add(kRejectedConnections, 1);
       RefuseConnection(std::move(socket), "ERROR Too many open connections");
+    } else if (tunnel_server_ != nullptr) {
+      tunnel_server_->AddConnection(std::move(socket));
     } else {
       const auto worker = std::ranges::min_element(workers_, {}, &Worker::GetConnectionCount);
       (*worker)->AddConnection(std::move(socket));

@@ -14,6 +14,8 @@
 #include "capsule/allocation.h"
 #include "memcached/item_cache.h"
 #include "memcached/origin_lock.h"
+#include "memcached/origin_probe.h"
+#include "memcached/tunnel.h"
 #include "memcached/worker.h"
 
 namespace capsule::memcached {
@@ -49,21 +51,31 @@ class FrontEnd {
   void SetAllocation(Allocation allocation) { shared_->allocation.Set(std::move(allocation)); }
 
   Address address() const { return address_; }
-  bool HoldsLock() const { return lock_->IsHeld(Clock::now()); }
+  bool HoldsLock() const { return lock_ != nullptr && lock_->IsHeld(Clock::now()); }
   // An error once another front end has taken the origin. Every request then fails.
-  absl::Status GetStatus() const { return lock_->GetStatus(); }
+  absl::Status GetStatus() const {
+    return lock_ == nullptr ? absl::OkStatus() : lock_->GetStatus();
+  }
+  // Unless it is empty, connections are passed through and nothing is cached.
+  std::string_view GetTunnelReason() const { return origin_settings_.tunnel_reason; }
+  // Applies the origin's idle_timeout to the clients. Call it periodically.
+  void CloseIdleClients() const;
 
  private:
   FrontEnd() = default;
 
+  absl::Status StartWorkers(const FrontEndOptions& options);
   void AcceptConnections(const std::stop_token& stop, uint32_t max_connection_count);
 
   FileDescriptor listener_;
   Address address_;
+  OriginSettings origin_settings_;
   // Each of these uses the ones before it.
   std::unique_ptr<SharedCache> shared_;
   std::unique_ptr<OriginLock> lock_;
   std::vector<std::unique_ptr<Worker>> workers_;
+  // Set instead of the lock and the workers.
+  std::unique_ptr<TunnelServer> tunnel_server_;
   std::jthread accept_thread_;
 };
 

@@ -12,6 +12,7 @@
 #include <string_view>
 
 #include "capsule/channel.h"
+#include "memcached/client_table.h"
 #include "memcached/coherence.h"
 #include "memcached/statistics.h"
 #include "services/admission_policy.h"
@@ -57,6 +58,7 @@ struct SharedCache {
   const services::CachePrograms& programs;
   const services::CacheOptions options;
   const std::chrono::seconds max_age;
+  const Address listen_address;
   const Word salt = absl::BitGen()();
   AllocationSlot allocation{};
   Coherence coherence{};
@@ -64,6 +66,7 @@ struct SharedCache {
   // not match skips the switch. A wrong entry costs time, never a wrong answer.
   std::array<std::atomic<uint16_t>, kStageWords> directory{};
   Statistics statistics{};
+  ClientTable clients{};
 };
 
 // One key of a read command.
@@ -111,6 +114,8 @@ class ItemCache {
   services::CacheKey EncodeKey(std::string_view key) const {
     return shared_.programs.EncodeKey(key, shared_.salt);
   }
+  // As of the last Refresh or Poll.
+  TimePoint now() const { return now_; }
   const Channel& channel() const { return *channel_; }
 
  private:

@@ -44,8 +44,8 @@ void OriginLock::RenewUntilStopped() {
   }
 }
 
-absl::StatusOr<std::unique_ptr<TcpStream>> OriginLock::Connect() const {
-  CAPSULE_ASSIGN_OR_RETURN(auto stream, TcpStream::Connect(origin_address_));
+absl::StatusOr<std::unique_ptr<TcpStream>> ConnectToOrigin(Address address) {
+  CAPSULE_ASSIGN_OR_RETURN(auto stream, TcpStream::Connect(address));
   stream->SetReceiveTimeout(kLockReplyTimeout);
   return stream;
 }
@@ -63,7 +63,7 @@ absl::Status OriginLock::Renew() {
     // The origin may have restarted, or another front end may have served meanwhile.
     lease_deadline_ = TimePoint();
     conflict_start_time_ = vacancy_start_time_ = std::nullopt;
-    CAPSULE_ASSIGN_OR_RETURN(query_stream_, Connect());
+    CAPSULE_ASSIGN_OR_RETURN(query_stream_, ConnectToOrigin(origin_address_));
   } else if (is_held) {
     if (std::exchange(query_stream_, nullptr) != nullptr) coherence_.SuspendFills(Clock::now());
     lease_deadline_ = mark_time_ + kLockLeaseDuration;
@@ -74,7 +74,7 @@ absl::Status OriginLock::Renew() {
 absl::Status OriginLock::RenewMark() {
   const bool is_first = marked_stream_ == nullptr;
   if (is_first) {
-    CAPSULE_ASSIGN_OR_RETURN(marked_stream_, Connect());
+    CAPSULE_ASSIGN_OR_RETURN(marked_stream_, ConnectToOrigin(origin_address_));
   }
   const std::string request = fmt::format("{}mn\r\n{}", is_first ? "" : "\r\n", kMarkCommand);
   CAPSULE_ASSIGN_OR_RETURN(std::string_view line, marked_stream_->Exchange(request));

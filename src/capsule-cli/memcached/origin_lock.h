@@ -15,6 +15,9 @@
 
 namespace capsule::memcached {
 
+// A blocking connection whose replies have a timeout.
+absl::StatusOr<std::unique_ptr<TcpStream>> ConnectToOrigin(Address address);
+
 // The lock is a connection to the origin, because an item would change the origin's counters and
 // cas values, and clients could overwrite, flush or evict it. The holder marks its connection by
 // leaving it in the data block of an invalid command, which `stats conns` shows as conn_swallow,
@@ -47,7 +50,6 @@ class OriginLock {
   absl::StatusOr<bool> CheckOtherMarks();
   // The addresses of the connections with a recent mark, this one included.
   absl::StatusOr<std::vector<std::string>> ListMarks();
-  absl::StatusOr<std::unique_ptr<TcpStream>> Connect() const;
   void RenewUntilStopped();
 
   const Address origin_address_;

@@ -33,6 +33,23 @@ char* WriteField(char* cursor, uint64_t number) {
 
 }  // namespace
 
+Session::Session(FileDescriptor socket, WorkerContext& context, OriginConnection& shared_origin)
+    : client_(std::move(socket)),
+      context_(context),
+      shared_origin_(shared_origin),
+      idle_since_(context.shared.clients.Add(client_.socket().get())) {
+  // The origin logs only its own connections.
+  if (context_.shared.statistics.Get(kConnectionWatchers) > 0) {
+    own_origin_ = std::make_unique<OriginConnection>(context_, this);
+    own_origin_->EnsureConnected().IgnoreError();
+  }
+}
+
+Session::~Session() {
+  context_.shared.clients.Remove(client_.socket().get());
+  if (watches_connections_) context_.shared.statistics.Add(kConnectionWatchers, -1);
+}
+
 void Session::HandleEvents(uint32_t events) {
   client_.RecordEvents(events);
   if (pending_count_ == 0) return Schedule();
@@ -49,6 +66,13 @@ void Session::Schedule() {
 }
 
 bool Session::ProcessCommands() {
+  const bool is_open = ExecuteBatches();
+  const bool is_idle = pending_count_ == 0 && client_.GetUnsentByteCount() == 0;
+  idle_since_.store(is_idle ? context_.cache.now() : TimePoint::max(), std::memory_order_relaxed);
+  return is_open;
+}
+
+bool Session::ExecuteBatches() {
   is_scheduled_ = false;
   FinishBatch();
   for (bool has_received = false; !is_closing_;) {
@@ -105,6 +129,13 @@ bool Session::StartBatch() {
   const std::optional<Command> command = PeekCommand();
   if (!command) return false;
   client_.Consume(command->bytes.size());
+  const bool follows_read =
+      std::exchange(follows_read_, command->kind <= CommandKind::kReadAndTouch);
+  if (command->reply_format == ReplyFormat::kDump &&
+      client_.GetUnsentByteCount() > counted_byte_count_ && !follows_read) {
+    AppendReply(client_.output(), "ERROR cannot pipeline other commands before metadump");
+    return true;
+  }
   switch (command->kind) {
     case CommandKind::kRead:
     case CommandKind::kReadAndTouch:
@@ -129,6 +160,13 @@ bool Session::StartBatch() {
       break;
     case CommandKind::kClose:
       is_closing_ = true;
+      // The origin logs why its connection ends.
+      if (own_origin_ != nullptr && !command->bytes.empty()) {
+        StartRelay({.kind = CommandKind::kRelay,
+                    .reply_format = ReplyFormat::kText,
+                    .bytes = command->bytes,
+                    .is_alone = true});
+      }
       break;
   }
   return true;
@@ -164,12 +202,18 @@ void Session::StartRelay(const Command& first) {
   relay_ = first;
   RegisterWrite(first.keys, first.is_key_base64);
   if (first.resets_stats) context_.shared.statistics.Reset();
+  if (first.shows_connections && first.reply_format != ReplyFormat::kStream) {
+    Relay(context_.shared.clients.FormatStats(context_.shared.listen_address));
+  } else if (first.shows_connections && !std::exchange(watches_connections_, true)) {
+    context_.shared.statistics.Add(kConnectionWatchers, 1);
+  }
   std::string_view commands = first.bytes;
   for (size_t count = 1; count < kMaxBatchSize && can_share_batch(first); ++count) {
     const std::optional<Command> next = PeekCommand();
     if (!next || !can_share_batch(*next)) break;
     client_.Consume(next->bytes.size());
     RegisterWrite(next->keys, next->is_key_base64);
+    is_pipelined_relay_ = true;
     commands = {commands.begin(), next->bytes.end()};
   }
   pending_count_ = 1;
@@ -240,8 +284,9 @@ void Session::FinishBatch() {
     for (const Lookup& lookup : lookups_) AppendItem(lookup);
     AppendReply(client_.output(), relay_.reply);
   } else {
-    // A client with a connection of its own sees that connection end.
-    if (relay_.reply_format == ReplyFormat::kSharedText) {
+    // A client with a connection of its own sees that connection end. In a pipeline, an error would
+    // be taken for the reply to one command.
+    if (relay_.reply_format == ReplyFormat::kSharedText && !is_pipelined_relay_) {
       AppendReply(client_.output(), fmt::format("SERVER_ERROR {}", GetMessage(status_)));
     }
     status_ = absl::OkStatus();
@@ -249,6 +294,7 @@ void Session::FinishBatch() {
   }
   written_hashes_.clear();
   relay_ = {};
+  is_pipelined_relay_ = false;
   lookups_.clear();
   ClearBuffer(item_data_);
 }

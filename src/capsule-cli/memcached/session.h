@@ -19,8 +19,8 @@ namespace capsule::memcached {
 class Session final : public EventHandler {
  public:
   // `context` and `shared_origin` must outlive the session.
-  Session(FileDescriptor socket, WorkerContext& context, OriginConnection& shared_origin)
-      : client_(std::move(socket)), context_(context), shared_origin_(shared_origin) {}
+  Session(FileDescriptor socket, WorkerContext& context, OriginConnection& shared_origin);
+  ~Session() override;
 
   void HandleEvents(uint32_t events) override;
   // Does everything that needs no waiting. Returns false when the session has ended and nothing
@@ -40,6 +40,7 @@ class Session final : public EventHandler {
   bool IsWriting() const { return !written_hashes_.empty() || relay_.kind == CommandKind::kFlush; }
 
  private:
+  bool ExecuteBatches();
   void Schedule();
   void Receive();
 
@@ -58,6 +59,8 @@ class Session final : public EventHandler {
   TcpStream client_;
   WorkerContext& context_;
   OriginConnection& shared_origin_;
+  // In the ClientTable.
+  std::atomic<TimePoint>& idle_since_;
   // Null until a command needs it.
   std::unique_ptr<OriginConnection> own_origin_;
   // The first byte of a connection selects its protocol.
@@ -67,6 +70,9 @@ class Session final : public EventHandler {
   // The start of the unsent output that the statistics include.
   size_t counted_byte_count_ = 0;
   bool is_scheduled_ = false;
+  bool watches_connections_ = false;
+  // The last command was a read, after which the origin would have sent its replies.
+  bool follows_read_ = false;
   // No more commands are executed. The session ends once its output is sent.
   bool is_closing_ = false;
 
@@ -79,6 +85,7 @@ class Session final : public EventHandler {
   std::string item_data_;
   // The first command of a batch that is passed to the origin.
   Command relay_;
+  bool is_pipelined_relay_ = false;
   TimePoint flush_start_time_;
   std::vector<Word> written_hashes_;
 };

@@ -24,6 +24,7 @@ std::optional<uint64_t> Statistics::Adjust(std::string_view name,
   if (name == "bytes_written") return Get(kBytesWritten);
   if (name == "total_connections") return Get(kAcceptedConnections);
   if (name == "rejected_connections") return Get(kRejectedConnections);
+  if (name == "idle_kicks") return Get(kIdleKicks);
   if (name == "curr_connections") return Get(kOpenConnections);
   if (name == "max_connections") return Get(kMaxConnections);
   return std::nullopt;

@@ -32,9 +32,12 @@ enum Counter : uint8_t {
   kBytesWritten,
   kAcceptedConnections,
   kRejectedConnections,
+  kIdleKicks,
   // Reset keeps these.
   kOpenConnections,
   kMaxConnections,
+  // Clients that watch the origin's connection events.
+  kConnectionWatchers,
   kCounterCount,
 };
 

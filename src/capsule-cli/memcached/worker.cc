@@ -34,6 +34,7 @@ absl::StatusOr<std::unique_ptr<Worker>> Worker::Start(Address origin_address, Sh
   CAPSULE_RETURN_IF_ERROR(worker->poller_.AddReadable(worker->wakeup_.get(), &worker->wakeup_));
   CAPSULE_RETURN_IF_ERROR(
       worker->poller_.AddReadable(worker->cache_.channel().GetFileDescriptor(), &worker->cache_));
+  CAPSULE_RETURN_IF_ERROR(worker->origin_.EnsureConnected());
   worker->thread_ = std::jthread(&Worker::Run, worker.get());
   return worker;
 }
