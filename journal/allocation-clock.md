@@ -13,3 +13,7 @@ balancer, and a step backwards stopped time, so that a cache served expired valu
 A step then has no effect on running epochs, and new ones get the corrected time. Only a move between hosts whose
 wall clocks differ at that moment shifts the time. The cost is one load for each capsule that executes `time`, and
 each batch reads one clock less. Neither was measured.
+
+A move to a host whose clock was 11 days behind would have revived a cache's rows of an earlier origin. So a move also
+sends the allocation's time, and the destination takes the later of the two results. Transit time is then lost only
+when the destination's clock is behind by more than that.

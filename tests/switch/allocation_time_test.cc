@@ -6,8 +6,12 @@
 namespace capsule::control {
 namespace {
 
+// The parameter is the wall clock of the destination: that of the source, or behind it.
+using AllocationTimeTest = testing::TestWithParam<int64_t>;
+INSTANTIATE_TEST_SUITE_P(DestinationClocks, AllocationTimeTest, testing::Values(5000, 4200));
+
 // The pipelines' own time stays 0 in a SimulatedFleet.
-TEST(AllocationTimeTest, AClockStepAffectsOnlyLaterEpochsAlsoAcrossAMove) {
+TEST_P(AllocationTimeTest, AClockStepAffectsOnlyLaterEpochsAlsoAcrossAMove) {
   const Program program = Program::Assemble(".result now\ntime now").value();
   SimulatedFleet fleet(2);
   const auto read_time = [&](SimulatedSwitch& node, const proto::Placement& placement) {
@@ -23,7 +27,7 @@ TEST(AllocationTimeTest, AClockStepAffectsOnlyLaterEpochsAlsoAcrossAMove) {
   source.StepWallClock(4000);
   EXPECT_EQ(read_time(source, placement), 1000);
 
-  destination.StepWallClock(5000);
+  destination.StepWallClock(GetParam());
   MovePlacements move =
       MakeMove(placement, source.peer(), destination.peer(), placement.layout(), 2);
   source.Configure({{move.send}});
@@ -31,7 +35,7 @@ TEST(AllocationTimeTest, AClockStepAffectsOnlyLaterEpochsAlsoAcrossAMove) {
   EXPECT_EQ(read_time(destination, move.serve), 1000);
   move.serve.set_epoch(2);
   destination.Configure({{move.serve}});
-  EXPECT_EQ(read_time(destination, move.serve), 5000);
+  EXPECT_EQ(read_time(destination, move.serve), GetParam());
 }
 
 }  // namespace

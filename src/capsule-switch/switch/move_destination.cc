@@ -107,7 +107,9 @@ absl::Status MoveDestination::ApplyChunk(const proto::Transfer& chunk) {
     for (const proto::StoredSnapshot& snapshot : chunk.snapshots()) {
       context_.snapshots.Add(tenant_id_, chunk.allocation_id(), snapshot, context_.now);
     }
-    time_offset_us_ = context_.read_wall_offset_us() + chunk.clock_skew_us();
+    time_offset_us_ =
+        std::max(context_.read_wall_offset_us() + chunk.clock_skew_us(),
+                 chunk.time_us() - context_.now.time_since_epoch() / std::chrono::microseconds(1));
     gate_ = std::make_shared<memory::HandoverGate>(ParseCipherKey(ack_.handover_key()).value(),
                                                    blocks_, source_row_counts_, activation_,
                                                    context_.read_clock);

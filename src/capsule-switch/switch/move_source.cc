@@ -40,6 +40,7 @@ MoveSource::MoveSource(SwitchContext& context, const ValidPlacement& placement,
   *chunk.mutable_memory_commands() = command_history;
   *chunk.mutable_snapshots() = context.snapshots.Export(message.allocation_id(), context.now);
   chunk.set_clock_skew_us(time_offset_us - context.read_wall_offset_us());
+  chunk.set_time_us(context.now.time_since_epoch() / std::chrono::microseconds(1) + time_offset_us);
   SendChunk(std::move(chunk));
 }
 
