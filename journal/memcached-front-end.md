@@ -117,19 +117,31 @@ no-op whose reply ends the batch. Meta commands then needed only their key, and 
 for each client.
 
 60 files of memcached 1.6.18's `t/` directory apply to a packaged binary over TCP. Debian's memcached passes 58 of them
-within 70 s each (not `expirations` and `maxconns`). Through the first parser and the lock item 35 passed, and now 52 do:
+within 70 s each (not `expirations` and `maxconns`). Through the first parser and the lock item 35 passed, and then 52:
 
-| Fails | Because |
-|---|---|
-| `ascii-auth`, `issue_50` | The origin requires authentication, or speaks only the binary protocol. The front end refuses to start |
-| `conn-limits`, `idle-timeout`, `maxconns`, `stats-conns`, `watcher` | They test the origin's connections, which clients share. `watcher` passes without its block on connection events |
-| `lru-crawler` | It expects an error for a pipelined `metadump`, which the front end executes. It passes without that block |
+| Failed | Because | Fix |
+|---|---|---|
+| `ascii-auth`, `issue_50` | The origin requires authentication, or speaks only the binary protocol | Pass such connections through. Hits would need a second copy of the access check |
+| `idle-timeout`, `stats-conns` | The origin does not see the clients' connections | A table of clients |
+| `watcher` | The same, for connection events | While someone watches them, each new client gets a connection to the origin |
+| `conn-limits` | A failed pipeline got an error line before the end of the connection | No line, as from memcached |
+| `lru-crawler` | A pipelined `metadump` was executed | memcached's error |
+
+`conn-limits` also needed a connection to stay open after a refused read. And `watcher_connid` had passed only because
+the workers connected in a convenient order. A client that asks for `stats conns` now gets a connection of its own.
+
+`bench/memcached_suite/run` runs all 82 files, of which 14 skip themselves. `expirations`, `issue_67`, `restart` and
+`unixsocket` fail without the front end too. Of the other 64, two fail through it:
+
+- `daemonize` tests the `-d` option of the memcached process, which the wrapper script cannot follow.
+- `error-extstore` hangs after its eighth check, where it deprives the origin of memory and reads an item from disk.
+  The cause is not known.
 
 A miss that will be cached is a meta get, because only that returns the lifetime. Other misses use `gets`, which
 `stats detail` counts. The origin sends once for each `gets`, so adjacent misses share one. With 32 connections and 100
 keys that took the rate from 0.95 to 1.57 M keys/s, against memcached's 1.77 M (six cores of a busy machine).
 
-A connection to the origin for each client would pass the second group, and give up the shared round trips of the
+A connection to the origin for each client would have passed most of these, and given up the shared round trips of the
 second design.
 
 ## An unreliable reference
@@ -163,6 +175,35 @@ a factor of two between runs. The CPU times, in microseconds for each key, are s
 | 32 | `get` of 100 keys | 2,700,000 | 1.00 | 1,977,000 | 0.71 + 0.26 + 0.58 |
 | 256 | `get`, 10,000 values of 1 kB | 229,000 | 10.4 | 211,000 | 11.4 + 0 + 3.4 |
 | 32 | `get`, 1,000 values of 100 kB | 86,000 | 33 | 44,000 | 44 + 0 + 27 |
+
+## Admission by read counts
+
+The workers share one [row planner](cache-admission.md#wide-values-admission-by-the-origin), skip it when it is locked, and
+report one hit in 16. Share of reads 600,000 to 900,000 that hit, with the value sizes of `cache-size-study`, values over
+1,024 bytes included (one connection, one seed):
+
+| Words | Repeat window | Planner |
+|---|---|---|
+| 262,144 | 0.587 | 0.666 |
+| 524,288 (the new default) | | 0.713 |
+| 1,245,312 | 0.683 | 0.771 |
+
+`compare` on six cores at load averages of 83 to 120, with rings, polling and 262,144 words. The two policies' rates
+differ by up to 1.4 times where they run the same code, so this shows no cost of the planner and cannot exclude one:
+
+| Case, in keys/s | memcached | Repeat window | Planner |
+|---|---|---|---|
+| 1 connection, `get` | 4,674 | 3,607 | 2,334 |
+| 1 connection, `set` | 15,574 | 7,715 | 5,440 |
+| 1 connection, 100 keys | 322,000 | 115,800 | 119,400 |
+| 256 connections, `get` | 39,922 | 26,076 | 32,838 |
+| 256 connections, `set` | 84,251 | 79,863 | 69,926 |
+| 32 connections, 32 pipelined `get` | 310,016 | 1,168,064 | 749,920 |
+| 32 connections, 100 keys | 1,475,500 | 1,062,400 | 1,214,500 |
+| 32 connections, 100 kB values | 23,861 | 15,402 | 14,313 |
+
+That build also copied the last item of a batch once instead of twice. With 100 kB values the front end still took 1.3
+to 1.4 times memcached's CPU time, so the change was dropped.
 
 ## epoll instead of Asio
 

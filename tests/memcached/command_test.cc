@@ -42,7 +42,7 @@ TEST(ParseCommandTest, ParsesACommandOnlyWhenItIsComplete) {
       {"\r\n", kLocal, "", "ERROR"},
       {"set k 0 0\r\n", kLocal, "", "ERROR"},
       {"set k 0 0 1 a b c d e\r\n", kLocal, "", "ERROR"},
-      {"get a " + long_key + "\r\n", kLocal, "", bad_format},
+      {"get a " + long_key + "\r\n", kRelay, "", ""},
       {"set " + long_key + " 0 0 1\r\n", kLocal, "", bad_format},
       {"set k -1 0 1\r\n", kLocal, "", bad_format},
       {"set k 0 0 -1\r\n", kLocal, "", bad_format},

@@ -238,7 +238,7 @@ TEST_F(FrontEndTest, ReplacesADeletedCacheAndOneThatAKillLeftUnderAQuota) {
   front_end_ = StartFrontEnd("limited");
   EXPECT_EQ(Exchange(*Connect(), "set k 0 0 1\r\nv\r\n"), "STORED");
   EXPECT_EQ(Exchange(*Connect(), "stats capsule\r\n"), "STAT allocation none");
-  ASSERT_EQ(RunCli({"tenant", "create", "limited", "--quota-words", "300000"}).exit_code, 0);
+  ASSERT_EQ(RunCli({"tenant", "create", "limited", "--quota-words", "600000"}).exit_code, 0);
   WaitForWideHit();
 
   const AllocationId deleted_id = GetCache().id;

@@ -11,7 +11,7 @@ struct MemcachedArguments {
   std::string listen_address = "127.0.0.1:11212";
   std::string origin_address;
   std::string tenant;
-  uint64_t word_count = 262144;
+  uint64_t word_count = 524288;
   uint32_t item_bytes = memcached::kMaxCachedDataBytes;
   uint32_t max_age_s = memcached::FrontEndOptions().max_age.count();
   memcached::FrontEndOptions options;

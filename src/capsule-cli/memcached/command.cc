@@ -67,6 +67,11 @@ Command ParseRead(std::string_view line) {
     longest = std::max(longest, TakeToken(rest).size());
   }
   if (longest == 0) return MakeLocal("END");
+  // The origin reads and counts the keys before the long one, and then answers with an error.
+  if (longest > kMaxKeyBytes && !touches &&
+      keys.find(' ', keys.find_first_not_of(' ')) <= kMaxKeyBytes + 1) {
+    return MakeRelay(ReplyFormat::kText);
+  }
   if (longest > kMaxKeyBytes) return MakeLocal(kBadFormat);
   return {.kind = touches ? CommandKind::kReadAndTouch : CommandKind::kRead,
           .keys = keys.substr(0, keys.find_last_not_of(' ') + 1),

@@ -20,6 +20,7 @@ constexpr std::chrono::milliseconds kSwitchRetryInterval{20};
 constexpr std::chrono::milliseconds kAllocationCheckInterval{10};
 // The origin's clock advances in whole seconds, and by two at once when its timer is late.
 constexpr int64_t kExpiryMarginS = 2;
+constexpr uint32_t kHitsPerSample = 16;
 
 int64_t ToSeconds(TimePoint time) {
   return std::chrono::floor<std::chrono::seconds>(time.time_since_epoch()).count();
@@ -41,7 +42,8 @@ ItemCache::ItemCache(SharedCache& shared, const OriginLock& lock, std::unique_pt
       lock_(lock),
       channel_(std::move(channel)),
       admission_policy_(shared.options),
-      random_state_(absl::BitGen()()) {}
+      random_state_(absl::BitGen()()),
+      uses_planner_(services::UsesRowPlanner(shared.programs.GetShape(), shared.options)) {}
 
 void ItemCache::Refresh() {
   now_ = Clock::now();
@@ -50,7 +52,11 @@ void ItemCache::Refresh() {
   allocation_ = shared_.allocation.Get();
   is_switch_available_ = allocation_ && allocation_.IsSwitchAvailable();
   if (!allocation_) return;
-  row_count_ = std::clamp(allocation_.GetInfo().spec.tables.back().row_count, 1U, kStageWords);
+  const uint32_t row_count =
+      std::clamp(allocation_.GetInfo().spec.tables.back().row_count, 1U, kStageWords);
+  if (std::exchange(row_count_, row_count) != row_count && uses_planner_) {
+    shared_.planner.SetRowCount(row_count);
+  }
 }
 
 std::atomic<uint16_t>& ItemCache::GetDirectoryEntry(Word key_hash) const {
@@ -70,7 +76,7 @@ bool ItemCache::StartLookup(Lookup& lookup) {
     return false;
   }
   const Word hash = lookup.cache_key.hash;
-  lookup.is_admitted = admission_policy_.ShouldAdmit(hash, random_state_);
+  lookup.is_admitted = uses_planner_ || admission_policy_.ShouldAdmit(hash, random_state_);
   if (GetDirectoryEntry(hash).load(std::memory_order_relaxed) ==
           MakeFingerprint(hash, shared_.coherence.GetGeneration(hash)) &&
       shared_.programs.MakeLookup(lookup.cache_key)
@@ -83,6 +89,7 @@ bool ItemCache::StartLookup(Lookup& lookup) {
 
 // Fill counts the misses that stay admitted.
 void ItemCache::RecordMiss(Lookup& lookup) {
+  if (uses_planner_) lookup.is_admitted = shared_.planner.RecordMiss(lookup.cache_key.hash);
   if (!lookup.is_admitted) {
     ++counts_[kUnadmittedMisses];
     return;
@@ -143,6 +150,10 @@ void ItemCache::FinishLookup(Lookup& lookup, std::string_view value) {
     if (lookup.header.generation == shared_.coherence.GetGeneration(lookup.cache_key.hash) &&
         ToSeconds(now_) < lookup.header.deadline_s) {
       ++counts_[lookup.header.exists != 0 ? kItemHits : kAbsenceHits];
+      random_state_ += services::kHashIncrement;
+      if (uses_planner_ && random_state_ < UINT64_MAX / kHitsPerSample) {
+        shared_.planner.RecordHits(lookup.cache_key.hash, kHitsPerSample);
+      }
       return lookup.session->CompleteLookup(lookup, value.substr(sizeof(ItemHeader)));
     }
   }
@@ -168,16 +179,19 @@ Counter ItemCache::SubmitFill(const Lookup& lookup, std::string_view data, int64
       std::min({max_age_s, ttl_s < 0 ? max_age_s : ttl_s - kExpiryMarginS,
                 ToSeconds(shared_.coherence.GetDeadline(TimePoint(read_time)) - read_time)});
   if (lifetime_s <= 0) return kExpiringMisses;
+  const Word hash = lookup.cache_key.hash;
+  const std::optional<uint32_t> placement =
+      uses_planner_ ? shared_.planner.AdmitItem(hash, byte_count) : 0;
+  if (!placement) return kUnadmittedMisses;
   header.deadline_s += lifetime_s;
   std::array<char, sizeof(ItemHeader) + kMaxCachedDataBytes> value;
   std::memcpy(value.data(), &header, sizeof(header));
   data.copy(value.data() + sizeof(header), data.size());
   if (!shared_.programs.SubmitStore(*channel_, allocation_, lookup.cache_key,
                                     std::string_view(value.data(), byte_count), shared_.salt,
-                                    /*placement=*/0, kFillTag)) {
+                                    *placement, kFillTag)) {
     return kUnavailableMisses;
   }
-  const Word hash = lookup.cache_key.hash;
   GetDirectoryEntry(hash).store(MakeFingerprint(hash, header.generation),
                                 std::memory_order_relaxed);
   return kFills;

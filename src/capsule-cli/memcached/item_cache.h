@@ -14,6 +14,7 @@
 #include "capsule/channel.h"
 #include "memcached/client_table.h"
 #include "memcached/coherence.h"
+#include "memcached/shared_planner.h"
 #include "memcached/statistics.h"
 #include "services/admission_policy.h"
 #include "services/cache_chunks.h"
@@ -67,6 +68,7 @@ struct SharedCache {
   std::array<std::atomic<uint16_t>, kStageWords> directory{};
   Statistics statistics{};
   ClientTable clients{};
+  alignas(64) SharedPlanner planner{};
 };
 
 // One key of a read command.
@@ -139,13 +141,14 @@ class ItemCache {
   const std::unique_ptr<Channel> channel_;
   services::AdmissionPolicy admission_policy_;
   uint64_t random_state_;
+  const bool uses_planner_;
 
   absl::flat_hash_map<Lookup*, WideLookup> wide_lookups_;
 
   Allocation allocation_;
   TimePoint now_;
   TimePoint next_allocation_check_;
-  uint32_t row_count_ = 1;
+  uint32_t row_count_ = 0;
   bool is_switch_available_ = false;
   // Not yet added to the statistics of shared_.
   std::array<uint64_t, kCounterCount> counts_{};

@@ -146,7 +146,7 @@ absl::StatusOr<bool> OriginConnection::ConsumeItem(std::string_view line, Lookup
     // The origin refused this read only, for example for lack of memory.
     stream_.Consume(reply_size);
     requests_.pop_front();
-    lookup.session->FailRequest(absl::UnavailableError(std::string(fields.substr(kError.size()))));
+    lookup.session->FailRequest(absl::AbortedError(std::string(fields.substr(kError.size()))));
     return true;
   }
   const std::optional<ItemLine> item = ItemLine::Parse(fields, lookup.key);

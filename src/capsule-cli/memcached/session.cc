@@ -5,6 +5,7 @@
 
 #include <algorithm>
 #include <ctime>
+#include <functional>
 
 #include "base/status.h"
 #include "cli_limits/limits.h"
@@ -36,12 +37,11 @@ char* WriteField(char* cursor, uint64_t number) {
 Session::Session(FileDescriptor socket, WorkerContext& context, OriginConnection& shared_origin)
     : client_(std::move(socket)),
       context_(context),
-      shared_origin_(shared_origin),
+      origin_(&shared_origin),
       idle_since_(context.shared.clients.Add(client_.socket().get())) {
   // The origin logs only its own connections.
   if (context_.shared.statistics.Get(kConnectionWatchers) > 0) {
-    own_origin_ = std::make_unique<OriginConnection>(context_, this);
-    own_origin_->EnsureConnected().IgnoreError();
+    GetOwnOrigin().EnsureConnected().IgnoreError();
   }
 }
 
@@ -190,7 +190,7 @@ void Session::StartReads() {
   for (Lookup& lookup : lookups_) {
     if (!exptime.empty()) RegisterWrite(lookup.key);
     if (!exptime.empty() || !context_.cache.StartLookup(lookup)) {
-      shared_origin_.QueueRead(lookup, exptime);
+      origin_->QueueRead(lookup, exptime);
     }
   }
 }
@@ -203,6 +203,8 @@ void Session::StartRelay(const Command& first) {
   RegisterWrite(first.keys, first.is_key_base64);
   if (first.resets_stats) context_.shared.statistics.Reset();
   if (first.shows_connections && first.reply_format != ReplyFormat::kStream) {
+    // The client may look for its descriptor in the origin's log.
+    origin_ = &GetOwnOrigin();
     Relay(context_.shared.clients.FormatStats(context_.shared.listen_address));
   } else if (first.shows_connections && !std::exchange(watches_connections_, true)) {
     context_.shared.statistics.Add(kConnectionWatchers, 1);
@@ -218,10 +220,14 @@ void Session::StartRelay(const Command& first) {
   }
   pending_count_ = 1;
   if (first.reply_format == ReplyFormat::kSharedText) {
-    return shared_origin_.QueueCommands(*this, commands, first.reply_format);
+    return origin_->QueueCommands(*this, commands, first.reply_format);
   }
+  GetOwnOrigin().QueueCommands(*this, commands, first.reply_format);
+}
+
+OriginConnection& Session::GetOwnOrigin() {
   if (own_origin_ == nullptr) own_origin_ = std::make_unique<OriginConnection>(context_, this);
-  own_origin_->QueueCommands(*this, commands, first.reply_format);
+  return *own_origin_;
 }
 
 void Session::StartOversizedStore(const Command& command) {
@@ -289,8 +295,11 @@ void Session::FinishBatch() {
     if (relay_.reply_format == ReplyFormat::kSharedText && !is_pipelined_relay_) {
       AppendReply(client_.output(), fmt::format("SERVER_ERROR {}", GetMessage(status_)));
     }
+    // The error is the whole reply to a refused read, unless the batch had further commands.
+    is_closing_ |= !absl::IsAborted(status_) || lookups_.empty() ||
+                   std::any_of(lookups_.begin(), lookups_.end() - 1, std::mem_fn(&Lookup::is_last));
     status_ = absl::OkStatus();
-    is_closing_ = true;
+    read_ = {};
   }
   written_hashes_.clear();
   relay_ = {};

@@ -28,10 +28,11 @@ class Session final : public EventHandler {
   bool ProcessCommands();
 
   // The results of the requests of the current batch.
-  void ReadFromOrigin(Lookup& lookup) { shared_origin_.QueueRead(lookup); }
+  void ReadFromOrigin(Lookup& lookup) { origin_->QueueRead(lookup); }
   void CompleteLookup(Lookup& lookup, std::string_view data);
   void Relay(std::string_view bytes);
   void CompleteRequest();
+  // kAborted: the origin has refused this read only.
   void FailRequest(const absl::Status& status);
 
   // Sends what the socket takes. Returns false if so much remains that no more should be added.
@@ -50,6 +51,7 @@ class Session final : public EventHandler {
   std::optional<Command> PeekCommand();
   void StartReads();
   void StartRelay(const Command& first);
+  OriginConnection& GetOwnOrigin();
   void StartOversizedStore(const Command& command);
   void RegisterWrite(std::string_view key, bool is_base64 = false);
   void FinishBatch();
@@ -58,7 +60,8 @@ class Session final : public EventHandler {
   // Receives only between batches, because commands and lookups point into its input.
   TcpStream client_;
   WorkerContext& context_;
-  OriginConnection& shared_origin_;
+  // The worker's connection, or own_origin_ after `stats conns`.
+  OriginConnection* origin_;
   // In the ClientTable.
   std::atomic<TimePoint>& idle_since_;
   // Null until a command needs it.

@@ -11,6 +11,12 @@
 
 namespace capsule::services {
 
+// Whether a RowPlanner admits keys, instead of an AdmissionPolicy.
+inline bool UsesRowPlanner(const CacheShape& shape, const CacheOptions& options) {
+  return shape.value_bytes > kMaxCacheRowBytes && !options.repeat_window &&
+         options.admission_probability == 0;
+}
+
 // Admitting only keys that were read twice in a short time makes a key's share of its row grow with
 // the square of its frequency. Thread-safe.
 class AdmissionPolicy {

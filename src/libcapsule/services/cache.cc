@@ -84,8 +84,7 @@ Cache::Cache(Allocation allocation, const CachePrograms& programs, const CacheOp
       allocation_id_(allocation_.GetId()),
       programs_(&programs),
       admission_state_(absl::BitGen()()) {
-  if (programs.GetShape().value_bytes <= kMaxCacheRowBytes || options.repeat_window ||
-      options.admission_probability > 0) {
+  if (!UsesRowPlanner(programs.GetShape(), options)) {
     admission_policy_ =
         std::make_shared<AdmissionPolicy>(options, allocation_.GetInfo().spec.tables.back());
   }

@@ -24,6 +24,7 @@ class RowPlanner {
   void RecordSample(Word key_hash);
   // Returns false, and does nothing, unless the key has been placed.
   bool RecordHits(Word key_hash, uint32_t hit_count);
+  uint32_t GetReadCount(Word key_hash) const;
   bool ShouldAdmit(Word key_hash, size_t value_size) const;
   // Records a fill, and returns the placement of its chunks (cache_chunks.h).
   uint32_t PlaceItem(Word key_hash, size_t value_size);
@@ -48,7 +49,6 @@ class RowPlanner {
   };
 
   uint32_t GetRowIndex(const Item& item, uint32_t position) const;
-  uint32_t GetReadCount(Word key_hash) const;
   // The placement that evicts the least weight, which is then the item's `weight`.
   Item FindPlacement(Word key_hash, size_t value_size) const;
   void AddReads(Word key_hash, uint32_t read_count);
