@@ -41,21 +41,30 @@ std::optional<LinkOffers::Offer> LinkOffers::TakeOffer(uint64_t cookie) {
   return std::exchange(*offer, {});
 }
 
+LinkResources LinkResources::Create() {
+  FileDescriptor file = CreateLinkMemory();
+  LinkMapping mapping = MapLinkMemory(file);
+  if (mapping != nullptr) {
+    for (std::byte* ring : mapping->data) *ring = {};
+    mapping->cookie = 0;
+  }
+  return {std::move(file), std::move(mapping), LocalSocket::OpenSender()};
+}
+
 std::unique_ptr<Link> CreateLink(const LinkOffers::Offer& offer, const LocalAddress& acceptor,
-                                 TimePoint now) {
+                                 LinkResources resources, TimePoint now) {
   const LinkDescription description{.offer_id = GetOfferId(offer.cookie),
                                     .first_stamp = GenerateSecret(),
                                     .tenant_id = offer.key.tenant_id,
                                     .is_duplex = offer.is_duplex};
-  const FileDescriptor file = CreateLinkMemory();
-  LinkMapping mapping = MapLinkMemory(file);
+  auto& [file, mapping, delivery_socket] = resources;
   if (mapping == nullptr) return nullptr;
   auto link = std::make_unique<Link>(Link::Side::kOfferer, wire::UnpackAddress(offer.key.peer),
                                      description, std::move(mapping), now);
   link->state = Link::State::kUnattached;
   link->doorbell_address = acceptor;
   link->cookie = offer.cookie;
-  link->delivery_socket = LocalSocket::OpenSender();
+  link->delivery_socket = std::move(delivery_socket);
   link->doorbell.Open();
   if (!link->delivery_socket.SendLink(acceptor, description, file.get(),
                                       link->doorbell.descriptor())) {

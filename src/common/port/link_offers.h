@@ -79,8 +79,18 @@ class LinkOffers {
   size_t offer_count_ = 0;
 };
 
-// Creates the memory and sends it to `acceptor`. Returns null if the kernel refuses either.
+// The part of a link that needs no peer, and most of its cost.
+struct LinkResources {
+  // Also faults in the pages that every link uses. `mapping` is null if the kernel refuses it.
+  static LinkResources Create();
+
+  FileDescriptor file;
+  LinkMapping mapping;
+  LocalSocket delivery_socket;
+};
+
+// Sends the memory to `acceptor`. Returns null without memory, or if the kernel refuses the send.
 std::unique_ptr<Link> CreateLink(const LinkOffers::Offer& offer, const LocalAddress& acceptor,
-                                 TimePoint now);
+                                 LinkResources resources, TimePoint now);
 
 }  // namespace capsule::port

@@ -1,6 +1,6 @@
 // Destroys the removed links of a switch or an agent on a thread of its own. That takes about 30 us
 // for each, and needs kernel locks that the link's peer can hold: of the memory file, and of the
-// epoll instance that watches the doorbell.
+// epoll instance that watches the doorbell. That thread also prepares the resources of new links.
 #pragma once
 
 #include <pthread.h>
@@ -10,7 +10,7 @@
 #include <thread>
 #include <vector>
 
-#include "port/link.h"
+#include "port/link_offers.h"
 
 namespace capsule::port {
 
@@ -30,7 +30,23 @@ class LinkReclaimer {
     SetState(State::kBusy);
   }
 
+  // Creates them on the calling thread if no spare ones are ready.
+  LinkResources TakeResources() {
+    if (spares_.empty() && !IsBusy()) {
+      spares_.swap(next_spares_);
+      needs_spares_ = true;
+      SetState(State::kBusy);
+    }
+    if (spares_.empty()) return LinkResources::Create();
+    LinkResources resources = std::move(spares_.back());
+    spares_.pop_back();
+    return resources;
+  }
+
  private:
+  // Enough for the sockets of one tenant that joins or moves.
+  static constexpr size_t kSpareBatchSize = 8;
+
   // NOLINTNEXTLINE(performance-enum-size): a futex has 32 bits.
   enum class State : int32_t { kIdle, kBusy, kStopping };
 
@@ -43,13 +59,25 @@ class LinkReclaimer {
     for (state_.wait(State::kIdle); IsBusy(); state_.wait(State::kIdle)) {
       for (const std::unique_ptr<Link>& link : links_) link->DiscardFrames();
       links_.clear();
+      while (needs_spares_ && next_spares_.size() < kSpareBatchSize) {
+        next_spares_.push_back(LinkResources::Create());
+        // At a limit of the kernel, a failure must not outlast its cause.
+        if (next_spares_.back().mapping == nullptr ||
+            !next_spares_.back().delivery_socket.is_open()) {
+          next_spares_.clear();
+          break;
+        }
+      }
       SetState(State::kIdle);
     }
   }
 
   std::atomic<State> state_ = State::kIdle;
-  // Belongs to `thread_` in State::kBusy.
+  std::vector<LinkResources> spares_;
+  // These belong to `thread_` in State::kBusy.
   std::vector<std::unique_ptr<Link>> links_;
+  std::vector<LinkResources> next_spares_;
+  bool needs_spares_ = false;
   std::jthread thread_{[this] { Run(); }};
 };
 

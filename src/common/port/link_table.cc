@@ -195,7 +195,9 @@ void LinkTable::HandleMessage(Address source, const LinkMessage& message, TimePo
       return;
     }
     if (!doorbell_socket_.is_open()) doorbell_socket_ = LocalSocket::OpenSender();
-    if (auto link = CreateLink(*offer, message.local_address, now)) AddLink(std::move(link));
+    LinkResources resources = reclaimer_ ? reclaimer_->TakeResources() : LinkResources::Create();
+    if (auto link = CreateLink(*offer, message.local_address, std::move(resources), now))
+      AddLink(std::move(link));
   }
 }
 
