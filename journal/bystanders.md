@@ -139,3 +139,21 @@ included, because the machine was busy. 18 switches on 3 cores, 6 s with 500 cha
 | **After** | 11,985 | 407 | 34 | 99 | 153 | 237 | 12 |
 
 The move to the control thread accounts for the total, and the bound on a round for the tail.
+
+## New links
+
+A tenant that joins or moves gets about six new [rings](shared-memory-rings.md). Each cost the packet thread a dozen system calls
+on cold caches and three page faults, and its `mmap` could wait for another thread's `munmap`. The thread that destroys links now
+prepares the memory and the socket of the next ones. About 2,230 links in each of two runs on a busy machine:
+
+| The packet thread, for one link | CPU time, p50 | p99 | Elapsed, p99 |
+|---|---|---|---|
+| Creates everything | 187 us | 359 us | 4,723 us |
+| **Takes spare resources** | 53 us | 161 us | 300 us |
+
+On an idle machine at 5.3 M capsules/s and 400 changes/s the CPU time fell from 88 to 36 us at p50, and from 171 to 105 us at p99.
+Rounds of jobs took 133 to 136 us at p99 there, and jobs and links together under 0.6% of the switch cores' time.
+
+**The benchmark's worst bystander was still 1.6 and 3.0 ms in those two runs**, the second at 1.3% steal. The measured stalls are too
+short to explain that. The generator's own lag had a p99 of 0.6 and 1.0 ms, and it opens and closes the tenants' sockets in the
+process that measures. At 40 changes/s the worst bystander had 190 us in one run.

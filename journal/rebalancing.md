@@ -22,9 +22,30 @@ runs. Each run had three moves, one of them after 1.7 s, and no allocation moved
 Where a surge run had a p99 of hundreds of milliseconds, the generator's lag was usually as long, and the time in a switch
 under 5 ms.
 
+## Saturation below 500,000 capsules/s
+
+A packet rate misses a switch that long programs, unbatched UDP or a shared core saturate.
+
+| Signal | Verdict |
+|---|---|
+| The thread's CPU time | A polling thread always uses all that it gets |
+| The time that datagrams wait, alone | An overloaded host delays every switch, and no move helps. It also names no allocation to move |
+| The time that the fair scheduler charges, alone | Six switches saturate one core at a sixth each |
+| **Charged time, with a lower threshold while datagrams wait** | Chosen. A switch whose datagrams wait receives nothing, so a saturated fleet moves nothing |
+
+The rate stays as a third trigger, because it acts before saturation. Memory jobs do not count as load, or a storm of resizes would
+cause moves. The packet thread wakes the control thread once capsules have taken 30 ms since the last report, so an idle switch no
+longer hides a surge for up to 1 s.
+
+`fairness_bench rebalance` starts two tenants with long programs on one of two idle switches. On a busy machine:
+
+| Offered, capsules/s | Rings, two runs | UDP, two runs |
+|---|---|---|
+| 40,000 | No move | No move |
+| 200,000 | No move | Moved after 732 ms; no move |
+| 480,000 | No move; moved after 735 ms | Moved after 716 and 699 ms |
+
 ## Limits
 
-- The trigger is a packet rate. A switch that saturates below 500,000 capsules/s, through long programs or a shared
-  core, is not relieved, and only its fair scheduler protects the neighbors.
+- Time is measured by tenant, and divided among a tenant's allocations on one switch by their capsules.
 - A switch with one dominant allocation keeps those neighbors whose departure would gain under 5%.
-- A surge from below 20,000 capsules/s takes up to 1 s longer.

@@ -33,6 +33,7 @@ void CellMemory::SetResident(SwitchId switch_id, AllocationId allocation_id, Res
   memory.free_blocks.SetReservedCounts({});
   resident.ForEachBlock([&](BlockId block) { memory.free_blocks.Grant(block); });
   AddLoad(memory, resident, 1);
+  resident.stage_counts = CountByStage(resident.layout.blocks());
   memory.residents[allocation_id] = std::move(resident);
   ApplyReservations(switch_id);
 }
@@ -82,9 +83,8 @@ void CellMemory::ApplyReservations(SwitchId switch_id) {
   for (const auto& [neighbor_id, reservation] : reservations_) {
     if (reservation.switch_id != switch_id) continue;
     const auto neighbor = memory->residents.find(neighbor_id);
-    const StageCounts held_counts = neighbor == memory->residents.end()
-                                        ? StageCounts{}
-                                        : CountByStage(neighbor->second.layout.blocks());
+    const StageCounts held_counts =
+        neighbor == memory->residents.end() ? StageCounts{} : neighbor->second.stage_counts;
     for (uint32_t stage = 0; stage < kStageCount; ++stage) {
       const uint32_t block_count = reservation.block_counts[stage];
       reserved_counts[stage] += block_count - std::min(block_count, held_counts[stage]);

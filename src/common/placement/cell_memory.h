@@ -38,6 +38,8 @@ struct Resident {
   double packets_per_s = 0;
   // The fraction of a core that its capsules take.
   double core_share = 0;
+  // Of `layout`. CellMemory sets it.
+  StageCounts stage_counts{};
 
   uint32_t CountBlocks() const { return layout.blocks().size() + retired_blocks.size(); }
 

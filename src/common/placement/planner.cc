@@ -170,7 +170,7 @@ void ListNeighbors(const CellMemory& memory, SwitchId switch_id, const Demand& d
       continue;
     }
     StageCounts free_counts = host.free_blocks.stage_counts();
-    resident.ForEachBlock([&](BlockId block) { ++free_counts[GetStage(block)]; });
+    std::ranges::transform(free_counts, resident.stage_counts, free_counts.begin(), std::plus());
     if (CanFit(free_counts, demand.block_counts, current)) {
       neighbors.push_back({neighbor_count + (current.empty() ? block_count : 0), switch_id, id});
     }
