@@ -156,4 +156,5 @@ Rounds of jobs took 133 to 136 us at p99 there, and jobs and links together unde
 
 **The benchmark's worst bystander was still 1.6 and 3.0 ms in those two runs**, the second at 1.3% steal. The measured stalls are too
 short to explain that. The generator's own lag had a p99 of 0.6 and 1.0 ms, and it opens and closes the tenants' sockets in the
-process that measures. At 40 changes/s the worst bystander had 190 us in one run.
+process that measures. The figure follows that lag: in a storm at 4.3 M capsules/s it was 540 to 720 us with 16 generator threads
+and a lag of 400 to 580 us, and 167 us in one run with 20 threads and a lag of 123 us.

@@ -31,18 +31,18 @@ int GetOnlyCore(pid_t thread_id) {
   return core;
 }
 
-TEST(CorePlacementTest, KeepsSwitchControlThreadsOffTheCoresOfEtcdAndTheAllocators) {
+TEST(CorePlacementTest, SeparatesEtcdFromTheAllocatorsAndGivesSwitchControlThreadsTheCoresOfBoth) {
   const CoreLayout layout = DivideFor48Switches({6}, 11);
   EXPECT_THAT(layout.etcd_cores, ElementsAre(0, 1, 2));
-  EXPECT_THAT(layout.allocator_cores, ElementsAre(3));
-  EXPECT_THAT(layout.switch_control_cores, ElementsAre(4));
+  EXPECT_THAT(layout.allocator_cores, ElementsAre(3, 4));
+  EXPECT_THAT(layout.switch_control_cores, ElementsAre(0, 1, 2, 3, 4));
   EXPECT_THAT(layout.switch_cores, ElementsAre(5, 6, 7, 8, 9, 10));
   EXPECT_TRUE(layout.pins_switches);
 
   const CoreLayout larger = DivideFor48Switches({6}, 16);
   EXPECT_THAT(larger.etcd_cores, ElementsAre(0, 1, 2, 3, 4));
-  EXPECT_THAT(larger.allocator_cores, ElementsAre(5, 6, 7));
-  EXPECT_THAT(larger.switch_control_cores, ElementsAre(8, 9));
+  EXPECT_THAT(larger.allocator_cores, ElementsAre(5, 6, 7, 8, 9));
+  EXPECT_THAT(larger.switch_control_cores, ElementsAre(0, 1, 2, 3, 4, 5, 6, 7, 8, 9));
 }
 
 TEST(CorePlacementTest, PinsNothingBesideTheControlPlane) {

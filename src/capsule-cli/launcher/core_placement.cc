@@ -44,11 +44,8 @@ CoreLayout DivideCores(const CoreOptions& options, std::span<const int> cores,
 
   // In the ratio of their measured CPU times. etcd gets the cores with the disk's interrupts.
   const auto etcd_end = cores.begin() + std::min((control_count + 1) / 2, control_count - 2);
-  const auto allocator_end =
-      control_end - (layout.pins_switches ? (control_end - etcd_end) / 2 : 0);
   layout.etcd_cores.assign(cores.begin(), etcd_end);
-  layout.allocator_cores.assign(etcd_end, allocator_end);
-  if (layout.pins_switches) layout.switch_control_cores.assign(allocator_end, control_end);
+  layout.allocator_cores.assign(etcd_end, control_end);
   return layout;
 }
 

@@ -41,7 +41,7 @@ struct CoreLayout {
   std::vector<int> etcd_cores;
   std::vector<int> allocator_cores;
   // A control thread that wakes beside a pinned packet thread preempts it in the middle of a batch,
-  // so with pins_switches these are control cores.
+  // so with pins_switches these are the control cores. A storm of moves needs more than one.
   std::vector<int> switch_control_cores;
   // Each packet thread stays on one of the switch cores, and polls in turn with the others there.
   bool pins_switches = false;
