@@ -63,4 +63,7 @@ A switch keeps the entries as bytes with a MAC, so a compromised switch cannot a
 rollback. A tenant that the store has never seen gets a new ID: the reservation of its old one is lost too, and two tenants
 with one ID would share their allocations. For the same reason a replica now drops its reserved IDs during a halt.
 
+Replaying 700 tenants one at a time outlasted the client's 10 s. With 64 at a time the recovery took 2.0 s, and writing their
+profiles 10.5 s. These are single runs on a busy machine, which was about twice as busy during the first.
+
 Restarted switches are not refilled, so this narrows the loss and does not end it. That is why safety rests on the revocation.

@@ -3,9 +3,13 @@
 #include "replica/credentials.h"
 #include "replica/orphan_collector.h"
 #include "requests/request_id.h"
+#include "security/crypto.h"
 
 namespace capsule::replica {
 namespace {
+
+// Concurrent replays share the disk syncs of the store.
+constexpr size_t kMaxConcurrentReplays = 64;
 
 template <typename Request>
 TenantChange MakeTenantChange(TenantChange::Kind kind, std::string name, const Caller& caller,
@@ -202,20 +206,39 @@ ResultTask<proto::VerifyResult> OperatorApi::VerifyFleet(Caller caller, proto::E
   co_return total;
 }
 
-Task<absl::Status> OperatorApi::ReplayTenantChanges(Caller caller) {
+Task<absl::Status> OperatorApi::ReplayTenantChanges(Caller caller, bool keep_credentials) {
   CAPSULE_CO_ASSIGN_OR_RETURN(const auto switches, co_await switches_.Refresh(caller.deadline));
   std::vector<Address> node_addresses;
   for (const proto::SwitchSpec& spec : switches) {
     CAPSULE_CO_ASSIGN_OR_RETURN(node_addresses.emplace_back(), Address::Parse(spec.node_address()));
   }
-  const TenantChangeLog::Records copies = co_await tenant_log_.Read(node_addresses);
+  TenantChangeLog::Records copies = co_await tenant_log_.Read(node_addresses);
   tenants_.DiscardReservedIds();
-  for (const auto& [name, copy] : copies) {
-    CAPSULE_CO_ASSIGN_OR_RETURN(const auto record,
-                                co_await tenants_.Replay(name, copy, caller.deadline));
-    CAPSULE_CO_RETURN_IF_ERROR(co_await ApplyTenantPolicy(caller, record));
+  Semaphore slots(kMaxConcurrentReplays);
+  absl::Status status;
+  const auto executor = co_await asio::this_coro::executor;
+  for (auto& [name, copy] : copies) {
+    // Another copy of the call may have finished its revocation without having seen this record.
+    if (!keep_credentials) copy.set_credential_nonce(GenerateRandomUint64());
+    const std::shared_ptr<Semaphore> permit = co_await slots.Acquire();
+    asio::co_spawn(
+        executor, ReplayTenant(caller, name, std::move(copy)),
+        [&status, permit](const std::exception_ptr& exception, const absl::Status& result) {
+          if (exception) std::rethrow_exception(exception);
+          status.Update(result);
+        });
   }
-  co_return absl::OkStatus();
+  // Every replay has ended once this task holds all the permits.
+  std::vector<Semaphore::Permit> permits(kMaxConcurrentReplays);
+  for (Semaphore::Permit& permit : permits) permit = co_await slots.Acquire();
+  co_return status;
+}
+
+Task<absl::Status> OperatorApi::ReplayTenant(Caller caller, std::string name,
+                                             proto::TenantRecord copy) {
+  CAPSULE_CO_ASSIGN_OR_RETURN(const auto record,
+                              co_await tenants_.Replay(name, copy, caller.deadline));
+  co_return co_await ApplyTenantPolicy(caller, record);
 }
 
 ResultTask<proto::RecoverResult> OperatorApi::RecoverFleet(Caller caller,
@@ -227,7 +250,9 @@ ResultTask<proto::RecoverResult> OperatorApi::RecoverFleet(Caller caller,
   const bool is_halted = std::ranges::any_of(statuses, [](const proto::CellResponse& status) {
     return !status.cell_status().halt_reason().empty();
   });
-  if (is_halted) CAPSULE_CO_RETURN_IF_ERROR(co_await ReplayTenantChanges(caller));
+  if (is_halted) {
+    CAPSULE_CO_RETURN_IF_ERROR(co_await ReplayTenantChanges(caller, recovery.keep_credentials()));
+  }
   if (is_halted && !recovery.keep_credentials()) {
     CAPSULE_CO_RETURN_IF_ERROR(co_await tenants_.RevokeAllCredentials());
   }

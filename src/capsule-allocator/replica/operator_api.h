@@ -40,7 +40,8 @@ class OperatorApi {
   ResultTask<uint32_t> ChooseCellForSwitch(const proto::ChangeSwitchRequest& request,
                                            TimePoint deadline);
   // Brings the tenant records, and their allocations, up to date with the switches' copies.
-  Task<absl::Status> ReplayTenantChanges(Caller caller);
+  Task<absl::Status> ReplayTenantChanges(Caller caller, bool keep_credentials);
+  Task<absl::Status> ReplayTenant(Caller caller, std::string name, proto::TenantRecord copy);
   // Applies the networks, rate limit and suspension of `record` to the tenant's allocations.
   Task<absl::Status> ApplyTenantPolicy(Caller caller, proto::TenantRecord record);
 
