@@ -131,11 +131,12 @@ within 70 s each (not `expirations` and `maxconns`). Through the first parser an
 the workers connected in a convenient order. A client that asks for `stats conns` now gets a connection of its own.
 
 `bench/memcached_suite/run` runs all 82 files, of which 14 skip themselves. `expirations`, `issue_67`, `restart` and
-`unixsocket` fail without the front end too. Of the other 64, two fail through it:
+`unixsocket` fail without the front end too. Of the other 64, `daemonize` fails because the wrapper script cannot follow
+the `-d` option of the memcached process. At load averages over 100, `binary-extstore` passed once and once ran into the
+300 s limit.
 
-- `daemonize` tests the `-d` option of the memcached process, which the wrapper script cannot follow.
-- `error-extstore` hangs after its eighth check, where it deprives the origin of memory and reads an item from disk.
-  The cause is not known.
+`error-extstore` hung after a meta get of an item that the origin lacked the memory to load from disk. A worker now remembers
+oversized keys and reads them with `gets`, whose error is well formed. A cacheable item on disk could still meet that reply.
 
 A miss that will be cached is a meta get, because only that returns the lifetime. Other misses use `gets`, which
 `stats detail` counts. The origin sends once for each `gets`, so adjacent misses share one. With 32 connections and 100

@@ -89,6 +89,12 @@ bool ItemCache::StartLookup(Lookup& lookup) {
 
 // Fill counts the misses that stay admitted.
 void ItemCache::RecordMiss(Lookup& lookup) {
+  if (const Word hash = lookup.cache_key.hash;
+      oversized_hashes_[hash % oversized_hashes_.size()] == hash) {
+    lookup.is_admitted = false;
+    ++counts_[kOversizedMisses];
+    return;
+  }
   if (uses_planner_) lookup.is_admitted = shared_.planner.RecordMiss(lookup.cache_key.hash);
   if (!lookup.is_admitted) {
     ++counts_[kUnadmittedMisses];
@@ -163,6 +169,13 @@ void ItemCache::FinishLookup(Lookup& lookup, std::string_view value) {
 }
 
 void ItemCache::Fill(const Lookup& lookup, std::string_view data, int64_t ttl_s) {
+  const Word hash = lookup.cache_key.hash;
+  if (Word& entry = oversized_hashes_[hash % oversized_hashes_.size()];
+      data.size() > kMaxCachedDataBytes) {
+    entry = hash;
+  } else if (entry == hash) {
+    entry = 0;
+  }
   if (lookup.is_admitted) ++counts_[SubmitFill(lookup, data, ttl_s)];
 }
 

@@ -145,6 +145,10 @@ class ItemCache {
 
   absl::flat_hash_map<Lookup*, WideLookup> wide_lookups_;
 
+  // Keys whose last item was too large to cache, by their low bits. They are read without a meta
+  // get, whose reply is malformed if memcached 1.6.18 lacks the memory to load the item from disk.
+  std::array<Word, 1024> oversized_hashes_{};
+
   Allocation allocation_;
   TimePoint now_;
   TimePoint next_allocation_check_;
