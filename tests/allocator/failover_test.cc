@@ -121,7 +121,7 @@ TEST(FailoverTest, ASuccessorShowsAnAcknowledgedCompletionAlthoughItsFirstProbes
 TEST(FailoverTest, ASilentSwitchDelaysASuccessorsReadsByOneProbeRound) {
   RunningFleet fleet;
   const proto::Allocation allocation = fleet.Create(100);
-  SetIsolated(fleet, {allocation.switch_id()}, true);
+  fleet.GetSwitch(allocation.switch_id()).is_isolated = true;
   fleet.KillReplica(*fleet.FindLeader());
   ASSERT_TRUE(fleet.RunUntil([&] { return fleet.event_counts["leader_elected"] == 2; }));
   const TimePoint election_time = fleet.now();
