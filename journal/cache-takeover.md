@@ -52,3 +52,6 @@ lease. Its length is both the outage that reads survive and the wait of a succes
 
 The costs: four capsules a second for each origin, and reads fail when the switch and the allocator quorum are both
 gone for over 5 s.
+
+The slots also limit an origin to 61 writes for each round trip. Between machines with round trips of 4 to 8 ms, writes
+queued from about 15,000 a second. A control table that grows with the cache would raise that, and is not built.
