@@ -262,7 +262,7 @@ The run with seeds 2211 and 2212 separated the causes, and each suffices:
   Counted from the end of the injection, the four failovers took 0.89 to 1.00 s, so the limit has no margin.
 - At 4% loss a list took up to 550 ms without any node fault, presumably from TCP's retransmission timeout of 200 ms.
 
-Neither is fixed.
+[store-failover.md](store-failover.md#a-faulty-network) has the later fixes for both.
 
 ## Not covered
 

@@ -58,3 +58,20 @@ Longest gap between heartbeats over UDP, one run each:
 
 A short slice was the wrong guess: it moves a thread forward in the queue, but gives it no larger share, and it is
 then preempted in the middle of a poll.
+
+So the thread needs weight. It asks for nice -20, which the systemd unit allows. Without privileges the kernel's
+autogroups give it: sessions share a core equally. `capsule up` always had its own session, but the benchmark ran the
+nodes and all 700 tenants in one. With the tenants in another, the starvation rule, and no right to change a nice value:
+
+| Case, on 20 busy cores | Switches declared down | Expired leases |
+|---|---|---|
+| `processes-udp:25000` | 0 | 0, was 83. The rule by itself left 14 |
+| `processes:12500:10` | 0 | 0 |
+
+In the second run the leader once suspected most switches, which declares nothing. Its own threads were probably starved.
+Not solved: an unprivileged switch that shares one session with over a hundred busy threads for each core.
+
+## A flood of the node port
+
+Four processes sent 3 M forged datagrams a second to one switch's node port for 10 s. Then 16 did for 15 s, with the
+liveness thread at the default priority. Neither cost a lease or a declaration, so a kernel filter was not built.

@@ -90,3 +90,53 @@ and is too close to ordinary scheduler stalls.
 
 A cell kept 8 MiB of old results, which 16 cells reach after five minutes, and a takeover reads them all: 10.8 MB
 took 151 ms, and 142 ms to index. The cells now share the 8 MiB.
+
+## A crash without etcd's election timeout
+
+When the leader was killed with a rack, `lost` took 316 to 522 ms (`rack_and_leader_exit`, six runs on a busy machine).
+The survivors knew of the crash at once, but the etcd leader had died too, and its election timeout is 200 to 400 ms.
+
+| Option | Verdict |
+|---|---|
+| The allocator's supervisor reports the exit | No gain: the sockets close before `waitid` returns, and the survivors watch those |
+| Keep the etcd leader away from the cell's leader | Moves the delay to the crash of another allocator, and adds a round trip to each commit |
+| A shorter election timeout | Ordinary stalls would start elections |
+| Announce the loss before it is committed | A second path for notices, and the next epoch would still wait |
+| etcd's `MoveLeader` | Only a live leader accepts it |
+| **Post Raft's `TimeoutNow` to the own member's peer URL** | Chosen. It is what `MoveLeader` sends. If it fails, the timeout applies |
+
+`lost` then took 51 to 102 ms in eleven runs, with a median of 61 ms. They had real-time priority, to stand for an idle
+machine. At normal priority and a load average near 100, six runs took 74 to 606 ms. In a run of 55 ms the campaign started
+16 ms after the crash was noticed, etcd had a leader 2 ms later, and the cell after another 5 ms. The store client repeats
+its pending calls as soon as etcd has a leader, instead of after its hedge delay of 50 ms; that was not measured apart.
+
+With 48 switches and 700 tenants at 4.3 to 4.7 M capsules/s, `lost` took 161 and 180 ms, against 380 ms before and a target
+of 100 ms. The generator was overloaded in both runs. Starting the campaign took 31 to 36 ms, which includes a TLS handshake,
+and winning and loading the cell 58 to 82 ms. A standing connection and a follower that keeps the ledger loaded would be next.
+
+Two first versions were wrong. The status call asked for a member with a leader, so it failed during the election.
+And members campaigned 25 ms apart by the clock, so on a busy host both did at once and split the votes. The second
+now counts from when it sees the first one's campaign.
+
+## A faulty network
+
+Between machines a failover took up to 1.6 s. Three history scenarios reproduce that in a network namespace. In a one-way
+partition the leader and a rack can send but not receive. Longest failover of each run, in ms:
+
+| | `one_way_partition` | `lossy_leader_pause`, 4% loss | `lossy_one_way_partition` |
+|---|---|---|---|
+| Before, on a busy machine, six runs | 1,118-1,174 | 885-1,670 | 877-1,610 |
+| Both changes, on a busy machine, six runs | 651-824, and 1,175 | 540-699, 1,027 and 2,301 | 682-995, 1,034 and 1,555 |
+| Only the shorter wait, real-time priority, three runs | 738-874 | 667-822 | 904-1,090 |
+| **Both, real-time priority, three or six runs** | 623-708 | 506-657 | 612-723 |
+
+In the four violations of the second row the allocators waited 176 to 2,273 ms for a CPU. The 1,027 ms was inconclusive.
+
+**The wait for silent switches.** A new leader held reads for 300 ms, so that switches could report completions that its
+predecessor had acknowledged. It now probes four times in 100 ms, and waits longer only for a switch that answers.
+Waiting only for switches with a change in progress would have kept the 300 ms whenever the cell is busy.
+
+**TCP's retransmission timeout.** A failover is a series of small messages on idle connections, and each loss cost 200 ms.
+`TCP_RTO_MIN_US` lowers that to 20 ms without privileges, from Linux 6.15 on. It also gained about 170 ms without loss,
+presumably because a leader that gets no acknowledgements goes on sending heartbeats until its first timeout. etcd has no
+such flag, so its supervisor sets the option on the member's sockets through `pidfd_getfd`.

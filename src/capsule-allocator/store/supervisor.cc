@@ -110,11 +110,22 @@ absl::Status Supervisor::ReplaceCrashedLeader(uint32_t crashed_id) {
   if (2 * live_ids.size() <= allocators.size()) {
     return absl::UnavailableError("no majority of the members answers");
   }
+  uint64_t term = 0;
+  // Of other members since the crash. Two at once would split the votes.
+  int64_t campaign_count = 0;
+  TimePoint campaign_time = start_time;
   for (bool has_campaigned = false; Clock::now() < start_time + kLeaderReplacementTimeout;) {
     CAPSULE_ASSIGN_OR_RETURN(const auto status, admin_.GetOwnStatus());
     if (std::ranges::count(live_ids, status.leader()) > 0) return absl::OkStatus();
     const auto rank = std::ranges::find(live_ids, status.header().member_id()) - live_ids.begin();
-    if (Clock::now() >= start_time + rank * kRaftCampaignInterval &&
+    if (std::exchange(term, status.raft_term()) != status.raft_term() && status.leader() == 0) {
+      ++campaign_count;
+      // On a busy host an election takes longer, as it did to start one.
+      campaign_time = Clock::now() + std::max(kRaftCampaignInterval, Clock::now() - start_time);
+    }
+    // An earlier member may not have noticed the crash.
+    const Duration rank_delay = (rank - campaign_count) * kLeaderReplacementTimeout / 2;
+    if (rank >= campaign_count && Clock::now() >= campaign_time + rank_delay &&
         !std::exchange(has_campaigned, true)) {
       CAPSULE_RETURN_IF_ERROR(
           StartRaftCampaign(own_config_.etcd_peer_address, options_.etcd.tls, status));
