@@ -2,6 +2,19 @@
 #include "pipeline/pipeline.h"
 
 namespace capsule::pipeline {
+namespace {
+
+using ReplyWords = std::array<Word, sizeof(wire::ReplyHeader) / sizeof(Word)>;
+
+// A bit cast would store each field and load the words, which waits until the stores have retired.
+ReplyWords PackReplyHeader(const wire::ReplyHeader& header) {
+  return {static_cast<Word>(header.type) | Word{header.flags} << 8 |
+              Word{header.result_count} << 16 | static_cast<Word>(header.status) << 24 |
+              Word{header.payload_size} << 32 | Word{header.instruction_index} << 48,
+          header.request_id, header.epoch | Word{header.version} << 32};
+}
+
+}  // namespace
 
 // `flatten` keeps the loops over the lanes free of calls.
 [[gnu::flatten]] void Pipeline::Emit(const InFlightGroup& group) {
@@ -82,7 +95,13 @@ bool Pipeline::EmitForward(const AdmittedRequest& request, const Capsules& capsu
   const std::span results(AddForward(stored, *header, origin, bounds, client),
                           instruction.immediate);
   capsules.CopyResults(lane, results);
-  senders_.cache().AppendAnswer(origin.answer, wire::GetRecordWords(stored, 0));
+  constexpr size_t kHeaderWords = sizeof(stored) / sizeof(Word);
+  if (Word* copy = senders_.cache().TryExtendAnswer(origin.answer, kHeaderWords + results.size())) {
+    new (copy) StoredForward(stored);
+    capsules.CopyResults(lane, {copy + kHeaderWords, results.size()});
+    return true;
+  }
+  senders_.cache().AppendAnswer(origin.answer, wire::GetRecordWords(StoredForward(stored), 0));
   senders_.cache().AppendAnswer(origin.answer, results);
   return true;
 }
@@ -116,17 +135,29 @@ void Pipeline::EmitReply(const AdmittedRequest& request, const Capsules& capsule
   const PublishedBounds& bounds = *capsules.bounds[lane];
   const auto& [header, entry, client, origin] = request;
   const bool has_results = status == ReplyStatus::kOk || status == ReplyStatus::kForwarded;
-  const uint32_t result_count = has_results ? capsules.GetLastInstruction(lane).immediate : 0;
+  const isa::Instruction& instruction = capsules.GetLastInstruction(lane);
+  const uint8_t result_count = has_results ? instruction.immediate : 0;
   const auto [reply, words] = outbox_->AddRecord<wire::ReplyHeader>(
       client, result_count, std::as_bytes(trace), bounds.tenant_id);
-  reply.flags = header->flags & (wire::kTraceFlag | wire::kResentFlag);
-  reply.result_count = result_count;
-  reply.status = status;
-  reply.instruction_index = &capsules.GetLastInstruction(lane) - capsules.program->instructions();
-  reply.request_id = header->request_id;
-  reply.epoch = bounds.epoch;
-  reply.version = bounds.version;
-  capsules.CopyResults(lane, {words, result_count});
+  const ReplyWords header_words = PackReplyHeader(
+      {.flags = static_cast<uint8_t>(header->flags & (wire::kTraceFlag | wire::kResentFlag)),
+       .result_count = result_count,
+       .status = status,
+       .payload_size = static_cast<uint16_t>(trace.size_bytes()),
+       .instruction_index = static_cast<uint16_t>(&instruction - capsules.program->instructions()),
+       .request_id = header->request_id,
+       .epoch = bounds.epoch,
+       .version = bounds.version});
+  const auto write_record = [&](Word* record) {
+    for (const Word word : header_words) std::memcpy(record++, &word, sizeof(word));
+    capsules.CopyResults(lane, {record, result_count});
+  };
+  write_record(reinterpret_cast<Word*>(&reply));
+  const size_t word_count = header_words.size() + result_count;
+  if (Word* copy =
+          trace.empty() ? senders_.cache().TryExtendAnswer(origin.answer, word_count) : nullptr) {
+    return write_record(copy);
+  }
   senders_.cache().AppendAnswer(
       origin.answer, wire::GetRecordWords(reply, result_count + trace.size_bytes() / sizeof(Word)));
 }

@@ -11,6 +11,8 @@ namespace capsule::port {
 namespace {
 
 constexpr size_t kMaxBufferCount = wire::Outbox::kMaxDestinations;
+// In buffers. A polling reader takes back a line that is prefetched much earlier.
+constexpr size_t kPrefetchDistance = 10;
 // For each check in a tenant. Each costs about 30 us.
 constexpr size_t kMaxInlineRemovalCount = 4;
 
@@ -54,12 +56,16 @@ std::span<const uint32_t> LinkTable::Send(std::span<const wire::SendBuffer> buff
   std::array<Link*, kMaxBufferCount> links;
   for (size_t index = 0; index < buffers.size(); ++index) {
     links[index] = SelectLink(buffers[index]);
-    if (links[index] != nullptr && buffers.size() > 1) {
-      links[index]->writer.PrefetchFrame(buffers[index].GetDatagram(0).size());
-    }
   }
+  const auto prefetch_frame = [&](size_t index) {
+    if (index >= buffers.size() || links[index] == nullptr) return;
+    links[index]->writer.PrefetchFrame(buffers[index].GetDatagram(0).size());
+  };
+  for (size_t index = 1; index < std::min(kPrefetchDistance, buffers.size()); ++index)
+    prefetch_frame(index);
   std::bitset<kMaxBufferCount> uses_udp;
   for (size_t index = 0; index < buffers.size(); ++index) {
+    prefetch_frame(index + kPrefetchDistance);
     const wire::SendBuffer& buffer = buffers[index];
     if (buffer.empty() || (links[index] != nullptr && SendByRing(*links[index], buffer, now)))
       continue;

@@ -51,10 +51,12 @@ inline uint32_t ReplayCache::AcquireChunk(Window& window) {
   return chunks_.size() - 1;
 }
 
-[[gnu::flatten]] ReplayCache::Admission ReplayCache::AdmitMessage(uint32_t window_index,
-                                                                  uint64_t number,
-                                                                  uint64_t first_unacknowledged,
-                                                                  TimePoint now) {
+[[gnu::flatten]] ReplayCache::Admission ReplayCache::AdmitMessage(window_index, number,
+                                                                  first_unacknowledged, now);
+}
+
+[[gnu::flatten, gnu::noinline]] ReplayCache::Admission ReplayCache::AdmitToNewEntry(
+    uint32_t window_index, uint64_t number, uint64_t first_unacknowledged, TimePoint now) {
   Window& window = windows_[window_index];
   while (window.entry_count > 0 && chunks_[window.oldest_entry].number < first_unacknowledged) {
     ReleaseOldestEntry(window_index);
@@ -141,8 +143,8 @@ void ReplayCache::ReleaseOldestEntry(uint32_t window_index) {
   chunks_[entry.last_chunk].next_chunk = std::exchange(free_chunk_, index);
 }
 
-void ReplayCache::AppendAcrossChunks(Handle handle, std::span<const Word> words) {
-  while (true) {
+void ReplayCache::AppendAnswer(Handle handle, std::span<const Word> words) {
+  while (IsPresent(handle)) {
     Chunk& entry = chunks_[handle.index];
     const size_t free_count = GetChunkCount(entry.word_count) * kChunkWords - entry.word_count;
     if (words.size() <= free_count) {

@@ -99,12 +99,16 @@ class ReplayCache {
 
   // Adds `words` to the answer of an entry, unless that is gone. It may evict entries. An answer
   // has fewer than 65,536 words.
-  void AppendAnswer(Handle handle, std::span<const Word> words) {
-    if (!IsPresent(handle)) return;
+  void AppendAnswer(Handle handle, std::span<const Word> words);
+  // A faster AppendAnswer: returns where the caller writes the words. Returns null, and does
+  // nothing, if they do not fit the entry's last chunk.
+  Word* TryExtendAnswer(Handle handle, size_t word_count) {
+    if (!IsPresent(handle)) return nullptr;
     Chunk& entry = chunks_[handle.index];
-    if (entry.word_count + words.size() > kChunkWords) return AppendAcrossChunks(handle, words);
-    CopyWords(words, entry.words.data() + entry.word_count);
-    entry.word_count += words.size();
+    const size_t used_count = (entry.word_count - 1) % int{kChunkWords} + 1;
+    if (used_count + word_count > kChunkWords) return nullptr;
+    entry.word_count += word_count;
+    return chunks_[entry.last_chunk].words.data() + used_count;
   }
   // True if the entry is present and its answer is empty.
   bool IsUnanswered(Handle handle) const {
@@ -192,7 +196,6 @@ class ReplayCache {
   Admission ClassifyEarlierNumber(uint32_t window_index, uint64_t number);
   void ReleaseOldestEntry(uint32_t window_index);
   void RecordRecentNumber(uint32_t window_index, uint64_t number);
-  void AppendAcrossChunks(Handle handle, std::span<const Word> words);
   // Evicts entries until the account of `window` may take a chunk.
   void MakeRoomForChunk(const Window& window);
   // Requires MakeRoomForChunk. Invalidates references to chunks.
