@@ -81,6 +81,23 @@ TEST(ReplayCacheTest, AdmitsAMessageThatLaterOnesHaveOvertaken) {
   EXPECT_EQ(cache.AdmitMessage(acknowledging.index, 2, 1, {}).verdict, Verdict::kTooOld);
 }
 
+TEST(ReplayCacheTest, AdmitsOnlyTheMissingNumberBetweenRunsOfConsecutiveOnes) {
+  ReplayCache cache({});
+  const Peer peer(cache, 1, 1);
+  const auto admit = [&](uint64_t number) {
+    return cache.AdmitMessage(peer.index, number, number, {}).verdict == Verdict::kNew;
+  };
+  // Of each 1,000 numbers the 100th is lost, and the 750th arrives last.
+  for (uint64_t start = 0; start < 3000; start += 1000) {
+    for (uint64_t offset = 1; offset <= 1000; ++offset) {
+      ASSERT_TRUE(offset == 100 || offset == 750 || admit(start + offset));
+    }
+    for (uint64_t offset = 1; offset <= 1000; ++offset) {
+      ASSERT_EQ(admit(start + offset), offset == 750);
+    }
+  }
+}
+
 TEST(ReplayCacheTest, TenantsThatFillTheCacheDisplaceNothingOfASmallOne) {
   ReplayCache cache({64, 48, 1000, 800});
   const Peer small(cache, 1, 1);

@@ -53,9 +53,9 @@ FairScheduler::Slice FairScheduler::StartSlice(bool includes_fanout) {
 size_t FairScheduler::DequeueDatagrams(const Slice& slice, wire::ReceiveBuffer& buffer) {
   DatagramPool::Queue& queue = accounts_[slice.tenant_id].queue;
   size_t byte_count = 0;
-  while (queue.size > 0 && byte_count < slice.max_bytes && buffer.CanAddCopy()) {
+  while (queue.size > 0 && byte_count < slice.max_bytes) {
     const wire::Datagram datagram = pool_.PopFront(queue);
-    buffer.AddCopy(datagram);
+    buffer.AddReference(datagram);
     byte_count += GetChargedBytes(datagram.bytes.size());
   }
   return byte_count;

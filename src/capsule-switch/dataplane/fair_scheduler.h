@@ -93,7 +93,8 @@ class FairScheduler {
   }
   // Returns the next backlogged tenant without a debt. Requires HasBacklog(includes_fanout).
   Slice StartSlice(bool includes_fanout = true);
-  // Moves the tenant's queued datagrams to `buffer`, and returns their charged bytes.
+  // Moves the tenant's queued datagrams to `buffer`, and returns their charged bytes. They are
+  // valid until the next EnqueueDatagram.
   size_t DequeueDatagrams(const Slice& slice, wire::ReceiveBuffer& buffer);
   // `cost` is that of `byte_count` bytes, sends included. It is not charged here.
   void EndSlice(const Slice& slice, size_t byte_count, Duration cost);

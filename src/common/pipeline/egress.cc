@@ -14,6 +14,10 @@ ReplyWords PackReplyHeader(const wire::ReplyHeader& header) {
           header.request_id, header.epoch | Word{header.version} << 32};
 }
 
+void StoreWords(Word* destination, std::same_as<Word> auto... words) {
+  (std::memcpy(destination++, &words, sizeof(Word)), ...);
+}
+
 }  // namespace
 
 // `flatten` keeps the loops over the lanes free of calls.
@@ -97,7 +101,10 @@ bool Pipeline::EmitForward(const AdmittedRequest& request, const Capsules& capsu
   capsules.CopyResults(lane, results);
   constexpr size_t kHeaderWords = sizeof(stored) / sizeof(Word);
   if (Word* copy = senders_.cache().TryExtendAnswer(origin.answer, kHeaderWords + results.size())) {
-    new (copy) StoredForward(stored);
+    const ReplyWords header_words = PackReplyHeader(stored.header);
+    StoreWords(copy, header_words[0], header_words[1], header_words[2], stored.allocation_id,
+               stored.endpoint, stored.number, stored.execution_time_ns);
+    static_assert(kHeaderWords == 7);
     capsules.CopyResults(lane, {copy + kHeaderWords, results.size()});
     return true;
   }
@@ -149,8 +156,8 @@ void Pipeline::EmitReply(const AdmittedRequest& request, const Capsules& capsule
        .epoch = bounds.epoch,
        .version = bounds.version});
   const auto write_record = [&](Word* record) {
-    for (const Word word : header_words) std::memcpy(record++, &word, sizeof(word));
-    capsules.CopyResults(lane, {record, result_count});
+    StoreWords(record, header_words[0], header_words[1], header_words[2]);
+    capsules.CopyResults(lane, {record + header_words.size(), result_count});
   };
   write_record(reinterpret_cast<Word*>(&reply));
   const size_t word_count = header_words.size() + result_count;

@@ -18,9 +18,10 @@ class ValidationCache {
   ValidationCache() { entries_.reserve(2 * kSetCount); }
 
   // Returns SummarizeProgram(program) with its `identity` set, and has the same precondition.
-  ProgramSummary Summarize(const isa::ProgramHeader& program) {
+  // The result is valid until the next call.
+  const ProgramSummary& Summarize(const isa::ProgramHeader& program) {
     const size_t size = program.GetProgramBytes();
-    if (size > sizeof(ProgramWords)) return SummarizeProgram(program);
+    if (size > sizeof(ProgramWords)) return oversized_summary_ = SummarizeProgram(program);
     const auto* words = reinterpret_cast<const Word*>(&program);
     // Variants of one program tend to differ in their last constant or instruction.
     const Word hash = (words[0] ^ words[size / sizeof(Word) - 1]) * 0x9e3779b97f4a7c15;
@@ -68,6 +69,7 @@ class ValidationCache {
   std::array<std::array<uint8_t, 2>, kSetCount> entry_numbers_ = {};
   uint64_t last_identity_ = 0;
   std::vector<Entry> entries_;
+  ProgramSummary oversized_summary_;
 };
 
 }  // namespace capsule::pipeline

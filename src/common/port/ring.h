@@ -81,9 +81,8 @@ class RingWriter {
     if (!HasRoom(frame_bytes)) [[unlikely]] {
       return WriteToNextChunk(datagram, send_time_ns);
     }
-    // The next frame is probably of the same size.
     const std::optional<uint32_t> next_offset =
-        HasRoom(2 * frame_bytes) ? offset_ + frame_bytes : FindFreeChunk();
+        HasRoomForNextFrame(frame_bytes) ? offset_ + frame_bytes : FindFreeChunk();
     return next_offset ? PublishFrame(datagram, *next_offset, send_time_ns) : Result::kRefused;
   }
 
@@ -93,7 +92,7 @@ class RingWriter {
     for (uint32_t offset = 0; offset < frame_bytes; offset += kCacheLineBytes) {
       PrefetchForWrite(memory_.data + offset_ + offset);
     }
-    if (!HasRoom(2 * frame_bytes)) Prefetch(&memory_.control());
+    if (!HasRoomForNextFrame(frame_bytes)) Prefetch(&memory_.control());
   }
 
   bool IsClosed() const { return memory_.control().is_closed.load(std::memory_order_relaxed) != 0; }
@@ -109,6 +108,11 @@ class RingWriter {
  private:
   bool HasRoom(uint32_t byte_count) const {
     return offset_ % kChunkBytes + byte_count <= kChunkBytes;
+  }
+  // After one of `frame_bytes`. A wrong guess costs an empty frame.
+  bool HasRoomForNextFrame(uint32_t frame_bytes) const {
+    constexpr uint32_t kMinExpectedFrameBytes = 320;
+    return HasRoom(frame_bytes + std::max(frame_bytes, kMinExpectedFrameBytes));
   }
   // Returns the first offset of the lowest free chunk, if there is one.
   std::optional<uint32_t> FindFreeChunk() const;

@@ -6,6 +6,7 @@
 #include <span>
 #include <vector>
 
+#include "base/prefetch.h"
 #include "wire/send_buffer.h"
 
 namespace capsule::wire {
@@ -52,6 +53,8 @@ class Outbox {
     }
     buffer->RecordTenant(tenant_id);
     auto* header = buffer->AppendUnfilledRecord<Header>(word_count, payload);
+    // For the next records.
+    PrefetchBytes(reinterpret_cast<std::byte*>(header) + kPrefetchBytes, kPrefetchBytes);
     return {*header, reinterpret_cast<Word*>(header + 1)};
   }
 
@@ -69,6 +72,7 @@ class Outbox {
 
  private:
   static constexpr size_t kSlotCount = 256;
+  static constexpr size_t kPrefetchBytes = 128;
 
   struct Slot {
     // PackAddress of the destination. No address has the default.

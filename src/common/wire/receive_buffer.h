@@ -46,6 +46,8 @@ class ReceiveBuffer {
     datagrams_.push_back({datagram.peer, {copy, size}, datagram.arrival_time_ns});
     copied_bytes_ += (size / kCopyAlignment + 1) * kCopyAlignment;
   }
+  // The bytes must stay valid until the buffer is cleared or no longer read.
+  void AddReference(const Datagram& datagram) { datagrams_.push_back(datagram); }
   // Calls `predicate` once for each datagram, in order.
   template <typename Predicate>
   void RemoveDatagrams(Predicate predicate) {

@@ -51,12 +51,10 @@ inline uint32_t ReplayCache::AcquireChunk(Window& window) {
   return chunks_.size() - 1;
 }
 
-[[gnu::flatten]] ReplayCache::Admission ReplayCache::AdmitMessage(window_index, number,
-                                                                  first_unacknowledged, now);
-}
-
-[[gnu::flatten, gnu::noinline]] ReplayCache::Admission ReplayCache::AdmitToNewEntry(
-    uint32_t window_index, uint64_t number, uint64_t first_unacknowledged, TimePoint now) {
+[[gnu::flatten]] ReplayCache::Admission ReplayCache::AdmitMessage(uint32_t window_index,
+                                                                  uint64_t number,
+                                                                  uint64_t first_unacknowledged,
+                                                                  TimePoint now) {
   Window& window = windows_[window_index];
   while (window.entry_count > 0 && chunks_[window.oldest_entry].number < first_unacknowledged) {
     ReleaseOldestEntry(window_index);
@@ -72,6 +70,7 @@ inline uint32_t ReplayCache::AcquireChunk(Window& window) {
   const uint32_t index = AcquireChunk(window);
   Chunk& entry = chunks_[index];
   entry.number = number;
+  entry.admission_time = now;
   entry.last_chunk = index;
   entry.next_in_bucket = kNotHashed;
   entry.window_index = window_index;
@@ -92,10 +91,13 @@ inline uint32_t ReplayCache::AcquireChunk(Window& window) {
     }
     return kNone;
   };
-  uint32_t index = find_entry(window.oldest_entry, std::min(window.entry_count, kMaxUnhashedCount),
-                              &Chunk::next_entry);
-  if (index == kNone && window.entry_count > kMaxUnhashedCount) {
+  uint32_t index = kNone;
+  if (window.entry_count > kMaxUnhashedCount) {
     index = find_entry(GetBucket(window_index, number), UINT32_MAX, &Chunk::next_in_bucket);
+  }
+  if (index == kNone) {
+    index = find_entry(window.oldest_entry, std::min(window.entry_count, kMaxUnhashedCount),
+                       &Chunk::next_entry);
   }
   if (index != kNone) return {Verdict::kDuplicate, {index, chunks_[index].generation}};
   const bool is_too_old =
@@ -158,6 +160,7 @@ void ReplayCache::AppendAnswer(Handle handle, std::span<const Word> words) {
     const size_t count = std::min(words.size(), free_count + kChunkWords);
     entry.word_count += count;
     const uint32_t next_index = AcquireChunk(window);
+    if (free_chunk_ != kNone) PrefetchBytes(&chunks_[free_chunk_], sizeof(Chunk));
     Chunk& chunk = chunks_[std::exchange(chunks_[handle.index].last_chunk, next_index)];
     chunk.next_chunk = next_index;
     CopyWords(words.first(free_count), chunk.words.data() + kChunkWords - free_count);

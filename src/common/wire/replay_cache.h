@@ -41,8 +41,8 @@ class ReplayCache {
     Duration idle_timeout = std::chrono::seconds(60);
   };
 
-  // Names an entry. It may outlive it.
-  struct Handle {
+  // Names an entry. It may outlive it. The alignment lets it pass in one register.
+  struct alignas(uint64_t) Handle {
     uint32_t index = UINT32_MAX;
     uint32_t generation = 0;
   };
@@ -114,6 +114,8 @@ class ReplayCache {
   bool IsUnanswered(Handle handle) const {
     return IsPresent(handle) && chunks_[handle.index].word_count == 0;
   }
+  // Requires an entry that is present.
+  TimePoint GetAdmissionTime(Handle handle) const { return chunks_[handle.index].admission_time; }
   // Replaces `words` by the answer of an entry, or by nothing if that is gone.
   void CopyAnswer(Handle handle, std::vector<Word>& words) const;
 
@@ -123,7 +125,7 @@ class ReplayCache {
  private:
   static constexpr uint32_t kNone = UINT32_MAX;
   static constexpr uint32_t kNotHashed = UINT32_MAX - 1;
-  static constexpr uint32_t kChunkWords = 28;
+  static constexpr uint32_t kChunkWords = 27;
   // An entry with fewer before it in its window is found by walking the list, so that a peer with
   // few messages in flight never touches the hash table.
   static constexpr uint32_t kMaxUnhashedCount = 32;
@@ -151,6 +153,7 @@ class ReplayCache {
   // The first chunk of an entry uses every field, and the others only next_chunk and words.
   struct alignas(64) Chunk {
     uint64_t number;
+    TimePoint admission_time;
     // Rises when the entry is released.
     uint32_t generation;
     // In the entry, or in the free list.

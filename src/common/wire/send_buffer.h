@@ -94,7 +94,9 @@ class SendBuffer {
   template <typename Header>
   Header* AppendUnfilledRecord(size_t word_count, std::span<const std::byte> payload) {
     std::byte* start = Extend(GetRecordBytes<Header>(word_count, payload.size()));
-    auto* record = new (start) Header();
+    // GCC would initialize a ForwardHeader with `rep stosq`, which waits for all earlier stores.
+    static constexpr Header kDefaultHeader;
+    auto* record = static_cast<Header*>(std::memcpy(start, &kDefaultHeader, sizeof(Header)));
     if (!payload.empty()) [[unlikely]] {
       record->payload_size = payload.size();
       CopyPayload(payload, start + GetRecordBytes<Header>(word_count, 0));
