@@ -37,13 +37,16 @@ The rate stays as a third trigger, because it acts before saturation. Memory job
 cause moves. The packet thread wakes the control thread once capsules have taken 30 ms since the last report, so an idle switch no
 longer hides a surge for up to 1 s.
 
-`fairness_bench rebalance` starts two tenants with long programs on one of two idle switches. On a busy machine:
+`fairness_bench rebalance` starts two tenants with long programs on one of two idle switches. Time until the move:
 
-| Offered, capsules/s | Rings, two runs | UDP, two runs |
-|---|---|---|
-| 40,000 | No move | No move |
-| 200,000 | No move | Moved after 732 ms; no move |
-| 480,000 | No move; moved after 735 ms | Moved after 716 and 699 ms |
+| Offered, capsules/s | Rings, little other load | Rings, busy machine, two runs | UDP, busy machine, three runs |
+|---|---|---|---|
+| 40,000 | None; p50 4 us | None | None; none; 894 ms, with a p50 of 28 ms |
+| 200,000 | None; p50 5 us | None | 732 ms; none; 684 ms |
+| 480,000 | None; p50 11 us | None; 735 ms | 716, 699 and 691 ms |
+
+Two of the runs without a move, both at 200,000, answered only 71 and 93% of the offered rate. Whether their clients or their switch
+lacked a core was not established. `surge.toml` was not measured on an idle machine after this change.
 
 ## Limits
 
