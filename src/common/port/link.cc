@@ -54,11 +54,10 @@ void Link::UpdateState() {
   if (state == State::kStalled && writer.IsConsumed(checked_write_count)) state = State::kOpen;
 }
 
-RingWriter::Result Link::ProbeReader() {
-  const RingWriter::Result result = writer.Write({}, 0);
+void Link::ProbeReader() {
+  writer.Write({}, 0);
   checked_write_count = writer.write_count();
   state = State::kStalled;
-  return result;
 }
 
 void Link::Close() {

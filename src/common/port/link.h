@@ -51,7 +51,7 @@ struct alignas(kCacheLineBytes) Link {
   // Opens a link whose reader has attached or caught up.
   void UpdateState();
   // Stalls the link until the peer shows that it is alive, by reading an empty frame.
-  RingWriter::Result ProbeReader();
+  void ProbeReader();
   // Tells the peer.
   void Close();
   // Frees all but the first page of each ring, even if the peer keeps its mapping. Pages are

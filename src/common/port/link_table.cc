@@ -76,7 +76,8 @@ std::span<const uint32_t> LinkTable::Send(std::span<const wire::SendBuffer> buff
     }
     uses_udp[index] = true;
     system_call_tenant_ids_.push_back(buffer.tenant_id());
-    RecordUdpOutput(buffer, now);
+    // A link that has just been probed, or is only full, needs no replacement.
+    if (links[index] == nullptr || links[index]->write_time != now) RecordUdpOutput(buffer, now);
   }
   if (uses_udp.none()) return system_call_tenant_ids_;
   udp_send_time_ = now;
@@ -100,7 +101,8 @@ inline bool LinkTable::SendByRing(Link& link, const wire::SendBuffer& buffer, Ti
   if (!link.CanWrite()) return false;
   if (now - std::exchange(link.write_time, now) >= kSilenceBeforeProbe) [[unlikely]] {
     link.activity_time = now;
-    if (link.ProbeReader() == RingWriter::Result::kNeedsDoorbell) SendChargedDoorbell(link);
+    // The UDP datagram wakes the reader.
+    link.ProbeReader();
     return false;
   }
   bool needs_doorbell = false;
@@ -152,6 +154,11 @@ void LinkTable::RecordUdpOutput(const wire::SendBuffer& buffer, TimePoint now) {
 void LinkTable::RecordUdpRequest(const wire::Datagram& datagram, uint32_t tenant_id,
                                  TimePoint now) {
   const LinkKey key = MakeKey(datagram.peer, tenant_id);
+  // The datagram stands for the doorbell of a probe.
+  if (Link* link = FindWritableLink(key);
+      link != nullptr && link->is_readable && link->reader.HasFrame()) {
+    return StartPolling(*link);
+  }
   if (offers_->RecordDatagram(key, now) && HasOneTenant(datagram.bytes, tenant_id)) {
     OfferLink(key, /*is_duplex=*/true);
   }
