@@ -284,9 +284,13 @@ void Benchmark::MonitorTraffic() {
   const double duration_s = state_.workload.duration_s;
   // An even number of steps of about a second, or longer ones in a long run.
   const int step_count = 2 * std::clamp<int>(std::lround(duration_s / 2), 1, 60);
+  // Spreads the wake-ups of the tenant processes over a step.
+  const double step_offset =
+      state_.process_index ? 1.0 * *state_.process_index / state_.workload.generator.process_count
+                           : 0;
   uint64_t previous_count = 0;
   for (int step = 1; step <= step_count; ++step) {
-    const double time_s = duration_s * step / step_count;
+    const double time_s = duration_s * (step < step_count ? step - step_offset : step) / step_count;
     state_.SleepUntil(RunState::ToNanoseconds(time_s));
     if (state_.is_cancelled()) return;
     uint64_t count = 0;

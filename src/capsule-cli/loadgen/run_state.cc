@@ -100,10 +100,12 @@ double RunState::ScheduleStart(double requested_unix_s, double min_delay_s) {
 }
 
 void RunState::SleepUntil(int64_t time_ns) const {
-  constexpr Duration kCheckInterval = std::chrono::milliseconds(200);
-  while (time_ns - GetNowNs() > kCheckInterval.count()) {
+  // Hundreds of tenant processes that woke together would delay each other's capsules.
+  const Duration check_interval =
+      std::chrono::milliseconds(process_index ? 700 + *process_index * 37 % 700 : 200);
+  while (time_ns - GetNowNs() > check_interval.count()) {
     if (is_cancelled()) return;
-    std::this_thread::sleep_for(kCheckInterval);
+    std::this_thread::sleep_for(check_interval);
   }
   std::this_thread::sleep_until(start_.load() + std::chrono::nanoseconds(time_ns));
 }
