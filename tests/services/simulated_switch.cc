@@ -148,6 +148,7 @@ bool SimulatedSwitch::StepResize() {
   const std::scoped_lock lock(mutex_);
   if (resize_ == nullptr) return false;
   if (resize_->RunSlice(pipeline_) == pipeline::Job::Progress::kUnfinished) return true;
+  resize_->ZeroReleasedWords(pipeline_.memory());
   const proto::Evictions evictions = resize_->GetEvictions();
   evicted_hashes_.assign(evictions.key_hashes().begin(), evictions.key_hashes().end());
   resize_.reset();
