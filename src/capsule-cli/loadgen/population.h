@@ -69,6 +69,11 @@ class Population {
   // burst of those would delay the workload's own changes.
   bool RebalanceWorkers(std::span<const double> switch_loads, double tolerance,
                         Duration tenant_interval);
+  // For tenants with sockets of their own: moves servers with up to `load_fraction` of a mean
+  // worker's load from the first worker of each pair to the second.
+  void TransferServers(std::span<const std::pair<uint32_t, uint32_t>> worker_pairs,
+                       double load_fraction);
+  std::span<Worker* const> GetWorkers() const { return workers_; }
   bool HasPendingEndpointUpdates() const { return pending_update_count_ > 0; }
 
   // The lowest rank that has no tenant and that no other caller has taken.
@@ -131,6 +136,7 @@ class Population {
   uint32_t ChooseWorker(Tenant& tenant);
   // Attaches peers with sockets of their own to different workers, the least loaded first.
   void SpreadPeers(Tenant& tenant);
+  void UpdateLoads(Tenant& tenant);
   void AcceptForwards(Tenant& tenant);
   void FollowMove(Tenant& tenant);
   void EndReservation(Tenant& tenant);
@@ -150,6 +156,8 @@ class Population {
   std::vector<double> initial_weights_;
   std::atomic<uint32_t> pending_update_count_ = 0;
 
+  // Held while a peer is between two workers. Taken before mutex_.
+  std::mutex transfer_mutex_;
   mutable std::mutex mutex_;
   std::optional<size_t> phase_index_;
   std::deque<Tenant> tenants_;

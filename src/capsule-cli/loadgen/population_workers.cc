@@ -8,7 +8,7 @@
 namespace capsule::loadgen {
 namespace {
 
-constexpr std::chrono::milliseconds kPollInterval{1};
+constexpr std::chrono::microseconds kPollInterval{200};
 // The work of a tenant's servers, relative to that of its clients.
 constexpr double kServerLoadFactor = 0.8;
 
@@ -56,11 +56,20 @@ void Population::SpreadPeers(Tenant& tenant) {
   for (size_t position = 0; position < tenant.peers.size(); ++position) {
     Peer& peer = tenant.peers.rbegin()[position];
     peer.worker_index = worker_indexes[position % workers_.size()];
-    peer.load = GetWeight(tenant) *
-                (position < server_count ? kServerLoadFactor / server_count : 1.0 / client_count);
-    worker_tenants_[peer.worker_index].load += peer.load;
     workers_[peer.worker_index]->AttachPeer(peer);
     if (position < server_count) PublishTenantSet(peer.worker_index);
+  }
+  UpdateLoads(tenant);
+}
+
+void Population::UpdateLoads(Tenant& tenant) {
+  const size_t client_count = GetClients(tenant).size();
+  const size_t server_count = tenant.peers.size() - client_count;
+  for (size_t index = 0; Peer & peer : tenant.peers) {
+    const double load =
+        GetWeight(tenant) *
+        (index++ < client_count ? 1.0 / client_count : kServerLoadFactor / server_count);
+    worker_tenants_[peer.worker_index].load += load - std::exchange(peer.load, load);
   }
 }
 
@@ -76,7 +85,41 @@ void Population::WaitForWorkers(std::unique_lock<std::mutex> lock) {
   }
 }
 
+void Population::TransferServers(std::span<const std::pair<uint32_t, uint32_t>> worker_pairs,
+                                 double load_fraction) {
+  const std::lock_guard transfer_lock(transfer_mutex_);
+  std::unique_lock lock(mutex_);
+  const double mean_load = state_.total_weight * (1 + kServerLoadFactor) / workers_.size();
+  // By source worker.
+  std::vector<double> budgets(workers_.size());
+  std::vector<uint32_t> destination_indexes(workers_.size());
+  for (const auto& [source_index, destination_index] : worker_pairs) {
+    budgets[source_index] = load_fraction * mean_load;
+    destination_indexes[source_index] = destination_index;
+  }
+  std::vector<Peer*> peers;
+  for (Tenant* tenant : tenants_by_rank_) {
+    if (tenant == nullptr) continue;
+    for (Peer& peer : std::span(tenant->peers).subspan(GetClients(*tenant).size())) {
+      const uint32_t source_index = peer.worker_index;
+      if (peer.load >= budgets[source_index]) continue;
+      budgets[source_index] -= peer.load;
+      workers_[source_index]->DetachPeer(peer);
+      peer.worker_index = destination_indexes[source_index];
+      worker_tenants_[source_index].load -= peer.load;
+      worker_tenants_[peer.worker_index].load += peer.load;
+      peers.push_back(&peer);
+    }
+  }
+  for (const auto& pair : worker_pairs) PublishTenantSet(pair.first);
+  WaitForWorkers(std::move(lock));
+  lock = std::unique_lock(mutex_);
+  for (Peer* peer : peers) workers_[peer->worker_index]->AttachPeer(*peer);
+  for (const auto& pair : worker_pairs) PublishTenantSet(pair.second);
+}
+
 void Population::DetachPeers(Tenant& tenant) {
+  const std::lock_guard transfer_lock(transfer_mutex_);
   std::unique_lock lock(mutex_);
   for (Peer& peer : tenant.peers) {
     worker_tenants_[peer.worker_index].load -= peer.load;
@@ -107,6 +150,11 @@ void Population::StopTenant(Tenant& tenant) {
       peer.own_channel.channel.reset();
       peer.own_endpoint.endpoint.reset();
     }
+  } else {
+    // Any worker may have samples of the tenant to record.
+    lock = std::unique_lock(mutex_);
+    for (uint32_t index = 0; index < workers_.size(); ++index) PublishTenantSet(index);
+    WaitForWorkers(std::move(lock));
   }
   tenant.driver.reset();
 }
@@ -147,6 +195,9 @@ void Population::PublishTenantSet(uint32_t worker_index) {
 void Population::SelectPhase(size_t phase_index) {
   const std::lock_guard lock(mutex_);
   phase_index_ = phase_index;
+  for (Tenant* tenant : tenants_by_rank_) {
+    if (tenant != nullptr && !state_.workload.sockets.AreShared()) UpdateLoads(*tenant);
+  }
   for (uint32_t index = 0; index < worker_tenants_.size(); ++index) {
     WorkerTenants& assigned = worker_tenants_[index];
     std::ranges::transform(

@@ -109,6 +109,10 @@ absl::Status SocketGroup::AttachPeer(Peer& peer) {
   if (peer.own_endpoint.endpoint) CAPSULE_RETURN_IF_ERROR(AddEndpoint(peer.own_endpoint));
   if (!peer.own_channel.channel) return absl::OkStatus();
   channels_.push_back(peer.own_channel.channel.get());
+  // Another worker may have counted what the channel has sent so far.
+  detached_counters_.sent -= channels_.back()->GetCounters().sent;
+  detached_counters_.batches -= channels_.back()->GetCounters().batches;
+  Activate(peer.own_channel);
   return ControlEpoll(EPOLL_CTL_ADD, peer.own_channel);
 }
 
@@ -116,13 +120,14 @@ void SocketGroup::DetachPeer(Peer& peer) {
   if (peer.own_endpoint.endpoint) {
     ControlEpoll(EPOLL_CTL_DEL, peer.own_endpoint).IgnoreError();
     std::erase(attached_endpoints_, &peer.own_endpoint);
-    std::erase(answering_endpoints_, &peer.own_endpoint);
+    FlushAnswers();
   }
   if (!peer.own_channel.channel) return;
   ControlEpoll(EPOLL_CTL_DEL, peer.own_channel).IgnoreError();
   AddCounters(*peer.own_channel.channel, detached_counters_);
   std::erase(channels_, peer.own_channel.channel.get());
   std::erase(active_channels_, &peer.own_channel);
+  peer.own_channel.is_active = false;
 }
 
 void SocketGroup::SelectPhase(size_t phase_index) {

@@ -80,6 +80,7 @@ void Worker::Run(const std::stop_token& stop_token) {
     const int64_t round_end_ns = state_.GetNowNs();
     requests_.RecordLags(submitted_arrivals_, phase_index, round_end_ns);
     if (round_start_ns < state_.GetEndNs()) busy_ns_ += round_end_ns - round_start_ns;
+    round_count_.Add(1);
     published_verified_count_.store(requests_.GetVerifiedCount(), std::memory_order_relaxed);
     if (schedule_ns_ == state_.GetEndNs() && !requests_.HasPendingRequests()) {
       is_drained_ = true;
@@ -116,6 +117,7 @@ void Worker::EnterPhase(size_t phase_index) {
 }
 
 void Worker::AdoptTenantSet() {
+  requests_.FlushSamples();
   const std::lock_guard lock(next_tenant_set_mutex_);
   for (Peer* peer : std::exchange(joining_peers_, {})) {
     const absl::Status status = sockets_->AttachPeer(*peer);

@@ -25,12 +25,15 @@ class Worker {
   // These take effect with the next tenant set.
   void AttachPeer(Peer& peer);
   void DetachPeer(Peer& peer);
-  // The worker no longer uses any tenant set of a lower version.
+  // The worker no longer uses any tenant set of a lower version, and has recorded the samples of
+  // the capsules that completed before this one was set.
   uint64_t GetTenantSetVersion() const { return tenant_set_version_; }
   const SocketGroup& GetSockets() const { return *sockets_; }
   // Every capsule of this worker has been sent and has completed.
   bool IsDrained() const { return is_drained_; }
   uint64_t GetVerifiedCount() const { return published_verified_count_; }
+  // Rounds get longer as the worker nears its capacity.
+  uint64_t GetRoundCount() const { return round_count_.Load(); }
 
   // For the thread that will call Run, before the start time is set. With `dedicated_core` the
   // thread stays on that core.
@@ -92,6 +95,7 @@ class Worker {
   std::atomic<uint64_t> tenant_set_version_ = 0;
   std::atomic<bool> is_drained_ = false;
   std::atomic<uint64_t> published_verified_count_ = 0;
+  SharedValue<uint64_t> round_count_;
 };
 
 }  // namespace capsule::loadgen
