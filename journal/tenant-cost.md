@@ -71,3 +71,17 @@ search from the profile and gained nothing: 46 and 47% busy at 1.6 M/s, and 85% 
 
 GCC had deleted the function that prefetches the slots of a datagram's replies. Restoring it cut the receive path from 7.2 to
 3.4% of that profile.
+
+## Collapse after a stall
+
+Near 14 M/s, one disturbance could drop the whole machine to 0.05-0.7 M/s for the rest of the run, with idle switches. Stopping the
+generator for 300 ms reproduced it with 20 threads, and never with 3. Slow endpoints fed three loops:
+
+| Loop | Now |
+|---|---|
+| Each forward was retransmitted about six times, and each copy asked for a relay, which costs the endpoint a UDP send | No retransmission for 50 ms while all peers are on the host, and none while late replies still arrive |
+| After 50 ms a cache read was executed anew, and after 100 ms it bypassed a healthy switch, to the same origin by UDP | Only the wait for the switch counts toward a bypass |
+| Each UDP datagram made its socket register again with one epoll instance for the whole process, under its mutex | One instance for each thread |
+
+They were measured only together. The two seconds around the stop verified 1.4 and 6.4 M/s of 13.4 before, and 12.0 and 8.6 after.
+Timeouts fell from 348,000 to 66,000.

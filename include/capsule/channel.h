@@ -51,8 +51,8 @@ std::string_view GetOutcomeName(Outcome outcome);
 // Whether the channel skips the switch, and itself sends an endpoint the forward.
 enum class Bypass : uint8_t {
   kNever,
-  // Unless Allocation::IsSwitchAvailable(), and after 100 ms without a reply. Requires
-  // `idempotent`.
+  // Unless Allocation::IsSwitchAvailable(), and after 100 ms without an answer of the switch.
+  // Requires `idempotent`.
   kIfUnavailable,
   kAlways,
 };

@@ -88,6 +88,16 @@ TEST_F(BypassTest, FollowsAnAttemptThatTheSwitchLeavesUnanswered) {
   }
 }
 
+TEST_F(BypassTest, DoesNotFollowAttemptsThatTheSwitchHasForwarded) {
+  ASSERT_TRUE(channel->Submit(allocation, program, read));
+  // The attempts span 350 ms.
+  for (int count = 0; count < 3; ++count) {
+    target.Reply(target.ReceiveOne(*channel), ReplyStatus::kDuplicate);
+  }
+  target.Reply(target.ReceiveOne(*channel), ReplyStatus::kOk);
+  EXPECT_EQ(AwaitCompletion(*channel).outcome, Outcome::kReplied);
+}
+
 TEST_F(BypassTest, FailsWithoutAnEndpointOrItsReply) {
   channel = Channel::Open({.timeout = 30ms}).value();
   const auto call = [&](const Request& request) {

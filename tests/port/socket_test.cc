@@ -327,5 +327,18 @@ TEST_F(SocketTest, SleepingReaderMissesNoWakeup) {
   }
 }
 
+TEST_F(SocketTest, PollingFindsAUdpDatagramAfterAChangeOfThread) {
+  ASSERT_TRUE(EstablishLink());
+  std::jthread([this] {
+    now_ += std::chrono::seconds(1);
+    EXPECT_TRUE(ReceiveReplies().empty());
+  }).join();
+  // After the pause it goes by UDP.
+  SendReply(1);
+  EXPECT_THAT(ReceiveReplies(), ElementsAre(1));
+  EXPECT_FALSE(client_buffer_.IsEmpty());
+  EXPECT_FALSE(client_->has_remote_peer());
+}
+
 }  // namespace
 }  // namespace capsule::port

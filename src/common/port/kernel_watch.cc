@@ -1,12 +1,12 @@
 #include "port/kernel_watch.h"
 
-#include <pthread.h>
 #include <sys/epoll.h>
-#include <unistd.h>
 
 #include <algorithm>
 #include <array>
-#include <utility>
+
+#include "base/file.h"
+#include "base/fork.h"
 
 namespace capsule::port {
 namespace {
@@ -14,20 +14,21 @@ namespace {
 // Static, because another thread may count an event of a socket that is being destroyed.
 std::array<std::atomic<uint16_t>, 1024> event_counts;
 std::atomic<uint32_t> watch_count = 0;
-
-// A forked child gets an instance of its own, so that it takes none of its parent's events.
-int GetEpollDescriptor() {
-  static int descriptor = -1;
-  static pthread_once_t once = PTHREAD_ONCE_INIT;
-  pthread_once(&once, [] {
-    descriptor = epoll_create1(EPOLL_CLOEXEC);
-    pthread_atfork(nullptr, nullptr,
-                   [] { close(std::exchange(descriptor, epoll_create1(EPOLL_CLOEXEC))); });
-  });
-  return descriptor;
-}
+std::atomic<uint32_t> epoll_count = 0;
 
 }  // namespace
+
+int KernelWatch::GetEpollDescriptor() {
+  thread_local FileDescriptor epoll;
+  thread_local ProcessOwner owner;
+  // A forked child gets an instance of its own, so that it takes none of its parent's events.
+  if (!epoll.is_open() || owner.IsInherited()) {
+    epoll = FileDescriptor(epoll_create1(EPOLL_CLOEXEC));
+    owner = {};
+    thread_state_.epoll_id = ++epoll_count;
+  }
+  return epoll.get();
+}
 
 KernelWatch::KernelWatch() : event_count_(&event_counts[watch_count++ % event_counts.size()]) {}
 
@@ -38,6 +39,7 @@ void KernelWatch::Start(std::span<const int> descriptors) {
     return epoll_ctl(GetEpollDescriptor(), EPOLL_CTL_MOD, descriptor, &event) == 0 ||
            epoll_ctl(GetEpollDescriptor(), EPOLL_CTL_ADD, descriptor, &event) == 0;
   });
+  epoll_id_ = thread_state_.epoll_id;
 }
 
 void KernelWatch::CountEvents() {

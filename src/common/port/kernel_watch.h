@@ -1,6 +1,6 @@
 // Tells a socket that is being polled when the kernel has something for it, without a system call
-// of its own. All such sockets of a process share one epoll instance, which each polling thread
-// reads every kCheckInterval.
+// of its own. All such sockets of a thread share one epoll instance, which it reads every
+// kCheckInterval.
 #pragma once
 
 #include <atomic>
@@ -21,11 +21,11 @@ class KernelWatch {
   // Watches until one of `descriptors` is readable. Does not start if the kernel refuses.
   void Start(std::span<const int> descriptors);
 
-  // True from a Start until a descriptor may have become readable.
+  // True from a Start until a descriptor may have become readable, or another thread asks.
   bool IsQuiet(TimePoint now) {
-    thread_local TimePoint next_check_time;
-    if (is_started_ && now >= next_check_time) [[unlikely]] {
-      next_check_time = now + kCheckInterval;
+    is_started_ = is_started_ && epoll_id_ == thread_state_.epoll_id;
+    if (is_started_ && now >= thread_state_.next_check_time) [[unlikely]] {
+      thread_state_.next_check_time = now + kCheckInterval;
       CountEvents();
     }
     return is_started_ =
@@ -33,10 +33,20 @@ class KernelWatch {
   }
 
  private:
+  struct ThreadState {
+    TimePoint next_check_time;
+    // Unique in the process, or 0 before the first Start.
+    uint32_t epoll_id;
+  };
+
+  static int GetEpollDescriptor();
   static void CountEvents();
+
+  static constinit inline thread_local ThreadState thread_state_{};
 
   // Several objects may share it.
   std::atomic<uint16_t>* const event_count_;
+  uint32_t epoll_id_ = 0;
   uint16_t start_count_ = 0;
   bool is_started_ = false;
 };

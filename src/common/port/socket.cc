@@ -8,6 +8,7 @@
 #include <thread>
 
 #include "base/status.h"
+#include "port/host_addresses.h"
 
 // The measurements behind the constants are in journal/shared-memory-rings.md.
 namespace capsule::port {
@@ -72,6 +73,7 @@ inline void Socket::ReceiveFrames(wire::ReceiveBuffer& buffer) {
       }
       link.reader.PrefetchFrame();
       if (link.peer.port == kAgentPort && agent_link_.IsAgent(link.peer)) {
+        has_remote_peer_ = true;
         agent_link_.ReceiveMessage(link, buffer);
       } else {
         ReceiveFrame(link, link.reader.GetFrame(), buffer);
@@ -121,8 +123,15 @@ void Socket::ReceiveUdp(wire::ReceiveBuffer& buffer, TimePoint now) {
   buffer.RemoveDatagrams([&](const wire::Datagram& datagram) {
     const std::optional<LinkMessage> message = ParseLinkMessage(datagram.bytes);
     if (message && epoll_.is_open()) HandleLinkMessage(datagram.peer, *message, now);
+    RecordPeerIp(datagram.peer.ip);
     return message.has_value();
   });
+}
+
+void Socket::RecordPeerIp(uint32_t ip) {
+  if (has_remote_peer_ || ip == local_peer_ip_ || ip >> IN_CLASSA_NSHIFT == IN_LOOPBACKNET) return;
+  has_remote_peer_ = !IsLocalIp(ip);
+  if (!has_remote_peer_) local_peer_ip_ = ip;
 }
 
 void Socket::HandleLinkMessage(Address source, const LinkMessage& message, TimePoint now) {

@@ -98,6 +98,8 @@ class Socket final : public wire::DatagramSink {
   std::optional<uint32_t> CountQueuedDatagrams(Address peer) const {
     return links_.CountUnreadFrames(peer);
   }
+  // Whether any datagram has come from another host.
+  bool has_remote_peer() const { return has_remote_peer_; }
   size_t link_count() const { return links_.link_count(); }
   // Of the last send that no ring took.
   TimePoint udp_send_time() const { return links_.udp_send_time(); }
@@ -118,6 +120,7 @@ class Socket final : public wire::DatagramSink {
   bool ReadEvents();
   void CheckKernel(TimePoint now);
   void ReceiveUdp(wire::ReceiveBuffer& buffer, TimePoint now);
+  void RecordPeerIp(uint32_t ip);
   void HandleLinkMessage(Address source, const LinkMessage& message, TimePoint now);
   void ReceiveLocal(TimePoint now);
   void ReceiveFrames(wire::ReceiveBuffer& buffer);
@@ -137,6 +140,7 @@ class Socket final : public wire::DatagramSink {
   // One of `offers_` has not been accepted.
   bool has_pending_offer_ = false;
   bool has_several_tenants_ = false;
+  bool has_remote_peer_ = false;
   // 0 before the first RecordTenant.
   uint32_t tenant_id_ = 0;
   // Where ReceiveFrames starts, so that a full buffer starves no link.
@@ -155,6 +159,8 @@ class Socket final : public wire::DatagramSink {
   // The waits that do not spin, after a spin that failed, and how many of those have passed.
   uint32_t spin_backoff_count_ = 0;
   uint32_t skipped_spin_count_ = 0;
+  // An address of this host.
+  uint32_t local_peer_ip_ = 0;
   uint32_t offer_count_ = 0;
   std::array<ReceivedOffer, 16> offers_;
 };

@@ -19,12 +19,26 @@ uint64_t ToNanoseconds(TimePoint time) {
 
 }  // namespace
 
-bool Channel::Impl::ShouldBypass(const CapsuleSlot& slot) const {
-  if (!slot.progress.may_bypass) return false;
+bool Channel::Impl::ShouldBypass(const CapsuleSlot& slot) {
+  const CapsuleSlot::Progress& progress = slot.progress;
+  if (!progress.may_bypass) return false;
+  if (!slot.route->IsSwitchAvailable() ||
+      !slot.route->IsCurrent(slot.route_generation, slot.epoch)) {
+    return true;
+  }
   const TimePoint now = Clock::now();
-  return !slot.route->IsSwitchAvailable() ||
-         !slot.route->IsCurrent(slot.route_generation, slot.epoch) ||
-         (slot.progress.has_start_time && now >= slot.start_time.Expand(now) + kSwitchTimeout);
+  TimePoint wait_start_time = progress.has_start_time ? slot.start_time.Expand(now) : now;
+  // The wait for an endpoint does not count, because a bypass would only add to its queue.
+  const bool has_waited_for_endpoint =
+      progress.unanswered_count > 0 && progress.status == ReplyStatus::kOk;
+  if (slot.datagram_index < CapsuleSlot::kBypassing) {
+    const SentDatagram& datagram = sent_[slot.datagram_index];
+    if (!datagram.is_in_flight) return false;
+    if (has_waited_for_endpoint) wait_start_time = datagram.first_send_time;
+  } else if (has_waited_for_endpoint) {
+    return false;
+  }
+  return now >= wait_start_time + kSwitchTimeout;
 }
 
 void Channel::Impl::StartBypass(uint32_t slot_index) {

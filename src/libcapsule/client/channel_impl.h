@@ -166,7 +166,7 @@ class alignas(64) Channel::Impl {
 
   // channel_bypass.cc
 
-  bool ShouldBypass(const CapsuleSlot& slot) const;
+  bool ShouldBypass(const CapsuleSlot& slot);
   // Queues the capsule for its endpoint, or completes it. Sends nothing.
   void StartBypass(uint32_t slot_index);
   // Does the first sends, and the retransmissions and timeouts that are due.
@@ -186,6 +186,8 @@ class alignas(64) Channel::Impl {
   // Returns its work, in capsules.
   size_t CheckOverdueDatagram(uint32_t index, TimePoint now);
   void ParkBlockedCapsules(Destination& destination, size_t max_count, TimePoint now);
+  // The switch has the datagram, and replies to other overdue ones still arrive.
+  bool IsQueuedAtEndpoint(const SentDatagram& datagram, TimePoint now) const;
   // Returns whether the capsule keeps waiting in its datagram.
   bool CheckOverdueCapsule(uint32_t slot_index, TimePoint now);
   void Retransmit(uint32_t index, TimePoint now);
@@ -247,6 +249,8 @@ class alignas(64) Channel::Impl {
   // The datagrams that ask for a sender ID, and until when Flush waits for their answers.
   uint32_t sender_id_request_count_ = 0;
   TimePoint sender_id_deadline_;
+  // Of the last reply to an original that had been retransmitted or executed anew.
+  TimePoint late_reply_time_;
   // Of the last reply that an endpoint sent both directly and through the switch.
   Destination* relay_destination_ = nullptr;
   uint64_t relayed_request_id_ = 0;

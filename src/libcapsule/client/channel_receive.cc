@@ -78,6 +78,7 @@ void Channel::Impl::AbandonAttempt(CapsuleSlot& slot) {
   const Duration round_trip = std::max(now - datagram.first_send_time, Duration::zero());
   destination.timer.RecordRoundTrip(round_trip);
   if (datagram.retransmission_count > 0) [[unlikely]] {
+    late_reply_time_ = now;
     destination.timer.RecordNeedlessRetransmission(datagram.last_send_time -
                                                    datagram.first_send_time);
   }

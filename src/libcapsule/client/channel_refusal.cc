@@ -17,6 +17,7 @@ bool Channel::Impl::HandleRefusalOrEarlierReply(uint32_t slot_index, const wire:
   const wire::ReplyHeader& header = *reply.header;
   CapsuleSlot& slot = slots_[slot_index];
   if (WasExecuted(header.status)) {
+    late_reply_time_ = now;
     // The latest attempt could otherwise overwrite what the caller writes after the completion.
     if (slot.datagram_index < CapsuleSlot::kBypassing && sent_[slot.datagram_index].is_in_flight &&
         slot.WritesMemory())

@@ -104,6 +104,12 @@ size_t Channel::Impl::CheckOverdueDatagram(uint32_t index, TimePoint now) {
 
   const SentDatagram& datagram = sent_[index];
   Destination& destination = *datagram.destination;
+  const std::optional<uint32_t> queued_count =
+      socket_->CountQueuedDatagrams(wire::UnpackAddress(destination.packed_address));
+  // Rings lose nothing, so the endpoint is probably slow, and copies would slow it further.
+  const bool is_local = queued_count && !socket_->has_remote_peer() && !destination.IsRelayed();
+  if (is_local)
+    destination.timer.RecordNeedlessRetransmission(client::RetransmissionTimer::kMaxFloor);
   const Duration timeout = GetRetransmissionTimeout(destination);
   // Retransmissions follow 1, 2, 3, 6, 18, 66, ... timeouts after `start_time`. On a path that
   // loses datagrams, that leaves too few before the capsule's timeout, so the interval grows
@@ -118,8 +124,8 @@ size_t Channel::Impl::CheckOverdueDatagram(uint32_t index, TimePoint now) {
         std::min(is_probably_lost ? age / kLossyBackoffDivisor : 3 * (age - 2 * timeout), limit));
   };
   const bool is_queued =
-      socket_->CountQueuedDatagrams(wire::UnpackAddress(destination.packed_address)) >=
-      destination.next_sequence - datagram.sequence;
+      queued_count >= destination.next_sequence - datagram.sequence ||
+      (is_local && (now < datagram.first_send_time + timeout || IsQueuedAtEndpoint(datagram, now)));
   // If the switch has answered a datagram that was sent no earlier, this one was probably dropped.
   // If not, the switch is dead, descheduled or has a queue, and one datagram at a time suffices to
   // find out when it answers again.
@@ -133,13 +139,19 @@ size_t Channel::Impl::CheckOverdueDatagram(uint32_t index, TimePoint now) {
     destination.next_probe_time = now + get_backoff(destination.silence_start_time);
   }
   const Duration interval = get_backoff(datagram.first_send_time);
-  sent_.ScheduleCheck(
-      index, std::min<TimePoint>(now + interval, datagram.first_send_time + options_.timeout));
+  sent_.ScheduleCheck(index, std::min<TimePoint>(now < datagram.first_send_time + timeout
+                                                     ? datagram.first_send_time + timeout
+                                                     : now + interval,
+                                                 datagram.first_send_time + options_.timeout));
   if (!should_retransmit) {
     return slot_indexes.size() - waiting_count + waiting_count / kChecksPerCapsule + 1;
   }
   Retransmit(index, now);
   return slot_indexes.size();
+}
+
+bool Channel::Impl::IsQueuedAtEndpoint(const SentDatagram& datagram, TimePoint now) const {
+  return !datagram.is_in_flight && now < late_reply_time_ + options_.retry_interval;
 }
 
 bool Channel::Impl::CheckOverdueCapsule(uint32_t slot_index, TimePoint now) {
@@ -158,7 +170,8 @@ bool Channel::Impl::CheckOverdueCapsule(uint32_t slot_index, TimePoint now) {
   const bool needs_new_attempt =
       may_have_executed ? progress.idempotent &&
                               (!datagram.is_in_flight || (has_moved && !slot.WritesMemory())) &&
-                              now >= datagram.first_send_time + retry_interval
+                              now >= datagram.first_send_time + retry_interval &&
+                              !IsQueuedAtEndpoint(datagram, now)
                         : has_moved;
   const bool bypasses = ShouldBypass(slot);
   if (!has_ended && !needs_new_attempt && !bypasses) return true;

@@ -37,6 +37,7 @@ struct alignas(64) Destination {
         relayed_reply_count < kMaxRelayedReplyCount || next_sequence % kDatagramsPerTrial == 0;
     return is_trial ? wire::kRelayFlag : wire::kRelayFlag | wire::kRelayOnlyFlag;
   }
+  bool IsRelayed() const { return relayed_reply_count == kMaxRelayedReplyCount; }
   void RecordEndpointReply(bool was_relayed) {
     relayed_reply_count =
         was_relayed ? std::min(relayed_reply_count + 1, kMaxRelayedReplyCount) : 0;
