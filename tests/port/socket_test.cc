@@ -6,6 +6,7 @@
 #include <sys/epoll.h>
 #include <sys/eventfd.h>
 #include <sys/resource.h>
+#include <sys/un.h>
 
 #include <cstdlib>
 #include <set>
@@ -34,6 +35,18 @@ class ScopedDescriptorLimit {
  private:
   rlimit original_ = {};
 };
+
+// Closes the named Unix sockets and leaves the rings unmarked, as the death of the process would.
+void ReleaseLocalNames() {
+  const FileDescriptor replacement(eventfd(0, EFD_CLOEXEC));
+  for (int descriptor = STDERR_FILENO + 1; descriptor < 256; ++descriptor) {
+    sockaddr_un name = {};
+    socklen_t size = sizeof(name);
+    getsockname(descriptor, reinterpret_cast<sockaddr*>(&name), &size);
+    if (std::string_view(&name.sun_path[1]).starts_with("capsule-"))
+      dup2(replacement.get(), descriptor);
+  }
+}
 
 // An endpoint sends replies to a client. The sockets get the time from `now_`.
 class SocketTest : public testing::Test {
@@ -186,7 +199,9 @@ TEST_F(SocketTest, FullRingOverflowsToUdp) {
 TEST_F(SocketTest, StalledLinkUsesUdpUntilItsReaderCatchesUp) {
   ASSERT_TRUE(EstablishLink());
   SendReply(1);
-  RunLinkChecks(2 * LinkTable::kCheckInterval);
+  RunLinkChecks(LinkTable::kStallTimeout / 2);
+  EXPECT_EQ(endpoint_->CountQueuedDatagrams(client_address_), 1) << "the reader is alive";
+  RunLinkChecks(LinkTable::kStallTimeout / 2 + LinkTable::kCheckInterval);
   SendReply(2);
   EXPECT_EQ(endpoint_->udp_send_time(), now_);
   std::set<uint64_t> request_ids;
@@ -210,11 +225,23 @@ TEST_F(SocketTest, SlowReaderKeepsItsRing) {
   EXPECT_EQ(endpoint_->CountQueuedDatagrams(client_address_), unread_count);
 }
 
-TEST_F(SocketTest, FirstDatagramAfterAPauseUsesUdp) {
+TEST_F(SocketTest, LinkOfAKilledReaderStallsWithinTwoChecks) {
+  ASSERT_TRUE(EstablishLink());
+  ReleaseLocalNames();
+  SendReply(1);
+  RunLinkChecks(2 * LinkTable::kCheckInterval);
+  EXPECT_EQ(endpoint_->CountQueuedDatagrams(client_address_), std::nullopt);
+  SendReply(2);
+  EXPECT_EQ(endpoint_->udp_send_time(), now_);
+}
+
+TEST_F(SocketTest, FirstDatagramAfterAPauseUsesUdpOnlyIfTheReaderWasKilled) {
   ASSERT_TRUE(EstablishLink());
   now_ += LinkTable::kSilenceBeforeProbe;
-  EXPECT_FALSE(ExchangeReply());
   EXPECT_TRUE(ExchangeReply());
+  ReleaseLocalNames();
+  now_ += LinkTable::kSilenceBeforeProbe;
+  EXPECT_FALSE(ExchangeReply());
 }
 
 TEST_F(SocketTest, NextOwnerOfAPortLosesNothingAndGetsItsOwnLink) {

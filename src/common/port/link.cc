@@ -46,18 +46,13 @@ Link::Link(Side side, Address peer, const LinkDescription& description, LinkMapp
       write_time(now),
       writer(GetRing(*mapping, side == Side::kOfferer ? 0 : 1, description)),
       memory(std::move(mapping)),
+      peer_name(description.offerer_name),
       creation_time(now),
       activity_time(now) {}
 
 void Link::UpdateState() {
   if (state == State::kUnattached && IsAttached()) state = State::kOpen;
   if (state == State::kStalled && writer.IsConsumed(checked_write_count)) state = State::kOpen;
-}
-
-void Link::ProbeReader() {
-  writer.Write({}, 0);
-  checked_write_count = writer.write_count();
-  state = State::kStalled;
 }
 
 void Link::Close() {

@@ -50,8 +50,6 @@ struct alignas(kCacheLineBytes) Link {
   bool IsAttached() const { return memory->cookie == cookie; }
   // Opens a link whose reader has attached or caught up.
   void UpdateState();
-  // Stalls the link until the peer shows that it is alive, by reading an empty frame.
-  void ProbeReader();
   // Tells the peer.
   void Close();
   // Frees all but the first page of each ring, even if the peer keeps its mapping. Pages are
@@ -74,6 +72,8 @@ struct alignas(kCacheLineBytes) Link {
   EventDoorbell doorbell;
   // Of the peer, for when `doorbell` fails. Without one, doorbells go by UDP.
   LocalAddress doorbell_address;
+  // For IsLocalNameBound.
+  uint64_t peer_name;
   // For kUnattached.
   uint64_t cookie = 0;
   // The socket that sent the memfd, until the peer has received it.
@@ -81,6 +81,7 @@ struct alignas(kCacheLineBytes) Link {
   const TimePoint creation_time;
   // As of the last LinkTable::CheckLinks.
   TimePoint activity_time;
+  TimePoint reader_progress_time;
   uint64_t checked_read_count = 0;
   uint64_t checked_write_count = 0;
   uint32_t checked_unread_count = 0;

@@ -52,17 +52,19 @@ LinkResources LinkResources::Create() {
 }
 
 std::unique_ptr<Link> CreateLink(const LinkOffers::Offer& offer, const LocalAddress& acceptor,
-                                 LinkResources resources, TimePoint now) {
+                                 uint64_t offerer_name, LinkResources resources, TimePoint now) {
   const LinkDescription description{.offer_id = GetOfferId(offer.cookie),
                                     .first_stamp = GenerateSecret(),
                                     .tenant_id = offer.key.tenant_id,
-                                    .is_duplex = offer.is_duplex};
+                                    .is_duplex = offer.is_duplex,
+                                    .offerer_name = offerer_name};
   auto& [file, mapping, delivery_socket] = resources;
   if (mapping == nullptr) return nullptr;
   auto link = std::make_unique<Link>(Link::Side::kOfferer, wire::UnpackAddress(offer.key.peer),
                                      description, std::move(mapping), now);
   link->state = Link::State::kUnattached;
   link->doorbell_address = acceptor;
+  link->peer_name = acceptor.name;
   link->cookie = offer.cookie;
   link->delivery_socket = std::move(delivery_socket);
   link->doorbell.Open();

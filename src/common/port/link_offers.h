@@ -91,6 +91,6 @@ struct LinkResources {
 
 // Sends the memory to `acceptor`. Returns null without memory, or if the kernel refuses the send.
 std::unique_ptr<Link> CreateLink(const LinkOffers::Offer& offer, const LocalAddress& acceptor,
-                                 LinkResources resources, TimePoint now);
+                                 uint64_t offerer_name, LinkResources resources, TimePoint now);
 
 }  // namespace capsule::port

@@ -76,8 +76,7 @@ std::span<const uint32_t> LinkTable::Send(std::span<const wire::SendBuffer> buff
     }
     uses_udp[index] = true;
     system_call_tenant_ids_.push_back(buffer.tenant_id());
-    // A link that has just been probed, or is only full, needs no replacement.
-    if (links[index] == nullptr || links[index]->write_time != now) RecordUdpOutput(buffer, now);
+    RecordUdpOutput(buffer, now);
   }
   if (uses_udp.none()) return system_call_tenant_ids_;
   udp_send_time_ = now;
@@ -100,10 +99,11 @@ inline Link* LinkTable::SelectLink(const wire::SendBuffer& buffer) {
 inline bool LinkTable::SendByRing(Link& link, const wire::SendBuffer& buffer, TimePoint now) {
   if (!link.CanWrite()) return false;
   if (now - std::exchange(link.write_time, now) >= kSilenceBeforeProbe) [[unlikely]] {
-    link.activity_time = now;
-    // The UDP datagram wakes the reader.
-    link.ProbeReader();
-    return false;
+    system_call_tenant_ids_.push_back(link.tenant_id);
+    if (!IsLocalNameBound(link.peer_name)) {
+      CloseLink(link);
+      return false;
+    }
   }
   bool needs_doorbell = false;
   size_t index = 0;
@@ -154,11 +154,6 @@ void LinkTable::RecordUdpOutput(const wire::SendBuffer& buffer, TimePoint now) {
 void LinkTable::RecordUdpRequest(const wire::Datagram& datagram, uint32_t tenant_id,
                                  TimePoint now) {
   const LinkKey key = MakeKey(datagram.peer, tenant_id);
-  // The datagram stands for the doorbell of a probe.
-  if (Link* link = FindWritableLink(key);
-      link != nullptr && link->is_readable && link->reader.HasFrame()) {
-    return StartPolling(*link);
-  }
   if (offers_->RecordDatagram(key, now) && HasOneTenant(datagram.bytes, tenant_id)) {
     OfferLink(key, /*is_duplex=*/true);
   }
@@ -207,9 +202,15 @@ void LinkTable::HandleMessage(Address source, const LinkMessage& message, TimePo
         (existing->IsAttached() || now < existing->creation_time + kCheckInterval)) {
       return;
     }
-    if (!doorbell_socket_.is_open()) doorbell_socket_ = LocalSocket::OpenSender();
+    // The name shows that a switch is alive, and nobody learns the secret. An agent has none,
+    // because UDP is a way around one that stalls.
+    if (!doorbell_socket_.is_open()) {
+      doorbell_socket_ =
+          role_ == Role::kSwitch ? LocalSocket::OpenReceiver() : LocalSocket::OpenSender();
+    }
     LinkResources resources = reclaimer_ ? reclaimer_->TakeResources() : LinkResources::Create();
-    if (auto link = CreateLink(*offer, message.local_address, std::move(resources), now))
+    if (auto link = CreateLink(*offer, message.local_address, doorbell_socket_.address().name,
+                               std::move(resources), now))
       AddLink(std::move(link));
   }
 }
@@ -286,9 +287,15 @@ bool LinkTable::CheckLink(Link& link, TimePoint now) {
            now >= link.creation_time + kMinLifetime;
   }
   // A reader that is only slow keeps its ring, because UDP would slow it further.
-  if (link.state == Link::State::kOpen && link.checked_unread_count > 0 &&
-      !link.writer.IsConsumed(link.checked_write_count - link.checked_unread_count + 1)) {
+  if (link.state != Link::State::kOpen || link.checked_unread_count == 0 ||
+      link.writer.IsConsumed(link.checked_write_count - link.checked_unread_count + 1)) {
+    link.reader_progress_time = now;
+  } else if (now >= link.reader_progress_time + kStallTimeout ||
+             !IsLocalNameBound(link.peer_name)) {
     link.state = Link::State::kStalled;
+  } else if (link.doorbell_address.name == 0) {
+    // A UDP doorbell may have been dropped.
+    SendDoorbell(link);
   }
   link.checked_unread_count = link.writer.CountUnreadFrames();
   const uint64_t checked_count = link.checked_read_count + link.checked_write_count;

@@ -29,11 +29,13 @@ class LinkTable {
   static constexpr uint32_t kMaxLinkCount = 8192;
   static constexpr uint32_t kMaxLinksPerTenant = 256;
   static constexpr uint32_t kMaxAgentLinksPerUser = 2048;
-  // A reader that consumes none of its frames from one check to the next stalls its link, and a
-  // switch stops polling a link that was idle for as long.
+  // A reader that consumes none of its frames from one check to the next stalls its link, unless it
+  // is known to be alive. A switch stops polling a link that was idle for as long.
   static constexpr Duration kCheckInterval = std::chrono::milliseconds(50);
-  // After a longer pause the peer may have been killed and replaced, so the next datagram goes by
-  // UDP.
+  // For a reader that is alive.
+  static constexpr Duration kStallTimeout = std::chrono::seconds(1);
+  // After a longer pause the peer may have been killed and replaced, so the next send asks the
+  // kernel.
   static constexpr Duration kSilenceBeforeProbe = std::chrono::milliseconds(50);
   // This also removes the links of a killed peer.
   static constexpr Duration kIdleTimeout = std::chrono::seconds(10);

@@ -70,6 +70,12 @@ uint64_t GenerateSecret() {
   return secret;
 }
 
+bool IsLocalNameBound(uint64_t name) {
+  static const int kDescriptor = socket(AF_UNIX, SOCK_DGRAM | SOCK_CLOEXEC, 0);
+  SocketName socket_name({.name = name});
+  return name != 0 && connect(kDescriptor, socket_name.get(), socket_name.size) == 0;
+}
+
 LocalSocket LocalSocket::OpenSender() {
   LocalSocket result;
   result.descriptor_ =

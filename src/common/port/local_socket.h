@@ -21,6 +21,10 @@ struct LocalAddress {
   bool operator==(const LocalAddress&) const = default;
 };
 
+// Returns whether a socket has LocalAddress::name `name`, and so whether its process is alive. Does
+// not wake that process.
+bool IsLocalNameBound(uint64_t name);
+
 // Accompanies the descriptor of a link's memory.
 struct LinkDescription {
   // Of the offer.
@@ -29,6 +33,8 @@ struct LinkDescription {
   uint32_t tenant_id = 0;
   // Whether the acceptor may write too.
   uint32_t is_duplex = 0;
+  // For IsLocalNameBound. 0: none.
+  uint64_t offerer_name = 0;
 };
 
 struct ReceivedLink {
