@@ -114,6 +114,8 @@ struct SwitchInfo {
   SwitchCondition condition = SwitchCondition::kUnknown;
   // It was added, and has not received its share of the allocations yet.
   bool filling = false;
+  // User and system time of the switch process, as of its last report.
+  double cpu_seconds = 0;
 };
 
 struct SwitchTotals {

@@ -231,7 +231,7 @@ TEST_F(RunningFleetTest, SplitsLoadBetweenShardsAndCleansUp) {
 
 TEST_F(RunningFleetTest, ChecksTheAnswersOfBackendsOnAnotherShard) {
   const std::string workload = R"(
-    duration_s = 1
+    duration_s = 2
     tenants = { count = 12, mix = { cache = 1, load_balancer = 1 }, target_utilization = 0.2 }
     traffic = { rate_per_switch = 500, clients_per_tenant = 2, write_fraction = 0.3 }
     churn = { rate = 20, mix = { join = 1, leave = 1 } }
@@ -248,6 +248,11 @@ TEST_F(RunningFleetTest, ChecksTheAnswersOfBackendsOnAnotherShard) {
     EXPECT_EQ(result.report["capsules"]["timeout"], 0);
     EXPECT_GT(result.report["capsules"]["verified"], 500);
     EXPECT_GT(result.report["changes"]["join"]["completed"], 0);
+    const double switch_cpu_s = result.report["resources"]["switch"]["cpu_s"];
+    const double agent_cpu_s = result.report["resources"]["agent"]["cpu_s"];
+    EXPECT_NEAR(result.report["verified_per_switch_cpu_s"],
+                result.report["capsules"]["verified"].get<double>() / (switch_cpu_s + agent_cpu_s),
+                1);
   }
   EXPECT_THAT(StartBench("", "0/2", arguments).get().output,
               testing::HasSubstr("needs traffic.clients_per_tenant"));

@@ -150,6 +150,7 @@ proto::SwitchStatus DescribeSwitch(CellState& state, const proto::SwitchRecord& 
   status.set_packets_per_s(traffic.packets_per_s.value_or(0));
   *status.mutable_counters() = traffic.counters;
   *status.mutable_residence_counts() = traffic.residence_counts;
+  status.set_cpu_seconds(traffic.cpu_seconds);
   status.set_certificate_expiry_unix_s(traffic.certificate_expiry_unix_s);
   status.set_drain_blocked_reason(std::move(drain_blocked_reason));
   status.set_condition(ClassifySwitch(status, is_silent));

@@ -61,6 +61,7 @@ void Traffic::AddSwitchSample(TimePoint now, uint64_t sample_generation,
   AddSample(now, sample_generation, report.counters(), share);
   residence_counts = report.residence_counts();
   certificate_expiry_unix_s = report.certificate_expiry_unix_s();
+  cpu_seconds = report.cpu_seconds();
   has_delays = report.delayed_fraction() >= kSaturatedDelayedFraction;
   const bool is_saturated = share >= (has_delays ? kMinSaturatedCoreShare : kSaturatedCoreShare);
   saturated_report_count = is_saturated ? saturated_report_count + 1 : 0;

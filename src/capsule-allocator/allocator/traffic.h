@@ -17,6 +17,7 @@ struct Traffic {
   // Only of a switch.
   google::protobuf::RepeatedField<uint64_t> residence_counts;
   int64_t certificate_expiry_unix_s = 0;
+  double cpu_seconds = 0;
   bool has_delays = false;
   // Of the last reports in a row.
   uint32_t saturated_report_count = 0;

@@ -9,6 +9,7 @@ capsule_add_library(capsule_loadgen
           counter_drivers.cc environment.cc faults.cc final_checks.cc population.cc
           population_workers.cc
           process_exchange.cc rebalancer.cc report.cc report_text.cc request_engine.cc
-          residence.cc sizing.cc socket_group.cc tenant_processes.cc tenant_session.cc worker.cc
+          residence.cc resource_usage.cc
+          sizing.cc socket_group.cc tenant_processes.cc tenant_session.cc worker.cc
   DEPENDS capsule_loadgen_core capsule_client capsule_launcher capsule_services
           nlohmann_json::nlohmann_json)

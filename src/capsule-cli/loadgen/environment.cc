@@ -13,18 +13,6 @@
 namespace capsule::loadgen {
 namespace {
 
-// All zero for a process that does not exist.
-ResourceUsage ReadResourceUsage(pid_t pid) {
-  clockid_t clock = 0;
-  timespec time = {};
-  if (pid == 0 || clock_getcpuclockid(pid, &clock) != 0) return {};
-  clock_gettime(clock, &time);
-  uint64_t total_pages = 0;
-  uint64_t resident_pages = 0;
-  std::ifstream(fmt::format("/proc/{}/statm", pid)) >> total_pages >> resident_pages;
-  return {time.tv_sec + time.tv_nsec / 1e9, resident_pages * sysconf(_SC_PAGESIZE)};
-}
-
 // The source address of the route to `destination`. Sends nothing.
 absl::StatusOr<uint32_t> FindLocalIp(const std::string& destination) {
   CAPSULE_ASSIGN_OR_RETURN(const Address address, Address::Parse(destination));
@@ -61,7 +49,7 @@ absl::StatusOr<std::unique_ptr<LocalCluster>> StartCluster(const Workload& workl
 }
 
 absl::Status FindShare(const EnvironmentOptions& options, Environment& environment) {
-  CAPSULE_ASSIGN_OR_RETURN(const auto client, Client::Connect(environment.client_options));
+  CAPSULE_ASSIGN_OR_RETURN(auto client, Client::Connect(environment.client_options));
   CAPSULE_ASSIGN_OR_RETURN(const FleetInfo fleet, client->GetFleetStatus());
   // With uses_all_racks, each switch counts as a rack.
   std::map<uint32_t, std::vector<SwitchRegistration>> racks;
@@ -93,6 +81,8 @@ absl::Status FindShare(const EnvironmentOptions& options, Environment& environme
     share.hosted_tenant_prefix = make_prefix(options.shard_index + options.shard_count - 1);
   }
   CAPSULE_ASSIGN_OR_RETURN(share.local_ip, FindLocalIp(share.switches.front().data_address));
+  if (options.running_fleet && !options.process_index)
+    environment.fleet_usage = std::make_unique<FleetUsage>(std::move(client), share.switches);
   return absl::OkStatus();
 }
 
@@ -162,6 +152,7 @@ ResourceSample Environment::SampleResources(std::span<const pid_t> tenant_pids) 
     sample[kind].resident_bytes += usage.resident_bytes;
   };
   for (const pid_t pid : tenant_pids) add("generator", ReadResourceUsage(pid));
+  if (fleet_usage) sample.merge(fleet_usage->TakeSample());
   if (!cluster) return sample;
   for (const NodeStatus& status : cluster->ListNodes()) {
     add(status.node.role == NodeRole::kSwitch ? "switch" : "allocator",

@@ -11,6 +11,7 @@
 #include "launcher/local_cluster.h"
 #include "loadgen/population.h"
 #include "loadgen/report.h"
+#include "loadgen/resource_usage.h"
 #include "loadgen/thread_plan.h"
 #include "loadgen/workload.h"
 
@@ -50,6 +51,8 @@ struct Environment {
 
   // Null for a running fleet.
   std::unique_ptr<LocalCluster> cluster;
+  // Null for a local cluster, and in a tenant process.
+  std::unique_ptr<FleetUsage> fleet_usage;
   ClientOptions client_options;
   ThreadPlan threads;
   // For the generator: those of its client, of its workers and of a flood, in that order.

@@ -99,6 +99,7 @@ Json DescribeGaps(const GapMaxima& maxima_ns) {
 Json DescribeResources(const std::array<ResourceSample, 3>& samples) {
   Json json;
   for (const auto& [kind, end] : samples[2]) {
+    if (!samples[0].contains(kind) || !samples[1].contains(kind)) continue;
     const auto to_mebibytes = [](const ResourceUsage& usage) {
       return RoundTo(usage.resident_bytes / 1048576.0, 10);
     };
@@ -179,10 +180,12 @@ Json BuildReport(const RunState& state, const Measurements& measurements) {
   report.update(DescribeTraffic(traffic, workload.duration_s));
   report["switch_residence_p99_us"] = RoundTo(measurements.residence_p99s_us.back(), 10);
   const Json resources = DescribeResources(measurements.resources);
+  const double cpu_seconds = resources.value("/switch/cpu_s"_json_pointer, 0.0) +
+                             resources.value("/agent/cpu_s"_json_pointer, 0.0);
   report["verified_per_switch_cpu_s"] =
-      resources.contains("switch") ? Json(std::round(Divide(traffic[CapsuleResult::kVerified],
-                                                            resources["switch"]["cpu_s"])))
-                                   : Json();
+      resources.contains("switch")
+          ? Json(std::round(Divide(traffic[CapsuleResult::kVerified], cpu_seconds)))
+          : Json();
   // With those of the flooding tenant.
   report["wrong_answer_count"] = state.wrong_answers.GetCount();
   report["violation_count"] = state.violations.GetCount();

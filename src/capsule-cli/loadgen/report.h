@@ -24,7 +24,8 @@ struct ResourceUsage {
   uint64_t resident_bytes = 0;
 };
 
-// By kind: "generator", and with a local cluster "switch", "allocator" and "etcd".
+// By kind: "generator", "switch", and "allocator" and "etcd" of a local cluster or else "agent".
+// A running fleet that did not answer has only "generator".
 using ResourceSample = std::map<std::string, ResourceUsage>;
 
 struct Measurements {

@@ -79,7 +79,7 @@ std::string FormatDetails(const Json& report) {
   AddLine(text, "batching", fmt::format("{} capsules in each send", get("mean_batch")));
   if (!report["verified_per_switch_cpu_s"].is_null()) {
     AddLine(text, "efficiency",
-            fmt::format("{:.0f} verified for each CPU second of the switches",
+            fmt::format("{:.0f} verified for each CPU second of switches and agents",
                         get("verified_per_switch_cpu_s")));
   }
   if (report.contains("flood")) AddLine(text, "flood", FormatCounts(report["flood"]["capsules"]));

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <asio/post.hpp>
+#include <ctime>
 #include <utility>
 
 #include "base/status.h"
@@ -156,6 +157,7 @@ void SwitchNode::PublishTraffic(proto::Report& report) {
   report.mutable_residence_counts()->Assign(counts.begin(), counts.end());
   report.set_delayed_fraction(
       ComputeDelayedFraction(std::exchange(residence_counts_, counts), counts));
+  report.set_cpu_seconds(1.0 * std::clock() / CLOCKS_PER_SEC);
   report.set_certificate_expiry_unix_s(certificate_expiry_unix_s_);
   if (load_file_.is_open()) {
     WriteLoadSample(load_file_, report.switch_id(), {Clock::now(), report.counters().executed()});

@@ -214,7 +214,8 @@ SwitchInfo FromProto(const proto::SwitchStatus& status) {
           .drain_blocked_reason = status.drain_blocked_reason(),
           .residence_counts = CopyToVector(status.residence_counts()),
           .condition = static_cast<SwitchCondition>(status.condition()),
-          .filling = status.filling()};
+          .filling = status.filling(),
+          .cpu_seconds = status.cpu_seconds()};
 }
 
 FleetInfo FromProto(const proto::FleetStatus& status) {
