@@ -10,6 +10,13 @@ namespace {
 
 constexpr const char* kCorruptWriteError = "the origin received a write that was never sent";
 
+// Whether `status`, parsed from `completion`, is a well-formed error of the origin, such as that
+// for an expired lease.
+bool IsOriginError(const Completion& completion, const absl::Status& status) {
+  return completion.outcome == Outcome::kEndpointReplied &&
+         (absl::IsAborted(status) || absl::IsUnknown(status));
+}
+
 // Keeps the highest version written to each tracked key, and derives the value from it.
 class VersionStore : public services::CacheStore {
  public:
@@ -89,7 +96,10 @@ class CacheDriver : public Driver {
                   int64_t /*now_ns*/) override {
     if (operation.is_write) return CheckWrite(completion, operation);
     const absl::StatusOr<services::CacheRead> read = services::Cache::ParseRead(completion);
-    if (!read.ok()) return MakeJudgement("a read faulted or has a malformed reply");
+    if (!read.ok()) {
+      if (IsOriginError(completion, read.status())) return {Verdict::kDeclined};
+      return MakeJudgement("a read faulted or has a malformed reply");
+    }
     const Verdict verdict = read->hit ? Verdict::kCacheHit : Verdict::kCacheMiss;
     return MakeJudgement(model_.CheckRead(operation.key, operation.version, read->value),
                          completion.bypassed ? Verdict::kBypassed : verdict);
@@ -118,7 +128,7 @@ class CacheDriver : public Driver {
   Judgement CheckWrite(const Completion& completion, const Operation& operation) {
     if (completion.payload.ends_with(kCorruptWriteError)) return MakeJudgement(kCorruptWriteError);
     const absl::Status status = services::Cache::ParseWrite(completion);
-    if (absl::IsAborted(status)) return {Verdict::kDeclined};
+    if (IsOriginError(completion, status)) return {Verdict::kDeclined};
     if (!status.ok()) return MakeJudgement("a write faulted or has a malformed reply");
     model_.AcknowledgeWrite(operation.key, operation.version);
     return {Verdict::kCorrect};
