@@ -119,4 +119,32 @@ The costs:
 Narrow shapes keep the repeat window. They have no chunks to place, and their origin would touch two more cache lines
 for each miss.
 
-At 262,144 words even the static choice reaches only 0.68 to 0.72, so there 70% is out of reach.
+## Distance from the optimum
+
+`cache-size-study` also computes the best static choice of items. Seeds 1, 2 and 3:
+
+| Words | Measured | Optimum |
+|---|---|---|
+| 1,245,312 | 0.737, 0.753, 0.708 | 0.825, 0.839, 0.795 |
+| 622,720 | 0.699, 0.711, 0.669 | 0.772, 0.786, 0.742 |
+| 262,144 | 0.640, 0.659, 0.614 | 0.706, 0.720, 0.676 |
+
+So at 262,144 words, 70% is out of reach. A throwaway model around the production planner looked for a cheap part of the
+gap. Means of three seeds at 622,720 words, where the optimum is 0.767:
+
+| Change, by itself | Reads 0.6 to 0.9 M | 5.7 to 6 M | The 0.3 M after all hot keys change |
+|---|---|---|---|
+| None | 0.693 | 0.711 | 0.536 |
+| 128 positions instead of 32 | 0.694 | 0.712 | 0.536 |
+| Require 1.5 times the victims' reads | 0.695 | 0.719 | 0.518 |
+| Halve the counts twice as often | 0.693 | 0.710 | 0.558 |
+| Charge an eviction with 0.3 of the victim's other rows | 0.694 | 0.716 | 0.522 |
+| Let a key displace chunks that can move elsewhere | 0.696 | 0.707 | 0.553 |
+| Count every hit | 0.697 | 0.710 | 0.556 |
+| Fill on the miss that admits | 0.706 | 0.721 | 0.547 |
+| Choose by the counts of 0.75 M reads, without collisions | 0.754 | | |
+
+Most of the gap is collisions: a key has one first row, and a second choice would cost a round trip, because a hit uses all
+20 stages. Filling on the admitting miss needs a lease that the read does not have. The ratio of 1.5 with faster halving
+was built. It gained 0.000 to 0.003 in the mean for the three sizes and lost 0.009 after a change of hot keys in the largest
+cache, so it was dropped.

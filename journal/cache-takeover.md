@@ -53,5 +53,45 @@ lease. Its length is both the outage that reads survive and the wait of a succes
 The costs: four capsules a second for each origin, and reads fail when the switch and the allocator quorum are both
 gone for over 5 s.
 
-The slots also limit an origin to 61 writes for each round trip. Between machines with round trips of 4 to 8 ms, writes
-queued from about 15,000 a second. A control table that grows with the cache would raise that, and is not built.
+## More writes than slots
+
+With a slot for each write, an origin applied 61 writes for each round trip. Between machines, 4 to 8 ms apart, writes
+queued from about 15,000 a second, and their p99 was 470 to 930 ms.
+
+| Option | Verdict |
+|---|---|
+| A larger control table | Moves the limit, costs every cache memory, and a takeover swaps each word twice |
+| A bitmap of key groups in each slot | A bit that is cleared races with a write that found it set, so it needs two banks |
+| The last free slot registers every key | Chosen |
+
+All users of that slot send the same compare-and-swap, which succeeds if it finds the old or the new word. A successor
+changes the word as it changes any other, so each write is still fenced by its own capsule. The slot is reused only after
+its last user has finished. No program and nothing in a read changes. A write that finds the channel congested now waits
+for the origin's next completion instead of aborting.
+
+Open-loop writes for 3 s through the tests' simulated switch, with 2.5 ms on each of a write's four hops and a timeout of
+1 s. Latencies omit the first second. One run on a busy machine:
+
+| Writes/s | A slot for each write: succeeded | p50, p99 in ms | Shared slot: succeeded | p50, p99 in ms |
+|---|---|---|---|---|
+| 5,000 | 100% | 11, 17 | 100% | 11, 15 |
+| 15,000 | 39% | 848, 995 | 100% | 12, 29 |
+| 30,000 | 9% | | 100% | 18, 96 |
+| 100,000 | 3% | | 100% | 14, 36 |
+
+## Registrations that never end
+
+A killed origin clears no slot, and the default store cannot fence. So its last keys, usually the hottest, stayed uncached
+for good, and the shared slot would have extended that to all keys. Each inherited slot was also polled four times a
+second, up to 428 capsules a second of the tenant's rate limit.
+
+The digests are exact without any registration, so a successor now waits only 5.6 s, then fills those keys with digests,
+and polls one slot at a time. The wait remains because a write that lands within it is visible at once, while a later one
+shows only when the row is replaced.
+
+Digests had a cost too: a key without one needed an invalidation and a second store read, which doubled the store's load
+for cold keys. The origin now knows which keys it has never filled, from a hash map that overflows into a Bloom filter, and
+answers those at once.
+
+A store write that returns a timeout can land later too, which the interface forbade and no database client can promise. Its
+key now gets digests as well. That knowledge does not pass to a successor.

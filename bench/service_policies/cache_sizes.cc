@@ -3,7 +3,9 @@
 // journal/cache-protocol.md.
 #include <fmt/core.h>
 
+#include <algorithm>
 #include <cmath>
+#include <numeric>
 #include <random>
 #include <vector>
 
@@ -11,6 +13,7 @@
 #include "capsule/client.h"
 #include "capsule/services/cache.h"
 #include "capsule/services/cache_origin.h"
+#include "services/cache_chunks.h"
 
 namespace capsule::services {
 namespace {
@@ -41,6 +44,22 @@ std::vector<Item> MakeItems(std::mt19937_64& random) {
     while (items[rank].value.size() < value_size) items[rank].value += static_cast<char>(random());
   }
   return items;
+}
+
+// The share of all reads that hit if `row_count` rows hold, without collisions, the items with the
+// most reads for each row. `weights` are the items' read rates.
+double ComputeOptimalHitRatio(const std::vector<Item>& items, const std::vector<double>& weights,
+                              uint32_t row_count) {
+  std::vector<double> row_weights;
+  for (size_t rank = 0; rank < items.size(); ++rank) {
+    if (items[rank].value.empty()) continue;
+    const uint32_t item_row_count = CountItemRows(items[rank].value.size());
+    row_weights.insert(row_weights.end(), item_row_count, weights[rank] / item_row_count);
+  }
+  std::ranges::sort(row_weights, std::greater());
+  row_weights.resize(row_count);
+  return std::reduce(row_weights.begin(), row_weights.end()) /
+         std::reduce(weights.begin(), weights.end());
 }
 
 // Reads every item of `trace`. Returns the number of capsules.
@@ -117,7 +136,8 @@ void Run(const std::string& tenant, uint64_t word_count, uint32_t repeat_window,
     if (interval + 1 != kIntervalCount) continue;
     fmt::print(" {:.3f} | {:.2f} |", hit_count / kReadsPerInterval, capsule_count / read_count);
   }
-  fmt::print("\n");
+  const uint32_t row_count = allocation.GetInfo().spec.tables.back().row_count;
+  fmt::print(" {:.3f} |\n", ComputeOptimalHitRatio(items, weights, row_count));
   client->DeleteAllocation(allocation.GetId()).IgnoreError();
 }
 
@@ -131,8 +151,8 @@ int main(int argc, char** argv) {
                "REPEAT_WINDOW 0 is the default. TENANT needs a rate limit that does not throttle. "
                "Prints the arguments, the hit "
                "ratio in three intervals, that of the last with values over 1,024 bytes counted as "
-               "misses, the capsules for each read, and the hit ratio in three intervals with "
-               "other hot keys.\n");
+               "misses, the capsules for each read, the hit ratio in three intervals with "
+               "other hot keys, and the optimum with values over 1,024 bytes counted as misses.\n");
     return 2;
   }
   capsule::services::Run(argv[1], std::stoull(argv[2]), std::stoul(argv[3]), std::stoull(argv[4]));

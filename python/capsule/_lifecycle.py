@@ -97,7 +97,7 @@ class CacheServer(_native.CacheServer):
         None, and `set_with_ttl(key, value, seconds)`. The switch serves no value for longer than
         `max_age` seconds.
 
-        Keys that a killed origin was writing are not cached until the store's optional
+        Keys that a killed origin was writing are not cached for 5.6 s, or until the optional
         `fence_earlier_origins()` returns True, which says that those writes cannot take effect.
         """
         self._serve(allocation, store, max_age)

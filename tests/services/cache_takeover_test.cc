@@ -5,6 +5,7 @@
 #include "base/status.h"
 #include "services/cache_control.h"
 #include "services/cache_fixture.h"
+#include "services/cache_value_digests.h"
 
 namespace capsule::services {
 namespace {
@@ -22,6 +23,14 @@ class BlockingStore : public MemoryStore {
 
   absl::Notification entered;
   absl::Notification released;
+};
+
+// Its write times out. The test applies the write later.
+class TimeoutStore : public HistoryStore {
+ public:
+  absl::Status Write(std::string_view /*key*/, std::optional<std::string_view> /*value*/) override {
+    return absl::DeadlineExceededError("the database did not answer");
+  }
 };
 
 class FencingStore : public HistoryStore {
@@ -59,6 +68,35 @@ class CacheTakeoverTest : public CacheTest {
 
   void ExpectMisses(const std::string& key, const std::optional<std::string>& expected) {
     for (int iteration = 0; iteration < 20; ++iteration) EXPECT_FALSE(Read(key, expected));
+  }
+
+  std::optional<std::string> ReadDirectly(const Allocation& allocation, std::string_view key) {
+    const CachePrograms& programs = CachePrograms::Get(GetParam());
+    CacheCapsule read =
+        programs.MakeRead(programs.EncodeKey(key, 0), "", ReadMode::kHead, Admission::kNone);
+    read.bypass = Bypass::kAlways;
+    return std::optional<std::string>(
+        Cache::ParseRead(read.Call(*channel_, allocation)).value().value);
+  }
+
+  // Gives the origin writes of the keys "0", "1" and so on, and counts the switch's
+  // acknowledgements, none of which the origin has seen.
+  size_t RegisterWrites(ManualOrigin& manual, size_t write_count) {
+    size_t acknowledgement_count = 0;
+    for (size_t index = 0; index < write_count; ++index) {
+      EXPECT_OK(manual.cache.SubmitWrite(*write_channel_, std::to_string(index), "new", 0));
+    }
+    size_t forward_count = 0;
+    EXPECT_TRUE(WaitUntil([&] {
+      write_channel_->Poll();
+      for (const Forward& forward : manual.endpoint->Poll()) {
+        manual.origin->HandleForward(forward, *manual.endpoint, *manual.channel);
+        ++forward_count;
+      }
+      acknowledgement_count += std::ranges::count_if(manual.channel->Poll(), &Completion::IsOk);
+      return forward_count == write_count && manual.channel->GetPendingCount() == 0;
+    }));
+    return acknowledgement_count;
   }
 
   Word GetControlWord(uint32_t index) { return switch_.TakeSnapshot().arrays[0][index]; }
@@ -113,11 +151,7 @@ TEST_P(CacheTakeoverTest, WriteWhoseRegistrationIsLostStaysLinearizable) {
   ASSERT_OK(store_->Write("other", "new"));
 
   // Once one read has returned a late write's value, every read does.
-  const CachePrograms& programs = CachePrograms::Get(GetParam());
-  CacheCapsule read =
-      programs.MakeRead(programs.EncodeKey("other", 0), "", ReadMode::kHead, Admission::kNone);
-  read.bypass = Bypass::kAlways;
-  EXPECT_EQ(Cache::ParseRead(read.Call(*channel_, switch_.allocation())).value().value, "new");
+  EXPECT_EQ(ReadDirectly(switch_.allocation(), "other"), "new");
   Read("other", "new");
 
   blocking_store_->released.Notify();
@@ -171,6 +205,93 @@ TEST_P(CacheTakeoverTest, StoreReleasesTheKeysOfAKilledOrigin) {
   EXPECT_GE(server->GetCounters(manual.simulated.allocation().GetId()).takeover_reads, 20);
   store->is_fenced = true;
   ReadUntilHit("k", std::nullopt);
+}
+
+// Of 50 writes each has a slot of its own, and of 200 most share one.
+TEST_P(CacheTakeoverTest, KeysOfKilledOriginsAreCachedAgainAndStayLinearizable) {
+  for (const size_t write_count : {50, 200}) {
+    HistoryStore store;
+    ManualOrigin manual(GetParam(), store);
+    const Allocation& allocation = manual.simulated.allocation();
+    for (int round = 0; round < 2; ++round) {
+      manual.origin = manual.Open(store);
+      ASSERT_EQ(RegisterWrites(manual, write_count >> round), write_count >> round);
+    }
+    const Address address = manual.endpoint->GetAddress();
+    manual.endpoint.reset();
+
+    const auto successor_store = std::make_shared<HistoryStore>();
+    const auto server = CacheServer::Start(address).value();
+    ASSERT_OK(server->Serve(allocation, successor_store));
+    cache_ = Cache::Open(allocation, {.admission_probability = 1}).value();
+    const std::string key = std::to_string(write_count - 1);
+    ExpectMisses(key, std::nullopt);
+    manual.simulated.AdvanceTime(std::chrono::seconds(6));
+    ReadUntilHit(key, std::nullopt);
+    ASSERT_OK(successor_store->Write(key, "new"));
+    EXPECT_EQ(ReadDirectly(allocation, key), "new");
+    Read(key, "new");
+
+    // A key that was never filled needs no invalidation, so it needs no switch.
+    manual.simulated.LoseContents();
+    EXPECT_EQ(ReadDirectly(allocation, "0"), std::nullopt);
+  }
+}
+
+TEST_P(CacheTakeoverTest, WriteThatTakesEffectAfterItsErrorStaysLinearizable) {
+  const auto store = std::make_shared<TimeoutStore>();
+  ASSERT_OK(server_->Serve(switch_.allocation(), store));
+  EXPECT_FALSE(cache_.Put(*channel_, "k", "new").ok());
+  ReadUntilHit("k", std::nullopt);
+  ASSERT_OK(store->HistoryStore::Write("k", "new"));
+  EXPECT_EQ(ReadDirectly(switch_.allocation(), "k"), "new");
+  Read("k", "new");
+}
+
+TEST_P(CacheTakeoverTest, SuccessorFencesASlotThatWritesShare) {
+  ManualOrigin manual(GetParam(), *store_);
+  ASSERT_EQ(RegisterWrites(manual, 200), 200);
+  manual.origin->HandleForward(manual.ReceiveWrite(*channel_, "applied"), *manual.endpoint,
+                               *manual.channel);
+  const Completion acknowledgement = manual.channel->Poll(std::chrono::seconds(5))[0];
+  // The origin's owner checks stay in this channel, so only the slot can reveal the successor.
+  const auto unused_channel = Channel::Open().value();
+  manual.origin->HandleCompletion(acknowledgement, *manual.endpoint, *unused_channel);
+  EXPECT_EQ(store_->GetVersion("k"), 1);
+
+  const Forward forward = manual.ReceiveWrite(*channel_, "fenced");
+  const std::unique_ptr<CacheOrigin> successor = manual.Open(*store_);
+  manual.origin->HandleForward(forward, *manual.endpoint, *manual.channel);
+  ASSERT_EQ(manual.channel->GetPendingCount(), 1);
+  manual.HandleInvalidation();
+  EXPECT_EQ(store_->GetVersion("k"), 1);
+}
+
+TEST_P(CacheTakeoverTest, WritesWaitWhileTheChannelOfTheOriginIsFull) {
+  constexpr size_t kWriteCount = 100;
+  ManualOrigin manual(GetParam(), *store_);
+  const auto channel = Channel::Open({.max_pending = 8}).value();
+  for (size_t index = 0; index < kWriteCount; ++index) {
+    manual.origin->HandleForward(manual.ReceiveWrite(*write_channel_, "v"), *manual.endpoint,
+                                 *channel);
+  }
+  while (channel->GetPendingCount() > 0) {
+    for (const Completion& completion : channel->Poll(std::chrono::seconds(5))) {
+      manual.origin->HandleCompletion(completion, *manual.endpoint, *channel);
+    }
+  }
+  EXPECT_EQ(store_->GetVersion("k"), kWriteCount);
+}
+
+TEST(ValueDigestsTest, ForgottenKeyMayDiffer) {
+  const auto make_key = [](size_t index) { return CacheKey::Encode(std::to_string(index), 2, 0); };
+  ValueDigests digests;
+  for (size_t index = 0; index <= ValueDigests::kMaxDigestCount; ++index) {
+    digests.Insert(make_key(index), "old");
+  }
+  EXPECT_TRUE(digests.MayDiffer(make_key(0), "new"));
+  EXPECT_TRUE(digests.MayDiffer(make_key(ValueDigests::kMaxDigestCount), "new"));
+  EXPECT_FALSE(digests.MayDiffer(make_key(ValueDigests::kMaxDigestCount), "old"));
 }
 
 TEST_P(CacheTakeoverTest, WritesSucceedAfterDeadOriginsHaveTakenEverySlot) {

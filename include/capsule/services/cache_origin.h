@@ -33,8 +33,8 @@ class CacheStore {
   // Returns nothing when the key does not exist. The view must stay valid until the next read or
   // write.
   virtual absl::StatusOr<std::optional<std::string_view>> Read(std::string_view key) = 0;
-  // An absent `value` deletes the key. The write must not take effect after the call has returned,
-  // even with an error. Concurrent writes to one key arrive in any order.
+  // An absent `value` deletes the key. After an error, such as a timeout, the write may still take
+  // effect until this origin is replaced. Concurrent writes to one key arrive in any order.
   virtual absl::Status Write(std::string_view key, std::optional<std::string_view> value) = 0;
 
   // A store whose keys expire overrides these two.
@@ -45,10 +45,9 @@ class CacheStore {
   virtual absl::Status WriteWithTtl(std::string_view key, std::string_view value,
                                     std::chrono::milliseconds ttl);
 
-  // Returns true once no write that an earlier origin began can still take effect, for example
-  // after closing that origin's database connections. After an origin has died, its successor calls
-  // this periodically, and until then does not cache the keys that were being written. The default
-  // returns false.
+  // Returns true once no write of an earlier origin can take effect any more, for example after
+  // revoking that origin's access and closing its database connections. After an origin has died,
+  // its successor calls this periodically. docs/cache.md gives the cost of the default, false.
   virtual bool FenceEarlierOrigins();
 };
 

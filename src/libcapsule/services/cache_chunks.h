@@ -21,6 +21,10 @@ constexpr uint32_t CountChunks(size_t value_size) {
   return (value_size - kHeadValueBytes + kMaxCacheRowBytes - 1) / kMaxCacheRowBytes;
 }
 
+constexpr uint8_t CountItemRows(size_t value_size) {
+  return value_size <= kMaxCacheRowBytes ? 1 : 1 + CountChunks(value_size);
+}
+
 constexpr size_t GetChunkOffset(uint32_t index) {
   return kHeadValueBytes + size_t{index} * kMaxCacheRowBytes;
 }

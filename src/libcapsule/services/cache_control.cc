@@ -121,8 +121,9 @@ class TakeoverRun {
                            absl::FunctionRef<Word(uint32_t, Word)> update) {
     std::vector<uint32_t> indexes(end_index - begin_index);
     std::iota(indexes.begin(), indexes.end(), begin_index);
-    const TimePoint deadline = Clock::now() + kCacheControlTimeout;
+    TimePoint deadline = Clock::now() + kCacheControlTimeout;
     while (!indexes.empty()) {
+      const size_t remaining_count = indexes.size();
       std::erase_if(indexes, [&](uint32_t index) {
         return MakeControlSwap({index, words_[index], update(index, words_[index])})
             .Submit(channel_, allocation_, index);
@@ -140,6 +141,8 @@ class TakeoverRun {
           indexes.push_back(index);
         }
       }
+      // Under a rate limit, all words together may take longer than one timeout.
+      if (indexes.size() < remaining_count) deadline = Clock::now() + kCacheControlTimeout;
       if (failure) CAPSULE_RETURN_IF_ERROR(WaitForRetry(*failure, deadline));
       // A word that a successor wrote must never become the expected value of a swap.
       CAPSULE_RETURN_IF_ERROR(CheckOwnership());

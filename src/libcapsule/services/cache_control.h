@@ -34,12 +34,16 @@ enum ControlIndex : uint8_t {
 inline constexpr Word kReleasedBit = Word{1} << 63;
 inline constexpr Word kAllWritesRegistered = 1;
 
-// A slot registers one write: [kInheritedBit, a sequence number, the key's fingerprint or 0]. A new
+// A slot registers a write: [kInheritedBit, a sequence number, the key's fingerprint or 0]. A new
 // origin changes every slot, after which its predecessor can register nothing.
 inline constexpr Word kInheritedBit = Word{1} << 63;
 inline constexpr Word kFingerprintMask = 0xffffff;
+// Matches every key, so any number of writes can share its slot.
+inline constexpr Word kWildcardFingerprint = kFingerprintMask;
 
-constexpr Word ComputeFingerprint(Word key_hash) { return std::max<Word>(key_hash >> 40, 1); }
+constexpr Word ComputeFingerprint(Word key_hash) {
+  return std::clamp<Word>(key_hash >> 40, 1, kWildcardFingerprint - 1);
+}
 constexpr Word MakeSlotWord(Word sequence, Word fingerprint) {
   return (sequence * (kFingerprintMask + 1) & ~kInheritedBit) | fingerprint;
 }

@@ -31,8 +31,8 @@ absl::Status MakeLeaseError() {
 }  // namespace
 
 // Follows the two rules of cache_protocol.h. A write of an earlier origin can change the store at
-// any time, so its key is not filled. If its key is unknown, a value is returned only once the
-// switch is known to hold no other, and that origin invalidates again before it replies.
+// any time, so its key is not filled. If it is overdue or its key is unknown, a value is returned
+// only once the switch holds no other, and that origin invalidates again before it replies.
 class alignas(64) CacheOrigin::Impl {
  public:
   Impl(Allocation allocation, const CacheShape& shape, Takeover takeover, CacheStore& store,
@@ -97,6 +97,9 @@ class alignas(64) CacheOrigin::Impl {
     if (words.empty() || counters_.reads % kReadsPerMaintenanceCheck == 0) {
       Maintain(Clock::now(), channel);
     }
+    if (ownership_.has_earlier_writes() && !words.empty()) {
+      ownership_.ObserveSwitchTime(std::chrono::microseconds(words[kMissTime]));
+    }
     // A read with this origin's generation began before a successor's takeover ended.
     const bool is_fenced = ownership_.is_replaced() &&
                            (words.empty() || words[kMissGeneration] != ownership_.generation());
@@ -118,7 +121,7 @@ class alignas(64) CacheOrigin::Impl {
   // Call after reading `value` from the store.
   bool MayReturn(const CacheKey& key, std::optional<std::string_view> value) const {
     return ownership_.HoldsLease(Clock::now()) &&
-           (!ownership_.has_unregistered_writes() || value_digests_.Contains(key, value));
+           !(ownership_.NeedsValueDigest(key.hash) && value_digests_.MayDiffer(key, value));
   }
 
   // Returns whether the read succeeded. The caller then counts it in its class.
@@ -185,9 +188,7 @@ class alignas(64) CacheOrigin::Impl {
   // Why the row of `key`, which has `state`, must not be filled. Null if it may.
   Counter FindSkipReason(const CacheKey& key, Word state) {
     if (!IsLease(state)) return &CacheOriginCounters::unadmitted_reads;
-    if (ownership_.has_earlier_writes() && ownership_.HasEarlierWrite(key.hash)) {
-      return &CacheOriginCounters::takeover_reads;
-    }
+    if (ownership_.IsAwaitingEarlierWrite(key.hash)) return &CacheOriginCounters::takeover_reads;
     if (!operations_.ContainsKey(key.hash)) return nullptr;
     return &CacheOriginCounters::contended_reads;
   }
@@ -201,6 +202,7 @@ class alignas(64) CacheOrigin::Impl {
     const Word deadline = ownership_.generation() + time_us + lifetime.count();
     const uint32_t placement =
         planned_revision_ ? row_planner_.PlaceItem(key.hash, value.value_or("").size()) : 0;
+    if (ownership_.NeedsValueDigest(key.hash)) value_digests_.Insert(key, value);
     if (!programs_.SubmitFill(channel, ownership_.allocation(), key, lease, deadline, value,
                               placement, tag_prefix_ | kFillTag)) {
       return &CacheOriginCounters::failed_reads;
@@ -262,7 +264,7 @@ class alignas(64) CacheOrigin::Impl {
     }
   }
 
-  // Sends the operation's first invalidation. Returns false if it must wait for a slot.
+  // Sends the operation's first invalidation. Returns false if it must wait for a completion.
   bool RegisterOrAbort(uint32_t index, Endpoint& endpoint, Channel& channel) {
     const absl::StatusOr<std::optional<uint32_t>> slot_index = ownership_.AcquireSlot(channel);
     if (!slot_index.ok()) {
@@ -278,9 +280,8 @@ class alignas(64) CacheOrigin::Impl {
     if (!programs_.SubmitRegistration(channel, ownership_.allocation(), operation.key, swap,
                                       tag_prefix_ | index)) {
       ownership_.ReleaseSlot(operation.slot_index);
-      AbortOperation(index,
-                     absl::ResourceExhaustedError("the origin has too many pending capsules"),
-                     endpoint);
+      if (ownership_.HasPendingSwap()) return false;
+      AbortOperation(index, absl::ResourceExhaustedError("the origin's channel is full"), endpoint);
     }
     return true;
   }
@@ -301,6 +302,7 @@ class alignas(64) CacheOrigin::Impl {
                                channel)) {
       return waiting_indexes_.push_front(index);
     }
+    if (ownership_.has_earlier_writes()) value_digests_.Erase(operation.key);
     if (!operation.is_read) ApplyWrite(operation);
     ownership_.ReleaseSlot(operation.slot_index);
     const TimePoint now = Clock::now();
@@ -322,7 +324,8 @@ class alignas(64) CacheOrigin::Impl {
   Counter FillAfterInvalidation(Channel& channel, const Operation& operation,
                                 std::span<const Word> words,
                                 std::optional<std::string_view> value) {
-    if (ownership_.has_unregistered_writes()) value_digests_.Insert(operation.key, value);
+    if (ownership_.NeedsValueDigest(operation.key.hash))
+      value_digests_.Insert(operation.key, value);
     if (!FitsShape(value)) return &CacheOriginCounters::oversized_reads;
     if (const Counter counter = FindSkipReason(operation.key, words[kMissState])) return counter;
     return Fill(channel, operation.key, operation.key_text, words[kMissState], words[kMissTime],
@@ -345,7 +348,8 @@ class alignas(64) CacheOrigin::Impl {
     write.status = value && write.ttl.count() > 0
                        ? store_.WriteWithTtl(write.key_text, *value, write.ttl)
                        : store_.Write(write.key_text, value);
-    if (write.status.ok()) ++counters_.applied_writes;
+    if (!write.status.ok()) return ownership_.RecordFailedWrite(write.key.hash);
+    ++counters_.applied_writes;
   }
 
   // Invalidates until `completion` is an acknowledgement. A successor that did not find the write's
@@ -396,7 +400,7 @@ class alignas(64) CacheOrigin::Impl {
   std::optional<uint64_t> planned_revision_;
   CacheOperations operations_;
   RowPlanner row_planner_;
-  // Operations that wait for a slot.
+  // Operations that wait for a slot or for the channel.
   std::deque<uint32_t> waiting_indexes_;
   ValueDigests value_digests_;
   bool is_store_fenced_ = false;

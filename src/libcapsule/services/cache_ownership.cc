@@ -18,6 +18,9 @@ enum Tag : uint16_t {
   kIgnoredTag,
 };
 
+// Further failed writes add the wildcard.
+constexpr size_t kMaxOverdueFingerprintCount = 4096;
+
 }  // namespace
 
 absl::Status MakeReplacedError() {
@@ -41,7 +44,7 @@ CacheOwnership::CacheOwnership(Allocation allocation, Takeover takeover, uint64_
       takeover_(std::move(takeover)) {
   lease_->Renew(takeover_.lease_start_time);
   for (const ControlWord& word : std::exchange(takeover_.own_slots, {})) {
-    ReleaseSlot(slots_.size());
+    free_slot_indexes_.push_back(slots_.size());
     slots_.push_back({word.index, word.value});
   }
   UpdateHasEarlierWrites();
@@ -60,10 +63,36 @@ bool CacheOwnership::ObserveOtherGeneration(Word found, uint32_t epoch, Channel&
   return false;
 }
 
-bool CacheOwnership::HasEarlierWrite(Word key_hash) const {
+bool CacheOwnership::IsAwaitingEarlierWrite(Word key_hash) const {
+  if (!has_earlier_writes_ || has_wait_ended_) return false;
   return std::ranges::any_of(takeover_.inherited_slots, [&](const ControlWord& slot) {
-    return (slot.value & kFingerprintMask) == ComputeFingerprint(key_hash);
+    const Word fingerprint = slot.value & kFingerprintMask;
+    return fingerprint == ComputeFingerprint(key_hash) || fingerprint == kWildcardFingerprint;
   });
+}
+
+bool CacheOwnership::NeedsValueDigest(Word key_hash) const {
+  return has_earlier_writes_ && (takeover_.has_unregistered_writes ||
+                                 overdue_fingerprints_.contains(kWildcardFingerprint) ||
+                                 overdue_fingerprints_.contains(ComputeFingerprint(key_hash)));
+}
+
+void CacheOwnership::ObserveSwitchTime(std::chrono::microseconds switch_time) {
+  if (!first_switch_time_) first_switch_time_ = switch_time;
+  // The clock of a new epoch may be behind.
+  if (has_wait_ended_ || std::chrono::abs(switch_time - *first_switch_time_) <= kLeaseExpiryDelay) {
+    return;
+  }
+  has_wait_ended_ = true;
+  for (const ControlWord& slot : takeover_.inherited_slots) {
+    overdue_fingerprints_.insert(slot.value & kFingerprintMask);
+  }
+}
+
+void CacheOwnership::RecordFailedWrite(Word key_hash) {
+  const bool is_full = overdue_fingerprints_.size() >= kMaxOverdueFingerprintCount;
+  overdue_fingerprints_.insert(is_full ? kWildcardFingerprint : ComputeFingerprint(key_hash));
+  UpdateHasEarlierWrites();
 }
 
 void CacheOwnership::ForgetEarlierWrites(bool has_filled, Channel& channel) {
@@ -77,7 +106,8 @@ void CacheOwnership::ForgetEarlierWrites(bool has_filled, Channel& channel) {
 }
 
 void CacheOwnership::UpdateHasEarlierWrites() {
-  has_earlier_writes_ = takeover_.has_unregistered_writes || !takeover_.inherited_slots.empty();
+  has_earlier_writes_ = takeover_.has_unregistered_writes || !takeover_.inherited_slots.empty() ||
+                        !overdue_fingerprints_.empty();
 }
 
 absl::StatusOr<std::optional<uint32_t>> CacheOwnership::AcquireSlot(Channel& channel) {
@@ -86,8 +116,10 @@ absl::StatusOr<std::optional<uint32_t>> CacheOwnership::AcquireSlot(Channel& cha
   if (has_table && !free_slot_indexes_.empty()) {
     const uint32_t slot_index = free_slot_indexes_.back();
     free_slot_indexes_.pop_back();
+    if (free_slot_indexes_.empty() && !shared_slot_index_) shared_slot_index_ = slot_index;
     return slot_index;
   }
+  if (has_table && shared_slot_index_) return *shared_slot_index_;
   if (!has_table || !failed_slot_indexes_.empty()) {
     StartOwnerCheck(channel);
     if (!is_check_pending_) return MakeChannelFullError();
@@ -97,8 +129,11 @@ absl::StatusOr<std::optional<uint32_t>> CacheOwnership::AcquireSlot(Channel& cha
 
 ControlSwap CacheOwnership::ProposeSwap(uint32_t slot_index, Word fingerprint, TimePoint now) {
   Slot& slot = slots_[slot_index];
-  slot.proposed = MakeSlotWord(++slot_sequence_, fingerprint);
-  slot.proposal_time = now;
+  if (slot.user_count++ == 0) {
+    slot.proposed = MakeSlotWord(
+        ++slot_sequence_, slot_index == shared_slot_index_ ? kWildcardFingerprint : fingerprint);
+    slot.proposal_time = now;
+  }
   return {slot.index, slot.expected, slot.proposed};
 }
 
@@ -110,14 +145,25 @@ bool CacheOwnership::FinishSwap(uint32_t slot_index, Word found, uint32_t epoch,
   }
   Slot& slot = slots_[slot_index];
   if (epoch == epoch_ && (found == slot.expected || found == slot.proposed)) {
-    slot.expected = slot.proposed;
+    slot.is_confirmed = true;
     lease_->Renew(slot.proposal_time);
     return true;
   }
   slot.found = found;
-  failed_slot_indexes_.push_back(slot_index);
+  ReleaseSlot(slot_index);
   StartOwnerCheck(channel);
   return false;
+}
+
+void CacheOwnership::ReleaseSlot(uint32_t slot_index) {
+  Slot& slot = slots_[slot_index];
+  --slot.user_count;
+  if (slot_index == shared_slot_index_ && (slot.found || slot.user_count == 0)) {
+    shared_slot_index_.reset();
+  }
+  if (slot.user_count > 0) return;
+  if (std::exchange(slot.is_confirmed, false)) slot.expected = slot.proposed;
+  (slot.found ? failed_slot_indexes_ : free_slot_indexes_).push_back(slot_index);
 }
 
 bool CacheOwnership::SubmitSwap(const ControlSwap& swap, uint64_t tag, Channel& channel) {
@@ -135,20 +181,32 @@ bool CacheOwnership::Maintain(TimePoint now, Channel& channel) {
   RenewLeaseAtAllocator(now);
   if (allocation_.GetEpoch() != epoch_) return true;
   ClearFreeSlots(now, channel);
-  for (const ControlWord& slot : takeover_.inherited_slots) {
-    SubmitSwap({slot.index, 0, 0}, kInheritedSlotTag, channel);
-  }
+  PollInheritedSlots(now, channel);
   return true;
 }
 
+void CacheOwnership::PollInheritedSlots(TimePoint now, Channel& channel) {
+  std::span<ControlWord> slots = takeover_.inherited_slots;
+  // The slots of a killed origin stay, and polling all of them would use up a low rate limit.
+  if (!slots.empty() && now > takeover_.lease_start_time + kLeaseExpiryDelay) {
+    std::ranges::rotate(slots, slots.begin() + 1);
+    slots = slots.first(1);
+  }
+  for (const ControlWord& slot : slots) SubmitSwap({slot.index, 0, 0}, kInheritedSlotTag, channel);
+}
+
 void CacheOwnership::ClearFreeSlots(TimePoint now, Channel& channel) {
-  std::erase_if(free_slot_indexes_, [&](uint32_t slot_index) {
+  for (size_t position = free_slot_indexes_.size(); position-- > 0;) {
+    const uint32_t slot_index = free_slot_indexes_[position];
     const Slot& slot = slots_[slot_index];
     const bool is_clear = (slot.expected & kFingerprintMask) == 0 &&
                           (slot.proposed == 0 || slot.proposed == slot.expected);
-    return !is_clear &&
-           SubmitSwap(ProposeSwap(slot_index, 0, now), kFirstTag + slot_index, channel);
-  });
+    if (is_clear) continue;
+    std::erase(free_slot_indexes_, slot_index);
+    if (!SubmitSwap(ProposeSwap(slot_index, 0, now), kFirstTag + slot_index, channel)) {
+      ReleaseSlot(slot_index);
+    }
+  }
 }
 
 // Keeps reads working while the cache has no switch for long. A successor at another address gets
@@ -194,8 +252,9 @@ absl::Status CacheOwnership::FinishOwnerCheck(Word owner, uint32_t epoch, Channe
   }
   lease_->Renew(check_time_);
   for (const uint32_t slot_index : std::span(failed_slot_indexes_).first(checked_slot_count_)) {
-    slots_[slot_index].expected = slots_[slot_index].found;
-    ReleaseSlot(slot_index);
+    Slot& slot = slots_[slot_index];
+    slot.expected = *std::exchange(slot.found, std::nullopt);
+    free_slot_indexes_.push_back(slot_index);
   }
   failed_slot_indexes_.erase(
       failed_slot_indexes_.begin(),
@@ -210,7 +269,7 @@ void CacheOwnership::StartRestoration(uint32_t epoch, Channel& channel) {
   epoch_ = 0;
   restoration_epoch_ = epoch;
   unrestored_words_ = {
-      {kCompletenessIndex, has_unregistered_writes() ? generation_ : kAllWritesRegistered},
+      {kCompletenessIndex, takeover_.has_unregistered_writes ? generation_ : kAllWritesRegistered},
       {kAddressIndex, takeover_.address_word},
       {kHolderIndex, generation_}};
   std::ranges::copy(takeover_.inherited_slots, std::back_inserter(unrestored_words_));

@@ -2,6 +2,8 @@
 // registers writes, restores the table in a new epoch, and hands over to a successor.
 #pragma once
 
+#include <absl/container/flat_hash_set.h>
+
 #include <atomic>
 #include <memory>
 #include <vector>
@@ -35,30 +37,41 @@ class CacheOwnership {
     return !is_replaced_;
   }
 
-  // Whether a write of an earlier origin may still reach the store.
+  // Whether a write of an earlier origin, or a failed one, may still reach the store.
   bool has_earlier_writes() const { return has_earlier_writes_; }
-  // The same for a write whose key is unknown.
-  bool has_unregistered_writes() const { return takeover_.has_unregistered_writes; }
-  // The same for a registered write of this key.
-  bool HasEarlierWrite(Word key_hash) const;
+  // Whether the key must not be filled yet, because such a write is registered for it.
+  bool IsAwaitingEarlierWrite(Word key_hash) const;
+  // Whether the key may be filled despite such a write, which ValueDigests must then detect.
+  bool NeedsValueDigest(Word key_hash) const;
+  // Ends the wait for registered writes kLeaseExpiryDelay after the first call. A killed origin
+  // never clears its registrations.
+  void ObserveSwitchTime(std::chrono::microseconds switch_time);
   // Whether the store may have changed outside the lease of the origin that wrote to it. Every
   // read then needs the lease, because a successor may have cached the earlier value.
   bool may_overlap_writes() const { return has_earlier_writes_ || has_late_write_; }
   void RecordLateWrite() { has_late_write_ = true; }
+  // The key's row is invalid, and the store has returned an error for a write of it.
+  void RecordFailedWrite(Word key_hash);
   // Call when the store has ruled out the writes of earlier origins. If `has_filled`, rows may
   // predate an unregistered write, so only the next origin can forget those.
   void ForgetEarlierWrites(bool has_filled, Channel& channel);
 
   // Returns a slot for ProposeSwap. If there is none, one becomes free with a later completion, or
-  // HandleCompletion returns the reason why it cannot.
+  // HandleCompletion returns the reason why it cannot. The last free slot is shared by all further
+  // callers until they have released it.
   absl::StatusOr<std::optional<uint32_t>> AcquireSlot(Channel& channel);
-  // The swap that registers `fingerprint` in an acquired slot. 0 registers nothing.
+  // The swap that registers `fingerprint` in an acquired slot, or kWildcardFingerprint in the
+  // shared one. 0 registers nothing.
   ControlSwap ProposeSwap(uint32_t slot_index, Word fingerprint, TimePoint now);
   // Returns whether the swap succeeded, which also renews the lease. Otherwise releases the slot.
   bool FinishSwap(uint32_t slot_index, Word found, uint32_t epoch, Channel& channel);
   // The registration stays until the slot's next use or the next maintenance, which saves a capsule
   // for each write.
-  void ReleaseSlot(uint32_t slot_index) { free_slot_indexes_.push_back(slot_index); }
+  void ReleaseSlot(uint32_t slot_index);
+  // Whether the completion of a proposed swap is outstanding.
+  bool HasPendingSwap() const {
+    return free_slot_indexes_.size() + failed_slot_indexes_.size() < slots_.size();
+  }
 
   // Does the periodic work if that is due, and returns whether it was.
   bool Maintain(TimePoint now, Channel& channel);
@@ -80,11 +93,14 @@ class CacheOwnership {
     uint32_t index = 0;
     // Never a value that a successor wrote, so a swap succeeds only before the successor's.
     Word expected = 0;
-    // Of the latest swap.
+    // Of the latest swap. The users of a shared slot all send the same one.
     Word proposed = 0;
     TimePoint proposal_time{};
     // After a failed swap. It becomes `expected` once a later check finds this origin the owner.
-    Word found = 0;
+    std::optional<Word> found{};
+    uint32_t user_count = 0;
+    // A current user's swap has succeeded.
+    bool is_confirmed = false;
   };
 
   bool ObserveOtherGeneration(Word found, uint32_t epoch, Channel& channel);
@@ -96,6 +112,7 @@ class CacheOwnership {
   void ContinueRestoration(Word found, uint32_t epoch, Channel& channel);
   void SubmitRestoration(Channel& channel);
   void ClearFreeSlots(TimePoint now, Channel& channel);
+  void PollInheritedSlots(TimePoint now, Channel& channel);
   void RenewLeaseAtAllocator(TimePoint now);
   void UpdateHasEarlierWrites();
 
@@ -120,6 +137,7 @@ class CacheOwnership {
   std::vector<Slot> slots_;
   // A stack, so that few slots are in use.
   std::vector<uint8_t> free_slot_indexes_;
+  std::optional<uint8_t> shared_slot_index_;
   const Allocation allocation_;
   const uint64_t tag_prefix_;
 
@@ -130,6 +148,11 @@ class CacheOwnership {
   // The words that remain to be restored, last first.
   std::vector<ControlWord> unrestored_words_;
   Takeover takeover_;
+  std::optional<std::chrono::microseconds> first_switch_time_;
+  bool has_wait_ended_ = false;
+  // Of failed writes, and of the slots that were still inherited when the wait ended. Rows may
+  // predate those writes, so nothing is removed.
+  absl::flat_hash_set<Word> overdue_fingerprints_;
 };
 
 }  // namespace capsule::services

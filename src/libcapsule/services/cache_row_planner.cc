@@ -19,10 +19,6 @@ constexpr float kSampleWeight = 1.0F / 1024;
 
 uint16_t MakeFingerprint(Word key_hash) { return key_hash >> 47; }
 
-uint8_t CountRows(size_t value_size) {
-  return value_size <= kMaxCacheRowBytes ? 1 : 1 + CountChunks(value_size);
-}
-
 }  // namespace
 
 void RowPlanner::SetRowCount(uint32_t row_count) {
@@ -84,7 +80,7 @@ uint32_t RowPlanner::GetReadCount(Word key_hash) const {
 }
 
 RowPlanner::Item RowPlanner::FindPlacement(Word key_hash, size_t value_size) const {
-  Item best = {key_hash, CountRows(value_size), 0, std::numeric_limits<float>::infinity()};
+  Item best = {key_hash, CountItemRows(value_size), 0, std::numeric_limits<float>::infinity()};
   const uint32_t head_index = GetRowIndex(best, 0);
   const float head_weight = rows_[head_index].item.weight;
   for (Item item = best; item.placement < kPlacementCount && best.weight > head_weight;
@@ -111,7 +107,7 @@ uint32_t RowPlanner::PlaceItem(Word key_hash, size_t value_size) {
   const uint32_t head_index = GetRowIndex({key_hash}, 0);
   Item item = rows_[head_index].item;
   // Fills that share a lease must agree on their chunks.
-  if (item.key_hash != key_hash || item.row_count != CountRows(value_size)) {
+  if (item.key_hash != key_hash || item.row_count != CountItemRows(value_size)) {
     EvictItem(head_index);
     item = FindPlacement(key_hash, value_size);
   }
