@@ -116,6 +116,21 @@ TEST_F(FairSchedulerTest, TenantWithFanoutWaitsAloneUntilItEnds) {
   EXPECT_FALSE(scheduler_.HasFanout(1));
 }
 
+TEST_F(FairSchedulerTest, LoneRequestsWaitBehindBatchesButNotBehindEachOther) {
+  const std::array<std::byte, 64> bytes = {};
+  EnqueueNumber(1, 0);
+  EXPECT_FALSE(scheduler_.ShouldQueueLoneRequest(1));
+  scheduler_.EnqueueDatagram(1, {{}, bytes}, /*is_lone_request=*/false);
+  EnqueueNumber(1, 1);
+  EXPECT_FALSE(scheduler_.ShouldQueueLoneRequest(2));
+  wire::ReceiveBuffer buffer(1);
+  for (int count = 0; count < 2; ++count) {
+    EXPECT_TRUE(scheduler_.ShouldQueueLoneRequest(1));
+    scheduler_.DequeueDatagrams({.tenant_id = 1, .max_bytes = 1, .has_fanout = false}, buffer);
+  }
+  EXPECT_FALSE(scheduler_.ShouldQueueLoneRequest(1));
+}
+
 TEST_F(FairSchedulerTest, PreemptionCostsATenantABoundedNumberOfRounds) {
   MakeBacklog(1);
   scheduler_.ChargeTenant(2, std::chrono::seconds(1));

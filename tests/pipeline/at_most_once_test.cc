@@ -3,7 +3,6 @@
 #include <gtest/gtest.h>
 
 #include "pipeline/test_switch.h"
-#include "wire/receive_buffer.h"
 
 namespace capsule::pipeline {
 namespace {
@@ -66,19 +65,6 @@ TEST_F(AtMostOnceTest, CapsuleWithoutASenderIdOnlyObtainsOne) {
   target_ = GetTarget(bounds_);
   numbering_.sender_id = reply.results.at(0);
   EXPECT_EQ(GetStatus(MakeDatagram(increment_)), kOk);
-}
-
-TEST_F(AtMostOnceTest, CopyIsAnsweredUnlessItWasQueuedBehindItsOriginal) {
-  const Bytes datagram = MakeDatagram(increment_);
-  const auto count_replies = [&](Duration arrival_time) {
-    pipeline_.Submit({kClient, datagram, wire::TruncateTime(TimePoint(arrival_time))});
-    return switch_.TakeOutput().replies.size();
-  };
-  EXPECT_EQ(count_replies(990ms), 1);
-  pipeline_.SetTime(TimePoint(1020ms), 0);
-  EXPECT_EQ(count_replies(995ms), 0);
-  EXPECT_EQ(count_replies(1001ms), 1);
-  EXPECT_EQ(GetTotal(), 1);
 }
 
 TEST_F(AtMostOnceTest, CopyGetsTheFirstReplyAtItsOwnAddressWhileTheFirstIsInFlight) {

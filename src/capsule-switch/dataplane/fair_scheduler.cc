@@ -10,7 +10,8 @@ FairScheduler::FairScheduler() {
   backlogged_ids_.reserve(kReservedTenantCount);
 }
 
-void FairScheduler::EnqueueDatagram(uint32_t tenant_id, const wire::Datagram& datagram) {
+void FairScheduler::EnqueueDatagram(uint32_t tenant_id, const wire::Datagram& datagram,
+                                    bool is_lone_request) {
   Account& account = accounts_[tenant_id];
   while (!pool_.HasRoom(account.queue, datagram.bytes.size())) {
     const uint32_t longest_id = std::ranges::max(
@@ -20,6 +21,8 @@ void FairScheduler::EnqueueDatagram(uint32_t tenant_id, const wire::Datagram& da
   }
   MarkBacklogged(tenant_id, account);
   pool_.PushBack(account.queue, datagram);
+  account.lone_tail_count =
+      is_lone_request ? std::min(account.lone_tail_count + 1, account.queue.size) : 0;
 }
 
 void FairScheduler::EndTurn(Duration shared_cost) {

@@ -61,7 +61,8 @@ class FairScheduler {
     return true;
   }
   // Keeps a datagram that was not admitted. A full pool drops the oldest of the longest queue.
-  void EnqueueDatagram(uint32_t tenant_id, const wire::Datagram& datagram);
+  void EnqueueDatagram(uint32_t tenant_id, const wire::Datagram& datagram,
+                       bool is_lone_request = true);
 
   // For time that only this tenant caused, such as a send.
   void ChargeTenant(uint32_t tenant_id, Duration cost) {
@@ -80,9 +81,15 @@ class FairScheduler {
     const auto entry = accounts_.find(tenant_id);
     return entry != accounts_.end() && entry->second.has_fanout;
   }
-  // With fan-out, such requests share their sends in a slice. A long queue shows that they do not.
+  // A lone request is the only one in its datagram. With fan-out, such requests share their sends
+  // in a slice, unless a long queue shows that they do not. One also must not overtake queued
+  // batches, because its answer would make the client retransmit them all.
   bool ShouldQueueLoneRequest(uint32_t tenant_id) const {
-    return HasFanout(tenant_id) && accounts_.at(tenant_id).queue.size < kMaxQueueSizeForLoneRequest;
+    const auto entry = accounts_.find(tenant_id);
+    if (entry == accounts_.end()) return false;
+    const Account& account = entry->second;
+    return account.queue.size > account.lone_tail_count ||
+           (account.has_fanout && account.queue.size < kMaxQueueSizeForLoneRequest);
   }
   // Divides `shared_cost` among the tenants of the shared batch by their bytes.
   void EndTurn(Duration shared_cost);
@@ -121,6 +128,9 @@ class FairScheduler {
     uint32_t shared_bytes = 0;
     uint32_t pending_send_count = 0;
     DatagramPool::Queue queue;
+    // The lone requests queued since the last other datagram, up to the size of `queue` at the
+    // time.
+    uint32_t lone_tail_count = 0;
     // In `backlogged_ids_` and in `turn_ids_`.
     bool is_backlogged = false;
     bool is_in_turn = false;

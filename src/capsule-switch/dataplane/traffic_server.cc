@@ -192,7 +192,7 @@ bool TrafficServer::AdmitDatagram(const wire::Datagram& datagram, Admission admi
        scheduler_.AdmitToSharedBatch(tenant_id, datagram.bytes.size()))) {
     return true;
   }
-  scheduler_.EnqueueDatagram(tenant_id, datagram);
+  scheduler_.EnqueueDatagram(tenant_id, datagram, /*is_lone_request=*/reader.IsComplete());
   return false;
 }
 

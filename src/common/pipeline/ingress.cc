@@ -3,7 +3,6 @@
 #include <bit>
 
 #include "pipeline/pipeline.h"
-#include "wire/receive_buffer.h"
 
 namespace capsule::pipeline {
 namespace {
@@ -41,15 +40,6 @@ bool TryAcquireRate(AllocationEntry& entry, TimePoint now) {
   return rate_per_s == 0 || entry.rate_limiter->capsules.TryAcquire(now, rate_per_s);
 }
 
-// True if a copy had been queued for a while when its original was admitted. Its sender cannot have
-// missed the answer, which left after that.
-bool IsPrematureCopy(uint32_t arrival_time_ns, TimePoint admission_time, TimePoint now) {
-  constexpr Duration kMinQueueTime = std::chrono::microseconds(500);
-  const std::chrono::nanoseconds age(
-      static_cast<int32_t>(wire::TruncateTime(now) - arrival_time_ns));
-  return arrival_time_ns != 0 && now - age + kMinQueueTime <= admission_time;
-}
-
 }  // namespace
 
 bool Pipeline::IsAuthentic(const wire::RequestHeader& header) const {
@@ -64,7 +54,7 @@ bool Pipeline::IsAuthentic(const wire::RequestHeader& header) const {
   if (!reader.HasValidHeader()) [[unlikely]] {
     return HandleUnreadableDatagram(datagram);
   }
-  if (!AdmitDatagram(reader.sender(), datagram.arrival_time_ns)) return;
+  AdmitDatagram(reader.sender());
   uint32_t program_count = 0;
   while (true) {
     if (const std::optional<wire::RequestView> request = reader.ReadRequest()) {
@@ -93,7 +83,7 @@ bool Pipeline::IsAuthentic(const wire::RequestHeader& header) const {
   if (!reader.IsComplete()) ++counters_.malformed;
 }
 
-bool Pipeline::AdmitDatagram(const wire::SenderRecord& sender, uint32_t arrival_time_ns) {
+void Pipeline::AdmitDatagram(const wire::SenderRecord& sender) {
   using Verdict = wire::ReplayCache::Verdict;
   answers_throttled_.reset();
   has_answered_unknown_sender_ = false;
@@ -101,7 +91,7 @@ bool Pipeline::AdmitDatagram(const wire::SenderRecord& sender, uint32_t arrival_
   if (!admission) [[unlikely]] {
     origin_ = {&sender, 0, {}};
     datagram_status_ = ReplyStatus::kUnknownSender;
-    return true;
+    return;
   }
   origin_ = {&sender, admission->stream_id, admission->handle};
   if (admission->verdict == Verdict::kNew) [[likely]] {
@@ -109,16 +99,11 @@ bool Pipeline::AdmitDatagram(const wire::SenderRecord& sender, uint32_t arrival_
   } else if (admission->verdict == Verdict::kTooOld) {
     datagram_status_ = ReplyStatus::kTooOld;
   } else {
-    // A backlog makes clients retransmit, and answering those copies would sustain it.
-    if (IsPrematureCopy(arrival_time_ns, senders_.cache().GetAdmissionTime(admission->handle),
-                        now_))
-      return false;
     datagram_status_ = ReplyStatus::kDuplicate;
     // The first copy may be in flight.
     Drain();
     senders_.cache().CopyAnswer(admission->handle, repeated_answer_);
   }
-  return true;
 }
 
 [[gnu::noinline]] void Pipeline::HandleUnreadableDatagram(const wire::Datagram& datagram) {

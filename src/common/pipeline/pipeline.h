@@ -198,8 +198,8 @@ class Pipeline {
 
   void PrefetchState(std::span<const wire::Datagram> datagrams) const;
   void ParseDatagram(const wire::Datagram& datagram);
-  // Sets origin_ and datagram_status_. Returns false for a copy that needs no answer.
-  bool AdmitDatagram(const wire::SenderRecord& sender, uint32_t arrival_time_ns);
+  // Sets origin_ and datagram_status_.
+  void AdmitDatagram(const wire::SenderRecord& sender);
   // For a fragment, a handover, another version or garbage.
   void HandleUnreadableDatagram(const wire::Datagram& datagram);
   // `program` is null if the request names none. Returns the entry if the request is a capsule

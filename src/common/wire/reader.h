@@ -19,7 +19,7 @@ struct Datagram {
   // The source of a received datagram, or the destination of one to send.
   Address peer;
   std::span<const std::byte> bytes;
-  // When it reached a switch's port: the low bits of the monotonic clock. 0 if unknown.
+  // When it reached a switch's port: the low bits of the monotonic clock. Only for statistics.
   uint32_t arrival_time_ns = 0;
 };
 

@@ -26,6 +26,8 @@ void ReplayCache::ReserveMemory() {
   recent_numbers_.reserve(limits_.window_count);
   accounts_.reserve(limits_.window_count);
   chunks_.reserve(limits_.chunk_count);
+  next_chunks_.reserve(limits_.chunk_count);
+  free_later_chunks_.Reserve(limits_.chunk_count);
   buckets_.assign(std::bit_ceil(limits_.chunk_count / kChunksPerBucket), kNone);
 }
 
@@ -38,16 +40,23 @@ inline void ReplayCache::MakeRoomForChunk(const Window& window) {
   }
 }
 
-inline uint32_t ReplayCache::AcquireChunk(Window& window) {
+inline uint32_t ReplayCache::AcquireChunk(Window& window, bool is_first) {
   ++window.chunk_count;
   ++accounts_[window.account_index].usage.chunk_count;
   ++total_.chunk_count;
+  if ((!is_first || free_chunk_ == kNone) && !free_later_chunks_.empty()) {
+    const uint32_t index = free_later_chunks_.TakeLowest();
+    PrefetchBytes(chunks_.data() + index + 1, sizeof(Chunk));
+    return index;
+  }
   if (free_chunk_ != kNone) [[likely]] {
-    const uint32_t next_index = chunks_[free_chunk_].next_chunk;
+    const uint32_t next_index = chunks_[free_chunk_].next_entry;
     if (next_index != kNone) PrefetchChunk(next_index);
     return std::exchange(free_chunk_, next_index);
   }
   chunks_.emplace_back();
+  next_chunks_.emplace_back();
+  free_later_chunks_.Reserve(chunks_.size());
   return chunks_.size() - 1;
 }
 
@@ -67,10 +76,9 @@ inline uint32_t ReplayCache::AcquireChunk(Window& window) {
   }
   window.last_use_time = now;
   MakeRoomForChunk(window);
-  const uint32_t index = AcquireChunk(window);
+  const uint32_t index = AcquireChunk(window, /*is_first=*/true);
   Chunk& entry = chunks_[index];
   entry.number = number;
-  entry.admission_time = now;
   entry.last_chunk = index;
   entry.next_in_bucket = kNotHashed;
   entry.window_index = window_index;
@@ -142,7 +150,11 @@ void ReplayCache::ReleaseOldestEntry(uint32_t window_index) {
   accounts_[window.account_index].usage.chunk_count -= chunk_count;
   total_.chunk_count -= chunk_count;
   ++entry.generation;
-  chunks_[entry.last_chunk].next_chunk = std::exchange(free_chunk_, index);
+  for (uint32_t chunk_index = index; chunk_index != entry.last_chunk;) {
+    chunk_index = next_chunks_[chunk_index];
+    free_later_chunks_.Insert(chunk_index);
+  }
+  entry.next_entry = std::exchange(free_chunk_, index);
 }
 
 void ReplayCache::AppendAnswer(Handle handle, std::span<const Word> words) {
@@ -159,10 +171,10 @@ void ReplayCache::AppendAnswer(Handle handle, std::span<const Word> words) {
     if (!IsPresent(handle)) return;
     const size_t count = std::min(words.size(), free_count + kChunkWords);
     entry.word_count += count;
-    const uint32_t next_index = AcquireChunk(window);
-    if (free_chunk_ != kNone) PrefetchBytes(&chunks_[free_chunk_], sizeof(Chunk));
-    Chunk& chunk = chunks_[std::exchange(chunks_[handle.index].last_chunk, next_index)];
-    chunk.next_chunk = next_index;
+    const uint32_t next_index = AcquireChunk(window, /*is_first=*/false);
+    const uint32_t index = std::exchange(chunks_[handle.index].last_chunk, next_index);
+    next_chunks_[index] = next_index;
+    Chunk& chunk = chunks_[index];
     CopyWords(words.first(free_count), chunk.words.data() + kChunkWords - free_count);
     CopyWords(words.first(count).subspan(free_count), chunks_[next_index].words.data());
     words = words.subspan(count);
@@ -173,8 +185,7 @@ void ReplayCache::CopyAnswer(Handle handle, std::vector<Word>& words) const {
   words.clear();
   if (!IsPresent(handle)) return;
   const size_t word_count = chunks_[handle.index].word_count;
-  for (uint32_t index = handle.index; words.size() < word_count;
-       index = chunks_[index].next_chunk) {
+  for (uint32_t index = handle.index; words.size() < word_count; index = next_chunks_[index]) {
     const Word* start = chunks_[index].words.data();
     words.insert(words.end(), start,
                  start + std::min<size_t>(kChunkWords, word_count - words.size()));

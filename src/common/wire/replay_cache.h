@@ -19,6 +19,7 @@
 #include "base/timing.h"
 #include "base/words.h"
 #include "wire/id_generator.h"
+#include "wire/index_set.h"
 
 namespace capsule::wire {
 
@@ -114,8 +115,6 @@ class ReplayCache {
   bool IsUnanswered(Handle handle) const {
     return IsPresent(handle) && chunks_[handle.index].word_count == 0;
   }
-  // Requires an entry that is present.
-  TimePoint GetAdmissionTime(Handle handle) const { return chunks_[handle.index].admission_time; }
   // Replaces `words` by the answer of an entry, or by nothing if that is gone.
   void CopyAnswer(Handle handle, std::vector<Word>& words) const;
 
@@ -125,7 +124,7 @@ class ReplayCache {
  private:
   static constexpr uint32_t kNone = UINT32_MAX;
   static constexpr uint32_t kNotHashed = UINT32_MAX - 1;
-  static constexpr uint32_t kChunkWords = 27;
+  static constexpr uint32_t kChunkWords = 28;
   // An entry with fewer before it in its window is found by walking the list, so that a peer with
   // few messages in flight never touches the hash table.
   static constexpr uint32_t kMaxUnhashedCount = 32;
@@ -150,15 +149,13 @@ class ReplayCache {
   };
   static_assert(sizeof(Window) == 64 && kRecentCount == UINT8_MAX + 1);
 
-  // The first chunk of an entry uses every field, and the others only next_chunk and words.
+  // The first chunk of an entry uses every field, and the others only `words`.
   struct alignas(64) Chunk {
     uint64_t number;
-    TimePoint admission_time;
     // Rises when the entry is released.
     uint32_t generation;
-    // In the entry, or in the free list.
-    uint32_t next_chunk;
     uint32_t last_chunk;
+    // In the window, or on the free stack.
     uint32_t next_entry;
     // Or kNotHashed.
     uint32_t next_in_bucket;
@@ -202,7 +199,7 @@ class ReplayCache {
   // Evicts entries until the account of `window` may take a chunk.
   void MakeRoomForChunk(const Window& window);
   // Requires MakeRoomForChunk. Invalidates references to chunks.
-  uint32_t AcquireChunk(Window& window);
+  uint32_t AcquireChunk(Window& window, bool is_first);
   uint32_t& GetBucket(uint32_t window_index, uint64_t number);
   void HashEntry(uint32_t index);
   void UnhashEntry(uint32_t index);
@@ -222,11 +219,17 @@ class ReplayCache {
   std::vector<std::array<uint32_t, kRecentCount>> recent_numbers_;
   std::vector<Chunk> chunks_;
   std::vector<Account> accounts_;
-  // A stack, so that the chunks in use are those in the processor's caches.
+  // The first chunks of released entries: a stack, so that those in use stay in the processor's
+  // caches.
   uint32_t free_chunk_ = kNone;
   Usage total_;
   const Limits limits_;
 
+  // By chunk: the next one of its entry.
+  std::vector<uint32_t> next_chunks_;
+  // The other free chunks. Taking the lowest keeps long answers contiguous, which matters when they
+  // exceed the processor's caches.
+  IndexSet free_later_chunks_;
   // Empty, or a power of two.
   std::vector<uint32_t> buckets_;
   // Secret, because peers choose the numbers.
