@@ -43,7 +43,7 @@ CoreLayout DivideCores(const CoreOptions& options, std::span<const int> cores,
   if (control_count < 3 || switch_count == nodes.size()) return layout;
 
   // In the ratio of their measured CPU times. etcd gets the cores with the disk's interrupts.
-  const auto etcd_end = cores.begin() + std::min((control_count + 1) / 2, control_count - 2);
+  const auto etcd_end = cores.begin() + (control_count + 1) / 2;
   layout.etcd_cores.assign(cores.begin(), etcd_end);
   layout.allocator_cores.assign(etcd_end, control_end);
   return layout;
