@@ -85,3 +85,16 @@ generator for 300 ms reproduced it with 20 threads, and never with 3. Slow endpo
 
 They were measured only together. The two seconds around the stop verified 1.4 and 6.4 M/s of 13.4 before, and 12.0 and 8.6 after.
 Timeouts fell from 348,000 to 66,000.
+
+## Cores of different speed
+
+At 10.5 M/s, with equal loads, some generator threads were saturated while others waited for half of the time. The slowest set the
+p99. A server has no request pending in its thread, so it can move, and the benchmark now moves servers from threads with long
+rounds to threads with short ones. p99 in ms, one run for each figure:
+
+| Rule | 8.6 M/s | 10.5 M/s | 12 M/s |
+|---|---|---|---|
+| None | 0.91, 0.65 | 32, 784 | 73, 767 |
+| Rounds over 60 us within 10 ms | 1.1, 3.0 | 4.6 | |
+| Over 250 us within 10 ms | | | 43, 25 |
+| **Over 300 us within 10 ms, or 30 us within 80 ms** | | 4.3 | |

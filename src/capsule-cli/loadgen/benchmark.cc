@@ -253,12 +253,12 @@ absl::Status Benchmark::RunTraffic() {
     measurements_.faults = injector.GetRecords();
     return status;
   });
+  std::jthread rebalancer_thread([&rebalancer] { rebalancer.Run(); });
   if (state_.GetWarmupStartNs() < 0) {
     state_.SleepUntil(0);
     measurements_.resources[0] = environment_.SampleResources();
   }
   const double stolen_s = ReadStolenCpuSeconds();
-  std::jthread rebalancer_thread([&rebalancer] { rebalancer.Run(); });
   const std::jthread residence_thread([this] {
     if (state_.process_index) return;
     measurements_.residence_p99s_us =

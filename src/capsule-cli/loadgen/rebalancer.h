@@ -18,7 +18,11 @@ class Rebalancer {
   void Run();
 
  private:
-  void BalanceWorkers();
+  // For shared sockets, and for tenants with sockets of their own.
+  void BalanceSwitches();
+  void BalanceServers();
+  // Returns false if the run ends before that.
+  bool SleepFor(int64_t interval_ns) const;
 
   const RunState& state_;
   const ThreadPlan& plan_;

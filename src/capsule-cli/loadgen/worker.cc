@@ -8,8 +8,9 @@
 namespace capsule::loadgen {
 namespace {
 
-// By third of the warm-up, from the last. Until the links exist, a capsule costs ten times as much.
-constexpr std::array kWarmupRateFractions = {1.0 / 2, 1.0 / 8, 1.0 / 32, 1.0 / 32};
+// By quarter of the warm-up, from the last. Until the links exist, a capsule costs ten times as
+// much.
+constexpr std::array kWarmupRateFractions = {1.0, 1.0 / 2, 1.0 / 8, 1.0 / 32, 1.0 / 32};
 // Capsules later than these, during the run and at its end, count as not sent.
 constexpr int64_t kMaxLagNs = 1'000'000'000;
 constexpr int64_t kMaxFinalLagNs = 100'000'000;
@@ -68,6 +69,7 @@ void Worker::Run(const std::stop_token& stop_token) {
       is_warming_up_ = false;
       requests_.ResetStatistics();
       busy_ns_ = schedule_ns_ = 0;
+      UpdateRate(true);
     }
     for (const EndpointSocket* socket : readable_endpoints) socket->endpoint->PrefetchPoll();
     for (EndpointSocket* socket : readable_endpoints) ServeEndpoint(*socket);
@@ -141,7 +143,7 @@ void Worker::UpdateRate(bool force) {
   double rate = tenant_set_->fixed_rate.value_or(share * state_.GetTotalRate(phase_index_));
   if (is_warming_up_)
     rate *=
-        kWarmupRateFractions[3 * std::min<int64_t>(schedule_ns_, 0) / state_.GetWarmupStartNs()];
+        kWarmupRateFractions[4 * std::min<int64_t>(schedule_ns_, 0) / state_.GetWarmupStartNs()];
   if (schedule_ns_ == state_.GetEndNs()) rate = 0;
   if (rate == rate_ && !force) return;
   rate_ = rate;
