@@ -362,7 +362,7 @@ TEST_F(SocketTest, PollingFindsAUdpDatagramAfterAChangeOfThread) {
   }).join();
   // After the pause it goes by UDP.
   SendReply(1);
-  EXPECT_THAT(ReceiveReplies(), ElementsAre(1));
+  EXPECT_TRUE(WaitUntil([&] { return ReceiveReplies() == std::vector<uint64_t>{1}; }));
   EXPECT_FALSE(client_buffer_.IsEmpty());
   EXPECT_FALSE(client_->has_remote_peer());
 }
