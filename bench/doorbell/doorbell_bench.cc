@@ -2,20 +2,26 @@
 // Sender and receiver are one thread, so the scheduler's cost is left out.
 #include <benchmark/benchmark.h>
 #include <netinet/in.h>
-#include <sys/eventfd.h>
+#include <sys/epoll.h>
 #include <sys/socket.h>
 #include <sys/un.h>
 
 #include "base/file.h"
+#include "port/event_doorbell.h"
 
 namespace capsule {
 namespace {
 
-void MeasureEventDescriptor(benchmark::State& state) {
-  const FileDescriptor event(eventfd(0, EFD_NONBLOCK));
-  for (eventfd_t value = 0; state.KeepRunning();) {
-    eventfd_write(event.get(), 1);
-    eventfd_read(event.get(), &value);
+// Includes the epoll_wait that the sockets would need in addition.
+void MeasureEventDoorbell(benchmark::State& state) {
+  port::EventDoorbell doorbell;
+  doorbell.Open();
+  const FileDescriptor epoll(epoll_create1(0));
+  epoll_event event{EPOLLOUT | EPOLLET, {}};
+  epoll_ctl(epoll.get(), EPOLL_CTL_ADD, doorbell.descriptor(), &event);
+  while (state.KeepRunning()) {
+    doorbell.Signal();
+    epoll_wait(epoll.get(), &event, 1, 0);
   }
 }
 
@@ -42,7 +48,7 @@ void MeasureUdpSocket(benchmark::State& state) {
   MeasureSocket(state, sockaddr_in{AF_INET, 0, {htonl(INADDR_LOOPBACK)}, {}}, sizeof(sockaddr_in));
 }
 
-BENCHMARK(MeasureEventDescriptor);
+BENCHMARK(MeasureEventDoorbell);
 BENCHMARK(MeasureUnixSocket);
 BENCHMARK(MeasureUdpSocket);
 
