@@ -49,6 +49,11 @@ after a pause. Those also drew a doorbell and new offers: 7,000 of 17,000 `sendt
 A cold start at the full rate in one session still overloads the switches by UDP until the links exist. It verified 107,000/s over
 3 s, and 253,000/s over 8 s.
 
+Even with two sessions, setting up links on full cores lengthens the tail of a short run. At 300,000/s the p99 was 94 ms on rings
+and 60 on UDP, but after a warm-up 38 and 65.
+
+With every change in this file, the p99 at 36,000/s fell from 18-36 ms to 9-11 in three alternating pairs.
+
 ## Doorbells to tenants
 
 | Doorbell | `doorbell_bench` | Threads in epoll at 600,000/s: p50, p99 | Processes at 24,000/s: CPU time for each capsule |
