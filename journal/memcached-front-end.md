@@ -189,6 +189,18 @@ report one hit in 16. Share of reads 600,000 to 900,000 that hit, with the value
 | 524,288 (the new default) | | 0.713 |
 | 1,245,312 | 0.683 | 0.771 |
 
+That seed was a favorable one. The result depends mostly on whether some of the hottest values are over 1,024 bytes. Five
+other seeds, with the planner and 50 keys in each `get`, every reply checked:
+
+| | Seed 1 | 2 | 3 | 4 | 5 |
+|---|---|---|---|---|---|
+| Reads of values up to 1,024 bytes | 0.896 | 0.825 | 0.930 | 0.879 | 0.892 |
+| 524,288 words | 0.692 | 0.623 | 0.726 | 0.676 | 0.689 |
+| Its [optimum](cache-admission.md#distance-from-the-optimum) | 0.754 | 0.684 | 0.787 | 0.738 | 0.751 |
+| 622,720 words | 0.705 | 0.634 | 0.739 | 0.689 | 0.700 |
+| 1,245,312 words | 0.750 | 0.679 | 0.781 | 0.732 | 0.745 |
+| Its optimum | 0.821 | 0.750 | 0.854 | 0.804 | 0.818 |
+
 `compare` on six cores at load averages of 83 to 120, with rings, polling and 262,144 words. The two policies' rates
 differ by up to 1.4 times where they run the same code, so this shows no cost of the planner and cannot exclude one:
 
