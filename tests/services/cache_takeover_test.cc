@@ -308,6 +308,43 @@ TEST_P(CacheTakeoverTest, WritesSucceedAfterDeadOriginsHaveTakenEverySlot) {
   EXPECT_GT(workload.hit_count(), 100);
 }
 
+TEST_P(CacheTakeoverTest, SharedSlotStaysLinearizableAcrossOriginsEpochsAndNetworkFaults) {
+  // Leaves each origin 9 slots.
+  for (uint32_t index = kFirstSlotIndex + 18; index < kCacheControlWordCount; ++index) {
+    const CacheCapsule swap = MakeControlSwap({index, 0, MakeSlotWord(index, index)});
+    ASSERT_TRUE(swap.Call(*channel_, switch_.allocation()).IsOk());
+  }
+  const auto has_shared_slot = [&] {
+    return std::ranges::any_of(switch_.TakeSnapshot().arrays[0], [](Word word) {
+      return (word & (kInheritedBit | kFingerprintMask)) == kWildcardFingerprint;
+    });
+  };
+  std::vector<std::unique_ptr<CacheServer>> servers;
+  switch_.SetFaults({.loss = 0.005, .duplication = 0.05, .delay = 0.1});
+  CacheWorkload workload(switch_.allocation(), *store_, 20);
+  // An origin with inherited writes answers no read once it has been replaced.
+  workload.AllowFencedReads();
+  // Bursts of writes take every slot, so that the workload's writes share the last.
+  const std::jthread burst_writer([&](const std::stop_token& stop) {
+    const auto channel = Channel::Open({.timeout = std::chrono::milliseconds(100)}).value();
+    while (!stop.stop_requested()) {
+      for (int index = 0; index < 100; ++index) {
+        cache_.SubmitWrite(*channel, "burst", std::nullopt, 0).IgnoreError();
+      }
+      while (channel->GetPendingCount() > 0) channel->Poll(std::chrono::milliseconds(100));
+    }
+  });
+  for (int round = 0; round < 3; ++round) {
+    ReplaceOrigin(*servers.emplace_back(CacheServer::Start(kAnyLoopbackPort).value()), store_);
+    // A later origin may inherit too many slots, and then frees all.
+    ASSERT_TRUE(round > 0 || WaitUntil(has_shared_slot));
+    workload.WaitForProgress(2000);
+    StartNextEpoch();
+    workload.WaitForProgress(2000);
+  }
+  EXPECT_GT(workload.hit_count(), 200);
+}
+
 TEST_P(CacheTakeoverTest, StaysLinearizableWhileOriginsAreReplacedUnderNetworkFaults) {
   std::vector<std::unique_ptr<CacheServer>> servers;
   switch_.SetFaults({.loss = 0.005, .duplication = 0.05, .delay = 0.1});

@@ -85,7 +85,8 @@ void CacheWorkload::CheckCompletion(const Completion& completion) {
     if (operation.status->ok()) CheckWrite(operation);
     return;
   }
-  if (completion.IsOk()) {
+  const bool is_fenced = completion.payload.starts_with("another origin has replaced");
+  if (completion.IsOk() && !(is_fenced && allows_fenced_reads_)) {
     ASSERT_OK_AND_ASSIGN(const CacheRead read,
                          steps ? steps->GetResult() : Cache::ParseRead(completion));
     const std::optional<std::string> value(read.value);

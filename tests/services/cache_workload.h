@@ -41,6 +41,9 @@ class CacheWorkload : public Workload {
                 const CacheOptions& options = {.admission_probability = 0.5});
   ~CacheWorkload() override;
 
+  // A read may then end with the error of a replaced origin.
+  void AllowFencedReads() { allows_fenced_reads_ = true; }
+
   uint64_t hit_count() const { return hit_count_; }
   // Hits of values that take several rows.
   uint64_t wide_hit_count() const { return wide_hit_count_; }
@@ -68,6 +71,7 @@ class CacheWorkload : public Workload {
   uint64_t next_tag_ = 0;
   // By tag. Writes stay, to be checked again for late duplicates.
   std::map<uint64_t, Operation> operations_;
+  std::atomic<bool> allows_fenced_reads_ = false;
   std::atomic<uint64_t> hit_count_ = 0;
   std::atomic<uint64_t> wide_hit_count_ = 0;
 };
