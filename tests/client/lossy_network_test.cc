@@ -198,5 +198,31 @@ TEST_F(LossyNetworkTest, OverloadedPathGivesBackpressureInsteadOfTimeouts) {
   EXPECT_GT(channel_->GetCounters().recovered_datagrams, 0);
 }
 
+TEST(ChannelWindowTest, BurstOfLossesHalvesItAndALateFirstReplyRestoresIt) {
+  ScriptedSwitch node;
+  const Allocation allocation(node.MakeInfo());
+  const Program program;
+  const auto channel = Channel::Open({.max_batch = 1, .timeout = 15s}).value();
+  node.Connect(*channel);
+  // Submits `count` capsules. Returns those that the window lets through.
+  const auto send_capsules = [&](int count) {
+    channel->Poll();
+    while (count-- > 0) EXPECT_TRUE(channel->Submit(allocation, program, {}));
+    return node.Receive();
+  };
+  const std::vector<ReceivedRequest> requests = send_capsules(64);
+  ASSERT_EQ(requests.size(), 64);
+  for (const ReceivedRequest& request : requests) {
+    node.Reply(request, ReplyStatus::kOk, {}, 0,
+               wire::kEndpointFlag | wire::kResentFlag | wire::kRelayFlag);
+  }
+  const std::vector<ReceivedRequest> later_requests = send_capsules(33);
+  ASSERT_EQ(later_requests.size(), 32);
+  node.Reply(requests[0], ReplyStatus::kOk, {}, 0, wire::kEndpointFlag);
+  node.Reply(later_requests[0], ReplyStatus::kOk);
+  // That delivery has added one to the window, and 31 datagrams are in flight.
+  EXPECT_EQ(send_capsules(100).size(), 65 - 31);
+}
+
 }  // namespace
 }  // namespace capsule

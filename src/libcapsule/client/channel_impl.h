@@ -254,6 +254,15 @@ class alignas(64) Channel::Impl {
   // Of the last reply that an endpoint sent both directly and through the switch.
   Destination* relay_destination_ = nullptr;
   uint64_t relayed_request_id_ = 0;
+  // A relayed reply to a retransmission can overtake the endpoint's direct reply to the first copy.
+  // If that still arrives, the window was reduced for no loss, and is restored.
+  struct SuspectedLoss {
+    Destination* destination = nullptr;
+    uint64_t request_id = 0;
+    client::CongestionWindow earlier_window;
+    TimePoint expiry_time;
+  };
+  SuspectedLoss suspected_loss_;
   // Null until a fragment arrives.
   std::unique_ptr<wire::Reassembler> reassembler_;
   const ProcessOwner owner_;

@@ -70,7 +70,7 @@ void Channel::Impl::AbandonAttempt(CapsuleSlot& slot) {
   if ((datagram.reply_flags & wire::kResentFlag) != 0) [[unlikely]] {
     ++counters_.recovered_datagrams;
     destination.timer.RecordLoss();
-    destination.RecordLoss();
+    destination.RecordLoss(datagram.sequence);
     // The timeout of the other datagrams may have become shorter.
     ScheduleTimers(now);
     return RemoveDatagram(index);
@@ -103,6 +103,11 @@ void Channel::Impl::AbandonAttempt(CapsuleSlot& slot) {
     if ((header.flags & wire::kRelayFlag) == 0 && header.status != ReplyStatus::kUnknownSender) {
       ++counters_.duplicate_replies;
     }
+    if (header.request_id == suspected_loss_.request_id && now < suspected_loss_.expiry_time &&
+        (header.flags & wire::kResentFlag) == 0) {
+      suspected_loss_.destination->window = suspected_loss_.earlier_window;
+      suspected_loss_ = {};
+    }
     // The direct copy of a reply may arrive after the relayed one.
     if (Destination* destination = relay_destination_; destination != nullptr &&
                                                        header.request_id == relayed_request_id_ &&
@@ -120,6 +125,10 @@ void Channel::Impl::AbandonAttempt(CapsuleSlot& slot) {
       destination.RecordEndpointReply(source == destination.packed_address);
       relay_destination_ = &destination;
       relayed_request_id_ = header.request_id;
+      if ((header.flags & wire::kResentFlag) != 0 && now >= suspected_loss_.expiry_time) {
+        suspected_loss_ = {&destination, header.request_id, destination.window,
+                           now + options_.timeout / 2};
+      }
     }
     EndAnsweredAttempt(slot, header.flags, now);
   } else if (!HandleRefusalOrEarlierReply(slot_index, reply, source, now)) {

@@ -37,6 +37,10 @@ class CongestionWindow {
         kMaxSize, size_ + (!has_seen_loss_ ? 1 : 1 / std::max(size_, kMinDeliveriesPerIncrease)));
   }
 
+  // The losses until the next call take at most half of the window. A burst shows an interruption
+  // rather than the path's capacity.
+  void StartLossEpisode() { min_size_after_loss_ = size_ / 2; }
+
   // `queued_fraction` is the part of a round trip that this channel's backlog spends in queues.
   void RecordLoss(float queued_fraction) {
     constexpr float kDrainedFraction = 0.25F;
@@ -46,7 +50,7 @@ class CongestionWindow {
       excess = std::max(excess, size_ * queued_fraction * kDrainedFraction);
       undrained_count_ = size_;
     }
-    size_ = std::max(kMinSize, size_ - excess);
+    size_ = std::max({kMinSize, std::min(size_, min_size_after_loss_), size_ - excess});
     // After a collapse, the earlier size says nothing about the path.
     undrained_count_ = std::min(undrained_count_, 2 * size_);
   }
@@ -58,6 +62,7 @@ class CongestionWindow {
   float size_ = kInitialSize;
   // The deliveries until the last draining shows in the round trips.
   float undrained_count_ = 0;
+  float min_size_after_loss_ = 0;
   bool has_seen_loss_ = false;
 };
 

@@ -49,8 +49,14 @@ struct alignas(64) Destination {
     silence_start_time = now;
   }
 
-  // A channel that does not fill its window is not what fills a queue.
-  void RecordLoss() { window.RecordLoss(is_blocked ? timer.GetQueuedFraction() : 0); }
+  void RecordLoss(uint64_t sequence) {
+    if (sequence >= loss_episode_end) {
+      loss_episode_end = next_sequence;
+      window.StartLossEpisode();
+    }
+    // A channel that does not fill its window is not what fills a queue.
+    window.RecordLoss(is_blocked ? timer.GetQueuedFraction() : 0);
+  }
 
   static constexpr int kMaxRelayedReplyCount = 16;
 
@@ -90,6 +96,8 @@ struct alignas(64) Destination {
   // second.
   TimePoint last_probe_time;
   TimePoint next_probe_time;
+  // Lower sequence numbers were sent before the last episode of losses was noticed.
+  uint64_t loss_episode_end = 0;
   // While it is blocked: the capsules sent since `interval_start_time`.
   TimePoint interval_start_time;
   uint32_t interval_sent_count = 0;
