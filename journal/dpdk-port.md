@@ -76,4 +76,20 @@ Both targets are missed. The rate exceeds 3 M/s only while the core is in its fa
 in that its frames are a quarter of the size and it has no checksums, scheduler or at-most-once record. It favors
 Capsule in that SWX is interpreted: its compiled mode needs a header that Debian's package does not install.
 
+## On an idle virtual machine
+
+The guess that our own other work caused the miss was wrong. In an idle guest, six runs had these medians: testpmd 4.67,
+SWX 2.31 and Capsule 2.06 M/s. Capsule had 0.75 to 1.08 times the rate of SWX in the same run, so the earlier lead is gone;
+whether the machine or the pipeline's changes took it was not established. Each server still alternates between rates up to
+a factor of 2 apart, so that comes from the host. One second on another host gave 4.07 M/s, and 28 of the other 29 gave 1.5 to 2.4.
+
+The profile is flat: the pipeline has a third of the samples, memif a fifth or more, and framing, checksums and buffers a
+fifth. The echo alone takes 214 ns, and twice the rate of SWX would allow 216.
+
+| Further attempt | Result | Kept |
+|---|---|---|
+| Sum by shifts and masks in vectors, and fold by rotation | Samples outside memif for each sample in the pipeline: 2.16, from 2.18, with a spread of 0.3 | No |
+| Also prefetch the next frames, and output buffers allocated in bulk | 2.10. Alternating in the idle guest: 2.10 against 2.06 M/s, well inside the range | No |
+| Also bursts of 32 frames, or turns of 256 | No difference | No |
+
 Not measured: a physical NIC, latency, and a tenant's share while another floods the device.
