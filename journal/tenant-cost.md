@@ -35,9 +35,13 @@ about 5,000 instructions for each capsule.
 | Prefetch all of a channel's state, in four stages, before `Submit` and `Poll` | 1,861, 1,903 and 1,934 | No |
 | Transparent huge pages, with glibc and with jemalloc | 1,519, 1,506; 1,365, 1,377 | No |
 | Profile-guided and link-time optimization | 1,816, 1,647: means of four separate runs each | No: it doubles the build, and users' programs would not get it |
+| `NeedsPoll` also prefetches the replay entries, the slots and the reply memory | 1,515, 1,508; 1,548, 1,513 | No |
 | One clock read fewer in an endpoint | 1,544, 1,560 | No |
 | Each generator thread opens its own channels | 1,464, 1,425 | No: a join would stall the thread |
 | No fence after a frame | 1,464, 1,407 | No: a wake-up could be lost |
+
+Together, and with the changes to shared code in [switch-turn-cost.md](switch-turn-cost.md), a capsule went from 1,983 to 1,515 ns and from
+2,090 to 1,548.
 
 Removing a part shows what is left in it: the endpoints' duplicate filter costs 107 ns of 1,658, the cache model 46 and the
 sketch model 24.
