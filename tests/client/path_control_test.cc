@@ -25,7 +25,7 @@ TEST(RetransmissionTimerTest, StallsRaiseTheTimeoutAndALossRestoresIt) {
   record_round_trips();
   EXPECT_EQ(timer.timeout(), 12ms);
   timer.RecordNeedlessRetransmission(1s);
-  EXPECT_EQ(timer.timeout(), RetransmissionTimer::kMaxFloor);
+  EXPECT_EQ(timer.timeout(), kMaxRetransmissionFloor);
   timer.RecordLoss();
   EXPECT_EQ(timer.timeout(), 1500us);
 }

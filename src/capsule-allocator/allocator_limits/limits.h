@@ -310,6 +310,10 @@ inline constexpr size_t kMaxAuditErrorBytes = 512;
 inline constexpr size_t kMaxBackupFileBytes = size_t{2} << 30;
 inline constexpr Duration kRestorePollInterval = std::chrono::milliseconds(500);
 
+// ---- Member report exchange ----
+
+inline constexpr Duration kMemberReportResendInterval = std::chrono::milliseconds(100);
+
 }  // namespace capsule::replica
 
 namespace capsule::monitor {

@@ -6,12 +6,9 @@
 
 #include "security/crypto.h"
 
+#include "allocator_limits/limits.h"
+
 namespace capsule::replica {
-namespace {
-
-constexpr Duration kResendInterval = std::chrono::milliseconds(100);
-
-}  // namespace
 
 store::MemberReports MemberReportExchange::CollectReports(Duration timeout) {
   std::unique_lock lock(mutex_);
@@ -24,7 +21,7 @@ store::MemberReports MemberReportExchange::CollectReports(Duration timeout) {
   for (const TimePoint deadline = Clock::now() + timeout;
        Clock::now() < deadline && !has_all_reports();) {
     bus_.SendToOtherReplicas(request);
-    answer_condition_.wait_for(lock, kResendInterval, has_all_reports);
+    answer_condition_.wait_for(lock, kMemberReportResendInterval, has_all_reports);
   }
   return reports_;
 }

@@ -9,15 +9,13 @@
 #include "base/status.h"
 #include "client/channel_impl.h"
 
+#include "client_limits/limits.h"
+
 namespace capsule {
 namespace {
 
 constexpr uint32_t kMaxPendingLimit = 1U << 20;
 static_assert(kMaxPendingLimit < client::kSlotIndexMask);
-// Keeps deadline arithmetic from overflowing.
-constexpr std::chrono::hours kMaxDuration{24};
-
-constexpr std::chrono::milliseconds kOfferCheckInterval{1};
 
 absl::Status ValidateOptions(const ChannelOptions& options) {
   if (options.max_batch == 0) return MakeInvalidArgument("max_batch must be at least 1");
@@ -26,12 +24,12 @@ absl::Status ValidateOptions(const ChannelOptions& options) {
                                kMaxPendingLimit);
   }
   if (std::min(options.timeout, options.retry_interval).count() <= 0 ||
-      std::max(options.timeout, options.retry_interval) > kMaxDuration) {
+      std::max(options.timeout, options.retry_interval) > kMaxChannelDuration) {
     return MakeInvalidArgument(
         "timeout ({} ms) and retry_interval ({} ms) must be from 1 ms to 24 h",
         options.timeout.count(), options.retry_interval.count());
   }
-  if (options.max_fill_delay.count() < 0 || options.max_fill_delay > kMaxDuration) {
+  if (options.max_fill_delay.count() < 0 || options.max_fill_delay > kMaxChannelDuration) {
     return MakeInvalidArgument("max_fill_delay is {} us; it must be from 0 to 24 h",
                                options.max_fill_delay.count());
   }
@@ -85,7 +83,7 @@ std::span<const Completion> Channel::Impl::Poll(Duration timeout) {
   if (completed_count_ == 0 && std::exchange(has_delivered_, false))
     delivered_completions_.swap(completions_);
   TimePoint now = ReadPollingClock();
-  const TimePoint end = now + std::min<Duration>(timeout, kMaxDuration);
+  const TimePoint end = now + std::min<Duration>(timeout, kMaxChannelDuration);
   port::EventLoopPolicy& event_loop = socket_->event_loop();
   if (event_loop.is_enabled()) {
     event_loop.StartPoll(now, {.uses_rings = socket_->WasLastSendByRing(),

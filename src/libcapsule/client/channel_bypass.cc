@@ -5,13 +5,10 @@
 #include "client/capsule_encoder.h"
 #include "client/channel_impl.h"
 
+#include "client_limits/limits.h"
+
 namespace capsule {
 namespace {
-
-// A capsule with Bypass::kIfUnavailable waits this long for its switch.
-constexpr std::chrono::milliseconds kSwitchTimeout{100};
-// A check visits every entry.
-constexpr std::chrono::milliseconds kCheckInterval{10};
 
 uint64_t ToNanoseconds(TimePoint time) {
   return std::chrono::nanoseconds(time.time_since_epoch()).count();
@@ -38,7 +35,7 @@ bool Channel::Impl::ShouldBypass(const CapsuleSlot& slot) {
   } else if (has_waited_for_endpoint) {
     return false;
   }
-  return now >= wait_start_time + kSwitchTimeout;
+  return now >= wait_start_time + kBypassDelay;
 }
 
 void Channel::Impl::StartBypass(uint32_t slot_index) {
@@ -97,7 +94,7 @@ void Channel::Impl::SendBypasses(TimePoint now) {
     bypass_->check_time = TimePoint::max();
   }
   if (!entries.empty())
-    bypass_->check_time = std::min<TimePoint>(bypass_->check_time, now + kCheckInterval);
+    bypass_->check_time = std::min<TimePoint>(bypass_->check_time, now + kBypassCheckInterval);
 }
 
 bool Channel::Impl::AppendBypass(const client::BypassQueue::Entry& entry,

@@ -4,13 +4,9 @@
 #include "client/allocation_tracker.h"
 #include "client/channel_impl.h"
 
+#include "client_limits/limits.h"
+
 namespace capsule {
-namespace {
-
-// A denied capsule waits this long, in case the watch is bringing a rotated token.
-constexpr std::chrono::milliseconds kDeniedTimeout{100};
-
-}  // namespace
 
 bool Channel::Impl::HandleRefusalOrEarlierReply(uint32_t slot_index, const wire::ReplyView& reply,
                                                 Word source, TimePoint now) {

@@ -4,24 +4,21 @@
 #include "client/capsule_encoder.h"
 #include "client/channel_impl.h"
 
+#include "client_limits/limits.h"
+
 namespace capsule {
 namespace {
 
-// A backlog of one switch must not delay the capsules of the others. One Poll therefore completes
-// or resends one overdue capsule for each interval since the last Poll, and at least the minimum.
-constexpr std::chrono::microseconds kOverdueCapsuleInterval{4};
 constexpr size_t kMinOverdueCapsulesPerPoll = 48;
 // Checking this many capsules costs about as much as one completion.
 constexpr size_t kChecksPerCapsule = 8;
 // The interval between retransmissions grows to this fraction of ChannelOptions::timeout, and at
 // least to kMinBackoffLimit.
 constexpr int kBackoffTimeoutDivisor = 8;
-constexpr Duration kMinBackoffLimit = std::chrono::milliseconds(125);
 // A full queue can drop three in four retransmissions, and this gives about 50 in a second.
 constexpr int kLossyBackoffDivisor = 16;
 // Long enough for the loss of several retransmissions in a row.
 constexpr int kSilentRoundTripCount = 40;
-constexpr Duration kMinSilenceDuration = std::chrono::milliseconds(50);
 
 }  // namespace
 
@@ -108,8 +105,7 @@ size_t Channel::Impl::CheckOverdueDatagram(uint32_t index, TimePoint now) {
       socket_->CountQueuedDatagrams(wire::UnpackAddress(destination.packed_address));
   // Rings lose nothing, so the endpoint is probably slow, and copies would slow it further.
   const bool is_local = queued_count && !socket_->has_remote_peer() && !destination.IsRelayed();
-  if (is_local)
-    destination.timer.RecordNeedlessRetransmission(client::RetransmissionTimer::kMaxFloor);
+  if (is_local) destination.timer.RecordNeedlessRetransmission(client::kMaxRetransmissionFloor);
   const Duration timeout = GetRetransmissionTimeout(destination);
   // Retransmissions follow 1, 2, 3, 6, 18, 66, ... timeouts after `start_time`. On a path that
   // loses datagrams, that leaves too few before the capsule's timeout, so the interval grows

@@ -7,6 +7,8 @@
 #include "client/capsule_encoder.h"
 #include "client/channel_impl.h"
 
+#include "client_limits/limits.h"
+
 namespace capsule {
 namespace {
 
@@ -19,8 +21,6 @@ constexpr uint32_t kMinBlockedBatchSize = 256;
 // In datagrams. Further capsules wait in the batch, where they will share datagrams. A ring loses
 // nothing, so the window alone would grow until the ring overflows to UDP.
 constexpr uint32_t kMaxRingBacklog = 4;
-// For Channel::Flush.
-constexpr Duration kMaxSenderIdWait = std::chrono::milliseconds(50);
 
 }  // namespace
 

@@ -6,6 +6,8 @@
 
 #include "base/timing.h"
 
+#include "client_limits/limits.h"
+
 namespace capsule::client {
 
 // The window shrinks by one datagram for each that is lost, which is what exceeded the path's
@@ -19,7 +21,6 @@ class CongestionWindow {
   static constexpr float kMaxSize = 2048;
   // Beyond both, growth would only lengthen a queue. See journal/udp-overload.md.
   static constexpr float kMaxSizeWithQueue = 256;
-  static constexpr Duration kMaxDelayForGrowth = std::chrono::milliseconds(2);
   // A delay may be an endpoint's or the caller's own, so it shrinks the window no further.
   static constexpr float kMinSizeAfterDelay = 16;
 

@@ -2,13 +2,13 @@
 #include "base/polling_clock.h"
 #include "client/endpoint_impl.h"
 
+#include "client_limits/limits.h"
+
 namespace capsule {
 namespace {
 
 // As much as a socket's receive queue holds, because the answer to a query may be at its end.
 constexpr size_t kMaxHeldWords = (16 << 20) / sizeof(Word);
-// Forwards whose switch answers no query are dropped after at least this long.
-constexpr Duration kHoldTimeout = std::chrono::seconds(10);
 // A query that was delayed on its way proves less than a prompt one, so a forward gets several.
 constexpr uint32_t kMaxClockAnswerCount = 4;
 
@@ -137,9 +137,9 @@ bool Endpoint::Impl::HandleForward(const wire::ForwardView& forward, Address sou
 
 void Endpoint::Impl::HoldForward(const wire::ForwardHeader& header, Address source, TimePoint now) {
   if (now >= next_hold_expiry_time_) {
-    next_hold_expiry_time_ = now + kHoldTimeout;
+    next_hold_expiry_time_ = now + kForwardHoldTimeout;
     absl::erase_if(held_forwards_, [&](const auto& entry) {
-      const bool has_expired = now - entry.second.query_time >= kHoldTimeout;
+      const bool has_expired = now - entry.second.query_time >= kForwardHoldTimeout;
       if (has_expired) held_word_count_ -= entry.second.words.size();
       return has_expired;
     });
@@ -177,7 +177,7 @@ void Endpoint::Impl::HandleClockAnswer(const wire::ReplyView& reply, TimePoint n
   if (found == held_forwards_.end()) return;
   HeldForwards& held = found->second;
   const TimePoint query_time{Duration(reply.header->request_id ^ query_mask_)};
-  if (query_time > now || query_time < held.query_time - kHoldTimeout) return;
+  if (query_time > now || query_time < held.query_time - kForwardHoldTimeout) return;
   filter_.RecordClock(found->first, held.tenant_id, reply.results[1], query_time, now);
   if (query_time < held.round_start_time) return;
 

@@ -2,14 +2,14 @@
 
 #include <algorithm>
 
+#include "client_limits/limits.h"
+
 namespace capsule::client {
 namespace {
 
 // The delay before a probe is this fraction of the time that the oldest capsule has waited, so it
 // lengthens a pause by at most that fraction, within the two limits.
 constexpr int kProbeDelayDivisor = 8;
-constexpr Duration kMinProbeDelay = std::chrono::microseconds(50);
-constexpr Duration kMaxProbeDelay = std::chrono::milliseconds(20);
 // A long queue leaves in steps, between which other allocations have their turn.
 constexpr size_t kMaxEntriesPerStep = 48;
 

@@ -5,6 +5,8 @@
 
 #include "base/timing.h"
 
+#include "client_limits/limits.h"
+
 namespace capsule::client {
 
 // The estimator of RFC 6298, under a floor that follows the evidence: a needless retransmission
@@ -12,9 +14,6 @@ namespace capsule::client {
 // causing retransmissions, and a lossy path recovers in two round trips.
 class RetransmissionTimer {
  public:
-  static constexpr Duration kInitialTimeout = std::chrono::milliseconds(10);
-  static constexpr Duration kMaxFloor = std::chrono::milliseconds(50);
-
   Duration timeout() const { return timeout_; }
   Duration min_round_trip() const { return min_round_trip_; }
   Duration mean_round_trip() const { return mean_; }
@@ -37,7 +36,7 @@ class RetransmissionTimer {
 
   // The first copy was answered, although the last had been sent `delay` after it.
   void RecordNeedlessRetransmission(Duration delay) {
-    floor_ = std::clamp(2 * delay, floor_, kMaxFloor);
+    floor_ = std::clamp(2 * delay, floor_, kMaxRetransmissionFloor);
     UpdateTimeout();
   }
 
@@ -47,15 +46,13 @@ class RetransmissionTimer {
   }
 
  private:
-  // About the time that a sleeping peer takes to wake.
-  static constexpr Duration kMinMargin = std::chrono::microseconds(50);
-
   void UpdateTimeout() {
     if (min_round_trip_ == Duration::max()) return;
-    timeout_ = std::max(floor_, mean_ + std::max({4 * deviation_, mean_ / 2, kMinMargin}));
+    timeout_ =
+        std::max(floor_, mean_ + std::max({4 * deviation_, mean_ / 2, kMinRetransmissionMargin}));
   }
 
-  Duration timeout_ = kInitialTimeout;
+  Duration timeout_ = kInitialRetransmissionTimeout;
   Duration mean_{};
   Duration deviation_{};
   Duration min_round_trip_ = Duration::max();

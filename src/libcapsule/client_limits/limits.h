@@ -42,6 +42,22 @@ inline constexpr size_t kMaxProbesPerSend = 512;
 // How long the thread reads replies before it checks for a stop request.
 inline constexpr Duration kMaxProbeReceiveWait = std::chrono::milliseconds(5);
 
+// ---- Congestion window ----
+
+inline constexpr Duration kMaxDelayForGrowth = std::chrono::milliseconds(2);
+
+// ---- Parked capsules ----
+
+inline constexpr Duration kMinProbeDelay = std::chrono::microseconds(50);
+inline constexpr Duration kMaxProbeDelay = std::chrono::milliseconds(20);
+
+// ---- Retransmission timer ----
+
+inline constexpr Duration kInitialRetransmissionTimeout = std::chrono::milliseconds(10);
+inline constexpr Duration kMaxRetransmissionFloor = std::chrono::milliseconds(50);
+// About the time that a sleeping peer takes to wake.
+inline constexpr Duration kMinRetransmissionMargin = std::chrono::microseconds(50);
+
 }  // namespace capsule::client
 
 namespace capsule::services {
@@ -81,3 +97,43 @@ inline constexpr std::chrono::milliseconds kCacheControlRetryDelay{10};
 inline constexpr Duration kLeaseExpiryDelay = kOriginLeaseDuration * 112 / 100;
 
 }  // namespace capsule::services
+
+namespace capsule {
+
+// ---- Channel ----
+
+// Keeps deadline arithmetic from overflowing.
+inline constexpr std::chrono::hours kMaxChannelDuration{24};
+inline constexpr std::chrono::milliseconds kOfferCheckInterval{1};
+
+// ---- Channel bypass ----
+
+// A capsule with Bypass::kIfUnavailable waits this long for its switch.
+inline constexpr std::chrono::milliseconds kBypassDelay{100};
+// A check visits every entry.
+inline constexpr std::chrono::milliseconds kBypassCheckInterval{10};
+
+// ---- Channel refusal ----
+
+// A denied capsule waits this long, in case the watch is bringing a rotated token.
+inline constexpr std::chrono::milliseconds kDeniedTimeout{100};
+
+// ---- Channel retransmit ----
+
+// A backlog of one switch must not delay the capsules of the others. One Poll therefore completes
+// or resends one overdue capsule for each interval since the last Poll, and at least the minimum.
+inline constexpr std::chrono::microseconds kOverdueCapsuleInterval{4};
+inline constexpr Duration kMinBackoffLimit = std::chrono::milliseconds(125);
+inline constexpr Duration kMinSilenceDuration = std::chrono::milliseconds(50);
+
+// ---- Channel send ----
+
+// For Channel::Flush.
+inline constexpr Duration kMaxSenderIdWait = std::chrono::milliseconds(50);
+
+// ---- Endpoint receive ----
+
+// Forwards whose switch answers no query are dropped after at least this long.
+inline constexpr Duration kForwardHoldTimeout = std::chrono::seconds(10);
+
+}  // namespace capsule
