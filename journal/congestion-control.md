@@ -58,3 +58,20 @@ Capsules that expect no reply wait behind the window, but give no feedback and a
 | That rule | In some runs the window cycled between overshoot and collapse, with 68% goodput | No doubling after the first loss: 99.7% in all of 12 runs |
 | The probe timer of a silent switch survived its next answer | With a window of 1, each loss inherited the last one's backoff, and a test stalled for 15 s | An answer resets it |
 | Intervals that grow fourfold, on every path | A full queue drops most retransmissions, because acknowledged senders refill it first. With 16 channels, capsules failed in 3 of 4 runs | On a path that has lost datagrams, growth by a quarter: 4 of 8 runs. Not counting an earlier silence against unsent capsules: 3 of 16. Growth by a sixteenth: 0 of 30 |
+
+## Stalls of the reply path
+
+With backends on other hosts, 98% of the fleet's loss was capsules that `Submit` refused. A trace of the blocked channels showed
+bursts of 150 to 260 losses while only relayed replies arrived: the endpoint's direct path had stalled, and each
+retransmission's reply overtook the first copy's. The window fell from 210 to 1, and needed seconds to recover at a round trip of 30 ms.
+
+| Option | Assessment |
+|---|---|
+| Count no loss once the switch has answered `duplicate` | Not built. A congested path to or from an endpoint would get no backpressure |
+| The losses of one round trip take at most half of the window | Kept |
+| Restore the window if the first copy's reply still arrives | Kept |
+
+The two were measured only together, and with the cache's shared slots. The smallest window in the sampled traces rose from 1
+to 16. Loss was 0.56 and 0.80% before and 0.38 to 0.70% after, which these few runs do not separate, because
+[congested tunnels](host-agent.md#backends-on-other-hosts) cause the rest. `lossy_path_bench` keeps its goodput within a
+point, and the p99.9 of 16 channels was 1.4 s instead of 2.1 s.

@@ -34,7 +34,7 @@ One switch with 4 vCPUs, 15 tenants, 400,000 capsules/s, three periods of 2 s. E
 Bundles that arrive singly looked like unbatched traffic, so overflow threads took them and every datagram waited for a
 slice. Wrong guesses came first: the step in the load, and polling. Neither later periods nor `--busy-poll-us=0` were better.
 
-## Rates
+## Rates of the first version
 
 [performance.md](../docs/performance.md#between-machines) has the method. Each entry is the rate in thousands a second,
 then the hosts of 12 that lost under 0.01%, then the median host's p50 in ms.
@@ -70,7 +70,53 @@ No datagram waits for a bundle here, but the agent must wake twice. So queries n
 agent opens no route below 40,000 a second. The first two rows then took 165 and 64 us, and 40 busy channels still moved to
 the agents. The figures between machines were taken before that change.
 
+## Compression
+
+Bundles averaged 1,050 bytes, so the bytes of a capsule decided the packet rate, and the tunnel of a host with 60 tenants
+was saturated at about 1.1 M capsules/s. Most bytes repeat: tokens, secrets, sender IDs and zeros.
+
+| Option | Assessment |
+|---|---|
+| LZ4 or zstd on a bundle | Not built. It matches bytes across tenants, so one could guess another's token from the sizes |
+| Templates that outlive a bundle | Not built. By estimate a fifth smaller, but each needs an acknowledgement, or one loss drops a round trip of traffic. A capture could not be decoded |
+| XOR with an earlier record of the same owner in the bundle | Chosen. A host and a switch have few tenants in common, so most records find one |
+
+With compression a full datagram also gains from a bundle, so those no longer go by UDP. On nine machines, one run each:
+
+| | Before | With compression |
+|---|---|---|
+| Packets/s of a host with 15 tenants at 300,000 capsules/s, received and sent | 32,000, 34,000 | 17,000, 20,000 |
+| Loss of four such hosts at 450,000/s | 0.4 to 8.6% | At most 0.003% |
+| Loss of one host with 60 tenants at 1.3 M/s | 9 and 14% in two runs | 0 |
+
+It takes 7 to 11% of a loaded switch's packet thread. Beyond 1.3 M/s the generator falls behind its schedule, with the
+tunnel at about 75%.
+
+## Stalls
+
+A virtual machine is often descheduled for tens of milliseconds. Three things turned that into loss while the kernel
+dropped nothing. Each row removes one correction from the final build, in two runs.
+
+| Correction | Trial | Loss without | With |
+|---|---|---|---|
+| The agent holds what a full ring cannot take. A ring has a sixteenth of a socket's buffer | One balancer at 1.6 M/s | 13 and 18% | 0 |
+| The scheduler's pool packs datagrams, instead of holding 8,192 of any size | Each switch stops four times for 70 ms | 0.03 and 0.06% in 2 of 8 host runs | 0 |
+| A route closes 100 ms after its next query is due and its sender runs, not 125 ms after the last one. A stalled switch had sent its backlog by UDP | The same for 150 ms | 3.4 to 7.1% | 2.7 to 5.4%, lower in all 8 |
+
+What remains in the last row are capsules that bypass a switch after 100 ms, as intended.
+
+A single cache also stopped at about 300,000 operations/s, because its origin had one registration slot for each write in
+progress. Since [writes share slots](cache-takeover.md), and with the [window's correction](congestion-control.md#stalls-of-the-reply-path),
+9 instead of 4 of 12 single tenants reach 750,000/s. The sweeps of 10 and 60 tenants predate both changes.
+
+## Backends on other hosts
+
+They raised the fleet's loss at 14.4 M/s from 0.015% to about 0.5%. The same few hosts lost most in each run. On the idle
+network their tunnels carried 12,000 full datagrams a second without loss, which suggested a queue in the agent. That was wrong:
+beside the load, bare datagrams between the same hosts waited as long as the capsules did. A shard receives all of its
+backends' replies from one host, and so through one tunnel.
+
 ## Not tried
 
-Bundles of 1,472 bytes where the path allows them, and omitting repeated targets and forward headers, which are about 40 of
-the 115 bytes. The agent divides its own time, not the host's bandwidth.
+Bundles of 1,472 bytes where the path allows them. Spreading one shard's backends over several hosts. The agent divides its
+own time, not the host's bandwidth.
