@@ -1,6 +1,7 @@
 // Input: one datagram, for a switch, a client and an endpoint. The sender holds the token of one
 // allocation and must neither read nor change a word outside it.
 #include <algorithm>
+#include <map>
 
 #include "fuzz/fuzz_target.h"
 #include "fuzz/seed_programs.h"
@@ -28,8 +29,10 @@ void VisitForeignWords(pipeline::Memory& memory, Function function) {
   }
 }
 
-pipeline::TestSwitch& GetSwitch() {
-  static pipeline::TestSwitch test_switch;
+pipeline::TestSwitch& GetSwitch(uint32_t min_group_size) {
+  static std::map<uint32_t, pipeline::TestSwitch> switches;
+  const pipeline::PipelineOptions options{.min_group_size = min_group_size};
+  pipeline::TestSwitch& test_switch = switches.try_emplace(min_group_size, options).first->second;
   if (test_switch.pipeline().allocations().empty()) {
     test_switch.pipeline().Publish(MakeBounds());
     VisitForeignWords(test_switch.pipeline().memory(), [](Word& word) { word = kCanary; });
@@ -37,22 +40,31 @@ pipeline::TestSwitch& GetSwitch() {
   return test_switch;
 }
 
-void CheckSwitch(std::span<const std::byte> datagram) {
-  pipeline::TestSwitch& test_switch = GetSwitch();
+// Returns whether a capsule executed.
+bool CheckSwitch(pipeline::TestSwitch& test_switch, std::span<const std::byte> datagram,
+                 std::span<const std::byte> previous_datagram) {
   const uint64_t executed_count = test_switch.pipeline().counters().executed;
   test_switch.SubmitDatagram(datagram);
   test_switch.SubmitDatagram(datagram, pipeline::kClient, /*is_repeated=*/true);
   // A sender may put other requests under a sequence number that it has used.
-  static std::vector<std::byte> previous_datagram;
   test_switch.SubmitDatagram(previous_datagram, pipeline::kClient, /*is_repeated=*/true);
-  previous_datagram = pipeline::ToVector(datagram);
   for (const pipeline::Reply& reply : test_switch.TakeOutput().replies) {
     CAPSULE_CHECK(std::ranges::count(reply.results, kCanary) == 0, "a foreign word was read");
   }
   VisitForeignWords(test_switch.pipeline().memory(), [](Word word) {
     CAPSULE_CHECK(word == kCanary, "a foreign word is {}", word);
   });
-  if (test_switch.pipeline().counters().executed > executed_count) ++accepted_input_count;
+  return test_switch.pipeline().counters().executed > executed_count;
+}
+
+void CheckSwitches(std::span<const std::byte> datagram) {
+  static std::vector<std::byte> previous_datagram;
+  bool is_accepted = true;
+  for (const uint32_t min_group_size : pipeline::kMinGroupSizes) {
+    is_accepted &= CheckSwitch(GetSwitch(min_group_size), datagram, previous_datagram);
+  }
+  previous_datagram = pipeline::ToVector(datagram);
+  if (is_accepted) ++accepted_input_count;
 }
 
 void CheckReaders(std::span<const std::byte> datagram) {
@@ -124,7 +136,7 @@ std::vector<std::string> MakeSeeds() {
 extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   const std::vector<std::byte> datagram =
       capsule::pipeline::ToVector(std::as_bytes(std::span(data, size)));
-  capsule::fuzz::CheckSwitch(datagram);
+  capsule::fuzz::CheckSwitches(datagram);
   capsule::fuzz::CheckReaders(datagram);
   return 0;
 }

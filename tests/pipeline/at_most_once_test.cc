@@ -13,7 +13,7 @@ using testing::ElementsAre;
 using testing::IsEmpty;
 using Bytes = std::vector<std::byte>;
 
-class AtMostOnceTest : public testing::Test {
+class AtMostOnceTest : public testing::TestWithParam<uint32_t> {
  protected:
   AtMostOnceTest() {
     pipeline_.SetTime(TimePoint(1s), 0);
@@ -49,13 +49,16 @@ class AtMostOnceTest : public testing::Test {
   const Program forward_ = AssembleOrAbort(increment_source_ + "forward 0");
   Bounds bounds_ = MakeBounds(1, 1, 10);
   wire::Target target_ = GetTarget(bounds_);
-  TestSwitch switch_{{.sender_limits = {.tenant_window_count = 1, .tenant_chunk_count = 8}}};
+  TestSwitch switch_{{.min_group_size = GetParam(),
+                      .sender_limits = {.tenant_window_count = 1, .tenant_chunk_count = 8}}};
   Pipeline& pipeline_ = switch_.pipeline();
   wire::SendBuffer buffer_;
   wire::Numbering& numbering_ = buffer_.numbering();
 };
 
-TEST_F(AtMostOnceTest, CapsuleWithoutASenderIdOnlyObtainsOne) {
+INSTANTIATE_TEST_SUITE_P(MinGroupSizes, AtMostOnceTest, testing::ValuesIn(kMinGroupSizes));
+
+TEST_P(AtMostOnceTest, CapsuleWithoutASenderIdOnlyObtainsOne) {
   numbering_.sender_id = 0;
   const Reply reply = Deliver(MakeDatagram(increment_)).replies.at(0);
   EXPECT_EQ(reply.header.status, kUnknownSender);
@@ -67,7 +70,7 @@ TEST_F(AtMostOnceTest, CapsuleWithoutASenderIdOnlyObtainsOne) {
   EXPECT_EQ(GetStatus(MakeDatagram(increment_)), kOk);
 }
 
-TEST_F(AtMostOnceTest, CopyGetsTheFirstReplyAtItsOwnAddressWhileTheFirstIsInFlight) {
+TEST_P(AtMostOnceTest, CopyGetsTheFirstReplyAtItsOwnAddressWhileTheFirstIsInFlight) {
   const Bytes datagram = MakeDatagram(increment_, wire::kTraceFlag);
   switch_.SubmitUnchanged(datagram);
   const Address rebound{kClient.ip, 4001};
@@ -79,7 +82,7 @@ TEST_F(AtMostOnceTest, CopyGetsTheFirstReplyAtItsOwnAddressWhileTheFirstIsInFlig
   EXPECT_EQ(GetTotal(), 1);
 }
 
-TEST_F(AtMostOnceTest, CopyAfterAMoveRepeatsTheForwardInsteadOfRedirecting) {
+TEST_P(AtMostOnceTest, CopyAfterAMoveRepeatsTheForwardInsteadOfRedirecting) {
   const Bytes datagram = MakeDatagram(forward_);
   const Output first = Deliver(datagram);
   bounds_.state = ServingState::kMoved;
@@ -90,7 +93,7 @@ TEST_F(AtMostOnceTest, CopyAfterAMoveRepeatsTheForwardInsteadOfRedirecting) {
   EXPECT_EQ(second.replies.at(0).header.status, kDuplicate);
 }
 
-TEST_F(AtMostOnceTest, CopyOfARefusedDatagramStaysRefused) {
+TEST_P(AtMostOnceTest, CopyOfARefusedDatagramStaysRefused) {
   pipeline_.Remove(1);
   const Bytes unknown = MakeDatagram(increment_);
   EXPECT_EQ(GetStatus(unknown), kUnknownAllocation);
@@ -104,7 +107,7 @@ TEST_F(AtMostOnceTest, CopyOfARefusedDatagramStaysRefused) {
   EXPECT_EQ(GetTotal(), 0);
 }
 
-TEST_F(AtMostOnceTest, CopyOfAnExecutedDatagramIsNeverCalledUnexecuted) {
+TEST_P(AtMostOnceTest, CopyOfAnExecutedDatagramIsNeverCalledUnexecuted) {
   const Bytes datagram = MakeDatagram(increment_);
   EXPECT_EQ(GetStatus(datagram), kOk);
   pipeline_.set_holds_lease(false);
@@ -119,7 +122,7 @@ TEST_F(AtMostOnceTest, CopyOfAnExecutedDatagramIsNeverCalledUnexecuted) {
   EXPECT_EQ(GetStatus(datagram), kUnknownSender);
 }
 
-TEST_F(AtMostOnceTest, CopyWhoseReplyIsGoneIsRefused) {
+TEST_P(AtMostOnceTest, CopyWhoseReplyIsGoneIsRefused) {
   for (const bool acknowledges : {false, true}) {
     const Bytes datagram = MakeDatagram(increment_);
     Deliver(datagram);
@@ -132,7 +135,7 @@ TEST_F(AtMostOnceTest, CopyWhoseReplyIsGoneIsRefused) {
   EXPECT_EQ(GetTotal(), 602);
 }
 
-TEST_F(AtMostOnceTest, RestartedSwitchRefusesTheSendersOfItsPredecessor) {
+TEST_P(AtMostOnceTest, RestartedSwitchRefusesTheSendersOfItsPredecessor) {
   TestSwitch successor;
   successor.pipeline().SetTime(TimePoint(5s), 0);
   successor.pipeline().Publish(bounds_);
@@ -145,7 +148,7 @@ TEST_F(AtMostOnceTest, RestartedSwitchRefusesTheSendersOfItsPredecessor) {
   EXPECT_EQ(successor.CountNonzeroWords(), 0);
 }
 
-TEST_F(AtMostOnceTest, RepeatedAnswersHaveARateLimitOfTheirOwn) {
+TEST_P(AtMostOnceTest, RepeatedAnswersHaveARateLimitOfTheirOwn) {
   Access access = *bounds_.access;
   access.max_packets_per_s = 100;
   bounds_.access = std::make_shared<Access>(access);
@@ -156,7 +159,7 @@ TEST_F(AtMostOnceTest, RepeatedAnswersHaveARateLimitOfTheirOwn) {
   EXPECT_EQ(GetStatus(MakeDatagram(increment_)), kOk);
 }
 
-TEST_F(AtMostOnceTest, RelayNeedsTheSecretAndAClientInTheAllowedNetworks) {
+TEST_P(AtMostOnceTest, RelayNeedsTheSecretAndAClientInTheAllowedNetworks) {
   target_.token = wire::MakeEndpointToken(target_.token, wire::DeriveForwardSecret(target_.token));
   EXPECT_EQ(GetStatus(MakeDatagram(increment_)), kAccessDenied);
   const Reply reply = SendRelay({wire::PackAddress(kClient), 3, 42}).replies.at(0);
@@ -170,14 +173,14 @@ TEST_F(AtMostOnceTest, RelayNeedsTheSecretAndAClientInTheAllowedNetworks) {
   EXPECT_EQ(SendRelay({wire::PackAddress(kClient), 3}).replies.at(0).destination, kEndpoint);
 }
 
-TEST_F(AtMostOnceTest, DatagramAboveTheLimitIsMalformed) {
+TEST_P(AtMostOnceTest, DatagramAboveTheLimitIsMalformed) {
   Bytes datagram = MakeDatagram(increment_);
   datagram.resize(kMaxDatagramBytes + 1);
   EXPECT_THAT(Deliver(datagram).datagrams, IsEmpty());
   EXPECT_EQ(pipeline_.counters(), CapsuleCounts{.malformed = 1});
 }
 
-TEST_F(AtMostOnceTest, Version1CapsuleIsRefusedInVersion1) {
+TEST_P(AtMostOnceTest, Version1CapsuleIsRefusedInVersion1) {
   Bytes datagram = MakeDatagram(increment_);
   const auto records = datagram.begin() + sizeof(wire::DatagramHeader);
   datagram.erase(records, records + sizeof(wire::SenderRecord));

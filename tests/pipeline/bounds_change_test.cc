@@ -18,8 +18,8 @@ Program MakeAddToEveryStage() {
   return AssembleOrAbort(source + "rows row_count, data");
 }
 
-// The parameter is the number of capsules that were submitted before the bounds change.
-class BoundsChangeTest : public testing::TestWithParam<uint32_t> {
+// The parameters are min_group_size and the number of capsules that precede the bounds change.
+class BoundsChangeTest : public testing::TestWithParam<std::tuple<uint32_t, uint32_t>> {
  protected:
   static constexpr uint32_t kRow = 5;
 
@@ -40,12 +40,15 @@ class BoundsChangeTest : public testing::TestWithParam<uint32_t> {
   const Bounds old_bounds_ = MakeBounds(1, kMaxArrays, 300, 0);
   Bounds new_bounds_ = MakeBounds(1, kMaxArrays, 10, 100);
   const wire::Target target_ = GetTarget(old_bounds_);
-  TestSwitch switch_{{.max_in_flight = Pipeline::kMaxInFlight}};
+  TestSwitch switch_{
+      {.max_in_flight = Pipeline::kMaxInFlight, .min_group_size = std::get<0>(GetParam())}};
   Pipeline& pipeline_ = switch_.pipeline();
 };
 
-TEST_P(BoundsChangeTest, EveryCapsuleOfAFullPipelineUsesOneVersion) {
-  const uint32_t old_count = GetParam();
+using FullPipelineTest = BoundsChangeTest;
+
+TEST_P(FullPipelineTest, EveryCapsuleOfAFullPipelineUsesOneVersion) {
+  const uint32_t old_count = std::get<1>(GetParam());
   for (uint32_t count = 0; count < old_count; ++count) {
     switch_.SubmitCapsule(target_, program_, {kRow, 1});
   }
@@ -69,7 +72,7 @@ TEST_P(BoundsChangeTest, EveryCapsuleOfAFullPipelineUsesOneVersion) {
   EXPECT_EQ(switch_.CountNonzeroWords(), 2 * kMaxArrays);
 }
 
-TEST_F(BoundsChangeTest, RepeatedWriteKeepsTheLimitThatItFoundAtIngress) {
+TEST_P(BoundsChangeTest, RepeatedWriteKeepsTheLimitThatItFoundAtIngress) {
   const Program program =
       AssembleOrAbort(".array data[20]\n.argument value[20]\nwrite data[299], value");
   switch_.SubmitCapsule(target_, program, std::vector<Word>(kMaxArrays, 9));
@@ -84,7 +87,7 @@ TEST_F(BoundsChangeTest, RepeatedWriteKeepsTheLimitThatItFoundAtIngress) {
   EXPECT_EQ(switch_.CountNonzeroWords(), kMaxArrays);
 }
 
-TEST_F(BoundsChangeTest, RemovedAllocationNeverReachesItsSuccessorInTheMatchTable) {
+TEST_P(BoundsChangeTest, RemovedAllocationNeverReachesItsSuccessorInTheMatchTable) {
   const Bounds neighbor = MakeBounds(2, kMaxArrays, 300, 200);
   pipeline_.Publish(neighbor);
   switch_.SubmitCapsule(target_, program_, {kRow, 1});
@@ -101,10 +104,17 @@ TEST_F(BoundsChangeTest, RemovedAllocationNeverReachesItsSuccessorInTheMatchTabl
 }
 
 // The change finds open groups, groups that have run ingress, and completed ones.
-INSTANTIATE_TEST_SUITE_P(EveryGroupState, BoundsChangeTest, testing::Range(1U, 130U, 8U));
+INSTANTIATE_TEST_SUITE_P(EveryGroupState, FullPipelineTest,
+                         testing::Combine(testing::ValuesIn(kMinGroupSizes),
+                                          testing::Range(1U, 130U, 8U)));
+INSTANTIATE_TEST_SUITE_P(MinGroupSizes, BoundsChangeTest,
+                         testing::Combine(testing::ValuesIn(kMinGroupSizes), testing::Values(1U)));
 
-TEST(DirtyTrackingTest, MarksOnlyChangedWordsWhileEnabled) {
-  TestSwitch test_switch;
+using DirtyTrackingTest = testing::TestWithParam<uint32_t>;
+INSTANTIATE_TEST_SUITE_P(MinGroupSizes, DirtyTrackingTest, testing::ValuesIn(kMinGroupSizes));
+
+TEST_P(DirtyTrackingTest, MarksOnlyChangedWordsWhileEnabled) {
+  TestSwitch test_switch({.min_group_size = GetParam()});
   Bounds bounds = MakeBounds(1, 2, kBlockWords);
   const Program program = AssembleOrAbort(
       ".array a, b\n.argument index, value\nwrite a[index], value\nfetch_max _, b[index], value");

@@ -14,7 +14,7 @@ using std::chrono::milliseconds;
 using testing::ElementsAre;
 using testing::IsEmpty;
 
-class IngressTest : public testing::Test {
+class IngressTest : public testing::TestWithParam<uint32_t> {
  protected:
   static constexpr uint32_t kRowCount = 100;
   static constexpr size_t kProgramOffset =
@@ -51,11 +51,13 @@ class IngressTest : public testing::Test {
   const Program write_ = AssembleOrAbort(".array a, b\n.argument index\nwrite a[index], 1");
   Bounds bounds_ = MakeBounds(1, 2, kRowCount);
   const wire::Target target_ = GetTarget(bounds_);
-  TestSwitch switch_;
+  TestSwitch switch_{{.min_group_size = GetParam()}};
   Pipeline& pipeline_ = switch_.pipeline();
 };
 
-TEST_F(IngressTest, EveryTokenBitIsChecked) {
+INSTANTIATE_TEST_SUITE_P(MinGroupSizes, IngressTest, testing::ValuesIn(kMinGroupSizes));
+
+TEST_P(IngressTest, EveryTokenBitIsChecked) {
   for (size_t bit = 0; bit < kTokenBytes * 8; ++bit) {
     wire::Target forged = target_;
     forged.token[bit / 8] ^= 1 << bit % 8;
@@ -67,7 +69,7 @@ TEST_F(IngressTest, EveryTokenBitIsChecked) {
   EXPECT_EQ(*pipeline_.FindCounters(1), CapsuleCounts{.rejected = kTokenBytes * 8});
 }
 
-TEST_F(IngressTest, ForgedIdentifiersHaveNoEffect) {
+TEST_P(IngressTest, ForgedIdentifiersHaveNoEffect) {
   const Bounds neighbor = MakeBounds(2, 2, kRowCount, 1);
   pipeline_.Publish(neighbor);
   EXPECT_EQ(RunWrite({2, neighbor.tenant_id, 7, target_.token}), ReplyStatus::kAccessDenied);
@@ -81,7 +83,7 @@ TEST_F(IngressTest, ForgedIdentifiersHaveNoEffect) {
   EXPECT_EQ(pipeline_.counters(), CapsuleCounts{.rejected = 5});
 }
 
-TEST_F(IngressTest, CapsuleAfterAnAdmittedOneInItsDatagramPassesEveryCheck) {
+TEST_P(IngressTest, CapsuleAfterAnAdmittedOneInItsDatagramPassesEveryCheck) {
   const auto publish = [&](AllocationId id, const std::function<void(Bounds&, Access&)>& change) {
     Bounds bounds = MakeBounds(id, id == 2 ? 1 : 2, kRowCount, id);
     Access access = *bounds.access;
@@ -125,7 +127,7 @@ TEST_F(IngressTest, CapsuleAfterAnAdmittedOneInItsDatagramPassesEveryCheck) {
   EXPECT_EQ(*pipeline_.FindCounters(5), (CapsuleCounts{.executed = 1, .throttled = 1}));
 }
 
-TEST_F(IngressTest, DatagramThatOverflowsAGroupExecutesEachCapsuleOnce) {
+TEST_P(IngressTest, DatagramThatOverflowsAGroupExecutesEachCapsuleOnce) {
   switch_.SubmitDatagram(MakeWriteDatagram(target_, 25));
   switch_.SubmitDatagram(MakeWriteDatagram(target_, 25));
   const Output output = switch_.TakeOutput();
@@ -136,7 +138,7 @@ TEST_F(IngressTest, DatagramThatOverflowsAGroupExecutesEachCapsuleOnce) {
   EXPECT_EQ(pipeline_.counters(), CapsuleCounts{.executed = 50});
 }
 
-TEST_F(IngressTest, PreviousTokenWorksUntilItIsWithdrawn) {
+TEST_P(IngressTest, PreviousTokenWorksUntilItIsWithdrawn) {
   ChangeAccess([](Access& access) { access.previous_token = std::exchange(access.token, {1}); });
   EXPECT_EQ(RunWrite(target_), ReplyStatus::kOk);
   EXPECT_EQ(RunWrite(GetTarget(bounds_)), ReplyStatus::kOk);
@@ -144,7 +146,7 @@ TEST_F(IngressTest, PreviousTokenWorksUntilItIsWithdrawn) {
   EXPECT_EQ(RunWrite(target_), ReplyStatus::kAccessDenied);
 }
 
-TEST_F(IngressTest, IndexBeyondTheRowCountFaults) {
+TEST_P(IngressTest, IndexBeyondTheRowCountFaults) {
   for (const Word index : {Word{kRowCount}, Word{kBlockWords}, Word{1} << 32, ~Word{0}}) {
     EXPECT_EQ(RunWrite(target_, index), ReplyStatus::kIndexOutOfRange) << index;
   }
@@ -153,7 +155,7 @@ TEST_F(IngressTest, IndexBeyondTheRowCountFaults) {
   EXPECT_EQ(pipeline_.counters(), (CapsuleCounts{.executed = 5, .faulted = 4}));
 }
 
-TEST_F(IngressTest, ArrayBeyondTheAllocationIsRefusedBeforeAnyWrite) {
+TEST_P(IngressTest, ArrayBeyondTheAllocationIsRefusedBeforeAnyWrite) {
   for (const char* use : {"write c[0], 1", "rows count, c", "read pair, b[0]"}) {
     const Program program =
         AssembleOrAbort(std::string(".array a, b, c\n.local pair[2]\nwrite a[0], 1\n") + use);
@@ -162,7 +164,7 @@ TEST_F(IngressTest, ArrayBeyondTheAllocationIsRefusedBeforeAnyWrite) {
   EXPECT_EQ(switch_.CountNonzeroWords(), 0);
 }
 
-TEST_F(IngressTest, InvalidProgramIsRefusedBeforeAnyWrite) {
+TEST_P(IngressTest, InvalidProgramIsRefusedBeforeAnyWrite) {
   const size_t capsule_offset = kProgramOffset + write_.bytes().size();
   const size_t last_instruction_offset = kProgramOffset + 2 * sizeof(Word);
   for (const size_t offset :
@@ -179,7 +181,7 @@ TEST_F(IngressTest, InvalidProgramIsRefusedBeforeAnyWrite) {
   EXPECT_EQ(pipeline_.counters(), CapsuleCounts{.malformed = 4});
 }
 
-TEST_F(IngressTest, ProgramThatDiffersFromAValidatedOneInAnyByteIsValidatedAgain) {
+TEST_P(IngressTest, ProgramThatDiffersFromAValidatedOneInAnyByteIsValidatedAgain) {
   for (size_t offset = sizeof(Word); offset < 3 * sizeof(Word); ++offset) {
     ASSERT_EQ(RunWrite(target_), ReplyStatus::kOk);
     std::vector<std::byte> datagram = MakeWriteDatagram(target_);
@@ -189,7 +191,7 @@ TEST_F(IngressTest, ProgramThatDiffersFromAValidatedOneInAnyByteIsValidatedAgain
   }
 }
 
-TEST_F(IngressTest, PayloadThatCannotBeForwardedIsRefused) {
+TEST_P(IngressTest, PayloadThatCannotBeForwardedIsRefused) {
   const Program program = AssembleOrAbort(".result words[32]\nforward 0");
   for (const size_t excess : {0, 1}) {
     wire::SendBuffer buffer;
@@ -205,7 +207,7 @@ TEST_F(IngressTest, PayloadThatCannotBeForwardedIsRefused) {
   EXPECT_EQ(output.replies[0].header.status, ReplyStatus::kInvalidProgram);
 }
 
-TEST_F(IngressTest, MalformedDatagramsAreCountedAndUnanswered) {
+TEST_P(IngressTest, MalformedDatagramsAreCountedAndUnanswered) {
   const std::vector<std::byte> datagram = MakeWriteDatagram(target_);
   for (size_t size = 0; size < datagram.size(); ++size) {
     switch_.SubmitDatagram(std::span(datagram).first(size));
@@ -218,7 +220,7 @@ TEST_F(IngressTest, MalformedDatagramsAreCountedAndUnanswered) {
   EXPECT_EQ(pipeline_.counters(), CapsuleCounts{.malformed = datagram.size() + 1});
 }
 
-TEST_F(IngressTest, RegistersOfEarlierCapsulesAreNotVisible) {
+TEST_P(IngressTest, RegistersOfEarlierCapsulesAreNotVisible) {
   const Program fill = AssembleOrAbort(".argument secret[32]\nreply");
   const Program peek = AssembleOrAbort(".argument own\n.result words[32]\nreply");
   for (uint32_t count = 0; count < Pipeline::kMaxInFlight; ++count) {
@@ -227,14 +229,14 @@ TEST_F(IngressTest, RegistersOfEarlierCapsulesAreNotVisible) {
   EXPECT_EQ(switch_.RunCapsule(target_, peek, {1}).results, std::vector<Word>(32));
 }
 
-TEST_F(IngressTest, SourceOutsideTheAllowedNetworksGetsNoAnswer) {
+TEST_P(IngressTest, SourceOutsideTheAllowedNetworksGetsNoAnswer) {
   switch_.SubmitDatagram(MakeWriteDatagram(target_), {0x0a000001, 53});
   EXPECT_THAT(switch_.TakeOutput().datagrams, IsEmpty());
   EXPECT_EQ(switch_.CountNonzeroWords(), 0);
   EXPECT_EQ(pipeline_.counters(), CapsuleCounts{.rejected = 1});
 }
 
-TEST_F(IngressTest, UnauthenticatedSendersGetFewerBytesAtALimitedRate) {
+TEST_P(IngressTest, UnauthenticatedSendersGetFewerBytesAtALimitedRate) {
   const wire::Target forged{.allocation_id = 9};
   const auto measure_amplification = [&](std::span<const std::byte> datagram) {
     switch_.SubmitDatagram(datagram);
@@ -255,7 +257,7 @@ TEST_F(IngressTest, UnauthenticatedSendersGetFewerBytesAtALimitedRate) {
   EXPECT_EQ(RunWrite(target_), ReplyStatus::kOk);
 }
 
-TEST_F(IngressTest, FloodIsThrottledExplicitlyAndSparesNeighbors) {
+TEST_P(IngressTest, FloodIsThrottledExplicitlyAndSparesNeighbors) {
   const Bounds neighbor = MakeBounds(2, 2, kRowCount, 1);
   pipeline_.Publish(neighbor);
   ChangeAccess([](Access& access) { access.max_packets_per_s = 1000; });
@@ -268,7 +270,7 @@ TEST_F(IngressTest, FloodIsThrottledExplicitlyAndSparesNeighbors) {
   EXPECT_EQ(*pipeline_.FindCounters(1), (CapsuleCounts{.executed = 125, .throttled = 275}));
 }
 
-TEST_F(IngressTest, AnswersABoundedNumberOfThrottledDatagramsForEachTenant) {
+TEST_P(IngressTest, AnswersABoundedNumberOfThrottledDatagramsForEachTenant) {
   ChangeAccess([](Access& access) { access.max_packets_per_s = 10; });
   Bounds neighbor = MakeBounds(2, 2, kRowCount, 1);
   neighbor.tenant_id = bounds_.tenant_id + 1;
@@ -283,7 +285,7 @@ TEST_F(IngressTest, AnswersABoundedNumberOfThrottledDatagramsForEachTenant) {
   EXPECT_EQ(CountReplies(target_, 1, ReplyStatus::kThrottled), 1);
 }
 
-TEST_F(IngressTest, AllocationsOfOneTenantShareItsRate) {
+TEST_P(IngressTest, AllocationsOfOneTenantShareItsRate) {
   ChangeAccess([](Access& access) { access.max_packets_per_s = 1000; });
   Bounds second = bounds_;
   second.allocation_id = 2;
@@ -296,7 +298,7 @@ TEST_F(IngressTest, AllocationsOfOneTenantShareItsRate) {
   EXPECT_EQ(CountReplies(target_, 70, ReplyStatus::kOk), 0);
 }
 
-TEST_F(IngressTest, RemovingATenantsLastAllocationDoesNotRefillItsRate) {
+TEST_P(IngressTest, RemovingATenantsLastAllocationDoesNotRefillItsRate) {
   ChangeAccess([](Access& access) { access.max_packets_per_s = 1000; });
   EXPECT_EQ(CountReplies(target_, 200, ReplyStatus::kOk), 100);
   pipeline_.Remove(1);
@@ -319,7 +321,7 @@ TEST(TenantLimitersTest, AFullTableDropsTheLimiterThatHasBeenUnusedForLongest) {
   EXPECT_TRUE(take_token(3));
 }
 
-TEST_F(IngressTest, StatesOtherThanServingExecuteNothing) {
+TEST_P(IngressTest, StatesOtherThanServingExecuteNothing) {
   bounds_.state = ServingState::kBusy;
   pipeline_.Publish(bounds_);
   EXPECT_EQ(RunWrite(target_), ReplyStatus::kBusy);
@@ -335,7 +337,7 @@ TEST_F(IngressTest, StatesOtherThanServingExecuteNothing) {
   EXPECT_EQ(pipeline_.counters(), CapsuleCounts{.deferred = 2});
 }
 
-TEST_F(IngressTest, BusyAllocationServesOnceActivated) {
+TEST_P(IngressTest, BusyAllocationServesOnceActivated) {
   const auto activation = std::make_shared<std::atomic<bool>>(false);
   bounds_.state = ServingState::kBusy;
   bounds_.activation = activation;
@@ -346,7 +348,7 @@ TEST_F(IngressTest, BusyAllocationServesOnceActivated) {
   EXPECT_EQ(switch_.GetWord(bounds_, 0, 0), 1);
 }
 
-TEST_F(IngressTest, ProbeReportsTheEpochOnlyUnderALease) {
+TEST_P(IngressTest, ProbeReportsTheEpochOnlyUnderALease) {
   switch_.SubmitProbe(target_);
   const wire::ReplyHeader serving = switch_.TakeOnlyReply().header;
   EXPECT_EQ(std::tie(serving.status, serving.epoch, serving.version),
@@ -361,7 +363,7 @@ TEST_F(IngressTest, ProbeReportsTheEpochOnlyUnderALease) {
   EXPECT_EQ(switch_.CountNonzeroWords(), 0);
 }
 
-TEST_F(IngressTest, ForwardCarriesTheRequestWithoutItsToken) {
+TEST_P(IngressTest, ForwardCarriesTheRequestWithoutItsToken) {
   const Program program = AssembleOrAbort(
       ".argument key\n.result doubled\nadd doubled, key, key\nmov key, 0\nforward 0");
   const std::vector<std::byte> payload(5, std::byte{'x'});
@@ -387,13 +389,13 @@ TEST_F(IngressTest, ForwardCarriesTheRequestWithoutItsToken) {
   EXPECT_EQ(pipeline_.counters(), (CapsuleCounts{.executed = 1, .forwarded = 1}));
 }
 
-TEST_F(IngressTest, UnusedEndpointIndexFaults) {
+TEST_P(IngressTest, UnusedEndpointIndexFaults) {
   ChangeAccess([](Access& access) { access.endpoints = {Address{}, kEndpoint}; });
   EXPECT_EQ(switch_.RunCapsule(target_, AssembleOrAbort("forward 0")).header.status,
             ReplyStatus::kEndpointOutOfRange);
 }
 
-TEST_F(IngressTest, NoncesAreDistinctAndHaveTheTopBitSet) {
+TEST_P(IngressTest, NoncesAreDistinctAndHaveTheTopBitSet) {
   const Program program = AssembleOrAbort(".result a, b\nnonce a\nnonce b");
   std::set<Word> nonces;
   for (int count = 0; count < 100; ++count) {

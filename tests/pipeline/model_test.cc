@@ -50,9 +50,9 @@ void CheckMemory(TestSwitch& test_switch, std::span<const model::GeneratedAlloca
   RC_ASSERT(test_switch.CountNonzeroWords() == nonzero_count);
 }
 
-RC_GTEST_PROP(ModelTest, EveryScheduleEqualsSerialExecution, ()) {
+void CheckSchedule(uint32_t min_group_size) {
   TestSwitch test_switch({.max_in_flight = 0U + GenerateInteger(1, Pipeline::kMaxInFlight),
-                          .min_group_size = 0U + GenerateInteger(1, 2)});
+                          .min_group_size = min_group_size});
   std::vector allocations = {model::GenerateAllocation(0), model::GenerateAllocation(1)};
   for (const auto& allocation : allocations) test_switch.pipeline().Publish(allocation.bounds);
 
@@ -74,6 +74,14 @@ RC_GTEST_PROP(ModelTest, EveryScheduleEqualsSerialExecution, ()) {
 
   CheckOutcomes(test_switch, expected);
   CheckMemory(test_switch, allocations);
+}
+
+RC_GTEST_PROP(ModelTest, EveryScheduleEqualsSerialExecution, ()) {
+  CheckSchedule(/*min_group_size=*/1);
+}
+
+RC_GTEST_PROP(ModelTest, EveryScheduleOfLoneCapsulesEqualsSerialExecution, ()) {
+  CheckSchedule(/*min_group_size=*/2);
 }
 
 // Draws the rows and the branch of model::GenerateBranchingCode, so that capsules often conflict.

@@ -10,7 +10,7 @@ namespace {
 using enum ReplyStatus;
 using testing::ElementsAre;
 
-class ShortCapsuleTest : public testing::Test {
+class ShortCapsuleTest : public testing::TestWithParam<uint32_t> {
  protected:
   static constexpr size_t kShortCapsuleBytes = 24;
 
@@ -39,12 +39,14 @@ class ShortCapsuleTest : public testing::Test {
       AssembleOrAbort(".array data\n.argument amount\nfetch_add old, data[0], amount");
   Bounds bounds_ = MakeBounds(1, 1, 10);
   const wire::Target target_ = GetTarget(bounds_);
-  TestSwitch switch_;
+  TestSwitch switch_{{.min_group_size = GetParam()}};
   wire::SendBuffer buffer_;
   uint64_t next_request_id_ = 0;
 };
 
-TEST_F(ShortCapsuleTest, HasThePreviousTargetEvenIfThatWasRefused) {
+INSTANTIATE_TEST_SUITE_P(MinGroupSizes, ShortCapsuleTest, testing::ValuesIn(kMinGroupSizes));
+
+TEST_P(ShortCapsuleTest, HasThePreviousTargetEvenIfThatWasRefused) {
   const Bounds other = MakeBounds(2, 1, 10, 1);
   switch_.pipeline().Publish(other);
   wire::Target forged = GetTarget(other);
@@ -59,7 +61,7 @@ TEST_F(ShortCapsuleTest, HasThePreviousTargetEvenIfThatWasRefused) {
   EXPECT_EQ(switch_.GetWord(other, 0, 0), 2000);
 }
 
-TEST_F(ShortCapsuleTest, CountsTowardTheRateLimit) {
+TEST_P(ShortCapsuleTest, CountsTowardTheRateLimit) {
   Access access = *bounds_.access;
   access.max_packets_per_s = 30;
   bounds_.access = std::make_shared<Access>(access);
@@ -71,7 +73,7 @@ TEST_F(ShortCapsuleTest, CountsTowardTheRateLimit) {
   EXPECT_EQ(switch_.pipeline().counters(), (CapsuleCounts{.executed = 3, .throttled = 2}));
 }
 
-TEST_F(ShortCapsuleTest, TakesNoTargetFromAnEarlierDatagram) {
+TEST_P(ShortCapsuleTest, TakesNoTargetFromAnEarlierDatagram) {
   AppendPair(target_);
   std::vector<std::byte> datagram = ToVector(buffer_.bytes());
   RunDatagram(datagram);
@@ -81,7 +83,7 @@ TEST_F(ShortCapsuleTest, TakesNoTargetFromAnEarlierDatagram) {
   EXPECT_EQ(switch_.pipeline().counters(), (CapsuleCounts{.executed = 2, .malformed = 1}));
 }
 
-TEST_F(ShortCapsuleTest, IsMalformedIfShorterThanItsAnswer) {
+TEST_P(ShortCapsuleTest, IsMalformedIfShorterThanItsAnswer) {
   buffer_.AppendCapsule(target_, 0, Program(), {});
   std::vector<std::byte> datagram = ToVector(buffer_.bytes());
   const wire::RequestHeader header{.type = wire::RecordType::kShortCapsule, .request_id = 1};

@@ -96,6 +96,9 @@ struct Output {
   }
 };
 
+// With the first, every capsule runs in a group. With the second, a single one runs alone.
+inline const std::array kMinGroupSizes = {1U, PipelineOptions().min_group_size};
+
 class TestSwitch {
  public:
   explicit TestSwitch(const PipelineOptions& options = {}) : pipeline_(recorder_, options) {}

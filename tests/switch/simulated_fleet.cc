@@ -13,6 +13,8 @@ SimulatedSwitch::SimulatedSwitch(SwitchId switch_id, const TimePoint& now, int64
                                  uint64_t restart_count)
     : now_(now),
       slice_words_(slice_words),
+      // A single capsule runs in a group on an odd switch, and alone on an even one.
+      pipeline_(recorder_, {.min_group_size = 2 - switch_id % 2}),
       core_(
           switch_id, 1000 * (restart_count + 1) + switch_id, pipeline_.memory(),
           std::string(kMacKeyBytes, static_cast<char>(switch_id + 16 * restart_count)),

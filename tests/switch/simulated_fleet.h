@@ -83,7 +83,7 @@ class SimulatedSwitch {
   const int64_t slice_words_;
   proto::Peer peer_;
   pipeline::DatagramRecorder recorder_;
-  pipeline::Pipeline pipeline_{recorder_};
+  pipeline::Pipeline pipeline_;
   const uint64_t sender_id_ = pipeline_.OpenSender(/*tenant_id=*/0);
   uint64_t datagram_sequence_ = 0;
   int64_t wall_offset_us_ = 0;
