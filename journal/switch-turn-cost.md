@@ -53,7 +53,57 @@ The price is that a thread which does not yield [delays a polling switch](bystan
 | Sort the frames by size, which is nearly by program | 699, 726 | No |
 | Prefetch the rings' control lines for writing; the receive buffer; the links; the scheduler's accounts | 648, 640; 648; 641; 647 | No |
 | Prefetch a frame without a branch on its size | 618, 620 | No |
-| The heap on huge pages | 842, 819 | No |
+| The heap on huge pages; jemalloc | 842, 819; 598, 603 | No |
+| A group needs 1, 2, 4, 8 or 100 like capsules. One switch at 2.5 M/s, p50 in us | 565, 464, 426, 412, 427 | 6 |
+| A window without gaps skips its 1 KiB of recent numbers; 512 bytes cache the match table's 64 KiB of slots; endpoints lie in the match entry. Together, with the prefetches above and `memcpy` for `rep movsq` | 642, 618 | Yes |
+| Store an answer from registers. A copy of the record waited for its narrow stores | 601, 589 | Yes |
+| Prefetch each output frame about 10 frames ahead, not all at the start | 717, 703; 589, 582 | Yes |
+| Prefetch the next lines of an outbox buffer | 522, 514 | Yes |
+| No `rep stosq` for a forward, a handle in one register, and room for 320 bytes in a ring's next frame | 519, 522. Merged UDP in overload: 2.79, 3.05 M/s with a prefetch of stored answers | Yes |
+| Prefetch no row; only its first four words | 691, 790; 707 | No |
+| Prefetch a reply's ring at ingress | 691, 697 | No |
+| A datagram takes over its window's oldest entry, without the free list | 691, 662; 720, 717; 586, 589 | No |
+| A direct-mapped cache of the scheduler's accounts. Without any scheduler: 524, 504 | 523, 522 | No |
+| More words in the hash of a program | 524, 512; 589, 599 | No |
+| Read the socket in every eighth turn | 598, 583 | No: UDP tenants would wait |
+| Equal code addresses in all switches, by `-no-pie` or `setarch -R` | 665, 655; 842, 780; 598, 581 | No: 2 to 7% is not worth losing ASLR in the process that parses every tenant's input |
 
 The wrong guess was that sharing the core makes a capsule expensive. One switch alone, with the same batches, cost as much:
 801 ns, against 752, 797, 884 and 973 for 2, 4, 6 and 8 switches in separate runs.
+
+What is left, from cycle counts in a run at 475 ns:
+
+| Socket | Poll the rings | Copy and schedule | Prefetch state | Parse, admit, ingress | Prefetch rows | Stages and egress | Send | Rest |
+|---|---|---|---|---|---|---|---|---|
+| 20 | 17 | 71 | 13 | 122 | 39 | 118 | 65 | 10 |
+
+A context switch adds 2.5 us to each turn, or 3.0 with 8 processes, whatever the time slice. One page for both directions of
+a link was not built: the prefetches that walk those pages take under 25 ns in all. Link setup stalls a turn for 120 us,
+0.1% of the time under churn.
+
+## Cores of unequal speed
+
+The same run had a p50 of 95 or 306 us, depending on what shared its physical core. Cores with equal capsule rates thus
+differ in load by up to a factor of 2, for seconds. The launcher now estimates each core's utilization from the wait for a
+turn in `/proc/PID/schedstat`, by the formula above, and moves switches off a slow core.
+
+@BAL@
+
+## Merged UDP in overload
+
+`peak.toml` [falls to about half its rate](udp-overload.md#collapse-at-the-limit) once a queue forms, and stays there.
+Counters showed 3.9 M capsules/s with 700 chunks of stored answers before a stall, and 2.1 M/s with 200,000 after it, a fifth
+of the datagrams being copies. Verified M/s with 3.3 to 4.6 offered; the runs are chaotic, so differences under 10% mean little:
+
+| Change | Before, after | Kept |
+|---|---|---|
+| A lone request waits behind its tenant's queued batches. Its answer had made the client retransmit them all | 2.47, 2.42. The queue's p99 fell from 201 to 101 ms | Yes |
+| Drop a copy that was queued behind its original | 2.23, 3.05. After the row above no copy is | No |
+| A slice executes its queue in place, with prefetches | 2.55, 3.05 | Yes |
+| Later chunks of an answer come from a bitmap, lowest first, and so stay contiguous | 2.02, 2.27; 2.57, 2.77 | Yes |
+| Slices send every 500 us instead of 150 | 2.39, 2.37 | No |
+| A client halves its window down to 33 at 2 ms of queue | 2.34, 2.40. The queue's p99 fell from 101 to 10 ms | No: paths between machines vary by more |
+| As a diagnosis: no stored answers; no scheduler; neither | 2.39, 3.23; 2.69; 3.94 | |
+
+**The collapse remains.** Commit 04797b1, which has neither, held 3.8 M/s at a p99 of 1.5 ms in such a run. Selective
+acknowledgements would remove the larger part.

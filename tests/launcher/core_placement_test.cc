@@ -7,6 +7,7 @@
 #include <sstream>
 
 #include "launcher/local_cluster.h"
+#include "launcher/switch_assignment.h"
 #include "support/test_helpers.h"
 
 namespace capsule {
@@ -88,6 +89,39 @@ TEST(CoresTest, CountsOnlyInterruptsOfDevices) {
       " ERR:         3\n");
   EXPECT_THAT(CountDeviceInterrupts(table),
               testing::ElementsAre(testing::Pair(0, 6), testing::Pair(2, 720)));
+}
+
+TEST(CoreBalancerTest, ExchangesSwitchesByRateButMovesOneOnlyFromABusyCore) {
+  CoreBalancer balancer(4, 2);
+  balancer.Rebalance({{{4}, {3}, {2}, {1}}});
+  EXPECT_THAT(balancer.core_indexes(), testing::ElementsAre(1, 0, 0, 1));
+  balancer.Rebalance({{{6}, {3}, {2}, {1}}});
+  EXPECT_THAT(balancer.core_indexes(), testing::ElementsAre(1, 0, 0, 1));
+  const Duration wait = std::chrono::milliseconds(1);
+  balancer.Rebalance({{{6, 1, wait}, {3, 1}, {2, 1}, {1, 1, wait}}});
+  EXPECT_THAT(balancer.core_indexes(), testing::ElementsAre(1, 0, 0, 0));
+}
+
+TEST(CoreBalancerTest, GivesASlowCoreFewerSwitchesUntilItRecovers) {
+  CoreBalancer balancer(18, 3);
+  // Simulates the waits, and returns the number of switches that core 0 ends with.
+  const auto count_switches = [&](double first_core_slowdown) {
+    const std::vector<size_t>& cores = balancer.core_indexes();
+    for (int update = 0; update < 200; ++update) {
+      std::vector<CoreBalancer::SwitchLoad> loads;
+      for (const size_t core : cores) {
+        const int count = std::ranges::count(cores, core);
+        const double utilization = count * 0.1 * (core == 0 ? first_core_slowdown : 1);
+        const int wait_us = (count - 1) * 8 / std::max(1 - utilization, 0.01);
+        loads.push_back({200'000, 1, std::chrono::microseconds(wait_us)});
+      }
+      balancer.Rebalance(loads);
+    }
+    return std::ranges::count(cores, 0);
+  };
+  EXPECT_EQ(count_switches(1), 6);
+  EXPECT_EQ(count_switches(2), 4);
+  EXPECT_EQ(count_switches(1), 6);
 }
 
 TEST(SwitchAssignmentTest, UsesEveryWorkerForFewSwitches) {

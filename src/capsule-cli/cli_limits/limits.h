@@ -29,7 +29,7 @@ inline constexpr std::chrono::seconds kJoinTimeout{10};
 inline constexpr Duration kExitCheckInterval = std::chrono::milliseconds(50);
 // Between two restarts of one node.
 inline constexpr Duration kMinRestartInterval = std::chrono::milliseconds(500);
-inline constexpr Duration kHostPlacementInterval = std::chrono::milliseconds(500);
+inline constexpr Duration kHostPlacementInterval = std::chrono::milliseconds(50);
 inline constexpr Duration kRecoveryTimeout = std::chrono::seconds(20);
 inline constexpr Duration kLauncherStopTimeout = std::chrono::seconds(30);
 inline constexpr size_t kMaxLauncherMessageBytes = size_t{16} << 20;
@@ -102,7 +102,7 @@ namespace capsule {
 inline constexpr Duration kReadyPollInterval = std::chrono::milliseconds(25);
 inline constexpr auto kReadyStatusTimeout = std::chrono::seconds(3);
 inline constexpr Duration kEtcdReadTimeout = std::chrono::milliseconds(500);
-inline constexpr Duration kLocalPlacementInterval = std::chrono::milliseconds(200);
+inline constexpr Duration kLocalPlacementInterval = std::chrono::milliseconds(50);
 inline constexpr Duration kNodeStopTimeout = std::chrono::seconds(5);
 inline constexpr Duration kNodeStopPollInterval = std::chrono::microseconds(200);
 

@@ -8,10 +8,8 @@ namespace capsule {
 namespace {
 
 // Each turn of a switch that has no capsule delays the others on its core.
-constexpr size_t kMaxPinnedSwitchesPerCore = 8;
+constexpr size_t kMaxPinnedSwitchesPerCore = 12;
 constexpr uint32_t kCoresPerControlCore = 6;
-// How far above the mean the load of the busiest switch core may be.
-constexpr double kMaxImbalance = 0.04;
 // A thread that starts during the first pass over a process may inherit the wrong cores.
 constexpr int kPassesPerProcess = 2;
 
@@ -76,7 +74,7 @@ CorePlacement::CorePlacement(const CoreOptions& options, std::span<const NodeId>
     : reservation_(options.reservation),
       layout_(DivideCores(options, reservation_->cores, nodes)),
       load_file_(std::move(load_file)),
-      assignment_(layout_.pins_switches ? CountSwitches(nodes) : 0, layout_.switch_cores.size()) {
+      balancer_(layout_.pins_switches ? CountSwitches(nodes) : 0, layout_.switch_cores.size()) {
   for (const NodeId node : nodes) {
     if (layout_.pins_switches && node.role == NodeRole::kSwitch)
       pinned_switches_.push_back({node.id});
@@ -123,12 +121,12 @@ bool CorePlacement::ConfineSwitch(const NodeStatus& status) {
 
 void CorePlacement::PinPacketThread(size_t switch_index) const {
   const pid_t thread_id = pinned_switches_[switch_index].packet_thread_id;
-  const int core = layout_.switch_cores[assignment_.GetOwners(switch_index).workers.begin];
+  const int core = layout_.switch_cores[balancer_.core_indexes()[switch_index]];
   if (thread_id != 0) ConfineThread(thread_id, {&core, 1});
 }
 
 void CorePlacement::BalanceLoad() {
-  std::vector<double> loads;
+  std::vector<CoreBalancer::SwitchLoad> loads;
   for (PinnedSwitch& entry : pinned_switches_) {
     const LoadSample sample = ReadLoadSample(load_file_, entry.id);
     const LoadSample previous = std::exchange(entry.sample, sample);
@@ -137,11 +135,17 @@ void CorePlacement::BalanceLoad() {
       entry.capsules_per_s = (sample.executed_count - previous.executed_count) /
                              std::chrono::duration<double>(sample.time - previous.time).count();
     }
-    loads.push_back(entry.packet_thread_id == 0 ? 0 : entry.capsules_per_s);
+    const SchedulerStatistics statistics = ReadSchedulerStatistics(entry.packet_thread_id);
+    const SchedulerStatistics earlier = std::exchange(entry.statistics, statistics);
+    CoreBalancer::SwitchLoad& load = loads.emplace_back();
+    if (entry.packet_thread_id == 0 || statistics.turn_count < earlier.turn_count) continue;
+    load = {entry.capsules_per_s, statistics.turn_count - earlier.turn_count,
+            statistics.wait_duration - earlier.wait_duration};
   }
-  while (const auto exchange = assignment_.Rebalance(loads, kMaxImbalance)) {
-    PinPacketThread(exchange->first);
-    PinPacketThread(exchange->second);
+  const std::vector<size_t> previous_indexes = balancer_.core_indexes();
+  balancer_.Rebalance(loads);
+  for (size_t index = 0; index < loads.size(); ++index) {
+    if (balancer_.core_indexes()[index] != previous_indexes[index]) PinPacketThread(index);
   }
 }
 

@@ -13,8 +13,8 @@
 
 #include "fleet/cores.h"
 #include "fleet/load_file.h"
+#include "launcher/core_balancer.h"
 #include "launcher/node_process.h"
-#include "launcher/switch_assignment.h"
 
 namespace capsule {
 
@@ -62,7 +62,7 @@ class CorePlacement {
   // Must be on the command line of each switch.
   std::string GetSwitchArgument() const;
 
-  // Confines new processes and evens out the load of the switch cores. Call it a few times a
+  // Confines new processes and evens out the load of the switch cores. Call it about 20 times a
   // second.
   void Update(std::span<const NodeStatus> nodes);
 
@@ -73,6 +73,7 @@ class CorePlacement {
     pid_t packet_thread_id = 0;
     LoadSample sample{};
     double capsules_per_s = 0;
+    SchedulerStatistics statistics{};
   };
   struct ConfinedProcess {
     pid_t pid = 0;
@@ -93,8 +94,7 @@ class CorePlacement {
   const FileDescriptor load_file_;
   // Empty without CoreLayout::pins_switches. A switch that is added later is not pinned.
   std::vector<PinnedSwitch> pinned_switches_;
-  // Its workers are the switch cores.
-  SwitchAssignment assignment_;
+  CoreBalancer balancer_;
   std::map<NodeId, ConfinedProcess> processes_;
 };
 

@@ -84,4 +84,12 @@ std::string ReadThreadName(pid_t pid, pid_t thread_id) {
   return name;
 }
 
+SchedulerStatistics ReadSchedulerStatistics(pid_t thread_id) {
+  int64_t run_ns = 0;
+  int64_t wait_ns = 0;
+  uint64_t turn_count = 0;
+  std::ifstream(fmt::format("/proc/{}/schedstat", thread_id)) >> run_ns >> wait_ns >> turn_count;
+  return {turn_count, std::chrono::nanoseconds(wait_ns)};
+}
+
 }  // namespace capsule

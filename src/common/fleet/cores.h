@@ -12,6 +12,7 @@
 #include <vector>
 
 #include "base/file.h"
+#include "base/timing.h"
 
 namespace capsule {
 
@@ -39,5 +40,13 @@ void ConfineProcess(pid_t pid, std::span<const int> cores);
 // Empty for a process that does not exist.
 std::vector<pid_t> ListThreads(pid_t pid);
 std::string ReadThreadName(pid_t pid, pid_t thread_id);
+
+// Since a thread started: how often it has got a core, and how long it has waited for one.
+struct SchedulerStatistics {
+  uint64_t turn_count = 0;
+  Duration wait_duration{0};
+};
+// Zero for a thread that does not exist.
+SchedulerStatistics ReadSchedulerStatistics(pid_t thread_id);
 
 }  // namespace capsule
