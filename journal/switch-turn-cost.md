@@ -87,7 +87,26 @@ The same run had a p50 of 95 or 306 us, depending on what shared its physical co
 differ in load by up to a factor of 2, for seconds. The launcher now estimates each core's utilization from the wait for a
 turn in `/proc/PID/schedstat`, by the formula above, and moves switches off a slow core.
 
-@BAL@
+| | By capsule rates | **By waits** |
+|---|---|---|
+| 12 switches at 0.66 M/s on two cores. A real-time process takes about 60% of one. p99 of the time in a switch, ms | 268, 201 | 0.66, 0.79 |
+| The whole idle machine, 48 switches at 8.2 M/s on six cores: p50, us | 442, 443, 548 | 364, 360, 843 |
+
+The whole machine shows no clear gain: there the tenants' cores were 85 to 90% busy, and p99 was over 6 ms either way. At
+6.2 M/s, which is 1.04 M/s for each core, one run had a p50 of 0.12 ms and a p99 of 0.51 ms.
+
+## Unread datagrams
+
+A switch near its limit keeps up only because capsules start to share datagrams, and they do so once a channel has a
+number of them unread. So that number sets the queue. p50 and p99 in us:
+
+| Unread datagrams | 4 | **2** | 1 |
+|---|---|---|---|
+| One switch at 3.2 M/s | 717, 1,847 | 520, 1,312 | 312, 947 |
+| Six switches at 1.56 M/s | 2,416, 11,330 | 1,069, 8,388 | 862, 6,523 |
+| Six switches at 1.14 M/s | 152, 1,318 | 159, 1,188 | 204, 1,117 |
+
+With 1, a second capsule waits for another cycle at any load. Its effect on tenants that sleep was not measured.
 
 ## Merged UDP in overload
 
@@ -105,5 +124,6 @@ of the datagrams being copies. Verified M/s with 3.3 to 4.6 offered; the runs ar
 | A client halves its window down to 33 at 2 ms of queue | 2.34, 2.40. The queue's p99 fell from 101 to 10 ms | No: paths between machines vary by more |
 | As a diagnosis: no stored answers; no scheduler; neither | 2.39, 3.23; 2.69; 3.94 | |
 
-**The collapse remains.** Commit 04797b1, which has neither, held 3.8 M/s at a p99 of 1.5 ms in such a run. Selective
+**The collapse remains.** Commit 04797b1, which has neither, held 4 M/s at a p99 of 0.94 ms on the idle machine, where this
+version collapsed at 3 M/s in three of three runs. Selective
 acknowledgements would remove the larger part.

@@ -20,7 +20,7 @@ constexpr int kOverloadBacklogDivisor = 8;
 constexpr uint32_t kMinBlockedBatchSize = 256;
 // In datagrams. Further capsules wait in the batch, where they will share datagrams. A ring loses
 // nothing, so the window alone would grow until the ring overflows to UDP.
-constexpr uint32_t kMaxRingBacklog = 4;
+constexpr uint32_t kMaxRingBacklog = 2;
 
 }  // namespace
 
