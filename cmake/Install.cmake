@@ -57,4 +57,6 @@ set(CPACK_DEBIAN_UNSPECIFIED_PACKAGE_CONTROL_STRICT_PERMISSION ON)
 set(CPACK_DEBIAN_DPDK_DESCRIPTION "A switch that receives and sends capsules through DPDK.")
 set(CPACK_DEBIAN_DPDK_PACKAGE_DEPENDS "capsule (= ${PROJECT_VERSION}), librte-mempool-ring23")
 set(CPACK_DEBIAN_DPDK_PACKAGE_RECOMMENDS "dpdk, librte-meta-net")
+# CPack ignores the settings of a single component unless it is listed.
+get_cmake_property(CPACK_COMPONENTS_ALL COMPONENTS)
 include(CPack)
