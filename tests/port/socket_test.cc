@@ -360,9 +360,10 @@ TEST_F(SocketTest, PollingFindsAUdpDatagramAfterAChangeOfThread) {
     now_ += std::chrono::seconds(1);
     EXPECT_TRUE(ReceiveReplies().empty());
   }).join();
-  // After the pause it goes by UDP.
-  SendReply(1);
-  EXPECT_TRUE(WaitUntil([&] { return ReceiveReplies() == std::vector<uint64_t>{1}; }));
+  wire::SendBuffer buffer(client_address_, 1);
+  buffer.AppendReply({}, {});
+  wire::UdpSocket::Bind({GetReservedIp(0), 0}).value()->Send(buffer);
+  EXPECT_TRUE(WaitUntil([&] { return client_->Receive(client_buffer_, now_).size() == 1; }));
   EXPECT_FALSE(client_buffer_.IsEmpty());
   EXPECT_FALSE(client_->has_remote_peer());
 }
