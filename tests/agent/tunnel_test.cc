@@ -221,7 +221,7 @@ TEST_F(TunnelTest, DelaysOutputOnlyAboveTheSendRate) {
   };
   for (int count = 0; count <= Tunnel::kMaxSendBurst; ++count) ASSERT_FALSE(is_delayed());
   EXPECT_TRUE(is_delayed());
-  now_ += Tunnel::kSendInterval;
+  now_ += kTunnelSendInterval;
   EXPECT_FALSE(is_delayed());
 }
 
@@ -358,7 +358,7 @@ TEST_F(SocketRegistryTest, FramesBeyondAFullRingWaitInOrderUntilTheSocketStalls)
   write_frames(20'000);
   EXPECT_EQ(count_frames(), 20'000);
   write_frames(20'000);
-  queues.WriteQueuedFrames(now_ += agent::OverflowQueues::kStallTimeout);
+  queues.WriteQueuedFrames(now_ += agent::kStallTimeout);
   EXPECT_TRUE(queues.empty());
   EXPECT_LE(count_frames(), kRingBytes / kCacheLineBytes);
 }

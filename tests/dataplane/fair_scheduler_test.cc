@@ -74,7 +74,7 @@ TEST_F(FairSchedulerTest, SliceAndShareOfTheBatchShrinkToTheMeasuredCost) {
   EXPECT_EQ(MakeBacklog(1), 9);
   scheduler_.EndTurn({});
   ServeSlices({{1, microseconds(20)}}, 2);
-  EXPECT_EQ(last_slice_cost_, FairScheduler::kQuantum);
+  EXPECT_EQ(last_slice_cost_, kQuantum);
   DrainQueues();
   EXPECT_EQ(MakeBacklog(1), 2);
 }
@@ -135,7 +135,7 @@ TEST_F(FairSchedulerTest, PreemptionCostsATenantABoundedNumberOfRounds) {
   MakeBacklog(1);
   scheduler_.ChargeTenant(2, std::chrono::seconds(1));
   scheduler_.EndTurn({});
-  const int slice_count = FairScheduler::kMaxDebt / FairScheduler::kQuantum + 3;
+  const int slice_count = kMaxDebt / kQuantum + 3;
   EXPECT_TRUE(ServeSlices({{1, microseconds(4)}, {2, microseconds(4)}}, slice_count).contains(2));
 }
 

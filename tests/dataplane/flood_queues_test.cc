@@ -226,7 +226,7 @@ TEST_F(FloodQueuesTest, ClassWithoutABacklogReturnsToTheSharedQueueAndFreesItsOw
     queues_.Receive(backlog);
     ASSERT_TRUE(backlog.IsFull());
   }
-  const TimePoint check_time(FloodQueues::kReleaseCheckInterval);
+  const TimePoint check_time(kReleaseCheckInterval);
   queues_.ReleaseQuietQueues(check_time - Duration(1));
   EXPECT_TRUE(IsSteered(MakeDatagram(1)));
   queues_.ReleaseQuietQueues(check_time);

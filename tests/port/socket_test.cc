@@ -107,7 +107,7 @@ class SocketTest : public testing::Test {
 
   void RunLinkChecks(Duration duration) {
     for (const TimePoint end = now_ + duration; now_ < end;) {
-      now_ += LinkTable::kCheckInterval;
+      now_ += kLinkCheckInterval;
       endpoint_->Receive(endpoint_buffer_, now_);
     }
   }
@@ -134,7 +134,7 @@ TEST_F(SocketTest, IgnoresTheOffersOfAnUnconfirmedPeer) {
 }
 
 TEST_F(SocketTest, UnconfirmedOfferExpires) {
-  now_ -= 2 * Socket::kOfferLifetime;
+  now_ -= 2 * kOfferLifetime;
   EXPECT_FALSE(EstablishLink(/*confirms_peer=*/false));
   // The next offer follows the 128th datagram.
   for (int count = 0; count < 10; ++count) EXPECT_FALSE(ExchangeReply());
@@ -151,7 +151,7 @@ TEST_F(SocketTest, SecondTenantEndsTheUseOfRingsWithoutLoss) {
   SendReply(1);
   client_->RecordTenant(2);
   EXPECT_THAT(ReceiveReplies(), ElementsAre(1));
-  RunLinkChecks(LinkTable::kCheckInterval);
+  RunLinkChecks(kLinkCheckInterval);
   EXPECT_FALSE(EstablishLink());
 }
 
@@ -199,9 +199,9 @@ TEST_F(SocketTest, FullRingOverflowsToUdp) {
 TEST_F(SocketTest, StalledLinkUsesUdpUntilItsReaderCatchesUp) {
   ASSERT_TRUE(EstablishLink());
   SendReply(1);
-  RunLinkChecks(LinkTable::kStallTimeout / 2);
+  RunLinkChecks(kStallTimeout / 2);
   EXPECT_EQ(endpoint_->CountQueuedDatagrams(client_address_), 1) << "the reader is alive";
-  RunLinkChecks(LinkTable::kStallTimeout / 2 + LinkTable::kCheckInterval);
+  RunLinkChecks(kStallTimeout / 2 + kLinkCheckInterval);
   SendReply(2);
   EXPECT_EQ(endpoint_->udp_send_time(), now_);
   std::set<uint64_t> request_ids;
@@ -218,9 +218,9 @@ TEST_F(SocketTest, SlowReaderKeepsItsRing) {
   // More than one Receive takes.
   for (int count = 0; count < 2400; ++count) SendReply(1);
   EXPECT_EQ(endpoint_->CountQueuedDatagrams(client_address_), 2400);
-  RunLinkChecks(LinkTable::kCheckInterval);
+  RunLinkChecks(kLinkCheckInterval);
   const size_t unread_count = 2400 - ReceiveReplies().size();
-  RunLinkChecks(LinkTable::kCheckInterval);
+  RunLinkChecks(kLinkCheckInterval);
   EXPECT_GT(unread_count, 0);
   EXPECT_EQ(endpoint_->CountQueuedDatagrams(client_address_), unread_count);
 }
@@ -229,7 +229,7 @@ TEST_F(SocketTest, LinkOfAKilledReaderStallsWithinTwoChecks) {
   ASSERT_TRUE(EstablishLink());
   ReleaseLocalNames();
   SendReply(1);
-  RunLinkChecks(2 * LinkTable::kCheckInterval);
+  RunLinkChecks(2 * kLinkCheckInterval);
   EXPECT_EQ(endpoint_->CountQueuedDatagrams(client_address_), std::nullopt);
   SendReply(2);
   EXPECT_EQ(endpoint_->udp_send_time(), now_);
@@ -237,10 +237,10 @@ TEST_F(SocketTest, LinkOfAKilledReaderStallsWithinTwoChecks) {
 
 TEST_F(SocketTest, FirstDatagramAfterAPauseUsesUdpOnlyIfTheReaderWasKilled) {
   ASSERT_TRUE(EstablishLink());
-  now_ += LinkTable::kSilenceBeforeProbe;
+  now_ += kSilenceBeforeProbe;
   EXPECT_TRUE(ExchangeReply());
   ReleaseLocalNames();
-  now_ += LinkTable::kSilenceBeforeProbe;
+  now_ += kSilenceBeforeProbe;
   EXPECT_FALSE(ExchangeReply());
 }
 
@@ -256,16 +256,16 @@ TEST_F(SocketTest, FramesOutliveTheirSender) {
   ASSERT_TRUE(EstablishLink());
   SendReply(1);
   endpoint_.reset();
-  now_ += LinkTable::kIdleTimeout;
+  now_ += kLinkIdleTimeout;
   EXPECT_THAT(ReceiveReplies(), ElementsAre(1));
-  now_ += LinkTable::kCheckInterval;
+  now_ += kLinkCheckInterval;
   ReceiveReplies();
   EXPECT_EQ(client_->link_count(), 0);
 }
 
 TEST_F(SocketTest, IdleLinkIsRemovedAndReturnsWithTraffic) {
   ASSERT_TRUE(EstablishLink());
-  RunLinkChecks(LinkTable::kIdleTimeout + 3 * LinkTable::kCheckInterval);
+  RunLinkChecks(kLinkIdleTimeout + 3 * kLinkCheckInterval);
   EXPECT_EQ(endpoint_->link_count(), 0);
   EXPECT_TRUE(EstablishLink());
 }

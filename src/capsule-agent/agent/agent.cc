@@ -7,6 +7,8 @@
 #include "base/status.h"
 #include "port/agent_link.h"
 
+#include "agent/limits.h"
+
 namespace capsule::agent {
 
 using port::MessageType;
@@ -149,9 +151,7 @@ void Agent::SendFrames(TimePoint now) {
 }
 
 void Agent::WaitForWork(TimePoint now) {
-  TimePoint deadline = std::min(now + port::LinkTable::kCheckInterval, sockets_.GetNextCheckTime());
-  // A reader does not signal that its ring has room.
-  constexpr Duration kOverflowRetryInterval = std::chrono::microseconds(100);
+  TimePoint deadline = std::min(now + port::kLinkCheckInterval, sockets_.GetNextCheckTime());
   if (!overflow_queues_.empty()) deadline = std::min(deadline, now + kOverflowRetryInterval);
   if (tunnel_.HasOutput()) deadline = std::min(deadline, tunnel_.next_send_time());
   std::array<pollfd, 2> requests = {

@@ -15,4 +15,14 @@ inline constexpr Duration kMergeHoldDuration = std::chrono::seconds(1);
 // Each socket's owner is looked up this often, for about 2 us.
 inline constexpr Duration kOwnerCheckInterval = std::chrono::milliseconds(100);
 
+// ---- Agent ----
+
+// A reader does not signal that its ring has room.
+inline constexpr Duration kOverflowRetryInterval = std::chrono::microseconds(100);
+
+// ---- Overflow queues ----
+
+// A socket that reads nothing for this long loses its queue.
+inline constexpr Duration kStallTimeout = std::chrono::milliseconds(250);
+
 }  // namespace capsule::agent

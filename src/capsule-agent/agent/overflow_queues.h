@@ -5,14 +5,13 @@
 #include "agent/socket_registry.h"
 #include "dataplane/datagram_queue.h"
 
+#include "agent/limits.h"
+
 namespace capsule::agent {
 
 // Not thread-safe.
 class OverflowQueues {
  public:
-  // A socket that reads nothing for this long loses its queue.
-  static constexpr Duration kStallTimeout = std::chrono::milliseconds(250);
-
   // The arguments must outlive the queues.
   OverflowQueues(port::LinkTable& links, SocketRegistry& sockets)
       : links_(links), sockets_(sockets) {}

@@ -93,6 +93,13 @@ inline constexpr std::chrono::seconds kMaxRenewalGap = kMarkLifetime - std::chro
 inline constexpr std::chrono::seconds kConflictTimeout = kMarkLifetime + std::chrono::seconds(2);
 inline constexpr std::chrono::seconds kLockReplyTimeout{3};
 
+// ---- Item cache ----
+
+// Longer than a scheduler stall. It bounds the delay that a dead switch adds to a request.
+inline constexpr std::chrono::milliseconds kSwitchTimeout{150};
+inline constexpr std::chrono::milliseconds kSwitchRetryInterval{20};
+inline constexpr std::chrono::milliseconds kAllocationCheckInterval{10};
+
 }  // namespace capsule::memcached
 
 namespace capsule {
@@ -106,4 +113,44 @@ inline constexpr Duration kLocalPlacementInterval = std::chrono::milliseconds(50
 inline constexpr Duration kNodeStopTimeout = std::chrono::seconds(5);
 inline constexpr Duration kNodeStopPollInterval = std::chrono::microseconds(200);
 
+// ---- Core balancer ----
+
+// Of a turn without capsules. With the utilization u, a turn takes this time divided by 1 - u.
+inline constexpr Duration kFixedTurnDuration = std::chrono::microseconds(8);
+
 }  // namespace capsule
+
+namespace capsule::loadgen {
+
+// ---- Backend host ----
+
+inline constexpr std::chrono::milliseconds kPollInterval{10};
+
+// ---- Balancer driver ----
+
+inline constexpr std::chrono::milliseconds kFlowIdleTimeout{4000};
+
+// ---- Final checks ----
+
+// Outlasts an allocator outage of ordinary length, so that few outcomes stay unknown.
+inline constexpr std::chrono::seconds kControlTimeout{30};
+
+// ---- Population workers ----
+
+inline constexpr std::chrono::microseconds kWorkerPollInterval{200};
+
+// ---- Process exchange ----
+
+inline constexpr std::chrono::milliseconds kParentPollInterval{5};
+
+inline constexpr std::chrono::milliseconds kExchangePollInterval{50};
+
+// ---- Rebalancer ----
+
+inline constexpr std::chrono::milliseconds kTenantTransferInterval{5};
+
+// ---- Tenant session ----
+
+inline constexpr std::chrono::milliseconds kExitCheckInterval{200};
+
+}  // namespace capsule::loadgen

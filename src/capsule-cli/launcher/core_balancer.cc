@@ -5,11 +5,11 @@
 #include <numeric>
 #include <optional>
 
+#include "cli_limits/limits.h"
+
 namespace capsule {
 namespace {
 
-// Of a turn without capsules. With the utilization u, a turn takes this time divided by 1 - u.
-constexpr Duration kFixedTurnDuration = std::chrono::microseconds(8);
 // Waits do not resolve a lower utilization.
 constexpr double kMinUtilization = 0.5;
 // While every core is below this, the costs return to 1.

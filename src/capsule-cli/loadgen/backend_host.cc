@@ -6,10 +6,10 @@
 #include "base/status.h"
 #include "loadgen/final_checks.h"
 
+#include "cli_limits/limits.h"
+
 namespace capsule::loadgen {
 namespace {
-
-constexpr std::chrono::milliseconds kPollInterval{10};
 
 // The inverse of DescribeServers.
 bool ParseDescription(const std::string& name, Tenant& tenant, uint32_t& tracked_key_count) {

@@ -4,15 +4,16 @@
 #include "capsule/services/load_balancer.h"
 #include "loadgen/driver.h"
 
+#include "cli_limits/limits.h"
+
 namespace capsule::loadgen {
 namespace {
 
 using services::LoadBalancer;
 using services::PinState;
 
-constexpr std::chrono::milliseconds kIdleTimeout{4000};
 // Leaves room for the difference between the clocks of two switches.
-constexpr uint32_t kMinIdleMs = kIdleTimeout.count() * 9 / 10;
+constexpr uint32_t kMinIdleMs = kFlowIdleTimeout.count() * 9 / 10;
 
 uint32_t ToMilliseconds(int64_t time_ns) {
   return (time_ns + kMaxWarmupS * std::nano::den) / 1'000'000;
@@ -172,8 +173,9 @@ class BalancerDriver : public Driver {
 }  // namespace
 
 DriverOrError OpenBalancerDriver(const DriverOptions& options) {
-  CAPSULE_ASSIGN_OR_RETURN(LoadBalancer balancer,
-                           LoadBalancer::Open(options.allocation, {.idle_timeout = kIdleTimeout}));
+  CAPSULE_ASSIGN_OR_RETURN(
+      LoadBalancer balancer,
+      LoadBalancer::Open(options.allocation, {.idle_timeout = kFlowIdleTimeout}));
   auto driver = std::make_unique<BalancerDriver>(options, std::move(balancer));
   if (options.has_clients) driver->SetFirstPool();
   return driver;

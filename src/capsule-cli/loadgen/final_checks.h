@@ -5,10 +5,9 @@
 #include "launcher/local_cluster.h"
 #include "loadgen/report.h"
 
-namespace capsule::loadgen {
+#include "cli_limits/limits.h"
 
-// Outlasts an allocator outage of ordinary length, so that few outcomes stay unknown.
-inline constexpr std::chrono::seconds kControlTimeout{30};
+namespace capsule::loadgen {
 
 // Returns false when `cluster`, which is null for a running fleet, has not recovered.
 bool CheckFleet(RunState& state, const LocalCluster* cluster, Client& client);

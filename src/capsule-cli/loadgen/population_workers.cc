@@ -5,10 +5,11 @@
 #include "base/status.h"
 #include "loadgen/population.h"
 
+#include "cli_limits/limits.h"
+
 namespace capsule::loadgen {
 namespace {
 
-constexpr std::chrono::microseconds kPollInterval{200};
 // The work of a tenant's servers, relative to that of its clients.
 constexpr double kServerLoadFactor = 0.8;
 
@@ -80,7 +81,7 @@ void Population::WaitForWorkers(std::unique_lock<std::mutex> lock) {
   // Workers run until the churn has ended.
   for (size_t index = 0; index < workers_.size(); ++index) {
     while (workers_[index]->GetTenantSetVersion() < versions[index]) {
-      std::this_thread::sleep_for(kPollInterval);
+      std::this_thread::sleep_for(kWorkerPollInterval);
     }
   }
 }
@@ -137,7 +138,7 @@ void Population::StopTenant(Tenant& tenant) {
   WaitForWorkers(std::move(lock));
   // The clients stop before their servers. Each capsule completes within its timeout.
   for (Peer& peer : tenant.peers) {
-    for (;; std::this_thread::sleep_for(kPollInterval)) {
+    for (;; std::this_thread::sleep_for(kWorkerPollInterval)) {
       const std::lock_guard peer_lock(peer.lock);
       if (peer.pending_count > 0) continue;
       peer.driver = nullptr;

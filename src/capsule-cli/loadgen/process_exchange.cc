@@ -6,6 +6,8 @@
 
 #include "base/file.h"
 
+#include "cli_limits/limits.h"
+
 namespace capsule::loadgen {
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(BystanderSummary, name, p99_increases_us, loss_increases,
@@ -20,7 +22,6 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Measurements, setup, thread_verified_counts, 
 
 namespace {
 
-constexpr std::chrono::milliseconds kPollInterval{50};
 constexpr size_t kMaxMessageBytes = size_t{1} << 30;
 
 template <typename Value>
@@ -71,7 +72,7 @@ absl::StatusOr<nlohmann::json> ProcessExchange::WaitForMessage(const std::string
                                                                const RunState& state) const {
   while (!HasMessage(name)) {
     if (state.is_cancelled()) return absl::CancelledError("the run was interrupted");
-    std::this_thread::sleep_for(kPollInterval);
+    std::this_thread::sleep_for(kExchangePollInterval);
   }
   CAPSULE_ASSIGN_OR_RETURN(const std::string bytes, ReadFile(directory_ / name, kMaxMessageBytes));
   return nlohmann::json::from_cbor(bytes);
@@ -94,7 +95,7 @@ absl::Status ProcessExchange::SubmitResult(const RunState& state, const Measurem
     result["logs"].push_back({{"lines", log->FormatLines()}, {"count", log->GetCount()}});
   }
   CAPSULE_RETURN_IF_ERROR(WriteMessage(GetResultName(state.process_index.value_or(0)), result));
-  while (!state.is_cancelled()) std::this_thread::sleep_for(kPollInterval);
+  while (!state.is_cancelled()) std::this_thread::sleep_for(kExchangePollInterval);
   return absl::OkStatus();
 }
 

@@ -6,12 +6,12 @@
 
 #include "loadgen/report.h"
 
+#include "cli_limits/limits.h"
+
 namespace capsule::loadgen {
 
 class ProcessExchange {
  public:
-  static constexpr std::chrono::milliseconds kParentPollInterval{5};
-
   explicit ProcessExchange(std::filesystem::path directory) : directory_(std::move(directory)) {}
 
   // For a tenant process.

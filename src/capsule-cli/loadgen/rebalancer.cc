@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <thread>
 
+#include "cli_limits/limits.h"
+
 namespace capsule::loadgen {
 namespace {
 
@@ -12,7 +14,6 @@ using std::chrono::milliseconds;
 constexpr double kInitialImbalance = 0.02;
 // Higher, because an exchange between workers costs about 20 calls to the allocator.
 constexpr double kMaxWorkerImbalance = 0.12;
-constexpr milliseconds kTenantTransferInterval{5};
 constexpr int64_t kRebalanceIntervalNs = 50'000'000;
 constexpr int64_t kServerTransferIntervalNs = 10'000'000;
 constexpr double kServerTransferLoadFraction = 0.04;

@@ -65,8 +65,7 @@ class TenantProcesses {
 
   absl::Status WaitUntil(absl::FunctionRef<bool()> is_done) {
     while (!is_done()) {
-      const bool has_exited =
-          session_->WaitForExit(ProcessExchange::kParentPollInterval).has_value();
+      const bool has_exited = session_->WaitForExit(kParentPollInterval).has_value();
       if (state_.is_cancelled()) return absl::CancelledError("the run was interrupted");
       if (has_exited) {
         return absl::AbortedError("the tenant processes ended: " + ReadLogTail(GetLogPath(), 1));

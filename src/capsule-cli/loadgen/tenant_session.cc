@@ -5,12 +5,13 @@
 
 #include "loadgen/process_exchange.h"
 
+#include "cli_limits/limits.h"
+
 namespace capsule::loadgen {
 namespace {
 
 // Tenants that are created together are placed in any order, so they must be a small part of all.
 constexpr size_t kMaxStartingProcessCount = 32;
-constexpr std::chrono::milliseconds kExitCheckInterval{200};
 
 class TenantSession {
  public:
@@ -29,7 +30,7 @@ class TenantSession {
         CAPSULE_RETURN_IF_ERROR(StartProcess(indexes[processes_.size()]));
       }
       while (!exchange_.IsReady(index)) {
-        CAPSULE_RETURN_IF_ERROR(CheckProcess(index, ProcessExchange::kParentPollInterval));
+        CAPSULE_RETURN_IF_ERROR(CheckProcess(index, kParentPollInterval));
       }
       pids.push_back(processes_[index]->pid());
     }

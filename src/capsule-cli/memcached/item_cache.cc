@@ -9,15 +9,13 @@
 #include "memcached/origin_lock.h"
 #include "memcached/session.h"
 
+#include "cli_limits/limits.h"
+
 namespace capsule::memcached {
 namespace {
 
 // The tag of a lookup is its address.
 constexpr uint64_t kFillTag = 0;
-// Longer than a scheduler stall. It bounds the delay that a dead switch adds to a request.
-constexpr std::chrono::milliseconds kSwitchTimeout{150};
-constexpr std::chrono::milliseconds kSwitchRetryInterval{20};
-constexpr std::chrono::milliseconds kAllocationCheckInterval{10};
 // The origin's clock advances in whole seconds, and by two at once when its timer is late.
 constexpr int64_t kExpiryMarginS = 2;
 constexpr uint32_t kHitsPerSample = 16;

@@ -22,15 +22,14 @@
 #include "dataplane/datagram_queue.h"
 #include "wire/receive_buffer.h"
 
+#include "switch_limits/limits.h"
+
 namespace capsule::dataplane {
 
 // Allocates only when more tenants are active than ever before, and more than
 // kReservedTenantCount. Not thread-safe.
 class FairScheduler {
  public:
-  static constexpr Duration kQuantum = std::chrono::microseconds(40);
-  // A measurement includes any preemption of the thread, for which no tenant should wait long.
-  static constexpr Duration kMaxDebt = 16 * kQuantum;
   // A tenant's quantum in bytes of input follows the measured cost of its last slice.
   static constexpr uint32_t kInitialQuantumBytes = 8 << 10;
   static constexpr uint32_t kMaxQuantumBytes = 32 << 10;

@@ -10,6 +10,8 @@
 #include "dataplane/io_threads.h"
 #include "wire/udp_socket.h"
 
+#include "switch_limits/limits.h"
+
 namespace capsule::dataplane {
 
 // Each queue is a socket on the data port, opened on first use.
@@ -17,8 +19,6 @@ class FloodQueues final : public DatagramSource {
  public:
   // A receive of this many messages shows a backlog.
   static constexpr size_t kMinBacklogMessageCount = 64;
-  // A class returns to the shared queue after an interval in which such receives had a lower rate.
-  static constexpr Duration kReleaseCheckInterval = std::chrono::seconds(1);
   static constexpr uint32_t kMinMessagesPerS = 10'000;
 
   // `shared_socket` must outlive this object.

@@ -12,22 +12,20 @@
 #include "base/check.h"
 #include "base/scheduling.h"
 
+#include "switch_limits/limits.h"
+
 // The measurements behind the constants are in journal/{unbatched-traffic,flood-isolation}.md.
 namespace capsule::dataplane {
 namespace {
 
 // A thread that finds fewer messages leaves the queue to the others.
 constexpr size_t kMinMessagesToStayAwake = 4;
-// The packet thread usually executes a batch within this time, and a wake-up costs it 12 us.
-constexpr Duration kMaxSpinTime = std::chrono::microseconds(200);
 // The answers to one socket share a send, so a large batch makes a flood cheaper. It also adds
 // latency, so it is used only after this many full receives in a row.
 constexpr uint32_t kMinFullReceivesForLargeBatch = 32;
 constexpr size_t kLowPriorityMessageCount = wire::Outbox::kMaxDestinations;
 // A third of the normal weight. SCHED_IDLE would deny a tenant its rate on a busy machine.
 constexpr int kLowPriorityNiceIncrement = 5;
-// A yield forfeits the rest of the slice, so a long one would starve the thread too.
-constexpr Duration kLowPriorityTimeSlice = std::chrono::microseconds(100);
 
 uint32_t CountAvailableCores() {
   cpu_set_t cores;

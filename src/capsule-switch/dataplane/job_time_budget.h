@@ -8,19 +8,19 @@
 
 #include "base/timing.h"
 
+#include "switch_limits/limits.h"
+
 namespace capsule::dataplane {
 
 // Not thread-safe.
 class JobTimeBudget {
  public:
-  static constexpr Duration kMinRound = std::chrono::microseconds(30);
-  static constexpr Duration kMaxRound = std::chrono::microseconds(100);
   static constexpr int kGapPerRound = 3;
 
   // The round that starts at `now` should start no slice after the returned time.
   TimePoint StartRound(TimePoint now) const {
     const Duration gap = now - std::min(unfinished_round_end_, now);
-    return now + std::clamp(gap / kGapPerRound, kMinRound, kMaxRound);
+    return now + std::clamp(gap / kGapPerRound, kMinRound, kMaxJobRound);
   }
 
   void EndRound(TimePoint now, bool has_unfinished_job) {

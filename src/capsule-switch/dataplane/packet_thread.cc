@@ -19,23 +19,10 @@
 #include "dataplane/polling_policy.h"
 #include "dataplane/traffic_server.h"
 
+#include "switch_limits/limits.h"
+
 namespace capsule::dataplane {
 namespace {
-
-// Yielding forfeits the rest of a time slice, so with the default one any other thread on a polling
-// switch's core would run for 3 ms in each turn. See journal/bystanders.md. With a slice that is
-// not well above a turn, the kernel gives polling switches equal time instead of equal turns, which
-// doubles p99. See journal/switch-turn-cost.md.
-constexpr Duration kPollingTimeSlice = std::chrono::microseconds(500);
-constexpr Duration kDefaultTimeSlice = Duration::zero();
-// A polling switch with a backlog yields after this time.
-constexpr Duration kMaxTimeBetweenYields = std::chrono::microseconds(150);
-// A turn of the loop proves progress for this long, and for the second time if the thread has since
-// slept with nothing to do.
-constexpr Duration kProgressLifetime = std::chrono::milliseconds(10);
-constexpr Duration kSleepingProgressLifetime = std::chrono::milliseconds(450);
-// See HasUnreportedLoad.
-constexpr Duration kSignaledUsedTime = std::chrono::milliseconds(30);
 
 uint64_t GenerateNonceSeed() {
   std::random_device device;
@@ -203,7 +190,7 @@ class PacketThread::Loop {
     using enum PollingPolicy::IdleAction;
     const PollingPolicy::IdleAction action = polling_policy_.SelectIdleAction(now);
     pollfd requests[] = {{}, {socket_->descriptor(), POLLIN, 0}};
-    if (action == kTimedSleep) return wakeup_.Wait(requests, PollingPolicy::kTimedSleepDuration);
+    if (action == kTimedSleep) return wakeup_.Wait(requests, kTimedSleepDuration);
     if (action == kSpin || !traffic_.PrepareToSleep()) return;
     is_sleeping_.store(true, std::memory_order_relaxed);
     wakeup_.Wait(requests);

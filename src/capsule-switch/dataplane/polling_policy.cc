@@ -20,7 +20,7 @@ void PollingPolicy::RecordTurn(TimePoint now, uint64_t capsule_count, size_t rin
     if (spin_start_) EndSpin(kWakeupCost - std::min(now - *spin_start_, kMaxSpinDuration));
   }
   interval_capsule_count_ += capsule_count;
-  if (now - interval_start_ >= kRateInterval) EndRateInterval(now, ring_count);
+  if (now - interval_start_ >= kPollingRateInterval) EndRateInterval(now, ring_count);
 }
 
 void PollingPolicy::EndRateInterval(TimePoint now, size_t ring_count) {
@@ -79,7 +79,7 @@ void PollingPolicy::RecordYield(TimePoint start, TimePoint end) {
   is_enabled_ = false;
   // The bucket stays full, so that a thread that still competes is detected in one or two yields.
   slow_yield_excess_ = kMaxSlowYieldExcess;
-  suspension_end_ = end + kSuspensionDuration;
+  suspension_end_ = end + kPollingSuspensionDuration;
 }
 
 }  // namespace capsule::dataplane

@@ -12,6 +12,8 @@
 #include "base/timing.h"
 #include "dataplane/core_conditions.h"
 
+#include "switch_limits/limits.h"
+
 namespace capsule::dataplane {
 
 // Not thread-safe.
@@ -20,16 +22,8 @@ class PollingPolicy {
   // Polling starts after an interval at this rate, a sixth of a switch's rating, and stops after
   // one below half of it.
   static constexpr uint32_t kMinCapsulesPerS = 50'000;
-  static constexpr Duration kRateInterval = std::chrono::milliseconds(10);
-  // A longer yield shows that the core is shared with a thread that does not yield in turn. A
-  // sleeping switch would preempt that thread, but a polling one waits for it.
-  static constexpr Duration kSlowYieldDuration = std::chrono::microseconds(500);
   // On top of that, this many other switches may take turns as long as this thread's own.
   static constexpr int kMaxOtherSwitchCount = 8;
-  // Polling is suspended once slow yields have taken this much more than three quarters of the
-  // time. Polling switches that share a core and a backlog must not reach that.
-  static constexpr Duration kMaxSlowYieldExcess = std::chrono::milliseconds(50);
-  static constexpr Duration kSuspensionDuration = std::chrono::seconds(1);
 
   // A ring's writer pays for each doorbell. So from this rate on, a switch with rings asks for none
   // if it is pinned, where it polls, or if it has many rings and often waits for a core. There it
@@ -37,16 +31,8 @@ class PollingPolicy {
   static constexpr uint32_t kMinRingCapsulesPerS = 5'000;
   static constexpr size_t kMinRingCountForTimedSleep = 8;
   static constexpr double kMinRunDelayFraction = 0.1;
-  static constexpr Duration kTimedSleepDuration = std::chrono::microseconds(200);
-  static constexpr Duration kConditionsInterval = std::chrono::milliseconds(100);
 
-  // Before it sleeps, a switch with rings spins for a synchronous caller's next request. Spins use
-  // a budget, which earns kWakeupCost for each one that succeeds, and a fraction of the elapsed
-  // time.
-  static constexpr Duration kMaxSpinDuration = std::chrono::microseconds(50);
-  static constexpr Duration kWakeupCost = std::chrono::microseconds(30);
   static constexpr int kSpinTimeDivisor = 200;
-  static constexpr Duration kMaxSpinBudget = std::chrono::microseconds(500);
 
   // The thread polls for `poll_duration` after each batch. With 0 it always sleeps until woken.
   PollingPolicy(Duration poll_duration, std::function<CoreConditions()> read_conditions)

@@ -2,14 +2,11 @@
 
 #include <optional>
 
+#include "switch_limits/limits.h"
+
 namespace capsule::dataplane {
 namespace {
 
-constexpr Duration kAccountRemovalInterval = std::chrono::seconds(1);
-// While the socket has a backlog.
-constexpr Duration kMaxSliceDelay = std::chrono::microseconds(500);
-// Slices with UDP output continue for this long, to share their sends.
-constexpr Duration kSliceTimePerSend = std::chrono::microseconds(150);
 // Below the capacity of an outbox, because a full one makes all its sends at once.
 constexpr int64_t kDestinationsPerSlice = wire::Outbox::kMaxDestinations * 3 / 4;
 // All the senders without a valid token share one account.
@@ -94,8 +91,7 @@ TimePoint TrafficServer::ServeSlice() {
   const Duration cost = MeasureExecution(batch);
   if (ring_bytes > 0 || device_ != nullptr || agents_.HasAgents()) batch.SendOutput();
   // Limits the tenant's next slice to about kDestinationsPerSlice.
-  const Duration min_cost =
-      FairScheduler::kQuantum * std::ssize(batch.open_buffers()) / kDestinationsPerSlice;
+  const Duration min_cost = kQuantum * std::ssize(batch.open_buffers()) / kDestinationsPerSlice;
   scheduler_.ChargeTenant(slice.tenant_id, cost);
   scheduler_.EndSlice(slice, queued_bytes + ring_bytes,
                       std::max(cost + rings_.charged_send_time() - earlier_send_time, min_cost));

@@ -91,3 +91,74 @@ inline constexpr Duration kNextHopRefreshInterval = std::chrono::seconds(1);
 inline constexpr Duration kNextHopLifetime = 3 * kNextHopRefreshInterval;
 
 }  // namespace capsule::dpdk
+
+namespace capsule::dataplane {
+
+// ---- Fair scheduler ----
+
+inline constexpr Duration kQuantum = std::chrono::microseconds(40);
+// A measurement includes any preemption of the thread, for which no tenant should wait long.
+inline constexpr Duration kMaxDebt = 16 * kQuantum;
+
+// ---- Flood queues ----
+
+// A class returns to the shared queue after an interval in which such receives had a lower rate.
+inline constexpr Duration kReleaseCheckInterval = std::chrono::seconds(1);
+
+// ---- I/O threads ----
+
+// The packet thread usually executes a batch within this time, and a wake-up costs it 12 us.
+inline constexpr Duration kMaxSpinTime = std::chrono::microseconds(200);
+// A yield forfeits the rest of the slice, so a long one would starve the thread too.
+inline constexpr Duration kLowPriorityTimeSlice = std::chrono::microseconds(100);
+
+// ---- Job time budget ----
+
+inline constexpr Duration kMinRound = std::chrono::microseconds(30);
+inline constexpr Duration kMaxJobRound = std::chrono::microseconds(100);
+
+// ---- Packet thread ----
+
+// Yielding forfeits the rest of a time slice, so with the default one any other thread on a polling
+// switch's core would run for 3 ms in each turn. See journal/bystanders.md. With a slice that is
+// not well above a turn, the kernel gives polling switches equal time instead of equal turns, which
+// doubles p99. See journal/switch-turn-cost.md.
+inline constexpr Duration kPollingTimeSlice = std::chrono::microseconds(500);
+inline constexpr Duration kDefaultTimeSlice = Duration::zero();
+// A polling switch with a backlog yields after this time.
+inline constexpr Duration kMaxTimeBetweenYields = std::chrono::microseconds(150);
+// A turn of the loop proves progress for this long, and for the second time if the thread has since
+// slept with nothing to do.
+inline constexpr Duration kProgressLifetime = std::chrono::milliseconds(10);
+inline constexpr Duration kSleepingProgressLifetime = std::chrono::milliseconds(450);
+// See HasUnreportedLoad.
+inline constexpr Duration kSignaledUsedTime = std::chrono::milliseconds(30);
+
+// ---- Polling policy ----
+
+inline constexpr Duration kPollingRateInterval = std::chrono::milliseconds(10);
+// A longer yield shows that the core is shared with a thread that does not yield in turn. A
+// sleeping switch would preempt that thread, but a polling one waits for it.
+inline constexpr Duration kSlowYieldDuration = std::chrono::microseconds(500);
+// Polling is suspended once slow yields have taken this much more than three quarters of the
+// time. Polling switches that share a core and a backlog must not reach that.
+inline constexpr Duration kMaxSlowYieldExcess = std::chrono::milliseconds(50);
+inline constexpr Duration kPollingSuspensionDuration = std::chrono::seconds(1);
+inline constexpr Duration kTimedSleepDuration = std::chrono::microseconds(200);
+inline constexpr Duration kConditionsInterval = std::chrono::milliseconds(100);
+// Before it sleeps, a switch with rings spins for a synchronous caller's next request. Spins use
+// a budget, which earns kWakeupCost for each one that succeeds, and a fraction of the elapsed
+// time.
+inline constexpr Duration kMaxSpinDuration = std::chrono::microseconds(50);
+inline constexpr Duration kWakeupCost = std::chrono::microseconds(30);
+inline constexpr Duration kMaxSpinBudget = std::chrono::microseconds(500);
+
+// ---- Traffic server ----
+
+inline constexpr Duration kAccountRemovalInterval = std::chrono::seconds(1);
+// While the socket has a backlog.
+inline constexpr Duration kMaxSliceDelay = std::chrono::microseconds(500);
+// Slices with UDP output continue for this long, to share their sends.
+inline constexpr Duration kSliceTimePerSend = std::chrono::microseconds(150);
+
+}  // namespace capsule::dataplane

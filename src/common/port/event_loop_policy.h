@@ -11,13 +11,13 @@
 
 #include "base/timing.h"
 
+#include "port/limits.h"
+
 namespace capsule::port {
 
 // Not thread-safe, but different objects may be on different threads.
 class EventLoopPolicy {
  public:
-  // A thread is busy once its polls have returned completions more often than this for a while.
-  static constexpr Duration kMaxCompletionInterval = std::chrono::microseconds(20);
   // The check takes this many of every 256 polls with completions.
   static constexpr uint8_t kCheckedPollCount = 8;
 
@@ -62,9 +62,6 @@ class EventLoopPolicy {
 
  private:
   enum class Mode : uint8_t { kNoEventLoop, kDoorbells, kChecking, kPolling, kAwaitingNothing };
-
-  static constexpr Duration kBusyCredit = std::chrono::microseconds(500);
-  static constexpr Duration kMaxCredit = std::chrono::milliseconds(10);
 
   // A leaky bucket for the thread. Each poll with completions adds kMaxCompletionInterval.
   static TimePoint& GetCreditEnd() {

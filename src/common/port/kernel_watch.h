@@ -1,6 +1,6 @@
 // Tells a socket that is being polled when the kernel has something for it, without a system call
 // of its own. All such sockets of a thread share one epoll instance, which it reads every
-// kCheckInterval.
+// kKernelCheckInterval.
 #pragma once
 
 #include <atomic>
@@ -9,13 +9,13 @@
 
 #include "base/timing.h"
 
+#include "port/limits.h"
+
 namespace capsule::port {
 
 // Not thread-safe, but different objects may be on different threads.
 class KernelWatch {
  public:
-  static constexpr Duration kCheckInterval = std::chrono::microseconds(100);
-
   KernelWatch();
 
   // Watches until one of `descriptors` is readable. Does not start if the kernel refuses.
@@ -25,7 +25,7 @@ class KernelWatch {
   bool IsQuiet(TimePoint now) {
     is_started_ = is_started_ && epoll_id_ == thread_state_.epoll_id;
     if (is_started_ && now >= thread_state_.next_check_time) [[unlikely]] {
-      thread_state_.next_check_time = now + kCheckInterval;
+      thread_state_.next_check_time = now + kKernelCheckInterval;
       CountEvents();
     }
     return is_started_ =

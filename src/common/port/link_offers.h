@@ -8,6 +8,8 @@
 #include "port/link.h"
 #include "port/link_message.h"
 
+#include "port/limits.h"
+
 namespace capsule::port {
 
 enum class Role : uint8_t {
@@ -50,8 +52,6 @@ class LinkOffers {
   static constexpr uint16_t kSendCountOfFirstOffer = 8;
   // The distance between offers doubles up to this number of sends.
   static constexpr uint16_t kMaxSendsPerOffer = 1024;
-  // Bounds the part of a thread's time that goes into new links.
-  static constexpr Duration kMinOfferInterval = std::chrono::microseconds(500);
 
   struct Offer {
     uint64_t cookie = 0;

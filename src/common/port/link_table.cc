@@ -199,7 +199,7 @@ void LinkTable::HandleMessage(Address source, const LinkMessage& message, TimePo
     const Link* existing = FindWritableLink(offer->key);
     if (existing != nullptr && existing->doorbell_address == message.local_address &&
         (existing->is_readable || !offer->is_duplex) &&
-        (existing->IsAttached() || now < existing->creation_time + kCheckInterval)) {
+        (existing->IsAttached() || now < existing->creation_time + kLinkCheckInterval)) {
       return;
     }
     // The name shows that a switch is alive, and nobody learns the secret. An agent has none,
@@ -257,7 +257,7 @@ void LinkTable::StopPollingIdleLinks() {
 }
 
 void LinkTable::CheckEveryLink(TimePoint now) {
-  next_check_time_ = now + kCheckInterval;
+  next_check_time_ = now + kLinkCheckInterval;
   // Only a UDP doorbell names its link, and a tenant usually gets the other kind.
   if (ServesTenants()) StopPollingIdleLinks();
   const size_t limit = reclaimer_ == nullptr  ? kMaxInlineRemovalCount
@@ -284,7 +284,7 @@ bool LinkTable::CheckLink(Link& link, TimePoint now) {
   if (has_frame) StartPolling(link);
   if (link.state == Link::State::kClosed) {
     return !has_frame && !link.delivery_socket.is_open() &&
-           now >= link.creation_time + kMinLifetime;
+           now >= link.creation_time + kMinLinkLifetime;
   }
   // A reader that is only slow keeps its ring, because UDP would slow it further.
   if (link.state != Link::State::kOpen || link.checked_unread_count == 0 ||
@@ -302,7 +302,7 @@ bool LinkTable::CheckLink(Link& link, TimePoint now) {
   link.checked_read_count = link.reader.read_count();
   link.checked_write_count = link.writer.write_count();
   if (link.checked_read_count + link.checked_write_count != checked_count) link.activity_time = now;
-  if (link.writer.IsClosed() || now >= link.activity_time + kIdleTimeout) CloseLink(link);
+  if (link.writer.IsClosed() || now >= link.activity_time + kLinkIdleTimeout) CloseLink(link);
   return false;
 }
 

@@ -19,6 +19,8 @@
 #include "port/tunnel_routes.h"
 #include "wire/udp_socket.h"
 
+#include "port/limits.h"
+
 namespace capsule::port {
 
 class LinkReclaimer;
@@ -29,18 +31,6 @@ class LinkTable {
   static constexpr uint32_t kMaxLinkCount = 8192;
   static constexpr uint32_t kMaxLinksPerTenant = 256;
   static constexpr uint32_t kMaxAgentLinksPerUser = 2048;
-  // A reader that consumes none of its frames from one check to the next stalls its link, unless it
-  // is known to be alive. A switch stops polling a link that was idle for as long.
-  static constexpr Duration kCheckInterval = std::chrono::milliseconds(50);
-  // For a reader that is alive.
-  static constexpr Duration kStallTimeout = std::chrono::seconds(1);
-  // After a longer pause the peer may have been killed and replaced, so the next send asks the
-  // kernel.
-  static constexpr Duration kSilenceBeforeProbe = std::chrono::milliseconds(50);
-  // This also removes the links of a killed peer.
-  static constexpr Duration kIdleTimeout = std::chrono::seconds(10);
-  // A closed link counts against the limits for this long after its creation.
-  static constexpr Duration kMinLifetime = std::chrono::seconds(1);
 
   // `socket` must outlive the table. Send tries `tunnel_routes`, if any, before UDP.
   LinkTable(wire::UdpSocket& socket, Role role, TunnelRoutes* tunnel_routes = nullptr);

@@ -10,17 +10,12 @@
 #include "base/status.h"
 #include "port/host_addresses.h"
 
+#include "port/limits.h"
+
 // The measurements behind the constants are in journal/shared-memory-rings.md.
 namespace capsule::port {
 namespace {
 
-// A caller that does not wait reads the kernel's sockets in each Receive, until this time has
-// passed without a UDP datagram or a wait.
-constexpr Duration kSilenceBeforeWatch = std::chrono::microseconds(200);
-// Longer than the wake-up of a sleeping switch, so that a sequence of calls keeps both sides awake.
-constexpr Duration kMaxSpinDuration = std::chrono::microseconds(100);
-// From then on the peer may be waiting for this core.
-constexpr Duration kSpinDurationBeforeYield = std::chrono::microseconds(4);
 constexpr uint32_t kMaxSpinBackoffCount = 64;
 
 absl::StatusOr<bool> AreRingsEnabled() {

@@ -13,14 +13,13 @@
 #include "port/kernel_watch.h"
 #include "port/link_table.h"
 
+#include "port/limits.h"
+
 namespace capsule::port {
 
 // Not thread-safe. Only WaitUntilReadable blocks.
 class Socket final : public wire::DatagramSink {
  public:
-  // An offer whose peer is not confirmed within this time is discarded.
-  static constexpr Duration kOfferLifetime = std::chrono::seconds(10);
-
   // With CAPSULE_TRANSPORT=udp in the environment, the socket uses no rings.
   static absl::StatusOr<std::unique_ptr<Socket>> Open(Address address, Role role);
 

@@ -5,6 +5,8 @@
 
 #include "port/host_addresses.h"
 
+#include "port/limits.h"
+
 namespace capsule::port {
 namespace {
 
@@ -12,10 +14,6 @@ namespace {
 constexpr size_t kMaxWaitingWords = 4096;
 // With the tenant ID.
 constexpr size_t kMaxEntryWords = 2 + kMaxReferenceCount + kMaxBodyBytes / sizeof(Word);
-// A send that merged many messages shows that waiting pays. So a round over a few peers takes
-// longer than their send intervals.
-constexpr Duration kRoundDurationPerMessage = std::chrono::microseconds(20);
-constexpr Duration kMaxRoundDuration = std::chrono::microseconds(250);
 // Owns the agents that made contact by themselves. No user has this ID.
 constexpr uint32_t kRemoteOwnerId = UINT32_MAX;
 
@@ -117,12 +115,13 @@ void Tunnel::SendDueOutput(TimePoint now) {
     const Duration round_duration = std::min(
         pending_peers_.front()->message_count * kRoundDurationPerMessage, kMaxRoundDuration);
     const Duration interval =
-        std::max<Duration>(kSendInterval, round_duration / pending_peers_.size());
-    next_send_time_ = std::max(next_send_time_, now - kMaxSendBurst * kSendInterval) + interval;
+        std::max<Duration>(kTunnelSendInterval, round_duration / pending_peers_.size());
+    next_send_time_ =
+        std::max(next_send_time_, now - kMaxSendBurst * kTunnelSendInterval) + interval;
     SendOldestOutput();
   }
   if (now < next_removal_time_) return;
-  next_removal_time_ = now + kIdleTimeout;
+  next_removal_time_ = now + kTunnelIdleTimeout;
   RemoveIdlePeers();
 }
 

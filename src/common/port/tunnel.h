@@ -12,19 +12,17 @@
 #include "port/program_dictionary.h"
 #include "wire/udp_socket.h"
 
+#include "port/limits.h"
+
 namespace capsule::port {
 
 // Allocates only for a new peer. Not thread-safe.
 class Tunnel {
  public:
-  // Up to this mean rate of sends no message waits. Above it the peers take turns, and messages
-  // merge while they wait.
-  static constexpr Duration kSendInterval = std::chrono::microseconds(40);
   static constexpr int kMaxSendBurst = 16;
-  // With kSendInterval, this bounds the wait.
+  // With kTunnelSendInterval, this bounds the wait.
   static constexpr size_t kMaxPendingPeerCount = 64;
   static constexpr uint32_t kMaxPeersPerOwner = 2048;
-  static constexpr Duration kIdleTimeout = std::chrono::seconds(10);
 
   enum class Side : uint8_t { kAgent, kSwitch };
 

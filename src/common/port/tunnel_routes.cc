@@ -61,9 +61,9 @@ bool TunnelRoutes::SendByTunnel(const LinkKey& key, const wire::SendBuffer& buff
 TunnelRoutes::Route* TunnelRoutes::FindOrAddRoute(const LinkKey& key, TimePoint now) {
   if (const auto entry = routes_.find(key); entry != routes_.end()) return &entry->second;
   if (now >= next_removal_time_) {
-    next_removal_time_ = now + kIdleTimeout;
+    next_removal_time_ = now + kRouteIdleTimeout;
     absl::erase_if(routes_, [&](const auto& entry) {
-      if (now < entry.second.query_time + kIdleTimeout) return false;
+      if (now < entry.second.query_time + kRouteIdleTimeout) return false;
       if (--route_counts_[entry.first.tenant_id] == 0) route_counts_.erase(entry.first.tenant_id);
       return true;
     });

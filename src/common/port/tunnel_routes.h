@@ -9,21 +9,15 @@
 #include "port/link_offers.h"
 #include "port/tunnel_format.h"
 
+#include "port/limits.h"
+
 namespace capsule::port {
 
 // Allocates only when it has more routes than ever before. Not thread-safe.
 class TunnelRoutes {
  public:
-  static constexpr Duration kQueryInterval = std::chrono::milliseconds(25);
-  // A route in use closes this long after a query is due, unless one is confirmed.
-  static constexpr Duration kConfirmationTimeout = std::chrono::milliseconds(100);
-  // A sender that was descheduled has a backlog, which plain UDP would make far more costly.
-  static constexpr Duration kMaxPauseDuration = std::chrono::seconds(1);
-  // A route with longer gaps between its datagrams has nothing to gain, and closes.
-  static constexpr Duration kMaxMeanGap = std::chrono::milliseconds(31);
   static constexpr uint32_t kMinDatagramsPerQuery = 4;
   static constexpr uint32_t kMaxRoutesPerTenant = 4096;
-  static constexpr Duration kIdleTimeout = std::chrono::seconds(10);
 
   virtual ~TunnelRoutes() = default;
 

@@ -88,8 +88,6 @@ inline constexpr uint32_t kMaxConsecutiveThrottledCount = 10'000;
 // For this long after a proof that it is the owner, an origin may answer without the switch.
 inline constexpr Duration kOriginLeaseDuration = std::chrono::seconds(5);
 
-// ---- Cache control ----
-
 // For each step. Covers the start of a new epoch.
 inline constexpr std::chrono::seconds kCacheControlTimeout{5};
 inline constexpr std::chrono::milliseconds kCacheControlRetryDelay{10};
