@@ -8,7 +8,6 @@ namespace capsule::services {
 namespace {
 
 using std::chrono::seconds;
-using testing::HasSubstr;
 
 TEST_P(CacheTest, NewOriginDiscardsEveryValueOfItsPredecessor) {
   const std::string value(GetParam().value_bytes, 'v');

@@ -8,7 +8,8 @@ capsule_add_test(switch_test
           snapshot_store_test.cc allocation_time_test.cc
   DEPENDS capsule_switch_test_support)
 
-capsule_add_test(switch_node_test
+# Serial, because the kernel does not starve a thread on a core where processes keep starting.
+capsule_add_test(switch_node_test SERIAL
   SOURCES switch_node_test.cc
   DEPENDS capsule_switch_test_support capsule_switch_node capsule_fleet
   LABEL threads)
