@@ -24,6 +24,10 @@ INSTANTIATE_TEST_SUITE_P(UpgradeSeeds, SimulationTest,
 INSTANTIATE_TEST_SUITE_P(ExitReportSeeds, SimulationTest,
                          testing::Range<int>(kFirstExitReportSeed, kFirstExitReportSeed + 8, 4));
 
+TEST(SimulationReplayTest, RetriesAGrowthInTheTickThatDeclaresItsSwitchDown) {
+  EXPECT_THAT(RunSimulation(31131).violations, testing::IsEmpty());
+}
+
 TEST(SimulationReplayTest, RepeatsAnUpgradeExactly) {
   const SimulationResult first = RunSimulation(kFirstUpgradeSeed + 2);
   EXPECT_GT(first.import_count, 0);

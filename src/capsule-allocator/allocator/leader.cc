@@ -59,12 +59,12 @@ void Leader::Tick() {
     return;
   }
   ProbeSwitches();
-  scheduler_.Tick();
   requests_.Tick();
   barrier_.Tick();
   verifier_.Tick();
-  // The Relocator must not see an allocation whose switch has just been declared down.
+  // The Scheduler and the Relocator must not see an allocation whose switch was just declared down.
   RunWorkList();
+  scheduler_.Tick();
   if (!IsActive()) return;
   administration_.Tick();
   relocator_.Tick();
