@@ -104,6 +104,18 @@ TEST_P(LeaderFaultOffsetTest, ARackWithoutPowerIsAnnouncedWithTimeToSpare) {
   EXPECT_LE((fleet_.now() - start_time) / milliseconds(1), 1700);
 }
 
+TEST_P(LeaderFaultOffsetTest, ABriefIsolationOfTheLeaderDoesNotRestartTheTimeout) {
+  const TimePoint start_time = fleet_.now();
+  fleet_.KillSwitch(1);
+  fleet_.KillSwitch(2);
+  fleet_.node_message_filter = [this, start_time](const proto::NodeMessage& message) {
+    const Duration time = fleet_.now() - start_time - offset_;
+    return !message.has_probe() || time < Duration::zero() || time >= milliseconds(470);
+  };
+  ASSERT_TRUE(fleet_.RunUntil([&] { return GetWatchedEpoch(fleet_, allocation_) == 2; }));
+  EXPECT_LE((fleet_.now() - start_time) / milliseconds(1), 1900);
+}
+
 TEST_P(LeaderFaultOffsetTest, APauseOfTheLimitCostsNoState) {
   fleet_.Increment(allocation_);
   for (milliseconds time{}; time < seconds(3); time += milliseconds(1)) {

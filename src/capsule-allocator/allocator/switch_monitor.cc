@@ -284,6 +284,10 @@ void SwitchMonitor::DetectFailures() {
   if (2 * suspected_count > up_count) {
     if (!isolation_time_) {
       isolation_time_ = context_.now;
+      for (auto& [switch_id, contact] : contacts_) {
+        const Duration silence = context_.now - std::max(contact.time, last_isolated_time_);
+        contact.silence_before_isolation = std::max(silence - kSuspicionTimeout, Duration::zero());
+      }
       context_.RecordEvent("switches_silent", "{} of {} switches are silent; none is declared down",
                            suspected_count, up_count);
     }
@@ -297,8 +301,10 @@ void SwitchMonitor::DetectFailures() {
   for (const SwitchId switch_id : unresponsive_ids) {
     const proto::SwitchRecord& record = *state_.FindSwitch(switch_id);
     const Duration timeout = GetSilenceTimeout(record);
-    if (!IsSilentFor(GetContact(switch_id), timeout) ||
-        context_.now - last_isolated_time_ < std::max(timeout, kSilenceTimeout))
+    const Contact& contact = GetContact(switch_id);
+    const Duration remaining_timeout = std::max(
+        std::max(timeout, kSilenceTimeout) - contact.silence_before_isolation, kSuspicionTimeout);
+    if (!IsSilentFor(contact, timeout) || context_.now - last_isolated_time_ < remaining_timeout)
       continue;
     context_.RecordEvent("switch_down", "switch {} stopped answering; it held {} allocations",
                          switch_id,

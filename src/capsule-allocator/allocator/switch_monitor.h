@@ -57,6 +57,8 @@ class SwitchMonitor {
     // Of the newest answered probe. Before the first, of the start of monitoring.
     uint64_t probe_counter = 0;
     TimePoint time;
+    // How long the switch had been silent when most others last fell silent too.
+    Duration silence_before_isolation{0};
     // An answer to a later probe than this proves that its incarnation is the newest.
     uint64_t incarnation_counter = 0;
     uint32_t leaseless_heartbeat_count = 0;
@@ -104,7 +106,7 @@ class SwitchMonitor {
   bool has_caught_up_ = false;
   // Set while most switches are silent.
   std::optional<TimePoint> isolation_time_;
-  // Silence counts from the last time that most switches were silent.
+  // The last time that most switches were silent. No timeout runs while they are.
   TimePoint last_isolated_time_;
 };
 
