@@ -264,6 +264,52 @@ The run with seeds 2211 and 2212 separated the causes, and each suffices:
 
 [store-failover.md](store-failover.md#a-faulty-network) has the later fixes for both.
 
+## Repeated for 0.2.0
+
+Twelve VMs of 8 cores ran one scenario at a time each. The whole set ran twice: before and after the two fixes below.
+
+| Commit | Seeds | Runs | Passed | Register operations | Lost epochs | Slowest `lost` notice | Slowest failover |
+|---|---|---|---|---|---|---|---|
+| d45630f | 3101 | Every scenario on both transports, load factor 3 | 97 of 98, 1 inconclusive | 15,249,159 | 713 | 1,622 ms | 806 ms |
+| d45630f | 3110 to 3117 | The three random scenarios | **23 of 24** | 6,532,852 | 317 | **2,398 ms** | 875 ms |
+| d45630f | 3120 | Six scenarios on both transports, load factor 20 | 12 of 12 | 10,612,070 | 103 | 1,186 ms | 275 ms |
+| 9c6192e | 3101 | Every scenario on both transports, load factor 3 | 97 of 98, 1 inconclusive | 14,911,415 | 699 | 1,520 ms | 776 ms |
+| 9c6192e | 3110 to 3117 | The three random scenarios | 24 of 24 | 6,568,482 | 350 | 1,718 ms | 859 ms |
+| 9c6192e | 3120 | Six scenarios on both transports, load factor 20 | 12 of 12 | 11,466,793 | 105 | 1,174 ms | 229 ms |
+
+Both inconclusive runs are `bystander_latency`, so this check does not establish P4's 1 ms. During changes p99 rose from 2.0 to
+3.3 ms on `auto`, and at 9c6192e from 0.4 to 1.9 ms on `udp`. The echo's p99 was 1.0 and 0.4 ms.
+
+| Finding | Cause | Change |
+|---|---|---|
+| Simulator seed 31131 aborted the leader. The other 476 seeds that ran passed | The timed retry of a growth ran in the tick that declared its switch down, before its allocation was marked lost | aa5cd4d marks the losses first. Seeds 31000 to 31479 pass |
+| P5 failed in `random` with seed 3112 | A rack lost power, and 0.7 s later the leader was cut off for 0.47 s, too briefly to be replaced. That restarted the timeout of every switch | 9c6192e suspends the timeouts instead. The new test tries 52 offsets between the two faults: all take at most 1.9 s, and without the fix 23 take longer, up to 2,471 ms. The seed's second run took 1,175 ms, so it missed the interleaving and proves nothing |
+| The tests of bounds changes, dirty tracking, ingress and at-most-once execution, the wire fuzzer and the simulated switches hardly reached a group any more | Since af2b53d a single capsule runs outside groups | 3fa4efe runs them on both paths |
+
+The checker wrote both fixes, and none of the rest of the product.
+
+**On separate machines.** The fleet and the two recorders were [as before](#on-separate-machines), on Linux 6.18 and 7.3. Each node
+also sent a datagram every 10 ms, and the gaps dated the faults. All 8 checked histories, with 11.2 million register operations,
+passed every check of answers. The six with fault times also passed `notice` and `needless_loss`. **Failover missed 1 s in every run.**
+
+The faults were power losses and pauses of a switch and of allocators, one-way and two-way partitions of an allocator with a rack,
+and a power loss of all allocators. The first two runs ended with a power loss of every node. The third had only one-way partitions.
+
+| Commit | Seeds | Loss, duplication, reordering | Slowest `lost` | Failover after a pause or power loss | After a one-way partition of the leader |
+|---|---|---|---|---|---|
+| d45630f | 3201, 3202 | None | 1,219 ms | 543 to 766 ms | 803 and **1,810 ms** |
+| d45630f | 3203, 3204 | 4%, 5%, 10% | 1,204 ms | Up to 915 ms, and **1,138 ms** | **1,159 and 1,202 ms** |
+| d45630f | 3207, 3208 | None | | | 725, 794, 798 and **1,254 ms** |
+| 9c6192e | 3209, 3210 | 1%, 2%, 3% | 1,193 ms | Under 1 s | **1,223 and 1,320 ms** |
+
+- The slow failovers are not fixed, and their cause is unknown. In the 1,254 ms one the successor was elected after 1.07 s
+  instead of 0.6 s. A second round of etcd's election would explain that, but etcd logs only warnings.
+- The first two runs also reported `failover` after the two-way partition (1,135 and 1,842 ms). At that time each recorder
+  passed 2^21 capsules and started no list for up to 1.1 s, presumably because it reallocated its history under the lock.
+  Its stall monitor recorded nothing. The last run, at load factor 1, passed there.
+- At 4% loss `availability` reported 318 and 1,596 capsules. Of those, 13 overlap that stall of the recorder. The others
+  followed the power loss of every node, from which the fleet took about 5 s to recover. The fault times assumed 3 s.
+
 ## Not covered
 
 The load is tens of thousands of capsules a second, because every one is stored. Faults at peak rate are
