@@ -4,10 +4,9 @@
 
 #include <thread>
 
+#include "agent/limits.h"
 #include "base/status.h"
 #include "port/agent_link.h"
-
-#include "agent/limits.h"
 
 namespace capsule::agent {
 

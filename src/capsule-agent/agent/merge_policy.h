@@ -4,9 +4,8 @@
 
 #include <cstdint>
 
-#include "base/timing.h"
-
 #include "agent/limits.h"
+#include "base/timing.h"
 
 namespace capsule::agent {
 

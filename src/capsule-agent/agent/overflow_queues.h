@@ -2,10 +2,9 @@
 // has room for only a few milliseconds of a busy socket's traffic.
 #pragma once
 
+#include "agent/limits.h"
 #include "agent/socket_registry.h"
 #include "dataplane/datagram_queue.h"
-
-#include "agent/limits.h"
 
 namespace capsule::agent {
 

@@ -7,9 +7,8 @@
 #include <deque>
 #include <optional>
 
-#include "port/link_table.h"
-
 #include "agent/limits.h"
+#include "port/link_table.h"
 
 namespace capsule::agent {
 

@@ -4,9 +4,8 @@
 
 #include <asio/post.hpp>
 
-#include "security/crypto.h"
-
 #include "allocator_limits/limits.h"
+#include "security/crypto.h"
 
 namespace capsule::replica {
 

@@ -4,9 +4,8 @@
 #include <absl/strings/str_split.h>
 
 #include "base/status.h"
-#include "loadgen/final_checks.h"
-
 #include "cli_limits/limits.h"
+#include "loadgen/final_checks.h"
 
 namespace capsule::loadgen {
 namespace {

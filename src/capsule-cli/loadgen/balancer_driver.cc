@@ -2,9 +2,8 @@
 
 #include "base/status.h"
 #include "capsule/services/load_balancer.h"
-#include "loadgen/driver.h"
-
 #include "cli_limits/limits.h"
+#include "loadgen/driver.h"
 
 namespace capsule::loadgen {
 namespace {

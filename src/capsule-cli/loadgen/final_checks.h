@@ -2,10 +2,9 @@
 #pragma once
 
 #include "capsule/client.h"
+#include "cli_limits/limits.h"
 #include "launcher/local_cluster.h"
 #include "loadgen/report.h"
-
-#include "cli_limits/limits.h"
 
 namespace capsule::loadgen {
 

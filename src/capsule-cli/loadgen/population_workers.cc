@@ -3,9 +3,8 @@
 #include <numeric>
 
 #include "base/status.h"
-#include "loadgen/population.h"
-
 #include "cli_limits/limits.h"
+#include "loadgen/population.h"
 
 namespace capsule::loadgen {
 namespace {

@@ -5,7 +5,6 @@
 #include <thread>
 
 #include "base/file.h"
-
 #include "cli_limits/limits.h"
 
 namespace capsule::loadgen {

@@ -4,9 +4,8 @@
 
 #include <filesystem>
 
-#include "loadgen/report.h"
-
 #include "cli_limits/limits.h"
+#include "loadgen/report.h"
 
 namespace capsule::loadgen {
 

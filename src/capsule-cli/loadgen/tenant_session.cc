@@ -3,9 +3,8 @@
 #include <csignal>
 #include <thread>
 
-#include "loadgen/process_exchange.h"
-
 #include "cli_limits/limits.h"
+#include "loadgen/process_exchange.h"
 
 namespace capsule::loadgen {
 namespace {

@@ -6,10 +6,9 @@
 #include <bit>
 #include <cstring>
 
+#include "cli_limits/limits.h"
 #include "memcached/origin_lock.h"
 #include "memcached/session.h"
-
-#include "cli_limits/limits.h"
 
 namespace capsule::memcached {
 namespace {

@@ -20,9 +20,8 @@
 
 #include "base/timing.h"
 #include "dataplane/datagram_queue.h"
-#include "wire/receive_buffer.h"
-
 #include "switch_limits/limits.h"
+#include "wire/receive_buffer.h"
 
 namespace capsule::dataplane {
 

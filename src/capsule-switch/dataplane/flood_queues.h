@@ -8,9 +8,8 @@
 
 #include "dataplane/flood_filter.h"
 #include "dataplane/io_threads.h"
-#include "wire/udp_socket.h"
-
 #include "switch_limits/limits.h"
+#include "wire/udp_socket.h"
 
 namespace capsule::dataplane {
 

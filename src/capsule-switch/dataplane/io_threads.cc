@@ -11,7 +11,6 @@
 
 #include "base/check.h"
 #include "base/scheduling.h"
-
 #include "switch_limits/limits.h"
 
 // The measurements behind the constants are in journal/{unbatched-traffic,flood-isolation}.md.

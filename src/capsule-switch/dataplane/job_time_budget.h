@@ -7,7 +7,6 @@
 #include <algorithm>
 
 #include "base/timing.h"
-
 #include "switch_limits/limits.h"
 
 namespace capsule::dataplane {

@@ -18,7 +18,6 @@
 #include "dataplane/job_time_budget.h"
 #include "dataplane/polling_policy.h"
 #include "dataplane/traffic_server.h"
-
 #include "switch_limits/limits.h"
 
 namespace capsule::dataplane {

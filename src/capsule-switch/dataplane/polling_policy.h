@@ -11,7 +11,6 @@
 
 #include "base/timing.h"
 #include "dataplane/core_conditions.h"
-
 #include "switch_limits/limits.h"
 
 namespace capsule::dataplane {

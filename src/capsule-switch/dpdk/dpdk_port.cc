@@ -8,7 +8,6 @@
 #include "dpdk/next_hop_cache.h"
 #include "dpdk/tap_interface.h"
 #include "pipeline/rate_limiter.h"
-
 #include "switch_limits/limits.h"
 
 namespace capsule::dpdk {

@@ -6,7 +6,6 @@
 
 #include "base/timing.h"
 #include "dpdk/frame.h"
-
 #include "switch_limits/limits.h"
 
 namespace capsule::dpdk {

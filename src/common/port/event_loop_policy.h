@@ -10,7 +10,6 @@
 #include <cstdint>
 
 #include "base/timing.h"
-
 #include "port/limits.h"
 
 namespace capsule::port {

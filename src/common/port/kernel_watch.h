@@ -8,7 +8,6 @@
 #include <span>
 
 #include "base/timing.h"
-
 #include "port/limits.h"
 
 namespace capsule::port {

@@ -5,10 +5,9 @@
 #include <memory>
 #include <optional>
 
+#include "port/limits.h"
 #include "port/link.h"
 #include "port/link_message.h"
-
-#include "port/limits.h"
 
 namespace capsule::port {
 

@@ -14,12 +14,11 @@
 #include <span>
 #include <vector>
 
+#include "port/limits.h"
 #include "port/link.h"
 #include "port/link_offers.h"
 #include "port/tunnel_routes.h"
 #include "wire/udp_socket.h"
-
-#include "port/limits.h"
 
 namespace capsule::port {
 

@@ -9,7 +9,6 @@
 
 #include "base/status.h"
 #include "port/host_addresses.h"
-
 #include "port/limits.h"
 
 // The measurements behind the constants are in journal/shared-memory-rings.md.

@@ -11,9 +11,8 @@
 #include "port/agent_link.h"
 #include "port/event_loop_policy.h"
 #include "port/kernel_watch.h"
-#include "port/link_table.h"
-
 #include "port/limits.h"
+#include "port/link_table.h"
 
 namespace capsule::port {
 

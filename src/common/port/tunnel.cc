@@ -4,7 +4,6 @@
 #include <bit>
 
 #include "port/host_addresses.h"
-
 #include "port/limits.h"
 
 namespace capsule::port {

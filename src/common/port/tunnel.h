@@ -9,10 +9,9 @@
 #include <vector>
 
 #include "port/bundle_codec.h"
+#include "port/limits.h"
 #include "port/program_dictionary.h"
 #include "wire/udp_socket.h"
-
-#include "port/limits.h"
 
 namespace capsule::port {
 

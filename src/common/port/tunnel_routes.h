@@ -6,10 +6,9 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include "port/limits.h"
 #include "port/link_offers.h"
 #include "port/tunnel_format.h"
-
-#include "port/limits.h"
 
 namespace capsule::port {
 

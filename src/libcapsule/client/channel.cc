@@ -8,7 +8,6 @@
 #include "base/polling_clock.h"
 #include "base/status.h"
 #include "client/channel_impl.h"
-
 #include "client_limits/limits.h"
 
 namespace capsule {

@@ -4,7 +4,6 @@
 #include "client/allocation_tracker.h"
 #include "client/capsule_encoder.h"
 #include "client/channel_impl.h"
-
 #include "client_limits/limits.h"
 
 namespace capsule {

@@ -3,7 +3,6 @@
 
 #include "client/capsule_encoder.h"
 #include "client/channel_impl.h"
-
 #include "client_limits/limits.h"
 
 namespace capsule {

@@ -6,7 +6,6 @@
 #include "base/words.h"
 #include "client/capsule_encoder.h"
 #include "client/channel_impl.h"
-
 #include "client_limits/limits.h"
 
 namespace capsule {

@@ -5,7 +5,6 @@
 #include <cstdint>
 
 #include "base/timing.h"
-
 #include "client_limits/limits.h"
 
 namespace capsule::client {

@@ -1,7 +1,6 @@
 // The receive path of an Endpoint: authentication, duplicates and the switches' clocks.
 #include "base/polling_clock.h"
 #include "client/endpoint_impl.h"
-
 #include "client_limits/limits.h"
 
 namespace capsule {

@@ -4,7 +4,6 @@
 #include <algorithm>
 
 #include "base/timing.h"
-
 #include "client_limits/limits.h"
 
 namespace capsule::client {

@@ -9,9 +9,8 @@
 
 #include "base/status.h"
 #include "capsule/services/cache_origin.h"
-#include "services/tables.h"
-
 #include "client_limits/limits.h"
+#include "services/tables.h"
 
 namespace capsule::services {
 namespace {

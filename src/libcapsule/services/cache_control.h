@@ -9,9 +9,8 @@
 
 #include "base/timing.h"
 #include "capsule/allocation.h"
-#include "services/cache_protocol.h"
-
 #include "client_limits/limits.h"
+#include "services/cache_protocol.h"
 
 namespace capsule::services {
 
