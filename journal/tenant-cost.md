@@ -102,3 +102,14 @@ rounds to threads with short ones. p99 in ms, one run for each figure:
 | Rounds over 60 us within 10 ms | 1.1, 3.0 | 4.6 | |
 | Over 250 us within 10 ms | | | 43, 25 |
 | **Over 300 us within 10 ms, or 30 us within 80 ms** | | 4.3 | |
+
+## Result
+
+With the switch's own gains, the rate at a p99 of about 1 ms rose from 5.3 to 9.6 M/s on 8 switch cores. The customer's 14.4 M/s, which
+had saturated the machine at 10.9 to 13.8 M/s, had a p99 of 2.8 to 3.7 ms.
+
+Merged traffic got worse: `tollgate.toml` went from a p99 of 1.2-2.0 ms to 1.2-87 ms, with its 14 generator threads 90 to 97% busy. The
+cause was not isolated. The origin's exact fence arrived at the same time. jemalloc had replaced a step that touched 16 MiB of each
+thread's heap, but restoring that step gave 4.8 ms against 1.2, and 1.8 against 1.3 with 16 generator threads.
+
+One more trap: a script that listed processes every 2 s held a core for 50 ms, and appeared as resizes of 40 to 90 ms.
