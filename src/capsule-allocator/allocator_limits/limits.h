@@ -101,6 +101,9 @@ inline constexpr Duration kInspectionTimeout = std::chrono::seconds(1);
 inline constexpr uint32_t kMaxInspectionRetries = 2;
 inline constexpr size_t kMaxConcurrentInspections = 4;
 
+// After this long, a tenant update learns which switch it waits for, and asks again.
+inline constexpr Duration kPolicyConfirmationTimeout = std::chrono::milliseconds(500);
+
 // ---- Stored results ----
 
 // Exceeds the default timeout of a client's call with all of its retries.
@@ -176,6 +179,8 @@ inline constexpr size_t kMaxRequestBytes = 15 << 20;
 inline constexpr size_t kMaxRequestIdBytes = 128;
 inline constexpr Duration kLimiterPruneInterval = std::chrono::seconds(10);
 inline constexpr size_t kMaxSmallUpdateCount = 256;
+// A change whose outcome is unknown is charged as one of the largest record.
+inline constexpr size_t kUnansweredChangeChargeBytes = size_t{12} << 10;
 // These three are for one tenant on one replica.
 inline constexpr uint32_t kMaxCallsInProgress = 4096;
 inline constexpr Duration kCallInterval = std::chrono::milliseconds(1);
@@ -211,6 +216,8 @@ inline constexpr Duration kMirrorSynchronizationTimeout = std::chrono::seconds(2
 inline constexpr Duration kMirrorListTimeout = std::chrono::seconds(30);
 inline constexpr Duration kTombstoneLifetime = std::chrono::seconds(10);
 inline constexpr size_t kMaxPendingChanges = 8192;
+// Between two lookups of an allocation that has left one cell and that no other has reported.
+inline constexpr Duration kMirrorLookupInterval = std::chrono::milliseconds(250);
 // The watchers of one tenant share this number equally.
 inline constexpr size_t kMaxTenantPendingChanges = 128 * kMaxPendingChanges;
 // An update that waits for the watcher does not count toward kMaxPendingChanges, so it is bounded.
@@ -273,6 +280,14 @@ inline constexpr Duration kCrashProbeReconnectDelay = std::chrono::milliseconds(
 // The two handshakes with one switch take about a third of this.
 inline constexpr Duration kStandbyConnectInterval = std::chrono::milliseconds(5);
 inline constexpr Duration kStandbyRoundInterval = std::chrono::seconds(5);
+// Every replica probes each switch once in this many heartbeat intervals.
+inline constexpr uint32_t kReachabilityRoundTickCount = 5;
+// A switch is unreachable after two unanswered probes.
+inline constexpr Duration kReachabilityTimeout =
+    (2 * kReachabilityRoundTickCount + 1) * kHeartbeatInterval;
+// Two replicas see the same fault of a switch up to one round apart.
+inline constexpr Duration kReachabilitySettleTime =
+    (kReachabilityRoundTickCount + 3) * kHeartbeatInterval;
 
 // ---- Status and events ----
 
@@ -329,6 +344,17 @@ inline constexpr size_t kMaxCompletedMoveCount = 10;
 inline constexpr size_t kMaxShownMoveCount = 10;
 inline constexpr size_t kMaxShownEventCount = 100;
 inline constexpr Duration kRebindInterval = std::chrono::milliseconds(100);
+
+// ---- HTTP ----
+
+// The request line and the headers. No body is read.
+inline constexpr size_t kMaxHttpRequestBytes = size_t{32} << 10;
+inline constexpr size_t kMaxHttpConnectionCount = 128;
+inline constexpr size_t kHttpThreadCount = 8;
+inline constexpr Duration kHttpRequestTimeout = std::chrono::seconds(10);
+inline constexpr Duration kHttpResponseTimeout = std::chrono::seconds(30);
+inline constexpr Duration kHttpLingerTimeout = std::chrono::seconds(1);
+inline constexpr Duration kAcceptRetryDelay = std::chrono::milliseconds(100);
 
 }  // namespace capsule::monitor
 
