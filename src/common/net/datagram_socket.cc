@@ -29,6 +29,7 @@ absl::StatusOr<DatagramSocket> DatagramSocket::Bind(Address address, std::string
 }
 
 bool DatagramSocket::Send(Address recipient, std::string_view payload) const {
+  if (!admission_->AdmitDatagram(recipient.ip, kMacBytes + payload.size())) return false;
   const std::string datagram = ComputeDatagramMac(recipient, payload).append(payload);
   const sockaddr_in name = recipient.ToSockaddr();
   return sendto(descriptor(), datagram.data(), datagram.size(), 0,

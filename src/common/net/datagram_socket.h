@@ -6,12 +6,14 @@
 #include <absl/status/statusor.h>
 
 #include <cstddef>
+#include <memory>
 #include <optional>
 #include <string>
 #include <string_view>
 #include <utility>
 
 #include "base/file.h"
+#include "base/send_admission.h"
 #include "capsule/address.h"
 #include "capsule/limits.h"
 #include "security/crypto.h"
@@ -29,7 +31,7 @@ class DatagramSocket {
   // Port 0 picks a free port. Fails while another socket holds `address`.
   static absl::StatusOr<DatagramSocket> Bind(Address address, std::string key);
 
-  // Returns false if the kernel refuses the datagram.
+  // Returns false if the datagram was dropped on this host.
   bool Send(Address recipient, std::string_view payload) const;
   // Handles the queued datagrams, up to about `max_count`.
   void Receive(size_t max_count, Handler handler) const;
@@ -45,6 +47,7 @@ class DatagramSocket {
   std::string ComputeDatagramMac(Address recipient, std::string_view payload) const;
 
   FileDescriptor descriptor_;
+  std::unique_ptr<SendAdmission> admission_ = std::make_unique<SendAdmission>(descriptor_.get());
   Address address_;
   std::string key_;
 };

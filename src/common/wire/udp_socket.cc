@@ -18,7 +18,7 @@ namespace {
 
 constexpr size_t kMaxMessagesPerSend = 64;
 // Absorbs a scheduler stall of 100 ms at 300,000 capsules/s. The kernel caps it at
-// net.core.rmem_max and net.core.wmem_max.
+// net.core.rmem_max.
 constexpr int kSocketBufferBytes = 16 << 20;
 
 void SetOption(int descriptor, int level, int name, int value) {
@@ -89,7 +89,6 @@ bool UdpSocket::Open(Address address, PortSharing sharing) {
   const int descriptor = socket(AF_INET, SOCK_DGRAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0);
   if (descriptor < 0) return false;
   SetOption(descriptor, SOL_SOCKET, SO_RCVBUF, kSocketBufferBytes);
-  SetOption(descriptor, SOL_SOCKET, SO_SNDBUF, kSocketBufferBytes);
   SetOption(descriptor, SOL_UDP, UDP_GRO, 1);
   if (sharing == PortSharing::kShared) SetOption(descriptor, SOL_SOCKET, SO_REUSEPORT, 1);
   sockaddr_in local = address.ToSockaddr();
@@ -100,6 +99,7 @@ bool UdpSocket::Open(Address address, PortSharing sharing) {
     return false;
   }
   descriptor_ = descriptor;
+  admission_.emplace(descriptor);
   local_address_ = Address::FromSockaddr(local);
   return true;
 }
@@ -122,8 +122,16 @@ void UdpSocket::Send(std::span<const SendBuffer> buffers) {
   while (!buffers.empty()) {
     size_t count = 0;
     for (; !buffers.empty() && count < kMaxMessagesPerSend; buffers = buffers.subspan(1)) {
-      if (buffers.front().empty()) continue;
-      headers[count] = {messages[count].Describe(buffers.front()), 0};
+      const SendBuffer& buffer = buffers.front();
+      if (buffer.empty()) continue;
+      if (!admission_->TryReserveSpace(buffer.destination().ip, buffer.bytes().size())) {
+        if (count > 0) break;
+        if (!admission_->AdmitDatagram(buffer.destination().ip, buffer.bytes().size())) {
+          send_failure_count_ += buffer.datagram_count();
+          continue;
+        }
+      }
+      headers[count] = {messages[count].Describe(buffer), 0};
       ++count;
     }
     for (size_t next = 0; next < count;) {
@@ -147,7 +155,8 @@ void UdpSocket::Send(std::span<const SendBuffer> buffers) {
 
 void UdpSocket::SendDatagram(const Datagram& datagram) {
   const sockaddr_in destination = datagram.peer.ToSockaddr();
-  if (sendto(descriptor_, datagram.bytes.data(), datagram.bytes.size(), 0,
+  if (!admission_->AdmitDatagram(datagram.peer.ip, datagram.bytes.size()) ||
+      sendto(descriptor_, datagram.bytes.data(), datagram.bytes.size(), 0,
              reinterpret_cast<const sockaddr*>(&destination), sizeof(destination)) < 0) {
     ++send_failure_count_;
   }

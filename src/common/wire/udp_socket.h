@@ -8,8 +8,10 @@
 #include <atomic>
 #include <cstddef>
 #include <memory>
+#include <optional>
 #include <span>
 
+#include "base/send_admission.h"
 #include "base/timing.h"
 #include "capsule/address.h"
 #include "wire/receive_buffer.h"
@@ -62,7 +64,7 @@ class UdpSocket final : public DatagramSink {
   // For poll and epoll.
   int descriptor() const { return descriptor_; }
   Address local_address() const { return local_address_; }
-  // The datagrams that the kernel refused to send.
+  // The datagrams that the kernel or the SendAdmission refused.
   uint64_t send_failure_count() const { return send_failure_count_; }
   // The messages that the kernel dropped because the receive queue was full.
   uint64_t GetReceiveDropCount() const;
@@ -80,6 +82,8 @@ class UdpSocket final : public DatagramSink {
 
   int descriptor_ = -1;
   Address local_address_;
+  // Present while the socket is open.
+  std::optional<SendAdmission> admission_;
   std::atomic<uint64_t> send_failure_count_ = 0;
 };
 
