@@ -323,6 +323,10 @@ inline constexpr size_t kMaxAuditErrorBytes = 512;
 
 // protobuf's limit on a message.
 inline constexpr size_t kMaxBackupFileBytes = size_t{2} << 30;
+// How long a backup waits for the switches to confirm the store.
+inline constexpr Duration kBackupConfirmationTimeout = std::chrono::seconds(10);
+// How often the switches that keep tenant changes are checked for a restart.
+inline constexpr Duration kTenantLogRefillInterval = std::chrono::milliseconds(250);
 inline constexpr Duration kRestorePollInterval = std::chrono::milliseconds(500);
 
 // ---- Member report exchange ----
@@ -397,6 +401,12 @@ inline constexpr Duration kWaitWarningDelay = std::chrono::seconds(2);
 inline constexpr Duration kWaitWarningInterval = std::chrono::seconds(10);
 // Members that run and are a majority get this long to pass the barrier, the stronger evidence.
 inline constexpr Duration kQuorumDelay = std::chrono::seconds(5);
+// How often a running member checks whether another allocator's data supersedes its own.
+inline constexpr Duration kSupersessionCheckInterval = std::chrono::seconds(1);
+// For the list of members at a peer URL.
+inline constexpr Duration kPeerRequestTimeout = std::chrono::seconds(1);
+// A scan of the Raft log reads earlier segments until it has this many entries.
+inline constexpr size_t kMinScannedEntryCount = 50'000;
 inline constexpr uintmax_t kMaxLogFileBytes = uintmax_t{16} << 20;
 inline constexpr size_t kMaxExitMessageBytes = 300;
 
