@@ -205,9 +205,10 @@ TEST_F(MultiCellTest, AChangedQuotaDoesNotChangeTheOutcomeOfARepeatedCreate) {
   ASSERT_OK(client().UpdateTenant("alpha", {.limits = {.quota_words = 0}}));
   EXPECT_THAT(create("refused"), HasCode(StatusCode::kResourceExhausted));
 
-  EXPECT_OK(create("granted in another cell"));
+  ASSERT_OK_AND_ASSIGN(const Allocation granted, create("granted in another cell"));
   ASSERT_OK(client().UpdateTenant("alpha", {.limits = {.quota_words = kQuotaWords}}));
-  EXPECT_THAT(create("granted in another cell"), HasCode(StatusCode::kUnknown));
+  ASSERT_OK_AND_ASSIGN(const Allocation repeated, create("granted in another cell"));
+  EXPECT_EQ(repeated.GetId(), granted.GetId());
 }
 
 TEST_F(MultiCellTest, RoutesSwitchChangesAndRefusesAnIdOfAnotherCell) {

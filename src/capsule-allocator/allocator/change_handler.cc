@@ -46,10 +46,7 @@ AttemptResult ChangeHandler::Attempt(PendingChange& change) {
     record = *current;
     state_.ApplyNewestPolicy(record);
   }
-  proto::Operation& operation = *record.mutable_operation();
-  operation.set_request_key(change.identity.key);
-  operation.set_request_digest(change.identity.digest);
-  operation.set_request_time_ms(change.identity.time_ms);
+  proto::Operation& operation = *record.mutable_operation() = MakeOperation(change.identity);
   if (change.moved_neighbor_count > 0) {
     operation.mutable_result()->set_moved_neighbor_count(change.moved_neighbor_count);
   }
@@ -72,7 +69,8 @@ AttemptResult ChangeHandler::Create(PendingChange& change, Record record) {
   record.set_tenant_revision(request.tenant_revision());
   state_.ApplyNewestPolicy(record);
   CAPSULE_RETURN_IF_ERROR(CheckEndpoints(record));
-  CAPSULE_RETURN_IF_ERROR(CheckQuota(request, record.tenant(), {}, record.spec().tables()));
+  CAPSULE_RETURN_IF_ERROR(CheckQuota(state_, record.tenant(), request.words_in_other_cells(), {},
+                                     record.spec().tables()));
   record.mutable_operation()->set_creating_term(state_.GetTerm());
   record.set_state(proto::ALLOCATION_STATE_INSTALLING);
   record.set_epoch(1);
@@ -90,7 +88,8 @@ absl::StatusOr<Tables> ChangeHandler::CheckResize(const Request& request,
   }
   Tables tables = ReplaceRowCounts(current, row_counts);
   CAPSULE_RETURN_IF_ERROR(ValidateTables(tables));
-  CAPSULE_RETURN_IF_ERROR(CheckQuota(request, record.tenant(), current, tables));
+  CAPSULE_RETURN_IF_ERROR(
+      CheckQuota(state_, record.tenant(), request.words_in_other_cells(), current, tables));
   return tables;
 }
 
@@ -277,21 +276,6 @@ std::optional<AttemptResult> ChangeHandler::WaitForRelease(PendingChange& change
 AttemptResult ChangeHandler::FinishInLedger(Record record) {
   allocator::FinishInLedger(context_, state_, requests_, std::move(record));
   return {};
-}
-
-absl::Status ChangeHandler::CheckQuota(const Request& request, const proto::Tenant& tenant,
-                                       const Tables& current, const Tables& target) const {
-  const uint64_t quota = tenant.quota_words();
-  const AllocationIndex::Usage& usage = state_.allocations().GetTenantUsage(tenant.id());
-  const uint64_t other_words = std::min(request.words_in_other_cells(), UINT64_MAX / 2);
-  const uint64_t used_words = other_words + usage.CountQuotaWords();
-  const uint64_t target_words = other_words + usage.CountQuotaWords(current, target);
-  if (quota == 0 || target_words <= std::max(quota, used_words)) return absl::OkStatus();
-  return MakeError(absl::StatusCode::kResourceExhausted,
-                   "tenant '{}' has a quota of {} words, uses {} and asks for {} more, including "
-                   "block padding beyond {} words; shrink or delete an allocation, or ask the "
-                   "operator for a larger quota",
-                   tenant.name(), quota, used_words, target_words - used_words, kQuotaPaddingWords);
 }
 
 absl::Status ChangeHandler::CheckEndpoints(const Record& record) const {

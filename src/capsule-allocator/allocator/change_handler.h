@@ -71,8 +71,6 @@ class ChangeHandler {
 
   // Returns the tables with their new row counts, if those are valid and within the quota.
   absl::StatusOr<Tables> CheckResize(const proto::CellRequest& request, const Record& record) const;
-  absl::Status CheckQuota(const proto::CellRequest& request, const proto::Tenant& tenant,
-                          const Tables& current, const Tables& target) const;
   absl::Status CheckEndpoints(const Record& record) const;
   bool LeavesCell(const proto::CellRequest& request) const;
 

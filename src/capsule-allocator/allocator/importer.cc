@@ -14,13 +14,27 @@ using Message = proto::CellMessage;
 }  // namespace
 
 void Importer::AdvanceImport(const Record& record) {
-  const MessageKind kind = ObserveDestination(state_, record);
+  MessageKind kind = ObserveDestination(state_, record);
+  const proto::MoveRecord& move = record.move();
+  const SwitchId switch_id = move.destination().host().switch_id();
+  if (kind == Message::KIND_RECEIVING) {
+    // The switch is never declared down while most of this cell is silent, and a source that has
+    // been told to send depends on it.
+    if (!state_.IsHealthy(switch_id)) {
+      kind = Message::KIND_REFUSED;
+    } else if (state_.FindStatus(record.id(), move.destination()) == nullptr) {
+      return;
+    }
+  }
   LastReport& last = last_reports_[record.id()];
   if (kind == last.kind && context_.now - last.time < kCellResendInterval) return;
   last = {kind, context_.now};
-  const proto::MoveRecord& move = record.move();
   Message message = MakeCellMessage(kind, move.peer_cell(), record.id(), move.version());
   *message.mutable_peer() = move.destination().host();
+  if (kind == Message::KIND_REFUSED) {
+    message.set_reason(fmt::format("cell {}: the destination switch {} does not answer",
+                                   context_.options.cell, switch_id));
+  }
   SendAfterCommit(context_, ledger_, std::move(message));
 }
 
@@ -79,9 +93,15 @@ void Importer::HandleOffer(const Message& offer) {
 }
 
 absl::StatusOr<std::optional<proto::Residency>> Importer::PlanDestination(const Message& offer) {
-  const Record& offered = offer.record();
+  Record offered = offer.record();
+  state_.ApplyNewestPolicy(offered);
   if (state_.cell().recovering()) return absl::UnavailableError("a recovery is in progress");
   const proto::MoveRecord& move = offered.move();
+  if (!HasFleetWideQuota(offered.tenant())) {
+    CAPSULE_RETURN_IF_ERROR(CheckQuota(state_, offered.tenant(), 0, {}, move.tables()));
+  } else if (HasMoreRows(move.tables(), offered.spec().tables())) {
+    return absl::ResourceExhaustedError("a tenant with a quota grows only within its home cell");
+  }
   CAPSULE_ASSIGN_OR_RETURN(placement::Demand demand, MakeDemand(state_, offered, move.tables()));
   demand.may_move_neighbor = false;
   if (move.has_requested_switch_id()) demand.switch_id = move.requested_switch_id();
@@ -144,11 +164,19 @@ void Importer::TakeOwnership(const proto::Residency& destination, const Message&
 void Importer::ConfirmOwnership(const Message& message) {
   const RecordPointer record = state_.allocations().Find(message.allocation_id());
   const bool exists = record && (IsOwned(*record) || record->has_forwarding_cell());
-  Message reply = MakeReply(exists ? Message::KIND_OWNED : Message::KIND_DELETED, message);
   if (!exists) {
-    // Without the forwarding record, a retry ends at the other cell.
-    requests_.ExportResults(message.allocation_id(), reply);
-  } else if (const auto result = requests_.FindResult(message.record().operation().request_key())) {
+    // Without the forwarding record, a retry ends at the other cell. That record therefore stays
+    // while a result that the reply omits is within the retry window.
+    Message deletion = MakeReply(Message::KIND_DELETED, message);
+    requests_.ExportResults(record.get(), deletion);
+    if (std::cmp_less(deletion.results_size(), kMaxExportedResults) ||
+        deletion.results_complete_since_unix_ms() + kRetryWindow.count() <=
+            context_.options.get_unix_time_ms()) {
+      return SendAfterCommit(context_, ledger_, std::move(deletion));
+    }
+  }
+  Message reply = MakeReply(Message::KIND_OWNED, message);
+  if (const auto result = requests_.FindResult(message.record().operation().request_key())) {
     *reply.add_results() = *result;
   }
   SendAfterCommit(context_, ledger_, std::move(reply));

@@ -241,7 +241,7 @@ std::optional<proto::CellResponse> Leader::Dispatch(RequestHandle handle, Reques
   if (request.has_memory_change()) return AuthorizeMemoryChange(state_, requests_, request);
   if (request.has_get()) return GetAllocation(state_, request);
   if (request.has_status()) return DescribeCell();
-  if (request.has_cancel()) return MakeResponse(scheduler_.Cancel(request));
+  if (request.has_cancel()) return scheduler_.Cancel(request);
   if (request.has_usage()) {
     usage_.Respond(handle, request.tenant().id());
     return std::nullopt;

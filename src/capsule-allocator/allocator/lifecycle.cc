@@ -32,6 +32,7 @@ void Lifecycle::AdvanceAllocation(const Record& record) {
     std::invoke(is_reported ? &RequestLog::FinishImmediately : &RequestLog::Finish, requests_,
                 record.operation().request_key(), DescribeResult(record.operation(), record),
                 mutation);
+    requests_.RecordErasure(record, mutation);
     state_.EraseAllocation(record.id(), std::move(mutation));
   } else if (!record.revoked().empty()) {
     Record next = record;

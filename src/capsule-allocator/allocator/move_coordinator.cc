@@ -77,9 +77,7 @@ void MoveCoordinator::HandleMessage(const Message& message) {
     return Commit(*record, 0);
   }
   if (message.kind() == Message::KIND_REFUSED || record->move().has_no_contents()) {
-    // With a peer, another copy of the offer was accepted and the source may be sending.
-    if (!record->move().has_peer()) Resume(*record, absl::ResourceExhaustedError(message.reason()));
-    return;
+    return HandleRefusal(*record, message);
   }
   Progress& progress = GetProgress(*record);
   progress.remote_state = std::max(progress.remote_state, message.kind());
@@ -90,6 +88,18 @@ void MoveCoordinator::HandleMessage(const Message& message) {
     state_.StoreAllocation(std::move(next));
   }
   state_.Wake(record->id());
+}
+
+void MoveCoordinator::HandleRefusal(const Record& record, const Message& message) {
+  if (record.move().has_peer()) {
+    // The source may be sending. A refusal without a peer is that of another copy of the offer.
+    if (message.has_peer()) GetProgress(record).deadline = context_.now;
+  } else if (message.has_peer() && record.has_operation() &&
+             record.operation().row_counts().empty()) {
+    Resume(record, absl::AbortedError(message.reason() + "; nothing changed"));
+  } else {
+    Resume(record, absl::ResourceExhaustedError(message.reason()));
+  }
 }
 
 MoveCoordinator::Progress& MoveCoordinator::GetProgress(const Record& record) {
@@ -117,7 +127,7 @@ void MoveCoordinator::ResendToPeerCell(const Record& record, Progress& progress)
   progress.resend_time = context_.now + kCellResendInterval;
   Message message = MakeCellMessage(kind, move.peer_cell(), record.id(), move.version());
   if (kind != Message::KIND_CANCEL) *message.mutable_record() = record;
-  if (kind == Message::KIND_COMMIT) requests_.ExportResults(record.id(), message);
+  if (kind == Message::KIND_COMMIT) requests_.ExportResults(&record, message);
   SendAfterCommit(context_, ledger_, std::move(message));
 }
 
@@ -150,10 +160,16 @@ void MoveCoordinator::AdvanceHandover(const Record& record, MessageKind destinat
     if (HasPhase(source, Status::PHASE_SEALED)) {
       progress.deadline = std::min(progress.deadline, context_.now + kSealTimeout);
     }
-    if (!record.move().cancel_at_destination() &&
-        (!is_source_live || context_.now >= progress.deadline)) {
+    // Another cell may never answer, so a source that has not sealed must not wait for it.
+    const proto::MoveRecord& move = record.move();
+    const bool is_cancelled =
+        move.cancel_at_destination() && (move.cancel_at_source() || !move.has_peer_cell());
+    if (move.has_peer_cell() && HasPhase(source, Status::PHASE_CANCELLED)) {
+      Resume(record, absl::AbortedError("the copy to the destination timed out; nothing changed"));
+    } else if (!is_cancelled && (!is_source_live || context_.now >= progress.deadline)) {
       Record next = record;
       next.mutable_move()->set_cancel_at_destination(true);
+      if (move.has_peer_cell()) next.mutable_move()->set_cancel_at_source(true);
       state_.StoreAllocation(std::move(next));
     }
   } else if (!is_source_live) {
@@ -229,6 +245,7 @@ void MoveCoordinator::HandleOwnershipReply(Record record, const Message& message
   forwarding.set_version(record.version());
   forwarding.mutable_revoked()->Swap(record.mutable_revoked());
   if (!is_deleted) forwarding.set_forwarding_cell(record.forwarding_cell());
+  forwarding.set_results_complete_since_unix_ms(message.results_complete_since_unix_ms());
   state_.StoreAllocation(std::move(forwarding), std::move(mutation));
 }
 

@@ -4,6 +4,7 @@
 //   destination   source                 outcome
 //   activated     any                    commit
 //   receiving     down, or timed out     cancel at the destination
+//   receiving     never sealed           resume (between cells, both sides are cancelled)
 //   cancelled     live / down            resume at the source / loss
 //   down          live                   cancel at the source, then:
 //   down          never sealed           resume at the source
@@ -47,6 +48,7 @@ class MoveCoordinator {
   void ResendToPeerCell(const Record& record, Progress& progress);
   void AdvanceOffer(const Record& record, const Progress& progress);
   void AdvanceHandover(const Record& record, MessageKind destination, Progress& progress);
+  void HandleRefusal(const Record& record, const proto::CellMessage& message);
   void HandleDestinationDown(const Record& record, const proto::PlacementStatus* source);
   void Commit(Record record, uint32_t pause_us);
   void Resume(Record record, const absl::Status& status);

@@ -61,6 +61,22 @@ absl::StatusOr<placement::Demand> MakeDemand(const CellState& state, const Recor
   return demand;
 }
 
+absl::Status CheckQuota(const CellState& state, const proto::Tenant& tenant,
+                        uint64_t words_in_other_cells, const Tables& current,
+                        const Tables& target) {
+  const uint64_t quota = tenant.quota_words();
+  const AllocationIndex::Usage& usage = state.allocations().GetTenantUsage(tenant.id());
+  const uint64_t other_words = std::min(words_in_other_cells, UINT64_MAX / 2);
+  const uint64_t used_words = other_words + usage.CountQuotaWords();
+  const uint64_t target_words = other_words + usage.CountQuotaWords(current, target);
+  if (quota == 0 || target_words <= std::max(quota, used_words)) return absl::OkStatus();
+  return MakeError(absl::StatusCode::kResourceExhausted,
+                   "tenant '{}' has a quota of {} words, uses {} and asks for {} more, including "
+                   "block padding beyond {} words; shrink or delete an allocation, or ask the "
+                   "operator for a larger quota",
+                   tenant.name(), quota, used_words, target_words - used_words, kQuotaPaddingWords);
+}
+
 void AssignPrimary(const CellState& state, Record& record, const placement::Plan& plan) {
   record.set_last_version(record.last_version() + 1);
   record.set_version(record.last_version());

@@ -15,6 +15,10 @@ namespace capsule::allocator {
 absl::StatusOr<placement::Demand> MakeDemand(const CellState& state, const Record& record,
                                              const Tables& tables);
 
+// Whether the tenant may replace tables `current` by tables `target` in this cell.
+absl::Status CheckQuota(const CellState& state, const proto::Tenant& tenant,
+                        uint64_t words_in_other_cells, const Tables& current, const Tables& target);
+
 // Gives a record without a switch the primary that `plan` names.
 void AssignPrimary(const CellState& state, Record& record, const placement::Plan& plan);
 

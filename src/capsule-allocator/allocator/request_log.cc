@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "allocator/attempt_sequence.h"
 #include "allocator/validation.h"
 #include "allocator_limits/limits.h"
 #include "base/status.h"
@@ -26,12 +27,29 @@ absl::StatusOr<RequestIdentity> IdentifyBody(const proto::CellRequest& request,
   body.AppendToString(&bytes);
   identity.digest = requests::ComputeDigest(bytes);
   identity.time_ms = request.request_time_ms();
+  identity.timeout_ms = request.timeout_ms();
   identity.has_fallback = request.has_fallback();
+  if (request.has_route()) identity.route = request.route();
   if constexpr (requires { body.allocation_id(); }) identity.allocation_id = body.allocation_id();
   return identity;
 }
 
+// The keys of the entries that are no results. Dropping one raises the latest dropped request time
+// to its own, so the requests that it concerns are refused from then on.
+std::string MakeOmittedResultsKey(AllocationId id) { return absl::StrCat("omitted/", id); }
+std::string MakeMemoryChangesKey(AllocationId id) { return absl::StrCat("memory-changes/", id); }
+std::string MakeQueueDeadlineKey(const std::string& key) { return absl::StrCat("queued/", key); }
+
 }  // namespace
+
+bool IsTombstone(const proto::RequestResult& result) {
+  return result.request_digest() == 0 && result.allocation_id() == 0;
+}
+
+bool IsInAnotherCell(const Record* record) {
+  return record != nullptr && !IsOwned(*record) &&
+         (record->has_forwarding_cell() || record->has_move());
+}
 
 std::string MakeRequestKey(bool is_operator, const proto::CellRequest& request,
                            const std::string& request_id) {
@@ -62,8 +80,22 @@ absl::StatusOr<RequestIdentity> IdentifyRequest(const proto::CellRequest& reques
 
 RequestIdentity IdentifyOperation(const proto::AllocationRecord& record) {
   const proto::Operation& operation = record.operation();
-  return {operation.request_key(), operation.request_digest(), record.id(),
-          operation.request_time_ms()};
+  RequestIdentity identity{operation.request_key(), operation.request_digest(), record.id(),
+                           operation.request_time_ms()};
+  if (IsCreate(operation)) identity.allocation_id = 0;
+  identity.has_fallback = operation.has_fallback();
+  if (operation.has_route()) identity.route = operation.route();
+  return identity;
+}
+
+proto::Operation MakeOperation(const RequestIdentity& identity) {
+  proto::Operation operation;
+  operation.set_request_key(identity.key);
+  operation.set_request_digest(identity.digest);
+  operation.set_request_time_ms(identity.time_ms);
+  operation.set_has_fallback(identity.has_fallback);
+  if (identity.route) *operation.mutable_route() = *identity.route;
+  return operation;
 }
 
 proto::RequestResult EncodeResult(const RequestIdentity& identity,
@@ -100,20 +132,38 @@ absl::Status RequestLog::Load(LedgerSnapshot& snapshot) {
   for (const proto::AllocationRecord& record : snapshot.allocations) {
     const std::string& key = record.operation().request_key();
     if (!key.empty()) in_progress_[key].identity = IdentifyOperation(record);
+    memory_changes_[record.id()].is_incomplete = true;
   }
   return results_.Load(std::move(snapshot.result_pages));
 }
 
+void RequestLog::Tick() {
+  results_.Tick();
+  while (!copy_keys_.empty() && copy_keys_.begin()->first.first <= context_.now) {
+    const auto copy = copy_keys_.extract(copy_keys_.begin());
+    in_progress_.at(copy.mapped()).copy_deadlines.erase(copy.key().second);
+    context_.Respond(copy.key().second,
+                     MakeResponse(absl::UnavailableError("the request is still in progress")));
+  }
+}
+
 bool RequestLog::Begin(RequestHandle handle, const RequestIdentity& identity,
                        const proto::AllocationRecord* record) {
-  const std::optional<proto::RequestResult> result = results_.Find(identity.key);
+  std::optional<proto::RequestResult> result = results_.Find(identity.key);
+  std::optional<proto::RequestResult> tombstone;
+  if (result && IsTombstone(*result) && identity.allocation_id != 0) tombstone.swap(result);
   const auto running = in_progress_.find(identity.key);
   if (!result && running == in_progress_.end()) {
-    if (!MayHaveDroppedResult(identity, record)) {
-      in_progress_[identity.key] = {identity, {handle}};
-      return true;
+    const bool is_decided_here = !IsInAnotherCell(record);
+    if (is_decided_here && MayHaveDroppedResult(identity, record)) {
+      ledger_.RespondAfterCommit(handle, MakeResponse(requests::MakeExpiredRequestError()));
+      return false;
     }
-    ledger_.RespondAfterCommit(handle, MakeResponse(requests::MakeExpiredRequestError()));
+    in_progress_[identity.key] = {identity, {handle}};
+    if (!is_decided_here || !tombstone) return true;
+    Mutation mutation;
+    Finish(identity.key, DecodeResult(*tombstone), mutation);
+    ledger_.Append(std::move(mutation));
     return false;
   }
   const uint64_t digest = result ? result->request_digest() : running->second.identity.digest;
@@ -122,15 +172,21 @@ bool RequestLog::Begin(RequestHandle handle, const RequestIdentity& identity,
   } else if (result) {
     ledger_.RunAfterCommit(MakeResponder({handle}, RestoreResponse(*result)));
   } else {
-    running->second.handles.push_back(handle);
+    AddCopy(running->second, handle, identity.timeout_ms);
   }
   return false;
+}
+
+void RequestLog::AddCopy(InProgress& request, RequestHandle handle, uint64_t timeout_ms) {
+  const TimePoint deadline =
+      timeout_ms == 0 ? TimePoint::max() : context_.now + std::chrono::milliseconds(timeout_ms);
+  request.copy_deadlines[handle] = deadline;
+  copy_keys_[{deadline, handle}] = request.identity.key;
 }
 
 void RequestLog::Finish(const std::string& key, proto::CellResponse response, Mutation& mutation) {
   if (key.empty()) return;
   InProgress request = TakeInProgress(key);
-  if (response.status_code() != 0) response.set_has_fallback(request.identity.has_fallback);
   StoreResponse(request.identity, response, mutation);
   if (request.handles.empty()) return;
   mutation.commit_callbacks.push_back(
@@ -174,11 +230,15 @@ void RequestLog::Abandon(const std::string& key, const proto::CellResponse& resp
   }
 }
 
-void RequestLog::ExportResults(AllocationId id, proto::CellMessage& message) const {
-  results_.ExportResults(id, kMaxExportedResults, message);
+void RequestLog::ExportResults(const Record* record, proto::CellMessage& message) const {
+  results_.ExportResults(message.allocation_id(), kMaxExportedResults, message);
+  message.set_results_complete_since_unix_ms(
+      std::max(message.results_complete_since_unix_ms(),
+               GetMinCompleteTimeMs(message.allocation_id(), record)));
 }
 
 void RequestLog::ImportResults(const proto::CellMessage& message) {
+  memory_changes_[message.allocation_id()].is_incomplete = true;
   for (const proto::RequestResult& result : message.results()) {
     Mutation mutation;
     ImportResult(result, mutation);
@@ -188,17 +248,91 @@ void RequestLog::ImportResults(const proto::CellMessage& message) {
 
 void RequestLog::ImportResult(const proto::RequestResult& result, Mutation& mutation) {
   const std::string& key = result.request_key();
-  if (key.empty() || results_.Contains(key) || IsInProgress(key)) return;
-  results_.Add(result, mutation);
+  if (key.empty() || in_progress_.contains(key)) return;
+  const std::optional<proto::RequestResult> known = results_.Find(key);
+  if (!known || IsTombstone(*known)) results_.Add(result, mutation);
+}
+
+void RequestLog::RecordMemoryChange(const RequestIdentity& identity) {
+  int64_t& max_time_ms = memory_changes_[identity.allocation_id].max_time_ms;
+  max_time_ms = std::max(max_time_ms, identity.time_ms);
+}
+
+bool RequestLog::MayHaveChangedMemory(const RequestIdentity& identity, const Record* record) const {
+  const auto stored = results_.Find(MakeMemoryChangesKey(identity.allocation_id));
+  const int64_t max_time_ms = std::max(stored ? stored->request_time_ms() : 0,
+                                       record == nullptr ? 0 : GetMaxMemoryChangeTimeMs(*record));
+  return identity.time_ms != 0 && identity.time_ms <= max_time_ms;
+}
+
+int64_t RequestLog::GetMaxMemoryChangeTimeMs(const Record& record) const {
+  const auto found = memory_changes_.find(record.id());
+  if (found == memory_changes_.end() || !IsOwned(record)) return 0;
+  const MemoryChanges& changes = found->second;
+  return std::max(changes.max_time_ms,
+                  changes.is_incomplete ? record.operation().request_time_ms() - 1 : 0);
+}
+
+void RequestLog::RecordErasure(const Record& record, Mutation& mutation) {
+  const AllocationId id = record.id();
+  if (const int64_t time_ms = record.results_complete_since_unix_ms();
+      time_ms > GetMinCompleteTimeMs(id, nullptr)) {
+    results_.Add(EncodeResult({.key = MakeOmittedResultsKey(id), .time_ms = time_ms - 1}, {}),
+                 mutation);
+  }
+  if (const int64_t time_ms = GetMaxMemoryChangeTimeMs(record); time_ms > 0) {
+    results_.Add(
+        EncodeResult({.key = MakeMemoryChangesKey(id), .allocation_id = id, .time_ms = time_ms},
+                     {}),
+        mutation);
+  }
+  memory_changes_.erase(id);
+}
+
+void RequestLog::StoreQueueDeadline(const RequestIdentity& identity, TimePoint deadline) {
+  if (FindQueueDeadline(identity.key)) return;
+  proto::RequestResult entry = EncodeResult(identity, {});
+  entry.set_request_key(MakeQueueDeadlineKey(identity.key));
+  entry.set_queue_deadline_unix_ms(context_.options.get_unix_time_ms() +
+                                   (deadline - context_.now) / std::chrono::milliseconds(1));
+  Mutation mutation;
+  results_.Add(entry, mutation);
+  ledger_.Append(std::move(mutation));
+}
+
+std::optional<TimePoint> RequestLog::FindQueueDeadline(const std::string& key) const {
+  const std::optional<proto::RequestResult> entry = results_.Find(MakeQueueDeadlineKey(key));
+  if (!entry) return std::nullopt;
+  return context_.now + std::chrono::milliseconds(entry->queue_deadline_unix_ms() -
+                                                  context_.options.get_unix_time_ms());
+}
+
+const RequestIdentity* RequestLog::FindInProgress(const std::string& key) const {
+  const auto running = in_progress_.find(key);
+  return running == in_progress_.end() ? nullptr : &running->second.identity;
 }
 
 RequestLog::InProgress RequestLog::TakeInProgress(const std::string& key) {
   auto node = in_progress_.extract(key);
-  return node ? std::move(node.mapped()) : InProgress{{.key = key}, {}};
+  if (!node) return {{.key = key}, {}};
+  InProgress& request = node.mapped();
+  for (const auto& [handle, deadline] : request.copy_deadlines) {
+    copy_keys_.erase({deadline, handle});
+    request.handles.push_back(handle);
+  }
+  return std::move(request);
 }
 
-void RequestLog::StoreResponse(const RequestIdentity& identity, const proto::CellResponse& response,
+void RequestLog::StoreResponse(const RequestIdentity& identity, proto::CellResponse& response,
                                Mutation& mutation) {
+  if (identity.has_fallback &&
+      AllowsFallback(response.status_code(), /*is_create=*/identity.allocation_id == 0)) {
+    response.set_has_fallback(true);
+    if (identity.route) {
+      *response.mutable_route() = *identity.route;
+      response.mutable_route()->set_first_cell(context_.options.cell);
+    }
+  }
   results_.Add(EncodeResult(identity, response), mutation);
   const proto::Evictions& evictions = response.change().evictions();
   if (evictions.key_hashes_size() > kMaxStoredEvictedKeys) evictions_.Add(identity.key, evictions);
@@ -232,10 +366,14 @@ std::function<void()> RequestLog::MakeResponder(Handles handles, proto::CellResp
 
 bool RequestLog::MayHaveDroppedResult(const RequestIdentity& identity,
                                       const proto::AllocationRecord* record) const {
-  const int64_t min_time_ms =
-      std::max(results_.GetMaxDroppedTimeMs() + 1,
-               record == nullptr ? 0 : record->results_complete_since_unix_ms());
-  return identity.time_ms != 0 && identity.time_ms < min_time_ms;
+  return identity.time_ms != 0 &&
+         identity.time_ms < GetMinCompleteTimeMs(identity.allocation_id, record);
+}
+
+int64_t RequestLog::GetMinCompleteTimeMs(AllocationId id, const Record* record) const {
+  const std::optional<proto::RequestResult> omitted = results_.Find(MakeOmittedResultsKey(id));
+  return std::max({results_.GetMaxDroppedTimeMs() + 1, omitted ? omitted->request_time_ms() + 1 : 0,
+                   record == nullptr ? 0 : record->results_complete_since_unix_ms()});
 }
 
 }  // namespace capsule::allocator

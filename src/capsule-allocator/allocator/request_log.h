@@ -1,8 +1,13 @@
 // Makes requests idempotent. A request's result is committed together with its last change, and a
 // request in progress is recorded in its allocation, so a retry finds one or the other after any
 // failover. A retry whose result may have been dropped is refused.
+//
+// Only the cell that owns an allocation decides the requests that name it, and their results move
+// with it. A cancellation reaches every cell, so it leaves a tombstone and no result: an entry
+// without a digest, which the owner turns into the result if the request arrives.
 #pragma once
 
+#include <absl/container/btree_map.h>
 #include <absl/container/flat_hash_map.h>
 #include <absl/container/inlined_vector.h>
 
@@ -26,8 +31,14 @@ struct RequestIdentity {
   AllocationId allocation_id = 0;
   // See CellRequest.
   int64_t time_ms = 0;
+  uint64_t timeout_ms = 0;
   bool has_fallback = false;
+  std::optional<proto::RequestRoute> route = std::nullopt;
 };
+
+bool IsTombstone(const proto::RequestResult& result);
+// Whether another cell decides the requests for the allocation of `record`, which may be null.
+bool IsInAnotherCell(const proto::AllocationRecord* record);
 
 std::string MakeRequestKey(bool is_operator, const proto::CellRequest& request,
                            const std::string& request_id);
@@ -36,6 +47,7 @@ std::string MakeRequestKey(bool is_operator, const proto::CellRequest& request,
 absl::StatusOr<RequestIdentity> IdentifyRequest(const proto::CellRequest& request);
 // Of the request that the allocation is carrying out.
 RequestIdentity IdentifyOperation(const proto::AllocationRecord& record);
+proto::Operation MakeOperation(const RequestIdentity& identity);
 
 proto::RequestResult EncodeResult(const RequestIdentity& identity,
                                   const proto::CellResponse& response);
@@ -48,7 +60,7 @@ class RequestLog {
   // Takes the result pages out of `snapshot`, and notes the operations in progress.
   absl::Status Load(LedgerSnapshot& snapshot);
 
-  void Tick() { results_.Tick(); }
+  void Tick();
 
   // Returns true if the request is new: the caller must run it and eventually call Finish or
   // Abandon. Otherwise `handle` gets the result of the earlier copy, or an error. `record` is
@@ -77,12 +89,27 @@ class RequestLog {
 
   // The results of an allocation move with it to another cell, where a retry would otherwise run
   // again.
-  void ExportResults(AllocationId id, proto::CellMessage& message) const;
+  // `record` is that of `message.allocation_id()`, or null.
+  void ExportResults(const proto::AllocationRecord* record, proto::CellMessage& message) const;
   void ImportResults(const proto::CellMessage& message);
-  // Adds the result to `mutation`, unless its key is known.
+  // Adds the result to `mutation`, unless its key has one.
   void ImportResult(const proto::RequestResult& result, Mutation& mutation);
 
-  bool IsInProgress(const std::string& key) const { return in_progress_.contains(key); }
+  // A clear or load may run, whose result only the allocation's switch keeps.
+  void RecordMemoryChange(const RequestIdentity& identity);
+  // For an allocation that has been deleted: such a result may have been deleted with it.
+  bool MayHaveChangedMemory(const RequestIdentity& identity,
+                            const proto::AllocationRecord* record) const;
+  // Adds to `mutation`, which erases `record`, what later copies of its requests need to know.
+  void RecordErasure(const proto::AllocationRecord& record, Mutation& mutation);
+
+  // The queue deadline of a request in progress holds for its copies in later terms and other
+  // cells.
+  void StoreQueueDeadline(const RequestIdentity& identity, TimePoint deadline);
+  std::optional<TimePoint> FindQueueDeadline(const std::string& key) const;
+
+  // Null if the request is not in progress.
+  const RequestIdentity* FindInProgress(const std::string& key) const;
   std::optional<proto::RequestResult> FindResult(const std::string& key) const {
     return results_.Find(key);
   }
@@ -95,10 +122,23 @@ class RequestLog {
   struct InProgress {
     RequestIdentity identity;
     Handles handles;
+    // The later copies, with the time at which their front ends stop waiting.
+    absl::btree_map<RequestHandle, TimePoint> copy_deadlines = {};
+  };
+  struct MemoryChanges {
+    int64_t max_time_ms = 0;
+    // An earlier leader or another cell has owned the allocation, and may have authorized more.
+    bool is_incomplete = false;
   };
 
+  void AddCopy(InProgress& request, RequestHandle handle, uint64_t timeout_ms);
+  // A request for the allocation with an earlier time may have a result that this cell lacks.
+  int64_t GetMinCompleteTimeMs(AllocationId id, const proto::AllocationRecord* record) const;
+  // The latest request time of a clear or load that may have run. 0: none.
+  int64_t GetMaxMemoryChangeTimeMs(const proto::AllocationRecord& record) const;
   InProgress TakeInProgress(const std::string& key);
-  void StoreResponse(const RequestIdentity& identity, const proto::CellResponse& response,
+  // Also adds the request's fallback to a refusal.
+  void StoreResponse(const RequestIdentity& identity, proto::CellResponse& response,
                      Mutation& mutation);
   // The first answer to the request, or UNKNOWN if its evicted keys are gone.
   proto::CellResponse RestoreResponse(const proto::RequestResult& result) const;
@@ -110,8 +150,11 @@ class RequestLog {
   ReportBarrier& barrier_;
   ResultStore results_;
   EvictionCache evictions_;
-  // Never iterated.
+  // The hash maps are never iterated.
   absl::flat_hash_map<std::string, InProgress> in_progress_;
+  absl::flat_hash_map<AllocationId, MemoryChanges> memory_changes_;
+  // The request key of every element of any `copy_deadlines`.
+  absl::btree_map<std::pair<TimePoint, RequestHandle>, std::string> copy_keys_;
 };
 
 }  // namespace capsule::allocator

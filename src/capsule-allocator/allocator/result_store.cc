@@ -116,7 +116,8 @@ void ResultStore::IndexResult(const proto::RequestResult& result) {
   Entry& entry = entries_.emplace_back(Entry{result.SerializeAsString(), result.request_key(),
                                              result.allocation_id(), result.request_time_ms()});
   max_time_ms_ = std::max(max_time_ms_, entry.time_ms);
-  // A second result with the same key is ignored, so the map's key points into the older page.
+  // The map's key must not point into the older page, which is dropped first.
+  entry_numbers_.erase(entry.key);
   entry_numbers_.emplace(entry.key, number);
   if (entry.allocation_id != 0) {
     entry.previous_number = std::exchange(newest_entry_numbers_[entry.allocation_id], number);
@@ -132,7 +133,8 @@ void ResultStore::DropOldestPage(Mutation& mutation) {
   }
   for (size_t index = 0; index < page.entry_count; ++index, ++first_entry_number_) {
     const Entry& entry = entries_.front();
-    entry_numbers_.erase(entry.key);
+    const auto number = entry_numbers_.find(entry.key);
+    if (number->second == first_entry_number_) entry_numbers_.erase(number);
     const auto newest = newest_entry_numbers_.find(entry.allocation_id);
     if (newest != newest_entry_numbers_.end() && newest->second == first_entry_number_) {
       newest_entry_numbers_.erase(newest);

@@ -24,13 +24,12 @@ class ResultStore {
   // Takes the stored pages, oldest first. DATA_LOSS if one is damaged.
   absl::Status Load(std::vector<std::string> pages);
 
-  // Adds the write of the result's page to `mutation`.
+  // Adds the write of the result's page to `mutation`. It replaces an earlier result of its key.
   void Add(const proto::RequestResult& result, Mutation& mutation);
 
   // Drops a bounded number of expired pages.
   void Tick();
 
-  bool Contains(std::string_view key) const { return entry_numbers_.contains(key); }
   std::optional<proto::RequestResult> Find(std::string_view key) const;
   // Sets `results` and `results_complete_since_unix_ms`: the newest `max_count` results of requests
   // that named the allocation, oldest first.

@@ -2,6 +2,7 @@
 
 #include <utility>
 
+#include "allocator/attempt_sequence.h"
 #include "allocator/validation.h"
 #include "allocator_limits/limits.h"
 #include "base/status.h"
@@ -29,52 +30,74 @@ void Scheduler::Submit(RequestIdentity identity, proto::CellRequest request) {
   const RecordPointer resized = state_.allocations().Find(identity.allocation_id);
   entry.tenant_id = (resized ? resized->tenant() : request.tenant()).id();
   entry.queue_deadline = context_.now + GetQueueTimeout(request);
+  std::list<std::string>& keys = allocation_keys_[identity.allocation_id];
+  entry.position = keys.insert(keys.end(), key);
   entry.change = {.identity = std::move(identity), .request = std::move(request)};
+  const std::optional<TimePoint> first_deadline = requests_.FindQueueDeadline(key);
+  if (first_deadline && !IsInAnotherCell(resized.get())) {
+    if (*first_deadline <= context_.now) {
+      return Remove(key, absl::ResourceExhaustedError("the queue timeout expired"));
+    }
+    entry.queue_deadline = std::min(entry.queue_deadline, *first_deadline);
+  }
   Attempt(key);
 }
 
-absl::Status Scheduler::Cancel(const proto::CellRequest& request) {
+proto::CellResponse Scheduler::Cancel(const proto::CellRequest& request) {
   const std::string& request_id = request.cancel().request_id();
-  CAPSULE_RETURN_IF_ERROR(ValidateRequestId(request_id));
-  std::string key = MakeRequestKey(request.is_operator(), request, request_id);
-  // An operator may also cancel what the tenant sent itself.
-  if (const std::string tenant_key = MakeRequestKey(false, request, request_id);
-      requests_.IsInProgress(tenant_key) || requests_.FindResult(tenant_key)) {
-    key = tenant_key;
+  if (const absl::Status status = ValidateRequestId(request_id); !status.ok()) {
+    return MakeResponse(status);
   }
+  const std::string key = MakeRequestKey(request.is_operator(), request, request_id);
   const absl::Status cancellation = absl::CancelledError("the request was cancelled");
-  std::optional<proto::CellResponse> result;
-  if (const auto stored = requests_.FindResult(key)) result = DecodeResult(*stored);
-  if (entries_.contains(key)) {
-    Remove(key, cancellation);
-  } else if (!result && !requests_.IsInProgress(key)) {
-    // The request may still be on its way.
-    return requests_.FailInAdvance({.key = key, .time_ms = request.request_time_ms()},
-                                   cancellation);
-  } else if (!result || result->status_code() == 0) {
-    return MakeError(absl::StatusCode::kFailedPrecondition,
-                     "request '{}' has already been granted and cannot be cancelled", request_id);
-  } else if (result->status_code() != cancellation.raw_code()) {
-    // A later attempt may still be cancelled.
-    const auto code = static_cast<absl::StatusCode>(result->status_code());
-    const bool may_continue =
-        result->has_fallback() && (code == absl::StatusCode::kResourceExhausted ||
-                                   code == absl::StatusCode::kFailedPrecondition);
-    return MakeError(
-        may_continue ? absl::StatusCode::kResourceExhausted : absl::StatusCode::kFailedPrecondition,
-        "request '{}' has already failed: {}", request_id, result->status_message());
+  if (entries_.contains(key)) Remove(key, cancellation);
+  const RequestIdentity* running = requests_.FindInProgress(key);
+  if (running != nullptr && running->has_fallback) {
+    return MakeResponse(absl::UnavailableError("an attempt of the request is in progress; retry"));
   }
-  return absl::OkStatus();
+  const std::optional<proto::RequestResult> stored = requests_.FindResult(key);
+  if (running == nullptr && !stored) {
+    // The request may still be on its way.
+    return MakeResponse(
+        requests_.FailInAdvance({.key = key, .time_ms = request.request_time_ms()}, cancellation));
+  }
+  const proto::CellResponse result = stored ? DecodeResult(*stored) : proto::CellResponse();
+  if (!stored || result.status_code() == 0) {
+    return MakeResponse(MakeError(absl::StatusCode::kFailedPrecondition,
+                                  "request '{}' has already been granted and cannot be cancelled",
+                                  request_id));
+  }
+  if (result.status_code() != cancellation.raw_code()) {
+    // A later attempt may still be cancelled.
+    const bool may_continue =
+        result.has_fallback() && AllowsFallback(result.status_code(), stored->allocation_id() == 0);
+    return MakeResponse(MakeError(
+        may_continue ? absl::StatusCode::kResourceExhausted : absl::StatusCode::kFailedPrecondition,
+        "request '{}' has already failed: {}", request_id, result.status_message()));
+  }
+  proto::CellResponse response;
+  response.set_is_withdrawn(!IsTombstone(*stored));
+  return response;
 }
 
 void Scheduler::Resume(AllocationId id) {
   state_.RemoveReservation(id);
   merger_.FinishMergedResizes(id);
+  if (const RecordPointer record = state_.allocations().Find(id); !record || !IsOwned(*record)) {
+    FlushChanges(id);
+  }
   auto node = waiting_keys_.extract(id);
   if (!node) return;
   for (const Priority priority : {kOtherAllocation, kOperator, kOwner}) {
     ResumeKeys(id, priority, node.mapped()[priority]);
   }
+}
+
+void Scheduler::FlushChanges(AllocationId id) {
+  blocked_keys_.erase(id);
+  const auto found = allocation_keys_.find(id);
+  if (found == allocation_keys_.end()) return;
+  for (const std::string& key : std::list(found->second)) Attempt(key);
 }
 
 void Scheduler::ResumeKeys(AllocationId id, Priority priority, std::vector<std::string>& keys) {
@@ -113,7 +136,7 @@ void Scheduler::ServeQueue() {
     const std::optional<std::string> key = queue_.TakeTurn();
     if (!key) return;
     ++attempts_since_tick_;
-    Attempt(*key);
+    if (!entries_.at(*key).blocker_id) Attempt(*key);
   }
 }
 
@@ -122,9 +145,7 @@ void Scheduler::Tick() {
   while (!retry_times_.empty() && retry_times_.begin()->first <= context_.now) {
     const std::string key = retry_times_.extract(retry_times_.begin()).value().second;
     const auto entry = entries_.find(key);
-    if (entry == entries_.end() || !entry->second.timed_blocker_id) continue;
-    std::erase(waiting_keys_[*entry->second.timed_blocker_id][kOtherAllocation], key);
-    Attempt(key);
+    if (entry != entries_.end() && entry->second.has_retry_time) Attempt(key);
   }
   while (!deadlines_.empty() && deadlines_.begin()->first <= context_.now) {
     const std::string key = deadlines_.begin()->second;
@@ -135,7 +156,7 @@ void Scheduler::Tick() {
 
 void Scheduler::Attempt(const std::string& key) {
   Entry& entry = entries_.at(key);
-  entry.timed_blocker_id.reset();
+  RemoveWaiter(key, entry);
   const AllocationId id = entry.change.identity.allocation_id;
   if (const auto blocked = blocked_keys_.find(id);
       blocked != blocked_keys_.end() && blocked->second != key) {
@@ -143,7 +164,7 @@ void Scheduler::Attempt(const std::string& key) {
   }
   const AttemptResult result = handler_.Attempt(entry.change);
   if (result.retry_time) {
-    entry.timed_blocker_id = result.blocker_id;
+    entry.has_retry_time = true;
     retry_times_.emplace(*result.retry_time, key);
   }
   if (result.blocker_id) {
@@ -168,11 +189,19 @@ void Scheduler::AddWaiter(const std::string& key, Entry& entry, AllocationId blo
                             "{} requests already wait for allocation {:016x}; send fewer at once",
                             keys.size(), blocker_id));
   }
-  Dequeue(key, entry);
+  entry.blocker_id = blocker_id;
   // A blocked request whose own allocation has become busy is older than that one's waiters.
   const bool was_blocked = UnmarkBlocked(id, key);
   keys.insert(was_blocked && priority != kOtherAllocation ? keys.begin() : keys.end(), key);
   if (priority == kOtherAllocation && !entry.change.request.has_create()) blocked_keys_[id] = key;
+}
+
+void Scheduler::RemoveWaiter(const std::string& key, Entry& entry) {
+  entry.has_retry_time = false;
+  const std::optional<AllocationId> blocker_id = std::exchange(entry.blocker_id, std::nullopt);
+  const auto waiting = blocker_id ? waiting_keys_.find(*blocker_id) : waiting_keys_.end();
+  if (waiting == waiting_keys_.end()) return;
+  for (std::vector<std::string>& keys : waiting->second) std::erase(keys, key);
 }
 
 bool Scheduler::UnmarkBlocked(AllocationId id, const std::string& key) {
@@ -200,6 +229,7 @@ void Scheduler::Enqueue(const std::string& key, Entry& entry) {
   }
   entry.is_queued = true;
   deadlines_.emplace(entry.queue_deadline, key);
+  requests_.StoreQueueDeadline(entry.change.identity, entry.queue_deadline);
 }
 
 void Scheduler::Dequeue(const std::string& key, Entry& entry) {
@@ -209,9 +239,14 @@ void Scheduler::Dequeue(const std::string& key, Entry& entry) {
 }
 
 void Scheduler::Remove(const std::string& key, const absl::Status& status) {
-  Dequeue(key, entries_.at(key));
+  Entry& entry = entries_.at(key);
+  Dequeue(key, entry);
+  RemoveWaiter(key, entry);
   if (!status.ok()) requests_.Fail(key, status);
-  const AllocationId id = entries_.at(key).change.identity.allocation_id;
+  const AllocationId id = entry.change.identity.allocation_id;
+  const auto keys = allocation_keys_.find(id);
+  keys->second.erase(entry.position);
+  if (keys->second.empty()) allocation_keys_.erase(keys);
   entries_.erase(key);
   UnblockAllocation(id, key);
 }

@@ -7,6 +7,7 @@
 #include <absl/container/node_hash_map.h>
 
 #include <array>
+#include <list>
 #include <set>
 #include <string>
 #include <vector>
@@ -24,9 +25,10 @@ class Scheduler {
   void Submit(RequestIdentity identity, proto::CellRequest request);
 
   // `request` has a cancel body. The result holds once the ledger has committed.
-  absl::Status Cancel(const proto::CellRequest& request);
+  proto::CellResponse Cancel(const proto::CellRequest& request);
 
-  // The allocation is idle or gone: attempts the changes that waited for it.
+  // The allocation is idle or gone: attempts the changes that waited for it. If it has left the
+  // cell, so do its queued changes.
   void Resume(AllocationId id);
 
   // Attempts a bounded number of queued requests, if memory has been freed since their last try.
@@ -48,8 +50,12 @@ class Scheduler {
     uint32_t tenant_id = 0;
     TimePoint queue_deadline;
     bool is_queued = false;
-    // The allocation that it waits for, if `retry_times_` limits that wait.
-    std::optional<AllocationId> timed_blocker_id;
+    // The allocation that it waits for. A queued entry keeps its position meanwhile.
+    std::optional<AllocationId> blocker_id;
+    // `retry_times_` limits that wait.
+    bool has_retry_time = false;
+    // In `allocation_keys_`.
+    std::list<std::string>::iterator position;
     // The last refusal.
     std::string shortage;
   };
@@ -61,6 +67,9 @@ class Scheduler {
   size_t MergeResizes(AllocationId id, std::span<const std::string> keys);
   void Attempt(const std::string& key);
   void AddWaiter(const std::string& key, Entry& entry, AllocationId blocker_id);
+  void RemoveWaiter(const std::string& key, Entry& entry);
+  // Attempts the changes of an allocation that is gone, wherever they wait, which ends them.
+  void FlushChanges(AllocationId id);
   // Returns whether `key` blocked the allocation.
   bool UnmarkBlocked(AllocationId id, const std::string& key);
   // Also attempts the changes that waited behind `key`.
@@ -77,7 +86,8 @@ class Scheduler {
   ResizeMerger merger_;
   // The hash maps are never iterated.
   absl::node_hash_map<std::string, Entry> entries_;
-  // May hold the keys of cancelled entries.
+  // The keys of `entries_` by the allocation that they name, in the order of arrival.
+  absl::flat_hash_map<AllocationId, std::list<std::string>> allocation_keys_;
   absl::flat_hash_map<AllocationId, std::array<std::vector<std::string>, kPriorityCount>>
       waiting_keys_;
   // For each allocation whose next change waits for another allocation, the key of that change. Its

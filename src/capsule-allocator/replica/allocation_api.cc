@@ -6,33 +6,11 @@
 #include "allocator/records.h"
 #include "allocator_limits/limits.h"
 #include "replica/call_slots.h"
+#include "replica/cell_changes.h"
 #include "replica/default_tenant.h"
 
 namespace capsule::replica {
 namespace {
-
-using Attempts = std::vector<proto::CellRequest>;
-
-// CellRequest.attempt is 0 for the first try in a cell. A growth that its own cell refuses tries
-// kResizeCellCount others. A request that every cell refuses may then wait in the first cell's
-// queue.
-constexpr uint32_t kQueueAttempt = 1;
-constexpr uint32_t kFirstResizeCellAttempt = 2;
-constexpr uint32_t kResizeCellCount = 2;
-
-void SetQueueTimeout(proto::CellRequest& request, uint32_t timeout_ms) {
-  if (request.has_create()) request.mutable_create()->set_queue_timeout_ms(timeout_ms);
-  if (request.has_resize()) request.mutable_resize()->set_queue_timeout_ms(timeout_ms);
-}
-
-// With several attempts, only an added last one may wait in a queue.
-void DeferQueueing(Attempts& attempts, uint32_t queue_timeout_ms) {
-  if (attempts.size() == 1 || queue_timeout_ms == 0) return;
-  proto::CellRequest queued = attempts.front();
-  queued.set_attempt(kQueueAttempt);
-  for (proto::CellRequest& attempt : attempts) SetQueueTimeout(attempt, 0);
-  attempts.push_back(std::move(queued));
-}
 
 // Every cell has been listed up to this ID.
 AllocationId FindLastListedId(const std::vector<proto::CellResponse>& responses) {
@@ -161,31 +139,6 @@ Task<absl::Status> AllocationApi::ApplyQuotaToResize(const Caller& caller,
   co_return absl::OkStatus();
 }
 
-ResultTask<proto::ChangeResult> AllocationApi::SendChange(Attempts attempts, TimePoint deadline) {
-  absl::Status refusal;
-  for (proto::CellRequest& attempt : attempts) {
-    const bool is_create = attempt.has_create();
-    const bool is_queued = attempt.attempt() == kQueueAttempt;
-    attempt.set_has_fallback(&attempt != &attempts.back());
-    auto response = co_await router_.Call(std::move(attempt), deadline);
-    if (response.ok()) co_return std::move(*response->mutable_change());
-    // A halted cell answers FAILED_PRECONDITION.
-    if (!absl::IsResourceExhausted(response.status()) &&
-        !(is_create && absl::IsFailedPrecondition(response.status()))) {
-      co_return response.status();
-    }
-    // A new quota changes `attempts`, so the copy that was refused first decides whether to go on.
-    if (refusal.ok() && !HasFallback(response.status())) co_return response.status();
-    if (attempts.size() == 1) {
-      co_return absl::UnknownError(
-          "the tenant got a quota during the call, and an earlier copy of the request may have run "
-          "in another cell; check its allocations");
-    }
-    if (refusal.ok() || is_queued) refusal = response.status();
-  }
-  co_return refusal;
-}
-
 ResultTask<proto::ChangeResult> AllocationApi::Create(Caller caller,
                                                       proto::CreateAllocationRequest request) {
   if (NamesDefaultTenant(caller, request.tenant())) {
@@ -201,14 +154,12 @@ ResultTask<proto::ChangeResult> AllocationApi::CreateInCells(proto::CreateAlloca
   CAPSULE_CO_ASSIGN_OR_RETURN(const uint64_t word_count,
                               co_await CountWordsOutsideHomeCell(caller));
   const bool is_confined_to_home_cell = IsConfinedToHomeCell(caller) || HasGroup(request.spec());
-  Attempts attempts(is_confined_to_home_cell ? 1 : router_.cell_count(), MakeCellRequest(caller));
-  for (uint32_t index = 0; index < attempts.size(); ++index) {
-    attempts[index].set_cell((GetHomeCell(caller) + index) % router_.cell_count());
-    attempts[index].set_words_in_other_cells(word_count);
-    *attempts[index].mutable_create() = request;
-  }
-  DeferQueueing(attempts, request.queue_timeout_ms());
-  co_return co_await SendChange(std::move(attempts), caller.deadline);
+  proto::CellRequest first = MakeCellRequest(caller);
+  first.set_cell(GetHomeCell(caller));
+  first.set_words_in_other_cells(word_count);
+  *first.mutable_create() = std::move(request);
+  co_return co_await SendChange(router_, std::move(first), caller.deadline,
+                                is_confined_to_home_cell ? 1 : router_.cell_count());
 }
 
 ResultTask<proto::ChangeResult> AllocationApi::Resize(Caller caller,
@@ -217,15 +168,8 @@ ResultTask<proto::ChangeResult> AllocationApi::Resize(Caller caller,
   CAPSULE_CO_ASSIGN_OR_RETURN(auto first, MakeAllocationRequest(caller, request.allocation_id()));
   *first.mutable_resize() = request;
   CAPSULE_CO_RETURN_IF_ERROR(co_await ApplyQuotaToResize(caller, first));
-  const uint32_t other_cell_count =
-      IsConfinedToHomeCell(caller) ? 0 : std::min(kResizeCellCount, router_.cell_count() - 1);
-  Attempts attempts(1 + other_cell_count, first);
-  for (uint32_t index = 1; index < attempts.size(); ++index) {
-    attempts[index].set_attempt(kFirstResizeCellAttempt + index - 1);
-    attempts[index].set_destination_cell((first.cell() + index) % router_.cell_count());
-  }
-  DeferQueueing(attempts, request.queue_timeout_ms());
-  co_return co_await SendChange(std::move(attempts), caller.deadline);
+  co_return co_await SendChange(router_, std::move(first), caller.deadline,
+                                IsConfinedToHomeCell(caller) ? 1 : router_.cell_count());
 }
 
 ResultTask<proto::ChangeResult> AllocationApi::Move(Caller caller,
@@ -244,21 +188,21 @@ ResultTask<proto::ChangeResult> AllocationApi::Move(Caller caller,
     attempt.set_destination_cell(cell);
   }
   *attempt.mutable_move() = std::move(request);
-  co_return co_await SendChange(Attempts(1, attempt), caller.deadline);
+  co_return co_await SendChange(router_, std::move(attempt), caller.deadline);
 }
 
 ResultTask<proto::ChangeResult> AllocationApi::Update(Caller caller,
                                                       proto::UpdateAllocationRequest request) {
   CAPSULE_CO_ASSIGN_OR_RETURN(auto attempt, MakeAllocationRequest(caller, request.allocation_id()));
   *attempt.mutable_update() = std::move(request);
-  co_return co_await SendChange(Attempts(1, attempt), caller.deadline);
+  co_return co_await SendChange(router_, std::move(attempt), caller.deadline);
 }
 
 ResultTask<proto::ChangeResult> AllocationApi::Delete(Caller caller,
                                                       proto::DeleteAllocationRequest request) {
   CAPSULE_CO_ASSIGN_OR_RETURN(auto attempt, MakeAllocationRequest(caller, request.allocation_id()));
   *attempt.mutable_remove() = std::move(request);
-  co_return co_await SendChange(Attempts(1, attempt), caller.deadline);
+  co_return co_await SendChange(router_, std::move(attempt), caller.deadline);
 }
 
 ResultTask<proto::Empty> AllocationApi::Cancel(Caller caller, proto::CancelRequestRequest request) {
@@ -267,7 +211,19 @@ ResultTask<proto::Empty> AllocationApi::Cancel(Caller caller, proto::CancelReque
   const absl::Status status = co_await SelectTenant(caller, request.tenant());
   // The operator's own requests are cancelled without a tenant.
   if (!is_default || !absl::IsNotFound(status)) CAPSULE_CO_RETURN_IF_ERROR(status);
-  CAPSULE_CO_RETURN_IF_ERROR(co_await CancelInEveryCell(caller, request.request_id()));
+  Cancellation cancellation = co_await CancelInEveryCell(router_, caller, request.request_id());
+  // Each caller has its own IDs. The operator means the tenant's request unless it has sent one.
+  if (caller.is_operator && caller.tenant && !cancellation.is_request_known &&
+      !absl::IsUnavailable(cancellation.status)) {
+    caller.is_operator = false;
+    CAPSULE_CO_ASSIGN_OR_RETURN(caller.request_time_ms, co_await request_times_.Resolve(
+                                                            caller.tenant->tenant().id(),
+                                                            request.request_id(), caller.deadline));
+    Cancellation for_tenant = co_await CancelInEveryCell(router_, caller, request.request_id());
+    if (cancellation.status.ok() || for_tenant.is_request_known)
+      cancellation = std::move(for_tenant);
+  }
+  CAPSULE_CO_RETURN_IF_ERROR(cancellation.status);
   co_return proto::Empty();
 }
 
@@ -277,28 +233,12 @@ Task<absl::Status> AllocationApi::ConfirmRefusal(Caller caller, std::string requ
                                 absl::IsFailedPrecondition(error) ||
                                 absl::IsResourceExhausted(error);
   if (!depends_on_state || IsStoredRefusal(error)) co_return error;
-  const absl::Status status = co_await CancelInEveryCell(caller, request_id);
+  const absl::Status status = (co_await CancelInEveryCell(router_, caller, request_id)).status;
   if (!absl::IsFailedPrecondition(status)) co_return status.ok() ? error : status;
   co_return MakeError(
       absl::StatusCode::kUnknown,
       "an earlier copy of the request has started, and its result cannot be read: {}",
       GetMessage(error));
-}
-
-// The ID does not say where the request waits, so every attempt is cancelled in every cell.
-Task<absl::Status> AllocationApi::CancelInEveryCell(Caller caller, std::string request_id) {
-  proto::CellRequest cancellation = MakeCellRequest(caller);
-  cancellation.mutable_cancel()->set_request_id(std::move(request_id));
-  const uint32_t attempt_count =
-      router_.cell_count() == 1 ? 1 : kFirstResizeCellAttempt + kResizeCellCount;
-  for (uint32_t attempt = 0; attempt < attempt_count; ++attempt) {
-    cancellation.set_attempt(attempt);
-    const auto results = co_await router_.CallEveryCell(cancellation, caller.deadline);
-    for (const auto& result : results) {
-      if (!result.ok() && !absl::IsResourceExhausted(result.status())) co_return result.status();
-    }
-  }
-  co_return absl::OkStatus();
 }
 
 ResultTask<proto::Allocation> AllocationApi::Get(Caller caller,

@@ -1,7 +1,4 @@
 // The calls of the control API that tenants may make. It chooses the cells that a call goes to.
-//
-// A call that tries several cells takes a path that depends only on its request, and moves on only
-// after a refusal, which the cell stores. So a repeated call ends where the first one did.
 #pragma once
 
 #include <array>
@@ -11,6 +8,7 @@
 #include "replica/caller.h"
 #include "replica/cell_list.h"
 #include "replica/memory_relay.h"
+#include "replica/request_times.h"
 #include "replica/switch_directory.h"
 
 namespace capsule::replica {
@@ -19,12 +17,14 @@ namespace capsule::replica {
 class AllocationApi {
  public:
   AllocationApi(CellRouter& router, TenantDirectory& tenants, SwitchDirectory& switches,
-                AllocationMirror& mirror, MemoryRelay& relay, asio::thread_pool& pool)
+                AllocationMirror& mirror, MemoryRelay& relay, RequestTimes& request_times,
+                asio::thread_pool& pool)
       : router_(router),
         tenants_(tenants),
         switches_(switches),
         mirror_(mirror),
         relay_(relay),
+        request_times_(request_times),
         pool_(pool) {}
 
   ResultTask<proto::ChangeResult> Create(Caller caller, proto::CreateAllocationRequest request);
@@ -81,16 +81,13 @@ class AllocationApi {
 
   ResultTask<proto::ChangeResult> CreateInCells(proto::CreateAllocationRequest request,
                                                 Caller caller);
-  Task<absl::Status> CancelInEveryCell(Caller caller, std::string request_id);
-  // Sends each of `attempts` in turn until one is not refused for lack of memory.
-  ResultTask<proto::ChangeResult> SendChange(std::vector<proto::CellRequest> attempts,
-                                             TimePoint deadline);
 
   CellRouter& router_;
   TenantDirectory& tenants_;
   SwitchDirectory& switches_;
   AllocationMirror& mirror_;
   MemoryRelay& relay_;
+  RequestTimes& request_times_;
   asio::thread_pool& pool_;
   // The lists of every tenant that start at the first allocation.
   std::array<std::array<SharedRead<CellLists>, 2>, 2> fleet_lists_;

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "allocator/context.h"
 #include "allocator_limits/limits.h"
 #include "security/crypto.h"
 
@@ -11,17 +12,13 @@ namespace {
 using Result = absl::StatusOr<proto::CellResponse>;
 
 constexpr char kRefusalPayloadUrl[] = "capsule/stored-refusal";
-constexpr char kFallbackPayload[] = "fallback";
 
 absl::Status MakeStatus(const proto::CellRequest& request, const proto::CellResponse& response) {
-  absl::Status status(static_cast<absl::StatusCode>(response.status_code()),
-                      response.status_message());
   if (request.has_create() || request.has_resize() || request.has_move() || request.has_update() ||
       request.has_remove() || request.has_change_switch()) {
-    status.SetPayload(kRefusalPayloadUrl,
-                      absl::Cord(response.has_fallback() ? kFallbackPayload : ""));
+    return MakeStoredRefusal(response);
   }
-  return status;
+  return {static_cast<absl::StatusCode>(response.status_code()), response.status_message()};
 }
 
 }  // namespace
@@ -30,8 +27,20 @@ bool IsStoredRefusal(const absl::Status& error) {
   return error.GetPayload(kRefusalPayloadUrl).has_value();
 }
 
-bool HasFallback(const absl::Status& error) {
-  return error.GetPayload(kRefusalPayloadUrl) == absl::Cord(kFallbackPayload);
+absl::Status MakeStoredRefusal(const proto::CellResponse& response) {
+  absl::Status status(static_cast<absl::StatusCode>(response.status_code()),
+                      response.status_message());
+  if (!status.ok()) status.SetPayload(kRefusalPayloadUrl, absl::Cord(response.SerializeAsString()));
+  return status;
+}
+
+proto::CellResponse ConvertToResponse(Result result) {
+  if (result.ok()) return *std::move(result);
+  const auto payload = result.status().GetPayload(kRefusalPayloadUrl);
+  if (!payload) return allocator::MakeResponse(result.status());
+  proto::CellResponse response;
+  response.ParseFromString(std::string(*payload));
+  return response;
 }
 
 CellRouter::CellRouter(asio::io_context& io_context, const Fleet& fleet, CellHost& host,
@@ -103,6 +112,8 @@ void CellRouter::SendRequest(uint64_t call_id, PendingCall& call) {
   call.leader = host_.GetLeader(call.request.cell());
   call.resend_time = TimePoint::max();
   if (!call.leader.replica_id) return;
+  call.request.set_timeout_ms(
+      1 + std::max<int64_t>(0, (call.deadline - Clock::now()) / std::chrono::milliseconds(1)));
   if (*call.leader.replica_id == bus_.own_id()) {
     return host_.GetCell(call.request.cell())
         .HandleRequest(call.request, [this, call_id](proto::CellResponse response) {

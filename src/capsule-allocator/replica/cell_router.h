@@ -12,8 +12,9 @@ namespace capsule::replica {
 
 // Whether `error` is a cell's answer to a change, which every later copy of the request gets too.
 bool IsStoredRefusal(const absl::Status& error);
-// CellResponse.has_fallback of such an error.
-bool HasFallback(const absl::Status& error);
+absl::Status MakeStoredRefusal(const proto::CellResponse& response);
+// The response from which CellRouter has made `result`.
+proto::CellResponse ConvertToResponse(absl::StatusOr<proto::CellResponse> result);
 
 // Front-end thread only, except where noted.
 class CellRouter {

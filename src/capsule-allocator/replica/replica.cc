@@ -121,7 +121,8 @@ void Replica::CreateComponents() {
                   std::bind_front(&OrphanCollector::ScheduleCheck, &*orphan_collector_));
   switches_.emplace(fleet, *router_);
   relay_.emplace(*router_, *bus_);
-  allocation_api_.emplace(*router_, *tenants_, *switches_, *mirror_, *relay_, pool_);
+  allocation_api_.emplace(*router_, *tenants_, *switches_, *mirror_, *relay_, *request_times_,
+                          pool_);
   operator_api_.emplace(*router_, *tenants_, *tenant_log_, *switches_, *mirror_, secrets_);
   observer_.emplace(FleetObserver::Dependencies{
       io_context_, pool_, *router_, *allocation_api_, *operator_api_, heartbeats_,

@@ -1,0 +1,115 @@
+#include "allocator/attempt_sequence.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace capsule::allocator {
+namespace {
+
+// CellRequest.attempt is 0 for the first try in a cell. A growth that its own cell refuses tries
+// kResizeCellCount others. A request that every cell refuses may then wait in the first cell's
+// queue.
+constexpr uint32_t kQueueAttempt = 1;
+constexpr uint32_t kFirstResizeCellAttempt = 2;
+constexpr uint32_t kResizeCellCount = 2;
+
+void SetQueueTimeout(proto::CellRequest& request, uint32_t timeout_ms) {
+  if (request.has_create()) request.mutable_create()->set_queue_timeout_ms(timeout_ms);
+  if (request.has_resize()) request.mutable_resize()->set_queue_timeout_ms(timeout_ms);
+}
+
+}  // namespace
+
+bool AllowsFallback(int32_t status_code, bool is_create) {
+  const auto code = static_cast<absl::StatusCode>(status_code);
+  // A halted cell answers FAILED_PRECONDITION.
+  return code == absl::StatusCode::kResourceExhausted ||
+         (is_create && code == absl::StatusCode::kFailedPrecondition);
+}
+
+AttemptSequence::AttemptSequence(proto::CellRequest request, uint32_t cell_count)
+    : request_(std::move(request)),
+      queue_timeout_ms_(request_.has_create() ? request_.create().queue_timeout_ms()
+                                              : request_.resize().queue_timeout_ms()) {
+  if (cell_count == 1 || (!request_.has_create() && !request_.has_resize())) return;
+  route_.set_first_cell(request_.cell());
+  route_.set_cell_count(cell_count);
+  route_.set_other_cell_count(request_.has_create() ? cell_count - 1
+                                                    : std::min(cell_count - 1, kResizeCellCount));
+  route_.set_has_queue_attempt(queue_timeout_ms_ > 0);
+  *request_.mutable_route() = route_;
+  request_.set_has_fallback(true);
+  SetQueueTimeout(request_, 0);
+}
+
+std::optional<proto::CellResponse> AttemptSequence::HandleResponse(proto::CellResponse response) {
+  if (!AllowsFallback(response.status_code(), request_.has_create()) ||
+      request_.attempt() == kQueueAttempt) {
+    return response;
+  }
+  if (refusal_count_ == 0) {
+    if (!response.has_fallback()) return response;
+    if (response.has_route()) {
+      route_ = response.route();
+    } else if (route_.cell_count() == 0) {
+      // Refusals that release 0.2.0 stored have no route.
+      response.set_status_code(static_cast<int32_t>(absl::StatusCode::kUnknown));
+      response.set_status_message(
+          "an earlier copy of the request may have run in another cell; check the allocations");
+      return response;
+    }
+    first_refusal_ = std::move(response);
+  }
+  if (++refusal_count_ > route_.other_cell_count() && !route_.has_queue_attempt()) {
+    return first_refusal_;
+  }
+  PrepareNextAttempt();
+  return std::nullopt;
+}
+
+void AttemptSequence::PrepareNextAttempt() {
+  const bool is_queued = refusal_count_ > route_.other_cell_count();
+  const uint32_t cell =
+      (route_.first_cell() + (is_queued ? 0 : refusal_count_)) % route_.cell_count();
+  request_.clear_route();
+  request_.set_has_fallback(
+      !is_queued && (refusal_count_ < route_.other_cell_count() || route_.has_queue_attempt()));
+  if (request_.has_create()) request_.set_cell(cell);
+  if (is_queued) {
+    request_.set_attempt(kQueueAttempt);
+    request_.clear_destination_cell();
+    SetQueueTimeout(request_, queue_timeout_ms_);
+  } else if (request_.has_resize()) {
+    request_.set_attempt(kFirstResizeCellAttempt + refusal_count_ - 1);
+    request_.set_destination_cell(cell);
+  }
+}
+
+std::optional<absl::Status> CancellationSequence::HandleResponses(
+    std::span<const proto::CellResponse> responses) {
+  std::optional<absl::Status> result;
+  for (const proto::CellResponse& response : responses) {
+    const absl::Status status(static_cast<absl::StatusCode>(response.status_code()),
+                              response.status_message());
+    // The result of a request is in one cell, and nothing that another cell answers changes it.
+    if (response.is_withdrawn() || absl::IsFailedPrecondition(status)) {
+      is_request_known_ = true;
+      return status;
+    }
+    if (absl::IsResourceExhausted(status)) {
+      is_request_known_ = true;
+    } else if (absl::IsUnknown(status)) {
+      status_ = status;
+    } else if (!status.ok()) {
+      result = status;
+    }
+  }
+  if (result) return result;
+  if (cell_count_ == 1 || request_.attempt() == kQueueAttempt) return status_;
+  const uint32_t attempt = std::max(request_.attempt() + 1, kFirstResizeCellAttempt);
+  request_.set_attempt(attempt < kFirstResizeCellAttempt + kResizeCellCount ? attempt
+                                                                            : kQueueAttempt);
+  return std::nullopt;
+}
+
+}  // namespace capsule::allocator

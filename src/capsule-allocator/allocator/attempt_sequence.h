@@ -1,0 +1,66 @@
+// The front end's side of a change and of its cancellation: which cells it asks, and in what order.
+//
+// A create or growth can take several attempts, each with its own stored result. The cell that
+// refuses the first attempt stores the route of the others with that refusal. Every copy of the
+// request follows the stored route, whatever its own queue timeout, quota or cell count.
+#pragma once
+
+#include <absl/status/status.h>
+
+#include <optional>
+#include <span>
+
+#include "capsule/ledger.pb.h"
+
+namespace capsule::allocator {
+
+// Whether another attempt follows a request with a fallback that is refused with `status_code`.
+bool AllowsFallback(int32_t status_code, bool is_create);
+
+class AttemptSequence {
+ public:
+  // `request` is the first attempt. A create or resize may use `cell_count` cells.
+  explicit AttemptSequence(proto::CellRequest request, uint32_t cell_count = 1);
+
+  // The attempt to send.
+  const proto::CellRequest& request() const { return request_; }
+
+  // Takes the answer to request(). Returns the result of the change, unless an attempt follows.
+  std::optional<proto::CellResponse> HandleResponse(proto::CellResponse response);
+
+ private:
+  void PrepareNextAttempt();
+
+  proto::CellRequest request_;
+  uint32_t queue_timeout_ms_;
+  proto::RequestRoute route_;
+  proto::CellResponse first_refusal_;
+  uint32_t refusal_count_ = 0;
+};
+
+// A request ID does not say where the request is, so each attempt is cancelled in every cell.
+class CancellationSequence {
+ public:
+  // `request` has a cancel body.
+  CancellationSequence(proto::CellRequest request, uint32_t cell_count)
+      : request_(std::move(request)), cell_count_(cell_count) {}
+
+  // To send to every cell.
+  const proto::CellRequest& request() const { return request_; }
+
+  // Takes every cell's answer to request(). Returns the result of the cancellation, unless another
+  // request follows.
+  std::optional<absl::Status> HandleResponses(std::span<const proto::CellResponse> responses);
+
+  // Some cell had received the request that is cancelled.
+  bool is_request_known() const { return is_request_known_; }
+
+ private:
+  proto::CellRequest request_;
+  uint32_t cell_count_;
+  bool is_request_known_ = false;
+  // UNKNOWN once a cell may have dropped a result of the request.
+  absl::Status status_;
+};
+
+}  // namespace capsule::allocator

@@ -1,0 +1,23 @@
+// Runs the sequences of allocator/attempt_sequence.h through the CellRouter.
+#pragma once
+
+#include "allocator/attempt_sequence.h"
+#include "replica/caller.h"
+#include "replica/cell_router.h"
+
+namespace capsule::replica {
+
+// `request` is the first attempt. A create or resize may use `cell_count` cells.
+ResultTask<proto::ChangeResult> SendChange(CellRouter& router, proto::CellRequest request,
+                                           TimePoint deadline, uint32_t cell_count = 1);
+
+struct Cancellation {
+  absl::Status status;
+  // Some cell had received the request.
+  bool is_request_known = false;
+};
+
+// Cancels the request of `caller` itself.
+Task<Cancellation> CancelInEveryCell(CellRouter& router, Caller caller, std::string request_id);
+
+}  // namespace capsule::replica
