@@ -1,0 +1,84 @@
+"""A request is refused, and a drain stalls, only when memory is short."""
+
+from harness import check_promise, known_bug, poll_until, start_fleet
+
+
+def list_switch_ids(fleet, cell):
+    return [int(name[1:]) for name, switch in fleet.switches.items() if switch["cell"] == cell]
+
+
+def get_cell(fleet, allocation):
+    return fleet.switches[f"s{allocation.switch_id}"]["cell"]
+
+
+@known_bug("B85")
+def test_growth_returns_to_the_empty_cell_that_created_the_allocation():
+    fleet = start_fleet(4, cell_count=2)
+    operator, tenant = fleet.connect_api(), fleet.connect_api(profile=fleet.create_tenant("acme"))
+    allocation = tenant.create_allocation(100, 20)
+    other_switch_ids = list_switch_ids(fleet, 1 - get_cell(fleet, allocation))
+    tenant.call("MoveAllocation", allocation_id=allocation.id, switch_id=other_switch_ids[0])
+    for switch_id in other_switch_ids:
+        operator.create_allocation(60000, 20, rack=switch_id - 1)
+
+    result = tenant.try_call("ResizeAllocation", allocation_id=allocation.id, row_counts=[10000])
+
+    check_promise(result.code != "RESOURCE_EXHAUSTED", f"one cell is empty, but got {result}")
+    assert result.ok
+
+
+@known_bug("B86")
+def test_resize_to_a_smaller_total_is_granted_in_an_empty_fleet():
+    api = start_fleet().connect_api()
+    tables = [{"row_count": row_count, "array_count": 1} for row_count in (700000, 1000)]
+    allocation_id = api.call("CreateAllocation", spec={"tables": tables}).allocation.id
+
+    result = api.try_call(
+        "ResizeAllocation", allocation_id=allocation_id, row_counts=[1000, 690000]
+    )
+
+    check_promise(result.code != "RESOURCE_EXHAUSTED", f"the fleet is empty, but got {result}")
+    assert result.ok
+
+
+@known_bug("B93")
+def test_tenant_that_gets_a_quota_can_move_to_its_home_cell():
+    fleet = start_fleet(4, cell_count=2)
+    tenant = fleet.connect_api(profile=fleet.create_tenant("acme"))
+    allocation = tenant.create_allocation()
+    other_switch_id = list_switch_ids(fleet, 1 - get_cell(fleet, allocation))[0]
+    tenant.call("MoveAllocation", allocation_id=allocation.id, switch_id=other_switch_id)
+    fleet.run_cli("tenant", "update", "acme", "--quota-words", 2000000)
+
+    result = tenant.try_call(
+        "MoveAllocation", allocation_id=allocation.id, switch_id=allocation.switch_id
+    )
+
+    check_promise(result.ok, f"the move to the home cell got {result}")
+
+
+@known_bug("B96", is_deterministic=False)
+def test_concurrent_moves_are_granted_if_each_serial_order_grants_them():
+    api = start_fleet(3).connect_api()
+    # Each needs over half of a switch, and the third switch is empty.
+    allocations = [api.create_allocation(33000, 20) for _ in range(2)]
+    for _ in range(10):
+        moves = [api.start_call("MoveAllocation", allocation_id=entry.id) for entry in allocations]
+        for result in [move.wait_for_result() for move in moves]:
+            check_promise(result.code != "RESOURCE_EXHAUSTED", f"a move got {result}")
+            assert result.ok
+
+
+@known_bug("K18")
+def test_drain_moves_an_affinity_group_to_another_rack():
+    api = start_fleet().connect_api()
+    members = [api.create_allocation(racks={"affinity_group": "pair"}) for _ in range(2)]
+    switch_id = members[0].switch_id
+
+    api.call("ChangeSwitch", action="ACTION_DRAIN", spec={"id": switch_id})
+
+    def is_drained():
+        return all(allocation.switch_id != switch_id for allocation in api.list_allocations())
+
+    check_promise(poll_until(is_drained, 10), "the drain stalled beside three empty switches")
+    assert len({allocation.rack for allocation in api.list_allocations()}) == 1

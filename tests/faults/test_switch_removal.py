@@ -1,0 +1,58 @@
+"""Removing switches and racks, and adding them again."""
+
+import random
+import threading
+import time
+
+from harness import check_promise, known_bug, run_in_background, start_fleet, try_call
+
+import capsule
+
+
+@known_bug("B98", is_deterministic=False)
+def test_move_reaches_a_switch_that_has_changed_cells():
+    fleet = start_fleet(6, cell_count=2)
+    profile = fleet.restrict_profile(["a1"])
+    fleet.run_cli("switch", "drain", 3, profile=profile)
+    fleet.run_cli("switch", "remove", 3, profile=profile)
+    fleet.terminate("s3")
+    fleet.switches["s3"]["cell"] = 1
+    fleet.write_fleet_file()
+    fleet.start("s3")
+    fleet.run_cli("switch", "add", 3, "--fleet", fleet.fleet_path, profile=profile)
+    fleet.wait_until_ready()
+
+    for replica in fleet.allocators:
+        api = fleet.connect_api(replica)
+        allocation = api.create_allocation()
+        api.call("MoveAllocation", allocation_id=allocation.id, switch_id=1)
+        result = api.try_call("MoveAllocation", allocation_id=allocation.id, switch_id=3)
+        check_promise(result.code != "NOT_FOUND", f"the move through {replica} got {result}")
+        assert result.get_value().allocation.switch_id == 3
+
+
+def create_and_delete(client, rack, stop_event):
+    while not stop_event.wait(0.01):
+        allocation, _ = try_call(client.create_allocation, [capsule.Table(1)], allowed_racks=[rack])
+        time.sleep(0.01)
+        if allocation:
+            client.delete_allocation(allocation)
+
+
+@known_bug("B102", is_deterministic=False)
+def test_refused_rack_removal_removes_no_switch():
+    fleet = start_fleet(8, rack_count=2)
+    client = fleet.connect_client()
+    for _ in range(15):
+        stop_event = threading.Event()
+        tenant = run_in_background(create_and_delete, client, 1, stop_event)
+        time.sleep(random.uniform(0.1, 0.15))
+        output = fleet.try_cli("rack", "remove", 1)
+        stop_event.set()
+        tenant.result()
+
+        switch_count = len(fleet.run_cli("switch", "list")["switches"])
+        expected_count = 8 if "error" in output else 4
+        check_promise(switch_count == expected_count, f"{switch_count} switches after {output}")
+        fleet.run_cli("rack", "add", 1, "--fleet", fleet.fleet_path, "--no-fill")
+        fleet.wait_until_ready()
