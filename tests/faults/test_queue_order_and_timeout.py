@@ -4,7 +4,6 @@ import time
 
 from harness import (
     check_promise,
-    known_bug,
     make_request_id,
     run_in_background,
     start_fleet,
@@ -24,7 +23,6 @@ def queue_growth(tenant, operator, allocation):
     return request_id, call
 
 
-@known_bug("B94", is_deterministic=False)
 def test_queued_growth_keeps_its_position_while_its_allocation_is_busy():
     fleet = start_fleet(3)
     operator, tenant = fleet.connect_api(), fleet.connect_api(profile=fleet.create_tenant("acme"))
@@ -53,7 +51,6 @@ def test_queued_growth_keeps_its_position_while_its_allocation_is_busy():
         operator.call("ResizeAllocation", allocation_id=blocker.id, row_counts=[60000])
 
 
-@known_bug("B95")
 def test_failover_does_not_restart_the_queue_timeout():
     fleet = start_fleet(3)
     operator, client = fleet.connect_client(), fleet.connect_client(fleet.create_tenant("acme"))

@@ -11,7 +11,6 @@ def get_cell(fleet, allocation):
     return fleet.switches[f"s{allocation.switch_id}"]["cell"]
 
 
-@known_bug("B85")
 def test_growth_returns_to_the_empty_cell_that_created_the_allocation():
     fleet = start_fleet(4, cell_count=2)
     operator, tenant = fleet.connect_api(), fleet.connect_api(profile=fleet.create_tenant("acme"))
