@@ -8,7 +8,7 @@
 #include <set>
 #include <vector>
 
-#include "port/link.h"
+#include "port/link_table.h"
 
 namespace capsule::port {
 namespace {
@@ -139,6 +139,33 @@ TEST(LinkMemoryTest, FileWithoutSealsIsNotMapped) {
   const FileDescriptor file(memfd_create("unsealed", MFD_CLOEXEC));
   ASSERT_EQ(ftruncate(file.get(), sizeof(LinkMemory)), 0);
   EXPECT_EQ(MapLinkMemory(file), nullptr);
+}
+
+// The reader's next frame lies beyond the first page of its ring.
+class RemovedLinkTest : public testing::Test {
+ protected:
+  RemovedLinkTest() {
+    const Bytes datagram(kMaxDatagramBytes, std::byte{0xff});
+    for (int count = 0; count < 5; ++count) offerer_.writer.Write(datagram, 0);
+    for (int count = 0; count < 4; ++count) acceptor_.reader.ConsumeFrame();
+  }
+
+  const FileDescriptor file_ = CreateLinkMemory();
+  const LinkDescription description_{.first_stamp = 0x9e3779b97f4a7c15};
+  Link offerer_{Link::Side::kOfferer, {}, description_, MapLinkMemory(file_), {}};
+  Link acceptor_{Link::Side::kAcceptor, {}, description_, MapLinkMemory(file_), {}};
+};
+
+TEST_F(RemovedLinkTest, FrameThatIsDiscardedDuringItsCopyIsNotDelivered) {
+  ASSERT_TRUE(acceptor_.reader.HasFrame());
+  const RingReader::Frame frame = acceptor_.reader.GetFrame();
+  ASSERT_EQ(frame.bytes.size(), kMaxDatagramBytes);
+  offerer_.Close();
+  offerer_.DiscardFrames();
+  wire::ReceiveBuffer buffer(1);
+  ReceiveFrame(acceptor_, frame, buffer);
+  EXPECT_TRUE(buffer.datagrams().empty());
+  EXPECT_FALSE(acceptor_.reader.HasFrame());
 }
 
 }  // namespace

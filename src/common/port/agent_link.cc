@@ -54,11 +54,13 @@ void AgentLink::AcceptRoute(Address source, const LinkMessage& offer, TimePoint 
 void AgentLink::ReceiveMessage(Link& link, wire::ReceiveBuffer& buffer) {
   auto [body, send_time_ns] = link.reader.GetFrame();
   if (const auto envelope = ConsumeEnvelope(body)) {
+    MessageBuffer storage;
+    const std::span<const std::byte> datagram = storage.MakeDatagram(body);
+    if (!link.reader.IsFrameIntact()) return;
     if (envelope->type == MessageType::kDatagram) [[likely]] {
-      MessageBuffer datagram;
-      buffer.AddCopy({envelope->address(), datagram.MakeDatagram(body), send_time_ns});
+      buffer.AddCopy({envelope->address(), datagram, send_time_ns});
     } else {
-      HandleAnswer(envelope->type, envelope->address(), body);
+      HandleAnswer(envelope->type, envelope->address(), datagram.last(body.size()));
     }
   }
   link.reader.ConsumeFrame();

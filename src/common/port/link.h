@@ -19,6 +19,7 @@ struct alignas(4096) LinkMemory {
   std::atomic<uint64_t> cookie;
 };
 
+static_assert(alignof(LinkMemory) % kChunkBytes == 0, "see RingReader::IsFrameIntact");
 static_assert(sizeof(LinkMemory) >= 2 * kRingBytes + kMaxFrameBytes);
 
 struct LinkMemoryDeleter {

@@ -154,7 +154,10 @@ class LinkTable {
 
 // Copies and consumes `frame`, the next one of `link`. Requires buffer.CanAddCopy().
 inline void ReceiveFrame(Link& link, const RingReader::Frame& frame, wire::ReceiveBuffer& buffer) {
-  if (!frame.bytes.empty()) buffer.AddCopy({link.peer, frame.bytes, frame.send_time_ns});
+  if (!frame.bytes.empty()) {
+    buffer.AddCopy({link.peer, frame.bytes, frame.send_time_ns});
+    if (!link.reader.IsFrameIntact()) buffer.RemoveLastDatagram();
+  }
   link.reader.ConsumeFrame();
 }
 

@@ -147,7 +147,8 @@ class RingWriter {
 class RingReader {
  public:
   struct Frame {
-    // The writer can change these bytes at any time. Copy them before they are validated.
+    // The writer can change these bytes at any time. Copy them, and check IsFrameIntact, before
+    // they are validated.
     std::span<const std::byte> bytes;
     uint32_t send_time_ns;
   };
@@ -166,6 +167,12 @@ class RingReader {
     return {{reinterpret_cast<const std::byte*>(header_ + 1),
              std::min<size_t>(size, kMaxDatagramBytes)},
             header_->send_time_ns.load(std::memory_order_relaxed)};
+  }
+  // Whether what has been read of the frame is what was written. A peer that removes the link frees
+  // its pages, which then read as zeros. A frame shares its page with its stamp.
+  bool IsFrameIntact() const {
+    std::atomic_thread_fence(std::memory_order_acquire);
+    return HasFrame();
   }
   // Also prefetches the next header.
   void PrefetchFrame() const {

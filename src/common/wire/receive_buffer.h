@@ -48,6 +48,7 @@ class ReceiveBuffer {
   }
   // The bytes must stay valid until the buffer is cleared or no longer read.
   void AddReference(const Datagram& datagram) { datagrams_.push_back(datagram); }
+  void RemoveLastDatagram() { datagrams_.pop_back(); }
   // Calls `predicate` once for each datagram, in order.
   template <typename Predicate>
   void RemoveDatagrams(Predicate predicate) {
