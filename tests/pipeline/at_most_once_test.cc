@@ -194,5 +194,17 @@ TEST_P(AtMostOnceTest, Version1CapsuleIsRefusedInVersion1) {
   EXPECT_EQ(GetTotal(), 0);
 }
 
+TEST_P(AtMostOnceTest, CopyIsNotForwardedToARemovedEndpoint) {
+  const Bytes datagram = MakeDatagram(forward_);
+  ASSERT_EQ(Deliver(datagram).forwards.size(), 1);
+  auto access = std::make_shared<Access>(*bounds_.access);
+  access->endpoints = {Address{}};
+  bounds_.access = access;
+  pipeline_.Publish(bounds_);
+  const Output output = Deliver(datagram);
+  EXPECT_THAT(output.forwards, IsEmpty());
+  EXPECT_EQ(output.replies.at(0).header.status, kDuplicate);
+}
+
 }  // namespace
 }  // namespace capsule::pipeline

@@ -132,9 +132,11 @@ bool Pipeline::RepeatOutput(const wire::RequestView& request, const AllocationEn
     }
     StoredForward forward;
     std::memcpy(static_cast<void*>(&forward), record.data(), sizeof(forward));
-    // The sender may have changed the request since its first copy.
+    // The sender may have changed the request since its first copy, and the endpoint may have been
+    // removed or have left the allowed networks.
     if (!std::exchange(has_forwarded, true) &&
         forward.allocation_id == entry->bounds.allocation_id &&
+        std::ranges::count(entry->bounds.endpoints, wire::UnpackAddress(forward.endpoint)) > 0 &&
         request.arguments.size() <= kMaxArgumentWords &&
         request.payload.size() <= kMaxPayloadBytes) {
       CopyWords(results, AddForward(forward, *request.header, origin_, entry->bounds,
