@@ -405,5 +405,13 @@ TEST_P(IngressTest, NoncesAreDistinctAndHaveTheTopBitSet) {
   EXPECT_EQ(*nonces.begin() >> 63, 1);
 }
 
+TEST_P(IngressTest, LoweredRateLeavesNoDebtFromTheEarlierRate) {
+  ChangeAccess([](Access& access) { access.max_packets_per_s = 30'000; });
+  EXPECT_EQ(CountReplies(target_, 4000, ReplyStatus::kOk), 3000);
+  ChangeAccess([](Access& access) { access.max_packets_per_s = 1000; });
+  pipeline_.SetTime(TimePoint(milliseconds(25)), 0);
+  EXPECT_EQ(CountReplies(target_, 100, ReplyStatus::kOk), 25);
+}
+
 }  // namespace
 }  // namespace capsule::pipeline

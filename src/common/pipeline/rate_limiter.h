@@ -18,12 +18,14 @@ class RateLimiter {
 
   // Takes one token if there is one. Requires rate_per_s > 0.
   bool TryAcquire(TimePoint now, uint32_t rate_per_s) {
+    const int64_t capacity = std::max(kBurstDuration.count() * rate_per_s, kTokenUnits);
     if (now > refilled_at_) {
       const int64_t elapsed_ns =
           std::min(now - std::exchange(refilled_at_, now), kMaxRefill).count();
-      deficit_ = std::max<int64_t>(deficit_ - elapsed_ns * rate_per_s, 0);
+      // The deficit exceeds the capacity after the rate was lowered.
+      deficit_ = std::max<int64_t>(std::min(deficit_, capacity) - elapsed_ns * rate_per_s, 0);
     }
-    if (deficit_ + kTokenUnits > kBurstDuration.count() * rate_per_s && deficit_ > 0) return false;
+    if (deficit_ + kTokenUnits > capacity) return false;
     deficit_ += kTokenUnits;
     return true;
   }
