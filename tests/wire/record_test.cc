@@ -121,5 +121,14 @@ TEST(OutboxTest, KeepsTheOrderOfEachDestinationWhenItOverflows) {
   }
 }
 
+TEST(SendBufferDeathTest, SizeLimitCountsTheSenderRecord) {
+  const Program program;
+  std::vector<std::byte> payload(kMaxCapsuleBytes - program.bytes().size());
+  SendBuffer buffer;
+  EXPECT_TRUE(buffer.AppendCapsule({}, 1, program, {}, payload));
+  payload.emplace_back();
+  EXPECT_DEATH(buffer.AppendCapsule({}, 2, program, {}, payload), "exceed the limit");
+}
+
 }  // namespace
 }  // namespace capsule::wire

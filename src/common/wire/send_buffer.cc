@@ -86,10 +86,10 @@ std::span<const std::byte> SendBuffer::GetDatagram(size_t index) const {
 }
 
 bool SendBuffer::StartDatagram(size_t record_bytes, bool has_sender) {
-  CAPSULE_CHECK(record_bytes <= 2 * kMaxFragmentBodyBytes,
-                "a record of {} bytes exceeds the limit of {}", record_bytes,
-                2 * kMaxFragmentBodyBytes);
   const size_t body_bytes = record_bytes + (has_sender ? sizeof(SenderRecord) : 0);
+  CAPSULE_CHECK(body_bytes <= 2 * kMaxFragmentBodyBytes,
+                "records of {} bytes exceed the limit of {}", body_bytes,
+                2 * kMaxFragmentBodyBytes);
   const bool is_oversized = sizeof(DatagramHeader) + body_bytes > kMaxDatagramBytes;
   const size_t padded_bytes = (is_oversized ? 2 : 1) * kMaxDatagramBytes;
   if (datagram_end_ - storage_.get() + padded_bytes > capacity_bytes_ ||
