@@ -181,5 +181,17 @@ TEST(DocumentationTest, WireFormatListsEveryOpcode) {
   }
 }
 
+TEST(AssemblerTest, RefusesARepeatedAccessThatIncludesTheDiscardRegister) {
+  const std::string prefix =
+      ".array hits, values[2]\n.local pair[2]\nmov first, 1\nfetch_add _, hits[0], 1\nmov last, "
+      "2\n";
+  for (const char* access :
+       {"read _, values[0], 2", "read first, values[0], 2", "write values[0], first, 2"}) {
+    EXPECT_THAT(GetMessage(Program::Assemble(prefix + access).status()),
+                HasSubstr("line 6: the access to 2 arrays would use '_'"));
+  }
+  EXPECT_TRUE(Program::Assemble(prefix + "read pair, values[0], 2").ok());
+}
+
 }  // namespace
 }  // namespace capsule

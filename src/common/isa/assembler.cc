@@ -38,13 +38,13 @@ bool IsOptionalOperand(char kind) {
 }
 
 std::string FormatUsage(const OpcodeInfo& info) {
-  static const std::map<char, const char*> kOperandNames = {{kDestinationOperand, "destination"},
-                                                            {kSourceOperand, "source"},
-                                                            {kArrayOperand, "array"},
-                                                            {kMemoryOperand, "array[index]"},
-                                                            {kLabelOperand, "label"},
-                                                            {kRepeatCountOperand, "[count]"},
-                                                            {kResultCountOperand, "[last result]"}};
+  const std::map<char, const char*> kOperandNames = {{kDestinationOperand, "destination"},
+                                                     {kSourceOperand, "source"},
+                                                     {kArrayOperand, "array"},
+                                                     {kMemoryOperand, "array[index]"},
+                                                     {kLabelOperand, "label"},
+                                                     {kRepeatCountOperand, "[count]"},
+                                                     {kResultCountOperand, "[last result]"}};
   std::string usage(info.mnemonic);
   for (size_t index = 0; index < info.operands.size(); ++index) {
     usage += fmt::format("{} {}", index == 0 ? "" : ",", kOperandNames.at(info.operands[index]));
@@ -134,7 +134,7 @@ class Assembler {
   }
 
   absl::Status AddDirective(const Statement& statement) {
-    static const std::map<std::string_view, SymbolKind> kDeclarations = {
+    const std::map<std::string_view, SymbolKind> kDeclarations = {
         {".array", SymbolKind::kArray},
         {".argument", SymbolKind::kArgument},
         {".result", SymbolKind::kResult},
@@ -193,6 +193,7 @@ class Assembler {
       const uint32_t register_count = symbols_.GetRegisterCount();
       CAPSULE_ASSIGN_OR_RETURN(pending.destination, symbols_.ResolveDestination(text));
       if (symbols_.GetRegisterCount() > register_count && text != "_") pending.declared_name = text;
+      if (text == "_") discard_register_ = pending.destination;
     } else if (kind == kSourceOperand) {
       if (text == "_") return MakeInvalidArgument("'_' discards a value and cannot be read");
       CAPSULE_ASSIGN_OR_RETURN(pending.sources.emplace_back(), symbols_.ResolveSource(text));
@@ -238,6 +239,12 @@ class Assembler {
       return MakeInvalidArgument(
           "the access to {0} arrays needs {0} consecutive arguments, results or locals", count);
     }
+    if (count > first.width && discard_register_ && discard_register_->kind == first.kind &&
+        discard_register_->index >= first.index && discard_register_->index < first.index + count) {
+      return MakeInvalidArgument(
+          "the access to {0} arrays would use '_', which is one word; declare '.local name[{0}]'",
+          count);
+    }
     return absl::OkStatus();
   }
 
@@ -271,6 +278,8 @@ class Assembler {
   }
 
   SymbolTable symbols_;
+  // The register of `_`, once that has been used.
+  std::optional<Reference> discard_register_;
   // The index of the instruction that follows each label.
   std::map<std::string_view, size_t> labels_;
   std::vector<PendingInstruction> instructions_;
