@@ -101,6 +101,8 @@ void Client::Impl::CallChange(rpc::Method<RequestProto, proto::ChangeResult> met
 
 absl::StatusOr<std::unique_ptr<Client>> Client::Connect(ClientOptions options) {
   CAPSULE_RETURN_IF_ERROR(ValidateOptions(options));
+  options.timeout = std::min(options.timeout, client::kMaxClientDuration);
+  options.probe_interval = std::min(options.probe_interval, client::kMaxClientDuration);
   const absl::StatusOr<rpc::TlsContext> tls_context =
       rpc::CreateClientTlsContext({options.ca_certificate_pem, "", ""});
   if (!tls_context.ok()) {

@@ -10,6 +10,8 @@ namespace capsule::client {
 
 // ---- Control calls ----
 
+// A longer timeout or probe_interval counts as this, so that no deadline overflows.
+inline constexpr std::chrono::milliseconds kMaxClientDuration = std::chrono::days(100);
 // A paused or partitioned replica never answers. After this long the next one gets the call too.
 inline constexpr Duration kHedgeDelay = std::chrono::milliseconds(400);
 // A replica that answers other calls is only busy, and hedging would multiply its load.
@@ -126,6 +128,11 @@ inline constexpr Duration kMinSilenceDuration = std::chrono::milliseconds(50);
 
 // ---- Channel send ----
 
+// A channel asks for another sender ID after this long without a send. A switch may forget one
+// after twice as long, and would then refuse capsules that are sent only once.
+inline constexpr Duration kSenderIdIdleTimeout = std::chrono::seconds(30);
+// A sampled capsule without a reply keeps its entry for this long.
+inline constexpr Duration kOneWaySampleLifetime = std::chrono::milliseconds(250);
 // For Channel::Flush.
 inline constexpr Duration kMaxSenderIdWait = std::chrono::milliseconds(50);
 
