@@ -10,7 +10,8 @@ foreach(library IN LISTS public_libraries)
 endforeach()
 target_link_libraries(capsule_shared PRIVATE ${public_libraries}
                       PUBLIC absl::status absl::statusor Threads::Threads)
-target_link_options(capsule_shared PRIVATE LINKER:--exclude-libs,ALL)
+# Threads run its destructors when they exit, so dlclose must not unload it.
+target_link_options(capsule_shared PRIVATE LINKER:--exclude-libs,ALL LINKER:-z,nodelete)
 target_compile_features(capsule_shared PUBLIC cxx_std_20)
 set_target_properties(capsule_shared PROPERTIES
   OUTPUT_NAME capsule

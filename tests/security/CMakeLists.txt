@@ -1,1 +1,2 @@
 capsule_add_test(secrets_test SOURCES secrets_test.cc DEPENDS capsule_security)
+capsule_add_test(tls_fork_test SOURCES tls_fork_test.cc DEPENDS capsule_security)

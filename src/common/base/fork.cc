@@ -10,10 +10,18 @@
 namespace capsule {
 namespace {
 
-// Held for reading by each thread that holds a ForkSafeMutex, and for writing during a fork. A
-// thread takes it only before its first mutex, so nested ones keep one lock order.
+// Held for reading by each thread that holds a ForkSafeMutex or a ForkGuard, and for writing during
+// a fork. A thread takes it only before its first mutex, so nested ones keep one lock order.
 pthread_rwlock_t fork_lock = PTHREAD_RWLOCK_INITIALIZER;
 thread_local uint32_t held_mutex_count = 0;
+
+void BlockForks() {
+  if (held_mutex_count++ == 0) pthread_rwlock_rdlock(&fork_lock);
+}
+
+void UnblockForks() {
+  if (--held_mutex_count == 0) pthread_rwlock_unlock(&fork_lock);
+}
 
 }  // namespace
 
@@ -55,14 +63,18 @@ void LeakPointer(const void* pointer) {
   node->next = head.exchange(node);
 }
 
+ForkGuard::ForkGuard() { BlockForks(); }
+
+ForkGuard::~ForkGuard() { UnblockForks(); }
+
 void ForkSafeMutex::lock() {
-  if (held_mutex_count++ == 0) pthread_rwlock_rdlock(&fork_lock);
+  BlockForks();
   mutex_.lock();
 }
 
 void ForkSafeMutex::unlock() {
   mutex_.unlock();
-  if (--held_mutex_count == 0) pthread_rwlock_unlock(&fork_lock);
+  UnblockForks();
 }
 
 }  // namespace capsule

@@ -46,6 +46,16 @@ void LeakObject(std::unique_ptr<Object> object) {
   LeakPointer(object.release());
 }
 
+// While one exists, fork waits, so that a child inherits no lock that another library holds
+// meanwhile. Its thread must not wait for anything but locks.
+class ForkGuard {
+ public:
+  ForkGuard();
+  ForkGuard(const ForkGuard&) = delete;
+  ForkGuard& operator=(const ForkGuard&) = delete;
+  ~ForkGuard();
+};
+
 // A mutex that a child never inherits in the locked state, because fork waits until no thread holds
 // one. Its holder must not wait for anything but other locks.
 class ForkSafeMutex {

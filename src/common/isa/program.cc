@@ -26,7 +26,8 @@ std::optional<Symbol> FindSymbol(std::span<const Symbol> symbols, std::string_vi
 }
 
 Program::Program() {
-  static const Program kEmptyProgram = *Assemble("reply");
+  // Never destroyed, because the destructor of a static object may need it.
+  static const Program& kEmptyProgram = *new Program(*Assemble("reply"));
   *this = kEmptyProgram;
 }
 

@@ -5,8 +5,10 @@
 
 #include <atomic>
 #include <cstdint>
+#include <memory>
 #include <span>
 
+#include "base/file.h"
 #include "base/timing.h"
 #include "port/limits.h"
 
@@ -38,8 +40,8 @@ class KernelWatch {
     uint32_t epoll_id;
   };
 
-  static int GetEpollDescriptor();
-  static void CountEvents();
+  static std::shared_ptr<const FileDescriptor> GetThreadEpoll();
+  void CountEvents() const;
 
   static constinit inline thread_local ThreadState thread_state_{};
 
@@ -48,6 +50,8 @@ class KernelWatch {
   uint32_t epoll_id_ = 0;
   uint16_t start_count_ = 0;
   bool is_started_ = false;
+  // Of the last Start. Only watches own it, so no descriptor outlives the sockets.
+  std::shared_ptr<const FileDescriptor> epoll_;
 };
 
 }  // namespace capsule::port

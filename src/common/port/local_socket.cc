@@ -71,9 +71,10 @@ uint64_t GenerateSecret() {
 }
 
 bool IsLocalNameBound(uint64_t name) {
-  static const int kDescriptor = socket(AF_UNIX, SOCK_DGRAM | SOCK_CLOEXEC, 0);
+  if (name == 0) return false;
+  const FileDescriptor probe(socket(AF_UNIX, SOCK_DGRAM | SOCK_CLOEXEC, 0));
   SocketName socket_name({.name = name});
-  return name != 0 && connect(kDescriptor, socket_name.get(), socket_name.size) == 0;
+  return connect(probe.get(), socket_name.get(), socket_name.size) == 0;
 }
 
 LocalSocket LocalSocket::OpenSender() {

@@ -9,7 +9,7 @@
 namespace capsule::requests {
 
 std::string MakeRequestId(int64_t time_ms) {
-  thread_local std::random_device random("getentropy");
+  std::random_device random("getentropy");
   const uint32_t bits = random();
   return fmt::format("{:08x}-{:04x}-7{:03x}-{:04x}-{:04x}{:08x}", (time_ms >> 16) & 0xffffffff,
                      time_ms & 0xffff, bits >> 20, 0x8000 | (bits & 0x3fff), random() & 0xffff,

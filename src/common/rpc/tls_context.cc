@@ -2,12 +2,24 @@
 
 #include <array>
 
+#include "base/fork.h"
 #include "base/status.h"
 
 namespace capsule::rpc {
 namespace {
 
 constexpr std::array<uint8_t, 3> kAlpnProtocols = {2, 'h', '2'};
+
+// OpenSSL's exit handler would free its state under the threads of a client that is still open.
+// Only the first initialization can decline that handler, so this runs before `main`.
+[[gnu::constructor(101)]] void DisableOpenSslCleanup() {
+  OPENSSL_init_crypto(OPENSSL_INIT_NO_ATEXIT, nullptr);
+}
+
+void DestroyTlsContext(asio::ssl::context* context) {
+  const ForkGuard fork_guard;
+  delete context;
+}
 
 int SelectProtocol(SSL*, const uint8_t** selected, uint8_t* selected_length, const uint8_t* offered,
                    unsigned offered_length, void*) {
@@ -18,8 +30,9 @@ int SelectProtocol(SSL*, const uint8_t** selected, uint8_t* selected_length, con
 }
 
 absl::StatusOr<TlsContext> CreateTlsContext(const TlsIdentity& identity) {
+  const ForkGuard fork_guard;
   try {
-    auto context = std::make_shared<asio::ssl::context>(asio::ssl::context::tls);
+    TlsContext context(new asio::ssl::context(asio::ssl::context::tls), DestroyTlsContext);
     context->add_certificate_authority(asio::buffer(identity.ca_certificate));
     if (!identity.certificate.empty()) {
       context->use_certificate_chain(asio::buffer(identity.certificate));

@@ -5,6 +5,7 @@
 #include <array>
 
 #include "base/check.h"
+#include "base/fork.h"
 #include "base/status.h"
 
 namespace capsule {
@@ -17,9 +18,20 @@ absl::Status TakeTlsError() {
                    reason != nullptr ? reason : "closed by the peer");
 }
 
+SSL* CreateSession(SSL_CTX* context) {
+  const ForkGuard fork_guard;
+  return SSL_new(context);
+}
+
+void DestroySession(SSL* session) {
+  const ForkGuard fork_guard;
+  SSL_free(session);
+}
+
 }  // namespace
 
-TlsSession::TlsSession(SSL_CTX* context, Role role) : session_(SSL_new(context), SSL_free) {
+TlsSession::TlsSession(SSL_CTX* context, Role role)
+    : session_(CreateSession(context), DestroySession) {
   CAPSULE_CHECK(session_ != nullptr, "SSL_new: {}", GetMessage(TakeTlsError()));
   SSL_set_bio(get(), BIO_new(BIO_s_mem()), BIO_new(BIO_s_mem()));
   SSL_clear_mode(get(), SSL_MODE_ENABLE_PARTIAL_WRITE);
@@ -29,6 +41,7 @@ TlsSession::TlsSession(SSL_CTX* context, Role role) : session_(SSL_new(context),
 
 absl::Status TlsSession::Decrypt(std::string_view ciphertext,
                                  absl::FunctionRef<absl::Status(std::string_view)> consume) {
+  const ForkGuard fork_guard;
   SSL* session = session_.get();
   BIO_write(SSL_get_rbio(session), ciphertext.data(), static_cast<int>(ciphertext.size()));
   // SSL_get_error() would report another user's entry in this thread's error queue.
@@ -43,6 +56,7 @@ absl::Status TlsSession::Decrypt(std::string_view ciphertext,
 
 absl::Status TlsSession::Encrypt(std::string_view plaintext) {
   if (plaintext.empty()) return absl::OkStatus();
+  const ForkGuard fork_guard;
   const int result =
       SSL_write(session_.get(), plaintext.data(), static_cast<int>(plaintext.size()));
   return result > 0 ? absl::OkStatus() : TakeTlsError();

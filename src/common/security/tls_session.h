@@ -25,7 +25,8 @@ class TlsSession {
   bool IsEstablished() const { return SSL_is_init_finished(get()) == 1; }
 
   // Advances the handshake, and passes each decrypted record to `consume` until that returns an
-  // error. A client starts its handshake with an empty `ciphertext`.
+  // error. A client starts its handshake with an empty `ciphertext`. `consume` runs under a
+  // ForkGuard.
   absl::Status Decrypt(std::string_view ciphertext,
                        absl::FunctionRef<absl::Status(std::string_view)> consume);
   // Requires IsEstablished().

@@ -8,6 +8,7 @@
 #include <utility>
 #include <vector>
 
+#include "base/thread_instance.h"
 #include "base/timing.h"
 #include "client/capsule_slot.h"
 
@@ -58,7 +59,8 @@ class Batch {
 
   // A counting sort.
   [[gnu::noinline]] static void SortByBucket(std::span<Entry> entries) {
-    thread_local std::vector<Entry> unsorted;
+    struct UnsortedEntries : std::vector<Entry> {};
+    std::vector<Entry>& unsorted = ThreadInstance<UnsortedEntries>::GetObject();
     unsorted.assign(entries.begin(), entries.end());
     std::array<uint32_t, 1 << kBucketBits> positions{};
     std::array<uint8_t, (1 << kBucketBits) + 1> buckets;

@@ -1,6 +1,7 @@
 // The receive path of a Channel: datagrams, replies and completions.
 #include <algorithm>
 
+#include "base/thread_instance.h"
 #include "client/channel_impl.h"
 
 namespace capsule {
@@ -190,7 +191,7 @@ void Channel::Impl::PrefetchSlots(const wire::Datagram& datagram) {
 }
 
 void Channel::Impl::ReceiveReplies(TimePoint now) {
-  thread_local wire::ReceiveBuffer buffer;
+  wire::ReceiveBuffer& buffer = ThreadInstance<wire::ReceiveBuffer>::GetObject();
   for (uint32_t call_count = 0; call_count < kMaxReceiveCallCount; ++call_count) {
     const std::span<const wire::Datagram> datagrams = socket_->Receive(buffer, now);
     if (slots_.used_count() >= kMinPendingCountToPrefetch) {

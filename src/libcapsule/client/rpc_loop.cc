@@ -81,6 +81,9 @@ void RpcLoop::Run() {
   const auto calls = std::exchange(unfinished_calls_, {});
   lock.unlock();
   for (const CallPointer& call : calls) FinishCall(call, {MakeStoppedError()});
+  // The exit of the thread would take OpenSSL's locks without the guard.
+  const ForkGuard fork_guard;
+  OPENSSL_thread_stop();
 }
 
 void RpcLoop::RunAfter(Duration delay, std::function<void()> task) {

@@ -1,10 +1,11 @@
 // Collects datagrams for several switches and sends them with one system call.
 #pragma once
 
+#include <array>
 #include <span>
 #include <utility>
-#include <vector>
 
+#include "base/thread_instance.h"
 #include "wire/send_buffer.h"
 
 namespace capsule::client {
@@ -33,8 +34,7 @@ class StagedSend {
   static constexpr size_t kBufferCount = 16;
 
   static std::span<wire::SendBuffer> GetThreadBuffers() {
-    thread_local std::vector<wire::SendBuffer> buffers(kBufferCount);
-    return buffers;
+    return ThreadInstance<std::array<wire::SendBuffer, kBufferCount>>::GetObject();
   }
 
   [[gnu::noinline]] void Send() {
