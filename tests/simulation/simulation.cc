@@ -66,8 +66,12 @@ void RunClosingPhase(World& world, FaultInjector& faults, Workload& workload) {
 SimulationResult RunSimulation(uint64_t seed) {
   Random random(seed);
   const allocator::FleetShape shape = DrawShape(random, seed);
-  World world{random, TestFleet(shape), GetProfile(seed), IsUpgrade(seed),
-              seed >= kFirstExitReportSeed};
+  World world{random,
+              TestFleet(shape),
+              GetProfile(seed),
+              IsUpgrade(seed),
+              seed >= kFirstExitReportSeed,
+              seed >= kFirstRetrySeed};
   world.Log("seed {}: profile {}, {} cells of {} switches", seed, static_cast<int>(world.profile),
             shape.cell_count, shape.switches_per_cell);
   FaultInjector faults(world);

@@ -14,6 +14,8 @@ namespace capsule::simulation {
 inline constexpr uint64_t kFirstUpgradeSeed = 200;
 // With earlier seeds, every switch crash is silent.
 inline constexpr uint64_t kFirstExitReportSeed = 1000;
+// With earlier seeds, no change is cancelled, or repeated after its answer.
+inline constexpr uint64_t kFirstRetrySeed = 100'000;
 
 struct SimulationResult {
   // Empty when every promise held. The run stops at the first.

@@ -23,6 +23,8 @@ INSTANTIATE_TEST_SUITE_P(UpgradeSeeds, SimulationTest,
                          testing::Range<int>(kFirstUpgradeSeed, kFirstUpgradeSeed + 16, 4));
 INSTANTIATE_TEST_SUITE_P(ExitReportSeeds, SimulationTest,
                          testing::Range<int>(kFirstExitReportSeed, kFirstExitReportSeed + 8, 4));
+INSTANTIATE_TEST_SUITE_P(RetrySeeds, SimulationTest,
+                         testing::Range<int>(kFirstRetrySeed, kFirstRetrySeed + 12, 4));
 
 TEST(SimulationReplayTest, RetriesAGrowthInTheTickThatDeclaresItsSwitchDown) {
   EXPECT_THAT(RunSimulation(31131).violations, testing::IsEmpty());

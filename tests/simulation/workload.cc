@@ -52,6 +52,7 @@ void SetRequestId(proto::CellRequest& request, const std::string& id) {
 Workload::Workload(World& world)
     : world_(world),
       memory_(world),
+      retries_(world),
       // The larger bound fills the switches, which causes re-lays, neighbor moves and refusals.
       max_row_count_(!world.is_upgrade && world.random.DrawChance(0.5) ? 2000 : 120'000),
       request_probability_(world.random.DrawBetween(5, 60) / 1000.0) {}
@@ -103,15 +104,19 @@ proto::CellRequest Workload::DrawChange(const proto::Allocation& allocation) {
 }
 
 void Workload::Submit(proto::CellRequest request) {
-  SetRequestId(request, std::to_string(++request_count_));
+  const std::string request_id = std::to_string(++request_count_);
+  SetRequestId(request, request_id);
   if (const AllocationId id = GetAllocationId(request)) ++tenants_.at(id).pending_count;
   proto::CellRequest logged = request;
   logged.clear_tenant();
   world_.Log("request for {:x}: {}", GetAllocationId(request), logged.ShortDebugString());
-  calls_.push_back(world_.fleet.Submit(std::move(request)));
+  const bool has_retries = world_.has_retries && !request.has_change_switch();
+  calls_.push_back(has_retries ? retries_.Submit(std::move(request), request_id)
+                               : world_.fleet.Submit(std::move(request)));
 }
 
 void Workload::Step() {
+  retries_.Step();
   calls_.remove_if([&](const auto& call) {
     if (call->response) HandleResponse(*call);
     return call->response.has_value();
@@ -176,7 +181,7 @@ void Workload::SendCapsule() {
 bool Workload::WaitForResponses() {
   const auto is_idle = [&] {
     Step();
-    return calls_.empty();
+    return calls_.empty() && retries_.IsIdle();
   };
   if (world_.fleet.RunUntil(is_idle, kResponseTimeout)) return true;
   world_.ReportViolation("liveness: no response to {}", calls_.front()->request.ShortDebugString());

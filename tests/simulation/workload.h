@@ -6,6 +6,7 @@
 #include <map>
 
 #include "simulation/memory_checker.h"
+#include "simulation/retry_checker.h"
 
 namespace capsule::simulation {
 
@@ -48,6 +49,7 @@ class Workload {
 
   World& world_;
   MemoryChecker memory_;
+  RetryChecker retries_;
   const uint32_t max_row_count_;
   const double request_probability_;
   std::map<AllocationId, Tenant> tenants_;
