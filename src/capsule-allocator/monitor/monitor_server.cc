@@ -3,12 +3,8 @@
 #include <absl/strings/escaping.h>
 #include <absl/strings/numbers.h>
 #include <httplib.h>
-#include <openssl/pem.h>
-#include <spdlog/spdlog.h>
 
 #include <algorithm>
-#include <atomic>
-#include <thread>
 
 #include "allocator_limits/limits.h"
 #include "base/status.h"
@@ -16,6 +12,7 @@
 #include "capsule/limits.h"
 #include "monitor/dashboard_api.h"
 #include "monitor/dashboard_files.h"
+#include "monitor/http_listener.h"
 #include "monitor/metrics.h"
 #include "security/crypto.h"
 
@@ -26,7 +23,6 @@ using httplib::Request;
 using httplib::Response;
 using HandlerResponse = httplib::Server::HandlerResponse;
 
-constexpr size_t kThreadCount = 8;
 // One list of the whole fleet replaces the get calls for a switch's layouts when it has fewer than
 // this many allocations for each call that it saves.
 constexpr int64_t kListedAllocationsPerGet = 16;
@@ -44,28 +40,13 @@ bool HasLoopbackHost(const Request& request) {
   return host == "localhost" || (address.ok() && IsLoopback(address->ip));
 }
 
-std::unique_ptr<httplib::Server> CreateTlsServer(const TlsIdentity& tls) {
-  const auto read_pem = [](const std::string& text, auto read_function) {
-    const std::unique_ptr<BIO, decltype(&BIO_free)> input(
-        BIO_new_mem_buf(text.data(), static_cast<int>(text.size())), BIO_free);
-    return read_function(input.get(), nullptr, nullptr, nullptr);
-  };
-  const std::unique_ptr<X509, decltype(&X509_free)> certificate(
-      read_pem(tls.certificate, PEM_read_bio_X509), X509_free);
-  const std::unique_ptr<EVP_PKEY, decltype(&EVP_PKEY_free)> key(
-      read_pem(tls.private_key, PEM_read_bio_PrivateKey), EVP_PKEY_free);
-  return std::make_unique<httplib::SSLServer>(certificate.get(), key.get());
-}
-
 // httplib would compress a body that is set directly, at Brotli's slowest level.
 void SendUncompressed(Response& response, std::string body, const char* content_type) {
   const size_t byte_count = body.size();
   response.set_content_provider(
       byte_count, content_type,
       [body = std::move(body)](size_t offset, size_t length, httplib::DataSink& sink) {
-        // httplib passes the values of a Range header unchecked.
-        return offset <= body.size() && length <= body.size() - offset &&
-               sink.write(body.data() + offset, length);
+        return sink.write(body.data() + offset, length);
       });
 }
 
@@ -76,33 +57,15 @@ void SendText(Response& response, int status, const std::string& text) {
 
 class HttpMonitorServer final : public MonitorServer {
  public:
-  HttpMonitorServer(std::unique_ptr<httplib::Server> server, FleetSource source)
-      : server_(std::move(server)), source_(std::move(source)) {
-    server_->new_task_queue = [] { return new httplib::ThreadPool(kThreadCount); };
-    // An idle connection would occupy one of the threads.
-    server_->set_keep_alive_max_count(1);
+  explicit HttpMonitorServer(FleetSource source) : source_(std::move(source)) {
     server_->set_payload_max_length(0);
-    // The default adds SO_REUSEPORT, which would let two replicas share the address.
-    server_->set_socket_options([](int socket) {
-      const int enabled = 1;
-      setsockopt(socket, SOL_SOCKET, SO_REUSEADDR, &enabled, sizeof enabled);
-    });
     server_->set_default_headers({{"Content-Security-Policy", "default-src 'self'"},
                                   {"X-Content-Type-Options", "nosniff"},
                                   {"Cache-Control", "no-store"}});
     AddRoutes();
   }
 
-  ~HttpMonitorServer() override {
-    if (!thread_.joinable()) return;
-    is_stopping_ = true;
-    // stop() does nothing before the accept loop runs.
-    while (!server_->is_running() && !has_stopped_) std::this_thread::yield();
-    server_->stop();
-    thread_.join();
-  }
-
-  absl::Status Listen(Address address, const std::string& password) {
+  absl::Status Listen(Address address, const TlsIdentity& tls, const std::string& password) {
     server_->set_pre_routing_handler(
         [is_loopback = IsLoopback(address.ip),
          expected = "Basic " + absl::Base64Escape("monitor:" + password)](const Request& request,
@@ -123,27 +86,10 @@ class HttpMonitorServer final : public MonitorServer {
           }
           return HandlerResponse::Handled;
         });
-    if (!server_->is_valid() || !server_->bind_to_port(address.FormatIp(), address.port)) {
-      return MakeError(absl::StatusCode::kUnavailable, "cannot serve HTTP on {}: is it in use?",
-                       address.ToString());
-    }
-    thread_ = std::thread(&HttpMonitorServer::ServeUntilStopped, this, address);
-    return absl::OkStatus();
+    return listener_.Start(address, IsLoopback(address.ip) ? nullptr : &tls);
   }
 
  private:
-  // httplib closes the socket and returns after most errors of accept(), including transient ones.
-  void ServeUntilStopped(Address address) {
-    while (!server_->listen_after_bind() && !is_stopping_) {
-      spdlog::warn("accept() failed on {}; reopening the HTTP port", address.ToString());
-      do {
-        std::this_thread::sleep_for(kRebindInterval);
-      } while (!is_stopping_ && !server_->bind_to_port(address.FormatIp(), address.port));
-      if (is_stopping_) break;
-    }
-    has_stopped_ = true;
-  }
-
   void AddRoutes() {
     for (const DashboardFile& file : kDashboardFiles) {
       server_->Get(file.path, [&file](const Request&, Response& response) {
@@ -253,11 +199,9 @@ class HttpMonitorServer final : public MonitorServer {
     SendUncompressed(response, FormatJson(list), kJson);
   }
 
-  const std::unique_ptr<httplib::Server> server_;
   const FleetSource source_;
-  std::atomic<bool> is_stopping_ = false;
-  std::atomic<bool> has_stopped_ = false;
-  std::thread thread_;
+  HttpListener listener_;
+  httplib::Server* const server_ = &listener_.router();
 };
 
 }  // namespace
@@ -270,10 +214,8 @@ absl::StatusOr<std::unique_ptr<MonitorServer>> MonitorServer::Start(Address addr
                                                                     const TlsIdentity& tls,
                                                                     const std::string& password,
                                                                     FleetSource source) {
-  auto server = std::make_unique<HttpMonitorServer>(
-      IsLoopback(address.ip) ? std::make_unique<httplib::Server>() : CreateTlsServer(tls),
-      std::move(source));
-  CAPSULE_RETURN_IF_ERROR(server->Listen(address, password));
+  auto server = std::make_unique<HttpMonitorServer>(std::move(source));
+  CAPSULE_RETURN_IF_ERROR(server->Listen(address, tls, password));
   return server;
 }
 
