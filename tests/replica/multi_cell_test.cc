@@ -115,9 +115,9 @@ TEST_F(MultiCellTest, DeletesAnAllocationThatIsGrantedAfterItsTenantWasDeleted) 
                                   .cells.at(GetCell(info->switch_id))
                                   .queued_request_count > 0;
     })));
-    ASSERT_OK_AND_ASSIGN(const Allocation orphan, queued.get());
-    EXPECT_TRUE(WaitUntil(
-        [&] { return absl::IsNotFound(client().GetAllocation(orphan.GetId()).status()); }));
+    EXPECT_THAT(queued.get(), HasCode(StatusCode::kUnknown));
+    EXPECT_TRUE(
+        WaitUntil([&] { return client().ListAllocations().value().size() == ids.size() - 1; }));
     ASSERT_TRUE(WaitUntil([&] { return client().CreateAllocation(MakeWholeSwitchSpec()).ok(); }));
   }
   EXPECT_EQ(client().ListAllocations().value().size(), ids.size());

@@ -3,7 +3,8 @@ capsule_add_library(capsule_allocator
           cell.cc cell_state.cc change_handler.cc context.cc election.cc encoded_layout.cc
           importer.cc leader.cc ledger.cc ledger_format.cc
           lifecycle.cc
-          maintenance.cc move_coordinator.cc move_protocol.cc placer.cc publisher.cc
+          maintenance.cc move_coordinator.cc move_protocol.cc placer.cc policy_barrier.cc policy_table.cc
+          publisher.cc
           queries.cc records.cc relocator.cc request_log.cc resize_merger.cc result_store.cc
           report_barrier.cc rollback_detector.cc scheduler.cc switch_filler.cc switch_monitor.cc
           switch_session.cc traffic.cc usage_meter.cc validation.cc verifier.cc witness_manager.cc

@@ -38,6 +38,7 @@ CellState::CellState(Context& context, Ledger& ledger, Publisher& publisher)
 
 void CellState::Load(LedgerSnapshot& snapshot) {
   cell_ = snapshot.cell;
+  policies_.Load(snapshot);
   for (proto::SwitchRecord& record : snapshot.switches) {
     const SwitchId switch_id = record.spec().id();
     publisher_.ApplySwitch(switch_id, &record);
@@ -49,7 +50,6 @@ void CellState::Load(LedgerSnapshot& snapshot) {
     const auto record = std::make_shared<const Record>(std::move(loaded));
     CheckRecord(*record);
     allocations_.Replace(record->id(), record);
-    if (IsOwned(*record)) ObservePolicy(record->tenant(), record->tenant_revision());
     RecordChange(*record);
     GrantBlocks(*record);
     publisher_.ApplyAllocation(nullptr, record.get());
@@ -106,6 +106,7 @@ void CellState::ReplaceSwitch(SwitchId switch_id, std::optional<proto::SwitchRec
 
 void CellState::StoreRevision(Record record, Mutation mutation) {
   CheckRecord(record);
+  ApplyNewestPolicy(record);
   const AllocationId id = record.id();
   ReplaceAllocation(id, std::make_shared<const Record>(std::move(record)), std::move(mutation));
 }
@@ -135,7 +136,7 @@ void CellState::ReplaceAllocation(AllocationId id, const RecordPointer& record, 
     allocation_traffic_.erase(id);
     const uint32_t tenant_id = previous->tenant().id();
     changed_tenant_ids_.push_back(tenant_id);
-    if (allocations_.GetTenantUsage(tenant_id).ids.empty()) policies_.erase(tenant_id);
+    if (allocations_.GetTenantUsage(tenant_id).ids.empty()) policies_.Forget(tenant_id);
   }
   Wake(id);
   ++uncommitted_counts_[id];
@@ -223,8 +224,13 @@ AllocationId CellState::IssueAllocationId() {
     StoreCell(std::move(cell));
     reserved_number_count_ = kAllocationNumberBatchSize;
   }
+  --reserved_number_count_;
+  return GetLastAllocationId();
+}
+
+AllocationId CellState::GetLastAllocationId() const {
   return AllocationId{context_.options.cell} << kAllocationNumberBits |
-         (cell_.last_allocation_number() - --reserved_number_count_);
+         (cell_.last_allocation_number() - reserved_number_count_);
 }
 
 uint64_t CellState::IssueGeneration() {
@@ -273,18 +279,6 @@ void CellState::UpdateAdmission(SwitchId switch_id) {
   }
 }
 
-void CellState::ObservePolicy(const proto::Tenant& tenant, uint64_t revision) {
-  const auto [policy, is_new] = policies_.try_emplace(tenant.id());
-  if (is_new || revision > policy->second.revision) policy->second = {tenant, revision};
-}
-
-void CellState::ApplyNewestPolicy(Record& record) const {
-  const auto policy = policies_.find(record.tenant().id());
-  if (policy == policies_.end() || policy->second.revision <= record.tenant_revision()) return;
-  *record.mutable_tenant() = policy->second.tenant;
-  record.set_tenant_revision(policy->second.revision);
-}
-
 void CellState::RecordTraffic(const proto::Report& report) {
   const SwitchId switch_id = report.switch_id();
   const uint64_t generation = switches_.at(switch_id).generation();
@@ -297,7 +291,7 @@ void CellState::RecordTraffic(const proto::Report& report) {
     auto& [primary_generation, is_moving, traffic] = entry->second;
     if (primary_generation != generation) continue;
     const std::pair previous_load(traffic.packets_per_s, traffic.core_share);
-    traffic.AddSample(context_.now, generation, sample.counters(), sample.core_share());
+    traffic.AddAllocationSample(context_.now, generation, sample);
     if (!is_moving && std::pair(traffic.packets_per_s, traffic.core_share) != previous_load) {
       memory_.SetLoad(switch_id, entry->first, traffic.packets_per_s.value_or(0),
                       traffic.core_share.value_or(0));

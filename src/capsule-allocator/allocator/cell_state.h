@@ -12,6 +12,7 @@
 #include "allocator/allocation_index.h"
 #include "allocator/ledger.h"
 #include "allocator/ledger_format.h"
+#include "allocator/policy_table.h"
 #include "allocator/publisher.h"
 #include "allocator/traffic.h"
 #include "placement/cell_memory.h"
@@ -29,7 +30,8 @@ class CellState {
   void StoreCell(proto::CellRecord record, Mutation mutation = {});
   void StoreSwitch(proto::SwitchRecord record, Mutation mutation = {});
   void EraseSwitch(SwitchId switch_id, Mutation mutation = {});
-  // Stores the record with the revision that it has. Aborts if it breaks an invariant.
+  // Stores the record with the revision that it has, and with its tenant's newest policy. Aborts if
+  // it breaks an invariant.
   void StoreRevision(Record record, Mutation mutation = {});
   // Stores the record with GetNextRevision(record).
   void StoreAllocation(Record record, Mutation mutation = {});
@@ -73,6 +75,7 @@ class CellState {
   // These two commit the raised counter ahead of the record that uses it.
   AllocationId IssueAllocationId();
   uint64_t IssueGeneration();
+  AllocationId GetLastAllocationId() const;
 
   // As of the switch's last heartbeat or report.
   bool HoldsLease(SwitchId switch_id);
@@ -93,9 +96,8 @@ class CellState {
   // Rises whenever a request that did not fit may fit now.
   uint64_t release_count() const { return release_count_; }
 
-  // Remembers `tenant` if it is the newest policy seen, and copies the newest into `record`.
-  void ObservePolicy(const proto::Tenant& tenant, uint64_t revision);
-  void ApplyNewestPolicy(Record& record) const;
+  PolicyTable& policies() { return policies_; }
+  void ApplyNewestPolicy(Record& record) const { policies_.ApplyNewest(record); }
 
   void RecordTraffic(const proto::Report& report);
   const Traffic& GetAllocationTraffic(AllocationId id) const;
@@ -113,11 +115,6 @@ class CellState {
   std::optional<AllocationId> TakeWokenId();
 
  private:
-  struct Policy {
-    proto::Tenant tenant;
-    uint64_t revision = 0;
-  };
-
   struct AllocationTraffic {
     // From the record, so that a report need not read it.
     uint64_t primary_generation = 0;
@@ -154,8 +151,8 @@ class CellState {
   uint64_t release_count_ = 0;
   AllocationIdSet woken_ids_;
   std::vector<uint32_t> changed_tenant_ids_;
+  PolicyTable policies_{context_, ledger_};
   // The hash maps are never iterated.
-  absl::flat_hash_map<uint32_t, Policy> policies_;
   absl::flat_hash_map<AllocationId, AllocationTraffic> allocation_traffic_;
   absl::flat_hash_map<SwitchId, Traffic> switch_traffic_;
 };

@@ -46,6 +46,7 @@ AttemptResult ChangeHandler::Attempt(PendingChange& change) {
     record = *current;
     state_.ApplyNewestPolicy(record);
   }
+  CAPSULE_RETURN_IF_ERROR(state_.policies().AuthorizeChange(request));
   proto::Operation& operation = *record.mutable_operation() = MakeOperation(change.identity);
   if (change.moved_neighbor_count > 0) {
     operation.mutable_result()->set_moved_neighbor_count(change.moved_neighbor_count);
@@ -95,6 +96,7 @@ absl::StatusOr<Tables> ChangeHandler::CheckResize(const Request& request,
 
 bool ChangeHandler::CanResizeInPlace(const PendingChange& change) const {
   if (!change.request.has_resize() || LeavesCell(change.request)) return false;
+  if (!state_.policies().AuthorizeChange(change.request).ok()) return false;
   const auto current = FindAllocation(state_, change.request, change.identity.allocation_id);
   if (!current.ok() || !IsOwned(**current) || IsBusy(**current) || !(*current)->has_primary())
     return false;

@@ -61,6 +61,7 @@ void Leader::Tick() {
   ProbeSwitches();
   requests_.Tick();
   barrier_.Tick();
+  policy_barrier_.Tick();
   verifier_.Tick();
   // The Scheduler and the Relocator must not see an allocation whose switch was just declared down.
   RunWorkList();
@@ -238,6 +239,10 @@ std::optional<proto::CellResponse> Leader::Dispatch(RequestHandle handle, Reques
         absl::UnavailableError("the new leader is waiting for its switches; retry"));
   }
   if (request.has_list()) return ListAllocations(state_, request, ledger_.head().sequence());
+  if (request.authorizes_memory_command()) {
+    const absl::Status status = state_.policies().AuthorizeChange(request);
+    if (!status.ok()) return MakeResponse(status);
+  }
   if (request.has_memory_change()) return AuthorizeMemoryChange(state_, requests_, request);
   if (request.has_get()) return GetAllocation(state_, request);
   if (request.has_status()) return DescribeCell();
@@ -257,9 +262,9 @@ std::optional<proto::CellResponse> Leader::Dispatch(RequestHandle handle, Reques
     });
     return std::nullopt;
   }
-  if (request.has_tenant()) state_.ObservePolicy(request.tenant(), request.tenant_revision());
+  if (request.has_tenant()) state_.policies().Observe(request);
   if (request.has_apply_tenant()) {
-    ApplyTenantPolicy(handle, request.tenant().id());
+    ApplyTenantPolicy(handle, request);
     return std::nullopt;
   }
   absl::StatusOr<RequestIdentity> identity = IdentifyRequest(request);
@@ -271,21 +276,19 @@ std::optional<proto::CellResponse> Leader::Dispatch(RequestHandle handle, Reques
   return std::nullopt;
 }
 
-void Leader::ApplyTenantPolicy(RequestHandle handle, uint32_t tenant_id) {
-  maintenance_.ApplyTenantPolicy(tenant_id);
-  std::set<SwitchId> switch_ids;
-  for (const AllocationId id : state_.allocations().GetTenantUsage(tenant_id).ids) {
-    const RecordPointer record = state_.allocations().Find(id);
-    for (const proto::Residency* residency : ListResidencies(*record)) {
-      switch_ids.insert(residency->host().switch_id());
-    }
+void Leader::ApplyTenantPolicy(RequestHandle handle, const Request& request) {
+  const uint32_t tenant_id = request.tenant().id();
+  if (request.apply_tenant().is_deleted()) {
+    state_.policies().Erase(tenant_id);
+    return ledger_.RespondAfterCommit(handle, {});
   }
-  proto::CellResponse response;
-  response.set_tenant_words(state_.allocations().GetTenantUsage(tenant_id).CountQuotaWords());
-  ledger_.RunAfterCommit([this, handle, response, switch_ids = std::move(switch_ids)] {
-    barrier_.RunAfterConfirmations(
-        switch_ids, [this, handle, response] { context_.Respond(handle, response); });
-  });
+  state_.policies().Store(tenant_id);
+  maintenance_.ApplyTenantPolicy(tenant_id);
+  // A halted cell sends nothing, and its recovery clears the switches.
+  if (request.apply_tenant().skips_confirmations() || state_.IsHalted()) {
+    return ledger_.RespondAfterCommit(handle, {});
+  }
+  policy_barrier_.RespondAfterConfirmations(handle, tenant_id);
 }
 
 void Leader::StartChange(RequestIdentity identity, Request request) {

@@ -9,6 +9,7 @@
 #include "allocator/importer.h"
 #include "allocator/maintenance.h"
 #include "allocator/move_coordinator.h"
+#include "allocator/policy_barrier.h"
 #include "allocator/scheduler.h"
 #include "allocator/switch_filler.h"
 #include "allocator/usage_meter.h"
@@ -56,7 +57,7 @@ class Leader {
   void AdvanceAllocation(AllocationId id);
   // Absent for a request that is answered later.
   std::optional<proto::CellResponse> Dispatch(RequestHandle handle, proto::CellRequest request);
-  void ApplyTenantPolicy(RequestHandle handle, uint32_t tenant_id);
+  void ApplyTenantPolicy(RequestHandle handle, const proto::CellRequest& request);
   void StartChange(RequestIdentity identity, proto::CellRequest request);
   absl::Status DescribeHalt() const;
   proto::CellResponse DescribeCell();
@@ -79,6 +80,7 @@ class Leader {
   UsageMeter usage_;
   Administration administration_;
   Verifier verifier_;
+  PolicyBarrier policy_barrier_{context_, ledger_, publisher_, state_};
   // 0: no read in flight.
   uint64_t load_call_id_ = 0;
   bool is_ready_ = false;

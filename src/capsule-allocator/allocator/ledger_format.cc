@@ -11,6 +11,7 @@ constexpr std::string_view kSwitchPrefix = "switches/";
 constexpr std::string_view kAllocationPrefix = "allocations/";
 constexpr std::string_view kResultPrefix = "results/";
 constexpr std::string_view kUsagePrefix = "usage/";
+constexpr std::string_view kPolicyPrefix = "policies/";
 
 // Null for a result page, and for a key that this format does not define.
 google::protobuf::MessageLite* AddRecord(LedgerSnapshot& snapshot, std::string_view name) {
@@ -19,6 +20,7 @@ google::protobuf::MessageLite* AddRecord(LedgerSnapshot& snapshot, std::string_v
   if (name.starts_with(kSwitchPrefix)) return &snapshot.switches.emplace_back();
   if (name.starts_with(kAllocationPrefix)) return &snapshot.allocations.emplace_back();
   if (name.starts_with(kUsagePrefix)) return &snapshot.usage_pages.emplace_back();
+  if (name.starts_with(kPolicyPrefix)) return &snapshot.policies.emplace_back();
   return nullptr;
 }
 
@@ -40,6 +42,10 @@ std::string GetAllocationKey(uint32_t cell, AllocationId allocation_id) {
 
 std::string GetResultPageKey(uint32_t cell, uint64_t page_number) {
   return fmt::format("{}{}{:016x}", GetCellPrefix(cell), kResultPrefix, page_number);
+}
+
+std::string GetPolicyKey(uint32_t cell, uint32_t tenant_id) {
+  return fmt::format("{}{}{}", GetCellPrefix(cell), kPolicyPrefix, tenant_id);
 }
 
 std::string GetUsagePageKey(uint32_t cell, uint32_t page_number) {

@@ -20,6 +20,7 @@ std::string GetCellRecordKey(uint32_t cell);
 std::string GetSwitchKey(uint32_t cell, SwitchId switch_id);
 std::string GetAllocationKey(uint32_t cell, AllocationId allocation_id);
 std::string GetResultPageKey(uint32_t cell, uint64_t page_number);
+std::string GetPolicyKey(uint32_t cell, uint32_t tenant_id);
 std::string GetUsagePageKey(uint32_t cell, uint32_t page_number);
 
 // DATA_LOSS for a damaged value, FAILED_PRECONDITION for an unknown format version.
@@ -34,6 +35,7 @@ struct LedgerSnapshot {
   // Serialized ResultPage messages, in ascending order.
   std::vector<std::string> result_pages;
   std::vector<proto::UsagePage> usage_pages;
+  std::vector<proto::TenantPolicy> policies;
 };
 
 // Decodes the result of a read of GetCellPrefix(cell), which is in key order.

@@ -25,7 +25,7 @@ void Maintenance::DeleteExpiredAllocations(SwitchId switch_id) {
     const RecordPointer record = state_.allocations().Find(id);
     const uint32_t ttl_s = record->spec().ttl_s();
     if (IsBusy(*record) || record->tenant().suspended() ||
-        context_.now - state_.GetAllocationTraffic(id).activity_time < seconds(ttl_s)) {
+        !state_.GetAllocationTraffic(id).IsIdleFor(context_.now, seconds(ttl_s))) {
       continue;
     }
     context_.RecordEvent("allocation_expired", "allocation {:016x} was idle for {} s", id, ttl_s);
@@ -39,12 +39,7 @@ void Maintenance::ApplyTenantPolicy(uint32_t tenant_id) {
   const AllocationIdSet ids = state_.allocations().GetTenantUsage(tenant_id).ids;
   for (const AllocationId id : ids) {
     const RecordPointer record = state_.allocations().Find(id);
-    if (!IsVisible(*record)) continue;
-    Record next = *record;
-    state_.ApplyNewestPolicy(next);
-    if (next.tenant().SerializeAsString() != record->tenant().SerializeAsString()) {
-      state_.StoreAllocation(std::move(next));
-    }
+    if (state_.policies().IsOutdated(*record)) state_.StoreAllocation(*record);
   }
 }
 

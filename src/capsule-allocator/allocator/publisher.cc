@@ -48,7 +48,14 @@ void Publisher::ApplyAllocation(const Record* before, const Record* after) {
       session->SetPlacement(after->id(), EncodePlacement(*after, *residency), sequence);
     }
   }
-  if (after == nullptr || !IsOwned(*after)) return;
+  if (after == nullptr) return;
+  if (!IsOwned(*after)) {
+    // A new leader repeats it, because the last may have committed the export and never said so.
+    if (after->ownership() == Record::OWNERSHIP_EXPORTED && after->has_move()) {
+      batch_.add_exported_allocation_ids(after->id());
+    }
+    return;
+  }
   // The last leader may have committed a loss or a deletion and never announced it. Watchers list
   // again when the term rises, but they should not wait for that to learn of those.
   const bool is_loading = batch_.base_sequence() == 0;

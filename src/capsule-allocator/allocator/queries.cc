@@ -18,6 +18,18 @@ proto::SwitchCondition ClassifySwitch(const proto::SwitchStatus& status, bool is
                                                : proto::SWITCH_CONDITION_DRAIN_BLOCKED;
 }
 
+// `record` is not owned. See CellResponse.exported_allocation.
+void DescribeMoveBetweenCells(const Record& record, proto::CellResponse& response) {
+  if (record.ownership() == Record::OWNERSHIP_IMPORTING) {
+    response.set_importing_version(record.move().version());
+  } else if (record.has_move()) {
+    proto::Allocation& allocation = *response.mutable_exported_allocation();
+    allocation = DescribeAllocation(record);
+    allocation.set_switch_id(record.move().peer().switch_id());
+    allocation.set_switch_address(record.move().peer().data_address());
+  }
+}
+
 }  // namespace
 
 proto::Allocation DescribeInFull(CellState& state, const Record& record, bool include_layout) {
@@ -55,8 +67,15 @@ proto::CellResponse GetAllocation(CellState& state, const proto::CellRequest& re
   const auto found = FindAllocation(state, request, request.get().allocation_id());
   if (!found.ok()) return MakeResponse(found.status());
   const Record& record = **found;
-  if (!IsOwned(record)) return MakeForwardingResponse(record);
+  if (!IsOwned(record)) {
+    proto::CellResponse response = MakeForwardingResponse(record);
+    if (request.accepts_exported()) DescribeMoveBetweenCells(record, response);
+    return response;
+  }
   proto::CellResponse response;
+  if (request.authorizes_memory_command() && !request.is_operator()) {
+    response.set_tenant_revision(state.policies().GetNewestRevision(request));
+  }
   *response.mutable_allocation() = DescribeInFull(state, record, request.get().include_layout());
   if (record.has_primary()) *response.mutable_peer() = record.primary().host();
   return response;
@@ -100,6 +119,7 @@ proto::CellResponse ListAllocations(CellState& state, const proto::CellRequest& 
       request.is_operator() && !request.has_tenant() ? index.ids() : usage.ids;
   proto::CellResponse response;
   response.set_sequence(sequence);
+  response.set_last_allocation_id(state.GetLastAllocationId());
   response.set_tenant_words(usage.CountQuotaWords());
   proto::AllocationList& list = *response.mutable_allocations();
   size_t record_count = 0;

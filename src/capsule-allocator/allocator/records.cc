@@ -228,6 +228,7 @@ std::string EncodePlacement(const Record& record, const proto::Residency& reside
   proto::Placement placement;
   placement.set_allocation_id(record.id());
   placement.set_tenant_id(record.tenant().id());
+  placement.set_tenant_revision(record.tenant_revision());
   placement.set_epoch(record.epoch());
   placement.set_version(residency.version());
   *placement.mutable_access() = MakeAccess(record);

@@ -14,18 +14,6 @@ void ReportBarrier::RunAfterReport(std::function<void()> callback) {
   if (!is_requested) RequestReports(sequence, 1);
 }
 
-void ReportBarrier::RunAfterConfirmations(const std::set<SwitchId>& switch_ids,
-                                          std::function<void()> callback) {
-  ConfirmationWaiter& waiter = confirmation_waiters_.emplace_back();
-  waiter.callback = std::move(callback);
-  for (const SwitchId switch_id : switch_ids) {
-    if (const SwitchSession* session = FindWorkingSession(switch_id)) {
-      waiter.sequences[switch_id] = session->last_change_sequence();
-    }
-  }
-  CheckConfirmations();
-}
-
 void ReportBarrier::HandleReport(const proto::Report& report) {
   if (report.term() != ledger_.head().term()) return;
   reported_sequence_ = std::max(reported_sequence_, report.sequence());
@@ -33,7 +21,6 @@ void ReportBarrier::HandleReport(const proto::Report& report) {
 }
 
 void ReportBarrier::Tick() {
-  CheckConfirmations();
   const uint64_t sequence = std::exchange(previous_tick_sequence_, ledger_.head().sequence());
   if (!waiters_.empty() && waiters_.front().sequence <= sequence)
     RequestReports(sequence, SIZE_MAX);
@@ -43,17 +30,6 @@ SwitchSession* ReportBarrier::FindWorkingSession(SwitchId switch_id) const {
   SwitchSession* session = publisher_.FindSession(switch_id);
   if (session == nullptr || session->IsStalled() || state_.IsHalted()) return nullptr;
   return monitor_.IsResponsive(switch_id) ? session : nullptr;
-}
-
-void ReportBarrier::CheckConfirmations() {
-  confirmation_waiters_.remove_if([this](ConfirmationWaiter& waiter) {
-    std::erase_if(waiter.sequences, [this](const auto& entry) {
-      const SwitchSession* session = FindWorkingSession(entry.first);
-      return session == nullptr || session->confirmed_sequence() >= entry.second;
-    });
-    if (waiter.sequences.empty()) waiter.callback();
-    return waiter.sequences.empty();
-  });
 }
 
 void ReportBarrier::RequestReports(uint64_t sequence, size_t max_switch_count) {

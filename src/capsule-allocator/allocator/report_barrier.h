@@ -1,15 +1,11 @@
 // Holds the answer to a change until some switch has reported the change's sequence.
 //
 // The RollbackDetector notices a lost write only if a switch remembers it. Most changes are
-// answered after their own switch has reported. This class serves those that need no switch, and
-// tenant updates, which need several.
+// answered after their own switch has reported. This class serves those that need no switch.
 #pragma once
 
 #include <deque>
 #include <functional>
-#include <list>
-#include <map>
-#include <set>
 
 #include "allocator/switch_monitor.h"
 
@@ -24,9 +20,6 @@ class ReportBarrier {
   // Runs `callback` once a switch has reported the sequence that is committed now, or once no
   // switch answers.
   void RunAfterReport(std::function<void()> callback);
-  // Runs `callback` once each of `switch_ids` has confirmed its committed state or stopped
-  // answering.
-  void RunAfterConfirmations(const std::set<SwitchId>& switch_ids, std::function<void()> callback);
 
   void HandleReport(const proto::Report& report);
   // Asks every switch for a sequence that has been awaited since the previous tick.
@@ -38,15 +31,8 @@ class ReportBarrier {
     std::function<void()> callback;
   };
 
-  struct ConfirmationWaiter {
-    // The sequence that each switch has yet to confirm.
-    std::map<SwitchId, uint64_t> sequences;
-    std::function<void()> callback;
-  };
-
   // Null unless the switch can be expected to answer a Configure.
   SwitchSession* FindWorkingSession(SwitchId switch_id) const;
-  void CheckConfirmations();
   // Sends `sequence` to up to `max_switch_count` switches. Without any, it runs the callbacks.
   void RequestReports(uint64_t sequence, size_t max_switch_count);
   void RunCallbacks(uint64_t max_sequence);
@@ -57,7 +43,6 @@ class ReportBarrier {
   const SwitchMonitor& monitor_;
   // In ascending order of sequence.
   std::deque<Waiter> waiters_;
-  std::list<ConfirmationWaiter> confirmation_waiters_;
   uint64_t reported_sequence_ = 0;
   uint64_t previous_tick_sequence_ = 0;
   // Spreads the requests over the switches.

@@ -129,6 +129,11 @@ const proto::PlacementStatus* SwitchSession::FindStatus(AllocationId id) const {
   return status == progress_.statuses.end() ? &kUnlisted : &status->second;
 }
 
+bool SwitchSession::IsAccessPending(AllocationId id) const {
+  const auto status = progress_.statuses.find(id);
+  return status != progress_.statuses.end() && status->second.is_access_pending();
+}
+
 bool SwitchSession::HasConfirmedMembership() const {
   return progress_.confirmed_sequence != 0 && progress_.confirmed_sequence >= membership_sequence_;
 }

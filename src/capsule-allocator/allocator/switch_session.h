@@ -42,6 +42,8 @@ class SwitchSession {
   // Null until the switch has confirmed the allocation's last change. An allocation that the switch
   // does not list, installed or removed, is PHASE_SERVING with version 0.
   const proto::PlacementStatus* FindStatus(AllocationId id) const;
+  // As of the last report. See PlacementStatus.
+  bool IsAccessPending(AllocationId id) const;
 
   bool HasConfirmedMembership() const;
   // The switch answers probes, but has confirmed nothing for a while. Its stream may be broken.

@@ -1,6 +1,7 @@
 #include "allocator/traffic.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "allocator_limits/limits.h"
 
@@ -13,10 +14,6 @@ constexpr double kSmoothingS = 2;
 constexpr double kMinSampleIntervalS = 0.1;
 // A value that decays below this becomes 0, and then no longer changes.
 constexpr double kIdleValue = 0.01;
-
-uint64_t CountCapsules(const proto::TrafficCounters& counters) {
-  return counters.executed() + counters.faulted() + counters.throttled() + counters.deferred();
-}
 
 double SmoothValue(std::optional<double> previous_value, double value, double interval_s) {
   const double previous = previous_value.value_or(value);
@@ -40,7 +37,6 @@ void Traffic::AddSample(TimePoint now, uint64_t sample_generation,
   const bool is_comparable = sample_generation == generation &&
                              sample.executed() >= counters.executed() &&
                              sample.throttled() >= counters.throttled();
-  if (!is_comparable || CountCapsules(sample) != CountCapsules(counters)) activity_time = now;
   const double interval_s = std::chrono::duration<double>(now - sample_time).count();
   if (is_comparable && interval_s >= kMinSampleIntervalS) {
     const auto executed_count = static_cast<double>(sample.executed() - counters.executed());
@@ -52,6 +48,16 @@ void Traffic::AddSample(TimePoint now, uint64_t sample_generation,
   counters = sample;
   sample_time = now;
   generation = sample_generation;
+}
+
+void Traffic::AddAllocationSample(TimePoint now, uint64_t sample_generation,
+                                  const proto::AllocationTraffic& sample) {
+  const Duration previous_idle_time =
+      std::exchange(idle_time, std::chrono::milliseconds(sample.idle_ms()));
+  const Duration switch_interval = idle_time - previous_idle_time;
+  is_idle_time_current =
+      std::chrono::abs(now - sample_time - switch_interval) < switch_interval / 4;
+  AddSample(now, sample_generation, sample.counters(), sample.core_share());
 }
 
 void Traffic::AddSwitchSample(TimePoint now, uint64_t sample_generation,

@@ -28,15 +28,26 @@ struct Traffic {
   // Of the last sample intervals, newest first.
   std::array<double, 3> recent_rates{};
   std::array<double, 3> recent_core_shares{};
-  // No earlier than the last capsule, or the last change of the allocation.
+  // Of the last change of the allocation.
   TimePoint activity_time;
+  // AllocationTraffic.idle_ms of the last sample.
+  Duration idle_time{};
+  // The last two samples arrived as far apart as they were taken, so the last was not held up.
+  bool is_idle_time_current = false;
   // Of the last sample. Counters of different generations cannot be compared.
   TimePoint sample_time;
   uint64_t generation = 0;
 
   void AddSample(TimePoint now, uint64_t sample_generation, const proto::TrafficCounters& sample,
                  double sample_core_share);
+  void AddAllocationSample(TimePoint now, uint64_t sample_generation,
+                           const proto::AllocationTraffic& sample);
   void AddSwitchSample(TimePoint now, uint64_t sample_generation, const proto::Report& report);
+  // False unless a sample that has arrived at `now` proves it.
+  bool IsIdleFor(TimePoint now, Duration duration) const {
+    return sample_time == now && is_idle_time_current && idle_time >= duration &&
+           now - activity_time >= duration;
+  }
   // A burst that is shorter than two sample intervals does not raise it to its own rate.
   double GetSustainedRate() const { return std::ranges::min(recent_rates); }
 };

@@ -79,7 +79,9 @@ AllocationMirror::Subscription::~Subscription() {
 void AllocationMirror::Subscription::AddChange(
     const std::shared_ptr<const MirroredAllocation>& allocation, size_t max_count) {
   const bool is_in_later_page = listed_id_ && allocation->id > *listed_id_;
-  if (is_in_later_page || has_overflowed_ || !Covers(*allocation)) return;
+  if (is_in_later_page || has_overflowed_) return;
+  // A tenant's filter runs in TakeChanges, where the tenant is charged for it.
+  if (topic_ == kAllTenants && !Covers(*allocation)) return;
   changes_[allocation->id] = allocation;
   if (changes_.size() > max_count) {
     changes_.clear();
@@ -113,7 +115,11 @@ absl::StatusOr<WatchUpdate> AllocationMirror::Subscription::TakeChanges() {
        byte_count < kMaxUpdateBytes;
        changes_.erase(change++)) {
     byte_count += change->second->bytes.size();
-    update.allocations.push_back(std::move(change->second));
+    if (Covers(*change->second)) {
+      update.allocations.push_back(std::move(change->second));
+    } else {
+      update.filtered_byte_count += change->second->bytes.size();
+    }
   }
   update.has_more = !changes_.empty();
   return update;
@@ -125,11 +131,14 @@ absl::StatusOr<WatchUpdate> AllocationMirror::Subscription::TakeFirstListPage() 
   size_t byte_count = 0;
   if (const auto ids = mirror_.live_ids_.find(topic_); ids != mirror_.live_ids_.end()) {
     for (auto id = ids->second.upper_bound(*listed_id_); id != ids->second.end(); ++id) {
-      update.has_more = is_paged_ && byte_count >= kMaxUpdateBytes;
+      update.has_more = is_paged_ && byte_count + update.filtered_byte_count >= kMaxUpdateBytes;
       if (update.has_more) return update;
       listed_id_ = *id;
       const auto& allocation = mirror_.entries_.at(*id).allocation;
-      if (!Covers(*allocation)) continue;
+      if (!Covers(*allocation)) {
+        update.filtered_byte_count += allocation->bytes.size();
+        continue;
+      }
       update.allocations.push_back(allocation);
       byte_count += allocation->bytes.size();
       if (topic_ != kAllTenants) CAPSULE_RETURN_IF_ERROR(CheckUnpagedListSize(byte_count));
@@ -173,6 +182,7 @@ void AllocationMirror::ApplyChanges(proto::EncodedChangeBatch batch) {
   for (std::string& allocation : *batch.mutable_allocations()) {
     ApplyAllocation(batch.cell(), std::move(allocation));
   }
+  for (const AllocationId id : batch.exported_allocation_ids()) StartLookup(id);
   // An election takes one sequence number and changes no allocation.
   const uint64_t election_count = batch.term() > state.term ? 1 : 0;
   state.term = batch.term();
@@ -199,6 +209,8 @@ void AllocationMirror::ApplyAllocation(uint32_t cell, std::string serialized) {
   auto allocation = std::make_shared<const MirroredAllocation>(std::move(serialized));
   const AllocationId id = allocation->id;
   Entry& entry = entries_[id];
+  if (entry.cell == kNoCell && entry.allocation->revision == allocation->revision)
+    entry.cell = cell;
   if (entry.allocation && entry.allocation->revision >= allocation->revision) return;
   const bool is_new = !entry.allocation || entry.allocation->is_deleted;
   const bool is_deleted = allocation->is_deleted;
@@ -251,25 +263,59 @@ void AllocationMirror::ApplyList(uint32_t cell, const proto::CellResponse& respo
   }
   for (const auto& [id, entry] : entries_) {
     if (entry.cell == cell && !entry.allocation->is_deleted && !listed_ids.contains(id)) {
-      SpawnTask(io_context_, ResolveMissingAllocation(id));
+      StartLookup(id);
     }
+  }
+  for (const AllocationId id : response.forwarded_allocation_ids()) {
+    if (Find(id) == nullptr) StartLookup(id, /*skips_known_allocation=*/true);
   }
 }
 
-Task<void> AllocationMirror::ResolveMissingAllocation(AllocationId id) {
+void AllocationMirror::StartLookup(AllocationId id, bool skips_known_allocation) {
+  unanswered_lookup_numbers_.insert(++last_lookup_number_);
+  SpawnTask(io_context_, ResolveMissingAllocation(id, last_lookup_number_, skips_known_allocation));
+}
+
+Task<void> AllocationMirror::ResolveMissingAllocation(AllocationId id, uint64_t lookup_number,
+                                                      bool skips_known_allocation) {
+  // A starting replica finds most forwarded allocations in the first list of another cell.
+  const auto awaits_first_list = [](const CellState& state) {
+    return state.sequence == 0 && state.halt_status.ok();
+  };
+  while (skips_known_allocation && std::ranges::any_of(cells_, awaits_first_list)) {
+    co_await SleepFor(kMirrorLookupInterval);
+  }
   proto::CellRequest request;
   request.set_cell(GetCreatingCell(id));
   request.set_is_operator(true);
+  request.set_accepts_exported(true);
   request.mutable_get()->set_allocation_id(id);
-  const auto response = co_await router_.Call(request, TimePoint::max());
-  // An allocation that has moved arrives with the changes of its new cell.
-  if (!absl::IsNotFound(response.status()) || Find(id) == nullptr) co_return;
+  bool is_resolved =
+      request.cell() >= cells_.size() || (skips_known_allocation && Find(id) != nullptr);
+  while (!is_resolved) {
+    const auto response = co_await router_.Call(request, TimePoint::max());
+    is_resolved = ApplyLookup(id, response);
+    unanswered_lookup_numbers_.erase(lookup_number);
+    if (!is_resolved) co_await SleepFor(kMirrorLookupInterval);
+  }
+  unanswered_lookup_numbers_.erase(lookup_number);
+}
+
+bool AllocationMirror::ApplyLookup(AllocationId id,
+                                   const absl::StatusOr<proto::CellResponse>& response) {
+  if (response.ok()) {
+    ApplyAllocation(kNoCell, response->allocation().SerializeAsString());
+    return entries_.at(id).cell != kNoCell;
+  }
+  if (!absl::IsNotFound(response.status())) return false;
+  if (Find(id) == nullptr || Find(id)->is_deleted) return true;
   proto::Allocation deleted;
   deleted.ParseFromString(Find(id)->bytes);
   deleted.set_state(proto::ALLOCATION_STATE_DELETED);
   deleted.set_revision(kFinalRevision);
   deleted.clear_switch_address();
-  ApplyAllocation(request.cell(), deleted.SerializeAsString());
+  ApplyAllocation(GetCreatingCell(id), deleted.SerializeAsString());
+  return true;
 }
 
 void AllocationMirror::DropOldTombstones() {
@@ -307,6 +353,19 @@ Task<absl::Status> AllocationMirror::WaitForCurrentSequences() {
       CAPSULE_CO_RETURN_IF_ERROR(
           co_await WaitForSequence(cell, responses[cell]->sequence(), deadline));
     }
+  }
+  co_return co_await WaitForLookups(deadline);
+}
+
+Task<absl::Status> AllocationMirror::WaitForLookups(TimePoint deadline) {
+  const uint64_t last_number = last_lookup_number_;
+  while (!unanswered_lookup_numbers_.empty() &&
+         *unanswered_lookup_numbers_.begin() <= last_number) {
+    if (Clock::now() >= deadline) {
+      co_return absl::UnavailableError(
+          "this replica cannot find an allocation that has left its cell; call another");
+    }
+    co_await SleepFor(milliseconds(2));
   }
   co_return absl::OkStatus();
 }

@@ -44,6 +44,8 @@ struct WatchUpdate {
   bool is_complete = false;
   // The next update is ready.
   bool has_more = false;
+  // Of the records that the subscription's filter has left out, which cost time too.
+  size_t filtered_byte_count = 0;
   std::vector<std::shared_ptr<const MirroredAllocation>> allocations;
 };
 
@@ -116,10 +118,11 @@ class AllocationMirror {
  private:
   // Tenant IDs start at 1.
   static constexpr uint32_t kAllTenants = 0;
+  static constexpr uint32_t kNoCell = UINT32_MAX;
 
   struct Entry {
     std::shared_ptr<const MirroredAllocation> allocation;
-    // The cell that reported this revision.
+    // The cell that reported this revision. kNoCell if it is from a lookup.
     uint32_t cell = 0;
   };
 
@@ -145,8 +148,14 @@ class AllocationMirror {
   void AdvanceSequence(uint32_t cell);
   void ApplyList(uint32_t cell, const proto::CellResponse& response);
   Task<void> ListCell(uint32_t cell);
-  // For an allocation that a list of its cell lacks: it was deleted or has moved to another cell.
-  Task<void> ResolveMissingAllocation(AllocationId id);
+  // For an allocation that a cell no longer owns. Looks it up until it is deleted or another cell
+  // has reported it, because the mirror may miss all that its new cell says about it.
+  void StartLookup(AllocationId id, bool skips_known_allocation = false);
+  Task<void> ResolveMissingAllocation(AllocationId id, uint64_t lookup_number,
+                                      bool skips_known_allocation);
+  // Returns whether the allocation needs no further lookup.
+  bool ApplyLookup(AllocationId id, const absl::StatusOr<proto::CellResponse>& response);
+  Task<absl::Status> WaitForLookups(TimePoint deadline);
   Task<absl::Status> WaitForCurrentSequences();
   Task<absl::Status> WaitForSequence(uint32_t cell, uint64_t sequence, TimePoint deadline);
   void DropOldTombstones();
@@ -161,6 +170,9 @@ class AllocationMirror {
   // Both are keyed by tenant ID or kAllTenants. No set is empty.
   absl::flat_hash_map<uint32_t, absl::btree_set<AllocationId>> live_ids_;
   absl::flat_hash_map<uint32_t, absl::flat_hash_set<Subscription*>> subscriptions_;
+  uint64_t last_lookup_number_ = 0;
+  // Of the lookups that have not had their first answer.
+  absl::btree_set<uint64_t> unanswered_lookup_numbers_;
   SharedRead<absl::Status> synchronization_;
 };
 

@@ -15,7 +15,6 @@ namespace {
 
 constexpr uint32_t kFormatVersion = 1;
 constexpr char kKeyPrefix[] = "capsule/";
-constexpr char kFormatKey[] = "capsule/format";
 constexpr std::string_view kFileHeader = "capsule-backup\n";
 
 std::string ComputeChecksum(std::string_view contents) {

@@ -22,9 +22,9 @@ class CallLimiter {
     std::shared_ptr<const void> slot;
   };
 
-  // UNAVAILABLE when the tenant has kMaxCallsInProgress calls.
-  absl::StatusOr<Admission> Admit(uint32_t tenant_id, TimePoint now) {
-    TenantState& state = tenants_[tenant_id];
+  // UNAVAILABLE when the tenant's credential has kMaxCallsInProgress calls.
+  absl::StatusOr<Admission> Admit(uint64_t credential_nonce, TimePoint now) {
+    TenantState& state = tenants_[credential_nonce];
     if (state.slot.use_count() > kMaxCallsInProgress) {
       return MakeError(absl::StatusCode::kUnavailable,
                        "the tenant has {} calls in progress on this replica; repeat the call later",
@@ -48,7 +48,7 @@ class CallLimiter {
     Pacer pacer;
   };
 
-  absl::flat_hash_map<uint32_t, TenantState> tenants_;
+  absl::flat_hash_map<uint64_t, TenantState> tenants_;
 };
 
 }  // namespace capsule::replica

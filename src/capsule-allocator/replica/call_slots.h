@@ -90,14 +90,14 @@ class CallSlot : public std::enable_shared_from_this<CallSlot> {
 // Front-end thread only.
 class CallSlots {
  public:
-  // Serves a tenant's calls in arrival order, and those without `tenant_id`, the operator's, at
+  // Serves a tenant's calls in arrival order, and those without `tenant_key`, the operator's, at
   // once. `limits` is one of the constants above.
-  Task<std::shared_ptr<CallSlot>> Acquire(std::optional<uint32_t> tenant_id,
+  Task<std::shared_ptr<CallSlot>> Acquire(std::optional<uint64_t> tenant_key,
                                           const SlotLimits& limits) {
     const auto executor = co_await asio::this_coro::executor;
     auto slot = std::make_shared<CallSlot>(executor, limits);
-    if (!tenant_id) co_return slot;
-    slot->pool_ = GetPool(*tenant_id, limits);
+    if (!tenant_key) co_return slot;
+    slot->pool_ = GetPool(*tenant_key, limits);
     slot->permit_ = co_await slot->pool_->semaphore.Acquire();
     if (std::vector<Duration>& unpaid = slot->pool_->unpaid_hold_times; !unpaid.empty()) {
       const Duration hold_time = unpaid.back();
@@ -114,13 +114,13 @@ class CallSlots {
   }
 
  private:
-  std::shared_ptr<SlotPool> GetPool(uint32_t tenant_id, const SlotLimits& limits) {
-    std::shared_ptr<SlotPool>& pool = pools_[{tenant_id, &limits}];
+  std::shared_ptr<SlotPool> GetPool(uint64_t tenant_key, const SlotLimits& limits) {
+    std::shared_ptr<SlotPool>& pool = pools_[{tenant_key, &limits}];
     if (!pool) pool = std::make_shared<SlotPool>(limits.slot_count);
     return pool;
   }
 
-  absl::flat_hash_map<std::pair<uint32_t, const SlotLimits*>, std::shared_ptr<SlotPool>> pools_;
+  absl::flat_hash_map<std::pair<uint64_t, const SlotLimits*>, std::shared_ptr<SlotPool>> pools_;
 };
 
 }  // namespace capsule::replica

@@ -15,11 +15,6 @@ struct Caller {
   int64_t request_time_ms = 0;
   // The credential has been rotated. Such a caller may only watch by token.
   bool is_revoked = false;
-
-  // Requires a tenant. The holders of revoked credentials must not use up the tenant's limits.
-  uint32_t GetLimitKey() const {
-    return is_revoked ? ~tenant->tenant().id() : tenant->tenant().id();
-  }
 };
 
 // For the calls that a replica makes to its own control API.
@@ -35,6 +30,7 @@ inline proto::CellRequest MakeCellRequest(const Caller& caller) {
   if (caller.tenant && caller.tenant->has_tenant()) {
     *request.mutable_tenant() = caller.tenant->tenant();
     request.set_tenant_revision(caller.tenant->revision());
+    request.set_credential_nonce(caller.tenant->credential_nonce());
   }
   return request;
 }

@@ -139,6 +139,13 @@ void CellRouter::ApplyResponse(uint64_t call_id, proto::CellResponse response) {
   const auto found = calls_.find(call_id);
   if (found == calls_.end()) return;
   PendingCall& call = found->second;
+  if (response.has_exported_allocation()) call.exported_allocation = response.exported_allocation();
+  if (call.exported_allocation &&
+      call.exported_allocation->version() == response.importing_version()) {
+    // The move is committed, and the destination cell has changed nothing since.
+    response.Clear();
+    *response.mutable_allocation() = *std::move(call.exported_allocation);
+  }
   const auto code = static_cast<absl::StatusCode>(response.status_code());
   if (code != absl::StatusCode::kUnavailable) {
     retry_budgets_[call.request.cell()].RecordAnswer(Clock::now());

@@ -58,6 +58,8 @@ class CellRouter {
     std::string last_error = "it has no leader";
     uint32_t first_cell = 0;
     uint32_t hop_count = 0;
+    // Of the last forwarding response that had one.
+    std::optional<proto::Allocation> exported_allocation;
   };
 
   void StartCall(proto::CellRequest request, TimePoint deadline, ResultCallback callback);

@@ -26,6 +26,7 @@ class ChangeBuffer {
     }
     proto::EncodedChangeBatch& merged = batches_.back();
     merged.set_sequence(batch.sequence());
+    merged.mutable_exported_allocation_ids()->MergeFrom(batch.exported_allocation_ids());
     for (const proto::Allocation& allocation : batch.allocations()) {
       const auto [entry, is_new] = indexes_.try_emplace(allocation.id(), merged.allocations_size());
       if (is_new) merged.add_allocations();

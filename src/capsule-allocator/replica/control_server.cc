@@ -2,7 +2,9 @@
 
 #include <unistd.h>
 
+#include "allocator/policy_table.h"
 #include "allocator_limits/limits.h"
+#include "replica/answer_check.h"
 #include "replica/call_limiter.h"
 #include "replica/call_slots.h"
 #include "replica/request_scan.h"
@@ -30,8 +32,9 @@ const SlotLimits& GetSlotLimits() {
   return kCanBeLarge<Response> ? kListSlots : kSmallCallSlots;
 }
 
-std::optional<uint32_t> GetLimitedTenantId(const Caller& caller) {
-  return caller.is_operator ? std::nullopt : std::optional(caller.GetLimitKey());
+// The holders of revoked credentials must not use up the limits of the tenant's current one.
+std::optional<uint64_t> GetLimitKey(const Identity& identity) {
+  return identity.is_operator ? std::nullopt : std::optional(identity.credential_nonce);
 }
 
 absl::Status MakeClosedStreamError() {
@@ -92,14 +95,20 @@ class ControlServer {
     Audit audit;
   };
 
+  struct Watcher {
+    Identity identity;
+    Caller caller;
+    // Of the tenant cache when the credential was last checked.
+    uint64_t cache_generation = 0;
+  };
+
   void AddMethods();
   void DispatchCall(CallPointer call);
   absl::StatusOr<Identity> VerifyCaller(const rpc::ServerCall& call) const;
   absl::StatusOr<rpc::ClientIdentity> IdentifyClient(const rpc::ServerCall& call) const;
-  // Sets `identity` when the credential is of this fleet, even if it has been revoked.
-  ResultTask<Caller> Authenticate(const rpc::ServerCall& call, TimePoint deadline,
-                                  std::optional<Identity>& identity, bool accepts_revoked = false);
-  ResultTask<CallLimiter::Admission> WaitForAdmission(const Caller& caller);
+  ResultTask<Caller> Authenticate(const Identity& identity, TimePoint deadline,
+                                  bool accepts_revoked = false);
+  ResultTask<CallLimiter::Admission> WaitForAdmission(const Identity& identity);
   void AppendAuditRecord(const rpc::ServerCall& call, const absl::Status& status,
                          AuditRecord record) const;
   void AddLeaderTrailer(rpc::ServerCall& call, AllocationId id) const;
@@ -107,7 +116,7 @@ class ControlServer {
   Task<void> ServeWatch(CallPointer call);
   Task<absl::Status> HandleWatch(rpc::ServerCall& call, AuditRecord& record);
   // See AllocationApi::SendUpdate.
-  ResultTask<bool> SendWatchUpdate(rpc::ServerCall& call, const Caller& caller,
+  ResultTask<bool> SendWatchUpdate(rpc::ServerCall& call, Watcher& watcher,
                                    AllocationMirror::Subscription& subscription);
 
   template <typename Api, typename Request, typename Response>
@@ -126,7 +135,11 @@ class ControlServer {
     const size_t request_bytes = call->request().size();
     absl::StatusOr<Response> response = co_await HandleUnary(method, *call, record, slot);
     if (!response.ok()) {
-      if (slot) slot->ChargeBytes(request_bytes);
+      // A change goes on after its deadline.
+      const bool may_write = std::is_same_v<Response, proto::ChangeResult> && record.request &&
+                             absl::IsUnavailable(response.status()) &&
+                             Clock::now() >= call->deadline();
+      if (slot) slot->ChargeBytes(request_bytes + (may_write ? kUnansweredChangeChargeBytes : 0));
       if (response.status().GetPayload(rpc::kDiscardedKey)) {
         call->AddTrailer(rpc::kDiscardedKey, "1");
       }
@@ -158,14 +171,18 @@ class ControlServer {
                                    std::shared_ptr<CallSlot>& slot) {
     CAPSULE_CO_RETURN_IF_ERROR(ScanRequest(call.request(), *Request::descriptor()));
     const TimePoint deadline = ComputeDeadline(call, proto::Empty());
-    CAPSULE_CO_ASSIGN_OR_RETURN(Caller caller,
-                                co_await Authenticate(call, deadline, record.identity));
+    CAPSULE_CO_ASSIGN_OR_RETURN(record.identity, VerifyCaller(call));
+    CAPSULE_CO_ASSIGN_OR_RETURN(const auto admission, co_await WaitForAdmission(*record.identity));
+    slot = co_await slots_.Acquire(GetLimitKey(*record.identity), GetSlotLimits<Response>());
+    // After the wait, during which the tenant may have been suspended or its credential revoked.
+    CAPSULE_CO_ASSIGN_OR_RETURN(Caller caller, co_await Authenticate(*record.identity, deadline));
     if (!std::is_same_v<Api, AllocationApi> && !caller.is_operator) {
       co_return MakeError(absl::StatusCode::kPermissionDenied, "{} needs the operator's credential",
                           GetMethodName(call));
     }
-    CAPSULE_CO_ASSIGN_OR_RETURN(const auto admission, co_await WaitForAdmission(caller));
-    slot = co_await slots_.Acquire(GetLimitedTenantId(caller), GetSlotLimits<Response>());
+    if (const absl::Status status = parts_.tenants.CheckCachedCellCount(); !status.ok()) {
+      co_return rpc::MarkDiscarded(status);
+    }
     // Only now, so that a waiting call holds nothing but the bytes that the server accounts for.
     CAPSULE_CO_ASSIGN_OR_RETURN(Request request, DecodeRequest<Request>(call));
     caller.deadline = ComputeDeadline(call, request);
@@ -177,18 +194,21 @@ class ControlServer {
     // them.
     request.DiscardUnknownFields();
     if (method.audit == Audit::kAllCalls) record.request = AuditLog::CopyRequest(request);
+    absl::StatusOr<Response> response;
     if constexpr (requires { request.request_id(); }) {
-      co_return co_await HandleChange(method, std::move(caller), std::move(request));
+      response = co_await HandleChange(method, caller, std::move(request));
     } else {
-      co_return co_await (method.api->*method.handler)(std::move(caller), std::move(request));
+      response = co_await (method.api->*method.handler)(caller, std::move(request));
     }
+    CAPSULE_CO_RETURN_IF_ERROR(co_await CheckAnswer<Request>(parts_.tenants, caller, response));
+    co_return response;
   }
 
   template <typename Api, typename Request, typename Response>
   ResultTask<Response> HandleChange(UnaryMethod<Api, Request, Response> method, Caller caller,
                                     Request request) {
     if (caller.tenant && caller.tenant->tenant().suspended()) {
-      co_return absl::PermissionDeniedError("the tenant is suspended; ask the operator");
+      co_return allocator::MakeSuspendedError();
     }
     const std::string request_id = request.request_id();
     const uint32_t tenant_id = caller.is_operator ? 0 : caller.tenant->tenant().id();
@@ -293,25 +313,22 @@ absl::StatusOr<rpc::ClientIdentity> ControlServer::IdentifyClient(
       identity->is_operator};
 }
 
-ResultTask<Caller> ControlServer::Authenticate(const rpc::ServerCall& call, TimePoint deadline,
-                                               std::optional<Identity>& identity,
+ResultTask<Caller> ControlServer::Authenticate(const Identity& identity, TimePoint deadline,
                                                bool accepts_revoked) {
-  CAPSULE_CO_ASSIGN_OR_RETURN(identity, VerifyCaller(call));
-  Caller caller{identity->is_operator, nullptr, deadline};
+  Caller caller{identity.is_operator, nullptr, deadline};
   if (caller.is_operator) co_return caller;
-  const auto tenant = co_await parts_.tenants.Find(identity->tenant_name, deadline);
-  caller.is_revoked = tenant.ok() && (*tenant)->credential_nonce() != identity->credential_nonce;
+  const auto tenant = co_await parts_.tenants.Find(identity.tenant_name, deadline);
+  caller.is_revoked = tenant.ok() && (*tenant)->credential_nonce() != identity.credential_nonce;
   if (absl::IsNotFound(tenant.status()) || (caller.is_revoked && !accepts_revoked)) {
-    co_return absl::UnauthenticatedError(
-        "the credential has been revoked; ask the operator for a new one");
+    co_return allocator::MakeRevokedCredentialError();
   }
   CAPSULE_CO_ASSIGN_OR_RETURN(caller.tenant, tenant);
   co_return caller;
 }
 
-ResultTask<CallLimiter::Admission> ControlServer::WaitForAdmission(const Caller& caller) {
-  if (caller.is_operator) co_return CallLimiter::Admission();
-  auto admission = limiter_.Admit(caller.GetLimitKey(), Clock::now());
+ResultTask<CallLimiter::Admission> ControlServer::WaitForAdmission(const Identity& identity) {
+  if (identity.is_operator) co_return CallLimiter::Admission();
+  auto admission = limiter_.Admit(identity.credential_nonce, Clock::now());
   if (admission.ok() && admission->delay > Duration::zero()) co_await SleepFor(admission->delay);
   co_return admission;
 }
@@ -357,31 +374,39 @@ Task<absl::Status> ControlServer::HandleWatch(rpc::ServerCall& call, AuditRecord
   CAPSULE_CO_RETURN_IF_ERROR(ScanRequest(call.request(), *Request::descriptor()));
   CAPSULE_CO_ASSIGN_OR_RETURN(Request request, DecodeRequest<Request>(call));
   request.DiscardUnknownFields();
+  CAPSULE_CO_ASSIGN_OR_RETURN(record.identity, VerifyCaller(call));
+  CAPSULE_CO_ASSIGN_OR_RETURN(const auto admission, co_await WaitForAdmission(*record.identity));
   CAPSULE_CO_ASSIGN_OR_RETURN(
-      Caller caller, co_await Authenticate(call, ComputeDeadline(call, request), record.identity,
+      Caller caller, co_await Authenticate(*record.identity, ComputeDeadline(call, request),
                                            /*accepts_revoked=*/!request.tokens().empty()));
-  CAPSULE_CO_ASSIGN_OR_RETURN(const auto admission, co_await WaitForAdmission(caller));
   caller.deadline = call.deadline();
-  const AllocationApi::SendUpdate send_update = [this, &call, &caller](auto& subscription) {
-    return SendWatchUpdate(call, caller, subscription);
+  CAPSULE_CO_RETURN_IF_ERROR(co_await parts_.tenants.CheckCellCount());
+  Watcher watcher{*record.identity, caller};
+  const AllocationApi::SendUpdate send_update = [this, &call, &watcher](auto& subscription) {
+    return SendWatchUpdate(call, watcher, subscription);
   };
   co_return co_await parts_.allocation_api.Watch(caller, request, send_update);
 }
 
-ResultTask<bool> ControlServer::SendWatchUpdate(rpc::ServerCall& call, const Caller& caller,
+ResultTask<bool> ControlServer::SendWatchUpdate(rpc::ServerCall& call, Watcher& watcher,
                                                 AllocationMirror::Subscription& subscription) {
+  CAPSULE_CO_RETURN_IF_ERROR(parts_.tenants.CheckCachedCellCount());
   std::shared_ptr<CallSlot> slot;
   if (subscription.HasChanges())
-    slot = co_await slots_.Acquire(GetLimitedTenantId(caller), kWatchSlots);
+    slot = co_await slots_.Acquire(GetLimitKey(watcher.identity), kWatchSlots);
   if (call.IsClosed()) co_return MakeClosedStreamError();
   absl::StatusOr<WatchUpdate> changes = subscription.TakeChanges();
   if (!changes.ok() && slot) slot->ChargeBytes(kFailedUpdateChargeBytes);
   CAPSULE_CO_ASSIGN_OR_RETURN(WatchUpdate update, std::move(changes));
   // Updates carry tokens, so a revoked credential must end the stream, unless the caller has them.
-  if (!update.allocations.empty() && !caller.is_revoked) {
-    std::optional<Identity> identity;
-    const auto current = co_await Authenticate(call, ComputeDeadline(call, update), identity);
-    if (!current.ok()) co_return current.status();
+  const uint64_t generation = parts_.tenants.cache_generation();
+  const bool has_tokens = !update.allocations.empty();
+  const bool may_be_revoked = std::exchange(watcher.cache_generation, generation) != generation;
+  if ((has_tokens || may_be_revoked) && !watcher.caller.is_revoked) {
+    const auto current = co_await Authenticate(watcher.identity, ComputeDeadline(call, update));
+    if (has_tokens || absl::IsUnauthenticated(current.status())) {
+      CAPSULE_CO_RETURN_IF_ERROR(current.status());
+    }
   }
   const auto encode = [&update] { return EncodeUpdate(update); };
   std::string message;
@@ -390,7 +415,7 @@ ResultTask<bool> ControlServer::SendWatchUpdate(rpc::ServerCall& call, const Cal
   } else {
     message = co_await RunOnPool(parts_.pool, encode);
   }
-  if (slot) std::exchange(slot, nullptr)->ChargeBytes(message.size());
+  if (slot) std::exchange(slot, nullptr)->ChargeBytes(message.size() + update.filtered_byte_count);
   update.allocations.clear();
   const bool is_written = co_await WriteMessage(call, std::move(message));
   if (!is_written) co_return MakeClosedStreamError();

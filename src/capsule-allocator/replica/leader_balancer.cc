@@ -21,6 +21,8 @@ void LeaderBalancer::HandleHeartbeat(uint32_t sender_id, const proto::ReplicaHea
   const TimePoint now = Clock::now();
   ReadyPeriod& period = ready_periods_[sender_id];
   if (now - std::exchange(period.last_message_time, now) > kMaxReadyGap) period.start_time = now;
+  period.reachable_switch_counts.assign(heartbeat.reachable_switch_counts().begin(),
+                                        heartbeat.reachable_switch_counts().end());
 }
 
 void LeaderBalancer::HandleCrash(uint32_t replica_id) {
@@ -31,19 +33,60 @@ void LeaderBalancer::HandleCrash(uint32_t replica_id) {
   }
 }
 
-std::optional<uint32_t> LeaderBalancer::ChooseSuccessor(uint32_t cell,
-                                                        Duration min_ready_time) const {
-  if (host_.GetLeader(cell).replica_id != bus_.own_id()) return std::nullopt;
+bool LeaderBalancer::HandleSwitchHeartbeat(const proto::Heartbeat& heartbeat) {
+  if (heartbeat.probe().term() != 0) return false;
+  reachability_.RecordAnswer(heartbeat.switch_id(), Clock::now());
+  return true;
+}
+
+uint32_t LeaderBalancer::GetReachableSwitchCount(uint32_t replica_id, uint32_t cell) const {
+  const std::vector<uint32_t>& counts = ready_periods_.at(replica_id).reachable_switch_counts;
+  return cell < counts.size() ? counts[cell] : reachable_switch_counts_[cell];
+}
+
+std::optional<uint32_t> LeaderBalancer::FindBestCandidate(uint32_t cell,
+                                                          Duration min_ready_time) const {
+  const auto get_order = [&](uint32_t id) {
+    return std::pair(-int64_t{GetReachableSwitchCount(id, cell)},
+                     GetElectionRank(fleet_, id, cell));
+  };
   const TimePoint now = Clock::now();
   std::optional<uint32_t> best_id;
   for (const auto& [id, period] : ready_periods_) {
     if (now - period.last_message_time <= kMaxReadyGap &&
         now - period.start_time >= min_ready_time &&
-        (!best_id || GetElectionRank(fleet_, id, cell) < GetElectionRank(fleet_, *best_id, cell))) {
+        (!best_id || get_order(id) < get_order(*best_id))) {
       best_id = id;
     }
   }
   return best_id;
+}
+
+std::optional<uint32_t> LeaderBalancer::ChooseSuccessor(uint32_t cell,
+                                                        Duration min_ready_time) const {
+  if (host_.GetLeader(cell).replica_id != bus_.own_id()) return std::nullopt;
+  return FindBestCandidate(cell, min_ready_time);
+}
+
+void LeaderBalancer::ProbeSwitches(proto::ReplicaHeartbeat& heartbeat) {
+  // No leader has term 0.
+  proto::NodeMessage message;
+  message.mutable_probe();
+  for (const Address address : reachability_.TakeDueAddresses()) bus_.SendToNode(address, message);
+  reachable_switch_counts_ = reachability_.CountReachableSwitches(Clock::now());
+  heartbeat.mutable_reachable_switch_counts()->Assign(reachable_switch_counts_.begin(),
+                                                      reachable_switch_counts_.end());
+}
+
+void LeaderBalancer::TransferUnreachableCells() {
+  for (uint32_t cell = 0; cell < fleet_.cell_count; ++cell) {
+    const std::optional<uint32_t> best_id = FindBestCandidate(cell, Duration::zero());
+    if (!best_id || GetReachableSwitchCount(*best_id, cell) <= 2 * reachable_switch_counts_[cell]) {
+      isolated_tick_counts_[cell] = 0;
+    } else if (++isolated_tick_counts_[cell] * kHeartbeatInterval >= kReachabilitySettleTime) {
+      host_.GetCell(cell).TransferLeadership(*best_id);
+    }
+  }
 }
 
 void LeaderBalancer::Tick() {
@@ -53,12 +96,15 @@ void LeaderBalancer::Tick() {
       host_.TakeStoreSuccess() && message.heartbeat().is_ready_to_lead() && !is_stopping_;
   message.mutable_heartbeat()->set_is_ready_to_lead(is_ready);
   for (const uint32_t cell : host_.ListLedCells()) message.mutable_heartbeat()->add_led_cells(cell);
+  ProbeSwitches(*message.mutable_heartbeat());
   bus_.SendToOtherReplicas(message);
+  TransferUnreachableCells();
   // A transfer pauses the cell's changes, and with one cell there is no load to spread.
   if (!is_ready || fleet_.cell_count == 1 || Clock::now() < next_transfer_time_) return;
   for (uint32_t cell = 0; cell < fleet_.cell_count; ++cell) {
     const std::optional<uint32_t> successor_id = ChooseSuccessor(cell, kMinStableTime);
-    if (successor_id && GetElectionRank(fleet_, *successor_id, cell) == 0) {
+    if (successor_id && GetElectionRank(fleet_, *successor_id, cell) == 0 &&
+        GetReachableSwitchCount(*successor_id, cell) >= reachable_switch_counts_[cell]) {
       next_transfer_time_ = Clock::now() + kCellTransferInterval;
       return host_.GetCell(cell).TransferLeadership(*successor_id);
     }

@@ -1,6 +1,7 @@
 // Exchanges heartbeats with the other replicas, which keep a live leader in office while the store
 // is slow. Moves cell leadership without an election: back to a cell's preferred replica
-// once that has been ready for a while, and away from a replica that is shutting down.
+// once that has been ready for a while, and away from a replica that is shutting down or that
+// reaches under half of the switches that another reaches.
 #pragma once
 
 #include <functional>
@@ -8,6 +9,7 @@
 #include <optional>
 
 #include "replica/cell_host.h"
+#include "replica/switch_reachability.h"
 
 namespace capsule::replica {
 
@@ -21,6 +23,8 @@ class LeaderBalancer {
 
   void HandleHeartbeat(uint32_t sender_id, const proto::ReplicaHeartbeat& heartbeat);
   void HandleCrash(uint32_t replica_id);
+  // Returns false for the answer to a leader's probe.
+  bool HandleSwitchHeartbeat(const proto::Heartbeat& heartbeat);
 
   // Returns when this replica leads no cell that another could lead, or after a timeout.
   Task<void> HandOverCells();
@@ -30,11 +34,19 @@ class LeaderBalancer {
   struct ReadyPeriod {
     TimePoint start_time;
     TimePoint last_message_time;
+    // See ReplicaHeartbeat.
+    std::vector<uint32_t> reachable_switch_counts;
   };
 
   void Tick();
-  // For a cell that this replica leads: the best-ranked other replica that has been ready for at
-  // least `min_ready_time`.
+  void ProbeSwitches(proto::ReplicaHeartbeat& heartbeat);
+  void TransferUnreachableCells();
+  // A replica that reports no count is taken to reach what this one does.
+  uint32_t GetReachableSwitchCount(uint32_t replica_id, uint32_t cell) const;
+  // Of the other replicas that have been ready for at least `min_ready_time` and reach the most
+  // switches of the cell, the best-ranked one.
+  std::optional<uint32_t> FindBestCandidate(uint32_t cell, Duration min_ready_time) const;
+  // The same, if this replica leads the cell.
   std::optional<uint32_t> ChooseSuccessor(uint32_t cell, Duration min_ready_time) const;
 
   const Fleet& fleet_;
@@ -42,6 +54,11 @@ class LeaderBalancer {
   CellHost& host_;
   const std::function<proto::ReplicaHeartbeat()> make_heartbeat_;
   std::map<uint32_t, ReadyPeriod> ready_periods_;
+  SwitchReachability reachability_{fleet_};
+  // These two are by cell. The second counts the last ticks in a row at which another replica
+  // reached over twice as many switches, so that a pause of this replica does not count.
+  std::vector<uint32_t> reachable_switch_counts_ = std::vector<uint32_t>(fleet_.cell_count);
+  std::vector<int64_t> isolated_tick_counts_ = std::vector<int64_t>(fleet_.cell_count);
   TimePoint next_transfer_time_;
   bool is_stopping_ = false;
 };

@@ -29,8 +29,15 @@ void AppendPart(const proto::MemoryResult& part, proto::MemoryResult& total) {
 ResultTask<proto::AccessMemoryResult> MemoryRelay::Access(proto::CellRequest lookup,
                                                           proto::AccessMemoryRequest request,
                                                           TimePoint deadline) {
-  while (true) {
-    CAPSULE_CO_ASSIGN_OR_RETURN(const auto response, co_await router_.Call(lookup, deadline));
+  lookup.set_authorizes_memory_command(true);
+  for (bool may_have_run = false;;) {
+    auto authorization = co_await router_.Call(lookup, deadline);
+    const absl::Status status = authorization.status();
+    if (may_have_run && (absl::IsPermissionDenied(status) || absl::IsUnauthenticated(status))) {
+      co_return MakeError(absl::StatusCode::kUnknown, "the command may have run, and then {}",
+                          GetMessage(status));
+    }
+    CAPSULE_CO_ASSIGN_OR_RETURN(const auto response, std::move(authorization));
     if (response.allocation().epoch() != request.epoch()) {
       co_return allocator::MakeWrongEpochError(request.epoch(), response.allocation());
     }
@@ -55,14 +62,16 @@ ResultTask<proto::AccessMemoryResult> MemoryRelay::Access(proto::CellRequest loo
       co_return absl::UnavailableError("the deadline passed while earlier memory commands ran");
     }
     if (response.has_peer()) {
-      result =
-          co_await SendCommand(response.peer(), request, lookup.request_time_ms(), slot != nullptr);
+      result = co_await SendCommand(response, request, lookup.request_time_ms(), slot != nullptr);
     }
     permit.reset();
     if (slot)
       std::exchange(slot, nullptr)->ChargeBytes(result.ok() ? byte_count : request.ByteSizeLong());
-    const bool is_unknown =
-        absl::IsUnavailable(result.status()) || absl::IsDeadlineExceeded(result.status());
+    if (absl::IsDeadlineExceeded(result.status())) {
+      may_have_run = true;
+      result = absl::UnavailableError(GetMessage(result.status()));
+    }
+    const bool is_unknown = absl::IsUnavailable(result.status());
     if (!is_unknown) retry_budget_.RecordAnswer(Clock::now());
     do {
       if (!is_unknown || Clock::now() + kMemoryCommandRetryDelay >= deadline) co_return result;
@@ -72,8 +81,9 @@ ResultTask<proto::AccessMemoryResult> MemoryRelay::Access(proto::CellRequest loo
 }
 
 ResultTask<proto::AccessMemoryResult> MemoryRelay::SendCommand(
-    const proto::Peer& peer, const proto::AccessMemoryRequest& request, int64_t request_time_ms,
-    bool is_large) {
+    const proto::CellResponse& authorization, const proto::AccessMemoryRequest& request,
+    int64_t request_time_ms, bool is_large) {
+  const proto::Peer& peer = authorization.peer();
   CAPSULE_CO_ASSIGN_OR_RETURN(const Address address, Address::Parse(peer.node_address()));
   const uint64_t call_id = GenerateRandomUint64();
   proto::NodeMessage message;
@@ -81,6 +91,9 @@ ResultTask<proto::AccessMemoryResult> MemoryRelay::SendCommand(
   command.set_call_id(call_id);
   command.set_incarnation(peer.incarnation());
   command.set_request_time_ms(request_time_ms);
+  if (authorization.has_tenant_revision()) {
+    command.set_tenant_revision(authorization.tenant_revision());
+  }
   if (is_large && request.snapshot())
     command.set_max_part_words(kMaxSmallCommandBytes / sizeof(Word));
   *command.mutable_request() = request;
@@ -99,7 +112,7 @@ ResultTask<proto::AccessMemoryResult> MemoryRelay::SendCommand(
   }
   commands_.erase(call_id);
   if (!is_complete()) {
-    co_return MakeError(absl::StatusCode::kUnavailable, "switch {} did not answer",
+    co_return MakeError(absl::StatusCode::kDeadlineExceeded, "switch {} did not answer",
                         peer.switch_id());
   }
   if (pending.result->status_code() == 0) co_return std::move(*pending.result->mutable_result());

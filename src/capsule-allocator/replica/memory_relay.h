@@ -31,8 +31,9 @@ class MemoryRelay {
     uint32_t part_count = 0;
   };
 
-  // UNAVAILABLE when the switch asks for a repeat or does not answer.
-  ResultTask<proto::AccessMemoryResult> SendCommand(const proto::Peer& peer,
+  // `authorization` answers the lookup. UNAVAILABLE when the switch has done nothing and asks for a
+  // repeat, and DEADLINE_EXCEEDED when the outcome is unknown.
+  ResultTask<proto::AccessMemoryResult> SendCommand(const proto::CellResponse& authorization,
                                                     const proto::AccessMemoryRequest& request,
                                                     int64_t request_time_ms, bool is_large);
 

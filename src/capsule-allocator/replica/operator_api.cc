@@ -1,5 +1,6 @@
 #include "replica/operator_api.h"
 
+#include "replica/cell_list.h"
 #include "replica/credentials.h"
 #include "replica/orphan_collector.h"
 #include "requests/request_id.h"
@@ -96,20 +97,66 @@ Task<absl::Status> OperatorApi::ApplyTenantPolicy(Caller caller, proto::TenantRe
   co_return responses.status();
 }
 
-// From the mirror, so that concurrent calls share one read of each cell.
+ResultTask<size_t> OperatorApi::CountAllocations(TenantChange& change, TimePoint deadline) {
+  proto::CellRequest request;
+  request.set_is_operator(true);
+  request.mutable_tenant()->set_id(change.checked_tenant_id);
+  request.mutable_list()->set_paged(true);
+  CAPSULE_CO_ASSIGN_OR_RETURN(auto lists, co_await router_.CollectFromEveryCell(request, deadline));
+  absl::flat_hash_set<AllocationId> ids;
+  std::vector<AllocationId> forwarded_ids;
+  change.last_allocation_ids.clear();
+  for (uint32_t cell = 0; cell < lists.size(); ++cell) {
+    change.last_allocation_ids.push_back(lists[cell].last_allocation_id());
+    request.set_cell(cell);
+    CAPSULE_CO_RETURN_IF_ERROR(
+        co_await AppendRemainingPages(router_, request, lists[cell], deadline));
+    for (const auto& allocation : lists[cell].allocations().allocations())
+      ids.insert(allocation.id());
+    std::ranges::copy(lists[cell].forwarded_allocation_ids(), std::back_inserter(forwarded_ids));
+  }
+  // The creating cell keeps a record for as long as the allocation exists anywhere.
+  request.set_accepts_exported(true);
+  for (const AllocationId id : forwarded_ids) {
+    if (ids.contains(id) || GetCreatingCell(id) >= router_.cell_count()) continue;
+    request.set_cell(GetCreatingCell(id));
+    request.mutable_get()->set_allocation_id(id);
+    const auto response = co_await router_.Call(request, deadline);
+    if (absl::IsNotFound(response.status())) continue;
+    CAPSULE_CO_RETURN_IF_ERROR(response.status());
+    ids.insert(id);
+  }
+  CAPSULE_CO_RETURN_IF_ERROR(co_await tenants_.CheckCellCount());
+  co_return ids.size();
+}
+
+Task<absl::Status> OperatorApi::CheckNoAllocationExists(TenantChange& change, TimePoint deadline) {
+  const auto count = co_await CountAllocations(change, deadline);
+  // That is the answer of a halted cell.
+  if (!absl::IsFailedPrecondition(count.status())) CAPSULE_CO_RETURN_IF_ERROR(count.status());
+  change.check_status = count.status();
+  if (count.value_or(0) > 0) {
+    change.check_status =
+        MakeError(absl::StatusCode::kFailedPrecondition,
+                  "tenant '{}' holds {} allocations; delete them first", change.name, *count);
+  }
+  co_return absl::OkStatus();
+}
+
 Task<absl::Status> OperatorApi::CheckDeletion(TenantChange& change, TimePoint deadline) {
   const auto tenant = co_await tenants_.Find(change.name, deadline);
   change.checked_tenant_id = tenant.ok() ? (*tenant)->tenant().id() : 0;
+  change.deletion_sequence.reset();
   if (absl::IsNotFound(tenant.status())) co_return absl::OkStatus();
   CAPSULE_CO_RETURN_IF_ERROR(tenant.status());
-  CAPSULE_CO_RETURN_IF_ERROR(co_await mirror_.Synchronize());
-  change.check_status = mirror_.CheckNoCellIsHalted();
-  if (const size_t count = mirror_.ListAllocationIds(change.checked_tenant_id).size(); count > 0) {
-    change.check_status.Update(MakeError(absl::StatusCode::kFailedPrecondition,
-                                         "tenant '{}' holds {} allocations; delete them first",
-                                         change.name, count));
-  }
-  co_return absl::OkStatus();
+  // A refusal needs no mark.
+  CAPSULE_CO_RETURN_IF_ERROR(co_await CheckNoAllocationExists(change, deadline));
+  if (!change.check_status.ok()) co_return absl::OkStatus();
+  const auto sequence =
+      co_await tenants_.BeginDeletion(change.name, change.checked_tenant_id, deadline);
+  if (absl::IsNotFound(sequence.status())) co_return absl::OkStatus();
+  CAPSULE_CO_ASSIGN_OR_RETURN(change.deletion_sequence, sequence);
+  co_return co_await CheckNoAllocationExists(change, deadline);
 }
 
 ResultTask<proto::Empty> OperatorApi::DeleteTenant(Caller caller,
@@ -123,7 +170,12 @@ ResultTask<proto::Empty> OperatorApi::DeleteTenant(Caller caller,
   CAPSULE_CO_RETURN_IF_ERROR(record.status());
   const uint32_t tenant_id = record->deleted_tenant_id();
   if (tenant_id == 0) co_return proto::Empty();
-  // The tenant may have created some before its credential expired. The first read waits for
+  proto::CellRequest removal = MakeCellRequest(caller);
+  removal.mutable_tenant()->set_id(tenant_id);
+  removal.mutable_apply_tenant()->set_is_deleted(true);
+  const auto responses = co_await router_.CollectFromEveryCell(removal, caller.deadline);
+  CAPSULE_CO_RETURN_IF_ERROR(responses.status());
+  // Creates that lost the race are granted but never acknowledged. The first read waits for
   // those that are not committed yet. The OrphanCollector deletes those that start later.
   CAPSULE_CO_RETURN_IF_ERROR(co_await mirror_.Synchronize());
   CAPSULE_CO_RETURN_IF_ERROR(co_await mirror_.Synchronize());

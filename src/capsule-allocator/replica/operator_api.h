@@ -35,7 +35,12 @@ class OperatorApi {
 
  private:
   ResultTask<proto::TenantCredential> ChangeTenant(Caller caller, TenantChange change);
-  // Sets `checked_tenant_id` and `check_status`.
+  // Asks the cells, because the mirror may lack an allocation or keep a deleted one. Sets
+  // `last_allocation_ids`.
+  ResultTask<size_t> CountAllocations(TenantChange& change, TimePoint deadline);
+  // Sets `check_status`.
+  Task<absl::Status> CheckNoAllocationExists(TenantChange& change, TimePoint deadline);
+  // Also sets `checked_tenant_id` and `deletion_sequence`.
   Task<absl::Status> CheckDeletion(TenantChange& change, TimePoint deadline);
   ResultTask<uint32_t> ChooseCellForSwitch(const proto::ChangeSwitchRequest& request,
                                            TimePoint deadline);

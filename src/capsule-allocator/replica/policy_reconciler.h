@@ -1,8 +1,6 @@
 // Brings the allocations of the cells that this replica leads in line with their tenants' records.
 //
 // A tenant update stores the record and then tells the cells, and its replica can crash in between.
-// A new leader also knows only the policies in its allocations, so it can grant a create that was
-// authorized before the update.
 #pragma once
 
 #include <map>
@@ -57,7 +55,7 @@ class PolicyReconciler {
       caller.tenant = record;
       proto::CellRequest request = MakeCellRequest(caller);
       request.set_cell(cell);
-      request.mutable_apply_tenant();
+      request.mutable_apply_tenant()->set_skips_confirmations(true);
       const auto response = co_await router_.Call(request, caller.deadline);
       if (!response.ok()) co_return;
       revision = record->revision();

@@ -168,6 +168,7 @@ Task<void> Replica::StartCells(std::optional<BackupFile> backup) {
     io_context_.stop();
     co_return;
   }
+  co_await tenants_->AnnounceCellCount();
   spdlog::info("the store is ready; starting {} cells", options_.fleet.cell_count);
   host_->Start();
   tenants_->Start([this] { return FindConfirmedCell(options_.fleet, *host_).status(); },
@@ -253,6 +254,9 @@ proto::ReplicaHeartbeat Replica::MakeHeartbeat() {
         "calls to the store fail ({}); a majority of its members must run and have space",
         GetMessage(error)));
   }
+  if (heartbeat.store_problem().empty()) {
+    heartbeat.set_store_problem(GetMessage(tenants_->CheckCachedCellCount()));
+  }
   heartbeat.set_certificate_expiry_unix_s(certificate_expiry_unix_s_);
   heartbeat.set_event_digest(host_->event_log().GetDigest());
   heartbeats_.RecordHeartbeat(options_.id, heartbeat);
@@ -273,7 +277,7 @@ void Replica::HandleNodeMessage(Address sender, proto::NodeMessage message) {
     asio::post(io_context_, [this, message = std::move(message)] {
       tenant_log_->HandleLog(message.tenant_log());
     });
-  } else {
+  } else if (!message.has_heartbeat() || !balancer_->HandleSwitchHeartbeat(message.heartbeat())) {
     host_->HandleNodeMessage(sender, std::move(message));
   }
 }

@@ -9,6 +9,8 @@
 
 namespace capsule::replica {
 
+inline constexpr char kFormatKey[] = "capsule/format";
+
 inline Task<store::ReadResult> ReadKey(store::StoreClient& client, std::string key) {
   return AwaitCallback<store::ReadResult>(
       [&client, key = std::move(key)](const auto& callback) { client.Read(key, callback); });

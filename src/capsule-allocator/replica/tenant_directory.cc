@@ -10,6 +10,7 @@
 #include "allocator_limits/limits.h"
 #include "capsule/limits.h"
 #include "replica/request_times.h"
+#include "replica/tenant_keys.h"
 #include "security/crypto.h"
 
 namespace capsule::replica {
@@ -17,8 +18,6 @@ namespace {
 
 using Kind = TenantChange::Kind;
 
-constexpr char kTenantKeyPrefix[] = "capsule/tenants/";
-constexpr char kVersionKey[] = "capsule/tenant-version";
 constexpr char kReservationKey[] = "capsule/tenant-ids";
 
 constexpr size_t kRevocationBatchSize = 16;
@@ -73,6 +72,9 @@ absl::Status CheckPrecondition(const TenantChange& change, const proto::TenantRe
   if (change.kind == Kind::kDelete && record.tenant().id() != change.checked_tenant_id) {
     return absl::AbortedError("the tenant was created during the call");
   }
+  if (change.deletion_sequence.value_or(record.deletion_sequence()) != record.deletion_sequence()) {
+    return absl::AbortedError("the tenant got an allocation during the call");
+  }
   return change.check_status;
 }
 
@@ -118,12 +120,11 @@ void RemoveTenant(proto::TenantRecord& record, store::Transaction& transaction) 
   record.set_deleted_tenant_id(record.tenant().id());
   record.clear_tenant();
   record.clear_may_span_cells();
+  record.set_deletion_sequence((record.deletion_sequence() | 1) + 1);
   for (uint32_t index = 0; index < kCustomIdBucketCount; ++index) {
     transaction.deletes.push_back(GetCustomIdBucketKey(record.deleted_tenant_id(), index));
   }
 }
-
-store::KeyValue MakeNewVersion() { return {kVersionKey, EncodeHex(GenerateRandomBytes(16))}; }
 
 }  // namespace
 
@@ -156,7 +157,9 @@ Task<absl::Status> TenantDirectory::ReadVersion() {
   const TimePoint start_time = Clock::now();
   const store::ReadResult version = co_await ReadKeyThroughLog(store_, kVersionKey);
   if (!version.ok()) co_return MakeStoreUnavailableError(version.status());
-  if (std::exchange(version_, *version) != *version) {
+  if (version_ != *version) {
+    CAPSULE_CO_RETURN_IF_ERROR(co_await ReadCellCount());
+    version_ = *version;
     cache_.clear();
     ++cache_generation_;
   }
@@ -178,9 +181,30 @@ ResultTask<TenantRecordPointer> TenantDirectory::Find(std::string name, TimePoin
   }
   if (const auto cached = cache_.find(name); cached != cache_.end()) co_return cached->second;
   CAPSULE_CO_RETURN_IF_ERROR(ValidateName(name));
+  co_return co_await ReadSharedTenant(name, deadline);
+}
+
+ResultTask<TenantRecordPointer> TenantDirectory::ReadSharedTenant(std::string name,
+                                                                  TimePoint deadline) {
+  auto& entry = tenant_reads_[name];
+  if (!entry) entry = std::make_shared<SharedRead<absl::StatusOr<TenantRecordPointer>>>();
+  const auto shared_read = entry;
+  const std::function<ResultTask<TenantRecordPointer>()> read = [&] { return ReadTenant(name); };
+  auto record = co_await shared_read->Get(read);
+  while (absl::IsUnavailable(record->status()) && Clock::now() < deadline) {
+    record = co_await shared_read->Get(read);
+  }
+  if (shared_read.use_count() == 2) tenant_reads_.erase(name);
+  co_return *record;
+}
+
+ResultTask<TenantRecordPointer> TenantDirectory::ReadTenant(std::string name) {
   const uint64_t generation = cache_generation_;
   const std::string key = kTenantKeyPrefix + name;
-  CAPSULE_CO_ASSIGN_OR_RETURN(const auto value, co_await ReadUntilDeadline(key, deadline));
+  const Semaphore::Permit permit = co_await read_slots_.Acquire();
+  const store::ReadResult result = co_await ReadKeyThroughLog(store_, key);
+  if (!result.ok()) co_return MakeStoreUnavailableError(result.status());
+  const std::optional<std::string>& value = *result;
   CAPSULE_CO_ASSIGN_OR_RETURN(auto record,
                               ParseRecord<proto::TenantRecord>(key, value.value_or("")));
   if (!record.has_tenant()) co_return MakeNotFoundError(name);
@@ -271,6 +295,8 @@ ResultTask<std::optional<proto::TenantRecord>> TenantDirectory::TryApply(const T
     if (ChangeTenant(change, fleet_, record)) transaction.puts.push_back(MakeNewVersion());
   } else if (status.ok() && record.has_tenant()) {
     RemoveTenant(record, transaction);
+    record.mutable_last_allocation_ids()->Assign(change.last_allocation_ids.begin(),
+                                                 change.last_allocation_ids.end());
     transaction.puts.push_back(MakeNewVersion());
   }
   if (status.ok()) {

@@ -11,6 +11,7 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include <atomic>
 #include <memory>
 #include <optional>
 #include <string>
@@ -41,6 +42,10 @@ struct TenantChange {
   // may not be deleted.
   uint32_t checked_tenant_id = 0;
   absl::Status check_status{};
+  // kDelete: the result of BeginDeletion, if the count followed one.
+  std::optional<uint64_t> deletion_sequence{};
+  // kDelete: see TenantRecord.
+  std::vector<uint64_t> last_allocation_ids{};
   // The revision that the record must have.
   std::optional<uint64_t> expected_revision{};
 };
@@ -67,8 +72,22 @@ class TenantDirectory {
   // returned once no replica caches the tenant.
   ResultTask<proto::TenantRecord> ReadRecord(std::string name, TimePoint deadline);
   // Returns the record as the first copy of the request left it, once no replica caches an older
-  // one. ABORTED, which is not stored: `checked_tenant_id` or `expected_revision` is outdated.
+  // one. ABORTED, which is not stored: `checked_tenant_id`, `deletion_sequence` or
+  // `expected_revision` is outdated.
   ResultTask<proto::TenantRecord> Apply(TenantChange change, TimePoint deadline);
+  // Call it before counting the allocations of a tenant that is to be deleted.
+  ResultTask<uint64_t> BeginDeletion(std::string name, uint32_t tenant_id, TimePoint deadline);
+  // Call it before acknowledging a create. NOT_FOUND if the tenant's deletion did not count it.
+  Task<absl::Status> AbortDeletion(const proto::Allocation& allocation, TimePoint deadline);
+
+  // The lease of the cache also covers the number of cells, which a starting replica may raise.
+  // Returns once every replica knows the store's number.
+  Task<void> AnnounceCellCount();
+  // UNAVAILABLE if the store has a cell that this replica's fleet file lacks.
+  Task<absl::Status> CheckCellCount();
+  // The same as of the last poll. Thread-safe.
+  absl::Status CheckCachedCellCount() const;
+
   // Rises within kTenantPollInterval of each update or deletion of a tenant. 0 before the first.
   uint64_t cache_generation() const { return cache_generation_; }
   // Both are in name order.
@@ -89,6 +108,13 @@ class TenantDirectory {
   // On success the cache has every change that was acknowledged before the call.
   Task<absl::Status> RefreshCache();
   Task<absl::Status> ReadVersion();
+  Task<absl::Status> ReadCellCount();
+  // Concurrent calls for one name share a read, because absence is not cached.
+  ResultTask<TenantRecordPointer> ReadSharedTenant(std::string name, TimePoint deadline);
+  ResultTask<TenantRecordPointer> ReadTenant(std::string name);
+  // Returns TenantRecord.deletion_sequence.
+  ResultTask<uint64_t> SetDeletionMark(std::string name, uint32_t tenant_id, bool is_marked,
+                                       TimePoint deadline);
   Task<store::ReadResult> ReadUntilDeadline(std::string key, TimePoint deadline);
   // Returns an unused ID above `deleted_tenant_id`.
   ResultTask<uint32_t> TakeTenantId(uint32_t deleted_tenant_id, TimePoint deadline);
@@ -111,6 +137,10 @@ class TenantDirectory {
   uint64_t cache_generation_ = 0;
   TimePoint cache_expiry_;
   SharedRead<absl::Status> version_read_;
+  // By name, while a call waits for one.
+  absl::flat_hash_map<std::string, std::shared_ptr<SharedRead<absl::StatusOr<TenantRecordPointer>>>>
+      tenant_reads_;
+  std::atomic<uint32_t> stored_cell_count_ = 0;
 
   // These keep thousands of concurrent calls from delaying the cells' own store calls.
   Semaphore read_slots_{32};

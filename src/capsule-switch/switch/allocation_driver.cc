@@ -53,6 +53,9 @@ void AllocationDriver::SetPlacement(const Placement& placement) {
   is_desired_ = true;
   desired_ = std::move(desired);
   has_desired_layout_ = desired_.ok() && memory::AreLayoutsEqual(placement.layout(), layout_);
+  if (memory_commands_.SetTenantRevision(placement.tenant_revision()) && is_installed_) {
+    status_.set_is_access_pending(true);
+  }
   status_.set_epoch(placement.epoch());
   status_.set_version(desired_.ok() ? desired_->GetVersion() : placement.version());
   status_.set_move_version(placement.move_version());
@@ -64,6 +67,7 @@ void AllocationDriver::Remove() {
   status_.set_phase(Status::PHASE_REMOVING);
   if (!is_installed_) return;
   is_revoked_ = true;
+  status_.set_is_access_pending(true);
   destination_.reset();
   context_.block_owners.Retire(status_.allocation_id(), memory::ListBlocks(layout_));
 }
@@ -77,11 +81,13 @@ void AllocationDriver::HandleTransferAck(const proto::TransferAck& ack) {
 }
 
 void AllocationDriver::HandleMemoryCommand(Address sender, proto::MemoryCommand command) {
+  idle_meter_.RecordActivity();
   memory_commands_.Enqueue(sender, std::move(command));
 }
 
 TimePoint AllocationDriver::Poll() {
   if (!is_job_running_) {
+    if (IsDesiredAccessInForce()) status_.clear_is_access_pending();
     const absl::StatusOr<Phase> phase = Reconcile();
     status_.set_phase(phase.value_or(Status::PHASE_REJECTED));
     status_.set_error(GetMessage(phase.status()));
@@ -101,7 +107,9 @@ bool AllocationDriver::IsListed() const {
 
 bool AllocationDriver::TakeStatusChange() {
   const std::optional<Phase> phase = IsListed() ? std::optional(status_.phase()) : std::nullopt;
-  return std::exchange(listed_phase_, phase) != phase;
+  const bool is_pending = status_.is_access_pending();
+  const bool has_applied_access = std::exchange(was_access_pending_, is_pending) && !is_pending;
+  return std::exchange(listed_phase_, phase) != phase || has_applied_access;
 }
 
 void AllocationDriver::CompleteDescription(Placement& placement) const {
@@ -148,6 +156,11 @@ bool AllocationDriver::IsReplacedByDesired() const {
   if (source_) return source_->IsSealed() && source_->move_version() < move_version;
   return destination_ && !destination_->HasContents() &&
          destination_->move_version() < move_version;
+}
+
+// Requires that no job is outstanding.
+bool AllocationDriver::IsDesiredAccessInForce() const {
+  return !is_installed_ || (!is_revoked_ && desired_.ok() && bounds_.access == desired_->access);
 }
 
 Status::Phase AllocationDriver::ReconcileRemoval() {

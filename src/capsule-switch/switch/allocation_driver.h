@@ -9,6 +9,7 @@
 
 #include "switch/conversions.h"
 #include "switch/effects.h"
+#include "switch/idle_meter.h"
 #include "switch/memory_commands.h"
 #include "switch/move_destination.h"
 #include "switch/move_source.h"
@@ -39,12 +40,14 @@ class AllocationDriver {
   const proto::PlacementStatus& status() const { return status_; }
   // Whether status() belongs in a Report.
   bool IsListed() const;
-  // Whether the phase, or IsListed(), has changed since the last call.
+  // Whether the phase, is_access_pending or IsListed() has changed since the last call.
   bool TakeStatusChange();
   // Whether Poll must follow every event of the switch, and not only the calls above.
   bool IsActive() const { return IsListed() || is_job_running_ || redirect_expiry_.has_value(); }
   // Nothing of the allocation remains, and this object may be destroyed.
   bool IsGone() const { return !is_desired_ && !IsActive(); }
+
+  IdleMeter& idle_meter() { return idle_meter_; }
 
   // Adds what the bounds do not hold: table names and policies, and the role.
   void CompleteDescription(proto::Placement& placement) const;
@@ -62,6 +65,7 @@ class AllocationDriver {
   Phase ReconcileSend();
 
   bool IsReplacedByDesired() const;
+  bool IsDesiredAccessInForce() const;
   void StartRemoval();
   // Starts a job, and returns true, unless the published access and state are the right ones.
   bool UpdateBounds();
@@ -80,6 +84,7 @@ class AllocationDriver {
   proto::PlacementStatus status_;
   // At the last TakeStatusChange. Absent if the status was not listed.
   std::optional<Phase> listed_phase_;
+  bool was_access_pending_ = false;
 
   bool is_job_running_ = false;
   // The allocation holds the blocks of layout_. Both change when a job starts.
@@ -102,6 +107,7 @@ class AllocationDriver {
   std::unique_ptr<MoveSource> source_;
   std::unique_ptr<MoveDestination> destination_;
   MemoryCommands memory_commands_;
+  IdleMeter idle_meter_;
 };
 
 }  // namespace capsule::control

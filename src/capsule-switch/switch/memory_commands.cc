@@ -46,8 +46,9 @@ void MemoryCommands::Enqueue(Address sender, proto::MemoryCommand command) {
   proto::AccessMemoryRequest& request = *command.mutable_request();
   requests::HistoryEntry entry = requests::MakeHistoryEntry(
       request.request_id(), command.request_time_ms(), ComputeBodyDigest(request));
-  calls_.push_back(
-      {sender, command.call_id(), command.max_part_words(), std::move(request), std::move(entry)});
+  calls_.push_back({sender, command.call_id(), command.max_part_words(), std::move(request),
+                    std::move(entry),
+                    command.has_tenant_revision() ? command.tenant_revision() : UINT64_MAX});
 }
 
 void MemoryCommands::FailQueuedCommands(const std::string& reason) {
@@ -65,6 +66,8 @@ std::unique_ptr<memory::AccessJob> MemoryCommands::TakeJob(const pipeline::Bound
                                                                : absl::StatusCode::kUnavailable,
                                 "the request is for epoch {}, but the switch serves epoch {}",
                                 request.epoch(), bounds.epoch));
+    } else if (calls_.front().tenant_revision < tenant_revision_) {
+      AnswerFirstCall(absl::UnavailableError("the tenant was updated while the command waited"));
     } else if (auto answer = AnswerWithoutJob(calls_.front(), bounds, layout)) {
       AnswerFirstCall(*std::move(answer));
     } else {

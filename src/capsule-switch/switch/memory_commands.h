@@ -8,6 +8,7 @@
 #include <memory>
 #include <optional>
 #include <string>
+#include <utility>
 
 #include "memory/access_job.h"
 #include "requests/request_history.h"
@@ -28,6 +29,11 @@ class MemoryCommands {
   explicit MemoryCommands(SwitchContext& context) : context_(context) {}
 
   void Enqueue(Address sender, proto::MemoryCommand command);
+  // A tenant's command that an earlier policy authorized does not start. Returns whether `revision`
+  // is new.
+  bool SetTenantRevision(uint64_t revision) {
+    return std::exchange(tenant_revision_, revision) != revision;
+  }
   // Answers every queued command with UNAVAILABLE. Requires that no job is outstanding.
   void FailQueuedCommands(const std::string& reason);
 
@@ -47,6 +53,7 @@ class MemoryCommands {
     uint32_t max_part_words;
     proto::AccessMemoryRequest request;
     requests::HistoryEntry history_entry;
+    uint64_t tenant_revision;
   };
 
   // Returns the answer to a call that must not run, and records a new refusal.
@@ -58,6 +65,7 @@ class MemoryCommands {
   // While a job is outstanding it belongs to the first call, and holds its request.
   std::deque<Call> calls_;
   proto::RequestHistory history_;
+  uint64_t tenant_revision_ = 0;
 };
 
 }  // namespace capsule::control

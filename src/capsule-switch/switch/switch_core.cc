@@ -20,6 +20,7 @@ SwitchCore::SwitchCore(SwitchId switch_id, uint64_t incarnation, pipeline::Memor
 void SwitchCore::SetTime(TimePoint now) {
   context_.now = now;
   context_.lease_deadline = liveness_.GetLeaseDeadline();
+  was_without_lease_ |= !context_.HoldsLease();
 }
 
 void SwitchCore::HandleMessage(TimePoint now, Address sender, proto::NodeMessage message) {
@@ -183,7 +184,9 @@ TimePoint SwitchCore::PollTraffic() {
       traffic.set_allocation_id(entry.bounds.allocation_id);
       *traffic.mutable_counters() = ConvertCounters(entry.counters);
       traffic.set_core_share(*share++);
+      traffic.set_idle_ms(SampleIdleTime(entry) / std::chrono::milliseconds(1));
     }
+    was_without_lease_ = !context_.HoldsLease();
   }
   if (context_.now + kTrafficAdvance >= next_traffic_time_) {
     next_traffic_time_ = TimePoint::max();
@@ -202,6 +205,18 @@ TimePoint SwitchCore::PollTraffic() {
         });
   }
   return next_traffic_time_;
+}
+
+Duration SwitchCore::SampleIdleTime(const memory::InspectionJob::Entry& entry) {
+  const auto driver = drivers_.find(entry.bounds.allocation_id);
+  if (driver == drivers_.end()) return {};
+  IdleMeter& meter = driver->second.idle_meter();
+  if (was_without_lease_) meter.RecordActivity();
+  // Rejected capsules do not count, because they need no token.
+  const CapsuleCounts& counts = entry.counters;
+  return meter.AddSample(
+      counts.executed + counts.faulted + counts.throttled + counts.deferred + counts.malformed,
+      sample_interval_);
 }
 
 std::unique_ptr<memory::InspectionJob> SwitchCore::MakeInspectionJob(bool takes_used_times) const {

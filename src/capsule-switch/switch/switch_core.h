@@ -56,6 +56,7 @@ class SwitchCore {
   AllocationDriver* ActivateDriver(AllocationId allocation_id);
   TimePoint PollDrivers();
   TimePoint PollTraffic();
+  Duration SampleIdleTime(const memory::InspectionJob::Entry& entry);
   std::unique_ptr<memory::InspectionJob> MakeInspectionJob(bool takes_used_times) const;
   proto::Report& AddReport(Address recipient);
   proto::Heartbeat MakeHeartbeat() const;
@@ -79,6 +80,8 @@ class SwitchCore {
   std::set<Address> report_recipients_;
   uint64_t report_number_ = 0;
   bool reported_holds_lease_ = false;
+  // At some time since the last traffic report.
+  bool was_without_lease_ = false;
   // TimePoint::max() while the counters are being read, and before the first Configure.
   TimePoint next_traffic_time_ = TimePoint::max();
   // Of the last traffic report.

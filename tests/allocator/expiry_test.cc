@@ -1,0 +1,71 @@
+// An allocation expires only on current evidence that it could have been used and was not.
+#include "allocator/fleet_fixture.h"
+
+namespace capsule::allocator {
+namespace {
+
+proto::Allocation CreateWithTtl(RunningFleet& fleet, uint32_t ttl_s) {
+  proto::CellRequest request = MakeCreate(100);
+  request.mutable_create()->mutable_spec()->set_ttl_s(ttl_s);
+  return fleet.RunChange(request).allocation();
+}
+
+void SetReplicasPaused(RunningFleet& fleet, bool is_paused) {
+  for (uint32_t id = 1; id <= TestFleet::kReplicaCount; ++id) {
+    fleet.GetReplica(id).is_paused = is_paused;
+  }
+}
+
+void ExpectExpiryOnlyAfterIdling(RunningFleet& fleet, uint32_t ttl_s) {
+  EXPECT_EQ(fleet.event_counts["allocation_expired"], 0);
+  fleet.RunFor(seconds(ttl_s + 3));
+  EXPECT_EQ(fleet.event_counts["allocation_expired"], 1);
+}
+
+TEST(ExpiryTest, AReportThatWaitedForAPausedLeaderExpiresNothing) {
+  for (milliseconds idle_time(1000); idle_time < milliseconds(3000);
+       idle_time += milliseconds(300)) {
+    RunningFleet fleet({.switches_per_cell = 3});
+    const proto::Allocation allocation = CreateWithTtl(fleet, 3);
+    fleet.RunFor(idle_time);
+    SetReplicasPaused(fleet, true);
+    fleet.RunFor(milliseconds(1500));
+    ASSERT_TRUE(fleet.Increment(allocation));
+    fleet.RunFor(milliseconds(300));
+    SetReplicasPaused(fleet, false);
+    fleet.RunFor(seconds(2));
+    ExpectExpiryOnlyAfterIdling(fleet, 3);
+  }
+}
+
+TEST(ExpiryTest, TimeWithoutALeaseIsNotIdleTime) {
+  RunningFleet fleet({.switches_per_cell = 3});
+  const proto::Allocation allocation = CreateWithTtl(fleet, 3);
+  fleet.node_message_filter = [&](const proto::NodeMessage& message) {
+    return message.lease_request().switch_id() != allocation.switch_id();
+  };
+  fleet.RunFor(seconds(8));
+  ASSERT_FALSE(fleet.Increment(allocation));
+  fleet.node_message_filter = nullptr;
+  ExpectExpiryOnlyAfterIdling(fleet, 3);
+}
+
+TEST(ExpiryTest, MemoryCommandsAreActivity) {
+  RunningFleet fleet({.switches_per_cell = 3});
+  const proto::Allocation allocation = CreateWithTtl(fleet, 2);
+  control::SimulatedSwitch& node = *fleet.GetSwitch(allocation.switch_id()).process;
+  proto::NodeMessage message;
+  message.mutable_memory_command()->set_incarnation(node.peer().incarnation());
+  proto::AccessMemoryRequest& request = *message.mutable_memory_command()->mutable_request();
+  request.set_allocation_id(allocation.id());
+  request.set_epoch(allocation.epoch());
+  request.set_snapshot(true);
+  for (int round = 0; round < 5; ++round) {
+    node.Deliver(control::kAllocatorAddress, message);
+    fleet.RunFor(milliseconds(1500));
+  }
+  ExpectExpiryOnlyAfterIdling(fleet, 2);
+}
+
+}  // namespace
+}  // namespace capsule::allocator
