@@ -130,5 +130,24 @@ TEST(SendBufferDeathTest, SizeLimitCountsTheSenderRecord) {
   EXPECT_DEATH(buffer.AppendCapsule({}, 2, program, {}, payload), "exceed the limit");
 }
 
+TEST(SendBufferDeathTest, ForkedChildGeneratesFragmentIdsOfItsOwn) {
+  const auto generate_id = [] {
+    SendBuffer buffer;
+    buffer.AppendCapsule({}, 1, Program(), {}, std::vector<std::byte>(kMaxPayloadBytes));
+    return reinterpret_cast<const FragmentHeader*>(buffer.bytes().data())->id;
+  };
+  generate_id();
+  std::array<int, 2> descriptors = {};
+  ASSERT_EQ(pipe(descriptors.data()), 0);
+  uint64_t child_id = 0;
+  const auto report_id = [&] {
+    child_id = generate_id();
+    _exit(write(descriptors[1], &child_id, sizeof(child_id)));
+  };
+  ASSERT_EXIT(report_id(), testing::ExitedWithCode(sizeof(child_id)), "");
+  ASSERT_EQ(read(descriptors[0], &child_id, sizeof(child_id)), sizeof(child_id));
+  EXPECT_NE(generate_id(), child_id);
+}
+
 }  // namespace
 }  // namespace capsule::wire

@@ -3,9 +3,24 @@
 #include <algorithm>
 
 #include "base/check.h"
+#include "base/fork.h"
 #include "wire/id_generator.h"
 
 namespace capsule::wire {
+namespace {
+
+uint64_t GenerateFragmentId() {
+  thread_local IdGenerator ids;
+  thread_local ProcessOwner owner;
+  // Forked children would repeat each other's IDs, and a receiver would join their fragments.
+  if (owner.IsInherited()) {
+    ids = {};
+    owner = {};
+  }
+  return ids.GenerateId();
+}
+
+}  // namespace
 
 size_t GetMaxPayloadBytes(const Program& program, size_t argument_count) {
   return std::min(kMaxPayloadBytes,
@@ -115,8 +130,7 @@ void SendBuffer::WriteSenderRecord(std::byte* position) {
 void SendBuffer::SplitIfOversized() {
   std::byte* const second_start = datagram_start_ + kMaxDatagramBytes;
   if (next_ <= second_start) return;
-  thread_local IdGenerator ids;
-  const uint64_t id = ids.GenerateId();
+  const uint64_t id = GenerateFragmentId();
   std::memmove(second_start + sizeof(FragmentHeader), second_start, next_ - second_start);
   record_limit_ = next_ += sizeof(FragmentHeader);
   const uint16_t second_size = next_ - second_start;
