@@ -78,6 +78,8 @@ class CacheServer(_native.CacheServer):
     def __init__(self, address: str = "127.0.0.1:0") -> None:
         """Listens on `address`. Port 0 selects a free port."""
         super().__init__(address)
+        # The served handles by ID, which keep their clients alive.
+        self._allocations: dict[int, _native.Allocation] = {}
         _open_objects.add(self)
 
     def serve(
@@ -101,6 +103,7 @@ class CacheServer(_native.CacheServer):
         `fence_earlier_origins()` returns True, which says that those writes cannot take effect.
         """
         self._serve(allocation, store, max_age)
+        self._allocations[allocation.id] = allocation
 
     def __enter__(self) -> Self:
         return self

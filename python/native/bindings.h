@@ -42,6 +42,9 @@ struct LockedEndpoint {
   void QueueReply(const std::function<bool(Endpoint&)>& reply);
 
   OwnerMutex mutex;
+  InputWaiters waiters;
+  // The accepted handles by ID, which keep their clients alive.
+  py::dict allocations;
   const std::unique_ptr<Endpoint> endpoint;
 };
 

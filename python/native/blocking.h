@@ -6,6 +6,7 @@
 #include <memory>
 #include <mutex>
 
+#include "base/file.h"
 #include "base/fork.h"
 #include "base/status.h"
 #include "base/timing.h"
@@ -15,6 +16,8 @@
 namespace capsule::python {
 
 inline constexpr std::chrono::milliseconds kSignalCheckInterval{50};
+// A poll holds its object's lock for this part of its wait, in which a channel may spin.
+inline constexpr Duration kMaxLockedWait = std::chrono::microseconds(200);
 
 // Releases the GIL for its lifetime. Use it instead of py::gil_scoped_release, which aborts the
 // process when a daemon thread takes the GIL back during the interpreter's exit.
@@ -75,6 +78,20 @@ void WaitInSlices(double timeout_s, Wait wait) {
   }
 }
 
+// Lets threads wait for the input of an object without holding its lock. The methods need the GIL.
+class InputWaiters {
+ public:
+  // Returns when `descriptor` is readable, after `timeout`, or after WakeThreads.
+  void WaitForInput(int descriptor, Duration timeout);
+  // For a thread that has given the object work.
+  void WakeThreads() const;
+
+ private:
+  // An eventfd, opened by the first wait.
+  FileDescriptor wakeup_;
+  uint32_t thread_count_ = 0;
+};
+
 // An object with threads, which Python may close while other threads are calling it.
 template <typename Object>
 class Closable {
@@ -120,7 +137,7 @@ class BlockingChannel {
   using CompleteFunction = std::function<absl::Status(const Completion&)>;
 
   explicit BlockingChannel(const ChannelOptions& options)
-      : channel_(GetOrThrow(Channel::Open(options))), timeout_(options.timeout) {}
+      : options_(options), channel_(GetOrThrow(Channel::Open(options))) {}
   explicit BlockingChannel(double timeout_s)
       : BlockingChannel({.timeout = ConvertToMilliseconds(timeout_s, "timeout")}) {}
 
@@ -128,19 +145,27 @@ class BlockingChannel {
   template <typename Function>
   auto Run(const Function& function) {
     const GilRelease release;
-    const std::scoped_lock lock(mutex_);
+    const Lock lock = AcquireChannel();
     return function(*channel_);
   }
 
   // Runs `count` capsules with a bounded number in flight, and resends throttled ones. Both
-  // functions run without the GIL. After an error or a signal, it waits for the capsules in flight
-  // and throws.
+  // functions run without the GIL. After an error it waits for the capsules in flight, and throws.
+  // When a signal handler raises, it abandons them.
   void RunBatch(size_t count, const SubmitFunction& submit, const CompleteFunction& complete);
 
  private:
-  OwnerMutex mutex_;
-  const std::unique_ptr<Channel> channel_;
-  const Duration timeout_;
+  using Lock = std::unique_lock<std::recursive_timed_mutex>;
+
+  // Runs signal handlers while it waits. Afterwards `channel_` is open.
+  Lock AcquireChannel();
+
+  const ProcessOwner owner_;
+  const ChannelOptions options_;
+  // A signal handler may make a call during a batch.
+  std::recursive_timed_mutex mutex_;
+  // Null while a batch has taken it, and after one has been abandoned.
+  std::unique_ptr<Channel> channel_;
 };
 
 }  // namespace capsule::python

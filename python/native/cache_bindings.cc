@@ -262,7 +262,8 @@ void BindCache(py::module_& module) {
   BindServer(module);
   using Self = PythonCache;
   py::class_<Self>(module, "Cache", "A key cache that is coherent with its origin.")
-      .def(py::init<const Allocation&, double, double>(), "allocation"_a, py::kw_only(),
+      .def(py::init<const Allocation&, double, double>(), py::keep_alive<1, 2>(), "allocation"_a,
+           py::kw_only(),
            "admission_probability"_a = services::CacheOptions().admission_probability,
            "timeout"_a = 1.0)
       .def_static(

@@ -115,30 +115,39 @@ class PythonChannel {
     ThrowIfError(CheckAccepted(
         channel_->Submit(allocation, program, {words, payload, index, idempotent, expect_reply})));
     free_indexes_.pop_back();
-    pending_[index] = {tag, allocation, py::cast(program, py::return_value_policy::reference)};
+    pending_[index] = {tag, py::cast(allocation, py::return_value_policy::reference),
+                       py::cast(program, py::return_value_policy::reference)};
+    waiters_.WakeThreads();
   }
 
   void Flush() {
     const auto lock = LockMutex(mutex_);
-    channel_->Flush();
+    RunWithoutGil([&] { channel_->Flush(); });
+    waiters_.WakeThreads();
   }
 
   py::list Poll(double timeout) {
     py::list replies;
     WaitInSlices(timeout, [&](Duration slice) {
-      const auto lock = LockMutex(mutex_);
-      for (Completion completion : RunWithoutGil([&] { return channel_->Poll(slice); })) {
+      auto lock = LockMutex(mutex_);
+      const auto poll = [&] { return channel_->Poll(std::min(slice, kMaxLockedWait)); };
+      for (Completion completion : RunWithoutGil(poll)) {
         free_indexes_.push_back(completion.tag);
         completion.tag = std::exchange(pending_[completion.tag], {}).tag;
         replies.append(MakeReply(completion));
       }
-      return !replies.empty();
+      if (!replies.empty() || slice <= kMaxLockedWait) return !replies.empty();
+      const int descriptor = channel_->GetFileDescriptor();
+      const TimePoint deadline = channel_->GetNextDeadline().value_or(TimePoint::max());
+      lock.unlock();
+      waiters_.WaitForInput(descriptor, std::min(slice - kMaxLockedWait, deadline - Clock::now()));
+      return false;
     });
     return replies;
   }
 
-  int GetFileDescriptor() const {
-    mutex_.ThrowIfInherited();
+  int GetFileDescriptor() {
+    const auto lock = LockMutex(mutex_);
     return channel_->GetFileDescriptor();
   }
   size_t GetPendingCount() const { return pending_.size() - free_indexes_.size(); }
@@ -147,7 +156,7 @@ class PythonChannel {
   // Keeps alive what a submitted capsule refers to.
   struct PendingCapsule {
     uint64_t tag = 0;
-    Allocation allocation;
+    py::object allocation;
     py::object program;
   };
 
@@ -155,6 +164,7 @@ class PythonChannel {
   // Guards channel_. The other members change only with both this and the GIL.
   OwnerMutex mutex_;
   const std::unique_ptr<Channel> channel_;
+  InputWaiters waiters_;
   // Indexed by the tag in channel_.
   std::vector<PendingCapsule> pending_;
   std::vector<size_t> free_indexes_;

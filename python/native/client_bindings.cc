@@ -8,6 +8,8 @@ namespace {
 
 using namespace pybind11::literals;
 using Strings = std::vector<std::string>;
+// A handle gets its updates and notices from its client.
+using KeepClientAlive = py::keep_alive<0, 1>;
 
 py::object MakeInfo(const AllocationInfo& info) {
   static RecordType type("AllocationInfo");
@@ -186,14 +188,14 @@ void BindClient(py::module_& module) {
   py::class_<ClosableClient>(module, "Client")
       .def(py::init(&Connect), "profile"_a, "timeout"_a)
       .def("close", &ClosableClient::Close)
-      .def("create_allocation", Create, "tables"_a, py::kw_only(), "name"_a = "",
+      .def("create_allocation", Create, KeepClientAlive(), "tables"_a, py::kw_only(), "name"_a = "",
            "endpoints"_a = py::tuple(), "allowed_racks"_a = py::tuple(), "affinity_group"_a = "",
            "anti_affinity_group"_a = "", "expected_packets_per_s"_a = 0, "ttl_s"_a = 0,
            "tenant"_a = "", "queue_timeout"_a = 0.0, "request_id"_a = "",
            "Returns once a switch serves the zeroed memory.")
       .def("fetch_request_id", FetchRequestId, "A new ID with which a change can be repeated.")
-      .def("open_allocation", Open, "allocation_id"_a)
-      .def("find_allocation", Find, "reference"_a, "tenant"_a = "",
+      .def("open_allocation", Open, KeepClientAlive(), "allocation_id"_a)
+      .def("find_allocation", Find, KeepClientAlive(), "reference"_a, "tenant"_a = "",
            "Opens an allocation by its name, or by its ID as the command line prints it.")
       .def("list_allocations", List, "tenant"_a = "")
       .def("resize_allocation", Resize, "allocation"_a, "row_counts"_a, py::kw_only(),

@@ -9,15 +9,19 @@ using namespace pybind11::literals;
 std::vector<OwnedForward> Poll(LockedEndpoint& self, double timeout) {
   std::vector<OwnedForward> forwards;
   WaitInSlices(timeout, [&](Duration slice) {
-    const GilRelease release;
-    const std::scoped_lock lock(self.mutex);
-    for (const Forward& forward : self.endpoint->Poll(slice)) {
+    auto lock = LockMutex(self.mutex);
+    const auto poll = [&] { return self.endpoint->Poll(std::min(slice, kMaxLockedWait)); };
+    for (const Forward& forward : RunWithoutGil(poll)) {
       forwards.push_back({forward.target,
                           {forward.arguments.begin(), forward.arguments.end()},
                           {forward.words.begin(), forward.words.end()},
                           std::string(forward.payload)});
     }
-    return !forwards.empty();
+    if (!forwards.empty() || slice <= kMaxLockedWait) return !forwards.empty();
+    const int descriptor = self.endpoint->GetFileDescriptor();
+    lock.unlock();
+    self.waiters.WaitForInput(descriptor, slice - kMaxLockedWait);
+    return false;
   });
   return forwards;
 }
@@ -41,7 +45,7 @@ LockedEndpoint::LockedEndpoint(const std::string& address)
 
 void LockedEndpoint::QueueReply(const std::function<bool(Endpoint&)>& reply) {
   const auto lock = LockMutex(mutex);
-  if (reply(*endpoint)) return;
+  if (reply(*endpoint)) return waiters.WakeThreads();
   throw StatusError{
       MakeInvalidArgument("a reply must have at most {} words and a payload of {} bytes",
                           kMaxResultWords, kMaxPayloadBytes)};
@@ -69,6 +73,8 @@ void BindEndpoint(py::module_& module) {
             self.mutex.ThrowIfInherited();
             if (allocation.IsInherited()) throw StatusError{MakeInheritedError("Allocation")};
             self.endpoint->Accept(allocation);
+            self.allocations[py::int_(allocation.GetId())] =
+                py::cast(allocation, py::return_value_policy::reference);
           },
           "allocation"_a, "Delivers the forwards of `allocation`. All others are dropped.")
       .def(
@@ -76,6 +82,7 @@ void BindEndpoint(py::module_& module) {
           [](Self& self, const Allocation& allocation) {
             self.mutex.ThrowIfInherited();
             self.endpoint->Remove(allocation.GetId());
+            self.allocations.attr("pop")(allocation.GetId(), py::none());
           },
           "allocation"_a)
       .def("poll", Poll, "timeout"_a = 0.0,
@@ -83,8 +90,8 @@ void BindEndpoint(py::module_& module) {
       .def("reply", Reply, "forward"_a, "results"_a = py::tuple(), "payload"_a = py::bytes(),
            "Queues a reply for the next `poll` or `flush`.")
       .def("flush", Flush)
-      .def("fileno", [](const Self& self) {
-        self.mutex.ThrowIfInherited();
+      .def("fileno", [](Self& self) {
+        const auto lock = LockMutex(self.mutex);
         return self.endpoint->GetFileDescriptor();
       });
 }

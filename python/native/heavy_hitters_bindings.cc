@@ -98,7 +98,8 @@ void BindHeavyHitters(py::module_& module) {
 
   py::class_<Self>(module, "HeavyHitters",
                    "Counts keys. An estimate is never below the true count.")
-      .def(py::init<const Allocation&, double>(), "allocation"_a, py::kw_only(), "timeout"_a = 1.0)
+      .def(py::init<const Allocation&, double>(), py::keep_alive<1, 2>(), "allocation"_a,
+           py::kw_only(), "timeout"_a = 1.0)
       .def_static(
           "make_tables",
           [](uint64_t word_count, uint32_t depth, uint32_t key_bytes) {
