@@ -152,7 +152,8 @@ class Channel {
 
   // Queues a capsule and sends its batch if that is full. `program` must stay alive and at the same
   // address until the capsule completes. Returns false, with no completion, at max_pending or
-  // while the path to the switch is congested: call Poll, and submit it again.
+  // while the path to the switch is congested, and beyond half of max_pending while the switch does
+  // not answer: call Poll, and submit it again.
   [[nodiscard]] bool Submit(const Allocation& allocation, const Program& program,
                             const Request& request);
   // Sends every partial batch, as far as the congestion windows allow. Poll sends the rest. The

@@ -120,6 +120,7 @@ class ScriptedSwitch {
 
   bool reports_retransmissions = false;
   uint64_t forward_number = 1;
+  uint64_t next_sender_id = 1;
 
  private:
   // The clock is constant. With a real one, a late answer to a clock query would make a forward
@@ -143,7 +144,7 @@ class ScriptedSwitch {
           std::vector(request->arguments.begin(), request->arguments.end()),
           {reinterpret_cast<const char*>(request->payload.data()), request->payload.size()}};
       if (received.header.IsCapsule() && received.sender.sender_id == 0) {
-        return Reply(received, ReplyStatus::kUnknownSender, {1});
+        return Reply(received, ReplyStatus::kUnknownSender, {next_sender_id});
       }
       if (received.header.type == wire::RecordType::kClockQuery) {
         Reply(received, ReplyStatus::kOk, {received.arguments.at(0), kClockNs});

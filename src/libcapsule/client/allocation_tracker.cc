@@ -98,16 +98,18 @@ void AllocationTracker::MarkDeleted() {
   if (!state_.deleted) SetDeleted();
 }
 
-void AllocationTracker::Redirect(Address source, Address destination) {
+void AllocationTracker::Redirect(Address source, Address destination, uint32_t version) {
   const std::scoped_lock lock(mutex_);
-  if (state_.GetSwitchAddress() != source) return;
+  // The allocation may have returned to `source` since.
+  const bool is_outdated = version < info_.version && info_.state != AllocationState::kMoving;
+  if (state_.GetSwitchAddress() != source || is_outdated) return;
   state_.SetSwitchAddress(destination);
   route_->Store(state_);
 }
 
 void AllocationTracker::RevertRedirect(Address source) {
   const std::scoped_lock lock(mutex_);
-  if (state_.GetSwitchAddress() != source) return;
+  if (state_.GetSwitchAddress() != source || info_.switch_address == source) return;
   state_.SetSwitchAddress(info_.switch_address);
   route_->Store(state_);
 }

@@ -43,8 +43,8 @@ class AllocationTracker {
   void Update(const AllocationInfo& info);
   void MarkDeleted();
 
-  // The switch at `source` has handed the allocation to `destination`.
-  void Redirect(Address source, Address destination);
+  // The switch at `source` has handed `version` of the allocation to `destination`.
+  void Redirect(Address source, Address destination, uint32_t version);
   // The switch at `source` does not hold the allocation. Undoes a redirect to it.
   void RevertRedirect(Address source);
   // A switch holds `epoch`, which proves that every earlier epoch is lost.

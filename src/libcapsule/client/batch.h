@@ -29,7 +29,14 @@ class Batch {
 
   void PushBack(Entry entry) { entries_.push_back(entry); }
   void PushFront(std::span<const Entry> entries) {
-    entries_.insert(entries_.begin() + first_index_, entries.begin(), entries.end());
+    if (first_index_ < entries.size()) {
+      // With room for later calls, so that each takes constant time on average.
+      const size_t added_count = entries.size() + size() / 4;
+      entries_.insert(entries_.begin(), added_count, Entry());
+      first_index_ += added_count;
+    }
+    first_index_ -= entries.size();
+    std::ranges::copy(entries, entries_.begin() + first_index_);
   }
 
   // Requires count <= size().

@@ -16,7 +16,8 @@ namespace capsule::client {
 
 // A request ID is (generation, attempt, slot index), from the high bits to the low
 // ones. The generation rejects replies to earlier capsules of the slot. The attempt number rejects
-// a duplicate "not executed" answer, which would otherwise cause a second execution.
+// a duplicate "not executed" answer, which would otherwise cause a second execution. When it wraps,
+// the capsule gets a new generation.
 inline constexpr uint32_t kSlotIndexBits = 22;
 inline constexpr uint32_t kAttemptBits = 8;
 inline constexpr uint32_t kAttemptShift = kSlotIndexBits;

@@ -43,6 +43,7 @@ Channel::Impl::Impl(const ChannelOptions& options, std::unique_ptr<port::Socket>
       request_id_mask_(uint64_t{std::random_device("getentropy")()} << client::kGenerationShift) {}
 
 inline void Channel::Impl::RunDueWork(TimePoint now) {
+  ReceiveOneWayAnswers(now);
   const bool was_idle = next_timer_deadline_ == TimePoint::max() && sent_.empty();
   SendBatches(now, now);
   // No reply can have arrived yet, and asking the kernel costs a system call.
@@ -58,6 +59,7 @@ inline void Channel::Impl::RunDueWork(TimePoint now) {
 }
 
 void Channel::Impl::Flush() {
+  if (one_way_samples_ != nullptr) ReceiveOneWayAnswers(ReadPollingClock());
   if (GetBypassDeadline() == TimePoint()) SendBypasses(Clock::now());
   if (first_open_ == nullptr && sender_id_request_count_ == 0) return;
   TimePoint now = ReadPollingClock();
@@ -110,7 +112,9 @@ Completion Channel::Impl::Call(client::Route& route, const Program& program,
   const size_t earlier_count = completed_count_;
   const uint32_t slot_index = Submit(route, program, request);
   FreeDeliveredReplies();
-  SendBatches(TimePoint::max(), Clock::now());
+  const TimePoint now = Clock::now();
+  ReceiveOneWayAnswers(now);
+  SendBatches(TimePoint::max(), now);
   size_t position = earlier_count;
   while (position == completed_count_ || completed_slots_[position] != slot_index) {
     if (position < completed_count_) {

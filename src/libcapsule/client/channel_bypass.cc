@@ -85,7 +85,8 @@ void Channel::Impl::SendBypasses(TimePoint now) {
     }
     if (CapsuleSlot& slot = slots_[entry.slot_index]; has_expired || !slot.progress.expect_reply) {
       AbandonAttempt(slot);
-      CompleteWithoutReply(entry.slot_index, has_expired ? Outcome::kTimeout : Outcome::kSent);
+      has_expired ? CompleteWithoutReply(entry.slot_index, Outcome::kTimeout)
+                  : CompleteOneWay(entry.slot_index, now);
     }
   }
   if (is_check_due) {

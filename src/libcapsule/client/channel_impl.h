@@ -22,6 +22,7 @@
 #include "client/bypass_queue.h"
 #include "client/capsule_slot.h"
 #include "client/destination.h"
+#include "client/one_way_samples.h"
 #include "client/parked_capsules.h"
 #include "client/reply_arena.h"
 #include "client/sent_datagrams.h"
@@ -42,7 +43,7 @@ class alignas(64) Channel::Impl {
 
   // Whether a capsule for `route` must be refused.
   bool IsFull(const client::Route& route) {
-    return slots_.used_count() >= options_.max_pending ||
+    return (slots_.used_count() > options_.max_pending / 2 && IsPendingLimitReached(route)) ||
            (blocked_count_ > 0 && IsBatchFull(route));
   }
   // Returns the index of the slot.
@@ -92,6 +93,8 @@ class alignas(64) Channel::Impl {
 
   // channel_send.cc
 
+  // A switch that does not answer gets no slot beyond half of max_pending.
+  bool IsPendingLimitReached(const client::Route& route);
   bool IsBatchFull(const client::Route& route);
   // Returns false if the arguments or the payload exceed their limits.
   bool ExtendSlot(CapsuleSlot& slot, const Request& request);
@@ -116,12 +119,26 @@ class alignas(64) Channel::Impl {
   EncodedDatagram EncodeDatagram(Destination& destination,
                                  std::span<const client::Batch::Entry> entries,
                                  wire::RequestWriter::Storage& storage, TimePoint now);
+  // For a capsule that has had an attempt. Returns false if it has completed instead.
+  bool PrepareRepeatedAttempt(uint32_t slot_index, TimePoint now);
+  void CompleteOneWay(uint32_t slot_index, TimePoint now);
   uint32_t TrackDatagram(Destination& destination, uint64_t sequence, TimePoint now);
   void SetBlocked(Destination& destination, bool is_blocked, TimePoint now);
 
   // channel_receive.cc
 
   void ReceiveReplies(TimePoint now);
+  // Precedes a send. Nothing else need read the answers to capsules that await no reply, and
+  // without them further ones would be refused too.
+  void ReceiveOneWayAnswers(TimePoint now) {
+    if (now < one_way_check_time_) [[likely]] {
+      return;
+    }
+    one_way_check_time_ = now + kOneWayCheckInterval;
+    const uint32_t earlier_count = completed_count_;
+    ReceiveReplies(now);
+    if (completed_count_ > earlier_count) RetainReplies();
+  }
   void PrefetchSlots(const wire::Datagram& datagram);
   void HandleDatagram(const wire::Datagram& datagram, TimePoint now);
   // `source` is a packed address.
@@ -157,6 +174,8 @@ class alignas(64) Channel::Impl {
   bool HandleRefusalOrEarlierReply(uint32_t slot_index, const wire::ReplyView& reply, Word source,
                                    TimePoint now);
   void HandleRefusal(uint32_t slot_index, const wire::ReplyView& reply, Address source);
+  // For a refusal that no capsule awaits.
+  void HandleOneWayRefusal(const wire::ReplyView& reply, Word source);
   void HandleUnknownSender(uint32_t datagram_index, const wire::ReplyView& reply, TimePoint now);
   void AdoptSenderId(Destination& destination, uint64_t sender_id);
   // Schedules another attempt of a capsule that was not executed.
@@ -225,6 +244,9 @@ class alignas(64) Channel::Impl {
   // XORed into each request ID, so that replies to an earlier socket on the same port do not match.
   const uint64_t request_id_mask_;
   ChannelCounters counters_;
+  uint32_t last_generation_ = 0;
+  // TimePoint::max() until a capsule has been sent without awaiting a reply.
+  TimePoint one_way_check_time_ = TimePoint::max();
 
   // A list that includes every destination whose batch is neither empty nor blocked.
   Destination* first_open_ = nullptr;
@@ -263,6 +285,8 @@ class alignas(64) Channel::Impl {
     TimePoint expiry_time;
   };
   SuspectedLoss suspected_loss_;
+  // Null until a capsule has been sent without awaiting a reply.
+  std::unique_ptr<client::OneWaySamples> one_way_samples_;
   // Null until a fragment arrives.
   std::unique_ptr<wire::Reassembler> reassembler_;
   const ProcessOwner owner_;

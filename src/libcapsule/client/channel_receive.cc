@@ -104,6 +104,8 @@ void Channel::Impl::AbandonAttempt(CapsuleSlot& slot) {
     if ((header.flags & wire::kRelayFlag) == 0 && header.status != ReplyStatus::kUnknownSender) {
       ++counters_.duplicate_replies;
     }
+    if (one_way_samples_ != nullptr && !WasExecuted(header.status))
+      HandleOneWayRefusal(reply, source);
     if (header.request_id == suspected_loss_.request_id && now < suspected_loss_.expiry_time &&
         (header.flags & wire::kResentFlag) == 0) {
       suspected_loss_.destination->window = suspected_loss_.earlier_window;

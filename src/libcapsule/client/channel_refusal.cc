@@ -6,6 +6,29 @@
 #include "client_limits/limits.h"
 
 namespace capsule {
+namespace {
+
+// Passes on what a refusal from `source` says about the allocation.
+void UpdateTracker(client::Route& route, uint32_t route_generation, const wire::ReplyView& reply,
+                   Address source) {
+  const auto update_tracker = [&](auto update) {
+    // Only the first of a batch of refusals takes the tracker's lock.
+    const client::RouteState state = route.Load();
+    if (state.generation != route_generation || state.GetSwitchAddress() != source) return;
+    if (const auto tracker = route.FindTracker(state.allocation_id)) update(*tracker);
+  };
+  const wire::ReplyHeader& header = *reply.header;
+  if (header.status == ReplyStatus::kMoved) {
+    update_tracker(
+        [&](auto& tracker) { tracker.Redirect(source, reply.GetMovedAddress(), header.version); });
+  } else if (header.status == ReplyStatus::kUnknownAllocation) {
+    update_tracker([&](auto& tracker) { tracker.RevertRedirect(source); });
+  } else if (header.status == ReplyStatus::kWrongEpoch) {
+    update_tracker([&](auto& tracker) { tracker.ObserveEpoch(header.epoch); });
+  }
+}
+
+}  // namespace
 
 bool Channel::Impl::HandleRefusalOrEarlierReply(uint32_t slot_index, const wire::ReplyView& reply,
                                                 Word source, TimePoint now) {
@@ -43,6 +66,21 @@ bool Channel::Impl::HandleRefusalOrEarlierReply(uint32_t slot_index, const wire:
   return false;
 }
 
+void Channel::Impl::HandleOneWayRefusal(const wire::ReplyView& reply, Word source) {
+  const uint64_t request_id = reply.header->request_id ^ request_id_mask_;
+  if (const auto* sample = one_way_samples_->FindSample(request_id)) {
+    UpdateTracker(*sample->route, sample->route_generation, reply, wire::UnpackAddress(source));
+  }
+  // With a result, it answers a request for a sender ID.
+  if (reply.header->status != ReplyStatus::kUnknownSender || !reply.results.empty()) return;
+  Destination* destination = destinations_.FindDestination(source);
+  const uint32_t generation = request_id >> client::kGenerationShift;
+  if (destination != nullptr &&
+      last_generation_ - generation < last_generation_ - destination->sender_id_generation) {
+    destination->sender_id = 0;
+  }
+}
+
 void Channel::Impl::HandleUnknownSender(uint32_t datagram_index, const wire::ReplyView& reply,
                                         TimePoint now) {
   const SentDatagram& datagram = sent_[datagram_index];
@@ -54,11 +92,12 @@ void Channel::Impl::HandleUnknownSender(uint32_t datagram_index, const wire::Rep
     }
     return AdoptSenderId(destination, reply.results[0]);
   }
-  if (datagram.sender_id == destination.sender_id) {
-    destination.sender_id = 0;
+  const bool is_current_id = datagram.sender_id == destination.sender_id;
+  if (is_current_id) destination.sender_id = 0;
+  if (is_current_id || datagram.is_in_flight) {
     for (uint32_t index = destination.oldest; index != client::kNoDatagram;
          index = sent_[index].next) {
-      EndFlight(sent_[index]);
+      if (sent_[index].sender_id == datagram.sender_id) EndFlight(sent_[index]);
     }
   }
   // If the switch forgot the sender before the first copy left, no copy was executed. Otherwise the
@@ -73,6 +112,8 @@ void Channel::Impl::HandleUnknownSender(uint32_t datagram_index, const wire::Rep
 
 void Channel::Impl::AdoptSenderId(Destination& destination, uint64_t sender_id) {
   destination.sender_id = sender_id;
+  destination.send_time = Clock::now();
+  destination.sender_id_generation = last_generation_;
   destination.has_requested_sender_id = false;
   std::vector<client::Batch::Entry> entries;
   for (uint32_t next = destination.oldest; next != client::kNoDatagram;) {
@@ -93,23 +134,14 @@ void Channel::Impl::HandleRefusal(uint32_t slot_index, const wire::ReplyView& re
   CapsuleSlot& slot = slots_[slot_index];
   const ReplyStatus previous_status = slot.progress.status;
   slot.progress.status = header.status;
-  const auto update_tracker = [&](auto update) {
-    // Only the first of a batch of refusals takes the tracker's lock.
-    const client::RouteState route = slot.route->Load();
-    if (route.generation != slot.route_generation || route.GetSwitchAddress() != source) return;
-    if (const auto tracker = slot.route->FindTracker(route.allocation_id)) update(*tracker);
-  };
+  UpdateTracker(*slot.route, slot.route_generation, reply, source);
   switch (header.status) {
     case ReplyStatus::kMoved:
       ++counters_.redirects;
-      update_tracker([&](auto& tracker) { tracker.Redirect(source, reply.GetMovedAddress()); });
+      [[fallthrough]];
+    case ReplyStatus::kWrongEpoch:
       return Park(slot_index, /*may_resend_at_once=*/true);
     case ReplyStatus::kUnknownAllocation:
-      update_tracker([&](auto& tracker) { tracker.RevertRedirect(source); });
-      return Park(slot_index);
-    case ReplyStatus::kWrongEpoch:
-      update_tracker([&](auto& tracker) { tracker.ObserveEpoch(header.epoch); });
-      return Park(slot_index, /*may_resend_at_once=*/true);
     case ReplyStatus::kBusy:
     case ReplyStatus::kNoLease:
       return Park(slot_index);

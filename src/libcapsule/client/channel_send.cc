@@ -27,7 +27,8 @@ uint32_t Channel::Impl::Submit(client::Route& route, const Program& program,
                                const Request& request) {
   const uint32_t slot_index = slots_.Acquire();
   CapsuleSlot& slot = slots_[slot_index];
-  slot.generation = ++counters_.submitted;
+  ++counters_.submitted;
+  slot.generation = ++last_generation_;
   slot.epoch = route.GetAdoptedEpoch();
   slot.route_generation = route.GetGeneration();
   slot.progress =
@@ -98,6 +99,14 @@ uint32_t Channel::Impl::Submit(client::Route& route, const Program& program,
   return true;
 }
 
+[[gnu::noinline]] bool Channel::Impl::IsPendingLimitReached(const client::Route& route) {
+  const Word address = route.GetUsableAddress();
+  if (slots_.used_count() >= options_.max_pending || !route.IsSwitchAvailable()) return true;
+  const Destination* destination = destinations_.FindDestination(address);
+  return destination != nullptr && destination->in_flight_count > 0 &&
+         destination->GetFreeWindow() == 0 && last_poll_time_ >= GetSilenceDeadline(*destination);
+}
+
 [[gnu::noinline]] bool Channel::Impl::IsBatchFull(const client::Route& route) {
   const Word address = route.GetUsableAddress();
   if (address == 0 || !route.IsSwitchAvailable()) return false;
@@ -134,7 +143,12 @@ uint32_t Channel::Impl::Submit(client::Route& route, const Program& program,
   } else if (route.IsUsable(slot.epoch)) {
     Destination& destination =
         destinations_.GetDestination(wire::PackAddress(route.GetSwitchAddress()));
-    destination.batch.PushBack(client::Batch::MakeEntry(slot_index, slot.program));
+    const client::Batch::Entry entry = client::Batch::MakeEntry(slot_index, slot.program);
+    // Its timeout is running, unlike that of the capsules that have not been sent.
+    if (destination.is_blocked && slot.progress.attempt_count > 0) {
+      return destination.batch.PushFront({&entry, 1});
+    }
+    destination.batch.PushBack(entry);
     if (!destination.is_blocked) SetBatchDeadline(destination, TimePoint());
   } else if (slot.epoch < route.latest_epoch) {
     CompleteWithoutReply(slot_index, Outcome::kLost);
@@ -147,8 +161,10 @@ uint32_t Channel::Impl::Submit(client::Route& route, const Program& program,
 
 [[gnu::noinline]] void Channel::Impl::SendFullBatch(Destination& destination) {
   if (destination.is_blocked) return;
+  const TimePoint now = ReadPollingClock();
+  ReceiveOneWayAnswers(now);
   client::StagedSend send(*socket_);
-  SendBatch(destination, send, ReadPollingClock());
+  SendBatch(destination, send, now);
 }
 
 void Channel::Impl::SetBatchDeadline(Destination& destination, TimePoint deadline) {
@@ -183,6 +199,7 @@ void Channel::Impl::SendDueBatches(TimePoint limit, TimePoint now) {
                                                               TimePoint now) {
   const Address address = wire::UnpackAddress(destination.packed_address);
   socket_->ConfirmPeer(address);
+  destination.PrepareSend(now);
   client::Batch& batch = destination.batch;
   while (batch.size() > 0 && destination.GetFreeWindow() > 0 &&
          (destination.in_flight_count < kMaxRingBacklog || !HasRingBacklog(address))) {
@@ -247,6 +264,29 @@ inline uint32_t Channel::Impl::TrackDatagram(Destination& destination, uint64_t 
   return sent_.Add(destination, sequence, now);
 }
 
+[[gnu::noinline]] bool Channel::Impl::PrepareRepeatedAttempt(uint32_t slot_index, TimePoint now) {
+  CapsuleSlot& slot = slots_[slot_index];
+  if (now >= slot.start_time.Expand(now) + options_.timeout) {
+    CompleteWithoutReply(slot_index, Outcome::kUnavailable);
+    return false;
+  }
+  if (slot.GetAttemptCountAfter(1) % (1 << client::kAttemptBits) == 0) {
+    slot.generation = ++last_generation_;
+  }
+  return true;
+}
+
+[[gnu::noinline]] void Channel::Impl::CompleteOneWay(uint32_t slot_index, TimePoint now) {
+  if (one_way_samples_ == nullptr) {
+    one_way_samples_ = std::make_unique<client::OneWaySamples>();
+    one_way_check_time_ = now + kOneWayCheckInterval;
+  }
+  const CapsuleSlot& slot = slots_[slot_index];
+  one_way_samples_->AddSample(slot.GetRequestId(slot_index, slot.progress.attempt_count), slot,
+                              now);
+  CompleteWithoutReply(slot_index, Outcome::kSent);
+}
+
 inline Channel::Impl::EncodedDatagram Channel::Impl::EncodeDatagram(
     Destination& destination, std::span<const client::Batch::Entry> entries,
     wire::RequestWriter::Storage& storage, TimePoint now) {
@@ -264,6 +304,9 @@ inline Channel::Impl::EncodedDatagram Channel::Impl::EncodeDatagram(
   for (; count < entries.size(); ++count) {
     const uint32_t slot_index = client::Batch::GetSlotIndex(entries[count]);
     CapsuleSlot& slot = slots_[slot_index];
+    if (slot.progress.attempt_count > 0 && !PrepareRepeatedAttempt(slot_index, now)) [[unlikely]] {
+      continue;
+    }
     const uint32_t attempt_count = slot.GetAttemptCountAfter(can_execute ? 1 : 0);
     const auto result = encoder.AppendCapsule(
         slot, slot.GetRequestId(slot_index, attempt_count) ^ request_id_mask_, flags);
@@ -276,7 +319,7 @@ inline Channel::Impl::EncodedDatagram Channel::Impl::EncodeDatagram(
     slot.RecordStartTime(now);
     slot.progress.attempt_count = attempt_count;
     if (!slot.progress.expect_reply && can_execute) {
-      CompleteWithoutReply(slot_index, Outcome::kSent);
+      CompleteOneWay(slot_index, now);
       continue;
     }
     if (datagram_index == client::kNoDatagram)

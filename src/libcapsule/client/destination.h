@@ -11,6 +11,7 @@
 #include "client/batch.h"
 #include "client/congestion_window.h"
 #include "client/retransmission_timer.h"
+#include "client_limits/limits.h"
 
 namespace capsule::client {
 
@@ -26,6 +27,13 @@ struct alignas(64) Destination {
     constexpr uint32_t kWindowWithoutSenderId = 2;
     const uint32_t size = sender_id == 0 ? kWindowWithoutSenderId : window.size();
     return size - std::min(size, in_flight_count);
+  }
+
+  // Precedes each batch. Drops a sender ID that the switch may have forgotten.
+  void PrepareSend(TimePoint now) {
+    if (now - std::exchange(send_time, now) >= kSenderIdIdleTimeout) [[unlikely]] {
+      sender_id = 0;
+    }
   }
 
   // How endpoints should reply: both ways until it is known whether direct replies arrive, and
@@ -78,6 +86,8 @@ struct alignas(64) Destination {
 
   // 0 until the switch has issued one, and after it has forgotten it.
   uint64_t sender_id = 0;
+  // Of the last batch.
+  TimePoint send_time;
   // Continues across sender IDs.
   uint64_t next_sequence = 1;
   // The SentDatagrams that await a reply, in order of sequence. Those from `first_on_time` on have
@@ -101,6 +111,8 @@ struct alignas(64) Destination {
   // While it is blocked: the capsules sent since `interval_start_time`.
   TimePoint interval_start_time;
   uint32_t interval_sent_count = 0;
+  // A capsule of a later generation was submitted after `sender_id` had been issued.
+  uint32_t sender_id_generation = 0;
   // Flush has had its chance to wait for the sender ID.
   bool has_requested_sender_id = false;
 };
@@ -117,6 +129,12 @@ class DestinationTable {
     }
     last_ = cached;
     return *cached;
+  }
+
+  // Null if absent.
+  Destination* FindDestination(Word packed_address) const {
+    const auto entry = entries_.find(packed_address);
+    return entry == entries_.end() ? nullptr : entry->second.get();
   }
 
  private:

@@ -133,7 +133,7 @@ class Prober::Impl {
         return;
       // A busy or redirecting switch does not confirm the contents: its peer may have crashed.
       case ReplyStatus::kMoved:
-        tracker->Redirect(source, reply.GetMovedAddress());
+        tracker->Redirect(source, reply.GetMovedAddress(), reply.header->version);
         probe.refusal = status;
         return;
       case ReplyStatus::kBusy:
@@ -159,7 +159,10 @@ class Prober::Impl {
       if (is_silent) tracker->MarkSilent(probe.route.GetSwitchAddress(), probe.route.adopted_epoch);
       if (probe.miss_count < kProbeMissLimit) continue;
       tracker->MarkUnreachable(probe.route.adopted_epoch, DescribeMiss(probe));
-      if ((probe.miss_count - kProbeMissLimit) % kRoundsPerRefresh == 0) refresh_(tracker->GetId());
+      if ((probe.miss_count - kProbeMissLimit) % kRoundsPerRefresh != 0) continue;
+      // The switch of the record repeats a redirect that still holds.
+      if (!probe.is_answered) tracker->RevertRedirect(probe.route.GetSwitchAddress());
+      refresh_(tracker->GetId());
     }
   }
 

@@ -133,6 +133,7 @@ inline constexpr Duration kMinSilenceDuration = std::chrono::milliseconds(50);
 inline constexpr Duration kSenderIdIdleTimeout = std::chrono::seconds(30);
 // A sampled capsule without a reply keeps its entry for this long.
 inline constexpr Duration kOneWaySampleLifetime = std::chrono::milliseconds(250);
+inline constexpr Duration kOneWayCheckInterval = std::chrono::milliseconds(1);
 // For Channel::Flush.
 inline constexpr Duration kMaxSenderIdWait = std::chrono::milliseconds(50);
 
