@@ -82,6 +82,22 @@ TEST(ParseCommandTest, RelaysNoLineThatCouldMakeTheOriginDisconnect) {
   }
 }
 
+TEST(ParseCommandTest, EndsACommandWhereAStrictOriginDoes) {
+  for (const std::string& expected :
+       {" set k 0 0 2\r\n"s, "ms k 2 !\r\n"s, "set k 0 0 +2\r\n"s, "set k 0 0 2\0\r\n"s,
+        "set k x 0 2\r\nmn\r\n"s, "set k 0 0 2 a b\r\nmn\r\n"s}) {
+    const std::string text = expected + "mn\r\n";
+    std::string_view input = text;
+    EXPECT_EQ(ParseCommand(input, Dialect::kStrict).value().bytes, expected);
+  }
+}
+
+TEST(ParseCommandTest, BothDumpsEndWithoutANoOp) {
+  for (std::string_view input : {"lru_crawler metadump all\r\n", "lru_crawler mgdump 1\r\n"}) {
+    EXPECT_EQ(ParseCommand(input).value().reply_format, ReplyFormat::kDump);
+  }
+}
+
 TEST(ParseBinaryCommandTest, FindsTheKeyOfACompletePacket) {
   // A set with 8 bytes of extras, the key "key" and the value "v".
   const std::string packet = "\x80\x01\0\3\x08\0\0\0\0\0\0\x0c"s + std::string(20, '\0') + "keyv";

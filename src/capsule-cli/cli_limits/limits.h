@@ -65,8 +65,17 @@ inline constexpr uint32_t kMaxThreadCount = 64;
 inline constexpr std::chrono::milliseconds kLockPollInterval{10};
 inline constexpr std::chrono::milliseconds kMaxYieldTime{1};
 inline constexpr std::chrono::milliseconds kPollSuspensionTime{200};
-// Bounds the memory of a client that does not receive its replies, to this many items.
+// The keys or commands of one client that are in progress together.
 inline constexpr size_t kMaxBatchSize = 128;
+// Once a batch of reads holds this much data, its further large items are read again later.
+inline constexpr size_t kMaxBatchBytes = size_t{1} << 20;
+// A batch with more meta gets of values takes a connection that can wait for its client.
+inline constexpr size_t kMaxSharedValueCount = 2;
+inline constexpr std::chrono::milliseconds kProgressCheckInterval{250};
+// An origin connection with requests fails after this much silence, if the origin has answered the
+// lock for kOriginRecoveryTime.
+inline constexpr std::chrono::seconds kOriginSilenceTimeout{10};
+inline constexpr std::chrono::seconds kOriginRecoveryTime{2};
 // No batch starts while this much output is unsent.
 inline constexpr size_t kMaxUnsentBytes = size_t{256} << 10;
 // Covers the origin's coarse clock, and commands that it still executes after a connection failed.
@@ -87,11 +96,18 @@ inline constexpr std::chrono::milliseconds kMaxCallTimeout{3000};
 
 inline constexpr std::chrono::milliseconds kLockRenewalInterval{100};
 inline constexpr std::chrono::seconds kLockLeaseDuration{1};
-// Others ignore a mark of this age on the origin's clock, which may be 2 s ahead of real time.
+// The origin's clock advances in whole seconds, and by two at once when its timer is late.
+inline constexpr std::chrono::seconds kOriginClockError{2};
+// Others ignore a mark of this age on the origin's clock.
 inline constexpr std::chrono::seconds kMarkLifetime{4};
-inline constexpr std::chrono::seconds kMaxRenewalGap = kMarkLifetime - std::chrono::seconds(2);
-inline constexpr std::chrono::seconds kConflictTimeout = kMarkLifetime + std::chrono::seconds(2);
+inline constexpr std::chrono::seconds kMaxRenewalGap = kMarkLifetime - kOriginClockError;
+inline constexpr std::chrono::seconds kConflictTimeout = kMarkLifetime + kOriginClockError;
 inline constexpr std::chrono::seconds kLockReplyTimeout{3};
+// Shorter than any idle_timeout of the origin.
+inline constexpr std::chrono::milliseconds kSettingsReadInterval{500};
+// A replaced front end sends nothing new. So a connection that has been active for this long in
+// total belongs to another program, such as a monitor.
+inline constexpr std::chrono::minutes kMaxSuspectActiveTime{2};
 
 // ---- Item cache ----
 

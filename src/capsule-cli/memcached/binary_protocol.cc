@@ -82,10 +82,8 @@ std::optional<Command> ParseBinaryCommand(std::string_view input) {
   Command command = {
       .kind = CommandKind::kRelay, .reply_format = ReplyFormat::kBinary, .bytes = packet->bytes};
   if (header.opcode == kFlush || header.opcode == kQuietFlush) {
-    uint32_t time = 0;
-    packet->extras.copy(reinterpret_cast<char*>(&time), sizeof(time));
     command.kind = CommandKind::kFlush;
-    command.flush_time = ntohl(time);
+    command.has_flush_time = packet->extras.find_first_not_of('\0') != std::string_view::npos;
   } else if (header.opcode == kStat || header.opcode == kQuit || header.opcode == kQuietQuit) {
     command.is_alone = true;
     command.resets_stats = header.opcode == kStat && packet->key.starts_with("reset");

@@ -32,10 +32,19 @@ void Coherence::ScheduleFlush(TimePoint now, TimePoint start, TimePoint end) {
 std::optional<uint32_t> Coherence::GetFillGeneration(Word key_hash, TimePoint now) const {
   const uint32_t generation = GetGeneration(key_hash);
   if (stripes_[key_hash % kStripeCount].write_count != 0 || flush_count_ != 0 ||
-      now < suspension_deadline_.load()) {
+      now < suspension_deadline_.load() || recache_hashes_[key_hash % kStripeCount] == key_hash) {
     return std::nullopt;
   }
   return generation;
+}
+
+void Coherence::SetRecachePending(Word key_hash, bool is_pending) {
+  std::atomic<Word>& entry = recache_hashes_[key_hash % kStripeCount];
+  if (is_pending) {
+    entry = key_hash;
+  } else if (entry == key_hash) {
+    entry = 0;
+  }
 }
 
 }  // namespace capsule::memcached

@@ -28,7 +28,7 @@ class Coherence {
   // Discards the cache and prevents fills before `deadline`, while the origin may change by itself.
   void SuspendFills(TimePoint deadline);
 
-  // The origin may drop every item between `start` and `end`. Call between BeginFlush and EndFlush.
+  // The origin may drop every item between `start` and `end`. This limits later fills only.
   void ScheduleFlush(TimePoint now, TimePoint start, TimePoint end);
   // An item whose origin read started after `read_time` must not be served from the result on.
   TimePoint GetDeadline(TimePoint read_time) const {
@@ -42,6 +42,10 @@ class Coherence {
     return generation_ + stripes_[key_hash % kStripeCount].generation;
   }
   void Prefetch(Word key_hash) const { __builtin_prefetch(&stripes_[key_hash % kStripeCount]); }
+
+  // Records whether the item may be stale in the sense of `md KEY I`, with a recache token that no
+  // client has taken. A fill would take it, so the key is not filled. An entry can be displaced.
+  void SetRecachePending(Word key_hash, bool is_pending);
 
  private:
   // Keys that share a stripe only cost each other fills.
@@ -59,6 +63,7 @@ class Coherence {
   std::atomic<TimePoint> flush_start_;
   std::atomic<TimePoint> flush_end_;
   std::array<Stripe, kStripeCount> stripes_{};
+  std::array<std::atomic<Word>, kStripeCount> recache_hashes_{};
 };
 
 }  // namespace capsule::memcached

@@ -1,5 +1,6 @@
 #include "memcached/command.h"
 
+#include <absl/strings/ascii.h>
 #include <absl/strings/escaping.h>
 
 #include <algorithm>
@@ -17,15 +18,29 @@ constexpr std::string_view kBadFormat = "CLIENT_ERROR bad command line format";
 // end.
 constexpr size_t kMaxRelayedLineBytes = 2048;
 constexpr size_t kMaxMetaTokenCount = 19;
+constexpr size_t kMaxStrictSizeDigits = 11;
 
 // The first tokens of a line. No valid command but a read has as many.
 struct Tokens {
-  explicit Tokens(std::string_view line) {
+  Tokens(std::string_view line, Dialect dialect) : is_strict(dialect == Dialect::kStrict) {
     while (count < items.size() && !(items[count] = TakeToken(line)).empty()) ++count;
   }
 
   bool HasNoreply() const { return items[count - 1] == "noreply"; }
+  std::span<const std::string_view> GetFlags() const {
+    return std::span(items).first(count).subspan(std::min<size_t>(count, items[0] == "ms" ? 3 : 2));
+  }
+  bool HasFlag(char flag) const {
+    return std::ranges::any_of(GetFlags(),
+                               [=](std::string_view token) { return token[0] == flag; });
+  }
+  // The origin sends some errors despite "noreply" or the flag q.
+  ReplyCount GetReplyCount() const {
+    const bool may_be_quiet = HasNoreply() || HasFlag('q') || count > kMaxMetaTokenCount;
+    return may_be_quiet ? ReplyCount::kAtMostOne : ReplyCount::kOne;
+  }
 
+  const bool is_strict;
   std::array<std::string_view, kMaxMetaTokenCount + 1> items;
   size_t count = 0;
 };
@@ -53,11 +68,25 @@ Command MakeRelay(ReplyFormat reply_format) {
   return {.kind = CommandKind::kRelay, .reply_format = reply_format, .is_alone = true};
 }
 
-Command ParseRead(std::string_view line) {
+Command MakeItemCommand(const Tokens& tokens) {
+  Command command = {
+      .kind = CommandKind::kRelay, .reply_count = tokens.GetReplyCount(), .keys = tokens.items[1]};
+  if (IsOneOf(tokens.items[0], {"md", "ms"}) && tokens.HasFlag('I')) {
+    command.recache_effect = RecacheEffect::kOffersToken;
+  } else if (IsOneOf(tokens.items[0], {"set", "replace", "delete", "mg", "md", "ms"})) {
+    command.recache_effect = RecacheEffect::kRemovesToken;
+  }
+  return command;
+}
+
+Command ParseRead(std::string_view line, Dialect dialect) {
   std::string_view keys = line;
   const std::string_view name = TakeToken(keys);
-  if (keys.find_first_not_of(' ') == std::string_view::npos) return MakeLocal(kUnknownCommand);
   const bool touches = name.starts_with("gat");
+  if (dialect == Dialect::kStrict && Tokens(line, dialect).count < (touches ? 3 : 2)) {
+    return MakeLocal(kBadFormat);
+  }
+  if (keys.find_first_not_of(' ') == std::string_view::npos) return MakeLocal(kUnknownCommand);
   const std::string_view exptime = touches ? TakeToken(keys) : "";
   if (touches && (exptime.size() > kMaxKeyBytes || !ParseArgument<int64_t>(exptime))) {
     return MakeLocal("CLIENT_ERROR invalid exptime argument");
@@ -85,7 +114,13 @@ std::optional<Command> TakeDataBlock(Command command, const Tokens& tokens,
                                      std::string_view size_token, std::string_view& rest) {
   const bool noreply = tokens.items[0] != "ms" && tokens.HasNoreply();
   const int32_t data_size = ParseArgument<int32_t>(size_token).value_or(-1);
-  if (data_size < 0 || data_size > INT32_MAX - 2 || command.keys.size() > kMaxKeyBytes) {
+  const bool is_size_valid = data_size >= 0 && data_size <= INT32_MAX - 2;
+  if (tokens.is_strict &&
+      (!is_size_valid || size_token.starts_with('+') || size_token.size() > kMaxStrictSizeDigits)) {
+    // Some versions close the connection after the error.
+    return MakeRelay(ReplyFormat::kText);
+  }
+  if (!is_size_valid || (!tokens.is_strict && command.keys.size() > kMaxKeyBytes)) {
     return MakeLocal(kBadFormat, noreply);
   }
   const size_t block_size = static_cast<size_t>(data_size) + 2;
@@ -103,26 +138,42 @@ std::optional<Command> TakeDataBlock(Command command, const Tokens& tokens,
 }
 
 std::optional<Command> ParseStore(const Tokens& tokens, std::string_view& rest) {
+  if (tokens.is_strict) {
+    return TakeDataBlock(MakeItemCommand(tokens), tokens, tokens.items[4], rest);
+  }
   const size_t count = tokens.items[0] == "cas" ? 6 : 5;
   if (tokens.count != count && tokens.count != count + 1) return MakeLocal(kUnknownCommand);
   if (!ParseArgument<uint64_t>(tokens.items[2]) || !ParseArgument<int64_t>(tokens.items[3]) ||
       (count == 6 && !ParseArgument<uint64_t>(tokens.items[5]))) {
     return MakeLocal(kBadFormat, tokens.HasNoreply());
   }
-  return TakeDataBlock({.kind = CommandKind::kRelay, .keys = tokens.items[1]}, tokens,
-                       tokens.items[4], rest);
+  return TakeDataBlock(MakeItemCommand(tokens), tokens, tokens.items[4], rest);
 }
 
 std::optional<Command> ParseMeta(const Tokens& tokens, std::string_view& rest) {
-  Command command = {.kind = CommandKind::kRelay, .keys = tokens.items[1]};
-  if (std::ranges::any_of(std::span(tokens.items).subspan(2),
-                          [](std::string_view flag) { return flag.starts_with('b'); })) {
+  const auto is_valid_flag = [](std::string_view flag) {
+    return absl::ascii_isdigit(flag[0]) || (flag[0] >= 'A' && flag[0] <= 'z');
+  };
+  if (tokens.is_strict && !std::ranges::all_of(tokens.GetFlags(), is_valid_flag)) {
+    return MakeRelay(ReplyFormat::kText);
+  }
+  Command command = MakeItemCommand(tokens);
+  // Flags beyond the limit are unknown.
+  const bool has_unknown_flags = tokens.count > kMaxMetaTokenCount;
+  command.returns_value = tokens.items[0] == "mg" && tokens.HasFlag('v');
+  if (tokens.HasFlag('b')) {
     const std::string encoded(command.keys);
     std::string key;
     command.is_key_base64 =
         absl::Base64Unescape(encoded, &key) && absl::Base64Escape(key) == encoded;
-    // The origin's decoder is more tolerant, so the key is unknown.
-    if (!command.is_key_base64) command.kind = CommandKind::kFlush;
+    command.is_alone =
+        key.find('\n') != std::string::npos && (tokens.HasFlag('k') || tokens.items[0] == "me");
+    if (command.is_alone) command.reply_format = ReplyFormat::kText;
+  }
+  // The origin's decoder is more tolerant, so the key is unknown.
+  if (has_unknown_flags || (tokens.HasFlag('b') && !command.is_key_base64)) {
+    command = {
+        .kind = CommandKind::kFlush, .reply_format = ReplyFormat::kText, .keys = command.keys};
   }
   if (tokens.items[0] != "ms" || tokens.count == 1) return command;
   if (tokens.count > kMaxMetaTokenCount) return MakeLocal("CLIENT_ERROR options flags too long");
@@ -131,39 +182,51 @@ std::optional<Command> ParseMeta(const Tokens& tokens, std::string_view& rest) {
 
 Command ParseStats(const Tokens& tokens) {
   if (tokens.items[1] == "capsule") return {.kind = CommandKind::kCacheStats};
-  const bool has_keys = IsOneOf(tokens.items[1], {"cachedump", "detail"});
+  // Others may be, or abbreviate, "cachedump" and "detail".
+  const bool has_keys = !IsOneOf(
+      tokens.items[1], {"", "conns", "extstore", "items", "reset", "settings", "sizes", "slabs"});
   Command command = MakeRelay(has_keys ? ReplyFormat::kText : ReplyFormat::kSharedText);
   command.resets_stats = tokens.items[1] == "reset";
   command.shows_connections = tokens.items[1] == "conns";
   return command;
 }
 
-std::optional<Command> ParseLine(std::string_view line, std::string_view& rest) {
-  const Tokens tokens(line);
+Command ParseCrawler(const Tokens& tokens) {
+  // A strict origin accepts abbreviations.
+  const bool is_metadump = std::string_view("metadump").starts_with(tokens.items[1]);
+  if (tokens.count != 3 ||
+      (!is_metadump && !std::string_view("mgdump").starts_with(tokens.items[1]))) {
+    return MakeRelay(ReplyFormat::kText);
+  }
+  Command command = MakeRelay(ReplyFormat::kDump);
+  command.pipelining_error = is_metadump ? "ERROR cannot pipeline other commands before metadump"
+                                         : "ERROR cannot pipeline other commands before mgdump";
+  return command;
+}
+
+std::optional<Command> ParseLine(std::string_view line, Dialect dialect, std::string_view& rest) {
+  const Tokens tokens(line, dialect);
   const std::string_view name = tokens.items[0];
   if (IsOneOf(name, {"set", "add", "replace", "append", "prepend", "cas"})) {
     return ParseStore(tokens, rest);
   }
-  if (IsOneOf(name, {"delete", "incr", "decr", "touch"})) {
-    return Command{.kind = CommandKind::kRelay, .keys = tokens.items[1]};
-  }
+  if (IsOneOf(name, {"delete", "incr", "decr", "touch"})) return MakeItemCommand(tokens);
   if (IsOneOf(name, {"mg", "ms", "md", "ma", "me"})) return ParseMeta(tokens, rest);
   if (name == "mn") return MakeLocal("MN");
   if (name == "flush_all") {
-    // The origin converts it like this.
-    const int64_t time = std::strtol(std::string(tokens.items[1]).c_str(), nullptr, 10);
-    return Command{.kind = CommandKind::kFlush, .flush_time = static_cast<int32_t>(time)};
+    return Command{.kind = CommandKind::kFlush,
+                   .reply_count = tokens.GetReplyCount(),
+                   .has_flush_time = !IsOneOf(tokens.items[1], {"", "0", "noreply"})};
   }
   if (name == "stats") return ParseStats(tokens);
-  if (name == "lru_crawler" && tokens.items[1] == "metadump") return MakeRelay(ReplyFormat::kDump);
+  if (name == "lru_crawler") return ParseCrawler(tokens);
   if (name == "watch") {
     Command command = MakeRelay(ReplyFormat::kStream);
     command.shows_connections = std::ranges::count(tokens.items, "connevents") > 0;
     return command;
   }
   if (IsOneOf(name, {"version", "verbosity"})) return MakeRelay(ReplyFormat::kSharedText);
-  if (IsOneOf(name, {"cache_memlimit", "extstore", "lru", "lru_crawler", "refresh_certs",
-                     "shutdown", "slabs"})) {
+  if (IsOneOf(name, {"cache_memlimit", "extstore", "lru", "refresh_certs", "shutdown", "slabs"})) {
     return MakeRelay(ReplyFormat::kText);
   }
   // A web page must not be able to send commands in the body of a request.
@@ -180,7 +243,18 @@ absl::Status MakeReplyError(std::string_view line) {
                    line.substr(0, 80));
 }
 
-std::optional<Command> ParseCommand(std::string_view& input) {
+absl::Status MakeMismatchError() {
+  return absl::InternalError("a reply from the origin does not match its request");
+}
+
+absl::StatusOr<size_t> FindDataEnd(std::string_view input, size_t line_size, size_t data_size) {
+  const size_t reply_size = line_size + data_size + 2;
+  if (input.size() < reply_size) return 0;
+  if (!input.substr(0, reply_size).ends_with("\r\n")) return MakeMismatchError();
+  return reply_size;
+}
+
+std::optional<Command> ParseCommand(std::string_view& input, Dialect dialect) {
   const size_t length = input.substr(0, kMaxLineBytes).find('\n');
   if (length == std::string_view::npos) {
     if (input.size() <= (IsRead(input) ? kMaxLineBytes : kMaxRelayedLineBytes)) return std::nullopt;
@@ -188,17 +262,21 @@ std::optional<Command> ParseCommand(std::string_view& input) {
   }
   std::string_view line = input.substr(0, length);
   if (line.ends_with('\r')) line.remove_suffix(1);
-  // The origin ends a line at a NUL.
-  line = line.substr(0, line.find('\0'));
+  if (dialect == Dialect::kLenient) line = line.substr(0, line.find('\0'));
   std::string_view rest = input.substr(length + 1);
   std::optional<Command> command;
-  if (IsRead(line)) {
-    command = ParseRead(line);
+  if (dialect == Dialect::kStrict && (length < 3 || line.starts_with(' ')) &&
+      length <= kMaxRelayedLineBytes &&
+      !IsOneOf(Tokens(line, dialect).items[0], {"flush_all", "lru_crawler"})) {
+    // The origin takes it for no command on an item.
+    command = MakeRelay(ReplyFormat::kText);
+  } else if (IsRead(line)) {
+    command = ParseRead(line, dialect);
   } else if (length <= kMaxRelayedLineBytes) {
-    command = ParseLine(line, rest);
+    command = ParseLine(line, dialect, rest);
   } else {
     std::string_view no_data;
-    command = ParseLine(line, no_data);
+    command = ParseLine(line, dialect, no_data);
     if (!command || command->kind < CommandKind::kCacheStats) command = MakeLocal(kBadFormat);
   }
   if (!command) return std::nullopt;

@@ -47,7 +47,7 @@ absl::StatusOr<std::unique_ptr<FrontEnd>> FrontEnd::Start(const FrontEndOptions&
   server->address_ = options.listen_address;
   CAPSULE_ASSIGN_OR_RETURN(server->listener_, Listen(server->address_));
   server->shared_.reset(new SharedCache{services::CachePrograms::Get(*shape), options.cache,
-                                        options.max_age, server->address_});
+                                        options.max_age, server->address_, options.origin_address});
   server->shared_->statistics.Add(kMaxConnections, options.max_connection_count);
   CAPSULE_ASSIGN_OR_RETURN(server->origin_settings_, ProbeOrigin(options.origin_address));
   if (server->GetTunnelReason().empty()) {
@@ -62,10 +62,10 @@ absl::StatusOr<std::unique_ptr<FrontEnd>> FrontEnd::Start(const FrontEndOptions&
 }
 
 absl::Status FrontEnd::StartWorkers(const FrontEndOptions& options) {
-  CAPSULE_ASSIGN_OR_RETURN(lock_, OriginLock::Acquire(options.origin_address, shared_->coherence));
+  CAPSULE_ASSIGN_OR_RETURN(lock_, OriginLock::Acquire(options.origin_address, shared_->monitor));
   while (workers_.size() < options.thread_count) {
     CAPSULE_ASSIGN_OR_RETURN(workers_.emplace_back(),
-                             Worker::Start(options.origin_address, *shared_, *lock_,
+                             Worker::Start(*shared_, *lock_, options.thread_count,
                                            std::chrono::microseconds(options.busy_poll_us)));
   }
   return absl::OkStatus();

@@ -15,8 +15,6 @@ namespace {
 
 // The tag of a lookup is its address.
 constexpr uint64_t kFillTag = 0;
-// The origin's clock advances in whole seconds, and by two at once when its timer is late.
-constexpr int64_t kExpiryMarginS = 2;
 constexpr uint32_t kHitsPerSample = 16;
 
 int64_t ToSeconds(TimePoint time) {
@@ -157,7 +155,8 @@ void ItemCache::FinishLookup(Lookup& lookup, std::string_view value) {
       if (uses_planner_ && random_state_ < UINT64_MAX / kHitsPerSample) {
         shared_.planner.RecordHits(lookup.cache_key.hash, kHitsPerSample);
       }
-      return lookup.session->CompleteLookup(lookup, value.substr(sizeof(ItemHeader)));
+      lookup.session->StoreItem(lookup, value.substr(sizeof(ItemHeader)));
+      return lookup.session->CompleteRequest();
     }
   }
   GetDirectoryEntry(lookup.cache_key.hash).store(0, std::memory_order_relaxed);
@@ -168,7 +167,7 @@ void ItemCache::FinishLookup(Lookup& lookup, std::string_view value) {
 void ItemCache::Fill(const Lookup& lookup, std::string_view data, int64_t ttl_s) {
   const Word hash = lookup.cache_key.hash;
   if (Word& entry = oversized_hashes_[hash % oversized_hashes_.size()];
-      data.size() > kMaxCachedDataBytes) {
+      lookup.data_size > kMaxCachedDataBytes) {
     entry = hash;
   } else if (entry == hash) {
     entry = 0;
@@ -176,17 +175,21 @@ void ItemCache::Fill(const Lookup& lookup, std::string_view data, int64_t ttl_s)
   if (lookup.is_admitted) ++counts_[SubmitFill(lookup, data, ttl_s)];
 }
 
+void ItemCache::CancelFill(Lookup& lookup) {
+  if (std::exchange(lookup.is_admitted, false)) ++counts_[kContendedMisses];
+}
+
 Counter ItemCache::SubmitFill(const Lookup& lookup, std::string_view data, int64_t ttl_s) {
   const uint32_t value_bytes = shared_.programs.GetShape().value_bytes;
-  const size_t byte_count = sizeof(ItemHeader) + data.size();
-  if ((value_bytes > services::kMaxCacheRowBytes ? data.size() : byte_count) > value_bytes) {
+  const size_t byte_count = sizeof(ItemHeader) + lookup.data_size;
+  if ((value_bytes > services::kMaxCacheRowBytes ? lookup.data_size : byte_count) > value_bytes) {
     return kOversizedMisses;
   }
   ItemHeader header = lookup.header;
   const std::chrono::seconds read_time(int64_t{header.deadline_s});
   const int64_t max_age_s = shared_.max_age.count();
   const int64_t lifetime_s =
-      std::min({max_age_s, ttl_s < 0 ? max_age_s : ttl_s - kExpiryMarginS,
+      std::min({max_age_s, ttl_s < 0 ? max_age_s : ttl_s - kOriginClockError.count(),
                 ToSeconds(shared_.coherence.GetDeadline(TimePoint(read_time)) - read_time)});
   if (lifetime_s <= 0) return kExpiringMisses;
   const Word hash = lookup.cache_key.hash;

@@ -14,6 +14,7 @@
 #include "capsule/channel.h"
 #include "memcached/client_table.h"
 #include "memcached/coherence.h"
+#include "memcached/origin_monitor.h"
 #include "memcached/shared_planner.h"
 #include "memcached/statistics.h"
 #include "services/admission_policy.h"
@@ -60,9 +61,11 @@ struct SharedCache {
   const services::CacheOptions options;
   const std::chrono::seconds max_age;
   const Address listen_address;
+  const Address origin_address;
   const Word salt = absl::BitGen()();
   AllocationSlot allocation{};
   Coherence coherence{};
+  OriginMonitor monitor{origin_address, coherence};
   // By row: a fingerprint of the key and generation that were last stored there. A read that does
   // not match skips the switch. A wrong entry costs time, never a wrong answer.
   std::array<std::atomic<uint16_t>, kStageWords> directory{};
@@ -74,12 +77,18 @@ struct SharedCache {
 // One key of a read command.
 struct Lookup {
   Session* session = nullptr;
+  // The start of the command in the session's input, which identifies it.
+  const char* command = nullptr;
   std::string_view key{};
   bool with_cas = false;
   // The command's last key.
   bool is_last = false;
   // The origin's answer is to be cached.
   bool is_admitted = false;
+  // The origin answered with an error.
+  bool is_refused = false;
+  // The session had no room for the data, and reads the item again in a later batch.
+  bool is_deferred = false;
   ItemHeader header{};
   services::CacheKey cache_key{};
   // The item's data, in a buffer of the session.
@@ -103,8 +112,11 @@ class ItemCache {
   // `lookup` to its session, and it must keep its address until then.
   bool StartLookup(Lookup& lookup);
   // Caches the origin's answer to a miss, if it may be cached. `lookup.header` has its cas, flags
-  // and exists. `ttl_s` is negative for an item that never expires.
+  // and exists. `ttl_s` is negative for an item that never expires. `data` is not used if
+  // `lookup.data_size` is too large to cache.
   void Fill(const Lookup& lookup, std::string_view data, int64_t ttl_s);
+  // Makes a later Fill of `lookup` store nothing.
+  void CancelFill(Lookup& lookup);
 
   // Call when the descriptor of the channel is readable, and at its deadline.
   void Poll();
@@ -145,8 +157,7 @@ class ItemCache {
 
   absl::flat_hash_map<Lookup*, WideLookup> wide_lookups_;
 
-  // Keys whose last item was too large to cache, by their low bits. They are read without a meta
-  // get, whose reply is malformed if memcached 1.6.18 lacks the memory to load the item from disk.
+  // Keys whose last item was too large to cache, by their low bits. They need no lifetime.
   std::array<Word, 1024> oversized_hashes_{};
 
   Allocation allocation_;

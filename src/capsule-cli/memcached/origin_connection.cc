@@ -1,5 +1,7 @@
 #include "memcached/origin_connection.h"
 
+#include <sys/socket.h>
+
 #include "base/status.h"
 #include "cli_limits/limits.h"
 #include "memcached/binary_protocol.h"
@@ -8,109 +10,138 @@
 namespace capsule::memcached {
 namespace {
 
-// Parses a token such as "f5".
-template <typename Integer>
-std::optional<Integer> TakeMetaFlag(std::string_view& line, char flag) {
-  const std::string_view token = TakeToken(line);
-  return token.starts_with(flag) ? ParseInteger<Integer>(token.substr(1)) : std::nullopt;
-}
-
-// The next line of the reply to a gets, a gats or `mg KEY f c t v`.
-struct ItemLine {
-  static std::optional<ItemLine> Parse(std::string_view fields, std::string_view key) {
-    const std::string_view code = TakeToken(fields);
-    if (code == "END" || code == "EN") return ItemLine{};
-    if (code == "VALUE") {
-      if (TakeToken(fields) != key) return ItemLine{};
-      const auto flags = ParseInteger<uint32_t>(TakeToken(fields));
-      const auto data_size = ParseInteger<uint32_t>(TakeToken(fields));
-      const auto cas = ParseInteger<uint64_t>(TakeToken(fields));
-      if (!flags || !data_size || !cas) return std::nullopt;
-      return ItemLine{true, *flags, *data_size, *cas, 0};
-    }
-    const auto data_size = ParseInteger<uint32_t>(TakeToken(fields));
-    const auto flags = TakeMetaFlag<uint32_t>(fields, 'f');
-    const auto cas = TakeMetaFlag<uint64_t>(fields, 'c');
-    const auto ttl_s = TakeMetaFlag<int64_t>(fields, 't');
-    if (code != "VA" || !data_size || !flags || !cas || !ttl_s) return std::nullopt;
-    // The origin computes an unsigned difference, which wraps if the item expires during the call.
-    return ItemLine{true, *flags, *data_size, *cas, *ttl_s > INT32_MAX ? 0 : *ttl_s};
+// Returns the index of the line feed that ends the first line of `input`, or npos. The origin
+// echoes a key without encoding it unless its item was stored with the base64 flag.
+size_t FindLineEnd(std::string_view input, std::string_view echoed_key) {
+  const size_t index = input.find('\n');
+  const size_t prefix_size = echoed_key.find('\n');
+  if (index == std::string_view::npos || prefix_size > index) return index;
+  const std::string_view head = input.substr(0, index - prefix_size);
+  if ((head != "ME " && !head.ends_with(" k")) ||
+      input.substr(head.size(), prefix_size) != echoed_key.substr(0, prefix_size)) {
+    return index;
   }
-
-  bool exists = false;
-  uint32_t flags = 0;
-  uint32_t data_size = 0;
-  uint64_t cas = 0;
-  int64_t ttl_s = -1;
-};
+  return input.find('\n', head.size() + echoed_key.size());
+}
 
 }  // namespace
 
+OriginConnection::OriginConnection(WorkerContext& context, Session* owner)
+    : context_(context), is_shared_(owner == nullptr), owner_(owner) {
+  context_.connections.insert(this);
+}
+
+OriginConnection::~OriginConnection() {
+  if (stream_.socket().is_open()) {
+    context_.shared.monitor.RemoveOwnConnection(local_address_, /*has_unanswered_writes=*/false);
+  }
+  context_.connections.erase(this);
+  context_.unflushed_connections.erase(this);
+}
+
 absl::Status OriginConnection::EnsureConnected() {
   if (stream_.socket().is_open()) return absl::OkStatus();
-  CAPSULE_ASSIGN_OR_RETURN(const auto stream, TcpStream::Connect(context_.origin_address));
+  CAPSULE_ASSIGN_OR_RETURN(const auto stream, TcpStream::Connect(context_.shared.origin_address));
   CAPSULE_RETURN_IF_ERROR(
       context_.poller.AddStream(stream->socket().get(), static_cast<EventHandler*>(this)));
   stream->output().swap(stream_.output());
   stream_ = std::move(*stream);
+  local_address_ = stream_.GetLocalAddress();
+  context_.shared.monitor.AddOwnConnection(local_address_);
   return absl::OkStatus();
 }
 
-void OriginConnection::AddRequest(const Request& request) {
+void OriginConnection::AddRequest(Request request) {
   if (stream_.GetUnsentByteCount() == 0) context_.unflushed_connections.insert(this);
-  requests_.push_back(request);
-  open_key_count_ = 0;
+  const TimePoint now = context_.cache.now();
+  if (requests_.empty()) wait_start_time_ = now;
+  context_.progress_check_time =
+      std::min(context_.progress_check_time, now + kProgressCheckInterval);
+  requests_.push_back(std::move(request));
+}
+
+void OriginConnection::AddRead(OriginRead read) {
+  AddRequest({.read = std::move(read)});
+  requests_.back().read.AppendRequest(stream_.output());
 }
 
 void OriginConnection::QueueRead(Lookup& lookup, std::string_view exptime) {
-  std::string& output = stream_.output();
-  if (lookup.is_admitted) {
-    AddRequest({lookup.session, &lookup});
-    // Only a meta get returns the remaining lifetime.
-    output.append("mg ").append(lookup.key).append(" f c t v\r\n");
-    return;
+  if (!exptime.empty()) {
+    OriginRead read(exptime);
+    read.AddLookup(lookup);
+    return AddRead(std::move(read));
   }
-  if (exptime.empty() && open_key_count_ > 0 && open_key_count_ < kMaxKeysPerGets) {
-    requests_.back() = {lookup.session, &lookup};
-    output.resize(output.size() - 2);
-  } else {
-    AddRequest({lookup.session, &lookup});
-    output.append(exptime.empty() ? "gets" : "gats ").append(exptime);
+  if (open_read_.GetLookupCount() == 0) context_.unflushed_connections.insert(this);
+  open_read_.AddLookup(lookup);
+  if (open_read_.GetLookupCount() == kMaxKeysPerGets) {
+    AddRead(std::exchange(open_read_, OriginRead()));
   }
-  output.append(" ").append(lookup.key).append("\r\n");
-  requests_.emplace_back();
-  if (exptime.empty()) ++open_key_count_;
 }
 
 void OriginConnection::QueueCommands(Session& session, std::string_view commands,
-                                     ReplyFormat reply_format) {
-  AddRequest({.session = &session, .reply_format = reply_format});
+                                     const ExpectedReplies& expected) {
+  AddRequest({.session = &session, .expected = expected});
+  is_reply_verified_ = expected.format == ReplyFormat::kBinary || expected.is_counted;
   std::string& output = stream_.output().append(commands);
   // The reply to a no-op proves that the origin has executed every command before it.
-  if (reply_format <= ReplyFormat::kText) output.append("mn\r\n");
-  if (reply_format == ReplyFormat::kBinary) output.append(GetBinaryNoOp());
+  if (expected.format <= ReplyFormat::kText) output.append("mn\r\n");
+  if (expected.format == ReplyFormat::kBinary) output.append(GetBinaryNoOp());
 }
 
 bool OriginConnection::Flush() {
-  open_key_count_ = 0;
-  if (stream_.GetUnsentByteCount() == 0) return true;
+  if (has_deferred_replies_) HandleEvents(0);
+  if (open_read_.GetLookupCount() > 0) AddRead(std::exchange(open_read_, OriginRead()));
+  if (stream_.GetUnsentByteCount() == 0) return !has_deferred_replies_;
   absl::Status status = context_.lock.GetStatus();
   if (status.ok()) status = EnsureConnected();
   if (status.ok() && !context_.lock.IsHeld(Clock::now())) return false;
   if (status.ok()) status = stream_.SendWithoutWaiting();
   if (!status.ok()) Close(status);
-  return true;
+  return !has_deferred_replies_;
 }
 
 void OriginConnection::HandleEvents(uint32_t events) {
   stream_.RecordEvents(events);
   if (const absl::Status status = ReceiveReplies(); !status.ok()) Close(status);
-  if (stream_.GetUnsentByteCount() > 0) context_.unflushed_connections.insert(this);
+  if (is_shut_down_ && requests_.empty()) Disconnect(/*has_unanswered_writes=*/false);
+  if (stream_.GetUnsentByteCount() > 0 || has_deferred_replies_) {
+    context_.unflushed_connections.insert(this);
+  }
+}
+
+void OriginConnection::CheckProgress(TimePoint now) {
+  if (requests_.empty() || now - wait_start_time_ < kProgressCheckInterval) return;
+  if (owner_ != nullptr && owner_->HasClientClosed() && stream_.GetUnsentByteCount() == 0) {
+    // The client may still receive. The origin answers every complete command, and then closes.
+    shutdown(stream_.socket().get(), SHUT_WR);
+    is_shut_down_ = true;
+  }
+  const ReplyFormat format = requests_.front().expected.format;
+  if (format == ReplyFormat::kDump || format == ReplyFormat::kStream || stream_.is_readable()) {
+    wait_start_time_ = now;
+  } else if (now - wait_start_time_ > kOriginSilenceTimeout &&
+             context_.lock.GetHeldTime(now) > kOriginRecoveryTime &&
+             stream_.GetSilenceTime() > kOriginSilenceTimeout) {
+    // TCP may not retransmit for minutes after a partition has healed.
+    Close(MakeError(absl::StatusCode::kUnavailable,
+                    "the connection to the origin was silent for {} s",
+                    kOriginSilenceTimeout.count()));
+  }
+}
+
+bool OriginConnection::IsReusable() const {
+  return is_reply_verified_ && stream_.socket().is_open() && stream_.GetInput().empty();
 }
 
 absl::Status OriginConnection::ReceiveReplies() {
-  while ((owner_ == nullptr || owner_->SendOutput()) && stream_.is_readable()) {
-    CAPSULE_RETURN_IF_ERROR(stream_.ReceiveWithoutWaiting());
+  while (has_deferred_replies_ ||
+         ((owner_ == nullptr || owner_->SendOutput()) && stream_.is_readable())) {
+    if (!has_deferred_replies_) CAPSULE_RETURN_IF_ERROR(stream_.ReceiveWithoutWaiting());
+    has_deferred_replies_ = !stream_.GetInput().empty() && !context_.lock.IsHeld(Clock::now());
+    if (has_deferred_replies_) {
+      return stream_.has_peer_closed() ? absl::UnavailableError("the connection was closed")
+                                       : context_.lock.GetStatus();
+    }
     for (bool is_complete = true; is_complete && !stream_.GetInput().empty();) {
       CAPSULE_ASSIGN_OR_RETURN(is_complete, ConsumeReply());
     }
@@ -119,81 +150,78 @@ absl::Status OriginConnection::ReceiveReplies() {
 }
 
 absl::StatusOr<bool> OriginConnection::ConsumeReply() {
-  const std::string_view input = stream_.GetInput();
-  if (requests_.empty()) return MakeReplyError(input.substr(0, input.find('\r')));
+  if (requests_.empty()) return MakeMismatchError();
   const Request& request = requests_.front();
-  if (request.reply_format == ReplyFormat::kBinary) return ConsumePacket();
-  const size_t length = input.find('\n');
+  if (request.expected.format == ReplyFormat::kBinary) return ConsumePacket();
+  const std::string_view input = stream_.GetInput();
+  const size_t length = FindLineEnd(input, request.expected.echoed_key);
   if (length == std::string_view::npos) {
-    if (input.size() > kMaxLineBytes) return MakeReplyError(input);
+    if (input.size() > kMaxLineBytes) return MakeMismatchError();
     return false;
   }
   const std::string_view line = input.substr(0, length + 1);
-  if (request.session == nullptr) {
-    if (line.starts_with("VALUE")) return MakeReplyError("VALUE for a key that was not requested");
-    stream_.Consume(line.size());
-    requests_.pop_front();
-    return true;
-  }
-  return request.lookup != nullptr ? ConsumeItem(line, *request.lookup) : ConsumeText(line);
+  return request.session == nullptr ? ConsumeRead(line) : ConsumeText(line);
 }
 
-absl::StatusOr<bool> OriginConnection::ConsumeItem(std::string_view line, Lookup& lookup) {
-  const std::string_view fields = line.substr(0, line.size() - 2);
-  // Without an item, the line of a gets belongs to a later key or ends the reply.
-  size_t reply_size = lookup.is_admitted ? line.size() : 0;
-  if (constexpr std::string_view kError = "SERVER_ERROR "; fields.starts_with(kError)) {
-    // The origin refused this read only, for example for lack of memory.
-    stream_.Consume(reply_size);
-    requests_.pop_front();
-    lookup.session->FailRequest(absl::AbortedError(std::string(fields.substr(kError.size()))));
-    return true;
-  }
-  const std::optional<ItemLine> item = ItemLine::Parse(fields, lookup.key);
-  if (!item) return MakeReplyError(fields);
-  if (item->exists) reply_size = line.size() + item->data_size + 2;
-  if (stream_.GetInput().size() < reply_size) return false;
-  const std::string_view data = stream_.GetInput().substr(line.size(), item->data_size);
-  lookup.header.exists = item->exists ? 1 : 0;
-  lookup.header.flags = item->flags;
-  lookup.header.cas = item->cas;
+absl::StatusOr<bool> OriginConnection::ConsumeRead(std::string_view line) {
+  OriginRead& read = requests_.front().read;
+  CAPSULE_ASSIGN_OR_RETURN(const size_t reply_size, read.ParseReply(line, stream_.GetInput()));
   stream_.Consume(reply_size);
+  if (!read.IsComplete()) return reply_size > 0;
+  for (OriginRead& retry : read.DeliverResults(context_.cache, context_.shared.statistics)) {
+    AddRead(std::move(retry));
+  }
   requests_.pop_front();
-  context_.cache.Fill(lookup, data, item->ttl_s);
-  lookup.session->CompleteLookup(lookup, data);
   return true;
 }
 
 absl::StatusOr<bool> OriginConnection::ConsumeText(std::string_view line) {
   Request& request = requests_.front();
-  std::string_view fields = line.substr(0, line.size() - 2);
-  const std::string_view code = TakeToken(fields);
+  const ExpectedReplies& expected = request.expected;
   size_t reply_size = line.size();
   bool is_last = false;
-  if (request.reply_format == ReplyFormat::kDump) {
+  if (expected.format == ReplyFormat::kDump) {
     request.session->Relay(line);
-    is_last = !line.starts_with("key=");
-  } else if (request.reply_format == ReplyFormat::kStream) {
+    is_last = !line.starts_with("key=") && !line.starts_with("mg ") && line != "OK\r\n";
+  } else if (expected.format == ReplyFormat::kStream) {
     request.session->Relay(line);
-    is_last = !std::exchange(request.is_streaming, true) && code != "OK";
+    is_last = !std::exchange(request.is_streaming, true) && line != "OK\r\n";
   } else if (line == "MN\r\n") {
+    if (request.reply_count < expected.min_count) return MakeMismatchError();
     is_last = true;
-  } else if (code == "VA") {
-    const auto data_size = ParseInteger<uint32_t>(TakeToken(fields));
-    if (!data_size) return MakeReplyError(code);
-    reply_size += size_t{*data_size} + 2;
-    if (stream_.GetInput().size() < reply_size) return false;
-    request.session->Relay(stream_.GetInput().substr(0, reply_size));
-  } else if (code == "STAT") {
-    const std::string_view name = TakeToken(fields);
-    const auto value = context_.shared.statistics.Adjust(name, TakeToken(fields));
-    request.session->Relay(value ? fmt::format("STAT {} {}\r\n", name, *value) : line);
   } else {
-    request.session->Relay(line);
+    if (expected.is_counted && request.reply_count == expected.max_count) {
+      return MakeMismatchError();
+    }
+    CAPSULE_ASSIGN_OR_RETURN(reply_size, RelayReply(line, *request.session));
+    if (reply_size == 0) return false;
+    ++request.reply_count;
   }
   stream_.Consume(reply_size);
   if (is_last) CompleteRequest();
   return true;
+}
+
+absl::StatusOr<size_t> OriginConnection::RelayReply(std::string_view line, Session& session) const {
+  std::string_view fields = line.substr(0, line.size() - 2);
+  const std::string_view code = TakeToken(fields);
+  if (code == "VA") {
+    const auto data_size = ParseInteger<uint32_t>(TakeToken(fields));
+    if (!data_size) return MakeMismatchError();
+    const std::string_view input = stream_.GetInput();
+    CAPSULE_ASSIGN_OR_RETURN(const size_t reply_size, FindDataEnd(input, line.size(), *data_size));
+    session.Relay(input.substr(0, reply_size));
+    return reply_size;
+  }
+  if (code == "VALUE" && is_shared_) return MakeMismatchError();
+  if (code == "STAT") {
+    const std::string_view name = TakeToken(fields);
+    const auto value = context_.shared.statistics.Adjust(name, TakeToken(fields));
+    session.Relay(value ? fmt::format("STAT {} {}\r\n", name, *value) : line);
+  } else {
+    session.Relay(line);
+  }
+  return line.size();
 }
 
 bool OriginConnection::ConsumePacket() {
@@ -217,15 +245,24 @@ void OriginConnection::CompleteRequest() {
   requests_.pop_front();
 }
 
-void OriginConnection::Close(const absl::Status& status) {
-  // A client can make the origin close its own connection, which says nothing about the items.
-  if (owner_ == nullptr || owner_->IsWriting()) {
-    context_.shared.coherence.SuspendFills(Clock::now() + kSuspensionMargin);
+void OriginConnection::Disconnect(bool has_unanswered_writes) {
+  if (stream_.socket().is_open()) {
+    if (has_unanswered_writes) stream_.ResetOnClose();
+    context_.shared.monitor.RemoveOwnConnection(local_address_, has_unanswered_writes);
   }
   stream_ = TcpStream(FileDescriptor());
-  open_key_count_ = 0;
+  has_deferred_replies_ = is_shut_down_ = false;
+}
+
+void OriginConnection::Close(const absl::Status& status) {
+  // A client can make the origin close its own connection, which says nothing about the items.
+  const bool may_change_items = is_shared_ || (owner_ != nullptr && owner_->IsWriting());
+  if (may_change_items) context_.shared.coherence.SuspendFills(Clock::now() + kSuspensionMargin);
+  Disconnect(may_change_items && !requests_.empty());
+  std::exchange(open_read_, OriginRead()).FailLookups(status);
   for (const Request& request : std::exchange(requests_, {})) {
     if (request.session != nullptr) request.session->FailRequest(status);
+    request.read.FailLookups(status);
   }
 }
 

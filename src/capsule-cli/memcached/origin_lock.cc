@@ -4,20 +4,19 @@
 
 #include "base/status.h"
 #include "cli_limits/limits.h"
-#include "memcached/command.h"
 
 namespace capsule::memcached {
 namespace {
 
-// The flag is invalid, so the origin touches no item or counter. It waits for the two bytes of the
+// The mode is invalid, so the origin touches no item or counter. It waits for the two bytes of the
 // empty data block, which the next renewal sends.
-constexpr std::string_view kMarkCommand = "ms capsule-front-end 0 !\r\n";
+constexpr std::string_view kMarkCommand = "ms capsule-front-end 0 MX\r\n";
 
 }  // namespace
 
 absl::StatusOr<std::unique_ptr<OriginLock>> OriginLock::Acquire(Address origin_address,
-                                                                Coherence& coherence) {
-  std::unique_ptr<OriginLock> lock(new OriginLock(origin_address, coherence));
+                                                                OriginMonitor& monitor) {
+  std::unique_ptr<OriginLock> lock(new OriginLock(origin_address, monitor));
   while (true) {
     CAPSULE_RETURN_IF_ERROR(lock->Renew());
     if (lock->IsHeld(Clock::now())) break;
@@ -44,15 +43,9 @@ void OriginLock::RenewUntilStopped() {
   }
 }
 
-absl::StatusOr<std::unique_ptr<TcpStream>> ConnectToOrigin(Address address) {
-  CAPSULE_ASSIGN_OR_RETURN(auto stream, TcpStream::Connect(address));
-  stream->SetReceiveTimeout(kLockReplyTimeout);
-  return stream;
-}
-
 absl::Status OriginLock::Renew() {
   const bool was_marked = marked_stream_ != nullptr;
-  bool is_held = was_marked && query_stream_ == nullptr;
+  bool is_held = was_marked && !is_acquiring_;
   // Before the renewal, after which the origin may not show this mark yet.
   if (was_marked && !is_held) {
     CAPSULE_ASSIGN_OR_RETURN(is_held, CheckOtherMarks());
@@ -63,9 +56,12 @@ absl::Status OriginLock::Renew() {
     // The origin may have restarted, or another front end may have served meanwhile.
     lease_deadline_ = TimePoint();
     conflict_start_time_ = vacancy_start_time_ = std::nullopt;
-    CAPSULE_ASSIGN_OR_RETURN(query_stream_, ConnectToOrigin(origin_address_));
+    is_acquiring_ = true;
+    CAPSULE_RETURN_IF_ERROR(monitor_.Connect());
   } else if (is_held) {
-    if (std::exchange(query_stream_, nullptr) != nullptr) coherence_.SuspendFills(Clock::now());
+    if (std::exchange(is_acquiring_, false)) CAPSULE_RETURN_IF_ERROR(monitor_.TakeOver());
+    CAPSULE_RETURN_IF_ERROR(monitor_.CheckOrigin());
+    if (const TimePoint now = Clock::now(); !IsHeld(now)) lease_start_time_ = now;
     lease_deadline_ = mark_time_ + kLockLeaseDuration;
   }
   return absl::OkStatus();
@@ -91,7 +87,7 @@ absl::Status OriginLock::RenewMark() {
 
 absl::StatusOr<bool> OriginLock::CheckOtherMarks() {
   const TimePoint start_time = Clock::now();
-  CAPSULE_ASSIGN_OR_RETURN(const std::vector<std::string> addresses, ListMarks());
+  CAPSULE_ASSIGN_OR_RETURN(const std::vector<std::string> addresses, monitor_.ListMarks());
   // A mark is briefly absent during its renewal, so one list decides nothing.
   if (addresses.size() == 1) {
     if (!vacancy_start_time_) vacancy_start_time_ = Clock::now();
@@ -106,30 +102,6 @@ absl::StatusOr<bool> OriginLock::CheckOtherMarks() {
       "this process. Two front ends would serve stale items, so stop the other or give "
       "each its own memcached",
       origin_address_.ToString(), fmt::join(addresses, " and "));
-}
-
-absl::StatusOr<std::vector<std::string>> OriginLock::ListMarks() {
-  std::vector<std::string> addresses;
-  std::string address;
-  bool is_marked = false;
-  // Each connection has the lines "STAT <descriptor>:<name> <value>", in the order of the branches.
-  CAPSULE_ASSIGN_OR_RETURN(std::string_view line, query_stream_->Exchange("stats conns\r\n"));
-  while (line != "END") {
-    std::string_view fields = line;
-    if (TakeToken(fields) != "STAT") return MakeReplyError(line);
-    const std::string_view name = TakeToken(fields);
-    const std::string_view value = TakeToken(fields);
-    if (name.ends_with(":addr")) {
-      address = fmt::format("{:?}", value);
-    } else if (name.ends_with(":state")) {
-      is_marked = value == "conn_swallow";
-    } else if (name.ends_with(":secs_since_last_cmd") && is_marked &&
-               ParseInteger<int64_t>(value).value_or(0) < kMarkLifetime.count()) {
-      addresses.push_back(address);
-    }
-    CAPSULE_ASSIGN_OR_RETURN(line, query_stream_->ReadLine());
-  }
-  return addresses;
 }
 
 }  // namespace capsule::memcached

@@ -2,7 +2,7 @@
 
 #include "base/status.h"
 #include "memcached/binary_protocol.h"
-#include "memcached/origin_lock.h"
+#include "memcached/origin_monitor.h"
 
 namespace capsule::memcached {
 namespace {

@@ -4,8 +4,6 @@
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <ctime>
-#include <functional>
 
 #include "base/status.h"
 #include "cli_limits/limits.h"
@@ -14,8 +12,6 @@
 namespace capsule::memcached {
 namespace {
 
-// memcached takes a larger time for a Unix time.
-constexpr int64_t kMaxRelativeTimeS = int64_t{30} * 24 * 3600;
 // A space and the digits of a 64-bit number.
 constexpr size_t kMaxFieldBytes = 21;
 
@@ -34,10 +30,12 @@ char* WriteField(char* cursor, uint64_t number) {
 
 }  // namespace
 
-Session::Session(FileDescriptor socket, WorkerContext& context, OriginConnection& shared_origin)
+Session::Session(FileDescriptor socket, WorkerContext& context, OriginConnection& shared_origin,
+                 ConnectionPool& pool)
     : client_(std::move(socket)),
       context_(context),
       origin_(&shared_origin),
+      pool_(pool),
       idle_since_(context.shared.clients.Add(client_.socket().get())) {
   // The origin logs only its own connections.
   if (context_.shared.statistics.Get(kConnectionWatchers) > 0) {
@@ -55,9 +53,9 @@ void Session::HandleEvents(uint32_t events) {
   if (pending_count_ == 0) return Schedule();
   if (relay_.reply_format == ReplyFormat::kStream && client_.has_peer_closed()) {
     own_origin_->Close(absl::CancelledError());
-  } else if (own_origin_ != nullptr) {
+  } else if (const auto& origin = lent_origin_ != nullptr ? lent_origin_ : own_origin_) {
     // It may have stopped receiving until the client has room.
-    own_origin_->HandleEvents(0);
+    origin->HandleEvents(0);
   }
 }
 
@@ -115,11 +113,12 @@ std::optional<Command> Session::PeekCommand() {
   std::string_view input = client_.GetInput();
   if (input.empty()) return std::nullopt;
   if (!is_binary_.has_value()) is_binary_ = input.starts_with(kBinaryRequestMagic);
-  return *is_binary_ ? ParseBinaryCommand(input) : ParseCommand(input);
+  return *is_binary_ ? ParseBinaryCommand(input)
+                     : ParseCommand(input, context_.shared.monitor.GetDialect());
 }
 
 bool Session::StartBatch() {
-  if (!read_.keys.empty()) {
+  if (!read_.keys.empty() || !deferred_lookups_.empty()) {
     StartReads();
     return true;
   }
@@ -133,7 +132,7 @@ bool Session::StartBatch() {
       std::exchange(follows_read_, command->kind <= CommandKind::kReadAndTouch);
   if (command->reply_format == ReplyFormat::kDump &&
       client_.GetUnsentByteCount() > counted_byte_count_ && !follows_read) {
-    AppendReply(client_.output(), "ERROR cannot pipeline other commands before metadump");
+    AppendReply(client_.output(), command->pipelining_error);
     return true;
   }
   switch (command->kind) {
@@ -144,7 +143,6 @@ bool Session::StartBatch() {
       break;
     case CommandKind::kFlush:
       context_.shared.coherence.BeginFlush();
-      flush_start_time_ = Clock::now();
       [[fallthrough]];
     case CommandKind::kRelay:
       StartRelay(*command);
@@ -172,20 +170,28 @@ bool Session::StartBatch() {
   return true;
 }
 
+bool Session::AddLookup() {
+  if (!deferred_lookups_.empty()) {
+    lookups_.push_back(deferred_lookups_.back());
+    deferred_lookups_.pop_back();
+    return true;
+  }
+  if (read_.keys.empty()) {
+    const std::optional<Command> next = PeekCommand();
+    if (!next || next->kind != CommandKind::kRead) return false;
+    client_.Consume(next->bytes.size());
+    read_ = *next;
+  }
+  const std::string_view key = TakeToken(read_.keys);
+  lookups_.push_back({this, read_.bytes.data(), key, read_.with_cas, read_.keys.empty()});
+  return true;
+}
+
 void Session::StartReads() {
   const std::string_view exptime = read_.exptime;
-  while (!read_.keys.empty() && lookups_.size() < kMaxBatchSize) {
-    const std::string_view key = TakeToken(read_.keys);
-    lookups_.push_back(
-        {.session = this, .key = key, .with_cas = read_.with_cas, .is_last = read_.keys.empty()});
-    context_.cache.PrepareLookup(lookups_.back());
-    if (read_.keys.empty() && exptime.empty()) {
-      const std::optional<Command> next = PeekCommand();
-      if (!next || next->kind != CommandKind::kRead) break;
-      client_.Consume(next->bytes.size());
-      read_ = *next;
-    }
-  }
+  // A touch can expire its item, so it cannot be repeated. The first key is never deferred.
+  const size_t max_count = exptime.empty() ? max_lookup_count_ : 1;
+  while (lookups_.size() < max_count && AddLookup()) context_.cache.PrepareLookup(lookups_.back());
   pending_count_ = lookups_.size();
   for (Lookup& lookup : lookups_) {
     if (!exptime.empty()) RegisterWrite(lookup.key);
@@ -200,7 +206,8 @@ void Session::StartRelay(const Command& first) {
     return command.kind == CommandKind::kRelay && !command.is_alone;
   };
   relay_ = first;
-  RegisterWrite(first.keys, first.is_key_base64);
+  expected_replies_ = {first.reply_format, first.reply_count != ReplyCount::kAny};
+  AddToRelay(first);
   if (first.resets_stats) context_.shared.statistics.Reset();
   if (first.shows_connections && first.reply_format != ReplyFormat::kStream) {
     // The client may look for its descriptor in the origin's log.
@@ -209,20 +216,42 @@ void Session::StartRelay(const Command& first) {
   } else if (first.shows_connections && !std::exchange(watches_connections_, true)) {
     context_.shared.statistics.Add(kConnectionWatchers, 1);
   }
-  std::string_view commands = first.bytes;
+  size_t value_count = first.returns_value ? 1 : 0;
   for (size_t count = 1; count < kMaxBatchSize && can_share_batch(first); ++count) {
     const std::optional<Command> next = PeekCommand();
     if (!next || !can_share_batch(*next)) break;
     client_.Consume(next->bytes.size());
-    RegisterWrite(next->keys, next->is_key_base64);
+    AddToRelay(*next);
     is_pipelined_relay_ = true;
-    commands = {commands.begin(), next->bytes.end()};
+    if (next->returns_value) ++value_count;
   }
   pending_count_ = 1;
-  if (first.reply_format == ReplyFormat::kSharedText) {
-    return origin_->QueueCommands(*this, commands, first.reply_format);
+  // A shared connection cannot wait for a slow client. And an origin that lacks the memory to load
+  // a value from its disk may announce it without sending it.
+  const size_t max_value_count = context_.shared.monitor.HasExtstore() ? 0 : kMaxSharedValueCount;
+  if (first.reply_format == ReplyFormat::kSharedText && value_count <= max_value_count) {
+    origin_->QueueCommands(*this, relay_.bytes, expected_replies_);
+  } else if (own_origin_ != nullptr || first.reply_format == ReplyFormat::kStream) {
+    GetOwnOrigin().QueueCommands(*this, relay_.bytes, expected_replies_);
+  } else {
+    pool_.RequestConnection(*this);
   }
-  GetOwnOrigin().QueueCommands(*this, commands, first.reply_format);
+}
+
+void Session::AddToRelay(const Command& command) {
+  relay_.bytes = {relay_.bytes.begin(), command.bytes.end()};
+  ++expected_replies_.max_count;
+  if (command.reply_count == ReplyCount::kOne) ++expected_replies_.min_count;
+  if (!command.is_key_base64) return RegisterWrite(command.keys, command.recache_effect);
+  std::string key;
+  absl::Base64Unescape({command.keys.data(), command.keys.size()}, &key);
+  RegisterWrite(key, command.recache_effect);
+  if (command.is_alone) expected_replies_.echoed_key = std::move(key);
+}
+
+void Session::SendOnConnection(std::unique_ptr<OriginConnection> connection) {
+  lent_origin_ = std::move(connection);
+  lent_origin_->QueueCommands(*this, relay_.bytes, expected_replies_);
 }
 
 OriginConnection& Session::GetOwnOrigin() {
@@ -241,25 +270,45 @@ void Session::StartOversizedStore(const Command& command) {
   StartRelay(relay);
 }
 
-void Session::RegisterWrite(std::string_view key, bool is_base64) {
-  std::string decoded;
-  if (is_base64 && absl::Base64Unescape({key.data(), key.size()}, &decoded)) key = decoded;
+void Session::RegisterWrite(std::string_view key, RecacheEffect recache_effect) {
   if (key.empty() || key.size() > kMaxKeyBytes) return;
   written_hashes_.push_back(context_.cache.EncodeKey(key).hash);
   context_.shared.coherence.BeginWrite(written_hashes_.back());
+  if (recache_effect == RecacheEffect::kNone) return;
+  context_.shared.coherence.SetRecachePending(written_hashes_.back(),
+                                              recache_effect == RecacheEffect::kOffersToken);
 }
 
-void Session::CompleteLookup(Lookup& lookup, std::string_view data) {
+void Session::StoreItem(Lookup& lookup, std::string_view data) {
   lookup.data_offset = item_data_.size();
   lookup.data_size = data.size();
-  item_data_.append(data);
+  lookup.is_deferred = data.size() > kMaxCachedDataBytes && item_data_.size() >= kMaxBatchBytes &&
+                       &lookup != &lookups_.front();
+  if (!lookup.is_deferred) item_data_.append(data);
+}
+
+std::string_view Session::GetItem(const Lookup& lookup) const {
+  if (lookup.is_deferred) return {};
+  return std::string_view(item_data_).substr(lookup.data_offset, lookup.data_size);
+}
+
+void Session::RefuseLookup(Lookup& lookup, std::string_view error_line) {
+  lookup.is_refused = true;
+  refusal_ = error_line;
   CompleteRequest();
+}
+
+void Session::ReturnRecacheToken(const Lookup& lookup, uint64_t cas) {
+  RegisterWrite(lookup.key, RecacheEffect::kOffersToken);
+  ++pending_count_;
+  origin_->QueueCommands(*this, fmt::format("md {} I C{}\r\n", lookup.key, cas),
+                         {.is_counted = true, .min_count = 1, .max_count = 1});
 }
 
 void Session::Relay(std::string_view bytes) {
   if (relay_.kind == CommandKind::kOversizedStore) {
     context_.shared.statistics.Add(bytes.starts_with("HD") ? kOwnDeleteHits : kOwnDeleteMisses, 1);
-  } else {
+  } else if (lookups_.empty()) {
     client_.output().append(bytes);
   }
 }
@@ -276,18 +325,14 @@ void Session::FailRequest(const absl::Status& status) {
 void Session::FinishBatch() {
   Coherence& coherence = context_.shared.coherence;
   for (const Word hash : written_hashes_) coherence.EndWrite(hash);
-  if (relay_.kind == CommandKind::kFlush) {
-    if (const int64_t time_s = relay_.flush_time; time_s > 0) {
-      const int64_t start_s = time_s > kMaxRelativeTimeS ? std::time(nullptr) : 0;
-      const std::chrono::seconds delay(std::max<int64_t>(time_s - start_s, 0));
-      const TimePoint now = Clock::now();
-      coherence.ScheduleFlush(now, flush_start_time_ + delay - kSuspensionMargin,
-                              now + delay + kSuspensionMargin);
-    }
+  if (relay_.has_flush_time) {
+    context_.shared.monitor.EndDelayedFlush();
+  } else if (relay_.kind == CommandKind::kFlush) {
     coherence.EndFlush();
   }
+  if (lent_origin_ != nullptr) pool_.ReleaseConnection(*this, std::move(lent_origin_));
   if (status_.ok()) {
-    for (const Lookup& lookup : lookups_) AppendItem(lookup);
+    if (!lookups_.empty()) FinishReads();
     AppendReply(client_.output(), relay_.reply);
   } else {
     // A client with a connection of its own sees that connection end. In a pipeline, an error would
@@ -295,17 +340,40 @@ void Session::FinishBatch() {
     if (relay_.reply_format == ReplyFormat::kSharedText && !is_pipelined_relay_) {
       AppendReply(client_.output(), fmt::format("SERVER_ERROR {}", GetMessage(status_)));
     }
-    // The error is the whole reply to a refused read, unless the batch had further commands.
-    is_closing_ |= !absl::IsAborted(status_) || lookups_.empty() ||
-                   std::any_of(lookups_.begin(), lookups_.end() - 1, std::mem_fn(&Lookup::is_last));
+    is_closing_ = true;
     status_ = absl::OkStatus();
-    read_ = {};
   }
   written_hashes_.clear();
   relay_ = {};
   is_pipelined_relay_ = false;
   lookups_.clear();
   ClearBuffer(item_data_);
+}
+
+void Session::FinishReads() {
+  size_t byte_count = 1;
+  for (const Lookup& lookup : lookups_) byte_count += lookup.data_size;
+  max_lookup_count_ = std::clamp<size_t>(kMaxBatchBytes * lookups_.size() / byte_count, 1,
+                                         std::min(2 * max_lookup_count_, kMaxBatchSize));
+  auto next = lookups_.begin();
+  for (auto end = next; next == end && end != lookups_.end();) {
+    const auto is_in_command = [command = next->command](const Lookup& lookup) {
+      return lookup.command == command;
+    };
+    end = std::find_if_not(next, lookups_.end(), is_in_command);
+    if (std::ranges::any_of(next, end, &Lookup::is_refused)) {
+      client_.output().append(refusal_);
+      std::erase_if(deferred_lookups_, is_in_command);
+      if (read_.bytes.data() == next->command) read_ = {};
+      next = end;
+    }
+    for (; next != end && !next->is_deferred; ++next) AppendItem(*next);
+  }
+  for (auto lookup = lookups_.rbegin(); lookup.base() != next; ++lookup) {
+    context_.shared.statistics.RecordOwnGet(lookup->header.exists != 0);
+    deferred_lookups_.push_back(
+        {this, lookup->command, lookup->key, lookup->with_cas, lookup->is_last});
+  }
 }
 
 void Session::AppendItem(const Lookup& lookup) {
@@ -316,7 +384,7 @@ void Session::AppendItem(const Lookup& lookup) {
     cursor = WriteField(WriteField(cursor, lookup.header.flags), lookup.data_size);
     if (lookup.with_cas) cursor = WriteField(cursor, lookup.header.cas);
     output.append(line.data(), WriteText(cursor, "\r\n") - line.data());
-    output.append(item_data_, lookup.data_offset, lookup.data_size).append("\r\n");
+    output.append(GetItem(lookup)).append("\r\n");
   }
   if (lookup.is_last) output.append("END\r\n");
 }

@@ -14,12 +14,18 @@ std::optional<uint64_t> Statistics::Adjust(std::string_view name,
                                            std::string_view origin_value) const {
   const std::optional<uint64_t> value = ParseInteger<uint64_t>(origin_value);
   if (!value) return std::nullopt;
-  if (name == "cmd_get") return *value + Get(kItemHits) + Get(kAbsenceHits);
-  if (name == "get_hits") return *value + Get(kItemHits);
-  if (name == "get_misses") return *value + Get(kAbsenceHits);
-  if (name == "store_too_large") return *value + Get(kOversizedStores);
-  if (name == "delete_hits") return *value - std::min(*value, Get(kOwnDeleteHits));
-  if (name == "delete_misses") return *value - std::min(*value, Get(kOwnDeleteMisses));
+  // A concurrent `stats reset` can leave the origin with less than is subtracted.
+  const auto adjust = [&](uint64_t added, uint64_t subtracted) {
+    return std::max(*value + added, subtracted) - subtracted;
+  };
+  if (name == "cmd_get") {
+    return adjust(Get(kItemHits) + Get(kAbsenceHits), Get(kOwnGetHits) + Get(kOwnGetMisses));
+  }
+  if (name == "get_hits") return adjust(Get(kItemHits), Get(kOwnGetHits));
+  if (name == "get_misses") return adjust(Get(kAbsenceHits), Get(kOwnGetMisses));
+  if (name == "store_too_large") return adjust(Get(kOversizedStores), 0);
+  if (name == "delete_hits") return adjust(0, Get(kOwnDeleteHits));
+  if (name == "delete_misses") return adjust(0, Get(kOwnDeleteMisses));
   if (name == "bytes_read") return Get(kBytesRead);
   if (name == "bytes_written") return Get(kBytesWritten);
   if (name == "total_connections") return Get(kAcceptedConnections);

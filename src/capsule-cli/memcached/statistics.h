@@ -27,6 +27,9 @@ enum Counter : uint8_t {
   kOversizedStores,
   kOwnDeleteHits,
   kOwnDeleteMisses,
+  // Reads whose result no client got.
+  kOwnGetHits,
+  kOwnGetMisses,
 
   kBytesRead,
   kBytesWritten,
@@ -46,6 +49,7 @@ class Statistics {
  public:
   void Add(Counter counter, int64_t count) { counts_[counter] += count; }
   uint64_t Get(Counter counter) const { return counts_[counter]; }
+  void RecordOwnGet(bool is_hit) { Add(is_hit ? kOwnGetHits : kOwnGetMisses, 1); }
   void Reset();
 
   // The value that the origin's statistic `name` would have if the clients were connected to it.

@@ -117,6 +117,25 @@ void TcpStream::SetReceiveTimeout(std::chrono::seconds timeout) {
   setsockopt(socket_.get(), SOL_SOCKET, SO_RCVTIMEO, &value, sizeof(value));
 }
 
+void TcpStream::ResetOnClose() {
+  const linger value = {.l_onoff = 1, .l_linger = 0};
+  setsockopt(socket_.get(), SOL_SOCKET, SO_LINGER, &value, sizeof(value));
+}
+
+Address TcpStream::GetLocalAddress() const {
+  sockaddr_in address{};
+  socklen_t length = sizeof(address);
+  getsockname(socket_.get(), reinterpret_cast<sockaddr*>(&address), &length);
+  return Address::FromSockaddr(address);
+}
+
+std::chrono::milliseconds TcpStream::GetSilenceTime() const {
+  tcp_info info{};
+  socklen_t length = sizeof(info);
+  getsockopt(socket_.get(), IPPROTO_TCP, TCP_INFO, &info, &length);
+  return std::chrono::milliseconds(std::min(info.tcpi_last_ack_recv, info.tcpi_last_data_recv));
+}
+
 void TcpStream::RecordEvents(uint32_t events) {
   has_peer_closed_ |= (events & (EPOLLRDHUP | EPOLLHUP | EPOLLERR)) != 0;
   is_readable_ |= (events & EPOLLIN) != 0 || has_peer_closed_;

@@ -36,6 +36,11 @@ class TcpStream {
   // Sends `request` and returns the next line.
   absl::StatusOr<std::string_view> Exchange(std::string_view request);
   void SetReceiveTimeout(std::chrono::seconds timeout);
+  // Makes the close discard what the peer has not received, instead of retransmitting it.
+  void ResetOnClose();
+  Address GetLocalAddress() const;
+  // The time since the last segment from the peer.
+  std::chrono::milliseconds GetSilenceTime() const;
 
   // For an event loop with edge-triggered epoll `events`. End of stream is kUnavailable.
   void RecordEvents(uint32_t events);

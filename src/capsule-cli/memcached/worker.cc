@@ -25,12 +25,12 @@ void RefuseConnection(FileDescriptor socket, std::string_view error_line) {
   stream.SendWithoutWaiting().IgnoreError();
 }
 
-absl::StatusOr<std::unique_ptr<Worker>> Worker::Start(Address origin_address, SharedCache& shared,
-                                                      const OriginLock& lock,
+absl::StatusOr<std::unique_ptr<Worker>> Worker::Start(SharedCache& shared, const OriginLock& lock,
+                                                      uint32_t worker_count,
                                                       Duration busy_poll_time) {
   CAPSULE_ASSIGN_OR_RETURN(auto channel, ItemCache::OpenChannel());
   std::unique_ptr<Worker> worker(
-      new Worker(origin_address, shared, lock, std::move(channel), busy_poll_time));
+      new Worker(shared, lock, worker_count, std::move(channel), busy_poll_time));
   CAPSULE_RETURN_IF_ERROR(worker->poller_.AddReadable(worker->wakeup_.get(), &worker->wakeup_));
   CAPSULE_RETURN_IF_ERROR(
       worker->poller_.AddReadable(worker->cache_.channel().GetFileDescriptor(), &worker->cache_));
@@ -39,12 +39,13 @@ absl::StatusOr<std::unique_ptr<Worker>> Worker::Start(Address origin_address, Sh
   return worker;
 }
 
-Worker::Worker(Address origin_address, SharedCache& shared, const OriginLock& lock,
+Worker::Worker(SharedCache& shared, const OriginLock& lock, uint32_t worker_count,
                std::unique_ptr<Channel> channel, Duration busy_poll_time)
     : busy_poll_time_(busy_poll_time),
       cache_(shared, lock, std::move(channel)),
-      context_{origin_address, shared, lock, cache_, poller_},
+      context_{shared, lock, cache_, poller_},
       origin_(context_),
+      pool_(context_, worker_count),
       wakeup_(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK)) {}
 
 Worker::~Worker() {
@@ -70,11 +71,13 @@ void Worker::Run() {
   TimePoint deadline = TimePoint::max();
   while (!is_stopping_) {
     DispatchEvents(GetTimeoutMs(deadline));
+    CheckOriginConnections();
     cache_.PublishCounts();
     AdvanceSessions();
     cache_.Flush();
     deadline = cache_.channel().GetNextDeadline().value_or(TimePoint::max());
     absl::erase_if(context_.unflushed_connections, std::mem_fn(&OriginConnection::Flush));
+    deadline = std::min(deadline, context_.progress_check_time);
     if (!context_.unflushed_connections.empty()) {
       deadline = std::min(deadline, Clock::now() + kLockPollInterval);
     }
@@ -134,7 +137,7 @@ void Worker::StartSessions() {
   for (FileDescriptor& socket : sockets) {
     if (status.ok()) {
       const int descriptor = socket.get();
-      auto session = std::make_unique<Session>(std::move(socket), context_, origin_);
+      auto session = std::make_unique<Session>(std::move(socket), context_, origin_, pool_);
       if (Session* owner = session.get();
           poller_.AddStream(descriptor, static_cast<EventHandler*>(owner)).ok()) {
         sessions_.emplace(owner, std::move(session));
@@ -155,6 +158,18 @@ void Worker::AdvanceSessions() {
     sessions_.erase(session);
   }
   advancing_sessions_.clear();
+}
+
+void Worker::CheckOriginConnections() {
+  const TimePoint now = cache_.now();
+  if (now < context_.progress_check_time) return;
+  context_.progress_check_time = TimePoint::max();
+  for (OriginConnection* connection : context_.connections) {
+    connection->CheckProgress(now);
+    if (connection->HasPendingRequests()) {
+      context_.progress_check_time = now + kProgressCheckInterval;
+    }
+  }
 }
 
 }  // namespace capsule::memcached

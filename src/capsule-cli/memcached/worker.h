@@ -20,8 +20,8 @@ namespace capsule::memcached {
 class Worker {
  public:
   // `shared` and `lock` must outlive the worker.
-  static absl::StatusOr<std::unique_ptr<Worker>> Start(Address origin_address, SharedCache& shared,
-                                                       const OriginLock& lock,
+  static absl::StatusOr<std::unique_ptr<Worker>> Start(SharedCache& shared, const OriginLock& lock,
+                                                       uint32_t worker_count,
                                                        Duration busy_poll_time);
   // Closes every connection.
   ~Worker();
@@ -30,7 +30,7 @@ class Worker {
   uint32_t GetConnectionCount() const { return connection_count_; }
 
  private:
-  Worker(Address origin_address, SharedCache& shared, const OriginLock& lock,
+  Worker(SharedCache& shared, const OriginLock& lock, uint32_t worker_count,
          std::unique_ptr<Channel> channel, Duration busy_poll_time);
 
   void Run();
@@ -38,6 +38,7 @@ class Worker {
   void DispatchEvents(int timeout_ms);
   void StartSessions();
   void AdvanceSessions();
+  void CheckOriginConnections();
   void RemoveConnection();
 
   const Duration busy_poll_time_;
@@ -49,6 +50,7 @@ class Worker {
   ItemCache cache_;
   WorkerContext context_;
   OriginConnection origin_;
+  ConnectionPool pool_;
   absl::flat_hash_map<Session*, std::unique_ptr<Session>> sessions_;
   std::vector<Session*> advancing_sessions_;
 

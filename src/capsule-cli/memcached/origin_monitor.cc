@@ -1,0 +1,162 @@
+#include "memcached/origin_monitor.h"
+
+#include <fmt/format.h>
+
+#include "base/status.h"
+#include "cli_limits/limits.h"
+
+namespace capsule::memcached {
+namespace {
+
+// The origin's internal clock, in which `oldest` is given, is its uptime plus this.
+constexpr int64_t kUptimeOffsetS = 60;
+
+std::string FormatAddress(Address address) { return "tcp:" + address.ToString(); }
+
+int64_t ParseStat(std::string_view value) { return ParseInteger<int64_t>(value).value_or(0); }
+
+}  // namespace
+
+absl::StatusOr<std::unique_ptr<TcpStream>> ConnectToOrigin(Address address) {
+  CAPSULE_ASSIGN_OR_RETURN(auto stream, TcpStream::Connect(address));
+  stream->SetReceiveTimeout(kLockReplyTimeout);
+  return stream;
+}
+
+bool OriginMonitor::Connection::HasRecentMark() const {
+  return state == "conn_swallow" && idle_time < kMarkLifetime;
+}
+
+absl::Status OriginMonitor::Connect() {
+  // An origin at its connection limit needs the slot.
+  stream_.reset();
+  CAPSULE_ASSIGN_OR_RETURN(stream_, ConnectToOrigin(origin_address_));
+  CAPSULE_ASSIGN_OR_RETURN(const std::string_view line, stream_->Exchange(" mn\r\n"));
+  if (line != "MN" && line != "ERROR") return MakeReplyError(line);
+  dialect_ = line == "MN" ? Dialect::kLenient : Dialect::kStrict;
+  return absl::OkStatus();
+}
+
+absl::StatusOr<OriginMonitor::Stats> OriginMonitor::ReadStats(std::string_view request) {
+  Stats stats;
+  CAPSULE_ASSIGN_OR_RETURN(std::string_view line, stream_->Exchange(request));
+  while (line != "END") {
+    std::string_view fields = line;
+    if (TakeToken(fields) != "STAT") return MakeReplyError(line);
+    const std::string name(TakeToken(fields));
+    stats[name] = TakeToken(fields);
+    CAPSULE_ASSIGN_OR_RETURN(line, stream_->ReadLine());
+  }
+  return stats;
+}
+
+absl::StatusOr<OriginMonitor::Connections> OriginMonitor::ListConnections() {
+  // The names are "<descriptor>:<field>".
+  CAPSULE_ASSIGN_OR_RETURN(const Stats stats, ReadStats("stats conns\r\n"));
+  Connections connections;
+  for (const auto& [name, address] : stats) {
+    if (!name.ends_with(":addr") || !address.starts_with("tcp")) continue;
+    const std::string descriptor = name.substr(0, name.find(':'));
+    const auto state = stats.find(descriptor + ":state");
+    const auto idle_time = stats.find(descriptor + ":secs_since_last_cmd");
+    if (state == stats.end() || idle_time == stats.end()) return MakeReplyError(name);
+    if (state->second == "conn_listening") continue;
+    connections[address] = {state->second, std::chrono::seconds(ParseStat(idle_time->second))};
+  }
+  return connections;
+}
+
+absl::StatusOr<std::vector<std::string>> OriginMonitor::ListMarks() {
+  suspect_check_time_ = Clock::now();
+  CAPSULE_ASSIGN_OR_RETURN(const Connections connections, ListConnections());
+  std::vector<std::string> addresses;
+  suspects_.clear();
+  for (const auto& [address, connection] : connections) {
+    if (connection.HasRecentMark()) {
+      addresses.push_back(fmt::format("{:?}", address));
+    } else {
+      suspects_[address] = {connection.state};
+    }
+  }
+  return addresses;
+}
+
+absl::Status OriginMonitor::TakeOver() {
+  next_settings_time_ = {};
+  coherence_.SuspendFills(Clock::now());
+  // stream_ is a suspect too, under an unknown address if that was translated.
+  return Connect();
+}
+
+absl::Status OriginMonitor::CheckOrigin() {
+  const uint32_t flush_count = delayed_flush_count_;
+  CAPSULE_ASSIGN_OR_RETURN(const bool has_activity, CheckSuspects());
+  if (has_activity || flush_count > 0 || Clock::now() >= next_settings_time_) {
+    CAPSULE_RETURN_IF_ERROR(ReadSettings());
+  }
+  delayed_flush_count_ -= flush_count;
+  for (uint32_t index = 0; index < flush_count; ++index) coherence_.EndFlush();
+  return absl::OkStatus();
+}
+
+absl::StatusOr<bool> OriginMonitor::CheckSuspects() {
+  {
+    const std::scoped_lock lock(mutex_);
+    for (const std::string& address : std::exchange(failed_addresses_, {})) suspects_[address] = {};
+  }
+  const TimePoint previous_time = std::exchange(suspect_check_time_, Clock::now());
+  if (suspects_.empty()) return false;
+  CAPSULE_ASSIGN_OR_RETURN(const Connections connections, ListConnections());
+  const TimePoint now = Clock::now();
+  const Duration interval = now - previous_time;
+  bool has_activity = false;
+  const std::scoped_lock lock(mutex_);
+  absl::erase_if(suspects_, [&](auto& entry) {
+    auto& [address, suspect] = entry;
+    const auto listed = connections.find(address);
+    // A connection may have executed its last commands just before it ended.
+    const bool has_ended = listed == connections.end() || own_addresses_.contains(address);
+    // The end of a data block changes the state, but not the idle time.
+    if (!has_ended && std::exchange(suspect.state, listed->second.state) == listed->second.state &&
+        listed->second.idle_time > interval + kOriginClockError) {
+      return false;
+    }
+    has_activity = true;
+    coherence_.SuspendFills(has_ended ? now : now + kLockLeaseDuration);
+    suspect.active_time += interval;
+    return has_ended || suspect.active_time > kMaxSuspectActiveTime;
+  });
+  return has_activity;
+}
+
+absl::Status OriginMonitor::ReadSettings() {
+  const TimePoint start_time = Clock::now();
+  CAPSULE_ASSIGN_OR_RETURN(Stats stats, ReadStats("stats\r\n"));
+  CAPSULE_ASSIGN_OR_RETURN(Stats settings, ReadStats("stats settings\r\n"));
+  const TimePoint now = Clock::now();
+  next_settings_time_ = now + kSettingsReadInterval;
+  has_extstore_ = stats.contains("extstore_limit_maxbytes");
+  connection_limit_ =
+      std::max<int64_t>(ParseStat(settings["maxconns"]) - ParseStat(stats["reserved_fds"]), 0);
+  const int64_t flush_time_s = ParseStat(settings["oldest"]);
+  const std::chrono::seconds delay(flush_time_s - ParseStat(stats["uptime"]) - kUptimeOffsetS);
+  if (delay.count() <= 0) return absl::OkStatus();
+  coherence_.ScheduleFlush(now, start_time + delay - kOriginClockError,
+                           now + delay + kSuspensionMargin);
+  // Cached items have deadlines from before this flush was known.
+  if (std::exchange(flush_time_s_, flush_time_s) != flush_time_s) coherence_.SuspendFills(now);
+  return absl::OkStatus();
+}
+
+void OriginMonitor::AddOwnConnection(Address local_address) {
+  const std::scoped_lock lock(mutex_);
+  own_addresses_.insert(FormatAddress(local_address));
+}
+
+void OriginMonitor::RemoveOwnConnection(Address local_address, bool has_unanswered_writes) {
+  const std::scoped_lock lock(mutex_);
+  own_addresses_.erase(FormatAddress(local_address));
+  if (has_unanswered_writes) failed_addresses_.push_back(FormatAddress(local_address));
+}
+
+}  // namespace capsule::memcached

@@ -1,0 +1,98 @@
+// Watches the origin for changes of items that no current request of this front end causes: a
+// delayed flush, and writes that arrive late on the connection of an earlier or failed sender.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
+#include <absl/status/statusor.h>
+
+#include <atomic>
+#include <memory>
+#include <mutex>
+#include <string>
+#include <vector>
+
+#include "memcached/coherence.h"
+#include "memcached/command.h"
+#include "memcached/tcp_stream.h"
+
+namespace capsule::memcached {
+
+// A blocking connection whose replies have a timeout.
+absl::StatusOr<std::unique_ptr<TcpStream>> ConnectToOrigin(Address address);
+
+// memcached cannot fence or close another client's connection. So every connection that may still
+// deliver a write is a suspect for as long as the origin lists it, and its activity discards the
+// cache. Nobody acknowledges such a write: see OriginConnection.
+class OriginMonitor {
+ public:
+  // `coherence` must outlive the monitor.
+  OriginMonitor(Address origin_address, Coherence& coherence)
+      : origin_address_(origin_address), coherence_(coherence) {}
+
+  // These block, and only the lock's thread calls them. After an error, call Connect again.
+  absl::Status Connect();
+  // The addresses of the connections with a recent mark of an OriginLock. The connections of other
+  // processes that have none become the suspects.
+  absl::StatusOr<std::vector<std::string>> ListMarks();
+  // Discards the cache. Call once ListMarks has shown that no other front end holds the lock.
+  absl::Status TakeOver();
+  // Must precede each extension of the lock's lease.
+  absl::Status CheckOrigin();
+
+  // The other methods are thread-safe.
+  void AddOwnConnection(Address local_address);
+  void RemoveOwnConnection(Address local_address, bool has_unanswered_writes);
+  // Calls Coherence::EndFlush once the origin has told when the flush takes effect.
+  void EndDelayedFlush() { ++delayed_flush_count_; }
+
+  Dialect GetDialect() const { return dialect_; }
+  bool HasExtstore() const { return has_extstore_; }
+  // How many connections the origin accepts.
+  uint32_t GetConnectionLimit() const { return connection_limit_; }
+
+ private:
+  using Stats = absl::flat_hash_map<std::string, std::string>;
+  struct Connection {
+    bool HasRecentMark() const;
+
+    std::string state;
+    std::chrono::seconds idle_time{};
+  };
+  // By the address that the origin shows.
+  using Connections = absl::flat_hash_map<std::string, Connection>;
+  struct Suspect {
+    // As of the last check.
+    std::string state;
+    Duration active_time{};
+  };
+
+  absl::StatusOr<Stats> ReadStats(std::string_view request);
+  absl::StatusOr<Connections> ListConnections();
+  // Returns whether a suspect may have executed a command since the last call.
+  absl::StatusOr<bool> CheckSuspects();
+  // Reads the origin's limits and its pending flush.
+  absl::Status ReadSettings();
+
+  const Address origin_address_;
+  Coherence& coherence_;
+
+  std::unique_ptr<TcpStream> stream_;
+  absl::flat_hash_map<std::string, Suspect> suspects_;
+  TimePoint suspect_check_time_;
+  TimePoint next_settings_time_;
+  // Of the last pending flush, on the origin's clock.
+  int64_t flush_time_s_ = 0;
+
+  std::mutex mutex_;
+  // Both are guarded by mutex_.
+  absl::flat_hash_set<std::string> own_addresses_;
+  std::vector<std::string> failed_addresses_;
+
+  std::atomic<uint32_t> delayed_flush_count_ = 0;
+  std::atomic<Dialect> dialect_ = Dialect::kLenient;
+  std::atomic<bool> has_extstore_ = false;
+  std::atomic<uint32_t> connection_limit_ = 0;
+};
+
+}  // namespace capsule::memcached

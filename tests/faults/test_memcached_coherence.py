@@ -1,0 +1,94 @@
+"""The memcached front end notices changes at its origin that its own requests did not cause."""
+
+import os
+import signal
+import subprocess
+import time
+
+import pytest
+from harness import (
+    add_filter_rules,
+    check_promise,
+    clear_filter_rules,
+    poll_until,
+    start_fleet,
+    wait_until,
+)
+from harness.memcached import ORIGIN_PORT, Connection, start_front_end, start_memcached
+
+FLUSH_DELAY_S = 12
+SECOND_PORT = 11214
+
+
+def wait_for_hit(client, key):
+    hit_count = client.get_stats("capsule")["switch_hits"]
+
+    def is_hit():
+        assert client.get_value(key)
+        return client.get_stats("capsule")["switch_hits"] != hit_count
+
+    assert poll_until(is_hit, 30), client.get_stats("capsule")
+
+
+def check_flush(client):
+    """Reads "key" until the origin has flushed it, and expects the cache to resume."""
+    origin = Connection(ORIGIN_PORT)
+    wait_until(lambda: (client.get_value("key"), origin.get_value("key"))[1] is None)
+    check_promise(client.get_value("key") is None, "the front end returned a flushed item")
+    wait_until(lambda: client.set_value("key", "new") or client.get_value("key"))
+    wait_for_hit(client, "key")
+
+
+@pytest.mark.parametrize("signal_number", [signal.SIGTERM, signal.SIGKILL])
+def test_delayed_flush_survives_a_restart(signal_number):
+    fleet = start_fleet(2, allocator_count=1)
+    start_memcached()
+    front_end = start_front_end(fleet)
+    Connection().set_value("key", "old")
+    assert Connection().call(f"flush_all {FLUSH_DELAY_S}") == "OK"
+    front_end.send_signal(signal_number)
+    front_end.wait()
+    start_front_end(fleet)
+    check_flush(Connection())
+
+
+@pytest.mark.parametrize("clock_offset", ["+600", "-600"])
+def test_flush_at_a_unix_time_follows_the_clock_of_the_origin(clock_offset):
+    command = ["faketime", "-m", "-f", "+0", "printenv", "LD_PRELOAD"]
+    library = subprocess.check_output(command, text=True).strip()
+    variables = {"LD_PRELOAD": library, "FAKETIME": clock_offset, "DONT_FAKE_MONOTONIC": "1"}
+    start_memcached(env=os.environ | variables)
+    start_front_end(start_fleet(2, allocator_count=1))
+    client = Connection()
+    client.set_value("key", "old")
+    assert client.call(f"flush_all {int(client.get_stats()['time']) + FLUSH_DELAY_S}") == "OK"
+    check_flush(client)
+
+
+@pytest.mark.parametrize("is_killed", [False, True])
+def test_late_write_of_a_replaced_front_end_is_noticed_and_not_acknowledged(is_killed):
+    fleet = start_fleet(2, allocator_count=1)
+    start_memcached("-l", "127.0.0.2")
+    first_front_end = fleet.start_cli("memcached", "--origin", f"127.0.0.2:{ORIGIN_PORT}")
+    writer = Connection(timeout_s=60)
+    writer.set_value("key", "old")
+    add_filter_rules(f"ip daddr 127.0.0.2 tcp dport {ORIGIN_PORT} ip length > 150 drop")
+    writer.send_request("set key 0 0 200\r\n" + "n" * 200)
+    list_sockets = ["ss", "--tcp", "--info", "dst", "127.0.0.2"]
+    wait_until(lambda: b"backoff" in subprocess.check_output(list_sockets))
+    add_filter_rules(f"ip daddr 127.0.0.2 tcp dport {ORIGIN_PORT} drop")
+    if is_killed:
+        first_front_end.kill()
+    start_front_end(fleet, "--max-age", 600, port=SECOND_PORT)
+    reader = Connection(SECOND_PORT)
+    wait_for_hit(reader, "key")
+
+    clear_filter_rules()
+    origin = Connection(ORIGIN_PORT)
+    wait_until(lambda: origin.get_value("key") != "old", 60)
+    # The second front end serves a hit only within 1 s of a check of the origin.
+    time.sleep(1)
+    check_promise(reader.get_value("key") != "old", "the second front end returned the old value")
+    check_promise(b"STORED" not in writer.input.readline(), "the late write was acknowledged")
+    assert poll_until(lambda: first_front_end.poll() is not None, 60)
+    wait_for_hit(reader, "key")

@@ -1,0 +1,132 @@
+"""Each client of the memcached front end gets the replies to its own requests."""
+
+import base64
+
+import pytest
+from harness import check_promise, get_memory_mib, start_fleet, wait_until
+from harness.memcached import ORIGIN_PORT, Connection, start_front_end, start_memcached
+
+LARGE_KEYS = [f"large{index}" for index in range(100)]
+OUT_OF_MEMORY = "SERVER_ERROR out of memory writing get response"
+
+
+def start_single_worker_front_end():
+    fleet = start_fleet(2, allocator_count=1)
+    return fleet, start_front_end(fleet, "--threads", 1, "--admission-probability", 1)
+
+
+def start_extstore_origin():
+    """Stores LARGE_KEYS on the disk of an origin whose memory cannot hold them all."""
+    start_memcached("-m", 64, "-o", "ext_path=extstore:512m,ext_item_age=1")
+    origin = Connection(ORIGIN_PORT)
+    for count, key in enumerate(LARGE_KEYS, 1):
+        origin.set_value(key, "x" * 900_000)
+        if count % 20 == 0:
+            wait_until(lambda n=count: int(origin.get_stats()["extstore_objects_written"]) >= n)
+    origin.close()
+
+
+def test_refused_read_costs_other_commands_no_reply():
+    start_extstore_origin()
+    start_single_worker_front_end()
+    client, other_client = Connection(), Connection()
+    for key in "abc":
+        client.set_value(key, f"value of {key}")
+
+    client.send_request(f"get a\r\nget b {' '.join(LARGE_KEYS)}\r\nget c")
+    replies = [client.read_values() for _ in range(3)]
+    expected = [([("a", "value of a")], "END"), ([], OUT_OF_MEMORY), ([("c", "value of c")], "END")]
+    check_promise(replies == expected, f"the replies were {replies!r:.300}")
+    for key in "cba":
+        check_promise(other_client.get_value(key) == f"value of {key}", f"{key} has another value")
+
+
+@pytest.mark.parametrize("request_format", ["get {}", "mg {} v"])
+def test_value_that_the_origin_cannot_load_delays_no_other_client(request_format):
+    start_extstore_origin()
+    start_single_worker_front_end()
+    client, other_client, origin = Connection(), Connection(), Connection(ORIGIN_PORT)
+    slow_readers = []
+
+    def get_failure_count():
+        return int(origin.get_stats()["get_oom_extstore"])
+
+    def add_slow_reader():
+        slow_readers.append(Connection(ORIGIN_PORT))
+        slow_readers[-1].send_request(f"get {' '.join(LARGE_KEYS[50:62])}")
+        return get_failure_count()
+
+    failure_count = wait_until(add_slow_reader, interval_s=0.3)
+    client.send_request("\r\n".join(map(request_format.format, LARGE_KEYS[:40])))
+    wait_until(lambda: get_failure_count() > failure_count + 1 or client.input.peek(1))
+    other_client.set_value("small", "value")
+    check_promise(other_client.get_value("small") == "value", "the other client got a wrong value")
+
+
+@pytest.mark.parametrize("key", [b"a\r\nMN\r\nb", b"\r\nMN\r\n", b"a\nVA 9\r\n"])
+def test_echoed_key_with_line_endings_is_one_reply(key):
+    start_memcached()
+    start_single_worker_front_end()
+    client, other_client = Connection(), Connection()
+    other_client.set_value("other", "value")
+    encoded = base64.b64encode(key).decode()
+    for command, expected in [
+        (f"mg {encoded} b k N0", b"HD k" + key + b" W"),
+        (f"me {encoded} b", b"ME " + key + b" exp=-1"),
+    ]:
+        client.send_request(command)
+        other_client.send_request("mg other s")
+        check_promise(other_client.read_line() == "HD s5", "the other client got a foreign reply")
+        check_promise(client.input.read(len(expected)) == expected, "the reply was cut")
+        client.read_line()
+    assert client.get_value("other") == "value"
+
+
+@pytest.mark.parametrize("restarts", [False, True])
+def test_plain_get_leaves_the_recache_token(restarts):
+    start_memcached()
+    fleet, front_end = start_single_worker_front_end()
+    client = Connection()
+    client.set_value("page", "old")
+    assert client.call("md page I") == "HD"
+    if restarts:
+        front_end.kill()
+        start_front_end(fleet, "--admission-probability", 1)
+        client = Connection()
+
+    def read_with_available_switch():
+        assert client.get_value("page") == "old"
+        stats = client.get_stats("capsule")
+        return int(stats["switch_fills"]) > 0 or int(stats["contended_misses"]) > 20
+
+    wait_until(read_with_available_switch)
+    replies = [client.call("mg page s") for _ in range(2)]
+    check_promise(replies == ["HD s3 X W", "HD s3 Z X"], f"the meta gets returned {replies}")
+    if not restarts:
+        check_promise(client.call("mg page c") == "HD c2 Z X", "a read changed the cas value")
+
+
+@pytest.mark.parametrize("is_meta", [False, True])
+def test_clients_that_do_not_receive_hold_little_memory(is_meta):
+    start_memcached("-m", 256)
+    _, front_end = start_single_worker_front_end()
+    writer = Connection(timeout_s=60)
+    values = {key: key.ljust(1_000_000 if key[-1] != "7" else 10) for key in LARGE_KEYS}
+    for key, value in values.items():
+        writer.set_value(key, value)
+    initial_mib = get_memory_mib(front_end.pid)
+    clients = [Connection(timeout_s=60) for _ in range(4)]
+    for client in clients:
+        meta_gets = "\r\n".join(f"mg {key} v" for key in values)
+        client.send_request(meta_gets if is_meta else f"get {' missing '.join(values)}")
+    for client in clients:
+        client.input.peek(1)
+    growth_mib = get_memory_mib(front_end.pid) - initial_mib
+    check_promise(growth_mib < 64, f"the front end grew by {growth_mib} MiB")
+
+    for client in clients:
+        if is_meta:
+            assert [client.read_line() for _ in range(2 * len(values))][1::2] == [*values.values()]
+        else:
+            assert client.read_values() == ([*values.items()], "END")
+    assert writer.get_stats()["get_hits"] == str(len(clients) * len(values))
