@@ -270,5 +270,80 @@ TEST(AdmissionTest, AffinityGroupsShareARackAndAntiAffinityGroupsDoNot) {
               FailsWith(StatusCode::kResourceExhausted, "constraints exclude"));
 }
 
+TEST(AdmissionTest, TheCopiesOfAQueuedRequestAreReleasedAtTheirTimeouts) {
+  RunningFleet fleet({.switches_per_cell = 1});
+  const proto::Allocation blocker = fleet.Create(kStageWords, kStageCount);
+  proto::CellRequest request = MakeCreate(100);
+  request.mutable_create()->set_queue_timeout_ms(10'000);
+  const auto first = fleet.Submit(request);
+  fleet.RunFor(milliseconds(10));
+  request.set_timeout_ms(50);
+  const auto expired = fleet.SubmitTo(*fleet.FindLeader(), request);
+  request.set_timeout_ms(5000);
+  const auto waiting = fleet.SubmitTo(*fleet.FindLeader(), request);
+  fleet.RunFor(milliseconds(100));
+  EXPECT_THAT(expired->response,
+              testing::Optional(FailsWith(StatusCode::kUnavailable, "in progress")));
+  fleet.RunChange(MakeDelete(blocker));
+  for (const auto& call : {first, waiting}) EXPECT_OK(GetStatus(fleet.Wait(call)));
+}
+
+// Two tables of one array each, with the first word at 1.
+proto::Allocation CreateTwoTables(RunningFleet& fleet) {
+  proto::CellRequest request = MakeCreate(700'000);
+  auto& tables = *request.mutable_create()->mutable_spec()->mutable_tables();
+  *tables.Add() = proto::Table(tables[0]);
+  tables[1].set_row_count(1000);
+  const proto::Allocation allocation = fleet.RunChange(request).allocation();
+  EXPECT_EQ(fleet.Increment(allocation), 1);
+  return allocation;
+}
+
+TEST(AdmissionTest, AResizeGrowsIntoTheMemoryThatItsOwnShrinkFrees) {
+  // With one switch it grows in place. The larger size needs a move.
+  for (const auto& [switch_count, row_count] : {std::pair(1U, 1000U), std::pair(3U, 580'000U)}) {
+    for (int step_count = 0; step_count < 16 && !HasFailure(); ++step_count) {
+      SCOPED_TRACE(step_count);
+      RunningFleet fleet({.switches_per_cell = switch_count});
+      const auto call = fleet.Submit(MakeResize(CreateTwoTables(fleet), {row_count, 690'000}));
+      fleet.RunFor(step_count * kStepDuration);
+      fleet.KillReplica(*fleet.FindLeader());
+      const proto::CellResponse response = fleet.Wait(call);
+      ASSERT_OK(GetStatus(response));
+      const proto::Allocation& resized = response.change().allocation();
+      EXPECT_EQ(resized.spec().tables(0).row_count(), row_count);
+      EXPECT_EQ(resized.spec().tables(1).row_count(), 690'000);
+      EXPECT_EQ(fleet.Increment(fleet.WaitUntilServing(resized)), 2);
+      fleet.ExpectConsistent();
+    }
+  }
+}
+
+TEST(AdmissionTest, NoRequestTakesTheMemoryBetweenTheShrinkAndTheGrowthOfAResize) {
+  for (const bool kills_leader : {false, true}) {
+    RunningFleet fleet({.switches_per_cell = 1});
+    const proto::Allocation allocation = CreateTwoTables(fleet);
+    fleet.max_slices_per_step = 0;
+    const auto resize = fleet.Submit(MakeResize(allocation, {1000, 1'200'000}));
+    fleet.RunFor(milliseconds(20));
+    if (kills_leader) fleet.KillReplica(*fleet.FindLeader());
+    const auto create = fleet.Submit(MakeCreate(400'000));
+    fleet.RunFor(seconds(1));
+    fleet.max_slices_per_step = UINT32_MAX;
+    EXPECT_OK(GetStatus(fleet.Wait(resize)));
+    EXPECT_THAT(fleet.Wait(create), FailsWith(StatusCode::kResourceExhausted, "no room"));
+  }
+}
+
+TEST(AdmissionTest, AResizeWhoseGrowthFailsAfterItsShrinkIsNoRefusal) {
+  RunningFleet fleet({.switches_per_cell = 3});
+  const proto::Allocation allocation = CreateTwoTables(fleet);
+  fleet.node_message_filter = [](const auto& message) { return !message.has_transfer(); };
+  EXPECT_THAT(fleet.Run(MakeResize(allocation, {580'000, 690'000})),
+              FailsWith(StatusCode::kUnknown, "have shrunk"));
+  EXPECT_EQ(fleet.Increment(allocation), 2);
+  fleet.ExpectConsistent();
+}
+
 }  // namespace
 }  // namespace capsule::allocator

@@ -318,7 +318,7 @@ TEST(ChangeTest, AShrinkOfAKeyedTableReportsItsEvictions) {
   EXPECT_EQ(evictions.key_hashes_size(), 1);
 }
 
-TEST(ChangeTest, ARetriedShrinkReturnsEveryEvictedKeyOrFails) {
+TEST(ChangeTest, ARetriedShrinkReturnsEveryEvictedKeyAfterAFailover) {
   for (const int evicted_count : {kMaxStoredEvictedKeys, kMaxStoredEvictedKeys + 1}) {
     RunningFleet fleet;
     proto::CellRequest create = MakeCreate(256);
@@ -338,11 +338,9 @@ TEST(ChangeTest, ARetriedShrinkReturnsEveryEvictedKeyOrFails) {
     EXPECT_EQ(fleet.RunChange(shrink).SerializeAsString(), expected.SerializeAsString());
 
     fleet.KillReplica(*fleet.FindLeader());
-    if (evicted_count == kMaxStoredEvictedKeys) {
-      EXPECT_EQ(fleet.RunChange(shrink).SerializeAsString(), expected.SerializeAsString());
-    } else {
-      EXPECT_THAT(fleet.Run(shrink), FailsWith(StatusCode::kUnknown, "evicted 129 rows"));
-    }
+    EXPECT_EQ(fleet.RunChange(shrink).SerializeAsString(), expected.SerializeAsString());
+    fleet.RunFor(kRetryWindow + seconds(1));
+    EXPECT_EQ(fleet.store.CountKeys("capsule/cells/0/evictions/"), 0);
   }
 }
 

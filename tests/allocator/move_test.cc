@@ -227,5 +227,51 @@ TEST(MoveTest, AnUnreachableCellAbortsTheMoveAndDelayedMessagesChangeNothing) {
   fleet.ExpectConsistent();
 }
 
+TEST(MoveTest, ACellThatFailsBeforeTheSealBlocksTheAllocationForUnderASecond) {
+  for (int step_count = 0; step_count < 30 && !HasFailure(); ++step_count) {
+    SCOPED_TRACE(step_count);
+    RunningFleet fleet(kTwoCells);
+    const proto::Allocation allocation = fleet.CreateOn(kSourceId, 100);
+    fleet.Increment(allocation);
+    fleet.node_message_filter = [](const auto& message) { return !message.has_transfer(); };
+    const auto move = fleet.Submit(MakeMoveToCell(allocation, 6));
+    fleet.RunFor(step_count * kStepDuration);
+    for (SwitchId id = 6; id <= fleet.switch_count(); ++id) fleet.KillSwitch(id);
+    const TimePoint start_time = fleet.now();
+    fleet.RunChange(MakeResize(allocation, {50}));
+    EXPECT_LT(fleet.now() - start_time, seconds(1));
+    EXPECT_THAT(fleet.Wait(move), FailsWith(StatusCode::kAborted, "nothing changed"));
+    EXPECT_EQ(fleet.Increment(allocation), 2);
+
+    for (SwitchId id = 6; id <= fleet.switch_count(); ++id) fleet.RestartSwitch(id);
+    fleet.RunFor(seconds(1));
+    fleet.ExpectConsistent();
+  }
+}
+
+TEST(MoveTest, ASourceThatCrashesDuringAnOfferToAFailedCellGetsANewEpoch) {
+  RunningFleet fleet(kTwoCells);
+  const proto::Allocation allocation = fleet.CreateOn(kSourceId, 100);
+  for (SwitchId id = 6; id <= fleet.switch_count(); ++id) fleet.KillSwitch(id);
+  fleet.Submit(MakeMoveToCell(allocation, 6));
+  fleet.RunFor(milliseconds(50));
+  fleet.KillSwitch(kSourceId);
+  EXPECT_TRUE(fleet.RunUntil(
+      [&] { return fleet.watched_allocations.at(allocation.id()).epoch() == 2; }, seconds(2)));
+  EXPECT_EQ(fleet.Increment(fleet.WaitUntilServing(allocation, 2)), 1);
+}
+
+TEST(MoveTest, AMoveWaitsForTheMemoryThatAConcurrentMoveFrees) {
+  RunningFleet fleet({.switches_per_cell = 3});
+  const std::array allocations = {fleet.CreateOn(1, 1024, kStageCount),
+                                  fleet.CreateOn(2, 1024, kStageCount)};
+  for (uint32_t id = 1; id <= 3; ++id) {
+    fleet.CreateInRack(fleet.GetSwitch(id).spec.rack(), kStageWords - 1024, kStageCount);
+  }
+  const std::array calls = {fleet.Submit(MakeMove(allocations[0])),
+                            fleet.Submit(MakeMove(allocations[1]))};
+  for (const auto& call : calls) EXPECT_OK(GetStatus(fleet.Wait(call)));
+}
+
 }  // namespace
 }  // namespace capsule::allocator

@@ -28,6 +28,16 @@ class RelocationFleet : public RunningFleet {
     return moved;
   }
 
+  // The same, on the switch that the allocator chooses.
+  proto::Allocation CreateMember(const proto::RackConstraints& racks, uint32_t percent = 1) {
+    proto::CellRequest request =
+        MakeCreate(kBlocksPerStage * percent / 100 * kBlockWords, kStageCount);
+    *request.mutable_create()->mutable_spec()->mutable_racks() = racks;
+    const proto::Allocation& created = allocations_.emplace_back(RunChange(request).allocation());
+    EXPECT_EQ(Increment(created), 1);
+    return created;
+  }
+
   proto::SwitchStatus GetFirstSwitch() { return GetCellStatus().switches(0); }
 
   bool DrainFirstSwitch() {
@@ -121,11 +131,80 @@ TEST(RelocationTest, ADrainIsNotFinishedWhileAMoveOntoTheSwitchIsUndecided) {
   }
 }
 
-TEST(RelocationTest, ABlockedDrainNamesTheQuota) {
+TEST(RelocationTest, AQuotaKeepsNoAllocationInAFullCell) {
   RelocationFleet fleet({.switches_per_cell = 1, .cell_count = 2});
   fleet.Fill(1, 10, true);
+  EXPECT_TRUE(fleet.DrainFirstSwitch());
+  fleet.ExpectContentsIntact();
+}
+
+TEST(RelocationTest, ABlockedDrainNamesTheQuota) {
+  RelocationFleet fleet({.switches_per_cell = 1, .cell_count = 2});
+  for (uint32_t cell = 0; cell < 2; ++cell) {
+    proto::CellRequest request = MakeCreate(100);
+    request.set_cell(cell);
+    request.mutable_tenant()->set_quota_words(150);
+    request.mutable_tenant()->set_is_quota_per_cell(true);
+    fleet.RunChange(request);
+  }
   EXPECT_FALSE(fleet.DrainFirstSwitch());
-  EXPECT_THAT(fleet.GetFirstSwitch().drain_blocked_reason(), HasSubstr("its tenant has a quota"));
+  EXPECT_THAT(fleet.GetFirstSwitch().drain_blocked_reason(), HasSubstr("its tenant's quota"));
+}
+
+TEST(RelocationTest, ADrainMovesAnAffinityGroupToOneRackWhateverFails) {
+  for (int step_count = 0; step_count < 30 && !HasFailure(); ++step_count) {
+    SCOPED_TRACE(step_count);
+    RelocationFleet fleet({.switches_per_cell = 8, .switches_per_rack = 2});
+    proto::RackConstraints racks;
+    racks.set_affinity_group("pair");
+    const std::array members = {fleet.CreateMember(racks, 60), fleet.CreateMember(racks, 60)};
+    // The second rack has room for only one member.
+    fleet.Fill(3, 60);
+    fleet.Run(MakeSwitchChange(Change::ACTION_DRAIN, 1));
+    fleet.RunFor(step_count * kStepDuration);
+    if (step_count % 2 == 0) {
+      fleet.KillReplica(*fleet.FindLeader());
+    } else {
+      fleet.KillSwitch(6);
+    }
+    fleet.RunFor(seconds(8));
+    EXPECT_EQ(fleet.GetFirstSwitch().allocation_count(), 0);
+    EXPECT_EQ(fleet.WaitUntilServing(members[0]).rack(), fleet.WaitUntilServing(members[1]).rack());
+    if (step_count % 2 == 0) fleet.ExpectContentsIntact();
+  }
+}
+
+TEST(RelocationTest, AnAffinityGroupReturnsToTheOnlyRackThatALostMemberAllows) {
+  RelocationFleet fleet({.switches_per_cell = 4});
+  proto::RackConstraints racks;
+  racks.set_affinity_group("pair");
+  const proto::Allocation unconstrained = fleet.CreateMember(racks);
+  racks.add_allowed_racks(unconstrained.rack());
+  const proto::Allocation constrained = fleet.CreateMember(racks);
+  fleet.KillSwitch(constrained.switch_id());
+  EXPECT_EQ(fleet.Increment(fleet.WaitUntilServing(unconstrained, 2)), 1);
+  fleet.RestartSwitch(constrained.switch_id());
+  fleet.WaitUntilServing(constrained, 2);
+  const proto::Allocation returned = fleet.WaitUntilServing(unconstrained, 2);
+  EXPECT_EQ(returned.rack(), constrained.rack());
+  EXPECT_EQ(fleet.Increment(returned), 2);
+}
+
+TEST(RelocationTest, AChainOfAntiAffinityMembersVacatesARackForALostOne) {
+  RelocationFleet fleet({.switches_per_cell = 4});
+  std::vector<proto::Allocation> members;
+  for (SwitchId id = 1; id <= 3; ++id) {
+    proto::RackConstraints racks;
+    racks.set_anti_affinity_group("spread");
+    for (const SwitchId allowed_id : {id, id + 1})
+      racks.add_allowed_racks(fleet.GetSwitch(allowed_id).spec.rack());
+    ASSERT_EQ(members.emplace_back(fleet.CreateMember(racks, 60)).switch_id(), id);
+  }
+  fleet.KillSwitch(1);
+  EXPECT_EQ(fleet.WaitUntilServing(members[0], 2).switch_id(), 2);
+  EXPECT_EQ(fleet.Increment(members[1], 3), 2);
+  EXPECT_EQ(fleet.Increment(members[2], 4), 2);
+  fleet.ExpectConsistent();
 }
 
 TEST(RelocationTest, NeighborsMakeRoomForALostAllocation) {

@@ -114,6 +114,23 @@ TEST(RetryWindowTest, ADroppedRequestIsRefusedWhateverTheLeadersClockShows) {
   fleet.RunChange(next);
 }
 
+TEST(RetryWindowTest, LongResultsAreBoundedByTheirSize) {
+  RunningFleet fleet({.switches_per_cell = 1});
+  proto::CellRequest create = MakeCreate(1);
+  // Each result takes 5 KiB.
+  auto& racks = *create.mutable_create()->mutable_spec()->mutable_racks()->mutable_allowed_racks();
+  racks.Add(fleet.GetSwitch(1).spec.rack());
+  racks.Resize(kMaxAllowedRacks, UINT32_MAX);
+  const proto::Allocation allocation = fleet.RunChange(create).allocation();
+  for (int index = 1; index <= 8000; ++index) {
+    const auto call = fleet.Submit(MakeMove(allocation, 1));
+    if (index % 50 == 0) fleet.Wait(call);
+  }
+  EXPECT_LT(fleet.store.CountBytes(), size_t{33} << 20);
+  fleet.RunFor(kRetryWindow + seconds(5));
+  EXPECT_LT(fleet.store.CountBytes(), size_t{9} << 20);
+}
+
 TEST(RetryWindowTest, StoredResultsAreBoundedWithinTheWindowToo) {
   RunningFleet fleet;
   const TimePoint start_time = fleet.now();

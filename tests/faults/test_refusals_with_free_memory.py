@@ -1,6 +1,6 @@
 """A request is refused, and a drain stalls, only when memory is short."""
 
-from harness import check_promise, known_bug, poll_until, start_fleet
+from harness import check_promise, poll_until, start_fleet
 
 
 def list_switch_ids(fleet, cell):
@@ -26,7 +26,6 @@ def test_growth_returns_to_the_empty_cell_that_created_the_allocation():
     assert result.ok
 
 
-@known_bug("B86")
 def test_resize_to_a_smaller_total_is_granted_in_an_empty_fleet():
     api = start_fleet().connect_api()
     tables = [{"row_count": row_count, "array_count": 1} for row_count in (700000, 1000)]
@@ -40,7 +39,6 @@ def test_resize_to_a_smaller_total_is_granted_in_an_empty_fleet():
     assert result.ok
 
 
-@known_bug("B93")
 def test_tenant_that_gets_a_quota_can_move_to_its_home_cell():
     fleet = start_fleet(4, cell_count=2)
     tenant = fleet.connect_api(profile=fleet.create_tenant("acme"))
@@ -56,7 +54,6 @@ def test_tenant_that_gets_a_quota_can_move_to_its_home_cell():
     check_promise(result.ok, f"the move to the home cell got {result}")
 
 
-@known_bug("B96", is_deterministic=False)
 def test_concurrent_moves_are_granted_if_each_serial_order_grants_them():
     api = start_fleet(3).connect_api()
     # Each needs over half of a switch, and the third switch is empty.
@@ -68,7 +65,6 @@ def test_concurrent_moves_are_granted_if_each_serial_order_grants_them():
             assert result.ok
 
 
-@known_bug("K18")
 def test_drain_moves_an_affinity_group_to_another_rack():
     api = start_fleet().connect_api()
     members = [api.create_allocation(racks={"affinity_group": "pair"}) for _ in range(2)]

@@ -272,6 +272,8 @@ void Workload::CheckAcknowledgedState() {
 }
 
 void Workload::DeleteAllocations() {
+  // None of these may be cancelled.
+  world_.has_retries = false;
   for (const AllocationId id : live_ids_)
     Submit(allocator::MakeDelete(tenants_.at(id).acknowledged));
 }

@@ -1,7 +1,7 @@
 capsule_add_library(capsule_allocator
   SOURCES administration.cc admission_queue.cc allocation_index.cc attempt_sequence.cc
           cell.cc cell_state.cc change_handler.cc context.cc election.cc encoded_layout.cc
-          importer.cc leader.cc ledger.cc ledger_format.cc
+          eviction_store.cc group_moves.cc importer.cc leader.cc ledger.cc ledger_format.cc
           lifecycle.cc
           maintenance.cc move_coordinator.cc move_protocol.cc placer.cc policy_barrier.cc policy_table.cc
           publisher.cc

@@ -1,6 +1,7 @@
 #include "allocator/allocation_index.h"
 
 #include <algorithm>
+#include <optional>
 
 #include "allocator_limits/limits.h"
 
@@ -78,6 +79,23 @@ std::vector<RecordPointer> AllocationIndex::ListRecords() const {
   return records;
 }
 
+std::vector<RecordPointer> AllocationIndex::ListSplitGroups() const {
+  std::vector<RecordPointer> members;
+  for (const auto& [key, ids] : groups_) {
+    if (std::get<GroupKind>(key) != GroupKind::kAffinity) continue;
+    std::optional<uint32_t> rack;
+    for (const AllocationId id : ids) {
+      const RecordPointer& member = records_.at(id);
+      if (!member->has_primary()) continue;
+      if (!rack) rack = member->primary().rack();
+      if (rack == member->primary().rack()) continue;
+      members.push_back(member);
+      break;
+    }
+  }
+  return members;
+}
+
 const AllocationIndex::Usage& AllocationIndex::GetTenantUsage(uint32_t tenant_id) const {
   return FindOrEmpty(tenants_, tenant_id);
 }
@@ -101,6 +119,7 @@ void AllocationIndex::UpdateIndexes(const Record& record, bool is_added, bool ke
   UpdateCounts(tenant, CountChargedWords(record, CountGrantedWords), is_added);
   const uint64_t requested_word_count = CountChargedWords(record, CountWords);
   tenant.requested_word_count += is_added ? requested_word_count : -requested_word_count;
+  tenant.max_export_sequence = std::max(tenant.max_export_sequence, record.export_sequence());
   if (tenant.ids.empty()) tenants_.erase(tenant_id);
 
   const bool is_waiting = !IsSettled(record);

@@ -36,8 +36,9 @@ class AllocationIndex {
     uint32_t allocation_count = 0;
     // Requested words for a switch, and granted words for a tenant.
     uint64_t word_count = 0;
-    // Tenant only.
+    // These two are for a tenant only.
     uint64_t requested_word_count = 0;
+    uint64_t max_export_sequence = 0;
 
     // What counts toward the tenant's quota, after replacing tables `removed` by tables `added`.
     uint64_t CountQuotaWords(const Tables& removed = {}, const Tables& added = {}) const;
@@ -57,6 +58,8 @@ class AllocationIndex {
                                   const std::string& name) const;
 
   std::vector<RecordPointer> ListRecords() const;
+  // One member of each affinity group that is in several racks.
+  std::vector<RecordPointer> ListSplitGroups() const;
   const AllocationIdSet& ids() const { return ids_; }
   // Records with a move, of any ownership.
   const AllocationIdSet& moving_ids() const { return moving_ids_; }

@@ -25,6 +25,12 @@ class AttemptSequence {
   // The attempt to send.
   const proto::CellRequest& request() const { return request_; }
 
+  // For an answer with a `word_count_position`, after which request() is sent again.
+  void SetWordsInOtherCells(uint64_t word_count, const proto::WordCountPosition& position) {
+    request_.set_words_in_other_cells(word_count);
+    *request_.mutable_word_count_position() = position;
+  }
+
   // Takes the answer to request(). Returns the result of the change, unless an attempt follows.
   std::optional<proto::CellResponse> HandleResponse(proto::CellResponse response);
 

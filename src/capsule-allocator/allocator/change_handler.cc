@@ -70,8 +70,9 @@ AttemptResult ChangeHandler::Create(PendingChange& change, Record record) {
   record.set_tenant_revision(request.tenant_revision());
   state_.ApplyNewestPolicy(record);
   CAPSULE_RETURN_IF_ERROR(CheckEndpoints(record));
-  CAPSULE_RETURN_IF_ERROR(CheckQuota(state_, record.tenant(), request.words_in_other_cells(), {},
-                                     record.spec().tables()));
+  CAPSULE_RETURN_IF_ERROR(CheckQuota(state_, record.tenant(), GetWordsInOtherCells(request, record),
+                                     {}, record.spec().tables()));
+  if (RequestWordCount(change, record)) return {};
   record.mutable_operation()->set_creating_term(state_.GetTerm());
   record.set_state(proto::ALLOCATION_STATE_INSTALLING);
   record.set_epoch(1);
@@ -90,7 +91,7 @@ absl::StatusOr<Tables> ChangeHandler::CheckResize(const Request& request,
   Tables tables = ReplaceRowCounts(current, row_counts);
   CAPSULE_RETURN_IF_ERROR(ValidateTables(tables));
   CAPSULE_RETURN_IF_ERROR(
-      CheckQuota(state_, record.tenant(), request.words_in_other_cells(), current, tables));
+      CheckQuota(state_, record.tenant(), GetWordsInOtherCells(request, record), current, tables));
   return tables;
 }
 
@@ -115,6 +116,7 @@ bool ChangeHandler::CanResizeInPlace(const PendingChange& change) const {
 AttemptResult ChangeHandler::Resize(PendingChange& change, Record record) {
   CAPSULE_ASSIGN_OR_RETURN(Tables tables, CheckResize(change.request, record));
   const Tables& current = record.spec().tables();
+  if (HasMoreRows(tables, current) && RequestWordCount(change, record)) return {};
   *record.mutable_operation()->mutable_row_counts() = change.request.resize().row_counts();
   record.set_last_version(record.last_version() + change.merged_resize_count);
   record.set_revision(record.revision() + change.merged_resize_count);
@@ -137,6 +139,7 @@ AttemptResult ChangeHandler::ResizeOnSwitch(PendingChange& change, Record record
   const auto plan_resize = [&](const placement::CellMemory& memory) {
     return placement::PlanResize(memory, switch_id, record.id(), demand);
   };
+  const Tables target = tables;
   auto plan = plan_resize(state_.memory());
   if (plan.ok() && plan->switch_id != switch_id && HasMoreRows(current, tables)) {
     // A move cannot shrink a table. The shrink follows on the new switch.
@@ -144,17 +147,14 @@ AttemptResult ChangeHandler::ResizeOnSwitch(PendingChange& change, Record record
     demand.block_counts = CountArrayBlocks(tables);
     plan = plan_resize(state_.memory());
   }
+  if (!plan.ok() && HasMoreRows(current, target) && StartResizeInTwoSteps(state_, record, target))
+    return {};
   if (!IsGranted(plan)) return HandleShortage(change, plan, plan_resize);
-  if (plan->switch_id == switch_id) {
-    BeginResizeInPlace(record, tables, plan->layout);
-    state_.StoreAllocation(std::move(record));
-  } else {
-    StartMove(state_, std::move(record), plan->switch_id, tables, plan->layout);
-  }
+  StartResize(state_, std::move(record), tables, *plan);
   return {};
 }
 
-AttemptResult ChangeHandler::Move(const PendingChange& change, Record record) {
+AttemptResult ChangeHandler::Move(PendingChange& change, Record record) {
   if (!record.has_primary()) {
     return MakeError(absl::StatusCode::kFailedPrecondition,
                      "allocation {:016x} is lost and has no switch yet; move it once it serves",
@@ -170,7 +170,18 @@ AttemptResult ChangeHandler::Move(const PendingChange& change, Record record) {
   if (destination && state_.FindSwitch(*destination) == nullptr) {
     return MakeError(absl::StatusCode::kNotFound, "switch {} is not registered", *destination);
   }
-  return PlanAndStartMove(state_, std::move(record), destination);
+  CAPSULE_ASSIGN_OR_RETURN(const placement::Demand demand,
+                           MakeDemand(state_, record, record.spec().tables()));
+  const absl::Status status = PlanAndStartMove(state_, record, destination);
+  if (status.ok()) return {};
+  const auto plan_move =
+      [&](const placement::CellMemory& memory) -> absl::StatusOr<placement::Plan> {
+    CAPSULE_ASSIGN_OR_RETURN(const placement::Move move,
+                             placement::PlanMove(memory, record.primary().host().switch_id(),
+                                                 record.id(), demand.racks, destination));
+    return placement::Plan{move.destination, move.layout, std::nullopt};
+  };
+  return WaitForRelease(change, plan_move).value_or(status);
 }
 
 AttemptResult ChangeHandler::Update(const PendingChange& change, Record record) {
@@ -226,7 +237,10 @@ AttemptResult ChangeHandler::Place(PendingChange& change, Record record) {
 
 AttemptResult ChangeHandler::OfferToCell(const PendingChange& change, Record record,
                                          const Tables& tables) {
-  const char* refusal_reason = FindCellConfinement(record);
+  const Request& request = change.request;
+  const bool moves_home = request.has_move() && request.has_home_cell() &&
+                          request.home_cell() == request.destination_cell();
+  const char* refusal_reason = moves_home ? nullptr : FindCellConfinement(record);
   if (refusal_reason == nullptr && HasMoreRows(record.spec().tables(), tables)) {
     refusal_reason = "the same request shrinks a table; shrink it first";
   }
@@ -278,6 +292,32 @@ std::optional<AttemptResult> ChangeHandler::WaitForRelease(PendingChange& change
 AttemptResult ChangeHandler::FinishInLedger(Record record) {
   allocator::FinishInLedger(context_, state_, requests_, std::move(record));
   return {};
+}
+
+bool ChangeHandler::RequestWordCount(const PendingChange& change, const Record& record) {
+  const Request& request = change.request;
+  if (!request.has_home_cell() || !HasFleetWideQuota(record.tenant())) return false;
+  const proto::WordCountPosition& position = request.word_count_position();
+  const uint64_t export_sequence =
+      state_.allocations().GetTenantUsage(record.tenant().id()).max_export_sequence;
+  if (std::max(request.tenant_revision(), position.tenant_revision()) >= record.tenant_revision() &&
+      position.sequence() >= export_sequence) {
+    return false;
+  }
+  proto::CellResponse response =
+      MakeResponse(absl::AbortedError("the quota must be checked again"));
+  response.mutable_word_count_position()->set_tenant_revision(record.tenant_revision());
+  response.mutable_word_count_position()->set_sequence(export_sequence);
+  requests_.Abandon(change.identity.key, response);
+  return true;
+}
+
+uint64_t ChangeHandler::GetWordsInOtherCells(const Request& request, const Record& record) const {
+  // Outside the home cell the whole quota counts as used, so the tenant can only shrink.
+  const bool is_outside_home_cell =
+      request.has_home_cell() && request.home_cell() != context_.options.cell;
+  if (!HasFleetWideQuota(record.tenant())) return 0;
+  return is_outside_home_cell ? record.tenant().quota_words() : request.words_in_other_cells();
 }
 
 absl::Status ChangeHandler::CheckEndpoints(const Record& record) const {

@@ -54,7 +54,7 @@ class ChangeHandler {
   AttemptResult Create(PendingChange& change, Record record);
   AttemptResult Resize(PendingChange& change, Record record);
   AttemptResult ResizeOnSwitch(PendingChange& change, Record record, Tables tables);
-  AttemptResult Move(const PendingChange& change, Record record);
+  AttemptResult Move(PendingChange& change, Record record);
   AttemptResult Update(const PendingChange& change, Record record);
   // Finds a switch for a record that has none.
   AttemptResult Place(PendingChange& change, Record record);
@@ -71,6 +71,10 @@ class ChangeHandler {
 
   // Returns the tables with their new row counts, if those are valid and within the quota.
   absl::StatusOr<Tables> CheckResize(const proto::CellRequest& request, const Record& record) const;
+  // Abandons a request for more memory, and returns true, if the tenant's words in other cells may
+  // have risen since they were counted.
+  bool RequestWordCount(const PendingChange& change, const Record& record);
+  uint64_t GetWordsInOtherCells(const proto::CellRequest& request, const Record& record) const;
   absl::Status CheckEndpoints(const Record& record) const;
   bool LeavesCell(const proto::CellRequest& request) const;
 

@@ -1,5 +1,7 @@
 #include "allocator/ledger_format.h"
 
+#include <absl/strings/escaping.h>
+
 #include "base/status.h"
 
 namespace capsule::allocator {
@@ -10,6 +12,7 @@ constexpr std::string_view kCellName = "cell";
 constexpr std::string_view kSwitchPrefix = "switches/";
 constexpr std::string_view kAllocationPrefix = "allocations/";
 constexpr std::string_view kResultPrefix = "results/";
+constexpr std::string_view kEvictionPrefix = "evictions/";
 constexpr std::string_view kUsagePrefix = "usage/";
 constexpr std::string_view kPolicyPrefix = "policies/";
 
@@ -19,6 +22,7 @@ google::protobuf::MessageLite* AddRecord(LedgerSnapshot& snapshot, std::string_v
   if (name == kCellName) return &snapshot.cell;
   if (name.starts_with(kSwitchPrefix)) return &snapshot.switches.emplace_back();
   if (name.starts_with(kAllocationPrefix)) return &snapshot.allocations.emplace_back();
+  if (name.starts_with(kEvictionPrefix)) return &snapshot.eviction_lists.emplace_back();
   if (name.starts_with(kUsagePrefix)) return &snapshot.usage_pages.emplace_back();
   if (name.starts_with(kPolicyPrefix)) return &snapshot.policies.emplace_back();
   return nullptr;
@@ -46,6 +50,11 @@ std::string GetResultPageKey(uint32_t cell, uint64_t page_number) {
 
 std::string GetPolicyKey(uint32_t cell, uint32_t tenant_id) {
   return fmt::format("{}{}{}", GetCellPrefix(cell), kPolicyPrefix, tenant_id);
+}
+
+std::string GetEvictionListKey(uint32_t cell, std::string_view request_key) {
+  return fmt::format("{}{}{}", GetCellPrefix(cell), kEvictionPrefix,
+                     absl::BytesToHexString(std::string(request_key)));
 }
 
 std::string GetUsagePageKey(uint32_t cell, uint32_t page_number) {

@@ -21,6 +21,7 @@ std::string GetSwitchKey(uint32_t cell, SwitchId switch_id);
 std::string GetAllocationKey(uint32_t cell, AllocationId allocation_id);
 std::string GetResultPageKey(uint32_t cell, uint64_t page_number);
 std::string GetPolicyKey(uint32_t cell, uint32_t tenant_id);
+std::string GetEvictionListKey(uint32_t cell, std::string_view request_key);
 std::string GetUsagePageKey(uint32_t cell, uint32_t page_number);
 
 // DATA_LOSS for a damaged value, FAILED_PRECONDITION for an unknown format version.
@@ -34,6 +35,8 @@ struct LedgerSnapshot {
   std::vector<proto::AllocationRecord> allocations;
   // Serialized ResultPage messages, in ascending order.
   std::vector<std::string> result_pages;
+  // Each `response` is a serialized Evictions.
+  std::vector<proto::RequestResult> eviction_lists;
   std::vector<proto::UsagePage> usage_pages;
   std::vector<proto::TenantPolicy> policies;
 };

@@ -3,9 +3,8 @@
 #include <algorithm>
 #include <utility>
 
-#include "base/check.h"
+#include "allocator/placer.h"
 #include "base/status.h"
-#include "placement/planner.h"
 
 namespace capsule::allocator {
 
@@ -92,6 +91,11 @@ void Lifecycle::AdvancePrimary(const Record& record) {
     DeclareLost(record, DescribeFailure(primary));
     return;
   }
+  // Reservations are in memory only, so a new leader makes this one again.
+  if (record.operation().has_pending_growth() &&
+      !state_.memory().reservations().contains(record.id())) {
+    ReservePendingGrowth(state_, record);
+  }
   const proto::PlacementStatus* status = state_.FindStatus(record.id(), primary);
   if (!IsBusy(record) || status == nullptr) return;
   if (status->phase() == proto::PlacementStatus::PHASE_REJECTED) {
@@ -124,24 +128,21 @@ void Lifecycle::Complete(Record record, const proto::PlacementStatus& status) {
   record.clear_revoked();
   record.mutable_primary()->clear_retired_blocks();
   proto::Operation& operation = *record.mutable_operation();
+  if (operation.evicts()) *operation.mutable_result()->mutable_evictions() = status.evictions();
+  operation.clear_evicts();
 
   // A move cannot shrink a table, so a resize that moved may have a shrink left to do.
   if (!operation.row_counts().empty()) {
     const Tables target = ReplaceRowCounts(record.spec().tables(), operation.row_counts());
     if (HasMoreRows(record.spec().tables(), target)) {
-      placement::Demand demand;
-      demand.block_counts = CountArrayBlocks(target);
-      const SwitchId switch_id = record.primary().host().switch_id();
-      const auto plan = placement::PlanResize(state_.memory(), switch_id, record.id(), demand);
-      CAPSULE_CHECK(plan.ok() && plan->switch_id == switch_id && !plan->neighbor_move,
-                    "allocation {:016x} cannot shrink on switch {}", record.id(), switch_id);
-      BeginResizeInPlace(record, target, plan->layout);
+      BeginShrink(state_, record, target);
       state_.StoreAllocation(std::move(record));
       return;
     }
+    if (HasMoreRows(target, record.spec().tables()))
+      return StartPendingGrowth(state_, std::move(record));
   }
 
-  if (operation.evicts()) *operation.mutable_result()->mutable_evictions() = status.evictions();
   const bool has_new_token = AnnounceToken(record, context_.options.get_unix_time_ms());
   record.set_state(proto::ALLOCATION_STATE_SERVING);
   record.set_revision(record.revision() + 1);

@@ -127,7 +127,10 @@ void MoveCoordinator::ResendToPeerCell(const Record& record, Progress& progress)
   progress.resend_time = context_.now + kCellResendInterval;
   Message message = MakeCellMessage(kind, move.peer_cell(), record.id(), move.version());
   if (kind != Message::KIND_CANCEL) *message.mutable_record() = record;
-  if (kind == Message::KIND_COMMIT) requests_.ExportResults(&record, message);
+  if (kind == Message::KIND_COMMIT) {
+    message.mutable_record()->clear_export_sequence();
+    requests_.ExportResults(&record, message);
+  }
   SendAfterCommit(context_, ledger_, std::move(message));
 }
 
@@ -205,6 +208,8 @@ void MoveCoordinator::Commit(Record record, uint32_t pause_us) {
   if (record.move().has_peer_cell()) {
     record.set_ownership(Record::OWNERSHIP_EXPORTED);
     record.set_forwarding_cell(record.move().peer_cell());
+    const AllocationIndex::Usage& usage = state_.allocations().GetTenantUsage(record.tenant().id());
+    record.set_export_sequence(std::max(ledger_.head().sequence(), usage.max_export_sequence) + 1);
     *record.mutable_spec()->mutable_tables() = record.move().tables();
   } else {
     *record.mutable_primary() = record.move().destination();
@@ -243,6 +248,7 @@ void MoveCoordinator::HandleOwnershipReply(Record record, const Message& message
   forwarding.mutable_tenant()->set_id(record.tenant().id());
   forwarding.set_ownership(Record::OWNERSHIP_EXPORTED);
   forwarding.set_version(record.version());
+  forwarding.set_export_sequence(record.export_sequence());
   forwarding.mutable_revoked()->Swap(record.mutable_revoked());
   if (!is_deleted) forwarding.set_forwarding_cell(record.forwarding_cell());
   forwarding.set_results_complete_since_unix_ms(message.results_complete_since_unix_ms());

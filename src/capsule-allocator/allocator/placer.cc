@@ -2,6 +2,7 @@
 
 #include <utility>
 
+#include "base/check.h"
 #include "base/status.h"
 
 namespace capsule::allocator {
@@ -26,7 +27,7 @@ absl::Status ApplyAffinity(const AllocationIndex& index, const Record& record,
           "affinity group '{}' is in rack {}, which the other rack constraints exclude", group,
           rack);
     }
-    // Every member with a switch is in this rack.
+    // Every member with a switch is in this rack, unless the group is moving.
     filter.allowed = {rack};
     break;
   }
@@ -47,16 +48,33 @@ void ApplyAntiAffinity(const AllocationIndex& index, const Record& record,
   }
 }
 
+absl::StatusOr<placement::Plan> PlanPendingGrowth(const CellState& state,
+                                                  const placement::CellMemory& memory,
+                                                  const Record& record) {
+  const Tables tables = ReplaceRowCounts(record.spec().tables(), record.operation().row_counts());
+  placement::Demand demand = MakeDemandWithoutAffinity(state, record, tables);
+  if (!record.spec().racks().affinity_group().empty())
+    demand.racks.allowed = {record.primary().rack()};
+  demand.may_move_neighbor = false;
+  return placement::PlanResize(memory, record.primary().host().switch_id(), record.id(), demand);
+}
+
 }  // namespace
 
-absl::StatusOr<placement::Demand> MakeDemand(const CellState& state, const Record& record,
-                                             const Tables& tables) {
+placement::Demand MakeDemandWithoutAffinity(const CellState& state, const Record& record,
+                                            const Tables& tables) {
   placement::Demand demand;
   demand.block_counts = CountArrayBlocks(tables);
   demand.packets_per_s = state.GetPacketRate(record);
   const auto& allowed_racks = record.spec().racks().allowed_racks();
   demand.racks.allowed.assign(allowed_racks.begin(), allowed_racks.end());
   ApplyAntiAffinity(state.allocations(), record, demand.racks);
+  return demand;
+}
+
+absl::StatusOr<placement::Demand> MakeDemand(const CellState& state, const Record& record,
+                                             const Tables& tables) {
+  placement::Demand demand = MakeDemandWithoutAffinity(state, record, tables);
   CAPSULE_RETURN_IF_ERROR(ApplyAffinity(state.allocations(), record, demand.racks));
   return demand;
 }
@@ -90,6 +108,65 @@ void StartMove(CellState& state, Record record, SwitchId destination, const Tabl
   *move.mutable_destination() =
       state.MakeResidency(destination, move.version(), EncodeLayout(tables, blocks));
   state.StoreAllocation(std::move(record));
+}
+
+void StartResize(CellState& state, Record record, const Tables& tables,
+                 const placement::Plan& plan) {
+  if (plan.switch_id == record.primary().host().switch_id()) {
+    BeginResizeInPlace(record, tables, plan.layout);
+    state.StoreAllocation(std::move(record));
+  } else {
+    StartMove(state, std::move(record), plan.switch_id, tables, plan.layout);
+  }
+}
+
+void BeginShrink(const CellState& state, Record& record, const Tables& tables) {
+  placement::Demand demand;
+  demand.block_counts = CountArrayBlocks(tables);
+  const SwitchId switch_id = record.primary().host().switch_id();
+  const auto plan = placement::PlanResize(state.memory(), switch_id, record.id(), demand);
+  CAPSULE_CHECK(plan.ok() && plan->switch_id == switch_id && !plan->neighbor_move,
+                "allocation {:016x} cannot shrink on switch {}", record.id(), switch_id);
+  BeginResizeInPlace(record, tables, plan->layout);
+}
+
+bool StartResizeInTwoSteps(CellState& state, Record record, const Tables& tables) {
+  BeginShrink(state, record, TakeSmallerRowCounts(tables, record.spec().tables()));
+  record.mutable_operation()->set_has_pending_growth(true);
+  if (!ReservePendingGrowth(state, record)) return false;
+  state.StoreAllocation(std::move(record));
+  return true;
+}
+
+bool ReservePendingGrowth(CellState& state, const Record& record) {
+  const SwitchId switch_id = record.primary().host().switch_id();
+  placement::Resident shrunk;
+  shrunk.layout = DecodeBlocks(record.primary().layout());
+  placement::CellMemory memory = state.memory();
+  memory.SetResident(switch_id, record.id(), shrunk);
+  const absl::StatusOr<placement::Plan> plan = PlanPendingGrowth(state, memory, record);
+  if (!plan.ok()) return false;
+  // A reservation includes the blocks that the allocation holds on that switch.
+  std::vector<placement::BlockId> blocks;
+  if (plan->switch_id == switch_id)
+    blocks = placement::ListRetiredBlocks(shrunk.layout, plan->layout);
+  blocks.insert(blocks.end(), plan->layout.blocks().begin(), plan->layout.blocks().end());
+  state.AddReservation(record.id(), {plan->switch_id, placement::CountByStage(blocks)});
+  return true;
+}
+
+void StartPendingGrowth(CellState& state, Record record) {
+  const AllocationId id = record.id();
+  state.RemoveReservation(id);
+  state.StoreAllocation(std::move(record));
+  Record next = *state.allocations().Find(id);
+  const absl::StatusOr<placement::Plan> plan = PlanPendingGrowth(state, state.memory(), next);
+  if (!plan.ok()) {
+    FailOperation(next, plan.status());
+    return state.StoreAllocation(std::move(next));
+  }
+  const Tables tables = ReplaceRowCounts(next.spec().tables(), next.operation().row_counts());
+  StartResize(state, std::move(next), tables, *plan);
 }
 
 void StartPlannedMove(CellState& state, const placement::Move& move) {

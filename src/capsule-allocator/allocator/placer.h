@@ -15,6 +15,10 @@ namespace capsule::allocator {
 absl::StatusOr<placement::Demand> MakeDemand(const CellState& state, const Record& record,
                                              const Tables& tables);
 
+// The same for any rack that its affinity group may move to.
+placement::Demand MakeDemandWithoutAffinity(const CellState& state, const Record& record,
+                                            const Tables& tables);
+
 // Whether the tenant may replace tables `current` by tables `target` in this cell.
 absl::Status CheckQuota(const CellState& state, const proto::Tenant& tenant,
                         uint64_t words_in_other_cells, const Tables& current, const Tables& target);
@@ -28,6 +32,21 @@ void StartMove(CellState& state, Record record, SwitchId destination, const Tabl
 
 // Starts a move, at the current size, that the planner chose.
 void StartPlannedMove(CellState& state, const placement::Move& move);
+
+// Starts the resize to `tables` that `plan` grants, in place or with a move.
+void StartResize(CellState& state, Record record, const Tables& tables,
+                 const placement::Plan& plan);
+
+// Starts a resize in place to `tables`, of which none grows.
+void BeginShrink(const CellState& state, Record& record, const Tables& tables);
+
+// For a resize to `tables` whose growth needs the memory that its shrink frees: starts the shrink,
+// and reserves that memory. Returns false if the growth would not fit even then.
+bool StartResizeInTwoSteps(CellState& state, Record record, const Tables& tables);
+// For a record with a pending growth. Returns false if that growth does not fit.
+bool ReservePendingGrowth(CellState& state, const Record& record);
+// The switch has confirmed the shrink, and `record` has no retired blocks.
+void StartPendingGrowth(CellState& state, Record record);
 
 // Plans and starts a move of an idle record, at its current size, within this cell.
 absl::Status PlanAndStartMove(CellState& state, Record record, std::optional<SwitchId> destination);

@@ -93,11 +93,20 @@ proto::CellResponse AuthorizeMemoryChange(CellState& state, RequestLog& requests
       .allocation_id = request.get().allocation_id(),
       .time_ms = request.request_time_ms()};
   if (const auto stored = requests.FindResult(identity.key)) return DecodeResult(*stored);
-  if (requests.MayHaveDroppedResult(identity,
-                                    state.allocations().Find(identity.allocation_id).get())) {
+  const RecordPointer record = state.allocations().Find(identity.allocation_id);
+  if (requests.MayHaveDroppedResult(identity, record.get())) {
     return MakeResponse(requests::MakeExpiredRequestError());
   }
-  if (response.has_allocation() && epoch == response.allocation().epoch()) return response;
+  if (response.has_allocation() && epoch == response.allocation().epoch()) {
+    requests.RecordMemoryChange(identity);
+    return response;
+  }
+  if ((!record || !IsVisible(*record)) && requests.MayHaveChangedMemory(identity, record.get())) {
+    return MakeResponse(MakeError(
+        absl::StatusCode::kUnknown,
+        "allocation {:016x} has been deleted, and an earlier copy of the request may have run",
+        identity.allocation_id));
+  }
   const absl::Status refusal = response.has_allocation()
                                    ? MakeWrongEpochError(epoch, response.allocation())
                                    : absl::NotFoundError(response.status_message());

@@ -1,5 +1,7 @@
 #include "allocator/records.h"
 
+#include <absl/strings/strip.h>
+
 #include <algorithm>
 
 #include "allocator/validation.h"
@@ -116,6 +118,13 @@ Tables ReplaceRowCounts(Tables tables, const RowCounts& row_counts) {
   return tables;
 }
 
+Tables TakeSmallerRowCounts(Tables tables, const Tables& other) {
+  for (int index = 0; index < tables.size(); ++index) {
+    tables[index].set_row_count(std::min(tables[index].row_count(), other[index].row_count()));
+  }
+  return tables;
+}
+
 bool HasMoreRows(const Tables& tables, const Tables& other) {
   return !std::ranges::equal(tables, other, std::less_equal<>(), &proto::Table::row_count,
                              &proto::Table::row_count);
@@ -173,6 +182,12 @@ void FailOperation(Record& record, const absl::Status& status) {
   operation.set_status_code(status.raw_code());
   operation.set_status_message(GetMessage(status));
   operation.clear_row_counts();
+  if (!operation.has_pending_growth()) return;
+  operation.clear_has_pending_growth();
+  operation.set_status_code(static_cast<int32_t>(absl::StatusCode::kUnknown));
+  operation.set_status_message(
+      "the tables that were to shrink have shrunk, but the others could not grow: " +
+      std::string(absl::StripSuffix(status.message(), "; nothing changed")));
 }
 
 void RevokePrimary(Record& record, bool may_serve) {

@@ -60,6 +60,8 @@ std::vector<uint32_t> CountArrayBlocks(const Tables& tables);
 // `row_counts` has one entry for each table.
 Tables ReplaceRowCounts(Tables tables, const RowCounts& row_counts);
 
+Tables TakeSmallerRowCounts(Tables tables, const Tables& other);
+
 // Some table of `tables` has more rows than the same table of `other`.
 bool HasMoreRows(const Tables& tables, const Tables& other);
 

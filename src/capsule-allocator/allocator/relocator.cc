@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "allocator/group_moves.h"
 #include "allocator/lifecycle.h"
 #include "allocator_limits/limits.h"
 #include "base/status.h"
@@ -11,7 +12,12 @@ namespace capsule::allocator {
 namespace {
 
 // Each is one offer to every other cell.
-enum class Round : uint8_t { kOffer, kOfferAndMakeRoom, kOfferNeighbor };
+enum class Round : uint8_t { kOffer, kOfferAndMakeRoom, kOfferNeighbor, kOfferDespiteQuota };
+
+bool IsInRackGroup(const Record& record) {
+  const proto::RackConstraints& racks = record.spec().racks();
+  return !racks.affinity_group().empty() || !racks.anti_affinity_group().empty();
+}
 
 }  // namespace
 
@@ -20,8 +26,13 @@ void Relocator::Tick() {
   step_budget_ = kMaxRelocationStepsPerTick;
   PlaceLostAllocations();
   for (const SwitchId switch_id : state_.draining_switch_ids()) DrainSwitch(switch_id);
-  if (searches_.empty() || context_.now < cleanup_time_) return;
+  if (context_.now < cleanup_time_) return;
   cleanup_time_ = context_.now + kSearchCleanupInterval;
+  blocked_affinity_groups_.clear();
+  // A fault can end some of a group's moves and not the others.
+  for (const RecordPointer& member : state_.allocations().ListSplitGroups()) {
+    MoveAffinityGroup(state_, *member);
+  }
   absl::erase_if(searches_, [&](const auto& entry) {
     const RecordPointer record = state_.allocations().Find(entry.first);
     return !record || !NeedsRelocation(*record);
@@ -99,7 +110,7 @@ void Relocator::Relocate(AllocationId id) {
   if (is_new && !record->has_primary()) search.retry_time = context_.now + kLostAllocationDelay;
   if (!IsSearchDue(search)) return;
   --step_budget_;
-  if (!demand.ok() || !StartNextStep(*record, *demand, search)) {
+  if (demand.ok() ? !StartNextStep(*record, *demand, search) : !MoveGroupMembers(*record)) {
     RecordBlockage(*record, refusal, search);
   }
 }
@@ -148,20 +159,28 @@ bool Relocator::StartNextStep(const Record& record, const placement::Demand& dem
     return true;
   }
   const uint32_t other_cell_count = context_.options.cell_count - 1;
-  if (other_cell_count == 0) return false;
-  if (FindCellConfinement(record) != nullptr) {
+  if (other_cell_count == 0) return MoveGroupMembers(record);
+  const auto skip_to_round = [&](Round round) {
     search.refused_offer_count =
-        std::max(search.refused_offer_count,
-                 static_cast<uint32_t>(Round::kOfferNeighbor) * other_cell_count);
-  }
+        std::max(search.refused_offer_count, static_cast<uint32_t>(round) * other_cell_count);
+  };
+  if (FindCellConfinement(record) != nullptr) skip_to_round(Round::kOfferNeighbor);
   const auto round = static_cast<Round>(search.refused_offer_count / other_cell_count);
   if (round < Round::kOfferNeighbor) {
     StartExport(record, round == Round::kOfferAndMakeRoom, search);
     return true;
   }
-  if (round > Round::kOfferNeighbor || !may_move_neighbor) return false;
-  const auto eviction = placement::PlanEviction(state_.memory(), demand, true);
-  if (!eviction) return false;
+  std::optional<placement::Eviction> eviction;
+  if (round == Round::kOfferNeighbor && may_move_neighbor) {
+    eviction = placement::PlanEviction(state_.memory(), demand, true);
+  }
+  if (!eviction) {
+    if (IsInRackGroup(record)) return MoveGroupMembers(record);
+    if (round > Round::kOfferDespiteQuota || !HasFleetWideQuota(record.tenant())) return false;
+    skip_to_round(Round::kOfferDespiteQuota);
+    StartExport(record, true, search);
+    return true;
+  }
   ++search.neighbor_move_count;
   if (eviction->move) {
     StartNeighborMove(*eviction->move, continue_search);
@@ -170,6 +189,14 @@ bool Relocator::StartNextStep(const Record& record, const placement::Demand& dem
     StartExport(*state_.allocations().Find(eviction->allocation_id), true, search);
   }
   return true;
+}
+
+bool Relocator::MoveGroupMembers(const Record& record) {
+  const std::pair group(record.tenant().id(), record.spec().racks().affinity_group());
+  // Each member of a large group would otherwise plan for all of them.
+  if (!blocked_affinity_groups_.contains(group) && MoveAffinityGroup(state_, record)) return true;
+  blocked_affinity_groups_.insert(group);
+  return VacateRack(state_, record);
 }
 
 void Relocator::StartNeighborMove(const placement::Move& move, std::function<void()> on_moved) {
@@ -182,7 +209,13 @@ void Relocator::StartNeighborMove(const placement::Move& move, std::function<voi
 
 void Relocator::StartExport(Record record, bool may_make_room, Search& search) {
   const CellOptions& options = context_.options;
-  const uint32_t distance = 1 + search.refused_offer_count % (options.cell_count - 1);
+  // A tenant with a quota can grow only in its home cell, which creates most of its allocations.
+  const uint32_t creating_distance =
+      (GetCreatingCell(record.id()) + options.cell_count - options.cell) % options.cell_count;
+  const uint32_t skipped_count =
+      HasFleetWideQuota(record.tenant()) && creating_distance > 0 ? creating_distance - 1 : 0;
+  const uint32_t distance =
+      1 + (skipped_count + search.refused_offer_count) % (options.cell_count - 1);
   BeginExport(record, (options.cell + distance) % options.cell_count, record.spec().tables())
       .set_may_make_room(may_make_room);
   search.pending_export = {record.id(), context_.now + kExportTimeout};
@@ -201,9 +234,10 @@ void Relocator::RecordBlockage(const Record& record, const absl::Status& refusal
   reason =
       fmt::format("allocation {:016x} fits nowhere: {}; moving other allocations makes no room",
                   record.id(), GetMessage(refusal));
-  if (const char* confinement = FindCellConfinement(record); context_.options.cell_count > 1) {
-    reason += confinement == nullptr ? "; no other cell accepts it"
-                                     : fmt::format("; it cannot leave the cell: {}", confinement);
+  if (context_.options.cell_count > 1) {
+    reason += IsInRackGroup(record)
+                  ? "; it cannot leave the cell: it is in a rack group, which one cell enforces"
+                  : "; no other cell accepts it, for lack of memory or of its tenant's quota there";
   }
   if (context_.now < next_event_time_) return;
   next_event_time_ = context_.now + kBlockageEventInterval;

@@ -4,6 +4,8 @@
 // 2. Moving other allocations within this cell to make room.
 // 3. Each other cell: first one that has room, then one that can make room.
 // 4. Moving other allocations to other cells to make room.
+// 5. For a member of a rack group, moving other members. For an allocation that only a quota keeps
+//    in this cell, step 3 after all.
 //
 // If all fail, it records the reason and starts again after a delay. Its state is in memory only:
 // every step is an ordinary move, so a new leader starts from the first.
@@ -14,6 +16,7 @@
 #include <functional>
 #include <map>
 #include <optional>
+#include <set>
 #include <string>
 
 #include "allocator/placer.h"
@@ -73,8 +76,9 @@ class Relocator {
   void FinishCreate(Record record, const absl::Status& refusal);
   // Notes the outcome of the pending export. Returns false while the search must wait.
   bool IsSearchDue(Search& search);
-  // Takes one of steps 2 to 4. Returns false when none is left.
+  // Takes one of steps 2 to 5. Returns false when none is left.
   bool StartNextStep(const Record& record, const placement::Demand& demand, Search& search);
+  bool MoveGroupMembers(const Record& record);
   void StartNeighborMove(const placement::Move& move, std::function<void()> on_moved);
   void StartExport(Record record, bool may_make_room, Search& search);
   void RecordBlockage(const Record& record, const absl::Status& refusal, Search& search);
@@ -86,6 +90,8 @@ class Relocator {
   std::map<SwitchId, AllocationId> drain_cursors_;
   absl::btree_map<AllocationId, Search> searches_;
   std::optional<NeighborMove> neighbor_move_;
+  // By tenant ID and name: those that no rack had room for since the last cleanup.
+  std::set<std::pair<uint32_t, std::string>> blocked_affinity_groups_;
   // What is left of this tick's work.
   size_t placement_budget_ = 0;
   size_t step_budget_ = 0;

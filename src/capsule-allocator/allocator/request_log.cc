@@ -126,7 +126,7 @@ RequestLog::RequestLog(Context& context, Ledger& ledger, ReportBarrier& barrier)
       ledger_(ledger),
       barrier_(barrier),
       results_(context, ledger),
-      evictions_(kMaxCachedEvictedKeys / context.options.cell_count) {}
+      evictions_(context, ledger) {}
 
 absl::Status RequestLog::Load(LedgerSnapshot& snapshot) {
   for (const proto::AllocationRecord& record : snapshot.allocations) {
@@ -134,11 +134,13 @@ absl::Status RequestLog::Load(LedgerSnapshot& snapshot) {
     if (!key.empty()) in_progress_[key].identity = IdentifyOperation(record);
     memory_changes_[record.id()].is_incomplete = true;
   }
+  CAPSULE_RETURN_IF_ERROR(evictions_.Load(snapshot.eviction_lists));
   return results_.Load(std::move(snapshot.result_pages));
 }
 
 void RequestLog::Tick() {
   results_.Tick();
+  evictions_.Tick();
   while (!copy_keys_.empty() && copy_keys_.begin()->first.first <= context_.now) {
     const auto copy = copy_keys_.extract(copy_keys_.begin());
     in_progress_.at(copy.mapped()).copy_deadlines.erase(copy.key().second);
@@ -335,7 +337,9 @@ void RequestLog::StoreResponse(const RequestIdentity& identity, proto::CellRespo
   }
   results_.Add(EncodeResult(identity, response), mutation);
   const proto::Evictions& evictions = response.change().evictions();
-  if (evictions.key_hashes_size() > kMaxStoredEvictedKeys) evictions_.Add(identity.key, evictions);
+  if (evictions.key_hashes_size() > kMaxStoredEvictedKeys) {
+    evictions_.Add(identity.key, evictions, mutation);
+  }
 }
 
 proto::CellResponse RequestLog::RestoreResponse(const proto::RequestResult& result) const {

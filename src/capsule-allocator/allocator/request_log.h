@@ -14,7 +14,7 @@
 #include <optional>
 #include <string>
 
-#include "allocator/eviction_cache.h"
+#include "allocator/eviction_store.h"
 #include "allocator/ledger.h"
 #include "allocator/ledger_format.h"
 #include "allocator/report_barrier.h"
@@ -149,7 +149,7 @@ class RequestLog {
   Ledger& ledger_;
   ReportBarrier& barrier_;
   ResultStore results_;
-  EvictionCache evictions_;
+  EvictionStore evictions_;
   // The hash maps are never iterated.
   absl::flat_hash_map<std::string, InProgress> in_progress_;
   absl::flat_hash_map<AllocationId, MemoryChanges> memory_changes_;

@@ -31,25 +31,26 @@ absl::Status ResultStore::Load(std::vector<std::string> pages) {
 }
 
 void ResultStore::Add(const proto::RequestResult& result, Mutation& mutation) {
-  if (pages_.empty() || newest_page_.size() + result.ByteSizeLong() > kPageBytes)
-    StartPage(mutation);
+  if (pages_.empty() || newest_page_.size() + result.ByteSizeLong() > kPageBytes) StartPage();
   // Concatenated messages are parsed as one.
   proto::ResultPage addition;
   *addition.add_results() = result;
   addition.AppendToString(&newest_page_);
   IndexResult(result);
+  while (byte_count_ > kMaxResultPageCount * kPageBytes) DropOldestPage(mutation);
   mutation.writes.push_back(
       {GetResultPageKey(context_.options.cell, pages_.back().number), newest_page_});
 }
 
 void ResultStore::Tick() {
-  const size_t min_page_count =
+  const size_t min_byte_count =
+      kPageBytes *
       std::max(kMinFleetResultPageCount / context_.options.cell_count, kMinCellResultPageCount);
-  if (pages_.size() <= min_page_count) return;
+  if (byte_count_ <= min_byte_count) return;
   const int64_t now_unix_ms = context_.options.get_unix_time_ms();
   Mutation mutation;
   // The results of a page are older than the start of the next.
-  while (pages_.size() > min_page_count && mutation.writes.size() < kMaxPagesDroppedPerTick &&
+  while (byte_count_ > min_byte_count && mutation.writes.size() < kMaxPagesDroppedPerTick &&
          pages_[1].start_unix_ms + kRetryWindow.count() <= now_unix_ms) {
     DropOldestPage(mutation);
   }
@@ -95,14 +96,13 @@ proto::RequestResult ResultStore::ParseResult(const Entry& entry) {
   return result;
 }
 
-void ResultStore::StartPage(Mutation& mutation) {
+void ResultStore::StartPage() {
   proto::ResultPage header;
   header.set_number(pages_.empty() ? 0 : pages_.back().number + 1);
   header.set_start_unix_ms(context_.options.get_unix_time_ms());
   header.set_max_earlier_request_time_ms(max_time_ms_);
   IndexPage(header);
   header.SerializeToString(&newest_page_);
-  if (pages_.size() > kMaxResultPageCount) DropOldestPage(mutation);
 }
 
 void ResultStore::IndexPage(const proto::ResultPage& page) {
@@ -122,7 +122,11 @@ void ResultStore::IndexResult(const proto::RequestResult& result) {
   if (entry.allocation_id != 0) {
     entry.previous_number = std::exchange(newest_entry_numbers_[entry.allocation_id], number);
   }
-  ++pages_.back().entry_count;
+  Page& page = pages_.back();
+  if (page.entry_count++ == 0) {
+    page.byte_count = std::max(kPageBytes, entry.result.size());
+    byte_count_ += page.byte_count;
+  }
 }
 
 void ResultStore::DropOldestPage(Mutation& mutation) {
@@ -142,6 +146,7 @@ void ResultStore::DropOldestPage(Mutation& mutation) {
     entries_.pop_front();
   }
   mutation.writes.push_back({GetResultPageKey(context_.options.cell, page.number), std::nullopt});
+  byte_count_ -= page.byte_count;
   pages_.pop_front();
 }
 

@@ -1,6 +1,7 @@
 // The results of finished requests, in the store's pages and indexed by request key. The oldest
 // page is dropped first: once it is neither among the newest (4,096 in a single cell) nor younger
-// than the retry window, and at once when there are 16,384.
+// than the retry window, and at once when there are 16,384. A page with one long result counts by
+// its size.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
@@ -44,6 +45,8 @@ class ResultStore {
     int64_t start_unix_ms = 0;
     int64_t max_earlier_time_ms = 0;
     size_t entry_count = 0;
+    // At least the nominal size of a page.
+    size_t byte_count = 0;
   };
   struct Entry {
     // A serialized RequestResult.
@@ -56,7 +59,7 @@ class ResultStore {
   };
 
   static proto::RequestResult ParseResult(const Entry& entry);
-  void StartPage(Mutation& mutation);
+  void StartPage();
   void IndexPage(const proto::ResultPage& page);
   // `result` is in the newest page.
   void IndexResult(const proto::RequestResult& result);
@@ -65,6 +68,8 @@ class ResultStore {
   Context& context_;
   Ledger& ledger_;
   std::deque<Page> pages_;
+  // The sum over `pages_`.
+  size_t byte_count_ = 0;
   // The last of them, as a serialized ResultPage.
   std::string newest_page_;
   // Oldest first. They are numbered consecutively from `first_entry_number_`.

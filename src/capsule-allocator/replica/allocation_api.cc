@@ -105,37 +105,16 @@ bool AllocationApi::IsConfinedToHomeCell(const Caller& caller) const {
          allocator::HasFleetWideQuota(caller.tenant->tenant());
 }
 
-// The tenant cannot grow in those cells, so the count is an upper bound from then on.
-ResultTask<uint64_t> AllocationApi::CountWordsOutsideHomeCell(const Caller& caller) {
-  if (!IsConfinedToHomeCell(caller) || !caller.tenant->may_span_cells()) co_return 0;
-  proto::CellRequest request = MakeCellRequest(caller);
-  // An empty page still has the count.
-  request.mutable_list()->set_after_id(UINT64_MAX);
-  CAPSULE_CO_ASSIGN_OR_RETURN(const auto responses,
-                              co_await router_.CollectFromEveryCell(request, caller.deadline));
-  uint64_t word_count = 0;
-  for (uint32_t cell = 0; cell < responses.size(); ++cell) {
-    if (cell != GetHomeCell(caller)) word_count += responses[cell].tenant_words();
-  }
-  co_return word_count;
-}
-
-Task<absl::Status> AllocationApi::ApplyQuotaToResize(const Caller& caller,
-                                                     proto::CellRequest& request) {
-  CAPSULE_CO_ASSIGN_OR_RETURN(const uint64_t word_count,
-                              co_await CountWordsOutsideHomeCell(caller));
+Task<absl::Status> AllocationApi::AddQuotaFields(const Caller& caller,
+                                                 proto::CellRequest& request) {
+  if (router_.cell_count() == 1 || !caller.tenant) co_return absl::OkStatus();
+  request.set_home_cell(GetHomeCell(caller));
+  if (!IsConfinedToHomeCell(caller) || !caller.tenant->may_span_cells()) co_return absl::OkStatus();
+  // The tenant cannot grow in those cells. If a drain adds to them, the home cell asks for a new
+  // count.
+  CAPSULE_CO_ASSIGN_OR_RETURN(const uint64_t word_count, co_await CountWordsOutsideHomeCell(
+                                                             router_, request, caller.deadline));
   request.set_words_in_other_cells(word_count);
-  if (word_count == 0) co_return absl::OkStatus();
-  proto::GetAllocationRequest lookup;
-  lookup.set_allocation_id(request.resize().allocation_id());
-  const auto allocation = co_await Get(caller, lookup);
-  if (absl::IsNotFound(allocation.status())) co_return absl::OkStatus();
-  if (!allocation.ok()) co_return allocation.status();
-  const auto cell = co_await switches_.FindCell(allocation->switch_id(), caller.deadline);
-  // Outside the home cell the whole quota counts as used, so the allocation can only shrink.
-  if (!cell.ok() || *cell != GetHomeCell(caller)) {
-    request.set_words_in_other_cells(caller.tenant->tenant().quota_words());
-  }
   co_return absl::OkStatus();
 }
 
@@ -151,12 +130,10 @@ ResultTask<proto::ChangeResult> AllocationApi::Create(Caller caller,
 
 ResultTask<proto::ChangeResult> AllocationApi::CreateInCells(proto::CreateAllocationRequest request,
                                                              Caller caller) {
-  CAPSULE_CO_ASSIGN_OR_RETURN(const uint64_t word_count,
-                              co_await CountWordsOutsideHomeCell(caller));
   const bool is_confined_to_home_cell = IsConfinedToHomeCell(caller) || HasGroup(request.spec());
   proto::CellRequest first = MakeCellRequest(caller);
   first.set_cell(GetHomeCell(caller));
-  first.set_words_in_other_cells(word_count);
+  CAPSULE_CO_RETURN_IF_ERROR(co_await AddQuotaFields(caller, first));
   *first.mutable_create() = std::move(request);
   co_return co_await SendChange(router_, std::move(first), caller.deadline,
                                 is_confined_to_home_cell ? 1 : router_.cell_count());
@@ -167,7 +144,7 @@ ResultTask<proto::ChangeResult> AllocationApi::Resize(Caller caller,
   CAPSULE_CO_RETURN_IF_ERROR(co_await SelectOwner(caller, request.allocation_id()));
   CAPSULE_CO_ASSIGN_OR_RETURN(auto first, MakeAllocationRequest(caller, request.allocation_id()));
   *first.mutable_resize() = request;
-  CAPSULE_CO_RETURN_IF_ERROR(co_await ApplyQuotaToResize(caller, first));
+  CAPSULE_CO_RETURN_IF_ERROR(co_await AddQuotaFields(caller, first));
   co_return co_await SendChange(router_, std::move(first), caller.deadline,
                                 IsConfinedToHomeCell(caller) ? 1 : router_.cell_count());
 }
@@ -186,6 +163,7 @@ ResultTask<proto::ChangeResult> AllocationApi::Move(Caller caller,
                           request.switch_id(), cell, GetHomeCell(caller));
     }
     attempt.set_destination_cell(cell);
+    if (caller.tenant) attempt.set_home_cell(GetHomeCell(caller));
   }
   *attempt.mutable_move() = std::move(request);
   co_return co_await SendChange(router_, std::move(attempt), caller.deadline);

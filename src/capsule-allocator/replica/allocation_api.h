@@ -65,8 +65,8 @@ class AllocationApi {
   uint32_t GetHomeCell(const Caller& caller) const;
   // True when the caller's tenant has a quota that one cell must enforce for the whole fleet.
   bool IsConfinedToHomeCell(const Caller& caller) const;
-  ResultTask<uint64_t> CountWordsOutsideHomeCell(const Caller& caller);
-  Task<absl::Status> ApplyQuotaToResize(const Caller& caller, proto::CellRequest& request);
+  // Sets what a cell needs to check the quota of a create or resize.
+  Task<absl::Status> AddQuotaFields(const Caller& caller, proto::CellRequest& request);
 
   ResultTask<proto::AllocationList> ListTenant(Caller caller,
                                                proto::ListAllocationsRequest request);

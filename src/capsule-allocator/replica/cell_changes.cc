@@ -2,12 +2,32 @@
 
 namespace capsule::replica {
 
+ResultTask<uint64_t> CountWordsOutsideHomeCell(CellRouter& router, proto::CellRequest change,
+                                               TimePoint deadline) {
+  // An empty page still has the count.
+  change.mutable_list()->set_after_id(UINT64_MAX);
+  CAPSULE_CO_ASSIGN_OR_RETURN(const auto responses,
+                              co_await router.CollectFromEveryCell(change, deadline));
+  uint64_t word_count = 0;
+  for (uint32_t cell = 0; cell < responses.size(); ++cell) {
+    if (cell != change.home_cell()) word_count += responses[cell].tenant_words();
+  }
+  co_return word_count;
+}
+
 ResultTask<proto::ChangeResult> SendChange(CellRouter& router, proto::CellRequest request,
                                            TimePoint deadline, uint32_t cell_count) {
   allocator::AttemptSequence attempts(std::move(request), cell_count);
   while (attempts.request().cell() < router.cell_count()) {
-    auto answer = co_await router.Call(attempts.request(), deadline);
-    auto result = attempts.HandleResponse(ConvertToResponse(std::move(answer)));
+    auto response = ConvertToResponse(co_await router.Call(attempts.request(), deadline));
+    if (response.has_word_count_position()) {
+      CAPSULE_CO_ASSIGN_OR_RETURN(
+          const uint64_t word_count,
+          co_await CountWordsOutsideHomeCell(router, attempts.request(), deadline));
+      attempts.SetWordsInOtherCells(word_count, response.word_count_position());
+      continue;
+    }
+    auto result = attempts.HandleResponse(std::move(response));
     if (!result) continue;
     if (result->status_code() != 0) co_return MakeStoredRefusal(*result);
     co_return std::move(*result->mutable_change());

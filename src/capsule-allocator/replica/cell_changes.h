@@ -7,6 +7,10 @@
 
 namespace capsule::replica {
 
+// Of the tenant of `change`, which has a `home_cell`.
+ResultTask<uint64_t> CountWordsOutsideHomeCell(CellRouter& router, proto::CellRequest change,
+                                               TimePoint deadline);
+
 // `request` is the first attempt. A create or resize may use `cell_count` cells.
 ResultTask<proto::ChangeResult> SendChange(CellRouter& router, proto::CellRequest request,
                                            TimePoint deadline, uint32_t cell_count = 1);

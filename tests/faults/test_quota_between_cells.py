@@ -1,0 +1,52 @@
+"""No move, growth, drain or queued request takes a tenant beyond its quota."""
+
+from harness import SWITCH_WORDS, check_promise, make_spec, poll_until, start_fleet, wait_until
+
+
+def start_two_cells(*tenant_options):
+    """Returns the control APIs of a tenant, whose home cell has racks 0 and 1, and the operator."""
+    fleet = start_fleet(4, cell_count=2)
+    profile = fleet.create_tenant("alpha", *tenant_options)
+    return fleet.connect_api(profile=profile), fleet.connect_api()
+
+
+def test_default_quota_refuses_a_move_or_growth_into_a_cell():
+    tenant, operator = start_two_cells()
+    tenant.create_allocation(SWITCH_WORDS // 20, 20, rack=2)
+    for rack in (0, 1):
+        operator.create_allocation(60_000, 20, rack=rack)
+    growing, moving = (tenant.create_allocation(1000, 20) for _ in range(2))
+    growth = tenant.try_call("ResizeAllocation", allocation_id=growing.id, row_counts=[20_000])
+    move = tenant.try_call("MoveAllocation", allocation_id=moving.id, switch_id=4)
+    check_promise(growth.code == "RESOURCE_EXHAUSTED", f"the growth got {growth}")
+    check_promise("quota" in move.message, f"the move got {move}")
+
+
+def test_queued_creates_count_other_cells_under_a_new_quota():
+    tenant, operator = start_two_cells()
+    blockers = [operator.create_allocation(60_000, 20, rack=rack) for rack in (0, 1)]
+    tenant.create_allocation(50_000, 20, rack=2)
+    calls = []
+    for row_count in (30_000, 10_000):
+        spec = make_spec(row_count, 20, racks={"allowed_racks": [0]})
+        calls.append(tenant.start_call("CreateAllocation", spec=spec, queue_timeout_ms=25_000))
+        wait_until(lambda: operator.count_queued_requests() == len(calls))
+    operator.call("UpdateTenant", name="alpha", limits={"quota_words": 60_000 * 20})
+    operator.call("DeleteAllocation", allocation_id=blockers[0].id)
+    codes = [call.wait_for_result().code for call in calls]
+    check_promise(codes == ["RESOURCE_EXHAUSTED", "OK"], f"the creates got {codes}")
+
+
+def test_allocation_that_a_drain_takes_from_a_full_cell_counts_toward_the_quota():
+    tenant, operator = start_two_cells("--quota-words", str(30_000 * 20))
+    operator.create_allocation(60_000, 20, rack=1)
+    allocation = tenant.create_allocation(29_000, 20)
+    operator.call("ChangeSwitch", action="ACTION_DRAIN", spec={"id": 1})
+    check_promise(
+        poll_until(lambda: tenant.get_allocation(allocation.id).switch_id > 2, 20),
+        "the drain is blocked while the other cell is empty",
+    )
+    assert "quota" in tenant.try_call("CreateAllocation", spec=make_spec(1001, 20)).message
+    tenant.create_allocation(1000, 20)
+    growth = tenant.try_call("ResizeAllocation", allocation_id=allocation.id, row_counts=[29_001])
+    assert "quota" in growth.message
