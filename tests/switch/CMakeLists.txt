@@ -8,11 +8,12 @@ capsule_add_test(switch_test
           snapshot_store_test.cc allocation_time_test.cc
   DEPENDS capsule_switch_test_support)
 
-# Serial, because the kernel does not starve a thread on a core where processes keep starting.
+# Serial, because its switches hold real leases.
 capsule_add_test(switch_node_test SERIAL
-  SOURCES switch_node_test.cc
+  SOURCES packet_thread_starvation.cc switch_node_test.cc
   DEPENDS capsule_switch_test_support capsule_switch_node capsule_fleet
   LABEL threads)
+target_link_options(switch_node_test PRIVATE LINKER:--wrap=poll,--wrap=pread)
 
 capsule_add_test(switch_program_test SOURCES program_test.cc DEPENDS capsule_fleet LABEL cluster)
 add_dependencies(switch_program_test capsule-switch)

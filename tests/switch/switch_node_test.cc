@@ -11,6 +11,7 @@
 
 #include "fleet/cores.h"
 #include "support/test_helpers.h"
+#include "switch/packet_thread_starvation.h"
 #include "switch/placement_builder.h"
 #include "wire/udp_socket.h"
 
@@ -222,50 +223,41 @@ TEST_F(SwitchNodeTest, KeepsItsLeaseWhileTheControlThreadsAreBusyAndFallsSilentI
   EXPECT_TRUE(WaitUntil([&] { return GetAnsweredProbeTime() > release_time; }));
 }
 
-// Gives the packet threads the lowest priority on `core`, and returns their IDs.
-std::vector<pid_t> DemotePacketThreads(int core) {
-  std::vector<pid_t> thread_ids = ListThreads(getpid());
-  std::erase_if(thread_ids, [](pid_t id) { return ReadThreadName(getpid(), id) != "packet"; });
-  for (const pid_t thread_id : thread_ids) {
-    ConfineThread(thread_id, {&core, 1});
-    const sched_param parameters{};
-    EXPECT_EQ(sched_setscheduler(thread_id, SCHED_IDLE, &parameters), 0);
-  }
-  return thread_ids;
-}
-
-// The result changes whenever one of the threads runs.
-std::string ReadSchedulerStatistics(const std::vector<pid_t>& thread_ids) {
-  std::string text;
-  for (const pid_t id : thread_ids) text += *ReadFile(fmt::format("/proc/{}/schedstat", id));
-  return text;
-}
-
 TEST_F(SwitchNodeTest, AnswersProbesAndKeepsItsLeaseWhileThePacketThreadWaitsForACore) {
   Configure(1, {});
   Configure(2, {});
   ASSERT_TRUE(WaitForReport(1) && WaitForReport(2));
-  const int core = ListAvailableCores().back();
-  const std::vector<pid_t> thread_ids = DemotePacketThreads(core);
-  ASSERT_EQ(thread_ids.size(), 2);
-  std::vector<std::jthread> busy_threads(8);
-  for (std::jthread& thread : busy_threads) {
-    thread = std::jthread([core](const std::stop_token& stop) {
-      ConfineThread(0, {&core, 1});
-      while (!stop.stop_requested()) {
-      }
-    });
-  }
+  PacketThreadStarvation starvation;
+  ASSERT_TRUE(WaitUntil([&] { return starvation.CountStoppedThreads() == 2; }));
 
-  std::string statistics;
-  TimePoint last_run_time;
+  const TimePoint last_lease_expiry = Clock::now() + kFenceDelay;
   EXPECT_TRUE(WaitUntil([&] {
     const proto::Heartbeat heartbeat = ProbeFirstSwitch();
-    const std::string previous = std::exchange(statistics, ReadSchedulerStatistics(thread_ids));
-    if (statistics != previous) last_run_time = Clock::now();
     return heartbeat.holds_lease() &&
-           TimePoint(Duration(heartbeat.probe().counter())) > last_run_time + kFenceDelay;
+           TimePoint(Duration(heartbeat.probe().counter())) > last_lease_expiry;
   }));
+
+  starvation.ReportThreadsAsBlocked();
+  EXPECT_TRUE(WaitUntil([&] { return Clock::now() - GetAnsweredProbeTime() > kMaxPauseDuration; }));
+}
+
+// The kernel reports a preempted thread as PacketThreadStarvation does.
+TEST(ThreadObserverTest, APreemptedThreadIsRunnableAndUsesNoCpuTime) {
+  ThreadObserver observer;
+  const int core = ListAvailableCores().back();
+  const std::jthread busy_thread([&](const std::stop_token& stop) {
+    ConfineThread(0, {&core, 1});
+    observer.ObserveCallingThread();
+    while (!stop.stop_requested()) {
+    }
+  });
+  const std::jthread reading_thread([&] {
+    ConfineThread(0, {&core, 1});
+    EXPECT_TRUE(WaitUntil([&] {
+      const ThreadState state = observer.ReadState();
+      return state.is_runnable && state == observer.ReadState();
+    }));
+  });
 }
 
 TEST_F(SwitchNodeTest, RefusesASecondIncarnationAtTheSameNodeAddress) {
