@@ -65,16 +65,17 @@ void Worker::Run(const std::stop_token& stop_token) {
     const auto readable_endpoints =
         sockets_->WaitForEvents(is_behind ? Duration::zero() : WaitForNextRound(round_start_ns));
     round_start_ns = state_.GetNowNs();
+    for (const EndpointSocket* socket : readable_endpoints) socket->endpoint->PrefetchPoll();
+    for (EndpointSocket* socket : readable_endpoints) ServeEndpoint(*socket);
+    // Also the acknowledgements of writes, which the last round's completions have queued.
+    sockets_->FlushAnswers();
+    // UpdateRate releases peers to other threads, so `readable_endpoints` is invalid from here on.
     if (is_warming_up_ && round_start_ns >= 0) {
       is_warming_up_ = false;
       requests_.ResetStatistics();
       busy_ns_ = schedule_ns_ = 0;
       UpdateRate(true);
     }
-    for (const EndpointSocket* socket : readable_endpoints) socket->endpoint->PrefetchPoll();
-    for (EndpointSocket* socket : readable_endpoints) ServeEndpoint(*socket);
-    // Also the acknowledgements of writes, which the last round's completions have queued.
-    sockets_->FlushAnswers();
     const size_t phase_index = phase_index_;
     is_behind = SendDueCapsules(state_.GetNowNs());
     // Poll also sends. Flush may wait for a switch, which would delay the other tenants.
