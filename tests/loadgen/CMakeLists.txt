@@ -10,3 +10,6 @@ capsule_add_test(bench_command_test
 add_dependencies(bench_command_test capsule)
 
 capsule_add_test(biased_lock_test SOURCES biased_lock_test.cc LABEL threads)
+capsule_add_test(loadgen_test SOURCES final_checks_test.cc worker_test.cc DEPENDS capsule_loadgen
+  LABEL cluster)
+target_link_options(loadgen_test PRIVATE LINKER:--wrap=recvmmsg)

@@ -8,6 +8,10 @@ namespace {
 
 // P4's limit.
 constexpr double kMaxBystanderIncreaseUs = 1000;
+// One pair of windows for each block of the comparison.
+constexpr double kMinComparisonDurationS = 2 * kBlockCount * kWindowNs / 1e9;
+// Without faults, an origin declines only the few requests that meet a stall or a dropped datagram.
+constexpr double kMaxDeclinedRatio = 0.001;
 
 bool CheckStatus(RunState& state, const absl::Status& status, const char* description) {
   if (!status.ok()) state.violations.Add(fmt::format("{}: {}", description, GetMessage(status)));
@@ -25,6 +29,19 @@ void CheckBystanders(RunState& state, const BystanderVerdict& bystanders,
         fmt::format("P4: churn raised a bystander's loss ratio by at least {:.2g} {}",
                     bystanders.proven_loss_increase, period));
   }
+}
+
+void CheckComparisonCoverage(RunState& state, const BystanderVerdict& bystanders) {
+  double duration_s = 0;
+  for (const Phase& phase : state.workload.phases) {
+    if (phase.ComparesBystanders()) duration_s += phase.end_s - phase.start_s;
+  }
+  if (duration_s == 0 || bystanders.compared_count > 0) return;
+  const bool is_required = duration_s >= kMinComparisonDurationS && state.workload.faults.empty();
+  (is_required ? state.violations : state.warnings)
+      .Add(
+          "P4 was not checked, because too few capsules were answered outside faults: raise "
+          "rate_per_switch or duration_s, or set churn.interleave = false");
 }
 
 }  // namespace
@@ -70,6 +87,12 @@ void CheckMeasurements(RunState& state, const Measurements& measurements,
     state.violations.Add(fmt::format("{} capsules of live allocations were rejected",
                                      total[CapsuleResult::kRejected]));
   }
+  if (total[CapsuleResult::kDeclined] > kMaxDeclinedRatio * total.GetOfferedCount() &&
+      state.workload.faults.empty()) {
+    state.violations.Add(fmt::format("the services declined {} of {} capsules without a fault",
+                                     total[CapsuleResult::kDeclined], total.GetOfferedCount()));
+  }
+  CheckComparisonCoverage(state, measurements.bystanders.back());
   CheckBystanders(state, measurements.bystanders.back(), "over the whole run");
   const std::vector<Phase>& phases = state.workload.phases;
   for (size_t index = 0; index < phases.size() && phases.size() > 1; ++index) {
