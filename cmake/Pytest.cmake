@@ -15,6 +15,7 @@ function(capsule_add_pytest label)
              COMMAND ${Python_EXECUTABLE} -m pytest -q -p no:cacheprovider
                      ${CMAKE_CURRENT_SOURCE_DIR}/${file})
     set_tests_properties(${directory_name}/${file} PROPERTIES LABELS ${label} TIMEOUT 1200
-                         PROCESSORS 2 ENVIRONMENT "${environment}")
+                         PROCESSORS 2 ENVIRONMENT "${environment}"
+                         SKIP_REGULAR_EXPRESSION "\n([0-9]+ passed, )?[0-9]+ skipped")
   endforeach()
 endfunction()

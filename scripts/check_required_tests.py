@@ -1,14 +1,18 @@
 #!/usr/bin/python3
-"""Fails unless ctest ran every test with one of the given name prefixes.
+"""Fails if ctest skipped a test, or ran none with one of the given name prefixes.
 
 Some tests skip themselves where the kernel refuses ptrace or a network namespace. That suits a
-developer's machine, but in CI it would leave the promises unchecked. A history scenario that ran
-and was inconclusive is only listed.
+developer's machine, but in CI it would leave the promises unchecked. A few history scenarios may
+be inconclusive, and are only listed.
 """
 
 import argparse
 import sys
 from xml.etree import ElementTree
+
+# Each tests an interpreter that only processors with its vector extension can run.
+OPTIONAL_PREFIX = "ModelTest.GroupsEqualSerialExecutionWithAvx"
+MAX_INCONCLUSIVE_COUNT = 8
 
 
 def main() -> None:
@@ -17,18 +21,24 @@ def main() -> None:
     parser.add_argument("prefixes", nargs="+")
     arguments = parser.parse_args()
     cases = list(ElementTree.parse(arguments.results).iter("testcase"))
-    errors = []
-    for prefix in arguments.prefixes:
-        required = [case for case in cases if case.attrib["name"].startswith(prefix)]
-        if not required:
-            errors.append(f"no test name starts with {prefix}")
-        for case in required:
-            name = case.attrib["name"]
-            skip_by_output = case.find("skipped[@message='SKIP_REGULAR_EXPRESSION_MATCHED']")
-            if name.startswith("History.") and skip_by_output is not None:
-                print(f"{name} was inconclusive: repeat it on an idle machine")
-            elif case.attrib["status"] != "run":
-                errors.append(f"{name} did not run")
+    errors = [
+        f"no test name starts with {prefix}"
+        for prefix in arguments.prefixes
+        if not any(case.attrib["name"].startswith(prefix) for case in cases)
+    ]
+    inconclusive_count = 0
+    for case in cases:
+        name = case.attrib["name"]
+        skip_by_output = case.find("skipped[@message='SKIP_REGULAR_EXPRESSION_MATCHED']")
+        if name.startswith("History.") and skip_by_output is not None:
+            inconclusive_count += 1
+            print(f"{name} was inconclusive: repeat it on an idle machine")
+        elif name.startswith(OPTIONAL_PREFIX) and skip_by_output is not None:
+            print(f"{name} needs another processor")
+        elif case.attrib["status"] != "run":
+            errors.append(f"{name} did not run")
+    if inconclusive_count > MAX_INCONCLUSIVE_COUNT:
+        errors.append(f"{inconclusive_count} history scenarios were inconclusive")
     if errors:
         sys.exit("\n".join(errors))
 

@@ -6,31 +6,34 @@ from pathlib import Path
 import pytest
 
 SCRIPT = Path(__file__).resolve().parents[2] / "scripts/check_required_tests.py"
-CTEST_FILE = """
-add_test(Passed.a true)
-add_test(ByCode.a true)
-add_test(ByCode.b sh -c "exit 77")
-add_test(ByOutput.a echo SKIPPED)
-add_test(History.inconclusive sh -c "echo SKIPPED && exit 75")
-add_test(History.unsupported sh -c "exit 77")
-set_tests_properties(ByCode.b History.unsupported PROPERTIES SKIP_RETURN_CODE 77)
-set_tests_properties(ByOutput.a History.inconclusive PROPERTIES SKIP_REGULAR_EXPRESSION SKIPPED)
+TEST_TEMPLATE = """
+add_test({name} sh -c "{command}")
+set_tests_properties({name} PROPERTIES SKIP_RETURN_CODE 77 SKIP_REGULAR_EXPRESSION SKIPPED)
 """
+INCONCLUSIVE = "echo SKIPPED && exit 75"
 
 
 @pytest.mark.parametrize(
-    ("prefix", "expected_error"),
+    ("commands", "prefix", "expected_error"),
     [
-        ("Passed.", ""),
-        ("ByCode.", "ByCode.b did not run"),
-        ("ByOutput.", "ByOutput.a did not run"),
-        ("History.inconclusive", ""),
-        ("History.unsupported", "History.unsupported did not run"),
-        ("Renamed.", "no test name starts with Renamed."),
+        ({}, "Passed.", ""),
+        ({}, "Renamed.", "no test name starts with Renamed."),
+        ({"ByCode.a": "exit 77"}, "Passed.", "ByCode.a did not run"),
+        ({"ByOutput.a": "echo SKIPPED"}, "Passed.", "ByOutput.a did not run"),
+        ({"ModelTest.GroupsEqualSerialExecutionWithAvx2": "echo SKIPPED"}, "Passed.", ""),
+        ({"History.unsupported": "exit 77"}, "History.", "History.unsupported did not run"),
+        ({f"History.{index}": INCONCLUSIVE for index in range(8)}, "History.", ""),
+        (
+            {f"History.{index}": INCONCLUSIVE for index in range(9)},
+            "History.",
+            "9 history scenarios were inconclusive",
+        ),
     ],
 )
-def test_fails_for_a_skipped_or_missing_test(tmp_path, prefix, expected_error):
-    (tmp_path / "CTestTestfile.cmake").write_text(CTEST_FILE)
+def test_fails_for_a_skipped_or_missing_test(tmp_path, commands, prefix, expected_error):
+    tests = ({"Passed.a": "true"} | commands).items()
+    text = "".join(TEST_TEMPLATE.format(name=name, command=command) for name, command in tests)
+    (tmp_path / "CTestTestfile.cmake").write_text(text)
     subprocess.run(["ctest", "--test-dir", tmp_path, "--output-junit", "results.xml"], check=True)
     command = [SCRIPT, tmp_path / "results.xml", prefix]
     result = subprocess.run(command, capture_output=True, text=True)
