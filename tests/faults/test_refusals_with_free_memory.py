@@ -1,6 +1,6 @@
 """A request is refused, and a drain stalls, only when memory is short."""
 
-from harness import check_promise, poll_until, start_fleet
+from harness import check_promise, known_bug, make_spec, poll_until, start_fleet
 
 
 def list_switch_ids(fleet, cell):
@@ -77,3 +77,18 @@ def test_drain_moves_an_affinity_group_to_another_rack():
 
     check_promise(poll_until(is_drained, 10), "the drain stalled beside three empty switches")
     assert len({allocation.rack for allocation in api.list_allocations()}) == 1
+
+
+@known_bug("K23")
+def test_free_words_in_too_few_stages_cause_no_refusal():
+    api = start_fleet().connect_api()
+    # 70% of every stage.
+    for switch_id in [1, 2, 3, 4] * 10:
+        allocation = api.create_allocation(4608, 20)
+        api.call("MoveAllocation", allocation_id=allocation.id, switch_id=switch_id)
+
+    # 25% of a switch, but each array needs the free words of two stages.
+    result = api.try_call("CreateAllocation", spec=make_spec(30000, 11))
+
+    check_promise(result.code != "RESOURCE_EXHAUSTED", f"30% of the fleet is free: {result}")
+    assert result.ok

@@ -1,30 +1,16 @@
 """The dashboard in Chromium."""
 
-import os
-import shutil
-
 import pytest
+from browser import open_browser, wait_for_text
 from cli_runner import wait_until
 from monitor_client import MARKUP_NAME, get_http_address
-from selenium import webdriver
-from selenium.webdriver.chrome.service import Service
 from selenium.webdriver.common.action_chains import ActionChains
 
 
 @pytest.fixture
 def browser():
-    options = webdriver.ChromeOptions()
-    for flag in ["headless", "disable-gpu", "disable-quic", "disable-component-update"]:
-        options.add_argument(f"--{flag}")
-    if os.geteuid() == 0:
-        options.add_argument("--no-sandbox")
-    with webdriver.Chrome(service=Service(shutil.which("chromedriver")), options=options) as driver:
+    with open_browser() as driver:
         yield driver
-
-
-def wait_for_text(browser, selector, expected):
-    script = "return document.querySelector(arguments[0])?.innerText ?? ''"
-    wait_until(lambda: expected in browser.execute_script(script, selector))
 
 
 def test_page_follows_moves_and_failures(own_cluster, browser):

@@ -1,0 +1,100 @@
+"""During allocator faults the dashboard shows no unknown figure as zero, and no false alarm."""
+
+import json
+
+from browser import get_text, open_browser, wait_for_text
+from harness import (
+    check_promise,
+    known_bug,
+    make_spec,
+    poll_until,
+    start_fleet,
+    start_python,
+    wait_until,
+)
+from harness.fleet import HTTP_PORT
+
+TRAFFIC_SOURCE = """
+import sys, time, capsule
+client, channel = capsule.Client(sys.argv[1]), capsule.Channel(timeout=30)
+allocation = client.create_allocation([capsule.Table(1)])
+while True:
+    channel.call(allocation, capsule.Program("reply"))
+    time.sleep(0.001)
+"""
+DELAY_POLL_SCRIPT = """
+const originalFetch = fetch, resumed = new Promise((resolve) => window.resumePoll = resolve);
+window.fetch = async (path, options) => {
+  if (path === "api/fleet") {
+    window.isPollDelayed = true;
+    await resumed;
+  }
+  return originalFetch(path, options);
+};
+"""
+
+
+def list_followers(fleet, leader):
+    return [node for node in fleet.allocators if node != leader]
+
+
+@known_bug("B116", is_deterministic=False)
+def test_failover_shows_no_zero_rate_as_fresh():
+    fleet = start_fleet()
+    traffic, leader = start_python(TRAFFIC_SOURCE, fleet.profile), fleet.wait_for_leader()
+
+    def get_fresh_rate():
+        body = fleet.fetch_http(list_followers(fleet, leader)[0], "/api/fleet")[1]
+        health = json.loads(body)["health"]
+        return None if health["is_stale"] else health["switches"].get("packets_per_s")
+
+    wait_until(get_fresh_rate)
+    fleet.kill(leader)
+
+    shows_zero = poll_until(lambda: get_fresh_rate() == 0, 5)
+    assert traffic.poll() is None
+    check_promise(not shows_zero, "the fresh rate is 0 capsules/s under traffic")
+
+
+@known_bug("B117", is_deterministic=False)
+def test_quorum_loss_is_not_shown_as_silence_of_the_own_allocator():
+    fleet = start_fleet()
+    fleet.connect_api().create_allocation(rack=0)
+    leader = fleet.wait_for_leader()
+    with open_browser() as browser:
+        browser.get(f"http://{fleet.get_ip(leader)}:{HTTP_PORT}/")
+        wait_for_text(browser, "#summary", "3 / 3")
+        browser.execute_script(DELAY_POLL_SCRIPT)
+        wait_until(lambda: browser.execute_script("return window.isPollDelayed"))
+        # The allocator serves this view for 500 ms, so the poll gets it too.
+        fleet.fetch_http(leader, "/api/fleet")
+        fleet.kill(*list_followers(fleet, leader))
+        browser.execute_script("resumePoll()")
+
+        alarm = "This allocator does not answer"
+        has_alarm = poll_until(lambda: alarm in get_text(browser, "#alarms"), 8)
+
+    assert fleet.fetch_http(leader, "/api/fleet")[0] == 200
+    check_promise(not has_alarm, f"the page of an allocator that answers says: {alarm}")
+
+
+@known_bug("B118")
+def test_quorum_loss_shows_no_empty_queue():
+    fleet = start_fleet(1)
+    leader = fleet.wait_for_leader()
+    api = fleet.connect_api(leader)
+    api.create_allocation(60000, 20)
+    tenant = fleet.connect_api(leader, fleet.create_tenant("acme"))
+    create = tenant.start_call(
+        "CreateAllocation", timeout_s=120, spec=make_spec(60000, 20), queue_timeout_ms=120000
+    )
+    with open_browser() as browser:
+        browser.get(f"http://{fleet.get_ip(leader)}:{HTTP_PORT}/")
+        wait_for_text(browser, "#summary", "Queued\n1")
+        assert not create.is_done()
+
+        fleet.kill(*list_followers(fleet, leader))
+
+        wait_for_text(browser, "#summary", "1 / 3")
+        shows_zero = poll_until(lambda: "Queued\n0" in get_text(browser, "#summary"), 5)
+        check_promise(not shows_zero, "the page shows 0 queued requests without a quorum")

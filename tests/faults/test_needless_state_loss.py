@@ -1,0 +1,76 @@
+"""A switch that keeps running keeps its contents."""
+
+import ctypes
+import os
+import time
+from pathlib import Path
+
+from harness import INCREMENT, check_promise, known_bug, poll_until, start_fleet, start_process
+
+import capsule
+
+PTRACE_DETACH = 17
+PTRACE_SEIZE = 0x4206
+PTRACE_INTERRUPT = 0x4207
+LOWEST_PRIORITY = 19
+
+
+def create_counter(fleet):
+    """Returns the ID of an allocation on switch 1 that has acknowledged a write."""
+    client = fleet.connect_client()
+    allocation = client.create_allocation([capsule.Table(128)])
+    client.move_allocation(allocation, 1)
+    capsule.Channel(timeout=10).call(allocation, INCREMENT)
+    return allocation.id
+
+
+def check_epoch_is_kept(api, allocation_id, duration_s):
+    is_lost = poll_until(lambda: api.get_allocation(allocation_id).epoch > 1, duration_s)
+    check_promise(not is_lost, f"lost: {api.get_allocation(allocation_id).loss_reason}")
+
+
+@known_bug("K24", is_deterministic=False)
+def test_switch_that_only_the_leader_cannot_reach():
+    fleet = start_fleet()
+    allocation_id = create_counter(fleet)
+
+    fleet.partition([fleet.wait_for_leader()], ["s1"])
+
+    check_epoch_is_kept(fleet.connect_api(), allocation_id, 10)
+
+
+@known_bug("K3", is_deterministic=False)
+def test_unprivileged_switch_on_an_overloaded_core():
+    fleet = start_fleet()
+    allocation_id = create_counter(fleet)
+    process_directory = Path(f"/proc/{fleet.processes['s1'].pid}")
+    core = max(os.sched_getaffinity(0))
+
+    # The switch gets the share that the default priority has beside 800 busy processes. That many
+    # would also starve the kernel's threads on the core.
+    for thread_id in map(int, os.listdir(process_directory / "task")):
+        os.sched_setaffinity(thread_id, {core})
+        os.setpriority(os.PRIO_PROCESS, thread_id, LOWEST_PRIORITY)
+    for autogroup in process_directory.glob("autogroup"):
+        autogroup.write_text(str(LOWEST_PRIORITY))
+    for _ in range(12):
+        start_process("taskset", "-c", core, "sh", "-c", "while :; do :; done")
+
+    check_epoch_is_kept(fleet.connect_api(), allocation_id, 15)
+
+
+@known_bug("K4", is_deterministic=False)
+def test_move_from_a_switch_whose_control_thread_stalls():
+    fleet = start_fleet()
+    allocation_id, api = create_counter(fleet), fleet.connect_api()
+    # The main thread is the control thread. The others keep serving and answering probes.
+    ptrace, thread_id = ctypes.CDLL(None).ptrace, fleet.processes["s1"].pid
+    for request in (PTRACE_SEIZE, PTRACE_INTERRUPT):
+        assert ptrace(request, thread_id, None, None) == 0
+
+    move = api.start_call("MoveAllocation", allocation_id=allocation_id, switch_id=2)
+    time.sleep(3)
+    assert ptrace(PTRACE_DETACH, thread_id, None, None) == 0
+
+    move.wait_for_result()
+    check_epoch_is_kept(api, allocation_id, 2)
