@@ -43,9 +43,13 @@ class StoreFixture : public testing::Test {
     options.allocators = fleet_.allocators;
     options.etcd.tls = secrets_.etcd;
     options.etcd.data_directory = GetDataDirectory(id);
-    // Every member reports an empty directory, and the first that it runs.
-    options.collect_reports = [](Duration) {
-      return MemberReports{{1, {true, false, {}}}, {2, {}}, {3, {}}};
+    // Every member reports an empty directory, and the first that it runs once it has a token.
+    options.collect_reports = [token_path = GetDataDirectory(1) / "etcd/cluster-token"](Duration) {
+      const std::string token = ReadFile(token_path).value_or("");
+      return MemberReports{
+          {1, {.is_running = !token.empty(), .position = {}, .cluster_token = token}},
+          {2, {}},
+          {3, {}}};
     };
     ASSERT_OK(CreatePrivateDirectory(GetDataDirectory(id)));
     ASSERT_OK_AND_ASSIGN(supervisors_[id - 1], Supervisor::Start(options));

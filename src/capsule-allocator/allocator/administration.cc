@@ -1,8 +1,11 @@
 #include "allocator/administration.h"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 #include <utility>
 
+#include "allocator/move_protocol.h"
 #include "allocator/queries.h"
 #include "allocator/validation.h"
 #include "base/status.h"
@@ -16,6 +19,7 @@ using Request = proto::ChangeSwitchRequest;
 constexpr int kAllocationsPerSecondBits = 16;
 // Versions matter only within an epoch. The jump keeps them rising in all but extreme cases.
 constexpr uint32_t kRecoveryVersionJump = 1 << 20;
+constexpr char kRecoveryLossReason[] = "the store was restored from a backup";
 
 bool SharesAddress(const proto::SwitchSpec& left, const proto::SwitchSpec& right) {
   return left.node_address() == right.node_address() || left.data_address() == right.data_address();
@@ -109,59 +113,149 @@ void Administration::ApplySwitchChange(const std::string& key, const Request& re
   }
 }
 
-void Administration::Recover(const std::string& key) {
+void Administration::Recover(const std::string& key, const proto::CellRecovery& request) {
+  // The steps take several transactions. A leader that finds only some of them stays halted.
+  proto::CellRecord cell = state_.cell();
+  if (!state_.IsHalted()) cell.set_halt_reason("a recovery was interrupted; run it again");
+  const auto finish_request = [&](proto::CellRecord record) {
+    Mutation mutation;
+    requests_.Finish(key, {}, mutation);
+    state_.StoreCell(std::move(record), std::move(mutation));
+  };
+  if (request.halt_only()) return finish_request(std::move(cell));
+
   const uint64_t unix_us = context_.options.get_unix_time_ms() * 1000;
   const uint64_t unix_s = unix_us / 1'000'000;
   detector_.Recover({.term = unix_s, .sequence = unix_us, .renewal = unix_us});
-  // The steps take several transactions. A leader that finds only some of them stays halted.
-  proto::CellRecord cell = state_.cell();
-  cell.set_halt_reason("a recovery was interrupted; run it again");
   cell.set_last_allocation_number(
       std::max(cell.last_allocation_number(), unix_s << kAllocationsPerSecondBits));
   state_.StoreCell(std::move(cell));
-
-  for (const auto& [switch_id, record] : state_.switches()) {
-    if (record.state() == proto::SWITCH_STATE_JOINING) continue;
-    // Its witnesses may have changed since the backup, so only its own confirmation fences it.
-    proto::SwitchRecord next = record;
-    next.clear_witness_sets();
-    monitor_.DeclareDown(std::move(next));
-  }
-  for (const RecordPointer& current : state_.allocations().ListRecords()) {
-    if (!IsVisible(*current)) continue;
-    Record record = *current;
-    record.set_last_version(record.last_version() + kRecoveryVersionJump);
-    record.set_revision(std::max(record.revision(), unix_us));
-    // The store may have lost the revocation of these tokens.
-    record.set_token(context_.GenerateToken());
-    record.clear_previous_token();
-    lifecycle_.DeclareLost(std::move(record), "the store was restored from a backup",
-                           static_cast<uint32_t>(unix_s));
+  RecoverSwitches(request);
+  for (const RecordPointer& record : state_.allocations().ListRecords()) {
+    RecoverAllocation(*record, unix_us);
   }
 
   context_.RecordEvent("recovery_started", "every allocation has a new epoch");
+  recovery_ = {context_.now};
   cell = state_.cell();
   cell.clear_halt_reason();
   cell.clear_min_offer_sequences();
   cell.set_recovering(true);
-  Mutation mutation;
-  requests_.Finish(key, {}, mutation);
-  state_.StoreCell(std::move(cell), std::move(mutation));
+  finish_request(std::move(cell));
+}
+
+void Administration::RecoverSwitches(const proto::CellRecovery& request) {
+  // The store may have lost the addition of these.
+  for (const proto::SwitchSpec& spec : context_.options.initial_switches) {
+    const bool is_registered =
+        state_.FindSwitch(spec.id()) != nullptr ||
+        std::ranges::any_of(request.registered_switches(), [&](const proto::SwitchSpec& other) {
+          return other.id() == spec.id() || SharesAddress(spec, other);
+        });
+    if (is_registered || !ValidateSwitchSpec(spec, context_.options.cell).ok()) continue;
+    context_.RecordEvent("switch_added", "switch {} of the fleet file was added", spec.id());
+    proto::SwitchRecord record;
+    *record.mutable_spec() = spec;
+    state_.StoreSwitch(std::move(record));
+  }
+  for (const auto& [switch_id, record] : state_.switches()) {
+    // Its witnesses may have changed since the backup, so only its own confirmation fences it.
+    proto::SwitchRecord next = record;
+    next.clear_witness_sets();
+    if (next.generation() == 0) next.set_generation(state_.IssueGeneration());
+    monitor_.DeclareDown(std::move(next));
+  }
+}
+
+void Administration::RecoverAllocation(Record record, uint64_t unix_us) {
+  // The other cell may not own it yet, and then takes this record.
+  const bool is_in_transit = record.ownership() == Record::OWNERSHIP_EXPORTED && record.has_move();
+  if (!IsVisible(record) && !is_in_transit) return;
+  record.set_last_version(record.last_version() + kRecoveryVersionJump);
+  record.set_revision(std::max(record.revision(), unix_us));
+  // The store may have lost the revocation of these tokens.
+  record.set_token(context_.GenerateToken());
+  record.clear_previous_token();
+  const uint32_t epoch = std::max(record.epoch(), static_cast<uint32_t>(unix_us / 1'000'000));
+  record.set_skipped_epoch_count(record.skipped_epoch_count() + epoch - record.epoch());
+  record.set_epoch(epoch);
+  if (!is_in_transit) return lifecycle_.DeclareLost(std::move(record), kRecoveryLossReason);
+  // That cell declares the loss, because its own recovery has discarded the destination.
+  record.set_state(proto::ALLOCATION_STATE_LOST);
+  record.set_loss_reason(kRecoveryLossReason);
+  record.mutable_move()->set_has_no_contents(true);
+  state_.StoreAllocation(std::move(record));
 }
 
 void Administration::Tick() {
   ApplyPendingAdditions();
   // Until the raised head is committed, the switches are ahead of it.
-  if (!state_.cell().recovering() || !ledger_.is_confirmed() ||
-      std::ranges::any_of(state_.switches(), [](const auto& entry) {
-        return entry.second.unfenced_generation() != 0;
-      })) {
-    return;
+  if (state_.cell().recovering() && ledger_.is_confirmed()) AdvanceRecovery();
+}
+
+void Administration::AdvanceRecovery() {
+  if (!ListUnclearedSwitches().empty()) {
+    recovery_.cleared_time.reset();
+  } else if (!recovery_.cleared_time) {
+    recovery_.cleared_time = context_.now;
   }
-  context_.RecordEvent("recovery_finished", "every switch has removed its earlier allocations");
-  proto::CellRecord cell = state_.cell();
-  cell.clear_recovering();
-  state_.StoreCell(std::move(cell));
+  if (!IsFenced()) return;
+  if (recovery_.fenced_cells.size() + 1 >= context_.options.cell_count) {
+    context_.RecordEvent("recovery_finished", "every switch has removed its earlier allocations");
+    proto::CellRecord cell = state_.cell();
+    cell.clear_recovering();
+    return state_.StoreCell(std::move(cell));
+  }
+  if (context_.now < recovery_.query_time) return;
+  recovery_.query_time = context_.now + kCellResendInterval;
+  for (uint32_t cell = 0; cell < context_.options.cell_count; ++cell) {
+    if (cell == context_.options.cell || recovery_.fenced_cells.contains(cell)) continue;
+    proto::CellMessage query = MakeCellMessage(proto::CellMessage::KIND_RECOVERY_QUERY, cell, 0, 0);
+    query.set_recovery_term(ledger_.head().term());
+    SendAfterCommit(context_, ledger_, std::move(query));
+  }
+}
+
+void Administration::HandleMessage(const proto::CellMessage& message) {
+  if (message.kind() == proto::CellMessage::KIND_RECOVERY_FENCED) {
+    if (message.recovery_term() == ledger_.head().term()) {
+      recovery_.fenced_cells.insert(message.from_cell());
+    }
+  } else if (!state_.cell().recovering() || IsFenced()) {
+    proto::CellMessage reply = MakeReply(proto::CellMessage::KIND_RECOVERY_FENCED, message);
+    reply.set_recovery_term(message.recovery_term());
+    SendAfterCommit(context_, ledger_, std::move(reply));
+  }
+}
+
+std::vector<SwitchId> Administration::ListUnclearedSwitches() const {
+  std::vector<SwitchId> ids;
+  for (const auto& [switch_id, record] : state_.switches()) {
+    // An incarnation that the store does not know is admitted at once, but need not be empty.
+    const SwitchSession* session = state_.FindCommittedSession(switch_id);
+    if (record.unfenced_generation() != 0 || session == nullptr ||
+        (record.state() == proto::SWITCH_STATE_UP && !session->IsQuiescent())) {
+      ids.push_back(switch_id);
+    }
+  }
+  return ids;
+}
+
+// A switch that neither the store nor the fleet file knows serves until its witnesses' grants end.
+bool Administration::IsFenced() const {
+  return recovery_.cleared_time && context_.now >= *recovery_.cleared_time + kFenceDelay;
+}
+
+std::string Administration::DescribeRecoveryWait() const {
+  if (!state_.cell().recovering() || context_.now < recovery_.start_time + 2 * kFenceDelay)
+    return "";
+  if (const std::vector<SwitchId> ids = ListUnclearedSwitches(); !ids.empty()) {
+    return fmt::format(
+        "the recovery needs these switches to confirm that they are empty: {}. Start or restart "
+        "them. If one is powered off for good, run `capsule switch remove ID --force`",
+        fmt::join(ids, ", "));
+  }
+  return IsFenced() ? "the recovery needs the switches of every other cell to be empty" : "";
 }
 
 absl::StatusOr<proto::SwitchRecord> Administration::PrepareAddition(

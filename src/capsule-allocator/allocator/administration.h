@@ -2,6 +2,8 @@
 // store was restored from a backup.
 #pragma once
 
+#include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -27,11 +29,15 @@ class Administration {
   // trusted. Every allocation gets a new epoch, and terms, sequences, IDs, epochs and revisions
   // jump to values derived from the wall clock, which no earlier leader can have reached by
   // counting.
-  void Recover(const std::string& key);
+  void Recover(const std::string& key, const proto::CellRecovery& request);
 
-  // Applies the additions that waited, and ends a recovery once every switch has removed what it
-  // held.
+  // Applies the additions that waited, and ends a recovery once every switch of the fleet has
+  // removed what it held: an allocation may have moved to any of them since the backup.
   void Tick();
+  // Takes a message that has a recovery_term.
+  void HandleMessage(const proto::CellMessage& message);
+  // For the operator. Empty unless a recovery is overdue.
+  std::string DescribeRecoveryWait() const;
 
  private:
   struct PendingAddition {
@@ -41,8 +47,24 @@ class Administration {
     uint64_t probe_counter = 0;
   };
 
+  // In memory only. A new leader starts again.
+  struct RecoveryProgress {
+    TimePoint start_time;
+    TimePoint query_time{};
+    // Since when no switch of this cell has been uncleared.
+    std::optional<TimePoint> cleared_time{};
+    // The other cells that have answered.
+    std::set<uint32_t> fenced_cells{};
+  };
+
   void ApplySwitchChange(const std::string& key, const proto::ChangeSwitchRequest& request);
   void ApplyPendingAdditions();
+  void RecoverSwitches(const proto::CellRecovery& request);
+  void RecoverAllocation(Record record, uint64_t unix_us);
+  void AdvanceRecovery();
+  // Those that may still hold something from before the recovery.
+  std::vector<SwitchId> ListUnclearedSwitches() const;
+  bool IsFenced() const;
   absl::StatusOr<proto::SwitchRecord> PrepareAddition(const proto::SwitchSpec& spec) const;
   absl::Status CheckRemoval(const proto::SwitchRecord& record, bool force) const;
 
@@ -54,6 +76,7 @@ class Administration {
   RollbackDetector& detector_;
   Lifecycle& lifecycle_;
   std::vector<PendingAddition> pending_additions_;
+  RecoveryProgress recovery_{context_.now};
 };
 
 }  // namespace capsule::allocator

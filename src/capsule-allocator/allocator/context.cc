@@ -19,6 +19,8 @@ uint64_t Context::StartWrite(StoreWrite write) {
 void Context::Send(std::string_view node_address, proto::NodeMessage message) {
   const absl::StatusOr<Address> address = Address::Parse(node_address);
   CAPSULE_CHECK(address.ok(), "a registered switch has the invalid address '{}'", node_address);
+  if (message.has_probe()) message.mutable_probe()->set_cell(options.cell);
+  if (message.has_configure()) message.mutable_configure()->set_cell(options.cell);
   effects.node_messages.push_back({*address, std::move(message)});
 }
 

@@ -20,7 +20,7 @@ bool RequiresOperator(const Request& request) {
 
 bool IsAllowedBeforeConfirmation(const Request& request) {
   const proto::ChangeSwitchRequest& change = request.change_switch();
-  return request.has_status() ||
+  return request.has_status() || request.has_recover() ||
          (change.action() == proto::ChangeSwitchRequest::ACTION_REMOVE && change.force());
 }
 
@@ -86,6 +86,8 @@ void Leader::HandleRequest(RequestHandle handle, Request request) {
 void Leader::HandleNodeMessage(const proto::NodeMessage& message) {
   if (!ledger_.is_loaded()) return;
   if (message.has_report()) {
+    // From a switch that has changed cells, until its first Configure.
+    if (message.report().has_cell() && message.report().cell() != context_.options.cell) return;
     detector_.HandleReport(message.report());
     barrier_.HandleReport(message.report());
   }
@@ -125,7 +127,9 @@ void Leader::ProbeSwitches() {
 
 void Leader::HandleCellMessage(const proto::CellMessage& message) {
   if (!IsActive() || message.to_cell() != context_.options.cell) return;
-  if (message.kind() <= proto::CellMessage::KIND_ABORT) {
+  if (message.recovery_term() != 0) {
+    administration_.HandleMessage(message);
+  } else if (message.kind() <= proto::CellMessage::KIND_ABORT) {
     importer_.HandleMessage(message);
   } else {
     moves_.HandleMessage(message);
@@ -293,7 +297,7 @@ void Leader::ApplyTenantPolicy(RequestHandle handle, const Request& request) {
 
 void Leader::StartChange(RequestIdentity identity, Request request) {
   if (request.has_recover()) {
-    administration_.Recover(identity.key);
+    administration_.Recover(identity.key, request.recover());
   } else if (request.has_create() && !request.has_tenant()) {
     requests_.Abandon(identity.key, MakeResponse(absl::NotFoundError("the request has no tenant")));
   } else if (state_.IsHalted()) {
@@ -319,7 +323,8 @@ proto::CellResponse Leader::DescribeCell() {
   status.set_sequence(ledger_.head().sequence());
   status.set_queued_request_count(scheduler_.queued_count());
   status.set_halt_reason(state_.cell().halt_reason());
-  status.set_wait_reason(detector_.DescribeWait());
+  status.set_wait_reason(IsActive() ? administration_.DescribeRecoveryWait()
+                                    : detector_.DescribeWait());
   for (const auto& [switch_id, record] : state_.switches()) {
     const bool is_silent = !monitor_.IsResponsive(switch_id) && !detector_.HasAnswered(switch_id);
     *status.add_switches() =

@@ -257,6 +257,7 @@ void SwitchMonitor::SendProbe(SwitchId switch_id) {
   probe.set_term(ledger_.head().term());
   probe.set_counter(probe_counter_);
   if (ledger_.is_confirmed()) probe.set_renewal(ledger_.head().renewal());
+  probe.set_is_recovering(state_.cell().recovering() && ledger_.is_confirmed());
   probe.set_is_fenced(IsFenced(*record) && state_.FindCommittedSession(switch_id) != nullptr);
   context_.Send(record->spec().node_address(), std::move(message));
 }

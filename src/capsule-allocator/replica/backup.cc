@@ -3,7 +3,7 @@
 #include <absl/time/clock.h>
 #include <spdlog/spdlog.h>
 
-#include <set>
+#include <algorithm>
 
 #include "allocator/ledger_format.h"
 #include "allocator_limits/limits.h"
@@ -15,6 +15,7 @@ namespace {
 
 constexpr uint32_t kFormatVersion = 1;
 constexpr char kKeyPrefix[] = "capsule/";
+constexpr char kRestoreHaltReason[] = "the store was restored from a backup; run `capsule recover`";
 constexpr std::string_view kFileHeader = "capsule-backup\n";
 
 std::string ComputeChecksum(std::string_view contents) {
@@ -28,28 +29,117 @@ absl::Status CheckVersion(std::string_view subject, uint32_t version) {
                    subject, version, kFormatVersion);
 }
 
+std::string& FindOrAddValue(proto::StoreBackup& backup, const std::string& key) {
+  auto& entries = *backup.mutable_entries();
+  const auto found = std::ranges::find(entries, key, &proto::StoreBackup::Entry::key);
+  proto::StoreBackup::Entry& entry = found == entries.end() ? *entries.Add() : *found;
+  entry.set_key(key);
+  return *entry.mutable_value();
+}
+
 // The ledger is older than what clients and switches have seen, so no cell may act on it until a
-// recovery has moved its IDs and epochs past those.
-void HaltCells(proto::StoreBackup& backup) {
-  std::set<std::string> cell_keys;
-  std::set<std::string> head_keys;
+// recovery has moved its IDs and epochs past those. That includes a cell that the backup lacks.
+absl::Status HaltCell(proto::StoreBackup& backup, uint32_t cell) {
+  const std::string record_key = allocator::GetCellRecordKey(cell);
+  std::string& record_value = FindOrAddValue(backup, record_key);
+  CAPSULE_ASSIGN_OR_RETURN(auto record, ParseRecord<proto::CellRecord>(record_key, record_value));
+  record.set_halt_reason(kRestoreHaltReason);
+  // The recovery registers the switches that no cell of the backup has.
+  record.set_bootstrapped(true);
+  record.SerializeToString(&record_value);
+
+  const std::string head_key = allocator::GetHeadKey(cell);
+  std::string& head_value = FindOrAddValue(backup, head_key);
+  CAPSULE_ASSIGN_OR_RETURN(auto head, ParseRecord<proto::LedgerHead>(head_key, head_value));
+  if (head_value.empty()) head.set_format_version(allocator::kLedgerFormatVersion);
+  // Otherwise a replica could accept credentials before a leader has loaded the cell.
+  head.set_confirmation(proto::LedgerHead::CONFIRMATION_DENIED);
+  head.clear_cold_start_renewal();
+  head.SerializeToString(&head_value);
+  return absl::OkStatus();
+}
+
+absl::Status MakeUnconfirmedError(uint32_t cell, std::string_view state) {
+  return MakeError(
+      absl::StatusCode::kFailedPrecondition,
+      "cell {} {}, so the store may lack acknowledged writes; see `capsule status`. No "
+      "file was written",
+      cell, state);
+}
+
+// After a cold start a head keeps its old confirmation until the next election, so only its renewal
+// shows that the switches have confirmed this store.
+Task<absl::Status> WaitForConfirmation(store::StoreClient& store, uint32_t cell,
+                                       std::string saved_value, TimePoint deadline) {
+  using Head = proto::LedgerHead;
+  const std::string key = allocator::GetHeadKey(cell);
+  while (Clock::now() < deadline) {
+    CAPSULE_CO_ASSIGN_OR_RETURN(const auto value, co_await ReadKeyUntil(store, key, deadline));
+    CAPSULE_CO_ASSIGN_OR_RETURN(const Head head, ParseRecord<Head>(key, value.value_or("")));
+    if (head.confirmation() == Head::CONFIRMATION_DENIED) {
+      co_return MakeUnconfirmedError(cell, "is halted");
+    }
+    if (value && *value != saved_value && head.confirmation() == Head::CONFIRMATION_GIVEN) {
+      co_return absl::OkStatus();
+    }
+    co_await SleepFor(allocator::kRenewalInterval);
+  }
+  co_return MakeUnconfirmedError(cell, "has no leader or is waiting for its switches");
+}
+
+ResultTask<proto::StoreBackup> ReadStore(store::StoreClient& store) {
+  absl::StatusOr<store::KeyRange> range = co_await ReadPrefixThroughLog(store, kKeyPrefix);
+  if (!range.ok()) co_return MakeStoreUnavailableError(range.status());
+  proto::StoreBackup backup;
+  backup.set_unix_time_ms(absl::ToUnixMillis(absl::Now()));
+  for (auto& [key, value] : range->entries) {
+    if (key == kFormatKey) {
+      CAPSULE_CO_ASSIGN_OR_RETURN(const auto format, ParseRecord<proto::StoreFormat>(key, value));
+      backup.set_cell_count(format.cell_count());
+      if (!format.restoring()) backup.set_version(format.version());
+      continue;
+    }
+    proto::StoreBackup::Entry& entry = *backup.add_entries();
+    entry.set_key(std::move(key));
+    entry.set_value(std::move(value));
+  }
+  if (backup.version() == 0) {
+    co_return absl::FailedPreconditionError("the store is empty or is being restored");
+  }
+  co_return backup;
+}
+
+// Returns whether every cell was confirmed in `backup` already.
+ResultTask<bool> ConfirmCells(store::StoreClient& store, const proto::StoreBackup& backup,
+                              TimePoint deadline) {
+  bool was_confirmed = true;
   for (uint32_t cell = 0; cell < backup.cell_count(); ++cell) {
-    cell_keys.insert(allocator::GetCellRecordKey(cell));
-    head_keys.insert(allocator::GetHeadKey(cell));
+    const auto entry = std::ranges::find(backup.entries(), allocator::GetHeadKey(cell),
+                                         &proto::StoreBackup::Entry::key);
+    const std::string value = entry == backup.entries().end() ? "" : entry->value();
+    const absl::StatusOr<proto::LedgerHead> head = allocator::ParseHead(value);
+    was_confirmed &= head.ok() && head->confirmation() == proto::LedgerHead::CONFIRMATION_GIVEN;
+    CAPSULE_CO_RETURN_IF_ERROR(co_await WaitForConfirmation(store, cell, value, deadline));
   }
-  for (proto::StoreBackup::Entry& entry : *backup.mutable_entries()) {
-    if (proto::CellRecord record;
-        cell_keys.contains(entry.key()) && record.ParseFromString(entry.value())) {
-      record.set_halt_reason("the store was restored from a backup; run `capsule recover`");
-      record.SerializeToString(entry.mutable_value());
-    }
-    // Otherwise a cell that the backup lacks could confirm its credentials before the others load.
-    if (proto::LedgerHead head;
-        head_keys.contains(entry.key()) && head.ParseFromString(entry.value())) {
-      head.set_confirmation(proto::LedgerHead::CONFIRMATION_DENIED);
-      head.SerializeToString(entry.mutable_value());
-    }
-  }
+  co_return was_confirmed;
+}
+
+absl::Status MakeStoreInUseError() {
+  return absl::FailedPreconditionError(
+      "--restore needs an empty store, and this one has other data. To keep that data, remove the "
+      "option. To replace it, stop every allocator, move every data directory aside, and start "
+      "them "
+      "all with the same backup file");
+}
+
+// For a restored store: whether a recovery has ended the halt of the restore.
+ResultTask<bool> IsRecovered(store::StoreClient& store) {
+  const std::string key = allocator::GetCellRecordKey(0);
+  CAPSULE_CO_ASSIGN_OR_RETURN(const auto value,
+                              co_await ReadKeyUntil(store, key, TimePoint::max()));
+  CAPSULE_CO_ASSIGN_OR_RETURN(const auto record,
+                              ParseRecord<proto::CellRecord>(key, value.value_or("")));
+  co_return record.halt_reason() != kRestoreHaltReason;
 }
 
 // Adds the next entries of `file` to `transaction`, and records the progress in `format`.
@@ -72,23 +162,12 @@ void AddRestoreBatch(const BackupFile& file, proto::StoreFormat& format,
 }  // namespace
 
 ResultTask<size_t> SaveBackup(store::StoreClient& store, std::filesystem::path path) {
-  absl::StatusOr<store::KeyRange> range = co_await ReadPrefix(store, kKeyPrefix);
-  if (!range.ok()) co_return MakeStoreUnavailableError(range.status());
   proto::StoreBackup backup;
-  backup.set_unix_time_ms(absl::ToUnixMillis(absl::Now()));
-  for (auto& [key, value] : range->entries) {
-    if (key == kFormatKey) {
-      CAPSULE_CO_ASSIGN_OR_RETURN(const auto format, ParseRecord<proto::StoreFormat>(key, value));
-      backup.set_cell_count(format.cell_count());
-      if (!format.restoring()) backup.set_version(format.version());
-      continue;
-    }
-    proto::StoreBackup::Entry& entry = *backup.add_entries();
-    entry.set_key(std::move(key));
-    entry.set_value(std::move(value));
-  }
-  if (backup.version() == 0) {
-    co_return absl::FailedPreconditionError("the store is empty or is being restored");
+  for (bool is_confirmed = false; !is_confirmed;) {
+    CAPSULE_CO_ASSIGN_OR_RETURN(backup, co_await ReadStore(store));
+    CAPSULE_CO_ASSIGN_OR_RETURN(
+        is_confirmed,
+        co_await ConfirmCells(store, backup, Clock::now() + kBackupConfirmationTimeout));
   }
   const std::string body = backup.SerializeAsString();
   CAPSULE_CO_RETURN_IF_ERROR(
@@ -96,7 +175,7 @@ ResultTask<size_t> SaveBackup(store::StoreClient& store, std::filesystem::path p
   co_return backup.entries().size();
 }
 
-absl::StatusOr<BackupFile> LoadBackup(const std::filesystem::path& path) {
+absl::StatusOr<BackupFile> LoadBackup(const std::filesystem::path& path, uint32_t cell_count) {
   CAPSULE_ASSIGN_OR_RETURN(const std::string contents, ReadFile(path, kMaxBackupFileBytes));
   if (!contents.starts_with(kFileHeader) || contents.size() < kFileHeader.size() + kMacBytes) {
     return MakeInvalidArgument("{} is not a Capsule backup", path.string());
@@ -110,32 +189,44 @@ absl::StatusOr<BackupFile> LoadBackup(const std::filesystem::path& path) {
                      path.string());
   }
   CAPSULE_RETURN_IF_ERROR(CheckVersion(path.string(), file.backup.version()));
-  HaltCells(file.backup);
+  for (uint32_t cell = 0; cell < cell_count; ++cell) {
+    CAPSULE_RETURN_IF_ERROR(HaltCell(file.backup, cell));
+  }
   return file;
 }
 
 Task<absl::Status> InitializeStore(store::StoreClient& store, uint32_t cell_count,
-                                   std::optional<BackupFile> file) {
+                                   std::optional<absl::StatusOr<BackupFile>> loaded_file) {
+  const BackupFile* file = loaded_file && loaded_file->ok() ? &**loaded_file : nullptr;
   while (true) {
     const store::ReadResult value = co_await ReadKey(store, kFormatKey);
     if (!value.ok()) continue;
     CAPSULE_CO_ASSIGN_OR_RETURN(auto format,
                                 ParseRecord<proto::StoreFormat>(kFormatKey, value->value_or("")));
     CAPSULE_CO_RETURN_IF_ERROR(CheckVersion("the store", format.version()));
-    if (value->has_value() && file && file->checksum != format.backup_checksum()) {
-      co_return absl::FailedPreconditionError(
-          "--restore needs an empty store: stop every allocator, empty every data directory, and "
-          "start them all with the same backup file");
+    if (!format.backup_checksum().empty() && !format.restoring()) {
+      if (file != nullptr && file->checksum != format.backup_checksum()) {
+        CAPSULE_CO_ASSIGN_OR_RETURN(const bool is_recovered, co_await IsRecovered(store));
+        if (!is_recovered) co_return MakeStoreInUseError();
+        spdlog::warn(
+            "store: ignoring --restore, because the store has been restored and is in use");
+      }
+      file = nullptr;
+    } else if (loaded_file) {
+      CAPSULE_CO_RETURN_IF_ERROR(loaded_file->status());
+    }
+    if (value->has_value() && file != nullptr && file->checksum != format.backup_checksum()) {
+      co_return MakeStoreInUseError();
     }
     const uint32_t stored_cell_count =
-        std::max(format.cell_count(), file ? file->backup.cell_count() : 0);
+        std::max(format.cell_count(), file != nullptr ? file->backup.cell_count() : 0);
     if (cell_count < stored_cell_count) {
       co_return MakeInvalidArgument(
           "the store has {} cells but the fleet file only {}; cells cannot be removed",
           stored_cell_count, cell_count);
     }
     if (format.cell_count() == cell_count && !format.restoring()) co_return absl::OkStatus();
-    if (format.restoring() && !file) {
+    if (format.restoring() && file == nullptr) {
       spdlog::info("store: waiting for a replica with --restore to finish the restore");
       co_await SleepFor(kRestorePollInterval);
       continue;
@@ -145,7 +236,7 @@ Task<absl::Status> InitializeStore(store::StoreClient& store, uint32_t cell_coun
     transaction.expected_value = *value;
     format.set_version(kFormatVersion);
     format.set_cell_count(cell_count);
-    if (file) AddRestoreBatch(*file, format, transaction);
+    if (file != nullptr) AddRestoreBatch(*file, format, transaction);
     transaction.puts.push_back({kFormatKey, format.SerializeAsString()});
     co_await Commit(store, transaction);
   }

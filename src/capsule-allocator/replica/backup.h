@@ -18,17 +18,19 @@ struct BackupFile {
   proto::StoreBackup backup;
 };
 
-// Copies the store as of one revision. Returns the number of records.
+// Copies the store as of one revision. Returns the number of records. Fails unless the switches of
+// every cell have confirmed the store.
 ResultTask<size_t> SaveBackup(store::StoreClient& store, std::filesystem::path path);
 
-// Marks every cell as halted. Fails when the file is damaged or of a newer version.
-absl::StatusOr<BackupFile> LoadBackup(const std::filesystem::path& path);
+// Marks `cell_count` cells as halted. Fails when the file is damaged or of a newer version.
+absl::StatusOr<BackupFile> LoadBackup(const std::filesystem::path& path, uint32_t cell_count);
 
 // Returns when the store is ready for the cells, however long it has no quorum. An empty store is
-// filled from `file`, and replicas that have the same file share that work.
-// Fails when the store is of a newer version, has more than `cell_count` cells, or is in use and
-// not made from `file`.
+// filled from `loaded_file`, and replicas that have the same file share that work. Once a restore
+// is complete, the file may be missing or damaged, and after the recovery it may be another. Fails
+// when the store is of a newer version, has more than `cell_count` cells, or is in use and not made
+// from a file.
 Task<absl::Status> InitializeStore(store::StoreClient& store, uint32_t cell_count,
-                                   std::optional<BackupFile> file);
+                                   std::optional<absl::StatusOr<BackupFile>> loaded_file);
 
 }  // namespace capsule::replica

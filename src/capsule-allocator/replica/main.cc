@@ -2,6 +2,7 @@
 #include <spdlog/sinks/stdout_sinks.h>
 #include <spdlog/spdlog.h>
 #include <sys/stat.h>
+#include <unistd.h>
 
 #include <CLI/CLI.hpp>
 #include <csignal>
@@ -41,10 +42,18 @@ absl::Status PrintMonitorPassword(const Fleet& fleet) {
   return absl::OkStatus();
 }
 
-[[noreturn]] void RunReplica(ReplicaOptions options) {
+[[noreturn]] void RunReplica(ReplicaOptions options, char** arguments) {
+  const std::filesystem::path program = std::filesystem::read_symlink("/proc/self/exe");
   Replica replica(std::move(options));
-  const absl::Status status = replica.Start();
-  ExitWithStatus(status.ok() ? replica.Run() : status);
+  absl::Status status = replica.Start();
+  if (status.ok()) status = replica.Run();
+  // See SupervisorOptions::on_exit.
+  if (absl::IsAborted(status)) {
+    spdlog::warn("store: {}", GetMessage(status));
+    close_range(STDERR_FILENO + 1, UINT_MAX, CLOSE_RANGE_CLOEXEC);
+    execv(program.c_str(), arguments);
+  }
+  ExitWithStatus(status);
 }
 
 int RunMain(int argument_count, char** arguments) {
@@ -86,7 +95,7 @@ int RunMain(int argument_count, char** arguments) {
   if (!backup_path.empty()) ExitWithStatus(BackUpStore(*fleet, backup_path));
   if (print_password) ExitWithStatus(PrintMonitorPassword(*fleet));
   options.fleet = *std::move(fleet);
-  RunReplica(std::move(options));
+  RunReplica(std::move(options), arguments);
 }
 
 }  // namespace

@@ -8,6 +8,46 @@
 #include "security/crypto.h"
 
 namespace capsule::replica {
+namespace {
+
+proto::MemberReport EncodeReport(const store::MemberReport& report) {
+  proto::MemberReport body;
+  body.set_is_running(report.is_running);
+  body.set_is_failing(report.is_failing);
+  body.set_log_term(report.position.term);
+  body.set_log_index(report.position.index);
+  body.set_is_damaged(report.is_damaged);
+  body.set_cluster_id(report.cluster_id);
+  body.set_member_id(report.member_id);
+  body.set_ledger_progress(report.ledger_progress);
+  body.set_cluster_token(report.cluster_token);
+  for (const store::LogCheckpoint& checkpoint : report.checkpoints) {
+    proto::MemberReport::Checkpoint& entry = *body.add_checkpoints();
+    entry.set_term(checkpoint.position.term);
+    entry.set_index(checkpoint.position.index);
+    entry.set_checksum(checkpoint.checksum);
+    entry.set_starts_term(checkpoint.starts_term);
+  }
+  return body;
+}
+
+store::MemberReport DecodeReport(const proto::MemberReport& body) {
+  store::MemberReport report{.is_running = body.is_running(),
+                             .is_failing = body.is_failing(),
+                             .position = {body.log_term(), body.log_index()},
+                             .is_damaged = body.is_damaged(),
+                             .cluster_id = body.cluster_id(),
+                             .member_id = body.member_id(),
+                             .ledger_progress = body.ledger_progress(),
+                             .cluster_token = body.cluster_token()};
+  for (const proto::MemberReport::Checkpoint& entry : body.checkpoints()) {
+    report.checkpoints.push_back(
+        {{entry.term(), entry.index()}, entry.checksum(), entry.starts_term()});
+  }
+  return report;
+}
+
+}  // namespace
 
 store::MemberReports MemberReportExchange::CollectReports(Duration timeout) {
   std::unique_lock lock(mutex_);
@@ -38,12 +78,7 @@ void MemberReportExchange::HandleReportRequest(const store::Supervisor& supervis
     if (!report.ok()) return spdlog::error("store: {}", GetMessage(report.status()));
     proto::ReplicaMessage message;
     message.set_call_id(call_id);
-    proto::MemberReport& body = *message.mutable_member_report();
-    body.set_is_running(report->is_running);
-    body.set_is_failing(report->is_failing);
-    body.set_log_term(report->position.term);
-    body.set_log_index(report->position.index);
-    body.set_is_damaged(report->is_damaged);
+    *message.mutable_member_report() = EncodeReport(*report);
     bus_.SendToReplica(sender_id, std::move(message));
   });
 }
@@ -51,9 +86,7 @@ void MemberReportExchange::HandleReportRequest(const store::Supervisor& supervis
 void MemberReportExchange::HandleReport(const proto::ReplicaMessage& message) {
   const std::lock_guard lock(mutex_);
   if (message.call_id() != call_id_) return;
-  const proto::MemberReport& body = message.member_report();
-  reports_[message.sender_id()] = {
-      body.is_running(), body.is_failing(), {body.log_term(), body.log_index()}, body.is_damaged()};
+  reports_[message.sender_id()] = DecodeReport(message.member_report());
   answer_condition_.notify_all();
 }
 

@@ -9,6 +9,7 @@
 
 #include "allocator_limits/limits.h"
 #include "replica/crash_detector.h"
+#include "replica/ledger_progress.h"
 #include "replica/standby_connections.h"
 #include "replica/store_confirmation.h"
 
@@ -47,9 +48,13 @@ absl::Status Replica::Start() {
     CAPSULE_ASSIGN_OR_RETURN(const TlsIdentity etcd_identity, LoadTlsIdentity(secrets_.etcd));
     certificate_expiry_unix_s_ = std::min(certificate_expiry_unix_s_, etcd_identity.expiry_unix_s);
   }
-  std::optional<BackupFile> backup;
+  std::optional<absl::StatusOr<BackupFile>> backup;
   if (!options_.restore_path.empty()) {
-    CAPSULE_ASSIGN_OR_RETURN(backup, LoadBackup(options_.restore_path));
+    backup = LoadBackup(options_.restore_path, fleet.cell_count);
+    // An allocator that has run before may have completed the restore.
+    if (!std::filesystem::exists(options_.data_directory / "audit.jsonl")) {
+      CAPSULE_RETURN_IF_ERROR(backup->status());
+    }
   }
   CAPSULE_RETURN_IF_ERROR(LockDataDirectory());
   spdlog::info("allocator starting: ID {}, control API {}", options_.id,
@@ -126,7 +131,7 @@ void Replica::CreateComponents() {
   operator_api_.emplace(*router_, *tenants_, *tenant_log_, *switches_, *mirror_, secrets_);
   observer_.emplace(FleetObserver::Dependencies{
       io_context_, pool_, *router_, *allocation_api_, *operator_api_, heartbeats_,
-      host_->event_log(), std::bind_front(&Replica::IsStoreMemberServing, this)});
+      host_->event_log(), [this] { return !supervisor_ || supervisor_->IsHealthy(); }});
 }
 
 // A fault of the file does not stop the replica, because the other replicas have the events too.
@@ -158,11 +163,20 @@ absl::Status Replica::StartSupervisor() {
   options.collect_reports =
       std::bind_front(&MemberReportExchange::CollectReports, &*member_reports_);
   options.on_live_leader = [this] { store_->RepeatPendingCalls(); };
+  const std::set<std::string> head_keys = ListConfirmableHeadKeys(options_.fleet);
+  options.parse_progress = std::bind_front(ParseLedgerProgress, head_keys);
+  options.read_ledger_state = std::bind_front(ReadLedgerState, head_keys);
+  options.on_exit = [this](const absl::Status& status) {
+    asio::post(io_context_, [this, status] {
+      exit_status_ = status;
+      io_context_.stop();
+    });
+  };
   CAPSULE_ASSIGN_OR_RETURN(supervisor_, store::Supervisor::Start(std::move(options)));
   return absl::OkStatus();
 }
 
-Task<void> Replica::StartCells(std::optional<BackupFile> backup) {
+Task<void> Replica::StartCells(std::optional<absl::StatusOr<BackupFile>> backup) {
   exit_status_ = co_await InitializeStore(*store_, options_.fleet.cell_count, std::move(backup));
   if (!exit_status_.ok()) {
     io_context_.stop();

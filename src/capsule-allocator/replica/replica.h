@@ -68,7 +68,7 @@ class Replica {
   void StoreEvents();
   // The control API in process, as the operator. Its functions block until the event loop answers.
   monitor::FleetSource MakeFleetSource();
-  Task<void> StartCells(std::optional<BackupFile> backup);
+  Task<void> StartCells(std::optional<absl::StatusOr<BackupFile>> backup);
   Task<void> ColocateStoreLeader();
   Task<void> StopOnSignal();
   // These two are thread-safe.

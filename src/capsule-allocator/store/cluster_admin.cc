@@ -7,6 +7,7 @@
 #include <utility>
 
 #include "allocator_limits/limits.h"
+#include "store/peer_client.h"
 
 namespace capsule::store {
 namespace {
@@ -14,6 +15,23 @@ namespace {
 using etcdserverpb::Member;
 
 constexpr char kBarrierKey[] = "/capsule-barrier";
+// Followed by the peer URL of a member that was replaced at another address.
+constexpr char kReplacedKeyPrefix[] = "/capsule-replaced/";
+
+absl::Status MakeReplacedError(const Member& successor) {
+  return MakeError(
+      absl::StatusCode::kAlreadyExists,
+      "{} was replaced by the host at {}. To move it back here, stop that allocator and "
+      "start this one on an empty data directory",
+      successor.name(), successor.peer_urls(0));
+}
+
+absl::StatusOr<std::optional<std::string>> ExtractValue(
+    const absl::StatusOr<etcdserverpb::RangeResponse>& response) {
+  CAPSULE_RETURN_IF_ERROR(response.status());
+  if (response->kvs().empty()) return std::nullopt;
+  return response->kvs(0).value();
+}
 
 etcdserverpb::MemberIdRequest MakeMemberIdRequest(const Member& member) {
   etcdserverpb::MemberIdRequest request;
@@ -24,11 +42,13 @@ etcdserverpb::MemberIdRequest MakeMemberIdRequest(const Member& member) {
 }  // namespace
 
 ClusterAdmin::ClusterAdmin(std::unique_ptr<BlockingEtcdClient> etcd_client,
-                           size_t own_endpoint_index, std::string name, std::string peer_url)
+                           size_t own_endpoint_index, std::string name, std::string peer_url,
+                           TlsFiles tls)
     : etcd_client_(std::move(etcd_client)),
       own_endpoint_index_(own_endpoint_index),
       name_(std::move(name)),
-      peer_url_(std::move(peer_url)) {}
+      peer_url_(std::move(peer_url)),
+      tls_(std::move(tls)) {}
 
 template <typename Request, typename Response>
 absl::StatusOr<Response> ClusterAdmin::CallPeers(rpc::Method<Request, Response> method,
@@ -60,27 +80,75 @@ absl::Status ClusterAdmin::WriteBarrier(Duration timeout_per_member) {
   return CallPeers(kDeleteRangeMethod, request, timeout_per_member).status();
 }
 
-absl::StatusOr<std::string> ClusterAdmin::PrepareEmptyJoin() {
+absl::StatusOr<std::string> ClusterAdmin::PrepareEmptyJoin(bool removes_dead_learner) {
   CAPSULE_ASSIGN_OR_RETURN(const auto list, ListMembers());
-  std::vector<std::string> entries = {fmt::format("{}={}", name_, peer_url_)};
+  etcdserverpb::MemberListResponse remaining;
   bool is_expected = false;
   for (const Member& member : list.members()) {
-    if (HasOwnPeerUrl(member) && member.client_urls().empty()) {
-      is_expected = true;
-    } else if (HasOwnPeerUrl(member) || member.name() == name_) {
-      spdlog::warn("store: removing etcd member {:x}, whose data is gone", member.id());
-      CAPSULE_RETURN_IF_ERROR(CallPeers(kMemberRemoveMethod, MakeMemberIdRequest(member)).status());
-    } else {
-      entries.push_back(fmt::format("{:x}={}", member.id(), member.peer_urls(0)));
+    const char* cause = nullptr;
+    if (HasOwnPeerUrl(member)) {
+      is_expected = member.client_urls().empty();
+      if (!is_expected) cause = "its data is gone";
+    } else if (member.name() == name_) {
+      CAPSULE_RETURN_IF_ERROR(RecordReplacement(member));
+      cause = "this allocator replaces it";
+    } else if (member.is_learner() && removes_dead_learner &&
+               !FetchMembers(member.peer_urls(0), tls_).ok()) {
+      cause = "it is a learner that does not run";
     }
+    if (cause == nullptr) {
+      *remaining.add_members() = member;
+      continue;
+    }
+    spdlog::warn("store: removing etcd member {:x}: {}", member.id(), cause);
+    CAPSULE_RETURN_IF_ERROR(CallPeers(kMemberRemoveMethod, MakeMemberIdRequest(member)).status());
   }
   if (!is_expected) {
     etcdserverpb::MemberAddRequest request;
     request.add_peer_urls(peer_url_);
     request.set_is_learner(true);
     CAPSULE_RETURN_IF_ERROR(CallPeers(kMemberAddMethod, request).status());
+    remaining.add_members()->add_peer_urls(peer_url_);
+  }
+  return FormatInitialCluster(remaining);
+}
+
+std::string ClusterAdmin::FormatInitialCluster(const etcdserverpb::MemberListResponse& list) const {
+  std::vector<std::string> entries;
+  for (const Member& member : list.members()) {
+    entries.push_back((HasOwnPeerUrl(member) ? name_ : fmt::format("{:x}", member.id())) + "=" +
+                      member.peer_urls(0));
   }
   return fmt::format("{}", fmt::join(entries, ","));
+}
+
+absl::Status ClusterAdmin::CheckHasNoSuccessor(const etcdserverpb::MemberListResponse& list) const {
+  for (const Member& member : list.members()) {
+    if (member.name() == name_ && !HasOwnPeerUrl(member)) return MakeReplacedError(member);
+  }
+  return absl::OkStatus();
+}
+
+absl::Status ClusterAdmin::RecordReplacement(const Member& member) {
+  // A replaced host that boots with an empty disk looks like a replacement.
+  CAPSULE_ASSIGN_OR_RETURN(const auto marker, ReadFromPeers(kReplacedKeyPrefix + peer_url_));
+  if (marker && FetchMembers(member.peer_urls(0), tls_).ok()) return MakeReplacedError(member);
+  etcdserverpb::TxnRequest request;
+  request.add_success()->mutable_request_put()->set_key(kReplacedKeyPrefix + member.peer_urls(0));
+  return CallPeers(kTxnMethod, request).status();
+}
+
+absl::StatusOr<std::optional<std::string>> ClusterAdmin::ReadFromPeers(const std::string& key) {
+  etcdserverpb::RangeRequest request;
+  request.set_key(key);
+  return ExtractValue(CallPeers(kRangeMethod, request));
+}
+
+absl::StatusOr<std::optional<std::string>> ClusterAdmin::ReadOwnCopy(const std::string& key) {
+  etcdserverpb::RangeRequest request;
+  request.set_key(key);
+  request.set_serializable(true);
+  return ExtractValue(CallOwnMember(kRangeMethod, request));
 }
 
 absl::Status ClusterAdmin::CompleteJoin() {
@@ -98,11 +166,6 @@ absl::Status ClusterAdmin::CompleteJoin() {
   etcdserverpb::RangeRequest request;
   request.set_key(kBarrierKey);
   return CallOwnMember(kRangeMethod, request).status();
-}
-
-absl::StatusOr<bool> ClusterAdmin::HasMember(uint64_t member_id) {
-  CAPSULE_ASSIGN_OR_RETURN(const auto list, ListMembers());
-  return std::ranges::count(list.members(), member_id, &Member::id) > 0;
 }
 
 absl::Status ClusterAdmin::RemoveMember(const std::string& peer_url) {

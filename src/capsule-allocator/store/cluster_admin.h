@@ -14,7 +14,7 @@ class ClusterAdmin {
  public:
   // `etcd_client` reaches every member. The other parameters identify the own member.
   ClusterAdmin(std::unique_ptr<BlockingEtcdClient> etcd_client, size_t own_endpoint_index,
-               std::string name, std::string peer_url);
+               std::string name, std::string peer_url, TlsFiles tls);
 
   // Commits a write through the other members. When the own member is stopped, success proves that
   // a majority without it holds every earlier write.
@@ -22,15 +22,23 @@ class ClusterAdmin {
 
   // Makes the cluster expect the own member with an empty directory, and returns the value for
   // --initial-cluster. A member that has run before is removed and added again as a learner, which
-  // has no vote. It can be repeated after a failure at any step.
-  absl::StatusOr<std::string> PrepareEmptyJoin();
+  // has no vote. It can be repeated after a failure at any step. etcd allows one learner at a time.
+  // ALREADY_EXISTS: a member that runs at another address has replaced the one at this address.
+  absl::StatusOr<std::string> PrepareEmptyJoin(bool removes_dead_learner);
+  std::string FormatInitialCluster(const etcdserverpb::MemberListResponse& list) const;
+  // ALREADY_EXISTS if `list` has the own name at another address.
+  absl::Status CheckHasNoSuccessor(const etcdserverpb::MemberListResponse& list) const;
+
+  // Both return no value for a key that does not exist. The own copy needs no quorum.
+  absl::StatusOr<std::optional<std::string>> ReadFromPeers(const std::string& key);
+  absl::StatusOr<std::optional<std::string>> ReadOwnCopy(const std::string& key);
 
   // Promotes the own member if it is a learner that has caught up. Succeeds once it serves
   // linearizable reads.
   absl::Status CompleteJoin();
 
   // Call it after WriteBarrier(), which brings the answering member up to date.
-  absl::StatusOr<bool> HasMember(uint64_t member_id);
+  absl::StatusOr<etcdserverpb::MemberListResponse> ListMembers();
   // Succeeds also if there is no such member.
   absl::Status RemoveMember(const std::string& peer_url);
 
@@ -60,7 +68,8 @@ class ClusterAdmin {
   template <typename Request, typename Response>
   absl::StatusOr<Response> CallPeers(rpc::Method<Request, Response> method, const Request& request,
                                      Duration timeout = kAdminCallTimeout);
-  absl::StatusOr<etcdserverpb::MemberListResponse> ListMembers();
+  // `member` has the own name and another address.
+  absl::Status RecordReplacement(const etcdserverpb::Member& member);
   bool HasOwnPeerUrl(const etcdserverpb::Member& member) const;
 
   std::unique_ptr<BlockingEtcdClient> etcd_client_;
@@ -70,6 +79,7 @@ class ClusterAdmin {
   bool is_promotion_requested_ = false;
   std::string name_;
   std::string peer_url_;
+  TlsFiles tls_;
 };
 
 }  // namespace capsule::store

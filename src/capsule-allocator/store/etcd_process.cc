@@ -70,6 +70,7 @@ std::vector<std::string> BuildArguments(const EtcdOptions& options, int minor_ve
       "--log-level=warn",
   };
   if (!cluster.members.empty()) arguments.push_back("--initial-cluster=" + cluster.members);
+  if (!cluster.token.empty()) arguments.push_back("--initial-cluster-token=" + cluster.token);
   for (const std::string prefix : {"--", "--peer-"}) {
     arguments.push_back(prefix + "client-cert-auth");
     arguments.push_back(prefix +
@@ -96,6 +97,16 @@ std::string FormatMembers(const std::vector<AllocatorConfig>& allocators) {
                       FormatUrl(allocator.etcd_peer_address));
   }
   return fmt::format("{}", fmt::join(entries, ","));
+}
+
+absl::Status MoveAside(const fs::path& path, std::string_view suffix) {
+  const fs::path destination = fs::path(path).concat(suffix);
+  std::error_code error;
+  fs::remove_all(destination, error);
+  fs::rename(path, destination, error);
+  if (!error) return absl::OkStatus();
+  return MakeError(absl::StatusCode::kInternal, "cannot rename {}: {}", path.string(),
+                   error.message());
 }
 
 absl::StatusOr<int> ReadEtcdMinorVersion(const std::string& program) {

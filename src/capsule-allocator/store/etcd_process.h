@@ -28,18 +28,25 @@ struct EtcdOptions {
   uint32_t quota_mib = kDefaultQuotaMib;
 
   std::filesystem::path GetMemberDirectory() const { return data_directory / "etcd"; }
+  std::filesystem::path GetTokenPath() const { return GetMemberDirectory() / "cluster-token"; }
 };
 
-// How a member finds its cluster. A member that has a log takes both from there instead.
+// How a member finds its cluster. A member that has a log takes these from there instead.
 struct InitialCluster {
   bool is_new = false;
   // NAME=PEER_URL entries, separated by commas.
   std::string members;
+  // Random for each store. etcd derives the IDs of the cluster and its first members from it, and
+  // refuses the messages of another cluster. Empty: release 0.2.0 or earlier created the store.
+  std::string token{};
 };
 
 std::string FormatMemberName(uint32_t allocator_id);
 std::string FormatUrl(Address address);
 std::string FormatMembers(const std::vector<AllocatorConfig>& allocators);
+
+// Renames `path` to `path` + `suffix`, replacing what is there.
+absl::Status MoveAside(const std::filesystem::path& path, std::string_view suffix);
 
 // Runs the program. Returns N for etcd 3.N, and fails for a release before 3.4.
 absl::StatusOr<int> ReadEtcdMinorVersion(const std::string& program);

@@ -70,8 +70,9 @@ class BlockingEtcdClient {
     // Notices the connections that were closed since the last call.
     io_context_.poll();
     std::optional<absl::StatusOr<Response>> result;
-    constexpr bool kIsStatus = std::is_same_v<Request, etcdserverpb::StatusRequest>;
-    (kIsStatus ? status_channels_ : channels_)[endpoint_index]->StartCall(
+    bool is_local = std::is_same_v<Request, etcdserverpb::StatusRequest>;
+    if constexpr (requires { request.serializable(); }) is_local = request.serializable();
+    (is_local ? status_channels_ : channels_)[endpoint_index]->StartCall(
         method, request, timeout,
         [&result](absl::StatusOr<Response> response) { result = std::move(response); });
     while (!result) io_context_.run_one();

@@ -2,11 +2,15 @@
 
 #include <algorithm>
 #include <array>
+#include <bit>
+#include <deque>
 #include <fstream>
+#include <optional>
 #include <string>
 #include <string_view>
 #include <vector>
 
+#include "allocator_limits/limits.h"
 #include "base/file.h"
 #include "capsule/etcd.pb.h"
 
@@ -19,6 +23,13 @@ using etcdserverpb::WalRecord;
 // etcd refuses larger records.
 constexpr uint64_t kMaxRecordBytes = uint64_t{10} << 20;
 constexpr size_t kSectorBytes = 512;
+// The ID of a request is within this distance of its start or its end.
+constexpr size_t kRequestIdBytes = 32;
+// For each power of two, so many of the newest indexes that are multiples of it are checkpoints.
+constexpr uint64_t kCheckpointsPerStride = 8;
+constexpr uint64_t kMaxTermCheckpoints = 64;
+// Every cell writes its head at least once in so many entries.
+constexpr size_t kProgressEntryCount = 1024;
 constexpr uint32_t kCrc32cPolynomial = 0x82f63b78;
 
 constexpr std::array<uint32_t, 256> kCrcTable = [] {
@@ -86,6 +97,117 @@ class SegmentReader {
   bool is_damaged_ = false;
 };
 
+// An entry, a snapshot or, with only an index, a commit.
+struct LogEvent {
+  WalRecord::Type type;
+  LogPosition position;
+  // Of an entry that has a request.
+  std::optional<uint32_t> checksum{};
+};
+
+struct Segment {
+  etcdserverpb::WalMetadata metadata;
+  std::vector<LogEvent> events;
+  // Of the last kProgressEntryCount entries.
+  std::deque<std::string> requests;
+  size_t entry_count = 0;
+  bool is_damaged = false;
+};
+
+void AddEntry(etcdserverpb::RaftEntry& entry, Segment& segment) {
+  ++segment.entry_count;
+  segment.events.push_back({WalRecord::TYPE_ENTRY, {entry.term(), entry.index()}});
+  const std::string_view request = entry.data();
+  if (request.empty() || entry.term() <= kBootstrapTerm) return;
+  const size_t byte_count = std::min(request.size(), kRequestIdBytes);
+  segment.events.back().checksum = ExtendCrc32c(ExtendCrc32c(0, request.substr(0, byte_count)),
+                                                request.substr(request.size() - byte_count));
+  if (segment.requests.size() == kProgressEntryCount) segment.requests.pop_front();
+  segment.requests.push_back(std::move(*entry.mutable_data()));
+}
+
+absl::StatusOr<Segment> ReadSegment(const fs::path& path) {
+  SegmentReader reader(path);
+  if (!reader.is_open()) return MakeErrnoError("cannot open {}", path.string());
+  Segment segment;
+  etcdserverpb::RaftEntry entry;
+  etcdserverpb::WalSnapshot snapshot;
+  etcdserverpb::RaftState state;
+  for (WalRecord record; reader.ReadRecord(record);) {
+    const std::string& data = record.data();
+    if (record.type() == WalRecord::TYPE_ENTRY && entry.ParseFromString(data)) {
+      AddEntry(entry, segment);
+    } else if (record.type() == WalRecord::TYPE_SNAPSHOT && snapshot.ParseFromString(data)) {
+      segment.events.push_back({record.type(), {snapshot.term(), snapshot.index()}});
+    } else if (record.type() == WalRecord::TYPE_STATE && state.ParseFromString(data)) {
+      segment.events.push_back({record.type(), {0, state.commit_index()}});
+    } else if (record.type() == WalRecord::TYPE_METADATA) {
+      segment.metadata.ParseFromString(data);
+    }
+  }
+  segment.is_damaged = reader.is_damaged();
+  return segment;
+}
+
+// Sets the position, and returns the committed entries.
+std::vector<LogEvent> ReplayEvents(const std::deque<Segment>& segments, LogPosition& position) {
+  std::vector<LogEvent> entries;
+  const auto truncate_after = [&entries](uint64_t index) {
+    while (!entries.empty() && entries.back().position.index > index) entries.pop_back();
+  };
+  uint64_t commit_index = 0;
+  LogPosition newest_snapshot;
+  for (const Segment& segment : segments) {
+    for (const LogEvent& event : segment.events) {
+      if (event.type == WalRecord::TYPE_STATE) {
+        commit_index = event.position.index;
+      } else if (event.type == WalRecord::TYPE_ENTRY) {
+        truncate_after(event.position.index - 1);
+        position = entries.emplace_back(event).position;
+      } else {
+        newest_snapshot = std::max(newest_snapshot, event.position);
+        if (event.position.index > commit_index) truncate_after(commit_index);
+      }
+    }
+  }
+  // A snapshot from the leader replaces the log. One taken locally lies behind its end.
+  position = std::max(position, newest_snapshot);
+  truncate_after(commit_index);
+  return entries;
+}
+
+std::vector<LogCheckpoint> SelectCheckpoints(const std::vector<LogEvent>& entries) {
+  std::vector<LogCheckpoint> checkpoints;
+  LogPosition previous;
+  bool starts_term = false;
+  for (const auto& [type, position, checksum] : entries) {
+    starts_term =
+        position.index == previous.index + 1 && (starts_term || position.term != previous.term);
+    previous = position;
+    if (!checksum || position.index == 0) continue;
+    const LogPosition last = entries.back().position;
+    if ((last.index - position.index) >> std::countr_zero(position.index) < kCheckpointsPerStride ||
+        (starts_term && last.term - position.term < kMaxTermCheckpoints)) {
+      checkpoints.push_back({position, *checksum, starts_term});
+    }
+    starts_term = false;
+  }
+  return checkpoints;
+}
+
+// The store client nests the transactions that it merges.
+uint64_t FindProgress(const etcdserverpb::TxnRequest& transaction,
+                      const ParseProgress& parse_progress) {
+  uint64_t progress = 0;
+  for (const etcdserverpb::RequestOp& operation : transaction.success()) {
+    const etcdserverpb::PutRequest& put = operation.request_put();
+    progress = std::max(progress, operation.has_request_txn()
+                                      ? FindProgress(operation.request_txn(), parse_progress)
+                                      : parse_progress(put.key(), put.value()));
+  }
+  return progress;
+}
+
 }  // namespace
 
 // A name starts with the segment's number in fixed-width hexadecimal.
@@ -103,31 +225,34 @@ bool HasRaftLog(const fs::path& member_directory) {
   return !ListSegments(member_directory).empty();
 }
 
-absl::StatusOr<LogSummary> ScanRaftLog(const fs::path& member_directory) {
+absl::StatusOr<LogSummary> ScanRaftLog(const fs::path& member_directory,
+                                       const ParseProgress& parse_progress) {
   LogSummary summary;
-  LogPosition newest_snapshot;
-  etcdserverpb::RaftEntry entry;
-  etcdserverpb::WalSnapshot snapshot;
-  etcdserverpb::WalMetadata metadata;
-  for (std::vector<fs::path> segments = ListSegments(member_directory);
-       !segments.empty() && summary.position == LogPosition(); segments.pop_back()) {
-    SegmentReader reader(segments.back());
-    if (!reader.is_open()) return MakeErrnoError("cannot open {}", segments.back().string());
-    for (WalRecord record; reader.ReadRecord(record);) {
-      const std::string& data = record.data();
-      if (record.type() == WalRecord::TYPE_ENTRY && entry.ParseFromString(data)) {
-        // An entry truncates every earlier one with the same or a higher index.
-        summary.position = {entry.term(), entry.index()};
-      } else if (record.type() == WalRecord::TYPE_SNAPSHOT && snapshot.ParseFromString(data)) {
-        newest_snapshot = std::max(newest_snapshot, {snapshot.term(), snapshot.index()});
-      } else if (record.type() == WalRecord::TYPE_METADATA && metadata.ParseFromString(data)) {
-        summary.member_id = metadata.member_id();
-      }
-    }
-    if (reader.is_damaged()) return LogSummary{{}, summary.member_id, /*is_damaged=*/true};
+  std::deque<Segment> segments;
+  size_t entry_count = 0;
+  for (std::vector<fs::path> paths = ListSegments(member_directory);
+       !paths.empty() && entry_count < kMinScannedEntryCount; paths.pop_back()) {
+    absl::StatusOr<Segment> segment = ReadSegment(paths.back());
+    // Once there is an entry, an earlier segment adds only checkpoints. etcd may have purged it.
+    if (entry_count > 0 && (!segment.ok() || segment->is_damaged)) break;
+    CAPSULE_RETURN_IF_ERROR(segment.status());
+    summary.member_id = segment->metadata.member_id();
+    summary.cluster_id = segment->metadata.cluster_id();
+    summary.is_damaged = segment->is_damaged;
+    if (summary.is_damaged) return summary;
+    entry_count += segment->entry_count;
+    segments.push_front(*std::move(segment));
   }
-  // A snapshot from the leader replaces the log. One taken locally lies behind its end.
-  summary.position = std::max(summary.position, newest_snapshot);
+  summary.checkpoints = SelectCheckpoints(ReplayEvents(segments, summary.position));
+  if (!parse_progress) return summary;
+  etcdserverpb::RaftRequest request;
+  for (const Segment& segment : segments) {
+    for (const std::string& data : segment.requests) {
+      if (!request.ParseFromString(data)) continue;
+      summary.ledger_progress =
+          std::max(summary.ledger_progress, FindProgress(request.txn(), parse_progress));
+    }
+  }
   return summary;
 }
 

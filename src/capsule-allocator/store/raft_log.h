@@ -5,6 +5,8 @@
 #include <compare>
 #include <cstdint>
 #include <filesystem>
+#include <functional>
+#include <string>
 #include <vector>
 
 #include "base/status.h"
@@ -19,6 +21,21 @@ struct LogPosition {
   auto operator<=>(const LogPosition&) const = default;
 };
 
+// etcd writes the initial membership in term 1. The first leader has a later term.
+inline constexpr uint64_t kBootstrapTerm = 1;
+
+// A committed entry that has a request. Every log of the same history has the same one there.
+struct LogCheckpoint {
+  LogPosition position;
+  // Covers the request's ID, which includes the time at which a member started.
+  uint32_t checksum = 0;
+  // No earlier entry of the term has a request.
+  bool starts_term = false;
+};
+
+// Returns how far a write shows the ledger to have got, or 0.
+using ParseProgress = std::function<uint64_t(const std::string& key, const std::string& value)>;
+
 struct LogSummary {
   // Of the last entry. Zero if the log is damaged.
   LogPosition position;
@@ -26,14 +43,21 @@ struct LogSummary {
   uint64_t member_id = 0;
   // A record fails its CRC, and not because a crash interrupted the last write.
   bool is_damaged = false;
+  uint64_t cluster_id = 0;
+  // The start of each recent term, and a few hundred entries that are sparser with their age. Two
+  // logs that overlap by a seventh of the distance between their ends have one in common.
+  std::vector<LogCheckpoint> checkpoints{};
+  // The highest result of ParseProgress for the newest entries.
+  uint64_t ledger_progress = 0;
 };
 
 // The files of the log, oldest first.
 std::vector<std::filesystem::path> ListSegments(const std::filesystem::path& member_directory);
 bool HasRaftLog(const std::filesystem::path& member_directory);
 
-// Reads and checks the newest segment that has an entry, and any later one. As in etcd, a torn
+// Reads and checks the newest segments, up to kMinScannedEntryCount entries. As in etcd, a torn
 // record ends the log. While the member runs, the record that it is writing may look damaged.
-absl::StatusOr<LogSummary> ScanRaftLog(const std::filesystem::path& member_directory);
+absl::StatusOr<LogSummary> ScanRaftLog(const std::filesystem::path& member_directory,
+                                       const ParseProgress& parse_progress = nullptr);
 
 }  // namespace capsule::store

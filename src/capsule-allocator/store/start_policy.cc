@@ -8,9 +8,6 @@ namespace {
 
 using Action = StartDecision::Action;
 
-// etcd writes the initial membership in term 1. The first leader has a later term.
-constexpr uint64_t kBootstrapTerm = 1;
-
 // The number of members without the newest log that run, or that start before `own_id` does.
 size_t CountPrecedingMembers(uint32_t own_id, LogPosition newest_position,
                              const MemberReports& reports) {
@@ -39,16 +36,20 @@ StartDecision DecideBootstrap(uint32_t own_id, const MemberReports& reports) {
 
 }  // namespace
 
-StartDecision DecideStart(uint32_t own_id, size_t member_count, const MemberReports& reports) {
-  const auto& [newest_id, newest] = *std::ranges::max_element(reports, {}, [](const auto& member) {
+const MemberReports::value_type& FindNewestReport(const MemberReports& reports) {
+  return *std::ranges::max_element(reports, {}, [](const auto& member) {
     return std::pair(member.second.position, member.second.is_running);
   });
+}
+
+StartDecision DecideStart(uint32_t own_id, size_t member_count, const MemberReports& reports) {
+  const auto& [newest_id, newest] = FindNewestReport(reports);
   if (reports.at(own_id).is_damaged) {
     return {Action::kWait,
             "its log fails a CRC check, and is replaced once the other members have a quorum. If "
             "they cannot have one, empty the data directory or restore a backup"};
   }
-  if (newest.position.term <= kBootstrapTerm) {
+  if (!newest.HasHadLeader()) {
     if (reports.size() < member_count ||
         std::ranges::any_of(reports, [](const auto& member) { return member.second.is_damaged; })) {
       return {Action::kWait, "a store is created only when every allocator has an empty directory"};

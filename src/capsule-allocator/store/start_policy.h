@@ -17,9 +17,18 @@ struct MemberReport {
   bool is_running = false;
   // The last start failed, or the disk is too full for one.
   bool is_failing = false;
-  // See LogSummary for both.
+  // See LogSummary for the rest.
   LogPosition position;
   bool is_damaged = false;
+  uint64_t cluster_id = 0;
+  uint64_t member_id = 0;
+  std::vector<LogCheckpoint> checkpoints{};
+  // 0 while the member runs.
+  uint64_t ledger_progress = 0;
+  // See InitialCluster.
+  std::string cluster_token{};
+
+  bool HasHadLeader() const { return position.term > kBootstrapTerm; }
 };
 
 // By allocator ID.
@@ -32,7 +41,11 @@ struct StartDecision {
   std::string reason;
 };
 
-// `reports` must be from all `member_count` members. Otherwise the operator must have accepted the
+// Of those with the newest log, one that runs if there is any. `reports` is not empty.
+const MemberReports::value_type& FindNewestReport(const MemberReports& reports);
+
+// The logs must be of one history.
+// `reports` must be from all `member_count` voters. Otherwise the operator must have accepted the
 // loss of what only the absent ones have.
 //
 // Every acknowledged write is on a majority of the disks, so the newest log has them all, unless a

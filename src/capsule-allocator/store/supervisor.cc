@@ -21,23 +21,6 @@ constexpr uintmax_t kDatabaseHeadroomBytes = uintmax_t{32} << 20;
 // ChildProcess::WaitForExit() adds this to a signal's number.
 constexpr int kSignalExitCodeBase = 128;
 
-// Renames `path` to `path` + `suffix`, replacing what is there.
-absl::Status MoveAside(const fs::path& path, std::string_view suffix) {
-  const fs::path destination = fs::path(path).concat(suffix);
-  std::error_code error;
-  fs::remove_all(destination, error);
-  fs::rename(path, destination, error);
-  if (!error) return absl::OkStatus();
-  return MakeError(absl::StatusCode::kInternal, "cannot rename {}: {}", path.string(),
-                   error.message());
-}
-
-// A member that has never had a quorum accepts connections but does not answer, and an allocator
-// may still be starting. The timeout starts short for those cases, and grows for a slow disk.
-Duration ComputeEvidenceTimeout(Duration time_waited) {
-  return std::clamp(time_waited / 4, kMinEvidenceTimeout, kMaxEvidenceTimeout);
-}
-
 // The largest value if it cannot be read.
 uintmax_t GetFreeBytes(const fs::path& directory) {
   std::error_code error;
@@ -70,7 +53,7 @@ Supervisor::Supervisor(SupervisorOptions options, AllocatorConfig own_config,
       own_config_(own_config),
       member_directory_(options_.etcd.GetMemberDirectory()),
       admin_(std::move(etcd_client), own_endpoint_index, FormatMemberName(own_config.id),
-             FormatUrl(own_config.etcd_peer_address)),
+             FormatUrl(own_config.etcd_peer_address), options_.etcd.tls),
       thread_([this] { RunLoop(); }) {}
 
 void Supervisor::Stop() {
@@ -154,24 +137,41 @@ void Supervisor::SetProblem(std::string problem) {
 
 absl::StatusOr<MemberReport> Supervisor::GetReport() const {
   const bool is_running = is_running_;
-  CAPSULE_ASSIGN_OR_RETURN(LogSummary log, ScanRaftLog(member_directory_));
+  const ParseProgress parse_progress = is_running ? nullptr : options_.parse_progress;
+  CAPSULE_ASSIGN_OR_RETURN(LogSummary log, ScanRaftLog(member_directory_, parse_progress));
   if (log.is_damaged) {
     // The first scan may have read a record while etcd wrote it.
-    CAPSULE_ASSIGN_OR_RETURN(log, ScanRaftLog(member_directory_));
+    CAPSULE_ASSIGN_OR_RETURN(log, ScanRaftLog(member_directory_, parse_progress));
   }
-  return MemberReport{is_running, start_failed_ || !CheckFreeSpace().ok(), log.position,
-                      log.is_damaged};
+  return MemberReport{.is_running = is_running,
+                      .is_failing = start_failed_ || !CheckFreeSpace().ok(),
+                      .position = log.position,
+                      .is_damaged = log.is_damaged,
+                      .cluster_id = log.cluster_id,
+                      .member_id = log.member_id,
+                      .checkpoints = std::move(log.checkpoints),
+                      .ledger_progress = log.ledger_progress,
+                      .cluster_token = ReadFile(options_.etcd.GetTokenPath()).value_or("")};
 }
 
 void Supervisor::RunLoop() {
   TimePoint wait_start = Clock::now();
   for (Duration delay{}; SleepUnlessStopping(delay);) {
     const absl::StatusOr<InitialCluster> cluster = PlanStart(Clock::now() - wait_start);
+    if (absl::IsAlreadyExists(cluster.status())) return options_.on_exit(cluster.status());
     if (cluster.ok()) {
       RunMember(*cluster);
       wait_start = Clock::now();
     } else {
       SetProblem("holding back the etcd member: " + GetMessage(cluster.status()));
+    }
+    if (superseding_id_) {
+      absl::Status status = MoveAside(member_directory_, ".superseded");
+      status.Update(MakeError(absl::StatusCode::kAborted,
+                              "allocator {0} has writes that the halted store lacks; moved {1} to "
+                              "{1}.superseded, and restarting to copy them",
+                              *superseding_id_, member_directory_.string()));
+      return options_.on_exit(status);
     }
     delay = cluster.ok() ? kRestartDelay : kSupervisorPollInterval;
   }
@@ -189,66 +189,18 @@ absl::Status Supervisor::CheckFreeSpace() const {
 
 absl::StatusOr<InitialCluster> Supervisor::PlanStart(Duration time_waited) {
   CAPSULE_RETURN_IF_ERROR(CheckFreeSpace());
-  if (admin_.WriteBarrier(ComputeEvidenceTimeout(time_waited)).ok()) return PlanStartWithQuorum();
-  return PlanStartWithoutQuorum(time_waited);
-}
-
-absl::StatusOr<InitialCluster> Supervisor::PlanStartWithQuorum() {
-  if (HasRaftLog(member_directory_)) {
-    CAPSULE_ASSIGN_OR_RETURN(const LogSummary log, ScanRaftLog(member_directory_));
-    CAPSULE_ASSIGN_OR_RETURN(const bool is_member, admin_.HasMember(log.member_id));
-    std::string defect;
-    if (last_failure_.is_data_unusable) defect = last_failure_.message;
-    if (!is_member) defect = "the cluster no longer has this member";
-    if (log.is_damaged) defect = "the log fails a CRC check";
-    if (defect.empty()) {
-      spdlog::info("store: starting the etcd member: the others have a quorum");
-      return InitialCluster{};
-    }
-    spdlog::warn("store: moving {0} to {0}.replaced and copying from the other members: {1}",
-                 member_directory_.string(), defect);
-    CAPSULE_RETURN_IF_ERROR(MoveAside(member_directory_, ".replaced"));
+  CAPSULE_ASSIGN_OR_RETURN(MemberReport report, GetReport());
+  CAPSULE_ASSIGN_OR_RETURN(
+      InitialCluster cluster,
+      planner_.PlanStart({std::move(report), time_waited,
+                          last_failure_.is_data_unusable ? last_failure_.message : "",
+                          has_served_}));
+  if (!HasRaftLog(member_directory_)) {
+    last_failure_.is_data_unusable = false;
+    CAPSULE_RETURN_IF_ERROR(CreatePrivateDirectory(member_directory_));
+    CAPSULE_RETURN_IF_ERROR(WriteFileAtomically(options_.etcd.GetTokenPath(), cluster.token));
   }
-  last_failure_.is_data_unusable = false;
-  CAPSULE_ASSIGN_OR_RETURN(std::string members, admin_.PrepareEmptyJoin());
-  return InitialCluster{false, std::move(members)};
-}
-
-absl::StatusOr<InitialCluster> Supervisor::PlanStartWithoutQuorum(Duration time_waited) {
-  MemberReports reports = options_.collect_reports(ComputeEvidenceTimeout(time_waited));
-  CAPSULE_ASSIGN_OR_RETURN(reports[own_config_.id], GetReport());
-  const size_t member_count = options_.allocators.size();
-  std::vector<uint32_t> absent_ids;
-  std::vector<std::string> absent_peer_urls;
-  for (const AllocatorConfig& allocator : options_.allocators) {
-    if (reports.contains(allocator.id)) continue;
-    absent_ids.push_back(allocator.id);
-    absent_peer_urls.push_back(FormatUrl(allocator.etcd_peer_address));
-  }
-  const bool is_trusted =
-      options_.trust_data_directory && !has_served_ && reports.size() > member_count / 2;
-  if (!absent_ids.empty() && !is_trusted) {
-    return MakeError(
-        absl::StatusCode::kUnavailable,
-        "the store has no quorum, and allocator {} does not answer and may have the newest writes. "
-        "Start it, on an empty directory if its disk is gone. To go on without it, restart a "
-        "majority with `capsule-allocator --trust-data-directory`",
-        fmt::join(absent_ids, " or "));
-  }
-  const StartDecision decision = DecideStart(own_config_.id, member_count, reports);
-  if (decision.action == StartDecision::Action::kWait) {
-    return absl::UnavailableError(decision.reason);
-  }
-  const size_t running_count =
-      std::ranges::count_if(reports, [](const auto& member) { return member.second.is_running; });
-  if (decision.action == StartDecision::Action::kJoin && running_count > member_count / 2 &&
-      time_waited < kQuorumDelay) {
-    return absl::UnavailableError("the other members run but have not committed a write yet");
-  }
-  spdlog::info("store: starting the etcd member: {}", decision.reason);
-  absent_peer_urls_.insert(absent_peer_urls.begin(), absent_peer_urls.end());
-  return InitialCluster{decision.action == StartDecision::Action::kBootstrap,
-                        FormatMembers(options_.allocators)};
+  return cluster;
 }
 
 void Supervisor::RunMember(const InitialCluster& cluster) {
@@ -286,7 +238,9 @@ void Supervisor::RunMember(const InitialCluster& cluster) {
 
 std::optional<int> Supervisor::MonitorMember(ChildProcess& process) {
   std::optional<int> exit_code;
+  const TimePoint start_time = Clock::now();
   TimePoint space_check_time;
+  TimePoint supersession_check_time;
   while (!(exit_code = process.WaitForExit({})) && SleepUnlessStopping(kSupervisorPollInterval)) {
     if (const std::optional<uint32_t> crashed_id = TakeCrashedPeerId()) {
       if (const absl::Status status = ReplaceCrashedLeader(*crashed_id); status.ok()) {
@@ -304,28 +258,44 @@ std::optional<int> Supervisor::MonitorMember(ChildProcess& process) {
     if (!status.ok()) {
       SetProblem(start_failed_ ? last_failure_.message
                                : "the etcd member has not joined a quorum: " + GetMessage(status));
-    } else if (Clock::now() >= space_check_time) {
-      absl::Status space = CheckFreeSpace();
-      space.Update(admin_.ClearSpaceAlarms(GetFreeBytes(options_.etcd.data_directory)));
-      SetProblem(GetMessage(space));
-      // So that ReplaceCrashedLeader waits for no TLS handshake.
-      admin_.ListLiveMembers(std::nullopt, kRaftCampaignInterval);
-      space_check_time = Clock::now() + kSpaceCheckInterval;
+      if (Clock::now() >= start_time + kQuorumDelay && HasLostBootstrapRace()) break;
+      continue;
+    }
+    if (Clock::now() >= space_check_time) {
+      CheckHealth();
+      space_check_time = Clock::now() + (has_leader_ ? kSpaceCheckInterval : Duration::zero());
+    }
+    if (Clock::now() >= supersession_check_time) {
+      superseding_id_ = planner_.FindSupersedingAllocator();
+      if (superseding_id_) break;
+      supersession_check_time = Clock::now() + kSupersessionCheckInterval;
     }
   }
   return exit_code;
 }
 
+void Supervisor::CheckHealth() {
+  absl::Status problem = CheckFreeSpace();
+  const absl::Status status = admin_.ClearSpaceAlarms(GetFreeBytes(options_.etcd.data_directory));
+  has_leader_ = !absl::IsUnavailable(status);
+  problem.Update(status);
+  SetProblem(GetMessage(problem));
+  // So that ReplaceCrashedLeader waits for no TLS handshake.
+  admin_.ListLiveMembers(std::nullopt, kRaftCampaignInterval);
+}
+
+bool Supervisor::HasLostBootstrapRace() {
+  const absl::StatusOr<LogSummary> log = ScanRaftLog(member_directory_);
+  if (!log.ok() || log->position.term != kBootstrapTerm) return false;
+  const auto list = admin_.ListMembers();
+  return list.ok() && list->header().cluster_id() != log->cluster_id;
+}
+
 absl::Status Supervisor::CompleteJoin() {
   CAPSULE_RETURN_IF_ERROR(admin_.CompleteJoin());
-  // Their logs may contradict what the others commit from now on. Once removed, they return as
-  // learners with empty directories.
-  for (const std::string& peer_url : absent_peer_urls_) {
-    CAPSULE_RETURN_IF_ERROR(admin_.RemoveMember(peer_url));
-  }
-  absent_peer_urls_.clear();
+  CAPSULE_RETURN_IF_ERROR(planner_.RemoveAbsentMembers());
   spdlog::info("store: the etcd member serves");
-  is_serving_ = has_served_ = true;
+  is_serving_ = has_leader_ = has_served_ = true;
   start_failed_ = false;
   last_failure_ = {};
   return absl::OkStatus();

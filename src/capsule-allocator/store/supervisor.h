@@ -1,8 +1,4 @@
 // Runs an allocator's etcd member as a child process, and holds it back until it is safe to vote.
-//
-// The member starts when the others commit a write without it, or else when every member has
-// reported its log and DecideStart() allows. It restarts by the same rules. docs/store.md describes
-// the cases.
 #pragma once
 
 #include <atomic>
@@ -11,27 +7,11 @@
 #include <functional>
 #include <memory>
 #include <mutex>
-#include <set>
 #include <thread>
 
-#include "store/cluster_admin.h"
-#include "store/etcd_process.h"
-#include "store/start_policy.h"
+#include "store/start_planner.h"
 
 namespace capsule::store {
-
-struct SupervisorOptions {
-  uint32_t own_id = 0;
-  std::vector<AllocatorConfig> allocators;
-  EtcdOptions etcd;
-  // The operator accepts the loss of what only absent allocators have. The reports of a majority
-  // are then enough for the first start.
-  bool trust_data_directory = false;
-  // Asks the other allocators for their reports. Called on the supervisor's thread.
-  std::function<MemberReports(Duration timeout)> collect_reports;
-  // Called on the supervisor's thread when the member follows a live leader after a peer's crash.
-  std::function<void()> on_live_leader = [] {};
-};
 
 class Supervisor {
  public:
@@ -47,6 +27,8 @@ class Supervisor {
 
   // True from the member's first linearizable read until it ends. Thread-safe.
   bool is_serving() const { return is_serving_; }
+  // It also answered the last check, and had a leader then. Thread-safe.
+  bool IsHealthy() const { return is_serving_ && has_leader_; }
 
   // Why the member does not serve or refuses writes, and the remedy. Empty: no problem.
   // Thread-safe.
@@ -62,14 +44,15 @@ class Supervisor {
   void RunLoop();
   // An error is the reason to wait.
   absl::StatusOr<InitialCluster> PlanStart(Duration time_waited);
-  absl::StatusOr<InitialCluster> PlanStartWithQuorum();
-  absl::StatusOr<InitialCluster> PlanStartWithoutQuorum(Duration time_waited);
   absl::Status CheckFreeSpace() const;
   // Returns when the member has ended or the supervisor is stopping.
   void RunMember(const InitialCluster& cluster);
-  // Returns the exit code, or nothing when the supervisor is stopping.
+  // Returns the exit code, or nothing when the member is to be stopped.
   std::optional<int> MonitorMember(ChildProcess& process);
   absl::Status CompleteJoin();
+  void CheckHealth();
+  // Two members have each begun to create a store, and the other has gained the majority.
+  bool HasLostBootstrapRace();
   std::optional<uint32_t> TakeCrashedPeerId();
   // Succeeds when the member follows a leader other than the member of `crashed_id`.
   absl::Status ReplaceCrashedLeader(uint32_t crashed_id);
@@ -82,16 +65,18 @@ class Supervisor {
   const std::filesystem::path member_directory_;
   std::atomic<bool> is_running_ = false;
   std::atomic<bool> is_serving_ = false;
+  std::atomic<bool> has_leader_ = false;
   // The member last ended with an error of its own before it had served a read.
   std::atomic<bool> start_failed_ = false;
 
   // The supervisor's thread only.
   ClusterAdmin admin_;
+  StartPlanner planner_{options_, admin_};
   bool has_served_ = false;
   // Why etcd last ended, until the member serves again.
   EtcdFailure last_failure_;
-  // Of the allocators that were absent when the member started under trust_data_directory.
-  std::set<std::string> absent_peer_urls_;
+  // The allocator whose newer data replaces that of this member.
+  std::optional<uint32_t> superseding_id_;
   // When SetProblem() next writes to the log.
   TimePoint warning_time_;
 

@@ -31,6 +31,13 @@ bool Liveness::HandleMessage(TimePoint now, Address sender, const proto::NodeMes
   const std::lock_guard lock(mutex_);
   AdvanceTime(now);
   if (message.has_probe()) {
+    const CellBinding::Result result =
+        binding_.HandleProbe(now_, message.probe(), has_allocations_);
+    if (result == CellBinding::Result::kOtherCell) return true;
+    if (result == CellBinding::Result::kChangedCell) {
+      unanswered_probes_.clear();
+      max_ledger_renewal_ = 0;
+    }
     unanswered_probes_[{sender, message.probe().term()}] = message.probe();
     max_ledger_renewal_ = std::max(max_ledger_renewal_, message.probe().renewal());
   } else if (message.has_lease_grant()) {
@@ -45,9 +52,15 @@ bool Liveness::HandleMessage(TimePoint now, Address sender, const proto::NodeMes
   return true;
 }
 
-void Liveness::SetHeartbeat(proto::Heartbeat heartbeat) {
+void Liveness::SetHeartbeat(proto::Heartbeat heartbeat, bool has_allocations) {
   const std::lock_guard lock(mutex_);
   heartbeat_ = std::move(heartbeat);
+  has_allocations_ = has_allocations;
+}
+
+bool Liveness::IsFromOtherCell(const proto::Configure& configure) const {
+  const std::lock_guard lock(mutex_);
+  return binding_.IsOtherCell(configure);
 }
 
 bool Liveness::IsMessageDue(TimePoint now) const {
@@ -101,6 +114,11 @@ bool Liveness::AnswerProbes() {
     has_renewal_probe |= probe.counter() % 2 == 1;
     proto::Heartbeat& answer = *AddMessage(key.first).mutable_heartbeat();
     answer = heartbeat_;
+    if (binding_.IsOtherCell(answer)) {
+      answer.clear_cell();
+      answer.clear_term();
+      answer.clear_sequence();
+    }
     answer.set_holds_lease(HoldsLease());
     *answer.mutable_probe() = probe;
     answer.set_max_renewal(max_ledger_renewal_);

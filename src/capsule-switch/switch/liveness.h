@@ -12,6 +12,7 @@
 
 #include "membership/lease_holder.h"
 #include "membership/witness.h"
+#include "switch/cell_binding.h"
 #include "switch/effects.h"
 
 namespace capsule::control {
@@ -33,7 +34,10 @@ class Liveness {
   bool HandleMessage(TimePoint now, Address sender, const proto::NodeMessage& message);
 
   // The answer to later probes. It lacks only the probe, holds_lease and the silent subjects.
-  void SetHeartbeat(proto::Heartbeat heartbeat);
+  void SetHeartbeat(proto::Heartbeat heartbeat, bool has_allocations = false);
+
+  // See CellBinding.
+  bool IsFromOtherCell(const proto::Configure& configure) const;
 
   // Whether Poll has a heartbeat or a lease request to send.
   bool IsMessageDue(TimePoint now) const;
@@ -67,7 +71,9 @@ class Liveness {
   TimePoint next_poll_time_ = TimePoint::max();
   LeaseHolder holder_;
   Witness witness_;
+  CellBinding binding_;
   proto::Heartbeat heartbeat_;
+  bool has_allocations_ = false;
   // The latest for each sender and term.
   std::map<std::pair<Address, uint64_t>, proto::Probe> unanswered_probes_;
   // See Heartbeat.max_renewal.

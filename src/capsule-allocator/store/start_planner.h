@@ -1,0 +1,66 @@
+// Collects the evidence on which an etcd member may start, and prepares its directory for that.
+//
+// The member starts when the others commit a write without it, or else when every member has
+// reported its log and DecideStart() allows. In both cases its log must belong to the store's
+// history. docs/store.md describes the cases.
+#pragma once
+
+#include <set>
+
+#include "store/cluster_admin.h"
+#include "store/supervisor_options.h"
+
+namespace capsule::store {
+
+// The supervisor's thread only.
+class StartPlanner {
+ public:
+  struct Attempt {
+    MemberReport own_report;
+    Duration time_waited{};
+    // Not empty: how etcd has rejected the member's data.
+    std::string data_error;
+    // The operator's trust covers the first start only.
+    bool has_served = false;
+  };
+
+  StartPlanner(const SupervisorOptions& options, ClusterAdmin& admin)
+      : options_(options), admin_(admin) {}
+
+  // An error is the reason to wait. ALREADY_EXISTS: another host has replaced this allocator.
+  absl::StatusOr<InitialCluster> PlanStart(const Attempt& attempt);
+
+  // Those of the allocators that were absent at a start under trust_data_directory. Their logs may
+  // contradict what the others commit from now on.
+  absl::Status RemoveAbsentMembers();
+
+  // For a running member whose store is outdated: the allocator that has returned with newer data.
+  std::optional<uint32_t> FindSupersedingAllocator();
+
+ private:
+  absl::StatusOr<InitialCluster> PlanStartWithQuorum(const Attempt& attempt,
+                                                     const MemberReports& reports);
+  // Why the own log cannot join the running store. Empty: it can.
+  absl::StatusOr<std::string> FindDefect(const Attempt& attempt, const MemberReports& reports,
+                                         const etcdserverpb::MemberListResponse& list);
+  // Fails while the own log may be the only one with acknowledged writes.
+  absl::Status CheckLogIsDispensable(const MemberReport& own_report);
+  absl::StatusOr<InitialCluster> PlanStartWithoutQuorum(const Attempt& attempt,
+                                                        MemberReports reports);
+  // The members according to the newest log, once its member runs. Empty before that.
+  absl::StatusOr<etcdserverpb::MemberListResponse> FetchNewestMembers(const MemberReports& reports);
+  bool IsVoter(uint32_t id, const MemberReport& report,
+               const etcdserverpb::MemberListResponse& list) const;
+  absl::StatusOr<InitialCluster> PlanStartAmongVoters(const Attempt& attempt,
+                                                      MemberReports reports);
+  std::string GetPeerUrl(uint32_t id) const;
+
+  const SupervisorOptions& options_;
+  ClusterAdmin& admin_;
+  std::set<std::string> absent_peer_urls_;
+  // Since when each condition has held without interruption.
+  std::optional<TimePoint> quorum_time_;
+  std::optional<TimePoint> newest_has_no_vote_time_;
+};
+
+}  // namespace capsule::store

@@ -1,0 +1,42 @@
+// The one cell that a switch follows.
+//
+// Terms, sequences and renewal counts are comparable only within a cell, so a switch neither obeys
+// nor answers another cell. It passes to one once its own cell has stopped probing it, as after a
+// removal, and it has no contents to lose.
+#pragma once
+
+#include <optional>
+
+#include "base/timing.h"
+#include "capsule/node.pb.h"
+
+namespace capsule::control {
+
+class CellBinding {
+ public:
+  enum class Result { kOwnCell, kOtherCell, kChangedCell };
+
+  Result HandleProbe(TimePoint now, const proto::Probe& probe, bool has_allocations) {
+    if (!probe.has_cell()) return Result::kOwnCell;
+    const bool is_other_cell = IsOtherCell(probe);
+    if (is_other_cell &&
+        (now < probe_time_ + kMaxPauseDuration || (has_allocations && !probe.is_recovering()))) {
+      return Result::kOtherCell;
+    }
+    cell_ = probe.cell();
+    probe_time_ = now;
+    return is_other_cell ? Result::kChangedCell : Result::kOwnCell;
+  }
+
+  template <typename Message>
+  bool IsOtherCell(const Message& message) const {
+    return cell_ && message.has_cell() && message.cell() != *cell_;
+  }
+
+ private:
+  std::optional<uint32_t> cell_;
+  // Of the last probe from `cell_`.
+  TimePoint probe_time_;
+};
+
+}  // namespace capsule::control

@@ -1,0 +1,188 @@
+"""Allocators that return with the disk of another store, no disk, or at another address."""
+
+import shutil
+import socket
+import subprocess
+
+import pytest
+from harness import (
+    add_filter_rules,
+    check_promise,
+    poll_until,
+    start_fleet,
+    start_process,
+    wait_until,
+)
+from harness.store import (
+    copy_disk,
+    is_member_up,
+    is_ready,
+    list_halt_reasons,
+    move_disks_aside,
+    poll_for_allocations,
+    replace_disk,
+    restart_allocators_in_turn,
+    restore_backup,
+    save_backup,
+    wait_for_members,
+)
+
+ETCD_PEER_PORT = 7404
+# Gives every store the same cluster and member IDs, as releases up to 0.2.0 did.
+ETCD_WITHOUT_TOKEN = """#!/bin/bash
+rm -f etcd/cluster-token
+exec {etcd} "${{@/#--initial-cluster-token=*/--initial-cluster-token=etcd-cluster}}"
+"""
+
+
+def start_complete_fleet():
+    fleet = start_fleet()
+    wait_for_members(fleet)
+    return fleet
+
+
+@pytest.mark.parametrize("has_token", [True, False], ids=["new_store", "earlier_release"])
+@pytest.mark.parametrize("has_quorum", [True, False], ids=["running", "cold_start"])
+def test_disk_from_before_a_restore_changes_nothing(has_token, has_quorum, tmp_path, monkeypatch):
+    if not has_token:
+        (tmp_path / "etcd").write_text(ETCD_WITHOUT_TOKEN.format(etcd=shutil.which("etcd")))
+        (tmp_path / "etcd").chmod(0o755)
+        monkeypatch.setenv("PATH", str(tmp_path), prepend=":")
+    fleet = start_complete_fleet()
+    fleet.run_cli("alloc", "create", "saved")
+    save_backup(fleet)
+    # Raises the Raft term of the old disks above that of the restored store.
+    for _ in range(3):
+        restart_allocators_in_turn(fleet)
+    restore_backup(fleet)
+    fleet.run_cli("recover")
+    fleet.run_cli("alloc", "create", "later")
+    wait_for_members(fleet)
+
+    nodes = ["a3"] if has_quorum else fleet.allocators
+    fleet.kill(*nodes)
+    replace_disk(fleet, "a3", "a3.aside")
+    fleet.start(*nodes)
+    is_replaced = poll_until((fleet.directory / "a3/etcd.replaced").exists, 30)
+    check_promise(is_replaced, "the old disk joined the restored store")
+    wait_for_members(fleet)
+    fleet.kill("a1")
+    check_promise(poll_for_allocations(fleet, ["saved", "later"]), "an allocation is gone")
+
+
+def test_store_of_two_voters_survives_a_lost_disk():
+    fleet = start_complete_fleet()
+    fleet.kill(*fleet.allocators)
+    fleet.start("a1", "a2", arguments=["--trust-data-directory"])
+    wait_for_members(fleet, "a1", "a2")
+    fleet.run_cli("alloc", "create", "counter")
+    fleet.kill("a2")
+    replace_disk(fleet, "a2")
+    fleet.start("a2", "a3")
+    check_promise(poll_for_allocations(fleet, ["counter"]), "the store has no quorum")
+    wait_for_members(fleet)
+
+
+def halt_without_newest_disk():
+    """Only the stopped allocator 1 has the allocation "late"."""
+    fleet = start_complete_fleet()
+    fleet.run_cli("alloc", "create", "early")
+    copy_disk(fleet, "a2", "old")
+    fleet.kill("a3")
+    fleet.run_cli("alloc", "create", "late")
+    fleet.kill("a1", "a2")
+    replace_disk(fleet, "a2", "old")
+    fleet.start("a2", "a3", arguments=["--trust-data-directory"])
+    wait_until(lambda: any(list_halt_reasons(fleet)), 60)
+    return fleet
+
+
+@pytest.mark.parametrize("restarted_nodes", [[], ["a2", "a3"]], ids=["running", "cold_start"])
+def test_newest_disk_ends_a_halt(restarted_nodes):
+    fleet = halt_without_newest_disk()
+    fleet.kill(*restarted_nodes)
+    fleet.start("a1", *restarted_nodes)
+    check_promise(poll_for_allocations(fleet, ["early", "late"]), "the newest disk was not used")
+    assert fleet.run_cli("alloc", "show", "late")["epoch"] == 1
+    wait_for_members(fleet)
+
+
+def test_newest_disk_ends_the_halt_of_an_empty_store():
+    fleet = start_complete_fleet()
+    fleet.kill("a3")
+    fleet.run_cli("alloc", "create", "counter")
+    move_disks_aside(fleet)
+    fleet.start(*fleet.allocators)
+    wait_until(lambda: any(list_halt_reasons(fleet)), 60)
+    wait_for_members(fleet)
+    fleet.kill("a1")
+    replace_disk(fleet, "a1", "a1.aside")
+    fleet.start("a1")
+    check_promise(poll_for_allocations(fleet, ["counter"]), "the newest disk was not used")
+
+
+def test_abandoned_disk_does_not_undo_a_recovery():
+    fleet = halt_without_newest_disk()
+    fleet.run_cli("recover")
+    fleet.run_cli("alloc", "create", "recovered")
+    fleet.kill("a2", "a3")
+    fleet.start(*fleet.allocators)
+    wait_for_members(fleet)
+    check_promise(poll_for_allocations(fleet, ["early", "recovered"]), "the recovery was undone")
+
+
+def start_at_address(fleet, node, ip):
+    fleet.ips[node] = ip
+    fleet.write_fleet_file()
+    fleet.start(node)
+
+
+def test_abandoned_replacement_blocks_no_later_one():
+    fleet = start_complete_fleet()
+    fleet.kill("a3")
+    replace_disk(fleet, "a3")
+    with socket.create_server(("127.77.1.12", ETCD_PEER_PORT)):
+        start_at_address(fleet, "a3", "127.77.1.12")
+        wait_until(lambda: "etcd exited" in fleet.read_log("a3"))
+        fleet.kill("a3")
+    replace_disk(fleet, "a3")
+    start_at_address(fleet, "a3", "127.77.1.13")
+    check_promise(poll_until(lambda: is_ready(fleet, "a3"), 40), "the replacement did not join")
+
+
+@pytest.mark.parametrize("has_disk", [True, False], ids=["old_disk", "empty_disk"])
+def test_replaced_host_leaves_its_successor_alone(has_disk):
+    fleet = start_complete_fleet()
+    fleet.kill("a3")
+    old_directory = fleet.directory / "old"
+    shutil.copytree(fleet.directory / "secrets", old_directory / "secrets")
+    shutil.copy(fleet.fleet_path, old_directory)
+    (fleet.directory / "a3").rename(old_directory / ("data" if has_disk else "unused"))
+    start_at_address(fleet, "a3", "127.77.1.13")
+    restart_allocators_in_turn(fleet, "a1", "a2")
+
+    old_host = start_process(
+        fleet.binary_directory / "capsule-allocator",
+        *["--fleet", "fleet.toml", "--id", 3, "--data-directory", "data"],
+        cwd=old_directory,
+        stderr=subprocess.STDOUT,
+    )
+    replaced_directory = fleet.directory / "a3/etcd.replaced"
+    wait_until(lambda: old_host.poll() is not None or replaced_directory.exists())
+    check_promise(not replaced_directory.exists(), "the successor was removed from the store")
+    assert "was replaced by the host at https://127.77.1.13" in old_host.stdout.read()
+    wait_for_members(fleet)
+
+
+def test_allocator_whose_member_is_cut_off_is_not_ready():
+    fleet = start_complete_fleet()
+    ip = fleet.get_ip("a3")
+    add_filter_rules(
+        *(f"ip {end} {ip} tcp dport {ETCD_PEER_PORT} drop" for end in ("saddr", "daddr"))
+    )
+    is_reported = poll_until(
+        lambda: not is_ready(fleet, "a3") and not is_member_up(fleet, "a3"), 20
+    )
+    check_promise(is_reported, "/readyz or the metric ignores the member")
+    fleet.heal_partitions()
+    wait_until(lambda: is_ready(fleet, "a3"), 60)
