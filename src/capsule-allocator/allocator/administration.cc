@@ -113,10 +113,24 @@ void Administration::ApplySwitchChange(const std::string& key, const Request& re
   }
 }
 
-void Administration::Recover(const std::string& key, const proto::CellRecovery& request) {
+void Administration::RecordOtherSwitch(const proto::SwitchSpec& spec) {
+  proto::CellRecord cell = state_.cell();
+  for (const proto::SwitchSpec& other : cell.other_switches()) {
+    if (other.SerializeAsString() == spec.SerializeAsString()) return;
+  }
+  *cell.add_other_switches() = spec;
+  state_.StoreCell(std::move(cell));
+}
+
+void Administration::Recover(const std::string& key, const proto::RecoveryStep& request) {
+  if ((!request.halt_only() && !state_.IsHalted()) ||
+      (request.has_observed_sequence() &&
+       request.observed_sequence() < state_.cell().recovery_sequence())) {
+    return requests_.Fail(key, absl::CancelledError("another call has recovered the cell"));
+  }
   // The steps take several transactions. A leader that finds only some of them stays halted.
   proto::CellRecord cell = state_.cell();
-  if (!state_.IsHalted()) cell.set_halt_reason("a recovery was interrupted; run it again");
+  cell.set_halt_reason(kRecoveryHaltReason);
   const auto finish_request = [&](proto::CellRecord record) {
     Mutation mutation;
     requests_.Finish(key, {}, mutation);
@@ -141,10 +155,11 @@ void Administration::Recover(const std::string& key, const proto::CellRecovery& 
   cell.clear_halt_reason();
   cell.clear_min_offer_sequences();
   cell.set_recovering(true);
+  cell.set_recovery_sequence(ledger_.head().sequence() + 1);
   finish_request(std::move(cell));
 }
 
-void Administration::RecoverSwitches(const proto::CellRecovery& request) {
+void Administration::RecoverSwitches(const proto::RecoveryStep& request) {
   // The store may have lost the addition of these.
   for (const proto::SwitchSpec& spec : context_.options.initial_switches) {
     const bool is_registered =

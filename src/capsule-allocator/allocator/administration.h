@@ -13,6 +13,8 @@
 
 namespace capsule::allocator {
 
+inline constexpr char kRecoveryHaltReason[] = "a recovery was interrupted; run it again";
+
 class Administration {
  public:
   Administration(Context& context, Ledger& ledger, CellState& state, RequestLog& requests,
@@ -29,7 +31,10 @@ class Administration {
   // trusted. Every allocation gets a new epoch, and terms, sequences, IDs, epochs and revisions
   // jump to values derived from the wall clock, which no earlier leader can have reached by
   // counting.
-  void Recover(const std::string& key, const proto::CellRecovery& request);
+  void Recover(const std::string& key, const proto::RecoveryStep& request);
+
+  // See CellRequest.announce_switch.
+  void RecordOtherSwitch(const proto::SwitchSpec& spec);
 
   // Applies the additions that waited, and ends a recovery once every switch of the fleet has
   // removed what it held: an allocation may have moved to any of them since the backup.
@@ -59,7 +64,7 @@ class Administration {
 
   void ApplySwitchChange(const std::string& key, const proto::ChangeSwitchRequest& request);
   void ApplyPendingAdditions();
-  void RecoverSwitches(const proto::CellRecovery& request);
+  void RecoverSwitches(const proto::RecoveryStep& request);
   void RecoverAllocation(Record record, uint64_t unix_us);
   void AdvanceRecovery();
   // Those that may still hold something from before the recovery.

@@ -15,7 +15,7 @@ using Request = proto::CellRequest;
 bool RequiresOperator(const Request& request) {
   return request.has_change_switch() || request.has_status() || request.has_verify() ||
          request.has_apply_tenant() || request.has_usage() || request.has_recover() ||
-         request.has_report_barrier();
+         request.has_report_barrier() || request.has_announce_switch();
 }
 
 bool IsAllowedBeforeConfirmation(const Request& request) {
@@ -99,12 +99,13 @@ void Leader::HandleNodeMessage(const proto::NodeMessage& message) {
     monitor_.HandleExitReport(message.exit_report());
   } else if (message.has_inspection()) {
     verifier_.HandleInspection(message.inspection());
-  } else if (const proto::Report& report = message.report(); message.has_report() &&
-                                                             monitor_.HandleReport(report) &&
-                                                             report.has_counters() && IsActive()) {
-    state_.RecordTraffic(report);
+  } else if (const proto::Report& report = message.report();
+             message.has_report() && monitor_.HandleReport(report) && IsActive()) {
     usage_.HandleReport(report);
-    maintenance_.HandleTrafficReport(report.switch_id());
+    if (report.has_counters()) {
+      state_.RecordTraffic(report);
+      maintenance_.HandleTrafficReport(report.switch_id());
+    }
   }
   RunWorkList();
 }
@@ -259,6 +260,10 @@ std::optional<proto::CellResponse> Leader::Dispatch(RequestHandle handle, Reques
     verifier_.Start(handle);
     return std::nullopt;
   }
+  if (request.has_announce_switch()) {
+    administration_.RecordOtherSwitch(request.announce_switch());
+    return proto::CellResponse();
+  }
   if (request.has_report_barrier()) {
     state_.StoreCell(state_.cell());
     ledger_.RunAfterCommit([this, handle] {
@@ -297,7 +302,7 @@ void Leader::ApplyTenantPolicy(RequestHandle handle, const Request& request) {
 
 void Leader::StartChange(RequestIdentity identity, Request request) {
   if (request.has_recover()) {
-    administration_.Recover(identity.key, request.recover());
+    administration_.Recover(identity.key, request.recovery_step());
   } else if (request.has_create() && !request.has_tenant()) {
     requests_.Abandon(identity.key, MakeResponse(absl::NotFoundError("the request has no tenant")));
   } else if (state_.IsHalted()) {

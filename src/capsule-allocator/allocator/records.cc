@@ -219,6 +219,7 @@ proto::Allocation DescribeAllocation(const Record& record) {
   allocation.set_token(replaced_token.empty() ? record.token() : replaced_token);
   allocation.set_loss_reason(record.loss_reason());
   allocation.set_loss_unix_ms(record.loss_unix_ms());
+  allocation.set_skipped_epoch_count(record.skipped_epoch_count());
   if (!record.has_primary()) return allocation;
   allocation.set_switch_id(record.primary().host().switch_id());
   allocation.set_rack(record.primary().rack());

@@ -71,7 +71,8 @@ void RollbackDetector::Recover(LedgerPosition minimum) {
   const Head& head = ledger_.head();
   const auto [term, sequence, renewal] =
       TakeMaxima(TakeMaxima(minimum, max_seen_), {head.term(), head.sequence(), head.renewal()});
-  ledger_.RaiseHead({term + 1, sequence + 1, renewal + 1});
+  recovery_term_ = term + 1;
+  ledger_.RaiseHead({recovery_term_, sequence + 1, renewal + 1});
   for (const auto& [switch_id, record] : state_.switches()) ClearColdStartSequence(record);
   EndWait();
 }
@@ -133,7 +134,7 @@ void RollbackDetector::HaltIfAhead(SwitchId switch_id, LedgerPosition seen) {
   if (record.has_cold_start_sequence()) max_sequence = record.cold_start_sequence();
   const bool is_ahead =
       seen.term > head.term() || seen.sequence > max_sequence || seen.renewal > max_renewal;
-  if (!is_ahead || state_.IsHalted() || state_.cell().recovering()) return;
+  if (!is_ahead || state_.IsHalted() || head.term() < recovery_term_) return;
   // If the explanation is a newer leader, this write fails and nothing is halted.
   proto::CellRecord cell = state_.cell();
   cell.set_halt_reason(fmt::format(

@@ -65,6 +65,8 @@ class RollbackDetector {
   absl::btree_set<SwitchId> answered_ids_;
   // The highest value of each field that any switch has reported.
   LedgerPosition max_seen_;
+  // Until a head with this term is committed, the switches are known to be ahead.
+  uint64_t recovery_term_ = 0;
 };
 
 }  // namespace capsule::allocator

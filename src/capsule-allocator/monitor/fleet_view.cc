@@ -58,7 +58,8 @@ void CompleteCells(const FleetView& previous, FleetView& view) {
 
 AllocationTotals MeasureAllocation(const proto::Allocation& allocation, bool is_unreachable,
                                    int64_t unix_time_ms) {
-  AllocationTotals totals{.allocation_count = 1, .loss_count = allocation.epoch() - 1};
+  AllocationTotals totals{.allocation_count = 1,
+                          .loss_count = allocation.epoch() - 1 - allocation.skipped_epoch_count()};
   for (const proto::Table& table : allocation.spec().tables()) {
     totals.word_count += uint64_t{table.row_count()} * table.array_count();
   }

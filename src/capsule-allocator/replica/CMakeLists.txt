@@ -10,7 +10,7 @@ capsule_add_library(capsule_replica
           etcd_cell_store.cc fleet_clock.cc member_report_exchange.cc memory_relay.cc
           operator_api.cc orphan_collector.cc replica.cc request_scan.cc request_times.cc
           fleet_observer.cc switch_directory.cc tenant_change_log.cc tenant_directory.cc
-          cell_count_check.cc tenant_deletion.cc
+          cell_count_check.cc fleet_recovery.cc tenant_deletion.cc tenant_recovery.cc
   DEPENDS capsule_cell_host capsule_monitor capsule_rpc capsule_store nlohmann_json::nlohmann_json)
 
 capsule_add_executable(capsule-allocator SOURCES main.cc DEPENDS capsule_replica CLI11::CLI11)

@@ -4,13 +4,9 @@
 #include "replica/credentials.h"
 #include "replica/orphan_collector.h"
 #include "requests/request_id.h"
-#include "security/crypto.h"
 
 namespace capsule::replica {
 namespace {
-
-// Concurrent replays share the disk syncs of the store.
-constexpr size_t kMaxConcurrentReplays = 64;
 
 template <typename Request>
 TenantChange MakeTenantChange(TenantChange::Kind kind, std::string name, const Caller& caller,
@@ -217,8 +213,8 @@ ResultTask<uint32_t> OperatorApi::ChooseCellForSwitch(const proto::ChangeSwitchR
                                   spec.cell(), router_.cell_count());
   }
   if (router_.cell_count() == 1) co_return 0;
-  CAPSULE_CO_ASSIGN_OR_RETURN(const auto registered, co_await switches_.Refresh(deadline));
   if (!is_registration) co_return co_await switches_.FindCell(spec.id(), deadline);
+  CAPSULE_CO_ASSIGN_OR_RETURN(const auto registered, co_await switches_.Refresh(deadline));
   for (const proto::SwitchSpec& other : registered) {
     if (other.cell() != spec.cell() &&
         (other.id() == spec.id() || other.node_address() == spec.node_address() ||
@@ -239,6 +235,13 @@ ResultTask<proto::SwitchStatus> OperatorApi::ChangeSwitch(Caller caller,
   change.set_cell(cell);
   *change.mutable_change_switch() = std::move(request);
   CAPSULE_CO_ASSIGN_OR_RETURN(auto response, co_await router_.Call(change, caller.deadline));
+  if (change.change_switch().action() == proto::ChangeSwitchRequest::ACTION_ADD &&
+      !change.change_switch().spec().node_address().empty() && router_.cell_count() > 1) {
+    *change.mutable_announce_switch() = response.switch_status().spec();
+    const auto responses = co_await router_.CollectFromEveryCell(change, caller.deadline);
+    // The switch is registered, so the only error is an unknown outcome.
+    if (absl::IsUnavailable(responses.status())) co_return responses.status();
+  }
   co_return std::move(*response.mutable_switch_status());
 }
 
@@ -256,77 +259,6 @@ ResultTask<proto::VerifyResult> OperatorApi::VerifyFleet(Caller caller, proto::E
     total.mutable_problems()->MergeFrom(result.problems());
   }
   co_return total;
-}
-
-Task<absl::Status> OperatorApi::ReplayTenantChanges(Caller caller, bool keep_credentials) {
-  CAPSULE_CO_ASSIGN_OR_RETURN(const auto switches, co_await switches_.Refresh(caller.deadline));
-  std::vector<Address> node_addresses;
-  for (const proto::SwitchSpec& spec : switches) {
-    CAPSULE_CO_ASSIGN_OR_RETURN(node_addresses.emplace_back(), Address::Parse(spec.node_address()));
-  }
-  TenantChangeLog::Records copies = co_await tenant_log_.Read(node_addresses);
-  tenants_.DiscardReservedIds();
-  Semaphore slots(kMaxConcurrentReplays);
-  absl::Status status;
-  const auto executor = co_await asio::this_coro::executor;
-  for (auto& [name, copy] : copies) {
-    // Another copy of the call may have finished its revocation without having seen this record.
-    if (!keep_credentials) copy.set_credential_nonce(GenerateRandomUint64());
-    const std::shared_ptr<Semaphore> permit = co_await slots.Acquire();
-    asio::co_spawn(
-        executor, ReplayTenant(caller, name, std::move(copy)),
-        [&status, permit](const std::exception_ptr& exception, const absl::Status& result) {
-          if (exception) std::rethrow_exception(exception);
-          status.Update(result);
-        });
-  }
-  // Every replay has ended once this task holds all the permits.
-  std::vector<Semaphore::Permit> permits(kMaxConcurrentReplays);
-  for (Semaphore::Permit& permit : permits) permit = co_await slots.Acquire();
-  co_return status;
-}
-
-Task<absl::Status> OperatorApi::ReplayTenant(Caller caller, std::string name,
-                                             proto::TenantRecord copy) {
-  CAPSULE_CO_ASSIGN_OR_RETURN(const auto record,
-                              co_await tenants_.Replay(name, copy, caller.deadline));
-  co_return co_await ApplyTenantPolicy(caller, record);
-}
-
-ResultTask<proto::RecoverResult> OperatorApi::RecoverFleet(Caller caller,
-                                                           proto::RecoverFleetRequest recovery) {
-  proto::CellRequest request = MakeCellRequest(caller);
-  request.mutable_status();
-  CAPSULE_CO_ASSIGN_OR_RETURN(const auto statuses,
-                              co_await router_.CollectFromEveryCell(request, caller.deadline));
-  const bool is_halted = std::ranges::any_of(statuses, [](const proto::CellResponse& status) {
-    return !status.cell_status().halt_reason().empty();
-  });
-  if (is_halted) {
-    CAPSULE_CO_RETURN_IF_ERROR(co_await ReplayTenantChanges(caller, recovery.keep_credentials()));
-  }
-  if (is_halted && !recovery.keep_credentials()) {
-    CAPSULE_CO_RETURN_IF_ERROR(co_await tenants_.RevokeAllCredentials());
-  }
-  proto::RecoverResult result;
-  for (uint32_t cell = 0; cell < statuses.size(); ++cell) {
-    request.set_cell(cell);
-    if (statuses[cell].cell_status().halt_reason().empty()) {
-      // A late copy of the call must not recover the cell. Too late: an earlier copy has done so.
-      request.mutable_cancel()->set_request_id(recovery.request_id());
-      const auto cancellation = co_await router_.Call(request, caller.deadline);
-      if (cancellation.ok()) continue;
-      if (!absl::IsFailedPrecondition(cancellation.status())) co_return cancellation.status();
-    }
-    request.mutable_recover()->set_request_id(recovery.request_id());
-    const auto response = co_await router_.Call(request, caller.deadline);
-    if (absl::IsCancelled(response.status())) continue;
-    CAPSULE_CO_RETURN_IF_ERROR(response.status());
-    result.add_recovered_cells(cell);
-  }
-  // A replica refuses tenants' calls until it has heard that the halt is over.
-  if (!result.recovered_cells().empty()) co_await SleepFor(2 * kHeartbeatInterval);
-  co_return result;
 }
 
 }  // namespace capsule::replica

@@ -45,8 +45,10 @@ class OperatorApi {
   ResultTask<uint32_t> ChooseCellForSwitch(const proto::ChangeSwitchRequest& request,
                                            TimePoint deadline);
   // Brings the tenant records, and their allocations, up to date with the switches' copies.
-  Task<absl::Status> ReplayTenantChanges(Caller caller, bool keep_credentials);
-  Task<absl::Status> ReplayTenant(Caller caller, std::string name, proto::TenantRecord copy);
+  Task<absl::Status> ReplayTenantChanges(Caller caller, const proto::RecoveryStep& step,
+                                         bool keep_credentials);
+  Task<absl::Status> ReplayTenant(Caller caller, std::string name, proto::TenantRecord copy,
+                                  bool is_id_unused);
   // Applies the networks, rate limit and suspension of `record` to the tenant's allocations.
   Task<absl::Status> ApplyTenantPolicy(Caller caller, proto::TenantRecord record);
 

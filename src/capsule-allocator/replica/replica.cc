@@ -190,6 +190,7 @@ Task<void> Replica::StartCells(std::optional<absl::StatusOr<BackupFile>> backup)
   request_times_->Start();
   SpawnTask(io_context_, clock_->SynchronizeForever());
   SpawnTask(io_context_, policy_reconciler_->RunForever());
+  SpawnTask(io_context_, tenant_log_->RefillForever(*store_));
   SpawnTask(io_context_, observer_->RefreshForever());
   SpawnTask(bus_loop_.io_context(),
             MaintainStandbyConnections(options_.fleet, options_.id, *message_bus_));

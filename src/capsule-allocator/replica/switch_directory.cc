@@ -1,5 +1,7 @@
 #include "replica/switch_directory.h"
 
+#include "allocator_limits/limits.h"
+
 namespace capsule::replica {
 
 SwitchDirectory::SwitchDirectory(const Fleet& fleet, CellRouter& router) : router_(router) {
@@ -8,7 +10,17 @@ SwitchDirectory::SwitchDirectory(const Fleet& fleet, CellRouter& router) : route
 
 ResultTask<uint32_t> SwitchDirectory::FindCell(SwitchId id, TimePoint deadline) {
   if (router_.cell_count() == 1) co_return 0;
-  if (!cells_.contains(id)) {
+  bool is_current = cells_.contains(id);
+  if (is_current) {
+    proto::CellRequest request = MakeStatusRequest();
+    request.set_cell(cells_.at(id));
+    const auto response =
+        co_await router_.Call(request, std::min(deadline, Clock::now() + kStatusTimeout));
+    is_current = !response.ok() ||
+                 std::ranges::any_of(response->cell_status().switches(),
+                                     [id](const auto& entry) { return entry.spec().id() == id; });
+  }
+  if (!is_current) {
     const auto switches = co_await Refresh(deadline);
     if (!switches.ok()) co_return switches.status();
   }
@@ -17,9 +29,7 @@ ResultTask<uint32_t> SwitchDirectory::FindCell(SwitchId id, TimePoint deadline) 
 }
 
 ResultTask<std::vector<proto::SwitchSpec>> SwitchDirectory::Refresh(TimePoint deadline) {
-  proto::CellRequest request;
-  request.set_is_operator(true);
-  request.mutable_status();
+  const proto::CellRequest request = MakeStatusRequest();
   CAPSULE_CO_ASSIGN_OR_RETURN(const auto responses,
                               co_await router_.CollectFromEveryCell(request, deadline));
   std::vector<proto::SwitchSpec> switches;

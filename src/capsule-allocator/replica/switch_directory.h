@@ -7,13 +7,20 @@
 
 namespace capsule::replica {
 
+inline proto::CellRequest MakeStatusRequest() {
+  proto::CellRequest request;
+  request.set_is_operator(true);
+  request.mutable_status();
+  return request;
+}
+
 // Front-end thread only.
 class SwitchDirectory {
  public:
   SwitchDirectory(const Fleet& fleet, CellRouter& router);
 
-  // The cell in which the switch was last seen, even if it has been removed since. It asks the
-  // cells only about a switch that it has never seen. NOT_FOUND when no cell has it either.
+  // The cell in which the switch was last seen, even if it has been removed since. It asks that
+  // cell, and the others if the switch has left it. NOT_FOUND for a switch that it has never seen.
   ResultTask<uint32_t> FindCell(SwitchId id, TimePoint deadline);
 
   // Asks every cell for its switches.

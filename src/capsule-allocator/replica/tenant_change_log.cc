@@ -4,24 +4,26 @@
 
 #include "allocator_limits/limits.h"
 #include "replica/store_confirmation.h"
+#include "replica/switch_directory.h"
+#include "replica/tenant_keys.h"
 #include "security/crypto.h"
 
 namespace capsule::replica {
+namespace {
+
+// The entries of a refill in one tick, so that they delay no other message.
+constexpr size_t kRefillBatchSize = 32;
+
+}  // namespace
 
 Task<absl::Status> TenantChangeLog::Append(std::string name, proto::TenantRecord record,
                                            TimePoint deadline) {
   proto::TenantLogEntry entry;
   entry.set_name(std::move(name));
   *entry.mutable_record() = std::move(record);
-  const std::string body = entry.SerializeAsString();
-  proto::NodeMessage message;
-  message.set_tenant_log_entry(ComputeEntryMac(body) + body);
-  // Evenly spaced in the fleet file, and so in different racks.
-  const size_t copy_count = std::min(kTenantLogCopyCount, fleet_.switches.size());
-  for (size_t index = 0; index < copy_count; ++index) {
-    bus_.SendToNode(fleet_.switches[index * fleet_.switches.size() / copy_count].node_address,
-                    message);
-  }
+  const std::function<Task<Holders>()> read = [this] { return ChooseHolders(); };
+  const auto holders = co_await holder_read_.Get(read);
+  SendEntry(entry, *holders);
 
   const absl::StatusOr<uint32_t> cell = FindConfirmedCell(fleet_, host_);
   // The record is committed, so the error must be an unknown outcome.
@@ -34,7 +36,80 @@ Task<absl::Status> TenantChangeLog::Append(std::string name, proto::TenantRecord
   co_return response.status();
 }
 
-Task<TenantChangeLog::Records> TenantChangeLog::Read(std::vector<Address> node_addresses) {
+Task<TenantChangeLog::Holders> TenantChangeLog::ChooseHolders() {
+  const proto::CellRequest request = MakeStatusRequest();
+  const auto responses = co_await router_.CallEveryCell(request, Clock::now() + kStatusTimeout);
+  std::vector<Holders::value_type> candidates;
+  for (const auto& response : responses) {
+    if (!response.ok()) continue;
+    for (const proto::SwitchStatus& status : response->cell_status().switches()) {
+      const absl::StatusOr<Address> address = Address::Parse(status.spec().node_address());
+      if (address.ok() && status.state() == proto::SWITCH_STATE_UP) {
+        candidates.emplace_back(*address, status.incarnation());
+      }
+    }
+  }
+  // No cell answers during a failover.
+  if (candidates.empty()) {
+    for (const SwitchConfig& config : fleet_.switches)
+      candidates.emplace_back(config.node_address, 0);
+  }
+  Holders holders;
+  const size_t copy_count = std::min(kTenantLogCopyCount, candidates.size());
+  for (size_t index = 0; index < copy_count; ++index) {
+    holders.insert(candidates[index * candidates.size() / copy_count]);
+  }
+  co_return holders;
+}
+
+void TenantChangeLog::SendEntry(const proto::TenantLogEntry& entry, const Holders& holders) const {
+  const std::string body = entry.SerializeAsString();
+  proto::NodeMessage message;
+  message.set_tenant_log_entry(ComputeEntryMac(body) + body);
+  for (const auto& [address, incarnation] : holders) bus_.SendToNode(address, message);
+}
+
+Task<void> TenantChangeLog::RefillForever(store::StoreClient& store) {
+  for (Holders filled;;) {
+    co_await SleepFor(kTenantLogRefillInterval * fleet_.cell_count);
+    const absl::StatusOr<uint32_t> cell = FindConfirmedCell(fleet_, host_);
+    if (!cell.ok() || host_.GetLeader(*cell).replica_id != bus_.own_id()) {
+      filled.clear();
+      continue;
+    }
+    Holders holders = co_await ChooseHolders();
+    Holders unfilled;
+    std::ranges::set_difference(holders, filled, std::inserter(unfilled, unfilled.end()));
+    const absl::Status status = co_await SendStoredRecords(store, unfilled);
+    if (status.ok()) filled = std::move(holders);
+  }
+}
+
+Task<absl::Status> TenantChangeLog::SendStoredRecords(store::StoreClient& store, Holders holders) {
+  if (holders.empty()) co_return absl::OkStatus();
+  CAPSULE_CO_ASSIGN_OR_RETURN(const store::KeyRange range,
+                              co_await ReadPrefixThroughLog(store, kTenantKeyPrefix));
+  // A switch drops the entries that it has received first.
+  std::multimap<int64_t, proto::TenantLogEntry> entries_by_time;
+  for (const auto& [key, value] : range.entries) {
+    proto::TenantLogEntry entry;
+    entry.set_name(GetTenantName(key));
+    CAPSULE_CO_ASSIGN_OR_RETURN(*entry.mutable_record(),
+                                ParseRecord<proto::TenantRecord>(key, value));
+    entry.mutable_record()->clear_requests();
+    if (const int64_t unix_us = entry.record().change_unix_us(); unix_us != 0) {
+      entries_by_time.emplace(unix_us, std::move(entry));
+    }
+  }
+  for (size_t count = 0; const auto& timed_entry : entries_by_time) {
+    SendEntry(timed_entry.second, holders);
+    if (++count % kRefillBatchSize == 0) co_await SleepFor(allocator::kTickInterval);
+  }
+  co_return absl::OkStatus();
+}
+
+Task<TenantChangeLog::Records> TenantChangeLog::Read(std::set<Address> node_addresses) {
+  for (const SwitchConfig& config : fleet_.switches) node_addresses.insert(config.node_address);
   const uint64_t call_id = GenerateRandomUint64();
   const PendingRead& read = reads_[call_id];
   proto::NodeMessage message;

@@ -6,10 +6,11 @@
 #pragma once
 
 #include <map>
+#include <set>
 #include <string>
-#include <vector>
 
 #include "replica/cell_router.h"
+#include "replica/store_tasks.h"
 
 namespace capsule::replica {
 
@@ -26,8 +27,13 @@ class TenantChangeLog {
   // Sends the committed `record`. Returns once a switch would notice its loss from the store.
   Task<absl::Status> Append(std::string name, proto::TenantRecord record, TimePoint deadline);
 
-  // Returns the newest record of each name on those switches that answer in time.
-  Task<Records> Read(std::vector<Address> node_addresses);
+  // Returns the newest record of each name on the switches, at `node_addresses` or in the fleet
+  // file, that answer in time.
+  Task<Records> Read(std::set<Address> node_addresses);
+
+  // While this replica leads the first confirmed cell, sends the stored records to each holder that
+  // is new or has restarted.
+  Task<void> RefillForever(store::StoreClient& store);
 
   void HandleLog(const proto::TenantLog& log);
 
@@ -37,6 +43,13 @@ class TenantChangeLog {
     size_t answer_count = 0;
   };
 
+  // The node address and incarnation of each switch that gets the copies.
+  using Holders = std::set<std::pair<Address, uint64_t>>;
+
+  // Registered switches that are up, evenly spaced and so in different racks.
+  Task<Holders> ChooseHolders();
+  Task<absl::Status> SendStoredRecords(store::StoreClient& store, Holders holders);
+  void SendEntry(const proto::TenantLogEntry& entry, const Holders& holders) const;
   std::string ComputeEntryMac(std::string_view body) const;
 
   const Fleet& fleet_;
@@ -44,6 +57,7 @@ class TenantChangeLog {
   const ReplicaBus& bus_;
   const CellHost& host_;
   CellRouter& router_;
+  SharedRead<Holders> holder_read_;
   // By call ID.
   std::map<uint64_t, PendingRead> reads_;
 };

@@ -9,7 +9,6 @@
 #include "allocator/records.h"
 #include "allocator_limits/limits.h"
 #include "capsule/limits.h"
-#include "replica/request_times.h"
 #include "replica/tenant_keys.h"
 #include "security/crypto.h"
 
@@ -20,7 +19,6 @@ using Kind = TenantChange::Kind;
 
 constexpr char kReservationKey[] = "capsule/tenant-ids";
 
-constexpr size_t kRevocationBatchSize = 16;
 constexpr uint32_t kReservedIdCount = 64;
 constexpr int kRequestHistoryCapacity = 64;
 
@@ -114,16 +112,6 @@ bool ChangeTenant(const TenantChange& change, const Fleet& fleet, proto::TenantR
   if (!allocator::HasFleetWideQuota(tenant)) record.set_may_span_cells(true);
   *record.mutable_tenant() = std::move(tenant);
   return has_changed && !is_new;
-}
-
-void RemoveTenant(proto::TenantRecord& record, store::Transaction& transaction) {
-  record.set_deleted_tenant_id(record.tenant().id());
-  record.clear_tenant();
-  record.clear_may_span_cells();
-  record.set_deletion_sequence((record.deletion_sequence() | 1) + 1);
-  for (uint32_t index = 0; index < kCustomIdBucketCount; ++index) {
-    transaction.deletes.push_back(GetCustomIdBucketKey(record.deleted_tenant_id(), index));
-  }
 }
 
 }  // namespace
@@ -223,7 +211,7 @@ ResultTask<bool> TenantDirectory::IsDeleted(std::string name, uint32_t tenant_id
   CAPSULE_CO_ASSIGN_OR_RETURN(const auto value, co_await ReadUntilDeadline(key, deadline));
   if (!value) co_return false;
   CAPSULE_CO_ASSIGN_OR_RETURN(const auto record, ParseRecord<proto::TenantRecord>(key, *value));
-  co_return tenant_id <= record.deleted_tenant_id() && tenant_id != record.tenant().id();
+  co_return ProvesDeletion(record, tenant_id);
 }
 
 ResultTask<proto::TenantRecord> TenantDirectory::ReadRecord(std::string name, TimePoint deadline) {
@@ -245,7 +233,7 @@ ResultTask<uint32_t> TenantDirectory::TakeTenantId(uint32_t deleted_tenant_id, T
     CAPSULE_CO_ASSIGN_OR_RETURN(auto reservation,
                                 ParseRecord<proto::TenantIdReservation>(
                                     kReservationKey, transaction.expected_value.value_or("")));
-    const uint32_t previous_id = reservation.last_reserved_id();
+    const uint32_t previous_id = std::max(reservation.last_reserved_id(), deleted_tenant_id);
     reservation.set_last_reserved_id(previous_id + kReservedIdCount);
     reservation.set_nonce(GenerateRandomUint64());
     transaction.puts.push_back({kReservationKey, reservation.SerializeAsString()});
@@ -351,61 +339,6 @@ ResultTask<proto::TenantList> TenantDirectory::List() {
   proto::TenantList list;
   for (const TenantRecordPointer& record : records) *list.add_tenants() = record->tenant();
   co_return list;
-}
-
-ResultTask<proto::TenantRecord> TenantDirectory::Replay(std::string name, proto::TenantRecord copy,
-                                                        TimePoint deadline) {
-  const std::string key = kTenantKeyPrefix + name;
-  while (true) {
-    CAPSULE_CO_ASSIGN_OR_RETURN(const auto value, co_await ReadKeyUntil(store_, key, deadline));
-    CAPSULE_CO_ASSIGN_OR_RETURN(auto record,
-                                ParseRecord<proto::TenantRecord>(key, value.value_or("")));
-    if (record.change_unix_us() >= copy.change_unix_us()) co_return record;
-    store::Transaction transaction{key, value, {MakeNewVersion()}, {}};
-    if (record.has_tenant() && record.tenant().id() != copy.tenant().id())
-      RemoveTenant(record, transaction);
-    if (copy.has_tenant()) {
-      // The reservation of the copy's own ID may be lost too.
-      CAPSULE_CO_RETURN_IF_ERROR(co_await AssignTenantId(record, deadline));
-      const uint32_t id = record.tenant().id();
-      *record.mutable_tenant() = copy.tenant();
-      record.mutable_tenant()->set_id(id);
-      record.set_credential_nonce(copy.credential_nonce());
-      record.set_may_span_cells(copy.may_span_cells());
-    }
-    record.set_home_cell(copy.home_cell());
-    record.set_revision(std::max(record.revision() + 1, copy.revision()));
-    record.set_change_unix_us(copy.change_unix_us());
-    transaction.puts.push_back({key, record.SerializeAsString()});
-    const store::CommitResult result = co_await Commit(store_, transaction);
-    if (result.outcome == store::CommitOutcome::kCommitted) co_return record;
-  }
-}
-
-Task<absl::Status> TenantDirectory::RevokeAllCredentials() {
-  const absl::StatusOr<store::KeyRange> range =
-      co_await ReadPrefixThroughLog(store_, kTenantKeyPrefix);
-  if (!range.ok()) co_return MakeStoreUnavailableError(range.status());
-  if (!absl::IsFailedPrecondition(check_store_())) {
-    co_return absl::UnavailableError("this replica knows of no halted cell; retry");
-  }
-  for (auto entry = range->entries.begin(); entry != range->entries.end();) {
-    // Only a copy of this call writes during a halt, and it changes the same groups of records.
-    store::Transaction transaction{entry->key, entry->value, {MakeNewVersion()}, {}};
-    for (; entry != range->entries.end() && transaction.puts.size() <= kRevocationBatchSize;
-         ++entry) {
-      CAPSULE_CO_ASSIGN_OR_RETURN(auto record,
-                                  ParseRecord<proto::TenantRecord>(entry->key, entry->value));
-      record.set_credential_nonce(GenerateRandomUint64());
-      transaction.puts.push_back({entry->key, record.SerializeAsString()});
-    }
-    const store::CommitResult result = co_await Commit(store_, transaction);
-    if (result.outcome != store::CommitOutcome::kCommitted) {
-      co_return absl::UnavailableError("the store did not confirm a revocation; retry");
-    }
-  }
-  co_await SleepFor(kTenantCacheLeaseWait);
-  co_return absl::OkStatus();
 }
 
 }  // namespace capsule::replica

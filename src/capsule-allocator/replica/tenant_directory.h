@@ -28,6 +28,8 @@ inline constexpr uint32_t kDefaultMaxPacketsPerSecond = 300'000;
 
 using TenantRecordPointer = std::shared_ptr<const proto::TenantRecord>;
 
+using TenantNamesById = absl::flat_hash_map<uint32_t, std::string>;
+
 struct TenantChange {
   enum class Kind { kCreate, kUpdate, kCreateOrReplace, kDelete };
 
@@ -95,10 +97,12 @@ class TenantDirectory {
   ResultTask<proto::TenantList> List();
   // For a store that has lost writes: another replica may reserve this replica's IDs again.
   void DiscardReservedIds() { last_used_id_ = last_reserved_id_; }
+  // Makes later IDs exceed `max_lost_id`, and returns those that the records have.
+  ResultTask<TenantNamesById> PrepareReplay(uint32_t max_lost_id, TimePoint deadline);
   // Gives the tenant the state in `copy`, unless the store has a later one. Returns the stored
-  // record. It also works while a cell is halted.
+  // record. It also works while a cell is halted. `is_id_unused`: no other name has the copy's ID.
   ResultTask<proto::TenantRecord> Replay(std::string name, proto::TenantRecord copy,
-                                         TimePoint deadline);
+                                         bool is_id_unused, TimePoint deadline);
   // For a store that has lost writes, among which may be revocations. Requires a halted cell, so
   // that a late copy of a recovery revokes nothing.
   Task<absl::Status> RevokeAllCredentials();

@@ -1,6 +1,7 @@
-// The keys of the TenantDirectory in the store.
+// The keys of the TenantDirectory in the store, and what its parts share.
 #pragma once
 
+#include "replica/request_times.h"
 #include "security/crypto.h"
 #include "store/store_client.h"
 
@@ -11,6 +12,25 @@ inline constexpr char kVersionKey[] = "capsule/tenant-version";
 
 inline store::KeyValue MakeNewVersion() {
   return {kVersionKey, EncodeHex(GenerateRandomBytes(16))};
+}
+
+inline std::string GetTenantName(const std::string& key) {
+  return key.substr(std::string_view(kTenantKeyPrefix).size());
+}
+
+// See TenantDirectory::IsDeleted.
+inline bool ProvesDeletion(const proto::TenantRecord& record, uint32_t tenant_id) {
+  return tenant_id <= record.deleted_tenant_id() && tenant_id != record.tenant().id();
+}
+
+inline void RemoveTenant(proto::TenantRecord& record, store::Transaction& transaction) {
+  record.set_deleted_tenant_id(record.tenant().id());
+  record.clear_tenant();
+  record.clear_may_span_cells();
+  record.set_deletion_sequence((record.deletion_sequence() | 1) + 1);
+  for (uint32_t index = 0; index < kCustomIdBucketCount; ++index) {
+    transaction.deletes.push_back(GetCustomIdBucketKey(record.deleted_tenant_id(), index));
+  }
 }
 
 }  // namespace capsule::replica

@@ -69,7 +69,7 @@ Effects SwitchCore::Poll(TimePoint now) {
   if (leader_ && context_.HoldsLease() != reported_holds_lease_)
     report_recipients_.insert(*leader_);
   for (const Address recipient : std::exchange(report_recipients_, {})) AddReport(recipient);
-  liveness_.SetHeartbeat(MakeHeartbeat());
+  liveness_.SetHeartbeat(MakeHeartbeat(), !drivers_.empty());
 
   if (auto part = context_.snapshot_sender.TakePart(now)) {
     *context_.effects.AddMessage(part->first).mutable_memory_result() = std::move(part->second);
@@ -81,6 +81,9 @@ Effects SwitchCore::Poll(TimePoint now) {
 }
 
 void SwitchCore::HandleConfigure(Address sender, const proto::Configure& configure) {
+  if (liveness_.IsFromOtherCell(configure)) return;
+  if (configure.has_cell() && configure.incarnation() == context_.incarnation)
+    FollowCell(configure.cell());
   report_recipients_.insert(sender);
   if (configure.incarnation() != context_.incarnation || configure.term() < term_ ||
       configure.sequence() < sequence_ ||
@@ -109,6 +112,14 @@ void SwitchCore::HandleConfigure(Address sender, const proto::Configure& configu
   for (const AllocationId allocation_id : removed_ids) {
     if (AllocationDriver* driver = ActivateDriver(allocation_id)) driver->Remove();
   }
+}
+
+void SwitchCore::FollowCell(uint32_t cell) {
+  const uint32_t previous_cell = std::exchange(cell_, cell).value_or(cell);
+  if (previous_cell == cell) return;
+  term_ = sequence_ = 0;
+  counters_by_cell_[previous_cell] =
+      std::exchange(context_.tenant_counters, counters_by_cell_[cell]);
 }
 
 void SwitchCore::HandleMemoryCommand(Address sender, proto::MemoryCommand command) {
@@ -230,12 +241,14 @@ proto::Report& SwitchCore::AddReport(Address recipient) {
   proto::Report& report = *context_.effects.AddMessage(recipient).mutable_report();
   report.set_switch_id(context_.switch_id);
   report.set_incarnation(context_.incarnation);
+  if (cell_) report.set_cell(*cell_);
   report.set_term(term_);
   report.set_sequence(sequence_);
   report.set_report_number(++report_number_);
   report.set_holds_lease(context_.HoldsLease());
   report.set_revoked_grant_age_ms(liveness_.GetRevokedGrantAge() / std::chrono::milliseconds(1));
   if (recipient == leader_) reported_holds_lease_ = report.holds_lease();
+  context_.tenant_counters.ReportRemovals(report);
   for (const AllocationId allocation_id : active_ids_) {
     const AllocationDriver& driver = drivers_.at(allocation_id);
     if (driver.IsListed()) *report.add_statuses() = driver.status();
@@ -247,6 +260,7 @@ proto::Heartbeat SwitchCore::MakeHeartbeat() const {
   proto::Heartbeat heartbeat;
   heartbeat.set_switch_id(context_.switch_id);
   heartbeat.set_incarnation(context_.incarnation);
+  if (cell_) heartbeat.set_cell(*cell_);
   heartbeat.set_term(term_);
   heartbeat.set_sequence(sequence_);
   heartbeat.set_report_number(report_number_);

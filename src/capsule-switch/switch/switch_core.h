@@ -48,6 +48,7 @@ class SwitchCore {
  private:
   void SetTime(TimePoint now);
   void HandleConfigure(Address sender, const proto::Configure& configure);
+  void FollowCell(uint32_t cell);
   void HandleMemoryCommand(Address sender, proto::MemoryCommand command);
   void HandleInspect(Address sender, uint64_t call_id);
   void SendTenantLog(Address recipient, uint64_t call_id);
@@ -65,9 +66,12 @@ class SwitchCore {
   Liveness liveness_;
 
   // Of the newest accepted Configure.
+  std::optional<uint32_t> cell_;
   uint64_t term_ = 0;
   uint64_t sequence_ = 0;
   std::optional<Address> leader_;
+  // Of the cells that the switch has left. Each cell bills only its own capsules.
+  std::map<uint32_t, TenantCounters> counters_by_cell_;
 
   std::map<AllocationId, AllocationDriver> drivers_;
   // The drivers to poll. The others serve and wait for nothing.

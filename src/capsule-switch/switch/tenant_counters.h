@@ -19,14 +19,24 @@ class TenantCounters {
   static constexpr uint64_t kFullReportPeriod = 10;
 
   void AddRemovedAllocation(uint32_t tenant_id, uint64_t executed_count) {
-    if (executed_count > 0) tenants_[tenant_id].newly_removed_count += executed_count;
+    if (executed_count > 0) newly_removed_counts_[tenant_id] += executed_count;
+  }
+
+  // For every report, so that the one that confirms a removal has its capsules: a drained switch
+  // may be stopped before its next periodic report. A total omits the present allocations.
+  void ReportRemovals(proto::Report& report) {
+    for (const auto& [tenant_id, count] : newly_removed_counts_) {
+      proto::TenantTraffic& traffic = *report.add_tenant_traffic();
+      traffic.set_tenant_id(tenant_id);
+      traffic.set_executed_count(tenants_[tenant_id].removed_count + count);
+    }
   }
 
   // Call it before the pipeline's counters are read. An allocation that leaves during the read may
   // be part of it, so its final count waits for the next report. A total is thus never too high.
   void StartReport() {
-    for (auto& [tenant_id, counts] : tenants_) {
-      counts.removed_count += std::exchange(counts.newly_removed_count, 0);
+    for (auto& [tenant_id, count] : newly_removed_counts_) {
+      tenants_[tenant_id].removed_count += std::exchange(count, 0);
     }
   }
 
@@ -36,6 +46,7 @@ class TenantCounters {
       if (allocation.counters.executed == 0) continue;
       tenants_[allocation.bounds.tenant_id].present_count += allocation.counters.executed;
     }
+    std::erase_if(newly_removed_counts_, [](const auto& entry) { return entry.second == 0; });
     const bool is_full = ++report_count_ % kFullReportPeriod == 0;
     for (auto& [tenant_id, counts] : tenants_) {
       const uint64_t total_count = counts.removed_count + std::exchange(counts.present_count, 0);
@@ -50,12 +61,13 @@ class TenantCounters {
  private:
   struct Counts {
     uint64_t removed_count = 0;
-    uint64_t newly_removed_count = 0;
     uint64_t present_count = 0;
     uint64_t reported_count = 0;
   };
 
   std::map<uint32_t, Counts> tenants_;
+  // By tenant. An entry lasts until a periodic report has included its capsules.
+  std::map<uint32_t, uint64_t> newly_removed_counts_;
   uint64_t report_count_ = 0;
 };
 

@@ -1,0 +1,138 @@
+// The part of OperatorApi that recovers a fleet whose store has lost writes.
+//
+// The cells share the store, so a halt of one concerns all. Every cell is halted before the first
+// recovers. A cell that is not halted has then recovered, which its peers rely on.
+#include "allocator/administration.h"
+#include "replica/operator_api.h"
+#include "security/crypto.h"
+
+namespace capsule::replica {
+namespace {
+
+// Concurrent replays share the disk syncs of the store.
+constexpr size_t kMaxConcurrentReplays = 64;
+
+bool IsHalted(const proto::CellResponse& status) {
+  return !status.cell_status().halt_reason().empty();
+}
+
+// Otherwise it is not halted, or only by a recovery.
+bool HasLostWrites(const proto::CellResponse& status) {
+  return IsHalted(status) && status.cell_status().halt_reason() != allocator::kRecoveryHaltReason;
+}
+
+// The cell ignores the step if it has recovered since `status`.
+proto::CellRequest MakeRecoveryStep(proto::CellRequest request, const proto::CellResponse& status) {
+  request.set_cell(status.cell_status().cell());
+  request.mutable_recovery_step()->set_observed_sequence(status.cell_status().sequence());
+  return request;
+}
+
+// The cells that noticed the loss come last, so that a later call finds this step incomplete.
+Task<absl::Status> HaltEveryCell(CellRouter& router, proto::CellRequest request,
+                                 std::vector<proto::CellResponse> statuses, TimePoint deadline) {
+  std::ranges::stable_sort(statuses, {}, HasLostWrites);
+  request.set_attempt(1);
+  request.mutable_recovery_step()->set_halt_only(true);
+  for (const proto::CellResponse& status : statuses) {
+    const proto::CellRequest step = MakeRecoveryStep(request, status);
+    const auto response = co_await router.Call(step, deadline);
+    if (!absl::IsCancelled(response.status())) CAPSULE_CO_RETURN_IF_ERROR(response.status());
+  }
+  co_return absl::OkStatus();
+}
+
+}  // namespace
+
+Task<absl::Status> OperatorApi::ReplayTenantChanges(Caller caller, const proto::RecoveryStep& step,
+                                                    bool keep_credentials) {
+  std::set<Address> node_addresses;
+  for (const proto::SwitchSpec& spec : step.registered_switches()) {
+    CAPSULE_CO_ASSIGN_OR_RETURN(const Address address, Address::Parse(spec.node_address()));
+    node_addresses.insert(address);
+  }
+  TenantChangeLog::Records copies = co_await tenant_log_.Read(node_addresses);
+  uint32_t max_id = 0;
+  for (const auto& [name, copy] : copies) {
+    max_id = std::max({max_id, copy.tenant().id(), copy.deleted_tenant_id()});
+  }
+  CAPSULE_CO_ASSIGN_OR_RETURN(TenantNamesById names,
+                              co_await tenants_.PrepareReplay(max_id, caller.deadline));
+  Semaphore slots(kMaxConcurrentReplays);
+  absl::Status status;
+  const auto executor = co_await asio::this_coro::executor;
+  for (auto& [name, copy] : copies) {
+    // Another copy of the call may have finished its revocation without having seen this record.
+    if (!keep_credentials) copy.set_credential_nonce(GenerateRandomUint64());
+    // A recovery of release 0.2.0 issued IDs again.
+    const bool is_id_unused = names.try_emplace(copy.tenant().id(), name).first->second == name;
+    const std::shared_ptr<Semaphore> permit = co_await slots.Acquire();
+    asio::co_spawn(
+        executor, ReplayTenant(caller, name, std::move(copy), is_id_unused),
+        [&status, permit](const std::exception_ptr& exception, const absl::Status& result) {
+          if (exception) std::rethrow_exception(exception);
+          status.Update(result);
+        });
+  }
+  // Every replay has ended once this task holds all the permits.
+  std::vector<Semaphore::Permit> permits(kMaxConcurrentReplays);
+  for (Semaphore::Permit& permit : permits) permit = co_await slots.Acquire();
+  co_return status;
+}
+
+Task<absl::Status> OperatorApi::ReplayTenant(Caller caller, std::string name,
+                                             proto::TenantRecord copy, bool is_id_unused) {
+  CAPSULE_CO_ASSIGN_OR_RETURN(const auto record,
+                              co_await tenants_.Replay(name, copy, is_id_unused, caller.deadline));
+  co_return co_await ApplyTenantPolicy(caller, record);
+}
+
+ResultTask<proto::RecoverResult> OperatorApi::RecoverFleet(Caller caller,
+                                                           proto::RecoverFleetRequest recovery) {
+  proto::CellRequest request = MakeCellRequest(caller);
+  request.mutable_status();
+  CAPSULE_CO_ASSIGN_OR_RETURN(const auto statuses,
+                              co_await router_.CollectFromEveryCell(request, caller.deadline));
+  // A halt that outlasts the first read shows that no cell has recovered from it during that read.
+  CAPSULE_CO_ASSIGN_OR_RETURN(const auto later_statuses,
+                              co_await router_.CollectFromEveryCell(request, caller.deadline));
+  request.mutable_recover()->set_request_id(recovery.request_id());
+  for (const proto::CellResponse& status : statuses) {
+    for (const proto::SwitchStatus& entry : status.cell_status().switches()) {
+      *request.mutable_recovery_step()->add_registered_switches() = entry.spec();
+    }
+  }
+  const bool is_halted = std::ranges::any_of(statuses, IsHalted);
+  if (is_halted) {
+    if (std::ranges::any_of(later_statuses, HasLostWrites)) {
+      CAPSULE_CO_RETURN_IF_ERROR(
+          co_await HaltEveryCell(router_, request, statuses, caller.deadline));
+    }
+    CAPSULE_CO_RETURN_IF_ERROR(
+        co_await ReplayTenantChanges(caller, request.recovery_step(), recovery.keep_credentials()));
+    if (!recovery.keep_credentials()) {
+      CAPSULE_CO_RETURN_IF_ERROR(co_await tenants_.RevokeAllCredentials());
+    }
+  }
+  proto::RecoverResult result;
+  for (const proto::CellResponse& status : statuses) {
+    const proto::CellRequest step = MakeRecoveryStep(request, status);
+    if (!is_halted) {
+      // A late copy of the call must not recover the cell. Too late: an earlier copy has done so.
+      proto::CellRequest cancel = step;
+      cancel.mutable_cancel()->set_request_id(recovery.request_id());
+      const auto cancellation = co_await router_.Call(cancel, caller.deadline);
+      if (cancellation.ok()) continue;
+      if (!absl::IsFailedPrecondition(cancellation.status())) co_return cancellation.status();
+    }
+    const auto response = co_await router_.Call(step, caller.deadline);
+    if (absl::IsCancelled(response.status())) continue;
+    CAPSULE_CO_RETURN_IF_ERROR(response.status());
+    result.add_recovered_cells(step.cell());
+  }
+  // A replica refuses tenants' calls until it has heard that the halt is over.
+  if (!result.recovered_cells().empty()) co_await SleepFor(2 * kHeartbeatInterval);
+  co_return result;
+}
+
+}  // namespace capsule::replica

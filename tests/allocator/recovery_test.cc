@@ -1,0 +1,144 @@
+// Recoveries of several cells from a store that lacks moves and switches.
+#include "allocator/fleet_fixture.h"
+
+namespace capsule::allocator {
+namespace {
+
+using testing::HasSubstr;
+
+const FleetShape kTwoCells{.switches_per_cell = 3, .cell_count = 2};
+
+proto::CellRequest MakeMoveToCellOne(const proto::Allocation& allocation) {
+  proto::CellRequest move = MakeMove(allocation, 4);
+  move.set_destination_cell(1);
+  return move;
+}
+
+// As the front end does, it halts every cell before it recovers the first.
+void RestoreAndRecover(RunningFleet& fleet, const MemoryStore& backup) {
+  fleet.store = backup;
+  for (uint32_t id = 1; id <= TestFleet::kReplicaCount; ++id) fleet.RestartReplica(id);
+  for (const bool halt_only : {true, false}) {
+    for (uint32_t cell = 0; cell < fleet.shape().cell_count; ++cell) {
+      proto::CellRequest request = MakeRecover();
+      request.set_cell(cell);
+      request.mutable_recovery_step()->set_halt_only(halt_only);
+      ASSERT_OK(GetStatus(fleet.Run(request)));
+    }
+  }
+}
+
+// The earlier epoch must stop answering before the allocation serves again.
+void ExpectFenceBeforeNewEpoch(RunningFleet& fleet, const proto::Allocation& earlier) {
+  const proto::Allocation recovered = fleet.WaitUntilServing(earlier, earlier.epoch() + 1);
+  EXPECT_EQ(fleet.Increment(recovered), 1);
+  EXPECT_EQ(fleet.Increment(earlier), std::nullopt);
+}
+
+TEST(RecoveryTest, RenewsAnAllocationFromEveryStepOfAMoveBetweenCells) {
+  for (int step_count = 0, steps_after_answer = 0; steps_after_answer < 2; ++step_count) {
+    SCOPED_TRACE(step_count);
+    RunningFleet fleet(kTwoCells);
+    const auto move = fleet.Submit(MakeMoveToCellOne(fleet.CreateOn(1, 100)));
+    fleet.RunFor(step_count * kStepDuration);
+    steps_after_answer += move->response.has_value();
+    const MemoryStore backup = fleet.store;
+    const proto::Allocation moved = fleet.Wait(move).change().allocation();
+    fleet.RestartSwitch(4);
+    const proto::Allocation forgotten = fleet.WaitUntilServing(moved, 2);
+
+    RestoreAndRecover(fleet, backup);
+    const proto::Allocation recovered = fleet.WaitUntilServing(moved, 2);
+    ASSERT_GT(recovered.epoch(), forgotten.epoch());
+    EXPECT_GT(recovered.revision(), forgotten.revision());
+    EXPECT_NE(recovered.token(), forgotten.token());
+    EXPECT_EQ(recovered.epoch() - recovered.skipped_epoch_count(), 2);
+    fleet.ExpectConsistent();
+  }
+}
+
+TEST(RecoveryTest, ANewEpochWaitsForTheSwitchesOfOtherCells) {
+  RunningFleet fleet(kTwoCells);
+  const proto::Allocation allocation = fleet.CreateOn(1, 100);
+  fleet.RunFor(milliseconds(200));
+  const MemoryStore backup = fleet.store;
+  const proto::Allocation moved = fleet.RunChange(MakeMoveToCellOne(allocation)).allocation();
+  fleet.node_message_filter = [](const proto::NodeMessage& message) {
+    return message.heartbeat().switch_id() < 4;
+  };
+  RestoreAndRecover(fleet, backup);
+  fleet.RunFor(seconds(5));
+  EXPECT_EQ(fleet.Increment(moved), 1);
+  ASSERT_EQ(fleet.Get(allocation).state(), proto::ALLOCATION_STATE_LOST);
+  EXPECT_THAT(fleet.GetCellStatus(0).wait_reason(), HasSubstr("every other cell"));
+  EXPECT_THAT(fleet.GetCellStatus(1).wait_reason(), HasSubstr("4, 5, 6"));
+  fleet.node_message_filter = nullptr;
+  ExpectFenceBeforeNewEpoch(fleet, moved);
+}
+
+TEST(RecoveryTest, RegistersAndEmptiesASwitchThatWasAddedAfterTheBackup) {
+  RunningFleet fleet;
+  ASSERT_OK(GetStatus(fleet.Run(MakeSwitchChange(proto::ChangeSwitchRequest::ACTION_REMOVE, 6))));
+  const proto::Allocation allocation = fleet.Create(100);
+  fleet.RunFor(seconds(3));
+  const MemoryStore backup = fleet.store;
+  proto::CellRequest addition = MakeSwitchChange(proto::ChangeSwitchRequest::ACTION_ADD, 6);
+  *addition.mutable_change_switch()->mutable_spec() = fleet.GetSwitch(6).spec;
+  addition.mutable_change_switch()->set_skip_fill(true);
+  ASSERT_OK(GetStatus(fleet.Run(addition)));
+  fleet.WaitUntilSwitchesAreUp();
+  const proto::Allocation moved = fleet.RunChange(MakeMove(allocation, 6)).allocation();
+
+  RestoreAndRecover(fleet, backup);
+  ExpectFenceBeforeNewEpoch(fleet, moved);
+  EXPECT_EQ(fleet.GetCellStatus().switches_size(), 6);
+  fleet.ExpectConsistent();
+}
+
+TEST(RecoveryTest, ANewEpochWaitsForAnIncarnationThatTheBackupDoesNotKnow) {
+  RunningFleet fleet;
+  const proto::Allocation allocation = fleet.CreateOn(1, 100);
+  fleet.RunFor(milliseconds(200));
+  const MemoryStore backup = fleet.store;
+  fleet.RestartSwitch(6);
+  fleet.RunFor(seconds(1));
+  const proto::Allocation moved = fleet.RunChange(MakeMove(allocation, 6)).allocation();
+  const uint64_t incarnation = fleet.GetCellStatus().switches(5).incarnation();
+  fleet.node_message_filter = [incarnation](const proto::NodeMessage& message) {
+    return message.configure().incarnation() != incarnation;
+  };
+  RestoreAndRecover(fleet, backup);
+  fleet.RunFor(seconds(5));
+  ASSERT_EQ(fleet.Get(allocation).state(), proto::ALLOCATION_STATE_LOST);
+  fleet.node_message_filter = nullptr;
+  ExpectFenceBeforeNewEpoch(fleet, moved);
+}
+
+TEST(RecoveryTest, ALateRequestNeitherHaltsNorRecoversAgain) {
+  RunningFleet fleet;
+  const proto::Allocation allocation = fleet.Create(100);
+  const uint64_t sequence = fleet.GetCellStatus().sequence();
+  RestoreAndRecover(fleet, fleet.store);
+  const proto::Allocation recovered = fleet.WaitUntilServing(allocation, 2);
+  EXPECT_THAT(fleet.Run(MakeRecover()), FailsWith(StatusCode::kCancelled, ""));
+  proto::CellRequest halt = MakeRecover();
+  halt.mutable_recovery_step()->set_halt_only(true);
+  halt.mutable_recovery_step()->set_observed_sequence(sequence);
+  EXPECT_THAT(fleet.Run(halt), FailsWith(StatusCode::kCancelled, ""));
+  EXPECT_EQ(fleet.Get(allocation).epoch(), recovered.epoch());
+}
+
+TEST(RecoveryTest, ARollbackToTheMiddleOfARecoveryHaltsTheCell) {
+  RunningFleet fleet;
+  RestoreAndRecover(fleet, fleet.store);
+  const MemoryStore recovering = fleet.store;
+  fleet.Create(100);
+  fleet.store = recovering;
+  fleet.KillSwitch(6);
+  for (uint32_t id = 1; id <= TestFleet::kReplicaCount; ++id) fleet.RestartReplica(id);
+  fleet.RunFor(seconds(1));
+  EXPECT_THAT(fleet.GetCellStatus().halt_reason(), HasSubstr("ahead of the store"));
+}
+
+}  // namespace
+}  // namespace capsule::allocator

@@ -1,0 +1,169 @@
+"""Backups, restores and recoveries of a fleet that has changed since its backup."""
+
+import re
+
+import pytest
+from harness import INCREMENT, check_promise, poll_until, start_fleet, wait_until
+from harness.store import (
+    is_ready,
+    move_disks_aside,
+    poll_for_allocations,
+    restart_allocators_in_turn,
+    restore_backup,
+    save_backup,
+    try_backup,
+    wait_for_members,
+)
+
+import capsule
+
+CAPSULE_COUNT = 1000
+
+
+def restart_switches(fleet, *nodes):
+    fleet.kill(*nodes)
+    fleet.start(*nodes)
+
+
+def get_capsule_count(fleet, tenant):
+    return fleet.run_cli("tenant", "show", tenant)["usage"]["capsule_count"]
+
+
+def send_capsules(allocation):
+    replies = capsule.Channel().call_many(allocation, INCREMENT, [()] * CAPSULE_COUNT)
+    assert all(reply.ok for reply in replies)
+
+
+@pytest.mark.parametrize("state", ["halt_reason", "wait_reason"])
+def test_backup_of_an_unconfirmed_store_keeps_the_file(state):
+    fleet = start_fleet()
+    fleet.run_cli("alloc", "create", "counter")
+    save_backup(fleet)
+    contents = (fleet.directory / "ledger.backup").read_bytes()
+    move_disks_aside(fleet)
+    if state == "wait_reason":
+        fleet.pause(*fleet.switches)
+    fleet.start(*fleet.allocators)
+    wait_until(lambda: any(cell[state] for cell in fleet.list_cells()), 60)
+    result = try_backup(fleet)
+    check_promise(result.returncode == 1, "the backup of an empty store succeeded")
+    assert "may lack acknowledged writes" in result.stderr
+    assert (fleet.directory / "ledger.backup").read_bytes() == contents
+
+
+@pytest.mark.parametrize("is_file_deleted", [False, True], ids=["replaced", "deleted"])
+def test_restore_option_does_nothing_after_the_recovery(is_file_deleted):
+    fleet = start_fleet()
+    save_backup(fleet)
+    restore_backup(fleet)
+    fleet.run_cli("recover")
+    fleet.run_cli("alloc", "create", "counter")
+    save_backup(fleet)
+    if is_file_deleted:
+        (fleet.directory / "ledger.backup").unlink()
+    wait_for_members(fleet)
+    fleet.kill("a3")
+    fleet.start("a3", arguments=["--restore", "ledger.backup"])
+    check_promise(poll_until(lambda: is_ready(fleet, "a3"), 30), "the allocator did not start")
+
+
+def test_second_restore_keeps_the_allocations_of_its_backup():
+    fleet = start_fleet()
+    save_backup(fleet, "older.backup")
+    for name in ("zeta", "acme"):
+        fleet.create_tenant(name)
+        fleet.run_cli("alloc", "create", name, "--tenant", name)
+    save_backup(fleet, "newer.backup")
+    for name in ("older.backup", "newer.backup"):
+        restore_backup(fleet, name)
+        fleet.run_cli("recover")
+        fleet.run_cli("tenant", "export-profiles", "profiles")
+    check_promise(poll_for_allocations(fleet, ["zeta", "acme"]), "an allocation was deleted")
+
+
+def test_tenant_that_was_created_again_keeps_the_allocations_of_a_newer_backup():
+    fleet = start_fleet()
+    save_backup(fleet, "older.backup")
+    fleet.create_tenant("zeta")
+    fleet.create_tenant("acme")
+    fleet.run_cli("alloc", "create", "counter", "--tenant", "acme")
+    save_backup(fleet, "newer.backup")
+    fleet.kill(*fleet.allocators)
+    restart_switches(fleet, *fleet.switches)
+    restore_backup(fleet, "older.backup")
+    fleet.run_cli("recover")
+    fleet.create_tenant("acme")
+    restore_backup(fleet, "newer.backup")
+    fleet.run_cli("recover")
+    check_promise(poll_for_allocations(fleet, ["counter"]), "the allocation was deleted")
+
+
+def test_recovery_bills_no_tenant_for_another():
+    fleet = start_fleet()
+    save_backup(fleet)
+    client = fleet.connect_client(fleet.create_tenant("zeta"))
+    fleet.create_tenant("alpha")
+    send_capsules(client.create_allocation([capsule.Table(128)]))
+    wait_until(lambda: get_capsule_count(fleet, "zeta") == CAPSULE_COUNT)
+    restore_backup(fleet)
+    fleet.run_cli("recover")
+    fleet.create_tenant("beta")
+
+    def get_counts():
+        return [get_capsule_count(fleet, name) for name in ("zeta", "alpha", "beta")]
+
+    wait_until(lambda: any(get_counts()), 60, 0.5)
+    check_promise(get_counts() == [CAPSULE_COUNT, 0, 0], f"the totals are {get_counts()}")
+
+
+def test_restore_reuses_no_id_of_a_cell_that_the_backup_lacks():
+    fleet = start_fleet(3)
+    save_backup(fleet)
+    added_switches = {f"s{number}": {"rack": number, "cell": 1} for number in (4, 5, 6)}
+    fleet.switches |= added_switches
+    fleet.write_fleet_file()
+    fleet.kill(*fleet.allocators)
+    fleet.start(*fleet.allocators, *added_switches)
+    fleet.wait_until_ready()
+    earlier_id = fleet.run_cli("alloc", "create", "earlier", "--rack", 4)["id"]
+    fleet.kill(*fleet.allocators)
+    restart_switches(fleet, *fleet.switches)
+    restore_backup(fleet)
+    fleet.run_cli("recover")
+    fleet.wait_until_ready()
+    later_id = fleet.run_cli("alloc", "create", "later", "--rack", 4)["id"]
+    check_promise(later_id > earlier_id, f"ID {later_id} follows {earlier_id}")
+
+
+def test_recovery_counts_as_one_loss():
+    fleet = start_fleet()
+    fleet.run_cli("alloc", "create", "counter")
+    save_backup(fleet)
+    restore_backup(fleet)
+    fleet.run_cli("recover")
+
+    def get_loss_count():
+        metrics = fleet.fetch_http("a1", "/metrics")[1]
+        return sum(
+            map(float, re.findall(r"(?m)^capsule_allocation_losses_total\S* (\S+)", metrics))
+        )
+
+    loss_count = wait_until(get_loss_count)
+    check_promise(loss_count == 1, f"the metric counts {loss_count} losses")
+
+
+def test_recovery_repeats_tenant_changes_after_every_switch_has_restarted():
+    fleet = start_fleet()
+    for name in ("deleted", "suspended"):
+        fleet.create_tenant(name)
+    save_backup(fleet)
+    fleet.run_cli("tenant", "delete", "deleted")
+    fleet.run_cli("tenant", "suspend", "suspended")
+    restart_switches(fleet, *fleet.switches)
+    # Leaves time for the copies, and changes the leader that sends them.
+    restart_allocators_in_turn(fleet)
+    restore_backup(fleet)
+    fleet.run_cli("recover")
+    tenants = fleet.run_cli("tenant", "list")["tenants"]
+    states = {tenant["name"]: tenant["suspended"] for tenant in tenants}
+    check_promise(states == {"suspended": True}, f"the suspensions by tenant are {states}")

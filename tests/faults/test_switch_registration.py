@@ -1,0 +1,84 @@
+"""Switches that the operator drains, removes, and adds to another cell."""
+
+from harness import INCREMENT, check_promise, poll_until, start_fleet, wait_until
+from harness.store import list_halt_reasons
+
+import capsule
+
+CAPSULE_COUNT = 1000
+
+
+def send_capsules(allocation):
+    replies = capsule.Channel().call_many(allocation, INCREMENT, [()] * CAPSULE_COUNT)
+    assert all(reply.ok for reply in replies)
+
+
+def get_capsule_count(fleet):
+    return fleet.run_cli("tenant", "show", "acme")["usage"]["capsule_count"]
+
+
+def move_switch_to_cell(fleet, switch_id, cell, is_restarted=False):
+    node = f"s{switch_id}"
+    fleet.run_cli("switch", "drain", switch_id)
+    fleet.run_cli("switch", "remove", switch_id)
+    fleet.switches[node]["cell"] = cell
+    fleet.write_fleet_file()
+    if is_restarted:
+        fleet.terminate(node)
+        fleet.start(node)
+    fleet.run_cli("switch", "add", switch_id, "--fleet", fleet.fleet_path, "--no-fill")
+
+
+def test_running_switch_changes_cells():
+    fleet = start_fleet(6, 2)
+    client = fleet.connect_client(fleet.create_tenant("acme"))
+    for cell in (1, 0):
+        # The switch gets far ahead of its next cell.
+        for _ in range(30 if cell == 1 else 90):
+            client.delete_allocation(
+                client.create_allocation([capsule.Table(8)], allowed_racks=[2])
+            )
+        allocation = client.create_allocation([capsule.Table(8)], allowed_racks=[2])
+        send_capsules(allocation)
+        client.delete_allocation(allocation)
+        move_switch_to_cell(fleet, 3, cell)
+
+        def is_switch_up():
+            switches = fleet.run_cli("switch", "list")["switches"]
+            return all(switch["state"] == "up" for switch in switches)
+
+        wait_until(lambda: any(list_halt_reasons(fleet)) or is_switch_up())
+        check_promise(not any(list_halt_reasons(fleet)), f"cell {cell} has halted")
+    send_capsules(client.create_allocation([capsule.Table(8)], allowed_racks=[2]))
+    wait_until(lambda: get_capsule_count(fleet) >= 3 * CAPSULE_COUNT)
+    assert get_capsule_count(fleet) == 3 * CAPSULE_COUNT
+    fleet.run_cli("verify")
+
+
+def test_every_replica_finds_the_new_cell_of_a_switch():
+    fleet = start_fleet(6, 2)
+    move_switch_to_cell(fleet, 3, 1, is_restarted=True)
+    fleet.wait_until_ready()
+    fleet.run_cli("alloc", "create", "counter", "--rack", 0, "--rack", 2)
+    for node in fleet.allocators:
+        fleet.try_cli("alloc", "move", "counter", "--switch", 1)
+        profile = fleet.restrict_profile([node])
+        output = fleet.try_cli("alloc", "move", "counter", "--switch", 3, profile=profile)
+        check_promise(output.get("switch_id") == 3, f"the move through {node} gave {output}")
+
+
+def test_drained_switch_has_reported_all_usage():
+    fleet = start_fleet(3)
+    client = fleet.connect_client(fleet.create_tenant("acme"))
+    allocation = client.create_allocation([capsule.Table(8)], name="counter")
+    round_count = 4
+    for _ in range(round_count):
+        switch_id = fleet.run_cli("alloc", "show", f"{allocation.id:016x}")["switch_id"]
+        send_capsules(allocation)
+        fleet.run_cli("switch", "drain", switch_id)
+        fleet.terminate(f"s{switch_id}")
+        fleet.start(f"s{switch_id}")
+        fleet.run_cli("switch", "add", switch_id, "--no-fill")
+        fleet.wait_until_ready()
+    is_exact = poll_until(lambda: get_capsule_count(fleet) == round_count * CAPSULE_COUNT, 20)
+    check_promise(is_exact, f"the total is {get_capsule_count(fleet)}")
