@@ -140,5 +140,18 @@ TEST(RecoveryTest, ARollbackToTheMiddleOfARecoveryHaltsTheCell) {
   EXPECT_THAT(fleet.GetCellStatus().halt_reason(), HasSubstr("ahead of the store"));
 }
 
+TEST(RecoveryTest, ASecondRecoveryReusesNoEpochOfACrashLoop) {
+  RunningFleet fleet;
+  proto::Allocation allocation = fleet.Create(100);
+  const MemoryStore backup = fleet.store;
+  RestoreAndRecover(fleet, backup);
+  for (int crash_count = 0; crash_count < 30; ++crash_count) {
+    if (crash_count > 0) fleet.RestartSwitch(allocation.switch_id());
+    allocation = fleet.WaitUntilServing(allocation, allocation.epoch() + 1);
+  }
+  RestoreAndRecover(fleet, backup);
+  EXPECT_GT(fleet.WaitUntilServing(allocation, 2).epoch(), allocation.epoch());
+}
+
 }  // namespace
 }  // namespace capsule::allocator

@@ -5,9 +5,11 @@ import re
 import pytest
 from harness import INCREMENT, check_promise, poll_until, start_fleet, wait_until
 from harness.store import (
+    copy_disk,
     is_ready,
     move_disks_aside,
     poll_for_allocations,
+    replace_disk,
     restart_allocators_in_turn,
     restore_backup,
     save_backup,
@@ -167,3 +169,38 @@ def test_recovery_repeats_tenant_changes_after_every_switch_has_restarted():
     tenants = fleet.run_cli("tenant", "list")["tenants"]
     states = {tenant["name"]: tenant["suspended"] for tenant in tenants}
     check_promise(states == {"suspended": True}, f"the suspensions by tenant are {states}")
+
+
+def test_recovery_repeats_tenant_changes_after_every_switch_was_replaced():
+    fleet = start_fleet(1)
+    fleet.create_tenant("deleted")
+    fleet.switches = {"s2": {"rack": 1, "cell": 0}}
+    fleet.write_fleet_file()
+    fleet.start("s2")
+    fleet.run_cli("switch", "add", 2, "--fleet", fleet.fleet_path)
+    fleet.wait_until_ready()
+    fleet.run_cli("switch", "remove", 1)
+    fleet.kill("s1")
+    save_backup(fleet)
+    fleet.run_cli("tenant", "delete", "deleted")
+    restore_backup(fleet)
+    fleet.run_cli("recover")
+    check_promise(not fleet.run_cli("tenant", "list")["tenants"], "the deleted tenant is back")
+
+
+def test_recovery_covers_a_cell_that_has_not_noticed_the_rollback():
+    fleet = start_fleet(4, 2)
+    wait_for_members(fleet)
+    for node in fleet.allocators:
+        copy_disk(fleet, node, f"{node}.old")
+    earlier_ids = [fleet.run_cli("alloc", "create", "--rack", rack)["id"] for rack in (0, 2)]
+    fleet.kill(*fleet.allocators)
+    restart_switches(fleet, "s3", "s4")
+    for node in fleet.allocators:
+        replace_disk(fleet, node, f"{node}.old")
+    fleet.start(*fleet.allocators)
+    wait_until(lambda: any(list_halt_reasons(fleet)), 60)
+    cells = fleet.run_cli("recover")["recovered_cells"]
+    check_promise(cells == [0, 1], f"only cells {cells} were recovered")
+    fleet.wait_until_ready()
+    assert fleet.run_cli("alloc", "create", "--rack", 2)["id"] > earlier_ids[1]

@@ -82,3 +82,16 @@ def test_drained_switch_has_reported_all_usage():
         fleet.wait_until_ready()
     is_exact = poll_until(lambda: get_capsule_count(fleet) == round_count * CAPSULE_COUNT, 20)
     check_promise(is_exact, f"the total is {get_capsule_count(fleet)}")
+
+
+def test_switch_that_was_added_to_another_cell_is_no_endpoint():
+    fleet = start_fleet(4, 2)
+    fleet.switches["s5"] = {"rack": 4, "cell": 1}
+    fleet.write_fleet_file()
+    fleet.start("s5")
+    fleet.run_cli("switch", "add", 5, "--fleet", fleet.fleet_path)
+    for port in (7410, 7411):
+        endpoint = f"{fleet.get_ip('s5')}:{port}"
+        output = fleet.try_cli("alloc", "create", "--rack", 0, "--endpoint", endpoint)
+        check_promise("error" in output, f"{endpoint} was accepted")
+    fleet.run_cli("alloc", "create", "--rack", 0, "--endpoint", f"{fleet.get_ip('s5')}:9000")

@@ -323,11 +323,13 @@ uint64_t ChangeHandler::GetWordsInOtherCells(const Request& request, const Recor
 absl::Status ChangeHandler::CheckEndpoints(const Record& record) const {
   return ValidateEndpoints(record.spec().endpoints(), record.tenant(), [&](Address address) {
     const std::string text = address.ToString();
+    const auto has_address = [&text](const proto::SwitchSpec& spec) {
+      return spec.data_address() == text || spec.node_address() == text;
+    };
     return std::ranges::count(context_.options.fleet_addresses, address) > 0 ||
-           std::ranges::any_of(state_.switches(), [&](const auto& entry) {
-             const proto::SwitchSpec& spec = entry.second.spec();
-             return spec.data_address() == text || spec.node_address() == text;
-           });
+           std::ranges::any_of(state_.cell().other_switches(), has_address) ||
+           std::ranges::any_of(state_.switches(),
+                               [&](const auto& entry) { return has_address(entry.second.spec()); });
   });
 }
 

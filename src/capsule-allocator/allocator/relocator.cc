@@ -19,6 +19,12 @@ bool IsInRackGroup(const Record& record) {
   return !racks.affinity_group().empty() || !racks.anti_affinity_group().empty();
 }
 
+// A recovery takes its epoch from the wall clock in seconds, so epochs must not outrun that clock.
+bool IsNewEpochTooEarly(const Record& record, int64_t unix_time_ms) {
+  return !record.has_primary() && record.epoch() > unix_time_ms / 1000 &&
+         std::abs(unix_time_ms - record.loss_unix_ms()) < 1000;
+}
+
 }  // namespace
 
 void Relocator::Tick() {
@@ -95,6 +101,7 @@ void Relocator::Relocate(AllocationId id) {
                              : !AwaitsPlacement(*record) || state_.cell().recovering())) {
     return;
   }
+  if (IsNewEpochTooEarly(*record, context_.options.get_unix_time_ms())) return;
   auto demand = MakeDemand(state_, *record, record->spec().tables());
   if (absl::IsUnavailable(demand.status())) return;
   if (demand.ok()) demand->may_move_neighbor = false;
