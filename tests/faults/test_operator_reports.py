@@ -2,10 +2,9 @@
 
 import re
 
-from harness import add_filter_rules, check_promise, known_bug, poll_until, start_fleet, wait_until
+from harness import add_filter_rules, check_promise, poll_until, start_fleet, wait_until
 
 
-@known_bug("B99")
 def test_allocator_is_not_ready_while_its_etcd_member_is_cut_off():
     fleet = start_fleet()
     wait_until(lambda: fleet.fetch_http("a3", "/readyz")[0] == 200)
@@ -38,7 +37,6 @@ def start_recovered_fleet():
     return fleet
 
 
-@known_bug("B100")
 def test_completed_restore_ignores_a_replaced_backup_file():
     fleet = start_recovered_fleet()
     save_backup(fleet)
@@ -51,7 +49,6 @@ def test_completed_restore_ignores_a_replaced_backup_file():
     check_promise(process.poll() is None, f"the allocator exited: {fleet.read_log('a3')[-200:]}")
 
 
-@known_bug("B101")
 def test_recovery_counts_as_one_loss():
     fleet = start_recovered_fleet()
 

@@ -7,6 +7,7 @@ from harness import INCREMENT, check_promise, poll_until, start_fleet, wait_unti
 from harness.store import (
     copy_disk,
     is_ready,
+    list_halt_reasons,
     move_disks_aside,
     poll_for_allocations,
     replace_disk,

@@ -9,7 +9,6 @@ from harness import check_promise, known_bug, run_in_background, start_fleet, tr
 import capsule
 
 
-@known_bug("B98", is_deterministic=False)
 def test_move_reaches_a_switch_that_has_changed_cells():
     fleet = start_fleet(6, cell_count=2)
     profile = fleet.restrict_profile(["a1"])
