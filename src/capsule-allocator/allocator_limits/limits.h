@@ -89,6 +89,9 @@ inline constexpr size_t kMaxWaitersPerAllocation = 1024;
 inline constexpr size_t kMaxQueueAttemptsPerTick = 32;
 // How long a request waits for the memory that changes in progress free.
 inline constexpr Duration kPendingReleaseTimeout = std::chrono::milliseconds(100);
+// A growth or update of a lost allocation waits for the fencing of its switch until this long after
+// the loss.
+inline constexpr std::chrono::milliseconds kFencingTimeout{5000};
 // Bounds the planning for one merge.
 inline constexpr size_t kMaxMergedChangeCount = 128;
 // How far the blocks of a tenant in one cell may exceed its quota, which counts requested words.
