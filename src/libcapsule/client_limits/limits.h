@@ -18,6 +18,8 @@ inline constexpr Duration kHedgeDelay = std::chrono::milliseconds(400);
 inline constexpr Duration kBusyHedgeDelay = std::chrono::milliseconds(4000);
 // With this many attempts outstanding on the current replica, calls go to the least busy one.
 inline constexpr uint32_t kMinSpreadAttemptCount = 16;
+// For the call that tells a switch that its snapshot has arrived. Covers a failover.
+inline constexpr Duration kSnapshotReleaseTimeout = std::chrono::seconds(2);
 inline constexpr Duration kSlowCallThreshold = std::chrono::milliseconds(1000);
 inline constexpr Duration kCallRetryDelayStep = std::chrono::milliseconds(10);
 inline constexpr Duration kMaxCallRetryDelay = std::chrono::milliseconds(100);
