@@ -241,6 +241,12 @@ TEST_F(CheckerTest, RejectsALossAfterAShortPauseOrAnotherSwitchsFault) {
   EXPECT_THAT(GetFailedChecks(), ElementsAre("needless_loss"));
 }
 
+TEST_F(CheckerTest, NoStallExcusesALoss) {
+  history.faults.clear();
+  history.stalls = {{StallKind::kScheduler, 0, 10'000'000}};
+  EXPECT_THAT(GetFailedChecks(), ElementsAre("needless_loss"));
+}
+
 TEST_F(CheckerTest, RejectsAnIdleClientWithoutANotice) {
   history.notices.pop_back();
   EXPECT_THAT(GetFailedChecks(), ElementsAre("notice"));

@@ -254,11 +254,9 @@ void CheckLossCauses(CheckContext& context) {
         })) {
       continue;
     }
-    // A stall of the machine is a pause of the switch.
-    context.AddLateness("needless_loss",
-                        fmt::format("allocation {} lost epoch {} at {} us without a switch fault",
-                                    allocation, lost->first.second, loss_time),
-                        loss_time - kNoticeLimit, loss_time, kHarmlessPause, false);
+    context.AddViolation("needless_loss",
+                         fmt::format("allocation {} lost epoch {} at {} us without a switch fault",
+                                     allocation, lost->first.second, loss_time));
   }
 }
 

@@ -212,6 +212,8 @@ class Recorder {
 };
 
 void AddRequiredStatistics(const Workload& workload, std::vector<std::string>& names) {
+  names.insert(names.end(), {"register_operations", "acknowledged_calls", "listings"});
+  if (workload.drain_scope != DrainScope::kNone) names.emplace_back("drains");
   if (workload.tenant_name_count > 0)
     names.insert(names.end(), {"tenant_changes", "revoked_credential_calls"});
   if (workload.memory_driver_count > 0) names.emplace_back("memory_operations");
