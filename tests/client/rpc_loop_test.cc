@@ -39,6 +39,10 @@ struct ScriptedReplica final : proto::Control::Service {
   grpc::Status PutTenant(grpc::ServerContext* context, const proto::PutTenantRequest* request,
                          proto::TenantCredential* response) override {
     response->set_credential(request->request_id());
+    if (const ScriptedReplica* other = awaited_replica) {
+      EXPECT_TRUE(WaitUntil([&] { return other->call_count > 0; }));
+      std::this_thread::sleep_for(std::chrono::milliseconds(200));
+    }
     if (call_count >= first_discarded_index) context->AddTrailingMetadata(rpc::kDiscardedKey, "1");
     return {++call_count <= unavailable_count ? grpc::StatusCode::UNAVAILABLE : status_code.load(),
             "scripted"};
@@ -46,6 +50,8 @@ struct ScriptedReplica final : proto::Control::Service {
 
   std::string address;
   std::atomic<const ScriptedReplica*> peer = nullptr;
+  // A call is answered a while after this replica has answered one.
+  std::atomic<const ScriptedReplica*> awaited_replica = nullptr;
   std::atomic<int> call_count = 0;
   // The first so many calls get UNAVAILABLE, and later ones `status_code`.
   std::atomic<int> unavailable_count = 0;
@@ -123,6 +129,15 @@ TEST_F(RpcLoopTest, StalledCallsShareOneBudgetAndAllSucceedAfterwards) {
   done.wait();
   // A lower bound, which a slow machine cannot break.
   EXPECT_GE(Clock::now() - start_time, kPacedRetryCount * RetryBudget::kRefillInterval);
+}
+
+TEST_F(RpcLoopTest, AnUnknownResultWaitsForTheAttemptThatHasTheResult) {
+  ScriptedReplica second(identity_);
+  second.status_code = grpc::StatusCode::UNKNOWN;
+  second.peer = &replica_;
+  replica_.peer = replica_.awaited_replica = &second;
+  EXPECT_OK(Connect()->PutTenant({}));
+  replica_.server.reset();
 }
 
 }  // namespace

@@ -6,9 +6,10 @@
 namespace capsule::control {
 namespace {
 
-// The parameter is the wall clock of the destination: that of the source, or behind it.
+// The parameter is the wall clock of the destination: that of the source, behind it or ahead.
 using AllocationTimeTest = testing::TestWithParam<int64_t>;
-INSTANTIATE_TEST_SUITE_P(DestinationClocks, AllocationTimeTest, testing::Values(5000, 4200));
+INSTANTIATE_TEST_SUITE_P(DestinationClocks, AllocationTimeTest,
+                         testing::Values(5000, 4200, 60'000'000));
 
 // The pipelines' own time stays 0 in a SimulatedFleet.
 TEST_P(AllocationTimeTest, AClockStepAffectsOnlyLaterEpochsAlsoAcrossAMove) {

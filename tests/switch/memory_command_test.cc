@@ -259,5 +259,52 @@ TEST_F(MemoryCommandTest, RefusesCommandsBeyondTheQueueLimit) {
   EXPECT_EQ(node_->TakeAllocatorMessages().size(), kMaxQueuedCommands);
 }
 
+TEST_F(MemoryCommandTest, CallersWithOneIdEachGetTheirOwnSnapshot) {
+  AddToCounters();
+  ASSERT_TRUE(RunCommand(MakeRequest("shared", true, true)).ok());
+  request_times_ms_["shared"] = 1000;
+  AddToCounters();
+  AddToCounters();
+  for (int copy = 0; copy < 2; ++copy) {
+    EXPECT_EQ(RunCommand(MakeRequest("shared", true, true)).value().arrays(0).words(0), 2U);
+  }
+}
+
+TEST_F(MemoryCommandTest, HeldSnapshotOutlastsItsLifetimeLaterClearsAndAMove) {
+  AddToCounters();
+  proto::AccessMemoryRequest request = MakeRequest("held", true, true);
+  request.set_hold_snapshot(true);
+  ASSERT_TRUE(RunCommand(request).ok());
+  fleet_.RunFor(2 * kStoredSnapshotLifetime);
+  for (int index = 0; index <= MemoryCommands::kHistoryCapacity; ++index) {
+    ASSERT_TRUE(RunCommand(MakeRequest(std::to_string(index), true, true)).ok());
+  }
+  StartMove();
+  fleet_.RunUntilIdle();
+  node_ = &fleet_.GetSwitch(2);
+  node_->Configure({{move_.serve}});
+  const auto result = RunCommand(request);
+  ASSERT_TRUE(result.ok()) << result.status();
+  EXPECT_EQ(result->arrays(0).words(0), 1U);
+}
+
+TEST_F(MemoryCommandTest, ClearWaitsInsteadOfDisplacingAHeldSnapshot) {
+  proto::AccessMemoryRequest request = MakeRequest("", true, true);
+  request.set_hold_snapshot(true);
+  proto::AccessMemoryRequest release = MakeRequest("release", false, false);
+  absl::StatusOr<proto::AccessMemoryResult> result = proto::AccessMemoryResult();
+  for (int index = 0; result.ok() && index < MemoryCommands::kHistoryCapacity; ++index) {
+    release.set_released_hold_id(result->hold_id());
+    request.set_request_id(std::to_string(index));
+    AddToCounters();
+    result = RunCommand(request);
+  }
+  ASSERT_TRUE(absl::IsUnavailable(result.status()));
+  ASSERT_TRUE(RunCommand(release).ok());
+  EXPECT_EQ(RunCommand(request).value().arrays(0).words(0), 1U);
+  request.set_request_id("0");
+  EXPECT_TRUE(RunCommand(request).ok());
+}
+
 }  // namespace
 }  // namespace capsule::control

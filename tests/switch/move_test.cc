@@ -153,5 +153,34 @@ TEST_F(MoveTest, ReportsThePauseUntilTheActivationAndNotUntilTheAcknowledgement)
   EXPECT_EQ(source_.FindStatus(1)->move_pause_us(), 3003U);
 }
 
+TEST(RedirectTest, EveryRecentSourceFollowsAChangeOfTheAccess) {
+  SimulatedFleet fleet(3);
+  proto::Placement placement = MakePlacement(1, MakeLayout({{{.row_count = 1}}}));
+  placement.mutable_access()->add_endpoints("10.0.0.9:9000");
+  fleet.GetSwitch(1).Configure({{placement}});
+  fleet.RunUntilIdle();
+  for (const SwitchId source_id : {1, 2}) {
+    SimulatedSwitch& source = fleet.GetSwitch(source_id);
+    SimulatedSwitch& destination = fleet.GetSwitch(source_id + 1);
+    const MovePlacements move =
+        MakeMove(placement, source.peer(), destination.peer(), placement.layout(), source_id + 1);
+    source.Configure({{move.send}});
+    destination.Configure({{move.receive}});
+    fleet.RunUntilIdle();
+    placement = move.serve;
+    destination.Configure({{placement}});
+    source.Configure(source.MakeConfigure({}));
+    fleet.RunUntilIdle();
+  }
+  placement.mutable_access()->set_endpoints(0, "");
+  fleet.GetSwitch(3).Configure({{placement}});
+  fleet.RunUntilIdle();
+  for (const SwitchId switch_id : {1, 2, 3}) {
+    EXPECT_EQ(fleet.GetSwitch(switch_id).pipeline().FindBounds(1)->access->endpoints.at(0),
+              Address())
+        << switch_id;
+  }
+}
+
 }  // namespace
 }  // namespace capsule::control

@@ -13,7 +13,9 @@ proto::StoredSnapshot MakeSnapshot(uint64_t id_digest, int mib_count) {
   proto::StoredSnapshot snapshot;
   snapshot.set_id_digest(id_digest);
   snapshot.set_lifetime_ms(1000);
-  snapshot.mutable_result()->add_arrays()->mutable_words()->Resize(mib_count << 17, 0);
+  proto::AccessMemoryResult result;
+  result.add_arrays()->mutable_words()->Resize(mib_count << 17, 0);
+  snapshot.set_result(result.SerializeAsString());
   return snapshot;
 }
 
@@ -35,7 +37,7 @@ TEST(SnapshotStoreTest, OnlyTheLargestTenantLosesSnapshotsAtTheLimit) {
   for (AllocationId id = 2; id < 20; ++id) store.Add(2, id, MakeSnapshot(1, 10), kStartTime);
   EXPECT_TRUE(store.Find(1, 1));
   size_t mib_count = 0;
-  for (AllocationId id = 1; id < 20; ++id) mib_count += store.Find(id, 1) == nullptr ? 0 : 10;
+  for (AllocationId id = 1; id < 20; ++id) mib_count += store.Find(id, 1) ? 10 : 0;
   EXPECT_LE(mib_count << 20, kMaxStoredSnapshotBytes);
 }
 
@@ -44,6 +46,23 @@ TEST(SnapshotStoreTest, AMoveDoesNotExtendALifetime) {
   store.Add(1, 7, MakeSnapshot(1, 0), kStartTime);
   EXPECT_EQ(store.Export(7, kStartTime + 400ms).at(0).lifetime_ms(), 600);
   EXPECT_TRUE(store.Export(7, kStartTime + 1s).empty());
+}
+
+TEST(SnapshotStoreTest, AFullSwitchDropsHeldSnapshotsLast) {
+  SnapshotStore store;
+  proto::StoredSnapshot held = MakeSnapshot(1, 10);
+  held.set_hold_id(1);
+  store.Add(1, 1, held, kStartTime);
+  for (uint32_t id = 2; id < 40; ++id) store.Add(id, id, MakeSnapshot(1, 4), kStartTime);
+  EXPECT_TRUE(store.Find(1, 1));
+}
+
+TEST(SnapshotStoreTest, AMoveCarriesNoMoreSnapshotsThanTheHistoryHasEntries) {
+  SnapshotStore store;
+  for (uint64_t id_digest = 1; id_digest <= 3000; ++id_digest) {
+    store.Add(1, 7, MakeSnapshot(id_digest, 0), kStartTime);
+  }
+  EXPECT_EQ(store.Export(7, kStartTime).size(), 1024);
 }
 
 }  // namespace

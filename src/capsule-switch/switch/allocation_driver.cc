@@ -48,6 +48,19 @@ void AllocationDriver::SetPlacement(const Placement& placement) {
       placement.access().SerializeAsString() == desired_->message.access().SerializeAsString()) {
     // UpdateBounds compares the pointers.
     desired->access = desired_->access;
+  } else if (desired.ok()) {
+    proto::RedirectUpdate update;
+    update.set_epoch(placement.epoch());
+    update.set_version(desired->GetVersion());
+    *update.mutable_access() = placement.access();
+    SendRedirectUpdate(update);
+  }
+  if (desired.ok() && placement.role() == Placement::ROLE_RECEIVE) {
+    previous_switch_ = desired->peer_node_address;
+    previous_switch_expiry_ = TimePoint::max();
+  } else {
+    previous_switch_expiry_ =
+        std::min(previous_switch_expiry_, context_.now + kRedirectUpdateDuration);
   }
   if (is_installed_ && placement.epoch() > bounds_.epoch) Remove();
   is_desired_ = true;
@@ -77,7 +90,28 @@ void AllocationDriver::HandleTransfer(const proto::Transfer& chunk) {
 }
 
 void AllocationDriver::HandleTransferAck(const proto::TransferAck& ack) {
+  if (ack.has_redirect_update()) return HandleRedirectUpdate(ack.redirect_update());
   if (source_) source_->HandleAck(ack);
+}
+
+void AllocationDriver::SendRedirectUpdate(const proto::RedirectUpdate& update) {
+  if (context_.now >= previous_switch_expiry_) return;
+  proto::TransferAck& ack = *context_.effects.AddMessage(previous_switch_).mutable_transfer_ack();
+  ack.set_allocation_id(status_.allocation_id());
+  *ack.mutable_redirect_update() = update;
+}
+
+void AllocationDriver::HandleRedirectUpdate(const proto::RedirectUpdate& update) {
+  absl::StatusOr<pipeline::Access> access = ParseAccess(update.access());
+  if (!access.ok() || bounds_.state != ServingState::kMoved || update.epoch() != bounds_.epoch ||
+      update.version() <= bounds_.version) {
+    return;
+  }
+  redirect_access_ = std::make_shared<const pipeline::Access>(*std::move(access));
+  // The version falls with each switch, so an update cannot circulate.
+  proto::RedirectUpdate next_update = update;
+  next_update.set_version(bounds_.version);
+  SendRedirectUpdate(next_update);
 }
 
 void AllocationDriver::HandleMemoryCommand(Address sender, proto::MemoryCommand command) {
@@ -172,6 +206,10 @@ Status::Phase AllocationDriver::ReconcileRemoval() {
                redirect_expiry_.reset();
                --context_.redirect_count;
              });
+  } else if (redirect_expiry_ && redirect_access_) {
+    pipeline::Bounds bounds = bounds_;
+    bounds.access = std::exchange(redirect_access_, nullptr);
+    StartPublication(std::move(bounds));
   }
   return is_desired_ ? Status::PHASE_WORKING : Status::PHASE_REMOVING;
 }
@@ -212,6 +250,7 @@ absl::StatusOr<Status::Phase> AllocationDriver::Install() {
   CAPSULE_RETURN_IF_ERROR(claim);
 
   if (std::exchange(redirect_expiry_, std::nullopt)) --context_.redirect_count;
+  redirect_access_ = nullptr;
   is_installed_ = true;
   layout_ = desired.layout();
   has_desired_layout_ = true;

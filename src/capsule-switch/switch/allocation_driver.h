@@ -67,6 +67,9 @@ class AllocationDriver {
   bool IsReplacedByDesired() const;
   bool IsDesiredAccessInForce() const;
   void StartRemoval();
+  // To the switch that the allocation has recently come from, if any.
+  void SendRedirectUpdate(const proto::RedirectUpdate& update);
+  void HandleRedirectUpdate(const proto::RedirectUpdate& update);
   // Starts a job, and returns true, unless the published access and state are the right ones.
   bool UpdateBounds();
   void StartPublication(pipeline::Bounds bounds);
@@ -102,6 +105,11 @@ class AllocationDriver {
   proto::Evictions evictions_;
   // Present while the match table only redirects the allocation's clients.
   std::optional<TimePoint> redirect_expiry_;
+  // From the latest RedirectUpdate, until it is published.
+  std::shared_ptr<const pipeline::Access> redirect_access_;
+  // The source of the move that brought the allocation here, and until when it may redirect.
+  Address previous_switch_;
+  TimePoint previous_switch_expiry_;
 
   // At most one of the two. The destination outlives its move, to answer a source that resends.
   std::unique_ptr<MoveSource> source_;

@@ -19,6 +19,8 @@ absl::StatusOr<wire::Token> ParseToken(const std::string& bytes) {
   return token;
 }
 
+}  // namespace
+
 absl::StatusOr<pipeline::Access> ParseAccess(const proto::Access& message) {
   if (message.endpoints_size() > int{kMaxEndpoints} ||
       message.allowed_networks_size() > int{kMaxAllowedNetworks}) {
@@ -48,8 +50,6 @@ absl::StatusOr<pipeline::Access> ParseAccess(const proto::Access& message) {
   access.max_packets_per_s = message.max_packets_per_s();
   return access;
 }
-
-}  // namespace
 
 absl::StatusOr<ValidPlacement> ValidatePlacement(const proto::Placement& placement) {
   if (!proto::Placement::Role_IsValid(placement.role())) {

@@ -39,4 +39,6 @@ proto::TrafficCounters ConvertCounters(const CapsuleCounts& counters);
 // Returns nothing unless `bytes` has the size of a key.
 std::optional<CipherKey> ParseCipherKey(const std::string& bytes);
 
+absl::StatusOr<pipeline::Access> ParseAccess(const proto::Access& message);
+
 }  // namespace capsule::control

@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "base/status.h"
+#include "requests/request_id.h"
 
 namespace capsule::control {
 namespace {
@@ -26,6 +27,16 @@ uint64_t ComputeBodyDigest(const proto::AccessMemoryRequest& request) {
   return digest;
 }
 
+// An upper bound of the serialized AccessMemoryResult.
+size_t EstimateSnapshotBytes(const proto::Layout& layout) {
+  constexpr size_t kMaxFramingBytes = 512;
+  size_t byte_count = kMaxFramingBytes;
+  for (const proto::Table& table : layout.tables()) {
+    byte_count += table.ByteSizeLong() + sizeof(Word) * table.row_count() * table.array_count();
+  }
+  return byte_count;
+}
+
 }  // namespace
 
 void SendMemoryError(SwitchContext& context, Address recipient, uint64_t call_id,
@@ -37,6 +48,9 @@ void SendMemoryError(SwitchContext& context, Address recipient, uint64_t call_id
 }
 
 void MemoryCommands::Enqueue(Address sender, proto::MemoryCommand command) {
+  if (const uint64_t hold_id = command.request().released_hold_id(); hold_id != 0) {
+    context_.snapshots.ReleaseHold(command.request().allocation_id(), hold_id);
+  }
   if (calls_.size() >= kMaxQueuedCommands) {
     SendMemoryError(context_, sender, command.call_id(),
                     MakeError(absl::StatusCode::kUnavailable,
@@ -84,7 +98,12 @@ void MemoryCommands::HandleFinishedJob(memory::AccessJob& job, uint32_t tenant_i
     proto::StoredSnapshot snapshot;
     snapshot.set_id_digest(entry.id_digest());
     snapshot.set_lifetime_ms(kStoredSnapshotLifetime.count());
-    *snapshot.mutable_result() = job.result();
+    snapshot.set_request_time_ms(entry.time_ms());
+    if (job.request().hold_snapshot()) {
+      snapshot.set_hold_id(requests::ComputeDigest(entry.SerializeAsString()));
+      job.result().set_hold_id(snapshot.hold_id());
+    }
+    snapshot.set_result(job.result().SerializeAsString());
     context_.snapshots.Add(tenant_id, job.request().allocation_id(), std::move(snapshot),
                            context_.now);
   }
@@ -99,9 +118,24 @@ void MemoryCommands::HandleFinishedJob(memory::AccessJob& job, uint32_t tenant_i
 std::optional<absl::StatusOr<proto::AccessMemoryResult>> MemoryCommands::AnswerWithoutJob(
     Call& call, const pipeline::Bounds& bounds, const proto::Layout& layout) {
   if (!ChangesMemory(call.request)) return std::nullopt;
-  CAPSULE_ASSIGN_OR_RETURN(const requests::HistoryEntry* earlier,
-                           requests::FindEarlierCopy(history_, call.history_entry));
+  const auto lookup = requests::FindEarlierCopy(history_, call.history_entry);
+  // A held snapshot can outlast its entry in the history.
+  if (call.request.snapshot() &&
+      (lookup.ok() ? *lookup != nullptr : absl::IsUnknown(lookup.status()))) {
+    if (auto stored = context_.snapshots.Find(bounds.allocation_id, call.history_entry.id_digest(),
+                                              call.history_entry.time_ms())) {
+      return *std::move(stored);
+    }
+  }
+  CAPSULE_ASSIGN_OR_RETURN(const requests::HistoryEntry* earlier, lookup);
   if (earlier == nullptr) {
+    if (call.request.snapshot() &&
+        !context_.snapshots.HasRoom(bounds.allocation_id, EstimateSnapshotBytes(layout),
+                                    context_.now)) {
+      return absl::UnavailableError(
+          "the callers of earlier clears have not received their snapshots, for which the switch "
+          "waits up to 60 s");
+    }
     absl::Status status = memory::ValidateLoad(call.request, layout);
     if (status.ok()) return std::nullopt;
     // After a resize, a late copy might fit.
@@ -111,9 +145,6 @@ std::optional<absl::StatusOr<proto::AccessMemoryResult>> MemoryCommands::AnswerW
   }
   CAPSULE_RETURN_IF_ERROR(requests::GetStatus(*earlier));
   if (call.request.snapshot()) {
-    if (const auto* stored = context_.snapshots.Find(bounds.allocation_id, earlier->id_digest())) {
-      return *stored;
-    }
     return absl::UnknownError(
         "the request has already changed the memory, and its snapshot is no longer stored");
   }

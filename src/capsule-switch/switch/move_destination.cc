@@ -9,6 +9,9 @@
 namespace capsule::control {
 namespace {
 
+// A smaller improvement of the time offset is not worth another publication.
+constexpr int64_t kMinTimeCorrectionUs = 1000;
+
 int64_t GetNanoseconds(TimePoint time) {
   return std::chrono::nanoseconds(time.time_since_epoch()).count();
 }
@@ -107,15 +110,33 @@ absl::Status MoveDestination::ApplyChunk(const proto::Transfer& chunk) {
     for (const proto::StoredSnapshot& snapshot : chunk.snapshots()) {
       context_.snapshots.Add(tenant_id_, chunk.allocation_id(), snapshot, context_.now);
     }
-    time_offset_us_ =
-        std::max(context_.read_wall_offset_us() + chunk.clock_skew_us(),
-                 chunk.time_us() - context_.now.time_since_epoch() / std::chrono::microseconds(1));
+  }
+  // A new gate is published together with the offset, so no handover precedes that.
+  if (UpdateTimeOffset(chunk)) {
     gate_ = std::make_shared<memory::HandoverGate>(ParseCipherKey(ack_.handover_key()).value(),
                                                    blocks_, source_row_counts_, activation_,
                                                    context_.read_clock);
   }
   const std::span<const Word> delta(chunk.delta().data(), chunk.delta().size());
   return memory::ApplyDelta(delta, *blocks_, source_row_counts_, context_.memory);
+}
+
+bool MoveDestination::UpdateTimeOffset(const proto::Transfer& chunk) {
+  if (chunk.has_max_time_offset_us() && chunk.max_time_offset_us() != INT64_MAX) {
+    if (std::exchange(has_time_bound_, true) &&
+        time_offset_us_ - chunk.max_time_offset_us() < kMinTimeCorrectionUs)
+      return false;
+    time_offset_us_ = chunk.max_time_offset_us();
+    return true;
+  }
+  if (chunk.chunk_index() > 0) return false;
+  time_offset_us_ =
+      chunk.time_us() - context_.now.time_since_epoch() / std::chrono::microseconds(1);
+  if (!chunk.has_max_time_offset_us()) {
+    time_offset_us_ =
+        std::max(time_offset_us_, context_.read_wall_offset_us() + chunk.clock_skew_us());
+  }
+  return true;
 }
 
 void MoveDestination::SendAck(bool chunks_missing) {

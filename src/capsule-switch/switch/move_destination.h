@@ -61,6 +61,9 @@ class MoveDestination {
   bool CloseGate();
   void AcceptChunk(const proto::Transfer& chunk);
   absl::Status ApplyChunk(const proto::Transfer& chunk);
+  // Takes the upper bound of the offset, so that `time` does not run backward. Returns whether it
+  // has set an offset.
+  bool UpdateTimeOffset(const proto::Transfer& chunk);
   void SendAck(bool chunks_missing);
 
   SwitchContext& context_;
@@ -78,6 +81,7 @@ class MoveDestination {
   memory::RowCounts source_row_counts_ = {};
   proto::RequestHistory command_history_;
   int64_t time_offset_us_ = 0;
+  bool has_time_bound_ = false;
 };
 
 }  // namespace capsule::control

@@ -22,12 +22,14 @@ MoveSource::MoveSource(SwitchContext& context, const ValidPlacement& placement,
                        const proto::RequestHistory& command_history, int64_t time_offset_us)
     : context_(context),
       destination_(placement.peer_node_address),
+      time_offset_us_(time_offset_us),
       query_timeout_(kMinQueryTimeout) {
   const proto::Placement& message = placement.message;
   header_.set_allocation_id(message.allocation_id());
   header_.set_epoch(message.epoch());
   header_.set_move_version(message.move_version());
   header_.set_incarnation(message.peer().incarnation());
+  header_.set_max_time_offset_us(INT64_MAX);
   if (message.cancel_move()) {
     Cancel();
     return;
@@ -40,7 +42,7 @@ MoveSource::MoveSource(SwitchContext& context, const ValidPlacement& placement,
   *chunk.mutable_memory_commands() = command_history;
   *chunk.mutable_snapshots() = context.snapshots.Export(message.allocation_id(), context.now);
   chunk.set_clock_skew_us(time_offset_us - context.read_wall_offset_us());
-  chunk.set_time_us(context.now.time_since_epoch() / std::chrono::microseconds(1) + time_offset_us);
+  chunk.set_time_us(GetAllocationTimeUs());
   SendChunk(std::move(chunk));
 }
 
@@ -86,6 +88,9 @@ void MoveSource::HandleAck(const proto::TransferAck& ack) {
   }
   handover_key_ = ParseCipherKey(ack.handover_key());
   UpdateClockSample(ack);
+  // The acknowledgement was sent before now.
+  header_.set_max_time_offset_us(std::min<int64_t>(
+      header_.max_time_offset_us(), GetAllocationTimeUs() - ack.sent_at_ns() / 1000));
   while (!unacknowledged_chunks_.empty() &&
          unacknowledged_chunks_.front().chunk_index() < ack.next_chunk_index()) {
     if (unacknowledged_chunks_.front().last()) FinishMove(ack);
@@ -95,7 +100,8 @@ void MoveSource::HandleAck(const proto::TransferAck& ack) {
   }
   if (!ack.chunks_missing()) return;
   last_activity_time_ = context_.now;
-  for (const proto::Transfer& chunk : unacknowledged_chunks_) {
+  for (proto::Transfer& chunk : unacknowledged_chunks_) {
+    chunk.set_max_time_offset_us(header_.max_time_offset_us());
     *context_.effects.AddMessage(destination_).mutable_transfer() = chunk;
   }
 }
@@ -111,6 +117,10 @@ TimePoint MoveSource::QueryIfDue() {
     query.set_query(true);
   }
   return last_activity_time_ + query_timeout_;
+}
+
+int64_t MoveSource::GetAllocationTimeUs() const {
+  return context_.now.time_since_epoch() / std::chrono::microseconds(1) + time_offset_us_;
 }
 
 TimePoint MoveSource::ClockSample::ConvertTime(Duration time) const {

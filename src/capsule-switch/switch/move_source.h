@@ -57,12 +57,14 @@ class MoveSource {
     TimePoint ConvertTime(Duration time) const;
   };
 
+  int64_t GetAllocationTimeUs() const;
   void UpdateClockSample(const proto::TransferAck& ack);
   void FinishMove(const proto::TransferAck& ack);
   void SendChunk(proto::Transfer chunk);
 
   SwitchContext& context_;
   const Address destination_;
+  const int64_t time_offset_us_;
   // The fields that every chunk has.
   proto::Transfer header_;
   proto::PlacementStatus::Phase phase_ = proto::PlacementStatus::PHASE_WORKING;

@@ -57,6 +57,8 @@ inline constexpr Duration kTrafficAdvance = kHeartbeatInterval / 2;
 
 // How long the source of a move goes on redirecting clients after its removal.
 inline constexpr Duration kRedirectDuration = std::chrono::seconds(5);
+// How long the destination of a move passes changes of the access on to the source.
+inline constexpr Duration kRedirectUpdateDuration = 2 * kRedirectDuration;
 inline constexpr Duration kMinQueryTimeout = std::chrono::milliseconds(20);
 inline constexpr Duration kMaxQueryTimeout = std::chrono::milliseconds(320);
 
@@ -67,8 +69,12 @@ inline constexpr Duration kSnapshotPartInterval = std::chrono::milliseconds(1);
 // Four for each allocator of the largest fleet. Beyond it one is dropped, and its call repeated.
 inline constexpr size_t kMaxOutgoingSnapshotCount = 36;
 inline constexpr std::chrono::milliseconds kStoredSnapshotLifetime = std::chrono::seconds(60);
-// Holds the largest snapshot, and fits a bus message. Beyond it, the oldest are dropped.
+// Holds the largest snapshot, and fits a bus message. Beyond it, the oldest are dropped, and a
+// command waits if those are held.
 inline constexpr size_t kMaxAllocationSnapshotBytes = size_t{12} << 20;
+inline constexpr size_t kMaxAllocationSnapshotCount = 1024;
+// A tenant's held snapshots up to this size are the last that a full switch drops.
+inline constexpr size_t kMaxTenantHeldSnapshotBytes = size_t{24} << 20;
 // Beyond it, the tenant with the most bytes loses snapshots.
 inline constexpr size_t kMaxStoredSnapshotBytes = size_t{128} << 20;
 

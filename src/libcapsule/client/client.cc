@@ -206,9 +206,23 @@ void Client::AccessMemoryAsync(AllocationId id, const MemoryAccess& access,
   for (const std::vector<Word>& words : access.load) {
     request.add_load()->mutable_words()->Add(words.begin(), words.end());
   }
-  impl_->loop.Call(
-      rpc::kAccessMemory, std::move(request), {},
-      [callback = std::move(callback)](const auto& result) { callback(ConvertResponse(result)); });
+  request.set_hold_snapshot(access.snapshot && (access.clear || !access.load.empty()));
+  impl_->loop.Call(rpc::kAccessMemory, std::move(request), {},
+                   [&loop = impl_->loop, id, callback = std::move(callback)](
+                       absl::StatusOr<proto::AccessMemoryResult> result) {
+                     if (!result.ok() || result->hold_id() == 0)
+                       return callback(ConvertResponse(result));
+                     auto release = MakeRequest<proto::AccessMemoryRequest>(id, {});
+                     release.set_epoch(result->epoch());
+                     release.set_released_hold_id(result->hold_id());
+                     // Before the callback, after which the program may exit. Its result does not
+                     // matter.
+                     loop.CallWithTimeout(rpc::kAccessMemory, std::move(release),
+                                          client::kSnapshotReleaseTimeout,
+                                          [callback, result = std::move(result)](const auto&) {
+                                            callback(ConvertResponse(result));
+                                          });
+                   });
 }
 
 absl::StatusOr<Allocation> Client::CreateAllocation(const AllocationSpec& spec,

@@ -187,6 +187,7 @@ size_t RpcLoop::ChooseFirstReplica(const RetriedCall& call) {
 }
 
 void RpcLoop::StartAttempt(const CallPointer& call) {
+  if (!call->unknown_status.ok()) return;
   const TimePoint now = Clock::now();
   if (call->encode_with_new_id) {
     if (!fleet_clock_origin_) {
@@ -243,6 +244,11 @@ void RpcLoop::FinishAttempt(const CallPointer& call, size_t replica, const Answe
   if (answer.status.ok() && call->needs_quorum) replicas_[replica].success_time = Clock::now();
   if (!call->finish) return;
   if (answer.is_discarded) ++call->discarded_attempt_count;
+  if (absl::IsUnknown(answer.status)) call->unknown_status = answer.status;
+  if (!call->unknown_status.ok() && !answer.status.ok()) {
+    if (std::ranges::any_of(call->attempts, &std::optional<rpc::CallHandle>::has_value)) return;
+    return FinishCall(call, {call->unknown_status});
+  }
   if (!IsUnknownOutcome(answer.status)) {
     if (call->needs_quorum) retry_budget_.RecordAnswer(Clock::now());
     if (replica != call->first_replica) current_replica_ = replica;

@@ -54,6 +54,14 @@ class RpcLoop {
             std::type_identity_t<Client::Callback<ResponseProto>> callback) {
     StartCall(MakeCall(method, std::move(request), std::move(callback)), timeout_ + extra_timeout);
   }
+  // The same, with at most `timeout`.
+  template <typename RequestProto, typename ResponseProto>
+  void CallWithTimeout(rpc::Method<RequestProto, ResponseProto> method, RequestProto request,
+                       Duration timeout,
+                       std::type_identity_t<Client::Callback<ResponseProto>> callback) {
+    StartCall(MakeCall(method, std::move(request), std::move(callback)),
+              std::min(timeout_, timeout));
+  }
 
   // Loop thread. The replica that new attempts use.
   size_t GetCurrentReplica() const { return current_replica_; }
@@ -91,6 +99,8 @@ class RpcLoop {
     uint32_t discarded_attempt_count = 0;
     uint32_t failure_count = 0;
     std::string last_error;
+    // A kUnknown answer, which ends the call unless an outstanding attempt brings the result.
+    absl::Status unknown_status;
     size_t first_replica = 0;
     std::optional<size_t> last_replica;
     TimePoint last_attempt_time;
