@@ -382,6 +382,12 @@ inline constexpr Duration kAttemptRetryDelay = std::chrono::milliseconds(25);
 inline constexpr size_t kMaxAttemptCount = 20;
 // Longer than the timeout of a call, so that a lasting failure is reported without gaps.
 inline constexpr Duration kErrorLifetime = std::chrono::seconds(4);
+// A page of keys waits this long for a second member to confirm it.
+inline constexpr Duration kPageConfirmationTimeout = std::chrono::seconds(1);
+inline constexpr Duration kRevisionPollInterval = std::chrono::milliseconds(3);
+// Each second, a supervisor compares so many keys of its member with another member's.
+inline constexpr int64_t kDatabaseCheckKeyCount = 64;
+inline constexpr Duration kDatabaseCheckTimeout = std::chrono::milliseconds(100);
 inline constexpr Duration kAdminCallTimeout = std::chrono::seconds(2);
 inline constexpr Duration kShrinkTimeout = std::chrono::seconds(30);
 
@@ -404,7 +410,8 @@ inline constexpr Duration kWaitWarningDelay = std::chrono::seconds(2);
 inline constexpr Duration kWaitWarningInterval = std::chrono::seconds(10);
 // Members that run and are a majority get this long to pass the barrier, the stronger evidence.
 inline constexpr Duration kQuorumDelay = std::chrono::seconds(5);
-// How often a running member checks whether another allocator's data supersedes its own.
+// How often a running member checks whether its data is damaged, or superseded by another
+// allocator's.
 inline constexpr Duration kSupersessionCheckInterval = std::chrono::seconds(1);
 // For the list of members at a peer URL.
 inline constexpr Duration kPeerRequestTimeout = std::chrono::seconds(1);
