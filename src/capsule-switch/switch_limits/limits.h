@@ -17,6 +17,14 @@ inline constexpr Duration kRenewalAdvance = kHeartbeatInterval * 7 / 10;
 inline constexpr Duration kRenewalInterval = kHeartbeatInterval * 6 / 5;
 // Between requests while the switch has no lease, and so answers no capsule.
 inline constexpr Duration kLeaseRetryInterval = kHeartbeatInterval / 4;
+// A switch asks its peers for the cell lease once that is this old, which outlasts most failovers.
+inline constexpr Duration kCellLeaseRenewalAge = std::chrono::milliseconds(700);
+static_assert(kCellLeaseRenewalAge + 4 * kRenewalInterval < kLeaseDuration);
+// A witness is reported as unreachable once it has granted none of this many requests, for this
+// long. That leaves time to replace it before the lease ends.
+inline constexpr uint64_t kMinUnansweredLeaseRequests = 3;
+inline constexpr Duration kUnreachablePeerTimeout = std::chrono::milliseconds(500);
+inline constexpr Duration kUnreachablePeerRetryInterval = std::chrono::milliseconds(500);
 // A witness reports a subject as silent after this long without a request, so that a leader has
 // this evidence when its own timeout ends.
 inline constexpr Duration kSubjectSilenceTimeout = std::chrono::milliseconds(500);
