@@ -80,6 +80,8 @@ inline constexpr Duration kProbeRoundMargin = 2 * kTickInterval;
 inline constexpr Duration kMinSwitchResendInterval = std::chrono::milliseconds(50);
 inline constexpr uint32_t kMaxLaggingHeartbeats = 5;
 inline constexpr size_t kMaxWitnesses = 5;
+// A larger cell has no cell leases, whose cost rises with the square of its size.
+inline constexpr size_t kMaxCellLeaseSwitches = 256;
 
 // ---- Requests ----
 
@@ -97,6 +99,8 @@ inline constexpr size_t kMaxMergedChangeCount = 128;
 // How far the blocks of a tenant in one cell may exceed its quota, which counts requested words.
 inline constexpr uint64_t kQuotaPaddingWords = 65'536;
 inline constexpr int kMaxAllowedRacks = 1024;
+// Of one allocation, in their grace periods.
+inline constexpr size_t kMaxReplacedTokens = 64;
 // A page of a list ends at either limit, which keeps it to about 2 ms of the leader's time.
 inline constexpr size_t kMaxPageRecordCount = 1024;
 inline constexpr size_t kMaxPageBytes = size_t{256} << 10;
