@@ -345,5 +345,22 @@ TEST(AdmissionTest, AResizeWhoseGrowthFailsAfterItsShrinkIsNoRefusal) {
   fleet.ExpectConsistent();
 }
 
+TEST(AdmissionTest, ARequestThatWaitsForADeletionOvertakesNoLostAllocationOrQueuedRequest) {
+  for (const bool is_lost : {true, false}) {
+    RunningFleet fleet({.switches_per_cell = 4});
+    std::array<proto::Allocation, 4> allocations;
+    for (auto& allocation : allocations) allocation = fleet.Create(kStageWords, kStageCount);
+    if (is_lost) {
+      fleet.KillSwitch(allocations[0].switch_id());
+    } else {
+      fleet.Submit(MakeQueuedCreate(kStageWords, 2, seconds(10)));
+    }
+    fleet.RunFor(seconds(4));
+    fleet.Submit(MakeDelete(allocations[1]));
+    EXPECT_THAT(fleet.Run(MakeCreate(kStageWords, kStageCount, 3)),
+                FailsWith(StatusCode::kResourceExhausted, "no room"));
+  }
+}
+
 }  // namespace
 }  // namespace capsule::allocator

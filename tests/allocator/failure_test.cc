@@ -292,5 +292,44 @@ TEST(WitnessTest, WitnessesAreInOtherRacksAndEvenlyLoaded) {
   }
 }
 
+TEST(FailureTest, MergedResizesReportTheLossOfTheirSwitch) {
+  RunningFleet fleet;
+  const proto::Allocation allocation = fleet.Create(100);
+  std::vector<std::shared_ptr<Call>> calls;
+  for (uint32_t row_count = 200; row_count <= 500; row_count += 100) {
+    calls.push_back(fleet.Submit(MakeResize(allocation, {row_count})));
+  }
+  fleet.Wait(calls[0]);
+  fleet.KillSwitch(allocation.switch_id());
+  fleet.RunFor(milliseconds(100));
+  uint64_t revision = fleet.Get(allocation).revision();
+  for (size_t index = 1; index < calls.size(); ++index) {
+    const proto::Allocation resized = fleet.Wait(calls[index]).change().allocation();
+    EXPECT_EQ(resized.state(), proto::ALLOCATION_STATE_LOST);
+    EXPECT_EQ(resized.epoch(), 2);
+    EXPECT_EQ(resized.spec().tables(0).row_count(), 200 + 100 * index);
+    EXPECT_GT(resized.revision(), std::exchange(revision, resized.revision()));
+  }
+}
+
+TEST(FailureTest, OnlyADeletionWaitsForASwitchThatCannotBeFenced) {
+  RunningFleet fleet;
+  const proto::Allocation allocation = fleet.Create(100);
+  fleet.KillSwitch(allocation.switch_id());
+  ASSERT_TRUE(
+      fleet.RunUntil([&] { return fleet.watched_allocations.at(allocation.id()).epoch() == 2; }));
+  for (SwitchId id = 1; id <= fleet.switch_count(); ++id) fleet.KillSwitch(id);
+  proto::CellRequest rotation = MakeUpdate(allocation);
+  rotation.mutable_update()->set_rotate_token(true);
+  for (const auto& request : {MakeResize(allocation, {200}), rotation}) {
+    EXPECT_THAT(fleet.Run(request), FailsWith(StatusCode::kFailedPrecondition, "cannot be fenced"));
+  }
+  const auto deletion = fleet.Submit(MakeDelete(allocation));
+  fleet.RunFor(seconds(1));
+  EXPECT_FALSE(deletion->response);
+  for (SwitchId id = 1; id <= fleet.switch_count(); ++id) fleet.RestartSwitch(id);
+  EXPECT_OK(GetStatus(fleet.Wait(deletion)));
+}
+
 }  // namespace
 }  // namespace capsule::allocator

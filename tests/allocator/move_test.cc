@@ -273,5 +273,18 @@ TEST(MoveTest, AMoveWaitsForTheMemoryThatAConcurrentMoveFrees) {
   for (const auto& call : calls) EXPECT_OK(GetStatus(fleet.Wait(call)));
 }
 
+TEST(MoveTest, AMoveWhoseDestinationFailsBeforeTheAnswerIsAborted) {
+  RunningFleet fleet;
+  const proto::Allocation allocation = fleet.CreateOn(kSourceId, 100);
+  fleet.node_message_filter = [](const auto& message) {
+    return message.report().switch_id() != kSourceId;
+  };
+  const auto move = fleet.Submit(MakeMove(allocation, 2));
+  ASSERT_TRUE(fleet.RunUntil(
+      [&] { return fleet.watched_allocations.at(allocation.id()).switch_id() == 2; }));
+  fleet.RestartSwitch(2);
+  EXPECT_THAT(fleet.Wait(move), FailsWith(StatusCode::kAborted, "lost its contents"));
+}
+
 }  // namespace
 }  // namespace capsule::allocator

@@ -35,7 +35,6 @@ def test_repeated_clear_returns_its_snapshot_after_a_further_clear():
     assert retry.get_value() == first_answer
 
 
-@known_bug("K6")
 def test_repeated_shrink_lists_its_evicted_keys_after_a_failover():
     fleet = start_fleet()
     client = fleet.connect_client()

@@ -173,3 +173,15 @@ def test_repeated_clear_of_a_deleted_allocation_is_not_refused(switch_id):
         retry = tenant.try_call("AccessMemory", **clear)
         check_promise(retry.code == "UNKNOWN", f"the retry of a clear that ran got {retry}")
         assert tenant.try_call("AccessMemory", **fields).code == "NOT_FOUND"
+
+
+def test_repeated_change_of_a_switch_does_not_run_again_in_its_new_cell():
+    _, operator = start_two_cells()
+    spec = {"id": 9, "node_address": "127.78.0.1:7501", "data_address": "127.78.0.1:7500"}
+    operator.call("ChangeSwitch", action="ACTION_ADD", spec=spec | {"cell": 0})
+    removal = make_request(action="ACTION_REMOVE", spec={"id": 9}, force=True)
+    operator.call("ChangeSwitch", **removal)
+    operator.call("ChangeSwitch", action="ACTION_ADD", spec=spec | {"cell": 1})
+    operator.call("ChangeSwitch", **removal)
+    switch_ids = [switch.spec.id for switch in operator.call("GetFleetStatus").cells[1].switches]
+    check_promise(9 in switch_ids, "a late copy of the removal has removed the switch again")

@@ -126,7 +126,7 @@ AttemptResult ChangeHandler::Resize(PendingChange& change, Record record) {
                : ResizeOnSwitch(change, std::move(record), std::move(tables));
   }
   const bool grows = HasMoreRows(tables, current);
-  if (grows && !AwaitsPlacement(record)) return WaitFor(record.id());
+  if (grows && !AwaitsPlacement(record)) return WaitForFencing(record);
   *record.mutable_spec()->mutable_tables() = std::move(tables);
   return grows ? Place(change, std::move(record)) : FinishInLedger(std::move(record));
 }
@@ -211,7 +211,7 @@ AttemptResult ChangeHandler::Update(const PendingChange& change, Record record) 
     record.set_token(context_.GenerateToken());
   }
   // A switch that was declared down may accept the old token until it is fenced.
-  if (!record.has_primary() && !AwaitsPlacement(record)) return WaitFor(record.id());
+  if (!record.has_primary() && !AwaitsPlacement(record)) return WaitForFencing(record);
   if (!record.has_primary()) return FinishInLedger(std::move(record));
   state_.StoreAllocation(std::move(record));
   return {};
@@ -286,6 +286,20 @@ std::optional<AttemptResult> ChangeHandler::WaitForRelease(PendingChange& change
   AttemptResult result = WaitFor(*blocker_id);
   // A reservation hides blocks that are free, so it must not cause a refusal however long it lasts.
   if (!memory.reservations().contains(*blocker_id)) result.retry_time = change.release_deadline;
+  return result;
+}
+
+AttemptResult ChangeHandler::WaitForFencing(const Record& record) const {
+  const std::chrono::milliseconds age(
+      std::abs(context_.options.get_unix_time_ms() - record.loss_unix_ms()));
+  if (age >= kFencingTimeout) {
+    return MakeError(absl::StatusCode::kFailedPrecondition,
+                     "allocation {:016x} is lost, and its switch cannot be fenced until it or its "
+                     "witnesses return or the operator removes it",
+                     record.id());
+  }
+  AttemptResult result = WaitFor(record.id());
+  result.retry_time = context_.now + kFencingTimeout - age;
   return result;
 }
 

@@ -66,6 +66,8 @@ class ChangeHandler {
                                Planner planner);
   // Absent unless `planner` would grant the request once the changes in progress have ended.
   std::optional<AttemptResult> WaitForRelease(PendingChange& change, Planner planner) const;
+  // For a lost allocation whose former switch may still serve.
+  AttemptResult WaitForFencing(const Record& record) const;
   // For a change that involves no switch.
   AttemptResult FinishInLedger(Record record);
 

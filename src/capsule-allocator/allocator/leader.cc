@@ -203,13 +203,24 @@ void Leader::RunWorkList() {
     AdvanceAllocation(*id);
     advanced_ids.push_back(*id);
   }
-  for (const AllocationId id : advanced_ids) {
+  const auto is_busy = [this](AllocationId id) {
     const RecordPointer record = state_.allocations().Find(id);
-    if (record && IsBusy(*record)) continue;
-    relocator_.Resume(id);
-    scheduler_.Resume(id);
+    return record && IsBusy(*record);
+  };
+  for (const AllocationId id : advanced_ids) {
+    if (!is_busy(id)) scheduler_.FinishMergedResizes(id);
   }
-  // Freed memory goes first to lost allocations, then to the queue, then to new requests.
+  for (const AllocationId id : advanced_ids) {
+    if (!is_busy(id)) relocator_.Resume(id);
+  }
+  GrantFreedMemory();
+  for (const AllocationId id : advanced_ids) {
+    if (!is_busy(id)) scheduler_.Resume(id);
+  }
+  GrantFreedMemory();
+}
+
+void Leader::GrantFreedMemory() {
   if (std::exchange(seen_release_count_, state_.release_count()) != state_.release_count()) {
     relocator_.PlaceLostAllocations();
   }
@@ -250,7 +261,7 @@ std::optional<proto::CellResponse> Leader::Dispatch(RequestHandle handle, Reques
   }
   if (request.has_memory_change()) return AuthorizeMemoryChange(state_, requests_, request);
   if (request.has_get()) return GetAllocation(state_, request);
-  if (request.has_status()) return DescribeCell();
+  if (request.has_status()) return DescribeCell(request);
   if (request.has_cancel()) return scheduler_.Cancel(request);
   if (request.has_usage()) {
     usage_.Respond(handle, request.tenant().id());
@@ -319,8 +330,17 @@ absl::Status Leader::DescribeHalt() const {
                    context_.options.cell, state_.cell().halt_reason());
 }
 
-proto::CellResponse Leader::DescribeCell() {
+proto::CellResponse Leader::DescribeCell(const Request& request) {
   proto::CellResponse response;
+  if (!request.lookup_request_id().empty()) {
+    const RequestIdentity identity{
+        .key = MakeRequestKey(true, request, request.lookup_request_id()),
+        .time_ms = request.request_time_ms()};
+    const std::optional<proto::RequestResult> result = requests_.FindResult(identity.key);
+    response.set_knows_request(requests_.FindInProgress(identity.key) != nullptr ||
+                               (result && !IsTombstone(*result)));
+    response.set_may_have_dropped_result(requests_.MayHaveDroppedResult(identity, nullptr));
+  }
   proto::CellStatus& status = *response.mutable_cell_status();
   status.set_cell(context_.options.cell);
   status.set_leader_id(context_.options.replica_id);

@@ -54,13 +54,15 @@ class Leader {
   bool IsActive() const { return is_ready_ && !state_.IsHalted() && !detector_.IsWaiting(); }
   // Advances every woken allocation, and starts the changes that this unblocks.
   void RunWorkList();
+  // Freed memory goes first to lost allocations, then to the queue, then to new requests.
+  void GrantFreedMemory();
   void AdvanceAllocation(AllocationId id);
   // Absent for a request that is answered later.
   std::optional<proto::CellResponse> Dispatch(RequestHandle handle, proto::CellRequest request);
   void ApplyTenantPolicy(RequestHandle handle, const proto::CellRequest& request);
   void StartChange(RequestIdentity identity, proto::CellRequest request);
   absl::Status DescribeHalt() const;
-  proto::CellResponse DescribeCell();
+  proto::CellResponse DescribeCell(const proto::CellRequest& request);
 
   Context& context_;
   Ledger ledger_;

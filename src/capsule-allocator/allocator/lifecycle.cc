@@ -4,9 +4,18 @@
 #include <utility>
 
 #include "allocator/placer.h"
+#include "allocator_limits/limits.h"
 #include "base/status.h"
 
 namespace capsule::allocator {
+namespace {
+
+// A growth that has moved keeps its new size after a loss, so it succeeds like one in place.
+bool IsCommittedMove(const proto::Operation& operation) {
+  return operation.result().moved() && operation.row_counts().empty();
+}
+
+}  // namespace
 
 void FinishInLedger(const Context& context, CellState& state, RequestLog& requests, Record record) {
   AnnounceToken(record, context.options.get_unix_time_ms());
@@ -41,7 +50,7 @@ void Lifecycle::AdvanceAllocation(const Record& record) {
 }
 
 void Lifecycle::DeclareLost(Record record, std::string reason, uint32_t min_epoch) {
-  if (record.has_move()) {
+  if (record.has_move() || IsCommittedMove(record.operation())) {
     FailOperation(record, MakeError(absl::StatusCode::kAborted,
                                     "the allocation lost its contents while moving: {}", reason));
   }
@@ -63,6 +72,8 @@ void Lifecycle::DeclareLost(Record record, std::string reason, uint32_t min_epoc
   Mutation mutation;
   if (const proto::Operation& operation = record.operation(); !IsCreate(operation)) {
     if (!operation.row_counts().empty()) {
+      // The ResizeMerger gives the skipped revisions to the resizes that were merged into this one.
+      record.set_revision(record.revision() + kMaxMergedChangeCount);
       *record.mutable_spec()->mutable_tables() =
           ReplaceRowCounts(record.spec().tables(), operation.row_counts());
     }
@@ -147,9 +158,8 @@ void Lifecycle::Complete(Record record, const proto::PlacementStatus& status) {
   record.set_state(proto::ALLOCATION_STATE_SERVING);
   record.set_revision(record.revision() + 1);
   Mutation mutation;
-  if (operation.creates()) {
-    // While the store has this create in progress, a later leader may fail it and delete the
-    // record.
+  if (operation.creates() || IsCommittedMove(operation)) {
+    // While the store has this operation in progress, a later leader may fail it.
     requests_.Finish(operation.request_key(), DescribeResult(operation, record), mutation);
   } else {
     // The change is committed and installed, so the client need not wait for a second transaction.

@@ -48,7 +48,17 @@ size_t ResizeMerger::MergeResizes(std::span<PendingChange* const> changes) {
 void ResizeMerger::FinishMergedResizes(AllocationId id) {
   auto node = results_.extract(id);
   if (!node) return;
+  const RecordPointer record = state_.allocations().Find(id);
+  size_t remaining_count = node.mapped().size();
   for (auto& [key, response] : node.mapped()) {
+    proto::Allocation& allocation = *response.mutable_change()->mutable_allocation();
+    if (record && record->epoch() > allocation.epoch()) {
+      proto::Allocation lost = DescribeAllocation(*record);
+      *lost.mutable_spec() = allocation.spec();
+      lost.set_version(allocation.version());
+      lost.set_revision(record->revision() - remaining_count--);
+      allocation = std::move(lost);
+    }
     Mutation mutation;
     requests_.Finish(key, std::move(response), mutation);
     ledger_.Append(std::move(mutation));

@@ -82,7 +82,6 @@ proto::CellResponse Scheduler::Cancel(const proto::CellRequest& request) {
 
 void Scheduler::Resume(AllocationId id) {
   state_.RemoveReservation(id);
-  merger_.FinishMergedResizes(id);
   if (const RecordPointer record = state_.allocations().Find(id); !record || !IsOwned(*record)) {
     FlushChanges(id);
   }

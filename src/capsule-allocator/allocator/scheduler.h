@@ -27,6 +27,9 @@ class Scheduler {
   // `request` has a cancel body. The result holds once the ledger has committed.
   proto::CellResponse Cancel(const proto::CellRequest& request);
 
+  // The allocation is idle or gone. Call it before anything starts another change of it.
+  void FinishMergedResizes(AllocationId id) { merger_.FinishMergedResizes(id); }
+
   // The allocation is idle or gone: attempts the changes that waited for it. If it has left the
   // cell, so do its queued changes.
   void Resume(AllocationId id);

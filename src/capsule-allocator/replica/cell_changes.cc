@@ -1,5 +1,7 @@
 #include "replica/cell_changes.h"
 
+#include "requests/request_id.h"
+
 namespace capsule::replica {
 
 ResultTask<uint64_t> CountWordsOutsideHomeCell(CellRouter& router, proto::CellRequest change,
@@ -36,6 +38,21 @@ ResultTask<proto::ChangeResult> SendChange(CellRouter& router, proto::CellReques
                       "an earlier copy of the request went to cell {}, which is not in this "
                       "allocator's fleet file; repeat the call on another allocator",
                       attempts.request().cell());
+}
+
+ResultTask<uint32_t> FindDecidingCell(CellRouter& router, Caller caller, std::string request_id,
+                                      uint32_t cell) {
+  if (router.cell_count() == 1) co_return cell;
+  proto::CellRequest lookup = MakeCellRequest(caller);
+  lookup.mutable_status();
+  lookup.set_lookup_request_id(std::move(request_id));
+  CAPSULE_CO_ASSIGN_OR_RETURN(const auto responses,
+                              co_await router.CollectFromEveryCell(lookup, caller.deadline));
+  const auto found = std::ranges::find_if(responses, &proto::CellResponse::knows_request);
+  if (found != responses.end()) co_return found - responses.begin();
+  if (std::ranges::none_of(responses, &proto::CellResponse::may_have_dropped_result))
+    co_return cell;
+  co_return requests::MakeExpiredRequestError();
 }
 
 Task<Cancellation> CancelInEveryCell(CellRouter& router, Caller caller, std::string request_id) {

@@ -15,6 +15,11 @@ ResultTask<uint64_t> CountWordsOutsideHomeCell(CellRouter& router, proto::CellRe
 ResultTask<proto::ChangeResult> SendChange(CellRouter& router, proto::CellRequest request,
                                            TimePoint deadline, uint32_t cell_count = 1);
 
+// For a change of a switch that is in `cell` now: the cell that has an earlier copy of the
+// operator's request, or else `cell`. UNKNOWN if any cell may have dropped its result.
+ResultTask<uint32_t> FindDecidingCell(CellRouter& router, Caller caller, std::string request_id,
+                                      uint32_t cell);
+
 struct Cancellation {
   absl::Status status;
   // Some cell had received the request.

@@ -1,5 +1,6 @@
 #include "replica/operator_api.h"
 
+#include "replica/cell_changes.h"
 #include "replica/cell_list.h"
 #include "replica/credentials.h"
 #include "replica/orphan_collector.h"
@@ -232,7 +233,10 @@ ResultTask<proto::SwitchStatus> OperatorApi::ChangeSwitch(Caller caller,
   CAPSULE_CO_ASSIGN_OR_RETURN(const uint32_t cell,
                               co_await ChooseCellForSwitch(request, caller.deadline));
   proto::CellRequest change = MakeCellRequest(caller);
-  change.set_cell(cell);
+  CAPSULE_CO_ASSIGN_OR_RETURN(
+      const uint32_t deciding_cell,
+      co_await FindDecidingCell(router_, caller, request.request_id(), cell));
+  change.set_cell(deciding_cell);
   *change.mutable_change_switch() = std::move(request);
   CAPSULE_CO_ASSIGN_OR_RETURN(auto response, co_await router_.Call(change, caller.deadline));
   if (change.change_switch().action() == proto::ChangeSwitchRequest::ACTION_ADD &&
