@@ -206,5 +206,24 @@ TEST_P(AtMostOnceTest, CopyIsNotForwardedToARemovedEndpoint) {
   EXPECT_EQ(output.replies.at(0).header.status, kDuplicate);
 }
 
+TEST_P(AtMostOnceTest, HandoverDatagramMayExceedTheLimit) {
+  struct Receiver final : HandoverReceiver {
+    bool HandleDatagram(const HandoverHeader& /*header*/, std::span<const std::byte> payload,
+                        Pipeline& /*pipeline*/) override {
+      payload_size = payload.size();
+      return true;
+    }
+    size_t payload_size = 0;
+  };
+  const auto receiver = std::make_shared<Receiver>();
+  bounds_.handover_receiver = receiver;
+  pipeline_.Publish(bounds_);
+  Bytes datagram(sizeof(HandoverHeader) + 32768);
+  new (datagram.data()) HandoverHeader{.allocation_id = bounds_.allocation_id};
+  Deliver(datagram);
+  EXPECT_EQ(receiver->payload_size, 32768);
+  EXPECT_EQ(pipeline_.counters(), CapsuleCounts());
+}
+
 }  // namespace
 }  // namespace capsule::pipeline

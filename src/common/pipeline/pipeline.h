@@ -85,8 +85,7 @@ class Pipeline {
   // Admits the capsules of `datagram`, whose bytes must stay valid while any of them is in flight.
   void Submit(const wire::Datagram& datagram) {
     if (datagram.bytes.size() <= kMaxDatagramBytes) return ParseDatagram(datagram);
-    ++counters_.malformed;
-    RefuseVersion1(datagram);
+    HandleUnreadableDatagram(datagram);
   }
   // Completes every capsule in flight.
   void Drain();
