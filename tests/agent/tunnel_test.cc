@@ -123,6 +123,24 @@ TEST_F(TunnelTest, OmitsKnownProgramsAndFillsBundles) {
   EXPECT_EQ(SplitBundles(bundles), bodies);
 }
 
+TEST_F(TunnelTest, LimitsTheQueriesOfAPeerUntilItIsTrusted) {
+  const auto make_queries = [&](std::span<const std::byte> body) {
+    for (int count = 0; count < 10; ++count) {
+      agent_->AddMessage(kSwitch, {MessageType::kQuery, kClient, kSwitch, body});
+    }
+    return SendBodies({});
+  };
+  EXPECT_THAT(SplitBundles(make_queries(body_)), IsEmpty());
+  const std::vector<Bytes> queries = make_queries(Bytes(sizeof(Cookie), std::byte{1}));
+  const TimePoint start_time = Clock::now();
+  EXPECT_EQ(SplitBundles(queries).size(), 1);
+  const size_t count = SplitBundles(std::vector(5000, queries.at(0))).size();
+  const std::chrono::duration<double> duration = Clock::now() - start_time;
+  EXPECT_LE(count, (duration.count() + 0.1) * Tunnel::kMaxUntrustedQueriesPerS);
+  switch_->TrustPeer(kAgent);
+  EXPECT_EQ(SplitBundles(queries).size(), 10);
+}
+
 TEST_F(TunnelTest, RestoresDatagramsWhileProgramsAreEvicted) {
   std::mt19937 random(1);
   for (int round = 0; round < 40; ++round) {

@@ -6,3 +6,4 @@ capsule_add_test(polling_policy_test SOURCES polling_policy_test.cc DEPENDS caps
 capsule_add_test(dataplane_batch_test SOURCES batch_test.cc DEPENDS capsule_dataplane)
 capsule_add_test(job_time_budget_test SOURCES job_time_budget_test.cc DEPENDS capsule_dataplane)
 capsule_add_test(fair_scheduler_test SOURCES fair_scheduler_test.cc DEPENDS capsule_dataplane)
+capsule_add_test(fragment_test SOURCES fragment_test.cc DEPENDS capsule_dataplane)

@@ -143,6 +143,7 @@ void Agent::SendFrames(TimePoint now) {
         continue;
       }
       tunnel_.AddPeer(peer, link->tenant_id);
+      tunnel_.TrustPeer(peer);
     }
     tunnel_.AddMessage(peer, {envelope->type, frame.peer, envelope->address(), body});
   }

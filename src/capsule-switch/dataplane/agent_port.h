@@ -22,6 +22,9 @@ class AgentPort final : public port::TunnelRoutes {
   void SplitBundle(const wire::Datagram& bundle,
                    absl::FunctionRef<void(const wire::Datagram&)> handle);
 
+  // The agent has passed on a valid token.
+  void TrustAgent(Address address) { tunnel_.TrustPeer(address); }
+
   void SendDueOutput(TimePoint now);
   void SendAllOutput();
 

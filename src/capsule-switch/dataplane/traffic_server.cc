@@ -147,6 +147,7 @@ void TrafficServer::SplitBundles(wire::ReceiveBuffer* input) {
   if (bundles_.empty()) return;
   const TimePoint now = Clock::now();
   for (const wire::Datagram& bundle : bundles_) {
+    const uint64_t earlier_count = authentic_count_;
     agents_.SplitBundle(bundle, [&](const wire::Datagram& datagram) {
       if (input == nullptr || !input->CanAddCopy()) {
         AdmitDatagram(datagram, Admission::kNever, now);
@@ -154,6 +155,7 @@ void TrafficServer::SplitBundles(wire::ReceiveBuffer* input) {
         input->AddCopy(datagram);
       }
     });
+    if (authentic_count_ != earlier_count) agents_.TrustAgent(bundle.peer);
   }
   bundles_.clear();
 }
@@ -162,19 +164,19 @@ void TrafficServer::SplitBundles(wire::ReceiveBuffer* input) {
 // datagrams of a channel with several tenants keep their order.
 bool TrafficServer::AdmitDatagram(const wire::Datagram& datagram, Admission admission,
                                   TimePoint now) {
-  // The pipeline counts it as malformed.
+  // A handover, or else the pipeline counts it as malformed.
   if (datagram.bytes.size() > kMaxDatagramBytes) return true;
   wire::RecordReader reader(datagram.bytes);
   while (reader.ReadProgram() != nullptr) {
   }
   const std::optional<wire::RequestView> request = reader.ReadRequest();
   const wire::RequestHeader* header = request ? request->header : nullptr;
-  // A second fragment executes nothing before its first one has had its turn.
-  if (!request && wire::IsFragment(datagram.bytes))
-    header = wire::FindRequestInFragment(datagram.bytes);
-  if (header == nullptr) return true;
+  const bool is_fragment = !request && wire::IsFragment(datagram.bytes);
+  if (is_fragment) header = wire::FindRequestInFragment(datagram.bytes);
+  if (header == nullptr) return !is_fragment || AdmitSecondFragment(datagram);
   uint32_t tenant_id = kUnauthenticatedTenantId;
   if (pipeline_.IsAuthentic(*header)) {
+    ++authentic_count_;
     tenant_id = header->target().tenant_id;
     if (header->type == wire::RecordType::kCapsule) {
       rings_.links().RecordUdpRequest(datagram, tenant_id, now);
@@ -189,6 +191,19 @@ bool TrafficServer::AdmitDatagram(const wire::Datagram& datagram, Admission admi
     return true;
   }
   scheduler_.EnqueueDatagram(tenant_id, datagram, /*is_lone_request=*/reader.IsComplete());
+  if (is_fragment) {
+    const uint64_t id = wire::GetFragmentId(datagram.bytes);
+    queued_fragments_[id % queued_fragments_.size()] = {id, tenant_id};
+  }
+  return false;
+}
+
+// Ahead of a queued first fragment it would wait in the reassembler, and displace those of others.
+bool TrafficServer::AdmitSecondFragment(const wire::Datagram& fragment) {
+  const uint64_t id = wire::GetFragmentId(fragment.bytes);
+  QueuedFragment& first = queued_fragments_[id % queued_fragments_.size()];
+  if (first.id != id) return true;
+  scheduler_.EnqueueDatagram(std::exchange(first, {}).tenant_id, fragment);
   return false;
 }
 

@@ -47,13 +47,19 @@ class TrafficServer {
  private:
   enum class Admission : uint8_t { kByScheduler, kAlwaysIfOneRequest, kNever };
 
+  struct QueuedFragment {
+    uint64_t id = 0;
+    uint32_t tenant_id = 0;
+  };
+
   // Removes link messages and bundles from `input`, and the datagrams that must wait for their
   // tenant's slice.
   void FilterSocketInput(wire::ReceiveBuffer& input);
   // Adds the bundles' datagrams to `input`, or queues them for slices. With null it queues all.
   void SplitBundles(wire::ReceiveBuffer* input);
-  // Returns false if the datagram has been queued for a slice.
+  // These return false if the datagram has been queued for a slice.
   bool AdmitDatagram(const wire::Datagram& datagram, Admission admission, TimePoint now);
+  bool AdmitSecondFragment(const wire::Datagram& fragment);
   // Returns the time without that of the sends, which the port charges.
   Duration MeasureExecution(Batch& batch);
   // Returns the current time.
@@ -74,6 +80,10 @@ class TrafficServer {
   Batch slice_batch_;
   // For the slices of tenants with fan-out.
   Batch fanout_batch_;
+  // The latest first fragments that were queued, by ID modulo the size.
+  std::array<QueuedFragment, 256> queued_fragments_;
+  // The datagrams in which AdmitDatagram has found a valid token.
+  uint64_t authentic_count_ = 0;
   TimePoint slice_time_;
   TimePoint next_account_removal_time_;
   port::ResidenceHistogram residence_histogram_;

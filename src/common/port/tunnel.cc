@@ -49,6 +49,10 @@ void Tunnel::AddPeer(Address address, uint32_t owner_id) {
            .entries = std::make_unique_for_overwrite<Word[]>(kMaxWaitingWords + kMaxEntryWords)});
 }
 
+void Tunnel::TrustPeer(Address address) {
+  if (Peer* peer = FindPeer(address)) peer->is_trusted = true;
+}
+
 void Tunnel::AddMessage(Address peer_address, const TunnelMessage& message) {
   Peer* peer = FindPeer(peer_address);
   if (peer == nullptr || peer->local_ip != message.source.ip) return;
@@ -85,6 +89,14 @@ void Tunnel::SplitBundle(const wire::Datagram& bundle,
   peer->is_idle = false;
   std::array<Word, kMaxBundleWords> words;
   rest = DecodeBundle(rest.first(header->payload_size), words);
+  bool has_query = false;
+  // A query needs no token, and its answer repeats its body.
+  const auto admit_query = [&](std::span<const std::byte> body) {
+    return body.size() == sizeof(Cookie) &&
+           (peer->is_trusted ||
+            (!std::exchange(has_query, true) &&
+             untrusted_query_limiter_.TryAcquire(Clock::now(), kMaxUntrustedQueriesPerS)));
+  };
   while (const auto entry = ConsumeValue<EntryHeader>(rest)) {
     const size_t size = entry->payload_size;
     const size_t reference_bytes = entry->reference_count * sizeof(ProgramReference);
@@ -101,7 +113,7 @@ void Tunnel::SplitBundle(const wire::Datagram& bundle,
       body =
           peer->decoder->DecodeBody({body.first(reference_bytes), body.subspan(reference_bytes)});
     }
-    if (body.empty()) continue;
+    if (body.empty() || (entry->type == MessageType::kQuery && !admit_query(body))) continue;
     handle({entry->type,
             {bundle.peer.ip, entry->source_port},
             {peer->local_ip, entry->destination_port},

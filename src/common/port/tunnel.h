@@ -8,6 +8,7 @@
 #include <memory>
 #include <vector>
 
+#include "pipeline/rate_limiter.h"
 #include "port/bundle_codec.h"
 #include "port/limits.h"
 #include "port/program_dictionary.h"
@@ -23,6 +24,9 @@ class Tunnel {
   static constexpr size_t kMaxPendingPeerCount = 64;
   static constexpr uint32_t kMaxPeersPerOwner = 2048;
 
+  // For all peers that are not trusted, together. Of their bundles only the first query counts.
+  static constexpr uint32_t kMaxUntrustedQueriesPerS = 1000;
+
   enum class Side : uint8_t { kAgent, kSwitch };
 
   // `socket` must outlive the tunnel.
@@ -30,6 +34,8 @@ class Tunnel {
 
   // Does nothing if the peer exists or `owner_id` has its limit.
   void AddPeer(Address address, uint32_t owner_id);
+  // Lifts the limit on the peer's queries, until it is removed as idle.
+  void TrustPeer(Address address);
   // Drops the message if the peer is unknown or is reached from another IP than the source's. A
   // peer that has never sent a bundle gets no kDatagram. A body that fails FitsBundle may be
   // dropped.
@@ -57,6 +63,7 @@ class Tunnel {
     // Since its last turn.
     uint32_t message_count = 0;
     bool has_sent_bundle = false;
+    bool is_trusted = false;
     // In `pending_peers_`.
     bool is_pending = false;
     bool is_idle = false;
@@ -86,6 +93,7 @@ class Tunnel {
   std::vector<Peer*> pending_peers_;
   TimePoint next_send_time_;
   TimePoint next_removal_time_;
+  pipeline::RateLimiter untrusted_query_limiter_;
   ProgramEncoder program_encoder_;
   BundleEncoder bundle_encoder_;
   wire::SendBuffer bundles_;

@@ -42,11 +42,23 @@ std::span<const std::byte> Reassembler::AddFragment(const Datagram& fragment) {
   return {start, end};
 }
 
+size_t Reassembler::SelectEvictedSlot(const Key& key) {
+  constexpr ptrdiff_t kMaxCountPerSource = kCapacity / 4;
+  const auto has_same_source = [&](const Key& other) {
+    return other.source_and_part >> 8 == key.source_and_part >> 8;
+  };
+  const bool evicts_own =
+      std::ranges::count_if(storage_->keys, has_same_source) >= kMaxCountPerSource;
+  while (evicts_own && !has_same_source(storage_->keys[eviction_count_ % kCapacity]))
+    ++eviction_count_;
+  return eviction_count_++ % kCapacity;
+}
+
 void Reassembler::StoreFragment(const Key& key, std::span<const std::byte> body) {
   const std::span keys = std::span(storage_->keys).first(touched_count_);
   size_t index = std::ranges::find(keys, Key{}) - keys.begin();
   if (index == kCapacity) {
-    index = eviction_count_++ % kCapacity;
+    index = SelectEvictedSlot(key);
   } else if (index == touched_count_) {
     ++touched_count_;
   }

@@ -22,6 +22,11 @@ inline bool IsFragment(std::span<const std::byte> datagram) {
                     header->size > sizeof(FragmentHeader));
 }
 
+// Requires IsFragment(fragment).
+inline uint64_t GetFragmentId(std::span<const std::byte> fragment) {
+  return reinterpret_cast<const FragmentHeader*>(fragment.data())->id;
+}
+
 // Requires IsFragment(fragment). Returns null unless it is a first fragment that has a request
 // header with its target, after at most one program.
 const RequestHeader* FindRequestInFragment(std::span<const std::byte> fragment);
@@ -56,6 +61,9 @@ class Reassembler {
     std::array<Fragment, kCapacity> fragments;
   };
 
+  // Returns the slot that a fragment with `key` displaces. A source that has many displaces its
+  // own.
+  size_t SelectEvictedSlot(const Key& key);
   void StoreFragment(const Key& key, std::span<const std::byte> body);
 
   const std::unique_ptr<Storage> storage_ = std::make_unique_for_overwrite<Storage>();
