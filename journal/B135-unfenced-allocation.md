@@ -1,0 +1,21 @@
+# B135: Changes of a lost allocation waited for a switch that cannot be fenced
+
+**Found by** the independent tester who checked request histories. A growth and a delete had no answer after 8 s.
+
+## Cause
+
+Both wait for the fencing, and neither had a timeout.
+
+## Fix
+
+A growth or update is refused with the reason, 5 s after the loss. A delete still waits, so this is a partial fix. The
+switch may be serving behind a partition, and an answer would acknowledge a deletion while the token still works.
+
+## Test
+
+`FailureTest.OnlyADeletionWaitsForASwitchThatCannotBeFenced` failed before the fix. The tester's script still fails for
+the delete.
+
+## Cost
+
+None.
