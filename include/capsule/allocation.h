@@ -63,7 +63,7 @@ struct AllocationSpec {
   // Up to kMaxMetadataBytes of the tenant's own configuration. The allocator stores them, so they
   // survive the loss of a switch and reach every handle. A load balancer keeps its pool here.
   std::string metadata{};
-  // Rises by 1 with each update of `metadata`.
+  // Rises by 1 with each update that sets `metadata` or changes `endpoints`.
   uint64_t metadata_version = 0;
 };
 

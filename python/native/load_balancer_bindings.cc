@@ -20,12 +20,16 @@ RoutedPacket ParseForward(const OwnedForward& forward) {
   throw StatusError{MakeInvalidArgument("the forward is not a packet of a load balancer")};
 }
 
+LoadBalancer OpenBalancer(const Allocation& allocation, double idle_timeout) {
+  const services::LoadBalancerOptions options = {
+      ConvertToMilliseconds(idle_timeout, "idle_timeout")};
+  return GetOrThrow(RunWithoutGil([&] { return LoadBalancer::Open(allocation, options); }));
+}
+
 class PythonLoadBalancer {
  public:
   PythonLoadBalancer(const Allocation& allocation, double idle_timeout, double timeout)
-      : balancer_(GetOrThrow(
-            LoadBalancer::Open(allocation, {ConvertToMilliseconds(idle_timeout, "idle_timeout")}))),
-        channel_(timeout) {}
+      : balancer_(OpenBalancer(allocation, idle_timeout)), channel_(timeout) {}
 
   void SetPool(const std::vector<uint32_t>& weights, const std::vector<uint32_t>& removed) const {
     ThrowIfError(RunWithoutGil([&] { return balancer_.SetPool({weights, removed}); }));

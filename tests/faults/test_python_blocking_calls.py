@@ -67,7 +67,6 @@ def test_ctrl_c_interrupts_a_batch_that_gets_no_reply():
     assert process.stdout.read() == "interrupted\n"
 
 
-@known_bug("B109")
 def test_load_balancer_constructor_releases_the_gil():
     fleet = start_fleet(1)
     client = fleet.connect_client()

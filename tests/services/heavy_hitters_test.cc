@@ -1,6 +1,7 @@
 #include <gmock/gmock.h>
 
 #include "services/count_workload.h"
+#include "services/hash.h"
 #include "services/simulated_switch.h"
 
 namespace capsule::services {
@@ -31,6 +32,16 @@ TEST_P(HeavyHittersTest, CountsFewKeysExactly) {
   EXPECT_THAT(ReadReport().GetTopKeys(10),
               testing::ElementsAre(HeavyHitter{UINT64_MAX, UINT32_MAX}, HeavyHitter{0, 6}));
   EXPECT_EQ(ReadReport().GetTopKeys(1).size(), 1);
+}
+
+TEST_P(HeavyHittersTest, ListsEachKeyWhoseHashHasASpecialEncoding) {
+  uint32_t weight = 0;
+  for (const Word hash : {Word{0}, Word{1} << 63, Word{0}, Word{1}, Word{1} << 63, Word{0}}) {
+    weight = 3 * weight + 1;
+    ASSERT_OK(counter_.Add(*channel_, UnhashKey(hash), weight));
+    switch_.Resize(weight % 2 == 0 ? 1 : 1000);
+    EXPECT_EQ(ReadReport().GetTopKeys(1).at(0).key, UnhashKey(hash));
+  }
 }
 
 TEST_P(HeavyHittersTest, ReadingAnEstimateDoesNotListItsKey) {
@@ -67,6 +78,23 @@ TEST(HeavyHitterReportTest, ListsTheMostFrequentKeysAcrossResizes) {
   std::vector<uint64_t> keys;
   for (const HeavyHitter& hitter : report.GetTopKeys(10)) keys.push_back(hitter.key);
   EXPECT_THAT(keys, testing::IsSupersetOf({0, 1, 2, 3, 4, 5}));
+}
+
+TEST(HeavyHitterReportTest, LightKeyDisplacesNoHeavyKeyBetweenTheSlicesOfAGrowth) {
+  SimulatedSwitch simulated(HeavyHitters::MakeTables(1).value());
+  const HeavyHitters counter = HeavyHitters::Open(simulated.allocation()).value();
+  const auto channel = Channel::Open({.timeout = std::chrono::seconds(5)}).value();
+  // They share a top-key row until there are over 64, and never share their second counter.
+  const uint64_t heavy_key = UnhashKey(Word{1} << 21);
+  const uint64_t light_key = UnhashKey(64);
+  simulated.StartResize(3000);
+  while (simulated.StepResize()) {
+    simulated.ClearMemory();
+    ASSERT_OK(counter.Add(*channel, heavy_key, 1000));
+    ASSERT_OK(counter.Add(*channel, light_key, 1));
+    const auto report = HeavyHitterReport::FromSnapshot(simulated.TakeSnapshot()).value();
+    ASSERT_EQ(report.GetTopKeys(1).at(0).key, heavy_key);
+  }
 }
 
 TEST(HeavyHitterReportTest, ListsStringKeysWholeAfterAResize) {

@@ -55,11 +55,27 @@ class LoadBalancerTest : public testing::Test {
     ASSERT_OK(balancer_.SetPool({{0, 1}}));
   }
 
+  // Calls `interrupt` before it passes on the completion with the number `interrupt_count`.
+  absl::Status RunUpdate(PoolUpdate& update, uint32_t interrupt_count = 0,
+                         const std::function<void()>& interrupt = {}) {
+    for (uint32_t count = 0;;) {
+      for (const Completion& completion : channel_->Poll(seconds(1))) {
+        if (++count == interrupt_count) interrupt();
+        if (const auto status = update.HandleCompletion(completion, *channel_)) return *status;
+      }
+    }
+  }
+
+  // As in another process.
+  LoadBalancer OpenBalancer() const {
+    return LoadBalancer::Open(switch_.allocation(), {kIdleTimeout}).value();
+  }
+
   EchoBackends backends_{4};
   SimulatedSwitch switch_{LoadBalancer::MakeTables(CountWords(500)).value(),
                           backends_.GetAddresses()};
   const std::unique_ptr<Channel> channel_ = Channel::Open({.timeout = seconds(5)}).value();
-  const LoadBalancer balancer_ = LoadBalancer::Open(switch_.allocation(), {kIdleTimeout}).value();
+  const LoadBalancer balancer_ = OpenBalancer();
 };
 
 TEST_F(LoadBalancerTest, NewFlowsFollowTheWeights) {
@@ -241,6 +257,65 @@ TEST_F(LoadBalancerTest, RemovalDuringAShrinkMissesNoFlow) {
     }
   }
   for (uint64_t flow = 0; flow < 300; ++flow) EXPECT_EQ(RouteFlow(flow).first, 1);
+}
+
+TEST_F(LoadBalancerTest, RemovalIsNotLostToAPoolThatIsStoredBeforeItsUpdate) {
+  FillBothWays();
+  balancer_.StorePoolAsync({{0, 1}, {0}}, [](const absl::Status& status) { EXPECT_OK(status); });
+  ASSERT_OK(PoolUpdate::Start(balancer_, {{0, 0, 1}}, *Channel::Open().value(), 0));
+  ASSERT_OK(OpenBalancer().RestorePool());
+  ASSERT_OK(RunUpdate(*PoolUpdate::Start(balancer_, *channel_, 0).value()));
+  for (const uint64_t flow : {1, 2}) EXPECT_EQ(RouteFlow(flow), Route(2, PinState::kNew));
+}
+
+TEST_F(LoadBalancerTest, RemovalContinuesAfterALaterPoolUnlessThatAddsTheBackend) {
+  const LoadBalancer other = OpenBalancer();
+  for (const uint32_t weight : {0, 1}) {
+    ASSERT_OK(balancer_.SetPool({{1}, {1}}));
+    for (uint64_t flow = 0; flow < 300; ++flow) RouteFlow(flow);
+    const auto update = PoolUpdate::Start(balancer_, {{0, 1}, {0}}, *channel_, 0).value();
+    const absl::Status status =
+        RunUpdate(*update, kPoolSlotCount + 50, [&] { EXPECT_OK(other.SetPool({{weight, 1}})); });
+    ASSERT_EQ(status.code(), weight == 0 ? absl::StatusCode::kOk : absl::StatusCode::kAborted);
+    int kept_count = 0;
+    for (uint64_t flow = 0; flow < 300; ++flow) {
+      kept_count += RouteFlow(flow) == Route(0, PinState::kPinned) ? 1 : 0;
+    }
+    EXPECT_EQ(kept_count > 0, weight > 0);
+  }
+}
+
+TEST_F(LoadBalancerTest, UpdateThatSpansAnEpochLeavesTheNewOneRestorable) {
+  const auto update = PoolUpdate::Start(balancer_, {{0, 1}}, *channel_, 0).value();
+  EXPECT_TRUE(absl::IsDataLoss(RunUpdate(*update, kPoolSlotCount + 1, [&] {
+    switch_.LoseContents();
+    switch_.allocation().AdoptEpoch(2);
+  })));
+  ASSERT_OK(balancer_.RestorePool());
+  ASSERT_OK_AND_ASSIGN(const RoutedPacket packet, balancer_.Route(*channel_, 1));
+  EXPECT_EQ(Route(packet.backend, packet.state), Route(1, PinState::kNew));
+}
+
+TEST_F(LoadBalancerTest, FirstPacketOfAnEpochFindsItsPinOrElseFollowsItsHash) {
+  ASSERT_OK(balancer_.SetPool({{1}}));
+  const LoadBalancer idle_balancer = OpenBalancer();
+  switch_.LoseContents();
+  switch_.allocation().AdoptEpoch(2);
+  EXPECT_EQ(RouteFlow(2).first, 0);
+  ASSERT_TRUE(WaitUntil([&] { return balancer_.IsSwitchReady(); }));
+  ASSERT_EQ(RouteFlow(1), Route(0, PinState::kNew));
+  ASSERT_OK(balancer_.SetPool({{0, 1}}));
+  EXPECT_EQ(idle_balancer.Route(*channel_, 1).value().backend, 0);
+  ASSERT_TRUE(WaitUntil([&] { return idle_balancer.IsSwitchReady(); }));
+}
+
+TEST_F(LoadBalancerTest, FlowWithTheHashZeroIsAFlowOfItsOwn) {
+  ASSERT_OK(balancer_.SetPool({{1}}));
+  EXPECT_EQ(balancer_.Route(*channel_, UnhashKey(0)).value().flow, UnhashKey(0));
+  ASSERT_OK(balancer_.SetPool({{0, 1}}));
+  switch_.Resize(CountWords(1));
+  EXPECT_EQ(RouteFlow(UnhashKey(1)).first, 1);
+  EXPECT_EQ(RouteFlow(UnhashKey(0)), Route(0, PinState::kPinned));
 }
 
 }  // namespace

@@ -166,11 +166,20 @@ std::vector<Word> SimulatedSwitch::GetEvictedHashes() {
   return evicted_hashes_;
 }
 
-void SimulatedSwitch::LoseContents() {
-  const std::scoped_lock lock(mutex_);
+void SimulatedSwitch::ZeroBlocks() {
   for (const uint32_t block : memory::ListBlocks(MakeLayout(info_.spec.tables))) {
     std::ranges::fill(pipeline_.memory().GetBlock(block), 0);
   }
+}
+
+void SimulatedSwitch::ClearMemory() {
+  const std::scoped_lock lock(mutex_);
+  ZeroBlocks();
+}
+
+void SimulatedSwitch::LoseContents() {
+  const std::scoped_lock lock(mutex_);
+  ZeroBlocks();
   pipeline::Bounds bounds = *pipeline_.FindBounds(info_.id);
   bounds.epoch = ++info_.epoch;
   pipeline_.Publish(bounds);

@@ -47,6 +47,7 @@ class SimulatedSwitch {
   // Of the last resize that finished.
   std::vector<Word> GetEvictedHashes();
 
+  void ClearMemory();
   // Zeroes the memory and serves the next epoch, which the caller must adopt.
   void LoseContents();
   MemorySnapshot TakeSnapshot();
@@ -59,6 +60,7 @@ class SimulatedSwitch {
 
   void Enqueue(bool is_inbound, const pipeline::RecordedDatagram& datagram);
   void DeliverDatagrams();
+  void ZeroBlocks();
 
   const std::unique_ptr<wire::UdpSocket> socket_;
   AllocationInfo info_;

@@ -103,7 +103,7 @@ class LoadBalancer {
   // thread restores it.
   bool IsSwitchReady() const;
 
-  // Unless IsSwitchReady(), packets go straight to the backend that their flow hashes to.
+  // While the switch is unavailable, packets go straight to the backend that their flow hashes to.
   //
   // Returns the backend's reply, which is valid until the next Poll or Call on `channel`.
   absl::StatusOr<RoutedPacket> Route(Channel& channel, uint64_t flow,
@@ -126,12 +126,13 @@ class LoadBalancer {
   const Allocation& GetAllocation() const { return allocation_; }
 
  private:
+  friend class PoolUpdate;
   struct PoolState;
 
   LoadBalancer(Allocation allocation, const LoadBalancerOptions& options);
 
-  // The request points into `words`.
-  Request MakeRequest(uint64_t flow, std::string_view payload, std::array<Word, 3>& words) const;
+  // Completes `request`, which then points into `words`, and returns the program for it.
+  const Program& PrepareRequest(uint64_t flow, Request& request, std::array<Word, 3>& words) const;
   // Returns nothing without a stored pool.
   std::optional<uint32_t> FindHashedBackend(uint64_t flow) const;
 
@@ -143,7 +144,8 @@ class LoadBalancer {
 
 // Writes the stored pool to the switch asynchronously, in about kPoolSlotCount capsules. Meanwhile
 // a new flow gets a backend of the old pool or of the new one. The pool that was stored last wins.
-// After a failure, repeat the update.
+// The update also unpins the backends that this balancer or a copy of it stored as removed, unless
+// a later pool gives them a weight. After a failure, repeat the update.
 class PoolUpdate {
  public:
   // Submits the first capsule. Every capsule of the update has `tag`.

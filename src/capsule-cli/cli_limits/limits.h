@@ -43,6 +43,12 @@ namespace capsule::udp_proxy {
 inline constexpr size_t kMaxFlowCount = 1'000'000;
 // Source addresses are drawn at random. With 95% of them in use, 2 flows in a million find none.
 inline constexpr int kMaxDrawCount = 256;
+// They are drawn from enough ports for this many addresses for each flow, and at least the minimum.
+inline constexpr size_t kAddressesPerFlow = 4;
+inline constexpr size_t kMinPortCount = 4096;
+// Multiples of this are left to other programs, so that proxies cannot take every ephemeral port.
+inline constexpr uint16_t kReservedPortStride = 8;
+inline constexpr int kMaxBindAttemptCount = 10;
 // Then the other sockets have their turn.
 inline constexpr int kMaxMessagesPerTurn = 64;
 // A new flow waits this long for the switch, and then follows its hash.
@@ -51,6 +57,15 @@ inline constexpr std::chrono::milliseconds kLookupRetryInterval{25};
 inline constexpr size_t kMaxQueuedBytes = 32 << 20;
 inline constexpr std::chrono::milliseconds kPeriodicTaskInterval{10};
 inline constexpr std::chrono::seconds kReportInterval{10};
+// The pin of an active flow is renewed this often.
+inline constexpr int kRenewalsPerIdleTimeout = 10;
+// Leaves the channel to the lookups of new flows.
+inline constexpr size_t kMaxPendingRenewalCount = 256;
+// Linux sends a peer one ICMP error in this time.
+inline constexpr std::chrono::seconds kIcmpInterval{1};
+// Longer than the 3 s after which a host that does not answer ARP is reported.
+inline constexpr std::chrono::milliseconds kMinQuietTime{3500};
+inline constexpr std::chrono::seconds kMaxQuietTime{60};
 
 }  // namespace capsule::udp_proxy
 

@@ -38,13 +38,16 @@ Flow* FlowTable::FindFlow(const Path& client) {
 Flow* FlowTable::AddFlow(const Path& client, Address server) {
   const std::vector<uint32_t>& source_ips = GetSourceIps(server);
   if (flow_count_ >= kMaxFlowCount || source_ips.empty()) return nullptr;
+  // Flows that fit a part of the ports leave the others closed.
+  const size_t port_count = std::min(
+      std::max(kMinPortCount, kAddressesPerFlow * flow_count_ / source_ips.size()), ports_.size());
+  bool can_bind = true;
   for (int draw = 0; draw < kMaxDrawCount; ++draw) {
-    Port& port = ports_[random_() % ports_.size()];
+    Port& port = ports_[random_() % port_count];
     const Path path = {server,
                        source_ips[draw < kFirstIpDrawCount ? 0 : random_() % source_ips.size()]};
-    if (!port.flows.contains(path) && (port.socket.IsOpen() || port.socket.Bind({}).ok())) {
-      return InsertFlow(port, client, path);
-    }
+    if (can_bind && !port.socket.IsOpen()) can_bind = port.socket.BindSourcePort().ok();
+    if (port.socket.IsOpen() && !port.flows.contains(path)) return InsertFlow(port, client, path);
   }
   Port* const port = ReplacePort();
   return port == nullptr ? nullptr : InsertFlow(*port, client, {server, source_ips[0]});
@@ -55,9 +58,15 @@ void FlowTable::SendToServer(Flow& flow, std::string_view payload) {
   flow.socket->Send(flow.server, payload);
 }
 
-void FlowTable::RemoveIdleFlows(TimePoint now, size_t call_count) {
+void FlowTable::RemoveIdleFlows(TimePoint now, size_t call_count,
+                                const std::function<void(Flow&)>& visit_flow) {
   for (size_t count = 0; count * call_count < ports_.size(); ++count) {
-    RemoveFlowsIdleSince(ports_[next_port_index_], now - options_.idle_timeout);
+    Port& port = ports_[next_port_index_];
+    RemoveFlowsIdleSince(port, now - options_.idle_timeout);
+    if (port.flows.empty()) port.socket.Close();
+    for (auto& [path, flow] : port.flows) {
+      if (FindFlow(flow.client) == &flow) visit_flow(flow);
+    }
     next_port_index_ = (next_port_index_ + 1) % ports_.size();
     if (next_port_index_ == 0) default_source_ips_.clear();
   }
@@ -79,8 +88,7 @@ const std::vector<uint32_t>& FlowTable::GetSourceIps(Address server) {
 }
 
 Flow* FlowTable::InsertFlow(Port& port, const Path& client, const Path& server) {
-  const TimePoint now = Clock::now();
-  Flow& flow = port.flows[server] = {client, server, &port.socket, now, now};
+  Flow& flow = port.flows[server] = {client, server, &port.socket, Clock::now()};
   ++flow_count_;
   return flows_by_client_[client] = &flow;
 }
@@ -105,7 +113,7 @@ FlowTable::Port* FlowTable::ReplacePort() {
     for (const auto& [path, flow] : port.flows) time = std::max(time, flow.last_datagram_time);
     if (time < oldest_time) std::tie(oldest_port, oldest_time) = std::pair(&port, time);
   }
-  if (!oldest_port->socket.Bind({}).ok()) return nullptr;
+  if (!oldest_port->socket.BindSourcePort().ok()) return nullptr;
   eviction_count_ += oldest_port->flows.size();
   RemoveFlowsIdleSince(*oldest_port, TimePoint::max());
   return oldest_port;

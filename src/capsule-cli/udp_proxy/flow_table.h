@@ -29,8 +29,10 @@ struct Flow {
   Path server;
   PacketSocket* socket;
   TimePoint last_datagram_time;
-  // For the owner of the table.
-  TimePoint last_lookup_time;
+  // For the owner of the table: the switch's pin in `pin_epoch` lasts for the idle timeout after
+  // `pinned_datagram_time`. The epoch is 0 if there may be no pin.
+  uint32_t pin_epoch = 0;
+  TimePoint pinned_datagram_time{};
 };
 
 // Not thread-safe. A Flow is valid until the next AddFlow or RemoveIdleFlows.
@@ -45,8 +47,10 @@ class FlowTable {
   // Returns null at kMaxFlowCount, without a route to `server`, or if no port can be opened.
   Flow* AddFlow(const Path& client, Address server);
   static void SendToServer(Flow& flow, std::string_view payload);
-  // Visits one in `call_count` of the ports, so that this many calls visit all.
-  void RemoveIdleFlows(TimePoint now, size_t call_count);
+  // Visits one in `call_count` of the ports, so that this many calls visit all. Closes those that
+  // have no flow left, and passes the remaining current flows to `visit_flow`.
+  void RemoveIdleFlows(TimePoint now, size_t call_count,
+                       const std::function<void(Flow&)>& visit_flow);
 
   size_t GetFlowCount() const { return flow_count_; }
   uint64_t GetEvictionCount() const { return eviction_count_; }

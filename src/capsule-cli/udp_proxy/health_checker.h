@@ -8,6 +8,8 @@
 #include <string>
 #include <vector>
 
+#include "base/timing.h"
+#include "cli_limits/limits.h"
 #include "udp_proxy/packet_socket.h"
 
 namespace capsule::udp_proxy {
@@ -18,8 +20,9 @@ class HealthChecker {
  public:
   static constexpr uint32_t kCheckCountPerChange = 2;
 
-  // A check sends `request` and passes with any reply. Without a request it sends an empty datagram
-  // and passes unless ICMP reports the server as unreachable.
+  // A check sends `request` and passes with a reply before the next check. Without a request it
+  // sends an empty datagram, fails if the server is reported as unreachable, and passes if such a
+  // report can be neither delayed nor suppressed. Otherwise it does not count.
   HealthChecker(asio::io_context& context, std::optional<std::string> request);
 
   absl::Status OpenSocket() { return socket_.Bind({}); }
@@ -32,15 +35,29 @@ class HealthChecker {
  private:
   struct Health {
     bool is_up = true;
-    bool passes_check = true;
     uint32_t contrary_check_count = 0;
+    // The last reply or error since the current check was sent.
+    std::optional<bool> passes_check{};
+    TimePoint error_time = TimePoint::min();
+    // When a check last counted, and when the server last came up.
+    TimePoint result_time = TimePoint::min();
+    TimePoint recovery_time = TimePoint::min();
+    // After an error, silence is no pass for this long.
+    Duration quiet_time = kMinQuietTime;
   };
 
+  // Absent if the current check of check_order_[index] proves nothing.
+  std::optional<bool> GetResult(size_t index) const;
+  // Returns whether the state has changed.
+  static bool CountResult(Health& health, bool passes_check, TimePoint now);
   void RecordResult(Address server, bool passes_check);
 
   const std::optional<std::string> request_;
   PacketSocket socket_;
   absl::flat_hash_map<Address, Health> servers_;
+  // Of the current checks.
+  std::vector<Address> check_order_;
+  TimePoint check_time_;
 };
 
 }  // namespace capsule::udp_proxy

@@ -24,6 +24,28 @@ Value ReadControlMessage(const cmsghdr* header) {
 }  // namespace
 
 absl::Status PacketSocket::Bind(Address address) {
+  CAPSULE_ASSIGN_OR_RETURN(auto socket, OpenSocket(address));
+  ReplaceSocket(std::move(socket));
+  return absl::OkStatus();
+}
+
+absl::Status PacketSocket::BindSourcePort() {
+  for (int attempt = 0; attempt < kMaxBindAttemptCount; ++attempt) {
+    CAPSULE_ASSIGN_OR_RETURN(auto socket, OpenSocket({}));
+    if (socket.local_endpoint().port() % kReservedPortStride == 0) continue;
+    ReplaceSocket(std::move(socket));
+    return absl::OkStatus();
+  }
+  return absl::ResourceExhaustedError("only reserved ephemeral ports are free");
+}
+
+void PacketSocket::Close() {
+  if (socket_.is_open()) socket_.close();
+  admission_.reset();
+  ++bind_count_;
+}
+
+absl::StatusOr<asio::ip::udp::socket> PacketSocket::OpenSocket(Address address) {
   asio::ip::udp::socket socket(socket_.get_executor());
   asio::error_code error;
   if (socket.open(asio::ip::udp::v4(), error) ||
@@ -31,20 +53,24 @@ absl::Status PacketSocket::Bind(Address address) {
     return MakeError(absl::StatusCode::kFailedPrecondition, "cannot bind {}: {}",
                      address.ToString(), error.message());
   }
+  return socket;
+}
+
+void PacketSocket::ReplaceSocket(asio::ip::udp::socket socket) {
   const auto set_option = [&](int level, int name, int value) {
     setsockopt(socket.native_handle(), level, name, &value, sizeof(value));
   };
   set_option(IPPROTO_IP, IP_PKTINFO, 1);
   set_option(IPPROTO_IP, IP_RECVERR, handlers_.on_unreachable ? 1 : 0);
   set_option(SOL_SOCKET, SO_RCVBUF, kReceiveBufferBytes);
-  if (socket_.is_open()) socket_.close();
+  Close();
   socket_ = std::move(socket);
-  ++bind_count_;
+  admission_ = std::make_unique<SendAdmission>(socket_.native_handle());
   WaitForInput();
-  return absl::OkStatus();
 }
 
-void PacketSocket::Send(const Path& path, std::string_view payload) {
+bool PacketSocket::Send(const Path& path, std::string_view payload) {
+  if (!admission_->AdmitDatagram(path.peer.ip, payload.size())) return true;
   sockaddr_in peer = path.peer.ToSockaddr();
   iovec data = {const_cast<char*>(payload.data()), payload.size()};
   alignas(cmsghdr) std::array<char, CMSG_SPACE(sizeof(in_pktinfo))> control{};
@@ -57,8 +83,9 @@ void PacketSocket::Send(const Path& path, std::string_view payload) {
   std::memcpy(CMSG_DATA(header), &source, sizeof(source));
   // The first attempt may fail with the ICMP error of an earlier datagram.
   for (int attempt = 0; attempt < 2; ++attempt) {
-    if (sendmsg(socket_.native_handle(), &message, MSG_DONTWAIT) >= 0) return;
+    if (sendmsg(socket_.native_handle(), &message, MSG_DONTWAIT) >= 0) return true;
   }
+  return errno == EAGAIN || errno == ENOBUFS;
 }
 
 void PacketSocket::WaitForInput() {

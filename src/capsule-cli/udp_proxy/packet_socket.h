@@ -1,12 +1,14 @@
 // A UDP socket that reports the local IP of each datagram and sends from any local IP.
 #pragma once
 
-#include <absl/status/status.h>
+#include <absl/status/statusor.h>
 
 #include <asio/ip/udp.hpp>
 #include <functional>
+#include <memory>
 #include <string_view>
 
+#include "base/send_admission.h"
 #include "capsule/address.h"
 
 namespace capsule::udp_proxy {
@@ -39,18 +41,26 @@ class PacketSocket {
 
   // Replaces the current port, if any, which stays open after a failure.
   absl::Status Bind(Address address);
-  // Drops the datagram if the kernel refuses it.
-  void Send(const Path& path, std::string_view payload);
+  // Binds to an ephemeral port other than those that all proxies leave to the host's other
+  // programs.
+  absl::Status BindSourcePort();
+  void Close();
+  // Drops the datagram if the send buffer has no room for it. Returns false if the kernel refuses
+  // it for another reason, such as a missing route.
+  bool Send(const Path& path, std::string_view payload);
 
   bool IsOpen() const { return socket_.is_open(); }
   uint16_t GetPort() const { return socket_.local_endpoint().port(); }
 
  private:
+  absl::StatusOr<asio::ip::udp::socket> OpenSocket(Address address);
+  void ReplaceSocket(asio::ip::udp::socket socket);
   void WaitForInput();
   // Returns false when nothing was queued. `flags` is 0 or MSG_ERRQUEUE.
   bool ReceiveMessage(int flags);
 
   asio::ip::udp::socket socket_;
+  std::unique_ptr<SendAdmission> admission_;
   const SocketHandlers handlers_;
   // Ends the wait of a replaced port.
   uint32_t bind_count_ = 0;

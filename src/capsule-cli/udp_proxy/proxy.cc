@@ -4,6 +4,7 @@
 
 #include "base/status.h"
 #include "cli_limits/limits.h"
+#include "services/route_program.h"
 
 namespace capsule::udp_proxy {
 namespace {
@@ -11,9 +12,7 @@ namespace {
 using services::Backend;
 using services::LoadBalancer;
 
-// The reply to a lookup that only renews a pin is not used.
-constexpr uint64_t kRenewalTag = 0;
-constexpr size_t kPeriodsPerIdleScan = 200;
+constexpr size_t kMaxPeriodsPerIdleScan = 200;
 
 uint64_t GetFlowId(const Path& client) { return uint64_t{client.peer.ip} << 16 | client.peer.port; }
 
@@ -35,9 +34,7 @@ absl::StatusOr<std::unique_ptr<Proxy>> Proxy::Start(asio::io_context& context,
                                  Address{ip, 0}.FormatIp());
     }
   }
-  // A pin is renewed once for each idle timeout, and must outlast the flow.
-  CAPSULE_ASSIGN_OR_RETURN(LoadBalancer balancer,
-                           LoadBalancer::Open(allocation, {2 * idle_timeout}));
+  CAPSULE_ASSIGN_OR_RETURN(LoadBalancer balancer, LoadBalancer::Open(allocation, {idle_timeout}));
   CAPSULE_ASSIGN_OR_RETURN(auto channel, Channel::Open({.timeout = kLookupTimeout,
                                                         .retry_interval = kLookupRetryInterval}));
   std::unique_ptr<Proxy> proxy(
@@ -53,6 +50,7 @@ Proxy::Proxy(asio::io_context& context, LoadBalancer balancer, std::unique_ptr<C
              const ProxyOptions& options)
     : options_(options),
       balancer_(std::move(balancer)),
+      pin_program_(services::GetPinProgram()),
       channel_(std::move(channel)),
       socket_(context, {std::bind_front(&Proxy::HandleClientDatagram, this)}),
       health_(context, options.health_request),
@@ -66,39 +64,83 @@ Proxy::Proxy(asio::io_context& context, LoadBalancer balancer, std::unique_ptr<C
 void Proxy::HandleClientDatagram(const Path& client, std::string_view payload) {
   Flow* const flow = flows_.FindFlow(client);
   if (flow != nullptr && usable_servers_.contains(flow->server.peer)) {
-    SendToServer(flow, payload);
-    if (flow->last_datagram_time - flow->last_lookup_time >= options_.flows.idle_timeout &&
-        SubmitLookup(client, kRenewalTag)) {
-      flow->last_lookup_time = flow->last_datagram_time;
-    }
-    return;
+    return SendToServer(flow, payload);
   }
   if (queued_bytes_ >= kMaxQueuedBytes) return SendToServer(nullptr, payload);
-  if (!queued_payloads_.contains(client)) {
-    if (!SubmitLookup(client, ++last_tag_))
-      return SendToServer(AddFlow(client, std::nullopt), payload);
-    lookups_[last_tag_] = client;
+  if (!queued_payloads_.contains(client) && !SubmitLookup(client)) {
+    return SendToServer(AddFlow({client, Clock::now()}), payload);
   }
   queued_payloads_[client].emplace_back(payload);
   queued_bytes_ += CountQueuedBytes(payload);
 }
 
-bool Proxy::SubmitLookup(const Path& client, uint64_t tag) {
-  if (!balancer_.IsSwitchReady() || !balancer_.SubmitLookup(*channel_, GetFlowId(client), tag))
+bool Proxy::SubmitLookup(const Path& client) {
+  if (!balancer_.IsSwitchReady() ||
+      !balancer_.SubmitLookup(*channel_, GetFlowId(client), ++last_tag_)) {
     return false;
+  }
+  lookups_[last_tag_] = {client, Clock::now()};
   ScheduleChannelPoll();
   return true;
 }
 
-Flow* Proxy::AddFlow(const Path& client, std::optional<uint32_t> backend) {
+bool Proxy::FinishLookup(const Lookup& lookup) {
   ReadPool();
-  auto chosen = std::ranges::find(backends_, backend.value_or(kMaxEndpoints), &Backend::index);
+  if (lookup.backend && std::ranges::count(backends_, *lookup.backend, &Backend::index) == 0 &&
+      Clock::now() + kPeriodicTaskInterval < lookup.start_time + kLookupTimeout) {
+    return false;
+  }
+  Flow* const flow = AddFlow(lookup);
+  const auto payloads = queued_payloads_.extract(lookup.client);
+  for (const std::string& payload : payloads.mapped()) {
+    SendToServer(flow, payload);
+    queued_bytes_ -= CountQueuedBytes(payload);
+  }
+  return true;
+}
+
+Flow* Proxy::AddFlow(const Lookup& lookup) {
+  ReadPool();
+  auto chosen =
+      std::ranges::find(backends_, lookup.backend.value_or(kMaxEndpoints), &Backend::index);
   if (chosen == backends_.end() || !usable_servers_.contains(chosen->address)) {
     if (!slots_) return nullptr;
-    chosen = std::ranges::find(backends_, services::GetHashedBackend(*slots_, GetFlowId(client)),
-                               &Backend::index);
+    chosen = std::ranges::find(
+        backends_, services::GetHashedBackend(*slots_, GetFlowId(lookup.client)), &Backend::index);
   }
-  return flows_.AddFlow(client, chosen->address);
+  Flow* const flow = flows_.AddFlow(lookup.client, chosen->address);
+  if (flow != nullptr && chosen->index == lookup.backend) {
+    flow->pin_epoch = lookup.epoch;
+    flow->pinned_datagram_time = lookup.start_time;
+  }
+  return flow;
+}
+
+void Proxy::RenewPin(Flow& flow, TimePoint now) {
+  const Duration idle_timeout = options_.flows.idle_timeout;
+  const uint32_t epoch = balancer_.GetAllocation().GetEpoch();
+  if (flow.pin_epoch == epoch &&
+      (flow.pinned_datagram_time == flow.last_datagram_time ||
+       now < flow.pinned_datagram_time + idle_timeout / kRenewalsPerIdleTimeout)) {
+    return;
+  }
+  const auto server = usable_servers_.find(flow.server.peer);
+  if (server == usable_servers_.end() || renewals_.size() >= kMaxPendingRenewalCount ||
+      !balancer_.IsSwitchReady()) {
+    return;
+  }
+  const Word lifetime_us =
+      (flow.last_datagram_time + idle_timeout - now) / std::chrono::microseconds(1);
+  const std::array<Word, 3> arguments = {services::HashKey(GetFlowId(flow.client)), server->second,
+                                         lifetime_us};
+  if (!channel_->Submit(balancer_.GetAllocation(), pin_program_,
+                        {.arguments = arguments, .tag = ++last_tag_, .idempotent = true})) {
+    return;
+  }
+  renewals_[last_tag_] = flow.client;
+  flow.pin_epoch = epoch;
+  flow.pinned_datagram_time = flow.last_datagram_time;
+  ScheduleChannelPoll();
 }
 
 void Proxy::SendToServer(Flow* flow, std::string_view payload) {
@@ -106,6 +148,7 @@ void Proxy::SendToServer(Flow* flow, std::string_view payload) {
     ++drop_count_;
   } else {
     FlowTable::SendToServer(*flow, payload);
+    RenewPin(*flow, flow->last_datagram_time);
   }
 }
 
@@ -120,16 +163,17 @@ void Proxy::WaitForReplies() {
 
 void Proxy::PollChannel() {
   for (const Completion& completion : channel_->Poll()) {
-    const auto lookup = lookups_.extract(completion.tag);
-    if (lookup.empty()) continue;
-    const auto reply = LoadBalancer::ParseReply(completion);
-    Flow* const flow =
-        AddFlow(lookup.mapped(), reply.ok() ? std::optional(reply->backend) : std::nullopt);
-    const auto payloads = queued_payloads_.extract(lookup.mapped());
-    for (const std::string& payload : payloads.mapped()) {
-      SendToServer(flow, payload);
-      queued_bytes_ -= CountQueuedBytes(payload);
+    if (const auto renewal = renewals_.extract(completion.tag); renewal && !completion.IsOk()) {
+      if (Flow* const flow = flows_.FindFlow(renewal.mapped())) flow->pin_epoch = 0;
     }
+    const auto entry = lookups_.extract(completion.tag);
+    if (entry.empty()) continue;
+    Lookup lookup = entry.mapped();
+    if (const auto reply = LoadBalancer::ParseReply(completion); reply.ok()) {
+      lookup.backend = reply->backend;
+      lookup.epoch = completion.epoch;
+    }
+    if (!FinishLookup(lookup)) unfinished_lookups_.push_back(lookup);
   }
   channel_timer_.expires_at(TimePoint::max());
   ScheduleChannelPoll();
@@ -153,7 +197,11 @@ void Proxy::RunPeriodicTasks() {
   // Restores the pool of a new epoch before the first new flow needs it.
   balancer_.IsSwitchReady();
   ReadPool();
-  flows_.RemoveIdleFlows(now, kPeriodsPerIdleScan);
+  std::erase_if(unfinished_lookups_, std::bind_front(&Proxy::FinishLookup, this));
+  const size_t period_count = std::clamp<size_t>(
+      options_.flows.idle_timeout / kRenewalsPerIdleTimeout / kPeriodicTaskInterval, 1,
+      kMaxPeriodsPerIdleScan);
+  flows_.RemoveIdleFlows(now, period_count, [&](Flow& flow) { RenewPin(flow, now); });
   if (options_.health_interval.count() > 0 && now >= next_check_time_) {
     next_check_time_ = now + options_.health_interval;
     std::vector<Address> servers(backends_.size());
@@ -205,7 +253,7 @@ void Proxy::SelectUsableServers() {
   std::array<uint32_t, kMaxEndpoints> weights{};
   for (const Backend& backend : backends_) {
     if (!ignores_health && !health_.IsUp(backend.address)) continue;
-    usable_servers_.insert(backend.address);
+    usable_servers_[backend.address] = backend.index;
     weights[backend.index] = backend.weight;
   }
   slots_.reset();

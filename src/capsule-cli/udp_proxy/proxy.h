@@ -2,7 +2,7 @@
 // server, and the proxy relays the flow's datagrams. See docs/udp-balancer.md.
 #pragma once
 
-#include <absl/container/flat_hash_set.h>
+#include <absl/container/flat_hash_map.h>
 
 #include <asio/posix/stream_descriptor.hpp>
 #include <asio/steady_timer.hpp>
@@ -35,14 +35,28 @@ class Proxy {
   Address GetAddress() const { return {options_.listen_address.ip, socket_.GetPort()}; }
 
  private:
+  struct Lookup {
+    Path client;
+    TimePoint start_time;
+    // From the switch's reply.
+    std::optional<uint32_t> backend{};
+    uint32_t epoch = 0;
+  };
+
   Proxy(asio::io_context& context, services::LoadBalancer balancer,
         std::unique_ptr<Channel> channel, const ProxyOptions& options);
 
   void HandleClientDatagram(const Path& client, std::string_view payload);
   // Returns false when the switch cannot be asked.
-  bool SubmitLookup(const Path& client, uint64_t tag);
-  // Uses `backend` if its server is usable, and otherwise the flow's hash. Returns null on failure.
-  Flow* AddFlow(const Path& client, std::optional<uint32_t> backend);
+  bool SubmitLookup(const Path& client);
+  // Opens the flow and sends its queued datagrams. Returns false instead if the switch has chosen
+  // a backend that this proxy may be about to learn of.
+  bool FinishLookup(const Lookup& lookup);
+  // Uses the switch's choice if that server is usable, and otherwise the flow's hash. Returns null
+  // on failure.
+  Flow* AddFlow(const Lookup& lookup);
+  // Makes the switch's pin follow the server and the idle timeout of `flow`, if that is due.
+  void RenewPin(Flow& flow, TimePoint now);
   // Counts a drop if `flow` is null.
   void SendToServer(Flow* flow, std::string_view payload);
 
@@ -55,6 +69,7 @@ class Proxy {
 
   const ProxyOptions options_;
   const services::LoadBalancer balancer_;
+  const Program& pin_program_;
   const std::unique_ptr<Channel> channel_;
   PacketSocket socket_;
   HealthChecker health_;
@@ -68,14 +83,18 @@ class Proxy {
   // The pool at this revision of the allocation.
   uint64_t revision_ = 0;
   std::vector<services::Backend> backends_;
-  absl::flat_hash_set<Address> usable_servers_;
+  // The backend index of each.
+  absl::flat_hash_map<Address, uint32_t> usable_servers_;
   // Of the usable servers. Absent if none has a weight.
   std::optional<services::PoolSlots> slots_;
 
   // The new flows whose lookup is pending, by tag, and their datagrams.
-  absl::flat_hash_map<uint64_t, Path> lookups_;
+  absl::flat_hash_map<uint64_t, Lookup> lookups_;
+  std::vector<Lookup> unfinished_lookups_;
   absl::flat_hash_map<Path, std::vector<std::string>> queued_payloads_;
   size_t queued_bytes_ = 0;
+  // The clients whose pin is being renewed, by tag.
+  absl::flat_hash_map<uint64_t, Path> renewals_;
   uint64_t last_tag_ = 0;
 
   uint64_t drop_count_ = 0;

@@ -44,29 +44,23 @@ HashedTable::HashedTable(pipeline::Memory& memory, const pipeline::BlockTable& b
 
 uint32_t HashedTable::SplitRows(uint32_t row_count, uint32_t target_row_count,
                                 SliceBudget& budget) {
-  while (row_count < target_row_count && !budget.IsSpent()) {
-    const uint32_t end_row = std::min({target_row_count, 2 * std::bit_floor(row_count),
-                                       (row_count / kMaxRunRows + 1) * kMaxRunRows});
-    const RowRun run{row_count, end_row - row_count};
-    SplitRun(run);
-    budget.Spend(GetCost(run));
-    row_count = end_row;
-  }
-  return row_count;
+  const uint32_t end_row = std::min({target_row_count, 2 * std::bit_floor(row_count),
+                                     (row_count / kMaxRunRows + 1) * kMaxRunRows});
+  const RowRun run{row_count, end_row - row_count};
+  SplitRun(run);
+  budget.Spend(GetCost(run));
+  return end_row;
 }
 
 uint32_t HashedTable::MergeRows(uint32_t row_count, uint32_t target_row_count, SliceBudget& budget,
                                 EvictionList& evictions) {
-  while (row_count > target_row_count && !budget.IsSpent()) {
-    const uint32_t last_row = row_count - 1;
-    const uint32_t first_row = std::max(
-        {target_row_count, std::bit_floor(last_row), last_row / kMaxRunRows * kMaxRunRows});
-    const RowRun run{first_row, row_count - first_row};
-    MergeRun(run, evictions);
-    budget.Spend(GetCost(run));
-    row_count = first_row;
-  }
-  return row_count;
+  const uint32_t last_row = row_count - 1;
+  const uint32_t first_row =
+      std::max({target_row_count, std::bit_floor(last_row), last_row / kMaxRunRows * kMaxRunRows});
+  const RowRun run{first_row, row_count - first_row};
+  MergeRun(run, evictions);
+  budget.Spend(GetCost(run));
+  return first_row;
 }
 
 pipeline::BlockWords HashedTable::GetChildren(uint32_t array, RowRun run) const {

@@ -39,7 +39,7 @@ class HashedTable {
   HashedTable(pipeline::Memory& memory, const pipeline::BlockTable& blocks, uint32_t table,
               proto::ResizePolicy policy);
 
-  // Each goes from `row_count` toward `target_row_count` until `budget` is spent, and returns the
+  // Each goes up to 64 rows from `row_count` toward a different `target_row_count`, and returns the
   // row count reached. SplitRows requires the new rows to be zero. MergeRows leaves the dropped
   // rows as they are.
   uint32_t SplitRows(uint32_t row_count, uint32_t target_row_count, SliceBudget& budget);

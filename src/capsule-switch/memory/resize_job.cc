@@ -1,6 +1,7 @@
 #include "memory/resize_job.h"
 
 #include <algorithm>
+#include <ranges>
 #include <utility>
 
 namespace capsule::memory {
@@ -53,12 +54,19 @@ bool ResizeJob::RunWithinBudget(pipeline::Pipeline& pipeline, SliceBudget& budge
 }
 
 bool ResizeJob::ShrinkTables(pipeline::Memory& memory, SliceBudget& budget) {
-  for (uint32_t table = 0; table < policies_.size(); ++table) {
-    if (policies_[table] == proto::RESIZE_POLICY_DIRECT) continue;
-    uint32_t& row_count = bounds_.row_counts[table];
-    row_count = HashedTable(memory, *bounds_.blocks, table, policies_[table])
-                    .MergeRows(row_count, new_row_counts_[table], budget, evictions_);
-    if (row_count > new_row_counts_[table]) return false;
+  const auto must_shrink = [this](uint32_t table) {
+    return policies_[table] != proto::RESIZE_POLICY_DIRECT &&
+           bounds_.row_counts[table] > new_row_counts_[table];
+  };
+  const auto tables = std::views::iota(size_t{0}, policies_.size());
+  while (std::ranges::any_of(tables, must_shrink)) {
+    if (budget.IsSpent()) return false;
+    for (const uint32_t table : tables) {
+      if (!must_shrink(table)) continue;
+      uint32_t& row_count = bounds_.row_counts[table];
+      row_count = HashedTable(memory, *bounds_.blocks, table, policies_[table])
+                      .MergeRows(row_count, new_row_counts_[table], budget, evictions_);
+    }
   }
   // Direct tables shrink last: in the slice that publishes the new version, unless blocks move.
   std::ranges::transform(bounds_.row_counts, new_row_counts_, bounds_.row_counts.begin(),
@@ -81,13 +89,16 @@ bool ResizeJob::RelocateBlocks(pipeline::Memory& memory, SliceBudget& budget) {
 bool ResizeJob::GrowTables(pipeline::Memory& memory, SliceBudget& budget) {
   bounds_.version = new_version_;
   bounds_.blocks = new_blocks_;
-  for (uint32_t table = 0; table < policies_.size(); ++table) {
-    uint32_t& row_count = bounds_.row_counts[table];
-    row_count = policies_[table] == proto::RESIZE_POLICY_DIRECT
-                    ? new_row_counts_[table]
-                    : HashedTable(memory, *new_blocks_, table, policies_[table])
-                          .SplitRows(row_count, new_row_counts_[table], budget);
-  }
+  do {
+    for (uint32_t table = 0; table < policies_.size(); ++table) {
+      uint32_t& row_count = bounds_.row_counts[table];
+      if (row_count == new_row_counts_[table]) continue;
+      row_count = policies_[table] == proto::RESIZE_POLICY_DIRECT
+                      ? new_row_counts_[table]
+                      : HashedTable(memory, *new_blocks_, table, policies_[table])
+                            .SplitRows(row_count, new_row_counts_[table], budget);
+    }
+  } while (bounds_.row_counts != new_row_counts_ && !budget.IsSpent());
   return bounds_.row_counts == new_row_counts_;
 }
 

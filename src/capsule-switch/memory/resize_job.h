@@ -15,7 +15,8 @@ namespace capsule::memory {
 
 // In order: merges the rows that shrinks drop, relocates blocks, publishes the new version, and
 // splits rows for growth. Each slice publishes consistent bounds, and no table ever has more rows
-// than the published version gives it.
+// than the published version gives it. Tables advance together, so two hashed tables with equal row
+// counts before and after have equal counts in every slice.
 class ResizeJob final : public SlicedJob {
  public:
   // `bounds` are the published bounds, and `before` has their blocks. Requires

@@ -83,6 +83,8 @@ inline constexpr std::chrono::milliseconds kRestoreRetryInterval{50};
 // For a change that conflicts with those of other processes.
 inline constexpr std::chrono::seconds kConflictTimeout{10};
 inline constexpr std::chrono::milliseconds kConflictRetryInterval{10};
+// A scan that a later pool has interrupted waits this long for the record of that pool.
+inline constexpr std::chrono::seconds kLaterPoolTimeout{2};
 inline constexpr uint32_t kMaxPendingCapsules = 128;
 inline constexpr uint32_t kMaxScanRestarts = 50;
 inline constexpr uint32_t kMaxConsecutiveThrottledCount = 10'000;

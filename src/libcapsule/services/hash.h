@@ -23,11 +23,8 @@ constexpr Word UnmixWord(Word word) {
 }
 static_assert(UnmixWord(MixWord(kHashIncrement)) == kHashIncrement);
 
-// Never 0, which marks an empty row. The key kHashIncrement shares its hash with one other key.
-constexpr Word HashKey(uint64_t key) {
-  const Word hash = MixWord(key - kHashIncrement);
-  return hash == 0 ? 1 : hash;
-}
+// The key kHashIncrement has the hash 0, which marks an empty row of a keyed table.
+constexpr Word HashKey(uint64_t key) { return MixWord(key - kHashIncrement); }
 
 constexpr uint64_t UnhashKey(Word hash) { return UnmixWord(hash) + kHashIncrement; }
 

@@ -15,6 +15,9 @@ namespace {
 constexpr uint32_t kRowBits = 21;
 constexpr uint32_t kCountersPerHash = 3;
 constexpr size_t kFirstCounterArray = 1;
+// The top-key table stores the hash 0 as this, which selects the same row, and with an even count.
+// The key that has this hash is stored with an odd count.
+constexpr Word kZeroHashSubstitute = Word{1} << 63;
 
 Word GetCounterHash(Word key_hash, uint32_t counter) {
   return counter < kCountersPerHash ? key_hash >> (counter * kRowBits)
@@ -81,6 +84,7 @@ std::string MakeAddSource(uint32_t depth, uint32_t key_word_count, bool updates_
   return fmt::format(
       R"(
     .array    sum, counters[{}], threshold, top_hash, top_count
+    .const    SUBSTITUTE {}
     .argument key_hash, weight
     {}
     .result   estimate, total
@@ -91,13 +95,19 @@ std::string MakeAddSource(uint32_t depth, uint32_t key_word_count, bool updates_
       fetch_max highest, threshold[threshold_index], estimate
       jle       estimate, highest, done
       row       top_index, top_hash, key_hash
-      write     top_hash[top_index], key_hash
-      write     top_count[top_index], estimate
+      select    stored_hash, key_hash, key_hash, SUBSTITUTE
+      eq        is_substitute, stored_hash, SUBSTITUTE
+      eq        is_zero, key_hash, 0
+      or        stored_count, estimate, is_substitute
+      xor       stored_count, stored_count, is_zero
+      write     top_hash[top_index], stored_hash
+      write     top_count[top_index], stored_count
       {}
     done:
       reply)",
-      depth, has_key ? fmt::format(".array top_key[{0}]\n.argument key[{0}]", key_word_count) : "",
-      rows, additions, updates_top_keys ? "" : "jump done",
+      depth, kZeroHashSubstitute,
+      has_key ? fmt::format(".array top_key[{0}]\n.argument key[{0}]", key_word_count) : "", rows,
+      additions, updates_top_keys ? "" : "jump done",
       has_key ? "write top_key[top_index], key" : "");
 }
 
@@ -125,7 +135,8 @@ std::vector<HeavyHitter> HeavyHitterReport::GetTopKeys(size_t limit) const {
   const auto top_arrays = std::span(snapshot_.arrays).last(snapshot_.tables.back().array_count);
   for (size_t row = 0; row < top_arrays[0].size(); ++row) {
     if (top_arrays[0][row] == 0) continue;
-    const uint64_t key = UnhashKey(top_arrays[0][row]);
+    const bool is_zero = top_arrays[0][row] == kZeroHashSubstitute && top_arrays[1][row] % 2 == 0;
+    const uint64_t key = UnhashKey(is_zero ? 0 : top_arrays[0][row]);
     keys.push_back({key, GetEstimate(key), ReadStringKey(top_arrays.subspan(2), row, key)});
   }
   std::ranges::stable_sort(keys, std::greater{}, &HeavyHitter::estimate);

@@ -6,108 +6,16 @@
 #include "base/status.h"
 #include "client_limits/limits.h"
 #include "services/hash.h"
-#include "services/load_balancer_layout.h"
 #include "services/pool_state.h"
+#include "services/route_program.h"
 #include "services/stored_pool.h"
 #include "services/tables.h"
 
 namespace capsule::services {
 namespace {
 
-// The second way uses bits of the flow hash that select neither the first row nor the pool slot.
-constexpr int kSecondHashShift = 22;
-
 // The argument and the results of a forward, which a backend returns unchanged.
 enum RouteWord : uint8_t { kRouteFlowHash, kRouteBackend, kRouteState, kRouteWordCount };
-
-static_assert(static_cast<int>(PinState::kPinned) == 0 && static_cast<int>(PinState::kNew) == 1 &&
-              static_cast<int>(PinState::kUnpinned) == 2);
-
-// load_balancer_layout.h describes the arrays.
-constexpr std::string_view kRouteSource = R"(
-    {declarations}
-    .argument flow
-    .result   {results}
-    .const    NEW 1
-    .const    UNPINNED 2
-    .const    LOW_HALF 0xffffffff
-      {prologue}
-      row       guard_index, guard, flow
-      row       index, first_flow, flow
-      shr       row_hash, flow, {second_shift} ; Rows known before the first access are prefetched.
-      row       second_index, second_claim, row_hash
-      shr       slot, flow, {slot_shift}
-      time      now
-      add       deadline, now, {idle_timeout_us}
-      read      choice, pool[slot]
-      and       choice, choice, {backend_mask}
-      fetch_max old, guard[guard_index], deadline
-      jge       old, now, find_first
-      rows      guard_count, guard           ; During a resize a guard may cover only some of the
-      rows      row_count, first_flow        ; flows of a row, and then proves nothing.
-      jgt       guard_count, row_count, find_first
-      write     first_flow[index], flow
-      write     first_deadline[index], deadline
-      jump      assign_first
-    find_first:
-      read      owner, first_flow[index]
-      jne       owner, flow, find_second
-      fetch_max old, first_deadline[index], deadline
-      jlt       old, now, assign_first
-      cas       backend, first_backend[index], 0, choice
-      jeq       backend, 0, assigned         ; The flow's backend was removed.
-      sub       backend, backend, 1
-      {finish}
-    assign_first:
-      write     first_backend[index], choice
-      jump      assigned
-
-    find_second:
-      add       word, deadline, 0x100000     ; Rounds the deadline up.
-      shl       word, word, 12
-      and       word, word, 0xffffffff00000000
-      and       row_hash, row_hash, LOW_HALF
-      or        word, word, row_hash
-      shl       limit, now, 12
-      claim     old, second_claim[second_index], limit, word, LOW_HALF
-      jlt       old, limit, take_second
-      and       old, old, LOW_HALF
-      jne       old, row_hash, unpinned
-      fetch_max old, second_deadline[second_index], deadline
-      jlt       old, now, assign_second
-      read      owner, second_flow[second_index]
-      jne       owner, flow, unpinned
-      cas       backend, second_backend[second_index], 0, choice
-      jeq       backend, 0, assigned
-      sub       backend, backend, 1
-      {finish}
-    take_second:
-      write     second_deadline[second_index], deadline
-    assign_second:
-      write     second_flow[second_index], flow
-      write     second_backend[second_index], choice
-
-    assigned:
-      mov       state, NEW
-      sub       backend, choice, 1
-      {finish}
-    unpinned:
-      mov       state, UNPINNED
-      sub       backend, choice, 1
-      {finish}
-)";
-
-// The reply to a lookup has the words that a backend would return.
-const Program& GetRouteProgram(const LoadBalancerOptions& options, bool is_lookup) {
-  return GetSharedProgram(fmt::format(
-      kRouteSource, fmt::arg("declarations", kLoadBalancerDeclarations),
-      fmt::arg("results", is_lookup ? "flow_copy, backend, state" : "backend, state"),
-      fmt::arg("prologue", is_lookup ? "mov flow_copy, flow" : ""),
-      fmt::arg("finish", is_lookup ? "reply" : "forward backend"),
-      fmt::arg("slot_shift", kPoolSlotShift), fmt::arg("second_shift", kSecondHashShift),
-      fmt::arg("idle_timeout_us", std::chrono::microseconds(options.idle_timeout).count()),
-      fmt::arg("backend_mask", kPoolBackendMask)));
-}
 
 std::optional<RoutedPacket> ParseRouteWords(std::span<const Word> words, std::string_view payload) {
   if (words.size() != kRouteWordCount || words[kRouteBackend] >= kMaxEndpoints ||
@@ -146,9 +54,9 @@ absl::StatusOr<LoadBalancer> LoadBalancer::Open(const Allocation& allocation,
 
 LoadBalancer::LoadBalancer(Allocation allocation, const LoadBalancerOptions& options)
     : allocation_(std::move(allocation)),
-      program_(&GetRouteProgram(options, /*is_lookup=*/false)),
-      lookup_program_(&GetRouteProgram(options, /*is_lookup=*/true)),
-      state_(std::make_shared<PoolState>()) {}
+      program_(&GetForwardProgram(options.idle_timeout)),
+      lookup_program_(&GetLookupProgram(options.idle_timeout)),
+      state_(std::make_shared<PoolState>(options)) {}
 
 std::array<uint32_t, 2> LoadBalancer::GetFlowHashes(uint64_t flow) {
   const Word hash = HashKey(flow);
@@ -183,33 +91,43 @@ std::optional<uint32_t> LoadBalancer::FindHashedBackend(uint64_t flow) const {
   return state_->slots ? std::optional(GetHashedBackend(*state_->slots, flow)) : std::nullopt;
 }
 
-inline Request LoadBalancer::MakeRequest(uint64_t flow, std::string_view payload,
-                                         std::array<Word, kRouteWordCount>& words) const {
+inline const Program& LoadBalancer::PrepareRequest(uint64_t flow, Request& request,
+                                                   std::array<Word, kRouteWordCount>& words) const {
   words[kRouteFlowHash] = HashKey(flow);
-  Request request = {.arguments = std::span(words).first(1), .payload = payload};
-  if (const auto backend = IsSwitchReady() ? std::nullopt : FindHashedBackend(flow)) [[unlikely]] {
-    words[kRouteBackend] = *backend;
-    words[kRouteState] = static_cast<Word>(PinState::kUnpinned);
-    request.bypass = Bypass::kAlways;
-    request.bypass_endpoint_index = *backend;
-    request.bypass_words = std::span(words).subspan(kRouteBackend);
+  request.arguments = std::span(words).first(1);
+  const std::optional<uint32_t> backend = IsSwitchReady() ? std::nullopt : FindHashedBackend(flow);
+  if (!backend) [[likely]] {
+    return *program_;
   }
-  return request;
+  if (allocation_.IsSwitchAvailable()) {
+    // Another process may have restored the pool and pinned the flow, which only the switch knows.
+    const std::scoped_lock lock(state_->mutex);
+    const Program*& program = state_->fallback_programs[*backend];
+    if (program == nullptr) program = &GetForwardProgram(state_->options.idle_timeout, backend);
+    return *program;
+  }
+  words[kRouteBackend] = *backend;
+  words[kRouteState] = static_cast<Word>(PinState::kUnpinned);
+  request.bypass = Bypass::kAlways;
+  request.bypass_endpoint_index = *backend;
+  request.bypass_words = std::span(words).subspan(kRouteBackend);
+  return *program_;
 }
 
 absl::StatusOr<RoutedPacket> LoadBalancer::Route(Channel& channel, uint64_t flow,
                                                  std::string_view payload) const {
   std::array<Word, kRouteWordCount> words;
-  return ParseReply(channel.Call(allocation_, *program_, MakeRequest(flow, payload, words)));
+  Request request = {.payload = payload};
+  const Program& program = PrepareRequest(flow, request, words);
+  return ParseReply(channel.Call(allocation_, program, request));
 }
 
 bool LoadBalancer::SubmitPacket(Channel& channel, uint64_t flow, std::string_view payload,
                                 uint64_t tag, bool expect_reply) const {
   std::array<Word, kRouteWordCount> words;
-  Request request = MakeRequest(flow, payload, words);
-  request.tag = tag;
-  request.expect_reply = expect_reply;
-  return channel.Submit(allocation_, *program_, request);
+  Request request = {.payload = payload, .tag = tag, .expect_reply = expect_reply};
+  const Program& program = PrepareRequest(flow, request, words);
+  return channel.Submit(allocation_, program, request);
 }
 
 bool LoadBalancer::SubmitLookup(Channel& channel, uint64_t flow, uint64_t tag) const {
@@ -219,7 +137,9 @@ bool LoadBalancer::SubmitLookup(Channel& channel, uint64_t flow, uint64_t tag) c
 }
 
 absl::StatusOr<RoutedPacket> LoadBalancer::ParseReply(const Completion& completion) {
-  if (completion.outcome == Outcome::kFaulted) {
+  if (completion.outcome == Outcome::kFaulted ||
+      (completion.results.size() == kRouteWordCount &&
+       completion.results[kRouteBackend] == UINT64_MAX)) {
     return absl::FailedPreconditionError(
         "the switch has no pool, or the flow's backend is not an endpoint; call SetPool, with each "
         "unused index in removed_backends");

@@ -31,28 +31,44 @@ absl::Status MakeUnknownBackendError(Address address) {
   return MakeError(absl::StatusCode::kNotFound, "{} is not a backend", address.ToString());
 }
 
-// Applies `edit` to the latest backends atomically, and writes the result to the switch.
-absl::Status EditBackends(const LoadBalancer& balancer,
-                          const std::function<absl::Status(Backends&)>& edit) {
+// Repeats `operation` while it fails with kAborted.
+absl::Status RetryConflicts(const std::function<absl::Status()>& operation) {
+  absl::Status status = operation();
   const TimePoint deadline = Clock::now() + kConflictTimeout;
-  while (true) {
-    const AllocationSpec spec = balancer.GetAllocation().GetInfo().spec;
-    Backends backends(spec);
-    CAPSULE_RETURN_IF_ERROR(edit(backends));
-    CAPSULE_ASSIGN_OR_RETURN(AllocationUpdate update, EncodePool(backends));
-    update.expected_metadata_version = spec.metadata_version;
-    if (backends.endpoints != spec.endpoints) update.endpoints = backends.endpoints;
-    absl::Status status = UpdateAllocation(balancer.GetAllocation(), update);
-    if (status.ok()) status = balancer.RestorePool();
-    if (!absl::IsAborted(status) || Clock::now() >= deadline) return status;
+  while (absl::IsAborted(status) && Clock::now() < deadline) {
     std::this_thread::sleep_for(kConflictRetryInterval);
+    status = operation();
   }
+  return status;
+}
+
+// Applies `edit` to the latest backends atomically, and stores the result.
+absl::Status EditBackends(const Allocation& allocation,
+                          const std::function<absl::Status(Backends&)>& edit) {
+  return RetryConflicts([&] {
+    const AllocationSpec spec = allocation.GetInfo().spec;
+    Backends backends(spec);
+    absl::Status refusal = edit(backends);
+    const absl::StatusOr<AllocationUpdate> encoded = EncodePool(backends);
+    refusal.Update(encoded.status());
+    // `spec` may be outdated, so a refusal stands only if an empty update finds the same version.
+    AllocationUpdate update = refusal.ok() ? *encoded : AllocationUpdate();
+    update.expected_metadata_version = spec.metadata_version;
+    if (refusal.ok() && backends.endpoints != spec.endpoints) update.endpoints = backends.endpoints;
+    const absl::Status status = UpdateAllocation(allocation, update);
+    return status.ok() ? refusal : status;
+  });
+}
+
+absl::Status StorePool(const LoadBalancer& balancer, const Pool& pool) {
+  return WaitForStatus(
+      [&](StatusCallback callback) { balancer.StorePoolAsync(pool, std::move(callback)); });
 }
 
 }  // namespace
 
 absl::Status LoadBalancer::SetBackend(Address address, uint32_t weight) const {
-  return EditBackends(*this, [&](Backends& backends) {
+  CAPSULE_RETURN_IF_ERROR(EditBackends(allocation_, [&](Backends& backends) {
     uint32_t index = backends.FindIndex(address.ToString());
     if (index == backends.endpoints.size()) {
       if (weight == 0) return MakeUnknownBackendError(address);
@@ -64,25 +80,43 @@ absl::Status LoadBalancer::SetBackend(Address address, uint32_t weight) const {
     backends.weights[index] = weight;
     std::erase(backends.removed_backends, index);
     return absl::OkStatus();
-  });
+  }));
+  return RetryConflicts([this] { return RestorePool(); });
 }
 
 absl::Status LoadBalancer::RemoveBackend(Address address) const {
-  CAPSULE_RETURN_IF_ERROR(EditBackends(*this, [&](Backends& backends) {
-    const uint32_t index = backends.FindIndex(address.ToString());
-    if (index == backends.endpoints.size()) return MakeUnknownBackendError(address);
-    backends.weights[index] = 0;
-    backends.removed_backends.push_back(index);
-    return absl::OkStatus();
-  }));
-  // Only now, because a packet of a flow that is pinned to an unused index faults.
-  return EditBackends(*this, [&](Backends& backends) {
-    const uint32_t index = backends.FindIndex(address.ToString());
-    if (index < backends.endpoints.size() && std::erase(backends.removed_backends, index) > 0) {
-      backends.endpoints[index].clear();
-    }
-    return absl::OkStatus();
-  });
+  // The index whose flows this call has unpinned.
+  std::optional<uint32_t> unpinned_index;
+  // Each pass stores the next step, and then unpins flows if that step needs it.
+  for (uint32_t pass = 0; pass <= kMaxScanRestarts; ++pass) {
+    std::optional<uint32_t> index_to_unpin;
+    bool is_index_free = false;
+    CAPSULE_RETURN_IF_ERROR(EditBackends(allocation_, [&](Backends& backends) {
+      const uint32_t index = backends.FindIndex(address.ToString());
+      index_to_unpin.reset();
+      is_index_free = index == backends.endpoints.size();
+      if (is_index_free)
+        return unpinned_index ? absl::OkStatus() : MakeUnknownBackendError(address);
+      // Only after unpinning, because a packet of a flow that is pinned to an unused index faults.
+      is_index_free = index == unpinned_index && backends.weights[index] == 0;
+      // Otherwise another pool was stored meanwhile, which may have given the backend new flows.
+      const bool was_listed = std::erase(backends.removed_backends, index) > 0;
+      if (!is_index_free || !was_listed) index_to_unpin = index;
+      backends.weights[index] = 0;
+      if (is_index_free) {
+        backends.endpoints[index].clear();
+      } else {
+        backends.removed_backends.push_back(index);
+      }
+      return absl::OkStatus();
+    }));
+    if (index_to_unpin) state_->AddRemovals({&*index_to_unpin, 1});
+    CAPSULE_RETURN_IF_ERROR(RetryConflicts([this] { return RestorePool(); }));
+    if (is_index_free) return absl::OkStatus();
+    unpinned_index = index_to_unpin;
+  }
+  return MakeError(absl::StatusCode::kAborted, "other pool changes kept giving {} a weight",
+                   address.ToString());
 }
 
 std::vector<Backend> LoadBalancer::ListBackends() const {
@@ -98,15 +132,25 @@ std::vector<Backend> LoadBalancer::ListBackends() const {
 }
 
 absl::Status LoadBalancer::SetPool(const Pool& pool) const {
-  CAPSULE_ASSIGN_OR_RETURN(const AllocationUpdate update, EncodePool(pool));
-  CAPSULE_RETURN_IF_ERROR(UpdateAllocation(allocation_, update));
-  return RestorePool();
+  CAPSULE_RETURN_IF_ERROR(StorePool(*this, pool));
+  return RetryConflicts([this] { return RestorePool(); });
 }
 
 void LoadBalancer::StorePoolAsync(const Pool& pool, StatusCallback callback) const {
   const absl::StatusOr<AllocationUpdate> update = EncodePool(pool);
   if (!update.ok()) return callback(update.status());
-  allocation_.RequestUpdate(*update, std::move(callback));
+  allocation_.RequestUpdate(*update, [state = state_, backends = pool.removed_backends,
+                                      callback = std::move(callback)](absl::Status status) {
+    if (status.ok()) state->AddRemovals(backends);
+    callback(std::move(status));
+  });
+}
+
+absl::StatusOr<std::unique_ptr<PoolUpdate>> PoolUpdate::Start(const LoadBalancer& balancer,
+                                                              const Pool& pool, Channel& channel,
+                                                              uint64_t tag) {
+  CAPSULE_RETURN_IF_ERROR(StorePool(balancer, pool));
+  return Start(balancer, channel, tag);
 }
 
 absl::Status LoadBalancer::RestorePool() const {

@@ -7,10 +7,12 @@
 #include <array>
 
 #include "base/status.h"
+#include "base/timing.h"
 #include "capsule/services/load_balancer.h"
 #include "client_limits/limits.h"
 #include "services/load_balancer_layout.h"
 #include "services/pool_assignment.h"
+#include "services/pool_state.h"
 #include "services/stored_pool.h"
 #include "services/tables.h"
 
@@ -22,6 +24,14 @@ namespace {
 constexpr Word kGenerationUnit = kPoolBackendMask + 1;
 // Above the generations of version 0.1.0, which counted them in the switch.
 constexpr Word kFirstGeneration = Word{1} << 62;
+
+Word GetGeneration(const AllocationSpec& spec) {
+  return kFirstGeneration + spec.metadata_version * kGenerationUnit;
+}
+
+bool HasWeight(const Pool& pool, uint32_t backend) {
+  return backend < pool.weights.size() && pool.weights[backend] > 0;
+}
 
 struct UpdatePrograms {
   const Program& raise_word = Assemble(R"(
@@ -56,13 +66,24 @@ struct UpdatePrograms {
 
 class PoolUpdate::Impl {
  public:
-  Impl(Allocation allocation, const Pool& pool, const AllocationInfo& info, uint64_t tag)
-      : allocation_(std::move(allocation)),
+  // `info` has `pool`, and was read after `own_removals`.
+  Impl(const LoadBalancer& balancer, PendingRemovals own_removals, const Pool& pool,
+       const AllocationInfo& info, uint64_t tag)
+      : allocation_(balancer.allocation_),
+        state_(balancer.state_),
+        own_removals_(std::move(own_removals)),
         slot_backends_(AssignPoolSlots(pool.weights)),
         removed_backends_(pool.removed_backends),
+        listed_removal_count_(removed_backends_.size()),
         tag_(tag),
         epoch_(info.epoch),
-        generation_(kFirstGeneration + info.spec.metadata_version * kGenerationUnit) {}
+        generation_(GetGeneration(info.spec)) {
+    for (const auto& [backend, number] : own_removals_) {
+      if (!HasWeight(pool, backend) && std::ranges::count(removed_backends_, backend) == 0) {
+        removed_backends_.push_back(backend);
+      }
+    }
+  }
 
   // Returns the result once no capsule is pending and none remains to be sent.
   std::optional<absl::Status> SubmitNextCapsules(Channel& channel) {
@@ -73,6 +94,7 @@ class PoolUpdate::Impl {
       window_size_ = 1;
     }
     if (status_.ok() && pending_count_ == 0 && !HasUnsentCapsules() && !StartNextPass()) {
+      if (status_.ok()) state_->FinishRemovals(own_removals_);
       return status_;
     }
     while (status_.ok() && HasUnsentCapsules() && pending_count_ < window_size_) {
@@ -105,10 +127,9 @@ class PoolUpdate::Impl {
     if (completion.outcome != Outcome::kReplied) {
       status_.Update(ToStatus(completion));
     } else if (completion.epoch != epoch_) {
-      status_.Update(absl::DataLossError("the epoch changed during the pool update; repeat it"));
+      status_.Update(MakeEpochError());
     } else if (phase_ == Phase::kReadGeneration) {
-      if (completion.results[0] >= generation_) phase_ = Phase::kWriteGeneration;
-      if (completion.results[0] > generation_ && !removed_backends_.empty()) MarkSuperseded();
+      SkipCompletedWork(completion.results[0]);
     } else if (phase_ == Phase::kWriteSlots) {
       capsule_count_ = kPoolSlotCount;
     } else if (phase_ == Phase::kUnpinRows) {
@@ -125,18 +146,40 @@ class PoolUpdate::Impl {
     return next_index_ < capsule_count_ || !throttled_indexes_.empty();
   }
 
-  void MarkSuperseded() {
-    status_.Update(absl::AbortedError(
-        "another pool update started before removed_backends were unpinned; repeat the update"));
+  // An update of `complete_generation` has written every slot, and scanned for what its pool lists.
+  void SkipCompletedWork(Word complete_generation) {
+    if (complete_generation < generation_) return;
+    if (complete_generation == generation_) {
+      removed_backends_.erase(removed_backends_.begin(),
+                              removed_backends_.begin() + listed_removal_count_);
+    }
+    phase_ = removed_backends_.empty() ? Phase::kWriteGeneration : Phase::kWriteSlots;
+  }
+
+  // The switch has refused the capsule for row `index`, because a later pool may have added the
+  // backend again. The scan continues once the handle has received that pool.
+  void FollowLaterPool(uint32_t index) {
+    throttled_indexes_.push_back(index);
+    window_size_ = std::min(window_size_, 1U);
+    const TimePoint now = Clock::now();
+    if (!refusal_start_time_) refusal_start_time_ = now;
+    const AllocationSpec spec = allocation_.GetInfo().spec;
+    const std::optional<Pool> pool = ParseStoredPool(spec.metadata);
+    if (!pool || now > *refusal_start_time_ + kLaterPoolTimeout ||
+        std::ranges::any_of(removed_backends_, std::bind_front(HasWeight, *pool))) {
+      return status_.Update(absl::AbortedError(
+          "another pool update started before removed_backends were unpinned; repeat the update"));
+    }
+    scan_generation_ = GetGeneration(spec);
   }
 
   // The first reply of a scan gives its length. Rows move during a resize, so a scan that sees two
   // layouts may have missed a flow.
   void RecordScanReply(const Completion& completion) {
     const Layout layout = {completion.version, completion.results[0], completion.results[1]};
-    if (completion.results[2] != 0) {
-      MarkSuperseded();
-    } else if (!scan_layout_) {
+    if (completion.results[2] != 0) return FollowLaterPool(completion.results.back());
+    refusal_start_time_.reset();
+    if (!scan_layout_) {
       scan_layout_ = layout;
       capsule_count_ = std::max(layout[1], layout[2]);
     } else if (layout != *scan_layout_) {
@@ -162,13 +205,23 @@ class PoolUpdate::Impl {
     phase_ = removed_backends_.empty() ? Phase::kWriteGeneration : Phase::kUnpinRows;
     scan_layout_.reset();
     layout_changed_ = false;
-    return true;
+    return phase_ == Phase::kUnpinRows || OpenEpochHandle();
+  }
+
+  bool OpenEpochHandle() {
+    epoch_handle_ = Allocation(allocation_.GetInfo());
+    if (epoch_handle_.GetEpoch() != epoch_) status_ = MakeEpochError();
+    return status_.ok();
+  }
+
+  static absl::Status MakeEpochError() {
+    return absl::DataLossError("the epoch changed during the pool update; repeat it");
   }
 
   bool SubmitCapsule(Channel& channel, uint32_t index) const {
-    static const UpdatePrograms programs;
+    static const UpdatePrograms& programs = *new UpdatePrograms;
     const auto submit = [&](const Program& program, std::initializer_list<Word> arguments) {
-      return channel.Submit(allocation_, program,
+      return channel.Submit(epoch_handle_ ? epoch_handle_ : allocation_, program,
                             {.arguments = arguments, .tag = tag_, .idempotent = true});
     };
     if (phase_ == Phase::kReadGeneration) {
@@ -181,13 +234,18 @@ class PoolUpdate::Impl {
       return submit(programs.raise_word, {index, generation_ + slot_backends_[index] + 1});
     }
     return submit(programs.unpin_row,
-                  {index, removed_backends_.back() + 1, generation_ + kGenerationUnit});
+                  {index, removed_backends_.back() + 1, scan_generation_ + kGenerationUnit});
   }
 
   const Allocation allocation_;
+  // Records the completion. allocation_ may adopt an epoch that lacks the slots; this cannot.
+  Allocation epoch_handle_;
+  const std::shared_ptr<LoadBalancer::PoolState> state_;
+  const PendingRemovals own_removals_;
   const PoolSlots slot_backends_;
-  // Those that remain to be scanned for.
+  // Those that remain to be scanned for. The ones that the pool lists come first.
   std::vector<uint32_t> removed_backends_;
+  const uint32_t listed_removal_count_;
   const uint64_t tag_;
   const uint32_t epoch_;
   const Word generation_;
@@ -206,27 +264,22 @@ class PoolUpdate::Impl {
   std::vector<uint32_t> throttled_indexes_;
   uint32_t consecutive_throttled_count_ = 0;
 
+  // Of the latest pool that is known to give removed_backends_ no weight.
+  Word scan_generation_ = generation_;
+  std::optional<TimePoint> refusal_start_time_;
   std::optional<Layout> scan_layout_;
   bool layout_changed_ = false;
   uint32_t restart_count_ = 0;
 };
 
 absl::StatusOr<std::unique_ptr<PoolUpdate>> PoolUpdate::Start(const LoadBalancer& balancer,
-                                                              const Pool& pool, Channel& channel,
-                                                              uint64_t tag) {
-  CAPSULE_ASSIGN_OR_RETURN(const AllocationUpdate update, EncodePool(pool));
-  CAPSULE_RETURN_IF_ERROR(UpdateAllocation(balancer.GetAllocation(), update));
-  return Start(balancer, channel, tag);
-}
-
-absl::StatusOr<std::unique_ptr<PoolUpdate>> PoolUpdate::Start(const LoadBalancer& balancer,
                                                               Channel& channel, uint64_t tag) {
-  const Allocation& allocation = balancer.GetAllocation();
-  const AllocationInfo info = allocation.GetInfo();
+  PendingRemovals own_removals = balancer.state_->GetRemovals();
+  const AllocationInfo info = balancer.GetAllocation().GetInfo();
   const std::optional<Pool> pool = ParseStoredPool(info.spec.metadata);
   if (!pool) return absl::FailedPreconditionError("no pool is stored; call SetBackend or SetPool");
   // A record from before a loss may have an old pool. The first reply then has another epoch.
-  auto impl = std::make_unique<Impl>(allocation, *pool, info, tag);
+  auto impl = std::make_unique<Impl>(balancer, std::move(own_removals), *pool, info, tag);
   if (std::optional<absl::Status> failure = impl->SubmitNextCapsules(channel)) return *failure;
   return std::unique_ptr<PoolUpdate>(new PoolUpdate(std::move(impl)));
 }

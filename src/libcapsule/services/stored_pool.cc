@@ -59,12 +59,16 @@ std::optional<Pool> ParseStoredPool(std::string_view metadata) {
   return pool;
 }
 
-absl::Status UpdateAllocation(const Allocation& allocation, const AllocationUpdate& update) {
+absl::Status WaitForStatus(const std::function<void(StatusCallback)>& start) {
   const auto promise = std::make_shared<std::promise<absl::Status>>();
   std::future<absl::Status> result = promise->get_future();
-  allocation.RequestUpdate(
-      update, [promise](absl::Status status) { promise->set_value(std::move(status)); });
+  start([promise](absl::Status status) { promise->set_value(std::move(status)); });
   return result.get();
+}
+
+absl::Status UpdateAllocation(const Allocation& allocation, const AllocationUpdate& update) {
+  return WaitForStatus(
+      [&](StatusCallback callback) { allocation.RequestUpdate(update, std::move(callback)); });
 }
 
 }  // namespace capsule::services

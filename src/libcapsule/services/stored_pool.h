@@ -18,6 +18,9 @@ absl::StatusOr<AllocationUpdate> EncodePool(const Pool& pool);
 // Returns nothing unless `metadata` holds a valid pool.
 std::optional<Pool> ParseStoredPool(std::string_view metadata);
 
+// Calls `start` and waits until that has called its argument.
+absl::Status WaitForStatus(const std::function<void(StatusCallback)>& start);
+
 // The blocking form of Allocation::RequestUpdate.
 absl::Status UpdateAllocation(const Allocation& allocation, const AllocationUpdate& update);
 

@@ -7,6 +7,7 @@ import select
 import socket
 import time
 
+from harness.fleet import start_fleet
 from harness.processes import run_in_background
 
 PROXY_PORT = 7000
@@ -53,6 +54,30 @@ class UdpServer:
                 if payload:
                     self.peers.add(peer)
                     self.send_reply(payload, peer)
+
+
+class Balancer:
+    """The balancer "game" of a tenant that may use loopback and the network of `create_lan`."""
+
+    def __init__(self, fleet):
+        self.fleet = fleet
+        networks = ["--network", "10.50.0.0/24", "--network", "127.0.0.0/8"]
+        self.profile = fleet.create_tenant("games", *networks)
+
+    def change_server(self, command, *servers):
+        addresses = [server.address for server in servers]
+        self.fleet.run_cli("balancer", command, "game", *addresses, profile=self.profile)
+
+    def start_proxy(self, *options, ip="127.0.0.1", port=PROXY_PORT):
+        command = ["balancer", "serve", "game", "--listen", f"{ip}:{port}", *options]
+        return self.fleet.start_cli(*command, profile=self.profile)
+
+
+def create_balancer(servers):
+    """Starts a fleet, and creates a Balancer with `servers`."""
+    balancer = Balancer(start_fleet(2, allocator_count=1))
+    balancer.change_server("create", *servers)
+    return balancer
 
 
 def create_clients(client_count, ip="127.0.0.1"):

@@ -1,0 +1,25 @@
+// The variants of the program that pins a load balancer's flows. The first argument of each is the
+// flow's hash.
+#pragma once
+
+#include <chrono>
+#include <optional>
+
+#include "capsule/program.h"
+
+namespace capsule::services {
+
+// The second way uses bits of the flow hash that select neither the first row nor the pool slot.
+inline constexpr int kSecondHashShift = 22;
+
+// Forwards to the flow's backend. While the switch lacks the pool, it forwards to
+// `fallback_backend` without pinning the flow.
+const Program& GetForwardProgram(std::chrono::microseconds idle_timeout,
+                                 std::optional<uint32_t> fallback_backend = std::nullopt);
+// Replies with the words that a backend would return.
+const Program& GetLookupProgram(std::chrono::microseconds idle_timeout);
+// Replaces the flow's backend. The further arguments are the new backend and the pin's lifetime in
+// microseconds.
+const Program& GetPinProgram();
+
+}  // namespace capsule::services

@@ -1,0 +1,79 @@
+"""The pins and source ports of `capsule balancer serve` follow its flows."""
+
+import socket
+import time
+from pathlib import Path
+
+import pytest
+from harness import check_promise, poll_until, run_shell, wait_until
+from harness.udp_proxy import UdpServer, create_balancer, create_clients, query_servers
+
+SECOND_PORT = 7100
+
+
+def start_servers():
+    return [UdpServer(name, port) for port, name in enumerate("ABC", 7001)]
+
+
+def check_second_proxy_agrees(clients, expected):
+    names = query_servers(clients, ("127.0.0.1", SECOND_PORT), timeout_s=10)
+    check_promise(names == expected, f"the second proxy chose {names}, and the first {expected}")
+
+
+@pytest.mark.parametrize("change", ["failure", "removal"])
+def test_flow_that_moved_is_pinned_to_its_new_server(change):
+    servers = start_servers()
+    balancer = create_balancer(servers)
+    balancer.start_proxy()
+    clients = create_clients(60)
+    wait_until(lambda: set(query_servers(clients)) == set("ABC"))
+    servers[0].stop()
+    wait_until(lambda: set(query_servers(clients, timeout_s=0.3)) == set("BC"))
+    servers[0].start()
+    if change == "removal":
+        balancer.change_server("remove", servers[0])
+    balancer.change_server("add", servers[0])
+    balancer.start_proxy(port=SECOND_PORT)
+    check_second_proxy_agrees(clients, query_servers(clients, timeout_s=10))
+
+
+def test_datagrams_of_the_server_keep_the_pin():
+    servers = start_servers()
+    balancer = create_balancer(servers[:1])
+    balancer.start_proxy("--idle-timeout", 5)
+    balancer.start_proxy("--idle-timeout", 5, port=SECOND_PORT)
+    clients = create_clients(30)
+    expected = query_servers(clients, timeout_s=10)
+    balancer.change_server("add", servers[1])
+    for _ in range(55):
+        for peer in servers[0].peers:
+            servers[0].send_reply(b"update", peer)
+        time.sleep(0.2)
+    check_second_proxy_agrees(clients, expected)
+
+
+def test_client_whose_flow_has_ended_does_not_return_to_a_drained_server():
+    servers = start_servers()
+    balancer = create_balancer(servers)
+    balancer.start_proxy("--idle-timeout", 6)
+    clients = create_clients(30)
+    wait_until(lambda: set(query_servers(clients)) == set("ABC"))
+    balancer.change_server("drain", servers[0])
+    time.sleep(10)
+    names = set(query_servers(clients, timeout_s=10))
+    check_promise(names == set("BC"), f"the new flows were answered by {names}")
+
+
+def test_proxy_leaves_ephemeral_ports_free_and_closes_its_own():
+    balancer = create_balancer(start_servers())
+    proxy = balancer.start_proxy("--idle-timeout", 5)
+    run_shell("sysctl net.ipv4.ip_local_port_range='40000 40199'")
+    for _ in range(10):
+        query_servers(create_clients(40))
+    with socket.socket(type=socket.SOCK_DGRAM) as probe:
+        check_promise(probe.connect_ex(("127.0.0.1", 9)) == 0, "no ephemeral port is free")
+    descriptors = Path(f"/proc/{proxy.pid}/fd")
+    check_promise(
+        poll_until(lambda: len(list(descriptors.iterdir())) < 100, 30),
+        "the proxy kept the ports of flows that had ended",
+    )
