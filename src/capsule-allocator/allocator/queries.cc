@@ -177,6 +177,7 @@ proto::SwitchStatus DescribeSwitch(CellState& state, const proto::SwitchRecord& 
   }
   const Traffic& traffic = state.GetSwitchTraffic(switch_id);
   status.set_packets_per_s(traffic.packets_per_s.value_or(0));
+  status.set_is_rate_unknown(!traffic.packets_per_s);
   *status.mutable_counters() = traffic.counters;
   *status.mutable_residence_counts() = traffic.residence_counts;
   status.set_cpu_seconds(traffic.cpu_seconds);
