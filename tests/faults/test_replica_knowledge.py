@@ -32,6 +32,16 @@ def list_watched_ids(api):
     return [allocation.id for allocation in first_list.allocations]
 
 
+def test_watch_starts_with_the_change_that_was_just_acknowledged():
+    fleet = start_fleet(1)
+    api = fleet.connect_api(fleet.wait_for_leader())
+    allocation_id = api.create_allocation().id
+    for row_count in range(200, 260):
+        change = api.call("ResizeAllocation", allocation_id=allocation_id, row_counts=[row_count])
+        revision = next(api.open_watch()).allocations[0].revision
+        check_promise(revision >= change.allocation.revision, f"the watch has revision {revision}")
+
+
 def test_restarted_replica_knows_an_allocation_between_cells():
     fleet, profile, leaders, follower = start_two_cells()
     tenant = fleet.connect_api(leaders[0], profile)

@@ -334,15 +334,13 @@ Task<absl::Status> AllocationMirror::Synchronize() {
 
 Task<absl::Status> AllocationMirror::WaitForCurrentSequences() {
   const TimePoint deadline = Clock::now() + kMirrorSynchronizationTimeout;
-  // An allocation that moves between two cells can be missing from both of their first lists, so
-  // the sequences are read after those lists.
-  const bool was_listed =
-      std::ranges::all_of(cells_, [](const CellState& state) { return state.sequence > 0; });
   // The list of a tenant that cannot exist is a cheap linearizable read of the sequence.
   proto::CellRequest request;
   request.mutable_tenant()->set_id(kAllTenants);
   request.mutable_list();
-  for (int round = was_listed ? 1 : 0; round < 2; ++round) {
+  // A change is acknowledged before its last revision commits. The first round waits for that
+  // commit and for the cells' first lists, and the second reads a sequence that includes both.
+  for (int round = 0; round < 2; ++round) {
     const auto responses = co_await router_.CallEveryCell(request, deadline);
     for (uint32_t cell = 0; cell < cells_.size(); ++cell) {
       if (absl::IsFailedPrecondition(responses[cell].status())) {

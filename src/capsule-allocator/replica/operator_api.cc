@@ -172,9 +172,8 @@ ResultTask<proto::Empty> OperatorApi::DeleteTenant(Caller caller,
   removal.mutable_apply_tenant()->set_is_deleted(true);
   const auto responses = co_await router_.CollectFromEveryCell(removal, caller.deadline);
   CAPSULE_CO_RETURN_IF_ERROR(responses.status());
-  // Creates that lost the race are granted but never acknowledged. The first read waits for
-  // those that are not committed yet. The OrphanCollector deletes those that start later.
-  CAPSULE_CO_RETURN_IF_ERROR(co_await mirror_.Synchronize());
+  // Creates that lost the race are granted but never acknowledged. The OrphanCollector deletes
+  // those that start later.
   CAPSULE_CO_RETURN_IF_ERROR(co_await mirror_.Synchronize());
   const std::vector<AllocationId> ids = mirror_.ListAllocationIds(tenant_id);
   for (const AllocationId id : ids) {
