@@ -120,30 +120,34 @@ void Delete(ClosableClient& self, const Allocation& allocation) {
       self.Run([&](Client& client) { return client.DeleteAllocation(allocation.GetId()); }));
 }
 
-MemorySnapshot AccessMemory(ClosableClient& self, const Allocation& allocation,
-                            MemoryAccess access) {
+MemorySnapshot AccessMemory(ClosableClient& self, const Allocation& allocation, MemoryAccess access,
+                            const std::string& request_id) {
   access.epoch = allocation.GetEpoch();
-  return GetOrThrow(
-      self.Run([&](Client& client) { return client.AccessMemory(allocation.GetId(), access); }));
+  return GetOrThrow(self.Run([&](Client& client) {
+    return client.AccessMemory(allocation.GetId(), access, {.request_id = request_id});
+  }));
 }
 
-py::object TakeSnapshot(ClosableClient& self, const Allocation& allocation, bool clear) {
+py::object TakeSnapshot(ClosableClient& self, const Allocation& allocation, bool clear,
+                        const std::string& request_id) {
   static RecordType type("Snapshot");
   const MemorySnapshot snapshot =
-      AccessMemory(self, allocation, {.snapshot = true, .clear = clear});
+      AccessMemory(self, allocation, {.snapshot = true, .clear = clear}, request_id);
   py::list arrays;
   for (const std::vector<Word>& words : snapshot.arrays) arrays.append(MakeArray(words));
   return type.Make(snapshot.epoch, snapshot.version, MakeTables(snapshot.tables), arrays);
 }
 
-void LoadMemory(ClosableClient& self, const Allocation& allocation, const py::iterable& arrays) {
+void LoadMemory(ClosableClient& self, const Allocation& allocation, const py::iterable& arrays,
+                const std::string& request_id) {
   MemoryAccess access;
   for (const py::handle array : arrays) access.load.push_back(ConvertWords(array));
-  AccessMemory(self, allocation, std::move(access));
+  AccessMemory(self, allocation, std::move(access), request_id);
 }
 
-void ClearMemory(ClosableClient& self, const Allocation& allocation) {
-  AccessMemory(self, allocation, {.clear = true});
+void ClearMemory(ClosableClient& self, const Allocation& allocation,
+                 const std::string& request_id) {
+  AccessMemory(self, allocation, {.clear = true}, request_id);
 }
 
 py::object WaitForNotice(ClosableClient& self, double timeout) {
@@ -205,10 +209,10 @@ void BindClient(py::module_& module) {
       .def("rotate_token", RotateToken, "allocation"_a, "previous_token_ttl"_a = 5.0)
       .def("delete_allocation", Delete, "allocation"_a)
       .def("take_snapshot", TakeSnapshot, "allocation"_a, py::kw_only(), "clear"_a = false,
-           "With `clear`, also zeroes the memory in the same atomic step.")
-      .def("load_memory", LoadMemory, "allocation"_a, "arrays"_a,
-           "Each entry has one word for each row, or none to keep the array.")
-      .def("clear_memory", ClearMemory, "allocation"_a)
+           "request_id"_a = "", "With `clear`, also zeroes the memory in the same atomic step.")
+      .def("load_memory", LoadMemory, "allocation"_a, "arrays"_a, py::kw_only(),
+           "request_id"_a = "", "Each entry has one word for each row, or none to keep the array.")
+      .def("clear_memory", ClearMemory, "allocation"_a, py::kw_only(), "request_id"_a = "")
       .def("wait_for_notice", WaitForNotice, "timeout"_a,
            "Takes the oldest queued notice, or returns None after `timeout` seconds.");
 }

@@ -32,7 +32,9 @@ absl::Status BackUpStore(const Fleet& fleet, const std::filesystem::path& path) 
                    io_context.stop();
                  });
   io_context.run();
-  if (record_count.ok()) fmt::print("Saved {} records to {}\n", *record_count, path.string());
+  std::FILE* const output = FindNamedDescriptor(path) == STDOUT_FILENO ? stderr : stdout;
+  if (record_count.ok())
+    fmt::print(output, "Saved {} records to {}\n", *record_count, path.string());
   return record_count.status();
 }
 

@@ -23,9 +23,7 @@ volatile std::sig_atomic_t is_interrupted = 0;
 // that may be in the admission queue, and the second ends the process.
 absl::StatusOr<AllocationChange> AwaitChange(Context& context, Client& client, CallOptions options,
                                              const StartFunction& start) {
-  if (options.request_id.empty()) {
-    CAPSULE_ASSIGN_OR_RETURN(options.request_id, client.FetchRequestId());
-  }
+  CAPSULE_RETURN_IF_ERROR(AssignRequestId(client, options));
   const bool may_queue = options.queue_timeout.count() > 0;
   if (may_queue) {
     struct sigaction action = {};
@@ -46,9 +44,8 @@ absl::StatusOr<AllocationChange> AwaitChange(Context& context, Client& client, C
                                       (check_count * kInterruptCheckInterval).count() / 1000));
   }
   absl::StatusOr<AllocationChange> change = future.get();
-  if (!absl::IsUnavailable(change.status())) return change;
-  return MakeError(change.status().code(), "{}; repeat with --request-id {} to apply it only once",
-                   GetMessage(change.status()), options.request_id);
+  if (change.ok()) return change;
+  return AddRetryAdvice(change.status(), options);
 }
 
 absl::Status RunChange(Context& context, Client& client, const CallOptions& options,
@@ -66,14 +63,6 @@ absl::Status RunChange(Context& context, Client& client, const CallOptions& opti
     text += fmt::format("evicted {} rows", change.evicted_row_count);
   context.PrintResult(object, text);
   return absl::OkStatus();
-}
-
-void AddRequestOptions(CLI::App& command, CallOptions& call, bool may_queue) {
-  command.add_option("--request-id", call.request_id,
-                     "Repeating a command with the same ID returns the first result");
-  if (!may_queue) return;
-  AddSecondsOption(command, "--queue-timeout", call.queue_timeout,
-                   "Wait this long for memory instead of being refused");
 }
 
 CLI::Option* AddEndpointOption(CLI::App& command, std::vector<std::string>& endpoints) {
@@ -207,6 +196,26 @@ void AddDeleteCommand(CLI::App& alloc, Context& context) {
 }
 
 }  // namespace
+
+void AddRequestOptions(CLI::App& command, CallOptions& call, bool may_queue) {
+  command.add_option("--request-id", call.request_id,
+                     "Repeating a command with the same ID returns the first result");
+  if (!may_queue) return;
+  AddSecondsOption(command, "--queue-timeout", call.queue_timeout,
+                   "Wait this long for memory instead of being refused");
+}
+
+absl::Status AssignRequestId(Client& client, CallOptions& options) {
+  if (!options.request_id.empty()) return absl::OkStatus();
+  CAPSULE_ASSIGN_OR_RETURN(options.request_id, client.FetchRequestId());
+  return absl::OkStatus();
+}
+
+absl::Status AddRetryAdvice(const absl::Status& error, const CallOptions& options) {
+  if (!absl::IsUnavailable(error)) return error;
+  return MakeError(error.code(), "{}; repeat with --request-id {} to apply it only once",
+                   GetMessage(error), options.request_id);
+}
 
 void AddAllocChangeCommands(CLI::App& alloc, Context& context) {
   AddCreateCommand(alloc, context);

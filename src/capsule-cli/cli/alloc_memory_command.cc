@@ -15,6 +15,7 @@ namespace {
 struct MemoryOptions : AllocationArgument {
   void AddTo(CLI::App& command) {
     AllocationArgument::AddTo(command);
+    AddRequestOptions(command, call, /*may_queue=*/false);
     command.add_option("--epoch", epoch, "Fail unless this is the current epoch")
         ->transform(MakeUnsignedTransform());
   }
@@ -40,7 +41,8 @@ absl::Status CheckOutputPath(const std::string& path) {
   if (std::filesystem::is_directory(path, ignored)) {
     return MakeInvalidArgument("--output {} is a directory; name a file", path);
   }
-  if (std::filesystem::is_other(path, ignored)) return absl::OkStatus();
+  if (std::filesystem::is_other(path, ignored) || FindNamedDescriptor(path))
+    return absl::OkStatus();
   const std::string probe_path = path + ".probe-" + GenerateRequestId();
   if (const absl::Status status = WriteFileAtomically(probe_path, ""); !status.ok()) {
     return MakeError(status.code(), "{}; nothing was cleared", GetMessage(status));
@@ -63,6 +65,7 @@ absl::Status SaveRecoveryFile(const absl::Status& error, const std::string& text
 absl::Status SaveSnapshot(Context& context, Client& client, const AllocationInfo& info,
                           const MemoryOptions& options) {
   const bool has_path = !options.path.empty() && options.path != "-";
+  context.ReserveOutputPath(options.path);
   if (options.clear) {
     // The snapshot will be the only copy, so an unwritable path must fail before the clear, and a
     // closed pipe must not end the process.
@@ -73,7 +76,8 @@ absl::Status SaveSnapshot(Context& context, Client& client, const AllocationInfo
       const MemorySnapshot snapshot,
       client.AccessMemory(
           info.id,
-          {.epoch = options.epoch.value_or(info.epoch), .snapshot = true, .clear = options.clear}));
+          {.epoch = options.epoch.value_or(info.epoch), .snapshot = true, .clear = options.clear},
+          options.call));
   const std::string text = FormatSnapshot(snapshot);
   if (!has_path) context.WriteOutput(text);
   const absl::Status status =
@@ -108,11 +112,12 @@ absl::Status LoadFile(Context& context, Client& client, const AllocationInfo& in
   CAPSULE_RETURN_IF_ERROR(CheckShape(saved.tables, info.spec.tables));
   uint64_t word_count = 0;
   for (const std::vector<Word>& words : saved.arrays) word_count += words.size();
-  CAPSULE_ASSIGN_OR_RETURN(
-      const MemorySnapshot result,
-      client.AccessMemory(info.id, {.epoch = options.epoch.value_or(info.epoch),
-                                    .clear = options.clear,
-                                    .load = std::move(saved.arrays)}));
+  CAPSULE_ASSIGN_OR_RETURN(const MemorySnapshot result,
+                           client.AccessMemory(info.id,
+                                               {.epoch = options.epoch.value_or(info.epoch),
+                                                .clear = options.clear,
+                                                .load = std::move(saved.arrays)},
+                                               options.call));
   PrintSummary(context, info.id, result, "loaded", word_count);
   return absl::OkStatus();
 }
@@ -121,7 +126,8 @@ absl::Status Clear(Context& context, Client& client, const AllocationInfo& info,
                    const MemoryOptions& options) {
   CAPSULE_ASSIGN_OR_RETURN(
       const MemorySnapshot result,
-      client.AccessMemory(info.id, {.epoch = options.epoch.value_or(info.epoch), .clear = true}));
+      client.AccessMemory(info.id, {.epoch = options.epoch.value_or(info.epoch), .clear = true},
+                          options.call));
   PrintSummary(context, info.id, result, "cleared", CountWords(info.spec.tables));
   return absl::OkStatus();
 }
@@ -146,7 +152,9 @@ void AddAllocMemoryCommands(CLI::App& alloc, Context& context) {
     options->AddTo(*command);
     SetAllocationAction(*command, context, *options,
                         [&context, options, action](Client& client, const AllocationInfo& info) {
-                          return ExplainTimeout(action(context, client, info, *options), info);
+                          CAPSULE_RETURN_IF_ERROR(AssignRequestId(client, options->call));
+                          const absl::Status status = action(context, client, info, *options);
+                          return AddRetryAdvice(ExplainTimeout(status, info), options->call);
                         });
     return command;
   };

@@ -49,6 +49,7 @@ absl::Status Assemble(Context& context, const AsmOptions& options) {
                                options.path);
   }
   if (!options.output_path.empty()) {
+    context.ReserveOutputPath(options.output_path);
     CAPSULE_RETURN_IF_ERROR(WriteFileAtomically(options.output_path, output, 0644));
   }
   const bool prints_source = options.disassemble && options.output_path.empty();

@@ -7,6 +7,7 @@
 #include <array>
 #include <cstdio>
 
+#include "base/file.h"
 #include "base/status.h"
 
 namespace capsule::cli {
@@ -95,12 +96,16 @@ absl::StatusOr<std::unique_ptr<Client>> Context::Connect() const {
 }
 
 void Context::PrintResult(const Json& object, std::string_view text) {
-  if (json_) {
-    WriteOutput(object.dump(-1, ' ', /*ensure_ascii=*/true, Json::error_handler_t::replace) + '\n');
-  } else {
-    WriteOutput(
-        fmt::format("{}{}", EscapeLines(text), text.empty() || text.ends_with('\n') ? "" : "\n"));
-  }
+  std::string output =
+      json_ ? object.dump(-1, ' ', /*ensure_ascii=*/true, Json::error_handler_t::replace)
+            : EscapeLines(text);
+  if (!output.empty() && !output.ends_with('\n')) output += '\n';
+  if (!is_output_reserved_) return WriteOutput(output);
+  std::fputs(output.c_str(), stderr);
+}
+
+void Context::ReserveOutputPath(const std::string& path) {
+  is_output_reserved_ |= FindNamedDescriptor(path) == STDOUT_FILENO;
 }
 
 void Context::WriteOutput(std::string_view bytes) {

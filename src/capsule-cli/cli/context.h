@@ -37,6 +37,9 @@ class Context {
 
   // Prints `object` with --json and otherwise `text`, with a final newline.
   void PrintResult(const Json& object, std::string_view text);
+  // Call it before writing the file `path`. If that is standard output, PrintResult writes to
+  // standard error instead.
+  void ReserveOutputPath(const std::string& path);
   // Writes `bytes` to standard output as they are, with or without --json.
   void WriteOutput(std::string_view bytes);
   // The first failure to write standard output. It fails the command. Thread-safe.
@@ -48,6 +51,7 @@ class Context {
  private:
   bool json_ = false;
   bool result_printed_ = false;
+  bool is_output_reserved_ = false;
   std::atomic<int> output_errno_ = 0;
   std::string profile_path_;
   double timeout_s_ = 10;

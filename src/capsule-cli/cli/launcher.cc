@@ -9,6 +9,7 @@
 #include <csignal>
 #include <set>
 
+#include "base/process.h"
 #include "cli/launcher_socket.h"
 #include "cli_limits/limits.h"
 #include "fleet/profile.h"
@@ -233,7 +234,9 @@ Path GetStateDirectory(const Context& context) {
 
 const FileDescriptor& CatchStopSignals() {
   static const FileDescriptor kEvent(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK));
-  for (const int signal_number : {SIGINT, SIGTERM, SIGHUP}) {
+  // The nodes end with this process, so it must outlive the reader of its output.
+  std::signal(SIGPIPE, SIG_IGN);
+  for (const int signal_number : ListStopSignals()) {
     std::signal(signal_number, [](int) { eventfd_write(kEvent.get(), 1); });
   }
   return kEvent;

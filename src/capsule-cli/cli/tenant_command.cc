@@ -57,6 +57,7 @@ absl::Status CheckOutputPath(Context& context, const std::string& path) {
 absl::Status SaveTenantProfile(Context& context, const std::string& credential,
                                const std::string& path) {
   CAPSULE_ASSIGN_OR_RETURN(const ClientOptions options, context.LoadClientOptions());
+  context.ReserveOutputPath(path);
   return SaveProfile({options.allocator_addresses, options.ca_certificate_pem, credential}, path);
 }
 

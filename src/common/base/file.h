@@ -9,6 +9,7 @@
 #include <array>
 #include <cerrno>
 #include <filesystem>
+#include <optional>
 #include <string>
 #include <string_view>
 #include <utility>
@@ -77,11 +78,33 @@ inline bool WriteAll(int descriptor, std::string_view contents) {
   return true;
 }
 
+// The open descriptor of this process that `path` names, as /dev/stdout and /dev/fd/3 do.
+inline std::optional<int> FindNamedDescriptor(std::filesystem::path path) {
+  constexpr int kMaxLinkCount = 40;
+  std::error_code ignored;
+  for (int count = 0; count < kMaxLinkCount && std::filesystem::is_symlink(path, ignored);
+       ++count) {
+    if (std::filesystem::equivalent(path.parent_path(), "/proc/self/fd", ignored)) {
+      return std::stoi(path.filename());
+    }
+    path = path.parent_path() / std::filesystem::read_symlink(path, ignored);
+  }
+  return std::nullopt;
+}
+
 // After a crash `path` has either its old contents or `contents`. After success it is on disk.
-// A symbolic link is followed. A pipe or a device is written to, never replaced.
+// A symbolic link is followed. A pipe, a device or an open descriptor is written to, never
+// replaced.
 inline absl::Status WriteFileAtomically(std::filesystem::path path, std::string_view contents,
                                         mode_t mode = 0600) {
   std::error_code ignored;
+  if (const std::optional<int> descriptor = FindNamedDescriptor(path)) {
+    // EINVAL: it is not a file on a disk.
+    if (WriteAll(*descriptor, contents) && (fsync(*descriptor) == 0 || errno == EINVAL)) {
+      return absl::OkStatus();
+    }
+    return MakeErrnoError("cannot write {}", path.string());
+  }
   if (std::filesystem::is_other(path, ignored)) {
     const FileDescriptor stream(open(path.c_str(), O_WRONLY | O_CLOEXEC));
     if (stream.is_open() && WriteAll(stream.get(), contents)) return absl::OkStatus();

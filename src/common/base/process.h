@@ -7,7 +7,7 @@
 
 #include <algorithm>
 #include <csignal>
-#include <initializer_list>
+#include <vector>
 
 namespace capsule {
 
@@ -24,11 +24,20 @@ inline void ReserveFileDescriptors() {
   if (last >= 0) close(last);
 }
 
-// Blocks and returns SIGINT, SIGTERM and SIGHUP. Call it before any thread starts.
+// SIGINT and SIGTERM, and SIGHUP unless the process was started to ignore it, as by nohup.
+inline std::vector<int> ListStopSignals() {
+  struct sigaction action = {};
+  sigaction(SIGHUP, nullptr, &action);
+  if (action.sa_handler == SIG_IGN) return {SIGINT, SIGTERM};
+  return {SIGINT, SIGTERM, SIGHUP};
+}
+
+// Blocks and returns the stop signals, and ignores SIGPIPE. Call it before any thread starts.
 inline sigset_t BlockStopSignals() {
+  std::signal(SIGPIPE, SIG_IGN);
   sigset_t signals;
   sigemptyset(&signals);
-  for (const int signal_number : {SIGINT, SIGTERM, SIGHUP}) sigaddset(&signals, signal_number);
+  for (const int signal_number : ListStopSignals()) sigaddset(&signals, signal_number);
   pthread_sigmask(SIG_BLOCK, &signals, nullptr);
   return signals;
 }

@@ -111,6 +111,26 @@ absl::Status CheckAuthorityIsPresent(const Path& directory) {
   return {};
 }
 
+// These cannot be issued again, so they are created only before the node CA's key.
+absl::Status CreateFleetKeys(const Path& authority_directory, const Path& allocator_directory) {
+  const bool is_renewal = access((authority_directory / "node-ca.key").c_str(), F_OK) == 0;
+  const std::pair<Path, absl::StatusOr<std::string> (*)()> keys[] = {
+      {allocator_directory / kCredentialKeyFile, GenerateHexKey},
+      {authority_directory / kDatagramKeyFile, GenerateHexKey},
+      {authority_directory / "etcd-ca.key", GeneratePrivateKey}};
+  for (const auto& [path, generate] : keys) {
+    if (is_renewal && access(path.c_str(), F_OK) != 0) {
+      return MakeError(absl::StatusCode::kFailedPrecondition,
+                       "{} is missing, and the running fleet would not accept a new one; copy the "
+                       "directory {} back to this host first",
+                       path.string(), path.parent_path().string());
+    }
+    CAPSULE_RETURN_IF_ERROR(CreatePrivateDirectory(path.parent_path()));
+    CAPSULE_RETURN_IF_ERROR(ReadOrCreate(path, generate).status());
+  }
+  return {};
+}
+
 }  // namespace
 
 absl::Status InitializeSecrets(const Path& directory, const std::vector<uint32_t>& allocator_ips) {
@@ -118,11 +138,11 @@ absl::Status InitializeSecrets(const Path& directory, const std::vector<uint32_t
   const Path allocator_directory = GetRoleDirectory(directory, NodeRole::kAllocator);
   CAPSULE_RETURN_IF_ERROR(CheckAuthorityIsPresent(directory));
   CAPSULE_RETURN_IF_ERROR(CreatePrivateDirectory(directory));
-  CAPSULE_RETURN_IF_ERROR(CreatePrivateDirectory(authority_directory));
+  CAPSULE_RETURN_IF_ERROR(CreateFleetKeys(authority_directory, allocator_directory));
   CAPSULE_ASSIGN_OR_RETURN(const auto node_ca, CreateOrRenewAuthority(authority_directory, "node"));
   CAPSULE_ASSIGN_OR_RETURN(const auto etcd_ca, CreateOrRenewAuthority(authority_directory, "etcd"));
   CAPSULE_ASSIGN_OR_RETURN(const std::string datagram_key,
-                           ReadOrCreate(authority_directory / kDatagramKeyFile, GenerateHexKey));
+                           ReadPrivateFile(authority_directory / kDatagramKeyFile));
 
   const std::pair<NodeRole, CertificateSubject> kSubjects[] = {
       {NodeRole::kSwitch, {kSwitchServerName, {kSwitchServerName}, {}}},
@@ -140,10 +160,7 @@ absl::Status InitializeSecrets(const Path& directory, const std::vector<uint32_t
   etcd_subject.ips.push_back(INADDR_LOOPBACK);
   CAPSULE_RETURN_IF_ERROR(
       IssueIdentity(etcd_ca, etcd_subject, GetTlsFiles(allocator_directory, "etcd")));
-  for (const char* name : {kCredentialKeyFile, kOperatorCredentialFile}) {
-    CAPSULE_RETURN_IF_ERROR(ReadOrCreate(allocator_directory / name, GenerateHexKey).status());
-  }
-  return absl::OkStatus();
+  return ReadOrCreate(allocator_directory / kOperatorCredentialFile, GenerateHexKey).status();
 }
 
 absl::StatusOr<TlsIdentity> LoadTlsIdentity(const TlsFiles& files) {

@@ -3,7 +3,9 @@
 #include <algorithm>
 #include <charconv>
 
+#include "base/allocation_id.h"
 #include "base/status.h"
+#include "fleet/fleet_file.h"
 
 namespace capsule::client {
 namespace {
@@ -14,7 +16,7 @@ std::optional<AllocationId> ParseAllocationId(std::string_view text) {
   AllocationId id = 0;
   const bool is_id = text.size() == kIdDigitCount &&
                      std::from_chars(text.begin(), text.end(), id, 16).ptr == text.end();
-  return is_id ? std::optional(id) : std::nullopt;
+  return is_id && GetCreatingCell(id) < kMaxCellCount ? std::optional(id) : std::nullopt;
 }
 
 }  // namespace
@@ -23,7 +25,9 @@ absl::StatusOr<AllocationInfo> FindAllocation(Client& client, const std::string&
                                               const CallOptions& options) {
   if (const std::optional<AllocationId> id = ParseAllocationId(reference)) {
     absl::StatusOr<AllocationInfo> info = client.GetAllocation(*id, options);
-    if (!absl::IsNotFound(info.status())) return info;
+    // Any tenant can give its allocation the ID of a deleted one as its name.
+    if (options.tenant.empty()) return info;
+    if (info.ok() ? info->tenant == options.tenant : !absl::IsNotFound(info.status())) return info;
   }
   CAPSULE_ASSIGN_OR_RETURN(auto matches, client.ListAllocations({.tenant = options.tenant}));
   std::erase_if(matches, [&](const AllocationInfo& info) { return info.spec.name != reference; });

@@ -1,0 +1,108 @@
+"""Commands lose nothing to a timeout, a redirection, a hangup or an ambiguous argument."""
+
+import json
+import re
+import signal
+import subprocess
+from pathlib import Path
+
+import pytest
+from harness import (
+    BINARY_DIRECTORY,
+    INCREMENT,
+    Fleet,
+    add_filter_rules,
+    check_promise,
+    poll_until,
+    start_fleet,
+    start_process,
+)
+
+import capsule
+
+
+def test_snapshot_with_clear_can_be_repeated_after_a_timeout():
+    fleet = start_fleet(3)
+    client = fleet.connect_client()
+    allocation = client.create_allocation([capsule.Table(4096)], name="counts")
+    words = [1 << 60] * 4096
+    client.load_memory(allocation, [words])
+    add_filter_rules(f"ip saddr {fleet.ip_prefix}.2.0/24 ip protocol tcp ip length > 8000 drop")
+    command = ["alloc", "snapshot", "counts", "--clear"]
+    message = fleet.try_cli(*command, timeout_s=3)["error"]["message"]
+    fleet.heal_partitions()
+
+    advice = re.search(r"--request-id \S+", message)
+    check_promise(advice, f"the error has no request ID: {message}")
+    assert fleet.run_cli(*command, *advice[0].split())["arrays"] == [words]
+    request_id = advice[0].split()[1]
+    snapshot = client.take_snapshot(allocation, clear=True, request_id=request_id)
+    assert list(snapshot.arrays[0]) == words
+
+
+def test_snapshots_to_standard_output_are_appended_without_a_summary():
+    fleet = start_fleet(1)
+    allocation = fleet.connect_client().create_allocation([capsule.Table(1)], name="counts")
+    command = [BINARY_DIRECTORY / "capsule", "--profile", fleet.profile, "alloc", "snapshot"]
+    for _ in range(3):
+        capsule.Channel(timeout=10).call(allocation, INCREMENT)
+        with open("log", "a") as log:
+            subprocess.run(
+                [*command, "counts", "--clear", "-o", "/dev/stdout"], stdout=log, check=True
+            )
+    lines = Path("log").read_text().splitlines()
+    check_promise(len(lines) == 3, f"the file has {lines}")
+    assert [json.loads(line)["arrays"] for line in lines] == [[[1]]] * 3
+
+
+def test_backup_to_standard_output_can_be_restored():
+    fleet = start_fleet(1)
+    fleet.create_tenant("acme")
+    command = [BINARY_DIRECTORY / "capsule-allocator", "--fleet", fleet.fleet_path]
+    backup = subprocess.check_output([*command, "--backup", "/dev/stdout"])
+    check_promise(b"Saved" not in backup, "the summary follows the backup")
+    (fleet.directory / "backup").write_bytes(backup)
+    fleet.kill(*fleet.allocators)
+    subprocess.run(["rm", "-r", *fleet.allocators], cwd=fleet.directory, check=True)
+    fleet.start(*fleet.allocators, arguments=["--restore", "backup"])
+    assert poll_until(lambda: "error" not in fleet.try_cli("recover"), 60)
+    assert fleet.run_cli("tenant", "show", "acme")["name"] == "acme"
+
+
+@pytest.mark.parametrize("signal_number", [signal.SIGHUP, signal.SIGPIPE])
+def test_fleet_run_under_nohup_survives_its_terminal_and_its_reader(signal_number):
+    fleet = Fleet(1, allocator_count=1)
+    fleet.write_fleet_file()
+    fleet.start("a1")
+    command = [BINARY_DIRECTORY / "capsule", "fleet", "run", fleet.fleet_path]
+    launcher = start_process("nohup", *command, "--host", fleet.get_ip("s1"))
+    fleet.wait_until_ready()
+    launcher.send_signal(signal_number)
+    check_promise(not poll_until(lambda: launcher.poll() is not None, 3), "the fleet has stopped")
+    launcher.terminate()
+    assert launcher.wait(30) == 0
+
+
+def test_renewal_creates_no_second_credential_key():
+    fleet = Fleet(1)
+    fleet.write_fleet_file()
+    directory = fleet.directory / "secrets" / "allocator"
+    directory.rename("copy")
+    result = fleet.run_program("capsule", "fleet", "init", fleet.fleet_path)
+    check_promise("credential.key is missing" in result.stderr, f"fleet init returned {result}")
+    Path("copy").rename(directory)
+    fleet.write_fleet_file()
+
+
+def test_allocation_id_names_no_allocation_of_another_tenant():
+    fleet = start_fleet(1)
+    owner, other = (fleet.connect_api("a1", fleet.create_tenant(n)) for n in ("owner", "other"))
+    id_text = f"{owner.create_allocation().id:016x}"
+    result = fleet.try_cli("alloc", "delete", id_text, "--tenant", "other")
+    check_promise("error" in result, "--tenant was ignored")
+    other.create_allocation(name=id_text)
+    fleet.run_cli("alloc", "delete", id_text)
+    check_promise(
+        "error" in fleet.try_cli("alloc", "delete", id_text), "an ID was taken for a name"
+    )
+    fleet.run_cli("alloc", "delete", id_text, "--tenant", "other")
