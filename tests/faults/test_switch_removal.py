@@ -4,7 +4,7 @@ import random
 import threading
 import time
 
-from harness import check_promise, known_bug, run_in_background, start_fleet, try_call
+from harness import check_promise, run_in_background, start_fleet, try_call
 
 import capsule
 
@@ -38,7 +38,6 @@ def create_and_delete(client, rack, stop_event):
             client.delete_allocation(allocation)
 
 
-@known_bug("B102", is_deterministic=False)
 def test_refused_rack_removal_removes_no_switch():
     fleet = start_fleet(8, rack_count=2)
     client = fleet.connect_client()

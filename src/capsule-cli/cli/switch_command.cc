@@ -173,27 +173,65 @@ absl::StatusOr<std::vector<SwitchInfo>> WaitUntilRackIsFilled(Client& client, ui
   }
 }
 
+bool IsUnresponsive(const SwitchInfo& info) {
+  return info.condition == SwitchCondition::kSilent || info.condition == SwitchCondition::kDown;
+}
+
+absl::Status CheckSwitchIsEmpty(const SwitchInfo& info, const SwitchOptions& options) {
+  if (info.allocation_count == 0 || (options.force && IsUnresponsive(info)))
+    return absl::OkStatus();
+  return MakeError(absl::StatusCode::kFailedPrecondition,
+                   "switch {} holds {} allocations; run `capsule rack drain {}` first",
+                   info.spec.id, info.allocation_count, info.spec.rack);
+}
+
+// A draining switch gets no allocation, so a rack that is empty after this stays empty. On failure
+// it ends the drains that it has begun.
+absl::Status DrainEmptyRack(Client& client, const std::vector<SwitchInfo>& switches,
+                            const SwitchOptions& options) {
+  for (const SwitchInfo& info : switches)
+    CAPSULE_RETURN_IF_ERROR(CheckSwitchIsEmpty(info, options));
+  absl::Status status;
+  size_t drained_count = 0;
+  while (status.ok() && drained_count < switches.size()) {
+    const auto info = client.ChangeSwitch(SwitchAction::kDrain, switches[drained_count++].spec);
+    status = info.ok() ? CheckSwitchIsEmpty(*info, options) : info.status();
+  }
+  if (status.ok()) return status;
+  for (const SwitchInfo& info : std::span(switches).first(drained_count)) {
+    if (info.draining) continue;
+    const SwitchAction action = info.filling ? SwitchAction::kAdd : SwitchAction::kAddWithoutFill;
+    CAPSULE_RETURN_IF_ERROR(client.ChangeSwitch(action, {.id = info.spec.id}).status());
+  }
+  return status;
+}
+
+absl::Status RemoveRack(Context& context, Client& client, std::vector<SwitchInfo> switches,
+                        const SwitchOptions& options) {
+  std::vector<SwitchId> ids;
+  std::ranges::transform(switches, std::back_inserter(ids), GetSwitchId);
+  // The cell may refuse a switch that is down and not fenced, so those come first.
+  const auto responsive = std::ranges::stable_partition(switches, IsUnresponsive);
+  // A forced removal must also work in a cell that waits for its switches and drains none.
+  CAPSULE_RETURN_IF_ERROR(DrainEmptyRack(
+      client, {options.force ? responsive.begin() : switches.begin(), switches.end()}, options));
+  for (const SwitchInfo& info : switches) {
+    CAPSULE_RETURN_IF_ERROR(
+        client.ChangeSwitch(ApplyFlags(SwitchAction::kRemove, options), info.spec).status());
+  }
+  context.PrintResult({{"rack", options.spec.rack}, {"removed_switch_ids", ids}},
+                      fmt::format("removed switches {}", fmt::join(ids, ", ")));
+  return absl::OkStatus();
+}
+
 absl::Status ChangeRack(Context& context, SwitchAction action, const SwitchOptions& options) {
   const uint32_t rack = options.spec.rack;
   CAPSULE_ASSIGN_OR_RETURN(const auto client, context.Connect());
   CAPSULE_ASSIGN_OR_RETURN(std::vector<SwitchInfo> switches,
                            ListRack(*client, rack, options.fleet_path));
-  std::vector<SwitchId> ids;
-  for (const SwitchInfo& info : switches) {
-    ids.push_back(info.spec.id);
-    if (action == SwitchAction::kRemove && !options.force && info.allocation_count > 0) {
-      return MakeError(absl::StatusCode::kFailedPrecondition,
-                       "switch {} holds {} allocations; run `capsule rack drain {}` first",
-                       info.spec.id, info.allocation_count, rack);
-    }
-  }
+  if (action == SwitchAction::kRemove) return RemoveRack(context, *client, switches, options);
   for (SwitchInfo& info : switches) {
     CAPSULE_ASSIGN_OR_RETURN(info, client->ChangeSwitch(ApplyFlags(action, options), info.spec));
-  }
-  if (action == SwitchAction::kRemove) {
-    context.PrintResult({{"rack", rack}, {"removed_switch_ids", ids}},
-                        fmt::format("removed switches {}", fmt::join(ids, ", ")));
-    return absl::OkStatus();
   }
   if (action == SwitchAction::kDrain && !options.no_wait) {
     CAPSULE_RETURN_IF_ERROR(
