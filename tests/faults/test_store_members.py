@@ -15,7 +15,6 @@ from harness import (
 )
 from harness.store import (
     copy_disk,
-    is_member_up,
     is_ready,
     list_halt_reasons,
     move_disks_aside,
@@ -27,6 +26,7 @@ from harness.store import (
     wait_for_members,
 )
 
+ETCD_CLIENT_PORT = 7403
 ETCD_PEER_PORT = 7404
 # Gives every store the same cluster and member IDs, as releases up to 0.2.0 did.
 ETCD_WITHOUT_TOKEN = """#!/bin/bash
@@ -174,15 +174,42 @@ def test_replaced_host_leaves_its_successor_alone(has_disk):
     wait_for_members(fleet)
 
 
-def test_allocator_whose_member_is_cut_off_is_not_ready():
+def test_voter_restarts_while_another_member_is_a_learner():
     fleet = start_complete_fleet()
-    ip = fleet.get_ip("a3")
-    add_filter_rules(
-        *(f"ip {end} {ip} tcp dport {ETCD_PEER_PORT} drop" for end in ("saddr", "daddr"))
-    )
-    is_reported = poll_until(
-        lambda: not is_ready(fleet, "a3") and not is_member_up(fleet, "a3"), 20
-    )
-    check_promise(is_reported, "/readyz or the metric ignores the member")
+    fleet.run_cli("alloc", "create", "counter")
+    fleet.kill("a3")
+    replace_disk(fleet, "a3")
+    # Without its own client port, the allocator cannot promote its member.
+    add_filter_rules(f"ip daddr {fleet.get_ip('a3')} tcp dport {ETCD_CLIENT_PORT} drop")
+    fleet.start("a3")
+    wait_until((fleet.directory / "a3/etcd/member/wal").exists)
+    # The log of allocator 2 falls behind those of the leader and the learner.
+    fleet.run_cli("alloc", "create", "second")
+    copy_disk(fleet, "a2", "old")
+    fleet.run_cli("alloc", "delete", "second")
+    fleet.kill("a2")
+    replace_disk(fleet, "a2", "old")
+    fleet.start("a2")
+    check_promise(poll_for_allocations(fleet, ["counter"]), "the store has no quorum")
+
+
+def test_member_with_a_damaged_record_is_outvoted_and_replaced():
+    fleet = start_complete_fleet()
+    key = b"allocations/" + fleet.run_cli("alloc", "create", "counter")["id"].encode()
+    database = fleet.directory / "a1/etcd/member/snap/db"
+    wait_until(lambda: key in database.read_bytes())
+    fleet.terminate("a1")
+    database.write_bytes(database.read_bytes().replace(key, b"c" + key[1:]))
+    # A backup reads from this member, whose allocator can compare it with only one other.
+    route = f"ip saddr {fleet.get_ip('a1')} ip daddr {fleet.get_ip('a3')}"
+    add_filter_rules(f"{route} tcp dport {ETCD_CLIENT_PORT} drop")
+    fleet.start("a1")
+    wait_for_members(fleet)
+    save_backup(fleet)
+    is_intact = key in (fleet.directory / "ledger.backup").read_bytes()
+    check_promise(is_intact, "the backup has the damaged record")
+    assert not (fleet.directory / "a1/etcd.replaced").exists()
     fleet.heal_partitions()
-    wait_until(lambda: is_ready(fleet, "a3"), 60)
+    wait_until((fleet.directory / "a1/etcd.replaced").exists, 60)
+    wait_for_members(fleet)
+    assert fleet.run_cli("alloc", "show", "counter")["epoch"] == 1

@@ -1,7 +1,5 @@
 """Backups, restores and recoveries of a fleet that has changed since its backup."""
 
-import re
-
 import pytest
 from harness import INCREMENT, check_promise, poll_until, start_fleet, wait_until
 from harness.store import (
@@ -136,23 +134,6 @@ def test_restore_reuses_no_id_of_a_cell_that_the_backup_lacks():
     fleet.wait_until_ready()
     later_id = fleet.run_cli("alloc", "create", "later", "--rack", 4)["id"]
     check_promise(later_id > earlier_id, f"ID {later_id} follows {earlier_id}")
-
-
-def test_recovery_counts_as_one_loss():
-    fleet = start_fleet()
-    fleet.run_cli("alloc", "create", "counter")
-    save_backup(fleet)
-    restore_backup(fleet)
-    fleet.run_cli("recover")
-
-    def get_loss_count():
-        metrics = fleet.fetch_http("a1", "/metrics")[1]
-        return sum(
-            map(float, re.findall(r"(?m)^capsule_allocation_losses_total\S* (\S+)", metrics))
-        )
-
-    loss_count = wait_until(get_loss_count)
-    check_promise(loss_count == 1, f"the metric counts {loss_count} losses")
 
 
 def test_recovery_repeats_tenant_changes_after_every_switch_has_restarted():

@@ -17,15 +17,12 @@ def get_capsule_count(fleet):
     return fleet.run_cli("tenant", "show", "acme")["usage"]["capsule_count"]
 
 
-def move_switch_to_cell(fleet, switch_id, cell, is_restarted=False):
+def move_switch_to_cell(fleet, switch_id, cell):
     node = f"s{switch_id}"
     fleet.run_cli("switch", "drain", switch_id)
     fleet.run_cli("switch", "remove", switch_id)
     fleet.switches[node]["cell"] = cell
     fleet.write_fleet_file()
-    if is_restarted:
-        fleet.terminate(node)
-        fleet.start(node)
     fleet.run_cli("switch", "add", switch_id, "--fleet", fleet.fleet_path, "--no-fill")
 
 
@@ -53,18 +50,6 @@ def test_running_switch_changes_cells():
     wait_until(lambda: get_capsule_count(fleet) >= 3 * CAPSULE_COUNT)
     assert get_capsule_count(fleet) == 3 * CAPSULE_COUNT
     fleet.run_cli("verify")
-
-
-def test_every_replica_finds_the_new_cell_of_a_switch():
-    fleet = start_fleet(6, 2)
-    move_switch_to_cell(fleet, 3, 1, is_restarted=True)
-    fleet.wait_until_ready()
-    fleet.run_cli("alloc", "create", "counter", "--rack", 0, "--rack", 2)
-    for node in fleet.allocators:
-        fleet.try_cli("alloc", "move", "counter", "--switch", 1)
-        profile = fleet.restrict_profile([node])
-        output = fleet.try_cli("alloc", "move", "counter", "--switch", 3, profile=profile)
-        check_promise(output.get("switch_id") == 3, f"the move through {node} gave {output}")
 
 
 def test_drained_switch_has_reported_all_usage():

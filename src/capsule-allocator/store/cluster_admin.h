@@ -6,7 +6,7 @@
 #include <vector>
 
 #include "allocator_limits/limits.h"
-#include "store/etcd_transport.h"
+#include "store/database_check.h"
 
 namespace capsule::store {
 
@@ -56,6 +56,8 @@ class ClusterAdmin {
   // has no leader.
   absl::Status ClearSpaceAlarms(uintmax_t free_disk_bytes);
 
+  absl::Status CheckDatabase() { return database_check_.CheckNextKeys(); }
+
  private:
   template <typename Request, typename Response>
   absl::StatusOr<Response> CallOwnMember(rpc::Method<Request, Response> method,
@@ -74,6 +76,7 @@ class ClusterAdmin {
 
   std::unique_ptr<BlockingEtcdClient> etcd_client_;
   size_t own_endpoint_index_;
+  DatabaseCheck database_check_{*etcd_client_, own_endpoint_index_};
   size_t peer_endpoint_index_ = 0;
   // A promotion can take effect although its call fails.
   bool is_promotion_requested_ = false;

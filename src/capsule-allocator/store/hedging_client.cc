@@ -6,6 +6,7 @@
 #include <asio/steady_timer.hpp>
 
 #include "allocator_limits/limits.h"
+#include "store/page_vote.h"
 
 namespace capsule::store {
 namespace {
@@ -147,8 +148,20 @@ void HedgingClient::RunTxnOnLocalMember(TxnRequest request, Callback<TxnResponse
 }
 
 void HedgingClient::ReadPage(RangeRequest request, Callback<RangeResponse> callback) {
+  auto confirm_page = [this, request, callback = std::move(callback)](
+                          absl::StatusOr<RangeResponse> response, bool was_repeated) {
+    if (!response.ok()) return callback(std::move(response), was_repeated);
+    std::vector<rpc::Channel*> other_channels;
+    for (size_t index = 0; index < channels_.size(); ++index) {
+      if (index != preferred_endpoint_index_) other_channels.push_back(channels_[index].get());
+    }
+    ConfirmPage(io_context_, other_channels, request, *std::move(response),
+                [callback, was_repeated](absl::StatusOr<RangeResponse> page) {
+                  callback(std::move(page), was_repeated);
+                });
+  };
   std::make_shared<Call<RangeRequest, RangeResponse>>(*this, kRangeMethod, std::move(request),
-                                                      kPagePolicy, std::move(callback))
+                                                      kPagePolicy, std::move(confirm_page))
       ->StartAttempt();
 }
 

@@ -30,7 +30,7 @@ class HedgingClient {
   // Tries the other members only if the local one fails or is slow.
   void RunTxnOnLocalMember(etcdserverpb::TxnRequest request,
                            Callback<etcdserverpb::TxnResponse> callback);
-  // For thousands of keys, so its timeouts are longer.
+  // For thousands of keys, so its timeouts are longer. See ConfirmPage.
   void ReadPage(etcdserverpb::RangeRequest request, Callback<etcdserverpb::RangeResponse> callback);
 
   // See StoreClient.

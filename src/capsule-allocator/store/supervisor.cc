@@ -266,12 +266,21 @@ std::optional<int> Supervisor::MonitorMember(ChildProcess& process) {
       space_check_time = Clock::now() + (has_leader_ ? kSpaceCheckInterval : Duration::zero());
     }
     if (Clock::now() >= supersession_check_time) {
-      superseding_id_ = planner_.FindSupersedingAllocator();
-      if (superseding_id_) break;
+      if (!CheckData()) break;
       supersession_check_time = Clock::now() + kSupersessionCheckInterval;
     }
   }
   return exit_code;
+}
+
+bool Supervisor::CheckData() {
+  if (const absl::Status status = admin_.CheckDatabase(); !status.ok()) {
+    last_failure_ = {GetMessage(status), /*is_data_unusable=*/true};
+    spdlog::error("store: {}", last_failure_.message);
+    return false;
+  }
+  superseding_id_ = planner_.FindSupersedingAllocator();
+  return !superseding_id_;
 }
 
 void Supervisor::CheckHealth() {

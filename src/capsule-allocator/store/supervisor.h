@@ -51,6 +51,8 @@ class Supervisor {
   std::optional<int> MonitorMember(ChildProcess& process);
   absl::Status CompleteJoin();
   void CheckHealth();
+  // Returns false if the member's data is damaged or superseded.
+  bool CheckData();
   // Two members have each begun to create a store, and the other has gained the majority.
   bool HasLostBootstrapRace();
   std::optional<uint32_t> TakeCrashedPeerId();
