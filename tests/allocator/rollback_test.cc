@@ -86,6 +86,25 @@ TEST_F(RollbackTest, ElectionsDuringTheColdStartHideNothing) {
   ExpectHalt();
 }
 
+TEST_F(RollbackTest, AReplicaThatWasCutOffVouchesForNoStore) {
+  fleet_.RunFor(seconds(1));
+  const uint32_t stale_id = *fleet_.FindLeader();
+  fleet_.GetReplica(stale_id).store_access = TestFleet::StoreAccess::kLosesRequests;
+  fleet_.RunFor(milliseconds(10));
+  const MemoryStore saved = fleet_.store;
+  fleet_.RunFor(seconds(3));
+  fleet_.Create(100);
+  fleet_.node_message_filter = [](const auto&) { return false; };
+  fleet_.store = saved;
+  for (uint32_t id = 1; id <= TestFleet::kReplicaCount; ++id) {
+    if (id != stale_id) fleet_.KillReplica(id);
+  }
+  fleet_.GetReplica(stale_id).store_access = TestFleet::StoreAccess::kNormal;
+  fleet_.RunFor(seconds(60));
+  fleet_.node_message_filter = nullptr;
+  ExpectHalt();
+}
+
 TEST_F(RollbackTest, ASwitchThatMissedTheColdStartOfACurrentStoreRejoins) {
   fleet_.GetSwitch(6).is_isolated = true;
   RestartReplicas();

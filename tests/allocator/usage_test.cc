@@ -76,6 +76,44 @@ TEST(UsageTest, IntegratesMemoryAcrossResizesAndAnOutageOfEveryAllocator) {
   EXPECT_NEAR(GetUsage(fleet).word_hours() * 3600, 1280 * 20 + 2560 * 2, 100);
 }
 
+TEST(UsageTest, DatesEachChangeOfMemoryThatAFailoverFollows) {
+  RunningFleet fleet({.switches_per_cell = 1});
+  const auto fail_over_after_three_seconds = [&fleet] {
+    fleet.RunFor(seconds(3));
+    fleet.RestartReplica(*fleet.FindLeader());
+    fleet.RunFor(seconds(1));
+  };
+  const proto::Allocation allocation = fleet.Create(1280);
+  fail_over_after_three_seconds();
+  fleet.RunChange(MakeResize(allocation, {2560}));
+  fail_over_after_three_seconds();
+  EXPECT_NEAR(GetUsage(fleet).word_hours() * 3600, 1280 * 4 + 2560 * 4, 100);
+  fleet.RunChange(MakeDelete(allocation));
+  fail_over_after_three_seconds();
+  EXPECT_NEAR(GetUsage(fleet).word_hours() * 3600, 1280 * 4 + 2560 * 4, 100);
+}
+
+TEST(UsageTest, HasEveryCapsuleOnceTheDeletionIsAnswered) {
+  RunningFleet fleet;
+  const proto::Allocation allocation = fleet.Create(100);
+  ASSERT_EQ(fleet.Increment(allocation), 1);
+  fleet.RunChange(MakeDelete(allocation));
+  EXPECT_EQ(GetUsage(fleet).capsule_count(), 1);
+}
+
+TEST(UsageTest, KeepsTheCapsulesOfADrainedSwitchThatStopsWithTheLeader) {
+  RunningFleet fleet;
+  ASSERT_EQ(fleet.Increment(fleet.CreateOn(1, 100)), 1);
+  ASSERT_OK(GetStatus(fleet.Run(MakeSwitchChange(proto::ChangeSwitchRequest::ACTION_DRAIN, 1))));
+  for (int step = 0; step < 1000 && fleet.GetCellStatus().switches(0).allocation_count() > 0;
+       ++step) {
+    fleet.Step();
+  }
+  fleet.RestartSwitch(1);
+  fleet.RestartReplica(*fleet.FindLeader());
+  EXPECT_EQ(GetUsage(fleet).capsule_count(), 1);
+}
+
 TEST(SuspensionTest, RefusesCapsulesAndKeepsTheContentsBeyondTheTtl) {
   RunningFleet fleet({.switches_per_cell = 1});
   proto::CellRequest request = MakeCreate(100);

@@ -16,7 +16,8 @@ struct Cell::State {
   void StepDown(const Leader::Resignation& resignation) {
     context.RecordEvent("leader_stepped_down", "allocator {} no longer leads cell {}: {}",
                         context.options.replica_id, context.options.cell, resignation.reason);
-    election.Restart(leader->ledger().head(), resignation.campaign_backoff);
+    election.Restart(leader->ledger().head(), leader->ledger().last_commit_time(),
+                     resignation.campaign_backoff);
     if (leader->ledger().head().has_successor_id()) election.ObserveAnnouncement(AnnounceHead());
     leader.reset();
     while (!context.unanswered_handles.empty())

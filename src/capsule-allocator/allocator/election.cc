@@ -67,7 +67,8 @@ std::optional<Head> Election::HandleStoreResult(const StoreResult& result) {
   return std::nullopt;
 }
 
-void Election::Restart(const Head& last_head, Duration backoff) {
+void Election::Restart(const Head& last_head, TimePoint commit_time, Duration backoff) {
+  head_change_time_ = commit_time;
   if (last_head.confirmation() == Head::CONFIRMATION_GIVEN)
     confirmed_renewal_ = last_head.renewal();
   state_ = State::kFollowing;
@@ -113,7 +114,8 @@ void Election::ObserveAnnouncement(const proto::HeadAnnouncement& announcement) 
 Head::Confirmation Election::GetConfirmation() const {
   if (!head_ || !is_store_reachable_) return Head::CONFIRMATION_PENDING;
   if (head_->confirmation() != Head::CONFIRMATION_GIVEN) return head_->confirmation();
-  const bool is_current = confirmed_renewal_ && head_->renewal() >= *confirmed_renewal_;
+  const bool is_current = confirmed_renewal_ && head_->renewal() >= *confirmed_renewal_ &&
+                          context_.now < head_change_time_ + kCommitTimeout;
   return is_current ? Head::CONFIRMATION_GIVEN : Head::CONFIRMATION_PENDING;
 }
 
@@ -184,10 +186,13 @@ void Election::ReplaceHead(std::optional<std::string> value) {
     return;
   }
   head_ = *std::move(head);
+  const bool is_recent =
+      context_.now < std::exchange(head_change_time_, context_.now) + kCommitTimeout;
+  if (!is_recent) confirmed_renewal_.reset();
   if (!previous_head) return;
   // A crashed leader's last writes may arrive after the report of its crash.
   if (head_->term() == previous_head->term()) state_ = previous_state;
-  if (head_->renewal() > previous_head->renewal() &&
+  if (is_recent && head_->renewal() > previous_head->renewal() &&
       head_->confirmation() == Head::CONFIRMATION_GIVEN) {
     confirmed_renewal_ = head_->renewal();
   }

@@ -23,7 +23,7 @@ class Election {
 
   // Starts following again after a term that ended with `last_head`, and does not campaign for
   // `backoff`.
-  void Restart(const proto::LedgerHead& last_head, Duration backoff);
+  void Restart(const proto::LedgerHead& last_head, TimePoint commit_time, Duration backoff);
 
   // See Cell::PostponeElection.
   void Postpone(uint32_t leader_id);
@@ -83,6 +83,9 @@ class Election {
   std::optional<std::string> head_value_;
   // Of the last confirmed head that was written while this process ran.
   std::optional<uint64_t> confirmed_renewal_;
+  // When the head last changed. Beyond kCommitTimeout from then, the others may have acknowledged
+  // writes that this replica never saw, so `confirmed_renewal_` proves nothing.
+  TimePoint head_change_time_;
 
   TimePoint poll_time_;
   // When the store last returned the current head, or its leader last claimed the cell.

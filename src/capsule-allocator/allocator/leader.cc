@@ -155,6 +155,7 @@ void Leader::HandleStoreResult(const StoreResult& result) {
 
 void Leader::Flush() {
   if (ledger_.is_loaded()) ledger_.SetConfirmation(detector_.GetConfirmation());
+  if (IsActive()) usage_.StoreChanges();
   ledger_.Flush();
   // The next leader of an unconfirmed head would take a new sequence on a switch for a lost write.
   if (IsActive() && ledger_.is_confirmed()) publisher_.Flush();

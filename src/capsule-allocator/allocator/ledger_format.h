@@ -22,6 +22,7 @@ std::string GetAllocationKey(uint32_t cell, AllocationId allocation_id);
 std::string GetResultPageKey(uint32_t cell, uint64_t page_number);
 std::string GetPolicyKey(uint32_t cell, uint32_t tenant_id);
 std::string GetEvictionListKey(uint32_t cell, std::string_view request_key);
+std::string GetMemoryUsageKey(uint32_t cell, uint32_t tenant_id);
 std::string GetUsagePageKey(uint32_t cell, uint32_t page_number);
 
 // DATA_LOSS for a damaged value, FAILED_PRECONDITION for an unknown format version.
@@ -38,6 +39,8 @@ struct LedgerSnapshot {
   // Each `response` is a serialized Evictions.
   std::vector<proto::RequestResult> eviction_lists;
   std::vector<proto::UsagePage> usage_pages;
+  // Each has one tenant's word count and word-hours, as of the last change of that count.
+  std::vector<proto::UsagePage> memory_usages;
   std::vector<proto::TenantPolicy> policies;
 };
 

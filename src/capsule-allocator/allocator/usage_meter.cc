@@ -12,16 +12,14 @@ constexpr uint32_t kTenantsPerPage = 16;
 }  // namespace
 
 void UsageMeter::Load(const LedgerSnapshot& snapshot) {
-  const int64_t now_unix_ms = context_.options.get_unix_time_ms();
   for (const proto::UsagePage& page : snapshot.usage_pages) {
-    const std::chrono::milliseconds age(std::max<int64_t>(now_unix_ms - page.unix_time_ms(), 0));
     for (const proto::UsagePage::Entry& entry : page.entries()) {
       const proto::TenantUsage& usage = entry.usage();
       Totals& totals = GetTotals(usage.tenant_id());
       totals = {usage.capsule_count(),
                 usage.word_hours(),
                 usage.word_count(),
-                context_.now - age,
+                GetWriteTime(page),
                 {},
                 usage};
       for (const proto::UsagePage::SwitchCount& count : entry.switches()) {
@@ -30,6 +28,22 @@ void UsageMeter::Load(const LedgerSnapshot& snapshot) {
       if (usage.word_count() > 0) ScheduleWrite(usage.tenant_id() / kTenantsPerPage);
     }
   }
+  for (const proto::UsagePage& page : snapshot.memory_usages) {
+    for (const proto::UsagePage::Entry& entry : page.entries()) {
+      Totals& totals = GetTotals(entry.usage().tenant_id());
+      if (entry.usage().word_hours() < totals.word_hours) continue;
+      if (entry.usage().word_hours() > totals.word_hours)
+        ScheduleWrite(entry.usage().tenant_id() / kTenantsPerPage);
+      totals.word_hours = entry.usage().word_hours();
+      totals.word_count = entry.usage().word_count();
+      totals.accrual_time = GetWriteTime(page);
+    }
+  }
+}
+
+TimePoint UsageMeter::GetWriteTime(const proto::UsagePage& page) const {
+  const int64_t age_ms = context_.options.get_unix_time_ms() - page.unix_time_ms();
+  return context_.now - std::chrono::milliseconds(std::max<int64_t>(age_ms, 0));
 }
 
 void UsageMeter::HandleReport(const proto::Report& report) {
@@ -41,14 +55,21 @@ void UsageMeter::HandleReport(const proto::Report& report) {
     totals.capsule_count += traffic.executed_count() - included.executed_count;
     included.executed_count = traffic.executed_count();
     ScheduleWrite(traffic.tenant_id() / kTenantsPerPage);
+    if (state_.draining_switch_ids().contains(report.switch_id())) {
+      urgent_page_numbers_.insert(traffic.tenant_id() / kTenantsPerPage);
+    }
   }
 }
 
-void UsageMeter::Tick() {
+void UsageMeter::StoreChanges() {
   for (const uint32_t tenant_id : state_.TakeChangedTenantIds()) {
     AccrueMemory(tenant_id, GetTotals(tenant_id));
     ScheduleWrite(tenant_id / kTenantsPerPage);
   }
+  for (const uint32_t page_number : std::exchange(urgent_page_numbers_, {})) WritePage(page_number);
+}
+
+void UsageMeter::Tick() {
   if (scheduled_writes_.empty() || context_.now < scheduled_writes_.front().first) return;
   const uint32_t page_number = scheduled_writes_.front().second;
   scheduled_writes_.pop_front();
@@ -77,8 +98,15 @@ UsageMeter::Totals& UsageMeter::GetTotals(uint32_t tenant_id) {
 void UsageMeter::AccrueMemory(uint32_t tenant_id, Totals& totals) {
   const std::chrono::duration<double, std::ratio<3600>> hours = context_.now - totals.accrual_time;
   totals.word_hours += static_cast<double>(totals.word_count) * hours.count();
-  totals.word_count = state_.allocations().GetTenantUsage(tenant_id).word_count;
   totals.accrual_time = context_.now;
+  const uint64_t word_count = state_.allocations().GetTenantUsage(tenant_id).word_count;
+  if (std::exchange(totals.word_count, word_count) == word_count) return;
+  proto::UsagePage page;
+  proto::TenantUsage& usage = *page.add_entries()->mutable_usage();
+  usage.set_tenant_id(tenant_id);
+  usage.set_word_hours(totals.word_hours);
+  usage.set_word_count(word_count);
+  AppendPage(GetMemoryUsageKey(context_.options.cell, tenant_id), std::move(page));
 }
 
 void UsageMeter::ScheduleWrite(uint32_t page_number) {
@@ -88,7 +116,6 @@ void UsageMeter::ScheduleWrite(uint32_t page_number) {
 
 void UsageMeter::WritePage(uint32_t page_number) {
   proto::UsagePage page;
-  page.set_unix_time_ms(context_.options.get_unix_time_ms());
   for (auto& [tenant_id, totals] : pages_.at(page_number).tenants) {
     AccrueMemory(tenant_id, totals);
     if (totals.word_count > 0) ScheduleWrite(page_number);
@@ -105,9 +132,13 @@ void UsageMeter::WritePage(uint32_t page_number) {
       count.set_executed_count(included.executed_count);
     }
   }
+  AppendPage(GetUsagePageKey(context_.options.cell, page_number), std::move(page));
+}
+
+void UsageMeter::AppendPage(std::string key, proto::UsagePage page) {
+  page.set_unix_time_ms(context_.options.get_unix_time_ms());
   Mutation mutation;
-  mutation.writes.push_back(
-      {GetUsagePageKey(context_.options.cell, page_number), page.SerializeAsString()});
+  mutation.writes.push_back({std::move(key), page.SerializeAsString()});
   mutation.is_deferrable = true;
   ledger_.Append(std::move(mutation));
 }

@@ -8,6 +8,7 @@
 
 #include <deque>
 #include <map>
+#include <set>
 
 #include "allocator/cell_state.h"
 #include "allocator_limits/limits.h"
@@ -21,6 +22,8 @@ class UsageMeter {
 
   void Load(const LedgerSnapshot& snapshot);
   void HandleReport(const proto::Report& report);
+  // Call it before each transaction, so that a change of memory is stored with its time.
+  void StoreChanges();
   // Stores at most one page.
   void Tick();
 
@@ -51,11 +54,15 @@ class UsageMeter {
   void AccrueMemory(uint32_t tenant_id, Totals& totals);
   void ScheduleWrite(uint32_t page_number);
   void WritePage(uint32_t page_number);
+  void AppendPage(std::string key, proto::UsagePage page);
+  TimePoint GetWriteTime(const proto::UsagePage& page) const;
 
   Context& context_;
   Ledger& ledger_;
   CellState& state_;
   std::map<uint32_t, Page> pages_;
+  // With new counts of a draining switch, which may be stopped before it can repeat them.
+  std::set<uint32_t> urgent_page_numbers_;
   // The due times and numbers of the pages with `is_scheduled`, earliest first.
   std::deque<std::pair<TimePoint, uint32_t>> scheduled_writes_;
 };
