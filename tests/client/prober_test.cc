@@ -92,5 +92,14 @@ TEST(RouteTest, ReadersNeverSeeAPartialUpdate) {
   }
 }
 
+TEST_F(ProberTest, DeletedAllocationOpensAgainOnlyInALaterEpoch) {
+  AllocationInfo info = source.MakeInfo();
+  registry.Find(info.id)->MarkDeleted();
+  EXPECT_EQ(Allocation(registry.Open(info)).GetInfo().state, AllocationState::kDeleted);
+  ++info.epoch;
+  EXPECT_NE(Allocation(registry.Open(info)).GetInfo().state, AllocationState::kDeleted);
+  EXPECT_EQ(allocation.GetInfo().state, AllocationState::kDeleted);
+}
+
 }  // namespace
 }  // namespace capsule::client

@@ -7,6 +7,11 @@ std::shared_ptr<AllocationTracker> AllocationRegistry::Open(const AllocationInfo
   std::weak_ptr<AllocationTracker>& entry = trackers_[info.id];
   std::shared_ptr<AllocationTracker> tracker = entry.lock();
   if (tracker) {
+    // A restore brings a deleted allocation back in a later epoch. Its old handles stay deleted.
+    const RouteState state = tracker->GetRoute()->Load();
+    if (state.deleted && info.epoch > state.latest_epoch) tracker = nullptr;
+  }
+  if (tracker) {
     tracker->Update(info);
   } else {
     tracker = AllocationTracker::Create(info, sink_);
