@@ -112,5 +112,31 @@ TEST_F(BypassTest, FailsWithoutAnEndpointOrItsReply) {
   EXPECT_EQ(call(read), Outcome::kRejected);
 }
 
+TEST_F(BypassTest, IdempotentOneWayCapsuleNeedsNoPoll) {
+  LoseEpoch();
+  ASSERT_TRUE(channel->Submit(
+      allocation, program,
+      {.idempotent = true, .expect_reply = false, .bypass = Bypass::kIfUnavailable}));
+  channel->Flush();
+  EXPECT_EQ(endpoint->Poll(15s).size(), 1);
+  EXPECT_EQ(AwaitCompletion(*channel).outcome, Outcome::kSent);
+}
+
+TEST_F(BypassTest, OtherOneWayCapsuleStaysPendingUntilTheClockQuery) {
+  // The endpoint must be older than the channel's answer is late.
+  std::this_thread::sleep_for(1s);
+  ASSERT_TRUE(
+      channel->Submit(allocation, program, {.expect_reply = false, .bypass = Bypass::kAlways}));
+  channel->Flush();
+  ASSERT_TRUE(channel->Poll().empty());
+  size_t forward_count = 0;
+  EXPECT_TRUE(WaitUntil([&] {
+    for (const Completion& completion : channel->Poll())
+      EXPECT_EQ(completion.outcome, Outcome::kSent);
+    forward_count += endpoint->Poll().size();
+    return forward_count == 1 && channel->GetPendingCount() == 0;
+  }));
+}
+
 }  // namespace
 }  // namespace capsule

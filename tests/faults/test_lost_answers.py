@@ -1,5 +1,6 @@
 """The retry of a call whose answer was lost returns the data that the call removed."""
 
+import pytest
 from harness import (
     STAGE_COUNT,
     STAGE_WORDS,
@@ -20,11 +21,12 @@ write counter[index], 1
 """)
 
 
-@known_bug("K5")
-def test_repeated_clear_returns_its_snapshot_after_a_further_clear():
+@pytest.mark.parametrize("hold_snapshot", [True, pytest.param(False, marks=known_bug("K5"))])
+def test_repeated_clear_returns_its_snapshot_after_a_further_clear(hold_snapshot):
     api = start_fleet().connect_api()
     allocation = api.create_allocation(STAGE_WORDS, STAGE_COUNT)
     fields = {"allocation_id": allocation.id, "epoch": 1, "snapshot": True, "clear": True}
+    fields["hold_snapshot"] = hold_snapshot
     request_id = make_request_id()
     first_answer = api.call("AccessMemory", request_id=request_id, **fields)
     api.try_call("AccessMemory", **fields)

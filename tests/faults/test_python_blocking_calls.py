@@ -8,7 +8,6 @@ import time
 from harness import (
     INCREMENT,
     check_promise,
-    known_bug,
     poll_until,
     run_in_background,
     start_fleet,
@@ -30,7 +29,6 @@ except KeyboardInterrupt:
 """
 
 
-@known_bug("B107", is_deterministic=False)
 def test_polling_thread_does_not_starve_submit():
     client = start_fleet().connect_client()
     allocation = client.create_allocation([capsule.Table(16)])
@@ -51,7 +49,6 @@ def test_polling_thread_does_not_starve_submit():
         stop_event.set()
 
 
-@known_bug("B108")
 def test_ctrl_c_interrupts_a_batch_that_gets_no_reply():
     fleet = start_fleet()
     client, endpoint = fleet.connect_client(), capsule.Endpoint()

@@ -368,5 +368,17 @@ TEST_F(SocketTest, PollingFindsAUdpDatagramAfterAChangeOfThread) {
   EXPECT_FALSE(client_->has_remote_peer());
 }
 
+TEST_F(SocketTest, OverflowDoesNotOvertakeTheRing) {
+  ASSERT_TRUE(EstablishLink());
+  uint64_t sent_count = 0;
+  while (endpoint_->udp_send_time() < now_) SendReply(sent_count++);
+  now_ += kKernelCheckInterval;
+  uint64_t received_count = 0;
+  while (received_count < sent_count && client_->WaitUntilReadable(kTimeout)) {
+    for (const uint64_t request_id : ReceiveReplies()) ASSERT_EQ(request_id, received_count++);
+  }
+  EXPECT_EQ(received_count, sent_count);
+}
+
 }  // namespace
 }  // namespace capsule::port

@@ -160,6 +160,8 @@ class RingReader {
 
   bool HasFrame() const { return header_->stamp.load(std::memory_order_acquire) == next_stamp_; }
   void PrefetchHeader() const { Prefetch(header_); }
+  // An upper bound of the room that copies of the unread frames take. Stops at `limit`.
+  size_t CountUnreadBytes(size_t limit) const;
 
   // These require HasFrame().
   Frame GetFrame() const {

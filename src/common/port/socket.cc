@@ -16,6 +16,8 @@ namespace capsule::port {
 namespace {
 
 constexpr uint32_t kMaxSpinBackoffCount = 64;
+// Enough to empty several full rings. A flooded ring then does not starve UDP.
+constexpr uint32_t kMaxUdpDeferralCount = 16;
 
 absl::StatusOr<bool> AreRingsEnabled() {
   const char* variable = std::getenv("CAPSULE_TRANSPORT");
@@ -84,11 +86,26 @@ std::span<const wire::Datagram> Socket::Receive(wire::ReceiveBuffer& buffer, Tim
              (event_loop_.NeedsEventRead() || !kernel_watch_.IsQuiet(now))) {
     CheckKernel(now);
   }
-  if (is_udp_readable_) ReceiveUdp(buffer, now);
+  const bool defers_udp = is_udp_readable_ && ShouldDeferUdp();
+  if (is_udp_readable_ && !defers_udp) ReceiveUdp(buffer, now);
+  const size_t udp_count = buffer.datagrams().size();
   if (is_local_readable_) ReceiveLocal(now);
   links_.CheckLinks(now);
   ReceiveFrames(buffer);
+  if (udp_count > 0) buffer.RotateDatagrams(udp_count);
+  if (defers_udp) buffer.MarkFull();
   return buffer.datagrams();
+}
+
+bool Socket::ShouldDeferUdp() {
+  constexpr size_t kLimit = wire::ReceiveBuffer::kCopyBytes - kMaxDatagramBytes;
+  size_t byte_count = 0;
+  for (const Link* link : links_.polled_links()) {
+    if (byte_count < kLimit) byte_count += link->reader.CountUnreadBytes(kLimit - byte_count);
+  }
+  const bool defers = byte_count >= kLimit && udp_deferral_count_ < kMaxUdpDeferralCount;
+  udp_deferral_count_ = defers ? udp_deferral_count_ + 1 : 0;
+  return defers;
 }
 
 bool Socket::ReadEvents() {

@@ -117,6 +117,9 @@ class Socket final : public wire::DatagramSink {
   // Returns whether there was any event.
   bool ReadEvents();
   void CheckKernel(TimePoint now);
+  // What overflows a ring comes by UDP, and must not overtake the ring's frames: a receiver would
+  // refuse those that await no reply as too old.
+  bool ShouldDeferUdp();
   void ReceiveUdp(wire::ReceiveBuffer& buffer, TimePoint now);
   void RecordPeerIp(uint32_t ip);
   void HandleLinkMessage(Address source, const LinkMessage& message, TimePoint now);
@@ -143,6 +146,8 @@ class Socket final : public wire::DatagramSink {
   uint32_t tenant_id_ = 0;
   // Where ReceiveFrames starts, so that a full buffer starves no link.
   uint32_t first_link_index_ = 0;
+  // The consecutive receives that have left UDP datagrams unread.
+  uint32_t udp_deferral_count_ = 0;
   KernelWatch kernel_watch_;
   // Opened with the first accepted offer.
   LocalSocket local_socket_;

@@ -3,6 +3,7 @@
 
 #include <sys/socket.h>
 
+#include <algorithm>
 #include <cstddef>
 #include <cstring>
 #include <memory>
@@ -23,6 +24,8 @@ inline uint32_t TruncateTime(TimePoint time) {
 // One per thread is enough, however many sockets the thread reads. Pages are touched as they fill.
 class ReceiveBuffer {
  public:
+  static constexpr size_t kCopyBytes = 128 << 10;
+
   // A message is what one send of the peer produced: up to 64 KiB.
   explicit ReceiveBuffer(size_t max_message_count = 32);
 
@@ -37,6 +40,8 @@ class ReceiveBuffer {
     datagrams_.clear();
     copied_bytes_ = 0;
   }
+  // Makes IsFull() true.
+  void MarkFull() { copied_bytes_ = kCopyBytes; }
   bool CanAddCopy() const { return copied_bytes_ + kMaxDatagramBytes <= kCopyBytes; }
   // Requires CanAddCopy() and at most kMaxDatagramBytes.
   void AddCopy(const Datagram& datagram) {
@@ -48,6 +53,10 @@ class ReceiveBuffer {
   }
   // The bytes must stay valid until the buffer is cleared or no longer read.
   void AddReference(const Datagram& datagram) { datagrams_.push_back(datagram); }
+  // Moves the first `count` datagrams behind the others.
+  void RotateDatagrams(size_t count) {
+    std::ranges::rotate(datagrams_, datagrams_.begin() + count);
+  }
   void RemoveLastDatagram() { datagrams_.pop_back(); }
   // Calls `predicate` once for each datagram, in order.
   template <typename Predicate>
@@ -66,7 +75,6 @@ class ReceiveBuffer {
  private:
   friend class UdpSocket;
 
-  static constexpr size_t kCopyBytes = 128 << 10;
   static constexpr size_t kCopyAlignment = 64;
 
   struct Message {

@@ -5,6 +5,7 @@
 #pragma once
 
 #include <deque>
+#include <set>
 
 #include "base/timing.h"
 #include "capsule/address.h"
@@ -31,6 +32,10 @@ struct BypassQueue {
   size_t unsent_count = 0;
   // When the sent entries are next checked for retransmissions and timeouts.
   TimePoint check_time = TimePoint::max();
+  // Those that have sent their clock query, or have had a capsule's timeout to do so.
+  std::set<Address> known_endpoints;
+  // Until when Flush waits for a clock query.
+  TimePoint query_deadline;
 };
 
 }  // namespace capsule::client

@@ -60,8 +60,9 @@ inline void Channel::Impl::RunDueWork(TimePoint now) {
 
 void Channel::Impl::Flush() {
   if (one_way_samples_ != nullptr) ReceiveOneWayAnswers(ReadPollingClock());
-  if (GetBypassDeadline() == TimePoint()) SendBypasses(Clock::now());
-  if (first_open_ == nullptr && sender_id_request_count_ == 0) return;
+  const bool has_bypasses = GetBypassDeadline() == TimePoint();
+  if (has_bypasses) SendBypasses(Clock::now());
+  if (first_open_ == nullptr && sender_id_request_count_ == 0 && !has_bypasses) return;
   TimePoint now = ReadPollingClock();
   SendBatches(TimePoint::max(), now);
   // Nobody need poll a channel that awaits no reply, but its switch may have offered it a link.
@@ -70,8 +71,12 @@ void Channel::Impl::Flush() {
     RunDueWork(now);
     RetainReplies();
   }
-  while (sender_id_request_count_ > 0 && now < sender_id_deadline_) {
-    socket_->WaitUntilReadable(std::min(sender_id_deadline_, GetNextDeadline()) - now);
+  const auto get_wait_deadline = [&] {
+    return std::max(sender_id_request_count_ > 0 ? sender_id_deadline_ : TimePoint(),
+                    has_bypasses ? bypass_->query_deadline : TimePoint());
+  };
+  while (now < get_wait_deadline()) {
+    socket_->WaitUntilReadable(std::min(get_wait_deadline(), GetNextDeadline()) - now);
     now = Clock::now();
     RunDueWork(now);
     RetainReplies();

@@ -4,6 +4,7 @@
 #include "client/allocation_tracker.h"
 #include "client/capsule_encoder.h"
 #include "client/channel_impl.h"
+#include "client/forward_filter.h"
 #include "client_limits/limits.h"
 
 namespace capsule {
@@ -75,7 +76,14 @@ void Channel::Impl::SendBypasses(TimePoint now) {
     Entry& entry = entries[index];
     if (has_completed(entry)) continue;
     const bool has_expired = now >= entry.deadline;
+    CapsuleSlot& slot = slots_[entry.slot_index];
+    // The endpoint holds it until the channel has answered, so it stays pending until then.
+    const bool awaits_query = !slot.progress.expect_reply && !slot.progress.idempotent &&
+                              !bypass_->known_endpoints.contains(entry.endpoint);
     if (!has_expired && now >= entry.next_send_time) {
+      if (awaits_query && entry.next_send_time == TimePoint() && index == 0) {
+        bypass_->query_deadline = now + kMaxSenderIdWait;
+      }
       while (buffer == nullptr || buffer->destination() != entry.endpoint ||
              !AppendBypass(entry, *buffer)) {
         buffer = &send.OpenBuffer(entry.endpoint);
@@ -83,10 +91,15 @@ void Channel::Impl::SendBypasses(TimePoint now) {
       entry.next_send_time =
           now + std::max<Duration>(options_.retry_interval, now - entry.first_send_time);
     }
-    if (CapsuleSlot& slot = slots_[entry.slot_index]; has_expired || !slot.progress.expect_reply) {
+    if (awaits_query && has_expired) bypass_->known_endpoints.insert(entry.endpoint);
+    if (has_expired || (!slot.progress.expect_reply && !awaits_query)) {
       AbandonAttempt(slot);
-      has_expired ? CompleteWithoutReply(entry.slot_index, Outcome::kTimeout)
-                  : CompleteOneWay(entry.slot_index, now);
+      if (has_expired) {
+        CompleteWithoutReply(entry.slot_index, Outcome::kTimeout);
+      } else {
+        CompleteOneWay(entry.slot_index, now);
+        completions_[completed_count_ - 1].bypassed = true;
+      }
     }
   }
   if (is_check_due) {
@@ -120,7 +133,9 @@ bool Channel::Impl::AppendBypass(const client::BypassQueue::Entry& entry,
        .secrets = {secret, secret},
        .stream_id = bypass_->stream_id,
        .number = entry.sequence << wire::kForwardPositionBits,
-       .execution_time_ns = ToNanoseconds(execution_time)},
+       .execution_time_ns = slot.progress.idempotent && !slot.progress.expect_reply
+                                ? client::kAnyExecutionTime
+                                : ToNanoseconds(execution_time)},
       arguments, words, payload);
 }
 
@@ -130,6 +145,8 @@ bool Channel::Impl::AnswerClockQuery(wire::RecordReader& reader, Address source)
   if (query->header->type == wire::RecordType::kClockQuery &&
       std::ranges::equal(query->arguments, std::array{bypass_->stream_id})) {
     const TimePoint now = Clock::now();
+    bypass_->known_endpoints.insert(source);
+    bypass_->query_deadline = {};
     client::StagedSend(*socket_).OpenBuffer(source).AppendReply(
         {.request_id = query->header->request_id},
         std::array{bypass_->stream_id, ToNanoseconds(now)});

@@ -247,6 +247,8 @@ class alignas(64) Channel::Impl {
   uint32_t last_generation_ = 0;
   // TimePoint::max() until a capsule has been sent without awaiting a reply.
   TimePoint one_way_check_time_ = TimePoint::max();
+  // Null until then.
+  std::unique_ptr<client::OneWaySamples> one_way_samples_;
 
   // A list that includes every destination whose batch is neither empty nor blocked.
   Destination* first_open_ = nullptr;
@@ -285,8 +287,6 @@ class alignas(64) Channel::Impl {
     TimePoint expiry_time;
   };
   SuspectedLoss suspected_loss_;
-  // Null until a capsule has been sent without awaiting a reply.
-  std::unique_ptr<client::OneWaySamples> one_way_samples_;
   // Null until a fragment arrives.
   std::unique_ptr<wire::Reassembler> reassembler_;
   const ProcessOwner owner_;

@@ -190,8 +190,9 @@ void Channel::Impl::Retransmit(uint32_t index, TimePoint now) {
   datagram.last_send_time = now;
   if (datagram.retransmission_count < UINT8_MAX) ++datagram.retransmission_count;
   ++counters_.retransmitted_datagrams;
-  const wire::SenderRecord sender = wire::MakeSenderRecord(datagram.sender_id, datagram.sequence,
-                                                           sent_[destination.oldest].sequence);
+  const wire::SenderRecord sender = wire::MakeSenderRecord(
+      datagram.sender_id, datagram.sequence,
+      std::min(sent_[destination.oldest].sequence, destination.first_unread_sequence));
   wire::RequestWriter::Storage storage;
   // The capsules that still wait take no more room than all of them did. An endpoint's reply may
   // have been lost at a NAT, so this one is asked for both ways.

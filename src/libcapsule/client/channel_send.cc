@@ -291,8 +291,13 @@ inline Channel::Impl::EncodedDatagram Channel::Impl::EncodeDatagram(
     Destination& destination, std::span<const client::Batch::Entry> entries,
     wire::RequestWriter::Storage& storage, TimePoint now) {
   const uint64_t sequence = destination.next_sequence;
-  const uint64_t first_unacknowledged =
+  uint64_t first_unacknowledged =
       destination.oldest == client::kNoDatagram ? sequence : sent_[destination.oldest].sequence;
+  if (one_way_samples_ != nullptr) [[unlikely]] {
+    destination.RecordRingBacklog(
+        socket_->CountQueuedDatagrams(wire::UnpackAddress(destination.packed_address)).value_or(0));
+    first_unacknowledged = std::min(first_unacknowledged, destination.first_unread_sequence);
+  }
   // Without a sender ID the capsules only ask for one, which does not count as an attempt.
   const bool can_execute = destination.sender_id != 0;
   const uint8_t flags = destination.GetRelayFlags();

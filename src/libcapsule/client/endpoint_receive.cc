@@ -112,6 +112,9 @@ bool Endpoint::Impl::HandleForward(const wire::ForwardView& forward, Address sou
     ++counters_.rejected;
     return true;
   }
+  if (header.execution_time_ns == client::kAnyExecutionTime) [[unlikely]] {
+    filter_.OpenStream(header.stream_id, last_admission_.route->Load().tenant_id, now);
+  }
   const auto [verdict, answer] = filter_.AdmitForward(header, now);
   if (verdict != Verdict::kNew) [[unlikely]] {
     if (verdict == Verdict::kNeedsClock) return false;

@@ -25,19 +25,22 @@ ForwardFilter::Admission ForwardFilter::AdmitForward(const wire::ForwardHeader& 
           handle};
 }
 
+void ForwardFilter::OpenStream(uint64_t stream_id, uint32_t tenant_id, TimePoint now) {
+  if (FindWindow(stream_id) != nullptr) return;
+  const uint32_t index = cache_.OpenWindow(tenant_id, now);
+  cache_.GetLabel(index) = {.id = stream_id, .value = UINT64_MAX};
+  stream_ids_.resize(std::max<size_t>(stream_ids_.size(), index + 1));
+  const uint64_t previous_id = std::exchange(stream_ids_[index], stream_id);
+  if (FindWindow(previous_id) == nullptr) window_indexes_.erase(previous_id);
+  window_indexes_[stream_id] = index;
+}
+
 void ForwardFilter::RecordClock(uint64_t stream_id, uint32_t tenant_id, uint64_t clock_ns,
                                 TimePoint query_time, TimePoint now) {
   // Before a window is opened, which may forget other streams but not this one.
   const TimePoint history_start = std::max(start_time_, cache_.latest_forgotten_time());
   if (query_time < history_start) return;
-  if (FindWindow(stream_id) == nullptr) {
-    const uint32_t index = cache_.OpenWindow(tenant_id, now);
-    cache_.GetLabel(index) = {.id = stream_id, .value = UINT64_MAX};
-    stream_ids_.resize(std::max<size_t>(stream_ids_.size(), index + 1));
-    const uint64_t previous_id = std::exchange(stream_ids_[index], stream_id);
-    if (FindWindow(previous_id) == nullptr) window_indexes_.erase(previous_id);
-    window_indexes_[stream_id] = index;
-  }
+  OpenStream(stream_id, tenant_id, now);
   const uint64_t history_ns =
       std::chrono::nanoseconds(ShortenByClockDrift(query_time - history_start)).count();
   uint64_t& earliest_time_ns = cache_.GetLabel(window_indexes_[stream_id]).value;

@@ -16,6 +16,10 @@
 
 namespace capsule::client {
 
+// The execution time of a bypass that is idempotent and sent once. Its sender may never read a
+// clock query, so it needs none.
+inline constexpr uint64_t kAnyExecutionTime = UINT64_MAX;
+
 // Does no I/O and reads no clock. Not thread-safe.
 class ForwardFilter {
  public:
@@ -43,6 +47,9 @@ class ForwardFilter {
   // The switch of a stream read `clock_ns` in answer to a query that was sent after `query_time`.
   void RecordClock(uint64_t stream_id, uint32_t tenant_id, uint64_t clock_ns, TimePoint query_time,
                    TimePoint now);
+
+  // Until a RecordClock, a new stream admits only kAnyExecutionTime.
+  void OpenStream(uint64_t stream_id, uint32_t tenant_id, TimePoint now);
 
   wire::ReplayCache& cache() { return cache_; }
 
