@@ -113,10 +113,10 @@ void Lifecycle::AdvancePrimary(const Record& record) {
     HandleRejection(record, status->error());
     return;
   }
-  const bool starts_epoch = record.state() == proto::ALLOCATION_STATE_INSTALLING ||
-                            record.state() == proto::ALLOCATION_STATE_LOST;
+  // An update is in force without a lease. Any other change is answered once the switch serves.
+  const bool needs_lease = record.state() != proto::ALLOCATION_STATE_SERVING;
   if (status->phase() == proto::PlacementStatus::PHASE_SERVING &&
-      (!starts_epoch || state_.HoldsLease(primary.host().switch_id())) &&
+      (!needs_lease || state_.HoldsLease(primary.host().switch_id())) &&
       state_.AreRevocationsComplete(record)) {
     Complete(record, *status);
   }
@@ -155,6 +155,10 @@ void Lifecycle::Complete(Record record, const proto::PlacementStatus& status) {
   }
 
   const bool has_new_token = AnnounceToken(record, context_.options.get_unix_time_ms());
+  if (has_new_token && operation.previous_token_ttl_ms() > 0) {
+    // The answer waits until the switch has the deadline, which it then enforces by itself.
+    return state_.StoreAllocation(std::move(record));
+  }
   record.set_state(proto::ALLOCATION_STATE_SERVING);
   record.set_revision(record.revision() + 1);
   Mutation mutation;
