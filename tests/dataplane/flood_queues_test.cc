@@ -111,7 +111,7 @@ TEST_F(FloodDetectorTest, DistinctInvalidTokensFormOneClass) {
 TEST_F(FloodDetectorTest, ListsCurrentAndPreviousTokensUpToTheLimit) {
   pipeline::Bounds bounds = pipeline::MakeBounds(7, 1, 1);
   pipeline::Access access = *bounds.access;
-  access.previous_token.emplace().fill(0x22);
+  access.replaced_tokens.emplace_back(wire::Token{0x22, 0x22, 0x22, 0x22});
   bounds.access = std::make_shared<pipeline::Access>(access);
   pipeline_->Publish(bounds);
   EXPECT_THAT(ListKnownTokens(*pipeline_),

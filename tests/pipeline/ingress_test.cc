@@ -139,10 +139,12 @@ TEST_P(IngressTest, DatagramThatOverflowsAGroupExecutesEachCapsuleOnce) {
 }
 
 TEST_P(IngressTest, PreviousTokenWorksUntilItIsWithdrawn) {
-  ChangeAccess([](Access& access) { access.previous_token = std::exchange(access.token, {1}); });
+  ChangeAccess([](Access& access) {
+    access.replaced_tokens.emplace_back(std::exchange(access.token, {1}));
+  });
   EXPECT_EQ(RunWrite(target_), ReplyStatus::kOk);
   EXPECT_EQ(RunWrite(GetTarget(bounds_)), ReplyStatus::kOk);
-  ChangeAccess([](Access& access) { access.previous_token.reset(); });
+  ChangeAccess([](Access& access) { access.replaced_tokens.clear(); });
   EXPECT_EQ(RunWrite(target_), ReplyStatus::kAccessDenied);
 }
 

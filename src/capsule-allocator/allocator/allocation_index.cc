@@ -145,9 +145,9 @@ void AllocationIndex::UpdateIndexes(const Record& record, bool is_added, bool ke
   if (record.has_move()) UpdateSet(moving_ids_, id, is_added);
   if (AwaitsPlacement(record)) UpdateSet(unplaced_ids_, id, is_added);
   if (record.has_forwarding_cell()) UpdateSet(forwarded_ids_, id, is_added);
-  if (IsVisible(record) && !record.previous_token().empty() &&
-      record.previous_token_expiry_unix_ms() != 0) {
-    UpdateSet(token_expiries_, {record.previous_token_expiry_unix_ms(), id}, is_added);
+  for (const proto::ReplacedToken& replaced : ListReplacedTokens(record)) {
+    if (!IsVisible(record) || replaced.expiry_unix_ms() == 0) continue;
+    UpdateSet(token_expiries_, {replaced.expiry_unix_ms(), id}, is_added);
   }
 }
 

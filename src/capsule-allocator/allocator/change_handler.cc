@@ -204,11 +204,8 @@ AttemptResult ChangeHandler::Update(const PendingChange& change, Record record) 
     CAPSULE_RETURN_IF_ERROR(CheckEndpoints(record));
   }
   if (update.rotate_token()) {
-    record.set_previous_token(update.previous_token_ttl_ms() > 0 ? record.token() : "");
-    record.clear_previous_token_expiry_unix_ms();
-    record.mutable_operation()->set_replaced_token(record.token());
-    record.mutable_operation()->set_previous_token_ttl_ms(update.previous_token_ttl_ms());
-    record.set_token(context_.GenerateToken());
+    CAPSULE_RETURN_IF_ERROR(
+        RotateToken(record, context_.GenerateToken(), update.previous_token_ttl_ms()));
   }
   // A switch that was declared down may accept the old token until it is fenced.
   if (!record.has_primary() && !AwaitsPlacement(record)) return WaitForFencing(record);

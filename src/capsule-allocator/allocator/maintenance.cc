@@ -67,10 +67,10 @@ void Maintenance::MoveLoadAway(SwitchId switch_id, double min_load, placement::L
 
 void Maintenance::ExpireTokens() {
   const auto& expiries = state_.allocations().token_expiries();
-  while (!expiries.empty() && expiries.begin()->first <= context_.options.get_unix_time_ms()) {
+  const int64_t unix_time_ms = context_.options.get_unix_time_ms();
+  while (!expiries.empty() && expiries.begin()->first <= unix_time_ms) {
     Record record = *state_.allocations().Find(expiries.begin()->second);
-    record.clear_previous_token();
-    record.clear_previous_token_expiry_unix_ms();
+    DropExpiredTokens(record, unix_time_ms);
     state_.StoreAllocation(std::move(record));
   }
 }

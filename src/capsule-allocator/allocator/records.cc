@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "allocator/validation.h"
+#include "allocator_limits/limits.h"
 #include "base/check.h"
 #include "base/status.h"
 
@@ -14,7 +15,10 @@ namespace {
 proto::Access MakeAccess(const Record& record) {
   proto::Access access;
   access.set_token(record.token());
-  access.set_previous_token(record.previous_token());
+  for (proto::ReplacedToken& replaced : ListReplacedTokens(record)) {
+    if (access.replaced_tokens().empty()) access.set_previous_token(replaced.token());
+    *access.add_replaced_tokens() = std::move(replaced);
+  }
   for (const std::string& endpoint : record.spec().endpoints()) {
     // The operator may have narrowed the tenant's networks since the endpoint was registered.
     access.add_endpoints(IsInAllowedNetworks(endpoint, record.tenant()) ? endpoint : "");
@@ -24,6 +28,15 @@ proto::Access MakeAccess(const Record& record) {
   }
   access.set_max_packets_per_s(record.tenant().max_packets_per_s());
   return access;
+}
+
+// The inverse of ListReplacedTokens.
+void SetReplacedTokens(Record& record, const std::vector<proto::ReplacedToken>& tokens) {
+  const proto::ReplacedToken newest = tokens.empty() ? proto::ReplacedToken() : tokens.front();
+  record.set_previous_token(newest.token());
+  record.set_previous_token_expiry_unix_ms(newest.expiry_unix_ms());
+  record.mutable_earlier_tokens()->Assign(tokens.rbegin(),
+                                          tokens.rend() - (tokens.empty() ? 0 : 1));
 }
 
 }  // namespace
@@ -167,6 +180,43 @@ proto::MoveRecord& BeginExport(Record& record, uint32_t cell, const Tables& tabl
 void BeginDeletion(Record& record) {
   RevokePrimary(record, true);
   record.set_state(proto::ALLOCATION_STATE_DELETED);
+}
+
+std::vector<proto::ReplacedToken> ListReplacedTokens(const Record& record) {
+  std::vector<proto::ReplacedToken> tokens;
+  // A leader of release 0.2.0 revokes them all by clearing this field alone.
+  if (record.previous_token().empty()) return tokens;
+  tokens.emplace_back().set_token(record.previous_token());
+  tokens.back().set_expiry_unix_ms(record.previous_token_expiry_unix_ms());
+  tokens.insert(tokens.end(), record.earlier_tokens().rbegin(), record.earlier_tokens().rend());
+  return tokens;
+}
+
+absl::Status RotateToken(Record& record, std::string token, uint32_t previous_token_ttl_ms) {
+  std::vector<proto::ReplacedToken> tokens;
+  if (previous_token_ttl_ms > 0) {
+    tokens = ListReplacedTokens(record);
+    tokens.emplace(tokens.begin())->set_token(record.token());
+  }
+  if (tokens.size() > kMaxReplacedTokens) {
+    return MakeError(absl::StatusCode::kFailedPrecondition,
+                     "the allocation has {} replaced tokens in their grace periods, which is the "
+                     "limit; wait for one to expire, or revoke all with previous_token_ttl_ms 0",
+                     kMaxReplacedTokens);
+  }
+  SetReplacedTokens(record, tokens);
+  record.mutable_operation()->set_replaced_token(record.token());
+  record.mutable_operation()->set_previous_token_ttl_ms(previous_token_ttl_ms);
+  record.set_token(std::move(token));
+  return absl::OkStatus();
+}
+
+void DropExpiredTokens(Record& record, int64_t unix_time_ms) {
+  std::vector<proto::ReplacedToken> tokens = ListReplacedTokens(record);
+  std::erase_if(tokens, [&](const proto::ReplacedToken& replaced) {
+    return replaced.expiry_unix_ms() != 0 && replaced.expiry_unix_ms() <= unix_time_ms;
+  });
+  SetReplacedTokens(record, tokens);
 }
 
 bool AnnounceToken(Record& record, int64_t unix_time_ms) {

@@ -65,6 +65,12 @@ Tables TakeSmallerRowCounts(Tables tables, const Tables& other);
 // Some table of `tables` has more rows than the same table of `other`.
 bool HasMoreRows(const Tables& tables, const Tables& other);
 
+// The tokens in their grace periods. The newest is first.
+std::vector<proto::ReplacedToken> ListReplacedTokens(const Record& record);
+// Earlier grace periods continue, unless `previous_token_ttl_ms` is 0.
+absl::Status RotateToken(Record& record, std::string token, uint32_t previous_token_ttl_ms);
+void DropExpiredTokens(Record& record, int64_t unix_time_ms);
+
 // Starts a resize of the primary on its own switch.
 void BeginResizeInPlace(Record& record, const Tables& tables, const placement::BlockLayout& blocks);
 // Starts a move with a new version. The caller sets the destination.

@@ -15,10 +15,10 @@ constexpr uint64_t kNoSenderId = UINT64_MAX;
 std::optional<KnownTokens> ListKnownTokens(const pipeline::Pipeline& pipeline) {
   KnownTokens prefixes;
   for (const pipeline::AllocationEntry& entry : pipeline.allocations()) {
-    const std::optional<wire::Token>& previous_token = entry.bounds.access->previous_token;
-    if (prefixes.size() + (previous_token ? 2 : 1) > kMaxKnownTokenCount) return std::nullopt;
+    const auto& replaced_tokens = entry.bounds.access->replaced_tokens;
+    if (prefixes.size() + 1 + replaced_tokens.size() > kMaxKnownTokenCount) return std::nullopt;
     prefixes.push_back(GetTokenPrefix(entry.bounds.token));
-    if (previous_token) prefixes.push_back(GetTokenPrefix(*previous_token));
+    for (const auto& replaced : replaced_tokens) prefixes.push_back(GetTokenPrefix(replaced.token));
   }
   return prefixes;
 }

@@ -42,8 +42,8 @@ void AllocationDriver::StartJob(std::unique_ptr<JobType> job, const Callback& on
   });
 }
 
-void AllocationDriver::SetPlacement(const Placement& placement) {
-  absl::StatusOr<ValidPlacement> desired = ValidatePlacement(placement);
+void AllocationDriver::SetPlacement(const Placement& placement, TimePoint unix_origin) {
+  absl::StatusOr<ValidPlacement> desired = ValidatePlacement(placement, unix_origin);
   if (desired.ok() && desired_.ok() &&
       placement.access().SerializeAsString() == desired_->message.access().SerializeAsString()) {
     // UpdateBounds compares the pointers.
@@ -53,6 +53,7 @@ void AllocationDriver::SetPlacement(const Placement& placement) {
     update.set_epoch(placement.epoch());
     update.set_version(desired->GetVersion());
     *update.mutable_access() = placement.access();
+    update.set_unix_time_ms((context_.now - unix_origin) / std::chrono::milliseconds(1));
     SendRedirectUpdate(update);
   }
   if (desired.ok() && placement.role() == Placement::ROLE_RECEIVE) {
@@ -102,7 +103,8 @@ void AllocationDriver::SendRedirectUpdate(const proto::RedirectUpdate& update) {
 }
 
 void AllocationDriver::HandleRedirectUpdate(const proto::RedirectUpdate& update) {
-  absl::StatusOr<pipeline::Access> access = ParseAccess(update.access());
+  absl::StatusOr<pipeline::Access> access =
+      ParseAccess(update.access(), context_.now - std::chrono::milliseconds(update.unix_time_ms()));
   if (!access.ok() || bounds_.state != ServingState::kMoved || update.epoch() != bounds_.epoch ||
       update.version() <= bounds_.version) {
     return;

@@ -26,8 +26,8 @@ class AllocationDriver {
   AllocationDriver(const AllocationDriver&) = delete;
   AllocationDriver& operator=(const AllocationDriver&) = delete;
 
-  // Poll must follow each of these.
-  void SetPlacement(const proto::Placement& placement);
+  // Poll must follow each of these. See ValidatePlacement for `unix_origin`.
+  void SetPlacement(const proto::Placement& placement, TimePoint unix_origin);
   void Remove();
   void HandleTransfer(const proto::Transfer& chunk);
   void HandleTransferAck(const proto::TransferAck& ack);

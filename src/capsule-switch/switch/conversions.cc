@@ -21,7 +21,7 @@ absl::StatusOr<wire::Token> ParseToken(const std::string& bytes) {
 
 }  // namespace
 
-absl::StatusOr<pipeline::Access> ParseAccess(const proto::Access& message) {
+absl::StatusOr<pipeline::Access> ParseAccess(const proto::Access& message, TimePoint unix_origin) {
   if (message.endpoints_size() > int{kMaxEndpoints} ||
       message.allowed_networks_size() > int{kMaxAllowedNetworks}) {
     return MakeInvalidArgument("{} endpoints or {} allowed networks exceed the limits {} and {}",
@@ -30,8 +30,15 @@ absl::StatusOr<pipeline::Access> ParseAccess(const proto::Access& message) {
   }
   pipeline::Access access;
   CAPSULE_ASSIGN_OR_RETURN(access.token, ParseToken(message.token()));
-  if (!message.previous_token().empty()) {
-    CAPSULE_ASSIGN_OR_RETURN(access.previous_token, ParseToken(message.previous_token()));
+  for (const proto::ReplacedToken& replaced : message.replaced_tokens()) {
+    CAPSULE_ASSIGN_OR_RETURN(const wire::Token token, ParseToken(replaced.token()));
+    const std::chrono::milliseconds expiry(replaced.expiry_unix_ms());
+    access.replaced_tokens.emplace_back(
+        token, expiry.count() == 0 ? TimePoint::max() : unix_origin + expiry);
+  }
+  if (access.replaced_tokens.empty() && !message.previous_token().empty()) {
+    CAPSULE_ASSIGN_OR_RETURN(const wire::Token token, ParseToken(message.previous_token()));
+    access.replaced_tokens.emplace_back(token);
   }
   for (const std::string& text : message.allowed_networks()) {
     CAPSULE_ASSIGN_OR_RETURN(access.allowed_networks.emplace_back(), Network::Parse(text));
@@ -51,12 +58,13 @@ absl::StatusOr<pipeline::Access> ParseAccess(const proto::Access& message) {
   return access;
 }
 
-absl::StatusOr<ValidPlacement> ValidatePlacement(const proto::Placement& placement) {
+absl::StatusOr<ValidPlacement> ValidatePlacement(const proto::Placement& placement,
+                                                 TimePoint unix_origin) {
   if (!proto::Placement::Role_IsValid(placement.role())) {
     return MakeInvalidArgument("role {} is unknown", int{placement.role()});
   }
   CAPSULE_RETURN_IF_ERROR(memory::ValidateLayout(placement.layout()));
-  CAPSULE_ASSIGN_OR_RETURN(pipeline::Access access, ParseAccess(placement.access()));
+  CAPSULE_ASSIGN_OR_RETURN(pipeline::Access access, ParseAccess(placement.access(), unix_origin));
   ValidPlacement valid{placement, std::make_shared<const pipeline::Access>(std::move(access))};
   if (placement.role() != proto::Placement::ROLE_SERVE) {
     const proto::Peer& peer = placement.peer();

@@ -29,7 +29,9 @@ struct ValidPlacement {
   }
 };
 
-absl::StatusOr<ValidPlacement> ValidatePlacement(const proto::Placement& placement);
+// `unix_origin` is the time on this switch's clock at which the sender's wall clock was 0.
+absl::StatusOr<ValidPlacement> ValidatePlacement(const proto::Placement& placement,
+                                                 TimePoint unix_origin);
 
 // The IDs, epoch, version, row counts and block maps of `bounds`, which must have blocks.
 proto::Placement DescribeBounds(const pipeline::Bounds& bounds);
@@ -39,6 +41,6 @@ proto::TrafficCounters ConvertCounters(const CapsuleCounts& counters);
 // Returns nothing unless `bytes` has the size of a key.
 std::optional<CipherKey> ParseCipherKey(const std::string& bytes);
 
-absl::StatusOr<pipeline::Access> ParseAccess(const proto::Access& message);
+absl::StatusOr<pipeline::Access> ParseAccess(const proto::Access& message, TimePoint unix_origin);
 
 }  // namespace capsule::control

@@ -103,11 +103,12 @@ void SwitchCore::HandleConfigure(Address sender, const proto::Configure& configu
   if (configure.complete()) {
     for (const auto& [allocation_id, driver] : drivers_) removed_ids.insert(allocation_id);
   }
+  const TimePoint unix_origin = context_.now - std::chrono::milliseconds(configure.unix_time_ms());
   for (const proto::Placement& placement : configure.placements()) {
     const AllocationId allocation_id = placement.allocation_id();
     removed_ids.erase(allocation_id);
     drivers_.try_emplace(allocation_id, context_, allocation_id);
-    ActivateDriver(allocation_id)->SetPlacement(placement);
+    ActivateDriver(allocation_id)->SetPlacement(placement, unix_origin);
   }
   for (const AllocationId allocation_id : removed_ids) {
     if (AllocationDriver* driver = ActivateDriver(allocation_id)) driver->Remove();

@@ -11,6 +11,7 @@
 #include <span>
 #include <vector>
 
+#include "base/timing.h"
 #include "capsule/address.h"
 #include "capsule/limits.h"
 #include "pipeline/handover.h"
@@ -80,11 +81,21 @@ class BlockTable {
   std::array<uint32_t, kMaxArrays> row_capacities_ = {};
 };
 
+// A token in the grace period of its rotation.
+struct ReplacedToken {
+  explicit ReplacedToken(const wire::Token& value, TimePoint expiry_time = TimePoint::max())
+      : token(value), forward_secret(wire::DeriveForwardSecret(value)), expiry(expiry_time) {}
+
+  wire::Token token;
+  uint64_t forward_secret;
+  TimePoint expiry;
+};
+
 // Immutable once published. Built off the packet thread.
 struct Access {
   wire::Token token = {};
-  // Also accepted, during a rotation.
-  std::optional<wire::Token> previous_token;
+  // Also accepted, each until its expiry. The newest is first.
+  std::vector<ReplacedToken> replaced_tokens;
   // The caller has checked that they lie in `allowed_networks`. Address{} is an unused index.
   std::vector<Address> endpoints;
   // Requests from any other source are dropped without an answer.

@@ -129,7 +129,11 @@ Word* Pipeline::AddForward(const StoredForward& stored, const wire::RequestHeade
   forward.allocation_id = bounds.allocation_id;
   forward.unacknowledged_count = origin.sender->unacknowledged_count;
   forward.client_ip = wire::UnpackAddress(client).ip;
-  forward.secrets = bounds.forward_secrets;
+  forward.secrets = {bounds.forward_secret, bounds.forward_secret};
+  if (bounds.has_replaced_tokens) [[unlikely]] {
+    forward.secrets[1] =
+        bounds.ChooseReplacedSecret(now_, (request.flags & wire::kResentFlag) != 0);
+  }
   forward.stream_id = origin.stream_id;
   forward.number = stored.number;
   forward.execution_time_ns = stored.execution_time_ns;

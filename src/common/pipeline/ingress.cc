@@ -15,16 +15,20 @@ bool AreTokensEqual(const wire::Token& left, const wire::Token& right) {
 }
 
 bool HasCredentials(const wire::RequestHeader& header, const wire::Target& target,
-                    const PublishedBounds& bounds) {
+                    const PublishedBounds& bounds, TimePoint now) {
   if (target.tenant_id != bounds.tenant_id) return false;
   if (header.IsFromEndpoint()) [[unlikely]] {
     const Word secret = std::bit_cast<std::array<Word, 2>>(target.token)[1];
-    return secret == bounds.forward_secrets[0] || secret == bounds.forward_secrets[1];
+    return secret == bounds.forward_secret ||
+           std::ranges::any_of(bounds.access->replaced_tokens, [&](const ReplacedToken& replaced) {
+             return now < replaced.expiry && secret == replaced.forward_secret;
+           });
   }
   if (AreTokensEqual(target.token, bounds.token)) [[likely]]
     return true;
-  const std::optional<wire::Token>& previous_token = bounds.access->previous_token;
-  return previous_token && AreTokensEqual(target.token, *previous_token);
+  return std::ranges::any_of(bounds.access->replaced_tokens, [&](const ReplacedToken& replaced) {
+    return now < replaced.expiry && AreTokensEqual(target.token, replaced.token);
+  });
 }
 
 // True in the common case: the first network, the current token and epoch, and no move.
@@ -45,7 +49,7 @@ bool TryAcquireRate(AllocationEntry& entry, TimePoint now) {
 bool Pipeline::IsAuthentic(const wire::RequestHeader& header) const {
   const wire::Target& target = header.target();
   const AllocationEntry* entry = allocations_.Find(target.allocation_id);
-  return entry != nullptr && HasCredentials(header, target, entry->bounds);
+  return entry != nullptr && HasCredentials(header, target, entry->bounds, now_);
 }
 
 // `flatten` keeps the path of an admitted capsule free of calls.
@@ -140,7 +144,7 @@ AllocationEntry* Pipeline::HandleRequest(const wire::RequestView& request, Parse
     Count(entry, &CapsuleCounts::rejected);
     return nullptr;
   }
-  if (!HasCredentials(header, *request.target, entry->bounds)) [[unlikely]] {
+  if (!HasCredentials(header, *request.target, entry->bounds, now_)) [[unlikely]] {
     Count(entry, &CapsuleCounts::rejected);
     AnswerUnauthenticated(request, ReplyStatus::kAccessDenied, client);
     return nullptr;

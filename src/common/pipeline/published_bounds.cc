@@ -27,8 +27,8 @@ PublishedBounds::PublishedBounds(const Bounds& bounds) : Bounds(bounds) {
   std::copy_n(access->endpoints.begin(), std::min(access->endpoints.size(), endpoints.size()),
               endpoints.begin());
   max_packets_per_s = access->max_packets_per_s;
-  forward_secrets = {wire::DeriveForwardSecret(token),
-                     wire::DeriveForwardSecret(access->previous_token.value_or(token))};
+  forward_secret = wire::DeriveForwardSecret(token);
+  has_replaced_tokens = !access->replaced_tokens.empty();
   if (state != ServingState::kServing && activation == nullptr) return;
 
   CAPSULE_CHECK(blocks != nullptr, "allocation {:x} has no blocks", allocation_id);
@@ -39,6 +39,16 @@ PublishedBounds::PublishedBounds(const Bounds& bounds) : Bounds(bounds) {
     std::fill(arrays.begin() + blocks->GetFirstArray(table),
               arrays.begin() + blocks->GetEndArray(table), MakeArrayBounds(bounds, table));
   }
+}
+
+uint64_t PublishedBounds::ChooseReplacedSecret(TimePoint now, bool is_resent) const {
+  const std::vector<ReplacedToken>& tokens = access->replaced_tokens;
+  const size_t first_index = is_resent ? now.time_since_epoch() / std::chrono::microseconds(1) : 0;
+  for (size_t offset = 0; offset < tokens.size(); ++offset) {
+    const ReplacedToken& replaced = tokens[(first_index + offset) % tokens.size()];
+    if (now < replaced.expiry) return replaced.forward_secret;
+  }
+  return forward_secret;
 }
 
 }  // namespace capsule::pipeline

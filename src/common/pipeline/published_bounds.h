@@ -41,11 +41,16 @@ struct PublishedBounds : Bounds {
     });
   }
 
+  // A forward has room for the secret of one replaced token. That is the newest, but the forwards
+  // of retransmissions vary it, and so reach an endpoint that has missed several rotations.
+  uint64_t ChooseReplacedSecret(TimePoint now, bool is_resent) const;
+
   wire::Token token = {};
   // Contains no address if there are no allowed networks.
   Network first_network = {1, 0};
   uint32_t max_packets_per_s = 0;
-  std::array<uint64_t, 2> forward_secrets = {};
+  uint64_t forward_secret = 0;
+  bool has_replaced_tokens = false;
   // These four are empty unless capsules can execute.
   uint32_t array_count = 0;
   uint32_t row_stride = 0;

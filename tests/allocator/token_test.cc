@@ -1,0 +1,93 @@
+// The grace periods of replaced tokens.
+#include <vector>
+
+#include "allocator/fleet_fixture.h"
+#include "allocator_limits/limits.h"
+
+namespace capsule::allocator {
+namespace {
+
+class TokenTest : public testing::Test {
+ protected:
+  proto::CellRequest MakeRotation(milliseconds grace_period) const {
+    proto::CellRequest request = MakeUpdate(first_);
+    request.mutable_update()->set_rotate_token(true);
+    request.mutable_update()->set_previous_token_ttl_ms(grace_period.count());
+    return request;
+  }
+
+  proto::Allocation RunRotation(milliseconds grace_period) {
+    return fleet_.RunChange(MakeRotation(grace_period)).allocation();
+  }
+
+  void KillAllocators() {
+    for (uint32_t id = 1; id <= TestFleet::kReplicaCount; ++id) fleet_.KillReplica(id);
+  }
+
+  void ExpectFirstTokenExpiresWithoutAllocators(const proto::Allocation& current, TimePoint time) {
+    KillAllocators();
+    proto::Allocation replaced = current;
+    replaced.set_token(first_.token());
+    fleet_.RunFor(time - milliseconds(50) - fleet_.now());
+    EXPECT_EQ(fleet_.Increment(replaced), 1);
+    fleet_.RunFor(milliseconds(50));
+    EXPECT_EQ(fleet_.Increment(replaced), std::nullopt);
+    EXPECT_EQ(fleet_.Increment(current), 2);
+  }
+
+  RunningFleet fleet_{{.switches_per_cell = 3, .cell_count = 2}};
+  const proto::Allocation first_ = fleet_.CreateOn(1, 100);
+};
+
+TEST_F(TokenTest, TheSwitchHasTheDeadlineWhenTheRotationIsAnswered) {
+  const proto::Allocation second = RunRotation(seconds(1));
+  ExpectFirstTokenExpiresWithoutAllocators(second, fleet_.now() + seconds(1));
+}
+
+TEST_F(TokenTest, MovesAndANewEpochKeepTheDeadline) {
+  RunRotation(seconds(4));
+  const TimePoint expiry = fleet_.now() + seconds(4);
+  for (const SwitchId switch_id : {2, 4}) {
+    proto::CellRequest move = MakeMove(first_, switch_id);
+    move.set_destination_cell(fleet_.GetSwitch(switch_id).spec.cell());
+    fleet_.RunChange(move);
+    fleet_.RunFor(seconds(1));
+  }
+  fleet_.KillSupervisedSwitch(4);
+  ExpectFirstTokenExpiresWithoutAllocators(fleet_.WaitUntilServing(first_, 2), expiry);
+}
+
+TEST_F(TokenTest, ATokenWhoseSuccessorWasNeverAnnouncedDoesNotExpire) {
+  fleet_.node_message_filter = [](const auto& message) { return !message.has_report(); };
+  fleet_.Submit(MakeRotation(seconds(1)));
+  fleet_.RunFor(milliseconds(100));
+  KillAllocators();
+  fleet_.RunFor(seconds(3));
+  EXPECT_EQ(fleet_.Increment(first_), 1);
+}
+
+TEST_F(TokenTest, EachReplacedTokenHasItsOwnGracePeriod) {
+  const proto::Allocation second = RunRotation(seconds(3));
+  const proto::Allocation third = RunRotation(seconds(5));
+  RunRotation(seconds(1));
+  fleet_.KillReplica(*fleet_.FindLeader());
+  std::vector<proto::Allocation> valid = {second, first_, third};
+  for (; !valid.empty(); valid.pop_back()) {
+    for (const proto::Allocation& allocation : valid) EXPECT_TRUE(fleet_.Increment(allocation));
+    fleet_.RunFor(seconds(2));
+    EXPECT_EQ(fleet_.Increment(valid.back()), std::nullopt);
+  }
+}
+
+TEST_F(TokenTest, AtTheLimitOnlyARotationWithoutGracePeriodSucceedsAndRevokesEveryToken) {
+  std::vector<proto::Allocation> versions = {first_};
+  while (versions.size() <= kMaxReplacedTokens) versions.push_back(RunRotation(seconds(60)));
+  EXPECT_THAT(fleet_.Run(MakeRotation(seconds(60))),
+              FailsWith(StatusCode::kFailedPrecondition, "which is the limit"));
+  for (const proto::Allocation& version : versions) EXPECT_TRUE(fleet_.Increment(version));
+  EXPECT_TRUE(fleet_.Increment(RunRotation(seconds(0))));
+  for (const proto::Allocation& version : versions) EXPECT_FALSE(fleet_.Increment(version));
+}
+
+}  // namespace
+}  // namespace capsule::allocator
