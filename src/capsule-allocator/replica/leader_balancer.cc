@@ -17,8 +17,12 @@ void LeaderBalancer::HandleHeartbeat(uint32_t sender_id, const proto::ReplicaHea
   for (const uint32_t cell : heartbeat.led_cells()) {
     if (cell < fleet_.cell_count) host_.GetCell(cell).PostponeElection(sender_id);
   }
-  if (!heartbeat.is_ready_to_lead()) return;
   const TimePoint now = Clock::now();
+  for (const std::string& text : heartbeat.added_switch_addresses()) {
+    const absl::StatusOr<Address> address = Address::Parse(text);
+    if (address.ok()) reachability_.RecordAnnouncement(*address, now);
+  }
+  if (!heartbeat.is_ready_to_lead()) return;
   ReadyPeriod& period = ready_periods_[sender_id];
   if (now - std::exchange(period.last_message_time, now) > kMaxReadyGap) period.start_time = now;
   period.reachable_switch_counts.assign(heartbeat.reachable_switch_counts().begin(),
@@ -33,10 +37,10 @@ void LeaderBalancer::HandleCrash(uint32_t replica_id) {
   }
 }
 
-bool LeaderBalancer::HandleSwitchHeartbeat(const proto::Heartbeat& heartbeat) {
-  if (heartbeat.probe().term() != 0) return false;
-  reachability_.RecordAnswer(heartbeat.switch_id(), Clock::now());
-  return true;
+bool LeaderBalancer::HandleSwitchHeartbeat(Address sender, const proto::Heartbeat& heartbeat) {
+  // A leader's own probes are frequent, so that packet loss does not make it give up its cell.
+  reachability_.RecordAnswer(sender, heartbeat, Clock::now());
+  return heartbeat.probe().term() == 0;
 }
 
 uint32_t LeaderBalancer::GetReachableSwitchCount(uint32_t replica_id, uint32_t cell) const {
@@ -72,8 +76,14 @@ void LeaderBalancer::ProbeSwitches(proto::ReplicaHeartbeat& heartbeat) {
   // No leader has term 0.
   proto::NodeMessage message;
   message.mutable_probe();
-  for (const Address address : reachability_.TakeDueAddresses()) bus_.SendToNode(address, message);
-  reachable_switch_counts_ = reachability_.CountReachableSwitches(Clock::now());
+  const TimePoint now = Clock::now();
+  for (const Address address : reachability_.TakeDueAddresses(now)) {
+    bus_.SendToNode(address, message);
+  }
+  for (const Address address : reachability_.ListAddedSwitches(now)) {
+    heartbeat.add_added_switch_addresses(address.ToString());
+  }
+  reachable_switch_counts_ = reachability_.CountReachableSwitches(now);
   heartbeat.mutable_reachable_switch_counts()->Assign(reachable_switch_counts_.begin(),
                                                       reachable_switch_counts_.end());
 }
@@ -81,7 +91,7 @@ void LeaderBalancer::ProbeSwitches(proto::ReplicaHeartbeat& heartbeat) {
 void LeaderBalancer::TransferUnreachableCells() {
   for (uint32_t cell = 0; cell < fleet_.cell_count; ++cell) {
     const std::optional<uint32_t> best_id = FindBestCandidate(cell, Duration::zero());
-    if (!best_id || GetReachableSwitchCount(*best_id, cell) <= 2 * reachable_switch_counts_[cell]) {
+    if (!best_id || GetReachableSwitchCount(*best_id, cell) <= reachable_switch_counts_[cell]) {
       isolated_tick_counts_[cell] = 0;
     } else if (++isolated_tick_counts_[cell] * kHeartbeatInterval >= kReachabilitySettleTime) {
       host_.GetCell(cell).TransferLeadership(*best_id);

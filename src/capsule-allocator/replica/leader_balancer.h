@@ -1,7 +1,7 @@
 // Exchanges heartbeats with the other replicas, which keep a live leader in office while the store
 // is slow. Moves cell leadership without an election: back to a cell's preferred replica
 // once that has been ready for a while, and away from a replica that is shutting down or that
-// reaches under half of the switches that another reaches.
+// reaches fewer of the cell's switches than another, before it declares them down.
 #pragma once
 
 #include <functional>
@@ -24,7 +24,7 @@ class LeaderBalancer {
   void HandleHeartbeat(uint32_t sender_id, const proto::ReplicaHeartbeat& heartbeat);
   void HandleCrash(uint32_t replica_id);
   // Returns false for the answer to a leader's probe.
-  bool HandleSwitchHeartbeat(const proto::Heartbeat& heartbeat);
+  bool HandleSwitchHeartbeat(Address sender, const proto::Heartbeat& heartbeat);
 
   // Returns when this replica leads no cell that another could lead, or after a timeout.
   Task<void> HandOverCells();
@@ -56,7 +56,7 @@ class LeaderBalancer {
   std::map<uint32_t, ReadyPeriod> ready_periods_;
   SwitchReachability reachability_{fleet_};
   // These two are by cell. The second counts the last ticks in a row at which another replica
-  // reached over twice as many switches, so that a pause of this replica does not count.
+  // reached more switches, so that a pause of this replica does not count.
   std::vector<uint32_t> reachable_switch_counts_ = std::vector<uint32_t>(fleet_.cell_count);
   std::vector<int64_t> isolated_tick_counts_ = std::vector<int64_t>(fleet_.cell_count);
   TimePoint next_transfer_time_;

@@ -292,7 +292,8 @@ void Replica::HandleNodeMessage(Address sender, proto::NodeMessage message) {
     asio::post(io_context_, [this, message = std::move(message)] {
       tenant_log_->HandleLog(message.tenant_log());
     });
-  } else if (!message.has_heartbeat() || !balancer_->HandleSwitchHeartbeat(message.heartbeat())) {
+  } else if (!message.has_heartbeat() ||
+             !balancer_->HandleSwitchHeartbeat(sender, message.heartbeat())) {
     host_->HandleNodeMessage(sender, std::move(message));
   }
 }

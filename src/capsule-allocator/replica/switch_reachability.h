@@ -2,47 +2,81 @@
 // file does no I/O.
 #pragma once
 
-#include <absl/container/flat_hash_map.h>
-
+#include <map>
+#include <optional>
 #include <vector>
 
 #include "allocator_limits/limits.h"
+#include "capsule/node.pb.h"
 #include "fleet/fleet_file.h"
 
 namespace capsule::replica {
 
 class SwitchReachability {
  public:
-  explicit SwitchReachability(const Fleet& fleet) : fleet_(fleet) {}
+  explicit SwitchReachability(const Fleet& fleet) : cell_count_(fleet.cell_count) {
+    for (const SwitchConfig& config : fleet.switches) {
+      switches_[config.node_address] = {.is_in_fleet_file = true, .cell = config.cell};
+    }
+  }
 
   // Returns the node addresses to probe in this heartbeat interval.
-  std::vector<Address> TakeDueAddresses() {
+  std::vector<Address> TakeDueAddresses(TimePoint now) {
+    std::erase_if(switches_, [&](const auto& entry) {
+      const Entry& target = entry.second;
+      return !target.is_in_fleet_file && !target.IsReachable(now) &&
+             now - target.announcement_time >= kReachabilityTimeout;
+    });
     std::vector<Address> addresses;
-    for (size_t index = tick_count_++ % kReachabilityRoundTickCount; index < fleet_.switches.size();
-         index += kReachabilityRoundTickCount) {
-      addresses.push_back(fleet_.switches[index].node_address);
+    for (uint64_t index = tick_count_++; const auto& [address, entry] : switches_) {
+      if (index++ % kReachabilityRoundTickCount == 0) addresses.push_back(address);
     }
     return addresses;
   }
 
-  void RecordAnswer(SwitchId switch_id, TimePoint now) { answer_times_[switch_id] = now; }
+  void RecordAnswer(Address sender, const proto::Heartbeat& heartbeat, TimePoint now) {
+    Entry& entry = switches_[sender];
+    entry.answer_time = now;
+    if (heartbeat.has_cell()) entry.cell = heartbeat.cell();
+  }
+
+  // Another replica reaches a switch at `address`.
+  void RecordAnnouncement(Address address, TimePoint now) {
+    switches_[address].announcement_time = now;
+  }
+
+  // The reachable switches that are not in the fleet file.
+  std::vector<Address> ListAddedSwitches(TimePoint now) const {
+    std::vector<Address> addresses;
+    for (const auto& [address, entry] : switches_) {
+      if (!entry.is_in_fleet_file && entry.IsReachable(now)) addresses.push_back(address);
+    }
+    return addresses;
+  }
 
   // By cell.
   std::vector<uint32_t> CountReachableSwitches(TimePoint now) const {
-    std::vector<uint32_t> counts(fleet_.cell_count);
-    for (const SwitchConfig& config : fleet_.switches) {
-      const auto answer = answer_times_.find(config.id);
-      if (answer != answer_times_.end() && now - answer->second < kReachabilityTimeout) {
-        ++counts.at(config.cell);
-      }
+    std::vector<uint32_t> counts(cell_count_);
+    for (const auto& [address, entry] : switches_) {
+      if (entry.cell && *entry.cell < cell_count_ && entry.IsReachable(now)) ++counts[*entry.cell];
     }
     return counts;
   }
 
  private:
-  const Fleet& fleet_;
+  struct Entry {
+    bool IsReachable(TimePoint now) const { return now - answer_time < kReachabilityTimeout; }
+
+    bool is_in_fleet_file = false;
+    std::optional<uint32_t> cell;
+    TimePoint answer_time = {};
+    TimePoint announcement_time = {};
+  };
+
+  const uint32_t cell_count_;
   uint64_t tick_count_ = 0;
-  absl::flat_hash_map<SwitchId, TimePoint> answer_times_;
+  // By node address.
+  std::map<Address, Entry> switches_;
 };
 
 }  // namespace capsule::replica
