@@ -5,6 +5,8 @@
 #include <set>
 #include <utility>
 
+#include "allocator_limits/limits.h"
+
 namespace capsule::allocator {
 namespace {
 
@@ -18,6 +20,10 @@ Residencies ListPlacedResidencies(const Record* record) {
 }
 
 SwitchId GetSwitchId(const proto::Residency* residency) { return residency->host().switch_id(); }
+
+bool IsCellPeer(const proto::SwitchRecord& record) {
+  return record.state() == proto::SWITCH_STATE_UP && record.supports_cell_lease();
+}
 
 }  // namespace
 
@@ -110,6 +116,14 @@ void Publisher::UpdateMemberships() {
     }
     for (const SwitchId witness_id : witness_ids) {
       *memberships[witness_id].add_subjects() = MakePeer(subject);
+    }
+    if (!IsCellPeer(subject) || sessions_.size() > kMaxCellLeaseSwitches) continue;
+    proto::Peer peer = MakePeer(subject);
+    peer.clear_data_address();
+    for (const auto& [other_id, other] : sessions_) {
+      if (other_id != switch_id && IsCellPeer(other.record())) {
+        *memberships[other_id].add_cell_peers() = peer;
+      }
     }
   }
   for (auto& [switch_id, session] : sessions_) {

@@ -48,6 +48,7 @@ void SwitchMonitor::HandleHeartbeat(const proto::Heartbeat& heartbeat) {
                     is_new_incarnation ? GetSupersededCounter(contact) : contact.probe_counter)) {
     return;
   }
+  GrantCellLease(contact);
   contact.has_answered = true;
   contact.probe_counter = counter;
   contact.time = context_.now;
@@ -60,6 +61,8 @@ void SwitchMonitor::HandleHeartbeat(const proto::Heartbeat& heartbeat) {
   SwitchSession* session = publisher_.FindSession(switch_id);
   if (session != nullptr) session->HandleHeartbeat(heartbeat);
   state_.WakeWaiters(switch_id);
+  const auto& unreachable_ids = heartbeat.unreachable_peer_ids();
+  witnesses_.SetUnreachablePeers(switch_id, {unreachable_ids.begin(), unreachable_ids.end()});
   if (is_new_incarnation) {
     contact.incarnation_counter = probe_counter_;
     proto::SwitchRecord next = *record;
@@ -67,7 +70,13 @@ void SwitchMonitor::HandleHeartbeat(const proto::Heartbeat& heartbeat) {
     next.set_generation(state_.IssueGeneration());
     next.clear_unfenced_generation();
     next.clear_witness_sets();
+    next.set_supports_cell_lease(heartbeat.has_lease_request());
     Admit(std::move(next), record->state() == proto::SWITCH_STATE_JOINING ? "joined" : "restarted");
+  } else if (record->supports_cell_lease() != heartbeat.has_lease_request()) {
+    // A leader of release 0.2.0 has admitted this incarnation.
+    proto::SwitchRecord next = *record;
+    next.set_supports_cell_lease(heartbeat.has_lease_request());
+    state_.StoreSwitch(std::move(next));
   }
   state_.SetHealthy(switch_id, contact.leaseless_heartbeat_count <= kMaxLeaselessHeartbeats &&
                                    (session == nullptr || !session->IsStalled()));
@@ -205,7 +214,9 @@ Duration SwitchMonitor::GetSilenceTimeout(const proto::SwitchRecord& record) {
     }
     has_timed_out &= timed_out_count > set.switch_ids_size() / 2;
     is_unanimous &= timed_out_count > 0 && std::cmp_equal(timed_out_count, responsive_count);
-    is_witnessed &= reporting_count > 0;
+    // Witnesses that still hear the switch outweigh the others if they are enough for a lease.
+    is_witnessed &= reporting_count > 0 &&
+                    std::cmp_less(2 * (responsive_count - reporting_count), set.switch_ids_size());
     has_responsive_witnesses &= responsive_count > 0;
   }
   // The witnesses' timeout began before this leader's term.
@@ -213,6 +224,13 @@ Duration SwitchMonitor::GetSilenceTimeout(const proto::SwitchRecord& record) {
   if (is_unanimous) return kFirstAnswerTimeout;
   if (is_witnessed) return kSilenceTimeout;
   return has_responsive_witnesses ? kUnreachableTimeout : kUnwitnessedTimeout;
+}
+
+void SwitchMonitor::GrantCellLease(Contact& contact) const {
+  // A leader without a quorum commits nothing, and its successor may declare the switch down.
+  if (contact.heartbeat.has_lease_request() && contact.time <= ledger_.last_commit_time()) {
+    contact.granted_request = contact.heartbeat.lease_request();
+  }
 }
 
 void SwitchMonitor::StartProbeRound() {
@@ -259,6 +277,11 @@ void SwitchMonitor::SendProbe(SwitchId switch_id) {
   if (ledger_.is_confirmed()) probe.set_renewal(ledger_.head().renewal());
   probe.set_is_recovering(state_.cell().recovering() && ledger_.is_confirmed());
   probe.set_is_fenced(IsFenced(*record) && state_.FindCommittedSession(switch_id) != nullptr);
+  Contact& contact = GetContact(switch_id);
+  GrantCellLease(contact);
+  if (contact.granted_request && record->state() == proto::SWITCH_STATE_UP) {
+    *probe.mutable_granted_request() = *contact.granted_request;
+  }
   context_.Send(record->spec().node_address(), std::move(message));
 }
 

@@ -1,7 +1,7 @@
 // Probes the switches of a cell and moves them between JOINING, UP and DOWN.
 //
 // Declaring a switch down destroys its tenants' state, and the leader's own link may be the cause
-// of a silence. So the short timeout applies only when a witness reports the same silence.
+// of a silence. So the short timeout applies only when the witnesses report the same silence.
 // An exit report or a new incarnation proves that a process has ended, and needs no timeout.
 #pragma once
 
@@ -64,6 +64,8 @@ class SwitchMonitor {
     uint32_t leaseless_heartbeat_count = 0;
     // The last one accepted.
     proto::Heartbeat heartbeat;
+    // See Probe.
+    std::optional<proto::LeaseRequest> granted_request;
   };
 
   Contact& GetContact(SwitchId switch_id);
@@ -77,6 +79,8 @@ class SwitchMonitor {
   bool IsResponsive(const Contact& contact) const;
   // How long the switch must be silent to be declared down.
   Duration GetSilenceTimeout(const proto::SwitchRecord& record);
+  // Grants the request of the last heartbeat, if a commit has followed it.
+  void GrantCellLease(Contact& contact) const;
   void StartProbeRound();
   // For each switch that has not answered the current round.
   void ScheduleProbes();

@@ -44,6 +44,13 @@ void WitnessManager::SetCandidates(std::vector<WitnessCandidate> candidates) {
   best_sets_ = {};
 }
 
+void WitnessManager::SetUnreachablePeers(SwitchId switch_id, std::vector<SwitchId> peer_ids) {
+  std::vector<SwitchId>& current_ids = unreachable_peer_ids_[switch_id];
+  if (peer_ids == current_ids) return;
+  current_ids = std::move(peer_ids);
+  best_sets_.Erase(switch_id);
+}
+
 void WitnessManager::AppendWitnessSet(proto::SwitchRecord& record) {
   if (IsCurrentSetBest(record)) return;
   const std::vector<SwitchId>& best = GetBestSet(record);
@@ -80,11 +87,22 @@ void WitnessManager::AdvanceFence(const proto::SwitchRecord& record) {
   state_.StoreSwitch(std::move(next));
 }
 
+std::vector<SwitchId> WitnessManager::ChooseBestSet(const proto::SwitchRecord& record) {
+  const WitnessCandidate subject{record.spec().id(), record.spec().rack()};
+  const std::vector<SwitchId>& unreachable_ids = unreachable_peer_ids_[subject.switch_id];
+  std::vector<WitnessCandidate> reachable = candidates_;
+  std::erase_if(reachable, [&](const WitnessCandidate& candidate) {
+    return std::ranges::count(unreachable_ids, candidate.switch_id) > 0;
+  });
+  std::vector<SwitchId> best = ChooseWitnesses(subject, reachable);
+  // Without witnesses the switch could not be fenced, so it pauses instead.
+  return best.empty() ? ChooseWitnesses(subject, candidates_) : best;
+}
+
 const std::vector<SwitchId>& WitnessManager::GetBestSet(const proto::SwitchRecord& record) {
   const SwitchId switch_id = record.spec().id();
   if (const std::vector<SwitchId>* best = best_sets_.Find(switch_id)) return *best;
-  return best_sets_.FindOrInsert(switch_id,
-                                 ChooseWitnesses({switch_id, record.spec().rack()}, candidates_));
+  return best_sets_.FindOrInsert(switch_id, ChooseBestSet(record));
 }
 
 bool WitnessManager::IsCurrentSetBest(const proto::SwitchRecord& record) {

@@ -28,6 +28,8 @@ class WitnessManager {
 
   // `candidates` are the switches that are up and not silent.
   void SetCandidates(std::vector<WitnessCandidate> candidates);
+  // A switch gets witnesses that it reaches, if it reaches any candidate.
+  void SetUnreachablePeers(SwitchId switch_id, std::vector<SwitchId> peer_ids);
 
   // Appends the best witness set to `record`, unless that is its current one.
   void AppendWitnessSet(proto::SwitchRecord& record);
@@ -45,6 +47,7 @@ class WitnessManager {
     TimePoint end_time;
   };
 
+  std::vector<SwitchId> ChooseBestSet(const proto::SwitchRecord& record);
   const std::vector<SwitchId>& GetBestSet(const proto::SwitchRecord& record);
   bool IsCurrentSetBest(const proto::SwitchRecord& record);
   // An upper bound for a switch that is down. TimePoint::max() while it can still be renewed.
@@ -57,7 +60,8 @@ class WitnessManager {
   // `start_time_`.
   std::map<SwitchId, TimePoint> retirement_times_;
   std::vector<WitnessCandidate> candidates_;
-  // A cache of ChooseWitnesses for `candidates_`.
+  std::map<SwitchId, std::vector<SwitchId>> unreachable_peer_ids_;
+  // A cache of ChooseBestSet for `candidates_` and `unreachable_peer_ids_`.
   placement::SwitchTable<std::vector<SwitchId>> best_sets_;
   std::map<SwitchId, Fence> fences_;
 };

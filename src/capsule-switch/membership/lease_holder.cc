@@ -47,15 +47,22 @@ proto::LeaseRequest LeaseHolder::MakeRequest(TimePoint now) const {
 }
 
 void LeaseHolder::HandleGrant(TimePoint now, const proto::LeaseGrant& grant) {
-  const proto::LeaseRequest& request = grant.request();
-  const TimePoint sent_at{std::chrono::nanoseconds(request.sent_at_ns())};
   const std::optional<size_t> index = FindPeerIndex(witnesses_, grant.witness_id());
-  if (!index || request.switch_id() != switch_id_ || request.incarnation() != incarnation_ ||
-      sent_at > now) {
-    return;
-  }
-  grant_expiries_[*index] = std::max(grant_expiries_[*index], sent_at + kLeaseDuration);
+  if (!index) return;
+  grant_expiries_[*index] = std::max(grant_expiries_[*index], GetGrantExpiry(now, grant.request()));
   ExtendExpiry(now);
+}
+
+void LeaseHolder::HandleLeaderGrant(TimePoint now, const proto::LeaseRequest& request) {
+  expiry_ = std::max(expiry_, GetGrantExpiry(now, request));
+}
+
+TimePoint LeaseHolder::GetGrantExpiry(TimePoint now, const proto::LeaseRequest& request) const {
+  const TimePoint sent_at{std::chrono::nanoseconds(request.sent_at_ns())};
+  if (request.switch_id() != switch_id_ || request.incarnation() != incarnation_ || sent_at > now) {
+    return TimePoint::min();
+  }
+  return sent_at + kLeaseDuration;
 }
 
 void LeaseHolder::ExtendExpiry(TimePoint now) {

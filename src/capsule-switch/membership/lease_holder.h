@@ -30,6 +30,8 @@ class LeaseHolder {
 
   // Ignores a grant for another incarnation, from a non-witness, or with a time after `now`.
   void HandleGrant(TimePoint now, const proto::LeaseGrant& grant);
+  // For a CellLease only: counts as the grants of a quorum.
+  void HandleLeaderGrant(TimePoint now, const proto::LeaseRequest& request);
 
   const std::vector<proto::Peer>& witnesses() const { return witnesses_; }
 
@@ -43,6 +45,8 @@ class LeaseHolder {
   bool HoldsLease(TimePoint now) const { return now < expiry_; }
 
  private:
+  // TimePoint::min() unless this incarnation can have sent `request`.
+  TimePoint GetGrantExpiry(TimePoint now, const proto::LeaseRequest& request) const;
   void ExtendExpiry(TimePoint now);
 
   const SwitchId switch_id_;

@@ -14,16 +14,24 @@ namespace {
 // See journal/switch-liveness.md.
 constexpr size_t kRedundantWitnessCount = 5;
 
+bool ContainsPeer(const std::vector<proto::Peer>& peers, SwitchId switch_id) {
+  return std::ranges::find(peers, switch_id, &proto::Peer::switch_id) != peers.end();
+}
+
 }  // namespace
 
 Liveness::Liveness(SwitchId switch_id, uint64_t incarnation)
-    : holder_(switch_id, incarnation), witness_(switch_id) {}
+    : holder_(switch_id, incarnation), witness_(switch_id), cell_lease_(switch_id, incarnation) {}
 
 void Liveness::SetMembership(TimePoint now, const proto::Membership& membership) {
   const std::lock_guard lock(mutex_);
   AdvanceTime(now);
   witness_.SetSubjects(now_, membership.subjects());
   holder_.SetWitnesses(now_, membership.witnesses());
+  cell_lease_.SetPeers(now_, membership.cell_peers());
+  unanswered_requests_.RetainPeers([&](SwitchId peer_id) {
+    return ContainsPeer(holder_.witnesses(), peer_id) || ContainsPeer(cell_lease_.peers(), peer_id);
+  });
   last_request_time_ = TimePoint::min();
 }
 
@@ -40,16 +48,36 @@ bool Liveness::HandleMessage(TimePoint now, Address sender, const proto::NodeMes
     }
     unanswered_probes_[{sender, message.probe().term()}] = message.probe();
     max_ledger_renewal_ = std::max(max_ledger_renewal_, message.probe().renewal());
+    cell_lease_.HandleLeaderGrant(now_, message.probe().granted_request());
   } else if (message.has_lease_grant()) {
-    holder_.HandleGrant(now_, message.lease_grant());
-  } else if (!message.has_lease_request()) {
+    HandleLeaseGrant(message.lease_grant());
+  } else if (message.has_lease_request()) {
+    HandleLeaseRequest(sender, message);
+  } else {
     return false;
-  } else if (auto grant = witness_.HandleRequest(now_, message.lease_request())) {
-    proto::NodeMessage& answer = AddMessage(sender);
-    answer.set_deferred(message.deferred());
-    *answer.mutable_lease_grant() = *std::move(grant);
   }
   return true;
+}
+
+void Liveness::HandleLeaseRequest(Address sender, const proto::NodeMessage& message) {
+  const proto::LeaseRequest& request = message.lease_request();
+  auto grant = request.is_for_cell_lease() ? cell_lease_.HandleRequest(now_, request)
+                                           : witness_.HandleRequest(now_, request);
+  if (!grant) return;
+  proto::NodeMessage& answer = AddMessage(sender);
+  answer.set_deferred(message.deferred());
+  *answer.mutable_lease_grant() = *std::move(grant);
+}
+
+void Liveness::HandleLeaseGrant(const proto::LeaseGrant& grant) {
+  if (grant.request().is_for_cell_lease()) {
+    cell_lease_.HandleGrant(now_, grant);
+    // A witness that has missed its Configure grants only this lease.
+    if (ContainsPeer(holder_.witnesses(), grant.witness_id())) return;
+  } else {
+    holder_.HandleGrant(now_, grant);
+  }
+  unanswered_requests_.RecordGrant(grant.witness_id());
 }
 
 void Liveness::SetHeartbeat(proto::Heartbeat heartbeat, bool has_allocations) {
@@ -77,13 +105,14 @@ Liveness::Output Liveness::Poll(TimePoint now, bool has_progress) {
     const Duration advance = kRenewalAdvance + (is_renewal_probe ? kHeartbeatInterval : Duration{});
     if (now_ + advance >= GetRenewalTime())
       RequestLease(is_renewal_probe && HasRenewed() && last_request_time_ != TimePoint::min());
+    RequestCellLease();
   }
-  return TakeOutput(GetRenewalTime());
+  return TakeOutput(GetDueTime());
 }
 
 TimePoint Liveness::GetLeaseDeadline() const {
   const std::lock_guard lock(mutex_);
-  return holder_.expiry();
+  return GetEarlierExpiry();
 }
 
 Duration Liveness::GetRevokedGrantAge() const {
@@ -119,7 +148,11 @@ bool Liveness::AnswerProbes() {
       answer.clear_term();
       answer.clear_sequence();
     }
-    answer.set_holds_lease(HoldsLease());
+    answer.set_holds_lease(now_ < GetEarlierExpiry());
+    *answer.mutable_lease_request() = cell_lease_.MakeRequest(now_);
+    for (const SwitchId peer_id : unanswered_requests_.ListUnreachablePeers(now_)) {
+      answer.add_unreachable_peer_ids(peer_id);
+    }
     *answer.mutable_probe() = probe;
     answer.set_max_renewal(max_ledger_renewal_);
     for (const SwitchId subject_id : witness_.ListSilentSubjects(now_, kSubjectSilenceTimeout)) {
@@ -134,16 +167,42 @@ bool Liveness::AnswerProbes() {
 
 void Liveness::RequestLease(bool may_defer) {
   for (size_t index = 0; index < holder_.witnesses().size(); ++index) {
-    const absl::StatusOr<Address> address =
-        Address::Parse(holder_.witnesses()[index].node_address());
-    if (!address.ok()) continue;
-    proto::NodeMessage& message = AddMessage(*address);
+    const proto::Peer& witness = holder_.witnesses()[index];
+    unanswered_requests_.RecordRequest(now_, witness.switch_id());
     // A witness that missed the last request may have another port for deferred messages now.
-    message.set_deferred(may_defer && holder_.HasGranted(index, last_request_time_));
-    *message.mutable_lease_request() = holder_.MakeRequest(now_);
+    SendRequest(witness, holder_.MakeRequest(now_),
+                may_defer && holder_.HasGranted(index, last_request_time_));
   }
   last_request_time_ = now_;
   is_last_request_deferred_ = may_defer;
+}
+
+void Liveness::RequestCellLease() {
+  for (const proto::Peer* peer : cell_lease_.TakeDuePeers(now_)) {
+    SendRequest(*peer, cell_lease_.MakeRequest(now_));
+  }
+  if (now_ < next_peer_retry_time_) return;
+  next_peer_retry_time_ = now_ + kUnreachablePeerRetryInterval;
+  // A replaced witness counts as unreachable until it answers.
+  for (const proto::Peer& peer : cell_lease_.peers()) {
+    if (unanswered_requests_.HasPeer(peer.switch_id()) &&
+        !ContainsPeer(holder_.witnesses(), peer.switch_id())) {
+      SendRequest(peer, cell_lease_.MakeRequest(now_));
+    }
+  }
+}
+
+void Liveness::SendRequest(const proto::Peer& peer, proto::LeaseRequest request, bool is_deferred) {
+  const absl::StatusOr<Address> address = Address::Parse(peer.node_address());
+  if (!address.ok()) return;
+  proto::NodeMessage& message = AddMessage(*address);
+  message.set_deferred(is_deferred);
+  *message.mutable_lease_request() = std::move(request);
+}
+
+TimePoint Liveness::GetDueTime() const {
+  if (!unanswered_probes_.empty()) return now_;
+  return std::min(GetRenewalTime(), cell_lease_.GetRenewalTime());
 }
 
 TimePoint Liveness::GetRenewalTime() const {

@@ -4,13 +4,16 @@
 // a thread that no tenant's work can delay.
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <map>
 #include <mutex>
 #include <utility>
 #include <vector>
 
+#include "membership/cell_lease.h"
 #include "membership/lease_holder.h"
+#include "membership/unanswered_requests.h"
 #include "membership/witness.h"
 #include "switch/cell_binding.h"
 #include "switch/effects.h"
@@ -33,7 +36,7 @@ class Liveness {
   // Returns false, and does nothing, unless `message` is a Probe, LeaseRequest or LeaseGrant.
   bool HandleMessage(TimePoint now, Address sender, const proto::NodeMessage& message);
 
-  // The answer to later probes. It lacks only the probe, holds_lease and the silent subjects.
+  // The answer to later probes. It lacks only the probe and what concerns leases.
   void SetHeartbeat(proto::Heartbeat heartbeat, bool has_allocations = false);
 
   // See CellBinding.
@@ -59,8 +62,14 @@ class Liveness {
   proto::NodeMessage& AddMessage(Address recipient);
   bool AnswerProbes();
   void RequestLease(bool may_defer);
+  void RequestCellLease();
+  void SendRequest(const proto::Peer& peer, proto::LeaseRequest request, bool is_deferred = false);
+  void HandleLeaseRequest(Address sender, const proto::NodeMessage& message);
+  void HandleLeaseGrant(const proto::LeaseGrant& grant);
+  TimePoint GetDueTime() const;
+  TimePoint GetEarlierExpiry() const { return std::min(holder_.expiry(), cell_lease_.expiry()); }
+  // These four concern the witnesses' lease.
   TimePoint GetRenewalTime() const;
-  TimePoint GetDueTime() const { return unanswered_probes_.empty() ? GetRenewalTime() : now_; }
   bool HoldsLease() const { return now_ < holder_.expiry(); }
   bool HasRenewed() const;
   bool SkipsProbe() const;
@@ -71,6 +80,9 @@ class Liveness {
   TimePoint next_poll_time_ = TimePoint::max();
   LeaseHolder holder_;
   Witness witness_;
+  CellLease cell_lease_;
+  UnansweredRequests unanswered_requests_;
+  TimePoint next_peer_retry_time_;
   CellBinding binding_;
   proto::Heartbeat heartbeat_;
   bool has_allocations_ = false;

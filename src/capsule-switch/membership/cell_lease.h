@@ -1,0 +1,78 @@
+// The second condition for serving: contact with a leader that can commit, or with most of the
+// cell. No I/O.
+//
+// A switch that is cut off together with its witnesses keeps their lease, but is declared down like
+// one that has crashed. This lease ends then. The fencing of an epoch does not depend on it.
+#pragma once
+
+#include <algorithm>
+#include <optional>
+#include <vector>
+
+#include "membership/lease_holder.h"
+#include "membership/witness.h"
+#include "switch_limits/limits.h"
+
+namespace capsule {
+
+class CellLease {
+ public:
+  CellLease(SwitchId switch_id, uint64_t incarnation)
+      : holder_(switch_id, incarnation), witness_(switch_id) {
+    // The first list of peers then counts as a grant of the leader that sent it.
+    holder_.SetWitnesses({}, {});
+  }
+
+  // See Membership.cell_peers.
+  void SetPeers(TimePoint now, const google::protobuf::RepeatedPtrField<proto::Peer>& peers) {
+    holder_.SetWitnesses(now, peers);
+    witness_.SetSubjects(now, peers);
+  }
+
+  proto::LeaseRequest MakeRequest(TimePoint now) const {
+    proto::LeaseRequest request = holder_.MakeRequest(now);
+    request.set_is_for_cell_lease(true);
+    return request;
+  }
+
+  std::optional<proto::LeaseGrant> HandleRequest(TimePoint now,
+                                                 const proto::LeaseRequest& request) {
+    return witness_.HandleRequest(now, request);
+  }
+  void HandleGrant(TimePoint now, const proto::LeaseGrant& grant) {
+    holder_.HandleGrant(now, grant);
+  }
+  void HandleLeaderGrant(TimePoint now, const proto::LeaseRequest& request) {
+    holder_.HandleLeaderGrant(now, request);
+  }
+
+  // When the peers must be asked next. The grants of a leader keep it in the future.
+  TimePoint GetRenewalTime() const {
+    if (peers().empty()) return TimePoint::max();
+    return std::max(expiry() - kLeaseDuration + control::kCellLeaseRenewalAge,
+                    request_time_ + control::kRenewalInterval);
+  }
+
+  // The peers to send a request to now.
+  std::vector<const proto::Peer*> TakeDuePeers(TimePoint now) {
+    std::vector<const proto::Peer*> due_peers;
+    if (now < GetRenewalTime()) return due_peers;
+    request_time_ = now;
+    for (size_t index = 0; index < peers().size(); ++index) {
+      if (!holder_.HasGranted(index, now - control::kCellLeaseRenewalAge / 2)) {
+        due_peers.push_back(&peers()[index]);
+      }
+    }
+    return due_peers;
+  }
+
+  const std::vector<proto::Peer>& peers() const { return holder_.witnesses(); }
+  TimePoint expiry() const { return holder_.expiry(); }
+
+ private:
+  LeaseHolder holder_;
+  Witness witness_;
+  TimePoint request_time_ = TimePoint::min();
+};
+
+}  // namespace capsule

@@ -1,0 +1,139 @@
+// Partitions between switches: which side serves, and with which witnesses.
+#include <set>
+#include <vector>
+
+#include "allocator/fleet_fixture.h"
+#include "allocator/witness_manager.h"
+
+namespace capsule::allocator {
+namespace {
+
+using NodeSet = std::set<const TestFleet::Node*>;
+
+class PartitionTest : public testing::Test {
+ protected:
+  static constexpr uint32_t kSwitchCount = 12;
+
+  void SetUp() override { fleet_.RunFor(seconds(2)); }
+
+  // The first `count` witnesses of switch 1.
+  NodeSet ListWitnesses(size_t count) {
+    std::vector<WitnessCandidate> candidates;
+    for (SwitchId id = 1; id <= kSwitchCount; ++id) candidates.push_back({id, id - 1});
+    NodeSet nodes;
+    for (const SwitchId id : ChooseWitnesses(candidates.front(), candidates)) {
+      if (nodes.size() < count) nodes.insert(&fleet_.GetSwitch(id));
+    }
+    return nodes;
+  }
+
+  // Switch 1, three of its witnesses, and further switches up to `switch_count`.
+  NodeSet ListSide(size_t switch_count) {
+    NodeSet nodes = ListWitnesses(3);
+    for (SwitchId id = 1; nodes.size() < switch_count; ++id) nodes.insert(&fleet_.GetSwitch(id));
+    return nodes;
+  }
+
+  template <typename Predicate>
+  void CutLinks(Predicate is_cut) {
+    fleet_.draw_link_delays = [is_cut](const auto& sender, const auto& recipient) {
+      return std::vector<Duration>(is_cut(&sender, &recipient) ? 0 : 1);
+    };
+  }
+
+  void CutOff(const NodeSet& side) {
+    CutLinks([side](auto* from, auto* to) { return side.contains(from) != side.contains(to); });
+  }
+
+  testing::AssertionResult ServesThroughout(Duration duration) {
+    const TimePoint start_time = fleet_.now();
+    const bool has_refused =
+        fleet_.RunUntil([&] { return !fleet_.Increment(allocation_); }, duration);
+    return testing::AssertionResult(!has_refused)
+           << "after " << (fleet_.now() - start_time) / milliseconds(1) << " ms";
+  }
+
+  void ExpectLossWithoutLateAnswer() {
+    fleet_.RunFor(kLeaseDuration);
+    EXPECT_FALSE(
+        fleet_.RunUntil([&] { return fleet_.Increment(allocation_).has_value(); }, seconds(8)));
+    EXPECT_EQ(fleet_.watched_allocations[allocation_.id()].epoch(), 2);
+  }
+
+  RunningFleet fleet_{{.switches_per_cell = kSwitchCount}};
+  const proto::Allocation allocation_ = fleet_.CreateOn(1, 100);
+  const TestFleet::Node* const host_ = &fleet_.GetSwitch(1);
+};
+
+TEST_F(PartitionTest, ALostEpochStopsAlthoughMostOfItsWitnessesAreOnItsSide) {
+  CutOff(ListSide(4));
+  ExpectLossWithoutLateAnswer();
+}
+
+TEST_F(PartitionTest, ALostEpochStopsWithHalfOfTheCellAndTheFormerLeaderOnItsSide) {
+  NodeSet side = ListSide(kSwitchCount / 2);
+  TestFleet::Replica& leader = fleet_.GetReplica(*fleet_.FindLeader());
+  leader.store_access = TestFleet::StoreAccess::kLosesRequests;
+  side.insert(&leader);
+  CutOff(side);
+  ExpectLossWithoutLateAnswer();
+}
+
+TEST_F(PartitionTest, ALostEpochStopsAlthoughProbesStillReachIt) {
+  CutLinks([side = ListSide(4)](auto* from, auto* to) {
+    return side.contains(from) && !side.contains(to);
+  });
+  ExpectLossWithoutLateAnswer();
+}
+
+TEST_F(PartitionTest, MostOfTheCellServesWithoutAnAllocatorAndLosesNothing) {
+  CutOff(ListSide(kSwitchCount / 2 + 1));
+  EXPECT_TRUE(ServesThroughout(seconds(10)));
+  fleet_.draw_link_delays = nullptr;
+  fleet_.RunFor(seconds(2));
+  EXPECT_GT(fleet_.Increment(allocation_), 10'000);
+}
+
+TEST_F(PartitionTest, FewSwitchesServeWithALeaderAndAcrossItsFailover) {
+  NodeSet side = ListSide(4);
+  for (uint32_t id = 1; id <= TestFleet::kReplicaCount; ++id) side.insert(&fleet_.GetReplica(id));
+  CutOff(side);
+  EXPECT_TRUE(ServesThroughout(seconds(8)));
+  fleet_.KillReplica(*fleet_.FindLeader());
+  EXPECT_TRUE(ServesThroughout(seconds(3)));
+}
+
+TEST_F(PartitionTest, UnreachableWitnessesAreReplacedBeforeTheLeaseEndsAndStayReplaced) {
+  CutLinks([this, witnesses = ListWitnesses(3)](auto* from, auto* to) {
+    return witnesses.contains(from) && to == host_;
+  });
+  EXPECT_TRUE(ServesThroughout(seconds(3)));
+  const uint64_t sequence = fleet_.GetCellStatus().sequence();
+  fleet_.KillReplica(*fleet_.FindLeader());
+  EXPECT_TRUE(ServesThroughout(seconds(3)));
+  EXPECT_EQ(fleet_.GetCellStatus().sequence(), sequence + 1);
+}
+
+TEST_F(PartitionTest, AResizeWaitsUntilItsSwitchReachesOneOtherAndServes) {
+  NodeSet others;
+  for (SwitchId id = 2; id <= kSwitchCount; ++id) others.insert(&fleet_.GetSwitch(id));
+  CutLinks([&](auto* from, auto* to) { return from == host_ && others.contains(to); });
+  fleet_.RunFor(seconds(4));
+  const auto resize = fleet_.Submit(MakeResize(allocation_, {200}));
+  fleet_.RunFor(seconds(1));
+  EXPECT_FALSE(resize->response.has_value());
+  others.erase(&fleet_.GetSwitch(kSwitchCount));
+  EXPECT_EQ(fleet_.Wait(resize).change().allocation().epoch(), 1);
+  EXPECT_TRUE(ServesThroughout(seconds(3)));
+}
+
+TEST_F(PartitionTest, OneWitnessThatSharesTheLeadersFaultDoesNotShortenTheTimeout) {
+  NodeSet others = ListWitnesses(1);
+  others.insert(&fleet_.GetReplica(*fleet_.FindLeader()));
+  CutLinks([&](auto* from, auto* to) { return from == host_ && others.contains(to); });
+  EXPECT_TRUE(ServesThroughout(seconds(4)));
+  EXPECT_EQ(fleet_.watched_allocations[allocation_.id()].epoch(), 1);
+}
+
+}  // namespace
+}  // namespace capsule::allocator
