@@ -18,6 +18,9 @@ namespace capsule {
 // Identifies a forwarded capsule. It may be copied and answered at any later time, through the
 // endpoint that received it.
 struct ReplyTarget {
+  // Identifies the capsule among those of `client`. It is equal for all attempts of one capsule.
+  uint64_t GetCapsuleId() const;
+
   Address client{};
   uint64_t request_id = 0;
   AllocationId allocation_id = 0;

@@ -3,6 +3,7 @@
 
 #include "base/check.h"
 #include "base/status.h"
+#include "client/capsule_slot.h"
 #include "client/endpoint_impl.h"
 
 namespace capsule {
@@ -33,6 +34,8 @@ std::optional<wire::Target> Endpoint::Impl::FindTarget(AllocationId id) {
   return wire::Target{id, route.tenant_id, route.latest_epoch,
                       wire::MakeEndpointToken(route.GetToken(), accepted->second.admission.secret)};
 }
+
+uint64_t ReplyTarget::GetCapsuleId() const { return request_id & ~client::kAttemptMask; }
 
 bool Endpoint::Impl::Reply(const ReplyTarget& target, std::span<const Word> results,
                            std::string_view payload) {

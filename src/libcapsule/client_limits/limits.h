@@ -70,8 +70,15 @@ namespace capsule::services {
 
 // The longest that the destructor waits for an idle thread.
 inline constexpr std::chrono::milliseconds kStopCheckInterval{50};
-// The longest that the destructor waits for a switch.
+// The longest that the destructor waits for a silent switch, and for one that throttles.
 inline constexpr std::chrono::milliseconds kCloseTimeout{100};
+inline constexpr std::chrono::seconds kMaxCloseDuration{2};
+// The answer to a store read that took this long is kept for the client's further attempts.
+inline constexpr std::chrono::microseconds kSlowReadDuration{100};
+inline constexpr std::chrono::seconds kKeptAnswerLifetime{60};
+inline constexpr size_t kMaxKeptAnswerCount = 8192;
+// In a new epoch, the requests to an origin without a lease wait this long for the allocator.
+inline constexpr std::chrono::milliseconds kConfirmationTimeout{500};
 // Below the default timeout of a client, which thus learns that its write was not applied.
 inline constexpr std::chrono::milliseconds kInvalidationTimeout{800};
 
