@@ -1,0 +1,12 @@
+# B103: Handover datagrams over 1,248 bytes were discarded
+
+**Found** by the independent tester of the switch. A busy allocation paused until the same words came by TCP.
+
+**Cause.** `Pipeline::Submit` counted every oversized datagram as malformed.
+
+**Fix.** It passes them to the handler of unreadable datagrams, which recognizes a handover.
+
+**Test.** `AtMostOnceTest.HandoverDatagramMayExceedTheLimit`. It failed without the fix. The script
+`large_handover_datagram_discarded` exits with 0, and so does its control.
+
+**Cost.** None.

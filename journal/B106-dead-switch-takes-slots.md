@@ -1,0 +1,15 @@
+# B106: A dead switch's backlog blocked a channel's other switches
+
+**Found** by the independent tester of the clients. `Submit` refused capsules for a healthy switch for 0.6 s.
+
+**Cause.** The capsules for the dead switch took all of `max_pending`.
+
+**Fix.** Beyond half of `max_pending`, `Submit` refuses capsules for a switch that is unavailable, or whose full window
+has been silent for 50 ms. The longest gap in the script is then 51 ms, and 50 ms in its control.
+
+**Test.** `RefusalTest.SilentSwitchLeavesSlotsForOtherSwitches`. It failed without the fix. The script
+`dead_switch_backlog_blocks_healthy_switch` exits with 0, and so does its control.
+
+**Cost.** A silent switch gets half as long a backlog.
+
+**Remaining.** A caller that fills all of `max_pending` before the silence is noticed still waits for those capsules.

@@ -1,0 +1,13 @@
+# B78: A lowered rate blocked a tenant for 30 s
+
+**Found** by the independent testers of the switch and of the guards. Every capsule was throttled after the rate fell to
+1,000/s.
+
+**Cause.** The bucket kept the deficit of the old rate, and repaid it at the new one.
+
+**Fix.** A refill first caps the deficit at the current capacity. All limiters of the pipeline share that code.
+
+**Test.** `IngressTest.LoweredRateLeavesNoDebtFromTheEarlierRate`. It failed without the fix. The script
+`lowered_rate_limit_blocks_tenant` exits with 0, and so does its control.
+
+**Cost.** None.
