@@ -5,7 +5,6 @@ import json
 from browser import get_text, open_browser, wait_for_text
 from harness import (
     check_promise,
-    known_bug,
     make_spec,
     poll_until,
     start_fleet,
@@ -38,7 +37,6 @@ def list_followers(fleet, leader):
     return [node for node in fleet.allocators if node != leader]
 
 
-@known_bug("B116", is_deterministic=False)
 def test_failover_shows_no_zero_rate_as_fresh():
     fleet = start_fleet()
     traffic, leader = start_python(TRAFFIC_SOURCE, fleet.profile), fleet.wait_for_leader()
@@ -56,7 +54,6 @@ def test_failover_shows_no_zero_rate_as_fresh():
     check_promise(not shows_zero, "the fresh rate is 0 capsules/s under traffic")
 
 
-@known_bug("B117", is_deterministic=False)
 def test_quorum_loss_is_not_shown_as_silence_of_the_own_allocator():
     fleet = start_fleet()
     fleet.connect_api().create_allocation(rack=0)
@@ -78,7 +75,6 @@ def test_quorum_loss_is_not_shown_as_silence_of_the_own_allocator():
     check_promise(not has_alarm, f"the page of an allocator that answers says: {alarm}")
 
 
-@known_bug("B118")
 def test_quorum_loss_shows_no_empty_queue():
     fleet = start_fleet(1)
     leader = fleet.wait_for_leader()
@@ -98,3 +94,21 @@ def test_quorum_loss_shows_no_empty_queue():
         wait_for_text(browser, "#summary", "1 / 3")
         shows_zero = poll_until(lambda: "Queued\n0" in get_text(browser, "#summary"), 5)
         check_promise(not shows_zero, "the page shows 0 queued requests without a quorum")
+
+
+def test_allocator_that_starts_without_a_quorum_shows_no_empty_fleet():
+    fleet = start_fleet(1)
+    fleet.connect_api().create_allocation(60000, 20)
+    fleet.kill(*fleet.allocators)
+    fleet.start("a1")
+    wait_until(lambda: fleet.fetch_http("a1", "/api/fleet")[0] == 200)
+    with open_browser() as browser:
+        browser.get(f"http://{fleet.get_ip('a1')}:{HTTP_PORT}/")
+        wait_for_text(browser, "#allocations tfoot", "Total")
+        wait_for_text(browser, "#map-title", "is unavailable")
+        browser.find_element("id", "memory-map").click()
+        wait_for_text(browser, "#map-detail", "Stage")
+
+        for selector in ("#allocations tfoot", "#map-detail"):
+            text = get_text(browser, selector)
+            check_promise("unknown" in text, f"the page shows {text!r}")

@@ -47,6 +47,7 @@ class FleetViewTest : public testing::Test {
     allocation.set_epoch(1);
     allocation.set_switch_id(1);
     allocation.set_packets_per_s(packets_per_s);
+    cell_.mutable_switches(0)->set_packets_per_s(cell_.switches(0).packets_per_s() + packets_per_s);
     return allocation;
   }
 
@@ -83,6 +84,21 @@ TEST_F(FleetViewTest, FiguresCoverOnlySwitchesThatServe) {
   EXPECT_EQ(UpdateView().switches().up_switch_count(), 0);
   EXPECT_FALSE(UpdateView().switches().has_utilization());
   EXPECT_EQ(view_.tenant_totals["a"].packets_per_s, 0);
+}
+
+TEST_F(FleetViewTest, TablesShowNoRateThatThePresentSwitchHasNotMeasured) {
+  AddAllocation("a", 50);
+  cell_.mutable_switches(0)->set_packets_per_s(0);
+  for (const bool is_rate_unknown : {true, false}) {
+    cell_.mutable_switches(0)->set_is_rate_unknown(is_rate_unknown);
+    UpdateView();
+    const nlohmann::json expected_rate = is_rate_unknown ? nlohmann::json() : nlohmann::json(0);
+    for (const auto format_table : {FormatTenants, FormatAllocations}) {
+      const auto page = nlohmann::json::parse(*format_table(view_, {}));
+      EXPECT_EQ(page["rows"][0]["packets_per_s"], expected_rate);
+      EXPECT_EQ(page["totals"]["packets_per_s"], expected_rate);
+    }
+  }
 }
 
 TEST_F(FleetViewTest, KeepsLastKnownDataWithItsAgeButExportsNone) {

@@ -7,6 +7,7 @@
 #include <google/protobuf/util/json_util.h>
 
 #include <algorithm>
+#include <cmath>
 #include <nlohmann/json.hpp>
 
 #include "allocator_limits/limits.h"
@@ -19,6 +20,35 @@ namespace {
 
 using Json = nlohmann::json;
 using Row = std::vector<Json>;
+
+// It makes every sum unknown too, and JSON has it as null.
+constexpr double kUnknownRate = NAN;
+
+double GetSwitchRate(const proto::SwitchStatus& status) {
+  return status.is_rate_unknown() && IsServing(status) ? kUnknownRate : status.packets_per_s();
+}
+
+// Capsules a second, for each allocation of `view`. For placement the leader keeps an allocation's
+// rate from an earlier switch process, so that of its present switch is the upper limit.
+std::vector<double> ListAllocationRates(const FleetView& view) {
+  absl::flat_hash_map<uint32_t, double> switch_rates;
+  for (const proto::SwitchStatus* status : ListSwitches(view)) {
+    switch_rates[status->spec().id()] = GetSwitchRate(*status);
+  }
+  std::vector<double> rates;
+  for (const proto::Allocation& allocation : view.allocations->allocations()) {
+    const double switch_rate = switch_rates[allocation.switch_id()];
+    const double rate = view.allocation_totals[rates.size()].packets_per_s;
+    rates.push_back(std::isnan(switch_rate) ? kUnknownRate : std::min(rate, switch_rate));
+  }
+  return rates;
+}
+
+// Null is less than any number.
+const Json& GetSortKey(const Json& value) {
+  static const Json kNull;
+  return value.is_number_float() && std::isnan(value.get<double>()) ? kNull : value;
+}
 
 // "serving" for ALLOCATION_STATE_SERVING.
 std::string FormatEnumName(const std::string& name, const char* prefix) {
@@ -68,8 +98,9 @@ absl::StatusOr<std::string> FormatPage(const std::vector<std::string>& columns,
   };
   std::erase_if(rows, [&](const Row& row) { return std::ranges::none_of(row, matches_filter); });
   std::ranges::stable_sort(rows, [&](const Row& left, const Row& right) {
-    return query.is_descending ? right[sort_index] < left[sort_index]
-                               : left[sort_index] < right[sort_index];
+    const Json& left_key = GetSortKey(left[sort_index]);
+    const Json& right_key = GetSortKey(right[sort_index]);
+    return query.is_descending ? right_key < left_key : left_key < right_key;
   });
   const size_t page_count = std::max<size_t>(1, (rows.size() + kPageRowCount - 1) / kPageRowCount);
   const size_t page_index = std::min(query.page_index, page_count - 1);
@@ -143,23 +174,25 @@ std::string FormatJson(const google::protobuf::Message& message) {
 }
 
 std::string FormatFleet(const FleetView& view, Duration view_age) {
+  proto::FleetHealth health = view.status.health();
+  health.set_data_age_ms(health.data_age_ms() + view_age / std::chrono::milliseconds(1));
+  Json health_json = Json::parse(FormatJson(health));
   Json switches = Json::array();
   for (const proto::SwitchStatus* status : ListSwitches(view)) {
+    if (std::isnan(GetSwitchRate(*status))) health_json["switches"]["packets_per_s"] = nullptr;
     switches.push_back(
         {{"id", status->spec().id()},
          {"rack", status->spec().rack()},
          {"condition",
           FormatEnumName(proto::SwitchCondition_Name(status->condition()), "SWITCH_CONDITION_")},
-         {"packets_per_s", status->packets_per_s()},
+         {"packets_per_s", GetSwitchRate(*status)},
          {"used_blocks", status->used_blocks()}});
   }
   uint32_t queued_request_count = 0;
   for (const auto& cell : view.status.cells()) queued_request_count += cell.queued_request_count();
-  proto::FleetHealth health = view.status.health();
-  health.set_data_age_ms(health.data_age_ms() + view_age / std::chrono::milliseconds(1));
   return Json{{"stage_count", kStageCount},
               {"blocks_per_stage", kBlocksPerStage},
-              {"health", Json::parse(FormatJson(health))},
+              {"health", std::move(health_json)},
               {"tenant_count", view.tenant_totals.size()},
               {"queued_request_count", queued_request_count},
               {"switches", std::move(switches)},
@@ -170,12 +203,16 @@ std::string FormatFleet(const FleetView& view, Duration view_age) {
 
 absl::StatusOr<std::string> FormatTenants(const FleetView& view, const TableQuery& query) {
   const TenantIndex tenants(view);
+  absl::flat_hash_map<std::string_view, double> rates;
+  for (int index = 0; const double rate : ListAllocationRates(view)) {
+    rates[view.allocations->allocations(index++).tenant()] += rate;
+  }
   std::vector<Row> rows;
   for (const auto& [name, totals] : view.tenant_totals) {
     const proto::Tenant& tenant = tenants.GetTenant(name);
     rows.push_back(
         {name, DescribeState(totals, tenant, totals.allocation_count > 0 ? "serving" : "empty"),
-         totals.allocation_count, totals.word_count, totals.packets_per_s, totals.throttled_per_s,
+         totals.allocation_count, totals.word_count, rates[name], totals.throttled_per_s,
          totals.lost_count, totals.loss_count,
          tenant.has_usage() ? Json(tenant.usage().capsule_count()) : Json(),
          tenant.has_usage() ? Json(tenant.usage().word_hours()) : Json()});
@@ -187,6 +224,7 @@ absl::StatusOr<std::string> FormatTenants(const FleetView& view, const TableQuer
 
 absl::StatusOr<std::string> FormatAllocations(const FleetView& view, const TableQuery& query) {
   const TenantIndex tenants(view);
+  const std::vector<double> rates = ListAllocationRates(view);
   std::vector<Row> rows;
   for (const proto::Allocation& allocation : view.allocations->allocations()) {
     const AllocationTotals& totals = view.allocation_totals[rows.size()];
@@ -194,7 +232,7 @@ absl::StatusOr<std::string> FormatAllocations(const FleetView& view, const Table
         totals, tenants.GetTenant(allocation.tenant()),
         FormatEnumName(proto::AllocationState_Name(allocation.state()), "ALLOCATION_STATE_"));
     rows.push_back({allocation.tenant(), allocation.spec().name(), FormatId(allocation), state,
-                    allocation.switch_id(), totals.word_count, totals.packets_per_s,
+                    allocation.switch_id(), totals.word_count, rates[rows.size()],
                     totals.throttled_per_s, totals.loss_count});
   }
   return FormatPage({"tenant", "name", "id", "state", "switch_id", "word_count", "packets_per_s",

@@ -48,6 +48,7 @@ void CompleteCells(const FleetView& previous, FleetView& view) {
       const proto::CellStatus& last_known = previous.status.cells(static_cast<int>(cell.cell()));
       cell.set_term(last_known.term());
       cell.set_sequence(last_known.sequence());
+      cell.set_queued_request_count(last_known.queued_request_count());
       *cell.mutable_switches() = last_known.switches();
     }
     RecordDataAge(view, cell.has_leader_id(), read_time);

@@ -12,8 +12,10 @@ let fleet = null;
 let answerTimeMs = performance.now();
 // When the oldest unanswered poll started. Null: the last poll was answered.
 let unansweredTimeMs = null;
-let blockOwners = new Map();
+// Null while the memory map is unavailable.
+let blockOwners = null;
 const rateHistory = [];
+const pendingLoaders = new Set();
 
 const formatTime = new Intl.DateTimeFormat("en-GB", { month: "short", day: "numeric", hour: "2-digit", minute: "2-digit", second: "2-digit" }).format;
 const formatId = (id) => BigInt(id).toString(16).padStart(16, "0");
@@ -26,7 +28,7 @@ function fillTable(id, rows) {
   updateChildren(getElement(id), "tr", rows.length ? rows : [["None"]], (element, row) => updateChildren(element, "td", row, setText));
 }
 
-// `fractions` are bar heights from 0 to 1, drawn in `slotCount` slots.
+// `fractions` are bar heights from 0 to 1, drawn in `slotCount` slots. Null leaves a gap.
 function drawBars(canvas, fractions, slotCount, gap) {
   if (canvas.dataset.fractions === String(fractions)) return;
   canvas.dataset.fractions = fractions;
@@ -34,6 +36,7 @@ function drawBars(canvas, fractions, slotCount, gap) {
   const width = canvas.width / slotCount;
   context.clearRect(0, 0, canvas.width, canvas.height);
   fractions.forEach((fraction, index) => {
+    if (fraction === null) return;
     context.fillStyle = "#8882";
     context.fillRect(index * width, 0, width - gap, canvas.height);
     context.fillStyle = ACCENT_COLOR;
@@ -78,10 +81,10 @@ function drawSummary() {
     if (!element.firstChild) element.append(createElement("dt", {}, name), createElement("dd"));
     setText(element.lastChild, value);
   });
-  rateHistory.push(health.is_stale ? 0 : packets_per_s);
+  rateHistory.push(health.is_stale ? null : packets_per_s);
   rateHistory.splice(0, rateHistory.length - RATE_HISTORY_LENGTH);
   const peak = Math.max(...rateHistory, 1);
-  drawBars(getElement("rate-history"), rateHistory.map((value) => value / peak), RATE_HISTORY_LENGTH, 0);
+  drawBars(getElement("rate-history"), rateHistory.map((value) => value && value / peak), RATE_HISTORY_LENGTH, 0);
 }
 
 function updateSwitchTile(tile, { id, condition, packets_per_s, used_blocks }) {
@@ -112,13 +115,15 @@ function drawFleet(answer) {
   fillTable("events", fleet.events.map((event) => [formatTime(event.unix_time_ms), event.description]));
 }
 
-function drawMemoryMap({ allocations }, titleSuffix = "") {
+// Without `answer` the map is unavailable.
+function drawMemoryMap(answer) {
+  const allocations = answer?.allocations ?? [];
   const canvas = getElement("memory-map");
   const context = canvas.getContext("2d");
   const width = canvas.width / fleet.blocks_per_stage;
   const height = canvas.height / fleet.stage_count;
   context.clearRect(0, 0, canvas.width, canvas.height);
-  blockOwners = new Map();
+  blockOwners = answer ? new Map() : null;
   updateChildren(getElement("map-legend"), "li", allocations, (item, allocation) => {
     context.fillStyle = item.style.borderColor = getColor(allocation);
     setText(item, formatOwner(allocation));
@@ -130,13 +135,14 @@ function drawMemoryMap({ allocations }, titleSuffix = "") {
       }
     });
   });
-  setText(getElement("map-title"), `Memory map of switch ${getSelectedSwitchId()}${titleSuffix}`);
+  setText(getElement("map-title"), `Memory map of switch ${getSelectedSwitchId()}${answer ? "" : " is unavailable"}`);
 }
 
 function describeBlock(event) {
   const stage = Math.floor((event.offsetY / event.target.clientHeight) * fleet.stage_count);
   const index = Math.floor((event.offsetX / event.target.clientWidth) * fleet.blocks_per_stage);
-  setText(getElement("map-detail"), `Stage ${stage}, block ${index}: ${blockOwners.get(stage * fleet.blocks_per_stage + index) ?? "free"}`);
+  const owner = blockOwners ? blockOwners.get(stage * fleet.blocks_per_stage + index) ?? "free" : "unknown";
+  setText(getElement("map-detail"), `Stage ${stage}, block ${index}: ${owner}`);
 }
 
 // Drops the answer if `getPath` has changed meanwhile, because another request has then started.
@@ -149,11 +155,10 @@ async function loadDocument(getPath, onAnswer, onFailure = () => {}) {
   else onFailure();
 }
 
-const loadMemoryMap = () => loadDocument(() => `api/switches/${getSelectedSwitchId()}`, drawMemoryMap,
-  () => drawMemoryMap({ allocations: [] }, " is unavailable"));
+const loadMemoryMap = () => loadDocument(() => `api/switches/${getSelectedSwitchId()}`, drawMemoryMap, drawMemoryMap);
 
 function createTableLoader(name, columns) {
-  const loadTable = () => loadDocument(() => table.getPath(), (page) => table.drawPage(page));
+  const loadTable = () => loadDocument(() => table.getPath(), (page) => table.drawPage(page, fleet?.health.is_complete));
   const table = new PagedTable(name, columns, loadTable);
   return loadTable;
 }
@@ -168,9 +173,12 @@ async function pollFleet() {
     unansweredTimeMs ??= performance.now();
     await loadDocument(() => "api/fleet", drawFleet);
     if (unansweredTimeMs !== null || document.hidden) return;
-    unansweredTimeMs = performance.now();
-    await Promise.all([loadTenants(), loadAllocations(), loadMemoryMap()]);
-    if (performance.now() - unansweredTimeMs < FETCH_TIMEOUT_MS) unansweredTimeMs = null;
+    // The next poll does not wait for these, because the memory map needs a quorum.
+    for (const load of [loadTenants, loadAllocations, loadMemoryMap]) {
+      if (pendingLoaders.has(load)) continue;
+      pendingLoaders.add(load);
+      load().finally(() => pendingLoaders.delete(load));
+    }
   } finally {
     setTimeout(pollFleet, POLL_INTERVAL_MS);
   }

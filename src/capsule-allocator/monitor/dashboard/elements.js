@@ -7,7 +7,8 @@ const SEVERITIES = {
 
 export const getSeverity = (state) => SEVERITIES[state] ?? "";
 export const getElement = (id) => document.getElementById(id);
-export const formatCount = new Intl.NumberFormat("en", { notation: "compact", maximumFractionDigits: 1 }).format;
+const formatCompact = new Intl.NumberFormat("en", { notation: "compact", maximumFractionDigits: 1 }).format;
+export const formatCount = (count) => count === null ? "unknown" : formatCompact(count);
 
 export function createElement(tag, properties, ...children) {
   const element = Object.assign(document.createElement(tag), properties);

@@ -10,7 +10,7 @@ const NUMBER_COLUMNS = {
 function updateCell(cell, column, value) {
   const isNumber = column in NUMBER_COLUMNS;
   cell.className = isNumber ? "number" : column === "state" ? getSeverity(value) : "";
-  if (column !== "switch_id") return setText(cell, isNumber && typeof value === "number" ? formatCount(value) : value ?? "");
+  if (column !== "switch_id") return setText(cell, isNumber && (typeof value === "number" || (value === null && column === "packets_per_s")) ? formatCount(value) : value ?? "");
   updateChildren(cell, "a", value ? [`#${value}`] : [], (link, fragment) => {
     link.href = fragment;
     setText(link, fragment);
@@ -54,12 +54,13 @@ export class PagedTable {
     return `api/${this.name}?${new URLSearchParams(query)}`;
   }
 
-  drawPage(page) {
+  // `isComplete` is false until the allocator has read the fleet.
+  drawPage(page, isComplete) {
     this.#pageIndex = page.page_index;
     const updateRow = (element, row) => updateChildren(element, "td", this.columns, (cell, column) => updateCell(cell, column, row[column]));
     this.columns.forEach((column, index) => { this.headings[index].ariaSort = column === this.#sortColumn ? this.#getOrder() : null; });
     updateChildren(this.body, "tr", page.rows, updateRow);
-    updateChildren(this.footer, "tr", [{ ...page.totals, tenant: `Total of ${page.row_count}` }], updateRow);
+    updateChildren(this.footer, "tr", [isComplete ? { ...page.totals, tenant: `Total of ${page.row_count}` } : { tenant: "Total unknown" }], updateRow);
     setText(this.position, `Page ${page.page_index + 1} of ${page.page_count}`);
     this.previousButton.disabled = page.page_index === 0;
     this.nextButton.disabled = page.page_index + 1 === page.page_count;
