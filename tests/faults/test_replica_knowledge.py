@@ -10,8 +10,11 @@ from harness import (
     make_spec,
     poll_until,
     start_fleet,
+    try_call,
     wait_until,
 )
+
+import capsule
 
 
 def start_two_cells():
@@ -85,7 +88,8 @@ def test_replica_learns_of_a_deletion_in_a_cell_that_it_did_not_hear():
     fleet.connect_api(follower).call("DeleteTenant", name="acme")
 
 
-def test_replica_that_lacks_an_added_cell_answers_nothing():
+def add_cell_on_one_allocator():
+    """Returns the fleet, a tenant's profile, and its allocation in the cell that only a1 has."""
     fleet = start_fleet(3)
     profile = fleet.create_tenant("acme")
     fleet.switches |= {f"s{rack + 1}": {"rack": rack, "cell": 1} for rack in (3, 4, 5)}
@@ -94,7 +98,24 @@ def test_replica_that_lacks_an_added_cell_answers_nothing():
     fleet.start("a1", "s4", "s5", "s6")
     tenant, spec = fleet.connect_api("a1", profile), make_spec(racks={"allowed_racks": [4]})
     allocation = wait_until(lambda: tenant.try_call("CreateAllocation", spec=spec).value).allocation
+    return fleet, profile, allocation
 
+
+def test_replicas_that_lack_an_added_cell_still_report_losses():
+    fleet, profile, _ = add_cell_on_one_allocator()
+    wait_until(lambda: fleet.fetch_http("a1", "/readyz")[0] == 200)
+    fleet.kill("a1")
+    client = fleet.connect_client(profile)
+    allocation, error = try_call(client.create_allocation, [capsule.Table(1)])
+    check_promise(not error, f"a majority of the allocators answers: {error}")
+    fleet.kill(f"s{allocation.info.switch_id}")
+    has_notice = poll_until(lambda: allocation.notice and allocation.notice.kind == "lost", 10)
+    check_promise(has_notice, f"the notice is {allocation.notice}")
+    assert not next(fleet.connect_api("a2", profile).open_watch()).complete
+
+
+def test_replica_that_lacks_an_added_cell_omits_nothing():
+    fleet, _, allocation = add_cell_on_one_allocator()
     operator = fleet.connect_api("a2")
     for result in (
         operator.try_call("ListAllocations"),

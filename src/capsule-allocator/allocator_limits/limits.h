@@ -223,6 +223,8 @@ inline constexpr Duration kMirrorSynchronizationTimeout = std::chrono::seconds(2
 inline constexpr Duration kMirrorListTimeout = std::chrono::seconds(30);
 inline constexpr Duration kTombstoneLifetime = std::chrono::seconds(10);
 inline constexpr size_t kMaxPendingChanges = 8192;
+// A replica that lacks a cell ends each watch after this long, so that its client tries another.
+inline constexpr Duration kMaxPartialWatchTime = std::chrono::milliseconds(250);
 // Between two lookups of an allocation that has left one cell and that no other has reported.
 inline constexpr Duration kMirrorLookupInterval = std::chrono::milliseconds(250);
 // The watchers of one tenant share this number equally.

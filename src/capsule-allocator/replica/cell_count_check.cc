@@ -36,11 +36,10 @@ Task<absl::Status> TenantDirectory::CheckCellCount() {
 absl::Status TenantDirectory::CheckCachedCellCount() const {
   const uint32_t cell_count = stored_cell_count_;
   if (cell_count <= fleet_.cell_count) return absl::OkStatus();
-  return MakeError(
-      absl::StatusCode::kUnavailable,
-      "the fleet has {} cells and this allocator's fleet file has {}, so it answers no "
-      "call; restart it with the new fleet file",
-      cell_count, fleet_.cell_count);
+  return MakeError(absl::StatusCode::kUnavailable,
+                   "the fleet has {} cells and this allocator's fleet file has {}; restart it with "
+                   "the new fleet file",
+                   cell_count, fleet_.cell_count);
 }
 
 }  // namespace capsule::replica

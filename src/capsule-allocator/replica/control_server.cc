@@ -100,6 +100,7 @@ class ControlServer {
     Caller caller;
     // Of the tenant cache when the credential was last checked.
     uint64_t cache_generation = 0;
+    TimePoint start_time = Clock::now();
   };
 
   void AddMethods();
@@ -180,9 +181,6 @@ class ControlServer {
       co_return MakeError(absl::StatusCode::kPermissionDenied, "{} needs the operator's credential",
                           GetMethodName(call));
     }
-    if (const absl::Status status = parts_.tenants.CheckCachedCellCount(); !status.ok()) {
-      co_return rpc::MarkDiscarded(status);
-    }
     // Only now, so that a waiting call holds nothing but the bytes that the server accounts for.
     CAPSULE_CO_ASSIGN_OR_RETURN(Request request, DecodeRequest<Request>(call));
     caller.deadline = ComputeDeadline(call, request);
@@ -194,13 +192,17 @@ class ControlServer {
     // them.
     request.DiscardUnknownFields();
     if (method.audit == Audit::kAllCalls) record.request = AuditLog::CopyRequest(request);
+    const bool needs_every_cell = !NeedsOnlyKnownCells(caller, request, parts_.router.cell_count());
+    const absl::Status cell_status = parts_.tenants.CheckCachedCellCount();
+    if (needs_every_cell && !cell_status.ok()) co_return rpc::MarkDiscarded(cell_status);
     absl::StatusOr<Response> response;
     if constexpr (requires { request.request_id(); }) {
       response = co_await HandleChange(method, caller, std::move(request));
     } else {
       response = co_await (method.api->*method.handler)(caller, std::move(request));
     }
-    CAPSULE_CO_RETURN_IF_ERROR(co_await CheckAnswer<Request>(parts_.tenants, caller, response));
+    CAPSULE_CO_RETURN_IF_ERROR(
+        co_await CheckAnswer<Request>(parts_.tenants, caller, response, needs_every_cell));
     co_return response;
   }
 
@@ -380,7 +382,6 @@ Task<absl::Status> ControlServer::HandleWatch(rpc::ServerCall& call, AuditRecord
       Caller caller, co_await Authenticate(*record.identity, ComputeDeadline(call, request),
                                            /*accepts_revoked=*/!request.tokens().empty()));
   caller.deadline = call.deadline();
-  CAPSULE_CO_RETURN_IF_ERROR(co_await parts_.tenants.CheckCellCount());
   Watcher watcher{*record.identity, caller};
   const AllocationApi::SendUpdate send_update = [this, &call, &watcher](auto& subscription) {
     return SendWatchUpdate(call, watcher, subscription);
@@ -390,7 +391,9 @@ Task<absl::Status> ControlServer::HandleWatch(rpc::ServerCall& call, AuditRecord
 
 ResultTask<bool> ControlServer::SendWatchUpdate(rpc::ServerCall& call, Watcher& watcher,
                                                 AllocationMirror::Subscription& subscription) {
-  CAPSULE_CO_RETURN_IF_ERROR(parts_.tenants.CheckCachedCellCount());
+  if (Clock::now() - watcher.start_time >= kMaxPartialWatchTime) {
+    CAPSULE_CO_RETURN_IF_ERROR(parts_.tenants.CheckCachedCellCount());
+  }
   std::shared_ptr<CallSlot> slot;
   if (subscription.HasChanges())
     slot = co_await slots_.Acquire(GetLimitKey(watcher.identity), kWatchSlots);
@@ -398,6 +401,11 @@ ResultTask<bool> ControlServer::SendWatchUpdate(rpc::ServerCall& call, Watcher& 
   absl::StatusOr<WatchUpdate> changes = subscription.TakeChanges();
   if (!changes.ok() && slot) slot->ChargeBytes(kFailedUpdateChargeBytes);
   CAPSULE_CO_ASSIGN_OR_RETURN(WatchUpdate update, std::move(changes));
+  if (update.is_complete) {
+    const absl::Status status = co_await parts_.tenants.CheckCellCount();
+    update.is_complete = status.ok();
+    if (parts_.tenants.CheckCachedCellCount().ok()) CAPSULE_CO_RETURN_IF_ERROR(status);
+  }
   // Updates carry tokens, so a revoked credential must end the stream, unless the caller has them.
   const uint64_t generation = parts_.tenants.cache_generation();
   const bool has_tokens = !update.allocations.empty();
