@@ -29,7 +29,6 @@ def check_epoch_is_kept(api, allocation_id, duration_s):
     check_promise(not is_lost, f"lost: {api.get_allocation(allocation_id).loss_reason}")
 
 
-@known_bug("K24", is_deterministic=False)
 def test_switch_that_only_the_leader_cannot_reach():
     fleet = start_fleet()
     allocation_id = create_counter(fleet)
