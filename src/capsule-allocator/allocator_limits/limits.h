@@ -26,6 +26,9 @@ inline constexpr Duration kRenewalGrace = std::chrono::milliseconds(60);
 inline constexpr Duration kElectionPostponement = std::chrono::milliseconds(300);
 // A little more than the interval of a leader's claims.
 inline constexpr Duration kClaimDuration = kHeartbeatInterval + std::chrono::milliseconds(30);
+// A replica that has not heard most replicas for this long claims no cell, and ends its watches
+// if it does not hear a cell's leader either.
+inline constexpr Duration kReplicaIsolationTimeout = std::chrono::milliseconds(250);
 inline constexpr Duration kRankOneDelay = std::chrono::milliseconds(25);
 // Longer than a campaign under load, so that the survivors share a failed replica's cells.
 inline constexpr Duration kDelayPerLaterRank = std::chrono::milliseconds(100);
@@ -79,6 +82,8 @@ inline constexpr uint64_t kMaxCatchUpProbes = 3;
 inline constexpr Duration kProbeRoundMargin = 2 * kTickInterval;
 inline constexpr Duration kMinSwitchResendInterval = std::chrono::milliseconds(50);
 inline constexpr uint32_t kMaxLaggingHeartbeats = 5;
+// After this many more, the leader steps down as an isolated one does.
+inline constexpr uint32_t kMaxStalledHeartbeats = 45;
 inline constexpr size_t kMaxWitnesses = 5;
 // A larger cell has no cell leases, whose cost rises with the square of its size.
 inline constexpr size_t kMaxCellLeaseSwitches = 256;
@@ -110,6 +115,11 @@ inline constexpr size_t kMaxConcurrentInspections = 4;
 
 // After this long, a tenant update learns which switch it waits for, and asks again.
 inline constexpr Duration kPolicyConfirmationTimeout = std::chrono::milliseconds(500);
+
+// The idle time of an allocation without a switch rises in these steps, and so not during a pause.
+inline constexpr Duration kLostExpiryInterval = std::chrono::milliseconds(250);
+// It expires this long after its TTL, because a client's renewal can be delayed by a failover.
+inline constexpr Duration kLostExpiryMargin = std::chrono::seconds(3);
 
 // ---- Stored results ----
 
