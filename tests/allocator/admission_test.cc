@@ -300,19 +300,21 @@ proto::Allocation CreateTwoTables(RunningFleet& fleet) {
 }
 
 TEST(AdmissionTest, AResizeGrowsIntoTheMemoryThatItsOwnShrinkFrees) {
-  // With one switch it grows in place. The larger size needs a move.
-  for (const auto& [switch_count, row_count] : {std::pair(1U, 1000U), std::pair(3U, 580'000U)}) {
+  // Beside a neighbor it must move first.
+  for (const bool has_neighbor : {false, true}) {
     for (int step_count = 0; step_count < 16 && !HasFailure(); ++step_count) {
       SCOPED_TRACE(step_count);
-      RunningFleet fleet({.switches_per_cell = switch_count});
-      const auto call = fleet.Submit(MakeResize(CreateTwoTables(fleet), {row_count, 690'000}));
+      RunningFleet fleet({.switches_per_cell = 3});
+      const proto::Allocation allocation = CreateTwoTables(fleet);
+      if (has_neighbor) fleet.CreateInRack(allocation.rack(), 450'000);
+      const auto call = fleet.Submit(MakeResize(allocation, {1000, 1'000'000}));
       fleet.RunFor(step_count * kStepDuration);
       fleet.KillReplica(*fleet.FindLeader());
       const proto::CellResponse response = fleet.Wait(call);
       ASSERT_OK(GetStatus(response));
       const proto::Allocation& resized = response.change().allocation();
-      EXPECT_EQ(resized.spec().tables(0).row_count(), row_count);
-      EXPECT_EQ(resized.spec().tables(1).row_count(), 690'000);
+      EXPECT_EQ(resized.spec().tables(0).row_count(), 1000);
+      EXPECT_EQ(resized.spec().tables(1).row_count(), 1'000'000);
       EXPECT_EQ(fleet.Increment(fleet.WaitUntilServing(resized)), 2);
       fleet.ExpectConsistent();
     }
@@ -335,12 +337,15 @@ TEST(AdmissionTest, NoRequestTakesTheMemoryBetweenTheShrinkAndTheGrowthOfAResize
   }
 }
 
-TEST(AdmissionTest, AResizeWhoseGrowthFailsAfterItsShrinkIsNoRefusal) {
+TEST(AdmissionTest, AResizeInTwoStepsWhoseMoveFailsHasNotShrunk) {
   RunningFleet fleet({.switches_per_cell = 3});
   const proto::Allocation allocation = CreateTwoTables(fleet);
   fleet.node_message_filter = [](const auto& message) { return !message.has_transfer(); };
-  EXPECT_THAT(fleet.Run(MakeResize(allocation, {580'000, 690'000})),
-              FailsWith(StatusCode::kUnknown, "have shrunk"));
+  fleet.CreateInRack(allocation.rack(), 450'000);
+  EXPECT_THAT(fleet.Run(MakeResize(allocation, {1000, 1'000'000})),
+              FailsWith(StatusCode::kResourceExhausted, ""));
+  EXPECT_EQ(fleet.event_counts["move_aborted"], 1);
+  EXPECT_EQ(fleet.Get(allocation).spec().tables(0).row_count(), 700'000);
   EXPECT_EQ(fleet.Increment(allocation), 2);
   fleet.ExpectConsistent();
 }
@@ -360,6 +365,38 @@ TEST(AdmissionTest, ARequestThatWaitsForADeletionOvertakesNoLostAllocationOrQueu
     EXPECT_THAT(fleet.Run(MakeCreate(kStageWords, kStageCount, 3)),
                 FailsWith(StatusCode::kResourceExhausted, "no room"));
   }
+}
+
+TEST(AdmissionTest, AResizeShrinksFirstIfBothSizesTogetherExceedTheQuota) {
+  constexpr uint32_t kQuotaWords = 710'000;
+  RunningFleet fleet({.switches_per_cell = 3});
+  const proto::Allocation allocation = CreateTwoTables(fleet);
+  fleet.CreateInRack(allocation.rack(), 600'000);
+  proto::CellRequest resize = MakeResize(allocation, {1000, 400'000});
+  resize.mutable_tenant()->set_quota_words(kQuotaWords + 600'000);
+  resize.set_tenant_revision(1);
+  const auto call = fleet.Submit(resize);
+  uint32_t max_word_count = 0;
+  fleet.RunUntil([&] {
+    const auto& tables = fleet.watched_allocations.at(allocation.id()).spec().tables();
+    max_word_count = std::max(max_word_count, tables[0].row_count() + tables[1].row_count());
+    return call->response.has_value();
+  });
+  EXPECT_OK(GetStatus(fleet.Wait(call)));
+  EXPECT_LE(max_word_count, kQuotaWords);
+}
+
+TEST(AdmissionTest, ACreateInACellThatHasJustFailedGoesOnToTheNext) {
+  RunningFleet fleet({.switches_per_cell = 3, .cell_count = 2});
+  for (SwitchId id = 1; id <= 3; ++id) fleet.KillSwitch(id);
+  proto::CellRequest create = MakeCreate(100);
+  create.set_has_fallback(true);
+  const proto::CellResponse response = fleet.Run(create);
+  EXPECT_THAT(response, FailsWith(StatusCode::kResourceExhausted, "silent"));
+  EXPECT_TRUE(response.has_fallback());
+  for (SwitchId id = 1; id <= 3; ++id) fleet.RestartSwitch(id);
+  fleet.RunFor(seconds(1));
+  EXPECT_EQ(fleet.store.CountKeys("capsule/cells/0/allocations/"), 0);
 }
 
 }  // namespace

@@ -261,5 +261,47 @@ TEST(RelocationTest, AnUnansweredOfferOfALostAllocationLeavesNothingBehind) {
   EXPECT_EQ(fleet.store.CountKeys(GetAllocationKey(1, lost.id())), 0);
 }
 
+TEST(RelocationTest, AnAffinityGroupIsNeverListedInTwoRacksWithoutAFault) {
+  RelocationFleet fleet({.switches_per_cell = 3});
+  proto::RackConstraints racks;
+  racks.set_affinity_group("pair");
+  for (const uint32_t percent : {1, 90}) fleet.CreateMember(racks, percent);
+  fleet.max_slices_per_step = 1;
+  fleet.Submit(MakeSwitchChange(Change::ACTION_DRAIN, 1));
+  for (const TimePoint end_time = fleet.now() + seconds(3); fleet.now() < end_time;) {
+    const proto::AllocationList list = fleet.List();
+    ASSERT_EQ(list.allocations(0).rack(), list.allocations(1).rack());
+  }
+  EXPECT_EQ(fleet.GetFirstSwitch().allocation_count(), 0);
+}
+
+TEST(RelocationTest, AnAffinityGroupReturnsToADrainingSwitchIfOneOfItsMovesFails) {
+  RelocationFleet fleet({.switches_per_cell = 4, .switches_per_rack = 2});
+  proto::RackConstraints racks;
+  racks.set_affinity_group("pair");
+  const std::array members = {fleet.CreateMember(racks, 60), fleet.CreateMember(racks, 60)};
+  fleet.KillSwitch(4);
+  fleet.Run(MakeSwitchChange(Change::ACTION_DRAIN, 1));
+  fleet.RunFor(seconds(5));
+  EXPECT_EQ(fleet.Get(members[0]).rack(), fleet.Get(members[1]).rack());
+  EXPECT_THAT(fleet.GetFirstSwitch().drain_blocked_reason(), HasSubstr("fits nowhere"));
+}
+
+TEST(RelocationTest, ADrainAvoidsADestinationThatItCannotReachOrGivesTheReason) {
+  for (const bool has_other_room : {true, false}) {
+    RelocationFleet fleet({.switches_per_cell = 4});
+    fleet.Fill(1, 50);
+    for (const SwitchId id : {3, 4}) fleet.Fill(id, has_other_room ? 10 : 60);
+    fleet.draw_link_delays = [&](const TestFleet::Node& sender, const TestFleet::Node& recipient) {
+      const bool is_cut = &sender == &fleet.GetSwitch(1) && &recipient == &fleet.GetSwitch(2);
+      return std::vector<Duration>(is_cut ? 0 : 1);
+    };
+    fleet.Run(MakeSwitchChange(Change::ACTION_DRAIN, 1));
+    fleet.RunFor(seconds(7));
+    EXPECT_EQ(fleet.GetFirstSwitch().allocation_count(), has_other_room ? 0 : 1);
+    EXPECT_EQ(fleet.GetFirstSwitch().drain_blocked_reason().empty(), has_other_room);
+  }
+}
+
 }  // namespace
 }  // namespace capsule::allocator

@@ -50,3 +50,42 @@ def test_allocation_that_a_drain_takes_from_a_full_cell_counts_toward_the_quota(
     tenant.create_allocation(1000, 20)
     growth = tenant.try_call("ResizeAllocation", allocation_id=allocation.id, row_counts=[29_001])
     assert "quota" in growth.message
+
+
+def test_growth_outside_the_home_cell_moves_home_and_counts_once():
+    tenant, operator = start_two_cells()
+    allocation = tenant.create_allocation(1000)
+    tenant.call("MoveAllocation", allocation_id=allocation.id, switch_id=3)
+    operator.call("UpdateTenant", name="alpha", limits={"quota_words": 1500})
+    growth = tenant.try_call("ResizeAllocation", allocation_id=allocation.id, row_counts=[1500])
+    check_promise(growth.ok, f"a growth within the quota got {growth}")
+    assert growth.value.allocation.switch_id <= 2
+
+
+def test_concurrent_growths_that_need_a_new_count_return_versions_that_exist():
+    tenant, operator = start_two_cells()
+    exported, growing = (tenant.create_allocation(16) for _ in range(2))
+    tenant.call("MoveAllocation", allocation_id=exported.id, switch_id=3)
+    operator.call("UpdateTenant", name="alpha", limits={"quota_words": 1_000_000})
+    calls = [
+        tenant.start_call("ResizeAllocation", allocation_id=growing.id, row_counts=[1000 * index])
+        for index in range(1, 200)
+    ]
+    versions = [call.wait_for_result().get_value().allocation.version for call in calls]
+    check_promise(sorted(versions) == list(range(2, 201)), f"the versions are {versions}")
+    assert tenant.get_allocation(growing.id).version == 200
+
+
+def test_queued_create_keeps_its_position_during_a_new_count():
+    tenant, operator = start_two_cells("--quota-words", str(10 * SWITCH_WORDS))
+    blockers = [tenant.create_allocation(60_000, 20) for _ in range(2)]
+    calls = []
+    for rate in (100_000, 200_000):
+        operator.call("UpdateTenant", name="alpha", limits={"max_packets_per_s": rate})
+        spec = make_spec(60_000, 20)
+        calls.append(tenant.start_call("CreateAllocation", spec=spec, queue_timeout_ms=25_000))
+        wait_until(lambda: operator.count_queued_requests() == len(calls))
+    tenant.call("DeleteAllocation", allocation_id=blockers[0].id)
+    wait_until(lambda: any(call.is_done() for call in calls))
+    check_promise(not calls[1].is_done(), "the later create got the memory")
+    assert calls[0].wait_for_result().ok

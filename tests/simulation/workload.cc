@@ -184,7 +184,9 @@ bool Workload::WaitForResponses() {
     return calls_.empty() && retries_.IsIdle();
   };
   if (world_.fleet.RunUntil(is_idle, kResponseTimeout)) return true;
-  world_.ReportViolation("liveness: no response to {}", calls_.front()->request.ShortDebugString());
+  world_.ReportViolation(
+      "liveness: no response to {}",
+      calls_.empty() ? "a late copy" : calls_.front()->request.ShortDebugString());
   return false;
 }
 

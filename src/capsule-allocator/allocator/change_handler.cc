@@ -70,9 +70,9 @@ AttemptResult ChangeHandler::Create(PendingChange& change, Record record) {
   record.set_tenant_revision(request.tenant_revision());
   state_.ApplyNewestPolicy(record);
   CAPSULE_RETURN_IF_ERROR(CheckEndpoints(record));
+  if (auto result = RequestWordCount(request, record)) return *std::move(result);
   CAPSULE_RETURN_IF_ERROR(CheckQuota(state_, record.tenant(), GetWordsInOtherCells(request, record),
                                      {}, record.spec().tables()));
-  if (RequestWordCount(change, record)) return {};
   record.mutable_operation()->set_creating_term(state_.GetTerm());
   record.set_state(proto::ALLOCATION_STATE_INSTALLING);
   record.set_epoch(1);
@@ -105,7 +105,7 @@ bool ChangeHandler::CanResizeInPlace(const PendingChange& change) const {
   state_.ApplyNewestPolicy(record);
   const SwitchId switch_id = record.primary().host().switch_id();
   const absl::StatusOr<Tables> tables = CheckResize(change.request, record);
-  if (!tables.ok()) return false;
+  if (!tables.ok() || RequestWordCount(change.request, record)) return false;
   absl::StatusOr<placement::Demand> demand = MakeDemand(state_, record, *tables);
   if (!demand.ok()) return false;
   demand->may_move_neighbor = false;
@@ -114,9 +114,12 @@ bool ChangeHandler::CanResizeInPlace(const PendingChange& change) const {
 }
 
 AttemptResult ChangeHandler::Resize(PendingChange& change, Record record) {
-  CAPSULE_ASSIGN_OR_RETURN(Tables tables, CheckResize(change.request, record));
+  if (auto result = RequestWordCount(change.request, record)) return *std::move(result);
+  absl::StatusOr<Tables> checked = CheckResize(change.request, record);
+  if (absl::IsResourceExhausted(checked.status()) && IsOutsideHomeCell(change.request, record))
+    return MoveHome(change);
+  CAPSULE_ASSIGN_OR_RETURN(Tables tables, std::move(checked));
   const Tables& current = record.spec().tables();
-  if (HasMoreRows(tables, current) && RequestWordCount(change, record)) return {};
   *record.mutable_operation()->mutable_row_counts() = change.request.resize().row_counts();
   record.set_last_version(record.last_version() + change.merged_resize_count);
   record.set_revision(record.revision() + change.merged_resize_count);
@@ -145,12 +148,26 @@ AttemptResult ChangeHandler::ResizeOnSwitch(PendingChange& change, Record record
     // A move cannot shrink a table. The shrink follows on the new switch.
     tables = TakeLargerRowCounts(std::move(tables), current);
     demand.block_counts = CountArrayBlocks(tables);
-    plan = plan_resize(state_.memory());
+    const absl::Status quota_status = CheckQuota(
+        state_, record.tenant(), GetWordsInOtherCells(change.request, record), current, tables);
+    plan = quota_status.ok() ? plan_resize(state_.memory()) : quota_status;
   }
-  if (!plan.ok() && HasMoreRows(current, target) && StartResizeInTwoSteps(state_, record, target))
-    return {};
+  if (!plan.ok() && HasMoreRows(current, target)) {
+    if (StartResizeInTwoSteps(state_, record, target)) return {};
+    if (!change.has_moved_first &&
+        MoveForResizeInTwoSteps(state_, *state_.allocations().Find(record.id()), demand.racks,
+                                target)) {
+      change.has_moved_first = true;
+      return WaitFor(record.id());
+    }
+  }
   if (!IsGranted(plan)) return HandleShortage(change, plan, plan_resize);
-  StartResize(state_, std::move(record), tables, *plan);
+  if (plan->switch_id == switch_id) {
+    BeginResizeInPlace(record, tables, plan->layout);
+    state_.StoreAllocation(std::move(record));
+  } else {
+    StartMove(state_, std::move(record), plan->switch_id, tables, plan->layout);
+  }
   return {};
 }
 
@@ -305,30 +322,51 @@ AttemptResult ChangeHandler::FinishInLedger(Record record) {
   return {};
 }
 
-bool ChangeHandler::RequestWordCount(const PendingChange& change, const Record& record) {
-  const Request& request = change.request;
-  if (!request.has_home_cell() || !HasFleetWideQuota(record.tenant())) return false;
+std::optional<AttemptResult> ChangeHandler::RequestWordCount(const Request& request,
+                                                             const Record& record) const {
+  const bool is_shrink = request.has_resize() &&
+                         std::ranges::equal(request.resize().row_counts(), record.spec().tables(),
+                                            std::less_equal<>(), {}, &proto::Table::row_count);
+  if (is_shrink || !request.has_home_cell() || !HasFleetWideQuota(record.tenant()) ||
+      IsOutsideHomeCell(request, record))
+    return std::nullopt;
   const proto::WordCountPosition& position = request.word_count_position();
   const uint64_t export_sequence =
       state_.allocations().GetTenantUsage(record.tenant().id()).max_export_sequence;
   if (std::max(request.tenant_revision(), position.tenant_revision()) >= record.tenant_revision() &&
       position.sequence() >= export_sequence) {
-    return false;
+    return std::nullopt;
   }
-  proto::CellResponse response =
-      MakeResponse(absl::AbortedError("the quota must be checked again"));
+  AttemptResult result;
+  proto::CellResponse& response = result.word_count_request.emplace(
+      MakeResponse(absl::AbortedError("the quota must be checked again")));
   response.mutable_word_count_position()->set_tenant_revision(record.tenant_revision());
   response.mutable_word_count_position()->set_sequence(export_sequence);
-  requests_.Abandon(change.identity.key, response);
-  return true;
+  return result;
+}
+
+bool ChangeHandler::IsOutsideHomeCell(const Request& request, const Record& record) const {
+  return HasFleetWideQuota(record.tenant()) && request.has_home_cell() &&
+         request.home_cell() != context_.options.cell;
+}
+
+AttemptResult ChangeHandler::MoveHome(PendingChange& change) {
+  Record record = *state_.allocations().Find(change.identity.allocation_id);
+  if (!record.has_primary() || std::exchange(change.has_moved_first, true)) {
+    return MakeError(absl::StatusCode::kResourceExhausted,
+                     "a tenant with a quota grows only in its home cell {}, to which allocation "
+                     "{:016x} cannot move now",
+                     change.request.home_cell(), record.id());
+  }
+  BeginExport(record, change.request.home_cell(), record.spec().tables());
+  state_.StoreAllocation(std::move(record));
+  return WaitFor(change.identity.allocation_id);
 }
 
 uint64_t ChangeHandler::GetWordsInOtherCells(const Request& request, const Record& record) const {
   // Outside the home cell the whole quota counts as used, so the tenant can only shrink.
-  const bool is_outside_home_cell =
-      request.has_home_cell() && request.home_cell() != context_.options.cell;
-  if (!HasFleetWideQuota(record.tenant())) return 0;
-  return is_outside_home_cell ? record.tenant().quota_words() : request.words_in_other_cells();
+  if (IsOutsideHomeCell(request, record)) return record.tenant().quota_words();
+  return HasFleetWideQuota(record.tenant()) ? request.words_in_other_cells() : 0;
 }
 
 absl::Status ChangeHandler::CheckEndpoints(const Record& record) const {

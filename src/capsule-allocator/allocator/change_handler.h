@@ -21,6 +21,8 @@ struct PendingChange {
   std::optional<TimePoint> release_deadline = std::nullopt;
   // Of the resizes that are merged into this one. Each takes a version and a revision.
   uint32_t merged_resize_count = 0;
+  // A resize has already tried a move at the current size, to a switch or cell where it can run.
+  bool has_moved_first = false;
 };
 
 // By default: the request has started or has been answered.
@@ -37,6 +39,8 @@ struct AttemptResult {
   std::optional<AllocationId> blocker_id;
   // Or at this time, if that is earlier.
   std::optional<TimePoint> retry_time;
+  // Attempt again with the count that this response asks the front end for.
+  std::optional<proto::CellResponse> word_count_request;
 };
 
 class ChangeHandler {
@@ -73,9 +77,13 @@ class ChangeHandler {
 
   // Returns the tables with their new row counts, if those are valid and within the quota.
   absl::StatusOr<Tables> CheckResize(const proto::CellRequest& request, const Record& record) const;
-  // Abandons a request for more memory, and returns true, if the tenant's words in other cells may
-  // have risen since they were counted.
-  bool RequestWordCount(const PendingChange& change, const Record& record);
+  // For a request for more memory. Absent unless the tenant's words in other cells may have changed
+  // since they were counted.
+  std::optional<AttemptResult> RequestWordCount(const proto::CellRequest& request,
+                                                const Record& record) const;
+  // The tenant has a quota that another cell enforces.
+  bool IsOutsideHomeCell(const proto::CellRequest& request, const Record& record) const;
+  AttemptResult MoveHome(PendingChange& change);
   uint64_t GetWordsInOtherCells(const proto::CellRequest& request, const Record& record) const;
   absl::Status CheckEndpoints(const Record& record) const;
   bool LeavesCell(const proto::CellRequest& request) const;

@@ -75,7 +75,8 @@ void StartPlans(CellState& state, const std::vector<Member>& members) {
   }
 }
 
-bool MoveToOneRack(CellState& state, const Record& record, std::optional<uint32_t> excluded_rack) {
+bool MoveToOneRack(CellState& state, const placement::CellMemory& memory, const Record& record,
+                   std::optional<uint32_t> excluded_rack) {
   std::vector<Member> members = ListMembers(state, record);
   // Its move would fail, and leave the group in two racks.
   const auto is_on_silent_switch = [&](const Member& member) {
@@ -93,7 +94,7 @@ bool MoveToOneRack(CellState& state, const Record& record, std::optional<uint32_
   }
   for (const auto& [switch_id, host] : state.memory().switches()) add_rack(host.rack);
   for (const uint32_t rack : racks) {
-    if (rack == excluded_rack || !PlanInRack(state.memory(), members, rack)) continue;
+    if (rack == excluded_rack || !PlanInRack(memory, members, rack)) continue;
     StartPlans(state, members);
     return true;
   }
@@ -114,7 +115,16 @@ bool FitsInVacatedRack(const CellState& state, const placement::CellMemory& memo
 
 bool MoveAffinityGroup(CellState& state, const Record& record) {
   return !record.spec().racks().affinity_group().empty() &&
-         MoveToOneRack(state, record, std::nullopt);
+         MoveToOneRack(state, state.memory(), record, std::nullopt);
+}
+
+bool ReuniteAffinityGroup(CellState& state, const Record& record) {
+  if (MoveAffinityGroup(state, record)) return true;
+  placement::CellMemory memory = state.memory().CopyWithoutResidents();
+  for (const SwitchId id : state.draining_switch_ids()) {
+    memory.SetSwitch(id, memory.switches().at(id).rack, state.IsHealthy(id));
+  }
+  return MoveToOneRack(state, memory, record, std::nullopt);
 }
 
 bool VacateRack(CellState& state, const Record& record) {
@@ -136,7 +146,8 @@ bool VacateRack(CellState& state, const Record& record) {
     for (RecordPointer& peer : peers) {
       if (!peer || !FitsInVacatedRack(state, vacated, *chain[index], peer->primary().rack()))
         continue;
-      if (IsBusy(*peer) || MoveToOneRack(state, *peer, peer->primary().rack())) return true;
+      if (IsBusy(*peer) || MoveToOneRack(state, state.memory(), *peer, peer->primary().rack()))
+        return true;
       chain.push_back(std::exchange(peer, nullptr));
     }
   }

@@ -10,6 +10,9 @@ namespace capsule::allocator {
 // true, with nothing started, while a member is busy.
 bool MoveAffinityGroup(CellState& state, const Record& record);
 
+// The same for a group that is in several racks, which may also return to a draining switch.
+bool ReuniteAffinityGroup(CellState& state, const Record& record);
+
 // Takes the first step toward freeing, for `record`, a rack that another member of its
 // anti-affinity group holds. Returns as MoveAffinityGroup.
 bool VacateRack(CellState& state, const Record& record);

@@ -80,6 +80,7 @@ void Importer::HandleOffer(const Message& offer) {
   Record record = offer.record();
   record.set_ownership(Record::OWNERSHIP_IMPORTING);
   record.clear_primary();
+  record.set_export_sequence(previous ? previous->export_sequence() : 0);
   record.clear_operation();
   *record.mutable_spec()->mutable_tables() = offer.record().move().tables();
   proto::MoveRecord& move = *record.mutable_move();
@@ -146,6 +147,7 @@ void Importer::TakeOwnership(const proto::Residency& destination, const Message&
   record.clear_move();
   record.clear_revoked();
   record.clear_forwarding_cell();
+  record.set_export_sequence(GetNextExportSequence(state_, ledger_, record));
   record.set_results_complete_since_unix_ms(
       std::max(record.results_complete_since_unix_ms(), commit.results_complete_since_unix_ms()));
   state_.ApplyNewestPolicy(record);

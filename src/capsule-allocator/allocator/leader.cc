@@ -293,6 +293,8 @@ std::optional<proto::CellResponse> Leader::Dispatch(RequestHandle handle, Reques
   if (requests_.Begin(handle, *identity,
                       state_.allocations().Find(identity->allocation_id).get())) {
     StartChange(*std::move(identity), std::move(request));
+  } else if (IsActive()) {
+    scheduler_.HandleCopy(*identity, request);
   }
   return std::nullopt;
 }

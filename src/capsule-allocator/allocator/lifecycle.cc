@@ -102,11 +102,6 @@ void Lifecycle::AdvancePrimary(const Record& record) {
     DeclareLost(record, DescribeFailure(primary));
     return;
   }
-  // Reservations are in memory only, so a new leader makes this one again.
-  if (record.operation().has_pending_growth() &&
-      !state_.memory().reservations().contains(record.id())) {
-    ReservePendingGrowth(state_, record);
-  }
   const proto::PlacementStatus* status = state_.FindStatus(record.id(), primary);
   if (!IsBusy(record) || status == nullptr) return;
   if (status->phase() == proto::PlacementStatus::PHASE_REJECTED) {
@@ -137,7 +132,7 @@ void Lifecycle::HandleRejection(Record record, const std::string& error) {
 
 void Lifecycle::Complete(Record record, const proto::PlacementStatus& status) {
   record.clear_revoked();
-  record.mutable_primary()->clear_retired_blocks();
+  const auto held_blocks = std::exchange(*record.mutable_primary()->mutable_retired_blocks(), {});
   proto::Operation& operation = *record.mutable_operation();
   if (operation.evicts()) *operation.mutable_result()->mutable_evictions() = status.evictions();
   operation.clear_evicts();
@@ -150,8 +145,12 @@ void Lifecycle::Complete(Record record, const proto::PlacementStatus& status) {
       state_.StoreAllocation(std::move(record));
       return;
     }
-    if (HasMoreRows(target, record.spec().tables()))
-      return StartPendingGrowth(state_, std::move(record));
+    if (operation.has_pending_growth()) {
+      BeginPendingGrowth(record, target,
+                         {held_blocks.data(), static_cast<size_t>(held_blocks.size())});
+      state_.StoreAllocation(std::move(record));
+      return;
+    }
   }
 
   const bool has_new_token = AnnounceToken(record, context_.options.get_unix_time_ms());

@@ -18,6 +18,11 @@ bool HasPhase(const Status* status, Status::Phase phase) {
   return status != nullptr && status->phase() == phase;
 }
 
+bool IsChangingRack(const Record& record) {
+  return record.move().has_destination() &&
+         record.move().destination().rack() != record.primary().rack();
+}
+
 }  // namespace
 
 MoveCoordinator::MoveCoordinator(Context& context, Ledger& ledger, CellState& state,
@@ -127,10 +132,7 @@ void MoveCoordinator::ResendToPeerCell(const Record& record, Progress& progress)
   progress.resend_time = context_.now + kCellResendInterval;
   Message message = MakeCellMessage(kind, move.peer_cell(), record.id(), move.version());
   if (kind != Message::KIND_CANCEL) *message.mutable_record() = record;
-  if (kind == Message::KIND_COMMIT) {
-    message.mutable_record()->clear_export_sequence();
-    requests_.ExportResults(&record, message);
-  }
+  if (kind == Message::KIND_COMMIT) requests_.ExportResults(&record, message);
   SendAfterCommit(context_, ledger_, std::move(message));
 }
 
@@ -157,7 +159,7 @@ void MoveCoordinator::AdvanceHandover(const Record& record, MessageKind destinat
     if (!is_source_live || HasPhase(source, Status::PHASE_HANDED_OVER) ||
         context_.now - *progress.activation_time >= kSourceReportTimeout) {
       progress.resend_time = context_.now;
-      Commit(record, source == nullptr ? 0 : source->move_pause_us());
+      CommitWithGroup(record, source == nullptr ? 0 : source->move_pause_us());
     }
   } else if (destination == Message::KIND_RECEIVING) {
     if (HasPhase(source, Status::PHASE_SEALED)) {
@@ -199,6 +201,21 @@ void MoveCoordinator::HandleDestinationDown(const Record& record, const Status* 
   }
 }
 
+void MoveCoordinator::CommitWithGroup(const Record& record, uint32_t pause_us) {
+  if (!IsChangingRack(record)) return Commit(record, pause_us);
+  std::vector<RecordPointer> members;
+  for (const AllocationId id :
+       state_.allocations().GetGroup(record.tenant().id(), AllocationIndex::GroupKind::kAffinity,
+                                     record.spec().racks().affinity_group())) {
+    RecordPointer member = state_.allocations().Find(id);
+    if (id == record.id() || !IsChangingRack(*member)) continue;
+    if (!GetProgress(*member).activation_time) return;
+    members.push_back(std::move(member));
+  }
+  for (const RecordPointer& member : members) Commit(*member, 0);
+  Commit(record, pause_us);
+}
+
 void MoveCoordinator::Commit(Record record, uint32_t pause_us) {
   proto::ChangeResult& result = *record.mutable_operation()->mutable_result();
   result.set_moved(true);
@@ -208,8 +225,7 @@ void MoveCoordinator::Commit(Record record, uint32_t pause_us) {
   if (record.move().has_peer_cell()) {
     record.set_ownership(Record::OWNERSHIP_EXPORTED);
     record.set_forwarding_cell(record.move().peer_cell());
-    const AllocationIndex::Usage& usage = state_.allocations().GetTenantUsage(record.tenant().id());
-    record.set_export_sequence(std::max(ledger_.head().sequence(), usage.max_export_sequence) + 1);
+    record.set_export_sequence(GetNextExportSequence(state_, ledger_, record));
     *record.mutable_spec()->mutable_tables() = record.move().tables();
   } else {
     *record.mutable_primary() = record.move().destination();

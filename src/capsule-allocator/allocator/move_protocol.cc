@@ -1,5 +1,6 @@
 #include "allocator/move_protocol.h"
 
+#include <algorithm>
 #include <utility>
 
 namespace capsule::allocator {
@@ -21,6 +22,11 @@ MessageKind ObserveDestination(CellState& state, const Record& record) {
                            status->phase() == proto::PlacementStatus::PHASE_REJECTED;
   return has_stopped && move.cancel_at_destination() ? proto::CellMessage::KIND_CANCELLED
                                                      : proto::CellMessage::KIND_RECEIVING;
+}
+
+uint64_t GetNextExportSequence(const CellState& state, const Ledger& ledger, const Record& record) {
+  const AllocationIndex::Usage& usage = state.allocations().GetTenantUsage(record.tenant().id());
+  return std::max(ledger.head().sequence(), usage.max_export_sequence) + 1;
 }
 
 proto::CellMessage MakeCellMessage(MessageKind kind, uint32_t to_cell, AllocationId id,

@@ -12,6 +12,9 @@ using MessageKind = proto::CellMessage::Kind;
 // KIND_CANCELLED, KIND_DOWN and KIND_FENCED.
 MessageKind ObserveDestination(CellState& state, const Record& record);
 
+// For a record that leaves or enters the cell. Either outdates a count of the words in other cells.
+uint64_t GetNextExportSequence(const CellState& state, const Ledger& ledger, const Record& record);
+
 proto::CellMessage MakeCellMessage(MessageKind kind, uint32_t to_cell, AllocationId id,
                                    uint32_t move_version);
 proto::CellMessage MakeReply(MessageKind kind, const proto::CellMessage& message);

@@ -4,6 +4,7 @@
 
 #include "base/check.h"
 #include "base/status.h"
+#include "placement/stage_fit.h"
 
 namespace capsule::allocator {
 namespace {
@@ -48,15 +49,24 @@ void ApplyAntiAffinity(const AllocationIndex& index, const Record& record,
   }
 }
 
-absl::StatusOr<placement::Plan> PlanPendingGrowth(const CellState& state,
-                                                  const placement::CellMemory& memory,
-                                                  const Record& record) {
-  const Tables tables = ReplaceRowCounts(record.spec().tables(), record.operation().row_counts());
-  placement::Demand demand = MakeDemandWithoutAffinity(state, record, tables);
-  if (!record.spec().racks().affinity_group().empty())
-    demand.racks.allowed = {record.primary().rack()};
-  demand.may_move_neighbor = false;
-  return placement::PlanResize(memory, record.primary().host().switch_id(), record.id(), demand);
+struct TwoStepLayouts {
+  placement::BlockLayout shrunk;
+  placement::BlockLayout grown;
+};
+
+// `current` holds the tables of `record`, and is not among `free_blocks`.
+std::optional<TwoStepLayouts> FitInTwoSteps(placement::FreeBlocks free_blocks,
+                                            const placement::BlockLayout& current,
+                                            const Record& record, const Tables& tables) {
+  const Tables smaller = TakeSmallerRowCounts(tables, record.spec().tables());
+  auto shrunk = placement::FitLayout(free_blocks, CountArrayBlocks(smaller), current);
+  if (!shrunk) return std::nullopt;
+  for (const placement::BlockId block : placement::ListRetiredBlocks(current, *shrunk)) {
+    free_blocks.Release(block);
+  }
+  auto grown = placement::FitLayout(free_blocks, CountArrayBlocks(tables), *shrunk);
+  if (!grown) return std::nullopt;
+  return TwoStepLayouts{*std::move(shrunk), *std::move(grown)};
 }
 
 }  // namespace
@@ -110,16 +120,6 @@ void StartMove(CellState& state, Record record, SwitchId destination, const Tabl
   state.StoreAllocation(std::move(record));
 }
 
-void StartResize(CellState& state, Record record, const Tables& tables,
-                 const placement::Plan& plan) {
-  if (plan.switch_id == record.primary().host().switch_id()) {
-    BeginResizeInPlace(record, tables, plan.layout);
-    state.StoreAllocation(std::move(record));
-  } else {
-    StartMove(state, std::move(record), plan.switch_id, tables, plan.layout);
-  }
-}
-
 void BeginShrink(const CellState& state, Record& record, const Tables& tables) {
   placement::Demand demand;
   demand.block_counts = CountArrayBlocks(tables);
@@ -131,42 +131,47 @@ void BeginShrink(const CellState& state, Record& record, const Tables& tables) {
 }
 
 bool StartResizeInTwoSteps(CellState& state, Record record, const Tables& tables) {
-  BeginShrink(state, record, TakeSmallerRowCounts(tables, record.spec().tables()));
-  record.mutable_operation()->set_has_pending_growth(true);
-  if (!ReservePendingGrowth(state, record)) return false;
-  state.StoreAllocation(std::move(record));
-  return true;
-}
-
-bool ReservePendingGrowth(CellState& state, const Record& record) {
-  const SwitchId switch_id = record.primary().host().switch_id();
-  placement::Resident shrunk;
-  shrunk.layout = DecodeBlocks(record.primary().layout());
-  placement::CellMemory memory = state.memory();
-  memory.SetResident(switch_id, record.id(), shrunk);
-  const absl::StatusOr<placement::Plan> plan = PlanPendingGrowth(state, memory, record);
-  if (!plan.ok()) return false;
-  // A reservation includes the blocks that the allocation holds on that switch.
-  std::vector<placement::BlockId> blocks;
-  if (plan->switch_id == switch_id)
-    blocks = placement::ListRetiredBlocks(shrunk.layout, plan->layout);
-  blocks.insert(blocks.end(), plan->layout.blocks().begin(), plan->layout.blocks().end());
-  state.AddReservation(record.id(), {plan->switch_id, placement::CountByStage(blocks)});
-  return true;
-}
-
-void StartPendingGrowth(CellState& state, Record record) {
-  const AllocationId id = record.id();
-  state.RemoveReservation(id);
-  state.StoreAllocation(std::move(record));
-  Record next = *state.allocations().Find(id);
-  const absl::StatusOr<placement::Plan> plan = PlanPendingGrowth(state, state.memory(), next);
-  if (!plan.ok()) {
-    FailOperation(next, plan.status());
-    return state.StoreAllocation(std::move(next));
+  const auto& host = state.memory().switches().at(record.primary().host().switch_id());
+  const placement::BlockLayout current = DecodeBlocks(record.primary().layout());
+  const auto layouts = FitInTwoSteps(host.free_blocks, current, record, tables);
+  if (!layouts) return false;
+  BeginResizeInPlace(record, TakeSmallerRowCounts(tables, record.spec().tables()), layouts->shrunk);
+  for (const placement::BlockId block : placement::ListRetiredBlocks(layouts->grown, current)) {
+    record.mutable_primary()->add_retired_blocks(block);
   }
-  const Tables tables = ReplaceRowCounts(next.spec().tables(), next.operation().row_counts());
-  StartResize(state, std::move(next), tables, *plan);
+  record.mutable_operation()->set_has_pending_growth(true);
+  state.StoreAllocation(std::move(record));
+  return true;
+}
+
+bool MoveForResizeInTwoSteps(CellState& state, const Record& record,
+                             const placement::RackFilter& racks, const Tables& tables) {
+  for (const auto& [switch_id, host] : state.memory().switches()) {
+    if (switch_id == record.primary().host().switch_id() || !host.accepts_placements ||
+        !racks.Accepts(host.rack))
+      continue;
+    const auto layout =
+        placement::FitLayout(host.free_blocks, CountArrayBlocks(record.spec().tables()), {});
+    if (!layout) continue;
+    placement::FreeBlocks free_blocks = host.free_blocks;
+    for (const placement::BlockId block : layout->blocks()) free_blocks.Grant(block);
+    if (!FitInTwoSteps(free_blocks, *layout, record, tables)) continue;
+    StartMove(state, record, switch_id, record.spec().tables(), *layout);
+    return true;
+  }
+  return false;
+}
+
+void BeginPendingGrowth(Record& record, const Tables& tables,
+                        std::span<const placement::BlockId> held_blocks) {
+  placement::FreeBlocks blocks;
+  for (placement::BlockId block = 0; block < kBlocksPerSwitch; ++block) blocks.Grant(block);
+  for (const placement::BlockId block : held_blocks) blocks.Release(block);
+  const auto layout = placement::FitLayout(blocks, CountArrayBlocks(tables),
+                                           DecodeBlocks(record.primary().layout()));
+  CAPSULE_CHECK(layout.has_value(), "allocation {:016x} holds too few blocks to grow", record.id());
+  record.mutable_operation()->clear_has_pending_growth();
+  BeginResizeInPlace(record, tables, *layout);
 }
 
 void StartPlannedMove(CellState& state, const placement::Move& move) {

@@ -4,6 +4,7 @@
 #include <absl/status/statusor.h>
 
 #include <optional>
+#include <span>
 
 #include "allocator/cell_state.h"
 #include "placement/planner.h"
@@ -33,20 +34,19 @@ void StartMove(CellState& state, Record record, SwitchId destination, const Tabl
 // Starts a move, at the current size, that the planner chose.
 void StartPlannedMove(CellState& state, const placement::Move& move);
 
-// Starts the resize to `tables` that `plan` grants, in place or with a move.
-void StartResize(CellState& state, Record record, const Tables& tables,
-                 const placement::Plan& plan);
-
 // Starts a resize in place to `tables`, of which none grows.
 void BeginShrink(const CellState& state, Record& record, const Tables& tables);
 
-// For a resize to `tables` whose growth needs the memory that its shrink frees: starts the shrink,
-// and reserves that memory. Returns false if the growth would not fit even then.
+// For a resize to `tables` whose growth needs the memory that its shrink frees: starts the shrink.
+// The record holds the blocks of the growth as retired ones meanwhile, so the growth cannot fail.
+// Returns false if it would not fit the switch even then.
 bool StartResizeInTwoSteps(CellState& state, Record record, const Tables& tables);
-// For a record with a pending growth. Returns false if that growth does not fit.
-bool ReservePendingGrowth(CellState& state, const Record& record);
-// The switch has confirmed the shrink, and `record` has no retired blocks.
-void StartPendingGrowth(CellState& state, Record record);
+// Starts a move, at the current size, to a switch where that would succeed. Returns false if none.
+bool MoveForResizeInTwoSteps(CellState& state, const Record& record,
+                             const placement::RackFilter& racks, const Tables& tables);
+// The switch has confirmed the shrink, and has zeroed `held_blocks`.
+void BeginPendingGrowth(Record& record, const Tables& tables,
+                        std::span<const placement::BlockId> held_blocks);
 
 // Plans and starts a move of an idle record, at its current size, within this cell.
 absl::Status PlanAndStartMove(CellState& state, Record record, std::optional<SwitchId> destination);

@@ -1,7 +1,5 @@
 #include "allocator/records.h"
 
-#include <absl/strings/strip.h>
-
 #include <algorithm>
 
 #include "allocator/validation.h"
@@ -232,12 +230,6 @@ void FailOperation(Record& record, const absl::Status& status) {
   operation.set_status_code(status.raw_code());
   operation.set_status_message(GetMessage(status));
   operation.clear_row_counts();
-  if (!operation.has_pending_growth()) return;
-  operation.clear_has_pending_growth();
-  operation.set_status_code(static_cast<int32_t>(absl::StatusCode::kUnknown));
-  operation.set_status_message(
-      "the tables that were to shrink have shrunk, but the others could not grow: " +
-      std::string(absl::StripSuffix(status.message(), "; nothing changed")));
 }
 
 void RevokePrimary(Record& record, bool may_serve) {

@@ -30,14 +30,22 @@ bool IsNewEpochTooEarly(const Record& record, int64_t unix_time_ms) {
 void Relocator::Tick() {
   placement_budget_ = kMaxPlacementsPerTick;
   step_budget_ = kMaxRelocationStepsPerTick;
+  RefuseCreatesInSilentCell();
   PlaceLostAllocations();
+  std::erase_if(drains_, [&](const auto& entry) {
+    return !state_.draining_switch_ids().contains(entry.first);
+  });
   for (const SwitchId switch_id : state_.draining_switch_ids()) DrainSwitch(switch_id);
   if (context_.now < cleanup_time_) return;
   cleanup_time_ = context_.now + kSearchCleanupInterval;
   blocked_affinity_groups_.clear();
   // A fault can end some of a group's moves and not the others.
   for (const RecordPointer& member : state_.allocations().ListSplitGroups()) {
-    MoveAffinityGroup(state_, *member);
+    if (ReuniteAffinityGroup(state_, *member)) continue;
+    RecordBlockageEvent("placement_blocked",
+                        fmt::format("the affinity group of allocation {:016x} is in several racks, "
+                                    "and none has room for all of it",
+                                    member->id()));
   }
   absl::erase_if(searches_, [&](const auto& entry) {
     const RecordPointer record = state_.allocations().Find(entry.first);
@@ -77,7 +85,9 @@ std::string Relocator::DescribeBlockedDrain(SwitchId switch_id) const {
       return search->second.blocked_reason;
     }
   }
-  return "";
+  const auto drain = drains_.find(switch_id);
+  const bool is_empty = state_.allocations().GetSwitchUsage(switch_id).allocation_count == 0;
+  return is_empty || drain == drains_.end() ? "" : drain->second.blocked_reason;
 }
 
 bool Relocator::NeedsRelocation(const Record& record) const {
@@ -88,7 +98,7 @@ bool Relocator::NeedsRelocation(const Record& record) const {
 void Relocator::DrainSwitch(SwitchId switch_id) {
   const AllocationIndex& index = state_.allocations();
   for (const AllocationId id : TakeNextIds(index.GetSwitchUsage(switch_id).ids,
-                                           drain_cursors_[switch_id], kMaxConcurrentDrainMoves)) {
+                                           drains_[switch_id].cursor, kMaxConcurrentDrainMoves)) {
     if (index.GetSwitchUsage(switch_id).waiting_ids.size() >= kMaxConcurrentDrainMoves) return;
     Relocate(id);
   }
@@ -123,12 +133,68 @@ void Relocator::Relocate(AllocationId id) {
 }
 
 absl::Status Relocator::RelocateWithinCell(const Record& record, const placement::Demand& demand) {
-  if (record.has_primary()) return PlanAndStartMove(state_, record, std::nullopt);
+  if (record.has_primary()) {
+    Drain& drain = drains_[record.primary().host().switch_id()];
+    if (const auto last = drain.destination_ids.extract(record.id())) {
+      drain.failed_destination_ids.insert(last.mapped());
+    }
+    if (!StartDrainMove(record, demand, drain)) {
+      CAPSULE_RETURN_IF_ERROR(PlanAndStartMove(state_, record, std::nullopt));
+    }
+    const SwitchId destination_id = drain.destination_ids[record.id()] =
+        state_.allocations().Find(record.id())->move().destination().host().switch_id();
+    if (drain.failed_destination_ids.contains(destination_id)) {
+      drain.failed_destination_ids.clear();
+      drain.blocked_reason = fmt::format(
+          "moves have failed to reach every switch that has room for allocation {:016x}, such as "
+          "switch {}",
+          record.id(), destination_id);
+    }
+    return absl::OkStatus();
+  }
   CAPSULE_ASSIGN_OR_RETURN(const auto plan, placement::PlanCreate(state_.memory(), demand));
   Record next = record;
   AssignPrimary(state_, next, plan);
   state_.StoreAllocation(std::move(next));
   return absl::OkStatus();
+}
+
+bool Relocator::StartDrainMove(const Record& record, const placement::Demand& demand,
+                               const Drain& drain) {
+  if (drain.failed_destination_ids.empty()) return false;
+  placement::CellMemory memory = state_.memory().CopyWithoutResidents();
+  for (const SwitchId id : drain.failed_destination_ids) memory.RemoveSwitch(id);
+  const auto plan = placement::PlanCreate(memory, demand);
+  if (plan.ok()) StartMove(state_, record, plan->switch_id, record.spec().tables(), plan->layout);
+  return plan.ok();
+}
+
+void Relocator::RefuseCreatesInSilentCell() {
+  size_t up_count = 0;
+  std::vector<SwitchId> silent_ids;
+  for (const auto& [switch_id, host] : state_.switches()) {
+    if (host.state() != proto::SWITCH_STATE_UP) continue;
+    ++up_count;
+    if (!state_.IsHealthy(switch_id)) silent_ids.push_back(switch_id);
+  }
+  if (2 * silent_ids.size() <= up_count) return;
+  for (const SwitchId switch_id : silent_ids) {
+    for (const AllocationId id :
+         AllocationIdSet(state_.allocations().GetSwitchUsage(switch_id).waiting_ids)) {
+      const RecordPointer record = state_.allocations().Find(id);
+      const proto::Operation& operation = record->operation();
+      if (!operation.has_fallback() || !state_.IsUnansweredCreate(operation)) continue;
+      const absl::Status refusal =
+          MakeError(absl::StatusCode::kResourceExhausted, "most switches of cell {} are silent",
+                    context_.options.cell);
+      Mutation mutation;
+      requests_.Finish(operation.request_key(), MakeResponse(refusal), mutation);
+      Record next = *record;
+      next.clear_operation();
+      BeginDeletion(next);
+      state_.StoreAllocation(std::move(next), std::move(mutation));
+    }
+  }
 }
 
 void Relocator::FinishCreate(Record record, const absl::Status& refusal) {
@@ -246,14 +312,18 @@ void Relocator::RecordBlockage(const Record& record, const absl::Status& refusal
                   ? "; it cannot leave the cell: it is in a rack group, which one cell enforces"
                   : "; no other cell accepts it, for lack of memory or of its tenant's quota there";
   }
+  if (record.has_primary()) {
+    RecordBlockageEvent("drain_blocked",
+                        fmt::format("switch {}: {}", record.primary().host().switch_id(), reason));
+  } else {
+    RecordBlockageEvent("placement_blocked", "the lost " + reason);
+  }
+}
+
+void Relocator::RecordBlockageEvent(std::string_view kind, std::string description) {
   if (context_.now < next_event_time_) return;
   next_event_time_ = context_.now + kBlockageEventInterval;
-  if (record.has_primary()) {
-    context_.RecordEvent("drain_blocked", "switch {}: {}", record.primary().host().switch_id(),
-                         reason);
-  } else {
-    context_.RecordEvent("placement_blocked", "the lost {}", reason);
-  }
+  context_.AppendEvent(kind, std::move(description));
 }
 
 }  // namespace capsule::allocator

@@ -63,6 +63,15 @@ class Relocator {
     // Set once every step has failed.
     std::string blocked_reason;
   };
+  struct Drain {
+    AllocationId cursor = 0;
+    // Of the last move that was started for each allocation.
+    std::map<AllocationId, SwitchId> destination_ids;
+    // Those that a move has failed to reach. They are tried again once no other has room.
+    std::set<SwitchId> failed_destination_ids;
+    // Set from then on.
+    std::string blocked_reason;
+  };
   struct NeighborMove {
     AllocationId allocation_id = 0;
     std::function<void()> on_moved;
@@ -73,6 +82,12 @@ class Relocator {
   void Relocate(AllocationId id);
   // Returns the refusal if no switch of this cell has room.
   absl::Status RelocateWithinCell(const Record& record, const placement::Demand& demand);
+  // Returns false unless it has started a move to a switch that no move of the drain has failed to
+  // reach.
+  bool StartDrainMove(const Record& record, const placement::Demand& demand, const Drain& drain);
+  // No switch is declared down while most are silent, so a create on one would wait without end.
+  void RefuseCreatesInSilentCell();
+  void RecordBlockageEvent(std::string_view kind, std::string description);
   void FinishCreate(Record record, const absl::Status& refusal);
   // Notes the outcome of the pending export. Returns false while the search must wait.
   bool IsSearchDue(Search& search);
@@ -87,7 +102,7 @@ class Relocator {
   CellState& state_;
   RequestLog& requests_;
   AllocationId lost_cursor_ = 0;
-  std::map<SwitchId, AllocationId> drain_cursors_;
+  std::map<SwitchId, Drain> drains_;
   absl::btree_map<AllocationId, Search> searches_;
   std::optional<NeighborMove> neighbor_move_;
   // By tenant ID and name: those that no rack had room for since the last cleanup.

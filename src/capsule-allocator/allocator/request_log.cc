@@ -232,6 +232,12 @@ void RequestLog::Abandon(const std::string& key, const proto::CellResponse& resp
   }
 }
 
+void RequestLog::RespondToCopies(const std::string& key, const proto::CellResponse& response) {
+  RequestIdentity identity = in_progress_.at(key).identity;
+  Abandon(key, response);
+  in_progress_[key].identity = std::move(identity);
+}
+
 void RequestLog::ExportResults(const Record* record, proto::CellMessage& message) const {
   results_.ExportResults(message.allocation_id(), kMaxExportedResults, message);
   message.set_results_complete_since_unix_ms(

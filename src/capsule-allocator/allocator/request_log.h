@@ -87,6 +87,9 @@ class RequestLog {
   // Answers without keeping a result, so that a retry runs again.
   void Abandon(const std::string& key, const proto::CellResponse& response);
 
+  // The same, but the request stays in progress.
+  void RespondToCopies(const std::string& key, const proto::CellResponse& response);
+
   // The results of an allocation move with it to another cell, where a retry would otherwise run
   // again.
   // `record` is that of `message.allocation_id()`, or null.

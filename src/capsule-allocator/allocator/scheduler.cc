@@ -43,6 +43,17 @@ void Scheduler::Submit(RequestIdentity identity, proto::CellRequest request) {
   Attempt(key);
 }
 
+void Scheduler::HandleCopy(const RequestIdentity& identity, const proto::CellRequest& request) {
+  const auto entry = entries_.find(identity.key);
+  if (entry == entries_.end() || !entry->second.awaits_word_count ||
+      entry->second.change.identity.digest != identity.digest)
+    return;
+  proto::CellRequest& waiting = entry->second.change.request;
+  waiting.set_words_in_other_cells(request.words_in_other_cells());
+  *waiting.mutable_word_count_position() = request.word_count_position();
+  Attempt(identity.key);
+}
+
 proto::CellResponse Scheduler::Cancel(const proto::CellRequest& request) {
   const std::string& request_id = request.cancel().request_id();
   if (const absl::Status status = ValidateRequestId(request_id); !status.ok()) {
@@ -166,7 +177,14 @@ void Scheduler::Attempt(const std::string& key) {
     entry.has_retry_time = true;
     retry_times_.emplace(*result.retry_time, key);
   }
-  if (result.blocker_id) {
+  entry.awaits_word_count = result.word_count_request.has_value();
+  if (result.word_count_request && entry.is_queued) {
+    requests_.RespondToCopies(key, *result.word_count_request);
+    UnblockAllocation(id, key);
+  } else if (result.word_count_request) {
+    requests_.Abandon(key, *result.word_count_request);
+    Remove(key, absl::OkStatus());
+  } else if (result.blocker_id) {
     AddWaiter(key, entry, *result.blocker_id);
   } else if (result.is_out_of_memory && context_.now < entry.queue_deadline) {
     entry.shortage = GetMessage(result.status);
