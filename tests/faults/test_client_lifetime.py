@@ -30,6 +30,22 @@ assert {os.readlink(f"/proc/self/fd/{file}") for file in files} == {"/dev/null"}
 assert remaining_descriptors == descriptors
 """
 
+# OpenSSL is initialized before the library is loaded, so it has its exit handler.
+CONNECTING_SOURCE = """
+import contextlib, ssl, sys, threading, time
+ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
+import capsule
+
+def connect_repeatedly():
+    while True:
+        with contextlib.suppress(capsule.CapsuleError):
+            capsule.Client(sys.argv[1]).list_allocations()
+
+for _ in range(8):
+    threading.Thread(target=connect_repeatedly, daemon=True).start()
+time.sleep(0.03)
+"""
+
 
 @pytest.mark.parametrize(
     ("mode", "expected_output"), [("global", "20\n"), ("thread_local", "20\n"), ("exit", "")]
@@ -50,3 +66,10 @@ def test_library_keeps_no_descriptor_after_its_objects_are_closed():
     allocation = fleet.connect_client().create_allocation([Table(16)])
     process = start_python(DAEMON_SOURCE, fleet.profile, allocation.id)
     check_promise(process.wait(120) == 0, "the library kept or closed a descriptor")
+
+
+def test_python_exits_while_daemon_threads_connect():
+    fleet = start_fleet()
+    for _ in range(100):
+        status = start_python(CONNECTING_SOURCE, fleet.profile, stdin=None, stdout=None).wait(60)
+        check_promise(status == 0, f"the exit status is {status}")

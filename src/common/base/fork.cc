@@ -67,6 +67,10 @@ ForkGuard::ForkGuard() { BlockForks(); }
 
 ForkGuard::~ForkGuard() { UnblockForks(); }
 
+void StopGuardedThreads() {
+  if (held_mutex_count++ == 0) pthread_rwlock_wrlock(&fork_lock);
+}
+
 void ForkSafeMutex::lock() {
   BlockForks();
   mutex_.lock();
