@@ -183,9 +183,11 @@ def test_voter_restarts_while_another_member_is_a_learner():
     add_filter_rules(f"ip daddr {fleet.get_ip('a3')} tcp dport {ETCD_CLIENT_PORT} drop")
     fleet.start("a3")
     wait_until((fleet.directory / "a3/etcd/member/wal").exists)
-    # The log of allocator 2 falls behind those of the leader and the learner.
     fleet.run_cli("alloc", "create", "second")
+    # The logs of allocator 2 and of the learner both fall behind.
     copy_disk(fleet, "a2", "old")
+    for field in ("saddr", "daddr"):
+        add_filter_rules(f"ip {field} {fleet.get_ip('a3')} tcp dport {ETCD_PEER_PORT} drop")
     fleet.run_cli("alloc", "delete", "second")
     fleet.kill("a2")
     replace_disk(fleet, "a2", "old")

@@ -174,7 +174,8 @@ absl::StatusOr<InitialCluster> StartPlanner::PlanStartAmongVoters(const Attempt&
     if (!reports.contains(options_.own_id) || !FindNewestReport(reports).second.HasHadLeader()) {
       return MakeError(absl::StatusCode::kUnavailable,
                        "it joins once a majority of the voters among these members runs: {}. If "
-                       "none of them has its data, or their addresses are gone, restore a backup",
+                       "its own address is needed for that, restart it on an empty directory. If "
+                       "their data or their addresses are gone, restore a backup",
                        cluster.members);
     }
   }
