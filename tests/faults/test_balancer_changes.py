@@ -1,6 +1,6 @@
 """Changes of a load balancer's pool by several clients all take effect."""
 
-from harness import check_promise, known_bug, run_in_background, start_fleet, try_call
+from harness import check_promise, run_in_background, start_fleet, try_call
 
 import capsule
 
@@ -14,7 +14,6 @@ def open_balancers(clients, word_count=10_000):
     return allocation, [capsule.LoadBalancer(handle) for handle in handles]
 
 
-@known_bug("B38", is_deterministic=False)
 def test_set_backend_keeps_an_endpoint_that_another_client_has_just_added():
     fleet = start_fleet(2)
     clients = [fleet.connect_client() for _ in range(2)]

@@ -6,7 +6,7 @@ import signal
 import statistics
 import time
 
-from harness import check_promise, known_bug, poll_until, start_fleet, start_python, try_call
+from harness import check_promise, poll_until, start_fleet, start_python, try_call
 
 import capsule
 
@@ -44,7 +44,6 @@ def start_origin(fleet, allocation, listen_address):
     return process, float(process.stdout.readline())
 
 
-@known_bug("B111", is_deterministic=False)
 def test_read_over_udp_bypasses_a_silent_switch_after_100_ms():
     os.environ["CAPSULE_TRANSPORT"] = "udp"
     fleet = start_fleet(3)
@@ -68,7 +67,6 @@ def test_read_over_udp_bypasses_a_silent_switch_after_100_ms():
     check_promise(upper_quartile_ms < 150, f"read latencies in ms: {sorted(latencies_ms)}")
 
 
-@known_bug("B112")
 def test_origin_restarts_at_once_on_the_wildcard_address():
     fleet = start_fleet(2)
     client = fleet.connect_client()
@@ -83,7 +81,6 @@ def test_origin_restarts_at_once_on_the_wildcard_address():
     check_promise(duration_s < MAX_SERVE_DURATION_S, f"Serve took {duration_s:.1f} s")
 
 
-@known_bug("B113", is_deterministic=False)
 def test_origin_that_closes_at_the_rate_limit_releases_its_lease():
     fleet = start_fleet(2)
     client, origin = fleet.connect_client(), capsule.CacheServer()
@@ -107,7 +104,6 @@ def test_origin_that_closes_at_the_rate_limit_releases_its_lease():
         check_promise(duration_s < MAX_SERVE_DURATION_S, f"Serve took {duration_s:.1f} s")
 
 
-@known_bug("B114", is_deterministic=False)
 def test_reads_without_a_switch_resume_after_a_pause_of_the_origin():
     fleet = start_fleet(3)
     client = fleet.connect_client()

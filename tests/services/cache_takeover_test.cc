@@ -248,6 +248,37 @@ TEST_P(CacheTakeoverTest, WriteThatTakesEffectAfterItsErrorStaysLinearizable) {
   Read("k", "new");
 }
 
+TEST_P(CacheTakeoverTest, WriteThatTakesEffectAfterItsErrorAndATakeoverStaysLinearizable) {
+  TimeoutStore failing_store;
+  // Each step is one round trip of the origin between the failure and its end.
+  for (const int step_count : {0, 1, 2, 3, 4}) {
+    ManualOrigin manual(GetParam(), failing_store);
+    const Allocation& allocation = manual.simulated.allocation();
+    manual.origin->HandleForward(manual.ReceiveWrite(*write_channel_, "new"), *manual.endpoint,
+                                 *manual.channel);
+    manual.HandleInvalidation();
+    std::this_thread::sleep_for(CacheOrigin::kMaintenanceInterval);
+    manual.origin->Maintain(*manual.channel);
+    for (int step = 0; step < step_count && manual.channel->GetPendingCount() > 0; ++step) {
+      manual.HandleInvalidation();
+    }
+    manual.origin->Close(*manual.channel);
+    while (manual.channel->GetPendingCount() > 0) manual.HandleInvalidation();
+
+    const auto store = std::make_shared<HistoryStore>();
+    const auto server = CacheServer::Start(kAnyLoopbackPort).value();
+    manual.simulated.SetEndpoints({server->GetAddress()});
+    ASSERT_OK(server->Serve(allocation, store));
+    cache_ = Cache::Open(allocation, {.admission_probability = 1}).value();
+    Read("k", std::nullopt);
+    manual.simulated.AdvanceTime(std::chrono::seconds(6));
+    ReadUntilHit("k", std::nullopt);
+    ASSERT_OK(store->Write("k", "new"));
+    EXPECT_EQ(ReadDirectly(allocation, "k"), "new");
+    Read("k", "new");
+  }
+}
+
 TEST_P(CacheTakeoverTest, SuccessorFencesASlotThatWritesShare) {
   ManualOrigin manual(GetParam(), *store_);
   ASSERT_EQ(RegisterWrites(manual, 200), 200);

@@ -48,6 +48,10 @@ SimulatedSwitch::SimulatedSwitch(const std::vector<TableSpec>& tables,
   tracker->SetUpdateFunction(
       [this](AllocationId, const AllocationUpdate& update, const StatusCallback& callback) {
         const std::scoped_lock lock(mutex_);
+        if (update.expected_metadata_version.value_or(info_.spec.metadata_version) !=
+            info_.spec.metadata_version) {
+          return callback(absl::AbortedError("metadata_version differs"));
+        }
         info_.spec.metadata = update.metadata.value_or("");
         ++info_.spec.metadata_version;
         ++info_.revision;
@@ -120,6 +124,7 @@ void SimulatedSwitch::SetEndpoints(std::vector<Address> endpoints) {
   auto access = std::make_shared<pipeline::Access>(*bounds.access);
   info_.spec.endpoints.clear();
   for (const Address& endpoint : endpoints) info_.spec.endpoints.push_back(endpoint.ToString());
+  ++info_.spec.metadata_version;
   ++info_.revision;
   allocation_.Update(info_);
   access->endpoints = std::move(endpoints);

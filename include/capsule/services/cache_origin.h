@@ -34,7 +34,7 @@ class CacheStore {
   // write.
   virtual absl::StatusOr<std::optional<std::string_view>> Read(std::string_view key) = 0;
   // An absent `value` deletes the key. After an error, such as a timeout, the write may still take
-  // effect until this origin is replaced. Concurrent writes to one key arrive in any order.
+  // effect at any later time. Concurrent writes to one key arrive in any order.
   virtual absl::Status Write(std::string_view key, std::optional<std::string_view> value) = 0;
 
   // A store whose keys expire overrides these two.
@@ -46,8 +46,9 @@ class CacheStore {
                                     std::chrono::milliseconds ttl);
 
   // Returns true once no write of an earlier origin can take effect any more, for example after
-  // revoking that origin's access and closing its database connections. After an origin has died,
-  // its successor calls this periodically. docs/cache.md gives the cost of the default, false.
+  // revoking that origin's access and closing its database connections. After an origin has died
+  // or had a failed write, its successor calls this periodically. docs/cache.md gives the cost of
+  // the default, false.
   virtual bool FenceEarlierOrigins();
 };
 
@@ -141,7 +142,8 @@ class CacheOrigin {
   // Renews the lease and notices a successor. Call it at least every kMaintenanceInterval. Requests
   // call it too, so without a timer only an idle origin loses its lease.
   void Maintain(Channel& channel);
-  // Lets a successor start at once. Flush `channel` afterwards. Every later write fails.
+  // Lets a successor start at once. Flush `channel` afterwards, and keep passing on its
+  // completions, so that throttled capsules are repeated. Every later write fails.
   void Close(Channel& channel);
 
   const CacheOriginCounters& GetCounters() const;
@@ -158,7 +160,7 @@ class CacheServer {
  public:
   // Port 0 selects a free port. Register GetAddress() as endpoint 0 of each cache.
   static absl::StatusOr<std::unique_ptr<CacheServer>> Start(Address local_address);
-  // Closes the origins and joins the thread.
+  // Closes the origins and joins the thread. From a store's method, it only starts that.
   ~CacheServer();
 
   // Becomes the origin of `allocation` as CacheOrigin::Open does, also if it was so before. The

@@ -42,7 +42,7 @@ class HeavyHitterReport {
   static absl::StatusOr<HeavyHitterReport> FromSnapshot(MemorySnapshot snapshot);
 
   // At most `limit` keys, highest estimate first. Of the keys that share a row of the top-key
-  // table, only the one with the highest estimate is listed.
+  // table, only the one whose Add returned the highest estimate is listed.
   std::vector<HeavyHitter> GetTopKeys(size_t limit) const;
   uint64_t GetEstimate(uint64_t key) const;
   uint64_t GetEstimate(std::string_view key) const;

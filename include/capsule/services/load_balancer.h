@@ -32,8 +32,8 @@ enum class PinState : uint8_t {
   kPinned,
   // This packet pinned the flow to a backend of the current pool.
   kNew,
-  // The flow's rows are in use, or the packet bypassed the switch. The backend depends only on the
-  // flow and the current weights.
+  // The flow's rows are in use, or the packet bypassed the switch. Unless this process knows the
+  // flow's pin, the backend depends only on the flow and the current weights.
   kUnpinned,
 };
 
@@ -103,7 +103,8 @@ class LoadBalancer {
   // thread restores it.
   bool IsSwitchReady() const;
 
-  // While the switch is unavailable, packets go straight to the backend that their flow hashes to.
+  // While the switch is unavailable, packets go straight to the backend that ParseReply has seen
+  // their flow pinned to, or else to the one that it hashes to.
   //
   // Returns the backend's reply, which is valid until the next Poll or Call on `channel`.
   absl::StatusOr<RoutedPacket> Route(Channel& channel, uint64_t flow,
@@ -135,6 +136,8 @@ class LoadBalancer {
   const Program& PrepareRequest(uint64_t flow, Request& request, std::array<Word, 3>& words) const;
   // Returns nothing without a stored pool.
   std::optional<uint32_t> FindHashedBackend(uint64_t flow) const;
+  // The pin that a reply has shown, if that is still valid.
+  std::optional<uint32_t> FindKnownBackend(Word flow_hash) const;
 
   Allocation allocation_;
   const Program* program_;

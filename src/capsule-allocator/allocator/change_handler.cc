@@ -210,9 +210,13 @@ AttemptResult ChangeHandler::Update(const PendingChange& change, Record record) 
                      spec.metadata_version(), update.expected_metadata_version());
   }
   CAPSULE_RETURN_IF_ERROR(ValidateUpdate(update, spec));
+  if (update.has_metadata() ||
+      (update.has_endpoints() &&
+       !std::ranges::equal(update.endpoints().addresses(), spec.endpoints()))) {
+    spec.set_metadata_version(spec.metadata_version() + 1);
+  }
   if (update.has_metadata()) {
     spec.set_metadata(update.metadata());
-    spec.set_metadata_version(spec.metadata_version() + 1);
     // The switch does not see the metadata.
     if (!update.has_endpoints() && !update.rotate_token()) return FinishInLedger(std::move(record));
   }

@@ -75,8 +75,8 @@ class BalancerDriver : public Driver {
       return MakeJudgement("a packet reached the socket of another backend");
     }
     BalancerModel::Expectation expectation = operation.expectation;
-    // Only the switch knows the pins.
-    if (completion.bypassed) expectation.pinned_until_ms = 0;
+    // A bypass follows only the pins that its process knows, which may be from any earlier pool.
+    if (completion.bypassed) expectation.pinned_until_ms = expectation.oldest_pool_index = 0;
     return MakeJudgement(model_.CheckPacket(operation.key, expectation, packet->backend,
                                             ToModelPin(packet->state), ToMilliseconds(now_ns)),
                          completion.bypassed ? Verdict::kBypassed : Verdict::kCorrect);

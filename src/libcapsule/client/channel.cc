@@ -141,6 +141,8 @@ Completion Channel::Impl::Call(client::Route& route, const Program& program,
 
 inline void Channel::Impl::Deliver(uint32_t slot_index, Completion& completion) {
   const CapsuleSlot& slot = slots_[slot_index];
+  completion.allocation_hash =
+      Completion::HashAllocationId(slot.route->LoadCredentials().allocation_id);
   // Checked as late as possible: a loss may have been reported since the reply was received.
   if (!slot.route->IsCurrent(slot.route_generation, slot.epoch) && !completion.bypassed)
       [[unlikely]] {

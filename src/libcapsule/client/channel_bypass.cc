@@ -17,11 +17,15 @@ uint64_t ToNanoseconds(TimePoint time) {
 }  // namespace
 
 bool Channel::Impl::ShouldBypass(const CapsuleSlot& slot) {
+  return slot.progress.may_bypass && GetBypassTime(slot) <= Clock::now();
+}
+
+Channel::TimePoint Channel::Impl::GetBypassTime(const CapsuleSlot& slot) {
   const CapsuleSlot::Progress& progress = slot.progress;
-  if (!progress.may_bypass) return false;
+  if (!progress.may_bypass) return TimePoint::max();
   if (!slot.route->IsSwitchAvailable() ||
       !slot.route->IsCurrent(slot.route_generation, slot.epoch)) {
-    return true;
+    return {};
   }
   const TimePoint now = Clock::now();
   TimePoint wait_start_time = progress.has_start_time ? slot.start_time.Expand(now) : now;
@@ -30,12 +34,12 @@ bool Channel::Impl::ShouldBypass(const CapsuleSlot& slot) {
       progress.unanswered_count > 0 && progress.status == ReplyStatus::kOk;
   if (slot.datagram_index < CapsuleSlot::kBypassing) {
     const SentDatagram& datagram = sent_[slot.datagram_index];
-    if (!datagram.is_in_flight) return false;
+    if (!datagram.is_in_flight) return TimePoint::max();
     if (has_waited_for_endpoint) wait_start_time = datagram.first_send_time;
   } else if (has_waited_for_endpoint) {
-    return false;
+    return TimePoint::max();
   }
-  return now >= wait_start_time + kBypassDelay;
+  return wait_start_time + kBypassDelay;
 }
 
 void Channel::Impl::StartBypass(uint32_t slot_index) {

@@ -186,6 +186,8 @@ class alignas(64) Channel::Impl {
   // channel_bypass.cc
 
   bool ShouldBypass(const CapsuleSlot& slot);
+  // When ShouldBypass becomes true, unless the switch answers first.
+  TimePoint GetBypassTime(const CapsuleSlot& slot);
   // Queues the capsule for its endpoint, or completes it. Sends nothing.
   void StartBypass(uint32_t slot_index);
   // Does the first sends, and the retransmissions and timeouts that are due.

@@ -134,10 +134,14 @@ size_t Channel::Impl::CheckOverdueDatagram(uint32_t index, TimePoint now) {
     destination.next_probe_time = now + get_backoff(destination.silence_start_time);
   }
   const Duration interval = get_backoff(datagram.first_send_time);
-  sent_.ScheduleCheck(index, std::min<TimePoint>(now < datagram.first_send_time + timeout
-                                                     ? datagram.first_send_time + timeout
-                                                     : now + interval,
-                                                 datagram.first_send_time + options_.timeout));
+  TimePoint check_time = std::min<TimePoint>(now < datagram.first_send_time + timeout
+                                                 ? datagram.first_send_time + timeout
+                                                 : now + interval,
+                                             datagram.first_send_time + options_.timeout);
+  for (const uint32_t slot_index : ListWaitingSlots(index)) {
+    check_time = std::min(check_time, GetBypassTime(slots_[slot_index]));
+  }
+  sent_.ScheduleCheck(index, check_time);
   if (!should_retransmit) {
     return slot_indexes.size() - waiting_count + waiting_count / kChecksPerCapsule + 1;
   }

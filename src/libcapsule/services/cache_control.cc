@@ -1,6 +1,8 @@
 #include "services/cache_control.h"
 
 #include <absl/functional/function_ref.h>
+#include <ifaddrs.h>
+#include <netinet/in.h>
 
 #include <array>
 #include <numeric>
@@ -27,14 +29,33 @@ constexpr uint32_t kMaxInheritedSlotCount = kCacheControlWordCount - kFirstSlotI
 
 bool IsRegistration(Word slot_word) { return (slot_word & kFingerprintMask) != 0; }
 
+bool IsFirstEndpoint(const Allocation& allocation, Address address) {
+  const std::vector<std::string> endpoints = allocation.GetInfo().spec.endpoints;
+  return !endpoints.empty() && endpoints[0] == address.ToString();
+}
+
+bool IsInterfaceIp(uint32_t ip) {
+  bool is_found = ip >> IN_CLASSA_NSHIFT == IN_LOOPBACKNET;
+  ifaddrs* interfaces = nullptr;
+  if (getifaddrs(&interfaces) != 0) return is_found;
+  for (const ifaddrs* entry = interfaces; entry != nullptr; entry = entry->ifa_next) {
+    const auto* address = reinterpret_cast<const sockaddr_in*>(entry->ifa_addr);
+    is_found |= address != nullptr && address->sin_family == AF_INET &&
+                Address::FromSockaddr(*address).ip == ip;
+  }
+  freeifaddrs(interfaces);
+  return is_found;
+}
+
 // The steps of TakeOverCache.
 class TakeoverRun {
  public:
   TakeoverRun(const Allocation& allocation, Channel& channel, Address endpoint_address)
       : allocation_(allocation), channel_(channel) {
-    if (IsFirstEndpoint(allocation, endpoint_address)) {
-      result_.registered_address = endpoint_address;
-      packed_address_ = Word{endpoint_address.ip} << 16 | endpoint_address.port;
+    result_.local_address = endpoint_address;
+    if (const auto address = FindRegisteredAddress(allocation.GetInfo().spec, endpoint_address)) {
+      result_.registered_address = *address;
+      packed_address_ = Word{address->ip} << 16 | address->port;
     }
   }
 
@@ -218,9 +239,13 @@ CacheCapsule MakeControlSwap(const ControlSwap& swap) {
   return {&program, {swap.index, swap.expected, swap.desired}, 3};
 }
 
-bool IsFirstEndpoint(const Allocation& allocation, Address address) {
-  const std::vector<std::string> endpoints = allocation.GetInfo().spec.endpoints;
-  return !endpoints.empty() && endpoints[0] == address.ToString();
+std::optional<Address> FindRegisteredAddress(const AllocationSpec& spec, Address local_address) {
+  const absl::StatusOr<Address> address =
+      Address::Parse(spec.endpoints.empty() ? "" : spec.endpoints[0]);
+  if (!address.ok() || address->port != local_address.port) return std::nullopt;
+  if (local_address.ip == 0 ? IsInterfaceIp(address->ip) : *address == local_address)
+    return *address;
+  return std::nullopt;
 }
 
 absl::StatusOr<Takeover> TakeOverCache(const Allocation& allocation, Address endpoint_address) {

@@ -25,7 +25,8 @@ enum ControlIndex : uint8_t {
   kHolderIndex,
   // The holder's generation XOR its endpoint address.
   kAddressIndex,
-  // kAllWritesRegistered, or the generation of an origin that found registrations missing.
+  // kAllWritesRegistered, or the generation of an origin that found registrations missing, plus 1
+  // if a store write of its own has failed.
   kCompletenessIndex,
   // The remaining words are slots.
   kFirstSlotIndex,
@@ -60,7 +61,8 @@ struct Takeover {
   Word generation = 0;
   uint32_t epoch = 0;
   TimePoint lease_start_time{};
-  // The origin's address if that is endpoint 0, else the default value.
+  Address local_address{};
+  // Endpoint 0 if that is the origin, else the default value.
   Address registered_address{};
   Word address_word = 0;
   Word slot_sequence = 0;
@@ -72,7 +74,8 @@ struct Takeover {
   bool has_unregistered_writes = false;
 };
 
-bool IsFirstEndpoint(const Allocation& allocation, Address address);
+// Endpoint 0, if a socket of this host that is bound to `local_address` receives its datagrams.
+std::optional<Address> FindRegisteredAddress(const AllocationSpec& spec, Address local_address);
 
 // Fences every earlier origin, waits until none holds the lease, and expires every row. Blocks.
 absl::StatusOr<Takeover> TakeOverCache(const Allocation& allocation, Address endpoint_address);

@@ -6,6 +6,7 @@
 #include "services/cache_operations.h"
 #include "services/cache_ownership.h"
 #include "services/cache_protocol.h"
+#include "services/cache_reader.h"
 #include "services/cache_row_planner.h"
 #include "services/cache_value_digests.h"
 #include "services/tables.h"
@@ -20,7 +21,6 @@ constexpr uint8_t kMaxInvalidationCount = 32;
 // Maintenance needs no timer while this many reads arrive in each of its intervals.
 constexpr uint64_t kReadsPerMaintenanceCheck = 64;
 
-using StoreResult = absl::StatusOr<std::optional<std::string_view>>;
 using Counter = uint64_t CacheOriginCounters::*;
 
 absl::Status MakeLeaseError() {
@@ -69,8 +69,9 @@ class alignas(64) CacheOrigin::Impl {
   }
 
   void Maintain(TimePoint now, Channel& channel) {
-    if (ownership_.Maintain(now, channel) && ownership_.has_earlier_writes() && !is_store_fenced_ &&
-        store_.FenceEarlierOrigins()) {
+    if (!ownership_.Maintain(now, channel)) return;
+    reader_.RemoveOldAnswers(now);
+    if (ownership_.has_earlier_writes() && !is_store_fenced_ && store_.FenceEarlierOrigins()) {
       is_store_fenced_ = true;
       ownership_.ForgetEarlierWrites(counters_.fills > 0, channel);
     }
@@ -93,6 +94,7 @@ class alignas(64) CacheOrigin::Impl {
       return true;
     }
     if (!key_text || (!words.empty() && words.size() < kMissNewLease)) return false;
+    if (reader_.RepeatAnswer(forward.target, endpoint)) return true;
     if (!words.empty()) ownership_.Observe(words[kMissGeneration], forward.target.epoch, channel);
     if (words.empty() || counters_.reads % kReadsPerMaintenanceCheck == 0) {
       Maintain(Clock::now(), channel);
@@ -101,10 +103,10 @@ class alignas(64) CacheOrigin::Impl {
       ownership_.ObserveSwitchTime(std::chrono::microseconds(words[kMissTime]));
     }
     // A read with this origin's generation began before a successor's takeover ended.
-    const bool is_fenced = ownership_.is_replaced() &&
-                           (words.empty() || words[kMissGeneration] != ownership_.generation());
-    const StoreResult value = is_fenced ? MakeReplacedError() : ReadStore(*key_text);
-    if (value.ok() && (words.empty() || ownership_.may_overlap_writes()) && !MayReturn(key, *value))
+    const bool is_own = !words.empty() && words[kMissGeneration] == ownership_.generation();
+    const StoreResult value =
+        ownership_.is_replaced() && !is_own ? MakeReplacedError() : reader_.ReadStore(*key_text);
+    if (value.ok() && (!is_own || ownership_.may_overlap_writes()) && !MayReturn(key, *value))
         [[unlikely]] {
       if (words.empty() && !ownership_.allocation().IsSwitchAvailable()) {
         AnswerRead(forward.target, MakeLeaseError(), endpoint);
@@ -127,20 +129,9 @@ class alignas(64) CacheOrigin::Impl {
   // Returns whether the read succeeded. The caller then counts it in its class.
   bool AnswerRead(const ReplyTarget& target, const StoreResult& value, Endpoint& endpoint) {
     ++counters_.reads;
-    if (value.ok()) {
-      SendReply(endpoint, target, value->has_value() ? kOriginOk : kOriginAbsent,
-                value->value_or(""));
-    } else {
-      ++counters_.failed_reads;
-      SendError(endpoint, target, kOriginFailed, value.status());
-    }
+    if (!value.ok()) ++counters_.failed_reads;
+    reader_.SendAnswer(target, value, endpoint);
     return value.ok();
-  }
-
-  StoreResult ReadStore(std::string_view key) {
-    StoreResult value = store_.Read(key);
-    if (value.ok()) CAPSULE_RETURN_IF_ERROR(CheckValueSize(value->value_or("")));
-    return value;
   }
 
   // `words` are the MissWords, or empty. Returns the counter of the read.
@@ -335,7 +326,7 @@ class alignas(64) CacheOrigin::Impl {
   void FinishRead(uint32_t index, std::span<const Word> words, Endpoint& endpoint,
                   Channel& channel) {
     const Operation& read = operations_.Release(index);
-    StoreResult value = ReadStore(read.key_text);
+    StoreResult value = reader_.ReadStore(read.key_text);
     if (!ownership_.HoldsLease(Clock::now())) value = MakeLeaseError();
     if (AnswerRead(read.target, value, endpoint)) {
       ++(counters_.*FillAfterInvalidation(channel, read, words, *value));
@@ -393,6 +384,7 @@ class alignas(64) CacheOrigin::Impl {
   const CachePrograms& programs_;
   CacheStore& store_;
   CacheOriginCounters counters_;
+  CacheReader reader_{store_};
   CacheOwnership ownership_;
   const uint64_t tag_prefix_;
   const std::chrono::milliseconds max_age_;

@@ -15,11 +15,17 @@ enum Tag : uint16_t {
   kRestorationTag,
   kInheritedSlotTag,
   kResignationTag,
+  kRepeatedResignationTag,
+  kFailureMarkTag,
   kIgnoredTag,
 };
 
 // Further failed writes add the wildcard.
 constexpr size_t kMaxOverdueFingerprintCount = 4096;
+
+std::string GetFirstEndpoint(const AllocationSpec& spec) {
+  return spec.endpoints.empty() ? "" : spec.endpoints[0];
+}
 
 }  // namespace
 
@@ -43,6 +49,9 @@ CacheOwnership::CacheOwnership(Allocation allocation, Takeover takeover, uint64_
       tag_prefix_(tag_prefix),
       takeover_(std::move(takeover)) {
   lease_->Renew(takeover_.lease_start_time);
+  const AllocationSpec spec = allocation_.GetInfo().spec;
+  first_endpoint_ = GetFirstEndpoint(spec);
+  first_endpoint_version_ = spec.metadata_version;
   for (const ControlWord& word : std::exchange(takeover_.own_slots, {})) {
     free_slot_indexes_.push_back(slots_.size());
     slots_.push_back({word.index, word.value});
@@ -54,8 +63,8 @@ CacheOwnership::CacheOwnership(Allocation allocation, Takeover takeover, uint64_
 bool CacheOwnership::ObserveOtherGeneration(Word found, uint32_t epoch, Channel& channel) {
   if (is_replaced_ || epoch < takeover_.epoch) return false;
   if (found == 0) {
-    // The forward shows that this origin is endpoint 0.
-    restorable_epoch_ = std::max(restorable_epoch_, epoch);
+    forwarding_epoch_ = std::max(forwarding_epoch_, epoch);
+    if (HoldsLease(Clock::now())) restorable_epoch_ = std::max(restorable_epoch_, epoch);
     StartOwnerCheck(channel);
     return epoch > takeover_.epoch;
   }
@@ -92,6 +101,7 @@ void CacheOwnership::ObserveSwitchTime(std::chrono::microseconds switch_time) {
 void CacheOwnership::RecordFailedWrite(Word key_hash) {
   const bool is_full = overdue_fingerprints_.size() >= kMaxOverdueFingerprintCount;
   overdue_fingerprints_.insert(is_full ? kWildcardFingerprint : ComputeFingerprint(key_hash));
+  if (failure_state_ == FailureState::kNone) failure_state_ = FailureState::kUnwritten;
   UpdateHasEarlierWrites();
 }
 
@@ -100,6 +110,7 @@ void CacheOwnership::ForgetEarlierWrites(bool has_filled, Channel& channel) {
   for (const ControlWord& slot : std::exchange(takeover_.inherited_slots, {})) {
     SubmitSwap({slot.index, slot.value, slot.value & ~kFingerprintMask}, kIgnoredTag, channel);
   }
+  // It does not match the mark of a failed write.
   SubmitSwap({kCompletenessIndex, generation_, kAllWritesRegistered}, kIgnoredTag, channel);
   takeover_.has_unregistered_writes &= has_filled;
   UpdateHasEarlierWrites();
@@ -112,7 +123,7 @@ void CacheOwnership::UpdateHasEarlierWrites() {
 
 absl::StatusOr<std::optional<uint32_t>> CacheOwnership::AcquireSlot(Channel& channel) {
   if (is_replaced_) return MakeReplacedError();
-  const bool has_table = allocation_.GetEpoch() == epoch_;
+  const bool has_table = allocation_.GetEpoch() == epoch_ && !HasUnpublishedFailure();
   if (has_table && !free_slot_indexes_.empty()) {
     const uint32_t slot_index = free_slot_indexes_.back();
     free_slot_indexes_.pop_back();
@@ -180,7 +191,7 @@ bool CacheOwnership::Maintain(TimePoint now, Channel& channel) {
   StartOwnerCheck(channel);
   RenewLeaseAtAllocator(now);
   if (allocation_.GetEpoch() != epoch_) return true;
-  ClearFreeSlots(now, channel);
+  if (!HasUnpublishedFailure()) ClearFreeSlots(now, channel);
   PollInheritedSlots(now, channel);
   return true;
 }
@@ -209,26 +220,67 @@ void CacheOwnership::ClearFreeSlots(TimePoint now, Channel& channel) {
   }
 }
 
+// Each change of the endpoints raises the version, so it takes two to replace and restore one.
+bool CacheOwnership::TrackFirstEndpoint(const AllocationSpec& spec, TimePoint now) {
+  const std::string endpoint = GetFirstEndpoint(spec);
+  if (endpoint != first_endpoint_ && HoldsLease(now) &&
+      FindRegisteredAddress(spec, takeover_.local_address)) {
+    first_endpoint_ = endpoint;
+  }
+  if (endpoint != first_endpoint_ ||
+      (!HoldsLease(now) && spec.metadata_version > first_endpoint_version_ + 1)) {
+    return false;
+  }
+  first_endpoint_version_ = spec.metadata_version;
+  return true;
+}
+
 // Keeps reads working while the cache has no switch for long. A successor at another address gets
 // requests only as endpoint 0, and waits for the lease after it has become that.
 void CacheOwnership::RenewLeaseAtAllocator(TimePoint now) {
-  if (takeover_.registered_address == Address() || !HoldsLease(now) ||
-      HoldsLease(now + kOriginLeaseDuration / 2) || lease_->is_call_pending.exchange(true)) {
+  const AllocationInfo info = allocation_.GetInfo();
+  const bool is_registered = takeover_.registered_address != Address();
+  // The lease of an idle origin without a timer ends although its switch answers.
+  const bool lacks_switch = !allocation_.IsSwitchAvailable() || HoldsLease(now);
+  const bool is_needed =
+      (is_registered && lacks_switch && !HoldsLease(now + kOriginLeaseDuration / 2)) ||
+      forwarding_epoch_ > std::max(restorable_epoch_, lease_->confirmed_epoch.load());
+  if (!TrackFirstEndpoint(info.spec, Clock::now()) || !is_needed ||
+      lease_->is_call_pending.exchange(true)) {
     return;
   }
-  // An update that changes only the version brings the current record to the handle.
-  const AllocationSpec spec = allocation_.GetInfo().spec;
+  allocator_call_time_ = now;
+  // An update that changes only the version proves that `info` is current.
   allocation_.RequestUpdate(
-      {.metadata = spec.metadata, .expected_metadata_version = spec.metadata_version},
-      [lease = lease_, allocation = allocation_, address = takeover_.registered_address,
-       now](const absl::Status& status) {
-        if (status.ok() && IsFirstEndpoint(allocation, address)) lease->Renew(now);
+      {.metadata = info.spec.metadata, .expected_metadata_version = info.spec.metadata_version},
+      [lease = lease_, epoch = info.epoch, is_registered, now](const absl::Status& status) {
+        if (status.ok() && is_registered) lease->Renew(now);
+        // A handle without a Client has only the record that its caller has given it.
+        if (status.ok() || absl::IsFailedPrecondition(status)) lease->confirmed_epoch = epoch;
         lease->is_call_pending = false;
       });
 }
 
+bool CacheOwnership::SubmitFailureMark(Word expected, Channel& channel) {
+  return SubmitSwap({kCompletenessIndex, expected, generation_ + 1}, kFailureMarkTag, channel);
+}
+
+// The swap is repeated until it finds its mark, a successor's word or an empty table.
+void CacheOwnership::FinishFailureMark(Word found, Channel& channel) {
+  if (found == kAllWritesRegistered || found == generation_) {
+    is_check_pending_ = SubmitFailureMark(found, channel);
+    return;
+  }
+  failure_state_ = FailureState::kWritten;
+  StartOwnerCheck(channel);
+}
+
 void CacheOwnership::StartOwnerCheck(Channel& channel) {
   if (is_check_pending_) return;
+  if (failure_state_ == FailureState::kUnwritten) {
+    is_check_pending_ = SubmitFailureMark(kAllWritesRegistered, channel);
+    return;
+  }
   check_time_ = Clock::now();
   checked_slot_count_ = failed_slot_indexes_.size();
   check_restores_ = allocation_.GetEpoch() == restorable_epoch_;
@@ -236,21 +288,36 @@ void CacheOwnership::StartOwnerCheck(Channel& channel) {
       SubmitSwap({kOwnerIndex, 0, check_restores_ ? generation_ : 0}, kOwnerCheckTag, channel);
 }
 
-absl::Status CacheOwnership::FinishOwnerCheck(Word owner, uint32_t epoch, Channel& channel) {
-  if (owner == 0 && !check_restores_) {
-    // Under the lease, no successor can have finished a takeover in an earlier epoch.
-    if (HoldsLease(Clock::now())) restorable_epoch_ = std::max(restorable_epoch_, epoch);
-    if (restorable_epoch_ != epoch) {
-      return MakeError(absl::StatusCode::kUnavailable, "epoch {} has no origin yet", epoch);
-    }
+absl::Status CacheOwnership::HandleEmptyTable(uint32_t epoch, Channel& channel) {
+  const TimePoint now = Clock::now();
+  if (now >= allocator_call_time_ + CacheOrigin::kMaintenanceInterval) RenewLeaseAtAllocator(now);
+  const bool is_call_pending = lease_->is_call_pending;
+  // Under the lease, no successor can have finished a takeover in an earlier epoch. Without it,
+  // none has received a request if this origin has been endpoint 0 throughout.
+  if (HoldsLease(now) || std::min(forwarding_epoch_, lease_->confirmed_epoch.load()) >= epoch) {
+    restorable_epoch_ = std::max(restorable_epoch_, epoch);
+  }
+  if (restorable_epoch_ == epoch) {
     StartOwnerCheck(channel);
     return absl::OkStatus();
   }
+  // AcquireSlot checks again.
+  if (is_call_pending && now < allocator_call_time_ + kConfirmationTimeout) return absl::OkStatus();
+  return MakeError(
+      absl::StatusCode::kUnavailable,
+      "epoch {} has no origin yet; if the endpoints or the metadata have changed since the "
+      "origin's lease ended, it must serve again",
+      epoch);
+}
+
+absl::Status CacheOwnership::FinishOwnerCheck(Word owner, uint32_t epoch, Channel& channel) {
+  if (owner == 0 && !check_restores_) return HandleEmptyTable(epoch, channel);
   if (owner != 0 && owner != generation_) {
     Resign(channel);
     return MakeReplacedError();
   }
   lease_->Renew(check_time_);
+  if (failure_state_ == FailureState::kWritten) failure_state_ = FailureState::kPublished;
   for (const uint32_t slot_index : std::span(failed_slot_indexes_).first(checked_slot_count_)) {
     Slot& slot = slots_[slot_index];
     slot.expected = *std::exchange(slot.found, std::nullopt);
@@ -268,10 +335,11 @@ absl::Status CacheOwnership::FinishOwnerCheck(Word owner, uint32_t epoch, Channe
 void CacheOwnership::StartRestoration(uint32_t epoch, Channel& channel) {
   epoch_ = 0;
   restoration_epoch_ = epoch;
-  unrestored_words_ = {
-      {kCompletenessIndex, takeover_.has_unregistered_writes ? generation_ : kAllWritesRegistered},
-      {kAddressIndex, takeover_.address_word},
-      {kHolderIndex, generation_}};
+  Word completeness = takeover_.has_unregistered_writes ? generation_ : kAllWritesRegistered;
+  if (failure_state_ != FailureState::kNone) completeness = generation_ + 1;
+  unrestored_words_ = {{kCompletenessIndex, completeness},
+                       {kAddressIndex, takeover_.address_word},
+                       {kHolderIndex, generation_}};
   std::ranges::copy(takeover_.inherited_slots, std::back_inserter(unrestored_words_));
   unrestored_words_.push_back({kGenerationIndex, generation_});
   SubmitRestoration(channel);
@@ -308,8 +376,8 @@ absl::Status CacheOwnership::HandleCompletion(const Completion& completion, Chan
       return found == (slot.value & ~kFingerprintMask);
     });
     UpdateHasEarlierWrites();
-  } else if (tag == kResignationTag) {
-    must_resign_again_ |= !has_reply;
+  } else if (tag == kResignationTag || tag == kRepeatedResignationTag) {
+    HandleResignationResult(tag == kRepeatedResignationTag, completion.outcome, channel);
   } else if (tag != kIgnoredTag) {
     is_check_pending_ = false;
     if (is_replaced_) return MakeReplacedError();
@@ -317,27 +385,44 @@ absl::Status CacheOwnership::HandleCompletion(const Completion& completion, Chan
     if (completion.outcome == Outcome::kLost && !allocation_.IsLost()) return absl::OkStatus();
     if (!has_reply) return ToStatus(completion);
     if (tag == kOwnerCheckTag) return FinishOwnerCheck(found, completion.epoch, channel);
-    ContinueRestoration(found, completion.epoch, channel);
+    if (tag == kFailureMarkTag) FinishFailureMark(found, channel);
+    if (tag == kRestorationTag) ContinueRestoration(found, completion.epoch, channel);
   }
   return absl::OkStatus();
 }
 
 void CacheOwnership::Resign(Channel& channel) {
   is_replaced_ = true;
-  must_resign_again_ = false;
+  must_resign_again_ = resignation_repeat_count_ > 0;
+  if (must_resign_again_) return;
+  unconfirmed_resignations_.clear();
   const auto submit_swap = [&](const ControlSwap& swap) {
+    unconfirmed_resignations_.push_back(swap);
     must_resign_again_ |= !SubmitSwap(swap, kResignationTag, channel);
   };
   for (const Slot& slot : slots_) {
     // The slot holds one of two registrations, which a successor may mark at any time.
     for (const Word word : {slot.expected, slot.proposed == slot.expected ? 0 : slot.proposed}) {
-      if ((word & kFingerprintMask) == 0) continue;
+      if ((word & kFingerprintMask) == 0 || HasUnpublishedFailure()) continue;
       for (const Word expected : {word, word | kInheritedBit}) {
         submit_swap({slot.index, expected, expected & ~kFingerprintMask});
       }
     }
   }
   submit_swap({kHolderIndex, generation_, generation_ | kReleasedBit});
+}
+
+void CacheOwnership::HandleResignationResult(bool is_repeat, Outcome outcome, Channel& channel) {
+  const bool has_failed = outcome != Outcome::kReplied && outcome != Outcome::kThrottled;
+  must_resign_again_ |= has_failed;
+  if (!is_repeat && (outcome != Outcome::kThrottled || resignation_repeat_count_ > 0)) return;
+  if (outcome == Outcome::kReplied) unconfirmed_resignations_.pop_back();
+  if (has_failed || unconfirmed_resignations_.empty() ||
+      ++resignation_repeat_count_ > kMaxConsecutiveThrottledCount ||
+      !SubmitSwap(unconfirmed_resignations_.back(), kRepeatedResignationTag, channel)) {
+    resignation_repeat_count_ = 0;
+    must_resign_again_ |= !std::exchange(unconfirmed_resignations_, {}).empty();
+  }
 }
 
 }  // namespace capsule::services

@@ -50,7 +50,8 @@ class CacheOwnership {
   // read then needs the lease, because a successor may have cached the earlier value.
   bool may_overlap_writes() const { return has_earlier_writes_ || has_late_write_; }
   void RecordLateWrite() { has_late_write_ = true; }
-  // The key's row is invalid, and the store has returned an error for a write of it.
+  // The key's row is invalid, and the store has returned an error for a write of it. Its slot
+  // keeps the registration until the control table shows that writes are unregistered.
   void RecordFailedWrite(Word key_hash);
   // Call when the store has ruled out the writes of earlier origins. If `has_filled`, rows may
   // predate an unregistered write, so only the next origin can forget those.
@@ -87,6 +88,17 @@ class CacheOwnership {
 
     std::atomic<TimePoint> end_time;
     std::atomic<bool> is_call_pending = false;
+    // In this epoch, the allocator has shown that endpoint 0 has not changed.
+    std::atomic<uint32_t> confirmed_epoch = 0;
+  };
+
+  // How far the control table shows that a store write has failed.
+  enum class FailureState : uint8_t {
+    kNone,
+    kUnwritten,
+    kWritten,
+    // A later check found this origin the owner, so every successor will see it.
+    kPublished,
   };
 
   struct Slot {
@@ -107,12 +119,21 @@ class CacheOwnership {
   bool SubmitSwap(const ControlSwap& swap, uint64_t tag, Channel& channel);
   // Does nothing while a check or a restoration is in progress.
   void StartOwnerCheck(Channel& channel);
+  absl::Status HandleEmptyTable(uint32_t epoch, Channel& channel);
   absl::Status FinishOwnerCheck(Word owner, uint32_t epoch, Channel& channel);
   void StartRestoration(uint32_t epoch, Channel& channel);
   void ContinueRestoration(Word found, uint32_t epoch, Channel& channel);
   void SubmitRestoration(Channel& channel);
   void ClearFreeSlots(TimePoint now, Channel& channel);
   void PollInheritedSlots(TimePoint now, Channel& channel);
+  bool SubmitFailureMark(Word expected, Channel& channel);
+  void FinishFailureMark(Word found, Channel& channel);
+  bool HasUnpublishedFailure() const {
+    return failure_state_ == FailureState::kUnwritten || failure_state_ == FailureState::kWritten;
+  }
+  void HandleResignationResult(bool is_repeat, Outcome outcome, Channel& channel);
+  // Whether `spec` proves that endpoint 0 has not changed since this origin last held the lease.
+  bool TrackFirstEndpoint(const AllocationSpec& spec, TimePoint now);
   void RenewLeaseAtAllocator(TimePoint now);
   void UpdateHasEarlierWrites();
 
@@ -126,10 +147,13 @@ class CacheOwnership {
   // The pending check makes this origin the owner of an empty table.
   bool check_restores_ = false;
   bool must_resign_again_ = false;
+  FailureState failure_state_ = FailureState::kNone;
   // The epoch whose table is this origin's. 0 during a restoration.
   uint32_t epoch_;
   // The latest epoch whose empty table this origin is entitled to.
   uint32_t restorable_epoch_ = 0;
+  // The latest epoch that forwarded a request from an empty table to this origin.
+  uint32_t forwarding_epoch_ = 0;
   uint32_t restoration_epoch_ = 0;
   TimePoint next_maintenance_time_;
   const std::shared_ptr<Lease> lease_ = std::make_shared<Lease>();
@@ -147,7 +171,16 @@ class CacheOwnership {
   TimePoint check_time_;
   // The words that remain to be restored, last first.
   std::vector<ControlWord> unrestored_words_;
+  // The swaps of the last Resign, which are repeated one at a time, last first, if any is
+  // throttled.
+  std::vector<ControlSwap> unconfirmed_resignations_;
+  // 0 unless a repeat is pending.
+  uint32_t resignation_repeat_count_ = 0;
   Takeover takeover_;
+  // Endpoint 0 as of the takeover, which it has been up to this metadata_version.
+  std::string first_endpoint_;
+  uint64_t first_endpoint_version_ = 0;
+  TimePoint allocator_call_time_;
   std::optional<std::chrono::microseconds> first_switch_time_;
   bool has_wait_ended_ = false;
   // Of failed writes, and of the slots that were still inherited when the wait ended. Rows may

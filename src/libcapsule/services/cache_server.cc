@@ -1,4 +1,6 @@
+#include <absl/cleanup/cleanup.h>
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
 #include <absl/synchronization/mutex.h>
 #include <poll.h>
 
@@ -31,6 +33,12 @@ class CacheServer::Impl {
   absl::Status Serve(const Allocation& allocation, std::shared_ptr<CacheStore> store,
                      const CacheOriginOptions& options) {
     if (store == nullptr) return MakeInvalidArgument("store is null");
+    // The origin that is installed last must be the one that took over last.
+    BeginTakeover(allocation.GetId());
+    const absl::Cleanup end_takeover = [&] {
+      const absl::MutexLock lock(&takeover_mutex_);
+      takeover_ids_.erase(allocation.GetId());
+    };
     const uint64_t tag_prefix = next_tag_prefix_ += CacheOrigin::kTagMask + 1;
     CAPSULE_ASSIGN_OR_RETURN(auto origin,
                              CacheOrigin::Open(allocation, *store, tag_prefix, options, address_));
@@ -52,12 +60,19 @@ class CacheServer::Impl {
 
   Address address() const { return address_; }
   const ProcessOwner& owner() const { return owner_; }
+  bool IsOwnThread() const { return std::this_thread::get_id() == thread_.get_id(); }
 
  private:
   struct ServedCache {
     std::shared_ptr<CacheStore> store;
     std::unique_ptr<CacheOrigin> origin;
   };
+
+  void BeginTakeover(AllocationId id) {
+    const auto is_free = [&] { return !takeover_ids_.contains(id); };
+    const absl::MutexLock lock(&takeover_mutex_, absl::Condition(&is_free));
+    takeover_ids_.insert(id);
+  }
 
   // Null for the tag of an origin that Serve has replaced.
   CacheOrigin* FindOrigin(uint64_t tag) const {
@@ -79,10 +94,22 @@ class CacheServer::Impl {
     const absl::MutexLock lock(&mutex_);
     for (const auto& [tag_prefix, cache] : caches_) cache.origin->Close(*channel_);
     MaintainOrigins();
-    const TimePoint deadline = Clock::now() + kCloseTimeout;
-    while (channel_->GetPendingCount() > 0 && Clock::now() < deadline) {
-      channel_->Poll(deadline - Clock::now());
+    const TimePoint deadline = Clock::now() + kMaxCloseDuration;
+    while (channel_->GetPendingCount() > 0 && Clock::now() < deadline &&
+           HandleCompletions(kCloseTimeout)) {
     }
+    endpoint_->Flush();
+  }
+
+  // Needs mutex_. Returns false if no capsule has completed within `timeout`.
+  bool HandleCompletions(Duration timeout) {
+    const std::span<const Completion> completions = channel_->Poll(timeout);
+    for (const Completion& completion : completions) {
+      if (CacheOrigin* origin = FindOrigin(completion.tag)) {
+        origin->HandleCompletion(completion, *endpoint_, *channel_);
+      }
+    }
+    return !completions.empty();
   }
 
   // Returns false if there was nothing to do.
@@ -95,15 +122,10 @@ class CacheServer::Impl {
         origin->HandleForward(forward, *endpoint_, *channel_);
       }
     }
-    const std::span<const Completion> completions = channel_->Poll();
-    for (const Completion& completion : completions) {
-      if (CacheOrigin* origin = FindOrigin(completion.tag)) {
-        origin->HandleCompletion(completion, *endpoint_, *channel_);
-      }
-    }
+    const bool has_completions = HandleCompletions({});
     channel_->Flush();
     endpoint_->Flush();
-    return !forwards.empty() || !completions.empty();
+    return !forwards.empty() || has_completions;
   }
 
   void WaitForEvents() const {
@@ -121,6 +143,9 @@ class CacheServer::Impl {
   const Address address_;
   const ProcessOwner owner_;
   std::atomic<uint64_t> next_tag_prefix_ = 0;
+  absl::Mutex takeover_mutex_;
+  // The allocations with a Serve in progress. Guarded by takeover_mutex_.
+  absl::flat_hash_set<AllocationId> takeover_ids_;
   // Guards the maps and the origins. Unlike std::mutex it does not starve a waiter under load.
   absl::Mutex mutex_;
   absl::flat_hash_map<AllocationId, uint64_t> tag_prefixes_;
@@ -142,7 +167,12 @@ absl::StatusOr<std::unique_ptr<CacheServer>> CacheServer::Start(Address local_ad
 
 CacheServer::CacheServer(std::unique_ptr<Impl> impl) : impl_(std::move(impl)) {}
 CacheServer::~CacheServer() {
-  if (impl_->owner().IsInherited()) LeakObject(std::move(impl_));
+  if (impl_->owner().IsInherited()) {
+    LeakObject(std::move(impl_));
+  } else if (impl_->IsOwnThread()) {
+    // A store's method is destroying the server, whose thread cannot join itself.
+    std::thread([impl = std::move(impl_)]() mutable { impl.reset(); }).detach();
+  }
 }
 
 absl::Status CacheServer::Serve(const Allocation& allocation, std::shared_ptr<CacheStore> store,

@@ -6,6 +6,7 @@
 #include "base/status.h"
 #include "client_limits/limits.h"
 #include "services/hash.h"
+#include "services/known_pins.h"
 #include "services/pool_state.h"
 #include "services/route_program.h"
 #include "services/stored_pool.h"
@@ -83,12 +84,24 @@ std::optional<uint32_t> LoadBalancer::FindHashedBackend(uint64_t flow) const {
   if (state_->revision != allocation_.GetRevision()) {
     const AllocationInfo info = allocation_.GetInfo();
     state_->revision = info.revision;
+    state_->backends.reset();
+    for (const Backend& backend : ListBackends()) state_->backends.set(backend.index);
     if (std::exchange(state_->metadata, info.spec.metadata) != info.spec.metadata) {
       const std::optional<Pool> pool = ParseStoredPool(info.spec.metadata);
       state_->slots = pool ? std::optional(AssignPoolSlots(pool->weights)) : std::nullopt;
     }
   }
   return state_->slots ? std::optional(GetHashedBackend(*state_->slots, flow)) : std::nullopt;
+}
+
+std::optional<uint32_t> LoadBalancer::FindKnownBackend(Word flow_hash) const {
+  const PinKey key = {Completion::HashAllocationId(allocation_.GetId()), allocation_.GetEpoch(),
+                      flow_hash};
+  const std::optional<uint32_t> backend = FindPin(key, state_->options.idle_timeout);
+  const std::scoped_lock lock(state_->mutex);
+  if (!backend || allocation_.IsLost() || !state_->backends[*backend]) return std::nullopt;
+  RecordPin(key, backend);
+  return backend;
 }
 
 inline const Program& LoadBalancer::PrepareRequest(uint64_t flow, Request& request,
@@ -106,10 +119,10 @@ inline const Program& LoadBalancer::PrepareRequest(uint64_t flow, Request& reque
     if (program == nullptr) program = &GetForwardProgram(state_->options.idle_timeout, backend);
     return *program;
   }
-  words[kRouteBackend] = *backend;
+  words[kRouteBackend] = FindKnownBackend(words[kRouteFlowHash]).value_or(*backend);
   words[kRouteState] = static_cast<Word>(PinState::kUnpinned);
   request.bypass = Bypass::kAlways;
-  request.bypass_endpoint_index = *backend;
+  request.bypass_endpoint_index = words[kRouteBackend];
   request.bypass_words = std::span(words).subspan(kRouteBackend);
   return *program_;
 }
@@ -145,8 +158,14 @@ absl::StatusOr<RoutedPacket> LoadBalancer::ParseReply(const Completion& completi
         "unused index in removed_backends");
   }
   if (!completion.IsOk()) return ToStatus(completion);
-  if (auto packet = ParseRouteWords(completion.results, completion.payload)) return *packet;
-  return absl::InternalError("the reply is not from LoadBalancer::Reply");
+  const std::optional<RoutedPacket> packet =
+      ParseRouteWords(completion.results, completion.payload);
+  if (!packet) return absl::InternalError("the reply is not from LoadBalancer::Reply");
+  if (completion.outcome == Outcome::kEndpointReplied && !completion.bypassed) {
+    RecordPin({completion.allocation_hash, completion.epoch, completion.results[kRouteFlowHash]},
+              packet->state == PinState::kUnpinned ? std::nullopt : std::optional(packet->backend));
+  }
+  return *packet;
 }
 
 std::optional<RoutedPacket> LoadBalancer::ParseForward(const Forward& forward) {

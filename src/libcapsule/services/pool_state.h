@@ -3,6 +3,7 @@
 
 #include <algorithm>
 #include <atomic>
+#include <bitset>
 #include <map>
 #include <mutex>
 #include <optional>
@@ -50,6 +51,8 @@ struct LoadBalancer::PoolState {
   uint64_t revision = 0;
   std::string metadata;
   std::optional<PoolSlots> slots;
+  // The indexes of ListBackends.
+  std::bitset<kMaxEndpoints> backends;
 };
 
 }  // namespace capsule::services

@@ -1,0 +1,92 @@
+#include "services/known_pins.h"
+
+#include <algorithm>
+#include <array>
+#include <atomic>
+#include <bit>
+#include <ctime>
+
+#include "services/hash.h"
+
+namespace capsule::services {
+namespace {
+
+constexpr int kBucketBits = 17;
+constexpr int kTimeBits = 24;
+constexpr Word kTimeMask = (Word{1} << kTimeBits) - 1;
+
+// All zero when empty.
+struct Entry {
+  Word fingerprint : 34;
+  Word time_s : kTimeBits;
+  Word backend : 6;
+};
+static_assert(kMaxEndpoints == 1 << 6);
+
+struct alignas(64) Bucket {
+  std::array<std::atomic<Word>, 8> words;
+};
+
+// A page takes memory only once it is used.
+constinit std::array<Bucket, size_t{1} << kBucketBits> buckets{};
+
+Entry LoadEntry(const std::atomic<Word>& word) {
+  return std::bit_cast<Entry>(word.load(std::memory_order_relaxed));
+}
+
+// The position of one key at the present time.
+class PinPosition {
+ public:
+  explicit PinPosition(const PinKey& key)
+      : hash_(MixWord(key.flow_hash + (Word{key.allocation_hash} << 32 | key.epoch))),
+        bucket_(buckets[hash_ % buckets.size()]) {
+    timespec now{};
+    clock_gettime(CLOCK_MONOTONIC_COARSE, &now);
+    time_s_ = now.tv_sec & kTimeMask;
+  }
+
+  Entry MakeEntry(uint32_t backend) const { return {hash_ >> 30 | 1, time_s_, backend}; }
+  bool IsOwnEntry(Entry entry) const { return entry.fingerprint == MakeEntry(0).fingerprint; }
+  Word GetAgeS(Entry entry) const {
+    return entry.fingerprint == 0 ? kTimeMask : (time_s_ - entry.time_s) & kTimeMask;
+  }
+
+  // The key's word, or else the one to replace.
+  std::atomic<Word>& FindWord() const {
+    for (std::atomic<Word>& word : bucket_.words) {
+      if (IsOwnEntry(LoadEntry(word))) return word;
+    }
+    return *std::ranges::max_element(bucket_.words, {}, [this](const std::atomic<Word>& word) {
+      return GetAgeS(LoadEntry(word));
+    });
+  }
+
+ private:
+  const Word hash_;
+  Bucket& bucket_;
+  Word time_s_ = 0;
+};
+
+}  // namespace
+
+void RecordPin(const PinKey& key, std::optional<uint32_t> backend) {
+  const PinPosition position(key);
+  std::atomic<Word>& word = position.FindWord();
+  const Entry entry = LoadEntry(word);
+  if (!backend && !position.IsOwnEntry(entry)) return;
+  const Word desired = backend ? std::bit_cast<Word>(position.MakeEntry(*backend)) : 0;
+  // Threads that share a flow then share its cache line.
+  if (desired != std::bit_cast<Word>(entry)) word.store(desired, std::memory_order_relaxed);
+}
+
+std::optional<uint32_t> FindPin(const PinKey& key, std::chrono::milliseconds idle_timeout) {
+  const PinPosition position(key);
+  const Entry entry = LoadEntry(position.FindWord());
+  const std::chrono::seconds age(position.GetAgeS(entry));
+  if (!position.IsOwnEntry(entry) || age > std::chrono::ceil<std::chrono::seconds>(idle_timeout)) {
+    return std::nullopt;
+  }
+  return uint32_t{static_cast<uint8_t>(entry.backend)};
+}
+
+}  // namespace capsule::services

@@ -1,0 +1,126 @@
+"""A cache's origin with a slow store, and when it is replaced or closed."""
+
+import os
+import signal
+import time
+
+import pytest
+from harness import (
+    check_promise,
+    poll_until,
+    run_in_background,
+    start_fleet,
+    start_python,
+    try_call,
+    wait_until,
+)
+
+import capsule
+
+ORIGIN_SOURCE = """
+import sys, capsule
+def adopt_epoch(notice):
+    if notice.kind == "lost":
+        allocation.adopt_epoch(notice.epoch)
+client, server = capsule.Client(sys.argv[1], on_notice=adopt_epoch), capsule.CacheServer()
+allocation = client.open_allocation(int(sys.argv[2]))
+client.set_endpoints(allocation, [server.address])
+class Store(dict):
+    def get(self, key):
+        if key == b"close":
+            server.close()
+        return super().get(key)
+server.serve(allocation, Store())
+print(server.address)
+input()
+"""
+
+
+class SlowStore(dict):
+    def __init__(self, latency_s):
+        self.latency_s = latency_s
+        self.read_count = 0
+
+    def get(self, key):
+        self.read_count += 1
+        time.sleep(self.latency_s)
+        return key
+
+
+def create_cache(client, endpoints=()):
+    return client.create_allocation(capsule.Cache.make_tables(10000), endpoints=list(endpoints))
+
+
+def start_origin(fleet, allocation):
+    """Returns the process and its address."""
+    process = start_python(ORIGIN_SOURCE, fleet.profile, allocation.id)
+    return process, process.stdout.readline().strip()
+
+
+@pytest.mark.parametrize("uses_udp", [False, True])
+def test_slow_store_is_read_once_for_each_read(uses_udp):
+    if uses_udp:
+        os.environ["CAPSULE_TRANSPORT"] = "udp"
+    client, server, store = start_fleet(2).connect_client(), capsule.CacheServer(), SlowStore(0.3)
+    allocation = create_cache(client, [server.address])
+    server.serve(allocation, store)
+    cache = capsule.Cache(allocation, timeout=20)
+    keys = [b"a", b"b", b"c"]
+    assert [cache.get(key) for key in keys] == keys
+    check_promise(store.read_count == len(keys), f"the store was read {store.read_count} times")
+
+
+@pytest.mark.parametrize("is_replaced", [False, True])
+def test_origin_without_a_lease_resumes_in_a_new_epoch_unless_it_was_replaced(is_replaced):
+    fleet = start_fleet(4)
+    client = fleet.connect_client()
+    allocation = create_cache(client)
+    cache = capsule.Cache(allocation, timeout=5)
+    origin, address = start_origin(fleet, allocation)
+    cache.put("key", "old")
+    origin.send_signal(signal.SIGSTOP)
+    if is_replaced:
+        successor, _ = start_origin(fleet, allocation)
+        cache.put("key", "new")
+        successor.kill()
+    else:
+        time.sleep(5)
+    fleet.kill(f"s{allocation.info.switch_id}")
+    wait_until(lambda: (allocation.info.epoch, allocation.info.state) == (2, "serving"))
+    allocation.adopt_epoch(2)
+    client.set_endpoints(allocation, [address])
+    origin.send_signal(signal.SIGCONT)
+
+    if is_replaced:
+        value = poll_until(lambda: try_call(cache.get, "key")[0], 3)
+        check_promise(value is None, f"the replaced origin returned {value}")
+        check_promise(try_call(cache.put, "key", "x")[1], "the replaced origin applied a write")
+    else:
+        wait_until(lambda: try_call(cache.get, "key")[0] == b"old")
+        wait_until(lambda: try_call(cache.put, "key", "x")[1] is None)
+
+
+def test_store_can_close_its_own_server():
+    fleet = start_fleet(2)
+    client = fleet.connect_client()
+    allocation = create_cache(client)
+    origin, _ = start_origin(fleet, allocation)
+    cache = capsule.Cache(allocation)
+    wait_until(lambda: try_call(cache.get, "close") and try_call(cache.put, "key", "value")[1])
+    origin.communicate("\n", timeout=30)
+    check_promise(origin.returncode == 0, f"the origin exited with {origin.returncode}")
+
+
+def test_concurrent_serve_calls_leave_a_working_origin():
+    client, server, store = start_fleet(2).connect_client(), capsule.CacheServer(), SlowStore(0.02)
+    allocation = create_cache(client, [server.address])
+    server.serve(allocation, store)
+    cache = capsule.Cache(allocation, timeout=10)
+    for index in range(30):
+        # The server's thread is in the store while the takeovers end.
+        calls = [run_in_background(try_call, cache.get, f"key{index}")]
+        for _ in range(3):
+            time.sleep(index / 10_000)
+            calls.append(run_in_background(try_call, server.serve, allocation, store))
+        errors = [call.result()[1] for call in calls][1:] + [try_call(cache.put, "key", "x")[1]]
+        check_promise(not any(errors), f"three Serve calls and a write returned {errors}")
