@@ -49,7 +49,7 @@ void Lifecycle::AdvanceAllocation(const Record& record) {
   }
 }
 
-void Lifecycle::DeclareLost(Record record, std::string reason, uint32_t min_epoch) {
+void Lifecycle::DeclareLost(Record record, std::string reason) {
   if (record.has_move() || IsCommittedMove(record.operation())) {
     FailOperation(record, MakeError(absl::StatusCode::kAborted,
                                     "the allocation lost its contents while moving: {}", reason));
@@ -63,7 +63,7 @@ void Lifecycle::DeclareLost(Record record, std::string reason, uint32_t min_epoc
     record.clear_move();
   }
   record.set_state(proto::ALLOCATION_STATE_LOST);
-  record.set_epoch(std::max(record.epoch() + 1, min_epoch));
+  record.set_epoch(record.epoch() + 1);
   record.set_loss_reason(std::move(reason));
   record.set_loss_unix_ms(context_.options.get_unix_time_ms());
   AnnounceToken(record, context_.options.get_unix_time_ms());

@@ -21,9 +21,9 @@ class Lifecycle {
   // Takes at most one step. `record` is current and has no move.
   void AdvanceAllocation(const Record& record);
 
-  // Commits the loss notice: a higher epoch, at least `min_epoch`, and no switch. Ends the
+  // Commits the loss notice: a higher epoch and no switch. Ends the
   // operation in progress, except for a create, which continues in the new epoch.
-  void DeclareLost(Record record, std::string reason, uint32_t min_epoch = 0);
+  void DeclareLost(Record record, std::string reason);
 
   // Why the contents of `residency`, which is not live, are gone.
   std::string DescribeFailure(const proto::Residency& residency) const;
