@@ -23,7 +23,9 @@ need two cells.
 `test_late_cancellation_does_not_replace_a_result` in `tests/faults/test_request_results.py` fails on f9d3b18. The
 simulator now repeats and cancels changes from seed 100,000 on, and seed 100,001 fails when tombstones count as results
 again. Its first runs reported leaked blocks, which was its own mistake: it cancelled the closing deletions. The
-tester's script and its control pass.
+tester's script and its control pass. The simulator also notices when waiting changes stay in the former cell (seed
+100,167), when the stored route is ignored (100,001), and when a cancellation does not wait for an attempt (100,042).
+With the fixes, 2,200 such seeds and 800 without retries passed.
 
 ## Cost
 

@@ -19,5 +19,6 @@ f9d3b18. The tester's script and its control pass.
 
 ## Cost
 
-Such a request joins the queue again, with its old deadline. During a rolling upgrade, an old leader outside the home
-cell does not count the home cell for a growth from a new front end.
+One more round trip. During a rolling upgrade, an old leader outside the home cell does not count the home cell for a
+growth from a new front end. The first version caused [B160](B160-merge-before-recount.md) and
+[B164](B164-recount-loses-position.md).

@@ -9,15 +9,17 @@ Members were placed one at a time, and nothing ever moved one for another.
 
 ## Fix
 
-A blocked member moves its whole affinity group to a rack that suits all. In an anti-affinity group, a breadth-first
-search finds a chain of members that can each take the next rack. Holding the first member back instead would have kept
-it lost for as long as the rack is down.
+A lost affinity group gets a rack that suits all members. If there is none, one member may serve elsewhere, and moves
+once there is. A second member does not join it in a rack that a lost member excludes, because [two cannot change rack
+together](B163-split-affinity-group.md). In an anti-affinity group, a breadth-first search finds a chain of members that
+can each take the next rack. A member stays lost if two others serve in a rack that has no room for it.
 
 ## Test
 
-`RelocationTest.AnAffinityGroupReturnsToTheOnlyRackThatALostMemberAllows` and
-`AChainOfAntiAffinityMembersVacatesARackForALostOne` fail on f9d3b18. The tester's script and its control pass.
+`RelocationTest.AnAffinityGroupReturnsToTheOnlyRackThatALostMemberAllows`, before it got a third member, and
+`AChainOfAntiAffinityMembersVacatesARackForALostOne` failed on f9d3b18. The tester's script and its control pass.
 
 ## Cost
 
-Healthy members make live moves. See also [K18](K18-blocked-drains.md).
+Healthy members make live moves. While the only rack that one member allows is down, at most one member of its group
+serves.

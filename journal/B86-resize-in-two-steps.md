@@ -8,9 +8,10 @@ Freed blocks are usable only after their zeroing, and a move cannot shrink, so b
 
 ## Fix
 
-If that fails and the growth would fit after the shrink, the leader shrinks first and reserves the blocks of the growth.
-A new leader makes the reservation again. A resize that needs another cell is still refused, with the advice to shrink
-first.
+If that fails and the growth would fit the switch after the shrink, the leader shrinks first. The record holds the
+blocks of the growth meanwhile. If only another switch has that room, the allocation moves there first, at its current
+size. The first version could end half applied: [B161](B161-half-applied-resize.md). A resize that needs another cell,
+or a move after its shrink, is still refused.
 
 ## Test
 
@@ -19,5 +20,4 @@ script and its control pass.
 
 ## Cost
 
-If a fault ends the move of the second step, the result is `UNKNOWN` and says that only the shrink took effect. A 0.2.0
-leader that takes over between the steps ends the resize after the shrink.
+Two jobs on the switch. A 0.2.0 leader that takes over between the steps ends the resize after the shrink.

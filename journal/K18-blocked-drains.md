@@ -9,17 +9,17 @@ No step moved a group as a whole, or took an allocation with a quota out of its 
 
 ## Fix
 
-A group moves to a rack that has room for all members. The moves start together, and the leader reunites a group that a
-fault has split. As a last resort an allocation with a quota goes to another cell, and [the home cell counts it
-there](B50-stale-word-count.md). A group still cannot leave its cell.
+As a last resort an allocation with a quota goes to another cell, and [the home cell counts it
+there](B50-stale-word-count.md). The affinity group stays open: moving it was built and
+[undone](B163-split-affinity-group.md). Its drain is blocked, and the reason names the group.
 
 ## Test
 
-`RelocationTest.ADrainMovesAnAffinityGroupToOneRackWhateverFails`, `AQuotaKeepsNoAllocationInAFullCell` and the last
-test in `tests/faults/test_quota_between_cells.py` fail on f9d3b18. `ABlockedDrainNamesTheQuota` expected the stall, and
-now checks the reason of a drain that the default quota blocks. The script and its control pass.
+`RelocationTest.AQuotaKeepsNoAllocationInAFullCell` and
+`test_allocation_that_a_drain_takes_from_a_full_cell_counts_toward_the_quota` in
+`tests/faults/test_quota_between_cells.py` fail on f9d3b18. `ABlockedDrainNamesTheQuota` expected the stall, and now
+checks the reason of a drain that the default quota blocks. The script is for the group, and still fails.
 
 ## Cost
 
-A group is in two racks from the end of its first move to the end of its last. An allocation with a quota cannot grow
-until it is moved home.
+Such an allocation can grow only when its home cell has room for it again.

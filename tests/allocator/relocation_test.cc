@@ -151,34 +151,12 @@ TEST(RelocationTest, ABlockedDrainNamesTheQuota) {
   EXPECT_THAT(fleet.GetFirstSwitch().drain_blocked_reason(), HasSubstr("its tenant's quota"));
 }
 
-TEST(RelocationTest, ADrainMovesAnAffinityGroupToOneRackWhateverFails) {
-  for (int step_count = 0; step_count < 30 && !HasFailure(); ++step_count) {
-    SCOPED_TRACE(step_count);
-    RelocationFleet fleet({.switches_per_cell = 8, .switches_per_rack = 2});
-    proto::RackConstraints racks;
-    racks.set_affinity_group("pair");
-    const std::array members = {fleet.CreateMember(racks, 60), fleet.CreateMember(racks, 60)};
-    // The second rack has room for only one member.
-    fleet.Fill(3, 60);
-    fleet.Run(MakeSwitchChange(Change::ACTION_DRAIN, 1));
-    fleet.RunFor(step_count * kStepDuration);
-    if (step_count % 2 == 0) {
-      fleet.KillReplica(*fleet.FindLeader());
-    } else {
-      fleet.KillSwitch(6);
-    }
-    fleet.RunFor(seconds(8));
-    EXPECT_EQ(fleet.GetFirstSwitch().allocation_count(), 0);
-    EXPECT_EQ(fleet.WaitUntilServing(members[0]).rack(), fleet.WaitUntilServing(members[1]).rack());
-    if (step_count % 2 == 0) fleet.ExpectContentsIntact();
-  }
-}
-
 TEST(RelocationTest, AnAffinityGroupReturnsToTheOnlyRackThatALostMemberAllows) {
   RelocationFleet fleet({.switches_per_cell = 4});
   proto::RackConstraints racks;
   racks.set_affinity_group("pair");
   const proto::Allocation unconstrained = fleet.CreateMember(racks);
+  const proto::Allocation second = fleet.CreateMember(racks);
   racks.add_allowed_racks(unconstrained.rack());
   const proto::Allocation constrained = fleet.CreateMember(racks);
   fleet.KillSwitch(constrained.switch_id());
@@ -188,6 +166,7 @@ TEST(RelocationTest, AnAffinityGroupReturnsToTheOnlyRackThatALostMemberAllows) {
   const proto::Allocation returned = fleet.WaitUntilServing(unconstrained, 2);
   EXPECT_EQ(returned.rack(), constrained.rack());
   EXPECT_EQ(fleet.Increment(returned), 2);
+  EXPECT_EQ(fleet.WaitUntilServing(second, 2).rack(), constrained.rack());
 }
 
 TEST(RelocationTest, AChainOfAntiAffinityMembersVacatesARackForALostOne) {
@@ -261,30 +240,32 @@ TEST(RelocationTest, AnUnansweredOfferOfALostAllocationLeavesNothingBehind) {
   EXPECT_EQ(fleet.store.CountKeys(GetAllocationKey(1, lost.id())), 0);
 }
 
-TEST(RelocationTest, AnAffinityGroupIsNeverListedInTwoRacksWithoutAFault) {
-  RelocationFleet fleet({.switches_per_cell = 3});
-  proto::RackConstraints racks;
-  racks.set_affinity_group("pair");
-  for (const uint32_t percent : {1, 90}) fleet.CreateMember(racks, percent);
-  fleet.max_slices_per_step = 1;
-  fleet.Submit(MakeSwitchChange(Change::ACTION_DRAIN, 1));
-  for (const TimePoint end_time = fleet.now() + seconds(3); fleet.now() < end_time;) {
-    const proto::AllocationList list = fleet.List();
-    ASSERT_EQ(list.allocations(0).rack(), list.allocations(1).rack());
-  }
-  EXPECT_EQ(fleet.GetFirstSwitch().allocation_count(), 0);
-}
-
-TEST(RelocationTest, AnAffinityGroupReturnsToADrainingSwitchIfOneOfItsMovesFails) {
+TEST(RelocationTest, ADrainNeverSplitsAnAffinityGroupAndGivesTheReason) {
   RelocationFleet fleet({.switches_per_cell = 4, .switches_per_rack = 2});
   proto::RackConstraints racks;
   racks.set_affinity_group("pair");
-  const std::array members = {fleet.CreateMember(racks, 60), fleet.CreateMember(racks, 60)};
+  for (int index = 0; index < 2; ++index) fleet.CreateMember(racks, 60);
   fleet.KillSwitch(4);
-  fleet.Run(MakeSwitchChange(Change::ACTION_DRAIN, 1));
-  fleet.RunFor(seconds(5));
-  EXPECT_EQ(fleet.Get(members[0]).rack(), fleet.Get(members[1]).rack());
-  EXPECT_THAT(fleet.GetFirstSwitch().drain_blocked_reason(), HasSubstr("fits nowhere"));
+  fleet.Submit(MakeSwitchChange(Change::ACTION_DRAIN, 1));
+  for (const TimePoint end_time = fleet.now() + seconds(3); fleet.now() < end_time;
+       fleet.RunFor(milliseconds(20))) {
+    const proto::AllocationList list = fleet.List();
+    ASSERT_EQ(list.allocations(0).rack(), list.allocations(1).rack());
+  }
+  EXPECT_THAT(fleet.GetFirstSwitch().drain_blocked_reason(), HasSubstr("its affinity group"));
+}
+
+TEST(RelocationTest, ALostAffinityGroupGetsARackWithRoomForAllMembers) {
+  RelocationFleet fleet({.switches_per_cell = 4});
+  proto::RackConstraints racks;
+  racks.set_affinity_group("trio");
+  std::array<proto::Allocation, 3> members;
+  for (proto::Allocation& member : members) member = fleet.CreateMember(racks, 8);
+  // A single member would be packed onto switch 2, which has room for two.
+  for (const SwitchId id : {2, 3, 4}) fleet.Fill(id, id == 2 ? 80 : 70);
+  fleet.KillSwitch(1);
+  for (const proto::Allocation& member : members)
+    EXPECT_EQ(fleet.WaitUntilServing(member, 2).switch_id(), 3);
 }
 
 TEST(RelocationTest, ADrainAvoidsADestinationThatItCannotReachOrGivesTheReason) {

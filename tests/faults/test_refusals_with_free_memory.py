@@ -65,6 +65,7 @@ def test_concurrent_moves_are_granted_if_each_serial_order_grants_them():
             assert result.ok
 
 
+@known_bug("K18")
 def test_drain_moves_an_affinity_group_to_another_rack():
     api = start_fleet().connect_api()
     members = [api.create_allocation(racks={"affinity_group": "pair"}) for _ in range(2)]

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "allocator/placer.h"
+#include "base/status.h"
 
 namespace capsule::allocator {
 namespace {
@@ -17,10 +18,14 @@ struct Member {
   std::optional<placement::Plan> plan = std::nullopt;
 };
 
+const AllocationIdSet& GetAffinityGroup(const CellState& state, const Record& record) {
+  return state.allocations().GetGroup(record.tenant().id(), GroupKind::kAffinity,
+                                      record.spec().racks().affinity_group());
+}
+
 // `record` and the rest of its affinity group, largest first.
 std::vector<Member> ListMembers(const CellState& state, const Record& record) {
-  AllocationIdSet ids = state.allocations().GetGroup(record.tenant().id(), GroupKind::kAffinity,
-                                                     record.spec().racks().affinity_group());
+  AllocationIdSet ids = GetAffinityGroup(state, record);
   ids.insert(record.id());
   std::vector<Member> members;
   for (const AllocationId id : ids) {
@@ -59,15 +64,19 @@ bool PlanInRack(const placement::CellMemory& memory, std::vector<Member>& member
   return true;
 }
 
-void StartPlans(CellState& state, const std::vector<Member>& members) {
+void StartPlans(CellState& state, const std::vector<Member>& members, uint32_t rack) {
   const auto is_busy = [](const Member& member) {
     return member.record->has_primary() && IsBusy(*member.record);
   };
   if (std::ranges::any_of(members, is_busy)) return;
+  // The lost members follow once that move has ended.
+  const bool changes_rack = std::ranges::any_of(members, [&](const Member& member) {
+    return member.record->has_primary() && member.record->primary().rack() != rack;
+  });
   for (const auto& [record, demand, plan] : members) {
     if (plan && record->has_primary()) {
       StartMove(state, *record, plan->switch_id, record->spec().tables(), plan->layout);
-    } else if (plan && AwaitsPlacement(*record)) {
+    } else if (plan && !changes_rack && AwaitsPlacement(*record)) {
       Record next = *record;
       AssignPrimary(state, next, *plan);
       state.StoreAllocation(std::move(next));
@@ -75,27 +84,28 @@ void StartPlans(CellState& state, const std::vector<Member>& members) {
   }
 }
 
-bool MoveToOneRack(CellState& state, const placement::CellMemory& memory, const Record& record,
-                   std::optional<uint32_t> excluded_rack) {
+bool MoveToOneRack(CellState& state, const Record& record, std::optional<uint32_t> excluded_rack) {
   std::vector<Member> members = ListMembers(state, record);
-  // Its move would fail, and leave the group in two racks.
-  const auto is_on_silent_switch = [&](const Member& member) {
-    return member.record->has_primary() &&
-           !state.IsHealthy(member.record->primary().host().switch_id());
-  };
-  if (state.cell().recovering() || std::ranges::any_of(members, is_on_silent_switch)) return false;
-  // The racks that already have members need the fewest moves.
+  if (state.cell().recovering()) return false;
   std::vector<uint32_t> racks;
-  const auto add_rack = [&](uint32_t rack) {
-    if (std::ranges::count(racks, rack) == 0) racks.push_back(rack);
-  };
   for (const Member& member : members) {
-    if (member.record->has_primary()) add_rack(member.record->primary().rack());
+    if (member.record->has_primary()) racks.push_back(member.record->primary().rack());
   }
-  for (const auto& [switch_id, host] : state.memory().switches()) add_rack(host.rack);
+  if (racks.size() > 1) {
+    racks.erase(racks.begin() + 1, racks.end());
+  } else {
+    // The planner's choice for the largest member comes first, which spreads the groups.
+    if (const auto plan = placement::PlanCreate(state.memory(), members.front().demand);
+        plan.ok()) {
+      racks.push_back(state.memory().switches().at(plan->switch_id).rack);
+    }
+    for (const auto& [switch_id, host] : state.memory().switches()) {
+      if (std::ranges::count(racks, host.rack) == 0) racks.push_back(host.rack);
+    }
+  }
   for (const uint32_t rack : racks) {
-    if (rack == excluded_rack || !PlanInRack(memory, members, rack)) continue;
-    StartPlans(state, members);
+    if (rack == excluded_rack || !PlanInRack(state.memory(), members, rack)) continue;
+    StartPlans(state, members, rack);
     return true;
   }
   return false;
@@ -115,16 +125,33 @@ bool FitsInVacatedRack(const CellState& state, const placement::CellMemory& memo
 
 bool MoveAffinityGroup(CellState& state, const Record& record) {
   return !record.spec().racks().affinity_group().empty() &&
-         MoveToOneRack(state, state.memory(), record, std::nullopt);
+         MoveToOneRack(state, record, std::nullopt);
 }
 
-bool ReuniteAffinityGroup(CellState& state, const Record& record) {
-  if (MoveAffinityGroup(state, record)) return true;
-  placement::CellMemory memory = state.memory().CopyWithoutResidents();
-  for (const SwitchId id : state.draining_switch_ids()) {
-    memory.SetSwitch(id, memory.switches().at(id).rack, state.IsHealthy(id));
+bool IsAffinityGroupLost(const CellState& state, const Record& record) {
+  const AllocationIdSet& ids = GetAffinityGroup(state, record);
+  return ids.size() > 1 && std::ranges::none_of(ids, [&](AllocationId id) {
+           return state.allocations().Find(id)->has_primary();
+         });
+}
+
+absl::Status CheckLostMembersAllowRack(const CellState& state, const Record& record) {
+  std::optional<uint32_t> rack;
+  for (const AllocationId id : GetAffinityGroup(state, record)) {
+    const RecordPointer member = state.allocations().Find(id);
+    if (member->has_primary() && std::exchange(rack, member->primary().rack()))
+      return absl::OkStatus();
   }
-  return MoveToOneRack(state, memory, record, std::nullopt);
+  if (!rack) return absl::OkStatus();
+  for (const AllocationId id : GetAffinityGroup(state, record)) {
+    const RecordPointer member = state.allocations().Find(id);
+    const auto& allowed_racks = member->spec().racks().allowed_racks();
+    if (allowed_racks.empty() || std::ranges::count(allowed_racks, *rack) > 0) continue;
+    return MakeError(absl::StatusCode::kResourceExhausted,
+                     "its affinity group is in rack {}, which the lost allocation {:016x} excludes",
+                     *rack, id);
+  }
+  return absl::OkStatus();
 }
 
 bool VacateRack(CellState& state, const Record& record) {
@@ -146,8 +173,7 @@ bool VacateRack(CellState& state, const Record& record) {
     for (RecordPointer& peer : peers) {
       if (!peer || !FitsInVacatedRack(state, vacated, *chain[index], peer->primary().rack()))
         continue;
-      if (IsBusy(*peer) || MoveToOneRack(state, state.memory(), *peer, peer->primary().rack()))
-        return true;
+      if (IsBusy(*peer) || MoveToOneRack(state, *peer, peer->primary().rack())) return true;
       chain.push_back(std::exchange(peer, nullptr));
     }
   }

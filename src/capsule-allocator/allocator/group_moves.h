@@ -5,13 +5,17 @@
 
 namespace capsule::allocator {
 
-// Moves the affinity group of `record` to one rack that has room for all members. The moves start
-// together, so that no request takes the room between them. Returns false if no rack will do, and
-// true, with nothing started, while a member is busy.
+// Gives the affinity group of `record` one rack that has room for all members. Two moves do not end
+// at one instant, so the group changes its rack only if at most one member has a switch. Returns
+// false if no rack will do, and true, with nothing started, while a member is busy.
 bool MoveAffinityGroup(CellState& state, const Record& record);
 
-// The same for a group that is in several racks, which may also return to a draining switch.
-bool ReuniteAffinityGroup(CellState& state, const Record& record);
+// Whether `record` is in an affinity group of which no member has a switch.
+bool IsAffinityGroupLost(const CellState& state, const Record& record);
+
+// For a lost `record`. A second member with a switch fixes the rack of the group, so this refuses
+// it while another lost member excludes the rack of the first.
+absl::Status CheckLostMembersAllowRack(const CellState& state, const Record& record);
 
 // Takes the first step toward freeing, for `record`, a rack that another member of its
 // anti-affinity group holds. Returns as MoveAffinityGroup.

@@ -18,11 +18,6 @@ bool HasPhase(const Status* status, Status::Phase phase) {
   return status != nullptr && status->phase() == phase;
 }
 
-bool IsChangingRack(const Record& record) {
-  return record.move().has_destination() &&
-         record.move().destination().rack() != record.primary().rack();
-}
-
 }  // namespace
 
 MoveCoordinator::MoveCoordinator(Context& context, Ledger& ledger, CellState& state,
@@ -159,7 +154,7 @@ void MoveCoordinator::AdvanceHandover(const Record& record, MessageKind destinat
     if (!is_source_live || HasPhase(source, Status::PHASE_HANDED_OVER) ||
         context_.now - *progress.activation_time >= kSourceReportTimeout) {
       progress.resend_time = context_.now;
-      CommitWithGroup(record, source == nullptr ? 0 : source->move_pause_us());
+      Commit(record, source == nullptr ? 0 : source->move_pause_us());
     }
   } else if (destination == Message::KIND_RECEIVING) {
     if (HasPhase(source, Status::PHASE_SEALED)) {
@@ -199,21 +194,6 @@ void MoveCoordinator::HandleDestinationDown(const Record& record, const Status* 
                            fmt::format("switch {} failed while taking over the allocation",
                                        DescribeAllocation(record).move_destination_switch_id()));
   }
-}
-
-void MoveCoordinator::CommitWithGroup(const Record& record, uint32_t pause_us) {
-  if (!IsChangingRack(record)) return Commit(record, pause_us);
-  std::vector<RecordPointer> members;
-  for (const AllocationId id :
-       state_.allocations().GetGroup(record.tenant().id(), AllocationIndex::GroupKind::kAffinity,
-                                     record.spec().racks().affinity_group())) {
-    RecordPointer member = state_.allocations().Find(id);
-    if (id == record.id() || !IsChangingRack(*member)) continue;
-    if (!GetProgress(*member).activation_time) return;
-    members.push_back(std::move(member));
-  }
-  for (const RecordPointer& member : members) Commit(*member, 0);
-  Commit(record, pause_us);
 }
 
 void MoveCoordinator::Commit(Record record, uint32_t pause_us) {

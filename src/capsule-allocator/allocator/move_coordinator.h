@@ -50,9 +50,6 @@ class MoveCoordinator {
   void AdvanceHandover(const Record& record, MessageKind destination, Progress& progress);
   void HandleRefusal(const Record& record, const proto::CellMessage& message);
   void HandleDestinationDown(const Record& record, const proto::PlacementStatus* source);
-  // Members of an affinity group that change rack together are committed together, once all have
-  // been handed over.
-  void CommitWithGroup(const Record& record, uint32_t pause_us);
   void Commit(Record record, uint32_t pause_us);
   void Resume(Record record, const absl::Status& status);
   void HandleOwnershipReply(Record record, const proto::CellMessage& message);

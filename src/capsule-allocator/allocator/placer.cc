@@ -28,7 +28,7 @@ absl::Status ApplyAffinity(const AllocationIndex& index, const Record& record,
           "affinity group '{}' is in rack {}, which the other rack constraints exclude", group,
           rack);
     }
-    // Every member with a switch is in this rack, unless the group is moving.
+    // Every member with a switch is in this rack.
     filter.allowed = {rack};
     break;
   }

@@ -39,14 +39,6 @@ void Relocator::Tick() {
   if (context_.now < cleanup_time_) return;
   cleanup_time_ = context_.now + kSearchCleanupInterval;
   blocked_affinity_groups_.clear();
-  // A fault can end some of a group's moves and not the others.
-  for (const RecordPointer& member : state_.allocations().ListSplitGroups()) {
-    if (ReuniteAffinityGroup(state_, *member)) continue;
-    RecordBlockageEvent("placement_blocked",
-                        fmt::format("the affinity group of allocation {:016x} is in several racks, "
-                                    "and none has room for all of it",
-                                    member->id()));
-  }
   absl::erase_if(searches_, [&](const auto& entry) {
     const RecordPointer record = state_.allocations().Find(entry.first);
     return !record || !NeedsRelocation(*record);
@@ -114,6 +106,9 @@ void Relocator::Relocate(AllocationId id) {
   if (IsNewEpochTooEarly(*record, context_.options.get_unix_time_ms())) return;
   auto demand = MakeDemand(state_, *record, record->spec().tables());
   if (absl::IsUnavailable(demand.status())) return;
+  // The first member to be placed decides the rack of all.
+  if (!record->has_primary() && IsAffinityGroupLost(state_, *record) && MoveWholeGroup(*record))
+    return;
   if (demand.ok()) demand->may_move_neighbor = false;
   const absl::Status refusal = demand.ok() ? RelocateWithinCell(*record, *demand) : demand.status();
   if (refusal.ok()) {
@@ -152,6 +147,7 @@ absl::Status Relocator::RelocateWithinCell(const Record& record, const placement
     }
     return absl::OkStatus();
   }
+  CAPSULE_RETURN_IF_ERROR(CheckLostMembersAllowRack(state_, record));
   CAPSULE_ASSIGN_OR_RETURN(const auto plan, placement::PlanCreate(state_.memory(), demand));
   Record next = record;
   AssignPrimary(state_, next, plan);
@@ -264,12 +260,16 @@ bool Relocator::StartNextStep(const Record& record, const placement::Demand& dem
   return true;
 }
 
-bool Relocator::MoveGroupMembers(const Record& record) {
+bool Relocator::MoveWholeGroup(const Record& record) {
   const std::pair group(record.tenant().id(), record.spec().racks().affinity_group());
   // Each member of a large group would otherwise plan for all of them.
   if (!blocked_affinity_groups_.contains(group) && MoveAffinityGroup(state_, record)) return true;
   blocked_affinity_groups_.insert(group);
-  return VacateRack(state_, record);
+  return false;
+}
+
+bool Relocator::MoveGroupMembers(const Record& record) {
+  return MoveWholeGroup(record) || VacateRack(state_, record);
 }
 
 void Relocator::StartNeighborMove(const placement::Move& move, std::function<void()> on_moved) {
@@ -307,6 +307,8 @@ void Relocator::RecordBlockage(const Record& record, const absl::Status& refusal
   reason =
       fmt::format("allocation {:016x} fits nowhere: {}; moving other allocations makes no room",
                   record.id(), GetMessage(refusal));
+  if (!record.spec().racks().affinity_group().empty())
+    reason += "; it must share the rack of its affinity group";
   if (context_.options.cell_count > 1) {
     reason += IsInRackGroup(record)
                   ? "; it cannot leave the cell: it is in a rack group, which one cell enforces"

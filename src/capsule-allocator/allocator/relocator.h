@@ -93,6 +93,7 @@ class Relocator {
   bool IsSearchDue(Search& search);
   // Takes one of steps 2 to 5. Returns false when none is left.
   bool StartNextStep(const Record& record, const placement::Demand& demand, Search& search);
+  bool MoveWholeGroup(const Record& record);
   bool MoveGroupMembers(const Record& record);
   void StartNeighborMove(const placement::Move& move, std::function<void()> on_moved);
   void StartExport(Record record, bool may_make_room, Search& search);
