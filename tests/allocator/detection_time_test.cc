@@ -140,5 +140,17 @@ TEST(DetectionTimeTest, TheNextEpochServesWithinOneAndAHalfSecondsOfAPowerLoss) 
   }
 }
 
+TEST(DetectionTimeTest, TheRecordsOfAnotherTenantDoNotDelayTheNotice) {
+  RunningFleet fleet({.switches_per_cell = 3});
+  for (int index = 0; index < 2000; ++index) fleet.CreateInRack(0, 1);
+  const proto::Allocation allocation = fleet.Create(1, 1, /*tenant_id=*/2);
+  fleet.RunChange(MakeMove(allocation, 1));
+  fleet.draw_store_delay = [] { return milliseconds(80); };
+  const TimePoint start_time = fleet.now();
+  fleet.KillSwitch(1);
+  ASSERT_TRUE(fleet.RunUntil([&] { return GetWatchedEpoch(fleet, allocation) == 2; }));
+  EXPECT_LE((fleet.now() - start_time) / milliseconds(1), 1500);
+}
+
 }  // namespace
 }  // namespace capsule::allocator

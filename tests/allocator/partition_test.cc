@@ -86,6 +86,37 @@ TEST_F(PartitionTest, ALostEpochStopsAlthoughProbesStillReachIt) {
   ExpectLossWithoutLateAnswer();
 }
 
+TEST_F(PartitionTest, ALostEpochDoesNotResumeWhileItsRemovalIsPending) {
+  NodeSet side = ListSide(4);
+  CutOff(side);
+  ExpectLossWithoutLateAnswer();
+  fleet_.max_slices_per_step = 0;
+  CutLinks([&](auto* from, auto* to) {
+    return from != host_ && to != host_ && side.contains(from) != side.contains(to);
+  });
+  ExpectLossWithoutLateAnswer();
+}
+
+TEST_F(PartitionTest, SwitchesWithoutCellLeasesDoNotCountTowardTheMajority) {
+  // The leader gets the heartbeats of release 0.2.0 from most switches.
+  std::vector<proto::NodeMessage> heartbeats;
+  fleet_.node_message_filter = [&](const proto::NodeMessage& message) {
+    const proto::LeaseGrant& grant = message.lease_grant();
+    if (grant.request().is_for_cell_lease()) return grant.witness_id() <= 3;
+    if (message.heartbeat().switch_id() <= 3) return true;
+    heartbeats.emplace_back(message).mutable_heartbeat()->clear_lease_request();
+    return false;
+  };
+  TestFleet::Replica& leader = fleet_.GetReplica(*fleet_.FindLeader());
+  for (int step = 0; step < 1000; ++step, fleet_.Step()) {
+    for (const auto& message : std::exchange(heartbeats, {})) {
+      leader.cells[0]->HandleNodeMessage(leader.now, message);
+    }
+  }
+  for (uint32_t id = 1; id <= TestFleet::kReplicaCount; ++id) fleet_.KillReplica(id);
+  EXPECT_TRUE(ServesThroughout(seconds(5)));
+}
+
 TEST_F(PartitionTest, MostOfTheCellServesWithoutAnAllocatorAndLosesNothing) {
   CutOff(ListSide(kSwitchCount / 2 + 1));
   EXPECT_TRUE(ServesThroughout(seconds(10)));

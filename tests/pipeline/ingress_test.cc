@@ -148,6 +148,30 @@ TEST_P(IngressTest, PreviousTokenWorksUntilItIsWithdrawn) {
   EXPECT_EQ(RunWrite(target_), ReplyStatus::kAccessDenied);
 }
 
+TEST_P(IngressTest, SecretOfAReplacedTokenExpiresWithIt) {
+  const TimePoint expiry(milliseconds(10));
+  const uint64_t secret = wire::DeriveForwardSecret(target_.token);
+  ChangeAccess([&](Access& access) {
+    access.replaced_tokens.emplace_back(wire::Token{2});
+    access.replaced_tokens.emplace_back(std::exchange(access.token, {1}), expiry);
+  });
+  wire::Target endpoint = target_;
+  endpoint.token = wire::MakeEndpointToken(target_.token, secret);
+  wire::SendBuffer buffer({}, 1);
+  buffer.AppendControlRequest({.type = wire::RecordType::kRelay}, endpoint, {});
+  wire::RecordReader reader(buffer.bytes());
+  const wire::RequestHeader& relay = *reader.ReadRequest()->header;
+  const PublishedBounds published(bounds_);
+  for (const TimePoint now : {expiry - milliseconds(1), expiry}) {
+    pipeline_.SetTime(now, 0);
+    EXPECT_EQ(pipeline_.IsAuthentic(relay), now < expiry);
+    const TimePoint next_time = now + std::chrono::microseconds(1);
+    EXPECT_EQ(published.ChooseReplacedSecret(now, /*is_resent=*/true) == secret ||
+                  published.ChooseReplacedSecret(next_time, /*is_resent=*/true) == secret,
+              now < expiry);
+  }
+}
+
 TEST_P(IngressTest, IndexBeyondTheRowCountFaults) {
   for (const Word index : {Word{kRowCount}, Word{kBlockWords}, Word{1} << 32, ~Word{0}}) {
     EXPECT_EQ(RunWrite(target_, index), ReplyStatus::kIndexOutOfRange) << index;

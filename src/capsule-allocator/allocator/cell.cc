@@ -58,7 +58,8 @@ void Cell::Tick(TimePoint now) {
       state_->StepDown(*leader->resignation());
     } else if (leader->IsIsolated() && now >= state_->next_isolation_step_down) {
       state_->next_isolation_step_down = now + kMinIsolationInterval;
-      state_->StepDown({"most of its switches are silent", kIsolationBackoff});
+      state_->StepDown(
+          {"most of its switches are silent, or one confirms no command", kIsolationBackoff});
     }
   }
   if (!state_->leader) state_->election.Tick();

@@ -46,6 +46,7 @@ void CellState::Load(LedgerSnapshot& snapshot) {
     UpdateAdmission(switch_id);
   }
   allocation_traffic_.reserve(snapshot.allocations.size());
+  AllocationIdSet lost_ids;
   for (Record& loaded : snapshot.allocations) {
     const auto record = std::make_shared<const Record>(std::move(loaded));
     CheckRecord(*record);
@@ -53,8 +54,13 @@ void CellState::Load(LedgerSnapshot& snapshot) {
     RecordChange(*record);
     GrantBlocks(*record);
     publisher_.ApplyAllocation(nullptr, record.get());
-    if (!IsSettled(*record) || !IsLive(record->primary())) Wake(record->id());
+    if (!IsLive(record->primary())) {
+      lost_ids.insert(record->id());
+    } else if (!IsSettled(*record)) {
+      Wake(record->id());
+    }
   }
+  WakeLostAllocations(lost_ids);
   publisher_.FinishTransaction();
 }
 
@@ -80,7 +86,7 @@ void CellState::ReplaceSwitch(SwitchId switch_id, std::optional<proto::SwitchRec
   if (!record || previous == nullptr || previous->generation() != record->generation()) {
     memory_.RemoveSwitch(switch_id);
     switch_traffic_.erase(switch_id);
-    for (const AllocationId id : allocations_.GetSwitchUsage(switch_id).ids) Wake(id);
+    WakeLostAllocations(allocations_.GetSwitchUsage(switch_id).ids);
   }
   WakeWaiters(switch_id);
   ++switch_change_count_;
@@ -244,6 +250,11 @@ bool CellState::HoldsLease(SwitchId switch_id) {
   return session != nullptr && session->holds_lease();
 }
 
+bool CellState::IsStalled(SwitchId switch_id) {
+  const SwitchSession* session = publisher_.FindSession(switch_id);
+  return session != nullptr && session->IsStalled();
+}
+
 proto::Residency CellState::MakeResidency(SwitchId switch_id, uint32_t version,
                                           std::string layout) const {
   const proto::SwitchRecord& host = switches_.at(switch_id);
@@ -316,7 +327,16 @@ void CellState::WakeWaiters(SwitchId switch_id) {
   }
 }
 
+void CellState::WakeLostAllocations(const AllocationIdSet& ids) {
+  absl::flat_hash_map<uint32_t, uint32_t> counts_by_tenant;
+  for (const AllocationId id : ids) {
+    woken_lost_ids_.emplace(counts_by_tenant[allocations_.Find(id)->tenant().id()]++, id);
+  }
+}
+
 std::optional<AllocationId> CellState::TakeWokenId() {
+  if (!woken_lost_ids_.empty())
+    return woken_lost_ids_.extract(woken_lost_ids_.begin()).value().second;
   if (woken_ids_.empty()) return std::nullopt;
   const AllocationId id = *woken_ids_.begin();
   woken_ids_.erase(woken_ids_.begin());

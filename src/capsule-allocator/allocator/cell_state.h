@@ -79,6 +79,8 @@ class CellState {
 
   // As of the switch's last heartbeat or report.
   bool HoldsLease(SwitchId switch_id);
+  // See SwitchSession.
+  bool IsStalled(SwitchId switch_id);
 
   // A residency on the current generation of a switch.
   proto::Residency MakeResidency(SwitchId switch_id, uint32_t version, std::string layout) const;
@@ -125,6 +127,9 @@ class CellState {
   void ReplaceSwitch(SwitchId switch_id, std::optional<proto::SwitchRecord> record,
                      Mutation mutation);
   void ReplaceAllocation(AllocationId id, const RecordPointer& record, Mutation mutation);
+  // Wakes the allocations of a failed switch in an order that gives each tenant an equal share of
+  // the transactions, so that no tenant's loss notice waits for all the records of another.
+  void WakeLostAllocations(const AllocationIdSet& ids);
   void RecordChange(const Record& record);
   // Return the number of blocks released or granted.
   size_t ReleaseBlocks(const Record& record);
@@ -150,6 +155,8 @@ class CellState {
   std::set<SwitchId> draining_switch_ids_;
   uint64_t release_count_ = 0;
   AllocationIdSet woken_ids_;
+  // Taken first, in the order of their index among their tenant's.
+  std::set<std::pair<uint32_t, AllocationId>> woken_lost_ids_;
   std::vector<uint32_t> changed_tenant_ids_;
   PolicyTable policies_{context_, ledger_};
   // The hash maps are never iterated.

@@ -244,7 +244,9 @@ std::optional<proto::CellResponse> Leader::Dispatch(RequestHandle handle, Reques
     return MakeResponse(absl::PermissionDeniedError("the request needs the operator credential"));
   }
   if (detector_.IsWaiting() && !IsAllowedBeforeConfirmation(request)) {
-    return MakeResponse(absl::UnavailableError(
+    const bool is_final = request.fails_while_waiting() && detector_.IsIsolated();
+    return MakeResponse(absl::Status(
+        is_final ? absl::StatusCode::kFailedPrecondition : absl::StatusCode::kUnavailable,
         "the switches have not confirmed the store since its cold start; see `capsule status`"));
   }
   // The ledger of a halted cell lacks acknowledged changes.
@@ -259,6 +261,9 @@ std::optional<proto::CellResponse> Leader::Dispatch(RequestHandle handle, Reques
   if (request.authorizes_memory_command()) {
     const absl::Status status = state_.policies().AuthorizeChange(request);
     if (!status.ok()) return MakeResponse(status);
+  }
+  if (request.authorizes_memory_command() || request.get().renews_ttl()) {
+    maintenance_.RenewTtl(request.get().allocation_id());
   }
   if (request.has_memory_change()) return AuthorizeMemoryChange(state_, requests_, request);
   if (request.has_get()) return GetAllocation(state_, request);
@@ -324,6 +329,7 @@ void Leader::StartChange(RequestIdentity identity, Request request) {
   } else if (request.has_change_switch()) {
     administration_.ChangeSwitch(identity.key, request.change_switch());
   } else {
+    maintenance_.RenewTtl(identity.allocation_id);
     scheduler_.Submit(std::move(identity), std::move(request));
   }
 }

@@ -12,7 +12,10 @@ using std::chrono::seconds;
 
 }  // namespace
 
-void Maintenance::Tick() { ExpireTokens(); }
+void Maintenance::Tick() {
+  ExpireTokens();
+  DeleteExpiredLostAllocations();
+}
 
 void Maintenance::HandleTrafficReport(SwitchId switch_id) {
   DeleteExpiredAllocations(switch_id);
@@ -28,11 +31,31 @@ void Maintenance::DeleteExpiredAllocations(SwitchId switch_id) {
         !state_.GetAllocationTraffic(id).IsIdleFor(context_.now, seconds(ttl_s))) {
       continue;
     }
-    context_.RecordEvent("allocation_expired", "allocation {:016x} was idle for {} s", id, ttl_s);
-    Record next = *record;
-    BeginDeletion(next);
-    state_.StoreAllocation(std::move(next));
+    DeleteIdleAllocation(*record);
   }
+}
+
+void Maintenance::DeleteExpiredLostAllocations() {
+  if (context_.now < next_lost_expiry_time_) return;
+  next_lost_expiry_time_ = context_.now + kLostExpiryInterval;
+  auto previous_times = std::exchange(lost_idle_times_, {});
+  const AllocationIdSet ids = state_.allocations().expiring_lost_ids();
+  for (const AllocationId id : ids) {
+    const RecordPointer record = state_.allocations().Find(id);
+    // A recovery revokes the credential that a renewal needs.
+    if (record->tenant().suspended() || state_.cell().recovering()) continue;
+    const Duration idle_time = lost_idle_times_[id] = previous_times[id] + kLostExpiryInterval;
+    if (!IsBusy(*record) && idle_time > seconds(record->spec().ttl_s()) + kLostExpiryMargin) {
+      DeleteIdleAllocation(*record);
+    }
+  }
+}
+
+void Maintenance::DeleteIdleAllocation(Record record) {
+  context_.RecordEvent("allocation_expired", "allocation {:016x} was idle for {} s", record.id(),
+                       record.spec().ttl_s());
+  BeginDeletion(record);
+  state_.StoreAllocation(std::move(record));
 }
 
 void Maintenance::ApplyTenantPolicy(uint32_t tenant_id) {

@@ -16,17 +16,24 @@ class Maintenance {
   // Call after each traffic report, which updates the switch's packet rates and idle times.
   void HandleTrafficReport(SwitchId switch_id);
 
+  // Restarts the idle time of an allocation without a switch.
+  void RenewTtl(AllocationId id) { lost_idle_times_.erase(id); }
+
   // Gives the tenant's allocations its newest policy.
   void ApplyTenantPolicy(uint32_t tenant_id);
 
  private:
   void DeleteExpiredAllocations(SwitchId switch_id);
+  void DeleteExpiredLostAllocations();
+  void DeleteIdleAllocation(Record record);
   void RebalanceSwitch(SwitchId switch_id);
   void MoveLoadAway(SwitchId switch_id, double min_load, placement::LoadMetric metric);
   void ExpireTokens();
 
   Context& context_;
   CellState& state_;
+  absl::flat_hash_map<AllocationId, Duration> lost_idle_times_;
+  TimePoint next_lost_expiry_time_;
 };
 
 }  // namespace capsule::allocator

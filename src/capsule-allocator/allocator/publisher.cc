@@ -21,10 +21,6 @@ Residencies ListPlacedResidencies(const Record* record) {
 
 SwitchId GetSwitchId(const proto::Residency* residency) { return residency->host().switch_id(); }
 
-bool IsCellPeer(const proto::SwitchRecord& record) {
-  return record.state() == proto::SWITCH_STATE_UP && record.supports_cell_lease();
-}
-
 }  // namespace
 
 Publisher::Publisher(Context& context, const Ledger& ledger) : context_(context), ledger_(ledger) {}
@@ -117,11 +113,12 @@ void Publisher::UpdateMemberships() {
     for (const SwitchId witness_id : witness_ids) {
       *memberships[witness_id].add_subjects() = MakePeer(subject);
     }
-    if (!IsCellPeer(subject) || sessions_.size() > kMaxCellLeaseSwitches) continue;
+    if (!subject.supports_cell_lease() || sessions_.size() > kMaxCellLeaseSwitches) continue;
     proto::Peer peer = MakePeer(subject);
     peer.clear_data_address();
     for (const auto& [other_id, other] : sessions_) {
-      if (other_id != switch_id && IsCellPeer(other.record())) {
+      // A switch that is down gets the list too: without one it would need no cell lease.
+      if (other_id != switch_id && other.record().supports_cell_lease()) {
         *memberships[other_id].add_cell_peers() = peer;
       }
     }

@@ -183,7 +183,9 @@ proto::SwitchStatus DescribeSwitch(CellState& state, const proto::SwitchRecord& 
   status.set_cpu_seconds(traffic.cpu_seconds);
   status.set_certificate_expiry_unix_s(traffic.certificate_expiry_unix_s);
   status.set_drain_blocked_reason(std::move(drain_blocked_reason));
-  status.set_condition(ClassifySwitch(status, is_silent));
+  // It answers probes, but no command.
+  const bool is_stalled = state.IsStalled(switch_id);
+  status.set_condition(ClassifySwitch(status, is_silent || is_stalled));
   return status;
 }
 

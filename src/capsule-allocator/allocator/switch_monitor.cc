@@ -60,6 +60,8 @@ void SwitchMonitor::HandleHeartbeat(const proto::Heartbeat& heartbeat) {
 
   SwitchSession* session = publisher_.FindSession(switch_id);
   if (session != nullptr) session->HandleHeartbeat(heartbeat);
+  const bool is_stalled = session != nullptr && session->IsStalled();
+  contact.stalled_heartbeat_count = is_stalled ? contact.stalled_heartbeat_count + 1 : 0;
   state_.WakeWaiters(switch_id);
   const auto& unreachable_ids = heartbeat.unreachable_peer_ids();
   witnesses_.SetUnreachablePeers(switch_id, {unreachable_ids.begin(), unreachable_ids.end()});
@@ -78,8 +80,8 @@ void SwitchMonitor::HandleHeartbeat(const proto::Heartbeat& heartbeat) {
     next.set_supports_cell_lease(heartbeat.has_lease_request());
     state_.StoreSwitch(std::move(next));
   }
-  state_.SetHealthy(switch_id, contact.leaseless_heartbeat_count <= kMaxLeaselessHeartbeats &&
-                                   (session == nullptr || !session->IsStalled()));
+  state_.SetHealthy(switch_id,
+                    contact.leaseless_heartbeat_count <= kMaxLeaselessHeartbeats && !is_stalled);
 }
 
 void SwitchMonitor::HandleProbeRequest(const proto::ProbeRequest& request) {
@@ -151,7 +153,11 @@ bool SwitchMonitor::HasCaughtUp() {
 }
 
 bool SwitchMonitor::IsIsolated() const {
-  return isolation_time_ && context_.now - *isolation_time_ >= kIsolationTimeout;
+  return (isolation_time_ && context_.now - *isolation_time_ >= kIsolationTimeout) ||
+         std::ranges::any_of(contacts_, [this](const auto& entry) {
+           return entry.second.stalled_heartbeat_count > kMaxStalledHeartbeats &&
+                  IsResponsive(entry.second);
+         });
 }
 
 SwitchMonitor::Contact& SwitchMonitor::GetContact(SwitchId switch_id) {

@@ -47,7 +47,8 @@ class SwitchMonitor {
   // Of the current round of probes.
   uint64_t probe_counter() const { return probe_counter_; }
 
-  // Most switches have been silent for so long that another replica might do better.
+  // Most switches have been silent, or one has been stalled, for so long that another replica might
+  // do better.
   bool IsIsolated() const;
 
  private:
@@ -62,6 +63,7 @@ class SwitchMonitor {
     // An answer to a later probe than this proves that its incarnation is the newest.
     uint64_t incarnation_counter = 0;
     uint32_t leaseless_heartbeat_count = 0;
+    uint32_t stalled_heartbeat_count = 0;
     // The last one accepted.
     proto::Heartbeat heartbeat;
     // See Probe.

@@ -98,6 +98,21 @@ void CheckSwitches(const FleetView& view, Alarms& alarms) {
   }
 }
 
+// A switch that has lost its lease has the same condition as one that awaits its first.
+void CheckLeases(const FleetView& view, Alarms& alarms) {
+  Names ids;
+  for (const proto::SwitchStatus* status : ListSwitches(view)) {
+    if (status->condition() == proto::SWITCH_CONDITION_JOINING && status->requested_words() > 0) {
+      ids.push_back(std::to_string(status->spec().id()));
+    }
+  }
+  if (ids.empty()) return;
+  AddAlarm(
+      alarms, Severity::kFault, "switch_without_lease",
+      fmt::format("the allocations on {} {} do not serve, for lack of a lease from other switches",
+                  ids.size() > 1 ? "switches" : "switch", JoinNames(ids, kMaxNodeNameCount)));
+}
+
 // Raises an alarm if `count` is not 0, and names the most affected tenants.
 void CheckAllocations(const FleetView& view, Alarms& alarms, Severity severity, const char* kind,
                       uint32_t AllocationTotals::* count, std::string_view condition) {
@@ -166,6 +181,7 @@ std::vector<proto::Alarm> FindAlarms(const FleetView& view) {
   CheckAllocators(view, alarms);
   CheckCells(view, alarms);
   CheckSwitches(view, alarms);
+  CheckLeases(view, alarms);
   CheckAllocations(view, alarms, Severity::kFault, "allocation_lost", &AllocationTotals::lost_count,
                    "lost and not serving");
   CheckAllocations(view, alarms, Severity::kFault, "allocation_unreachable",

@@ -49,6 +49,8 @@ MirroredAllocation::MirroredAllocation(std::string serialized) : bytes(std::move
   revision = allocation.revision();
   token = ReadToken(allocation.token());
   is_deleted = allocation.state() == proto::ALLOCATION_STATE_DELETED;
+  needs_ttl_renewal =
+      allocation.state() == proto::ALLOCATION_STATE_LOST && allocation.spec().ttl_s() != 0;
 }
 
 AllocationMirror::Subscription::Subscription(AllocationMirror& mirror,
@@ -58,6 +60,7 @@ AllocationMirror::Subscription::Subscription(AllocationMirror& mirror,
       topic_(tenant_id.value_or(kAllTenants)),
       tenant_prefix_(request.tenant_prefix()),
       is_paged_(request.paged()),
+      allows_expiry_(request.allows_expiry()),
       timer_(mirror.io_context_) {
   const std::string_view tokens = request.tokens();
   for (size_t offset = 0; offset < tokens.size(); offset += kTokenBytes) {
@@ -150,12 +153,15 @@ absl::StatusOr<WatchUpdate> AllocationMirror::Subscription::TakeFirstListPage() 
 }
 
 AllocationMirror::AllocationMirror(asio::io_context& io_context, CellRouter& router,
+                                   const HeartbeatTable& heartbeats,
                                    AllocationCallback on_new_allocation)
     : io_context_(io_context),
       router_(router),
+      heartbeats_(heartbeats),
       on_new_allocation_(std::move(on_new_allocation)),
       cells_(router.cell_count()) {
   SpawnTask(io_context, RepeatForever(seconds(1), [this] { DropOldTombstones(); }));
+  SpawnTask(io_context, RepeatForever(seconds(1), [this] { RenewWatchedTtls(); }));
 }
 
 const MirroredAllocation* AllocationMirror::Find(AllocationId id) const {
@@ -214,6 +220,8 @@ void AllocationMirror::ApplyAllocation(uint32_t cell, std::string serialized) {
   if (entry.allocation && entry.allocation->revision >= allocation->revision) return;
   const bool is_new = !entry.allocation || entry.allocation->is_deleted;
   const bool is_deleted = allocation->is_deleted;
+  renewable_ids_.erase(id);
+  if (allocation->needs_ttl_renewal) renewable_ids_.insert(id);
   entry = {std::move(allocation), cell};
   if (is_deleted) tombstones_.emplace_back(Clock::now() + kTombstoneLifetime, id);
   if (is_new && !is_deleted) on_new_allocation_(entry.allocation);
@@ -237,6 +245,7 @@ Task<void> AllocationMirror::ListCell(uint32_t cell) {
   proto::CellRequest request;
   request.set_cell(cell);
   request.set_is_operator(true);
+  request.set_fails_while_waiting(true);
   request.mutable_list()->set_paged(true);
   const TimePoint deadline = Clock::now() + kMirrorListTimeout;
   auto response = co_await router_.Call(request, deadline);
@@ -289,6 +298,7 @@ Task<void> AllocationMirror::ResolveMissingAllocation(AllocationId id, uint64_t 
   request.set_cell(GetCreatingCell(id));
   request.set_is_operator(true);
   request.set_accepts_exported(true);
+  request.set_fails_while_waiting(true);
   request.mutable_get()->set_allocation_id(id);
   bool is_resolved =
       request.cell() >= cells_.size() || (skips_known_allocation && Find(id) != nullptr);
@@ -326,6 +336,33 @@ void AllocationMirror::DropOldTombstones() {
   }
 }
 
+void AllocationMirror::RenewWatchedTtls() {
+  for (const AllocationId id : renewable_ids_) {
+    const MirroredAllocation& allocation = *Find(id);
+    const auto is_watched_in = [&](uint32_t topic) {
+      const auto found = subscriptions_.find(topic);
+      return found != subscriptions_.end() &&
+             std::ranges::any_of(found->second, [&](const Subscription* subscription) {
+               return !subscription->allows_expiry_ && subscription->Covers(allocation);
+             });
+    };
+    if (is_watched_in(allocation.tenant_id) || is_watched_in(kAllTenants)) {
+      SpawnTask(io_context_, RenewTtl(id));
+    }
+  }
+}
+
+Task<void> AllocationMirror::RenewTtl(AllocationId id) {
+  proto::CellRequest request;
+  request.set_cell(GetCreatingCell(id));
+  request.set_is_operator(true);
+  request.mutable_get()->set_allocation_id(id);
+  request.mutable_get()->set_renews_ttl(true);
+  if (request.cell() >= cells_.size()) co_return;
+  const auto response = co_await router_.Call(request, Clock::now() + seconds(1));
+  response.IgnoreError();
+}
+
 Task<absl::Status> AllocationMirror::Synchronize() {
   const std::function<Task<absl::Status>()> read = [this] { return WaitForCurrentSequences(); };
   const auto status = co_await synchronization_.Get(read);
@@ -337,6 +374,7 @@ Task<absl::Status> AllocationMirror::WaitForCurrentSequences() {
   // The list of a tenant that cannot exist is a cheap linearizable read of the sequence.
   proto::CellRequest request;
   request.mutable_tenant()->set_id(kAllTenants);
+  request.set_fails_while_waiting(true);
   request.mutable_list();
   // A change is acknowledged before its last revision commits. The first round waits for that
   // commit and for the cells' first lists, and the second reads a sequence that includes both.
@@ -381,10 +419,12 @@ Task<absl::Status> AllocationMirror::WaitForSequence(uint32_t cell, uint64_t seq
 }
 
 absl::Status AllocationMirror::CheckFreshness() const {
+  const Duration max_silence =
+      heartbeats_.HearsMajority() ? kMaxMirrorSilence : allocator::kReplicaIsolationTimeout;
   const TimePoint now = Clock::now();
   for (uint32_t cell = 0; cell < cells_.size(); ++cell) {
     if (!cells_[cell].halt_status.ok()) continue;
-    if (now - cells_[cell].batch_time > kMaxMirrorSilence ||
+    if (now - cells_[cell].batch_time > max_silence ||
         now - cells_[cell].complete_time > kMaxMirrorGapTime) {
       return MakeError(absl::StatusCode::kUnavailable,
                        "this replica hears no leader of cell {}; watch on another", cell);

@@ -17,6 +17,7 @@
 
 #include "capsule/limits.h"
 #include "replica/cell_router.h"
+#include "replica/heartbeat_table.h"
 
 namespace capsule::replica {
 
@@ -34,6 +35,8 @@ struct MirroredAllocation {
   uint64_t revision = 0;
   Token token{};
   bool is_deleted = false;
+  // It is lost, and has a TTL.
+  bool needs_ttl_renewal = false;
 };
 
 // RESOURCE_EXHAUSTED if `byte_count` is too much for one tenant's list in a single message.
@@ -81,6 +84,7 @@ class AllocationMirror {
     const uint32_t topic_;
     const std::string tenant_prefix_;
     const bool is_paged_;
+    const bool allows_expiry_;
     // Sorted.
     std::vector<Token> tokens_;
     // The first list has been taken up to this ID. Absent once all of it has.
@@ -95,7 +99,7 @@ class AllocationMirror {
 
   // `on_new_allocation` gets each allocation that is new to the mirror.
   AllocationMirror(asio::io_context& io_context, CellRouter& router,
-                   AllocationCallback on_new_allocation);
+                   const HeartbeatTable& heartbeats, AllocationCallback on_new_allocation);
 
   void ApplyChanges(proto::EncodedChangeBatch batch);
 
@@ -104,10 +108,12 @@ class AllocationMirror {
   Task<absl::Status> Synchronize();
 
   // UNAVAILABLE when some cell's leader has not been heard for longer than a failover takes, or a
-  // gap in its changes has stayed open for long.
+  // gap in its changes has stayed open for long. A replica that is cut off does not wait for a
+  // failover.
   absl::Status CheckFreshness() const;
 
-  // FAILED_PRECONDITION when the last read of some cell found it halted.
+  // FAILED_PRECONDITION when the last read of some cell found it halted, or waiting for its
+  // switches long after a cold start. The mirror treats both alike.
   absl::Status CheckNoCellIsHalted() const;
 
   std::vector<AllocationId> ListAllocationIds(uint32_t tenant_id) const;
@@ -159,9 +165,13 @@ class AllocationMirror {
   Task<absl::Status> WaitForCurrentSequences();
   Task<absl::Status> WaitForSequence(uint32_t cell, uint64_t sequence, TimePoint deadline);
   void DropOldTombstones();
+  // See ListAllocationsRequest.allows_expiry.
+  void RenewWatchedTtls();
+  Task<void> RenewTtl(AllocationId id);
 
   asio::io_context& io_context_;
   CellRouter& router_;
+  const HeartbeatTable& heartbeats_;
   const AllocationCallback on_new_allocation_;
   std::vector<CellState> cells_;
   // A deleted allocation stays for a while, so that a delayed batch cannot bring it back.
@@ -170,6 +180,7 @@ class AllocationMirror {
   // Both are keyed by tenant ID or kAllTenants. No set is empty.
   absl::flat_hash_map<uint32_t, absl::btree_set<AllocationId>> live_ids_;
   absl::flat_hash_map<uint32_t, absl::flat_hash_set<Subscription*>> subscriptions_;
+  absl::flat_hash_set<AllocationId> renewable_ids_;
   uint64_t last_lookup_number_ = 0;
   // Of the lookups that have not had their first answer.
   absl::btree_set<uint64_t> unanswered_lookup_numbers_;

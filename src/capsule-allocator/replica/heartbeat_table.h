@@ -1,6 +1,7 @@
 // The latest heartbeat of each allocator, this one included.
 #pragma once
 
+#include <algorithm>
 #include <map>
 #include <mutex>
 
@@ -21,6 +22,15 @@ class HeartbeatTable {
   void RecordHeartbeat(uint32_t allocator_id, const proto::ReplicaHeartbeat& heartbeat) {
     const std::lock_guard lock(mutex_);
     entries_[allocator_id] = {heartbeat, Clock::now() + kReplicaHeartbeatLifetime};
+  }
+
+  // Whether most allocators have sent a heartbeat within kReplicaIsolationTimeout.
+  bool HearsMajority() const {
+    const std::lock_guard lock(mutex_);
+    const TimePoint min_expiry =
+        Clock::now() + kReplicaHeartbeatLifetime - allocator::kReplicaIsolationTimeout;
+    const auto is_recent = [&](const auto& entry) { return entry.second.expiry >= min_expiry; };
+    return 2 * std::ranges::count_if(entries_, is_recent) > std::ssize(entries_);
   }
 
   void AddStoreProblems(proto::FleetStatus& status) const {

@@ -8,8 +8,13 @@ namespace capsule::replica {
 
 LeaderBalancer::LeaderBalancer(asio::io_context& io_context, const Fleet& fleet,
                                const ReplicaBus& bus, CellHost& host,
+                               const HeartbeatTable& heartbeats,
                                std::function<proto::ReplicaHeartbeat()> make_heartbeat)
-    : fleet_(fleet), bus_(bus), host_(host), make_heartbeat_(std::move(make_heartbeat)) {
+    : fleet_(fleet),
+      bus_(bus),
+      host_(host),
+      heartbeats_(heartbeats),
+      make_heartbeat_(std::move(make_heartbeat)) {
   SpawnTask(io_context, RepeatForever(kHeartbeatInterval, [this] { Tick(); }));
 }
 
@@ -105,7 +110,11 @@ void LeaderBalancer::Tick() {
   const bool is_ready =
       host_.TakeStoreSuccess() && message.heartbeat().is_ready_to_lead() && !is_stopping_;
   message.mutable_heartbeat()->set_is_ready_to_lead(is_ready);
-  for (const uint32_t cell : host_.ListLedCells()) message.mutable_heartbeat()->add_led_cells(cell);
+  // The claims of a replica that can send but not receive would postpone its own replacement.
+  if (heartbeats_.HearsMajority()) {
+    const std::vector<uint32_t> cells = host_.ListLedCells();
+    message.mutable_heartbeat()->mutable_led_cells()->Assign(cells.begin(), cells.end());
+  }
   ProbeSwitches(*message.mutable_heartbeat());
   bus_.SendToOtherReplicas(message);
   TransferUnreachableCells();

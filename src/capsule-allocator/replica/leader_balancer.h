@@ -9,6 +9,7 @@
 #include <optional>
 
 #include "replica/cell_host.h"
+#include "replica/heartbeat_table.h"
 #include "replica/switch_reachability.h"
 
 namespace capsule::replica {
@@ -19,7 +20,8 @@ class LeaderBalancer {
   // `make_heartbeat` fills in what depends on the replica's etcd member. The replica gets no cell
   // back while that leaves is_ready_to_lead false.
   LeaderBalancer(asio::io_context& io_context, const Fleet& fleet, const ReplicaBus& bus,
-                 CellHost& host, std::function<proto::ReplicaHeartbeat()> make_heartbeat);
+                 CellHost& host, const HeartbeatTable& heartbeats,
+                 std::function<proto::ReplicaHeartbeat()> make_heartbeat);
 
   void HandleHeartbeat(uint32_t sender_id, const proto::ReplicaHeartbeat& heartbeat);
   void HandleCrash(uint32_t replica_id);
@@ -52,6 +54,7 @@ class LeaderBalancer {
   const Fleet& fleet_;
   const ReplicaBus& bus_;
   CellHost& host_;
+  const HeartbeatTable& heartbeats_;
   const std::function<proto::ReplicaHeartbeat()> make_heartbeat_;
   std::map<uint32_t, ReadyPeriod> ready_periods_;
   SwitchReachability reachability_{fleet_};

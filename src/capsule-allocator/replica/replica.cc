@@ -113,7 +113,7 @@ void Replica::CreateComponents() {
   member_reports_.emplace(fleet, *bus_);
   host_.emplace(fleet, bus_loop_.io_context(), *bus_, CreateCellThreads(),
                 std::bind_front(&Replica::PostChanges, this));
-  balancer_.emplace(bus_loop_.io_context(), fleet, *bus_, *host_,
+  balancer_.emplace(bus_loop_.io_context(), fleet, *bus_, *host_, heartbeats_,
                     std::bind_front(&Replica::MakeHeartbeat, this));
   router_.emplace(io_context_, fleet, *host_, *bus_);
   clock_.emplace(*store_);
@@ -122,7 +122,7 @@ void Replica::CreateComponents() {
   tenants_.emplace(io_context_, *store_, fleet);
   policy_reconciler_.emplace(*host_, *router_, *tenants_);
   orphan_collector_.emplace(io_context_, *router_, *tenants_);
-  mirror_.emplace(io_context_, *router_,
+  mirror_.emplace(io_context_, *router_, heartbeats_,
                   std::bind_front(&OrphanCollector::ScheduleCheck, &*orphan_collector_));
   switches_.emplace(fleet, *router_);
   relay_.emplace(*router_, *bus_);

@@ -19,6 +19,8 @@ namespace {
 // An unreachable allocation is looked up in every this many rounds. The watch normally reports the
 // outcome first.
 constexpr uint32_t kRoundsPerRefresh = 10;
+// And after this round, just after the leader has declared a silent switch down.
+constexpr uint32_t kDeclarationMissCount = 13;
 // An unanswered probe is sent this often in its round, so that packet loss does not look like
 // silence.
 constexpr int kSendsPerRound = 5;
@@ -159,7 +161,10 @@ class Prober::Impl {
       if (is_silent) tracker->MarkSilent(probe.route.GetSwitchAddress(), probe.route.adopted_epoch);
       if (probe.miss_count < kProbeMissLimit) continue;
       tracker->MarkUnreachable(probe.route.adopted_epoch, DescribeMiss(probe));
-      if ((probe.miss_count - kProbeMissLimit) % kRoundsPerRefresh != 0) continue;
+      if ((probe.miss_count - kProbeMissLimit) % kRoundsPerRefresh != 0 &&
+          probe.miss_count != kDeclarationMissCount) {
+        continue;
+      }
       // The switch of the record repeats a redirect that still holds.
       if (!probe.is_answered) tracker->RevertRedirect(probe.route.GetSwitchAddress());
       refresh_(tracker->GetId());

@@ -46,6 +46,7 @@ void Watcher::StartRefreshes() {
     ++refresh_call_count_;
     proto::GetAllocationRequest request;
     request.set_allocation_id(id);
+    request.set_renews_ttl(renewing_ids_.erase(id) > 0);
     loop_.Call(rpc::kGetAllocation, request, {},
                [this, id](const absl::StatusOr<proto::Allocation>& record) {
                  --refresh_call_count_;
@@ -61,6 +62,7 @@ void Watcher::CoverTenants(const std::string& tenant_prefix) {
     tenant_prefix_ = tenant_prefix;
     OpenStream();
     CheckSilence();
+    RenewTtls();
   } else if (!tenant_prefix.starts_with(tenant_prefix_) || is_credential_revoked_) {
     tenant_prefix_.erase(std::ranges::mismatch(tenant_prefix_, tenant_prefix).in1,
                          tenant_prefix_.end());
@@ -75,6 +77,7 @@ void Watcher::OpenStream() {
   request.set_tenant_prefix(tenant_prefix_);
   if (is_credential_revoked_) request.set_tokens(ConcatenateTokens(registry_));
   request.set_paged(true);
+  request.set_allows_expiry(!is_credential_revoked_);
   first_list_ids_.emplace();
   replica_ = loop_.GetCurrentReplica();
   silence_deadline_ =
@@ -103,6 +106,17 @@ void Watcher::HandleStreamEnd(const absl::Status& status) {
 void Watcher::CheckSilence() {
   if (Clock::now() > silence_deadline_) stream_->Cancel();
   loop_.RunAfter(kSilenceCheckInterval, [this] { CheckSilence(); });
+}
+
+void Watcher::RenewTtls() {
+  for (const auto& tracker : registry_.List()) {
+    if (!tracker->GetRoute()->TakeFailedUse()) continue;
+    const AllocationInfo info = tracker->GetInfo();
+    if (info.state != AllocationState::kLost || info.spec.ttl_s == 0) continue;
+    renewing_ids_.insert(info.id);
+    Refresh(info.id);
+  }
+  loop_.RunAfter(kTtlRenewalInterval, [this] { RenewTtls(); });
 }
 
 void Watcher::ApplyList(const proto::AllocationList& list) {

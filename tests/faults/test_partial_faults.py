@@ -1,0 +1,95 @@
+"""Faults of one link, replica or cell that leave the rest of the fleet working."""
+
+import contextlib
+
+import grpc
+from harness import INCREMENT, add_filter_rules, check_promise, poll_until, start_fleet, wait_until
+
+import capsule
+
+
+def list_faults(fleet):
+    alarms = fleet.try_cli("status").get("health", {}).get("alarms", [])
+    return [alarm["kind"] for alarm in alarms if alarm["is_fault"]]
+
+
+def block_commands(fleet, allocators, switch):
+    for allocator in allocators:
+        addresses = f"ip saddr {fleet.get_ip(allocator)} ip daddr {fleet.get_ip(switch)}"
+        add_filter_rules(f"{addresses} ip protocol tcp drop")
+
+
+def test_switch_without_a_lease_is_a_fault():
+    fleet = start_fleet()
+    fleet.connect_api().create_allocation(rack=0)
+    fleet.partition(["s1"], ["s2", "s3", "s4"])
+    check_promise(poll_until(lambda: "switch_without_lease" in list_faults(fleet), 20), "no alarm")
+
+
+def test_switch_that_gets_no_commands_is_a_fault_and_keeps_its_contents():
+    fleet = start_fleet()
+    api = fleet.connect_api()
+    allocation = api.create_allocation(rack=0)
+    block_commands(fleet, fleet.allocators, "s1")
+    resize = api.start_call("ResizeAllocation", allocation_id=allocation.id, row_counts=[1])
+    check_promise(poll_until(lambda: "switch_silent" in list_faults(fleet), 15), "no alarm")
+    fleet.heal_partitions()
+    assert resize.wait_for_result().get_value().allocation.epoch == 1
+
+
+def test_another_replica_commands_a_switch_that_the_leader_cannot():
+    fleet = start_fleet()
+    api = fleet.connect_api()
+    allocation = api.create_allocation(rack=0)
+    block_commands(fleet, [fleet.wait_for_leader()], "s1")
+    result = api.try_call("ResizeAllocation", allocation_id=allocation.id, row_counts=[1])
+    check_promise(result.ok and result.value.allocation.epoch == 1, f"the resize returned {result}")
+
+
+def test_watch_reports_other_cells_while_one_waits_after_a_cold_start():
+    fleet = start_fleet(6, 2)
+    allocation = fleet.connect_api().create_allocation(rack=0)
+    fleet.kill(*fleet.allocators, "s4", "s5", "s6")
+    fleet.start(*fleet.allocators)
+    api = fleet.connect_api()
+
+    def read_first_list():
+        with contextlib.suppress(grpc.RpcError):
+            return [next(api.open_watch(timeout_s=5))]
+
+    lists = poll_until(read_first_list, 40)
+    check_promise(lists, "no watch starts")
+    assert [record.id for record in lists[0].allocations] == [allocation.id]
+    assert not lists[0].complete
+    fleet.start("s4", "s5", "s6")
+    wait_until(lambda: (lists := read_first_list()) and lists[0].complete)
+
+
+def test_lost_allocation_expires_unless_it_is_in_use_or_watched():
+    fleet = start_fleet()
+    api, watcher = fleet.connect_api(), fleet.connect_api(profile=fleet.create_tenant("watcher"))
+    client = fleet.connect_client(fleet.create_tenant("acme"))
+    watch = watcher.open_watch(timeout_s=120)
+    next(watch)
+    watched = watcher.create_allocation(rack=0, ttl_s=6)
+    adopted, unadopted, idle = (
+        client.create_allocation([capsule.Table(1)], allowed_racks=[0], ttl_s=6) for _ in range(3)
+    )
+    fleet.kill("s1")
+    wait_until(lambda: adopted.info.epoch == 2)
+    adopted.adopt_epoch(2)
+    channel = capsule.Channel(timeout=0.1)
+
+    def send_capsules_and_list_ids():
+        for allocation in (adopted, unadopted):
+            with contextlib.suppress(capsule.CapsuleError):
+                channel.call(allocation, INCREMENT)
+        return {record.id for record in api.list_allocations()}
+
+    has_expired = poll_until(lambda: idle.id not in send_capsules_and_list_ids(), 40)
+    check_promise(has_expired, "the idle allocation has not expired")
+    used_ids = {watched.id, adopted.id, unadopted.id}
+    has_expired = poll_until(lambda: send_capsules_and_list_ids() != used_ids, 3)
+    check_promise(not has_expired, "an allocation in use has expired")
+    watch.cancel()
+    check_promise(poll_until(lambda: not api.list_allocations(), 40), "no expiry after the use")
