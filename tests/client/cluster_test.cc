@@ -209,6 +209,7 @@ TEST_F(ClientTimeoutTest, LargestTimeoutAndProbeIntervalWork) {
   ClientOptions options = cluster().GetClientOptions();
   options.timeout = options.probe_interval = std::chrono::milliseconds::max();
   ASSERT_OK_AND_ASSIGN(const auto own_client, Client::Connect(options));
+  EXPECT_OK(own_client->ListAllocations());
   EXPECT_OK(own_client->CreateAllocation({.tables = {{.row_count = 1}}},
                                          {.queue_timeout = std::chrono::milliseconds::max()}));
 }
