@@ -24,6 +24,6 @@ quorum and a token. All four fail on f9d3b18. `tests/store/log_history_test.cc` 
 itself had created and restored also kept every allocation when the old disk returned, after a rolling upgrade and
 during an upgrade of all at once. The tester's script and its control exit with 0.
 
-**Cost.** The first allocator of a rolling upgrade copies the store again, because its peers report no checkpoints. A
+**Cost.** A
 store of an earlier release waits for the operator if one disk is lost and the logs of the other two no longer overlap.
 `--trust-data-directory` waits 2 s for a late allocator. New fields in `MemberReport`.

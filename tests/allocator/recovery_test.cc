@@ -20,7 +20,7 @@ void RestoreAndRecover(RunningFleet& fleet, const MemoryStore& backup) {
   for (uint32_t id = 1; id <= TestFleet::kReplicaCount; ++id) fleet.RestartReplica(id);
   for (const bool halt_only : {true, false}) {
     for (uint32_t cell = 0; cell < fleet.shape().cell_count; ++cell) {
-      proto::CellRequest request = MakeRecover();
+      proto::CellRequest request = halt_only ? MakeOperatorRequest() : MakeRecover();
       request.set_cell(cell);
       request.mutable_recovery_step()->set_halt_only(halt_only);
       ASSERT_OK(GetStatus(fleet.Run(request)));
@@ -121,10 +121,10 @@ TEST(RecoveryTest, ALateRequestNeitherHaltsNorRecoversAgain) {
   RestoreAndRecover(fleet, fleet.store);
   const proto::Allocation recovered = fleet.WaitUntilServing(allocation, 2);
   EXPECT_THAT(fleet.Run(MakeRecover()), FailsWith(StatusCode::kCancelled, ""));
-  proto::CellRequest halt = MakeRecover();
+  proto::CellRequest halt = MakeOperatorRequest();
   halt.mutable_recovery_step()->set_halt_only(true);
   halt.mutable_recovery_step()->set_observed_sequence(sequence);
-  EXPECT_THAT(fleet.Run(halt), FailsWith(StatusCode::kCancelled, ""));
+  EXPECT_OK(GetStatus(fleet.Run(halt)));
   EXPECT_EQ(fleet.Get(allocation).epoch(), recovered.epoch());
 }
 

@@ -122,22 +122,25 @@ void Administration::RecordOtherSwitch(const proto::SwitchSpec& spec) {
   state_.StoreCell(std::move(cell));
 }
 
+bool Administration::HasRecoveredSince(const proto::RecoveryStep& request) const {
+  return request.has_observed_sequence() &&
+         request.observed_sequence() < state_.cell().recovery_sequence();
+}
+
+void Administration::Halt(const proto::RecoveryStep& request) {
+  if (HasRecoveredSince(request)) return;
+  proto::CellRecord cell = state_.cell();
+  cell.set_halt_reason(kRecoveryHaltReason);
+  state_.StoreCell(std::move(cell));
+}
+
 void Administration::Recover(const std::string& key, const proto::RecoveryStep& request) {
-  if ((!request.halt_only() && !state_.IsHalted()) ||
-      (request.has_observed_sequence() &&
-       request.observed_sequence() < state_.cell().recovery_sequence())) {
+  if (!state_.IsHalted() || HasRecoveredSince(request)) {
     return requests_.Fail(key, absl::CancelledError("another call has recovered the cell"));
   }
   // The steps take several transactions. A leader that finds only some of them stays halted.
   proto::CellRecord cell = state_.cell();
   cell.set_halt_reason(kRecoveryHaltReason);
-  const auto finish_request = [&](proto::CellRecord record) {
-    Mutation mutation;
-    requests_.Finish(key, {}, mutation);
-    state_.StoreCell(std::move(record), std::move(mutation));
-  };
-  if (request.halt_only()) return finish_request(std::move(cell));
-
   const uint64_t unix_us = context_.options.get_unix_time_ms() * 1000;
   const uint64_t unix_s = unix_us / 1'000'000;
   detector_.Recover({.term = unix_s, .sequence = unix_us, .renewal = unix_us});
@@ -156,7 +159,9 @@ void Administration::Recover(const std::string& key, const proto::RecoveryStep& 
   cell.clear_min_offer_sequences();
   cell.set_recovering(true);
   cell.set_recovery_sequence(ledger_.head().sequence() + 1);
-  finish_request(std::move(cell));
+  Mutation mutation;
+  requests_.Finish(key, {}, mutation);
+  state_.StoreCell(std::move(cell), std::move(mutation));
 }
 
 void Administration::RecoverSwitches(const proto::RecoveryStep& request) {

@@ -33,6 +33,8 @@ class Administration {
   // counting.
   void Recover(const std::string& key, const proto::RecoveryStep& request);
 
+  // See RecoveryStep.halt_only. Such a request has no body, so that release 0.2.0 refuses it.
+  void Halt(const proto::RecoveryStep& request);
   // See CellRequest.announce_switch.
   void RecordOtherSwitch(const proto::SwitchSpec& spec);
 
@@ -64,6 +66,7 @@ class Administration {
 
   void ApplySwitchChange(const std::string& key, const proto::ChangeSwitchRequest& request);
   void ApplyPendingAdditions();
+  bool HasRecoveredSince(const proto::RecoveryStep& request) const;
   void RecoverSwitches(const proto::RecoveryStep& request);
   void RecoverAllocation(Record record, uint64_t unix_us);
   void AdvanceRecovery();

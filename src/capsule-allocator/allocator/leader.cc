@@ -15,12 +15,13 @@ using Request = proto::CellRequest;
 bool RequiresOperator(const Request& request) {
   return request.has_change_switch() || request.has_status() || request.has_verify() ||
          request.has_apply_tenant() || request.has_usage() || request.has_recover() ||
-         request.has_report_barrier() || request.has_announce_switch();
+         request.has_report_barrier() || request.has_announce_switch() ||
+         request.has_recovery_step();
 }
 
 bool IsAllowedBeforeConfirmation(const Request& request) {
   const proto::ChangeSwitchRequest& change = request.change_switch();
-  return request.has_status() || request.has_recover() ||
+  return request.has_status() || request.recovery_step().halt_only() ||
          (change.action() == proto::ChangeSwitchRequest::ACTION_REMOVE && change.force());
 }
 
@@ -276,6 +277,10 @@ std::optional<proto::CellResponse> Leader::Dispatch(RequestHandle handle, Reques
   if (request.has_verify()) {
     verifier_.Start(handle);
     return std::nullopt;
+  }
+  if (request.recovery_step().halt_only()) {
+    administration_.Halt(request.recovery_step());
+    return proto::CellResponse();
   }
   if (request.has_announce_switch()) {
     administration_.RecordOtherSwitch(request.announce_switch());

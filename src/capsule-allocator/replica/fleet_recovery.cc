@@ -32,12 +32,18 @@ proto::CellRequest MakeRecoveryStep(proto::CellRequest request, const proto::Cel
 Task<absl::Status> HaltEveryCell(CellRouter& router, proto::CellRequest request,
                                  std::vector<proto::CellResponse> statuses, TimePoint deadline) {
   std::ranges::stable_sort(statuses, {}, HasLostWrites);
-  request.set_attempt(1);
+  request.clear_body();
   request.mutable_recovery_step()->set_halt_only(true);
   for (const proto::CellResponse& status : statuses) {
     const proto::CellRequest step = MakeRecoveryStep(request, status);
     const auto response = co_await router.Call(step, deadline);
-    if (!absl::IsCancelled(response.status())) CAPSULE_CO_RETURN_IF_ERROR(response.status());
+    if (absl::IsInvalidArgument(response.status())) {
+      co_return MakeError(absl::StatusCode::kFailedPrecondition,
+                          "an allocator of an earlier release leads cell {}; upgrade every "
+                          "allocator, and run `capsule recover` again",
+                          step.cell());
+    }
+    CAPSULE_CO_RETURN_IF_ERROR(response.status());
   }
   co_return absl::OkStatus();
 }
@@ -104,7 +110,7 @@ ResultTask<proto::RecoverResult> OperatorApi::RecoverFleet(Caller caller,
   }
   const bool is_halted = std::ranges::any_of(statuses, IsHalted);
   if (is_halted) {
-    if (std::ranges::any_of(later_statuses, HasLostWrites)) {
+    if (statuses.size() > 1 && std::ranges::any_of(later_statuses, HasLostWrites)) {
       CAPSULE_CO_RETURN_IF_ERROR(
           co_await HaltEveryCell(router_, request, statuses, caller.deadline));
     }

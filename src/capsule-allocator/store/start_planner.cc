@@ -13,6 +13,9 @@ namespace {
 using etcdserverpb::Member;
 using etcdserverpb::MemberListResponse;
 
+// Far below the million by which a recovery raises the progress for each second since the last.
+constexpr uint64_t kMaxEntriesSinceReport = 100'000;
+
 // A member that has never had a quorum accepts connections but does not answer, and an allocator
 // may still be starting. The timeout starts short for those cases, and grows for a slow disk.
 Duration ComputeEvidenceTimeout(Duration time_waited) {
@@ -110,7 +113,23 @@ absl::StatusOr<std::string> StartPlanner::FindDefect(const Attempt& attempt,
   if (own.position > FindNewestReport(voters).second.position) {
     return "the log is ahead of a quorum that has never had its entries";
   }
-  return is_same ? "" : "nothing shows that the log belongs to this store";
+  if (is_same) return "";
+  if (std::ranges::any_of(voters, [](const auto& entry) { return entry.second.cluster_id != 0; })) {
+    return "nothing shows that the log belongs to this store";
+  }
+  return CompareLedgerProgress(own, FindNewestReport(voters).second.position);
+}
+
+absl::StatusOr<std::string> StartPlanner::CompareLedgerProgress(const MemberReport& own,
+                                                                LogPosition newest_position) {
+  CAPSULE_ASSIGN_OR_RETURN(const LedgerState state, options_.read_ledger_state(std::bind_front(
+                                                        &ClusterAdmin::ReadFromPeers, &admin_)));
+  const uint64_t entry_count =
+      std::max(newest_position.index, own.position.index) - own.position.index;
+  const bool is_consistent =
+      own.ledger_progress <= state.progress + 1 &&
+      state.progress <= own.ledger_progress + entry_count + kMaxEntriesSinceReport;
+  return is_consistent ? "" : "the store's ledger does not follow from that in the log";
 }
 
 absl::Status StartPlanner::CheckLogIsDispensable(const MemberReport& own_report) {

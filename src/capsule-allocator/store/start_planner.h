@@ -43,6 +43,11 @@ class StartPlanner {
   // Why the own log cannot join the running store. Empty: it can.
   absl::StatusOr<std::string> FindDefect(const Attempt& attempt, const MemberReports& reports,
                                          const etcdserverpb::MemberListResponse& list);
+  // The same for peers of release 0.2.0, which report no checkpoints. Within one history the
+  // progress rises by at most one with each entry, whereas the recovery of a restored store makes
+  // it jump.
+  absl::StatusOr<std::string> CompareLedgerProgress(const MemberReport& own,
+                                                    LogPosition newest_position);
   // Fails while the own log may be the only one with acknowledged writes.
   absl::Status CheckLogIsDispensable(const MemberReport& own_report);
   absl::StatusOr<InitialCluster> PlanStartWithoutQuorum(const Attempt& attempt,
