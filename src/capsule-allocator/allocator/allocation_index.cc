@@ -1,7 +1,6 @@
 #include "allocator/allocation_index.h"
 
 #include <algorithm>
-#include <optional>
 
 #include "allocator_limits/limits.h"
 
@@ -77,23 +76,6 @@ std::vector<RecordPointer> AllocationIndex::ListRecords() const {
   records.reserve(ids_.size());
   for (const AllocationId id : ids_) records.push_back(Find(id));
   return records;
-}
-
-std::vector<RecordPointer> AllocationIndex::ListSplitGroups() const {
-  std::vector<RecordPointer> members;
-  for (const auto& [key, ids] : groups_) {
-    if (std::get<GroupKind>(key) != GroupKind::kAffinity) continue;
-    std::optional<uint32_t> rack;
-    for (const AllocationId id : ids) {
-      const RecordPointer& member = records_.at(id);
-      if (!member->has_primary()) continue;
-      if (!rack) rack = member->primary().rack();
-      if (rack == member->primary().rack()) continue;
-      members.push_back(member);
-      break;
-    }
-  }
-  return members;
 }
 
 const AllocationIndex::Usage& AllocationIndex::GetTenantUsage(uint32_t tenant_id) const {

@@ -58,8 +58,6 @@ class AllocationIndex {
                                   const std::string& name) const;
 
   std::vector<RecordPointer> ListRecords() const;
-  // One member of each affinity group that is in several racks.
-  std::vector<RecordPointer> ListSplitGroups() const;
   const AllocationIdSet& ids() const { return ids_; }
   // Records with a move, of any ownership.
   const AllocationIdSet& moving_ids() const { return moving_ids_; }

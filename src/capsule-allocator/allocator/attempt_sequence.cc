@@ -89,8 +89,8 @@ std::optional<absl::Status> CancellationSequence::HandleResponses(
     std::span<const proto::CellResponse> responses) {
   std::optional<absl::Status> result;
   for (const proto::CellResponse& response : responses) {
-    const absl::Status status(static_cast<absl::StatusCode>(response.status_code()),
-                              response.status_message());
+    absl::Status status(static_cast<absl::StatusCode>(response.status_code()),
+                        response.status_message());
     // The result of a request is in one cell, and nothing that another cell answers changes it.
     if (response.is_withdrawn() || absl::IsFailedPrecondition(status)) {
       is_request_known_ = true;
