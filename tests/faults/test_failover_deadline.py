@@ -5,7 +5,7 @@ import time
 from harness import add_filter_rules, check_promise, known_bug, start_fleet, wait_until
 
 
-def measure_failover(fleet):
+def measure_failover(fleet, reaches_store=True):
     """Returns the seconds without an answer after the leader stops receiving packets."""
     leader = fleet.wait_for_leader()
     others = [node for node in [*fleet.allocators, *fleet.switches] if node != leader]
@@ -13,6 +13,9 @@ def measure_failover(fleet):
     wait_until(lambda: api.try_call("ListAllocations").ok)
     add_filter_rules("ip saddr 127.77.0.0/16 ip daddr 127.77.0.0/16 numgen random mod 100 < 4 drop")
     fleet.partition(others, [leader], is_one_way=True)
+    if not reaches_store:
+        # The partition misses the replies on the leader's connections to etcd, which use NAT.
+        add_filter_rules(f"ct direction reply ct reply ip daddr {fleet.get_ip(leader)} drop")
     start_time = time.monotonic()
     wait_until(lambda: api.try_call("ListAllocations").ok)
     return time.monotonic() - start_time

@@ -104,6 +104,24 @@ void LeaderBalancer::TransferUnreachableCells() {
   }
 }
 
+void LeaderBalancer::TransferCellsIfCutOff() {
+  if (heartbeats_.HearsMajority()) {
+    std::ranges::fill(cut_off_tick_counts_, 0);
+    return;
+  }
+  const std::vector<uint32_t> answer_counts =
+      reachability_.CountReachableSwitches(Clock::now(), allocator::kReplicaIsolationTimeout);
+  for (const uint32_t cell : host_.ListLedCells()) {
+    int64_t& tick_count = cut_off_tick_counts_[cell];
+    tick_count = 2 * answer_counts[cell] < reachable_switch_counts_[cell] ? tick_count + 1 : 0;
+    // The first tick may follow a pause. There is one attempt, because all other nodes may be down.
+    if (tick_count != 2) continue;
+    const auto successor = std::ranges::max_element(
+        ready_periods_, {}, [](const auto& entry) { return entry.second.last_message_time; });
+    if (successor != ready_periods_.end()) host_.GetCell(cell).TransferLeadership(successor->first);
+  }
+}
+
 void LeaderBalancer::Tick() {
   proto::ReplicaMessage message;
   *message.mutable_heartbeat() = make_heartbeat_();
@@ -118,6 +136,7 @@ void LeaderBalancer::Tick() {
   ProbeSwitches(*message.mutable_heartbeat());
   bus_.SendToOtherReplicas(message);
   TransferUnreachableCells();
+  TransferCellsIfCutOff();
   // A transfer pauses the cell's changes, and with one cell there is no load to spread.
   if (!is_ready || fleet_.cell_count == 1 || Clock::now() < next_transfer_time_) return;
   for (uint32_t cell = 0; cell < fleet_.cell_count; ++cell) {

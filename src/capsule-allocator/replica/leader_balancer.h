@@ -43,6 +43,9 @@ class LeaderBalancer {
   void Tick();
   void ProbeSwitches(proto::ReplicaHeartbeat& heartbeat);
   void TransferUnreachableCells();
+  // A replica that has stopped hearing most replicas and most of a cell's switches may still reach
+  // the store, and its renewals would prevent an election.
+  void TransferCellsIfCutOff();
   // A replica that reports no count is taken to reach what this one does.
   uint32_t GetReachableSwitchCount(uint32_t replica_id, uint32_t cell) const;
   // Of the other replicas that have been ready for at least `min_ready_time` and reach the most
@@ -62,6 +65,8 @@ class LeaderBalancer {
   // reached more switches, so that a pause of this replica does not count.
   std::vector<uint32_t> reachable_switch_counts_ = std::vector<uint32_t>(fleet_.cell_count);
   std::vector<int64_t> isolated_tick_counts_ = std::vector<int64_t>(fleet_.cell_count);
+  // By cell: the last ticks in a row at which this replica led it and was cut off.
+  std::vector<int64_t> cut_off_tick_counts_ = std::vector<int64_t>(fleet_.cell_count);
   TimePoint next_transfer_time_;
   bool is_stopping_ = false;
 };

@@ -54,11 +54,14 @@ class SwitchReachability {
     return addresses;
   }
 
-  // By cell.
-  std::vector<uint32_t> CountReachableSwitches(TimePoint now) const {
+  // By cell: those that have answered within `timeout`.
+  std::vector<uint32_t> CountReachableSwitches(TimePoint now,
+                                               Duration timeout = kReachabilityTimeout) const {
     std::vector<uint32_t> counts(cell_count_);
     for (const auto& [address, entry] : switches_) {
-      if (entry.cell && *entry.cell < cell_count_ && entry.IsReachable(now)) ++counts[*entry.cell];
+      if (entry.cell && *entry.cell < cell_count_ && now - entry.answer_time < timeout) {
+        ++counts[*entry.cell];
+      }
     }
     return counts;
   }
