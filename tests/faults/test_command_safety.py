@@ -40,6 +40,18 @@ def test_snapshot_with_clear_can_be_repeated_after_a_timeout():
     assert list(snapshot.arrays[0]) == words
 
 
+def test_repeated_clear_does_not_run_in_a_new_epoch():
+    fleet = start_fleet(1)
+    allocation = fleet.connect_client().create_allocation([capsule.Table(1)], name="counts")
+    command = ["alloc", "clear", "counts", "--request-id", "first"]
+    fleet.run_cli(*command)
+    fleet.kill("s1")
+    fleet.start("s1")
+    assert poll_until(lambda: (allocation.info.epoch, allocation.info.state) == (2, "serving"), 30)
+    check_promise("error" in fleet.try_cli(*command), "the clear ran again")
+    assert fleet.try_cli(*command, "--epoch", 1)["error"]["code"] == "data_loss"
+
+
 def test_snapshots_to_standard_output_are_appended_without_a_summary():
     fleet = start_fleet(1)
     allocation = fleet.connect_client().create_allocation([capsule.Table(1)], name="counts")

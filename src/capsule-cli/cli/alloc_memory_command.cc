@@ -143,6 +143,26 @@ absl::Status ExplainTimeout(const absl::Status& status, const AllocationInfo& in
       FormatAllocationId(info.id));
 }
 
+using MemoryAction = absl::Status (*)(Context&, Client&, const AllocationInfo&,
+                                      const MemoryOptions&);
+
+// A switch remembers a request ID only within an epoch, so a repeat must name the same epoch.
+absl::Status RunAction(MemoryAction action, Context& context, Client& client,
+                       const AllocationInfo& info, MemoryOptions& options) {
+  if (!options.call.request_id.empty() && !options.epoch && info.epoch > 1) {
+    return MakeInvalidArgument(
+        "--request-id needs --epoch, because the allocation has lost its contents before; pass "
+        "the epoch of the first attempt, or {} for a new request",
+        info.epoch);
+  }
+  CAPSULE_RETURN_IF_ERROR(AssignRequestId(client, options.call));
+  absl::Status status = ExplainTimeout(action(context, client, info, options), info);
+  if (!absl::IsUnavailable(status)) return status;
+  return MakeError(status.code(), "{}, and with --epoch {}",
+                   GetMessage(AddRetryAdvice(status, options.call)),
+                   options.epoch.value_or(info.epoch));
+}
+
 }  // namespace
 
 void AddAllocMemoryCommands(CLI::App& alloc, Context& context) {
@@ -152,9 +172,7 @@ void AddAllocMemoryCommands(CLI::App& alloc, Context& context) {
     options->AddTo(*command);
     SetAllocationAction(*command, context, *options,
                         [&context, options, action](Client& client, const AllocationInfo& info) {
-                          CAPSULE_RETURN_IF_ERROR(AssignRequestId(client, options->call));
-                          const absl::Status status = action(context, client, info, *options);
-                          return AddRetryAdvice(ExplainTimeout(status, info), options->call);
+                          return RunAction(action, context, client, info, *options);
                         });
     return command;
   };
