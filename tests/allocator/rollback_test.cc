@@ -105,6 +105,22 @@ TEST_F(RollbackTest, AReplicaThatWasCutOffVouchesForNoStore) {
   ExpectHalt();
 }
 
+TEST_F(RollbackTest, AColdStartAwaitsNoSwitchThatWasDownAlready) {
+  for (const SwitchId switch_id : {3, 4, 5, 6}) fleet_.KillSupervisedSwitch(switch_id);
+  fleet_.RunFor(seconds(3));
+  RestartReplicas();
+  fleet_.RunFor(seconds(1));
+  EXPECT_EQ(fleet_.GetCellStatus().wait_reason(), "");
+}
+
+TEST_F(RollbackTest, AWaitingCellAcceptsTheAddressesOfAnAddedSwitch) {
+  fleet_.node_message_filter = [](const auto&) { return false; };
+  RestartReplicas();
+  proto::CellRequest request = MakeOperatorRequest();
+  *request.mutable_announce_switch() = fleet_.GetSwitch(1).spec;
+  EXPECT_OK(GetStatus(fleet_.Run(request)));
+}
+
 TEST_F(RollbackTest, ASwitchThatMissedTheColdStartOfACurrentStoreRejoins) {
   fleet_.GetSwitch(6).is_isolated = true;
   RestartReplicas();

@@ -1,5 +1,6 @@
 """Allocators that return with the disk of another store, no disk, or at another address."""
 
+import re
 import shutil
 import socket
 import subprocess
@@ -215,3 +216,26 @@ def test_member_with_a_damaged_record_is_outvoted_and_replaced():
     wait_until((fleet.directory / "a1/etcd.replaced").exists, 60)
     wait_for_members(fleet)
     assert fleet.run_cli("alloc", "show", "counter")["epoch"] == 1
+
+
+def test_member_with_a_damaged_head_acknowledges_nothing_alone():
+    fleet = start_complete_fleet()
+    database = fleet.directory / "a1/etcd/member/snap/db"
+    wait_until(lambda: b"cells/0/head" in database.read_bytes())
+    fleet.terminate("a2", "a3")
+    fleet.terminate("a1")
+    # Raises LedgerHead.term, so that a campaign from this head succeeds on this member only.
+    contents, count = re.subn(
+        rb"(cells/0/head.{6,16}?\x2a.\x08\x01\x10)[\x01-\x3f]",
+        lambda match: match[1] + b"\x7f",
+        database.read_bytes(),
+        flags=re.DOTALL,
+    )
+    assert count
+    database.write_bytes(contents)
+    fleet.start(*fleet.allocators)
+    fleet.run_cli("alloc", "create", "counter")
+    fleet.kill("a1")
+    replace_disk(fleet, "a1")
+    fleet.start("a1")
+    check_promise(poll_for_allocations(fleet, ["counter"]), "only one member had the allocation")

@@ -22,6 +22,7 @@ bool RequiresOperator(const Request& request) {
 bool IsAllowedBeforeConfirmation(const Request& request) {
   const proto::ChangeSwitchRequest& change = request.change_switch();
   return request.has_status() || request.recovery_step().halt_only() ||
+         request.has_announce_switch() ||
          (change.action() == proto::ChangeSwitchRequest::ACTION_REMOVE && change.force());
 }
 

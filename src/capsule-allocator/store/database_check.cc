@@ -7,7 +7,36 @@
 
 namespace capsule::store {
 
+bool DatabaseCheck::HasOtherRevision(size_t endpoint_index) {
+  etcdserverpb::RangeRequest request;
+  request.set_key("/");
+  std::vector<etcdserverpb::ResponseHeader> headers;
+  for (const size_t index : {endpoint_index, own_endpoint_index_, endpoint_index}) {
+    const auto response =
+        etcd_client_.CallAndWait(index, kRangeMethod, request, kDatabaseCheckTimeout);
+    if (!response.ok()) return false;
+    headers.push_back(response->header());
+  }
+  return headers[0].cluster_id() == headers[1].cluster_id() &&
+         !std::ranges::is_sorted(headers, {}, &etcdserverpb::ResponseHeader::revision);
+}
+
+// Each member decides a transaction from its own records, so damage also changes its revision.
+absl::Status DatabaseCheck::CheckRevision() {
+  size_t contradiction_count = 0;
+  for (size_t index = 0; index < etcd_client_.endpoint_count(); ++index) {
+    // Twice, because etcd 3.4 can answer one read from stale data after a pause.
+    bool is_contradicted = index != own_endpoint_index_;
+    for (int round = 0; round < 2 && is_contradicted; ++round)
+      is_contradicted = HasOtherRevision(index);
+    if (is_contradicted) ++contradiction_count;
+  }
+  if (contradiction_count < 2) return absl::OkStatus();
+  return absl::DataLossError("the database has another revision than those of two other members");
+}
+
 absl::Status DatabaseCheck::CheckNextKeys() {
+  CAPSULE_RETURN_IF_ERROR(CheckRevision());
   etcdserverpb::RangeRequest request;
   request.set_key(last_key_ + '\0');
   // To etcd this means every later key.

@@ -12,10 +12,15 @@ class DatabaseCheck {
       : etcd_client_(etcd_client), own_endpoint_index_(own_endpoint_index) {}
 
   // Compares the next kDatabaseCheckKeyCount keys, and starts again after the last. DATA_LOSS if
-  // two other members agree on records that the own member does not have.
+  // two other members agree on records that the own member does not have, or contradict its
+  // revision.
   absl::Status CheckNextKeys();
 
  private:
+  // Whether the own member's revision lies outside those that another has before and after it.
+  bool HasOtherRevision(size_t endpoint_index);
+  absl::Status CheckRevision();
+
   BlockingEtcdClient& etcd_client_;
   const size_t own_endpoint_index_;
   // The last one that was compared. Empty: none.

@@ -19,6 +19,7 @@ struct Vote : std::enable_shared_from_this<Vote> {
         kRangeMethod, request, std::max(deadline - Clock::now(), Duration::zero()),
         [self = shared_from_this(), &io_context, &channel](absl::StatusOr<RangeResponse> page) {
           if (!self->callback) return;
+          self->is_revision_disputed |= absl::IsOutOfRange(page.status());
           if (!absl::IsOutOfRange(page.status()) || Clock::now() >= self->deadline) {
             return self->CountPage(std::move(page));
           }
@@ -45,7 +46,7 @@ struct Vote : std::enable_shared_from_this<Vote> {
       pages.push_back(*std::move(page));
     }
     if (--pending_count > 0) return;
-    if (pages.size() == 1) return Finish(std::move(pages.front()));
+    if (pages.size() == 1 && !is_revision_disputed) return Finish(std::move(pages.front()));
     Finish(absl::DataLossError("the etcd members have different records; start every allocator"));
   }
 
@@ -60,6 +61,9 @@ struct Vote : std::enable_shared_from_this<Vote> {
   // One for each member that has answered.
   std::vector<RangeResponse> pages;
   size_t pending_count = 0;
+  // A member lacked the revision. A damaged record changes which transactions succeed on its
+  // member.
+  bool is_revision_disputed = false;
   std::vector<rpc::CallHandle> calls;
   // Null once it has run.
   std::function<void(absl::StatusOr<RangeResponse>)> callback;

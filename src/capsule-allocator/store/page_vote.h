@@ -15,7 +15,7 @@ bool HaveSameEntries(const etcdserverpb::RangeResponse& left,
 
 // Asks `channels` for the page that another member has answered with `response`, and calls back
 // with the first that two members agree on. If no further member answers, that is `response`
-// itself. DATA_LOSS if several answer and all differ.
+// itself. DATA_LOSS if several answer and all differ, or lack the revision.
 void ConfirmPage(asio::io_context& io_context, const std::vector<rpc::Channel*>& channels,
                  etcdserverpb::RangeRequest request, etcdserverpb::RangeResponse response,
                  std::function<void(absl::StatusOr<etcdserverpb::RangeResponse>)> callback);
