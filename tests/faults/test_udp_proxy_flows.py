@@ -37,6 +37,43 @@ def test_flow_that_moved_is_pinned_to_its_new_server(change):
     check_second_proxy_agrees(clients, query_servers(clients, timeout_s=10))
 
 
+def test_open_flow_follows_another_proxy_that_moved_it():
+    servers = start_servers()
+    balancer = create_balancer(servers)
+    balancer.start_proxy()
+    balancer.start_proxy("--health-interval", 0.1, port=SECOND_PORT)
+    clients, second_address = create_clients(60), ("127.0.0.1", SECOND_PORT)
+    wait_until(lambda: set(query_servers(clients, second_address)) == set("ABC"))
+    servers[0].stop()
+    wait_until(lambda: set(query_servers(clients, timeout_s=0.3)) == set("BC"))
+    servers[0].start()
+    wait_until(lambda: "A" in query_servers(create_clients(10), second_address))
+    check_second_proxy_agrees(clients, query_servers(clients, timeout_s=10))
+
+
+def test_renewals_within_a_low_rate_limit_keep_every_pin():
+    servers = start_servers()
+    balancer = create_balancer(servers[:1])
+    balancer.start_proxy("--idle-timeout", 10)
+    balancer.start_proxy("--idle-timeout", 10, port=SECOND_PORT)
+    groups = [create_clients(10) for _ in range(30)]
+
+    def query_groups(interval_s):
+        for clients in groups:
+            assert set(query_servers(clients, timeout_s=10)) == {"A"}
+            time.sleep(interval_s)
+
+    query_groups(0.03)
+    balancer.change_server("add", servers[1])
+    # Ten renewals in each idle timeout would take 300 capsules a second.
+    balancer.fleet.connect_client().update_tenant("games", max_packets_per_s=150)
+    for _ in range(15):
+        query_groups(0.033)
+    for clients in groups[::3]:
+        check_second_proxy_agrees(clients[-1:], ["A"])
+        time.sleep(0.1)
+
+
 def test_datagrams_of_the_server_keep_the_pin():
     servers = start_servers()
     balancer = create_balancer(servers[:1])

@@ -285,6 +285,28 @@ TEST_F(LoadBalancerTest, RemovalContinuesAfterALaterPoolUnlessThatAddsTheBackend
   }
 }
 
+TEST_F(LoadBalancerTest, UnfinishedRemovalDoesNotUnpinTheNextBackendOfItsIndex) {
+  balancer_.StorePoolAsync({{0, 1}, {0}}, [](const absl::Status& status) { EXPECT_OK(status); });
+  const std::vector<Address> addresses = backends_.GetAddresses();
+  switch_.SetEndpoints({addresses[2], addresses[1]});
+  ASSERT_OK(OpenBalancer().SetPool({{1}}));
+  ASSERT_EQ(balancer_.Route(*channel_, 1).value().backend, 0);
+  ASSERT_OK(balancer_.SetPool({{0, 1}}));
+  EXPECT_EQ(balancer_.Route(*channel_, 1).value().backend, 0);
+}
+
+TEST_F(LoadBalancerTest, DelayedScanSparesABackendThatWasAddedAgainAndDrained) {
+  const auto update = PoolUpdate::Start(balancer_, {{0, 1}, {0}}, *channel_, 0).value();
+  const auto channel = Channel::Open({.timeout = seconds(5)}).value();
+  EXPECT_TRUE(absl::IsAborted(RunUpdate(*update, 1, [&] {
+    const LoadBalancer other = OpenBalancer();
+    EXPECT_OK(other.SetPool({{1}}));
+    EXPECT_OK(other.Route(*channel, 1));
+    EXPECT_OK(other.SetPool({{0, 1}}));
+  })));
+  EXPECT_EQ(RouteFlow(1), Route(0, PinState::kPinned));
+}
+
 TEST_F(LoadBalancerTest, UpdateThatSpansAnEpochLeavesTheNewOneRestorable) {
   const auto update = PoolUpdate::Start(balancer_, {{0, 1}}, *channel_, 0).value();
   EXPECT_TRUE(absl::IsDataLoss(RunUpdate(*update, kPoolSlotCount + 1, [&] {

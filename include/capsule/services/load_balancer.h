@@ -132,6 +132,8 @@ class LoadBalancer {
 
   LoadBalancer(Allocation allocation, const LoadBalancerOptions& options);
 
+  // RestorePool for a call that has just stored `removed_backends`, with retries after conflicts.
+  absl::Status ApplyStoredPool(std::span<const uint32_t> removed_backends) const;
   // Completes `request`, which then points into `words`, and returns the program for it.
   const Program& PrepareRequest(uint64_t flow, Request& request, std::array<Word, 3>& words) const;
   // Returns nothing without a stored pool.

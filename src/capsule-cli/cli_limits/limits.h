@@ -59,6 +59,9 @@ inline constexpr std::chrono::milliseconds kPeriodicTaskInterval{10};
 inline constexpr std::chrono::seconds kReportInterval{10};
 // The pin of an active flow is renewed this often.
 inline constexpr int kRenewalsPerIdleTimeout = 10;
+// After a throttled renewal it is only twice, for this many idle timeouts.
+inline constexpr int kThrottledIdleTimeoutCount = 10;
+inline constexpr std::chrono::milliseconds kRenewalRetryInterval{500};
 // Leaves the channel to the lookups of new flows.
 inline constexpr size_t kMaxPendingRenewalCount = 256;
 // Linux sends a peer one ICMP error in this time.

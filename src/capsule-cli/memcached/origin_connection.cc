@@ -46,15 +46,28 @@ absl::Status OriginConnection::EnsureConnected() {
       context_.poller.AddStream(stream->socket().get(), static_cast<EventHandler*>(this)));
   stream->output().swap(stream_.output());
   stream_ = std::move(*stream);
+  receive_time_ = Clock::now();
   local_address_ = stream_.GetLocalAddress();
   context_.shared.monitor.AddOwnConnection(local_address_);
   return absl::OkStatus();
 }
 
+absl::Status OriginConnection::ReplaceOldSocket() {
+  const TimePoint now = Clock::now();
+  if (now - receive_time_ <= context_.lock.GetHeldTime(now)) return absl::OkStatus();
+  std::string output = std::move(stream_.output());
+  Disconnect(/*has_unanswered_writes=*/false);
+  stream_.output() = std::move(output);
+  return EnsureConnected();
+}
+
 void OriginConnection::AddRequest(Request request) {
   if (stream_.GetUnsentByteCount() == 0) context_.unflushed_connections.insert(this);
   const TimePoint now = context_.cache.now();
-  if (requests_.empty()) wait_start_time_ = now;
+  if (requests_.empty()) {
+    wait_start_time_ = now;
+    was_idle_ = true;
+  }
   context_.progress_check_time =
       std::min(context_.progress_check_time, now + kProgressCheckInterval);
   requests_.push_back(std::move(request));
@@ -95,6 +108,7 @@ bool OriginConnection::Flush() {
   absl::Status status = context_.lock.GetStatus();
   if (status.ok()) status = EnsureConnected();
   if (status.ok() && !context_.lock.IsHeld(Clock::now())) return false;
+  if (status.ok() && std::exchange(was_idle_, false)) status = ReplaceOldSocket();
   if (status.ok()) status = stream_.SendWithoutWaiting();
   if (!status.ok()) Close(status);
   return !has_deferred_replies_;
@@ -137,10 +151,15 @@ absl::Status OriginConnection::ReceiveReplies() {
   while (has_deferred_replies_ ||
          ((owner_ == nullptr || owner_->SendOutput()) && stream_.is_readable())) {
     if (!has_deferred_replies_) CAPSULE_RETURN_IF_ERROR(stream_.ReceiveWithoutWaiting());
-    has_deferred_replies_ = !stream_.GetInput().empty() && !context_.lock.IsHeld(Clock::now());
+    const TimePoint now = Clock::now();
+    if (!has_deferred_replies_) receive_time_ = now;
+    has_deferred_replies_ = !stream_.GetInput().empty() && !context_.lock.IsHeld(now);
     if (has_deferred_replies_) {
-      return stream_.has_peer_closed() ? absl::UnavailableError("the connection was closed")
-                                       : context_.lock.GetStatus();
+      // The origin may have exited, and then the lock does not return.
+      const bool has_failed =
+          stream_.has_peer_closed() && now > receive_time_ + kOriginSilenceTimeout;
+      return has_failed ? absl::UnavailableError("the connection was closed")
+                        : context_.lock.GetStatus();
     }
     for (bool is_complete = true; is_complete && !stream_.GetInput().empty();) {
       CAPSULE_ASSIGN_OR_RETURN(is_complete, ConsumeReply());

@@ -92,6 +92,9 @@ class OriginConnection final : public EventHandler {
     bool is_streaming = false;
   };
 
+  // Connects again if the lock has lapsed since the socket's last use: the origin's host may have
+  // rebooted. No request may have been sent.
+  absl::Status ReplaceOldSocket();
   absl::Status ReceiveReplies();
   // Consumes one line of the reply to the oldest request, with its data. False if it is incomplete.
   absl::StatusOr<bool> ConsumeReply();
@@ -115,8 +118,12 @@ class OriginConnection final : public EventHandler {
   OriginRead open_read_;
   // Since then the connection has waited for the origin.
   TimePoint wait_start_time_;
+  // Of the last receive, or of the connect.
+  TimePoint receive_time_;
   // The input has replies that arrived while the lock was not held.
   bool has_deferred_replies_ = false;
+  // None of requests_ has been sent.
+  bool was_idle_ = false;
   bool is_reply_verified_ = false;
   bool is_shut_down_ = false;
 };

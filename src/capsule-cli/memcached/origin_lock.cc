@@ -49,8 +49,10 @@ absl::Status OriginLock::Renew() {
   // Before the renewal, after which the origin may not show this mark yet.
   if (was_marked && !is_held) {
     CAPSULE_ASSIGN_OR_RETURN(is_held, CheckOtherMarks());
+    if (is_held) CAPSULE_RETURN_IF_ERROR(monitor_.TakeOver());
   }
   const TimePoint previous_mark_time = std::exchange(mark_time_, Clock::now());
+  if (is_held) CAPSULE_RETURN_IF_ERROR(monitor_.StartCheck());
   CAPSULE_RETURN_IF_ERROR(RenewMark());
   if (!was_marked || Clock::now() > previous_mark_time + kMaxRenewalGap) {
     // The origin may have restarted, or another front end may have served meanwhile.
@@ -59,8 +61,8 @@ absl::Status OriginLock::Renew() {
     is_acquiring_ = true;
     CAPSULE_RETURN_IF_ERROR(monitor_.Connect());
   } else if (is_held) {
-    if (std::exchange(is_acquiring_, false)) CAPSULE_RETURN_IF_ERROR(monitor_.TakeOver());
-    CAPSULE_RETURN_IF_ERROR(monitor_.CheckOrigin());
+    CAPSULE_RETURN_IF_ERROR(monitor_.FinishCheck());
+    is_acquiring_ = false;
     if (const TimePoint now = Clock::now(); !IsHeld(now)) lease_start_time_ = now;
     lease_deadline_ = mark_time_ + kLockLeaseDuration;
   }

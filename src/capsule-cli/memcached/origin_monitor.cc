@@ -10,6 +10,9 @@ namespace {
 
 // The origin's internal clock, in which `oldest` is given, is its uptime plus this.
 constexpr int64_t kUptimeOffsetS = 60;
+constexpr std::string_view kConnectionsRequest = "stats conns\r\n";
+// Only a lenient origin accepts the leading space.
+constexpr std::string_view kSettingsRequest = " mn\r\nstats\r\nstats settings\r\n";
 
 std::string FormatAddress(Address address) { return "tcp:" + address.ToString(); }
 
@@ -31,15 +34,12 @@ absl::Status OriginMonitor::Connect() {
   // An origin at its connection limit needs the slot.
   stream_.reset();
   CAPSULE_ASSIGN_OR_RETURN(stream_, ConnectToOrigin(origin_address_));
-  CAPSULE_ASSIGN_OR_RETURN(const std::string_view line, stream_->Exchange(" mn\r\n"));
-  if (line != "MN" && line != "ERROR") return MakeReplyError(line);
-  dialect_ = line == "MN" ? Dialect::kLenient : Dialect::kStrict;
   return absl::OkStatus();
 }
 
-absl::StatusOr<OriginMonitor::Stats> OriginMonitor::ReadStats(std::string_view request) {
+absl::StatusOr<OriginMonitor::Stats> OriginMonitor::ReadStats() {
   Stats stats;
-  CAPSULE_ASSIGN_OR_RETURN(std::string_view line, stream_->Exchange(request));
+  CAPSULE_ASSIGN_OR_RETURN(std::string_view line, stream_->ReadLine());
   while (line != "END") {
     std::string_view fields = line;
     if (TakeToken(fields) != "STAT") return MakeReplyError(line);
@@ -52,7 +52,7 @@ absl::StatusOr<OriginMonitor::Stats> OriginMonitor::ReadStats(std::string_view r
 
 absl::StatusOr<OriginMonitor::Connections> OriginMonitor::ListConnections() {
   // The names are "<descriptor>:<field>".
-  CAPSULE_ASSIGN_OR_RETURN(const Stats stats, ReadStats("stats conns\r\n"));
+  CAPSULE_ASSIGN_OR_RETURN(const Stats stats, ReadStats());
   Connections connections;
   for (const auto& [name, address] : stats) {
     if (!name.ends_with(":addr") || !address.starts_with("tcp")) continue;
@@ -67,7 +67,9 @@ absl::StatusOr<OriginMonitor::Connections> OriginMonitor::ListConnections() {
 }
 
 absl::StatusOr<std::vector<std::string>> OriginMonitor::ListMarks() {
-  suspect_check_time_ = Clock::now();
+  check_time_ = Clock::now();
+  stream_->output().append(kConnectionsRequest);
+  CAPSULE_RETURN_IF_ERROR(stream_->Flush());
   CAPSULE_ASSIGN_OR_RETURN(const Connections connections, ListConnections());
   std::vector<std::string> addresses;
   suspects_.clear();
@@ -88,28 +90,32 @@ absl::Status OriginMonitor::TakeOver() {
   return Connect();
 }
 
-absl::Status OriginMonitor::CheckOrigin() {
-  const uint32_t flush_count = delayed_flush_count_;
-  CAPSULE_ASSIGN_OR_RETURN(const bool has_activity, CheckSuspects());
-  if (has_activity || flush_count > 0 || Clock::now() >= next_settings_time_) {
-    CAPSULE_RETURN_IF_ERROR(ReadSettings());
-  }
-  delayed_flush_count_ -= flush_count;
-  for (uint32_t index = 0; index < flush_count; ++index) coherence_.EndFlush();
-  return absl::OkStatus();
-}
-
-absl::StatusOr<bool> OriginMonitor::CheckSuspects() {
+absl::Status OriginMonitor::StartCheck() {
   {
     const std::scoped_lock lock(mutex_);
     for (const std::string& address : std::exchange(failed_addresses_, {})) suspects_[address] = {};
   }
-  const TimePoint previous_time = std::exchange(suspect_check_time_, Clock::now());
-  if (suspects_.empty()) return false;
+  previous_check_time_ = std::exchange(check_time_, Clock::now());
+  checked_flush_count_ = delayed_flush_count_;
+  // A suspect may have scheduled a flush.
+  if (!suspects_.empty() || checked_flush_count_ > 0) next_settings_time_ = {};
+  if (!suspects_.empty()) stream_->output().append(kConnectionsRequest);
+  if (check_time_ >= next_settings_time_) stream_->output().append(kSettingsRequest);
+  return stream_->Flush();
+}
+
+absl::Status OriginMonitor::FinishCheck() {
+  if (!suspects_.empty()) CAPSULE_RETURN_IF_ERROR(CheckSuspects());
+  if (check_time_ >= next_settings_time_) CAPSULE_RETURN_IF_ERROR(ReadSettings());
+  delayed_flush_count_ -= checked_flush_count_;
+  for (uint32_t index = 0; index < checked_flush_count_; ++index) coherence_.EndFlush();
+  return absl::OkStatus();
+}
+
+absl::Status OriginMonitor::CheckSuspects() {
   CAPSULE_ASSIGN_OR_RETURN(const Connections connections, ListConnections());
   const TimePoint now = Clock::now();
-  const Duration interval = now - previous_time;
-  bool has_activity = false;
+  const Duration interval = now - previous_check_time_;
   const std::scoped_lock lock(mutex_);
   absl::erase_if(suspects_, [&](auto& entry) {
     auto& [address, suspect] = entry;
@@ -121,18 +127,19 @@ absl::StatusOr<bool> OriginMonitor::CheckSuspects() {
         listed->second.idle_time > interval + kOriginClockError) {
       return false;
     }
-    has_activity = true;
     coherence_.SuspendFills(has_ended ? now : now + kLockLeaseDuration);
     suspect.active_time += interval;
     return has_ended || suspect.active_time > kMaxSuspectActiveTime;
   });
-  return has_activity;
+  return absl::OkStatus();
 }
 
 absl::Status OriginMonitor::ReadSettings() {
-  const TimePoint start_time = Clock::now();
-  CAPSULE_ASSIGN_OR_RETURN(Stats stats, ReadStats("stats\r\n"));
-  CAPSULE_ASSIGN_OR_RETURN(Stats settings, ReadStats("stats settings\r\n"));
+  CAPSULE_ASSIGN_OR_RETURN(const std::string_view line, stream_->ReadLine());
+  if (line != "MN" && line != "ERROR") return MakeReplyError(line);
+  dialect_ = line == "MN" ? Dialect::kLenient : Dialect::kStrict;
+  CAPSULE_ASSIGN_OR_RETURN(Stats stats, ReadStats());
+  CAPSULE_ASSIGN_OR_RETURN(Stats settings, ReadStats());
   const TimePoint now = Clock::now();
   next_settings_time_ = now + kSettingsReadInterval;
   has_extstore_ = stats.contains("extstore_limit_maxbytes");
@@ -141,7 +148,7 @@ absl::Status OriginMonitor::ReadSettings() {
   const int64_t flush_time_s = ParseStat(settings["oldest"]);
   const std::chrono::seconds delay(flush_time_s - ParseStat(stats["uptime"]) - kUptimeOffsetS);
   if (delay.count() <= 0) return absl::OkStatus();
-  coherence_.ScheduleFlush(now, start_time + delay - kOriginClockError,
+  coherence_.ScheduleFlush(now, check_time_ + delay - kOriginClockError,
                            now + delay + kSuspensionMargin);
   // Cached items have deadlines from before this flush was known.
   if (std::exchange(flush_time_s_, flush_time_s) != flush_time_s) coherence_.SuspendFills(now);

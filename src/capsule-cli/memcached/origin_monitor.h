@@ -37,8 +37,10 @@ class OriginMonitor {
   absl::StatusOr<std::vector<std::string>> ListMarks();
   // Discards the cache. Call once ListMarks has shown that no other front end holds the lock.
   absl::Status TakeOver();
-  // Must precede each extension of the lock's lease.
-  absl::Status CheckOrigin();
+  // Both must precede each extension of the lock's lease. The first sends every request, so that a
+  // check shares its round trip with the renewal.
+  absl::Status StartCheck();
+  absl::Status FinishCheck();
 
   // The other methods are thread-safe.
   void AddOwnConnection(Address local_address);
@@ -67,11 +69,11 @@ class OriginMonitor {
     Duration active_time{};
   };
 
-  absl::StatusOr<Stats> ReadStats(std::string_view request);
+  // Each of these receives the replies to requests that have been sent.
+  absl::StatusOr<Stats> ReadStats();
   absl::StatusOr<Connections> ListConnections();
-  // Returns whether a suspect may have executed a command since the last call.
-  absl::StatusOr<bool> CheckSuspects();
-  // Reads the origin's limits and its pending flush.
+  absl::Status CheckSuspects();
+  // Reads the origin's dialect, its limits and its pending flush.
   absl::Status ReadSettings();
 
   const Address origin_address_;
@@ -79,8 +81,12 @@ class OriginMonitor {
 
   std::unique_ptr<TcpStream> stream_;
   absl::flat_hash_map<std::string, Suspect> suspects_;
-  TimePoint suspect_check_time_;
+  // When the current check and the one before it started.
+  TimePoint check_time_;
+  TimePoint previous_check_time_;
   TimePoint next_settings_time_;
+  // The delayed flushes that preceded the current check.
+  uint32_t checked_flush_count_ = 0;
   // Of the last pending flush, on the origin's clock.
   int64_t flush_time_s_ = 0;
 

@@ -29,7 +29,10 @@ struct Flow {
   Path server;
   PacketSocket* socket;
   TimePoint last_datagram_time;
-  // For the owner of the table: the switch's pin in `pin_epoch` lasts for the idle timeout after
+  // The rest is for the owner of the table.
+  TimePoint lookup_time{};
+  TimePoint next_renewal_time{};
+  // The switch's pin in `pin_epoch` lasts for the idle timeout after
   // `pinned_datagram_time`. The epoch is 0 if there may be no pin.
   uint32_t pin_epoch = 0;
   TimePoint pinned_datagram_time{};

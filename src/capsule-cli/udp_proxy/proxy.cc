@@ -63,30 +63,30 @@ Proxy::Proxy(asio::io_context& context, LoadBalancer balancer, std::unique_ptr<C
 
 void Proxy::HandleClientDatagram(const Path& client, std::string_view payload) {
   Flow* const flow = flows_.FindFlow(client);
-  if (flow != nullptr && usable_servers_.contains(flow->server.peer)) {
-    return SendToServer(flow, payload);
-  }
+  if (flow != nullptr && HasStableServer(*flow)) return SendToServer(flow, payload);
   if (queued_bytes_ >= kMaxQueuedBytes) return SendToServer(nullptr, payload);
-  if (!queued_payloads_.contains(client) && !SubmitLookup(client)) {
+  if (!queued_payloads_.contains(client) && !SubmitLookup(client, Clock::now())) {
     return SendToServer(AddFlow({client, Clock::now()}), payload);
   }
   queued_payloads_[client].emplace_back(payload);
   queued_bytes_ += CountQueuedBytes(payload);
 }
 
-bool Proxy::SubmitLookup(const Path& client) {
+bool Proxy::SubmitLookup(const Path& client, TimePoint start_time) {
   if (!balancer_.IsSwitchReady() ||
       !balancer_.SubmitLookup(*channel_, GetFlowId(client), ++last_tag_)) {
     return false;
   }
-  lookups_[last_tag_] = {client, Clock::now()};
+  lookups_[last_tag_] = {client, start_time};
   ScheduleChannelPoll();
   return true;
 }
 
 bool Proxy::FinishLookup(const Lookup& lookup) {
   ReadPool();
-  if (lookup.backend && std::ranges::count(backends_, *lookup.backend, &Backend::index) == 0 &&
+  const bool is_unknown =
+      lookup.backend && std::ranges::count(backends_, *lookup.backend, &Backend::index) == 0;
+  if ((is_unknown || lookup.was_throttled) &&
       Clock::now() + kPeriodicTaskInterval < lookup.start_time + kLookupTimeout) {
     return false;
   }
@@ -103,25 +103,39 @@ Flow* Proxy::AddFlow(const Lookup& lookup) {
   ReadPool();
   auto chosen =
       std::ranges::find(backends_, lookup.backend.value_or(kMaxEndpoints), &Backend::index);
-  if (chosen == backends_.end() || !usable_servers_.contains(chosen->address)) {
-    if (!slots_) return nullptr;
-    chosen = std::ranges::find(
-        backends_, services::GetHashedBackend(*slots_, GetFlowId(lookup.client)), &Backend::index);
+  const bool is_usable = chosen != backends_.end() && usable_servers_.contains(chosen->address);
+  Flow* flow = flows_.FindFlow(lookup.client);
+  if (flow == nullptr || !usable_servers_.contains(flow->server.peer) ||
+      (is_usable && lookup.was_pinned && chosen->address != flow->server.peer)) {
+    if (!is_usable) {
+      if (!slots_) return nullptr;
+      chosen = std::ranges::find(backends_,
+                                 services::GetHashedBackend(*slots_, GetFlowId(lookup.client)),
+                                 &Backend::index);
+    }
+    flow = flows_.AddFlow(lookup.client, chosen->address);
+    if (flow == nullptr) return nullptr;
   }
-  Flow* const flow = flows_.AddFlow(lookup.client, chosen->address);
-  if (flow != nullptr && chosen->index == lookup.backend) {
-    flow->pin_epoch = lookup.epoch;
-    flow->pinned_datagram_time = lookup.start_time;
-  }
+  flow->lookup_time = Clock::now();
+  flow->pin_epoch =
+      usable_servers_.at(flow->server.peer).backend == lookup.backend ? lookup.epoch : 0;
+  flow->pinned_datagram_time = lookup.start_time;
   return flow;
 }
 
+bool Proxy::HasStableServer(const Flow& flow) const {
+  const auto server = usable_servers_.find(flow.server.peer);
+  return server != usable_servers_.end() && server->second.usable_since <= flow.lookup_time;
+}
+
 void Proxy::RenewPin(Flow& flow, TimePoint now) {
+  if (now < std::max(flow.next_renewal_time, renewal_resume_time_)) return;
   const Duration idle_timeout = options_.flows.idle_timeout;
-  const uint32_t epoch = balancer_.GetAllocation().GetEpoch();
-  if (flow.pin_epoch == epoch &&
+  const bool is_throttled = now < throttling_end_time_;
+  const Duration interval = idle_timeout / (is_throttled ? 2 : kRenewalsPerIdleTimeout);
+  if (flow.pin_epoch == balancer_.GetAllocation().GetEpoch() &&
       (flow.pinned_datagram_time == flow.last_datagram_time ||
-       now < flow.pinned_datagram_time + idle_timeout / kRenewalsPerIdleTimeout)) {
+       now - flow.pinned_datagram_time < interval)) {
     return;
   }
   const auto server = usable_servers_.find(flow.server.peer);
@@ -129,18 +143,33 @@ void Proxy::RenewPin(Flow& flow, TimePoint now) {
       !balancer_.IsSwitchReady()) {
     return;
   }
-  const Word lifetime_us =
-      (flow.last_datagram_time + idle_timeout - now) / std::chrono::microseconds(1);
-  const std::array<Word, 3> arguments = {services::HashKey(GetFlowId(flow.client)), server->second,
+  const uint64_t flow_id = GetFlowId(flow.client);
+  // A rare renewal also covers the datagrams until the next one.
+  const TimePoint end_time =
+      flow.last_datagram_time + idle_timeout + (is_throttled ? interval : Duration());
+  const Word lifetime_us = (end_time - now) / std::chrono::microseconds(1);
+  const std::array<Word, 3> arguments = {services::HashKey(flow_id), server->second.backend,
                                          lifetime_us};
-  if (!channel_->Submit(balancer_.GetAllocation(), pin_program_,
-                        {.arguments = arguments, .tag = ++last_tag_, .idempotent = true})) {
+  const Request request = {.arguments = arguments, .tag = ++last_tag_, .idempotent = true};
+  // A lookup renews a pin without replacing it.
+  if (HasStableServer(flow) ? !channel_->Submit(balancer_.GetAllocation(), pin_program_, request)
+                            : !balancer_.SubmitLookup(*channel_, flow_id, request.tag)) {
     return;
   }
-  renewals_[last_tag_] = flow.client;
-  flow.pin_epoch = epoch;
-  flow.pinned_datagram_time = flow.last_datagram_time;
+  renewals_[request.tag] = {flow.client, flow.lookup_time, flow.last_datagram_time};
+  flow.next_renewal_time = now + std::min<Duration>(interval / 2, kRenewalRetryInterval);
   ScheduleChannelPoll();
+}
+
+void Proxy::FinishRenewal(const Renewal& renewal, const Completion& completion) {
+  if (completion.outcome == Outcome::kThrottled) {
+    throttling_end_time_ = Clock::now() + kThrottledIdleTimeoutCount * options_.flows.idle_timeout;
+    renewal_resume_time_ = Clock::now() + kLookupTimeout / 2;
+  }
+  Flow* const flow = flows_.FindFlow(renewal.client);
+  if (!completion.IsOk() || flow == nullptr || flow->lookup_time != renewal.lookup_time) return;
+  flow->pin_epoch = completion.epoch;
+  flow->pinned_datagram_time = renewal.last_datagram_time;
 }
 
 void Proxy::SendToServer(Flow* flow, std::string_view payload) {
@@ -163,15 +192,17 @@ void Proxy::WaitForReplies() {
 
 void Proxy::PollChannel() {
   for (const Completion& completion : channel_->Poll()) {
-    if (const auto renewal = renewals_.extract(completion.tag); renewal && !completion.IsOk()) {
-      if (Flow* const flow = flows_.FindFlow(renewal.mapped())) flow->pin_epoch = 0;
+    if (const auto renewal = renewals_.extract(completion.tag)) {
+      FinishRenewal(renewal.mapped(), completion);
     }
     const auto entry = lookups_.extract(completion.tag);
     if (entry.empty()) continue;
     Lookup lookup = entry.mapped();
+    lookup.was_throttled = completion.outcome == Outcome::kThrottled;
     if (const auto reply = LoadBalancer::ParseReply(completion); reply.ok()) {
       lookup.backend = reply->backend;
       lookup.epoch = completion.epoch;
+      lookup.was_pinned = reply->state == services::PinState::kPinned;
     }
     if (!FinishLookup(lookup)) unfinished_lookups_.push_back(lookup);
   }
@@ -197,7 +228,10 @@ void Proxy::RunPeriodicTasks() {
   // Restores the pool of a new epoch before the first new flow needs it.
   balancer_.IsSwitchReady();
   ReadPool();
-  std::erase_if(unfinished_lookups_, std::bind_front(&Proxy::FinishLookup, this));
+  std::erase_if(unfinished_lookups_, [this](const Lookup& lookup) {
+    return (lookup.was_throttled && SubmitLookup(lookup.client, lookup.start_time)) ||
+           FinishLookup(lookup);
+  });
   const size_t period_count = std::clamp<size_t>(
       options_.flows.idle_timeout / kRenewalsPerIdleTimeout / kPeriodicTaskInterval, 1,
       kMaxPeriodsPerIdleScan);
@@ -249,11 +283,14 @@ void Proxy::SelectUsableServers() {
   const bool ignores_health = std::ranges::none_of(backends_, [this](const Backend& backend) {
     return backend.weight > 0 && health_.IsUp(backend.address);
   });
-  usable_servers_.clear();
+  const auto earlier_servers = std::exchange(usable_servers_, {});
   std::array<uint32_t, kMaxEndpoints> weights{};
   for (const Backend& backend : backends_) {
     if (!ignores_health && !health_.IsUp(backend.address)) continue;
-    usable_servers_[backend.address] = backend.index;
+    const auto earlier = earlier_servers.find(backend.address);
+    usable_servers_[backend.address] = {backend.index, earlier == earlier_servers.end()
+                                                           ? Clock::now()
+                                                           : earlier->second.usable_since};
     weights[backend.index] = backend.weight;
   }
   slots_.reset();

@@ -41,6 +41,18 @@ class Proxy {
     // From the switch's reply.
     std::optional<uint32_t> backend{};
     uint32_t epoch = 0;
+    bool was_pinned = false;
+    bool was_throttled = false;
+  };
+  struct Renewal {
+    Path client;
+    // Identifies the flow among those of `client`.
+    TimePoint lookup_time;
+    TimePoint last_datagram_time;
+  };
+  struct Server {
+    uint32_t backend = 0;
+    TimePoint usable_since;
   };
 
   Proxy(asio::io_context& context, services::LoadBalancer balancer,
@@ -48,15 +60,20 @@ class Proxy {
 
   void HandleClientDatagram(const Path& client, std::string_view payload);
   // Returns false when the switch cannot be asked.
-  bool SubmitLookup(const Path& client);
+  bool SubmitLookup(const Path& client, TimePoint start_time);
   // Opens the flow and sends its queued datagrams. Returns false instead if the switch has chosen
-  // a backend that this proxy may be about to learn of.
+  // a backend that this proxy may be about to learn of, or if a throttled lookup has time for a
+  // retry.
   bool FinishLookup(const Lookup& lookup);
-  // Uses the switch's choice if that server is usable, and otherwise the flow's hash. Returns null
-  // on failure.
+  // Keeps an open flow unless the switch has it pinned elsewhere. Otherwise uses the switch's
+  // choice if that server is usable, or else the flow's hash. Returns null on failure.
   Flow* AddFlow(const Lookup& lookup);
   // Makes the switch's pin follow the server and the idle timeout of `flow`, if that is due.
   void RenewPin(Flow& flow, TimePoint now);
+  void FinishRenewal(const Renewal& renewal, const Completion& completion);
+  // Whether the server of `flow` has been usable ever since the flow's lookup. If not, another
+  // proxy may have moved the flow.
+  bool HasStableServer(const Flow& flow) const;
   // Counts a drop if `flow` is null.
   void SendToServer(Flow* flow, std::string_view payload);
 
@@ -83,8 +100,7 @@ class Proxy {
   // The pool at this revision of the allocation.
   uint64_t revision_ = 0;
   std::vector<services::Backend> backends_;
-  // The backend index of each.
-  absl::flat_hash_map<Address, uint32_t> usable_servers_;
+  absl::flat_hash_map<Address, Server> usable_servers_;
   // Of the usable servers. Absent if none has a weight.
   std::optional<services::PoolSlots> slots_;
 
@@ -93,8 +109,12 @@ class Proxy {
   std::vector<Lookup> unfinished_lookups_;
   absl::flat_hash_map<Path, std::vector<std::string>> queued_payloads_;
   size_t queued_bytes_ = 0;
-  // The clients whose pin is being renewed, by tag.
-  absl::flat_hash_map<uint64_t, Path> renewals_;
+  // By tag.
+  absl::flat_hash_map<uint64_t, Renewal> renewals_;
+  // Until then pins are renewed only when they must be, because the switch has throttled one.
+  TimePoint throttling_end_time_;
+  // Until then lookups have the tenant's packet rate to themselves.
+  TimePoint renewal_resume_time_;
   uint64_t last_tag_ = 0;
 
   uint64_t drop_count_ = 0;

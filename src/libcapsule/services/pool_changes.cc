@@ -60,12 +60,15 @@ absl::Status EditBackends(const Allocation& allocation,
   });
 }
 
-absl::Status StorePool(const LoadBalancer& balancer, const Pool& pool) {
-  return WaitForStatus(
-      [&](StatusCallback callback) { balancer.StorePoolAsync(pool, std::move(callback)); });
-}
-
 }  // namespace
+
+absl::Status LoadBalancer::ApplyStoredPool(std::span<const uint32_t> removed_backends) const {
+  const PendingRemovals removals = state_->AddRemovals(removed_backends, allocation_.GetInfo());
+  absl::Status status = RetryConflicts([this] { return RestorePool(); });
+  // After a failure the caller repeats the call. No other call must take these over.
+  state_->FinishRemovals(removals);
+  return status;
+}
 
 absl::Status LoadBalancer::SetBackend(Address address, uint32_t weight) const {
   CAPSULE_RETURN_IF_ERROR(EditBackends(allocation_, [&](Backends& backends) {
@@ -81,7 +84,7 @@ absl::Status LoadBalancer::SetBackend(Address address, uint32_t weight) const {
     std::erase(backends.removed_backends, index);
     return absl::OkStatus();
   }));
-  return RetryConflicts([this] { return RestorePool(); });
+  return ApplyStoredPool({});
 }
 
 absl::Status LoadBalancer::RemoveBackend(Address address) const {
@@ -110,8 +113,8 @@ absl::Status LoadBalancer::RemoveBackend(Address address) const {
       }
       return absl::OkStatus();
     }));
-    if (index_to_unpin) state_->AddRemovals({&*index_to_unpin, 1});
-    CAPSULE_RETURN_IF_ERROR(RetryConflicts([this] { return RestorePool(); }));
+    CAPSULE_RETURN_IF_ERROR(index_to_unpin ? ApplyStoredPool({&*index_to_unpin, 1})
+                                           : ApplyStoredPool({}));
     if (is_index_free) return absl::OkStatus();
     unpinned_index = index_to_unpin;
   }
@@ -132,16 +135,17 @@ std::vector<Backend> LoadBalancer::ListBackends() const {
 }
 
 absl::Status LoadBalancer::SetPool(const Pool& pool) const {
-  CAPSULE_RETURN_IF_ERROR(StorePool(*this, pool));
-  return RetryConflicts([this] { return RestorePool(); });
+  CAPSULE_ASSIGN_OR_RETURN(const AllocationUpdate update, EncodePool(pool));
+  CAPSULE_RETURN_IF_ERROR(UpdateAllocation(allocation_, update));
+  return ApplyStoredPool(pool.removed_backends);
 }
 
 void LoadBalancer::StorePoolAsync(const Pool& pool, StatusCallback callback) const {
   const absl::StatusOr<AllocationUpdate> update = EncodePool(pool);
   if (!update.ok()) return callback(update.status());
-  allocation_.RequestUpdate(*update, [state = state_, backends = pool.removed_backends,
+  allocation_.RequestUpdate(*update, [balancer = *this, backends = pool.removed_backends,
                                       callback = std::move(callback)](absl::Status status) {
-    if (status.ok()) state->AddRemovals(backends);
+    if (status.ok()) balancer.state_->AddRemovals(backends, balancer.allocation_.GetInfo());
     callback(std::move(status));
   });
 }
@@ -149,7 +153,8 @@ void LoadBalancer::StorePoolAsync(const Pool& pool, StatusCallback callback) con
 absl::StatusOr<std::unique_ptr<PoolUpdate>> PoolUpdate::Start(const LoadBalancer& balancer,
                                                               const Pool& pool, Channel& channel,
                                                               uint64_t tag) {
-  CAPSULE_RETURN_IF_ERROR(StorePool(balancer, pool));
+  CAPSULE_RETURN_IF_ERROR(WaitForStatus(
+      [&](StatusCallback callback) { balancer.StorePoolAsync(pool, std::move(callback)); }));
   return Start(balancer, channel, tag);
 }
 

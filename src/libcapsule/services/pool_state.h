@@ -4,27 +4,43 @@
 #include <algorithm>
 #include <atomic>
 #include <bitset>
-#include <map>
 #include <mutex>
 #include <optional>
 
 #include "base/fork.h"
 #include "capsule/services/load_balancer.h"
 #include "services/pool_assignment.h"
+#include "services/stored_pool.h"
 
 namespace capsule::services {
 
-// By backend: the number of the removal whose flows this process has yet to unpin.
-using PendingRemovals = std::map<uint32_t, uint64_t>;
+// A backend whose flows this process has yet to unpin.
+struct PendingRemoval {
+  // False once its pins are lost, or its index belongs to another backend.
+  bool AppliesTo(const AllocationInfo& info) const {
+    const std::string_view current = GetEndpoint(info.spec, backend);
+    return info.epoch == epoch && (current.empty() || current == endpoint);
+  }
+
+  uint64_t number = 0;
+  uint32_t backend = 0;
+  uint32_t epoch = 0;
+  std::string endpoint;
+};
+using PendingRemovals = std::vector<PendingRemoval>;
 
 struct LoadBalancer::PoolState {
   explicit PoolState(const LoadBalancerOptions& balancer_options) : options(balancer_options) {}
 
-  // Call once the handle has a record that stored `backends` as removed. A later pool of another
-  // process need not list them.
-  void AddRemovals(std::span<const uint32_t> backends) {
+  // `info` is from after the update that stored `backends` as removed. A later pool of another
+  // process need not list them. Returns the new removals.
+  PendingRemovals AddRemovals(std::span<const uint32_t> backends, const AllocationInfo& info) {
     const std::scoped_lock lock(mutex);
-    for (const uint32_t backend : backends) pending_removals[backend] = ++removal_count;
+    for (const uint32_t backend : backends) {
+      pending_removals.push_back(
+          {++removal_count, backend, info.epoch, std::string(GetEndpoint(info.spec, backend))});
+    }
+    return {pending_removals.end() - std::ssize(backends), pending_removals.end()};
   }
   PendingRemovals GetRemovals() {
     const std::scoped_lock lock(mutex);
@@ -32,8 +48,9 @@ struct LoadBalancer::PoolState {
   }
   void FinishRemovals(const PendingRemovals& removals) {
     const std::scoped_lock lock(mutex);
-    std::erase_if(pending_removals,
-                  [&](const auto& removal) { return std::ranges::count(removals, removal) > 0; });
+    std::erase_if(pending_removals, [&](const PendingRemoval& removal) {
+      return std::ranges::count(removals, removal.number, &PendingRemoval::number) > 0;
+    });
   }
 
   const LoadBalancerOptions options;

@@ -78,9 +78,10 @@ class PoolUpdate::Impl {
         tag_(tag),
         epoch_(info.epoch),
         generation_(GetGeneration(info.spec)) {
-    for (const auto& [backend, number] : own_removals_) {
-      if (!HasWeight(pool, backend) && std::ranges::count(removed_backends_, backend) == 0) {
-        removed_backends_.push_back(backend);
+    for (const PendingRemoval& removal : own_removals_) {
+      if (removal.AppliesTo(info) && !HasWeight(pool, removal.backend) &&
+          std::ranges::count(removed_backends_, removal.backend) == 0) {
+        removed_backends_.push_back(removal.backend);
       }
     }
   }
@@ -165,8 +166,15 @@ class PoolUpdate::Impl {
     if (!refusal_start_time_) refusal_start_time_ = now;
     const AllocationSpec spec = allocation_.GetInfo().spec;
     const std::optional<Pool> pool = ParseStoredPool(spec.metadata);
+    // Without a weight now, it may have had one in a pool that the handle has skipped.
+    const auto may_have_new_flows = [&](uint32_t backend) {
+      return HasWeight(*pool, backend) ||
+             (GetGeneration(spec) > scan_generation_ + kGenerationUnit &&
+              !GetEndpoint(spec, backend).empty() &&
+              std::ranges::count(pool->removed_backends, backend) == 0);
+    };
     if (!pool || now > *refusal_start_time_ + kLaterPoolTimeout ||
-        std::ranges::any_of(removed_backends_, std::bind_front(HasWeight, *pool))) {
+        std::ranges::any_of(removed_backends_, may_have_new_flows)) {
       return status_.Update(absl::AbortedError(
           "another pool update started before removed_backends were unpinned; repeat the update"));
     }

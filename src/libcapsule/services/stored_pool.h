@@ -18,6 +18,11 @@ absl::StatusOr<AllocationUpdate> EncodePool(const Pool& pool);
 // Returns nothing unless `metadata` holds a valid pool.
 std::optional<Pool> ParseStoredPool(std::string_view metadata);
 
+// Empty if the index `backend` is unused.
+inline std::string_view GetEndpoint(const AllocationSpec& spec, uint32_t backend) {
+  return backend < spec.endpoints.size() ? spec.endpoints[backend] : std::string_view();
+}
+
 // Calls `start` and waits until that has called its argument.
 absl::Status WaitForStatus(const std::function<void(StatusCallback)>& start);
 
