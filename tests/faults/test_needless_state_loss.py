@@ -58,7 +58,6 @@ def test_unprivileged_switch_on_an_overloaded_core():
     check_epoch_is_kept(fleet.connect_api(), allocation_id, 15)
 
 
-@known_bug("K4", is_deterministic=False)
 def test_move_from_a_switch_whose_control_thread_stalls():
     fleet = start_fleet()
     allocation_id, api = create_counter(fleet), fleet.connect_api()
