@@ -6,6 +6,8 @@
  * that witness's clock and then on the leader's, which together gain that tick. A witness may
  * restart, and the switch may exit.
  *
+ * The cell lease is left out, because it can only stop the switch earlier.
+ *
  * Property: the switch has exited or holds no lease once the successor epoch serves.
  *
  * Each of these macros removes one safeguard, and must produce a violation:

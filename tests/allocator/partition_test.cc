@@ -80,6 +80,7 @@ TEST_F(PartitionTest, ALostEpochStopsWithHalfOfTheCellAndTheFormerLeaderOnItsSid
 }
 
 TEST_F(PartitionTest, ALostEpochStopsAlthoughProbesStillReachIt) {
+  fleet_.node_message_filter = [](const auto& message) { return !message.has_configure(); };
   CutLinks([side = ListSide(4)](auto* from, auto* to) {
     return side.contains(from) && !side.contains(to);
   });
@@ -95,6 +96,28 @@ TEST_F(PartitionTest, ALostEpochDoesNotResumeWhileItsRemovalIsPending) {
     return from != host_ && to != host_ && side.contains(from) != side.contains(to);
   });
   ExpectLossWithoutLateAnswer();
+}
+
+TEST_F(PartitionTest, TheNextEpochWaitsForTheLeaseOfTheWitnesses) {
+  NodeSet replicas;
+  for (uint32_t id = 1; id <= TestFleet::kReplicaCount; ++id) {
+    replicas.insert(&fleet_.GetReplica(id));
+  }
+  CutLinks([&](auto* from, auto* to) { return replicas.contains(from) && to == host_; });
+  // Only the witnesses hear of the declaration, so the other switches keep granting the cell lease.
+  std::set<uint64_t> incarnations;
+  for (const TestFleet::Node* witness : ListWitnesses(5)) {
+    incarnations.insert(
+        static_cast<const TestFleet::Switch*>(witness)->process->peer().incarnation());
+  }
+  fleet_.node_message_filter = [&](const proto::NodeMessage& message) {
+    return !message.has_configure() || incarnations.contains(message.configure().incarnation()) ||
+           std::ranges::count(message.configure().membership().cell_peers(), 1U,
+                              &proto::Peer::switch_id) > 0 ||
+           !message.configure().has_membership();
+  };
+  EXPECT_NE(fleet_.WaitUntilServing(allocation_, 2).switch_id(), 1);
+  EXPECT_EQ(fleet_.Increment(allocation_), std::nullopt);
 }
 
 TEST_F(PartitionTest, SwitchesWithoutCellLeasesDoNotCountTowardTheMajority) {

@@ -2,10 +2,11 @@
 
 import time
 
-from harness import add_filter_rules, check_promise, known_bug, start_fleet, wait_until
+import pytest
+from harness import add_filter_rules, check_promise, start_fleet, wait_until
 
 
-def measure_failover(fleet, reaches_store=True):
+def measure_failover(fleet, reaches_store):
     """Returns the seconds without an answer after the leader stops receiving packets."""
     leader = fleet.wait_for_leader()
     others = [node for node in [*fleet.allocators, *fleet.switches] if node != leader]
@@ -21,11 +22,11 @@ def measure_failover(fleet, reaches_store=True):
     return time.monotonic() - start_time
 
 
-@known_bug("K22", is_deterministic=False)
-def test_one_way_partition_of_the_leader_with_packet_loss():
+@pytest.mark.parametrize("reaches_store", [True, False])
+def test_one_way_partition_of_the_leader_with_packet_loss(reaches_store):
     fleet = start_fleet()
     for _ in range(10):
-        duration_s = measure_failover(fleet)
+        duration_s = measure_failover(fleet, reaches_store)
         check_promise(duration_s < 1, f"the failover took {duration_s:.2f} s")
         fleet.heal_partitions()
         # The former leader reconnects and catches up.

@@ -4,16 +4,16 @@ import time
 
 import pytest
 from cli_runner import NOTICE_TIMEOUT_S
-from harness import check_promise, known_bug, poll_until, run_in_background, start_fleet
+from harness import check_promise, known_bug, poll_until, run_in_background, start_fleet, wait_until
 
 import capsule
 
 
-def check_notice_deadline(fleet, killed_nodes):
+def check_notice_deadline(fleet, killed_nodes, profile=None):
     """Creates an allocation on switch 1, which `killed_nodes` include, and waits for its loss."""
     notice_times = {}
     client = fleet.connect_client(
-        fleet.create_tenant("acme"),
+        profile or fleet.create_tenant("acme"),
         on_notice=lambda notice: notice_times.setdefault(notice.kind, time.monotonic()),
     )
     allocation = client.create_allocation([capsule.Table(1)], allowed_racks=[0])
@@ -37,17 +37,45 @@ def test_loss_is_reported_without_an_exit_report(switch_count, killed_nodes):
     check_notice_deadline(start_fleet(switch_count), killed_nodes)
 
 
-@known_bug("B84", is_deterministic=False)
-def test_records_of_other_tenants_do_not_delay_the_notice():
-    fleet = start_fleet()
+def fill_switch_with_long_records(fleet):
+    """Creates 10,000 allocations on switch 1, and returns the profile of one of their tenants."""
     racks = {"allowed_racks": [0, *range(2**31, 2**31 + 1023)]}
 
     def create_long_records(api):
         for _ in range(250):
             api.create_allocation(1, racks=racks, metadata=bytes(1024), name="n" * 128)
 
-    tenants = [fleet.connect_api(profile=fleet.create_tenant(f"t{index}")) for index in range(4)]
+    profiles = [fleet.create_tenant(f"t{index}") for index in range(4)]
+    tenants = [fleet.connect_api(profile=profile) for profile in profiles]
     for creator in [run_in_background(create_long_records, api) for api in tenants * 10]:
         creator.result()
+    return profiles[0]
 
+
+def test_records_of_other_tenants_do_not_delay_the_notice():
+    fleet = start_fleet()
+    fill_switch_with_long_records(fleet)
     check_notice_deadline(fleet, ["s1"])
+
+
+@known_bug("B84", is_deterministic=False)
+def test_records_of_the_same_tenant_do_not_delay_the_notice():
+    fleet = start_fleet()
+    check_notice_deadline(fleet, ["s1"], fill_switch_with_long_records(fleet))
+
+
+def test_partition_of_the_watched_replica_does_not_delay_the_notice():
+    fleet = start_fleet()
+    follower = min(set(fleet.allocators) - {fleet.wait_for_leader()})
+    client = fleet.connect_client(fleet.restrict_profile([follower]))
+    allocation = client.open_allocation(fleet.connect_api().create_allocation(rack=0).id)
+    time.sleep(0.5)
+
+    kill_time = time.monotonic()
+    fleet.kill("s1")
+    time.sleep(0.95)
+    fleet.partition([follower])
+
+    wait_until(lambda: allocation.info.epoch == 2)
+    delay_s = time.monotonic() - kill_time
+    check_promise(delay_s < NOTICE_TIMEOUT_S, f"`lost` arrived after {delay_s:.2f} s")

@@ -3,7 +3,15 @@
 import contextlib
 
 import grpc
-from harness import INCREMENT, add_filter_rules, check_promise, poll_until, start_fleet, wait_until
+from harness import (
+    INCREMENT,
+    add_filter_rules,
+    check_promise,
+    known_bug,
+    poll_until,
+    start_fleet,
+    wait_until,
+)
 
 import capsule
 
@@ -46,11 +54,25 @@ def test_another_replica_commands_a_switch_that_the_leader_cannot():
     check_promise(result.ok and result.value.allocation.epoch == 1, f"the resize returned {result}")
 
 
-def test_watch_reports_other_cells_while_one_waits_after_a_cold_start():
+def start_fleet_with_waiting_cell():
+    """Also returns an allocation of the other cell."""
     fleet = start_fleet(6, 2)
     allocation = fleet.connect_api().create_allocation(rack=0)
     fleet.kill(*fleet.allocators, "s4", "s5", "s6")
     fleet.start(*fleet.allocators)
+    return fleet, allocation
+
+
+@known_bug("B146")
+def test_list_while_another_cell_waits_after_a_cold_start():
+    fleet, allocation = start_fleet_with_waiting_cell()
+    api = fleet.connect_api()
+    wait_until(lambda: api.try_call("GetAllocation", allocation_id=allocation.id).ok)
+    check_promise(api.try_call("ListAllocations", timeout_s=3).ok, "the list fails")
+
+
+def test_watch_reports_other_cells_while_one_waits_after_a_cold_start():
+    fleet, allocation = start_fleet_with_waiting_cell()
     api = fleet.connect_api()
 
     def read_first_list():

@@ -1,0 +1,34 @@
+# B143: a lost epoch acknowledged writes for as long as a partition lasted
+
+Found by the independent tester who checks recorded histories.
+
+**Symptom.** Four of twelve switches were cut off. One of them still acknowledged writes 17 s later, after its epoch had
+been declared lost and its tenant deleted.
+
+**Cause.** Three of its five witnesses were on its side and kept granting its lease.
+
+**What cannot be had.** To the leader this partition equals a crash of four switches, which P5 requires it to announce. To
+the switch it equals a crash of the allocators and of the other eight switches. So no protocol keeps P5, stops the lost
+epoch, and also serves whenever half of a switch's witnesses answer. The last one gives way.
+
+**Fix.** A switch also needs a *cell lease*. The leader grants it in its probes, for a heartbeat that a commit has followed.
+Without such grants the switch asks all switches of the cell that are up, and needs half of the others. A leader declares a
+switch down only while it hears half of the cell, so the two sides of a partition cannot both qualify. Fencing is unchanged.
+
+**Failed attempts and rejected designs.** Granting only while the witness has a lease was rejected on reading: a closed
+group survives it. The first version looked for a commit between a heartbeat and the next probe only. Commits and probes
+have the same period, and in one phase no grant was ever made. It also gave a switch that is down no peers, and so no need
+for the lease while its removal was pending.
+
+**Test.** `PartitionTest`. Three `ALostEpoch...` tests failed with the cell lease disabled. Simulator seeds 700000 to 702999
+passed. The cell lease now hides a missing fence delay in 199 of the first 200 seeds, so that safeguard is checked by
+`TheNextEpochWaitsForTheLeaseOfTheWitnesses`, which failed with the delay removed.
+
+**First case.** `lost_epoch_serves_during_partition` and its control pass. The last answer comes 1.0 s after the cut.
+
+**Cost.** With no leader and half of the cell unreachable, the other switches pause. Without a leader each switch asks every
+peer once in 0.7 s. Every switch gets a Configure when one goes up or down. The new fields are additive, and switches of
+0.2.0 neither need nor grant the lease.
+
+**Not covered.** Cells of over 256 switches. And a group that was most of the cell when it was cut off, and becomes a
+minority because switches are added or return during the partition. In both cases the next epoch still waits.

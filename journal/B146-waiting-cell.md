@@ -1,0 +1,17 @@
+# B146: a waiting cell blocked lists, cancels and watches (partly fixed)
+
+Found by the independent tester who checks recorded histories.
+
+**Symptom.** While the switches of one cell stayed off after a cold start, a tenant of another cell could not list or cancel.
+
+**Cause.** These calls, and watches, need an answer from every cell.
+
+**Fix.** The mirror treats a cell that has waited for 1.4 s like a halted one. Watches start, with a first list that lacks
+`complete`, and deliver the other cells' changes and loss notices.
+
+**Test.** `test_watch_reports_other_cells_while_one_waits_after_a_cold_start` failed on f9d3b18.
+
+**Still open.** Lists and cancels wait, so `waiting_cell_blocks_other_cells` still exits with 1. Any tenant may have an
+allocation in the waiting cell, whose ledger may lack the last acknowledged create. A list without that cell could break A6.
+A cancel that another cell can decide alone might be answered early, which was not tried.
+`test_list_while_another_cell_waits_after_a_cold_start` is the expected failure.

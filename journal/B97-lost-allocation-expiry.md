@@ -1,0 +1,20 @@
+# B97: a lost allocation without a switch never expired
+
+Found by the independent tester of the allocator.
+
+**Symptom.** An idle allocation with a TTL of 3 s still used quota 20 s after its switch had crashed.
+
+**Cause.** Expiry followed only a switch's traffic report.
+
+**Fix.** The leader counts the idle time of such an allocation in ticks, and deletes it 3 s after the TTL. No switch sees
+its capsules, so the library renews the TTL while the program tries to use the handle. Changes and memory commands renew it
+too. A watch that does not set `allows_expiry`, as of a 0.2.0 client, keeps it for as long as the watch lasts.
+
+**Rejected design.** Counting every get would let monitoring keep an allocation alive.
+
+**Test.** `test_lost_allocation_expires_unless_it_is_in_use_or_watched` failed on f9d3b18.
+
+**First case.** `lost_allocation_never_expires` and its control pass.
+
+**Cost.** Two additive fields, and one get a second for each such allocation in use. A client that neither watches nor
+renews cannot be told from an idle one.

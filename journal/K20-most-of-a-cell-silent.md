@@ -1,0 +1,15 @@
+# K20: no loss notice while most of a cell is silent (open)
+
+Known from [the design of exit reports](crash-and-silence.md). `no_lost_notice` still shows it: with 2 of 3 or 7 of 12 switches
+killed, clients get `unreachable` after 0.83 s, and `lost` within 0.12 s of the restart.
+
+**Why no evidence helps.** Compare a run in which those switches lose power with one in which they are cut off. The allocators
+and the surviving witnesses receive the same messages in both. In the second run the silent switches are most of the cell, and
+to them the allocators and a minority have failed, so they keep serving. A notice within 2 s in the first run is therefore
+also sent in the second, where it erases live contents.
+`PartitionTest.MostOfTheCellServesWithoutAnAllocatorAndLosesNothing` is that second run.
+
+Surviving witnesses can show that a particular switch has no lease, but not that its memory is gone. Without a quorum no
+epoch can be raised at all. Only an exit report or a new incarnation tells the runs apart. No change was made.
+
+**Test.** `test_loss_is_reported_without_an_exit_report` stays an expected failure.
