@@ -65,7 +65,7 @@ class MemoryCellStore final : public CellStore {
 
 // Wired as Replica is, without the control API.
 struct TestReplica {
-  TestReplica(const Fleet& fleet, uint32_t id, Database& database) {
+  TestReplica(const Fleet& fleet, uint32_t id, Database& database) : heartbeats(fleet) {
     message_bus =
         MessageBus::Create(bus_loop.io_context(), fleet.FindAllocator(id)->node_address,
                            LoadNodeSecrets(fleet.secrets_directory, NodeRole::kAllocator).value(),
@@ -79,9 +79,10 @@ struct TestReplica {
     }
     host.emplace(fleet, bus_loop.io_context(), *bus, threads,
                  [](const proto::EncodedChangeBatch& /*batch*/) {});
-    balancer.emplace(bus_loop.io_context(), fleet, *bus, *host, [this] {
+    balancer.emplace(bus_loop.io_context(), fleet, *bus, *host, heartbeats, [this, id] {
       proto::ReplicaHeartbeat heartbeat;
       heartbeat.set_is_ready_to_lead(is_member_serving);
+      heartbeats.RecordHeartbeat(id, heartbeat);
       return heartbeat;
     });
     router.emplace(front_loop.io_context(), fleet, *host, *bus);
@@ -104,6 +105,7 @@ struct TestReplica {
     ASSERT_TRUE(body.ParseFromString(message.replica_message()));
     if (body.has_request()) return host->HandleForwardedRequest(body);
     if (body.has_response()) router->HandleResponse(body.call_id(), body.response());
+    if (body.has_heartbeat()) heartbeats.RecordHeartbeat(body.sender_id(), body.heartbeat());
     if (body.has_heartbeat()) balancer->HandleHeartbeat(body.sender_id(), body.heartbeat());
     if (body.has_head_announcement()) host->HandleHeadAnnouncement(body.head_announcement());
     if (body.has_changes()) ++received_batch_count;
@@ -126,6 +128,7 @@ struct TestReplica {
     return response->cell_status().leader_id();
   }
 
+  HeartbeatTable heartbeats;
   EventLoop front_loop{"front"};
   EventLoop bus_loop{"bus"};
   std::deque<EventLoop> cell_loops;
