@@ -172,6 +172,8 @@ absl::Status ClusterAdmin::RemoveMember(const std::string& peer_url) {
   CAPSULE_ASSIGN_OR_RETURN(const auto list, CallOwnMember(kMemberListMethod));
   for (const Member& member : list.members()) {
     if (std::ranges::count(member.peer_urls(), peer_url) == 0) continue;
+    // It has returned since, through the checks of its own supervisor.
+    if (FetchMembers(peer_url, tls_).ok()) continue;
     spdlog::warn("store: removing the absent etcd member {:x} at {}", member.id(), peer_url);
     CAPSULE_RETURN_IF_ERROR(
         CallOwnMember(kMemberRemoveMethod, MakeMemberIdRequest(member)).status());

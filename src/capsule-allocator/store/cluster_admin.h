@@ -39,7 +39,7 @@ class ClusterAdmin {
 
   // Call it after WriteBarrier(), which brings the answering member up to date.
   absl::StatusOr<etcdserverpb::MemberListResponse> ListMembers();
-  // Succeeds also if there is no such member.
+  // Succeeds also if there is no such member, and leaves one that runs.
   absl::Status RemoveMember(const std::string& peer_url);
 
   // The IDs of the members that answer within `timeout_per_member`, in the order of the endpoints.
