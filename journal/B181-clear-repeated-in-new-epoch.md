@@ -16,3 +16,6 @@ the load that usually follows a loss notice.
 **First case.** `clear_repeated_in_new_epoch` and its control pass.
 
 **Cost.** None.
+
+**Review.** Python's `clear_memory`, `load_memory` and `take_snapshot` had the same fault. They now take `epoch`, and refuse a
+`request_id` without it after epoch 1. `tests/faults/test_python_client.py` has the test.

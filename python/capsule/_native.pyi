@@ -87,12 +87,24 @@ class Client:
     def rotate_token(self, allocation: Allocation, previous_token_ttl: float = 5.0) -> Change: ...
     def delete_allocation(self, allocation: Allocation) -> None: ...
     def take_snapshot(
-        self, allocation: Allocation, *, clear: bool = False, request_id: str = ""
+        self,
+        allocation: Allocation,
+        *,
+        clear: bool = False,
+        request_id: str = "",
+        epoch: int | None = None,
     ) -> Snapshot: ...
     def load_memory(
-        self, allocation: Allocation, arrays: Iterable[Iterable[int]], *, request_id: str = ""
+        self,
+        allocation: Allocation,
+        arrays: Iterable[Iterable[int]],
+        *,
+        request_id: str = "",
+        epoch: int | None = None,
     ) -> None: ...
-    def clear_memory(self, allocation: Allocation, *, request_id: str = "") -> None: ...
+    def clear_memory(
+        self, allocation: Allocation, *, request_id: str = "", epoch: int | None = None
+    ) -> None: ...
     def wait_for_notice(self, timeout: float) -> Notice | None: ...
     def fetch_request_id(self) -> str: ...
     def create_tenant(

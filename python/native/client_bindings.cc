@@ -121,33 +121,39 @@ void Delete(ClosableClient& self, const Allocation& allocation) {
 }
 
 MemorySnapshot AccessMemory(ClosableClient& self, const Allocation& allocation, MemoryAccess access,
-                            const std::string& request_id) {
-  access.epoch = allocation.GetEpoch();
+                            const std::string& request_id, std::optional<uint32_t> epoch) {
+  access.epoch = epoch.value_or(allocation.GetEpoch());
+  // A switch knows request IDs only within an epoch.
+  if (!request_id.empty() && !epoch && access.epoch > 1 && (access.clear || !access.load.empty())) {
+    throw StatusError{MakeInvalidArgument(
+        "request_id needs epoch, that of the first attempt; the handle is in epoch {}",
+        access.epoch)};
+  }
   return GetOrThrow(self.Run([&](Client& client) {
     return client.AccessMemory(allocation.GetId(), access, {.request_id = request_id});
   }));
 }
 
 py::object TakeSnapshot(ClosableClient& self, const Allocation& allocation, bool clear,
-                        const std::string& request_id) {
+                        const std::string& request_id, std::optional<uint32_t> epoch) {
   static RecordType type("Snapshot");
   const MemorySnapshot snapshot =
-      AccessMemory(self, allocation, {.snapshot = true, .clear = clear}, request_id);
+      AccessMemory(self, allocation, {.snapshot = true, .clear = clear}, request_id, epoch);
   py::list arrays;
   for (const std::vector<Word>& words : snapshot.arrays) arrays.append(MakeArray(words));
   return type.Make(snapshot.epoch, snapshot.version, MakeTables(snapshot.tables), arrays);
 }
 
 void LoadMemory(ClosableClient& self, const Allocation& allocation, const py::iterable& arrays,
-                const std::string& request_id) {
+                const std::string& request_id, std::optional<uint32_t> epoch) {
   MemoryAccess access;
   for (const py::handle array : arrays) access.load.push_back(ConvertWords(array));
-  AccessMemory(self, allocation, std::move(access), request_id);
+  AccessMemory(self, allocation, std::move(access), request_id, epoch);
 }
 
-void ClearMemory(ClosableClient& self, const Allocation& allocation,
-                 const std::string& request_id) {
-  AccessMemory(self, allocation, {.clear = true}, request_id);
+void ClearMemory(ClosableClient& self, const Allocation& allocation, const std::string& request_id,
+                 std::optional<uint32_t> epoch) {
+  AccessMemory(self, allocation, {.clear = true}, request_id, epoch);
 }
 
 py::object WaitForNotice(ClosableClient& self, double timeout) {
@@ -209,10 +215,13 @@ void BindClient(py::module_& module) {
       .def("rotate_token", RotateToken, "allocation"_a, "previous_token_ttl"_a = 5.0)
       .def("delete_allocation", Delete, "allocation"_a)
       .def("take_snapshot", TakeSnapshot, "allocation"_a, py::kw_only(), "clear"_a = false,
-           "request_id"_a = "", "With `clear`, also zeroes the memory in the same atomic step.")
+           "request_id"_a = "", "epoch"_a = py::none(),
+           "With `clear`, also zeroes the memory in the same atomic step.")
       .def("load_memory", LoadMemory, "allocation"_a, "arrays"_a, py::kw_only(),
-           "request_id"_a = "", "Each entry has one word for each row, or none to keep the array.")
-      .def("clear_memory", ClearMemory, "allocation"_a, py::kw_only(), "request_id"_a = "")
+           "request_id"_a = "", "epoch"_a = py::none(),
+           "Each entry has one word for each row, or none to keep the array.")
+      .def("clear_memory", ClearMemory, "allocation"_a, py::kw_only(), "request_id"_a = "",
+           "epoch"_a = py::none())
       .def("wait_for_notice", WaitForNotice, "timeout"_a,
            "Takes the oldest queued notice, or returns None after `timeout` seconds.");
 }

@@ -144,3 +144,18 @@ def test_batch_resends_throttled_capsules_after_a_pause():
         process.send_signal(signal.SIGCONT)
     throttled_count = int(process.stdout.readline())
     check_promise(throttled_count == 0, f"{throttled_count} capsules stayed throttled")
+
+
+def test_repeated_clear_does_not_run_in_a_new_epoch():
+    fleet = start_fleet()
+    client = fleet.connect_client()
+    allocation, request_id = client.create_allocation([capsule.Table(1)]), client.fetch_request_id()
+    client.clear_memory(allocation, request_id=request_id)
+    fleet.kill(f"s{allocation.info.switch_id}")
+    assert poll_until(lambda: allocation.info.epoch == 2, 30)
+    allocation.adopt_epoch(2)
+
+    with pytest.raises(capsule.CapsuleError, match="request_id needs epoch"):
+        client.clear_memory(allocation, request_id=request_id)
+    with pytest.raises(capsule.StateLostError):
+        client.clear_memory(allocation, request_id=request_id, epoch=1)
