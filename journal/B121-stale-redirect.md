@@ -5,10 +5,11 @@ repaired the route.
 
 **Cause.** A redirect was not compared with the record, and silence did not undo one.
 
-**Fix.** A redirect of an older version than the record's is ignored. When the target of a redirect misses eight probes,
-the handle returns to the switch of its record.
+**Fix.** A redirect of an older version than the record's is ignored.
 
-**Test.** `RefusalTest.RedirectThatIsOlderThanTheRecordIsIgnored`. It failed without the fix. The return after silence
-has no test. The script `stale_moved_redirects_to_dead_switch` exits with 0, and so does its control.
+A first version also returned to the record's switch after eight missed probes. A reviewer showed that this stranded a
+client without allocators once the source had stopped redirecting, so it was removed.
+
+**Test.** `RefusalTest.RedirectThatIsOlderThanTheRecordIsIgnored`. It failed without the fix. The script `stale_moved_redirects_to_dead_switch` exits with 0, and so does its control.
 
 **Cost.** None.

@@ -18,3 +18,6 @@ meanwhile, 200 of 200 arrive.
 execution time, which a 0.2.0 endpoint still answers with a query.
 
 **Remaining.** After a restart of the endpoint, or a timeout, held capsules wait for the next use of the channel.
+
+**Review.** `Flush` waited only for the first endpoint's query. It now waits for all:
+`BypassTest.FlushWaitsForTheClockQueryOfEveryEndpoint`.

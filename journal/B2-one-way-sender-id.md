@@ -19,3 +19,7 @@ script `one_way_capsules_dropped_forever` exits with 0, and so does its control.
 of idleness.
 
 **Remaining.** What is sent between a restart and its first refusal is lost, as any capsule without a reply may be.
+
+**Review.** The read before a send also took awaited replies. That left an event loop's descriptor unreadable, and kept
+the reply arena from being freed. It now happens only while no reply is awaited:
+`RefusalTest.OneWayCapsuleLeavesAwaitedRepliesInTheSocket`.

@@ -138,5 +138,23 @@ TEST_F(BypassTest, OtherOneWayCapsuleStaysPendingUntilTheClockQuery) {
   }));
 }
 
+TEST_F(BypassTest, FlushWaitsForTheClockQueryOfEveryEndpoint) {
+  const auto idle_endpoint = Endpoint::Open(kLoopback).value();
+  info.spec.endpoints[1] = idle_endpoint->GetAddress().ToString();
+  ++info.revision;
+  allocation.Update(info);
+  const std::jthread reader([&](const std::stop_token& stop) {
+    while (!stop.stop_requested()) endpoint->Poll(1ms);
+  });
+  for (const uint8_t index : {0, 1}) {
+    ASSERT_TRUE(channel->Submit(
+        allocation, program,
+        {.expect_reply = false, .bypass = Bypass::kAlways, .bypass_endpoint_index = index}));
+  }
+  const TimePoint start_time = Clock::now();
+  channel->Flush();
+  EXPECT_GE(Clock::now() - start_time, 50ms);
+}
+
 }  // namespace
 }  // namespace capsule

@@ -56,6 +56,14 @@ TEST_F(RefusalTest, OneWayCapsulesFollowARedirect) {
   EXPECT_TRUE(WaitUntil([&] { return !SendOneWay(destination_).empty(); }));
 }
 
+TEST_F(RefusalTest, OneWayCapsuleLeavesAwaitedRepliesInTheSocket) {
+  pollfd request{channel_->GetFileDescriptor(), POLLIN, 0};
+  source_.Reply(SendCapsule(), ReplyStatus::kOk);
+  std::this_thread::sleep_for(5ms);
+  SendOneWay(source_);
+  EXPECT_TRUE(wire::WaitForEvents({&request, 1}, 5s));
+}
+
 TEST_F(RefusalTest, CopyOfAnOldRefusalStartsNoAttempt) {
   std::vector<ReceivedRequest> attempts = {SendCapsule()};
   while (attempts.size() < 258) {

@@ -34,7 +34,8 @@ struct BypassQueue {
   TimePoint check_time = TimePoint::max();
   // Those that have sent their clock query, or have had a capsule's timeout to do so.
   std::set<Address> known_endpoints;
-  // Until when Flush waits for a clock query.
+  // Those whose clock query is outstanding, and until when Flush waits for them.
+  std::set<Address> awaited_endpoints;
   TimePoint query_deadline;
 };
 

@@ -42,6 +42,13 @@ Channel::TimePoint Channel::Impl::GetBypassTime(const CapsuleSlot& slot) {
   return wait_start_time + kBypassDelay;
 }
 
+bool Channel::Impl::AwaitsBypassReply() {
+  return bypass_ != nullptr && std::ranges::any_of(bypass_->entries, [this](const auto& entry) {
+           const CapsuleSlot& slot = slots_[entry.slot_index];
+           return slot.datagram_index == CapsuleSlot::kBypassing && slot.progress.expect_reply;
+         });
+}
+
 void Channel::Impl::StartBypass(uint32_t slot_index) {
   CapsuleSlot& slot = slots_[slot_index];
   const client::RouteState route = slot.route->Load();
@@ -85,7 +92,7 @@ void Channel::Impl::SendBypasses(TimePoint now) {
     const bool awaits_query = !slot.progress.expect_reply && !slot.progress.idempotent &&
                               !bypass_->known_endpoints.contains(entry.endpoint);
     if (!has_expired && now >= entry.next_send_time) {
-      if (awaits_query && entry.next_send_time == TimePoint() && index == 0) {
+      if (awaits_query && bypass_->awaited_endpoints.insert(entry.endpoint).second) {
         bypass_->query_deadline = now + kMaxSenderIdWait;
       }
       while (buffer == nullptr || buffer->destination() != entry.endpoint ||
@@ -95,7 +102,10 @@ void Channel::Impl::SendBypasses(TimePoint now) {
       entry.next_send_time =
           now + std::max<Duration>(options_.retry_interval, now - entry.first_send_time);
     }
-    if (awaits_query && has_expired) bypass_->known_endpoints.insert(entry.endpoint);
+    if (awaits_query && has_expired) {
+      bypass_->known_endpoints.insert(entry.endpoint);
+      bypass_->awaited_endpoints.erase(entry.endpoint);
+    }
     if (has_expired || (!slot.progress.expect_reply && !awaits_query)) {
       AbandonAttempt(slot);
       if (has_expired) {
@@ -150,7 +160,8 @@ bool Channel::Impl::AnswerClockQuery(wire::RecordReader& reader, Address source)
       std::ranges::equal(query->arguments, std::array{bypass_->stream_id})) {
     const TimePoint now = Clock::now();
     bypass_->known_endpoints.insert(source);
-    bypass_->query_deadline = {};
+    bypass_->awaited_endpoints.erase(source);
+    if (bypass_->awaited_endpoints.empty()) bypass_->query_deadline = {};
     client::StagedSend(*socket_).OpenBuffer(source).AppendReply(
         {.request_id = query->header->request_id},
         std::array{bypass_->stream_id, ToNanoseconds(now)});

@@ -135,6 +135,8 @@ class alignas(64) Channel::Impl {
       return;
     }
     one_way_check_time_ = now + kOneWayCheckInterval;
+    // The caller then polls anyway, and its event loop must find the replies in the socket.
+    if (sent_.size() > sender_id_request_count_ || AwaitsBypassReply()) return;
     const uint32_t earlier_count = completed_count_;
     ReceiveReplies(now);
     if (completed_count_ > earlier_count) RetainReplies();
@@ -185,6 +187,7 @@ class alignas(64) Channel::Impl {
 
   // channel_bypass.cc
 
+  bool AwaitsBypassReply();
   bool ShouldBypass(const CapsuleSlot& slot);
   // When ShouldBypass becomes true, unless the switch answers first.
   TimePoint GetBypassTime(const CapsuleSlot& slot);

@@ -165,8 +165,6 @@ class Prober::Impl {
           probe.miss_count != kDeclarationMissCount) {
         continue;
       }
-      // The switch of the record repeats a redirect that still holds.
-      if (!probe.is_answered) tracker->RevertRedirect(probe.route.GetSwitchAddress());
       refresh_(tracker->GetId());
     }
   }

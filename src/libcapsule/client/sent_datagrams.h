@@ -78,6 +78,7 @@ class SentDatagrams {
   }
 
   SentDatagram& operator[](uint32_t index) { return pool_[index]; }
+  size_t size() const { return pool_.used_count(); }
   bool empty() const { return pool_.used_count() == 0; }
 
   // The timers of overdue datagrams. Removing a datagram cancels its timer.
