@@ -101,5 +101,13 @@ TEST_F(ProberTest, DeletedAllocationOpensAgainOnlyInALaterEpoch) {
   EXPECT_EQ(allocation.GetInfo().state, AllocationState::kDeleted);
 }
 
+TEST_F(ProberTest, SilenceDoesNotUndoARedirect) {
+  ScriptedSwitch destination;
+  const auto tracker = registry.Find(allocation.GetId());
+  tracker->Redirect(source.address(), destination.address(), /*version=*/5);
+  ASSERT_TRUE(WaitUntil([&] { return refresh_count > 0; }));
+  EXPECT_EQ(tracker->GetRoute()->Load().GetSwitchAddress(), destination.address());
+}
+
 }  // namespace
 }  // namespace capsule::client

@@ -83,6 +83,16 @@ void Channel::Impl::Flush() {
   }
 }
 
+[[gnu::noinline]] void Channel::Impl::ResumeAfterIdleness(TimePoint start_time) {
+  RunDueWork(start_time);
+  const TimePoint deadline = start_time + kMaxSenderIdWait;
+  while (one_way_request_time_ >= start_time && sender_id_request_count_ > 0 &&
+         Clock::now() < deadline) {
+    socket_->WaitUntilReadable(std::min(deadline, GetNextDeadline()) - Clock::now());
+    RunDueWork(Clock::now());
+  }
+}
+
 std::span<const Completion> Channel::Impl::Poll(Duration timeout) {
   FreeDeliveredReplies();
   // Uses the entries that the last Poll used, which are in the processor's cache.
@@ -95,6 +105,10 @@ std::span<const Completion> Channel::Impl::Poll(Duration timeout) {
     event_loop.StartPoll(now, {.uses_rings = socket_->WasLastSendByRing(),
                                .has_pending_capsules = pending_count() > 0,
                                .has_due_batch = next_batch_deadline_ <= now});
+  }
+  if (now - last_poll_time_ >= kSenderIdIdleTimeout) [[unlikely]] {
+    ResumeAfterIdleness(now);
+    now = Clock::now();
   }
   for (RunDueWork(now); completed_count_ == 0 && now < end; RunDueWork(now)) {
     socket_->WaitUntilReadable(std::min(end, GetNextDeadline()) - now);

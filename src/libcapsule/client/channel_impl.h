@@ -80,6 +80,9 @@ class alignas(64) Channel::Impl {
 
   // Does the sends, receives and timers that are due at `now`.
   void RunDueWork(TimePoint now);
+  // For the first Poll after kSenderIdIdleTimeout without one. Waits for the sender IDs of capsules
+  // that expect no reply, because the next Poll may again come too late to use them.
+  void ResumeAfterIdleness(TimePoint start_time);
   // Keeps the replies that a Call or a Flush has received for the next Poll.
   void RetainReplies() {
     has_retained_replies_ = completed_count_ > 0;
@@ -278,6 +281,8 @@ class alignas(64) Channel::Impl {
   // The datagrams that ask for a sender ID, and until when Flush waits for their answers.
   uint32_t sender_id_request_count_ = 0;
   TimePoint sender_id_deadline_;
+  // Of the last such datagram with a capsule that expects no reply.
+  TimePoint one_way_request_time_;
   // Of the last reply to an original that had been retransmitted or executed anew.
   TimePoint late_reply_time_;
   // Of the last reply that an endpoint sent both directly and through the switch.

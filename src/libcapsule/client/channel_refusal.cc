@@ -87,6 +87,8 @@ void Channel::Impl::HandleUnknownSender(uint32_t datagram_index, const wire::Rep
   Destination& destination = *datagram.destination;
   if (datagram.sender_id == 0) {
     if (reply.results.empty() || reply.results[0] == 0) return;
+    // The answer has waited in the socket, and the switch may have forgotten the ID.
+    if (now - datagram.last_send_time >= kSenderIdIdleTimeout) return;
     if ((reply.header->flags & wire::kResentFlag) == 0) {
       destination.timer.RecordRoundTrip(std::max(now - datagram.first_send_time, Duration::zero()));
     }

@@ -327,6 +327,9 @@ inline Channel::Impl::EncodedDatagram Channel::Impl::EncodeDatagram(
       CompleteOneWay(slot_index, now);
       continue;
     }
+    if (!slot.progress.expect_reply) [[unlikely]] {
+      one_way_request_time_ = now;
+    }
     if (datagram_index == client::kNoDatagram)
       datagram_index = TrackDatagram(destination, sequence, now);
     SentDatagram& datagram = sent_[datagram_index];
