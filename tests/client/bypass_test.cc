@@ -156,5 +156,20 @@ TEST_F(BypassTest, FlushWaitsForTheClockQueryOfEveryEndpoint) {
   EXPECT_GE(Clock::now() - start_time, 50ms);
 }
 
+TEST_F(BypassTest, ClockQueryMayComeFromAnotherAddressOfTheEndpoint) {
+  const auto wildcard_endpoint = Endpoint::Open({}).value();
+  info.spec.endpoints[0] =
+      Address{GetReservedIp(1), wildcard_endpoint->GetAddress().port}.ToString();
+  ++info.revision;
+  allocation.Update(info);
+  wildcard_endpoint->Accept(allocation);
+  const std::jthread reader([&](const std::stop_token& stop) {
+    while (!stop.stop_requested()) wildcard_endpoint->Poll(1ms);
+  });
+  EXPECT_EQ(channel->Call(allocation, program, {.expect_reply = false, .bypass = Bypass::kAlways})
+                .outcome,
+            Outcome::kSent);
+}
+
 }  // namespace
 }  // namespace capsule

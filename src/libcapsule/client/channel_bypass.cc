@@ -159,8 +159,13 @@ bool Channel::Impl::AnswerClockQuery(wire::RecordReader& reader, Address source)
   if (query->header->type == wire::RecordType::kClockQuery &&
       std::ranges::equal(query->arguments, std::array{bypass_->stream_id})) {
     const TimePoint now = Clock::now();
-    bypass_->known_endpoints.insert(source);
-    bypass_->awaited_endpoints.erase(source);
+    // An endpoint that listens on every interface may answer from another IP address.
+    const bool is_alias = bypass_->known_endpoints.insert(source).second &&
+                          !bypass_->awaited_endpoints.contains(source);
+    std::erase_if(bypass_->awaited_endpoints, [&](Address endpoint) {
+      if (is_alias && endpoint.port == source.port) bypass_->known_endpoints.insert(endpoint);
+      return bypass_->known_endpoints.contains(endpoint);
+    });
     if (bypass_->awaited_endpoints.empty()) bypass_->query_deadline = {};
     client::StagedSend(*socket_).OpenBuffer(source).AppendReply(
         {.request_id = query->header->request_id},
