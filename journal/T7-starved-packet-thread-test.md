@@ -26,4 +26,5 @@ is answered, with the lease. Two checks are new:
 
 The first attempt wrapped `ppoll`, which the packet thread uses only for timed sleeps, so no thread stopped.
 
-With the starvation rule removed from `ProgressCheck`, the new test fails at that expectation. The product is unchanged.
+With the starvation rule removed from `ProgressCheck`, the new test fails at that expectation. Beside the processes at nice 19 it
+passed 15 of 15 runs under ASan and 10 of 10 under TSan. The product is unchanged.

@@ -43,8 +43,8 @@ def test_failover_shows_no_zero_rate_as_fresh():
 
     def get_fresh_rate():
         body = fleet.fetch_http(list_followers(fleet, leader)[0], "/api/fleet")[1]
-        health = json.loads(body)["health"]
-        return None if health["is_stale"] else health["switches"].get("packets_per_s")
+        view = json.loads(body)
+        return None if view["health"]["is_stale"] else view["packets_per_s"]
 
     wait_until(get_fresh_rate)
     fleet.kill(leader)

@@ -176,10 +176,10 @@ std::string FormatJson(const google::protobuf::Message& message) {
 std::string FormatFleet(const FleetView& view, Duration view_age) {
   proto::FleetHealth health = view.status.health();
   health.set_data_age_ms(health.data_age_ms() + view_age / std::chrono::milliseconds(1));
-  Json health_json = Json::parse(FormatJson(health));
+  double packets_per_s = 0;
   Json switches = Json::array();
   for (const proto::SwitchStatus* status : ListSwitches(view)) {
-    if (std::isnan(GetSwitchRate(*status))) health_json["switches"]["packets_per_s"] = nullptr;
+    if (IsServing(*status)) packets_per_s += GetSwitchRate(*status);
     switches.push_back(
         {{"id", status->spec().id()},
          {"rack", status->spec().rack()},
@@ -192,7 +192,8 @@ std::string FormatFleet(const FleetView& view, Duration view_age) {
   for (const auto& cell : view.status.cells()) queued_request_count += cell.queued_request_count();
   return Json{{"stage_count", kStageCount},
               {"blocks_per_stage", kBlocksPerStage},
-              {"health", std::move(health_json)},
+              {"health", Json::parse(FormatJson(health))},
+              {"packets_per_s", packets_per_s},
               {"tenant_count", view.tenant_totals.size()},
               {"queued_request_count", queued_request_count},
               {"switches", std::move(switches)},

@@ -63,8 +63,8 @@ function drawAlarms() {
 }
 
 function drawSummary() {
-  const { health } = fleet;
-  const { switch_count, up_switch_count, utilization, packets_per_s } = health.switches;
+  const { health, packets_per_s } = fleet;
+  const { switch_count, up_switch_count, utilization } = health.switches;
   const figures = {
     "Switches up": `${up_switch_count} / ${switch_count}`,
     "Memory in use": utilization === undefined ? "-" : `${(Math.round(1000 * utilization) / 10).toFixed(1)}%`,
