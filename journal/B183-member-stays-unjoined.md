@@ -1,11 +1,22 @@
-# B183: an etcd member did not join a running quorum
+# B183: an empty member helped to elect a lagging one
 
-**Open.** The developer of the store's fixes saw it once, in about 270 rounds of random kills with one lost disk each.
+**Found.** The developer of the store's fixes, once in about 270 rounds of random kills with one lost disk each.
+Allocator 2 had lost its disk and allocator 3 had just been promoted. Member 1 started first, with the newest log. The
+other two formed a quorum, and member 1 answered no client call for 40 s. Seven more runs with that seed did not repeat it.
 
-Allocator 2 had lost its disk and allocator 3 had just been promoted. Allocators 3 and 1 were then killed and restarted,
-about a second apart. Member 1 started first, with the newest log. The other two formed a quorum and served, but member 1
-answered no client call for 40 s. The status was "the etcd member has not joined a quorum".
+**Cause.** A regression of the fix of B70, found by reading. A start without a quorum counted only the voters that the
+newest member listed, and while etcd replays its log it lists the members of an earlier time. Allocator 2 thus overlooked
+the lagging member 3 and started too. The two elected a leader that lacked committed entries, which member 1 could not
+follow. With member 1 cut off at that moment, two of three runs showed the same symptom, and the cell halted because an
+acknowledged write was missing. The logs of the first sighting were not kept, so only the symptom ties it to this cause.
 
-The cause is unknown, and etcd's log was not kept. Seven more runs with the same seed did not repeat it, so there is no
-test. It is not known whether f9d3b18 has it. The supervisor never restarts a member in this state, which is the first
-thing to try.
+**Fix.** A member that may start only because the list leaves out another waits until that list has been the same for 5 s.
+
+Not covered, by reading only: a list that stays outdated for longer, as when the newest member crashed before it learned
+that a promotion was committed; and an outdated list of five voters where only three remain.
+
+**Test.** `test_empty_member_stays_back_while_the_newest_one_replays_its_log` in `tests/faults/test_store_members.py`.
+Without the fix it failed in two of three runs with five restarts; it now has eight. A first version dropped packets, and
+the lagging member caught up as soon as that ended, so the test resets connections.
+
+**Cost.** Such a start, beside a lagging learner or removed member, takes 5 s longer.

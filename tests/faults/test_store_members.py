@@ -15,6 +15,9 @@ from harness import (
     wait_until,
 )
 from harness.store import (
+    ETCD_CLIENT_PORT,
+    ETCD_PEER_PORT,
+    append_log_entries,
     copy_disk,
     is_ready,
     list_halt_reasons,
@@ -27,8 +30,6 @@ from harness.store import (
     wait_for_members,
 )
 
-ETCD_CLIENT_PORT = 7403
-ETCD_PEER_PORT = 7404
 # Gives every store the same cluster and member IDs, as releases up to 0.2.0 did.
 ETCD_WITHOUT_TOKEN = """#!/bin/bash
 rm -f etcd/cluster-token
@@ -194,6 +195,49 @@ def test_voter_restarts_while_another_member_is_a_learner():
     replace_disk(fleet, "a2", "old")
     fleet.start("a2")
     check_promise(poll_for_allocations(fleet, ["counter"]), "the store has no quorum")
+
+
+def disconnect_members(fleet, *nodes):
+    """Resets connections, so that none delivers its queued Raft messages after the fault."""
+    ips = "{" + ",".join(map(fleet.get_ip, nodes)) + "}"
+    for field in ("sport", "dport"):
+        match = f"ip saddr {ips} ip daddr {ips} tcp {field} {ETCD_PEER_PORT}"
+        add_filter_rules(f"{match} tcp flags & rst == 0 reject with tcp reset")
+
+
+def test_empty_member_stays_back_while_the_newest_one_replays_its_log():
+    fleet = start_complete_fleet()
+    # Until it has replayed these entries, a member lists the first ID of allocator 3.
+    append_log_entries(fleet, "a1", 3000)
+    fleet.kill("a3")
+    replace_disk(fleet, "a3")
+    fleet.start("a3")
+    wait_for_members(fleet)
+    fleet.run_cli("alloc", "create", "early")
+    for node in ("a1", "a2"):
+        disconnect_members(fleet, node, "a3")
+    fleet.run_cli("alloc", "create", "late")
+    fleet.kill("a1", "a2")
+    replace_disk(fleet, "a2")
+    fleet.heal_partitions()
+    disconnect_members(fleet, "a1", "a3")
+
+    def count_starts(node):
+        return fleet.read_log(node).count("starting the etcd member")
+
+    fleet.start("a2")
+    initial_count = count_starts("a2")
+    for _ in range(8):
+        previous_count = count_starts("a1")
+        fleet.start("a1")
+        wait_until(lambda count=previous_count: count_starts("a1") > count)
+        has_started = poll_until(lambda: count_starts("a2") > initial_count, 1)
+        check_promise(not has_started, "two members that lack a write run as a majority")
+        fleet.kill("a1")
+    fleet.heal_partitions()
+    fleet.start("a1")
+    wait_for_members(fleet)
+    check_promise(poll_for_allocations(fleet, ["early", "late"]), "an allocation is gone")
 
 
 def test_member_with_a_damaged_record_is_outvoted_and_replaced():

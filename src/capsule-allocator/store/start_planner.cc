@@ -42,6 +42,7 @@ std::string ChooseBootstrapToken(const MemberReports& reports) {
 }  // namespace
 
 absl::StatusOr<InitialCluster> StartPlanner::PlanStart(const Attempt& attempt) {
+  previous_observation_ = std::exchange(observation_, std::nullopt);
   const Duration timeout = ComputeEvidenceTimeout(attempt.time_waited);
   const bool has_quorum = admin_.WriteBarrier(timeout).ok();
   MemberReports reports = options_.collect_reports(timeout);
@@ -185,6 +186,7 @@ absl::StatusOr<InitialCluster> StartPlanner::PlanStartAmongVoters(const Attempt&
   InitialCluster cluster{false, FormatMembers(options_.allocators),
                          FindClusterToken(cluster_id, reports)};
   size_t voter_count = options_.allocators.size();
+  const StartDecision decision_among_all = DecideStart(options_.own_id, voter_count, reports);
   if (!list.members().empty()) {
     cluster.members = admin_.FormatInitialCluster(list);
     voter_count = std::ranges::count(list.members(), false, &Member::is_learner);
@@ -201,6 +203,10 @@ absl::StatusOr<InitialCluster> StartPlanner::PlanStartAmongVoters(const Attempt&
   const StartDecision decision = DecideStart(options_.own_id, voter_count, reports);
   if (decision.action == StartDecision::Action::kWait) {
     return absl::UnavailableError(decision.reason);
+  }
+  // A lagging voter that `list` omits could form a majority with this member.
+  if (decision_among_all.action == StartDecision::Action::kWait) {
+    CAPSULE_RETURN_IF_ERROR(CheckMembersAreStable());
   }
   const size_t running_count =
       std::ranges::count_if(reports, [](const auto& member) { return member.second.is_running; });
@@ -220,15 +226,22 @@ absl::StatusOr<InitialCluster> StartPlanner::PlanStartAmongVoters(const Attempt&
 
 absl::StatusOr<MemberListResponse> StartPlanner::FetchNewestMembers(const MemberReports& reports) {
   const auto& [id, newest] = FindNewestReport(reports);
-  const std::optional<TimePoint> no_vote_time = std::exchange(newest_has_no_vote_time_, {});
   if (!newest.is_running || !newest.HasHadLeader()) return MemberListResponse();
   CAPSULE_ASSIGN_OR_RETURN(MemberListResponse list,
                            FetchMembers(GetPeerUrl(id), options_.etcd.tls));
-  if (IsVoter(id, newest, list)) return list;
-  // While etcd replays its log, it lists the members of an earlier time.
-  newest_has_no_vote_time_ = no_vote_time.value_or(Clock::now());
-  if (Clock::now() >= *newest_has_no_vote_time_ + kQuorumDelay) return list;
-  return MakeError(absl::StatusCode::kUnavailable, "allocator {} is reading its log", id);
+  observation_ = MemberObservation{list.SerializeAsString(), Clock::now()};
+  if (previous_observation_ && previous_observation_->members == observation_->members) {
+    observation_ = previous_observation_;
+  }
+  if (!IsVoter(id, newest, list)) CAPSULE_RETURN_IF_ERROR(CheckMembersAreStable());
+  return list;
+}
+
+absl::Status StartPlanner::CheckMembersAreStable() const {
+  if (observation_ && Clock::now() >= observation_->start_time + kQuorumDelay) {
+    return absl::OkStatus();
+  }
+  return absl::UnavailableError("the member with the newest log may still be reading it");
 }
 
 bool StartPlanner::IsVoter(uint32_t id, const MemberReport& report,

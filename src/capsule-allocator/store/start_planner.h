@@ -38,6 +38,13 @@ class StartPlanner {
   std::optional<uint32_t> FindSupersedingAllocator();
 
  private:
+  struct MemberObservation {
+    // An encoded MemberListResponse.
+    std::string members;
+    // Since when every attempt has fetched `members`.
+    TimePoint start_time;
+  };
+
   absl::StatusOr<InitialCluster> PlanStartWithQuorum(const Attempt& attempt,
                                                      const MemberReports& reports);
   // Why the own log cannot join the running store. Empty: it can.
@@ -54,6 +61,9 @@ class StartPlanner {
                                                         MemberReports reports);
   // The members according to the newest log, once its member runs. Empty before that.
   absl::StatusOr<etcdserverpb::MemberListResponse> FetchNewestMembers(const MemberReports& reports);
+  // While etcd replays its log, it lists the members of an earlier time. Fails until the result of
+  // FetchNewestMembers() has been the same for kQuorumDelay.
+  absl::Status CheckMembersAreStable() const;
   bool IsVoter(uint32_t id, const MemberReport& report,
                const etcdserverpb::MemberListResponse& list) const;
   absl::StatusOr<InitialCluster> PlanStartAmongVoters(const Attempt& attempt,
@@ -63,9 +73,11 @@ class StartPlanner {
   const SupervisorOptions& options_;
   ClusterAdmin& admin_;
   std::set<std::string> absent_peer_urls_;
-  // Since when each condition has held without interruption.
+  // Since when the others have had a quorum without interruption.
   std::optional<TimePoint> quorum_time_;
-  std::optional<TimePoint> newest_has_no_vote_time_;
+  // Of the current attempt and the one before it. Absent if that attempt fetched no members.
+  std::optional<MemberObservation> observation_;
+  std::optional<MemberObservation> previous_observation_;
 };
 
 }  // namespace capsule::store

@@ -1,8 +1,17 @@
 """The operator's procedures for the store: backup, restore and the replacement of an allocator."""
 
+import json
 import shutil
+import subprocess
+
+import grpc
+from google.protobuf.wrappers_pb2 import BytesValue
 
 from harness.processes import poll_until, wait_until
+
+ETCD_CLIENT_PORT = 7403
+ETCD_PEER_PORT = 7404
+MEMBER_SOCKET_NAME = "etcd-socket:0"
 
 
 def try_backup(fleet, name="ledger.backup"):
@@ -56,6 +65,33 @@ def is_member_up(fleet, node):
 
 def wait_for_members(fleet, *nodes):
     wait_until(lambda: all(is_member_up(fleet, node) for node in nodes or fleet.allocators), 60)
+
+
+def run_etcdctl(fleet, node, *arguments):
+    """Returns the JSON output of a call to the member of `node`, or None if it fails."""
+    command = ["etcdctl", f"--endpoints=unix://{MEMBER_SOCKET_NAME}", "--write-out=json"]
+    result = subprocess.run(
+        [*command, *map(str, arguments)], cwd=fleet.directory / node, stdout=subprocess.PIPE
+    )
+    return None if result.returncode else json.loads(result.stdout)
+
+
+def call_member(fleet, node, method, request, call_count=1):
+    """Sends the encoded `request` concurrently. Returns the number of calls that succeeded."""
+    target = f"unix:{fleet.directory / node / MEMBER_SOCKET_NAME}"
+    with grpc.insecure_channel(target) as channel:
+        stub = channel.unary_unary(f"/etcdserverpb.{method}")
+        calls = [stub.future(request, 10) for _ in range(call_count)]
+        return sum(call.exception() is None for call in calls)
+
+
+def append_log_entries(fleet, node, entry_count, entry_bytes=1):
+    """Lengthens the Raft log with deletions of a key that does not exist."""
+    # DeleteRangeRequest.key has the field number and type of BytesValue.value.
+    request = BytesValue(value=b"x" * entry_bytes).SerializeToString()
+    batch_size = max(1, 500 // entry_bytes)
+    while entry_count > 0:
+        entry_count -= call_member(fleet, node, "KV/DeleteRange", request, batch_size)
 
 
 def restart_allocators_in_turn(fleet, *nodes):
