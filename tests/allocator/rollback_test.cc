@@ -1,4 +1,6 @@
 // Rollbacks of the whole store that undo only its last acknowledged change.
+#include <gtest/gtest-spi.h>
+
 #include "allocator/fleet_fixture.h"
 
 namespace capsule::allocator {
@@ -103,6 +105,24 @@ TEST_F(RollbackTest, AReplicaThatWasCutOffVouchesForNoStore) {
   fleet_.RunFor(seconds(60));
   fleet_.node_message_filter = nullptr;
   ExpectHalt();
+}
+
+// An expected failure for the known issue B148: all of it happens within kCommitTimeout.
+TEST_F(RollbackTest, AReplicaThatWasCutOffBrieflyConfirmsNoStore) {
+  fleet_.RunFor(seconds(1));
+  const uint32_t stale_id = *fleet_.FindLeader() % TestFleet::kReplicaCount + 1;
+  fleet_.GetReplica(stale_id).store_access = TestFleet::StoreAccess::kLosesRequests;
+  const MemoryStore saved = fleet_.store;
+  fleet_.Create(100);
+  fleet_.node_message_filter = [](const auto&) { return false; };
+  fleet_.store = saved;
+  for (uint32_t id = 1; id <= TestFleet::kReplicaCount; ++id) {
+    if (id != stale_id) fleet_.KillReplica(id);
+  }
+  fleet_.GetReplica(stale_id).store_access = TestFleet::StoreAccess::kNormal;
+  fleet_.RunFor(seconds(60));
+  fleet_.node_message_filter = nullptr;
+  EXPECT_NONFATAL_FAILURE(ExpectHalt(), "ahead of the store");
 }
 
 TEST_F(RollbackTest, AColdStartAwaitsNoSwitchThatWasDownAlready) {

@@ -174,6 +174,29 @@ TEST_F(StoreClientTest, AReportOfTheLeadersCrashStartsAnElectionAndLosesNoWrite)
   CommitOrFail({"head", "1", {{"head", "2"}}, {}});
 }
 
+TEST_F(StoreClientTest, RemovesAnAbsentMemberOnlyWhileItDoesNotRun) {
+  ASSERT_TRUE(
+      WaitUntil([&] { return std::ranges::all_of(supervisors_, &Supervisor::is_serving); }));
+  ASSERT_OK_AND_ASSIGN(auto etcd_client, BlockingEtcdClient::Create(endpoints_, secrets_.etcd));
+  ClusterAdmin admin(std::move(etcd_client), 0, FormatMemberName(1),
+                     FormatUrl(fleet_.allocators[0].etcd_peer_address), secrets_.etcd);
+  const std::string peer_url = FormatUrl(fleet_.allocators[2].etcd_peer_address);
+  int member_count = 0;
+  const auto remove_and_count = [&] {
+    if (!admin.RemoveMember(peer_url).ok() || !admin.WriteBarrier(kAdminCallTimeout).ok()) {
+      return false;
+    }
+    const auto list = admin.ListMembers();
+    if (list.ok()) member_count = list->members_size();
+    return list.ok();
+  };
+  ASSERT_TRUE(WaitUntil(remove_and_count));
+  ASSERT_EQ(member_count, 3);
+  supervisors_[2].reset();
+  ASSERT_TRUE(WaitUntil(remove_and_count));
+  EXPECT_EQ(member_count, 2);
+}
+
 TEST_F(StoreClientTest, RefusesACertificateOfTheNodeAuthority) {
   const std::filesystem::path directory = directory_.path();
   ASSERT_OK_AND_ASSIGN(const auto node,

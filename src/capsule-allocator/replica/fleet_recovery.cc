@@ -32,10 +32,8 @@ proto::CellRequest MakeRecoveryStep(proto::CellRequest request, const proto::Cel
 Task<absl::Status> HaltEveryCell(CellRouter& router, proto::CellRequest request,
                                  std::vector<proto::CellResponse> statuses, TimePoint deadline) {
   std::ranges::stable_sort(statuses, {}, HasLostWrites);
-  request.clear_body();
-  request.mutable_recovery_step()->set_halt_only(true);
   for (const proto::CellResponse& status : statuses) {
-    const proto::CellRequest step = MakeRecoveryStep(request, status);
+    const proto::CellRequest step = MakeHaltStep(request, status);
     const auto response = co_await router.Call(step, deadline);
     if (absl::IsInvalidArgument(response.status())) {
       co_return MakeError(absl::StatusCode::kFailedPrecondition,
@@ -49,6 +47,12 @@ Task<absl::Status> HaltEveryCell(CellRouter& router, proto::CellRequest request,
 }
 
 }  // namespace
+
+proto::CellRequest MakeHaltStep(proto::CellRequest recovery, const proto::CellResponse& status) {
+  recovery.clear_body();
+  recovery.mutable_recovery_step()->set_halt_only(true);
+  return MakeRecoveryStep(std::move(recovery), status);
+}
 
 Task<absl::Status> OperatorApi::ReplayTenantChanges(Caller caller, const proto::RecoveryStep& step,
                                                     bool keep_credentials) {

@@ -9,6 +9,10 @@
 
 namespace capsule::replica {
 
+// The request that halts the cell of `status` ahead of `recovery`. It has no body, so a leader that
+// does not know RecoveryStep refuses it.
+proto::CellRequest MakeHaltStep(proto::CellRequest recovery, const proto::CellResponse& status);
+
 // Front-end thread only. control.proto documents the calls.
 class OperatorApi {
  public:
