@@ -17,3 +17,9 @@ Moves use the same wait.
 ## Cost
 
 Such a move waits for up to 100 ms.
+
+## What remains
+
+The second move is still refused if the first takes over 100 ms. The fault test showed that once, with nodes under ASan on
+overloaded cores. `test_move_waits_for_a_concurrent_move_that_takes_300_ms` is its expected failure. The first test now counts only
+refusals within 100 ms, as the tester's script does, and needs ten rounds in which both moves are granted.

@@ -10,13 +10,12 @@ from harness import INCREMENT, check_promise, known_bug, start_fleet, start_pyth
 import capsule
 
 CHURN_SOURCE = """
-import itertools, sys, time, capsule
+import itertools, sys, capsule
 client = capsule.Client(sys.argv[1])
 allocation = client.create_allocation([capsule.Table(1024, 20)])
 print()
 for row_count in itertools.cycle([32768, 1024]):
     client.resize_allocation(allocation, [row_count])
-    time.sleep(0.025)
 """
 
 

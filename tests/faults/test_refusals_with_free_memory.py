@@ -1,5 +1,7 @@
 """A request is refused, and a drain stalls, only when memory is short."""
 
+import time
+
 from harness import check_promise, known_bug, make_spec, poll_until, start_fleet
 
 
@@ -54,15 +56,39 @@ def test_tenant_that_gets_a_quota_can_move_to_its_home_cell():
     check_promise(result.ok, f"the move to the home cell got {result}")
 
 
+def create_large_allocations(api):
+    """Each needs over half of a switch, and leaves the third switch empty."""
+    return [api.create_allocation(33000, 20) for _ in range(2)]
+
+
 def test_concurrent_moves_are_granted_if_each_serial_order_grants_them():
     api = start_fleet(3).connect_api()
-    # Each needs over half of a switch, and the third switch is empty.
-    allocations = [api.create_allocation(33000, 20) for _ in range(2)]
-    for _ in range(10):
+    allocations = create_large_allocations(api)
+    granted_round_count = 0
+    while granted_round_count < 10:
+        start_time = time.monotonic()
         moves = [api.start_call("MoveAllocation", allocation_id=entry.id) for entry in allocations]
-        for result in [move.wait_for_result() for move in moves]:
-            check_promise(result.code != "RESOURCE_EXHAUSTED", f"a move got {result}")
-            assert result.ok
+        errors = [result for move in moves if not (result := move.wait_for_result()).ok]
+        # A move waits 100 ms for the other one. The next test covers longer moves.
+        check_promise(not errors or time.monotonic() - start_time > 0.1, f"a move got {errors}")
+        assert all(error.code == "RESOURCE_EXHAUSTED" for error in errors)
+        granted_round_count += not errors
+
+
+@known_bug("B96", is_deterministic=False)
+def test_move_waits_for_a_concurrent_move_that_takes_300_ms():
+    fleet = start_fleet(3)
+    api = fleet.connect_api()
+    allocations = create_large_allocations(api)
+
+    fleet.pause(*fleet.switches)
+    moves = [api.start_call("MoveAllocation", allocation_id=entry.id) for entry in allocations]
+    time.sleep(0.3)
+    fleet.resume(*fleet.switches)
+
+    for result in [move.wait_for_result() for move in moves]:
+        check_promise(result.code != "RESOURCE_EXHAUSTED", f"a move got {result}")
+        assert result.ok
 
 
 @known_bug("K18")
