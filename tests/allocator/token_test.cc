@@ -2,6 +2,7 @@
 #include <vector>
 
 #include "allocator/fleet_fixture.h"
+#include "allocator/records.h"
 #include "allocator_limits/limits.h"
 
 namespace capsule::allocator {
@@ -87,6 +88,18 @@ TEST_F(TokenTest, AtTheLimitOnlyARotationWithoutGracePeriodSucceedsAndRevokesEve
   for (const proto::Allocation& version : versions) EXPECT_TRUE(fleet_.Increment(version));
   EXPECT_TRUE(fleet_.Increment(RunRotation(seconds(0))));
   for (const proto::Allocation& version : versions) EXPECT_FALSE(fleet_.Increment(version));
+}
+
+TEST(ReplacedTokensTest, ARotationByTheEarlierReleaseRevivesNoToken) {
+  Record record;
+  record.set_token("first");
+  ASSERT_OK(RotateToken(record, "second", 1000));
+  ASSERT_OK(RotateToken(record, "third", 1000));
+  ASSERT_EQ(ListReplacedTokens(record).size(), 2);
+  // Release 0.2.0 has revoked these three and rotated again. It keeps the fields that it lacks.
+  record.set_previous_token("fourth");
+  record.set_token("fifth");
+  EXPECT_EQ(ListReplacedTokens(record).size(), 1);
 }
 
 }  // namespace

@@ -1,6 +1,7 @@
 """Faults of one link, replica or cell that leave the rest of the fleet working."""
 
 import contextlib
+import time
 
 import grpc
 from harness import (
@@ -115,3 +116,31 @@ def test_lost_allocation_expires_unless_it_is_in_use_or_watched():
     check_promise(not has_expired, "an allocation in use has expired")
     watch.cancel()
     check_promise(poll_until(lambda: not api.list_allocations(), 40), "no expiry after the use")
+
+
+def test_lost_allocation_of_short_lived_clients_does_not_expire():
+    fleet = start_fleet()
+    api = fleet.connect_api()
+    allocation_id = api.create_allocation(rack=0, ttl_s=4).id
+    fleet.kill("s1")
+
+    def use_and_check_expiry():
+        with fleet.connect_client() as client, contextlib.suppress(capsule.CapsuleError):
+            allocation = client.open_allocation(allocation_id)
+            # The capsule follows the first periodic renewal.
+            time.sleep(0.05)
+            capsule.Channel(timeout=0.1).call(allocation, INCREMENT)
+        return not api.list_allocations()
+
+    check_promise(not poll_until(use_and_check_expiry, 12), "an allocation in use has expired")
+
+
+def test_leader_that_cannot_command_a_switch_does_not_get_its_cell_back():
+    fleet = start_fleet(8, 2)
+    leader = fleet.wait_for_distinct_leaders()[0]
+    api = fleet.connect_api()
+    allocation = api.create_allocation(rack=0)
+    block_commands(fleet, [leader], "s1")
+    api.call("ResizeAllocation", allocation_id=allocation.id, row_counts=[1])
+    time.sleep(4)
+    check_promise(fleet.wait_for_leader() != leader, f"{leader} leads again")

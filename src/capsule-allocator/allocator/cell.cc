@@ -43,6 +43,7 @@ struct Cell::State {
   // Null while this replica follows.
   std::unique_ptr<Leader> leader;
   TimePoint next_isolation_step_down;
+  TimePoint stall_backoff_end;
 };
 
 Cell::Cell(CellOptions options, TimePoint now)
@@ -58,6 +59,7 @@ void Cell::Tick(TimePoint now) {
       state_->StepDown(*leader->resignation());
     } else if (leader->IsIsolated() && now >= state_->next_isolation_step_down) {
       state_->next_isolation_step_down = now + kMinIsolationInterval;
+      if (leader->HasStalledSwitch()) state_->stall_backoff_end = now + kStallBackoff;
       state_->StepDown(
           {"most of its switches are silent, or one confirms no command", kIsolationBackoff});
     }
@@ -144,5 +146,7 @@ proto::LedgerHead::Confirmation Cell::GetConfirmation() const {
 }
 
 bool Cell::IsLeader() const { return state_->leader && state_->leader->IsReady(); }
+
+bool Cell::DeclinesLeadership() const { return state_->context.now < state_->stall_backoff_end; }
 
 }  // namespace capsule::allocator

@@ -60,6 +60,8 @@ class Cell {
   proto::LedgerHead::Confirmation GetConfirmation() const;
   // True when this replica accepts requests.
   bool IsLeader() const;
+  // This replica has recently stepped down because a switch confirmed none of its commands.
+  bool DeclinesLeadership() const;
 
  private:
   struct State;

@@ -33,8 +33,7 @@ void SetReplacedTokens(Record& record, const std::vector<proto::ReplacedToken>& 
   const proto::ReplacedToken newest = tokens.empty() ? proto::ReplacedToken() : tokens.front();
   record.set_previous_token(newest.token());
   record.set_previous_token_expiry_unix_ms(newest.expiry_unix_ms());
-  record.mutable_earlier_tokens()->Assign(tokens.rbegin(),
-                                          tokens.rend() - (tokens.empty() ? 0 : 1));
+  record.mutable_earlier_tokens()->Assign(tokens.rbegin(), tokens.rend());
 }
 
 }  // namespace
@@ -182,11 +181,13 @@ void BeginDeletion(Record& record) {
 
 std::vector<proto::ReplacedToken> ListReplacedTokens(const Record& record) {
   std::vector<proto::ReplacedToken> tokens;
-  // A leader of release 0.2.0 revokes them all by clearing this field alone.
   if (record.previous_token().empty()) return tokens;
   tokens.emplace_back().set_token(record.previous_token());
   tokens.back().set_expiry_unix_ms(record.previous_token_expiry_unix_ms());
-  tokens.insert(tokens.end(), record.earlier_tokens().rbegin(), record.earlier_tokens().rend());
+  const auto& earlier_tokens = record.earlier_tokens();
+  if (!earlier_tokens.empty() && earlier_tokens.rbegin()->token() == record.previous_token()) {
+    tokens.insert(tokens.end(), earlier_tokens.rbegin() + 1, earlier_tokens.rend());
+  }
   return tokens;
 }
 

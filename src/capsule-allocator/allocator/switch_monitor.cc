@@ -154,10 +154,14 @@ bool SwitchMonitor::HasCaughtUp() {
 
 bool SwitchMonitor::IsIsolated() const {
   return (isolation_time_ && context_.now - *isolation_time_ >= kIsolationTimeout) ||
-         std::ranges::any_of(contacts_, [this](const auto& entry) {
-           return entry.second.stalled_heartbeat_count > kMaxStalledHeartbeats &&
-                  IsResponsive(entry.second);
-         });
+         HasStalledSwitch();
+}
+
+bool SwitchMonitor::HasStalledSwitch() const {
+  return std::ranges::any_of(contacts_, [this](const auto& entry) {
+    return entry.second.stalled_heartbeat_count > kMaxStalledHeartbeats &&
+           IsResponsive(entry.second);
+  });
 }
 
 SwitchMonitor::Contact& SwitchMonitor::GetContact(SwitchId switch_id) {

@@ -50,6 +50,8 @@ class SwitchMonitor {
   // Most switches have been silent, or one has been stalled, for so long that another replica might
   // do better.
   bool IsIsolated() const;
+  // The second of those cases.
+  bool HasStalledSwitch() const;
 
  private:
   struct Contact {

@@ -84,6 +84,8 @@ inline constexpr Duration kMinSwitchResendInterval = std::chrono::milliseconds(5
 inline constexpr uint32_t kMaxLaggingHeartbeats = 5;
 // After this many more, the leader steps down as an isolated one does.
 inline constexpr uint32_t kMaxStalledHeartbeats = 45;
+// For this long it then does not get the cell back as its preferred leader.
+inline constexpr Duration kStallBackoff = std::chrono::minutes(5);
 inline constexpr size_t kMaxWitnesses = 5;
 // A larger cell has no cell leases, whose cost rises with the square of its size.
 inline constexpr size_t kMaxCellLeaseSwitches = 256;

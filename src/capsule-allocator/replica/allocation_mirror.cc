@@ -68,6 +68,13 @@ AllocationMirror::Subscription::Subscription(AllocationMirror& mirror,
   }
   std::ranges::sort(tokens_);
   mirror_.subscriptions_[topic_].insert(this);
+  // The client may end before a periodic renewal.
+  for (const AllocationId id : mirror_.renewable_ids_) {
+    const MirroredAllocation& allocation = *mirror_.Find(id);
+    if ((!tenant_id || allocation.tenant_id == *tenant_id) && Covers(allocation)) {
+      mirror_.newly_watched_ids_.insert(id);
+    }
+  }
 }
 
 bool AllocationMirror::Subscription::Covers(const MirroredAllocation& allocation) const {
@@ -346,10 +353,12 @@ void AllocationMirror::RenewWatchedTtls() {
                return !subscription->allows_expiry_ && subscription->Covers(allocation);
              });
     };
-    if (is_watched_in(allocation.tenant_id) || is_watched_in(kAllTenants)) {
+    if (newly_watched_ids_.contains(id) || is_watched_in(allocation.tenant_id) ||
+        is_watched_in(kAllTenants)) {
       SpawnTask(io_context_, RenewTtl(id));
     }
   }
+  newly_watched_ids_.clear();
 }
 
 Task<void> AllocationMirror::RenewTtl(AllocationId id) {

@@ -181,6 +181,8 @@ class AllocationMirror {
   absl::flat_hash_map<uint32_t, absl::btree_set<AllocationId>> live_ids_;
   absl::flat_hash_map<uint32_t, absl::flat_hash_set<Subscription*>> subscriptions_;
   absl::flat_hash_set<AllocationId> renewable_ids_;
+  // Those for which a watch has started since the last renewal.
+  absl::flat_hash_set<AllocationId> newly_watched_ids_;
   uint64_t last_lookup_number_ = 0;
   // Of the lookups that have not had their first answer.
   absl::btree_set<uint64_t> unanswered_lookup_numbers_;

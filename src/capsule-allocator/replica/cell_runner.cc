@@ -206,6 +206,7 @@ void CellRunner::PerformEffects() {
 
 void CellRunner::PublishState() {
   confirmation_ = cell_->GetConfirmation();
+  declines_leadership_ = cell_->DeclinesLeadership();
   const std::lock_guard lock(mutex_);
   leader_ = {cell_->GetLeaderId(), cell_->GetTerm()};
   leading_time_ = cell_->IsLeader() ? std::optional(Clock::now()) : std::nullopt;

@@ -58,6 +58,7 @@ class CellRunner {
 
   LeaderHint GetLeader() const;
   proto::LedgerHead::Confirmation GetConfirmation() const { return confirmation_; }
+  bool DeclinesLeadership() const { return declines_leadership_; }
   // False also while the cell's event loop is stalled, so that other replicas take over.
   bool IsLeading() const;
   // True when a store call has succeeded since the last call of this function.
@@ -125,6 +126,7 @@ class CellRunner {
 
   std::atomic<proto::LedgerHead::Confirmation> confirmation_ =
       proto::LedgerHead::CONFIRMATION_PENDING;
+  std::atomic<bool> declines_leadership_ = false;
   mutable std::mutex mutex_;
   // Guarded by mutex_.
   LeaderHint leader_;

@@ -30,6 +30,7 @@ void LeaderBalancer::HandleHeartbeat(uint32_t sender_id, const proto::ReplicaHea
   if (!heartbeat.is_ready_to_lead()) return;
   ReadyPeriod& period = ready_periods_[sender_id];
   if (now - std::exchange(period.last_message_time, now) > kMaxReadyGap) period.start_time = now;
+  period.declined_cells = heartbeat.declined_cells();
   period.reachable_switch_counts.assign(heartbeat.reachable_switch_counts().begin(),
                                         heartbeat.reachable_switch_counts().end());
 }
@@ -133,6 +134,10 @@ void LeaderBalancer::Tick() {
     const std::vector<uint32_t> cells = host_.ListLedCells();
     message.mutable_heartbeat()->mutable_led_cells()->Assign(cells.begin(), cells.end());
   }
+  for (uint32_t cell = 0; cell < fleet_.cell_count; ++cell) {
+    if (!host_.GetCell(cell).DeclinesLeadership()) continue;
+    message.mutable_heartbeat()->add_declined_cells(cell);
+  }
   ProbeSwitches(*message.mutable_heartbeat());
   bus_.SendToOtherReplicas(message);
   TransferUnreachableCells();
@@ -142,6 +147,7 @@ void LeaderBalancer::Tick() {
   for (uint32_t cell = 0; cell < fleet_.cell_count; ++cell) {
     const std::optional<uint32_t> successor_id = ChooseSuccessor(cell, kMinStableTime);
     if (successor_id && GetElectionRank(fleet_, *successor_id, cell) == 0 &&
+        std::ranges::count(ready_periods_.at(*successor_id).declined_cells, cell) == 0 &&
         GetReachableSwitchCount(*successor_id, cell) >= reachable_switch_counts_[cell]) {
       next_transfer_time_ = Clock::now() + kCellTransferInterval;
       return host_.GetCell(cell).TransferLeadership(*successor_id);

@@ -38,6 +38,7 @@ class LeaderBalancer {
     TimePoint last_message_time;
     // See ReplicaHeartbeat.
     std::vector<uint32_t> reachable_switch_counts;
+    google::protobuf::RepeatedField<uint32_t> declined_cells;
   };
 
   void Tick();

@@ -24,6 +24,7 @@ void Watcher::Track(AllocationId id, const std::string& tenant) {
   const auto record = records_.find(id);
   if (record == records_.end()) return;
   if (const auto tracker = registry_.Find(id)) tracker->Update(record->second);
+  RenewTtl(record->second);
 }
 
 void Watcher::Subscribe(const std::string& tenant_prefix, Subscriber subscriber) {
@@ -108,13 +109,15 @@ void Watcher::CheckSilence() {
   loop_.RunAfter(kSilenceCheckInterval, [this] { CheckSilence(); });
 }
 
+void Watcher::RenewTtl(const AllocationInfo& info) {
+  if (info.state != AllocationState::kLost || info.spec.ttl_s == 0) return;
+  renewing_ids_.insert(info.id);
+  Refresh(info.id);
+}
+
 void Watcher::RenewTtls() {
   for (const auto& tracker : registry_.List()) {
-    if (!tracker->GetRoute()->TakeFailedUse()) continue;
-    const AllocationInfo info = tracker->GetInfo();
-    if (info.state != AllocationState::kLost || info.spec.ttl_s == 0) continue;
-    renewing_ids_.insert(info.id);
-    Refresh(info.id);
+    if (tracker->GetRoute()->TakeFailedUse()) RenewTtl(tracker->GetInfo());
   }
   loop_.RunAfter(kTtlRenewalInterval, [this] { RenewTtls(); });
 }

@@ -39,6 +39,7 @@ class Watcher {
   void CheckSilence();
   // No switch sees the capsules of a lost allocation, so the client reports that it is in use.
   void RenewTtls();
+  void RenewTtl(const AllocationInfo& info);
   void ApplyList(const proto::AllocationList& list);
   void ApplyRecord(const AllocationInfo& info);
   void ApplyDeletion(AllocationId id);
