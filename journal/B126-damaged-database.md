@@ -13,5 +13,6 @@ comparison reaches it, and a damaged etcd leader that sends its database to a ne
 
 **Test.** `test_member_with_a_damaged_record_is_outvoted_and_replaced` in `tests/faults/test_store_members.py`, which
 fails on f9d3b18. The tester's script and its control exit with 0.
+`tests/faults/test_store_divergence.py` has an expected failure for each of the three cases that are not covered.
 
 **Cost.** A new leader loads its ledger in two round trips in place of one, and every member sends it.

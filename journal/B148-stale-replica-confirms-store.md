@@ -9,6 +9,7 @@ silent, and the cell never halted.
 majority that acknowledges a change, loses its disks and serves again, all within those 2 s.
 
 **Test.** `RollbackTest.AReplicaThatWasCutOffVouchesForNoStore`, which fails with the fix taken out. The tester's script
-and its control exit with 0.
+and its control exit with 0. `RollbackTest.AReplicaThatWasCutOffBrieflyConfirmsNoStore` is an expected failure for the
+case that is not covered.
 
 **Cost.** After 2 s without a store, a cell resumes only once half of its switches answer.

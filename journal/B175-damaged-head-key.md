@@ -9,7 +9,8 @@ where no page can be compared.
 **Fix.** Each second the supervisor reads a peer's revision, its own, and the peer's again. A member whose revision lies
 outside those of two peers, twice each, is replaced.
 
-**Test.** Only the reviewer's script has a member that falls behind. The test of B174 has one that is ahead. The
+**Test.** `test_member_whose_revision_is_in_the_compacted_history_is_replaced` in
+`tests/faults/test_store_divergence.py`, which fails with the check taken out. The test of B174 has a member that is ahead. The
 tester's script and its control exit with 0.
 
 **Cost.** Six more small reads a second for each of three allocators.

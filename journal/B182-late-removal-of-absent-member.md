@@ -8,6 +8,8 @@ after 2 s. Its repeat found the new member at that address, and removed it.
 
 **Fix.** A member that answers at its peer URL is not removed.
 
-**Test.** No test forces the timeout. The test that failed passed 9 of 9 runs afterwards.
+**Test.** `StoreClientTest.RemovesAnAbsentMemberOnlyWhileItDoesNotRun`, which fails with the check taken out. A first
+version counted the members and passed without the check, because the removed member rejoined at once.
+No test forces the timeout. The test that failed passed 9 of 9 runs afterwards.
 
 **Cost.** The removal of a powered-off host waits 1 s for that answer.

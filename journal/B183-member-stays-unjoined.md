@@ -16,7 +16,7 @@ Not covered, by reading only: a list that stays outdated for longer, as when the
 that a promotion was committed; and an outdated list of five voters where only three remain.
 
 **Test.** `test_empty_member_stays_back_while_the_newest_one_replays_its_log` in `tests/faults/test_store_members.py`.
-Without the fix it failed in two of three runs with five restarts; it now has eight. A first version dropped packets, and
+Without the fix it failed in four of five runs. A first version dropped packets, and
 the lagging member caught up as soon as that ended, so the test resets connections.
 
 **Cost.** Such a start, beside a lagging learner or removed member, takes 5 s longer.

@@ -23,6 +23,8 @@ without a quorum also compares the logs of allocators that still run 0.2.0 by po
 quorum and a token. All four fail on f9d3b18. `tests/store/log_history_test.cc` has the rules. Stores that f9d3b18
 itself had created and restored also kept every allocation when the old disk returned, after a rolling upgrade and
 during an upgrade of all at once. The tester's script and its control exit with 0.
+`test_disk_of_a_fork_older_than_its_log_changes_nothing` in `tests/faults/test_store_divergence.py` is an expected
+failure for the old fork: its disk wins a cold start, and the cell halts.
 
 **Cost.** A
 store of an earlier release waits for the operator if one disk is lost and the logs of the other two no longer overlap.

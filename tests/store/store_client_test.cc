@@ -181,20 +181,24 @@ TEST_F(StoreClientTest, RemovesAnAbsentMemberOnlyWhileItDoesNotRun) {
   ClusterAdmin admin(std::move(etcd_client), 0, FormatMemberName(1),
                      FormatUrl(fleet_.allocators[0].etcd_peer_address), secrets_.etcd);
   const std::string peer_url = FormatUrl(fleet_.allocators[2].etcd_peer_address);
-  int member_count = 0;
-  const auto remove_and_count = [&] {
+  // A removed member that runs rejoins at once, under another ID.
+  ASSERT_OK_AND_ASSIGN(const MemberReport report, supervisors_[2]->GetReport());
+  bool is_listed = false;
+  const auto remove_and_list = [&] {
     if (!admin.RemoveMember(peer_url).ok() || !admin.WriteBarrier(kAdminCallTimeout).ok()) {
       return false;
     }
     const auto list = admin.ListMembers();
-    if (list.ok()) member_count = list->members_size();
-    return list.ok();
+    if (!list.ok()) return false;
+    is_listed =
+        std::ranges::count(list->members(), report.member_id, &etcdserverpb::Member::id) > 0;
+    return true;
   };
-  ASSERT_TRUE(WaitUntil(remove_and_count));
-  ASSERT_EQ(member_count, 3);
+  ASSERT_TRUE(WaitUntil(remove_and_list));
+  ASSERT_TRUE(is_listed);
   supervisors_[2].reset();
-  ASSERT_TRUE(WaitUntil(remove_and_count));
-  EXPECT_EQ(member_count, 2);
+  ASSERT_TRUE(WaitUntil(remove_and_list));
+  EXPECT_FALSE(is_listed);
 }
 
 TEST_F(StoreClientTest, RefusesACertificateOfTheNodeAuthority) {

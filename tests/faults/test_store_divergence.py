@@ -1,0 +1,149 @@
+"""Members whose database or log differs from those of the others."""
+
+import pytest
+from google.protobuf.wrappers_pb2 import UInt64Value
+from harness import add_filter_rules, check_promise, known_bug, poll_until, start_fleet, wait_until
+from harness.store import (
+    ETCD_CLIENT_PORT,
+    append_log_entries,
+    call_member,
+    copy_disk,
+    list_allocations,
+    list_halt_reasons,
+    move_disks_aside,
+    replace_disk,
+    restart_allocators_in_turn,
+    run_etcdctl,
+    wait_for_members,
+)
+
+HEAD_KEY = "cells/0/head"
+TENANT_KEY = "capsule/tenants/acme"
+# etcd's --snapshot-count, and kMinScannedEntryCount.
+SNAPSHOT_ENTRY_COUNT = 5000
+SCANNED_ENTRY_COUNT = 50_000
+LOG_SEGMENT_MIB = 64
+
+
+def stop_and_damage_key(fleet, node, key):
+    wait_for_members(fleet)
+    database = fleet.directory / node / "etcd/member/snap/db"
+    wait_until(lambda: key.encode() in database.read_bytes())
+    fleet.terminate(node)
+    database.write_bytes(database.read_bytes().replace(key.encode(), key[:-1].encode() + b"x"))
+
+
+def block_store_calls(fleet, node, *members):
+    for member in members:
+        route = f"ip saddr {fleet.get_ip(node)} ip daddr {fleet.get_ip(member)}"
+        add_filter_rules(f"{route} tcp dport {ETCD_CLIENT_PORT} drop")
+
+
+def read_key(fleet, node, key):
+    return wait_until(lambda: run_etcdctl(fleet, node, "get", key))
+
+
+def read_header(fleet, node):
+    return read_key(fleet, node, "/")["header"]
+
+
+def encode_integer_request(value):
+    """Returns a request whose field 1 is `value`."""
+    return UInt64Value(value=value).SerializeToString()
+
+
+def move_raft_leader(fleet, node):
+    request = encode_integer_request(read_header(fleet, node)["member_id"])
+    method = "Maintenance/MoveLeader"
+    wait_until(
+        lambda: any(call_member(fleet, other, method, request) for other in fleet.allocators)
+    )
+
+
+def test_member_whose_revision_is_in_the_compacted_history_is_replaced():
+    fleet = start_fleet()
+    stop_and_damage_key(fleet, "a1", HEAD_KEY)
+    # Their transactions fail on the damaged member, whose revision therefore stays behind.
+    for index in range(20):
+        fleet.run_cli("alloc", "create", f"counter{index}")
+    revision = read_header(fleet, "a2")["revision"]
+
+    def compact_history():
+        request = encode_integer_request(read_header(fleet, "a2")["revision"])
+        return call_member(fleet, "a2", "KV/Compact", request)
+
+    wait_until(compact_history)
+    assert run_etcdctl(fleet, "a3", "get", "/", f"--rev={revision - 1}") is None
+    fleet.start("a1")
+    is_replaced = poll_until((fleet.directory / "a1/etcd.replaced").exists, 40)
+    check_promise(is_replaced, "the damaged member stays in the store")
+    wait_for_members(fleet)
+
+
+@known_bug("B126", is_deterministic=False)
+@pytest.mark.parametrize("is_listed", [False, True], ids=["single_key", "unconfirmed_page"])
+def test_damaged_tenant_record_is_not_served(is_listed):
+    fleet = start_fleet()
+    fleet.create_tenant("acme")
+    # Changes the name in both the key and the value.
+    stop_and_damage_key(fleet, "a1", "acme")
+    # Allocator 1 then reads from its own member, and compares it with no other.
+    block_store_calls(fleet, "a1", "a2", "a3")
+    fleet.start("a1")
+    wait_for_members(fleet)
+    api = fleet.connect_api("a1")
+
+    def is_tenant_missing():
+        if not is_listed:
+            return api.try_call("GetTenant", name="acme", timeout_s=5).code == "NOT_FOUND"
+        result = api.try_call("ListTenants", timeout_s=5)
+        return result.ok and "acme" not in [tenant.name for tenant in result.value.tenants]
+
+    check_promise(not poll_until(is_tenant_missing, 5), "an existing tenant is reported missing")
+
+
+@known_bug("B126", is_deterministic=False)
+def test_new_member_does_not_copy_a_damaged_database():
+    fleet = start_fleet()
+    fleet.create_tenant("acme")
+    wait_for_members(fleet)
+    append_log_entries(fleet, "a1", SNAPSHOT_ENTRY_COUNT)
+    stop_and_damage_key(fleet, "a1", TENANT_KEY)
+    block_store_calls(fleet, "a1", "a3")
+    fleet.start("a1")
+    wait_for_members(fleet)
+    fleet.kill("a3")
+    fleet.heal_partitions()
+    move_raft_leader(fleet, "a1")
+    replace_disk(fleet, "a3")
+    fleet.start("a3")
+    wait_for_members(fleet, "a3")
+    check_promise("kvs" in read_key(fleet, "a3", TENANT_KEY), "a majority lacks the tenant")
+
+
+@known_bug("B21", is_deterministic=False)
+def test_disk_of_a_fork_older_than_its_log_changes_nothing():
+    fleet = start_fleet()
+    wait_for_members(fleet)
+    for node in fleet.allocators:
+        copy_disk(fleet, node, f"{node}.old")
+    fleet.run_cli("alloc", "create", "abandoned")
+    # Raises the Raft term of this branch above that of the other.
+    for _ in range(3):
+        restart_allocators_in_turn(fleet)
+    append_log_entries(fleet, "a1", LOG_SEGMENT_MIB, entry_bytes=1 << 20)
+    append_log_entries(fleet, "a1", SCANNED_ENTRY_COUNT)
+    move_disks_aside(fleet)
+    for node in fleet.allocators:
+        (fleet.directory / f"{node}.old").rename(fleet.directory / node)
+    fleet.start(*fleet.allocators)
+    wait_until(lambda: any(list_halt_reasons(fleet)), 60)
+    wait_for_members(fleet)
+    fleet.run_cli("recover")
+    fleet.run_cli("alloc", "create", "recovered")
+
+    fleet.kill(*fleet.allocators)
+    replace_disk(fleet, "a1", "a1.aside")
+    fleet.start(*fleet.allocators)
+    names = poll_until(lambda: list(list_allocations(fleet)), 20)
+    check_promise(names == ["recovered"], f"the allocations are {names}")
