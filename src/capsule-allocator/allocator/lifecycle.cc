@@ -50,6 +50,7 @@ void Lifecycle::AdvanceAllocation(const Record& record) {
 }
 
 void Lifecycle::DeclareLost(Record record, std::string reason) {
+  ClearPendingGrowth(record);
   if (record.has_move() || IsCommittedMove(record.operation())) {
     FailOperation(record, MakeError(absl::StatusCode::kAborted,
                                     "the allocation lost its contents while moving: {}", reason));

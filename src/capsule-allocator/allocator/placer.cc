@@ -139,7 +139,7 @@ bool StartResizeInTwoSteps(CellState& state, Record record, const Tables& tables
   for (const placement::BlockId block : placement::ListRetiredBlocks(layouts->grown, current)) {
     record.mutable_primary()->add_retired_blocks(block);
   }
-  record.mutable_operation()->set_has_pending_growth(true);
+  SetPendingGrowth(record);
   state.StoreAllocation(std::move(record));
   return true;
 }
@@ -170,7 +170,7 @@ void BeginPendingGrowth(Record& record, const Tables& tables,
   const auto layout = placement::FitLayout(blocks, CountArrayBlocks(tables),
                                            DecodeBlocks(record.primary().layout()));
   CAPSULE_CHECK(layout.has_value(), "allocation {:016x} holds too few blocks to grow", record.id());
-  record.mutable_operation()->clear_has_pending_growth();
+  ClearPendingGrowth(record);
   BeginResizeInPlace(record, tables, *layout);
 }
 

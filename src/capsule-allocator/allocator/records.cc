@@ -226,6 +226,23 @@ bool AnnounceToken(Record& record, int64_t unix_time_ms) {
   return true;
 }
 
+void SetPendingGrowth(Record& record) {
+  proto::Operation& operation = *record.mutable_operation();
+  operation.set_has_pending_growth(true);
+  // A leader of release 0.2.0 ends the operation after the shrink, with this status.
+  operation.set_status_code(static_cast<int32_t>(absl::StatusCode::kUnknown));
+  operation.set_status_message(
+      "an allocator of an earlier release took over, and only the shrink has run; resize again");
+}
+
+void ClearPendingGrowth(Record& record) {
+  if (!record.operation().has_pending_growth()) return;
+  proto::Operation& operation = *record.mutable_operation();
+  operation.clear_has_pending_growth();
+  operation.clear_status_code();
+  operation.clear_status_message();
+}
+
 void FailOperation(Record& record, const absl::Status& status) {
   proto::Operation& operation = *record.mutable_operation();
   operation.set_status_code(status.raw_code());

@@ -82,6 +82,9 @@ void BeginDeletion(Record& record);
 // If the operation rotates the token: shows clients the new one, and starts the old one's grace
 // period. Returns false for any other operation.
 bool AnnounceToken(Record& record, int64_t unix_time_ms);
+// See Operation.has_pending_growth. The second does nothing without the first.
+void SetPendingGrowth(Record& record);
+void ClearPendingGrowth(Record& record);
 // The operation will end with `status` once the record is idle again.
 void FailOperation(Record& record, const absl::Status& status);
 
