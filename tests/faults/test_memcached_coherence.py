@@ -10,6 +10,7 @@ from harness import (
     add_filter_rules,
     check_promise,
     clear_filter_rules,
+    known_bug,
     poll_until,
     start_fleet,
     wait_until,
@@ -65,8 +66,11 @@ def test_flush_at_a_unix_time_follows_the_clock_of_the_origin(clock_offset):
     check_flush(client)
 
 
-@pytest.mark.parametrize("is_killed", [False, True])
-def test_late_write_of_a_replaced_front_end_is_noticed_and_not_acknowledged(is_killed):
+@pytest.mark.parametrize(
+    ("is_killed", "delay_s"),
+    [(False, 1), (True, 1), pytest.param(True, 0, marks=known_bug("K2", is_deterministic=False))],
+)
+def test_late_write_of_a_replaced_front_end_is_noticed_and_not_acknowledged(is_killed, delay_s):
     fleet = start_fleet(2, allocator_count=1)
     start_memcached("-l", "127.0.0.2")
     first_front_end = fleet.start_cli("memcached", "--origin", f"127.0.0.2:{ORIGIN_PORT}")
@@ -85,9 +89,9 @@ def test_late_write_of_a_replaced_front_end_is_noticed_and_not_acknowledged(is_k
 
     clear_filter_rules()
     origin = Connection(ORIGIN_PORT)
-    wait_until(lambda: origin.get_value("key") != "old", 60)
+    wait_until(lambda: origin.get_value("key") != "old", 60, interval_s=0.002)
     # The second front end serves a hit only within 1 s of a check of the origin.
-    time.sleep(1)
+    time.sleep(delay_s)
     check_promise(reader.get_value("key") != "old", "the second front end returned the old value")
     check_promise(b"STORED" not in writer.input.readline(), "the late write was acknowledged")
     assert poll_until(lambda: first_front_end.poll() is not None, 60)

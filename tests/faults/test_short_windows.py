@@ -1,0 +1,121 @@
+"""What callers see just after a move, a failover, a deletion or the crash of a switch."""
+
+import os
+import select
+import socket
+import time
+
+from harness import (
+    INCREMENT,
+    check_promise,
+    known_bug,
+    make_request_id,
+    start_fleet,
+    try_call,
+    wait_until,
+)
+
+import capsule
+
+PAYLOAD = b"the tenant's payload"
+# ChannelOptions::max_pending.
+MAX_PENDING_COUNT = 65536
+
+
+def count_forwards(endpoint):
+    forward_count = 0
+    while select.select([endpoint], [], [], 0)[0]:
+        forward_count += PAYLOAD in endpoint.recv(2048)
+    return forward_count
+
+
+@known_bug("B53", is_deterministic=False)
+def test_former_switch_repeats_no_forward_to_a_removed_network():
+    os.environ["CAPSULE_TRANSPORT"] = "udp"
+    fleet = start_fleet()
+    client = fleet.connect_client(fleet.create_tenant("acme", "--network", "127.0.0.0/8"))
+    endpoint = socket.socket(type=socket.SOCK_DGRAM)
+    endpoint.bind(("127.5.0.1", 9000))
+    allocation = client.create_allocation([capsule.Table(1)], endpoints=["127.5.0.1:9000"])
+    client.move_allocation(allocation, 1)
+    source_ip, source_port = allocation.info.switch_address.split(":")
+    channel = capsule.Channel(timeout=30)
+    # It gets a copy of each datagram for the switch, with 28 bytes of headers.
+    with socket.socket(type=socket.SOCK_RAW, proto=socket.IPPROTO_UDP) as capture:
+        capture.bind((source_ip, 0))
+        channel.submit(allocation, capsule.Program("forward 0"), payload=PAYLOAD)
+        channel.flush()
+        wait_until(lambda: channel.poll() or count_forwards(endpoint), interval_s=0.002)
+        # Bytes 16 to 23 are the sender ID, which is 0 in the first attempt.
+        while PAYLOAD not in (request := capture.recv(65536)[28:]) or not any(request[16:24]):
+            pass
+    client.move_allocation(allocation, 2)
+    fleet.partition(["s1"], ["s2"])
+    fleet.connect_client().update_tenant("acme", allowed_networks=["127.0.0.0/24"])
+    count_forwards(endpoint)
+
+    with socket.socket(type=socket.SOCK_DGRAM) as sender:
+        sender.sendto(request, (source_ip, int(source_port)))
+    time.sleep(1)
+
+    check_promise(count_forwards(endpoint) == 0, "the removed network got a forward")
+
+
+@known_bug("B106", is_deterministic=False)
+def test_burst_for_a_crashed_switch_leaves_room_for_another_switch():
+    fleet = start_fleet()
+    client, channel = fleet.connect_client(), capsule.Channel(timeout=10)
+    failing, healthy = (
+        client.create_allocation([capsule.Table(1)], allowed_racks=[rack]) for rack in (0, 1)
+    )
+    channel.call(healthy, INCREMENT)
+    channel.call(failing, INCREMENT)
+    fleet.kill("s1")
+    for _ in range(MAX_PENDING_COUNT):
+        if try_call(channel.submit, failing, INCREMENT)[1]:
+            break
+
+    start_time = time.monotonic()
+    _, error = try_call(channel.submit, healthy, INCREMENT)
+
+    duration_s = time.monotonic() - start_time
+    check_promise(not error and duration_s < 0.25, f"submit took {duration_s:.2f} s: {error}")
+
+
+@known_bug("B20")
+def test_repeated_clear_of_a_deleted_allocation_returns_its_result():
+    api = start_fleet().connect_api()
+    allocation_id = api.create_allocation().id
+    fields = {"request_id": make_request_id(), "allocation_id": allocation_id, "epoch": 1}
+    api.call("AccessMemory", clear=True, **fields)
+    api.call("DeleteAllocation", allocation_id=allocation_id)
+    time.sleep(1)
+
+    retry = api.try_call("AccessMemory", clear=True, **fields)
+
+    check_promise(retry.code != "UNKNOWN", f"the retry after 1 s got {retry}")
+    assert retry.ok
+
+
+@known_bug("K28", is_deterministic=False)
+def test_read_after_a_failover_shows_an_acknowledged_resize_as_complete():
+    fleet = start_fleet()
+    leader = fleet.wait_for_leader()
+    followers = [node for node in fleet.allocators if node != leader]
+    api, follower_api = fleet.connect_api(leader), fleet.connect_api(followers[0])
+    allocation_id = api.create_allocation(rack=0).id
+    fleet.pause("s1")
+    resize = api.start_call(
+        "ResizeAllocation", allocation_id=allocation_id, row_counts=[256], timeout_s=5
+    )
+    wait_until(lambda: api.get_state(allocation_id) != "SERVING", interval_s=0.005)
+
+    # The leader hears of the completion, but can no longer store it. Its successor never hears.
+    fleet.partition([leader, "s1"], followers)
+    fleet.resume("s1")
+    is_acknowledged = resize.wait_for_result().ok
+    fleet.kill(leader)
+
+    wait_until(lambda: follower_api.try_call("GetAllocation", allocation_id=allocation_id).ok)
+    state = follower_api.get_state(allocation_id)
+    check_promise(not is_acknowledged or state != "RESIZING", f"the state is {state}")
