@@ -5,9 +5,8 @@ been stopped on purpose.
 
 **Cause.** The fix of B148 made such a pause a cold start, which counted every registered switch.
 
-**Fix.** A switch that the ledger has as down is not awaited, unless none is up. It is still checked when it returns.
+**Attempt, undone.** Switches that the ledger had as down were not awaited. That let one switch confirm a rolled-back
+store, which was [B197](B197-rollback-confirmed-by-minority.md).
 
-**Test.** `RollbackTest.AColdStartAwaitsNoSwitchThatWasDownAlready`, which fails with the fix taken out. The tester's
-script and its control exit with 0.
-
-**Cost.** Fewer switches confirm such a start.
+**Outcome.** The wait stays, as a cost of B148's fix, so the tester's script exits with 1. `capsule status` gives the reason.
+Removing the stopped switches, or starting enough of them, ends it.

@@ -125,10 +125,14 @@ TEST_F(RollbackTest, AReplicaThatWasCutOffBrieflyConfirmsNoStore) {
   EXPECT_NONFATAL_FAILURE(ExpectHalt(), "ahead of the store");
 }
 
-TEST_F(RollbackTest, AColdStartAwaitsNoSwitchThatWasDownAlready) {
+// They may have returned in the part of the ledger that is lost.
+TEST_F(RollbackTest, AColdStartAlsoAwaitsTheSwitchesThatTheLedgerHasAsDown) {
   for (const SwitchId switch_id : {3, 4, 5, 6}) fleet_.KillSupervisedSwitch(switch_id);
   fleet_.RunFor(seconds(3));
   RestartReplicas();
+  fleet_.RunFor(seconds(1));
+  EXPECT_NE(fleet_.GetCellStatus().wait_reason(), "");
+  fleet_.RestartSwitch(3);
   fleet_.RunFor(seconds(1));
   EXPECT_EQ(fleet_.GetCellStatus().wait_reason(), "");
 }

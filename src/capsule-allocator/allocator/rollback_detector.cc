@@ -87,14 +87,7 @@ std::vector<SwitchId> RollbackDetector::ListSilentSwitches() const {
 
 void RollbackDetector::ConfirmIfAnswered() {
   const std::vector<SwitchId> silent_ids = ListSilentSwitches();
-  // A switch that was down already is not awaited, unless none is up, as during a recovery.
-  const bool is_any_up = std::ranges::any_of(state_.switches(), [](const auto& entry) {
-    return entry.second.state() == proto::SWITCH_STATE_UP;
-  });
-  const auto awaited_count = std::ranges::count_if(silent_ids, [&](SwitchId switch_id) {
-    return !is_any_up || state_.FindSwitch(switch_id)->state() != proto::SWITCH_STATE_DOWN;
-  });
-  if (std::cmp_greater(awaited_count, state_.switches().size() - silent_ids.size())) return;
+  if (2 * silent_ids.size() > state_.switches().size()) return;
   bool is_committed = true;
   for (const SwitchId switch_id : silent_ids) {
     if (proto::SwitchRecord record = *state_.FindSwitch(switch_id);
