@@ -1,6 +1,7 @@
 """The pins and source ports of `capsule balancer serve` follow its flows."""
 
 import socket
+import subprocess
 import time
 from pathlib import Path
 
@@ -114,3 +115,28 @@ def test_proxy_leaves_ephemeral_ports_free_and_closes_its_own():
         poll_until(lambda: len(list(descriptors.iterdir())) < 100, 30),
         "the proxy kept the ports of flows that had ended",
     )
+
+
+def test_switch_crash_keeps_the_idle_flows_of_a_server_that_recovered():
+    servers = start_servers()
+    balancer = create_balancer(servers[:1])
+    proxy = balancer.start_proxy("--idle-timeout", 120, stderr=subprocess.PIPE)
+    clients = create_clients(60)
+    wait_until(lambda: set(query_servers(clients)) == {"A"})
+
+    def wait_for_output(text):
+        assert any(text in line for line in proxy.stderr)
+
+    balancer.change_server("add", servers[1])
+    wait_for_output(servers[1].address)
+    servers[0].stop()
+    wait_for_output(f"{servers[0].address} is down")
+    servers[0].start()
+    wait_for_output(f"{servers[0].address} is up")
+    [info] = balancer.fleet.connect_client(balancer.profile).list_allocations()
+    balancer.fleet.kill(f"s{info.switch_id}")
+    wait_for_output("the switch lost its pins")
+    # The proxy renews the pins of idle flows meanwhile. A query would renew them in another way.
+    time.sleep(8)
+    names = set(query_servers(clients, timeout_s=10))
+    check_promise(names == {"A"}, f"the open flows were answered by {names}")

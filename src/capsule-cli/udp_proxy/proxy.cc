@@ -73,8 +73,18 @@ void Proxy::HandleClientDatagram(const Path& client, std::string_view payload) {
 }
 
 bool Proxy::SubmitLookup(const Path& client, TimePoint start_time) {
-  if (!balancer_.IsSwitchReady() ||
-      !balancer_.SubmitLookup(*channel_, GetFlowId(client), ++last_tag_)) {
+  if (!balancer_.IsSwitchReady()) return false;
+  const Flow* const flow = flows_.FindFlow(client);
+  if (flow != nullptr && usable_servers_.contains(flow->server.peer)) {
+    // If the pin is lost, a plain lookup would pin the open flow to its hashed server.
+    const std::array<Word, 3> arguments = {
+        services::HashKey(GetFlowId(client)), usable_servers_.at(flow->server.peer).backend,
+        static_cast<Word>(options_.flows.idle_timeout / std::chrono::microseconds(1))};
+    if (!channel_->Submit(balancer_.GetAllocation(), services::GetPinIfAbsentProgram(),
+                          {.arguments = arguments, .tag = ++last_tag_, .idempotent = true})) {
+      return false;
+    }
+  } else if (!balancer_.SubmitLookup(*channel_, GetFlowId(client), ++last_tag_)) {
     return false;
   }
   lookups_[last_tag_] = {client, start_time};
@@ -151,11 +161,8 @@ void Proxy::RenewPin(Flow& flow, TimePoint now) {
   const std::array<Word, 3> arguments = {services::HashKey(flow_id), server->second.backend,
                                          lifetime_us};
   const Request request = {.arguments = arguments, .tag = ++last_tag_, .idempotent = true};
-  // A lookup renews a pin without replacing it.
-  if (HasStableServer(flow) ? !channel_->Submit(balancer_.GetAllocation(), pin_program_, request)
-                            : !balancer_.SubmitLookup(*channel_, flow_id, request.tag)) {
-    return;
-  }
+  const Program& program = HasStableServer(flow) ? pin_program_ : services::GetPinIfAbsentProgram();
+  if (!channel_->Submit(balancer_.GetAllocation(), program, request)) return;
   renewals_[request.tag] = {flow.client, flow.lookup_time, flow.last_datagram_time};
   flow.next_renewal_time = now + std::min<Duration>(interval / 2, kRenewalRetryInterval);
   ScheduleChannelPoll();

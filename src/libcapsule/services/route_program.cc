@@ -139,4 +139,13 @@ const Program& GetPinProgram() {
                           .min_kept_backend = UINT64_MAX});
 }
 
+const Program& GetPinIfAbsentProgram() {
+  static const Program& program = GetRouteProgram({.lifetime_us = "lifetime_us",
+                                                   .arguments = "flow, new_backend, lifetime_us",
+                                                   .results = "flow_copy, backend, state",
+                                                   .prologue = "mov flow_copy, flow",
+                                                   .choose = "add choice, new_backend, 1"});
+  return program;
+}
+
 }  // namespace capsule::services

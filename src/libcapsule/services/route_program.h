@@ -21,5 +21,7 @@ const Program& GetLookupProgram(std::chrono::microseconds idle_timeout);
 // Replaces the flow's backend. The further arguments are the new backend and the pin's lifetime in
 // microseconds.
 const Program& GetPinProgram();
+// Has the arguments of GetPinProgram and the reply of GetLookupProgram. Keeps an existing pin.
+const Program& GetPinIfAbsentProgram();
 
 }  // namespace capsule::services

@@ -68,9 +68,9 @@ class Balancer:
         addresses = [server.address for server in servers]
         self.fleet.run_cli("balancer", command, "game", *addresses, profile=self.profile)
 
-    def start_proxy(self, *options, ip="127.0.0.1", port=PROXY_PORT):
+    def start_proxy(self, *options, ip="127.0.0.1", port=PROXY_PORT, stderr=None):
         command = ["balancer", "serve", "game", "--listen", f"{ip}:{port}", *options]
-        return self.fleet.start_cli(*command, profile=self.profile)
+        return self.fleet.start_cli(*command, profile=self.profile, stderr=stderr)
 
 
 def create_balancer(servers):
