@@ -13,3 +13,5 @@ capsule_add_test(biased_lock_test SOURCES biased_lock_test.cc LABEL threads)
 capsule_add_test(loadgen_test SOURCES final_checks_test.cc worker_test.cc DEPENDS capsule_loadgen
   LABEL cluster)
 target_link_options(loadgen_test PRIVATE LINKER:--wrap=recvmmsg)
+capsule_add_test(balancer_driver_test SOURCES balancer_driver_test.cc
+  DEPENDS capsule_loadgen capsule_service_test_support LABEL cluster)

@@ -28,6 +28,7 @@ class BalancerDriver : public Driver {
   BalancerDriver(const DriverOptions& options, LoadBalancer balancer)
       : balancer_(std::move(balancer)),
         model_(options.tracked_key_count, kMinIdleMs),
+        shown_backend_masks_(options.tracked_key_count),
         endpoint_socket_count_(options.workload.sockets.endpoint_count),
         client_count_(options.workload.sockets.GetClientCount()),
         tracked_key_count_(options.tracked_key_count),
@@ -67,6 +68,8 @@ class BalancerDriver : public Driver {
     if (completion.outcome == Outcome::kFaulted && operation.may_fault) {
       return {Verdict::kDeclined};
     }
+    // First, because another client may follow the pin as soon as ParseReply has recorded it.
+    RecordShownPin(completion, operation);
     const absl::StatusOr<services::RoutedPacket> packet = LoadBalancer::ParseReply(completion);
     if (!packet.ok() || packet->flow != operation.key || packet->payload.size() != 1) {
       return MakeJudgement("a packet faulted or has a malformed reply");
@@ -76,7 +79,10 @@ class BalancerDriver : public Driver {
     }
     BalancerModel::Expectation expectation = operation.expectation;
     // A bypass follows only the pins that its process knows, which may be from any earlier pool.
-    if (completion.bypassed) expectation.pinned_until_ms = expectation.oldest_pool_index = 0;
+    if (completion.bypassed) {
+      expectation.pinned_until_ms = 0;
+      if (MayBeKnownPin(operation.key, packet->backend)) expectation.oldest_pool_index = 0;
+    }
     return MakeJudgement(model_.CheckPacket(operation.key, expectation, packet->backend,
                                             ToModelPin(packet->state), ToMilliseconds(now_ns)),
                          completion.bypassed ? Verdict::kBypassed : Verdict::kCorrect);
@@ -126,6 +132,23 @@ class BalancerDriver : public Driver {
  private:
   enum class StoreState : uint8_t { kIdle, kPending, kStored };
 
+  void RecordShownPin(const Completion& completion, const Operation& operation) {
+    // The flow's hash, the backend and the PinState.
+    const std::span<const Word> words = completion.results;
+    if (words.size() != 3 || completion.bypassed || operation.key >= tracked_key_count_) return;
+    const Word backend = words[1];
+    // The model has its backend from an earlier reply, so the mask has that already.
+    if (backend != operation.expectation.backend && backend < kBackendCount &&
+        words[2] != static_cast<Word>(PinState::kUnpinned)) {
+      shown_backend_masks_[operation.key] |= 1 << backend;
+    }
+  }
+
+  bool MayBeKnownPin(uint32_t key, uint32_t backend) const {
+    return key >= tracked_key_count_ ||
+           (backend < kBackendCount && (shown_backend_masks_[key] >> backend & 1) != 0);
+  }
+
   // Chooses about half of the backends, with weights from 1 to 4.
   services::Pool BeginPoolChange() {
     const uint8_t members = random_() | 1 << random_.DrawBelow(kBackendCount);
@@ -154,6 +177,9 @@ class BalancerDriver : public Driver {
 
   LoadBalancer balancer_;
   BalancerModel model_;
+  // By tracked key, the backends that replies have shown as its pin. The process shares its known
+  // pins by allocation, and only this driver parses the replies of this allocation.
+  std::vector<std::atomic<uint8_t>> shown_backend_masks_;
   // A pool has been stored and written. After a loss the balancer restores it.
   std::atomic<bool> has_pool_ = false;
   std::unique_ptr<services::PoolUpdate> update_;
