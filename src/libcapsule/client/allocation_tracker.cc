@@ -1,9 +1,19 @@
 #include "client/allocation_tracker.h"
 
 #include <algorithm>
+#include <atomic>
 #include <utility>
 
+#include "client/record_observer.h"
+
 namespace capsule::client {
+namespace {
+
+constinit std::atomic<RecordObserver> record_observer = nullptr;
+
+}  // namespace
+
+void SetRecordObserver(RecordObserver observer) { record_observer = observer; }
 
 std::shared_ptr<AllocationTracker> AllocationTracker::Create(const AllocationInfo& info,
                                                              NoticeSink sink) {
@@ -80,6 +90,7 @@ void AllocationTracker::Update(const AllocationInfo& info) {
     return;
   }
   if (info.revision < info_.revision) return;
+  if (const RecordObserver observer = record_observer) observer(info);
   // During a move the record names the source, and a redirect may be ahead of it.
   const bool keeps_redirect =
       info.state == AllocationState::kMoving && info.switch_address == info_.switch_address;

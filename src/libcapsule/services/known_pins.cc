@@ -12,6 +12,7 @@ namespace capsule::services {
 namespace {
 
 constexpr int kBucketBits = 17;
+constexpr size_t kSaltCount = 4096;
 constexpr int kTimeBits = 24;
 constexpr Word kTimeMask = (Word{1} << kTimeBits) - 1;
 
@@ -24,21 +25,29 @@ struct Entry {
 static_assert(kMaxEndpoints == 1 << 6);
 
 struct alignas(64) Bucket {
-  std::array<std::atomic<Word>, 8> words;
+  // Accessed only through std::atomic_ref.
+  std::array<Word, 8> words;
 };
 
 // A page takes memory only once it is used.
-constinit std::array<Bucket, size_t{1} << kBucketBits> buckets{};
+std::array<Bucket, size_t{1} << kBucketBits> buckets;
 
-Entry LoadEntry(const std::atomic<Word>& word) {
-  return std::bit_cast<Entry>(word.load(std::memory_order_relaxed));
+// Part of the hash of each key, so a change makes the earlier entries unreachable.
+std::atomic<Word>& GetSalt(uint32_t allocation_hash) {
+  static constinit std::array<std::atomic<Word>, kSaltCount> salts{};
+  return salts[allocation_hash % kSaltCount];
+}
+
+Entry LoadEntry(Word& word) {
+  return std::bit_cast<Entry>(std::atomic_ref(word).load(std::memory_order_relaxed));
 }
 
 // The position of one key at the present time.
 class PinPosition {
  public:
   explicit PinPosition(const PinKey& key)
-      : hash_(MixWord(key.flow_hash + (Word{key.allocation_hash} << 32 | key.epoch))),
+      : hash_(MixWord(key.flow_hash + (Word{key.allocation_hash} << 32 | key.epoch) +
+                      GetSalt(key.allocation_hash))),
         bucket_(buckets[hash_ % buckets.size()]) {
     timespec now{};
     clock_gettime(CLOCK_MONOTONIC_COARSE, &now);
@@ -52,13 +61,12 @@ class PinPosition {
   }
 
   // The key's word, or else the one to replace.
-  std::atomic<Word>& FindWord() const {
-    for (std::atomic<Word>& word : bucket_.words) {
+  Word& FindWord() const {
+    for (Word& word : bucket_.words) {
       if (IsOwnEntry(LoadEntry(word))) return word;
     }
-    return *std::ranges::max_element(bucket_.words, {}, [this](const std::atomic<Word>& word) {
-      return GetAgeS(LoadEntry(word));
-    });
+    return *std::ranges::max_element(bucket_.words, {},
+                                     [this](Word& word) { return GetAgeS(LoadEntry(word)); });
   }
 
  private:
@@ -71,12 +79,13 @@ class PinPosition {
 
 void RecordPin(const PinKey& key, std::optional<uint32_t> backend) {
   const PinPosition position(key);
-  std::atomic<Word>& word = position.FindWord();
+  Word& word = position.FindWord();
   const Entry entry = LoadEntry(word);
   if (!backend && !position.IsOwnEntry(entry)) return;
   const Word desired = backend ? std::bit_cast<Word>(position.MakeEntry(*backend)) : 0;
   // Threads that share a flow then share its cache line.
-  if (desired != std::bit_cast<Word>(entry)) word.store(desired, std::memory_order_relaxed);
+  if (desired != std::bit_cast<Word>(entry))
+    std::atomic_ref(word).store(desired, std::memory_order_relaxed);
 }
 
 std::optional<uint32_t> FindPin(const PinKey& key, std::chrono::milliseconds idle_timeout) {
@@ -87,6 +96,11 @@ std::optional<uint32_t> FindPin(const PinKey& key, std::chrono::milliseconds idl
     return std::nullopt;
   }
   return uint32_t{static_cast<uint8_t>(entry.backend)};
+}
+
+void InvalidatePins(uint32_t allocation_hash) {
+  std::atomic<Word>& salt = GetSalt(allocation_hash);
+  salt += MixWord(salt + 1);
 }
 
 }  // namespace capsule::services

@@ -23,5 +23,7 @@ void RecordPin(const PinKey& key, std::optional<uint32_t> backend);
 // Returns nothing unless the pin was recorded within `idle_timeout`, which is rounded up to
 // seconds.
 std::optional<uint32_t> FindPin(const PinKey& key, std::chrono::milliseconds idle_timeout);
+// Discards every pin of an allocation, and rarely those of another one.
+void InvalidatePins(uint32_t allocation_hash);
 
 }  // namespace capsule::services

@@ -8,6 +8,7 @@
 #include "services/hash.h"
 #include "services/known_pins.h"
 #include "services/pool_state.h"
+#include "services/removal_history.h"
 #include "services/route_program.h"
 #include "services/stored_pool.h"
 #include "services/tables.h"
@@ -57,7 +58,9 @@ LoadBalancer::LoadBalancer(Allocation allocation, const LoadBalancerOptions& opt
     : allocation_(std::move(allocation)),
       program_(&GetForwardProgram(options.idle_timeout)),
       lookup_program_(&GetLookupProgram(options.idle_timeout)),
-      state_(std::make_shared<PoolState>(options)) {}
+      state_(std::make_shared<PoolState>(options)) {
+  TrackRemovals(allocation_.GetInfo());
+}
 
 std::array<uint32_t, 2> LoadBalancer::GetFlowHashes(uint64_t flow) {
   const Word hash = HashKey(flow);
@@ -83,6 +86,8 @@ std::optional<uint32_t> LoadBalancer::FindHashedBackend(uint64_t flow) const {
   const std::scoped_lock lock(state_->mutex);
   if (state_->revision != allocation_.GetRevision()) {
     const AllocationInfo info = allocation_.GetInfo();
+    // The handle may have received a record while the constructor began the tracking.
+    TrackRemovals(info);
     state_->revision = info.revision;
     state_->backends.reset();
     for (const Backend& backend : ListBackends()) state_->backends.set(backend.index);
@@ -99,7 +104,10 @@ std::optional<uint32_t> LoadBalancer::FindKnownBackend(Word flow_hash) const {
                       flow_hash};
   const std::optional<uint32_t> backend = FindPin(key, state_->options.idle_timeout);
   const std::scoped_lock lock(state_->mutex);
-  if (!backend || allocation_.IsLost() || !state_->backends[*backend]) return std::nullopt;
+  if (!backend || allocation_.IsLost() || !state_->backends[*backend] ||
+      MayHaveBeenRemoved(allocation_.GetId(), key.epoch, *backend)) {
+    return std::nullopt;
+  }
   RecordPin(key, backend);
   return backend;
 }

@@ -1,0 +1,14 @@
+// Lets a service see every record that the handles of this process receive.
+#pragma once
+
+#include "capsule/allocation.h"
+
+namespace capsule::client {
+
+// Called before the handle shows `info`, with its lock held, so it must not call a handle.
+using RecordObserver = void (*)(const AllocationInfo& info);
+
+// A process has one observer.
+void SetRecordObserver(RecordObserver observer);
+
+}  // namespace capsule::client
