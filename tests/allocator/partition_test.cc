@@ -35,7 +35,7 @@ class PartitionTest : public testing::Test {
   }
 
   template <typename Predicate>
-  void CutLinks(Predicate is_cut) {
+  void CutLinks(const Predicate& is_cut) {
     fleet_.draw_link_delays = [is_cut](const auto& sender, const auto& recipient) {
       return std::vector<Duration>(is_cut(&sender, &recipient) ? 0 : 1);
     };

@@ -1,6 +1,7 @@
 """A request is refused, and a drain stalls, only when memory is short."""
 
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 from harness import check_promise, known_bug, make_spec, poll_until, start_fleet
 
@@ -64,15 +65,23 @@ def create_large_allocations(api):
 def test_concurrent_moves_are_granted_if_each_serial_order_grants_them():
     api = start_fleet(3).connect_api()
     allocations = create_large_allocations(api)
-    granted_round_count = 0
-    while granted_round_count < 10:
+
+    def time_move(allocation):
         start_time = time.monotonic()
-        moves = [api.start_call("MoveAllocation", allocation_id=entry.id) for entry in allocations]
-        errors = [result for move in moves if not (result := move.wait_for_result()).ok]
-        # A move waits 100 ms for the other one. The next test covers longer moves.
-        check_promise(not errors or time.monotonic() - start_time > 0.1, f"a move got {errors}")
-        assert all(error.code == "RESOURCE_EXHAUSTED" for error in errors)
-        granted_round_count += not errors
+        result = api.try_call("MoveAllocation", allocation_id=allocation.id)
+        return result, time.monotonic() - start_time
+
+    def run_round():
+        with ThreadPoolExecutor() as executor:
+            outcomes = list(executor.map(time_move, allocations))
+        for result, duration_s in outcomes:
+            # A move waits 100 ms for the other one. The next test covers longer moves.
+            check_promise(result.ok or duration_s > 0.1, f"a move got {result}")
+            assert result.code in ("OK", "RESOURCE_EXHAUSTED")
+        return all(result.ok for result, _ in outcomes)
+
+    for _ in range(10):
+        assert poll_until(run_round, 30)
 
 
 @known_bug("B96", is_deterministic=False)

@@ -183,7 +183,8 @@ bool Session::AddLookup() {
     read_ = *next;
   }
   const std::string_view key = TakeToken(read_.keys);
-  lookups_.push_back({this, read_.bytes.data(), key, read_.with_cas, read_.keys.empty()});
+  const char* const command_start = read_.bytes.data();
+  lookups_.push_back({this, command_start, key, read_.with_cas, read_.keys.empty()});
   return true;
 }
 
