@@ -41,6 +41,7 @@ TEST(MonitorServerTest, ServesAfterAnAcceptError) {
       // An accept() that is already waiting serves one more request before the error.
       const bool has_failed = pending_accept_error == 0;
       const httplib::Result result = client.Get("/healthz");
+      EXPECT_TRUE(result) << "a pending connection was not accepted after error " << error;
       return has_failed && result && result->status == 200;
     }));
   }

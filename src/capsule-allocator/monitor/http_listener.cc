@@ -91,6 +91,8 @@ absl::Status HttpListener::Start(Address address, const TlsIdentity* tls) {
       SSL_CTX_set_min_proto_version(tls_context_->native_handle(), TLS1_2_VERSION);
     }
     acceptor_ = tcp::acceptor(loop_.io_context(), {asio::ip::address_v4(address.ip), address.port});
+    // Otherwise Asio waits for a further connection after ECONNABORTED, with earlier ones pending.
+    acceptor_.set_option(tcp::acceptor::enable_connection_aborted(true));
   } catch (const std::system_error& error) {
     return MakeError(absl::StatusCode::kUnavailable, "cannot serve HTTP on {}: {}",
                      address.ToString(), error.what());
