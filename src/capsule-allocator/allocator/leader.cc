@@ -34,7 +34,7 @@ Leader::Leader(Context& context, proto::LedgerHead head)
       publisher_(context, ledger_),
       state_(context, ledger_, publisher_),
       monitor_(context, ledger_, publisher_, state_),
-      barrier_(ledger_, publisher_, state_, monitor_),
+      barrier_(context, ledger_, publisher_, state_, monitor_),
       requests_(context, ledger_, barrier_),
       detector_(context, ledger_, state_),
       lifecycle_(context, state_, requests_),

@@ -13,13 +13,21 @@ namespace capsule::allocator {
 
 class ReportBarrier {
  public:
-  ReportBarrier(const Ledger& ledger, Publisher& publisher, const CellState& state,
-                const SwitchMonitor& monitor)
-      : ledger_(ledger), publisher_(publisher), state_(state), monitor_(monitor) {}
+  ReportBarrier(Context& context, const Ledger& ledger, Publisher& publisher,
+                const CellState& state, const SwitchMonitor& monitor)
+      : context_(context),
+        ledger_(ledger),
+        publisher_(publisher),
+        state_(state),
+        monitor_(monitor) {}
 
   // Runs `callback` once a switch has reported the sequence that is committed now, or once no
   // switch answers.
   void RunAfterReport(std::function<void()> callback);
+  void Respond(RequestHandle handle, proto::CellResponse response) {
+    RunAfterReport(
+        [this, handle, response = std::move(response)] { context_.Respond(handle, response); });
+  }
 
   void HandleReport(const proto::Report& report);
   // Asks every switch for a sequence that has been awaited since the previous tick.
@@ -37,6 +45,7 @@ class ReportBarrier {
   void RequestReports(uint64_t sequence, size_t max_switch_count);
   void RunCallbacks(uint64_t max_sequence);
 
+  Context& context_;
   const Ledger& ledger_;
   Publisher& publisher_;
   const CellState& state_;
