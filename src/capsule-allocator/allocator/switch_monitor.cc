@@ -85,7 +85,21 @@ void SwitchMonitor::HandleHeartbeat(const proto::Heartbeat& heartbeat) {
 }
 
 void SwitchMonitor::HandleProbeRequest(const proto::ProbeRequest& request) {
-  SendProbe(request.switch_id());
+  if (!request.has_starvation()) return SendProbe(request.switch_id());
+  const proto::StarvationReport& report = request.starvation();
+  const proto::SwitchRecord* record = state_.FindSwitch(request.switch_id());
+  if (record == nullptr || record->incarnation() != report.incarnation()) return;
+  Contact& contact = GetContact(request.switch_id());
+  if (report.incarnation() == contact.starvation.incarnation() &&
+      report.number() <= contact.starvation.number()) {
+    return;
+  }
+  if (!IsStarved(contact)) {
+    context_.RecordEvent("switch_starved", "switch {} waits for a core", request.switch_id());
+  }
+  contact.starvation = report;
+  contact.starvation_time = context_.now;
+  contact.starvation_probe_counter = probe_counter_;
 }
 
 void SwitchMonitor::HandleExitReport(const proto::ExitReport& report) {
@@ -182,9 +196,19 @@ uint64_t SwitchMonitor::GetSupersededCounter(const Contact& contact) {
 }
 
 bool SwitchMonitor::IsSilentFor(const Contact& contact, Duration duration) const {
-  return context_.now - contact.time >= duration &&
-         std::cmp_greater_equal(probe_counter_ - contact.probe_counter,
+  return HasElapsed(duration, contact.time, contact.probe_counter);
+}
+
+bool SwitchMonitor::HasElapsed(Duration duration, TimePoint start_time,
+                               uint64_t start_probe_counter) const {
+  return context_.now - start_time >= duration &&
+         std::cmp_greater_equal(probe_counter_ - start_probe_counter,
                                 duration / kHeartbeatInterval);
+}
+
+bool SwitchMonitor::IsStarved(const Contact& contact) const {
+  return contact.starvation.number() > 0 &&
+         !HasElapsed(kSilenceTimeout, contact.starvation_time, contact.starvation_probe_counter);
 }
 
 bool SwitchMonitor::IsSuspected(const Contact& contact) const {
@@ -336,6 +360,7 @@ void SwitchMonitor::DetectFailures() {
     const proto::SwitchRecord& record = *state_.FindSwitch(switch_id);
     const Duration timeout = GetSilenceTimeout(record);
     const Contact& contact = GetContact(switch_id);
+    if (IsStarved(contact)) continue;
     const Duration remaining_timeout = std::max(
         std::max(timeout, kSilenceTimeout) - contact.silence_before_isolation, kSuspicionTimeout);
     if (!IsSilentFor(contact, timeout) || context_.now - last_isolated_time_ < remaining_timeout)

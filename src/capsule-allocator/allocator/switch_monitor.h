@@ -66,6 +66,10 @@ class SwitchMonitor {
     uint64_t incarnation_counter = 0;
     uint32_t leaseless_heartbeat_count = 0;
     uint32_t stalled_heartbeat_count = 0;
+    // The newest, with its time of arrival and the round of probes at that time.
+    proto::StarvationReport starvation;
+    TimePoint starvation_time;
+    uint64_t starvation_probe_counter = 0;
     // The last one accepted.
     proto::Heartbeat heartbeat;
     // See Probe.
@@ -79,6 +83,9 @@ class SwitchMonitor {
   static uint64_t GetSupersededCounter(const Contact& contact);
   // Counts probes as well as time, so that a stall of the leader is not silence.
   bool IsSilentFor(const Contact& contact, Duration duration) const;
+  bool HasElapsed(Duration duration, TimePoint start_time, uint64_t start_probe_counter) const;
+  // The switch has recently been seen to wait for a core, so its silence is no evidence of a fault.
+  bool IsStarved(const Contact& contact) const;
   bool IsSuspected(const Contact& contact) const;
   bool IsResponsive(const Contact& contact) const;
   // How long the switch must be silent to be declared down.
