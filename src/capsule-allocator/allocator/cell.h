@@ -49,6 +49,10 @@ class Cell {
   // without a timeout. A false report costs one takeover.
   void HandleReplicaCrash(TimePoint now, uint32_t replica_id);
 
+  // The store member of `replica_id`, one of `replica_count`, is about to start, perhaps on an old
+  // disk. If a majority does so and this replica sees no commit in between, a cold start follows.
+  void HandleMemberStart(TimePoint now, uint32_t replica_id, size_t replica_count);
+
   void HandleHeadAnnouncement(TimePoint now, const proto::HeadAnnouncement& announcement);
 
   Effects TakeEffects(TimePoint now);

@@ -100,6 +100,11 @@ void Election::HandleCrash(uint32_t replica_id) {
   Tick();
 }
 
+void Election::ForgetConfirmation() {
+  confirmed_renewal_.reset();
+  head_change_time_ = context_.now - kCommitTimeout;
+}
+
 void Election::ObserveAnnouncement(const proto::HeadAnnouncement& announcement) {
   const std::vector<KeyValue> entries = {{GetHeadKey(context_.options.cell), announcement.head()}};
   const bool is_campaigning = call_ && call_->kind == StoreCall::Kind::kCampaign;

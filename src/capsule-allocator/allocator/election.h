@@ -31,6 +31,10 @@ class Election {
   // See Cell::HandleReplicaCrash.
   void HandleCrash(uint32_t replica_id);
 
+  // Makes the next campaign a cold start, unless another leader is seen to commit first.
+  void ForgetConfirmation();
+  TimePoint head_change_time() const { return head_change_time_; }
+
   // Ignores a head that is not newer than the last one seen.
   void ObserveAnnouncement(const proto::HeadAnnouncement& announcement);
 
