@@ -1,5 +1,6 @@
 #include "allocator/cell.h"
 
+#include <map>
 #include <utility>
 
 #include "allocator/election.h"
@@ -44,6 +45,8 @@ struct Cell::State {
   std::unique_ptr<Leader> leader;
   TimePoint next_isolation_step_down;
   TimePoint stall_backoff_end;
+  // By replica ID.
+  std::map<uint32_t, TimePoint> member_start_times;
 };
 
 Cell::Cell(CellOptions options, TimePoint now)
@@ -114,6 +117,18 @@ void Cell::PostponeElection(TimePoint now, uint32_t leader_id) {
 void Cell::HandleReplicaCrash(TimePoint now, uint32_t replica_id) {
   state_->context.now = now;
   if (!state_->leader) state_->election.HandleCrash(replica_id);
+}
+
+void Cell::HandleMemberStart(TimePoint now, uint32_t replica_id, size_t replica_count) {
+  state_->context.now = now;
+  const TimePoint commit_time = state_->leader ? state_->leader->ledger().last_commit_time()
+                                               : state_->election.head_change_time();
+  auto& start_times = state_->member_start_times;
+  start_times[replica_id] = now;
+  std::erase_if(start_times, [&](const auto& entry) { return entry.second < commit_time; });
+  if (2 * start_times.size() <= replica_count) return;
+  if (state_->leader) state_->StepDown({"most members of the store are restarting"});
+  state_->election.ForgetConfirmation();
 }
 
 void Cell::HandleHeadAnnouncement(TimePoint now, const proto::HeadAnnouncement& announcement) {
