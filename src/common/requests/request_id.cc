@@ -39,6 +39,11 @@ absl::Status MakeExpiredRequestError() {
       "now; check the state, then repeat the call with a new request_id");
 }
 
+absl::Status MakeDeletedHistoryError() {
+  return absl::UnknownError(
+      "the allocation has been deleted, and an earlier copy of the request may have run");
+}
+
 absl::Status MakeReusedIdError() {
   return absl::InvalidArgumentError(
       "request_id was already used for a different request; use a new ID");

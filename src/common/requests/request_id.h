@@ -28,5 +28,7 @@ uint64_t ComputeDigest(std::string_view bytes);
 absl::Status MakeExpiredRequestError();
 // INVALID_ARGUMENT, for a request whose body differs from the first one with its ID.
 absl::Status MakeReusedIdError();
+// UNKNOWN, for a clear or load of a deleted allocation whose results are not available.
+absl::Status MakeDeletedHistoryError();
 
 }  // namespace capsule::requests
