@@ -266,7 +266,7 @@ TEST(ChangeTest, ConcurrentChangesShareTransactions) {
   fleet.ExpectConsistent();
 }
 
-TEST(ChangeTest, AResizeInPlaceCostsOneTransaction) {
+TEST(ChangeTest, AResizeInPlaceCostsTwoTransactions) {
   RunningFleet fleet;
   const proto::Allocation allocation = fleet.Create(100);
   const uint64_t initial_count = fleet.transaction_count;
@@ -274,7 +274,7 @@ TEST(ChangeTest, AResizeInPlaceCostsOneTransaction) {
     fleet.RunChange(MakeResize(allocation, {index * 100}));
     fleet.RunFor(milliseconds(20));
   }
-  EXPECT_LE(fleet.transaction_count - initial_count, 51);
+  EXPECT_LE(fleet.transaction_count - initial_count, 101);
 }
 
 TEST(ChangeTest, AnOperatorDoesNotWaitBehindTheOwnersBacklog) {

@@ -299,7 +299,10 @@ TEST(FailureTest, MergedResizesReportTheLossOfTheirSwitch) {
   for (uint32_t row_count = 200; row_count <= 500; row_count += 100) {
     calls.push_back(fleet.Submit(MakeResize(allocation, {row_count})));
   }
-  fleet.Wait(calls[0]);
+  // The merged resize is committed, and the switch has not received it.
+  ASSERT_TRUE(fleet.RunUntil([&] {
+    return fleet.watched_allocations.at(allocation.id()).spec().tables(0).row_count() == 500;
+  }));
   fleet.KillSwitch(allocation.switch_id());
   fleet.RunFor(milliseconds(100));
   uint64_t revision = fleet.Get(allocation).revision();

@@ -37,8 +37,8 @@ class CellState {
   void StoreAllocation(Record record, Mutation mutation = {});
   void EraseAllocation(AllocationId id, Mutation mutation = {});
 
-  // Always even. The odd revisions are reserved for completions, which are announced before their
-  // commit: the number must not go to different contents if that commit never happens.
+  // Always even. The odd revisions are reserved for completions, which release 0.2.0 announces
+  // before their commit: the number must not go to different contents if that commit never happens.
   static uint64_t GetNextRevision(const Record& record) { return (record.revision() | 1) + 1; }
 
   const proto::CellRecord& cell() const { return cell_; }

@@ -162,16 +162,8 @@ void Lifecycle::Complete(Record record, const proto::PlacementStatus& status) {
   record.set_state(proto::ALLOCATION_STATE_SERVING);
   record.set_revision(record.revision() + 1);
   Mutation mutation;
-  if (operation.creates() || IsCommittedMove(operation)) {
-    // While the store has this operation in progress, a later leader may fail it.
-    requests_.Finish(operation.request_key(), DescribeResult(operation, record), mutation);
-  } else {
-    // The change is committed and installed, so the client need not wait for a second transaction.
-    requests_.FinishImmediately(operation.request_key(), DescribeResult(operation, record),
-                                mutation);
-    // The tenant's other clients wait for the allocation, or for its token.
-    if (has_new_token || IsCreate(operation)) mutation.is_deferrable = false;
-  }
+  // The answer waits for the commit, because a later leader may never hear the switch.
+  requests_.Finish(operation.request_key(), DescribeResult(operation, record), mutation);
   record.clear_operation();
   state_.StoreRevision(std::move(record), std::move(mutation));
 }

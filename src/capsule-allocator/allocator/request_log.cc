@@ -220,10 +220,7 @@ void RequestLog::FinishImmediately(const std::string& key, proto::CellResponse r
   StoreResponse(request.identity, response, mutation);
   if (request.handles.empty()) return;
   mutation.is_deferrable = true;
-  for (size_t index = 0; index + 1 < request.handles.size(); ++index) {
-    context_.Respond(request.handles[index], response);
-  }
-  context_.Respond(request.handles.back(), std::move(response));
+  MakeResponder(request.handles, std::move(response))();
 }
 
 void RequestLog::Abandon(const std::string& key, const proto::CellResponse& response) {
@@ -364,13 +361,14 @@ proto::CellResponse RequestLog::RestoreResponse(const proto::RequestResult& resu
 }
 
 std::function<void()> RequestLog::MakeResponder(Handles handles, proto::CellResponse response) {
-  const bool is_refusal = response.status_code() != 0;
-  auto respond = [this, handles = std::move(handles), response = std::move(response)] {
-    for (const RequestHandle handle : handles) context_.Respond(handle, response);
-  };
-  if (is_refusal) return respond;
-  return [this, respond = std::move(respond)]() mutable {
-    barrier_.RunAfterReport(std::move(respond));
+  return [this, handles = std::move(handles), response = std::move(response)] {
+    for (const RequestHandle handle : handles) {
+      if (response.status_code() == 0) {
+        barrier_.Respond(handle, response);
+      } else {
+        context_.Respond(handle, response);
+      }
+    }
   };
 }
 

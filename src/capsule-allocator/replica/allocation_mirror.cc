@@ -385,7 +385,7 @@ Task<absl::Status> AllocationMirror::WaitForCurrentSequences() {
   request.mutable_tenant()->set_id(kAllTenants);
   request.set_fails_while_waiting(true);
   request.mutable_list();
-  // A change is acknowledged before its last revision commits. The first round waits for that
+  // Release 0.2.0 acknowledges before the last revision commits. The first round waits for that
   // commit and for the cells' first lists, and the second reads a sequence that includes both.
   for (int round = 0; round < 2; ++round) {
     const auto responses = co_await router_.CallEveryCell(request, deadline);
