@@ -172,5 +172,22 @@ TEST(RetryWindowTest, ARetryIsRefusedIfItsResultStayedBehindInAnotherCell) {
   fleet.RunChange(next);
 }
 
+TEST(StoredFormatTest, ARecoveryThatStoredNoSkippedEpochCountIsOneLoss) {
+  RunningFleet fleet;
+  const proto::Allocation allocation = fleet.Create(100);
+  fleet.KillReplica(*fleet.FindLeader());
+  std::string& value = fleet.store.values.at(GetAllocationKey(0, allocation.id()));
+  proto::AllocationRecord record;
+  ASSERT_TRUE(record.ParseFromString(value));
+  record.set_epoch(1'700'000'001);
+  value = record.SerializeAsString();
+  const auto count_losses = [](const proto::Allocation& current) {
+    return current.epoch() - 1 - current.skipped_epoch_count();
+  };
+  EXPECT_EQ(count_losses(fleet.Get(allocation)), 1);
+  fleet.KillSupervisedSwitch(allocation.switch_id());
+  EXPECT_EQ(count_losses(fleet.WaitUntilServing(allocation, record.epoch() + 1)), 2);
+}
+
 }  // namespace
 }  // namespace capsule::allocator

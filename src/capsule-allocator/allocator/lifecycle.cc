@@ -64,6 +64,7 @@ void Lifecycle::DeclareLost(Record record, std::string reason) {
     record.clear_move();
   }
   record.set_state(proto::ALLOCATION_STATE_LOST);
+  record.set_skipped_epoch_count(CountSkippedEpochs(record));
   record.set_epoch(record.epoch() + 1);
   record.set_loss_reason(std::move(reason));
   record.set_loss_unix_ms(context_.options.get_unix_time_ms());

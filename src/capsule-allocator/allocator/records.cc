@@ -265,6 +265,13 @@ void RevokeDestination(Record& record, bool may_serve) {
   move.clear_destination();
 }
 
+uint32_t CountSkippedEpochs(const Record& record) {
+  // A recovery takes the epoch from the Unix time in seconds.
+  constexpr uint32_t kMinRecoveryEpoch = 1'000'000'000;
+  const bool is_count_missing = record.epoch() - record.skipped_epoch_count() >= kMinRecoveryEpoch;
+  return is_count_missing ? record.epoch() - 2 : record.skipped_epoch_count();
+}
+
 proto::Allocation DescribeAllocation(const Record& record) {
   proto::Allocation allocation;
   allocation.set_id(record.id());
@@ -279,7 +286,7 @@ proto::Allocation DescribeAllocation(const Record& record) {
   allocation.set_token(replaced_token.empty() ? record.token() : replaced_token);
   allocation.set_loss_reason(record.loss_reason());
   allocation.set_loss_unix_ms(record.loss_unix_ms());
-  allocation.set_skipped_epoch_count(record.skipped_epoch_count());
+  allocation.set_skipped_epoch_count(CountSkippedEpochs(record));
   if (!record.has_primary()) return allocation;
   allocation.set_switch_id(record.primary().host().switch_id());
   allocation.set_rack(record.primary().rack());

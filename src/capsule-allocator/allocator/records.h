@@ -93,6 +93,10 @@ void RevokePrimary(Record& record, bool may_serve);
 // Moves the destination of the move, if it is in this cell, to the revoked residencies.
 void RevokeDestination(Record& record, bool may_serve);
 
+// See Allocation.skipped_epoch_count. A recovery by release 0.2.0 stored no count, so it and the
+// losses that that release declared count as one.
+uint32_t CountSkippedEpochs(const Record& record);
+
 // What clients see, without the layout and traffic.
 proto::Allocation DescribeAllocation(const Record& record);
 
