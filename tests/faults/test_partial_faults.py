@@ -9,6 +9,7 @@ from harness import (
     add_filter_rules,
     check_promise,
     known_bug,
+    make_request_id,
     poll_until,
     start_fleet,
     wait_until,
@@ -70,6 +71,30 @@ def test_list_while_another_cell_waits_after_a_cold_start():
     api = fleet.connect_api()
     wait_until(lambda: api.try_call("GetAllocation", allocation_id=allocation.id).ok)
     check_promise(api.try_call("ListAllocations", timeout_s=3).ok, "the list fails")
+
+
+def test_cancellation_while_another_cell_waits_after_a_cold_start():
+    fleet, allocation = start_fleet_with_waiting_cell()
+    api = fleet.connect_api()
+    wait_until(lambda: api.try_call("GetAllocation", allocation_id=allocation.id).ok)
+    shrink_id, growth_id = make_request_id(), make_request_id()
+    fields = {"allocation_id": allocation.id}
+    # The growth waits behind a shrink that the switch does not hear of.
+    block_commands(fleet, fleet.allocators, "s1")
+    shrink = api.start_call("ResizeAllocation", request_id=shrink_id, row_counts=[1], **fields)
+    wait_until(lambda: api.get_state(allocation.id) == "RESIZING")
+    growth = api.start_call("ResizeAllocation", request_id=growth_id, row_counts=[999], **fields)
+    time.sleep(0.5)
+
+    codes = [
+        api.try_call("CancelRequest", request_id=request_id, timeout_s=3).code
+        for request_id in (growth_id, shrink_id)
+    ]
+
+    check_promise(codes == ["OK", "FAILED_PRECONDITION"], f"the cancellations got {codes}")
+    fleet.heal_partitions()
+    assert shrink.wait_for_result().ok
+    assert growth.wait_for_result().code == "CANCELLED"
 
 
 def test_watch_reports_other_cells_while_one_waits_after_a_cold_start():

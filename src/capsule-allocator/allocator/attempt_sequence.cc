@@ -91,8 +91,7 @@ std::optional<absl::Status> CancellationSequence::HandleResponses(
   for (const proto::CellResponse& response : responses) {
     absl::Status status(static_cast<absl::StatusCode>(response.status_code()),
                         response.status_message());
-    // The result of a request is in one cell, and nothing that another cell answers changes it.
-    if (response.is_withdrawn() || absl::IsFailedPrecondition(status)) {
+    if (IsDecisive(response)) {
       is_request_known_ = true;
       return status;
     }

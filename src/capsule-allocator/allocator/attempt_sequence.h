@@ -58,6 +58,13 @@ class CancellationSequence {
   // request follows.
   std::optional<absl::Status> HandleResponses(std::span<const proto::CellResponse> responses);
 
+  // Whether `response` decides the cancellation. The result of a request is in one cell, and
+  // nothing that another cell answers changes it.
+  static bool IsDecisive(const proto::CellResponse& response) {
+    return response.is_withdrawn() ||
+           response.status_code() == static_cast<int32_t>(absl::StatusCode::kFailedPrecondition);
+  }
+
   // Some cell had received the request that is cancelled.
   bool is_request_known() const { return is_request_known_; }
 

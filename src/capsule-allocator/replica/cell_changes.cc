@@ -61,7 +61,8 @@ Task<Cancellation> CancelInEveryCell(CellRouter& router, Caller caller, std::str
   allocator::CancellationSequence sequence(std::move(request), router.cell_count());
   std::optional<absl::Status> status;
   while (!status) {
-    auto answers = co_await router.CallEveryCell(sequence.request(), caller.deadline);
+    auto answers = co_await router.CallEveryCell(sequence.request(), caller.deadline,
+                                                 allocator::CancellationSequence::IsDecisive);
     std::vector<proto::CellResponse> responses(answers.size());
     std::ranges::transform(answers, responses.begin(), ConvertToResponse);
     status = sequence.HandleResponses(responses);

@@ -71,15 +71,21 @@ ResultTask<proto::CellResponse> CellRouter::Call(proto::CellRequest request, Tim
       });
 }
 
-Task<std::vector<Result>> CellRouter::CallEveryCell(proto::CellRequest request,
-                                                    TimePoint deadline) {
+Task<std::vector<Result>> CellRouter::CallEveryCell(proto::CellRequest request, TimePoint deadline,
+                                                    ResponsePredicate is_decisive) {
   return AwaitCallback<std::vector<Result>>(
-      [this, request = std::move(request), deadline](const auto& callback) mutable {
+      [this, request = std::move(request), deadline, is_decisive](const auto& callback) mutable {
         auto results = std::make_shared<std::vector<Result>>(cell_count_);
         auto remaining_count = std::make_shared<uint32_t>(cell_count_);
+        const uint64_t first_call_id = last_call_id_ + 1;
         for (uint32_t cell = 0; cell < cell_count_; ++cell) {
           request.set_cell(cell);
-          StartCall(request, deadline, [results, remaining_count, cell, callback](Result result) {
+          StartCall(request, deadline, [=, this](Result result) {
+            if (is_decisive != nullptr && is_decisive(ConvertToResponse(result))) {
+              for (uint32_t index = 0; index < cell_count_; ++index)
+                calls_.erase(first_call_id + index);
+              *remaining_count = 1;
+            }
             (*results)[cell] = std::move(result);
             if (--*remaining_count == 0) callback(std::move(*results));
           });

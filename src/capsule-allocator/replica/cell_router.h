@@ -31,9 +31,12 @@ class CellRouter {
   // that error. UNAVAILABLE, an unknown outcome, comes only at `deadline`.
   ResultTask<proto::CellResponse> Call(proto::CellRequest request, TimePoint deadline);
 
-  // Sends a copy of `request` to every cell at once. The results are in cell order.
-  Task<std::vector<absl::StatusOr<proto::CellResponse>>> CallEveryCell(proto::CellRequest request,
-                                                                       TimePoint deadline);
+  // Sends a copy of `request` to every cell at once. The results are in cell order. An answer for
+  // which `is_decisive` holds ends the other calls, whose results are then UNKNOWN. It must not
+  // hold for UNAVAILABLE, and requires a request that no cell forwards.
+  using ResponsePredicate = bool (*)(const proto::CellResponse&);
+  Task<std::vector<absl::StatusOr<proto::CellResponse>>> CallEveryCell(
+      proto::CellRequest request, TimePoint deadline, ResponsePredicate is_decisive = nullptr);
 
   // The same, but the first error replaces the results.
   ResultTask<std::vector<proto::CellResponse>> CollectFromEveryCell(proto::CellRequest request,
