@@ -7,12 +7,14 @@ answered OK although the growth never ran.
 
 **Cause.** 0.2.0 does not know the field that marks the pending growth.
 
-**Fix.** During the first step the operation holds the status `UNKNOWN`, with the advice to resize again. A leader that
-knows the field clears it when the growth starts, and one that does not answers with it.
+**Fix.** A resize takes two steps only once every allocator's heartbeat says that it can finish one. Until then it is
+refused, as by 0.2.0, with the advice to send two requests. An allocator that restarts while another is down learns the
+fleet's state from the rest.
 
-**What remains.** The resize is still half applied in that case, so `old_leader_ends_two_step_resize_early` exits 1: it
-accepts only OK or a refusal. Using two steps only once every replica runs this release would close that, and was not built.
+**First attempt.** During the first step the operation holds the status `UNKNOWN`, with which a leader of 0.2.0 answers.
+That left the resize half applied. It stays for an allocator that is downgraded during such a resize.
 
-**Test.** `AdmissionTest.ALeaderThatDoesNotKnowOfTheSecondStepAcknowledgesNoResize`. It failed without the fix.
+**Test.** `HeartbeatTableTest.AResizeInTwoStepsNeedsEveryAllocator` and
+`AdmissionTest.ALeaderThatDoesNotKnowOfTheSecondStepAcknowledgesNoResize`.
 
-**Cost.** None.
+**Cost.** Two fields in the heartbeat, and that refusal during a rolling upgrade.

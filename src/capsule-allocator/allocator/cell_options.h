@@ -32,6 +32,10 @@ struct CellOptions {
   std::function<uint64_t()> generate_random;
   // The wall clock, in milliseconds since 1970. Used for events, token expiry and recovery.
   std::function<int64_t()> get_unix_time_ms;
+  // The clock that request times follow. See replica/fleet_clock.h.
+  std::function<int64_t()> get_fleet_time_ms = [] { return int64_t{0}; };
+  // Whether every replica that may take over can finish a resize in two steps.
+  std::function<bool()> allows_two_step_resize = [] { return true; };
   // A switch above this packet rate is relieved by rebalancing even if it is not saturated.
   double rebalance_min_packets_per_s = 500'000;
 };

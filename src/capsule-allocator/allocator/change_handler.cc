@@ -152,7 +152,12 @@ AttemptResult ChangeHandler::ResizeOnSwitch(PendingChange& change, Record record
         state_, record.tenant(), GetWordsInOtherCells(change.request, record), current, tables);
     plan = quota_status.ok() ? plan_resize(state_.memory()) : quota_status;
   }
-  if (!plan.ok() && HasMoreRows(current, target)) {
+  const bool needs_two_steps = !plan.ok() && HasMoreRows(current, target);
+  if (needs_two_steps && !context_.options.allows_two_step_resize()) {
+    plan = MakeError(plan.status().code(),
+                     "{}; until every allocator is upgraded, shrink and grow in separate requests",
+                     GetMessage(plan.status()));
+  } else if (needs_two_steps) {
     if (StartResizeInTwoSteps(state_, record, target)) return {};
     if (!change.has_moved_first &&
         MoveForResizeInTwoSteps(state_, *state_.allocations().Find(record.id()), demand.racks,

@@ -11,8 +11,8 @@
 namespace capsule::replica {
 namespace {
 
-allocator::CellOptions MakeCellOptions(const Fleet& fleet, uint32_t own_id, uint32_t cell) {
-  allocator::CellOptions options;
+allocator::CellOptions MakeCellOptions(const Fleet& fleet, uint32_t own_id, uint32_t cell,
+                                       allocator::CellOptions options) {
   options.cell = cell;
   options.cell_count = fleet.cell_count;
   options.replica_id = own_id;
@@ -49,13 +49,15 @@ uint32_t GetElectionRank(const Fleet& fleet, uint32_t replica_id, uint32_t cell)
 }
 
 CellHost::CellHost(const Fleet& fleet, asio::io_context& bus_context, const ReplicaBus& bus,
-                   const std::vector<CellThread>& threads, ChangeCallback on_changes)
+                   const std::vector<CellThread>& threads, ChangeCallback on_changes,
+                   const allocator::CellOptions& base_options)
     : bus_context_(bus_context), bus_(bus), on_changes_(std::move(on_changes)) {
   CellRunner::Output& output = *this;
   for (uint32_t cell = 0; cell < fleet.cell_count; ++cell) {
     const CellThread& thread = threads[cell % threads.size()];
     cells_.push_back(std::make_unique<CellRunner>(
-        *thread.io_context, MakeCellOptions(fleet, bus.own_id(), cell), *thread.store, output));
+        *thread.io_context, MakeCellOptions(fleet, bus.own_id(), cell, base_options), *thread.store,
+        output));
   }
 }
 

@@ -27,8 +27,10 @@ class CellHost final : private CellRunner::Output {
 
   // Cell i runs on threads[i % threads.size()]. `on_changes`
   // receives, on the cell's thread, the changes that this replica commits as a leader.
+  // `base_options` supplies the options that do not follow from `fleet`.
   CellHost(const Fleet& fleet, asio::io_context& bus_context, const ReplicaBus& bus,
-           const std::vector<CellThread>& threads, ChangeCallback on_changes);
+           const std::vector<CellThread>& threads, ChangeCallback on_changes,
+           const allocator::CellOptions& base_options = {});
 
   void Start();
 

@@ -18,14 +18,14 @@ milliseconds GetMonotonicTime() {
 
 }  // namespace
 
-void FleetClock::AdvanceTo(int64_t time_ms) {
-  offset_ = std::max(offset_, milliseconds(time_ms) - GetMonotonicTime());
+int64_t FleetClock::AdvanceTo(int64_t time_ms) {
+  const std::lock_guard lock(mutex_);
+  const milliseconds monotonic_time = GetMonotonicTime();
+  offset_ = std::max(offset_, milliseconds(time_ms) - monotonic_time);
+  return (monotonic_time + offset_).count();
 }
 
-int64_t FleetClock::GetTimeMs() {
-  AdvanceTo(absl::ToUnixMillis(absl::Now()));
-  return (GetMonotonicTime() + offset_).count();
-}
+int64_t FleetClock::GetTimeMs() { return AdvanceTo(absl::ToUnixMillis(absl::Now())); }
 
 Task<void> FleetClock::SynchronizeForever() {
   while (true) {

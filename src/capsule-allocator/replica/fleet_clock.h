@@ -3,11 +3,13 @@
 // clock is corrected, which would make every new request seem older than the dropped results.
 #pragma once
 
+#include <mutex>
+
 #include "replica/store_tasks.h"
 
 namespace capsule::replica {
 
-// Front-end thread only.
+// Front-end thread only, except for GetTimeMs.
 class FleetClock {
  public:
   explicit FleetClock(store::StoreClient& store) : store_(store) {}
@@ -21,10 +23,12 @@ class FleetClock {
   Task<absl::Status> Synchronize();
 
  private:
-  void AdvanceTo(int64_t time_ms);
+  // Returns the fleet's time, which is at least `time_ms`.
+  int64_t AdvanceTo(int64_t time_ms);
 
   store::StoreClient& store_;
-  // The fleet's time minus the monotonic clock.
+  std::mutex mutex_;
+  // The fleet's time minus the monotonic clock. Guarded by mutex_.
   std::chrono::milliseconds offset_ = std::chrono::milliseconds::min();
 };
 

@@ -111,12 +111,15 @@ void Replica::CreateComponents() {
   const Fleet& fleet = options_.fleet;
   bus_.emplace(*message_bus_, fleet, options_.id);
   member_reports_.emplace(fleet, *bus_);
+  clock_.emplace(*store_);
+  allocator::CellOptions cell_options;
+  cell_options.get_fleet_time_ms = [this] { return clock_->GetTimeMs(); };
+  cell_options.allows_two_step_resize = [this] { return heartbeats_.AllSupportTwoStepResize(); };
   host_.emplace(fleet, bus_loop_.io_context(), *bus_, CreateCellThreads(),
-                std::bind_front(&Replica::PostChanges, this));
+                std::bind_front(&Replica::PostChanges, this), cell_options);
   balancer_.emplace(bus_loop_.io_context(), fleet, *bus_, *host_, heartbeats_,
                     std::bind_front(&Replica::MakeHeartbeat, this));
   router_.emplace(io_context_, fleet, *host_, *bus_);
-  clock_.emplace(*store_);
   request_times_.emplace(*store_, *clock_);
   tenant_log_.emplace(fleet, secrets_, *bus_, *host_, *router_);
   tenants_.emplace(io_context_, *store_, fleet);
@@ -274,6 +277,8 @@ proto::ReplicaHeartbeat Replica::MakeHeartbeat() {
   }
   heartbeat.set_certificate_expiry_unix_s(certificate_expiry_unix_s_);
   heartbeat.set_event_digest(host_->event_log().GetDigest());
+  heartbeat.set_supports_two_step_resize(true);
+  heartbeat.set_fleet_supports_two_step_resize(heartbeats_.AllSupportTwoStepResize());
   heartbeats_.RecordHeartbeat(options_.id, heartbeat);
   return heartbeat;
 }

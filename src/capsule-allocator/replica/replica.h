@@ -102,6 +102,7 @@ class Replica {
   std::optional<MemberReportExchange> member_reports_;
   HeartbeatTable heartbeats_{options_.fleet};
   int64_t certificate_expiry_unix_s_ = 0;
+  std::optional<FleetClock> clock_;
   std::optional<CellHost> host_;
   std::optional<EventFile> event_file_;
   absl::Status event_file_status_;
@@ -109,7 +110,6 @@ class Replica {
   std::optional<CellRouter> router_;
   std::optional<OrphanCollector> orphan_collector_;
   std::optional<AllocationMirror> mirror_;
-  std::optional<FleetClock> clock_;
   std::optional<RequestTimes> request_times_;
   std::optional<TenantChangeLog> tenant_log_;
   std::optional<TenantDirectory> tenants_;
