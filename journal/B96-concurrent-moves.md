@@ -8,18 +8,14 @@ Only creates and growths waited for the memory that changes in progress free.
 
 ## Fix
 
-Moves use the same wait.
+Moves use the same wait. A first version waited only 100 ms, so a longer move still caused the refusal. A move within the
+cell holds memory on two switches, which no serial order does, so the wait for one lasts as long as the leader lets a move run.
 
 ## Test
 
-`MoveTest.AMoveWaitsForTheMemoryThatAConcurrentMoveFrees` fails on f9d3b18. The tester's script and its control pass.
+`MoveTest.AMoveWaitsForTheMemoryThatAConcurrentMoveFrees` fails on f9d3b18, and
+`test_move_waits_for_a_concurrent_move_that_takes_300_ms` with the first version.
 
 ## Cost
 
-Such a move waits for up to 100 ms.
-
-## What remains
-
-The second move is still refused if the first takes over 100 ms. The fault test showed that once, with nodes under ASan on
-overloaded cores. `test_move_waits_for_a_concurrent_move_that_takes_300_ms` is its expected failure. The first test now counts only
-refusals within 100 ms, as the tester's script does, and needs ten rounds in which both moves are granted.
+A request that needs the memory of a move in progress waits for up to 6 s, before it is refused or tries another cell.

@@ -1,7 +1,6 @@
 """A request is refused, and a drain stalls, only when memory is short."""
 
 import time
-from concurrent.futures import ThreadPoolExecutor
 
 from harness import check_promise, known_bug, make_spec, poll_until, start_fleet
 
@@ -66,25 +65,12 @@ def test_concurrent_moves_are_granted_if_each_serial_order_grants_them():
     api = start_fleet(3).connect_api()
     allocations = create_large_allocations(api)
 
-    def time_move(allocation):
-        start_time = time.monotonic()
-        result = api.try_call("MoveAllocation", allocation_id=allocation.id)
-        return result, time.monotonic() - start_time
-
-    def run_round():
-        with ThreadPoolExecutor() as executor:
-            outcomes = list(executor.map(time_move, allocations))
-        for result, duration_s in outcomes:
-            # A move waits 100 ms for the other one. The next test covers longer moves.
-            check_promise(result.ok or duration_s > 0.1, f"a move got {result}")
-            assert result.code in ("OK", "RESOURCE_EXHAUSTED")
-        return all(result.ok for result, _ in outcomes)
-
     for _ in range(10):
-        assert poll_until(run_round, 30)
+        moves = [api.start_call("MoveAllocation", allocation_id=entry.id) for entry in allocations]
+        for result in [move.wait_for_result() for move in moves]:
+            check_promise(result.ok, f"a move got {result}")
 
 
-@known_bug("B96", is_deterministic=False)
 def test_move_waits_for_a_concurrent_move_that_takes_300_ms():
     fleet = start_fleet(3)
     api = fleet.connect_api()

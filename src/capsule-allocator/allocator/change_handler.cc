@@ -13,6 +13,22 @@ namespace {
 
 using Request = proto::CellRequest;
 
+// The leader cancels a move that takes longer.
+constexpr Duration kPendingMoveTimeout = kCopyTimeout + kSealTimeout;
+// The wait for a move ends within this time once the switch that it vacates is silent.
+constexpr Duration kPendingMoveCheckInterval = std::chrono::milliseconds(800);
+
+// Such a request waits in the admission queue, for its own timeout.
+bool MayQueue(const Request& request) {
+  return request.create().queue_timeout_ms() > 0 || request.resize().queue_timeout_ms() > 0 ||
+         request.route().has_queue_attempt();
+}
+
+// A move within the cell holds more memory than the allocation does before or after it.
+bool HoldsTwoCopies(const Record& record) {
+  return record.has_primary() && ListResidencies(record).size() > 1;
+}
+
 AttemptResult WaitFor(AllocationId blocker_id) {
   AttemptResult result;
   result.blocker_id = blocker_id;
@@ -308,7 +324,12 @@ std::optional<AttemptResult> ChangeHandler::WaitForRelease(PendingChange& change
   if (!blocker_id) return std::nullopt;
   AttemptResult result = WaitFor(*blocker_id);
   // A reservation hides blocks that are free, so it must not cause a refusal however long it lasts.
-  if (!memory.reservations().contains(*blocker_id)) result.retry_time = change.release_deadline;
+  if (memory.reservations().contains(*blocker_id)) return result;
+  if (!MayQueue(change.request) && HoldsTwoCopies(*state_.allocations().Find(*blocker_id)) &&
+      !std::exchange(change.has_waited_for_move, true)) {
+    change.release_deadline = context_.now + kPendingMoveTimeout;
+  }
+  result.retry_time = std::min(*change.release_deadline, context_.now + kPendingMoveCheckInterval);
   return result;
 }
 

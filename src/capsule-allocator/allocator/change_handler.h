@@ -19,6 +19,8 @@ struct PendingChange {
   uint32_t moved_neighbor_count = 0;
   // Until then it waits for memory that changes in progress free. Set by the first shortage.
   std::optional<TimePoint> release_deadline = std::nullopt;
+  // `release_deadline` has been extended for a move, which happens once.
+  bool has_waited_for_move = false;
   // Of the resizes that are merged into this one. Each takes a version and a revision.
   uint32_t merged_resize_count = 0;
   // A resize has already tried a move at the current size, to a switch or cell where it can run.
