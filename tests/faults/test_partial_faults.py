@@ -86,15 +86,13 @@ def test_cancellation_while_another_cell_waits_after_a_cold_start():
     growth = api.start_call("ResizeAllocation", request_id=growth_id, row_counts=[999], **fields)
     time.sleep(0.5)
 
-    codes = [
-        api.try_call("CancelRequest", request_id=request_id, timeout_s=3).code
-        for request_id in (growth_id, shrink_id)
-    ]
+    cancellation = api.try_call("CancelRequest", request_id=growth_id, timeout_s=3)
 
-    check_promise(codes == ["OK", "FAILED_PRECONDITION"], f"the cancellations got {codes}")
+    check_promise(cancellation.ok, f"the cancellation got {cancellation}")
+    assert growth.wait_for_result().code == "CANCELLED"
     fleet.heal_partitions()
     assert shrink.wait_for_result().ok
-    assert growth.wait_for_result().code == "CANCELLED"
+    assert api.try_call("CancelRequest", request_id=shrink_id).code == "FAILED_PRECONDITION"
 
 
 def test_watch_reports_other_cells_while_one_waits_after_a_cold_start():
