@@ -103,6 +103,11 @@ void CellHost::HandleHeadAnnouncement(const proto::HeadAnnouncement& announcemen
 }
 
 void CellHost::HandleNodeMessage(Address sender, proto::NodeMessage message) {
+  // A follower keeps these for its takeover, and may not know the switch's cell.
+  if (message.probe_request().has_starvation()) {
+    for (const auto& cell : cells_) cell->HandleNodeMessage(message);
+    return;
+  }
   const auto cell = cells_by_address_.find(sender);
   if (cell != cells_by_address_.end()) cells_[cell->second]->HandleNodeMessage(std::move(message));
 }
