@@ -212,6 +212,17 @@ TEST_F(TunnelTest, RetransmissionReplacesALostDefinition) {
               ElementsAre(resent_body, body_));
 }
 
+TEST_F(TunnelTest, LostDefinitionIsRepeatedWithoutARetransmission) {
+  agent_->SendDueOutput(now_);
+  SendBodies({body_});
+  agent_->SendDueOutput(now_ + std::chrono::milliseconds(25));
+  EXPECT_THAT(SplitBundles(SendBodies({body_, body_})), ElementsAre(body_, body_));
+
+  switch_ = std::make_unique<Tunnel>(*switch_socket_, Tunnel::Side::kSwitch);
+  agent_->SendDueOutput(now_ + std::chrono::milliseconds(50));
+  EXPECT_THAT(SplitBundles(SendBodies({body_, body_})), ElementsAre(body_, body_));
+}
+
 TEST_F(TunnelTest, RestartedAgentNeverRefersToAnEarlierProgram) {
   SplitBundles(SendBodies({MakeRequestBody({8})}));
   agent_ = std::make_unique<Tunnel>(*agent_socket_, Tunnel::Side::kAgent);

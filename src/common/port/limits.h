@@ -55,6 +55,8 @@ inline constexpr Duration kSpinDurationBeforeYield = std::chrono::microseconds(4
 // merge while they wait.
 inline constexpr Duration kTunnelSendInterval = std::chrono::microseconds(40);
 inline constexpr Duration kTunnelIdleTimeout = std::chrono::seconds(10);
+// An agent defines its programs again this often, in case a switch has missed or forgotten them.
+inline constexpr Duration kProgramDefinitionLifetime = std::chrono::milliseconds(25);
 
 // A send that merged many messages shows that waiting pays. So a round over a few peers takes
 // longer than their send intervals.

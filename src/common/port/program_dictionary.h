@@ -2,7 +2,8 @@
 // of an unbatched request.
 //
 // No ID ever names two programs, so a lost definition can only make the switch drop a datagram. The
-// client then retransmits it, and a retransmission always defines its programs.
+// client then retransmits it, and a retransmission always defines its programs. One-way capsules
+// are never retransmitted, so definitions also expire after kProgramDefinitionLifetime.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>

@@ -60,6 +60,10 @@ void Tunnel::AddMessage(Address peer_address, const TunnelMessage& message) {
   if (message.type == MessageType::kDatagram) {
     if (!peer->has_sent_bundle) return;
     if (peer_address.port != kAgentPort) {
+      if (peer->definition_expiry_time != definition_expiry_time_) {
+        peer->definition_expiry_time = definition_expiry_time_;
+        peer->defined_programs = {};
+      }
       MessageBuffer buffer;
       body = program_encoder_.EncodeDatagram(buffer.MakeDatagram(message.body),
                                              peer->defined_programs);
@@ -131,6 +135,7 @@ void Tunnel::SendDueOutput(TimePoint now) {
         std::max(next_send_time_, now - kMaxSendBurst * kTunnelSendInterval) + interval;
     SendOldestOutput();
   }
+  if (now >= definition_expiry_time_) definition_expiry_time_ = now + kProgramDefinitionLifetime;
   if (now < next_removal_time_) return;
   next_removal_time_ = now + kTunnelIdleTimeout;
   RemoveIdlePeers();

@@ -46,7 +46,7 @@ class Tunnel {
   void SplitBundle(const wire::Datagram& bundle,
                    absl::FunctionRef<void(const TunnelMessage&)> handle);
 
-  // Also removes idle peers.
+  // Also removes idle peers, and expires the definitions of programs.
   void SendDueOutput(TimePoint now);
   void SendAllOutput();
   void DiscardOutput();
@@ -72,6 +72,8 @@ class Tunnel {
     uint32_t entry_word_count = 0;
     // Of an agent.
     DefinedPrograms defined_programs = {};
+    // They are valid while this equals `definition_expiry_time_`.
+    TimePoint definition_expiry_time = {};
     // Of a switch. Null before the first reference.
     std::unique_ptr<ProgramDecoder> decoder = nullptr;
   };
@@ -93,6 +95,7 @@ class Tunnel {
   std::vector<Peer*> pending_peers_;
   TimePoint next_send_time_;
   TimePoint next_removal_time_;
+  TimePoint definition_expiry_time_;
   pipeline::RateLimiter untrusted_query_limiter_;
   ProgramEncoder program_encoder_;
   BundleEncoder bundle_encoder_;
