@@ -106,6 +106,31 @@ def test_plain_get_leaves_the_recache_token(restarts):
         check_promise(client.call("mg page c") == "HD c2 Z X", "a read changed the cas value")
 
 
+@pytest.mark.parametrize("command", ["md page C999", "ms page 1 ME\r\nx", "mg page !", None])
+def test_plain_get_keeps_the_cas_value_of_a_stale_item(command):
+    """After a command that fails, or after many other keys have become stale."""
+    start_memcached()
+    start_single_worker_front_end()
+    client = Connection(timeout_s=60)
+    client.set_value("fresh", "new")
+    wait_until(
+        lambda: client.get_value("fresh") and int(client.get_stats("capsule")["switch_fills"]) > 0
+    )
+    client.set_value("page", "old")
+    assert client.call("md page I") == "HD"
+    if command:
+        assert client.call(command).split()[0] in ("EX", "NS", "CLIENT_ERROR")
+    else:
+        for start in range(0, 1_000_000, 10_000):
+            lines = [f"md other{index} I" for index in range(start, start + 10_000)]
+            assert client.call("\r\n".join(lines)) == "NF"
+            assert {client.read_line() for _ in lines[1:]} == {"NF"}
+
+    assert [client.get_value("page") for _ in range(5)] == ["old"] * 5
+    reply = client.call("mg page c")
+    check_promise(reply == "HD c3 X W", f"the meta get returned {reply}")
+
+
 @pytest.mark.parametrize("is_meta", [False, True])
 def test_clients_that_do_not_receive_hold_little_memory(is_meta):
     start_memcached("-m", 256)

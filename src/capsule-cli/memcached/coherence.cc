@@ -32,19 +32,42 @@ void Coherence::ScheduleFlush(TimePoint now, TimePoint start, TimePoint end) {
 std::optional<uint32_t> Coherence::GetFillGeneration(Word key_hash, TimePoint now) const {
   const uint32_t generation = GetGeneration(key_hash);
   if (stripes_[key_hash % kStripeCount].write_count != 0 || flush_count_ != 0 ||
-      now < suspension_deadline_.load() || recache_hashes_[key_hash % kStripeCount] == key_hash) {
+      now < suspension_deadline_.load() ||
+      recache_offer_counts_[key_hash % kStripeCount] >= kUnrecordedOfferFlag ||
+      FindRecacheOffer(key_hash)) {
     return std::nullopt;
   }
   return generation;
 }
 
-void Coherence::SetRecachePending(Word key_hash, bool is_pending) {
-  std::atomic<Word>& entry = recache_hashes_[key_hash % kStripeCount];
-  if (is_pending) {
-    entry = key_hash;
-  } else if (entry == key_hash) {
-    entry = 0;
+void Coherence::AddRecacheOffer(Word key_hash) {
+  std::atomic<uint32_t>& offer_count = recache_offer_counts_[key_hash % kStripeCount];
+  const std::scoped_lock lock(recache_mutex_);
+  if (recache_offers_.size() == kMaxRecacheOfferCount && !recache_offers_.contains(key_hash)) {
+    offer_count |= kUnrecordedOfferFlag;
+  } else if (recache_offers_.insert_or_assign(key_hash, ++last_offer_number_).second) {
+    ++offer_count;
   }
+}
+
+std::optional<uint64_t> Coherence::FindRecacheOffer(Word key_hash) const {
+  if (recache_offer_counts_[key_hash % kStripeCount] == 0) return std::nullopt;
+  const std::scoped_lock lock(recache_mutex_);
+  const auto offer = recache_offers_.find(key_hash);
+  return offer == recache_offers_.end() ? std::nullopt : std::optional(offer->second);
+}
+
+std::optional<uint64_t> Coherence::FindCompletedRecacheOffer(Word key_hash) const {
+  const std::optional<uint64_t> offer_number = FindRecacheOffer(key_hash);
+  return stripes_[key_hash % kStripeCount].write_count == 0 ? offer_number : std::nullopt;
+}
+
+void Coherence::RemoveRecacheOffer(Word key_hash, uint64_t offer_number) {
+  const std::scoped_lock lock(recache_mutex_);
+  const auto offer = recache_offers_.find(key_hash);
+  if (offer == recache_offers_.end() || offer->second != offer_number) return;
+  recache_offers_.erase(offer);
+  --recache_offer_counts_[key_hash % kStripeCount];
 }
 
 }  // namespace capsule::memcached

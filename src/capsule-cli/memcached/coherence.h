@@ -1,6 +1,8 @@
 // What the workers of a front end share to keep the switch cache coherent with the origin.
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
+
 #include <array>
 #include <atomic>
 #include <cstdint>
@@ -43,9 +45,13 @@ class Coherence {
   }
   void Prefetch(Word key_hash) const { __builtin_prefetch(&stripes_[key_hash % kStripeCount]); }
 
-  // Records whether the item may be stale in the sense of `md KEY I`, with a recache token that no
-  // client has taken. A fill would take it, so the key is not filled. An entry can be displaced.
-  void SetRecachePending(Word key_hash, bool is_pending);
+  // Records, after BeginWrite, that the item may be stale in the sense of `md KEY I`, with a
+  // recache token that no client has taken. A fill would take it, so the key is not filled.
+  void AddRecacheOffer(Word key_hash);
+  // The number of the key's latest offer, if a command that starts now reaches the origin after it.
+  std::optional<uint64_t> FindCompletedRecacheOffer(Word key_hash) const;
+  // Does nothing if the key has had a later offer than `offer_number`.
+  void RemoveRecacheOffer(Word key_hash, uint64_t offer_number);
 
  private:
   // Keys that share a stripe only cost each other fills.
@@ -54,6 +60,11 @@ class Coherence {
     std::atomic<uint32_t> generation;
   };
   static constexpr size_t kStripeCount = size_t{1} << 17;
+  // A further offer prevents the fills of its whole stripe, for good.
+  static constexpr size_t kMaxRecacheOfferCount = 3'000'000;
+  static constexpr uint32_t kUnrecordedOfferFlag = uint32_t{1} << 31;
+
+  std::optional<uint64_t> FindRecacheOffer(Word key_hash) const;
 
   std::atomic<uint32_t> generation_ = 0;
   std::atomic<uint32_t> flush_count_ = 0;
@@ -63,7 +74,12 @@ class Coherence {
   std::atomic<TimePoint> flush_start_;
   std::atomic<TimePoint> flush_end_;
   std::array<Stripe, kStripeCount> stripes_{};
-  std::array<std::atomic<Word>, kStripeCount> recache_hashes_{};
+  // By stripe, so that few keys need `recache_mutex_`. It may include kUnrecordedOfferFlag.
+  std::array<std::atomic<uint32_t>, kStripeCount> recache_offer_counts_{};
+  mutable std::mutex recache_mutex_;
+  // The number of the latest offer, by key hash.
+  absl::flat_hash_map<Word, uint64_t> recache_offers_;
+  uint64_t last_offer_number_ = 0;
 };
 
 }  // namespace capsule::memcached

@@ -28,6 +28,12 @@ char* WriteField(char* cursor, uint64_t number) {
   return std::to_chars(cursor + 1, cursor + kMaxFieldBytes, number).ptr;
 }
 
+// The command that got `reply` may have left an existing item as it was.
+bool IsFailureReply(std::string_view reply) {
+  constexpr std::array kCodes = {"EX", "NS", "NOT_STORED", "ERROR", "CLIENT_ERROR", "SERVER_ERROR"};
+  return std::ranges::any_of(kCodes, [&](const char* code) { return reply.starts_with(code); });
+}
+
 }  // namespace
 
 Session::Session(FileDescriptor socket, WorkerContext& context, OriginConnection& shared_origin,
@@ -273,11 +279,15 @@ void Session::StartOversizedStore(const Command& command) {
 
 void Session::RegisterWrite(std::string_view key, RecacheEffect recache_effect) {
   if (key.empty() || key.size() > kMaxKeyBytes) return;
-  written_hashes_.push_back(context_.cache.EncodeKey(key).hash);
-  context_.shared.coherence.BeginWrite(written_hashes_.back());
-  if (recache_effect == RecacheEffect::kNone) return;
-  context_.shared.coherence.SetRecachePending(written_hashes_.back(),
-                                              recache_effect == RecacheEffect::kOffersToken);
+  Coherence& coherence = context_.shared.coherence;
+  const Word hash = written_hashes_.emplace_back(context_.cache.EncodeKey(key).hash);
+  if (recache_effect == RecacheEffect::kRemovesToken) {
+    if (const auto offer_number = coherence.FindCompletedRecacheOffer(hash)) {
+      ending_offers_.emplace_back(hash, *offer_number);
+    }
+  }
+  coherence.BeginWrite(hash);
+  if (recache_effect == RecacheEffect::kOffersToken) coherence.AddRecacheOffer(hash);
 }
 
 void Session::StoreItem(Lookup& lookup, std::string_view data) {
@@ -307,6 +317,7 @@ void Session::ReturnRecacheToken(const Lookup& lookup, uint64_t cas) {
 }
 
 void Session::Relay(std::string_view bytes) {
+  if (!ending_offers_.empty() && IsFailureReply(bytes)) ending_offers_.clear();
   if (relay_.kind == CommandKind::kOversizedStore) {
     context_.shared.statistics.Add(bytes.starts_with("HD") ? kOwnDeleteHits : kOwnDeleteMisses, 1);
   } else if (lookups_.empty()) {
@@ -333,6 +344,7 @@ void Session::FinishBatch() {
   }
   if (lent_origin_ != nullptr) pool_.ReleaseConnection(*this, std::move(lent_origin_));
   if (status_.ok()) {
+    for (const auto& [hash, number] : ending_offers_) coherence.RemoveRecacheOffer(hash, number);
     if (!lookups_.empty()) FinishReads();
     AppendReply(client_.output(), relay_.reply);
   } else {
@@ -345,6 +357,7 @@ void Session::FinishBatch() {
     status_ = absl::OkStatus();
   }
   written_hashes_.clear();
+  ending_offers_.clear();
   relay_ = {};
   is_pipelined_relay_ = false;
   lookups_.clear();

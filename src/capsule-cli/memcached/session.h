@@ -116,6 +116,9 @@ class Session final : public EventHandler {
   ExpectedReplies expected_replies_;
   std::unique_ptr<OriginConnection> lent_origin_;
   std::vector<Word> written_hashes_;
+  // The key hash and the number of each recache offer that ends unless a command of the batch
+  // fails.
+  std::vector<std::pair<Word, uint64_t>> ending_offers_;
 };
 
 }  // namespace capsule::memcached
