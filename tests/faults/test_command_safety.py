@@ -40,6 +40,50 @@ def test_snapshot_with_clear_can_be_repeated_after_a_timeout():
     assert list(snapshot.arrays[0]) == words
 
 
+@pytest.mark.parametrize("output", ["-o disk/counts", ">disk/counts"])
+def test_snapshot_clears_nothing_if_the_disk_is_too_full(output):
+    fleet = start_fleet(1)
+    client = fleet.connect_client()
+    allocation = client.create_allocation([capsule.Table(65536)], name="counts")
+    words = [1 << 60] * 65536
+    client.load_memory(allocation, [words])
+    script = (
+        "mkdir disk && mount -t tmpfs -o size=1m tmpfs disk && TMPDIR=disk "
+        f"{BINARY_DIRECTORY}/capsule --profile {fleet.profile} alloc snapshot counts --clear {output}"
+    )
+    result = subprocess.run(["unshare", "-m", "sh", "-c", script], capture_output=True, text=True)
+    check_promise(list(client.take_snapshot(allocation).arrays[0]) == words, result.stderr)
+    assert "nothing was cleared" in result.stderr
+
+
+def test_snapshot_that_no_file_took_can_be_fetched_again():
+    fleet = start_fleet(1)
+    client = fleet.connect_client()
+    client.load_memory(client.create_allocation([capsule.Table(1)], name="counts"), [[7]])
+    command = ["alloc", "snapshot", "counts", "--clear"]
+    program = ["prlimit", "--fsize=0", BINARY_DIRECTORY / "capsule", "--profile", fleet.profile]
+    result = subprocess.run([*program, *command, "-o", "counts"], capture_output=True, text=True)
+    advice = re.search(r"--request-id \S+", result.stderr)
+    check_promise(advice, f"the error has no request ID: {result}")
+    assert fleet.run_cli(*command, *advice[0].split())["arrays"] == [[7]]
+
+
+def test_unanswered_tenant_deletion_prints_the_usage():
+    fleet = start_fleet(1)
+    client = fleet.connect_client(fleet.create_tenant("acme"))
+    allocation = client.create_allocation([capsule.Table(1)])
+    capsule.Channel(timeout=10).call_many(allocation, INCREMENT, [()] * 1234)
+    client.delete_allocation(allocation)
+    command = [BINARY_DIRECTORY / "capsule", "--profile", fleet.profile, "--json", "--timeout", 3]
+    deletion = start_process(
+        *command, "tenant", "delete", "acme", stdout=subprocess.PIPE, stderr=subprocess.PIPE
+    )
+    first_line = deletion.stderr.readline()
+    fleet.kill(*fleet.allocators)
+    check_promise("1234" in first_line, "the usage was not printed before the deletion")
+    check_promise("1234" in deletion.stdout.read(), "neither a result nor an error has the usage")
+
+
 def test_repeated_clear_does_not_run_in_a_new_epoch():
     fleet = start_fleet(1)
     allocation = fleet.connect_client().create_allocation([capsule.Table(1)], name="counts")

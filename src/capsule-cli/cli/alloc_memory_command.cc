@@ -51,15 +51,39 @@ absl::Status CheckOutputPath(const std::string& path) {
   return absl::OkStatus();
 }
 
+// Fails when `path` is, or will be, a regular file on a disk that may be too full for the snapshot.
+absl::Status CheckFreeSpace(const std::filesystem::path& path, const AllocationInfo& info) {
+  // The digits of a 64-bit number and a comma.
+  constexpr uint64_t kMaxBytesPerWord = 21;
+  constexpr uint64_t kMaxHeaderBytes = 65536;
+  std::error_code ignored;
+  const bool exists = std::filesystem::exists(path, ignored);
+  if (exists && !std::filesystem::is_regular_file(path, ignored)) return absl::OkStatus();
+  const uint64_t free_bytes =
+      std::filesystem::space(exists ? path : ("." / path).parent_path(), ignored).available;
+  const uint64_t max_bytes = kMaxHeaderBytes + kMaxBytesPerWord * CountWords(info.spec.tables);
+  if (free_bytes >= max_bytes) return absl::OkStatus();
+  return MakeError(
+      absl::StatusCode::kResourceExhausted,
+      "the disk of {} has {} free bytes, and the snapshot may need {}; nothing was cleared",
+      path.string(), free_bytes, max_bytes);
+}
+
 // Keeps the only copy of cleared memory after `error` has prevented its output.
-absl::Status SaveRecoveryFile(const absl::Status& error, const std::string& text) {
+absl::Status SaveRecoveryFile(const absl::Status& error, const std::string& text,
+                              const std::string& request_id, uint32_t epoch) {
   std::error_code ignored;
   const std::filesystem::path path = std::filesystem::temp_directory_path(ignored) /
                                      ("capsule-snapshot-" + GenerateRequestId() + ".json");
   const absl::Status status = WriteFileAtomically(path, text);
-  return MakeError(error.code(), "{}; the memory was cleared, and the snapshot is {}",
-                   GetMessage(error),
-                   status.ok() ? "in " + path.string() : "lost: " + GetMessage(status));
+  if (status.ok()) {
+    return MakeError(error.code(), "{}; the memory was cleared, and the snapshot is in {}",
+                     GetMessage(error), path.string());
+  }
+  return MakeError(error.code(),
+                   "{}; {}; the memory was cleared, and its switch keeps the snapshot for up to "
+                   "60 s; repeat with another output, --request-id {} and --epoch {}",
+                   GetMessage(error), GetMessage(status), request_id, epoch);
 }
 
 absl::Status SaveSnapshot(Context& context, Client& client, const AllocationInfo& info,
@@ -67,10 +91,12 @@ absl::Status SaveSnapshot(Context& context, Client& client, const AllocationInfo
   const bool has_path = !options.path.empty() && options.path != "-";
   context.ReserveOutputPath(options.path);
   if (options.clear) {
-    // The snapshot will be the only copy, so an unwritable path must fail before the clear, and a
-    // closed pipe must not end the process.
+    // The snapshot will be the only copy, so an unwritable path must fail before the clear, and
+    // neither a closed pipe nor a limit on the file size may end the process.
     if (has_path) CAPSULE_RETURN_IF_ERROR(CheckOutputPath(options.path));
+    CAPSULE_RETURN_IF_ERROR(CheckFreeSpace(has_path ? options.path : "/dev/stdout", info));
     std::signal(SIGPIPE, SIG_IGN);
+    std::signal(SIGXFSZ, SIG_IGN);
   }
   CAPSULE_ASSIGN_OR_RETURN(
       const MemorySnapshot snapshot,
@@ -82,7 +108,10 @@ absl::Status SaveSnapshot(Context& context, Client& client, const AllocationInfo
   if (!has_path) context.WriteOutput(text);
   const absl::Status status =
       has_path ? WriteFileAtomically(options.path, text) : context.GetOutputStatus();
-  if (!status.ok()) return options.clear ? SaveRecoveryFile(status, text) : status;
+  if (!status.ok() && options.clear) {
+    return SaveRecoveryFile(status, text, options.call.request_id, snapshot.epoch);
+  }
+  CAPSULE_RETURN_IF_ERROR(status);
   if (has_path) PrintSummary(context, info.id, snapshot, "saved", CountWords(snapshot.tables));
   return absl::OkStatus();
 }

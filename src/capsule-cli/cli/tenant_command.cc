@@ -178,8 +178,16 @@ absl::Status SetSuspension(bool suspended, Context& context, Client& client,
 
 absl::Status DeleteTenant(Context& context, Client& client, const std::string& name) {
   CAPSULE_ASSIGN_OR_RETURN(const TenantInfo tenant, client.GetTenant(name));
-  CAPSULE_RETURN_IF_ERROR(client.DeleteTenant(name));
-  context.PrintResult({{"name", name}, {"deleted", true}, {"usage", ToJson(tenant)["usage"]}},
+  const Json usage = ToJson(tenant)["usage"];
+  // The deletion ends the totals, and the command may end before it learns the outcome.
+  context.PrintProgress(fmt::format("Usage of tenant {}: {}", name, usage.dump()));
+  absl::Status status = client.DeleteTenant(name);
+  if (absl::IsUnavailable(status) || absl::IsUnknown(status)) {
+    return MakeError(status.code(), "{}; if the tenant is deleted, its final usage is {}",
+                     GetMessage(status), usage.dump());
+  }
+  CAPSULE_RETURN_IF_ERROR(status);
+  context.PrintResult({{"name", name}, {"deleted", true}, {"usage", usage}},
                       FormatTenants({tenant}) + "deleted tenant " + name);
   return absl::OkStatus();
 }
