@@ -10,8 +10,8 @@ Found by the independent tester of the guards.
 holds no thread and has a deadline. Beyond 128 connections, the oldest that waits for its client is closed.
 
 **Failed attempt.** The first version left pending connections waiting after `ECONNABORTED`, until a further one arrived.
-`ServesAfterAnAcceptError` passed all the same, by a retry after 5 s. It failed once under TSan, when those two requests ran
-at once and the uninstrumented httplib was reported. The test now requires an answer to every request.
+`ServesAfterAnAcceptError` passed all the same, by a retry after 5 s. It failed once under TSan. The guess is that those two requests ran
+at once and the uninstrumented httplib was reported. That is not confirmed: 60 of 60 runs pass with and without the change. The test now requires an answer to every request.
 
 **Test.** `MonitorLimitsTest.SlowClientsHoldFewDescriptorsAndBlockNobody`. It failed without the fix.
 
