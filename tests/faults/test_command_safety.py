@@ -49,7 +49,8 @@ def test_snapshot_clears_nothing_if_the_disk_is_too_full(output):
     client.load_memory(allocation, [words])
     script = (
         "mkdir disk && mount -t tmpfs -o size=1m tmpfs disk && TMPDIR=disk "
-        f"{BINARY_DIRECTORY}/capsule --profile {fleet.profile} alloc snapshot counts --clear {output}"
+        f"{BINARY_DIRECTORY}/capsule --profile {fleet.profile} "
+        f"alloc snapshot counts --clear {output}"
     )
     result = subprocess.run(["unshare", "-m", "sh", "-c", script], capture_output=True, text=True)
     check_promise(list(client.take_snapshot(allocation).arrays[0]) == words, result.stderr)
