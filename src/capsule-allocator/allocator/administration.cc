@@ -197,6 +197,7 @@ void Administration::RecoverAllocation(Record record, uint64_t unix_us) {
   record.set_token(context_.GenerateToken());
   record.clear_previous_token();
   record.clear_earlier_tokens();
+  record.set_awaits_first_use(true);
   const uint32_t epoch = std::max(record.epoch(), static_cast<uint32_t>(unix_us / 1'000'000));
   record.set_skipped_epoch_count(record.skipped_epoch_count() + epoch - record.epoch());
   record.set_epoch(epoch);
