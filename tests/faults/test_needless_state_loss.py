@@ -2,10 +2,13 @@
 
 import ctypes
 import os
+import signal
 import time
 from pathlib import Path
 
-from harness import INCREMENT, check_promise, known_bug, poll_until, start_fleet, start_process
+import pytest
+from harness import INCREMENT, check_promise, poll_until, start_fleet, start_process
+from harness.processes import list_process_tree
 
 import capsule
 
@@ -38,24 +41,56 @@ def test_switch_that_only_the_leader_cannot_reach():
     check_epoch_is_kept(fleet.connect_api(), allocation_id, 10)
 
 
-@known_bug("K3", is_deterministic=False)
-def test_unprivileged_switch_on_an_overloaded_core():
-    fleet = start_fleet()
-    allocation_id = create_counter(fleet)
-    process_directory = Path(f"/proc/{fleet.processes['s1'].pid}")
+def starve_switch(fleet):
+    """Gives switch 1 and its children the share that the default priority has beside 800 busy
+    processes. That many would also starve the kernel's threads on the core."""
     core = max(os.sched_getaffinity(0))
-
-    # The switch gets the share that the default priority has beside 800 busy processes. That many
-    # would also starve the kernel's threads on the core.
-    for thread_id in map(int, os.listdir(process_directory / "task")):
-        os.sched_setaffinity(thread_id, {core})
-        os.setpriority(os.PRIO_PROCESS, thread_id, LOWEST_PRIORITY)
-    for autogroup in process_directory.glob("autogroup"):
-        autogroup.write_text(str(LOWEST_PRIORITY))
+    for pid in list_process_tree(fleet.processes["s1"].pid):
+        process_directory = Path(f"/proc/{pid}")
+        for thread_id in map(int, os.listdir(process_directory / "task")):
+            os.sched_setaffinity(thread_id, {core})
+            os.setpriority(os.PRIO_PROCESS, thread_id, LOWEST_PRIORITY)
+        for autogroup in process_directory.glob("autogroup"):
+            autogroup.write_text(str(LOWEST_PRIORITY))
     for _ in range(12):
         start_process("taskset", "-c", core, "sh", "-c", "while :; do :; done")
 
+
+def test_unprivileged_switch_on_an_overloaded_core():
+    fleet = start_fleet()
+    allocation_id = create_counter(fleet)
+
+    starve_switch(fleet)
+
     check_epoch_is_kept(fleet.connect_api(), allocation_id, 15)
+
+
+def test_starved_switch_during_failovers():
+    fleet = start_fleet()
+    allocation_id = create_counter(fleet)
+    starve_switch(fleet)
+
+    for _ in range(3):
+        time.sleep(3)
+        leader = fleet.wait_for_leader()
+        fleet.pause(leader)
+        time.sleep(2)
+        fleet.resume(leader)
+
+    check_epoch_is_kept(fleet.connect_api(fleet.wait_for_leader()), allocation_id, 1)
+
+
+@pytest.mark.parametrize("signal_number", [signal.SIGSTOP, signal.SIGKILL])
+def test_starved_switch_that_stops_is_reported_within_2_s(signal_number):
+    fleet = start_fleet()
+    allocation_id, api = create_counter(fleet), fleet.connect_api()
+    starve_switch(fleet)
+    check_epoch_is_kept(api, allocation_id, 3)
+
+    # The starvation monitor gets no signal.
+    os.kill(fleet.processes["s1"].pid, signal_number)
+
+    assert poll_until(lambda: api.get_allocation(allocation_id).epoch > 1, 2)
 
 
 def test_move_from_a_switch_whose_control_thread_stalls():

@@ -11,6 +11,9 @@
 
 namespace capsule::allocator {
 
+// With kSilenceTimeout, it stays below the 2 s in which a crash is reported.
+constexpr Duration kMaxStarvationReportAge = std::chrono::milliseconds(500);
+
 struct Cell::State {
   State(CellOptions options, TimePoint now) : context(std::move(options), now), election(context) {}
 
@@ -39,6 +42,15 @@ struct Cell::State {
                                            context.options.replica_id, context.options.cell)));
   }
 
+  // A new leader would otherwise take a starved switch for dead before its next report.
+  void ReplayStarvationReports() {
+    if (!leader->ledger().is_loaded()) return;
+    for (const auto& [switch_id, report] : std::exchange(starvation_reports, {})) {
+      const auto& [arrival_time, message] = report;
+      if (context.now - arrival_time < kMaxStarvationReportAge) leader->HandleNodeMessage(message);
+    }
+  }
+
   Context context;
   Election election;
   // Null while this replica follows.
@@ -47,6 +59,8 @@ struct Cell::State {
   TimePoint stall_backoff_end;
   // By replica ID.
   std::map<uint32_t, TimePoint> member_start_times;
+  // The newest of each switch that no leader has handled here.
+  std::map<SwitchId, std::pair<TimePoint, proto::NodeMessage>> starvation_reports;
 };
 
 Cell::Cell(CellOptions options, TimePoint now)
@@ -83,7 +97,11 @@ void Cell::HandleRequest(TimePoint now, RequestHandle handle, proto::CellRequest
 
 void Cell::HandleNodeMessage(TimePoint now, const proto::NodeMessage& message) {
   state_->context.now = now;
-  if (state_->leader) state_->leader->HandleNodeMessage(message);
+  if (state_->leader && state_->leader->ledger().is_loaded()) {
+    state_->leader->HandleNodeMessage(message);
+  } else if (message.probe_request().has_starvation()) {
+    state_->starvation_reports[message.probe_request().switch_id()] = {now, message};
+  }
 }
 
 void Cell::HandleCellMessage(TimePoint now, const proto::CellMessage& message) {
@@ -96,6 +114,7 @@ void Cell::HandleStoreResult(TimePoint now, const StoreResult& result) {
   if (Leader* leader = state_->leader.get()) {
     const auto confirmation = GetConfirmation();
     leader->HandleStoreResult(result);
+    if (!leader->resignation()) state_->ReplayStarvationReports();
     if (GetConfirmation() != confirmation) state_->AnnounceHead();
     if (leader->resignation()) state_->StepDown(*leader->resignation());
   } else if (auto head = state_->election.HandleStoreResult(result)) {

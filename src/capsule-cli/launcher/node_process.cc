@@ -62,6 +62,16 @@ void ReportExitOfProcess(const std::stop_token& stop_token, pid_t pid,
   ReportSwitchExit(options, TimePoint::max(), stop_token).IgnoreError();
 }
 
+// This process is a subreaper, so its main thread inherits the monitor of each killed switch.
+void ReapStarvationMonitors() {
+  std::ifstream children(fmt::format("/proc/self/task/{}/children", getpid()));
+  for (pid_t pid = 0; children >> pid;) {
+    std::string name;
+    std::ifstream(fmt::format("/proc/{}/comm", pid)) >> name;
+    if (name == kStarvationMonitorName) waitpid(pid, nullptr, WNOHANG);
+  }
+}
+
 const char* GetRoleName(NodeRole role) {
   return role == NodeRole::kAllocator ? "allocator" : "switch";
 }
@@ -78,6 +88,7 @@ NodeProcess::~NodeProcess() { BeginPowerOff(); }
 absl::Status NodeProcess::Start() {
   if (IsAlive()) return absl::OkStatus();
   Kill();
+  ReapStarvationMonitors();
   // Releases the node address.
   exit_reporter_ = {};
   const Path directory =

@@ -10,7 +10,7 @@ capsule_add_library(capsule_switch_node
   DEPENDS capsule_switch capsule_dataplane capsule_net capsule_security spdlog::spdlog)
 
 capsule_add_library(capsule_switch_command
-  SOURCES switch_command.cc
+  SOURCES starvation_monitor.cc switch_command.cc
   DEPENDS capsule_switch_node capsule_exit_report CLI11::CLI11)
 
 capsule_add_executable(capsule-switch SOURCES main.cc DEPENDS capsule_switch_command)

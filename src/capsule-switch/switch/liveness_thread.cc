@@ -35,8 +35,9 @@ LivenessThread::LivenessThread(Liveness& liveness, dataplane::PacketThread& pack
       control_context_(control_context),
       poll_core_(std::move(poll_core)) {}
 
-void LivenessThread::Start(MessageBus& bus) {
+void LivenessThread::Start(MessageBus& bus, LivenessRecord* record) {
   bus_ = &bus;
+  record_ = record;
   WakePacketThread();
   // Refused unless RLIMIT_NICE allows it, as under the systemd unit.
   asio::post(loop_.io_context(), [] { setpriority(PRIO_PROCESS, 0, PRIO_MIN); });
@@ -50,9 +51,16 @@ void LivenessThread::Poll() {
   if (std::exchange(holds_lease_, holds_lease) != holds_lease) {
     asio::post(control_context_, poll_core_);
   }
-  const bool needs_packet_check = CheckControlThread(now) && liveness_.IsMessageDue(now);
+  const bool is_control_thread_alive = CheckControlThread(now);
+  const bool needs_packet_check = is_control_thread_alive && liveness_.IsMessageDue(now);
   if (!needs_packet_check) packet_check_.EndWait();
-  Liveness::Output output = liveness_.Poll(now, needs_packet_check && CheckPacketThread());
+  const bool has_progress = needs_packet_check && CheckPacketThread();
+  if (record_ != nullptr) {
+    const bool has_failed = !has_progress && (needs_packet_check || !is_control_thread_alive);
+    record_->failed_check_count = has_failed ? record_->failed_check_count + 1 : 0;
+    record_->poll_time = now;
+  }
+  Liveness::Output output = liveness_.Poll(now, has_progress);
   for (auto& [recipient, message] : output.messages) bus_->Send(recipient, std::move(message));
   timer_.Schedule(output.next_poll_time);
 }

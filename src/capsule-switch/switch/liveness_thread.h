@@ -14,6 +14,7 @@
 #include "net/event_loop.h"
 #include "net/message_bus.h"
 #include "switch/liveness.h"
+#include "switch/liveness_record.h"
 #include "switch/poll_timer.h"
 #include "switch/progress_check.h"
 #include "switch/thread_observer.h"
@@ -30,8 +31,9 @@ class LivenessThread {
 
   asio::io_context& io_context() { return loop_.io_context(); }
 
-  // `bus` must have io_context() as its datagram context, and stay alive until Stop().
-  void Start(MessageBus& bus);
+  // `bus` must have io_context() as its datagram context, and stay alive until Stop(). So must
+  // `record`, unless it is null.
+  void Start(MessageBus& bus, LivenessRecord* record);
   void Stop() { loop_.Stop(); }
 
   // Sends what is due. Only on this thread.
@@ -54,6 +56,7 @@ class LivenessThread {
   asio::io_context& control_context_;
   const std::function<void()> poll_core_;
   MessageBus* bus_ = nullptr;
+  LivenessRecord* record_ = nullptr;
 
   // Keeps a deadline that one thread has read from overwriting the other's newer one.
   std::mutex publication_mutex_;

@@ -12,6 +12,7 @@
 #include "base/status.h"
 #include "fleet/exit_report.h"
 #include "fleet/fleet_file.h"
+#include "switch/starvation_monitor.h"
 #include "switch/switch_node.h"
 #include "switch_limits/limits.h"
 
@@ -30,6 +31,9 @@ absl::Status RunSwitch(const std::filesystem::path& fleet_path, SwitchNode::Opti
   CAPSULE_ASSIGN_OR_RETURN(const SwitchConfig config, fleet.FindSwitch(options.switch_id));
   CAPSULE_ASSIGN_OR_RETURN(const NodeSecrets secrets,
                            LoadNodeSecrets(fleet.secrets_directory, NodeRole::kSwitch));
+  CAPSULE_ASSIGN_OR_RETURN(const auto monitor,
+                           StarvationMonitor::Start(fleet, config, secrets.datagram_key));
+  options.liveness_record = &monitor->record();
   options.node_address = config.node_address;
   options.packet_thread.address = config.data_address;
   options.allocator_addresses = ListAllocatorAddresses(fleet);

@@ -47,7 +47,8 @@ absl::StatusOr<std::unique_ptr<SwitchNode>> SwitchNode::Start(asio::io_context& 
                                      std::bind_front(&SwitchNode::HandleMessage, node.get()),
                                      std::bind_front(&SwitchNode::HandleBatchEnd, node.get()),
                                      &node->liveness_thread_.io_context()));
-  node->liveness_thread_.Start(*node->bus_);
+  if (options.liveness_record) options.liveness_record->incarnation = node->incarnation_;
+  node->liveness_thread_.Start(*node->bus_, options.liveness_record);
   if (!options.load_file_path.empty()) {
     node->load_file_ = FileDescriptor(open(options.load_file_path.c_str(), O_WRONLY | O_CLOEXEC));
     if (!node->load_file_.is_open()) spdlog::warn("cannot open {}", options.load_file_path);

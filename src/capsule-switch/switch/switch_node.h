@@ -30,6 +30,8 @@ class SwitchNode {
     std::string load_file_path{};
     // Each is asked for a probe at the start, so that the switch joins before the next round.
     std::vector<Address> allocator_addresses{};
+    // That of the StarvationMonitor, if there is one.
+    LivenessRecord* liveness_record = nullptr;
   };
 
   // Binds both addresses and starts the packet thread, as a new incarnation.

@@ -42,6 +42,12 @@ inline constexpr Duration kMaxTurnCpuTime = std::chrono::milliseconds(50);
 // backlog far shorter.
 inline constexpr Duration kControlThreadPingInterval = std::chrono::seconds(1);
 inline constexpr Duration kControlThreadTimeout = std::chrono::seconds(5);
+// The starvation monitor's first report follows two checks, well within kMaxPauseDuration.
+inline constexpr Duration kStarvationCheckInterval = std::chrono::milliseconds(200);
+// A short slice puts a thread that wakes ahead of busy ones.
+inline constexpr Duration kStarvationMonitorTimeSlice = std::chrono::microseconds(100);
+// After more than this, a thread hangs, and starvation no longer explains the switch's silence.
+inline constexpr uint64_t kMaxFailedProgressChecks = 8;
 
 // ---- The heap ----
 

@@ -13,6 +13,9 @@
 
 namespace capsule {
 
+// The name of a switch's child process, which a subreaper inherits when the switch is killed.
+inline constexpr const char* kStarvationMonitorName = "capsule-monitor";
+
 // How long a supervisor delays a restart or its own exit for a report. It covers one failover.
 inline constexpr Duration kExitReportTimeout = std::chrono::seconds(1);
 

@@ -1,0 +1,170 @@
+#include "switch/starvation_monitor.h"
+
+#include <absl/strings/numbers.h>
+#include <absl/strings/str_split.h>
+#include <sys/mman.h>
+#include <sys/prctl.h>
+#include <sys/resource.h>
+#include <sys/wait.h>
+
+#include <array>
+#include <csignal>
+#include <filesystem>
+#include <thread>
+#include <vector>
+
+#include "base/file.h"
+#include "base/scheduling.h"
+#include "base/status.h"
+#include "capsule/node.pb.h"
+#include "fleet/exit_report.h"
+#include "net/datagram_socket.h"
+#include "switch/progress_check.h"
+#include "switch_limits/limits.h"
+
+namespace capsule::control {
+namespace {
+
+FileDescriptor OpenForReading(const std::filesystem::path& path) {
+  return FileDescriptor(open(path.c_str(), O_RDONLY | O_CLOEXEC));
+}
+
+// Reads the scheduling state of the switch from /proc.
+class StarvationCheck {
+ public:
+  explicit StarvationCheck(pid_t pid)
+      : status_file_(OpenForReading(fmt::format("/proc/{}/status", pid))) {
+    std::error_code error;
+    for (const auto& task :
+         std::filesystem::directory_iterator(fmt::format("/proc/{}/task", pid), error)) {
+      FileDescriptor file = OpenForReading(task.path() / "stat");
+      const std::string_view text = ReadText(file);
+      if (text.find("(liveness)") != std::string_view::npos ||
+          text.find("(packet)") != std::string_view::npos ||
+          task.path().filename() == std::to_string(pid)) {
+        threads_.push_back({std::move(file)});
+      }
+    }
+  }
+
+  // Whether the liveness thread waits for a core, or is blocked while a thread that can hold its
+  // locks does. Requires that `poll_time` is not recent.
+  bool IsStarved(TimePoint poll_time) {
+    bool is_starved = false;
+    for (Thread& thread : threads_) {
+      const auto [state, cpu_time] = ReadState(thread.stat_file);
+      // Any other thread has ended or is stopped.
+      if (state != 'R' && state != 'S' && state != 'D') return false;
+      thread.check.EndWait();
+      is_starved |= thread.check.CheckProgress(poll_time, {state == 'R', cpu_time});
+    }
+    return is_starved && !IsAboutToStop();
+  }
+
+ private:
+  struct Thread {
+    FileDescriptor stat_file;
+    ProgressCheck check{kMaxTurnCpuTime};
+  };
+
+  // Valid until the next call. Empty if the thread has ended.
+  std::string_view ReadText(const FileDescriptor& file) {
+    const ssize_t size = pread(file.get(), buffer_.data(), buffer_.size(), 0);
+    return {buffer_.data(), size < 0 ? 0 : static_cast<size_t>(size)};
+  }
+
+  // Returns the state as in ps, and the CPU time.
+  std::pair<char, Duration> ReadState(const FileDescriptor& stat_file) {
+    constexpr size_t kUserTimeIndex = 11;
+    const std::string_view text = ReadText(stat_file);
+    const std::string tail(text.substr(text.rfind(')') + 1));
+    const std::vector<absl::string_view> fields =
+        absl::StrSplit(tail, absl::MaxSplits(' ', kUserTimeIndex + 3), absl::SkipEmpty());
+    int64_t user_ticks = 0;
+    int64_t system_ticks = 0;
+    if (fields.size() < kUserTimeIndex + 2 ||
+        !absl::SimpleAtoi(fields[kUserTimeIndex], &user_ticks) ||
+        !absl::SimpleAtoi(fields[kUserTimeIndex + 1], &system_ticks)) {
+      return {'X', {}};
+    }
+    const Duration tick = Duration(std::chrono::seconds(1)) / sysconf(_SC_CLK_TCK);
+    return {fields[0][0], (user_ticks + system_ticks) * tick};
+  }
+
+  // A signal takes effect only when one of the switch's threads gets a core.
+  bool IsAboutToStop() {
+    constexpr std::string_view kLabel = "ShdPnd:\t";
+    constexpr size_t kMaskDigitCount = 16;
+    const std::string_view text = ReadText(status_file_);
+    const size_t index = text.find(kLabel);
+    uint64_t mask = 0;
+    return index != std::string_view::npos &&
+           absl::SimpleHexAtoi(std::string(text.substr(index + kLabel.size(), kMaskDigitCount)),
+                               &mask) &&
+           mask != 0;
+  }
+
+  FileDescriptor status_file_;
+  std::vector<Thread> threads_;
+  std::array<char, 4096> buffer_{};
+};
+
+[[noreturn]] void ReportStarvation(pid_t switch_pid, const LivenessRecord& record,
+                                   const net::DatagramSocket& socket, const SwitchConfig& config,
+                                   const std::vector<Address>& allocator_addresses) {
+  // The threads have their names after that.
+  while (record.incarnation == 0 || record.poll_time.load() == TimePoint()) {
+    std::this_thread::sleep_for(kStarvationCheckInterval);
+  }
+  StarvationCheck check(switch_pid);
+  proto::NodeMessage message;
+  message.set_sender(config.node_address.ToString());
+  message.mutable_probe_request()->set_switch_id(config.id);
+  proto::StarvationReport& report = *message.mutable_probe_request()->mutable_starvation();
+  report.set_incarnation(record.incarnation);
+  while (true) {
+    std::this_thread::sleep_for(kStarvationCheckInterval);
+    const TimePoint poll_time = record.poll_time;
+    if (Clock::now() - poll_time < kRenewalInterval ||
+        record.failed_check_count > kMaxFailedProgressChecks || !check.IsStarved(poll_time)) {
+      continue;
+    }
+    report.set_number(report.number() + 1);
+    const std::string payload = message.SerializeAsString();
+    for (const Address address : allocator_addresses) socket.Send(address, payload);
+  }
+}
+
+}  // namespace
+
+absl::StatusOr<std::unique_ptr<StarvationMonitor>> StarvationMonitor::Start(
+    const Fleet& fleet, const SwitchConfig& config, const std::string& datagram_key) {
+  void* memory = mmap(nullptr, sizeof(LivenessRecord), PROT_READ | PROT_WRITE,
+                      MAP_SHARED | MAP_ANONYMOUS, -1, 0);
+  if (memory == MAP_FAILED) return MakeErrnoError("cannot map the starvation monitor's memory");
+  std::unique_ptr<StarvationMonitor> monitor(new StarvationMonitor(*new (memory) LivenessRecord));
+  const pid_t switch_pid = getpid();
+  monitor->pid_ = fork();
+  if (monitor->pid_ < 0) return MakeErrnoError("cannot start the starvation monitor");
+  if (monitor->pid_ > 0) return monitor;
+
+  closefrom(STDERR_FILENO + 1);
+  for (const int signal_number : {SIGINT, SIGTERM}) std::signal(signal_number, SIG_DFL);
+  prctl(PR_SET_NAME, kStarvationMonitorName);
+  if (prctl(PR_SET_PDEATHSIG, SIGKILL) != 0 || getppid() != switch_pid) _exit(EXIT_FAILURE);
+  setsid();
+  // Refused unless RLIMIT_NICE allows it.
+  setpriority(PRIO_PROCESS, 0, PRIO_MIN);
+  SetTimeSlice(kStarvationMonitorTimeSlice);
+  const auto socket = net::DatagramSocket::Bind({config.node_address.ip, 0}, datagram_key);
+  // The switch cannot bind its own address either, and says why.
+  if (!socket.ok()) _exit(EXIT_FAILURE);
+  ReportStarvation(switch_pid, monitor->record_, *socket, config, ListAllocatorAddresses(fleet));
+}
+
+StarvationMonitor::~StarvationMonitor() {
+  if (pid_ > 0 && kill(pid_, SIGKILL) == 0) TEMP_FAILURE_RETRY(waitpid(pid_, nullptr, 0));
+  munmap(&record_, sizeof(record_));
+}
+
+}  // namespace capsule::control
