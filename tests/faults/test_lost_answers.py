@@ -5,7 +5,6 @@ from harness import (
     STAGE_COUNT,
     STAGE_WORDS,
     check_promise,
-    known_bug,
     make_request_id,
     start_fleet,
 )
@@ -21,7 +20,7 @@ write counter[index], 1
 """)
 
 
-@pytest.mark.parametrize("hold_snapshot", [True, pytest.param(False, marks=known_bug("K5"))])
+@pytest.mark.parametrize("hold_snapshot", [True, False])
 def test_repeated_clear_returns_its_snapshot_after_a_further_clear(hold_snapshot):
     api = start_fleet().connect_api()
     allocation = api.create_allocation(STAGE_WORDS, STAGE_COUNT)
@@ -35,6 +34,22 @@ def test_repeated_clear_returns_its_snapshot_after_a_further_clear(hold_snapshot
 
     check_promise(retry.code != "UNKNOWN", f"the retry got {retry}")
     assert retry.get_value() == first_answer
+
+
+def test_command_line_recovers_the_snapshot_that_a_refusal_names():
+    fleet = start_fleet()
+    api, request_id = fleet.connect_api(), make_request_id()
+    allocation = api.create_allocation(STAGE_WORDS, STAGE_COUNT)
+    fields = {"allocation_id": allocation.id, "epoch": 1, "snapshot": True, "clear": True}
+    api.call("AccessMemory", request_id=request_id, **fields)
+
+    refusal = api.try_call("AccessMemory", **fields)
+
+    assert refusal.code == "FAILED_PRECONDITION" and request_id in str(refusal)
+    options = ["--clear", "--request-id", request_id, "--output", "snapshot.json"]
+    fleet.run_cli("alloc", "snapshot", f"{allocation.id:016x}", *options)
+    hold_id = api.call("AccessMemory", **fields).hold_id
+    api.call("AccessMemory", released_hold_id=hold_id, **fields)
 
 
 def test_repeated_shrink_lists_its_evicted_keys_after_a_failover():

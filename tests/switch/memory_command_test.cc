@@ -272,12 +272,13 @@ TEST_F(MemoryCommandTest, CallersWithOneIdEachGetTheirOwnSnapshot) {
 
 TEST_F(MemoryCommandTest, HeldSnapshotOutlastsItsLifetimeLaterClearsAndAMove) {
   AddToCounters();
-  proto::AccessMemoryRequest request = MakeRequest("held", true, true);
-  request.set_hold_snapshot(true);
+  const proto::AccessMemoryRequest request = MakeRequest("held", true, true);
   ASSERT_TRUE(RunCommand(request).ok());
   fleet_.RunFor(2 * kStoredSnapshotLifetime);
+  proto::AccessMemoryRequest later_request = request;
   for (int index = 0; index <= MemoryCommands::kHistoryCapacity; ++index) {
-    ASSERT_TRUE(RunCommand(MakeRequest(std::to_string(index), true, true)).ok());
+    later_request.set_request_id(std::to_string(index));
+    later_request.set_released_hold_id(RunCommand(later_request).value().hold_id());
   }
   StartMove();
   fleet_.RunUntilIdle();
@@ -290,7 +291,6 @@ TEST_F(MemoryCommandTest, HeldSnapshotOutlastsItsLifetimeLaterClearsAndAMove) {
 
 TEST_F(MemoryCommandTest, ClearWaitsInsteadOfDisplacingAHeldSnapshot) {
   proto::AccessMemoryRequest request = MakeRequest("", true, true);
-  request.set_hold_snapshot(true);
   proto::AccessMemoryRequest release = MakeRequest("release", false, false);
   absl::StatusOr<proto::AccessMemoryResult> result = proto::AccessMemoryResult();
   for (int index = 0; result.ok() && index < MemoryCommands::kHistoryCapacity; ++index) {
@@ -304,6 +304,43 @@ TEST_F(MemoryCommandTest, ClearWaitsInsteadOfDisplacingAHeldSnapshot) {
   EXPECT_EQ(RunCommand(request).value().arrays(0).words(0), 1U);
   request.set_request_id("0");
   EXPECT_TRUE(RunCommand(request).ok());
+}
+
+TEST_F(MemoryCommandTest, ClearIsRefusedInsteadOfDisplacingAnOldSnapshot) {
+  AddToCounters();
+  for (int index = 0; index < MemoryCommands::kHistoryCapacity; ++index) {
+    RunCommand(MakeRequest(fmt::format("r{}", index), true, true)).IgnoreError();
+  }
+  fleet_.RunFor(2 * kStoredSnapshotLifetime);
+  AddToCounters();
+  const absl::Status refusal = RunCommand(MakeRequest("late", true, true)).status();
+  ASSERT_TRUE(absl::IsFailedPrecondition(refusal)) << refusal;
+  EXPECT_THAT(std::string(refusal.message()), testing::HasSubstr("request_id r0 "));
+  EXPECT_THAT(AddToCounters().results, Each(2));
+
+  const proto::AccessMemoryResult oldest = RunCommand(MakeRequest("r0", true, true)).value();
+  EXPECT_EQ(oldest.arrays(0).words(0), 1U);
+  proto::AccessMemoryRequest request = MakeRequest("late", true, true);
+  request.set_released_hold_id(oldest.hold_id());
+  EXPECT_EQ(RunCommand(request).status(), refusal);
+  request.set_request_id("next");
+  EXPECT_EQ(RunCommand(request).value().arrays(0).words(0), 2U);
+}
+
+TEST_F(MemoryCommandTest, ReadsTheSnapshotOfARequestThatTheLeaderHasForgotten) {
+  AddToCounters();
+  ASSERT_TRUE(RunCommand(MakeRequest("reset", true, true)).ok());
+  const auto read_snapshot = [&](const std::string& request_id) {
+    proto::NodeMessage message;
+    proto::MemoryCommand& command = *message.mutable_memory_command();
+    command.set_incarnation(node_->peer().incarnation());
+    command.set_reads_stored_snapshot(true);
+    *command.mutable_request() = MakeRequest(request_id, false, false);
+    node_->Deliver(kAllocatorAddress, message);
+    return WaitForResult();
+  };
+  EXPECT_EQ(read_snapshot("reset").value().arrays(0).words(0), 1U);
+  EXPECT_TRUE(absl::IsUnknown(read_snapshot("other").status()));
 }
 
 }  // namespace

@@ -65,5 +65,24 @@ TEST(SnapshotStoreTest, AMoveCarriesNoMoreSnapshotsThanTheHistoryHasEntries) {
   EXPECT_EQ(store.Export(7, kStartTime).size(), 1024);
 }
 
+TEST(SnapshotStoreTest, HeldSnapshotsAreBoundedAndLeaveSpaceForOtherTenants) {
+  SnapshotStore store;
+  SnapshotStore::Snapshots snapshots;
+  *snapshots.Add() = MakeSnapshot(1, 10);
+  snapshots[0].set_hold_id(1);
+  const size_t result_bytes = snapshots[0].result().size();
+  AllocationId next_id = 1;
+  for (uint32_t tenant_id = 1; tenant_id <= 8; ++tenant_id) {
+    while (store.CheckCapacity(tenant_id, next_id, result_bytes, kStartTime).ok()) {
+      store.Add(tenant_id, next_id++, snapshots[0], kStartTime);
+    }
+  }
+  EXPECT_TRUE(store.CheckCapacity(9, next_id, result_bytes, kStartTime).ok());
+  EXPECT_TRUE(store.Import(1, next_id++, snapshots, kStartTime + 1h).ok());
+  EXPECT_TRUE(store.Import(1, next_id++, snapshots, kStartTime + 1h).ok());
+  EXPECT_FALSE(store.Import(1, next_id, snapshots, kStartTime + 1h).ok());
+  for (AllocationId id = 1; id < next_id; ++id) EXPECT_TRUE(store.Find(id, 1)) << id;
+}
+
 }  // namespace
 }  // namespace capsule::control

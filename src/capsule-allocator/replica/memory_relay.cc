@@ -5,6 +5,7 @@
 #include "allocator/queries.h"
 #include "allocator/records.h"
 #include "allocator_limits/limits.h"
+#include "requests/request_id.h"
 #include "security/crypto.h"
 
 namespace capsule::replica {
@@ -30,13 +31,21 @@ ResultTask<proto::AccessMemoryResult> MemoryRelay::Access(proto::CellRequest loo
                                                           proto::AccessMemoryRequest request,
                                                           TimePoint deadline) {
   lookup.set_authorizes_memory_command(true);
-  for (bool may_have_run = false;;) {
+  for (bool may_have_run = false, is_expired = false;;) {
     auto authorization = co_await router_.Call(lookup, deadline);
     const absl::Status status = authorization.status();
-    if (may_have_run && (absl::IsPermissionDenied(status) || absl::IsUnauthenticated(status))) {
+    if ((may_have_run || is_expired) &&
+        (absl::IsPermissionDenied(status) || absl::IsUnauthenticated(status))) {
       co_return MakeError(absl::StatusCode::kUnknown, "the command may have run, and then {}",
                           GetMessage(status));
     }
+    if (absl::IsUnknown(status) && request.snapshot() && lookup.has_memory_change()) {
+      // A held snapshot outlasts the leader's record of its request.
+      is_expired = true;
+      lookup.clear_memory_change();
+      continue;
+    }
+    if (is_expired && absl::IsNotFound(status)) co_return requests::MakeExpiredRequestError();
     CAPSULE_CO_ASSIGN_OR_RETURN(const auto response, std::move(authorization));
     if (response.allocation().epoch() != request.epoch()) {
       co_return allocator::MakeWrongEpochError(request.epoch(), response.allocation());
@@ -62,7 +71,8 @@ ResultTask<proto::AccessMemoryResult> MemoryRelay::Access(proto::CellRequest loo
       co_return absl::UnavailableError("the deadline passed while earlier memory commands ran");
     }
     if (response.has_peer()) {
-      result = co_await SendCommand(response, request, lookup.request_time_ms(), slot != nullptr);
+      result = co_await SendCommand(response, request, lookup.request_time_ms(), slot != nullptr,
+                                    is_expired);
     }
     permit.reset();
     if (slot)
@@ -82,7 +92,7 @@ ResultTask<proto::AccessMemoryResult> MemoryRelay::Access(proto::CellRequest loo
 
 ResultTask<proto::AccessMemoryResult> MemoryRelay::SendCommand(
     const proto::CellResponse& authorization, const proto::AccessMemoryRequest& request,
-    int64_t request_time_ms, bool is_large) {
+    int64_t request_time_ms, bool is_large, bool is_expired) {
   const proto::Peer& peer = authorization.peer();
   CAPSULE_CO_ASSIGN_OR_RETURN(const Address address, Address::Parse(peer.node_address()));
   const uint64_t call_id = GenerateRandomUint64();
@@ -97,6 +107,12 @@ ResultTask<proto::AccessMemoryResult> MemoryRelay::SendCommand(
   if (is_large && request.snapshot())
     command.set_max_part_words(kMaxSmallCommandBytes / sizeof(Word));
   *command.mutable_request() = request;
+  if (is_expired) {
+    command.set_reads_stored_snapshot(true);
+    command.mutable_request()->clear_snapshot();
+    command.mutable_request()->clear_clear();
+    command.mutable_request()->clear_load();
+  }
   bus_.SendToNode(address, std::move(message));
 
   const auto executor = co_await asio::this_coro::executor;
@@ -114,6 +130,11 @@ ResultTask<proto::AccessMemoryResult> MemoryRelay::SendCommand(
   if (!is_complete()) {
     co_return MakeError(absl::StatusCode::kDeadlineExceeded, "switch {} did not answer",
                         peer.switch_id());
+  }
+  // Release 0.2.0 ignores reads_stored_snapshot.
+  if (is_expired && pending.result->status_code() == 0 &&
+      pending.result->result().arrays().empty()) {
+    co_return requests::MakeExpiredRequestError();
   }
   if (pending.result->status_code() == 0) co_return std::move(*pending.result->mutable_result());
   co_return absl::Status(static_cast<absl::StatusCode>(pending.result->status_code()),

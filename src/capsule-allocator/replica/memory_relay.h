@@ -32,10 +32,12 @@ class MemoryRelay {
   };
 
   // `authorization` answers the lookup. UNAVAILABLE when the switch has done nothing and asks for a
-  // repeat, and DEADLINE_EXCEEDED when the outcome is unknown.
+  // repeat, and DEADLINE_EXCEEDED when the outcome is unknown. A request that `is_expired` does not
+  // run, but gets the snapshot that the switch has stored for it.
   ResultTask<proto::AccessMemoryResult> SendCommand(const proto::CellResponse& authorization,
                                                     const proto::AccessMemoryRequest& request,
-                                                    int64_t request_time_ms, bool is_large);
+                                                    int64_t request_time_ms, bool is_large,
+                                                    bool is_expired);
 
   CellRouter& router_;
   const ReplicaBus& bus_;

@@ -62,7 +62,8 @@ void MemoryCommands::Enqueue(Address sender, proto::MemoryCommand command) {
       request.request_id(), command.request_time_ms(), ComputeBodyDigest(request));
   calls_.push_back({sender, command.call_id(), command.max_part_words(), std::move(request),
                     std::move(entry),
-                    command.has_tenant_revision() ? command.tenant_revision() : UINT64_MAX});
+                    command.has_tenant_revision() ? command.tenant_revision() : UINT64_MAX,
+                    command.reads_stored_snapshot()});
 }
 
 void MemoryCommands::FailQueuedCommands(const std::string& reason) {
@@ -99,10 +100,9 @@ void MemoryCommands::HandleFinishedJob(memory::AccessJob& job, uint32_t tenant_i
     snapshot.set_id_digest(entry.id_digest());
     snapshot.set_lifetime_ms(kStoredSnapshotLifetime.count());
     snapshot.set_request_time_ms(entry.time_ms());
-    if (job.request().hold_snapshot()) {
-      snapshot.set_hold_id(requests::ComputeDigest(entry.SerializeAsString()));
-      job.result().set_hold_id(snapshot.hold_id());
-    }
+    snapshot.set_request_id(job.request().request_id());
+    snapshot.set_hold_id(requests::ComputeDigest(entry.SerializeAsString()));
+    job.result().set_hold_id(snapshot.hold_id());
     snapshot.set_result(job.result().SerializeAsString());
     context_.snapshots.Add(tenant_id, job.request().allocation_id(), std::move(snapshot),
                            context_.now);
@@ -117,10 +117,12 @@ void MemoryCommands::HandleFinishedJob(memory::AccessJob& job, uint32_t tenant_i
 
 std::optional<absl::StatusOr<proto::AccessMemoryResult>> MemoryCommands::AnswerWithoutJob(
     Call& call, const pipeline::Bounds& bounds, const proto::Layout& layout) {
-  if (!ChangesMemory(call.request)) return std::nullopt;
-  const auto lookup = requests::FindEarlierCopy(history_, call.history_entry);
+  if (!ChangesMemory(call.request) && !call.reads_stored_snapshot) return std::nullopt;
+  const auto lookup = call.reads_stored_snapshot
+                          ? requests::MakeExpiredRequestError()
+                          : requests::FindEarlierCopy(history_, call.history_entry);
   // A held snapshot can outlast its entry in the history.
-  if (call.request.snapshot() &&
+  if ((call.request.snapshot() || call.reads_stored_snapshot) &&
       (lookup.ok() ? *lookup != nullptr : absl::IsUnknown(lookup.status()))) {
     if (auto stored = context_.snapshots.Find(bounds.allocation_id, call.history_entry.id_digest(),
                                               call.history_entry.time_ms())) {
@@ -129,16 +131,14 @@ std::optional<absl::StatusOr<proto::AccessMemoryResult>> MemoryCommands::AnswerW
   }
   CAPSULE_ASSIGN_OR_RETURN(const requests::HistoryEntry* earlier, lookup);
   if (earlier == nullptr) {
-    if (call.request.snapshot() &&
-        !context_.snapshots.HasRoom(bounds.allocation_id, EstimateSnapshotBytes(layout),
-                                    context_.now)) {
-      return absl::UnavailableError(
-          "the callers of earlier clears have not received their snapshots, for which the switch "
-          "waits up to 60 s");
-    }
     absl::Status status = memory::ValidateLoad(call.request, layout);
+    if (status.ok() && call.request.snapshot()) {
+      status = context_.snapshots.CheckCapacity(bounds.tenant_id, bounds.allocation_id,
+                                                EstimateSnapshotBytes(layout), context_.now);
+    }
     if (status.ok()) return std::nullopt;
-    // After a resize, a late copy might fit.
+    if (absl::IsUnavailable(status)) return status;
+    // After a resize or a release, a late copy might fit.
     requests::SetError(status, call.history_entry);
     requests::AddToHistory(call.history_entry, kHistoryCapacity, history_);
     return status;

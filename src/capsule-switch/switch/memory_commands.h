@@ -54,6 +54,7 @@ class MemoryCommands {
     proto::AccessMemoryRequest request;
     requests::HistoryEntry history_entry;
     uint64_t tenant_revision;
+    bool reads_stored_snapshot;
   };
 
   // Returns the answer to a call that must not run, and records a new refusal.

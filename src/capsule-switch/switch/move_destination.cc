@@ -107,9 +107,8 @@ absl::Status MoveDestination::ApplyChunk(const proto::Transfer& chunk) {
     }
     std::ranges::copy(chunk.row_counts(), source_row_counts_.begin());
     command_history_ = chunk.memory_commands();
-    for (const proto::StoredSnapshot& snapshot : chunk.snapshots()) {
-      context_.snapshots.Add(tenant_id_, chunk.allocation_id(), snapshot, context_.now);
-    }
+    CAPSULE_RETURN_IF_ERROR(context_.snapshots.Import(tenant_id_, chunk.allocation_id(),
+                                                      chunk.snapshots(), context_.now));
   }
   // A new gate is published together with the offset, so no handover precedes that.
   if (UpdateTimeOffset(chunk)) {

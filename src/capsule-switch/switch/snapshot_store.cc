@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/status.h"
+
 namespace capsule::control {
 namespace {
 
@@ -13,17 +15,58 @@ constexpr size_t kEntryOverheadBytes = 160;
 
 }  // namespace
 
-bool SnapshotStore::HasRoom(AllocationId allocation_id, size_t result_bytes, TimePoint now) const {
-  const auto allocation = allocations_.find(allocation_id);
-  if (allocation == allocations_.end()) return true;
-  size_t byte_count = kEntryOverheadBytes + result_bytes;
-  size_t count = 1;
-  for (const Entry& entry : allocation->second.entries) {
-    if (!entry.IsProtected(now)) continue;
-    byte_count += entry.byte_count;
-    ++count;
+absl::Status SnapshotStore::CheckCapacity(uint32_t tenant_id, AllocationId allocation_id,
+                                          size_t result_bytes, TimePoint now) const {
+  const size_t byte_count = kEntryOverheadBytes + result_bytes;
+  const HeldTotals held = SumHeldSnapshots(tenant_id);
+  const auto make_refusal = [&](AllocationId blocking_id, const Entry& entry) {
+    const bool expects_release =
+        held.last_tenant_expiry > now + kStoredSnapshotLifetime - kMaxSnapshotReleaseDelay;
+    return MakeError(
+        expects_release ? absl::StatusCode::kUnavailable : absl::StatusCode::kFailedPrecondition,
+        "nothing was changed, because the switch holds too many snapshots that their callers have "
+        "not confirmed; repeat request_id {} on allocation {:016x} to get the oldest, and confirm "
+        "it "
+        "with released_hold_id {}, as the current library and command line do",
+        entry.snapshot.request_id(), blocking_id, entry.snapshot.hold_id());
+  };
+  if (const auto found = allocations_.find(allocation_id);
+      found != allocations_.end() && found->second.held_bytes > 0) {
+    const std::list<Entry>& entries = found->second.entries;
+    if (found->second.held_bytes + byte_count > kMaxAllocationSnapshotBytes ||
+        std::cmp_greater_equal(std::ranges::count_if(entries, &Entry::IsHeld),
+                               kMaxAllocationSnapshotCount)) {
+      return make_refusal(allocation_id, *std::ranges::find_if(entries, &Entry::IsHeld));
+    }
   }
-  return byte_count <= kMaxAllocationSnapshotBytes && count <= kMaxAllocationSnapshotCount;
+  if (held.oldest_entry != nullptr &&
+      (held.tenant_bytes + byte_count > kMaxTenantHeldSnapshotBytes ||
+       held.switch_bytes + byte_count > kMaxStoredSnapshotBytes / 2)) {
+    return make_refusal(held.oldest_allocation_id, *held.oldest_entry);
+  }
+  if (held.switch_bytes + byte_count <= kMaxStoredSnapshotBytes) return absl::OkStatus();
+  return absl::FailedPreconditionError(
+      "nothing was changed, because other tenants' unconfirmed snapshots fill the switch; move the "
+      "allocation to another switch");
+}
+
+absl::Status SnapshotStore::Import(uint32_t tenant_id, AllocationId allocation_id,
+                                   const Snapshots& snapshots, TimePoint now) {
+  size_t byte_count = 0;
+  for (const proto::StoredSnapshot& snapshot : snapshots) {
+    if (snapshot.hold_id() != 0) byte_count += kEntryOverheadBytes + snapshot.result().size();
+  }
+  if (byte_count > 0) {
+    const HeldTotals held = SumHeldSnapshots(tenant_id);
+    if (held.tenant_bytes + byte_count > 2 * kMaxTenantHeldSnapshotBytes ||
+        held.switch_bytes + byte_count > 2 * kMaxStoredSnapshotBytes) {
+      return MakeError(absl::StatusCode::kResourceExhausted,
+                       "the switch has no space for {} bytes of unconfirmed snapshots", byte_count);
+    }
+  }
+  for (const proto::StoredSnapshot& snapshot : snapshots)
+    Add(tenant_id, allocation_id, snapshot, now);
+  return absl::OkStatus();
 }
 
 void SnapshotStore::Add(uint32_t tenant_id, AllocationId allocation_id,
@@ -35,13 +78,11 @@ void SnapshotStore::Add(uint32_t tenant_id, AllocationId allocation_id,
     return allocation.byte_count + byte_count > kMaxAllocationSnapshotBytes ||
            allocation.entries.size() >= kMaxAllocationSnapshotCount;
   };
-  DropEntries(allocation, [&](const Entry& entry) {
-    return entry.HasExpired(now) || (!entry.IsHeld() && is_full());
-  });
-  DropEntries(allocation, [&](const Entry& /*entry*/) { return is_full(); });
+  DropEntries(allocation, [&](const Entry& entry) { return entry.HasExpired(now) || is_full(); });
   allocation.tenant_id = tenant_id;
   allocation.entries.push_back({std::move(snapshot), expiry, byte_count});
   allocation.byte_count += byte_count;
+  if (allocation.entries.back().IsHeld()) allocation.held_bytes += byte_count;
   byte_count_ += byte_count;
   if (byte_count_ > kMaxStoredSnapshotBytes) DropFromLargestTenants(now);
 }
@@ -67,7 +108,9 @@ void SnapshotStore::ReleaseHold(AllocationId allocation_id, uint64_t hold_id) {
   const auto allocation = allocations_.find(allocation_id);
   if (allocation == allocations_.end()) return;
   for (Entry& entry : allocation->second.entries) {
-    if (entry.snapshot.hold_id() == hold_id) entry.snapshot.clear_hold_id();
+    if (!entry.IsHeld() || entry.snapshot.hold_id() != hold_id) continue;
+    entry.snapshot.clear_hold_id();
+    allocation->second.held_bytes -= entry.byte_count;
   }
 }
 
@@ -88,10 +131,27 @@ void SnapshotStore::Remove(AllocationId allocation_id) {
     byte_count_ -= node.mapped().byte_count;
 }
 
+SnapshotStore::HeldTotals SnapshotStore::SumHeldSnapshots(uint32_t tenant_id) const {
+  HeldTotals totals;
+  for (const auto& [allocation_id, allocation] : allocations_) {
+    totals.switch_bytes += allocation.held_bytes;
+    if (allocation.tenant_id != tenant_id || allocation.held_bytes == 0) continue;
+    totals.tenant_bytes += allocation.held_bytes;
+    for (const Entry& entry : allocation.entries) {
+      if (!entry.IsHeld()) continue;
+      totals.last_tenant_expiry = std::max(totals.last_tenant_expiry, entry.expiry);
+      if (totals.oldest_entry != nullptr && totals.oldest_entry->expiry <= entry.expiry) continue;
+      totals.oldest_entry = &entry;
+      totals.oldest_allocation_id = allocation_id;
+    }
+  }
+  return totals;
+}
+
 void SnapshotStore::DropEntries(AllocationSnapshots& allocation,
                                 absl::FunctionRef<bool(const Entry&)> should_drop) {
   for (auto entry = allocation.entries.begin(); entry != allocation.entries.end();) {
-    if (!should_drop(*entry)) {
+    if (entry->IsHeld() || !should_drop(*entry)) {
       ++entry;
       continue;
     }
@@ -103,34 +163,24 @@ void SnapshotStore::DropEntries(AllocationSnapshots& allocation,
 
 void SnapshotStore::DropFromLargestTenants(TimePoint now) {
   struct Tenant {
-    size_t byte_count = 0;
-    size_t protected_bytes = 0;
+    size_t released_bytes = 0;
     std::vector<AllocationSnapshots*> allocations;
   };
   std::map<uint32_t, Tenant> tenants;
   for (auto& [allocation_id, allocation] : allocations_) {
     DropEntries(allocation, [&](const Entry& entry) { return entry.HasExpired(now); });
     Tenant& tenant = tenants[allocation.tenant_id];
-    tenant.byte_count += allocation.byte_count;
-    for (const Entry& entry : allocation.entries) {
-      if (entry.IsProtected(now)) tenant.protected_bytes += entry.byte_count;
-    }
+    tenant.released_bytes += allocation.byte_count - allocation.held_bytes;
     tenant.allocations.push_back(&allocation);
   }
-  const auto get_rank = [](const auto& entry) {
-    const Tenant& tenant = entry.second;
-    return std::pair(
-        tenant.byte_count - std::min(tenant.protected_bytes, kMaxTenantHeldSnapshotBytes),
-        tenant.byte_count);
-  };
+  const auto get_rank = [](const auto& entry) { return entry.second.released_bytes; };
   while (byte_count_ > kTargetBytes) {
     Tenant& largest = std::ranges::max_element(tenants, {}, get_rank)->second;
-    const bool drops_protected = largest.byte_count == largest.protected_bytes;
+    if (largest.released_bytes == 0) return;
     for (AllocationSnapshots* allocation : largest.allocations) {
       DropEntries(*allocation, [&](const Entry& entry) {
-        if (byte_count_ <= kTargetBytes || entry.IsProtected(now) != drops_protected) return false;
-        largest.byte_count -= entry.byte_count;
-        if (drops_protected) largest.protected_bytes -= entry.byte_count;
+        if (byte_count_ <= kTargetBytes) return false;
+        largest.released_bytes -= entry.byte_count;
         return true;
       });
     }

@@ -1,8 +1,10 @@
 // The snapshots that clears and loads have returned. Such a snapshot is the only copy of what the
-// command overwrote, so the switch keeps it for a retry whose first answer was lost.
+// command overwrote, so the switch keeps it for a retry whose first answer was lost. It never drops
+// one that is held, and refuses further ones instead.
 #pragma once
 
 #include <absl/functional/function_ref.h>
+#include <absl/status/status.h>
 
 #include <cstdint>
 #include <list>
@@ -20,16 +22,20 @@ class SnapshotStore {
  public:
   using Snapshots = google::protobuf::RepeatedPtrField<proto::StoredSnapshot>;
 
-  // Whether a snapshot of `result_bytes` can be added without dropping one that is protected: held,
-  // and within its lifetime.
-  bool HasRoom(AllocationId allocation_id, size_t result_bytes, TimePoint now) const;
+  // Whether the held snapshots leave space for one of `result_bytes`. UNAVAILABLE while a release
+  // is to be expected, and otherwise FAILED_PRECONDITION.
+  absl::Status CheckCapacity(uint32_t tenant_id, AllocationId allocation_id, size_t result_bytes,
+                             TimePoint now) const;
+  // Adds the snapshots of a move, or fails and adds none.
+  absl::Status Import(uint32_t tenant_id, AllocationId allocation_id, const Snapshots& snapshots,
+                      TimePoint now);
   // An allocation's snapshots must be added in the order of their expiry.
   void Add(uint32_t tenant_id, AllocationId allocation_id, proto::StoredSnapshot snapshot,
            TimePoint now);
   // Absent if it has been dropped.
   std::optional<proto::AccessMemoryResult> Find(AllocationId allocation_id, uint64_t id_digest,
                                                 int64_t request_time_ms = 0) const;
-  // The caller has received the snapshot, which then expires and is dropped like any other.
+  // The caller has received the snapshot, which can then be dropped.
   void ReleaseHold(AllocationId allocation_id, uint64_t hold_id);
   // The snapshots that are held or have not expired, with their remaining lifetimes.
   Snapshots Export(AllocationId allocation_id, TimePoint now) const;
@@ -38,8 +44,6 @@ class SnapshotStore {
  private:
   struct Entry {
     bool IsHeld() const { return snapshot.hold_id() != 0; }
-    bool IsProtected(TimePoint now) const { return IsHeld() && now < expiry; }
-    // A held snapshot stays until its space is needed.
     bool HasExpired(TimePoint now) const { return !IsHeld() && now >= expiry; }
 
     proto::StoredSnapshot snapshot;
@@ -50,11 +54,22 @@ class SnapshotStore {
   struct AllocationSnapshots {
     uint32_t tenant_id = 0;
     size_t byte_count = 0;
+    size_t held_bytes = 0;
     // The oldest is first.
     std::list<Entry> entries;
   };
 
-  // Asks `should_drop` about each entry, the oldest first.
+  struct HeldTotals {
+    size_t switch_bytes = 0;
+    size_t tenant_bytes = 0;
+    TimePoint last_tenant_expiry = TimePoint::min();
+    // The tenant's oldest, if it has any.
+    const Entry* oldest_entry = nullptr;
+    AllocationId oldest_allocation_id = 0;
+  };
+
+  HeldTotals SumHeldSnapshots(uint32_t tenant_id) const;
+  // Asks `should_drop` about each entry that is not held, the oldest first.
   void DropEntries(AllocationSnapshots& allocation,
                    absl::FunctionRef<bool(const Entry&)> should_drop);
   void DropFromLargestTenants(TimePoint now);

@@ -82,14 +82,18 @@ inline constexpr size_t kMaxQueuedCommands = 16;
 inline constexpr Duration kSnapshotPartInterval = std::chrono::milliseconds(1);
 // Four for each allocator of the largest fleet. Beyond it one is dropped, and its call repeated.
 inline constexpr size_t kMaxOutgoingSnapshotCount = 36;
+// A snapshot is held until its caller releases it. It is then dropped at this age, or for its
+// space.
 inline constexpr std::chrono::milliseconds kStoredSnapshotLifetime = std::chrono::seconds(60);
-// Holds the largest snapshot, and fits a bus message. Beyond it, the oldest are dropped, and a
-// command waits if those are held.
+// A command for which held snapshots leave no space waits while one of its tenant's is younger than
+// this, and is then refused.
+inline constexpr Duration kMaxSnapshotReleaseDelay = std::chrono::seconds(3);
+// Holds the largest snapshot, and fits a bus message.
 inline constexpr size_t kMaxAllocationSnapshotBytes = size_t{12} << 20;
 inline constexpr size_t kMaxAllocationSnapshotCount = 1024;
-// A tenant's held snapshots up to this size are the last that a full switch drops.
 inline constexpr size_t kMaxTenantHeldSnapshotBytes = size_t{24} << 20;
-// Beyond it, the tenant with the most bytes loses snapshots.
+// Half of it is reserved for tenants that have no held snapshot. Moves can take this limit and the
+// previous one to twice their values.
 inline constexpr size_t kMaxStoredSnapshotBytes = size_t{128} << 20;
 
 // ---- Copies of changed tenant records ----

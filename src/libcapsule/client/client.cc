@@ -50,6 +50,17 @@ RequestProto MakeRequest(AllocationId id, const CallOptions& options) {
   return request;
 }
 
+constexpr int kMaxSnapshotReleaseRetries = 60;
+
+// A snapshot that stays held can get later clears refused, so its release outlasts an outage.
+void RetrySnapshotRelease(client::RpcLoop& loop, const proto::AccessMemoryRequest& release,
+                          const absl::Status& last_status, int retry_count) {
+  if (!absl::IsUnavailable(last_status) || retry_count == 0) return;
+  loop.Call(rpc::kAccessMemory, release, {}, [&loop, release, retry_count](const auto& answer) {
+    RetrySnapshotRelease(loop, release, answer.status(), retry_count - 1);
+  });
+}
+
 }  // namespace
 
 std::string GenerateRequestId() { return requests::MakeRequestId(absl::ToUnixMillis(absl::Now())); }
@@ -206,23 +217,22 @@ void Client::AccessMemoryAsync(AllocationId id, const MemoryAccess& access,
   for (const std::vector<Word>& words : access.load) {
     request.add_load()->mutable_words()->Add(words.begin(), words.end());
   }
-  request.set_hold_snapshot(access.snapshot && (access.clear || !access.load.empty()));
-  impl_->loop.Call(rpc::kAccessMemory, std::move(request), {},
-                   [&loop = impl_->loop, id, callback = std::move(callback)](
-                       absl::StatusOr<proto::AccessMemoryResult> result) {
-                     if (!result.ok() || result->hold_id() == 0)
-                       return callback(ConvertResponse(result));
-                     auto release = MakeRequest<proto::AccessMemoryRequest>(id, {});
-                     release.set_epoch(result->epoch());
-                     release.set_released_hold_id(result->hold_id());
-                     // Before the callback, after which the program may exit. Its result does not
-                     // matter.
-                     loop.CallWithTimeout(rpc::kAccessMemory, std::move(release),
-                                          client::kSnapshotReleaseTimeout,
-                                          [callback, result = std::move(result)](const auto&) {
-                                            callback(ConvertResponse(result));
-                                          });
-                   });
+  impl_->loop.Call(
+      rpc::kAccessMemory, std::move(request), {},
+      [&loop = impl_->loop, id,
+       callback = std::move(callback)](absl::StatusOr<proto::AccessMemoryResult> result) {
+        if (!result.ok() || result->hold_id() == 0) return callback(ConvertResponse(result));
+        auto release = MakeRequest<proto::AccessMemoryRequest>(id, {});
+        release.set_epoch(result->epoch());
+        release.set_released_hold_id(result->hold_id());
+        // Before the callback, after which the program may exit.
+        loop.CallWithTimeout(
+            rpc::kAccessMemory, release, client::kSnapshotReleaseTimeout,
+            [&loop, release, callback, result = std::move(result)](const auto& answer) {
+              RetrySnapshotRelease(loop, release, answer.status(), kMaxSnapshotReleaseRetries);
+              callback(ConvertResponse(result));
+            });
+      });
 }
 
 absl::StatusOr<Allocation> Client::CreateAllocation(const AllocationSpec& spec,
