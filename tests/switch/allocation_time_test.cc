@@ -39,5 +39,24 @@ TEST_P(AllocationTimeTest, AClockStepAffectsOnlyLaterEpochsAlsoAcrossAMove) {
   EXPECT_EQ(read_time(destination, move.serve), GetParam());
 }
 
+TEST(MoveTimeTest, ADelayedFirstChunkOfZeroMemoryDoesNotSetTheTimeBack) {
+  SimulatedFleet fleet(2);
+  SimulatedSwitch& source = fleet.GetSwitch(1);
+  SimulatedSwitch& destination = fleet.GetSwitch(2);
+  const proto::Placement placement = MakePlacement(1, MakeLayout({{{.row_count = 1}}}));
+  source.StepWallClock(1'000'000);
+  source.Configure({{placement}});
+  fleet.RunUntilIdle();
+  const MovePlacements move =
+      MakeMove(placement, source.peer(), destination.peer(), placement.layout(), 2);
+  source.Configure({{move.send}});
+  fleet.RunFor(std::chrono::milliseconds(300));
+  destination.Configure({{move.receive}});
+  fleet.RunUntilIdle();
+
+  const Program program = Program::Assemble(".result now\ntime now").value();
+  EXPECT_EQ(destination.Execute(MakeTarget(move.serve), program, {}).results.at(0), 1'000'000);
+}
+
 }  // namespace
 }  // namespace capsule::control

@@ -71,7 +71,9 @@ void MoveSource::HandleFinishedJob(std::unique_ptr<memory::CollectJob> job) {
     seal_time_ = job->seal_time();
   }
   const std::span<const Word> delta = job->GetDelta();
-  if (!delta.empty() || job->IsComplete()) {
+  // Chunk 1 is the first with a bound of the time offset, which must precede the handover.
+  const bool lacks_time_bound = next_chunk_index_ == 1 && job->IsBetweenPasses();
+  if (!delta.empty() || job->IsComplete() || lacks_time_bound) {
     proto::Transfer chunk = header_;
     chunk.mutable_delta()->Add(delta.begin(), delta.end());
     chunk.set_last(job->IsComplete());
