@@ -29,7 +29,6 @@ def count_forwards(endpoint):
     return forward_count
 
 
-@known_bug("B53", is_deterministic=False)
 def test_former_switch_repeats_no_forward_to_a_removed_network():
     os.environ["CAPSULE_TRANSPORT"] = "udp"
     fleet = start_fleet()

@@ -153,32 +153,78 @@ TEST_F(MoveTest, ReportsThePauseUntilTheActivationAndNotUntilTheAcknowledgement)
   EXPECT_EQ(source_.FindStatus(1)->move_pause_us(), 3003U);
 }
 
-TEST(RedirectTest, EveryRecentSourceFollowsAChangeOfTheAccess) {
-  SimulatedFleet fleet(3);
-  proto::Placement placement = MakePlacement(1, MakeLayout({{{.row_count = 1}}}));
-  placement.mutable_access()->add_endpoints("10.0.0.9:9000");
-  fleet.GetSwitch(1).Configure({{placement}});
-  fleet.RunUntilIdle();
-  for (const SwitchId source_id : {1, 2}) {
-    SimulatedSwitch& source = fleet.GetSwitch(source_id);
-    SimulatedSwitch& destination = fleet.GetSwitch(source_id + 1);
-    const MovePlacements move =
-        MakeMove(placement, source.peer(), destination.peer(), placement.layout(), source_id + 1);
-    source.Configure({{move.send}});
-    destination.Configure({{move.receive}});
-    fleet.RunUntilIdle();
-    placement = move.serve;
-    destination.Configure({{placement}});
-    source.Configure(source.MakeConfigure({}));
-    fleet.RunUntilIdle();
+// An allocation has moved from switch 1 to 2, and on to 3.
+class RedirectTest : public testing::Test {
+ protected:
+  void SetUp() override {
+    placement_.mutable_access()->add_endpoints("10.0.0.9:9000");
+    fleet_.GetSwitch(1).Configure({{placement_}});
+    fleet_.RunUntilIdle();
+    for (const SwitchId source_id : {1, 2}) {
+      SimulatedSwitch& source = fleet_.GetSwitch(source_id);
+      SimulatedSwitch& destination = fleet_.GetSwitch(source_id + 1);
+      const MovePlacements move = MakeMove(placement_, source.peer(), destination.peer(),
+                                           placement_.layout(), source_id + 1);
+      source.Configure({{move.send}});
+      destination.Configure({{move.receive}});
+      fleet_.RunUntilIdle();
+      placement_ = move.serve;
+      destination.Configure({{placement_}});
+      source.Configure(source.MakeConfigure({}));
+      fleet_.RunUntilIdle();
+    }
   }
-  placement.mutable_access()->set_endpoints(0, "");
-  fleet.GetSwitch(3).Configure({{placement}});
-  fleet.RunUntilIdle();
+
+  void DisconnectFirstSwitch() {
+    fleet_.set_filter([this](const OutgoingMessage& outgoing) {
+      return outgoing.recipient != fleet_.GetSwitch(1).node_address();
+    });
+  }
+
+  void RemoveEndpoint() {
+    placement_.mutable_access()->set_endpoints(0, "");
+    current_.Configure({{placement_}});
+    fleet_.RunUntilIdle();
+  }
+
+  SimulatedFleet fleet_{3};
+  SimulatedSwitch& current_ = fleet_.GetSwitch(3);
+  proto::Placement placement_ = MakePlacement(1, MakeLayout({{{.row_count = 1}}}));
+};
+
+TEST_F(RedirectTest, EveryRecentSourceFollowsAChangeOfTheAccess) {
+  RemoveEndpoint();
   for (const SwitchId switch_id : {1, 2, 3}) {
-    EXPECT_EQ(fleet.GetSwitch(switch_id).pipeline().FindBounds(1)->access->endpoints.at(0),
+    EXPECT_EQ(fleet_.GetSwitch(switch_id).pipeline().FindBounds(1)->access->endpoints.at(0),
               Address())
         << switch_id;
+  }
+  EXPECT_FALSE(current_.FindStatus(1));
+}
+
+TEST_F(RedirectTest, AChangeIsPendingUntilTheRedirectOfAnUnreachableSourceEnds) {
+  DisconnectFirstSwitch();
+  RemoveEndpoint();
+  while (fleet_.GetSwitch(1).pipeline().FindBounds(1) != nullptr) {
+    ASSERT_TRUE(current_.FindStatus(1));
+    ASSERT_TRUE(current_.FindStatus(1)->is_access_pending());
+    ASSERT_EQ(current_.FindStatus(1)->phase(), proto::PlacementStatus::PHASE_WORKING);
+    fleet_.RunFor(100ms);
+  }
+  fleet_.RunFor(2s);
+  EXPECT_FALSE(current_.FindStatus(1));
+}
+
+TEST_F(RedirectTest, ARemovalIsCompleteOnceEveryRedirectHasEnded) {
+  DisconnectFirstSwitch();
+  current_.Configure(current_.MakeConfigure({}));
+  fleet_.RunFor(1s);
+  EXPECT_TRUE(current_.FindStatus(1));
+  fleet_.set_filter([](const OutgoingMessage& /*outgoing*/) { return true; });
+  fleet_.RunFor(200ms);
+  EXPECT_FALSE(current_.FindStatus(1));
+  for (const SwitchId switch_id : {1, 2, 3}) {
+    EXPECT_EQ(fleet_.GetSwitch(switch_id).pipeline().FindBounds(1), nullptr) << switch_id;
   }
 }
 

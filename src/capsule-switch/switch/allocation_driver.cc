@@ -27,8 +27,14 @@ absl::Status MakeRejection(fmt::format_string<Arguments...> format, Arguments&&.
 
 }  // namespace
 
+void ConfirmRedirectUpdate(SwitchContext& context, Address recipient, proto::TransferAck request) {
+  request.set_confirms_redirect_update(true);
+  request.mutable_redirect_update()->clear_access();
+  *context.effects.AddMessage(recipient).mutable_transfer_ack() = std::move(request);
+}
+
 AllocationDriver::AllocationDriver(SwitchContext& context, AllocationId allocation_id)
-    : context_(context), memory_commands_(context) {
+    : context_(context), former_switches_(context, allocation_id), memory_commands_(context) {
   status_.set_allocation_id(allocation_id);
 }
 
@@ -48,22 +54,9 @@ void AllocationDriver::SetPlacement(const Placement& placement, TimePoint unix_o
       placement.access().SerializeAsString() == desired_->message.access().SerializeAsString()) {
     // UpdateBounds compares the pointers.
     desired->access = desired_->access;
-  } else if (desired.ok()) {
-    proto::RedirectUpdate update;
-    update.set_epoch(placement.epoch());
-    update.set_version(desired->GetVersion());
-    *update.mutable_access() = placement.access();
-    update.set_unix_time_ms((context_.now - unix_origin) / std::chrono::milliseconds(1));
-    SendRedirectUpdate(update);
-  }
-  if (desired.ok() && placement.role() == Placement::ROLE_RECEIVE) {
-    previous_switch_ = desired->peer_node_address;
-    previous_switch_expiry_ = TimePoint::max();
-  } else {
-    previous_switch_expiry_ =
-        std::min(previous_switch_expiry_, context_.now + kRedirectUpdateDuration);
   }
   if (is_installed_ && placement.epoch() > bounds_.epoch) Remove();
+  if (desired.ok()) former_switches_.SetPlacement(placement, desired->GetVersion(), unix_origin);
   is_desired_ = true;
   desired_ = std::move(desired);
   has_desired_layout_ = desired_.ok() && memory::AreLayoutsEqual(placement.layout(), layout_);
@@ -82,6 +75,10 @@ void AllocationDriver::Remove() {
   if (!is_installed_) return;
   is_revoked_ = true;
   status_.set_is_access_pending(true);
+  if (destination_ && destination_->HasContents())
+    destination_->TransferFormerSwitches(former_switches_);
+  if (bounds_.state == ServingState::kMoved) former_switches_.Clear();
+  former_switches_.SetRemoved();
   destination_.reset();
   context_.block_owners.Retire(status_.allocation_id(), memory::ListBlocks(layout_));
 }
@@ -90,30 +87,46 @@ void AllocationDriver::HandleTransfer(const proto::Transfer& chunk) {
   if (destination_) destination_->HandleTransfer(chunk);
 }
 
-void AllocationDriver::HandleTransferAck(const proto::TransferAck& ack) {
-  if (ack.has_redirect_update()) return HandleRedirectUpdate(ack.redirect_update());
-  if (source_) source_->HandleAck(ack);
+void AllocationDriver::HandleTransferAck(Address sender, const proto::TransferAck& ack) {
+  if (ack.confirms_redirect_update()) {
+    former_switches_.HandleConfirmation(sender, ack.redirect_update());
+  } else if (ack.has_redirect_update()) {
+    HandleRedirectUpdate(sender, ack);
+  } else if (source_) {
+    source_->HandleAck(ack);
+  }
 }
 
-void AllocationDriver::SendRedirectUpdate(const proto::RedirectUpdate& update) {
-  if (context_.now >= previous_switch_expiry_) return;
-  proto::TransferAck& ack = *context_.effects.AddMessage(previous_switch_).mutable_transfer_ack();
-  ack.set_allocation_id(status_.allocation_id());
-  *ack.mutable_redirect_update() = update;
-}
-
-void AllocationDriver::HandleRedirectUpdate(const proto::RedirectUpdate& update) {
-  absl::StatusOr<pipeline::Access> access =
-      ParseAccess(update.access(), context_.now - std::chrono::milliseconds(update.unix_time_ms()));
-  if (!access.ok() || bounds_.state != ServingState::kMoved || update.epoch() != bounds_.epoch ||
-      update.version() <= bounds_.version) {
+void AllocationDriver::HandleRedirectUpdate(Address sender, const proto::TransferAck& request) {
+  const proto::RedirectUpdate& update = request.redirect_update();
+  if (std::pair(update.epoch(), update.version()) <= std::pair(bounds_.epoch, bounds_.version)) {
+    // The allocation has since returned to this switch.
+    return ConfirmRedirectUpdate(context_, sender, request);
+  }
+  const std::tuple order(update.epoch(), update.version(), update.number());
+  if (order < redirect_update_order_) return;
+  if (is_installed_ && bounds_.state != ServingState::kMoved) return;
+  if (update.has_access() && update.epoch() == bounds_.epoch) {
+    absl::StatusOr<pipeline::Access> access = ParseAccess(
+        update.access(), context_.now - std::chrono::milliseconds(update.unix_time_ms()));
+    if (!access.ok()) return;
+    redirect_access_ = std::make_shared<const pipeline::Access>(*std::move(access));
+  } else if (redirect_expiry_) {
+    redirect_expiry_ = context_.now;
+  } else if (is_installed_) {
     return;
   }
-  redirect_access_ = std::make_shared<const pipeline::Access>(*std::move(access));
-  // The version falls with each switch, so an update cannot circulate.
-  proto::RedirectUpdate next_update = update;
-  next_update.set_version(bounds_.version);
-  SendRedirectUpdate(next_update);
+  redirect_update_order_ = order;
+  redirect_request_.emplace(sender, request);
+}
+
+void AllocationDriver::AwaitFormerSwitches() {
+  if (!former_switches_.IsUpdatePending()) return;
+  status_.set_is_access_pending(true);
+  if (status_.phase() == Status::PHASE_SERVING &&
+      desired_->message.role() == Placement::ROLE_SERVE) {
+    status_.set_phase(Status::PHASE_WORKING);
+  }
 }
 
 void AllocationDriver::HandleMemoryCommand(Address sender, proto::MemoryCommand command) {
@@ -122,6 +135,7 @@ void AllocationDriver::HandleMemoryCommand(Address sender, proto::MemoryCommand 
 }
 
 TimePoint AllocationDriver::Poll() {
+  former_switches_.RemoveExpired();
   if (!is_job_running_) {
     if (IsDesiredAccessInForce()) status_.clear_is_access_pending();
     const absl::StatusOr<Phase> phase = Reconcile();
@@ -131,12 +145,20 @@ TimePoint AllocationDriver::Poll() {
     status_.set_move_pause_us(std::chrono::ceil<std::chrono::microseconds>(pause).count());
   }
   if (!is_job_running_) RunMemoryCommand();
-  if (source_) return source_->QueryIfDue();
-  return is_job_running_ ? TimePoint::max() : redirect_expiry_.value_or(TimePoint::max());
+  if (redirect_request_ && !is_job_running_ && !is_installed_ &&
+      !(redirect_expiry_ && redirect_access_)) {
+    ConfirmRedirectUpdate(context_, redirect_request_->first, std::move(redirect_request_->second));
+    redirect_request_.reset();
+  }
+  const TimePoint update_time = former_switches_.Poll();
+  AwaitFormerSwitches();
+  if (source_) return std::min(update_time, source_->QueryIfDue());
+  return is_job_running_ ? update_time
+                         : std::min(update_time, redirect_expiry_.value_or(update_time));
 }
 
 bool AllocationDriver::IsListed() const {
-  if (!is_desired_) return is_installed_;
+  if (!is_desired_) return is_installed_ || former_switches_.IsUpdatePending();
   return status_.phase() != Status::PHASE_SERVING ||
          desired_->message.role() != Placement::ROLE_SERVE || desired_->message.report_result();
 }
@@ -218,10 +240,11 @@ Status::Phase AllocationDriver::ReconcileRemoval() {
 
 void AllocationDriver::StartRemoval() {
   std::optional<pipeline::Bounds> redirect;
-  if (bounds_.state == ServingState::kMoved && context_.redirect_count < kMaxRedirects) {
+  if (bounds_.state == ServingState::kMoved && source_ &&
+      context_.now < source_->redirect_expiry() && context_.redirect_count < kMaxRedirects) {
     redirect = bounds_;
     redirect->blocks = nullptr;
-    redirect_expiry_ = context_.now + kRedirectDuration;
+    redirect_expiry_ = source_->redirect_expiry();
     ++context_.redirect_count;
   }
   source_.reset();
@@ -253,6 +276,7 @@ absl::StatusOr<Status::Phase> AllocationDriver::Install() {
 
   if (std::exchange(redirect_expiry_, std::nullopt)) --context_.redirect_count;
   redirect_access_ = nullptr;
+  redirect_request_.reset();
   is_installed_ = true;
   layout_ = desired.layout();
   has_desired_layout_ = true;
@@ -369,6 +393,7 @@ absl::StatusOr<Status::Phase> AllocationDriver::ReconcileReceive() {
   if (destination_->state() == MoveDestination::State::kCancelled) return Status::PHASE_CANCELLED;
   if (destination_->HasContents()) {
     memory_commands_.ResetHistory(destination_->command_history());
+    destination_->TransferFormerSwitches(former_switches_);
     destination_->Activate();
     UpdateBounds();
   }
@@ -379,7 +404,7 @@ Status::Phase AllocationDriver::ReconcileSend() {
   if (!source_) {
     destination_.reset();
     source_ = std::make_unique<MoveSource>(context_, *desired_, memory_commands_.history(),
-                                           bounds_.time_offset_us);
+                                           former_switches_, bounds_.time_offset_us);
     if (UpdateBounds()) return Status::PHASE_WORKING;
   }
   if (std::unique_ptr<memory::CollectJob> job = source_->TakeJob(bounds_)) {

@@ -6,15 +6,21 @@
 #include <cstdint>
 #include <memory>
 #include <optional>
+#include <tuple>
+#include <utility>
 
 #include "switch/conversions.h"
 #include "switch/effects.h"
+#include "switch/former_switches.h"
 #include "switch/idle_meter.h"
 #include "switch/memory_commands.h"
 #include "switch/move_destination.h"
 #include "switch/move_source.h"
 
 namespace capsule::control {
+
+// Answers `request`, which has a RedirectUpdate.
+void ConfirmRedirectUpdate(SwitchContext& context, Address recipient, proto::TransferAck request);
 
 // Level-triggered: whenever no job is outstanding, it compares the desired placement with the
 // installed one and starts the one job that comes next. So desired states can be repeated or
@@ -30,7 +36,7 @@ class AllocationDriver {
   void SetPlacement(const proto::Placement& placement, TimePoint unix_origin);
   void Remove();
   void HandleTransfer(const proto::Transfer& chunk);
-  void HandleTransferAck(const proto::TransferAck& ack);
+  void HandleTransferAck(Address sender, const proto::TransferAck& ack);
   void HandleMemoryCommand(Address sender, proto::MemoryCommand command);
 
   // Starts whatever can start. Returns the time of the next timeout.
@@ -67,9 +73,9 @@ class AllocationDriver {
   bool IsReplacedByDesired() const;
   bool IsDesiredAccessInForce() const;
   void StartRemoval();
-  // To the switch that the allocation has recently come from, if any.
-  void SendRedirectUpdate(const proto::RedirectUpdate& update);
-  void HandleRedirectUpdate(const proto::RedirectUpdate& update);
+  void HandleRedirectUpdate(Address sender, const proto::TransferAck& request);
+  // Holds back the completion of a change until the former switches follow it.
+  void AwaitFormerSwitches();
   // Starts a job, and returns true, unless the published access and state are the right ones.
   bool UpdateBounds();
   void StartPublication(pipeline::Bounds bounds);
@@ -107,9 +113,11 @@ class AllocationDriver {
   std::optional<TimePoint> redirect_expiry_;
   // From the latest RedirectUpdate, until it is published.
   std::shared_ptr<const pipeline::Access> redirect_access_;
-  // The source of the move that brought the allocation here, and until when it may redirect.
-  Address previous_switch_;
-  TimePoint previous_switch_expiry_;
+  // Its epoch, version and number.
+  std::tuple<uint32_t, uint32_t, uint64_t> redirect_update_order_;
+  // Its sender and message, until it is confirmed.
+  std::optional<std::pair<Address, proto::TransferAck>> redirect_request_;
+  FormerSwitches former_switches_;
 
   // At most one of the two. The destination outlives its move, to answer a source that resends.
   std::unique_ptr<MoveSource> source_;

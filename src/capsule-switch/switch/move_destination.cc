@@ -5,6 +5,7 @@
 
 #include "base/status.h"
 #include "memory/delta.h"
+#include "switch_limits/limits.h"
 
 namespace capsule::control {
 namespace {
@@ -23,6 +24,7 @@ MoveDestination::MoveDestination(SwitchContext& context, const ValidPlacement& p
     : context_(context),
       tenant_id_(placement.message.tenant_id()),
       source_(placement.peer_node_address),
+      source_id_(placement.message.peer().switch_id()),
       tables_(placement.message.layout().tables()),
       blocks_(std::move(blocks)) {
   ack_.set_allocation_id(placement.message.allocation_id());
@@ -51,6 +53,11 @@ void MoveDestination::PrepareBounds(pipeline::Bounds& bounds) const {
       bounds.row_counts[table] = source_row_counts_[table];
     }
   }
+}
+
+void MoveDestination::TransferFormerSwitches(FormerSwitches& former_switches) {
+  former_switches.Import(std::exchange(earlier_switches_, {}), first_chunk_time_);
+  former_switches.Import(std::exchange(source_switches_, {}), context_.now);
 }
 
 void MoveDestination::HandleTransfer(const proto::Transfer& chunk) {
@@ -107,6 +114,15 @@ absl::Status MoveDestination::ApplyChunk(const proto::Transfer& chunk) {
     }
     std::ranges::copy(chunk.row_counts(), source_row_counts_.begin());
     command_history_ = chunk.memory_commands();
+    earlier_switches_ = chunk.former_switches();
+    first_chunk_time_ = context_.now;
+    if (chunk.has_access_digest()) {
+      proto::FormerSwitch& source = *source_switches_.Add();
+      source.set_switch_id(source_id_);
+      source.set_node_address(source_.ToString());
+      source.set_lifetime_ms(kRedirectUpdateDuration / std::chrono::milliseconds(1));
+      source.set_access_digest(chunk.access_digest());
+    }
     CAPSULE_RETURN_IF_ERROR(context_.snapshots.Import(tenant_id_, chunk.allocation_id(),
                                                       chunk.snapshots(), context_.now));
   }

@@ -13,6 +13,7 @@
 #include "memory/layout.h"
 #include "switch/conversions.h"
 #include "switch/effects.h"
+#include "switch/former_switches.h"
 
 namespace capsule::control {
 
@@ -48,6 +49,8 @@ class MoveDestination {
   void PrepareBounds(pipeline::Bounds& bounds) const;
   // Requires HasContents().
   const proto::RequestHistory& command_history() const { return command_history_; }
+  // Moves the source and its predecessors to `former_switches`. Requires HasContents().
+  void TransferFormerSwitches(FormerSwitches& former_switches);
 
   void HandleTransfer(const proto::Transfer& chunk);
   // Does nothing once the contents are complete.
@@ -69,6 +72,7 @@ class MoveDestination {
   SwitchContext& context_;
   const uint32_t tenant_id_;
   const Address source_;
+  const SwitchId source_id_;
   const google::protobuf::RepeatedPtrField<proto::Table> tables_;
   const std::shared_ptr<const pipeline::BlockTable> blocks_;
   const std::shared_ptr<std::atomic<bool>> activation_ = std::make_shared<std::atomic<bool>>();
@@ -80,6 +84,10 @@ class MoveDestination {
   absl::Status error_;
   memory::RowCounts source_row_counts_ = {};
   proto::RequestHistory command_history_;
+  // From chunk 0. The second has the source itself, unless that runs release 0.2.0.
+  FormerSwitches::List earlier_switches_;
+  FormerSwitches::List source_switches_;
+  TimePoint first_chunk_time_;
   int64_t time_offset_us_ = 0;
   bool has_time_bound_ = false;
 };

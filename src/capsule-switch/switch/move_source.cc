@@ -19,7 +19,8 @@ constexpr int kClockDriftDivisor = 1000;
 }  // namespace
 
 MoveSource::MoveSource(SwitchContext& context, const ValidPlacement& placement,
-                       const proto::RequestHistory& command_history, int64_t time_offset_us)
+                       const proto::RequestHistory& command_history,
+                       const FormerSwitches& former_switches, int64_t time_offset_us)
     : context_(context),
       destination_(placement.peer_node_address),
       time_offset_us_(time_offset_us),
@@ -41,6 +42,7 @@ MoveSource::MoveSource(SwitchContext& context, const ValidPlacement& placement,
   }
   *chunk.mutable_memory_commands() = command_history;
   *chunk.mutable_snapshots() = context.snapshots.Export(message.allocation_id(), context.now);
+  former_switches.Export(chunk);
   chunk.set_clock_skew_us(time_offset_us - context.read_wall_offset_us());
   chunk.set_time_us(GetAllocationTimeUs());
   SendChunk(std::move(chunk));
@@ -58,6 +60,8 @@ std::unique_ptr<memory::CollectJob> MoveSource::TakeJob(const pipeline::Bounds& 
          unacknowledged_chunks_.size() < (job_->IsBetweenPasses() ? 1 : kWindowChunks)) {
     if (handover_key_) job_->EnableHandover(*handover_key_);
     job_->Prepare(bounds, next_chunk_index_);
+    // The job may seal. Its end can be handled after the destination has begun to serve.
+    if (!IsSealed()) redirect_expiry_ = context_.now + kRedirectDuration;
     if (job_->finished_pass_count() > 0) return std::move(job_);
     job_->CollectFirstPassChunk(context_.memory);
     HandleFinishedJob(std::move(job_));

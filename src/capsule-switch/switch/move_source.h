@@ -11,6 +11,7 @@
 #include "memory/delta.h"
 #include "switch/conversions.h"
 #include "switch/effects.h"
+#include "switch/former_switches.h"
 
 namespace capsule::control {
 
@@ -20,7 +21,8 @@ class MoveSource {
  public:
   // `placement` has the role SEND. Sends chunk 0 unless the move is already cancelled.
   MoveSource(SwitchContext& context, const ValidPlacement& placement,
-             const proto::RequestHistory& command_history, int64_t time_offset_us);
+             const proto::RequestHistory& command_history, const FormerSwitches& former_switches,
+             int64_t time_offset_us);
 
   uint32_t move_version() const { return header_.move_version(); }
   // WORKING, SEALED, HANDED_OVER or CANCELLED.
@@ -29,6 +31,8 @@ class MoveSource {
     return phase_ == proto::PlacementStatus::PHASE_SEALED ||
            phase_ == proto::PlacementStatus::PHASE_HANDED_OVER;
   }
+  // Requires IsSealed().
+  TimePoint redirect_expiry() const { return redirect_expiry_; }
   // From the seal to the activation, or an upper bound if the clocks differ. Zero until the last
   // chunk is acknowledged.
   Duration pause() const { return pause_; }
@@ -78,6 +82,7 @@ class MoveSource {
   // Of the acknowledgement that arrived fastest.
   std::optional<ClockSample> clock_sample_;
   TimePoint seal_time_;
+  TimePoint redirect_expiry_;
   Duration pause_ = {};
 };
 

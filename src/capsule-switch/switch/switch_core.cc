@@ -35,7 +35,10 @@ void SwitchCore::HandleMessage(TimePoint now, Address sender, proto::NodeMessage
       return;
     case proto::NodeMessage::kTransferAck:
       if (AllocationDriver* driver = ActivateDriver(message.transfer_ack().allocation_id())) {
-        driver->HandleTransferAck(message.transfer_ack());
+        driver->HandleTransferAck(sender, message.transfer_ack());
+      } else if (message.transfer_ack().has_redirect_update() &&
+                 !message.transfer_ack().confirms_redirect_update()) {
+        ConfirmRedirectUpdate(context_, sender, message.transfer_ack());
       }
       return;
     case proto::NodeMessage::kMemoryCommand:

@@ -69,10 +69,12 @@ inline constexpr Duration kTrafficAdvance = kHeartbeatInterval / 2;
 
 // ---- Moves ----
 
-// How long the source of a move goes on redirecting clients after its removal.
+// The source of a move, once removed, redirects clients until this long after its seal.
 inline constexpr Duration kRedirectDuration = std::chrono::seconds(5);
-// How long the destination of a move passes changes of the access on to the source.
-inline constexpr Duration kRedirectUpdateDuration = 2 * kRedirectDuration;
+// How long after the handover a change of the access waits for the source. One that is paused for
+// the whole difference resumes without a lease.
+inline constexpr Duration kRedirectUpdateDuration = kRedirectDuration + kFenceDelay;
+inline constexpr Duration kRedirectUpdateInterval = std::chrono::milliseconds(100);
 inline constexpr Duration kMinQueryTimeout = std::chrono::milliseconds(20);
 inline constexpr Duration kMaxQueryTimeout = std::chrono::milliseconds(320);
 

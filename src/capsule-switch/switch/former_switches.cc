@@ -1,0 +1,97 @@
+#include "switch/former_switches.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <utility>
+
+#include "requests/request_id.h"
+#include "switch_limits/limits.h"
+
+namespace capsule::control {
+namespace {
+
+using std::chrono::milliseconds;
+
+// ComputeDigest returns odd numbers.
+constexpr uint64_t kRemovedDigest = 2;
+
+}  // namespace
+
+void FormerSwitches::Import(const List& list, TimePoint arrival_time) {
+  for (const proto::FormerSwitch& former : list) {
+    const absl::StatusOr<Address> address = Address::Parse(former.node_address());
+    if (!address.ok() || former.switch_id() == context_.switch_id) continue;
+    entries_[former.switch_id()] = {*address, arrival_time + milliseconds(former.lifetime_ms()),
+                                    former.access_digest()};
+  }
+}
+
+void FormerSwitches::Export(proto::Transfer& chunk) const {
+  chunk.set_access_digest(access_digest_);
+  for (const auto& [switch_id, entry] : entries_) {
+    if (context_.now >= entry.expiry) continue;
+    proto::FormerSwitch& former = *chunk.add_former_switches();
+    former.set_switch_id(switch_id);
+    former.set_node_address(entry.address.ToString());
+    former.set_lifetime_ms(std::chrono::ceil<milliseconds>(entry.expiry - context_.now).count());
+    former.set_access_digest(entry.access_digest);
+  }
+}
+
+void FormerSwitches::SetPlacement(const proto::Placement& placement, uint32_t version,
+                                  TimePoint unix_origin) {
+  unix_origin_ = unix_origin;
+  update_.set_epoch(placement.epoch());
+  update_.set_version(version);
+  *update_.mutable_access() = placement.access();
+  SetAccessDigest(requests::ComputeDigest(fmt::format("{} {} {}", placement.epoch(),
+                                                      placement.tenant_revision(),
+                                                      placement.access().SerializeAsString())));
+}
+
+void FormerSwitches::SetRemoved() {
+  update_.clear_access();
+  SetAccessDigest(kRemovedDigest);
+}
+
+void FormerSwitches::SetAccessDigest(uint64_t digest) {
+  if (std::exchange(access_digest_, digest) == digest) return;
+  update_.set_number(update_.number() + 1);
+  next_send_time_ = context_.now;
+}
+
+void FormerSwitches::HandleConfirmation(Address sender, const proto::RedirectUpdate& update) {
+  if (update.epoch() != update_.epoch() || update.version() != update_.version() ||
+      update.number() != update_.number()) {
+    return;
+  }
+  for (auto& [switch_id, entry] : entries_) {
+    if (entry.address == sender) entry.access_digest = access_digest_;
+  }
+}
+
+void FormerSwitches::RemoveExpired() {
+  std::erase_if(entries_, [&](const auto& entry) { return context_.now >= entry.second.expiry; });
+}
+
+TimePoint FormerSwitches::Poll() {
+  if (!IsUpdatePending()) return TimePoint::max();
+  if (context_.now < next_send_time_) return next_send_time_;
+  update_.set_unix_time_ms((context_.now - unix_origin_) / milliseconds(1));
+  for (auto& [switch_id, entry] : entries_) {
+    if (entry.access_digest == access_digest_) continue;
+    entry.access_digest = 0;
+    proto::TransferAck& ack = *context_.effects.AddMessage(entry.address).mutable_transfer_ack();
+    ack.set_allocation_id(allocation_id_);
+    *ack.mutable_redirect_update() = update_;
+  }
+  return next_send_time_ = context_.now + kRedirectUpdateInterval;
+}
+
+bool FormerSwitches::IsUpdatePending() const {
+  return std::ranges::any_of(
+      entries_, [&](const auto& entry) { return entry.second.access_digest != access_digest_; });
+}
+
+}  // namespace capsule::control

@@ -1,0 +1,59 @@
+// The switches that an allocation has recently left, as its current switch sees them.
+//
+// They still repeat forwards and relay replies, but get no further Placement. So the current switch
+// passes each change of the access on to them, and the change is complete only once each has
+// confirmed it or has certainly ended its redirect.
+#pragma once
+
+#include <cstdint>
+#include <map>
+
+#include "switch/effects.h"
+
+namespace capsule::control {
+
+class FormerSwitches {
+ public:
+  using List = google::protobuf::RepeatedPtrField<proto::FormerSwitch>;
+
+  FormerSwitches(SwitchContext& context, AllocationId allocation_id)
+      : context_(context), allocation_id_(allocation_id) {}
+
+  // The lifetimes in `list` count from `arrival_time`.
+  void Import(const List& list, TimePoint arrival_time);
+  // Completes chunk 0 of a move.
+  void Export(proto::Transfer& chunk) const;
+  // The destination of a move has taken over.
+  void Clear() { entries_.clear(); }
+
+  // See ValidatePlacement for `unix_origin`.
+  void SetPlacement(const proto::Placement& placement, uint32_t version, TimePoint unix_origin);
+  void SetRemoved();
+  void HandleConfirmation(Address sender, const proto::RedirectUpdate& update);
+
+  void RemoveExpired();
+  // Sends what is due. Returns when to call again.
+  TimePoint Poll();
+  // Whether one of them may still follow an earlier access.
+  bool IsUpdatePending() const;
+
+ private:
+  struct Entry {
+    Address address;
+    TimePoint expiry;
+    // See proto::FormerSwitch.
+    uint64_t access_digest;
+  };
+
+  void SetAccessDigest(uint64_t digest);
+
+  SwitchContext& context_;
+  const AllocationId allocation_id_;
+  std::map<SwitchId, Entry> entries_;
+  proto::RedirectUpdate update_;
+  uint64_t access_digest_ = 0;
+  TimePoint unix_origin_;
+  TimePoint next_send_time_;
+};
+
+}  // namespace capsule::control
