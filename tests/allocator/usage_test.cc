@@ -61,6 +61,30 @@ TEST(UsageTest, KeepsTheCapsulesOfARestartedSwitch) {
   EXPECT_EQ(GetUsage(fleet).capsule_count(), 6);
 }
 
+TEST(UsageTest, KeepsAllButTheLastHeartbeatsOfASwitchThatCrashesWithTheLeader) {
+  RunningFleet fleet({.switches_per_cell = 1});
+  proto::Allocation allocation = fleet.Create(100);
+  for (uint32_t round = 1; round <= 6; ++round) {
+    ASSERT_EQ(fleet.Increment(allocation), 1);
+    fleet.RunFor(milliseconds(250));
+    if (round % 2 == 0) fleet.RestartReplica(*fleet.FindLeader());
+    fleet.RestartSwitch(1);
+    allocation = fleet.WaitUntilServing(allocation, round + 1);
+  }
+  EXPECT_EQ(GetUsage(fleet).capsule_count(), 6);
+  fleet.RestartReplica(*fleet.FindLeader());
+  EXPECT_EQ(GetUsage(fleet).capsule_count(), 6);
+}
+
+TEST(UsageTest, ANewLeaderGetsTheCountsOfAnOutageAtOnce) {
+  RunningFleet fleet({.switches_per_cell = 1});
+  const proto::Allocation allocation = fleet.Create(100);
+  fleet.KillReplica(*fleet.FindLeader());
+  ASSERT_EQ(fleet.Increment(allocation), 1);
+  fleet.RunFor(seconds(2));
+  EXPECT_EQ(GetUsage(fleet).capsule_count(), 1);
+}
+
 TEST(UsageTest, IntegratesMemoryAcrossResizesAndAnOutageOfEveryAllocator) {
   RunningFleet fleet({.switches_per_cell = 1});
   const proto::Allocation allocation = fleet.Create(1280);

@@ -15,6 +15,7 @@ constexpr std::string_view kResultPrefix = "results/";
 constexpr std::string_view kEvictionPrefix = "evictions/";
 constexpr std::string_view kUsagePrefix = "usage/";
 constexpr std::string_view kMemoryUsagePrefix = "memory-usage/";
+constexpr std::string_view kSwitchUsagePrefix = "switch-usage/";
 constexpr std::string_view kPolicyPrefix = "policies/";
 
 // Null for a result page, and for a key that this format does not define.
@@ -26,6 +27,7 @@ google::protobuf::MessageLite* AddRecord(LedgerSnapshot& snapshot, std::string_v
   if (name.starts_with(kEvictionPrefix)) return &snapshot.eviction_lists.emplace_back();
   if (name.starts_with(kUsagePrefix)) return &snapshot.usage_pages.emplace_back();
   if (name.starts_with(kMemoryUsagePrefix)) return &snapshot.memory_usages.emplace_back();
+  if (name.starts_with(kSwitchUsagePrefix)) return &snapshot.switch_usages.emplace_back();
   if (name.starts_with(kPolicyPrefix)) return &snapshot.policies.emplace_back();
   return nullptr;
 }
@@ -61,6 +63,10 @@ std::string GetEvictionListKey(uint32_t cell, std::string_view request_key) {
 
 std::string GetMemoryUsageKey(uint32_t cell, uint32_t tenant_id) {
   return fmt::format("{}{}{}", GetCellPrefix(cell), kMemoryUsagePrefix, tenant_id);
+}
+
+std::string GetSwitchUsageKey(uint32_t cell, SwitchId switch_id) {
+  return fmt::format("{}{}{}", GetCellPrefix(cell), kSwitchUsagePrefix, switch_id);
 }
 
 std::string GetUsagePageKey(uint32_t cell, uint32_t page_number) {

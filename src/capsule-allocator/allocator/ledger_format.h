@@ -22,6 +22,7 @@ std::string GetAllocationKey(uint32_t cell, AllocationId allocation_id);
 std::string GetResultPageKey(uint32_t cell, uint64_t page_number);
 std::string GetPolicyKey(uint32_t cell, uint32_t tenant_id);
 std::string GetEvictionListKey(uint32_t cell, std::string_view request_key);
+std::string GetSwitchUsageKey(uint32_t cell, SwitchId switch_id);
 std::string GetMemoryUsageKey(uint32_t cell, uint32_t tenant_id);
 std::string GetUsagePageKey(uint32_t cell, uint32_t page_number);
 
@@ -41,6 +42,9 @@ struct LedgerSnapshot {
   std::vector<proto::UsagePage> usage_pages;
   // Each has one tenant's word count and word-hours, as of the last change of that count.
   std::vector<proto::UsagePage> memory_usages;
+  // Each has one switch's counts that `usage_pages` lacked. An entry applies only while the
+  // tenant's page has the entry's capsule_count.
+  std::vector<proto::UsagePage> switch_usages;
   std::vector<proto::TenantPolicy> policies;
 };
 

@@ -39,6 +39,15 @@ void UsageMeter::Load(const LedgerSnapshot& snapshot) {
       totals.accrual_time = GetWriteTime(page);
     }
   }
+  for (const proto::UsagePage& page : snapshot.switch_usages) {
+    for (const proto::UsagePage::Entry& entry : page.entries()) {
+      const uint32_t tenant_id = entry.usage().tenant_id();
+      if (entry.usage().capsule_count() != GetTotals(tenant_id).stored.capsule_count()) continue;
+      for (const proto::UsagePage::SwitchCount& count : entry.switches()) {
+        AddCount(tenant_id, count.switch_id(), count.incarnation(), count.executed_count());
+      }
+    }
+  }
 }
 
 TimePoint UsageMeter::GetWriteTime(const proto::UsagePage& page) const {
@@ -48,17 +57,51 @@ TimePoint UsageMeter::GetWriteTime(const proto::UsagePage& page) const {
 
 void UsageMeter::HandleReport(const proto::Report& report) {
   for (const proto::TenantTraffic& traffic : report.tenant_traffic()) {
-    Totals& totals = GetTotals(traffic.tenant_id());
-    SwitchCount& included = totals.switches[report.switch_id()];
-    if (included.incarnation != report.incarnation()) included = {report.incarnation(), 0};
-    if (traffic.executed_count() <= included.executed_count) continue;
-    totals.capsule_count += traffic.executed_count() - included.executed_count;
-    included.executed_count = traffic.executed_count();
-    ScheduleWrite(traffic.tenant_id() / kTenantsPerPage);
-    if (state_.draining_switch_ids().contains(report.switch_id())) {
-      urgent_page_numbers_.insert(traffic.tenant_id() / kTenantsPerPage);
-    }
+    AddCount(traffic.tenant_id(), report.switch_id(), report.incarnation(),
+             traffic.executed_count());
   }
+}
+
+void UsageMeter::AddCount(uint32_t tenant_id, SwitchId switch_id, uint64_t incarnation,
+                          uint64_t executed_count) {
+  Totals& totals = GetTotals(tenant_id);
+  SwitchCount& included = totals.switches[switch_id];
+  if (included.incarnation != incarnation) included = {incarnation, 0};
+  if (executed_count <= included.executed_count) return;
+  totals.capsule_count += executed_count - included.executed_count;
+  included = {incarnation, executed_count, /*is_in_page=*/false};
+  ScheduleWrite(tenant_id / kTenantsPerPage);
+  if (state_.draining_switch_ids().contains(switch_id)) {
+    urgent_page_numbers_.insert(tenant_id / kTenantsPerPage);
+  }
+  SwitchRecord& record = switch_records_[switch_id];
+  if (std::exchange(record.incarnation, incarnation) != incarnation) {
+    for (const uint32_t id : record.tenant_ids) urgent_page_numbers_.insert(id / kTenantsPerPage);
+  }
+  record.tenant_ids.insert(tenant_id);
+  changed_switch_ids_.insert(switch_id);
+}
+
+void UsageMeter::WriteSwitchRecord(SwitchId switch_id) {
+  std::set<uint32_t>& tenant_ids = switch_records_.at(switch_id).tenant_ids;
+  std::erase_if(tenant_ids,
+                [&](uint32_t id) { return GetTotals(id).switches.at(switch_id).is_in_page; });
+  proto::UsagePage page;
+  for (const uint32_t tenant_id : tenant_ids) {
+    const Totals& totals = GetTotals(tenant_id);
+    proto::UsagePage::Entry& entry = *page.add_entries();
+    entry.mutable_usage()->set_tenant_id(tenant_id);
+    entry.mutable_usage()->set_capsule_count(totals.stored.capsule_count());
+    totals.switches.at(switch_id).AddTo(entry, switch_id);
+  }
+  AppendPage(GetSwitchUsageKey(context_.options.cell, switch_id), std::move(page));
+}
+
+void UsageMeter::SwitchCount::AddTo(proto::UsagePage::Entry& entry, SwitchId switch_id) const {
+  proto::UsagePage::SwitchCount& count = *entry.add_switches();
+  count.set_switch_id(switch_id);
+  count.set_incarnation(incarnation);
+  count.set_executed_count(executed_count);
 }
 
 void UsageMeter::StoreChanges() {
@@ -67,6 +110,8 @@ void UsageMeter::StoreChanges() {
     ScheduleWrite(tenant_id / kTenantsPerPage);
   }
   for (const uint32_t page_number : std::exchange(urgent_page_numbers_, {})) WritePage(page_number);
+  for (const SwitchId switch_id : std::exchange(changed_switch_ids_, {}))
+    WriteSwitchRecord(switch_id);
 }
 
 void UsageMeter::Tick() {
@@ -125,11 +170,9 @@ void UsageMeter::WritePage(uint32_t page_number) {
     totals.stored.set_word_count(totals.word_count);
     proto::UsagePage::Entry& entry = *page.add_entries();
     *entry.mutable_usage() = totals.stored;
-    for (const auto& [switch_id, included] : totals.switches) {
-      proto::UsagePage::SwitchCount& count = *entry.add_switches();
-      count.set_switch_id(switch_id);
-      count.set_incarnation(included.incarnation);
-      count.set_executed_count(included.executed_count);
+    for (auto& [switch_id, included] : totals.switches) {
+      included.AddTo(entry, switch_id);
+      included.is_in_page = true;
     }
   }
   AppendPage(GetUsagePageKey(context_.options.cell, page_number), std::move(page));

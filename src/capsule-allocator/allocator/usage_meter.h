@@ -2,6 +2,8 @@
 //
 // A switch reports a tenant's capsules since its own start. The ledger stores each total together
 // with the counts that it includes, so a new leader adds exactly the capsules that are missing.
+// Those pages are large and wait for seconds, so a small record for each switch has the newer
+// counts.
 #pragma once
 
 #include <absl/container/btree_map.h>
@@ -33,8 +35,11 @@ class UsageMeter {
 
  private:
   struct SwitchCount {
+    void AddTo(proto::UsagePage::Entry& entry, SwitchId switch_id) const;
+
     uint64_t incarnation = 0;
     uint64_t executed_count = 0;
+    bool is_in_page = true;
   };
   struct Totals {
     uint64_t capsule_count = 0;
@@ -50,7 +55,16 @@ class UsageMeter {
     bool is_scheduled = false;
   };
 
+  struct SwitchRecord {
+    uint64_t incarnation = 0;
+    // Includes every tenant whose count of this switch is not in its page.
+    std::set<uint32_t> tenant_ids;
+  };
+
   Totals& GetTotals(uint32_t tenant_id);
+  void AddCount(uint32_t tenant_id, SwitchId switch_id, uint64_t incarnation,
+                uint64_t executed_count);
+  void WriteSwitchRecord(SwitchId switch_id);
   void AccrueMemory(uint32_t tenant_id, Totals& totals);
   void ScheduleWrite(uint32_t page_number);
   void WritePage(uint32_t page_number);
@@ -61,7 +75,9 @@ class UsageMeter {
   Ledger& ledger_;
   CellState& state_;
   std::map<uint32_t, Page> pages_;
-  // With new counts of a draining switch, which may be stopped before it can repeat them.
+  std::map<SwitchId, SwitchRecord> switch_records_;
+  std::set<SwitchId> changed_switch_ids_;
+  // With new counts of a draining switch, or counts of an incarnation that has been replaced.
   std::set<uint32_t> urgent_page_numbers_;
   // The due times and numbers of the pages with `is_scheduled`, earliest first.
   std::deque<std::pair<TimePoint, uint32_t>> scheduled_writes_;

@@ -68,7 +68,9 @@ void SwitchCore::HandleLoad() {
 Effects SwitchCore::Poll(TimePoint now) {
   SetTime(now);
   const TimePoint driver_time = PollDrivers();
+  ReportUsage();
   const TimePoint traffic_time = PollTraffic();
+  const TimePoint usage_time = PollUsage();
   if (leader_ && context_.HoldsLease() != reported_holds_lease_)
     report_recipients_.insert(*leader_);
   for (const Address recipient : std::exchange(report_recipients_, {})) AddReport(recipient);
@@ -79,7 +81,7 @@ Effects SwitchCore::Poll(TimePoint now) {
   }
   Effects effects = context_.effects.TakeEffects();
   effects.next_poll_time =
-      std::min({driver_time, traffic_time, context_.snapshot_sender.GetNextPartTime()});
+      std::min({driver_time, traffic_time, usage_time, context_.snapshot_sender.GetNextPartTime()});
   return effects;
 }
 
@@ -94,6 +96,8 @@ void SwitchCore::HandleConfigure(Address sender, const proto::Configure& configu
     return;
   }
   if (!leader_) next_traffic_time_ = context_.now + kTrafficInterval;
+  // The last leader may not have stored its newest counts.
+  if (configure.term() != term_) context_.tenant_counters.RequestFullReport();
   leader_ = sender;
   term_ = configure.term();
   sequence_ = configure.sequence();
@@ -203,7 +207,9 @@ TimePoint SwitchCore::PollTraffic() {
     }
     was_without_lease_ = !context_.HoldsLease();
   }
+  if (is_reading_usage_) return TimePoint::max();
   if (context_.now + kTrafficAdvance >= next_traffic_time_) {
+    next_usage_time_ = context_.now + kUsageInterval;
     next_traffic_time_ = TimePoint::max();
     context_.tenant_counters.StartReport();
     context_.effects.AddJob(
@@ -220,6 +226,31 @@ TimePoint SwitchCore::PollTraffic() {
         });
   }
   return next_traffic_time_;
+}
+
+TimePoint SwitchCore::PollUsage() {
+  if (is_reading_usage_ || next_traffic_time_ == TimePoint::max() || drivers_.empty()) {
+    return TimePoint::max();
+  }
+  if (context_.now < next_usage_time_) return next_usage_time_;
+  next_usage_time_ = context_.now + kUsageInterval;
+  is_reading_usage_ = true;
+  context_.tenant_counters.StartReport();
+  context_.effects.AddJob(
+      MakeInspectionJob(/*takes_used_times=*/false),
+      [this](std::unique_ptr<memory::InspectionJob> job) { usage_job_ = std::move(job); });
+  return TimePoint::max();
+}
+
+void SwitchCore::ReportUsage() {
+  const std::unique_ptr<memory::InspectionJob> job = std::move(usage_job_);
+  if (job == nullptr) return;
+  is_reading_usage_ = false;
+  proto::Report counts;
+  context_.tenant_counters.FinishReport(job->entries(), counts);
+  if (counts.tenant_traffic().empty()) return;
+  report_recipients_.erase(*leader_);
+  AddReport(*leader_).MergeFrom(counts);
 }
 
 Duration SwitchCore::SampleIdleTime(const memory::InspectionJob::Entry& entry) {

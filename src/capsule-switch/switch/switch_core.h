@@ -57,6 +57,9 @@ class SwitchCore {
   AllocationDriver* ActivateDriver(AllocationId allocation_id);
   TimePoint PollDrivers();
   TimePoint PollTraffic();
+  // Between the traffic reports, these read the capsule counts and report those that have risen.
+  TimePoint PollUsage();
+  void ReportUsage();
   Duration SampleIdleTime(const memory::InspectionJob::Entry& entry);
   std::unique_ptr<memory::InspectionJob> MakeInspectionJob(bool takes_used_times) const;
   proto::Report& AddReport(Address recipient);
@@ -95,6 +98,10 @@ class SwitchCore {
   LoadMeter load_meter_;
   // Counters that wait for the next poll.
   std::unique_ptr<memory::InspectionJob> traffic_job_;
+  std::unique_ptr<memory::InspectionJob> usage_job_;
+  // TenantCounters allows one reading at a time, so a traffic report waits meanwhile.
+  bool is_reading_usage_ = false;
+  TimePoint next_usage_time_;
 };
 
 }  // namespace capsule::control

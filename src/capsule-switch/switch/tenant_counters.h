@@ -15,7 +15,7 @@ namespace capsule::control {
 
 class TenantCounters {
  public:
-  // Every so many reports repeat the unchanged totals, for a leader that has missed them.
+  // Every so many periodic reports repeat the unchanged totals, for a leader that has missed them.
   static constexpr uint64_t kFullReportPeriod = 10;
 
   void AddRemovedAllocation(uint32_t tenant_id, uint64_t executed_count) {
@@ -40,6 +40,9 @@ class TenantCounters {
     }
   }
 
+  // The next report repeats every total.
+  void RequestFullReport() { is_full_report_due_ = true; }
+
   void FinishReport(std::span<const memory::InspectionJob::Entry> allocations,
                     proto::Report& report) {
     for (const auto& allocation : allocations) {
@@ -47,7 +50,8 @@ class TenantCounters {
       tenants_[allocation.bounds.tenant_id].present_count += allocation.counters.executed;
     }
     std::erase_if(newly_removed_counts_, [](const auto& entry) { return entry.second == 0; });
-    const bool is_full = ++report_count_ % kFullReportPeriod == 0;
+    if (report.has_counters() && ++report_count_ % kFullReportPeriod == 0) RequestFullReport();
+    const bool is_full = std::exchange(is_full_report_due_, false);
     for (auto& [tenant_id, counts] : tenants_) {
       const uint64_t total_count = counts.removed_count + std::exchange(counts.present_count, 0);
       if (total_count <= counts.reported_count && !is_full) continue;
@@ -69,6 +73,7 @@ class TenantCounters {
   // By tenant. An entry lasts until a periodic report has included its capsules.
   std::map<uint32_t, uint64_t> newly_removed_counts_;
   uint64_t report_count_ = 0;
+  bool is_full_report_due_ = false;
 };
 
 }  // namespace capsule::control

@@ -62,6 +62,8 @@ inline constexpr Duration kTrafficInterval = std::chrono::seconds(1);
 // second.
 inline constexpr Duration kBusyTrafficInterval = std::chrono::milliseconds(200);
 inline constexpr double kBusyPacketsPerS = 20'000;
+// Between readings of the tenants' capsule counts, which a crash loses until they are reported.
+inline constexpr Duration kUsageInterval = kHeartbeatInterval;
 // A datagram that stays longer in the switch counts toward Report.delayed_fraction.
 inline constexpr std::chrono::nanoseconds kDelayedResidence = std::chrono::milliseconds(1);
 // A poll this close to a traffic report starts it, which saves a wake-up.
