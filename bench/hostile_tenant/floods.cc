@@ -89,8 +89,6 @@ std::vector<Flood> ListFloods(const FloodTargets& targets) {
   access.set_snapshot(true);
   add("snapshot", rpc::kAccessMemory, access);
   add("unread-snapshot", rpc::kAccessMemory, access).reads_responses = false;
-  // With a snapshot that nobody confirms, every load but the first would be refused.
-  access.set_snapshot(false);
   access.set_clear(true);
   for (uint32_t index = 0; index < kMaxArrays; ++index) {
     auto& words = *access.add_load()->mutable_words();

@@ -1,16 +1,24 @@
 """The retry of a call whose answer was lost returns the data that the call removed."""
 
+import time
+
 import pytest
 from harness import (
+    INCREMENT,
     STAGE_COUNT,
     STAGE_WORDS,
+    add_filter_rules,
     check_promise,
     make_request_id,
     start_fleet,
+    wait_until,
 )
+from harness.fleet import API_PORT
+from harness.network import clear_filter_rules
 
 import capsule
 
+READ_COUNTER = capsule.Program(".array counter\n.result value\nread value, counter[0]")
 INSERT_KEY = capsule.Program("""
 .array tag, counter
 .argument key
@@ -20,12 +28,15 @@ write counter[index], 1
 """)
 
 
-@pytest.mark.parametrize("hold_snapshot", [True, False])
-def test_repeated_clear_returns_its_snapshot_after_a_further_clear(hold_snapshot):
+def make_clear_fields(api, row_count=STAGE_WORDS):
+    """By default the switch can store one snapshot of the new allocation, but not two."""
+    allocation = api.create_allocation(row_count, STAGE_COUNT)
+    return {"allocation_id": allocation.id, "epoch": 1, "snapshot": True, "clear": True}
+
+
+def test_repeated_clear_returns_its_snapshot_after_a_further_clear():
     api = start_fleet().connect_api()
-    allocation = api.create_allocation(STAGE_WORDS, STAGE_COUNT)
-    fields = {"allocation_id": allocation.id, "epoch": 1, "snapshot": True, "clear": True}
-    fields["hold_snapshot"] = hold_snapshot
+    fields = make_clear_fields(api) | {"hold_snapshot": True}
     request_id = make_request_id()
     first_answer = api.call("AccessMemory", request_id=request_id, **fields)
     api.try_call("AccessMemory", **fields)
@@ -36,20 +47,53 @@ def test_repeated_clear_returns_its_snapshot_after_a_further_clear(hold_snapshot
     assert retry.get_value() == first_answer
 
 
+@pytest.mark.parametrize("is_cancelled", [False, True])
+def test_plain_caller_gets_the_snapshot_whose_answer_it_missed(is_cancelled):
+    fleet = start_fleet()
+    api = fleet.connect_api()
+    fields = make_clear_fields(api)
+    allocation = fleet.connect_client().open_allocation(fields["allocation_id"])
+    channel, request_id = capsule.Channel(timeout=10), make_request_id()
+    channel.call(allocation, INCREMENT)
+    add_filter_rules(f"tcp sport {API_PORT} drop")
+    call = api.start_call(
+        "AccessMemory", 60 if is_cancelled else 3, request_id=request_id, **fields
+    )
+    wait_until(lambda: channel.call(allocation, READ_COUNTER).results[0] == 0)
+    time.sleep(1)
+    if is_cancelled:
+        call.future.cancel()
+    else:
+        assert not call.wait_for_result().ok
+    clear_filter_rules()
+    api.try_call("AccessMemory", **fields)
+
+    retry = api.try_call("AccessMemory", request_id=request_id, **fields)
+
+    check_promise(retry.code != "UNKNOWN", f"the retry got {retry}")
+    assert retry.get_value().arrays[0].words[0] == 1
+
+
+@pytest.mark.parametrize(("row_count", "call_count"), [(STAGE_WORDS, 6), (1, 1100)])
+def test_plain_caller_that_gets_its_snapshots_is_never_refused(row_count, call_count):
+    api = start_fleet().connect_api()
+    fields = make_clear_fields(api, row_count)
+
+    assert all(api.call("AccessMemory", **fields).arrays for _ in range(call_count))
+
+
 def test_command_line_recovers_the_snapshot_that_a_refusal_names():
     fleet = start_fleet()
-    api, request_id = fleet.connect_api(), make_request_id()
-    allocation = api.create_allocation(STAGE_WORDS, STAGE_COUNT)
-    fields = {"allocation_id": allocation.id, "epoch": 1, "snapshot": True, "clear": True}
-    api.call("AccessMemory", request_id=request_id, **fields)
+    api = fleet.connect_api()
+    fields, request_id = make_clear_fields(api), make_request_id()
+    api.call("AccessMemory", request_id=request_id, hold_snapshot=True, **fields)
 
     refusal = api.try_call("AccessMemory", **fields)
 
-    assert refusal.code == "FAILED_PRECONDITION" and request_id in str(refusal)
+    assert refusal.code == "FAILED_PRECONDITION" and request_id in refusal.message
     options = ["--clear", "--request-id", request_id, "--output", "snapshot.json"]
-    fleet.run_cli("alloc", "snapshot", f"{allocation.id:016x}", *options)
-    hold_id = api.call("AccessMemory", **fields).hold_id
-    api.call("AccessMemory", released_hold_id=hold_id, **fields)
+    fleet.run_cli("alloc", "snapshot", f"{fields['allocation_id']:016x}", *options)
+    assert api.try_call("AccessMemory", **fields).ok
 
 
 def test_repeated_shrink_lists_its_evicted_keys_after_a_failover():

@@ -1,5 +1,7 @@
 #include "rpc/http2_connection.h"
 
+#include <bit>
+
 #include "base/check.h"
 #include "base/status.h"
 #include "rpc/limits.h"
@@ -58,6 +60,12 @@ struct Http2Connection::SessionCallbacks {
     if ((frame->hd.type == NGHTTP2_HEADERS || frame->hd.type == NGHTTP2_DATA) &&
         (frame->hd.flags & NGHTTP2_FLAG_END_STREAM) != 0) {
       Cast(self).RecordInputEnd(frame->hd.stream_id);
+    }
+    if (frame->hd.type == NGHTTP2_RST_STREAM && frame->rst_stream.error_code != NGHTTP2_NO_ERROR) {
+      Cast(self).RecordReset(frame->hd.stream_id);
+    }
+    if (frame->hd.type == NGHTTP2_PING && (frame->hd.flags & NGHTTP2_FLAG_ACK) != 0) {
+      Cast(self).RecordPingAck(std::bit_cast<uint64_t>(frame->ping.opaque_data));
     }
     return 0;
   }

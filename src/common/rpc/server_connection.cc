@@ -118,6 +118,7 @@ void ServerConnection::CheckTimeouts(TimePoint now) {
   for (const auto& [stream_id, call] : calls_) {
     if (now < call->transfer_deadline_) continue;
     call->transfer_deadline_ = TimePoint::max();
+    call->on_delivered_ = nullptr;
     nghttp2_submit_rst_stream(session_, NGHTTP2_FLAG_NONE, stream_id, NGHTTP2_CANCEL);
     has_reset_stream = true;
   }
@@ -260,7 +261,29 @@ void ServerConnection::RecordInputEnd(int32_t stream_id) {
 }
 
 void ServerConnection::RecordStreamClose(int32_t stream_id) {
-  if (const auto node = calls_.extract(stream_id)) DetachCall(*node.mapped());
+  const auto node = calls_.extract(stream_id);
+  if (!node) return;
+  ServerCall& call = *node.mapped();
+  DetachCall(call);
+  if (!call.on_delivered_ || nghttp2_session_get_stream_local_close(session_, stream_id) != 1)
+    return;
+  if (deliveries_.size() >= limits_.max_stream_count) deliveries_.erase(deliveries_.begin());
+  const uint64_t payload = stream_id;
+  deliveries_[payload] = {call.deadline_, std::exchange(call.on_delivered_, {})};
+  nghttp2_submit_ping(session_, NGHTTP2_FLAG_NONE, reinterpret_cast<const uint8_t*>(&payload));
+}
+
+void ServerConnection::RecordReset(int32_t stream_id) {
+  deliveries_.erase(stream_id);
+  if (const auto call = calls_.find(stream_id); call != calls_.end())
+    call->second->on_delivered_ = nullptr;
+}
+
+void ServerConnection::RecordPingAck(uint64_t payload) {
+  const auto node = deliveries_.extract(payload);
+  if (node && Clock::now() < node.mapped().deadline) {
+    asio::post(socket_.get_executor(), std::move(node.mapped().callback));
+  }
 }
 
 ssize_t ServerConnection::ReadBody(int32_t stream_id, std::span<char> buffer, uint32_t& flags) {

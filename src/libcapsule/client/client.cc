@@ -217,6 +217,7 @@ void Client::AccessMemoryAsync(AllocationId id, const MemoryAccess& access,
   for (const std::vector<Word>& words : access.load) {
     request.add_load()->mutable_words()->Add(words.begin(), words.end());
   }
+  request.set_hold_snapshot(access.snapshot && (access.clear || !access.load.empty()));
   impl_->loop.Call(
       rpc::kAccessMemory, std::move(request), {},
       [&loop = impl_->loop, id,
