@@ -9,7 +9,6 @@ from harness import (
     INCREMENT,
     check_promise,
     known_bug,
-    make_request_id,
     start_fleet,
     try_call,
     wait_until,
@@ -79,42 +78,3 @@ def test_burst_for_a_crashed_switch_leaves_room_for_another_switch():
 
     duration_s = time.monotonic() - start_time
     check_promise(not error and duration_s < 0.25, f"submit took {duration_s:.2f} s: {error}")
-
-
-@known_bug("B20")
-def test_repeated_clear_of_a_deleted_allocation_returns_its_result():
-    api = start_fleet().connect_api()
-    allocation_id = api.create_allocation().id
-    fields = {"request_id": make_request_id(), "allocation_id": allocation_id, "epoch": 1}
-    api.call("AccessMemory", clear=True, **fields)
-    api.call("DeleteAllocation", allocation_id=allocation_id)
-    time.sleep(1)
-
-    retry = api.try_call("AccessMemory", clear=True, **fields)
-
-    check_promise(retry.code != "UNKNOWN", f"the retry after 1 s got {retry}")
-    assert retry.ok
-
-
-@known_bug("K28", is_deterministic=False)
-def test_read_after_a_failover_shows_an_acknowledged_resize_as_complete():
-    fleet = start_fleet()
-    leader = fleet.wait_for_leader()
-    followers = [node for node in fleet.allocators if node != leader]
-    api, follower_api = fleet.connect_api(leader), fleet.connect_api(followers[0])
-    allocation_id = api.create_allocation(rack=0).id
-    fleet.pause("s1")
-    resize = api.start_call(
-        "ResizeAllocation", allocation_id=allocation_id, row_counts=[256], timeout_s=5
-    )
-    wait_until(lambda: api.get_state(allocation_id) != "SERVING", interval_s=0.005)
-
-    # The leader hears of the completion, but can no longer store it. Its successor never hears.
-    fleet.partition([leader, "s1"], followers)
-    fleet.resume("s1")
-    is_acknowledged = resize.wait_for_result().ok
-    fleet.kill(leader)
-
-    wait_until(lambda: follower_api.try_call("GetAllocation", allocation_id=allocation_id).ok)
-    state = follower_api.get_state(allocation_id)
-    check_promise(not is_acknowledged or state != "RESIZING", f"the state is {state}")

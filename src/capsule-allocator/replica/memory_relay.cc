@@ -25,6 +25,10 @@ void AppendPart(const proto::MemoryResult& part, proto::MemoryResult& total) {
   total.set_more_parts_follow(part.more_parts_follow());
 }
 
+bool IsDeleted(const proto::CellResponse& authorization) {
+  return authorization.allocation().state() == proto::ALLOCATION_STATE_DELETED;
+}
+
 }  // namespace
 
 ResultTask<proto::AccessMemoryResult> MemoryRelay::Access(proto::CellRequest lookup,
@@ -77,6 +81,10 @@ ResultTask<proto::AccessMemoryResult> MemoryRelay::Access(proto::CellRequest loo
     permit.reset();
     if (slot)
       std::exchange(slot, nullptr)->ChargeBytes(result.ok() ? byte_count : request.ByteSizeLong());
+    if (IsDeleted(response) &&
+        (absl::IsDeadlineExceeded(result.status()) || absl::IsUnavailable(result.status()))) {
+      co_return requests::MakeDeletedHistoryError();
+    }
     if (absl::IsDeadlineExceeded(result.status())) {
       may_have_run = true;
       result = absl::UnavailableError(GetMessage(result.status()));
@@ -101,6 +109,7 @@ ResultTask<proto::AccessMemoryResult> MemoryRelay::SendCommand(
   command.set_call_id(call_id);
   command.set_incarnation(peer.incarnation());
   command.set_request_time_ms(request_time_ms);
+  command.set_is_allocation_deleted(IsDeleted(authorization));
   if (authorization.has_tenant_revision()) {
     command.set_tenant_revision(authorization.tenant_revision());
   }

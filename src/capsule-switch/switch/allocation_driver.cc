@@ -258,8 +258,7 @@ void AllocationDriver::StartRemoval() {
         is_revoked_ = false;
         bounds_.blocks = nullptr;
         evictions_.Clear();
-        memory_commands_.ResetHistory();
-        context_.snapshots.Remove(status_.allocation_id());
+        memory_commands_.HandleRemoval(bounds_, layout_);
       });
 }
 
@@ -277,6 +276,7 @@ absl::StatusOr<Status::Phase> AllocationDriver::Install() {
   if (std::exchange(redirect_expiry_, std::nullopt)) --context_.redirect_count;
   redirect_access_ = nullptr;
   redirect_request_.reset();
+  context_.removed_histories.Remove(desired.allocation_id());
   is_installed_ = true;
   layout_ = desired.layout();
   has_desired_layout_ = true;

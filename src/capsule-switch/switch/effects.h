@@ -15,6 +15,7 @@
 #include "capsule/node.pb.h"
 #include "pipeline/job.h"
 #include "switch/block_owners.h"
+#include "switch/removed_histories.h"
 #include "switch/snapshot_sender.h"
 #include "switch/snapshot_store.h"
 #include "switch/tenant_counters.h"
@@ -82,6 +83,7 @@ struct SwitchContext {
   BlockOwners block_owners = {};
   TenantCounters tenant_counters = {};
   SnapshotStore snapshots = {};
+  RemovedHistories removed_histories{snapshots};
   SnapshotSender snapshot_sender = {};
   // The match-table entries that only redirect the clients of an allocation that has left.
   uint32_t redirect_count = 0;

@@ -37,6 +37,15 @@ size_t EstimateSnapshotBytes(const proto::Layout& layout) {
   return byte_count;
 }
 
+// The result of a command without a snapshot.
+proto::AccessMemoryResult MakeResult(const pipeline::Bounds& bounds, const proto::Layout& layout) {
+  proto::AccessMemoryResult result;
+  result.set_epoch(bounds.epoch);
+  result.set_version(bounds.version);
+  *result.mutable_tables() = layout.tables();
+  return result;
+}
+
 }  // namespace
 
 void SendMemoryError(SwitchContext& context, Address recipient, uint64_t call_id,
@@ -118,41 +127,66 @@ void MemoryCommands::HandleFinishedJob(memory::AccessJob& job, uint32_t tenant_i
 std::optional<absl::StatusOr<proto::AccessMemoryResult>> MemoryCommands::AnswerWithoutJob(
     Call& call, const pipeline::Bounds& bounds, const proto::Layout& layout) {
   if (!ChangesMemory(call.request) && !call.reads_stored_snapshot) return std::nullopt;
+  if (auto result = FindFirstResult(call, history_, MakeResult(bounds, layout))) return result;
+  absl::Status status = memory::ValidateLoad(call.request, layout);
+  if (status.ok() && call.request.snapshot()) {
+    status = context_.snapshots.CheckCapacity(bounds.tenant_id, bounds.allocation_id,
+                                              EstimateSnapshotBytes(layout), context_.now);
+  }
+  if (status.ok()) return std::nullopt;
+  if (absl::IsUnavailable(status)) return status;
+  // After a resize or a release, a late copy might fit.
+  requests::SetError(status, call.history_entry);
+  requests::AddToHistory(call.history_entry, kHistoryCapacity, history_);
+  return status;
+}
+
+std::optional<absl::StatusOr<proto::AccessMemoryResult>> MemoryCommands::FindFirstResult(
+    const Call& call, const proto::RequestHistory& history,
+    proto::AccessMemoryResult result) const {
   const auto lookup = call.reads_stored_snapshot
                           ? requests::MakeExpiredRequestError()
-                          : requests::FindEarlierCopy(history_, call.history_entry);
+                          : requests::FindEarlierCopy(history, call.history_entry);
   // A held snapshot can outlast its entry in the history.
   if ((call.request.snapshot() || call.reads_stored_snapshot) &&
       (lookup.ok() ? *lookup != nullptr : absl::IsUnknown(lookup.status()))) {
-    if (auto stored = context_.snapshots.Find(bounds.allocation_id, call.history_entry.id_digest(),
-                                              call.history_entry.time_ms())) {
+    if (auto stored =
+            context_.snapshots.Find(call.request.allocation_id(), call.history_entry.id_digest(),
+                                    call.history_entry.time_ms())) {
       return *std::move(stored);
     }
   }
   CAPSULE_ASSIGN_OR_RETURN(const requests::HistoryEntry* earlier, lookup);
-  if (earlier == nullptr) {
-    absl::Status status = memory::ValidateLoad(call.request, layout);
-    if (status.ok() && call.request.snapshot()) {
-      status = context_.snapshots.CheckCapacity(bounds.tenant_id, bounds.allocation_id,
-                                                EstimateSnapshotBytes(layout), context_.now);
-    }
-    if (status.ok()) return std::nullopt;
-    if (absl::IsUnavailable(status)) return status;
-    // After a resize or a release, a late copy might fit.
-    requests::SetError(status, call.history_entry);
-    requests::AddToHistory(call.history_entry, kHistoryCapacity, history_);
-    return status;
-  }
+  if (earlier == nullptr) return std::nullopt;
   CAPSULE_RETURN_IF_ERROR(requests::GetStatus(*earlier));
   if (call.request.snapshot()) {
     return absl::UnknownError(
         "the request has already changed the memory, and its snapshot is no longer stored");
   }
-  proto::AccessMemoryResult result;
-  result.set_epoch(bounds.epoch);
-  result.set_version(bounds.version);
-  *result.mutable_tables() = layout.tables();
   return result;
+}
+
+void MemoryCommands::HandleRemoval(const pipeline::Bounds& bounds, const proto::Layout& layout) {
+  proto::RequestHistory history = std::exchange(history_, {});
+  if (bounds.state != pipeline::ServingState::kServing)
+    return context_.snapshots.Remove(bounds.allocation_id);
+  context_.removed_histories.Add({bounds.allocation_id, std::move(history),
+                                  MakeResult(bounds, layout),
+                                  context_.now + kStoredSnapshotLifetime});
+}
+
+void MemoryCommands::AnswerAfterDeletion(Address sender, proto::MemoryCommand command) {
+  Enqueue(sender, std::move(command));
+  const Call& call = calls_.front();
+  const RemovedHistories::Entry* entry =
+      context_.removed_histories.Find(call.request.allocation_id());
+  if (entry == nullptr || entry->result.epoch() != call.request.epoch()) {
+    return AnswerFirstCall(requests::MakeDeletedHistoryError());
+  }
+  AnswerFirstCall(
+      FindFirstResult(call, entry->history, entry->result)
+          .value_or(MakeError(absl::StatusCode::kNotFound, "allocation {:016x} does not exist",
+                              entry->allocation_id)));
 }
 
 void MemoryCommands::AnswerFirstCall(absl::StatusOr<proto::AccessMemoryResult> result) {

@@ -46,6 +46,11 @@ class MemoryCommands {
   const proto::RequestHistory& history() const { return history_; }
   void ResetHistory(proto::RequestHistory history = {}) { history_ = std::move(history); }
 
+  // The allocation of `bounds` has left the switch. Unless it has moved, its results stay.
+  void HandleRemoval(const pipeline::Bounds& bounds, const proto::Layout& layout);
+  // See MemoryCommand.is_allocation_deleted. Requires that no command is queued.
+  void AnswerAfterDeletion(Address sender, proto::MemoryCommand command);
+
  private:
   struct Call {
     Address sender;
@@ -57,6 +62,11 @@ class MemoryCommands {
     bool reads_stored_snapshot;
   };
 
+  // Absent if `history` has no earlier copy of `call`. `result` is that of a call without a
+  // snapshot.
+  std::optional<absl::StatusOr<proto::AccessMemoryResult>> FindFirstResult(
+      const Call& call, const proto::RequestHistory& history,
+      proto::AccessMemoryResult result) const;
   // Returns the answer to a call that must not run, and records a new refusal.
   std::optional<absl::StatusOr<proto::AccessMemoryResult>> AnswerWithoutJob(
       Call& call, const pipeline::Bounds& bounds, const proto::Layout& layout);

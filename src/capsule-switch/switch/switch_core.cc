@@ -69,6 +69,7 @@ Effects SwitchCore::Poll(TimePoint now) {
   SetTime(now);
   const TimePoint driver_time = PollDrivers();
   ReportUsage();
+  context_.removed_histories.DropExpiredEntries(now);
   const TimePoint traffic_time = PollTraffic();
   const TimePoint usage_time = PollUsage();
   if (leader_ && context_.HoldsLease() != reported_holds_lease_)
@@ -131,6 +132,9 @@ void SwitchCore::FollowCell(uint32_t cell) {
 }
 
 void SwitchCore::HandleMemoryCommand(Address sender, proto::MemoryCommand command) {
+  if (command.is_allocation_deleted()) {
+    return MemoryCommands(context_).AnswerAfterDeletion(sender, std::move(command));
+  }
   AllocationDriver* driver = ActivateDriver(command.request().allocation_id());
   if (driver == nullptr || command.incarnation() != context_.incarnation) {
     SendMemoryError(context_, sender, command.call_id(),
