@@ -3,18 +3,21 @@
 **Found** by the independent testers of the switch and of the guards. Copies of an old datagram, with new payloads, were
 forwarded to a network that was no longer allowed.
 
-**Cause.** A stored forward has its address, and was repeated without a look at the current endpoints. By reading, the
+**Cause.** A stored forward has its address, and was repeated without a look at the current endpoints. The
 source of a move also kept its last access for the 5 s in which it redirects, because it gets no further placement.
 
-**Fix.** A forward is repeated only to a current endpoint. The destination of a move sends each change of the access to
-the source, which passes it on to its own predecessor. Repeating nothing after a move was rejected: a forward that was
-lost just before it would time out.
+**Fix.** A forward is repeated only to a current endpoint. A move carries the list of the allocation's former switches. The
+current switch sends each of them every change of the access, and the removal. It reports the change as pending until each has
+confirmed it, or its redirect has certainly ended. For that bound, a redirect counts from the seal.
+
+A first fix sent each update once and did not wait. Repeating nothing after a move was rejected: a forward that was lost
+just before it would time out.
 
 **Test.** `AtMostOnceTest.CopyIsNotForwardedToARemovedEndpoint` and
-`RedirectTest.EveryRecentSourceFollowsAChangeOfTheAccess`. Both failed without the fix. The script
-`forward_repeated_outside_allowed_networks` exits with 0, and so does its control.
+`test_former_switch_repeats_no_forward_to_a_removed_network`, which both failed without the fix, and `RedirectTest`.
 
-**Cost.** A scan of 64 addresses for each repeated forward. A new field in `TransferAck`, which a 0.2.0 switch ignores.
+**Cost.** A scan of 64 addresses for each repeated forward. If a former switch is silent, an update or a delete waits until
+6.4 s after the move. Nothing waits for a switch of 0.2.0.
 
-**Remaining.** No call waits for the update of a former switch. If that message is lost or late, or the allocation is
-deleted, the former switch can repeat forwards under the old access for up to 5 s after the move.
+**Remaining.** The list is lost if the current switch crashes within those 5 s. A change in the rest of them then does not reach
+the former switch.

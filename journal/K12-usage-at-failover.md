@@ -1,15 +1,22 @@
 # K12: usage totals were inexact after a failover or a crash
 
 **Found.** Known from reading, in usage-totals.md. Word-hours dated a change from the takeover if the leader failed
-within 5 s of it.
+within 5 s of it, and a switch crash lost 1 to 6 s of capsules.
 
-**Cause.** The totals were stored 5 s after a change, because a page has up to 15 KB.
+**Cause.** The totals were stored 5 s after a change, because a page has up to 15 KB. A switch reported once a second, and
+repeated its counts for a new leader only after up to 10 s.
 
-**Fix.** A record of about 30 bytes, with the tenant's words and word-hours, now accompanies each change of its memory.
+**Fix.** A record of about 30 bytes, with the tenant's words and word-hours, accompanies each change of its memory. A switch
+reports the counts that rose every 100 ms, and all of them in a new term. The leader puts them in a record for that switch with its
+next transaction. Each entry names the page total that it adds to, so a stale record is never applied, even after a 0.2.0
+leader has rewritten the page.
 
-The other half stays: a switch that crashes loses the capsules since its last report. They exist only in its memory, so
-only a durable write before each reply could keep them.
+**Test.** `UsageTest.DatesEachChangeOfMemoryThatAFailoverFollows`,
+`KeepsAllButTheLastHeartbeatsOfASwitchThatCrashesWithTheLeader` and `ANewLeaderGetsTheCountsOfAnOutageAtOnce`.
 
-**Test.** `UsageTest.DatesEachChangeOfMemoryThatAFailoverFollows`, which fails with the fix taken out.
+**Cost.** One more key in the transaction of a create, resize or delete, and up to ten reports and small writes a second
+for each switch with traffic. A switch with allocations reads its counters ten times a second. Release 0.2.0 ignores the records.
 
-**Cost.** One more key in the transaction of a create, resize or delete. Release 0.2.0 ignores it.
+**Remaining.** A crash loses the capsules since the last stored report: 100 ms, 200 ms if the leader crashes too, or all of an outage of
+the allocators. No design avoids that. Two runs that differ only in a one-way capsule executed just before the crash look the same to
+every survivor, unless each capsule first waits for another machine or a disk. Counting ahead would bill capsules that never ran.

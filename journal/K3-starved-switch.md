@@ -1,13 +1,30 @@
-# K3: An unprivileged switch on an overloaded core loses its state
+# K3: An unprivileged switch on an overloaded core lost its state
 
-**Found** by a benchmark; see overloaded-hosts.md. It stays open. `test_unprivileged_switch_on_an_overloaded_core` reproduced it:
-the allocator declared the switch down.
+**Found** by a benchmark; see overloaded-hosts.md. The allocator declared a healthy switch down.
 
-The liveness thread gets less of a core than it needs, and a process that does not run cannot be told from a paused one.
-These options were considered, and none was built:
+**Cause.** Heartbeats and leases need about 0.25% of a core. With a smaller share, the liveness thread waits for seconds,
+and from outside that looked like a pause.
+
+**Fix.** The switch forks a monitor, which has its own session and a 100 us time slice, and wakes five times a second. If
+the liveness thread has not polled, it reads the threads' states from `/proc`. If one is runnable with an unchanged CPU
+time, none is stopped or known to hang, and no signal is pending, it tells every allocator. The leader then restarts
+its timeout. Followers keep the newest report: without it, a new leader declared the switch down 8 ms after its election,
+on the witnesses' word.
 
 | Option | Why not |
 |---|---|
-| The switch calls `setsid`, and so gets a scheduler group of its own | It fails for a shell's job, and otherwise detaches the switch from the signals of its terminal and process group |
-| A longer timeout | A loss notice is due within 2 s, and the wait for a core has no bound |
-| Count the kernel's TCP acknowledgements as life | A stopped or hung switch would never be replaced |
+| A session for each switch | Polling switches must yield to each other (sleeping-tenants.md), and it does not help beside hundreds of sessions |
+| A short slice for the liveness thread | Measured in overloaded-hosts.md: it gives no larger share |
+| A monitor thread | It would share the switch's session, and so its wait |
+| A longer timeout | A loss notice is due within 2 s |
+
+**Test.** `test_unprivileged_switch_on_an_overloaded_core`, which starves the monitor too, and
+`test_starved_switch_during_failovers`. Both failed without the fix. `test_starved_switch_that_stops_is_reported_within_2_s`
+covers SIGSTOP and SIGKILL.
+
+The benchmark's tenants are in the fleet's session again. With 6 switches and 105 tenant processes on 3 shared cores, one
+run had no violation. It verified 28,000 of 150,000 capsules/s, against all of them with two sessions: the monitor saves the
+state, but gives the switch no CPU time.
+
+**Cost.** One more process for each switch. A 0.2.0 leader ignores the reports. A hang that begins during starvation is
+reported only once the liveness thread has run often enough to see it.

@@ -2,20 +2,21 @@
 
 **Found** by reading, and later reproduced on real processes. The retry got `UNKNOWN` after 60 s, or after later clears.
 
-**Cause.** The switch dropped the only copy without evidence that the caller had it.
+**Cause.** The switch dropped the only copy without evidence that the caller had it. By reading, the leader also answered
+`UNKNOWN` once it had forgotten the request, although the switch had the snapshot.
 
-**Fix.** The library sets `hold_snapshot`, and confirms the snapshot with a second request before it returns. For 60 s a
-clear that would displace a held snapshot is answered `UNAVAILABLE`, which the replica retries. After that a held
-snapshot stays until its space is needed, also beyond its entry in the history and across moves. Protecting every
-snapshot for 60 s was rejected: a 10 MiB allocation could be cleared only once a minute.
+**Fix.** The switch holds every snapshot of a clear or load, and never drops a held one. It refuses a clear that finds no
+space, and names the request whose repeat makes room. The library releases its snapshot by a second request. For
+any other caller the replica does, once the peer has acknowledged an HTTP/2 `PING` that follows the response, within the
+deadline and without a cancellation. For a request that the leader has forgotten, the replica asks the switch for the stored
+snapshot only.
 
-**Test.** `MemoryCommandTest.HeldSnapshotOutlastsItsLifetimeLaterClearsAndAMove`, which failed without the fix;
-`ClearWaitsInsteadOfDisplacingAHeldSnapshot`, `AFullSwitchDropsHeldSnapshotsLast`, and
-`tests/faults/test_lost_answers.py`.
+Requiring every caller to release was built first, and rejected in review: programs of 0.2.0 would have been refused for good
+after 1,024 clears.
 
-**Cost.** One more call and audit line for each snapshot with clear. If a caller dies before it confirms over 6 MiB, the
-allocation's next such clear waits for up to 60 s. Three new fields, which 0.2.0 ignores.
+**Test.** `test_plain_caller_gets_the_snapshot_whose_answer_it_missed` failed without the fix. It replaces a case that
+discarded a delivered answer. The rest of `test_lost_answers.py`, `MemoryCommandTest` and `SnapshotStoreTest` cover the refusal,
+the recovery and the limits. The replica's part in a forgotten request has no test.
 
-**Remaining.** A caller of the gRPC API that does not set `hold_snapshot` has the old limits: its lost answer cannot be
-told from a delivered one. That case stays an expected failure. A held snapshot can go after 60 s, or on a switch with
-over 116 MiB of them.
+**Cost.** A `PING` and a command for each such snapshot. One snapshot over 6 MiB that nobody fetches gets its allocation's
+next ones refused until its request is repeated. A move is cancelled if the destination holds twice the limits.

@@ -69,7 +69,7 @@ nodes and all 700 tenants in one. With the tenants in another, the starvation ru
 | `processes:12500:10` | 0 | 0 |
 
 In the second run the leader once suspected most switches, which declares nothing. Its own threads were probably starved.
-Not solved: an unprivileged switch that shares one session with over a hundred busy threads for each core.
+K3-starved-switch.md covers an unprivileged switch that shares one session with over a hundred busy threads for each core.
 
 ## A flood of the node port
 
