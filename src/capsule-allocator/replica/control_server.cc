@@ -8,6 +8,7 @@
 #include "replica/call_limiter.h"
 #include "replica/call_slots.h"
 #include "replica/request_scan.h"
+#include "replica/snapshot_release.h"
 #include "rpc/control_methods.h"
 #include "rpc/server.h"
 
@@ -18,9 +19,6 @@ using CallPointer = std::shared_ptr<rpc::ServerCall>;
 
 // Pays for counting a first list that turns out to be too long.
 constexpr size_t kFailedUpdateChargeBytes = size_t{256} << 10;
-
-// A snapshot that stays held can get later clears refused, so its release outlasts an outage.
-constexpr Duration kSnapshotReleaseTimeout = std::chrono::minutes(10);
 
 enum class Audit { kDenials, kAllCalls };
 
@@ -116,9 +114,6 @@ class ControlServer {
   void AppendAuditRecord(const rpc::ServerCall& call, const absl::Status& status,
                          AuditRecord record) const;
   void AddLeaderTrailer(rpc::ServerCall& call, AllocationId id) const;
-  void ReleaseSnapshotOnDelivery(rpc::ServerCall& call, AllocationId id,
-                                 const proto::AccessMemoryResult& result);
-  Task<void> ReleaseSnapshot(proto::AccessMemoryRequest release);
   Task<void> ServeGetAllocators(CallPointer call);
   Task<void> ServeWatch(CallPointer call);
   Task<absl::Status> HandleWatch(rpc::ServerCall& call, AuditRecord& record);
@@ -201,11 +196,7 @@ class ControlServer {
     const bool needs_every_cell = !NeedsOnlyKnownCells(caller, request, parts_.router.cell_count());
     const absl::Status cell_status = parts_.tenants.CheckCachedCellCount();
     if (needs_every_cell && !cell_status.ok()) co_return rpc::MarkDiscarded(cell_status);
-    // Of a memory call whose caller does not release its snapshot.
-    [[maybe_unused]] std::optional<AllocationId> unheld_id;
-    if constexpr (std::is_same_v<Request, proto::AccessMemoryRequest>) {
-      if (!request.hold_snapshot()) unheld_id = request.allocation_id();
-    }
+    [[maybe_unused]] const std::optional<AllocationId> unheld_id = FindUnheldAllocation(request);
     absl::StatusOr<Response> response;
     if constexpr (requires { request.request_id(); }) {
       response = co_await HandleChange(method, caller, std::move(request));
@@ -215,7 +206,9 @@ class ControlServer {
     CAPSULE_CO_RETURN_IF_ERROR(
         co_await CheckAnswer<Request>(parts_.tenants, caller, response, needs_every_cell));
     if constexpr (std::is_same_v<Response, proto::AccessMemoryResult>) {
-      if (unheld_id && response.ok()) ReleaseSnapshotOnDelivery(call, *unheld_id, *response);
+      if (response.ok())
+        ReleaseSnapshotOnDelivery(parts_.io_context, parts_.allocation_api, call, unheld_id,
+                                  *response);
     }
     co_return response;
   }
@@ -364,25 +357,6 @@ void ControlServer::AddLeaderTrailer(rpc::ServerCall& call, AllocationId id) con
   if (const auto address = parts_.router.FindRemoteLeader(GetCreatingCell(id))) {
     call.AddTrailer(rpc::kLeaderKey, address->ToString());
   }
-}
-
-void ControlServer::ReleaseSnapshotOnDelivery(rpc::ServerCall& call, AllocationId id,
-                                              const proto::AccessMemoryResult& result) {
-  if (result.hold_id() == 0) return;
-  proto::AccessMemoryRequest release;
-  release.set_allocation_id(id);
-  release.set_epoch(result.epoch());
-  release.set_released_hold_id(result.hold_id());
-  call.SetDeliveryCallback(
-      [this, release] { SpawnTask(parts_.io_context, ReleaseSnapshot(release)); });
-}
-
-// As the operator, because the tenant may have been suspended since.
-Task<void> ControlServer::ReleaseSnapshot(proto::AccessMemoryRequest release) {
-  Caller caller = MakeOperatorCaller();
-  caller.deadline = Clock::now() + kSnapshotReleaseTimeout;
-  const auto result = co_await parts_.allocation_api.AccessMemory(caller, std::move(release));
-  result.IgnoreError();
 }
 
 Task<void> ControlServer::ServeGetAllocators(CallPointer call) {
