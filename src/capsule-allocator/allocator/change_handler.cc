@@ -89,6 +89,7 @@ AttemptResult ChangeHandler::Create(PendingChange& change, Record record) {
   if (auto result = RequestWordCount(request, record)) return *std::move(result);
   CAPSULE_RETURN_IF_ERROR(CheckQuota(state_, record.tenant(), GetWordsInOtherCells(request, record),
                                      {}, record.spec().tables()));
+  CAPSULE_RETURN_IF_ERROR(CheckSpecBytes(state_, record));
   record.mutable_operation()->set_creating_term(state_.GetTerm());
   record.set_state(proto::ALLOCATION_STATE_INSTALLING);
   record.set_epoch(1);

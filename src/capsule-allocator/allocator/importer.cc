@@ -97,6 +97,8 @@ absl::StatusOr<std::optional<proto::Residency>> Importer::PlanDestination(const 
   Record offered = offer.record();
   state_.ApplyNewestPolicy(offered);
   if (state_.cell().recovering()) return absl::UnavailableError("a recovery is in progress");
+  // Drains and lost allocations have no operation.
+  if (offered.has_operation()) CAPSULE_RETURN_IF_ERROR(CheckSpecBytes(state_, offered));
   const proto::MoveRecord& move = offered.move();
   if (!HasFleetWideQuota(offered.tenant())) {
     CAPSULE_RETURN_IF_ERROR(CheckQuota(state_, offered.tenant(), 0, {}, move.tables()));

@@ -24,6 +24,10 @@ placement::Demand MakeDemandWithoutAffinity(const CellState& state, const Record
 absl::Status CheckQuota(const CellState& state, const proto::Tenant& tenant,
                         uint64_t words_in_other_cells, const Tables& current, const Tables& target);
 
+// Whether the tenant of `record` may add its spec to those that it has in this cell. Every
+// allocator holds all specs in memory.
+absl::Status CheckSpecBytes(const CellState& state, const Record& record);
+
 // Gives a record without a switch the primary that `plan` names.
 void AssignPrimary(const CellState& state, Record& record, const placement::Plan& plan);
 

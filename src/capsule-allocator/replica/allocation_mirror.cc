@@ -257,8 +257,15 @@ Task<void> AllocationMirror::ListCell(uint32_t cell) {
   const TimePoint deadline = Clock::now() + kMirrorListTimeout;
   auto response = co_await router_.Call(request, deadline);
   if (response.ok()) {
+    // Each page is applied on arrival, so that the list holds only the IDs.
+    const ShortenAllocation apply = [this, cell](proto::Allocation& allocation) {
+      const proto::Allocation full = std::exchange(allocation, {});
+      ApplyAllocation(cell, full.SerializeAsString());
+      allocation.set_id(full.id());
+    };
+    std::ranges::for_each(*response->mutable_allocations()->mutable_allocations(), apply);
     const absl::Status status =
-        co_await AppendRemainingPages(router_, request, *response, deadline);
+        co_await AppendRemainingPages(router_, request, *response, deadline, apply);
     if (!status.ok()) response = status;
   }
   cells_[cell].is_listing = false;
@@ -275,7 +282,6 @@ void AllocationMirror::ApplyList(uint32_t cell, const proto::CellResponse& respo
   absl::flat_hash_set<AllocationId> listed_ids;
   for (const proto::Allocation& allocation : response.allocations().allocations()) {
     listed_ids.insert(allocation.id());
-    ApplyAllocation(cell, allocation.SerializeAsString());
   }
   for (const auto& [id, entry] : entries_) {
     if (entry.cell == cell && !entry.allocation->is_deleted && !listed_ids.contains(id)) {

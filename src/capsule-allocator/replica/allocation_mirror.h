@@ -152,6 +152,7 @@ class AllocationMirror {
   void ApplyAllocation(uint32_t cell, std::string serialized);
   // Advances `sequence` over the series of batches if they adjoin, and otherwise lists the cell.
   void AdvanceSequence(uint32_t cell);
+  // The allocations of `response` have been applied, and have only their IDs.
   void ApplyList(uint32_t cell, const proto::CellResponse& response);
   Task<void> ListCell(uint32_t cell);
   // For an allocation that a cell no longer owns. Looks it up until it is deleted or another cell

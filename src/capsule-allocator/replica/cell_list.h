@@ -1,12 +1,14 @@
 // Reads all allocations of a cell, whose leader answers one page at a time.
 #pragma once
 
+#include <functional>
+
 #include "replica/cell_router.h"
 
 namespace capsule::replica {
 
 // Removes the fields that the reader does not need, so that a long list never holds them all.
-using ShortenAllocation = void (*)(proto::Allocation&);
+using ShortenAllocation = std::function<void(proto::Allocation&)>;
 
 // `response` answers the list request `request`. Appends the pages that follow it. Its sequence
 // stays that of the first page, so the list still has every change up to that sequence.

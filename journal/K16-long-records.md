@@ -1,0 +1,27 @@
+# K16: long records made an allocator grow to 500 MiB and more (partly fixed)
+
+**Found by** the project's own measurements: one tenant with the default quota held 11,000 long records.
+
+## Cause
+
+A quota counts switch memory, so it allowed 10,752 allocations of one row, each with a spec of up to about 10 KB. Every
+allocator holds a spec in its mirror, and the leader in its ledger too. An election adds the stored form, and a mirror that
+had missed changes read one more copy of the whole cell before it applied any.
+
+## Fix
+
+A tenant's specs in one cell are limited to 16 MiB for each switch's worth of quota. Creates and requested moves between
+cells are checked. Updates, resizes within a cell, drains and new epochs are never refused for it. The mirror applies each page on arrival.
+
+## Test
+
+`AdmissionTest.TheSpecsOfOneTenantAreLimitedInEachCell`.
+
+## Cost
+
+A tenant whose specs average over 1,500 bytes can hold fewer than 10,752 allocations in a cell.
+
+## Still open
+
+Many tenants together can hold as many long records, and a new leader holds them three times while it loads the ledger.
+`test_long_records_and_elections_keep_an_allocator_below_256_mib` is the expected failure. Loading page by page was not tried.
