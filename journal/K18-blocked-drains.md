@@ -13,6 +13,10 @@ As a last resort an allocation with a quota goes to another cell, and [the home 
 there](B50-stale-word-count.md). The affinity group stays open: moving it was built and
 [undone](B163-split-affinity-group.md). Its drain is blocked, and the reason names the group.
 
+Moving a group so that it never serves in two racks is an atomic commit of all its handovers: every source must stop
+before the first destination starts. If the deciding node fails then, every member stays stopped, although healthy switches
+must serve without an allocator and a move must end without one. So the drain waits, which loses nothing and keeps the constraint.
+
 ## Test
 
 `RelocationTest.AQuotaKeepsNoAllocationInAFullCell` and
