@@ -171,7 +171,7 @@ def test_repeated_clear_of_a_deleted_allocation_is_not_refused(switch_id):
     for delay_s in (0.01, 3):
         time.sleep(delay_s)
         retry = tenant.try_call("AccessMemory", **clear)
-        check_promise(retry.code == "UNKNOWN", f"the retry of a clear that ran got {retry}")
+        check_promise(retry.ok, f"the retry of a clear that ran got {retry}")
         assert tenant.try_call("AccessMemory", **fields).code == "NOT_FOUND"
 
 

@@ -30,6 +30,20 @@ void DescribeMoveBetweenCells(const Record& record, proto::CellResponse& respons
   }
 }
 
+// For a clear or load of `epoch` that may have run before its allocation was deleted. `history` is
+// from RequestLog::FindMemoryHistory, and `record` may be null.
+proto::CellResponse AuthorizeHistoryLookup(const CellState& state, const Record* record,
+                                           uint32_t epoch, proto::CellResponse history) {
+  const bool is_deleting = record != nullptr && IsOwned(*record);
+  if (!history.has_peer() || epoch != history.allocation().epoch() ||
+      (is_deleting && !state.IsHealthy(history.peer().switch_id()))) {
+    return MakeResponse(requests::MakeDeletedHistoryError());
+  }
+  // Until it has removed the allocation, a switch of release 0.2.0 would run the command.
+  if (is_deleting) return MakeResponse(absl::UnavailableError("the allocation is being deleted"));
+  return history;
+}
+
 }  // namespace
 
 proto::Allocation DescribeInFull(CellState& state, const Record& record, bool include_layout) {
@@ -101,11 +115,12 @@ proto::CellResponse AuthorizeMemoryChange(CellState& state, RequestLog& requests
     requests.RecordMemoryChange(identity);
     return response;
   }
-  if ((!record || !IsVisible(*record)) && requests.MayHaveChangedMemory(identity, record.get())) {
-    return MakeResponse(MakeError(
-        absl::StatusCode::kUnknown,
-        "allocation {:016x} has been deleted, and an earlier copy of the request may have run",
-        identity.allocation_id));
+  if (!record || !IsVisible(*record)) {
+    auto history = requests.FindMemoryHistory(identity, record.get());
+    if (history && epoch <= history->allocation().epoch() &&
+        (request.is_operator() || history->allocation().tenant_id() == request.tenant().id())) {
+      return AuthorizeHistoryLookup(state, record.get(), epoch, *std::move(history));
+    }
   }
   const absl::Status refusal = response.has_allocation()
                                    ? MakeWrongEpochError(epoch, response.allocation())

@@ -40,6 +40,18 @@ std::string MakeOmittedResultsKey(AllocationId id) { return absl::StrCat("omitte
 std::string MakeMemoryChangesKey(AllocationId id) { return absl::StrCat("memory-changes/", id); }
 std::string MakeQueueDeadlineKey(const std::string& key) { return absl::StrCat("queued/", key); }
 
+// See RequestLog::FindMemoryHistory. It has only what a memory command needs.
+proto::CellResponse DescribeMemoryHistory(const Record& record) {
+  proto::CellResponse response;
+  proto::Allocation& allocation = *response.mutable_allocation();
+  allocation.set_tenant_id(record.tenant().id());
+  allocation.set_state(proto::ALLOCATION_STATE_DELETED);
+  allocation.set_epoch(record.epoch());
+  *allocation.mutable_spec()->mutable_tables() = record.spec().tables();
+  if (!record.revoked().empty()) *response.mutable_peer() = record.revoked().rbegin()->host();
+  return response;
+}
+
 }  // namespace
 
 bool IsTombstone(const proto::RequestResult& result) {
@@ -263,19 +275,25 @@ void RequestLog::RecordMemoryChange(const RequestIdentity& identity) {
   max_time_ms = std::max(max_time_ms, identity.time_ms);
 }
 
-bool RequestLog::MayHaveChangedMemory(const RequestIdentity& identity, const Record* record) const {
+std::optional<proto::CellResponse> RequestLog::FindMemoryHistory(const RequestIdentity& identity,
+                                                                 const Record* record) const {
+  if (identity.time_ms == 0) return std::nullopt;
+  if (record != nullptr && identity.time_ms <= GetMaxMemoryChangeTimeMs(*record)) {
+    return DescribeMemoryHistory(*record);
+  }
   const auto stored = results_.Find(MakeMemoryChangesKey(identity.allocation_id));
-  const int64_t max_time_ms = std::max(stored ? stored->request_time_ms() : 0,
-                                       record == nullptr ? 0 : GetMaxMemoryChangeTimeMs(*record));
-  return identity.time_ms != 0 && identity.time_ms <= max_time_ms;
+  if (!stored || identity.time_ms > stored->request_time_ms()) return std::nullopt;
+  return DecodeResult(*stored);
 }
 
 int64_t RequestLog::GetMaxMemoryChangeTimeMs(const Record& record) const {
   const auto found = memory_changes_.find(record.id());
   if (found == memory_changes_.end() || !IsOwned(record)) return 0;
   const MemoryChanges& changes = found->second;
-  return std::max(changes.max_time_ms,
-                  changes.is_incomplete ? record.operation().request_time_ms() - 1 : 0);
+  if (!changes.is_incomplete) return changes.max_time_ms;
+  // No replica has accepted a later request time.
+  return std::max({changes.max_time_ms, record.operation().request_time_ms(),
+                   context_.options.get_fleet_time_ms() + replica::kMaxClockLeadMs});
 }
 
 void RequestLog::RecordErasure(const Record& record, Mutation& mutation) {
@@ -288,7 +306,7 @@ void RequestLog::RecordErasure(const Record& record, Mutation& mutation) {
   if (const int64_t time_ms = GetMaxMemoryChangeTimeMs(record); time_ms > 0) {
     results_.Add(
         EncodeResult({.key = MakeMemoryChangesKey(id), .allocation_id = id, .time_ms = time_ms},
-                     {}),
+                     DescribeMemoryHistory(record)),
         mutation);
   }
   memory_changes_.erase(id);

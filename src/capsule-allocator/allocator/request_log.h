@@ -100,9 +100,11 @@ class RequestLog {
 
   // A clear or load may run, whose result only the allocation's switch keeps.
   void RecordMemoryChange(const RequestIdentity& identity);
-  // For an allocation that has been deleted: such a result may have been deleted with it.
-  bool MayHaveChangedMemory(const RequestIdentity& identity,
-                            const proto::AllocationRecord* record) const;
+  // For an allocation that has been deleted. Absent if the request cannot have run. Otherwise the
+  // deleted `allocation` and, unless it had none, its last switch as `peer`.
+  std::optional<proto::CellResponse> FindMemoryHistory(const RequestIdentity& identity,
+                                                       const proto::AllocationRecord* record) const;
+
   // Adds to `mutation`, which erases `record`, what later copies of its requests need to know.
   void RecordErasure(const proto::AllocationRecord& record, Mutation& mutation);
 
