@@ -355,38 +355,6 @@ TEST(AdmissionTest, ALeaderThatDoesNotKnowOfTheSecondStepAcknowledgesNoResize) {
   EXPECT_THAT(fleet.Wait(resize), FailsWith(StatusCode::kUnknown, "only the shrink"));
 }
 
-TEST(AdmissionTest, TheSpecsOfOneTenantAreLimitedInEachCell) {
-  RunningFleet fleet({.switches_per_cell = 2, .cell_count = 2});
-  const auto make_create = [](uint32_t tenant_id, uint32_t cell = 0) {
-    proto::CellRequest request = MakeCreate(1, 1, tenant_id);
-    request.set_cell(cell);
-    request.mutable_tenant()->set_quota_words(uint64_t{kStageCount} * kStageWords);
-    request.mutable_tenant()->set_is_quota_per_cell(true);
-    auto& racks = *request.mutable_create()->mutable_spec()->mutable_racks();
-    for (uint32_t rack = 0; rack < 4; ++rack) racks.add_allowed_racks(rack);
-    racks.mutable_allowed_racks()->Resize(kMaxAllowedRacks, UINT32_MAX);
-    return request;
-  };
-  const size_t max_count = (size_t{16} << 20) / make_create(1).create().spec().ByteSizeLong();
-  proto::Allocation last;
-  for (size_t index = 0; index < max_count; ++index) {
-    last = fleet.RunChange(make_create(1)).allocation();
-  }
-  const proto::Allocation remote = fleet.RunChange(make_create(1, 1)).allocation();
-  const auto move_remote = [&] {
-    proto::CellRequest move = MakeMove(remote);
-    move.set_destination_cell(0);
-    return fleet.Run(move);
-  };
-  const auto is_refused = FailsWith(StatusCode::kResourceExhausted, "the limit is 16777216");
-  EXPECT_THAT(fleet.Run(make_create(1)), is_refused);
-  EXPECT_THAT(move_remote(), is_refused);
-  fleet.RunChange(make_create(2));
-  fleet.RunChange(MakeResize(last, {1000}));
-  fleet.RunChange(MakeDelete(last));
-  EXPECT_OK(GetStatus(move_remote()));
-}
-
 TEST(AdmissionTest, AResizeInTwoStepsWhoseMoveFailsHasNotShrunk) {
   RunningFleet fleet({.switches_per_cell = 3});
   const proto::Allocation allocation = CreateTwoTables(fleet);

@@ -259,9 +259,8 @@ Task<void> AllocationMirror::ListCell(uint32_t cell) {
   if (response.ok()) {
     // Each page is applied on arrival, so that the list holds only the IDs.
     const ShortenAllocation apply = [this, cell](proto::Allocation& allocation) {
-      const proto::Allocation full = std::exchange(allocation, {});
-      ApplyAllocation(cell, full.SerializeAsString());
-      allocation.set_id(full.id());
+      ApplyAllocation(cell, allocation.SerializeAsString());
+      allocation.set_id(std::exchange(allocation, {}).id());
     };
     std::ranges::for_each(*response->mutable_allocations()->mutable_allocations(), apply);
     const absl::Status status =
