@@ -96,6 +96,17 @@ def test_command_line_recovers_the_snapshot_that_a_refusal_names():
     assert api.try_call("AccessMemory", **fields).ok
 
 
+def test_repeated_clear_returns_its_first_version_after_a_resize_and_a_move():
+    api = start_fleet().connect_api()
+    allocation_id = api.create_allocation().id
+    fields = {"request_id": make_request_id(), "allocation_id": allocation_id, "epoch": 1}
+    first_answer = api.call("AccessMemory", clear=True, **fields)
+    api.call("ResizeAllocation", allocation_id=allocation_id, row_counts=[500])
+    api.call("MoveAllocation", allocation_id=allocation_id)
+
+    assert api.call("AccessMemory", clear=True, **fields) == first_answer
+
+
 def test_repeated_shrink_lists_its_evicted_keys_after_a_failover():
     fleet = start_fleet()
     client = fleet.connect_client()

@@ -46,6 +46,26 @@ proto::AccessMemoryResult MakeResult(const pipeline::Bounds& bounds, const proto
   return result;
 }
 
+// Keeps only what a resize or a move can change, because a history has 1,024 entries.
+void StoreResult(const proto::AccessMemoryResult& result, requests::HistoryEntry& entry) {
+  proto::AccessMemoryResult stored;
+  stored.set_version(result.version());
+  for (const proto::Table& table : result.tables())
+    stored.add_tables()->set_row_count(table.row_count());
+  entry.set_result(stored.SerializeAsString());
+}
+
+// Leaves `result` unchanged for an entry of release 0.2.0.
+void RestoreResult(const requests::HistoryEntry& entry, proto::AccessMemoryResult& result) {
+  proto::AccessMemoryResult stored;
+  if (!stored.ParseFromString(entry.result()) || stored.tables_size() != result.tables_size())
+    return;
+  result.set_version(stored.version());
+  for (int index = 0; index < stored.tables_size(); ++index) {
+    result.mutable_tables(index)->set_row_count(stored.tables(index).row_count());
+  }
+}
+
 }  // namespace
 
 void SendMemoryError(SwitchContext& context, Address recipient, uint64_t call_id,
@@ -102,7 +122,8 @@ std::unique_ptr<memory::AccessJob> MemoryCommands::TakeJob(const pipeline::Bound
 }
 
 void MemoryCommands::HandleFinishedJob(memory::AccessJob& job, uint32_t tenant_id) {
-  const requests::HistoryEntry& entry = calls_.front().history_entry;
+  requests::HistoryEntry& entry = calls_.front().history_entry;
+  StoreResult(job.result(), entry);
   if (ChangesMemory(job.request())) requests::AddToHistory(entry, kHistoryCapacity, history_);
   if (ChangesMemory(job.request()) && job.request().snapshot()) {
     proto::StoredSnapshot snapshot;
@@ -163,6 +184,7 @@ std::optional<absl::StatusOr<proto::AccessMemoryResult>> MemoryCommands::FindFir
     return absl::UnknownError(
         "the request has already changed the memory, and its snapshot is no longer stored");
   }
+  RestoreResult(*earlier, result);
   return result;
 }
 
