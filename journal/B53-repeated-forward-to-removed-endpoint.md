@@ -19,5 +19,6 @@ just before it would time out.
 **Cost.** A scan of 64 addresses for each repeated forward. If a former switch is silent, an update or a delete waits until
 6.4 s after the move. Nothing waits for a switch of 0.2.0.
 
-**Remaining.** The list is lost if the current switch crashes within those 5 s. A change in the rest of them then does not reach
-the former switch.
+**Remaining.** The list is lost if the current switch crashes within those 5 s. Its predecessor then ends the redirects when its
+own leader reports that failure, but no call waits for this. So a predecessor in another cell, or one that is cut off from its leader, keeps the
+old access for the rest of the 5 s.

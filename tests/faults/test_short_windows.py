@@ -5,6 +5,7 @@ import select
 import socket
 import time
 
+import pytest
 from harness import (
     INCREMENT,
     check_promise,
@@ -28,7 +29,15 @@ def count_forwards(endpoint):
     return forward_count
 
 
-def test_former_switch_repeats_no_forward_to_a_removed_network():
+@pytest.mark.parametrize(
+    "fault",
+    [
+        "partition",
+        "crash",
+        pytest.param("crash_and_partition", marks=known_bug("B53", is_deterministic=False)),
+    ],
+)
+def test_former_switch_repeats_no_forward_to_a_removed_network(fault):
     os.environ["CAPSULE_TRANSPORT"] = "udp"
     fleet = start_fleet()
     client = fleet.connect_client(fleet.create_tenant("acme", "--network", "127.0.0.0/8"))
@@ -48,7 +57,11 @@ def test_former_switch_repeats_no_forward_to_a_removed_network():
         while PAYLOAD not in (request := capture.recv(65536)[28:]) or not any(request[16:24]):
             pass
     client.move_allocation(allocation, 2)
-    fleet.partition(["s1"], ["s2"])
+    if fault != "crash":
+        fleet.partition(["s1"], ["s2"] if fault == "partition" else list(fleet.allocators))
+    if fault != "partition":
+        fleet.kill("s2")
+        fleet.start("s2")
     fleet.connect_client().update_tenant("acme", allowed_networks=["127.0.0.0/24"])
     count_forwards(endpoint)
 

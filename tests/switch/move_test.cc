@@ -228,5 +228,18 @@ TEST_F(RedirectTest, ARemovalIsCompleteOnceEveryRedirectHasEnded) {
   }
 }
 
+TEST_F(RedirectTest, EveryRedirectEndsWhenTheCurrentSwitchFails) {
+  SimulatedSwitch& source = fleet_.GetSwitch(2);
+  proto::Configure configure = source.MakeConfigure({});
+  *configure.mutable_membership()->add_cell_peers() = current_.peer();
+  source.Configure(configure);
+  fleet_.RunUntilIdle();
+  ASSERT_NE(source.pipeline().FindBounds(1), nullptr);
+  source.Configure(source.MakeConfigure({}));
+  fleet_.RunUntilIdle();
+  EXPECT_EQ(source.pipeline().FindBounds(1), nullptr);
+  EXPECT_EQ(fleet_.GetSwitch(1).pipeline().FindBounds(1), nullptr);
+}
+
 }  // namespace
 }  // namespace capsule::control

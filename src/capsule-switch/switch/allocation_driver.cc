@@ -77,7 +77,7 @@ void AllocationDriver::Remove() {
   status_.set_is_access_pending(true);
   if (destination_ && destination_->HasContents())
     destination_->TransferFormerSwitches(former_switches_);
-  if (bounds_.state == ServingState::kMoved) former_switches_.Clear();
+  if (bounds_.state == ServingState::kMoved) former_switches_.SuspendUpdates();
   former_switches_.SetRemoved();
   destination_.reset();
   context_.block_owners.Retire(status_.allocation_id(), memory::ListBlocks(layout_));
@@ -118,6 +118,12 @@ void AllocationDriver::HandleRedirectUpdate(Address sender, const proto::Transfe
   }
   redirect_update_order_ = order;
   redirect_request_.emplace(sender, request);
+}
+
+void AllocationDriver::HandlePeerFailure(SwitchId switch_id) {
+  if (!redirect_expiry_ || switch_id != successor_id_) return;
+  redirect_expiry_ = context_.now;
+  former_switches_.ResumeUpdates();
 }
 
 void AllocationDriver::AwaitFormerSwitches() {
@@ -403,6 +409,7 @@ absl::StatusOr<Status::Phase> AllocationDriver::ReconcileReceive() {
 Status::Phase AllocationDriver::ReconcileSend() {
   if (!source_) {
     destination_.reset();
+    successor_id_ = desired_->message.peer().switch_id();
     source_ = std::make_unique<MoveSource>(context_, *desired_, memory_commands_.history(),
                                            former_switches_, bounds_.time_offset_us);
     if (UpdateBounds()) return Status::PHASE_WORKING;

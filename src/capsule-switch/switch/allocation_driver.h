@@ -37,6 +37,8 @@ class AllocationDriver {
   void Remove();
   void HandleTransfer(const proto::Transfer& chunk);
   void HandleTransferAck(Address sender, const proto::TransferAck& ack);
+  // Ends a redirect to `switch_id`, because no change of the access would reach it.
+  void HandlePeerFailure(SwitchId switch_id);
   void HandleMemoryCommand(Address sender, proto::MemoryCommand command);
 
   // Starts whatever can start. Returns the time of the next timeout.
@@ -111,6 +113,8 @@ class AllocationDriver {
   proto::Evictions evictions_;
   // Present while the match table only redirects the allocation's clients.
   std::optional<TimePoint> redirect_expiry_;
+  // The destination of the latest move.
+  SwitchId successor_id_ = 0;
   // From the latest RedirectUpdate, until it is published.
   std::shared_ptr<const pipeline::Access> redirect_access_;
   // Its epoch, version and number.

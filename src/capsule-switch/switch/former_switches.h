@@ -7,6 +7,7 @@
 
 #include <cstdint>
 #include <map>
+#include <utility>
 
 #include "switch/effects.h"
 
@@ -24,7 +25,9 @@ class FormerSwitches {
   // Completes chunk 0 of a move.
   void Export(proto::Transfer& chunk) const;
   // The destination of a move has taken over.
-  void Clear() { entries_.clear(); }
+  void SuspendUpdates() { suspended_entries_ = std::exchange(entries_, {}); }
+  // That destination has failed.
+  void ResumeUpdates() { entries_.merge(suspended_entries_); }
 
   // See ValidatePlacement for `unix_origin`.
   void SetPlacement(const proto::Placement& placement, uint32_t version, TimePoint unix_origin);
@@ -50,6 +53,7 @@ class FormerSwitches {
   SwitchContext& context_;
   const AllocationId allocation_id_;
   std::map<SwitchId, Entry> entries_;
+  std::map<SwitchId, Entry> suspended_entries_;
   proto::RedirectUpdate update_;
   uint64_t access_digest_ = 0;
   TimePoint unix_origin_;

@@ -104,6 +104,7 @@ void SwitchCore::HandleConfigure(Address sender, const proto::Configure& configu
   sequence_ = configure.sequence();
   if (configure.complete() || configure.has_membership()) {
     liveness_.SetMembership(context_.now, configure.membership());
+    DetectPeerFailures(configure.membership());
   }
 
   std::set<AllocationId> removed_ids(configure.removed_allocation_ids().begin(),
@@ -120,6 +121,16 @@ void SwitchCore::HandleConfigure(Address sender, const proto::Configure& configu
   }
   for (const AllocationId allocation_id : removed_ids) {
     if (AllocationDriver* driver = ActivateDriver(allocation_id)) driver->Remove();
+  }
+}
+
+void SwitchCore::DetectPeerFailures(const proto::Membership& membership) {
+  const auto previous_peers = std::exchange(cell_peers_, {});
+  for (const proto::Peer& peer : membership.cell_peers())
+    cell_peers_.emplace(peer.switch_id(), peer.incarnation());
+  for (const auto& peer : previous_peers) {
+    if (cell_peers_.contains(peer)) continue;
+    for (const AllocationId id : active_ids_) drivers_.at(id).HandlePeerFailure(peer.first);
   }
 }
 

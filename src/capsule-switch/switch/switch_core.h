@@ -48,6 +48,7 @@ class SwitchCore {
  private:
   void SetTime(TimePoint now);
   void HandleConfigure(Address sender, const proto::Configure& configure);
+  void DetectPeerFailures(const proto::Membership& membership);
   void FollowCell(uint32_t cell);
   void HandleMemoryCommand(Address sender, proto::MemoryCommand command);
   void HandleInspect(Address sender, uint64_t call_id);
@@ -73,6 +74,8 @@ class SwitchCore {
   uint64_t term_ = 0;
   uint64_t sequence_ = 0;
   std::optional<Address> leader_;
+  // The IDs and incarnations of Membership.cell_peers.
+  std::set<std::pair<SwitchId, uint64_t>> cell_peers_;
   // Of the cells that the switch has left. Each cell bills only its own capsules.
   std::map<uint32_t, TenantCounters> counters_by_cell_;
 
