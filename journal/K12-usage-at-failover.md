@@ -13,6 +13,7 @@ leader has rewritten the page.
 
 **Test.** `UsageTest.DatesEachChangeOfMemoryThatAFailoverFollows`,
 `KeepsAllButTheLastHeartbeatsOfASwitchThatCrashesWithTheLeader` and `ANewLeaderGetsTheCountsOfAnOutageAtOnce`.
+`test_usage_survives_a_crash_of_the_switch_and_the_leader` failed without the fix.
 
 **Cost.** One more key in the transaction of a create, resize or delete, and up to ten reports and small writes a second
 for each switch with traffic. A switch with allocations reads its counters ten times a second. Release 0.2.0 ignores the records.

@@ -57,11 +57,20 @@ def test_former_switch_repeats_no_forward_to_a_removed_network(fault):
         while PAYLOAD not in (request := capture.recv(65536)[28:]) or not any(request[16:24]):
             pass
     client.move_allocation(allocation, 2)
+    # A new epoch on switch 1 would replace its redirect.
+    fleet.run_cli("switch", "drain", 1)
     if fault != "crash":
         fleet.partition(["s1"], ["s2"] if fault == "partition" else list(fleet.allocators))
     if fault != "partition":
         fleet.kill("s2")
         fleet.start("s2")
+        api = fleet.connect_api()
+        wait_until(
+            lambda: (
+                api.get_allocation(allocation.id).epoch == 2
+                and api.get_state(allocation.id) == "SERVING"
+            )
+        )
     fleet.connect_client().update_tenant("acme", allowed_networks=["127.0.0.0/24"])
     count_forwards(endpoint)
 
@@ -70,6 +79,20 @@ def test_former_switch_repeats_no_forward_to_a_removed_network(fault):
     time.sleep(1)
 
     check_promise(count_forwards(endpoint) == 0, "the removed network got a forward")
+
+
+def test_usage_survives_a_crash_of_the_switch_and_the_leader():
+    fleet = start_fleet()
+    client, leader = fleet.connect_client(), fleet.wait_for_leader()
+    allocation = client.create_allocation([capsule.Table(1)])
+    replies = capsule.Channel(timeout=10).call_many(allocation, INCREMENT, [()] * 1000)
+    assert all(reply.ok for reply in replies)
+    time.sleep(1.5)
+
+    fleet.kill(leader, f"s{allocation.info.switch_id}")
+
+    wait_until(lambda: client.get_tenant(allocation.info.tenant).usage)
+    assert client.get_tenant(allocation.info.tenant).usage.capsule_count == 1000
 
 
 @known_bug("B106", is_deterministic=False)
