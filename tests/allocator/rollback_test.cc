@@ -1,5 +1,5 @@
 // Rollbacks of the whole store that undo only its last acknowledged change.
-#include <gtest/gtest-spi.h>
+#include <set>
 
 #include "allocator/fleet_fixture.h"
 
@@ -14,11 +14,14 @@ class RollbackTest : public testing::Test {
     for (uint32_t id = 1; id <= TestFleet::kReplicaCount; ++id) fleet_.RestartReplica(id);
   }
 
-  // The store loses `request` in the step that acknowledges it, before any probe has dated it.
+  // The store loses `request` in the step that acknowledges it, before a periodic probe has dated
+  // it.
   void RunAndRollBack(const proto::CellRequest& request) {
     fleet_.RunFor(milliseconds(200));
     const MemoryStore saved = fleet_.store;
-    fleet_.node_message_filter = [](const auto& message) { return !message.has_probe(); };
+    fleet_.node_message_filter = [](const auto& message) {
+      return !message.has_probe() || message.probe().sequence() != 0;
+    };
     ASSERT_OK(GetStatus(fleet_.Run(request)));
     fleet_.store = saved;
     RestartReplicas();
@@ -28,6 +31,22 @@ class RollbackTest : public testing::Test {
   void ExpectHalt() {
     fleet_.RunFor(seconds(1));
     EXPECT_THAT(fleet_.GetCellStatus().halt_reason(), HasSubstr("ahead of the store"));
+  }
+
+  // Ends the isolation of all others.
+  void IsolateSwitches(const std::set<SwitchId>& switch_ids) {
+    for (SwitchId id = 1; id <= fleet_.switch_count(); ++id) {
+      fleet_.GetSwitch(id).is_isolated = switch_ids.contains(id);
+    }
+  }
+
+  // Expects no answer while the switches are isolated, and a halt afterwards.
+  void ExpectWaitAndHalt() {
+    const auto get = fleet_.Submit(MakeGet(allocation_));
+    fleet_.RunFor(seconds(4));
+    EXPECT_EQ(get->response, std::nullopt);
+    IsolateSwitches({});
+    ExpectHalt();
   }
 
   proto::CellRequest MakeMetadataUpdate() {
@@ -64,8 +83,17 @@ TEST_F(RollbackTest, NoticesALostDeletionOfAnAllocationWithoutASwitch) {
   ExpectHalt();
 }
 
+// Such a change has not been acknowledged.
 TEST_F(RollbackTest, HaltsWhenTheOnlySwitchThatKnowsTheChangeReturns) {
-  RunAndRollBack(MakeResize(allocation_, {200}));
+  fleet_.RunFor(milliseconds(200));
+  const MemoryStore saved = fleet_.store;
+  fleet_.node_message_filter = [](const auto& message) { return !message.has_probe(); };
+  fleet_.SubmitTo(*fleet_.FindLeader(), MakeResize(allocation_, {200}));
+  fleet_.RunFor(milliseconds(20));
+  fleet_.store = saved;
+  fleet_.watched_allocations.clear();
+  RestartReplicas();
+  fleet_.node_message_filter = nullptr;
   fleet_.GetSwitch(allocation_.switch_id()).is_isolated = true;
   for (int round = 0; round < 2; ++round) {
     fleet_.RunFor(seconds(3));
@@ -107,7 +135,7 @@ TEST_F(RollbackTest, AReplicaThatWasCutOffVouchesForNoStore) {
   ExpectHalt();
 }
 
-// An expected failure for the known issue B148: all of it happens within kCommitTimeout.
+// All of it happens within kCommitTimeout.
 TEST_F(RollbackTest, AReplicaThatWasCutOffBrieflyConfirmsNoStore) {
   fleet_.RunFor(seconds(1));
   const uint32_t stale_id = *fleet_.FindLeader() % TestFleet::kReplicaCount + 1;
@@ -122,19 +150,108 @@ TEST_F(RollbackTest, AReplicaThatWasCutOffBrieflyConfirmsNoStore) {
   fleet_.GetReplica(stale_id).store_access = TestFleet::StoreAccess::kNormal;
   fleet_.RunFor(seconds(60));
   fleet_.node_message_filter = nullptr;
-  EXPECT_NONFATAL_FAILURE(ExpectHalt(), "ahead of the store");
+  ExpectHalt();
 }
 
-// They may have returned in the part of the ledger that is lost.
-TEST_F(RollbackTest, AColdStartAlsoAwaitsTheSwitchesThatTheLedgerHasAsDown) {
+TEST_F(RollbackTest, ARestartOfMostMembersOfTheStoreIsAColdStart) {
+  fleet_.RunFor(seconds(1));
+  const uint32_t stale_id = *fleet_.FindLeader() % TestFleet::kReplicaCount + 1;
+  TestFleet::Replica& stale = fleet_.GetReplica(stale_id);
+  stale.store_access = TestFleet::StoreAccess::kLosesRequests;
+  const MemoryStore saved = fleet_.store;
+  fleet_.RunChange(MakeMetadataUpdate());
+  IsolateSwitches({1, 2, 3, 4, 5, 6});
+  fleet_.store = saved;
+  for (uint32_t id = 1; id <= TestFleet::kReplicaCount; ++id) {
+    if (id == stale_id) continue;
+    fleet_.KillReplica(id);
+    stale.cells[0]->HandleMemberStart(stale.now, id, TestFleet::kReplicaCount);
+  }
+  stale.store_access = TestFleet::StoreAccess::kNormal;
+  ExpectWaitAndHalt();
+}
+
+TEST_F(RollbackTest, NoSetOfSwitchesConfirmsALostChange) {
+  for (uint32_t mask = 0; mask < 64; ++mask) {
+    RunningFleet fleet;
+    fleet.RunFor(milliseconds(200));
+    const MemoryStore saved = fleet.store;
+    const proto::Allocation allocation = fleet.Create(100);
+    fleet.store = saved;
+    for (SwitchId id = 1; id <= 6; ++id)
+      fleet.GetSwitch(id).is_isolated = (mask >> (id - 1) & 1) != 0;
+    for (uint32_t id = 1; id <= TestFleet::kReplicaCount; ++id) fleet.RestartReplica(id);
+    const auto get = fleet.Submit(MakeGet(allocation));
+    if (fleet.RunUntil([&] { return get->response.has_value(); }, seconds(1))) {
+      EXPECT_THAT(*get->response, FailsWith(StatusCode::kFailedPrecondition, "halted")) << mask;
+    }
+  }
+}
+
+TEST_F(RollbackTest, SwitchesThatLeftTheVotersInTheLostPartConfirmNothing) {
+  fleet_.RunFor(seconds(1));
+  IsolateSwitches({4, 5, 6});
+  const MemoryStore saved = fleet_.store;
+  fleet_.RunFor(seconds(3));
+  IsolateSwitches({3, 4, 5, 6});
+  fleet_.RunFor(seconds(3));
+  fleet_.RunChange(MakeMetadataUpdate());
+  fleet_.store = saved;
+  IsolateSwitches({1, 2, 3});
+  RestartReplicas();
+  ExpectWaitAndHalt();
+}
+
+TEST_F(RollbackTest, SwitchesThatReturnAcknowledgeNothingWithoutTheEarlierVoters) {
+  for (const SwitchId switch_id : {2, 3, 4, 5, 6}) fleet_.KillSupervisedSwitch(switch_id);
+  fleet_.RunFor(seconds(3));
+  // This switch would confirm a store that lacks what follows.
+  IsolateSwitches({1});
+  for (const SwitchId switch_id : {2, 3, 4, 5, 6}) fleet_.RestartSwitch(switch_id);
+  const auto update = fleet_.Submit(MakeSwitchChange(proto::ChangeSwitchRequest::ACTION_DRAIN, 6));
+  fleet_.RunFor(seconds(4));
+  fleet_.RestartReplica(*fleet_.FindLeader());
+  fleet_.RunFor(seconds(4));
+  EXPECT_EQ(update->response, std::nullopt);
+  IsolateSwitches({});
+  EXPECT_OK(GetStatus(fleet_.Wait(update)));
+}
+
+TEST_F(RollbackTest, AColdStartAwaitsNoSwitchThatHasExited) {
   for (const SwitchId switch_id : {3, 4, 5, 6}) fleet_.KillSupervisedSwitch(switch_id);
   fleet_.RunFor(seconds(3));
   RestartReplicas();
+  fleet_.RunChange(MakeMetadataUpdate());
+}
+
+TEST_F(RollbackTest, AColdStartAwaitsNoSwitchThatWasDrainedAndPoweredOff) {
+  for (const SwitchId switch_id : {2, 3, 4, 5, 6}) {
+    ASSERT_OK(GetStatus(
+        fleet_.Run(MakeSwitchChange(proto::ChangeSwitchRequest::ACTION_DRAIN, switch_id))));
+  }
+  for (const SwitchId switch_id : {2, 3, 4, 5, 6}) fleet_.KillSwitch(switch_id);
   fleet_.RunFor(seconds(1));
-  EXPECT_NE(fleet_.GetCellStatus().wait_reason(), "");
-  fleet_.RestartSwitch(3);
-  fleet_.RunFor(seconds(1));
-  EXPECT_EQ(fleet_.GetCellStatus().wait_reason(), "");
+  RestartReplicas();
+  fleet_.RunChange(MakeMetadataUpdate());
+}
+
+TEST_F(RollbackTest, AnyHalfOfTheSwitchesEndsAPowerLoss) {
+  for (const SwitchId switch_id : {1, 2, 3}) fleet_.RestartSwitch(switch_id);
+  for (const SwitchId switch_id : {4, 5, 6}) fleet_.KillSwitch(switch_id);
+  RestartReplicas();
+  fleet_.WaitUntilServing(allocation_, 2);
+  fleet_.Create(100);
+}
+
+TEST(RollbackInSmallCellsTest, ChangesAndColdStartsNeedNoSwitchThatHasCrashed) {
+  for (const uint32_t switch_count : {2, 3}) {
+    RunningFleet fleet({.switches_per_cell = switch_count});
+    fleet.KillSwitch(1);
+    fleet.RunFor(seconds(3));
+    fleet.Create(100);
+    for (uint32_t id = 1; id <= TestFleet::kReplicaCount; ++id) fleet.RestartReplica(id);
+    fleet.Create(100);
+  }
 }
 
 TEST_F(RollbackTest, AWaitingCellAcceptsTheAddressesOfAnAddedSwitch) {
@@ -156,11 +273,27 @@ TEST_F(RollbackTest, ASwitchThatMissedTheColdStartOfACurrentStoreRejoins) {
   fleet_.ExpectConsistent();
 }
 
-TEST_F(RollbackTest, AChangeThatNeedsNoSwitchIsAnsweredWhenNoneReports) {
+TEST_F(RollbackTest, AChangeWaitsWhileMostSwitchesAreSilentAndNotRemoved) {
   fleet_.node_message_filter = [](const auto& message) { return !message.has_configure(); };
   fleet_.RunChange(MakeMetadataUpdate());
-  fleet_.node_message_filter = [](const auto&) { return false; };
-  fleet_.RunChange(MakeMetadataUpdate());
+  IsolateSwitches({3, 4, 5, 6});
+  const proto::CellRequest request = MakeMetadataUpdate();
+  EXPECT_THAT(fleet_.Wait(fleet_.SubmitTo(*fleet_.FindLeader(), request)),
+              FailsWith(StatusCode::kUnavailable, "silent: 3, 4, 5, 6"));
+  const auto update = fleet_.Submit(request);
+  const auto unforced_removal =
+      fleet_.Submit(MakeSwitchChange(proto::ChangeSwitchRequest::ACTION_REMOVE, 3));
+  for (const SwitchId switch_id : {5, 6}) {
+    fleet_.RunFor(seconds(3));
+    EXPECT_EQ(update->response, std::nullopt);
+    EXPECT_EQ(unforced_removal->response, std::nullopt);
+    proto::CellRequest removal =
+        MakeSwitchChange(proto::ChangeSwitchRequest::ACTION_REMOVE, switch_id);
+    removal.mutable_change_switch()->set_force(true);
+    EXPECT_OK(GetStatus(fleet_.Run(removal)));
+  }
+  EXPECT_OK(GetStatus(fleet_.Wait(update)));
+  EXPECT_OK(GetStatus(fleet_.Wait(unforced_removal)));
 }
 
 }  // namespace

@@ -3,6 +3,7 @@
 import shutil
 import time
 
+import pytest
 from harness import (
     INCREMENT,
     check_promise,
@@ -17,30 +18,60 @@ from harness.store import restore_backup, save_backup
 import capsule
 
 
-@known_bug("K7", is_deterministic=False)
-def test_rollback_is_not_served_while_the_only_switch_that_knows_is_silent():
-    fleet = start_fleet()
+def lose_change(fleet, uninformed_switches, make_change):
+    """Returns `make_change()`, after a rollback that only `uninformed_switches` get to confirm."""
     # The switches join, and get their witnesses.
     time.sleep(2)
-    # Only switch 1 hears of anything that follows the copy of the disks.
-    fleet.partition(["s2", "s3", "s4"], fleet.allocators)
+    fleet.partition(uninformed_switches, fleet.allocators)
     for node in fleet.allocators:
         run_shell(f"cp -a --sparse=always {fleet.directory / node} {node}.old")
-    allocation = fleet.connect_api().create_allocation(rack=0)
+    result = make_change()
     fleet.kill(*fleet.allocators)
     fleet.heal_partitions()
-    fleet.partition(["s1"], fleet.allocators)
+    fleet.partition(sorted(set(fleet.switches) - set(uninformed_switches)), fleet.allocators)
     for node in fleet.allocators:
         shutil.rmtree(fleet.directory / node)
         shutil.move(f"{node}.old", fleet.directory / node)
-
     fleet.start(*fleet.allocators)
-
     fleet.wait_for_leader()
-    result = fleet.connect_api().try_call(
-        "GetAllocation", allocation_id=allocation.id, timeout_s=10
+    return result
+
+
+@pytest.mark.parametrize("informed_count", [1, 2, 3])
+def test_rollback_is_not_served_while_the_switches_that_know_are_silent(informed_count):
+    fleet = start_fleet()
+    profile = fleet.create_tenant("acme")
+    api = fleet.connect_api(profile=profile)
+    allocation = api.create_allocation(rack=0)
+
+    resize = lose_change(
+        fleet,
+        fleet.switches[informed_count:],
+        lambda: api.try_call(
+            "ResizeAllocation", timeout_s=6, allocation_id=allocation.id, row_counts=[64]
+        ),
     )
-    check_promise(result.code != "NOT_FOUND", f"an acknowledged allocation is {result}")
+
+    assert resize.ok or informed_count == 1, resize
+    result = fleet.connect_api().try_call("GetAllocation", allocation_id=allocation.id, timeout_s=3)
+    check_promise(not (resize.ok and result.ok), f"a get after a lost resize returned {result}")
+    fleet.heal_partitions()
+    wait_until(lambda: any(cell["halt_reason"] for cell in fleet.list_cells()))
+
+
+@pytest.mark.parametrize("cell_count", [2, 3])
+def test_cell_that_missed_a_tenant_change_does_not_confirm_its_loss(cell_count):
+    fleet = start_fleet(cell_count, cell_count)
+
+    creation = lose_change(
+        fleet,
+        fleet.switches[-1:],
+        lambda: fleet.connect_api().try_call("CreateTenant", timeout_s=6, name="acme"),
+    )
+
+    assert creation.ok or cell_count == 2, creation
+    result = fleet.connect_api().try_call("GetTenant", timeout_s=3, name="acme")
+    check_promise(not creation.ok or result.code != "NOT_FOUND", "an acknowledged tenant is gone")
 
 
 def test_recovery_keeps_a_suspension_after_a_rolling_restart_of_the_switches():

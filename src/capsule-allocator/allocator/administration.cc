@@ -35,13 +35,14 @@ bool HasWitness(const proto::SwitchRecord& record, SwitchId witness_id) {
 
 Administration::Administration(Context& context, Ledger& ledger, CellState& state,
                                RequestLog& requests, SwitchMonitor& monitor,
-                               RollbackDetector& detector, Lifecycle& lifecycle)
+                               RollbackDetector& detector, VoterSet& voters, Lifecycle& lifecycle)
     : context_(context),
       ledger_(ledger),
       state_(state),
       requests_(requests),
       monitor_(monitor),
       detector_(detector),
+      voters_(voters),
       lifecycle_(lifecycle) {}
 
 void Administration::Bootstrap() {
@@ -92,7 +93,11 @@ void Administration::ApplySwitchChange(const std::string& key, const Request& re
     record->set_filling(false);
   } else if (request.action() == Request::ACTION_REMOVE) {
     record = *current;
-    if (auto status = CheckRemoval(*current, request.force()); !status.ok()) record = status;
+    absl::Status status = CheckRemoval(*current, request.force());
+    if (status.ok() && (!request.force() || monitor_.IsResponsive(switch_id))) {
+      status = voters_.Retire(switch_id);
+    }
+    if (!status.ok()) record = status;
   }
   if (!record.ok()) {
     requests_.Fail(key, record.status());

@@ -10,6 +10,7 @@
 #include "allocator/lifecycle.h"
 #include "allocator/rollback_detector.h"
 #include "allocator/switch_monitor.h"
+#include "allocator/voter_set.h"
 
 namespace capsule::allocator {
 
@@ -18,7 +19,8 @@ inline constexpr char kRecoveryHaltReason[] = "a recovery was interrupted; run i
 class Administration {
  public:
   Administration(Context& context, Ledger& ledger, CellState& state, RequestLog& requests,
-                 SwitchMonitor& monitor, RollbackDetector& detector, Lifecycle& lifecycle);
+                 SwitchMonitor& monitor, RollbackDetector& detector, VoterSet& voters,
+                 Lifecycle& lifecycle);
 
   // Registers the switches of the fleet file, unless an earlier leader has.
   void Bootstrap();
@@ -82,6 +84,7 @@ class Administration {
   RequestLog& requests_;
   SwitchMonitor& monitor_;
   RollbackDetector& detector_;
+  VoterSet& voters_;
   Lifecycle& lifecycle_;
   std::vector<PendingAddition> pending_additions_;
   RecoveryProgress recovery_{context_.now};

@@ -205,14 +205,16 @@ void Election::ReplaceHead(std::optional<std::string> value) {
 
 void Election::StartCampaign() {
   Head head = head_.value_or(Head());
+  if (head.unchecked_term() != head.term()) head.set_unchecked_sequence(head.sequence());
   if (const Head::Confirmation confirmation = GetConfirmation();
       confirmation != head.confirmation()) {
     head.set_confirmation(confirmation);
     head.set_cold_start_renewal(head.renewal());
-    head.set_cold_start_sequence(head.sequence());
+    head.set_cold_start_sequence(head.unchecked_sequence());
   }
   head.set_format_version(kLedgerFormatVersion);
   head.set_term(head.term() + 1);
+  head.set_unchecked_term(head.term());
   head.set_sequence(head.sequence() + 1);
   head.set_renewal(head.renewal() + 1);
   head.set_leader_id(context_.options.replica_id);

@@ -19,11 +19,14 @@ bool RequiresOperator(const Request& request) {
          request.has_recovery_step();
 }
 
-bool IsAllowedBeforeConfirmation(const Request& request) {
+bool IsForcedRemoval(const Request& request) {
   const proto::ChangeSwitchRequest& change = request.change_switch();
+  return change.action() == proto::ChangeSwitchRequest::ACTION_REMOVE && change.force();
+}
+
+bool IsAllowedBeforeConfirmation(const Request& request) {
   return request.has_status() || request.recovery_step().halt_only() ||
-         request.has_announce_switch() ||
-         (change.action() == proto::ChangeSwitchRequest::ACTION_REMOVE && change.force());
+         request.has_announce_switch() || IsForcedRemoval(request);
 }
 
 }  // namespace
@@ -45,7 +48,8 @@ Leader::Leader(Context& context, proto::LedgerHead head)
       maintenance_(context, state_),
       filler_(context, state_),
       usage_(context, ledger_, state_),
-      administration_(context, ledger_, state_, requests_, monitor_, detector_, lifecycle_),
+      administration_(context, ledger_, state_, requests_, monitor_, detector_, voters_,
+                      lifecycle_),
       verifier_(context, ledger_, state_) {
   StartLoad();
 }
@@ -63,6 +67,7 @@ void Leader::Tick() {
   ProbeSwitches();
   requests_.Tick();
   barrier_.Tick();
+  voters_.Tick();
   policy_barrier_.Tick();
   verifier_.Tick();
   // The Scheduler and the Relocator must not see an allocation whose switch was just declared down.
@@ -87,11 +92,13 @@ void Leader::HandleRequest(RequestHandle handle, Request request) {
 
 void Leader::HandleNodeMessage(const proto::NodeMessage& message) {
   if (!ledger_.is_loaded()) return;
+  if (message.heartbeat().probe().sequence() != 0) {
+    return barrier_.HandleHeartbeat(message.heartbeat());
+  }
   if (message.has_report()) {
     // From a switch that has changed cells, until its first Configure.
     if (message.report().has_cell() && message.report().cell() != context_.options.cell) return;
     detector_.HandleReport(message.report());
-    barrier_.HandleReport(message.report());
   }
   if (message.has_heartbeat()) {
     HandleHeartbeat(message.heartbeat());
@@ -144,7 +151,9 @@ void Leader::HandleStoreResult(const StoreResult& result) {
   if (result.call_id == load_call_id_) {
     FinishLoad(result);
   } else {
+    const size_t message_count = context_.effects.cell_messages.size();
     const Ledger::Progress progress = ledger_.HandleStoreResult(result);
+    HoldExports(message_count);
     if (progress == Ledger::Progress::kDeposed) {
       resignation_ = {ledger_.head().has_successor_id() ? "the leadership was transferred"
                                                         : "another replica has taken over"};
@@ -157,10 +166,25 @@ void Leader::HandleStoreResult(const StoreResult& result) {
 
 void Leader::Flush() {
   if (ledger_.is_loaded()) ledger_.SetConfirmation(detector_.GetConfirmation());
-  if (IsActive()) usage_.StoreChanges();
+  if (IsActive()) {
+    usage_.StoreChanges();
+    voters_.Flush();
+  }
   ledger_.Flush();
-  // The next leader of an unconfirmed head would take a new sequence on a switch for a lost write.
-  if (IsActive() && ledger_.is_confirmed()) publisher_.Flush();
+  if (!IsActive() || !ledger_.is_checked()) return;
+  publisher_.Flush();
+  barrier_.Flush();
+}
+
+void Leader::HoldExports(size_t first_index) {
+  std::vector<proto::CellMessage>& messages = context_.effects.cell_messages;
+  for (size_t index = 0; proto::CellMessage & message : std::exchange(messages, {})) {
+    if (index++ >= first_index && message.kind() == proto::CellMessage::KIND_COMMIT) {
+      barrier_.Send(std::move(message));
+    } else {
+      messages.push_back(std::move(message));
+    }
+  }
 }
 
 void Leader::StartLoad() {
@@ -200,6 +224,7 @@ void Leader::RunWorkList() {
       ledger_.is_loaded() && (detector_.IsWaiting() ? detector_.HasFinishedFirstProbeRound()
                                                     : monitor_.HasFinishedFirstProbeRound());
   if (!IsActive()) return;
+  detector_.FinishElectionCheck();
   // A switch failure wakes all its allocations. No request may run until each is marked lost.
   absl::InlinedVector<AllocationId, 16> advanced_ids;
   while (const std::optional<AllocationId> id = state_.TakeWokenId()) {
@@ -289,11 +314,10 @@ std::optional<proto::CellResponse> Leader::Dispatch(RequestHandle handle, Reques
   }
   if (request.has_report_barrier()) {
     state_.StoreCell(state_.cell());
-    ledger_.RunAfterCommit([this, handle] {
-      barrier_.RunAfterReport([this, handle] { context_.Respond(handle, {}); });
-    });
+    ledger_.RunAfterCommit([this, handle] { barrier_.Respond(handle, {}); });
     return std::nullopt;
   }
+  if (request.has_recover() || IsForcedRemoval(request)) barrier_.Exempt(handle);
   if (request.has_tenant()) state_.policies().Observe(request);
   if (request.has_apply_tenant()) {
     ApplyTenantPolicy(handle, request);

@@ -50,6 +50,9 @@ class Leader {
   void HandleHeartbeat(const proto::Heartbeat& heartbeat);
   // Through the RollbackDetector while it waits, and through the SwitchMonitor from then on.
   void ProbeSwitches();
+  // A rollback of this cell must not undo a move on which another cell has built. So the commits
+  // among the effects' cell messages, from `first_index` on, pass the ReportBarrier.
+  void HoldExports(size_t first_index);
   void StartLoad();
   void FinishLoad(const StoreResult& result);
   bool IsActive() const { return is_ready_ && !state_.IsHalted() && !detector_.IsWaiting(); }
@@ -71,6 +74,7 @@ class Leader {
   CellState state_;
   SwitchMonitor monitor_;
   ReportBarrier barrier_;
+  VoterSet voters_{context_, ledger_, state_, monitor_, barrier_};
   RequestLog requests_;
   RollbackDetector detector_;
   Lifecycle lifecycle_;

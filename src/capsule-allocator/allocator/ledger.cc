@@ -97,6 +97,10 @@ Ledger::Transaction Ledger::BuildTransaction() {
     head.clear_cold_start_renewal();
     head.clear_cold_start_sequence();
   }
+  if (clears_unchecked_term_) {
+    head.clear_unchecked_term();
+    head.clear_unchecked_sequence();
+  }
   if (is_loaded_) head.clear_loading_term_count();
   if (successor_id_) head.set_successor_id(*successor_id_);
 

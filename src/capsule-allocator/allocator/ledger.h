@@ -63,6 +63,9 @@ class Ledger {
   // For the transactions from now on.
   void SetConfirmation(proto::LedgerHead::Confirmation value) { confirmation_ = value; }
 
+  // The next transaction clears LedgerHead.unchecked_term.
+  void SetChecked() { clears_unchecked_term_ = true; }
+
   // Transactions from now on tell the followers that the ledger is loaded.
   void SetLoaded() { is_loaded_ = true; }
 
@@ -75,6 +78,9 @@ class Ledger {
   bool is_confirmed() const {
     return head_.confirmation() == proto::LedgerHead::CONFIRMATION_GIVEN;
   }
+  // Only then may a switch learn a new sequence, which the next leader would otherwise take for a
+  // lost write.
+  bool is_checked() const { return is_confirmed() && head_.unchecked_term() != head_.term(); }
   // The first sequence of the current term.
   uint64_t first_sequence() const { return first_sequence_; }
   TimePoint last_commit_time() const { return last_commit_time_; }
@@ -97,6 +103,7 @@ class Ledger {
   LedgerPosition min_position_;
   proto::LedgerHead::Confirmation confirmation_ = head_.confirmation();
   bool is_loaded_ = false;
+  bool clears_unchecked_term_ = false;
   std::optional<uint32_t> successor_id_;
   std::deque<Mutation> mutations_;
   // Of `mutations_`, those that are not deferrable.

@@ -1,52 +1,138 @@
 #include "allocator/report_barrier.h"
 
+#include <absl/container/btree_set.h>
+#include <fmt/format.h>
+
 #include <algorithm>
 #include <utility>
-#include <vector>
+
+#include "base/status.h"
 
 namespace capsule::allocator {
 
-void ReportBarrier::RunAfterReport(std::function<void()> callback) {
-  const uint64_t sequence = ledger_.head().sequence();
-  if (reported_sequence_ >= sequence) return callback();
-  const bool is_requested = !waiters_.empty() && waiters_.back().sequence == sequence;
-  waiters_.push_back({sequence, std::move(callback)});
-  if (!is_requested) RequestReports(sequence, 1);
+void ReportBarrier::Respond(RequestHandle handle, proto::CellResponse response) {
+  const bool is_exempt = exempt_handles_.contains(handle);
+  if (is_exempt && !CanSendSequence()) return context_.Respond(handle, std::move(response));
+  AddWaiter([this, handle, is_exempt, response = std::move(response)](bool has_quorum) mutable {
+    context_.Respond(handle, has_quorum || is_exempt ? std::move(response)
+                                                     : MakeResponse(DescribeMissingQuorum()));
+  });
 }
 
-void ReportBarrier::HandleReport(const proto::Report& report) {
-  if (report.term() != ledger_.head().term()) return;
-  reported_sequence_ = std::max(reported_sequence_, report.sequence());
-  RunCallbacks(reported_sequence_);
+void ReportBarrier::Send(proto::CellMessage message) {
+  AddWaiter([this, message = std::move(message)](bool has_quorum) mutable {
+    if (has_quorum) context_.effects.cell_messages.push_back(std::move(message));
+  });
+}
+
+bool ReportBarrier::RequireSequence(uint64_t sequence) {
+  required_sequence_ = std::max(required_sequence_, sequence);
+  return quorum_sequence_ >= sequence;
+}
+
+void ReportBarrier::HandleHeartbeat(const proto::Heartbeat& heartbeat) {
+  const auto entry = progress_.find(heartbeat.switch_id());
+  if (entry == progress_.end() || heartbeat.probe().counter() != GetTermId()) return;
+  uint64_t& sequence = entry->second.reported_sequence;
+  sequence = std::max(sequence, heartbeat.probe().sequence());
+  FinishRoundIfReported();
 }
 
 void ReportBarrier::Tick() {
-  const uint64_t sequence = std::exchange(previous_tick_sequence_, ledger_.head().sequence());
-  if (!waiters_.empty() && waiters_.front().sequence <= sequence)
-    RequestReports(sequence, SIZE_MAX);
-}
-
-SwitchSession* ReportBarrier::FindWorkingSession(SwitchId switch_id) const {
-  SwitchSession* session = publisher_.FindSession(switch_id);
-  if (session == nullptr || session->IsStalled() || state_.IsHalted()) return nullptr;
-  return monitor_.IsResponsive(switch_id) ? session : nullptr;
-}
-
-void ReportBarrier::RequestReports(uint64_t sequence, size_t max_switch_count) {
-  std::vector<SwitchSession*> sessions;
-  for (const auto& [switch_id, record] : state_.switches()) {
-    if (SwitchSession* session = FindWorkingSession(switch_id)) sessions.push_back(session);
-  }
-  if (sessions.empty()) return RunCallbacks(sequence);
-  for (size_t count = std::min(max_switch_count, sessions.size()); count > 0; --count) {
-    sessions[request_count_++ % sessions.size()]->RequireSequence(sequence);
+  FinishRoundIfReported();
+  RunCallbacks();
+  absl::erase_if(exempt_handles_, [this](RequestHandle handle) {
+    return !context_.unanswered_handles.contains(handle);
+  });
+  if (std::exchange(previous_tick_round_sequence_, round_sequence_) == round_sequence_ &&
+      IsRoundInFlight() && CanSendSequence()) {
+    SendProbes(state_.cell().voters().switch_ids(), true);
+    SendProbes(state_.cell().voters().previous_switch_ids(), true);
   }
 }
 
-void ReportBarrier::RunCallbacks(uint64_t max_sequence) {
-  for (; !waiters_.empty() && waiters_.front().sequence <= max_sequence; waiters_.pop_front()) {
-    waiters_.front().callback();
+void ReportBarrier::Flush() {
+  if (required_sequence_ <= round_sequence_ || IsRoundInFlight() || !CanSendSequence()) return;
+  round_sequence_ = ledger_.head().sequence();
+  SendProbes(state_.cell().voters().switch_ids(), false);
+  SendProbes(state_.cell().voters().previous_switch_ids(), false);
+  FinishRoundIfReported();
+}
+
+void ReportBarrier::AddWaiter(std::function<void(bool has_quorum)> callback) {
+  const uint64_t sequence = ledger_.head().sequence();
+  if (RequireSequence(sequence)) return callback(true);
+  waiters_.push_back({sequence, context_.now + kQuorumTimeout, std::move(callback)});
+}
+
+void ReportBarrier::RunCallbacks() {
+  for (; !waiters_.empty(); waiters_.pop_front()) {
+    const bool has_quorum = waiters_.front().sequence <= quorum_sequence_;
+    if (!has_quorum && context_.now < waiters_.front().deadline) return;
+    waiters_.front().callback(has_quorum);
   }
+}
+
+bool ReportBarrier::HasReported(SwitchId switch_id) const {
+  const auto entry = progress_.find(switch_id);
+  return entry != progress_.end() && entry->second.reported_sequence >= round_sequence_;
+}
+
+bool ReportBarrier::HasQuorum(const SwitchIds& voter_ids) const {
+  const auto reported_count =
+      std::ranges::count_if(voter_ids, [this](SwitchId id) { return HasReported(id); });
+  if (2 * reported_count != voter_ids.size()) return 2 * reported_count > voter_ids.size();
+  return std::ranges::all_of(
+      voter_ids, [this](SwitchId id) { return HasReported(id) || !monitor_.IsResponsive(id); });
+}
+
+void ReportBarrier::FinishRoundIfReported() {
+  const proto::Voters& voters = state_.cell().voters();
+  if (IsRoundInFlight() && CanSendSequence() && state_.cell().has_voters() &&
+      HasQuorum(voters.switch_ids()) && HasQuorum(voters.previous_switch_ids())) {
+    quorum_sequence_ = round_sequence_;
+    RunCallbacks();
+  }
+}
+
+void ReportBarrier::SendProbes(const SwitchIds& voter_ids, bool is_repetition) {
+  proto::NodeMessage message;
+  proto::Probe& probe = *message.mutable_probe();
+  // A switch of release 0.2.0 keeps one probe for each term, and remembers only the renewal.
+  probe.set_term(UINT64_MAX);
+  probe.set_counter(GetTermId());
+  probe.set_renewal(ledger_.head().renewal());
+  probe.set_sequence(ledger_.head().sequence());
+  int remaining_count = is_repetition ? voter_ids.size() : voter_ids.size() / 2 + 1;
+  for (int count = 0; count < voter_ids.size() && remaining_count > 0; ++count) {
+    const SwitchId switch_id = voter_ids[static_cast<int>(next_voter_index_++ % voter_ids.size())];
+    const SwitchSession* session = publisher_.FindSession(switch_id);
+    if (session == nullptr || session->record().has_cold_start_sequence() ||
+        !monitor_.IsResponsive(switch_id) || HasReported(switch_id)) {
+      continue;
+    }
+    SwitchProgress& progress = progress_[switch_id];
+    // A switch that owes an answer may have failed, so another is asked as well.
+    if (progress.reported_sequence >= progress.sent_sequence) --remaining_count;
+    progress.sent_sequence = probe.sequence();
+    context_.Send(session->record().spec().node_address(), message);
+  }
+}
+
+absl::Status ReportBarrier::DescribeMissingQuorum() const {
+  if (!CanSendSequence()) {
+    return absl::UnavailableError(
+        "the change is stored, but the store may have lost writes; see `capsule status`");
+  }
+  const proto::Voters& voters = state_.cell().voters();
+  absl::btree_set<SwitchId> silent_ids(voters.switch_ids().begin(), voters.switch_ids().end());
+  silent_ids.insert(voters.previous_switch_ids().begin(), voters.previous_switch_ids().end());
+  absl::erase_if(silent_ids, [this](SwitchId id) { return HasReported(id); });
+  return MakeError(absl::StatusCode::kUnavailable,
+                   "the change is stored, but half of the switches of cell {} must confirm it, and "
+                   "these are silent: {}. Start them. If one is powered off for good, run `capsule "
+                   "switch remove ID --force`",
+                   context_.options.cell, fmt::join(silent_ids, ", "));
 }
 
 }  // namespace capsule::allocator

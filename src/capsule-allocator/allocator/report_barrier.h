@@ -1,8 +1,15 @@
-// Holds the answer to a change until some switch has reported the change's sequence.
+// Holds the answer to a change until a quorum of switches has reported the change's sequence.
 //
-// The RollbackDetector notices a lost write only if a switch remembers it. Most changes are
-// answered after their own switch has reported. This class serves those that need no switch.
+// The RollbackDetector notices a lost write only if it hears a switch that remembers the write. It
+// hears more than half of the voters (see VoterSet), so at least half must remember. A quorum is
+// more than half, or exactly half while the others are silent.
+//
+// The sequence travels in a probe of its own. One round of those is in flight at a time, and the
+// changes that commit meanwhile share the next.
 #pragma once
+
+#include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
 
 #include <deque>
 #include <functional>
@@ -21,41 +28,66 @@ class ReportBarrier {
         state_(state),
         monitor_(monitor) {}
 
-  // Runs `callback` once a switch has reported the sequence that is committed now, or once no
-  // switch answers.
-  void RunAfterReport(std::function<void()> callback);
-  void Respond(RequestHandle handle, proto::CellResponse response) {
-    RunAfterReport(
-        [this, handle, response = std::move(response)] { context_.Respond(handle, response); });
-  }
+  // Answers once a quorum knows the sequence that is committed now, or with UNAVAILABLE after
+  // kQuorumTimeout.
+  void Respond(RequestHandle handle, proto::CellResponse response);
+  // Sends `message` under the same condition, or drops it.
+  void Send(proto::CellMessage message);
+  // Makes Respond answer `handle` even without a quorum. For the requests that restore one.
+  void Exempt(RequestHandle handle) { exempt_handles_.insert(handle); }
 
-  void HandleReport(const proto::Report& report);
-  // Asks every switch for a sequence that has been awaited since the previous tick.
+  // Whether a quorum knows the committed `sequence`. If not, the switches are told.
+  bool RequireSequence(uint64_t sequence);
+
+  // `heartbeat` answers a probe that has a sequence.
+  void HandleHeartbeat(const proto::Heartbeat& heartbeat);
+  // Applies the timeout, and repeats for all voters a round that began before the previous tick.
   void Tick();
+  // Starts a round if one is due.
+  void Flush();
 
  private:
+  using SwitchIds = google::protobuf::RepeatedField<SwitchId>;
+
   struct Waiter {
     uint64_t sequence = 0;
-    std::function<void()> callback;
+    TimePoint deadline;
+    std::function<void(bool has_quorum)> callback;
   };
 
-  // Null unless the switch can be expected to answer a Configure.
-  SwitchSession* FindWorkingSession(SwitchId switch_id) const;
-  // Sends `sequence` to up to `max_switch_count` switches. Without any, it runs the callbacks.
-  void RequestReports(uint64_t sequence, size_t max_switch_count);
-  void RunCallbacks(uint64_t max_sequence);
+  struct SwitchProgress {
+    uint64_t sent_sequence = 0;
+    uint64_t reported_sequence = 0;
+  };
+
+  void AddWaiter(std::function<void(bool has_quorum)> callback);
+  void RunCallbacks();
+  bool CanSendSequence() const { return ledger_.is_checked() && !state_.IsHalted(); }
+  bool IsRoundInFlight() const { return round_sequence_ > quorum_sequence_; }
+  bool HasReported(SwitchId switch_id) const;
+  bool HasQuorum(const SwitchIds& voter_ids) const;
+  void FinishRoundIfReported();
+  // To as many voters as a quorum needs, or with `is_repetition` to all that have not reported.
+  void SendProbes(const SwitchIds& voter_ids, bool is_repetition);
+  // Differs between any two terms, also if a rollback repeats a term's number.
+  uint64_t GetTermId() const { return ledger_.head().nonce() + ledger_.head().term(); }
+  absl::Status DescribeMissingQuorum() const;
 
   Context& context_;
   const Ledger& ledger_;
   Publisher& publisher_;
   const CellState& state_;
   const SwitchMonitor& monitor_;
-  // In ascending order of sequence.
+  // In ascending order of sequence and deadline.
   std::deque<Waiter> waiters_;
-  uint64_t reported_sequence_ = 0;
-  uint64_t previous_tick_sequence_ = 0;
-  // Spreads the requests over the switches.
-  size_t request_count_ = 0;
+  absl::flat_hash_set<RequestHandle> exempt_handles_;
+  absl::flat_hash_map<SwitchId, SwitchProgress> progress_;
+  uint64_t required_sequence_ = 0;
+  uint64_t round_sequence_ = 0;
+  uint64_t quorum_sequence_ = 0;
+  uint64_t previous_tick_round_sequence_ = 0;
+  // Spreads the probes over the voters.
+  size_t next_voter_index_ = 0;
 };
 
 }  // namespace capsule::allocator

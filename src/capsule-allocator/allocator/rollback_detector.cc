@@ -36,14 +36,20 @@ void RollbackDetector::Tick() {
   ConfirmIfAnswered();
 }
 
+void RollbackDetector::FinishElectionCheck() {
+  if (is_checking_) ConfirmIfAnswered();
+}
+
 void RollbackDetector::HandleHeartbeat(const proto::Heartbeat& heartbeat) {
   const SwitchId switch_id = heartbeat.switch_id();
   if (state_.FindSwitch(switch_id) == nullptr) return;
-  HaltIfAhead(switch_id, {heartbeat.term(), heartbeat.sequence(), heartbeat.max_renewal()});
+  HaltIfAhead(switch_id, {heartbeat.term(), heartbeat.sequence(), heartbeat.max_renewal()},
+              heartbeat.max_probe_sequence());
   if (state_.IsHalted() || heartbeat.probe().term() != ledger_.head().term()) return;
   ClearColdStartSequence(*state_.FindSwitch(switch_id));
-  if (!IsWaiting()) return;
+  if (!is_checking_) return;
   answered_ids_.insert(switch_id);
+  has_restarted_switch_ |= heartbeat.sequence() == 0 && heartbeat.max_renewal() == 0;
   // With fewer than all, the others get the rest of the round.
   if (ListSilentSwitches().empty()) ConfirmIfAnswered();
 }
@@ -61,10 +67,10 @@ Head::Confirmation RollbackDetector::GetConfirmation() const {
 std::string RollbackDetector::DescribeWait() const {
   if (!IsWaiting()) return "";
   return fmt::format(
-      "after a cold start of the store, half of the cell's {} switches must confirm that it is "
+      "after a cold start of the store, most of the switches {} must confirm that it is "
       "current, and these are silent: {}. Start them. If one is powered off for good, run "
       "`capsule switch remove ID --force`",
-      state_.switches().size(), fmt::join(ListSilentSwitches(), ", "));
+      fmt::join(ListVoters(), ", "), fmt::join(ListSilentSwitches(), ", "));
 }
 
 void RollbackDetector::Recover(LedgerPosition minimum) {
@@ -80,27 +86,55 @@ void RollbackDetector::Recover(LedgerPosition minimum) {
 std::vector<SwitchId> RollbackDetector::ListSilentSwitches() const {
   std::vector<SwitchId> silent_ids;
   for (const auto& [switch_id, record] : state_.switches()) {
-    if (!HasAnswered(switch_id)) silent_ids.push_back(switch_id);
+    if (!answered_ids_.contains(switch_id)) silent_ids.push_back(switch_id);
   }
   return silent_ids;
 }
 
+std::vector<SwitchId> RollbackDetector::ListVoters() const {
+  std::vector<SwitchId> voter_ids;
+  for (const SwitchId switch_id : state_.cell().voters().switch_ids()) {
+    if (state_.FindSwitch(switch_id) != nullptr) voter_ids.push_back(switch_id);
+  }
+  if (!voter_ids.empty()) return voter_ids;
+  for (const auto& [switch_id, record] : state_.switches()) voter_ids.push_back(switch_id);
+  return voter_ids;
+}
+
+bool RollbackDetector::HasEnoughAnswers() const {
+  const std::vector<SwitchId> voter_ids = ListVoters();
+  const size_t answer_count =
+      std::ranges::count_if(voter_ids, [this](SwitchId id) { return HasAnswered(id); });
+  if (voter_ids.empty() || 2 * answer_count > voter_ids.size()) return true;
+  // Switches that have lost power have forgotten what they knew, so no number of answers is proof.
+  // Half is then enough.
+  const bool has_removed_voter =
+      std::ranges::any_of(state_.cell().voters().switch_ids(),
+                          [this](SwitchId id) { return state_.FindSwitch(id) == nullptr; });
+  return (has_restarted_switch_ || has_removed_voter) &&
+         (2 * answer_count == voter_ids.size() ||
+          2 * ListSilentSwitches().size() <= state_.switches().size());
+}
+
 void RollbackDetector::ConfirmIfAnswered() {
-  const std::vector<SwitchId> silent_ids = ListSilentSwitches();
-  if (2 * silent_ids.size() > state_.switches().size()) return;
+  if (is_commit_awaited_ || state_.IsHalted() || (is_pending_ && !HasEnoughAnswers())) return;
+  const Head& head = ledger_.head();
   bool is_committed = true;
-  for (const SwitchId switch_id : silent_ids) {
+  for (const SwitchId switch_id : ListSilentSwitches()) {
     if (proto::SwitchRecord record = *state_.FindSwitch(switch_id);
         !record.has_cold_start_sequence()) {
-      record.set_cold_start_sequence(ledger_.head().cold_start_sequence());
+      record.set_cold_start_sequence(is_pending_ ? head.cold_start_sequence()
+                                                 : head.unchecked_sequence());
       state_.StoreSwitch(std::move(record));
     }
     is_committed &= state_.FindCommittedSession(switch_id) != nullptr;
   }
   // The records can take several transactions, and the confirmation must not precede any of them.
   if (!is_committed) {
+    is_commit_awaited_ = true;
     return ledger_.RunAfterCommit([this] {
-      if (IsWaiting()) ConfirmIfAnswered();
+      is_commit_awaited_ = false;
+      if (is_checking_) ConfirmIfAnswered();
     });
   }
   EndWait();
@@ -116,15 +150,21 @@ void RollbackDetector::ClearColdStartSequence(const proto::SwitchRecord& record)
 }
 
 void RollbackDetector::EndWait() {
-  is_pending_ = false;
+  is_pending_ = is_checking_ = false;
+  ledger_.SetChecked();
   answered_ids_.clear();
 }
 
-void RollbackDetector::HaltIfAhead(SwitchId switch_id, LedgerPosition seen) {
-  max_seen_ = TakeMaxima(max_seen_, seen);
+void RollbackDetector::HaltIfAhead(SwitchId switch_id, LedgerPosition seen,
+                                   uint64_t probe_sequence) {
   const Head& head = ledger_.head();
   uint64_t max_sequence = seen.term == head.term() ? head.sequence() : ledger_.first_sequence() - 1;
+  // The sequence of a probe may be of any term.
+  if (seen.sequence <= max_sequence) max_sequence = head.sequence();
+  seen.sequence = std::max(seen.sequence, probe_sequence);
+  max_seen_ = TakeMaxima(max_seen_, seen);
   uint64_t max_renewal = head.renewal();
+  if (!ledger_.is_checked()) max_sequence = head.unchecked_sequence();
   // The transactions since a cold start would hide a rollback.
   if (!ledger_.is_confirmed()) {
     max_sequence = head.cold_start_sequence();

@@ -1,14 +1,16 @@
 // Notices that the store has lost writes, by comparing it with what the switches remember.
 //
-// A switch remembers the term and sequence of its last Configure, and the highest renewal count in
-// a probe. One switch has a change's sequence before the change is answered (see ReportBarrier),
-// and every switch has a later count after 200 ms. If a switch is ahead of the store, the cell
-// halts.
+// A switch remembers the term and sequence of its last Configure, and the highest renewal count and
+// sequence in a probe. Half of the voters have a change's sequence before the change is answered
+// (see ReportBarrier), and every switch has a later count after 200 ms. If a switch is ahead of the
+// store, the cell halts.
 //
 // A replica that has seen the ledger advance remembers the count too, so its elections need no
 // switch. Any other campaign is a cold start: it marks the head CONFIRMATION_PENDING, and the
-// leaders of that head do nothing but ask the switches until half of them have answered. The
-// record of each other switch keeps the cold start's sequence until that switch answers.
+// leaders of that head do nothing but ask the switches until enough of them have answered.
+//
+// After any election, the record of each silent switch keeps the sequence from before it until that
+// switch answers, so that later changes hide no loss.
 #pragma once
 
 #include <absl/container/btree_set.h>
@@ -27,6 +29,9 @@ class RollbackDetector {
   // Requires IsWaiting(). Probes the switches.
   void Tick();
 
+  // Requires !IsWaiting(). Call it once the switches have had time to answer this leader.
+  void FinishElectionCheck();
+
   // Both halt the cell if the switch is ahead, and ignore a switch that is not registered.
   void HandleHeartbeat(const proto::Heartbeat& heartbeat);
   void HandleReport(const proto::Report& report);
@@ -38,7 +43,10 @@ class RollbackDetector {
   bool HasFinishedFirstProbeRound() const { return probe_round_count_ > 1; }
   // The wait has lasted so long that another replica might reach the switches better.
   bool IsIsolated() const { return IsWaiting() && probe_round_count_ > kIsolationRoundCount; }
-  bool HasAnswered(SwitchId switch_id) const { return answered_ids_.contains(switch_id); }
+  // False outside a cold start.
+  bool HasAnswered(SwitchId switch_id) const {
+    return is_pending_ && answered_ids_.contains(switch_id);
+  }
   // For the operator. Empty unless IsWaiting().
   std::string DescribeWait() const;
 
@@ -49,8 +57,10 @@ class RollbackDetector {
  private:
   static constexpr uint32_t kIsolationRoundCount = 14;
 
-  void HaltIfAhead(SwitchId switch_id, LedgerPosition seen);
+  void HaltIfAhead(SwitchId switch_id, LedgerPosition seen, uint64_t probe_sequence = 0);
   std::vector<SwitchId> ListSilentSwitches() const;
+  std::vector<SwitchId> ListVoters() const;
+  bool HasEnoughAnswers() const;
   void ConfirmIfAnswered();
   void ClearColdStartSequence(const proto::SwitchRecord& record);
   void EndWait();
@@ -59,9 +69,14 @@ class RollbackDetector {
   Ledger& ledger_;
   CellState& state_;
   bool is_pending_;
+  // Until each switch has answered or has its sequence in its record.
+  bool is_checking_ = true;
+  bool is_commit_awaited_ = false;
+  // One of `answered_ids_` had heard no leader since its start.
+  bool has_restarted_switch_ = false;
   uint32_t probe_round_count_ = 0;
   TimePoint probe_time_;
-  // Empty unless `is_pending_`.
+  // Empty unless `is_checking_`.
   absl::btree_set<SwitchId> answered_ids_;
   // The highest value of each field that any switch has reported.
   LedgerPosition max_seen_;

@@ -50,6 +50,7 @@ void SwitchMonitor::HandleHeartbeat(const proto::Heartbeat& heartbeat) {
   }
   GrantCellLease(contact);
   contact.has_answered = true;
+  contact.has_exited = false;
   contact.probe_counter = counter;
   contact.time = context_.now;
   contact.leaseless_heartbeat_count =
@@ -109,6 +110,7 @@ void SwitchMonitor::HandleExitReport(const proto::ExitReport& report) {
   Contact& contact = GetContact(switch_id);
   if (!IsProbeAfter(report.probe(), GetSupersededCounter(contact))) return;
   contact.has_answered = false;
+  contact.has_exited = true;
   contact.probe_counter = report.probe().counter();
   if (IsFenced(*record)) return;
   context_.RecordEvent(record->state() == proto::SWITCH_STATE_UP ? "switch_down" : "switch_fenced",
@@ -222,6 +224,11 @@ bool SwitchMonitor::IsResponsive(const Contact& contact) const {
 bool SwitchMonitor::IsResponsive(SwitchId switch_id) const {
   const auto contact = contacts_.find(switch_id);
   return contact != contacts_.end() && IsResponsive(contact->second);
+}
+
+bool SwitchMonitor::HasExited(SwitchId switch_id) const {
+  const auto contact = contacts_.find(switch_id);
+  return contact != contacts_.end() && contact->second.has_exited;
 }
 
 bool SwitchMonitor::IsAwaitingAnswer(SwitchId switch_id, uint64_t probe_counter) const {

@@ -40,6 +40,8 @@ class SwitchMonitor {
 
   // The switch has answered this leader recently.
   bool IsResponsive(SwitchId switch_id) const;
+  // Its last answer to this leader was an exit report.
+  bool HasExited(SwitchId switch_id) const;
 
   // The switch is responsive, but has answered no probe from `probe_counter` on.
   bool IsAwaitingAnswer(SwitchId switch_id, uint64_t probe_counter) const;
@@ -57,6 +59,8 @@ class SwitchMonitor {
   struct Contact {
     // With a heartbeat, and with no exit report since.
     bool has_answered = false;
+    // With an exit report, and with no heartbeat since.
+    bool has_exited = false;
     // Of the newest answered probe. Before the first, of the start of monitoring.
     uint64_t probe_counter = 0;
     TimePoint time;

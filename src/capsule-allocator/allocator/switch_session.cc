@@ -37,11 +37,6 @@ void SwitchSession::RemovePlacement(AllocationId id, uint64_t sequence) {
   ScheduleFlush();
 }
 
-void SwitchSession::RequireSequence(uint64_t sequence) {
-  progress_.last_change_sequence = std::max(progress_.last_change_sequence, sequence);
-  ScheduleFlush();
-}
-
 void SwitchSession::HandleHeartbeat(const proto::Heartbeat& heartbeat) {
   if (!std::exchange(has_heartbeat_, true)) ScheduleFlush();
   if (heartbeat.incarnation() != record_.incarnation()) return;

@@ -28,9 +28,6 @@ class SwitchSession {
   void SetPlacement(AllocationId id, std::string placement, uint64_t sequence);
   void RemovePlacement(AllocationId id, uint64_t sequence);
 
-  // Makes the switch report the committed `sequence` or a later one, even if nothing has changed.
-  void RequireSequence(uint64_t sequence);
-
   // `heartbeat` answers a probe of this term.
   void HandleHeartbeat(const proto::Heartbeat& heartbeat);
   // `report` is of this term. Returns false when it is stale.

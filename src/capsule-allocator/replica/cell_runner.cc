@@ -64,6 +64,10 @@ void CellRunner::HandleReplicaCrash(uint32_t replica_id) {
   PostEvent([this, replica_id] { cell_->HandleReplicaCrash(Clock::now(), replica_id); });
 }
 
+void CellRunner::HandleMemberStart(uint32_t replica_id, size_t replica_count) {
+  PostEvent([=, this] { cell_->HandleMemberStart(Clock::now(), replica_id, replica_count); });
+}
+
 void CellRunner::HandleHeadAnnouncement(proto::HeadAnnouncement announcement) {
   PostEvent([this, announcement = std::move(announcement)] {
     cell_->HandleHeadAnnouncement(Clock::now(), announcement);
@@ -96,7 +100,8 @@ void CellRunner::HandleForwardedRequest(RequestOrigin origin, proto::CellRequest
 }
 
 void CellRunner::HandleNodeMessage(proto::NodeMessage message) {
-  if (message.has_heartbeat()) {
+  // A change waits for the answer to a probe with a sequence.
+  if (message.has_heartbeat() && message.heartbeat().probe().sequence() == 0) {
     const std::lock_guard lock(mutex_);
     // A new leader holds its requests until it has the heartbeats.
     if (leading_time_) {

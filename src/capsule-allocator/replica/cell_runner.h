@@ -67,6 +67,7 @@ class CellRunner {
   void PostponeElection(uint32_t leader_id);
   void TransferLeadership(uint32_t replica_id);
   void HandleReplicaCrash(uint32_t replica_id);
+  void HandleMemberStart(uint32_t replica_id, size_t replica_count);
   void HandleHeadAnnouncement(proto::HeadAnnouncement announcement);
 
   // `callback` runs exactly once.

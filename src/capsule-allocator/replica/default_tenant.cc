@@ -8,6 +8,7 @@ ResultTask<proto::ChangeResult> CreateForDefaultTenant(TenantDirectory& tenants,
   TenantChange change{
       TenantChange::Kind::kCreate, kDefaultTenantName,
       requests::MakeHistoryEntry("create/" + request_id, caller.request_time_ms, 0)};
+  change.is_implicit = true;
   auto tenant = co_await tenants.Find(change.name, caller.deadline);
   if (absl::IsNotFound(tenant.status())) {
     CAPSULE_CO_ASSIGN_OR_RETURN(const auto record,

@@ -6,24 +6,30 @@
 
 namespace capsule::replica {
 
+std::vector<uint32_t> ListConfirmingCells(const Fleet& fleet) {
+  std::vector<bool> has_switches(fleet.cell_count, fleet.switches.empty());
+  for (const SwitchConfig& config : fleet.switches) has_switches[config.cell] = true;
+  std::vector<uint32_t> cells;
+  for (uint32_t cell = 0; cell < fleet.cell_count; ++cell) {
+    if (has_switches[cell]) cells.push_back(cell);
+  }
+  return cells;
+}
+
 absl::StatusOr<uint32_t> FindConfirmedCell(const Fleet& fleet, const CellHost& host) {
   using Head = proto::LedgerHead;
-  std::optional<uint32_t> confirmed_cell;
   for (uint32_t cell = 0; cell < fleet.cell_count; ++cell) {
-    const Head::Confirmation confirmation = host.GetCell(cell).GetConfirmation();
-    if (confirmation == Head::CONFIRMATION_DENIED) {
+    if (host.GetCell(cell).GetConfirmation() == Head::CONFIRMATION_DENIED) {
       return rpc::MarkDiscarded(
           MakeError(absl::StatusCode::kFailedPrecondition,
                     "cell {} is halted: the store has lost writes; see `capsule status`", cell));
     }
-    // A cell without switches confirms any store.
-    if (!confirmed_cell && confirmation == Head::CONFIRMATION_GIVEN &&
-        (fleet.switches.empty() ||
-         std::ranges::find(fleet.switches, cell, &SwitchConfig::cell) != fleet.switches.end())) {
-      confirmed_cell = cell;
-    }
   }
-  if (confirmed_cell) return *confirmed_cell;
+  std::vector<uint32_t> cells = ListConfirmingCells(fleet);
+  const size_t unconfirmed_count = std::erase_if(cells, [&](uint32_t cell) {
+    return host.GetCell(cell).GetConfirmation() != Head::CONFIRMATION_GIVEN;
+  });
+  if (cells.size() >= unconfirmed_count) return cells.front();
   return rpc::MarkDiscarded(absl::UnavailableError(
       "the store has no quorum, or the switches have not confirmed it since its cold start; see "
       "`capsule status`"));

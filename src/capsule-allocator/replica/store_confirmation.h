@@ -6,8 +6,13 @@
 
 namespace capsule::replica {
 
-// Returns a cell that has confirmed the store, if none is halted. One is enough, because a rollback
-// sets every cell back. Otherwise FAILED_PRECONDITION for a halt, or else UNAVAILABLE. Thread-safe.
+// The cells that have switches in the fleet file, or all if none has. A cell without switches
+// confirms any store.
+std::vector<uint32_t> ListConfirmingCells(const Fleet& fleet);
+
+// Returns the first cell that has confirmed the store, once half of ListConfirmingCells have and
+// none is halted. That is enough, because more than half know of each acknowledged tenant change.
+// Otherwise FAILED_PRECONDITION for a halt, or else UNAVAILABLE. Thread-safe.
 absl::StatusOr<uint32_t> FindConfirmedCell(const Fleet& fleet, const CellHost& host);
 
 }  // namespace capsule::replica

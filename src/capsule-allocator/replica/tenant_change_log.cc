@@ -14,6 +14,22 @@ namespace {
 // The entries of a refill in one tick, so that they delay no other message.
 constexpr size_t kRefillBatchSize = 32;
 
+class MajorityTally {
+ public:
+  explicit MajorityTally(size_t call_count) : call_count_(call_count) {}
+
+  // Returns true for the one result that decides whether most calls succeed.
+  bool AddResult(bool is_ok) {
+    return is_ok ? ++success_count_ == call_count_ / 2 + 1
+                 : ++failure_count_ == (call_count_ + 1) / 2;
+  }
+
+ private:
+  size_t call_count_;
+  size_t success_count_ = 0;
+  size_t failure_count_ = 0;
+};
+
 }  // namespace
 
 Task<absl::Status> TenantChangeLog::Append(std::string name, proto::TenantRecord record,
@@ -28,12 +44,28 @@ Task<absl::Status> TenantChangeLog::Append(std::string name, proto::TenantRecord
   const absl::StatusOr<uint32_t> cell = FindConfirmedCell(fleet_, host_);
   // The record is committed, so the error must be an unknown outcome.
   if (!cell.ok()) co_return absl::UnavailableError(cell.status().message());
-  proto::CellRequest barrier;
-  barrier.set_is_operator(true);
-  barrier.set_cell(*cell);
-  barrier.mutable_report_barrier();
-  const auto response = co_await router_.Call(barrier, deadline);
-  co_return response.status();
+  co_return co_await WaitForMostCells(deadline);
+}
+
+Task<absl::Status> TenantChangeLog::WaitForMostCells(TimePoint deadline) {
+  const std::vector<uint32_t> cells = ListConfirmingCells(fleet_);
+  const auto executor = co_await asio::this_coro::executor;
+  const auto start_calls = [&](const auto& callback) {
+    proto::CellRequest barrier;
+    barrier.set_is_operator(true);
+    barrier.mutable_report_barrier();
+    const auto tally = std::make_shared<MajorityTally>(cells.size());
+    for (const uint32_t cell : cells) {
+      barrier.set_cell(cell);
+      asio::co_spawn(executor, router_.Call(barrier, deadline),
+                     [tally, callback](const std::exception_ptr& exception,
+                                       const absl::StatusOr<proto::CellResponse>& response) {
+                       if (exception) std::rethrow_exception(exception);
+                       if (tally->AddResult(response.ok())) callback(response.status());
+                     });
+    }
+  };
+  co_return co_await AwaitCallback<absl::Status>(start_calls);
 }
 
 Task<TenantChangeLog::Holders> TenantChangeLog::ChooseHolders() {

@@ -24,7 +24,7 @@ class TenantChangeLog {
                   const CellHost& host, CellRouter& router)
       : fleet_(fleet), secrets_(secrets), bus_(bus), host_(host), router_(router) {}
 
-  // Sends the committed `record`. Returns once a switch would notice its loss from the store.
+  // Sends the committed `record`. Returns once most cells would notice its loss from the store.
   Task<absl::Status> Append(std::string name, proto::TenantRecord record, TimePoint deadline);
 
   // Returns the newest record of each name on the switches, at `node_addresses` or in the fleet
@@ -46,6 +46,8 @@ class TenantChangeLog {
   // The node address and incarnation of each switch that gets the copies.
   using Holders = std::set<std::pair<Address, uint64_t>>;
 
+  // Until more than half of ListConfirmingCells have passed a report barrier.
+  Task<absl::Status> WaitForMostCells(TimePoint deadline);
   // Registered switches that are up, evenly spaced and so in different racks.
   Task<Holders> ChooseHolders();
   Task<absl::Status> SendStoredRecords(store::StoreClient& store, Holders holders);

@@ -313,7 +313,11 @@ ResultTask<proto::TenantRecord> TenantDirectory::Apply(TenantChange change, Time
     CAPSULE_CO_ASSIGN_OR_RETURN(record, co_await TryApply(change, deadline));
   }
   // Both also for a repeated request, whose first copy may still be waiting.
-  if (log_change_) CAPSULE_CO_RETURN_IF_ERROR(co_await log_change_(change.name, *record, deadline));
+  if (log_change_) {
+    const absl::Status status =
+        co_await log_change_(change.name, *record, change.is_implicit ? Clock::now() : deadline);
+    if (!change.is_implicit) CAPSULE_CO_RETURN_IF_ERROR(status);
+  }
   if (record->revision() > 1 || !record->has_tenant()) co_await SleepFor(kTenantCacheLeaseWait);
   co_return *std::move(record);
 }

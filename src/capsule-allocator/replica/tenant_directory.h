@@ -50,6 +50,9 @@ struct TenantChange {
   std::vector<uint64_t> last_allocation_ids{};
   // The revision that the record must have.
   std::optional<uint64_t> expected_revision{};
+  // A step of an allocation's creation, whose own cell makes it known to the switches. So it waits
+  // for no other cell.
+  bool is_implicit = false;
 };
 
 // Front-end thread only. Every call fails with UNAVAILABLE when the store does not answer by

@@ -39,16 +39,7 @@ bool Liveness::HandleMessage(TimePoint now, Address sender, const proto::NodeMes
   const std::lock_guard lock(mutex_);
   AdvanceTime(now);
   if (message.has_probe()) {
-    const CellBinding::Result result =
-        binding_.HandleProbe(now_, message.probe(), has_allocations_);
-    if (result == CellBinding::Result::kOtherCell) return true;
-    if (result == CellBinding::Result::kChangedCell) {
-      unanswered_probes_.clear();
-      max_ledger_renewal_ = 0;
-    }
-    unanswered_probes_[{sender, message.probe().term()}] = message.probe();
-    max_ledger_renewal_ = std::max(max_ledger_renewal_, message.probe().renewal());
-    cell_lease_.HandleLeaderGrant(now_, message.probe().granted_request());
+    HandleProbe(sender, message.probe());
   } else if (message.has_lease_grant()) {
     HandleLeaseGrant(message.lease_grant());
   } else if (message.has_lease_request()) {
@@ -57,6 +48,26 @@ bool Liveness::HandleMessage(TimePoint now, Address sender, const proto::NodeMes
     return false;
   }
   return true;
+}
+
+void Liveness::HandleProbe(Address sender, const proto::Probe& probe) {
+  const CellBinding::Result result = binding_.HandleProbe(now_, probe, has_allocations_);
+  if (result == CellBinding::Result::kOtherCell) return;
+  if (result == CellBinding::Result::kChangedCell) {
+    unanswered_probes_.clear();
+    max_ledger_renewal_ = max_probe_sequence_ = 0;
+  }
+  max_ledger_renewal_ = std::max(max_ledger_renewal_, probe.renewal());
+  if (probe.sequence() == 0) {
+    unanswered_probes_[{sender, probe.term()}] = probe;
+    cell_lease_.HandleLeaderGrant(now_, probe.granted_request());
+    return;
+  }
+  // A change waits for this answer, which therefore does not wait for the packet thread.
+  max_probe_sequence_ = std::max(max_probe_sequence_, probe.sequence());
+  proto::Heartbeat& answer = *AddMessage(sender).mutable_heartbeat();
+  answer.set_switch_id(heartbeat_.switch_id());
+  *answer.mutable_probe() = probe;
 }
 
 void Liveness::HandleLeaseRequest(Address sender, const proto::NodeMessage& message) {
@@ -155,6 +166,7 @@ bool Liveness::AnswerProbes() {
     }
     *answer.mutable_probe() = probe;
     answer.set_max_renewal(max_ledger_renewal_);
+    answer.set_max_probe_sequence(max_probe_sequence_);
     for (const SwitchId subject_id : witness_.ListSilentSubjects(now_, kSubjectSilenceTimeout)) {
       answer.add_silent_subject_ids(subject_id);
     }

@@ -64,6 +64,7 @@ class Liveness {
   void RequestLease(bool may_defer);
   void RequestCellLease();
   void SendRequest(const proto::Peer& peer, proto::LeaseRequest request, bool is_deferred = false);
+  void HandleProbe(Address sender, const proto::Probe& probe);
   void HandleLeaseRequest(Address sender, const proto::NodeMessage& message);
   void HandleLeaseGrant(const proto::LeaseGrant& grant);
   TimePoint GetDueTime() const;
@@ -88,8 +89,9 @@ class Liveness {
   bool has_allocations_ = false;
   // The latest for each sender and term.
   std::map<std::pair<Address, uint64_t>, proto::Probe> unanswered_probes_;
-  // See Heartbeat.max_renewal.
+  // See Heartbeat.
   uint64_t max_ledger_renewal_ = 0;
+  uint64_t max_probe_sequence_ = 0;
   std::vector<OutgoingMessage> messages_;
   TimePoint last_request_time_ = TimePoint::min();
   bool is_last_request_deferred_ = false;
