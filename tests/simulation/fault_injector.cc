@@ -4,7 +4,8 @@ namespace capsule::simulation {
 namespace {
 
 constexpr Duration kNoticeTimeout = seconds(2);
-constexpr Duration kHarmlessPause = milliseconds(200);
+constexpr Duration kHarmlessPause = kMaxPauseDuration - milliseconds(1);
+constexpr Duration kMinHarmlessPauseGap = milliseconds(200);
 
 }  // namespace
 
@@ -89,7 +90,7 @@ void FaultInjector::InjectFault() {
     case 2:
       world_.Log("pause switch {}", switch_id);
       // Two pauses of one switch in quick succession would amount to a longer one.
-      if (is_harmless) next_fault_time_ += 2 * kHarmlessPause;
+      if (is_harmless) next_fault_time_ += kHarmlessPause + kMinHarmlessPauseGap;
       return PauseNode(fleet.GetSwitch(switch_id), is_harmless ? kHarmlessPause : duration);
     case 3:
     case 4:

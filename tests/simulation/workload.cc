@@ -12,8 +12,8 @@ namespace {
 constexpr size_t kMaxPendingCalls = 8;
 constexpr size_t kMaxAllocationsPerSwitch = 5;
 constexpr Duration kResponseTimeout = seconds(60);
-// Exceeds a harmless pause at each end of a move.
-constexpr Duration kMaxHarmlessSilence = milliseconds(900);
+// Counted from the end of the last pause of a switch of the allocation.
+constexpr Duration kMaxHarmlessSilence = milliseconds(500);
 // In an upgrade this tenant has a quota, so its allocations stay in their cells.
 constexpr uint32_t kConfinedTenantId = 5;
 // Exceeds the longest delay between two attempts to relocate an allocation.
@@ -169,7 +169,12 @@ void Workload::SendCapsule() {
     world_.ReportViolation("P3: allocation {:x} was lost without cause: {}", id,
                            watched.loss_reason());
   }
-  if (is_answered || tenants_.at(id).is_deleted || tenants_.at(id).pending_count > 0) {
+  const auto is_paused = [this](SwitchId switch_id) {
+    return switch_id != 0 && world_.fleet.GetSwitch(switch_id).is_paused;
+  };
+  if (is_answered || tenants_.at(id).is_deleted || tenants_.at(id).pending_count > 0 ||
+      is_paused(target.switch_id()) || is_paused(watched.switch_id()) ||
+      is_paused(watched.move_destination_switch_id())) {
     silence_start_times_.erase(id);
   } else if (const TimePoint start =
                  silence_start_times_.emplace(id, world_.fleet.now()).first->second;

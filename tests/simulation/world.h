@@ -17,9 +17,8 @@ using std::chrono::seconds;
 
 // Which faults a run injects. The milder ones let it check more.
 enum class FaultProfile : uint8_t {
-  // Allocators crash, pause and lose the store, and switches pause for 200 ms. No state may be
-  // lost,
-  // and running switches must keep answering.
+  // Allocators crash, pause and lose the store, and switches pause for 999 ms. No state may be
+  // lost, and running switches must keep answering.
   kHarmless,
   // One switch at a time crashes or hangs, at times with the leader. Notices must take under 2 s.
   kCrashes,
