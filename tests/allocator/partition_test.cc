@@ -14,12 +14,15 @@ class PartitionTest : public testing::Test {
  protected:
   static constexpr uint32_t kSwitchCount = 12;
 
+  explicit PartitionTest(uint32_t switch_count = kSwitchCount)
+      : fleet_({.switches_per_cell = switch_count}) {}
+
   void SetUp() override { fleet_.RunFor(seconds(2)); }
 
   // The first `count` witnesses of switch 1.
   NodeSet ListWitnesses(size_t count) {
     std::vector<WitnessCandidate> candidates;
-    for (SwitchId id = 1; id <= kSwitchCount; ++id) candidates.push_back({id, id - 1});
+    for (SwitchId id = 1; id <= fleet_.switch_count(); ++id) candidates.push_back({id, id - 1});
     NodeSet nodes;
     for (const SwitchId id : ChooseWitnesses(candidates.front(), candidates)) {
       if (nodes.size() < count) nodes.insert(&fleet_.GetSwitch(id));
@@ -60,7 +63,7 @@ class PartitionTest : public testing::Test {
     EXPECT_EQ(fleet_.watched_allocations[allocation_.id()].epoch(), 2);
   }
 
-  RunningFleet fleet_{{.switches_per_cell = kSwitchCount}};
+  RunningFleet fleet_;
   const proto::Allocation allocation_ = fleet_.CreateOn(1, 100);
   const TestFleet::Node* const host_ = &fleet_.GetSwitch(1);
 };
@@ -95,6 +98,36 @@ TEST_F(PartitionTest, ALostEpochDoesNotResumeWhileItsRemovalIsPending) {
   CutLinks([&](auto* from, auto* to) {
     return from != host_ && to != host_ && side.contains(from) != side.contains(to);
   });
+  ExpectLossWithoutLateAnswer();
+}
+
+TEST_F(PartitionTest, SwitchesThatReturnDuringAPartitionDoNotOutvoteTheSideThatServes) {
+  const NodeSet side = ListSide(5);
+  std::vector<SwitchId> stopped_ids;
+  for (SwitchId id = 1; stopped_ids.size() < 4; ++id) {
+    if (!side.contains(&fleet_.GetSwitch(id))) stopped_ids.push_back(id);
+  }
+  for (const SwitchId id : stopped_ids) fleet_.KillSupervisedSwitch(id);
+  fleet_.RunFor(seconds(2));
+  CutOff(side);
+  for (const SwitchId id : stopped_ids) fleet_.RestartSwitch(id);
+  EXPECT_TRUE(ServesThroughout(seconds(6)));
+  fleet_.KillReplica(*fleet_.FindLeader());
+  EXPECT_TRUE(ServesThroughout(seconds(6)));
+  EXPECT_EQ(fleet_.watched_allocations[allocation_.id()].epoch(), 1);
+}
+
+class LargeCellPartitionTest : public PartitionTest {
+ protected:
+  LargeCellPartitionTest() : PartitionTest(kMaxCellLeaseSwitches + 1) {}
+};
+
+TEST_F(LargeCellPartitionTest, ASwitchServesWithoutAnAllocatorButNotWithItsWitnessesAlone) {
+  for (uint32_t id = 1; id <= TestFleet::kReplicaCount; ++id) fleet_.KillReplica(id);
+  EXPECT_TRUE(ServesThroughout(seconds(2)));
+  fleet_.RestartReplica(1);
+  fleet_.RunFor(seconds(1));
+  CutOff(ListSide(4));
   ExpectLossWithoutLateAnswer();
 }
 
@@ -162,6 +195,8 @@ TEST_F(PartitionTest, UnreachableWitnessesAreReplacedBeforeTheLeaseEndsAndStayRe
     return witnesses.contains(from) && to == host_;
   });
   EXPECT_TRUE(ServesThroughout(seconds(3)));
+  // A read commits the deferred writes.
+  fleet_.GetCellStatus();
   const uint64_t sequence = fleet_.GetCellStatus().sequence();
   fleet_.KillReplica(*fleet_.FindLeader());
   EXPECT_TRUE(ServesThroughout(seconds(3)));

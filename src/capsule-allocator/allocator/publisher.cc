@@ -95,6 +95,7 @@ SwitchSession* Publisher::FindSession(const proto::Residency& residency) {
 
 void Publisher::UpdateMemberships() {
   std::map<SwitchId, proto::Membership> memberships;
+  google::protobuf::RepeatedPtrField<proto::Peer> cell_subjects;
   for (const auto& [switch_id, session] : sessions_) {
     const proto::SwitchRecord& subject = session.record();
     if (subject.witness_sets().empty()) continue;
@@ -113,9 +114,15 @@ void Publisher::UpdateMemberships() {
     for (const SwitchId witness_id : witness_ids) {
       *memberships[witness_id].add_subjects() = MakePeer(subject);
     }
-    if (!subject.supports_cell_lease() || sessions_.size() > kMaxCellLeaseSwitches) continue;
+    if (!subject.supports_cell_lease()) continue;
     proto::Peer peer = MakePeer(subject);
     peer.clear_data_address();
+    if (sessions_.size() > kMaxCellLeaseSwitches) {
+      proto::Peer& cell_subject = *cell_subjects.Add();
+      cell_subject.set_switch_id(switch_id);
+      cell_subject.set_incarnation(subject.incarnation());
+    }
+    if (!IsCellLeaseGrantor(switch_id, sessions_.size())) continue;
     for (const auto& [other_id, other] : sessions_) {
       // A switch that is down gets the list too: without one it would need no cell lease.
       if (other_id != switch_id && other.record().supports_cell_lease()) {
@@ -124,8 +131,16 @@ void Publisher::UpdateMemberships() {
     }
   }
   for (auto& [switch_id, session] : sessions_) {
+    if (IsCellLeaseGrantor(switch_id, sessions_.size())) {
+      *memberships[switch_id].mutable_cell_subjects() = cell_subjects;
+    }
     session.SetMembership(std::move(memberships[switch_id]), ledger_.head().sequence());
   }
+}
+
+bool IsCellLeaseGrantor(SwitchId switch_id, size_t switch_count) {
+  // Fibonacci hashing spreads the sample evenly over consecutive IDs, and so over the racks.
+  return switch_count <= kMaxCellLeaseSwitches || (switch_id * 0x9e3779b9U) >> 28 == 0;
 }
 
 proto::Peer MakePeer(const proto::SwitchRecord& record) {

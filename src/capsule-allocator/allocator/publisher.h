@@ -44,4 +44,8 @@ class Publisher {
 
 proto::Peer MakePeer(const proto::SwitchRecord& record);
 
+// Whether the switch is among the others' Membership.cell_peers while it is up. Above
+// kMaxCellLeaseSwitches, one switch in 16 is.
+bool IsCellLeaseGrantor(SwitchId switch_id, size_t switch_count);
+
 }  // namespace capsule::allocator

@@ -120,6 +120,7 @@ void SwitchMonitor::HandleExitReport(const proto::ExitReport& report) {
   next.set_state(proto::SWITCH_STATE_DOWN);
   next.set_generation(state_.IssueGeneration());
   next.clear_unfenced_generation();
+  next.clear_unaware_switch_ids();
   state_.StoreSwitch(std::move(next));
 }
 
@@ -139,7 +140,57 @@ void SwitchMonitor::DeclareDown(proto::SwitchRecord record) {
   record.set_state(proto::SWITCH_STATE_DOWN);
   if (record.unfenced_generation() == 0) record.set_unfenced_generation(record.generation());
   record.set_generation(state_.IssueGeneration());
-  state_.StoreSwitch(std::move(record));
+  StoreNewState(std::move(record));
+}
+
+void SwitchMonitor::StoreNewState(proto::SwitchRecord record) {
+  const SwitchId switch_id = record.spec().id();
+  record.clear_unaware_switch_ids();
+  for (const auto& [other_id, other] : state_.switches()) {
+    if (other_id != switch_id && other.state() == proto::SWITCH_STATE_UP &&
+        IsCellLeaseGrantor(switch_id, state_.switches().size())) {
+      record.add_unaware_switch_ids(other_id);
+    }
+  }
+  Mutation mutation;
+  mutation.commit_callbacks.emplace_back(
+      [this, switch_id] { GetContact(switch_id).state_sequence = ledger_.head().sequence(); });
+  state_.StoreSwitch(std::move(record), std::move(mutation));
+}
+
+void SwitchMonitor::UpdateUnawareSwitches(const proto::SwitchRecord& record) {
+  const SwitchId switch_id = record.spec().id();
+  if (record.unaware_switch_ids().empty() || state_.FindCommittedSession(switch_id) == nullptr) {
+    return;
+  }
+  proto::SwitchRecord next = record;
+  next.clear_unaware_switch_ids();
+  for (const SwitchId other_id : record.unaware_switch_ids()) {
+    const SwitchSession* other = publisher_.FindSession(other_id);
+    if (other != nullptr && other->record().state() == proto::SWITCH_STATE_UP &&
+        other->confirmed_sequence() < GetContact(switch_id).state_sequence) {
+      next.add_unaware_switch_ids(other_id);
+    }
+  }
+  if (next.unaware_switch_ids_size() < record.unaware_switch_ids_size()) {
+    state_.StoreSwitch(std::move(next));
+  }
+}
+
+bool SwitchMonitor::MayKeepCellLease(SwitchId switch_id) const {
+  size_t silent_count = 0;
+  size_t responsive_count = 0;
+  for (const auto& [peer_id, peer] : state_.switches()) {
+    if (peer_id == switch_id || !IsCellLeaseGrantor(peer_id, state_.switches().size())) continue;
+    const bool is_up = peer.state() == proto::SWITCH_STATE_UP;
+    const bool is_state_known = std::ranges::count(peer.unaware_switch_ids(), switch_id) == 0;
+    if (IsResponsive(peer_id)) {
+      if (is_up && is_state_known) ++responsive_count;
+    } else if (is_up || !is_state_known) {
+      ++silent_count;
+    }
+  }
+  return silent_count >= responsive_count;
 }
 
 bool SwitchMonitor::HasFinishedFirstProbeRound() {
@@ -184,6 +235,7 @@ SwitchMonitor::Contact& SwitchMonitor::GetContact(SwitchId switch_id) {
   Contact initial;
   initial.probe_counter = probe_counter_;
   initial.time = context_.now;
+  initial.state_sequence = ledger_.first_sequence();
   return contacts_.try_emplace(switch_id, initial).first->second;
 }
 
@@ -372,9 +424,10 @@ void SwitchMonitor::DetectFailures() {
         std::max(timeout, kSilenceTimeout) - contact.silence_before_isolation, kSuspicionTimeout);
     if (!IsSilentFor(contact, timeout) || context_.now - last_isolated_time_ < remaining_timeout)
       continue;
+    const auto& usage = state_.allocations().GetSwitchUsage(switch_id);
+    if (!usage.ids.empty() && MayKeepCellLease(switch_id)) continue;
     context_.RecordEvent("switch_down", "switch {} stopped answering; it held {} allocations",
-                         switch_id,
-                         state_.allocations().GetSwitchUsage(switch_id).allocation_count);
+                         switch_id, usage.allocation_count);
     DeclareDown(record);
   }
 }
@@ -384,6 +437,7 @@ bool SwitchMonitor::UpdateSwitches() {
   for (const auto& [switch_id, record] : state_.switches()) {
     const Contact& contact = GetContact(switch_id);
     const bool is_responsive = IsResponsive(contact);
+    is_steady &= record.unaware_switch_ids().empty();
     if (record.state() == proto::SWITCH_STATE_UP) {
       // With one unanswered probe, a switch cannot become suspected before the next.
       is_steady &= is_responsive && witnesses_.UpdateWitnesses(record) &&
@@ -395,6 +449,7 @@ bool SwitchMonitor::UpdateSwitches() {
       const SwitchSession* session = state_.FindCommittedSession(switch_id);
       if (is_responsive && session != nullptr && session->IsQuiescent()) Admit(record, "returned");
     }
+    UpdateUnawareSwitches(record);
   }
   return is_steady;
 }
@@ -403,8 +458,10 @@ void SwitchMonitor::Admit(proto::SwitchRecord record, std::string_view cause) {
   const SwitchId switch_id = record.spec().id();
   context_.RecordEvent("switch_up", "switch {} {}", switch_id, cause);
   GetContact(switch_id).leaseless_heartbeat_count = 0;
+  const bool was_up = record.state() == proto::SWITCH_STATE_UP;
   record.set_state(proto::SWITCH_STATE_UP);
   witnesses_.AppendWitnessSet(record);
+  if (!was_up) return StoreNewState(std::move(record));
   state_.StoreSwitch(std::move(record));
 }
 

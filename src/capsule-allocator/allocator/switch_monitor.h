@@ -68,6 +68,8 @@ class SwitchMonitor {
     Duration silence_before_isolation{0};
     // An answer to a later probe than this proves that its incarnation is the newest.
     uint64_t incarnation_counter = 0;
+    // From this sequence on, every membership has the switch's state. See unaware_switch_ids.
+    uint64_t state_sequence = 0;
     uint32_t leaseless_heartbeat_count = 0;
     uint32_t stalled_heartbeat_count = 0;
     // The newest, with its time of arrival and the round of probes at that time.
@@ -103,6 +105,12 @@ class SwitchMonitor {
   void SendProbes();
   void SendProbe(SwitchId switch_id);
   void DetectFailures();
+  // The silent switch may be cut off together with enough of the peers that it knows of.
+  bool MayKeepCellLease(SwitchId switch_id) const;
+  // Stores `record`, whose state has changed, with every other switch that is up as unaware.
+  void StoreNewState(proto::SwitchRecord record);
+  // Drops from `unaware_switch_ids` those that have confirmed the state, or are not up.
+  void UpdateUnawareSwitches(const proto::SwitchRecord& record);
   // Returns true if nothing can fall due before the next probe.
   bool UpdateSwitches();
   void Admit(proto::SwitchRecord record, std::string_view cause);

@@ -96,7 +96,7 @@ inline constexpr uint32_t kMaxStalledHeartbeats = 45;
 // For this long it then does not get the cell back as its preferred leader.
 inline constexpr Duration kStallBackoff = std::chrono::minutes(5);
 inline constexpr size_t kMaxWitnesses = 5;
-// A larger cell has no cell leases, whose cost rises with the square of its size.
+// In a larger cell only a sample grants cell leases, whose cost would be quadratic otherwise.
 inline constexpr size_t kMaxCellLeaseSwitches = 256;
 
 // ---- Requests ----

@@ -24,9 +24,10 @@ class CellLease {
   }
 
   // See Membership.cell_peers.
-  void SetPeers(TimePoint now, const google::protobuf::RepeatedPtrField<proto::Peer>& peers) {
-    holder_.SetWitnesses(now, peers);
-    witness_.SetSubjects(now, peers);
+  void SetPeers(TimePoint now, const proto::Membership& membership) {
+    holder_.SetWitnesses(now, membership.cell_peers());
+    witness_.SetSubjects(now, membership.cell_subjects().empty() ? membership.cell_peers()
+                                                                 : membership.cell_subjects());
   }
 
   proto::LeaseRequest MakeRequest(TimePoint now) const {

@@ -28,7 +28,7 @@ void Liveness::SetMembership(TimePoint now, const proto::Membership& membership)
   AdvanceTime(now);
   witness_.SetSubjects(now_, membership.subjects());
   holder_.SetWitnesses(now_, membership.witnesses());
-  cell_lease_.SetPeers(now_, membership.cell_peers());
+  cell_lease_.SetPeers(now_, membership);
   unanswered_requests_.RetainPeers([&](SwitchId peer_id) {
     return ContainsPeer(holder_.witnesses(), peer_id) || ContainsPeer(cell_lease_.peers(), peer_id);
   });
