@@ -24,6 +24,9 @@ SwitchMonitor::SwitchMonitor(Context& context, const Ledger& ledger, Publisher& 
       witnesses_(context, state) {}
 
 void SwitchMonitor::Tick() {
+  if (context_.now - std::exchange(tick_time_, context_.now) > kProbeRoundMargin) {
+    stall_end_time_ = context_.now;
+  }
   if (context_.now >= probe_time_) StartProbeRound();
   if (probe_counter_ == 1 && context_.now >= probe_retry_time_) ScheduleProbes();
   SendProbes();
@@ -53,6 +56,7 @@ void SwitchMonitor::HandleHeartbeat(const proto::Heartbeat& heartbeat) {
   contact.has_exited = false;
   contact.probe_counter = counter;
   contact.time = context_.now;
+  contact.unanswered_probe_time.reset();
   contact.leaseless_heartbeat_count =
       heartbeat.holds_lease() ? 0 : contact.leaseless_heartbeat_count + 1;
   contact.heartbeat = heartbeat;
@@ -265,6 +269,14 @@ bool SwitchMonitor::IsStarved(const Contact& contact) const {
          !HasElapsed(kSilenceTimeout, contact.starvation_time, contact.starvation_probe_counter);
 }
 
+bool SwitchMonitor::HasTimedOut(const Contact& contact, Duration timeout) const {
+  // After a stall, the answer may be waiting in this replica's queue.
+  const bool has_stalled = context_.now < stall_end_time_ + kProbeRoundMargin;
+  return IsSilentFor(contact, has_stalled ? timeout + 2 * kHeartbeatInterval : timeout) &&
+         contact.unanswered_probe_time &&
+         context_.now - *contact.unanswered_probe_time >= timeout - kHeartbeatInterval;
+}
+
 bool SwitchMonitor::IsSuspected(const Contact& contact) const {
   return IsSilentFor(contact, contact.has_answered ? kSuspicionTimeout : kFirstAnswerTimeout);
 }
@@ -371,6 +383,9 @@ void SwitchMonitor::SendProbe(SwitchId switch_id) {
   probe.set_is_recovering(state_.cell().recovering() && ledger_.is_confirmed());
   probe.set_is_fenced(IsFenced(*record) && state_.FindCommittedSession(switch_id) != nullptr);
   Contact& contact = GetContact(switch_id);
+  if (contact.probe_counter < probe_counter_ && !contact.unanswered_probe_time) {
+    contact.unanswered_probe_time = context_.now;
+  }
   GrantCellLease(contact);
   if (contact.granted_request && record->state() == proto::SWITCH_STATE_UP) {
     *probe.mutable_granted_request() = *contact.granted_request;
@@ -422,7 +437,7 @@ void SwitchMonitor::DetectFailures() {
     if (IsStarved(contact)) continue;
     const Duration remaining_timeout = std::max(
         std::max(timeout, kSilenceTimeout) - contact.silence_before_isolation, kSuspicionTimeout);
-    if (!IsSilentFor(contact, timeout) || context_.now - last_isolated_time_ < remaining_timeout)
+    if (!HasTimedOut(contact, timeout) || context_.now - last_isolated_time_ < remaining_timeout)
       continue;
     const auto& usage = state_.allocations().GetSwitchUsage(switch_id);
     if (!usage.ids.empty() && MayKeepCellLease(switch_id)) continue;

@@ -64,6 +64,8 @@ class SwitchMonitor {
     // Of the newest answered probe. Before the first, of the start of monitoring.
     uint64_t probe_counter = 0;
     TimePoint time;
+    // When the first later probe was sent. A pause can have begun as late as that.
+    std::optional<TimePoint> unanswered_probe_time;
     // How long the switch had been silent when most others last fell silent too.
     Duration silence_before_isolation{0};
     // An answer to a later probe than this proves that its incarnation is the newest.
@@ -92,6 +94,8 @@ class SwitchMonitor {
   bool HasElapsed(Duration duration, TimePoint start_time, uint64_t start_probe_counter) const;
   // The switch has recently been seen to wait for a core, so its silence is no evidence of a fault.
   bool IsStarved(const Contact& contact) const;
+  // As IsSilentFor, and no delay of this leader can account for a part of `timeout`.
+  bool HasTimedOut(const Contact& contact, Duration timeout) const;
   bool IsSuspected(const Contact& contact) const;
   bool IsResponsive(const Contact& contact) const;
   // How long the switch must be silent to be declared down.
@@ -125,6 +129,9 @@ class SwitchMonitor {
   std::optional<uint64_t> steady_change_count_;
   uint64_t probe_counter_ = 0;
   TimePoint probe_time_;
+  TimePoint tick_time_ = context_.now;
+  // Of the last tick that came late.
+  TimePoint stall_end_time_;
   // Used in the first round only.
   TimePoint probe_retry_time_;
   // The switches that the current round has not probed yet.
