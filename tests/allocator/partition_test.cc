@@ -197,10 +197,19 @@ TEST_F(PartitionTest, UnreachableWitnessesAreReplacedBeforeTheLeaseEndsAndStayRe
   EXPECT_TRUE(ServesThroughout(seconds(3)));
   // A read commits the deferred writes.
   fleet_.GetCellStatus();
-  const uint64_t sequence = fleet_.GetCellStatus().sequence();
+  const auto read_switch_records = [this] {
+    std::string values;
+    for (SwitchId id = 1; id <= kSwitchCount; ++id) {
+      values += fleet_.store.Apply(StoreRead{0, GetSwitchKey(0, id), false}).entries.at(0).value;
+    }
+    return values;
+  };
+  const std::string records = read_switch_records();
   fleet_.KillReplica(*fleet_.FindLeader());
-  EXPECT_TRUE(ServesThroughout(seconds(3)));
-  EXPECT_EQ(fleet_.GetCellStatus().sequence(), sequence + 1);
+  const auto has_refused_or_changed = [&] {
+    return !fleet_.Increment(allocation_) || read_switch_records() != records;
+  };
+  EXPECT_FALSE(fleet_.RunUntil(has_refused_or_changed, seconds(3)));
 }
 
 TEST_F(PartitionTest, AResizeWaitsUntilItsSwitchReachesOneOtherAndServes) {
@@ -214,6 +223,22 @@ TEST_F(PartitionTest, AResizeWaitsUntilItsSwitchReachesOneOtherAndServes) {
   others.erase(&fleet_.GetSwitch(kSwitchCount));
   EXPECT_EQ(fleet_.Wait(resize).change().allocation().epoch(), 1);
   EXPECT_TRUE(ServesThroughout(seconds(3)));
+}
+
+TEST_F(PartitionTest, APauseOfTheLeaderDoesNotLengthenThatOfASwitch) {
+  TestFleet::Switch& host = fleet_.GetSwitch(1);
+  TestFleet::Replica& leader = fleet_.GetReplica(*fleet_.FindLeader());
+  // The leader pauses just before the switch does, or while the switch resumes.
+  for (const int leader_start_ms : {0, 1220}) {
+    // Each round starts 10 ms later in the probe interval.
+    for (int round = 0; round < 10; ++round) {
+      for (int time_ms = 0; time_ms < 3010; ++time_ms, fleet_.Step()) {
+        leader.is_paused = time_ms >= leader_start_ms && time_ms < leader_start_ms + 250;
+        host.is_paused = time_ms >= 250 && time_ms < 1249;
+      }
+    }
+    ASSERT_EQ(fleet_.watched_allocations[allocation_.id()].epoch(), 1) << leader_start_ms;
+  }
 }
 
 TEST_F(PartitionTest, OneWitnessThatSharesTheLeadersFaultDoesNotShortenTheTimeout) {

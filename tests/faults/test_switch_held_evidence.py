@@ -46,7 +46,7 @@ def test_rollback_is_not_served_while_the_switches_that_know_are_silent(informed
 
     resize = lose_change(
         fleet,
-        fleet.switches[informed_count:],
+        list(fleet.switches)[informed_count:],
         lambda: api.try_call(
             "ResizeAllocation", timeout_s=6, allocation_id=allocation.id, row_counts=[64]
         ),
@@ -65,7 +65,7 @@ def test_cell_that_missed_a_tenant_change_does_not_confirm_its_loss(cell_count):
 
     creation = lose_change(
         fleet,
-        fleet.switches[-1:],
+        list(fleet.switches)[-1:],
         lambda: fleet.connect_api().try_call("CreateTenant", timeout_s=6, name="acme"),
     )
 
