@@ -98,6 +98,7 @@ void TenantChangeLog::SendEntry(const proto::TenantLogEntry& entry, const Holder
   const std::string body = entry.SerializeAsString();
   proto::NodeMessage message;
   message.set_tenant_log_entry(ComputeEntryMac(body) + body);
+  message.set_tenant_change_unix_us(entry.record().change_unix_us());
   for (const auto& [address, incarnation] : holders) bus_.SendToNode(address, message);
 }
 
@@ -121,7 +122,7 @@ Task<absl::Status> TenantChangeLog::SendStoredRecords(store::StoreClient& store,
   if (holders.empty()) co_return absl::OkStatus();
   CAPSULE_CO_ASSIGN_OR_RETURN(const store::KeyRange range,
                               co_await ReadPrefixThroughLog(store, kTenantKeyPrefix));
-  // A switch drops the entries that it has received first.
+  // A switch of release 0.2.0 drops the entries that it has received first.
   std::multimap<int64_t, proto::TenantLogEntry> entries_by_time;
   for (const auto& [key, value] : range.entries) {
     proto::TenantLogEntry entry;
