@@ -2,6 +2,8 @@
 
 #include <absl/strings/str_split.h>
 #include <gtest/gtest.h>
+#include <sys/resource.h>
+#include <csignal>
 
 #include <nlohmann/json.hpp>
 
@@ -39,6 +41,29 @@ TEST(AuditLogTest, KeepsAUsersTextInsideOneLine) {
   EXPECT_EQ(lines[0]["tenant"], text);
   EXPECT_EQ(lines[0]["status"], "NOT_FOUND");
   EXPECT_EQ(lines[0]["request"]["spec"]["name"], text);
+}
+
+TEST(AuditLogTest, LeavesNoPartialLineAfterACrashOrAFailedWrite) {
+  const TemporaryDirectory directory;
+  const std::filesystem::path path = directory.path() / "audit.jsonl";
+  ASSERT_OK(WriteFileAtomically(path, "{}\n{\"time"));
+  rlimit limit = {};
+  getrlimit(RLIMIT_FSIZE, &limit);
+  const rlimit low_limit = {600, limit.rlim_max};
+  std::signal(SIGXFSZ, SIG_IGN);
+  setrlimit(RLIMIT_FSIZE, &low_limit);
+  {
+    const auto log = AuditLog::Open(path).value();
+    for (const size_t peer_size : {1, 1000, 2}) {
+      log->Append({"Call", std::string(peer_size, 'x'), std::nullopt, nullptr, {}, 0});
+    }
+  }
+  setrlimit(RLIMIT_FSIZE, &limit);
+  const std::vector<std::string> lines =
+      absl::StrSplit(ReadFile(path).value(), '\n', absl::SkipEmpty());
+  ASSERT_EQ(lines.size(), 3);
+  EXPECT_EQ(nlohmann::json::parse(lines[1])["peer"], "x");
+  EXPECT_EQ(nlohmann::json::parse(lines[2])["peer"], "xx");
 }
 
 TEST(AuditLogTest, OmitsMemoryContents) {

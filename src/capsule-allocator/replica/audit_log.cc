@@ -3,6 +3,8 @@
 #include <absl/time/clock.h>
 #include <google/protobuf/util/json_util.h>
 #include <spdlog/sinks/rotating_file_sink.h>
+#include <spdlog/spdlog.h>
+#include <fstream>
 
 #include <asio/post.hpp>
 #include <nlohmann/json.hpp>
@@ -41,10 +43,21 @@ std::string FormatLine(const AuditRecord& record, absl::Time time, uint64_t omit
   return text;
 }
 
+// The next line would be joined to what a failed write or a crash has left.
+void RemovePartialLine(const std::filesystem::path& path) {
+  std::ifstream file(path, std::ios::binary | std::ios::ate);
+  const std::streamoff file_size = file.tellg();
+  std::streamoff size = file_size;
+  while (size > 0 && file.seekg(size - 1).get() != '\n') --size;
+  std::error_code ignored;
+  if (file && size != file_size) std::filesystem::resize_file(path, size, ignored);
+}
+
 }  // namespace
 
 absl::StatusOr<std::unique_ptr<AuditLog>> AuditLog::Open(const std::filesystem::path& path) {
-  std::unique_ptr<AuditLog> log(new AuditLog());
+  std::unique_ptr<AuditLog> log(new AuditLog(path));
+  RemovePartialLine(path);
   try {
     log->logger_.emplace("audit", std::make_shared<spdlog::sinks::rotating_file_sink_st>(
                                       path, kMaxAuditFileBytes, kRotatedAuditFileCount));
@@ -53,6 +66,8 @@ absl::StatusOr<std::unique_ptr<AuditLog>> AuditLog::Open(const std::filesystem::
                      error.what());
   }
   log->logger_->set_pattern("%v");
+  log->logger_->set_error_handler(
+      [log = log.get()](const std::string& message) { log->write_error_ = message; });
   asio::post(log->writer_, [] { pthread_setname_np(pthread_self(), "audit"); });
   return log;
 }
@@ -98,10 +113,19 @@ void AuditLog::WriteQueuedLines() {
     const std::lock_guard lock(mutex_);
     lines.swap(queued_lines_);
   }
+  std::string last_error;
   for (const auto& [record, time, omitted_count] : lines) {
     logger_->info(FormatLine(record, time, omitted_count));
+    logger_->flush();
+    if (write_error_.empty()) continue;
+    last_error = std::exchange(write_error_, {});
+    RemovePartialLine(path_);
+    const std::lock_guard lock(mutex_);
+    omitted_count_ += omitted_count + 1;
   }
-  logger_->flush();
+  if (!last_error.empty() && lines.front().omitted_count == 0) {
+    spdlog::error("cannot write the audit log: {}", last_error);
+  }
 }
 
 }  // namespace capsule::replica

@@ -54,10 +54,13 @@ class AuditLog {
     uint64_t omitted_count = 0;
   };
 
-  AuditLog() = default;
+  explicit AuditLog(std::filesystem::path path) : path_(std::move(path)) {}
   void WriteQueuedLines();
 
+  const std::filesystem::path path_;
   std::optional<spdlog::logger> logger_;
+  // Of the line that is being written. Empty: none.
+  std::string write_error_;
   std::mutex mutex_;
   // Guarded by mutex_. A WriteQueuedLines() is due while it is not empty.
   std::vector<QueuedLine> queued_lines_;
