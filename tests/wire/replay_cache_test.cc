@@ -98,6 +98,27 @@ TEST(ReplayCacheTest, AdmitsOnlyTheMissingNumberBetweenRunsOfConsecutiveOnes) {
   }
 }
 
+TEST(ReplayCacheTest, AdmitsEachOvertakenBacklogOnce) {
+  ReplayCache cache({});
+  const Peer peer(cache, 1, 1);
+  const auto count_admitted = [&](uint64_t begin, uint64_t end) {
+    uint64_t count = 0;
+    for (uint64_t number = begin; number < end; ++number) {
+      count += cache.AdmitMessage(peer.index, number, number, {}).verdict == Verdict::kNew ? 1 : 0;
+    }
+    return count;
+  };
+  // Each round also loses 5,000 numbers, whose ranges must not displace the later backlogs.
+  for (uint64_t start = 1; start < 400'000; start += 10'000) {
+    ASSERT_EQ(count_admitted(start, start + 100), 100);
+    ASSERT_EQ(count_admitted(start + 1100, start + 3000), 1900);
+    ASSERT_EQ(count_admitted(start + 3500, start + 5000), 1500);
+    ASSERT_EQ(count_admitted(start + 600, start + 5000), 1000);
+    ASSERT_EQ(count_admitted(start, start + 5000), 500);
+    ASSERT_EQ(count_admitted(start, start + 5000), 0);
+  }
+}
+
 TEST(ReplayCacheTest, TenantsThatFillTheCacheDisplaceNothingOfASmallOne) {
   ReplayCache cache({64, 48, 1000, 800});
   const Peer small(cache, 1, 1);

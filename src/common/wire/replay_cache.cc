@@ -24,6 +24,7 @@ ReplayCache::ReplayCache(const Limits& limits) : limits_(limits) {
 void ReplayCache::ReserveMemory() {
   windows_.reserve(limits_.window_count);
   recent_numbers_.reserve(limits_.window_count);
+  skipped_ranges_.reserve(limits_.window_count);
   accounts_.reserve(limits_.window_count);
   chunks_.reserve(limits_.chunk_count);
   next_chunks_.reserve(limits_.chunk_count);
@@ -69,6 +70,9 @@ inline uint32_t ReplayCache::AcquireChunk(Window& window, bool is_first) {
     ReleaseOldestEntry(window_index);
   }
   if (number > window.highest_admitted) [[likely]] {
+    if (number - window.highest_admitted > limits_.min_skipped_count) [[unlikely]] {
+      skipped_ranges_[window_index].AddRange(window.highest_admitted + 1, number, number);
+    }
     window.highest_admitted = number;
   } else if (const Admission admission = ClassifyEarlierNumber(window_index, number);
              admission.verdict != Verdict::kNew) {
@@ -108,6 +112,10 @@ inline uint32_t ReplayCache::AcquireChunk(Window& window, bool is_first) {
                        &Chunk::next_entry);
   }
   if (index != kNone) return {Verdict::kDuplicate, {index, chunks_[index].generation}};
+  if (skipped_ranges_[window_index].TakeNumber(number, window.highest_admitted,
+                                               limits_.min_skipped_count)) {
+    return {Verdict::kNew};
+  }
   const bool is_too_old =
       number <= window.highest_forgotten ||
       std::ranges::count(recent_numbers_[window_index], static_cast<uint32_t>(number)) > 0;

@@ -4,7 +4,8 @@
 //
 // Each peer has a window, and each admitted message has an entry there until it is acknowledged or
 // evicted. Invariant: an admitted number has an entry, or is among the latest kRecentCount released
-// numbers of its window, or is at most the window's `highest_forgotten`. All three are refused.
+// numbers of its window, or is at most the window's `highest_forgotten`. All three are refused,
+// unless the window's SkippedRanges show that the number was never admitted.
 //
 // Windows and entries are charged to a tenant. A tenant at its limit displaces its own. When the
 // whole cache is full, only a tenant that holds at least the mean loses any.
@@ -20,6 +21,7 @@
 #include "base/words.h"
 #include "wire/id_generator.h"
 #include "wire/index_set.h"
+#include "wire/skipped_ranges.h"
 
 namespace capsule::wire {
 
@@ -32,7 +34,7 @@ class ReplayCache {
   static constexpr uint32_t kMaxWindowCount = 1 << 16;
 
   struct Limits {
-    // At most kMaxWindowCount. A window takes about 1 KiB.
+    // At most kMaxWindowCount. A window takes about 1.3 KiB.
     uint32_t window_count = kMaxWindowCount;
     uint32_t tenant_window_count = 1 << 14;
     // A chunk takes 256 bytes, and an entry has at least one.
@@ -40,6 +42,8 @@ class ReplayCache {
     uint32_t tenant_chunk_count = 1 << 16;
     // A window that has been unused for this long may be closed without need.
     Duration idle_timeout = std::chrono::seconds(60);
+    // A gap of this many numbers stays open however many later ones overtake it.
+    uint64_t min_skipped_count = 2;
   };
 
   // Names an entry. It may outlive it. The alignment lets it pass in one register.
@@ -217,6 +221,8 @@ class ReplayCache {
   std::vector<Window> windows_;
   // By window: the low halves of the latest released numbers.
   std::vector<std::array<uint32_t, kRecentCount>> recent_numbers_;
+  // By window.
+  std::vector<SkippedRanges> skipped_ranges_;
   std::vector<Chunk> chunks_;
   std::vector<Account> accounts_;
   // The first chunks of released entries: a stack, so that those in use stay in the processor's

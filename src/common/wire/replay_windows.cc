@@ -26,10 +26,12 @@ uint32_t ReplayCache::OpenWindow(uint32_t tenant_id, TimePoint now) {
     free_window_ = windows_.size();
     windows_.emplace_back();
     recent_numbers_.emplace_back();
+    skipped_ranges_.emplace_back();
   }
   const uint32_t index = std::exchange(free_window_, windows_[free_window_].next_window);
   Window& window = windows_[index] = {};
   recent_numbers_[index] = {};
+  skipped_ranges_[index] = {};
   window.last_use_time = now;
   window.account_index = FindOrAddAccount(tenant_id);
   Account& account = accounts_[window.account_index];

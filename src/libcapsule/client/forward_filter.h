@@ -25,7 +25,7 @@ class ForwardFilter {
  public:
   // The socket was bound before `start_time`.
   explicit ForwardFilter(TimePoint start_time, const wire::ReplayCache::Limits& limits = {})
-      : cache_(limits), start_time_(start_time) {}
+      : cache_(AdaptLimits(limits)), start_time_(start_time) {}
 
   enum class Verdict : uint8_t {
     kNew,
@@ -54,6 +54,12 @@ class ForwardFilter {
   wire::ReplayCache& cache() { return cache_; }
 
  private:
+  // A stream's other datagrams go to other endpoints or to none, so shorter gaps are normal.
+  static wire::ReplayCache::Limits AdaptLimits(wire::ReplayCache::Limits limits) {
+    limits.min_skipped_count = 32 << wire::kForwardPositionBits;
+    return limits;
+  }
+
   // Returns null unless the stream has an open window.
   const uint32_t* FindWindow(uint64_t stream_id) const;
 
