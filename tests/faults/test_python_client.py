@@ -159,3 +159,23 @@ def test_repeated_clear_does_not_run_in_a_new_epoch():
         client.clear_memory(allocation, request_id=request_id)
     with pytest.raises(capsule.StateLostError):
         client.clear_memory(allocation, request_id=request_id, epoch=1)
+
+
+def test_cache_store_can_call_its_server():
+    source = """
+import sys, capsule
+server = capsule.CacheServer()
+tables = capsule.Cache.make_tables(1000)
+allocation = capsule.Client(sys.argv[1]).create_allocation(tables, endpoints=[server.address])
+class Store(dict):
+    def get(self, key):
+        assert "reads" in server.get_counters(allocation)
+        try:
+            server.serve(allocation, self)
+        except capsule.CapsuleError as error:
+            return str(error).encode()
+server.serve(allocation, Store())
+print(capsule.Cache(allocation, timeout=10).get("key"))
+"""
+    output = start_python(source, start_fleet(1).profile).communicate(timeout=60)[0]
+    check_promise("cannot call Serve" in output, f"the program printed {output!r}")

@@ -164,7 +164,7 @@ class CacheServer {
   ~CacheServer();
 
   // Becomes the origin of `allocation` as CacheOrigin::Open does, also if it was so before. The
-  // server's thread calls `store`.
+  // server's thread calls `store`. From a store's method, Serve fails.
   absl::Status Serve(const Allocation& allocation, std::shared_ptr<CacheStore> store,
                      const CacheOriginOptions& options = {});
 

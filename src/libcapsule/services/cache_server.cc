@@ -33,6 +33,10 @@ class CacheServer::Impl {
   absl::Status Serve(const Allocation& allocation, std::shared_ptr<CacheStore> store,
                      const CacheOriginOptions& options) {
     if (store == nullptr) return MakeInvalidArgument("store is null");
+    if (IsOwnThread()) {
+      return absl::FailedPreconditionError(
+          "a store's method cannot call Serve; use another thread");
+    }
     // The origin that is installed last must be the one that took over last.
     BeginTakeover(allocation.GetId());
     const absl::Cleanup end_takeover = [&] {
@@ -52,7 +56,8 @@ class CacheServer::Impl {
   }
 
   CacheOriginCounters GetCounters(AllocationId id) {
-    const absl::MutexLock lock(&mutex_);
+    // The server's thread holds the mutex while it calls a store.
+    const absl::MutexLockMaybe lock(IsOwnThread() ? nullptr : &mutex_);
     const auto entry = tag_prefixes_.find(id);
     if (entry == tag_prefixes_.end()) return {};
     return FindOrigin(entry->second)->GetCounters();
