@@ -1,10 +1,17 @@
 """Each client of the memcached front end gets the replies to its own requests."""
 
 import base64
+import time
 
 import pytest
 from harness import check_promise, get_memory_mib, start_fleet, wait_until
-from harness.memcached import ORIGIN_PORT, Connection, start_front_end, start_memcached
+from harness.memcached import (
+    FRONT_END_PORT,
+    ORIGIN_PORT,
+    Connection,
+    start_front_end,
+    start_memcached,
+)
 
 LARGE_KEYS = [f"large{index}" for index in range(100)]
 OUT_OF_MEMORY = "SERVER_ERROR out of memory writing get response"
@@ -155,3 +162,50 @@ def test_clients_that_do_not_receive_hold_little_memory(is_meta):
         else:
             assert client.read_values() == ([*values.items()], "END")
     assert writer.get_stats()["get_hits"] == str(len(clients) * len(values))
+
+
+def test_unusual_numbers_get_the_replies_of_the_origin():
+    start_memcached()
+    start_single_worker_front_end()
+    numbers = ["2\t", "\t2", "2\r", "2\tx", "+2", "-0", "-2", "2x", "9" * 20]
+    templates = ["set k {} 0 2", "set k 0 {} 2", "set k 0 0 {}", "cas none 0 0 2 {}", "ms k {}"]
+
+    def list_replies(port, line):
+        client = Connection(port)
+        client.send_request(f"{line}\r\nmn\r\nversion")
+        replies = []
+        while not (reply := client.read_line()).startswith("VERSION"):
+            replies.append(reply)
+        return replies
+
+    for line in (template.format(number) for template in templates for number in numbers):
+        actual, expected = (list_replies(port, line) for port in (FRONT_END_PORT, ORIGIN_PORT))
+        check_promise(actual == expected, f"{line!r} got {actual} instead of {expected}")
+
+
+def test_get_of_several_batches_waits_once_for_a_silent_switch():
+    start_memcached()
+    fleet, _ = start_single_worker_front_end()
+    client = Connection()
+    keys = [f"key{index}" for index in range(200)]
+    for key in keys:
+        client.set_value(key, "value")
+
+    def measure_get_s():
+        start_time = time.monotonic()
+        client.send_request("get " + " ".join(keys))
+        assert len(client.read_values()[0]) == len(keys)
+        return time.monotonic() - start_time
+
+    def count_hits():
+        return int(client.get_stats("capsule")["switch_hits"])
+
+    durations_s = []
+    for index in range(30):
+        wait_until(lambda n=count_hits(): measure_get_s() and count_hits() > n + 400)  # noqa: B008
+        fleet.pause("s1", "s2")
+        durations_s.append(measure_get_s())
+        fleet.resume("s1", "s2")
+        time.sleep(0.3 + index / 300)
+    # A second wait depends on the phase of the probes, and a stall of the machine looks the same.
+    check_promise(sum(duration_s >= 0.3 for duration_s in durations_s) < 4, f"{durations_s}")

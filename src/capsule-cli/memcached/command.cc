@@ -53,11 +53,23 @@ bool IsRead(std::string_view line) {
   return IsOneOf(TakeToken(line), {"get", "gets", "gat", "gats", "bget"});
 }
 
-// The origin also accepts a plus sign.
+// A lenient origin uses the C library, which accepts a sign and white space before a number. It
+// ignores what follows white space, and refuses an unsigned number only if a minus sign wrapped it.
 template <typename Integer>
 std::optional<Integer> ParseArgument(std::string_view token) {
-  if (token.starts_with('+') && !token.starts_with("+-")) token.remove_prefix(1);
-  return ParseInteger<Integer>(token);
+  if (const auto number = ParseInteger<Integer>(token)) return number;
+  const std::string text(token);
+  char* end = nullptr;
+  errno = 0;
+  const Integer number = std::is_signed_v<Integer> ? std::strtoll(text.c_str(), &end, 10)
+                                                   : std::strtoull(text.c_str(), &end, 10);
+  const bool is_wrapped =
+      std::cmp_greater(number, INT64_MAX) && text.find('-') != std::string::npos;
+  if (errno != 0 || end == text.c_str() || (*end != 0 && !absl::ascii_isspace(*end)) ||
+      is_wrapped) {
+    return std::nullopt;
+  }
+  return number;
 }
 
 Command MakeLocal(std::string_view reply, bool noreply = false) {
@@ -113,10 +125,11 @@ Command ParseRead(std::string_view line, Dialect dialect) {
 std::optional<Command> TakeDataBlock(Command command, const Tokens& tokens,
                                      std::string_view size_token, std::string_view& rest) {
   const bool noreply = tokens.items[0] != "ms" && tokens.HasNoreply();
-  const int32_t data_size = ParseArgument<int32_t>(size_token).value_or(-1);
+  const int64_t data_size =
+      (tokens.is_strict ? ParseInteger<int64_t>(size_token) : ParseArgument<int64_t>(size_token))
+          .value_or(-1);
   const bool is_size_valid = data_size >= 0 && data_size <= INT32_MAX - 2;
-  if (tokens.is_strict &&
-      (!is_size_valid || size_token.starts_with('+') || size_token.size() > kMaxStrictSizeDigits)) {
+  if (tokens.is_strict && (!is_size_valid || size_token.size() > kMaxStrictSizeDigits)) {
     // Some versions close the connection after the error.
     return MakeRelay(ReplyFormat::kText);
   }

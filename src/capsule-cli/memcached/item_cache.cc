@@ -110,6 +110,12 @@ void ItemCache::Poll() {
   now_ = Clock::now();
   for (const Completion& completion : completions) {
     if (completion.tag == kFillTag) continue;
+    if (completion.outcome == Outcome::kTimeout || completion.outcome == Outcome::kUnavailable) {
+      // Otherwise a request's next batch waits again. The handle notices a silence within this
+      // time.
+      is_switch_available_ = false;
+      next_allocation_check_ = now_ + kSwitchTimeout;
+    }
     HandleCompletion(completion, *std::bit_cast<Lookup*>(completion.tag));
   }
 }
