@@ -27,11 +27,15 @@ void Maintenance::DeleteExpiredAllocations(SwitchId switch_id) {
   for (const AllocationId id : ids) {
     const RecordPointer record = state_.allocations().Find(id);
     const uint32_t ttl_s = record->spec().ttl_s();
-    if (IsBusy(*record) || record->tenant().suspended() ||
-        !state_.GetAllocationTraffic(id).IsIdleFor(context_.now, seconds(ttl_s))) {
-      continue;
+    if (IsBusy(*record) || record->tenant().suspended()) continue;
+    const Traffic& traffic = state_.GetAllocationTraffic(id);
+    if (!record->awaits_first_use()) {
+      if (traffic.IsIdleFor(context_.now, seconds(ttl_s))) DeleteIdleAllocation(*record);
+    } else if (traffic.sample_time == context_.now && traffic.counters.executed() > 0) {
+      Record used_record = *record;
+      used_record.clear_awaits_first_use();
+      state_.StoreAllocation(std::move(used_record));
     }
-    DeleteIdleAllocation(*record);
   }
 }
 
@@ -42,8 +46,7 @@ void Maintenance::DeleteExpiredLostAllocations() {
   const AllocationIdSet ids = state_.allocations().expiring_lost_ids();
   for (const AllocationId id : ids) {
     const RecordPointer record = state_.allocations().Find(id);
-    // A recovery revokes the credential that a renewal needs.
-    if (record->tenant().suspended() || state_.cell().recovering()) continue;
+    if (record->tenant().suspended() || record->awaits_first_use()) continue;
     const Duration idle_time = lost_idle_times_[id] = previous_times[id] + kLostExpiryInterval;
     if (!IsBusy(*record) && idle_time > seconds(record->spec().ttl_s()) + kLostExpiryMargin) {
       DeleteIdleAllocation(*record);

@@ -75,9 +75,18 @@ ResultTask<proto::TenantCredential> OperatorApi::PutTenant(Caller caller,
 }
 
 ResultTask<proto::TenantCredential> OperatorApi::ChangeTenant(Caller caller, TenantChange change) {
+  // It only fetches the credential, so no switch has anything to confirm.
+  const bool is_empty_update = change.kind == TenantChange::Kind::kUpdate &&
+                               change.limits.ByteSizeLong() == 0 && !change.rotate_credential &&
+                               !change.suspended.has_value();
   CAPSULE_CO_ASSIGN_OR_RETURN(const proto::TenantRecord record,
                               co_await tenants_.Apply(std::move(change), caller.deadline));
-  CAPSULE_CO_RETURN_IF_ERROR(co_await ApplyTenantPolicy(caller, record));
+  if (!is_empty_update) {
+    // The error names the switch that has not confirmed, and must arrive before the caller gives
+    // up.
+    caller.deadline -= (caller.deadline - Clock::now()) / 20;
+    CAPSULE_CO_RETURN_IF_ERROR(co_await ApplyTenantPolicy(caller, record));
+  }
   proto::TenantCredential result;
   *result.mutable_tenant() = record.tenant();
   result.set_credential(

@@ -84,14 +84,17 @@ absl::Status ExportProfiles(Context& context, const std::filesystem::path& direc
       calls.push_back(std::async(std::launch::async,
                                  [&client, &name] { return client->UpdateTenant(name, {}); }));
     }
-    CAPSULE_ASSIGN_OR_RETURN(const TenantCredential result, calls[index].get());
+    absl::StatusOr<TenantCredential> answer = calls[index].get();
+    // The tenant was deleted after the list.
+    if (absl::IsNotFound(answer.status())) continue;
+    CAPSULE_ASSIGN_OR_RETURN(const TenantCredential result, std::move(answer));
     const std::string path = directory / GetProfileFileName(result.tenant);
     CAPSULE_RETURN_IF_ERROR(CheckOutputPath(context, path));
     CAPSULE_RETURN_IF_ERROR(SaveTenantProfile(context, result.credential, path));
     paths[result.tenant.name] = path;
   }
   context.PrintResult({{"profiles", paths}},
-                      fmt::format("wrote {} profiles to {}", tenants.size(), directory.string()));
+                      fmt::format("wrote {} profiles to {}", paths.size(), directory.string()));
   return absl::OkStatus();
 }
 

@@ -1,0 +1,40 @@
+"""A tenant whose credential was revoked can get the new one, and loses nothing meanwhile."""
+
+import time
+
+from harness import INCREMENT, check_promise, start_fleet, wait_until
+from harness.store import restore_backup, save_backup
+
+import capsule
+
+
+def test_ttl_starts_with_the_first_capsule_after_a_recovery():
+    fleet = start_fleet(1)
+    with fleet.connect_client(fleet.create_tenant("acme")) as client:
+        allocation_id = client.create_allocation([capsule.Table(1)], ttl_s=5).id
+    save_backup(fleet)
+    restore_backup(fleet)
+    fleet.run_cli("recover")
+    time.sleep(11)
+    check_promise(fleet.run_cli("alloc", "list")["allocations"], "the allocation has expired")
+
+    fleet.run_cli("tenant", "export-profiles", "profiles")
+    client = fleet.connect_client(fleet.directory / "profiles" / "acme.toml")
+    allocation = client.open_allocation(allocation_id)
+    capsule.Channel(timeout=10).call(allocation, INCREMENT)
+    wait_until(lambda: not client.list_allocations())
+
+
+def test_credentials_are_exported_while_the_switches_are_off():
+    fleet = start_fleet(6, cell_count=2)
+    client = fleet.connect_client(fleet.create_tenant("acme"))
+    switch_id = client.create_allocation([capsule.Table(1)]).info.switch_id
+    switches = fleet.run_cli("switch", "list")["switches"]
+    cells = {switch["id"]: switch["cell"] for switch in switches}
+    fleet.kill(*(f"s{other_id}" for other_id in cells if cells[other_id] == cells[switch_id]))
+
+    result = fleet.try_cli("tenant", "update", "acme", "--rotate-credential", timeout_s=5)
+    exported = fleet.try_cli("tenant", "export-profiles", "profiles", timeout_s=10)
+    check_promise("error" not in exported, f"export-profiles returned {exported}")
+    assert fleet.connect_client(fleet.directory / "profiles" / "acme.toml").list_allocations()
+    check_promise(f"switch {switch_id}" in result["error"]["message"], f"the update got {result}")
