@@ -37,7 +37,8 @@ enum class Outcome : uint8_t {
   kThrottled,
   // Not executed: the allocation was moving, paused or without a switch until the timeout.
   kUnavailable,
-  // Not executed: the allocation is deleted, or the token or the source network is wrong.
+  // Not executed: the allocation is deleted, or the token is wrong. A switch does not answer a
+  // source outside the tenant's networks, so that gives kTimeout.
   kRejected,
   // Not executed: the capsule is too large, or the program does not fit the allocation.
   kInvalid,
@@ -55,6 +56,9 @@ enum class Bypass : uint8_t {
   // Requires `idempotent`.
   kIfUnavailable,
   kAlways,
+  // The capsule is not sent until Allocation::IsSwitchAvailable(), and bypasses the switch if its
+  // epoch is lost first. Requires that it is not `idempotent`.
+  kIfLost,
 };
 
 struct Request {

@@ -1,14 +1,21 @@
 """A load balancer's pinned flows while its switch is silent."""
 
+import time
+
 import pytest
 from harness import (
     add_filter_rules,
     check_promise,
+    clear_filter_rules,
     known_bug,
+    poll_until,
+    run_in_background,
     start_fleet,
     start_python,
+    try_call,
     wait_until,
 )
+from harness.network import add_nft_rules
 
 import capsule
 
@@ -36,7 +43,34 @@ input()
 """
 
 
-@pytest.mark.parametrize("has_seen_pins", [True, pytest.param(False, marks=known_bug("K11"))])
+def silence_switch(allocation):
+    add_filter_rules("udp dport 7410 drop")
+    wait_until(lambda: allocation.notice and allocation.notice.kind == "unreachable")
+
+
+def route_during_silence(balancer, allocation, flows):
+    """Returns the replies to packets that are submitted 0.3 s before a silence ends."""
+    silence_switch(allocation)
+    call = run_in_background(balancer.route_many, [(flow, b"") for flow in flows])
+    time.sleep(0.3)
+    clear_filter_rules()
+    wait_until(lambda: not allocation.notice)
+    return call.result()
+
+
+def check_backends_until_bypassed(balancer, allocation, expected_backends):
+    """Repeats silences until no packet waits. `expected_backends` has the index for each flow."""
+
+    def bypasses_every_flow():
+        replies = route_during_silence(balancer, allocation, expected_backends)
+        backends = {reply.flow: reply.backend for reply in replies}
+        check_promise(backends == expected_backends, f"the flows reached the backends {backends}")
+        return all(reply.state == "unpinned" for reply in replies)
+
+    check_promise(poll_until(bypasses_every_flow, 60, interval_s=1), "packets kept waiting")
+
+
+@pytest.mark.parametrize("has_seen_pins", [True, False])
 def test_pinned_flows_keep_their_backend(has_seen_pins, monkeypatch):
     monkeypatch.setenv("CAPSULE_TRANSPORT", "udp")
     fleet = start_fleet(1)
@@ -47,14 +81,42 @@ def test_pinned_flows_keep_their_backend(has_seen_pins, monkeypatch):
     balancer = capsule.LoadBalancer(allocation, timeout=20)
     wait_until(lambda: list(balancer.list_backends().values()) == [0, 1])
 
-    def route_flows():
+    if has_seen_pins:
         replies = balancer.route_many([(flow, b"") for flow in range(FLOW_COUNT)])
-        return {reply.backend for reply in replies}
+        assert {reply.backend for reply in replies} == {0}
+    # The second half of the flows is new.
+    expected_backends = {flow: flow // FLOW_COUNT for flow in range(2 * FLOW_COUNT)}
+    check_backends_until_bypassed(balancer, allocation, expected_backends)
 
-    assert not has_seen_pins or route_flows() == {0}
-    add_filter_rules("udp dport 7410 drop")
-    wait_until(lambda: allocation.notice and allocation.notice.kind == "unreachable")
-    check_promise(route_flows() == {0}, "pinned flows reached another backend")
+
+@pytest.mark.parametrize("ending", ["answer", "loss", "timeout"])
+def test_flow_with_an_unknown_pin_waits(ending, monkeypatch):
+    monkeypatch.setenv("CAPSULE_TRANSPORT", "udp")
+    fleet = start_fleet(1)
+    client = fleet.connect_client()
+    allocation = client.create_allocation(capsule.LoadBalancer.make_tables(100_000))
+    backends = start_python(BACKEND_SOURCE, fleet.profile, allocation.id, FLOW_COUNT)
+    assert backends.stdout.readline()
+    allocation = client.open_allocation(allocation.id)
+    silence_switch(allocation)
+    balancer = capsule.LoadBalancer(allocation, timeout=1 if ending == "timeout" else 30)
+
+    packets = [(flow, b"") for flow in range(FLOW_COUNT)]
+    call = run_in_background(try_call, balancer.route_many, packets)
+    time.sleep(0.3)
+    if ending == "answer":
+        clear_filter_rules()
+    elif ending == "loss":
+        check_promise(not call.done(), "the packets did not wait for the loss")
+        fleet.kill("s1")
+        fleet.start("s1")
+
+    replies, error = call.result()
+    if ending == "timeout":
+        check_promise(isinstance(error, capsule.UnavailableError), f"the error is {error!r}")
+    else:
+        indexes = {reply.backend for reply in replies or []}
+        check_promise(indexes == {int(ending == "loss")}, f"backends {indexes}, error {error}")
 
 
 # Prints the addresses of three backends, and serves them.
@@ -110,7 +172,89 @@ def test_bypass_ignores_the_pins_of_a_removed_backend(change, is_reopened, monke
         balancer = capsule.LoadBalancer(allocation, timeout=20)
     wait_until(lambda: list(balancer.list_backends().values()) == [0, 2])
 
-    add_filter_rules("udp dport 7410 drop")
-    wait_until(lambda: allocation.notice and allocation.notice.kind == "unreachable")
-    indexes = {reply.backend for reply in balancer.route_many(packets)}
-    check_promise(indexes == {1}, f"the bypassed packets reached the backends {indexes}")
+    check_backends_until_bypassed(balancer, allocation, dict.fromkeys(range(FLOW_COUNT), 1))
+
+
+def test_flows_keep_a_backend_that_reuses_an_index(monkeypatch):
+    monkeypatch.setenv("CAPSULE_TRANSPORT", "udp")
+    fleet = start_fleet(1)
+    allocation = fleet.connect_client().create_allocation(capsule.LoadBalancer.make_tables(100_000))
+    backends = start_python(IDLE_BACKENDS_SOURCE, fleet.profile, allocation.id)
+    removed_address, kept_address, new_address = backends.stdout.readline().split()
+    balancer = capsule.LoadBalancer(allocation, timeout=20)
+    balancer.set_backend(removed_address)
+    balancer.set_backend(kept_address)
+    balancer.remove_backend(removed_address)
+    balancer.set_backend(new_address)
+    replies = balancer.route_many([(flow, b"") for flow in range(FLOW_COUNT)])
+    expected_backends = {reply.flow: reply.backend for reply in replies}
+    assert set(expected_backends.values()) == {0, 1}
+    balancer.set_backend(new_address, 0)
+
+    check_backends_until_bypassed(balancer, allocation, expected_backends)
+
+
+def test_active_flows_keep_their_backend_after_a_bypass_beyond_the_idle_timeout(monkeypatch):
+    monkeypatch.setenv("CAPSULE_TRANSPORT", "udp")
+    fleet = start_fleet(1)
+    allocation = fleet.connect_client().create_allocation(capsule.LoadBalancer.make_tables(100_000))
+    backends = start_python(IDLE_BACKENDS_SOURCE, fleet.profile, allocation.id)
+    first_address, second_address, _ = backends.stdout.readline().split()
+    balancer = capsule.LoadBalancer(allocation, idle_timeout=6, timeout=20)
+    balancer.set_backend(first_address)
+
+    def has_moved_flow():
+        replies = balancer.route_many([(flow, b"") for flow in range(FLOW_COUNT)])
+        return any(reply.backend != 0 for reply in replies)
+
+    assert not has_moved_flow()
+    balancer.set_backend(second_address)
+    assert not has_moved_flow()
+    silence_switch(allocation)
+    check_promise(not poll_until(has_moved_flow, 7), "a flow moved during the bypass")
+    clear_filter_rules()
+    wait_until(lambda: not allocation.notice)
+    check_promise(not poll_until(has_moved_flow, 7), "a flow moved after the bypass")
+
+
+# The group ID lets a filter rule select this process. It routes a flow after a line of input.
+ISOLATED_SENDER_SOURCE = """
+import os, sys, time, capsule
+os.setgid(4242)
+client = capsule.Client(sys.argv[1])
+allocation = client.open_allocation(int(sys.argv[2]))
+balancer = capsule.LoadBalancer(allocation, timeout=5)
+print()
+while not allocation.notice:
+    time.sleep(0.05)
+print()
+input()
+try:
+    print(balancer.route(0).backend)
+except capsule.UnavailableError:
+    print("unavailable")
+"""
+
+
+@known_bug("K11")
+def test_sender_that_reaches_no_allocator_does_not_follow_an_earlier_pool(monkeypatch):
+    monkeypatch.setenv("CAPSULE_TRANSPORT", "udp")
+    fleet = start_fleet(1)
+    allocation = fleet.connect_client().create_allocation(capsule.LoadBalancer.make_tables(100_000))
+    backends = start_python(IDLE_BACKENDS_SOURCE, fleet.profile, allocation.id)
+    first_address, second_address, _ = backends.stdout.readline().split()
+    balancer = capsule.LoadBalancer(allocation, timeout=20)
+    balancer.set_backend(first_address)
+    sender = start_python(ISOLATED_SENDER_SOURCE, fleet.profile, allocation.id)
+    assert sender.stdout.readline()
+    match = f"meta skgid 4242 ip daddr {fleet.ip_prefix}.0.0/16"
+    rules = [f"{match} ip protocol tcp reject with tcp reset", f"{match} drop"]
+    add_nft_rules("sender", "type filter hook output priority 0", rules)
+    assert sender.stdout.readline()
+    balancer.set_backend(second_address)
+    balancer.set_backend(first_address, 0)
+    assert balancer.route(0).backend == 1
+
+    output = sender.communicate("\n", timeout=60)[0].strip()
+    assert output
+    check_promise(output != "0", "the flow reached the backend of the earlier pool")

@@ -6,7 +6,16 @@ import time
 from pathlib import Path
 
 import pytest
-from harness import check_promise, poll_until, run_shell, wait_until
+from harness import (
+    add_filter_rules,
+    check_promise,
+    clear_filter_rules,
+    poll_until,
+    run_in_background,
+    run_shell,
+    wait_until,
+)
+from harness.store import poll_for_allocations, restore_backup, save_backup
 from harness.udp_proxy import UdpServer, create_balancer, create_clients, query_servers
 
 SECOND_PORT = 7100
@@ -140,3 +149,54 @@ def test_switch_crash_keeps_the_idle_flows_of_a_server_that_recovered():
     time.sleep(8)
     names = set(query_servers(clients, timeout_s=10))
     check_promise(names == {"A"}, f"the open flows were answered by {names}")
+
+
+@pytest.mark.parametrize("starts_in_silence", [False, True])
+def test_second_proxy_agrees_while_the_switch_is_silent(starts_in_silence, monkeypatch):
+    monkeypatch.setenv("CAPSULE_TRANSPORT", "udp")
+    servers = start_servers()
+    balancer = create_balancer(servers[:1])
+    balancer.start_proxy("--idle-timeout", 300)
+    clients = create_clients(30)
+    # A flow whose lookup was late gets its pin from a renewal.
+    for _ in range(5):
+        wait_until(lambda: set(query_servers(clients)) == {"A"})
+        time.sleep(0.2)
+    balancer.change_server("add", servers[1])
+    [info] = balancer.fleet.connect_client(balancer.profile).list_allocations()
+    ip, port = info.switch_address.split(":")
+    rule = f"ip daddr {ip} udp dport {port} drop"
+
+    def serves_new_flows_in_silence():
+        clear_filter_rules()
+        time.sleep(2)
+        add_filter_rules(rule)
+        return None not in query_servers(create_clients(30))
+
+    if starts_in_silence:
+        add_filter_rules(rule)
+    balancer.start_proxy("--idle-timeout", 300, port=SECOND_PORT)
+    if starts_in_silence:
+        run_in_background(lambda: (time.sleep(0.5), clear_filter_rules()))
+    else:
+        check_promise(poll_until(serves_new_flows_in_silence, 60), "new flows kept waiting")
+    check_second_proxy_agrees(clients, ["A"] * len(clients))
+
+
+def test_proxy_pins_flows_in_the_epoch_of_a_recovery():
+    servers = start_servers()
+    balancer = create_balancer(servers[:1])
+    proxy = balancer.start_proxy(stderr=subprocess.PIPE)
+    save_backup(balancer.fleet)
+    restore_backup(balancer.fleet)
+    balancer.fleet.run_cli("recover", "--keep-credentials")
+    assert poll_for_allocations(balancer.fleet, ["game"])
+    assert any("the switch lost its pins" in line for line in proxy.stderr)
+    clients = create_clients(30)
+    # A flow that precedes the restored pool gets its pin from a renewal.
+    for _ in range(20):
+        wait_until(lambda: set(query_servers(clients)) == {"A"})
+        time.sleep(0.2)
+    balancer.change_server("add", servers[1])
+    balancer.start_proxy(port=SECOND_PORT)
+    check_second_proxy_agrees(clients, ["A"] * len(clients))

@@ -6,7 +6,9 @@
 
 #include "services/flow_workload.h"
 #include "services/load_balancer_layout.h"
+#include "services/pin_history.h"
 #include "services/pool_assignment.h"
+#include "services/route_program.h"
 #include "services/simulated_switch.h"
 
 namespace capsule::services {
@@ -32,6 +34,19 @@ TEST(PoolAssignmentTest, SharesAreExactAndChangesAreSmall) {
   EXPECT_LT(changed_count, 150);
   const auto equal = AssignPoolSlots(std::vector<uint32_t>(kMaxEndpoints, UINT32_MAX));
   EXPECT_EQ(std::ranges::count(equal, kMaxEndpoints - 1), kPoolSlotCount / kMaxEndpoints);
+}
+
+TEST(PinHistoryTest, MissedPoolsMatterOnlyIfTheEpochHasHadASwitch) {
+  for (const AllocationState state : {AllocationState::kServing, AllocationState::kLost}) {
+    PinHistory history;
+    history.ApplyRecord(
+        {.spec = {.metadata = "pool1;1,1;", .metadata_version = 5}, .state = state});
+    EXPECT_EQ(history
+                  .FindBackend(HashKey(1), GetHashedBackend(AssignPoolSlots(std::array{1U, 1U}), 1),
+                               BackendSet(0b11), kIdleTimeout)
+                  .has_value(),
+              state == AllocationState::kLost);
+  }
 }
 
 class LoadBalancerTest : public testing::Test {
@@ -84,6 +99,35 @@ TEST_F(LoadBalancerTest, NewFlowsFollowTheWeights) {
   for (uint64_t flow = 0; flow < 2000; ++flow) ++counts[RouteFlow(flow).first];
   EXPECT_NEAR(counts[0], 500, 60);
   EXPECT_EQ(counts[0] + counts[2], 2000);
+}
+
+TEST_F(LoadBalancerTest, OneWayPacketsKeepAKnownPinAlive) {
+  const LoadBalancer balancer = LoadBalancer::Open(switch_.allocation(), {seconds(3)}).value();
+  ASSERT_OK(balancer.SetPool({{1}}));
+  ASSERT_OK(balancer.Route(*channel_, 1));
+  ASSERT_OK(balancer.SetPool({{0, 1}}));
+  for (int count = 0; count < 100; ++count) {
+    ASSERT_TRUE(balancer.SubmitPacket(*channel_, 1, "", 0, /*expect_reply=*/false));
+    while (channel_->GetPendingCount() > 0) channel_->Poll(seconds(1));
+    std::this_thread::sleep_for(std::chrono::milliseconds(50));
+  }
+  EXPECT_EQ(balancer.FindBypassBackend(1), 0);
+}
+
+TEST_F(LoadBalancerTest, RestoredPinYieldsToALaterPool) {
+  ASSERT_OK(balancer_.SetPool({{0, 1}}));
+  const Program& program =
+      GetRestoringProgram(kIdleTimeout, 0, switch_.allocation().GetInfo().spec.metadata_version);
+  const auto route_flow = [&](uint64_t flow) {
+    const Word hash = HashKey(flow);
+    return LoadBalancer::ParseReply(
+               channel_->Call(switch_.allocation(), program, {.arguments = {&hash, 1}}))
+        .value()
+        .backend;
+  };
+  EXPECT_EQ(route_flow(1), 0);
+  ASSERT_OK(balancer_.SetPool({{0, 1}, {0}}));
+  EXPECT_EQ(route_flow(1), 1);
 }
 
 // If both ways used the same index, 3.3% of these flows would find both rows taken, not 1.1%.

@@ -25,15 +25,15 @@ inline constexpr uint32_t kPoolSlotCount = 1024;
 inline constexpr size_t kMaxPacketPayloadBytes = 800;
 
 // After kPinned or kNew, the flow's next packet has kPinned and the same backend unless the flow
-// was idle for the timeout, its backend was removed, a shrink evicted it, the epoch changed or the
-// switch is unavailable.
+// was idle for the timeout, its backend was removed, a shrink evicted it or the epoch changed. A
+// packet that bypasses the switch has kUnpinned, but also the same backend.
 enum class PinState : uint8_t {
   // The flow already had this backend.
   kPinned,
   // This packet pinned the flow to a backend of the current pool.
   kNew,
-  // The flow's rows are in use, or the packet bypassed the switch. Unless this process knows the
-  // flow's pin, the backend depends only on the flow and the current weights.
+  // The flow's rows are in use, or the packet bypassed the switch. Unless the flow has a pin,
+  // the backend depends only on the flow and the current weights.
   kUnpinned,
 };
 
@@ -76,7 +76,8 @@ class LoadBalancer {
   // its two ways. The pool takes kPoolSlotCount + 1 words and a row takes 4.
   static absl::StatusOr<std::vector<TableSpec>> MakeTables(uint64_t word_count);
   // Fails unless the tables of `allocation` came from MakeTables. Makes one round trip to check
-  // that the switch has the stored pool, and restores the pool if not.
+  // that the switch has the stored pool, and restores the pool if not. Afterwards, and after each
+  // change of the pool, a background thread reads the pins with one capsule for each row of a way.
   static absl::StatusOr<LoadBalancer> Open(const Allocation& allocation,
                                            const LoadBalancerOptions& options = {});
   // The entry for `flow` in AllocationChange::evicted_key_hashes has one of these, by way, as its
@@ -103,8 +104,8 @@ class LoadBalancer {
   // thread restores it.
   bool IsSwitchReady() const;
 
-  // While the switch is unavailable, packets go straight to the backend that ParseReply has seen
-  // their flow pinned to, or else to the one that it hashes to.
+  // While the switch is unavailable, a packet goes straight to FindBypassBackend(flow). Without
+  // such a backend it waits, up to the channel's timeout, for the switch or the loss of the epoch.
   //
   // Returns the backend's reply, which is valid until the next Poll or Call on `channel`.
   absl::StatusOr<RoutedPacket> Route(Channel& channel, uint64_t flow,
@@ -117,6 +118,9 @@ class LoadBalancer {
   // For a proxy that delivers packets itself: pins `flow` as a packet does, but the switch replies
   // instead of forwarding. Parse the reply with ParseReply. Requires IsSwitchReady().
   [[nodiscard]] bool SubmitLookup(Channel& channel, uint64_t flow, uint64_t tag) const;
+  // The backend that the switch would choose for `flow`, without asking it. Returns nothing if that
+  // depends on a pin that this process does not know, or if no pool is stored.
+  std::optional<uint32_t> FindBypassBackend(uint64_t flow) const;
 
   // For a backend. Returns nothing for a forward of another program.
   static std::optional<RoutedPacket> ParseForward(const Forward& forward);
@@ -136,10 +140,10 @@ class LoadBalancer {
   absl::Status ApplyStoredPool(std::span<const uint32_t> removed_backends) const;
   // Completes `request`, which then points into `words`, and returns the program for it.
   const Program& PrepareRequest(uint64_t flow, Request& request, std::array<Word, 3>& words) const;
+  // The program for a packet to the switch after a bypass, during which its pin may have expired.
+  const Program& ChooseProgramAfterBypass(uint64_t flow) const;
   // Returns nothing without a stored pool.
   std::optional<uint32_t> FindHashedBackend(uint64_t flow) const;
-  // The pin that a reply has shown, if that is still valid.
-  std::optional<uint32_t> FindKnownBackend(Word flow_hash) const;
 
   Allocation allocation_;
   const Program* program_;

@@ -53,6 +53,9 @@ inline constexpr int kMaxBindAttemptCount = 10;
 inline constexpr int kMaxMessagesPerTurn = 64;
 // A new flow waits this long for the switch, and then follows its hash.
 inline constexpr std::chrono::milliseconds kLookupTimeout{100};
+// A flow that may have a pin waits this long for a silent switch or its loss. Its queued datagrams
+// are then dropped.
+inline constexpr std::chrono::seconds kUnknownPinTimeout{3};
 inline constexpr std::chrono::milliseconds kLookupRetryInterval{25};
 inline constexpr size_t kMaxQueuedBytes = 32 << 20;
 inline constexpr std::chrono::milliseconds kPeriodicTaskInterval{10};
@@ -126,6 +129,9 @@ inline constexpr std::chrono::milliseconds kSettingsReadInterval{500};
 // A replaced front end sends nothing new. So a connection that has been active for this long in
 // total belongs to another program, such as a monitor.
 inline constexpr std::chrono::minutes kMaxSuspectActiveTime{2};
+// Linux retransmits for up to 1,045 s at the default tcp_retries2, and a segment lives for 2
+// minutes.
+inline constexpr std::chrono::minutes kMaxLateWriteDelay{20};
 
 // ---- Item cache ----
 

@@ -66,7 +66,8 @@ void Proxy::HandleClientDatagram(const Path& client, std::string_view payload) {
   if (flow != nullptr && HasStableServer(*flow)) return SendToServer(flow, payload);
   if (queued_bytes_ >= kMaxQueuedBytes) return SendToServer(nullptr, payload);
   if (!queued_payloads_.contains(client) && !SubmitLookup(client, Clock::now())) {
-    return SendToServer(AddFlow({client, Clock::now()}), payload);
+    if (!NeedsSwitch(client)) return SendToServer(AddFlow({client, Clock::now()}), payload);
+    unfinished_lookups_.push_back({client, Clock::now()});
   }
   queued_payloads_[client].emplace_back(payload);
   queued_bytes_ += CountQueuedBytes(payload);
@@ -100,7 +101,9 @@ bool Proxy::FinishLookup(const Lookup& lookup) {
       Clock::now() + kPeriodicTaskInterval < lookup.start_time + kLookupTimeout) {
     return false;
   }
-  Flow* const flow = AddFlow(lookup);
+  const bool needs_switch = !lookup.backend && !lookup.was_throttled && NeedsSwitch(lookup.client);
+  if (needs_switch && Clock::now() < lookup.start_time + kUnknownPinTimeout) return false;
+  Flow* const flow = needs_switch ? nullptr : AddFlow(lookup);
   const auto payloads = queued_payloads_.extract(lookup.client);
   for (const std::string& payload : payloads.mapped()) {
     SendToServer(flow, payload);
@@ -109,10 +112,17 @@ bool Proxy::FinishLookup(const Lookup& lookup) {
   return true;
 }
 
+bool Proxy::NeedsSwitch(const Path& client) {
+  const Flow* const flow = flows_.FindFlow(client);
+  return slots_ && (flow == nullptr || !usable_servers_.contains(flow->server.peer)) &&
+         !balancer_.FindBypassBackend(GetFlowId(client));
+}
+
 Flow* Proxy::AddFlow(const Lookup& lookup) {
   ReadPool();
-  auto chosen =
-      std::ranges::find(backends_, lookup.backend.value_or(kMaxEndpoints), &Backend::index);
+  const std::optional<uint32_t> backend =
+      lookup.backend ? lookup.backend : balancer_.FindBypassBackend(GetFlowId(lookup.client));
+  auto chosen = std::ranges::find(backends_, backend.value_or(kMaxEndpoints), &Backend::index);
   const bool is_usable = chosen != backends_.end() && usable_servers_.contains(chosen->address);
   Flow* flow = flows_.FindFlow(lookup.client);
   if (flow == nullptr || !usable_servers_.contains(flow->server.peer) ||
@@ -229,15 +239,16 @@ void Proxy::ScheduleChannelPoll() {
 void Proxy::RunPeriodicTasks() {
   const TimePoint now = Clock::now();
   if (const Allocation& allocation = balancer_.GetAllocation(); allocation.IsLost()) {
+    const std::optional<Notice> notice = allocation.GetNotice();
     options_.log("the switch lost its pins; open flows keep their server");
-    allocation.AdoptEpoch(allocation.GetEpoch() + 1);
+    if (notice) allocation.AdoptEpoch(notice->epoch);
   }
   // Restores the pool of a new epoch before the first new flow needs it.
   balancer_.IsSwitchReady();
   ReadPool();
-  std::erase_if(unfinished_lookups_, [this](const Lookup& lookup) {
-    return (lookup.was_throttled && SubmitLookup(lookup.client, lookup.start_time)) ||
-           FinishLookup(lookup);
+  std::erase_if(unfinished_lookups_, [&](const Lookup& lookup) {
+    const bool should_retry = !lookup.backend && now < lookup.start_time + kUnknownPinTimeout;
+    return (should_retry && SubmitLookup(lookup.client, lookup.start_time)) || FinishLookup(lookup);
   });
   const size_t period_count = std::clamp<size_t>(
       options_.flows.idle_timeout / kRenewalsPerIdleTimeout / kPeriodicTaskInterval, 1,

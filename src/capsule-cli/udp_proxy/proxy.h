@@ -62,11 +62,15 @@ class Proxy {
   // Returns false when the switch cannot be asked.
   bool SubmitLookup(const Path& client, TimePoint start_time);
   // Opens the flow and sends its queued datagrams. Returns false instead if the switch has chosen
-  // a backend that this proxy may be about to learn of, or if a throttled lookup has time for a
-  // retry.
+  // a backend that this proxy may be about to learn of, if a throttled lookup has time for a
+  // retry, or while the flow waits for a silent switch.
   bool FinishLookup(const Lookup& lookup);
+  // Whether `client` has no open flow with a usable server, and may have a pin that only the switch
+  // knows.
+  bool NeedsSwitch(const Path& client);
   // Keeps an open flow unless the switch has it pinned elsewhere. Otherwise uses the switch's
-  // choice if that server is usable, or else the flow's hash. Returns null on failure.
+  // choice or the known pin if that server is usable, or else the flow's hash. Returns null on
+  // failure.
   Flow* AddFlow(const Lookup& lookup);
   // Makes the switch's pin follow the server and the idle timeout of `flow`, if that is due.
   void RenewPin(Flow& flow, TimePoint now);

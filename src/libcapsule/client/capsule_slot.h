@@ -77,6 +77,7 @@ struct alignas(64) CapsuleSlot {
     bool trace : 1 = false;
     // The last refusal.
     ReplyStatus status : 7 = ReplyStatus::kOk;
+    // With `idempotent`, Bypass::kIfUnavailable. Otherwise Bypass::kIfLost, until it is sent.
     bool may_bypass : 1 = false;
   };
 

@@ -20,6 +20,8 @@ constexpr uint32_t kMinBlockedBatchSize = 256;
 // In datagrams. Further capsules wait in the batch, where they will share datagrams. A ring loses
 // nothing, so the window alone would grow until the ring overflows to UDP.
 constexpr uint32_t kMaxRingBacklog = 2;
+// This fraction of max_pending is for switches with few datagrams in flight.
+constexpr uint32_t kReservedSlotDivisor = 16;
 
 }  // namespace
 
@@ -56,14 +58,20 @@ uint32_t Channel::Impl::Submit(client::Route& route, const Program& program,
     CompleteWithoutReply(slot_index, Outcome::kInvalid);
     return slot_index;
   }
-  if (request.bypass == Bypass::kIfUnavailable && !request.idempotent) [[unlikely]] {
-    CompleteWithoutReply(slot_index, Outcome::kInvalid);
-    return slot_index;
-  }
-  if (request.bypass != Bypass::kNever &&
-      (request.bypass == Bypass::kAlways || !route.IsSwitchAvailable())) [[unlikely]] {
-    StartBypass(slot_index);
-    return slot_index;
+  if (request.bypass != Bypass::kNever) {
+    if (request.bypass == (request.idempotent ? Bypass::kIfLost : Bypass::kIfUnavailable)) {
+      CompleteWithoutReply(slot_index, Outcome::kInvalid);
+      return slot_index;
+    }
+    if (request.bypass == Bypass::kIfLost) {
+      slot.progress.may_bypass = true;
+      Dispatch(slot_index);
+      return slot_index;
+    }
+    if (request.bypass == Bypass::kAlways || !route.IsSwitchAvailable()) {
+      StartBypass(slot_index);
+      return slot_index;
+    }
   }
   const Word address = route.GetUsableAddress();
   if (address == 0) [[unlikely]] {
@@ -103,8 +111,14 @@ uint32_t Channel::Impl::Submit(client::Route& route, const Program& program,
   const Word address = route.GetUsableAddress();
   if (slots_.used_count() >= options_.max_pending || !route.IsSwitchAvailable()) return true;
   const Destination* destination = destinations_.FindDestination(address);
-  return destination != nullptr && destination->in_flight_count > 0 &&
-         destination->GetFreeWindow() == 0 && last_poll_time_ >= GetSilenceDeadline(*destination);
+  if (destination == nullptr || destination->in_flight_count == 0) return false;
+  const bool is_window_full = destination->GetFreeWindow() == 0;
+  // A burst could otherwise take every slot before the silence is noticed.
+  if (options_.max_pending - slots_.used_count() <= options_.max_pending / kReservedSlotDivisor) {
+    return is_window_full || destination->in_flight_count >=
+                                 static_cast<uint32_t>(client::CongestionWindow::kInitialSize);
+  }
+  return is_window_full && last_poll_time_ >= GetSilenceDeadline(*destination);
 }
 
 [[gnu::noinline]] bool Channel::Impl::IsBatchFull(const client::Route& route) {
@@ -134,8 +148,14 @@ uint32_t Channel::Impl::Submit(client::Route& route, const Program& program,
 }
 
 [[gnu::noinline]] void Channel::Impl::Dispatch(uint32_t slot_index) {
-  const CapsuleSlot& slot = slots_[slot_index];
+  CapsuleSlot& slot = slots_[slot_index];
   const client::RouteState route = slot.route->Load();
+  if (slot.progress.may_bypass && !slot.progress.idempotent &&
+      route.generation == slot.route_generation) {
+    if (slot.epoch < route.latest_epoch) return StartBypass(slot_index);
+    if (!route.deleted && (route.is_silent || !route.IsUsable(slot.epoch))) return Park(slot_index);
+    slot.progress.may_bypass = false;
+  }
   if (route.generation != slot.route_generation) {
     CompleteWithoutReply(slot_index, Outcome::kCancelled);
   } else if (ShouldBypass(slot)) {

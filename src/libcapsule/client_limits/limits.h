@@ -26,6 +26,8 @@ inline constexpr Duration kMaxCallRetryDelay = std::chrono::milliseconds(100);
 inline constexpr Duration kDiscoveryInterval = std::chrono::milliseconds(2000);
 // A leader that this client cannot reach delays one burst of calls in this time.
 inline constexpr Duration kLeaderAvoidanceTime = std::chrono::seconds(30);
+// At exit, for RPC threads that are in a callback.
+inline constexpr Duration kExitStopTimeout = std::chrono::seconds(5);
 
 // ---- Watches and probes ----
 
@@ -97,6 +99,13 @@ inline constexpr std::chrono::seconds kLaterPoolTimeout{2};
 inline constexpr uint32_t kMaxPendingCapsules = 128;
 inline constexpr uint32_t kMaxScanRestarts = 50;
 inline constexpr uint32_t kMaxConsecutiveThrottledCount = 10'000;
+// A process reads this many rows of pins in each interval, for all of its balancers together.
+inline constexpr uint32_t kPinScanBatchSize = 32;
+inline constexpr Duration kPinScanInterval = std::chrono::milliseconds(1);
+// For a tenant that is throttled.
+inline constexpr Duration kMaxPinScanInterval = std::chrono::seconds(4);
+// About the time that the switch takes to get a stored pool. Also the first delay after a failure.
+inline constexpr Duration kPinScanStartDelay = std::chrono::milliseconds(20);
 
 // ---- Cache control ----
 
@@ -106,6 +115,9 @@ inline constexpr Duration kOriginLeaseDuration = std::chrono::seconds(5);
 // For each step. Covers the start of a new epoch.
 inline constexpr std::chrono::seconds kCacheControlTimeout{5};
 inline constexpr std::chrono::milliseconds kCacheControlRetryDelay{10};
+// A takeover needs no allocator. After this long it goes on while it is recorded there.
+inline constexpr std::chrono::milliseconds kTakeoverRecordTimeout{200};
+inline constexpr uint32_t kMaxTakeoverRecordAttempts = 1000;
 // Clock rates may be 5% off.
 inline constexpr Duration kLeaseExpiryDelay = kOriginLeaseDuration * 112 / 100;
 

@@ -13,13 +13,16 @@ namespace {
 
 constexpr int kBucketBits = 17;
 constexpr size_t kSaltCount = 4096;
-constexpr int kTimeBits = 24;
+using Ticks = std::chrono::duration<int64_t, std::ratio<1, 16>>;
+constexpr Word kRenewalTicks = 4;
+// 194 days.
+constexpr int kTimeBits = 28;
 constexpr Word kTimeMask = (Word{1} << kTimeBits) - 1;
 
 // All zero when empty.
 struct Entry {
-  Word fingerprint : 34;
-  Word time_s : kTimeBits;
+  Word fingerprint : 30;
+  Word time_ticks : kTimeBits;
   Word backend : 6;
 };
 static_assert(kMaxEndpoints == 1 << 6);
@@ -51,13 +54,14 @@ class PinPosition {
         bucket_(buckets[hash_ % buckets.size()]) {
     timespec now{};
     clock_gettime(CLOCK_MONOTONIC_COARSE, &now);
-    time_s_ = now.tv_sec & kTimeMask;
+    const Ticks fraction = std::chrono::duration_cast<Ticks>(std::chrono::nanoseconds(now.tv_nsec));
+    time_ticks_ = (std::chrono::seconds(now.tv_sec) + fraction).count() & kTimeMask;
   }
 
-  Entry MakeEntry(uint32_t backend) const { return {hash_ >> 30 | 1, time_s_, backend}; }
+  Entry MakeEntry(uint32_t backend) const { return {hash_ >> 34 | 1, time_ticks_, backend}; }
   bool IsOwnEntry(Entry entry) const { return entry.fingerprint == MakeEntry(0).fingerprint; }
-  Word GetAgeS(Entry entry) const {
-    return entry.fingerprint == 0 ? kTimeMask : (time_s_ - entry.time_s) & kTimeMask;
+  Word GetAgeTicks(Entry entry) const {
+    return entry.fingerprint == 0 ? kTimeMask : (time_ticks_ - entry.time_ticks) & kTimeMask;
   }
 
   // The key's word, or else the one to replace.
@@ -66,13 +70,13 @@ class PinPosition {
       if (IsOwnEntry(LoadEntry(word))) return word;
     }
     return *std::ranges::max_element(bucket_.words, {},
-                                     [this](Word& word) { return GetAgeS(LoadEntry(word)); });
+                                     [this](Word& word) { return GetAgeTicks(LoadEntry(word)); });
   }
 
  private:
   const Word hash_;
   Bucket& bucket_;
-  Word time_s_ = 0;
+  Word time_ticks_ = 0;
 };
 
 }  // namespace
@@ -82,17 +86,20 @@ void RecordPin(const PinKey& key, std::optional<uint32_t> backend) {
   Word& word = position.FindWord();
   const Entry entry = LoadEntry(word);
   if (!backend && !position.IsOwnEntry(entry)) return;
-  const Word desired = backend ? std::bit_cast<Word>(position.MakeEntry(*backend)) : 0;
   // Threads that share a flow then share its cache line.
-  if (desired != std::bit_cast<Word>(entry))
-    std::atomic_ref(word).store(desired, std::memory_order_relaxed);
+  if (position.IsOwnEntry(entry) && backend == static_cast<uint32_t>(entry.backend) &&
+      position.GetAgeTicks(entry) < kRenewalTicks) {
+    return;
+  }
+  const Word desired = backend ? std::bit_cast<Word>(position.MakeEntry(*backend)) : 0;
+  std::atomic_ref(word).store(desired, std::memory_order_relaxed);
 }
 
 std::optional<uint32_t> FindPin(const PinKey& key, std::chrono::milliseconds idle_timeout) {
   const PinPosition position(key);
   const Entry entry = LoadEntry(position.FindWord());
-  const std::chrono::seconds age(position.GetAgeS(entry));
-  if (!position.IsOwnEntry(entry) || age > std::chrono::ceil<std::chrono::seconds>(idle_timeout)) {
+  const Ticks age(position.GetAgeTicks(entry));
+  if (!position.IsOwnEntry(entry) || age + Ticks(1) > idle_timeout) {
     return std::nullopt;
   }
   return uint32_t{static_cast<uint8_t>(entry.backend)};

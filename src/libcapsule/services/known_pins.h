@@ -20,8 +20,8 @@ struct PinKey {
 
 // An absent `backend` records that the flow has no pin.
 void RecordPin(const PinKey& key, std::optional<uint32_t> backend);
-// Returns nothing unless the pin was recorded within `idle_timeout`, which is rounded up to
-// seconds.
+// Returns nothing unless the pin was certainly recorded within `idle_timeout`. Its time has a
+// resolution of 250 ms.
 std::optional<uint32_t> FindPin(const PinKey& key, std::chrono::milliseconds idle_timeout);
 // Discards every pin of an allocation, and rarely those of another one.
 void InvalidatePins(uint32_t allocation_hash);

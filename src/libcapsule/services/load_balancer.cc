@@ -8,7 +8,6 @@
 #include "services/hash.h"
 #include "services/known_pins.h"
 #include "services/pool_state.h"
-#include "services/removal_history.h"
 #include "services/route_program.h"
 #include "services/stored_pool.h"
 #include "services/tables.h"
@@ -26,6 +25,10 @@ std::optional<RoutedPacket> ParseRouteWords(std::span<const Word> words, std::st
   }
   return RoutedPacket{UnhashKey(words[kRouteFlowHash]), static_cast<uint32_t>(words[kRouteBackend]),
                       static_cast<PinState>(words[kRouteState]), payload};
+}
+
+PinKey MakePinKey(const Allocation& allocation, uint64_t flow) {
+  return {Completion::HashAllocationId(allocation.GetId()), allocation.GetEpoch(), HashKey(flow)};
 }
 
 }  // namespace
@@ -58,9 +61,7 @@ LoadBalancer::LoadBalancer(Allocation allocation, const LoadBalancerOptions& opt
     : allocation_(std::move(allocation)),
       program_(&GetForwardProgram(options.idle_timeout)),
       lookup_program_(&GetLookupProgram(options.idle_timeout)),
-      state_(std::make_shared<PoolState>(options)) {
-  TrackRemovals(allocation_.GetInfo());
-}
+      state_(std::make_shared<PoolState>(allocation_, options)) {}
 
 std::array<uint32_t, 2> LoadBalancer::GetFlowHashes(uint64_t flow) {
   const Word hash = HashKey(flow);
@@ -86,9 +87,10 @@ std::optional<uint32_t> LoadBalancer::FindHashedBackend(uint64_t flow) const {
   const std::scoped_lock lock(state_->mutex);
   if (state_->revision != allocation_.GetRevision()) {
     const AllocationInfo info = allocation_.GetInfo();
-    // The handle may have received a record while the constructor began the tracking.
-    TrackRemovals(info);
+    PinTracker::ApplyRecord(info);
     state_->revision = info.revision;
+    state_->metadata_version = info.spec.metadata_version;
+    state_->restoring_programs = {};
     state_->backends.reset();
     for (const Backend& backend : ListBackends()) state_->backends.set(backend.index);
     if (std::exchange(state_->metadata, info.spec.metadata) != info.spec.metadata) {
@@ -99,17 +101,35 @@ std::optional<uint32_t> LoadBalancer::FindHashedBackend(uint64_t flow) const {
   return state_->slots ? std::optional(GetHashedBackend(*state_->slots, flow)) : std::nullopt;
 }
 
-std::optional<uint32_t> LoadBalancer::FindKnownBackend(Word flow_hash) const {
-  const PinKey key = {Completion::HashAllocationId(allocation_.GetId()), allocation_.GetEpoch(),
-                      flow_hash};
-  const std::optional<uint32_t> backend = FindPin(key, state_->options.idle_timeout);
+std::optional<uint32_t> LoadBalancer::FindBypassBackend(uint64_t flow) const {
+  const std::optional<uint32_t> hashed_backend = FindHashedBackend(flow);
+  if (!hashed_backend) return std::nullopt;
   const std::scoped_lock lock(state_->mutex);
-  if (!backend || allocation_.IsLost() || !state_->backends[*backend] ||
-      MayHaveBeenRemoved(allocation_.GetId(), key.epoch, *backend)) {
-    return std::nullopt;
+  return state_->pins.FindBackend(HashKey(flow), *hashed_backend, state_->backends,
+                                  state_->options.idle_timeout);
+}
+
+const Program& LoadBalancer::ChooseProgramAfterBypass(uint64_t flow) const {
+  const std::chrono::milliseconds idle_timeout = state_->options.idle_timeout;
+  TimePoint bypass_time = state_->last_bypass_time;
+  const auto bypass_age = std::chrono::floor<std::chrono::milliseconds>(Clock::now() - bypass_time);
+  if (bypass_age > idle_timeout) {
+    state_->last_bypass_time.compare_exchange_strong(bypass_time, TimePoint());
+    return *program_;
   }
-  RecordPin(key, backend);
-  return backend;
+  const PinKey key = MakePinKey(allocation_, flow);
+  const std::optional<uint32_t> backend = FindPin(key, idle_timeout);
+  // A pin that was recorded well after the bypass is in the switch.
+  if (!backend || FindPin(key, bypass_age / 2) || backend == FindHashedBackend(flow)) {
+    return *program_;
+  }
+  const std::scoped_lock lock(state_->mutex);
+  if (!state_->backends[*backend] || state_->pins.MayHaveBeenRemoved(*backend)) return *program_;
+  const Program*& program = state_->restoring_programs[*backend];
+  if (program == nullptr) {
+    program = &GetRestoringProgram(idle_timeout, *backend, state_->metadata_version);
+  }
+  return *program;
 }
 
 inline const Program& LoadBalancer::PrepareRequest(uint64_t flow, Request& request,
@@ -118,7 +138,8 @@ inline const Program& LoadBalancer::PrepareRequest(uint64_t flow, Request& reque
   request.arguments = std::span(words).first(1);
   const std::optional<uint32_t> backend = IsSwitchReady() ? std::nullopt : FindHashedBackend(flow);
   if (!backend) [[likely]] {
-    return *program_;
+    return state_->last_bypass_time.load() == TimePoint() ? *program_
+                                                          : ChooseProgramAfterBypass(flow);
   }
   if (allocation_.IsSwitchAvailable()) {
     // Another process may have restored the pool and pinned the flow, which only the switch knows.
@@ -127,9 +148,11 @@ inline const Program& LoadBalancer::PrepareRequest(uint64_t flow, Request& reque
     if (program == nullptr) program = &GetForwardProgram(state_->options.idle_timeout, backend);
     return *program;
   }
-  words[kRouteBackend] = FindKnownBackend(words[kRouteFlowHash]).value_or(*backend);
+  const std::optional<uint32_t> certain_backend = FindBypassBackend(flow);
+  state_->last_bypass_time = Clock::now();
+  words[kRouteBackend] = certain_backend.value_or(*backend);
   words[kRouteState] = static_cast<Word>(PinState::kUnpinned);
-  request.bypass = Bypass::kAlways;
+  request.bypass = certain_backend ? Bypass::kAlways : Bypass::kIfLost;
   request.bypass_endpoint_index = words[kRouteBackend];
   request.bypass_words = std::span(words).subspan(kRouteBackend);
   return *program_;
@@ -148,7 +171,13 @@ bool LoadBalancer::SubmitPacket(Channel& channel, uint64_t flow, std::string_vie
   std::array<Word, kRouteWordCount> words;
   Request request = {.payload = payload, .tag = tag, .expect_reply = expect_reply};
   const Program& program = PrepareRequest(flow, request, words);
-  return channel.Submit(allocation_, program, request);
+  if (!channel.Submit(allocation_, program, request)) return false;
+  if (!expect_reply && request.bypass == Bypass::kNever) {
+    // No reply will show that this packet has renewed the pin.
+    const PinKey key = MakePinKey(allocation_, flow);
+    if (const auto backend = FindPin(key, state_->options.idle_timeout)) RecordPin(key, backend);
+  }
+  return true;
 }
 
 bool LoadBalancer::SubmitLookup(Channel& channel, uint64_t flow, uint64_t tag) const {

@@ -27,5 +27,11 @@ inline constexpr std::string_view kLoadBalancerDeclarations = R"(
 
 // The generation of a pool word is above these bits.
 inline constexpr Word kPoolBackendMask = 0xff;
+inline constexpr Word kGenerationUnit = kPoolBackendMask + 1;
+
+// Above the generations of version 0.1.0, which counted them in the switch.
+constexpr Word GetPoolGeneration(uint64_t metadata_version) {
+  return (Word{1} << 62) + metadata_version * kGenerationUnit;
+}
 
 }  // namespace capsule::services

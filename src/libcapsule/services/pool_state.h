@@ -3,12 +3,12 @@
 
 #include <algorithm>
 #include <atomic>
-#include <bitset>
 #include <mutex>
 #include <optional>
 
 #include "base/fork.h"
 #include "capsule/services/load_balancer.h"
+#include "services/pin_tracker.h"
 #include "services/pool_assignment.h"
 #include "services/stored_pool.h"
 
@@ -30,7 +30,8 @@ struct PendingRemoval {
 using PendingRemovals = std::vector<PendingRemoval>;
 
 struct LoadBalancer::PoolState {
-  explicit PoolState(const LoadBalancerOptions& balancer_options) : options(balancer_options) {}
+  PoolState(const Allocation& allocation, const LoadBalancerOptions& balancer_options)
+      : options(balancer_options), pins(allocation) {}
 
   // `info` is from after the update that stored `backends` as removed. A later pool of another
   // process need not list them. Returns the new removals.
@@ -54,9 +55,13 @@ struct LoadBalancer::PoolState {
   }
 
   const LoadBalancerOptions options;
+  const PinTracker pins;
   // In this epoch the switch needs no pool from this process.
   std::atomic<uint32_t> ready_epoch = 0;
   std::atomic<bool> is_restoring = false;
+  // A bypassed packet does not renew its pin in the switch. TimePoint() once the idle timeout has
+  // passed.
+  std::atomic<TimePoint> last_bypass_time;
 
   // Guards the fields below.
   ForkSafeMutex mutex;
@@ -66,10 +71,13 @@ struct LoadBalancer::PoolState {
   std::array<const Program*, kMaxEndpoints> fallback_programs{};
   // The pool at `revision`, for packets that find none in the switch.
   uint64_t revision = 0;
+  uint64_t metadata_version = 0;
+  // By backend, for metadata_version. Null until it is needed.
+  std::array<const Program*, kMaxEndpoints> restoring_programs{};
   std::string metadata;
   std::optional<PoolSlots> slots;
   // The indexes of ListBackends.
-  std::bitset<kMaxEndpoints> backends;
+  BackendSet backends;
 };
 
 }  // namespace capsule::services

@@ -21,13 +21,7 @@ namespace {
 
 // Slot 0 shows that a later update has started: an update writes it, and awaits the reply, before
 // any other slot.
-constexpr Word kGenerationUnit = kPoolBackendMask + 1;
-// Above the generations of version 0.1.0, which counted them in the switch.
-constexpr Word kFirstGeneration = Word{1} << 62;
-
-Word GetGeneration(const AllocationSpec& spec) {
-  return kFirstGeneration + spec.metadata_version * kGenerationUnit;
-}
+Word GetGeneration(const AllocationSpec& spec) { return GetPoolGeneration(spec.metadata_version); }
 
 bool HasWeight(const Pool& pool, uint32_t backend) {
   return backend < pool.weights.size() && pool.weights[backend] > 0;

@@ -126,6 +126,19 @@ const Program& GetForwardProgram(std::chrono::microseconds idle_timeout,
   return GetRouteProgram(variant);
 }
 
+const Program& GetRestoringProgram(std::chrono::microseconds idle_timeout, uint32_t backend,
+                                   uint64_t metadata_version) {
+  return GetRouteProgram({.lifetime_us = std::to_string(idle_timeout.count()),
+                          .choose = fmt::format(R"(
+      read   choice, pool[slot]
+      lt     is_known_pool, choice, {}
+      and    choice, choice, {}
+      select choice, is_known_pool, {}, choice)",
+                                                GetPoolGeneration(metadata_version + 1),
+                                                kPoolBackendMask, backend + 1),
+                          .finish = "forward backend"});
+}
+
 const Program& GetLookupProgram(std::chrono::microseconds idle_timeout) {
   return GetRouteProgram({.lifetime_us = std::to_string(idle_timeout.count()),
                           .results = "flow_copy, backend, state",

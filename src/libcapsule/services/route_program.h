@@ -24,4 +24,9 @@ const Program& GetPinProgram();
 // Has the arguments of GetPinProgram and the reply of GetLookupProgram. Keeps an existing pin.
 const Program& GetPinIfAbsentProgram();
 
+// GetForwardProgram, but a flow without a pin gets `backend`. That does not apply if the switch has
+// a later pool than that of `metadata_version`, which may have removed it.
+const Program& GetRestoringProgram(std::chrono::microseconds idle_timeout, uint32_t backend,
+                                   uint64_t metadata_version);
+
 }  // namespace capsule::services

@@ -1,0 +1,96 @@
+#include "services/pin_history.h"
+
+#include "services/known_pins.h"
+#include "services/stored_pool.h"
+
+namespace capsule::services {
+
+void PinHistory::ApplyRecord(const AllocationInfo& info) {
+  const AllocationSpec& spec = info.spec;
+  if (std::pair(info.epoch, spec.metadata_version) <= std::pair(epoch_, metadata_version_)) return;
+  const uint64_t next_version = epoch_ == 0 ? 0 : metadata_version_ + 1;
+  metadata_version_ = spec.metadata_version;
+  allocation_hash_ = Completion::HashAllocationId(info.id);
+  if (std::exchange(epoch_, info.epoch) != info.epoch) {
+    removed_backends_.reset();
+    ResetCandidates();
+  }
+  // A version that this process has not received may have added or removed any backend.
+  if (spec.metadata_version > next_version) {
+    InvalidatePins(allocation_hash_);
+    scanned_pins_.clear();
+    candidates_.fill(BackendSet().set());
+    pool_version_ = spec.metadata_version;
+  }
+  const std::optional<Pool> pool = ParseStoredPool(spec.metadata);
+  if (pool && std::exchange(metadata_, spec.metadata) != spec.metadata) {
+    slots_ = AssignPoolSlots(pool->weights);
+    pool_version_ = spec.metadata_version;
+  }
+  AddCurrentPool();
+  // An epoch that has not had a switch has no pin.
+  if (info.state == AllocationState::kLost && info.switch_address.port == 0) ResetCandidates();
+  RecordRemovals(spec, pool.value_or(Pool()));
+}
+
+void PinHistory::ResetCandidates() {
+  scanned_pins_.clear();
+  candidates_.fill({});
+  needs_scan_ = false;
+  AddCurrentPool();
+}
+
+void PinHistory::AddCurrentPool() {
+  if (!slots_) return;
+  for (uint32_t slot = 0; slot < kPoolSlotCount; ++slot) {
+    needs_scan_ |= candidates_[slot].set((*slots_)[slot]).count() > 1;
+  }
+}
+
+void PinHistory::RecordRemovals(const AllocationSpec& spec, const Pool& pool) {
+  BackendSet removed;
+  for (const uint32_t backend : pool.removed_backends) removed.set(backend);
+  for (uint32_t backend = 0; backend < endpoints_.size(); ++backend) {
+    const std::string& endpoint = endpoints_[backend];
+    if (!endpoint.empty() && endpoint != GetEndpoint(spec, backend)) removed.set(backend);
+  }
+  endpoints_ = spec.endpoints;
+  if (removed.none()) return;
+  removed_backends_ |= removed;
+  for (auto& [flow_hash, pin] : scanned_pins_) {
+    if (removed[pin.backend]) pin.earliest_expiry_time = {};
+  }
+}
+
+void PinHistory::ApplyScan(const ScannedPins& pins) {
+  if (std::exchange(removed_backends_, {}).any()) InvalidatePins(allocation_hash_);
+  ResetCandidates();
+  for (const auto& [flow_hash, pin] : pins) {
+    if (!candidates_[flow_hash >> kPoolSlotShift][pin.backend]) scanned_pins_[flow_hash] = pin;
+  }
+}
+
+std::optional<uint32_t> PinHistory::FindBackend(Word flow_hash, uint32_t hashed_backend,
+                                                BackendSet backends,
+                                                std::chrono::milliseconds idle_timeout) const {
+  BackendSet candidates = candidates_[flow_hash >> kPoolSlotShift];
+  const auto scanned = scanned_pins_.find(flow_hash);
+  if (scanned != scanned_pins_.end()) candidates.set(scanned->second.backend);
+  candidates &= backends;
+  candidates.set(hashed_backend);
+
+  const PinKey key = {allocation_hash_, epoch_, flow_hash};
+  std::optional<uint32_t> backend = FindPin(key, idle_timeout);
+  if (backend && removed_backends_[*backend]) backend.reset();
+  if (scanned != scanned_pins_.end() && Clock::now() < scanned->second.earliest_expiry_time) {
+    backend = scanned->second.backend;
+  }
+  if (!backend || !candidates[*backend]) {
+    return candidates.count() == 1 ? std::optional(hashed_backend) : std::nullopt;
+  }
+  // The flow is not idle, although the switch does not see its packets.
+  RecordPin(key, backend);
+  return backend;
+}
+
+}  // namespace capsule::services

@@ -1,0 +1,73 @@
+// What one process can prove about the pins in a load balancer's switch, for packets that bypass
+// it. A flow can be pinned to the backend that its pool slot had in any pool of the epoch. A scan
+// of the switch (see pin_scanner.h) replaces the earlier pools by the pins that they have left.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <bitset>
+#include <optional>
+
+#include "base/timing.h"
+#include "capsule/allocation.h"
+#include "services/pool_assignment.h"
+
+namespace capsule::services {
+
+using BackendSet = std::bitset<kMaxEndpoints>;
+
+struct ScannedPin {
+  uint32_t backend = 0;
+  // Afterwards the pin may have been renewed, or have expired.
+  TimePoint earliest_expiry_time;
+};
+// By flow hash.
+using ScannedPins = absl::flat_hash_map<Word, ScannedPin>;
+
+// Not thread-safe.
+class PinHistory {
+ public:
+  // Ignores a record that is older than an applied one.
+  void ApplyRecord(const AllocationInfo& info);
+  // Whether a pool slot may have pins to more than one backend.
+  bool NeedsScan() const { return needs_scan_; }
+  // `pins` are all that the switch had in epoch(), after the update to pool_version() had
+  // completed.
+  void ApplyScan(const ScannedPins& pins);
+
+  // Returns the flow's pin, or `hashed_backend` if it has no pin to another of `backends`. Returns
+  // nothing if neither is certain.
+  std::optional<uint32_t> FindBackend(Word flow_hash, uint32_t hashed_backend, BackendSet backends,
+                                      std::chrono::milliseconds idle_timeout) const;
+
+  // Whether a known pin to `backend` may be older than a removal of that index.
+  bool MayHaveBeenRemoved(uint32_t backend) const { return removed_backends_[backend]; }
+
+  uint32_t epoch() const { return epoch_; }
+  // The metadata_version from which the stored pool is known not to have changed.
+  uint64_t pool_version() const { return pool_version_; }
+
+ private:
+  // Leaves the backends of the current pool as the only candidates.
+  void ResetCandidates();
+  void AddCurrentPool();
+  void RecordRemovals(const AllocationSpec& spec, const Pool& pool);
+
+  uint32_t allocation_hash_ = 0;
+  uint32_t epoch_ = 0;
+  uint64_t metadata_version_ = 0;
+  uint64_t pool_version_ = 0;
+  std::vector<std::string> endpoints_;
+  std::string metadata_;
+  // Of the current pool. Absent before the first pool.
+  std::optional<PoolSlots> slots_;
+  // By pool slot: the backends that a flow can be pinned to, apart from its entry in scanned_pins_.
+  std::array<BackendSet, kPoolSlotCount> candidates_;
+  ScannedPins scanned_pins_;
+  // A reply does not show whether its pin is older than a removal, so the known pins (see
+  // known_pins.h) to these indexes prove nothing until the next scan.
+  BackendSet removed_backends_;
+  bool needs_scan_ = false;
+};
+
+}  // namespace capsule::services

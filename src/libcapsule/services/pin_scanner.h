@@ -1,0 +1,44 @@
+// Reads the live pins of a load balancer from its switch, with one capsule for each row. A snapshot
+// would pause the allocation.
+#pragma once
+
+#include "capsule/channel.h"
+#include "services/pin_history.h"
+
+namespace capsule::services {
+
+// Not thread-safe.
+class PinScanner {
+ public:
+  // Discards the progress unless it is for the same `epoch` and `pool_version`.
+  void SetTarget(uint32_t epoch, uint64_t pool_version);
+  // Blocks while it reads the next rows. Returns every pin once it has read the last one. `channel`
+  // must have no pending capsule.
+  std::optional<ScannedPins> ReadRows(const Allocation& allocation, Channel& channel);
+  // When ReadRows is due.
+  TimePoint next_read_time() const { return next_read_time_; }
+
+ private:
+  struct Progress {
+    // The layout version and the row counts of both ways. Rows move when it changes.
+    std::array<Word, 3> layout{};
+    uint32_t next_row = 0;
+    // The first reply gives the real count.
+    uint32_t row_count = 1;
+    ScannedPins pins;
+  };
+
+  // Returns false if the row must be read again.
+  bool RecordReply(const Completion& completion, TimePoint send_time);
+
+  uint32_t epoch_ = 0;
+  uint64_t pool_version_ = 0;
+  Progress progress_;
+  TimePoint next_read_time_;
+  // Between reads. Grows when the switch throttles one, to leave the packet rate to the traffic.
+  Duration throttling_delay_{};
+  // Doubles with each consecutive failure.
+  Duration retry_delay_{};
+};
+
+}  // namespace capsule::services

@@ -1,0 +1,154 @@
+#include "services/pin_tracker.h"
+
+#include <unistd.h>
+
+#include <map>
+#include <mutex>
+#include <thread>
+
+#include "base/fork.h"
+#include "client/record_observer.h"
+#include "client_limits/limits.h"
+#include "services/pin_scanner.h"
+
+namespace capsule::services {
+namespace {
+
+struct TrackedBalancer {
+  // Those of the trackers, oldest first.
+  std::vector<const Allocation*> handles;
+  PinHistory history;
+  // Only the scanning thread uses it, partly without the lock.
+  std::shared_ptr<PinScanner> scanner;
+};
+
+struct TrackerTable {
+  // Taken after the lock of a handle, so its holder may call only lock-free methods of one.
+  ForkSafeMutex mutex;
+  std::map<AllocationId, TrackedBalancer> balancers;
+  // The process that has a scanning thread, or 0.
+  pid_t scanning_process_id = 0;
+};
+
+TrackerTable& GetTrackerTable() {
+  static TrackerTable& table = *new TrackerTable;
+  return table;
+}
+
+struct ScanStep {
+  Allocation allocation;
+  std::shared_ptr<PinScanner> scanner;
+  uint32_t epoch = 0;
+  uint64_t pool_version = 0;
+};
+
+// Returns nothing if no history needs a scan. The scanning thread must then end.
+std::optional<std::vector<ScanStep>> ListDueSteps(TrackerTable& table) {
+  const std::scoped_lock lock(table.mutex);
+  std::optional<std::vector<ScanStep>> steps;
+  for (auto& [id, balancer] : table.balancers) {
+    const PinHistory& history = balancer.history;
+    const Allocation& allocation = *balancer.handles.back();
+    if (!history.NeedsScan() || allocation.IsInherited()) continue;
+    if (!steps) steps.emplace();
+    if (balancer.scanner == nullptr) balancer.scanner = std::make_shared<PinScanner>();
+    balancer.scanner->SetTarget(history.epoch(), history.pool_version());
+    if (allocation.IsSwitchAvailable() && Clock::now() >= balancer.scanner->next_read_time()) {
+      steps->push_back({allocation, balancer.scanner, history.epoch(), history.pool_version()});
+    }
+  }
+  if (!steps) table.scanning_process_id = 0;
+  return steps;
+}
+
+void RunStep(TrackerTable& table, const ScanStep& step, Channel& channel) {
+  const std::optional<ScannedPins> pins = step.scanner->ReadRows(step.allocation, channel);
+  if (!pins) return;
+  const std::scoped_lock lock(table.mutex);
+  const auto entry = table.balancers.find(step.allocation.GetId());
+  if (entry == table.balancers.end() || entry->second.scanner != step.scanner) return;
+  PinHistory& history = entry->second.history;
+  if (history.epoch() == step.epoch && history.pool_version() == step.pool_version) {
+    history.ApplyScan(*pins);
+  }
+}
+
+void RunScans() {
+  TrackerTable& table = GetTrackerTable();
+  absl::StatusOr<std::unique_ptr<Channel>> channel;
+  while (const std::optional<std::vector<ScanStep>> steps = ListDueSteps(table)) {
+    if (!steps->empty() && !channel.ok()) channel = Channel::Open();
+    if (steps->empty() || !channel.ok()) {
+      std::this_thread::sleep_for(kPinScanStartDelay);
+      continue;
+    }
+    for (const ScanStep& step : *steps) {
+      const TimePoint end_time = Clock::now() + kPinScanInterval;
+      RunStep(table, step, **channel);
+      std::this_thread::sleep_until(end_time);
+    }
+  }
+}
+
+// Requires the lock of `table`.
+void StartScanningThread(TrackerTable& table) {
+  const pid_t process_id = std::exchange(table.scanning_process_id, getpid());
+  if (process_id == table.scanning_process_id) return;
+  if (process_id != 0) {
+    // The thread of the parent process may have been changing one of them at the fork. It holds a
+    // reference to that one, which is therefore not destroyed.
+    for (auto& [id, balancer] : table.balancers) balancer.scanner.reset();
+  }
+  // Detached, so that no destructor waits for a switch.
+  std::thread(RunScans).detach();
+}
+
+}  // namespace
+
+PinTracker::PinTracker(Allocation allocation) : allocation_(std::move(allocation)) {
+  client::SetRecordObserver(&ApplyRecord);
+  TrackerTable& table = GetTrackerTable();
+  {
+    const std::scoped_lock lock(table.mutex);
+    table.balancers[allocation_.GetId()].handles.push_back(&allocation_);
+  }
+  ApplyRecord(allocation_.GetInfo());
+}
+
+PinTracker::~PinTracker() {
+  TrackerTable& table = GetTrackerTable();
+  const std::scoped_lock lock(table.mutex);
+  const auto entry = table.balancers.find(allocation_.GetId());
+  std::erase(entry->second.handles, &allocation_);
+  if (entry->second.handles.empty()) table.balancers.erase(entry);
+}
+
+void PinTracker::ApplyRecord(const AllocationInfo& info) {
+  TrackerTable& table = GetTrackerTable();
+  const std::scoped_lock lock(table.mutex);
+  const auto entry = table.balancers.find(info.id);
+  if (entry == table.balancers.end()) return;
+  entry->second.history.ApplyRecord(info);
+  if (entry->second.history.NeedsScan()) StartScanningThread(table);
+}
+
+std::optional<uint32_t> PinTracker::FindBackend(Word flow_hash, uint32_t hashed_backend,
+                                                BackendSet backends,
+                                                std::chrono::milliseconds idle_timeout) const {
+  const uint32_t adopted_epoch = allocation_.GetEpoch();
+  const uint32_t min_live_epoch = adopted_epoch + (allocation_.IsLost() ? 1 : 0);
+  TrackerTable& table = GetTrackerTable();
+  const std::scoped_lock lock(table.mutex);
+  const PinHistory& history = table.balancers.at(allocation_.GetId()).history;
+  // A switch has reported the loss of the pins before the allocator.
+  if (history.epoch() < min_live_epoch) return hashed_backend;
+  return history.FindBackend(flow_hash, hashed_backend, backends, idle_timeout);
+}
+
+bool PinTracker::MayHaveBeenRemoved(uint32_t backend) const {
+  TrackerTable& table = GetTrackerTable();
+  const std::scoped_lock lock(table.mutex);
+  return table.balancers.at(allocation_.GetId()).history.MayHaveBeenRemoved(backend);
+}
+
+}  // namespace capsule::services
