@@ -1,4 +1,4 @@
-# B42: the key with the highest estimate can be missing from a report (open)
+# B42: the key with the highest estimate was missing from a report (partly fixed)
 
 **Found by.** The independent tester of the services.
 
@@ -6,20 +6,26 @@
 B was listed, although A has the higher count and estimate.
 
 **Cause.** A row compares each key's estimate as of its last addition. A's estimate rose afterwards, without a
-capsule for A.
+capsule for A. A capsule cannot read the row's key and then that key's counters.
 
-**Why it stays.** No code was changed. To compare current estimates, a capsule would have to read the row's key,
-then that key's counters, then its own, and then write the row. A capsule accesses each array once, in order.
-Finding the key with the highest count exactly needs memory in proportion to the number of keys, which is what a
-sketch avoids.
+**Fix.** A row has a second key in further stages. A key that is below the first, or that another displaces, competes for
+that in the same capsule. The report estimates both anew. Allocations without the new tables work as before.
 
-Three approximations were worked through. A majority vote in each row loses A here too, because A has under half of
-its row's weight. Subtracting the mean noise from each estimate lists A, but can then omit a later key with the
-highest count and estimate, and gives up the bound below. Two keys in each row, or offering an evicted key again,
-only move the boundary.
+**No exact fix exists.** Let one party add a set of keys of one row once each, and pass the memory to another, who adds a second set.
+If the sets share a key, that has the highest count. A report that always listed it would let the two decide whether sets of
+`n` keys intersect, by exchanging only the memory and the listed keys. That problem needs a number of bits in proportion to `n`, even with randomness.
 
-**What holds.** The listed key's estimate is at least the true count of every other key of its row. So an omitted
-key exceeds the listed one by at most the sketch's error. The manual now says so.
+So a report states what it may lack: no omitted key has a count above `GetOmittedCountBound`. Each key that stops being
+the first, or fails to become it, raises the second threshold to at least its count. A shrink evicts keys without that, and reports them itself.
 
-**Test.** `test_key_with_the_highest_count_and_estimate_is_listed` in `tests/faults/test_heavy_hitters.py` is an
-expected failure.
+**Still open.** Two later keys of A's row, both within the sketch's error of A, displace it. With one key in a row, one does.
+
+**Rejected, from reading.** Offering an evicted key again from the client: `ParseReply` has no channel, and a reset can fall
+between the two capsules.
+
+**Test.** In `tests/faults/test_heavy_hitters.py` the case with one rival fails without the fix, and that with two is an expected
+failure. `HeavyHittersTest.ListsEachKeyAboveTheBoundOnceAndWhole` compares the bound with exact counts. The tester's script
+no longer finds a rival, so the test finds them with tables of the earlier layout.
+
+**Cost.** 20% more words for the same error, or 29% with 16-byte keys. Six memory accesses instead of five. Three more stages, plus
+the key's words, which also limits the growth of a sketch with long keys. A 0.2.0 library cannot open the new tables.

@@ -87,6 +87,8 @@ void BindHeavyHitters(py::module_& module) {
   using Self = PythonHeavyHitters;
   py::class_<HeavyHitterReport>(module, "HeavyHitterReport", "The counts at one point in time.")
       .def_property_readonly("total", &HeavyHitterReport::GetTotal, "The exact sum of all weights.")
+      .def_property_readonly("omitted_count_bound", &HeavyHitterReport::GetOmittedCountBound,
+                             "Every key with a higher count is listed, unless a shrink evicted it.")
       .def(
           "get_estimate",
           [](const HeavyHitterReport& report, py::handle key) {

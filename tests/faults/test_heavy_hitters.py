@@ -1,25 +1,67 @@
 """Which keys a report of heavy hitters lists."""
 
-from harness import check_promise, known_bug, start_fleet
+import itertools
+
+import pytest
+from harness import add_filter_rules, check_promise, known_bug, start_fleet, try_call, wait_until
 
 import capsule
 
+HIGHEST_COUNT = 10_000
+# Without the tables of the runner-up keys, as version 0.2.0 made them.
+SINGLE_KEY_TABLE_COUNT = 4
 
-@known_bug("B42")
-def test_key_with_the_highest_count_and_estimate_is_listed():
+
+def count_key_0_before_its_rivals(rival_count, table_count=None):
+    """Returns the report. The rivals share the row of key 0, and are added after light keys."""
     client = start_fleet(1).connect_client()
     tables = capsule.HeavyHitters.make_tables(capsule.HeavyHitters.get_word_count(0.01))
-    counter = capsule.HeavyHitters(client.create_allocation(tables), timeout=20)
+    probe, counter = (
+        capsule.HeavyHitters(client.create_allocation(tables[:count]), timeout=20)
+        for count in (SINGLE_KEY_TABLE_COUNT, table_count)
+    )
 
     def shares_row_with_key_0(key):
-        counter.add_many([0, key], [2, 1])
-        return key not in dict(counter.read(client, reset=True).get_top_keys(2))
+        probe.add_many([0, key], [2, 1])
+        return key not in dict(probe.read(client, reset=True).get_top_keys(2))
 
-    rival_key = next(filter(shares_row_with_key_0, range(1, 3000)))
-    counter.add(0, 10_000)
+    rival_keys = list(itertools.islice(filter(shares_row_with_key_0, range(1, 3000)), rival_count))
+    assert len(rival_keys) == rival_count
+    counter.add(0, HIGHEST_COUNT)
     counter.add_many(range(1_000_000, 1_025_000), 20)
-    counter.add(rival_key, 9_700)
+    counter.add_many(rival_keys, 9_700)
 
     report = counter.read(client)
-    assert report.get_estimate(0) > report.get_estimate(rival_key)
+    assert all(report.get_estimate(0) > report.get_estimate(key) for key in rival_keys)
+    return report
+
+
+@pytest.mark.parametrize("rival_count", [1, pytest.param(2, marks=known_bug("B42"))])
+def test_key_with_the_highest_count_and_estimate_is_listed(rival_count):
+    report = count_key_0_before_its_rivals(rival_count)
     check_promise(0 in dict(report.get_top_keys(1000)), "the highest key is not listed")
+    check_promise(report.omitted_count_bound <= HIGHEST_COUNT, "the bound is needlessly high")
+
+
+@pytest.mark.parametrize(("rival_count", "table_count"), [(1, SINGLE_KEY_TABLE_COUNT), (2, None)])
+def test_report_states_that_it_may_lack_the_highest_key(rival_count, table_count):
+    report = count_key_0_before_its_rivals(rival_count, table_count)
+    assert 0 not in dict(report.get_top_keys(1000))
+    check_promise(report.omitted_count_bound >= HIGHEST_COUNT, "the bound is below the count")
+
+
+def test_next_reset_reports_the_counts_of_one_that_timed_out():
+    fleet = start_fleet(3)
+    client = fleet.connect_client()
+    allocation = client.create_allocation(capsule.HeavyHitters.make_tables(20_000))
+    counter = capsule.HeavyHitters(allocation, timeout=20)
+    counter.add_many(range(5000))
+    add_filter_rules(f"ip saddr {fleet.ip_prefix}.2.0/24 ip protocol tcp ip length > 8000 drop")
+    _, error = try_call(counter.read, fleet.connect_client(timeout=3), reset=True)
+    assert isinstance(error, capsule.UnavailableError)
+    fleet.heal_partitions()
+    wait_until(lambda: counter.read(client).total == 0)
+    counter.add(0, 7)
+
+    totals = [counter.read(client, reset=True).total for _ in range(3)]
+    check_promise(totals == [5000, 7, 0], f"the reports have the totals {totals}")

@@ -1,5 +1,8 @@
 #include <gmock/gmock.h>
 
+#include <map>
+#include <numbers>
+
 #include "services/count_workload.h"
 #include "services/hash.h"
 #include "services/simulated_switch.h"
@@ -50,6 +53,46 @@ TEST_P(HeavyHittersTest, ReadingAnEstimateDoesNotListItsKey) {
   const MemorySnapshot before = switch_.TakeSnapshot();
   for (uint64_t key = 1000; key < 3000; ++key) ASSERT_OK(counter_.Add(*channel_, key, 0));
   EXPECT_EQ(switch_.TakeSnapshot().arrays, before.arrays);
+}
+
+TEST_P(HeavyHittersTest, ListsEachKeyAboveTheBoundOnceAndWhole) {
+  for (const uint32_t key_bytes : {16, 64}) {
+    SimulatedSwitch simulated(HeavyHitters::MakeTables(500, GetParam(), key_bytes).value());
+    const HeavyHitters counter = HeavyHitters::Open(simulated.allocation()).value();
+    const auto channel = Channel::Open({.timeout = std::chrono::seconds(5)}).value();
+    std::map<std::string, uint64_t> counts;
+    std::mt19937_64 random(1);
+    for (int index = 0; index < 1000; ++index) {
+      const std::string key = "a key named " + std::to_string(random() % 200);
+      const uint32_t weight = 1 << (random() % 20);
+      counts[key] += weight;
+      ASSERT_OK(counter.Add(*channel, key, weight));
+      if (index == 500) simulated.Resize(900);
+      const auto report = HeavyHitterReport::FromSnapshot(simulated.TakeSnapshot()).value();
+      std::map<std::string, uint64_t> omitted_counts = counts;
+      for (const HeavyHitter& hitter : report.GetTopKeys(SIZE_MAX))
+        ASSERT_EQ(omitted_counts.erase(hitter.string_key.value_or("")), 1);
+      for (const auto& [omitted_key, count] : omitted_counts)
+        ASSERT_LE(count, report.GetOmittedCountBound()) << omitted_key;
+    }
+  }
+}
+
+TEST_P(HeavyHittersTest, GetWordCountGivesEnoughRowsWithinTheStages) {
+  for (uint32_t key_bytes = 0; key_bytes <= 8 * (16 - GetParam()); key_bytes += 8) {
+    for (uint32_t row_count = 1000; row_count < 400'000; row_count += 9000) {
+      const auto word_count =
+          HeavyHitters::GetWordCount(2 * std::numbers::e / row_count, GetParam(), key_bytes);
+      if (!word_count.ok()) break;
+      ASSERT_OK_AND_ASSIGN(const auto tables,
+                           HeavyHitters::MakeTables(*word_count, GetParam(), key_bytes));
+      EXPECT_GE(tables[1].row_count, row_count);
+      uint32_t stage_count = 0;
+      for (const TableSpec& table : tables)
+        stage_count += (table.row_count + kStageWords - 1) / kStageWords * table.array_count;
+      EXPECT_LE(stage_count, kStageCount) << key_bytes << " bytes, " << row_count << " rows";
+    }
+  }
 }
 
 TEST_P(HeavyHittersTest, NeverUndercountsUnderNetworkFaultsAndResizes) {

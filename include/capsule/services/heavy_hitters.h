@@ -5,6 +5,7 @@
 #include <absl/status/statusor.h>
 
 #include <cstdint>
+#include <memory>
 #include <optional>
 #include <string>
 #include <string_view>
@@ -15,6 +16,8 @@
 #include "capsule/client.h"
 
 namespace capsule::services {
+
+struct SketchShape;
 
 inline constexpr uint32_t kDefaultSketchDepth = 3;
 inline constexpr uint32_t kMaxSketchDepth = 8;
@@ -42,8 +45,11 @@ class HeavyHitterReport {
   static absl::StatusOr<HeavyHitterReport> FromSnapshot(MemorySnapshot snapshot);
 
   // At most `limit` keys, highest estimate first. Of the keys that share a row of the top-key
-  // table, only the one whose Add returned the highest estimate is listed.
+  // table, only the two whose Add returned the highest estimates are listed, or one if there is
+  // no table "runner_up".
   std::vector<HeavyHitter> GetTopKeys(size_t limit) const;
+  // A key with a higher count is in GetTopKeys(SIZE_MAX), unless a shrink has evicted it.
+  uint64_t GetOmittedCountBound() const;
   uint64_t GetEstimate(uint64_t key) const;
   uint64_t GetEstimate(std::string_view key) const;
   uint64_t GetTotal() const;
@@ -59,7 +65,8 @@ class HeavyHitters {
  public:
   // The largest tables within `word_count` words, with at least one row each. `depth` is the number
   // of counters for each key. `key_bytes` is the length limit of string keys: at most
-  // 8 * (16 - depth), or 0 for integer keys only.
+  // 8 * (16 - depth), or 0 for integer keys only. A top-key row gets a second key, in the table
+  // "runner_up", if a switch has the stages for that.
   static absl::StatusOr<std::vector<TableSpec>> MakeTables(uint64_t word_count,
                                                            uint32_t depth = kDefaultSketchDepth,
                                                            uint32_t key_bytes = 0);
@@ -83,14 +90,19 @@ class HeavyHitters {
   absl::Status ValidateKey(std::string_view key) const;
   static absl::StatusOr<KeyCount> ParseReply(const Completion& completion);
 
-  // With `reset`, every capsule is counted either in this report or after it, never in both.
+  // With `reset`, every capsule is counted either in this report or after it, never in both. The
+  // next such call on this object or a copy repeats one that ended with kUnavailable, and returns
+  // its report. The switch keeps that for at least 60 s.
   absl::StatusOr<HeavyHitterReport> Read(Client& client, bool reset = false) const;
 
   const Allocation& GetAllocation() const { return allocation_; }
 
  private:
-  HeavyHitters(Allocation allocation, uint32_t depth, uint32_t key_word_count);
+  struct UnansweredResets;
 
+  HeavyHitters(Allocation allocation, const SketchShape& shape);
+
+  absl::StatusOr<MemorySnapshot> TakeSnapshotAndClear(Client& client) const;
   const Program& GetProgram(uint32_t weight) const {
     return weight == 0 ? *read_program_ : *add_program_;
   }
@@ -100,6 +112,7 @@ class HeavyHitters {
   const Program* add_program_;
   // Leaves the top keys alone.
   const Program* read_program_;
+  std::shared_ptr<UnansweredResets> unanswered_resets_;
 };
 
 }  // namespace capsule::services

@@ -1,9 +1,12 @@
 #include "capsule/services/heavy_hitters.h"
 
+#include <absl/container/flat_hash_set.h>
+
 #include <algorithm>
 #include <array>
 #include <functional>
 
+#include "base/fork.h"
 #include "base/status.h"
 #include "services/hash.h"
 #include "services/tables.h"
@@ -67,9 +70,58 @@ std::optional<std::string> ReadStringKey(std::span<const std::vector<Word>> key_
   return key;
 }
 
+constexpr std::string_view kEncodeKeySource = R"(
+      select    stored_hash, key_hash, key_hash, SUBSTITUTE
+      eq        is_substitute, stored_hash, SUBSTITUTE
+      eq        is_zero, key_hash, 0
+      or        stored_count, estimate, is_substitute
+      xor       stored_count, stored_count, is_zero)";
+
+// The arrays of the candidate `name`, which is "top" or "runner_up".
+std::string DeclareCandidate(std::string_view name, uint32_t key_word_count) {
+  return fmt::format(".array {0}_threshold, {0}_hash, {0}_count{1}\n", name,
+                     key_word_count > 0 ? fmt::format(", {}_key[{}]", name, key_word_count) : "");
+}
+
+// Follows the access to the top threshold. A key that is below it, or that the capsule's key
+// displaces, competes for the runner-up row. Ends with that key encoded, if it has won.
+std::string MakeRunnerUpSource(uint32_t key_word_count) {
+  std::string key_swaps;
+  for (uint32_t index = 0; index < key_word_count; ++index) {
+    key_swaps += fmt::format("swap key.{0}, top_key.{0}[top_index], key.{0}\n", index);
+  }
+  return fmt::format(R"(
+      row       runner_up_index, runner_up_threshold, key_hash
+      jle       estimate, highest, offer_own_key
+      {0}
+      row       top_index, top_hash, key_hash
+      swap      old_hash, top_hash[top_index], stored_hash
+      swap      old_count, top_count[top_index], stored_count
+      {1}
+      jeq       old_hash, 0, done
+      jne       old_hash, stored_hash, offer_old_key
+      xor       differs, old_count, stored_count
+      and       differs, differs, is_substitute
+      jeq       differs, 0, done
+    offer_old_key:
+      mov       stored_hash, old_hash
+      mov       stored_count, old_count
+      row       runner_up_index, runner_up_threshold, old_hash
+      fetch_max second_highest, runner_up_threshold[runner_up_index], highest
+      jlt       highest, second_highest, done
+      jump      store_key
+    offer_own_key:
+      fetch_max second_highest, runner_up_threshold[runner_up_index], estimate
+      jle       estimate, second_highest, done
+      {0}
+    store_key:)",
+                     kEncodeKeySource, key_swaps);
+}
+
 // The threshold of a row is the highest estimate that it has seen. It precedes the row in the
 // pipeline, so a key knows whether it takes the row before it reaches the row.
-std::string MakeAddSource(uint32_t depth, uint32_t key_word_count, bool updates_top_keys) {
+std::string MakeAddSource(const SketchShape& shape, bool updates_top_keys) {
+  const auto [depth, key_word_count, has_runner_up] = shape;
   std::string rows = "row index0, counters.0, key_hash\n";
   std::string additions = "add_fetch estimate, counters.0[index0], weight\n";
   for (uint32_t counter = 1; counter < depth; ++counter) {
@@ -81,34 +133,36 @@ std::string MakeAddSource(uint32_t depth, uint32_t key_word_count, bool updates_
         counter);
   }
   const bool has_key = key_word_count > 0;
+  const std::string_view last = has_runner_up ? "runner_up" : "top";
   return fmt::format(
       R"(
-    .array    sum, counters[{}], threshold, top_hash, top_count
-    .const    SUBSTITUTE {}
-    .argument key_hash, weight
-    {}
+    .array    sum, counters[{depth}]
+    {candidates}
+    .const    SUBSTITUTE {substitute}
+    .argument key_hash, weight{key_argument}
     .result   estimate, total
-      row       threshold_index, threshold, key_hash
-      {}
+      row       threshold_index, top_threshold, key_hash
+      {rows}
       add_fetch total, sum[0], weight
-      {}{}
-      fetch_max highest, threshold[threshold_index], estimate
-      jle       estimate, highest, done
-      row       top_index, top_hash, key_hash
-      select    stored_hash, key_hash, key_hash, SUBSTITUTE
-      eq        is_substitute, stored_hash, SUBSTITUTE
-      eq        is_zero, key_hash, 0
-      or        stored_count, estimate, is_substitute
-      xor       stored_count, stored_count, is_zero
-      write     top_hash[top_index], stored_hash
-      write     top_count[top_index], stored_count
-      {}
+      {additions}
+      fetch_max highest, top_threshold[threshold_index], estimate
+      {choose_key}
+      row       key_index, {last}_hash, stored_hash
+      write     {last}_hash[key_index], stored_hash
+      write     {last}_count[key_index], stored_count
+      {write_key}
     done:
       reply)",
-      depth, kZeroHashSubstitute,
-      has_key ? fmt::format(".array top_key[{0}]\n.argument key[{0}]", key_word_count) : "", rows,
-      additions, updates_top_keys ? "" : "jump done",
-      has_key ? "write top_key[top_index], key" : "");
+      fmt::arg("depth", depth), fmt::arg("substitute", kZeroHashSubstitute),
+      fmt::arg("candidates", DeclareCandidate("top", key_word_count) +
+                                 (has_runner_up ? DeclareCandidate(last, key_word_count) : "")),
+      fmt::arg("key_argument", has_key ? fmt::format(", key[{}]", key_word_count) : ""),
+      fmt::arg("rows", rows), fmt::arg("last", last),
+      fmt::arg("additions", additions + (updates_top_keys ? "" : "jump done")),
+      fmt::arg("choose_key", has_runner_up
+                                 ? MakeRunnerUpSource(key_word_count)
+                                 : fmt::format("jle estimate, highest, done{}", kEncodeKeySource)),
+      fmt::arg("write_key", has_key ? fmt::format("write {}_key[key_index], key", last) : ""));
 }
 
 bool HasEveryWord(const MemorySnapshot& snapshot) {
@@ -132,16 +186,30 @@ absl::StatusOr<HeavyHitterReport> HeavyHitterReport::FromSnapshot(MemorySnapshot
 
 std::vector<HeavyHitter> HeavyHitterReport::GetTopKeys(size_t limit) const {
   std::vector<HeavyHitter> keys;
-  const auto top_arrays = std::span(snapshot_.arrays).last(snapshot_.tables.back().array_count);
-  for (size_t row = 0; row < top_arrays[0].size(); ++row) {
-    if (top_arrays[0][row] == 0) continue;
-    const bool is_zero = top_arrays[0][row] == kZeroHashSubstitute && top_arrays[1][row] % 2 == 0;
-    const uint64_t key = UnhashKey(is_zero ? 0 : top_arrays[0][row]);
-    keys.push_back({key, GetEstimate(key), ReadStringKey(top_arrays.subspan(2), row, key)});
+  // After a shrink, a key can be both candidates of its row.
+  absl::flat_hash_set<uint64_t> listed_keys;
+  size_t array_index = 0;
+  for (const TableSpec& table : snapshot_.tables) {
+    const auto arrays = std::span(snapshot_.arrays).subspan(array_index, table.array_count);
+    array_index += table.array_count;
+    if (table.policy != TablePolicy::kKeyed) continue;
+    for (size_t row = 0; row < table.row_count; ++row) {
+      if (arrays[0][row] == 0) continue;
+      const bool is_zero = arrays[0][row] == kZeroHashSubstitute && arrays[1][row] % 2 == 0;
+      const uint64_t key = UnhashKey(is_zero ? 0 : arrays[0][row]);
+      if (!listed_keys.insert(key).second) continue;
+      keys.push_back({key, GetEstimate(key), ReadStringKey(arrays.subspan(2), row, key)});
+    }
   }
   std::ranges::stable_sort(keys, std::greater{}, &HeavyHitter::estimate);
   keys.resize(std::min(keys.size(), limit));
   return keys;
+}
+
+uint64_t HeavyHitterReport::GetOmittedCountBound() const {
+  const size_t last_threshold_index =
+      snapshot_.arrays.size() - snapshot_.tables.back().array_count - 1;
+  return std::ranges::max(snapshot_.arrays[last_threshold_index]);
 }
 
 uint64_t HeavyHitterReport::GetEstimate(uint64_t key) const {
@@ -160,17 +228,36 @@ uint64_t HeavyHitterReport::GetEstimate(std::string_view key) const {
 
 uint64_t HeavyHitterReport::GetTotal() const { return snapshot_.arrays[0][0]; }
 
+struct HeavyHitters::UnansweredResets {
+  // Returns nothing unless a reset of `epoch` is unanswered. Discards those of other epochs.
+  std::optional<std::string> TakeRequestId(uint32_t epoch) {
+    const std::scoped_lock lock(mutex);
+    std::erase_if(requests, [epoch](const auto& request) { return request.first != epoch; });
+    if (requests.empty() || owner.IsInherited()) return std::nullopt;
+    std::string request_id = std::move(requests.front().second);
+    requests.erase(requests.begin());
+    return request_id;
+  }
+
+  ForkSafeMutex mutex;
+  // A forked child must not report the same counts as its parent.
+  const ProcessOwner owner;
+  // The epoch and the request ID of each.
+  std::vector<std::pair<uint32_t, std::string>> requests;
+};
+
 absl::StatusOr<HeavyHitters> HeavyHitters::Open(const Allocation& allocation) {
   const std::optional<SketchShape> shape = FindSketchShape(allocation.GetInfo().spec.tables);
   if (!shape) return MakeWrongTablesError(allocation, "HeavyHitters");
-  return HeavyHitters(allocation, shape->depth, shape->key_word_count);
+  return HeavyHitters(allocation, *shape);
 }
 
-HeavyHitters::HeavyHitters(Allocation allocation, uint32_t depth, uint32_t key_word_count)
+HeavyHitters::HeavyHitters(Allocation allocation, const SketchShape& shape)
     : allocation_(std::move(allocation)),
-      key_word_count_(key_word_count),
-      add_program_(&GetSharedProgram(MakeAddSource(depth, key_word_count, true))),
-      read_program_(&GetSharedProgram(MakeAddSource(depth, key_word_count, false))) {}
+      key_word_count_(shape.key_word_count),
+      add_program_(&GetSharedProgram(MakeAddSource(shape, true))),
+      read_program_(&GetSharedProgram(MakeAddSource(shape, false))),
+      unanswered_resets_(std::make_shared<UnansweredResets>()) {}
 
 absl::StatusOr<KeyCount> HeavyHitters::Add(Channel& channel, uint64_t key, uint32_t weight) const {
   const AddArguments arguments(key, weight, key_word_count_);
@@ -212,11 +299,31 @@ absl::StatusOr<KeyCount> HeavyHitters::ParseReply(const Completion& completion) 
   return KeyCount{completion.results[0], completion.results[1]};
 }
 
+absl::StatusOr<MemorySnapshot> HeavyHitters::TakeSnapshotAndClear(Client& client) const {
+  const uint32_t epoch = allocation_.GetEpoch();
+  std::optional<std::string> request_id = unanswered_resets_->TakeRequestId(epoch);
+  const bool is_repeat = request_id.has_value();
+  if (!request_id) {
+    CAPSULE_ASSIGN_OR_RETURN(request_id, client.FetchRequestId());
+  }
+  absl::StatusOr<MemorySnapshot> snapshot =
+      client.AccessMemory(allocation_.GetId(), {.epoch = epoch, .snapshot = true, .clear = true},
+                          {.request_id = *request_id});
+  const absl::Status& status = snapshot.status();
+  // For a repeat, kUnknown means that the result has been dropped.
+  if (absl::IsUnavailable(status) ||
+      (is_repeat ? absl::IsUnauthenticated(status) : absl::IsUnknown(status))) {
+    const std::scoped_lock lock(unanswered_resets_->mutex);
+    unanswered_resets_->requests.emplace_back(epoch, *request_id);
+  }
+  return snapshot;
+}
+
 absl::StatusOr<HeavyHitterReport> HeavyHitters::Read(Client& client, bool reset) const {
+  const MemoryAccess access = {.epoch = allocation_.GetEpoch(), .snapshot = true};
   CAPSULE_ASSIGN_OR_RETURN(
       MemorySnapshot snapshot,
-      client.AccessMemory(allocation_.GetId(),
-                          {.epoch = allocation_.GetEpoch(), .snapshot = true, .clear = reset}));
+      reset ? TakeSnapshotAndClear(client) : client.AccessMemory(allocation_.GetId(), access));
   return HeavyHitterReport::FromSnapshot(std::move(snapshot));
 }
 

@@ -4,6 +4,7 @@
 #include <cmath>
 #include <map>
 #include <mutex>
+#include <ranges>
 
 #include "base/check.h"
 #include "base/fork.h"
@@ -16,7 +17,9 @@ namespace capsule::services {
 namespace {
 
 constexpr uint32_t kSketchRowsPerTopRow = 4;
-// One word of threshold and two of key.
+// Of heavy hitters without runner-up keys.
+constexpr size_t kSketchTableCount = 4;
+// For each candidate, one word of threshold and two of key.
 constexpr uint32_t kWordsPerTopRow = 3;
 // The last row counts pool updates.
 constexpr uint32_t kPoolRowCount = kPoolSlotCount + 1;
@@ -44,12 +47,51 @@ bool MatchesExceptRowCounts(const std::vector<TableSpec>& tables,
          });
 }
 
+absl::StatusOr<std::vector<TableSpec>> MakeSketchTables(uint64_t word_count, uint32_t depth,
+                                                        uint32_t key_bytes, bool has_runner_up) {
+  if (depth < 1 || depth > kMaxSketchDepth) {
+    return MakeInvalidArgument("depth is {}, but must be from 1 to {}", depth, kMaxSketchDepth);
+  }
+  const uint32_t max_key_bytes = (kMaxArrays - 1 - depth - kWordsPerTopRow) * sizeof(Word);
+  if (key_bytes > max_key_bytes) {
+    return MakeInvalidArgument("key_bytes is {}, but depth {} allows at most {}", key_bytes, depth,
+                               max_key_bytes);
+  }
+  const uint32_t candidate_word_count = kWordsPerTopRow + CountWords(key_bytes);
+  CAPSULE_ASSIGN_OR_RETURN(
+      const uint32_t top_row_count,
+      CountRows(word_count, 1,
+                kSketchRowsPerTopRow * depth + (has_runner_up ? 2 : 1) * candidate_word_count));
+  std::vector<TableSpec> tables = {
+      {"total", TablePolicy::kDirect, 1, 1},
+      {"sketch", TablePolicy::kSketch, top_row_count * kSketchRowsPerTopRow, depth},
+      {"thresholds", TablePolicy::kSketch, top_row_count, 1},
+      {"top", TablePolicy::kKeyed, top_row_count, candidate_word_count - 1}};
+  if (has_runner_up) {
+    tables.push_back({"runner_up_thresholds", TablePolicy::kSketch, top_row_count, 1});
+    tables.push_back({"runner_up", TablePolicy::kKeyed, top_row_count, candidate_word_count - 1});
+  }
+  return tables;
+}
+
+// For heavy hitters with `top_row_count` rows in their last table. Only the ratios of the row
+// counts of `tables` matter.
+double CountStages(const std::vector<TableSpec>& tables, double top_row_count) {
+  double stage_count = 1;
+  for (const TableSpec& table : std::span(tables).subspan(1)) {
+    const double row_count = top_row_count * table.row_count / tables.back().row_count;
+    stage_count += std::ceil(row_count / kStageWords) * table.array_count;
+  }
+  return stage_count;
+}
+
 absl::StatusOr<std::vector<TableSpec>> MakeResizedTables(const std::vector<TableSpec>& tables,
                                                          uint64_t word_count) {
   if (const auto shape = FindCacheShape(tables)) return Cache::MakeTables(word_count, *shape);
   if (AreLoadBalancerTables(tables)) return LoadBalancer::MakeTables(word_count);
   if (const auto shape = FindSketchShape(tables)) {
-    return HeavyHitters::MakeTables(word_count, shape->depth, shape->key_word_count * sizeof(Word));
+    return MakeSketchTables(word_count, shape->depth, shape->key_word_count * sizeof(Word),
+                            shape->has_runner_up);
   }
   return MakeInvalidArgument("the tables are not those of a cache, load balancer or heavy hitters");
 }
@@ -89,43 +131,35 @@ absl::StatusOr<std::vector<TableSpec>> LoadBalancer::MakeTables(uint64_t word_co
 
 absl::StatusOr<std::vector<TableSpec>> HeavyHitters::MakeTables(uint64_t word_count, uint32_t depth,
                                                                 uint32_t key_bytes) {
-  if (depth < 1 || depth > kMaxSketchDepth) {
-    return MakeInvalidArgument("depth is {}, but must be from 1 to {}", depth, kMaxSketchDepth);
-  }
-  const uint32_t max_key_bytes = (kMaxArrays - 1 - depth - kWordsPerTopRow) * sizeof(Word);
-  if (key_bytes > max_key_bytes) {
-    return MakeInvalidArgument("key_bytes is {}, but depth {} allows at most {}", key_bytes, depth,
-                               max_key_bytes);
-  }
-  CAPSULE_ASSIGN_OR_RETURN(
-      const uint32_t top_row_count,
-      CountRows(word_count, 1,
-                kSketchRowsPerTopRow * depth + kWordsPerTopRow + CountWords(key_bytes)));
-  return std::vector<TableSpec>{
-      {"total", TablePolicy::kDirect, 1, 1},
-      {"sketch", TablePolicy::kSketch, top_row_count * kSketchRowsPerTopRow, depth},
-      {"thresholds", TablePolicy::kSketch, top_row_count, 1},
-      {"top", TablePolicy::kKeyed, top_row_count, 2 + CountWords(key_bytes)}};
+  CAPSULE_ASSIGN_OR_RETURN(auto single_key_tables,
+                           MakeSketchTables(word_count, depth, key_bytes, /*has_runner_up=*/false));
+  CAPSULE_ASSIGN_OR_RETURN(auto tables,
+                           MakeSketchTables(word_count, depth, key_bytes, /*has_runner_up=*/true));
+  // With one row beyond the higher count, so that the first size without runner-up keys fits too.
+  return CountStages(tables, single_key_tables.back().row_count + 1) <= kStageCount
+             ? tables
+             : single_key_tables;
 }
 
 absl::StatusOr<uint64_t> HeavyHitters::GetWordCount(double error_fraction, uint32_t depth,
                                                     uint32_t key_bytes) {
-  CAPSULE_ASSIGN_OR_RETURN(const auto smallest_tables, MakeTables(0, depth, key_bytes));
+  CAPSULE_ASSIGN_OR_RETURN(const auto smallest_tables,
+                           MakeSketchTables(0, depth, key_bytes, /*has_runner_up=*/false));
   if (!(error_fraction > 0 && error_fraction < 1)) {
     return MakeInvalidArgument("error_fraction is {}, but must be between 0 and 1", error_fraction);
   }
   // Twice the rows of a plain count-min sketch, because an unsplit row gets twice the keys.
   const double top_row_count =
       std::ceil(2 * std::numbers::e / error_fraction / kSketchRowsPerTopRow);
-  double word_count = 1;
-  double stage_count = 1;
-  for (const TableSpec& table : std::span(smallest_tables).subspan(1)) {
-    word_count += top_row_count * table.row_count * table.array_count;
-    stage_count += std::ceil(top_row_count * table.row_count / kStageWords) * table.array_count;
+  const double stage_count = CountStages(smallest_tables, top_row_count);
+  if (stage_count > kStageCount) {
+    return MakeInvalidArgument("error_fraction {} needs {} stages, but a switch has {}",
+                               error_fraction, stage_count, kStageCount);
   }
-  if (stage_count <= kStageCount) return static_cast<uint64_t>(word_count);
-  return MakeInvalidArgument("error_fraction {} needs {} stages, but a switch has {}",
-                             error_fraction, stage_count, kStageCount);
+  const auto word_counts = std::views::iota(0U, kStageCount * kStageWords);
+  return *std::ranges::partition_point(word_counts, [&](uint32_t word_count) {
+    return MakeTables(word_count, depth, key_bytes)->back().row_count < top_row_count;
+  });
 }
 
 std::optional<CacheShape> FindCacheShape(const std::vector<TableSpec>& tables) {
@@ -148,9 +182,10 @@ bool AreLoadBalancerTables(const std::vector<TableSpec>& tables) {
 
 std::optional<SketchShape> FindSketchShape(const std::vector<TableSpec>& tables) {
   if (tables.size() < 2) return std::nullopt;
-  const SketchShape shape = {tables[1].array_count, tables.back().array_count - 2};
+  const SketchShape shape = {tables[1].array_count, tables.back().array_count - 2,
+                             tables.size() > kSketchTableCount};
   const auto expected =
-      HeavyHitters::MakeTables(0, shape.depth, shape.key_word_count * sizeof(Word));
+      MakeSketchTables(0, shape.depth, shape.key_word_count * sizeof(Word), shape.has_runner_up);
   return MatchesExceptRowCounts(tables, expected) ? std::optional(shape) : std::nullopt;
 }
 

@@ -21,6 +21,8 @@ inline constexpr uint32_t kCacheControlWordCount = kBlockWords;
 struct SketchShape {
   uint32_t depth;
   uint32_t key_word_count;
+  // Whether each top-key row has a second key.
+  bool has_runner_up = false;
 };
 
 // Each returns the parameter that MakeTables was given, or nothing for other tables.
