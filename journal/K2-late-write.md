@@ -14,19 +14,24 @@ suspects every connection that the origin had at the takeover, and checks them w
 extension of its lease. A command, a change of state or the end of one discards the cache. A connection of its own
 that failed with unanswered requests is reset and suspected as well.
 
-An unacknowledged write can still be invisible until the next check: 0.1 s, at most the 1 s lease. A connection
-stops being suspected after 2 minutes of activity in total, so that a monitor cannot disable the cache for good.
+A check shows a write only afterwards, so two more measures close that gap. Connections to the origin are set to reset on
+close, so the kernel discards the writes of a killed front end. And a front end that is paused or cut off leaves an expired mark. The successor
+then caches nothing while a connection from that host remains, for at most the 20 minutes in which Linux retransmits.
 
-**Rejected.** No caching while any such connection exists would be exact, but a powered-off host leaves its
-connections for hours.
+A connection stops being suspected after 2 minutes of activity in total, so that a monitor cannot disable the cache for good.
+
+**Still open.** The write is invisible until the next check, 0.1 s and at most 1 s later, if it is over 20 minutes late, or if the lock's
+connection ended while a TCP proxy or a selective loss held the write. memcached does not show whose connection is a front end's.
+
+**Rejected.** No caching while any older connection exists: one idle client of the origin would disable the cache at every start.
 
 **Failed attempt.** The suspects were first listed just after a renewal, when the lock's own connection sometimes
 shows no mark. It was then suspected, and one test run saw no hit for 30 s. They now come from the list before the
 renewal.
 
 **Test.** `test_late_write_of_a_replaced_front_end_is_noticed_and_not_acknowledged` in
-`tests/faults/test_memcached_coherence.py` fails on f9d3b18, with a live and a killed sender. The reproduction
+`tests/faults/test_memcached_coherence.py` reads at once after the late write. Without the last two measures, both cases with a killed sender failed. The reproduction
 script and its control exit with 0.
 
-**Cost.** Replies wait while the lease has lapsed. Each command of a direct connection that is older than the lock
+**Cost.** After a takeover from a host that is off or cut off, the origin takes every read for up to 20 minutes. Replies wait while the lease has lapsed. Each command of a direct connection that is older than the lock
 discards the cache and stops fills for about 3 s.

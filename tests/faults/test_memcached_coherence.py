@@ -3,7 +3,6 @@
 import os
 import signal
 import subprocess
-import time
 
 import pytest
 from harness import (
@@ -21,14 +20,15 @@ FLUSH_DELAY_S = 12
 SECOND_PORT = 11214
 
 
+def read_and_count_hits(client, key):
+    assert client.get_value(key)
+    return int(client.get_stats("capsule")["switch_hits"])
+
+
 def wait_for_hit(client, key):
-    hit_count = client.get_stats("capsule")["switch_hits"]
-
-    def is_hit():
-        assert client.get_value(key)
-        return client.get_stats("capsule")["switch_hits"] != hit_count
-
-    assert poll_until(is_hit, 30), client.get_stats("capsule")
+    hit_count = int(client.get_stats("capsule")["switch_hits"])
+    is_hit = poll_until(lambda: read_and_count_hits(client, key) != hit_count, 30)
+    assert is_hit, client.get_stats("capsule")
 
 
 def check_flush(client):
@@ -66,11 +66,8 @@ def test_flush_at_a_unix_time_follows_the_clock_of_the_origin(clock_offset):
     check_flush(client)
 
 
-@pytest.mark.parametrize(
-    ("is_killed", "delay_s"),
-    [(False, 1), (True, 1), pytest.param(True, 0, marks=known_bug("K2", is_deterministic=False))],
-)
-def test_late_write_of_a_replaced_front_end_is_noticed_and_not_acknowledged(is_killed, delay_s):
+@pytest.mark.parametrize(("is_cut_off", "is_killed"), [(True, False), (True, True), (False, True)])
+def test_late_write_of_a_replaced_front_end_is_noticed_and_not_acknowledged(is_cut_off, is_killed):
     fleet = start_fleet(2, allocator_count=1)
     start_memcached("-l", "127.0.0.2")
     first_front_end = fleet.start_cli("memcached", "--origin", f"127.0.0.2:{ORIGIN_PORT}")
@@ -80,19 +77,36 @@ def test_late_write_of_a_replaced_front_end_is_noticed_and_not_acknowledged(is_k
     writer.send_request("set key 0 0 200\r\n" + "n" * 200)
     list_sockets = ["ss", "--tcp", "--info", "dst", "127.0.0.2"]
     wait_until(lambda: b"backoff" in subprocess.check_output(list_sockets))
-    add_filter_rules(f"ip daddr 127.0.0.2 tcp dport {ORIGIN_PORT} drop")
+    if is_cut_off:
+        add_filter_rules(f"ip daddr 127.0.0.2 tcp dport {ORIGIN_PORT} drop")
     if is_killed:
         first_front_end.kill()
     start_front_end(fleet, "--max-age", 600, port=SECOND_PORT)
     reader = Connection(SECOND_PORT)
-    wait_for_hit(reader, "key")
+    poll_until(lambda: read_and_count_hits(reader, "key"), 5)
 
     clear_filter_rules()
     origin = Connection(ORIGIN_PORT)
-    wait_until(lambda: origin.get_value("key") != "old", 60, interval_s=0.002)
-    # The second front end serves a hit only within 1 s of a check of the origin.
-    time.sleep(delay_s)
-    check_promise(reader.get_value("key") != "old", "the second front end returned the old value")
+    # The write of a killed process may also be discarded. Its next retransmission is due in 8 s.
+    if poll_until(lambda: origin.get_value("key") != "old", 15 if is_killed else 60, 0.002):
+        check_promise(reader.get_value("key") != "old", "the successor returned the old value")
+    else:
+        assert is_killed
     check_promise(b"STORED" not in writer.input.readline(), "the late write was acknowledged")
     assert poll_until(lambda: first_front_end.poll() is not None, 60)
+    # Otherwise the origin never learns that the connections of the first front end have ended.
+    if not (is_cut_off and is_killed):
+        wait_for_hit(reader, "key")
+
+
+@known_bug("K2", is_deterministic=False)
+def test_write_that_outlives_the_connection_of_its_lock_is_noticed_at_once():
+    start_memcached()
+    # Stands for a TCP proxy that still holds a write of a front end that has exited.
+    proxy_connection = Connection(ORIGIN_PORT)
+    proxy_connection.set_value("key", "old")
+    start_front_end(start_fleet(2, allocator_count=1))
+    reader = Connection()
     wait_for_hit(reader, "key")
+    proxy_connection.set_value("key", "new")
+    check_promise(reader.get_value("key") == "new", "the front end returned the old value")

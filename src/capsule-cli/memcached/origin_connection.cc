@@ -46,6 +46,8 @@ absl::Status OriginConnection::EnsureConnected() {
       context_.poller.AddStream(stream->socket().get(), static_cast<EventHandler*>(this)));
   stream->output().swap(stream_.output());
   stream_ = std::move(*stream);
+  // After a kill, the kernel would otherwise keep sending writes that the lock no longer covers.
+  stream_.ResetOnClose(true);
   receive_time_ = Clock::now();
   local_address_ = stream_.GetLocalAddress();
   context_.shared.monitor.AddOwnConnection(local_address_);
@@ -266,7 +268,7 @@ void OriginConnection::CompleteRequest() {
 
 void OriginConnection::Disconnect(bool has_unanswered_writes) {
   if (stream_.socket().is_open()) {
-    if (has_unanswered_writes) stream_.ResetOnClose();
+    stream_.ResetOnClose(has_unanswered_writes);
     context_.shared.monitor.RemoveOwnConnection(local_address_, has_unanswered_writes);
   }
   stream_ = TcpStream(FileDescriptor());

@@ -27,7 +27,7 @@ absl::StatusOr<std::unique_ptr<TcpStream>> ConnectToOrigin(Address address) {
 }
 
 bool OriginMonitor::Connection::HasRecentMark() const {
-  return state == "conn_swallow" && idle_time < kMarkLifetime;
+  return HasMark() && idle_time < kMarkLifetime;
 }
 
 absl::Status OriginMonitor::Connect() {
@@ -72,15 +72,38 @@ absl::StatusOr<std::vector<std::string>> OriginMonitor::ListMarks() {
   CAPSULE_RETURN_IF_ERROR(stream_->Flush());
   CAPSULE_ASSIGN_OR_RETURN(const Connections connections, ListConnections());
   std::vector<std::string> addresses;
-  suspects_.clear();
+  auto earlier_suspects = std::exchange(suspects_, {});
   for (const auto& [address, connection] : connections) {
     if (connection.HasRecentMark()) {
       addresses.push_back(fmt::format("{:?}", address));
     } else {
-      suspects_[address] = {connection.state};
+      suspects_[address] = {.state = connection.state,
+                            .write_deadline = earlier_suspects[address].write_deadline};
     }
   }
+  SetWriteDeadlines(connections);
   return addresses;
+}
+
+void OriginMonitor::SetWriteDeadlines(const Connections& connections) {
+  absl::erase_if(own_mark_addresses_,
+                 [&](const std::string& address) { return !connections.contains(address); });
+  for (const auto& [mark_address, mark] : connections) {
+    if (!mark.HasMark() || mark.HasRecentMark() || own_mark_addresses_.contains(mark_address)) {
+      continue;
+    }
+    const std::string host_prefix = mark_address.substr(0, mark_address.rfind(':') + 1);
+    const TimePoint deadline = check_time_ + kMaxLateWriteDelay - mark.idle_time;
+    for (auto& [address, suspect] : suspects_) {
+      if (address.starts_with(host_prefix) && address != mark_address) {
+        suspect.write_deadline = std::max(suspect.write_deadline, deadline);
+      }
+    }
+  }
+}
+
+void OriginMonitor::AddOwnMark(Address local_address) {
+  own_mark_addresses_.insert(FormatAddress(local_address));
 }
 
 absl::Status OriginMonitor::TakeOver() {
@@ -122,6 +145,9 @@ absl::Status OriginMonitor::CheckSuspects() {
     const auto listed = connections.find(address);
     // A connection may have executed its last commands just before it ended.
     const bool has_ended = listed == connections.end() || own_addresses_.contains(address);
+    if (!has_ended && now < suspect.write_deadline) {
+      coherence_.SuspendFills(now + kLockLeaseDuration);
+    }
     // The end of a data block changes the state, but not the idle time.
     if (!has_ended && std::exchange(suspect.state, listed->second.state) == listed->second.state &&
         listed->second.idle_time > interval + kOriginClockError) {

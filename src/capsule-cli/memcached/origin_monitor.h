@@ -23,7 +23,8 @@ absl::StatusOr<std::unique_ptr<TcpStream>> ConnectToOrigin(Address address);
 
 // memcached cannot fence or close another client's connection. So every connection that may still
 // deliver a write is a suspect for as long as the origin lists it, and its activity discards the
-// cache. Nobody acknowledges such a write: see OriginConnection.
+// cache. Nobody acknowledges such a write: see OriginConnection. A check shows the activity only
+// afterwards, so nothing is cached while a front end that was cut off or paused may deliver one.
 class OriginMonitor {
  public:
   // `coherence` must outlive the monitor.
@@ -35,6 +36,7 @@ class OriginMonitor {
   // The addresses of the connections with a recent mark of an OriginLock. The connections of other
   // processes that have none become the suspects.
   absl::StatusOr<std::vector<std::string>> ListMarks();
+  void AddOwnMark(Address local_address);
   // Discards the cache. Call once ListMarks has shown that no other front end holds the lock.
   absl::Status TakeOver();
   // Both must precede each extension of the lock's lease. The first sends every request, so that a
@@ -56,6 +58,7 @@ class OriginMonitor {
  private:
   using Stats = absl::flat_hash_map<std::string, std::string>;
   struct Connection {
+    bool HasMark() const { return state == "conn_swallow"; }
     bool HasRecentMark() const;
 
     std::string state;
@@ -67,7 +70,12 @@ class OriginMonitor {
     // As of the last check.
     std::string state;
     Duration active_time{};
+    // Until then it may deliver a write of a front end that did not release the lock.
+    TimePoint write_deadline{};
   };
+
+  // Sets the write_deadline of each suspect from a host that has left an expired mark.
+  void SetWriteDeadlines(const Connections& connections);
 
   // Each of these receives the replies to requests that have been sent.
   absl::StatusOr<Stats> ReadStats();
@@ -81,6 +89,8 @@ class OriginMonitor {
 
   std::unique_ptr<TcpStream> stream_;
   absl::flat_hash_map<std::string, Suspect> suspects_;
+  // The origin can list a mark long after this process has closed its connection.
+  absl::flat_hash_set<std::string> own_mark_addresses_;
   // When the current check and the one before it started.
   TimePoint check_time_;
   TimePoint previous_check_time_;

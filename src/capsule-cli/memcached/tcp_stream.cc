@@ -117,8 +117,8 @@ void TcpStream::SetReceiveTimeout(std::chrono::seconds timeout) {
   setsockopt(socket_.get(), SOL_SOCKET, SO_RCVTIMEO, &value, sizeof(value));
 }
 
-void TcpStream::ResetOnClose() {
-  const linger value = {.l_onoff = 1, .l_linger = 0};
+void TcpStream::ResetOnClose(bool is_enabled) {
+  const linger value = {.l_onoff = is_enabled ? 1 : 0, .l_linger = 0};
   setsockopt(socket_.get(), SOL_SOCKET, SO_LINGER, &value, sizeof(value));
 }
 

@@ -37,7 +37,7 @@ class TcpStream {
   absl::StatusOr<std::string_view> Exchange(std::string_view request);
   void SetReceiveTimeout(std::chrono::seconds timeout);
   // Makes the close discard what the peer has not received, instead of retransmitting it.
-  void ResetOnClose();
+  void ResetOnClose(bool is_enabled);
   Address GetLocalAddress() const;
   // The time since the last segment from the peer.
   std::chrono::milliseconds GetSilenceTime() const;
