@@ -47,15 +47,18 @@ SimulatedSwitch::SimulatedSwitch(const std::vector<TableSpec>& tables,
   const auto tracker = client::AllocationTracker::Create(info_, nullptr);
   tracker->SetUpdateFunction(
       [this](AllocationId, const AllocationUpdate& update, const StatusCallback& callback) {
-        const std::scoped_lock lock(mutex_);
+        std::unique_lock lock(mutex_);
         if (update.expected_metadata_version.value_or(info_.spec.metadata_version) !=
             info_.spec.metadata_version) {
+          lock.unlock();
           return callback(absl::AbortedError("metadata_version differs"));
         }
         info_.spec.metadata = update.metadata.value_or("");
         ++info_.spec.metadata_version;
         ++info_.revision;
         allocation_.Update(info_);
+        // A callback may request another update.
+        lock.unlock();
         callback(absl::OkStatus());
       });
   allocation_ = Allocation(tracker);

@@ -5,11 +5,13 @@
 #include <netinet/in.h>
 
 #include <array>
+#include <future>
 #include <numeric>
 #include <random>
 #include <thread>
 
 #include "base/status.h"
+#include "capsule/client.h"
 #include "capsule/services/cache_origin.h"
 #include "client_limits/limits.h"
 #include "services/tables.h"
@@ -47,6 +49,30 @@ bool IsInterfaceIp(uint32_t ip) {
   return is_found;
 }
 
+// Raises metadata_version by `count`, and then sets `done`. Gives up if the handle has no Client.
+void RaiseMetadataVersion(const Allocation& allocation, uint32_t count, uint32_t attempt_count,
+                          const std::shared_ptr<std::promise<void>>& done) {
+  if (count == 0 || attempt_count == kMaxTakeoverRecordAttempts) return done->set_value();
+  const AllocationSpec spec = allocation.GetInfo().spec;
+  allocation.RequestUpdate(
+      {.metadata = spec.metadata, .expected_metadata_version = spec.metadata_version},
+      [=](const absl::Status& status) {
+        if (!status.ok() && !absl::IsAborted(status) && !absl::IsUnavailable(status)) {
+          return done->set_value();
+        }
+        RaiseMetadataVersion(allocation, count - (status.ok() ? 1 : 0), attempt_count + 1, done);
+      });
+}
+
+// The switch's record of a takeover is lost with its epoch, and the endpoints need not have
+// changed. An origin without a lease does not resume after two updates; see TrackFirstEndpoint.
+void RecordTakeoverAtAllocator(const Allocation& allocation) {
+  const auto done = std::make_shared<std::promise<void>>();
+  const std::future<void> future = done->get_future();
+  RaiseMetadataVersion(allocation, /*count=*/2, /*attempt_count=*/0, done);
+  future.wait_for(kTakeoverRecordTimeout);
+}
+
 // The steps of TakeOverCache.
 class TakeoverRun {
  public:
@@ -64,6 +90,7 @@ class TakeoverRun {
     if (predecessor != 0 || result_.epoch > 1) {
       CAPSULE_RETURN_IF_ERROR(FenceSlots(/*keep_registrations=*/true));
       CAPSULE_RETURN_IF_ERROR(WaitForLease());
+      if ((words_[kHolderIndex] & kReleasedBit) == 0) RecordTakeoverAtAllocator(allocation_);
       // Frees the slots that the predecessor has cleared meanwhile.
       CAPSULE_RETURN_IF_ERROR(FenceSlots(/*keep_registrations=*/true));
     }
