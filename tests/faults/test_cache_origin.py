@@ -6,7 +6,10 @@ import time
 
 import pytest
 from harness import (
+    add_filter_rules,
     check_promise,
+    clear_filter_rules,
+    known_bug,
     poll_until,
     run_in_background,
     start_fleet,
@@ -24,7 +27,11 @@ def adopt_epoch(notice):
         allocation.adopt_epoch(notice.epoch)
 client, server = capsule.Client(sys.argv[1], on_notice=adopt_epoch), capsule.CacheServer()
 allocation = client.open_allocation(int(sys.argv[2]))
-client.set_endpoints(allocation, [server.address])
+if sys.argv[3:]:
+    print(server.address)
+    input()
+else:
+    client.set_endpoints(allocation, [server.address])
 class Store(dict):
     def get(self, key):
         if key == b"close":
@@ -51,9 +58,10 @@ def create_cache(client, endpoints=()):
     return client.create_allocation(capsule.Cache.make_tables(10000), endpoints=list(endpoints))
 
 
-def start_origin(fleet, allocation):
-    """Returns the process and its address."""
-    process = start_python(ORIGIN_SOURCE, fleet.profile, allocation.id)
+def start_origin(fleet, allocation, is_behind_nat=False):
+    """Returns the process and its address. Behind a NAT, it serves after a line of input."""
+    options = ["--behind-nat"] if is_behind_nat else []
+    process = start_python(ORIGIN_SOURCE, fleet.profile, allocation.id, *options)
     return process, process.stdout.readline().strip()
 
 
@@ -98,6 +106,59 @@ def test_origin_without_a_lease_resumes_in_a_new_epoch_unless_it_was_replaced(is
     else:
         wait_until(lambda: try_call(cache.get, "key")[0] == b"old")
         wait_until(lambda: try_call(cache.put, "key", "x")[1] is None)
+
+
+@pytest.mark.parametrize("has_allocators", [True, pytest.param(False, marks=known_bug("B123"))])
+def test_origin_that_was_replaced_at_the_same_address_does_not_resume(has_allocators):
+    os.environ["CAPSULE_TRANSPORT"] = "udp"
+    fleet = start_fleet(4)
+    allocation = create_cache(fleet.connect_client(), ["127.0.0.1:9000"])
+    cache = capsule.Cache(allocation, timeout=5)
+
+    def translate_address(address):
+        clear_filter_rules()
+        add_filter_rules(f"udp dport 9000 udp dport set {address.split(':')[1]}")
+
+    origin, address = start_origin(fleet, allocation, is_behind_nat=True)
+    successor, successor_address = start_origin(fleet, allocation, is_behind_nat=True)
+
+    def serve_value(process, process_address, value):
+        translate_address(process_address)
+        print(file=process.stdin, flush=True)
+        assert process.stdout.readline()
+        cache.put("key", value)
+
+    serve_value(origin, address, "old")
+    origin.send_signal(signal.SIGSTOP)
+    stopped_nodes = [] if has_allocators else ["a1", "a2", "a3"]
+    fleet.kill(*stopped_nodes)
+    serve_value(successor, successor_address, "new")
+    successor.kill()
+    fleet.start(*stopped_nodes)
+    fleet.wait_until_ready()
+    fleet.kill(f"s{allocation.info.switch_id}")
+    wait_until(lambda: (allocation.info.epoch, allocation.info.state) == (2, "serving"))
+    allocation.adopt_epoch(2)
+    translate_address(address)
+    origin.send_signal(signal.SIGCONT)
+
+    value = poll_until(lambda: try_call(cache.get, "key")[0], 3 if has_allocators else 30)
+    check_promise(value is None, f"the replaced origin returned {value}")
+
+
+def test_read_outlasts_a_switch_crash_while_the_origin_reads_its_store():
+    fleet = start_fleet(3)
+    client, server, store = fleet.connect_client(), capsule.CacheServer(), SlowStore(3)
+    allocation = create_cache(client, [server.address])
+    server.serve(allocation, store)
+    read = run_in_background(try_call, capsule.Cache(allocation, timeout=20).get, "key")
+    wait_until(lambda: store.read_count)
+    switch = f"s{allocation.info.switch_id}"
+    fleet.kill(switch)
+    fleet.start(switch)
+
+    value, error = read.result()
+    check_promise(value == b"key", f"the read failed: {error}")
 
 
 def test_store_can_close_its_own_server():

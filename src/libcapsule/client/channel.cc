@@ -117,13 +117,19 @@ std::span<const Completion> Channel::Impl::Poll(Duration timeout) {
   if (event_loop.is_enabled()) event_loop.EndPoll(now, HasCompletions());
   if (completed_count_ == 0) return {};
   const size_t count = std::exchange(completed_count_, 0);
+  std::vector<uint32_t> bypassing_slots;
   for (size_t index = 0; index < count; ++index) {
-    Deliver(completed_slots_[index], completions_[index]);
+    if (!Deliver(completed_slots_[index], completions_[index])) [[unlikely]] {
+      bypassing_slots.push_back(completed_slots_[index]);
+    } else if (!bypassing_slots.empty()) [[unlikely]] {
+      completions_[index - bypassing_slots.size()] = completions_[index];
+    }
   }
   delivered_completions_.swap(completions_);
   has_delivered_ = true;
   has_retained_replies_ = false;
-  return std::span(delivered_completions_).first(count);
+  for (const uint32_t slot_index : bypassing_slots) StartBypass(slot_index);
+  return std::span(delivered_completions_).first(count - bypassing_slots.size());
 }
 
 Completion Channel::Impl::Call(client::Route& route, const Program& program,
@@ -134,7 +140,16 @@ Completion Channel::Impl::Call(client::Route& route, const Program& program,
   const TimePoint now = Clock::now();
   ReceiveOneWayAnswers(now);
   SendBatches(TimePoint::max(), now);
-  size_t position = earlier_count;
+  Completion completion = TakeCompletion(slot_index, earlier_count);
+  while (!Deliver(slot_index, completion)) {
+    StartBypass(slot_index);
+    completion = TakeCompletion(slot_index, earlier_count);
+  }
+  if (completed_count_ > earlier_count) RetainReplies();
+  return completion;
+}
+
+Completion Channel::Impl::TakeCompletion(uint32_t slot_index, size_t position) {
   while (position == completed_count_ || completed_slots_[position] != slot_index) {
     if (position < completed_count_) {
       ++position;
@@ -143,24 +158,28 @@ Completion Channel::Impl::Call(client::Route& route, const Program& program,
       RunDueWork(Clock::now());
     }
   }
-  Completion completion = completions_[position];
-  Deliver(slot_index, completion);
+  const Completion completion = completions_[position];
   std::shift_left(completions_.begin() + position, completions_.begin() + completed_count_, 1);
   std::shift_left(completed_slots_.begin() + position, completed_slots_.begin() + completed_count_,
                   1);
   --completed_count_;
-  if (completed_count_ > earlier_count) RetainReplies();
   return completion;
 }
 
-inline void Channel::Impl::Deliver(uint32_t slot_index, Completion& completion) {
-  const CapsuleSlot& slot = slots_[slot_index];
+inline bool Channel::Impl::Deliver(uint32_t slot_index, Completion& completion) {
+  CapsuleSlot& slot = slots_[slot_index];
   completion.allocation_hash =
       Completion::HashAllocationId(slot.route->LoadCredentials().allocation_id);
   // Checked as late as possible: a loss may have been reported since the reply was received.
   if (!slot.route->IsCurrent(slot.route_generation, slot.epoch) && !completion.bypassed)
       [[unlikely]] {
     const bool is_reused = slot.route->Load().generation != slot.route_generation;
+    CapsuleSlot::Progress& progress = slot.progress;
+    if (!is_reused && progress.may_bypass && progress.idempotent && progress.expect_reply &&
+        completion.outcome < Outcome::kInvalid) {
+      progress.may_bypass = false;
+      return false;
+    }
     completion.outcome = is_reused ? Outcome::kCancelled : Outcome::kLost;
     completion.version = 0;
     completion.results = {};
@@ -169,6 +188,7 @@ inline void Channel::Impl::Deliver(uint32_t slot_index, Completion& completion) 
   }
   if (slot.progress.has_extension) extensions_.Release(slot.arguments[0]);
   slots_.Release(slot_index);
+  return true;
 }
 
 absl::StatusOr<std::unique_ptr<Channel>> Channel::Open(const ChannelOptions& options) {

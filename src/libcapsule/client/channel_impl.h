@@ -91,8 +91,12 @@ class alignas(64) Channel::Impl {
   void FreeDeliveredReplies() {
     has_retained_replies_ ? arena_.Truncate(retained_arena_end_) : arena_.Clear();
   }
-  // Frees the slot of `completion`, which the caller is about to get.
-  void Deliver(uint32_t slot_index, Completion& completion);
+  // Waits for the completion of a slot, and removes it from completions_. It is not before
+  // `position`.
+  Completion TakeCompletion(uint32_t slot_index, size_t position);
+  // Frees the slot of `completion`, which the caller is about to get. Returns false instead if its
+  // epoch is lost and it may bypass the switch. StartBypass must follow then.
+  bool Deliver(uint32_t slot_index, Completion& completion);
 
   // channel_send.cc
 

@@ -36,6 +36,11 @@ bool Channel::Impl::HandleRefusalOrEarlierReply(uint32_t slot_index, const wire:
   CapsuleSlot& slot = slots_[slot_index];
   if (WasExecuted(header.status)) {
     late_reply_time_ = now;
+    // A reply of a lost epoch is not delivered, so the capsule waits for that to its bypass.
+    if (slot.datagram_index == CapsuleSlot::kBypassing && (header.flags & wire::kBypassFlag) == 0 &&
+        !slot.route->IsCurrent(slot.route_generation, slot.epoch)) {
+      return false;
+    }
     // The latest attempt could otherwise overwrite what the caller writes after the completion.
     if (slot.datagram_index < CapsuleSlot::kBypassing && sent_[slot.datagram_index].is_in_flight &&
         slot.WritesMemory())
