@@ -78,6 +78,13 @@ TEST_F(BypassTest, IsDeliveredOnceDespiteRetransmissions) {
   EXPECT_TRUE(target.Receive().empty());
 }
 
+TEST_F(BypassTest, FollowsAReplyWhoseEpochIsLostBeforeItsDelivery) {
+  ASSERT_TRUE(channel->Submit(allocation, program, read));
+  target.Reply(target.ReceiveOne(*channel), ReplyStatus::kOk, {123});
+  LoseEpoch();
+  ExpectBypassedReply(AwaitForward());
+}
+
 TEST_F(BypassTest, FollowsAnAttemptThatTheSwitchLeavesUnanswered) {
   for (const bool loses_epoch : {false, true}) {
     ASSERT_TRUE(channel->Submit(allocation, program, read));
@@ -169,6 +176,21 @@ TEST_F(BypassTest, ClockQueryMayComeFromAnotherAddressOfTheEndpoint) {
   EXPECT_EQ(channel->Call(allocation, program, {.expect_reply = false, .bypass = Bypass::kAlways})
                 .outcome,
             Outcome::kSent);
+}
+
+TEST_F(BypassTest, EndpointMayBeRegisteredUnderSeveralAddresses) {
+  const auto wildcard_endpoint = Endpoint::Open({}).value();
+  wildcard_endpoint->Accept(allocation);
+  const std::jthread reader([&](const std::stop_token& stop) {
+    while (!stop.stop_requested()) wildcard_endpoint->Poll(1ms);
+  });
+  for (const uint32_t ip : {GetReservedIp(1), GetReservedIp(2)}) {
+    info.spec.endpoints[0] = Address{ip, wildcard_endpoint->GetAddress().port}.ToString();
+    ++info.revision;
+    allocation.Update(info);
+    const Request request = {.expect_reply = false, .bypass = Bypass::kAlways};
+    EXPECT_EQ(channel->Call(allocation, program, request).outcome, Outcome::kSent);
+  }
 }
 
 }  // namespace

@@ -1,10 +1,11 @@
 // The capsules that a channel sends straight to endpoints.
 //
-// The channel takes the switch's part: it numbers its forwards in a stream of its own and answers
+// The channel takes the switch's part: it numbers its forwards in streams of its own and answers
 // clock queries, so an endpoint delivers each at most once. See journal/switch-bypass.md.
 #pragma once
 
 #include <deque>
+#include <map>
 #include <set>
 
 #include "base/timing.h"
@@ -25,7 +26,15 @@ struct BypassQueue {
     TimePoint next_send_time{};
   };
 
-  const uint64_t stream_id = wire::IdGenerator().GenerateId();
+  uint64_t GetStreamId(Address endpoint) {
+    const auto [entry, is_new] = stream_ids.try_emplace(endpoint);
+    if (is_new) entry->second = wire::IdGenerator().GenerateId();
+    return entry->second;
+  }
+
+  // A clock query names its stream. Its source does not identify an endpoint that listens on every
+  // interface or is behind a NAT.
+  std::map<Address, uint64_t> stream_ids;
   uint64_t next_sequence = 1;
   // In order of sequence. The last `unsent_count` have not been sent. Some may have completed.
   std::deque<Entry> entries;

@@ -145,7 +145,7 @@ bool Channel::Impl::AppendBypass(const client::BypassQueue::Entry& entry,
        .unacknowledged_count =
            static_cast<uint32_t>(entry.sequence - bypass_->entries.front().sequence),
        .secrets = {secret, secret},
-       .stream_id = bypass_->stream_id,
+       .stream_id = bypass_->GetStreamId(entry.endpoint),
        .number = entry.sequence << wire::kForwardPositionBits,
        .execution_time_ns = slot.progress.idempotent && !slot.progress.expect_reply
                                 ? client::kAnyExecutionTime
@@ -156,20 +156,17 @@ bool Channel::Impl::AppendBypass(const client::BypassQueue::Entry& entry,
 bool Channel::Impl::AnswerClockQuery(wire::RecordReader& reader, Address source) {
   const auto query = bypass_ == nullptr ? std::nullopt : reader.ReadRequest();
   if (!query) return false;
-  if (query->header->type == wire::RecordType::kClockQuery &&
-      std::ranges::equal(query->arguments, std::array{bypass_->stream_id})) {
+  const auto stream = std::ranges::find_if(bypass_->stream_ids, [&](const auto& entry) {
+    return std::ranges::equal(query->arguments, std::array{entry.second});
+  });
+  if (query->header->type == wire::RecordType::kClockQuery && stream != bypass_->stream_ids.end()) {
+    const auto [endpoint, stream_id] = *stream;
     const TimePoint now = Clock::now();
-    // An endpoint that listens on every interface may answer from another IP address.
-    const bool is_alias = bypass_->known_endpoints.insert(source).second &&
-                          !bypass_->awaited_endpoints.contains(source);
-    std::erase_if(bypass_->awaited_endpoints, [&](Address endpoint) {
-      if (is_alias && endpoint.port == source.port) bypass_->known_endpoints.insert(endpoint);
-      return bypass_->known_endpoints.contains(endpoint);
-    });
+    bypass_->known_endpoints.insert(endpoint);
+    bypass_->awaited_endpoints.erase(endpoint);
     if (bypass_->awaited_endpoints.empty()) bypass_->query_deadline = {};
     client::StagedSend(*socket_).OpenBuffer(source).AppendReply(
-        {.request_id = query->header->request_id},
-        std::array{bypass_->stream_id, ToNanoseconds(now)});
+        {.request_id = query->header->request_id}, std::array{stream_id, ToNanoseconds(now)});
   }
   return true;
 }
