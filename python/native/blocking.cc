@@ -6,13 +6,12 @@
 #include <thread>
 #include <vector>
 
+#include "native/batch_window.h"
 #include "wire/udp_socket.h"
 
 namespace capsule::python {
 namespace {
 
-// Enough to keep a switch busy, and few enough for a socket buffer of the default size.
-constexpr size_t kMaxInFlightCount = 256;
 constexpr std::chrono::microseconds kThrottleDelay{500};
 
 // For a thread without the GIL. Throws what a handler raises.
@@ -69,13 +68,17 @@ void BlockingChannel::RunBatch(size_t count, const SubmitFunction& submit,
   TimePoint last_poll_time = Clock::now();
   TimePoint next_signal_check = last_poll_time + kSignalCheckInterval;
   size_t next_index = 0;
+  BatchWindow window(options_.timeout);
+  std::vector<TimePoint> submit_times(count);
   const auto can_submit = [&] {
     return status.ok() && (next_index < count || !throttled_indexes.empty());
   };
   while (can_submit() || channel->GetPendingCount() > 0) {
-    while (can_submit() && channel->GetPendingCount() < kMaxInFlightCount) {
+    while (can_submit() && channel->GetPendingCount() < window.size()) {
       const bool is_resend = !throttled_indexes.empty();
-      status = submit(*channel, is_resend ? throttled_indexes.back() : next_index++);
+      const size_t index = is_resend ? throttled_indexes.back() : next_index++;
+      submit_times[index] = last_poll_time;
+      status = submit(*channel, index);
       if (is_resend) throttled_indexes.pop_back();
     }
     if (channel->GetPendingCount() == 0) break;
@@ -84,6 +87,7 @@ void BlockingChannel::RunBatch(size_t count, const SubmitFunction& submit,
     throttled_duration +=
         std::min<Duration>(now - std::exchange(last_poll_time, now), kSignalCheckInterval);
     for (const Completion& completion : completions) {
+      window.RecordCompletion(completion.outcome, submit_times.at(completion.tag), now);
       const bool is_throttled = completion.outcome == Outcome::kThrottled;
       if (!is_throttled) throttled_duration = {};
       if (is_throttled && throttled_duration < options_.timeout) {

@@ -3,6 +3,7 @@
 import os
 import time
 
+import pytest
 from harness import (
     INCREMENT,
     add_filter_rules,
@@ -12,6 +13,7 @@ from harness import (
     run_in_background,
     start_fleet,
     start_python,
+    try_call,
 )
 
 import capsule
@@ -41,15 +43,20 @@ while True:
 """
 
 
-@known_bug("K17")
-def test_slow_endpoint_slows_its_client_down():
+@pytest.mark.parametrize("is_batch", [True, pytest.param(False, marks=known_bug("K17"))])
+def test_slow_endpoint_slows_its_client_down(is_batch):
     fleet, address = start_fleet(), "127.0.0.1:9000"
     client = fleet.connect_client()
     allocation = client.create_allocation([capsule.Table(1)], endpoints=[address])
     endpoint = start_python(SLOW_ENDPOINT_SOURCE, fleet.profile, allocation.id, address)
     assert endpoint.stdout.readline()
 
-    replies = capsule.Channel().call_many(allocation, capsule.Program("forward 0"), [()] * 2000)
+    channel, program = capsule.Channel(), capsule.Program("forward 0")
+    replies = channel.call_many(allocation, program, [()] * 2000) if is_batch else []
+    while len(replies) < 2000:
+        has_submitted_all = len(replies) + channel.pending_count == 2000
+        if has_submitted_all or try_call(channel.submit, allocation, program)[1]:
+            replies += channel.poll(0.1)
 
     assert any(reply.ok for reply in replies)
     timeout_count = sum(reply.outcome == "timeout" for reply in replies)

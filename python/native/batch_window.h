@@ -1,0 +1,50 @@
+// How many capsules of a batch may be pending at once.
+#pragma once
+
+#include <algorithm>
+
+#include "base/timing.h"
+#include "capsule/channel.h"
+
+namespace capsule::python {
+
+// A channel follows the capacity of the path to a switch, but not that of an endpoint. This window
+// doubles in each round trip, and shrinks before the queue at an endpoint causes timeouts.
+class BatchWindow {
+ public:
+  explicit BatchWindow(Duration timeout) : timeout_(timeout) {}
+
+  size_t size() const { return size_; }
+
+  void RecordCompletion(Outcome outcome, TimePoint submit_time, TimePoint now) {
+    if (outcome == Outcome::kEndpointReplied) {
+      endpoint_idle_time_ = now + timeout_;
+      min_latency_ = std::min(min_latency_, now - submit_time);
+      if (now - submit_time - min_latency_ > (timeout_ - min_latency_) / kQueueingDivisor) {
+        size_ = std::max<size_t>(size_ - 1, 1);
+        return;
+      }
+    } else if (now < endpoint_idle_time_ && outcome != Outcome::kTimeout) {
+      // The switch's own answers say nothing about an endpoint. A timeout is that of a dead one,
+      // which must not hold up the batch.
+      return;
+    }
+    size_ = std::min(size_ + 1, kMaxSize);
+  }
+
+ private:
+  static constexpr size_t kInitialSize = 32;
+  // Enough to keep a switch busy, and few enough for a socket buffer of the default size.
+  static constexpr size_t kMaxSize = 256;
+  // The queue can double once more before a reply shows its length.
+  static constexpr int kQueueingDivisor = 4;
+
+  const Duration timeout_;
+  size_t size_ = kInitialSize;
+  // Of the replies of endpoints.
+  Duration min_latency_ = Duration::max();
+  // From then on no endpoint has replied for a whole timeout.
+  TimePoint endpoint_idle_time_;
+};
+
+}  // namespace capsule::python
