@@ -12,4 +12,9 @@ has been silent for 50 ms. The longest gap in the script is then 51 ms, and 50 m
 
 **Cost.** A silent switch gets half as long a backlog.
 
-**Remaining.** A caller that fills all of `max_pending` before the silence is noticed still waits for those capsules.
+**Bursts.** A caller could fill all of `max_pending` before the silence was noticed. The last sixteenth is now refused to a switch
+whose window is full or that has 64 datagrams in flight. The tests are `RefusalTest.BurstLeavesSlotsForOtherSwitchesBeforeASilenceIsNoticed`
+and `test_burst_for_a_crashed_switch_leaves_room_for_another_switch`, which was an expected failure.
+
+**Remaining.** A `max_pending` that fits 64 datagrams, about 3,000 capsules, can still be filled. Callers of such a channel
+may rely on getting every slot. `tests/faults/test_small_channel.py` is the expected failure.

@@ -117,6 +117,14 @@ TEST_F(RefusalTest, SilentSwitchLeavesSlotsForOtherSwitches) {
   EXPECT_TRUE(channel_->Submit(Allocation(destination_.MakeInfo(8)), program_, {}));
 }
 
+TEST_F(RefusalTest, BurstLeavesSlotsForOtherSwitchesBeforeASilenceIsNoticed) {
+  OpenChannel({.timeout = 60s});
+  while (channel_->Submit(allocation_, program_, {})) {
+  }
+  EXPECT_GT(channel_->GetPendingCount(), ChannelOptions().max_pending / 2);
+  EXPECT_TRUE(channel_->Submit(Allocation(destination_.MakeInfo(8)), program_, {}));
+}
+
 TEST(DestinationTest, DropsItsSenderIdBeforeTheSwitchMay) {
   client::Destination destination(1);
   const TimePoint start = Clock::now();
