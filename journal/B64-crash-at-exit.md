@@ -16,5 +16,6 @@ slept in an exit handler passed without the fix, and was replaced. The script `g
 
 **Cost.** OpenSSL's memory is not freed at exit.
 
-**Remaining.** A C++ program that initializes OpenSSL and later loads the library with `dlopen` must pass the flag
-itself or destroy its clients.
+**With `dlopen`.** A program that initializes OpenSSL before it loads the library keeps the exit handler, and still crashed.
+A hook that OpenSSL runs first in its cleanup now ends every RPC thread. Blocking the threads, as in Python, would hang a later
+destructor of a client. `test_program_that_loads_the_library_after_openssl_exits_during_calls` got SIGSEGV without the hook.

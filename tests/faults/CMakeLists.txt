@@ -12,6 +12,11 @@ foreach(source IN LISTS program_sources)
                         RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/test-bin)
 endforeach()
 
+add_library(fault_busy_client MODULE plugins/busy_client.cc)
+target_link_libraries(fault_busy_client PRIVATE capsule_shared)
+set_target_properties(fault_busy_client PROPERTIES PREFIX "" SUFFIX ""
+                      LIBRARY_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/test-bin)
+
 file(GLOB test_files CONFIGURE_DEPENDS RELATIVE ${CMAKE_CURRENT_SOURCE_DIR} test_*.py)
 capsule_add_pytest(faults ${test_files})
 list(TRANSFORM test_files PREPEND faults/ OUTPUT_VARIABLE test_names)

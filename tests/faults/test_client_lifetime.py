@@ -46,6 +46,15 @@ for _ in range(8):
 time.sleep(0.03)
 """
 
+# Stands for a C++ program, so it does not import the module. Its last exit handler takes 50 ms.
+DLOPEN_SOURCE = """
+import ctypes, sys
+libc = ctypes.CDLL(None)
+libc.__cxa_atexit(libc.usleep, ctypes.c_void_p(50_000), None)
+ctypes.CDLL("libssl.so.3").OPENSSL_init_ssl(ctypes.c_uint64(0), None)
+ctypes.CDLL(sys.argv[1]).StartClients(sys.argv[2].encode(), ctypes.c_uint64(int(sys.argv[3])))
+"""
+
 
 @pytest.mark.parametrize(
     ("mode", "expected_output"), [("global", "20\n"), ("thread_local", "20\n"), ("exit", "")]
@@ -72,4 +81,13 @@ def test_python_exits_while_daemon_threads_connect():
     fleet = start_fleet()
     for _ in range(100):
         status = start_python(CONNECTING_SOURCE, fleet.profile, stdin=None, stdout=None).wait(60)
+        check_promise(status == 0, f"the exit status is {status}")
+
+
+def test_program_that_loads_the_library_after_openssl_exits_during_calls():
+    fleet = start_fleet()
+    allocation = fleet.connect_client().create_allocation([Table(16)])
+    arguments = [get_program_path("busy_client"), fleet.profile, allocation.id]
+    for _ in range(30):
+        status = start_python(DLOPEN_SOURCE, *arguments, stdin=None, stdout=None).wait(60)
         check_promise(status == 0, f"the exit status is {status}")

@@ -14,6 +14,7 @@ namespace {
 // a fork. A thread takes it only before its first mutex, so nested ones keep one lock order.
 pthread_rwlock_t fork_lock = PTHREAD_RWLOCK_INITIALIZER;
 thread_local uint32_t held_mutex_count = 0;
+constinit std::atomic<bool> are_threads_stopped = false;
 
 void BlockForks() {
   if (held_mutex_count++ == 0) pthread_rwlock_rdlock(&fork_lock);
@@ -69,7 +70,10 @@ ForkGuard::~ForkGuard() { UnblockForks(); }
 
 void StopGuardedThreads() {
   if (held_mutex_count++ == 0) pthread_rwlock_wrlock(&fork_lock);
+  are_threads_stopped = true;
 }
+
+bool AreGuardedThreadsStopped() { return are_threads_stopped; }
 
 void ForkSafeMutex::lock() {
   BlockForks();

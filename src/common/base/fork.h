@@ -59,6 +59,7 @@ class ForkGuard {
 // For an exit handler: waits until no other thread has a ForkGuard or a ForkSafeMutex, and stops
 // for good each that takes one later.
 void StopGuardedThreads();
+bool AreGuardedThreadsStopped();
 
 // A mutex that a child never inherits in the locked state, because fork waits until no thread holds
 // one. Its holder must not wait for anything but other locks.

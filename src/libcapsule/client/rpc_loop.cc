@@ -54,18 +54,23 @@ RpcLoop::RpcLoop(const ClientOptions& options, const rpc::TlsContext& tls_contex
       replicas_(io_context_, options, tls_context),
       current_replica_(std::random_device()() % replicas_.size()),
       chooser_(replicas_.size()) {
+  cleanup_guard_.emplace([this] { RequestStop(); });
   thread_ = std::thread([this] { Run(); });
   thread_id_ = thread_.get_id();
 }
 
 void RpcLoop::Stop() {
   if (!thread_.joinable()) return;
+  RequestStop();
+  thread_.join();
+}
+
+void RpcLoop::RequestStop() {
   {
     const std::scoped_lock lock(mutex_);
     is_stopping_ = true;
   }
   io_context_.stop();
-  thread_.join();
 }
 
 bool RpcLoop::IsStopping() const {
@@ -84,6 +89,7 @@ void RpcLoop::Run() {
   // The exit of the thread would take OpenSSL's locks without the guard.
   const ForkGuard fork_guard;
   OPENSSL_thread_stop();
+  cleanup_guard_.reset();
 }
 
 void RpcLoop::RunAfter(Duration delay, std::function<void()> task) {

@@ -18,6 +18,7 @@
 #include "base/timing.h"
 #include "capsule/client.h"
 #include "capsule/control.pb.h"
+#include "client/openssl_cleanup.h"
 #include "client/replica_chooser.h"
 #include "client/replica_set.h"
 #include "requests/request_id.h"
@@ -152,6 +153,7 @@ class RpcLoop {
   }
 
   void Run();
+  void RequestStop();
   // Asks for the fleet's time and addresses, now and then periodically.
   void StartDiscovery(Duration timeout);
   void FinishDiscovery(const absl::StatusOr<proto::AllocatorList>& list);
@@ -189,6 +191,8 @@ class RpcLoop {
   bool is_stopping_ = false;
   absl::flat_hash_set<CallPointer> unfinished_calls_;
 
+  // The thread resets it when it ends.
+  std::optional<OpenSslCleanupGuard> cleanup_guard_;
   std::thread thread_;
   std::thread::id thread_id_;
 };
