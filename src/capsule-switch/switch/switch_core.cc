@@ -46,8 +46,7 @@ void SwitchCore::HandleMessage(TimePoint now, Address sender, proto::NodeMessage
     case proto::NodeMessage::kInspect:
       return HandleInspect(sender, message.inspect().call_id());
     case proto::NodeMessage::kTenantLogEntry:
-      if (tenant_log_.size() == kMaxTenantLogEntries) tenant_log_.pop_front();
-      return tenant_log_.push_back(message.tenant_log_entry());
+      return tenant_log_.AddEntry(message);
     case proto::NodeMessage::kReadTenantLog:
       return SendTenantLog(sender, message.read_tenant_log());
     default:
@@ -179,7 +178,7 @@ void SwitchCore::HandleInspect(Address sender, uint64_t call_id) {
 void SwitchCore::SendTenantLog(Address recipient, uint64_t call_id) {
   proto::TenantLog& log = *context_.effects.AddMessage(recipient).mutable_tenant_log();
   log.set_call_id(call_id);
-  log.mutable_entries()->Add(tenant_log_.begin(), tenant_log_.end());
+  tenant_log_.CopyEntries(log);
 }
 
 AllocationDriver* SwitchCore::ActivateDriver(AllocationId allocation_id) {

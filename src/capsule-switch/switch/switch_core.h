@@ -7,7 +7,6 @@
 #pragma once
 
 #include <cstdint>
-#include <deque>
 #include <functional>
 #include <map>
 #include <memory>
@@ -21,6 +20,7 @@
 #include "switch/effects.h"
 #include "switch/liveness.h"
 #include "switch/load_meter.h"
+#include "switch/tenant_log.h"
 
 namespace capsule::control {
 
@@ -83,8 +83,7 @@ class SwitchCore {
   // The drivers to poll. The others serve and wait for nothing.
   std::set<AllocationId> active_ids_;
 
-  // The newest values of NodeMessage.tenant_log_entry.
-  std::deque<std::string> tenant_log_;
+  TenantLog tenant_log_;
 
   // Who gets a Report at the next poll.
   std::set<Address> report_recipients_;
