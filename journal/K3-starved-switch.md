@@ -22,9 +22,10 @@ on the witnesses' word.
 `test_starved_switch_during_failovers`. Both failed without the fix. `test_starved_switch_that_stops_is_reported_within_2_s`
 covers SIGSTOP and SIGKILL.
 
-The benchmark's tenants are in the fleet's session again. With 6 switches and 105 tenant processes on 3 shared cores, one
-run had no violation. It verified 28,000 of 150,000 capsules/s, against all of them with two sessions: the monitor saves the
-state, but gives the switch no CPU time.
+One benchmark run had the tenants in the fleet's session: 6 switches and 105 tenant processes on 3 shared cores. It had no
+violation, but verified 28,000 of 150,000 capsules/s, against all of them with two sessions. The monitor saves the state, and
+gives the switch no CPU time. So the benchmark keeps two sessions, as `capsule up` does, and
+`test_switch_in_one_session_with_busy_processes` covers the other case.
 
 **Cost.** One more process for each switch. A 0.2.0 leader ignores the reports. A hang that begins during starvation is
 reported only once the liveness thread has run often enough to see it.

@@ -3,6 +3,7 @@
 import ctypes
 import os
 import signal
+import subprocess
 import time
 from pathlib import Path
 
@@ -16,6 +17,13 @@ PTRACE_DETACH = 17
 PTRACE_SEIZE = 0x4206
 PTRACE_INTERRUPT = 0x4207
 LOWEST_PRIORITY = 19
+# Runs its arguments, beside 12 children that become busy once the file `start` exists.
+SESSION_SCRIPT = """
+for index in $(seq 12); do
+  setpriv --pdeathsig KILL sh -c 'until [ -e start ]; do sleep 0.1; done; while :; do :; done' &
+done
+exec "$@"
+"""
 
 
 def create_counter(fleet):
@@ -61,6 +69,33 @@ def test_unprivileged_switch_on_an_overloaded_core():
     allocation_id = create_counter(fleet)
 
     starve_switch(fleet)
+
+    check_epoch_is_kept(fleet.connect_api(), allocation_id, 15)
+
+
+def test_switch_in_one_session_with_busy_processes():
+    fleet = start_fleet()
+    fleet.kill("s1")
+    command = [fleet.binary_directory / "capsule-switch", "--fleet", fleet.fleet_path, "--id", 1]
+    core = max(os.sched_getaffinity(0))
+    switch = start_process(
+        "taskset",
+        "-c",
+        core,
+        "sh",
+        "-c",
+        SESSION_SCRIPT,
+        "sh",
+        *command,
+        stderr=subprocess.STDOUT,
+        cwd=fleet.directory,
+    )
+    assert any("lease acquired" in line for line in switch.stdout)
+    allocation_id = create_counter(fleet)
+
+    for thread_id in map(int, os.listdir(f"/proc/{switch.pid}/task")):
+        os.setpriority(os.PRIO_PROCESS, thread_id, LOWEST_PRIORITY)
+    (fleet.directory / "start").touch()
 
     check_epoch_is_kept(fleet.connect_api(), allocation_id, 15)
 

@@ -95,7 +95,6 @@ def test_usage_survives_a_crash_of_the_switch_and_the_leader():
     assert client.get_tenant(allocation.info.tenant).usage.capsule_count == 1000
 
 
-@known_bug("B106", is_deterministic=False)
 def test_burst_for_a_crashed_switch_leaves_room_for_another_switch():
     fleet = start_fleet()
     client, channel = fleet.connect_client(), capsule.Channel(timeout=10)

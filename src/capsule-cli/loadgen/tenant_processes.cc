@@ -86,7 +86,7 @@ class TenantProcesses {
                              : options_.profile_path,
         directory_.path());
     options.log_path = GetLogPath();
-    options.new_process_group = true;
+    options.new_process_group = options.new_session = true;
     CAPSULE_ASSIGN_OR_RETURN(session_, ChildProcess::Start(options));
     CAPSULE_RETURN_IF_ERROR(WaitUntil([&] { return exchange_.HasProcesses(); }));
     CAPSULE_ASSIGN_OR_RETURN(pids_, exchange_.ReadProcessIds(state_));

@@ -1,4 +1,7 @@
 // The process that starts and supervises the tenant processes of a benchmark.
+//
+// It leads a session of its own, because Linux divides the CPU time among sessions first, and
+// `capsule up` too keeps a fleet out of its tenants' session. See journal/sleeping-tenants.md.
 #pragma once
 
 #include "loadgen/benchmark.h"

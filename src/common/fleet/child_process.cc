@@ -32,6 +32,7 @@ struct SpawnRequest {
   int output_descriptor = -1;
   int network_namespace = -1;
   bool new_process_group = false;
+  bool new_session = false;
   pid_t parent_pid = getpid();
   // Set when the program could not be started.
   int error_number = 0;
@@ -48,7 +49,7 @@ struct SpawnRequest {
   sigemptyset(&no_signals);
   const int output = request.output_descriptor;
   if (prctl(PR_SET_PDEATHSIG, SIGKILL) == 0 && getppid() == request.parent_pid &&
-      (!request.new_process_group || setpgid(0, 0) == 0) &&
+      (!request.new_process_group || (request.new_session ? setsid() : setpgid(0, 0)) >= 0) &&
       (request.network_namespace < 0 || setns(request.network_namespace, CLONE_NEWNET) == 0) &&
       (request.working_directory.empty() || chdir(request.working_directory.c_str()) == 0) &&
       (output < 0 || (dup2(output, STDOUT_FILENO) >= 0 && dup2(output, STDERR_FILENO) >= 0)) &&
@@ -154,6 +155,7 @@ absl::StatusOr<std::unique_ptr<ChildProcess>> ChildProcess::Start(const ProcessO
     request.program = std::filesystem::absolute(request.program);
   request.network_namespace = options.network_namespace;
   request.new_process_group = options.new_process_group;
+  request.new_session = options.new_session;
   // Orphaned members of the group become children of this process, so that Kill() can await them.
   if (options.new_process_group) prctl(PR_SET_CHILD_SUBREAPER, 1);
 

@@ -27,6 +27,8 @@ struct ProcessOptions {
   std::filesystem::path working_directory = {};
   // The child leads a new process group, and signals go to its descendants too.
   bool new_process_group = false;
+  // With new_process_group: the child also leads a new session.
+  bool new_session = false;
   // A descriptor of the network namespace to run in. Negative: that of this process.
   int network_namespace = -1;
 };
