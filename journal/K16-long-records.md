@@ -15,7 +15,7 @@ cells are checked. Updates, resizes within a cell, drains and new epochs are nev
 
 ## Test
 
-`AdmissionTest.TheSpecsOfOneTenantAreLimitedInEachCell`.
+`ChangeTest.TheSpecsOfOneTenantAreLimitedInEachCell`.
 
 ## Cost
 
@@ -24,4 +24,5 @@ A tenant whose specs average over 1,500 bytes can hold fewer than 10,752 allocat
 ## Still open
 
 Many tenants together can hold as many long records, and a new leader holds them three times while it loads the ledger.
-`test_long_records_and_elections_keep_an_allocator_below_256_mib` is the expected failure. Loading page by page was not tried.
+`test_long_records_and_elections_keep_an_allocator_below_256_mib` is the expected failure. Its 40 tenants still cause a peak of
+504 MiB, so the mirror's copy was not the peak. With jemalloc returning freed pages at once it was 390 MiB. Loading page by page was not tried.

@@ -227,6 +227,36 @@ TEST(MoveTest, AnUnreachableCellAbortsTheMoveAndDelayedMessagesChangeNothing) {
   fleet.ExpectConsistent();
 }
 
+TEST(MoveTest, AFailedSourceGivesALossNoticeWhileTheDestinationSendsNoReport) {
+  for (int index = 0; index < 90 && !HasFailure(); ++index) {
+    SCOPED_TRACE(index);
+    RunningFleet fleet(kTwoCells);
+    const proto::Allocation allocation = fleet.CreateOn(kSourceId, 100);
+    fleet.Increment(allocation);
+    proto::CellRequest growth = MakeResize(allocation, {200});
+    growth.set_destination_cell(1);
+    const std::array requests = {MakeMove(allocation, 2), MakeMoveToCell(allocation, 6), growth};
+    bool has_transfer = false;
+    fleet.node_message_filter = [&](const auto& message) {
+      has_transfer |= message.has_transfer();
+      return !has_transfer || message.report().statuses().empty();
+    };
+    const auto call = fleet.Submit(requests.at(index % 3));
+    fleet.RunFor(index / 3 * kStepDuration);
+    fleet.KillSwitch(kSourceId);
+    has_transfer = true;
+    fleet.RunFor(milliseconds(1900));
+    EXPECT_EQ(fleet.watched_allocations[allocation.id()].epoch(), 2);
+    fleet.node_message_filter = nullptr;
+    const bool has_grown = GetStatus(fleet.Wait(call)).ok() && call->request.has_resize();
+    const proto::Allocation current = fleet.WaitUntilServing(allocation, 2);
+    EXPECT_EQ(current.epoch(), 2);
+    EXPECT_EQ(current.spec().tables(0).row_count(), has_grown ? 200 : 100);
+    EXPECT_EQ(fleet.Increment(current), 1);
+    fleet.ExpectConsistent();
+  }
+}
+
 TEST(MoveTest, ACellThatFailsBeforeTheSealBlocksTheAllocationForUnderASecond) {
   for (int step_count = 0; step_count < 30 && !HasFailure(); ++step_count) {
     SCOPED_TRACE(step_count);

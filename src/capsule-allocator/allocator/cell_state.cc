@@ -158,9 +158,14 @@ void CellState::ReplaceAllocation(AllocationId id, const RecordPointer& record, 
 void CellState::RecordChange(const Record& record) {
   changed_tenant_ids_.push_back(record.tenant().id());
   AllocationTraffic& entry = allocation_traffic_[record.id()];
+  const bool suspends_ttl =
+      !record.operation().request_key().empty() || record.tenant().suspended();
+  if (std::exchange(entry.suspends_ttl, suspends_ttl) ||
+      entry.primary_generation != record.primary().generation()) {
+    entry.traffic.activity_time = context_.now;
+  }
   entry.primary_generation = record.primary().generation();
   entry.is_moving = record.has_move();
-  entry.traffic.activity_time = context_.now;
 }
 
 size_t CellState::ReleaseBlocks(const Record& record) {
@@ -299,7 +304,7 @@ void CellState::RecordTraffic(const proto::Report& report) {
   for (const proto::AllocationTraffic& sample : report.traffic()) {
     const auto entry = allocation_traffic_.find(sample.allocation_id());
     if (entry == allocation_traffic_.end()) continue;
-    auto& [primary_generation, is_moving, traffic] = entry->second;
+    auto& [primary_generation, is_moving, suspends_ttl, traffic] = entry->second;
     if (primary_generation != generation) continue;
     const std::pair previous_load(traffic.packets_per_s, traffic.core_share);
     traffic.AddAllocationSample(context_.now, generation, sample);

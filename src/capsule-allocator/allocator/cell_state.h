@@ -102,6 +102,10 @@ class CellState {
   void ApplyNewestPolicy(Record& record) const { policies_.ApplyNewest(record); }
 
   void RecordTraffic(const proto::Report& report);
+  // Restarts the idle time of an existing allocation.
+  void RecordActivity(AllocationId id) {
+    allocation_traffic_[id].traffic.activity_time = context_.now;
+  }
   const Traffic& GetAllocationTraffic(AllocationId id) const;
   const Traffic& GetSwitchTraffic(SwitchId switch_id) { return switch_traffic_[switch_id]; }
   // Measured, or else the tenant's hint.
@@ -121,6 +125,8 @@ class CellState {
     // From the record, so that a report need not read it.
     uint64_t primary_generation = 0;
     bool is_moving = false;
+    // A request is in progress, or the tenant is suspended. The idle time restarts afterwards.
+    bool suspends_ttl = false;
     Traffic traffic;
   };
 

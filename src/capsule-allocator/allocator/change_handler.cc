@@ -194,6 +194,14 @@ AttemptResult ChangeHandler::ResizeOnSwitch(PendingChange& change, Record record
 }
 
 AttemptResult ChangeHandler::Move(PendingChange& change, Record record) {
+  if (const Request& request = change.request;
+      HasFleetWideQuota(record.tenant()) && request.has_home_cell() &&
+      request.has_destination_cell() && request.destination_cell() != request.home_cell()) {
+    return MakeError(
+        absl::StatusCode::kFailedPrecondition,
+        "switch {} is in cell {}, but a tenant with a quota is confined to its home cell {}",
+        request.move().switch_id(), request.destination_cell(), request.home_cell());
+  }
   if (!record.has_primary()) {
     return MakeError(absl::StatusCode::kFailedPrecondition,
                      "allocation {:016x} is lost and has no switch yet; move it once it serves",

@@ -152,6 +152,7 @@ void Importer::TakeOwnership(const proto::Residency& destination, const Message&
   record.set_export_sequence(GetNextExportSequence(state_, ledger_, record));
   record.set_results_complete_since_unix_ms(
       std::max(record.results_complete_since_unix_ms(), commit.results_complete_since_unix_ms()));
+  requests_.ImportPendingRequests(record, commit);
   state_.ApplyNewestPolicy(record);
   context_.RecordEvent("allocation_imported", "allocation {:016x} moved from cell {} to switch {}",
                        record.id(), commit.from_cell(), destination.host().switch_id());

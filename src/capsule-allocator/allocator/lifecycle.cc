@@ -15,6 +15,12 @@ bool IsCommittedMove(const proto::Operation& operation) {
   return operation.result().moved() && operation.row_counts().empty();
 }
 
+// A growth into another cell whose record already has the new size succeeds too.
+bool HasGrownForExport(const Record& record) {
+  return record.move().has_peer() && !record.operation().row_counts().empty() &&
+         !HasMoreRows(record.move().tables(), record.spec().tables());
+}
+
 }  // namespace
 
 void FinishInLedger(const Context& context, CellState& state, RequestLog& requests, Record record) {
@@ -24,6 +30,7 @@ void FinishInLedger(const Context& context, CellState& state, RequestLog& reques
   requests.Finish(record.operation().request_key(), DescribeResult(record.operation(), record),
                   mutation);
   record.clear_operation();
+  state.RecordActivity(record.id());
   state.StoreRevision(std::move(record), std::move(mutation));
 }
 
@@ -51,7 +58,7 @@ void Lifecycle::AdvanceAllocation(const Record& record) {
 
 void Lifecycle::DeclareLost(Record record, std::string reason) {
   ClearPendingGrowth(record);
-  if (record.has_move() || IsCommittedMove(record.operation())) {
+  if ((record.has_move() && !HasGrownForExport(record)) || IsCommittedMove(record.operation())) {
     FailOperation(record, MakeError(absl::StatusCode::kAborted,
                                     "the allocation lost its contents while moving: {}", reason));
   }

@@ -13,6 +13,9 @@ using Message = proto::CellMessage;
 using Status = proto::PlacementStatus;
 
 constexpr size_t kForwardingRecordsPerCheck = 64;
+// How long the loss notice of a failed source waits for the destination, which may have the
+// contents.
+constexpr Duration kDestinationReportTimeout = std::chrono::milliseconds(500);
 
 bool HasPhase(const Status* status, Status::Phase phase) {
   return status != nullptr && status->phase() == phase;
@@ -53,6 +56,13 @@ void MoveCoordinator::AdvanceMove(const Record& record) {
     Record next = record;
     next.clear_move();
     state_.StoreAllocation(std::move(next));
+  } else if (progress.remote_state == Message::KIND_ACTIVATED &&
+             state_.AreRevocationsComplete(record)) {
+    // The loss has been announced, so the new epoch replaces the old one on the destination.
+    Record next = record;
+    next.mutable_move()->set_has_no_contents(true);
+    progress.resend_time = context_.now;
+    Commit(std::move(next), 0);
   }
 }
 
@@ -127,7 +137,10 @@ void MoveCoordinator::ResendToPeerCell(const Record& record, Progress& progress)
   progress.resend_time = context_.now + kCellResendInterval;
   Message message = MakeCellMessage(kind, move.peer_cell(), record.id(), move.version());
   if (kind != Message::KIND_CANCEL) *message.mutable_record() = record;
-  if (kind == Message::KIND_COMMIT) requests_.ExportResults(&record, message);
+  if (kind == Message::KIND_COMMIT) {
+    requests_.ExportResults(&record, message);
+    requests_.ExportPendingRequests(record, message);
+  }
   SendAfterCommit(context_, ledger_, std::move(message));
 }
 
@@ -145,6 +158,10 @@ void MoveCoordinator::AdvanceHandover(const Record& record, MessageKind destinat
                                       Progress& progress) {
   const bool is_source_live = state_.IsLive(record.primary());
   const Status* source = state_.FindStatus(record.id(), record.primary());
+  if (!is_source_live) {
+    progress.loss_deadline =
+        std::min(progress.loss_deadline, context_.now + kDestinationReportTimeout);
+  }
   // The destination reports only once it has split the rows of a growth. The source knows of the
   // activation earlier, so the commit overlaps that work.
   if (destination == Message::KIND_ACTIVATED ||
@@ -156,6 +173,11 @@ void MoveCoordinator::AdvanceHandover(const Record& record, MessageKind destinat
       progress.resend_time = context_.now;
       Commit(record, source == nullptr ? 0 : source->move_pause_us());
     }
+  } else if (destination == Message::KIND_RECEIVING && context_.now >= progress.loss_deadline) {
+    Record next = record;
+    // The new epoch may have to take the blocks that the other cell has granted.
+    if (record.move().has_peer()) *next.mutable_spec()->mutable_tables() = record.move().tables();
+    lifecycle_.DeclareLost(std::move(next), lifecycle_.DescribeFailure(record.primary()));
   } else if (destination == Message::KIND_RECEIVING) {
     if (HasPhase(source, Status::PHASE_SEALED)) {
       progress.deadline = std::min(progress.deadline, context_.now + kSealTimeout);

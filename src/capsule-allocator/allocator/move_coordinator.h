@@ -4,6 +4,7 @@
 //   destination   source                 outcome
 //   activated     any                    commit
 //   receiving     down, or timed out     cancel at the destination
+//   receiving     down for 500 ms        loss
 //   receiving     never sealed           resume (between cells, both sides are cancelled)
 //   cancelled     live / down            resume at the source / loss
 //   down          live                   cancel at the source, then:
@@ -38,6 +39,8 @@ class MoveCoordinator {
   struct Progress {
     uint32_t move_version = 0;
     TimePoint deadline;
+    // Set once the source has failed.
+    TimePoint loss_deadline = TimePoint::max();
     std::optional<TimePoint> activation_time;
     TimePoint resend_time;
     // The most advanced state that the other cell has reported.

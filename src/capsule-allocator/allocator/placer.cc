@@ -52,6 +52,17 @@ void ApplyAntiAffinity(const AllocationIndex& index, const Record& record,
   }
 }
 
+uint64_t CountImportingWords(const CellState& state, uint32_t tenant_id) {
+  uint64_t word_count = 0;
+  for (const AllocationId id : state.allocations().moving_ids()) {
+    const RecordPointer record = state.allocations().Find(id);
+    if (record->tenant().id() == tenant_id && record->ownership() == Record::OWNERSHIP_IMPORTING) {
+      word_count += CountGrantedWords(record->spec().tables());
+    }
+  }
+  return word_count;
+}
+
 struct TwoStepLayouts {
   placement::BlockLayout shrunk;
   placement::BlockLayout grown;
@@ -101,6 +112,11 @@ absl::Status CheckQuota(const CellState& state, const proto::Tenant& tenant,
   const uint64_t used_words = other_words + usage.CountQuotaWords();
   const uint64_t target_words = other_words + usage.CountQuotaWords(current, target);
   if (quota == 0 || target_words <= std::max(quota, used_words)) return absl::OkStatus();
+  // `other_words` includes an import unless its source cell had already committed the move.
+  if (target_words - std::min(other_words, CountImportingWords(state, tenant.id())) <= quota) {
+    return absl::UnavailableError(
+        "the quota cannot be checked until an allocation of the tenant has changed cells; retry");
+  }
   return MakeError(absl::StatusCode::kResourceExhausted,
                    "tenant '{}' has a quota of {} words, uses {} and asks for {} more, including "
                    "block padding beyond {} words; shrink or delete an allocation, or ask the "

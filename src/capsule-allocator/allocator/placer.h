@@ -20,7 +20,8 @@ absl::StatusOr<placement::Demand> MakeDemand(const CellState& state, const Recor
 placement::Demand MakeDemandWithoutAffinity(const CellState& state, const Record& record,
                                             const Tables& tables);
 
-// Whether the tenant may replace tables `current` by tables `target` in this cell.
+// Whether the tenant may replace tables `current` by tables `target` in this cell. UNAVAILABLE
+// while that depends on an import that `words_in_other_cells` may include too.
 absl::Status CheckQuota(const CellState& state, const proto::Tenant& tenant,
                         uint64_t words_in_other_cells, const Tables& current, const Tables& target);
 

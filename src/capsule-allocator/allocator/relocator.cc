@@ -19,6 +19,10 @@ bool IsInRackGroup(const Record& record) {
   return !racks.affinity_group().empty() || !racks.anti_affinity_group().empty();
 }
 
+bool IsChangingInPlace(const Record& record) {
+  return record.has_primary() && IsBusy(record) && record.state() != proto::ALLOCATION_STATE_MOVING;
+}
+
 // A recovery takes its epoch from the wall clock in seconds, so epochs must not outrun that clock.
 bool IsNewEpochTooEarly(const Record& record, int64_t unix_time_ms) {
   return !record.has_primary() && record.epoch() > unix_time_ms / 1000 &&
@@ -62,6 +66,10 @@ bool Relocator::MakeRoom(const placement::Demand& demand, std::function<void()> 
 }
 
 void Relocator::Resume(AllocationId id) {
+  if (const auto skipped = skipped_switch_ids_.extract(id);
+      skipped && CanStartDrainMove(skipped.mapped())) {
+    Relocate(id);
+  }
   if (!neighbor_move_ || neighbor_move_->allocation_id != id) return;
   const NeighborMove finished = *std::exchange(neighbor_move_, std::nullopt);
   state_.RemoveReservation(id);
@@ -87,11 +95,21 @@ bool Relocator::NeedsRelocation(const Record& record) const {
                                                             record.primary().host().switch_id()));
 }
 
+bool Relocator::CanStartDrainMove(SwitchId switch_id) const {
+  const AllocationIndex& index = state_.allocations();
+  const auto is_leaving = [&](AllocationId id) { return !IsChangingInPlace(*index.Find(id)); };
+  return std::cmp_less(
+      std::ranges::count_if(index.GetSwitchUsage(switch_id).waiting_ids, is_leaving),
+      kMaxConcurrentDrainMoves);
+}
+
 void Relocator::DrainSwitch(SwitchId switch_id) {
   const AllocationIndex& index = state_.allocations();
   for (const AllocationId id : TakeNextIds(index.GetSwitchUsage(switch_id).ids,
                                            drains_[switch_id].cursor, kMaxConcurrentDrainMoves)) {
-    if (index.GetSwitchUsage(switch_id).waiting_ids.size() >= kMaxConcurrentDrainMoves) return;
+    if (!CanStartDrainMove(switch_id)) return;
+    const RecordPointer record = index.Find(id);
+    if (record && IsChangingInPlace(*record)) skipped_switch_ids_[id] = switch_id;
     Relocate(id);
   }
 }

@@ -78,6 +78,7 @@ class Relocator {
   };
 
   bool NeedsRelocation(const Record& record) const;
+  bool CanStartDrainMove(SwitchId switch_id) const;
   void DrainSwitch(SwitchId switch_id);
   void Relocate(AllocationId id);
   // Returns the refusal if no switch of this cell has room.
@@ -104,6 +105,9 @@ class Relocator {
   RequestLog& requests_;
   AllocationId lost_cursor_ = 0;
   std::map<SwitchId, Drain> drains_;
+  // The draining switch of each allocation that was busy in its turn. It moves before its next
+  // change.
+  std::map<AllocationId, SwitchId> skipped_switch_ids_;
   absl::btree_map<AllocationId, Search> searches_;
   std::optional<NeighborMove> neighbor_move_;
   // By tenant ID and name: those that no rack had room for since the last cleanup.

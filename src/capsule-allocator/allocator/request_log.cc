@@ -40,6 +40,14 @@ std::string MakeOmittedResultsKey(AllocationId id) { return absl::StrCat("omitte
 std::string MakeMemoryChangesKey(AllocationId id) { return absl::StrCat("memory-changes/", id); }
 std::string MakeQueueDeadlineKey(const std::string& key) { return absl::StrCat("queued/", key); }
 
+constexpr std::string_view kPendingPrefix = "pending/";
+std::string MakePendingKey(const std::string& key) { return std::string(kPendingPrefix) + key; }
+
+// It names one import, because the request may run in another cell before the next.
+std::string MakeImportedKey(const Record& record, std::string_view pending_key) {
+  return fmt::format("imported/{}/{}/{}", record.id(), record.export_sequence(), pending_key);
+}
+
 // See RequestLog::FindMemoryHistory. It has only what a memory command needs.
 proto::CellResponse DescribeMemoryHistory(const Record& record) {
   proto::CellResponse response;
@@ -169,7 +177,9 @@ bool RequestLog::Begin(RequestHandle handle, const RequestIdentity& identity,
   const auto running = in_progress_.find(identity.key);
   if (!result && running == in_progress_.end()) {
     const bool is_decided_here = !IsInAnotherCell(record);
-    if (is_decided_here && MayHaveDroppedResult(identity, record)) {
+    if (is_decided_here && MayHaveDroppedResult(identity, record) &&
+        (record == nullptr ||
+         !results_.Find(MakeImportedKey(*record, MakePendingKey(identity.key))))) {
       ledger_.RespondAfterCommit(handle, MakeResponse(requests::MakeExpiredRequestError()));
       return false;
     }
@@ -257,8 +267,34 @@ void RequestLog::ExportResults(const Record* record, proto::CellMessage& message
 void RequestLog::ImportResults(const proto::CellMessage& message) {
   memory_changes_[message.allocation_id()].is_incomplete = true;
   for (const proto::RequestResult& result : message.results()) {
+    if (result.request_key().starts_with(kPendingPrefix)) continue;
     Mutation mutation;
     ImportResult(result, mutation);
+    ledger_.Append(std::move(mutation));
+  }
+}
+
+void RequestLog::ExportPendingRequests(const Record& record, proto::CellMessage& message) const {
+  absl::btree_map<std::string, int64_t> times_ms;
+  for (const auto& [key, request] : in_progress_) {
+    if (request.identity.allocation_id == record.id() && key != record.operation().request_key() &&
+        request.identity.time_ms < message.results_complete_since_unix_ms()) {
+      times_ms[key] = request.identity.time_ms;
+    }
+  }
+  for (const auto& [key, time_ms] : times_ms) {
+    *message.add_results() = EncodeResult({.key = MakePendingKey(key), .time_ms = time_ms}, {});
+    if (auto deadline = results_.Find(MakeQueueDeadlineKey(key)))
+      *message.add_results() = *deadline;
+  }
+}
+
+void RequestLog::ImportPendingRequests(const Record& record, const proto::CellMessage& message) {
+  for (const proto::RequestResult& entry : message.results()) {
+    if (!entry.request_key().starts_with(kPendingPrefix)) continue;
+    const std::string key = MakeImportedKey(record, entry.request_key());
+    Mutation mutation;
+    ImportResult(EncodeResult({.key = key, .time_ms = entry.request_time_ms()}, {}), mutation);
     ledger_.Append(std::move(mutation));
   }
 }

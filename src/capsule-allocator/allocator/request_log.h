@@ -95,6 +95,12 @@ class RequestLog {
   // `record` is that of `message.allocation_id()`, or null.
   void ExportResults(const proto::AllocationRecord* record, proto::CellMessage& message) const;
   void ImportResults(const proto::CellMessage& message);
+  // After those two: the requests that wait in the source cell have not run, however old they are.
+  // `record` is as each cell stores it.
+  void ExportPendingRequests(const proto::AllocationRecord& record,
+                             proto::CellMessage& message) const;
+  void ImportPendingRequests(const proto::AllocationRecord& record,
+                             const proto::CellMessage& message);
   // Adds the result to `mutation`, unless its key has one.
   void ImportResult(const proto::RequestResult& result, Mutation& mutation);
 
@@ -155,7 +161,7 @@ class RequestLog {
   ReportBarrier& barrier_;
   ResultStore results_;
   EvictionStore evictions_;
-  // The hash maps are never iterated.
+  // Nothing depends on the order of the hash maps.
   absl::flat_hash_map<std::string, InProgress> in_progress_;
   absl::flat_hash_map<AllocationId, MemoryChanges> memory_changes_;
   // The request key of every element of any `copy_deadlines`.

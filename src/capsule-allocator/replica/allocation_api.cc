@@ -154,15 +154,10 @@ ResultTask<proto::ChangeResult> AllocationApi::Move(Caller caller,
   CAPSULE_CO_RETURN_IF_ERROR(co_await SelectOwner(caller, request.allocation_id()));
   CAPSULE_CO_ASSIGN_OR_RETURN(auto attempt, MakeAllocationRequest(caller, request.allocation_id()));
   if (request.has_switch_id() && router_.cell_count() > 1) {
-    CAPSULE_CO_ASSIGN_OR_RETURN(const uint32_t cell,
-                                co_await switches_.FindCell(request.switch_id(), caller.deadline));
-    if (IsConfinedToHomeCell(caller) && cell != GetHomeCell(caller)) {
-      co_return MakeError(absl::StatusCode::kFailedPrecondition,
-                          "switch {} is in cell {}, but a tenant with a quota is confined to its "
-                          "home cell {}",
-                          request.switch_id(), cell, GetHomeCell(caller));
-    }
-    attempt.set_destination_cell(cell);
+    const auto cell = co_await switches_.FindCell(request.switch_id(), caller.deadline);
+    // Every refusal is left to the allocation's cell, which may have the result of an earlier copy.
+    if (!cell.ok() && !absl::IsNotFound(cell.status())) co_return cell.status();
+    if (cell.ok()) attempt.set_destination_cell(*cell);
     if (caller.tenant) attempt.set_home_cell(GetHomeCell(caller));
   }
   *attempt.mutable_move() = std::move(request);

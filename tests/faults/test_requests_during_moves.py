@@ -1,0 +1,130 @@
+"""Moves and drains change no result, deadline or expiry of the allocations that they concern."""
+
+import threading
+import time
+
+from harness import (
+    add_filter_rules,
+    check_promise,
+    make_request_id,
+    make_spec,
+    poll_until,
+    run_in_background,
+    start_fleet,
+    wait_until,
+)
+
+
+def start_two_cells(switch_count):
+    """Also returns the control APIs of a tenant whose home is cell 0, and of the operator."""
+    fleet = start_fleet(switch_count, cell_count=2)
+    return fleet, fleet.connect_api(profile=fleet.create_tenant("acme")), fleet.connect_api()
+
+
+def start_drain(api, switch_id):
+    api.call("ChangeSwitch", action="ACTION_DRAIN", spec={"id": switch_id})
+
+
+def test_loss_of_a_source_is_declared_while_the_destination_gets_no_commands():
+    fleet = start_fleet(8)
+    api = fleet.connect_api()
+    allocation_id = api.create_allocation().id
+    api.call("MoveAllocation", allocation_id=allocation_id, switch_id=1)
+    add_filter_rules(f"ip daddr {fleet.get_ip('s2')} ip protocol tcp drop")
+    move = api.start_call("MoveAllocation", allocation_id=allocation_id, switch_id=2)
+    wait_until(lambda: api.get_state(allocation_id) == "MOVING")
+
+    fleet.kill("s1")
+
+    is_lost = poll_until(lambda: api.get_allocation(allocation_id).epoch == 2, 3)
+    check_promise(is_lost, "the loss was not declared")
+    assert move.wait_for_result().code == "ABORTED"
+
+
+def test_blocked_drain_does_not_restart_the_ttl():
+    _, tenant, operator = start_two_cells(4)
+    allocation = tenant.create_allocation(rack=0, ttl_s=9)
+    start_drain(operator, allocation.switch_id)
+    check_promise(poll_until(lambda: not tenant.list_allocations(), 15), "it did not expire")
+
+
+def test_quota_counts_an_allocation_between_two_cells_once():
+    fleet, tenant, operator = start_two_cells(2)
+    allocation_id = tenant.create_allocation(51200, 10).id
+    tenant.call("MoveAllocation", allocation_id=allocation_id, switch_id=2)
+    operator.call("UpdateTenant", name="acme", limits={"quota_words": 1_000_000})
+    fleet.partition(["s1"], ["s2"])
+    start_drain(operator, 2)
+    wait_until(lambda: tenant.get_allocation(allocation_id).move_destination_switch_id == 1)
+
+    create = tenant.start_call("CreateAllocation", spec=make_spec())
+    excessive_create = tenant.start_call("CreateAllocation", spec=make_spec(51200, 10))
+    time.sleep(0.3)
+    fleet.heal_partitions()
+
+    result = create.wait_for_result()
+    check_promise(result.ok, f"a create within the quota got {result}")
+    assert excessive_create.wait_for_result().code == "RESOURCE_EXHAUSTED"
+
+
+def test_drain_moves_allocations_that_are_always_busy():
+    api = start_fleet().connect_api()
+    allocation_ids = [api.create_allocation().id for _ in range(5)]
+    for allocation_id in allocation_ids:
+        api.call("MoveAllocation", allocation_id=allocation_id, switch_id=1)
+    stop_event = threading.Event()
+
+    def run_updates(allocation_id):
+        endpoints = {"addresses": ["127.0.0.1:9000"]}
+        calls = []
+        while not stop_event.is_set():
+            calls.append(
+                api.start_call("UpdateAllocation", allocation_id=allocation_id, endpoints=endpoints)
+            )
+            if len(calls) == 100:
+                assert calls.pop(0).wait_for_result().ok
+
+    updaters = [run_in_background(run_updates, allocation_id) for allocation_id in allocation_ids]
+    time.sleep(0.5)
+    start_drain(api, 1)
+    is_drained = poll_until(lambda: all(a.switch_id != 1 for a in api.list_allocations()), 10)
+    stop_event.set()
+    for updater in updaters:
+        updater.result()
+    check_promise(is_drained, "the drain did not finish beside three empty switches")
+
+
+def test_repeated_move_gets_its_first_result_after_a_quota_change():
+    _, tenant, operator = start_two_cells(2)
+    for quota_words, code in [(100_000, "OK"), (0, "FAILED_PRECONDITION")]:
+        move = {"request_id": make_request_id(), "allocation_id": tenant.create_allocation().id}
+        assert tenant.try_call("MoveAllocation", switch_id=2, **move).code == code
+        operator.call("UpdateTenant", name="acme", limits={"quota_words": quota_words})
+        repeat = tenant.try_call("MoveAllocation", switch_id=2, **move)
+        check_promise(repeat.code == code, f"{code} is repeated as {repeat}")
+
+
+def test_queued_growth_follows_an_allocation_with_many_later_results():
+    _, tenant, operator = start_two_cells(2)
+    fillers = [operator.create_allocation(40_000, 20) for _ in range(2)]
+    fields = {"allocation_id": tenant.create_allocation(128, 20).id}
+    growth = {"request_id": make_request_id(), "row_counts": [40_000], "queue_timeout_ms": 25_000}
+    call = tenant.start_call("ResizeAllocation", **growth, **fields)
+    wait_until(lambda: operator.count_queued_requests() == 1)
+
+    def move_after_updates(switch_id):
+        for _ in range(300):
+            tenant.call("UpdateAllocation", metadata=b"pool", **fields)
+        operator.call("MoveAllocation", switch_id=switch_id, **fields)
+
+    move_after_updates(2)
+    for filler in fillers:
+        operator.call("DeleteAllocation", allocation_id=filler.id)
+    result = call.wait_for_result()
+    check_promise(result.ok, f"the growth got {result}")
+
+    # Its result stays behind, and a late copy must not run again.
+    tenant.call("ResizeAllocation", row_counts=[128], **fields)
+    move_after_updates(1)
+    assert tenant.try_call("ResizeAllocation", **growth, **fields).code in ("OK", "UNKNOWN")
+    assert tenant.get_allocation(fields["allocation_id"]).spec.tables[0].row_count == 128
