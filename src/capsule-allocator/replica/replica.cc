@@ -314,6 +314,10 @@ void Replica::HandleReplicaMessage(proto::ReplicaMessage message) {
     case proto::ReplicaMessage::kCellMessage:
       return host_->HandleCellMessage(std::move(*message.mutable_cell_message()));
     case proto::ReplicaMessage::kMemberReportRequest:
+      for (uint32_t cell = 0; cell < options_.fleet.cell_count; ++cell) {
+        host_->GetCell(cell).HandleMemberStart(message.sender_id(),
+                                               options_.fleet.allocators.size());
+      }
       if (supervisor_) {
         member_reports_->HandleReportRequest(*supervisor_, message.sender_id(), message.call_id());
       }
