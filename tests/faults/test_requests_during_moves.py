@@ -6,6 +6,7 @@ import time
 from harness import (
     add_filter_rules,
     check_promise,
+    known_bug,
     make_request_id,
     make_spec,
     poll_until,
@@ -65,6 +66,25 @@ def test_quota_counts_an_allocation_between_two_cells_once():
     result = create.wait_for_result()
     check_promise(result.ok, f"a create within the quota got {result}")
     assert excessive_create.wait_for_result().code == "RESOURCE_EXHAUSTED"
+
+
+@known_bug("B217")
+def test_quota_counts_an_allocation_between_two_other_cells_once():
+    fleet = start_fleet(3, cell_count=3)
+    tenant, operator = fleet.connect_api(profile=fleet.create_tenant("acme")), fleet.connect_api()
+    allocation_id = tenant.create_allocation(51200, 10, racks={"allowed_racks": [1, 2]}).id
+    operator.call("UpdateTenant", name="acme", limits={"quota_words": 1_000_000})
+    fleet.partition(["s2"], ["s3"])
+    start_drain(operator, 2)
+    wait_until(lambda: tenant.get_allocation(allocation_id).move_destination_switch_id == 3)
+
+    create = tenant.start_call("CreateAllocation", spec=make_spec())
+    poll_until(create.is_done, 3)
+    fleet.heal_partitions()
+
+    result = create.wait_for_result()
+    check_promise(result.code != "RESOURCE_EXHAUSTED", f"a create within the quota got {result}")
+    assert result.ok
 
 
 def test_drain_moves_allocations_that_are_always_busy():
