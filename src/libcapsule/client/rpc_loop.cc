@@ -267,7 +267,10 @@ void RpcLoop::FinishAttempt(const CallPointer& call, size_t replica, const Answe
                               call->discarded_attempt_count < call->attempt_count;
     return FinishCall(call, is_ambiguous ? Answer{MakeLateDenialError(answer.status)} : answer);
   }
-  call->last_error = GetMessage(answer.status);
+  // A bare timeout must not replace the explanation of another replica.
+  if (call->failure_count == 0 || !absl::IsDeadlineExceeded(answer.status)) {
+    call->last_error = GetMessage(answer.status);
+  }
   if (absl::IsUnavailable(answer.status) && on_slow_call_ &&
       Clock::now() > call->slow_report_time && std::exchange(call->reports_slowness, false)) {
     on_slow_call_(call->last_error);
