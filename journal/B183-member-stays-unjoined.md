@@ -12,11 +12,15 @@ acknowledged write was missing. The logs of the first sighting were not kept, so
 
 **Fix.** A member that may start only because the list leaves out another waits until that list has been the same for 5 s.
 
-Not covered, by reading only: a list that stays outdated for longer, as when the newest member crashed before it learned
-that a promotion was committed; and an outdated list of five voters where only three remain.
+A list can stay outdated for longer, as when the newest member crashed before it learned that a promotion was committed,
+or lists five voters where a lagging member lists three. A candidate counts votes among its own voters, so each report now
+has those, from the member's snapshot and committed entries. A member waits if, with it, the members without the newest log
+would be a majority of the voters of any one of them. These two cases were found by reading, and only the
+`StartPolicyTest.FindsALaggingMember...` tests have them.
 
 **Test.** `test_empty_member_stays_back_while_the_newest_one_replays_its_log` in `tests/faults/test_store_members.py`.
 Without the fix it failed in four of five runs. A first version dropped packets, and
 the lagging member caught up as soon as that ended, so the test resets connections.
 
-**Cost.** Such a start, beside a lagging learner or removed member, takes 5 s longer.
+**Cost.** Such a start, beside a lagging learner or removed member, takes 5 s longer. In the two later cases the operator
+may have to restart the lagging allocator on an empty directory.

@@ -1,5 +1,7 @@
 """Members whose database or log differs from those of the others."""
 
+from base64 import b64decode
+
 import pytest
 from google.protobuf.wrappers_pb2 import UInt64Value
 from harness import add_filter_rules, check_promise, known_bug, poll_until, start_fleet, wait_until
@@ -11,6 +13,7 @@ from harness.store import (
     list_allocations,
     list_halt_reasons,
     move_disks_aside,
+    poll_for_allocations,
     replace_disk,
     restart_allocators_in_turn,
     run_etcdctl,
@@ -121,7 +124,30 @@ def test_new_member_does_not_copy_a_damaged_database():
     check_promise("kvs" in read_key(fleet, "a3", TENANT_KEY), "a majority lacks the tenant")
 
 
-@known_bug("B21", is_deterministic=False)
+def append_past_retained_log(fleet):
+    append_log_entries(fleet, "a1", LOG_SEGMENT_MIB, entry_bytes=1 << 20)
+    append_log_entries(fleet, "a1", SCANNED_ENTRY_COUNT)
+
+
+def test_member_behind_the_retained_log_restores_the_quorum():
+    fleet = start_fleet()
+    wait_for_members(fleet)
+    paths = [fleet.directory / node / "etcd/lineage" for node in fleet.allocators]
+
+    def has_complete_lineage():
+        entries = read_key(fleet, "a1", "/capsule-lineage").get("kvs")
+        return entries and {path.read_bytes() for path in paths} == {b64decode(entries[0]["value"])}
+
+    wait_until(has_complete_lineage)
+    fleet.kill("a3")
+    fleet.run_cli("alloc", "create", "counter")
+    append_past_retained_log(fleet)
+    fleet.kill("a1", "a2")
+    replace_disk(fleet, "a2")
+    fleet.start(*fleet.allocators)
+    check_promise(poll_for_allocations(fleet, ["counter"]), "the store has no quorum")
+
+
 def test_disk_of_a_fork_older_than_its_log_changes_nothing():
     fleet = start_fleet()
     wait_for_members(fleet)
@@ -131,8 +157,7 @@ def test_disk_of_a_fork_older_than_its_log_changes_nothing():
     # Raises the Raft term of this branch above that of the other.
     for _ in range(3):
         restart_allocators_in_turn(fleet)
-    append_log_entries(fleet, "a1", LOG_SEGMENT_MIB, entry_bytes=1 << 20)
-    append_log_entries(fleet, "a1", SCANNED_ENTRY_COUNT)
+    append_past_retained_log(fleet)
     move_disks_aside(fleet)
     for node in fleet.allocators:
         (fleet.directory / f"{node}.old").rename(fleet.directory / node)

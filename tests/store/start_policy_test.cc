@@ -82,5 +82,34 @@ TEST(StartPolicyTest, AMajorityStartsAndNoMajorityLacksTheNewestLog) {
   }
 }
 
+MemberReport MakeVoterReport(uint64_t member_id, uint64_t index, std::set<uint64_t> voter_ids) {
+  return {.is_running = true,
+          .position = {2, index},
+          .member_id = member_id,
+          .voter_ids = std::move(voter_ids)};
+}
+
+TEST(StartPolicyTest, FindsALaggingMemberWhosePromotionTheNewestHasNotCommitted) {
+  MemberReports reports = {{1, MakeVoterReport(11, 90, {11, 12})},
+                           {2, {.position = {}, .member_id = 12}},
+                           {3, MakeVoterReport(13, 80, {11, 12, 13})}};
+  EXPECT_EQ(FindElectableLaggingMember(2, reports), 3);
+  reports[3].is_running = false;
+  EXPECT_EQ(FindElectableLaggingMember(2, reports), std::nullopt);
+  reports[3] = MakeVoterReport(13, 80, {11, 12});
+  EXPECT_EQ(FindElectableLaggingMember(2, reports), std::nullopt);
+}
+
+TEST(StartPolicyTest, FindsALaggingMemberThatListsFewerVoters) {
+  const std::set<uint64_t> all_ids = {11, 12, 13, 14, 15};
+  MemberReports reports = {{1, MakeVoterReport(11, 90, all_ids)},
+                           {2, MakeVoterReport(12, 80, {11, 12, 13})},
+                           {3, MakeVoterReport(13, 70, all_ids)}};
+  reports[2].is_running = false;
+  EXPECT_EQ(FindElectableLaggingMember(2, reports), 2);
+  reports[2].voter_ids = all_ids;
+  EXPECT_EQ(FindElectableLaggingMember(2, reports), std::nullopt);
+}
+
 }  // namespace
 }  // namespace capsule::store

@@ -199,6 +199,10 @@ TEST_F(StoreClientTest, RemovesAnAbsentMemberOnlyWhileItDoesNotRun) {
   supervisors_[2].reset();
   ASSERT_TRUE(WaitUntil(remove_and_list));
   EXPECT_FALSE(is_listed);
+  EXPECT_EQ(report.voter_ids.size(), kMemberCount);
+  std::set<uint64_t> expected_ids = report.voter_ids;
+  expected_ids.erase(report.member_id);
+  EXPECT_EQ(supervisors_[0]->GetReport().value().voter_ids, expected_ids);
 }
 
 TEST_F(StoreClientTest, RefusesACertificateOfTheNodeAuthority) {

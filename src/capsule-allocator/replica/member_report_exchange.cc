@@ -21,12 +21,15 @@ proto::MemberReport EncodeReport(const store::MemberReport& report) {
   body.set_member_id(report.member_id);
   body.set_ledger_progress(report.ledger_progress);
   body.set_cluster_token(report.cluster_token);
+  *body.mutable_lineage() = report.lineage;
+  body.mutable_voter_ids()->Assign(report.voter_ids.begin(), report.voter_ids.end());
   for (const store::LogCheckpoint& checkpoint : report.checkpoints) {
     proto::MemberReport::Checkpoint& entry = *body.add_checkpoints();
     entry.set_term(checkpoint.position.term);
     entry.set_index(checkpoint.position.index);
     entry.set_checksum(checkpoint.checksum);
     entry.set_starts_term(checkpoint.starts_term);
+    entry.set_previous_term(checkpoint.previous_term);
   }
   return body;
 }
@@ -39,10 +42,14 @@ store::MemberReport DecodeReport(const proto::MemberReport& body) {
                              .cluster_id = body.cluster_id(),
                              .member_id = body.member_id(),
                              .ledger_progress = body.ledger_progress(),
-                             .cluster_token = body.cluster_token()};
+                             .cluster_token = body.cluster_token(),
+                             .lineage = body.lineage(),
+                             .voter_ids = {body.voter_ids().begin(), body.voter_ids().end()}};
   for (const proto::MemberReport::Checkpoint& entry : body.checkpoints()) {
-    report.checkpoints.push_back(
-        {{entry.term(), entry.index()}, entry.checksum(), entry.starts_term()});
+    report.checkpoints.push_back({{entry.term(), entry.index()},
+                                  entry.checksum(),
+                                  entry.starts_term(),
+                                  entry.previous_term()});
   }
   return report;
 }

@@ -1,6 +1,6 @@
 capsule_add_library(capsule_store
   SOURCES cluster_admin.cc database_check.cc page_vote.cc
-          etcd_process.cc etcd_transport.cc hedging_client.cc log_history.cc
+          etcd_process.cc etcd_transport.cc hedging_client.cc lineage.cc log_history.cc
           operation_batcher.cc peer_client.cc raft_campaign.cc raft_log.cc start_planner.cc
           start_policy.cc store_client.cc supervisor.cc
   DEPENDS capsule_base capsule_fleet capsule_proto capsule_rpc absl::flat_hash_set

@@ -8,6 +8,7 @@
 
 #include "allocator_limits/limits.h"
 #include "store/peer_client.h"
+#include "store/store_client.h"
 
 namespace capsule::store {
 namespace {
@@ -149,6 +150,16 @@ absl::StatusOr<std::optional<std::string>> ClusterAdmin::ReadOwnCopy(const std::
   request.set_key(key);
   request.set_serializable(true);
   return ExtractValue(CallOwnMember(kRangeMethod, request));
+}
+
+absl::Status ClusterAdmin::CompareAndSwap(const std::string& key,
+                                          const std::optional<std::string>& expected_value,
+                                          const std::string& value) {
+  CAPSULE_ASSIGN_OR_RETURN(
+      const auto response,
+      CallOwnMember(kTxnMethod, MakeTxnRequest({key, expected_value, {{key, value}}, {}})));
+  if (response.succeeded()) return absl::OkStatus();
+  return MakeError(absl::StatusCode::kAborted, "another member has changed {}", key);
 }
 
 absl::Status ClusterAdmin::CompleteJoin() {

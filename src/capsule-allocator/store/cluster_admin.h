@@ -32,6 +32,10 @@ class ClusterAdmin {
   // Both return no value for a key that does not exist. The own copy needs no quorum.
   absl::StatusOr<std::optional<std::string>> ReadFromPeers(const std::string& key);
   absl::StatusOr<std::optional<std::string>> ReadOwnCopy(const std::string& key);
+  // ABORTED unless `key` has `expected_value`, or is absent like it.
+  absl::Status CompareAndSwap(const std::string& key,
+                              const std::optional<std::string>& expected_value,
+                              const std::string& value);
 
   // Promotes the own member if it is a learner that has caught up. Succeeds once it serves
   // linearizable reads.

@@ -7,6 +7,7 @@
 #include <string>
 #include <vector>
 
+#include "capsule/store.pb.h"
 #include "fleet/child_process.h"
 #include "fleet/fleet_file.h"
 
@@ -39,6 +40,8 @@ struct InitialCluster {
   // Random for each store. etcd derives the IDs of the cluster and its first members from it, and
   // refuses the messages of another cluster. Empty: release 0.2.0 or earlier created the store.
   std::string token{};
+  // That of the members which a member without data copies from.
+  proto::StoreLineage lineage{};
 };
 
 std::string FormatMemberName(uint32_t allocator_id);

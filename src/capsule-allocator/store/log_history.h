@@ -12,8 +12,9 @@ namespace capsule::store {
 
 enum class HistoryMatch { kSame, kDifferent, kUnknown };
 
-// Both logs must have had a leader. A store with a cluster token has a cluster ID of its own. Those
-// of earlier releases share one, so only a common entry shows that two logs are of the same store.
+// Both logs must have had a leader. They are of one history if nothing in them contradicts the
+// other, and they have a common entry or the newer one descends from the lineage of the older. For
+// a member that has committed nothing, a cluster ID that comes from a cluster token is enough.
 HistoryMatch CompareHistories(const MemberReport& left, const MemberReport& right);
 
 // For a start without a quorum. Returns the allocators whose logs must take no part in it, because

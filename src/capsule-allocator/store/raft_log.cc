@@ -103,6 +103,9 @@ struct LogEvent {
   LogPosition position;
   // Of an entry that has a request.
   std::optional<uint32_t> checksum{};
+  // Of an entry that adds or removes a voter. 0: none.
+  uint64_t added_voter_id = 0;
+  uint64_t removed_member_id = 0;
 };
 
 struct Segment {
@@ -117,6 +120,13 @@ struct Segment {
 void AddEntry(etcdserverpb::RaftEntry& entry, Segment& segment) {
   ++segment.entry_count;
   segment.events.push_back({WalRecord::TYPE_ENTRY, {entry.term(), entry.index()}});
+  using Change = etcdserverpb::MembershipChange;
+  if (Change change; entry.type() == etcdserverpb::RaftEntry::TYPE_MEMBERSHIP_CHANGE &&
+                     change.ParseFromString(entry.data())) {
+    LogEvent& event = segment.events.back();
+    if (change.type() == Change::TYPE_ADD_VOTER) event.added_voter_id = change.member_id();
+    if (change.type() == Change::TYPE_REMOVE_MEMBER) event.removed_member_id = change.member_id();
+  }
   const std::string_view request = entry.data();
   if (request.empty() || entry.term() <= kBootstrapTerm) return;
   const size_t byte_count = std::min(request.size(), kRequestIdBytes);
@@ -180,15 +190,19 @@ std::vector<LogCheckpoint> SelectCheckpoints(const std::vector<LogEvent>& entrie
   std::vector<LogCheckpoint> checkpoints;
   LogPosition previous;
   bool starts_term = false;
-  for (const auto& [type, position, checksum] : entries) {
+  uint64_t previous_term = 0;
+  for (const LogEvent& entry : entries) {
+    const LogPosition position = entry.position;
+    if (position.term != previous.term) previous_term = previous.term;
     starts_term =
         position.index == previous.index + 1 && (starts_term || position.term != previous.term);
     previous = position;
-    if (!checksum || position.index == 0) continue;
+    if (!entry.checksum || position.index == 0) continue;
     const LogPosition last = entries.back().position;
     if ((last.index - position.index) >> std::countr_zero(position.index) < kCheckpointsPerStride ||
         (starts_term && last.term - position.term < kMaxTermCheckpoints)) {
-      checkpoints.push_back({position, *checksum, starts_term});
+      checkpoints.push_back(
+          {position, *entry.checksum, starts_term, starts_term ? previous_term : 0});
     }
     starts_term = false;
   }
@@ -208,17 +222,50 @@ uint64_t FindProgress(const etcdserverpb::TxnRequest& transaction,
   return progress;
 }
 
+// Oldest first, because a name consists of numbers in fixed-width hexadecimal.
+std::vector<fs::path> ListFiles(const fs::path& directory, std::string_view extension) {
+  std::vector<fs::path> paths;
+  std::error_code error;
+  for (const auto& entry : fs::directory_iterator(directory, error)) {
+    if (entry.path().extension() == extension) paths.push_back(entry.path());
+  }
+  std::ranges::sort(paths);
+  return paths;
+}
+
+// Of the newest intact snapshot file. Empty if there is none.
+etcdserverpb::RaftSnapshot::Metadata ReadSnapshotMetadata(const fs::path& member_directory) {
+  etcdserverpb::SnapshotFile file;
+  etcdserverpb::RaftSnapshot snapshot;
+  for (auto paths = ListFiles(member_directory / "member" / "snap", ".snap"); !paths.empty();
+       paths.pop_back()) {
+    const absl::StatusOr<std::string> contents = ReadFile(paths.back());
+    if (contents.ok() && file.ParseFromString(*contents) && !file.data().empty() &&
+        file.crc() == ExtendCrc32c(0, file.data()) && snapshot.ParseFromString(file.data())) {
+      return snapshot.metadata();
+    }
+  }
+  return {};
+}
+
+std::set<uint64_t> ListVoters(const etcdserverpb::RaftSnapshot::Metadata& snapshot,
+                              const std::vector<LogEvent>& entries) {
+  const auto& initial_ids = snapshot.membership().voter_ids();
+  std::set<uint64_t> voter_ids(initial_ids.begin(), initial_ids.end());
+  for (const LogEvent& entry : entries) {
+    if (entry.added_voter_id != 0 && entry.position.index > snapshot.index()) {
+      voter_ids.insert(entry.added_voter_id);
+    }
+  }
+  // etcd never accepts the ID of a removed member again.
+  for (const LogEvent& entry : entries) voter_ids.erase(entry.removed_member_id);
+  return voter_ids;
+}
+
 }  // namespace
 
-// A name starts with the segment's number in fixed-width hexadecimal.
 std::vector<fs::path> ListSegments(const fs::path& member_directory) {
-  std::vector<fs::path> segments;
-  std::error_code error;
-  for (const auto& entry : fs::directory_iterator(member_directory / "member" / "wal", error)) {
-    if (entry.path().extension() == ".wal") segments.push_back(entry.path());
-  }
-  std::ranges::sort(segments);
-  return segments;
+  return ListFiles(member_directory / "member" / "wal", ".wal");
 }
 
 bool HasRaftLog(const fs::path& member_directory) {
@@ -243,7 +290,9 @@ absl::StatusOr<LogSummary> ScanRaftLog(const fs::path& member_directory,
     entry_count += segment->entry_count;
     segments.push_front(*std::move(segment));
   }
-  summary.checkpoints = SelectCheckpoints(ReplayEvents(segments, summary.position));
+  const std::vector<LogEvent> entries = ReplayEvents(segments, summary.position);
+  summary.checkpoints = SelectCheckpoints(entries);
+  summary.voter_ids = ListVoters(ReadSnapshotMetadata(member_directory), entries);
   if (!parse_progress) return summary;
   etcdserverpb::RaftRequest request;
   for (const Segment& segment : segments) {

@@ -6,6 +6,7 @@
 #include <cstdint>
 #include <filesystem>
 #include <functional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -31,6 +32,8 @@ struct LogCheckpoint {
   uint32_t checksum = 0;
   // No earlier entry of the term has a request.
   bool starts_term = false;
+  // With `starts_term`: the term of the entry before this term. 0: unknown.
+  uint64_t previous_term = 0;
 };
 
 // Returns how far a write shows the ledger to have got, or 0.
@@ -49,6 +52,8 @@ struct LogSummary {
   std::vector<LogCheckpoint> checkpoints{};
   // The highest result of ParseProgress for the newest entries.
   uint64_t ledger_progress = 0;
+  // etcd's IDs of the voters, as of the last entry that this member knows to be committed.
+  std::set<uint64_t> voter_ids{};
 };
 
 // The files of the log, oldest first.

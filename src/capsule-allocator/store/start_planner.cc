@@ -31,6 +31,13 @@ std::string FindClusterToken(uint64_t cluster_id, const MemberReports& reports) 
   return "";
 }
 
+proto::StoreLineage FindRunningLineage(uint64_t cluster_id, MemberReports reports) {
+  std::erase_if(reports, [cluster_id](const auto& entry) {
+    return !entry.second.is_running || entry.second.cluster_id != cluster_id;
+  });
+  return reports.empty() ? proto::StoreLineage() : FindNewestReport(reports).second.lineage;
+}
+
 // The member that creates the store chooses it.
 std::string ChooseBootstrapToken(const MemberReports& reports) {
   for (const auto& [id, report] : reports) {
@@ -77,7 +84,8 @@ absl::StatusOr<InitialCluster> StartPlanner::PlanStartWithQuorum(const Attempt& 
   CAPSULE_ASSIGN_OR_RETURN(std::string members,
                            admin_.PrepareEmptyJoin(/*removes_dead_learner=*/Clock::now() >=
                                                    *quorum_time_ + kQuorumDelay));
-  return InitialCluster{false, std::move(members), std::move(token)};
+  return InitialCluster{false, std::move(members), std::move(token),
+                        FindRunningLineage(list.header().cluster_id(), reports)};
 }
 
 absl::StatusOr<std::string> StartPlanner::FindDefect(const Attempt& attempt,
@@ -184,9 +192,11 @@ absl::StatusOr<InitialCluster> StartPlanner::PlanStartAmongVoters(const Attempt&
   CAPSULE_ASSIGN_OR_RETURN(const MemberListResponse list, FetchNewestMembers(reports));
   const uint64_t cluster_id = FindNewestReport(reports).second.cluster_id;
   InitialCluster cluster{false, FormatMembers(options_.allocators),
-                         FindClusterToken(cluster_id, reports)};
+                         FindClusterToken(cluster_id, reports),
+                         FindRunningLineage(cluster_id, reports)};
   size_t voter_count = options_.allocators.size();
   const StartDecision decision_among_all = DecideStart(options_.own_id, voter_count, reports);
+  const absl::Status election_status = CheckNoLaggingMajority(reports, list);
   if (!list.members().empty()) {
     cluster.members = admin_.FormatInitialCluster(list);
     voter_count = std::ranges::count(list.members(), false, &Member::is_learner);
@@ -204,7 +214,9 @@ absl::StatusOr<InitialCluster> StartPlanner::PlanStartAmongVoters(const Attempt&
   if (decision.action == StartDecision::Action::kWait) {
     return absl::UnavailableError(decision.reason);
   }
-  // A lagging voter that `list` omits could form a majority with this member.
+  CAPSULE_RETURN_IF_ERROR(election_status);
+  // A lagging voter that `list` omits could form a majority with this member, and one of release
+  // 0.2.0 does not report its voters.
   if (decision_among_all.action == StartDecision::Action::kWait) {
     CAPSULE_RETURN_IF_ERROR(CheckMembersAreStable());
   }
@@ -235,6 +247,22 @@ absl::StatusOr<MemberListResponse> StartPlanner::FetchNewestMembers(const Member
   }
   if (!IsVoter(id, newest, list)) CAPSULE_RETURN_IF_ERROR(CheckMembersAreStable());
   return list;
+}
+
+absl::Status StartPlanner::CheckNoLaggingMajority(MemberReports reports,
+                                                  const MemberListResponse& list) const {
+  MemberReport& own = reports.at(options_.own_id);
+  for (const Member& member : list.members()) {
+    if (!own.HasHadLeader() && member.peer_urls(0) == GetPeerUrl(options_.own_id)) {
+      own.member_id = member.id();
+    }
+  }
+  const std::optional<uint32_t> id = FindElectableLaggingMember(options_.own_id, reports);
+  if (!id) return absl::OkStatus();
+  return MakeError(absl::StatusCode::kUnavailable,
+                   "allocator {} lacks the newest log, lists other voters and could be elected. If "
+                   "that lasts, restart it on an empty directory",
+                   *id);
 }
 
 absl::Status StartPlanner::CheckMembersAreStable() const {

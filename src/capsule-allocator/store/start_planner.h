@@ -64,6 +64,9 @@ class StartPlanner {
   // While etcd replays its log, it lists the members of an earlier time. Fails until the result of
   // FetchNewestMembers() has been the same for kQuorumDelay.
   absl::Status CheckMembersAreStable() const;
+  // Fails if a start could lead to an election in which no member with the newest log votes.
+  absl::Status CheckNoLaggingMajority(MemberReports reports,
+                                      const etcdserverpb::MemberListResponse& list) const;
   bool IsVoter(uint32_t id, const MemberReport& report,
                const etcdserverpb::MemberListResponse& list) const;
   absl::StatusOr<InitialCluster> PlanStartAmongVoters(const Attempt& attempt,

@@ -66,4 +66,28 @@ StartDecision DecideStart(uint32_t own_id, size_t member_count, const MemberRepo
   return {Action::kWait, fmt::format("allocator {} has a newer log and no quorum yet", newest_id)};
 }
 
+std::optional<uint32_t> FindElectableLaggingMember(uint32_t own_id, const MemberReports& reports) {
+  const LogPosition newest_position = FindNewestReport(reports).second.position;
+  if (reports.at(own_id).position == newest_position) return std::nullopt;
+  std::vector<uint32_t> lagging_ids;
+  for (const auto& [id, report] : reports) {
+    if (report.position < newest_position && (report.is_running || id == own_id)) {
+      lagging_ids.push_back(id);
+    }
+  }
+  for (const uint32_t candidate_id : lagging_ids) {
+    const std::set<uint64_t>& voter_ids = reports.at(candidate_id).voter_ids;
+    const auto may_vote = [&](uint32_t id) {
+      // A member that has just started on an empty directory has no ID in its log yet.
+      return reports.at(id).member_id == 0 || voter_ids.contains(reports.at(id).member_id);
+    };
+    const size_t vote_count = std::ranges::count_if(lagging_ids, may_vote);
+    if (voter_ids.contains(reports.at(candidate_id).member_id) &&
+        vote_count > voter_ids.size() / 2) {
+      return candidate_id;
+    }
+  }
+  return std::nullopt;
+}
+
 }  // namespace capsule::store

@@ -7,8 +7,10 @@
 
 #include <cstdint>
 #include <map>
+#include <optional>
 #include <string>
 
+#include "capsule/store.pb.h"
 #include "store/raft_log.h"
 
 namespace capsule::store {
@@ -27,6 +29,8 @@ struct MemberReport {
   uint64_t ledger_progress = 0;
   // See InitialCluster.
   std::string cluster_token{};
+  proto::StoreLineage lineage{};
+  std::set<uint64_t> voter_ids{};
 
   bool HasHadLeader() const { return position.term > kBootstrapTerm; }
 };
@@ -52,5 +56,11 @@ const MemberReports::value_type& FindNewestReport(const MemberReports& reports);
 // majority was lost. The members with that log may start. So may others, but fewer than a majority,
 // so that every election includes a member with the newest log.
 StartDecision DecideStart(uint32_t own_id, size_t member_count, const MemberReports& reports);
+
+// A candidate counts votes among the voters of its own log, which may differ from those of the
+// newest log. Returns an allocator that members without the newest log could elect by themselves
+// once that of `own_id` runs. The report of `own_id` must have the member ID that it would run
+// with.
+std::optional<uint32_t> FindElectableLaggingMember(uint32_t own_id, const MemberReports& reports);
 
 }  // namespace capsule::store

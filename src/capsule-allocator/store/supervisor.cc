@@ -8,6 +8,7 @@
 
 #include "allocator_limits/limits.h"
 #include "base/file.h"
+#include "store/lineage.h"
 #include "store/raft_campaign.h"
 
 namespace capsule::store {
@@ -151,7 +152,9 @@ absl::StatusOr<MemberReport> Supervisor::GetReport() const {
                       .member_id = log.member_id,
                       .checkpoints = std::move(log.checkpoints),
                       .ledger_progress = log.ledger_progress,
-                      .cluster_token = ReadFile(options_.etcd.GetTokenPath()).value_or("")};
+                      .cluster_token = ReadFile(options_.etcd.GetTokenPath()).value_or(""),
+                      .lineage = LoadLineage(member_directory_),
+                      .voter_ids = std::move(log.voter_ids)};
 }
 
 void Supervisor::RunLoop() {
@@ -189,10 +192,10 @@ absl::Status Supervisor::CheckFreeSpace() const {
 
 absl::StatusOr<InitialCluster> Supervisor::PlanStart(Duration time_waited) {
   CAPSULE_RETURN_IF_ERROR(CheckFreeSpace());
-  CAPSULE_ASSIGN_OR_RETURN(MemberReport report, GetReport());
+  CAPSULE_ASSIGN_OR_RETURN(const MemberReport report, GetReport());
   CAPSULE_ASSIGN_OR_RETURN(
       InitialCluster cluster,
-      planner_.PlanStart({std::move(report), time_waited,
+      planner_.PlanStart({report, time_waited,
                           last_failure_.is_data_unusable ? last_failure_.message : "",
                           has_served_}));
   if (!HasRaftLog(member_directory_)) {
@@ -200,6 +203,8 @@ absl::StatusOr<InitialCluster> Supervisor::PlanStart(Duration time_waited) {
     CAPSULE_RETURN_IF_ERROR(CreatePrivateDirectory(member_directory_));
     CAPSULE_RETURN_IF_ERROR(WriteFileAtomically(options_.etcd.GetTokenPath(), cluster.token));
   }
+  CAPSULE_RETURN_IF_ERROR(SavePendingLineage(
+      member_directory_, HasRaftLog(member_directory_) ? report.lineage : cluster.lineage));
   return cluster;
 }
 
@@ -279,6 +284,8 @@ bool Supervisor::CheckData() {
     spdlog::error("store: {}", last_failure_.message);
     return false;
   }
+  // The next check repeats it.
+  SyncLineage(member_directory_, admin_).IgnoreError();
   superseding_id_ = planner_.FindSupersedingAllocator();
   return !superseding_id_;
 }
