@@ -8,11 +8,24 @@ changed key, and removed the allocation from its switch.
 **Fix.** Each page of a read by prefix must match that of a second member at the same revision. Each supervisor also
 compares 64 records a second with its peers, and replaces a member that two others contradict.
 
-Not covered: a page that no second member answers within 1 s, a read of a single key such as a tenant's before the
-comparison reaches it, and a damaged etcd leader that sends its database to a new member meanwhile.
+That first fix left three cases:
+
+| Case | Fix |
+|---|---|
+| A damaged member answered the read of a single key | Every linearizable read needs a second member. If the first is outvoted, the read starts again, because its revision may be outdated too |
+| A page that no second member answered was trusted | It fails |
+| A damaged etcd leader sent its database to a new or lagging member, and the two outvoted the intact one | Such a member first compares the whole databases of the others. Each supervisor keeps checksums of its confirmed records, which decide between two members and overrule a majority |
+
+A first version broke `StoreOperationsTest.ReplacesAReplicaAtAnotherAddress`: an allocator with the earlier fleet file
+knew no second member. The client now takes new addresses from etcd's list of members.
+
+Not covered: a record that is damaged before a pass has taken its checksum, while a second disk is lost too. With a
+quorum the new member then waits for the operator. In a start without a quorum no database can be read, so it may copy the
+damaged one.
 
 **Test.** `test_member_with_a_damaged_record_is_outvoted_and_replaced` in `tests/faults/test_store_members.py`, which
 fails on f9d3b18. The tester's script and its control exit with 0.
-`tests/faults/test_store_divergence.py` has an expected failure for each of the three cases that are not covered.
+`tests/faults/test_store_divergence.py` has a test for each of the three cases.
 
-**Cost.** A new leader loads its ledger in two round trips in place of one, and every member sends it.
+**Cost.** Every linearizable read takes two round trips in place of one. An allocator that reaches only one member
+cannot read. A new or lagging member reads the store from each other member before it starts.

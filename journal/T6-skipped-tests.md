@@ -8,3 +8,4 @@ the tests of the AVX2 and AVX-512 interpreters on a processor without them, and 
 `tests/repository/test_required_tests.py` has a case for each rule.
 
 Not investigated: the one failure of a store test on etcd 3.5.30, and the one timeout of memcached's `binary-extstore` test.
+The package sources at hand, Debian 12 and conda-forge, offered no etcd newer than 3.4.23.

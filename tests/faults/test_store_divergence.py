@@ -1,10 +1,12 @@
 """Members whose database or log differs from those of the others."""
 
+import mmap
+import re
 from base64 import b64decode
 
 import pytest
 from google.protobuf.wrappers_pb2 import UInt64Value
-from harness import add_filter_rules, check_promise, known_bug, poll_until, start_fleet, wait_until
+from harness import add_filter_rules, check_promise, poll_until, start_fleet, wait_until
 from harness.store import (
     ETCD_CLIENT_PORT,
     append_log_entries,
@@ -83,7 +85,6 @@ def test_member_whose_revision_is_in_the_compacted_history_is_replaced():
     wait_for_members(fleet)
 
 
-@known_bug("B126", is_deterministic=False)
 @pytest.mark.parametrize("is_listed", [False, True], ids=["single_key", "unconfirmed_page"])
 def test_damaged_tenant_record_is_not_served(is_listed):
     fleet = start_fleet()
@@ -105,7 +106,6 @@ def test_damaged_tenant_record_is_not_served(is_listed):
     check_promise(not poll_until(is_tenant_missing, 5), "an existing tenant is reported missing")
 
 
-@known_bug("B126", is_deterministic=False)
 def test_new_member_does_not_copy_a_damaged_database():
     fleet = start_fleet()
     fleet.create_tenant("acme")
@@ -122,6 +122,36 @@ def test_new_member_does_not_copy_a_damaged_database():
     fleet.start("a3")
     wait_for_members(fleet, "a3")
     check_promise("kvs" in read_key(fleet, "a3", TENANT_KEY), "a majority lacks the tenant")
+
+
+def test_lagging_member_does_not_copy_a_damaged_database():
+    fleet = start_fleet()
+    fleet.create_tenant("acme")
+    wait_for_members(fleet)
+    checksum_path = fleet.directory / "a1/etcd/record-checksums"
+    # The second pass has begun after the creation.
+    for _ in range(2):
+        checksum_path.unlink(missing_ok=True)
+        poll_until(checksum_path.exists, 10)
+    fleet.kill("a3")
+    append_log_entries(fleet, "a1", 3 * SNAPSHOT_ENTRY_COUNT)
+    move_raft_leader(fleet, "a1")
+    # Allocator 1 cannot find the damage, which etcd sees through its memory mapping.
+    block_store_calls(fleet, "a1", "a2", "a3")
+    with (
+        (fleet.directory / "a1/etcd/member/snap/db").open("r+b") as file,
+        mmap.mmap(file.fileno(), 0) as database,
+    ):
+        for match in re.finditer(TENANT_KEY.encode(), database[:]):
+            database[match.end() - 1] = ord("x")
+    fleet.start("a3")
+    is_held_back = poll_until(lambda: "could copy the damaged ones" in fleet.read_log("a3"), 40)
+    check_promise(is_held_back, "a member may have copied the damaged database")
+    fleet.heal_partitions()
+    wait_until((fleet.directory / "a1/etcd.replaced").exists, 60)
+    wait_for_members(fleet)
+    for node in fleet.allocators:
+        check_promise("kvs" in read_key(fleet, node, TENANT_KEY), f"{node} lacks the tenant")
 
 
 def append_past_retained_log(fleet):

@@ -60,7 +60,13 @@ class ClusterAdmin {
   // has no leader.
   absl::Status ClearSpaceAlarms(uintmax_t free_disk_bytes);
 
-  absl::Status CheckDatabase() { return database_check_.CheckNextKeys(); }
+  // For one run of the member. It must not outlive this object.
+  DatabaseCheck MakeDatabaseCheck(const std::filesystem::path& member_directory) {
+    return {*etcd_client_, own_endpoint_index_, member_directory};
+  }
+  absl::Status CheckPeerDatabases(size_t min_member_count) {
+    return CheckPeerDatabasesAgree(*etcd_client_, own_endpoint_index_, min_member_count);
+  }
 
  private:
   template <typename Request, typename Response>
@@ -80,7 +86,6 @@ class ClusterAdmin {
 
   std::unique_ptr<BlockingEtcdClient> etcd_client_;
   size_t own_endpoint_index_;
-  DatabaseCheck database_check_{*etcd_client_, own_endpoint_index_};
   size_t peer_endpoint_index_ = 0;
   // A promotion can take effect although its call fails.
   bool is_promotion_requested_ = false;

@@ -1,11 +1,30 @@
 #include "store/database_check.h"
 
 #include <algorithm>
+#include <set>
 
 #include "allocator_limits/limits.h"
 #include "store/page_vote.h"
 
 namespace capsule::store {
+namespace {
+
+using etcdserverpb::RangeRequest;
+using etcdserverpb::RangeResponse;
+
+constexpr int64_t kPeerComparisonKeyCount = 500;
+
+RangeRequest MakePageRequest(const std::string& last_key, int64_t key_count) {
+  RangeRequest request;
+  request.set_key(last_key + '\0');
+  // To etcd this means every later key.
+  request.set_range_end(std::string(1, '\0'));
+  request.set_limit(key_count);
+  request.set_serializable(true);
+  return request;
+}
+
+}  // namespace
 
 bool DatabaseCheck::HasOtherRevision(size_t endpoint_index) {
   etcdserverpb::RangeRequest request;
@@ -35,28 +54,23 @@ absl::Status DatabaseCheck::CheckRevision() {
   return absl::DataLossError("the database has another revision than those of two other members");
 }
 
-absl::Status DatabaseCheck::CheckNextKeys() {
-  CAPSULE_RETURN_IF_ERROR(CheckRevision());
-  etcdserverpb::RangeRequest request;
-  request.set_key(last_key_ + '\0');
-  // To etcd this means every later key.
-  request.set_range_end(std::string(1, '\0'));
-  request.set_limit(kDatabaseCheckKeyCount);
-  request.set_serializable(true);
-  const auto read_page = [&](size_t endpoint_index) {
-    return etcd_client_.CallAndWait(endpoint_index, kRangeMethod, request, kDatabaseCheckTimeout);
-  };
-  const auto own_page = read_page(own_endpoint_index_);
-  if (!own_page.ok()) return absl::OkStatus();
-  request.set_revision(own_page->header().revision());
-  std::vector<etcdserverpb::RangeResponse> other_pages;
+absl::StatusOr<bool> DatabaseCheck::ComparePage(const RangeRequest& request,
+                                                const RangeResponse& own_page) {
+  const bool has_own_changed = checksums_.HasChangedRecord(own_page);
+  size_t same_count = 0;
+  std::vector<RangeResponse> other_pages;
   for (size_t index = 0; index < etcd_client_.endpoint_count(); ++index) {
     if (index == own_endpoint_index_) continue;
-    auto page = read_page(index);
-    if (!page.ok() || page->header().cluster_id() != own_page->header().cluster_id()) continue;
-    if (HaveSameEntries(*page, *own_page)) {
-      last_key_ = page->more() ? page->kvs().rbegin()->key() : "";
-      break;
+    auto page = etcd_client_.CallAndWait(index, kRangeMethod, request, kDatabaseCheckTimeout);
+    if (!page.ok() || page->header().cluster_id() != own_page.header().cluster_id()) continue;
+    if (HaveSameEntries(*page, own_page)) {
+      // The member may have copied the damage. If all agree, the checksums are wrong.
+      if (!has_own_changed || ++same_count == etcd_client_.endpoint_count() - 1) return true;
+      continue;
+    }
+    if (has_own_changed != checksums_.HasChangedRecord(*page)) {
+      if (!has_own_changed) continue;
+      return absl::DataLossError("a record fails its checksum, and another member has it intact");
     }
     if (std::ranges::any_of(other_pages, std::bind_front(HaveSameEntries, std::cref(*page)))) {
       return MakeError(absl::StatusCode::kDataLoss,
@@ -65,7 +79,54 @@ absl::Status DatabaseCheck::CheckNextKeys() {
     }
     other_pages.push_back(*std::move(page));
   }
+  return false;
+}
+
+absl::Status DatabaseCheck::CheckNextKeys() {
+  CAPSULE_RETURN_IF_ERROR(CheckRevision());
+  RangeRequest request = MakePageRequest(last_key_, kDatabaseCheckKeyCount);
+  const auto page =
+      etcd_client_.CallAndWait(own_endpoint_index_, kRangeMethod, request, kDatabaseCheckTimeout);
+  if (!page.ok()) return absl::OkStatus();
+  request.set_revision(page->header().revision());
+  CAPSULE_ASSIGN_OR_RETURN(const bool is_confirmed, ComparePage(request, *page));
+  if (is_confirmed) {
+    checksums_.AddConfirmedPage(*page);
+    last_key_ = page->more() ? page->kvs().rbegin()->key() : "";
+  }
   return absl::OkStatus();
+}
+
+absl::Status CheckPeerDatabasesAgree(BlockingEtcdClient& etcd_client, size_t own_endpoint_index,
+                                     size_t min_member_count) {
+  std::set<size_t> skipped_indexes = {own_endpoint_index};
+  for (std::string last_key;;) {
+    RangeRequest request = MakePageRequest(last_key, kPeerComparisonKeyCount);
+    std::optional<RangeResponse> first_page;
+    for (size_t index = 0; index < etcd_client.endpoint_count(); ++index) {
+      if (skipped_indexes.contains(index)) continue;
+      // A linearizable read waits until the member has the revision, and a learner refuses it.
+      request.set_serializable(false);
+      auto page = etcd_client.CallAndWait(index, kRangeMethod, request, kAdminCallTimeout);
+      if (!page.ok() && !absl::IsOutOfRange(page.status())) {
+        skipped_indexes.insert(index);
+      } else if (!page.ok() || (first_page && !HaveSameEntries(*first_page, *page))) {
+        return absl::DataLossError(
+            "the other members have different records, and it could copy the damaged ones. If that "
+            "lasts, restart the allocator with the faulty disk on an empty directory");
+      } else if (!first_page) {
+        request.set_revision(page->header().revision());
+        first_page = *std::move(page);
+      }
+    }
+    if (!first_page || etcd_client.endpoint_count() - skipped_indexes.size() < min_member_count) {
+      return MakeError(absl::StatusCode::kUnavailable,
+                       "it copies the store once {} members have answered with the same records",
+                       min_member_count);
+    }
+    if (!first_page->more()) return absl::OkStatus();
+    last_key = first_page->kvs().rbegin()->key();
+  }
 }
 
 }  // namespace capsule::store

@@ -3,28 +3,42 @@
 #pragma once
 
 #include "store/etcd_transport.h"
+#include "store/record_checksums.h"
 
 namespace capsule::store {
 
 class DatabaseCheck {
  public:
-  DatabaseCheck(BlockingEtcdClient& etcd_client, size_t own_endpoint_index)
-      : etcd_client_(etcd_client), own_endpoint_index_(own_endpoint_index) {}
+  DatabaseCheck(BlockingEtcdClient& etcd_client, size_t own_endpoint_index,
+                const std::filesystem::path& member_directory)
+      : etcd_client_(etcd_client),
+        own_endpoint_index_(own_endpoint_index),
+        checksums_(member_directory) {}
 
   // Compares the next kDatabaseCheckKeyCount keys, and starts again after the last. DATA_LOSS if
   // two other members agree on records that the own member does not have, or contradict its
-  // revision.
+  // revision. Where the record checksums show which side has changed, they decide instead, and one
+  // other member is enough.
   absl::Status CheckNextKeys();
 
  private:
   // Whether the own member's revision lies outside those that another has before and after it.
   bool HasOtherRevision(size_t endpoint_index);
   absl::Status CheckRevision();
+  // Returns whether the other members confirm `own_page`, the answer to `request`.
+  absl::StatusOr<bool> ComparePage(const etcdserverpb::RangeRequest& request,
+                                   const etcdserverpb::RangeResponse& own_page);
 
   BlockingEtcdClient& etcd_client_;
   const size_t own_endpoint_index_;
   // The last one that was compared. Empty: none.
   std::string last_key_;
+  RecordChecksums checksums_;
 };
+
+// For a member that is about to copy the database of whichever member leads. Succeeds if
+// `min_member_count` of the others answer, and all that answer have the same records.
+absl::Status CheckPeerDatabasesAgree(BlockingEtcdClient& etcd_client, size_t own_endpoint_index,
+                                     size_t min_member_count);
 
 }  // namespace capsule::store

@@ -14,6 +14,7 @@
 #include "base/file.h"
 #include "base/status.h"
 #include "base/tcp.h"
+#include "store/etcd_transport.h"
 
 namespace capsule::store {
 namespace {
@@ -84,7 +85,7 @@ std::vector<std::string> BuildArguments(const EtcdOptions& options, int minor_ve
 }  // namespace
 
 std::string FormatMemberName(uint32_t allocator_id) {
-  return fmt::format("allocator-{}", allocator_id);
+  return fmt::format("{}{}", kMemberNamePrefix, allocator_id);
 }
 
 std::string FormatUrl(Address address) { return "https://" + address.ToString(); }

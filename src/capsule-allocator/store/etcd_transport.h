@@ -40,6 +40,9 @@ inline constexpr rpc::Method<etcdserverpb::DefragmentRequest, etcdserverpb::Head
 inline constexpr rpc::Method<etcdserverpb::MemberIdRequest, etcdserverpb::HeaderResponse>
     kMoveLeaderMethod{"/etcdserverpb.Maintenance/MoveLeader"};
 
+// Followed by the allocator's ID in the name of its member.
+inline constexpr char kMemberNamePrefix[] = "allocator-";
+
 // The member that this process supervises.
 struct LocalMember {
   size_t endpoint_index = 0;

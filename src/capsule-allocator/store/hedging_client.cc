@@ -1,6 +1,7 @@
 #include "store/hedging_client.h"
 
 #include <absl/container/inlined_vector.h>
+#include <absl/strings/strip.h>
 
 #include <algorithm>
 #include <asio/steady_timer.hpp>
@@ -95,6 +96,7 @@ class HedgingClient::Call : public std::enable_shared_from_this<Call<Request, Re
     if (result.ok()) {
       if (endpoint_index != first_endpoint_index_)
         client_.preferred_endpoint_index_ = endpoint_index;
+      client_.answering_endpoint_index_ = endpoint_index;
       client_.smoothed_latency_ += (latency - client_.smoothed_latency_) / kLatencySmoothing;
       client_.newest_revision_ = std::max(client_.newest_revision_, result->header().revision());
       return Finish(std::move(result));
@@ -147,22 +149,45 @@ void HedgingClient::RunTxnOnLocalMember(TxnRequest request, Callback<TxnResponse
       ->StartAttempt();
 }
 
-void HedgingClient::ReadPage(RangeRequest request, Callback<RangeResponse> callback) {
-  auto confirm_page = [this, request, callback = std::move(callback)](
-                          absl::StatusOr<RangeResponse> response, bool was_repeated) {
-    if (!response.ok()) return callback(std::move(response), was_repeated);
-    std::vector<rpc::Channel*> other_channels;
-    for (size_t index = 0; index < channels_.size(); ++index) {
-      if (index != preferred_endpoint_index_) other_channels.push_back(channels_[index].get());
+template <typename Request, typename Response>
+void HedgingClient::RunConfirmedRead(rpc::Method<Request, Response> method, const Request& request,
+                                     size_t outvoted_count, Callback<Response> callback) {
+  auto confirm_response = [=, this, callback = std::move(callback)](
+                              absl::StatusOr<Response> response, bool was_repeated) {
+    if (!response.ok() || channels_.size() == 1) return callback(std::move(response), was_repeated);
+    std::vector<size_t> other_indexes;
+    for (size_t offset = 0; offset < channels_.size(); ++offset) {
+      const size_t index = (confirming_endpoint_index_ + offset) % channels_.size();
+      if (index != answering_endpoint_index_) other_indexes.push_back(index);
     }
-    ConfirmPage(io_context_, other_channels, request, *std::move(response),
-                [callback, was_repeated](absl::StatusOr<RangeResponse> page) {
-                  callback(std::move(page), was_repeated);
-                });
+    auto handle_vote = [=, this](const absl::StatusOr<VoteResult>& vote) mutable {
+      if (!vote.ok()) return callback(vote.status(), was_repeated);
+      confirming_endpoint_index_ = vote->endpoint_index;
+      if (vote->is_confirmed) return callback(std::move(response), was_repeated);
+      if (outvoted_count == channels_.size()) {
+        return callback(absl::DataLossError("only an etcd member with damaged records answers"),
+                        true);
+      }
+      // The others have answered for the revision of the damaged member, which may be outdated.
+      preferred_endpoint_index_ = vote->endpoint_index;
+      RunConfirmedRead(method, request, outvoted_count + 1, callback);
+    };
+    ConfirmRead(io_context_, channels_, other_indexes, method, request, *std::move(response),
+                std::move(handle_vote));
   };
-  std::make_shared<Call<RangeRequest, RangeResponse>>(*this, kRangeMethod, std::move(request),
-                                                      kPagePolicy, std::move(confirm_page))
+  const HedgePolicy policy =
+      std::is_same_v<Request, RangeRequest> ? kPagePolicy : kSmallRequestPolicy;
+  std::make_shared<Call<Request, Response>>(*this, method, request, policy,
+                                            std::move(confirm_response))
       ->StartAttempt();
+}
+
+void HedgingClient::ReadKeys(const TxnRequest& request, Callback<TxnResponse> callback) {
+  RunConfirmedRead(kTxnMethod, request, 0, std::move(callback));
+}
+
+void HedgingClient::ReadPage(const RangeRequest& request, Callback<RangeResponse> callback) {
+  RunConfirmedRead(kRangeMethod, request, 0, std::move(callback));
 }
 
 void HedgingClient::RepeatPendingCalls() {
@@ -173,9 +198,31 @@ void HedgingClient::RepeatPendingCalls() {
 void HedgingClient::LocateLeader() {
   // So that a failover does not wait for a TLS handshake.
   for (const auto& channel : channels_) channel->Connect();
+  channels_[local_endpoint_index_]->StartCall(kMemberListMethod, {}, kSmallRequestPolicy.timeout,
+                                              [this](const auto& list) {
+                                                if (list.ok()) AddMovedMembers(*list);
+                                              });
   PreferIfLeader(preferred_endpoint_index_, [this] {
     for (size_t index = 0; index < channels_.size(); ++index) PreferIfLeader(index, [] {});
   });
+}
+
+void HedgingClient::AddMovedMembers(const etcdserverpb::MemberListResponse& list) {
+  // The only member may still list its former address.
+  if (channels_.size() == 1) return;
+  for (const etcdserverpb::Member& member : list.members()) {
+    if (!member.name().starts_with(kMemberNamePrefix) || member.client_urls().empty()) continue;
+    const absl::StatusOr<Address> address =
+        Address::Parse(std::string(absl::StripPrefix(member.client_urls(0), "https://")));
+    const auto has_address = [&address](const auto& channel) {
+      return channel->options().address == *address;
+    };
+    if (!address.ok() || std::ranges::any_of(channels_, has_address)) continue;
+    rpc::ChannelOptions options = channels_.front()->options();
+    options.address = *address;
+    options.socket_path.clear();
+    channels_.push_back(std::make_unique<rpc::Channel>(io_context_, std::move(options)));
+  }
 }
 
 void HedgingClient::PreferIfLeader(size_t endpoint_index, std::function<void()> on_other) {

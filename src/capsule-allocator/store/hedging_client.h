@@ -30,8 +30,12 @@ class HedgingClient {
   // Tries the other members only if the local one fails or is slow.
   void RunTxnOnLocalMember(etcdserverpb::TxnRequest request,
                            Callback<etcdserverpb::TxnResponse> callback);
-  // For thousands of keys, so its timeouts are longer. See ConfirmPage.
-  void ReadPage(etcdserverpb::RangeRequest request, Callback<etcdserverpb::RangeResponse> callback);
+  // If there are several endpoints, both succeed only with a result that two members agree on.
+  void ReadKeys(const etcdserverpb::TxnRequest& request,
+                Callback<etcdserverpb::TxnResponse> callback);
+  // For thousands of keys, so its timeouts are longer.
+  void ReadPage(const etcdserverpb::RangeRequest& request,
+                Callback<etcdserverpb::RangeResponse> callback);
 
   // See StoreClient.
   void RepeatPendingCalls();
@@ -43,6 +47,13 @@ class HedgingClient {
   template <typename Request, typename Response>
   class Call;
 
+  // `outvoted_count`: how often this read has been repeated because a damaged member answered it.
+  template <typename Request, typename Response>
+  void RunConfirmedRead(rpc::Method<Request, Response> method, const Request& request,
+                        size_t outvoted_count, Callback<Response> callback);
+  // Adds a channel for each allocator that was replaced at an address that the endpoints lack. Its
+  // member may be the only one that can confirm a read.
+  void AddMovedMembers(const etcdserverpb::MemberListResponse& list);
   // Calls `on_other` unless the member answers that it leads.
   void PreferIfLeader(size_t endpoint_index, std::function<void()> on_other);
 
@@ -50,6 +61,10 @@ class HedgingClient {
   EtcdChannels channels_;
   const size_t local_endpoint_index_;
   size_t preferred_endpoint_index_;
+  // During the callback of a call that is not local: the member that has answered it.
+  size_t answering_endpoint_index_ = 0;
+  // The member that decided the last vote.
+  size_t confirming_endpoint_index_ = local_endpoint_index_;
   // For each unfinished call, a function that starts an attempt on the local member.
   std::list<std::function<void()>> repeat_functions_;
   // Of the attempts that answered a call. Hedging waits longer while etcd is merely slow.

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <asio/steady_timer.hpp>
+#include <span>
 
 #include "allocator_limits/limits.h"
 
@@ -12,61 +13,133 @@ namespace {
 
 using etcdserverpb::RangeRequest;
 using etcdserverpb::RangeResponse;
+using etcdserverpb::TxnRequest;
+using etcdserverpb::TxnResponse;
 
-struct Vote : std::enable_shared_from_this<Vote> {
-  void RequestPage(asio::io_context& io_context, rpc::Channel& channel) {
-    calls.push_back(channel.StartCall(
-        kRangeMethod, request, std::max(deadline - Clock::now(), Duration::zero()),
-        [self = shared_from_this(), &io_context, &channel](absl::StatusOr<RangeResponse> page) {
-          if (!self->callback) return;
-          self->is_revision_disputed |= absl::IsOutOfRange(page.status());
-          if (!absl::IsOutOfRange(page.status()) || Clock::now() >= self->deadline) {
-            return self->CountPage(std::move(page));
-          }
-          // The member has not applied the revision yet.
-          auto timer = std::make_shared<asio::steady_timer>(io_context, kRevisionPollInterval);
-          timer->async_wait([self, timer, &io_context, &channel](const asio::error_code&) {
-            if (self->callback) self->RequestPage(io_context, channel);
-          });
+// From the call to the first member to those to the others.
+constexpr Duration kVoteHedgeDelay = std::chrono::milliseconds(5);
+
+void PinRevision(RangeRequest& request, int64_t revision) {
+  if (request.revision() == 0) request.set_revision(revision);
+  request.set_serializable(true);
+}
+
+void PinRevision(TxnRequest& request, int64_t revision) {
+  // That branch only makes the transaction pass through the log.
+  request.clear_failure();
+  for (auto& operation : *request.mutable_success()) {
+    PinRevision(*operation.mutable_request_range(), revision);
+  }
+}
+
+bool HaveSameResult(const RangeResponse& left, const RangeResponse& right) {
+  return HaveSameEntries(left, right);
+}
+
+bool HaveSameResult(const TxnResponse& left, const TxnResponse& right) {
+  const auto get_range = &etcdserverpb::ResponseOp::response_range;
+  return std::ranges::equal(left.responses(), right.responses(), HaveSameEntries, get_range,
+                            get_range);
+}
+
+template <typename Request, typename Response>
+class Vote : public std::enable_shared_from_this<Vote<Request, Response>> {
+ public:
+  Vote(asio::io_context& io_context, const EtcdChannels& channels,
+       rpc::Method<Request, Response> method, Request request, Response response,
+       std::function<void(absl::StatusOr<VoteResult>)> callback)
+      : io_context_(io_context),
+        channels_(channels),
+        method_(method),
+        request_(std::move(request)),
+        revision_(response.header().revision()),
+        callback_(std::move(callback)) {
+    PinRevision(request_, revision_);
+    responses_.push_back(std::move(response));
+  }
+
+  void Start(const std::vector<size_t>& endpoint_indexes) {
+    pending_count_ = endpoint_indexes.size();
+    for (const size_t index : std::span(endpoint_indexes).subspan(1))
+      ScheduleCall(index, kVoteHedgeDelay);
+    StartCall(endpoint_indexes.front());
+  }
+
+ private:
+  void ScheduleCall(size_t endpoint_index, Duration delay) {
+    auto timer = std::make_shared<asio::steady_timer>(io_context_, delay);
+    timer->async_wait(
+        [self = this->shared_from_this(), timer, endpoint_index](const asio::error_code&) {
+          if (self->callback_) self->StartCall(endpoint_index);
+        });
+  }
+
+  void StartCall(size_t endpoint_index) {
+    calls_.push_back(channels_[endpoint_index]->StartCall(
+        method_, request_, std::max(deadline_ - Clock::now(), Duration::zero()),
+        [self = this->shared_from_this(), endpoint_index](absl::StatusOr<Response> response) {
+          if (!self->callback_) return;
+          if (!response.ok()) return self->HandleError(endpoint_index, response.status());
+          self->CountResponse(endpoint_index, *std::move(response));
         }));
   }
 
-  void CountPage(absl::StatusOr<RangeResponse> page) {
-    const auto is_from_same_member = [&page](const RangeResponse& other) {
-      return other.header().member_id() == page->header().member_id();
-    };
-    if (page.ok() && page->header().cluster_id() == pages.front().header().cluster_id() &&
-        std::ranges::none_of(pages, is_from_same_member)) {
-      if (std::ranges::any_of(pages, std::bind_front(HaveSameEntries, std::cref(*page)))) {
-        return Finish(std::move(page));
-      }
-      spdlog::error("store: etcd members {:x} and {:x} have different records at revision {}",
-                    pages.front().header().member_id(), page->header().member_id(),
-                    request.revision());
-      pages.push_back(*std::move(page));
-    }
-    if (--pending_count > 0) return;
-    if (pages.size() == 1 && !is_revision_disputed) return Finish(std::move(pages.front()));
-    Finish(absl::DataLossError("the etcd members have different records; start every allocator"));
+  void HandleError(size_t endpoint_index, const absl::Status& error) {
+    // Usually the member has not applied the revision yet.
+    const bool lacks_revision = absl::IsOutOfRange(error);
+    is_revision_disputed_ |= lacks_revision;
+    if (Clock::now() >= deadline_) return FinishMember();
+    ScheduleCall(endpoint_index, lacks_revision ? kRevisionPollInterval : kAttemptRetryDelay);
   }
 
-  void Finish(absl::StatusOr<RangeResponse> result) {
-    const auto finished_callback = std::exchange(callback, nullptr);
-    for (const rpc::CallHandle& call : std::exchange(calls, {})) call.Cancel();
+  void CountResponse(size_t endpoint_index, Response response) {
+    const etcdserverpb::ResponseHeader& first_header = responses_.front().header();
+    const auto is_from_same_member = [&response](const Response& other) {
+      return other.header().member_id() == response.header().member_id();
+    };
+    if (response.header().cluster_id() != first_header.cluster_id() ||
+        std::ranges::any_of(responses_, is_from_same_member)) {
+      return FinishMember();
+    }
+    for (size_t index = 0; index < responses_.size(); ++index) {
+      if (HaveSameResult(responses_[index], response))
+        return Finish(VoteResult{index == 0, endpoint_index});
+    }
+    spdlog::error("store: etcd members {:x} and {:x} have different records at revision {}",
+                  first_header.member_id(), response.header().member_id(), revision_);
+    responses_.push_back(std::move(response));
+    FinishMember();
+  }
+
+  void FinishMember() {
+    if (--pending_count_ > 0) return;
+    Finish(responses_.size() == 1 && !is_revision_disputed_
+               ? absl::UnavailableError("no second etcd member has confirmed the read")
+               : absl::DataLossError(
+                     "the etcd members have different records; start every allocator"));
+  }
+
+  void Finish(absl::StatusOr<VoteResult> result) {
+    const auto finished_callback = std::exchange(callback_, nullptr);
+    for (const rpc::CallHandle& call : std::exchange(calls_, {})) call.Cancel();
     finished_callback(std::move(result));
   }
 
-  RangeRequest request;
-  const TimePoint deadline = Clock::now() + kPageConfirmationTimeout;
+  asio::io_context& io_context_;
+  const EtcdChannels& channels_;
+  const rpc::Method<Request, Response> method_;
+  Request request_;
+  const int64_t revision_;
+  const TimePoint deadline_ = Clock::now() + kPageConfirmationTimeout;
   // One for each member that has answered.
-  std::vector<RangeResponse> pages;
-  size_t pending_count = 0;
+  std::vector<Response> responses_;
+  size_t pending_count_ = 0;
   // A member lacked the revision. A damaged record changes which transactions succeed on its
   // member.
-  bool is_revision_disputed = false;
-  std::vector<rpc::CallHandle> calls;
+  bool is_revision_disputed_ = false;
+  std::vector<rpc::CallHandle> calls_;
   // Null once it has run.
-  std::function<void(absl::StatusOr<RangeResponse>)> callback;
+  std::function<void(absl::StatusOr<VoteResult>)> callback_;
 };
 
 }  // namespace
@@ -78,19 +151,21 @@ bool HaveSameEntries(const RangeResponse& left, const RangeResponse& right) {
          });
 }
 
-void ConfirmPage(asio::io_context& io_context, const std::vector<rpc::Channel*>& channels,
-                 RangeRequest request, RangeResponse response,
-                 std::function<void(absl::StatusOr<RangeResponse>)> callback) {
-  if (channels.empty()) return callback(std::move(response));
-  const auto vote = std::make_shared<Vote>();
-  vote->request = std::move(request);
-  vote->request.set_revision(vote->request.revision() != 0 ? vote->request.revision()
-                                                           : response.header().revision());
-  vote->request.set_serializable(true);
-  vote->pages.push_back(std::move(response));
-  vote->pending_count = channels.size();
-  vote->callback = std::move(callback);
-  for (rpc::Channel* channel : channels) vote->RequestPage(io_context, *channel);
+template <typename Request, typename Response>
+void ConfirmRead(asio::io_context& io_context, const EtcdChannels& channels,
+                 const std::vector<size_t>& endpoint_indexes, rpc::Method<Request, Response> method,
+                 Request request, Response response,
+                 std::function<void(absl::StatusOr<VoteResult>)> callback) {
+  std::make_shared<Vote<Request, Response>>(io_context, channels, method, std::move(request),
+                                            std::move(response), std::move(callback))
+      ->Start(endpoint_indexes);
 }
+
+template void ConfirmRead(asio::io_context&, const EtcdChannels&, const std::vector<size_t>&,
+                          rpc::Method<RangeRequest, RangeResponse>, RangeRequest, RangeResponse,
+                          std::function<void(absl::StatusOr<VoteResult>)>);
+template void ConfirmRead(asio::io_context&, const EtcdChannels&, const std::vector<size_t>&,
+                          rpc::Method<TxnRequest, TxnResponse>, TxnRequest, TxnResponse,
+                          std::function<void(absl::StatusOr<VoteResult>)>);
 
 }  // namespace capsule::store

@@ -1,4 +1,4 @@
-// Has a second etcd member confirm a page of keys.
+// Has a second etcd member confirm the result of a read.
 //
 // etcd's database has no checksums, so a member with a damaged disk answers with wrong records. A
 // leader that loaded those would remove live allocations, and a backup would keep them.
@@ -13,11 +13,21 @@ namespace capsule::store {
 bool HaveSameEntries(const etcdserverpb::RangeResponse& left,
                      const etcdserverpb::RangeResponse& right);
 
-// Asks `channels` for the page that another member has answered with `response`, and calls back
-// with the first that two members agree on. If no further member answers, that is `response`
-// itself. DATA_LOSS if several answer and all differ, or lack the revision.
-void ConfirmPage(asio::io_context& io_context, const std::vector<rpc::Channel*>& channels,
-                 etcdserverpb::RangeRequest request, etcdserverpb::RangeResponse response,
-                 std::function<void(absl::StatusOr<etcdserverpb::RangeResponse>)> callback);
+struct VoteResult {
+  // False: two other members agree on another result.
+  bool is_confirmed = false;
+  // Of the member whose answer decided the vote.
+  size_t endpoint_index = 0;
+};
+
+// Repeats `request`, which another member has answered with `response`, at the same revision on
+// `endpoint_indexes`, until two members agree. The first of them is asked at once, and the rest if
+// that has not decided it soon. DATA_LOSS if several answer and all differ, or lack the revision.
+// UNAVAILABLE if none answers. `request` is a RangeRequest, or a TxnRequest that only reads.
+template <typename Request, typename Response>
+void ConfirmRead(asio::io_context& io_context, const EtcdChannels& channels,
+                 const std::vector<size_t>& endpoint_indexes, rpc::Method<Request, Response> method,
+                 Request request, Response response,
+                 std::function<void(absl::StatusOr<VoteResult>)> callback);
 
 }  // namespace capsule::store

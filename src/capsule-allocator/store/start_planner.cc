@@ -15,6 +15,8 @@ using etcdserverpb::MemberListResponse;
 
 // Far below the million by which a recovery raises the progress for each second since the last.
 constexpr uint64_t kMaxEntriesSinceReport = 100'000;
+// The leader sends its database to a member that lacks more than 5,000 entries.
+constexpr uint64_t kMaxCatchUpEntryCount = 4000;
 
 // A member that has never had a quorum accepts connections but does not answer, and an allocator
 // may still be starting. The timeout starts short for those cases, and grows for a slow disk.
@@ -36,6 +38,22 @@ proto::StoreLineage FindRunningLineage(uint64_t cluster_id, MemberReports report
     return !entry.second.is_running || entry.second.cluster_id != cluster_id;
   });
   return reports.empty() ? proto::StoreLineage() : FindNewestReport(reports).second.lineage;
+}
+
+bool MayCopyDatabase(const MemberReport& own, const MemberReports& reports) {
+  return std::ranges::any_of(reports, [&own](const auto& entry) {
+    return entry.second.is_running &&
+           entry.second.position.index > own.position.index + kMaxCatchUpEntryCount;
+  });
+}
+
+// Whether a member that runs has every entry of the log of `own`.
+bool IsLogRedundant(const MemberReport& own, const MemberReports& reports) {
+  return std::ranges::any_of(reports, [&own](const auto& entry) {
+    const MemberReport& other = entry.second;
+    return other.is_running && other.position >= own.position &&
+           CompareHistories(own, other) == HistoryMatch::kSame;
+  });
 }
 
 // The member that creates the store chooses it.
@@ -68,9 +86,13 @@ absl::StatusOr<InitialCluster> StartPlanner::PlanStartWithQuorum(const Attempt& 
                                                                  const MemberReports& reports) {
   CAPSULE_ASSIGN_OR_RETURN(const MemberListResponse list, admin_.ListMembers());
   std::string token = FindClusterToken(list.header().cluster_id(), reports);
+  const size_t quorum_size = std::ranges::count(list.members(), false, &Member::is_learner) / 2 + 1;
   if (const auto directory = options_.etcd.GetMemberDirectory(); HasRaftLog(directory)) {
     CAPSULE_ASSIGN_OR_RETURN(const std::string defect, FindDefect(attempt, reports, list));
     if (defect.empty()) {
+      if (MayCopyDatabase(attempt.own_report, reports)) {
+        CAPSULE_RETURN_IF_ERROR(admin_.CheckPeerDatabases(quorum_size));
+      }
       spdlog::info("store: starting the etcd member: the others have a quorum");
       return InitialCluster{false, "", std::move(token)};
     }
@@ -81,6 +103,7 @@ absl::StatusOr<InitialCluster> StartPlanner::PlanStartWithQuorum(const Attempt& 
                  directory.string(), defect);
     CAPSULE_RETURN_IF_ERROR(MoveAside(directory, ".replaced"));
   }
+  CAPSULE_RETURN_IF_ERROR(admin_.CheckPeerDatabases(quorum_size));
   CAPSULE_ASSIGN_OR_RETURN(std::string members,
                            admin_.PrepareEmptyJoin(/*removes_dead_learner=*/Clock::now() >=
                                                    *quorum_time_ + kQuorumDelay));
@@ -209,6 +232,13 @@ absl::StatusOr<InitialCluster> StartPlanner::PlanStartAmongVoters(const Attempt&
                        "their data or their addresses are gone, restore a backup",
                        cluster.members);
     }
+  }
+  // The others may need this member for a quorum, so it cannot wait for one to be replaced.
+  if (attempt.has_damaged_records && IsLogRedundant(attempt.own_report, reports)) {
+    spdlog::warn("store: moving {0} to {0}.replaced: {1}",
+                 options_.etcd.GetMemberDirectory().string(), attempt.data_error);
+    CAPSULE_RETURN_IF_ERROR(MoveAside(options_.etcd.GetMemberDirectory(), ".replaced"));
+    return absl::UnavailableError(attempt.data_error);
   }
   const StartDecision decision = DecideStart(options_.own_id, voter_count, reports);
   if (decision.action == StartDecision::Action::kWait) {

@@ -22,6 +22,8 @@ class StartPlanner {
     std::string data_error;
     // The operator's trust covers the first start only.
     bool has_served = false;
+    // `data_error` comes from the comparison with the other members.
+    bool has_damaged_records = false;
   };
 
   StartPlanner(const SupervisorOptions& options, ClusterAdmin& admin)

@@ -40,10 +40,11 @@ class LastStatus {
   TimePoint expiry_;
 };
 
-OperationBatcher::Sender MakeSender(HedgingClient& client, LastStatus& last_status) {
-  return [&](TxnRequest request, HedgingClient::Callback<TxnResponse> callback) {
-    client.RunTxn(std::move(request), [&last_status, callback = std::move(callback)](
-                                          absl::StatusOr<TxnResponse> response, bool was_repeated) {
+OperationBatcher::Sender MakeSender(OperationBatcher::Sender send, LastStatus& last_status) {
+  return [&last_status, send = std::move(send)](TxnRequest request,
+                                                HedgingClient::Callback<TxnResponse> callback) {
+    send(std::move(request), [&last_status, callback = std::move(callback)](
+                                 absl::StatusOr<TxnResponse> response, bool was_repeated) {
       last_status.Set(response.status());
       callback(std::move(response), was_repeated);
     });
@@ -125,15 +126,19 @@ struct StoreClient::Session {
   LastStatus read_status;
   LastStatus write_status;
   // A batch of reads alone needs no disk write.
-  OperationBatcher reads{executor.context(), MakeSender(client, read_status)};
+  OperationBatcher reads{
+      executor.context(),
+      MakeSender(std::bind_front(&HedgingClient::ReadKeys, &client), read_status)};
   OperationBatcher stale_reads{executor.context(),
                                std::bind_front(&HedgingClient::RunTxnOnLocalMember, &client)};
   // etcd treats a transaction as a write if either of its branches holds a nested transaction.
   OperationBatcher logged_reads{executor.context(), [this](TxnRequest request, auto callback) {
                                   request.add_failure()->mutable_request_txn();
-                                  client.RunTxn(std::move(request), std::move(callback));
+                                  client.ReadKeys(request, std::move(callback));
                                 }};
-  OperationBatcher writes{executor.context(), MakeSender(client, write_status)};
+  OperationBatcher writes{
+      executor.context(),
+      MakeSender(std::bind_front(&HedgingClient::RunTxn, &client), write_status)};
 };
 
 StoreClient::StoreClient(asio::io_context& io_context, EtcdChannels channels,

@@ -196,10 +196,10 @@ absl::StatusOr<InitialCluster> Supervisor::PlanStart(Duration time_waited) {
   CAPSULE_ASSIGN_OR_RETURN(
       InitialCluster cluster,
       planner_.PlanStart({report, time_waited,
-                          last_failure_.is_data_unusable ? last_failure_.message : "",
-                          has_served_}));
+                          last_failure_.is_data_unusable ? last_failure_.message : "", has_served_,
+                          has_damaged_records_}));
   if (!HasRaftLog(member_directory_)) {
-    last_failure_.is_data_unusable = false;
+    last_failure_.is_data_unusable = has_damaged_records_ = false;
     CAPSULE_RETURN_IF_ERROR(CreatePrivateDirectory(member_directory_));
     CAPSULE_RETURN_IF_ERROR(WriteFileAtomically(options_.etcd.GetTokenPath(), cluster.token));
   }
@@ -246,6 +246,7 @@ std::optional<int> Supervisor::MonitorMember(ChildProcess& process) {
   const TimePoint start_time = Clock::now();
   TimePoint space_check_time;
   TimePoint supersession_check_time;
+  DatabaseCheck database_check = admin_.MakeDatabaseCheck(member_directory_);
   while (!(exit_code = process.WaitForExit({})) && SleepUnlessStopping(kSupervisorPollInterval)) {
     if (const std::optional<uint32_t> crashed_id = TakeCrashedPeerId()) {
       if (const absl::Status status = ReplaceCrashedLeader(*crashed_id); status.ok()) {
@@ -271,15 +272,17 @@ std::optional<int> Supervisor::MonitorMember(ChildProcess& process) {
       space_check_time = Clock::now() + (has_leader_ ? kSpaceCheckInterval : Duration::zero());
     }
     if (Clock::now() >= supersession_check_time) {
-      if (!CheckData()) break;
+      if (!CheckData(database_check)) break;
       supersession_check_time = Clock::now() + kSupersessionCheckInterval;
     }
   }
   return exit_code;
 }
 
-bool Supervisor::CheckData() {
-  if (const absl::Status status = admin_.CheckDatabase(); !status.ok()) {
+bool Supervisor::CheckData(DatabaseCheck& database_check) {
+  const absl::Status status = database_check.CheckNextKeys();
+  has_damaged_records_ = !status.ok();
+  if (has_damaged_records_) {
     last_failure_ = {GetMessage(status), /*is_data_unusable=*/true};
     spdlog::error("store: {}", last_failure_.message);
     return false;

@@ -52,7 +52,7 @@ class Supervisor {
   absl::Status CompleteJoin();
   void CheckHealth();
   // Returns false if the member's data is damaged or superseded.
-  bool CheckData();
+  bool CheckData(DatabaseCheck& database_check);
   // Two members have each begun to create a store, and the other has gained the majority.
   bool HasLostBootstrapRace();
   std::optional<uint32_t> TakeCrashedPeerId();
@@ -75,6 +75,8 @@ class Supervisor {
   ClusterAdmin admin_;
   StartPlanner planner_{options_, admin_};
   bool has_served_ = false;
+  // The last comparison of the database with those of the other members has failed.
+  bool has_damaged_records_ = false;
   // Why etcd last ended, until the member serves again.
   EtcdFailure last_failure_;
   // The allocator whose newer data replaces that of this member.

@@ -80,6 +80,7 @@ class Channel {
   // Starts connecting, unless the channel is connected or connecting.
   void Connect();
   bool IsConnected() const;
+  const ChannelOptions& options() const { return *options_; }
 
   // `callback` takes an absl::StatusOr<Response>, and optionally the trailers. It runs once.
   template <typename Request, typename Response, typename Callback>

@@ -1,0 +1,47 @@
+#include "store/record_checksums.h"
+
+#include <algorithm>
+#include <cstring>
+#include <fstream>
+
+#include "base/file.h"
+#include "security/crypto.h"
+
+namespace capsule::store {
+namespace {
+
+uint64_t ComputeChecksum(const etcdserverpb::KeyValue& record) {
+  const std::string digest =
+      ComputeMac(std::string(kMacKeyBytes, '\0'),
+                 fmt::format("{} {} {}{}", record.mod_revision(), record.key().size(), record.key(),
+                             record.value()));
+  uint64_t checksum = 0;
+  std::memcpy(&checksum, digest.data(), sizeof(checksum));
+  return checksum;
+}
+
+}  // namespace
+
+RecordChecksums::RecordChecksums(const std::filesystem::path& member_directory)
+    : path_(member_directory / "record-checksums") {
+  if (!complete_pass_.ParseFromString(ReadFile(path_).value_or(""))) complete_pass_.Clear();
+}
+
+bool RecordChecksums::HasChangedRecord(const etcdserverpb::RangeResponse& page) const {
+  return std::ranges::any_of(page.kvs(), [this](const etcdserverpb::KeyValue& record) {
+    return record.mod_revision() <= complete_pass_.revision() &&
+           !std::ranges::binary_search(complete_pass_.checksums(), ComputeChecksum(record));
+  });
+}
+
+void RecordChecksums::AddConfirmedPage(const etcdserverpb::RangeResponse& page) {
+  if (current_pass_.revision() == 0) current_pass_.set_revision(page.header().revision());
+  for (const auto& record : page.kvs()) current_pass_.add_checksums(ComputeChecksum(record));
+  if (page.more()) return;
+  std::ranges::sort(*current_pass_.mutable_checksums());
+  complete_pass_ = std::exchange(current_pass_, {});
+  // Not synced, which would delay etcd's own syncs. A member can do without the file.
+  std::ofstream(path_, std::ios::binary) << complete_pass_.SerializeAsString();
+}
+
+}  // namespace capsule::store
