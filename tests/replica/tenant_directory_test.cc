@@ -4,6 +4,7 @@
 
 #include <list>
 
+#include "allocator/ledger_format.h"
 #include "replica/request_times.h"
 #include "requests/request_id.h"
 #include "store/store_fixture.h"
@@ -67,6 +68,66 @@ TEST_F(TenantDirectoryTest, ALateDeletionSparesTheNextTenantOfTheSameName) {
   EXPECT_EQ(RunTask(tenants.Apply(deletion, deadline_)).deleted_tenant_id(), first_id);
   EXPECT_TRUE(RunTask(tenants.IsDeleted("alpha", first_id, deadline_)));
   EXPECT_FALSE(RunTask(tenants.IsDeleted("alpha", second_id, deadline_)));
+}
+
+class TenantDirectoryRecoveryTest : public TenantDirectoryTest {
+ protected:
+  // Returns the fence of a call that has read the halt.
+  HaltFence HaltCell() {
+    proto::CellRecord record;
+    record.set_halt_reason("restored");
+    const store::KeyValue entry{allocator::GetCellRecordKey(0), record.SerializeAsString()};
+    CommitOrFail({entry.key, std::nullopt, {entry}, {}});
+    return {.observed_sequence = 5, .cell_record = entry};
+  }
+};
+
+TEST_F(TenantDirectoryRecoveryTest, ALateCopyWritesNothing) {
+  TenantDirectory& tenants = StartDirectory();
+  CreateTenant(tenants, "alpha");
+  HaltFence revocation_fence = HaltCell();
+  HaltFence replay_fence = revocation_fence;
+  const auto [key, value] = replay_fence.cell_record.value();
+  proto::CellRecord recovered;
+  recovered.set_recovery_sequence(6);
+  CommitOrFail({key, value, {{key, recovered.SerializeAsString()}}, {}});
+  const proto::TenantRecord expected = RunTask(tenants.ReadRecord("alpha", deadline_));
+
+  EXPECT_TRUE(
+      absl::IsCancelled(AwaitTask(tenants.RevokeAllCredentials(revocation_fence, deadline_))));
+  proto::TenantRecord copy = expected;
+  copy.set_change_unix_us(copy.change_unix_us() + 1);
+  EXPECT_TRUE(absl::IsCancelled(
+      AwaitTask(tenants.Replay("alpha", copy, true, replay_fence, deadline_)).status()));
+  EXPECT_EQ(RunTask(tenants.ReadRecord("alpha", deadline_)).DebugString(), expected.DebugString());
+}
+
+TEST_F(TenantDirectoryRecoveryTest, ARevocationKeepsConcurrentChanges) {
+  TenantDirectory& tenants = StartDirectory();
+  // The first record of a batch is its guard.
+  for (const char* name : {"alpha", "beta"}) CreateTenant(tenants, name);
+  HaltFence fence = HaltCell();
+  const std::string key = "capsule/tenants/beta";
+  for (uint64_t quota_words = 1; quota_words <= 5; ++quota_words) {
+    proto::TenantRecord record = RunTask(tenants.ReadRecord("beta", deadline_));
+    const std::string old_value = record.SerializeAsString();
+    record.mutable_tenant()->set_quota_words(quota_words);
+    std::optional<absl::Status> status;
+    // Reading the fence delays the first batch, which has been built from the old record.
+    fence.cell_record.reset();
+    asio::co_spawn(io_context_, tenants.RevokeAllCredentials(fence, deadline_),
+                   [&](const std::exception_ptr&, const absl::Status& result) { status = result; });
+    EXPECT_OK(AwaitTask(ReadPrefixThroughLog(*client_, key)));
+    const store::CommitResult change =
+        Commit({key, old_value, {{key, record.SerializeAsString()}}, {}});
+    while (!status) io_context_.run_one();
+    ASSERT_OK(*status);
+    const proto::TenantRecord stored = RunTask(tenants.ReadRecord("beta", deadline_));
+    EXPECT_NE(stored.credential_nonce(), record.credential_nonce());
+    if (change.outcome == store::CommitOutcome::kCommitted) {
+      EXPECT_EQ(stored.tenant().quota_words(), quota_words);
+    }
+  }
 }
 
 TEST_F(TenantDirectoryTest, RemembersEveryDeletedTenantOfAName) {

@@ -55,7 +55,7 @@ proto::CellRequest MakeHaltStep(proto::CellRequest recovery, const proto::CellRe
 }
 
 Task<absl::Status> OperatorApi::ReplayTenantChanges(Caller caller, const proto::RecoveryStep& step,
-                                                    bool keep_credentials) {
+                                                    bool keep_credentials, HaltFence& fence) {
   std::set<Address> node_addresses;
   for (const proto::SwitchSpec& spec : step.registered_switches()) {
     CAPSULE_CO_ASSIGN_OR_RETURN(const Address address, Address::Parse(spec.node_address()));
@@ -66,8 +66,12 @@ Task<absl::Status> OperatorApi::ReplayTenantChanges(Caller caller, const proto::
   for (const auto& [name, copy] : copies) {
     max_id = std::max({max_id, copy.tenant().id(), copy.deleted_tenant_id()});
   }
-  CAPSULE_CO_ASSIGN_OR_RETURN(TenantNamesById names,
+  CAPSULE_CO_ASSIGN_OR_RETURN(TenantRecordsByName records,
                               co_await tenants_.PrepareReplay(max_id, caller.deadline));
+  std::map<uint32_t, std::string> names;
+  for (const auto& [name, record] : records) {
+    for (const uint32_t id : {record.tenant().id(), record.deleted_tenant_id()}) names[id] = name;
+  }
   Semaphore slots(kMaxConcurrentReplays);
   absl::Status status;
   const auto executor = co_await asio::this_coro::executor;
@@ -77,8 +81,12 @@ Task<absl::Status> OperatorApi::ReplayTenantChanges(Caller caller, const proto::
     // A recovery of release 0.2.0 issued IDs again.
     const bool is_id_unused = names.try_emplace(copy.tenant().id(), name).first->second == name;
     const std::shared_ptr<Semaphore> permit = co_await slots.Acquire();
+    proto::TenantRecord& record = records[name];
     asio::co_spawn(
-        executor, ReplayTenant(caller, name, std::move(copy), is_id_unused),
+        executor,
+        record.change_unix_us() >= copy.change_unix_us()
+            ? ApplyTenantPolicy(caller, std::move(record))
+            : ReplayTenant(caller, name, std::move(copy), is_id_unused, fence),
         [&status, permit](const std::exception_ptr& exception, const absl::Status& result) {
           if (exception) std::rethrow_exception(exception);
           status.Update(result);
@@ -91,9 +99,10 @@ Task<absl::Status> OperatorApi::ReplayTenantChanges(Caller caller, const proto::
 }
 
 Task<absl::Status> OperatorApi::ReplayTenant(Caller caller, std::string name,
-                                             proto::TenantRecord copy, bool is_id_unused) {
-  CAPSULE_CO_ASSIGN_OR_RETURN(const auto record,
-                              co_await tenants_.Replay(name, copy, is_id_unused, caller.deadline));
+                                             proto::TenantRecord copy, bool is_id_unused,
+                                             HaltFence& fence) {
+  CAPSULE_CO_ASSIGN_OR_RETURN(const auto record, co_await tenants_.Replay(name, copy, is_id_unused,
+                                                                          fence, caller.deadline));
   co_return co_await ApplyTenantPolicy(caller, record);
 }
 
@@ -118,11 +127,14 @@ ResultTask<proto::RecoverResult> OperatorApi::RecoverFleet(Caller caller,
       CAPSULE_CO_RETURN_IF_ERROR(
           co_await HaltEveryCell(router_, request, statuses, caller.deadline));
     }
-    CAPSULE_CO_RETURN_IF_ERROR(
-        co_await ReplayTenantChanges(caller, request.recovery_step(), recovery.keep_credentials()));
-    if (!recovery.keep_credentials()) {
-      CAPSULE_CO_RETURN_IF_ERROR(co_await tenants_.RevokeAllCredentials());
+    const proto::CellStatus& halted = std::ranges::find_if(statuses, IsHalted)->cell_status();
+    HaltFence fence{halted.cell(), halted.sequence()};
+    absl::Status status = co_await ReplayTenantChanges(caller, request.recovery_step(),
+                                                       recovery.keep_credentials(), fence);
+    if (status.ok() && !recovery.keep_credentials()) {
+      status = co_await tenants_.RevokeAllCredentials(fence, caller.deadline);
     }
+    if (!fence.has_recovered) CAPSULE_CO_RETURN_IF_ERROR(status);
   }
   proto::RecoverResult result;
   for (const proto::CellResponse& status : statuses) {

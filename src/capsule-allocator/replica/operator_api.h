@@ -50,9 +50,9 @@ class OperatorApi {
                                            TimePoint deadline);
   // Brings the tenant records, and their allocations, up to date with the switches' copies.
   Task<absl::Status> ReplayTenantChanges(Caller caller, const proto::RecoveryStep& step,
-                                         bool keep_credentials);
+                                         bool keep_credentials, HaltFence& fence);
   Task<absl::Status> ReplayTenant(Caller caller, std::string name, proto::TenantRecord copy,
-                                  bool is_id_unused);
+                                  bool is_id_unused, HaltFence& fence);
   // Applies the networks, rate limit and suspension of `record` to the tenant's allocations.
   Task<absl::Status> ApplyTenantPolicy(Caller caller, proto::TenantRecord record);
 

@@ -28,7 +28,7 @@ inline constexpr uint32_t kDefaultMaxPacketsPerSecond = 300'000;
 
 using TenantRecordPointer = std::shared_ptr<const proto::TenantRecord>;
 
-using TenantNamesById = absl::flat_hash_map<uint32_t, std::string>;
+using TenantRecordsByName = std::map<std::string, proto::TenantRecord>;
 
 struct TenantChange {
   enum class Kind { kCreate, kUpdate, kCreateOrReplace, kDelete };
@@ -53,6 +53,17 @@ struct TenantChange {
   // A step of an allocation's creation, whose own cell makes it known to the switches. So it waits
   // for no other cell.
   bool is_implicit = false;
+};
+
+// Ties the writes of a recovery to the halt that it ends, so that those of a late copy fail.
+struct HaltFence {
+  uint32_t cell = 0;
+  // Of the status that showed the halt.
+  uint64_t observed_sequence = 0;
+  // The cell's record as last read. Absent: not read yet.
+  std::optional<store::KeyValue> cell_record{};
+  // By another call, which had therefore repaired the tenant records.
+  bool has_recovered = false;
 };
 
 // Front-end thread only. Every call fails with UNAVAILABLE when the store does not answer by
@@ -100,15 +111,16 @@ class TenantDirectory {
   ResultTask<proto::TenantList> List();
   // For a store that has lost writes: another replica may reserve this replica's IDs again.
   void DiscardReservedIds() { last_used_id_ = last_reserved_id_; }
-  // Makes later IDs exceed `max_lost_id`, and returns those that the records have.
-  ResultTask<TenantNamesById> PrepareReplay(uint32_t max_lost_id, TimePoint deadline);
+  // Makes later IDs exceed `max_lost_id`, and returns the stored records by name.
+  ResultTask<TenantRecordsByName> PrepareReplay(uint32_t max_lost_id, TimePoint deadline);
   // Gives the tenant the state in `copy`, unless the store has a later one. Returns the stored
-  // record. It also works while a cell is halted. `is_id_unused`: no other name has the copy's ID.
+  // record. `is_id_unused`: no other name has the copy's ID. CANCELLED once the cell of `fence`,
+  // which must outlive the Task, has recovered.
   ResultTask<proto::TenantRecord> Replay(std::string name, proto::TenantRecord copy,
-                                         bool is_id_unused, TimePoint deadline);
-  // For a store that has lost writes, among which may be revocations. Requires a halted cell, so
-  // that a late copy of a recovery revokes nothing.
-  Task<absl::Status> RevokeAllCredentials();
+                                         bool is_id_unused, HaltFence& fence, TimePoint deadline);
+  // For a store that has lost writes, among which may be revocations. Concurrent calls share the
+  // work. CANCELLED as for Replay.
+  Task<absl::Status> RevokeAllCredentials(HaltFence& fence, TimePoint deadline);
 
  private:
   Task<void> PollVersion();

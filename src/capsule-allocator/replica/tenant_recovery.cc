@@ -4,6 +4,7 @@
 // keeps its ID, and no ID of the lost writes is issued again.
 #include <absl/time/clock.h>
 
+#include "allocator/ledger_format.h"
 #include "allocator_limits/limits.h"
 #include "replica/tenant_directory.h"
 #include "replica/tenant_keys.h"
@@ -11,12 +12,69 @@
 namespace capsule::replica {
 namespace {
 
-constexpr size_t kRevocationBatchSize = 16;
+constexpr size_t kRevocationBatchSize = 100;
+
+// By key.
+using CredentialNonces = absl::flat_hash_map<std::string, uint64_t>;
+
+// Returns false if the write conflicted or its outcome is unknown.
+ResultTask<bool> CommitDuringHalt(store::StoreClient& store, store::Transaction transaction,
+                                  HaltFence& fence, TimePoint deadline) {
+  if (!fence.cell_record) {
+    const std::string key = allocator::GetCellRecordKey(fence.cell);
+    CAPSULE_CO_ASSIGN_OR_RETURN(const auto value, co_await ReadKeyUntil(store, key, deadline));
+    CAPSULE_CO_ASSIGN_OR_RETURN(const auto record,
+                                ParseRecord<proto::CellRecord>(key, value.value_or("")));
+    if (record.recovery_sequence() > fence.observed_sequence) {
+      fence.has_recovered = true;
+      co_return absl::CancelledError("another call has recovered the cell");
+    }
+    if (record.halt_reason().empty()) {
+      co_return absl::UnavailableError("the cell has not stored its halt yet; retry");
+    }
+    fence.cell_record = {key, value.value_or("")};
+  }
+  transaction.preconditions.push_back(*fence.cell_record);
+  const store::CommitResult result = co_await Commit(store, transaction);
+  if (result.outcome == store::CommitOutcome::kCommitted) co_return true;
+  fence.cell_record.reset();
+  co_return false;
+}
+
+// Gives a new nonce to each record of `range` that still has the one in `old_nonces`, which gets
+// the records that it lacks. Returns false if `range` is outdated.
+ResultTask<bool> ReplaceNonces(store::StoreClient& store, const store::KeyRange& range,
+                               CredentialNonces& old_nonces, HaltFence& fence, TimePoint deadline) {
+  std::vector<store::Transaction> batches;
+  size_t byte_count = 0;
+  for (const auto& [key, value] : range.entries) {
+    CAPSULE_CO_ASSIGN_OR_RETURN(auto record, ParseRecord<proto::TenantRecord>(key, value));
+    const uint64_t nonce = record.credential_nonce();
+    if (old_nonces.try_emplace(key, nonce).first->second != nonce) continue;
+    if (batches.empty() || batches.back().puts.size() > kRevocationBatchSize ||
+        byte_count > store::kMaxBatchBytes) {
+      batches.push_back({key, value, {MakeNewVersion()}, {}});
+      byte_count = 0;
+    } else {
+      batches.back().preconditions.push_back({key, value});
+    }
+    byte_count += 2 * value.size();
+    record.set_credential_nonce(GenerateRandomUint64());
+    batches.back().puts.push_back({key, record.SerializeAsString()});
+  }
+  for (store::Transaction& batch : batches) {
+    CAPSULE_CO_ASSIGN_OR_RETURN(
+        const bool is_committed,
+        co_await CommitDuringHalt(store, std::move(batch), fence, deadline));
+    if (!is_committed) co_return false;
+  }
+  co_return true;
+}
 
 }  // namespace
 
-ResultTask<TenantNamesById> TenantDirectory::PrepareReplay(uint32_t max_lost_id,
-                                                           TimePoint deadline) {
+ResultTask<TenantRecordsByName> TenantDirectory::PrepareReplay(uint32_t max_lost_id,
+                                                               TimePoint deadline) {
   DiscardReservedIds();
   // The clock covers the IDs that no switch remembers.
   const uint32_t min_id = std::max<uint32_t>(max_lost_id, absl::ToUnixSeconds(absl::Now()));
@@ -25,18 +83,17 @@ ResultTask<TenantNamesById> TenantDirectory::PrepareReplay(uint32_t max_lost_id,
   const absl::StatusOr<store::KeyRange> range =
       co_await ReadPrefixThroughLog(store_, kTenantKeyPrefix);
   if (!range.ok()) co_return MakeStoreUnavailableError(range.status());
-  TenantNamesById names;
+  TenantRecordsByName records;
   for (const auto& [key, value] : range->entries) {
-    CAPSULE_CO_ASSIGN_OR_RETURN(const auto record, ParseRecord<proto::TenantRecord>(key, value));
-    for (const uint32_t id : {record.tenant().id(), record.deleted_tenant_id()}) {
-      names[id] = GetTenantName(key);
-    }
+    CAPSULE_CO_ASSIGN_OR_RETURN(records[GetTenantName(key)],
+                                ParseRecord<proto::TenantRecord>(key, value));
   }
-  co_return names;
+  co_return records;
 }
 
 ResultTask<proto::TenantRecord> TenantDirectory::Replay(std::string name, proto::TenantRecord copy,
-                                                        bool is_id_unused, TimePoint deadline) {
+                                                        bool is_id_unused, HaltFence& fence,
+                                                        TimePoint deadline) {
   const std::string key = kTenantKeyPrefix + name;
   while (true) {
     CAPSULE_CO_ASSIGN_OR_RETURN(const auto value, co_await ReadKeyUntil(store_, key, deadline));
@@ -67,32 +124,21 @@ ResultTask<proto::TenantRecord> TenantDirectory::Replay(std::string name, proto:
     record.set_revision(std::max(record.revision() + 1, copy.revision()));
     record.set_change_unix_us(copy.change_unix_us());
     transaction.puts.push_back({key, record.SerializeAsString()});
-    const store::CommitResult result = co_await Commit(store_, transaction);
-    if (result.outcome == store::CommitOutcome::kCommitted) co_return record;
+    CAPSULE_CO_ASSIGN_OR_RETURN(
+        const bool is_committed,
+        co_await CommitDuringHalt(store_, std::move(transaction), fence, deadline));
+    if (is_committed) co_return record;
   }
 }
 
-Task<absl::Status> TenantDirectory::RevokeAllCredentials() {
-  const absl::StatusOr<store::KeyRange> range =
-      co_await ReadPrefixThroughLog(store_, kTenantKeyPrefix);
-  if (!range.ok()) co_return MakeStoreUnavailableError(range.status());
-  if (!absl::IsFailedPrecondition(check_store_())) {
-    co_return absl::UnavailableError("this replica knows of no halted cell; retry");
-  }
-  for (auto entry = range->entries.begin(); entry != range->entries.end();) {
-    // Only a copy of this call writes during a halt, and it changes the same groups of records.
-    store::Transaction transaction{entry->key, entry->value, {MakeNewVersion()}, {}};
-    for (; entry != range->entries.end() && transaction.puts.size() <= kRevocationBatchSize;
-         ++entry) {
-      CAPSULE_CO_ASSIGN_OR_RETURN(auto record,
-                                  ParseRecord<proto::TenantRecord>(entry->key, entry->value));
-      record.set_credential_nonce(GenerateRandomUint64());
-      transaction.puts.push_back({entry->key, record.SerializeAsString()});
-    }
-    const store::CommitResult result = co_await Commit(store_, transaction);
-    if (result.outcome != store::CommitOutcome::kCommitted) {
-      co_return absl::UnavailableError("the store did not confirm a revocation; retry");
-    }
+Task<absl::Status> TenantDirectory::RevokeAllCredentials(HaltFence& fence, TimePoint deadline) {
+  CredentialNonces old_nonces;
+  for (bool is_complete = false; !is_complete;) {
+    const absl::StatusOr<store::KeyRange> range =
+        co_await ReadPrefixThroughLog(store_, kTenantKeyPrefix);
+    if (!range.ok()) co_return MakeStoreUnavailableError(range.status());
+    CAPSULE_CO_ASSIGN_OR_RETURN(
+        is_complete, co_await ReplaceNonces(store_, *range, old_nonces, fence, deadline));
   }
   co_await SleepFor(kTenantCacheLeaseWait);
   co_return absl::OkStatus();

@@ -97,6 +97,12 @@ TxnRequest MakeTxnRequest(const Transaction& transaction) {
   } else {
     compare.set_version(0);
   }
+  for (const auto& [key, value] : transaction.preconditions) {
+    etcdserverpb::Compare& precondition = *request.add_compare();
+    precondition.set_key(key);
+    precondition.set_target(etcdserverpb::Compare::VALUE);
+    precondition.set_value(value);
+  }
   for (const auto& [key, value] : transaction.puts) {
     etcdserverpb::PutRequest& put = *request.add_success()->mutable_request_put();
     put.set_key(key);

@@ -27,14 +27,17 @@ struct KeyRange {
   std::vector<KeyValue> entries;
 };
 
-// Applies if and only if `guard_key` has `expected_value`. It must give `guard_key` a value that it
-// has never had, so that it applies at most once however often it is sent.
+// Applies if and only if `guard_key` has `expected_value` and `preconditions` hold. It must give
+// `guard_key` a value that it has never had, so that it applies at most once however often it is
+// sent.
 struct Transaction {
   std::string guard_key;
   // Absent: the key must not exist.
   std::optional<std::string> expected_value;
   std::vector<KeyValue> puts;
   std::vector<std::string> deletes;
+  // Further keys that must have these values. A write that shares the etcd call is not seen.
+  std::vector<KeyValue> preconditions{};
 };
 
 etcdserverpb::TxnRequest MakeTxnRequest(const Transaction& transaction);
