@@ -25,7 +25,9 @@ damaged one.
 
 **Test.** `test_member_with_a_damaged_record_is_outvoted_and_replaced` in `tests/faults/test_store_members.py`, which
 fails on f9d3b18. The tester's script and its control exit with 0.
-`tests/faults/test_store_divergence.py` has a test for each of the three cases.
+`tests/faults/test_store_divergence.py` has a test for each of the three cases, and each failed without the fix: that
+of the new member in one of two runs. It waits for a pass before the damage, because the member would otherwise be held back
+in place of repaired.
 
 **Cost.** Every linearizable read takes two round trips in place of one. An allocator that reaches only one member
 cannot read. A new or lagging member reads the store from each other member before it starts.

@@ -13,6 +13,7 @@ records whose nonce has changed since its first read. The replay reads no record
 The other steps, by reading: a cell ignores a halt or a recovery that is older than its last recovery, and a late
 reservation only skips tenant IDs.
 
-**Test.** `TenantDirectoryRecoveryTest`.
+**Test.** Both tests of `TenantDirectoryRecoveryTest` fail with the comparisons taken out. The tester's script lost no change
+in 8 rounds with 700 tenants and 2 with 16,000.
 
 **Cost.** A revocation sends each record twice.

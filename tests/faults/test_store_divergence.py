@@ -38,6 +38,14 @@ def stop_and_damage_key(fleet, node, key):
     database.write_bytes(database.read_bytes().replace(key.encode(), key[:-1].encode() + b"x"))
 
 
+def wait_for_checksum_pass(fleet, node):
+    checksum_path = fleet.directory / node / "etcd/record-checksums"
+    # The second pass has begun after this call.
+    for _ in range(2):
+        checksum_path.unlink(missing_ok=True)
+        poll_until(checksum_path.exists, 10)
+
+
 def block_store_calls(fleet, node, *members):
     for member in members:
         route = f"ip saddr {fleet.get_ip(node)} ip daddr {fleet.get_ip(member)}"
@@ -110,6 +118,7 @@ def test_new_member_does_not_copy_a_damaged_database():
     fleet = start_fleet()
     fleet.create_tenant("acme")
     wait_for_members(fleet)
+    wait_for_checksum_pass(fleet, "a1")
     append_log_entries(fleet, "a1", SNAPSHOT_ENTRY_COUNT)
     stop_and_damage_key(fleet, "a1", TENANT_KEY)
     block_store_calls(fleet, "a1", "a3")
@@ -128,11 +137,7 @@ def test_lagging_member_does_not_copy_a_damaged_database():
     fleet = start_fleet()
     fleet.create_tenant("acme")
     wait_for_members(fleet)
-    checksum_path = fleet.directory / "a1/etcd/record-checksums"
-    # The second pass has begun after the creation.
-    for _ in range(2):
-        checksum_path.unlink(missing_ok=True)
-        poll_until(checksum_path.exists, 10)
+    wait_for_checksum_pass(fleet, "a1")
     fleet.kill("a3")
     append_log_entries(fleet, "a1", 3 * SNAPSHOT_ENTRY_COUNT)
     move_raft_leader(fleet, "a1")
