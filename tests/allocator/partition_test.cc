@@ -171,6 +171,8 @@ TEST_F(PartitionTest, SwitchesWithoutCellLeasesDoNotCountTowardTheMajority) {
   }
   for (uint32_t id = 1; id <= TestFleet::kReplicaCount; ++id) fleet_.KillReplica(id);
   EXPECT_TRUE(ServesThroughout(seconds(5)));
+  for (const SwitchId upgraded_id : {2, 3}) fleet_.KillSwitch(upgraded_id);
+  EXPECT_TRUE(ServesThroughout(seconds(5)));
 }
 
 TEST_F(PartitionTest, MostOfTheCellServesWithoutAnAllocatorAndLosesNothing) {

@@ -254,6 +254,32 @@ TEST(RollbackInSmallCellsTest, ChangesAndColdStartsNeedNoSwitchThatHasCrashed) {
   }
 }
 
+TEST_F(RollbackTest, ARefillOfTheTenantLogEvictsNoNewerChange) {
+  control::SimulatedSwitch& holder = *fleet_.GetSwitch(1).process;
+  const auto send_entry = [&](size_t unix_us) {
+    proto::NodeMessage message;
+    message.set_tenant_log_entry(std::to_string(unix_us));
+    message.set_tenant_change_unix_us(static_cast<int64_t>(unix_us));
+    holder.Deliver({}, message);
+  };
+  send_entry(99'999);
+  for (size_t unix_us = 1; unix_us <= control::kMaxTenantLogEntries; ++unix_us) {
+    send_entry(unix_us);
+    send_entry(unix_us);
+  }
+  proto::NodeMessage read;
+  read.set_read_tenant_log(1);
+  holder.Deliver({}, read);
+  holder.Poll();
+  std::set<std::string> entries;
+  for (const control::OutgoingMessage& outgoing : holder.TakePeerMessages()) {
+    for (const std::string& entry : outgoing.message.tenant_log().entries()) entries.insert(entry);
+  }
+  EXPECT_EQ(entries.size(), control::kMaxTenantLogEntries);
+  EXPECT_TRUE(entries.contains("99999"));
+  EXPECT_FALSE(entries.contains("1"));
+}
+
 TEST_F(RollbackTest, AWaitingCellAcceptsTheAddressesOfAnAddedSwitch) {
   fleet_.node_message_filter = [](const auto&) { return false; };
   RestartReplicas();

@@ -96,6 +96,11 @@ SwitchSession* Publisher::FindSession(const proto::Residency& residency) {
 void Publisher::UpdateMemberships() {
   std::map<SwitchId, proto::Membership> memberships;
   google::protobuf::RepeatedPtrField<proto::Peer> cell_subjects;
+  // Half of only the upgraded switches would be a stricter condition than half of the cell.
+  const bool has_cell_leases = std::ranges::all_of(sessions_, [](const auto& entry) {
+    const proto::SwitchRecord& record = entry.second.record();
+    return record.state() != proto::SWITCH_STATE_UP || record.supports_cell_lease();
+  });
   for (const auto& [switch_id, session] : sessions_) {
     const proto::SwitchRecord& subject = session.record();
     if (subject.witness_sets().empty()) continue;
@@ -114,7 +119,7 @@ void Publisher::UpdateMemberships() {
     for (const SwitchId witness_id : witness_ids) {
       *memberships[witness_id].add_subjects() = MakePeer(subject);
     }
-    if (!subject.supports_cell_lease()) continue;
+    if (!has_cell_leases) continue;
     proto::Peer peer = MakePeer(subject);
     peer.clear_data_address();
     if (sessions_.size() > kMaxCellLeaseSwitches) {
