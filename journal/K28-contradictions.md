@@ -1,18 +1,18 @@
 # K28: the documents contradicted each other
 
-Found by the independent reader who listed the promises. Three of the twelve places are settled.
+Found by the independent reader who listed the promises. One of the twelve places is open. The four that say "the summary was corrected" changed no code.
 
 | Place | State |
 |---|---|
-| `ABORTED` meant "nothing changed", but a move could lose the contents | Settled: the change is never applied, and the loss is that of a switch fault, with its notice |
-| The README stated P5 without its condition | Settled: the condition stands beside it. The entry on K20 shows why it cannot go |
-| An earlier origin's write could cause a stale read | Settled by the fix of K1 |
-| A wrong source network gives `kRejected` or `kTimeout` | Open |
-| A read can show a change in progress after its acknowledgement and a failover | Open |
-| A recovery empties healthy switches | Open |
-| `--keep-credentials` can revive a credential | Open |
-| What tenants can do during a halt | Open |
-| Results are kept for 12 s, but only up to 32 MiB | Open |
-| Monitoring on loopback needs no password | Open |
-| One sender's datagrams can run in either order | Open |
-| Flows keep their backend, and the cache serves no expired value, with exceptions | Narrowed by the fixes of K10 and K11, and open |
+| `ABORTED` meant "nothing changed", but a move could lose the contents | The change is never applied, and the loss is that of a switch fault, with its notice |
+| The README stated P5 without its condition | The condition stands beside it. See K20 |
+| An earlier origin's write could cause a stale read | Fixed with K1 |
+| A wrong source network gives `kRejected` or `kTimeout` | `kTimeout`. A rejection would be traffic to a network that is not allowed |
+| A read can show a change in progress after its acknowledgement and a failover | [Fixed](K28-read-after-failover.md) |
+| A recovery empties healthy switches | The summary was corrected. After lost writes, the ledger cannot tell whose the words on a switch are. The operator orders the recovery |
+| `--keep-credentials` can revive a credential | The summary was corrected. The option exists to skip the revocation, and released scripts may use it |
+| What tenants can do during a halt | The store's page now says what the control API's does |
+| Monitoring on loopback needs no password | The summary was corrected. A password there would break every scraper that follows the released manual |
+| One sender's datagrams can run in either order | The summary was corrected. The network can reorder them too, so no sender could rely on the order of arrival |
+| Flows keep their backend, and the cache serves no expired value, with exceptions | Fixed with K10 and K11, except for K11's known issue |
+| Results are kept for 12 s, but only up to 32 MiB | **Open.** About 6,500 of one tenant's longest results displace another's, whose repeat then gets `UNKNOWN` and does not run. Refusing changes at the limit would let that tenant stop the others. A share for each tenant was not built. `KnownIssueTest.AnotherTenantsResultsDisplaceNoRecentOne` is the expected failure |

@@ -1,0 +1,53 @@
+// Expected failures for the README's known issues that need a scripted fleet.
+#include <gtest/gtest-spi.h>
+
+#include "allocator/fleet_fixture.h"
+#include "allocator_limits/limits.h"
+
+namespace capsule::allocator {
+namespace {
+
+// K28.
+TEST(KnownIssueTest, AnotherTenantsResultsDisplaceNoRecentOne) {
+  RunningFleet fleet({.switches_per_cell = 1});
+  proto::CellRequest request = MakeCreate(1, 1, /*tenant_id=*/2);
+  request.set_request_time_ms(fleet.GetUnixTimeMs());
+  fleet.RunChange(request);
+  const TimePoint start_time = fleet.now();
+
+  proto::CellRequest create = MakeCreate(1);
+  // Each result takes 5 KiB.
+  auto& racks = *create.mutable_create()->mutable_spec()->mutable_racks()->mutable_allowed_racks();
+  racks.Add(fleet.GetSwitch(1).spec.rack());
+  racks.Resize(kMaxAllowedRacks, UINT32_MAX);
+  const proto::Allocation allocation = fleet.RunChange(create).allocation();
+  for (int index = 1; index <= 7000; ++index) {
+    const auto call = fleet.Submit(MakeMove(allocation, 1));
+    if (index % 50 == 0) fleet.Wait(call);
+  }
+
+  const absl::Status status = GetStatus(fleet.Run(request));
+  ASSERT_LT(fleet.now(), start_time + seconds(12));
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(status.ok()) << status, "may have run");
+}
+
+// B227.
+TEST(KnownIssueTest, AnIdleAllocationExpiresOnASwitchThatReportsNoIdleTime) {
+  RunningFleet fleet({.switches_per_cell = 1});
+  fleet.node_message_filter = [](const proto::NodeMessage& message) {
+    if (!message.has_report()) return true;
+    // The fleet sends this same object.
+    proto::Report& report = *const_cast<proto::NodeMessage&>(message).mutable_report();
+    for (proto::AllocationTraffic& traffic : *report.mutable_traffic()) traffic.clear_idle_ms();
+    return true;
+  };
+  proto::CellRequest request = MakeCreate(1);
+  request.mutable_create()->mutable_spec()->set_ttl_s(1);
+  fleet.RunChange(request);
+  fleet.RunFor(seconds(10));
+  const int expired_count = fleet.event_counts["allocation_expired"];
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(expired_count, 1), "expired_count");
+}
+
+}  // namespace
+}  // namespace capsule::allocator
