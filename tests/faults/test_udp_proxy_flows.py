@@ -1,5 +1,6 @@
 """The pins and source ports of `capsule balancer serve` follow its flows."""
 
+import signal
 import socket
 import subprocess
 import time
@@ -16,7 +17,7 @@ from harness import (
     wait_until,
 )
 from harness.store import poll_for_allocations, restore_backup, save_backup
-from harness.udp_proxy import UdpServer, create_balancer, create_clients, query_servers
+from harness.udp_proxy import PROXY_PORT, UdpServer, create_balancer, create_clients, query_servers
 
 SECOND_PORT = 7100
 
@@ -200,3 +201,37 @@ def test_proxy_pins_flows_in_the_epoch_of_a_recovery():
     balancer.change_server("add", servers[1])
     balancer.start_proxy(port=SECOND_PORT)
     check_second_proxy_agrees(clients, ["A"] * len(clients))
+
+
+def test_switch_crash_does_not_revive_the_entries_of_an_outdated_proxy():
+    first_server, second_server, _ = start_servers()
+    balancer = create_balancer([first_server])
+    outdated_proxy, proxy = (
+        balancer.start_proxy("--idle-timeout", 300, port=port, stderr=subprocess.PIPE)
+        for port in (PROXY_PORT, SECOND_PORT)
+    )
+    clients = create_clients(30)
+    wait_until(lambda: set(query_servers(clients)) == {"A"})
+
+    def wait_for_output(text, processes=(outdated_proxy, proxy)):
+        assert all(any(text in line for line in process.stderr) for process in processes)
+
+    balancer.change_server("add", second_server)
+    wait_for_output(second_server.address)
+    for server in (first_server, second_server):
+        server.stop()
+        wait_for_output(f"{server.address} is down")
+        if server is first_server:
+            check_second_proxy_agrees(clients, ["B"] * len(clients))
+        server.start()
+        wait_for_output(f"{server.address} is up")
+    # The outdated proxy is the first to reach the new epoch.
+    proxy.send_signal(signal.SIGSTOP)
+    [info] = balancer.fleet.connect_client(balancer.profile).list_allocations()
+    balancer.fleet.kill(f"s{info.switch_id}")
+    wait_for_output("the switch lost its pins", [outdated_proxy])
+    time.sleep(6)
+    proxy.send_signal(signal.SIGCONT)
+    wait_for_output("the switch lost its pins", [proxy])
+    time.sleep(1)
+    check_second_proxy_agrees(clients, ["B"] * len(clients))

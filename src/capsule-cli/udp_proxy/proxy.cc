@@ -158,6 +158,8 @@ void Proxy::RenewPin(Flow& flow, TimePoint now) {
        now - flow.pinned_datagram_time < interval)) {
     return;
   }
+  // Another proxy may have moved the flow. Only its next datagram shows which proxy has it now.
+  if (flow.pin_epoch != balancer_.GetAllocation().GetEpoch() && !HasStableServer(flow)) return;
   const auto server = usable_servers_.find(flow.server.peer);
   if (server == usable_servers_.end() || renewals_.size() >= kMaxPendingRenewalCount ||
       !balancer_.IsSwitchReady()) {
