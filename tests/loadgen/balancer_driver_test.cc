@@ -24,6 +24,7 @@ class BalancerDriverTest : public testing::Test {
     const std::array<Word, 3> words = {services::HashKey(key), backend, static_cast<Word>(state)};
     const char payload = static_cast<char>(backend % workload_.sockets.endpoint_count);
     const Completion completion = {.outcome = Outcome::kEndpointReplied,
+                                   .epoch = switch_.allocation().GetEpoch(),
                                    .results = words,
                                    .payload = {&payload, 1},
                                    .bypassed = is_bypassed};
@@ -63,6 +64,19 @@ TEST_F(BalancerDriverTest, AcceptsABypassToAFormerBackendOnlyAsTheShownPinOfTheF
   EXPECT_EQ(CheckReply(1, backend, PinState::kUnpinned, true), Verdict::kBypassed);
   EXPECT_EQ(CheckReply(2, backend, PinState::kUnpinned, true), Verdict::kWrong);
   EXPECT_EQ(CheckReply(kUntrackedKey, backend, PinState::kUnpinned, true), Verdict::kBypassed);
+}
+
+TEST_F(BalancerDriverTest, RequiresABypassToKeepAPinExactlyWithinItsEpoch) {
+  const uint32_t former_backend = WaitForFormerBackend();
+  uint32_t backend = 0;
+  while (CheckReply(kUntrackedKey, backend, PinState::kNew, false) == Verdict::kWrong) ++backend;
+  EXPECT_EQ(CheckReply(1, former_backend, PinState::kPinned, false), Verdict::kCorrect);
+  EXPECT_EQ(CheckReply(1, backend, PinState::kUnpinned, true), Verdict::kWrong);
+  switch_.LoseContents();
+  EXPECT_EQ(CheckReply(1, backend, PinState::kUnpinned, true), Verdict::kBypassed);
+  driver_->HandleLoss();
+  switch_.allocation().AdoptEpoch(2);
+  EXPECT_EQ(CheckReply(1, former_backend, PinState::kUnpinned, true), Verdict::kWrong);
 }
 
 }  // namespace
