@@ -185,3 +185,42 @@ def test_repeated_change_of_a_switch_does_not_run_again_in_its_new_cell():
     operator.call("ChangeSwitch", **removal)
     switch_ids = [switch.spec.id for switch in operator.call("GetFleetStatus").cells[1].switches]
     check_promise(9 in switch_ids, "a late copy of the removal has removed the switch again")
+
+
+def test_repeated_change_of_a_switch_gets_its_result_on_every_replica():
+    fleet = start_fleet(SWITCH_COUNT, cell_count=2)
+    apis = [fleet.connect_api(node) for node in fleet.allocators]
+    spec = {"id": 9, "node_address": "127.78.0.1:7501", "data_address": "127.78.0.1:7500"}
+    addition = make_request(action="ACTION_ADD", spec=spec)
+    removal = make_request(action="ACTION_REMOVE", spec={"id": 9}, force=True)
+    for request in (addition, removal):
+        apis[0].call("ChangeSwitch", **request)
+
+    repeats = [api.try_call("ChangeSwitch", **removal) for api in apis]
+    apis[0].call("ChangeSwitch", action="ACTION_ADD", spec=spec | {"cell": 1})
+    repeats += [api.try_call("ChangeSwitch", **addition) for api in apis]
+
+    check_promise(all(repeat.ok for repeat in repeats), f"the repeats got {repeats}")
+    assert apis[0].try_call("ChangeSwitch", action="ACTION_ADD", spec=spec).code == "ALREADY_EXISTS"
+
+
+def test_operator_cancels_only_its_own_queued_request_after_a_failover():
+    fleet = start_fleet(3)
+    leader = fleet.wait_for_leader()
+    follower = min(set(fleet.allocators) - {leader})
+    tenant = fleet.connect_api(follower, fleet.create_tenant("alpha"))
+    operator = fleet.connect_api(follower)
+    fillers = fill_racks(operator, range(3))
+    names = {"request_id": "r1", "tenant": "alpha"}
+    create = {"spec": make_spec(20_000, 20), "queue_timeout_ms": 20_000, **names}
+    apis = [fleet.connect_api(leader), tenant]
+    calls = [api.start_call("CreateAllocation", **create) for api in apis]
+    wait_until(lambda: operator.count_queued_requests() == 2)
+    fleet.kill(leader)
+
+    for _ in range(2):
+        wait_until(lambda: operator.try_call("CancelRequest", **names).ok)
+
+    operator.call("DeleteAllocation", allocation_id=fillers[0].id)
+    result = calls[1].wait_for_result()
+    check_promise(result.ok, f"the tenant's create got {result}")

@@ -91,6 +91,7 @@ std::optional<absl::Status> CancellationSequence::HandleResponses(
   for (const proto::CellResponse& response : responses) {
     absl::Status status(static_cast<absl::StatusCode>(response.status_code()),
                         response.status_message());
+    is_request_known_ |= response.knows_request();
     if (IsDecisive(response)) {
       is_request_known_ = true;
       return status;

@@ -67,10 +67,14 @@ proto::CellResponse Scheduler::Cancel(const proto::CellRequest& request) {
     return MakeResponse(absl::UnavailableError("an attempt of the request is in progress; retry"));
   }
   const std::optional<proto::RequestResult> stored = requests_.FindResult(key);
+  // An earlier leader may have queued it. It may also have followed its allocation to another cell.
+  const bool was_queued = requests_.FindQueueDeadline(key).has_value();
   if (running == nullptr && !stored) {
     // The request may still be on its way.
-    return MakeResponse(
+    proto::CellResponse response = MakeResponse(
         requests_.FailInAdvance({.key = key, .time_ms = request.request_time_ms()}, cancellation));
+    response.set_knows_request(was_queued);
+    return response;
   }
   const proto::CellResponse result = stored ? DecodeResult(*stored) : proto::CellResponse();
   if (!stored || result.status_code() == 0) {
@@ -87,6 +91,7 @@ proto::CellResponse Scheduler::Cancel(const proto::CellRequest& request) {
         "request '{}' has already failed: {}", request_id, result.status_message()));
   }
   proto::CellResponse response;
+  response.set_knows_request(was_queued);
   response.set_is_withdrawn(!IsTombstone(*stored));
   return response;
 }

@@ -41,7 +41,7 @@ ResultTask<proto::ChangeResult> SendChange(CellRouter& router, proto::CellReques
 }
 
 ResultTask<uint32_t> FindDecidingCell(CellRouter& router, Caller caller, std::string request_id,
-                                      uint32_t cell) {
+                                      absl::StatusOr<uint32_t> cell) {
   if (router.cell_count() == 1) co_return cell;
   proto::CellRequest lookup = MakeCellRequest(caller);
   lookup.mutable_status();

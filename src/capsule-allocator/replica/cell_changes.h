@@ -18,7 +18,7 @@ ResultTask<proto::ChangeResult> SendChange(CellRouter& router, proto::CellReques
 // For a change of a switch that is in `cell` now: the cell that has an earlier copy of the
 // operator's request, or else `cell`. UNKNOWN if any cell may have dropped its result.
 ResultTask<uint32_t> FindDecidingCell(CellRouter& router, Caller caller, std::string request_id,
-                                      uint32_t cell);
+                                      absl::StatusOr<uint32_t> cell);
 
 struct Cancellation {
   absl::Status status;

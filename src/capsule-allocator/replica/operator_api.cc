@@ -238,8 +238,11 @@ ResultTask<uint32_t> OperatorApi::ChooseCellForSwitch(const proto::ChangeSwitchR
 
 ResultTask<proto::SwitchStatus> OperatorApi::ChangeSwitch(Caller caller,
                                                           proto::ChangeSwitchRequest request) {
-  CAPSULE_CO_ASSIGN_OR_RETURN(const uint32_t cell,
-                              co_await ChooseCellForSwitch(request, caller.deadline));
+  const auto cell = co_await ChooseCellForSwitch(request, caller.deadline);
+  // These two refusals depend on the current state, so the result of an earlier copy comes first.
+  if (!absl::IsNotFound(cell.status()) && !absl::IsAlreadyExists(cell.status())) {
+    CAPSULE_CO_RETURN_IF_ERROR(cell.status());
+  }
   proto::CellRequest change = MakeCellRequest(caller);
   CAPSULE_CO_ASSIGN_OR_RETURN(
       const uint32_t deciding_cell,
