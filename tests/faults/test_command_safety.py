@@ -1,6 +1,7 @@
 """Commands lose nothing to a timeout, a redirection, a hangup or an ambiguous argument."""
 
 import json
+import os
 import re
 import signal
 import subprocess
@@ -67,6 +68,34 @@ def test_snapshot_that_no_file_took_can_be_fetched_again():
     advice = re.search(r"--request-id \S+", result.stderr)
     check_promise(advice, f"the error has no request ID: {result}")
     assert fleet.run_cli(*command, *advice[0].split())["arrays"] == [[7]]
+
+
+@pytest.mark.parametrize("signal_number", [signal.SIGTERM, signal.SIGHUP])
+def test_interrupted_snapshot_with_clear_is_saved(signal_number):
+    fleet = start_fleet(1)
+    client = fleet.connect_client()
+    allocation = client.create_allocation([capsule.Table(1)], name="counts")
+    client.load_memory(allocation, [[7]])
+    # The command waits for a reader of this pipe, after the clear.
+    os.mkfifo("pipe")
+    program = [BINARY_DIRECTORY / "capsule", "--profile", fleet.profile]
+    command = start_process(*program, "alloc", "snapshot", "counts", "--clear", "-o", "pipe")
+    assert poll_until(lambda: client.take_snapshot(allocation).arrays[0][0] == 0, 30)
+    command.send_signal(signal_number)
+    reader = os.open("pipe", os.O_RDONLY | os.O_NONBLOCK)
+    check_promise(command.wait(30) == 0, "the signal ended the command")
+    assert json.loads(os.read(reader, 4096))["arrays"] == [[7]]
+
+
+def test_export_of_profiles_replaces_no_fleet_file():
+    fleet = start_fleet(1)
+    fleet.create_tenant(fleet.fleet_path.stem)
+    text = fleet.fleet_path.read_text()
+    result = fleet.try_cli("tenant", "export-profiles", fleet.fleet_path.parent)
+    check_promise(fleet.fleet_path.read_text() == text, "the fleet file was replaced")
+    assert "is no profile" in result["error"]["message"]
+    for _ in range(2):
+        fleet.run_cli("tenant", "export-profiles", "profiles")
 
 
 def test_unanswered_tenant_deletion_prints_the_usage():

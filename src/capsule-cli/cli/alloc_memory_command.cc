@@ -86,6 +86,18 @@ absl::Status SaveRecoveryFile(const absl::Status& error, const std::string& text
                    GetMessage(error), GetMessage(status), request_id, epoch);
 }
 
+// The first request to stop only prints `message`. The second of the same kind ends the process.
+void DeferStopSignals(const std::string& message) {
+  // Never freed, because a signal can arrive during the exit.
+  static const std::string* const text = new std::string(message + "\n");
+  struct sigaction action = {};
+  action.sa_handler = [](int) { WriteAll(STDERR_FILENO, *text); };
+  action.sa_flags = SA_RESETHAND | SA_RESTART;
+  for (const int signal_number : {SIGINT, SIGTERM, SIGHUP}) {
+    if (std::signal(signal_number, SIG_IGN) != SIG_IGN) sigaction(signal_number, &action, nullptr);
+  }
+}
+
 absl::Status SaveSnapshot(Context& context, Client& client, const AllocationInfo& info,
                           const MemoryOptions& options) {
   const bool has_path = !options.path.empty() && options.path != "-";
@@ -97,6 +109,10 @@ absl::Status SaveSnapshot(Context& context, Client& client, const AllocationInfo
     CAPSULE_RETURN_IF_ERROR(CheckFreeSpace(has_path ? options.path : "/dev/stdout", info));
     std::signal(SIGPIPE, SIG_IGN);
     std::signal(SIGXFSZ, SIG_IGN);
+    DeferStopSignals(
+        fmt::format("Saving the snapshot first, because the memory may have been cleared. If you "
+                    "interrupt again, repeat with --request-id {} and --epoch {}",
+                    options.call.request_id, options.epoch.value_or(info.epoch)));
   }
   CAPSULE_ASSIGN_OR_RETURN(
       const MemorySnapshot snapshot,

@@ -90,6 +90,11 @@ absl::Status ExportProfiles(Context& context, const std::filesystem::path& direc
     CAPSULE_ASSIGN_OR_RETURN(const TenantCredential result, std::move(answer));
     const std::string path = directory / GetProfileFileName(result.tenant);
     CAPSULE_RETURN_IF_ERROR(CheckOutputPath(context, path));
+    // The tenant's name chose the path, and could be that of the fleet file.
+    if (std::error_code ignored;
+        std::filesystem::exists(path, ignored) && !LoadProfile(path).ok()) {
+      return MakeInvalidArgument("{} exists and is no profile; choose another directory", path);
+    }
     CAPSULE_RETURN_IF_ERROR(SaveTenantProfile(context, result.credential, path));
     paths[result.tenant.name] = path;
   }
