@@ -12,6 +12,7 @@ constexpr uint32_t kTenantsPerPage = 16;
 }  // namespace
 
 void UsageMeter::Load(const LedgerSnapshot& snapshot) {
+  has_loaded_stale_pages_ = !snapshot.cell.halt_reason().empty() || snapshot.cell.recovering();
   for (const proto::UsagePage& page : snapshot.usage_pages) {
     for (const proto::UsagePage::Entry& entry : page.entries()) {
       const proto::TenantUsage& usage = entry.usage();
@@ -105,6 +106,7 @@ void UsageMeter::SwitchCount::AddTo(proto::UsagePage::Entry& entry, SwitchId swi
 }
 
 void UsageMeter::StoreChanges() {
+  RestartAccrualAfterRecovery();
   for (const uint32_t tenant_id : state_.TakeChangedTenantIds()) {
     AccrueMemory(tenant_id, GetTotals(tenant_id));
     ScheduleWrite(tenant_id / kTenantsPerPage);
@@ -140,6 +142,16 @@ UsageMeter::Totals& UsageMeter::GetTotals(uint32_t tenant_id) {
   return pages_[tenant_id / kTenantsPerPage].tenants[tenant_id];
 }
 
+void UsageMeter::RestartAccrualAfterRecovery() {
+  const bool is_recovering = state_.cell().recovering();
+  const bool has_begun = !std::exchange(was_recovering_, is_recovering) && is_recovering;
+  if (!std::exchange(has_loaded_stale_pages_, false) && !has_begun) return;
+  for (auto& [page_number, page] : pages_) {
+    for (auto& [tenant_id, totals] : page.tenants) totals.accrual_time = context_.now;
+    urgent_page_numbers_.insert(page_number);
+  }
+}
+
 void UsageMeter::AccrueMemory(uint32_t tenant_id, Totals& totals) {
   const std::chrono::duration<double, std::ratio<3600>> hours = context_.now - totals.accrual_time;
   totals.word_hours += static_cast<double>(totals.word_count) * hours.count();
@@ -160,6 +172,7 @@ void UsageMeter::ScheduleWrite(uint32_t page_number) {
 }
 
 void UsageMeter::WritePage(uint32_t page_number) {
+  RestartAccrualAfterRecovery();
   proto::UsagePage page;
   for (auto& [tenant_id, totals] : pages_.at(page_number).tenants) {
     AccrueMemory(tenant_id, totals);

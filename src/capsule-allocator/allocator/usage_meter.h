@@ -65,6 +65,8 @@ class UsageMeter {
   void AddCount(uint32_t tenant_id, SwitchId switch_id, uint64_t incarnation,
                 uint64_t executed_count);
   void WriteSwitchRecord(SwitchId switch_id);
+  // After a restore or a rollback, nothing is known about the time since the pages were written.
+  void RestartAccrualAfterRecovery();
   void AccrueMemory(uint32_t tenant_id, Totals& totals);
   void ScheduleWrite(uint32_t page_number);
   void WritePage(uint32_t page_number);
@@ -77,6 +79,8 @@ class UsageMeter {
   std::map<uint32_t, Page> pages_;
   std::map<SwitchId, SwitchRecord> switch_records_;
   std::set<SwitchId> changed_switch_ids_;
+  bool has_loaded_stale_pages_ = false;
+  bool was_recovering_ = false;
   // With new counts of a draining switch, or counts of an incarnation that has been replaced.
   std::set<uint32_t> urgent_page_numbers_;
   // The due times and numbers of the pages with `is_scheduled`, earliest first.
