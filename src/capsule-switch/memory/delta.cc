@@ -3,6 +3,7 @@
 #include <bit>
 
 #include "base/status.h"
+#include "memory/periodic_yield.h"
 
 namespace capsule::memory {
 namespace {
@@ -52,6 +53,7 @@ void CollectJob::CollectFirstPassChunk(const pipeline::Memory& memory) {
   do {
     const pipeline::BlockWords words = memory.GetBlock(cursor_.GetBlock(bounds_));
     AppendRecords(words, MaskNonzeroWords(words));
+    YieldPeriodically();
   } while (AdvanceCursor());
 }
 

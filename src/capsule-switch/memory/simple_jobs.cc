@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "memory/periodic_yield.h"
+
 namespace capsule::memory {
 namespace {
 
@@ -17,7 +19,10 @@ void ZeroWords(pipeline::BlockWords words) {
 void ZeroBlocks(pipeline::Memory& memory, std::vector<uint32_t> blocks) {
   // Blocks with the same index share cache lines.
   std::ranges::sort(blocks, {}, [](uint32_t block) { return block % kBlocksPerStage; });
-  for (const uint32_t block : blocks) ZeroWords(memory.GetBlock(block));
+  for (const uint32_t block : blocks) {
+    ZeroWords(memory.GetBlock(block));
+    YieldPeriodically();
+  }
 }
 
 bool PublishJob::RunWithinBudget(pipeline::Pipeline& pipeline, SliceBudget& /*budget*/) {

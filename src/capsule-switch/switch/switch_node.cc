@@ -8,6 +8,7 @@
 #include <utility>
 
 #include "base/status.h"
+#include "memory/periodic_yield.h"
 #include "security/crypto.h"
 #include "switch_limits/limits.h"
 
@@ -83,7 +84,10 @@ void SwitchNode::HandleMessage(Address sender, proto::NodeMessage message) {
   if (core_.liveness().HandleMessage(Clock::now(), sender, message)) return;
   is_configure_new_ |= message.has_configure();
   const bool has_membership = message.configure().has_membership();
+  const bool is_transfer = message.has_transfer();
+  if (is_transfer) memory::YieldPeriodically();
   core_.HandleMessage(Clock::now(), sender, std::move(message));
+  if (is_transfer) memory::YieldPeriodically();
   if (has_membership) {
     asio::post(liveness_thread_.io_context(), [this] { liveness_thread_.Poll(); });
   }
@@ -148,6 +152,8 @@ void SwitchNode::SendMessages(std::vector<OutgoingMessage> messages, bool holds_
         !outgoing.message.report().has_counters()) {
       held_report_ = std::move(outgoing);
     } else {
+      if (outgoing.message.has_transfer() && !outgoing.message.transfer().last())
+        memory::YieldPeriodically();
       bus_->Send(outgoing.recipient, std::move(outgoing.message));
     }
   }
