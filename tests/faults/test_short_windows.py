@@ -81,6 +81,22 @@ def test_former_switch_repeats_no_forward_to_a_removed_network(fault):
     check_promise(count_forwards(endpoint) == 0, "the removed network got a forward")
 
 
+def test_drain_after_a_failover_keeps_the_usage():
+    fleet = start_fleet()
+    client, leader = fleet.connect_client(), fleet.wait_for_leader()
+    allocation = client.create_allocation([capsule.Table(1)])
+    switch_id = allocation.info.switch_id
+    capsule.Channel(timeout=10).call(allocation, INCREMENT)
+    client.move_allocation(allocation)
+    time.sleep(2.5)
+
+    fleet.terminate(leader)
+    fleet.run_cli("switch", "drain", switch_id)
+    fleet.terminate(f"s{switch_id}")
+
+    assert client.get_tenant(allocation.info.tenant).usage.capsule_count == 1
+
+
 def test_usage_survives_a_crash_of_the_switch_and_the_leader():
     fleet = start_fleet()
     client, leader = fleet.connect_client(), fleet.wait_for_leader()

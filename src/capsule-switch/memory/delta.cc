@@ -3,7 +3,6 @@
 #include <bit>
 
 #include "base/status.h"
-#include "memory/periodic_yield.h"
 
 namespace capsule::memory {
 namespace {
@@ -49,11 +48,12 @@ std::optional<wire::Datagram> CollectJob::GetDatagram() const {
   return wire::Datagram{destination_, handover_->GetBytes()};
 }
 
-void CollectJob::CollectFirstPassChunk(const pipeline::Memory& memory) {
+void CollectJob::CollectFirstPassChunk(const pipeline::Memory& memory,
+                                       absl::FunctionRef<void()> after_block) {
   do {
     const pipeline::BlockWords words = memory.GetBlock(cursor_.GetBlock(bounds_));
     AppendRecords(words, MaskNonzeroWords(words));
-    YieldPeriodically();
+    after_block();
   } while (AdvanceCursor());
 }
 

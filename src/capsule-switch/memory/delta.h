@@ -7,6 +7,8 @@
 //   values                     one for each set bit, in row order
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <absl/status/status.h>
 
 #include <cstdint>
@@ -46,7 +48,8 @@ class CollectJob final : public SlicedJob {
   // Requires !IsComplete().
   void Prepare(const pipeline::Bounds& bounds, uint32_t chunk_index = 0);
   // Takes the place of a run while finished_pass_count() is 0.
-  void CollectFirstPassChunk(const pipeline::Memory& memory);
+  void CollectFirstPassChunk(
+      const pipeline::Memory& memory, absl::FunctionRef<void()> after_block = [] {});
 
   std::optional<wire::Datagram> GetDatagram() const override;
 

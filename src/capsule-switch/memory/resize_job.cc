@@ -34,8 +34,9 @@ ResizeJob::ResizeJob(pipeline::Bounds bounds, const proto::Layout& before,
   for (const proto::Table& table : after.tables()) policies_.push_back(table.policy());
 }
 
-void ResizeJob::ZeroReleasedWords(pipeline::Memory& memory) const {
-  ZeroBlocks(memory, released_blocks_);
+void ResizeJob::ZeroReleasedWords(pipeline::Memory& memory,
+                                  absl::FunctionRef<void()> after_block) const {
+  ZeroBlocks(memory, released_blocks_, after_block);
   for (uint32_t array = 0; array < new_blocks_->array_count(); ++array) {
     const uint32_t table = new_blocks_->GetTable(array);
     const uint32_t end_row = new_row_counts_[table];

@@ -1,6 +1,8 @@
 // Changes the row counts and blocks of an allocation while it serves.
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <cstdint>
 #include <memory>
 #include <vector>
@@ -29,7 +31,8 @@ class ResizeJob final : public SlicedJob {
   proto::Evictions GetEvictions() const { return evictions_.ToProto(); }
   // Zeroes the words that the allocation has given up. No capsule can reach them, so the control
   // thread calls it.
-  void ZeroReleasedWords(pipeline::Memory& memory) const;
+  void ZeroReleasedWords(
+      pipeline::Memory& memory, absl::FunctionRef<void()> after_block = [] {}) const;
 
  private:
   bool RunWithinBudget(pipeline::Pipeline& pipeline, SliceBudget& budget) override;

@@ -2,8 +2,6 @@
 
 #include <algorithm>
 
-#include "memory/periodic_yield.h"
-
 namespace capsule::memory {
 namespace {
 
@@ -16,12 +14,13 @@ void ZeroWords(pipeline::BlockWords words) {
   std::fill(std::ranges::find_if(words, [](Word word) { return word != 0; }), words.end(), 0);
 }
 
-void ZeroBlocks(pipeline::Memory& memory, std::vector<uint32_t> blocks) {
+void ZeroBlocks(pipeline::Memory& memory, std::vector<uint32_t> blocks,
+                absl::FunctionRef<void()> after_block) {
   // Blocks with the same index share cache lines.
   std::ranges::sort(blocks, {}, [](uint32_t block) { return block % kBlocksPerStage; });
   for (const uint32_t block : blocks) {
     ZeroWords(memory.GetBlock(block));
-    YieldPeriodically();
+    after_block();
   }
 }
 

@@ -1,6 +1,8 @@
 // Jobs that publish, remove and observe allocations.
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <cstdint>
 #include <optional>
 #include <span>
@@ -15,7 +17,9 @@ namespace capsule::memory {
 void ZeroWords(pipeline::BlockWords words);
 
 // For the control thread. No capsule and no job may be able to reach `blocks`.
-void ZeroBlocks(pipeline::Memory& memory, std::vector<uint32_t> blocks);
+void ZeroBlocks(
+    pipeline::Memory& memory, std::vector<uint32_t> blocks,
+    absl::FunctionRef<void()> after_block = [] {});
 
 // When it finishes, no capsule holds earlier bounds.
 class PublishJob final : public SlicedJob {

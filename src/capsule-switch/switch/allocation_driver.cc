@@ -257,7 +257,8 @@ void AllocationDriver::StartRemoval() {
   StartJob(
       std::make_unique<memory::RemoveJob>(status_.allocation_id(), redirect), [this](auto job) {
         const std::vector<uint32_t> blocks = memory::ListBlocks(layout_);
-        if (!std::exchange(are_blocks_zeroed_, false)) memory::ZeroBlocks(context_.memory, blocks);
+        if (!std::exchange(are_blocks_zeroed_, false))
+          memory::ZeroBlocks(context_.memory, blocks, context_.yield);
         context_.tenant_counters.AddRemovedAllocation(bounds_.tenant_id, job->executed_count());
         context_.block_owners.Release(status_.allocation_id(), blocks);
         is_installed_ = false;
@@ -386,7 +387,7 @@ void AllocationDriver::StartResize(const proto::Layout& layout, uint32_t version
   context_.block_owners.Retire(status_.allocation_id(), retired_blocks);
   StartJob(std::make_unique<memory::ResizeJob>(bounds_, layout_, layout, version),
            [this, retired_blocks](std::unique_ptr<memory::ResizeJob> job) {
-             job->ZeroReleasedWords(context_.memory);
+             job->ZeroReleasedWords(context_.memory, context_.yield);
              context_.block_owners.Release(status_.allocation_id(), retired_blocks);
              bounds_ = job->bounds();
              evictions_ = job->GetEvictions();
@@ -423,7 +424,7 @@ Status::Phase AllocationDriver::ReconcileSend() {
     // Only a removal can follow, so the zeroing overlaps the allocator's commit of the move.
     // The job changes nothing. It lets the Report of the handover leave first.
     StartJob(std::make_unique<memory::PublishJob>(bounds_), [this](auto /*job*/) {
-      memory::ZeroBlocks(context_.memory, memory::ListBlocks(layout_));
+      memory::ZeroBlocks(context_.memory, memory::ListBlocks(layout_), context_.yield);
       are_blocks_zeroed_ = true;
     });
   }

@@ -75,6 +75,9 @@ struct SwitchContext {
   // The wall clock minus the time that the pipeline is given.
   const std::function<int64_t()> read_wall_offset_us;
 
+  // Called between the steps of bulk work.
+  std::function<void()> yield = [] {};
+
   // Of the event being handled.
   TimePoint now = {};
   // As Liveness had it at `now`.

@@ -63,7 +63,7 @@ std::unique_ptr<memory::CollectJob> MoveSource::TakeJob(const pipeline::Bounds& 
     // The job may seal. Its end can be handled after the destination has begun to serve.
     if (!IsSealed()) redirect_expiry_ = context_.now + kRedirectDuration;
     if (job_->finished_pass_count() > 0) return std::move(job_);
-    job_->CollectFirstPassChunk(context_.memory);
+    job_->CollectFirstPassChunk(context_.memory, context_.yield);
     HandleFinishedJob(std::move(job_));
   }
   return nullptr;

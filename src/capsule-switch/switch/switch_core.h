@@ -42,6 +42,9 @@ class SwitchCore {
 
   Effects Poll(TimePoint now);
 
+  // See SwitchContext::yield.
+  void SetYieldFunction(std::function<void()> yield) { context_.yield = std::move(yield); }
+
   // The host passes it the probes and lease messages, and polls it, also after each Configure.
   Liveness& liveness() { return liveness_; }
 

@@ -8,8 +8,8 @@
 #include <utility>
 
 #include "base/status.h"
-#include "memory/periodic_yield.h"
 #include "security/crypto.h"
+#include "switch/periodic_yield.h"
 #include "switch_limits/limits.h"
 
 namespace capsule::control {
@@ -42,6 +42,7 @@ absl::StatusOr<std::unique_ptr<SwitchNode>> SwitchNode::Start(asio::io_context& 
                            dataplane::PacketThread::Start(options.packet_thread));
   std::unique_ptr<SwitchNode> node(
       new SwitchNode(io_context, options.switch_id, std::move(packet_thread)));
+  node->core_.SetYieldFunction(YieldPeriodically);
   node->certificate_expiry_unix_s_ = secrets.tls.expiry_unix_s;
   CAPSULE_ASSIGN_OR_RETURN(
       node->bus_, MessageBus::Create(io_context, options.node_address, secrets,
@@ -85,9 +86,9 @@ void SwitchNode::HandleMessage(Address sender, proto::NodeMessage message) {
   is_configure_new_ |= message.has_configure();
   const bool has_membership = message.configure().has_membership();
   const bool is_transfer = message.has_transfer();
-  if (is_transfer) memory::YieldPeriodically();
+  if (is_transfer) YieldPeriodically();
   core_.HandleMessage(Clock::now(), sender, std::move(message));
-  if (is_transfer) memory::YieldPeriodically();
+  if (is_transfer) YieldPeriodically();
   if (has_membership) {
     asio::post(liveness_thread_.io_context(), [this] { liveness_thread_.Poll(); });
   }
@@ -153,7 +154,7 @@ void SwitchNode::SendMessages(std::vector<OutgoingMessage> messages, bool holds_
       held_report_ = std::move(outgoing);
     } else {
       if (outgoing.message.has_transfer() && !outgoing.message.transfer().last())
-        memory::YieldPeriodically();
+        YieldPeriodically();
       bus_->Send(outgoing.recipient, std::move(outgoing.message));
     }
   }

@@ -6,7 +6,7 @@
 
 #include "base/timing.h"
 
-namespace capsule::memory {
+namespace capsule::control {
 
 // Call it between the steps of such work. Brief work never yields.
 inline void YieldPeriodically() {
@@ -27,4 +27,4 @@ inline void YieldPeriodically() {
       last_call_time + (last_call_time - now > kMaxGap ? kBusyCoreYieldInterval : kYieldInterval);
 }
 
-}  // namespace capsule::memory
+}  // namespace capsule::control
