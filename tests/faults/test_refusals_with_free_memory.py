@@ -114,3 +114,22 @@ def test_free_words_in_too_few_stages_cause_no_refusal():
 
     check_promise(result.code != "RESOURCE_EXHAUSTED", f"30% of the fleet is free: {result}")
     assert result.ok
+
+
+def test_allocations_that_fitted_return_after_a_power_loss():
+    fleet = start_fleet(2)
+    api = fleet.connect_api()
+    for row_count, switch_id in [(27000, 1)] * 2 + [(20000, 2)] * 3:
+        allocation = api.create_allocation(row_count, 20)
+        api.call("MoveAllocation", allocation_id=allocation.id, switch_id=switch_id)
+
+    fleet.kill(*fleet.allocators, *fleet.switches)
+    fleet.start(*fleet.switches, *fleet.allocators)
+    fleet.wait_until_ready()
+
+    api = fleet.connect_api()
+
+    def count_placed_allocations():
+        return sum(entry.epoch > 1 and entry.switch_id != 0 for entry in api.list_allocations())
+
+    check_promise(poll_until(lambda: count_placed_allocations() == 5, 10), "one stays lost")

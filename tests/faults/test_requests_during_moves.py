@@ -87,6 +87,26 @@ def test_quota_counts_an_allocation_between_two_other_cells_once():
     assert result.ok
 
 
+def check_refused_growth_does_not_move(row_count):
+    _, tenant, operator = start_two_cells(2)
+    tenant.create_allocation(800)
+    fields = {"allocation_id": tenant.create_allocation(100).id}
+    tenant.call("MoveAllocation", switch_id=2, **fields)
+    operator.call("UpdateTenant", name="acme", limits={"quota_words": 1000})
+    result = tenant.try_call("ResizeAllocation", row_counts=[row_count], **fields)
+    assert result.code == "RESOURCE_EXHAUSTED"
+    check_promise(tenant.call("GetAllocation", **fields).switch_id == 2, "the allocation moved")
+
+
+def test_growth_beyond_the_quota_does_not_move_its_allocation():
+    check_refused_growth_does_not_move(50_000)
+
+
+@known_bug("B237")
+def test_growth_that_only_the_home_cell_can_refuse_does_not_move_its_allocation():
+    check_refused_growth_does_not_move(500)
+
+
 def test_drain_moves_allocations_that_are_always_busy():
     api = start_fleet().connect_api()
     allocation_ids = [api.create_allocation().id for _ in range(5)]

@@ -391,6 +391,11 @@ bool ChangeHandler::IsOutsideHomeCell(const Request& request, const Record& reco
 
 AttemptResult ChangeHandler::MoveHome(PendingChange& change) {
   Record record = *state_.allocations().Find(change.identity.allocation_id);
+  state_.ApplyNewestPolicy(record);
+  const Tables& tables = record.spec().tables();
+  CAPSULE_RETURN_IF_ERROR(
+      CheckQuota(state_, record.tenant(), 0, tables,
+                 ReplaceRowCounts(tables, change.request.resize().row_counts())));
   if (!record.has_primary() || std::exchange(change.has_moved_first, true)) {
     return MakeError(absl::StatusCode::kResourceExhausted,
                      "a tenant with a quota grows only in its home cell {}, to which allocation "

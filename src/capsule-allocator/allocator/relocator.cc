@@ -23,6 +23,17 @@ bool IsChangingInPlace(const Record& record) {
   return record.has_primary() && IsBusy(record) && record.state() != proto::ALLOCATION_STATE_MOVING;
 }
 
+// The former switch comes first: when many switches return, that assignment is known to fit.
+absl::StatusOr<placement::Plan> PlanNewEpoch(const CellState& state, const Record& record,
+                                             const placement::Demand& demand) {
+  placement::Demand former = demand;
+  former.switch_id = state.GetLastSwitchId(record.id());
+  if (state.IsHealthy(*former.switch_id)) {
+    if (auto plan = placement::PlanCreate(state.memory(), former); plan.ok()) return plan;
+  }
+  return placement::PlanCreate(state.memory(), demand);
+}
+
 // A recovery takes its epoch from the wall clock in seconds, so epochs must not outrun that clock.
 bool IsNewEpochTooEarly(const Record& record, int64_t unix_time_ms) {
   return !record.has_primary() && record.epoch() > unix_time_ms / 1000 &&
@@ -166,7 +177,7 @@ absl::Status Relocator::RelocateWithinCell(const Record& record, const placement
     return absl::OkStatus();
   }
   CAPSULE_RETURN_IF_ERROR(CheckLostMembersAllowRack(state_, record));
-  CAPSULE_ASSIGN_OR_RETURN(const auto plan, placement::PlanCreate(state_.memory(), demand));
+  CAPSULE_ASSIGN_OR_RETURN(const auto plan, PlanNewEpoch(state_, record, demand));
   Record next = record;
   AssignPrimary(state_, next, plan);
   state_.StoreAllocation(std::move(next));
