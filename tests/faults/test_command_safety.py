@@ -58,6 +58,23 @@ def test_snapshot_clears_nothing_if_the_disk_is_too_full(output):
     assert "nothing was cleared" in result.stderr
 
 
+def test_snapshot_with_clear_goes_to_a_file_system_without_a_size():
+    fleet = start_fleet(1)
+    fleet.connect_client().create_allocation([capsule.Table(1)], name="counts")
+    command = [BINARY_DIRECTORY / "capsule", "--profile", fleet.profile, "alloc", "snapshot"]
+    descriptor = os.memfd_create("snapshot")
+    subprocess.run([*command, "counts", "--clear"], stdout=descriptor, check=True)
+    assert json.loads(os.pread(descriptor, 4096, 0))["arrays"] == [[0]]
+
+
+def test_empty_grace_period_rotates_no_token():
+    fleet = start_fleet(1)
+    fleet.connect_client().create_allocation([capsule.Table(1)], name="counts")
+    command = ["alloc", "update", "counts", "--rotate-token", "--previous-token-ttl", ""]
+    result = fleet.run_program("capsule", "--profile", fleet.profile, *command)
+    check_promise(result.returncode == 2 and "empty" in result.stderr, f"it returned {result}")
+
+
 def test_snapshot_that_no_file_took_can_be_fetched_again():
     fleet = start_fleet(1)
     client = fleet.connect_client()

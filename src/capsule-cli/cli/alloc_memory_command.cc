@@ -59,14 +59,14 @@ absl::Status CheckFreeSpace(const std::filesystem::path& path, const AllocationI
   std::error_code ignored;
   const bool exists = std::filesystem::exists(path, ignored);
   if (exists && !std::filesystem::is_regular_file(path, ignored)) return absl::OkStatus();
-  const uint64_t free_bytes =
-      std::filesystem::space(exists ? path : ("." / path).parent_path(), ignored).available;
+  const auto space = std::filesystem::space(exists ? path : ("." / path).parent_path(), ignored);
   const uint64_t max_bytes = kMaxHeaderBytes + kMaxBytesPerWord * CountWords(info.spec.tables);
-  if (free_bytes >= max_bytes) return absl::OkStatus();
+  // A file system without a size limit has the capacity 0.
+  if (space.capacity == 0 || space.available >= max_bytes) return absl::OkStatus();
   return MakeError(
       absl::StatusCode::kResourceExhausted,
       "the disk of {} has {} free bytes, and the snapshot may need {}; nothing was cleared",
-      path.string(), free_bytes, max_bytes);
+      path.string(), space.available, max_bytes);
 }
 
 // Keeps the only copy of cleared memory after `error` has prevented its output.

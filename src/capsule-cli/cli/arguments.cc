@@ -91,6 +91,7 @@ CLI::Option* AddSecondsOption(CLI::App& command, const std::string& name,
     value = std::chrono::ceil<std::chrono::milliseconds>(std::chrono::duration<double>(seconds));
   };
   return command.add_option_function<double>(name, store, description)
+      ->check([](const std::string& text) { return text.empty() ? "the value is empty" : ""; })
       ->type_name("SECONDS")
       ->default_str(fmt::format("{}", std::chrono::duration<double>(value).count()));
 }
