@@ -2,7 +2,8 @@
 
 import time
 
-from harness import check_promise, make_spec, poll_until, start_fleet, wait_until
+import pytest
+from harness import add_filter_rules, check_promise, make_spec, poll_until, start_fleet, wait_until
 
 
 def get_leader(api):
@@ -35,3 +36,32 @@ def test_leader_that_has_already_stepped_down_once_gives_way():
         has_other_leader = poll_until(lambda node=isolated: get_leader(api) not in (node, "a0"), 10)
         check_promise(has_other_leader, f"{isolated} still leads")
         fleet.heal_partitions()
+
+
+def test_leader_that_stops_hearing_the_switches_gives_way_before_it_times_out():
+    fleet = start_fleet()
+    isolated = fleet.wait_for_leader()
+    api = fleet.connect_api(next(node for node in fleet.allocators if node != isolated))
+    fleet.partition(list(fleet.switches), [isolated], is_one_way=True)
+    wait_until(lambda: get_leader(api) not in (isolated, "a0"))
+    has_timed_out = "most of its switches are silent" in fleet.read_log(isolated)
+    check_promise(not has_timed_out, f"{isolated} kept the cell for 1.4 s")
+
+
+@pytest.mark.parametrize("is_killed", [False, True])
+def test_allocator_that_cannot_command_a_switch_does_not_keep_the_cell_after_a_failover(is_killed):
+    fleet = start_fleet()
+    declining = fleet.wait_for_leader()
+    api = fleet.connect_api(declining)
+    allocation = api.create_allocation(rack=0)
+    add_filter_rules(
+        f"ip saddr {fleet.get_ip(declining)} ip daddr {fleet.get_ip('s1')} ip protocol tcp drop"
+    )
+    api.call("ResizeAllocation", timeout_s=20, allocation_id=allocation.id, row_counts=[64])
+
+    (fleet.kill if is_killed else fleet.terminate)(fleet.wait_for_leader())
+
+    resize = api.try_call(
+        "ResizeAllocation", timeout_s=10, allocation_id=allocation.id, row_counts=[32]
+    )
+    check_promise(resize.ok, f"the resize got {resize}")

@@ -74,6 +74,23 @@ def test_cell_that_missed_a_tenant_change_does_not_confirm_its_loss(cell_count):
     check_promise(not creation.ok or result.code != "NOT_FOUND", "an acknowledged tenant is gone")
 
 
+def test_recovery_keeps_a_suspension_by_an_allocator_that_reached_no_switch():
+    fleet = start_fleet()
+    fleet.create_tenant("acme")
+    save_backup(fleet)
+    # The leader fills the switches' logs.
+    time.sleep(2)
+    follower = next(node for node in fleet.allocators if node != fleet.wait_for_leader())
+    fleet.partition([follower], list(fleet.switches))
+    fleet.connect_api(follower).call("UpdateTenant", name="acme", suspended=True)
+
+    restore_backup(fleet)
+    fleet.connect_api(fleet.wait_for_leader()).call("RecoverFleet", timeout_s=20)
+
+    tenant = fleet.connect_client().get_tenant("acme")
+    check_promise(tenant.suspended, "the recovery lifted the suspension")
+
+
 def test_recovery_keeps_a_suspension_after_a_rolling_restart_of_the_switches():
     fleet = start_fleet()
     fleet.create_tenant("acme")

@@ -313,6 +313,7 @@ std::optional<proto::CellResponse> Leader::Dispatch(RequestHandle handle, Reques
     return proto::CellResponse();
   }
   if (request.has_report_barrier()) {
+    ForwardTenantLogEntry(request);
     state_.StoreCell(state_.cell());
     ledger_.RunAfterCommit([this, handle] { barrier_.Respond(handle, {}); });
     return std::nullopt;
@@ -332,6 +333,14 @@ std::optional<proto::CellResponse> Leader::Dispatch(RequestHandle handle, Reques
     scheduler_.HandleCopy(*identity, request);
   }
   return std::nullopt;
+}
+
+void Leader::ForwardTenantLogEntry(const Request& request) {
+  for (const auto& [switch_id, record] : state_.switches()) {
+    if (std::ranges::count(request.tenant_log_addresses(), record.spec().node_address()) > 0) {
+      context_.Send(record.spec().node_address(), request.tenant_log_message());
+    }
+  }
 }
 
 void Leader::ApplyTenantPolicy(RequestHandle handle, const Request& request) {

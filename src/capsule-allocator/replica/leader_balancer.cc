@@ -28,8 +28,12 @@ void LeaderBalancer::HandleHeartbeat(uint32_t sender_id, const proto::ReplicaHea
     if (address.ok()) reachability_.RecordAnnouncement(*address, now);
   }
   if (!heartbeat.is_ready_to_lead()) return;
+  for (const uint32_t cell : heartbeat.silent_cells())
+    SendProbes(reachability_.ListAddresses(cell));
   ReadyPeriod& period = ready_periods_[sender_id];
   if (now - std::exchange(period.last_message_time, now) > kMaxReadyGap) period.start_time = now;
+  period.recent_answer_counts.assign(heartbeat.recent_answer_counts().begin(),
+                                     heartbeat.recent_answer_counts().end());
   period.declined_cells = heartbeat.declined_cells();
   period.reachable_switch_counts.assign(heartbeat.reachable_switch_counts().begin(),
                                         heartbeat.reachable_switch_counts().end());
@@ -57,8 +61,8 @@ uint32_t LeaderBalancer::GetReachableSwitchCount(uint32_t replica_id, uint32_t c
 std::optional<uint32_t> LeaderBalancer::FindBestCandidate(uint32_t cell,
                                                           Duration min_ready_time) const {
   const auto get_order = [&](uint32_t id) {
-    return std::pair(-int64_t{GetReachableSwitchCount(id, cell)},
-                     GetElectionRank(fleet_, id, cell));
+    return std::tuple(-int64_t{GetReachableSwitchCount(id, cell)}, DeclinesCell(id, cell),
+                      GetElectionRank(fleet_, id, cell));
   };
   const TimePoint now = Clock::now();
   std::optional<uint32_t> best_id;
@@ -78,14 +82,16 @@ std::optional<uint32_t> LeaderBalancer::ChooseSuccessor(uint32_t cell,
   return FindBestCandidate(cell, min_ready_time);
 }
 
-void LeaderBalancer::ProbeSwitches(proto::ReplicaHeartbeat& heartbeat) {
+void LeaderBalancer::SendProbes(const std::vector<Address>& addresses) const {
   // No leader has term 0.
   proto::NodeMessage message;
   message.mutable_probe();
+  for (const Address address : addresses) bus_.SendToNode(address, message);
+}
+
+void LeaderBalancer::ProbeSwitches(proto::ReplicaHeartbeat& heartbeat) {
   const TimePoint now = Clock::now();
-  for (const Address address : reachability_.TakeDueAddresses(now)) {
-    bus_.SendToNode(address, message);
-  }
+  SendProbes(reachability_.TakeDueAddresses(now));
   for (const Address address : reachability_.ListAddedSwitches(now)) {
     heartbeat.add_added_switch_addresses(address.ToString());
   }
@@ -102,25 +108,54 @@ void LeaderBalancer::TransferUnreachableCells() {
     } else if (++isolated_tick_counts_[cell] * kHeartbeatInterval >= kReachabilitySettleTime) {
       host_.GetCell(cell).TransferLeadership(*best_id);
     }
+    // An election takes no account of declined cells.
+    if (best_id && host_.GetCell(cell).DeclinesLeadership() && !DeclinesCell(*best_id, cell) &&
+        GetReachableSwitchCount(*best_id, cell) >= reachable_switch_counts_[cell]) {
+      host_.GetCell(cell).TransferLeadership(*best_id);
+    }
   }
 }
 
-void LeaderBalancer::TransferCellsIfCutOff() {
-  if (heartbeats_.HearsMajority()) {
-    std::ranges::fill(cut_off_tick_counts_, 0);
-    return;
-  }
+void LeaderBalancer::TransferCellsIfCutOff(proto::ReplicaHeartbeat& heartbeat) {
   const std::vector<uint32_t> answer_counts =
       reachability_.CountReachableSwitches(Clock::now(), allocator::kReplicaIsolationTimeout);
-  for (const uint32_t cell : host_.ListLedCells()) {
+  heartbeat.mutable_recent_answer_counts()->Assign(answer_counts.begin(), answer_counts.end());
+  for (uint32_t cell = 0; cell < fleet_.cell_count; ++cell) {
+    const bool is_cut_off =
+        host_.GetCell(cell).IsLeading() && 2 * answer_counts[cell] < reachable_switch_counts_[cell];
     int64_t& tick_count = cut_off_tick_counts_[cell];
-    tick_count = 2 * answer_counts[cell] < reachable_switch_counts_[cell] ? tick_count + 1 : 0;
-    // The first tick may follow a pause. There is one attempt, because all other nodes may be down.
-    if (tick_count != 2) continue;
-    const auto successor = std::ranges::max_element(
-        ready_periods_, {}, [](const auto& entry) { return entry.second.last_message_time; });
-    if (successor != ready_periods_.end()) host_.GetCell(cell).TransferLeadership(successor->first);
+    tick_count = is_cut_off ? tick_count + 1 : 0;
+    if (is_cut_off) heartbeat.add_silent_cells(cell);
+    // The first tick may follow a pause.
+    if (tick_count < 2) continue;
+    std::optional<uint32_t> successor_id = FindReplicaWithRecentAnswers(cell);
+    if (!heartbeats_.HearsMajority() && !ready_periods_.empty()) {
+      successor_id = std::ranges::max_element(ready_periods_, {}, [](const auto& entry) {
+                       return entry.second.last_message_time;
+                     })->first;
+    }
+    if (!successor_id) continue;
+    host_.GetCell(cell).TransferLeadership(*successor_id);
+    // That prevents the cell's return, and a second attempt while all other nodes are down.
+    reachability_.ForgetAnswers(cell);
   }
+}
+
+std::optional<uint32_t> LeaderBalancer::FindReplicaWithRecentAnswers(uint32_t cell) const {
+  std::optional<uint32_t> best_id;
+  for (const auto& [id, period] : ready_periods_) {
+    if (Clock::now() - period.last_message_time <= kMaxReadyGap &&
+        cell < period.recent_answer_counts.size() &&
+        2 * period.recent_answer_counts[cell] >= reachable_switch_counts_[cell] &&
+        (!best_id || DeclinesCell(*best_id, cell))) {
+      best_id = id;
+    }
+  }
+  return best_id;
+}
+
+bool LeaderBalancer::DeclinesCell(uint32_t replica_id, uint32_t cell) const {
+  return std::ranges::count(ready_periods_.at(replica_id).declined_cells, cell) > 0;
 }
 
 void LeaderBalancer::Tick() {
@@ -139,15 +174,15 @@ void LeaderBalancer::Tick() {
     message.mutable_heartbeat()->add_declined_cells(cell);
   }
   ProbeSwitches(*message.mutable_heartbeat());
+  TransferCellsIfCutOff(*message.mutable_heartbeat());
   bus_.SendToOtherReplicas(message);
   TransferUnreachableCells();
-  TransferCellsIfCutOff();
   // A transfer pauses the cell's changes, and with one cell there is no load to spread.
   if (!is_ready || fleet_.cell_count == 1 || Clock::now() < next_transfer_time_) return;
   for (uint32_t cell = 0; cell < fleet_.cell_count; ++cell) {
     const std::optional<uint32_t> successor_id = ChooseSuccessor(cell, kMinStableTime);
     if (successor_id && GetElectionRank(fleet_, *successor_id, cell) == 0 &&
-        std::ranges::count(ready_periods_.at(*successor_id).declined_cells, cell) == 0 &&
+        !DeclinesCell(*successor_id, cell) &&
         GetReachableSwitchCount(*successor_id, cell) >= reachable_switch_counts_[cell]) {
       next_transfer_time_ = Clock::now() + kCellTransferInterval;
       return host_.GetCell(cell).TransferLeadership(*successor_id);

@@ -39,18 +39,23 @@ class LeaderBalancer {
     // See ReplicaHeartbeat.
     std::vector<uint32_t> reachable_switch_counts;
     google::protobuf::RepeatedField<uint32_t> declined_cells;
+    std::vector<uint32_t> recent_answer_counts;
   };
 
   void Tick();
+  void SendProbes(const std::vector<Address>& addresses) const;
   void ProbeSwitches(proto::ReplicaHeartbeat& heartbeat);
   void TransferUnreachableCells();
-  // A replica that has stopped hearing most replicas and most of a cell's switches may still reach
-  // the store, and its renewals would prevent an election.
-  void TransferCellsIfCutOff();
+  // A replica that has stopped hearing most of a cell's switches may still reach the store, and its
+  // renewals would prevent an election. Lists such cells in `heartbeat`.
+  void TransferCellsIfCutOff(proto::ReplicaHeartbeat& heartbeat);
+  // A replica that has just heard at least half of the switches that this one used to reach.
+  std::optional<uint32_t> FindReplicaWithRecentAnswers(uint32_t cell) const;
+  bool DeclinesCell(uint32_t replica_id, uint32_t cell) const;
   // A replica that reports no count is taken to reach what this one does.
   uint32_t GetReachableSwitchCount(uint32_t replica_id, uint32_t cell) const;
   // Of the other replicas that have been ready for at least `min_ready_time` and reach the most
-  // switches of the cell, the best-ranked one.
+  // switches of the cell, the best-ranked one. Those that decline the cell rank last.
   std::optional<uint32_t> FindBestCandidate(uint32_t cell, Duration min_ready_time) const;
   // The same, if this replica leads the cell.
   std::optional<uint32_t> ChooseSuccessor(uint32_t cell, Duration min_ready_time) const;

@@ -40,6 +40,21 @@ class SwitchReachability {
     if (heartbeat.has_cell()) entry.cell = heartbeat.cell();
   }
 
+  std::vector<Address> ListAddresses(uint32_t cell) const {
+    std::vector<Address> addresses;
+    for (const auto& [address, entry] : switches_) {
+      if (entry.cell == cell) addresses.push_back(address);
+    }
+    return addresses;
+  }
+
+  // The switches of `cell` are unreachable until they answer again.
+  void ForgetAnswers(uint32_t cell) {
+    for (auto& [address, entry] : switches_) {
+      if (entry.cell == cell) entry.answer_time = {};
+    }
+  }
+
   // Another replica reaches a switch at `address`.
   void RecordAnnouncement(Address address, TimePoint now) {
     switches_[address].announcement_time = now;

@@ -44,16 +44,19 @@ Task<absl::Status> TenantChangeLog::Append(std::string name, proto::TenantRecord
   const absl::StatusOr<uint32_t> cell = FindConfirmedCell(fleet_, host_);
   // The record is committed, so the error must be an unknown outcome.
   if (!cell.ok()) co_return absl::UnavailableError(cell.status().message());
-  co_return co_await WaitForMostCells(deadline);
+  proto::CellRequest barrier;
+  barrier.set_is_operator(true);
+  barrier.mutable_report_barrier();
+  *barrier.mutable_tenant_log_message() = MakeEntryMessage(entry);
+  for (const auto& holder : *holders) barrier.add_tenant_log_addresses(holder.first.ToString());
+  co_return co_await WaitForMostCells(barrier, deadline);
 }
 
-Task<absl::Status> TenantChangeLog::WaitForMostCells(TimePoint deadline) {
+Task<absl::Status> TenantChangeLog::WaitForMostCells(proto::CellRequest barrier,
+                                                     TimePoint deadline) {
   const std::vector<uint32_t> cells = ListConfirmingCells(fleet_);
   const auto executor = co_await asio::this_coro::executor;
   const auto start_calls = [&](const auto& callback) {
-    proto::CellRequest barrier;
-    barrier.set_is_operator(true);
-    barrier.mutable_report_barrier();
     const auto tally = std::make_shared<MajorityTally>(cells.size());
     for (const uint32_t cell : cells) {
       barrier.set_cell(cell);
@@ -94,11 +97,16 @@ Task<TenantChangeLog::Holders> TenantChangeLog::ChooseHolders() {
   co_return holders;
 }
 
-void TenantChangeLog::SendEntry(const proto::TenantLogEntry& entry, const Holders& holders) const {
+proto::NodeMessage TenantChangeLog::MakeEntryMessage(const proto::TenantLogEntry& entry) const {
   const std::string body = entry.SerializeAsString();
   proto::NodeMessage message;
   message.set_tenant_log_entry(ComputeEntryMac(body) + body);
   message.set_tenant_change_unix_us(entry.record().change_unix_us());
+  return message;
+}
+
+void TenantChangeLog::SendEntry(const proto::TenantLogEntry& entry, const Holders& holders) const {
+  const proto::NodeMessage message = MakeEntryMessage(entry);
   for (const auto& [address, incarnation] : holders) bus_.SendToNode(address, message);
 }
 

@@ -46,11 +46,12 @@ class TenantChangeLog {
   // The node address and incarnation of each switch that gets the copies.
   using Holders = std::set<std::pair<Address, uint64_t>>;
 
-  // Until more than half of ListConfirmingCells have passed a report barrier.
-  Task<absl::Status> WaitForMostCells(TimePoint deadline);
+  // Until more than half of ListConfirmingCells have answered `barrier`.
+  Task<absl::Status> WaitForMostCells(proto::CellRequest barrier, TimePoint deadline);
   // Registered switches that are up, evenly spaced and so in different racks.
   Task<Holders> ChooseHolders();
   Task<absl::Status> SendStoredRecords(store::StoreClient& store, Holders holders);
+  proto::NodeMessage MakeEntryMessage(const proto::TenantLogEntry& entry) const;
   void SendEntry(const proto::TenantLogEntry& entry, const Holders& holders) const;
   std::string ComputeEntryMac(std::string_view body) const;
 
