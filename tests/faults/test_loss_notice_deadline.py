@@ -27,10 +27,14 @@ def check_notice_deadline(fleet, killed_nodes, profile=None):
     check_promise(delay_s < NOTICE_TIMEOUT_S, f"`lost` arrived after {delay_s:.2f} s")
 
 
-@known_bug("K20")
 @pytest.mark.parametrize(
     ("switch_count", "killed_nodes"),
-    [(1, ["s1"]), (3, ["s1", "s2"]), (6, ["s1", "s2", "s3", "s4"]), (4, ["s1", "a1", "a2"])],
+    [
+        (1, ["s1"]),
+        (3, ["s1", "s2"]),
+        (6, ["s1", "s2", "s3", "s4"]),
+        pytest.param(4, ["s1", "a1", "a2"], marks=known_bug("K20")),
+    ],
     ids=["only_switch", "two_of_three", "four_of_six", "no_quorum"],
 )
 def test_loss_is_reported_without_an_exit_report(switch_count, killed_nodes):

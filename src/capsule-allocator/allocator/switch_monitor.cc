@@ -35,6 +35,7 @@ void SwitchMonitor::Tick() {
     return;
   }
   steady_change_count_ = state_.switch_change_count();
+  DetectEndedProcesses();
   DetectFailures();
   if (!UpdateSwitches()) steady_change_count_.reset();
 }
@@ -54,6 +55,7 @@ void SwitchMonitor::HandleHeartbeat(const proto::Heartbeat& heartbeat) {
   GrantCellLease(contact);
   contact.has_answered = true;
   contact.has_exited = false;
+  contact.has_closed_connection &= counter <= contact.closure_counter && !is_new_incarnation;
   contact.probe_counter = counter;
   contact.time = context_.now;
   contact.unanswered_probe_time.reset();
@@ -105,6 +107,15 @@ void SwitchMonitor::HandleProbeRequest(const proto::ProbeRequest& request) {
   contact.starvation = report;
   contact.starvation_time = context_.now;
   contact.starvation_probe_counter = probe_counter_;
+}
+
+void SwitchMonitor::HandleClosedConnection(std::string_view node_address) {
+  for (const auto& [switch_id, record] : state_.switches()) {
+    if (record.spec().node_address() != node_address) continue;
+    Contact& contact = GetContact(switch_id);
+    contact.has_closed_connection = true;
+    contact.closure_counter = probe_counter_;
+  }
 }
 
 void SwitchMonitor::HandleExitReport(const proto::ExitReport& report) {
@@ -190,7 +201,7 @@ bool SwitchMonitor::MayKeepCellLease(SwitchId switch_id) const {
     const bool is_state_known = std::ranges::count(peer.unaware_switch_ids(), switch_id) == 0;
     if (IsResponsive(peer_id)) {
       if (is_up && is_state_known) ++responsive_count;
-    } else if (is_up || !is_state_known) {
+    } else if (is_up || (!is_state_known && !HasExited(peer_id))) {
       ++silent_count;
     }
   }
@@ -393,6 +404,25 @@ void SwitchMonitor::SendProbe(SwitchId switch_id) {
   context_.Send(record->spec().node_address(), std::move(message));
 }
 
+void SwitchMonitor::DeclareSilentSwitchDown(const proto::SwitchRecord& record) {
+  const SwitchId switch_id = record.spec().id();
+  context_.RecordEvent("switch_down", "switch {} stopped answering; it held {} allocations",
+                       switch_id, state_.allocations().GetSwitchUsage(switch_id).allocation_count);
+  DeclareDown(record);
+}
+
+void SwitchMonitor::DetectEndedProcesses() {
+  for (const auto& [switch_id, record] : state_.switches()) {
+    Contact& contact = GetContact(switch_id);
+    if (record.state() != proto::SWITCH_STATE_UP || !contact.has_closed_connection ||
+        IsStarved(contact) || !HasTimedOut(contact, kSilenceTimeout)) {
+      continue;
+    }
+    contact.has_exited = true;
+    DeclareSilentSwitchDown(record);
+  }
+}
+
 void SwitchMonitor::DetectFailures() {
   size_t up_count = 0;
   size_t suspected_count = 0;
@@ -441,9 +471,7 @@ void SwitchMonitor::DetectFailures() {
       continue;
     const auto& usage = state_.allocations().GetSwitchUsage(switch_id);
     if (!usage.ids.empty() && MayKeepCellLease(switch_id)) continue;
-    context_.RecordEvent("switch_down", "switch {} stopped answering; it held {} allocations",
-                         switch_id, usage.allocation_count);
-    DeclareDown(record);
+    DeclareSilentSwitchDown(record);
   }
 }
 

@@ -22,6 +22,8 @@ class SwitchMonitor {
   void Tick();
   void HandleHeartbeat(const proto::Heartbeat& heartbeat);
   void HandleProbeRequest(const proto::ProbeRequest& request);
+  // See ProbeRequest.has_closed_connection.
+  void HandleClosedConnection(std::string_view node_address);
   void HandleExitReport(const proto::ExitReport& report);
   // Returns false when the report is stale or from an unknown switch.
   bool HandleReport(const proto::Report& report);
@@ -40,7 +42,7 @@ class SwitchMonitor {
 
   // The switch has answered this leader recently.
   bool IsResponsive(SwitchId switch_id) const;
-  // Its last answer to this leader was an exit report.
+  // By an exit report, or by a closed connection that the full timeout has followed.
   bool HasExited(SwitchId switch_id) const;
 
   // The switch is responsive, but has answered no probe from `probe_counter` on.
@@ -59,8 +61,11 @@ class SwitchMonitor {
   struct Contact {
     // With a heartbeat, and with no exit report since.
     bool has_answered = false;
-    // With an exit report, and with no heartbeat since.
+    // A heartbeat clears these two.
     bool has_exited = false;
+    bool has_closed_connection = false;
+    // The round of probes when it closed the connection.
+    uint64_t closure_counter = 0;
     // Of the newest answered probe. Before the first, of the start of monitoring.
     uint64_t probe_counter = 0;
     TimePoint time;
@@ -108,6 +113,9 @@ class SwitchMonitor {
   // Those of the current round that are due.
   void SendProbes();
   void SendProbe(SwitchId switch_id);
+  void DeclareSilentSwitchDown(const proto::SwitchRecord& record);
+  // A closed connection explains a silence, however much of the cell is silent. It fences nothing.
+  void DetectEndedProcesses();
   void DetectFailures();
   // The silent switch may be cut off together with enough of the peers that it knows of.
   bool MayKeepCellLease(SwitchId switch_id) const;

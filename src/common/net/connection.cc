@@ -49,6 +49,7 @@ template <typename Continuation>
 auto Connection::BindContinuation(Continuation continuation) {
   return [self = shared_from_this(), continuation](const std::error_code& error, auto... results) {
     if (self->listener_ == nullptr) return;
+    self->socket_error_ = error;
     if (error) return self->Fail(error.message());
     continuation(results...);
   };

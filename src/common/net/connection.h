@@ -49,6 +49,8 @@ class Connection : public std::enable_shared_from_this<Connection> {
   void Close();
 
   Address peer_address() const { return peer_address_; }
+  // Set if an error of the socket, or the end of its stream, has closed the connection.
+  asio::error_code socket_error() const { return socket_error_; }
   bool is_inbound() const { return inbound_; }
   bool is_established() const { return peer_role_.has_value(); }
 
@@ -80,6 +82,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   const Address peer_address_;
   // Null once closed.
   Listener* listener_;
+  asio::error_code socket_error_;
   bool inbound_ = false;
   std::optional<NodeRole> peer_role_;
   bool closes_when_idle_ = false;

@@ -1,6 +1,7 @@
 #include "net/message_bus.h"
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
 #include <spdlog/spdlog.h>
 
 #include <asio/dispatch.hpp>
@@ -136,6 +137,10 @@ class MessageBus::Impl final : public std::enable_shared_from_this<Impl>,
 
   void ReceiveDeferredMessages() { ReceiveDatagrams(deferred_socket_); }
 
+  void SetClosureHandler(std::function<void(Address)> handler) {
+    closure_handler_ = std::move(handler);
+  }
+
   BusCounters GetCounters() const {
     return {sent_count_, received_count_, dropped_count_, rejected_count_};
   }
@@ -270,7 +275,26 @@ class MessageBus::Impl final : public std::enable_shared_from_this<Impl>,
     if (connection.is_inbound()) {
       inbound_.erase(&connection);
     } else {
-      outbound_.erase(connection.peer_address());
+      RemoveOutboundConnection(connection);
+    }
+  }
+
+  void RemoveOutboundConnection(const Connection& connection) {
+    const Address peer = connection.peer_address();
+    const asio::error_code error = connection.socket_error();
+    const bool was_established = connection.is_established();
+    const bool follows_closure = closed_peers_.erase(peer) > 0;
+    outbound_.erase(peer);
+    if (!closure_handler_ || stopped_) return;
+    if (was_established && error == asio::error::eof) {
+      closed_peers_.insert(peer);
+      GetConnection(peer);
+    } else if (follows_closure && !was_established &&
+               // A process that closes its listening socket during the attempt resets it.
+               (error == asio::error::connection_refused ||
+                error == asio::error::connection_reset || error == asio::error::broken_pipe ||
+                error == asio::error::eof)) {
+      closure_handler_(peer);
     }
   }
 
@@ -307,6 +331,9 @@ class MessageBus::Impl final : public std::enable_shared_from_this<Impl>,
   tcp::endpoint accepted_endpoint_;
   asio::steady_timer accept_timer_{io_context_};
   absl::flat_hash_map<Address, std::shared_ptr<Connection>> outbound_;
+  std::function<void(Address)> closure_handler_;
+  // They closed the outbound connection before the current one.
+  absl::flat_hash_set<Address> closed_peers_;
   absl::flat_hash_map<const Connection*, std::shared_ptr<Connection>> inbound_;
   // Inbound connections in order of arrival, from the oldest that may still be in its handshake.
   std::deque<std::weak_ptr<Connection>> handshakes_;
@@ -345,6 +372,10 @@ void MessageBus::Send(Address recipient, NodeMessage message) {
 void MessageBus::ReceiveDeferredMessages() { impl_->ReceiveDeferredMessages(); }
 
 bool MessageBus::ConnectBothWays(Address peer) { return impl_->ConnectBothWays(peer); }
+
+void MessageBus::SetClosureHandler(std::function<void(Address peer)> handler) {
+  impl_->SetClosureHandler(std::move(handler));
+}
 
 BusCounters MessageBus::GetCounters() const { return impl_->GetCounters(); }
 
