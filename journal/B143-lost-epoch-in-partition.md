@@ -30,5 +30,10 @@ passed. The cell lease now hides a missing fence delay in 199 of the first 200 s
 peer once in 0.7 s. Every switch gets a Configure when one goes up or down. The new fields are additive, and switches of
 0.2.0 neither need nor grant the lease.
 
-**Not covered.** Cells of over 256 switches. And a group that was most of the cell when it was cut off, and becomes a
-minority because switches are added or return during the partition. In both cases the next epoch still waits.
+**Two further cases.** Cells of over 256 switches had no cell lease. One switch in 16 now grants it there. And switches that
+joined during a partition outvoted the side that still served. Each record now lists the switches that may not know its state,
+and a silent switch with allocations is declared down only if it lacks half of the peers that it knew of.
+`LargeCellPartitionTest` and `SwitchesThatReturnDuringAPartition...` failed without these changes.
+
+**Not covered, from reading.** A second group that is cut off in the 375 ms before the first is declared down, and forms a
+majority with it. The next epoch still waits for the fencing.

@@ -8,5 +8,8 @@ been stopped on purpose.
 **Attempt, undone.** Switches that the ledger had as down were not awaited. That let one switch confirm a rolled-back
 store, which was [B197](B197-rollback-confirmed-by-minority.md).
 
-**Outcome.** The wait stays, as a cost of B148's fix, so the tester's script exits with 1. `capsule status` gives the reason.
-Removing the stopped switches, or starting enough of them, ends it.
+**Fix.** A cold start counts only the voters of K7's fix, which exclude the switches that are down or draining. A switch
+that returns cannot outvote the earlier voters until a quorum of them knows, so B197 stays fixed. Switches that lose power
+together with most of their cell, without a drain, are still awaited.
+
+**Test.** The two `RollbackTest.AColdStartAwaitsNoSwitch...`, which failed without the fix.

@@ -7,12 +7,7 @@ one, although four of its five switches knew of the lost change.
 
 **Cause.** A cold start did not await the switches that were down, and read that from the very ledger that was in doubt.
 
-**Fix.** B176's change is undone: half of all registered switches must answer. Exempting only drained switches has the
-same flaw, because a drain can have ended in the lost part.
+**Fix.** B176's change was undone. K7's fix later made it safe to count fewer switches: those that return acknowledge
+nothing until the earlier voters know of them.
 
-**Test.** `RollbackTest.AColdStartAlsoAwaitsTheSwitchesThatTheLedgerHasAsDown`, which replaces B176's test. It failed
-without the fix.
-
-**First case.** `rollback_confirmed_by_minority` and its control pass.
-
-**Cost.** B176's wait is back.
+**Test.** `RollbackTest.SwitchesThatReturnAcknowledgeNothingWithoutTheEarlierVoters`.

@@ -1,15 +1,28 @@
-# K7: a rollback is served while the only switch that knows is silent
+# K7: a rollback was served while the switches that knew were silent
 
-**Open.** Known from reading, in rollback-and-recovery.md, and reproduced by the expected failure in
-`tests/faults/test_switch_held_evidence.py`. It takes a rollback of a majority of the disks. The cell halts when that switch
-returns.
+Known from reading, in rollback-and-recovery.md. After a rollback of most disks a cell denied an acknowledged allocation.
 
-**Cause.** One switch knows of a change before its acknowledgement, and any half of the switches confirms a cold start.
-The two sets need not meet.
+**Cause.** One switch, or none, knew of a change before its acknowledgement, and any half confirmed a cold start. One cell
+knew of a tenant change, and any cell confirmed the tenants. Neither pair of sets had to meet.
 
-No fix was built. The sets meet only if one of them grows:
+**Fix.** The ledger lists the voters. At least half know of a change before it is answered, through one coalesced round of
+probes, and a cold start needs more than half. A new list counts by itself only once a quorum of the old one knows of it.
+The commit of a move to another cell waits too. A tenant change needs more than half of the cells, and using tenants half.
 
-| Rule | Price |
-|---|---|
-| A cold start waits for every switch | One dead switch stops its cell after each power loss, against the promise that half suffice |
-| More than half know before each acknowledgement | A command to 25 of 48 switches for each change. While half are silent, nothing is acknowledged, not even a revocation |
+**Why half acknowledges.** Two halves cannot both proceed. With a majority for changes, a cell of two, or of two racks, would
+stop at one crash. So the cold start gives way: exactly half ends it only if one of them has restarted, or a voter was removed.
+
+**What no rule can notice.** A restarted switch knows nothing. A rollback after which restarted switches answer, and those
+that remember are silent, looks like a power loss, from which half of the switches must resume. The cell halts when one
+that remembers returns. A cell whose switches have all exited acknowledges without them, for the same reason. The records of
+the default tenant that a create makes are covered only by that create's cell.
+
+**Failed attempt.** Holding back the offer of a move too aborted moves whose source cell had only paused.
+
+**Test.** The first two of `test_switch_held_evidence.py`, and `RollbackTest.NoSetOfSwitchesConfirmsALostChange` with the two
+after it. All failed without the fix. Two tests that assumed one informed switch, or none, were replaced.
+
+**Cost.** A datagram to half of the cell and back for each group of changes. With 48 switches on an overloaded machine, the
+median create went from 4.1-4.9 to 7.2 ms and the resize from 3.8-4.4 to 6.3-6.8 ms (two runs of 200). That includes the
+second commit of K28's fix. While most voters are silent no change of the cell is acknowledged, and while that holds for half
+of the cells no tenant change is.
