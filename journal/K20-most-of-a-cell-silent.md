@@ -1,6 +1,6 @@
-# K20: no loss notice while most of a cell is silent (open)
+# K20: no loss notice while most of a cell is silent (partly fixed)
 
-Known from [the design of exit reports](crash-and-silence.md). `no_lost_notice` still shows it: with 2 of 3 or 7 of 12 switches
+Known from [the design of exit reports](crash-and-silence.md). `no_lost_notice` showed it: with 2 of 3 or 7 of 12 switches
 killed, clients get `unreachable` after 0.83 s, and `lost` within 0.12 s of the restart.
 
 **Why no evidence helps.** Compare a run in which those switches lose power with one in which they are cut off. The allocators
@@ -10,6 +10,11 @@ also sent in the second, where it erases live contents.
 `PartitionTest.MostOfTheCellServesWithoutAnAllocatorAndLosesNothing` is that second run.
 
 Surviving witnesses can show that a particular switch has no lease, but not that its memory is gone. Without a quorum no
-epoch can be raised at all. Only an exit report or a new incarnation tells the runs apart. No change was made.
+epoch can be raised at all.
 
-**Test.** `test_loss_is_reported_without_an_exit_report` stays an expected failure.
+**Fix for ended processes.** The independent reviewer of earlier fixes noted that the host of a killed process closes its TCP
+connections in an orderly way, which no partition or firewall does. That, a refused reconnection and the full timeout now
+declare a switch down, however much of its cell is silent. It does not fence the switch. The evidence is lost if the leader
+changes within the timeout, or if unread data makes the host reset the connection instead.
+
+**Test.** `test_loss_is_reported_without_an_exit_report`. Its case without a quorum stays an expected failure.
