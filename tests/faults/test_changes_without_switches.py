@@ -28,7 +28,7 @@ def test_metadata_update_does_not_wait_for_a_resize_in_a_silent_cell():
     fleet = start_fleet(3)
     api = fleet.connect_api()
     allocation = api.create_allocation()
-    fleet.kill(*fleet.switches)
+    fleet.pause(*fleet.switches)
     shrink = api.start_call("ResizeAllocation", allocation_id=allocation.id, row_counts=[64])
     wait_until(lambda: shrink.is_done() or api.get_state(allocation.id) == "RESIZING")
     update = api.try_call(

@@ -151,63 +151,6 @@ bool SwitchMonitor::HandleReport(const proto::Report& report) {
   return session->record().generation() == record->generation();
 }
 
-void SwitchMonitor::DeclareDown(proto::SwitchRecord record) {
-  record.set_state(proto::SWITCH_STATE_DOWN);
-  if (record.unfenced_generation() == 0) record.set_unfenced_generation(record.generation());
-  record.set_generation(state_.IssueGeneration());
-  StoreNewState(std::move(record));
-}
-
-void SwitchMonitor::StoreNewState(proto::SwitchRecord record) {
-  const SwitchId switch_id = record.spec().id();
-  record.clear_unaware_switch_ids();
-  for (const auto& [other_id, other] : state_.switches()) {
-    if (other_id != switch_id && other.state() == proto::SWITCH_STATE_UP &&
-        IsCellLeaseGrantor(switch_id, state_.switches().size())) {
-      record.add_unaware_switch_ids(other_id);
-    }
-  }
-  Mutation mutation;
-  mutation.commit_callbacks.emplace_back(
-      [this, switch_id] { GetContact(switch_id).state_sequence = ledger_.head().sequence(); });
-  state_.StoreSwitch(std::move(record), std::move(mutation));
-}
-
-void SwitchMonitor::UpdateUnawareSwitches(const proto::SwitchRecord& record) {
-  const SwitchId switch_id = record.spec().id();
-  if (record.unaware_switch_ids().empty() || state_.FindCommittedSession(switch_id) == nullptr) {
-    return;
-  }
-  proto::SwitchRecord next = record;
-  next.clear_unaware_switch_ids();
-  for (const SwitchId other_id : record.unaware_switch_ids()) {
-    const SwitchSession* other = publisher_.FindSession(other_id);
-    if (other != nullptr && other->record().state() == proto::SWITCH_STATE_UP &&
-        other->confirmed_sequence() < GetContact(switch_id).state_sequence) {
-      next.add_unaware_switch_ids(other_id);
-    }
-  }
-  if (next.unaware_switch_ids_size() < record.unaware_switch_ids_size()) {
-    state_.StoreSwitch(std::move(next));
-  }
-}
-
-bool SwitchMonitor::MayKeepCellLease(SwitchId switch_id) const {
-  size_t silent_count = 0;
-  size_t responsive_count = 0;
-  for (const auto& [peer_id, peer] : state_.switches()) {
-    if (peer_id == switch_id || !IsCellLeaseGrantor(peer_id, state_.switches().size())) continue;
-    const bool is_up = peer.state() == proto::SWITCH_STATE_UP;
-    const bool is_state_known = std::ranges::count(peer.unaware_switch_ids(), switch_id) == 0;
-    if (IsResponsive(peer_id)) {
-      if (is_up && is_state_known) ++responsive_count;
-    } else if (is_up || (!is_state_known && !HasExited(peer_id))) {
-      ++silent_count;
-    }
-  }
-  return silent_count >= responsive_count;
-}
-
 bool SwitchMonitor::HasFinishedFirstProbeRound() {
   if (has_finished_first_round_) return true;
   // In a new ledger every switch is joining.
@@ -280,14 +223,6 @@ bool SwitchMonitor::IsStarved(const Contact& contact) const {
          !HasElapsed(kSilenceTimeout, contact.starvation_time, contact.starvation_probe_counter);
 }
 
-bool SwitchMonitor::HasTimedOut(const Contact& contact, Duration timeout) const {
-  // After a stall, the answer may be waiting in this replica's queue.
-  const bool has_stalled = context_.now < stall_end_time_ + kProbeRoundMargin;
-  return IsSilentFor(contact, has_stalled ? timeout + 2 * kHeartbeatInterval : timeout) &&
-         contact.unanswered_probe_time &&
-         context_.now - *contact.unanswered_probe_time >= timeout - kHeartbeatInterval;
-}
-
 bool SwitchMonitor::IsSuspected(const Contact& contact) const {
   return IsSilentFor(contact, contact.has_answered ? kSuspicionTimeout : kFirstAnswerTimeout);
 }
@@ -308,38 +243,6 @@ bool SwitchMonitor::HasExited(SwitchId switch_id) const {
 
 bool SwitchMonitor::IsAwaitingAnswer(SwitchId switch_id, uint64_t probe_counter) const {
   return IsResponsive(switch_id) && contacts_.at(switch_id).probe_counter < probe_counter;
-}
-
-Duration SwitchMonitor::GetSilenceTimeout(const proto::SwitchRecord& record) {
-  // The switch asks only one of its witness sets, and the leader cannot know which.
-  const SwitchId switch_id = record.spec().id();
-  bool has_timed_out = !GetContact(switch_id).has_answered;
-  bool is_unanimous = has_timed_out;
-  bool is_witnessed = true;
-  bool has_responsive_witnesses = true;
-  for (const proto::WitnessSet& set : record.witness_sets()) {
-    size_t responsive_count = 0;
-    size_t reporting_count = 0;
-    int64_t timed_out_count = 0;
-    for (const SwitchId witness_id : set.switch_ids()) {
-      const Contact& witness = GetContact(witness_id);
-      if (!IsResponsive(witness)) continue;
-      ++responsive_count;
-      reporting_count += std::ranges::count(witness.heartbeat.silent_subject_ids(), switch_id);
-      timed_out_count += std::ranges::count(witness.heartbeat.timed_out_subject_ids(), switch_id);
-    }
-    has_timed_out &= timed_out_count > set.switch_ids_size() / 2;
-    is_unanimous &= timed_out_count > 0 && std::cmp_equal(timed_out_count, responsive_count);
-    // Witnesses that still hear the switch outweigh the others if they are enough for a lease.
-    is_witnessed &= reporting_count > 0 &&
-                    std::cmp_less(2 * (responsive_count - reporting_count), set.switch_ids_size());
-    has_responsive_witnesses &= responsive_count > 0;
-  }
-  // The witnesses' timeout began before this leader's term.
-  if (has_timed_out) return Duration::zero();
-  if (is_unanimous) return kFirstAnswerTimeout;
-  if (is_witnessed) return kSilenceTimeout;
-  return has_responsive_witnesses ? kUnreachableTimeout : kUnwitnessedTimeout;
 }
 
 void SwitchMonitor::GrantCellLease(Contact& contact) const {
@@ -402,77 +305,6 @@ void SwitchMonitor::SendProbe(SwitchId switch_id) {
     *probe.mutable_granted_request() = *contact.granted_request;
   }
   context_.Send(record->spec().node_address(), std::move(message));
-}
-
-void SwitchMonitor::DeclareSilentSwitchDown(const proto::SwitchRecord& record) {
-  const SwitchId switch_id = record.spec().id();
-  context_.RecordEvent("switch_down", "switch {} stopped answering; it held {} allocations",
-                       switch_id, state_.allocations().GetSwitchUsage(switch_id).allocation_count);
-  DeclareDown(record);
-}
-
-void SwitchMonitor::DetectEndedProcesses() {
-  for (const auto& [switch_id, record] : state_.switches()) {
-    Contact& contact = GetContact(switch_id);
-    if (record.state() != proto::SWITCH_STATE_UP || !contact.has_closed_connection ||
-        IsStarved(contact) || !HasTimedOut(contact, kSilenceTimeout)) {
-      continue;
-    }
-    contact.has_exited = true;
-    DeclareSilentSwitchDown(record);
-  }
-}
-
-void SwitchMonitor::DetectFailures() {
-  size_t up_count = 0;
-  size_t suspected_count = 0;
-  std::vector<SwitchId> unresponsive_ids;
-  std::vector<WitnessCandidate> candidates;
-  for (const auto& [switch_id, record] : state_.switches()) {
-    if (record.state() != proto::SWITCH_STATE_UP) continue;
-    const Contact& contact = GetContact(switch_id);
-    ++up_count;
-    if (!IsResponsive(contact)) unresponsive_ids.push_back(switch_id);
-    if (IsSuspected(contact)) {
-      ++suspected_count;
-      state_.SetHealthy(switch_id, false);
-    }
-    if (!IsSilentFor(contact, kWitnessReplacementTimeout)) {
-      candidates.push_back({switch_id, record.spec().rack()});
-    }
-  }
-  witnesses_.SetCandidates(std::move(candidates));
-
-  if (2 * suspected_count > up_count) {
-    if (!isolation_time_) {
-      isolation_time_ = context_.now;
-      for (auto& [switch_id, contact] : contacts_) {
-        const Duration silence = context_.now - std::max(contact.time, last_isolated_time_);
-        contact.silence_before_isolation = std::max(silence - kSuspicionTimeout, Duration::zero());
-      }
-      context_.RecordEvent("switches_silent", "{} of {} switches are silent; none is declared down",
-                           suspected_count, up_count);
-    }
-    // When a partition heals, the last switches to answer must not be taken for dead.
-    last_isolated_time_ = context_.now;
-    return;
-  }
-  isolation_time_.reset();
-  // A new leader that has heard few switches may be on the small side of a partition.
-  if (2 * unresponsive_ids.size() > up_count) return;
-  for (const SwitchId switch_id : unresponsive_ids) {
-    const proto::SwitchRecord& record = *state_.FindSwitch(switch_id);
-    const Duration timeout = GetSilenceTimeout(record);
-    const Contact& contact = GetContact(switch_id);
-    if (IsStarved(contact)) continue;
-    const Duration remaining_timeout = std::max(
-        std::max(timeout, kSilenceTimeout) - contact.silence_before_isolation, kSuspicionTimeout);
-    if (!HasTimedOut(contact, timeout) || context_.now - last_isolated_time_ < remaining_timeout)
-      continue;
-    const auto& usage = state_.allocations().GetSwitchUsage(switch_id);
-    if (!usage.ids.empty() && MayKeepCellLease(switch_id)) continue;
-    DeclareSilentSwitchDown(record);
-  }
 }
 
 bool SwitchMonitor::UpdateSwitches() {

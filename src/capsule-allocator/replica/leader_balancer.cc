@@ -121,8 +121,8 @@ void LeaderBalancer::TransferCellsIfCutOff(proto::ReplicaHeartbeat& heartbeat) {
       reachability_.CountReachableSwitches(Clock::now(), allocator::kReplicaIsolationTimeout);
   heartbeat.mutable_recent_answer_counts()->Assign(answer_counts.begin(), answer_counts.end());
   for (uint32_t cell = 0; cell < fleet_.cell_count; ++cell) {
-    const bool is_cut_off =
-        host_.GetCell(cell).IsLeading() && 2 * answer_counts[cell] < reachable_switch_counts_[cell];
+    const bool is_cut_off = host_.GetCell(cell).IsLeading() && reachable_switch_counts_[cell] > 0 &&
+                            2 * answer_counts[cell] <= reachable_switch_counts_[cell];
     int64_t& tick_count = cut_off_tick_counts_[cell];
     tick_count = is_cut_off ? tick_count + 1 : 0;
     if (is_cut_off) heartbeat.add_silent_cells(cell);
@@ -146,7 +146,7 @@ std::optional<uint32_t> LeaderBalancer::FindReplicaWithRecentAnswers(uint32_t ce
   for (const auto& [id, period] : ready_periods_) {
     if (Clock::now() - period.last_message_time <= kMaxReadyGap &&
         cell < period.recent_answer_counts.size() &&
-        2 * period.recent_answer_counts[cell] >= reachable_switch_counts_[cell] &&
+        2 * period.recent_answer_counts[cell] > reachable_switch_counts_[cell] &&
         (!best_id || DeclinesCell(*best_id, cell))) {
       best_id = id;
     }

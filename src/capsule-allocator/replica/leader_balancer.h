@@ -46,10 +46,10 @@ class LeaderBalancer {
   void SendProbes(const std::vector<Address>& addresses) const;
   void ProbeSwitches(proto::ReplicaHeartbeat& heartbeat);
   void TransferUnreachableCells();
-  // A replica that has stopped hearing most of a cell's switches may still reach the store, and its
+  // A replica that has stopped hearing half of a cell's switches may still reach the store, and its
   // renewals would prevent an election. Lists such cells in `heartbeat`.
   void TransferCellsIfCutOff(proto::ReplicaHeartbeat& heartbeat);
-  // A replica that has just heard at least half of the switches that this one used to reach.
+  // A replica that has just heard most of the switches that this one used to reach.
   std::optional<uint32_t> FindReplicaWithRecentAnswers(uint32_t cell) const;
   bool DeclinesCell(uint32_t replica_id, uint32_t cell) const;
   // A replica that reports no count is taken to reach what this one does.
