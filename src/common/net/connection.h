@@ -49,7 +49,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   void Close();
 
   Address peer_address() const { return peer_address_; }
-  // Set if an error of the socket, or the end of its stream, has closed the connection.
+  // Set if an error of the socket, or the peer's FIN (eof), has closed the connection.
   asio::error_code socket_error() const { return socket_error_; }
   bool is_inbound() const { return inbound_; }
   bool is_established() const { return peer_role_.has_value(); }
