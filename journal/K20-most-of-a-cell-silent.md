@@ -15,9 +15,10 @@ epoch can be raised at all.
 **Fix for ended processes.** The independent reviewer of earlier fixes noted that the host of a killed process closes its TCP
 connections in an orderly way, which no partition or firewall does. That, a refused reconnection and the full timeout now
 declare a switch down, however much of its cell is silent. It does not fence the switch. The evidence is lost if the leader
-changes within the timeout, or if unread data makes the host reset the connection instead.
+changes within the timeout.
 
-**Failed attempt.** The first version took any end of the stream for a FIN, and `firewall_reject` lost 21 live allocations:
+**Failed attempts.** The first version took any end of the stream for a FIN, and `firewall_reject` lost 21 live allocations:
 after a write has taken the error of a reset, a read returns 0 too. The socket must now be in the state CLOSE_WAIT.
+Watching only the connection to the switch missed 2 of 72 cases, probably because a process with unread data resets it.
 
 **Test.** `test_loss_is_reported_without_an_exit_report`. Its case without a quorum stays an expected failure.

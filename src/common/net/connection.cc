@@ -145,7 +145,7 @@ void Connection::DeliverFrames() {
       break;
     }
     delivered_bytes_ += sizeof(length) + length;
-    listener_->OnFrame(*peer_role_, unread.substr(sizeof(length), length));
+    listener_->OnFrame(*this, *peer_role_, unread.substr(sizeof(length), length));
     if (listener_ == nullptr) return;
     if (Clock::now() >= deadline) {
       const auto resume = BindContinuation([this] { DeliverFrames(); });

@@ -29,7 +29,8 @@ class Connection : public std::enable_shared_from_this<Connection> {
   // No method is called after OnClosed() or Close().
   class Listener {
    public:
-    virtual void OnFrame(NodeRole peer_role, std::string_view payload) = 0;
+    virtual void OnFrame(const Connection& connection, NodeRole peer_role,
+                         std::string_view payload) = 0;
     virtual void OnFramesDropped(size_t frame_count) = 0;
     virtual void OnClosed(Connection& connection, std::string_view reason) = 0;
 

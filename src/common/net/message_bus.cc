@@ -1,7 +1,6 @@
 #include "net/message_bus.h"
 
 #include <absl/container/flat_hash_map.h>
-#include <absl/container/flat_hash_set.h>
 #include <spdlog/spdlog.h>
 
 #include <asio/dispatch.hpp>
@@ -23,6 +22,9 @@ using net::Connection;
 using net::DatagramSocket;
 using net::MakeEndpoint;
 using proto::NodeMessage;
+
+// A failure that follows a FIN within this time has the same cause.
+constexpr Duration kMaxClosureAge = std::chrono::milliseconds(300);
 
 // How a kind of message travels, and which of its ends must hold the allocator certificate.
 struct Route {
@@ -186,8 +188,9 @@ class MessageBus::Impl final : public std::enable_shared_from_this<Impl>,
     if (!stopped_ && batch_end_handler_) batch_end_handler_();
   }
 
-  // `peer_role` is absent for a datagram.
-  void Deliver(std::string_view payload, std::optional<NodeRole> peer_role) {
+  // `peer_role` and `connection` are absent for a datagram.
+  void Deliver(std::string_view payload, std::optional<NodeRole> peer_role,
+               const Connection* connection = nullptr) {
     NodeMessage message;
     if (!message.ParseFromArray(payload.data(), static_cast<int>(payload.size()))) {
       return Reject("malformed message");
@@ -204,6 +207,7 @@ class MessageBus::Impl final : public std::enable_shared_from_this<Impl>,
       deferred_ports_[*sender] = message.deferred_port();
     }
     ++received_count_;
+    if (connection != nullptr && closure_handler_) inbound_senders_[connection] = *sender;
     if (message.has_connect_back()) {
       GetConnection(*sender);
     } else {
@@ -258,9 +262,10 @@ class MessageBus::Impl final : public std::enable_shared_from_this<Impl>,
     return *connection;
   }
 
-  void OnFrame(NodeRole peer_role, std::string_view payload) override {
+  void OnFrame(const Connection& connection, NodeRole peer_role,
+               std::string_view payload) override {
     const auto self = shared_from_this();  // The handler may destroy the bus.
-    Deliver(payload, peer_role);
+    Deliver(payload, peer_role, &connection);
     EndBatch();
   }
 
@@ -273,6 +278,12 @@ class MessageBus::Impl final : public std::enable_shared_from_this<Impl>,
                        connection.peer_address().ToString(), reason));
     }
     if (connection.is_inbound()) {
+      // A process that ends with unread data resets that connection. This one carries none to it.
+      if (const auto sender = inbound_senders_.extract(&connection);
+          sender && connection.socket_error() == asio::error::eof && !stopped_) {
+        closure_times_[sender.mapped()] = Clock::now();
+        GetConnection(sender.mapped());
+      }
       inbound_.erase(&connection);
     } else {
       RemoveOutboundConnection(connection);
@@ -283,17 +294,18 @@ class MessageBus::Impl final : public std::enable_shared_from_this<Impl>,
     const Address peer = connection.peer_address();
     const asio::error_code error = connection.socket_error();
     const bool was_established = connection.is_established();
-    const bool follows_closure = closed_peers_.erase(peer) > 0;
     outbound_.erase(peer);
     if (!closure_handler_ || stopped_) return;
-    if (was_established && error == asio::error::eof) {
-      closed_peers_.insert(peer);
+    if (was_established && error == asio::error::eof) closure_times_[peer] = Clock::now();
+    const auto closure = closure_times_.find(peer);
+    if (closure == closure_times_.end() || Clock::now() - closure->second > kMaxClosureAge) return;
+    // A process that closes its listening socket during the attempt resets it.
+    const bool is_refused = error == asio::error::connection_refused ||
+                            error == asio::error::connection_reset ||
+                            error == asio::error::broken_pipe || error == asio::error::eof;
+    if (was_established) {
       GetConnection(peer);
-    } else if (follows_closure && !was_established &&
-               // A process that closes its listening socket during the attempt resets it.
-               (error == asio::error::connection_refused ||
-                error == asio::error::connection_reset || error == asio::error::broken_pipe ||
-                error == asio::error::eof)) {
+    } else if (is_refused) {
       closure_handler_(peer);
     }
   }
@@ -332,8 +344,9 @@ class MessageBus::Impl final : public std::enable_shared_from_this<Impl>,
   asio::steady_timer accept_timer_{io_context_};
   absl::flat_hash_map<Address, std::shared_ptr<Connection>> outbound_;
   std::function<void(Address)> closure_handler_;
-  // They closed the outbound connection before the current one.
-  absl::flat_hash_set<Address> closed_peers_;
+  // These two are empty without that handler. The times are those of each peer's last FIN.
+  absl::flat_hash_map<const Connection*, Address> inbound_senders_;
+  absl::flat_hash_map<Address, TimePoint> closure_times_;
   absl::flat_hash_map<const Connection*, std::shared_ptr<Connection>> inbound_;
   // Inbound connections in order of arrival, from the oldest that may still be in its handshake.
   std::deque<std::weak_ptr<Connection>> handshakes_;
