@@ -35,5 +35,6 @@ joined during a partition outvoted the side that still served. Each record now l
 and a silent switch with allocations is declared down only if it lacks half of the peers that it knew of.
 `LargeCellPartitionTest` and `SwitchesThatReturnDuringAPartition...` failed without these changes.
 
-**Not covered, from reading.** A second group that is cut off in the 375 ms before the first is declared down, and forms a
-majority with it. The next epoch still waits for the fencing.
+**Open.** A second group that is cut off in the 375 ms before the first is declared down, and forms a
+majority with it. The next epoch still waits for the fencing. `ALostEpochStopsAlthoughItsSideGrows...` is an expected
+failure. No fix was built: half of the cell would have to confirm the revocation before each loss notice.

@@ -1,4 +1,6 @@
 // Partitions between switches: which side serves, and with which witnesses.
+#include <gtest/gtest-spi.h>
+
 #include <set>
 #include <vector>
 
@@ -115,6 +117,16 @@ TEST_F(PartitionTest, SwitchesThatReturnDuringAPartitionDoNotOutvoteTheSideThatS
   fleet_.KillReplica(*fleet_.FindLeader());
   EXPECT_TRUE(ServesThroughout(seconds(6)));
   EXPECT_EQ(fleet_.watched_allocations[allocation_.id()].epoch(), 1);
+}
+
+// An expected failure for the known issue B143.
+TEST_F(PartitionTest, ALostEpochStopsAlthoughItsSideGrowsJustBeforeTheDeclaration) {
+  CutOff(ListSide(5));
+  fleet_.RunFor(seconds(1));
+  CutOff(ListSide(8));
+  fleet_.RunFor(seconds(4));
+  const bool is_lost = fleet_.watched_allocations[allocation_.id()].epoch() > 1;
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_lost && fleet_.Increment(allocation_)), "is_lost");
 }
 
 class LargeCellPartitionTest : public PartitionTest {
